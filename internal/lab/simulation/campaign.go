@@ -73,7 +73,8 @@ func (s Series) ShrinkProblem(p *Problem) *Schedule {
 }
 
 // RunSeeds runs the schedules of scheduleCount seeds from firstSeed on, on workerCount goroutines, until ctx ends.
-func (s Series) RunSeeds(ctx context.Context, firstSeed uint64, scheduleCount, workerCount int) *Summary {
+// Each worker calls handleOutcome after each of its schedules.
+func (s Series) RunSeeds(ctx context.Context, firstSeed uint64, scheduleCount, workerCount int, handleOutcome func(seed uint64, outcome *Outcome)) *Summary {
 	summary := &Summary{OutcomeCounts: map[string]int{}, Problems: map[string]*Problem{}}
 	var mutex sync.Mutex // Guards summary.
 	var startedCount atomic.Int64
@@ -86,6 +87,7 @@ func (s Series) RunSeeds(ctx context.Context, firstSeed uint64, scheduleCount, w
 				mutex.Lock()
 				summary.add(seed, &outcome)
 				mutex.Unlock()
+				handleOutcome(seed, &outcome)
 			}
 		})
 	}

@@ -45,7 +45,7 @@ func NewCommand() *cobra.Command {
 	flags.IntVar(&options.scheduleCount, "schedule-count", 10000, "number of schedules, each with about five traces")
 	flags.IntVar(&options.workerCount, "worker-count", runtime.GOMAXPROCS(0), "number of schedules that run at once")
 	flags.BoolVar(&options.FullSize, "full-size", false, "give every trace the default cap, window and deadline")
-	flags.StringVar(&options.outputDirectory, "output-directory", "", "write one shrunk schedule for each kind of failure and miss here")
+	flags.StringVar(&options.outputDirectory, "output-directory", "", "write shrunk schedules here: failures as they are found, and one for each kind of miss at the end")
 	flags.StringVar(&options.schedulePath, "schedule", "", "run the schedule in this file instead, and print its report")
 	flags.StringVar(&options.historyPath, "history", "", "with --schedule, write the history to this file")
 	return command
@@ -57,13 +57,18 @@ func (o *commandOptions) runSeeds(command *cobra.Command) error {
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(min(o.workerCount, runtime.GOMAXPROCS(0))+1) * heapBytesPerWorker))
-	start := time.Now()
-	summary := o.RunSeeds(command.Context(), o.firstSeed, o.scheduleCount, o.workerCount)
-	if err := summary.WriteText(command.OutOrStdout(), time.Since(start)); err != nil {
+	if o.outputDirectory != "" {
+		if err := os.MkdirAll(o.outputDirectory, 0o755); err != nil {
+			return err
+		}
+	}
+	progress := newProgressReporter(command.OutOrStdout(), o.scheduleCount, o.writeProblem)
+	summary := o.RunSeeds(command.Context(), o.firstSeed, o.scheduleCount, o.workerCount, progress.handleOutcome)
+	if err := errors.Join(progress.err, summary.WriteText(command.OutOrStdout(), time.Since(progress.startTime))); err != nil {
 		return err
 	}
-	if o.outputDirectory != "" && command.Context().Err() == nil {
-		if err := o.writeProblems(summary.ListProblems()); err != nil {
+	if command.Context().Err() == nil {
+		if err := o.writeMisses(summary.ListProblems()); err != nil {
 			return err
 		}
 	}
@@ -73,20 +78,25 @@ func (o *commandOptions) runSeeds(command *cobra.Command) error {
 	return command.Context().Err()
 }
 
-func (o *commandOptions) writeProblems(problems []*Problem) error {
-	if err := os.MkdirAll(o.outputDirectory, 0o755); err != nil {
-		return err
-	}
+func (o *commandOptions) writeMisses(problems []*Problem) error {
 	var group errgroup.Group
 	group.SetLimit(o.workerCount)
 	for index, problem := range problems {
-		path := filepath.Join(o.outputDirectory, fmt.Sprintf("%02d-%s-seed-%d.json", index+1, problem.Kind, problem.Seed))
-		group.Go(func() error {
-			shrunk := o.ShrinkProblem(problem)
-			return writeFile(path, func(file *os.File) error { return WriteSchedule(file, shrunk) })
-		})
+		if problem.Kind == MissKind {
+			group.Go(func() error { return o.writeProblem(fmt.Sprintf("%02d-%s", index+1, MissKind), problem) })
+		}
 	}
 	return group.Wait()
+}
+
+// writeProblem writes the shrunk schedule of problem to NAME-seed-SEED.json in the output directory, if there is one.
+func (o *commandOptions) writeProblem(name string, problem *Problem) error {
+	if o.outputDirectory == "" {
+		return nil
+	}
+	shrunk := o.ShrinkProblem(problem)
+	path := filepath.Join(o.outputDirectory, fmt.Sprintf("%s-seed-%d.json", name, problem.Seed))
+	return writeFile(path, func(file *os.File) error { return WriteSchedule(file, shrunk) })
 }
 
 func (o *commandOptions) replaySchedule(command *cobra.Command) error {

@@ -19,7 +19,7 @@ func TestRandomSchedulesKeepEveryPromise(t *testing.T) {
 		scheduleCount      int
 		minConclusiveShare float64
 	}{{Series{}, 2000, 0.88}, {Series{FullSize: true}, 100, 0.95}} {
-		summary := testCase.series.RunSeeds(t.Context(), 1, testCase.scheduleCount, runtime.GOMAXPROCS(0))
+		summary := testCase.series.RunSeeds(t.Context(), 1, testCase.scheduleCount, runtime.GOMAXPROCS(0), func(uint64, *Outcome) {})
 		for _, problem := range summary.ListProblems() {
 			if problem.Kind != MissKind {
 				var shrunk strings.Builder
