@@ -75,6 +75,20 @@ var scriptTests = []struct {
 		s.armAll()
 		s.a.issueWatermark(30 * second).Samplers[0].State = pb.SamplerState_sampler_window_ended
 	}},
+	{"an open sampler may have matched packets since its status", "inconclusive sample_incomplete a", func(s *script) {
+		s.armAll()
+		s.grantedCount = 0
+		s.a.evidence.Samplers = []*pb.SamplerStatus{{State: pb.SamplerState_sampler_open, WindowUsed: int64(second)}}
+	}},
+	{"a hop that was armed just before the mark and then restarted", "inconclusive hop_restarted b delivered=1 unproven=1", func(s *script) {
+		s.a.arm(0, 0)
+		s.c.arm(0, 0)
+		s.b.arm(0, 980*millisecond)
+		s.b.arm(1050*millisecond, 1060*millisecond)
+		s.mark(s.a)
+		s.mark(s.a, s.b, s.c)
+		s.finish(s.a, s.b, s.c)
+	}},
 	{"a later sighting clears a hop that is unreachable", "no_loss delivered=1", func(s *script) {
 		s.a.arm(0, 0)
 		s.c.arm(0, 0)
@@ -254,7 +268,8 @@ var scriptTests = []struct {
 	{"a counter proves nothing about another tuple", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, second/2, 20, 0).CounterId += 4 }},
 	{"a counter of replies proves nothing about requests", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, second/2, 20, 48).CounterId++ }},
 	{"total loss on a link, but unmarked packets arrive", "inconclusive mark_lost b unproven=2", func(s *script) { countOnLink(s, 5*second, 20, 48) }},
-	{"total loss on a link, but one unmarked packet arrives", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, second/2, 20, 1) }},
+	{"total loss on a link, but one unmarked packet arrives", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, 5*second, 20, 1) }},
+	{"unmarked packets may have been sent before the link failed", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, second/2, 20, 48) }},
 	{"total loss on a link, and the flow has ended", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, 5*second, 0, 0) }},
 	{"a later fragment is dropped", "dropped at_hop:c:unknown=1", func(s *script) {
 		s.c.logAt(s.c.computeTime(0), 0, fragment(s))

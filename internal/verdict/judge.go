@@ -260,10 +260,10 @@ func (j *Judge) hasCounterpart(steps []*pb.Step, step *pb.Step) bool {
 // Unless switchIDs is nil, only those hops count.
 func (j *Judge) crossesUnarmedHop(steps []*pb.Step, switchIDs []string) bool {
 	return slices.ContainsFunc(steps, func(step *pb.Step) bool {
-		event := j.getEvent(step)
+		event, clock, lastTime := j.getEvent(step), j.getEpoch(step).clock, computeLastTime(step)
 		isFromFirstHop := event.GetKind() == pb.EventKind_arrive && event.GetHopIndex() == 1
 		return event.GetKind() != pb.EventKind_error && IsTunnel(event.GetLink()) && !isFromFirstHop && !j.hasCounterpart(steps, step) &&
 			(switchIDs == nil || slices.Contains(switchIDs, event.GetPeer())) &&
-			j.wasNotYetArmed(j.findHop(event.GetPeer()), j.getEpoch(step).clock.Latest(computeLastTime(step)))
+			j.wasNotYetArmed(j.findHop(event.GetPeer()), clock.Earliest(lastTime), clock.Latest(lastTime))
 	})
 }

@@ -81,7 +81,7 @@ func (j *Judge) checkLink(direction pb.Direction, groups []Group, lost Fate) Fat
 	hasProvenLoss := slices.ContainsFunc(groups, func(group Group) bool {
 		return group.Fate.Kind == pb.Fate_lost && group.Fate.Site == lost.Site && !group.Fate.MayBeStripped
 	})
-	mostArrived, noneArrived := j.compareCounters(direction, sender, receiver)
+	mostArrived, noneArrived := j.compareCounters(direction, sender, receiver, j.findFirstDueTime(groups, sender, receiver))
 	fate := receiver.makeUnproven(pb.InconclusiveReason_mark_unverified)
 	switch {
 	case hasProvenLoss || noneArrived:
@@ -99,21 +99,51 @@ func (j *Judge) checkLink(direction pb.Direction, groups []Group, lost Fate) Fat
 	return fate
 }
 
+// findFirstDueTime returns the collector's time by which the first marked packet that sender sent to receiver, and every
+// packet before it, had arrived or never would.
+func (j *Judge) findFirstDueTime(groups []Group, sender, receiver *hop) int64 {
+	leaveTime := DistantFuture
+	for _, group := range groups {
+		if leave := j.findTunnelStep(group.Trail, sender, pb.EventKind_leave, receiver); leave != nil {
+			leaveTime = min(leaveTime, j.getEpoch(leave).clock.Latest(leave.GetFirstTime()))
+		}
+	}
+	return leaveTime + j.evidence.GetTransitBound()
+}
+
 // compareCounters reports whether most of the packets that a counter of sender saw leave arrived unmarked at
-// receiver, and whether none of several did. The result selects the reason, and proves no loss.
-func (j *Judge) compareCounters(direction pb.Direction, sender, receiver *hop) (mostArrived, noneArrived bool) {
+// receiver, and whether none of several did. The result selects the reason, and proves no loss. Packets that may have
+// arrived before dueTime are left out, because they may have been sent before the link failed.
+func (j *Judge) compareCounters(direction pb.Direction, sender, receiver *hop, dueTime int64) (mostArrived, noneArrived bool) {
+	// interval is the part of a counter's readings that is compared.
+	type interval struct {
+		startTime, lastReadTime int64
+		startCount              uint64
+	}
 	hasArrival, hasTraffic := false, false
 	for _, receiving := range receiver.epochs {
+		intervals := map[uint32]interval{}
 		for _, reading := range receiving.GetCounterReadings() {
 			if !IsReceiveReading(reading, sender.GetSwitchId(), direction) {
 				continue
 			}
-			from := receiving.clock.Latest(reading.GetArmedSince())
+			compared, found := intervals[reading.GetCounterId()]
+			if !found {
+				compared = interval{startTime: reading.GetArmedSince(), lastReadTime: reading.GetArmedSince()}
+			}
+			if receiving.clock.Earliest(compared.lastReadTime) < dueTime && reading.GetPacketCount() > compared.startCount {
+				compared.startTime, compared.startCount = reading.GetReadTime(), reading.GetPacketCount()
+			}
+			compared.lastReadTime = reading.GetReadTime()
+			intervals[reading.GetCounterId()] = compared
+
+			from := receiving.clock.Latest(compared.startTime)
 			until := receiving.clock.Earliest(reading.GetReadTime()) - j.evidence.GetTransitBound()
+			arrivedCount := reading.GetPacketCount() - min(reading.GetPacketCount(), compared.startCount)
 			minSentCount, estimatedSentCount := countSentPackets(sender, receiver, reading.GetCounterId(), from, until)
-			hasArrival, hasTraffic = hasArrival || reading.GetPacketCount() > 0, hasTraffic || minSentCount >= minCountedPackets
-			// Against minSentCount, one packet that was in flight when the link failed could count as most.
-			mostArrived = mostArrived || (reading.GetPacketCount() > 0 && 2*reading.GetPacketCount() >= estimatedSentCount && until-from >= j.evidence.GetTransitBound())
+			hasArrival, hasTraffic = hasArrival || arrivedCount > 0, hasTraffic || minSentCount >= minCountedPackets
+			// Against minSentCount, which may be 0, the few packets that a lossy link delivers could count as most.
+			mostArrived = mostArrived || (estimatedSentCount > 0 && 2*arrivedCount >= estimatedSentCount && until-from >= j.evidence.GetTransitBound())
 		}
 	}
 	return mostArrived, hasTraffic && !hasArrival

@@ -54,7 +54,7 @@ func (j *Judge) explainMissingLeave(steps []*pb.Step, arrive *pb.Step) Fate {
 	switch {
 	case slices.ContainsFunc(previous.epochs, (*epoch).hasAnyGap):
 		return previous.makeUnproven(pb.InconclusiveReason_records_incomplete)
-	case !previous.hasRestarted() && j.wasNotYetArmed(previous, latest-j.evidence.GetTransitBound()):
+	case !previous.hasRestarted() && j.wasNotYetArmed(previous, DistantPast, latest-j.evidence.GetTransitBound()):
 		return Fate{Kind: pb.Fate_discovery, Doubt: Doubt{Reason: pb.InconclusiveReason_hop_not_armed, SwitchID: previous.GetSwitchId()}}
 	case previous.hasRestarted() || slices.ContainsFunc(previous.epochs, j.startsAfterFirstMark):
 		return previous.makeUnproven(pb.InconclusiveReason_hop_restarted)
@@ -206,7 +206,7 @@ func (j *Judge) findCoveringEpoch(target *hop, from, latestStart, until int64) (
 		}
 	}
 	// An epoch that ended before the trace's first mark does not count as an arming of the path.
-	if (armed == nil || !armed.isCurrent()) && j.wasNotYetArmed(target, latestStart) {
+	if (armed == nil || !armed.isCurrent()) && j.wasNotYetArmed(target, from, latestStart) {
 		return nil, Fate{Kind: pb.Fate_discovery, Doubt: Doubt{Reason: pb.InconclusiveReason_hop_not_armed, SwitchID: target.GetSwitchId()}}
 	}
 	if armed != nil {
@@ -229,15 +229,19 @@ func (j *Judge) findCoveringEpoch(target *hop, from, latestStart, until int64) (
 	return nil, target.makeUnproven(pb.InconclusiveReason_clock_uncertain)
 }
 
-// wasNotYetArmed reports whether target was unarmed from the trace's first mark until collectorTime, and armed later.
-func (j *Judge) wasNotYetArmed(target *hop, collectorTime int64) bool {
+// wasNotYetArmed reports whether target was unarmed from the trace's first mark until a time that lies between the
+// collector's times earliest and latest, and armed later. The tolerance never covers a hop that was provably armed by then.
+func (j *Judge) wasNotYetArmed(target *hop, earliest, latest int64) bool {
 	return !j.missesFirstMark && slices.ContainsFunc(target.epochs, (*epoch).GetConfirmed) && slices.ContainsFunc(target.epochs, func(candidate *epoch) bool {
 		// An epoch that ended before it was confirmed is known to be unarmed only until its last status.
 		until := candidate.clock.Earliest(candidate.GetUnarmedUntil())
 		if candidate.GetConfirmed() {
+			if candidate.clock.Latest(candidate.GetArmedSince()) <= earliest {
+				return false
+			}
 			until = candidate.clock.Earliest(candidate.GetArmedSince()) + discoveryTolerance
 		}
-		return (candidate.GetConfirmed() || candidate.UnarmedUntil != nil) && candidate.clock.Latest(candidate.GetUnarmedSince()) <= j.firstMarkTime && until > collectorTime
+		return (candidate.GetConfirmed() || candidate.UnarmedUntil != nil) && candidate.clock.Latest(candidate.GetUnarmedSince()) <= j.firstMarkTime && until > latest
 	})
 }
 

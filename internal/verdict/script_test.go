@@ -36,9 +36,10 @@ type report struct {
 // script writes what the hops a, b and c report. Its times are the collector's; each hop's clock is minutes off.
 // Packet i is marked at 1 s + i * 100 ms and takes 1 ms for each hop.
 type script struct {
-	a, b, c     *scriptHop
-	reports     []report
-	packetCount int
+	a, b, c      *scriptHop
+	reports      []report
+	packetCount  int
+	grantedCount uint32
 }
 
 type scriptHop struct {
@@ -52,7 +53,7 @@ type scriptHop struct {
 }
 
 func newScript() *script {
-	s := &script{}
+	s := &script{grantedCount: 100}
 	newHop := func(switchID string, hopIndex uint32, previous, next string, clockOffset time.Duration) *scriptHop {
 		return &scriptHop{
 			script: s, hopIndex: hopIndex, previous: previous, next: next, clockOffset: clockOffset,
@@ -181,8 +182,10 @@ func (s *script) buildEvidence(t testing.TB, reports []report) *pb.Evidence {
 	summary := &pb.Evidence{
 		Tag: 1, PacketCap: 300, TransitBound: int64(second), EndCause: pb.EndCause_sample_complete,
 		Origins: []*pb.Origin{{Direction: pb.Direction_forward, SwitchId: "a", Port: "vm/eth0", Selector: testTuple.Selector().Proto()}},
-		Grants:  []*pb.Grant{{Epoch: 1, PacketIds: &pb.Range{Count: 100}}},
 		Hops:    []*pb.HopEvidence{s.a.evidence, s.b.evidence, s.c.evidence},
+	}
+	if s.grantedCount > 0 {
+		summary.Grants = []*pb.Grant{{Epoch: 1, PacketIds: &pb.Range{Count: s.grantedCount}}}
 	}
 	log.Summarize(summary)
 	return log.Seal(summary)
