@@ -56,7 +56,13 @@ type Log struct {
 	flowIndexes  map[flow.Tuple]uint16
 	runs         []recordRun
 	recordCount  int
+	// maxLinkLatency is set by Summarize.
+	maxLinkLatency time.Duration
 }
+
+// GetMaxLinkLatency returns the longest time that a packet provably took from a leave to the next arrive, as of the
+// latest Summarize. It includes the wait in the receiver's queue.
+func (l *Log) GetMaxLinkLatency() time.Duration { return l.maxLinkLatency }
 
 // Events returns the distinct events so far, in order of arrival. The list only grows.
 func (l *Log) Events() []*pb.Event { return l.events }

@@ -145,8 +145,12 @@ func (s *summarizer) findSlowLinks() {
 				s.log.events[leave.eventIndex].HopIndex+1 == event.HopIndex && s.log.events[leave.eventIndex].FragmentOffset == event.FragmentOffset:
 				sender, receiver := s.log.epochs[leave.epochIndex], s.log.epochs[held.epochIndex]
 				transitTime := receiver.clock.Earliest(held.time) - sender.clock.Latest(leave.time)
+				if event.Peer != sender.facts.SwitchId {
+					continue
+				}
+				s.log.maxLinkLatency = max(s.log.maxLinkLatency, time.Duration(transitTime))
 				transitTime -= min(transitTime, computeMaxReceiveDelay(s.log.events[held.loggedEventIndex]))
-				if transitTime > s.evidence.TransitBound && event.Peer == sender.facts.SwitchId {
+				if transitTime > s.evidence.TransitBound {
 					s.noteSlowLink(sender.facts.SwitchId, receiver.facts.SwitchId, transitTime)
 				}
 			}

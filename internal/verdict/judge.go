@@ -22,7 +22,7 @@ type Fate struct {
 	// CrossedUnarmedHop is set on delivered packets that passed a hop before it was first armed.
 	CrossedUnarmedHop bool
 	// Since and Until, on the collector's clock, are when the first pending packet was last seen and when the
-	// awaited watermark can be issued.
+	// awaited watermark can be issued. If Site is a link, they are when the first packet had left and when the last was due.
 	Since, Until int64
 }
 

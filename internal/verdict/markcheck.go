@@ -64,7 +64,7 @@ func (j *Judge) checkLostMarks(direction pb.Direction, groups []Group) {
 			results[fate.Site] = j.checkLink(direction, groups, *fate)
 		}
 		if checked := results[fate.Site]; checked.Kind != pb.Fate_lost {
-			checked.HopIndex = fate.HopIndex
+			checked.HopIndex, checked.Since, checked.Until = fate.HopIndex, fate.Since, fate.Until
 			*fate = checked
 		}
 	}

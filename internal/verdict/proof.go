@@ -144,6 +144,7 @@ func (j *Judge) judgeLink(steps []*pb.Step, leave *pb.Step) Fate {
 	return Fate{
 		Kind: pb.Fate_lost, Site: Site{Kind: pb.SiteKind_before_hop, SwitchID: receiver.GetSwitchId(), PreviousSwitchID: sender.GetSwitchId()},
 		MayBeStripped: !covering.hasCountedNothing(sender.GetSwitchId(), leave.GetCounterId(), from, until),
+		Since:         sender.clock.Latest(leave.GetFirstTime()), Until: until,
 	}
 }
 

@@ -15,7 +15,7 @@ const (
 	// The verdict is written commitMargin before the deadline, and marking stops stopMargin plus the transit bound before it.
 	// Both margins shrink with a short deadline, so that marking stops first.
 	commitMargin = 500 * time.Millisecond
-	stopMargin   = 3 * time.Second
+	stopMargin   = lateArrivalMargin + time.Second
 	// A collector that takes over has takeoverTime to fetch the records, even beyond the deadline.
 	takeoverTime = 5 * time.Second
 	// stopTimeout bounds the wait for packets in flight after a cancellation or a proven total loss.
@@ -113,9 +113,9 @@ func (t *Tracer) findEndCause() pb.EndCause {
 		cause = pb.EndCause_sample_complete
 	}
 	switch {
-	case t.conclusion.closeTime != unset && !t.review.isStale && t.isEvidenceFinal():
+	case t.conclusion.closeTime != unset && !t.review.isStale && t.isEvidenceFinal() && !t.awaitsLatePackets():
 		return cause
-	case cause != pb.EndCause_sample_complete && cause != pb.EndCause_deadline_reached && t.hasReached(t.conclusion.stopTime+t.chooseStopTimeout()):
+	case cause != pb.EndCause_sample_complete && cause != pb.EndCause_deadline_reached && t.hasStopTimedOut():
 		return cause
 	case t.hasReached(t.conclusion.dueTime):
 		return pb.EndCause_deadline_reached
@@ -123,10 +123,22 @@ func (t *Tracer) findEndCause() pb.EndCause {
 	return pb.EndCause_end_cause_unspecified
 }
 
-// chooseStopTimeout gives connected switches more time after a total loss. A backlog or a stall of seconds would
-// otherwise leave packets unproven whose records are on their way.
+// hasStopTimedOut reports whether the wait after a cancellation or a total loss is over.
+func (t *Tracer) hasStopTimedOut() bool {
+	hasTimedOut := func() bool { return t.hasReached(t.conclusion.stopTime + t.chooseStopTimeout()) }
+	if t.review.isStale && hasTimedOut() {
+		// The newest evidence may name a link.
+		t.updateReview()
+		t.requestLatePackets()
+	}
+	return hasTimedOut()
+}
+
+// chooseStopTimeout gives connected switches more time after a total loss, and late packets after any stop. A backlog
+// or a stall of seconds would otherwise leave packets unproven whose records are on their way.
 func (t *Tracer) chooseStopTimeout() time.Duration {
-	if t.conclusion.stopCause == pb.EndCause_total_loss && !slices.ContainsFunc(t.hops, func(h *hop) bool { return h.isOnPath && h.failure != "" }) {
+	if t.awaitsLatePackets() ||
+		(t.conclusion.stopCause == pb.EndCause_total_loss && !slices.ContainsFunc(t.hops, func(h *hop) bool { return h.isOnPath && h.failure != "" })) {
 		return connectedStopTimeout
 	}
 	return stopTimeout

@@ -80,6 +80,8 @@ type chainSwitch struct {
 	id                       string
 	session                  *agent.Session
 	armingDelay, recordDelay time.Duration
+	// linkDelay is the latency of the next link.
+	linkDelay time.Duration
 	// The faults: refuse rules, answer no collector, deny or lose packets, and lose or strip them on the next link.
 	refuses, isUnreachable, denies, losesOnLink, stripsOnLink bool
 }
@@ -217,32 +219,42 @@ func (n *network) cancel() {
 	n.advance()
 }
 
-// forward takes one packet along path, in no time.
+// forward takes one packet along path, and reports whether it was delivered in no time.
 func (n *network) forward(path []*chainSwitch, tuple flow.Tuple) (isDelivered bool) {
 	packet := &agent.Packet{Flow: tuple, Size: 100}
 	visit := path[0].ArriveFromPort(0, packet)
 	if visit.IsMarked() {
 		n.markCount++
 	}
-	for index, s := range path {
-		if s.denies {
-			s.Discard(visit, &agent.Drop{Reason: pb.DropReason_acl_deny, RuleID: "r-1"}, packet)
-			return false
-		}
-		if index == len(path)-1 {
-			s.LeaveToPort(visit, "vm/eth0", pb.Link_vm_port, packet)
-			break
-		}
-		encodedMark := visit.AppendMark(nil)
-		if s.LeaveToTunnel(visit, path[index+1].id, pb.Link_geneve, encodedMark, packet); s.losesOnLink {
-			return false
-		}
-		if s.stripsOnLink {
-			encodedMark = nil
-		}
-		visit = path[index+1].ArriveFromTunnel(s.id, pb.Link_geneve, encodedMark, packet)
+	return n.continueVisit(path, visit, packet)
+}
+
+// continueVisit is forward for a packet that has arrived at path[0].
+func (n *network) continueVisit(path []*chainSwitch, visit agent.Visit, packet *agent.Packet) (isDelivered bool) {
+	s := path[0]
+	if s.denies {
+		s.Discard(visit, &agent.Drop{Reason: pb.DropReason_acl_deny, RuleID: "r-1"}, packet)
+		return false
 	}
-	return true
+	if len(path) == 1 {
+		s.LeaveToPort(visit, "vm/eth0", pb.Link_vm_port, packet)
+		return true
+	}
+	encodedMark := visit.AppendMark(nil)
+	if s.LeaveToTunnel(visit, path[1].id, pb.Link_geneve, encodedMark, packet); s.losesOnLink {
+		return false
+	}
+	if s.stripsOnLink {
+		encodedMark = nil
+	}
+	arrive := func() bool {
+		return n.continueVisit(path[1:], path[1].ArriveFromTunnel(s.id, pb.Link_geneve, encodedMark, packet), packet)
+	}
+	if s.linkDelay > 0 {
+		n.AfterFunc(s.linkDelay, func() { arrive() })
+		return false
+	}
+	return arrive()
 }
 
 func (n *network) isReplyDue() bool {

@@ -40,6 +40,9 @@ func (t *Tracer) requestEvidence() {
 			t.pollHop(h, silencePollInterval)
 		}
 	}
+	if isWaiting || t.conclusion.stopTime != unset {
+		t.requestLatePackets()
+	}
 	t.checkDelivery()
 	for _, h := range t.hops {
 		if isClosed {
@@ -114,7 +117,10 @@ func (t *Tracer) computeQuietTime() time.Duration {
 }
 
 // isDrained reports whether h will have no further record of the trace. Marking must have ended.
-func (t *Tracer) isDrained(h *hop) bool {
+func (t *Tracer) isDrained(h *hop) bool { return t.hasReportedUntil(h, t.computeQuietTime()) }
+
+// hasReportedUntil reports whether h will have no further record of the packets that had reached it by endTime.
+func (t *Tracer) hasReportedUntil(h *hop, endTime time.Duration) bool {
 	switch {
 	case h.isReleased || h.release != nil:
 		return true
@@ -123,8 +129,8 @@ func (t *Tracer) isDrained(h *hop) bool {
 	case h.status == nil:
 		return !h.isOnPath && h.getState(t.now) == pb.ArmState_unreachable
 	case h.status.GetState() != pb.ArmState_armed:
-		return time.Duration(h.status.GetRequestTime()) >= t.computeQuietTime()
+		return time.Duration(h.status.GetRequestTime()) >= endTime
 	}
 	watermarkTime, _ := h.epoch.WatermarkBounds()
-	return watermarkTime >= t.computeQuietTime()
+	return watermarkTime >= endTime
 }

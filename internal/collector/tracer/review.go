@@ -78,11 +78,15 @@ func (t *Tracer) refreshReview() {
 	case t.lossSignTime == unset:
 		return
 	}
-	if !t.hasReached(t.review.time + interval) {
-		return
+	if t.hasReached(t.review.time + interval) {
+		t.updateReview()
 	}
+}
+
+// updateReview judges the evidence now.
+func (t *Tracer) updateReview() {
 	t.summary = t.summarize(pb.EndCause_end_cause_unspecified)
-	t.review = review{time: t.now, hasBlindHop: hasBlindHop, samples: verdict.Analyze(t.summary).Samples}
+	t.review = review{time: t.now, hasBlindHop: t.review.hasBlindHop, samples: verdict.Analyze(t.summary).Samples}
 	for group := range t.review.listGroups {
 		// Only the fates are needed from here on, and the trails are the larger part.
 		group.Trail = nil

@@ -81,7 +81,7 @@ func (t *Tracer) chooseTotalLossLimit(o *origin, groups []verdict.Group) uint32 
 	if run.site.Kind == pb.SiteKind_before_hop && t.openHop(run.site.SwitchID).epoch.HasUnmarkedArrival(run.site.PreviousSwitchID, o.GetDirection()) {
 		return unlimited
 	}
-	if run.provenCount > 0 && run.finalPrefixCount >= totalLossPacketCount {
+	if run.provenCount > 0 && run.finalPrefixCount >= totalLossPacketCount && !t.awaitsLatePackets() {
 		t.stopMarking(pb.EndCause_total_loss)
 		return p.limit
 	}
