@@ -146,17 +146,22 @@ With these fixes, 2 of 100,000 further schedules failed (20,000 from seed 41,000
 | 42049979 | `mark_lost` is untrue | Unmarked packets crossed the link before it failed, and waited 8 s in the receiver's stalled datapath. Its counter then took them for new arrivals. | A counter leaves out the packets that reached the switch before it existed. |
 | 42060169 | false discovery packet in a cancelled trace | The evidence has no record of the first hop, so `firstMarkTime` comes from a later hop and is 1.4 s too late. A restart within that time passes for a first arming. | No packet is a discovery packet while the first hop has marked and none of its records is held. |
 
+## The second ten million
+
+On 8721e45, from seed 50,000,000, 7 schedules of 10,108,176 traces failed. They were of the kinds above, so the fixes had covered instances and not kinds. This time each
+claim was restated as what the evidence must cover. The checker is unchanged. The three attachment failures are in [attachment.md](attachment.md).
+
+| first seed | count | schedule | cause | rule |
+|---|---|---|---|---|
+| 50722989 | 2 | unmarked-burst-in-flight-at-link-failure | Six unmarked packets were on a slow link when it failed, and reached the new counter. A second driver had no earlier reading of the sender, so its estimate of the packets sent was 0. | An arrival counts toward `mark_lost` only if it came more than the transit bound after the first marked packet left. Earlier fixes had tuned the comparison and kept such packets in it. |
+| 50067679 | 1 | reply-status-outdated-at-deadline | The collector was paused until the deadline, and took a status from the reply sampler's first 0.6 s for its last. | `no_traffic` needs the status of a closed sampler. Otherwise the reason is `sample_incomplete`. |
+| 51319175 | 1 | restart-just-after-arming | A hop was armed 33 ms before the first mark and restarted 0.5 s later. The 50 ms tolerance made the packet a discovery packet, although the clocks were known to 1 ms. | The tolerance applies only where the clocks leave the order open. |
+
+Wrong guess: the last was taken for another late `firstMarkTime`. The conclusive share of 1,500 full-size schedules is 98.068% with and without the three rules.
+
+A denser generator (1 or 2 flows, 2 to 8 tracer faults, up to 3 node faults) was tried to make such failures frequent. It did not: 1 of its first 100,000 schedules failed.
+
 ## Left open
-
-The long run was repeated on 8721e45 from seed 50,000,000: 10,108,176 traces, and 7 failed schedules. They are of the kinds above, so those fixes did not cover
-each whole kind. None has been analyzed. The first of each kind is shrunk in `experiments/open-schedules`.
-
-| first seed | count | finding |
-|---|---|---|
-| 50125462 | 3 | Records are not attached. |
-| 50722989 | 2 | `mark_lost` is untrue. |
-| 50067679 | 1 | `no_traffic` is untrue for the replies. |
-| 51319175 | 1 | A false discovery packet. |
 
 - Overall `no_loss` is given when the forward sample used the cap before the reply sampler opened. The reply direction
   then says `sample_incomplete`.
