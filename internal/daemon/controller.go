@@ -144,7 +144,7 @@ func (p *controllerProcess) openStoreAndServe(ctx context.Context) error {
 	}
 	select {
 	case <-p.member.Ready():
-		return p.useStore(ctx, p.member.NewClient(), serve)
+		return p.useStore(ctx, p.member.NewClient(), p.member.NewWatchClient(), serve)
 	case <-ctx.Done():
 		return ctx.Err()
 	}

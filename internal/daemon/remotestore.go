@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
@@ -92,10 +93,10 @@ func (n *node) newRemoteClient() (*clientv3.Client, error) {
 	})
 }
 
-// useStore opens the store over client, calls use, and closes both.
-func (n *node) useStore(ctx context.Context, client *clientv3.Client, use func(*store.Store) error) error {
+// useStore opens the store over client, calls use, and closes both. watchClient is as in store.Options.
+func (n *node) useStore(ctx context.Context, client *clientv3.Client, watchClient etcdserverpb.WatchClient, use func(*store.Store) error) error {
 	defer client.Close()
-	opened, err := store.Open(ctx, client, store.Options{Logger: n.logger})
+	opened, err := store.Open(ctx, client, store.Options{Logger: n.logger, WatchClient: watchClient})
 	if err != nil {
 		return err
 	}
@@ -118,7 +119,7 @@ func (n *node) useRemoteStore(ctx context.Context, use func(*store.Store) error)
 		defer cancel()
 		discovery.Go(func() { n.discoverEndpoints(discoveryContext, client) })
 	}
-	return n.useStore(ctx, client, use)
+	return n.useStore(ctx, client, nil, use)
 }
 
 // discoverEndpoints adds the addresses that the voting controllers advertise to the endpoints of client, until ctx

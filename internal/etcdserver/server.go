@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -21,6 +22,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/proxy/grpcproxy/adapter"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
@@ -80,6 +82,11 @@ func (s *Server) WaitReason() string { return *s.waitReason.Load() }
 
 // NewClient returns a client that calls this member without a socket. Ready must be closed.
 func (s *Server) NewClient() *clientv3.Client { return v3client.New(s.getRunning().etcd) }
+
+// NewWatchClient is NewClient for the streams of watches.
+func (s *Server) NewWatchClient() etcdserverpb.WatchClient {
+	return adapter.WatchServerToWatchClient(v3rpc.NewWatchServer(s.getRunning().etcd))
+}
 
 // Run serves until ctx ends, when it returns nil, or until the member fails. A leader first hands
 // its leadership to another member.

@@ -25,3 +25,13 @@ func PutLosses(ctx context.Context, s *Store, lossCount int, period time.Duratio
 	}
 	return writer.flush()
 }
+
+// FollowWithProgressRequests follows an empty range, and requests progress without pause, until ctx ends.
+func FollowWithProgressRequests(ctx context.Context, s *Store) {
+	requests := make(chan struct{})
+	close(requests)
+	_ = s.follow(ctx, follower{ // The error is that of ctx.
+		keys: keyRange{start: "empty/", end: "empty0"}, progressRequests: requests,
+		load: func(context.Context, int64) error { return nil },
+	})
+}

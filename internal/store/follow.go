@@ -2,15 +2,12 @@ package store
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc/metadata"
 )
 
 // progressInterval is how often a live watch receives a response, so that silence means a stall.
@@ -81,15 +78,12 @@ func (s *Store) sendSnapshot(ctx context.Context, target follower) (revision int
 // sendChanges watches on route until that fails or is replaced. It returns the revision up to which target has all
 // changes, and whether another watch can resume from there.
 func (s *Store) sendChanges(ctx context.Context, route *route, target follower, revision int64) (int64, bool) {
-	// clientv3 gives watches with different metadata separate streams. On a shared one, a progress notification that
-	// was computed before this watch existed can reach it ahead of its events, and a resumption would skip those.
-	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, "hoptrace-watch-id", rand.Text()))
-	watcher := s.router.client.Watcher
-	if connection := route.endpoint.connection; connection != nil {
-		// A progress request that meets the end of its stream opens a new one, which only Close ends.
-		watcher = clientv3.NewWatchFromWatchClient(etcdserverpb.NewWatchClient(connection), s.router.client)
-		defer watcher.Close()
-	}
+	// Each watch has its own Watcher, and so its own stream. On a shared stream, a progress notification that was computed
+	// before this watch existed can reach it ahead of its events, and a resumption would skip those. Also, a progress
+	// request that meets the end of its stream opens a new one, which only Close ends.
+	watcher := clientv3.NewWatchFromWatchClient(route.endpoint.watchClient, s.router.client)
+	defer watcher.Close()
+	ctx, cancel := context.WithCancel(ctx)
 	var requester sync.WaitGroup
 	defer requester.Wait()
 	defer cancel()

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"testing"
 
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curiocloud/hoptrace/internal/store"
@@ -111,7 +110,7 @@ func TestRepeatedInventoryUpdateUndoesNoLaterChange(t *testing.T) {
 		"import": func(other *store.Store) { importInventory(t, other, "127.0.0.1:7003", 1) },
 	} {
 		server, client := storetest.StartServer(t, storetest.NewConfig(t))
-		other, lossyClient := storetest.Open(t, client), v3client.New(server.Server)
+		other, lossyClient := storetest.Open(t, client), storetest.NewClient(t, server)
 		var firstWrite sync.Once
 		// The first copy of the write is applied and its reply is lost. The change precedes the second copy.
 		storetest.RepeatWrites(lossyClient, func() { firstWrite.Do(func() { change(other) }) })

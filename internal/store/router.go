@@ -48,6 +48,7 @@ type endpoint struct {
 	address     string           // Empty for an in-process client.
 	connection  *grpc.ClientConn // Nil for an in-process client.
 	kv          clientv3.KV
+	watchClient etcdserverpb.WatchClient
 	maintenance clientv3.Maintenance
 }
 
@@ -80,14 +81,16 @@ type router struct {
 	latency time.Duration
 }
 
-func newRouter(client *clientv3.Client, logger *slog.Logger) (*router, error) {
+func newRouter(client *clientv3.Client, watchClient etcdserverpb.WatchClient, logger *slog.Logger) (*router, error) {
 	r := &router{client: client, logger: logger, endpoints: map[string]*endpoint{}}
-	first := &endpoint{kv: client.KV, maintenance: client.Maintenance}
+	first := &endpoint{kv: client.KV, watchClient: watchClient, maintenance: client.Maintenance}
 	if addresses := client.Endpoints(); len(addresses) > 0 {
 		var err error
 		if first, err = r.dialLocked(addresses[rand.IntN(len(addresses))]); err != nil {
 			return nil, err
 		}
+	} else if watchClient == nil {
+		return nil, errors.New("the store's client has no endpoints, and Options.WatchClient is nil")
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.setRouteLocked(first, 0)
@@ -117,6 +120,7 @@ func (r *router) dialLocked(address string) (*endpoint, error) {
 	r.endpoints[address] = &endpoint{
 		address: address, connection: connection,
 		kv:          clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(connection), r.client),
+		watchClient: etcdserverpb.NewWatchClient(connection),
 		maintenance: clientv3.NewMaintenanceFromMaintenanceClient(etcdserverpb.NewMaintenanceClient(connection), r.client),
 	}
 	return r.endpoints[address], nil
@@ -143,6 +147,12 @@ func (r *router) getNextEndpoint(previous *endpoint) *endpoint {
 	defer r.mutex.Unlock()
 	if len(addresses) == 0 || r.ctx.Err() != nil {
 		return previous
+	}
+	for address, member := range r.endpoints {
+		if member != r.route.endpoint && !slices.Contains(addresses, address) {
+			_ = member.connection.Close() // It would redial the removed member until the store is closed.
+			delete(r.endpoints, address)
+		}
 	}
 	next, err := r.dialLocked(addresses[(slices.Index(addresses, previous.address)+1)%len(addresses)])
 	if err != nil {

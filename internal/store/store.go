@@ -48,6 +48,8 @@ var (
 type Options struct {
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
+	// WatchClient opens watch streams. It is required with an in-process client, and otherwise unused.
+	WatchClient etcdserverpb.WatchClient
 }
 
 // Store is safe for concurrent use.
@@ -80,7 +82,7 @@ type Store struct {
 // endpoints, the Store dials each of them separately. The caller closes client after the Store.
 func Open(ctx context.Context, client *clientv3.Client, options Options) (*Store, error) {
 	logger := cmp.Or(options.Logger, slog.Default())
-	router, err := newRouter(client, logger)
+	router, err := newRouter(client, options.WatchClient, logger)
 	if err != nil {
 		return nil, err
 	}

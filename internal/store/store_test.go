@@ -35,7 +35,8 @@ func TestOpenRefusesAnotherFormat(t *testing.T) {
 	_, client := storetest.StartServer(t, storetest.NewConfig(t))
 	_, err := client.Put(t.Context(), "hoptrace/format", "3")
 	requireNoError(t, err)
-	if _, err := store.Open(t.Context(), client, store.Options{}); !errors.Is(err, store.ErrUnsupportedFormat) {
+	options := store.Options{WatchClient: client.Watcher.(*storetest.InProcessWatcher).WatchClient}
+	if _, err := store.Open(t.Context(), client, options); !errors.Is(err, store.ErrUnsupportedFormat) {
 		t.Errorf("error = %v, expected ErrUnsupportedFormat", err)
 	}
 }

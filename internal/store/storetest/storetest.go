@@ -8,9 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/proxy/grpcproxy/adapter"
 	"go.uber.org/zap"
 
 	"github.com/curiocloud/hoptrace/internal/store"
@@ -46,9 +49,21 @@ func StartServer(t testing.TB, config *embed.Config) (*embed.Etcd, *clientv3.Cli
 	case <-time.After(Timeout):
 		t.Fatalf("etcd is not ready after %s", Timeout)
 	}
+	return server, NewClient(t, server)
+}
+
+// InProcessWatcher is the Watcher of a client from NewClient. Open passes its WatchClient to the store.
+type InProcessWatcher struct {
+	clientv3.Watcher
+	WatchClient etcdserverpb.WatchClient
+}
+
+// NewClient returns an in-process client of server, which is closed when the test ends.
+func NewClient(t testing.TB, server *embed.Etcd) *clientv3.Client {
 	client := v3client.New(server.Server)
+	client.Watcher = &InProcessWatcher{client.Watcher, adapter.WatchServerToWatchClient(v3rpc.NewWatchServer(server.Server))}
 	t.Cleanup(func() { _ = client.Close() }) // Close returns the error of the client's own cancelled context.
-	return server, client
+	return client
 }
 
 // Open returns a store that is closed when the test ends.
@@ -56,7 +71,11 @@ func Open(t testing.TB, client *clientv3.Client) *store.Store {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
 	defer cancel()
-	opened, err := store.Open(ctx, client, store.Options{Logger: slog.New(slog.DiscardHandler)})
+	options := store.Options{Logger: slog.New(slog.DiscardHandler)}
+	if watcher, isInProcess := client.Watcher.(*InProcessWatcher); isInProcess {
+		options.WatchClient = watcher.WatchClient
+	}
+	opened, err := store.Open(ctx, client, options)
 	if err != nil {
 		t.Fatal(err)
 	}
