@@ -16,13 +16,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/curiocloud/hoptrace/internal/collector/tracer"
 	"github.com/curiocloud/hoptrace/internal/store"
 	"github.com/curiocloud/hoptrace/mark"
 )
-
-// minTakeoverTime is the least time that a collector gives a trace that it first sees before any grant, whatever the wall clocks say.
-const minTakeoverTime = 15 * time.Second
 
 // Config configures a Collector.
 type Config struct {
@@ -133,7 +129,7 @@ func (c *Collector) applyTraceChange(tag mark.Tag, stored *store.ActiveTrace) {
 		return
 	}
 	if active == nil {
-		active = &activeTrace{submitTime: c.now() - estimateAge(stored)}
+		active = &activeTrace{submitTime: c.now() - estimateAge(stored, time.Now())}
 		c.traces[tag] = active
 	}
 	active.stored = stored
@@ -141,20 +137,6 @@ func (c *Collector) applyTraceChange(tag mark.Tag, stored *store.ActiveTrace) {
 		active.driver.handleState(stored.State, stored.Version)
 	}
 	c.reconcileOwnership(tag, active)
-}
-
-// estimateAge returns the age of a trace that this collector sees for the first time. The wall clock only chooses
-// within the bounds that the stored age gives, so a wrong clock cannot cut a trace short by more than their width.
-func estimateAge(stored *store.ActiveTrace) time.Duration {
-	if !stored.IsFromSnapshot && len(stored.State.GetSwitchIds()) == 0 {
-		return 0
-	}
-	storedAge := time.Duration(stored.State.GetAge())
-	age := min(max(time.Since(stored.Plan.GetSubmitTime().AsTime()), storedAge), storedAge+tracer.MaxWriteInterval)
-	if len(stored.State.GetGrants()) > 0 {
-		return age
-	}
-	return max(0, min(age, stored.Plan.GetDeadline().AsDuration()-minTakeoverTime))
 }
 
 func (c *Collector) applyMembership(liveNames []string) {

@@ -97,6 +97,7 @@ func (d *driver) performActions() {
 		l.enqueue(d, request.Message)
 	}
 	if actions.Update != nil {
+		stampSubmitTime(actions.Update.GetState(), time.Now())
 		c.startTask(func() { d.writeUpdate(actions.Update, actions.ExpectedVersion) })
 	}
 	if actions.LookupNIC {

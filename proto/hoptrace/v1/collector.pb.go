@@ -391,9 +391,11 @@ type TraceState struct {
 	// Those of switch_ids that are known to be on the path. The others are hints.
 	PathSwitchIds []string `protobuf:"bytes,8,rep,name=path_switch_ids,json=pathSwitchIds,proto3" json:"path_switch_ids,omitempty"`
 	// The time since submission at this write, in nanoseconds on the writer's monotonic clock.
-	Age           int64 `protobuf:"varint,9,opt,name=age,proto3" json:"age,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Age int64 `protobuf:"varint,9,opt,name=age,proto3" json:"age,omitempty"`
+	// The writer's wall clock at this write, less age. It differs from TracePlan.submit_time if the wall clocks disagree.
+	WriterSubmitTime *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=writer_submit_time,json=writerSubmitTime,proto3" json:"writer_submit_time,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TraceState) Reset() {
@@ -487,6 +489,13 @@ func (x *TraceState) GetAge() int64 {
 		return x.Age
 	}
 	return 0
+}
+
+func (x *TraceState) GetWriterSubmitTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.WriterSubmitTime
+	}
+	return nil
 }
 
 type StoredRecords struct {
@@ -713,7 +722,7 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\rtransit_bound\x18\v \x01(\v2\x19.google.protobuf.DurationR\ftransitBound\x12F\n" +
 	"\x11attachment_period\x18\f \x01(\v2\x19.google.protobuf.DurationR\x10attachmentPeriod\x12#\n" +
 	"\rtrace_replies\x18\r \x01(\bR\ftraceReplies\x12\x14\n" +
-	"\x05probe\x18\x0e \x01(\bR\x05probe\"\x94\x03\n" +
+	"\x05probe\x18\x0e \x01(\bR\x05probe\"\xde\x03\n" +
 	"\n" +
 	"TraceState\x128\n" +
 	"\radded_origins\x18\x01 \x03(\v2\x13.hoptrace.v1.OriginR\faddedOrigins\x12*\n" +
@@ -725,7 +734,9 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\adecided\x18\x06 \x01(\bR\adecided\x12A\n" +
 	"\x0estored_records\x18\a \x03(\v2\x1a.hoptrace.v1.StoredRecordsR\rstoredRecords\x12&\n" +
 	"\x0fpath_switch_ids\x18\b \x03(\tR\rpathSwitchIds\x12\x10\n" +
-	"\x03age\x18\t \x01(\x03R\x03age\"t\n" +
+	"\x03age\x18\t \x01(\x03R\x03age\x12H\n" +
+	"\x12writer_submit_time\x18\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\x10writerSubmitTime\"t\n" +
 	"\rStoredRecords\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x120\n" +
@@ -796,19 +807,20 @@ var file_hoptrace_v1_collector_proto_depIdxs = []int32{
 	13, // 10: hoptrace.v1.TraceState.grants:type_name -> hoptrace.v1.Grant
 	14, // 11: hoptrace.v1.TraceState.requested_end:type_name -> hoptrace.v1.EndCause
 	6,  // 12: hoptrace.v1.TraceState.stored_records:type_name -> hoptrace.v1.StoredRecords
-	15, // 13: hoptrace.v1.StoredRecords.sequences:type_name -> hoptrace.v1.Range
-	16, // 14: hoptrace.v1.LateRecords.batch:type_name -> hoptrace.v1.RecordBatch
-	5,  // 15: hoptrace.v1.TraceUpdate.state:type_name -> hoptrace.v1.TraceState
-	17, // 16: hoptrace.v1.TraceUpdate.verdict:type_name -> hoptrace.v1.Verdict
-	18, // 17: hoptrace.v1.TraceUpdate.evidence:type_name -> hoptrace.v1.Evidence
-	7,  // 18: hoptrace.v1.TraceUpdate.late_records:type_name -> hoptrace.v1.LateRecords
-	1,  // 19: hoptrace.v1.CollectorService.GetProgress:input_type -> hoptrace.v1.GetProgressRequest
-	2,  // 20: hoptrace.v1.CollectorService.GetProgress:output_type -> hoptrace.v1.GetProgressResponse
-	20, // [20:21] is the sub-list for method output_type
-	19, // [19:20] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	10, // 13: hoptrace.v1.TraceState.writer_submit_time:type_name -> google.protobuf.Timestamp
+	15, // 14: hoptrace.v1.StoredRecords.sequences:type_name -> hoptrace.v1.Range
+	16, // 15: hoptrace.v1.LateRecords.batch:type_name -> hoptrace.v1.RecordBatch
+	5,  // 16: hoptrace.v1.TraceUpdate.state:type_name -> hoptrace.v1.TraceState
+	17, // 17: hoptrace.v1.TraceUpdate.verdict:type_name -> hoptrace.v1.Verdict
+	18, // 18: hoptrace.v1.TraceUpdate.evidence:type_name -> hoptrace.v1.Evidence
+	7,  // 19: hoptrace.v1.TraceUpdate.late_records:type_name -> hoptrace.v1.LateRecords
+	1,  // 20: hoptrace.v1.CollectorService.GetProgress:input_type -> hoptrace.v1.GetProgressRequest
+	2,  // 21: hoptrace.v1.CollectorService.GetProgress:output_type -> hoptrace.v1.GetProgressResponse
+	21, // [21:22] is the sub-list for method output_type
+	20, // [20:21] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_collector_proto_init() }
