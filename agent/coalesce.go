@@ -44,14 +44,14 @@ type coalescingConn struct {
 	isCoalescing, hasReceived bool
 }
 
-// coalesceReads returns connection itself unless it is a TCP connection, with or without TLS.
+// coalesceReads returns connection itself unless it has a socket, with or without TLS.
 func coalesceReads(connection net.Conn) net.Conn {
 	transport := connection
 	if secured, isTLS := connection.(tlsConnection); isTLS {
 		transport = secured.NetConn()
 	}
-	if tcp, isTCP := transport.(*net.TCPConn); isTCP {
-		if socket, err := tcp.SyscallConn(); err == nil {
+	if owner, isSocket := transport.(syscall.Conn); isSocket {
+		if socket, err := owner.SyscallConn(); err == nil {
 			return &coalescingConn{Conn: connection, socket: socket, limiter: newWakeLimiter()}
 		}
 	}

@@ -50,8 +50,15 @@ token would lock out the operator. The valid lines take effect and the error is 
 | A PEM block in `ca.pem` | Rejected. etcd parses every block of that file as a certificate. |
 | **A line of text in `ca.pem`, with the key's hash** | Chosen. Nodes already reload that file, and `certs renew` distributes it. |
 
-A check in the handshake alone would leave a thief's open connection working. Servers check again at a read or write, once for each reload.
-In a cluster of six containers, a revoked collector was gone from the status at the first look, after 5 s.
+A check in the handshake alone would leave the open connections of a stolen key working.
+
+| option for open connections | result |
+|---|---|
+| Check at each read and write, once for each reload | Built first. An idle connection stayed open, and a collector's listener and its connections to agents had no check. In a cluster of six containers, a revoked collector was gone from the status at the first look, after 5 s |
+| A timer for each connection | Rejected unbuilt: a collector has up to 40,000 |
+| **One timer for each node, with callbacks by key** | Chosen. It runs only while a connection is open, and looks up the few revoked keys. It reloads the three files once a second, as a busy connection did before. The transport is closed below TLS, so that the closing cannot block and `net/http` still sees a `*tls.Conn` |
+
+Connections that a node has opened to a revoked controller, and a controller's to a revoked collector, are not closed. The first needs a new authority anyway, and the second carries only progress.
 
 ## A collector's access to the store
 

@@ -24,8 +24,8 @@ func LoadServer(certificateDirectory, switchID string) (*Server, error) {
 	return &Server{credentials}, nil
 }
 
-// Listen listens on the TCP address, and accepts only collectors. An open connection fails when its collector's key
-// is revoked.
+// Listen listens on the TCP address, and accepts only collectors. An open connection is closed within a second of the
+// revocation of its collector's key.
 func (s *Server) Listen(address string) (net.Listener, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {

@@ -3,6 +3,7 @@ package agenttls
 import (
 	"crypto/tls"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/curiocloud/hoptrace/internal/pki"
@@ -32,6 +33,10 @@ func TestServerChecksSwitchIDAndAcceptsOnlyCollectors(t *testing.T) {
 	defer listener.Close()
 	go func() {
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			// The agent sets socket options through this interface.
+			if _, err := connection.(*tls.Conn).NetConn().(syscall.Conn).SyscallConn(); err != nil {
+				t.Error(err)
+			}
 			_, _ = connection.Write([]byte{1})
 			connection.Close()
 		}

@@ -5,6 +5,7 @@ package collector
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"log/slog"
 	"net"
 	"runtime"
@@ -29,8 +30,10 @@ type Config struct {
 	Dialer  *net.Dialer
 	// BuildAgentTLSConfig returns the configuration that authenticates the agent of switchID.
 	BuildAgentTLSConfig func(switchID string) *tls.Config
-	Logger              *slog.Logger
-	Registerer          prometheus.Registerer
+	// AfterRevocation is pki.Credentials.AfterRevocation.
+	AfterRevocation func(certificate *x509.Certificate, callback func()) (stop func())
+	Logger          *slog.Logger
+	Registerer      prometheus.Registerer
 }
 
 // Collector drives its share of the active traces.

@@ -33,6 +33,7 @@ var (
 	errUnknownSwitch = errors.New("the inventory has no such switch")
 	errNoAnswer      = fmt.Errorf("no answer within %s: %w", linkTimeout, os.ErrDeadlineExceeded)
 	errWriteTimeout  = fmt.Errorf("the switch did not read a request within %s", linkTimeout)
+	errRevokedAgent  = errors.New("the key of the switch is revoked")
 	errClosedByPeer  = errors.New("the switch closed the connection")
 )
 
@@ -44,9 +45,11 @@ type link struct {
 	drivers   map[mark.Tag]*driver
 	// connection is nil while the link is down.
 	connection *connection
-	isDialing  bool
-	queue      []*pb.CollectorMessage
-	received   []*pb.AgentMessage
+	// stopMonitoring ends the monitoring of the key of connection's agent.
+	stopMonitoring func()
+	isDialing      bool
+	queue          []*pb.CollectorMessage
+	received       []*pb.AgentMessage
 	// failure is an error of the connection that the drivers have not been told yet.
 	failure error
 	// isArmedAhead is set while the connection is up and its latest status showed a live standing rule.
@@ -233,9 +236,24 @@ func (l *link) startDial() {
 			if l.isDialing, l.connection, l.failure = false, dialled, err; err == nil {
 				c.metrics.dials.Inc()
 				c.metrics.connections.Inc()
+				l.monitorRevocation(dialled)
 				l.failure = c.poller.add(dialled.socket.descriptor, l)
 			}
 			c.loop.changedLinks.add(l)
+		})
+	})
+}
+
+// monitorRevocation fails dialled when the key of its agent is revoked.
+func (l *link) monitorRevocation(dialled *connection) {
+	c := l.collector
+	l.stopMonitoring = c.config.AfterRevocation(dialled.secured.ConnectionState().PeerCertificates[0], func() {
+		c.loop.post(func() {
+			if l.connection == dialled {
+				l.failure = errRevokedAgent
+				l.reportFailure()
+				c.loop.changedLinks.add(l)
+			}
 		})
 	})
 }
@@ -253,6 +271,7 @@ func (c *Collector) dialAgent(switchID string) (*connection, error) {
 func (l *link) disconnect() {
 	if l.connection != nil {
 		l.collector.poller.remove(l.connection.socket.descriptor)
+		l.stopMonitoring()
 		l.connection.close()
 		l.connection = nil
 		l.collector.metrics.connections.Dec()

@@ -10,15 +10,27 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc/connectivity"
 
+	"github.com/curiocloud/hoptrace/agent/agenttls"
+	"github.com/curiocloud/hoptrace/agent/wire"
 	"github.com/curiocloud/hoptrace/internal/pki"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 	"github.com/curiocloud/hoptrace/proto/hoptrace/v1/hoptracev1connect"
 )
+
+// revokeKey revokes the key in directory, and gives the new ca.pem to node.
+func (c *testCluster) revokeKey(directory string, node *testNode) {
+	c.run("certs revoke --ca-directory ca " + directory)
+	bundle, err := os.ReadFile(c.getPath("ca/ca.pem"))
+	check(c.t, err)
+	c.writeFile(node.name+"/ca.pem", string(bundle))
+}
 
 func TestCollectorHasLimitedAccessUntilItIsRevoked(t *testing.T) {
 	t.Parallel()
@@ -70,17 +82,9 @@ func TestCollectorHasLimitedAccessUntilItIsRevoked(t *testing.T) {
 	}
 	expectDenial("take a snapshot", err)
 
-	cluster.run("certs revoke --ca-directory ca k0")
+	cluster.revokeKey("k0", controller)
 	cluster.expectFailure("certs renew --ca-directory ca k0", "its key is revoked")
-	bundle, err := os.ReadFile(cluster.getPath("ca/ca.pem"))
-	check(t, err)
-	cluster.writeFile(controller.name+"/ca.pem", string(bundle))
-	waitUntil(t, "the open connection has ended", func() bool {
-		attemptContext, cancelAttempt := context.WithTimeout(ctx, testTimeout/20)
-		defer cancelAttempt()
-		_, err = client.Get(attemptContext, "hoptrace/format")
-		return err != nil && client.ActiveConnection().GetState() != connectivity.Ready
-	})
+	waitUntil(t, "the idle connection has ended", func() bool { return client.ActiveConnection().GetState() != connectivity.Ready })
 	waitUntil(t, "the controller logs why it refuses the next connection", func() bool {
 		client.ActiveConnection().Connect()
 		log, err := os.ReadFile(cluster.getPath(controller.name + ".log"))
@@ -93,6 +97,45 @@ func TestCollectorHasLimitedAccessUntilItIsRevoked(t *testing.T) {
 	check(t, os.RemoveAll(cluster.getPath("k0")))
 	cluster.startCollector("--store-endpoints", cluster.joinAddresses(7001))
 	cluster.waitForOutput("get -o json "+cluster.submitTrace(), "hop_unreachable")
+}
+
+func TestCollectorClosesTheConnectionsOfRevokedKeys(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 1)
+	collector := cluster.startCollector("--store-endpoints", cluster.joinAddresses(7001))
+	cluster.importInventory()
+
+	cluster.defineNode("controller", "stolen")
+	credentials, err := pki.LoadCredentials(cluster.getPath("stolen"), pki.RoleController)
+	check(t, err)
+	connection, err := tls.Dial("tcp", collector.host+":7444", credentials.ClientConfig(pki.Identity{Role: pki.RoleCollector}))
+	check(t, err)
+	defer connection.Close()
+	// After a request, the server keeps an idle connection for longer than testTimeout.
+	_, err = io.WriteString(connection, "GET / HTTP/1.1\r\nHost: collector\r\n\r\n")
+	check(t, errors.Join(err, connection.SetDeadline(time.Now().Add(testTimeout))))
+	_, err = connection.Read(make([]byte, 1))
+	check(t, err)
+	cluster.revokeKey("stolen", collector)
+	if _, err := io.Copy(io.Discard, connection); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the idle connection of a revoked controller stayed open")
+	}
+
+	cluster.run("certs issue --ca-directory ca --role agent --name hv-1 --output-directory hv-1")
+	server, err := agenttls.LoadServer(cluster.getPath("hv-1"), "hv-1")
+	check(t, err)
+	listener, err := server.Listen(cluster.controllers[0].host + ":7009")
+	check(t, err)
+	defer listener.Close()
+	cluster.run("trace --vm vm-1 --deadline 10m --no-wait --flow", "tcp 10.0.1.5:51514 -> 10.0.2.9:443")
+	connectionToAgent, err := listener.Accept()
+	check(t, err)
+	defer connectionToAgent.Close()
+	agentEnd := wire.NewConn(connectionToAgent)
+	check(t, agentEnd.Receive(&pb.CollectorMessage{}))
+	cluster.revokeKey("hv-1", collector)
+	// The messages keep the collector from ending the connection for its silence.
+	waitUntil(t, "the collector has closed its connection to the revoked agent", func() bool { return agentEnd.Send(&pb.AgentMessage{}) != nil })
 }
 
 func TestEndlessRequestBodyIsRefused(t *testing.T) {

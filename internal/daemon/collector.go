@@ -60,6 +60,7 @@ func serveCollector(ctx context.Context, node *node, options *collectorOptions, 
 		Store:               opened,
 		Dialer:              node.dialer,
 		BuildAgentTLSConfig: node.credentials.AgentClientConfig,
+		AfterRevocation:     node.credentials.AfterRevocation,
 		Logger:              node.logger,
 		Registerer:          node.registry,
 	})

@@ -116,10 +116,9 @@ func newLogger(levelName, format string, output io.Writer) (*slog.Logger, error)
 	}
 }
 
-func newHTTPServer(handler http.Handler, tlsConfig *tls.Config, logger *slog.Logger) *http.Server {
+func newHTTPServer(handler http.Handler, logger *slog.Logger) *http.Server {
 	return &http.Server{
 		Handler:           handler,
-		TLSConfig:         tlsConfig,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       requestReadTimeout,
 		IdleTimeout:       2 * time.Minute,
@@ -138,15 +137,13 @@ func (n *node) serveHTTP(ctx context.Context, flagName, address string, tlsConfi
 	if err != nil {
 		return fmt.Errorf("--%s is %q: %w", flagName, address, err)
 	}
-	server := newHTTPServer(handler, tlsConfig, n.logger)
+	if tlsConfig != nil {
+		tlsConfig.NextProtos = []string{"h2", "http/1.1"}
+		listener = n.credentials.NewListener(listener, tlsConfig)
+	}
+	server := newHTTPServer(handler, n.logger)
 	served := make(chan error, 1)
-	go func() {
-		if tlsConfig == nil {
-			served <- server.Serve(listener)
-		} else {
-			served <- server.ServeTLS(listener, "", "")
-		}
-	}()
+	go func() { served <- server.Serve(listener) }()
 	select {
 	case err := <-served:
 		return fmt.Errorf("serve --%s %s: %w", flagName, address, err)

@@ -44,7 +44,7 @@ func TestReadDeadlineEndsStalledBodiesButNotLongWaits(t *testing.T) {
 			t.Parallel()
 			_, handler := hoptracev1connect.NewTraceServiceHandler(slowService{})
 			server := httptest.NewUnstartedServer(nil)
-			server.Config, server.EnableHTTP2 = newHTTPServer(handler, nil, slog.New(slog.DiscardHandler)), isHTTP2
+			server.Config, server.EnableHTTP2 = newHTTPServer(handler, slog.New(slog.DiscardHandler)), isHTTP2
 			server.Config.ReadTimeout /= timeoutDivisor
 			server.StartTLS()
 			defer server.Close()

@@ -42,14 +42,15 @@ func (a clientAuthenticator) ServerHandshake(rawConnection net.Conn) (net.Conn, 
 	config := a.node.ServerConfig(pki.RoleController, pki.RoleCollector)
 	config.NextProtos = []string{"h2"}
 	connection := a.node.NewServerConnection(rawConnection, config)
-	if err := connection.Handshake(); err != nil { // gRPC sets a deadline, and closes rawConnection after an error.
+	if err := connection.Handshake(); err != nil { // gRPC sets a deadline.
+		_ = connection.Close()       // The connection is being discarded.
 		if !errors.Is(err, io.EOF) { // A check of the port is no failure.
 			a.logger.Warn("a TLS handshake at the store address failed", "client_address", rawConnection.RemoteAddr().String(), "error", err)
 		}
 		return nil, nil, err
 	}
 	identity, err := pki.ParseIdentity(connection.ConnectionState().PeerCertificates[0])
-	return connection, clientInfo{identity}, err
+	return connection, clientInfo{identity}, err // The handshake has parsed it before, so err is nil.
 }
 
 // authorizeCall lets a controller call every method. txn is nil unless method is Txn.

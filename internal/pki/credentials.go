@@ -33,6 +33,8 @@ type Credentials struct {
 	reloadMutex sync.Mutex // Guards loadTime and loadError.
 	loadTime    time.Time
 	loadError   string
+
+	monitor revocationMonitor
 }
 
 // LoadCredentials reads a node directory, whose certificate must state expectedRole. Renewed files
@@ -93,14 +95,15 @@ func (c *Credentials) WriteDirectory(directory string) error {
 func (c *Credentials) getMaterial() *keyMaterial {
 	if c.directory != "" && c.reloadMutex.TryLock() {
 		defer c.reloadMutex.Unlock()
-		if time.Since(c.loadTime) >= reloadInterval {
-			c.reloadLocked()
-		}
+		c.reloadIfDueLocked()
 	}
 	return c.current.Load()
 }
 
-func (c *Credentials) reloadLocked() {
+func (c *Credentials) reloadIfDueLocked() {
+	if time.Since(c.loadTime) < reloadInterval {
+		return
+	}
 	c.loadTime = time.Now()
 	material, identity, err := loadKeyMaterial(c.directory)
 	if err == nil && identity != c.identity {

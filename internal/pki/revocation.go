@@ -2,16 +2,13 @@ package pki
 
 import (
 	"crypto/sha256"
-	"crypto/tls"
 	"crypto/x509"
 	"encoding/hex"
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"net"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 
 	"github.com/curiocloud/hoptrace/internal/atomicfile"
 )
@@ -76,67 +73,4 @@ func Revoke(authorityDirectory, nodeDirectory string) (Identity, error) {
 	}
 	bundle := fmt.Appendf(nil, "%s\n%s%s %s\n", strings.TrimSpace(string(authority.trusted.encoded)), revocationPrefix, formatKeyHash(certificate), identity)
 	return identity, atomicfile.WriteBytes(filepath.Join(authorityDirectory, AuthorityFile), bundle, 0o644)
-}
-
-// Connection is a server's TLS connection that fails once the client's key is revoked, at its next Read or Write.
-type Connection struct {
-	*tls.Conn
-	credentials *Credentials
-	// checkedBundle is the latest version of ca.pem that does not revoke the client.
-	checkedBundle atomic.Pointer[trustBundle]
-}
-
-// NewServerConnection is tls.Server for a config from c.
-func (c *Credentials) NewServerConnection(connection net.Conn, config *tls.Config) *Connection {
-	return &Connection{Conn: tls.Server(connection, config), credentials: c}
-}
-
-func (c *Connection) checkRevocation() error {
-	trusted := c.credentials.getMaterial().trusted
-	if len(trusted.revokedKeys) == 0 || trusted == c.checkedBundle.Load() {
-		return nil
-	}
-	chain := c.ConnectionState().PeerCertificates
-	if len(chain) == 0 { // The handshake has yet to make the same check.
-		return nil
-	}
-	err := trusted.checkRevocation(chain[0])
-	if err == nil {
-		c.checkedBundle.Store(trusted)
-	}
-	return err
-}
-
-func (c *Connection) Read(buffer []byte) (int, error) {
-	byteCount, err := c.Conn.Read(buffer)
-	if revocationError := c.checkRevocation(); revocationError != nil {
-		return 0, revocationError
-	}
-	return byteCount, err
-}
-
-func (c *Connection) Write(content []byte) (int, error) {
-	if err := c.checkRevocation(); err != nil {
-		return 0, err
-	}
-	return c.Conn.Write(content)
-}
-
-// NewListener is tls.NewListener for a config from c. It accepts values of type *Connection.
-func (c *Credentials) NewListener(inner net.Listener, config *tls.Config) net.Listener {
-	return listener{inner, c, config}
-}
-
-type listener struct {
-	net.Listener
-	credentials *Credentials
-	config      *tls.Config
-}
-
-func (l listener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return l.credentials.NewServerConnection(connection, l.config), nil
 }

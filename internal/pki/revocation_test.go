@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,17 +26,21 @@ func TestRevocationRefusesNewAndOpenConnections(t *testing.T) {
 		}
 		agent, revokedAgent := createNode(RoleAgent, "hv-1"), createNode(RoleAgent, "hv-1")
 		collector, revokedCollector := createNode(RoleCollector, "k"), createNode(RoleCollector, "k")
-		connect := func(client *Credentials) *Connection {
+		// connect leaves an idle connection, and returns a flag that is set when the client sees its end.
+		connect := func(client *Credentials) (serverEnd *tls.Conn, isClosed *atomic.Bool) {
 			clientPipe, serverPipe := net.Pipe()
-			t.Cleanup(func() { serverPipe.Close() })
-			clientEnd := tls.Client(clientPipe, client.AgentClientConfig("hv-1"))
-			go func() { _, _ = io.Copy(clientEnd, clientEnd) }()
-			serverEnd := agent.NewServerConnection(serverPipe, agent.AgentServerConfig())
-			_, err := serverEnd.Write([]byte{1})
-			check(t, err)
-			return serverEnd
+			isClosed = &atomic.Bool{}
+			go func() {
+				_, _ = io.Copy(io.Discard, tls.Client(clientPipe, client.AgentClientConfig("hv-1")))
+				isClosed.Store(true)
+			}()
+			serverEnd = agent.NewServerConnection(serverPipe, agent.AgentServerConfig())
+			check(t, serverEnd.Handshake())
+			return serverEnd, isClosed
 		}
-		connections := map[string]*Connection{"": connect(collector), "is revoked": connect(revokedCollector)}
+		validConnection, isValidClosed := connect(collector)
+		_, isRevokedClosed := connect(revokedCollector)
+		time.Sleep(reloadInterval * 5 / 2)
 
 		for _, node := range []*Credentials{revokedAgent, revokedCollector, revokedCollector} {
 			_, err := Revoke(authorityDirectory, node.Directory())
@@ -51,13 +56,18 @@ func TestRevocationRefusesNewAndOpenConnections(t *testing.T) {
 			expectResult(t, "renewal", err, expectedError)
 		}
 		time.Sleep(reloadInterval)
+		synctest.Wait()
 
-		for expectedError, connection := range connections {
-			_, err = connection.Read(make([]byte, 1))
-			expectResult(t, "read", err, expectedError)
-			_, err = connection.Write([]byte{2})
-			expectResult(t, "write", err, expectedError)
+		if isValidClosed.Load() || !isRevokedClosed.Load() {
+			t.Errorf("closed = %t with a valid key and %t with a revoked one, expected false and true", isValidClosed.Load(), isRevokedClosed.Load())
 		}
+		check(t, validConnection.Close())
+		time.Sleep(reloadInterval)
+		agent.monitor.mutex.Lock()
+		if len(agent.monitor.callbacksByKey) != 0 || agent.monitor.isScheduled {
+			t.Errorf("without connections, %d keys are monitored and isScheduled is %t", len(agent.monitor.callbacksByKey), agent.monitor.isScheduled)
+		}
+		agent.monitor.mutex.Unlock()
 		expectResult(t, "valid keys", runHandshake(collector.AgentClientConfig("hv-1"), agent.AgentServerConfig()), "")
 		expectResult(t, "revoked client", runHandshake(revokedCollector.AgentClientConfig("hv-1"), agent.AgentServerConfig()), "is revoked")
 		expectResult(t, "revoked server", runHandshake(collector.AgentClientConfig("hv-1"), revokedAgent.AgentServerConfig()), "is revoked")
