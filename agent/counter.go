@@ -62,7 +62,7 @@ func (t *trace) findOrCreateCounter(request *pb.Counter) *counter {
 			// A counter that omits a flow would report false silence.
 			return nil
 		}
-		c.entries = append(c.entries, flowEntry{matchState: &matchState{}, selector: tuple.Selector(), network: tuple.Network, counter: c})
+		c.entries = append(c.entries, flowEntry{selector: tuple.Selector(), network: tuple.Network, counter: c})
 		c.installation.rule.Flows = append(c.installation.rule.Flows, tuple)
 	}
 	t.counters = append(t.counters, c)
@@ -87,9 +87,8 @@ func (a *Agent) countPacket(peer string, sent bool, packet *Packet) {
 // countMatches leaves out a packet that had reached the switch before the counter existed, and has waited since.
 func (a *Agent) countMatches(view *flowView, peer string, sent bool, packet *Packet) {
 	tuple := &packet.Flow
-	for slot, state := range view.findMatches(0, tuple) {
-		entry := view.findEntry(slot, state, 0, tuple)
-		if entry != nil && entry.network == tuple.Network && entry.counter.sent == sent && entry.counter.peer == peer &&
+	for entry := range view.findEntries(0, tuple) {
+		if entry.network == tuple.Network && entry.counter.sent == sent && entry.counter.peer == peer &&
 			(sent || packet.ReceiveDelay < receiveDelayThreshold || a.now()-packet.ReceiveDelay+receiveDelayThreshold >= entry.counter.startTime) {
 			entry.counter.packetCount.Add(1)
 		}

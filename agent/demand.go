@@ -47,17 +47,12 @@ func (a *Agent) setAwaitingDemand(s *sampler, isWaiting bool) {
 		a.demand.waitingCount--
 	}
 	if s.demand.isWaiting = isWaiting; isWaiting {
-		s.nextCheckCount.Store(s.matchedCountAtMark.Load())
 		// A packet that is counted after this check sees awaitingDemand.
-		if s.eligibleTime.Store(int64(awaitingDemand)); s.hasMatchedSinceMark() {
+		if s.setEligibleTime(awaitingDemand); s.countSinceMark() > 0 {
 			a.reportDemand(s)
 		}
 		a.scheduleDemandPoll()
 	}
-}
-
-func (s *sampler) hasMatchedSinceMark() bool {
-	return uint32(s.matchedCount.Load()) != s.matchedCountAtMark.Load()
 }
 
 func (a *Agent) scheduleDemandPoll() {

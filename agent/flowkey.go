@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"math"
 	"math/bits"
 	"net/netip"
 	"unsafe"
@@ -8,59 +9,78 @@ import (
 	"github.com/curiocloud/hoptrace/flow"
 )
 
+const firstMixConstant, secondMixConstant = 0xA0761D6478BD642F, 0xE7037ED1A0B428DB
+
 // shape is the set of tuple fields that a selector gives exactly, as a mask for each. A lookup hashes the packet once
 // for each shape in use.
 type shape struct {
-	source, destination, sourcePort, destinationPort uint64
-	// salt tells a port of 0 from a port that is left out.
+	source, destination, ports uint64
+	// salt tells a field of 0 from a field that is left out.
 	salt uint64
 }
 
-func findShape(selector *flow.Selector) (exact shape) {
+func findShape(selector *flow.Selector) shape {
+	exact := shape{ports: math.MaxUint32 << 16}
 	if selector.Source.IsSingleIP() {
-		exact.source = ^uint64(0)
+		exact.source = math.MaxUint64
 	}
 	if selector.Destination.IsSingleIP() {
-		exact.destination = ^uint64(0)
+		exact.destination = math.MaxUint64
 	}
 	if selector.SourcePort != 0 {
-		exact.sourcePort = 0xFFFF
+		exact.ports |= math.MaxUint16
 	}
 	if selector.DestinationPort != 0 {
-		exact.destinationPort = 0xFFFF
+		exact.ports |= math.MaxUint16 << 48
 	}
-	exact.salt = exact.sourcePort<<32 | exact.destinationPort<<48
+	exact.salt = mixBits(exact.source<<32^exact.destination>>32, exact.ports) | 1
 	return exact
 }
 
-// flowKey is a hash of a shape, a port, a protocol, an IP version and the exact fields of a tuple.
+// flowKey is a hash of a shape, a port, a protocol and the exact fields of a tuple.
 type flowKey uint64
 
-// computeKey keeps the two ports apart: one load of both, which a parser has just stored singly, stalls for 10 ns.
-func (s *shape) computeKey(port PortID, tuple *flow.Tuple) flowKey {
-	first := uint64(port)<<32 | uint64(tuple.SourcePort)&s.sourcePort
-	second := s.salt | uint64(tuple.Protocol)<<16 | uint64(tuple.DestinationPort)&s.destinationPort
+// keyInput is the part of a flowKey that all shapes share.
+type keyInput struct{ source, destination, ports, protocol uint64 }
+
+// packPorts keeps the two ports apart: one load of both, which a parser has just stored singly, stalls for 10 ns.
+func packPorts(port PortID, tuple *flow.Tuple) uint64 {
+	return uint64(tuple.DestinationPort)<<48 | uint64(port)<<16 | uint64(tuple.SourcePort)
+}
+
+// makeIPv4KeyInput puts the addresses into different halves of a word, so that they need no hash of their own.
+func makeIPv4KeyInput(port PortID, tuple *flow.Tuple) keyInput {
+	return keyInput{getWords(&tuple.Source)[1] << 32, uint64(uint32(getWords(&tuple.Destination)[1])), packPorts(port, tuple), uint64(tuple.Protocol)}
+}
+
+func makeKeyInput(port PortID, tuple *flow.Tuple) keyInput {
 	if tuple.Source.Is4() {
-		second |= 1 << 24
+		return makeIPv4KeyInput(port, tuple)
 	}
-	return flowKey(mixBits(hashAddress(&tuple.Source)&s.source^first, hashAddress(&tuple.Destination)&s.destination^second))
+	source, destination := getWords(&tuple.Source), getWords(&tuple.Destination)
+	return keyInput{mixBits(source[0], source[1]), bits.RotateLeft64(mixBits(destination[0], destination[1]), 1), packPorts(port, tuple), uint64(tuple.Protocol)}
+}
+
+// computeKey multiplies twice: after one product the filter passed 12% of other flows at consecutive ports. The
+// addresses that make the first product 0 have a multicast source.
+func (s *shape) computeKey(input keyInput) flowKey {
+	high, low := bits.Mul64(input.ports&s.ports^firstMixConstant, input.source&s.source^input.destination&s.destination^secondMixConstant)
+	high, low = bits.Mul64(high^low^input.protocol, s.salt)
+	return flowKey(high ^ low)
 }
 
 // isPartial reports whether s leaves out an address, which must then be compared with its prefix.
 func (s *shape) isPartial() bool { return s.source&s.destination == 0 }
 
-// getTag returns a value other than 0.
-func (k flowKey) getTag() uint64 { return uint64(k>>56) | 1 }
+// getFilterBits uses the high bits of k, because the low bits choose its slot.
+func (k flowKey) getFilterBits() uint64 { return 1<<(k>>58) | 1<<(k>>52&63) | 1<<(k>>46&63) }
 
-// hashAddress reads the two words with which a netip.Addr begins. As4 takes 20 more instructions, and the array that
+// getWords returns the two words with which a netip.Addr begins. As4 takes 20 more instructions, and the array that
 // As16 returns stalls store forwarding for about 10 ns. TestKeyDependsOnEveryBit checks the layout.
-func hashAddress(address *netip.Addr) uint64 {
-	words := (*[2]uint64)(unsafe.Pointer(address))
-	return mixBits(words[0], words[1])
-}
+func getWords(address *netip.Addr) *[2]uint64 { return (*[2]uint64)(unsafe.Pointer(address)) }
 
 // mixBits returns a pseudo-random value that depends on both arguments.
 func mixBits(first, second uint64) uint64 {
-	high, low := bits.Mul64(first^0xA0761D6478BD642F, second^0xE7037ED1A0B428DB)
+	high, low := bits.Mul64(first^firstMixConstant, second^secondMixConstant)
 	return high ^ low
 }

@@ -9,50 +9,21 @@ import (
 	"github.com/curiocloud/hoptrace/flow"
 )
 
-// The layout of a bucket: one tag in each of the low slotsPerBucket bytes, which is 0 for a free slot, and in the high
-// byte the number of entries that found the bucket full and lie in a later one. That count stays at maxOverflowCount.
-const (
-	slotsPerBucket   = 7
-	overflowShift    = 8 * slotsPerBucket
-	maxOverflowCount = 0xFF
-	tagLowBits       = 0x01010101010101
-	tagHighBits      = tagLowBits << 7
-)
+// slotsPerFilterWord gives 5,000 entries a filter of 4 KiB, which stays in the cache between system calls and passes
+// 6% of other flows. See journal/tenant-traffic.md.
+const slotsPerFilterWord = 32
 
-// flowEntry belongs to a sampler or to a counter. It does not change while it is in a table.
-type flowEntry struct {
-	*matchState
-	selector flow.Selector
-	port     PortID
-	network  uint32
-	sampler  *sampler
-	counter  *counter
-}
-
-// matchState is all that an unmarked packet reads or writes of an entry. It is an allocation of its own, of 32 bytes
-// without pointers, because a packet's cost is that of its cache misses when thousands of flows are traced.
-type matchState struct {
-	// key is set by flowTable.add.
-	key flowKey
-	// matchedCount counts the packets that matched a sampler. When its low bits reach nextCheckCount, they compare the
-	// clock with eligibleTime, which is when the sampler may next mark one, or never.
-	matchedCount                       atomic.Uint64
-	matchedCountAtMark, nextCheckCount atomic.Uint32
-	eligibleTime                       atomic.Int64
-}
-
-func (e *flowEntry) matches(port PortID, tuple *flow.Tuple) bool {
-	return e.port == port && e.selector.Matches(tuple)
-}
-
-// flowView is what readers see: a hash table with linear probing over buckets. A packet that matches nothing reads one
-// bucket for each shape, and 5,000 entries take 16 KiB of them. A writer changes single slots, or replaces the view.
+// flowView is what readers see: a hash table with linear probing behind a Bloom filter. For each shape, a packet
+// reads one word of the filter, and then usually at most one slot. A writer changes single slots, or replaces the view.
 type flowView struct {
-	shapes  []shape
-	buckets []atomic.Uint64
-	// states and entries have slotsPerBucket elements for each bucket.
-	states  []atomic.Pointer[matchState]
-	entries []atomic.Pointer[flowEntry]
+	shapes []shape
+	// filter has the bits of each key in the word for its first slot.
+	filter []atomic.Uint64
+	// The length of slots is a power of 2.
+	slots []flowSlot
+	// overflowCounts holds, for each slot, the number of entries that found it full and lie in a later one. Only
+	// writers use it; readers see overflowFlag.
+	overflowCounts []uint32
 }
 
 // flowTable finds the entries that match a packet, without a lock. Writers hold the agent's mutex.
@@ -64,66 +35,98 @@ type flowTable struct {
 	entryCount  int
 }
 
-// findTag returns a word with the high bit set in the first byte of bucket that equals tag, and in all later ones
-// that do. It may also set the bit in another later byte.
-func findTag(bucket uint64, tag uint64) uint64 {
-	difference := bucket ^ tag*tagLowBits
-	return (difference - tagLowBits) &^ difference & tagHighBits
+func (v *flowView) getIndex(position flowKey) uint64 {
+	return uint64(position) & uint64(len(v.slots)-1)
 }
 
-// findMatches yields the slot and the state of each entry of port whose selector matches tuple. For a selector without
-// address prefixes it compares only the keys, which two flows share with a probability of 2^-64.
-func (v *flowView) findMatches(port PortID, tuple *flow.Tuple) iter.Seq2[uint64, *matchState] {
-	return func(yield func(uint64, *matchState) bool) {
-		for shapeIndex := range v.shapes {
-			exact := &v.shapes[shapeIndex]
-			key := exact.computeKey(port, tuple)
-			for position := uint64(key); ; {
-				index := position & uint64(len(v.buckets)-1)
-				bucket := v.buckets[index].Load()
-				for found := findTag(bucket, key.getTag()); found != 0; found &= found - 1 {
-					slot := index*slotsPerBucket + uint64(bits.TrailingZeros64(found)/8)
-					state := v.states[slot].Load()
-					if state != nil && state.key == key && (!exact.isPartial() || v.findEntry(slot, state, port, tuple) != nil) && !yield(slot, state) {
-						return
-					}
-				}
-				if position++; bucket>>overflowShift == 0 || position-uint64(key) == uint64(len(v.buckets)) {
-					break
-				}
+func (v *flowView) getFilterIndex(key flowKey) uint64 { return v.getIndex(key) / slotsPerFilterWord }
+
+func (v *flowView) mayContain(key flowKey) bool {
+	return key.getFilterBits()&^v.filter[v.getFilterIndex(key)].Load() == 0
+}
+
+// listSlots yields each slot that has key, with a progress that was loaded before that key.
+func (v *flowView) listSlots(key flowKey) iter.Seq2[*flowSlot, progress] {
+	return func(yield func(*flowSlot, progress) bool) {
+		for position := key; ; {
+			slot := &v.slots[v.getIndex(position)]
+			current := slot.loadProgress()
+			if flowKey(slot.key.Load()) == key && !yield(slot, current) {
+				return
 			}
-		}
-	}
-}
-
-// findEntry returns the entry in slot if state is still its state, and if it matches port and tuple.
-func (v *flowView) findEntry(slot uint64, state *matchState, port PortID, tuple *flow.Tuple) *flowEntry {
-	if entry := v.entries[slot].Load(); entry != nil && entry.matchState == state && entry.matches(port, tuple) {
-		return entry
-	}
-	return nil
-}
-
-// replaceEntry puts next in the first slot of the probe sequence of key that holds previous. One of them is nil.
-func (v *flowView) replaceEntry(key flowKey, previous, next *flowEntry) {
-	var state *matchState
-	tag, overflowChange := uint64(0), -int64(1)<<overflowShift
-	if next != nil {
-		state, tag, overflowChange = next.matchState, key.getTag(), -overflowChange
-	}
-	for position := uint64(key); ; position++ {
-		index := position & uint64(len(v.buckets)-1)
-		bucket := v.buckets[index].Load()
-		for offset := range uint64(slotsPerBucket) {
-			if slot := index*slotsPerBucket + offset; v.entries[slot].Load() == previous {
-				v.entries[slot].Store(next)
-				v.states[slot].Store(state)
-				v.buckets[index].Store(bucket&^(0xFF<<(8*offset)) | tag<<(8*offset))
+			if position++; current&overflowFlag == 0 || position-key == flowKey(len(v.slots)) {
 				return
 			}
 		}
-		if bucket>>overflowShift != maxOverflowCount {
-			v.buckets[index].Add(uint64(overflowChange))
+	}
+}
+
+// findEntries yields each entry of port whose selector matches tuple.
+func (v *flowView) findEntries(port PortID, tuple *flow.Tuple) iter.Seq[*flowEntry] {
+	return func(yield func(*flowEntry) bool) {
+		input := makeKeyInput(port, tuple)
+		for index := range v.shapes {
+			key := v.shapes[index].computeKey(input)
+			if !v.mayContain(key) {
+				continue
+			}
+			for slot := range v.listSlots(key) {
+				if entry := slot.findEntry(key, port, tuple); entry != nil && !yield(entry) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (v *flowView) insertEntry(entry *flowEntry) {
+	index := v.getIndex(entry.key)
+	for ; v.slots[index].entry.Load() != nil; index = v.getIndex(flowKey(index + 1)) {
+		v.overflowCounts[index]++
+		v.slots[index].progress.Or(uint64(overflowFlag))
+	}
+	entry.openSlot(&v.slots[index])
+	v.filter[v.getFilterIndex(entry.key)].Or(entry.key.getFilterBits())
+}
+
+func (v *flowView) deleteEntry(entry *flowEntry) {
+	slot := entry.slot
+	entry.closeSlot()
+	slot.entry.Store(nil)
+	slot.key.Store(0)
+	for index := v.getIndex(entry.key); &v.slots[index] != slot; index = v.getIndex(flowKey(index + 1)) {
+		if v.overflowCounts[index]--; v.overflowCounts[index] == 0 {
+			v.slots[index].progress.And(^uint64(overflowFlag))
+		}
+	}
+	v.rebuildFilterWord(v.getFilterIndex(entry.key))
+}
+
+// rebuildFilterWord reads the slots of the word at filterIndex, and those into which they have overflowed.
+func (v *flowView) rebuildFilterWord(filterIndex uint64) {
+	var word uint64
+	for offset := range uint64(len(v.slots)) {
+		slot := &v.slots[v.getIndex(flowKey(filterIndex*slotsPerFilterWord+offset))]
+		if key := flowKey(slot.key.Load()); slot.entry.Load() != nil && v.getFilterIndex(key) == filterIndex {
+			word |= key.getFilterBits()
+		}
+		if offset+1 >= slotsPerFilterWord && slot.loadProgress()&overflowFlag == 0 {
+			break
+		}
+	}
+	v.filter[filterIndex].Store(word)
+}
+
+// resize moves the entries into slotCount new slots. The old ones are closed and keep their entries, so that a packet
+// that still reads them can add itself to spilledCount.
+func (v *flowView) resize(slotCount int) {
+	oldSlots := v.slots
+	v.slots, v.overflowCounts = make([]flowSlot, slotCount), make([]uint32, slotCount)
+	v.filter = make([]atomic.Uint64, max(1, slotCount/slotsPerFilterWord))
+	for index := range oldSlots {
+		if entry := oldSlots[index].entry.Load(); entry != nil {
+			entry.closeSlot()
+			v.insertEntry(entry)
 		}
 	}
 }
@@ -131,19 +134,19 @@ func (v *flowView) replaceEntry(key flowKey, previous, next *flowEntry) {
 // add inserts entry, which must never have been in a table.
 func (t *flowTable) add(entry *flowEntry) {
 	exact, tuple := findShape(&entry.selector), entry.selector.FirstTuple()
-	entry.key = exact.computeKey(entry.port, &tuple)
+	entry.key = exact.computeKey(makeKeyInput(entry.port, &tuple))
 	t.countEntries(exact, 1)
-	t.view.Load().replaceEntry(entry.key, nil, entry)
+	t.view.Load().insertEntry(entry)
 }
 
 // remove deletes entry, which must be in the table.
 func (t *flowTable) remove(entry *flowEntry) {
-	t.view.Load().replaceEntry(entry.key, entry, nil)
+	t.view.Load().deleteEntry(entry)
 	t.countEntries(findShape(&entry.selector), -1)
 }
 
 // countEntries adds change to the number of entries of the shape exact, and replaces the view if it no longer fits.
-// Between a sixteenth and a half of its slots are in use.
+// Between a sixteenth and a third of its slots are in use.
 func (t *flowTable) countEntries(exact shape, change int) {
 	if t.entryCount += change; t.entryCount == 0 {
 		t.shapeCounts = nil
@@ -154,21 +157,14 @@ func (t *flowTable) countEntries(exact shape, change int) {
 	if current := t.view.Load(); current != nil {
 		view = *current
 	}
-	oldShapeCount, oldEntries := len(view.shapes), view.entries
+	oldShapeCount := len(view.shapes)
 	if index := slices.Index(view.shapes, exact); index < 0 {
 		view.shapes, t.shapeCounts = append(slices.Clip(view.shapes), exact), append(t.shapeCounts, change)
 	} else if t.shapeCounts[index] += change; t.shapeCounts[index] == 0 {
 		view.shapes, t.shapeCounts = slices.Delete(slices.Clone(view.shapes), index, index+1), slices.Delete(t.shapeCounts, index, index+1)
 	}
-	if 2*t.entryCount > len(oldEntries) || 16*t.entryCount < len(oldEntries) {
-		view.buckets = make([]atomic.Uint64, 1<<bits.Len(uint(2*t.entryCount/slotsPerBucket)))
-		view.states = make([]atomic.Pointer[matchState], len(view.buckets)*slotsPerBucket)
-		view.entries = make([]atomic.Pointer[flowEntry], len(view.states))
-		for slot := range oldEntries {
-			if old := oldEntries[slot].Load(); old != nil {
-				view.replaceEntry(old.key, nil, old)
-			}
-		}
+	if 3*t.entryCount > len(view.slots) || 16*t.entryCount < len(view.slots) {
+		view.resize(1 << bits.Len(uint(3*t.entryCount)))
 	} else if len(view.shapes) == oldShapeCount {
 		return
 	}

@@ -33,7 +33,7 @@ func TestFlowTableFindsWhatALinearSearchFinds(t *testing.T) {
 				table.remove(entries[index])
 				entries = slices.Delete(entries, index, index+1)
 			} else {
-				entry := &flowEntry{matchState: &matchState{}, selector: drawTuple(t).Selector(), port: PortID(rapid.IntRange(0, 1).Draw(t, "port"))}
+				entry := &flowEntry{selector: drawTuple(t).Selector(), port: PortID(rapid.IntRange(0, 1).Draw(t, "port"))}
 				if rapid.Bool().Draw(t, "prefix") {
 					entry.selector.Destination = netip.PrefixFrom(entry.selector.Destination.Addr(), 24).Masked()
 				}
@@ -43,17 +43,17 @@ func TestFlowTableFindsWhatALinearSearchFinds(t *testing.T) {
 				table.add(entry)
 				entries = append(entries, entry)
 			}
-			tuple, visitCounts := drawTuple(t), map[*matchState]int{}
+			tuple, visitCounts := drawTuple(t), map[*flowEntry]int{}
 			if view := table.view.Load(); view != nil {
-				for _, state := range view.findMatches(1, &tuple) {
-					visitCounts[state]++
+				for entry := range view.findEntries(1, &tuple) {
+					visitCounts[entry]++
 				}
 			}
 			for _, entry := range entries {
-				if matches := entry.port == 1 && entry.selector.Matches(&tuple); matches != (visitCounts[entry.matchState] == 1) {
-					t.Fatalf("%s was visited %d times for %s", entry.selector, visitCounts[entry.matchState], tuple)
+				if matches := entry.port == 1 && entry.selector.Matches(&tuple); matches != (visitCounts[entry] == 1) {
+					t.Fatalf("%s was visited %d times for %s", entry.selector, visitCounts[entry], tuple)
 				}
-				delete(visitCounts, entry.matchState)
+				delete(visitCounts, entry)
 			}
 			if len(visitCounts) > 0 {
 				t.Fatalf("%d removed entries were visited", len(visitCounts))
@@ -67,7 +67,7 @@ func TestKeyDependsOnEveryBit(t *testing.T) {
 	base := flow.Tuple{Protocol: flow.UDP, Source: address, Destination: address, SourcePort: 1, DestinationPort: 1}
 	exact, tuples := findShape(new(base.Selector())), map[flowKey]flow.Tuple{}
 	addKey := func(port PortID, tuple flow.Tuple) {
-		key := exact.computeKey(port, &tuple)
+		key := exact.computeKey(makeKeyInput(port, &tuple))
 		if other, found := tuples[key]; found {
 			t.Errorf("%s at port %d has the key of %s", tuple, port, other)
 		}
@@ -80,6 +80,11 @@ func TestKeyDependsOnEveryBit(t *testing.T) {
 		addKey(0, changed.Reverse())
 		addKey(1<<bit, base)
 		addKey(1<<16<<bit, base)
+	}
+	for bit := range 8 {
+		changed := base
+		changed.Protocol ^= 1 << bit
+		addKey(0, changed)
 	}
 	for _, address := range []netip.Addr{address, netip.AddrFrom16(address.As16())} {
 		base.Source, base.Destination = address, address
@@ -94,19 +99,61 @@ func TestKeyDependsOnEveryBit(t *testing.T) {
 	}
 }
 
-// More than maxOverflowCount entries of one key saturate the overflow counts, and the table grows and shrinks meanwhile.
+func TestKeyDependsOnTheShape(t *testing.T) {
+	zero := netip.IPv4Unspecified()
+	tuple, shapes := flow.Tuple{Source: zero, Destination: zero}, map[flowKey]shape{}
+	for fields := range 16 {
+		exact := findShape(&flow.Selector{
+			Source: netip.PrefixFrom(zero, fields&1*32), Destination: netip.PrefixFrom(zero, fields>>1&1*32),
+			SourcePort: uint16(fields & 4), DestinationPort: uint16(fields & 8),
+		})
+		shapes[exact.computeKey(makeKeyInput(0, &tuple))] = exact
+	}
+	if len(shapes) != 16 {
+		t.Errorf("16 shapes have %d keys for %s", len(shapes), tuple)
+	}
+}
+
+// Each entry is replaced several times, so a filter that kept the bits of removed entries would fail.
+func TestFilterRejectsMostOtherFlows(t *testing.T) {
+	const entryCount = 5000
+	address := netip.MustParseAddr("10.0.0.1")
+	tuple := flow.Tuple{Protocol: flow.UDP, Source: address, Destination: address, SourcePort: 1, DestinationPort: 1}
+	var table flowTable
+	entries := make([]flowEntry, 5*entryCount)
+	for index := range entries {
+		entries[index] = flowEntry{selector: tuple.Selector(), port: PortID(index)}
+		if table.add(&entries[index]); index >= entryCount {
+			table.remove(&entries[index-entryCount])
+		}
+	}
+	view, passedCount := table.view.Load(), 0
+	for index := range entries {
+		isPassed := view.mayContain(entries[index].key)
+		if entries[index].slot != nil && !isPassed {
+			t.Fatalf("the filter rejects entry %d, which is in the table", index)
+		} else if entries[index].slot == nil && isPassed {
+			passedCount++
+		}
+	}
+	if removedCount := len(entries) - entryCount; passedCount > removedCount/10 {
+		t.Errorf("the filter passes %d of %d other flows, expected at most 10%%", passedCount, removedCount)
+	}
+}
+
+// The entries of one key overflow into the slots of many filter words, and the table grows and shrinks meanwhile.
 func TestFlowTableHoldsManyEntriesOfOneFlow(t *testing.T) {
 	address := netip.MustParseAddr("10.0.0.1")
 	tuple := flow.Tuple{Protocol: flow.UDP, Source: address, Destination: address, SourcePort: 1, DestinationPort: 1}
 	var table flowTable
-	entries := make([]flowEntry, 4*maxOverflowCount)
+	entries := make([]flowEntry, 1000)
 	for index := range entries {
-		entries[index] = flowEntry{matchState: &matchState{}, selector: tuple.Selector()}
+		entries[index] = flowEntry{selector: tuple.Selector()}
 		table.add(&entries[index])
 	}
 	for index := range entries {
 		matchCount := 0
-		for range table.view.Load().findMatches(0, &tuple) {
+		for range table.view.Load().findEntries(0, &tuple) {
 			matchCount++
 		}
 		if matchCount != len(entries)-index {

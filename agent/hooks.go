@@ -47,7 +47,7 @@ func (a *Agent) ArriveFromPort(port PortID, packet *Packet) (visit Visit) {
 // ArriveAsProbe is called for the packet that the datapath built for probe. If the result is not marked, the
 // datapath must discard the packet without calling another hook.
 func (a *Agent) ArriveAsProbe(probe Probe, packet *Packet) Visit {
-	probe.sampler.matchedCount.Add(1)
+	probe.sampler.spilledCount.Add(1)
 	return a.markPacket(probe.sampler, packet)
 }
 

@@ -2,9 +2,14 @@ package agent_test
 
 import (
 	"net/netip"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -45,6 +50,74 @@ func TestHooksAllocateNothingForUnmarkedPackets(t *testing.T) {
 		t.Errorf("%g allocations and %d marks, expected 0 and 1", allocationCount, markedCount)
 	}
 }
+
+// The samplers of other flows come and go, so slots are reused and the table is resized while packets are counted.
+func TestMatchedCountIsExactWhileRulesChange(t *testing.T) {
+	const senderCount, otherTraceCount = 3, 200
+	forwarder := agent.New(agent.Config{Datapath: immediateDatapath{}, ArmPerTrace: true})
+	defer forwarder.Close()
+	session := forwarder.OpenSession(func() {})
+	// subscribe returns the status of the sampler for selector.
+	subscribe := func(tag uint64, selector flow.Selector) (status *pb.SamplerStatus) {
+		sampler := &pb.Sampler{SamplerId: 1, Selector: selector.Proto(), MarksPerSecond: 1000, Window: int64(time.Hour), Lease: int64(time.Hour), MarkLimit: new(uint32(300))}
+		for range 2 {
+			session.Handle(&pb.CollectorMessage{Subscribes: []*pb.Subscribe{{Tag: tag, DriverId: 1, Lease: int64(time.Hour), Samplers: []*pb.Sampler{sampler}}}})
+			for message := session.NextStatuses(); message != nil; message = session.NextStatuses() {
+				for _, reply := range message.GetStatuses() {
+					if reply.GetTag() == tag {
+						status, sampler.GrantEpoch, sampler.Grants = reply.GetSamplers()[0], reply.GetEpoch(), []*pb.Range{{Count: 300}}
+					}
+				}
+			}
+		}
+		return status
+	}
+	exact, prefix := testPacket.Flow.Selector(), testPacket.Flow.Selector()
+	prefix.Destination = netip.PrefixFrom(prefix.Destination.Addr(), 24).Masked()
+	selectors := []flow.Selector{exact, exact, prefix}
+	for index, selector := range selectors {
+		subscribe(uint64(index)+1, selector)
+	}
+
+	var sentCount atomic.Uint64
+	var isDone atomic.Bool
+	var senders sync.WaitGroup
+	for range senderCount {
+		senders.Go(func() {
+			for ; !isDone.Load(); sentCount.Add(1) {
+				forwarder.ArriveFromPort(testPort, &testPacket)
+			}
+		})
+	}
+	for round := range uint64(10) {
+		releases := &pb.CollectorMessage{}
+		for index := range uint64(otherTraceCount) {
+			other, tag := exact, (round+1)*otherTraceCount+index
+			other.SourcePort += uint16(index) + 1
+			if matchedCount := subscribe(tag, other).GetMatchedCount(); matchedCount != 0 {
+				t.Errorf("%d packets matched %s, expected 0", matchedCount, other)
+			}
+			releases.Releases = append(releases.Releases, &pb.Release{Tag: tag})
+		}
+		session.Handle(releases)
+	}
+	isDone.Store(true)
+	senders.Wait()
+	for index, selector := range selectors {
+		if matchedCount := subscribe(uint64(index)+1, selector).GetMatchedCount(); matchedCount != sentCount.Load() {
+			t.Errorf("%d packets matched %s, expected %d", matchedCount, selector, sentCount.Load())
+		}
+	}
+}
+
+// immediateDatapath has only testPort, and completes each call before it returns.
+type immediateDatapath struct{}
+
+func (immediateDatapath) LookupPort(string) (agent.PortID, bool)     { return testPort, true }
+func (immediateDatapath) InstallRule(_ agent.Rule, done func(error)) { done(nil) }
+func (immediateDatapath) RemoveRule(agent.Rule)                      {}
+func (immediateDatapath) Drain(_ mark.Tag, done func())              { done() }
+func (immediateDatapath) SendProbe(agent.Probe)                      {}
 
 func BenchmarkUnmarkedPacket(b *testing.B) {
 	idle, busy := newFixture(b, agent.Config{ArmPerTrace: true}, &fakeDatapath{}), newBusyFixture(b)

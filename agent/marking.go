@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/mark"
 )
 
@@ -16,39 +17,91 @@ const (
 	maxClockStride = 32
 )
 
-// samplePacket marks packet if a sampler of port is eligible. Of several, the one that has been eligible longest gets it.
+// samplerChoice is the sampler that has been eligible longest, of those that a packet has matched.
+type samplerChoice struct {
+	slot         *flowSlot
+	key          flowKey
+	progress     progress
+	eligibleTime time.Duration
+}
+
+// samplePacket counts packet for each sampler of port that matches it, and marks it if one is eligible. It makes no
+// call for an IPv4 packet that matches nothing, or only selectors without address prefixes whose skip count has not
+// run out. For those it compares only the keys, which two flows share with a probability of 2^-64.
 func (a *Agent) samplePacket(port PortID, packet *Packet) Visit {
 	view := a.samplerTable.view.Load()
 	if view == nil {
 		return Visit{}
 	}
-	var chosen *matchState
-	chosenSlot, chosenTime := uint64(0), awaitingDemand
-	for slot, state := range view.findMatches(port, &packet.Flow) {
-		// The difference wraps around to a large value once the count has passed nextCheckCount.
-		if state.nextCheckCount.Load()-uint32(state.matchedCount.Add(1))-1 < maxClockStride {
+	var input keyInput
+	if packet.Flow.Source.Is4() {
+		// makeKeyInput is too large to be inlined.
+		input = makeIPv4KeyInput(port, &packet.Flow)
+	} else {
+		input = makeKeyInput(port, &packet.Flow)
+	}
+	var choice samplerChoice
+	shapes := view.shapes
+	for index := range shapes {
+		exact := &shapes[index]
+		key := exact.computeKey(input)
+		if !view.mayContain(key) {
 			continue
 		}
-		if eligibleTime := time.Duration(state.eligibleTime.Load()); eligibleTime < chosenTime {
-			chosen, chosenSlot, chosenTime = state, slot, eligibleTime
-		} else if eligibleTime == awaitingDemand {
-			if entry := view.findEntry(slot, state, port, &packet.Flow); entry != nil {
-				a.reportDemand(entry.sampler)
+		for slot, current := range view.listSlots(key) {
+			if current&skipCountMask == 0 || exact.isPartial() || !slot.swapProgress(current, current+packetUnit-1) {
+				a.countMatch(&choice, slot, key, exact.isPartial(), port, &packet.Flow)
 			}
 		}
 	}
-	if chosen == nil {
+	if choice.slot == nil {
 		return Visit{}
 	}
+	return a.markIfEligible(&choice, port, packet)
+}
+
+// countMatch counts the packet if the entry in slot matches it, and updates choice unless the packet is skipped.
+func (a *Agent) countMatch(choice *samplerChoice, slot *flowSlot, key flowKey, isPartial bool, port PortID, tuple *flow.Tuple) {
+	for {
+		current := slot.loadProgress()
+		switch {
+		case flowKey(slot.key.Load()) != key || isPartial && slot.findEntry(key, port, tuple) == nil:
+			return
+		case current&openFlag == 0:
+			// The entry is entering or leaving the slot, or the table has been resized.
+			if entry := slot.findEntry(key, port, tuple); entry != nil {
+				entry.spilledCount.Add(1)
+				a.reportDemand(entry.sampler)
+			}
+			return
+		case current&skipCountMask != 0:
+			if slot.swapProgress(current, current+packetUnit-1) {
+				return
+			}
+		case slot.swapProgress(current, current+packetUnit):
+			if eligibleTime := time.Duration(slot.eligibleTime.Load()); eligibleTime == awaitingDemand {
+				if entry := slot.findEntry(key, port, tuple); entry != nil {
+					a.reportDemand(entry.sampler)
+				}
+			} else if eligibleTime != never && (choice.slot == nil || eligibleTime < choice.eligibleTime) {
+				*choice = samplerChoice{slot: slot, key: key, progress: current + packetUnit, eligibleTime: eligibleTime}
+			}
+			return
+		}
+	}
+}
+
+// markIfEligible reads the clock, and then marks packet or sets the skip count of choice.
+func (a *Agent) markIfEligible(choice *samplerChoice, port PortID, packet *Packet) Visit {
 	now := a.now()
-	if now >= max(chosenTime, time.Duration(a.nextMarkTime.Load())) {
-		if entry := view.findEntry(chosenSlot, chosen, port, &packet.Flow); entry != nil {
+	if now >= max(choice.eligibleTime, time.Duration(a.nextMarkTime.Load())) {
+		if entry := choice.slot.findEntry(choice.key, port, &packet.Flow); entry != nil && choice.slot.loadProgress().isSameEntry(choice.progress) {
 			return a.markPacket(entry.sampler, packet)
 		}
 	}
-	matchedCount := uint32(chosen.matchedCount.Load())
-	if maxStride := min((matchedCount-chosen.matchedCountAtMark.Load())/fastFlowPacketCount, maxClockStride); maxStride > 0 {
-		chosen.nextCheckCount.Store(matchedCount + 1 + uint32(mixBits(uint64(now), uint64(matchedCount)))%maxStride)
+	if maxStride := uint32(min(choice.progress.getPacketCount()/fastFlowPacketCount, maxClockStride)); maxStride > 1 {
+		// If another packet or a mark has come between, the next packet reads the clock again.
+		choice.slot.swapProgress(choice.progress, choice.progress+progress(uint32(mixBits(uint64(now), uint64(choice.progress)))%maxStride))
 	}
 	return Visit{}
 }
@@ -98,14 +151,14 @@ func (a *Agent) markPacket(s *sampler, packet *Packet) Visit {
 	visit := newVisit(s.trace, assigned)
 	a.appendRecord(visit, s.makeArriveEvent(), packet)
 
-	matchedCount := uint32(s.matchedCount.Load())
-	isFastFlow := matchedCount-s.matchedCountAtMark.Swap(matchedCount) >= fastFlowPacketCount
+	countSinceMark := s.takeCountSinceMark()
+	s.matchedCountAtMark += countSinceMark
 	if !s.probe {
 		s.nextMarkTime = s.slotTime
-		if isFastFlow {
+		if countSinceMark >= fastFlowPacketCount {
 			s.nextMarkTime += time.Duration(s.drawRandom() % uint64(s.interval/2))
 		}
-		s.eligibleTime.Store(int64(s.nextMarkTime))
+		s.setEligibleTime(s.nextMarkTime)
 	}
 	// A sampler that closes reports by itself.
 	if assigned.Flush && (!s.isFinalGrant || s.markedCount < s.grantedCount) {
@@ -114,7 +167,7 @@ func (a *Agent) markPacket(s *sampler, packet *Packet) Visit {
 	}
 	if !s.canMark() {
 		// The update may call the datapath, which a hook must not do.
-		s.eligibleTime.Store(int64(never))
+		s.setEligibleTime(never)
 		stopTimer(&s.timer)
 		s.timer = a.schedule(0, func() { a.updateSampler(s) })
 	}
@@ -126,7 +179,7 @@ func (s *sampler) shareSlotTime() {
 	for _, other := range s.trace.samplers {
 		if other != s && other.rateGroup == s.rateGroup {
 			other.slotTime = max(other.slotTime, s.slotTime)
-			other.eligibleTime.Store(max(other.eligibleTime.Load(), int64(other.slotTime)))
+			other.setEligibleTime(max(other.eligibleTime, other.slotTime))
 		}
 	}
 }

@@ -45,6 +45,8 @@ type sampler struct {
 	isFinalGrant bool
 	markLimit    uint32
 	markedCount  uint32
+	// matchedCountAtMark counts the packets that had matched by the latest mark.
+	matchedCountAtMark uint64
 	// awaitingGrant is set once a packet has matched that no ID was left for.
 	awaitingGrant bool
 	demand        demandState
@@ -76,7 +78,7 @@ func (s *sampler) computeWindowUsed(now time.Duration) time.Duration {
 func (s *sampler) describe(now time.Duration) *pb.SamplerStatus {
 	return &pb.SamplerStatus{
 		SamplerId: s.id, State: s.state, Error: s.errorText, MarkedCount: s.markedCount, MarkLimit: s.markLimit,
-		MatchedCount: s.matchedCount.Load(), WindowUsed: int64(s.computeWindowUsed(now)),
+		MatchedCount: s.matchedCountAtMark + s.countSinceMark(), WindowUsed: int64(s.computeWindowUsed(now)),
 	}
 }
 
@@ -139,13 +141,12 @@ func (a *Agent) findOrCreateSampler(t *trace, request *pb.Sampler) *sampler {
 	}
 	now := a.now()
 	s := &sampler{
-		flowEntry: flowEntry{matchState: &matchState{}},
+		flowEntry: flowEntry{eligibleTime: never},
 
 		id: request.GetSamplerId(), trace: t, portName: request.GetPort(), probe: request.GetProbe(), rateGroup: request.GetRateGroup(),
 		state: pb.SamplerState_sampler_installing, window: time.Duration(request.GetWindow()),
 		leaseEnd: now + clampLease(request.GetLease()), slotTime: now, nextMarkTime: now,
 	}
-	s.eligibleTime.Store(int64(never))
 	for _, other := range t.samplers {
 		if other.rateGroup == s.rateGroup {
 			s.slotTime = max(s.slotTime, other.slotTime)
@@ -216,7 +217,7 @@ func (a *Agent) updateSampler(s *sampler) {
 	}
 	isOpen := s.state == pb.SamplerState_sampler_open
 	isExhausted := isOpen && s.markedCount == s.grantedCount
-	if isExhausted && !s.awaitingGrant && (s.probe || s.hasMatchedSinceMark()) {
+	if isExhausted && !s.awaitingGrant && (s.probe || s.countSinceMark() > 0) {
 		s.awaitingGrant = true
 		a.publishStatus(s.trace)
 	}
@@ -248,7 +249,7 @@ func (a *Agent) scheduleSampler(s *sampler, now time.Duration, awaitsDemand bool
 	}
 	a.setAwaitingDemand(s, awaitsDemand)
 	if !awaitsDemand {
-		s.eligibleTime.Store(int64(eligibleTime))
+		s.setEligibleTime(eligibleTime)
 	}
 	stopTimer(&s.timer)
 	s.timer = a.schedule(timerTime-now, func() {
@@ -277,7 +278,7 @@ func (a *Agent) closeSampler(s *sampler, state pb.SamplerState) {
 	}
 	s.state = state
 	a.setAwaitingDemand(s, false)
-	s.eligibleTime.Store(int64(never))
+	s.setEligibleTime(never)
 	stopTimer(&s.timer)
 	a.uninstallRule(&s.installation)
 	a.publishStatus(s.trace)
