@@ -92,12 +92,12 @@ func (f *switchFleet) start(ctx context.Context, clock *ledger.Clock, options Op
 			initial.addTracerFault(fault)
 		}
 	}
-	busySwitchIDs := listBusySwitches(f.plan)
+	queueCounts := chooseQueueCounts(f.plan)
 	clockErrors := make([]time.Duration, len(f.processes))
 	err := f.callProcesses(ctx, func(ctx context.Context, index int, process *switchProcess) (err error) {
 		process.setup = &switchhost.Setup{
 			Baseline: f.plan.Baseline, ArmAhead: options.ArmAhead, Capture: options.Capture,
-			Switches: switchIDs[index], BusySwitches: busySwitchIDs, Addresses: addresses, Initial: *initial.updates[index],
+			Switches: switchIDs[index], QueueCounts: queueCounts, Addresses: addresses, Initial: *initial.updates[index],
 		}
 		clockErrors[index], err = process.client.Start(ctx, clock, process.setup)
 		return err
@@ -105,19 +105,19 @@ func (f *switchFleet) start(ctx context.Context, clock *ledger.Clock, options Op
 	return slices.Max(clockErrors), err
 }
 
-// listBusySwitches returns the switches that at least minBusyFlowCount flows, and one in 50, cross.
-func listBusySwitches(plan *topology.Plan) []string {
-	const minBusyFlowCount = 1000
-	flowCounts := map[string]int{}
-	var switchIDs []string
+// chooseQueueCounts returns the receive queues of each switch that at least minBusyFlowCount flows, and one in 50, cross.
+// The count follows its share of the flows: one thread forwards about 60,000 packets a second. See journal/hot-gateway.md.
+func chooseQueueCounts(plan *topology.Plan) map[string]int {
+	const minBusyFlowCount, maxQueueCount = 1000, 3
+	flowCounts, queueCounts := map[string]int{}, map[string]int{}
 	for _, planned := range plan.Flows {
 		for _, switchID := range (&history.Trace{Paths: planned.Paths}).ListSwitchIDs() {
-			if flowCounts[switchID]++; flowCounts[switchID] == max(minBusyFlowCount, len(plan.Flows)/50) {
-				switchIDs = append(switchIDs, switchID)
+			if flowCounts[switchID]++; flowCounts[switchID] >= max(minBusyFlowCount, len(plan.Flows)/50) {
+				queueCounts[switchID] = (maxQueueCount*flowCounts[switchID] + len(plan.Flows) - 1) / len(plan.Flows)
 			}
 		}
 	}
-	return switchIDs
+	return queueCounts
 }
 
 // getStats returns the totals of all processes, and brings their event logs up to date.

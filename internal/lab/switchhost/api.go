@@ -45,8 +45,9 @@ type Setup struct {
 	Addresses map[string]Address `json:"addresses"`
 	// WorkerCount is the number of forwarding threads; 0 means one for each 2,048 switches.
 	WorkerCount int `json:"worker_count,omitzero"`
-	// BusySwitches each get a further thread, so that they delay no other switch. IDs that are not in Switches are ignored.
-	BusySwitches []string `json:"busy_switches,omitempty"`
+	// QueueCounts gives busy switches, by ID, that many receive queues, each with a thread that serves no other switch.
+	// IDs that are not in Switches are ignored.
+	QueueCounts map[string]int `json:"queue_counts,omitempty"`
 	// PollInterval is how long a worker collects packets before it forwards them; 0 means DefaultPollInterval.
 	PollInterval time.Duration `json:"poll_interval,omitzero"`
 	// ReceiveBufferBytes is the SO_RCVBUF of each tunnel socket; 0 means DefaultReceiveBufferBytes.

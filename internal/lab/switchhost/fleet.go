@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/netip"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -80,6 +79,9 @@ func startFleet(ctx context.Context, config Config, authority *pki.Authority, cl
 			w.log.RecordTracer(&eventlog.TracerEvent{Kind: eventlog.ProcessStarted, Time: clock.Now(), Switch: s.id})
 			s.injector.Start(s.Switch)
 		}
+	}
+	// No queue is read before its switch has an agent.
+	for _, w := range f.workers {
 		f.workerGroup.Go(w.run)
 	}
 	return f, nil
@@ -93,6 +95,11 @@ func (s *Setup) indexPeers() (map[netip.AddrPort]string, error) {
 	if s.WorkerCount < 0 || s.WorkerCount > maxWorkerCount || s.PollInterval < 0 || s.PollInterval > time.Second || s.ReceiveBufferBytes < 0 {
 		return nil, fmt.Errorf("worker_count is %d, poll_interval is %s and receive_buffer_bytes is %d, expected 0 to %d, 0 to 1s, and at least 0",
 			s.WorkerCount, s.PollInterval, s.ReceiveBufferBytes, maxWorkerCount)
+	}
+	for id, queueCount := range s.QueueCounts {
+		if queueCount < 1 || queueCount > maxWorkerCount {
+			return nil, fmt.Errorf("queue_counts[%q] is %d, expected 1 to %d", id, queueCount, maxWorkerCount)
+		}
 	}
 	peers := make(map[netip.AddrPort]string, len(s.Addresses))
 	for id, address := range s.Addresses {
@@ -121,33 +128,39 @@ func (f *fleet) createSwitches(setup *Setup) error {
 		}
 		f.closers = append(f.closers, f.capture.close)
 	}
-	sharedWorkerCount := cmp.Or(setup.WorkerCount, (len(setup.Switches)+switchesPerWorker-1)/switchesPerWorker)
-	workerCount, busyWorkerIndexes := sharedWorkerCount, map[string]int{}
-	for _, id := range setup.BusySwitches {
-		if len(setup.Switches) > 1 && slices.Contains(setup.Switches, id) {
-			busyWorkerIndexes[id] = workerCount
-			workerCount++
-		}
-	}
-	for range workerCount {
-		w, err := newWorker(f)
-		if err != nil {
-			return err
-		}
-		f.workers = append(f.workers, w)
+	sharedWorkers, err := f.addWorkers(cmp.Or(setup.WorkerCount, (len(setup.Switches)+switchesPerWorker-1)/switchesPerWorker))
+	if err != nil {
+		return err
 	}
 	for index, id := range setup.Switches {
 		if _, found := setup.Addresses[id]; !found || id == "" || f.switches[id] != nil {
 			return fmt.Errorf("switches[%d] is %q, expected a distinct ID that is in addresses", index, id)
 		}
-		w := f.workers[cmp.Or(busyWorkerIndexes[id], index%sharedWorkerCount)]
-		s, err := newHostedSwitch(w, id, setup)
+		workers := sharedWorkers[index%len(sharedWorkers):][:1]
+		if queueCount, isBusy := setup.QueueCounts[id]; isBusy {
+			if workers, err = f.addWorkers(queueCount); err != nil {
+				return err
+			}
+		}
+		s, err := newHostedSwitch(workers, id, setup)
 		if err != nil {
 			return fmt.Errorf("start switch %q: %w", id, err)
 		}
-		f.switches[id], w.switches = s, append(w.switches, s)
+		f.switches[id], s.worker.switches = s, append(s.worker.switches, s)
 	}
 	return f.openTapPorts(setup.TapPorts)
+}
+
+// addWorkers returns count new workers, which are not running yet.
+func (f *fleet) addWorkers(count int) ([]*worker, error) {
+	for range count {
+		w, err := newWorker(f)
+		if err != nil {
+			return nil, err
+		}
+		f.workers = append(f.workers, w)
+	}
+	return f.workers[len(f.workers)-count:], nil
 }
 
 // ownDescriptor makes close close descriptor.

@@ -40,10 +40,10 @@ func (f *fleet) collectStats() (*Stats, error) {
 }
 
 func (w *worker) collectStats(stats *Stats) error {
-	for switches := range slices.Chunk(w.switches, statsChunkSize) {
+	for queues := range slices.Chunk(w.queues, statsChunkSize) {
 		if err := w.runTask(func() {
-			for _, s := range switches {
-				s.addStats(stats)
+			for _, queue := range queues {
+				queue.addStats(stats)
 			}
 		}); err != nil {
 			return err
@@ -52,7 +52,7 @@ func (w *worker) collectStats(stats *Stats) error {
 	return errors.Join(w.log.Err(), w.runTask(func() {
 		stats.FlowCount, stats.SentDatagramCount, stats.ReceivedDatagramCount = len(w.flows), w.sentCount.Load(), w.receivedCount
 		stats.MaxReceiveDelay, stats.MaxSendLag = w.maxReceiveDelay, w.maxSendLag
-		stats.WorkerCPUTime = w.cpuTime
+		stats.ReceiveDropCount, stats.WorkerCPUTime = w.receiveDropCount, w.cpuTime
 		w.guestMutex.Lock()
 		defer w.guestMutex.Unlock()
 		stats.Guests = w.guestStats
@@ -75,20 +75,27 @@ func (w *worker) runTask(task func()) error {
 	}
 }
 
-// addStats adds the switch to stats, and writes its counts to the event log.
-func (s *hostedSwitch) addStats(stats *Stats) {
-	for _, socket := range s.sockets {
-		s.countReceiveDrops(socket)
+// addStats writes the counts of the queue's switch to the event log. The first queue also adds the switch to stats.
+func (q *receiveQueue) addStats(stats *Stats) {
+	for _, socket := range q.sockets {
+		q.countDrops(socket)
 	}
+	if q == q.owner.queues[0] {
+		q.owner.addStats(stats)
+	}
+	q.owner.recordCounts()
+}
+
+func (s *hostedSwitch) addStats(stats *Stats) {
 	agentStats, counters := s.injector.GetStats(), s.Counters()
 	stats.SwitchCount++
 	stats.Agents.Add(agentStats)
 	stats.Unmarked.Add(counters)
-	stats.ReceiveDropCount += s.socketDropCount
 	if agentStats.TraceRuleCount > 0 && len(stats.SwitchesWithRules) < maxNamedSwitchCount {
 		stats.SwitchesWithRules = append(stats.SwitchesWithRules, s.id)
 	}
+	s.countMutex.Lock()
+	defer s.countMutex.Unlock()
 	s.counts.PeakBufferBytes = uint64(agentStats.PeakBufferBytes)
 	s.counts.SetUnmarked(counters)
-	s.recordCounts()
 }

@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -31,33 +31,21 @@ type hostedSwitch struct {
 	address  Address
 	worker   *worker
 	injector *faults.Injector
-	// sockets has one element, or one for each of tunnelLinks.
-	sockets  []*tunnelSocket
+	// queues[0] belongs to worker, and its sockets also send.
+	queues   []*receiveQueue
 	listener int
 	// tapDescriptors is indexed by port name, and does not change after the start.
 	tapDescriptors map[string]int
 	// loadTLSConfig issues the agent's certificate at the first connection, so that an idle switch needs none.
 	loadTLSConfig func() (*tls.Config, error)
 
-	// Only the worker's goroutine uses the remaining fields.
-	isStalled       bool
-	drains          []func()
-	counts          eventlog.Counts
-	recordedCounts  eventlog.Counts
-	socketDropCount uint64
+	countMutex             sync.Mutex // Guards counts and recordedCounts.
+	counts, recordedCounts eventlog.Counts
 }
 
-type tunnelSocket struct {
-	descriptor   int
-	handlerIndex int32
-	// capacity is more than the number of datagrams that the receive buffer holds.
-	capacity  int
-	dropCount uint32
-	// hasReceived is set if a datagram has been read since dropCount was. Only a queue that holds one can overflow.
-	hasReceived bool
-}
-
-func newHostedSwitch(w *worker, id string, setup *Setup) (*hostedSwitch, error) {
+// newHostedSwitch gives the switch a receive queue for each of workers. The first one also runs its guests.
+func newHostedSwitch(workers []*worker, id string, setup *Setup) (*hostedSwitch, error) {
+	w := workers[0]
 	s := &hostedSwitch{id: id, address: setup.Addresses[id], worker: w}
 	s.loadTLSConfig = sync.OnceValues(s.issueCertificate)
 	records, err := recordfile.Open(filepath.Join(w.fleet.config.OutputDirectory, url.PathEscape(id)+recordFileSuffix), agent.DefaultMaxBufferBytes)
@@ -67,18 +55,16 @@ func newHostedSwitch(w *worker, id string, setup *Setup) (*hostedSwitch, error) 
 	s.injector = faults.NewInjector(faults.Config{
 		Baseline: setup.Baseline, SwitchID: id, Clock: w.fleet.clock, Ledger: w.log,
 		Agent:        agent.Config{ArmPerTrace: !setup.ArmAhead, RecordMemory: records},
-		SetReceiving: func(isReceiving bool) { w.post(func() { s.setStalled(!isReceiving) }) },
+		SetReceiving: s.setReceiving,
 	})
 	w.fleet.recordFiles = append(w.fleet.recordFiles, records)
 	s.Switch = vswitch.New(vswitch.Config{ID: id, Seed: setup.Baseline.Seed, Clock: s.injector.DatapathClock(), LinkClock: w.fleet.clock, Underlay: s, Output: s, Ledger: w.log})
-	links := tunnelLinks[:]
-	if s.address.Tunnel.Port() != 0 {
-		links = links[:1]
-	}
-	for _, link := range links {
-		if err := s.openTunnelSocket(link, setup.ReceiveBufferBytes); err != nil {
+	for _, reader := range workers {
+		queue, err := openReceiveQueue(s, reader, setup.ReceiveBufferBytes, len(workers) > 1)
+		if err != nil {
 			return nil, err
 		}
+		s.queues = append(s.queues, queue)
 	}
 	if s.listener, err = bindSocket(unix.SOCK_STREAM, s.address.Agent, map[int]int{unix.SO_REUSEADDR: 1}); err != nil {
 		return nil, err
@@ -88,25 +74,6 @@ func newHostedSwitch(w *worker, id string, setup *Setup) (*hostedSwitch, error) 
 	return s, err
 }
 
-func (s *hostedSwitch) openTunnelSocket(link pb.Link, bufferBytes int) error {
-	descriptor, err := bindSocket(unix.SOCK_DGRAM, s.address.resolveTunnel(link),
-		map[int]int{unix.SO_RCVBUF: bufferBytes, unix.SO_SNDBUF: DefaultReceiveBufferBytes, unix.SO_TIMESTAMPNS: 1})
-	if err != nil {
-		return err
-	}
-	s.worker.fleet.ownDescriptor(descriptor)
-	memory, err := readSocketMemory(descriptor)
-	if err != nil {
-		return err
-	}
-	socket := &tunnelSocket{descriptor: descriptor, capacity: int(memory[unix.SK_MEMINFO_RCVBUF])/minKernelPacketSize + 1}
-	s.sockets = append(s.sockets, socket)
-	socket.handlerIndex, err = s.worker.register(descriptor, func() bool {
-		return !s.isStalled && s.receiveDatagrams(socket, maxBatchCount*receiveBatchSize)
-	})
-	return err
-}
-
 // Send implements vswitch.Underlay. The source address tells the receiver which switch sent the datagram.
 func (s *hostedSwitch) Send(peer string, link pb.Link, datagram []byte) error {
 	f := s.worker.fleet
@@ -114,7 +81,8 @@ func (s *hostedSwitch) Send(peer string, link pb.Link, datagram []byte) error {
 	if !found {
 		return errUnknownPeer
 	}
-	socket, destination := s.sockets[int(link-tunnelLinks[0])%len(s.sockets)], address.resolveTunnel(link)
+	sockets := s.queues[0].sockets
+	socket, destination := sockets[int(link-tunnelLinks[0])%len(sockets)], address.resolveTunnel(link)
 	s.worker.descriptorMutex.RLock()
 	defer s.worker.descriptorMutex.RUnlock()
 	if s.worker.isClosed {
@@ -135,90 +103,35 @@ func (s *hostedSwitch) Send(peer string, link pb.Link, datagram []byte) error {
 
 // DrainReceiveQueue implements vswitch.Underlay.
 func (s *hostedSwitch) DrainReceiveQueue(done func()) {
-	s.worker.post(func() {
-		// The worker completes the drains after all tasks of the round, with one read of the sockets.
-		if s.drains = append(s.drains, done); len(s.drains) == 1 {
-			s.worker.draining = append(s.worker.draining, s)
+	var drainedCount atomic.Int32
+	finishDrain := func() {
+		if int(drainedCount.Add(1)) == len(s.queues) {
+			done()
 		}
-	})
-}
-
-// completeDrains empties the sockets, and then answers the drain requests. A stalled switch keeps both.
-func (s *hostedSwitch) completeDrains() {
-	if s.isStalled || len(s.drains) == 0 {
-		return
 	}
-	for _, socket := range s.sockets {
-		// A socket that is never empty has still given up all its earlier datagrams after capacity more.
-		s.receiveDatagrams(socket, socket.capacity)
-		s.countReceiveDrops(socket)
-	}
-	if s.worker.err != nil {
-		return
-	}
-	// The drops that a watermark reports must be in the log even if the process is killed next.
-	s.recordCounts()
-	drains := s.drains
-	s.drains = nil
-	for _, done := range drains {
-		done()
+	for _, queue := range s.queues {
+		queue.requestDrain(finishDrain)
 	}
 }
 
-// receiveDatagrams forwards datagrams until socket is empty, or until at least maxCount, and reports the latter.
-func (s *hostedSwitch) receiveDatagrams(socket *tunnelSocket, maxCount int) (hasBacklog bool) {
-	w := s.worker
-	for totalCount := 0; totalCount < maxCount; totalCount += receiveBatchSize {
-		count, err := w.batch.receive(socket.descriptor)
-		w.fail(err)
-		w.receivedCount += uint64(count)
-		socket.hasReceived = socket.hasReceived || count > 0
-		for index := range count {
-			datagram, source, arrivalTime := w.batch.getDatagram(index)
-			receiveDelay := max(time.Since(arrivalTime), 0)
-			w.maxReceiveDelay = max(w.maxReceiveDelay, receiveDelay)
-			s.ReceiveFromTunnel(w.fleet.findPeer(source), datagram, receiveDelay)
-		}
-		if count < receiveBatchSize {
-			return false
-		}
-		s.countReceiveDrops(socket)
+func (s *hostedSwitch) setReceiving(isReceiving bool) {
+	for _, queue := range s.queues {
+		queue.worker.post(func() { queue.setStalled(!isReceiving) })
 	}
-	return true
 }
 
-// countReceiveDrops reports the datagrams that socket has discarded since the last call to the agent and the ledger.
-func (s *hostedSwitch) countReceiveDrops(socket *tunnelSocket) {
-	if !socket.hasReceived && !s.isStalled {
-		return
-	}
-	socket.hasReceived = false
-	memory, err := readSocketMemory(socket.descriptor)
-	if s.worker.fail(err); err != nil || memory[unix.SK_MEMINFO_DROPS] == socket.dropCount {
-		return
-	}
-	newDropCount := uint64(memory[unix.SK_MEMINFO_DROPS] - socket.dropCount)
-	socket.dropCount = memory[unix.SK_MEMINFO_DROPS]
-	s.socketDropCount += newDropCount
-	s.CountReceiveDrops(newDropCount)
-}
+// isStalled may be called only by s.worker.
+func (s *hostedSwitch) isStalled() bool { return s.queues[0].isStalled }
 
 // recordCounts writes the counts to the event log if they have changed.
 func (s *hostedSwitch) recordCounts() {
+	s.countMutex.Lock()
+	defer s.countMutex.Unlock()
 	s.counts.ReceiveDropCount = s.ReceiveDropCount()
 	if s.counts != s.recordedCounts {
 		s.recordedCounts = s.counts
 		s.worker.log.RecordTracer(&eventlog.TracerEvent{Kind: eventlog.CountsChanged, Time: s.worker.fleet.clock.Now(), Switch: s.id, Counts: s.counts})
 	}
-}
-
-// setStalled leaves datagrams in the kernel's queue while isStalled is set.
-func (s *hostedSwitch) setStalled(isStalled bool) {
-	s.isStalled = isStalled
-	for _, socket := range s.sockets {
-		s.worker.fail(s.worker.poller.setEnabled(socket.descriptor, socket.handlerIndex, !isStalled))
-	}
-	s.completeDrains()
 }
 
 var replyPool = sync.Pool{New: func() any { return new([]byte) }}

@@ -29,11 +29,12 @@ import (
 )
 
 // startPair runs the switch a in this process and b in receiver, with a flow from a to b that has not started.
-func startPair(lab *testLab, receiver *testProcess, receiveBufferBytes int) (sender *testProcess, pairFlow traffic.Flow, receiverSetup Setup) {
+func startPair(lab *testLab, receiver *testProcess, options Setup) (sender *testProcess, pairFlow traffic.Flow, receiverSetup Setup) {
 	lab.addSwitch("a", 0)
 	lab.addSwitch("b", 0)
 	pairFlow, tables := buildPath(1, []string{"a", "b"}, pb.Link_vxlan_gpe)
-	sender, receiverSetup = lab.runInProcess(), Setup{Switches: []string{"b"}, ReceiveBufferBytes: receiveBufferBytes, Initial: Update{ApplyTables: tables[1:]}}
+	sender, receiverSetup = lab.runInProcess(), options
+	receiverSetup.Switches, receiverSetup.Initial = []string{"b"}, Update{ApplyTables: tables[1:]}
 	lab.check(lab.tryStart(sender, Setup{Switches: []string{"a"}, Initial: Update{ApplyTables: tables[:1]}}))
 	lab.check(lab.tryStart(receiver, receiverSetup))
 	return sender, pairFlow, receiverSetup
@@ -47,7 +48,7 @@ func TestPacketsCrossProcessesAndEncapsulations(t *testing.T) {
 	pathFlow, tables := buildPath(1, switchIDs, pb.Link_geneve, pb.Link_vxlan_gpe, pb.Link_vxlan)
 	pathFlow.Reply = true
 	first, second := lab.runInProcess(), lab.runInProcess()
-	lab.check(lab.tryStart(second, Setup{Switches: switchIDs[3:], BusySwitches: switchIDs[2:4], Initial: Update{ApplyTables: tables[3:]}}))
+	lab.check(lab.tryStart(second, Setup{Switches: switchIDs[3:], QueueCounts: map[string]int{switchIDs[2]: 1, switchIDs[3]: 3}, Initial: Update{ApplyTables: tables[3:]}}))
 	lab.check(lab.tryStart(first, Setup{
 		Switches: switchIDs[:3], WorkerCount: 2, Capture: true, Initial: Update{ApplyTables: tables[:3], StartFlows: []traffic.Flow{pathFlow}},
 	}))
@@ -98,10 +99,16 @@ func verifyCapture(lab *testLab, path string, packetCount int) {
 }
 
 func TestWatermarkWaitsForTheKernelReceiveQueue(t *testing.T) {
+	t.Run("one queue", func(t *testing.T) { verifyWatermarkAfterStall(t, Setup{}) })
+	// The kernel chooses one of them for the sender, and the others are drained at once.
+	t.Run("16 queues", func(t *testing.T) { verifyWatermarkAfterStall(t, Setup{QueueCounts: map[string]int{"b": 16}}) })
+}
+
+func verifyWatermarkAfterStall(t *testing.T, options Setup) {
 	const markCount = 2 * maxBatchCount * receiveBatchSize
 	lab := newTestLab(t)
 	receiver := lab.runInProcess()
-	sender, pairFlow, _ := startPair(lab, receiver, 0)
+	sender, pairFlow, _ := startPair(lab, receiver, options)
 	client, _ := lab.armAgent("b")
 	lab.update(receiver, Update{TracerFaults: []faults.Fault{{ID: "stall", Kind: faults.StallDatapath}}})
 	lab.getStats(receiver) // The worker has begun the stall when it answers.
@@ -128,7 +135,7 @@ func TestWatermarkWaitsForTheKernelReceiveQueue(t *testing.T) {
 func TestStoppedProcessReportsItsSocketOverflow(t *testing.T) {
 	lab := newTestLab(t)
 	receiver := lab.spawn(lab.newProcess(), "switch")
-	sender, pairFlow, _ := startPair(lab, receiver, 8192)
+	sender, pairFlow, _ := startPair(lab, receiver, Setup{ReceiveBufferBytes: 8192})
 	client, _ := lab.armAgent("b")
 	lab.check(receiver.command.Process.Signal(syscall.SIGSTOP))
 	_, err := syscall.Wait4(receiver.command.Process.Pid, nil, syscall.WUNTRACED, nil)
@@ -151,7 +158,7 @@ func TestStoppedProcessReportsItsSocketOverflow(t *testing.T) {
 func TestLedgerSurvivesKillAndTheProcessStartsAgain(t *testing.T) {
 	lab := newTestLab(t)
 	receiver := lab.spawn(lab.newProcess(), "switch")
-	sender, pairFlow, setup := startPair(lab, receiver, 0)
+	sender, pairFlow, setup := startPair(lab, receiver, Setup{})
 	client, firstEpoch := lab.armAgent("b")
 	lab.update(sender, Update{StartFlows: []traffic.Flow{pairFlow}})
 	lab.markPackets(pairFlow, 30)
@@ -194,7 +201,7 @@ func TestProcessExitsWithItsParent(t *testing.T) {
 func TestStoppedSwitchLosesPacketsAndConnections(t *testing.T) {
 	lab := newTestLab(t)
 	receiver := lab.runInProcess()
-	sender, pairFlow, _ := startPair(lab, receiver, 0)
+	sender, pairFlow, _ := startPair(lab, receiver, Setup{})
 	client, firstEpoch := lab.armAgent("b")
 	lab.update(receiver, Update{TracerFaults: []faults.Fault{{ID: "stop", Kind: faults.StopSwitch, Switches: []string{"elsewhere", "b"}}}})
 	if err := client.Receive(&pb.AgentMessage{}); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
@@ -216,7 +223,7 @@ func TestStoppedSwitchLosesPacketsAndConnections(t *testing.T) {
 func TestPartitionStopsTheHandshakeUntilItEnds(t *testing.T) {
 	lab := newTestLab(t)
 	receiver := lab.runInProcess()
-	startPair(lab, receiver, 0)
+	startPair(lab, receiver, Setup{})
 	endTime := lab.clock.Now() + 300*time.Millisecond
 	lab.update(receiver, Update{TracerFaults: []faults.Fault{{ID: "cut", Kind: faults.PartitionToCollectors, End: endTime}}})
 	if _, err := lab.dialAgent("b", pki.RoleCollector); err != nil || lab.clock.Now() < endTime {
@@ -227,7 +234,7 @@ func TestPartitionStopsTheHandshakeUntilItEnds(t *testing.T) {
 func TestNetworkFaultsAndMigration(t *testing.T) {
 	lab := newTestLab(t)
 	receiver := lab.runInProcess()
-	sender, pairFlow, _ := startPair(lab, receiver, 0)
+	sender, pairFlow, _ := startPair(lab, receiver, Setup{})
 	drop := vswitch.Fault{ID: "drop", Kind: vswitch.FaultDrop, Probability: 1}
 	pending := vswitch.Fault{ID: "pending", Kind: vswitch.FaultDrop, Probability: 1}
 	lab.update(receiver, Update{NetworkFaults: []NetworkFault{{Switch: "b", Fault: drop}, {Switch: "b", Fault: pending, Start: time.Hour}}})
@@ -256,7 +263,7 @@ func TestNetworkFaultsAndMigration(t *testing.T) {
 func TestLedgerCountsDropsOfAnExhaustedReceiveQueue(t *testing.T) {
 	lab := newTestLab(t)
 	receiver := lab.runInProcess()
-	sender, pairFlow, _ := startPair(lab, receiver, 0)
+	sender, pairFlow, _ := startPair(lab, receiver, Setup{})
 	exhaustion := vswitch.Fault{ID: "full", Kind: vswitch.FaultExhaustQueue, Queue: pb.Queue_receive, Probability: 1}
 	lab.update(receiver, Update{NetworkFaults: []NetworkFault{{Switch: "b", Fault: exhaustion}}})
 	client, _ := lab.armAgent("b")
@@ -277,7 +284,7 @@ func TestLedgerCountsDropsOfAnExhaustedReceiveQueue(t *testing.T) {
 func TestOnlyPeersAndAuthorizedClientsAreServed(t *testing.T) {
 	lab := newTestLab(t)
 	receiver := lab.runInProcess()
-	startPair(lab, receiver, 0)
+	startPair(lab, receiver, Setup{})
 	if client, err := lab.dialAgent("b", pki.RoleController); err == nil {
 		if err := client.Receive(&pb.AgentMessage{}); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Errorf("a controller's connection to the agent gave %v, expected a refusal", err)
@@ -310,6 +317,7 @@ func TestInvalidRequestsChangeNothing(t *testing.T) {
 		}
 	}
 	expectError(lab.tryStart(process, Setup{Switches: []string{"a", "b"}}), `switches[1] is "b"`)
+	expectError(lab.tryStart(process, Setup{Switches: []string{"a"}, QueueCounts: map[string]int{"a": 0}}), `queue_counts["a"] is 0`)
 	expectError(lab.tryStart(process, Setup{Switches: []string{"a"}, WorkerCount: -1}), "worker_count is -1")
 	_, err := process.GetStats(t.Context())
 	expectError(err, "have not been started")

@@ -50,7 +50,7 @@ func (s *hostedSwitch) openTapPort(port TapPort) error {
 		s.tapDescriptors = map[string]int{}
 	}
 	s.tapDescriptors[port.Port] = descriptor
-	_, err = s.worker.register(descriptor, func() bool { return !s.isStalled && s.receiveFrames(descriptor, port.Port) })
+	_, err = s.worker.register(descriptor, func() bool { return !s.isStalled() && s.receiveFrames(descriptor, port.Port) })
 	return err
 }
 

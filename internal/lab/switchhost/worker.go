@@ -30,6 +30,7 @@ type worker struct {
 	log      *eventlog.Writer
 	poller   *poller
 	switches []*hostedSwitch
+	queues   []*receiveQueue
 	// handlers holds, by the index in an epoll event, the function that serves a descriptor. It reports a backlog.
 	handlers []func() bool
 
@@ -51,8 +52,9 @@ type worker struct {
 	flows                       map[packet.FlowID]*runningFlow
 	schedule                    timequeue.Queue[*runningFlow]
 	frame                       []byte
-	draining                    []*hostedSwitch
+	draining                    []*receiveQueue
 	emittedCount, receivedCount uint64
+	receiveDropCount            uint64
 	maxReceiveDelay, maxSendLag time.Duration
 	cpuTime                     time.Duration
 	err                         error
@@ -158,8 +160,8 @@ func (w *worker) runRound() roundResult {
 	for _, task := range tasks {
 		task()
 	}
-	for _, s := range w.draining {
-		s.completeDrains()
+	for _, queue := range w.draining {
+		queue.completeDrains()
 	}
 	w.draining = w.draining[:0]
 	switch emissionCount := w.emitPackets(); {
@@ -218,7 +220,7 @@ func (w *worker) emitPackets() (emissionCount int) {
 		}
 		emission, _ := running.schedule.Next()
 		w.scheduleFlow(running)
-		if running.source.isStalled {
+		if running.source.isStalled() {
 			continue
 		}
 		w.maxSendLag = max(w.maxSendLag, now-emission.Time)
