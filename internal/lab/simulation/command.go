@@ -45,6 +45,7 @@ func NewCommand() *cobra.Command {
 	flags.IntVar(&options.scheduleCount, "schedule-count", 10000, "number of schedules, each with about five traces")
 	flags.IntVar(&options.workerCount, "worker-count", runtime.GOMAXPROCS(0), "number of schedules that run at once")
 	flags.BoolVar(&options.FullSize, "full-size", false, "give every trace the default cap, window and deadline")
+	flags.BoolVar(&options.AttachmentFaults, "attachment-faults", false, "concentrate faults between a verdict and the end of its attachment period")
 	flags.StringVar(&options.outputDirectory, "output-directory", "", "write shrunk schedules here: failures as they are found, and one for each kind of miss at the end")
 	flags.StringVar(&options.schedulePath, "schedule", "", "run the schedule in this file instead, and print its report")
 	flags.StringVar(&options.historyPath, "history", "", "with --schedule, write the history to this file")

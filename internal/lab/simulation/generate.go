@@ -31,6 +31,8 @@ type Series struct {
 	// FullSize gives every trace the product's default cap, window and deadline, for measuring conclusiveness.
 	// Otherwise most traces are short, which tries ten times as many orders of events in the same time.
 	FullSize bool
+	// AttachmentFaults gives each schedule one flow, and adds faults between a verdict and the end of its attachment period.
+	AttachmentFaults bool
 }
 
 // Generate returns the schedule of seed: a few flows over shared switches, their traces, and faults of every kind at
@@ -48,18 +50,25 @@ func (s Series) Generate(seed uint64) *Schedule {
 	g.AgentDelay = g.drawDuration(50*time.Microsecond, 5*time.Millisecond)
 	g.StoreDelay = g.drawDuration(500*time.Microsecond, 30*time.Millisecond)
 	g.CollectorCount = choose(g, 1, 2, 2, 3)
-	for index := range choose(g, 2, 3, 4, 5) {
+	flowCount := choose(g, 2, 3, 4, 5)
+	if s.AttachmentFaults {
+		flowCount = 1
+	}
+	for index := range flowCount {
 		g.addFlow(packet.FlowID(index + 1))
 	}
 	g.removeConflictingFaults()
 	slices.SortStableFunc(g.Traces, func(left, right Trace) int { return cmp.Compare(left.SubmitTime, right.SubmitTime) })
 	for range choose(g, 0, 1, 1, 2, 2, 3, 4, 6) {
-		g.addTracerFault()
+		g.addTracerFault(g.drawTime)
 	}
 	for range choose(g, 0, 0, 0, 1, 1, 2) {
-		g.addNodeFault()
+		g.addNodeFault(g.drawTime)
 	}
 	g.RecordLimit = choose[uint32](g, 0, 0, 0, 0, 10, 40)
+	if s.AttachmentFaults {
+		g.addAttachmentFaults()
+	}
 	return g.Schedule
 }
 

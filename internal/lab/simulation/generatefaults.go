@@ -131,10 +131,10 @@ func (g *generator) drawTarget() (*Trace, string) {
 	return trace, g.drawPathSwitchID(&g.Flows[trace.FlowID-1])
 }
 
-func (g *generator) addTracerFault() {
+func (g *generator) addTracerFault(drawStart func(*Trace) time.Duration) {
 	trace, switchID := g.drawTarget()
 	fault := &faults.Fault{
-		ID: fmt.Sprint("tracer-", len(g.TracerFaults)), Kind: choose(g, faults.Kinds...), Switches: []string{switchID}, Start: g.drawTime(trace),
+		ID: fmt.Sprint("tracer-", len(g.TracerFaults)), Kind: choose(g, faults.Kinds...), Switches: []string{switchID}, Start: drawStart(trace),
 		Probability: choose(g, 0, 0, 0.5, 0.2),
 	}
 	if g.drawChance(0.25) {
@@ -175,11 +175,11 @@ func (g *generator) addTracerFault() {
 	g.TracerFaults = append(g.TracerFaults, fault)
 }
 
-func (g *generator) addNodeFault() {
+func (g *generator) addNodeFault(drawStart func(*Trace) time.Duration) {
 	trace, switchID := g.drawTarget()
 	fault := NodeFault{
 		Kind: choose(g, CrashCollector, CrashCollector, PauseCollector, IsolateCollector, DriveAllTraces, DriveAllTraces, StopStore, FillRuleTable),
-		Node: formatCollectorName(g.random.IntN(g.CollectorCount)), Start: g.drawTime(trace),
+		Node: formatCollectorName(g.random.IntN(g.CollectorCount)), Start: drawStart(trace),
 	}
 	fault.End = fault.Start + g.drawDuration(50*time.Millisecond, 10*time.Second)
 	switch fault.Kind {

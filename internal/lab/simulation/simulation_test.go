@@ -18,7 +18,7 @@ func TestRandomSchedulesKeepEveryPromise(t *testing.T) {
 		series             Series
 		scheduleCount      int
 		minConclusiveShare float64
-	}{{Series{}, 2000, 0.88}, {Series{FullSize: true}, 100, 0.95}} {
+	}{{Series{}, 2000, 0.88}, {Series{FullSize: true}, 100, 0.95}, {Series{AttachmentFaults: true}, 1000, 0.8}} {
 		summary := testCase.series.RunSeeds(t.Context(), 1, testCase.scheduleCount, runtime.GOMAXPROCS(0), func(uint64, *Outcome) {})
 		for _, problem := range summary.ListProblems() {
 			if problem.Kind != MissKind {
