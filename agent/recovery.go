@@ -139,18 +139,3 @@ func (a *Agent) describeEndedEpochs(tag mark.Tag) []*pb.EndedEpoch {
 	}
 	return described
 }
-
-// hasUnstoredRecords reports whether request, a conditional release, would discard records that no collector has stored.
-func (a *Agent) hasUnstoredRecords(request *pb.Release) bool {
-	tag := mark.Tag(request.GetTag())
-	isUnstored := func(epoch uint64, log *recordLog) bool {
-		return log.nextSequence > 0 && (epoch != request.GetStoredEpoch() || log.nextSequence > request.GetStoredRecordCount())
-	}
-	t := a.traces[tag]
-	if t != nil && isUnstored(t.epoch, &t.log) {
-		return true
-	}
-	// A collector that knows the current epoch has been told of the ended ones.
-	return (t == nil || t.epoch != request.GetStoredEpoch()) &&
-		slices.ContainsFunc(a.endedEpochs[tag], func(ended *endedEpoch) bool { return isUnstored(ended.epoch, &ended.log) })
-}

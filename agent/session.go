@@ -82,15 +82,6 @@ func (s *Session) Handle(message *pb.CollectorMessage) {
 	}
 }
 
-func (s *Session) release(request *pb.Release) {
-	if request.StoredRecordCount != nil && s.agent.hasUnstoredRecords(request) {
-		s.queueRefusal(&pb.HopStatus{Tag: request.GetTag(), ReleaseDeclined: true})
-		return
-	}
-	s.agent.releaseTrace(mark.Tag(request.GetTag()))
-	s.refuse(&pb.Subscribe{Tag: request.GetTag()})
-}
-
 func (s *Session) runLocked(handler func()) {
 	s.agent.mutex.Lock()
 	defer s.agent.unlock()
@@ -187,6 +178,8 @@ func (s *Session) fetch(request *pb.Fetch) {
 	// The records go with the watermark, unless a backlog in the datapath holds it up.
 	if current.trace.drainCount > 0 {
 		current.queueBatch()
+	} else if current.nextSequence < current.trace.log.nextSequence {
+		current.scheduleFlush()
 	}
 	s.agent.requestWatermark(current.trace)
 }

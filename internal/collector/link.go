@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// linkTimeout bounds a dial, a write, and the silence after a request that is always answered.
+	// linkTimeout bounds a dial and a write.
 	linkTimeout = 5 * time.Second
 	// redialDelay keeps the retries of many traces from becoming a dial each.
 	redialDelay = 50 * time.Millisecond
@@ -31,7 +31,7 @@ const (
 
 var (
 	errUnknownSwitch = errors.New("the inventory has no such switch")
-	errNoAnswer      = fmt.Errorf("no answer within %s: %w", linkTimeout, os.ErrDeadlineExceeded)
+	errNoAnswer      = fmt.Errorf("no answer to a request: %w", os.ErrDeadlineExceeded)
 	errWriteTimeout  = fmt.Errorf("the switch did not read a request within %s", linkTimeout)
 	errRevokedAgent  = errors.New("the key of the switch is revoked")
 	errClosedByPeer  = errors.New("the switch closed the connection")
@@ -64,6 +64,7 @@ type link struct {
 	// idleDeadline while there is no driver.
 	answerDeadline, writeDeadline, idleDeadline time.Duration
 	redialTime                                  time.Duration
+	answerBackoff                               tracer.AnswerBackoff
 }
 
 // openLink returns the link to switchID, which it creates if there is none.
@@ -164,7 +165,7 @@ func (l *link) sendRequests() {
 	for l.failure == nil && len(l.queue) > 0 && !l.connection.hasOutput() {
 		message := l.mergeRequests()
 		if l.writeDeadline = now + linkTimeout; len(message.GetSubscribes())+len(message.GetReleases()) > 0 {
-			l.answerDeadline = min(l.answerDeadline, now+linkTimeout)
+			l.answerDeadline = min(l.answerDeadline, now+l.answerBackoff.GetTimeout())
 		}
 		l.collector.metrics.sentMessages.Inc()
 		l.failure = errors.Join(l.connection.send(message), l.connection.flush())
@@ -198,6 +199,7 @@ func (l *link) reportFailure() {
 		d.handleConnectionFailure(l.switchID, l.failure)
 	}
 	l.disconnect()
+	l.answerBackoff.NoteFailure(errors.Is(l.failure, errNoAnswer))
 	l.failure, l.queue, l.isArmedAhead, l.answerDeadline, l.redialTime = nil, nil, false, tracer.Never, l.collector.now()+redialDelay
 }
 

@@ -9,14 +9,25 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
+// Attachment rests on two rules, which hold for each hop whatever the other hops, the origins and the store do:
+//
+//  1. Until the attachment period ends, every release is conditional: the agent discards nothing unless all its
+//     records are stored. Otherwise it sends the others.
+//  2. Until a hop has confirmed its release, it is repeatedly sent either that release or a poll. A poll makes it send
+//     every record that the collector lacks, and each new one at once. It needs no earlier reply and no watermark.
+//
+// Watermarks and the state of other hops only decide when a hop stops logging. See journal/attachment.md.
+
 const (
 	// attachInterval is the least time between two writes of late records.
 	attachInterval = time.Second
 	// Drained hops are released without waiting for a hint that has been unreachable for unreachableReleaseDelay.
 	// A hop on the path is waited for: it may hold packets, of which the later hops will make records.
 	unreachableReleaseDelay = 3 * time.Second
-	// attachmentStallTimeout is how long attachment may take before it counts as stalled.
-	attachmentStallTimeout = 10 * time.Second
+	// Polls are minPollInterval apart at both ends of the attachment period. In between, the interval is the time to
+	// the nearer end divided by pollIntervalDivisor, which gives about 75 polls in 10 minutes.
+	minPollInterval     = time.Second
+	pollIntervalDivisor = 8
 	// releaseTimeout is the time after the attachment period in which releases are still repeated.
 	releaseTimeout = 2 * time.Second
 )
@@ -24,7 +35,7 @@ const (
 // attachment is the state of the phase after the verdict.
 type attachment struct {
 	startTime, writeTime time.Duration
-	// expectsNoRecords is set if this tracer's verdict left no packet unproven, and no hop has declined its release.
+	// expectsNoRecords is set if this tracer's verdict waited for every packet, and no hop has declined its release.
 	expectsNoRecords bool
 }
 
@@ -35,12 +46,6 @@ func (t *Tracer) computeAttachmentEnd() time.Duration {
 		startTime = t.deadline
 	}
 	return startTime + t.plan.GetAttachmentPeriod().AsDuration()
-}
-
-// isAttachmentStalled reports whether attachment has long been waiting for some hop. That hop may have held packets
-// beyond the watermarks of the others, whose records of them the unconditional release would discard.
-func (t *Tracer) isAttachmentStalled() bool {
-	return t.attachment.startTime != unset && t.hasReached(t.attachment.startTime+min(attachmentStallTimeout, t.plan.GetAttachmentPeriod().AsDuration()/2))
 }
 
 // attach stores the records that are not part of the verdict, releases each hop once its records are stored, and
@@ -55,11 +60,14 @@ func (t *Tracer) attach() {
 	if t.conclusion.closeTime == unset && !slices.ContainsFunc(t.origins, func(o *origin) bool { return !o.isClosed && !t.isLongUnreachable(o.hop) }) {
 		t.conclusion.closeTime = t.now
 	}
-	isQuiet := t.conclusion.closeTime != unset
+	isQuiet := t.conclusion.closeTime != unset && !slices.ContainsFunc(t.hops, func(h *hop) bool {
+		return !t.isDrained(h) && !t.isAccountedFor(h) && (h.isOnPath || !t.isLongUnreachable(h))
+	})
+	isReleasable := func(h *hop) bool { return isExpired || t.isAccountedFor(h) || (isQuiet && t.isDrained(h)) }
 	for _, h := range t.hops {
-		if t.conclusion.closeTime != unset && !t.isReleasable(h) {
-			t.fetchAt(h, t.computeQuietTime()+quietMargin, h.status.GetState() != pb.ArmState_armed)
-			isQuiet = !h.isOnPath && t.isLongUnreachable(h) && isQuiet
+		// The release takes the place of the first poll, unless a write holds it up.
+		if h.release == nil && (!isReleasable(h) || t.hasReached(t.attachment.startTime+minPollInterval)) && t.isPollDue(h) {
+			h.needsSubscribe = true
 		}
 	}
 	if t.writeInFlight || (!isQuiet && !isExpired && !t.hasReached(t.attachment.writeTime+attachInterval)) {
@@ -74,12 +82,12 @@ func (t *Tracer) attach() {
 	}
 	t.log.DiscardRecords()
 	for _, h := range t.hops {
-		if h.release == nil && (isExpired || (isQuiet && t.isReleasable(h))) {
+		if h.release == nil && isReleasable(h) {
 			h.release, h.needsSubscribe = t.buildRelease(h, isExpired), true
 		}
 	}
 	// A hint that has never answered is not waited for; a rule there expires by its lease.
-	isReleased := !slices.ContainsFunc(t.hops, func(h *hop) bool { return !h.isReleased && (h.release == nil || h.status != nil) })
+	isReleased := !slices.ContainsFunc(t.hops, func(h *hop) bool { return !h.isReleased && (h.release == nil || h.status != nil || h.isOnPath) })
 	// A second driver may hold the only copy of the records of an epoch that has ended, and gets time to store them.
 	isReleased = isReleased && (!t.state.GetNeedsSecondDriver() || t.hasReached(t.attachment.startTime+attachInterval))
 	if (isReleased && (!t.isSecondDriver || t.hasReached(t.attachment.startTime+secondDriverEndDelay))) || t.hasReached(t.computeAttachmentEnd()+releaseTimeout) {
@@ -87,12 +95,32 @@ func (t *Tracer) attach() {
 	}
 }
 
-// isReleasable reports whether h can be expected to have no further record. After a verdict that accounts for every
-// packet, the conditional release itself checks that, which saves a watermark from each hop. A stalled
-// attachment may end with unconditional releases, so it needs the watermarks.
-func (t *Tracer) isReleasable(h *hop) bool {
-	return t.isDrained(h) || (t.attachment.expectsNoRecords && !t.isAttachmentStalled() && h.getState(t.now) == pb.ArmState_armed &&
-		(!h.isOnPath || t.isCurrent(h)) && !t.awaitsRecovery(h) && t.hasReached(t.computeQuietTime()))
+// isAccountedFor reports whether the verdict waited for every packet and h has reported on all of them. No other hop
+// is then known to hold a packet for h, and the conditional release checks the rest without a further watermark.
+func (t *Tracer) isAccountedFor(h *hop) bool {
+	return t.attachment.expectsNoRecords && t.conclusion.closeTime != unset && h.status != nil && (!h.isOnPath || t.isCurrent(h)) && !t.awaitsRecovery(h)
+}
+
+func (t *Tracer) isPollDue(h *hop) bool {
+	distance := min(h.subscribeTime-t.attachment.startTime, t.computeAttachmentEnd()-h.subscribeTime)
+	return h.flushInterval != attachmentFlushInterval || t.hasReached(h.subscribeTime+max(minPollInterval, distance/pollIntervalDivisor))
+}
+
+// sendAttachmentRequest sends h its release or a poll, if one is due.
+func (t *Tracer) sendAttachmentRequest(h *hop) {
+	isRetryDue := (h.unansweredSince != unset || h.release != nil) && t.isRetryDue(h)
+	if !isRetryDue && (!h.needsSubscribe || (h.failure != "" && h.release == nil)) {
+		return
+	}
+	t.noteRequest(h)
+	if h.release != nil {
+		t.send(h, &pb.CollectorMessage{Releases: []*pb.Release{h.release}})
+		return
+	}
+	subscribe := t.buildSubscribe(h)
+	fetch := &pb.Fetch{Tag: subscribe.GetTag(), ResendEpoch: subscribe.GetResumeEpoch(), ResendSequence: subscribe.GetResumeSequence()}
+	t.send(h, &pb.CollectorMessage{Subscribes: []*pb.Subscribe{subscribe}, Fetches: []*pb.Fetch{fetch}})
+	t.isPollDue(h) // Sets the wake time of the next poll.
 }
 
 // buildRelease returns the release of h, all of whose held records are stored. Until the attachment period has ended

@@ -99,11 +99,8 @@ func (t *Tracer) conclude() bool {
 	evidence, storedRecords := t.sealEvidence(endCause)
 	state := proto.CloneOf(t.state)
 	state.Decided, state.StoredRecords = true, storedRecords
-	decided := verdict.Decide(evidence)
-	t.attachment.expectsNoRecords = !slices.ContainsFunc(decided.GetDirections(), func(direction *pb.DirectionResult) bool {
-		return direction.GetUnprovenCount()+direction.GetDiscoveryCount() > 0
-	})
-	t.write(&pb.TraceUpdate{State: state, Verdict: decided, Evidence: evidence})
+	t.attachment.expectsNoRecords = t.isSampleSettled()
+	t.write(&pb.TraceUpdate{State: state, Verdict: verdict.Decide(evidence), Evidence: evidence})
 	return true
 }
 
@@ -113,7 +110,7 @@ func (t *Tracer) findEndCause() pb.EndCause {
 		cause = pb.EndCause_sample_complete
 	}
 	switch {
-	case t.conclusion.closeTime != unset && !t.review.isStale && t.isEvidenceFinal() && !t.awaitsLatePackets():
+	case t.isSampleSettled():
 		return cause
 	case cause != pb.EndCause_sample_complete && cause != pb.EndCause_deadline_reached && t.hasStopTimedOut():
 		return cause
@@ -121,6 +118,11 @@ func (t *Tracer) findEndCause() pb.EndCause {
 		return pb.EndCause_deadline_reached
 	}
 	return pb.EndCause_end_cause_unspecified
+}
+
+// isSampleSettled reports whether marking has ended and no packet is waited for.
+func (t *Tracer) isSampleSettled() bool {
+	return t.conclusion.closeTime != unset && !t.review.isStale && t.isEvidenceFinal() && !t.awaitsLatePackets()
 }
 
 // hasStopTimedOut reports whether the wait after a cancellation or a total loss is over.

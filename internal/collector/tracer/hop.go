@@ -158,8 +158,10 @@ func (h *hop) acceptFailure(now time.Duration, cause error) {
 	if h.failure == "" && h.status.GetState() == pb.ArmState_armed {
 		h.unarmedSince, h.isPassed = now, false
 	}
-	if networkError, isNetworkError := errors.AsType[net.Error](cause); h.failure == "" && (!isNetworkError || !networkError.Timeout()) &&
-		(h.downTime == unset || h.status.GetState() == pb.ArmState_armed) {
+	if networkError, isNetworkError := errors.AsType[net.Error](cause); isNetworkError && networkError.Timeout() {
+		// The timeout has been the backoff, so the lost request is repeated at once.
+		h.subscribeTime = unset
+	} else if h.failure == "" && (h.downTime == unset || h.status.GetState() == pb.ArmState_armed) {
 		h.downTime = now
 	}
 	// The text goes into the evidence, and protobuf refuses invalid UTF-8.

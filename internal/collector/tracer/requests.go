@@ -8,9 +8,10 @@ import (
 
 const (
 	// A message costs as much as a thousand records, so the records of most traces wait for their last packet or for
-	// a fetch. Hops flush quickly while someone watches the trace, a hop is blind, or attachment is stalled.
-	slowFlushInterval = time.Minute
-	fastFlushInterval = 500 * time.Millisecond
+	// a fetch. Hops flush quickly while someone watches the trace or a hop is blind, and at once after the verdict.
+	slowFlushInterval       = time.Minute
+	fastFlushInterval       = 500 * time.Millisecond
+	attachmentFlushInterval = 10 * time.Millisecond
 	// An unanswered request is repeated after retryDelay, or after reconnectDelay if the connection broke. The
 	// delay doubles up to maxRetryDelay.
 	retryDelay     = 500 * time.Millisecond
@@ -63,11 +64,8 @@ func (t *Tracer) sendRequests(h *hop) {
 	if h.isReleased {
 		return
 	}
-	if h.release != nil {
-		if h.needsSubscribe || t.isRetryDue(h) {
-			t.noteRequest(h)
-			t.send(h, &pb.CollectorMessage{Releases: []*pb.Release{h.release}})
-		}
+	if t.state.GetDecided() {
+		t.sendAttachmentRequest(h)
 		return
 	}
 	resendSequence, needsResend := t.checkMissingRecords(h)
@@ -143,25 +141,22 @@ func (t *Tracer) checkMissingRecords(h *hop) (sequence uint32, needsResend bool)
 	}
 	if !wasSent {
 		h.missingSince = unset
-		// Only a watermark reveals that the last batch was lost, and a stalled datapath issues none. After the
-		// verdict, every further fetch therefore asks for the records again.
-		return sequence, h.epoch != nil &&
-			(h.unansweredFetchCount == earlyResendFetchCount || (h.unansweredFetchCount > earlyResendFetchCount && t.state.GetDecided()))
+		return sequence, h.epoch != nil && h.unansweredFetchCount == earlyResendFetchCount
 	}
 	if h.missingSince == unset || h.missingSequence != sequence {
 		h.missingSince, h.missingSequence = t.now, sequence
 	}
-	resendTime := h.missingSince
-	if !t.state.GetDecided() {
-		// The batch may only be reordered. After the verdict, the hop could become unreachable during that wait.
-		resendTime += retryDelay
-	}
+	// The batch may only be reordered.
+	resendTime := h.missingSince + retryDelay
 	t.fetchAt(h, resendTime, false)
 	return sequence, t.now >= resendTime
 }
 
 func (t *Tracer) chooseFlushInterval() time.Duration {
-	if t.isAttachmentStalled() || (!t.state.GetDecided() && (!t.hasReached(t.watchedUntil) || t.review.hasBlindHop)) {
+	if t.state.GetDecided() {
+		return attachmentFlushInterval
+	}
+	if !t.hasReached(t.watchedUntil) || t.review.hasBlindHop {
 		return fastFlushInterval
 	}
 	return slowFlushInterval

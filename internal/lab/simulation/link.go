@@ -7,15 +7,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/collector/tracer"
 	"github.com/curiocloud/hoptrace/internal/lab/faults"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// linkTimeout bounds a dial, and the silence after a request that is always answered.
-const linkTimeout = 5 * time.Second
+const dialTimeout = 5 * time.Second
 
 var (
-	errNoAnswer       = os.ErrDeadlineExceeded
+	errNoAnswer       = fmt.Errorf("no answer to a request: %w", os.ErrDeadlineExceeded)
 	errRefused        = errors.New("connection refused")
 	errConnectionLost = errors.New("connection lost")
 )
@@ -26,7 +26,8 @@ type link struct {
 	process *process
 	node    *node
 	// connection is nil unless the link is dialing or connected.
-	connection *connection
+	connection    *connection
+	answerBackoff tracer.AnswerBackoff
 }
 
 type connection struct {
@@ -59,7 +60,7 @@ func (l *link) send(message *pb.CollectorMessage) {
 		return
 	}
 	if current.answerTimer.callback == nil && len(message.GetSubscribes())+len(message.GetReleases()) > 0 {
-		current.answerTimer = l.failAfter(linkTimeout, current, errNoAnswer)
+		current.answerTimer = l.failAfter(l.answerBackoff.GetTimeout(), current, errNoAnswer)
 	}
 	w.clock.AfterFunc(w.schedule.AgentDelay, func() { current.session.Handle(message) })
 }
@@ -68,7 +69,7 @@ func (l *link) dial() {
 	w, injector, current := l.process.world, l.node.injector, &connection{answerTimer: &virtualTimer{}}
 	l.connection = current
 	if injector.IsUnreachable() {
-		l.failAfter(linkTimeout, current, errNoAnswer)
+		l.failAfter(dialTimeout, current, os.ErrDeadlineExceeded)
 		return
 	}
 	// A TCP and a TLS handshake take two round trips.
@@ -95,6 +96,7 @@ func (l *link) failAfter(delay time.Duration, failed *connection, cause error) *
 				return
 			}
 			l.close()
+			l.answerBackoff.NoteFailure(errors.Is(cause, errNoAnswer))
 			for _, active := range p.traces {
 				if d := active.driver; d != nil && slices.Contains(d.switchIDs, l.node.id) {
 					d.run(func(now time.Duration) { d.tracer.HandleConnectionFailure(now, l.node.id, cause) })
