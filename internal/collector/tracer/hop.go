@@ -56,6 +56,10 @@ type hop struct {
 	fetchTime  time.Duration
 	// unansweredFetchCount counts the fetches since the last watermark.
 	unansweredFetchCount int
+	// oldestFetchTime is the time of the first fetch since the last batch.
+	oldestFetchTime time.Duration
+	// Until reorderEnd, missing records count as reordered and not as lost.
+	reorderEnd time.Duration
 	// missingSince is since when the records from missingSequence on have been known to be sent and not held.
 	missingSince    time.Duration
 	missingSequence uint32
@@ -84,6 +88,7 @@ func (t *Tracer) openHop(switchID string) *hop {
 	h := &hop{
 		switchID: switchID, needsSubscribe: true, unarmedSince: t.now, heardTime: t.now,
 		statusTime: unset, subscribeTime: unset, unansweredSince: unset, backlogTime: unset, fetchTime: unset, missingSince: unset, downTime: unset,
+		oldestFetchTime: unset, reorderEnd: unset,
 	}
 	if len(t.hops) < maxHopCount {
 		t.hops = append(t.hops, h)

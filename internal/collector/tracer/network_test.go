@@ -47,6 +47,8 @@ type network struct {
 
 	// No report is read from backlogStart until backlogEnd.
 	backlogStart, backlogEnd time.Duration
+	// No batch is sent before holdEnd. reorderDelay is added to the delay of each batch without a watermark.
+	holdEnd, reorderDelay time.Duration
 	// recordLimit is the tracer's Config.RecordLimit, and refusesWrite selects the writes that the store refuses for good.
 	recordLimit         uint32
 	refusesWrite        func(*pb.TraceUpdate) bool
@@ -139,7 +141,12 @@ func (s *chainSwitch) deliverReports() {
 		n.AfterFunc(n.backlogEnd-n.now, s.deliverReports)
 		return
 	}
-	for message := s.session.Next(); message != nil; message = s.session.Next() {
+	pull := s.session.Next
+	if n.now < n.holdEnd {
+		pull = s.session.NextStatuses
+		n.AfterFunc(n.holdEnd-n.now, s.deliverReports)
+	}
+	for message := pull(); message != nil; message = pull() {
 		n.messageCount++
 		receiver := n.tracer
 		for _, status := range message.GetStatuses() {
@@ -147,7 +154,11 @@ func (s *chainSwitch) deliverReports() {
 			n.advance()
 		}
 		for _, batch := range message.GetBatches() {
-			n.AfterFunc(s.recordDelay, func() {
+			delay := s.recordDelay
+			if batch.GetWatermark() == nil {
+				delay += n.reorderDelay
+			}
+			n.AfterFunc(delay, func() {
 				n.receivedRecordCount += len(batch.GetPacketIds())
 				n.check(receiver.HandleBatch(n.now, s.id, batch))
 				n.advance()

@@ -71,6 +71,9 @@ func (t *Tracer) sendRequests(h *hop) {
 	resendSequence, needsResend := t.checkMissingRecords(h)
 	needsSubscribe := t.isSubscribeDue(h)
 	needsFetch := h.needsFetch && h.status.GetState() == pb.ArmState_armed
+	if needsFetch && h.oldestFetchTime == unset {
+		h.oldestFetchTime = t.now
+	}
 	if h.needsFetch {
 		h.needsFetch, h.fetchTime = false, t.now
 		h.unansweredFetchCount++
@@ -147,7 +150,7 @@ func (t *Tracer) checkMissingRecords(h *hop) (sequence uint32, needsResend bool)
 		h.missingSince, h.missingSequence = t.now, sequence
 	}
 	// The batch may only be reordered.
-	resendTime := h.missingSince + retryDelay
+	resendTime := max(h.missingSince+retryDelay, h.reorderEnd)
 	t.fetchAt(h, resendTime, false)
 	return sequence, t.now >= resendTime
 }

@@ -28,6 +28,8 @@ type review struct {
 	awaitsMarkCheck  bool
 	// hasBlindHop is set if a hop on the path has refused its rule or has been unreachable for a while.
 	hasBlindHop bool
+	// backlogStart is when the first batch of a backlog has arrived since, and backlogEnd until when the others are waited for. Both are 0 without one.
+	backlogStart, backlogEnd time.Duration
 }
 
 // summarize returns the evidence so far. It shares messages with the tracer.
@@ -57,7 +59,7 @@ func (t *Tracer) refreshReview() {
 	hasBlindHop := slices.ContainsFunc(t.hops, t.isBlind)
 	t.review.isStale = t.review.isStale || hasBlindHop != t.review.hasBlindHop
 	t.review.hasBlindHop = hasBlindHop
-	if !t.review.isStale {
+	if !t.review.isStale || t.awaitsBacklog() {
 		return
 	}
 	interval := slowReviewInterval

@@ -181,7 +181,8 @@ func (t *Tracer) HandleStatus(now time.Duration, switchID string, status *pb.Hop
 	return nil
 }
 
-// HandleBatch reports records or a watermark from switchID. An error concerns only that batch.
+// HandleBatch reports records or a watermark from switchID. An error concerns only that batch. The tracer keeps only the
+// events, gaps and watermark of batch, so the caller may reuse the rest.
 func (t *Tracer) HandleBatch(now time.Duration, switchID string, batch *pb.RecordBatch) error {
 	t.now = now
 	h := t.findHop(switchID)
@@ -190,6 +191,7 @@ func (t *Tracer) HandleBatch(now time.Duration, switchID string, batch *pb.Recor
 	}
 	t.review.isStale = t.review.isStale || len(batch.GetSequenceDeltas())+len(batch.GetGaps()) > 0 || t.review.awaits(switchID)
 	h.acceptBatch(now, batch)
+	t.noteReplyDelay(h)
 	return t.log.AddBatch(switchID, batch)
 }
 
