@@ -12,7 +12,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/agent/wire"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -109,7 +108,7 @@ func dialConnection(ctx context.Context, dialer *net.Dialer, address string, con
 func (c *connection) close() { _ = unix.Close(c.socket.descriptor) }
 
 // receive reads once, and returns the messages that are then complete, even with an error.
-func (c *connection) receive() (messages []*pb.AgentMessage, err error) {
+func (c *connection) receive() (messages []reports, err error) {
 	buffers := readBufferPool.Get().(*readBuffers)
 	defer readBufferPool.Put(buffers)
 	count, err := c.socket.transfer(unix.SYS_READ, buffers.ciphertext[:])
@@ -138,7 +137,7 @@ func (c *connection) receive() (messages []*pb.AgentMessage, err error) {
 }
 
 // decodeMessages appends to messages those that plaintext completes. It does not keep plaintext.
-func (c *connection) decodeMessages(messages []*pb.AgentMessage, plaintext []byte) ([]*pb.AgentMessage, error) {
+func (c *connection) decodeMessages(messages []reports, plaintext []byte) ([]reports, error) {
 	if len(c.incomplete) > 0 {
 		c.incomplete = append(c.incomplete, plaintext...)
 		plaintext = c.incomplete
@@ -154,8 +153,8 @@ func (c *connection) decodeMessages(messages []*pb.AgentMessage, plaintext []byt
 			}
 			return messages, nil
 		}
-		message := &pb.AgentMessage{}
-		if err := proto.Unmarshal(encoded, message); err != nil {
+		message, err := decodeReports(encoded)
+		if err != nil {
 			return messages, err
 		}
 		messages, plaintext, c.incomplete = append(messages, message), plaintext[frameSize:], nil

@@ -55,9 +55,9 @@ func connectAgent(t *testing.T) (*connection, *wire.Conn) {
 	return dialled, wire.NewConn(agentEnd)
 }
 
-func receiveUntilError(dialled *connection) (all []*pb.AgentMessage, err error) {
+func receiveUntilError(dialled *connection) (all []reports, err error) {
 	for ; err == nil; time.Sleep(time.Millisecond) {
-		var messages []*pb.AgentMessage
+		var messages []reports
 		messages, err = dialled.receive()
 		all = append(all, messages...)
 	}
@@ -86,7 +86,9 @@ func TestConnectionReassemblesMessagesFromAnySplit(t *testing.T) {
 		}
 	}()
 	actual, err := receiveUntilError(dialled)
-	if !errors.Is(err, io.EOF) || !slices.EqualFunc(actual, expected, func(left, right *pb.AgentMessage) bool { return proto.Equal(left, right) }) {
+	if !errors.Is(err, io.EOF) || !slices.EqualFunc(actual, expected, func(left reports, right *pb.AgentMessage) bool {
+		return proto.Equal(&pb.AgentMessage{Statuses: left.statuses}, right)
+	}) {
 		t.Errorf("received %d messages and %v, expected the %d that were sent and EOF", len(actual), err, len(expected))
 	}
 }

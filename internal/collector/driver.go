@@ -30,16 +30,24 @@ type driver struct {
 
 	tracer *tracer.Tracer // nil once the driver has stopped.
 	// events wait for advance, whose actions wait for performActions.
-	events    []event
-	actions   tracer.Actions
-	timer     *timer
-	links     []*link
-	demand    tracer.Demand
-	isRunning bool // The trace is counted as having no verdict.
+	events []timedEvent
+	// batchBytes is the size of the encoded batches in events.
+	batchBytes int
+	actions    tracer.Actions
+	timer      *timer
+	links      []*link
+	demand     tracer.Demand
+	isRunning  bool // The trace is counted as having no verdict.
 }
 
 // event passes something to a tracer. Those of different drivers may run in parallel.
 type event func(now time.Duration)
+
+// timedEvent keeps the time at which an event was queued, so that its wait does not widen a clock sample.
+type timedEvent struct {
+	handle event
+	time   time.Duration
+}
 
 func startDriver(collector *Collector, stored *store.ActiveTrace, submitTime time.Duration) *driver {
 	d := &driver{
@@ -62,7 +70,7 @@ func (d *driver) wake() { d.collector.loop.changedDrivers.add(d) }
 
 func (d *driver) queueEvent(queued event) {
 	if d.tracer != nil {
-		d.events = append(d.events, queued)
+		d.events = append(d.events, timedEvent{queued, d.collector.now()})
 		d.wake()
 	}
 }
@@ -75,12 +83,11 @@ func (d *driver) advance() {
 	if d.tracer == nil {
 		return
 	}
-	now := d.collector.now()
-	for _, handle := range d.events {
-		handle(now)
+	for _, queued := range d.events {
+		queued.handle(queued.time)
 	}
 	d.events = slices.Delete(d.events, 0, len(d.events))
-	d.actions = d.tracer.Advance(now)
+	d.actions = d.tracer.Advance(d.collector.now())
 }
 
 func (d *driver) performActions() {
@@ -89,6 +96,7 @@ func (d *driver) performActions() {
 	}
 	c, actions := d.collector, d.actions
 	d.actions = tracer.Actions{}
+	d.addBatchBytes(-d.batchBytes)
 	for _, request := range actions.Requests {
 		l := c.openLink(request.SwitchID)
 		if !slices.Contains(d.links, l) {
@@ -123,6 +131,7 @@ func (d *driver) stop() {
 	}
 	d.cancel()
 	d.timer.stop()
+	d.addBatchBytes(-d.batchBytes)
 	d.setRunning(false)
 	d.collector.driverCount--
 	d.collector.admission.setDemand(d, tracer.Demand{})
@@ -150,9 +159,24 @@ func (d *driver) handleStatus(switchID string, status *pb.HopStatus) {
 	d.queueEvent(func(now time.Duration) { d.logRefusal(switchID, d.tracer.HandleStatus(now, switchID, status)) })
 }
 
-func (d *driver) handleBatch(switchID string, batch *pb.RecordBatch) {
-	d.collector.metrics.records.Add(float64(len(batch.GetSequenceDeltas())))
-	d.queueEvent(func(now time.Duration) { d.logRefusal(switchID, d.tracer.HandleBatch(now, switchID, batch)) })
+// handleBatch takes ownership of encoded, which is a pb.RecordBatch.
+func (d *driver) handleBatch(switchID string, encoded []byte) {
+	d.addBatchBytes(len(encoded))
+	d.queueEvent(func(now time.Duration) {
+		decoder := batchDecoderPool.Get().(*batchDecoder)
+		defer batchDecoderPool.Put(decoder)
+		batch, err := decoder.decode(encoded)
+		if err == nil {
+			d.collector.metrics.records.Add(float64(len(batch.GetSequenceDeltas())))
+			err = d.tracer.HandleBatch(now, switchID, batch)
+		}
+		d.logRefusal(switchID, err)
+	})
+}
+
+func (d *driver) addBatchBytes(byteCount int) {
+	d.batchBytes += byteCount
+	d.collector.loop.batchBytes += byteCount
 }
 
 func (d *driver) logRefusal(switchID string, err error) {

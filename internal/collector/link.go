@@ -49,7 +49,7 @@ type link struct {
 	stopMonitoring func()
 	isDialing      bool
 	queue          []*pb.CollectorMessage
-	received       []*pb.AgentMessage
+	received       []reports
 	// failure is an error of the connection that the drivers have not been told yet.
 	failure error
 	// isArmedAhead is set while the connection is up and its latest status showed a live standing rule.
@@ -135,7 +135,7 @@ func (l *link) receiveReports() {
 func (l *link) dispatchReports() {
 	l.collector.metrics.receivedMessages.Add(float64(len(l.received)))
 	for _, message := range l.received {
-		for _, status := range message.GetStatuses() {
+		for _, status := range message.statuses {
 			if status.GetState() != pb.ArmState_released {
 				l.isArmedAhead = status.GetArmsAhead() && status.GetState() == pb.ArmState_armed
 			}
@@ -143,9 +143,9 @@ func (l *link) dispatchReports() {
 				d.handleStatus(l.switchID, status)
 			}
 		}
-		for _, batch := range message.GetBatches() {
-			if d := l.drivers[mark.Tag(batch.GetTag())]; d != nil {
-				d.handleBatch(l.switchID, batch)
+		for _, batch := range message.batches {
+			if d := l.drivers[batch.tag]; d != nil {
+				d.handleBatch(l.switchID, batch.data)
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package collector
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,10 @@ const (
 	maxSerialTime = tickInterval / 2
 	// A phase of more than burstFactor times maxSerialTime is a burst, as after a takeover or a released backlog.
 	burstFactor = 20
+	// An iteration advances drivers with batches for batchTimeSlice, or for a quarter of the time that its reads and its other
+	// drivers took if that is longer. It advances all of them if their batches exceed maxWaitingBatchBytes.
+	batchTimeSlice       = 25 * time.Millisecond
+	maxWaitingBatchBytes = 128 << 20
 	// The loop is late when it has not read all readable links for maxInputDelay.
 	maxInputDelay = 500 * time.Millisecond
 )
@@ -40,7 +45,9 @@ type eventLoop struct {
 
 	timers                      timequeue.Queue[*timer]
 	readableLinks, changedLinks workList[*link]
-	changedDrivers              workList[*driver]
+	// A changed driver with batches to decode moves to loadedDrivers, for which no other driver waits. The batches have batchBytes in all.
+	changedDrivers, loadedDrivers workList[*driver]
+	batchBytes                    int
 }
 
 // post calls task on the loop's goroutine, after the tasks that were posted earlier. It does not block.
@@ -115,41 +122,64 @@ func (w *workList[Item]) add(item Item) {
 	}
 }
 
+// moveTo adds the items that match to other, and removes them from w.
+func (w *workList[Item]) moveTo(other *workList[Item], matches func(Item) bool) {
+	w.items = slices.DeleteFunc(w.items, func(item Item) bool {
+		if !matches(item) {
+			return false
+		}
+		other.add(item)
+		delete(w.members, item)
+		return true
+	})
+}
+
 // process empties the list. It calls prepare for all items, possibly in parallel, and then finish for each in turn.
 // prepare may change only its item. An item that finish adds waits for the next call.
 func (w *workList[Item]) process(prepare, finish func(Item)) {
-	items := w.items
-	w.items = make([]Item, 0, len(items))
-	for _, item := range items {
-		delete(w.members, item)
+	w.processFor(tracer.Never, prepare, finish)
+}
+
+// processFor is like process, but prepares no further item after maxDuration. The remaining items stay in order.
+func (w *workList[Item]) processFor(maxDuration time.Duration, prepare, finish func(Item)) {
+	items, startTime := w.items, time.Now()
+	count := 0
+	for ; count < len(items) && (count == 0 || time.Since(startTime) < min(maxSerialTime, maxDuration)); count++ {
+		prepare(items[count])
 	}
-	serialCount := 0
-	for startTime := time.Now(); serialCount < len(items) && time.Since(startTime) < maxSerialTime; serialCount++ {
-		prepare(items[serialCount])
-	}
-	if serialCount < len(items) {
-		if len(items) > burstFactor*serialCount && runtime.GOMAXPROCS(0) < maxProcessorCount {
+	if count < len(items) {
+		if len(items) > burstFactor*count && runtime.GOMAXPROCS(0) < maxProcessorCount {
 			runtime.GOMAXPROCS(maxProcessorCount)
 		}
-		runInParallel(items[serialCount:], prepare)
+		count += runInParallel(items[count:], prepare, func() bool { return time.Since(startTime) < maxDuration })
 	}
-	for _, item := range items {
+	w.items = append(make([]Item, 0, len(items)), items[count:]...)
+	for _, item := range items[:count] {
+		delete(w.members, item)
+	}
+	for _, item := range items[:count] {
 		finish(item)
 	}
 }
 
-// runInParallel uses one goroutine for each processor. More would delay the heartbeats until peers take the traces over.
-func runInParallel[Item any](items []Item, handle func(Item)) {
+// runInParallel handles the first items while hasTime, and returns their number. It uses one goroutine for each
+// processor. More would delay the heartbeats until peers take the traces over.
+func runInParallel[Item any](items []Item, handle func(Item), hasTime func() bool) int {
 	var takenCount atomic.Int64
 	var workers sync.WaitGroup
 	for range min(len(items), runtime.GOMAXPROCS(0)) {
 		workers.Go(func() {
-			for count := takenCount.Add(1); count <= int64(len(items)); count = takenCount.Add(1) {
+			for hasTime() {
+				count := takenCount.Add(1)
+				if count > int64(len(items)) {
+					return
+				}
 				handle(items[count-1])
 			}
 		})
 	}
 	workers.Wait()
+	return min(len(items), int(takenCount.Load()))
 }
 
 // runLoop runs an iteration every tickInterval until ctx ends, and without a pause while input is left over.
@@ -187,7 +217,9 @@ func (c *Collector) findLateTime() time.Duration {
 }
 
 // runIteration reads from the agents, advances each tracer once for all its events, and sends one message to each agent.
+// Tracers with batches may wait for a later iteration.
 func (c *Collector) runIteration() (hasMoreInput bool, err error) {
+	startTime := c.now()
 	c.loop.runPostedTasks()
 	c.loop.expireTimers(c.now())
 	if hasMoreInput, err = c.poller.poll(c.loop.readableLinks.add); err != nil {
@@ -201,7 +233,13 @@ func (c *Collector) runIteration() (hasMoreInput bool, err error) {
 		l.dispatchReports()
 	})
 	c.admission.admitTraces((*driver).admit)
+	c.loop.changedDrivers.moveTo(&c.loop.loadedDrivers, func(d *driver) bool { return d.batchBytes > 0 })
 	c.loop.changedDrivers.process((*driver).advance, (*driver).performActions)
+	timeSlice := max(batchTimeSlice, (c.now()-startTime)/4)
+	if c.loop.batchBytes > maxWaitingBatchBytes {
+		timeSlice = tracer.Never
+	}
+	c.loop.loadedDrivers.processFor(timeSlice, (*driver).advance, (*driver).performActions)
 	c.loop.changedLinks.process((*link).sendRequests, (*link).updateState)
-	return hasMoreInput, nil
+	return hasMoreInput || c.loop.batchBytes > 0, nil
 }

@@ -53,3 +53,19 @@ func TestWorkListPreparesEachItemOnceBeforeItFinishes(t *testing.T) {
 		t.Errorf("finished %d and left %d, expected %d and [0]", finished, list.items, expected)
 	}
 }
+
+func TestWorkListKeepsOrderOfItemsBeyondItsTimeSlice(t *testing.T) {
+	var changed, loaded workList[int]
+	for item := range 6 {
+		changed.add(item)
+	}
+	changed.moveTo(&loaded, func(item int) bool { return item%2 == 1 })
+	var finished []int
+	loaded.processFor(0, func(int) {}, func(item int) { finished = append(finished, item) })
+	changed.add(1)
+	loaded.add(1)
+	loaded.add(3)
+	if !slices.Equal(changed.items, []int{0, 2, 4, 1}) || !slices.Equal(finished, []int{1}) || !slices.Equal(loaded.items, []int{3, 5, 1}) {
+		t.Errorf("changed %d, finished %d and loaded %d, expected [0 2 4 1], [1] and [3 5 1]", changed.items, finished, loaded.items)
+	}
+}

@@ -1,0 +1,148 @@
+package collector
+
+import (
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// Field numbers of pb.AgentMessage and of pb.RecordBatch. FuzzDecodeReports compares the results with proto.Unmarshal.
+const (
+	batchesField protowire.Number = 2
+
+	tagField            protowire.Number = 1
+	sequenceDeltasField protowire.Number = 3
+	timeDeltasField     protowire.Number = 4
+	packetIDsField      protowire.Number = 5
+	sizesField          protowire.Number = 6
+	eventIndexesField   protowire.Number = 7
+	flowIndexesField    protowire.Number = 8
+)
+
+// reports is a pb.AgentMessage whose batches stay encoded until their traces are advanced. Reading a backlog then
+// takes little time, and the statuses behind it do not wait for its decoding.
+type reports struct {
+	statuses []*pb.HopStatus
+	batches  []encodedBatch
+}
+
+// encodedBatch is a pb.RecordBatch.
+type encodedBatch struct {
+	tag  mark.Tag
+	data []byte
+}
+
+// field is a well-formed field of an encoded message. value is the end of encoded, after the key and any length.
+type field struct {
+	number         protowire.Number
+	wireType       protowire.Type
+	encoded, value []byte
+}
+
+// visitFields calls visit for each field of an encoded message, until the first error.
+func visitFields(encoded []byte, visit func(field) error) error {
+	for len(encoded) > 0 {
+		number, wireType, size := protowire.ConsumeField(encoded)
+		if size < 0 {
+			return protowire.ParseError(size)
+		}
+		_, _, keySize := protowire.ConsumeTag(encoded)
+		value := encoded[keySize:size]
+		if wireType == protowire.BytesType {
+			value, _ = protowire.ConsumeBytes(value)
+		}
+		if err := visit(field{number, wireType, encoded[:size], value}); err != nil {
+			return err
+		}
+		encoded = encoded[size:]
+	}
+	return nil
+}
+
+func (f field) mergeInto(message proto.Message) error {
+	return proto.UnmarshalOptions{Merge: true}.Unmarshal(f.encoded, message)
+}
+
+// decodeReports decodes a pb.AgentMessage. It does not keep encoded.
+func decodeReports(encoded []byte) (reports, error) {
+	var message pb.AgentMessage
+	var batches []encodedBatch
+	err := visitFields(encoded, func(f field) error {
+		if f.number != batchesField || f.wireType != protowire.BytesType {
+			return f.mergeInto(&message)
+		}
+		tag, err := findTag(f.value)
+		batches = append(batches, encodedBatch{tag, slices.Clone(f.value)})
+		return err
+	})
+	return reports{message.GetStatuses(), batches}, err
+}
+
+// findTag returns the tag of an encoded pb.RecordBatch. As in any message, the last occurrence of the field counts.
+func findTag(encoded []byte) (mark.Tag, error) {
+	var tag uint64
+	err := visitFields(encoded, func(f field) error {
+		if f.number == tagField && f.wireType == protowire.Fixed64Type {
+			tag, _ = protowire.ConsumeFixed64(f.value)
+		}
+		return nil
+	})
+	return mark.Tag(tag), err
+}
+
+// batchDecoder reuses the columns of a batch, for which proto.Unmarshal would allocate 28 bytes a record.
+type batchDecoder struct{ batch pb.RecordBatch }
+
+var batchDecoderPool = sync.Pool{New: func() any { return new(batchDecoder) }}
+
+// decode returns a batch that is valid until the next call. Its events, flows, gaps and watermark stay valid.
+func (d *batchDecoder) decode(encoded []byte) (*pb.RecordBatch, error) {
+	batch := &d.batch
+	*batch = pb.RecordBatch{
+		SequenceDeltas: batch.SequenceDeltas[:0], TimeDeltas: batch.TimeDeltas[:0], PacketIds: batch.PacketIds[:0],
+		Sizes: batch.Sizes[:0], EventIndexes: batch.EventIndexes[:0], FlowIndexes: batch.FlowIndexes[:0],
+	}
+	return batch, visitFields(encoded, func(f field) error {
+		if f.wireType == protowire.BytesType {
+			switch f.number {
+			case sequenceDeltasField:
+				return appendColumn(&batch.SequenceDeltas, f.value, false)
+			case timeDeltasField:
+				return appendColumn(&batch.TimeDeltas, f.value, true)
+			case packetIDsField:
+				return appendColumn(&batch.PacketIds, f.value, false)
+			case sizesField:
+				return appendColumn(&batch.Sizes, f.value, false)
+			case eventIndexesField:
+				return appendColumn(&batch.EventIndexes, f.value, false)
+			case flowIndexesField:
+				return appendColumn(&batch.FlowIndexes, f.value, false)
+			}
+		}
+		return f.mergeInto(batch)
+	})
+}
+
+// appendColumn appends the varints in packed to column.
+func appendColumn[Value uint32 | int64](column *[]Value, packed []byte, isZigZag bool) error {
+	values := *column
+	for len(packed) > 0 {
+		value, size := uint64(packed[0]), 1
+		if value >= 0x80 {
+			if value, size = protowire.ConsumeVarint(packed); size < 0 {
+				return protowire.ParseError(size)
+			}
+		}
+		if isZigZag {
+			value = uint64(protowire.DecodeZigZag(value))
+		}
+		values, packed = append(values, Value(value)), packed[size:]
+	}
+	*column = values
+	return nil
+}
