@@ -35,6 +35,8 @@ func TestBatchFilesAsPeopleSaveThem(t *testing.T) {
 			"no-loss;;;udp 10.0.1.5 -> 10.0.2.9:53;Yes;\n\n",
 		"tuple columns": "vm\tnic\tProtocol\tSource address\tSource port\tdestination-address\tdestination_port\tprobe\tnote\n" +
 			"denied\teth0\tTCP\t10.0.1.5\t51514\t10.0.2.9\t443\t\tticket 1\nno-loss\t\t17\t10.0.1.5\t*\t10.0.2.9\t53\t1",
+		"integers with a fraction": "vm;nic;protocol;source_address;source_port;destination_address;destination_port;probe;note\n# a \"comment\n" +
+			"denied;eth0;6.0;10.0.1.5;51514.0;10.0.2.9;443,00;0.0;ticket 1\n#vm-9;eth0\n#TODO! ask\nno-loss;;17.0;10.0.1.5;;10.0.2.9;53.00;1.0",
 		"JSON Lines": `{"vm":"denied","nic":"eth0","flow":"` + exampleFlow + `","note":"ticket 1"}` + "\n\n" +
 			`{"vm":"no-loss","protocol":"udp","source_address":"10.0.1.5","source_port":null,"destination_address":"10.0.2.9","destination_port":53,"probe":true}`,
 	} {
@@ -42,6 +44,13 @@ func TestBatchFilesAsPeopleSaveThem(t *testing.T) {
 		if err != nil || len(rows) != 2 || !proto.Equal(rows[0].request, expectedRows[0].request) || !proto.Equal(rows[1].request, expectedRows[1].request) {
 			t.Errorf("%s: rows %v, error %v", name, rows, err)
 		}
+	}
+}
+
+func TestBatchPacketCapMayHaveAZeroFraction(t *testing.T) {
+	rows, err := readBatch(strings.NewReader("vm,flow,packet_cap\n10.0,"+exampleFlow+",10.0"), &pb.TraceRequest{})
+	if err != nil || rows[0].request.GetPacketCap() != 10 || rows[0].request.GetVm() != "10.0" {
+		t.Errorf("rows %v, error %v, expected a cap of 10 and the VM 10.0", rows, err)
 	}
 }
 
@@ -55,6 +64,11 @@ func TestBatchWithMalformedRowsSubmitsNothing(t *testing.T) {
 		"vm,flw\nmtu," + exampleFlow:                              {`line 1: header: field "flw" is unknown`},
 		"vm,flow,note\nmtu," + exampleFlow + ",caf\xe9":           {"line 2: note is", "UTF-8"},
 		"vm,flow\n": {"no rows"},
+		"vm,flow,packet_cap\nmtu," + exampleFlow + ",1.000\nmtu," + exampleFlow + ",10.5": {`line 2: packet_cap is "1.000"`, `line 3: packet_cap is "10.5"`},
+		batchFile + "#DIV/0!,," + exampleFlow:                                             {`line 4: vm is "#DIV/0!"`},
+		"vm\tflow\n#N/A\t" + exampleFlow:                                                  {`line 2: vm is "#N/A"`},
+		batchFile + "mtu,#REF!," + exampleFlow:                                            {`line 4: nic is "#REF!"`},
+		"Ticket 4711\n" + batchFile:                                                       {"line 1: header", "start a line above the header with #"},
 		"vm,protocol,source_address,destination_address,destination_port\n" +
 			"mtu,udp,10.0.1.5,10.0.2.9,5\u00a0353\nmtu,tcp,10.0.1.5,10.0.2.9,\"80\n443\"\nmtu,tcp,10.0.1.5,10.0.2.9,80&443": {
 			"line 2: destination_port is", "line 3: destination_port is", "line 5: destination_port is",

@@ -6,7 +6,9 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -27,6 +29,12 @@ var FieldNames = []string{
 	"direction", "probe", "packet_cap", "rate", "window", "deadline", "note",
 }
 
+// integerFieldNames are the fields in which a spreadsheet or a data frame may write an integer as 10.0.
+var integerFieldNames = []string{"protocol", "source_port", "destination_port", "probe", "packet_cap"}
+
+// zeroFractionPattern leaves out 1.000, whose point may separate thousands.
+var zeroFractionPattern = regexp.MustCompile(`^(\d+)[.,]00?$`)
+
 // DirectionsByName holds the values of the field direction.
 var DirectionsByName = map[string]pb.Directions{"both": pb.Directions_both_directions, "forward": pb.Directions_forward_only}
 
@@ -35,6 +43,12 @@ func Parse(fields map[string]string, defaults *pb.TraceRequest) (*pb.TraceReques
 	for _, name := range FieldNames {
 		if !utf8.ValidString(fields[name]) {
 			return nil, fmt.Errorf("%s is %.60q, expected text in UTF-8", name, fields[name])
+		}
+	}
+	fields = maps.Clone(fields)
+	for _, name := range integerFieldNames {
+		if match := zeroFractionPattern.FindStringSubmatch(fields[name]); match != nil {
+			fields[name] = match[1]
 		}
 	}
 	request := proto.CloneOf(defaults)
@@ -120,7 +134,7 @@ func parseOptions(fields map[string]string, request *pb.TraceRequest) error {
 			request.Probe, isValid = booleansByName[text]
 			return isValid
 		}},
-		{"packet_cap", "a whole number above 0", func(text string) bool {
+		{"packet_cap", "a whole number above 0, without a thousands separator", func(text string) bool {
 			packetCap, err := strconv.ParseUint(text, 10, 32)
 			request.PacketCap = uint32(packetCap)
 			return err == nil && packetCap > 0

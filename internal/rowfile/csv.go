@@ -1,6 +1,7 @@
 package rowfile
 
 import (
+	"bufio"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -24,7 +25,7 @@ type csvSource struct {
 
 // newCSVSource reads the header from input, which starts with headerLine.
 func newCSVSource(schema *Schema, input io.Reader, headerLine string, skippedLineCount int) (*csvSource, error) {
-	reader := csv.NewReader(input)
+	reader := csv.NewReader(&errorValueEscaper{input: bufio.NewReader(input)})
 	if index := strings.IndexAny(headerLine, csvSeparators); index >= 0 {
 		reader.Comma = rune(headerLine[index])
 	}
@@ -49,7 +50,9 @@ func (s *csvSource) parseHeader(cells []string) ([]int, error) {
 		found := columnUnnamed
 		if strings.TrimSpace(cell) != "" {
 			var err error
-			if found, err = s.schema.findColumn(cell); err != nil {
+			if found, err = s.schema.findColumn(cell); err != nil && len(columns) == 0 {
+				return nil, fmt.Errorf("%w; start a line above the header with #", err)
+			} else if err != nil {
 				return nil, err
 			}
 			if slices.Contains(columns, found) {
@@ -89,6 +92,9 @@ func (s *csvSource) readRow(fields []string) (int, error) {
 			}
 			if index >= len(s.columns) || s.columns[index] == columnUnnamed {
 				return 0, WrapLineError(lineNumber, fmt.Errorf("cell %d is %.60q, but its column has no header", index+1, cell))
+			}
+			if cell[0] == '#' && errorValuePattern.MatchString(cell) {
+				return 0, WrapLineError(lineNumber, fmt.Errorf("%s is %.60q, which is a spreadsheet's error value", s.schema.Columns[s.columns[index]], cell))
 			}
 			fields[s.columns[index]], isEmpty = cell, false
 		}
