@@ -86,6 +86,31 @@ Noted and kept:
 - `internal/collector/loop.go` holds the loop, its timers and its work lists in 207 lines, and `pki/revocation.go` both the list and the connection that checks it.
 - The collector and the node both set `GOMAXPROCS`: one raises it for a burst, and the other lowers it.
 
+## Third reading: leaks, repeated logic and file roles
+
+By a model that wrote none of the product.
+
+| finding | change |
+|---|---|
+| The leak of watch streams was fixed only for remote endpoints. `TestFailedWatchesLeaveNoStream` fails for both clients before that fix, and for the in-process client, which controllers use, after it. | Every watch has its own `Watcher`, which also replaces the metadata that kept streams apart. |
+| The router kept its connection to a removed member, and redialled it for ever. | Closed at the next change of endpoint. |
+| Revocation was not checked at a collector's listener or on its connections to agents, and `revocation.go` had two jobs. | See [tls-choices.md](tls-choices.md#revocation). The list, the monitor and the listener have a file each. |
+| A sleep that a context interrupts was defined three times, and written out about ten times more. | `contexttime.Sleep`. |
+| `cli/root.go` also held the exit codes and the session, `cli/printer.go` a flag type, `auth/tokenfile.go` the editing commands, and `daemon/node.go` the HTTP server. | Split. |
+| `call`, `race` and `suspect` in the client named no object, and `inventory` still claimed to write files. | Renamed, and corrected. |
+
+Without generated code and import lists, 66 pairs of passages share six lines or their shape. Six repeat logic: the sleep above, three in the helpers of tests, and two test tables.
+The rest are struct tags, constants and the heads of commands. `deadcode -test` finds nothing, every field of the protocol files has a user, and the import table's test passes.
+
+257 altered copies of three batch and two inventory files showed two defects that the earlier 232 had not, because these samples have numbers in their first column:
+
+| form | before | now |
+|---|---|---|
+| `#N/A` or `#DIV/0!` in a row's first cell | **The row was skipped as a comment**, so a trace or a NIC was missing without a message. In a name's cell it became the name | An error with the line |
+| `10.0` as a cap, a port, a protocol or `probe` | Refused, the protocol with a misleading message | Read. `1.000` stays refused, because its point may separate thousands |
+
+Kept: an unknown column is refused, since it may be a misspelled optional one. A name such as `1042.0` is not taken for `1042`. A `rate` of `1.000` is 1.
+
 ## Left as it is
 
 - `history.Read` is called only by tests. It stays as the reader of a documented format.

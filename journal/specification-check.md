@@ -5,8 +5,8 @@
 | text | what was read |
 |---|---|
 | RFC 8300 (NSH) | The RFC: sections 2 to 5 and 9 |
-| RFC 8926 (Geneve) | **Not the RFC**, of which only the first page was available. Sections 3.3 to 3.5.1 and 7 of draft-ietf-nvo3-geneve-16, the draft that it was published from |
-| RFC 7348 (VXLAN) | **Not the RFC.** Sections 4.3 and 5 of draft-mahalingam-dutt-dcops-vxlan-09, and section 5's paragraph on flags as other programs quote it |
+| RFC 8926 (Geneve) | The RFC's sections 3.2 to 3.5.1, 4.1, 4.2, 6.3 to 6.6 and 7, in the English column of the copy in `tex2e/rfc-translater`. Before that, draft-ietf-nvo3-geneve-16 |
+| RFC 7348 (VXLAN) | The RFC's sections 4.1 to 4.3, and 5 up to its IPv6 figure, from the same source. Before that, draft-mahalingam-dutt-dcops-vxlan-09 |
 | VXLAN-GPE | Sections 3 and 4 of draft-ietf-nvo3-vxlan-gpe-12. **Not revision 13** |
 | Open vSwitch | Passages of ovs-actions(7) of 3.1, and `lib/tun-metadata.c` of **an older release**. Not the source of the translation, of packet-in messages or of flow statistics: those assumptions rest on the tests of `internal/ovs` |
 | etcd 3.7.4, Connect 1.21.1 | The functions named below. The disk guard's use of the log and of Raft was not read again; see disk-guard.md |
@@ -21,6 +21,7 @@
 | `WithReadMaxBytes` refuses a large body at once | `connectUnaryUnmarshaler` first reads it to its end | A limit on the whole body. `TestEndlessRequestBodyIsRefused` |
 | Any `PermissionDenied` status is final for the store's client (new code) | `isPermanentError` needs an `EtcdError`, which the client makes only of etcd's own texts | The interceptor returns etcd's error and logs the reason |
 | Open vSwitch forwards any content of the option | `tun_metadata_from_geneve__` returns `EINVAL` for a mapped option of another length | None possible; a stated limit. Not run |
+| The wire tap may read every datagram to port 6081 as Geneve with an Ethernet payload | RFC 8926, 3.4: another version is an unknown payload, a control packet is not interpreted in transit, and Protocol Type names the payload | `wiretap.parseGeneve` ignores all three. Found in the final text, which changed none of the other rows |
 
 ## Confirmed
 
@@ -31,6 +32,8 @@
 | A Geneve endpoint may remove the mark, so silence needs the counters | 3.4: endpoints "MAY strip all options" if C is 0 |
 | NSH: a context header's length counts bytes and is padded; the first instance counts; TTL 63, index 255; unassigned bits are ignored | 2.2, 2.3, 2.5.1 |
 | GPE: I and P bits, version 0, next protocol 3 and 4; without P the payload is Ethernet | 3.1, 3.2 |
+| A mark does not change the underlay's path, and transit devices do not alter it | RFC 8926, 3.4 and 3.5.1: forwarding and ECMP do not depend on Opt Len |
+| A mark of another size needs another option type, not only another version | RFC 8926, 3.5.1: a fixed length is not redefined |
 | Plain VXLAN has no room: reserved bits are zero on transmission | 5 |
 | An output to the ingress port is skipped; a packet gets 4,096 resubmits | ovs-actions |
 | Nested transactions share the limit on operations, a request may not put a key twice, and all conditions are evaluated before any write | `checkTxnRequest`, `checkIntervals`, `compareToPath` |

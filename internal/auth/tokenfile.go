@@ -2,25 +2,18 @@ package auth
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"os"
 	"regexp"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 	"unicode/utf8"
-
-	"go.etcd.io/etcd/client/pkg/v3/fileutil"
-
-	"github.com/curiocloud/hoptrace/internal/atomicfile"
 )
 
 // A token file has one line for each token: NAME ROLE sha256:HEX. Blank lines and lines that start
@@ -90,70 +83,6 @@ func (f *TokenFile) reloadIfDue() {
 	}
 }
 
-// CreateToken adds a token for identity to the file at path, which it creates if necessary, and
-// returns the token. The file stores only its hash. A name may have several tokens, for rotation.
-func CreateToken(path string, identity Identity) (string, error) {
-	token := tokenPrefix + rand.Text()
-	if err := validateTokenName(identity.Name); err != nil {
-		return "", err
-	}
-	if _, err := ParseRole(identity.Role.String()); err != nil {
-		return "", err
-	}
-	lock, err := lockTokenFile(path)
-	if err != nil {
-		return "", err
-	}
-	defer lock.Close()
-	lines, err := readLines(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return "", err
-	}
-	if _, err := parseTokenLines(path, lines); err != nil {
-		return "", err
-	}
-	line := fmt.Sprintf("%s %s %s%x", identity.Name, identity.Role, hashPrefix, sha256.Sum256([]byte(token)))
-	return token, writeLines(path, append(lines, line))
-}
-
-// RevokeTokens removes every token of name from the file at path.
-func RevokeTokens(path, name string) error {
-	lock, err := lockTokenFile(path)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	lines, err := readLines(path)
-	if err != nil {
-		return err
-	}
-	keptLines := slices.DeleteFunc(slices.Clone(lines), func(line string) bool {
-		fields := splitTokenLine(line)
-		return len(fields) > 0 && fields[0] == name
-	})
-	if len(keptLines) == len(lines) {
-		return fmt.Errorf("%s has no token with name %q", path, name)
-	}
-	return writeLines(path, keptLines)
-}
-
-// ListTokens returns the identity of every token in the file at path, sorted by name.
-func ListTokens(path string) ([]Identity, error) {
-	tokens, err := readTokenTable(path)
-	identities := make([]Identity, 0, len(tokens))
-	for _, identity := range tokens {
-		identities = append(identities, identity)
-	}
-	slices.SortFunc(identities, func(a, b Identity) int { return strings.Compare(a.Name, b.Name) })
-	return identities, err
-}
-
-// lockTokenFile serializes edits, so that a concurrent edit cannot undo a revocation. The lock is on
-// a second file, because an edit replaces the first.
-func lockTokenFile(path string) (*fileutil.LockedFile, error) {
-	return fileutil.LockFile(path+".lock", os.O_WRONLY|os.O_CREATE, 0o600)
-}
-
 func readLines(path string) ([]string, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
@@ -164,10 +93,6 @@ func readLines(path string) ([]string, error) {
 		lines = append(lines, strings.TrimRight(line, "\r\n"))
 	}
 	return lines, nil
-}
-
-func writeLines(path string, lines []string) error {
-	return atomicfile.WriteBytes(path, []byte(strings.Join(append(lines, ""), "\n")), 0o644)
 }
 
 // readTokenTable returns the tokens of the valid lines, also together with an error.

@@ -4,7 +4,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"os/signal"
 	"strings"
@@ -18,58 +17,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/explain"
 	"github.com/curiocloud/hoptrace/internal/ovs"
 	"github.com/curiocloud/hoptrace/internal/version"
-	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
-
-// The exit codes.
-const (
-	exitSuccess      = 0
-	exitFailure      = 1
-	exitInvalidInput = 2
-	exitDenied       = 3
-	exitDropped      = 4
-	exitInconclusive = 5
-	exitUnsupported  = 6
-	exitInterrupted  = 130
-)
-
-const exitCodeHelp = `Exit codes: 0 no_loss, 3 denied, 4 dropped, 5 inconclusive; 1 failure, 2 invalid input, 130 interrupted.`
-
-// exitError ends the program with code. A nil cause prints nothing.
-type exitError struct {
-	code  int
-	cause error
-}
-
-func (e *exitError) Error() string {
-	if e.cause == nil {
-		return fmt.Sprintf("exit code %d", e.code)
-	}
-	return e.cause.Error()
-}
-
-func (e *exitError) Unwrap() error { return e.cause }
-
-func markInvalid(err error) error {
-	if err == nil {
-		return nil
-	}
-	return &exitError{exitInvalidInput, err}
-}
-
-// exitWithOutcome returns the error that makes the program exit with the code of outcome.
-func exitWithOutcome(outcome pb.Outcome) error {
-	switch outcome {
-	case pb.Outcome_denied:
-		return &exitError{code: exitDenied}
-	case pb.Outcome_dropped:
-		return &exitError{code: exitDropped}
-	case pb.Outcome_inconclusive:
-		return &exitError{code: exitInconclusive}
-	default:
-		return nil
-	}
-}
 
 // NewRootCommand returns the hoptrace command.
 func NewRootCommand() *cobra.Command {
@@ -139,33 +87,4 @@ func Execute(ctx context.Context, root *cobra.Command) int {
 	default:
 		return exitFailure
 	}
-}
-
-// session is what a command that calls the API works with.
-type session struct {
-	*printer
-	client *client.Client
-}
-
-// withSession gives command the connection and output flags, and makes it call run. If the command's usage line
-// ends in ID, the shell completes trace IDs.
-func withSession(command *cobra.Command, run func(s *session, arguments []string) error) *cobra.Command {
-	flags := &client.Flags{}
-	flags.Register(command.Flags())
-	if strings.HasSuffix(command.Use, " ID") {
-		command.ValidArgsFunction = newTraceIDCompleter(flags)
-	}
-	return withPrinter(command, func(output *printer, arguments []string) error {
-		config, err := flags.LoadConfig()
-		if err != nil {
-			return markInvalid(err)
-		}
-		config.OnRetryAfter = output.reportRetry
-		api, err := client.New(config)
-		if err != nil {
-			return markInvalid(err)
-		}
-		defer api.Close()
-		return run(&session{printer: output, client: api}, arguments)
-	})
 }

@@ -147,7 +147,7 @@ func (c *Client) GetStatus(ctx context.Context) (*pb.GetStatusResponse, error) {
 func Bind[Service any](
 	ctx context.Context, c *Client, newService func(connect.HTTPClient, string, ...connect.ClientOption) Service,
 ) (Service, error) {
-	return call(ctx, c, c.pickEndpoint(), func(ctx context.Context, target *endpoint) (Service, error) {
+	return callWithFailover(ctx, c, c.pickEndpoint(), func(ctx context.Context, target *endpoint) (Service, error) {
 		_, err := target.health.ListTraces(ctx, connect.NewRequest(&pb.ListTracesRequest{PageSize: 1}))
 		return newService(c.httpClient, "https://"+target.address, c.buildOptions()), err
 	})
@@ -156,7 +156,7 @@ func Bind[Service any](
 // BindAdmin is Bind for the AdminService. It accepts a controller that cannot read the store, as after a failed
 // restore or without a quorum.
 func BindAdmin(ctx context.Context, c *Client) (hoptracev1connect.AdminServiceClient, error) {
-	return call(ctx, c, c.pickEndpoint(), func(ctx context.Context, target *endpoint) (hoptracev1connect.AdminServiceClient, error) {
+	return callWithFailover(ctx, c, c.pickEndpoint(), func(ctx context.Context, target *endpoint) (hoptracev1connect.AdminServiceClient, error) {
 		service := hoptracev1connect.NewAdminServiceClient(c.httpClient, "https://"+target.address, c.buildOptions())
 		_, err := service.ListMembers(ctx, connect.NewRequest(&pb.ListMembersRequest{}))
 		if connect.CodeOf(err) == connect.CodeFailedPrecondition { // An external etcd has no members to list.
@@ -173,7 +173,7 @@ func callTraceService[Request, Response any](
 	method func(traceService, context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
 	message *Request,
 ) (*Response, error) {
-	return call(ctx, c, c.pickEndpoint(), func(ctx context.Context, target *endpoint) (*Response, error) {
+	return callWithFailover(ctx, c, c.pickEndpoint(), func(ctx context.Context, target *endpoint) (*Response, error) {
 		response, err := method(target.traces, ctx, connect.NewRequest(message))
 		if err != nil {
 			return nil, err

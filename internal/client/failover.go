@@ -16,6 +16,8 @@ import (
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/internal/contexttime"
 )
 
 const (
@@ -43,7 +45,7 @@ type endpoint struct {
 	stopMonitor context.CancelFunc
 }
 
-func (e *endpoint) suspect() { e.suspectedUntil.Store(new(time.Now().Add(suspicionPeriod))) }
+func (e *endpoint) markSuspected() { e.suspectedUntil.Store(new(time.Now().Add(suspicionPeriod))) }
 
 // pickEndpoint rotates over the controllers that are not suspected. A suspected one gets one call a suspicionPeriod.
 func (c *Client) pickEndpoint() *endpoint {
@@ -82,11 +84,11 @@ type attemptResult[Value any] struct {
 	err    error
 }
 
-// call runs attempt on first, and on further controllers until one answers. attempt must be idempotent.
-func call[Value any](
+// callWithFailover runs attempt on first, and on further controllers until one answers. attempt must be idempotent.
+func callWithFailover[Value any](
 	ctx context.Context, c *Client, first *endpoint, attempt func(context.Context, *endpoint) (Value, error),
 ) (Value, error) {
-	return retryRefusals(ctx, c, first, func(ctx context.Context, first *endpoint) (Value, error) { return race(ctx, c, first, attempt) })
+	return retryRefusals(ctx, c, first, func(ctx context.Context, first *endpoint) (Value, error) { return raceAttempts(ctx, c, first, attempt) })
 }
 
 // retryRefusals repeats round after each refusal that asks for it.
@@ -108,16 +110,16 @@ func retryRefusals[Value any](
 			c.config.OnRetryAfter(err, delay)
 		}
 		// The jitter keeps refused callers from returning at the same instant.
-		if !sleep(ctx, delay+rand.N(delay/4+minBackoff)) {
+		if !contexttime.Sleep(ctx, delay+rand.N(delay/4+minBackoff)) {
 			return value, err
 		}
 		first = c.pickEndpoint()
 	}
 }
 
-// race returns the first answer of any controller; a refusal is an answer. An unanswered attempt keeps running
+// raceAttempts returns the first answer of any controller; a refusal is an answer. An unanswered attempt keeps running
 // while the next starts. Cancelling it after FailoverDelay was rejected: a store slower than that would never answer.
-func race[Value any](
+func raceAttempts[Value any](
 	ctx context.Context, c *Client, target *endpoint, attempt func(context.Context, *endpoint) (Value, error),
 ) (Value, error) {
 	var attempts sync.WaitGroup
@@ -151,7 +153,7 @@ func race[Value any](
 				timer.Reset(c.config.FailoverDelay)
 				continue
 			}
-			target.suspect()
+			target.markSuspected()
 			if next := c.pickAlternative(target, busy); next != nil {
 				target = next
 				startAttempt(target)
@@ -169,7 +171,7 @@ func race[Value any](
 			if ctx.Err() != nil {
 				continue
 			}
-			result.target.suspect()
+			result.target.markSuspected()
 			failures[result.target] = result.err
 			if !slices.ContainsFunc(c.endpoints, func(e *endpoint) bool { return !isPermanent(failures[e]) }) {
 				if _, isUnknown := errors.AsType[x509.UnknownAuthorityError](result.err); isUnknown {
@@ -249,14 +251,4 @@ func ErrorMessage(err error) string {
 		return strings.Replace(err.Error(), connectError.Error(), connectError.Message(), 1)
 	}
 	return err.Error()
-}
-
-// sleep returns false if ctx ended first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

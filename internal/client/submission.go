@@ -36,7 +36,7 @@ func (c *Client) CreateTraceWithUnusedKey(ctx context.Context, request *pb.Trace
 func (c *Client) submitTrace(ctx context.Context, request *pb.TraceRequest, key string, earlierCalls pb.EarlierAttempts) (*pb.Trace, error) {
 	return retryRefusals(ctx, c, c.pickEndpoint(), func(ctx context.Context, first *endpoint) (*pb.Trace, error) {
 		s := &submission{request: request, key: key, id: 1 + mathrand.Uint64N(math.MaxUint64), earlierCalls: earlierCalls}
-		return race(ctx, c, first, func(ctx context.Context, target *endpoint) (*pb.Trace, error) {
+		return raceAttempts(ctx, c, first, func(ctx context.Context, target *endpoint) (*pb.Trace, error) {
 			message, refusal := s.startAttempt()
 			if refusal != nil {
 				return nil, refusal

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/curiocloud/hoptrace/internal/contexttime"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -73,7 +74,7 @@ func (c *Client) wait(
 		case err != nil && isAnswer(err) && !hasDelay:
 			return nil, err
 		case !isAnswer(err):
-			target.suspect()
+			target.markSuspected()
 			target = c.pickAlternative(target, nil)
 		}
 		if failureCount++; time.Since(startTime) > attemptTimeout {
@@ -85,13 +86,13 @@ func (c *Client) wait(
 				return nil, err
 			}
 		}
-		sleep(ctx, max(delay, computeBackoff(failureCount/len(c.endpoints))))
+		contexttime.Sleep(ctx, max(delay, computeBackoff(failureCount/len(c.endpoints))))
 	}
 }
 
 // findHealthyEndpoint returns the first controller, starting with first, that can read the trace traceID.
 func (c *Client) findHealthyEndpoint(ctx context.Context, first *endpoint, traceID string) (*endpoint, error) {
-	return call(ctx, c, first, func(ctx context.Context, target *endpoint) (*endpoint, error) {
+	return callWithFailover(ctx, c, first, func(ctx context.Context, target *endpoint) (*endpoint, error) {
 		_, err := target.health.GetTrace(ctx, connect.NewRequest(&pb.GetTraceRequest{Id: traceID}))
 		return target, err
 	})
@@ -121,7 +122,7 @@ func (e *endpoint) removeWaiter(removed *waiter) {
 // answers within RetryTimeout. A long poll is silent whether its controller is healthy, paused or cut off from the
 // store. One check serves all waiters; short polls would cost one read a second for each.
 func (c *Client) monitor(ctx context.Context, target *endpoint) {
-	for sleep(ctx, c.config.FailoverDelay/2) {
+	for contexttime.Sleep(ctx, c.config.FailoverDelay/2) {
 		healthy, _ := c.findHealthyEndpoint(ctx, target, target.pickWaitingTraceID())
 		if healthy != target {
 			target.cancelWaiters(ctx)

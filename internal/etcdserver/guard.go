@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/curiocloud/hoptrace/internal/contexttime"
 )
 
 const guardRetryInterval = 50 * time.Millisecond
@@ -33,10 +35,8 @@ func (s *Server) runGuard(ctx context.Context) (*founding, error) {
 			fenceTerm = fence.term
 		}
 		s.setWaitReason(err)
-		select {
-		case <-ctx.Done():
+		if !contexttime.Sleep(ctx, guardRetryInterval) {
 			return nil, ctx.Err()
-		case <-time.After(guardRetryInterval):
 		}
 	}
 }

@@ -17,6 +17,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/curiocloud/hoptrace/internal/contexttime"
 )
 
 // barrierKey is never written. Deleting it commits a log entry, even when the quota is exhausted.
@@ -104,10 +106,8 @@ func (s *Server) readRunningLog(ctx context.Context, appliedIndex uint64) (*logT
 		if err == nil && tail.last.Index >= appliedIndex {
 			return tail, nil
 		}
-		select {
-		case <-ctx.Done():
+		if !contexttime.Sleep(ctx, guardRetryInterval) {
 			return nil, errors.Join(ctx.Err(), err)
-		case <-time.After(guardRetryInterval):
 		}
 	}
 }

@@ -27,6 +27,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/curiocloud/hoptrace/internal/contexttime"
 	"github.com/curiocloud/hoptrace/internal/pki"
 )
 
@@ -218,10 +219,8 @@ func (s *Server) waitUntilCurrent(ctx context.Context, etcd *etcdserver.EtcdServ
 			reason = errors.New("waiting for the leader to promote this learner")
 		}
 		s.setWaitReason(reason)
-		select {
-		case <-ctx.Done():
+		if !contexttime.Sleep(ctx, heartbeatInterval) {
 			return ctx.Err()
-		case <-time.After(heartbeatInterval):
 		}
 	}
 }

@@ -1,4 +1,4 @@
-// Package inventory validates switches, networks and NICs, and reads and writes inventory files.
+// Package inventory validates switches, networks and NICs, and reads inventory files.
 package inventory
 
 import (

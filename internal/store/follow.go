@@ -8,6 +8,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/curiocloud/hoptrace/internal/contexttime"
 )
 
 // progressInterval is how often a live watch receives a response, so that silence means a stall.
@@ -47,7 +49,7 @@ func (s *Store) follow(ctx context.Context, target follower) error {
 			}
 			revision, resumable = s.sendChanges(ctx, route, target, revision)
 		}
-		if !sleep(ctx, errorRetryDelay) {
+		if !contexttime.Sleep(ctx, errorRetryDelay) {
 			return ctx.Err()
 		}
 		if s.router.ctx.Err() != nil {
@@ -126,6 +128,6 @@ func (s *Store) sendChanges(ctx context.Context, route *route, target follower, 
 		}
 		stallTimer.Reset(watchStallTimeout)
 	}
-	sleep(ctx, errorRetryDelay) // Returns at once unless the watch itself failed.
+	contexttime.Sleep(ctx, errorRetryDelay) // Returns at once unless the watch itself failed.
 	return revision, true
 }

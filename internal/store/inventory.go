@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/curiocloud/hoptrace/internal/contexttime"
 	"github.com/curiocloud/hoptrace/internal/inventory/table"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -186,7 +187,7 @@ func (s *Store) GetAgentAddress(switchID string) (address string, found bool) {
 
 func (s *Store) followSwitches(ctx context.Context) {
 	reload := func() {
-		for err := s.loadSwitches(ctx); err != nil && sleep(ctx, slowHedgeDelay); err = s.loadSwitches(ctx) {
+		for err := s.loadSwitches(ctx); err != nil && contexttime.Sleep(ctx, slowHedgeDelay); err = s.loadSwitches(ctx) {
 			s.logger.Warn("could not load the switches", "error", err)
 		}
 	}

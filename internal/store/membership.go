@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/curiocloud/hoptrace/internal/contexttime"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -94,7 +95,7 @@ func (s *Store) sendHeartbeats(ctx context.Context, self Member, runID uint64) {
 	computePause := func() time.Duration {
 		return time.Until(alignTime(time.Now().Add(heartbeatInterval*3/2), heartbeatInterval))
 	}
-	for running := true; running; running = sleep(ctx, computePause()) {
+	for running := true; running; running = contexttime.Sleep(ctx, computePause()) {
 		heartbeat.Sequence++
 		if self.CountRunningTraces != nil {
 			heartbeat.Status.RunningTraceCount = uint64(self.CountRunningTraces())

@@ -17,6 +17,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/curiocloud/hoptrace/internal/contexttime"
 )
 
 const (
@@ -149,7 +151,7 @@ func (s *Store) GetUsage(ctx context.Context) (Usage, error) {
 // runProbes makes a linearizable read every probeInterval. That moves the router, and with it every watch, off an
 // endpoint that is paused or has lost its quorum, even when nothing else is sent.
 func (s *Store) runProbes(ctx context.Context) {
-	for probeTime := time.Now(); sleep(ctx, probeInterval); {
+	for probeTime := time.Now(); contexttime.Sleep(ctx, probeInterval); {
 		isInProcess := s.router.getRoute().endpoint.connection == nil
 		if time.Since(probeTime) < lazyProbeInterval && (isInProcess || s.router.getQuorumAge() < heartbeatInterval) {
 			continue
@@ -259,18 +261,6 @@ func (s *Store) writeIf(
 		return nil, err
 	}
 	return response.Responses[0].GetResponseTxn(), nil
-}
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // acquireSlot takes a channel as a semaphore that ctx can interrupt.

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/curiocloud/hoptrace/internal/contexttime"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -29,7 +30,7 @@ func (s *Store) UpdateTrace(
 	ctx context.Context, tag mark.Tag, expectedVersion int64, update *pb.TraceUpdate,
 ) (state *pb.TraceState, version int64, applied bool, err error) {
 	current, applied, err := s.swapActiveValue(ctx, tag, expectedVersion, update)
-	for (errors.Is(err, ErrRestoreIncomplete) || errors.Is(err, ErrUnavailable)) && !errors.Is(err, errClosed) && sleep(ctx, probeInterval) {
+	for (errors.Is(err, ErrRestoreIncomplete) || errors.Is(err, ErrUnavailable)) && !errors.Is(err, errClosed) && contexttime.Sleep(ctx, probeInterval) {
 		current, applied, err = s.swapActiveValue(ctx, tag, expectedVersion, update)
 	}
 	if err != nil {

@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/curiocloud/hoptrace/internal/client"
+)
+
+// session is what a command that calls the API works with.
+type session struct {
+	*printer
+	client *client.Client
+}
+
+// withSession gives command the connection and output flags, and makes it call run. If the command's usage line
+// ends in ID, the shell completes trace IDs.
+func withSession(command *cobra.Command, run func(s *session, arguments []string) error) *cobra.Command {
+	flags := &client.Flags{}
+	flags.Register(command.Flags())
+	if strings.HasSuffix(command.Use, " ID") {
+		command.ValidArgsFunction = newTraceIDCompleter(flags)
+	}
+	return withPrinter(command, func(output *printer, arguments []string) error {
+		config, err := flags.LoadConfig()
+		if err != nil {
+			return markInvalid(err)
+		}
+		config.OnRetryAfter = output.reportRetry
+		api, err := client.New(config)
+		if err != nil {
+			return markInvalid(err)
+		}
+		defer api.Close()
+		return run(&session{printer: output, client: api}, arguments)
+	})
+}
