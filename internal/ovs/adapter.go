@@ -149,7 +149,7 @@ func (a *adapter) prepareBridge(ctx context.Context) (listener net.Listener, err
 	if a.ports, err = a.bridge.loadPorts(ctx, a.config.UnderlayInterfaces); err != nil {
 		return nil, err
 	}
-	if a.pipeline.metadataIndex, err = a.bridge.mapMarkOption(ctx, a.config.MetadataIndex); err != nil {
+	if err := a.mapMarkOption(ctx); err != nil {
 		return nil, err
 	}
 	if err := a.bridge.changeFlows(ctx, append(a.pipeline.listBaseFlows(), a.pipeline.formatDeletionOfAllRules())); err != nil {
@@ -164,6 +164,20 @@ func (a *adapter) prepareBridge(ctx context.Context) (listener net.Listener, err
 		return nil, err
 	}
 	return a.config.Listen()
+}
+
+// mapMarkOption chooses the field for the mark. The switch forwards marks once their option is mapped, so the mapping
+// comes with a first version of arriveHook that keeps them apart; see listBaseFlows.
+func (a *adapter) mapMarkOption(ctx context.Context) error {
+	index, isMapped, err := a.bridge.findMarkField(ctx, a.config.MetadataIndex)
+	if a.pipeline.metadataIndex = index; err != nil || isMapped {
+		return err
+	}
+	mapping := openflow.OptionMapping{Class: mark.OptionClass, Type: mark.OptionType, Size: mark.Size, MetadataIndex: index}
+	if err := a.connection.MapOption(mapping, a.pipeline.getTableID(arriveHook), flowCookie, a); err != nil {
+		return fmt.Errorf("map the mark's option to tun_metadata%d: %w", index, err)
+	}
+	return nil
 }
 
 func (a *adapter) notify() {

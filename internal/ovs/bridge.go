@@ -66,18 +66,20 @@ func (b bridge) changeFlows(ctx context.Context, commands []string) error {
 	return err
 }
 
-// mapMarkOption returns the index of the tun_metadata field that holds the mark. It maps defaultIndex if none does.
-func (b bridge) mapMarkOption(ctx context.Context, defaultIndex int) (int, error) {
+// findMarkField returns the index of the tun_metadata field that holds the mark, or defaultIndex if none does.
+func (b bridge) findMarkField(ctx context.Context, defaultIndex int) (index int, isMapped bool, err error) {
 	mappings, err := b.runFlowCommand(ctx, "", "dump-tlv-map")
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	if match := markMappingPattern.FindStringSubmatch(mappings); match != nil {
-		return strconv.Atoi(match[1])
+		index, err = strconv.Atoi(match[1])
+		return index, true, err
 	}
-	mapping := fmt.Sprintf("{class=%#x,type=%#x,len=%d}->tun_metadata%d", mark.OptionClass, mark.OptionType, mark.Size, defaultIndex)
-	_, err = b.runFlowCommand(ctx, "", "add-tlv-map", mapping)
-	return defaultIndex, err
+	if field := fmt.Sprint("tun_metadata", defaultIndex); slices.Contains(strings.Fields(mappings), field) {
+		return 0, false, fmt.Errorf("%s is mapped to another option; --metadata-index must select an unused field", field)
+	}
+	return defaultIndex, false, nil
 }
 
 // describeFlow returns the table, priority and match of the flow with cookie, or "" unless exactly one flow has it.

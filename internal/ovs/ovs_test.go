@@ -282,6 +282,10 @@ func TestUnsupportedBridgeIsRefused(t *testing.T) {
 		"has dst_port=7000, expected 6081": func(f *fixture) ([]string, error) {
 			return nil, f.Configure("set interface geneve options:dst_port=7000")
 		},
+		"tun_metadata63 is mapped to another option": func(f *fixture) ([]string, error) {
+			_, err := f.Run("", "ovs-ofctl", "add-tlv-map", "br-int", "{class=0xffff,type=0,len=4}->tun_metadata63")
+			return nil, err
+		},
 		"uses VXLAN-GPE": func(f *fixture) ([]string, error) {
 			return nil, f.Configure("add-port br-int gpe -- set interface gpe type=vxlan options:remote_ip=flow options:exts=gpe")
 		},

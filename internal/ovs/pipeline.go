@@ -78,14 +78,15 @@ func (p pipeline) listBaseFlows() []string {
 	field, scratch := p.formatMarkField(), p.formatScratch()
 	var flows []string
 	for hook := arriveHook; hook <= dropHook; hook++ {
-		actions := []string{"push:" + scratch, fmt.Sprintf("load:%d->%s", hook, scratch), p.formatResubmit(ruleTable)}
+		// Reading the whole field gives each mark its own datapath flow. A shared one would report the first packet's
+		// mark, and would also send that mark with the later packets.
+		actions := []string{formatMove(field, 0, field, 0, markBitCount), "push:" + scratch, fmt.Sprintf("load:%d->%s", hook, scratch), p.formatResubmit(ruleTable)}
 		if hook == arriveHook {
 			actions = append(actions, p.formatResubmit(incrementTable))
 		}
 		flows = append(flows, p.formatFlow(hook, field, append(actions, "pop:"+scratch)...))
 	}
-	// Reading the whole field gives each mark its own datapath flow. A shared one would report the first packet's mark.
-	flows = append(flows, p.formatFlow(logTable, field, formatMove(field, 0, field, 0, markBitCount), fmt.Sprintf("controller(id=%d)", controllerID)))
+	flows = append(flows, p.formatFlow(logTable, field, fmt.Sprintf("controller(id=%d)", controllerID)))
 	return slices.Concat(flows, p.listProbeFlows(), p.listIncrementFlows(), p.listArithmeticFlows())
 }
 

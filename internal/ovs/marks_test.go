@@ -1,0 +1,66 @@
+package ovs_test
+
+import (
+	"crypto/subtle"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/curiocloud/hoptrace/agent/conformance"
+	"github.com/curiocloud/hoptrace/mark"
+)
+
+// findSimilarMarks returns the marks of two traces that agree in every bit which incrementing the hop index changes.
+func findSimilarMarks() [2]mark.Mark {
+	changedBits := make([]byte, mark.Size)
+	subtle.XORBytes(changedBits, mark.Mark{HopIndex: 2}.Append(nil), mark.Mark{HopIndex: 3}.Append(nil))
+	marksByBits := map[string]mark.Mark{}
+	for candidate := (mark.Mark{Tag: 1, HopIndex: 2}); ; candidate.Tag++ {
+		encoded := candidate.Append(nil)
+		for index := range encoded {
+			encoded[index] &= changedBits[index]
+		}
+		if earlier, found := marksByBits[string(encoded)]; found {
+			return [2]mark.Mark{earlier, candidate}
+		}
+		marksByBits[string(encoded)] = candidate
+	}
+}
+
+// expectOwnMarks checks that no packet gets the mark of another, as it does if they share a datapath flow.
+func (f *fixture) expectOwnMarks(t *testing.T) {
+	for _, sent := range findSimilarMarks() {
+		requireSuccess(t, f.SendFromTunnel(sent.Append(nil), conformance.ToTunnel.BuildFrame(0)))
+		select {
+		case output := <-f.outputs:
+			if forwarded, err := mark.Parse(output.Mark); err != nil || forwarded.Tag != sent.Tag {
+				t.Errorf("the packet with tag %d left with tag %d (error %v)", sent.Tag, forwarded.Tag, err)
+			}
+		case <-time.After(30 * time.Second):
+			t.Fatalf("the packet with tag %d was not forwarded", sent.Tag)
+		}
+	}
+}
+
+func TestUnarmedSwitchKeepsEachMark(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, "--arm-ahead=false")
+	waitUntil(t, "the agent serves collectors", func() bool { return strings.Contains(f.readAgentLog(), "serving collectors") })
+	f.expectOwnMarks(t)
+}
+
+func TestSwitchKeepsEachMarkBeforeTheBaseFlowsAreInstalled(t *testing.T) {
+	f := startSwitch(t)
+	programPath, err := exec.LookPath("ovs-ofctl")
+	directory := t.TempDir()
+	script := fmt.Sprintf("#!/bin/sh\ncase \"$*\" in *add-flows*) echo injected failure >&2; exit 1;; esac\nexec %s \"$@\"\n", programPath)
+	requireSuccess(t, err, os.WriteFile(filepath.Join(directory, "ovs-ofctl"), []byte(script), 0o700))
+	t.Setenv("PATH", directory+string(os.PathListSeparator)+os.Getenv("PATH"))
+	f.startAgent(t)
+	waitUntil(t, "the agent has failed to add its flows", func() bool { return strings.Contains(f.readAgentLog(), "injected failure") })
+	f.expectOwnMarks(t)
+}
