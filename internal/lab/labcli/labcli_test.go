@@ -52,6 +52,7 @@ func runCommand(t *testing.T, command *exec.Cmd, expectedExitCode int, expectedT
 	t.Helper()
 	output, err := command.CombinedOutput()
 	if command.ProcessState == nil || command.ProcessState.ExitCode() != expectedExitCode {
+		keepLogs(t, string(output))
 		t.Fatalf("%v: %v, expected exit code %d; output:\n%s", command.Args[1:], err, expectedExitCode, output)
 	}
 	for _, text := range expectedTexts {
@@ -60,6 +61,21 @@ func runCommand(t *testing.T, command *exec.Cmd, expectedExitCode int, expectedT
 		}
 	}
 	return string(output)
+}
+
+// keepLogs moves the logs and the history of a failed run, which output names, out of the test's temporary directory.
+func keepLogs(t *testing.T, output string) {
+	t.Helper()
+	match := regexp.MustCompile(`(?m)the logs are in (.+)$`).FindStringSubmatch(output)
+	if match == nil {
+		return
+	}
+	keptDirectory := filepath.Join(os.TempDir(), filepath.Base(match[1]))
+	if err := os.Rename(match[1], keptDirectory); err != nil {
+		t.Errorf("keep the logs: %v", err)
+		return
+	}
+	t.Logf("the logs and history.jsonl were moved to %s", keptDirectory)
 }
 
 func writeTestFile(t *testing.T, directory, name, content string) string {

@@ -15,6 +15,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/ovshost"
+	"github.com/curiocloud/hoptrace/internal/lab/scenario"
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -33,6 +34,15 @@ type Totals struct {
 	DeliveredCount, AlteredCount, MarkedCount int
 	// DueCount packets were sent with no fault in their way, and LostCount of them never arrived.
 	DueCount, LostCount int
+	// Losses says where and when the LostCount packets vanished.
+	Losses []Loss
+}
+
+// Loss is the guests' packets that vanished at Site, which were sent within Span.
+type Loss struct {
+	history.Span
+	Site        string
+	PacketCount int
 }
 
 type hopKey struct {
@@ -147,23 +157,53 @@ func (b *truthBuilder) compareGuests(t *tenant, sender, receiver *guest) {
 		}
 	}
 	for key, seen := range sent {
-		if b.mayBeLost(t, key.isReply, seen.time) {
+		if b.mayBeLost(t, key.isReply, seen.time) || b.hasLostSession(key, seen.time) {
 			continue
 		}
 		b.totals.DueCount++
 		if _, wasReceived := received[key]; !wasReceived {
-			b.totals.LostCount++
+			b.totals.addLoss(b.findLossSite(key), seen.time)
 			charged.UnmarkedEnteredCount++
 		}
 	}
 }
 
+// hasLostSession reports whether the packet with key is a reply that a NAT passed on untranslated after its restart. Only a
+// packet of the client restores a session, and a connection may be idle for any time.
+func (b *truthBuilder) hasLostSession(key packetKey, sendTime ledger.Time) bool {
+	return key.isReply && b.hopPackets[b.hops[0]].received[key].isForNATAddress && slices.ContainsFunc(b.nodeFaults, func(fault *history.NodeFault) bool {
+		return fault.Effect == history.SwitchRestart && fault.Start < sendTime &&
+			slices.ContainsFunc(b.hops, func(h *hop) bool { return h.ID == fault.Node && h.Role == scenario.NAT })
+	})
+}
+
+// findLossSite returns where the captures last show the packet with key.
+func (b *truthBuilder) findLossSite(key packetKey) string {
+	hops := b.listHops(key.isReply)
+	for _, h := range slices.Backward(hops) {
+		if _, wasSent := b.hopPackets[h].sent[key]; wasSent {
+			return "after " + h.ID
+		}
+		if _, wasReceived := b.hopPackets[h].received[key]; wasReceived {
+			return "in " + h.ID
+		}
+	}
+	return "in " + hops[0].ID
+}
+
+func (t *Totals) addLoss(site string, sendTime ledger.Time) {
+	index := slices.IndexFunc(t.Losses, func(loss Loss) bool { return loss.Site == site })
+	if index < 0 {
+		index, t.Losses = len(t.Losses), append(t.Losses, Loss{Span: history.Span{Start: sendTime}, Site: site})
+	}
+	loss := &t.Losses[index]
+	loss.Start, loss.End = min(loss.Start, sendTime), max(loss.End, sendTime)
+	loss.PacketCount++
+	t.LostCount++
+}
+
 func (b *truthBuilder) mayBeLost(t *tenant, isReply bool, sendTime ledger.Time) bool {
 	first, last := sendTime.Add(-outageMargin), sendTime.Add(outageMargin)
-	// A stopped client does not restore its NAT session after a restart, and its server may still send.
-	if stopTime := ledger.Time(t.stopTime.Load()); isReply && stopTime != 0 && sendTime > stopTime {
-		return true
-	}
 	return last > b.stopTime || slices.ContainsFunc(b.nodeFaults, func(fault *history.NodeFault) bool { return fault.Overlaps(first, last) }) ||
 		slices.ContainsFunc(b.networkFaults, func(fault *history.NetworkFault) bool {
 			return fault.Fault.Flows[0] == t.getFlowID(isReply) && fault.Overlaps(first, last)
@@ -258,6 +298,10 @@ func (b *truthBuilder) addGapEvents() {
 }
 
 func (t Totals) String() string {
-	return fmt.Sprintf("guests received %d packets, %d of them altered; %d were marked; of %d sent with no fault in their way, %d were lost",
+	text := fmt.Sprintf("guests received %d packets, %d of them altered; %d were marked; of %d sent with no fault in their way, %d were lost",
 		t.DeliveredCount, t.AlteredCount, t.MarkedCount, t.DueCount, t.LostCount)
+	for _, loss := range t.Losses {
+		text += fmt.Sprintf("; %d %s, sent from %.1fs to %.1fs on the history's clock", loss.PacketCount, loss.Site, time.Duration(loss.Start).Seconds(), time.Duration(loss.End).Seconds())
+	}
+	return text
 }

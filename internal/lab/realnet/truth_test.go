@@ -21,15 +21,16 @@ func TestGuestComparisonFindsAlteredAndLostPackets(t *testing.T) {
 	copy(translated[packet.EthernetHeaderSize+28:], sent[packet.EthernetHeaderSize+28:])
 	altered := slices.Clone(translated)
 	altered[len(altered)-1]++
+	losses := []Loss{{Span: history.Span{Start: sendTime, End: sendTime}, Site: "in first", PacketCount: 1}}
 	for name, test := range map[string]struct {
 		received []byte
 		outages  []*history.NodeFault
 		expected Totals
 	}{
 		"translated":        {received: translated, expected: Totals{DeliveredCount: 1, DueCount: 1}},
-		"altered":           {received: altered, expected: Totals{DeliveredCount: 1, AlteredCount: 1, DueCount: 1, LostCount: 1}},
+		"altered":           {received: altered, expected: Totals{DeliveredCount: 1, AlteredCount: 1, DueCount: 1, LostCount: 1, Losses: losses}},
 		"extended":          {received: append(slices.Clone(translated), 0), expected: Totals{DeliveredCount: 1, AlteredCount: 1, DueCount: 1}},
-		"lost":              {expected: Totals{DueCount: 1, LostCount: 1}},
+		"lost":              {expected: Totals{DueCount: 1, LostCount: 1, Losses: losses}},
 		"lost in an outage": {outages: []*history.NodeFault{{Span: history.Span{Start: sendTime, End: sendTime + 1}}}},
 	} {
 		first := &hop{RealHop: scenario.RealHop{ID: "first"}}
@@ -46,8 +47,34 @@ func TestGuestComparisonFindsAlteredAndLostPackets(t *testing.T) {
 		}
 		b.compareGuests(guests, guests.client, guests.server)
 		charged := b.ledger.Switches[0]
-		if b.totals != test.expected || int(charged.AlteredCount) != b.totals.AlteredCount || int(charged.UnmarkedEnteredCount) != b.totals.LostCount {
+		if b.totals.String() != test.expected.String() || int(charged.AlteredCount) != b.totals.AlteredCount || int(charged.UnmarkedEnteredCount) != b.totals.LostCount {
 			t.Errorf("%s: the totals are {%v} and the ledger has %+v, expected {%v}", name, b.totals, charged, test.expected)
+		}
+	}
+}
+
+func TestUntranslatedReplyIsExcusedOnlyAfterARestartOfTheNAT(t *testing.T) {
+	const sendTime = ledger.Time(time.Minute)
+	for name, test := range map[string]struct {
+		fault             history.NodeFault
+		isForNATAddress   bool
+		expectedLostCount int
+	}{
+		"lost session":           {history.NodeFault{Span: history.Span{Start: 1, End: 2}, Effect: history.SwitchRestart, Node: "nat"}, true, 0},
+		"translated":             {history.NodeFault{Span: history.Span{Start: 1, End: 2}, Effect: history.SwitchRestart, Node: "nat"}, false, 1},
+		"pause":                  {history.NodeFault{Span: history.Span{Start: 1, End: 2}, Effect: history.SwitchPause, Node: "nat"}, true, 1},
+		"restart of another hop": {history.NodeFault{Span: history.Span{Start: 1, End: 2}, Effect: history.SwitchRestart, Node: "first"}, true, 1},
+		"later restart":          {history.NodeFault{Span: history.Span{Start: 2 * sendTime}, Effect: history.SwitchRestart, Node: "nat"}, true, 1},
+	} {
+		first, nat := &hop{RealHop: scenario.RealHop{ID: "first"}}, &hop{RealHop: scenario.RealHop{ID: "nat", Role: scenario.NAT}}
+		guests, key := &tenant{client: &guest{hop: first}, server: &guest{hop: nat}}, packetKey{isReply: true}
+		b := &truthBuilder{
+			Network: &Network{hops: []*hop{first, nat}, nodeFaults: []*history.NodeFault{&test.fault}}, ledger: &ledger.Ledger{}, stopTime: 3 * sendTime,
+			guestFrames: map[*guest]sightings{guests.server: {sent: map[packetKey]sighting{key: {time: sendTime}}}},
+			hopPackets:  map[*hop]sightings{first: {received: map[packetKey]sighting{key: {isForNATAddress: test.isForNATAddress}}}},
+		}
+		if b.compareGuests(guests, guests.server, guests.client); b.totals.LostCount != test.expectedLostCount {
+			t.Errorf("%s: LostCount = %d, expected %d", name, b.totals.LostCount, test.expectedLostCount)
 		}
 	}
 }
