@@ -21,7 +21,6 @@
 | `WithReadMaxBytes` refuses a large body at once | `connectUnaryUnmarshaler` first reads it to its end | A limit on the whole body. `TestEndlessRequestBodyIsRefused` |
 | Any `PermissionDenied` status is final for the store's client (new code) | `isPermanentError` needs an `EtcdError`, which the client makes only of etcd's own texts | The interceptor returns etcd's error and logs the reason |
 | Open vSwitch forwards any content of the option | `tun_metadata_from_geneve__` returns `EINVAL` for a mapped option of another length | None possible; a stated limit. Not run |
-| The wire tap may read every datagram to port 6081 as Geneve with an Ethernet payload | RFC 8926, 3.4: another version is an unknown payload, a control packet is not interpreted in transit, and Protocol Type names the payload | `wiretap.parseGeneve` ignores all three. Found in the final text, which changed none of the other rows |
 
 ## Confirmed
 
@@ -49,3 +48,7 @@
 
 The stand-in tells the three encapsulations apart by their headers, so that they share a socket. It therefore does not ignore every
 reserved bit of plain VXLAN, as section 5 requires: bit 5 selects GPE, and 0x6558 in bytes 2 and 3 selects Geneve. No conforming sender sets them.
+
+The final texts of RFC 8926 and RFC 7348 changed none of the rows above. They showed one more difference: `wiretap.parseGeneve` reads every datagram to port 6081 as version 0 with
+an Ethernet payload, where section 3.4 has other versions, control packets and other protocol types. Ignoring those was considered and rejected. The tap forwards nothing, and an arrival that it
+counts can only withhold blame from a link, while one that it ignored could add blame. For the same reason it does not verify the outer UDP checksum.
