@@ -1,9 +1,6 @@
 package agent
 
-import (
-	"container/list"
-	"time"
-)
+import "time"
 
 // maxFlushCount bounds the subscriptions that one critical section flushes, because marked packets wait for it.
 const maxFlushCount = 128
@@ -11,8 +8,10 @@ const maxFlushCount = 128
 // flushGroup holds the subscriptions that flush at one time. A timer for each was rejected: thousands fired together,
 // and their goroutines held up forwarding.
 type flushGroup struct {
-	dueTime       time.Duration
-	subscriptions list.List
+	dueTime time.Duration
+	// subscriptions has nil in place of those that were cancelled or flushed. pendingCount counts the others.
+	subscriptions []*subscription
+	pendingCount  int
 	timer         Timer
 }
 
@@ -28,20 +27,24 @@ func (s *subscription) scheduleFlush() {
 	group := a.flushGroups[now+delay]
 	if group == nil {
 		group = &flushGroup{dueTime: now + delay}
-		group.timer = a.schedule(delay, func() { a.runFlush(group) })
+		group.timer = a.schedule(delay, func() { a.runFlush(group, 0) })
 		a.flushGroups[group.dueTime] = group
 	}
-	s.flushGroup, s.flushElement = group, group.subscriptions.PushBack(s)
+	s.flushGroup, s.flushIndex = group, len(group.subscriptions)
+	group.subscriptions = append(group.subscriptions, s)
+	group.pendingCount++
 }
 
-func (a *Agent) runFlush(group *flushGroup) {
-	for range min(maxFlushCount, group.subscriptions.Len()) {
-		due := group.subscriptions.Front().Value.(*subscription)
-		due.cancelFlush()
-		due.queueBatch()
+func (a *Agent) runFlush(group *flushGroup, firstIndex int) {
+	endIndex := min(firstIndex+maxFlushCount, len(group.subscriptions))
+	for _, due := range group.subscriptions[firstIndex:endIndex] {
+		if due != nil {
+			due.cancelFlush()
+			due.queueBatch()
+		}
 	}
-	if group.subscriptions.Len() > 0 {
-		group.timer = a.schedule(0, func() { a.runFlush(group) })
+	if group.pendingCount > 0 {
+		group.timer = a.schedule(0, func() { a.runFlush(group, endIndex) })
 	}
 }
 
@@ -50,9 +53,8 @@ func (s *subscription) cancelFlush() {
 	if group == nil {
 		return
 	}
-	group.subscriptions.Remove(s.flushElement)
-	s.flushGroup, s.flushElement = nil, nil
-	if group.subscriptions.Len() == 0 {
+	s.flushGroup, group.subscriptions[s.flushIndex] = nil, nil
+	if group.pendingCount--; group.pendingCount == 0 {
 		stopTimer(&group.timer)
 		delete(s.session.agent.flushGroups, group.dueTime)
 	}

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"cmp"
-	"container/list"
 	"math"
 	"slices"
 	"time"
@@ -22,9 +21,9 @@ type subscription struct {
 	flushInterval     time.Duration
 	reportsDeliveries bool
 	reportsDepartures bool
-	// flushGroup and flushElement are set while a flush is scheduled.
+	// flushGroup and flushIndex are set while a flush is scheduled.
 	flushGroup   *flushGroup
-	flushElement *list.Element
+	flushIndex   int
 	nextSequence uint32
 	// recordLimit is the first sequence number that is not to be sent, or math.MaxUint32.
 	recordLimit uint32
