@@ -133,3 +133,15 @@ func BenchmarkUnmarkedPacket(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkRuleChange replaces one of 5,000 traces at their first hop: a request, a grant and a release, with their replies.
+func BenchmarkRuleChange(b *testing.B) {
+	const traceCount = 5000
+	f, tuple, tag := newBusyFixture(b), testPacket.Flow, uint64(traceCount)
+	for b.Loop() {
+		tag++
+		tuple.SourcePort++
+		f.startSampler(tag, tuple, 10, 300)
+		f.session.Handle(&pb.CollectorMessage{Releases: []*pb.Release{{Tag: tag - traceCount}}})
+	}
+}

@@ -168,8 +168,7 @@ func (a *Agent) markPacket(s *sampler, packet *Packet) Visit {
 	if !s.canMark() {
 		// The update may call the datapath, which a hook must not do.
 		s.setEligibleTime(never)
-		stopTimer(&s.timer)
-		s.timer = a.schedule(0, func() { a.updateSampler(s) })
+		a.scheduleUpdate(s, now, now)
 	}
 	return visit
 }

@@ -19,6 +19,7 @@ const (
 
 // installation tracks one Rule in the datapath.
 type installation struct {
+	// rule changes only in ruleAbsent, so a deferred call reads it without the mutex.
 	rule      Rule
 	state     ruleState
 	liveSince time.Duration
@@ -37,14 +38,13 @@ func (a *Agent) installRule(target *installation, onResult func()) {
 	a.lastRuleID++
 	target.rule.ID = a.lastRuleID
 	target.state = ruleInstalling
-	rule := target.rule
 	done := func(err error) {
 		a.mutex.Lock()
 		defer a.unlock()
 		switch {
 		case target.state == ruleRemoved:
 			if err == nil {
-				a.deferCall(func() { a.config.Datapath.RemoveRule(rule) })
+				a.deferCall(func() { a.config.Datapath.RemoveRule(target.rule) })
 			}
 			return
 		case err != nil:
@@ -55,14 +55,13 @@ func (a *Agent) installRule(target *installation, onResult func()) {
 		}
 		onResult()
 	}
-	a.deferCall(func() { a.config.Datapath.InstallRule(rule, done) })
+	a.deferCall(func() { a.config.Datapath.InstallRule(target.rule, done) })
 }
 
 // uninstallRule removes the rule permanently, now or when a running attempt succeeds.
 func (a *Agent) uninstallRule(target *installation) {
 	if target.state == ruleLive {
-		rule := target.rule
-		a.deferCall(func() { a.config.Datapath.RemoveRule(rule) })
+		a.deferCall(func() { a.config.Datapath.RemoveRule(target.rule) })
 	}
 	target.state = ruleRemoved
 }

@@ -39,6 +39,7 @@ type sampler struct {
 	interval     time.Duration
 	leaseEnd     time.Duration
 	timer        Timer
+	timerTime    time.Duration
 
 	grants       []idRange
 	grantedCount uint32
@@ -251,8 +252,19 @@ func (a *Agent) scheduleSampler(s *sampler, now time.Duration, awaitsDemand bool
 	if !awaitsDemand {
 		s.setEligibleTime(eligibleTime)
 	}
+	a.scheduleUpdate(s, now, timerTime)
+}
+
+// scheduleUpdate updates s at updateTime or earlier. Most updates keep the running timer.
+func (a *Agent) scheduleUpdate(s *sampler, now, updateTime time.Duration) {
+	if s.timer != nil && s.timerTime <= updateTime {
+		return
+	}
 	stopTimer(&s.timer)
-	s.timer = a.schedule(timerTime-now, func() {
+	s.timerTime = updateTime
+	s.timer = a.schedule(updateTime-now, func() {
+		// A timer that was stopped too late replaces its successor.
+		stopTimer(&s.timer)
 		if s.probe && s.canMark() && a.now() >= s.nextMarkTime {
 			a.sendProbe(s)
 		}
