@@ -44,20 +44,6 @@ type coalescingConn struct {
 	isCoalescing, hasReceived bool
 }
 
-// coalesceReads returns connection itself unless it has a socket, with or without TLS.
-func coalesceReads(connection net.Conn) net.Conn {
-	transport := connection
-	if secured, isTLS := connection.(tlsConnection); isTLS {
-		transport = secured.NetConn()
-	}
-	if owner, isSocket := transport.(syscall.Conn); isSocket {
-		if socket, err := owner.SyscallConn(); err == nil {
-			return &coalescingConn{Conn: connection, socket: socket, limiter: newWakeLimiter()}
-		}
-	}
-	return connection
-}
-
 func (c *coalescingConn) Read(buffer []byte) (int, error) {
 	for {
 		count, err := c.Conn.Read(buffer)
@@ -80,13 +66,11 @@ func (c *coalescingConn) startInterval(isCoalescing bool) error {
 	if isCoalescing {
 		deadline, lowWatermark = time.Now().Add(computeIntervalDelay(0)), coalescedByteCount
 	}
-	var controlErr, optionErr error
+	var optionErr error
 	if isCoalescing != c.isCoalescing {
-		controlErr = c.socket.Control(func(descriptor uintptr) {
-			optionErr = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, lowWatermark)
-		})
+		optionErr = setSocketOption(c.socket, syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, lowWatermark)
 	}
 	// The first interval may be too short to receive anything.
 	c.isCoalescing, c.hasReceived = isCoalescing, isCoalescing && !c.isCoalescing
-	return errors.Join(controlErr, optionErr, c.SetReadDeadline(deadline))
+	return errors.Join(optionErr, c.SetReadDeadline(deadline))
 }

@@ -69,20 +69,7 @@ func TestRepliesAreCoalescedOnlyWhileTheyAreFrequent(t *testing.T) {
 
 // Each round exceeds the burst, and ends with a request far below SO_RCVLOWAT. The pauses let the coalescing end.
 func TestEveryRequestIsAnsweredAcrossCoalescedReads(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	collectorEnd, err := net.Dial("tcp", listener.Addr().String())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer collectorEnd.Close()
-	agentEnd, err := listener.Accept()
-	if err != nil {
-		t.Fatal(err)
-	}
+	agentEnd, collectorEnd := connectOverTCP(t)
 	newFixture(t, agent.Config{}, &fakeDatapath{}).serveTestConnection(t, agentEnd)
 	collector, tag := wire.NewConn(collectorEnd), uint64(0)
 	if err := collector.SetDeadline(time.Now().Add(time.Minute)); err != nil {

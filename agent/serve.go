@@ -30,7 +30,7 @@ type Connection interface {
 // NewConnection returns the Connection that speaks the agent protocol over connection.
 func NewConnection(connection net.Conn) Connection {
 	secured, _ := connection.(tlsConnection)
-	return &wireConnection{Conn: wire.NewConn(coalesceReads(connection)), pendingHandshake: secured}
+	return &wireConnection{Conn: wire.NewConn(configureSocket(connection)), pendingHandshake: secured}
 }
 
 // tlsConnection is a *tls.Conn, or a wrapper around one.
