@@ -34,6 +34,22 @@ because it moves to a dead link after its last grant.
 
 Wrong guess: that unverified packets need the wait for all hops that other unproven packets get. It cost 1.2 s, and they have waited as long as lost ones.
 
+## Telling lost marks from a lossy link
+
+`mark_lost` was given when at least half of the flow's unmarked packets arrived. An audit found that reason on links that never touch a mark, in 10 of
+5,000 traces: the link lost 30 to 40% of all packets, and the one or two marked ones by chance. The next step then sent people after tunnel options.
+
+The reason now needs a probability of at most 0.01% that loss at the counters' rate takes every marked packet (beta-binomial, with an upper bound on the packets
+sent). On a sound link that takes 7 unmarked packets for 8 marked ones, and 140 for 2. Otherwise the reason is `mark_unverified`.
+
+| seeds from 70,000,000 | before | after |
+|---|---|---|
+| `mark_lost` on answerable traces, 15,000 schedules with caps of 1 to 30 | 173 | 65 |
+| conclusive there | 91.647% | 91.647% |
+| the same two figures, 1,500 full-size schedules | 8, 98.068% | 8, 98.068% |
+
+The cost is that a very small sample on a link that does strip marks waits for the whole check, and gets the vaguer reason.
+
 ## Links that strip some marks
 
 Not detected. A counter of unmarked arrivals also counts the unsampled packets of a working link, so only the balance of sent and received packets could show

@@ -213,7 +213,7 @@ func suggestForUncertainty(cause *pb.Uncertainty, request *pb.TraceRequest) stri
 		return "Check what removes or changes the mark" + prefixIfSet(" after ", cause.GetLastSeenSwitchId()) +
 			": a tunnel that cannot carry it, no MTU headroom, or a middlebox."
 	case pb.InconclusiveReason_mark_unverified:
-		return "Rerun the trace with a longer --window while the flow is busy, or with --probe."
+		return "Rerun the trace with a larger --packet-cap and a longer --window while the flow is busy, or with --probe."
 	case pb.InconclusiveReason_transit_bound_exceeded:
 		return "Check the underlay's latency, and rerun the trace when it is within the transit bound."
 	case pb.InconclusiveReason_nic_not_found:

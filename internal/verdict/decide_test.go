@@ -25,8 +25,8 @@ func countOnLink(s *script, armTime time.Duration, sentCount, receivedCount uint
 	s.mark(s.a)
 	s.mark(s.a)
 	_, counterID := verdict.BuildCounter(&pb.Origin{Direction: pb.Direction_forward, Selector: testTuple.Selector().Proto()}, testTuple)
-	s.a.issueWatermark(8 * second).Counters = []*pb.CounterReading{
-		{Peer: "b", CounterId: counterID, Sent: true, ArmedSince: s.a.toHopTime(6 * second), ReadTime: s.a.toHopTime(8 * second), PacketCount: sentCount},
+	s.a.issueWatermark(11 * second).Counters = []*pb.CounterReading{
+		{Peer: "b", CounterId: counterID, Sent: true, ArmedSince: s.a.toHopTime(4 * second), ReadTime: s.a.toHopTime(11 * second), PacketCount: sentCount},
 	}
 	received = &pb.CounterReading{Peer: "a", CounterId: counterID, ArmedSince: s.b.toHopTime(armTime), ReadTime: s.b.toHopTime(10 * second), PacketCount: receivedCount}
 	s.b.issueWatermark(10 * second).Counters = []*pb.CounterReading{received}
@@ -266,10 +266,13 @@ var scriptTests = []struct {
 		countOnLink(s, second/2, 20, 0).ReadTime = s.b.toHopTime(2050 * millisecond)
 	}},
 	{"a counter proves nothing about another tuple", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, second/2, 20, 0).CounterId += 4 }},
-	{"a counter of replies proves nothing about requests", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, second/2, 20, 48).CounterId++ }},
-	{"total loss on a link, but unmarked packets arrive", "inconclusive mark_lost b unproven=2", func(s *script) { countOnLink(s, 5*second, 20, 48) }},
+	{"a counter of replies proves nothing about requests", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, 5*second, 200, 200).CounterId++ }},
+	{"total loss on a link, but unmarked packets arrive", "inconclusive mark_lost b unproven=2", func(s *script) { countOnLink(s, 5*second, 200, 200) }},
+	{"a lossy link may take a few marked packets by chance", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, 5*second, 200, 140) }},
+	{"a few unmarked packets do not show that a link is sound", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, 5*second, 20, 20) }},
+	{"packets that arrived before the sender counted", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, 3*second, 200, 200) }},
 	{"total loss on a link, but one unmarked packet arrives", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, 5*second, 20, 1) }},
-	{"unmarked packets may have been sent before the link failed", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, second/2, 20, 48) }},
+	{"unmarked packets may have been sent before the link failed", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, second/2, 200, 200) }},
 	{"total loss on a link, and the flow has ended", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, 5*second, 0, 0) }},
 	{"a later fragment is dropped", "dropped at_hop:c:unknown=1", func(s *script) {
 		s.c.logAt(s.c.computeTime(0), 0, fragment(s))
