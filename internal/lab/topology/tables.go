@@ -95,8 +95,9 @@ func (r *route) addPorts(tables *vswitch.Tables, index, branch int, flowID packe
 			entry = addVMPort(r.source)
 			entry.IngressGroups = r.addACLGroup(tables, r.source, hop.ACL)
 		}
-		if *r.group.Trace.Probe {
-			entry.Flows = []vswitch.PortFlow{{Match: matchAddresses(hop.in.source, hop.in.destinations[0]), ID: flowID}}
+		// A user can probe from any VM, and the flow's faults must then apply. The external port has too many flows for that.
+		if r.source != nil || *r.group.Trace.Probe {
+			entry.Flows = append(entry.Flows, vswitch.PortFlow{Match: matchAddresses(hop.in.source, hop.in.destinations[0]), ID: flowID})
 		}
 	}
 	switch {
