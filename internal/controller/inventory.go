@@ -30,6 +30,8 @@ func (c *Controller) ImportInventory(
 	select {
 	case c.importSlot <- struct{}{}:
 		defer func() { <-c.importSlot }()
+	case <-ctx.Done():
+		return nil, c.convertError(ctx, ctx.Err())
 	case <-time.After(storeTimeout):
 		return nil, newOverloadError(errors.New("another import is running on this controller"), importRetryDelay)
 	}

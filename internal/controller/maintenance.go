@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/contexttime"
 	"github.com/curiocloud/hoptrace/internal/store"
 )
 
@@ -66,12 +67,7 @@ func (c *Controller) runUsageReadings(ctx context.Context) {
 func (c *Controller) runCleanup(ctx context.Context) {
 	lastAdvanceTime := time.Now()
 	var idleRevision int64
-	for {
-		select {
-		case <-time.After(cleanupInterval + rand.N(cleanupInterval/2)):
-		case <-ctx.Done():
-			return
-		}
+	for contexttime.Sleep(ctx, cleanupInterval+rand.N(cleanupInterval/2)) {
 		wallTime := time.Now()
 		clockContext, cancel := context.WithTimeout(ctx, storeTimeout) // A store over its quota refuses the write.
 		now, clockErr := c.store.AdvanceRetentionClock(clockContext, wallTime, wallTime.Sub(lastAdvanceTime))

@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/contexttime"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/pki"
 )
@@ -51,10 +52,8 @@ func (c *Client) Start(ctx context.Context, clock *ledger.Clock, setup *Setup) (
 	c.Close()
 	minOffset, maxOffset, err := c.measureClockOffset(ctx)
 	for errors.Is(err, syscall.ECONNREFUSED) {
-		select {
-		case <-ctx.Done():
+		if !contexttime.Sleep(ctx, connectRetryDelay) {
 			return 0, errors.Join(err, ctx.Err())
-		case <-time.After(connectRetryDelay):
 		}
 		minOffset, maxOffset, err = c.measureClockOffset(ctx)
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/internal/contexttime"
 	"github.com/curiocloud/hoptrace/internal/pki"
 )
 
@@ -84,10 +85,8 @@ func (s *hostedSwitch) authenticateCollector(ctx context.Context, connection *tl
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	for s.injector.IsUnreachable() {
-		select {
-		case <-ctx.Done():
+		if !contexttime.Sleep(ctx, partitionPollInterval) {
 			return "", false
-		case <-time.After(partitionPollInterval):
 		}
 	}
 	if connection.HandshakeContext(ctx) != nil {
