@@ -6,7 +6,7 @@ import (
 )
 
 // maxBacklogWait bounds the wait for the remaining batches of a backlog whose first batch has arrived.
-const maxBacklogWait = 4 * time.Second
+const maxBacklogWait = 10 * time.Second
 
 // noteReplyDelay handles the arrival of a batch from h. Batches that were held up may be out of order by as long as
 // they were held. Asking for the missing ones again would double the work of the drain. See journal/backlog-drain.md.
