@@ -20,8 +20,8 @@ const (
 	maxSerialTime = tickInterval / 2
 	// A phase of more than burstFactor times maxSerialTime is a burst, as after a takeover or a released backlog.
 	burstFactor = 20
-	// An iteration advances drivers with batches for batchTimeSlice, or for a quarter of the time that its reads and its other
-	// drivers took if that is longer. It advances all of them if their batches exceed maxWaitingBatchBytes.
+	// An iteration advances drivers with batches for a quarter of the time that its reads and its other drivers took, and
+	// for batchTimeSlice if no input is left. It advances all of them if their batches exceed maxWaitingBatchBytes.
 	batchTimeSlice       = 25 * time.Millisecond
 	maxWaitingBatchBytes = 128 << 20
 	// The loop is late when it has not read all readable links for maxInputDelay.
@@ -235,9 +235,11 @@ func (c *Collector) runIteration() (hasMoreInput bool, err error) {
 	c.admission.admitTraces((*driver).admit)
 	c.loop.changedDrivers.moveTo(&c.loop.loadedDrivers, func(d *driver) bool { return d.batchBytes > 0 })
 	c.loop.changedDrivers.process((*driver).advance, (*driver).performActions)
-	timeSlice := max(batchTimeSlice, (c.now()-startTime)/4)
+	timeSlice := (c.now() - startTime) / 4
 	if c.loop.batchBytes > maxWaitingBatchBytes {
 		timeSlice = tracer.Never
+	} else if !hasMoreInput {
+		timeSlice = max(timeSlice, batchTimeSlice)
 	}
 	c.loop.loadedDrivers.processFor(timeSlice, (*driver).advance, (*driver).performActions)
 	c.loop.changedLinks.process((*link).sendRequests, (*link).updateState)

@@ -9,7 +9,7 @@ import (
 )
 
 // maxReadyLinkCount bounds the links that one iteration reads. epoll reports the others first in the next one.
-const maxReadyLinkCount = 256
+const maxReadyLinkCount = 1024
 
 // poller is the epoll instance of the connections to agents. No thread waits on it, so a message wakes none.
 type poller struct {
