@@ -72,11 +72,13 @@ if "release" in hold:
         phase = ("before" if trace["submit"] + trace["wait"] < release else "after" if trace["submit"] > release else
                  "held" if trace["submit"] + trace["reference"] < release + 6 else "marking")
         groups[phase + (" total loss" if trace["total_loss"] else "")].append(trace)
-    print("traces, count, p50 and p99 of excess and of the time from sealing to the client")
+    print("traces, count, p50 and p99 of: excess; its part until the last record left its switch; from then to sealing; from then to the client")
     for phase, group in sorted(groups.items()):
         excesses = [max(0, trace["wait"] - trace["reference"]) for trace in group]
         commit_times = [trace["submit"] + trace["wait"] + clock_offset - trace["sealed"] for trace in group]
-        print(phase, len(group), *(f"{compute_quantile(values, share):.2f}" for values in (excesses, commit_times) for share in (0.5, 0.99)))
+        handover_delays = [trace["handover"] - trace["submit"] - trace["reference"] for trace in group]
+        sealing_times = [trace["sealed"] - clock_offset - trace["handover"] for trace in group]
+        print(phase, len(group), *(f"{compute_quantile(values, share):.2f}" for values in (excesses, handover_delays, sealing_times, commit_times) for share in (0.5, 0.99)))
 report = json.load(open(f"{name}.json"))
 print(*re.findall(r"\d+ records held|lagged .*|(?<=^gates            ).*", open(f"{name}.log").read(), re.M), sep="; ")
 print("million records received", round(max(totals["records_total"] for _, totals in samples) / 1e6, 1))
