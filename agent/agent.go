@@ -151,9 +151,8 @@ func (a *Agent) now() time.Duration { return a.config.Clock.Now() }
 
 // unlock releases the mutex and then makes the calls that the critical section deferred.
 func (a *Agent) unlock() {
-	// The calls are copied to the stack, so that the next critical section need not allocate a list.
-	calls := append(make([]func(), 0, 8), a.deferredCalls...)
-	a.deferredCalls = slices.Delete(a.deferredCalls, 0, len(calls))
+	calls := a.deferredCalls
+	a.deferredCalls = nil
 	a.mutex.Unlock()
 	for _, call := range calls {
 		call()
