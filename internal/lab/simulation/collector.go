@@ -13,7 +13,7 @@ import (
 const (
 	// detectionDelay is how long the collectors take to notice that one has stopped or returned.
 	detectionDelay = time.Second
-	// minTakeoverTime is the least time that a collector gives a trace that it first sees.
+	// minTakeoverTime is the least time that a collector gives a trace that it first sees before any grant.
 	minTakeoverTime = 15 * time.Second
 )
 
@@ -150,7 +150,9 @@ func (p *process) applyState(stored *storedTrace, state *pb.TraceState, version 
 	active := p.findTrace(stored.Tag)
 	if active == nil {
 		active = &activeTrace{stored: stored, submitTime: p.now()}
-		if len(state.GetSwitchIds()) > 0 {
+		if len(state.GetGrants()) > 0 {
+			active.submitTime -= p.world.clock.now - stored.SubmitTime
+		} else if len(state.GetSwitchIds()) > 0 {
 			active.submitTime -= max(0, min(p.world.clock.now-stored.SubmitTime, stored.Deadline-minTakeoverTime))
 		}
 		p.traces = append(p.traces, active)
