@@ -11,8 +11,8 @@ import (
 
 // Attachment rests on two rules, which hold for each hop whatever the other hops, the origins and the store do:
 //
-//  1. Until the attachment period ends, every release is conditional: the agent discards nothing unless all its
-//     records are stored. Otherwise it sends the others.
+//  1. Until the attachment period ends, every lease runs and every release is conditional: the agent discards
+//     nothing unless all its records are stored. Otherwise it sends the others.
 //  2. Until a hop has confirmed its release, it is repeatedly sent either that release or a poll. A poll makes it send
 //     every record that the collector lacks, and each new one at once. It needs no earlier reply and no watermark.
 //
@@ -28,6 +28,8 @@ const (
 	// the nearer end divided by pollIntervalDivisor, which gives about 75 polls in 10 minutes.
 	minPollInterval     = time.Second
 	pollIntervalDivisor = 8
+	// leaseExtension is added to the leases each time that the verdict is overdue.
+	leaseExtension = 30 * time.Second
 	// releaseTimeout is the time after the attachment period in which releases are still repeated.
 	releaseTimeout = 2 * time.Second
 )
@@ -35,6 +37,8 @@ const (
 // attachment is the state of the phase after the verdict.
 type attachment struct {
 	startTime, writeTime time.Duration
+	// Until startTime is set, the leases cover an attachment period that starts at leasedStartTime.
+	leasedStartTime time.Duration
 	// expectsNoRecords is set if this tracer's verdict waited for every packet, and no hop has declined its release.
 	expectsNoRecords bool
 }
@@ -43,9 +47,20 @@ type attachment struct {
 func (t *Tracer) computeAttachmentEnd() time.Duration {
 	startTime := t.attachment.startTime
 	if startTime == unset {
-		startTime = t.deadline
+		startTime = t.attachment.leasedStartTime
 	}
 	return startTime + t.plan.GetAttachmentPeriod().AsDuration()
+}
+
+// extendLeases keeps the records at the hops while the verdict is late, as it is in an outage of the store.
+func (t *Tracer) extendLeases() {
+	if t.hasReached(t.attachment.leasedStartTime) {
+		t.attachment.leasedStartTime = t.now + leaseExtension
+		t.hasReached(t.attachment.leasedStartTime)
+		for _, h := range t.hops {
+			h.needsSubscribe = true
+		}
+	}
 }
 
 // attach stores the records that are not part of the verdict, releases each hop once its records are stored, and

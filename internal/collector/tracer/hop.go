@@ -160,6 +160,8 @@ func (h *hop) acceptBatch(now time.Duration, batch *pb.RecordBatch) {
 }
 
 func (h *hop) acceptFailure(now time.Duration, cause error) {
+	// A restart erases a release, and the hop may then log again.
+	h.isReleased = false
 	if h.failure == "" && h.status.GetState() == pb.ArmState_armed {
 		h.unarmedSince, h.isPassed = now, false
 	}

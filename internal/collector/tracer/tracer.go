@@ -121,6 +121,7 @@ func New(now time.Duration, config Config) *Tracer {
 	if t.conclusion.dueTime = t.deadline - min(commitMargin, config.Plan.GetDeadline().AsDuration()/10); len(config.State.GetGrants()) > 0 {
 		t.conclusion.dueTime = max(t.conclusion.dueTime, now+takeoverTime)
 	}
+	t.attachment.leasedStartTime = t.deadline
 	t.adoptState(config.State, config.Version)
 	return t
 }
@@ -230,6 +231,7 @@ func (t *Tracer) Advance(now time.Duration) Actions {
 
 // drive takes the trace toward its verdict.
 func (t *Tracer) drive() {
+	t.extendLeases()
 	t.checkEndConditions()
 	t.refreshReview()
 	t.subscribeToHints()
