@@ -97,6 +97,7 @@ By a model that wrote none of the product.
 | Revocation was not checked at a collector's listener or on its connections to agents, and `revocation.go` had two jobs. | See [tls-choices.md](tls-choices.md#revocation). The list, the monitor and the listener have a file each. |
 | A sleep that a context interrupts was defined three times, and written out about ten times more. | `contexttime.Sleep`. |
 | `cli/root.go` also held the exit codes and the session, `cli/printer.go` a flag type, `auth/tokenfile.go` the editing commands, and `daemon/node.go` the HTTP server. | Split. |
+| Seven test packages defined the same check of an error, and five the same polling loop. | `testrequire`, in the four that shared them word for word. |
 | `call`, `race` and `suspect` in the client named no object, and `inventory` still claimed to write files. | Renamed, and corrected. |
 
 Without generated code and import lists, 66 pairs of passages share six lines or their shape. Six repeat logic: the sleep above, three in the helpers of tests, and two test tables.

@@ -16,24 +16,19 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
-)
 
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"github.com/curiocloud/hoptrace/internal/testrequire"
+)
 
 func createTestToken(t *testing.T, path, name string, role Role) string {
 	token, err := CreateToken(path, Identity{Name: name, Role: role})
-	check(t, err)
+	testrequire.NoError(t, err)
 	return token
 }
 
 func openTestFile(t *testing.T, path string) *TokenFile {
 	file, err := OpenTokenFile(path, slog.New(slog.DiscardHandler))
-	check(t, err)
+	testrequire.NoError(t, err)
 	return file
 }
 
@@ -55,7 +50,7 @@ func TestMiddlewareAdmitsOnlyKnownTokens(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "tokens")
 	token := createTestToken(t, path, "support", RoleTracer)
 	content, err := os.ReadFile(path)
-	check(t, err)
+	testrequire.NoError(t, err)
 	if strings.Contains(string(content), token) {
 		t.Fatal("the file contains the token, expected only its hash")
 	}
@@ -100,14 +95,14 @@ func TestTokenFileFollowsChanges(t *testing.T) {
 		expectAcceptance(secondToken, true)
 
 		// An invalid line neither cancels a revocation nor locks out the other callers.
-		check(t, RevokeTokens(path, "first"))
+		testrequire.NoError(t, RevokeTokens(path, "first"))
 		lines, err := readLines(path)
-		check(t, err)
-		check(t, writeLines(path, append([]string{"invalid"}, lines...)))
+		testrequire.NoError(t, err)
+		testrequire.NoError(t, writeLines(path, append([]string{"invalid"}, lines...)))
 		expectAcceptance(firstToken, false)
 		expectAcceptance(secondToken, true)
 
-		check(t, os.Remove(path))
+		testrequire.NoError(t, os.Remove(path))
 		expectAcceptance(secondToken, false)
 	})
 }
@@ -122,7 +117,7 @@ func TestConcurrentEditsKeepEveryToken(t *testing.T) {
 			return err
 		})
 	}
-	check(t, group.Wait())
+	testrequire.NoError(t, group.Wait())
 	if identities, err := ListTokens(path); err != nil || len(identities) != tokenCount {
 		t.Fatalf("the file has %d tokens with error %v, expected %d", len(identities), err, tokenCount)
 	}
@@ -139,7 +134,7 @@ func TestTokenFileFormats(t *testing.T) {
 		"ops viewer " + hash + "\nother admin " + hash: `line 2: the hash already belongs to name "ops"`,
 	} {
 		path := filepath.Join(t.TempDir(), "tokens")
-		check(t, os.WriteFile(path, []byte(content), 0o644))
+		testrequire.NoError(t, os.WriteFile(path, []byte(content), 0o644))
 		if actual := fmt.Sprint(ListTokens(path)); !strings.Contains(actual, expected) {
 			t.Errorf("content %q gives %s, expected %s", content, actual, expected)
 		}

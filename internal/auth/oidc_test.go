@@ -14,13 +14,15 @@ import (
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/coreos/go-oidc/v3/oidc/oidctest"
+
+	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
 func TestOIDC(t *testing.T) {
 	key, err := rsa.GenerateKey(rand.Reader, 2048)
-	check(t, err)
+	testrequire.NoError(t, err)
 	otherKey, err := rsa.GenerateKey(rand.Reader, 2048)
-	check(t, err)
+	testrequire.NoError(t, err)
 	provider := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: key.Public(), KeyID: "key", Algorithm: oidc.RS256}}}
 	var isAvailable atomic.Bool
 	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -36,7 +38,7 @@ func TestOIDC(t *testing.T) {
 		IssuerURL: server.URL, ClientID: "hoptrace", NameClaim: "email", RoleClaim: "access.groups",
 		RolesByValue: map[string]Role{"support": RoleTracer, "sre": RoleAdmin}, HTTPClient: server.Client(),
 	})
-	check(t, err)
+	testrequire.NoError(t, err)
 	signToken := func(key *rsa.PrivateKey, issuer, audience string, lifetime time.Duration, claims string) string {
 		return oidctest.SignIDToken(key, "key", oidc.RS256, fmt.Sprintf(`{"iss":%q,"aud":%q,"exp":%d,%s}`, issuer, audience, time.Now().Add(lifetime).Unix(), claims))
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/curiocloud/hoptrace/agent/agenttls"
 	"github.com/curiocloud/hoptrace/agent/wire"
 	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/testrequire"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 	"github.com/curiocloud/hoptrace/proto/hoptrace/v1/hoptracev1connect"
 )
@@ -28,7 +29,7 @@ import (
 func (c *testCluster) revokeKey(directory string, node *testNode) {
 	c.run("certs revoke --ca-directory ca " + directory)
 	bundle, err := os.ReadFile(c.getPath("ca/ca.pem"))
-	check(c.t, err)
+	testrequire.NoError(c.t, err)
 	c.writeFile(node.name+"/ca.pem", string(bundle))
 }
 
@@ -39,16 +40,16 @@ func TestCollectorHasLimitedAccessUntilItIsRevoked(t *testing.T) {
 	cluster.importInventory()
 	cluster.defineNode("collector", "k0")
 	credentials, err := pki.LoadCredentials(cluster.getPath("k0"), pki.RoleCollector)
-	check(t, err)
+	testrequire.NoError(t, err)
 	client, err := clientv3.New(clientv3.Config{
 		Endpoints: []string{"https://" + controller.host + ":7001"}, TLS: credentials.ClientConfig(pki.Identity{Role: pki.RoleController}), Logger: zap.NewNop(),
 	})
-	check(t, err)
+	testrequire.NoError(t, err)
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
 	defer cancel()
 	keys, err := client.Get(ctx, "hoptrace/", clientv3.WithPrefix(), clientv3.WithKeysOnly())
-	check(t, err)
+	testrequire.NoError(t, err)
 
 	expectDenial := func(description string, err error) {
 		t.Helper()
@@ -84,8 +85,8 @@ func TestCollectorHasLimitedAccessUntilItIsRevoked(t *testing.T) {
 
 	cluster.revokeKey("k0", controller)
 	cluster.expectFailure("certs renew --ca-directory ca k0", "its key is revoked")
-	waitUntil(t, "the idle connection has ended", func() bool { return client.ActiveConnection().GetState() != connectivity.Ready })
-	waitUntil(t, "the controller logs why it refuses the next connection", func() bool {
+	testrequire.WaitUntil(t, testTimeout, "the idle connection has ended", func() bool { return client.ActiveConnection().GetState() != connectivity.Ready })
+	testrequire.WaitUntil(t, testTimeout, "the controller logs why it refuses the next connection", func() bool {
 		client.ActiveConnection().Connect()
 		log, err := os.ReadFile(cluster.getPath(controller.name + ".log"))
 		return err == nil && strings.Contains(string(log), "its key is revoked")
@@ -94,7 +95,7 @@ func TestCollectorHasLimitedAccessUntilItIsRevoked(t *testing.T) {
 	// etcd and the command line also read ca.pem, and the name gets a new key.
 	controller.terminate()
 	controller.launchEmbedded()
-	check(t, os.RemoveAll(cluster.getPath("k0")))
+	testrequire.NoError(t, os.RemoveAll(cluster.getPath("k0")))
 	cluster.startCollector("--store-endpoints", cluster.joinAddresses(7001))
 	cluster.waitForOutput("get -o json "+cluster.submitTrace(), "hop_unreachable")
 }
@@ -107,15 +108,15 @@ func TestCollectorClosesTheConnectionsOfRevokedKeys(t *testing.T) {
 
 	cluster.defineNode("controller", "stolen")
 	credentials, err := pki.LoadCredentials(cluster.getPath("stolen"), pki.RoleController)
-	check(t, err)
+	testrequire.NoError(t, err)
 	connection, err := tls.Dial("tcp", collector.host+":7444", credentials.ClientConfig(pki.Identity{Role: pki.RoleCollector}))
-	check(t, err)
+	testrequire.NoError(t, err)
 	defer connection.Close()
 	// After a request, the server keeps an idle connection for longer than testTimeout.
 	_, err = io.WriteString(connection, "GET / HTTP/1.1\r\nHost: collector\r\n\r\n")
-	check(t, errors.Join(err, connection.SetDeadline(time.Now().Add(testTimeout))))
+	testrequire.NoError(t, errors.Join(err, connection.SetDeadline(time.Now().Add(testTimeout))))
 	_, err = connection.Read(make([]byte, 1))
-	check(t, err)
+	testrequire.NoError(t, err)
 	cluster.revokeKey("stolen", collector)
 	if _, err := io.Copy(io.Discard, connection); errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Error("the idle connection of a revoked controller stayed open")
@@ -123,34 +124,34 @@ func TestCollectorClosesTheConnectionsOfRevokedKeys(t *testing.T) {
 
 	cluster.run("certs issue --ca-directory ca --role agent --name hv-1 --output-directory hv-1")
 	server, err := agenttls.LoadServer(cluster.getPath("hv-1"), "hv-1")
-	check(t, err)
+	testrequire.NoError(t, err)
 	listener, err := server.Listen(cluster.controllers[0].host + ":7009")
-	check(t, err)
+	testrequire.NoError(t, err)
 	defer listener.Close()
 	cluster.run("trace --vm vm-1 --deadline 10m --no-wait --flow", "tcp 10.0.1.5:51514 -> 10.0.2.9:443")
 	connectionToAgent, err := listener.Accept()
-	check(t, err)
+	testrequire.NoError(t, err)
 	defer connectionToAgent.Close()
 	agentEnd := wire.NewConn(connectionToAgent)
-	check(t, agentEnd.Receive(&pb.CollectorMessage{}))
+	testrequire.NoError(t, agentEnd.Receive(&pb.CollectorMessage{}))
 	cluster.revokeKey("hv-1", collector)
 	// The messages keep the collector from ending the connection for its silence.
-	waitUntil(t, "the collector has closed its connection to the revoked agent", func() bool { return agentEnd.Send(&pb.AgentMessage{}) != nil })
+	testrequire.WaitUntil(t, testTimeout, "the collector has closed its connection to the revoked agent", func() bool { return agentEnd.Send(&pb.AgentMessage{}) != nil })
 }
 
 func TestEndlessRequestBodyIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t, 1)
 	authority, err := pki.LoadAuthority(cluster.getPath("ca"))
-	check(t, err)
+	testrequire.NoError(t, err)
 	body := rand.NewChaCha8([32]byte{})
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+cluster.joinAddresses(7443)+hoptracev1connect.TraceServiceCreateTraceProcedure, body)
-	check(t, err)
+	testrequire.NoError(t, err)
 	request.Header = http.Header{"Authorization": {"Bearer " + cluster.token}, "Content-Type": {"application/proto"}}
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authority.Pool()}, ForceAttemptHTTP2: true}
 	defer transport.CloseIdleConnections()
 	response, err := transport.RoundTrip(request)
-	check(t, err)
+	testrequire.NoError(t, err)
 	defer response.Body.Close()
 	if message, _ := io.ReadAll(response.Body); !strings.Contains(string(message), "request body too large") {
 		t.Errorf("the response is %s: %s, expected a refusal for the size of the body", response.Status, message)

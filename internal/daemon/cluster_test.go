@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/cli"
+	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
 const (
@@ -29,22 +30,6 @@ func TestMain(m *testing.M) {
 		os.Exit(cli.Main())
 	}
 	m.Run()
-}
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t *testing.T, description string, isSatisfied func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !isSatisfied(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %s waiting until %s", testTimeout, description)
-		}
-	}
 }
 
 // testCluster is a working directory with an authority, a token file and the nodes' directories.
@@ -116,7 +101,7 @@ func (c *testCluster) expectFailure(commandLine, expectedMessage string) {
 func (c *testCluster) getPath(name string) string { return filepath.Join(c.directory, name) }
 
 func (c *testCluster) writeFile(name, content string) {
-	check(c.t, os.WriteFile(c.getPath(name), []byte(content), 0o600))
+	testrequire.NoError(c.t, os.WriteFile(c.getPath(name), []byte(content), 0o600))
 }
 
 func (c *testCluster) joinAddresses(port int) string {
@@ -164,11 +149,11 @@ func (n *testNode) launchEmbedded() {
 
 func (n *testNode) launch(arguments ...string) {
 	log, err := os.OpenFile(n.cluster.getPath(n.name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	check(n.cluster.t, err)
+	testrequire.NoError(n.cluster.t, err)
 	defer log.Close()
 	n.process = n.cluster.newCommand(context.Background(), append(n.arguments, arguments...)...)
 	n.process.Stderr = log
-	check(n.cluster.t, n.process.Start())
+	testrequire.NoError(n.cluster.t, n.process.Start())
 }
 
 func (n *testNode) kill() {
@@ -180,7 +165,7 @@ func (n *testNode) kill() {
 
 // terminate checks that SIGTERM ends the node with exit code 0.
 func (n *testNode) terminate() {
-	check(n.cluster.t, n.process.Process.Signal(syscall.SIGTERM))
+	testrequire.NoError(n.cluster.t, n.process.Process.Signal(syscall.SIGTERM))
 	process := n.process
 	defer time.AfterFunc(testTimeout, func() { _ = process.Process.Kill() }).Stop()
 	if err := process.Wait(); err != nil {
@@ -203,6 +188,6 @@ func (n *testNode) getMonitoringPage(path string) string {
 func waitUntilReady(nodes ...*testNode) {
 	for _, node := range nodes {
 		node.cluster.t.Helper()
-		waitUntil(node.cluster.t, node.name+" is ready", func() bool { return node.getMonitoringPage("/readyz") == "ok" })
+		testrequire.WaitUntil(node.cluster.t, testTimeout, node.name+" is ready", func() bool { return node.getMonitoringPage("/readyz") == "ok" })
 	}
 }

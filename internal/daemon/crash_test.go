@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/backoff"
 
 	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
 var (
@@ -71,24 +72,24 @@ func damageDisk(t *testing.T, node *testNode, kind int) (description string) {
 	if _, err := os.Stat(oldDirectory); kind == 0 {
 		return "intact disks"
 	} else if err != nil {
-		check(t, os.Rename(directory, oldDirectory))
+		testrequire.NoError(t, os.Rename(directory, oldDirectory))
 		return node.name + " has an empty disk"
 	}
-	check(t, os.RemoveAll(directory))
-	check(t, os.Rename(oldDirectory, directory))
+	testrequire.NoError(t, os.RemoveAll(directory))
+	testrequire.NoError(t, os.Rename(oldDirectory, directory))
 	return node.name + " has an old disk"
 }
 
 func (n *testNode) newStoreClient() *clientv3.Client {
 	credentials, err := pki.LoadCredentials(n.cluster.getPath(n.name), pki.RoleController)
-	check(n.cluster.t, err)
+	testrequire.NoError(n.cluster.t, err)
 	client, err := clientv3.New(clientv3.Config{
 		Endpoints: []string{"https://" + n.host + ":7001"}, TLS: credentials.ClientConfig(credentials.Identity()), Logger: zap.NewNop(),
 		DialOptions: []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff: backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1, MaxDelay: 50 * time.Millisecond}, MinConnectTimeout: testTimeout,
 		})},
 	})
-	check(n.cluster.t, err)
+	testrequire.NoError(n.cluster.t, err)
 	n.cluster.t.Cleanup(func() { client.Close() })
 	return client
 }
@@ -121,7 +122,7 @@ func startWriters(cluster *testCluster) (stop func() (acknowledgedKeys []string)
 
 func expectKeys(t *testing.T, controller *testNode, expectedKeys []string) {
 	response, err := controller.newStoreClient().Get(t.Context(), "test/", clientv3.WithPrefix(), clientv3.WithKeysOnly())
-	check(t, err)
+	testrequire.NoError(t, err)
 	storedKeys := map[string]bool{}
 	for _, stored := range response.Kvs {
 		storedKeys[string(stored.Key)] = true

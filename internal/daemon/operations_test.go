@@ -13,6 +13,8 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
+
+	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
 const packagingDirectory = "../../packaging"
@@ -39,7 +41,7 @@ func (c *testCluster) submitTrace() (traceID string) {
 
 func (c *testCluster) waitForOutput(commandLine, expectedText string) {
 	c.t.Helper()
-	waitUntil(c.t, fmt.Sprintf("hoptrace %s prints %q", commandLine, expectedText), func() bool {
+	testrequire.WaitUntil(c.t, testTimeout, fmt.Sprintf("hoptrace %s prints %q", commandLine, expectedText), func() bool {
 		output, _ := c.tryCommand(commandLine)
 		return strings.Contains(output, expectedText)
 	})
@@ -89,7 +91,7 @@ func TestCollectorLearnsOfOtherControllers(t *testing.T) {
 	cluster := startTestCluster(t, 3)
 	collector := cluster.startCollector("--store-endpoints", cluster.controllers[0].host+":7001")
 	cluster.importInventory()
-	waitUntil(t, "the collector logs the endpoints of the other controllers", func() bool {
+	testrequire.WaitUntil(t, testTimeout, "the collector logs the endpoints of the other controllers", func() bool {
 		log, err := os.ReadFile(cluster.getPath(collector.name + ".log"))
 		return err == nil && strings.Contains(string(log), cluster.controllers[1].host) && strings.Contains(string(log), cluster.controllers[2].host)
 	})
@@ -108,7 +110,7 @@ func TestWaitingControllerExplainsAndAcceptsVouch(t *testing.T) {
 	cluster.controllers[2].kill()
 	waiting.kill()
 	waiting.launchEmbedded()
-	waitUntil(t, "/readyz names the missing member", func() bool { return strings.Contains(waiting.getMonitoringPage("/readyz"), "missing: [c2]") })
+	testrequire.WaitUntil(t, testTimeout, "/readyz names the missing member", func() bool { return strings.Contains(waiting.getMonitoringPage("/readyz"), "missing: [c2]") })
 	cluster.expectFailure("status --retry-timeout 1s --server "+waiting.host+":7443", "missing: [c2]")
 	cluster.run(vouchCommand)
 	waitUntilReady(waiting)
@@ -125,11 +127,11 @@ func TestBackupIsRestoredIntoNewCluster(t *testing.T) {
 
 	controller := cluster.controllers[0]
 	controller.terminate()
-	check(t, os.RemoveAll(controller.getDataDirectory()))
+	testrequire.NoError(t, os.RemoveAll(controller.getDataDirectory()))
 	controller.launchEmbedded()
 	waitUntilReady(controller)
 	backup, err := os.ReadFile(cluster.getPath("saved"))
-	check(t, err)
+	testrequire.NoError(t, err)
 	cluster.writeFile("truncated", string(backup[:len(backup)-2]))
 	cluster.expectFailure("restore tokens", "invalid backup")
 	cluster.expectFailure("restore truncated", "invalid backup")
@@ -178,7 +180,7 @@ func TestExternalEtcd(t *testing.T) {
 	config.ClientTLSInfo = transport.TLSInfo{CertFile: cluster.getPath("etcd/node.pem"), KeyFile: cluster.getPath("etcd/node-key.pem"), TrustedCAFile: cluster.getPath("ca/ca.pem")}
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
 	etcd, err := embed.StartEtcd(config)
-	check(t, err)
+	testrequire.NoError(t, err)
 	defer etcd.Close()
 
 	storeArguments := []string{"--store-endpoints", cluster.joinAddresses(7001), "--store-ca-file", "etcd-ca/ca.pem"}
@@ -229,7 +231,7 @@ func TestInvalidSettingsAreRefused(t *testing.T) {
 func TestPackagedFilesMatchPrograms(t *testing.T) {
 	t.Parallel()
 	configDirectory, err := filepath.Abs(filepath.Join(packagingDirectory, "config"))
-	check(t, err)
+	testrequire.NoError(t, err)
 	cluster := newTestCluster(t)
 	controller := cluster.defineController()
 	controller.arguments = append(controller.arguments, "--config", filepath.Join(configDirectory, "controller.yaml"), "--peer-listen-address", controller.host+":7002")
@@ -241,13 +243,13 @@ func TestPackagedFilesMatchPrograms(t *testing.T) {
 	cluster.waitForOutput("get -o json "+cluster.submitTrace(), "hop_unreachable")
 
 	rules, err := os.ReadFile(filepath.Join(packagingDirectory, "alerts.yaml"))
-	check(t, err)
+	testrequire.NoError(t, err)
 	metricNames := regexp.MustCompile(`\b(hoptrace|etcd)_\w+`).FindAllString(string(rules), -1)
 	if len(metricNames) == 0 {
 		t.Fatal("the alert rules name no metric")
 	}
 	for _, name := range metricNames {
-		waitUntil(t, "a node exports "+name, func() bool {
+		testrequire.WaitUntil(t, testTimeout, "a node exports "+name, func() bool {
 			return regexp.MustCompile(`(?m)^` + name + `[ {]`).MatchString(controller.getMonitoringPage("/metrics") + collector.getMonitoringPage("/metrics"))
 		})
 	}

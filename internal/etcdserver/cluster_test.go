@@ -16,28 +16,13 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
 const (
 	testTimeout   = 60 * time.Second
 	testKeyPrefix = "key/"
 )
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t *testing.T, description string, isSatisfied func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !isSatisfied(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %s waiting until %s", testTimeout, description)
-		}
-	}
-}
 
 // newLoopbackHost returns a random loopback address, so that concurrent tests can use equal ports.
 func newLoopbackHost() string {
@@ -64,7 +49,7 @@ type testCluster struct {
 func newTestCluster(t *testing.T, memberCount int) *testCluster {
 	t.Parallel()
 	authority, err := pki.NewAuthority(0)
-	check(t, err)
+	testrequire.NoError(t, err)
 	cluster := &testCluster{t: t, authority: authority, addresses: map[string]string{}}
 	for range memberCount {
 		cluster.defineMember()
@@ -83,11 +68,11 @@ func startTestCluster(t *testing.T, memberCount int) (*testCluster, []*testMembe
 
 func (c *testCluster) issueCredentials(role pki.Role, name string) *pki.Credentials {
 	issued, err := c.authority.Issue(pki.Request{Identity: pki.Identity{Role: role, Name: name}})
-	check(c.t, err)
+	testrequire.NoError(c.t, err)
 	directory := c.t.TempDir()
-	check(c.t, issued.WriteDirectory(directory))
+	testrequire.NoError(c.t, issued.WriteDirectory(directory))
 	credentials, err := pki.LoadCredentials(directory, role)
-	check(c.t, err)
+	testrequire.NoError(c.t, err)
 	return credentials
 }
 
@@ -112,7 +97,7 @@ func (c *testCluster) defineMember() *testMember {
 // launch starts the member without waiting for it.
 func (m *testMember) launch() {
 	server, err := New(m.config)
-	check(m.t, err)
+	testrequire.NoError(m.t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	m.server, m.cancel, m.result = server, cancel, result
@@ -143,7 +128,7 @@ func (m *testMember) stop() {
 	if m.cancel != nil {
 		m.cancel()
 		m.cancel = nil
-		check(m.t, <-m.result)
+		testrequire.NoError(m.t, <-m.result)
 	}
 }
 
@@ -157,7 +142,7 @@ func crashMembers(members ...*testMember) {
 		member.cancel = nil
 		member.server.getRunning().etcd.HardStop()
 		if err := <-member.result; !errors.Is(err, ErrRemoved) { // A race between the two stops can report a removal.
-			check(member.t, err)
+			testrequire.NoError(member.t, err)
 		}
 	}
 }
@@ -166,7 +151,7 @@ func crashMembers(members ...*testMember) {
 // for longer than an election takes.
 func (m *testMember) expectWaiting(expectedReason string) {
 	m.t.Helper()
-	waitUntil(m.t, fmt.Sprintf("the reason contains %q", expectedReason), func() bool { return strings.Contains(m.server.WaitReason(), expectedReason) })
+	testrequire.WaitUntil(m.t, testTimeout, fmt.Sprintf("the reason contains %q", expectedReason), func() bool { return strings.Contains(m.server.WaitReason(), expectedReason) })
 	time.Sleep(3 * electionTimeout)
 	if m.server.getRunning() != nil {
 		m.t.Fatalf("%s started etcd, expected it to wait", m.config.getName())
@@ -179,7 +164,7 @@ func (m *testMember) isLeader() bool {
 }
 
 func (m *testMember) vouch() {
-	waitUntil(m.t, "the vouch request succeeds", func() bool {
+	testrequire.WaitUntil(m.t, testTimeout, "the vouch request succeeds", func() bool {
 		return Vouch(m.t.Context(), m.config.Credentials, m.config.PeerListenAddress) == nil
 	})
 }
@@ -187,19 +172,19 @@ func (m *testMember) vouch() {
 // saveDirectory copies directory, and returns a function that restores that copy.
 func saveDirectory(t *testing.T, directory string) (restore func()) {
 	copyDirectory := filepath.Join(t.TempDir(), "copy")
-	check(t, os.CopyFS(copyDirectory, os.DirFS(directory)))
+	testrequire.NoError(t, os.CopyFS(copyDirectory, os.DirFS(directory)))
 	return func() {
-		check(t, os.RemoveAll(directory))
-		check(t, os.CopyFS(directory, os.DirFS(copyDirectory)))
+		testrequire.NoError(t, os.RemoveAll(directory))
+		testrequire.NoError(t, os.CopyFS(directory, os.DirFS(copyDirectory)))
 	}
 }
 
-func (m *testMember) eraseDisk() { check(m.t, os.RemoveAll(m.config.DataDirectory)) }
+func (m *testMember) eraseDisk() { testrequire.NoError(m.t, os.RemoveAll(m.config.DataDirectory)) }
 
 // retryRequest repeats request through elections, which drop proposals.
 func retryRequest(t *testing.T, request func(context.Context) error) {
 	t.Helper()
-	waitUntil(t, "the request succeeds", func() bool {
+	testrequire.WaitUntil(t, testTimeout, "the request succeeds", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		return request(ctx) == nil

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
 // diskDamages are the ways in which a stopped member's disk can lose what it acknowledged.
@@ -15,19 +17,19 @@ var diskDamages = map[string]func(member *testMember, restoreOldDisk func()){
 	"empty": func(member *testMember, _ func()) { member.eraseDisk() },
 	"old":   func(_ *testMember, restoreOldDisk func()) { restoreOldDisk() },
 	"no log": func(member *testMember, _ func()) {
-		check(member.t, os.RemoveAll(datadir.ToWALDir(member.config.DataDirectory)))
+		testrequire.NoError(member.t, os.RemoveAll(datadir.ToWALDir(member.config.DataDirectory)))
 	},
 	"truncated database": func(member *testMember, _ func()) {
-		check(member.t, os.Truncate(datadir.ToBackendFileName(member.config.DataDirectory), 8192))
+		testrequire.NoError(member.t, os.Truncate(datadir.ToBackendFileName(member.config.DataDirectory), 8192))
 	},
 	"truncated log": func(member *testMember, _ func()) {
-		check(member.t, os.Truncate(findFirstSegment(member), 3001))
+		testrequire.NoError(member.t, os.Truncate(findFirstSegment(member), 3001))
 	},
 }
 
 func findFirstSegment(member *testMember) string {
 	paths, err := filepath.Glob(filepath.Join(datadir.ToWALDir(member.config.DataDirectory), "*.wal"))
-	check(member.t, err)
+	testrequire.NoError(member.t, err)
 	return paths[0]
 }
 
@@ -195,7 +197,7 @@ func TestDiskOfAnotherClusterIsKept(t *testing.T) {
 func TestDataDirectoryIsLocked(t *testing.T) {
 	_, members := startTestCluster(t, 1)
 	second, err := New(members[0].config)
-	check(t, err)
+	testrequire.NoError(t, err)
 	if err := second.Run(context.Background()); err == nil || !strings.Contains(err.Error(), "lock data directory") {
 		t.Fatalf("Run returned %v, expected a lock error", err)
 	}
@@ -215,15 +217,15 @@ func TestRestartedMemberCannotVoteTwiceInOneTerm(t *testing.T) {
 	crashMembers(members...)
 	restoreOldDisk()
 	witnessDisk, err := readDisk(members[1].config.DataDirectory)
-	check(t, err)
+	testrequire.NoError(t, err)
 	members[1].launch()
 	members[0].launch()
 	members[1].expectWaiting("missing: [c2]")
 	members[0].vouch()
-	waitUntil(t, "etcd starts", func() bool { return members[0].server.getRunning() != nil })
+	testrequire.WaitUntil(t, testTimeout, "etcd starts", func() bool { return members[0].server.getRunning() != nil })
 
 	tail, err := readLogTail(datadir.ToWALDir(members[0].config.DataDirectory), 0)
-	check(t, err)
+	testrequire.NoError(t, err)
 	if state := tail.hardState; state.GetTerm() <= witnessDisk.state.Term || state.GetVote() != tail.metadata.GetNodeID() {
 		t.Fatalf("hard state is %v, expected a term above %d with the vote spent on member %d", state, witnessDisk.state.Term, tail.metadata.GetNodeID())
 	}

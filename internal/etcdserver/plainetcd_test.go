@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.uber.org/zap"
+
+	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
 // TestPlainEtcdLosesAcknowledgedWrites shows the failure that the disk guard exists for.
@@ -37,7 +39,7 @@ func TestPlainEtcdLosesAcknowledgedWrites(t *testing.T) {
 			if diskKind == "old" {
 				restoreOldDisk()
 			} else {
-				check(t, os.RemoveAll(configs[1].Dir))
+				testrequire.NoError(t, os.RemoveAll(configs[1].Dir))
 			}
 			damaged, lagging = startPlainEtcd(t, configs[1]), startPlainEtcd(t, configs[2])
 			defer stopPlainEtcd(damaged)
@@ -75,7 +77,7 @@ func newPlainConfigs(t *testing.T) []*embed.Config {
 
 func startPlainEtcd(t *testing.T, config *embed.Config) *embed.Etcd {
 	member, err := embed.StartEtcd(config)
-	check(t, err)
+	testrequire.NoError(t, err)
 	return member
 }
 

@@ -10,6 +10,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
+
+	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
 // modelLog writes a random history through etcd's own writer, and keeps the log that it stands for.
@@ -27,11 +29,11 @@ type modelLog struct {
 func (m *modelLog) getLastIndex() uint64 { return uint64(len(m.terms) - 1) }
 
 func (m *modelLog) save(entries ...*raftpb.Entry) {
-	check(m.t, m.writer.Save(&raftpb.HardState{Term: new(m.term), Commit: new(m.commit)}, entries))
+	testrequire.NoError(m.t, m.writer.Save(&raftpb.HardState{Term: new(m.term), Commit: new(m.commit)}, entries))
 }
 
 func (m *modelLog) saveSnapshot() {
-	check(m.t, m.writer.SaveSnapshot(&walpb.Snapshot{Index: new(m.commit), Term: new(m.terms[m.commit]), ConfState: &raftpb.ConfState{}}))
+	testrequire.NoError(m.t, m.writer.SaveSnapshot(&walpb.Snapshot{Index: new(m.commit), Term: new(m.terms[m.commit]), ConfState: &raftpb.ConfState{}}))
 }
 
 func (m *modelLog) appendEntries() {
@@ -73,7 +75,7 @@ func TestReadLogTailMatchesModel(t *testing.T) {
 	for seed := range uint64(20) {
 		directory := filepath.Join(t.TempDir(), "wal")
 		writer, err := wal.Create(zap.NewNop(), directory, nil)
-		check(t, err)
+		testrequire.NoError(t, err)
 		writer.SetUnsafeNoFsync()
 		model := &modelLog{t: t, writer: writer, random: rand.New(rand.NewPCG(seed, 0)), terms: []uint64{0}, term: 1}
 		for step := range 60 {
@@ -82,7 +84,7 @@ func TestReadLogTailMatchesModel(t *testing.T) {
 			model.save()
 			afterIndex := model.commit - model.random.Uint64N(min(model.commit, 10)+1)
 			tail, err := readLogTail(directory, afterIndex)
-			check(t, err)
+			testrequire.NoError(t, err)
 			expectedLast := logPosition{Term: model.terms[model.getLastIndex()], Index: model.getLastIndex()}
 			isComplete := afterIndex >= model.installedIndex && model.lastWrittenIndex <= model.getLastIndex()
 			if tail.last != expectedLast || tail.hardState.GetTerm() != model.term || tail.isComplete() != isComplete {
@@ -95,6 +97,6 @@ func TestReadLogTailMatchesModel(t *testing.T) {
 				}
 			}
 		}
-		check(t, writer.Close())
+		testrequire.NoError(t, writer.Close())
 	}
 }

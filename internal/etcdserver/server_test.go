@@ -14,6 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
 func TestPortsAdmitOnlyTheirRoles(t *testing.T) {
@@ -30,7 +31,7 @@ func TestPortsAdmitOnlyTheirRoles(t *testing.T) {
 		config := cluster.issueCredentials(test.role, "caller").ClientConfig(pki.Identity{Role: pki.RoleController})
 		config.NextProtos = []string{"h2"}
 		connection, err := tls.Dial("tcp", test.address, config)
-		check(t, err)
+		testrequire.NoError(t, err)
 		// In TLS 1.3 the client learns of a refusal at its first read. Both servers send an
 		// accepted client at least one byte after this request.
 		_, _ = io.WriteString(connection, "GET /version HTTP/1.0\r\n\r\n")
@@ -51,7 +52,7 @@ func TestMembersAreReplacedWhileWriting(t *testing.T) {
 	added.launch()
 	added.expectWaiting("hoptrace member add c3")
 	for range 2 {
-		check(t, survivor.server.AddMember(t.Context(), "c3", added.config.PeerListenAddress))
+		testrequire.NoError(t, survivor.server.AddMember(t.Context(), "c3", added.config.PeerListenAddress))
 	}
 	cluster.writeKeys(survivor, 20)
 	waitUntilReady(added)
@@ -59,7 +60,7 @@ func TestMembersAreReplacedWhileWriting(t *testing.T) {
 		t.Fatalf("adding a second member at one address returned %v, expected ErrInvalidChange", err)
 	}
 
-	check(t, survivor.server.RemoveMember(t.Context(), "c1"))
+	testrequire.NoError(t, survivor.server.RemoveMember(t.Context(), "c1"))
 	if err := <-members[1].result; !errors.Is(err, ErrRemoved) {
 		t.Fatalf("the removed member returned %v, expected ErrRemoved", err)
 	}
@@ -72,7 +73,7 @@ func TestMembersAreReplacedWhileWriting(t *testing.T) {
 	startMembers(survivor, members[2], added)
 
 	// The disk of c1 has its previous member ID.
-	check(t, added.server.AddMember(t.Context(), "c1", members[1].config.PeerListenAddress))
+	testrequire.NoError(t, added.server.AddMember(t.Context(), "c1", members[1].config.PeerListenAddress))
 	waitUntilReady(members[1])
 	cluster.expectAllKeys(cluster.members...)
 	for _, status := range added.server.ListMembers(t.Context()) {
@@ -94,7 +95,7 @@ func TestWritesResumeAfterQuotaIsExhausted(t *testing.T) {
 	client := cluster.members[0].server.NewClient()
 	defer client.Close()
 	fillerCount := 0
-	waitUntil(t, "the quota is exhausted", func() bool {
+	testrequire.WaitUntil(t, testTimeout, "the quota is exhausted", func() bool {
 		fillerCount++
 		_, err := client.Put(t.Context(), fmt.Sprint("filler/", fillerCount), strings.Repeat("x", 100<<10))
 		return errors.Is(err, rpctypes.ErrNoSpace)
@@ -110,6 +111,6 @@ func TestWritesResumeAfterQuotaIsExhausted(t *testing.T) {
 	cluster.writeKeys(cluster.members[0], 10)
 	cluster.expectAllKeys(cluster.members...)
 	for _, member := range cluster.members {
-		waitUntil(t, member.config.getName()+" is defragmented", func() bool { return member.server.getRunning().etcd.Backend().Size() < 1<<20 })
+		testrequire.WaitUntil(t, testTimeout, member.config.getName()+" is defragmented", func() bool { return member.server.getRunning().etcd.Backend().Size() < 1<<20 })
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"crypto/tls"
 	"fmt"
 	"testing"
+
+	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
 func BenchmarkIssue(b *testing.B) {
@@ -31,9 +33,9 @@ func BenchmarkHandshake(b *testing.B) {
 	} {
 		issueWithKeyType := func(role Role) *Credentials {
 			key, err := keyType.generate()
-			check(b, err)
+			testrequire.NoError(b, err)
 			credentials, err := authority.issueForKey(Request{Identity: Identity{Role: role, Name: "node"}}, key)
-			check(b, err)
+			testrequire.NoError(b, err)
 			return credentials
 		}
 		client, server := issueWithKeyType(RoleCollector).AgentClientConfig("node"), issueWithKeyType(RoleAgent).AgentServerConfig()
@@ -41,7 +43,7 @@ func BenchmarkHandshake(b *testing.B) {
 			b.Run(fmt.Sprintf("%s/%s", keyType.name, keyExchange), func(b *testing.B) {
 				client.CurvePreferences = []tls.CurveID{keyExchange}
 				for b.Loop() {
-					check(b, runHandshake(client, server))
+					testrequire.NoError(b, runHandshake(client, server))
 				}
 			})
 		}

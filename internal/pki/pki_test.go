@@ -11,24 +11,19 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-)
 
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"github.com/curiocloud/hoptrace/internal/testrequire"
+)
 
 func newTestAuthority(t testing.TB) *Authority {
 	authority, err := NewAuthority(0)
-	check(t, err)
+	testrequire.NoError(t, err)
 	return authority
 }
 
 func issueCredentials(t testing.TB, authority *Authority, role Role, name string, hosts ...string) *Credentials {
 	credentials, err := authority.Issue(Request{Identity: Identity{Role: role, Name: name}, Hosts: hosts})
-	check(t, err)
+	testrequire.NoError(t, err)
 	return credentials
 }
 
@@ -120,30 +115,30 @@ func TestIssueRejectsInvalidRequests(t *testing.T) {
 func TestRunningNodeUsesRenewedFiles(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		authorityDirectory, nodeDirectory := t.TempDir(), t.TempDir()
-		check(t, newTestAuthority(t).WriteDirectory(authorityDirectory))
+		testrequire.NoError(t, newTestAuthority(t).WriteDirectory(authorityDirectory))
 		expectResult(t, "second authority", newTestAuthority(t).WriteDirectory(authorityDirectory), "never replaced")
 		authority, err := LoadAuthority(authorityDirectory)
-		check(t, err)
+		testrequire.NoError(t, err)
 		issued, err := authority.Issue(Request{Identity: Identity{Role: RoleController, Name: "c1"}, Hosts: []string{"192.0.2.1"}, Validity: time.Hour})
-		check(t, err)
-		check(t, issued.WriteDirectory(nodeDirectory))
+		testrequire.NoError(t, err)
+		testrequire.NoError(t, issued.WriteDirectory(nodeDirectory))
 		_, err = LoadCredentials(nodeDirectory, RoleCollector)
 		expectResult(t, "wrong role", err, "expected role collector")
 		running, err := LoadCredentials(nodeDirectory, RoleController)
-		check(t, err)
+		testrequire.NoError(t, err)
 		client, server := &tls.Config{RootCAs: authority.Pool(), ServerName: "192.0.2.1"}, running.APIServerConfig()
 
 		time.Sleep(2 * time.Hour)
 		expectResult(t, "after expiry", runHandshake(client, server), "expired")
 		_, err = authority.Renew(nodeDirectory, 0)
-		check(t, err)
+		testrequire.NoError(t, err)
 		time.Sleep(reloadInterval)
 		expectResult(t, "after renewal", runHandshake(client, server), "")
 
-		check(t, os.WriteFile(filepath.Join(nodeDirectory, CertificateFile), []byte("partial"), 0o644))
+		testrequire.NoError(t, os.WriteFile(filepath.Join(nodeDirectory, CertificateFile), []byte("partial"), 0o644))
 		time.Sleep(reloadInterval)
 		expectResult(t, "with an invalid file", runHandshake(client, server), "")
-		check(t, issueCredentials(t, authority, RoleController, "c2").WriteDirectory(nodeDirectory))
+		testrequire.NoError(t, issueCredentials(t, authority, RoleController, "c2").WriteDirectory(nodeDirectory))
 		time.Sleep(reloadInterval)
 		expectResult(t, "with the files of another node", runHandshake(client, server), "")
 	})
@@ -153,16 +148,16 @@ func TestTrustBundleAdmitsTwoAuthorities(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		oldAuthority, newAuthority := newTestAuthority(t), newTestAuthority(t)
 		directory := t.TempDir()
-		check(t, issueCredentials(t, oldAuthority, RoleAgent, "hv-1").WriteDirectory(directory))
+		testrequire.NoError(t, issueCredentials(t, oldAuthority, RoleAgent, "hv-1").WriteDirectory(directory))
 		agent, err := LoadCredentials(directory, RoleAgent)
-		check(t, err)
+		testrequire.NoError(t, err)
 		bundle := string(newAuthority.trusted.encoded) + string(oldAuthority.trusted.encoded)
 		newAuthority.trusted, err = parseTrustBundle([]byte(bundle))
-		check(t, err)
+		testrequire.NoError(t, err)
 		client, server := issueCredentials(t, newAuthority, RoleCollector, "k1").AgentClientConfig("hv-1"), agent.AgentServerConfig()
 		expectResult(t, "before the bundle", runHandshake(client, server), "unknown authority")
 
-		check(t, os.WriteFile(filepath.Join(directory, AuthorityFile), []byte("\ufeff"+strings.ReplaceAll(bundle, "\n", "\r\n")), 0o644))
+		testrequire.NoError(t, os.WriteFile(filepath.Join(directory, AuthorityFile), []byte("\ufeff"+strings.ReplaceAll(bundle, "\n", "\r\n")), 0o644))
 		time.Sleep(reloadInterval)
 		expectResult(t, "after the bundle", runHandshake(client, server), "")
 	})

@@ -11,17 +11,19 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
 func TestRevocationRefusesNewAndOpenConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		authority, authorityDirectory := newTestAuthority(t), t.TempDir()
-		check(t, authority.WriteDirectory(authorityDirectory))
+		testrequire.NoError(t, authority.WriteDirectory(authorityDirectory))
 		createNode := func(role Role, name string) *Credentials {
 			directory := t.TempDir()
-			check(t, issueCredentials(t, authority, role, name).WriteDirectory(directory))
+			testrequire.NoError(t, issueCredentials(t, authority, role, name).WriteDirectory(directory))
 			credentials, err := LoadCredentials(directory, role)
-			check(t, err)
+			testrequire.NoError(t, err)
 			return credentials
 		}
 		agent, revokedAgent := createNode(RoleAgent, "hv-1"), createNode(RoleAgent, "hv-1")
@@ -35,7 +37,7 @@ func TestRevocationRefusesNewAndOpenConnections(t *testing.T) {
 				isClosed.Store(true)
 			}()
 			serverEnd = agent.NewServerConnection(serverPipe, agent.AgentServerConfig())
-			check(t, serverEnd.Handshake())
+			testrequire.NoError(t, serverEnd.Handshake())
 			return serverEnd, isClosed
 		}
 		validConnection, isValidClosed := connect(collector)
@@ -44,10 +46,10 @@ func TestRevocationRefusesNewAndOpenConnections(t *testing.T) {
 
 		for _, node := range []*Credentials{revokedAgent, revokedCollector, revokedCollector} {
 			_, err := Revoke(authorityDirectory, node.Directory())
-			check(t, err)
+			testrequire.NoError(t, err)
 		}
 		authority, err := LoadAuthority(authorityDirectory)
-		check(t, err)
+		testrequire.NoError(t, err)
 		if count := strings.Count(string(authority.trusted.encoded), revocationPrefix); count != 2 {
 			t.Errorf("ca.pem has %d revocations, expected 2", count)
 		}
@@ -61,7 +63,7 @@ func TestRevocationRefusesNewAndOpenConnections(t *testing.T) {
 		if isValidClosed.Load() || !isRevokedClosed.Load() {
 			t.Errorf("closed = %t with a valid key and %t with a revoked one, expected false and true", isValidClosed.Load(), isRevokedClosed.Load())
 		}
-		check(t, validConnection.Close())
+		testrequire.NoError(t, validConnection.Close())
 		time.Sleep(reloadInterval)
 		agent.monitor.mutex.Lock()
 		if len(agent.monitor.callbacksByKey) != 0 || agent.monitor.isScheduled {
@@ -76,12 +78,12 @@ func TestRevocationRefusesNewAndOpenConnections(t *testing.T) {
 
 func TestMalformedRevocationIsAnError(t *testing.T) {
 	authority, directory := newTestAuthority(t), t.TempDir()
-	check(t, authority.WriteDirectory(directory))
+	testrequire.NoError(t, authority.WriteDirectory(directory))
 	digits := strings.Repeat("aB", 32)
 	for line, expectedError := range map[string]string{
 		"revoked sha256:" + digits + "\r\n": "", "revoked sha256:" + digits[1:]: "64 hexadecimal digits", " Revoked " + digits: "64 hexadecimal digits",
 	} {
-		check(t, os.WriteFile(filepath.Join(directory, AuthorityFile), []byte(string(authority.trusted.encoded)+line), 0o600))
+		testrequire.NoError(t, os.WriteFile(filepath.Join(directory, AuthorityFile), []byte(string(authority.trusted.encoded)+line), 0o600))
 		_, err := LoadAuthority(directory)
 		expectResult(t, line, err, expectedError)
 	}
