@@ -10,7 +10,7 @@ import sys
 import tempfile
 import traceback
 
-from hoptrace_audit.faultrun import ALL_FAULTS_PLAN, BACKLOG_PLAN, PROCESS_PLAN, RESTART_PLAN, run_faults
+from hoptrace_audit.faultrun import ALL_FAULTS_PLAN, BACKLOG_PLAN, LATE_RECORD_PLAN, PEAK_PLAN, PROBE_PLAN, PROCESS_PLAN, RESTART_PLAN, TICKET_PLAN, run_faults
 from hoptrace_audit.operatorrun import run_operator_tasks, run_upgrade, run_wrong_clock
 from hoptrace_audit.overloadrun import run_overload
 from hoptrace_audit.report import check_record
@@ -23,6 +23,8 @@ RUNS = {
     "operator": (run_operator_tasks,), "wrong-clock": (run_wrong_clock,), "overload": (run_overload,),
     "processes": (run_faults, PROCESS_PLAN, "ahead"), "restarts-ahead": (run_faults, RESTART_PLAN, "ahead"),
     "restarts-per-trace": (run_faults, RESTART_PLAN, "per-trace"), "backlog": (run_faults, BACKLOG_PLAN, "ahead"),
+    "tickets": (run_faults, TICKET_PLAN, "per-trace"), "probes": (run_faults, PROBE_PLAN, "ahead"),
+    "late-records": (run_faults, LATE_RECORD_PLAN, "ahead"), "peak": (run_faults, PEAK_PLAN, "ahead"),
 }
 
 
@@ -70,7 +72,8 @@ def main():
     results = [] if arguments.mode == "check" else [execute_runs(arguments, directory)]
     paths = sorted([*directory.rglob("record.jsonl.gz"), *directory.rglob("guards.jsonl.gz")])
     with concurrent.futures.ProcessPoolExecutor(MAX_PARALLEL_RUN_COUNT) as executor:
-        for has_passed, report in executor.map(check_record, paths):
+        for path, future in [(path, executor.submit(check_record, path)) for path in paths]:
+            has_passed, report = (False, f"\n{path}\n{''.join(traceback.format_exception(future.exception()))}") if future.exception() else future.result()
             print(report, flush=True)
             results.append(has_passed)
     has_passed = all([paths, *results])

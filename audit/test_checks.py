@@ -4,12 +4,13 @@ import base64
 import datetime
 import unittest
 
-from hoptrace_audit import checks_api, checks_list, checks_sample, checks_time, checks_verdict
+from hoptrace_audit import checks_api, checks_explanation, checks_list, checks_sample, checks_time, checks_verdict
 from hoptrace_audit.history import History
 
 SECOND = 10**9
 FLOW = {"name": "flow", "path": [{"switch": "host-1"}, {"switches": ["router-1", "router-2"]}, {"switch": "router-3"}, {"switch": "host-2"}],
-        "faults": [{"kind": "link_drop", "hop": 2, "direction": "reply"}]}
+        "faults": [{"kind": "link_drop", "hop": 2, "direction": "reply"}, {"kind": "link_drop", "hop": 0, "direction": "forward", "probability": 0.3}],
+        "traffic": {"pattern": "steady"}}
 
 
 def encode_bitmap(packet_ids):
@@ -130,19 +131,99 @@ class ChecksTest(unittest.TestCase):
             "two fates": build_entries([0, 1], unproven_ids=[1])})
 
     def test_sample_size(self):
-        def build_entries(marked_count, verdict_time=5, is_complete=False, granted_count=30, **fields):
-            direction = {"outcome": "no_loss", "marked_count": marked_count, "delivered_count": marked_count, "excluded_loss_rate": 0.3,
-                         "packet_groups": [{"packet_ids": encode_bitmap(range(marked_count))}], **fields}
-            evidence = {"epochs": [{"is_complete": is_complete}], "origins": [{}], "grants": [{"packet_ids": {"count": granted_count}}]}
+        def build_entries(packet_ids, verdict_time=5, complete_epoch=None, state="sampler_cap_reached", grant_counts=(30,), **fields):
+            """Origin i is at host-i in epoch i, and has one grant of grant_counts[i] IDs."""
+            direction = {"outcome": "no_loss", "marked_count": len(packet_ids), "delivered_count": len(packet_ids), "excluded_loss_rate": 0.3,
+                         "packet_groups": [{"packet_ids": encode_bitmap(packet_ids)}], **fields}
+            evidence = {"epochs": [{"switch_id": f"host-{index}", "epoch": index, "is_complete": index == complete_epoch} for index in range(2)],
+                        "hops": [{"switch_id": "host-0", "samplers": [{"state": state}]}],
+                        "origins": [{"switch_id": f"host-{index}"} for index in range(len(grant_counts))],
+                        "grants": [{"origin_index": index, "epoch": index, "packet_ids": {"first": sum(grant_counts[:index]), "count": count}}
+                                   for index, count in enumerate(grant_counts)]}
             return build_trace({"directions": [direction]}, verdict_time, evidence=evidence)
 
         self.assert_results(checks_sample.check_sample_size, {
-            "the cap": build_entries(30), "the window": build_entries(20, 11), "a third after a restart": build_entries(10, is_complete=True),
+            "the cap": build_entries(range(30)), "the window": build_entries(range(20), 11, state="sampler_window_ended"),
+            "a third after a restart": build_entries(range(10), complete_epoch=0),
+            "a third of the second origin": build_entries(range(20), complete_epoch=1, grant_counts=(15, 15)),
         }, {
-            "an early end": build_entries(29), "less than a third": build_entries(9, is_complete=True),
-            "a part of the cap was not granted": build_entries(10, is_complete=True, granted_count=20),
-            "an overstated rate": build_entries(30, excluded_loss_rate=0.09), "too many discovery packets": build_entries(30, discovery_count=17),
+            "an early end": build_entries(range(29)), "less than a third": build_entries(range(9), complete_epoch=0),
+            "a window that ended early": build_entries(range(20), state="sampler_window_ended"),
+            "a sampler that was stopped": build_entries(range(20), 11, state="sampler_stopped"),
+            "a restart of another hop": build_entries(range(10), complete_epoch=1),
+            "only one origin is complete": build_entries(range(19), complete_epoch=1, grant_counts=(15, 15)),
+            "a part of the cap was not granted": build_entries(range(10), complete_epoch=0, grant_counts=(20,)),
+            "an overstated rate": build_entries(range(30), excluded_loss_rate=0.09), "too many discovery packets": build_entries(range(30), discovery_count=17),
         })
+
+    def test_grants(self):
+        def build_entries(*ranges, captured_id=0):
+            grants = [{"packet_ids": {"first": first, "count": count}} for first, count in ranges]
+            return [*build_trace(evidence={"grants": grants}), {"kind": "marks", "tag": "a", "datagrams": [[0, captured_id]]}]
+
+        self.assert_results(checks_sample.check_grants, {"the cap": build_entries((0, 10), (10, 20))}, {
+            "an overlap": build_entries((0, 10), (9, 10)), "above the cap": build_entries((0, 31)), "no grant": build_entries((0, 10), captured_id=10)})
+
+    def test_watches(self):
+        def build_entries(trailer, has_verdicts, progress_fields=()):
+            return [{"kind": "watch", "trailer": trailer, "has_verdicts": has_verdicts, "progress_fields": progress_fields}]
+
+        self.assert_results(checks_api.check_watches, {
+            "complete": build_entries({}, [False, True]), "abandoned": build_entries(None, [False]), "failed": build_entries({"error": {"code": "unavailable"}}, []),
+        }, {
+            "no verdict": build_entries({}, [False]), "a message after the verdict": build_entries({}, [True, False]),
+            "a lost trace": build_entries({"error": {"code": "not_found"}}, []), "a provisional site": build_entries({}, [False, True], ["loss_sites"]),
+        })
+
+    def test_outcomes(self):
+        def build_entries(marked_count=66, **fields):
+            verdict = build_site_verdict("at_hop", "router-1", "router-3")
+            verdict["directions"][0]["marked_count"] = marked_count
+            return build_trace({**verdict, "end_cause": "total_loss", **fields})
+
+        self.assert_results(checks_explanation.check_outcomes, {"total loss": build_entries()},
+                            {"another outcome": build_entries(outcome="denied"), "too early": build_entries(65)})
+
+    def test_paths(self):
+        def build_entries(direction, hop_index):
+            return build_trace({"directions": [{"direction": direction, "nodes": [{"switch_id": "router-2", "hop_index": hop_index}]}]})
+
+        self.assert_results(checks_explanation.check_paths, {"forward": build_entries("forward", 1), "reply": build_entries("reply", 2)},
+                            {"another hop index": build_entries("forward", 2)})
+
+    def test_true_reasons(self):
+        def build_entries(reason, packet_count=1, switch_id="router-1"):
+            cause = {"reason": reason, "last_seen_switch_id": "host-1", "switch_id": switch_id, "packet_count": packet_count}
+            return build_trace({"reason": reason, "directions": [{"direction": "forward", "cause": cause}]})
+
+        self.assert_results(checks_explanation.check_true_reasons, {"one packet on a lossy link": build_entries("mark_lost")}, {
+            "many packets": build_entries("mark_lost", 20), "a healthy link": build_entries("mark_lost", switch_id="router-3"),
+            **{reason: build_entries(reason) for reason in ("no_traffic", "nic_not_found", "cancelled", "store_restored")}})
+
+    def test_attachment(self):
+        def build_entries(late_packet_id, kind="leave"):
+            evidence = {"events": [{"kind": "leave"}], "epochs": [{"switch_id": "host-1"}], "trails": [{"packet_ids": encode_bitmap([0]), "steps": [{"first_time": 0}]}]}
+            late = {"switch_id": "host-1", "batch": {"packet_ids": [late_packet_id], "event_indexes": [0], "events": [{"kind": kind}]}}
+            return [*build_trace(evidence=evidence, late_records=[late]),
+                    {"kind": "marks", "tag": "a", "datagrams": [[0, packet_id, 1, "host-1", "router-1", None] for packet_id in (0, 1)]}]
+
+        self.assert_results(checks_verdict.check_attachment, {"attached": build_entries(1)}, {"missing": build_entries(2), "only the arrival": build_entries(1, "arrive")})
+
+    def test_switch_counters(self):
+        def build_entries(received_count=0, altered=0):
+            unmarked = {"to_ports": 0, "altered": altered, "lost_to_errors": 0, "lost_to_queues": 0}
+            return [{"kind": "marks", "tag": "a", "datagrams": []},
+                    {"kind": "final_status", "status": {"switches": {"guests": {"received_count": received_count}, "unmarked": unmarked}}}]
+
+        self.assert_results(checks_verdict.check_probes, {"withheld": build_entries()}, {"delivered": build_entries(received_count=1)})
+        self.assert_results(checks_verdict.check_tenant_counters, {"intact": build_entries()}, {"altered": build_entries(altered=1)})
+
+    def test_sample_coverage(self):
+        def build_entries(*sample_times):
+            last_call = build_call("CreateTrace", {"idempotency_key": "b"}, 100, trace={"id": "b"})
+            return [*build_trace(), last_call, *({"kind": "sample", "time": time} for time in sample_times)]
+
+        self.assert_results(checks_time.check_sample_coverage, {"covered": build_entries(10, 60)}, {"the sampler ended": build_entries(10)})
 
     def test_link_counters(self):
         def build_entries(**fields):

@@ -1,12 +1,15 @@
 """A JSON client for the controllers, written from docs/api.md. It records every attempt."""
 
+import contextlib
 import http.client
 import json
 import random
 import ssl
+import struct
 import threading
 import time
 
+ENVELOPE, END_OF_STREAM_FLAG = struct.Struct(">BI"), 2
 RETRY_DELAY = 0.2
 RETRYABLE_STATUSES = (0, 503)
 # A controller of stored format 1 fails every request with this message once a newer one has converted the store.
@@ -51,6 +54,29 @@ class Client:
             if not is_retryable(status, response) or time.monotonic() > deadline:
                 return status, response
             time.sleep(RETRY_DELAY)
+
+    def watch_trace(self, server, trace_id, max_message_count, timeout=6.0):
+        """Reads a WatchTrace stream of the Connect protocol, and abandons it after max_message_count messages."""
+        start, request, messages, trailer = time.time(), {"id": trace_id}, [], None
+        body = json.dumps(request).encode()
+        with contextlib.closing(http.client.HTTPSConnection(server, context=self.tls_context, timeout=timeout)) as connection:
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                connection.request("POST", "/hoptrace.v1.TraceService/WatchTrace", ENVELOPE.pack(0, len(body)) + body,
+                                   {"Authorization": f"Bearer {self.token}", "Content-Type": "application/connect+json"})
+                response = connection.getresponse()
+                while trailer is None and len(messages) < max_message_count and len(header := response.read(ENVELOPE.size)) == ENVELOPE.size:
+                    flags, size = ENVELOPE.unpack(header)
+                    message = json.loads(response.read(size))
+                    if flags & END_OF_STREAM_FLAG:
+                        trailer = message
+                    else:
+                        messages.append(message)
+        if messages:
+            self.record.append("call", method="WatchTrace", server=server, request=request, start=start, end=time.time(), status=200,
+                               response={"trace": messages[-1]["trace"]})
+        self.record.append("watch", id=trace_id, trailer=trailer, has_verdicts=["verdict" in message["trace"] for message in messages],
+                           progress_fields=sorted({field for message in messages for direction in message.get("progress", {}).get("directions", [])
+                                                   for field in direction}))
 
     def post(self, server, path, body, timeout=10.0, headers=None):
         """Returns the status, the headers and the body. A header whose value is None is not sent."""

@@ -6,6 +6,7 @@ import math
 import re
 
 EXPECTED_STATUSES = (0, 200, 404, 409, 429, 503)
+CONCLUSION_FIELDS = {"outcome", "cause", "loss_sites", "lost_count"}
 EXPECTED_LAB_MESSAGE = re.compile(r" *[\d.]+s  \S+-\d+(: .*| ends| ended under its fault, and is restarted)")
 
 
@@ -104,6 +105,15 @@ def check_statuses(history):
     """Valid requests get only the documented statuses."""
     for method, status in history.status_counts:
         yield None if status in EXPECTED_STATUSES else f"{method} returned {status}: {history.error_examples[method, status]}"
+
+
+def check_watches(history):
+    """A stream ends without an error exactly after its one verdict, fails only as unavailable, and its progress has no conclusion."""
+    for watch in history.entries["watch"]:
+        trailer, has_verdicts = watch["trailer"], watch["has_verdicts"]
+        is_end_wrong = trailer is not None and (trailer["error"]["code"] != "unavailable" if "error" in trailer else not any(has_verdicts))
+        is_wrong = is_end_wrong or any(has_verdicts[:-1]) or CONCLUSION_FIELDS.intersection(watch["progress_fields"])
+        yield f"the stream {watch} is wrong" if is_wrong else None
 
 
 def check_inconclusive_reasons(history):

@@ -29,16 +29,41 @@ def check_packet_fates(history):
         yield f"{trace['id']} has {problems}: {trace['summary']}" if problems else None
 
 
-def is_complete_after_restart(trace):
-    """Reports whether the whole cap was granted, and in each no_loss direction a first hop marked a third of its own grants."""
-    evidence = trace["evidence"]
-    granted_ids = [expand_ranges(grant["packet_ids"] for grant in evidence["grants"] if grant.get("origin_index", 0) == index)
-                   for index in range(len(evidence["origins"]))]
-    for direction in trace["verdict"]["directions"]:
-        marked_ids = {packet_id for group in direction.get("packet_groups", []) for packet_id in decode_bitmap(group["packet_ids"])}
-        if direction["outcome"] == "no_loss" and not any(len(ids & marked_ids) >= max(1, len(ids) // MAX_VOID_GRANT_RATIO) for ids in granted_ids):
-            return False
-    return sum(map(len, granted_ids)) == trace["request"]["packet_cap"]
+def check_grants(history):
+    """The grants of a trace are disjoint, sum to at most its cap, and hold every ID of its verdict and of the capture."""
+    for trace in history.list_decided_traces():
+        if "evidence" in trace:
+            ranges = [grant["packet_ids"] for grant in trace["evidence"].get("grants", [])]
+            granted_ids = expand_ranges(ranges)
+            used_ids = {datagram[1] for datagram in history.marks.get(trace["tag"], [])}.union(
+                *map(get_packet_ids, trace["verdict"].get("directions", [])))
+            is_valid = len(granted_ids) == sum(item["count"] for item in ranges) <= trace["request"]["packet_cap"] and used_ids <= granted_ids
+            yield None if is_valid else f"{trace['id']} has the grants {ranges}, and used {sorted(used_ids - granted_ids)} without one"
+
+
+def get_packet_ids(direction):
+    return {packet_id for group in direction.get("packet_groups", []) for packet_id in decode_bitmap(group["packet_ids"])}
+
+
+def is_origin_complete(trace, origin_index, marked_ids, duration):
+    """Reports whether an origin marked nothing, lost its NIC, ran its window, or marked its share of a cap that was wholly granted.
+
+    That share is all its grants, or a third of them if it restarted.
+    """
+    evidence, request = trace["evidence"], trace["request"]
+    grants = [grant for grant in evidence["grants"] if grant.get("origin_index", 0) == origin_index]
+    granted_ids = expand_ranges(grant["packet_ids"] for grant in grants)
+    switch_id = evidence["origins"][origin_index]["switch_id"]
+    epochs = [epoch for epoch in evidence["epochs"] if epoch["switch_id"] == switch_id]
+    holders = [hop for hop in evidence["hops"] if hop["switch_id"] == switch_id] + [epoch.get("watermark", {}) for epoch in epochs]
+    states = {sampler["state"] for holder in holders for sampler in holder.get("samplers", []) if int(sampler.get("sampler_id", 0)) == origin_index}
+    if not granted_ids & marked_ids or "sampler_port_removed" in states:
+        return True
+    if "sampler_window_ended" in states and duration >= parse_duration(request["window"]):
+        return True
+    has_restarted = any(epoch.get("is_complete") and epoch["epoch"] == grant["epoch"] for epoch in epochs for grant in grants)
+    return (sum(grant["packet_ids"]["count"] for grant in evidence["grants"]) == request["packet_cap"]
+            and len(granted_ids & marked_ids) >= len(granted_ids) // (MAX_VOID_GRANT_RATIO if has_restarted else 1))
 
 
 def find_sample_problem(trace, duration):
@@ -51,10 +76,10 @@ def find_sample_problem(trace, duration):
                 return f"an excluded_loss_rate of {direction['excluded_loss_rate']} from {direction['delivered_count']} packets"
             if discovery_count > max(MAX_DISCOVERY_COUNT, MAX_DISCOVERY_SHARE * direction["marked_count"]):
                 return f"{discovery_count} discovery packets of {direction['marked_count']}"
-    marked_count = sum(direction.get("marked_count", 0) for direction in directions)
-    has_restart = any(epoch.get("is_complete") for epoch in trace["evidence"]["epochs"])
-    if marked_count < request["packet_cap"] and duration < parse_duration(request["window"]) and not (has_restart and is_complete_after_restart(trace)):
-        return f"{marked_count} marked packets after {duration:.1f} s, with a packet_cap of {request['packet_cap']} and a window of {request['window']}"
+            for origin_index in range(len(trace["evidence"]["origins"])):
+                if not is_origin_complete(trace, origin_index, get_packet_ids(direction), duration):
+                    return (f"an incomplete sample of origin {origin_index}: {direction['marked_count']} marked packets after {duration:.1f} s, "
+                            f"with a packet_cap of {request['packet_cap']} and a window of {request['window']}")
     return None
 
 

@@ -1,5 +1,6 @@
 """Checks of deadlines, and of the resources of a long run."""
 
+import itertools
 import math
 import statistics
 
@@ -18,7 +19,10 @@ MARKING_STOP_MARGIN = 4
 # How long after its end a fault of the cluster can still affect a trace, as a rolling restart or a repair does.
 RECOVERY_DURATION = 30
 
+PEAK_TRACE_COUNT = 5000
+
 PART_COUNT = 6
+MAX_SAMPLE_GAP = 60
 MAX_GROWTH_FACTOR = 1.25
 GROWTH_ALLOWANCES = {"resident_bytes": 16 << 20, "heap_bytes": 16 << 20, "store_bytes": 2 << 20, "store_used_bytes": 2 << 20,
                      "buffer_bytes": 2 << 20, "record_file_bytes": 16 << 20}
@@ -66,6 +70,14 @@ def check_deadlines(history):
                f"and the faults {[fault.kind for fault in faults]}: {trace['summary']}") if is_early or verdict_time > latest else None
 
 
+def check_peak(history):
+    """At some instant PEAK_TRACE_COUNT traces were acknowledged and had no verdict."""
+    changes = sorted(change for trace, time in list_verdict_times(history) if time
+                     for change in ((history.acknowledgement_times[trace["id"]], 1), (time, -1)))
+    peak_count = max(itertools.accumulate(delta for _, delta in changes))
+    yield None if peak_count >= PEAK_TRACE_COUNT else f"at most {peak_count} traces ran at once, expected {PEAK_TRACE_COUNT}"
+
+
 def list_series(samples):
     """Yields the node, the name, the values and the median of each of PART_COUNT parts, for each series that is not all 0."""
     for node, name in sorted({(node, name) for sample in samples for node, values in sample["nodes"].items() for name in values}):
@@ -73,6 +85,13 @@ def list_series(samples):
         if max(values) and len(values) >= PART_COUNT:
             bounds = [math.floor(len(values) * part / PART_COUNT) for part in range(PART_COUNT + 1)]
             yield node, name, values, [statistics.median(values[start:end]) for start, end in zip(bounds, bounds[1:])]
+
+
+def check_sample_coverage(history):
+    """The samples of the resources cover the whole load."""
+    start, end = min(history.acknowledgement_times.values()), max(history.acknowledgement_times.values())
+    for earlier, later in itertools.pairwise(sorted([start, end, *(sample["time"] for sample in history.entries["sample"])])):
+        yield f"no sample from {earlier:.0f} to {later:.0f}" if later - earlier > MAX_SAMPLE_GAP else None
 
 
 def check_resources(history):

@@ -6,7 +6,7 @@ import math
 
 from .checks_api import expand_ranges
 from .history import parse_duration, parse_time
-from .network import list_hop_switches
+from .network import list_hop_switches, list_path_switches
 
 # A capture is timestamped when the datagram is sent, which can be this many seconds after it was marked.
 MAX_SEND_DELAY = 0.25
@@ -27,7 +27,7 @@ def decode_bitmap(text):
 
 def list_true_sites(flow, direction):
     """Returns the loss sites of one direction as (kind, previous switch, switch, reason, rule), with their probabilities."""
-    hops = [list_hop_switches(hop) for hop in flow["path"]][::1 if direction == "forward" else -1]
+    hops = list_path_switches(flow, direction)
     sites = {}
     for fault in flow["faults"]:
         if fault.get("direction") != direction:
@@ -45,6 +45,14 @@ def list_true_sites(flow, direction):
             continue
         sites.update(dict.fromkeys(itertools.product(*parts), fault.get("probability", 1)))
     return sites
+
+
+def has_damaged_marks(flow):
+    return any(fault["kind"] in MARK_FAULTS for fault in flow["faults"]) or any(hop.get("link") == "vxlan" for hop in flow["path"])
+
+
+def has_traffic(flow, trace):
+    return flow["traffic"]["pattern"] != "idle" or trace["request"].get("probe", False)
 
 
 def list_named_sites(history):
@@ -121,7 +129,7 @@ def find_missing_proof(evidence, trail, site):
     steps = list_steps(evidence, trail)
     at_site = [step for step in steps if step["epoch"]["switch_id"] == site["switch_id"]]
     leaves = [step for step in steps if step["kind"] == "leave" and step.get("peer") == site["switch_id"] and not step.get("mark_missing")]
-    if not leaves and not any(step.get("link") == "vm_port" and step["kind"] == "arrive" for step in at_site):
+    if not leaves and not any(step.get("link") in ("vm_port", "external_port") and step["kind"] == "arrive" for step in at_site):
         return "the previous hop's leave record"
     if site["kind"] == "at_hop":
         if not at_site or any(step["kind"] == "leave" for step in at_site):
@@ -159,7 +167,7 @@ def check_conclusiveness(history):
     for trace in history.list_decided_traces():
         if (parse_time(trace["verdict_time"]) < first_fault_time and trace["id"] not in history.cancelled_ids and trace["request"]["packet_cap"] >= 20
                 and parse_duration(trace["request"]["deadline"]) >= parse_duration(trace["request"]["window"]) + ARMING_ALLOWANCE
-                and not any(fault["kind"] in MARK_FAULTS for fault in history.get_flow(trace)["faults"])):
+                and not has_damaged_marks(history.get_flow(trace)) and has_traffic(history.get_flow(trace), trace)):
             yield f"{trace['id']} ({trace['request']['note']}): {trace['summary']}" if trace["verdict"]["outcome"] == "inconclusive" else None
 
 
@@ -221,3 +229,32 @@ def check_unmarked_packets(history):
     for flow, time, missing_link_count, delay in list_judged_unmarked_packets(history):
         is_harmed = missing_link_count or delay > MAX_UNMARKED_DELAY
         yield f"{flow}: the packet of {time:.3f} missed {missing_link_count} links and took {delay:.3f} s" if is_harmed else None
+
+
+def check_tenant_counters(history):
+    """No switch altered an unmarked packet, or lost one to an error or a full queue that no fault caused."""
+    for entry in history.entries["final_status"]:
+        counts = entry["status"]["switches"]["unmarked"]
+        yield f"the counters of unmarked packets are {counts}" if counts["altered"] or counts["lost_to_errors"] or counts["lost_to_queues"] else None
+
+
+def check_attachment(history):
+    """Each marked packet that a switch sent in the capture has its leave record in the evidence or among the late records."""
+    for trace in history.list_decided_traces():
+        evidence = trace["evidence"]
+        logged = {(packet_id, step["epoch"]["switch_id"]) for trail in evidence.get("trails", []) for step in list_steps(evidence, trail)
+                  if step["kind"] == "leave" for packet_id in decode_bitmap(trail["packet_ids"])}
+        for late in trace.get("late_records", []):
+            batch = late["batch"]
+            logged.update((packet_id, late["switch_id"]) for packet_id, index in zip(batch.get("packet_ids", []), batch.get("event_indexes", []))
+                          if batch["events"][index]["kind"] == "leave")
+        missing = {(packet_id, source) for _, packet_id, _, source, _, _ in history.marks.get(trace["tag"], [])} - logged
+        yield f"{trace['id']} lacks {len(missing)} leave records of {sorted({source for _, source in missing})}: {trace['summary']}" if missing else None
+
+
+def check_probes(history):
+    """With idle flows only, probes were marked, and no packet reached a guest."""
+    for entry in history.entries["final_status"]:
+        switches = entry["status"]["switches"]
+        counts = len(history.marks), switches["guests"]["received_count"], switches["unmarked"]["to_ports"]
+        yield None if counts[0] and not any(counts[1:]) else f"the counts of tags, packets at guests and packets at ports are {counts}"

@@ -1,17 +1,19 @@
 """One cluster under load, with a schedule of faults of controllers, collectors and switches."""
 
+import collections.abc
 import concurrent.futures
 import dataclasses
+import json
 import time
 
 from . import network
 from .capture import SWITCH_CLOCK_STEP, record_captures
 from .lab import Lab
 from .record import RecordWriter
-from .workload import LARGE_MIX, SKEWED_MIX, UNIFORM_MIX, RequestMix, Workload, record_final_state
+from .workload import LARGE_MIX, PEAK_MIX, PROBE_MIX, SHORT_DEADLINE_MIX, SKEWED_MIX, UNIFORM_MIX, RequestMix, Workload, record_final_state
 
 FLOW_COUNT, LARGE_PACKETS_PER_SECOND = 34, 200
-IDLE_DURATION, FAULT_FREE_DURATION = 5, 20
+IDLE_DURATION, FAULT_FREE_DURATION, MIGRATION_INTERVAL = 5, 20, 9
 
 # Each list holds pairs of a fault and the seconds until the next one. The two lists run at the same time.
 CLUSTER_FAULTS = [
@@ -63,6 +65,20 @@ BACKLOG_FAULTS = [("hold_records switch=all delay={min:\t0s,max:\t2s} duration=3
                   ("pause collector=all duration=3s", 13), ("kill collector=all controller=leader duration=2s", 10)]
 PROCESS_FAULTS = [("kill_process switch=router-1 duration=2s", 14), ("hold_records switch=all duration=5s", 4), ("kill_process switch=random duration=1s", 12),
                   ("pause_process switch=random duration=2s", 6), ("kill collector=busiest duration=2s", 0), ("kill_process switch=all duration=1s", 14)] * 2
+# With five controllers, two fail at a time.
+TICKET_FAULTS = [
+    ("kill controller=leader duration=9s", 2), ("kill controller=leader collector=busiest duration=5s", 12), ("restart switch=random role=gateway", 3),
+    ("partition controller=random count=2 duration=7s", 3), ("restart switch=random role=hypervisor count=6", 8),
+    ("pause controller=leader duration=8s", 1), ("empty_disk controller=follower duration=1s", 4), ("hold_records switch=all delay={min:\t0s,max:\t2s} duration=6s", 10),
+    ("restart switch=all loses_records=true", 4), ("kill controller=all collector=all duration=2s", 10), ("stop_agent switch=random role=gateway duration=3s", 8),
+]
+PROBE_FAULTS = [("restart switch=random count=8", 4), ("kill collector=busiest controller=leader duration=3s", 6), ("hold_records switch=all duration=4s", 5),
+                ("restart switch=all loses_records=true", 4), ("replay_requests switch=all delay=3s duration=8s", 2), ("restart switch=all", 8)]
+# Each hold ends before the attachment period of any trace that it affects.
+LATE_RECORD_FAULTS = [("hold_records switch=all delay={min:\t0s,max:\t2s} duration=9s", 7), ("kill collector=busiest duration=2s", 9),
+                      ("hold_records switch=random count=12 duration=10s", 8), ("pause collector=busiest duration=3s", 2), ("kill controller=leader duration=2s", 8)] * 2
+PEAK_FAULTS = [("hold_records switch=all delay={min:\t0s,max:\t2s} start=45s duration=15s", 55), ("kill collector=busiest controller=leader duration=5s", 10),
+               ("restart switch=random count=4", 5)]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -73,15 +89,21 @@ class FaultPlan:
     schedules: tuple
     mix: RequestMix
     traces_per_second: int
-    has_varied_flows: bool = False
+    generate_flows: collections.abc.Callable = network.generate_flows
     has_capture: bool = False
     packets_per_second: int = network.PACKETS_PER_SECOND
+    flow_count: int = FLOW_COUNT
+    controller_count: int = 3
 
 
 ALL_FAULTS_PLAN = FaultPlan("faults", (CLUSTER_FAULTS, SWITCH_FAULTS), UNIFORM_MIX, 10, has_capture=True)
-RESTART_PLAN = FaultPlan("restarts", (RESTART_FAULTS,), SKEWED_MIX, 8, has_varied_flows=True, has_capture=True)
+RESTART_PLAN = FaultPlan("restarts", (RESTART_FAULTS,), SKEWED_MIX, 8, network.generate_varied_flows, has_capture=True)
 BACKLOG_PLAN = FaultPlan("backlog", (BACKLOG_FAULTS,), LARGE_MIX, 4, packets_per_second=LARGE_PACKETS_PER_SECOND)
-PROCESS_PLAN = FaultPlan("processes", (PROCESS_FAULTS,), SKEWED_MIX, 8, has_varied_flows=True)
+PROCESS_PLAN = FaultPlan("processes", (PROCESS_FAULTS,), SKEWED_MIX, 8, network.generate_varied_flows)
+TICKET_PLAN = FaultPlan("tickets", (TICKET_FAULTS,), SKEWED_MIX, 10, network.generate_ticket_flows, has_capture=True, flow_count=48, controller_count=5)
+PROBE_PLAN = FaultPlan("probes", (PROBE_FAULTS,), PROBE_MIX, 10, network.generate_idle_flows, has_capture=True)
+LATE_RECORD_PLAN = FaultPlan("late_records", (LATE_RECORD_FAULTS,), SHORT_DEADLINE_MIX, 8, has_capture=True)
+PEAK_PLAN = FaultPlan("peak", (PEAK_FAULTS,), PEAK_MIX, 80, flow_count=204)
 
 
 def inject_faults(lab, schedule):
@@ -90,12 +112,18 @@ def inject_faults(lab, schedule):
         time.sleep(interval)
 
 
+def list_migrations(flows):
+    """Returns a schedule that moves each migrating VM. Every second one leaves the inventory stale."""
+    return [(f"migrate --flow={flow['name']} hop=first to={flow['later_first_hop']} stale_inventory={json.dumps(index % 2 == 1)}", MIGRATION_INTERVAL)
+            for index, flow in enumerate(flow for flow in flows if "later_first_hop" in flow)]
+
+
 def run_faults(binary_directory, directory, seed, plan, arming):
-    flows = (network.generate_varied_flows if plan.has_varied_flows else network.generate_flows)(seed, FLOW_COUNT)
+    flows = plan.generate_flows(seed, plan.flow_count)
     for flow in flows:
         flow["traffic"]["packets_per_second"] = plan.packets_per_second
     record = RecordWriter(directory / "record.jsonl.gz")
-    scenario = network.build_scenario(flows, [f"--max-packet-cap={max(plan.mix.packet_caps)}"])
+    scenario = network.build_scenario(flows, [f"--max-packet-cap={max(plan.mix.packet_caps)}"], plan.controller_count)
     with Lab(binary_directory, directory, scenario, record, ["--seed", str(seed), "--arming", arming, *["--capture"] * plan.has_capture]) as lab:
         status = lab.get_status()
         record.append("setup", run=plan.run, flows=flows, status=status)
@@ -103,7 +131,7 @@ def run_faults(binary_directory, directory, seed, plan, arming):
         with Workload(lab.client, status["requests"], plan.traces_per_second, seed, mix=plan.mix) as workload:
             time.sleep(FAULT_FREE_DURATION)
             with concurrent.futures.ThreadPoolExecutor() as executor:
-                list(executor.map(lambda schedule: inject_faults(lab, schedule), plan.schedules))
+                list(executor.map(lambda schedule: inject_faults(lab, schedule), [*plan.schedules, list_migrations(flows)]))
         record_final_state(lab, lab.client, workload.trace_ids)
     if plan.has_capture:
         record_captures(record, lab.directory, status, flows)

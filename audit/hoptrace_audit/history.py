@@ -96,7 +96,7 @@ class History:
         self.flows = {flow["name"]: flow for flow in self.setup["flows"]}
         self.marks = {entry["tag"]: entry["datagrams"] for entry in self.entries["marks"]}
         self.faults = [parse_fault(entry) for entry in self.entries["fault"]]
-        self.control_plane_faults = [fault for fault in self.faults if "switch" not in fault.keys]
+        self.control_plane_faults = [fault for fault in self.faults if not {"switch", "--flow"} & set(fault.keys)]
 
     def get_submission_time(self, trace):
         """Returns the start of the first attempt to create trace, whose note is its idempotency key."""

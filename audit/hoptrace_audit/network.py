@@ -2,7 +2,7 @@
 
 import random
 
-HOST_COUNT, ROUTER_COUNT, NAT_COUNT, LOAD_BALANCER_COUNT, BRANCH_COUNT = 24, 8, 2, 2, 3
+HOST_COUNT, ROUTER_COUNT, NAT_COUNT, LOAD_BALANCER_COUNT, BRANCH_COUNT, GATEWAY_COUNT = 24, 8, 2, 2, 3, 2
 COLLECTOR_COUNT = 3
 PACKETS_PER_SECOND = 40
 ATTACHMENT_PERIOD = 15
@@ -27,6 +27,8 @@ FAULT_TEMPLATES = [
     [{"kind": "hop_delay", "delay": "1500ms", "probability": 0.3}],
     [{"kind": "link_delay", "delay": "600ms", "probability": 0.5}],
 ]
+LOSS_TEMPLATE_COUNT = 11
+TICKET_VARIANTS = ("from-outside", "to-outside", "inbound", "wildcard", "icmp", "small-mtu", "plain-vxlan", "migrating")
 
 
 def generate_path(generator):
@@ -91,6 +93,60 @@ def generate_varied_flows(seed, flow_count):
     return flows
 
 
+def generate_idle_flows(seed, flow_count):
+    flows = generate_flows(seed, flow_count)
+    for flow in flows:
+        flow.update(traffic={"pattern": "idle"}, trace={"probe": True})
+    return flows
+
+
+def generate_ticket_flows(seed, flow_count):
+    """Returns flows from and to the outside, inbound traces, wildcards, ICMP, small MTUs, plain VXLAN and VMs that migrate."""
+    generator = random.Random(seed)
+    flows = generate_flows(seed, flow_count, FAULT_TEMPLATES[:LOSS_TEMPLATE_COUNT])
+    for index, flow in enumerate(flows):
+        variant, path = TICKET_VARIANTS[index % len(TICKET_VARIANTS)], flow["path"]
+        flow["name"] = f"{variant}-{index}"
+        if variant in ("from-outside", "inbound"):  # An inbound trace needs a path without translation.
+            for hop_index, hop in enumerate(path[1:-1], 1):
+                path[hop_index] = hop if hop["role"] == "router" else {"switch": f"edge-{hop['switch']}", "role": "router"}
+            flow["trace"] = {"vm": "destination"}
+        if variant in ("from-outside", "to-outside"):
+            hop_index = 0 if variant == "from-outside" else len(path) - 1
+            path[hop_index] = {"switch": f"gateway-{generator.randrange(GATEWAY_COUNT)}", "role": "gateway"}
+            for hop in path:
+                hop.update({"switch": f"edge-{hop['switch']}", "role": "router"} if hop["role"] == "load_balancer" else {})
+        elif variant == "wildcard":
+            flow["trace"] = {"wildcards": generator.sample(["source_port", "destination_port", "destination_address"], 2)}
+        elif variant == "icmp":
+            flow["protocol"] = "icmp"
+        elif variant == "small-mtu":
+            flow["traffic"]["sizes"] = [128, 900]
+            flow["faults"].append({"kind": "logged_drop", "reason": "mtu_exceeded", "mtu": 600, "hop": 1, "direction": "forward", "probability": 0.9})
+        elif variant == "plain-vxlan":
+            path[-2]["link"] = "vxlan"
+        elif variant == "migrating":  # The old host would discard the replies that are in flight.
+            flow["traffic"]["replies"] = False
+            flow["later_first_hop"] = generator.choice([other["path"][0]["switch"] for other in flows[:index]
+                                                        if other["path"][0]["role"] == "hypervisor" and other["path"][0] not in path])
+    return flows
+
+
+def build_flow_group(flow):
+    """Returns flow in the lab's format, which lists the outside in the path, and gives it no hop index."""
+    outside = [{"role": "outside"}]
+    before, after = (outside * (flow["path"][index]["role"] == "gateway") for index in (0, -1))
+    return {**{key: value for key, value in flow.items() if key != "later_first_hop"}, "path": before + flow["path"] + after}
+
+
+def list_path_switches(flow, direction):
+    """Returns the switches that a packet may cross at each hop index of direction."""
+    hops = [list_hop_switches(hop) for hop in flow["path"]]
+    if "later_first_hop" in flow:
+        hops[0] = [*hops[0], flow["later_first_hop"]]
+    return hops if direction == "forward" else hops[::-1]
+
+
 def list_hop_switches(hop):
     return hop.get("switches") or [hop["switch"]]
 
@@ -100,5 +156,5 @@ def build_scenario(flows, controller_arguments=(), controller_count=3):
         "cluster": {"controller_count": controller_count, "collector_count": COLLECTOR_COUNT, "switch_process_count": 2,
                     "attachment_period": f"{ATTACHMENT_PERIOD}s", "controller_arguments": list(controller_arguments)},
         "switches": {"arming_delay": {"p50": "400ms", "p99": "3s"}, "record_delay": {"p50": "100ms", "p99": "1500ms"}},
-        "flows": flows,
+        "flows": [build_flow_group(flow) for flow in flows],
     }

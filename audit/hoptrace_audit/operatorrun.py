@@ -13,6 +13,8 @@ from .workload import Workload, list_all_traces, record_final_state
 
 FLOW_COUNT, GUARD_FLOW_COUNT, TRACES_PER_SECOND = 11, 5, 4
 LOAD_DURATION, MAX_CLEANUP_INTERVAL = 15, 90
+EXPORT_COUNT, IMPORT_SWITCH_COUNT = 8, 20000
+EXIT_CODES = {"no_loss": 0, "denied": 3, "dropped": 4, "inconclusive": 5}
 CONTROLLERS, NEW_CONTROLLER, COLLECTORS = ["ctl-1", "ctl-2", "ctl-3"], "ctl-4", ["col-1", "col-2"]
 
 
@@ -76,12 +78,33 @@ def replace_controllers(record, deployment, client):
     deployment.kill_node("ctl-3")
 
 
-def verify_export(record, deployment, client):
+def exercise_command_line(record, deployment, client):
+    """Checks the exit code and the export of recent traces, and that an invalid import changes nothing."""
+    path = deployment.directory / "export.json"
+    for outcome, exit_code in EXIT_CODES.items():
+        for trace in client.call_with_retries("ListTraces", {"outcome": outcome, "page_size": EXPORT_COUNT})[1].get("traces", []):
+            record_expectation(record, f"the exit code of {outcome}", deployment.run_command("watch", trace["id"], client=client).returncode, exit_code)
+            path.write_text(deployment.run_command("get", trace["id"], "-o", "json", client=client).stdout)
+            record_expectation(record, f"verify accepts {trace['id']}", deployment.run_command("verify", path).returncode, 0)
+
+    def get_inventory_counts():
+        status = client.call_with_retries("GetStatus", {})[1]
+        return [status["switch_count"], status["vm_count"]]
+
+    earlier_counts, path = get_inventory_counts(), deployment.directory / "inventory.jsonl"
+    entries = [{"kind": "switch", "id": f"switch-{number}", "agent_address": "127.0.0.1:1"} for number in range(IMPORT_SWITCH_COUNT)]
+    entries.append({"kind": "nic", "vm": "vm", "name": "eth0", "switch_id": "absent", "network_id": "absent", "addresses": ["10.0.0.1"]})
+    path.write_text("".join(json.dumps(entry) + "\n" for entry in entries))
+    record_expectation(record, "an import with a dangling reference", deployment.run_command("inventory", "import", path, client=client).returncode, 2)
+    record_expectation(record, "the inventory after a failed import", get_inventory_counts(), earlier_counts)
+
+
+def verify_altered_export(record, deployment, client):
     trace = client.call_with_retries("ListTraces", {"outcome": "dropped"})[1]["traces"][0]
     export = json.loads(deployment.run_command("get", trace["id"], "-o", "json", client=client).stdout)
     path = deployment.directory / "export.json"
     path.write_text(json.dumps(export))
-    record_expectation(record, "verify accepts an export", deployment.run_command("verify", path).returncode, 0)
+    record_expectation(record, "verify accepts the unaltered export", deployment.run_command("verify", path).returncode, 0)
     export["verdict"]["directions"][0]["loss_sites"][0]["switch_id"] = "router-other"
     path.write_text(json.dumps(export))
     record_expectation(record, "verify refuses another hop", deployment.run_command("verify", path).returncode, 6)
@@ -162,7 +185,8 @@ def run_operator_tasks(binary_directory, directory, seed):
             time.sleep(LOAD_DURATION)
         new_tags = {trace["tag"] for trace in list_all_traces(client) if trace["id"] in workload.trace_ids}
         record_expectation(record, "new traces reuse no tag", sorted(new_tags & {trace["tag"] for trace in old_traces}), [])
-        verify_export(record, deployment, client)
+        exercise_command_line(record, deployment, client)
+        verify_altered_export(record, deployment, client)
         record_final_state(lab, client, [trace["id"] for trace in list_all_traces(client)])
     for writer in (original_record, guard_record, record):
         writer.close()

@@ -2,7 +2,7 @@
 
 import collections
 
-from . import checks_api, checks_list, checks_sample, checks_time, checks_verdict
+from . import checks_api, checks_explanation, checks_list, checks_sample, checks_time, checks_verdict
 from .history import History
 from .mutations import MUTATIONS_BY_RUN, check_mutations
 from .record import read_entries
@@ -14,18 +14,23 @@ COMMON_CHECKS = [
     checks_api.check_one_verdict, checks_api.check_durability, checks_api.check_idempotency, checks_api.check_immutability,
     checks_api.check_read_order, checks_api.check_statuses, checks_list.check_list_completeness, checks_api.check_inconclusive_reasons,
     checks_verdict.check_named_sites, checks_verdict.check_site_evidence, checks_verdict.check_no_loss, checks_sample.check_packet_fates,
-    checks_sample.check_sample_size, checks_api.check_lab_health, checks_time.check_deadlines,
+    checks_sample.check_sample_size, checks_api.check_lab_health, checks_time.check_deadlines, checks_sample.check_grants,
+    checks_explanation.check_outcomes, checks_explanation.check_paths, checks_explanation.check_true_reasons,
 ]
-WORKLOAD_CHECKS = [*COMMON_CHECKS, checks_list.check_list_filters]
+WORKLOAD_CHECKS = [*COMMON_CHECKS, checks_list.check_list_filters, checks_api.check_watches, checks_verdict.check_tenant_counters]
 FAULT_CHECKS = [*WORKLOAD_CHECKS, checks_list.check_incidents, checks_sample.check_link_counters, checks_verdict.check_conclusiveness]
-CAPTURE_CHECKS = [*FAULT_CHECKS, checks_api.check_late_records, checks_verdict.check_site_packets, checks_verdict.check_packet_cap,
-                  checks_verdict.check_mark_rate, checks_verdict.check_unmarked_packets]
+MARK_CHECKS = [checks_verdict.check_site_packets, checks_verdict.check_packet_cap, checks_verdict.check_mark_rate]
+CAPTURE_CHECKS = [*FAULT_CHECKS, *MARK_CHECKS, checks_api.check_late_records, checks_verdict.check_unmarked_packets]
 CHECKS_BY_RUN = {
-    "soak": [*WORKLOAD_CHECKS, checks_api.check_late_records, checks_sample.check_link_counters],
+    "soak": [*WORKLOAD_CHECKS, checks_api.check_late_records, checks_sample.check_link_counters, checks_time.check_sample_coverage],
     "faults": CAPTURE_CHECKS,
     "restarts": [*CAPTURE_CHECKS, checks_sample.check_restart_survival],
     "backlog": [*FAULT_CHECKS, checks_verdict.check_backlog],
     "processes": FAULT_CHECKS,
+    "tickets": [*FAULT_CHECKS, *MARK_CHECKS],
+    "probes": [*FAULT_CHECKS, *MARK_CHECKS, checks_verdict.check_probes],
+    "late_records": [*WORKLOAD_CHECKS, *MARK_CHECKS, checks_api.check_late_records, checks_verdict.check_attachment],
+    "peak": [*WORKLOAD_CHECKS, checks_list.check_incidents, checks_verdict.check_backlog, checks_time.check_peak],
     "overload": [*COMMON_CHECKS, checks_list.check_incidents, checks_api.check_refusals],
     "upgrade": [*WORKLOAD_CHECKS, checks_list.check_incidents],
     "guards": [checks_api.check_expectations, checks_api.check_refusals, checks_api.check_idempotency, checks_api.check_immutability],

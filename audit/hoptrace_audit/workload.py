@@ -1,4 +1,4 @@
-"""Concurrent users of the API: submitters, cancellers, readers and listers."""
+"""Concurrent users of the API: submitters, cancellers, readers, watchers and listers."""
 
 import collections
 import concurrent.futures
@@ -12,7 +12,9 @@ import time
 from .network import ROUTER_COUNT
 
 SUBMITTER_COUNT = 64
-READER_COUNT = 4
+READER_COUNT, WATCHER_COUNT = 4, 2
+# A watcher abandons its stream after one of these numbers of messages.
+WATCH_MESSAGE_COUNTS = (1, 3, 60, 60)
 LISTING_PAGE_SIZE = 37
 OUTCOMES = ("denied", "dropped", "no_loss", "inconclusive")
 READ_INTERVAL = 0.04
@@ -29,11 +31,16 @@ class RequestMix:
     mark_rates: tuple
     deadlines: tuple
     skew: float
+    window: int = 10
+    probe_probability: float = 0
 
 
 UNIFORM_MIX = RequestMix(packet_caps=(1, 7, 20, 30, 30, 60, 100), mark_rates=(5, 10, 30, 30), deadlines=(20, 60, 60), skew=0)
 SKEWED_MIX = RequestMix(packet_caps=(2, 24, 45, 90, 150, 300), mark_rates=(4, 15, 40, 200), deadlines=(14, 30, 75), skew=0.8)
 LARGE_MIX = RequestMix(packet_caps=(1000, 16384, 16384), mark_rates=(1000,), deadlines=(180,), skew=0)
+PROBE_MIX = RequestMix(packet_caps=(5, 40, 120), mark_rates=(10, 50), deadlines=(25, 45), skew=0.5, probe_probability=0.85)
+SHORT_DEADLINE_MIX = RequestMix(packet_caps=(10, 40, 200), mark_rates=(10, 40), deadlines=(5, 7, 9), skew=0, window=4)
+PEAK_MIX = RequestMix(packet_caps=(300,), mark_rates=(1, 2), deadlines=(180,), skew=0.2, window=100)
 
 
 class Workload:
@@ -46,11 +53,11 @@ class Workload:
         self._generator = random.Random(seed)
         self._recent_ids = collections.deque(maxlen=RECENT_TRACE_COUNT)
         self._stop = threading.Event()
-        self._executor = concurrent.futures.ThreadPoolExecutor(SUBMITTER_COUNT + READER_COUNT + 2)
+        self._executor = concurrent.futures.ThreadPoolExecutor(SUBMITTER_COUNT + READER_COUNT + WATCHER_COUNT + 2)
         self._futures = []
 
     def __enter__(self):
-        loops = [self._run_arrivals, self._run_lister] + [self._run_reader] * READER_COUNT
+        loops = [self._run_arrivals, self._run_lister] + [self._run_reader] * READER_COUNT + [self._run_watcher] * WATCHER_COUNT
         self._futures += [self._executor.submit(loop) for loop in loops]
         return self
 
@@ -71,9 +78,11 @@ class Workload:
             name = generator.choices(names, weights)[0]
             key = f"{name}#{self._key_prefix}{number}"
             request = {**self._requests[name], "note": key, "packet_cap": generator.choice(mix.packet_caps),
-                       "marks_per_second": generator.choice(mix.mark_rates), "window": "10s",
+                       "marks_per_second": generator.choice(mix.mark_rates), "window": f"{mix.window}s",
                        "deadline": f"{generator.choice(mix.deadlines)}s",
                        "directions": generator.choice(["both_directions", "forward_only"])}
+            if mix.probe_probability:
+                request.update(probe=generator.random() < mix.probe_probability, directions="forward_only")
             cancel_delay = generator.uniform(0, 4) if generator.random() < CANCEL_PROBABILITY else None
             for _ in range(3 if generator.random() < PARALLEL_SUBMIT_PROBABILITY else 1):
                 self._futures.append(self._executor.submit(self._submit_trace, key, request, cancel_delay))
@@ -100,6 +109,11 @@ class Workload:
                     request.update(id=self._recent_ids[-1], wait="1s")
                 for server in random.sample(self._client.servers, len(self._client.servers)):
                     self._client.call(server, "GetTrace", request, timeout=2)
+
+    def _run_watcher(self):
+        while not self._stop.wait(0.5):
+            if self._recent_ids:
+                self._client.watch_trace(random.choice(self._client.servers), self._recent_ids[-1], random.choice(WATCH_MESSAGE_COUNTS))
 
     def _run_lister(self):
         while not self._stop.wait(1):
