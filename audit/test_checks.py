@@ -17,6 +17,10 @@ def encode_bitmap(packet_ids):
     return base64.b64encode(sum(1 << packet_id for packet_id in packet_ids).to_bytes(8, "little")).decode()
 
 
+def format_time(time):
+    return datetime.datetime.fromtimestamp(time, datetime.UTC).isoformat()
+
+
 def build_call(method, request, time, status=200, trace=None, **fields):
     return {"kind": "call", "method": method, "server": "", "request": request, "start": time, "end": time + 0.1, "status": status,
             "response": {"trace": trace} if trace else {}, **fields}
@@ -27,7 +31,7 @@ def build_trace(verdict=None, verdict_time=5, name="a", **fields):
     request = {"vm": "vm-1", "note": f"flow#{name}", "packet_cap": 30, "window": "10s", "deadline": "60s"}
     running = {"id": name, "tag": name, "request": request}
     decided = {**running, "verdict": {"outcome": "no_loss", "end_cause": "sample_complete", **(verdict or {})}, "summary": "",
-               "verdict_time": datetime.datetime.fromtimestamp(verdict_time + fields.pop("clock_offset", 0), datetime.UTC).isoformat(), **fields}
+               "verdict_time": format_time(verdict_time + fields.pop("clock_offset", 0)), **fields}
     return [build_call("CreateTrace", {"idempotency_key": request["note"]}, 0, trace=running), build_call("GetTrace", {}, 2, trace=running),
             build_call("GetTrace", {}, verdict_time + 1, trace=decided)]
 
@@ -57,17 +61,20 @@ class ChecksTest(unittest.TestCase):
                     self.assertEqual(any(results), is_violation_expected, results)
 
     def test_deadlines(self):
-        def build_entries(verdict_time, *faults, **fields):
-            return [*build_trace({"end_cause": "deadline_reached"}, verdict_time, **fields), *(build_fault(fault, 10) for fault in faults)]
+        def build_entries(verdict_time, *faults, start_times=(15,), fault_time=10, **fields):
+            return [*build_trace({"end_cause": "deadline_reached"}, verdict_time, **fields), *(build_fault(fault, fault_time) for fault in faults),
+                    {"kind": "collector_starts", "times": [format_time(time) for time in start_times]}]
 
         step, kill = "step_clock collector=all offset=10m duration=60s", "kill collector=busiest duration=5s"
         self.assert_results(checks_time.check_deadlines, {
             "on time": build_entries(59.5), "late after an outage": build_entries(70, kill), "20 s early after a step": build_entries(39.5, step, kill),
-            "40 s early after two starts": build_entries(19.5, step, kill, "add_collector"),
+            "a start that a stepped clock logged": build_entries(39.5, step, kill, start_times=[615]),
             "written by a stepped clock": build_entries(59.5, step, clock_offset=600),
         }, {
             "early": build_entries(50, kill), "30 s early after a step": build_entries(30, step, kill),
-            "early after a step without a start": build_entries(50, step),
+            "early after a step without a start": build_entries(50, step, start_times=[]),
+            "40 s early after two starts": build_entries(19.5, step, kill, start_times=[15, 16]),
+            "submitted just after the start": build_entries(39.5, step, kill, start_times=[-0.01], fault_time=-5.1),
             "early, and written by a stepped clock": build_entries(30, step, kill, clock_offset=600), "late": build_entries(64),
             "late after a switch's fault": build_entries(64, "restart switch=all"), "later than the outage": build_entries(80, kill),
             "an impossible time": build_entries(59.5, clock_offset=600),

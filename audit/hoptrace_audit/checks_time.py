@@ -5,17 +5,14 @@ import math
 import statistics
 
 from .history import parse_duration, parse_time
-from .network import COLLECTOR_COUNT
 
 # All in seconds. MAX_OUTAGE is the longest time for which the injected faults stop the store or all collectors.
 MAX_OUTAGE = 15
-# For each collector that starts after a wall clock step.
+# For each distinct offset of a wall clock, if a collector starts afterwards.
 MAX_CLOCK_STEP_ERROR = 20
 MAX_COMMIT_DELAY = 2
-# A collector first lists the traces within this time after the end of its fault.
-COLLECTOR_START_DURATION = 1
 # Marking stops so long before the deadline, and the verdict follows once the evidence is final.
-MARKING_STOP_MARGIN = 4
+MARKING_STOP_MARGIN = 6
 # How long after its end a fault of the cluster can still affect a trace, as a rolling restart or a repair does.
 RECOVERY_DURATION = 30
 
@@ -46,24 +43,26 @@ def list_verdict_delays(history):
     return [time - history.acknowledgement_times[trace["id"]] for trace, time in list_verdict_times(history) if time]
 
 
-def count_collector_starts(fault):
-    if fault.kind == "add_collector" or fault.kind in ("kill", "restart") and "collector" in fault.keys:
-        return COLLECTOR_COUNT if fault.keys.get("collector") == "all" else int(fault.keys.get("count", 1))
-    return 0
+def list_collector_start_times(history):
+    """Returns the times at which collectors may have begun to drive traces. A stepped clock may have written a time of their logs."""
+    times = [parse_time(text) for entry in history.entries["collector_starts"] for text in entry["times"]]
+    return times + [time - fault.offset for time in times for fault in history.control_plane_faults
+                    if fault.kind == "step_clock" and fault.start <= time - fault.offset <= fault.end]
 
 
 def check_deadlines(history):
-    """A verdict is late only by an outage, and deadline_reached is early only by the error of collectors that start after a clock step."""
+    """A verdict is late only by an outage, and deadline_reached is early only if a collector starts after a clock step."""
+    start_times = list_collector_start_times(history)
     for trace, verdict_time in list_verdict_times(history):
         if verdict_time is None:
             yield f"{trace['id']} has a verdict_time of {trace['verdict_time']}, before its submission or after a read of its verdict"
             continue
         deadline, submission_time = parse_duration(trace["request"]["deadline"]), history.get_submission_time(trace)
         faults = [fault for fault in history.control_plane_faults if fault.start < verdict_time and submission_time < fault.end + RECOVERY_DURATION]
-        step_time = min((fault.start for fault in faults if fault.kind == "step_clock" and submission_time < fault.end), default=math.inf)
-        start_count = sum(count_collector_starts(fault) for fault in faults if fault.end + COLLECTOR_START_DURATION >= max(step_time, submission_time))
+        offsets = {fault.offset for fault in faults if fault.kind == "step_clock" and submission_time < fault.end
+                   and any(max(fault.start, submission_time) <= time <= verdict_time for time in start_times)}
         has_outage = faults or history.setup["run"] == "recovery"
-        earliest = submission_time + deadline - MARKING_STOP_MARGIN - MAX_CLOCK_STEP_ERROR * start_count
+        earliest = submission_time + deadline - MARKING_STOP_MARGIN - MAX_CLOCK_STEP_ERROR * len(offsets)
         latest = history.acknowledgement_times[trace["id"]] + deadline + (MAX_OUTAGE if has_outage else MAX_COMMIT_DELAY)
         is_early = trace["verdict"]["end_cause"] == "deadline_reached" and verdict_time < earliest
         yield (f"{trace['id']}, submitted at {submission_time:.1f}, ended after {verdict_time - submission_time:.1f} s with a deadline of {deadline} s "

@@ -1,5 +1,6 @@
 """Access control, malformed requests and admission, on a running Deployment."""
 
+import contextlib
 import gzip
 import json
 import shutil
@@ -10,7 +11,7 @@ import time
 TRACE_SERVICE = "/hoptrace.v1.TraceService/"
 # The client's preface, and an empty SETTINGS frame.
 HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0"
-HTTP2_PING = b"\0\0\x08\6\0\0\0\0\0" + bytes(8)
+IDLE_READ_TIMEOUT = 0.2
 # The documented 1 s and 30 s, and 2 s for a busy machine.
 REVOCATION_TIMEOUT, REQUEST_TIMEOUT = 3, 32
 MAX_RUNNING_TRACE_COUNT, MAX_TENANT_TRACE_COUNT = 120, 40
@@ -72,16 +73,15 @@ def connect_listener(address, certificate_directory, protocols=("h2", "http/1.1"
     return context.wrap_socket(socket.create_connection((host, int(port)), timeout=5))
 
 
-def is_ping_answered(connection):
-    """Sends an HTTP/2 PING, and reads until its acknowledgement or the end of the connection."""
-    acknowledgement, received = HTTP2_PING[:4] + b"\1" + HTTP2_PING[5:], b""
+def is_connection_open(connection):
+    """Reads without sending anything, until the connection ends or is silent for IDLE_READ_TIMEOUT."""
+    connection.settimeout(IDLE_READ_TIMEOUT)
     try:
-        connection.sendall(HTTP2_PING)
-        while acknowledgement not in received and (data := connection.recv(4096)):
-            received += data
-    except (ConnectionError, ssl.SSLError):
-        pass
-    return acknowledgement in received
+        while connection.recv(4096):
+            pass
+    except OSError as error:
+        return isinstance(error, TimeoutError)
+    return False
 
 
 def probe_listener(address, certificate_directory):
@@ -103,15 +103,20 @@ def exercise_revocation(record, deployment, controller, collector):
     keys = {store: deployment.issue_certificate("collector", "revoked-collector"), service: deployment.issue_certificate("controller", "revoked-controller")}
     for address, directory in keys.items():
         record_expectation(record, f"{directory.name} is accepted before its revocation", probe_listener(address, directory), True)
-    with connect_listener(store, keys[store]) as connection:
-        connection.sendall(HTTP2_PREFACE)
-        record_expectation(record, "a connection is served before the revocation", is_ping_answered(connection), True)
+    with contextlib.ExitStack() as stack:
+        connections = {}
+        for (address, directory), role in zip(keys.items(), ("collector", "controller")):
+            for key_directory in (directory, deployment.issue_certificate(role, f"spare-{role}")):
+                connection = connections[key_directory] = stack.enter_context(connect_listener(address, key_directory))
+                connection.sendall(HTTP2_PREFACE)
+                record_expectation(record, f"the connection of {key_directory.name} is open at first", is_connection_open(connection), True)
         for directory in keys.values():
             deployment.run_command("certs", "revoke", "--ca-directory", deployment.authority, directory).check_returncode()
         for name in (controller, collector):
             shutil.copy(deployment.authority / "ca.pem", deployment.directory / name / "ca.pem")
         time.sleep(REVOCATION_TIMEOUT)
-        record_expectation(record, "the open connection of a revoked key is served", is_ping_answered(connection), False)
+        for directory, connection in connections.items():
+            record_expectation(record, f"the idle connection of {directory.name} is open", is_connection_open(connection), directory not in keys.values())
     for (address, directory), role in zip(keys.items(), ("collector", "controller")):
         record_expectation(record, f"{directory.name} is accepted", probe_listener(address, directory), False)
         record_expectation(record, f"another {role} is accepted", probe_listener(address, deployment.issue_certificate(role, f"spare-{role}")), True)

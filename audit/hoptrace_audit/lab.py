@@ -11,6 +11,8 @@ from .api import Client
 
 START_TIMEOUT = 120
 COMMAND_TIMEOUT = 120
+# Captures the time of a collector's first membership after a start. It lists the running traces meanwhile.
+COLLECTOR_START = re.compile(r'"msg":"starting".*?"time":"([^"]+)","level":"INFO","msg":"live collectors changed"', re.S)
 
 
 def wait_until(get_result, timeout, description):
@@ -61,6 +63,7 @@ class Lab:
     def __exit__(self, *_):
         self.process.send_signal(signal.SIGINT)
         self.record.append("lab_exit", exit_code=self.process.wait(COMMAND_TIMEOUT), log=self._log_path.read_text())
+        self.record.append("collector_starts", times=[text for path in self.directory.glob("logs/collector-*") for text in COLLECTOR_START.findall(path.read_text())])
 
     def run_command(self, *arguments):
         return subprocess.run([self.binary_directory / "hoptrace-lab", *arguments, "--work-directory", self.directory],
