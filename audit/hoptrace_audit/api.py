@@ -1,5 +1,6 @@
 """A JSON client for the controllers, written from docs/api.md. It records every attempt."""
 
+import collections
 import contextlib
 import http.client
 import json
@@ -10,7 +11,7 @@ import threading
 import time
 
 ENVELOPE, END_OF_STREAM_FLAG = struct.Struct(">BI"), 2
-RETRY_DELAY = 0.2
+RETRY_DELAY, IDLE_CONNECTION_TIMEOUT = 0.2, 5
 RETRYABLE_STATUSES = (0, 503)
 # A controller of stored format 1 fails every request with this message once a newer one has converted the store.
 OLD_FORMAT_MESSAGE = 'the store has version "2", expected "1"'
@@ -31,7 +32,8 @@ class Client:
         self.servers, self.token = servers, token
         self.tls_context = ssl.create_default_context(cafile=ca_file)
         self.record = record
-        self._local = threading.local()
+        self._lock = threading.Lock()
+        self._idle_connections = collections.defaultdict(collections.deque)  # By server: the time of the last use, and the connection.
 
     def call(self, server, method, request, timeout=3.0, service="TraceService", discard_response=False):
         """Makes one attempt. With discard_response the caller sees status 0, and the record has the real response."""
@@ -80,8 +82,7 @@ class Client:
 
     def post(self, server, path, body, timeout=10.0, headers=None):
         """Returns the status, the headers and the body. A header whose value is None is not sent."""
-        connections = vars(self._local).setdefault("connections", {})
-        connection = connections.pop(server, None) or http.client.HTTPSConnection(server, context=self.tls_context)
+        connection = self._take_connection(server)
         connection.timeout = timeout
         if connection.sock:
             connection.sock.settimeout(timeout)
@@ -93,5 +94,14 @@ class Client:
         except (OSError, http.client.HTTPException) as error:
             connection.close()
             return 0, {}, repr(error).encode()
-        connections[server] = connection
+        with self._lock:
+            self._idle_connections[server].append((time.monotonic(), connection))
         return result
+
+    def _take_connection(self, server):
+        """Closes the connections that a burst left idle, which would count as a controller's own descriptors and goroutines."""
+        with self._lock:
+            idle = self._idle_connections[server]
+            while idle and idle[0][0] < time.monotonic() - IDLE_CONNECTION_TIMEOUT:
+                idle.popleft()[1].close()
+            return idle.pop()[1] if idle else http.client.HTTPSConnection(server, context=self.tls_context)
