@@ -161,7 +161,15 @@ Wrong guess: the last was taken for another late `firstMarkTime`. The conclusive
 
 A denser generator (1 or 2 flows, 2 to 8 tracer faults, up to 3 node faults) was tried to make such failures frequent. It did not: 1 of its first 100,000 schedules failed.
 
+## Outages longer than a lease
+
+The generator stops a collector for at most 10 s. With 50 to 120 s, hops outlive their leases, and the new epoch was reported as `hop_restarted` for a switch that had never restarted.
+It is now `records_incomplete` where the agent provably answered in both epochs, or where only a grant names the old epoch and the agent has discarded a trace since its start.
+This and the rules above made the evidence version 2: 107 of 14,469 verdicts of version 1 came out differently, 87 of them as `mark_unverified` for `mark_lost`.
+
 ## Left open
 
+- In 6,000 schedules with those long outages, the checker reports 362 unattached epochs, because it knows no lease, and 4 untrue `no_traffic`. In the one that was analyzed, a collector
+  started long after the deadline and watched a flow that had ended; the packets that an earlier sampler had matched were forgotten with its lease.
 - Overall `no_loss` is given when the forward sample used the cap before the reply sampler opened. The reply direction
   then says `sample_incomplete`.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/explain"
 	"github.com/curiocloud/hoptrace/internal/verdict"
+	"github.com/curiocloud/hoptrace/internal/verdict"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -50,7 +51,7 @@ func TestVerifyRejectsAlteredExports(t *testing.T) {
 				epoch.Watermark = nil
 			}
 		},
-		"format_version": func(trace *pb.Trace) { trace.Evidence.FormatVersion++ },
+		"format_version": func(trace *pb.Trace) { trace.Evidence.FormatVersion = verdict.FormatVersion + 1 },
 		"provisional":    func(trace *pb.Trace) { trace.Evidence.EndCause = 0; trace.Verdict = verdict.Decide(trace.Evidence) },
 		"has tag":        func(trace *pb.Trace) { trace.Tag++ },
 		"packet_cap":     func(trace *pb.Trace) { trace.Request.PacketCap = 10 },

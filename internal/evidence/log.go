@@ -117,9 +117,10 @@ func (l *Log) AddStatus(switchID string, status *pb.HopStatus, responseTime time
 		RequestTime: status.GetRequestTime(), ReceiveTime: status.GetReceiveTime(),
 		ReplyTime: status.GetReplyTime(), ResponseTime: int64(responseTime),
 	})
+	epoch.facts.AgentStartTime = status.GetAgentStartTime()
 	if status.GetState() == pb.ArmState_armed {
 		epoch.facts.Confirmed, epoch.facts.ArmedSince, epoch.facts.UnarmedSince = true, status.GetArmedSince(), status.GetUnarmedSince()
-		epoch.facts.AgentStartTime, epoch.facts.UnarmedUntil = status.GetAgentStartTime(), nil
+		epoch.facts.UnarmedUntil = nil
 	} else if !epoch.facts.GetConfirmed() && (epoch.facts.UnarmedUntil == nil || status.GetReplyTime() > epoch.facts.GetUnarmedUntil()) {
 		epoch.facts.UnarmedSince, epoch.facts.UnarmedUntil = status.GetUnarmedSince(), new(status.GetReplyTime())
 	}

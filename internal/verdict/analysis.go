@@ -12,7 +12,7 @@ import (
 )
 
 // FormatVersion identifies the rules of this package. Stored evidence carries it.
-const FormatVersion = 1
+const FormatVersion = 2
 
 // A sample supports no_loss only if its discovery packets number at most maxDiscoveryCount, or at most one in
 // maxDiscoveryRatio of all marked packets.

@@ -89,6 +89,8 @@ var scriptTests = []struct {
 		s.mark(s.a, s.b, s.c)
 		s.finish(s.a, s.b, s.c)
 	}},
+	{"an expired lease is no restart", "inconclusive records_incomplete b unproven=1", func(s *script) { rearmAfterLease(s, -second) }},
+	{"a restart before an expired lease", "inconclusive hop_restarted b unproven=1", func(s *script) { rearmAfterLease(s, 5*second) }},
 	{"a later sighting clears a hop that is unreachable", "no_loss delivered=1", func(s *script) {
 		s.a.arm(0, 0)
 		s.c.arm(0, 0)
@@ -272,6 +274,7 @@ var scriptTests = []struct {
 	{"a few unmarked packets do not show that a link is sound", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, 5*second, 20, 20) }},
 	{"packets that arrived before the sender counted", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, 3*second, 200, 200) }},
 	{"total loss on a link, but one unmarked packet arrives", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, 5*second, 20, 1) }},
+	{"one unmarked arrival voids a counter's proof", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, second/2, 20, 1) }},
 	{"unmarked packets may have been sent before the link failed", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, second/2, 200, 200) }},
 	{"total loss on a link, and the flow has ended", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, 5*second, 0, 0) }},
 	{"a later fragment is dropped", "dropped at_hop:c:unknown=1", func(s *script) {
@@ -320,6 +323,15 @@ func restartWhileArming(s *script, statusTime time.Duration) {
 	s.b.arm(1050*millisecond, 1060*millisecond)
 	s.mark(s.a)
 	s.mark(s.a, s.b, s.c)
+	s.finish(s.a, s.b, s.c)
+}
+
+// rearmAfterLease sends a packet to b, whose agent has run since startTime and discards the trace at 10 s.
+func rearmAfterLease(s *script, startTime time.Duration) {
+	s.armAll()
+	s.mark(s.a)
+	s.b.arm(10*second, 20*second)
+	s.reports[len(s.reports)-1].status.AgentStartTime = s.b.toHopTime(startTime)
 	s.finish(s.a, s.b, s.c)
 }
 

@@ -82,11 +82,10 @@ func (j *Judge) findLatestArrival(steps []*pb.Step, target *hop, hopIndex uint32
 // explainMissingMark returns why the first hop h has no leave for packets that it sent from since to until. It was
 // armed when it marked them, however the clocks compare.
 func (h *hop) explainMissingMark(since, until int64) Fate {
-	currentIndex := slices.IndexFunc(h.epochs, (*epoch).isCurrent)
-	if currentIndex < 0 {
+	current := h.findCurrentEpoch()
+	if current == nil {
 		return (&epoch{hop: h}).awaitWatermark(since, until)
 	}
-	current := h.epochs[currentIndex]
 	switch {
 	case current.GetConfirmed() && current.clock.Earliest(current.GetAgentStartTime()) > until:
 		return h.makeUnproven(pb.InconclusiveReason_hop_restarted)
@@ -213,14 +212,13 @@ func (j *Judge) findCoveringEpoch(target *hop, from, latestStart, until int64) (
 	if armed != nil {
 		return nil, armed.awaitWatermark(from, until)
 	}
-	currentIndex := slices.IndexFunc(target.epochs, (*epoch).isCurrent)
-	if currentIndex < 0 || !target.epochs[currentIndex].GetConfirmed() {
+	current := target.findCurrentEpoch()
+	if current == nil || !current.GetConfirmed() {
 		fate := target.makeUnproven(target.explainState())
 		fate.Pending = target.GetState() == pb.ArmState_arming || target.GetState() == pb.ArmState_unreachable
 		fate.Since, fate.Until = from, until
 		return nil, fate
 	}
-	current := target.epochs[currentIndex]
 	switch {
 	case target.hasRestarted() || j.startsAfterFirstMark(current):
 		return nil, target.makeUnproven(pb.InconclusiveReason_hop_restarted)
@@ -270,6 +268,10 @@ func (e *epoch) hasGap(concerns func(*pb.Gap) bool) bool {
 // awaitWatermark returns the fate of packets that need a later watermark of e.
 func (e *epoch) awaitWatermark(since, until int64) Fate {
 	if !e.isCurrent() && e.hop.GetCurrentEpoch() != 0 {
+		if !slices.Contains(e.hop.epochs, e) && e.hop.mayHaveExpired() {
+			// Only a grant names e, so no clock shows whether it ended in a restart.
+			return e.hop.makeExpired()
+		}
 		return e.hop.makeUnproven(pb.InconclusiveReason_hop_restarted)
 	}
 	fate := e.hop.makeUnproven(pb.InconclusiveReason_records_incomplete)
@@ -280,25 +282,3 @@ func (e *epoch) awaitWatermark(since, until int64) Fate {
 	return fate
 }
 
-func (h *hop) hasRestarted() bool {
-	return slices.ContainsFunc(h.epochs, func(candidate *epoch) bool { return !candidate.isCurrent() && h.GetCurrentEpoch() != 0 })
-}
-
-// explainState returns why a hop that is not confirmed armed gives no evidence.
-func (h *hop) explainState() pb.InconclusiveReason {
-	switch {
-	case h.GetState() == pb.ArmState_unreachable:
-		return pb.InconclusiveReason_hop_unreachable
-	case h.hasRestarted() && h.GetState() != pb.ArmState_refused:
-		return pb.InconclusiveReason_hop_restarted
-	}
-	return pb.InconclusiveReason_hop_not_armed
-}
-
-func (h *hop) makeUnproven(reason pb.InconclusiveReason) Fate {
-	doubt := Doubt{Reason: reason, SwitchID: h.GetSwitchId()}
-	if reason == pb.InconclusiveReason_hop_not_armed || reason == pb.InconclusiveReason_hop_unreachable {
-		doubt.Detail = h.GetError()
-	}
-	return Fate{Kind: pb.Fate_unproven, Doubt: doubt}
-}

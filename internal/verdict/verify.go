@@ -27,10 +27,15 @@ func Verify(claimed *pb.Verdict, evidence *pb.Evidence) error {
 	if proto.Equal(claimed, computed) {
 		return nil
 	}
+	difference := fmt.Sprintf("both give %s, but the counts, the path or other details differ", describeOutcome(computed))
 	if claimedText, computedText := describeOutcome(claimed), describeOutcome(computed); claimedText != computedText {
-		return fmt.Errorf("%w: the verdict says %s, the evidence gives %s", ErrUnsupported, claimedText, computedText)
+		difference = fmt.Sprintf("the verdict says %s, the evidence gives %s", claimedText, computedText)
 	}
-	return fmt.Errorf("%w: both give %s, but the counts, the path or other details differ", ErrUnsupported, describeOutcome(computed))
+	if version := evidence.GetFormatVersion(); version != FormatVersion {
+		return fmt.Errorf("%w by the rules of format_version %d: %s; it has format_version %d, so check it with the program that decided it",
+			ErrUnsupported, FormatVersion, difference, version)
+	}
+	return fmt.Errorf("%w: %s", ErrUnsupported, difference)
 }
 
 func describeOutcome(result *pb.Verdict) string {
@@ -48,8 +53,8 @@ func describeOutcome(result *pb.Verdict) string {
 
 func validateEvidence(evidence *pb.Evidence) error {
 	switch {
-	case evidence.GetFormatVersion() != FormatVersion:
-		return fmt.Errorf("format_version is %d, expected %d", evidence.GetFormatVersion(), FormatVersion)
+	case evidence.GetFormatVersion() < 1 || evidence.GetFormatVersion() > FormatVersion:
+		return fmt.Errorf("format_version is %d, expected 1 to %d", evidence.GetFormatVersion(), FormatVersion)
 	case evidence.GetTransitBound() <= 0:
 		return fmt.Errorf("transit_bound is %d, expected a positive duration", evidence.GetTransitBound())
 	case evidence.GetPacketCap() > uint32(mark.MaxPacketID)+1:

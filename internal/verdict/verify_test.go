@@ -2,6 +2,7 @@ package verdict_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -41,6 +42,20 @@ func TestVerifyRejectsWhatTheEvidenceDoesNotSupport(t *testing.T) {
 		if err := verdict.Verify(claimed, stored); !errors.Is(err, test.expectedError) {
 			t.Errorf("%s: error = %v, expected %v", name, err, test.expectedError)
 		}
+	}
+}
+
+func TestVerifyNamesTheVersionOfOlderEvidence(t *testing.T) {
+	s := newLinkLossScript()
+	stored := s.buildEvidence(t, s.reports)
+	claimed := verdict.Decide(stored)
+	stored.FormatVersion = 1
+	if err := verdict.Verify(claimed, stored); err != nil {
+		t.Fatal(err)
+	}
+	claimed.Directions[0].DeliveredCount++
+	if err := verdict.Verify(claimed, stored); !errors.Is(err, verdict.ErrUnsupported) || !strings.Contains(err.Error(), "it has format_version 1") {
+		t.Errorf("error = %v, expected ErrUnsupported with the evidence's version", err)
 	}
 }
 

@@ -552,7 +552,7 @@ type EpochEvidence struct {
 	CounterReadings []*CounterReading `protobuf:"bytes,10,rep,name=counter_readings,json=counterReadings,proto3" json:"counter_readings,omitempty"`
 	// The time of the earliest record or gap.
 	FirstRecordTime *int64 `protobuf:"varint,11,opt,name=first_record_time,json=firstRecordTime,proto3,oneof" json:"first_record_time,omitempty"`
-	// Set with confirmed.
+	// When the agent of this epoch started. In format_version 1 it is set only with confirmed.
 	AgentStartTime int64 `protobuf:"varint,12,opt,name=agent_start_time,json=agentStartTime,proto3" json:"agent_start_time,omitempty"`
 	// The epoch has ended, and this evidence was made from every record that it made.
 	IsComplete bool `protobuf:"varint,13,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
