@@ -11,7 +11,6 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/explain"
 	"github.com/curiocloud/hoptrace/internal/verdict"
-	"github.com/curiocloud/hoptrace/internal/verdict"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
