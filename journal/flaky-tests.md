@@ -28,7 +28,7 @@ ran in conditions worse than CI's, on 4 cores of a shared 32-core AMD EPYC VM.
 
 Two gates failed once each in the runs whose first traces met the kill, and were not analyzed, because those runs kept no history:
 300 unattached records of the killed switch, and 2 guest packets lost more than 2 s from a fault. The stalled `smoke.yaml` run that found
-no leader also ended `unreachable-hop` as `sample_incomplete`; its median wait was 19.5 s, and that trace's deadline is 20 s.
+no leader also ended `unreachable-hop` as `sample_incomplete`; its median wait was 19.5 s, and that trace's deadline is 20 s. starved-hosts.md continues from here.
 
 ## Not done
 

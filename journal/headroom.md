@@ -78,7 +78,7 @@ were the switches of all 20 misses that the report lists.
 
 The broken bound is not the whole cause. In each trace, 14 or 16 earlier packets had taken 1.3 to 2.7 s on that link, and their records were handed over with that watermark or before it, which should have
 withheld the blame. `findSlowLinks` ignored every arrival that had waited 20 ms or more in the receiver's socket, and on a starved machine probably all had. This is inferred, because the ledger
-does not keep that flag. Since 5e169e8 an arrival states a bound on its wait. A unit test covers that; the ramp was not run again.
+does not keep that flag. Since 5e169e8 an arrival states a bound on its wait. A unit test covers that; the ramp was not run again. starved-hosts.md reproduces this cause on one machine, and finds others.
 
 ## Collectors
 

@@ -9,8 +9,8 @@ import (
 )
 
 // lateArrivalMargin is how long beyond the transit bound a link gets to deliver a packet before it is named. A starved
-// machine delivered packets after up to 2.7 s. A larger margin would delay each total loss on a link at 10 marks a
-// second; see journal/starved-hosts.md.
+// machine delivered packets after up to 2.7 s. The margin delays a verdict whose first loss on a link is that recent;
+// see journal/starved-hosts.md.
 const lateArrivalMargin = 4 * time.Second
 
 // suspectLink is a link on which packets have vanished. They may only be late until its receiver has reported on dueTime.

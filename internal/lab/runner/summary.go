@@ -21,6 +21,8 @@ const (
 	minTimelineLength = 3
 	// maxLabDelay is the lag of the stand-in network above which it distorts the waits.
 	maxLabDelay = 500 * time.Millisecond
+	// maxSocketLossShare is the share of its datagrams that it may lose in full sockets without doing so.
+	maxSocketLossShare = 0.001
 )
 
 // WriteSummary writes the report, the slowest traces and the problems of r for a terminal.
@@ -64,7 +66,7 @@ func (r *Result) WriteSummary(writer io.Writer) error {
 			stats.SentDatagramCount, stats.ReceiveDropCount, stats.CPUTime.Seconds(), stats.MaxSendLag.Round(time.Millisecond))
 	}
 	hasPausedProcess := slices.ContainsFunc(r.History.NodeFaults, func(fault *history.NodeFault) bool { return fault.Effect == history.SwitchPause })
-	if stats.MaxSendLag > maxLabDelay && !hasPausedProcess {
+	if (stats.MaxSendLag > maxLabDelay || float64(stats.ReceiveDropCount) > maxSocketLossShare*float64(stats.SentDatagramCount)) && !hasPausedProcess {
 		text.WriteString("warning: the switch processes fell behind, so the waits above include the lab's own delays\n")
 	}
 	for _, problem := range r.Problems[:min(len(r.Problems), maxProblemCount)] {
