@@ -1,1 +1,104 @@
 # Attachment of late records
+
+## Problem
+
+Ten million simulated traces left records unattached 3 times, after about fifteen earlier fixes of that gate ([simulation.md](simulation.md)).
+Each fix was a special case: a 10 s stall rule, faster flushes, resends after so many fetches.
+
+Wrong guess: that the shrunk case (seed 50125462) was one more race of releases. Its only fault delays the requests to one switch by 5.3 s,
+permanently. The collector closed each connection after 5 s without an answer, so that switch could never answer. It is now
+`round-trip-exceeds-link-timeout`. The seeds of the other two failures had not been recorded.
+
+## Raising the rate
+
+`--attachment-faults` runs a schedule with one flow to find the time of its verdict, and then adds long faults around that time and the end of the attachment
+period. It failed 31 of 200,000 schedules from seed 1: once in 8,900 traces, about 380 times the default series' rate. The causes in the product:
+
+| cause | schedules in `testdata` |
+|---|---|
+| A record made after the verdict waited for a flush of 60 s or 500 ms, and the hop was cut off meanwhile. | record-awaits-flush-before-pause, record-awaits-flush-when-requests-fail, record-made-just-before-hold |
+| No hop was asked until every origin had closed. | fetch-waits-for-paused-origin |
+| A drained hop was not asked again, so a lost batch went unnoticed; resends backed off to 4 s. | batch-lost-after-verdict, random-batch-loss-until-period-ends, resend-needs-many-attempts |
+| After a partition, a backoff followed the dial's timeout, and the fetch waited for a status. | partition-ends-near-end-of-period, redial-backoff-near-end-of-period |
+
+One mechanism decided both when a hop may stop logging and when its records are fetched. The first depends on other hops; the second must not.
+
+## The invariant
+
+For each hop, whatever the other hops, the origins and the store do:
+
+1. Until the attachment period ends, its lease runs and every release is conditional. An agent with an unstored record declines, and sends it.
+2. Until it has confirmed its release, it is repeatedly sent that release or a poll. A poll is one message that subscribes with a flush interval of
+   10 ms and asks for every missing record again. It needs no earlier reply and no watermark.
+
+The stall rule, the fetch at the quiet time and both cases for decided traces in `checkMissingRecords` are gone. Three more changes make the rules hold:
+
+- The answer timeout of a link doubles from 5 s up to 20 s, and a request that a timeout lost is repeated at once.
+- Leases are extended by 30 s at a time while the verdict is overdue. A long outage of the store had let them expire (store-outage-outlasts-lease).
+- A failed connection voids a confirmed release, since a restart erases it. My first version lacked this: a driver finished the trace over
+  records that a second driver had made the restarted hop log (restart-erases-release).
+
+## Options
+
+| option | result |
+|---|---|
+| Poll every hop at the verdict | Not built: three more messages for each hop of a healthy trace. Instead, a verdict that waited for every packet releases each current hop at once. A duplicate that is still in flight then makes no record. |
+| Take "no unproven packet" as that condition | 0.97 more messages a trace than before with standing rules, and 10 more for a total loss on a link, whose first packets stay unverified. The condition is now the one that ends the trace. |
+| Always release each hop when it is drained | Not built. It would pass the gate by making no records of packets that a paused hop forwards later. |
+| A fixed poll interval of 1 s | Not built: 600 polls of each healthy hop behind one dead hop. The interval is an eighth of the time to the nearer end of the period, about 75 polls. The previous design sent a drained hop about 15. |
+| Poll when the verdict's write starts | Not built. It gains one store round trip. |
+
+## Results
+
+`--attachment-faults --seed 1000000 --schedule-count 300000` has 412,879 traces. The design used other seeds, except for restart-erases-release.
+
+| failed schedules | previous checker | revised checker (below) |
+|---|---|---|
+| before (b2916f0) | 32 | 18 |
+| after (0d0ff6d) | 9 | 0 |
+
+Two of the nine pass on b2916f0. For the right column, the failed seeds of the left were replayed.
+
+Each change was removed alone, and the first 20 shrunk failures from seed 1 replayed under the previous checker. With all changes, 2 fail.
+
+| removed | fail |
+|---|---|
+| the resend in each poll | 6, and 7 schedules in `testdata` |
+| the flush interval of 10 ms (500 ms instead) | 4 |
+| the immediate retry after a timeout | 4 |
+| the doubling of the answer timeout | 2, and round-trip-exceeds-link-timeout |
+| the records with a declined release | 2: it saves a round trip, and only a unit test needs it |
+| the flush after a resend without a watermark | 2: it saves a poll in a stalled datapath, and only a unit test needs it |
+
+The cost for each trace, in 250 full-size schedules (1,214 traces) without faults of tracers or nodes and without cancellations. The counts are deterministic.
+
+| | messages to agents | messages from agents | store writes | records received |
+|---|---|---|---|---|
+| standing rules, before | 35.21 | 50.00 | 6.70 | 1,551 |
+| standing rules, after | 35.03 | 49.87 | 6.70 | 1,558 |
+| per-trace rules, before | 45.03 | 69.64 | 6.71 | 1,550 |
+| per-trace rules, after | 43.63 | 68.25 | 6.71 | 1,557 |
+
+A healthy trace finishes 0.8 s sooner. A hop whose records are merely slow sends them once more for each poll.
+
+## The checker demanded the impossible
+
+No periodic retry could pass the nine remaining failures, or seed 80115751 of the default series.
+
+| the checker assumed | example seed | now |
+|---|---|---|
+| Held batches arrive although a permanent loss is active when the hold ends. | 1186186 | They are lost, and need a new request. |
+| A request is sent at the instant at which a fault ends. The next fault began 0.5 to 0.75 s later. | 1046899, 1047628, 80115751 | The retry may come 2.5 s after a loss, and 5 s after a partition or a pause. |
+| A verdict or a record takes no time to act on. A permanent fault began within 10 ms. | 1003867, 1084106 | It may take 50 ms. |
+| Every hop is known at the verdict. | 1094074, 1231961 | One outside the evidence is known when a neighbor hands over records. |
+
+The due time is unchanged, so a single fault that ends is judged as before. This is still a relaxation: it excuses 14 of the 32 failures of b2916f0, and the new
+product had passed 7 of those 14 under the previous checker, in the ones that I traced by the phase of a retry. A first version with 5 s after a loss also excused an opening of 3.4 s, and was tightened.
+The 11 schedules in `testdata` that fail on b2916f0 fail there under both checkers.
+
+## Limits
+
+A scratch generator with faults of collectors and of the store of up to 90 s shows two limits that remain, because rules must expire by themselves:
+
+- If no collector runs for the deadline plus the attachment period, the leases end and the records are lost. The verdict can then say `hop_restarted`.
+- The same holds for a hop that is cut off for that long while the store is down.
