@@ -70,5 +70,8 @@ Two changes followed, and were measured only together:
 
 Waiting costs nothing against the reference tracer, which also waits for every record. In 15,000 simulated schedules the first step left the conclusive share at 91.596%.
 
+**A regression, found in review.** The wait ignored the deadline, so a batch that was really lost from a backlog in the last 10 s cost the verdict. The wait now takes at most a quarter of the
+time until the verdict is due, by the deadline or after a cancellation. Otherwise such a loss still costs up to 10 s instead of 0.5 s. A TCP connection neither loses nor reorders batches.
+
 **Not built.** A resend of only the missing range needs a new field in the agent protocol, and still copies what is only late. A higher heap goal has no room: the collectors are at 1.7 GiB of 2.
 Grants that overtake verdicts in the store's queue would gain at most the 0.2 s of a commit.

@@ -3,6 +3,8 @@ package tracer
 import (
 	"slices"
 	"time"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // maxBacklogWait bounds the wait for the remaining batches of a backlog whose first batch has arrived.
@@ -34,5 +36,15 @@ func (t *Tracer) awaitsBacklog() bool {
 		}
 		_, isMissingRecords := h.epoch.FindFirstMissing()
 		return isMissingRecords || (h.oldestFetchTime != unset && h.oldestFetchTime < t.review.backlogStart)
-	}) && !t.hasReached(t.review.backlogEnd)
+	}) && !t.hasReached(t.limitBacklogWait(t.review.backlogStart, t.review.backlogEnd))
+}
+
+// limitBacklogWait returns the end of a wait from startTime to endTime that takes at most a quarter of the time until
+// the verdict is due. The rest is for a batch that was lost and must be sent again.
+func (t *Tracer) limitBacklogWait(startTime, endTime time.Duration) time.Duration {
+	dueTime := t.conclusion.dueTime
+	if c := &t.conclusion; c.stopTime != unset && c.stopCause != pb.EndCause_deadline_reached {
+		dueTime = min(dueTime, c.stopTime+t.chooseStopTimeout())
+	}
+	return min(endTime, startTime+(dueTime-startTime)/4)
 }

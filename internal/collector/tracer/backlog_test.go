@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -35,5 +37,27 @@ func TestReorderedBacklogIsSentOnceAndJudgedAsAWhole(t *testing.T) {
 	}
 	if actual, maxTime := describe(n.verdict), n.holdEnd+3600*time.Millisecond; actual != "no_loss" || n.verdictTime > maxTime {
 		t.Errorf("verdict = %q after %s, expected no_loss within %s", actual, n.verdictTime, maxTime)
+	}
+}
+
+func TestLostBatchOfABacklogIsResentBeforeTheVerdictIsDue(t *testing.T) {
+	for _, test := range []struct{ holdEnd, cancelTime time.Duration }{
+		{80 * time.Second, time.Hour}, {91 * time.Second, time.Hour}, {97 * time.Second, time.Hour}, {80 * time.Second, 81 * time.Second},
+	} {
+		n := newNetwork(t, true)
+		n.plan.PacketCap, n.plan.MarksPerSecond, n.plan.Deadline = 1100, 20, durationpb.New(100*time.Second)
+		n.holdEnd = test.holdEnd
+		n.AfterFunc(20*time.Second, func() { n.switches[5].denies = true })
+		n.AfterFunc(test.cancelTime, n.cancel)
+		hasDropped := false
+		n.dropsBatch = func(s *chainSwitch, batch *pb.RecordBatch) bool {
+			isDropped := !hasDropped && s.id == "s5" && len(batch.GetPacketIds()) > 0
+			hasDropped = hasDropped || isDropped
+			return isDropped
+		}
+		n.run()
+		if unprovenCount := n.verdict.GetDirections()[0].GetUnprovenCount(); unprovenCount > 0 || !hasDropped {
+			t.Errorf("%+v: %d packets are unproven after %s, expected 0", test, unprovenCount, n.verdictTime)
+		}
 	}
 }

@@ -49,6 +49,7 @@ type network struct {
 	backlogStart, backlogEnd time.Duration
 	// No batch is sent before holdEnd. reorderDelay is added to the delay of each batch without a watermark.
 	holdEnd, reorderDelay time.Duration
+	dropsBatch func(*chainSwitch, *pb.RecordBatch) bool
 	// recordLimit is the tracer's Config.RecordLimit, and refusesWrite selects the writes that the store refuses for good.
 	recordLimit         uint32
 	refusesWrite        func(*pb.TraceUpdate) bool
@@ -154,6 +155,9 @@ func (s *chainSwitch) deliverReports() {
 			n.advance()
 		}
 		for _, batch := range message.GetBatches() {
+			if n.dropsBatch != nil && n.dropsBatch(s, batch) {
+				continue
+			}
 			delay := s.recordDelay
 			if batch.GetWatermark() == nil {
 				delay += n.reorderDelay

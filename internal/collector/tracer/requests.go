@@ -150,7 +150,7 @@ func (t *Tracer) checkMissingRecords(h *hop) (sequence uint32, needsResend bool)
 		h.missingSince, h.missingSequence = t.now, sequence
 	}
 	// The batch may only be reordered.
-	resendTime := max(h.missingSince+retryDelay, h.reorderEnd)
+	resendTime := max(h.missingSince+retryDelay, t.limitBacklogWait(h.missingSince, h.reorderEnd))
 	t.fetchAt(h, resendTime, false)
 	return sequence, t.now >= resendTime
 }
