@@ -49,7 +49,7 @@ type network struct {
 	backlogStart, backlogEnd time.Duration
 	// No batch is sent before holdEnd. reorderDelay is added to the delay of each batch without a watermark.
 	holdEnd, reorderDelay time.Duration
-	dropsBatch func(*chainSwitch, *pb.RecordBatch) bool
+	dropsBatch            func(*chainSwitch, *pb.RecordBatch) bool
 	// recordLimit is the tracer's Config.RecordLimit, and refusesWrite selects the writes that the store refuses for good.
 	recordLimit         uint32
 	refusesWrite        func(*pb.TraceUpdate) bool
