@@ -51,9 +51,12 @@ type sighting struct {
 	// carried has the tag 0 unless the packet had a valid mark.
 	carried mark.Mark
 	// hasTrailer is set if the frame has bytes after the IP packet.
-	hasTrailer      bool
-	isForNATAddress bool
+	hasTrailer bool
+	// tuple has no network.
+	tuple flow.Tuple
 }
+
+func (s sighting) isForNATAddress() bool { return s.tuple.Destination == natAddress }
 
 // sightings are the packets that crossed one interface.
 type sightings struct{ received, sent map[packetKey]sighting }
@@ -122,7 +125,7 @@ func identifyPacket(network uint32, frame []byte) (key packetKey, seen sighting,
 		return packetKey{}, sighting{}, false // Translation rewrites the payload of an ICMP error.
 	}
 	key = packetKey{network, clientSide.Contains(parsed.Flow.Destination), parsed.Identification, parsed.Size(), parsed.Flow.Protocol, contentHash}
-	return key, sighting{hasTrailer: len(frame) > len(parsed.Bytes), isForNATAddress: parsed.Flow.Destination == natAddress}, true
+	return key, sighting{hasTrailer: len(frame) > len(parsed.Bytes), tuple: parsed.Flow}, true
 }
 
 func newSightings() sightings {

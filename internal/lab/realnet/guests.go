@@ -10,6 +10,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
@@ -37,6 +38,8 @@ type tenant struct {
 	client, server *guest
 	vxlanEndpoint  endpoint
 	flows          []*guestFlow
+	// stopTime is when the first of flows was stopped, or 0.
+	stopTime atomic.Int64
 }
 
 // guest is a VM. hop is nil for one behind a VXLAN endpoint.
@@ -211,6 +214,7 @@ func (n *Network) StopFlow(name string) {
 	for _, t := range n.tenants {
 		for _, f := range t.flows {
 			if f.name == name {
+				t.stopTime.CompareAndSwap(0, int64(n.getTime()))
 				f.process.Kill()
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/lab/eventlog"
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
@@ -157,7 +158,7 @@ func (b *truthBuilder) compareGuests(t *tenant, sender, receiver *guest) {
 		}
 	}
 	for key, seen := range sent {
-		if b.mayBeLost(t, key.isReply, seen.time) || b.hasLostSession(key, seen.time) {
+		if b.mayBeLost(t, key.isReply, seen.time) || b.hasLostSession(t, key, seen.time) {
 			continue
 		}
 		b.totals.DueCount++
@@ -168,13 +169,29 @@ func (b *truthBuilder) compareGuests(t *tenant, sender, receiver *guest) {
 	}
 }
 
-// hasLostSession reports whether the packet with key is a reply that a NAT passed on untranslated after its restart. Only a
-// packet of the client restores a session, and a connection may be idle for any time.
-func (b *truthBuilder) hasLostSession(key packetKey, sendTime ledger.Time) bool {
-	return key.isReply && b.hopPackets[b.hops[0]].received[key].isForNATAddress && slices.ContainsFunc(b.nodeFaults, func(fault *history.NodeFault) bool {
-		return fault.Effect == history.SwitchRestart && fault.Start < sendTime &&
-			slices.ContainsFunc(b.hops, func(h *hop) bool { return h.ID == fault.Node && h.Role == scenario.NAT })
+// hasLostSession reports whether the packet with key is a reply of t that a NAT passed on untranslated after its restart,
+// and the client has stopped or has sent nothing that restores the session.
+func (b *truthBuilder) hasLostSession(t *tenant, key packetKey, sendTime ledger.Time) bool {
+	reply := b.hopPackets[b.hops[0]].received[key]
+	natIndex := slices.IndexFunc(b.hops, func(h *hop) bool { return h.Role == scenario.NAT })
+	if !key.isReply || !reply.isForNATAddress() || natIndex < 0 {
+		return false
+	}
+	nat, stopTime := b.hops[natIndex], ledger.Time(t.stopTime.Load())
+	return slices.ContainsFunc(b.nodeFaults, func(fault *history.NodeFault) bool {
+		return fault.Effect == history.SwitchRestart && fault.Node == nat.ID && fault.Start < sendTime &&
+			((stopTime != 0 && stopTime < sendTime) || !b.hasSent(nat, key.network, reply.tuple.Reverse(), fault.End, sendTime.Add(-outageMargin)))
 	})
+}
+
+// hasSent reports whether h sent a packet of network with tuple between firstTime and lastTime.
+func (b *truthBuilder) hasSent(h *hop, network uint32, tuple flow.Tuple, firstTime, lastTime ledger.Time) bool {
+	for key, seen := range b.hopPackets[h].sent {
+		if key.network == network && seen.tuple == tuple && seen.time > firstTime && seen.time < lastTime {
+			return true
+		}
+	}
+	return false
 }
 
 // findLossSite returns where the captures last show the packet with key.
@@ -236,7 +253,7 @@ func (b *truthBuilder) followPacket(hops []*hop, key packetKey, first sighting) 
 			return
 		case !wasSent:
 			cause := findDropCause(t, h, key.isReply)
-			if isLast && arrival.isForNATAddress { // The NAT lost the reply's session in a restart.
+			if isLast && arrival.isForNATAddress() { // The NAT lost the reply's session in a restart.
 				cause = vswitch.Fault{Reason: pb.DropReason_no_route}
 			}
 			addEvent(arrival.time, pb.EventKind_error, ledger.Detail{Action: ledger.Dropped, Reason: cause.Reason, RuleID: cause.RuleID, RuleGroup: cause.RuleGroup})

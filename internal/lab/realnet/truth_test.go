@@ -55,23 +55,37 @@ func TestGuestComparisonFindsAlteredAndLostPackets(t *testing.T) {
 
 func TestUntranslatedReplyIsExcusedOnlyAfterARestartOfTheNAT(t *testing.T) {
 	const sendTime = ledger.Time(time.Minute)
+	type run struct {
+		fault          history.NodeFault
+		reply, request sighting
+		stopTime       ledger.Time
+	}
 	for name, test := range map[string]struct {
-		fault             history.NodeFault
-		isForNATAddress   bool
+		change            func(*run)
 		expectedLostCount int
 	}{
-		"lost session":           {history.NodeFault{Span: history.Span{Start: 1, End: 2}, Effect: history.SwitchRestart, Node: "nat"}, true, 0},
-		"translated":             {history.NodeFault{Span: history.Span{Start: 1, End: 2}, Effect: history.SwitchRestart, Node: "nat"}, false, 1},
-		"pause":                  {history.NodeFault{Span: history.Span{Start: 1, End: 2}, Effect: history.SwitchPause, Node: "nat"}, true, 1},
-		"restart of another hop": {history.NodeFault{Span: history.Span{Start: 1, End: 2}, Effect: history.SwitchRestart, Node: "first"}, true, 1},
-		"later restart":          {history.NodeFault{Span: history.Span{Start: 2 * sendTime}, Effect: history.SwitchRestart, Node: "nat"}, true, 1},
+		"lost session":                   {func(*run) {}, 0},
+		"translated":                     {func(r *run) { r.reply.tuple.Destination = clientSide.Addr() }, 1},
+		"pause":                          {func(r *run) { r.fault.Effect = history.SwitchPause }, 1},
+		"restart of another hop":         {func(r *run) { r.fault.Node = "first" }, 1},
+		"later restart":                  {func(r *run) { r.fault.Span = history.Span{Start: 2 * sendTime} }, 1},
+		"the client has sent since":      {func(r *run) { r.request.time = sendTime / 2 }, 1},
+		"the client has stopped since":   {func(r *run) { r.request.time, r.stopTime = sendTime/2, sendTime-1 }, 0},
+		"another connection has traffic": {func(r *run) { r.request.time, r.request.tuple.SourcePort = sendTime/2, 9 }, 0},
 	} {
+		tuple := flow.Tuple{Protocol: flow.TCP, Source: natAddress, SourcePort: 1, Destination: virtualAddress, DestinationPort: 2}
+		r := run{
+			fault:   history.NodeFault{Span: history.Span{Start: 2, End: 3}, Effect: history.SwitchRestart, Node: "nat"},
+			request: sighting{time: 1, tuple: tuple}, reply: sighting{tuple: tuple.Reverse()},
+		}
+		test.change(&r)
 		first, nat := &hop{RealHop: scenario.RealHop{ID: "first"}}, &hop{RealHop: scenario.RealHop{ID: "nat", Role: scenario.NAT}}
 		guests, key := &tenant{client: &guest{hop: first}, server: &guest{hop: nat}}, packetKey{isReply: true}
+		guests.stopTime.Store(int64(r.stopTime))
 		b := &truthBuilder{
-			Network: &Network{hops: []*hop{first, nat}, nodeFaults: []*history.NodeFault{&test.fault}}, ledger: &ledger.Ledger{}, stopTime: 3 * sendTime,
+			Network: &Network{hops: []*hop{first, nat}, nodeFaults: []*history.NodeFault{&r.fault}}, ledger: &ledger.Ledger{}, stopTime: 3 * sendTime,
 			guestFrames: map[*guest]sightings{guests.server: {sent: map[packetKey]sighting{key: {time: sendTime}}}},
-			hopPackets:  map[*hop]sightings{first: {received: map[packetKey]sighting{key: {isForNATAddress: test.isForNATAddress}}}},
+			hopPackets:  map[*hop]sightings{first: {received: map[packetKey]sighting{key: r.reply}}, nat: {sent: map[packetKey]sighting{{}: r.request}}},
 		}
 		if b.compareGuests(guests, guests.server, guests.client); b.totals.LostCount != test.expectedLostCount {
 			t.Errorf("%s: LostCount = %d, expected %d", name, b.totals.LostCount, test.expectedLostCount)
