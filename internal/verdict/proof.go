@@ -281,4 +281,3 @@ func (e *epoch) awaitWatermark(since, until int64) Fate {
 	fate.Pending, fate.Since, fate.Until = true, since, until
 	return fate
 }
-
