@@ -106,7 +106,7 @@ func (f *switchFleet) start(ctx context.Context, clock *ledger.Clock, options Op
 }
 
 // chooseQueueCounts returns the receive queues of each switch that at least minBusyFlowCount flows, and one in 50, cross.
-// The count follows its share of the flows: one thread forwards about 60,000 packets a second. See journal/hot-gateway.md.
+// The count follows its share of the flows: one thread forwards about 70,000 packets a second. See journal/hot-gateway.md.
 func chooseQueueCounts(plan *topology.Plan) map[string]int {
 	const minBusyFlowCount, maxQueueCount = 1000, 3
 	flowCounts, queueCounts := map[string]int{}, map[string]int{}
