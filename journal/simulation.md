@@ -161,6 +161,9 @@ Wrong guess: the last was taken for another late `firstMarkTime`. The conclusive
 
 A denser generator (1 or 2 flows, 2 to 8 tracer faults, up to 3 node faults) was tried to make such failures frequent. It did not: 1 of its first 100,000 schedules failed.
 
+Searches on the way to the next long run (1.7 and 2.1 million traces) found one more kind. In seed 81120450 (watermark-within-clock-uncertainty), delayed statuses left the sender's clock
+uncertain by 4 s, so the receiver's watermark seemed too early, and the reason was `records_incomplete`. It is `clock_uncertain` when the watermark may lie over 100 ms past the awaited time.
+
 ## Outages longer than a lease
 
 The generator stops a collector for at most 10 s. With 50 to 120 s, hops outlive their leases, and the new epoch was reported as `hop_restarted` for a switch that had never restarted.

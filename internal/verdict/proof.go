@@ -10,6 +10,9 @@ import (
 // discoveryTolerance is the clock uncertainty up to which a packet counts as marked before a hop was armed.
 const discoveryTolerance = int64(50 * time.Millisecond)
 
+// A watermark that may lie more than watermarkTolerance past the awaited time fails for the clocks, not for being late.
+const watermarkTolerance = int64(100 * time.Millisecond)
+
 // judgeHop judges packets whose last record is an error, or an arrive that nothing follows.
 // It names the hop only if the hop was confirmed armed, its predecessor logged the leave, and its watermark has passed.
 func (j *Judge) judgeHop(steps []*pb.Step, last *pb.Step) Fate {
@@ -41,14 +44,14 @@ func (j *Judge) judgeHop(steps []*pb.Step, last *pb.Step) Fate {
 // explainMissingLeave returns why the switch that arrive names has no leave for its packets.
 func (j *Judge) explainMissingLeave(steps []*pb.Step, arrive *pb.Step) Fate {
 	previous, current := j.findHop(j.getEvent(arrive).GetPeer()), j.getEpoch(arrive)
-	latest := current.clock.Latest(computeLastTime(arrive))
+	earliest, latest := current.clock.Earliest(computeLastTime(arrive)), current.clock.Latest(computeLastTime(arrive))
 	if j.getEvent(arrive).GetHopIndex() == 1 {
-		return previous.explainMissingMark(current.clock.Earliest(arrive.GetFirstTime()), latest)
+		return previous.checkWatermarkClocks(previous.explainMissingMark(current.clock.Earliest(arrive.GetFirstTime()), latest), earliest)
 	}
 	// The packets may have waited in the current switch long after previous had processed them.
 	until := min(latest, j.findLatestArrival(steps, previous, j.getEvent(arrive).GetHopIndex()-1))
 	if _, fate := j.findCoveringEpoch(previous, current.clock.Earliest(arrive.GetFirstTime()), latest, until); fate.Kind != pb.Fate_fate_unspecified {
-		return fate
+		return previous.checkWatermarkClocks(fate, earliest)
 	}
 	// Without a gap or a restart, the hop was armed after the packets had entered it.
 	switch {
@@ -125,7 +128,7 @@ func (j *Judge) judgeLink(steps []*pb.Step, leave *pb.Step) Fate {
 	covering, fate := j.findCoveringEpoch(receiver, from, sender.clock.Latest(computeLastTime(arrive)), until)
 	switch {
 	case covering == nil:
-		return fate
+		return receiver.checkWatermarkClocks(fate, sender.clock.Earliest(computeLastTime(leave))+transitTime)
 	case covering.hasGap(func(gap *pb.Gap) bool {
 		return covering.clock.Latest(gap.GetLastTime()) >= from &&
 			(gap.PrecedingWatermarkTime == nil || covering.clock.Earliest(gap.GetPrecedingWatermarkTime()) < until)
@@ -279,5 +282,15 @@ func (e *epoch) awaitWatermark(since, until int64) Fate {
 		fate = e.hop.makeUnproven(pb.InconclusiveReason_hop_unreachable)
 	}
 	fate.Pending, fate.Since, fate.Until = true, since, until
+	return fate
+}
+
+// checkWatermarkClocks returns fate with the reason clock_uncertain if it awaits a watermark of h for earliestUntil or
+// later, and h has sent one that better clocks might have shown to suffice.
+func (h *hop) checkWatermarkClocks(fate Fate, earliestUntil int64) Fate {
+	if current := h.findCurrentEpoch(); fate.Pending && fate.Doubt.Reason == pb.InconclusiveReason_records_incomplete &&
+		current != nil && current.GetWatermark() != nil && current.clock.Latest(current.GetWatermark().GetTime()) > earliestUntil+watermarkTolerance {
+		fate.Doubt.Reason = pb.InconclusiveReason_clock_uncertain
+	}
 	return fate
 }
