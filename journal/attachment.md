@@ -90,10 +90,12 @@ No periodic retry could pass the nine remaining failures, or seed 80115751 of th
 | Held batches arrive although a permanent loss is active when the hold ends. | 1186186 | They are lost, and need a new request. |
 | A request is sent at the instant at which a fault ends. The next fault began 0.5 to 0.75 s later. | 1046899, 1047628, 80115751 | The retry may come 2.5 s after a loss, and 5 s after a partition or a pause. |
 | A verdict or a record takes no time to act on. A permanent fault began within 10 ms. | 1003867, 1084106 | It may take 50 ms. |
-| Every hop is known at the verdict. | 1094074, 1231961 | One outside the evidence is known when a neighbor hands over records. |
+| Every hop is known at the verdict. | 1094074, 1231961 | One that the evidence does not name is known when a neighbor hands over records, and at most 5 s after one could have. |
 
 The due time is unchanged, so a single fault that ends is judged as before. This is still a relaxation: it excuses 14 of the 32 failures of b2916f0, and the new
 product had passed 7 of those 14 under the previous checker, in the ones that I traced by the phase of a retry. A first version with 5 s after a loss also excused an opening of 3.4 s, and was tightened.
+An independent review accepted the first three rows and rejected my first version of the last: it took only the time at which the product had fetched the neighbor, so a
+slower product was excused more.
 The 11 schedules in `testdata` that fail on b2916f0 fail there under both checkers.
 
 ## Limits

@@ -11,7 +11,6 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/lab/reference"
 	"github.com/curiocloud/hoptrace/mark"
-	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // attachmentMargin is how long before the end of the attachment period, a restart of its hop or a fault of a collector a
@@ -121,32 +120,6 @@ func (c *traceCheck) isDeliverable(hop *hopTruth, epoch *epochTruth, sequence in
 	}
 	recoveryTime := c.findRecoveryTime(hop, epoch, dueTime)
 	return recoveryTime < dueTime && c.isFetchable(hop, max(fetchTime, recoveryTime.Add(dialTimeout)), dueTime)
-}
-
-// findDiscoveryTime returns from when on, after the verdict, a collector knows of hop. One that has marked nothing and
-// is not in the evidence becomes known with the first records that a neighbor hands over after they exchanged a packet.
-func (c *traceCheck) findDiscoveryTime(hop *hopTruth) ledger.Time {
-	evidence := c.trace.Final.GetEvidence()
-	if hasMarks(hop.Hop) ||
-		slices.ContainsFunc(evidence.GetHops(), func(known *pb.HopEvidence) bool { return known.GetSwitchId() == hop.SwitchID }) ||
-		slices.ContainsFunc(evidence.GetEpochs(), func(known *pb.EpochEvidence) bool { return known.GetSwitchId() == hop.SwitchID }) {
-		return c.readableTime
-	}
-	discoveryTime := never
-	for _, neighbor := range c.hops {
-		index := slices.IndexFunc(neighbor.Events, func(entry ledger.Event) bool { return neighbor.Details[entry.DetailIndex].Peer == hop.SwitchID })
-		for _, epoch := range neighbor.epochs {
-			for _, handover := range epoch.Handovers {
-				if index >= 0 && handover.Time >= max(c.readableTime, neighbor.Events[index].Time) && handover.EndSequence > handover.FirstSequence {
-					discoveryTime = min(discoveryTime, handover.Time)
-				}
-			}
-		}
-	}
-	if discoveryTime == never {
-		return c.readableTime
-	}
-	return discoveryTime
 }
 
 // findRecoveryTime returns when the last restart of hop before dueTime ended, if the records of epoch outlived every

@@ -48,21 +48,26 @@ func TestRecordIsDeliverableOnlyIfARetryCanFetchIt(t *testing.T) {
 	})
 }
 
-func TestHopIsDueOnceANeighborHasNamedIt(t *testing.T) {
-	// The records of b are held from 20 s on, and a hands over records at namingSecond.
-	makeChange := func(namingSecond float64, isInEvidence bool) func(*fixture) {
+func TestHopIsDueOnceANeighborCanNameIt(t *testing.T) {
+	// The records of b are held from 20 s on. Those of its neighbors are held until holdSecond, and a hands some over at namingSecond.
+	makeChange := func(holdSecond, namingSecond float64, editEvidence func(*pb.Evidence)) func(*fixture) {
 		return func(f *fixture) {
-			omitRecords(makeFault(faults.HoldRecords, 20, 0))(f)
-			if evidence := f.trace.Final.GetEvidence(); !isInEvidence {
-				evidence.Epochs = slices.Delete(evidence.Epochs, 1, 2)
-			}
+			neighborHold := makeFault(faults.HoldRecords, 6, holdSecond)
+			neighborHold.Switches = []string{"a", "c"}
+			omitRecords(makeFault(faults.HoldRecords, 20, 0), neighborHold)(f)
+			evidence := f.trace.Final.GetEvidence()
+			evidence.Epochs, evidence.Events = slices.Delete(evidence.Epochs, 1, 2), nil
+			editEvidence(evidence)
 			f.getEpoch("a").Handovers = append(f.getEpoch("a").Handovers, ledger.Handover{Time: at(namingSecond), EndSequence: 2})
 		}
 	}
+	keep := func(*pb.Evidence) {}
 	runGateCases(t, UnattachedRecord, []gateCase{
-		{"named before the verdict", delivered, makeChange(8, false), notStored},
-		{"named before the hold", delivered, makeChange(19, false), notStored},
-		{"named during the hold", delivered, makeChange(21, false), ""},
-		{"in the evidence", delivered, makeChange(21, true), notStored},
+		{"named before the hold", delivered, makeChange(19, 19, keep), notStored},
+		{"named during the hold", delivered, makeChange(21, 21, keep), ""},
+		{"healthy neighbor is fetched late", delivered, makeChange(7, 21, keep), notStored},
+		{"recovered neighbor is fetched late", delivered, makeChange(14, 21, keep), notStored},
+		{"hop of the evidence", delivered, makeChange(21, 21, func(evidence *pb.Evidence) { evidence.Hops = []*pb.HopEvidence{{SwitchId: "b"}} }), notStored},
+		{"peer in the evidence", delivered, makeChange(21, 21, func(evidence *pb.Evidence) { evidence.Events = []*pb.Event{{Peer: "b"}} }), notStored},
 	})
 }
