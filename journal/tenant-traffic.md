@@ -143,3 +143,77 @@ The rate target is met by the forwarding thread in `armed`, and missed by the wh
 
 A profile of the switches in the reference load at `--scale 0.05` is flat: `sendto` 24%, the scheduler 10%, the agent's records 9%,
 `recvmmsg` 7%, the event log 6% and the tables 6%, with 43% in system calls. No change in Go would gain more than a few percent, so none was made.
+
+## Counting in the table's own slots
+
+The machine had a load average of 30 to 240 on hyperthreads that it shares, and no hardware counters. Rates vary by a point between
+runs, so each change is judged by its share of the samples (`perf record -e cpu-clock -g` over the rate benchmark, split by mode), by
+instructions (`valgrind --tool=cachegrind`, the difference of two iteration counts) or by allocations.
+
+### Roofline
+
+| an unmarked packet from a port | instructions | cold cache lines | time |
+|---|---|---|---|
+| of an untraced flow: read 13 bytes and the port, multiply, test one word | about 45 | none, if that word's array stays in L2 | 4 ns warm |
+| of a traced flow: also compare a key and add 1 to `matched_count` | about 60, one of them locked | 1: the count | about 170 ns cold |
+
+One cold line is 1.3% of the 13 µs that a packet takes here. The first profile had three dependent ones for a traced flow: the bucket
+(0.57% of the samples), the pointer (1.19%) and the state (1.31%). Even the 16 KiB of buckets did not stay in the cache, because each of
+their lines was used once in 256 packets.
+
+### Each change by itself
+
+| change | gain | cost |
+|---|---|---|
+| The state lies in the slot that the key selects, behind a Bloom filter of 4 KiB. One compare-and-swap validates the slot's generation, counts the packet and decrements the skip count. An IPv4 key takes two multiplications, not three. | The hook's share fell from 3.6% to 2.0-2.5% in `traced` and from 0.71% to 0.41-0.48% in `armed` (0.66% in one run at 63,000 packets/s). Instructions for both hooks and the loop, which take 55 without rules: 211 to 170 untraced, 270 to 229 traced. | 580 KiB for 5,000 samplers, from 400. The filter passes 5.6% of other flows, which then read a cold slot. |
+| `TCP_NOTSENT_LOWAT` of 64 KiB. The kernel had accepted megabytes for a collector that read nothing, so the agent kept encoding batches. | The sender's share in `traced` fell from 1.4% to 0.14-0.29%. | It gains nothing while a collector reads. Its effect on the drain of a backlog was not measured. |
+| A sampler keeps its timer unless it needs an earlier one, and a rule's closures do not copy it. | `BenchmarkRuleChange`: 72 to 62 allocations, 5,641 to 4,652 bytes. The receiver's share fell from 1.1% to 0.96%. | |
+| A flush group is a slice, not a list. | One allocation less on the forwarding thread for each trace and flush. The share of `scheduleFlush` fell from 0.15% to 0.09%. | |
+
+### What failed
+
+- State in the slots, but still behind buckets of tags ([patch](experiments/tagged-slots.patch), against the parent of the commit that
+  added `agent/flowslot.go`). It keeps two dependent loads. It was measured only with a warm cache: 59.5 ns against 59.0 in `Hooks/marking/port`.
+- One multiplication for the key. With consecutive port IDs the filter passed 12% of other flows; with two it passes 5.6%.
+- A separate path for a packet whose first slot decides ([patch](experiments/first-slot-fast-path.patch)): 7 to 12 instructions less, but
+  `Hooks/marking/port` went from 57 to 68 ns, because the flows that probe a second slot hash twice.
+- Copying the deferred calls to the stack in `Agent.unlock` saved 7 allocations for each rule change. Its frame grew by 128 bytes, so each
+  goroutine that confirms a rule outgrew its first stack: `copystack` rose from 0.045% to 0.13-0.18%. The warm benchmark had shown only the gain.
+- A coalescing interval of 100 ms: the two connections' share fell only from 1.36% to 1.28%.
+- A wrong guess: the benchmark's pauses refill the wake-up limiter, so that most messages are served singly. Hysteresis
+  ([patch](experiments/coalescing-hysteresis.patch)) only took the reads of 2 s from 220-241 to 212-221, and the writes of the busiest process from 101 to 85.
+- Not built: queueing the keys of traced packets and counting them in batches, which would overlap the misses. The queue would be one
+  contended line on a switch with several forwarding threads, and eligibility would need a timer wheel.
+
+### Results with counts in the slots
+
+Three runs each, in alternation, on two cores; 94,000 to 102,000 packets/s without traces. No packet was lost or altered.
+
+| change of the rate, % | `armed` | `ungranted` | `traced` | `off2` |
+|---|---|---|---|---|
+| before | -3.1, -2.0, -2.5 | -2.3, -2.4, -2.7 | -8.9, -7.4, -8.7 | 0.0, -0.2, -0.3 |
+| after | -2.1, -2.1, -2.6 | -2.2, -3.1, -2.3 | -6.0, -5.9, -5.7 | 0.3, -0.1, -0.5 |
+| the forwarding thread alone, before | -1.7, -0.4, -1.2 | -0.9, -1.0, -1.3 | -6.6, -5.2, -6.6 | |
+| the forwarding thread alone, after | -0.5, -0.4, -1.1 | -0.9, -1.5, -0.9 | -4.7, -4.7, -4.5 | |
+
+| ns for both hooks and the loop, 100 runs of 10 ms: first decile (median) | before | after |
+|---|---|---|
+| no rules | 3.6 (6.4) | 3.5 (5.9) |
+| from a port, one flow without a trace | 11.0 (20.8) | 8.8 (16.2) |
+| from a port, 10,000 flows without a trace | 15.8 (26.8) | 14.1 (20.8) |
+| from a port, one traced flow | 19.3 (30.1) | 18.1 (25.4) |
+| from a port, 10,000 flows, the busiest 5,000 traced, with their marks | 30.4 (53.7) | 32.6 (49.0) |
+
+The gain in `armed` and `ungranted` is below the noise of the rate, and both still miss 2%. The last row of the hooks did not improve: a
+third of its samples are the slot's load and the locked instruction. The delays could not be measured, because five processes saturate two cores.
+
+| share of the samples above `off`, % | `armed` | `traced` |
+|---|---|---|
+| the hook for unmarked packets | 0.41 | 2.35 |
+| marked packets: the agent's records | | 0.59 |
+| marked packets: the lab's own ledger | | 0.55 |
+| reading and applying 340 messages a second, of which about half is TCP, TLS and protobuf | 1.01 | 1.03 |
+| replies, of which half is the kernel's loopback | 0.40 | 0.14 |
+| garbage collection, scheduler and timers | 0.30 | 0.36 |
+
+No function of the rule changes has more than 0.13%. In `traced` the one cold line and the rule changes alone exceed 2%.
