@@ -57,7 +57,8 @@ The stall rule, the fetch at the quiet time and both cases for decided traces in
 | before (b2916f0) | 32 | 18 |
 | after (0d0ff6d) | 9 | 0 |
 
-Two of the nine pass on b2916f0. For the right column, the failed seeds of the left were replayed.
+Two of the nine pass on b2916f0. For the right column, the failed seeds of the left were replayed. The revision was designed on those seeds, so new ones followed:
+372,438 schedules from seed 5,000,000 on 9df542c had no unattached record and one untrue `records_incomplete` (seed 5112474), and 270,000 from seed 6,000,000 on e930086 had no failure.
 
 Each change was removed alone, and the first 20 shrunk failures from seed 1 replayed under the previous checker. With all changes, 2 fail.
 
