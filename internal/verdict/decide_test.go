@@ -268,7 +268,14 @@ var scriptTests = []struct {
 		countOnLink(s, second/2, 20, 0).ReadTime = s.b.toHopTime(2050 * millisecond)
 	}},
 	{"a counter proves nothing about another tuple", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, second/2, 20, 0).CounterId += 4 }},
-	{"a counter of replies proves nothing about requests", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, 5*second, 200, 200).CounterId++ }},
+	{"a counter of replies proves nothing about requests", "inconclusive mark_unverified b unproven=2", func(s *script) {
+		countOnLink(s, 5*second, 200, 200)
+		for _, sent := range s.reports {
+			for _, reading := range sent.batch.GetWatermark().GetCounters() {
+				reading.CounterId++
+			}
+		}
+	}},
 	{"total loss on a link, but unmarked packets arrive", "inconclusive mark_lost b unproven=2", func(s *script) { countOnLink(s, 5*second, 200, 200) }},
 	{"a lossy link may take a few marked packets by chance", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, 5*second, 200, 140) }},
 	{"a few unmarked packets do not show that a link is sound", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, 5*second, 20, 20) }},
