@@ -51,8 +51,7 @@ def format_figures(history):
     yield "verdicts: " + ", ".join(f"{count} {name}" for name, count in outcomes.most_common())
     yield "time to verdict: " + format_quantiles(checks_time.list_verdict_delays(history), "s")
     for entry in history.entries["final_status"]:
-        switches = entry["status"]["switches"]
-        yield f"switch sockets: {switches['receive_drop_count']} datagrams discarded, longest wait {switches['max_receive_delay'] / 1e9:.2f} s"
+        yield f"switch sockets: {entry['status']['switches']['receive_drop_count']} datagrams discarded"
     if packets := list(checks_verdict.list_judged_unmarked_packets(history)):
         start_time = min(history.acknowledgement_times.values())
         yield "unmarked delay before any trace: " + format_quantiles([1000 * delay for _, time, _, delay in packets if time < start_time], "ms")
