@@ -75,3 +75,53 @@ time until the verdict is due, by the deadline or after a cancellation. Otherwis
 
 **Not built.** A resend of only the missing range needs a new field in the agent protocol, and still copies what is only late. A higher heap goal has no room: the collectors are at 1.7 GiB of 2.
 Grants that overtake verdicts in the store's queue would gain at most the 0.2 s of a commit.
+
+## Results
+
+A third of the size, with the collector on two cores and everything else on eight. Seeds 1 to 3, interleaved, with one lab for both. Every gate was zero.
+
+| collector and controllers | affected p99, s | others, s | collector, MiB | million records in the run | lag of the switches, s |
+|---|---|---|---|---|---|
+| 2ddf594 | 8.4, 7.3, 6.8 | 2.30, 2.45, 1.70 | 563, 570, 566 | 24.7, 25.0, 25.0 | 2.4, 1.3, 1.0 |
+| 6b425fe | 1.6, 2.4, 1.9 | 0.42, 0.46, 0.63 | 544, 575, 547 | 17.5, 17.2, 17.4 | 0.9, 2.0, 1.3 |
+
+Full size on an otherwise idle VM of 32 cores. Each pair has the lab of a08249e, and the pairs ran in this order. *Withheld* is the time for which the VM's processors waited for the host's, summed.
+No verdict was wrong or missed. The agents' buffers took 384 to 414 MiB.
+
+| seed | commit | withheld, s | lag of the switches, s | affected p99, s | others, s | collectors, MiB | million records | acknowledgement p99, ms |
+|---|---|---|---|---|---|---|---|---|
+| 11 | 2ddf594 | 202 | 10.7 | 11.0 | 4.62 | 1,767 | 71.6 | 125 |
+| 11 | a08249e | 14 | 5.4 | 4.8 | 0.82 | 1,850 | 51.9 | 139 |
+| 12 | 2ddf594 | 308 | 20.0 | 18.9 | 12.3 | 1,908 | 70.9 | 656 |
+| 12 | a08249e | 48 | 3.9 | 4.0 | 0.78 | 1,729 | 52.0 | 110 |
+| 13 | 2ddf594 | 5 | 2.9 | 5.04 | 1.47 | 1,821 | 71.9 | 81 |
+| 13 | a08249e | 340 | 9.3 | **10.1** | **3.65** | 1,757 | 52.0 | 184 |
+| 1 | ec49e2c, earlier | 7 | 2.3 | 3.7 | 0.66 | 1,816 | 52.1 | 93 |
+| 1 | the same, each collector on two cores of its own | 2 | 2.0 | 2.5 | 0.40 | 1,754 | 52.9 | 68 |
+
+The run of 2ddf594 with seed 12 failed a gate: 236 late records were not attached. The host's load decides more than the commit here, and no pair had the same for both, so the scaled runs are the
+cleaner comparison. The stand-in switches need 17 to 19 cores before the release and 25 at it. In the run that missed, the last record of the traces that were marking left its switch 10.2 s after the
+reference's verdict at p99, of an excess of 10.8 s. The new code has not run on separate machines, nor with all 220 s of arrivals.
+
+A few traces of each run still have an excess of 37 to 42 s. Their marking ends as the hold begins, so they wait for all of it and the reference does not.
+
+## Cost elsewhere
+
+The three commits up to the decoder against their parent, or 6b425fe against that parent where marked with *.
+
+| scenario | before | after |
+|---|---|---|
+| `peak` at 0.15 with one collector, side by side, seeds 1, 2 and 3*: excess p99, s | 0.48, 0.28, 0.25 | 0.55, 0.29, 0.27 |
+| the same: cores of the collector | 0.26, 0.25, 0.26 | 0.27, 0.26, 0.25 |
+| the same: acknowledgement p99, ms; both clusters stalled in the first run | 744, 21, 19 | 717, 20, 21 |
+| `late-records`*, seed 5: wait p99 and excess p99, s | 34.6, 6.3 | **37.1, 8.2** |
+| `headroom-backlog`* with 440 traces at 60 marks a second, one run: excess p99, s; million records; MiB | 2.6; 35.7; 494 | 1.7; 21.0; 459 |
+
+`late-records` is slower, probably because its slow replies make a trace wait for its other slow hops too. Both runs were 100% conclusive.
+
+## The controllers' memory
+
+It rose from 1.9 to 2.6 GiB at `peak` with `GOGC` 200, for which [controller-cpu.md](controller-cpu.md) measured 1.5 against 2.4 GiB. At the release of a full-size backlog one controller had a live
+heap of 154 MB. About half of it is probably etcd's last 5,000 log entries, which etcd keeps for slow followers and which include the inventory import: on the leader of a smaller run those were 49%.
+That explains about 460 MB of a peak near 900 MiB each; the rest, and the time of the peak, were not examined. The setting stays, because the controllers have a target for CPU time and none for memory.
+Under a backlog the changes above took the controllers from 3.0 to 3.4 GiB down to 2.5 GiB.
