@@ -2,7 +2,6 @@ package agent
 
 import (
 	"sync/atomic"
-	"time"
 
 	"github.com/curiocloud/hoptrace/flow"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -16,12 +15,10 @@ const (
 
 // counter counts the packets of some flows on one tunnel, as pb.Counter specifies.
 type counter struct {
-	packetCount atomic.Uint64
-	id          uint32
-	peer        string
-	sent        bool
-	// startTime is set before the hooks can find the counter.
-	startTime    time.Duration
+	packetCount  atomic.Uint64
+	id           uint32
+	peer         string
+	sent         bool
 	entries      []flowEntry
 	installation installation
 }
@@ -34,7 +31,6 @@ func (a *Agent) applyCounter(t *trace, request *pb.Counter) {
 	}
 	a.installRule(&c.installation, func() {
 		if c.installation.state == ruleLive {
-			c.startTime = a.now()
 			for index := range c.entries {
 				a.counterTable.add(&c.entries[index])
 			}
@@ -78,18 +74,17 @@ func (a *Agent) removeCounter(c *counter) {
 	a.uninstallRule(&c.installation)
 }
 
-func (a *Agent) countPacket(peer string, sent bool, packet *Packet) {
+func (a *Agent) countPacket(peer string, sent bool, tuple *flow.Tuple) {
 	if view := a.counterTable.view.Load(); view != nil {
-		a.countMatches(view, peer, sent, packet)
+		countMatches(view, peer, sent, tuple)
 	}
 }
 
-// countMatches leaves out a packet that had reached the switch before the counter existed, and has waited since.
-func (a *Agent) countMatches(view *flowView, peer string, sent bool, packet *Packet) {
-	tuple := &packet.Flow
+// countMatches counts every match, however long it has waited: a count of 0 proves a loss, and Packet.ReceiveDelay may
+// come from a wall clock.
+func countMatches(view *flowView, peer string, sent bool, tuple *flow.Tuple) {
 	for entry := range view.findEntries(0, tuple) {
-		if entry.network == tuple.Network && entry.counter.sent == sent && entry.counter.peer == peer &&
-			(sent || packet.ReceiveDelay < receiveDelayThreshold || a.now()-packet.ReceiveDelay+receiveDelayThreshold >= entry.counter.startTime) {
+		if entry.network == tuple.Network && entry.counter.sent == sent && entry.counter.peer == peer {
 			entry.counter.packetCount.Add(1)
 		}
 	}

@@ -70,7 +70,7 @@ func (a *Agent) ArriveFromTunnel(peer string, link pb.Link, encodedMark []byte, 
 	if encodedMark != nil {
 		return a.logTunnelArrival(peer, link, encodedMark, packet)
 	}
-	a.countPacket(peer, false, packet)
+	a.countPacket(peer, false, &packet.Flow)
 	return Visit{}
 }
 
@@ -78,7 +78,7 @@ func (a *Agent) logTunnelArrival(peer string, link pb.Link, encodedMark []byte, 
 	parsed, err := mark.Parse(encodedMark)
 	if err != nil || parsed.Tag == 0 {
 		a.noteCorruptMark(&packet.Flow)
-		a.countPacket(peer, false, packet)
+		a.countPacket(peer, false, &packet.Flow)
 		return Visit{}
 	}
 	arrival := event{kind: pb.EventKind_arrive, link: link, peer: peer}
@@ -111,7 +111,7 @@ func (a *Agent) LeaveToTunnel(visit Visit, peer string, link pb.Link, sentMark [
 }
 
 func (a *Agent) logTunnelDeparture(visit Visit, peer string, link pb.Link, sentMark []byte, packet *Packet) {
-	a.countPacket(peer, true, packet)
+	a.countPacket(peer, true, &packet.Flow)
 	if visit.trace != nil {
 		parsed, err := mark.Parse(sentMark)
 		markMissing := err != nil || parsed != visit.computeNextMark()

@@ -88,6 +88,8 @@ func (s *summarizer) addEpochs() {
 	var reported map[uint32]bool
 	s.evidence.Epochs = make([]*pb.EpochEvidence, len(s.log.epochs))
 	for index, epoch := range s.log.epochs {
+		firstMissing, _ := epoch.FindFirstMissing()
+		epoch.facts.MissesFirstRecord = epoch.facts.FirstRecordTime != nil && firstMissing == 0
 		s.evidence.Epochs[index] = epoch.facts
 		for _, span := range epoch.Watermark().GetCorruptMarks() {
 			if reported == nil {

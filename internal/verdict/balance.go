@@ -41,11 +41,13 @@ func (j *Judge) compareCounters(link silentLink) (isStripping, noneArrived bool)
 			}
 			compared, found := intervals[reading.GetCounterId()]
 			if !found {
-				compared = interval{startTime: reading.GetArmedSince(), lastReadTime: reading.GetArmedSince()}
+				compared.startTime = reading.GetArmedSince()
 			}
-			// Packets that may have been sent before the link failed, or before the sender counted, are left out.
+			// Packets that may have been sent before the link failed, or before the sender counted, are left out. So are
+			// those of the first reading, which may have waited in the receiver for any time.
 			sent := link.listSendCounts(reading.GetCounterId())
-			if clock.Earliest(compared.lastReadTime) < max(link.firstLeaveTime+transitBound, sent.getStartTime()) && reading.GetPacketCount() > compared.startCount {
+			isEarly := !found || clock.Earliest(compared.lastReadTime) < max(link.firstLeaveTime+transitBound, sent.getStartTime())
+			if isEarly && reading.GetPacketCount() > compared.startCount {
 				compared.startTime, compared.startCount = reading.GetReadTime(), reading.GetPacketCount()
 			}
 			compared.lastReadTime = reading.GetReadTime()

@@ -29,6 +29,7 @@ func countOnLink(s *script, armTime time.Duration, sentCount, receivedCount uint
 		{Peer: "b", CounterId: counterID, Sent: true, ArmedSince: s.a.toHopTime(4 * second), ReadTime: s.a.toHopTime(11 * second), PacketCount: sentCount},
 	}
 	received = &pb.CounterReading{Peer: "a", CounterId: counterID, ArmedSince: s.b.toHopTime(armTime), ReadTime: s.b.toHopTime(10 * second), PacketCount: receivedCount}
+	s.b.issueWatermark(armTime).Counters = []*pb.CounterReading{{Peer: "a", CounterId: counterID, ArmedSince: received.GetArmedSince(), ReadTime: received.GetArmedSince()}}
 	s.b.issueWatermark(10 * second).Counters = []*pb.CounterReading{received}
 	return received
 }
@@ -88,6 +89,12 @@ var scriptTests = []struct {
 		s.mark(s.a)
 		s.mark(s.a, s.b, s.c)
 		s.finish(s.a, s.b, s.c)
+	}},
+	{"a restart may have lost the matched count", "inconclusive sample_incomplete a", func(s *script) {
+		s.armAll()
+		s.grantedCount = 0
+		s.a.arm(2*second, 3*second)
+		s.a.issueWatermark(30 * second)
 	}},
 	{"an expired lease is no restart", "inconclusive records_incomplete b unproven=1", func(s *script) { rearmAfterLease(s, -second) }},
 	{"a restart before an expired lease", "inconclusive hop_restarted b unproven=1", func(s *script) { rearmAfterLease(s, 5*second) }},

@@ -57,7 +57,7 @@ type Judge struct {
 	// firstMarkTime is a lower bound on the time of the trace's first mark, on the collector's clock, and
 	// latestFirstMarkTime an upper bound.
 	firstMarkTime, latestFirstMarkTime int64
-	// missesFirstMark is set if the first grant's epoch has no record or no clock, so that an unknown mark may precede firstMarkTime.
+	// missesFirstMark is set if an unknown mark may precede firstMarkTime.
 	missesFirstMark bool
 }
 
@@ -93,15 +93,26 @@ func NewJudge(evidence *pb.Evidence) *Judge {
 			j.latestFirstMarkTime = min(j.latestFirstMarkTime, current.clock.Latest(epochEvidence.GetFirstRecordTime()))
 		}
 	}
-	for _, grant := range evidence.GetGrants() {
-		// A complete epoch without a record marked nothing.
-		if first := j.findEpoch(evidence.Origins[grant.GetOriginIndex()].GetSwitchId(), grant.GetEpoch()); !first.GetIsComplete() || first.FirstRecordTime != nil {
-			mayHaveMarked := !first.isCurrent() || FindSampler(first.hop.GetSamplers(), int(grant.GetOriginIndex())).GetMarkedCount() > 0
-			j.missesFirstMark = (first.FirstRecordTime == nil || !first.clock.IsKnown()) && mayHaveMarked
-			break
-		}
+	for index, origin := range evidence.GetOrigins() {
+		j.missesFirstMark = j.missesFirstMark || (origin.GetDirection() == pb.Direction_forward && j.lacksFirstMarkTime(index))
 	}
 	return j
+}
+
+// lacksFirstMarkTime reports whether the origin with originIndex may have marked, and the first epoch in which it did
+// has no first record or no clock.
+func (j *Judge) lacksFirstMarkTime(originIndex int) bool {
+	for _, grant := range j.evidence.GetGrants() {
+		if int(grant.GetOriginIndex()) != originIndex {
+			continue
+		}
+		// A complete epoch without a record marked nothing.
+		if first := j.findEpoch(j.evidence.Origins[originIndex].GetSwitchId(), grant.GetEpoch()); !first.GetIsComplete() || first.FirstRecordTime != nil {
+			mayHaveMarked := !first.isCurrent() || FindSampler(first.hop.GetSamplers(), originIndex).GetMarkedCount() > 0
+			return first.GetMissesFirstRecord() || ((first.FirstRecordTime == nil || !first.clock.IsKnown()) && mayHaveMarked)
+		}
+	}
+	return false
 }
 
 // findHop returns the hop with switchID. A switch that the collector has not heard from counts as arming.

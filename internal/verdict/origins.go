@@ -57,7 +57,7 @@ func (j *Judge) summarizeOrigins(direction pb.Direction) originSummary {
 			// After a migration, the NIC's new switch may complete the window of a flow that has ended.
 			summary.complete = summary.complete || (portMissing.Reason != 0 && state == pb.SamplerState_sampler_window_ended)
 			doubt.Reason = pb.InconclusiveReason_no_traffic
-			if !j.hasFinalMatchedCount(direction, target, state) {
+			if !j.hasFinalMatchedCount(target, state) {
 				doubt.Reason = pb.InconclusiveReason_sample_incomplete
 			}
 			summary.idle = doubt
@@ -89,12 +89,12 @@ func (j *Judge) summarizeOrigins(direction pb.Direction) originSummary {
 }
 
 // hasFinalMatchedCount reports whether the matched count of a sampler at target in state covers all the time that it watched.
-func (j *Judge) hasFinalMatchedCount(direction pb.Direction, target *hop, state pb.SamplerState) bool {
+func (j *Judge) hasFinalMatchedCount(target *hop, state pb.SamplerState) bool {
 	if !IsClosed(state) && j.evidence.GetEndCause() != pb.EndCause_end_cause_unspecified {
 		return false
 	}
-	// A restart loses the matched count, and a reply sampler does not repeat its window.
-	return direction == pb.Direction_forward || (!target.hasRestarted() && !slices.ContainsFunc(target.epochs, j.startsAfterFirstMark))
+	// A restart loses the matched count, and the next sampler does not repeat the window.
+	return !target.hasRestarted() && !slices.ContainsFunc(target.epochs, j.startsAfterFirstMark)
 }
 
 // countGrantedIDs returns the IDs granted to an origin. If an epoch of its grants has ended completely, it also returns

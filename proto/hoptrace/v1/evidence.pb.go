@@ -557,9 +557,11 @@ type EpochEvidence struct {
 	// The epoch has ended, and this evidence was made from every record that it made.
 	IsComplete bool `protobuf:"varint,13,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// Set without confirmed: the hop was not armed at any time from unarmed_since to this one.
-	UnarmedUntil  *int64 `protobuf:"varint,14,opt,name=unarmed_until,json=unarmedUntil,proto3,oneof" json:"unarmed_until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnarmedUntil *int64 `protobuf:"varint,14,opt,name=unarmed_until,json=unarmedUntil,proto3,oneof" json:"unarmed_until,omitempty"`
+	// Records are held, but neither the first nor its gap, so first_record_time may be too late.
+	MissesFirstRecord bool `protobuf:"varint,15,opt,name=misses_first_record,json=missesFirstRecord,proto3" json:"misses_first_record,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *EpochEvidence) Reset() {
@@ -688,6 +690,13 @@ func (x *EpochEvidence) GetUnarmedUntil() int64 {
 		return *x.UnarmedUntil
 	}
 	return 0
+}
+
+func (x *EpochEvidence) GetMissesFirstRecord() bool {
+	if x != nil {
+		return x.MissesFirstRecord
+	}
+	return false
 }
 
 // ClockSample relates a hop's clock to the collector's: request_time precedes receive_time, and reply_time
@@ -1059,7 +1068,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\rcurrent_epoch\x18\x04 \x01(\x06R\fcurrentEpoch\x121\n" +
 	"\x14unreachable_duration\x18\x05 \x01(\x03R\x13unreachableDuration\x12#\n" +
 	"\rcounter_error\x18\x06 \x01(\tR\fcounterError\x126\n" +
-	"\bsamplers\x18\a \x03(\v2\x1a.hoptrace.v1.SamplerStatusR\bsamplers\"\x89\x05\n" +
+	"\bsamplers\x18\a \x03(\v2\x1a.hoptrace.v1.SamplerStatusR\bsamplers\"\xb9\x05\n" +
 	"\rEpochEvidence\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x1c\n" +
@@ -1077,7 +1086,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x10agent_start_time\x18\f \x01(\x03R\x0eagentStartTime\x12\x1f\n" +
 	"\vis_complete\x18\r \x01(\bR\n" +
 	"isComplete\x12(\n" +
-	"\runarmed_until\x18\x0e \x01(\x03H\x01R\funarmedUntil\x88\x01\x01B\x14\n" +
+	"\runarmed_until\x18\x0e \x01(\x03H\x01R\funarmedUntil\x88\x01\x01\x12.\n" +
+	"\x13misses_first_record\x18\x0f \x01(\bR\x11missesFirstRecordB\x14\n" +
 	"\x12_first_record_timeB\x10\n" +
 	"\x0e_unarmed_until\"\x97\x01\n" +
 	"\vClockSample\x12!\n" +
