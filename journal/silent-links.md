@@ -50,6 +50,14 @@ sent). On a sound link that takes 7 unmarked packets for 8 marked ones, and 140 
 
 The cost is that a very small sample on a link that does strip marks waits for the whole check, and gets the vaguer reason.
 
+## A fix that named a healthy link
+
+8721e45 made a counter leave out packets that had reached the switch before it existed, to avoid an untrue `mark_lost` behind a stalled datapath. It dated them by
+`Packet.ReceiveDelay`. The stand-in switch, like a real one, takes that from the kernel's wall-clock timestamp. The audit stepped a switch's clock by an hour:
+every packet then seemed to have waited that long, the counter stayed 0, and two verdicts blamed a link that only stripped marks. The simulation has no wall clock, so it could not find this.
+
+An inconclusive reason had been corrected at the cost of a proof. The counter counts every arrival again, and the verdict leaves its first reading out of the choice of the reason.
+
 ## Links that strip some marks
 
 Not detected. A counter of unmarked arrivals also counts the unsampled packets of a working link, so only the balance of sent and received packets could show

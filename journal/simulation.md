@@ -161,8 +161,12 @@ Wrong guess: the last was taken for another late `firstMarkTime`. The conclusive
 
 A denser generator (1 or 2 flows, 2 to 8 tracer faults, up to 3 node faults) was tried to make such failures frequent. It did not: 1 of its first 100,000 schedules failed.
 
-Searches on the way to the next long run (1.7 and 2.1 million traces) found one more kind. In seed 81120450 (watermark-within-clock-uncertainty), delayed statuses left the sender's clock
+Searches on the way to the next long run (1.7, 2.1 and 2.4 million traces, on three commits) found one failure each. The first was the checker's, and is in [attachment.md](attachment.md).
+In seed 83235827 (first-hop-lacks-first-records), a second driver had only the later records of the first hop, and dated the first mark too late. Three earlier fixes had each covered one way to
+lack that record; now no packet is a discovery packet while any forward origin's first record is missing. In seed 81120450 (watermark-within-clock-uncertainty), delayed statuses left the sender's clock
 uncertain by 4 s, so the receiver's watermark seemed too early, and the reason was `records_incomplete`. It is `clock_uncertain` when the watermark may lie over 100 ms past the awaited time.
+
+The audit also got `no_traffic` for a busy flow: two restarts had voided both grants of a cap of 2. The rule for restarted reply origins now holds for forward ones too.
 
 ## Outages longer than a lease
 

@@ -1,0 +1,30 @@
+package agent_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/curiocloud/hoptrace/agent"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// After a step of the wall clock, a switch that dates packets by it reports a wait of hours for each.
+func TestCounterIgnoresReceiveDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, agent.Config{ArmPerTrace: true}, &fakeDatapath{})
+		f.session.Handle(&pb.CollectorMessage{Subscribes: []*pb.Subscribe{{
+			Tag: testTag, DriverId: 1, Lease: int64(time.Hour), FlushInterval: int64(time.Second),
+			Counters: []*pb.Counter{{CounterId: 2, Peer: "peer", Flows: []*pb.NetworkFlow{testPacket.Flow.Proto()}}},
+		}}})
+		f.advance(time.Second)
+		delayed := testPacket
+		delayed.ReceiveDelay = time.Hour
+		f.ArriveFromTunnel("peer", pb.Link_geneve, nil, &delayed)
+		f.fetch()
+		f.advance(time.Second)
+		if readings := f.findWatermark().GetCounters(); len(readings) != 1 || readings[0].GetPacketCount() != 1 {
+			t.Errorf("readings = %v, expected one with packet_count 1", readings)
+		}
+	})
+}
