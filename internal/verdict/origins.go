@@ -60,7 +60,10 @@ func (j *Judge) summarizeOrigins(direction pb.Direction) originSummary {
 			if !j.hasFinalMatchedCount(target, state) {
 				doubt.Reason = pb.InconclusiveReason_sample_incomplete
 			}
-			summary.idle = doubt
+			// no_traffic must hold for every origin.
+			if summary.idle.Reason != pb.InconclusiveReason_sample_incomplete {
+				summary.idle = doubt
+			}
 		case state == pb.SamplerState_sampler_unsupported && direction == pb.Direction_reply:
 			// Like a flow without replies, this leaves the outcome to the forward sample.
 			doubt.Reason, doubt.Detail = pb.InconclusiveReason_sample_incomplete, sampler.GetError()
