@@ -23,6 +23,7 @@ a schedule that is written beforehand, so the fixed schedules hit each controlle
 | 82b11ec, package | Pauses of 8 to 15 s of a collector and of each controller; clock steps of ±2 and ±10 minutes on two collectors, each controller and all controllers at once; each controller's disk at 20 operations a second | 0 | 100% | 0.72 s | 2.2 s | 0.72 s |
 | 604c048, package | The leader's disk full for 35 s; a controller's machine destroyed and replaced by an empty one; another controller's power lost and its disk emptied | 0 | 100% | 0.25 s | 3.3 s | 0.43 s |
 | b319973 | 21 faults drawn at random: power loss of one controller (3), of all controllers (3) and of one collector (6); one-way partitions from a controller to the collectors (7); pauses of a controller (2) | 0 | 100% | 4.0 s | 6.1 s | 2.9 s |
+| a053b10, package; 360 traces on 3 controllers and 2 collectors of 1 core | Power loss of the first leader and a collector for 20 s, of the other collector for 10 s, and of all five for 4 s | 0 | 100% | 5.1 s | 5.5 s | 4.5 s |
 
 A power loss discards the writes that were not synchronized. The fourth run was also to end with a power loss of all,
 but its schedule slipped and that came after the last verdict, so it proves only that the cluster came back (in 0.5 s).
