@@ -70,3 +70,8 @@ again with only 19 s of such waiting, and its stand-in switches lagged by 8 s. S
 The tenant benchmark [has changed since](tenant-traffic.md), so its figures do not compare with today's.
 
 The runs of 1e6e154 at scale 0.2 with seeds 8104 and 8105 were made twice, because a shell variable in my script hid the first figures. Their logs listed no miss and no finding.
+
+## The comparison at 1e6e154
+
+Seeds 8201 to 8203 of the shortened `peak`, alternately: excess p99 0.33, 0.34 and 0.34 s on 2.2 to 2.4 cores. The baseline's first run did not end in 8 minutes while the host withheld
+16% of the VM's CPU time; the others had 11.8 s (the stand-in switches lagged by 8 s) and 3.6 s, on 10.6 to 10.7 cores. [performance.md](../docs/performance.md) has the later, undisturbed series.

@@ -174,6 +174,12 @@ The generator stops a collector for at most 10 s. With 50 to 120 s, hops outlive
 It is now `records_incomplete` where the agent provably answered in both epochs, or where only a grant names the old epoch and the agent has discarded a trace since its start.
 This and the rules above made the evidence version 2: 107 of 14,469 verdicts of version 1 came out differently, 87 of them as `mark_unverified` for `mark_lost`.
 
+## The third ten million
+
+On 3f225f8, from seed 90,000,000: 10,100,426 traces, and no failed schedule. The attachment check had been relaxed before this run ([attachment.md](attachment.md)); under the
+earlier one, 1 schedule failed in a search of 1.7 million traces. The checks of verdicts are unchanged. The searches just before had found a new kind of untrue reason about every
+3 million traces, so a longer run may well find another.
+
 ## Left open
 
 - In 6,000 schedules with those long outages, the checker reports 362 unattached epochs, because it knows no lease, and 4 untrue `no_traffic`. In the one that was analyzed, a collector
