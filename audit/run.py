@@ -10,7 +10,8 @@ import sys
 import tempfile
 import traceback
 
-from hoptrace_audit.faultrun import ALL_FAULTS_PLAN, BACKLOG_PLAN, LATE_RECORD_PLAN, PEAK_PLAN, PROBE_PLAN, PROCESS_PLAN, RESTART_PLAN, TICKET_PLAN, run_faults
+from hoptrace_audit.faultrun import (ALL_FAULTS_PLAN, BACKLOG_PLAN, LATE_RECORD_PLAN, PEAK_PLAN, PROBE_PLAN, PROCESS_PLAN, RESTART_PLAN,
+                                     SWITCH_CLOCK_PLAN, TICKET_PLAN, run_faults)
 from hoptrace_audit.operatorrun import run_operator_tasks, run_upgrade, run_wrong_clock
 from hoptrace_audit.overloadrun import run_overload
 from hoptrace_audit.report import check_record
@@ -25,6 +26,7 @@ RUNS = {
     "restarts-per-trace": (run_faults, RESTART_PLAN, "per-trace"), "backlog": (run_faults, BACKLOG_PLAN, "ahead"),
     "tickets": (run_faults, TICKET_PLAN, "per-trace"), "probes": (run_faults, PROBE_PLAN, "ahead"),
     "late-records": (run_faults, LATE_RECORD_PLAN, "ahead"), "peak": (run_faults, PEAK_PLAN, "ahead"),
+    "switch-clocks": (run_faults, SWITCH_CLOCK_PLAN, "ahead"),
 }
 
 

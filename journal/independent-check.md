@@ -122,3 +122,55 @@ The last pass failed twice, and both failures were the audit's. The checks were 
 - An unmarked packet seemed to cross 10 links instead of 4. In the capture it crossed its 4 once, and another tenant's packet of the same instant had the same payload. A packet's key now includes its network ID.
 - A trace with a deadline of 30 s ended after 11 s. It was submitted 20 ms after the nominal end of a kill, and 23 to 55 ms before the collectors were ready under a stepped clock, so the manual allows it.
   A collector's start now counts for 1 s after its fault.
+
+## Third check
+
+By a model that wrote none of the product. Nothing checked these promises: the attachment of every late record, `WatchTrace`, probes, inbound flows, migrations, five controllers,
+5,000 traces at once, grants, the path in a verdict, the truth of a reason, exit codes and a failed import. They got five runs and ten checks.
+The soak's sampler could also end unnoticed, and `resources` would have judged a part of the run.
+
+### Review of the earlier corrections
+
+| change | judgement | now |
+|---|---|---|
+| A packet's key includes its network ID (5b9f660) | As strict: a collision could also hide a missing link. | Kept. |
+| A collector's start counts for 1 s after its fault (5b9f660) | Weaker than needed. 75 ms had been seen, and the rest exempted 20 to 60 s. | The start is the time in the collector's log. The product now keeps 20 s for one offset, and so does the check. |
+| One first hop's third of its grants suffices (0c1d03a) | Weaker than the verdict's own rule, which holds for every first hop. Both versions also let a restart of any hop, or 10 s of wall time, excuse a small sample. | Every first hop that marked needs its sampler's `window_ended`, or its grants: all, or a third if it restarted itself. |
+| An idle revoked connection ends at its next use | The product now closes it. | Checked without sending, at two listeners, beside the connection of a valid key. |
+
+One limit became wider: `deadline_reached` may be 6 s early instead of 4 s, because marking now stops that much before the deadline. A second reader accepted that.
+
+### Rehearsals
+
+| run | commit | seed | traces | violations |
+|---|---|---|---|---|
+| `soak`, 35 minutes, on 3 shared cores | 2ddf594 | 58213 | 20,676 | **11 `named_sites`** |
+| `tickets` | 2ddf594 | 101 | 898 | **2 `true_reasons`** |
+| `probes`, `late-records` | 2ddf594 | 102 | 1,198 | **69 `no_loss`**, a defect of the lab |
+| `probes` with `probe: true` in the scenario, `operator` | 2ddf594 | 103 | 744 | 0 |
+| `operator` | 84d02aa | 104 | 268 | 0 |
+| `per-trace`, at low priority beside the soak | fc1333d | 105 | 2,148 | **8 `deadlines`, 5,875 `unmarked_packets`** |
+| `soak`, 25 minutes | fc1333d | 73309 | 14,854 | 0 |
+| `probes`, `upgrade` | 0288d16 | 106 | 964 | 0 |
+| `peak` | 2d3ac6c | 107 | 6,811 | 0 |
+| `ahead`, `per-trace` and both `restarts` | e930086 | 108 | 7,650 | **2 `named_sites`, 1 `true_reasons`** |
+
+| finding | cause | state |
+|---|---|---|
+| **Two wrong verdicts**: a link that only strips marks was blamed, while the wall clock of its receiver was an hour ahead. | The receive delay came from the kernel's wall-clock timestamp. Since 8721e45 a counter skipped packets that seemed to have waited since before its start, so it read 0. | Fixed in a053b10: every arrival counts. `full` had hit it in 2 of 4,183 traces, and earlier passes in none, so `switch-clocks` now aims at it. With seed 5501 it finds 48 wrong sites of 261 on e930086, and none of 212 on 3f225f8. |
+| `mark_lost` on a link that loses 30 to 40% of all packets, in 10 of 5,061 soak verdicts. | The one or two marked packets were lost by chance, and ordinary unmarked ones arrived. | Fixed in 8661c8a. `true_reasons` first refused every such verdict; it now allows those with a chance above one in a million, because no counter can exclude them. |
+| `no_traffic` for a busy flow, after 2.6 s. | Two restarts of the first hop voided both grants of a cap of 2. | Fixed in a053b10 and 3f225f8. |
+| Under `up`, probes passed every injected fault. | The lab gave them a flow's ID only if the scenario asked for probes. The verdicts were true. | Fixed in fc1333d. |
+| Eleven links were named that had no fault, in two bursts. | I ran a build and other runs on the soak's cores. The sockets of the switches discarded 3,277 datagrams, and each verdict said that the receiver's NIC had discarded packets. The soak has no capture, so it is inferred that these were the lost packets. | The check is unchanged. The report prints that count, and a soak gets cores of its own. |
+| Late verdicts and unmarked packets with seed 105. | Starved of CPU, by inference: the median packet took 192 ms and a controller's start 5 s. | Unchanged. |
+| A controller's descriptors stepped from 69 to 92, against a limit of 100. | The client kept a connection for each thread that a long outage had started. | The client closes connections that are idle for 5 s. The limit is unchanged. |
+
+### Final runs
+
+On 3f225f8, each once. The soak and the first `full` had run for 8 minutes on a053b10 when that commit was replaced; they were stopped unjudged, and started again with the same seeds.
+
+| run | seed | traces | faults | violations |
+|---|---|---|---|---|
+| `full` with `upgrade`, before `switch-clocks` existed | 48109 | 21,295 | 273 | 0 |
+| The same | 91453 | 21,075 | 273 | 0 |
+| `switch-clocks` | 5501, 6607 | 1,251 | 10 | 0 |

@@ -77,6 +77,7 @@ PROBE_FAULTS = [("restart switch=random count=8", 4), ("kill collector=busiest c
 # Each hold ends before the attachment period of any trace that it affects.
 LATE_RECORD_FAULTS = [("hold_records switch=all delay={min:\t0s,max:\t2s} duration=9s", 7), ("kill collector=busiest duration=2s", 9),
                       ("hold_records switch=random count=12 duration=10s", 8), ("pause collector=busiest duration=3s", 2), ("kill controller=leader duration=2s", 8)] * 2
+SWITCH_CLOCK_FAULTS = [(f"step_clock switch=all offset={offset} duration=7s", 9) for offset in ("1h", "3s", "-1h", "30s", "-2s")]
 PEAK_FAULTS = [("hold_records switch=all delay={min:\t0s,max:\t2s} start=45s duration=15s", 55), ("kill collector=busiest controller=leader duration=5s", 10),
                ("restart switch=random count=4", 5)]
 
@@ -103,6 +104,7 @@ PROCESS_PLAN = FaultPlan("processes", (PROCESS_FAULTS,), SKEWED_MIX, 8, network.
 TICKET_PLAN = FaultPlan("tickets", (TICKET_FAULTS,), SKEWED_MIX, 10, network.generate_ticket_flows, has_capture=True, flow_count=48, controller_count=5)
 PROBE_PLAN = FaultPlan("probes", (PROBE_FAULTS,), PROBE_MIX, 10, network.generate_idle_flows, has_capture=True)
 LATE_RECORD_PLAN = FaultPlan("late_records", (LATE_RECORD_FAULTS,), SHORT_DEADLINE_MIX, 8, has_capture=True)
+SWITCH_CLOCK_PLAN = FaultPlan("switch_clocks", (SWITCH_CLOCK_FAULTS,), UNIFORM_MIX, 10, network.generate_link_flows)
 PEAK_PLAN = FaultPlan("peak", (PEAK_FAULTS,), PEAK_MIX, 80, flow_count=204)
 
 

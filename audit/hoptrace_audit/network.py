@@ -93,6 +93,12 @@ def generate_varied_flows(seed, flow_count):
     return flows
 
 
+def generate_link_flows(seed, flow_count):
+    """Returns flows whose verdict rests on counters or on the transit time of a link."""
+    return generate_flows(seed, flow_count, [[{"kind": "strip_mark", "on_link": True}], [{"kind": "link_drop"}], [{"kind": "strip_mark", "on_link": True}],
+                                             [{"kind": "link_delay", "delay": "600ms", "probability": 0.5}], [{"kind": "link_drop", "probability": 0.3}]])
+
+
 def generate_idle_flows(seed, flow_count):
     flows = generate_flows(seed, flow_count)
     for flow in flows:

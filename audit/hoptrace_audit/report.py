@@ -27,6 +27,7 @@ CHECKS_BY_RUN = {
     "restarts": [*CAPTURE_CHECKS, checks_sample.check_restart_survival],
     "backlog": [*FAULT_CHECKS, checks_verdict.check_backlog],
     "processes": FAULT_CHECKS,
+    "switch_clocks": FAULT_CHECKS,
     "tickets": [*FAULT_CHECKS, *MARK_CHECKS],
     "probes": [*FAULT_CHECKS, *MARK_CHECKS, checks_verdict.check_probes],
     "late_records": [*WORKLOAD_CHECKS, *MARK_CHECKS, checks_api.check_late_records, checks_verdict.check_attachment],
