@@ -96,3 +96,8 @@ verdicts up to 16 s late with right clocks; only a trace without a grant now get
 
 Once the checker demanded the recovered records, one of the next five runs lacked one: the last leave before a restart. The ledger had noted the packet, the agent was
 closed, and only then came the hook. Lost records had hidden that race. The stand-in switch now closes its agent only between packets.
+
+## `reboots` after the wait for late packets
+
+Seeds 32001 to 32004 had 9, 9, 12 and 9 misses on 2ddf594, and 17, 11, 15 and 10 on 3f225f8, all of the latter `hop_restarted`. The two series did not run under the same load, and four runs
+cannot tell a regression from noise. It has not been analyzed.
