@@ -105,6 +105,24 @@ reference's verdict at p99, of an excess of 10.8 s. The new code has not run on 
 
 A few traces of each run still have an excess of 37 to 42 s. Their marking ends as the hold begins, so they wait for all of it and the reference does not.
 
+## The whole scenario, and a failure that is not explained
+
+| seed 8311 | CPU time withheld | lag of the switches, s | affected p99, s | others, s | acknowledgement p99, ms | wrong verdicts |
+|---|---|---|---|---|---|---|
+| 2ddf594 | 16.6% | 11.5 | 21.3 | 10.0 | 1,655 | **64** |
+| 3f225f8 | 0.65% | 2.5 | 3.7 | 0.44 | 86 | 0 |
+
+The loads of the host differ too much for a comparison. Only the first three of the 64 findings were kept: an untrue `records_incomplete` at router-1 or router-3, in verdicts that were conclusive.
+A guess: the 15 s after a total loss ended while those records had left the switch and had waited over 2 s, the checker's allowance, for the collector. Nothing shows that the new code is free of it.
+
+Six attempts to reproduce it with the shortened scenario had every gate at zero:
+
+| starved | scale | 2ddf594: affected and others' p99, s | 3f225f8 |
+|---|---|---|---|
+| everything, on 5 cores | 0.25 | 13.4, 7.6 | 13.7, 6.1 |
+| the same | 0.32 | 29.5, 18.7 | 26.8, 15.7 |
+| three collectors on one core | 0.4 | 11.9, 6.2 | 6.7, 1.1 |
+
 ## Cost elsewhere
 
 The three commits up to the decoder against their parent, or 6b425fe against that parent where marked with *.
