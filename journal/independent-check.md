@@ -174,3 +174,6 @@ On 3f225f8, each once. The soak and the first `full` had run for 8 minutes on a0
 | `full` with `upgrade`, before `switch-clocks` existed | 48109 | 21,295 | 273 | 0 |
 | The same | 91453 | 21,075 | 273 | 0 |
 | `switch-clocks` | 5501, 6607 | 1,251 | 10 | 0 |
+| `soak`, one hour, both modes | 36721 | 35,846 | 494 | 0 |
+
+A collector had 80 goroutines at both ends of the hour, so the leak of the second check is gone. No switch's socket discarded a datagram in the soak or in `full`.
