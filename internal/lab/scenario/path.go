@@ -183,7 +183,7 @@ func (v *validator) completeHop(key string, path Path, index int) {
 	if hop.SameAsFirst && (!isLast || len(path) < 3 || path.IsFromOutside()) {
 		v.reportf(key+".same_as_first", "applies only to the last hop of a path from a VM through another switch to a VM")
 	}
-	if len(hop.Switches) == 0 && !hop.SameAsFirst {
+	if len(hop.Switches) == 0 && !hop.SameAsFirst && slices.Contains(SwitchRoles, hop.Role) {
 		if v.scenario.Fleet == nil {
 			v.reportf(key, "takes a %s from the fleet, but the scenario has no fleet; name the switch", hop.Role)
 		} else if required, count := path.CountFleetSwitches(hop.Role), v.scenario.Fleet.GetSwitchCount(hop.Role); count < required {
