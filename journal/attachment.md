@@ -105,3 +105,9 @@ A scratch generator with faults of collectors and of the store of up to 90 s sho
 
 - If no collector runs for the deadline plus the attachment period, the leases end and the records are lost. The verdict can then say `hop_restarted`.
 - The same holds for a hop that is cut off for that long while the store is down.
+
+## The revised checker was withdrawn
+
+It was not as strict as the one that it replaced: it also excused schedules that a retry could meet, such as the 7 above that the new product had passed. The previous checker is restored, and the
+revision is [a patch](experiments/attachment-check-with-retries.patch). The figures under "previous checker" are therefore the current ones, and the series of ten million traces ran under the revision.
+A schedule that only the revision accepts is in `experiments/open-schedules`. A replacement must excuse only what no collector can fetch, such as batches that a permanent loss takes.

@@ -101,3 +101,5 @@ closed, and only then came the hook. Lost records had hidden that race. The stan
 
 Seeds 32001 to 32004 had 9, 9, 12 and 9 misses on 2ddf594, and 17, 11, 15 and 10 on 3f225f8, all of the latter `hop_restarted`. The two series did not run under the same load, and four runs
 cannot tell a regression from noise. It has not been analyzed.
+
+`restarts` itself had 99.06 to 100% on seeds 31001 to 31010 of 3f225f8, and 98.72 to 100% on seeds 36001 to 36010. Seed 36010, arming ahead, is the one below 99%; it has not been analyzed.

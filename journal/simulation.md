@@ -176,8 +176,8 @@ This and the rules above made the evidence version 2: 107 of 14,469 verdicts of 
 
 ## The third ten million
 
-On 3f225f8, from seed 90,000,000: 10,100,426 traces, and no failed schedule. The attachment check had been relaxed before this run ([attachment.md](attachment.md)); under the
-earlier one, 1 schedule failed in a search of 1.7 million traces. The checks of verdicts are unchanged. The searches just before had found a new kind of untrue reason about every
+On 3f225f8, from seed 90,000,000: 10,100,426 traces, and no failed schedule. The attachment check had been relaxed before this run, and has since been restored ([attachment.md](attachment.md)); under the
+strict one, 1 schedule failed in a search of 1.7 million traces. The checks of verdicts are unchanged. The searches just before had found a new kind of untrue reason about every
 3 million traces, so a longer run may well find another.
 
 ## Left open

@@ -217,3 +217,5 @@ third of its samples are the slot's load and the locked instruction. The delays 
 | garbage collection, scheduler and timers | 0.30 | 0.36 |
 
 No function of the rule changes has more than 0.13%. In `traced` the one cold line and the rule changes alone exceed 2%.
+
+From these shares, the hook takes about 55 ns for an untraced flow and 290 ns for a traced one with a cold cache. The same method gave about 95 and 480 ns before the counts moved into the slots.

@@ -114,7 +114,7 @@ func (c *traceCheck) isDeliverable(hop *hopTruth, epoch *epochTruth, sequence in
 	if epoch.ConfirmTime == 0 && hop.findRestart(c.readableTime) <= epoch.recordTimes[0] {
 		return false
 	}
-	fetchTime := max(recordTime, c.findDiscoveryTime(hop))
+	fetchTime := max(recordTime, c.readableTime)
 	if c.isFetchable(hop, fetchTime, min(dueTime, lossTime.Add(-attachmentMargin))) {
 		return true
 	}

@@ -131,9 +131,7 @@ type traceCheck struct {
 	// that a message which a switch handed over may not have been used. hasAttachmentFault is the same until the end of
 	// the attachment period.
 	hasControlFault, hasAttachmentFault bool
-	// discoveryTimes is built on first use.
-	discoveryTimes map[*hopTruth]ledger.Time
-	result         TraceResult
+	result                              TraceResult
 }
 
 func checkTrace(index *history.Index, trace *history.Trace, listed []history.ListedTrace) TraceResult {

@@ -11,18 +11,11 @@ import (
 	"github.com/curiocloud/hoptrace/mark"
 )
 
-const (
-	// requestTimeout is how long a request may stay unanswered before it is repeated, or its connection is closed.
-	requestTimeout = 5 * time.Second
-	// retryInterval is how long a collector may wait before it repeats a request on a connection that works.
-	retryInterval = 2500 * time.Millisecond
-	// reactionTime is how long a collector may take to act on a verdict, and an agent to send a new record.
-	reactionTime = 50 * time.Millisecond
-)
+// requestTimeout is how long a request may stay unanswered before it is repeated, or its connection is closed.
+const requestTimeout = 5 * time.Second
 
 // CanFetch reports whether a request for the records of tag that is sent to switchID at requestTime is answered by
-// dueTime. No collector sees when a fault ends, so the answer must not depend on a request at that very instant: with
-// each request as late as it may be, the answer may be later by as much, but no further fault may block it.
+// dueTime.
 func CanFetch(index *history.Index, switchID string, tag mark.Tag, requestTime, dueTime ledger.Time) bool {
 	c := &calculation{index: index, tag: tag, hops: map[string]*hop{}}
 	h, sendTime := c.getHop(switchID), requestTime.Sub(index.Run.StartTime)
@@ -33,61 +26,7 @@ func CanFetch(index *history.Index, switchID string, tag mark.Tag, requestTime, 
 	}) {
 		answerTime = max(answerTime, h.computeAnswerTime(sendTime+requestTimeout))
 	}
-	limit := dueTime.Sub(index.Run.StartTime)
-	return answerTime <= limit && h.extendOutages(sendTime).computeRetriedAnswerTime(sendTime+reactionTime) <= limit+reactionTime+requestTimeout
-}
-
-// extendOutages returns a copy of h in which each fault that can lose a request or its answer after sendTime lasts
-// until the next retry.
-func (h *hop) extendOutages(sendTime time.Duration) *hop {
-	extended := *h
-	extended.plan.Faults, extended.pauses = slices.Clone(h.plan.Faults), slices.Clone(h.pauses)
-	for index, fault := range extended.plan.Faults {
-		copied := *fault
-		switch {
-		case fault.End <= sendTime:
-		case isTotalLoss(fault):
-			copied.End += retryInterval
-		case slices.Contains(partitionKinds, fault.Kind):
-			// A connection attempt that began during the fault has to time out.
-			copied.End += requestTimeout
-		}
-		extended.plan.Faults[index] = &copied
-	}
-	for index, pause := range extended.pauses {
-		if pause.end > sendTime {
-			extended.pauses[index].end = addDelay(pause.end, requestTimeout)
-		}
-	}
-	return &extended
-}
-
-// computeRetriedAnswerTime is computeAnswerTime, except that a lost answer needs a new request. An answer is lost if a
-// total loss is active when the request arrives, or when a fault that has blocked the answer ends.
-func (h *hop) computeRetriedAnswerTime(sendTime time.Duration) time.Duration {
-	arrivalTime, answerTime := h.computeArrival(faults.Requests, sendTime), h.computeAnswerTime(sendTime)
-	for _, loss := range h.plan.Faults {
-		if answerTime == never || !isTotalLoss(loss) || loss.Kind == faults.LoseRequests {
-			continue
-		}
-		if loss.IsActive(arrivalTime) || slices.ContainsFunc(h.plan.Faults, func(blocker *faults.Fault) bool {
-			blocksAnswer := slices.Contains(partitionKinds, blocker.Kind) || (blocker.Kind == faults.HoldRecords && loss.Kind == faults.LoseRecords)
-			return blocksAnswer && arrivalTime < blocker.End && blocker.End <= answerTime && loss.IsActive(blocker.End)
-		}) {
-			if loss.End == 0 {
-				return never
-			}
-			return h.computeRetriedAnswerTime(loss.End)
-		}
-	}
-	return answerTime
-}
-
-var partitionKinds = []faults.Kind{faults.Partition, faults.PartitionToCollectors, faults.PartitionFromCollectors, faults.PauseSwitch}
-
-// isTotalLoss reports whether fault discards every message of its class for every collector.
-func isTotalLoss(fault *faults.Fault) bool {
-	return slices.Contains(lossKinds[:], fault.Kind) && cmp.Or(fault.Probability, 1) == 1 && len(fault.Collectors) == 0
+	return answerTime <= dueTime.Sub(index.Run.StartTime)
 }
 
 // computeAnswerTime returns when the status and the records arrive that are requested at sendTime. A connection that has
