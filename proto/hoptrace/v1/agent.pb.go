@@ -285,11 +285,12 @@ func (x *Subscribe) GetRecordLimit() uint32 {
 
 // Sampler marks packets that enter the switch at port and match selector.
 type Sampler struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	SamplerId      uint64                 `protobuf:"fixed64,1,opt,name=sampler_id,json=samplerId,proto3" json:"sampler_id,omitempty"`
-	Port           string                 `protobuf:"bytes,2,opt,name=port,proto3" json:"port,omitempty"`
-	Selector       *Flow                  `protobuf:"bytes,3,opt,name=selector,proto3" json:"selector,omitempty"`
-	MarksPerSecond float64                `protobuf:"fixed64,4,opt,name=marks_per_second,json=marksPerSecond,proto3" json:"marks_per_second,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	SamplerId uint64                 `protobuf:"fixed64,1,opt,name=sampler_id,json=samplerId,proto3" json:"sampler_id,omitempty"`
+	Port      string                 `protobuf:"bytes,2,opt,name=port,proto3" json:"port,omitempty"`
+	Selector  *Flow                  `protobuf:"bytes,3,opt,name=selector,proto3" json:"selector,omitempty"`
+	// From agent protocol 2 on, a later request may change it.
+	MarksPerSecond float64 `protobuf:"fixed64,4,opt,name=marks_per_second,json=marksPerSecond,proto3" json:"marks_per_second,omitempty"`
 	// The window runs only while the sampler is neither paused nor waiting for a grant.
 	Window int64 `protobuf:"varint,5,opt,name=window,proto3" json:"window,omitempty"`
 	// The sampler stops this long after the request that created it.
@@ -305,7 +306,9 @@ type Sampler struct {
 	MarkLimit *uint32 `protobuf:"varint,11,opt,name=mark_limit,json=markLimit,proto3,oneof" json:"mark_limit,omitempty"`
 	Stop      bool    `protobuf:"varint,12,opt,name=stop,proto3" json:"stop,omitempty"`
 	// The samplers of one trace that have the same rate_group share marks_per_second.
-	RateGroup     uint32 `protobuf:"varint,13,opt,name=rate_group,json=rateGroup,proto3" json:"rate_group,omitempty"`
+	RateGroup uint32 `protobuf:"varint,13,opt,name=rate_group,json=rateGroup,proto3" json:"rate_group,omitempty"`
+	// Agent protocol 1 ignores it. Packets that fail it are neither marked nor counted as matched.
+	Filter        *PacketFilter `protobuf:"bytes,14,opt,name=filter,proto3" json:"filter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +432,13 @@ func (x *Sampler) GetRateGroup() uint32 {
 		return x.RateGroup
 	}
 	return 0
+}
+
+func (x *Sampler) GetFilter() *PacketFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
 }
 
 // Counter counts packets of flows on the tunnel to or from peer: all that are sent if sent is set, otherwise
@@ -657,6 +667,8 @@ type HopStatus struct {
 	ReleaseDeclined bool `protobuf:"varint,15,opt,name=release_declined,json=releaseDeclined,proto3" json:"release_declined,omitempty"`
 	// The epochs of earlier agents whose records the hop still holds. Fetch gets them.
 	EndedEpochs []*EndedEpoch `protobuf:"bytes,21,rep,name=ended_epochs,json=endedEpochs,proto3" json:"ended_epochs,omitempty"`
+	// The version of the agent protocol. 0 stands for 1.
+	ProtocolVersion uint32 `protobuf:"varint,24,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// The switches that marked packets have left for.
 	NextSwitchIds []string `protobuf:"bytes,16,rep,name=next_switch_ids,json=nextSwitchIds,proto3" json:"next_switch_ids,omitempty"`
 	// A marked packet has left for a port.
@@ -814,6 +826,13 @@ func (x *HopStatus) GetEndedEpochs() []*EndedEpoch {
 		return x.EndedEpochs
 	}
 	return nil
+}
+
+func (x *HopStatus) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
 }
 
 func (x *HopStatus) GetNextSwitchIds() []string {
@@ -1017,7 +1036,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	" \x03(\v2\x14.hoptrace.v1.CounterR\bcounters\x12-\n" +
 	"\x12reports_deliveries\x18\v \x01(\bR\x11reportsDeliveries\x12-\n" +
 	"\x12reports_departures\x18\r \x01(\bR\x11reportsDepartures\x12!\n" +
-	"\frecord_limit\x18\f \x01(\rR\vrecordLimit\"\xb2\x03\n" +
+	"\frecord_limit\x18\f \x01(\rR\vrecordLimit\"\xe5\x03\n" +
 	"\aSampler\x12\x1d\n" +
 	"\n" +
 	"sampler_id\x18\x01 \x01(\x06R\tsamplerId\x12\x12\n" +
@@ -1036,7 +1055,8 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"mark_limit\x18\v \x01(\rH\x00R\tmarkLimit\x88\x01\x01\x12\x12\n" +
 	"\x04stop\x18\f \x01(\bR\x04stop\x12\x1d\n" +
 	"\n" +
-	"rate_group\x18\r \x01(\rR\trateGroupB\r\n" +
+	"rate_group\x18\r \x01(\rR\trateGroup\x121\n" +
+	"\x06filter\x18\x0e \x01(\v2\x19.hoptrace.v1.PacketFilterR\x06filterB\r\n" +
 	"\v_mark_limit\"\x80\x01\n" +
 	"\aCounter\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x12\n" +
@@ -1052,7 +1072,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x123\n" +
 	"\x13stored_record_count\x18\x02 \x01(\rH\x00R\x11storedRecordCount\x88\x01\x01\x12!\n" +
 	"\fstored_epoch\x18\x03 \x01(\x06R\vstoredEpochB\x16\n" +
-	"\x14_stored_record_count\"\x98\a\n" +
+	"\x14_stored_record_count\"\xc3\a\n" +
 	"\tHopStatus\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +
@@ -1073,7 +1093,8 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\rcounter_error\x18\r \x01(\tR\fcounterError\x12(\n" +
 	"\x10agent_start_time\x18\x0e \x01(\x03R\x0eagentStartTime\x12)\n" +
 	"\x10release_declined\x18\x0f \x01(\bR\x0freleaseDeclined\x12:\n" +
-	"\fended_epochs\x18\x15 \x03(\v2\x17.hoptrace.v1.EndedEpochR\vendedEpochs\x12&\n" +
+	"\fended_epochs\x18\x15 \x03(\v2\x17.hoptrace.v1.EndedEpochR\vendedEpochs\x12)\n" +
+	"\x10protocol_version\x18\x18 \x01(\rR\x0fprotocolVersion\x12&\n" +
 	"\x0fnext_switch_ids\x18\x10 \x03(\tR\rnextSwitchIds\x12#\n" +
 	"\rhas_delivered\x18\x11 \x01(\bR\fhasDelivered\x12#\n" +
 	"\rsuspects_loss\x18\x12 \x01(\bR\fsuspectsLoss\x12.\n" +
@@ -1123,9 +1144,10 @@ var file_hoptrace_v1_agent_proto_goTypes = []any{
 	(*RecordBatch)(nil),      // 10: hoptrace.v1.RecordBatch
 	(*Flow)(nil),             // 11: hoptrace.v1.Flow
 	(*Range)(nil),            // 12: hoptrace.v1.Range
-	(*NetworkFlow)(nil),      // 13: hoptrace.v1.NetworkFlow
-	(ArmState)(0),            // 14: hoptrace.v1.ArmState
-	(*SamplerStatus)(nil),    // 15: hoptrace.v1.SamplerStatus
+	(*PacketFilter)(nil),     // 13: hoptrace.v1.PacketFilter
+	(*NetworkFlow)(nil),      // 14: hoptrace.v1.NetworkFlow
+	(ArmState)(0),            // 15: hoptrace.v1.ArmState
+	(*SamplerStatus)(nil),    // 16: hoptrace.v1.SamplerStatus
 }
 var file_hoptrace_v1_agent_proto_depIdxs = []int32{
 	2,  // 0: hoptrace.v1.CollectorMessage.subscribes:type_name -> hoptrace.v1.Subscribe
@@ -1137,19 +1159,20 @@ var file_hoptrace_v1_agent_proto_depIdxs = []int32{
 	4,  // 6: hoptrace.v1.Subscribe.counters:type_name -> hoptrace.v1.Counter
 	11, // 7: hoptrace.v1.Sampler.selector:type_name -> hoptrace.v1.Flow
 	12, // 8: hoptrace.v1.Sampler.grants:type_name -> hoptrace.v1.Range
-	13, // 9: hoptrace.v1.Counter.flows:type_name -> hoptrace.v1.NetworkFlow
-	14, // 10: hoptrace.v1.HopStatus.state:type_name -> hoptrace.v1.ArmState
-	15, // 11: hoptrace.v1.HopStatus.samplers:type_name -> hoptrace.v1.SamplerStatus
-	9,  // 12: hoptrace.v1.HopStatus.ended_epochs:type_name -> hoptrace.v1.EndedEpoch
-	4,  // 13: hoptrace.v1.HopStatus.live_counters:type_name -> hoptrace.v1.Counter
-	8,  // 14: hoptrace.v1.HopStatus.deliveries:type_name -> hoptrace.v1.Departure
-	8,  // 15: hoptrace.v1.HopStatus.departures:type_name -> hoptrace.v1.Departure
-	13, // 16: hoptrace.v1.Departure.flow:type_name -> hoptrace.v1.NetworkFlow
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	13, // 9: hoptrace.v1.Sampler.filter:type_name -> hoptrace.v1.PacketFilter
+	14, // 10: hoptrace.v1.Counter.flows:type_name -> hoptrace.v1.NetworkFlow
+	15, // 11: hoptrace.v1.HopStatus.state:type_name -> hoptrace.v1.ArmState
+	16, // 12: hoptrace.v1.HopStatus.samplers:type_name -> hoptrace.v1.SamplerStatus
+	9,  // 13: hoptrace.v1.HopStatus.ended_epochs:type_name -> hoptrace.v1.EndedEpoch
+	4,  // 14: hoptrace.v1.HopStatus.live_counters:type_name -> hoptrace.v1.Counter
+	8,  // 15: hoptrace.v1.HopStatus.deliveries:type_name -> hoptrace.v1.Departure
+	8,  // 16: hoptrace.v1.HopStatus.departures:type_name -> hoptrace.v1.Departure
+	14, // 17: hoptrace.v1.Departure.flow:type_name -> hoptrace.v1.NetworkFlow
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_agent_proto_init() }

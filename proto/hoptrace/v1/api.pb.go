@@ -144,7 +144,14 @@ type TraceRequest struct {
 	// Traces synthetic packets, for a flow that is idle.
 	Probe bool `protobuf:"varint,9,opt,name=probe,proto3" json:"probe,omitempty"`
 	// Free text, such as a ticket number.
-	Note          string `protobuf:"bytes,10,opt,name=note,proto3" json:"note,omitempty"`
+	Note string `protobuf:"bytes,10,opt,name=note,proto3" json:"note,omitempty"`
+	// Traces only those forward packets of the flow that match it.
+	Filter *PacketFilter `protobuf:"bytes,11,opt,name=filter,proto3" json:"filter,omitempty"`
+	// Watches the flow's counters for the whole window, and spends most of the cap only when they show loss.
+	WaitForLoss bool `protobuf:"varint,12,opt,name=wait_for_loss,json=waitForLoss,proto3" json:"wait_for_loss,omitempty"`
+	// Without vm, the NIC is found by the flow's addresses. These narrow the search for a private address.
+	Tenant        string `protobuf:"bytes,13,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Network       string `protobuf:"bytes,14,opt,name=network,proto3" json:"network,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,6 +252,34 @@ func (x *TraceRequest) GetProbe() bool {
 func (x *TraceRequest) GetNote() string {
 	if x != nil {
 		return x.Note
+	}
+	return ""
+}
+
+func (x *TraceRequest) GetFilter() *PacketFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *TraceRequest) GetWaitForLoss() bool {
+	if x != nil {
+		return x.WaitForLoss
+	}
+	return false
+}
+
+func (x *TraceRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *TraceRequest) GetNetwork() string {
+	if x != nil {
+		return x.Network
 	}
 	return ""
 }
@@ -639,10 +674,19 @@ type ListTracesRequest struct {
 	Tenant    string                 `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Outcome   Outcome                `protobuf:"varint,5,opt,name=outcome,proto3,enum=hoptrace.v1.Outcome" json:"outcome,omitempty"`
 	// Traces whose verdict names this switch in a loss site.
-	SwitchId      string                 `protobuf:"bytes,6,opt,name=switch_id,json=switchId,proto3" json:"switch_id,omitempty"`
-	Submitter     string                 `protobuf:"bytes,7,opt,name=submitter,proto3" json:"submitter,omitempty"`
-	Since         *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=since,proto3" json:"since,omitempty"`
-	RunningOnly   bool                   `protobuf:"varint,9,opt,name=running_only,json=runningOnly,proto3" json:"running_only,omitempty"`
+	SwitchId    string                 `protobuf:"bytes,6,opt,name=switch_id,json=switchId,proto3" json:"switch_id,omitempty"`
+	Submitter   string                 `protobuf:"bytes,7,opt,name=submitter,proto3" json:"submitter,omitempty"`
+	Since       *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=since,proto3" json:"since,omitempty"`
+	RunningOnly bool                   `protobuf:"varint,9,opt,name=running_only,json=runningOnly,proto3" json:"running_only,omitempty"`
+	// Traces submitted before this time.
+	Until *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=until,proto3" json:"until,omitempty"`
+	// Traces whose note has every word of this text, in any letter case.
+	Note string `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`
+	// With vm.
+	Nic string `protobuf:"bytes,12,opt,name=nic,proto3" json:"nic,omitempty"`
+	// Traces that one row of ListIncidents counts: Incident.key, and verdicts from verdict_since on.
+	IncidentKey   string                 `protobuf:"bytes,13,opt,name=incident_key,json=incidentKey,proto3" json:"incident_key,omitempty"`
+	VerdictSince  *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=verdict_since,json=verdictSince,proto3" json:"verdict_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -738,6 +782,41 @@ func (x *ListTracesRequest) GetRunningOnly() bool {
 		return x.RunningOnly
 	}
 	return false
+}
+
+func (x *ListTracesRequest) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *ListTracesRequest) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+func (x *ListTracesRequest) GetNic() string {
+	if x != nil {
+		return x.Nic
+	}
+	return ""
+}
+
+func (x *ListTracesRequest) GetIncidentKey() string {
+	if x != nil {
+		return x.IncidentKey
+	}
+	return ""
+}
+
+func (x *ListTracesRequest) GetVerdictSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.VerdictSince
+	}
+	return nil
 }
 
 type ListTracesResponse struct {
@@ -1083,8 +1162,10 @@ type Incident struct {
 	FirstTime       *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=first_time,json=firstTime,proto3" json:"first_time,omitempty"`
 	LastTime        *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=last_time,json=lastTime,proto3" json:"last_time,omitempty"`
 	ExampleTraceIds []string               `protobuf:"bytes,6,rep,name=example_trace_ids,json=exampleTraceIds,proto3" json:"example_trace_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Opaque; see ListTracesRequest.incident_key.
+	Key           string `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Incident) Reset() {
@@ -1157,6 +1238,13 @@ func (x *Incident) GetExampleTraceIds() []string {
 		return x.ExampleTraceIds
 	}
 	return nil
+}
+
+func (x *Incident) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 type GetStatusRequest struct {
@@ -1451,7 +1539,7 @@ var File_hoptrace_v1_api_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x15hoptrace/v1/api.proto\x12\vhoptrace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1bhoptrace/v1/collector.proto\x1a\x1ahoptrace/v1/evidence.proto\x1a\x18hoptrace/v1/record.proto\x1a\x19hoptrace/v1/verdict.proto\"\xed\x02\n" +
+	"\x15hoptrace/v1/api.proto\x12\vhoptrace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1bhoptrace/v1/collector.proto\x1a\x1ahoptrace/v1/evidence.proto\x1a\x18hoptrace/v1/record.proto\x1a\x19hoptrace/v1/verdict.proto\"\xf6\x03\n" +
 	"\fTraceRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x10\n" +
 	"\x03nic\x18\x02 \x01(\tR\x03nic\x12%\n" +
@@ -1466,7 +1554,11 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"directions\x12\x14\n" +
 	"\x05probe\x18\t \x01(\bR\x05probe\x12\x12\n" +
 	"\x04note\x18\n" +
-	" \x01(\tR\x04note\"\xde\x04\n" +
+	" \x01(\tR\x04note\x121\n" +
+	"\x06filter\x18\v \x01(\v2\x19.hoptrace.v1.PacketFilterR\x06filter\x12\"\n" +
+	"\rwait_for_loss\x18\f \x01(\bR\vwaitForLoss\x12\x16\n" +
+	"\x06tenant\x18\r \x01(\tR\x06tenant\x12\x18\n" +
+	"\anetwork\x18\x0e \x01(\tR\anetwork\"\xde\x04\n" +
 	"\x05Trace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x123\n" +
 	"\arequest\x18\x02 \x01(\v2\x19.hoptrace.v1.TraceRequestR\arequest\x12\x10\n" +
@@ -1497,7 +1589,7 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12)\n" +
 	"\x10include_evidence\x18\x03 \x01(\bR\x0fincludeEvidence\"<\n" +
 	"\x10GetTraceResponse\x12(\n" +
-	"\x05trace\x18\x01 \x01(\v2\x12.hoptrace.v1.TraceR\x05trace\"\xb7\x02\n" +
+	"\x05trace\x18\x01 \x01(\v2\x12.hoptrace.v1.TraceR\x05trace\"\xf3\x03\n" +
 	"\x11ListTracesRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -1508,7 +1600,13 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\tswitch_id\x18\x06 \x01(\tR\bswitchId\x12\x1c\n" +
 	"\tsubmitter\x18\a \x01(\tR\tsubmitter\x120\n" +
 	"\x05since\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12!\n" +
-	"\frunning_only\x18\t \x01(\bR\vrunningOnly\"h\n" +
+	"\frunning_only\x18\t \x01(\bR\vrunningOnly\x120\n" +
+	"\x05until\x18\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x12\n" +
+	"\x04note\x18\v \x01(\tR\x04note\x12\x10\n" +
+	"\x03nic\x18\f \x01(\tR\x03nic\x12!\n" +
+	"\fincident_key\x18\r \x01(\tR\vincidentKey\x12?\n" +
+	"\rverdict_since\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\fverdictSince\"h\n" +
 	"\x12ListTracesResponse\x12*\n" +
 	"\x06traces\x18\x01 \x03(\v2\x12.hoptrace.v1.TraceR\x06traces\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"#\n" +
@@ -1525,7 +1623,7 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\x06period\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06period\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"L\n" +
 	"\x15ListIncidentsResponse\x123\n" +
-	"\tincidents\x18\x01 \x03(\v2\x15.hoptrace.v1.IncidentR\tincidents\"\x99\x02\n" +
+	"\tincidents\x18\x01 \x03(\v2\x15.hoptrace.v1.IncidentR\tincidents\"\xab\x02\n" +
 	"\bIncident\x12)\n" +
 	"\x04site\x18\x01 \x01(\v2\x15.hoptrace.v1.LossSiteR\x04site\x12\x1f\n" +
 	"\vtrace_count\x18\x02 \x01(\rR\n" +
@@ -1534,7 +1632,8 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"first_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tfirstTime\x127\n" +
 	"\tlast_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\blastTime\x12*\n" +
-	"\x11example_trace_ids\x18\x06 \x03(\tR\x0fexampleTraceIds\"\x12\n" +
+	"\x11example_trace_ids\x18\x06 \x03(\tR\x0fexampleTraceIds\x12\x10\n" +
+	"\x03key\x18\a \x01(\tR\x03key\"\x12\n" +
 	"\x10GetStatusRequest\"\xb2\x03\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12?\n" +
@@ -1620,62 +1719,66 @@ var file_hoptrace_v1_api_proto_goTypes = []any{
 	(*CollectorStatus)(nil),       // 20: hoptrace.v1.CollectorStatus
 	(*Flow)(nil),                  // 21: hoptrace.v1.Flow
 	(*durationpb.Duration)(nil),   // 22: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 23: google.protobuf.Timestamp
-	(*Verdict)(nil),               // 24: hoptrace.v1.Verdict
-	(*Evidence)(nil),              // 25: hoptrace.v1.Evidence
-	(*LateRecords)(nil),           // 26: hoptrace.v1.LateRecords
-	(Outcome)(0),                  // 27: hoptrace.v1.Outcome
-	(*Progress)(nil),              // 28: hoptrace.v1.Progress
-	(*LossSite)(nil),              // 29: hoptrace.v1.LossSite
+	(*PacketFilter)(nil),          // 23: hoptrace.v1.PacketFilter
+	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
+	(*Verdict)(nil),               // 25: hoptrace.v1.Verdict
+	(*Evidence)(nil),              // 26: hoptrace.v1.Evidence
+	(*LateRecords)(nil),           // 27: hoptrace.v1.LateRecords
+	(Outcome)(0),                  // 28: hoptrace.v1.Outcome
+	(*Progress)(nil),              // 29: hoptrace.v1.Progress
+	(*LossSite)(nil),              // 30: hoptrace.v1.LossSite
 }
 var file_hoptrace_v1_api_proto_depIdxs = []int32{
 	21, // 0: hoptrace.v1.TraceRequest.flow:type_name -> hoptrace.v1.Flow
 	22, // 1: hoptrace.v1.TraceRequest.window:type_name -> google.protobuf.Duration
 	22, // 2: hoptrace.v1.TraceRequest.deadline:type_name -> google.protobuf.Duration
 	0,  // 3: hoptrace.v1.TraceRequest.directions:type_name -> hoptrace.v1.Directions
-	2,  // 4: hoptrace.v1.Trace.request:type_name -> hoptrace.v1.TraceRequest
-	23, // 5: hoptrace.v1.Trace.submit_time:type_name -> google.protobuf.Timestamp
-	24, // 6: hoptrace.v1.Trace.verdict:type_name -> hoptrace.v1.Verdict
-	23, // 7: hoptrace.v1.Trace.verdict_time:type_name -> google.protobuf.Timestamp
-	25, // 8: hoptrace.v1.Trace.evidence:type_name -> hoptrace.v1.Evidence
-	26, // 9: hoptrace.v1.Trace.late_records:type_name -> hoptrace.v1.LateRecords
-	2,  // 10: hoptrace.v1.CreateTraceRequest.request:type_name -> hoptrace.v1.TraceRequest
-	1,  // 11: hoptrace.v1.CreateTraceRequest.earlier_attempts:type_name -> hoptrace.v1.EarlierAttempts
-	3,  // 12: hoptrace.v1.CreateTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	22, // 13: hoptrace.v1.GetTraceRequest.wait:type_name -> google.protobuf.Duration
-	3,  // 14: hoptrace.v1.GetTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	27, // 15: hoptrace.v1.ListTracesRequest.outcome:type_name -> hoptrace.v1.Outcome
-	23, // 16: hoptrace.v1.ListTracesRequest.since:type_name -> google.protobuf.Timestamp
-	3,  // 17: hoptrace.v1.ListTracesResponse.traces:type_name -> hoptrace.v1.Trace
-	3,  // 18: hoptrace.v1.WatchTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	28, // 19: hoptrace.v1.WatchTraceResponse.progress:type_name -> hoptrace.v1.Progress
-	3,  // 20: hoptrace.v1.CancelTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	22, // 21: hoptrace.v1.ListIncidentsRequest.period:type_name -> google.protobuf.Duration
-	16, // 22: hoptrace.v1.ListIncidentsResponse.incidents:type_name -> hoptrace.v1.Incident
-	29, // 23: hoptrace.v1.Incident.site:type_name -> hoptrace.v1.LossSite
-	23, // 24: hoptrace.v1.Incident.first_time:type_name -> google.protobuf.Timestamp
-	23, // 25: hoptrace.v1.Incident.last_time:type_name -> google.protobuf.Timestamp
-	19, // 26: hoptrace.v1.GetStatusResponse.controllers:type_name -> hoptrace.v1.ControllerStatus
-	20, // 27: hoptrace.v1.GetStatusResponse.collectors:type_name -> hoptrace.v1.CollectorStatus
-	4,  // 28: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
-	6,  // 29: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
-	8,  // 30: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
-	10, // 31: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
-	12, // 32: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
-	14, // 33: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
-	17, // 34: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
-	5,  // 35: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
-	7,  // 36: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
-	9,  // 37: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
-	11, // 38: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
-	13, // 39: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
-	15, // 40: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
-	18, // 41: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
-	35, // [35:42] is the sub-list for method output_type
-	28, // [28:35] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	23, // 4: hoptrace.v1.TraceRequest.filter:type_name -> hoptrace.v1.PacketFilter
+	2,  // 5: hoptrace.v1.Trace.request:type_name -> hoptrace.v1.TraceRequest
+	24, // 6: hoptrace.v1.Trace.submit_time:type_name -> google.protobuf.Timestamp
+	25, // 7: hoptrace.v1.Trace.verdict:type_name -> hoptrace.v1.Verdict
+	24, // 8: hoptrace.v1.Trace.verdict_time:type_name -> google.protobuf.Timestamp
+	26, // 9: hoptrace.v1.Trace.evidence:type_name -> hoptrace.v1.Evidence
+	27, // 10: hoptrace.v1.Trace.late_records:type_name -> hoptrace.v1.LateRecords
+	2,  // 11: hoptrace.v1.CreateTraceRequest.request:type_name -> hoptrace.v1.TraceRequest
+	1,  // 12: hoptrace.v1.CreateTraceRequest.earlier_attempts:type_name -> hoptrace.v1.EarlierAttempts
+	3,  // 13: hoptrace.v1.CreateTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	22, // 14: hoptrace.v1.GetTraceRequest.wait:type_name -> google.protobuf.Duration
+	3,  // 15: hoptrace.v1.GetTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	28, // 16: hoptrace.v1.ListTracesRequest.outcome:type_name -> hoptrace.v1.Outcome
+	24, // 17: hoptrace.v1.ListTracesRequest.since:type_name -> google.protobuf.Timestamp
+	24, // 18: hoptrace.v1.ListTracesRequest.until:type_name -> google.protobuf.Timestamp
+	24, // 19: hoptrace.v1.ListTracesRequest.verdict_since:type_name -> google.protobuf.Timestamp
+	3,  // 20: hoptrace.v1.ListTracesResponse.traces:type_name -> hoptrace.v1.Trace
+	3,  // 21: hoptrace.v1.WatchTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	29, // 22: hoptrace.v1.WatchTraceResponse.progress:type_name -> hoptrace.v1.Progress
+	3,  // 23: hoptrace.v1.CancelTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	22, // 24: hoptrace.v1.ListIncidentsRequest.period:type_name -> google.protobuf.Duration
+	16, // 25: hoptrace.v1.ListIncidentsResponse.incidents:type_name -> hoptrace.v1.Incident
+	30, // 26: hoptrace.v1.Incident.site:type_name -> hoptrace.v1.LossSite
+	24, // 27: hoptrace.v1.Incident.first_time:type_name -> google.protobuf.Timestamp
+	24, // 28: hoptrace.v1.Incident.last_time:type_name -> google.protobuf.Timestamp
+	19, // 29: hoptrace.v1.GetStatusResponse.controllers:type_name -> hoptrace.v1.ControllerStatus
+	20, // 30: hoptrace.v1.GetStatusResponse.collectors:type_name -> hoptrace.v1.CollectorStatus
+	4,  // 31: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
+	6,  // 32: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
+	8,  // 33: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
+	10, // 34: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
+	12, // 35: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
+	14, // 36: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
+	17, // 37: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
+	5,  // 38: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
+	7,  // 39: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
+	9,  // 40: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
+	11, // 41: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
+	13, // 42: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
+	15, // 43: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
+	18, // 44: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
+	38, // [38:45] is the sub-list for method output_type
+	31, // [31:38] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_api_proto_init() }

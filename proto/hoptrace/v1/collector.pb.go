@@ -168,7 +168,9 @@ type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Phase Phase                  `protobuf:"varint,1,opt,name=phase,proto3,enum=hoptrace.v1.Phase" json:"phase,omitempty"`
 	// Without outcome, cause, loss sites and lost counts.
-	Directions    []*DirectionResult `protobuf:"bytes,2,rep,name=directions,proto3" json:"directions,omitempty"`
+	Directions []*DirectionResult `protobuf:"bytes,2,rep,name=directions,proto3" json:"directions,omitempty"`
+	// What the trace is waiting for: a switch that does not answer, or no_traffic while nothing has matched for 5 s.
+	Notices       []*Uncertainty `protobuf:"bytes,3,rep,name=notices,proto3" json:"notices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +219,13 @@ func (x *Progress) GetDirections() []*DirectionResult {
 	return nil
 }
 
+func (x *Progress) GetNotices() []*Uncertainty {
+	if x != nil {
+		return x.Notices
+	}
+	return nil
+}
+
 // TracePlan is what a controller resolved from a request. It never changes.
 type TracePlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -240,8 +249,10 @@ type TracePlan struct {
 	AttachmentPeriod *durationpb.Duration `protobuf:"bytes,12,opt,name=attachment_period,json=attachmentPeriod,proto3" json:"attachment_period,omitempty"`
 	TraceReplies     bool                 `protobuf:"varint,13,opt,name=trace_replies,json=traceReplies,proto3" json:"trace_replies,omitempty"`
 	Probe            bool                 `protobuf:"varint,14,opt,name=probe,proto3" json:"probe,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Marks slowly, at a third of packet_cap in window, and at marks_per_second only while the flow counters show loss.
+	WaitsForLoss  bool `protobuf:"varint,15,opt,name=waits_for_loss,json=waitsForLoss,proto3" json:"waits_for_loss,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TracePlan) Reset() {
@@ -372,6 +383,13 @@ func (x *TracePlan) GetProbe() bool {
 	return false
 }
 
+func (x *TracePlan) GetWaitsForLoss() bool {
+	if x != nil {
+		return x.WaitsForLoss
+	}
+	return false
+}
+
 // TraceState is the mutable part of an active trace. Every change is a compare-and-swap on the whole.
 type TraceState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -394,8 +412,12 @@ type TraceState struct {
 	Age int64 `protobuf:"varint,9,opt,name=age,proto3" json:"age,omitempty"`
 	// The writer's wall clock at this write, less age. It differs from TracePlan.submit_time if the wall clocks disagree.
 	WriterSubmitTime *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=writer_submit_time,json=writerSubmitTime,proto3" json:"writer_submit_time,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The age at which each direction's window began, forward first. A trace has one window, whatever restarts.
+	WindowStartAges []int64 `protobuf:"varint,11,rep,packed,name=window_start_ages,json=windowStartAges,proto3" json:"window_start_ages,omitempty"`
+	// Evidence that proved a loss before the verdict. It stands in for records that are lost afterwards.
+	Checkpoint    *Evidence `protobuf:"bytes,12,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TraceState) Reset() {
@@ -494,6 +516,20 @@ func (x *TraceState) GetAge() int64 {
 func (x *TraceState) GetWriterSubmitTime() *timestamppb.Timestamp {
 	if x != nil {
 		return x.WriterSubmitTime
+	}
+	return nil
+}
+
+func (x *TraceState) GetWindowStartAges() []int64 {
+	if x != nil {
+		return x.WindowStartAges
+	}
+	return nil
+}
+
+func (x *TraceState) GetCheckpoint() *Evidence {
+	if x != nil {
+		return x.Checkpoint
 	}
 	return nil
 }
@@ -698,12 +734,13 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\x12GetProgressRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\"H\n" +
 	"\x13GetProgressResponse\x121\n" +
-	"\bprogress\x18\x01 \x01(\v2\x15.hoptrace.v1.ProgressR\bprogress\"r\n" +
+	"\bprogress\x18\x01 \x01(\v2\x15.hoptrace.v1.ProgressR\bprogress\"\xa6\x01\n" +
 	"\bProgress\x12(\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x12.hoptrace.v1.PhaseR\x05phase\x12<\n" +
 	"\n" +
 	"directions\x18\x02 \x03(\v2\x1c.hoptrace.v1.DirectionResultR\n" +
-	"directions\"\xe3\x04\n" +
+	"directions\x122\n" +
+	"\anotices\x18\x03 \x03(\v2\x18.hoptrace.v1.UncertaintyR\anotices\"\x89\x05\n" +
 	"\tTracePlan\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12;\n" +
 	"\vsubmit_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -722,7 +759,8 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\rtransit_bound\x18\v \x01(\v2\x19.google.protobuf.DurationR\ftransitBound\x12F\n" +
 	"\x11attachment_period\x18\f \x01(\v2\x19.google.protobuf.DurationR\x10attachmentPeriod\x12#\n" +
 	"\rtrace_replies\x18\r \x01(\bR\ftraceReplies\x12\x14\n" +
-	"\x05probe\x18\x0e \x01(\bR\x05probe\"\xde\x03\n" +
+	"\x05probe\x18\x0e \x01(\bR\x05probe\x12$\n" +
+	"\x0ewaits_for_loss\x18\x0f \x01(\bR\fwaitsForLoss\"\xc1\x04\n" +
 	"\n" +
 	"TraceState\x128\n" +
 	"\radded_origins\x18\x01 \x03(\v2\x13.hoptrace.v1.OriginR\faddedOrigins\x12*\n" +
@@ -736,7 +774,11 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\x0fpath_switch_ids\x18\b \x03(\tR\rpathSwitchIds\x12\x10\n" +
 	"\x03age\x18\t \x01(\x03R\x03age\x12H\n" +
 	"\x12writer_submit_time\x18\n" +
-	" \x01(\v2\x1a.google.protobuf.TimestampR\x10writerSubmitTime\"t\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\x10writerSubmitTime\x12*\n" +
+	"\x11window_start_ages\x18\v \x03(\x03R\x0fwindowStartAges\x125\n" +
+	"\n" +
+	"checkpoint\x18\f \x01(\v2\x15.hoptrace.v1.EvidenceR\n" +
+	"checkpoint\"t\n" +
 	"\rStoredRecords\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x120\n" +
@@ -783,44 +825,47 @@ var file_hoptrace_v1_collector_proto_goTypes = []any{
 	(*LateRecords)(nil),           // 7: hoptrace.v1.LateRecords
 	(*TraceUpdate)(nil),           // 8: hoptrace.v1.TraceUpdate
 	(*DirectionResult)(nil),       // 9: hoptrace.v1.DirectionResult
-	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
-	(*Origin)(nil),                // 11: hoptrace.v1.Origin
-	(*durationpb.Duration)(nil),   // 12: google.protobuf.Duration
-	(*Grant)(nil),                 // 13: hoptrace.v1.Grant
-	(EndCause)(0),                 // 14: hoptrace.v1.EndCause
-	(*Range)(nil),                 // 15: hoptrace.v1.Range
-	(*RecordBatch)(nil),           // 16: hoptrace.v1.RecordBatch
-	(*Verdict)(nil),               // 17: hoptrace.v1.Verdict
-	(*Evidence)(nil),              // 18: hoptrace.v1.Evidence
+	(*Uncertainty)(nil),           // 10: hoptrace.v1.Uncertainty
+	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
+	(*Origin)(nil),                // 12: hoptrace.v1.Origin
+	(*durationpb.Duration)(nil),   // 13: google.protobuf.Duration
+	(*Grant)(nil),                 // 14: hoptrace.v1.Grant
+	(EndCause)(0),                 // 15: hoptrace.v1.EndCause
+	(*Evidence)(nil),              // 16: hoptrace.v1.Evidence
+	(*Range)(nil),                 // 17: hoptrace.v1.Range
+	(*RecordBatch)(nil),           // 18: hoptrace.v1.RecordBatch
+	(*Verdict)(nil),               // 19: hoptrace.v1.Verdict
 }
 var file_hoptrace_v1_collector_proto_depIdxs = []int32{
 	3,  // 0: hoptrace.v1.GetProgressResponse.progress:type_name -> hoptrace.v1.Progress
 	0,  // 1: hoptrace.v1.Progress.phase:type_name -> hoptrace.v1.Phase
 	9,  // 2: hoptrace.v1.Progress.directions:type_name -> hoptrace.v1.DirectionResult
-	10, // 3: hoptrace.v1.TracePlan.submit_time:type_name -> google.protobuf.Timestamp
-	11, // 4: hoptrace.v1.TracePlan.origins:type_name -> hoptrace.v1.Origin
-	12, // 5: hoptrace.v1.TracePlan.window:type_name -> google.protobuf.Duration
-	12, // 6: hoptrace.v1.TracePlan.deadline:type_name -> google.protobuf.Duration
-	12, // 7: hoptrace.v1.TracePlan.transit_bound:type_name -> google.protobuf.Duration
-	12, // 8: hoptrace.v1.TracePlan.attachment_period:type_name -> google.protobuf.Duration
-	11, // 9: hoptrace.v1.TraceState.added_origins:type_name -> hoptrace.v1.Origin
-	13, // 10: hoptrace.v1.TraceState.grants:type_name -> hoptrace.v1.Grant
-	14, // 11: hoptrace.v1.TraceState.requested_end:type_name -> hoptrace.v1.EndCause
-	6,  // 12: hoptrace.v1.TraceState.stored_records:type_name -> hoptrace.v1.StoredRecords
-	10, // 13: hoptrace.v1.TraceState.writer_submit_time:type_name -> google.protobuf.Timestamp
-	15, // 14: hoptrace.v1.StoredRecords.sequences:type_name -> hoptrace.v1.Range
-	16, // 15: hoptrace.v1.LateRecords.batch:type_name -> hoptrace.v1.RecordBatch
-	5,  // 16: hoptrace.v1.TraceUpdate.state:type_name -> hoptrace.v1.TraceState
-	17, // 17: hoptrace.v1.TraceUpdate.verdict:type_name -> hoptrace.v1.Verdict
-	18, // 18: hoptrace.v1.TraceUpdate.evidence:type_name -> hoptrace.v1.Evidence
-	7,  // 19: hoptrace.v1.TraceUpdate.late_records:type_name -> hoptrace.v1.LateRecords
-	1,  // 20: hoptrace.v1.CollectorService.GetProgress:input_type -> hoptrace.v1.GetProgressRequest
-	2,  // 21: hoptrace.v1.CollectorService.GetProgress:output_type -> hoptrace.v1.GetProgressResponse
-	21, // [21:22] is the sub-list for method output_type
-	20, // [20:21] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	10, // 3: hoptrace.v1.Progress.notices:type_name -> hoptrace.v1.Uncertainty
+	11, // 4: hoptrace.v1.TracePlan.submit_time:type_name -> google.protobuf.Timestamp
+	12, // 5: hoptrace.v1.TracePlan.origins:type_name -> hoptrace.v1.Origin
+	13, // 6: hoptrace.v1.TracePlan.window:type_name -> google.protobuf.Duration
+	13, // 7: hoptrace.v1.TracePlan.deadline:type_name -> google.protobuf.Duration
+	13, // 8: hoptrace.v1.TracePlan.transit_bound:type_name -> google.protobuf.Duration
+	13, // 9: hoptrace.v1.TracePlan.attachment_period:type_name -> google.protobuf.Duration
+	12, // 10: hoptrace.v1.TraceState.added_origins:type_name -> hoptrace.v1.Origin
+	14, // 11: hoptrace.v1.TraceState.grants:type_name -> hoptrace.v1.Grant
+	15, // 12: hoptrace.v1.TraceState.requested_end:type_name -> hoptrace.v1.EndCause
+	6,  // 13: hoptrace.v1.TraceState.stored_records:type_name -> hoptrace.v1.StoredRecords
+	11, // 14: hoptrace.v1.TraceState.writer_submit_time:type_name -> google.protobuf.Timestamp
+	16, // 15: hoptrace.v1.TraceState.checkpoint:type_name -> hoptrace.v1.Evidence
+	17, // 16: hoptrace.v1.StoredRecords.sequences:type_name -> hoptrace.v1.Range
+	18, // 17: hoptrace.v1.LateRecords.batch:type_name -> hoptrace.v1.RecordBatch
+	5,  // 18: hoptrace.v1.TraceUpdate.state:type_name -> hoptrace.v1.TraceState
+	19, // 19: hoptrace.v1.TraceUpdate.verdict:type_name -> hoptrace.v1.Verdict
+	16, // 20: hoptrace.v1.TraceUpdate.evidence:type_name -> hoptrace.v1.Evidence
+	7,  // 21: hoptrace.v1.TraceUpdate.late_records:type_name -> hoptrace.v1.LateRecords
+	1,  // 22: hoptrace.v1.CollectorService.GetProgress:input_type -> hoptrace.v1.GetProgressRequest
+	2,  // 23: hoptrace.v1.CollectorService.GetProgress:output_type -> hoptrace.v1.GetProgressResponse
+	23, // [23:24] is the sub-list for method output_type
+	22, // [22:23] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_collector_proto_init() }

@@ -31,6 +31,10 @@ const (
 	EndCause_deadline_reached      EndCause = 3
 	EndCause_cancel_requested      EndCause = 4
 	EndCause_restored_from_backup  EndCause = 5
+	// Marking stopped early, because a loss of some packets was proven and went on.
+	EndCause_lasting_loss EndCause = 6
+	// Marking stopped early, because the packets end at a switch that is down or on a link that carries no mark.
+	EndCause_path_unobservable EndCause = 7
 )
 
 // Enum value maps for EndCause.
@@ -42,6 +46,8 @@ var (
 		3: "deadline_reached",
 		4: "cancel_requested",
 		5: "restored_from_backup",
+		6: "lasting_loss",
+		7: "path_unobservable",
 	}
 	EndCause_value = map[string]int32{
 		"end_cause_unspecified": 0,
@@ -50,6 +56,8 @@ var (
 		"deadline_reached":      3,
 		"cancel_requested":      4,
 		"restored_from_backup":  5,
+		"lasting_loss":          6,
+		"path_unobservable":     7,
 	}
 )
 
@@ -314,6 +322,7 @@ type Origin struct {
 	SwitchId      string                 `protobuf:"bytes,2,opt,name=switch_id,json=switchId,proto3" json:"switch_id,omitempty"`
 	Port          string                 `protobuf:"bytes,3,opt,name=port,proto3" json:"port,omitempty"`
 	Selector      *Flow                  `protobuf:"bytes,4,opt,name=selector,proto3" json:"selector,omitempty"`
+	Filter        *PacketFilter          `protobuf:"bytes,5,opt,name=filter,proto3" json:"filter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,12 +385,22 @@ func (x *Origin) GetSelector() *Flow {
 	return nil
 }
 
-// Grant is a range of packet IDs, bound to one origin in one epoch of its switch.
+func (x *Origin) GetFilter() *PacketFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+// Grant is a range of packet IDs, bound to one origin in one epoch of its switch. The ranges of a trace are disjoint and
+// lie below its cap. A later state may append grants, and may lower the count of one whose last IDs are proven unused.
 type Grant struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	OriginIndex   uint32                 `protobuf:"varint,1,opt,name=origin_index,json=originIndex,proto3" json:"origin_index,omitempty"`
-	Epoch         uint64                 `protobuf:"fixed64,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	PacketIds     *Range                 `protobuf:"bytes,3,opt,name=packet_ids,json=packetIds,proto3" json:"packet_ids,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OriginIndex uint32                 `protobuf:"varint,1,opt,name=origin_index,json=originIndex,proto3" json:"origin_index,omitempty"`
+	Epoch       uint64                 `protobuf:"fixed64,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	PacketIds   *Range                 `protobuf:"bytes,3,opt,name=packet_ids,json=packetIds,proto3" json:"packet_ids,omitempty"`
+	// The IDs are for discovery packets, which find the hops that need arming and are not part of the sample.
+	IsDiscovery   bool `protobuf:"varint,4,opt,name=is_discovery,json=isDiscovery,proto3" json:"is_discovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,6 +454,13 @@ func (x *Grant) GetPacketIds() *Range {
 		return x.PacketIds
 	}
 	return nil
+}
+
+func (x *Grant) GetIsDiscovery() bool {
+	if x != nil {
+		return x.IsDiscovery
+	}
+	return false
 }
 
 // HopEvidence is the latest state of a switch that the collector subscribed to.
@@ -1050,17 +1076,19 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x06trails\x18\x0f \x03(\v2\x12.hoptrace.v1.TrailR\x06trails\x124\n" +
 	"\n" +
 	"slow_links\x18\x10 \x03(\v2\x15.hoptrace.v1.SlowLinkR\tslowLinks\x12\x1b\n" +
-	"\tdriver_id\x18\x11 \x01(\x06R\bdriverId\"\x9e\x01\n" +
+	"\tdriver_id\x18\x11 \x01(\x06R\bdriverId\"\xd1\x01\n" +
 	"\x06Origin\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12\x1b\n" +
 	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12\x12\n" +
 	"\x04port\x18\x03 \x01(\tR\x04port\x12-\n" +
-	"\bselector\x18\x04 \x01(\v2\x11.hoptrace.v1.FlowR\bselector\"s\n" +
+	"\bselector\x18\x04 \x01(\v2\x11.hoptrace.v1.FlowR\bselector\x121\n" +
+	"\x06filter\x18\x05 \x01(\v2\x19.hoptrace.v1.PacketFilterR\x06filter\"\x96\x01\n" +
 	"\x05Grant\x12!\n" +
 	"\forigin_index\x18\x01 \x01(\rR\voriginIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x121\n" +
 	"\n" +
-	"packet_ids\x18\x03 \x01(\v2\x12.hoptrace.v1.RangeR\tpacketIds\"\xa2\x02\n" +
+	"packet_ids\x18\x03 \x01(\v2\x12.hoptrace.v1.RangeR\tpacketIds\x12!\n" +
+	"\fis_discovery\x18\x04 \x01(\bR\visDiscovery\"\xa2\x02\n" +
 	"\vHopEvidence\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +
@@ -1123,7 +1151,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x0efrom_switch_id\x18\x01 \x01(\tR\ffromSwitchId\x12 \n" +
 	"\fto_switch_id\x18\x02 \x01(\tR\n" +
 	"toSwitchId\x12!\n" +
-	"\ftransit_time\x18\x03 \x01(\x03R\vtransitTime*\x90\x01\n" +
+	"\ftransit_time\x18\x03 \x01(\x03R\vtransitTime*\xb9\x01\n" +
 	"\bEndCause\x12\x19\n" +
 	"\x15end_cause_unspecified\x10\x00\x12\x13\n" +
 	"\x0fsample_complete\x10\x01\x12\x0e\n" +
@@ -1131,7 +1159,9 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"total_loss\x10\x02\x12\x14\n" +
 	"\x10deadline_reached\x10\x03\x12\x14\n" +
 	"\x10cancel_requested\x10\x04\x12\x18\n" +
-	"\x14restored_from_backup\x10\x05*>\n" +
+	"\x14restored_from_backup\x10\x05\x12\x10\n" +
+	"\flasting_loss\x10\x06\x12\x15\n" +
+	"\x11path_unobservable\x10\a*>\n" +
 	"\tDirection\x12\x19\n" +
 	"\x15direction_unspecified\x10\x00\x12\v\n" +
 	"\aforward\x10\x01\x12\t\n" +
@@ -1166,12 +1196,13 @@ var file_hoptrace_v1_evidence_proto_goTypes = []any{
 	(*Event)(nil),          // 11: hoptrace.v1.Event
 	(*NetworkFlow)(nil),    // 12: hoptrace.v1.NetworkFlow
 	(*Flow)(nil),           // 13: hoptrace.v1.Flow
-	(*Range)(nil),          // 14: hoptrace.v1.Range
-	(ArmState)(0),          // 15: hoptrace.v1.ArmState
-	(*SamplerStatus)(nil),  // 16: hoptrace.v1.SamplerStatus
-	(*Watermark)(nil),      // 17: hoptrace.v1.Watermark
-	(*Gap)(nil),            // 18: hoptrace.v1.Gap
-	(*CounterReading)(nil), // 19: hoptrace.v1.CounterReading
+	(*PacketFilter)(nil),   // 14: hoptrace.v1.PacketFilter
+	(*Range)(nil),          // 15: hoptrace.v1.Range
+	(ArmState)(0),          // 16: hoptrace.v1.ArmState
+	(*SamplerStatus)(nil),  // 17: hoptrace.v1.SamplerStatus
+	(*Watermark)(nil),      // 18: hoptrace.v1.Watermark
+	(*Gap)(nil),            // 19: hoptrace.v1.Gap
+	(*CounterReading)(nil), // 20: hoptrace.v1.CounterReading
 }
 var file_hoptrace_v1_evidence_proto_depIdxs = []int32{
 	0,  // 0: hoptrace.v1.Evidence.end_cause:type_name -> hoptrace.v1.EndCause
@@ -1185,20 +1216,21 @@ var file_hoptrace_v1_evidence_proto_depIdxs = []int32{
 	10, // 8: hoptrace.v1.Evidence.slow_links:type_name -> hoptrace.v1.SlowLink
 	1,  // 9: hoptrace.v1.Origin.direction:type_name -> hoptrace.v1.Direction
 	13, // 10: hoptrace.v1.Origin.selector:type_name -> hoptrace.v1.Flow
-	14, // 11: hoptrace.v1.Grant.packet_ids:type_name -> hoptrace.v1.Range
-	15, // 12: hoptrace.v1.HopEvidence.state:type_name -> hoptrace.v1.ArmState
-	16, // 13: hoptrace.v1.HopEvidence.samplers:type_name -> hoptrace.v1.SamplerStatus
-	7,  // 14: hoptrace.v1.EpochEvidence.clock_samples:type_name -> hoptrace.v1.ClockSample
-	17, // 15: hoptrace.v1.EpochEvidence.watermark:type_name -> hoptrace.v1.Watermark
-	18, // 16: hoptrace.v1.EpochEvidence.gaps:type_name -> hoptrace.v1.Gap
-	14, // 17: hoptrace.v1.EpochEvidence.sequences:type_name -> hoptrace.v1.Range
-	19, // 18: hoptrace.v1.EpochEvidence.counter_readings:type_name -> hoptrace.v1.CounterReading
-	9,  // 19: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	14, // 11: hoptrace.v1.Origin.filter:type_name -> hoptrace.v1.PacketFilter
+	15, // 12: hoptrace.v1.Grant.packet_ids:type_name -> hoptrace.v1.Range
+	16, // 13: hoptrace.v1.HopEvidence.state:type_name -> hoptrace.v1.ArmState
+	17, // 14: hoptrace.v1.HopEvidence.samplers:type_name -> hoptrace.v1.SamplerStatus
+	7,  // 15: hoptrace.v1.EpochEvidence.clock_samples:type_name -> hoptrace.v1.ClockSample
+	18, // 16: hoptrace.v1.EpochEvidence.watermark:type_name -> hoptrace.v1.Watermark
+	19, // 17: hoptrace.v1.EpochEvidence.gaps:type_name -> hoptrace.v1.Gap
+	15, // 18: hoptrace.v1.EpochEvidence.sequences:type_name -> hoptrace.v1.Range
+	20, // 19: hoptrace.v1.EpochEvidence.counter_readings:type_name -> hoptrace.v1.CounterReading
+	9,  // 20: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_evidence_proto_init() }

@@ -489,6 +489,77 @@ func (x *Flow) GetDestinationPort() uint32 {
 	return 0
 }
 
+// PacketFilter narrows a selector to some packets of its flows. The zero value matches every packet.
+type PacketFilter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A packet matches if it is TCP and its flags, masked with tcp_flag_mask, equal tcp_flags. Bit 0 is FIN.
+	TcpFlagMask uint32 `protobuf:"varint,1,opt,name=tcp_flag_mask,json=tcpFlagMask,proto3" json:"tcp_flag_mask,omitempty"`
+	TcpFlags    uint32 `protobuf:"varint,2,opt,name=tcp_flags,json=tcpFlags,proto3" json:"tcp_flags,omitempty"`
+	// Bounds on the length of the IP packet in bytes, both inclusive. A max_size of 0 is no bound.
+	MinSize       uint32 `protobuf:"varint,3,opt,name=min_size,json=minSize,proto3" json:"min_size,omitempty"`
+	MaxSize       uint32 `protobuf:"varint,4,opt,name=max_size,json=maxSize,proto3" json:"max_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PacketFilter) Reset() {
+	*x = PacketFilter{}
+	mi := &file_hoptrace_v1_record_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PacketFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PacketFilter) ProtoMessage() {}
+
+func (x *PacketFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_record_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PacketFilter.ProtoReflect.Descriptor instead.
+func (*PacketFilter) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PacketFilter) GetTcpFlagMask() uint32 {
+	if x != nil {
+		return x.TcpFlagMask
+	}
+	return 0
+}
+
+func (x *PacketFilter) GetTcpFlags() uint32 {
+	if x != nil {
+		return x.TcpFlags
+	}
+	return 0
+}
+
+func (x *PacketFilter) GetMinSize() uint32 {
+	if x != nil {
+		return x.MinSize
+	}
+	return 0
+}
+
+func (x *PacketFilter) GetMaxSize() uint32 {
+	if x != nil {
+		return x.MaxSize
+	}
+	return 0
+}
+
 // NetworkFlow is the exact five-tuple of a packet and the tenant network that carried it.
 type NetworkFlow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -501,7 +572,7 @@ type NetworkFlow struct {
 
 func (x *NetworkFlow) Reset() {
 	*x = NetworkFlow{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[1]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +584,7 @@ func (x *NetworkFlow) String() string {
 func (*NetworkFlow) ProtoMessage() {}
 
 func (x *NetworkFlow) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[1]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +597,7 @@ func (x *NetworkFlow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkFlow.ProtoReflect.Descriptor instead.
 func (*NetworkFlow) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{1}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *NetworkFlow) GetNetwork() uint32 {
@@ -561,7 +632,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +644,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +657,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{2}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Drop) GetReason() DropReason {
@@ -657,7 +728,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +740,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +753,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{3}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Event) GetKind() EventKind {
@@ -771,7 +842,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +854,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +867,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{4}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Gap) GetFirstSequence() uint32 {
@@ -845,20 +916,25 @@ type RecordBatch struct {
 	TimeDeltas     []int64  `protobuf:"zigzag64,4,rep,packed,name=time_deltas,json=timeDeltas,proto3" json:"time_deltas,omitempty"`
 	PacketIds      []uint32 `protobuf:"varint,5,rep,packed,name=packet_ids,json=packetIds,proto3" json:"packet_ids,omitempty"`
 	// Length of the tenant's IP packet in bytes.
-	Sizes         []uint32       `protobuf:"varint,6,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
-	EventIndexes  []uint32       `protobuf:"varint,7,rep,packed,name=event_indexes,json=eventIndexes,proto3" json:"event_indexes,omitempty"`
-	FlowIndexes   []uint32       `protobuf:"varint,8,rep,packed,name=flow_indexes,json=flowIndexes,proto3" json:"flow_indexes,omitempty"`
-	Events        []*Event       `protobuf:"bytes,9,rep,name=events,proto3" json:"events,omitempty"`
-	Flows         []*NetworkFlow `protobuf:"bytes,10,rep,name=flows,proto3" json:"flows,omitempty"`
-	Gaps          []*Gap         `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	Watermark     *Watermark     `protobuf:"bytes,12,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	Sizes        []uint32       `protobuf:"varint,6,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	EventIndexes []uint32       `protobuf:"varint,7,rep,packed,name=event_indexes,json=eventIndexes,proto3" json:"event_indexes,omitempty"`
+	FlowIndexes  []uint32       `protobuf:"varint,8,rep,packed,name=flow_indexes,json=flowIndexes,proto3" json:"flow_indexes,omitempty"`
+	Events       []*Event       `protobuf:"bytes,9,rep,name=events,proto3" json:"events,omitempty"`
+	Flows        []*NetworkFlow `protobuf:"bytes,10,rep,name=flows,proto3" json:"flows,omitempty"`
+	Gaps         []*Gap         `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Watermark    *Watermark     `protobuf:"bytes,12,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	// For an arrive or a leave: the value of its flow counter, this packet included, or 0 if there is none. Empty with
+	// agent protocol 1. A flow counter counts the packets, marked or not, that have one event kind, peer and NetworkFlow.
+	// It counts wire segments, and a fragmented datagram once, at its first fragment. Within an epoch, all values for one
+	// kind, peer and NetworkFlow come from one unbroken counter, which need not start at 1.
+	FlowCounts    []uint64 `protobuf:"varint,13,rep,packed,name=flow_counts,json=flowCounts,proto3" json:"flow_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordBatch) Reset() {
 	*x = RecordBatch{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +946,7 @@ func (x *RecordBatch) String() string {
 func (*RecordBatch) ProtoMessage() {}
 
 func (x *RecordBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +959,7 @@ func (x *RecordBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBatch.ProtoReflect.Descriptor instead.
 func (*RecordBatch) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{5}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecordBatch) GetTag() uint64 {
@@ -970,6 +1046,13 @@ func (x *RecordBatch) GetWatermark() *Watermark {
 	return nil
 }
 
+func (x *RecordBatch) GetFlowCounts() []uint64 {
+	if x != nil {
+		return x.FlowCounts
+	}
+	return nil
+}
+
 // Watermark states that every packet of the trace that had reached the hop by time has been fully processed,
 // and that the records of those packets have sequence numbers below record_count.
 type Watermark struct {
@@ -983,13 +1066,18 @@ type Watermark struct {
 	// Packets of any tenant that the hop's NIC discarded since the hop first knew of the trace.
 	ReceiveDropCount    uint64 `protobuf:"varint,6,opt,name=receive_drop_count,json=receiveDropCount,proto3" json:"receive_drop_count,omitempty"`
 	LastReceiveDropTime int64  `protobuf:"varint,7,opt,name=last_receive_drop_time,json=lastReceiveDropTime,proto3" json:"last_receive_drop_time,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// corrupt_marks is complete from this time on. Absent with agent protocol 1.
+	CorruptMarksSince *int64 `protobuf:"varint,8,opt,name=corrupt_marks_since,json=corruptMarksSince,proto3,oneof" json:"corrupt_marks_since,omitempty"`
+	// The flow counters of the trace's records. They were read at read_time, after the drain that began at time.
+	FlowReadings  []*FlowReading `protobuf:"bytes,9,rep,name=flow_readings,json=flowReadings,proto3" json:"flow_readings,omitempty"`
+	ReadTime      int64          `protobuf:"varint,10,opt,name=read_time,json=readTime,proto3" json:"read_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1089,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1102,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{6}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Watermark) GetTime() int64 {
@@ -1066,6 +1154,81 @@ func (x *Watermark) GetLastReceiveDropTime() int64 {
 	return 0
 }
 
+func (x *Watermark) GetCorruptMarksSince() int64 {
+	if x != nil && x.CorruptMarksSince != nil {
+		return *x.CorruptMarksSince
+	}
+	return 0
+}
+
+func (x *Watermark) GetFlowReadings() []*FlowReading {
+	if x != nil {
+		return x.FlowReadings
+	}
+	return nil
+}
+
+func (x *Watermark) GetReadTime() int64 {
+	if x != nil {
+		return x.ReadTime
+	}
+	return 0
+}
+
+// FlowReading is the value of a flow counter. See RecordBatch.flow_counts.
+type FlowReading struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sequence number of a record of this epoch that carries a value of the counter. It identifies the counter.
+	Sequence      uint32 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	PacketCount   uint64 `protobuf:"varint,2,opt,name=packet_count,json=packetCount,proto3" json:"packet_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FlowReading) Reset() {
+	*x = FlowReading{}
+	mi := &file_hoptrace_v1_record_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FlowReading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FlowReading) ProtoMessage() {}
+
+func (x *FlowReading) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_record_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FlowReading.ProtoReflect.Descriptor instead.
+func (*FlowReading) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FlowReading) GetSequence() uint32 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *FlowReading) GetPacketCount() uint64 {
+	if x != nil {
+		return x.PacketCount
+	}
+	return 0
+}
+
 type SamplerStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index of the sampler's origin in the trace.
@@ -1077,15 +1240,25 @@ type SamplerStatus struct {
 	MatchedCount uint64 `protobuf:"varint,4,opt,name=matched_count,json=matchedCount,proto3" json:"matched_count,omitempty"`
 	Error        string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
 	// The part of the window that has been used, in nanoseconds.
-	WindowUsed    int64  `protobuf:"varint,6,opt,name=window_used,json=windowUsed,proto3" json:"window_used,omitempty"`
-	MarkLimit     uint32 `protobuf:"varint,7,opt,name=mark_limit,json=markLimit,proto3" json:"mark_limit,omitempty"`
+	WindowUsed int64  `protobuf:"varint,6,opt,name=window_used,json=windowUsed,proto3" json:"window_used,omitempty"`
+	MarkLimit  uint32 `protobuf:"varint,7,opt,name=mark_limit,json=markLimit,proto3" json:"mark_limit,omitempty"` // The remaining fields are unset with agent protocol 1.
+	// When the sampler began to see the port's packets, and when its state became final.
+	OpenTime  *int64 `protobuf:"varint,8,opt,name=open_time,json=openTime,proto3,oneof" json:"open_time,omitempty"`
+	CloseTime *int64 `protobuf:"varint,9,opt,name=close_time,json=closeTime,proto3,oneof" json:"close_time,omitempty"`
+	// The most samplers of other traces that have matched the same packets at one time.
+	CompetingTraceCount uint32 `protobuf:"varint,10,opt,name=competing_trace_count,json=competingTraceCount,proto3" json:"competing_trace_count,omitempty"`
+	// Marks that were due and not made, because other traces or a limit of the switch took the packets.
+	DisplacedCount uint32 `protobuf:"varint,11,opt,name=displaced_count,json=displacedCount,proto3" json:"displaced_count,omitempty"`
+	// The periods of 1 s or more in which the sampler was open and the datapath processed nothing, in ascending order.
+	// The last one grows while it lasts. Beyond 8, neighbours are merged.
+	Stalls        []*Interval `protobuf:"bytes,12,rep,name=stalls,proto3" json:"stalls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SamplerStatus) Reset() {
 	*x = SamplerStatus{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1270,7 @@ func (x *SamplerStatus) String() string {
 func (*SamplerStatus) ProtoMessage() {}
 
 func (x *SamplerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1283,7 @@ func (x *SamplerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SamplerStatus.ProtoReflect.Descriptor instead.
 func (*SamplerStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SamplerStatus) GetSamplerId() uint64 {
@@ -1162,6 +1335,41 @@ func (x *SamplerStatus) GetMarkLimit() uint32 {
 	return 0
 }
 
+func (x *SamplerStatus) GetOpenTime() int64 {
+	if x != nil && x.OpenTime != nil {
+		return *x.OpenTime
+	}
+	return 0
+}
+
+func (x *SamplerStatus) GetCloseTime() int64 {
+	if x != nil && x.CloseTime != nil {
+		return *x.CloseTime
+	}
+	return 0
+}
+
+func (x *SamplerStatus) GetCompetingTraceCount() uint32 {
+	if x != nil {
+		return x.CompetingTraceCount
+	}
+	return 0
+}
+
+func (x *SamplerStatus) GetDisplacedCount() uint32 {
+	if x != nil {
+		return x.DisplacedCount
+	}
+	return 0
+}
+
+func (x *SamplerStatus) GetStalls() []*Interval {
+	if x != nil {
+		return x.Stalls
+	}
+	return nil
+}
+
 // CorruptMarks is a time span in which packets of one flow arrived with a mark that failed its checksum.
 type CorruptMarks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1175,7 +1383,7 @@ type CorruptMarks struct {
 
 func (x *CorruptMarks) Reset() {
 	*x = CorruptMarks{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1395,7 @@ func (x *CorruptMarks) String() string {
 func (*CorruptMarks) ProtoMessage() {}
 
 func (x *CorruptMarks) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1408,7 @@ func (x *CorruptMarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorruptMarks.ProtoReflect.Descriptor instead.
 func (*CorruptMarks) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CorruptMarks) GetFlowHash() uint32 {
@@ -1240,7 +1448,7 @@ type CounterReading struct {
 
 func (x *CounterReading) Reset() {
 	*x = CounterReading{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1460,7 @@ func (x *CounterReading) String() string {
 func (*CounterReading) ProtoMessage() {}
 
 func (x *CounterReading) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1473,7 @@ func (x *CounterReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterReading.ProtoReflect.Descriptor instead.
 func (*CounterReading) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CounterReading) GetPeer() string {
@@ -1321,7 +1529,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1541,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1554,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Range) GetFirst() uint32 {
@@ -1359,6 +1567,59 @@ func (x *Range) GetFirst() uint32 {
 func (x *Range) GetCount() uint32 {
 	if x != nil {
 		return x.Count
+	}
+	return 0
+}
+
+// Interval is the time from start to end, in nanoseconds.
+type Interval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Interval) Reset() {
+	*x = Interval{}
+	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Interval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Interval) ProtoMessage() {}
+
+func (x *Interval) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Interval.ProtoReflect.Descriptor instead.
+func (*Interval) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Interval) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Interval) GetEnd() int64 {
+	if x != nil {
+		return x.End
 	}
 	return 0
 }
@@ -1376,7 +1637,12 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x13destination_address\x18\x04 \x01(\tR\x12destinationAddress\x12.\n" +
 	"\x10destination_port\x18\x05 \x01(\rH\x01R\x0fdestinationPort\x88\x01\x01B\x0e\n" +
 	"\f_source_portB\x13\n" +
-	"\x11_destination_port\"N\n" +
+	"\x11_destination_port\"\x85\x01\n" +
+	"\fPacketFilter\x12\"\n" +
+	"\rtcp_flag_mask\x18\x01 \x01(\rR\vtcpFlagMask\x12\x1b\n" +
+	"\ttcp_flags\x18\x02 \x01(\rR\btcpFlags\x12\x19\n" +
+	"\bmin_size\x18\x03 \x01(\rR\aminSize\x12\x19\n" +
+	"\bmax_size\x18\x04 \x01(\rR\amaxSize\"N\n" +
 	"\vNetworkFlow\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\rR\anetwork\x12%\n" +
 	"\x04flow\x18\x02 \x01(\v2\x11.hoptrace.v1.FlowR\x04flow\"\xc8\x01\n" +
@@ -1407,7 +1673,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"first_time\x18\x03 \x01(\x03R\tfirstTime\x12\x1b\n" +
 	"\tlast_time\x18\x04 \x01(\x03R\blastTime\x12=\n" +
 	"\x18preceding_watermark_time\x18\x05 \x01(\x03H\x00R\x16precedingWatermarkTime\x88\x01\x01B\x1b\n" +
-	"\x19_preceding_watermark_time\"\xb4\x03\n" +
+	"\x19_preceding_watermark_time\"\xd5\x03\n" +
 	"\vRecordBatch\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12'\n" +
@@ -1423,7 +1689,9 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x05flows\x18\n" +
 	" \x03(\v2\x18.hoptrace.v1.NetworkFlowR\x05flows\x12$\n" +
 	"\x04gaps\x18\v \x03(\v2\x10.hoptrace.v1.GapR\x04gaps\x124\n" +
-	"\twatermark\x18\f \x01(\v2\x16.hoptrace.v1.WatermarkR\twatermark\"\xd6\x02\n" +
+	"\twatermark\x18\f \x01(\v2\x16.hoptrace.v1.WatermarkR\twatermark\x12\x1f\n" +
+	"\vflow_counts\x18\r \x03(\x04R\n" +
+	"flowCounts\"\xff\x03\n" +
 	"\tWatermark\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\rR\vrecordCount\x126\n" +
@@ -1431,7 +1699,15 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\rcorrupt_marks\x18\x04 \x03(\v2\x19.hoptrace.v1.CorruptMarksR\fcorruptMarks\x127\n" +
 	"\bcounters\x18\x05 \x03(\v2\x1b.hoptrace.v1.CounterReadingR\bcounters\x12,\n" +
 	"\x12receive_drop_count\x18\x06 \x01(\x04R\x10receiveDropCount\x123\n" +
-	"\x16last_receive_drop_time\x18\a \x01(\x03R\x13lastReceiveDropTime\"\xfd\x01\n" +
+	"\x16last_receive_drop_time\x18\a \x01(\x03R\x13lastReceiveDropTime\x123\n" +
+	"\x13corrupt_marks_since\x18\b \x01(\x03H\x00R\x11corruptMarksSince\x88\x01\x01\x12=\n" +
+	"\rflow_readings\x18\t \x03(\v2\x18.hoptrace.v1.FlowReadingR\fflowReadings\x12\x1b\n" +
+	"\tread_time\x18\n" +
+	" \x01(\x03R\breadTimeB\x16\n" +
+	"\x14_corrupt_marks_since\"L\n" +
+	"\vFlowReading\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\rR\bsequence\x12!\n" +
+	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\"\xec\x03\n" +
 	"\rSamplerStatus\x12\x1d\n" +
 	"\n" +
 	"sampler_id\x18\x01 \x01(\x06R\tsamplerId\x12/\n" +
@@ -1442,7 +1718,17 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\vwindow_used\x18\x06 \x01(\x03R\n" +
 	"windowUsed\x12\x1d\n" +
 	"\n" +
-	"mark_limit\x18\a \x01(\rR\tmarkLimit\"g\n" +
+	"mark_limit\x18\a \x01(\rR\tmarkLimit\x12 \n" +
+	"\topen_time\x18\b \x01(\x03H\x00R\bopenTime\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"close_time\x18\t \x01(\x03H\x01R\tcloseTime\x88\x01\x01\x122\n" +
+	"\x15competing_trace_count\x18\n" +
+	" \x01(\rR\x13competingTraceCount\x12'\n" +
+	"\x0fdisplaced_count\x18\v \x01(\rR\x0edisplacedCount\x12-\n" +
+	"\x06stalls\x18\f \x03(\v2\x15.hoptrace.v1.IntervalR\x06stallsB\f\n" +
+	"\n" +
+	"_open_timeB\r\n" +
+	"\v_close_time\"g\n" +
 	"\fCorruptMarks\x12\x1b\n" +
 	"\tflow_hash\x18\x01 \x01(\aR\bflowHash\x12\x1d\n" +
 	"\n" +
@@ -1459,7 +1745,10 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"counter_id\x18\x06 \x01(\aR\tcounterId\"3\n" +
 	"\x05Range\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count*I\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"2\n" +
+	"\bInterval\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end*I\n" +
 	"\tEventKind\x12\x1a\n" +
 	"\x16event_kind_unspecified\x10\x00\x12\n" +
 	"\n" +
@@ -1535,7 +1824,7 @@ func file_hoptrace_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_hoptrace_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_hoptrace_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_hoptrace_v1_record_proto_goTypes = []any{
 	(EventKind)(0),         // 0: hoptrace.v1.EventKind
 	(Link)(0),              // 1: hoptrace.v1.Link
@@ -1544,16 +1833,19 @@ var file_hoptrace_v1_record_proto_goTypes = []any{
 	(ArmState)(0),          // 4: hoptrace.v1.ArmState
 	(SamplerState)(0),      // 5: hoptrace.v1.SamplerState
 	(*Flow)(nil),           // 6: hoptrace.v1.Flow
-	(*NetworkFlow)(nil),    // 7: hoptrace.v1.NetworkFlow
-	(*Drop)(nil),           // 8: hoptrace.v1.Drop
-	(*Event)(nil),          // 9: hoptrace.v1.Event
-	(*Gap)(nil),            // 10: hoptrace.v1.Gap
-	(*RecordBatch)(nil),    // 11: hoptrace.v1.RecordBatch
-	(*Watermark)(nil),      // 12: hoptrace.v1.Watermark
-	(*SamplerStatus)(nil),  // 13: hoptrace.v1.SamplerStatus
-	(*CorruptMarks)(nil),   // 14: hoptrace.v1.CorruptMarks
-	(*CounterReading)(nil), // 15: hoptrace.v1.CounterReading
-	(*Range)(nil),          // 16: hoptrace.v1.Range
+	(*PacketFilter)(nil),   // 7: hoptrace.v1.PacketFilter
+	(*NetworkFlow)(nil),    // 8: hoptrace.v1.NetworkFlow
+	(*Drop)(nil),           // 9: hoptrace.v1.Drop
+	(*Event)(nil),          // 10: hoptrace.v1.Event
+	(*Gap)(nil),            // 11: hoptrace.v1.Gap
+	(*RecordBatch)(nil),    // 12: hoptrace.v1.RecordBatch
+	(*Watermark)(nil),      // 13: hoptrace.v1.Watermark
+	(*FlowReading)(nil),    // 14: hoptrace.v1.FlowReading
+	(*SamplerStatus)(nil),  // 15: hoptrace.v1.SamplerStatus
+	(*CorruptMarks)(nil),   // 16: hoptrace.v1.CorruptMarks
+	(*CounterReading)(nil), // 17: hoptrace.v1.CounterReading
+	(*Range)(nil),          // 18: hoptrace.v1.Range
+	(*Interval)(nil),       // 19: hoptrace.v1.Interval
 }
 var file_hoptrace_v1_record_proto_depIdxs = []int32{
 	6,  // 0: hoptrace.v1.NetworkFlow.flow:type_name -> hoptrace.v1.Flow
@@ -1561,20 +1853,22 @@ var file_hoptrace_v1_record_proto_depIdxs = []int32{
 	3,  // 2: hoptrace.v1.Drop.queue:type_name -> hoptrace.v1.Queue
 	0,  // 3: hoptrace.v1.Event.kind:type_name -> hoptrace.v1.EventKind
 	1,  // 4: hoptrace.v1.Event.link:type_name -> hoptrace.v1.Link
-	8,  // 5: hoptrace.v1.Event.drop:type_name -> hoptrace.v1.Drop
-	9,  // 6: hoptrace.v1.RecordBatch.events:type_name -> hoptrace.v1.Event
-	7,  // 7: hoptrace.v1.RecordBatch.flows:type_name -> hoptrace.v1.NetworkFlow
-	10, // 8: hoptrace.v1.RecordBatch.gaps:type_name -> hoptrace.v1.Gap
-	12, // 9: hoptrace.v1.RecordBatch.watermark:type_name -> hoptrace.v1.Watermark
-	13, // 10: hoptrace.v1.Watermark.samplers:type_name -> hoptrace.v1.SamplerStatus
-	14, // 11: hoptrace.v1.Watermark.corrupt_marks:type_name -> hoptrace.v1.CorruptMarks
-	15, // 12: hoptrace.v1.Watermark.counters:type_name -> hoptrace.v1.CounterReading
-	5,  // 13: hoptrace.v1.SamplerStatus.state:type_name -> hoptrace.v1.SamplerState
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	9,  // 5: hoptrace.v1.Event.drop:type_name -> hoptrace.v1.Drop
+	10, // 6: hoptrace.v1.RecordBatch.events:type_name -> hoptrace.v1.Event
+	8,  // 7: hoptrace.v1.RecordBatch.flows:type_name -> hoptrace.v1.NetworkFlow
+	11, // 8: hoptrace.v1.RecordBatch.gaps:type_name -> hoptrace.v1.Gap
+	13, // 9: hoptrace.v1.RecordBatch.watermark:type_name -> hoptrace.v1.Watermark
+	15, // 10: hoptrace.v1.Watermark.samplers:type_name -> hoptrace.v1.SamplerStatus
+	16, // 11: hoptrace.v1.Watermark.corrupt_marks:type_name -> hoptrace.v1.CorruptMarks
+	17, // 12: hoptrace.v1.Watermark.counters:type_name -> hoptrace.v1.CounterReading
+	14, // 13: hoptrace.v1.Watermark.flow_readings:type_name -> hoptrace.v1.FlowReading
+	5,  // 14: hoptrace.v1.SamplerStatus.state:type_name -> hoptrace.v1.SamplerState
+	19, // 15: hoptrace.v1.SamplerStatus.stalls:type_name -> hoptrace.v1.Interval
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_record_proto_init() }
@@ -1583,14 +1877,16 @@ func file_hoptrace_v1_record_proto_init() {
 		return
 	}
 	file_hoptrace_v1_record_proto_msgTypes[0].OneofWrappers = []any{}
-	file_hoptrace_v1_record_proto_msgTypes[4].OneofWrappers = []any{}
+	file_hoptrace_v1_record_proto_msgTypes[5].OneofWrappers = []any{}
+	file_hoptrace_v1_record_proto_msgTypes[7].OneofWrappers = []any{}
+	file_hoptrace_v1_record_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_record_proto_rawDesc), len(file_hoptrace_v1_record_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

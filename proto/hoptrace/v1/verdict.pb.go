@@ -100,6 +100,13 @@ const (
 	InconclusiveReason_store_restored InconclusiveReason = 12
 	// No marked packet crossed a link, and these vanished on it before a counter could tell lost packets from lost marks.
 	InconclusiveReason_mark_unverified InconclusiveReason = 13
+	// No marked packet was lost, but the flow counters show that other packets of the flow were. The cause's switch_id,
+	// and its last_seen_switch_id for a link, say where most are missing. Counters name no hop.
+	InconclusiveReason_unsampled_loss InconclusiveReason = 14
+	// The switch processed no packets for a long time.
+	InconclusiveReason_hop_stalled InconclusiveReason = 15
+	// No collector drove the trace for so long that the evidence is missing. No switch is suspected.
+	InconclusiveReason_tracer_unavailable InconclusiveReason = 16
 )
 
 // Enum value maps for InconclusiveReason.
@@ -119,6 +126,9 @@ var (
 		11: "clock_uncertain",
 		12: "store_restored",
 		13: "mark_unverified",
+		14: "unsampled_loss",
+		15: "hop_stalled",
+		16: "tracer_unavailable",
 	}
 	InconclusiveReason_value = map[string]int32{
 		"inconclusive_reason_unspecified": 0,
@@ -135,6 +145,9 @@ var (
 		"clock_uncertain":                 11,
 		"store_restored":                  12,
 		"mark_unverified":                 13,
+		"unsampled_loss":                  14,
+		"hop_stalled":                     15,
+		"tracer_unavailable":              16,
 	}
 )
 
@@ -163,6 +176,113 @@ func (x InconclusiveReason) Number() protoreflect.EnumNumber {
 // Deprecated: Use InconclusiveReason.Descriptor instead.
 func (InconclusiveReason) EnumDescriptor() ([]byte, []int) {
 	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{1}
+}
+
+type SampleLimit int32
+
+const (
+	SampleLimit_sample_limit_unspecified SampleLimit = 0
+	SampleLimit_limited_by_cap           SampleLimit = 1
+	SampleLimit_limited_by_window        SampleLimit = 2
+	SampleLimit_limited_by_competition   SampleLimit = 3
+	// The trace ended early; see Verdict.end_cause.
+	SampleLimit_limited_by_early_end SampleLimit = 4
+)
+
+// Enum value maps for SampleLimit.
+var (
+	SampleLimit_name = map[int32]string{
+		0: "sample_limit_unspecified",
+		1: "limited_by_cap",
+		2: "limited_by_window",
+		3: "limited_by_competition",
+		4: "limited_by_early_end",
+	}
+	SampleLimit_value = map[string]int32{
+		"sample_limit_unspecified": 0,
+		"limited_by_cap":           1,
+		"limited_by_window":        2,
+		"limited_by_competition":   3,
+		"limited_by_early_end":     4,
+	}
+)
+
+func (x SampleLimit) Enum() *SampleLimit {
+	p := new(SampleLimit)
+	*p = x
+	return p
+}
+
+func (x SampleLimit) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SampleLimit) Descriptor() protoreflect.EnumDescriptor {
+	return file_hoptrace_v1_verdict_proto_enumTypes[2].Descriptor()
+}
+
+func (SampleLimit) Type() protoreflect.EnumType {
+	return &file_hoptrace_v1_verdict_proto_enumTypes[2]
+}
+
+func (x SampleLimit) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SampleLimit.Descriptor instead.
+func (SampleLimit) EnumDescriptor() ([]byte, []int) {
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{2}
+}
+
+type CountCoverage int32
+
+const (
+	// Nothing is known, as with agents of protocol 1.
+	CountCoverage_counts_absent CountCoverage = 0
+	// Some connections or some of the time were not counted.
+	CountCoverage_counts_partial  CountCoverage = 1
+	CountCoverage_counts_complete CountCoverage = 2
+)
+
+// Enum value maps for CountCoverage.
+var (
+	CountCoverage_name = map[int32]string{
+		0: "counts_absent",
+		1: "counts_partial",
+		2: "counts_complete",
+	}
+	CountCoverage_value = map[string]int32{
+		"counts_absent":   0,
+		"counts_partial":  1,
+		"counts_complete": 2,
+	}
+)
+
+func (x CountCoverage) Enum() *CountCoverage {
+	p := new(CountCoverage)
+	*p = x
+	return p
+}
+
+func (x CountCoverage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CountCoverage) Descriptor() protoreflect.EnumDescriptor {
+	return file_hoptrace_v1_verdict_proto_enumTypes[3].Descriptor()
+}
+
+func (CountCoverage) Type() protoreflect.EnumType {
+	return &file_hoptrace_v1_verdict_proto_enumTypes[3]
+}
+
+func (x CountCoverage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CountCoverage.Descriptor instead.
+func (CountCoverage) EnumDescriptor() ([]byte, []int) {
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{3}
 }
 
 type SiteKind int32
@@ -200,11 +320,11 @@ func (x SiteKind) String() string {
 }
 
 func (SiteKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_hoptrace_v1_verdict_proto_enumTypes[2].Descriptor()
+	return file_hoptrace_v1_verdict_proto_enumTypes[4].Descriptor()
 }
 
 func (SiteKind) Type() protoreflect.EnumType {
-	return &file_hoptrace_v1_verdict_proto_enumTypes[2]
+	return &file_hoptrace_v1_verdict_proto_enumTypes[4]
 }
 
 func (x SiteKind) Number() protoreflect.EnumNumber {
@@ -213,7 +333,7 @@ func (x SiteKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SiteKind.Descriptor instead.
 func (SiteKind) EnumDescriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{2}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{4}
 }
 
 type Fate int32
@@ -255,11 +375,11 @@ func (x Fate) String() string {
 }
 
 func (Fate) Descriptor() protoreflect.EnumDescriptor {
-	return file_hoptrace_v1_verdict_proto_enumTypes[3].Descriptor()
+	return file_hoptrace_v1_verdict_proto_enumTypes[5].Descriptor()
 }
 
 func (Fate) Type() protoreflect.EnumType {
-	return &file_hoptrace_v1_verdict_proto_enumTypes[3]
+	return &file_hoptrace_v1_verdict_proto_enumTypes[5]
 }
 
 func (x Fate) Number() protoreflect.EnumNumber {
@@ -268,14 +388,15 @@ func (x Fate) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fate.Descriptor instead.
 func (Fate) EnumDescriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{3}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{5}
 }
 
 // Verdict is a pure function of an Evidence. Once stored it never changes.
 type Verdict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The outcome of the largest loss site in any direction. Without one it is no_loss if the forward direction is
-	// no_loss and the reply direction is no_loss or had nothing to mark, and inconclusive otherwise.
+	// The outcome of the largest loss site in any direction, unless all proven losses are under a tenth of one unproven
+	// group. Without a site it is no_loss if the forward direction is no_loss and the reply direction is no_loss or had
+	// nothing to mark. Otherwise it is inconclusive.
 	Outcome Outcome `protobuf:"varint,1,opt,name=outcome,proto3,enum=hoptrace.v1.Outcome" json:"outcome,omitempty"`
 	// Set if outcome is inconclusive.
 	Reason InconclusiveReason `protobuf:"varint,2,opt,name=reason,proto3,enum=hoptrace.v1.InconclusiveReason" json:"reason,omitempty"`
@@ -384,7 +505,7 @@ type DirectionResult struct {
 	LostCount      uint32 `protobuf:"varint,6,opt,name=lost_count,json=lostCount,proto3" json:"lost_count,omitempty"`
 	// Packets whose fate is not proven, including granted IDs that may not have been used.
 	UnprovenCount uint32 `protobuf:"varint,7,opt,name=unproven_count,json=unprovenCount,proto3" json:"unproven_count,omitempty"`
-	// Packets marked before their path was first armed and not proven lost. They are not part of the sample.
+	// Packets of discovery grants that are not proven lost. They are not part of the sample.
 	DiscoveryCount uint32 `protobuf:"varint,8,opt,name=discovery_count,json=discoveryCount,proto3" json:"discovery_count,omitempty"`
 	// With no_loss: independent loss at this rate or more would have shown with 95% probability.
 	ExcludedLossRate float64 `protobuf:"fixed64,9,opt,name=excluded_loss_rate,json=excludedLossRate,proto3" json:"excluded_loss_rate,omitempty"`
@@ -401,7 +522,19 @@ type DirectionResult struct {
 	// Sizes at the first hop.
 	DeliveredSizes *SizeRange `protobuf:"bytes,16,opt,name=delivered_sizes,json=deliveredSizes,proto3" json:"delivered_sizes,omitempty"`
 	// Packets that matched the flow at the first hops, marked or not.
-	MatchedCount  uint64 `protobuf:"varint,17,opt,name=matched_count,json=matchedCount,proto3" json:"matched_count,omitempty"`
+	MatchedCount uint64 `protobuf:"varint,17,opt,name=matched_count,json=matchedCount,proto3" json:"matched_count,omitempty"` // The remaining fields are unset in a verdict from evidence of version 2. Times count from the trace's submission.
+	// From the first hop to the last.
+	FlowCounts *FlowCounts `protobuf:"bytes,18,opt,name=flow_counts,json=flowCounts,proto3" json:"flow_counts,omitempty"`
+	// From when the sample could begin until marking ended, pauses included.
+	SamplePeriod *Period `protobuf:"bytes,19,opt,name=sample_period,json=samplePeriod,proto3" json:"sample_period,omitempty"`
+	// What ended or thinned the sample.
+	SampleLimit SampleLimit `protobuf:"varint,20,opt,name=sample_limit,json=sampleLimit,proto3,enum=hoptrace.v1.SampleLimit" json:"sample_limit,omitempty"`
+	// The most other traces that competed for the flow's packets at one time.
+	CompetingTraceCount uint32 `protobuf:"varint,21,opt,name=competing_trace_count,json=competingTraceCount,proto3" json:"competing_trace_count,omitempty"`
+	// Parts of sample_period that the verdict does not cover, and stalls of a first hop. A headline must disclose them.
+	Interruptions []*Interruption `protobuf:"bytes,22,rep,name=interruptions,proto3" json:"interruptions,omitempty"`
+	// Consecutive periods that cover the marked packets, at most 60.
+	Timeline      []*TimelinePeriod `protobuf:"bytes,23,rep,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -555,6 +688,302 @@ func (x *DirectionResult) GetMatchedCount() uint64 {
 	return 0
 }
 
+func (x *DirectionResult) GetFlowCounts() *FlowCounts {
+	if x != nil {
+		return x.FlowCounts
+	}
+	return nil
+}
+
+func (x *DirectionResult) GetSamplePeriod() *Period {
+	if x != nil {
+		return x.SamplePeriod
+	}
+	return nil
+}
+
+func (x *DirectionResult) GetSampleLimit() SampleLimit {
+	if x != nil {
+		return x.SampleLimit
+	}
+	return SampleLimit_sample_limit_unspecified
+}
+
+func (x *DirectionResult) GetCompetingTraceCount() uint32 {
+	if x != nil {
+		return x.CompetingTraceCount
+	}
+	return 0
+}
+
+func (x *DirectionResult) GetInterruptions() []*Interruption {
+	if x != nil {
+		return x.Interruptions
+	}
+	return nil
+}
+
+func (x *DirectionResult) GetTimeline() []*TimelinePeriod {
+	if x != nil {
+		return x.Timeline
+	}
+	return nil
+}
+
+type Period struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         *durationpb.Duration   `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           *durationpb.Duration   `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Period) Reset() {
+	*x = Period{}
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Period) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Period) ProtoMessage() {}
+
+func (x *Period) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Period.ProtoReflect.Descriptor instead.
+func (*Period) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Period) GetStart() *durationpb.Duration {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Period) GetEnd() *durationpb.Duration {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+type Interruption struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// hop_restarted or hop_stalled.
+	Reason        InconclusiveReason `protobuf:"varint,1,opt,name=reason,proto3,enum=hoptrace.v1.InconclusiveReason" json:"reason,omitempty"`
+	SwitchId      string             `protobuf:"bytes,2,opt,name=switch_id,json=switchId,proto3" json:"switch_id,omitempty"`
+	Period        *Period            `protobuf:"bytes,3,opt,name=period,proto3" json:"period,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Interruption) Reset() {
+	*x = Interruption{}
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Interruption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Interruption) ProtoMessage() {}
+
+func (x *Interruption) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Interruption.ProtoReflect.Descriptor instead.
+func (*Interruption) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Interruption) GetReason() InconclusiveReason {
+	if x != nil {
+		return x.Reason
+	}
+	return InconclusiveReason_inconclusive_reason_unspecified
+}
+
+func (x *Interruption) GetSwitchId() string {
+	if x != nil {
+		return x.SwitchId
+	}
+	return ""
+}
+
+func (x *Interruption) GetPeriod() *Period {
+	if x != nil {
+		return x.Period
+	}
+	return nil
+}
+
+type TimelinePeriod struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Period *Period                `protobuf:"bytes,1,opt,name=period,proto3" json:"period,omitempty"`
+	// The packets that were marked in the period have the IDs in these ranges.
+	PacketIds []*Range `protobuf:"bytes,2,rep,name=packet_ids,json=packetIds,proto3" json:"packet_ids,omitempty"`
+	LostCount uint32   `protobuf:"varint,3,opt,name=lost_count,json=lostCount,proto3" json:"lost_count,omitempty"`
+	// As in FlowCounts, from the first hop to the last.
+	FlowEnteredCount uint64 `protobuf:"varint,4,opt,name=flow_entered_count,json=flowEnteredCount,proto3" json:"flow_entered_count,omitempty"`
+	FlowMissingCount uint64 `protobuf:"varint,5,opt,name=flow_missing_count,json=flowMissingCount,proto3" json:"flow_missing_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *TimelinePeriod) Reset() {
+	*x = TimelinePeriod{}
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimelinePeriod) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimelinePeriod) ProtoMessage() {}
+
+func (x *TimelinePeriod) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimelinePeriod.ProtoReflect.Descriptor instead.
+func (*TimelinePeriod) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TimelinePeriod) GetPeriod() *Period {
+	if x != nil {
+		return x.Period
+	}
+	return nil
+}
+
+func (x *TimelinePeriod) GetPacketIds() []*Range {
+	if x != nil {
+		return x.PacketIds
+	}
+	return nil
+}
+
+func (x *TimelinePeriod) GetLostCount() uint32 {
+	if x != nil {
+		return x.LostCount
+	}
+	return 0
+}
+
+func (x *TimelinePeriod) GetFlowEnteredCount() uint64 {
+	if x != nil {
+		return x.FlowEnteredCount
+	}
+	return 0
+}
+
+func (x *TimelinePeriod) GetFlowMissingCount() uint64 {
+	if x != nil {
+		return x.FlowMissingCount
+	}
+	return 0
+}
+
+// FlowCounts compares the flow counters at the two ends of a hop, a link or a path. They count all packets of the flow,
+// marked or not.
+type FlowCounts struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Coverage     CountCoverage          `protobuf:"varint,1,opt,name=coverage,proto3,enum=hoptrace.v1.CountCoverage" json:"coverage,omitempty"`
+	EnteredCount uint64                 `protobuf:"varint,2,opt,name=entered_count,json=enteredCount,proto3" json:"entered_count,omitempty"`
+	// A lower bound on those of entered_count that did not come out.
+	MissingCount  uint64 `protobuf:"varint,3,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FlowCounts) Reset() {
+	*x = FlowCounts{}
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FlowCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FlowCounts) ProtoMessage() {}
+
+func (x *FlowCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FlowCounts.ProtoReflect.Descriptor instead.
+func (*FlowCounts) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FlowCounts) GetCoverage() CountCoverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return CountCoverage_counts_absent
+}
+
+func (x *FlowCounts) GetEnteredCount() uint64 {
+	if x != nil {
+		return x.EnteredCount
+	}
+	return 0
+}
+
+func (x *FlowCounts) GetMissingCount() uint64 {
+	if x != nil {
+		return x.MissingCount
+	}
+	return 0
+}
+
 type LossSite struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Kind     SiteKind               `protobuf:"varint,1,opt,name=kind,proto3,enum=hoptrace.v1.SiteKind" json:"kind,omitempty"`
@@ -577,7 +1006,7 @@ type LossSite struct {
 
 func (x *LossSite) Reset() {
 	*x = LossSite{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +1018,7 @@ func (x *LossSite) String() string {
 func (*LossSite) ProtoMessage() {}
 
 func (x *LossSite) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +1031,7 @@ func (x *LossSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossSite.ProtoReflect.Descriptor instead.
 func (*LossSite) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{2}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LossSite) GetKind() SiteKind {
@@ -674,13 +1103,15 @@ type Uncertainty struct {
 	Detail string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
 	// With hop_unreachable: for how long the switch had not answered.
 	UnreachableDuration *durationpb.Duration `protobuf:"bytes,6,opt,name=unreachable_duration,json=unreachableDuration,proto3" json:"unreachable_duration,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// With hop_restarted, hop_stalled or tracer_unavailable: when it happened, counted from the trace's submission.
+	Period        *Period `protobuf:"bytes,7,opt,name=period,proto3" json:"period,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Uncertainty) Reset() {
 	*x = Uncertainty{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +1123,7 @@ func (x *Uncertainty) String() string {
 func (*Uncertainty) ProtoMessage() {}
 
 func (x *Uncertainty) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +1136,7 @@ func (x *Uncertainty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uncertainty.ProtoReflect.Descriptor instead.
 func (*Uncertainty) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{3}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Uncertainty) GetReason() InconclusiveReason {
@@ -750,6 +1181,13 @@ func (x *Uncertainty) GetUnreachableDuration() *durationpb.Duration {
 	return nil
 }
 
+func (x *Uncertainty) GetPeriod() *Period {
+	if x != nil {
+		return x.Period
+	}
+	return nil
+}
+
 type SizeRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MinBytes      uint32                 `protobuf:"varint,1,opt,name=min_bytes,json=minBytes,proto3" json:"min_bytes,omitempty"`
@@ -760,7 +1198,7 @@ type SizeRange struct {
 
 func (x *SizeRange) Reset() {
 	*x = SizeRange{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +1210,7 @@ func (x *SizeRange) String() string {
 func (*SizeRange) ProtoMessage() {}
 
 func (x *SizeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +1223,7 @@ func (x *SizeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SizeRange.ProtoReflect.Descriptor instead.
 func (*SizeRange) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{4}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SizeRange) GetMinBytes() uint32 {
@@ -826,15 +1264,16 @@ type PathNode struct {
 	// The hop's state when the trace ended.
 	State ArmState `protobuf:"varint,14,opt,name=state,proto3,enum=hoptrace.v1.ArmState" json:"state,omitempty"`
 	// Records that the hop declared lost.
-	GapRecordCount uint32 `protobuf:"varint,15,opt,name=gap_record_count,json=gapRecordCount,proto3" json:"gap_record_count,omitempty"`
-	Restarted      bool   `protobuf:"varint,16,opt,name=restarted,proto3" json:"restarted,omitempty"`
+	GapRecordCount uint32      `protobuf:"varint,15,opt,name=gap_record_count,json=gapRecordCount,proto3" json:"gap_record_count,omitempty"`
+	Restarted      bool        `protobuf:"varint,16,opt,name=restarted,proto3" json:"restarted,omitempty"`
+	FlowCounts     *FlowCounts `protobuf:"bytes,17,opt,name=flow_counts,json=flowCounts,proto3" json:"flow_counts,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PathNode) Reset() {
 	*x = PathNode{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +1285,7 @@ func (x *PathNode) String() string {
 func (*PathNode) ProtoMessage() {}
 
 func (x *PathNode) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +1298,7 @@ func (x *PathNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathNode.ProtoReflect.Descriptor instead.
 func (*PathNode) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{5}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PathNode) GetSwitchId() string {
@@ -974,6 +1413,13 @@ func (x *PathNode) GetRestarted() bool {
 	return false
 }
 
+func (x *PathNode) GetFlowCounts() *FlowCounts {
+	if x != nil {
+		return x.FlowCounts
+	}
+	return nil
+}
+
 type PathEdge struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FromNodeIndex uint32                 `protobuf:"varint,1,opt,name=from_node_index,json=fromNodeIndex,proto3" json:"from_node_index,omitempty"`
@@ -982,14 +1428,20 @@ type PathEdge struct {
 	SentCount     uint32                 `protobuf:"varint,4,opt,name=sent_count,json=sentCount,proto3" json:"sent_count,omitempty"`
 	ArrivedCount  uint32                 `protobuf:"varint,5,opt,name=arrived_count,json=arrivedCount,proto3" json:"arrived_count,omitempty"`
 	// Proven lost on this edge.
-	LostCount     uint32 `protobuf:"varint,6,opt,name=lost_count,json=lostCount,proto3" json:"lost_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostCount  uint32      `protobuf:"varint,6,opt,name=lost_count,json=lostCount,proto3" json:"lost_count,omitempty"`
+	FlowCounts *FlowCounts `protobuf:"bytes,7,opt,name=flow_counts,json=flowCounts,proto3" json:"flow_counts,omitempty"`
+	// The mean and the longest time on the link. Both may be wrong by transit_uncertainty, which comes from relating
+	// the two clocks. Unset if no packet crossed or the clocks could not be related.
+	MeanTransit        *durationpb.Duration `protobuf:"bytes,8,opt,name=mean_transit,json=meanTransit,proto3" json:"mean_transit,omitempty"`
+	MaxTransit         *durationpb.Duration `protobuf:"bytes,9,opt,name=max_transit,json=maxTransit,proto3" json:"max_transit,omitempty"`
+	TransitUncertainty *durationpb.Duration `protobuf:"bytes,10,opt,name=transit_uncertainty,json=transitUncertainty,proto3" json:"transit_uncertainty,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PathEdge) Reset() {
 	*x = PathEdge{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1453,7 @@ func (x *PathEdge) String() string {
 func (*PathEdge) ProtoMessage() {}
 
 func (x *PathEdge) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1466,7 @@ func (x *PathEdge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathEdge.ProtoReflect.Descriptor instead.
 func (*PathEdge) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{6}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PathEdge) GetFromNodeIndex() uint32 {
@@ -1059,6 +1511,34 @@ func (x *PathEdge) GetLostCount() uint32 {
 	return 0
 }
 
+func (x *PathEdge) GetFlowCounts() *FlowCounts {
+	if x != nil {
+		return x.FlowCounts
+	}
+	return nil
+}
+
+func (x *PathEdge) GetMeanTransit() *durationpb.Duration {
+	if x != nil {
+		return x.MeanTransit
+	}
+	return nil
+}
+
+func (x *PathEdge) GetMaxTransit() *durationpb.Duration {
+	if x != nil {
+		return x.MaxTransit
+	}
+	return nil
+}
+
+func (x *PathEdge) GetTransitUncertainty() *durationpb.Duration {
+	if x != nil {
+		return x.TransitUncertainty
+	}
+	return nil
+}
+
 // PacketGroup is a set of packets with one fate that the same nodes logged.
 type PacketGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1074,7 +1554,7 @@ type PacketGroup struct {
 
 func (x *PacketGroup) Reset() {
 	*x = PacketGroup{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1566,7 @@ func (x *PacketGroup) String() string {
 func (*PacketGroup) ProtoMessage() {}
 
 func (x *PacketGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1579,7 @@ func (x *PacketGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketGroup.ProtoReflect.Descriptor instead.
 func (*PacketGroup) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PacketGroup) GetPacketIds() []byte {
@@ -1144,7 +1624,7 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"directions\x122\n" +
 	"\tend_cause\x18\x05 \x01(\x0e2\x15.hoptrace.v1.EndCauseR\bendCause\x12\x14\n" +
 	"\x05probe\x18\x06 \x01(\bR\x05probe\x12>\n" +
-	"\rtransit_bound\x18\a \x01(\v2\x19.google.protobuf.DurationR\ftransitBound\"\xad\x06\n" +
+	"\rtransit_bound\x18\a \x01(\v2\x19.google.protobuf.DurationR\ftransitBound\"\x8c\t\n" +
 	"\x0fDirectionResult\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12.\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x14.hoptrace.v1.OutcomeR\aoutcome\x12.\n" +
@@ -1165,7 +1645,34 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\rpacket_groups\x18\x0e \x03(\v2\x18.hoptrace.v1.PacketGroupR\fpacketGroups\x12&\n" +
 	"\x0floop_switch_ids\x18\x0f \x03(\tR\rloopSwitchIds\x12?\n" +
 	"\x0fdelivered_sizes\x18\x10 \x01(\v2\x16.hoptrace.v1.SizeRangeR\x0edeliveredSizes\x12#\n" +
-	"\rmatched_count\x18\x11 \x01(\x04R\fmatchedCount\"\xc9\x02\n" +
+	"\rmatched_count\x18\x11 \x01(\x04R\fmatchedCount\x128\n" +
+	"\vflow_counts\x18\x12 \x01(\v2\x17.hoptrace.v1.FlowCountsR\n" +
+	"flowCounts\x128\n" +
+	"\rsample_period\x18\x13 \x01(\v2\x13.hoptrace.v1.PeriodR\fsamplePeriod\x12;\n" +
+	"\fsample_limit\x18\x14 \x01(\x0e2\x18.hoptrace.v1.SampleLimitR\vsampleLimit\x122\n" +
+	"\x15competing_trace_count\x18\x15 \x01(\rR\x13competingTraceCount\x12?\n" +
+	"\rinterruptions\x18\x16 \x03(\v2\x19.hoptrace.v1.InterruptionR\rinterruptions\x127\n" +
+	"\btimeline\x18\x17 \x03(\v2\x1b.hoptrace.v1.TimelinePeriodR\btimeline\"f\n" +
+	"\x06Period\x12/\n" +
+	"\x05start\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x05start\x12+\n" +
+	"\x03end\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03end\"\x91\x01\n" +
+	"\fInterruption\x127\n" +
+	"\x06reason\x18\x01 \x01(\x0e2\x1f.hoptrace.v1.InconclusiveReasonR\x06reason\x12\x1b\n" +
+	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12+\n" +
+	"\x06period\x18\x03 \x01(\v2\x13.hoptrace.v1.PeriodR\x06period\"\xeb\x01\n" +
+	"\x0eTimelinePeriod\x12+\n" +
+	"\x06period\x18\x01 \x01(\v2\x13.hoptrace.v1.PeriodR\x06period\x121\n" +
+	"\n" +
+	"packet_ids\x18\x02 \x03(\v2\x12.hoptrace.v1.RangeR\tpacketIds\x12\x1d\n" +
+	"\n" +
+	"lost_count\x18\x03 \x01(\rR\tlostCount\x12,\n" +
+	"\x12flow_entered_count\x18\x04 \x01(\x04R\x10flowEnteredCount\x12,\n" +
+	"\x12flow_missing_count\x18\x05 \x01(\x04R\x10flowMissingCount\"\x8e\x01\n" +
+	"\n" +
+	"FlowCounts\x126\n" +
+	"\bcoverage\x18\x01 \x01(\x0e2\x1a.hoptrace.v1.CountCoverageR\bcoverage\x12#\n" +
+	"\rentered_count\x18\x02 \x01(\x04R\fenteredCount\x12#\n" +
+	"\rmissing_count\x18\x03 \x01(\x04R\fmissingCount\"\xc9\x02\n" +
 	"\bLossSite\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.hoptrace.v1.SiteKindR\x04kind\x12\x1b\n" +
 	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12,\n" +
@@ -1175,17 +1682,18 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\n" +
 	"packet_ids\x18\x06 \x01(\fR\tpacketIds\x12,\n" +
 	"\x05sizes\x18\a \x01(\v2\x16.hoptrace.v1.SizeRangeR\x05sizes\x120\n" +
-	"\x14receiver_nic_dropped\x18\b \x01(\bR\x12receiverNicDropped\"\x9b\x02\n" +
+	"\x14receiver_nic_dropped\x18\b \x01(\bR\x12receiverNicDropped\"\xc8\x02\n" +
 	"\vUncertainty\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.hoptrace.v1.InconclusiveReasonR\x06reason\x12\x1b\n" +
 	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12-\n" +
 	"\x13last_seen_switch_id\x18\x03 \x01(\tR\x10lastSeenSwitchId\x12!\n" +
 	"\fpacket_count\x18\x04 \x01(\rR\vpacketCount\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12L\n" +
-	"\x14unreachable_duration\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x13unreachableDuration\"E\n" +
+	"\x14unreachable_duration\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x13unreachableDuration\x12+\n" +
+	"\x06period\x18\a \x01(\v2\x13.hoptrace.v1.PeriodR\x06period\"E\n" +
 	"\tSizeRange\x12\x1b\n" +
 	"\tmin_bytes\x18\x01 \x01(\rR\bminBytes\x12\x1b\n" +
-	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\"\x8d\x05\n" +
+	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\"\xc7\x05\n" +
 	"\bPathNode\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x1b\n" +
 	"\thop_index\x18\x02 \x01(\rR\bhopIndex\x12#\n" +
@@ -1206,7 +1714,9 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\rmax_residence\x18\r \x01(\v2\x19.google.protobuf.DurationR\fmaxResidence\x12+\n" +
 	"\x05state\x18\x0e \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12(\n" +
 	"\x10gap_record_count\x18\x0f \x01(\rR\x0egapRecordCount\x12\x1c\n" +
-	"\trestarted\x18\x10 \x01(\bR\trestarted\"\xe0\x01\n" +
+	"\trestarted\x18\x10 \x01(\bR\trestarted\x128\n" +
+	"\vflow_counts\x18\x11 \x01(\v2\x17.hoptrace.v1.FlowCountsR\n" +
+	"flowCounts\"\xe0\x03\n" +
 	"\bPathEdge\x12&\n" +
 	"\x0ffrom_node_index\x18\x01 \x01(\rR\rfromNodeIndex\x12\"\n" +
 	"\rto_node_index\x18\x02 \x01(\rR\vtoNodeIndex\x12%\n" +
@@ -1215,7 +1725,14 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"sent_count\x18\x04 \x01(\rR\tsentCount\x12#\n" +
 	"\rarrived_count\x18\x05 \x01(\rR\farrivedCount\x12\x1d\n" +
 	"\n" +
-	"lost_count\x18\x06 \x01(\rR\tlostCount\"\x97\x01\n" +
+	"lost_count\x18\x06 \x01(\rR\tlostCount\x128\n" +
+	"\vflow_counts\x18\a \x01(\v2\x17.hoptrace.v1.FlowCountsR\n" +
+	"flowCounts\x12<\n" +
+	"\fmean_transit\x18\b \x01(\v2\x19.google.protobuf.DurationR\vmeanTransit\x12:\n" +
+	"\vmax_transit\x18\t \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"maxTransit\x12J\n" +
+	"\x13transit_uncertainty\x18\n" +
+	" \x01(\v2\x19.google.protobuf.DurationR\x12transitUncertainty\"\x97\x01\n" +
 	"\vPacketGroup\x12\x1d\n" +
 	"\n" +
 	"packet_ids\x18\x01 \x01(\fR\tpacketIds\x12%\n" +
@@ -1229,7 +1746,7 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\x06denied\x10\x01\x12\v\n" +
 	"\adropped\x10\x02\x12\v\n" +
 	"\ano_loss\x10\x03\x12\x10\n" +
-	"\finconclusive\x10\x04*\xbe\x02\n" +
+	"\finconclusive\x10\x04*\xfb\x02\n" +
 	"\x12InconclusiveReason\x12#\n" +
 	"\x1finconclusive_reason_unspecified\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1246,7 +1763,20 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\x12\x13\n" +
 	"\x0fclock_uncertain\x10\v\x12\x12\n" +
 	"\x0estore_restored\x10\f\x12\x13\n" +
-	"\x0fmark_unverified\x10\r*A\n" +
+	"\x0fmark_unverified\x10\r\x12\x12\n" +
+	"\x0eunsampled_loss\x10\x0e\x12\x0f\n" +
+	"\vhop_stalled\x10\x0f\x12\x16\n" +
+	"\x12tracer_unavailable\x10\x10*\x8c\x01\n" +
+	"\vSampleLimit\x12\x1c\n" +
+	"\x18sample_limit_unspecified\x10\x00\x12\x12\n" +
+	"\x0elimited_by_cap\x10\x01\x12\x15\n" +
+	"\x11limited_by_window\x10\x02\x12\x1a\n" +
+	"\x16limited_by_competition\x10\x03\x12\x18\n" +
+	"\x14limited_by_early_end\x10\x04*K\n" +
+	"\rCountCoverage\x12\x11\n" +
+	"\rcounts_absent\x10\x00\x12\x12\n" +
+	"\x0ecounts_partial\x10\x01\x12\x13\n" +
+	"\x0fcounts_complete\x10\x02*A\n" +
 	"\bSiteKind\x12\x19\n" +
 	"\x15site_kind_unspecified\x10\x00\x12\n" +
 	"\n" +
@@ -1272,63 +1802,88 @@ func file_hoptrace_v1_verdict_proto_rawDescGZIP() []byte {
 	return file_hoptrace_v1_verdict_proto_rawDescData
 }
 
-var file_hoptrace_v1_verdict_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_hoptrace_v1_verdict_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_hoptrace_v1_verdict_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_hoptrace_v1_verdict_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_hoptrace_v1_verdict_proto_goTypes = []any{
 	(Outcome)(0),                // 0: hoptrace.v1.Outcome
 	(InconclusiveReason)(0),     // 1: hoptrace.v1.InconclusiveReason
-	(SiteKind)(0),               // 2: hoptrace.v1.SiteKind
-	(Fate)(0),                   // 3: hoptrace.v1.Fate
-	(*Verdict)(nil),             // 4: hoptrace.v1.Verdict
-	(*DirectionResult)(nil),     // 5: hoptrace.v1.DirectionResult
-	(*LossSite)(nil),            // 6: hoptrace.v1.LossSite
-	(*Uncertainty)(nil),         // 7: hoptrace.v1.Uncertainty
-	(*SizeRange)(nil),           // 8: hoptrace.v1.SizeRange
-	(*PathNode)(nil),            // 9: hoptrace.v1.PathNode
-	(*PathEdge)(nil),            // 10: hoptrace.v1.PathEdge
-	(*PacketGroup)(nil),         // 11: hoptrace.v1.PacketGroup
-	(Direction)(0),              // 12: hoptrace.v1.Direction
-	(EndCause)(0),               // 13: hoptrace.v1.EndCause
-	(*durationpb.Duration)(nil), // 14: google.protobuf.Duration
-	(*Drop)(nil),                // 15: hoptrace.v1.Drop
-	(Link)(0),                   // 16: hoptrace.v1.Link
-	(*Flow)(nil),                // 17: hoptrace.v1.Flow
-	(ArmState)(0),               // 18: hoptrace.v1.ArmState
+	(SampleLimit)(0),            // 2: hoptrace.v1.SampleLimit
+	(CountCoverage)(0),          // 3: hoptrace.v1.CountCoverage
+	(SiteKind)(0),               // 4: hoptrace.v1.SiteKind
+	(Fate)(0),                   // 5: hoptrace.v1.Fate
+	(*Verdict)(nil),             // 6: hoptrace.v1.Verdict
+	(*DirectionResult)(nil),     // 7: hoptrace.v1.DirectionResult
+	(*Period)(nil),              // 8: hoptrace.v1.Period
+	(*Interruption)(nil),        // 9: hoptrace.v1.Interruption
+	(*TimelinePeriod)(nil),      // 10: hoptrace.v1.TimelinePeriod
+	(*FlowCounts)(nil),          // 11: hoptrace.v1.FlowCounts
+	(*LossSite)(nil),            // 12: hoptrace.v1.LossSite
+	(*Uncertainty)(nil),         // 13: hoptrace.v1.Uncertainty
+	(*SizeRange)(nil),           // 14: hoptrace.v1.SizeRange
+	(*PathNode)(nil),            // 15: hoptrace.v1.PathNode
+	(*PathEdge)(nil),            // 16: hoptrace.v1.PathEdge
+	(*PacketGroup)(nil),         // 17: hoptrace.v1.PacketGroup
+	(Direction)(0),              // 18: hoptrace.v1.Direction
+	(EndCause)(0),               // 19: hoptrace.v1.EndCause
+	(*durationpb.Duration)(nil), // 20: google.protobuf.Duration
+	(*Range)(nil),               // 21: hoptrace.v1.Range
+	(*Drop)(nil),                // 22: hoptrace.v1.Drop
+	(Link)(0),                   // 23: hoptrace.v1.Link
+	(*Flow)(nil),                // 24: hoptrace.v1.Flow
+	(ArmState)(0),               // 25: hoptrace.v1.ArmState
 }
 var file_hoptrace_v1_verdict_proto_depIdxs = []int32{
 	0,  // 0: hoptrace.v1.Verdict.outcome:type_name -> hoptrace.v1.Outcome
 	1,  // 1: hoptrace.v1.Verdict.reason:type_name -> hoptrace.v1.InconclusiveReason
-	12, // 2: hoptrace.v1.Verdict.direction:type_name -> hoptrace.v1.Direction
-	5,  // 3: hoptrace.v1.Verdict.directions:type_name -> hoptrace.v1.DirectionResult
-	13, // 4: hoptrace.v1.Verdict.end_cause:type_name -> hoptrace.v1.EndCause
-	14, // 5: hoptrace.v1.Verdict.transit_bound:type_name -> google.protobuf.Duration
-	12, // 6: hoptrace.v1.DirectionResult.direction:type_name -> hoptrace.v1.Direction
+	18, // 2: hoptrace.v1.Verdict.direction:type_name -> hoptrace.v1.Direction
+	7,  // 3: hoptrace.v1.Verdict.directions:type_name -> hoptrace.v1.DirectionResult
+	19, // 4: hoptrace.v1.Verdict.end_cause:type_name -> hoptrace.v1.EndCause
+	20, // 5: hoptrace.v1.Verdict.transit_bound:type_name -> google.protobuf.Duration
+	18, // 6: hoptrace.v1.DirectionResult.direction:type_name -> hoptrace.v1.Direction
 	0,  // 7: hoptrace.v1.DirectionResult.outcome:type_name -> hoptrace.v1.Outcome
-	7,  // 8: hoptrace.v1.DirectionResult.cause:type_name -> hoptrace.v1.Uncertainty
-	6,  // 9: hoptrace.v1.DirectionResult.loss_sites:type_name -> hoptrace.v1.LossSite
-	7,  // 10: hoptrace.v1.DirectionResult.uncertainties:type_name -> hoptrace.v1.Uncertainty
-	9,  // 11: hoptrace.v1.DirectionResult.nodes:type_name -> hoptrace.v1.PathNode
-	10, // 12: hoptrace.v1.DirectionResult.edges:type_name -> hoptrace.v1.PathEdge
-	11, // 13: hoptrace.v1.DirectionResult.packet_groups:type_name -> hoptrace.v1.PacketGroup
-	8,  // 14: hoptrace.v1.DirectionResult.delivered_sizes:type_name -> hoptrace.v1.SizeRange
-	2,  // 15: hoptrace.v1.LossSite.kind:type_name -> hoptrace.v1.SiteKind
-	15, // 16: hoptrace.v1.LossSite.drop:type_name -> hoptrace.v1.Drop
-	8,  // 17: hoptrace.v1.LossSite.sizes:type_name -> hoptrace.v1.SizeRange
-	1,  // 18: hoptrace.v1.Uncertainty.reason:type_name -> hoptrace.v1.InconclusiveReason
-	14, // 19: hoptrace.v1.Uncertainty.unreachable_duration:type_name -> google.protobuf.Duration
-	16, // 20: hoptrace.v1.PathNode.exit_link:type_name -> hoptrace.v1.Link
-	17, // 21: hoptrace.v1.PathNode.flow_in:type_name -> hoptrace.v1.Flow
-	17, // 22: hoptrace.v1.PathNode.flow_out:type_name -> hoptrace.v1.Flow
-	14, // 23: hoptrace.v1.PathNode.mean_residence:type_name -> google.protobuf.Duration
-	14, // 24: hoptrace.v1.PathNode.max_residence:type_name -> google.protobuf.Duration
-	18, // 25: hoptrace.v1.PathNode.state:type_name -> hoptrace.v1.ArmState
-	16, // 26: hoptrace.v1.PathEdge.link:type_name -> hoptrace.v1.Link
-	3,  // 27: hoptrace.v1.PacketGroup.fate:type_name -> hoptrace.v1.Fate
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	13, // 8: hoptrace.v1.DirectionResult.cause:type_name -> hoptrace.v1.Uncertainty
+	12, // 9: hoptrace.v1.DirectionResult.loss_sites:type_name -> hoptrace.v1.LossSite
+	13, // 10: hoptrace.v1.DirectionResult.uncertainties:type_name -> hoptrace.v1.Uncertainty
+	15, // 11: hoptrace.v1.DirectionResult.nodes:type_name -> hoptrace.v1.PathNode
+	16, // 12: hoptrace.v1.DirectionResult.edges:type_name -> hoptrace.v1.PathEdge
+	17, // 13: hoptrace.v1.DirectionResult.packet_groups:type_name -> hoptrace.v1.PacketGroup
+	14, // 14: hoptrace.v1.DirectionResult.delivered_sizes:type_name -> hoptrace.v1.SizeRange
+	11, // 15: hoptrace.v1.DirectionResult.flow_counts:type_name -> hoptrace.v1.FlowCounts
+	8,  // 16: hoptrace.v1.DirectionResult.sample_period:type_name -> hoptrace.v1.Period
+	2,  // 17: hoptrace.v1.DirectionResult.sample_limit:type_name -> hoptrace.v1.SampleLimit
+	9,  // 18: hoptrace.v1.DirectionResult.interruptions:type_name -> hoptrace.v1.Interruption
+	10, // 19: hoptrace.v1.DirectionResult.timeline:type_name -> hoptrace.v1.TimelinePeriod
+	20, // 20: hoptrace.v1.Period.start:type_name -> google.protobuf.Duration
+	20, // 21: hoptrace.v1.Period.end:type_name -> google.protobuf.Duration
+	1,  // 22: hoptrace.v1.Interruption.reason:type_name -> hoptrace.v1.InconclusiveReason
+	8,  // 23: hoptrace.v1.Interruption.period:type_name -> hoptrace.v1.Period
+	8,  // 24: hoptrace.v1.TimelinePeriod.period:type_name -> hoptrace.v1.Period
+	21, // 25: hoptrace.v1.TimelinePeriod.packet_ids:type_name -> hoptrace.v1.Range
+	3,  // 26: hoptrace.v1.FlowCounts.coverage:type_name -> hoptrace.v1.CountCoverage
+	4,  // 27: hoptrace.v1.LossSite.kind:type_name -> hoptrace.v1.SiteKind
+	22, // 28: hoptrace.v1.LossSite.drop:type_name -> hoptrace.v1.Drop
+	14, // 29: hoptrace.v1.LossSite.sizes:type_name -> hoptrace.v1.SizeRange
+	1,  // 30: hoptrace.v1.Uncertainty.reason:type_name -> hoptrace.v1.InconclusiveReason
+	20, // 31: hoptrace.v1.Uncertainty.unreachable_duration:type_name -> google.protobuf.Duration
+	8,  // 32: hoptrace.v1.Uncertainty.period:type_name -> hoptrace.v1.Period
+	23, // 33: hoptrace.v1.PathNode.exit_link:type_name -> hoptrace.v1.Link
+	24, // 34: hoptrace.v1.PathNode.flow_in:type_name -> hoptrace.v1.Flow
+	24, // 35: hoptrace.v1.PathNode.flow_out:type_name -> hoptrace.v1.Flow
+	20, // 36: hoptrace.v1.PathNode.mean_residence:type_name -> google.protobuf.Duration
+	20, // 37: hoptrace.v1.PathNode.max_residence:type_name -> google.protobuf.Duration
+	25, // 38: hoptrace.v1.PathNode.state:type_name -> hoptrace.v1.ArmState
+	11, // 39: hoptrace.v1.PathNode.flow_counts:type_name -> hoptrace.v1.FlowCounts
+	23, // 40: hoptrace.v1.PathEdge.link:type_name -> hoptrace.v1.Link
+	11, // 41: hoptrace.v1.PathEdge.flow_counts:type_name -> hoptrace.v1.FlowCounts
+	20, // 42: hoptrace.v1.PathEdge.mean_transit:type_name -> google.protobuf.Duration
+	20, // 43: hoptrace.v1.PathEdge.max_transit:type_name -> google.protobuf.Duration
+	20, // 44: hoptrace.v1.PathEdge.transit_uncertainty:type_name -> google.protobuf.Duration
+	5,  // 45: hoptrace.v1.PacketGroup.fate:type_name -> hoptrace.v1.Fate
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_verdict_proto_init() }
@@ -1343,8 +1898,8 @@ func file_hoptrace_v1_verdict_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_verdict_proto_rawDesc), len(file_hoptrace_v1_verdict_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   8,
+			NumEnums:      6,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
