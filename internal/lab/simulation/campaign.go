@@ -64,12 +64,18 @@ func (o *Outcome) ListProblems() []Failure {
 }
 
 // ShrinkProblem returns the smallest form of the schedule of p that has a problem with the same signature.
-func (s Series) ShrinkProblem(p *Problem) *Schedule {
-	signature := p.Signature()
-	return Shrink(s.Generate(p.Seed), func(candidate *Schedule) bool {
+func (s Series) ShrinkProblem(p *Problem) *Script {
+	signature, shrunk := p.Signature(), p.Failure
+	schedule := Shrink(s.Generate(p.Seed), func(candidate *Schedule) bool {
 		outcome := Run(candidate)
-		return slices.ContainsFunc(outcome.ListProblems(), func(found Failure) bool { return found.Signature() == signature })
+		problems := outcome.ListProblems()
+		index := slices.IndexFunc(problems, func(found Failure) bool { return found.Signature() == signature })
+		if index >= 0 {
+			shrunk = problems[index]
+		}
+		return index >= 0
 	})
+	return &Script{Comment: shrunk.Kind + ": " + shrunk.Cause, Schedule: schedule}
 }
 
 // RunSeeds runs the schedules of scheduleCount seeds from firstSeed on, on workerCount goroutines, until ctx ends.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -46,8 +47,8 @@ func NewCommand() *cobra.Command {
 	flags.IntVar(&options.workerCount, "worker-count", runtime.GOMAXPROCS(0), "number of schedules that run at once")
 	flags.BoolVar(&options.FullSize, "full-size", false, "give every trace the default cap, window and deadline")
 	flags.BoolVar(&options.AttachmentFaults, "attachment-faults", false, "concentrate faults between a verdict and the end of its attachment period")
-	flags.StringVar(&options.outputDirectory, "output-directory", "", "write shrunk schedules here: failures as they are found, and one for each kind of miss at the end")
-	flags.StringVar(&options.schedulePath, "schedule", "", "run the schedule in this file instead, and print its report")
+	flags.StringVar(&options.outputDirectory, "output-directory", "", "write the scripts of shrunk schedules here: failures as they are found, and one for each kind of miss at the end")
+	flags.StringVar(&options.schedulePath, "schedule", "", "run the script in this file instead, and print its report")
 	flags.StringVar(&options.historyPath, "history", "", "with --schedule, write the history to this file")
 	return command
 }
@@ -90,14 +91,13 @@ func (o *commandOptions) writeMisses(problems []*Problem) error {
 	return group.Wait()
 }
 
-// writeProblem writes the shrunk schedule of problem to NAME-seed-SEED.json in the output directory, if there is one.
+// writeProblem writes the shrunk schedule of problem to NAME-seed-SEED.txt in the output directory, if there is one.
 func (o *commandOptions) writeProblem(name string, problem *Problem) error {
 	if o.outputDirectory == "" {
 		return nil
 	}
-	shrunk := o.ShrinkProblem(problem)
-	path := filepath.Join(o.outputDirectory, fmt.Sprintf("%s-seed-%d.json", name, problem.Seed))
-	return writeFile(path, func(file *os.File) error { return WriteSchedule(file, shrunk) })
+	path := filepath.Join(o.outputDirectory, fmt.Sprintf("%s-seed-%d.txt", name, problem.Seed))
+	return os.WriteFile(path, []byte(o.ShrinkProblem(problem).String()), 0o644)
 }
 
 func (o *commandOptions) replaySchedule(command *cobra.Command) error {
@@ -106,13 +106,14 @@ func (o *commandOptions) replaySchedule(command *cobra.Command) error {
 		return err
 	}
 	defer file.Close()
-	schedule, err := ReadSchedule(file)
+	script, err := ReadScript(file)
 	if err != nil {
 		return fmt.Errorf("%s: %w", o.schedulePath, err)
 	}
-	outcome := Run(schedule)
+	outcome := script.Run()
 	if outcome.History != nil {
 		err = report.Build(outcome.History, outcome.Result).WriteText(command.OutOrStdout())
+		command.Println(strings.Join(outcome.DescribeVerdicts(), "\n"))
 		if o.historyPath != "" {
 			err = errors.Join(err, writeFile(o.historyPath, func(file *os.File) error { return outcome.History.Write(file) }))
 		}

@@ -31,13 +31,17 @@ type survey struct {
 	reply       []byte
 }
 
-// addFlow installs the routes of f, finds its paths and schedules its packets.
-func (w *world) addFlow(f *Flow, startTime time.Duration) *runningFlow {
-	added := &runningFlow{Flow: f, senders: []traffic.Flow{{
+func (f *Flow) makeSender(startTime time.Duration) traffic.Flow {
+	return traffic.Flow{
 		ID: f.ID, Switch: f.Route[0].SwitchIDs[0], Port: f.getEntryPort(), Tuple: f.makeTuple(), SourcePortCount: f.SourcePortCount,
 		Pattern: f.Pattern, PacketsPerSecond: f.PacketsPerSecond, BurstSize: f.BurstSize, Sizes: f.Sizes, Reply: f.Reply,
 		Start: startTime, End: f.End,
-	}}}
+	}
+}
+
+// addFlow installs the routes of f, finds its paths and schedules its packets.
+func (w *world) addFlow(f *Flow, startTime time.Duration) *runningFlow {
+	added := &runningFlow{Flow: f, senders: []traffic.Flow{f.makeSender(startTime)}}
 	routes := f.listRoutes()
 	first, last := routes[0], routes[len(routes)-1]
 	for _, route := range routes {

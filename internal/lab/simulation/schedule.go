@@ -38,6 +38,16 @@ type Schedule struct {
 	NodeFaults    []NodeFault             `json:"node_faults,omitempty"`
 }
 
+// findFlow returns the flow with id, or nil.
+func (s *Schedule) findFlow(id packet.FlowID) *Flow {
+	for index := range s.Flows {
+		if s.Flows[index].ID == id {
+			return &s.Flows[index]
+		}
+	}
+	return nil
+}
+
 // Flow is one tenant's traffic and its route. Flows between VMs all have the same addresses.
 type Flow struct {
 	ID          packet.FlowID `json:"id"`
@@ -113,6 +123,8 @@ const (
 	// FillRuleTable makes a switch refuse new rules.
 	FillRuleTable NodeFaultKind = "fill_rule_table"
 )
+
+var nodeFaultKinds = []NodeFaultKind{CrashCollector, PauseCollector, IsolateCollector, DriveAllTraces, StopStore, FillRuleTable}
 
 // NodeFault is a fault of a collector, of the store or of a switch's rule table, from Start until End.
 type NodeFault struct {

@@ -2,9 +2,8 @@ package simulation
 
 import (
 	"encoding/json"
-	"fmt"
-	"io"
 	"slices"
+	"time"
 
 	"github.com/curiocloud/hoptrace/internal/lab/faults"
 )
@@ -80,39 +79,62 @@ func (s *Schedule) listSimplifications() editList {
 		}
 		f.addSimplifications(&edits)
 	}
+	s.addRoundings(&edits)
 	return edits
+}
+
+// addRoundings adds the edits that only make the script of s shorter.
+func (s *Schedule) addRoundings(edits *editList) {
+	addReset(edits, &s.LinkDelay, min(s.LinkDelay, defaultSettings.LinkDelay))
+	addReset(edits, &s.AgentDelay, defaultSettings.AgentDelay)
+	addReset(edits, &s.StoreDelay, defaultSettings.StoreDelay)
+	addReset(edits, &s.RecordLimit, 0)
+	for index := range s.Traces {
+		addRounding(edits, &s.Traces[index].SubmitTime)
+		// A trace is cancelled after its submission, and a fault ends after its start.
+		addRoundingUp(edits, &s.Traces[index].CancelTime)
+	}
+	for _, fault := range s.NetworkFaults {
+		addRounding(edits, &fault.Start)
+		addRoundingUp(edits, &fault.End)
+	}
+	for _, fault := range s.TracerFaults {
+		addRounding(edits, &fault.Start)
+		addRoundingUp(edits, &fault.End)
+	}
+	for index := range s.NodeFaults {
+		addRounding(edits, &s.NodeFaults[index].Start)
+		addRoundingUp(edits, &s.NodeFaults[index].End)
+	}
+}
+
+// roundingUnit is the precision to which the times of a shrunk schedule are rounded if it still fails then.
+const roundingUnit = 100 * time.Millisecond
+
+func addRounding[Time ~int64](edits *editList, instant *Time) {
+	addReset(edits, instant, Time(time.Duration(*instant).Truncate(roundingUnit)))
+}
+
+func addRoundingUp[Time ~int64](edits *editList, instant *Time) {
+	addReset(edits, instant, Time((time.Duration(*instant) + roundingUnit - 1).Truncate(roundingUnit)))
 }
 
 func (f *Flow) addSimplifications(edits *editList) {
 	addReset(edits, &f.Change, nil)
 	addReset(edits, &f.Reply, false)
 	addReset(edits, &f.End, 0)
+	if f.Protocol == "udp" {
+		addReset(edits, &f.Protocol, defaultFlow.Protocol)
+	}
 	addReset(edits, &f.SourcePortCount, 0)
 	addRemovals(edits, &f.Sizes)
 	for index := range f.Route {
 		addReset(edits, &f.Route[index].HasSourceNAT, false)
 		addReset(edits, &f.Route[index].DenyRule, "")
+		addReset(edits, &f.Route[index].Link, defaultStage.Link)
 		// The stage before the last stays, because it may be a load balancer or keep two visits of a switch apart.
 		if index > 0 && index < len(f.Route)-2 {
 			*edits = append(*edits, func() { f.Route = slices.Delete(f.Route, index, index+1) })
 		}
 	}
-}
-
-// WriteSchedule writes schedule as JSON.
-func WriteSchedule(writer io.Writer, schedule *Schedule) error {
-	return json.NewEncoder(writer).Encode(schedule)
-}
-
-// ReadSchedule parses what WriteSchedule wrote.
-func ReadSchedule(reader io.Reader) (*Schedule, error) {
-	decoder, schedule := json.NewDecoder(reader), &Schedule{}
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(schedule); err != nil {
-		return nil, fmt.Errorf("parse schedule: %w", err)
-	}
-	if schedule.FormatVersion != FormatVersion {
-		return nil, fmt.Errorf("format_version of the schedule is %d, expected %d", schedule.FormatVersion, FormatVersion)
-	}
-	return schedule, nil
 }

@@ -22,9 +22,7 @@ func TestRandomSchedulesKeepEveryPromise(t *testing.T) {
 		summary := testCase.series.RunSeeds(t.Context(), 1, testCase.scheduleCount, runtime.GOMAXPROCS(0), func(uint64, *Outcome) {})
 		for _, problem := range summary.ListProblems() {
 			if problem.Kind != MissKind {
-				var shrunk strings.Builder
-				err := WriteSchedule(&shrunk, testCase.series.ShrinkProblem(problem))
-				t.Fatalf("%+v, seed %d: %s: %s\nshrunk for testdata (error %v): %s", testCase.series, problem.Seed, problem.Kind, problem.Cause, err, &shrunk)
+				t.Fatalf("%+v, seed %d failed; shrunk for testdata:\n%s", testCase.series, problem.Seed, testCase.series.ShrinkProblem(problem))
 			}
 		}
 		// A tracer that always said inconclusive would keep every promise.
@@ -38,14 +36,14 @@ func TestRandomSchedulesKeepEveryPromise(t *testing.T) {
 	}
 }
 
-// TestRegressions runs the shrunk schedules that once broke a promise.
+// TestRegressions runs the scripts that once broke a promise.
 func TestRegressions(t *testing.T) {
-	paths, err := filepath.Glob("testdata/*.json")
+	paths, err := filepath.Glob("testdata/*.txt")
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("testdata has %d schedules, error %v", len(paths), err)
 	}
 	for _, path := range paths {
-		t.Run(strings.TrimSuffix(filepath.Base(path), ".json"), func(t *testing.T) {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".txt"), func(t *testing.T) {
 			if output, err := runCommand(t, "--schedule", path); err != nil {
 				t.Fatalf("%v\n%s", err, output)
 			}
