@@ -35,7 +35,6 @@ func dropAt(switchID string, drop *pb.Drop) *pb.LossSite {
 func NewExamples() []*pb.Trace {
 	const healthyPath, longPath = "host-1 router-4 host-2", "host-1 router-4 nat-17 router-9 gateway-2"
 	denial := &pb.Drop{Reason: pb.DropReason_acl_deny, RuleId: "120", RuleGroup: "sg-web", RuleText: "deny tcp any any 443"}
-	onLink := &pb.LossSite{Kind: pb.SiteKind_before_hop, PreviousSwitchId: "router-5", SwitchId: "host-2", Drop: &pb.Drop{Reason: pb.DropReason_unknown}}
 	oversized := dropAt("nat-17", &pb.Drop{Reason: pb.DropReason_mtu_exceeded, Mtu: 1400})
 	oversized.Sizes = &pb.SizeRange{MinBytes: 1450, MaxBytes: 1500}
 	unreachable := &pb.Uncertainty{
@@ -44,7 +43,7 @@ func NewExamples() []*pb.Trace {
 	loop := buildDirection(route{packetCount: 66, switchIDs: "host-1" + strings.Repeat(" router-4 router-5", 31),
 		site: dropAt("router-5", &pb.Drop{Reason: pb.DropReason_ttl_expired})})
 	loop.LoopSwitchIds = []string{"router-4", "router-5"}
-	return []*pb.Trace{
+	return append(newCountedExamples(),
 		buildTrace("no-loss", buildDirection(route{packetCount: 150, switchIDs: healthyPath}),
 			buildDirection(route{packetCount: 150, switchIDs: "host-2 router-4 host-1"})),
 		buildTrace("no-replies", buildDirection(route{packetCount: 300, switchIDs: healthyPath}), buildIdleDirection("host-2")),
@@ -55,7 +54,7 @@ func NewExamples() []*pb.Trace {
 		buildTrace("branches", buildDirection(
 			route{packetCount: 140, switchIDs: healthyPath},
 			route{packetCount: 60, switchIDs: "host-1 router-5 host-2"},
-			route{packetCount: 88, switchIDs: "host-1 router-5 host-2", site: onLink},
+			route{packetCount: 88, switchIDs: "host-1 router-5 host-2", site: dropBetween("router-5", "host-2")},
 			route{packetCount: 12, switchIDs: "host-1 router-4", site: dropAt("router-4", &pb.Drop{Reason: pb.DropReason_unknown})})),
 		buildTrace("mtu", buildDirection(route{packetCount: 200, switchIDs: longPath},
 			route{packetCount: 100, switchIDs: "host-1 router-4 nat-17", site: oversized})),
@@ -63,7 +62,17 @@ func NewExamples() []*pb.Trace {
 		buildTrace("unreachable", buildDirection(route{packetCount: 300, switchIDs: healthyPath, cause: unreachable})),
 		buildTrace("no-traffic", buildIdleDirection("host-1")),
 		buildHostileTrace(),
+	)
+}
+
+// GetExample returns the result of NewExamples that has the ID name, or nil.
+func GetExample(name string) *pb.Trace {
+	for _, trace := range NewExamples() {
+		if trace.GetId() == name {
+			return trace
+		}
 	}
+	return nil
 }
 
 func buildHostileTrace() *pb.Trace {

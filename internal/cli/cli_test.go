@@ -109,8 +109,8 @@ c2          c2:7443       unreachable
 COLLECTOR  ADDRESS  RUNNING TRACES
 k1         k1:7444  2
 `},
-		{[]string{"get", "denied"}, explain.FormatText(apitest.NewExamples()[3], explain.Style{})},
-		{[]string{"get", "denied", "-o", "markdown"}, explain.FormatMarkdown(apitest.NewExamples()[3])},
+		{[]string{"get", "denied"}, explain.FormatText(apitest.GetExample("denied"), explain.Style{})},
+		{[]string{"get", "denied", "-o", "markdown"}, explain.FormatMarkdown(apitest.GetExample("denied"))},
 	} {
 		if actual := run(t, test.arguments...).assert(t, exitSuccess); actual.output != test.expectedOutput {
 			t.Errorf("%q printed:\n%s\nexpected:\n%s", test.arguments, actual.output, test.expectedOutput)

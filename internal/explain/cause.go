@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -32,20 +33,24 @@ var queueNames = map[pb.Queue]string{
 // IsDenial reports whether a rule refused the packets of site.
 func IsDenial(site *pb.LossSite) bool { return site.GetDrop().GetReason() == pb.DropReason_acl_deny }
 
-// FormatSiteLocation returns "at B" or "between A and B".
+// FormatSiteLocation returns "at B" or "between A and B", or "on the way to B" for an incident with several senders.
 func FormatSiteLocation(site *pb.LossSite) string {
-	if site.GetKind() == pb.SiteKind_before_hop {
+	switch {
+	case site.GetKind() != pb.SiteKind_before_hop:
+		return Sanitize("at " + site.GetSwitchId())
+	case site.GetPreviousSwitchId() == "":
+		return Sanitize("on the way to " + site.GetSwitchId())
+	default:
 		return Sanitize("between " + site.GetPreviousSwitchId() + " and " + site.GetSwitchId())
 	}
-	return Sanitize("at " + site.GetSwitchId())
 }
 
 // FormatSiteCause returns what is known about why the packets of site were lost.
 func FormatSiteCause(site *pb.LossSite) string {
 	if site.GetKind() == pb.SiteKind_before_hop {
-		cause := fmt.Sprintf("sent by %s, never seen by %s", site.GetPreviousSwitchId(), site.GetSwitchId())
+		cause := fmt.Sprintf("sent by %s, never seen by %s", cmp.Or(site.GetPreviousSwitchId(), "several switches"), site.GetSwitchId())
 		if site.GetReceiverNicDropped() {
-			cause += ", whose NIC discarded packets in the same period"
+			cause += ", whose NIC discarded packets of some flow in the same period"
 		}
 		return Sanitize(cause)
 	}
@@ -80,13 +85,6 @@ func describeRule(drop *pb.Drop) string {
 	return text
 }
 
-func prefixIfSet(prefix, text string) string {
-	if text == "" {
-		return ""
-	}
-	return prefix + text
-}
-
 // FormatSite returns a loss site as "denied at B: rule 120" or "dropped between A and B: ...".
 func FormatSite(site *pb.LossSite) string {
 	return getSiteVerb(site) + " " + FormatSiteLocation(site) + ": " + FormatSiteCause(site)
@@ -110,16 +108,19 @@ func formatLoop(result *pb.DirectionResult) string {
 func suggestForSite(site *pb.LossSite, result *pb.DirectionResult) string {
 	switchID, drop := site.GetSwitchId(), site.GetDrop()
 	switch {
+	case site.GetKind() == pb.SiteKind_before_hop && site.GetReceiverNicDropped() && countLossyLinksInto(result, switchID) > 1:
+		return fmt.Sprintf("Check the NIC of %s first: it discarded packets, and several links into it lost some of this flow. "+
+			"That does not prove it, so check the underlay too.", switchID)
 	case site.GetKind() == pb.SiteKind_before_hop && site.GetReceiverNicDropped():
-		return fmt.Sprintf("Check the NIC of %s first: its drop counter supports it as the cause, but does not prove it. "+
-			"Then check the underlay from %s.", switchID, site.GetPreviousSwitchId())
+		return fmt.Sprintf("Check the underlay from %s to %s, then the NIC of %[2]s. Its drop counter covers all flows, "+
+			"so it may have counted other packets.", site.GetPreviousSwitchId(), switchID)
 	case site.GetKind() == pb.SiteKind_before_hop:
 		return fmt.Sprintf("Check the underlay from %s to %s. The evidence does not show that either switch is faulty.",
 			site.GetPreviousSwitchId(), switchID)
 	case IsDenial(site) && drop.GetRuleId() == "":
-		return "If this traffic should pass, add an allow rule" + prefixIfSet(" to group ", drop.GetRuleGroup()) + "."
+		return "If this traffic should pass, add an allow rule" + prefixIfSet(" to group ", drop.GetRuleGroup()) + ", which " + switchID + " enforces."
 	case IsDenial(site):
-		return "If this traffic should pass, change rule " + drop.GetRuleId() + prefixIfSet(" of group ", drop.GetRuleGroup()) + "."
+		return "If this traffic should pass, change rule " + drop.GetRuleId() + prefixIfSet(" of group ", drop.GetRuleGroup()) + ", which " + switchID + " enforces."
 	case drop.GetReason() == pb.DropReason_ttl_expired && formatLoop(result) != "":
 		return "Check the routes to the destination on " + joinList(result.GetLoopSwitchIds()) + "."
 	case dropWording[drop.GetReason()].nextStep != "":
@@ -129,107 +130,11 @@ func suggestForSite(site *pb.LossSite, result *pb.DirectionResult) string {
 	}
 }
 
-// FormatUncertainty says which evidence is missing and where the packets were last seen. It blames no switch.
-func FormatUncertainty(cause *pb.Uncertainty) string {
-	hop, sender := cause.GetSwitchId(), cause.GetLastSeenSwitchId()
-	if hop == "" {
-		hop = "a hop"
-	}
-	var text string
-	switch cause.GetReason() {
-	case pb.InconclusiveReason_no_traffic:
-		text = "no packet matched the flow" + prefixIfSet(" at ", cause.GetSwitchId())
-	case pb.InconclusiveReason_hop_not_armed:
-		text = hop + " was not confirmed armed"
-	case pb.InconclusiveReason_hop_restarted:
-		text = hop + " restarted or lost its trace rule during the trace"
-	case pb.InconclusiveReason_hop_unreachable:
-		silence := "did not answer"
-		if duration := cause.GetUnreachableDuration().AsDuration(); duration > 0 {
-			silence = "had not answered for " + FormatDuration(duration)
+func countLossyLinksInto(result *pb.DirectionResult, switchID string) (linkCount int) {
+	for _, site := range result.GetLossSites() {
+		if site.GetKind() == pb.SiteKind_before_hop && site.GetSwitchId() == switchID {
+			linkCount++
 		}
-		text = hop + " " + silence
-		if sender != "" && sender != hop && cause.GetPacketCount() > 0 {
-			return Sanitize(fmt.Sprintf("%s left %s for %s, which %s%s",
-				FormatCount(cause.GetPacketCount(), "packet"), sender, hop, silence, formatDetail(cause)))
-		}
-	case pb.InconclusiveReason_records_incomplete:
-		text = "the records of " + hop + " are incomplete"
-	case pb.InconclusiveReason_mark_lost:
-		text = "the trace mark was missing or corrupt"
-		if cause.GetSwitchId() != sender {
-			text += prefixIfSet(" on the way to ", cause.GetSwitchId())
-		}
-		text += ", so the packets may have been delivered"
-	case pb.InconclusiveReason_mark_unverified:
-		text = "packets vanished" + prefixIfSet(" on the way to ", cause.GetSwitchId()) +
-			" before a counter could tell lost packets from lost marks"
-	case pb.InconclusiveReason_cancelled:
-		text = "the trace was cancelled before its sample was complete and proven"
-	case pb.InconclusiveReason_transit_bound_exceeded:
-		text = "the underlay" + prefixIfSet(" to ", cause.GetSwitchId()) + " exceeded the transit bound, so silence proves nothing"
-	case pb.InconclusiveReason_nic_not_found:
-		text = hop + " did not have the NIC for the whole sample"
-	case pb.InconclusiveReason_sample_incomplete:
-		text = "marking ended before the sample was complete"
-	case pb.InconclusiveReason_clock_uncertain:
-		text = "the clock of " + hop + " could not be related closely enough to its predecessor's"
-	case pb.InconclusiveReason_store_restored:
-		text = "the store was restored from a backup while the trace was running"
-	default:
-		text = "evidence is missing"
 	}
-	text += formatDetail(cause)
-	if cause.GetPacketCount() > 0 {
-		text += "; " + FormatCount(cause.GetPacketCount(), "packet") + " unproven"
-	}
-	return Sanitize(text + prefixIfSet(", last seen at ", sender))
-}
-
-func formatDetail(cause *pb.Uncertainty) string {
-	if cause.GetDetail() == "" {
-		return ""
-	}
-	return " (" + cause.GetDetail() + ")"
-}
-
-func suggestForUncertainty(cause *pb.Uncertainty, request *pb.TraceRequest) string {
-	hop := cause.GetSwitchId()
-	if hop == "" {
-		hop = "the hop"
-	}
-	switch cause.GetReason() {
-	case pb.InconclusiveReason_no_traffic:
-		return suggestForNoTraffic(request)
-	case pb.InconclusiveReason_hop_not_armed:
-		return "Check that the agent of " + hop + " accepts trace rules, then rerun the trace."
-	case pb.InconclusiveReason_hop_restarted:
-		return "Rerun the trace once " + hop + " stays up."
-	case pb.InconclusiveReason_hop_unreachable:
-		return "Check whether " + hop + " is up and its agent is reachable, then rerun the trace. It may still be forwarding."
-	case pb.InconclusiveReason_records_incomplete:
-		return "Rerun the trace with a lower --rate or a longer --deadline."
-	case pb.InconclusiveReason_mark_lost:
-		return "Check what removes or changes the mark" + prefixIfSet(" after ", cause.GetLastSeenSwitchId()) +
-			": a tunnel that cannot carry it, no MTU headroom, or a middlebox."
-	case pb.InconclusiveReason_mark_unverified:
-		return "Rerun the trace with a larger --packet-cap and a longer --window while the flow is busy, or with --probe."
-	case pb.InconclusiveReason_transit_bound_exceeded:
-		return "Check the underlay's latency, and rerun the trace when it is within the transit bound."
-	case pb.InconclusiveReason_nic_not_found:
-		return "Check where the VM runs, update the inventory, and rerun the trace."
-	default:
-		return "Rerun the trace."
-	}
-}
-
-func suggestForNoTraffic(request *pb.TraceRequest) string {
-	if request.GetProbe() {
-		return "Check the flow's addresses, and rerun the trace."
-	}
-	if request.GetFlow() != nil && request.GetFlow().SourcePort != nil {
-		return "The source port may belong to a closed connection: rerun with * as the source port, " +
-			"or with --probe if the flow is idle. Check also that source and destination are not swapped."
-	}
-	return "Rerun while the flow is active, or with --probe to send synthetic packets along its path."
+	return linkCount
 }

@@ -33,7 +33,7 @@ func assertGolden(t *testing.T, name, actual string) {
 func TestExamplesMatchGoldenFiles(t *testing.T) {
 	for _, trace := range apitest.NewExamples() {
 		assertGolden(t, trace.GetId()+".txt", FormatText(trace, Style{Width: 110}))
-		if trace.GetId() == "branches" || trace.GetId() == "hostile" {
+		if trace.GetId() == "branches" || trace.GetId() == "hostile" || trace.GetId() == "crossing" {
 			assertGolden(t, trace.GetId()+".md", FormatMarkdown(trace))
 		}
 	}
@@ -128,7 +128,7 @@ func TestDropAtAnOldHostNamesTheSender(t *testing.T) {
 }
 
 func TestProbesAreDisclosed(t *testing.T) {
-	trace := apitest.NewExamples()[2]
+	trace := apitest.GetExample("left-cloud")
 	trace.Verdict.Probe = true
 	if text := FormatSummary(trace) + FormatVerdictText(trace, Style{}); !strings.Contains(text, "probes") || strings.Contains(text, "left the cloud") {
 		t.Errorf("text is %q, expected probes that do not leave the cloud", text)

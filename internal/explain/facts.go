@@ -2,7 +2,6 @@ package explain
 
 import (
 	"fmt"
-	"strconv"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -13,6 +12,8 @@ type Fact struct{ Label, Value string }
 var endCauseWording = map[pb.EndCause]string{
 	pb.EndCause_sample_complete:      "marking reached the cap or the window",
 	pb.EndCause_total_loss:           "early, on proven total loss at one site",
+	pb.EndCause_lasting_loss:         "early, on proven loss that went on",
+	pb.EndCause_path_unobservable:    "early, because the packets end at a switch that is down or on a link that carries no mark",
 	pb.EndCause_deadline_reached:     "at the deadline",
 	pb.EndCause_cancel_requested:     "cancelled",
 	pb.EndCause_restored_from_backup: "the store was restored from a backup",
@@ -20,7 +21,7 @@ var endCauseWording = map[pb.EndCause]string{
 
 // FormatSubject returns the NIC and the flow of trace.
 func FormatSubject(trace *pb.Trace) string {
-	text := FormatPort(trace) + ", " + FormatFlow(trace.GetRequest().GetFlow())
+	text := FormatPort(trace) + ", " + FormatSelection(trace.GetRequest())
 	if trace.GetInbound() {
 		text += " (inbound)"
 	}
@@ -45,8 +46,11 @@ func ListFacts(trace *pb.Trace) []Fact {
 	addFact("Note", request.GetNote())
 	addFact("Submitted", FormatTime(trace.GetSubmitTime().AsTime())+prefixIfSet(" by ", trace.GetSubmitter()))
 	addFact("Limits", fmt.Sprintf("cap %s, %s marks/s, window %s, deadline %s",
-		FormatCount(request.GetPacketCap(), "packet"), strconv.FormatFloat(request.GetMarksPerSecond(), 'f', -1, 64),
+		FormatCount(request.GetPacketCap(), "packet"), formatNumber(request.GetMarksPerSecond()),
 		FormatDuration(request.GetWindow().AsDuration()), FormatDuration(request.GetDeadline().AsDuration())))
+	if request.GetWaitForLoss() {
+		addFact("Mode", "waits for loss: marks slowly until the flow counts show loss, then at the full rate")
+	}
 	if request.GetProbe() {
 		addFact("Probes", "synthetic packets, discarded at the last switch: none reached a guest or left the cloud")
 	}

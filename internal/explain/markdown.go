@@ -3,6 +3,7 @@ package explain
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -51,7 +52,7 @@ func FormatMarkdown(trace *pb.Trace) string {
 	if trace.GetVerdict() != nil {
 		fmt.Fprintf(&builder, "**Verdict:** %s\n\n**Next step:** %s\n\n", EscapeMarkdown(FormatSummary(trace)), EscapeMarkdown(FormatNextStep(trace)))
 	}
-	for _, path := range DescribePaths(trace.GetVerdict()) {
+	for _, path := range DescribePaths(trace) {
 		writeMarkdownPath(&builder, path)
 	}
 	for _, fact := range ListFacts(trace) {
@@ -64,17 +65,30 @@ func writeMarkdownPath(builder *strings.Builder, path Path) {
 	var rows [][]string
 	for _, hop := range path.Hops {
 		if hop.SkippedCount > 0 {
-			rows = append(rows, []string{"...", "", "", "", "", FormatCount(hop.SkippedCount, "more hop") + " in the loop"})
+			rows = append(rows, []string{"...", "", "", "", "", "", FormatCount(hop.SkippedCount, "more hop") + " in the loop"})
 		}
 		var remarks []string
 		for _, remark := range hop.ListRemarks() {
 			remarks = append(remarks, remark.Text)
 		}
 		rows = append(rows, []string{fmt.Sprint(hop.Node.GetHopIndex() + 1), hop.SwitchID,
-			fmt.Sprint(hop.Node.GetArrivedCount()), fmt.Sprint(hop.Node.GetLeftCount()), hop.Residence, strings.Join(remarks, "; ")})
+			fmt.Sprint(hop.Node.GetArrivedCount()), fmt.Sprint(hop.Node.GetLeftCount()), hop.FlowCounts, hop.Residence, strings.Join(remarks, "; ")})
 	}
-	fmt.Fprintf(builder, "**%s:** %s\n\n%s\n", path.Title, path.Counts,
-		FormatMarkdownTable([]string{"Hop", "Switch", "In", "Out", "Time in hop", "Events"}, rows))
+	rows = slices.Insert(rows, 0, []string{"Hop", "Switch", "In", "Out", "Flow packets", "Time in hop", "Events"})
+	if !path.HasFlowCounts {
+		const flowCountsColumn = 4
+		for index, row := range rows {
+			rows[index] = slices.Delete(row, flowCountsColumn, flowCountsColumn+1)
+		}
+	}
+	fmt.Fprintf(builder, "**%s:** %s\n\n%s\n", path.Title, path.Counts, FormatMarkdownTable(rows[0], rows[1:]))
+	if path.Timeline != nil && len(path.Timeline.Losses) > 0 {
+		fmt.Fprintf(builder, "Timeline: `%s`\n\n", drawTimeline(path.Timeline, Style{}))
+		for _, remark := range path.Timeline.Losses {
+			fmt.Fprintf(builder, "- %s\n", EscapeMarkdown(remark.Text))
+		}
+		builder.WriteString("\n")
+	}
 	for _, remark := range path.Remarks {
 		fmt.Fprintf(builder, "%s\n\n", EscapeMarkdown(remark.Text))
 	}

@@ -1,74 +1,149 @@
 package explain
 
 import (
+	"fmt"
 	"slices"
-	"strings"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// FormatNextStep returns what to do about the verdict of trace, or "" while it runs. It reads trace.Verdict and
-// trace.Request.
-func FormatNextStep(trace *pb.Trace) string {
-	verdict := trace.GetVerdict()
+// OptionNames are the names that an interface gives to the options of a trace.
+type OptionNames struct {
+	rate, deadline, packetCap, window, probe, waitForLoss, filter, bothDirections, forwardOnly string
+}
+
+// The names of the command line, which the API's next_step uses too, and those of the web page's form.
+var (
+	FlagNames = OptionNames{
+		rate: "--rate", deadline: "--deadline", packetCap: "--packet-cap", window: "--window", probe: "--probe", waitForLoss: "--wait-for-loss",
+		filter: "--tcp-flags and --size", bothDirections: "--direction both", forwardOnly: "--direction forward",
+	}
+	FormLabels = OptionNames{
+		rate: "“Marks per second”", deadline: "“Deadline”", packetCap: "“Packet cap”", window: "“Window”", probe: "“Send probes”", waitForLoss: "“Wait for loss”",
+		filter: "“TCP flags” and “Packet size”", bothDirections: "“Forward and reply”", forwardOnly: "“Forward only”",
+	}
+)
+
+// FormatNextStep returns FormatNextStepWith for FlagNames.
+func FormatNextStep(trace *pb.Trace) string { return FormatNextStepWith(trace, FlagNames) }
+
+// FormatNextStepWith returns what to do about the verdict of trace, or "" while it runs. It has a step for each group
+// of packets and each delay in the headline, in the same order.
+func FormatNextStepWith(trace *pb.Trace, names OptionNames) string {
+	verdict, w := trace.GetVerdict(), wording{trace, names}
 	if verdict == nil {
 		return ""
 	}
-	result := findDecidingDirection(verdict)
-	switch {
-	case len(result.GetLossSites()) > 0:
-		return Sanitize(suggestForLoss(verdict))
-	case verdict.GetOutcome() == pb.Outcome_no_loss:
-		return describeRestarts(verdict) + suggestForNoLoss(verdict)
-	default:
-		return Sanitize(suggestForUncertainty(getCause(verdict, result), trace.GetRequest()))
-	}
-}
-
-// suggestForLoss gives the step for the largest site of each direction.
-func suggestForLoss(verdict *pb.Verdict) string {
-	var steps []string
-	for _, result := range listDirections(verdict) {
-		if len(result.GetLossSites()) > 0 {
-			steps = append(steps, suggestForSite(result.GetLossSites()[0], result))
+	var steps, delaySteps []string
+	groups := mergeGroups(listDirections(verdict))
+	for _, group := range groups {
+		if group.site != nil {
+			steps = append(steps, suggestForSite(group.site, group.result))
+		} else {
+			steps = append(steps, w.suggestForUncertainty(group.result, group.cause))
 		}
 	}
-	return strings.Join(slices.Compact(steps), " ")
+	for _, current := range listHeadlineDelays(verdict) {
+		// The step for a link that exceeded the transit bound covers its delay.
+		if !slices.ContainsFunc(groups, func(group packetGroup) bool {
+			return group.cause.GetReason() == pb.InconclusiveReason_transit_bound_exceeded && group.cause.GetSwitchId() == current.switchID
+		}) {
+			delaySteps = append(delaySteps, current.suggest())
+		}
+	}
+	steps = append(steps, delaySteps...)
+	if verdict.GetOutcome() == pb.Outcome_no_loss {
+		steps = append(steps, suggestForInterruptions(verdict)...)
+		steps = append(steps, w.suggestForNoLoss(len(delaySteps) > 0))
+	}
+	var distinctSteps []string
+	for _, step := range steps {
+		if !slices.Contains(distinctSteps, step) {
+			distinctSteps = append(distinctSteps, step)
+		}
+	}
+	return Sanitize(joinSentences(distinctSteps...))
 }
 
-// describeRestarts returns a sentence and a space, or "". Marking pauses while a hop restarts, so a sample without loss
-// says nothing about the tenant's packets in that period.
-func describeRestarts(verdict *pb.Verdict) string {
-	var switchIDs []string
+// suggestForInterruptions covers the times of which a sample without loss says nothing.
+func suggestForInterruptions(verdict *pb.Verdict) []string {
+	var restartedIDs, stalledIDs, steps []string
 	for _, result := range verdict.GetDirections() {
 		for _, node := range result.GetNodes() {
 			if node.GetRestarted() {
-				switchIDs = append(switchIDs, node.GetSwitchId())
+				restartedIDs = append(restartedIDs, node.GetSwitchId())
+			}
+		}
+		for _, interruption := range result.GetInterruptions() {
+			if interruption.GetReason() == pb.InconclusiveReason_hop_stalled {
+				stalledIDs = append(stalledIDs, interruption.GetSwitchId())
+			} else {
+				restartedIDs = append(restartedIDs, interruption.GetSwitchId())
 			}
 		}
 	}
-	if len(switchIDs) == 0 {
-		return ""
+	if len(restartedIDs) > 0 {
+		steps = append(steps, "Check why "+listNames(restartedIDs, "switch")+" restarted or lost the trace rule: unmarked packets may have been lost meanwhile.")
 	}
-	return "Check why " + listNames(switchIDs, "switch") + " restarted or lost the trace rule: unmarked packets may have been lost meanwhile. "
+	if len(stalledIDs) > 0 {
+		steps = append(steps, "Check why "+listNames(stalledIDs, "switch")+" stalled: packets may have been delayed or lost meanwhile.")
+	}
+	return steps
 }
 
-func suggestForNoLoss(verdict *pb.Verdict) string {
-	const rareLoss = " For rarer or intermittent loss, rerun with a larger --packet-cap while the loss occurs."
-	leavesCloud := slices.ContainsFunc(findDirection(verdict, pb.Direction_forward).GetNodes(), func(node *pb.PathNode) bool {
+// suggestForNoLoss points to the guests only if the path has no delay that explains the ticket.
+func (w wording) suggestForNoLoss(hasDelay bool) string {
+	verdict := w.trace.GetVerdict()
+	forward, reply := findDirection(verdict, pb.Direction_forward), findDirection(verdict, pb.Direction_reply)
+	leavesCloud := slices.ContainsFunc(forward.GetNodes(), func(node *pb.PathNode) bool {
 		return node.GetDeliveredCount() > 0 && node.GetExitLink() == pb.Link_external_port
 	})
-	reply := findDirection(verdict, pb.Direction_reply)
+	var steps []string
 	switch {
 	case verdict.GetProbe():
-		return "The path carried the probes up to its last switch. Rerun without --probe while the flow is active to trace real packets."
+		return "The path carried the probes up to its last switch. Rerun without " + w.names.probe + " while the flow is active to trace real packets."
+	case hasDelay:
+		return ""
 	case leavesCloud:
-		return "Check the path outside the cloud, which was not traced." + rareLoss
+		steps = append(steps, "Check the path outside the cloud, which was not traced.")
 	case hasNoReplies(reply):
 		return "If replies are expected, check the destination guest: its firewall, and whether the service listens."
 	case reply.GetOutcome() != pb.Outcome_no_loss:
-		return "Check the replies, which were not sampled, and the guests." + rareLoss
+		steps = append(steps, "Check the replies, which were not sampled, and the guests.")
 	default:
-		return "Check the guests and the application." + rareLoss
+		steps = append(steps, "Check the guests and the application.")
+	}
+	if w.trace.GetRequest().GetDirections() == pb.Directions_forward_only {
+		steps = append(steps, "Only the forward direction was traced: rerun with "+w.names.bothDirections+".")
+	}
+	return joinSentences(append(steps, w.suggestLargerSample(forward))...)
+}
+
+// suggestLargerSample names what limited the sample of result, and the option that lifts that limit.
+func (w wording) suggestLargerSample(result *pb.DirectionResult) string {
+	request, names := w.trace.GetRequest(), w.names
+	intermittent := "For intermittent loss, use " + names.waitForLoss + "."
+	if request.GetWaitForLoss() {
+		return fmt.Sprintf("The trace waited for loss for its window of %s: rerun with a longer %s or a larger %s.",
+			FormatDuration(request.GetWindow().AsDuration()), names.window, names.packetCap)
+	}
+	switch result.GetSampleLimit() {
+	case pb.SampleLimit_limited_by_competition:
+		return fmt.Sprintf("Competing traces of the same flow (%d) thinned the sample: read their verdicts, or rerun when they have ended.", result.GetCompetingTraceCount())
+	case pb.SampleLimit_limited_by_window:
+		option := "a longer " + names.window
+		if result.GetMatchedCount() > 2*uint64(result.GetMarkedCount()) {
+			option += " or a higher " + names.rate
+		}
+		return fmt.Sprintf("The window of %s limited the sample to %s: for rarer loss, rerun with %s. %s",
+			FormatDuration(request.GetWindow().AsDuration()), FormatCount(result.GetMarkedCount(), "packet"), option, intermittent)
+	case pb.SampleLimit_limited_by_cap:
+		option := "a larger " + names.packetCap
+		if result.GetDirection() == pb.Direction_forward && findDirection(w.trace.GetVerdict(), pb.Direction_reply).GetMarkedCount() > 0 {
+			option += " or with " + names.forwardOnly + ", because the replies shared it"
+		}
+		return fmt.Sprintf("The cap of %s limited the sample: for rarer loss, rerun with %s. %s", FormatCount(request.GetPacketCap(), "packet"), option, intermittent)
+	default:
+		return fmt.Sprintf("For rarer loss, rerun with a larger %s and a longer %s. %s", names.packetCap, names.window, intermittent)
 	}
 }

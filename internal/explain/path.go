@@ -53,7 +53,9 @@ type Hop struct {
 	SwitchID  string
 	// Residence is the mean time in the hop, or "".
 	Residence string
-	Remarks   []Remark
+	// FlowCounts gives the flow's packets, marked or not, that entered the hop and that are missing. See Path.HasFlowCounts.
+	FlowCounts string
+	Remarks    []Remark
 	// Links are the edges that leave the hop.
 	Links []Link
 	// SkippedCount is the number of nodes before this one that repeat a loop and are left out.
@@ -62,7 +64,8 @@ type Hop struct {
 
 // Link describes one edge of a path.
 type Link struct {
-	Edge    *pb.PathEdge
+	Edge *pb.PathEdge
+	// Text has the link's counts and its transit time.
 	Text    string
 	Remarks []Remark
 }
@@ -77,43 +80,65 @@ type Path struct {
 	Hops   []Hop
 	// Remarks concern the direction as a whole.
 	Remarks []Remark
+	// HasFlowCounts is false for probes, and for a verdict from before flow counters.
+	HasFlowCounts bool
+	// Timeline is nil if the verdict has none.
+	Timeline *Timeline
 }
 
-// DescribePaths words each direction of verdict that has a path to show.
-func DescribePaths(verdict *pb.Verdict) []Path {
+// DescribePaths words each direction of the verdict of trace that has a path to show.
+func DescribePaths(trace *pb.Trace) []Path {
+	return wording{trace: trace}.describePaths(trace.GetVerdict().GetDirections(), trace.GetVerdict().GetProbe())
+}
+
+// DescribeProgress words each direction of a running trace.
+func DescribeProgress(update *pb.WatchTraceResponse) []Path {
+	return wording{trace: update.GetTrace()}.describePaths(update.GetProgress().GetDirections(), update.GetTrace().GetRequest().GetProbe())
+}
+
+func (w wording) describePaths(results []*pb.DirectionResult, isProbe bool) []Path {
 	var paths []Path
-	for _, result := range verdict.GetDirections() {
+	for _, result := range results {
 		if len(result.GetNodes()) > 0 && !hasNoReplies(result) && !hasUnmarkableReplies(result) {
-			paths = append(paths, describePath(result, verdict.GetProbe()))
+			paths = append(paths, w.describePath(result, isProbe))
 		}
 	}
 	return paths
 }
 
-// DescribeProgress words each direction of a running trace.
-func DescribeProgress(update *pb.WatchTraceResponse) []Path {
-	return DescribePaths(&pb.Verdict{Directions: update.GetProgress().GetDirections(), Probe: update.GetTrace().GetRequest().GetProbe()})
-}
-
-func describePath(result *pb.DirectionResult, isProbe bool) Path {
-	path := Path{Result: result, Title: capitalize(result.GetDirection().String()), Counts: describeCounts(result)}
-	nodes := result.GetNodes()
+func (w wording) describePath(result *pb.DirectionResult, isProbe bool) Path {
+	path := Path{
+		Result: result, Title: capitalize(result.GetDirection().String()), Counts: describeCounts(result),
+		HasFlowCounts: hasFlowCounts(result) && !isProbe, Timeline: w.describeTimeline(result),
+	}
+	if path.HasFlowCounts {
+		path.Counts = joinClauses(path.Counts, summarizeFlowCounts(result))
+	}
+	nodes, outliers := result.GetNodes(), listOutlierDelays(result)
 	hops := make([]Hop, len(nodes))
 	for index, node := range nodes {
 		hops[index] = describeHop(node, index, isProbe)
+		hops[index].Remarks = append(hops[index].Remarks, listAnomalies(outliers, newHopDelay(node), node.GetFlowCounts(), node.GetLostCount())...)
 	}
 	arrivalLinks := make([][]pb.Link, len(nodes))
 	for _, edge := range result.GetEdges() {
 		if from, to := int(edge.GetFromNodeIndex()), int(edge.GetToNodeIndex()); from < len(nodes) && to < len(nodes) {
-			hops[from].Links = append(hops[from].Links, Link{Edge: edge, Text: describeEdge(edge, nodes[to])})
+			transit := newLinkDelay(edge, nodes[from], nodes[to])
+			hops[from].Links = append(hops[from].Links, Link{
+				Edge: edge, Text: describeEdge(transit, path.HasFlowCounts), Remarks: listAnomalies(outliers, transit, edge.GetFlowCounts(), edge.GetLostCount()),
+			})
 			arrivalLinks[to] = append(arrivalLinks[to], edge.GetLink())
 		}
 	}
 	for index := range hops {
 		hops[index].noteEncapsulationChanges(arrivalLinks[index])
 	}
+	headlineGroups := listGroups(result)
 	for _, site := range result.GetLossSites() {
-		remark := describeSite(site, result)
+		remark := w.describeSite(site, result)
+		if !slices.ContainsFunc(headlineGroups, func(group packetGroup) bool { return group.site == site }) {
+			remark.Text += ". " + Sanitize(suggestForSite(site, result))
+		}
 		if !attachSite(hops, site, remark) {
 			path.Remarks = append(path.Remarks, remark)
 		}
@@ -122,7 +147,10 @@ func describePath(result *pb.DirectionResult, isProbe bool) Path {
 		path.Remarks = append(path.Remarks, Remark{Tone: ToneLoss, Text: "forwarding loop: " + loop})
 	}
 	for _, cause := range result.GetUncertainties() {
-		path.Remarks = append(path.Remarks, Remark{Tone: ToneUnproven, Text: cause.GetReason().String() + ": " + FormatUncertainty(cause)})
+		path.Remarks = append(path.Remarks, Remark{Tone: ToneUnproven, Text: cause.GetReason().String() + ": " + w.describeUncertainty(result, cause)})
+	}
+	for _, interruption := range result.GetInterruptions() {
+		path.Remarks = append(path.Remarks, Remark{Tone: ToneUnproven, Text: w.describeInterruption(interruption)})
 	}
 	if result.GetDiscoveryCount() > 0 {
 		path.Remarks = append(path.Remarks, Remark{Tone: ToneMuted, Text: FormatCount(result.GetDiscoveryCount(), "discovery packet") +
@@ -150,17 +178,14 @@ func describeCounts(result *pb.DirectionResult) string {
 }
 
 func describeHop(node *pb.PathNode, nodeIndex int, isProbe bool) Hop {
-	hop := Hop{Node: node, NodeIndex: nodeIndex, SwitchID: Sanitize(node.GetSwitchId())}
+	hop := Hop{
+		Node: node, NodeIndex: nodeIndex, SwitchID: Sanitize(node.GetSwitchId()),
+		Residence: newHopDelay(node).formatTimes(), FlowCounts: formatFlowCounts(node.GetFlowCounts()),
+	}
 	addLabelled := func(tone Tone, text, label string) {
 		hop.Remarks = append(hop.Remarks, Remark{tone, Sanitize(text), Sanitize(label)})
 	}
 	addRemark := func(tone Tone, text string) { addLabelled(tone, text, text) }
-	if mean := node.GetMeanResidence().AsDuration(); mean > 0 {
-		hop.Residence = FormatDuration(mean)
-		if longest := node.GetMaxResidence().AsDuration(); FormatDuration(longest) != hop.Residence && longest > mean {
-			hop.Residence += ", max " + FormatDuration(longest)
-		}
-	}
 	if node.GetEntryPort() != "" {
 		addRemark(ToneNeutral, "from "+node.GetEntryPort())
 	}
@@ -232,12 +257,28 @@ func splitEndpoints(selector flow.Selector) (source, destination string) {
 	return fields[1], fields[3]
 }
 
-func describeEdge(edge *pb.PathEdge, to *pb.PathNode) string {
-	text := fmt.Sprintf("%s to %s: %d sent", GetLinkName(edge.GetLink()), Sanitize(to.GetSwitchId()), edge.GetSentCount())
+func describeEdge(transit delay, includesFlowCounts bool) string {
+	edge := transit.edge
+	text := fmt.Sprintf("%s to %s: %d sent", GetLinkName(edge.GetLink()), Sanitize(transit.switchID), edge.GetSentCount())
 	if edge.GetArrivedCount() != edge.GetSentCount() {
 		text += fmt.Sprintf(", %d seen there", edge.GetArrivedCount())
 	}
-	return text
+	if includesFlowCounts {
+		text += "; flow " + formatFlowCounts(edge.GetFlowCounts())
+	}
+	return joinClauses(text, transit.formatTimes())
+}
+
+// listAnomalies returns remarks on the hop or link of measured, if it is among outliers or if only its counts show loss.
+func listAnomalies(outliers []delay, measured delay, counts *pb.FlowCounts, lostCount uint32) []Remark {
+	var remarks []Remark
+	if slices.ContainsFunc(outliers, func(outlier delay) bool { return outlier.node == measured.node && outlier.edge == measured.edge }) {
+		remarks = append(remarks, Remark{ToneUnproven, "delay of " + measured.formatTimes(), FormatDuration(measured.mean) + " delay"})
+	}
+	if counts.GetMissingCount() > 0 && lostCount == 0 {
+		remarks = append(remarks, Remark{ToneUnproven, "flow counts show " + formatMissing(counts), fmt.Sprintf("%d missing", counts.GetMissingCount())})
+	}
+	return remarks
 }
 
 func (h *Hop) noteEncapsulationChanges(arrivalLinks []pb.Link) {
@@ -252,8 +293,8 @@ func (h *Hop) noteEncapsulationChanges(arrivalLinks []pb.Link) {
 	}
 }
 
-func describeSite(site *pb.LossSite, result *pb.DirectionResult) Remark {
-	text := fmt.Sprintf("%d %s", site.GetPacketCount(), FormatSite(site))
+func (w wording) describeSite(site *pb.LossSite, result *pb.DirectionResult) Remark {
+	text := fmt.Sprintf("%d %s", site.GetPacketCount(), FormatSite(site)) + prefixIfSet(", ", w.formatSiteTimes(result, site))
 	if !proto.Equal(site.GetSizes(), result.GetDeliveredSizes()) &&
 		(result.GetDeliveredSizes().GetMaxBytes() != 0 || site.GetDrop().GetReason() == pb.DropReason_mtu_exceeded) {
 		text += prefixIfSet("; ", compareSizes(site, result))

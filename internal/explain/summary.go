@@ -8,123 +8,182 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// FormatSummary returns the verdict of trace in a sentence or two, or "" while it runs. It reads only trace.Verdict.
-func FormatSummary(trace *pb.Trace) string { return summarizeVerdict(trace.GetVerdict(), "") }
+const maxListedInterruptionCount = 4
 
-// The prefixes of the summary of a direction without a loss site.
+// wording words the verdict or the progress of one trace.
+type wording struct {
+	trace *pb.Trace
+	names OptionNames
+}
+
+// FormatSummary returns the verdict of trace in a few sentences, or "" while it runs. It reads trace.Verdict,
+// trace.Request and trace.SubmitTime.
+func FormatSummary(trace *pb.Trace) string { return wording{trace: trace}.summarizeVerdict("") }
+
+// The prefixes of the summary of a direction whose outcome names no loss site.
 var outcomePrefixes = map[pb.Outcome]string{pb.Outcome_no_loss: "no loss: ", pb.Outcome_inconclusive: "inconclusive, "}
 
 // FormatHeadline returns FormatSummary for display next to the outcome, which it does not repeat.
 func FormatHeadline(trace *pb.Trace) string {
-	return summarizeVerdict(trace.GetVerdict(), outcomePrefixes[trace.GetVerdict().GetOutcome()])
+	return wording{trace: trace}.summarizeVerdict(outcomePrefixes[trace.GetVerdict().GetOutcome()])
 }
 
-// listDirections returns at least one result. The direction that gave the outcome comes first.
-func listDirections(verdict *pb.Verdict) []*pb.DirectionResult {
-	directions := slices.Clone(verdict.GetDirections())
-	if len(directions) == 0 {
-		return []*pb.DirectionResult{nil}
-	}
-	if verdict.GetDirection() == pb.Direction_reply {
-		slices.Reverse(directions)
-	}
-	return directions
-}
-
-func summarizeVerdict(verdict *pb.Verdict, omittedPrefix string) string {
+func (w wording) summarizeVerdict(omittedPrefix string) string {
+	verdict := w.trace.GetVerdict()
 	if verdict == nil {
 		return ""
 	}
 	var sentences []string
-	for _, result := range listDirections(verdict) {
-		sentence, isPrefixOmitted := strings.CutPrefix(summarizeDirection(verdict, result), omittedPrefix)
-		if len(verdict.GetDirections()) > 1 {
-			sentence = capitalize(result.GetDirection().String()) + ": " + sentence
-		} else if omittedPrefix == "" || !isPrefixOmitted {
+	directions, delays := listDirections(verdict), summarizeDelays(verdict)
+	// A delay leads unless packets were lost, or are unproven for another reason than the delay.
+	if groups := directions[0].groups; delays != "" && (len(groups) == 0 || groups[0].cause.GetReason() == pb.InconclusiveReason_transit_bound_exceeded) {
+		sentences, delays, omittedPrefix = []string{delays}, "", ""
+	}
+	for _, direction := range directions {
+		sentence := w.summarizeDirection(direction)
+		shortened, isPrefixOmitted := strings.CutPrefix(sentence, omittedPrefix)
+		switch {
+		case len(directions) > 1:
+			sentence = capitalize(direction.result.GetDirection().String()) + ": " + shortened
+		case omittedPrefix != "" && isPrefixOmitted:
+			sentence = shortened
+		case len(direction.groups) == 0 || direction.groups[0].site != nil || strings.HasPrefix(sentence, outcomePrefixes[pb.Outcome_inconclusive]):
 			sentence = capitalize(sentence)
 		}
 		sentences = append(sentences, sentence+".")
 	}
+	sentences = append(sentences, delays)
+	if filter := FormatFilter(w.trace.GetRequest().GetFilter()); filter != "" {
+		sentences = append(sentences, "Only forward packets with "+filter+" were sampled.")
+	}
 	if verdict.GetProbe() {
 		sentences = append(sentences, "The packets were synthetic probes.")
 	}
-	return strings.Join(sentences, " ")
+	return joinSentences(sentences...)
 }
 
-func summarizeDirection(verdict *pb.Verdict, result *pb.DirectionResult) string {
+func (w wording) summarizeDirection(direction directionGroups) string {
+	result := direction.result
 	switch {
-	case len(result.GetLossSites()) > 0:
-		return summarizeLoss(result)
-	case result.GetOutcome() == pb.Outcome_no_loss:
-		return outcomePrefixes[pb.Outcome_no_loss] + summarizeDelivery(result, verdict.GetProbe())
+	case len(direction.groups) > 0:
+		return joinClauses(w.summarizeGroups(direction), w.describeInterruptions(direction), describeCompetition(result))
 	case hasNoReplies(result):
-		return "no replies were seen"
+		return joinClauses("no replies were seen", w.describeInterruptions(direction))
 	case hasUnmarkableReplies(result):
 		return Sanitize("replies could not be marked at " + result.GetCause().GetSwitchId() + formatDetail(result.GetCause()))
 	}
-	cause := getCause(verdict, result)
-	text := fmt.Sprintf("%s%s: %s", outcomePrefixes[pb.Outcome_inconclusive], cause.GetReason(), FormatUncertainty(cause))
-	if result.GetDeliveredCount() > 0 {
-		text += fmt.Sprintf("; %d delivered, none proven lost", result.GetDeliveredCount())
+	counts := summarizeFlowCounts(result)
+	if w.trace.GetVerdict().GetProbe() {
+		counts = ""
 	}
-	return text
+	return outcomePrefixes[pb.Outcome_no_loss] + joinClauses(w.summarizeDelivery(result), w.describeInterruptions(direction), describeCompetition(result), counts)
 }
 
-func hasNoReplies(result *pb.DirectionResult) bool {
-	return result.GetDirection() == pb.Direction_reply && result.GetCause().GetReason() == pb.InconclusiveReason_no_traffic
+// summarizeGroups has a clause for each group of direction, and accounts for the other packets.
+func (w wording) summarizeGroups(direction directionGroups) string {
+	result := direction.result
+	var clauses []string
+	var describedCount uint32
+	unlistedSiteCount := len(result.GetLossSites())
+	for _, group := range direction.groups {
+		if group.site != nil {
+			clauses = append(clauses, w.summarizeSite(group, unlistedSiteCount == len(result.GetLossSites())))
+			describedCount += group.unverifiedCount
+			unlistedSiteCount--
+		} else {
+			clauses = append(clauses, group.cause.GetReason().String()+": "+w.describeUncertainty(result, group.cause))
+			describedCount += group.packetCount
+		}
+	}
+	if unlistedSiteCount > 0 {
+		clauses = append(clauses, FormatCount(unlistedSiteCount, "more loss site"))
+	}
+	if len(result.GetLossSites()) == 0 {
+		if result.GetDeliveredCount() > 0 {
+			clauses = append(clauses, fmt.Sprintf("%d delivered, none proven lost", result.GetDeliveredCount()))
+		}
+		return outcomePrefixes[pb.Outcome_inconclusive] + joinClauses(clauses...)
+	}
+	clauses = append(clauses, describeUnproven(result, describedCount))
+	if result.GetFlowCounts().GetMissingCount() > 0 {
+		clauses = append(clauses, summarizeFlowCounts(result))
+	}
+	if result.GetOutcome() == pb.Outcome_inconclusive {
+		return outcomePrefixes[pb.Outcome_inconclusive] + joinClauses(clauses...)
+	}
+	return joinClauses(clauses...)
 }
 
-// hasUnmarkableReplies reports whether the first hop of the replies has said that it cannot mark packets.
-func hasUnmarkableReplies(result *pb.DirectionResult) bool {
-	cause := result.GetCause()
-	return result.GetDirection() == pb.Direction_reply && result.GetMarkedCount() == 0 &&
-		cause.GetReason() == pb.InconclusiveReason_sample_incomplete && cause.GetDetail() != ""
-}
-
-func summarizeLoss(result *pb.DirectionResult) string {
-	site := result.GetLossSites()[0]
-	text := fmt.Sprintf("%d of %s %s", site.GetPacketCount(), FormatCount(result.GetMarkedCount(), "marked packet"), FormatSite(site))
+func (w wording) summarizeSite(group packetGroup, isFirstSite bool) string {
+	site, result := group.site, group.result
+	text := fmt.Sprintf("%d more %s", site.GetPacketCount(), FormatSite(site))
+	if isFirstSite {
+		text = fmt.Sprintf("%d of %s %s", site.GetPacketCount(), FormatCount(result.GetMarkedCount(), "marked packet"), FormatSite(site))
+	}
+	var sizes, unverified string
 	switch site.GetDrop().GetReason() {
 	case pb.DropReason_ttl_expired:
 		text += prefixIfSet(", in the loop ", formatLoop(result))
 	case pb.DropReason_mtu_exceeded:
-		text += prefixIfSet("; ", compareSizes(site, result))
+		sizes = compareSizes(site, result)
 	case pb.DropReason_no_route, pb.DropReason_no_neighbor, pb.DropReason_port_down: // As after a migration.
 		text += prefixIfSet(", sent there by ", Sanitize(site.GetPreviousSwitchId()))
 	}
-	const maxListedSiteCount = 3
-	for index, other := range result.GetLossSites()[1:] {
-		if index+1 == maxListedSiteCount {
-			text += "; " + FormatCount(len(result.GetLossSites())-maxListedSiteCount, "more loss site")
-			break
+	if group.unverifiedCount > 0 {
+		subject, location := fmt.Sprintf("%d more", group.unverifiedCount), FormatSiteLocation(site)
+		if group.packetCount == result.GetMarkedCount() {
+			subject, location = fmt.Sprintf("the other %d", group.unverifiedCount), "there too"
 		}
-		text += fmt.Sprintf("; %d more %s %s", other.GetPacketCount(), getSiteVerb(other), FormatSiteLocation(other))
+		unverified = fmt.Sprintf("%s vanished %s, before a counter could rule out lost marks", subject, location)
 	}
-	unverifiedCount := countUnverified(site, result)
-	if unverifiedCount > 0 {
-		subject, location := fmt.Sprintf("%d more", unverifiedCount), FormatSiteLocation(site)
-		if site.GetPacketCount()+unverifiedCount == result.GetMarkedCount() {
-			subject, location = fmt.Sprintf("the other %d", unverifiedCount), "there too"
-		}
-		text += fmt.Sprintf("; %s vanished %s, before a counter could rule out lost marks", subject, location)
-	}
-	return text + prefixIfSet("; ", describeUnproven(result, unverifiedCount))
+	return joinClauses(text+prefixIfSet(", ", w.formatSiteTimes(result, site)), sizes, unverified)
 }
 
-// countUnverified returns the packets that vanished on the link of site before its counters were live. Without them,
-// a link that loses every packet would read as one that loses most.
-func countUnverified(site *pb.LossSite, result *pb.DirectionResult) (packetCount uint32) {
-	for _, cause := range result.GetUncertainties() {
-		if cause.GetReason() == pb.InconclusiveReason_mark_unverified && site.GetKind() == pb.SiteKind_before_hop &&
-			cause.GetSwitchId() == site.GetSwitchId() && cause.GetLastSeenSwitchId() == site.GetPreviousSwitchId() {
-			packetCount += cause.GetPacketCount()
+// describeInterruptions returns a clause on the times that the sample does not cover, or "". It leaves out those that
+// are the cause of a group of direction.
+func (w wording) describeInterruptions(direction directionGroups) string {
+	var texts []string
+	for _, interruption := range direction.result.GetInterruptions() {
+		if !slices.ContainsFunc(direction.groups, func(group packetGroup) bool {
+			return group.cause.GetReason() == interruption.GetReason() && group.cause.GetSwitchId() == interruption.GetSwitchId() &&
+				w.formatPeriod(group.cause.GetPeriod()) == w.formatPeriod(interruption.GetPeriod())
+		}) {
+			texts = append(texts, w.describeInterruption(interruption))
 		}
 	}
-	return packetCount
+	if excessCount := len(texts) - maxListedInterruptionCount; excessCount > 0 {
+		var switchIDs []string
+		for _, interruption := range direction.result.GetInterruptions() {
+			switchIDs = append(switchIDs, interruption.GetSwitchId())
+		}
+		texts = append(texts[:maxListedInterruptionCount], fmt.Sprintf("%s restarted or stalled %s", listNames(switchIDs, "switch"), FormatCount(excessCount, "more time")))
+	}
+	if len(texts) == 0 {
+		return ""
+	}
+	return joinList(texts) + ", which the sample does not cover"
+}
+
+func (w wording) describeInterruption(interruption *pb.Interruption) string {
+	return Sanitize(interruption.GetSwitchId()) + " " + getInterruptionVerb(interruption) + prefixIfSet(" ", w.formatPeriod(interruption.GetPeriod()))
+}
+
+func getInterruptionVerb(interruption *pb.Interruption) string {
+	if interruption.GetReason() == pb.InconclusiveReason_hop_stalled {
+		return "stalled"
+	}
+	return "restarted"
+}
+
+func describeCompetition(result *pb.DirectionResult) string {
+	if result.GetCompetingTraceCount() == 0 {
+		return ""
+	}
+	return FormatCount(result.GetCompetingTraceCount(), "competing trace") + " shared the flow's packets"
 }
 
 // describeUnproven tells the marked packets without a proven fate from the granted IDs that may never have been used.
-// unproven_count includes both. It leaves out describedCount of the marked ones.
+// unproven_count includes both. It leaves out describedCount of them, the marked ones first.
 func describeUnproven(result *pb.DirectionResult, describedCount uint32) string {
 	settledCount := result.GetDeliveredCount() + result.GetLostCount() + result.GetDiscoveryCount()
 	markedCount := min(result.GetUnprovenCount(), result.GetMarkedCount()-min(result.GetMarkedCount(), settledCount))
@@ -132,7 +191,7 @@ func describeUnproven(result *pb.DirectionResult, describedCount uint32) string 
 	if markedCount > describedCount {
 		parts = append(parts, fmt.Sprintf("%d unproven", markedCount-describedCount))
 	}
-	if grantedCount := result.GetUnprovenCount() - markedCount; grantedCount > 0 {
+	if grantedCount := result.GetUnprovenCount() - min(result.GetUnprovenCount(), max(markedCount, describedCount)); grantedCount > 0 {
 		parts = append(parts, fmt.Sprintf("up to %d more marked and unproven", grantedCount))
 	}
 	return strings.Join(parts, ", ")
@@ -149,7 +208,7 @@ func compareSizes(site *pb.LossSite, result *pb.DirectionResult) string {
 	return text
 }
 
-func summarizeDelivery(result *pb.DirectionResult, isProbe bool) string {
+func (w wording) summarizeDelivery(result *pb.DirectionResult) string {
 	var ports, gateways []string
 	for _, node := range result.GetNodes() {
 		switch {
@@ -162,7 +221,7 @@ func summarizeDelivery(result *pb.DirectionResult, isProbe bool) string {
 	}
 	var exits []string
 	portVerb, gatewayVerb := "reached ", "left the cloud at "
-	if isProbe {
+	if w.trace.GetVerdict().GetProbe() {
 		portVerb, gatewayVerb = "reached the switch port of ", "reached the external port of "
 	}
 	if len(ports) > 0 {
@@ -178,83 +237,15 @@ func summarizeDelivery(result *pb.DirectionResult, isProbe bool) string {
 	if result.GetDeliveredCount() == 1 {
 		subject = "the only sampled packet"
 	}
+	subject += prefixIfSet(" ", w.formatPeriod(result.GetSamplePeriod()))
 	return fmt.Sprintf("%s %s, which excludes independent loss of %s or more with 95%% confidence",
 		subject, strings.Join(exits, " or "), formatRate(result.GetExcludedLossRate()))
 }
 
 // listNames lists up to three distinct names, and counts more than that as nouns.
 func listNames(names []string, noun string) string {
-	slices.Sort(names)
-	if names = slices.Compact(names); len(names) > 3 {
+	if names = slices.Compact(slices.Sorted(slices.Values(names))); len(names) > 3 {
 		return FormatCount(len(names), noun)
 	}
 	return Sanitize(joinList(names))
-}
-
-func findDirection(verdict *pb.Verdict, direction pb.Direction) *pb.DirectionResult {
-	for _, result := range verdict.GetDirections() {
-		if result.GetDirection() == direction {
-			return result
-		}
-	}
-	return nil
-}
-
-func findDecidingDirection(verdict *pb.Verdict) *pb.DirectionResult {
-	return findDirection(verdict, max(verdict.GetDirection(), pb.Direction_forward))
-}
-
-func getCause(verdict *pb.Verdict, result *pb.DirectionResult) *pb.Uncertainty {
-	if result.GetCause() != nil {
-		return result.GetCause()
-	}
-	return &pb.Uncertainty{Reason: verdict.GetReason()}
-}
-
-// FormatStatus returns the outcome of trace, or "running".
-func FormatStatus(trace *pb.Trace) string {
-	if trace.GetVerdict() == nil {
-		return "running"
-	}
-	return trace.GetVerdict().GetOutcome().String()
-}
-
-// FormatFinding returns the verdict of trace in a few words, for a table: the largest loss site or the reason.
-func FormatFinding(trace *pb.Trace) string {
-	verdict := trace.GetVerdict()
-	result := findDecidingDirection(verdict)
-	var text string
-	switch {
-	case verdict == nil:
-		return ""
-	case len(result.GetLossSites()) > 0:
-		site := result.GetLossSites()[0]
-		text = fmt.Sprintf("%d/%d %s", site.GetPacketCount(), result.GetMarkedCount(), FormatSiteLocation(site))
-		if site.GetKind() != pb.SiteKind_before_hop {
-			text += " (" + labelSite(site) + ")"
-		}
-	case verdict.GetOutcome() == pb.Outcome_no_loss:
-		text = fmt.Sprintf("%d delivered", result.GetDeliveredCount())
-	default:
-		text = verdict.GetReason().String()
-	}
-	if verdict.GetDirection() == pb.Direction_reply {
-		text = "reply: " + text
-	}
-	if verdict.GetProbe() {
-		text = "probes: " + text
-	}
-	return text
-}
-
-// labelSite returns the rule or the reason of site in a word or two.
-func labelSite(site *pb.LossSite) string {
-	switch drop := site.GetDrop(); {
-	case IsDenial(site) && drop.GetRuleId() == "":
-		return "no allow rule"
-	case IsDenial(site):
-		return Sanitize("rule " + drop.GetRuleId())
-	default:
-		return max(drop.GetReason(), pb.DropReason_unknown).String()
-	}
 }

@@ -23,7 +23,7 @@ func TestTotalLossOnALinkDoesNotReadAsPartial(t *testing.T) {
 	}{
 		{"a", 18, "the other 18 vanished there too, before a counter could rule out lost marks."},
 		{"a", 15, "15 more vanished between a and b, before a counter could rule out lost marks; 3 unproven."},
-		{"c", 18, "18 unproven."},
+		{"c", 18, "mark_unverified: packets vanished on the way to b before a counter could tell lost packets from lost marks; 18 packets unproven, last seen at c."},
 	} {
 		trace := buildTrace(&pb.DirectionResult{
 			Outcome: pb.Outcome_dropped, MarkedCount: 66, LostCount: 48, UnprovenCount: 18,
@@ -47,7 +47,7 @@ func TestNextStepCoversTheLossOfEachDirection(t *testing.T) {
 	newResult := func(reason pb.DropReason) *pb.DirectionResult {
 		return &pb.DirectionResult{LossSites: []*pb.LossSite{{Kind: pb.SiteKind_at_hop, SwitchId: "a", Drop: &pb.Drop{Reason: reason, RuleId: "31"}}}}
 	}
-	const replyStep = "If this traffic should pass, change rule 31."
+	const replyStep = "If this traffic should pass, change rule 31, which a enforces."
 	for forwardReason, expected := range map[pb.DropReason]string{
 		pb.DropReason_tunnel_error: replyStep + " Check the tunnel configuration of a.",
 		pb.DropReason_acl_deny:     replyStep,

@@ -79,7 +79,7 @@ func FormatVerdictText(trace *pb.Trace, style Style) string {
 	indent := strings.Repeat(" ", labelWidth)
 	style.writeWrapped(&builder, style.Paint(GetOutcomeTone(verdict.GetOutcome()), label)+indent[len(label):], indent, ToneNeutral, FormatHeadline(trace))
 	style.writeWrapped(&builder, "Next"+indent[len("Next"):], indent, ToneNeutral, FormatNextStep(trace))
-	for _, path := range DescribePaths(verdict) {
+	for _, path := range DescribePaths(trace) {
 		builder.WriteString("\n" + formatPath(path, style))
 	}
 	return builder.String()
@@ -88,6 +88,11 @@ func FormatVerdictText(trace *pb.Trace, style Style) string {
 // FormatProgressText returns the provisional state of a running trace.
 func FormatProgressText(update *pb.WatchTraceResponse, style Style) string {
 	text := style.Paint(ToneUnproven, "PROVISIONAL") + "  " + FormatPhase(update.GetProgress()) + "; a missing packet is not yet a loss\n"
+	var notices strings.Builder
+	for _, notice := range ListNotices(update, FlagNames) {
+		style.writeRemarks(&notices, "", []Remark{{Tone: ToneUnproven, Text: "provisional: " + notice}})
+	}
+	text += notices.String()
 	for _, path := range DescribeProgress(update) {
 		text += "\n" + formatPath(path, style)
 	}
@@ -96,16 +101,19 @@ func FormatProgressText(update *pb.WatchTraceResponse, style Style) string {
 
 func formatPath(path Path, style Style) string {
 	var builder strings.Builder
-	fmt.Fprintf(&builder, "%s: %s\n", path.Title, path.Counts)
-	switchWidth := len("switch")
+	style.writeWrapped(&builder, "", "  ", ToneNeutral, path.Title+": "+path.Counts)
+	switchWidth, flowWidth := len("switch"), len("flow packets")
 	for _, hop := range path.Hops {
-		switchWidth = max(switchWidth, len([]rune(hop.SwitchID)))
+		switchWidth, flowWidth = max(switchWidth, len([]rune(hop.SwitchID))), max(flowWidth, len(hop.FlowCounts))
 	}
-	formatRow := func(hopNumber, switchID, arrived, left, residence string) string {
+	formatRow := func(hopNumber, switchID, arrived, left, flowCounts, residence string) string {
+		if path.HasFlowCounts {
+			residence = fmt.Sprintf("%-*s  %s", flowWidth, flowCounts, residence)
+		}
 		return strings.TrimRight(fmt.Sprintf("  %3s  %-*s  %5s  %5s  %s", hopNumber, switchWidth, switchID, arrived, left, residence), " ")
 	}
 	if len(path.Hops) > 0 {
-		builder.WriteString(style.Paint(ToneMuted, formatRow("hop", "switch", "in", "out", "time in hop")) + "\n")
+		builder.WriteString(style.Paint(ToneMuted, formatRow("hop", "switch", "in", "out", "flow packets", "time in hop")) + "\n")
 	}
 	for _, hop := range path.Hops {
 		if hop.SkippedCount > 0 {
@@ -116,7 +124,7 @@ func formatPath(path Path, style Style) string {
 			tone = ToneLoss
 		}
 		builder.WriteString(style.Paint(tone, formatRow(fmt.Sprint(hop.Node.GetHopIndex()+1), hop.SwitchID,
-			fmt.Sprint(hop.Node.GetArrivedCount()), fmt.Sprint(hop.Node.GetLeftCount()), hop.Residence)) + "\n")
+			fmt.Sprint(hop.Node.GetArrivedCount()), fmt.Sprint(hop.Node.GetLeftCount()), hop.FlowCounts, hop.Residence)) + "\n")
 		gutter := "       "
 		if len(hop.Links) > 0 {
 			gutter = "    |  "
@@ -128,7 +136,22 @@ func formatPath(path Path, style Style) string {
 		}
 	}
 	style.writeRemarks(&builder, "  ", path.Remarks)
+	if path.Timeline != nil && len(path.Timeline.Losses) > 0 {
+		builder.WriteString("  " + drawTimeline(path.Timeline, style) + "\n")
+		style.writeRemarks(&builder, "  ", path.Timeline.Losses)
+	}
 	return builder.String()
+}
+
+var periodSymbols = map[Tone]string{ToneLoss: "X", ToneUnproven: "?", ToneNeutral: ".", ToneMuted: " "}
+
+// drawTimeline returns one symbol for each period, between the first and the last time.
+func drawTimeline(timeline *Timeline, style Style) string {
+	var symbols strings.Builder
+	for _, period := range timeline.Periods {
+		symbols.WriteString(style.Paint(period.Tone, periodSymbols[period.Tone]))
+	}
+	return fmt.Sprintf("%s [%s] %s UTC", timeline.Start, symbols.String(), timeline.End)
 }
 
 // toneMarkers make the tones visible without color.

@@ -5,6 +5,7 @@ package explain
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -76,8 +77,10 @@ func FormatCount[Integer int | uint32 | uint64](count Integer, noun string) stri
 
 // formatRate rounds up, so that the stated rate is excluded too.
 func formatRate(rate float64) string {
-	return strconv.FormatFloat(math.Ceil(rate*1000-1e-9)/10, 'f', -1, 64) + "%"
+	return formatNumber(math.Ceil(rate*1000-1e-9)/10) + "%"
 }
+
+func formatNumber(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }
 
 func formatSizes(sizes *pb.SizeRange) string {
 	if sizes.GetMinBytes() == sizes.GetMaxBytes() {
@@ -119,3 +122,18 @@ func capitalize(text string) string {
 	}
 	return strings.ToUpper(text[:1]) + text[1:]
 }
+
+func prefixIfSet(prefix, text string) string {
+	if text == "" {
+		return ""
+	}
+	return prefix + text
+}
+
+func joinNonEmpty(texts []string, separator string) string {
+	return strings.Join(slices.DeleteFunc(slices.Clone(texts), func(text string) bool { return text == "" }), separator)
+}
+
+func joinClauses(clauses ...string) string { return joinNonEmpty(clauses, "; ") }
+
+func joinSentences(sentences ...string) string { return joinNonEmpty(sentences, " ") }

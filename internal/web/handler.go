@@ -47,7 +47,8 @@ func NewHandler(service Service, authenticator auth.Authenticator, logger *slog.
 	s := &server{service: service, authenticator: authenticator, logger: logger}
 	s.templates = template.Must(template.New("").Funcs(template.FuncMap{
 		"sanitize": explain.Sanitize, "flow": explain.FormatFlow, "port": explain.FormatPort, "subject": explain.FormatSubject,
-		"status": explain.FormatStatus, "finding": explain.FormatFinding, "headline": explain.FormatHeadline, "nextStep": explain.FormatNextStep,
+		"status": explain.FormatStatus, "finding": explain.FormatFinding, "headline": explain.FormatHeadline,
+		"nextStep":    func(trace *pb.Trace) string { return explain.FormatNextStepWith(trace, explain.FormLabels) },
 		"outcomeTone": explain.GetOutcomeTone, "facts": explain.ListFacts, "formatTime": explain.FormatTime, "count": explain.FormatCount[uint32],
 		"siteLocation": explain.FormatSiteLocation, "siteCause": explain.FormatSiteCause, "isDenial": explain.IsDenial,
 		"increment": func(index uint32) uint32 { return index + 1 },

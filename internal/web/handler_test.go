@@ -120,8 +120,8 @@ func TestPages(t *testing.T) {
 	site := newSite()
 	for path, expectedTexts := range map[string][]string{
 		"/?rerun=mtu":             {`value="mtu"`, `value="300"`, `value="5m0s"`},
-		"/traces":                 {"/traces/hostile", "page=6"},
-		"/traces?page=1":          {"/traces/no-loss"},
+		"/traces":                 {"/traces/hostile", "page=14"},
+		"/traces?page=9":          {"/traces/no-loss"},
 		"/traces?outcome=dropped": {"88/300 between router-5 and host-2", "<option selected>dropped"},
 		"/traces?vm=absent":       {"No traces."},
 		"/incidents":              {"412 traces of 37 tenants", "1 trace of 1 tenant", "rule 120 of group sg-web"},

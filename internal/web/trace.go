@@ -52,7 +52,7 @@ func (s *server) showTrace(writer http.ResponseWriter, request *http.Request) er
 		frame: newFrame(request, explain.FormatStatus(trace)+": "+explain.FormatPort(trace), ""), Trace: trace,
 		Evidence: explain.BuildEvidenceTables(trace), Markdown: explain.FormatMarkdown(trace), Progress: buildProgress(nil),
 	}
-	for _, path := range explain.DescribePaths(trace.GetVerdict()) {
+	for _, path := range explain.DescribePaths(trace) {
 		page.Paths = append(page.Paths, pathView{path, drawing.NewGraph(path), drawing.NewGrid(path)})
 	}
 	render(s, writer, http.StatusOK, "trace", page)

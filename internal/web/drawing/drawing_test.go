@@ -12,7 +12,7 @@ import (
 
 func TestGraphsShowEveryLossInsideTheirBounds(t *testing.T) {
 	for _, trace := range apitest.NewExamples() {
-		for _, path := range explain.DescribePaths(trace.GetVerdict()) {
+		for _, path := range explain.DescribePaths(trace) {
 			graph := NewGraph(path)
 			siteCount := 0
 			for index, node := range graph.Nodes {
@@ -41,7 +41,7 @@ func TestGraphsShowEveryLossInsideTheirBounds(t *testing.T) {
 
 func TestGridPutsLinkLossInItsOwnRow(t *testing.T) {
 	var actual []string
-	for _, row := range NewGrid(explain.DescribePaths(apitest.NewExamples()[5].GetVerdict())[0]).Rows {
+	for _, row := range NewGrid(explain.DescribePaths(apitest.GetExample("branches"))[0]).Rows {
 		for _, layer := range row.Layers {
 			actual = append(actual, row.Label+": "+layer.Tooltip)
 		}
@@ -69,7 +69,7 @@ func TestGridShowsUnverifiedPacketsOnTheirLink(t *testing.T) {
 			{PacketIds: []byte{0b1000}, Fate: pb.Fate_unproven, NodeIndexes: []uint32{0}, CauseIndex: 1},
 		},
 	}
-	row := NewGrid(explain.DescribePaths(&pb.Verdict{Directions: []*pb.DirectionResult{result}})[0]).Rows[1]
+	row := NewGrid(explain.DescribePaths(&pb.Trace{Verdict: &pb.Verdict{Directions: []*pb.DirectionResult{result}}})[0]).Rows[1]
 	if row.Label != "a → b" || len(row.Layers) != 2 || row.Layers[0].Tooltip != "1 unproven: 0" || row.Layers[1].Tooltip != "2 lost: 1-2" {
 		t.Errorf("row = %+v, expected the link with packet 0 unproven and packets 1-2 lost", row)
 	}

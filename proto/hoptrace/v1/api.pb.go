@@ -308,8 +308,10 @@ type Trace struct {
 	LateRecordCount uint32         `protobuf:"varint,14,opt,name=late_record_count,json=lateRecordCount,proto3" json:"late_record_count,omitempty"`
 	// No more late records will be attached.
 	AttachmentFinished bool `protobuf:"varint,15,opt,name=attachment_finished,json=attachmentFinished,proto3" json:"attachment_finished,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The evidence had a shorter retention than the verdict, and it has ended.
+	EvidenceExpired bool `protobuf:"varint,16,opt,name=evidence_expired,json=evidenceExpired,proto3" json:"evidence_expired,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Trace) Reset() {
@@ -443,6 +445,13 @@ func (x *Trace) GetLateRecordCount() uint32 {
 func (x *Trace) GetAttachmentFinished() bool {
 	if x != nil {
 		return x.AttachmentFinished
+	}
+	return false
+}
+
+func (x *Trace) GetEvidenceExpired() bool {
+	if x != nil {
+		return x.EvidenceExpired
 	}
 	return false
 }
@@ -1163,7 +1172,9 @@ type Incident struct {
 	LastTime        *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=last_time,json=lastTime,proto3" json:"last_time,omitempty"`
 	ExampleTraceIds []string               `protobuf:"bytes,6,rep,name=example_trace_ids,json=exampleTraceIds,proto3" json:"example_trace_ids,omitempty"`
 	// Opaque; see ListTracesRequest.incident_key.
-	Key           string `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
+	Key string `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
+	// Set instead of site for hop_unreachable verdicts, with reason, switch_id and packet_count. The switch is not blamed.
+	Unproven      *Uncertainty `protobuf:"bytes,8,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1247,6 +1258,13 @@ func (x *Incident) GetKey() string {
 	return ""
 }
 
+func (x *Incident) GetUnproven() *Uncertainty {
+	if x != nil {
+		return x.Unproven
+	}
+	return nil
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1295,6 +1313,7 @@ type GetStatusResponse struct {
 	StoreQuotaBytes   uint64                 `protobuf:"varint,8,opt,name=store_quota_bytes,json=storeQuotaBytes,proto3" json:"store_quota_bytes,omitempty"`
 	CallerName        string                 `protobuf:"bytes,9,opt,name=caller_name,json=callerName,proto3" json:"caller_name,omitempty"`
 	CallerRole        string                 `protobuf:"bytes,10,opt,name=caller_role,json=callerRole,proto3" json:"caller_role,omitempty"`
+	Archive           *ArchiveStatus         `protobuf:"bytes,11,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1399,6 +1418,210 @@ func (x *GetStatusResponse) GetCallerRole() string {
 	return ""
 }
 
+func (x *GetStatusResponse) GetArchive() *ArchiveStatus {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+// ArchiveStatus describes the storage of finished traces.
+type ArchiveStatus struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Location     string                 `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	TraceCount   uint64                 `protobuf:"varint,2,opt,name=trace_count,json=traceCount,proto3" json:"trace_count,omitempty"`
+	SizeBytes    uint64                 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	SegmentCount uint64                 `protobuf:"varint,4,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
+	// Finished traces that are still in etcd.
+	WaitingTraceCount uint64 `protobuf:"varint,5,opt,name=waiting_trace_count,json=waitingTraceCount,proto3" json:"waiting_trace_count,omitempty"`
+	// Segments of which no intact copy is known.
+	LostSegmentCount  uint64               `protobuf:"varint,6,opt,name=lost_segment_count,json=lostSegmentCount,proto3" json:"lost_segment_count,omitempty"`
+	Retention         *durationpb.Duration `protobuf:"bytes,7,opt,name=retention,proto3" json:"retention,omitempty"`
+	EvidenceRetention *durationpb.Duration `protobuf:"bytes,8,opt,name=evidence_retention,json=evidenceRetention,proto3" json:"evidence_retention,omitempty"`
+	Nodes             []*ArchiveNodeStatus `protobuf:"bytes,9,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ArchiveStatus) Reset() {
+	*x = ArchiveStatus{}
+	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveStatus) ProtoMessage() {}
+
+func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
+func (*ArchiveStatus) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ArchiveStatus) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *ArchiveStatus) GetTraceCount() uint64 {
+	if x != nil {
+		return x.TraceCount
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetSegmentCount() uint64 {
+	if x != nil {
+		return x.SegmentCount
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetWaitingTraceCount() uint64 {
+	if x != nil {
+		return x.WaitingTraceCount
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetLostSegmentCount() uint64 {
+	if x != nil {
+		return x.LostSegmentCount
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetRetention() *durationpb.Duration {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+func (x *ArchiveStatus) GetEvidenceRetention() *durationpb.Duration {
+	if x != nil {
+		return x.EvidenceRetention
+	}
+	return nil
+}
+
+func (x *ArchiveStatus) GetNodes() []*ArchiveNodeStatus {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+// ArchiveNodeStatus describes one controller's copy and index of the archive.
+type ArchiveNodeStatus struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Name                string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	FreeBytes           uint64                 `protobuf:"varint,2,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	MissingSegmentCount uint64                 `protobuf:"varint,3,opt,name=missing_segment_count,json=missingSegmentCount,proto3" json:"missing_segment_count,omitempty"`
+	UnindexedTraceCount uint64                 `protobuf:"varint,4,opt,name=unindexed_trace_count,json=unindexedTraceCount,proto3" json:"unindexed_trace_count,omitempty"`
+	// At the recent rate of growth. Absent if the archive does not grow.
+	DaysUntilFull *float64 `protobuf:"fixed64,5,opt,name=days_until_full,json=daysUntilFull,proto3,oneof" json:"days_until_full,omitempty"`
+	Error         string   `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveNodeStatus) Reset() {
+	*x = ArchiveNodeStatus{}
+	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveNodeStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveNodeStatus) ProtoMessage() {}
+
+func (x *ArchiveNodeStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveNodeStatus.ProtoReflect.Descriptor instead.
+func (*ArchiveNodeStatus) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ArchiveNodeStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ArchiveNodeStatus) GetFreeBytes() uint64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *ArchiveNodeStatus) GetMissingSegmentCount() uint64 {
+	if x != nil {
+		return x.MissingSegmentCount
+	}
+	return 0
+}
+
+func (x *ArchiveNodeStatus) GetUnindexedTraceCount() uint64 {
+	if x != nil {
+		return x.UnindexedTraceCount
+	}
+	return 0
+}
+
+func (x *ArchiveNodeStatus) GetDaysUntilFull() float64 {
+	if x != nil && x.DaysUntilFull != nil {
+		return *x.DaysUntilFull
+	}
+	return 0
+}
+
+func (x *ArchiveNodeStatus) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 type ControllerStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1412,7 +1635,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1647,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1660,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ControllerStatus) GetName() string {
@@ -1486,7 +1709,7 @@ type CollectorStatus struct {
 
 func (x *CollectorStatus) Reset() {
 	*x = CollectorStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1721,7 @@ func (x *CollectorStatus) String() string {
 func (*CollectorStatus) ProtoMessage() {}
 
 func (x *CollectorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1734,7 @@ func (x *CollectorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectorStatus.ProtoReflect.Descriptor instead.
 func (*CollectorStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CollectorStatus) GetName() string {
@@ -1558,7 +1781,7 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\x06filter\x18\v \x01(\v2\x19.hoptrace.v1.PacketFilterR\x06filter\x12\"\n" +
 	"\rwait_for_loss\x18\f \x01(\bR\vwaitForLoss\x12\x16\n" +
 	"\x06tenant\x18\r \x01(\tR\x06tenant\x12\x18\n" +
-	"\anetwork\x18\x0e \x01(\tR\anetwork\"\xde\x04\n" +
+	"\anetwork\x18\x0e \x01(\tR\anetwork\"\x89\x05\n" +
 	"\x05Trace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x123\n" +
 	"\arequest\x18\x02 \x01(\v2\x19.hoptrace.v1.TraceRequestR\arequest\x12\x10\n" +
@@ -1576,7 +1799,8 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\bevidence\x18\f \x01(\v2\x15.hoptrace.v1.EvidenceR\bevidence\x12;\n" +
 	"\flate_records\x18\r \x03(\v2\x18.hoptrace.v1.LateRecordsR\vlateRecords\x12*\n" +
 	"\x11late_record_count\x18\x0e \x01(\rR\x0flateRecordCount\x12/\n" +
-	"\x13attachment_finished\x18\x0f \x01(\bR\x12attachmentFinished\"\xe0\x01\n" +
+	"\x13attachment_finished\x18\x0f \x01(\bR\x12attachmentFinished\x12)\n" +
+	"\x10evidence_expired\x18\x10 \x01(\bR\x0fevidenceExpired\"\xe0\x01\n" +
 	"\x12CreateTraceRequest\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.hoptrace.v1.TraceRequestR\arequest\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12#\n" +
@@ -1623,7 +1847,7 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\x06period\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06period\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"L\n" +
 	"\x15ListIncidentsResponse\x123\n" +
-	"\tincidents\x18\x01 \x03(\v2\x15.hoptrace.v1.IncidentR\tincidents\"\xab\x02\n" +
+	"\tincidents\x18\x01 \x03(\v2\x15.hoptrace.v1.IncidentR\tincidents\"\xe1\x02\n" +
 	"\bIncident\x12)\n" +
 	"\x04site\x18\x01 \x01(\v2\x15.hoptrace.v1.LossSiteR\x04site\x12\x1f\n" +
 	"\vtrace_count\x18\x02 \x01(\rR\n" +
@@ -1633,8 +1857,9 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"first_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tfirstTime\x127\n" +
 	"\tlast_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\blastTime\x12*\n" +
 	"\x11example_trace_ids\x18\x06 \x03(\tR\x0fexampleTraceIds\x12\x10\n" +
-	"\x03key\x18\a \x01(\tR\x03key\"\x12\n" +
-	"\x10GetStatusRequest\"\xb2\x03\n" +
+	"\x03key\x18\a \x01(\tR\x03key\x124\n" +
+	"\bunproven\x18\b \x01(\v2\x18.hoptrace.v1.UncertaintyR\bunproven\"\x12\n" +
+	"\x10GetStatusRequest\"\xe8\x03\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12?\n" +
 	"\vcontrollers\x18\x02 \x03(\v2\x1d.hoptrace.v1.ControllerStatusR\vcontrollers\x12<\n" +
@@ -1650,7 +1875,29 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"callerName\x12\x1f\n" +
 	"\vcaller_role\x18\n" +
 	" \x01(\tR\n" +
-	"callerRole\"\x90\x01\n" +
+	"callerRole\x124\n" +
+	"\aarchive\x18\v \x01(\v2\x1a.hoptrace.v1.ArchiveStatusR\aarchive\"\xa7\x03\n" +
+	"\rArchiveStatus\x12\x1a\n" +
+	"\blocation\x18\x01 \x01(\tR\blocation\x12\x1f\n" +
+	"\vtrace_count\x18\x02 \x01(\x04R\n" +
+	"traceCount\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12#\n" +
+	"\rsegment_count\x18\x04 \x01(\x04R\fsegmentCount\x12.\n" +
+	"\x13waiting_trace_count\x18\x05 \x01(\x04R\x11waitingTraceCount\x12,\n" +
+	"\x12lost_segment_count\x18\x06 \x01(\x04R\x10lostSegmentCount\x127\n" +
+	"\tretention\x18\a \x01(\v2\x19.google.protobuf.DurationR\tretention\x12H\n" +
+	"\x12evidence_retention\x18\b \x01(\v2\x19.google.protobuf.DurationR\x11evidenceRetention\x124\n" +
+	"\x05nodes\x18\t \x03(\v2\x1e.hoptrace.v1.ArchiveNodeStatusR\x05nodes\"\x85\x02\n" +
+	"\x11ArchiveNodeStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\x02 \x01(\x04R\tfreeBytes\x122\n" +
+	"\x15missing_segment_count\x18\x03 \x01(\x04R\x13missingSegmentCount\x122\n" +
+	"\x15unindexed_trace_count\x18\x04 \x01(\x04R\x13unindexedTraceCount\x12+\n" +
+	"\x0fdays_until_full\x18\x05 \x01(\x01H\x00R\rdaysUntilFull\x88\x01\x01\x12\x14\n" +
+	"\x05error\x18\x06 \x01(\tR\x05errorB\x12\n" +
+	"\x10_days_until_full\"\x90\x01\n" +
 	"\x10ControllerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
@@ -1694,7 +1941,7 @@ func file_hoptrace_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hoptrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_hoptrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_hoptrace_v1_api_proto_goTypes = []any{
 	(Directions)(0),               // 0: hoptrace.v1.Directions
 	(EarlierAttempts)(0),          // 1: hoptrace.v1.EarlierAttempts
@@ -1715,70 +1962,78 @@ var file_hoptrace_v1_api_proto_goTypes = []any{
 	(*Incident)(nil),              // 16: hoptrace.v1.Incident
 	(*GetStatusRequest)(nil),      // 17: hoptrace.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),     // 18: hoptrace.v1.GetStatusResponse
-	(*ControllerStatus)(nil),      // 19: hoptrace.v1.ControllerStatus
-	(*CollectorStatus)(nil),       // 20: hoptrace.v1.CollectorStatus
-	(*Flow)(nil),                  // 21: hoptrace.v1.Flow
-	(*durationpb.Duration)(nil),   // 22: google.protobuf.Duration
-	(*PacketFilter)(nil),          // 23: hoptrace.v1.PacketFilter
-	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
-	(*Verdict)(nil),               // 25: hoptrace.v1.Verdict
-	(*Evidence)(nil),              // 26: hoptrace.v1.Evidence
-	(*LateRecords)(nil),           // 27: hoptrace.v1.LateRecords
-	(Outcome)(0),                  // 28: hoptrace.v1.Outcome
-	(*Progress)(nil),              // 29: hoptrace.v1.Progress
-	(*LossSite)(nil),              // 30: hoptrace.v1.LossSite
+	(*ArchiveStatus)(nil),         // 19: hoptrace.v1.ArchiveStatus
+	(*ArchiveNodeStatus)(nil),     // 20: hoptrace.v1.ArchiveNodeStatus
+	(*ControllerStatus)(nil),      // 21: hoptrace.v1.ControllerStatus
+	(*CollectorStatus)(nil),       // 22: hoptrace.v1.CollectorStatus
+	(*Flow)(nil),                  // 23: hoptrace.v1.Flow
+	(*durationpb.Duration)(nil),   // 24: google.protobuf.Duration
+	(*PacketFilter)(nil),          // 25: hoptrace.v1.PacketFilter
+	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
+	(*Verdict)(nil),               // 27: hoptrace.v1.Verdict
+	(*Evidence)(nil),              // 28: hoptrace.v1.Evidence
+	(*LateRecords)(nil),           // 29: hoptrace.v1.LateRecords
+	(Outcome)(0),                  // 30: hoptrace.v1.Outcome
+	(*Progress)(nil),              // 31: hoptrace.v1.Progress
+	(*LossSite)(nil),              // 32: hoptrace.v1.LossSite
+	(*Uncertainty)(nil),           // 33: hoptrace.v1.Uncertainty
 }
 var file_hoptrace_v1_api_proto_depIdxs = []int32{
-	21, // 0: hoptrace.v1.TraceRequest.flow:type_name -> hoptrace.v1.Flow
-	22, // 1: hoptrace.v1.TraceRequest.window:type_name -> google.protobuf.Duration
-	22, // 2: hoptrace.v1.TraceRequest.deadline:type_name -> google.protobuf.Duration
+	23, // 0: hoptrace.v1.TraceRequest.flow:type_name -> hoptrace.v1.Flow
+	24, // 1: hoptrace.v1.TraceRequest.window:type_name -> google.protobuf.Duration
+	24, // 2: hoptrace.v1.TraceRequest.deadline:type_name -> google.protobuf.Duration
 	0,  // 3: hoptrace.v1.TraceRequest.directions:type_name -> hoptrace.v1.Directions
-	23, // 4: hoptrace.v1.TraceRequest.filter:type_name -> hoptrace.v1.PacketFilter
+	25, // 4: hoptrace.v1.TraceRequest.filter:type_name -> hoptrace.v1.PacketFilter
 	2,  // 5: hoptrace.v1.Trace.request:type_name -> hoptrace.v1.TraceRequest
-	24, // 6: hoptrace.v1.Trace.submit_time:type_name -> google.protobuf.Timestamp
-	25, // 7: hoptrace.v1.Trace.verdict:type_name -> hoptrace.v1.Verdict
-	24, // 8: hoptrace.v1.Trace.verdict_time:type_name -> google.protobuf.Timestamp
-	26, // 9: hoptrace.v1.Trace.evidence:type_name -> hoptrace.v1.Evidence
-	27, // 10: hoptrace.v1.Trace.late_records:type_name -> hoptrace.v1.LateRecords
+	26, // 6: hoptrace.v1.Trace.submit_time:type_name -> google.protobuf.Timestamp
+	27, // 7: hoptrace.v1.Trace.verdict:type_name -> hoptrace.v1.Verdict
+	26, // 8: hoptrace.v1.Trace.verdict_time:type_name -> google.protobuf.Timestamp
+	28, // 9: hoptrace.v1.Trace.evidence:type_name -> hoptrace.v1.Evidence
+	29, // 10: hoptrace.v1.Trace.late_records:type_name -> hoptrace.v1.LateRecords
 	2,  // 11: hoptrace.v1.CreateTraceRequest.request:type_name -> hoptrace.v1.TraceRequest
 	1,  // 12: hoptrace.v1.CreateTraceRequest.earlier_attempts:type_name -> hoptrace.v1.EarlierAttempts
 	3,  // 13: hoptrace.v1.CreateTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	22, // 14: hoptrace.v1.GetTraceRequest.wait:type_name -> google.protobuf.Duration
+	24, // 14: hoptrace.v1.GetTraceRequest.wait:type_name -> google.protobuf.Duration
 	3,  // 15: hoptrace.v1.GetTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	28, // 16: hoptrace.v1.ListTracesRequest.outcome:type_name -> hoptrace.v1.Outcome
-	24, // 17: hoptrace.v1.ListTracesRequest.since:type_name -> google.protobuf.Timestamp
-	24, // 18: hoptrace.v1.ListTracesRequest.until:type_name -> google.protobuf.Timestamp
-	24, // 19: hoptrace.v1.ListTracesRequest.verdict_since:type_name -> google.protobuf.Timestamp
+	30, // 16: hoptrace.v1.ListTracesRequest.outcome:type_name -> hoptrace.v1.Outcome
+	26, // 17: hoptrace.v1.ListTracesRequest.since:type_name -> google.protobuf.Timestamp
+	26, // 18: hoptrace.v1.ListTracesRequest.until:type_name -> google.protobuf.Timestamp
+	26, // 19: hoptrace.v1.ListTracesRequest.verdict_since:type_name -> google.protobuf.Timestamp
 	3,  // 20: hoptrace.v1.ListTracesResponse.traces:type_name -> hoptrace.v1.Trace
 	3,  // 21: hoptrace.v1.WatchTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	29, // 22: hoptrace.v1.WatchTraceResponse.progress:type_name -> hoptrace.v1.Progress
+	31, // 22: hoptrace.v1.WatchTraceResponse.progress:type_name -> hoptrace.v1.Progress
 	3,  // 23: hoptrace.v1.CancelTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	22, // 24: hoptrace.v1.ListIncidentsRequest.period:type_name -> google.protobuf.Duration
+	24, // 24: hoptrace.v1.ListIncidentsRequest.period:type_name -> google.protobuf.Duration
 	16, // 25: hoptrace.v1.ListIncidentsResponse.incidents:type_name -> hoptrace.v1.Incident
-	30, // 26: hoptrace.v1.Incident.site:type_name -> hoptrace.v1.LossSite
-	24, // 27: hoptrace.v1.Incident.first_time:type_name -> google.protobuf.Timestamp
-	24, // 28: hoptrace.v1.Incident.last_time:type_name -> google.protobuf.Timestamp
-	19, // 29: hoptrace.v1.GetStatusResponse.controllers:type_name -> hoptrace.v1.ControllerStatus
-	20, // 30: hoptrace.v1.GetStatusResponse.collectors:type_name -> hoptrace.v1.CollectorStatus
-	4,  // 31: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
-	6,  // 32: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
-	8,  // 33: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
-	10, // 34: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
-	12, // 35: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
-	14, // 36: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
-	17, // 37: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
-	5,  // 38: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
-	7,  // 39: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
-	9,  // 40: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
-	11, // 41: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
-	13, // 42: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
-	15, // 43: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
-	18, // 44: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
-	38, // [38:45] is the sub-list for method output_type
-	31, // [31:38] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	32, // 26: hoptrace.v1.Incident.site:type_name -> hoptrace.v1.LossSite
+	26, // 27: hoptrace.v1.Incident.first_time:type_name -> google.protobuf.Timestamp
+	26, // 28: hoptrace.v1.Incident.last_time:type_name -> google.protobuf.Timestamp
+	33, // 29: hoptrace.v1.Incident.unproven:type_name -> hoptrace.v1.Uncertainty
+	21, // 30: hoptrace.v1.GetStatusResponse.controllers:type_name -> hoptrace.v1.ControllerStatus
+	22, // 31: hoptrace.v1.GetStatusResponse.collectors:type_name -> hoptrace.v1.CollectorStatus
+	19, // 32: hoptrace.v1.GetStatusResponse.archive:type_name -> hoptrace.v1.ArchiveStatus
+	24, // 33: hoptrace.v1.ArchiveStatus.retention:type_name -> google.protobuf.Duration
+	24, // 34: hoptrace.v1.ArchiveStatus.evidence_retention:type_name -> google.protobuf.Duration
+	20, // 35: hoptrace.v1.ArchiveStatus.nodes:type_name -> hoptrace.v1.ArchiveNodeStatus
+	4,  // 36: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
+	6,  // 37: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
+	8,  // 38: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
+	10, // 39: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
+	12, // 40: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
+	14, // 41: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
+	17, // 42: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
+	5,  // 43: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
+	7,  // 44: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
+	9,  // 45: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
+	11, // 46: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
+	13, // 47: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
+	15, // 48: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
+	18, // 49: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
+	43, // [43:50] is the sub-list for method output_type
+	36, // [36:43] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_api_proto_init() }
@@ -1790,13 +2045,14 @@ func file_hoptrace_v1_api_proto_init() {
 	file_hoptrace_v1_evidence_proto_init()
 	file_hoptrace_v1_record_proto_init()
 	file_hoptrace_v1_verdict_proto_init()
+	file_hoptrace_v1_api_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_api_proto_rawDesc), len(file_hoptrace_v1_api_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

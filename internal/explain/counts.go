@@ -1,0 +1,103 @@
+package explain
+
+import (
+	"fmt"
+	"strconv"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// hasFlowCounts is false for a verdict from evidence of version 2, which says nothing of flow counters.
+func hasFlowCounts(result *pb.DirectionResult) bool {
+	return result.GetFlowCounts() != nil || result.GetSamplePeriod() != nil
+}
+
+// formatFlowCounts returns the counts of a hop or a link as "5000, 3 missing".
+func formatFlowCounts(counts *pb.FlowCounts) string {
+	text := fmt.Sprintf("%d, %d missing", counts.GetEnteredCount(), counts.GetMissingCount())
+	switch counts.GetCoverage() {
+	case pb.CountCoverage_counts_complete:
+		return text
+	case pb.CountCoverage_counts_partial:
+		return text + " (partial)"
+	default:
+		return "not counted"
+	}
+}
+
+// formatMissing returns "50 of 50000 packets (0.1%) missing".
+func formatMissing(counts *pb.FlowCounts) string {
+	if counts.GetMissingCount() == 0 || counts.GetEnteredCount() == 0 {
+		return fmt.Sprintf("%d of %s missing", counts.GetMissingCount(), FormatCount(counts.GetEnteredCount(), "packet"))
+	}
+	percentage := 100 * float64(counts.GetMissingCount()) / float64(counts.GetEnteredCount())
+	precision := 1
+	for scaled := percentage; scaled < 0.1; scaled *= 10 {
+		precision++
+	}
+	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(percentage, 'f', precision, 64), 64)
+	return fmt.Sprintf("%d of %s (%s%%) missing", counts.GetMissingCount(), FormatCount(counts.GetEnteredCount(), "packet"), formatNumber(rounded))
+}
+
+// summarizeFlowCounts returns a clause on the counts from the first hop to the last, or "" if result has none.
+func summarizeFlowCounts(result *pb.DirectionResult) string {
+	switch counts := result.GetFlowCounts(); {
+	case !hasFlowCounts(result):
+		return ""
+	case counts.GetCoverage() == pb.CountCoverage_counts_complete:
+		return "flow counts show " + formatMissing(counts)
+	case counts.GetCoverage() == pb.CountCoverage_counts_partial:
+		return "flow counts are partial and show " + formatMissing(counts)
+	default:
+		return "flow counts are absent"
+	}
+}
+
+// findCountsAt returns the counts of the hop or link that cause, an unsampled_loss, points to.
+func findCountsAt(result *pb.DirectionResult, cause *pb.Uncertainty) *pb.FlowCounts {
+	var largest *pb.FlowCounts
+	consider := func(isAtCause bool, counts *pb.FlowCounts) {
+		if isAtCause && counts.GetMissingCount() > largest.GetMissingCount() {
+			largest = counts
+		}
+	}
+	nodes := result.GetNodes()
+	for _, node := range nodes {
+		consider(!isOnLink(cause) && node.GetSwitchId() == cause.GetSwitchId(), node.GetFlowCounts())
+	}
+	for _, edge := range result.GetEdges() {
+		if from, to := int(edge.GetFromNodeIndex()), int(edge.GetToNodeIndex()); from < len(nodes) && to < len(nodes) {
+			consider(nodes[from].GetSwitchId() == cause.GetLastSeenSwitchId() && nodes[to].GetSwitchId() == cause.GetSwitchId(), edge.GetFlowCounts())
+		}
+	}
+	return largest
+}
+
+func isOnLink(cause *pb.Uncertainty) bool {
+	return cause.GetLastSeenSwitchId() != "" && cause.GetLastSeenSwitchId() != cause.GetSwitchId()
+}
+
+// formatCountedLocation returns where the packets of cause, an unsampled_loss, are missing, or "".
+func formatCountedLocation(cause *pb.Uncertainty) string {
+	if isOnLink(cause) {
+		return "between " + cause.GetLastSeenSwitchId() + " and " + cause.GetSwitchId()
+	}
+	return prefixIfSet("at ", cause.GetSwitchId())
+}
+
+func (w wording) describeUnsampledLoss(result *pb.DirectionResult, cause *pb.Uncertainty) string {
+	text := "no marked packet was lost, but flow counts show missing packets"
+	counts, localCounts := result.GetFlowCounts(), findCountsAt(result, cause)
+	if counts.GetMissingCount() == 0 {
+		counts = localCounts
+	}
+	if counts.GetMissingCount() > 0 {
+		text = "no marked packet was lost, but flow counts show " + formatMissing(counts)
+	}
+	text += prefixIfSet(" ", w.formatLossTimes(result, func(period *pb.TimelinePeriod) bool { return period.GetFlowMissingCount() > 0 }))
+	share := ", most "
+	if localCounts.GetMissingCount() > 0 {
+		share = fmt.Sprintf(", %d of them ", min(localCounts.GetMissingCount(), counts.GetMissingCount()))
+	}
+	return text + prefixIfSet(share, formatCountedLocation(cause))
+}

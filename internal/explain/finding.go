@@ -1,0 +1,86 @@
+package explain
+
+import (
+	"fmt"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+const maxFindingGroupCount = 3
+
+// FormatStatus returns the outcome of trace, or "running".
+func FormatStatus(trace *pb.Trace) string {
+	if trace.GetVerdict() == nil {
+		return "running"
+	}
+	return trace.GetVerdict().GetOutcome().String()
+}
+
+// FormatFinding returns the verdict of trace in a few words, for a table: the major groups of packets that were not shown
+// delivered, largest first, and the longest delay if it stands out.
+func FormatFinding(trace *pb.Trace) string {
+	verdict := trace.GetVerdict()
+	if verdict == nil {
+		return ""
+	}
+	var labels []string
+	directions := listDirections(verdict)
+	// The largest site is shown however small it is, unless the outcome is not its own.
+	needsSite := verdict.GetOutcome() != pb.Outcome_inconclusive
+	for _, group := range mergeGroups(directions) {
+		if group.isMajor && len(labels) < maxFindingGroupCount || group.site != nil && needsSite {
+			labels = append(labels, labelDirection(group.result.GetDirection())+labelGroup(group))
+			needsSite = needsSite && group.site == nil
+		}
+	}
+	if delays := listHeadlineDelays(verdict); len(delays) > 0 {
+		labels = append(labels, fmt.Sprintf("%sdelay of %s %s", labelDirection(delays[0].direction), FormatDuration(delays[0].mean), delays[0].formatLocation()))
+	}
+	if verdict.GetOutcome() == pb.Outcome_no_loss {
+		labels = append(labels, fmt.Sprintf("%d delivered", directions[0].result.GetDeliveredCount()))
+		if interruptions := directions[0].result.GetInterruptions(); len(interruptions) > 0 {
+			labels = append(labels, Sanitize(interruptions[0].GetSwitchId()+" "+getInterruptionVerb(interruptions[0])))
+		}
+	}
+	if verdict.GetProbe() {
+		return "probes: " + joinClauses(labels...)
+	}
+	return joinClauses(labels...)
+}
+
+func labelDirection(direction pb.Direction) string {
+	if direction == pb.Direction_reply {
+		return "reply: "
+	}
+	return ""
+}
+
+func labelGroup(group packetGroup) string {
+	site, cause, markedCount := group.site, group.cause, group.result.GetMarkedCount()
+	switch {
+	case site.GetKind() == pb.SiteKind_before_hop:
+		return fmt.Sprintf("%d/%d %s", site.GetPacketCount(), markedCount, FormatSiteLocation(site))
+	case site != nil:
+		return fmt.Sprintf("%d/%d %s (%s)", site.GetPacketCount(), markedCount, FormatSiteLocation(site), labelSite(site))
+	case cause.GetReason() == pb.InconclusiveReason_unsampled_loss:
+		return Sanitize(cause.GetReason().String() + prefixIfSet(" ", formatCountedLocation(cause)))
+	case cause.GetReason() == pb.InconclusiveReason_no_traffic:
+		return cause.GetReason().String()
+	case group.packetCount == 0:
+		return Sanitize(cause.GetReason().String() + prefixIfSet(": ", cause.GetSwitchId()))
+	default:
+		return Sanitize(fmt.Sprintf("%s%s (%d unproven)", cause.GetReason(), prefixIfSet(": ", cause.GetSwitchId()), group.packetCount))
+	}
+}
+
+// labelSite returns the rule or the reason of site in a word or two.
+func labelSite(site *pb.LossSite) string {
+	switch drop := site.GetDrop(); {
+	case IsDenial(site) && drop.GetRuleId() == "":
+		return "no allow rule"
+	case IsDenial(site):
+		return Sanitize("rule " + drop.GetRuleId())
+	default:
+		return max(drop.GetReason(), pb.DropReason_unknown).String()
+	}
+}

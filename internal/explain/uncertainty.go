@@ -1,0 +1,171 @@
+package explain
+
+import (
+	"cmp"
+	"fmt"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// describeUncertainty says which evidence is missing and where the packets were last seen. It blames no switch.
+func (w wording) describeUncertainty(result *pb.DirectionResult, cause *pb.Uncertainty) string {
+	if cause.GetReason() == pb.InconclusiveReason_unsampled_loss {
+		return Sanitize(w.describeUnsampledLoss(result, cause))
+	}
+	if cause.GetReason() == pb.InconclusiveReason_hop_unreachable && isOnLink(cause) && cause.GetPacketCount() > 0 {
+		return Sanitize(fmt.Sprintf("%s left %s for %s, which %s%s", FormatCount(cause.GetPacketCount(), "packet"),
+			cause.GetLastSeenSwitchId(), cmp.Or(cause.GetSwitchId(), "a hop"), w.describeSilence(cause), formatDetail(cause)))
+	}
+	text := w.describeReason(cause) + formatDetail(cause)
+	if cause.GetPacketCount() > 0 {
+		text += "; " + FormatCount(cause.GetPacketCount(), "packet") + " unproven"
+	}
+	return Sanitize(text + prefixIfSet(", last seen at ", cause.GetLastSeenSwitchId()))
+}
+
+func (w wording) describeSilence(cause *pb.Uncertainty) string {
+	duration := cause.GetUnreachableDuration().AsDuration()
+	switch isRunning := w.trace.GetVerdict() == nil; {
+	case isRunning && duration > 0:
+		return "has not answered for " + FormatDuration(duration)
+	case isRunning:
+		return "does not answer"
+	case duration > 0:
+		return "had not answered for " + FormatDuration(duration)
+	default:
+		return "did not answer"
+	}
+}
+
+func (w wording) describeReason(cause *pb.Uncertainty) string {
+	hop, times := cmp.Or(cause.GetSwitchId(), "a hop"), prefixIfSet(" ", w.formatPeriod(cause.GetPeriod()))
+	switch cause.GetReason() {
+	case pb.InconclusiveReason_no_traffic:
+		subject := "the flow"
+		if FormatFilter(w.trace.GetRequest().GetFilter()) != "" {
+			subject = "the flow and its filter"
+		}
+		if w.trace.GetVerdict() == nil {
+			return "no packet has matched " + subject + prefixIfSet(" at ", cause.GetSwitchId()) + " yet"
+		}
+		return "no packet matched " + subject + prefixIfSet(" at ", cause.GetSwitchId())
+	case pb.InconclusiveReason_hop_not_armed:
+		return hop + " was not confirmed armed"
+	case pb.InconclusiveReason_hop_restarted:
+		return hop + " restarted or lost its trace rule" + cmp.Or(times, " during the trace")
+	case pb.InconclusiveReason_hop_stalled:
+		return hop + " stalled and processed no packets" + cmp.Or(times, " for a time")
+	case pb.InconclusiveReason_tracer_unavailable:
+		return "hoptrace itself had no collector for the trace" + times + ", so no switch is suspected"
+	case pb.InconclusiveReason_hop_unreachable:
+		return hop + " " + w.describeSilence(cause)
+	case pb.InconclusiveReason_records_incomplete:
+		return "the records of " + hop + " are incomplete"
+	case pb.InconclusiveReason_mark_lost:
+		text := "the trace mark was missing or corrupt"
+		if cause.GetSwitchId() != cause.GetLastSeenSwitchId() {
+			text += prefixIfSet(" on the way to ", cause.GetSwitchId())
+		}
+		return text + ", so the packets may have been delivered"
+	case pb.InconclusiveReason_mark_unverified:
+		return "packets vanished" + prefixIfSet(" on the way to ", cause.GetSwitchId()) + " before a counter could tell lost packets from lost marks"
+	case pb.InconclusiveReason_cancelled:
+		return "the trace was cancelled before its sample was complete and proven" + prefixIfSet(" at ", cause.GetSwitchId())
+	case pb.InconclusiveReason_transit_bound_exceeded:
+		return "the underlay" + prefixIfSet(" to ", cause.GetSwitchId()) + " exceeded the transit bound, so silence proves nothing"
+	case pb.InconclusiveReason_nic_not_found:
+		return hop + " did not have the NIC for the whole sample"
+	case pb.InconclusiveReason_sample_incomplete:
+		return "marking" + prefixIfSet(" at ", cause.GetSwitchId()) + " ended before the sample was complete"
+	case pb.InconclusiveReason_clock_uncertain:
+		return "the clock of " + hop + " could not be related closely enough to its predecessor's"
+	case pb.InconclusiveReason_store_restored:
+		return "the store was restored from a backup while the trace was running"
+	default:
+		return "evidence is missing"
+	}
+}
+
+func formatDetail(cause *pb.Uncertainty) string {
+	if cause.GetDetail() == "" {
+		return ""
+	}
+	return " (" + cause.GetDetail() + ")"
+}
+
+func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Uncertainty) string {
+	hop, names := cmp.Or(cause.GetSwitchId(), "the hop"), w.names
+	switch cause.GetReason() {
+	case pb.InconclusiveReason_no_traffic:
+		return w.suggestForNoTraffic()
+	case pb.InconclusiveReason_hop_not_armed:
+		return "Check that the agent of " + hop + " accepts trace rules, then rerun the trace."
+	case pb.InconclusiveReason_hop_restarted:
+		return "Rerun the trace once " + hop + " stays up."
+	case pb.InconclusiveReason_hop_stalled:
+		return "Check why " + hop + " processed no packets: a paused or overloaded host delays or loses the tenant's traffic."
+	case pb.InconclusiveReason_tracer_unavailable:
+		return "Check that hoptrace's collectors are running, then rerun the trace."
+	case pb.InconclusiveReason_hop_unreachable:
+		return "Check whether " + hop + " is up and its agent is reachable, then rerun the trace. It may still be forwarding."
+	case pb.InconclusiveReason_records_incomplete:
+		return fmt.Sprintf("Rerun the trace with a lower %s or a longer %s, so that %s can hand over its records.", names.rate, names.deadline, hop)
+	case pb.InconclusiveReason_mark_lost:
+		return "Check what removes or changes the mark" + prefixIfSet(" ", formatCountedLocation(cause)) +
+			": a tunnel that cannot carry it, no MTU headroom, or a middlebox."
+	case pb.InconclusiveReason_mark_unverified:
+		return fmt.Sprintf("To tell lost packets from lost marks%s, rerun the trace with a larger %s and a longer %s while the flow is busy, or with %s.",
+			prefixIfSet(" ", formatCountedLocation(cause)), names.packetCap, names.window, names.probe)
+	case pb.InconclusiveReason_transit_bound_exceeded:
+		return "Check the underlay's latency" + prefixIfSet(" ", formatCountedLocation(cause)) + ", and rerun the trace when it is within the transit bound."
+	case pb.InconclusiveReason_nic_not_found:
+		return "Check whether the VM still runs on " + hop + ", update the inventory, and rerun the trace."
+	case pb.InconclusiveReason_unsampled_loss:
+		return joinSentences("Look first"+cmp.Or(prefixIfSet(" ", formatCountedLocation(cause)), " at the path's flow counts")+
+			". Counts are no proof: only a lost marked packet names a hop and its reason.", w.suggestLargerSample(result))
+	case pb.InconclusiveReason_sample_incomplete:
+		if result.GetSampleLimit() == pb.SampleLimit_limited_by_competition {
+			return w.suggestLargerSample(result)
+		}
+		return "Rerun the trace with a longer " + names.deadline + prefixIfSet(", and check the agent of ", cause.GetSwitchId()) + "."
+	case pb.InconclusiveReason_clock_uncertain:
+		return "Check the management network of " + hop + ", then rerun the trace."
+	default:
+		return "Rerun the trace" + prefixIfSet(" to get the evidence of ", cause.GetSwitchId()) + "."
+	}
+}
+
+func (w wording) suggestForNoTraffic() string {
+	switch request := w.trace.GetRequest(); {
+	case request.GetProbe():
+		return "Check the flow's addresses, and rerun the trace."
+	case FormatFilter(request.GetFilter()) != "":
+		return fmt.Sprintf("Rerun while such packets are sent, with a longer %s, or without %s.", w.names.window, w.names.filter)
+	case request.GetFlow() != nil && request.GetFlow().SourcePort != nil:
+		return "The source port may belong to a closed connection: rerun with * as the source port, " +
+			"or with " + w.names.probe + " if the flow is idle. Check also that source and destination are not swapped."
+	default:
+		return "Rerun while the flow is active, or with " + w.names.probe + " to send synthetic packets along its path."
+	}
+}
+
+// ListNotices says what the running trace of update is waiting for, and what to try. All of it is provisional.
+func ListNotices(update *pb.WatchTraceResponse, names OptionNames) []string {
+	w := wording{update.GetTrace(), names}
+	var deliveredCount uint32
+	for _, result := range update.GetProgress().GetDirections() {
+		deliveredCount += result.GetDeliveredCount()
+	}
+	var notices []string
+	for _, notice := range update.GetProgress().GetNotices() {
+		text := w.describeUncertainty(nil, notice)
+		if notice.GetPacketCount() > 0 && deliveredCount == 0 {
+			text += "; none reached the destination"
+		}
+		if text += "."; notice.GetReason() == pb.InconclusiveReason_no_traffic {
+			text = joinSentences(capitalize(text), w.suggestForNoTraffic())
+		}
+		notices = append(notices, text)
+	}
+	return notices
+}
