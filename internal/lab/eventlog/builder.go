@@ -83,7 +83,7 @@ func (b *Builder) Build() ledger.Ledger {
 		totals, result := state.finishedCounts.combine(state.counts), state.Switch
 		result.ReceiveDropCount, result.PeakBufferBytes, result.AlteredCount = totals.ReceiveDropCount, totals.PeakBufferBytes, totals.AlteredCount
 		result.UnmarkedEnteredCount, result.UnmarkedExitedCount = totals.UnmarkedEnteredCount, totals.UnmarkedExitedCount
-		if totals != (Counts{}) || len(result.StandingRules)+len(result.RestartTimes) > 0 {
+		if totals != (Counts{}) || len(result.StandingRules)+len(result.RestartTimes)+len(result.BlockedDialTimes) > 0 {
 			built.Switches = append(built.Switches, &result)
 		}
 	}
@@ -164,6 +164,14 @@ func (b *Builder) RecordTracer(event *TracerEvent) {
 		b.ensureHop(state, event.Tag).AddBatch(eventTime, event.Collector, event.Batch, func(time.Duration) ledger.Time { return ledger.Time(event.WatermarkTime) })
 	case CountsChanged:
 		state.counts = event.Counts
+	case RequestSent:
+		hop := b.ensureHop(state, event.Tag)
+		hop.RequestTimes = append(hop.RequestTimes, eventTime)
+	case MessageLost:
+		hop := b.ensureHop(state, event.Tag)
+		hop.LostMessageTimes = append(hop.LostMessageTimes, eventTime)
+	case DialBlocked:
+		state.BlockedDialTimes = append(state.BlockedDialTimes, eventTime)
 	}
 }
 

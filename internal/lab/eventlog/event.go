@@ -53,6 +53,13 @@ const (
 
 	// CountsChanged sets Counts.
 	CountsChanged
+
+	// RequestSent sets Tag, for a request that enters the faults of its connection. It is recorded only while the switch
+	// has a current or future fault. MessageLost sets Tag, for a request or a record batch that a fault discards.
+	RequestSent
+	MessageLost
+	// DialBlocked is the start of a connection attempt that a fault makes time out.
+	DialBlocked
 )
 
 // TracerEvent is something that the tracer did at a switch, as seen from outside the agent.

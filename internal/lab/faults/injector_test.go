@@ -189,7 +189,7 @@ func TestFaultsOfRequestsAndStatuses(t *testing.T) {
 			isStalled, isUnreachable := f.isStalled.Load(), f.IsUnreachable()
 			f.sleepUntil(time.Minute)
 			liveTime := never
-			if hops := f.builder.Build().Hops; len(hops) > 0 {
+			if hops := f.builder.Build().Hops; len(hops) > 0 && len(hops[0].Rules) > 0 {
 				liveTime = time.Duration(hops[0].Rules[0].LiveTime)
 			}
 			if _, replyTime := c.findStatus(1, pb.ArmState_armed); liveTime != test.expectedLiveTime || replyTime != test.expectedReply {

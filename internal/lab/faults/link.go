@@ -10,6 +10,7 @@ import (
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/agent/wire"
 	"github.com/curiocloud/hoptrace/internal/lab/draw"
+	"github.com/curiocloud/hoptrace/internal/lab/eventlog"
 	"github.com/curiocloud/hoptrace/internal/timequeue"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -156,6 +157,9 @@ func admitAll[Message taggedMessage](l *Link, plan *Plan, now time.Duration, tem
 	template.origin = l.lifetime
 	for _, message := range messages {
 		template.message = message
+		if template.class == Requests && len(plan.Faults) > 0 {
+			l.injector.record(eventlog.TracerEvent{Kind: eventlog.RequestSent, Tag: template.tag()})
+		}
 		l.admit(plan, now, template)
 	}
 }
@@ -235,6 +239,8 @@ func (l *Link) send(plan *Plan, now time.Duration, sent envelope, deliveryTime t
 		for _, delay := range duplicateDelays {
 			l.enqueue(copied, deliveryTime+delay)
 		}
+	} else if sent.class != Statuses {
+		l.injector.record(eventlog.TracerEvent{Kind: eventlog.MessageLost, Tag: sent.tag()})
 	}
 }
 

@@ -104,6 +104,10 @@ type Hop struct {
 	Collectors []string `json:"collectors,omitempty"`
 	// Drivers has each state machine of those collectors. A collector has one at a time.
 	Drivers []Driver `json:"drivers,omitempty"`
+	// RequestTimes are when requests for the trace entered the faults of a connection, if the switch had any.
+	// LostMessageTimes are when a fault discarded a request or a record batch.
+	RequestTimes     []Time `json:"request_times,omitempty"`
+	LostMessageTimes []Time `json:"lost_message_times,omitempty"`
 }
 
 // AddEvent records that the switch did detail to packetID at eventTime.
@@ -126,6 +130,8 @@ type Switch struct {
 	StandingRules []Rule `json:"standing_rules,omitempty"`
 	// RestartTimes are the times at which the agent lost its rules and records.
 	RestartTimes []Time `json:"restart_times,omitempty"`
+	// BlockedDialTimes are the starts of the connection attempts that timed out because of a fault.
+	BlockedDialTimes []Time `json:"blocked_dial_times,omitempty"`
 	// ReceiveDropCount counts packets of any tenant that the NIC or the socket discarded.
 	ReceiveDropCount uint64 `json:"receive_drop_count,omitempty"`
 	PeakBufferBytes  uint64 `json:"peak_buffer_bytes,omitempty"`

@@ -113,7 +113,7 @@ func (o *commandOptions) replaySchedule(command *cobra.Command) error {
 	outcome := script.Run()
 	if outcome.History != nil {
 		err = report.Build(outcome.History, outcome.Result).WriteText(command.OutOrStdout())
-		command.Println(strings.Join(outcome.DescribeVerdicts(), "\n"))
+		fmt.Fprintln(command.OutOrStdout(), strings.Join(outcome.DescribeVerdicts(), "\n"))
 		if o.historyPath != "" {
 			err = errors.Join(err, writeFile(o.historyPath, func(file *os.File) error { return outcome.History.Write(file) }))
 		}

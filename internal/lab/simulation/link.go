@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/collector/tracer"
+	"github.com/curiocloud/hoptrace/internal/lab/eventlog"
 	"github.com/curiocloud/hoptrace/internal/lab/faults"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -69,6 +70,7 @@ func (l *link) dial() {
 	w, injector, current := l.process.world, l.node.injector, &connection{answerTimer: &virtualTimer{}}
 	l.connection = current
 	if injector.IsUnreachable() {
+		w.ledger.RecordTracer(&eventlog.TracerEvent{Kind: eventlog.DialBlocked, Time: w.clock.now, Switch: l.node.id})
 		l.failAfter(dialTimeout, current, os.ErrDeadlineExceeded)
 		return
 	}
