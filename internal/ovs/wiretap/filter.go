@@ -1,6 +1,8 @@
 package wiretap
 
 import (
+	"slices"
+
 	"golang.org/x/net/bpf"
 
 	"github.com/curiocloud/hoptrace/flow"
@@ -10,8 +12,11 @@ import (
 const (
 	// maxOptionCount is the position of the last Geneve option that can be a mark: options take at most 252 bytes.
 	maxOptionCount = (252 - mark.Size) / optionHeaderSize
-	// maxFilterNetworkCount keeps a filter below the kernel's limit on its size.
+	// maxFilterNetworkCount keeps two filters within net.core.optmem_max, which is 20,480 bytes before Linux 6.9. While
+	// it replaces a filter, the kernel charges both, at 8 bytes for each network.
 	maxFilterNetworkCount = 512
+	// maxGroupSize comparisons can share one accept instruction, because a conditional jump skips at most 255.
+	maxGroupSize = 255
 )
 
 var (
@@ -88,8 +93,11 @@ func SelectNetworks(networks []uint32) Filter {
 		return append(selectGeneve(), accept)
 	}
 	filter := append(selectGeneve(), bpf.LoadIndirect{Off: udpHeaderSize + 4, Size: 4}, bpf.ALUOpConstant{Op: bpf.ALUOpShiftRight, Val: 8})
-	for _, network := range networks {
-		filter = append(filter, bpf.JumpIf{Val: network, SkipFalse: 1}, accept)
+	for group := range slices.Chunk(networks, maxGroupSize) {
+		for index, network := range group {
+			filter = append(filter, bpf.JumpIf{Val: network, SkipTrue: uint8(len(group) - index)})
+		}
+		filter = append(filter, bpf.Jump{Skip: 1}, accept)
 	}
 	return append(filter, reject)
 }

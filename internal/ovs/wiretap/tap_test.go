@@ -1,0 +1,56 @@
+package wiretap
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/curiocloud/hoptrace/internal/lab/realnet/netns"
+)
+
+func listNetworks(first uint32, count int) []uint32 {
+	networks := make([]uint32, count)
+	for index := range networks {
+		networks[index] = first + uint32(index)
+	}
+	return networks
+}
+
+func TestLargestFilterSelectsEachOfItsNetworks(t *testing.T) {
+	frame, others := buildFrame("192.0.2.1", false, 0, nil), listNetworks(innerTuple.Network+1, maxFilterNetworkCount)
+	if isSelected(t, SelectNetworks(others), frame) {
+		t.Errorf("the filter of %d other networks selects network %d", len(others), innerTuple.Network)
+	}
+	for index := range others {
+		networks := slices.Clone(others)
+		if networks[index] = innerTuple.Network; !isSelected(t, SelectNetworks(networks), frame) {
+			t.Errorf("the filter does not select its network at index %d", index)
+		}
+	}
+}
+
+func TestLargestFilterCanBeReplacedWithinTheMemoryLimitOfLinux61(t *testing.T) {
+	if err := netns.CheckRequirements(); err != nil {
+		t.Skipf("cannot open a packet socket in a namespace: %v", err)
+	}
+	namespace, err := netns.New()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer namespace.Close()
+	// A kernel whose namespaces lack the parameter has this default.
+	if err := namespace.SetParameter("core/optmem_max", "20480"); err != nil && !errors.Is(err, os.ErrNotExist) {
+		t.Fatal(err)
+	}
+	if err := namespace.Do(func() error {
+		tap, err := Open("lo", SelectNetworks(listNetworks(1, maxFilterNetworkCount)))
+		if err != nil {
+			return err
+		}
+		defer tap.Close()
+		return errors.Join(tap.SetFilter(SelectNetworks(listNetworks(1<<23, maxFilterNetworkCount))), tap.SetFilter(SelectMarks()))
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
