@@ -49,7 +49,17 @@ func TestLargestFilterCanBeReplacedWithinTheMemoryLimitOfLinux61(t *testing.T) {
 			return err
 		}
 		defer tap.Close()
-		return errors.Join(tap.SetFilter(SelectNetworks(listNetworks(1<<23, maxFilterNetworkCount))), tap.SetFilter(SelectMarks()))
+		return tap.SetFilter(SelectNetworks(listNetworks(1<<23, maxFilterNetworkCount)))
+	}); err != nil {
+		t.Fatal(err)
+	}
+	// The filter for marks is never replaced.
+	if err := namespace.Do(func() error {
+		tap, err := Open("lo", SelectMarks())
+		if err == nil {
+			tap.Close()
+		}
+		return err
 	}); err != nil {
 		t.Fatal(err)
 	}
