@@ -62,6 +62,8 @@ type TraceResult struct {
 	Acknowledged bool
 	// AcknowledgementDelay is counted from the first submission attempt.
 	AcknowledgementDelay time.Duration
+	// VerdictDelay is the time from then until the verdict was readable, whatever it says, or Infinite.
+	VerdictDelay time.Duration
 	// Outcome is unspecified without a verdict.
 	Outcome   pb.Outcome
 	Reference reference.Result
@@ -137,7 +139,7 @@ type traceCheck struct {
 func checkTrace(index *history.Index, trace *history.Trace, listed []history.ListedTrace) TraceResult {
 	submission := trace.FindSubmission()
 	if submission == nil {
-		return TraceResult{Wait: Infinite}
+		return TraceResult{Wait: Infinite, VerdictDelay: Infinite}
 	}
 	c := &traceCheck{
 		truth: buildTruth(index, mark.Tag(trace.Final.GetTag())), index: index, run: &index.Run, trace: trace,

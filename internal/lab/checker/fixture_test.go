@@ -146,6 +146,30 @@ func (f *fixture) addEvent(switchID string, packetID int, eventTime ledger.Time,
 	}
 }
 
+// addFlow counts packetCount packets of flowID that enter at second, pass switchIDs and end with action at the last.
+// With the action Arrived, they are lost on the link to the last.
+func (f *fixture) addFlow(flowID packet.FlowID, second float64, packetCount uint32, action ledger.Action, switchIDs ...string) {
+	add := func(switchID string, action ledger.Action, peer string) {
+		counts := &ledger.FlowCounts{FlowPoint: ledger.FlowPoint{FlowID: flowID, SwitchID: switchID, Action: action, Peer: peer}, PeriodLength: vswitch.CountPeriod}
+		counts.Add(uint32(time.Duration(at(second))/vswitch.CountPeriod), packetCount)
+		f.Ledger.Flows = append(f.Ledger.Flows, counts)
+	}
+	f.trace.Flows[0].IsCounted = true
+	add(switchIDs[0], ledger.Entered, "")
+	for index, switchID := range switchIDs[1:] {
+		if add(switchIDs[index], ledger.Sent, switchID); action == ledger.Arrived && index == len(switchIDs)-2 {
+			return
+		}
+		add(switchID, ledger.Arrived, switchIDs[index])
+	}
+	add(switchIDs[len(switchIDs)-1], action, "")
+}
+
+// addUnmarkedLoss counts packetCount forward packets that enter at second and that switchID drops.
+func (f *fixture) addUnmarkedLoss(switchID string, second float64, packetCount uint32) {
+	f.addFlow(1, second, packetCount, ledger.Dropped, pathSwitchIDs[:slices.Index(pathSwitchIDs, switchID)+1]...)
+}
+
 func (f *fixture) storeAllRecords() {
 	evidence := f.trace.Final.GetEvidence()
 	evidence.Epochs = nil

@@ -80,6 +80,12 @@ func (c *traceCheck) isReasonTrue(reason pb.InconclusiveReason, hop *hopTruth, r
 		return slices.ContainsFunc(c.index.ControlFaults, func(fault *history.NodeFault) bool {
 			return fault.Effect == history.StoreFault && fault.Overlaps(c.submitTime, c.readableTime)
 		})
+	case pb.InconclusiveReason_hop_stalled:
+		return c.hasSwitchFault(hop.SwitchID, c.readableTime, history.DatapathStall, history.SwitchPause)
+	case pb.InconclusiveReason_tracer_unavailable:
+		return c.hasControlFault
+	case pb.InconclusiveReason_unsampled_loss:
+		return c.index.ListFlowCounts(c.trace, reply).CountLostCopies(history.CoverPeriods(c.submitTime, c.readableTime)) > 0
 	default:
 		return false
 	}

@@ -25,6 +25,7 @@ const (
 var sampleFaultKinds = slices.DeleteFunc(slices.Clone(faults.Kinds), func(kind faults.Kind) bool {
 	return slices.Contains([]faults.Kind{
 		faults.DuplicateRecords, faults.DuplicateStatuses, faults.DuplicateRequests, faults.ReplayRecords, faults.ReplayStatuses, faults.ReplayRequests, faults.SkewClock,
+		faults.UseProtocol1,
 	}, kind)
 })
 
@@ -34,16 +35,16 @@ func (c *traceCheck) score() {
 	result.Affected = c.isHitByFault()
 	result.Reference = reference.Calculate(c.index, c.trace, c.submitTime)
 	result.Answerable = result.Reference.Answerable && !c.trace.IsRefused() && !c.isCancelled()
-	result.Wait = c.readableTime.Sub(c.submitTime)
+	if result.VerdictDelay = c.readableTime.Sub(c.submitTime); c.verdict == nil {
+		result.VerdictDelay = Infinite
+	}
+	result.Wait = result.VerdictDelay
 	if result.Answerable {
 		result.Miss = c.findMiss()
 		result.Excess = max(0, result.Wait-result.Reference.Wait)
 	}
 	if result.Miss != "" {
-		result.Excess = Infinite
-	}
-	if result.Miss != "" || c.verdict == nil {
-		result.Wait = Infinite
+		result.Wait, result.Excess = Infinite, Infinite
 	}
 }
 

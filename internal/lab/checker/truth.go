@@ -124,8 +124,11 @@ func (e *event) isAtSameVisit(other *event) bool {
 
 // receives reports whether e is at the far end of the link on which the fragment of sent left.
 func (e *event) receives(sent *event) bool {
-	return int(e.HopIndex) == int(sent.HopIndex)+1 && e.hop.SwitchID == sent.Peer && e.Peer == sent.hop.SwitchID && e.hasSameFragment(sent)
+	return int(e.HopIndex) == int(sent.HopIndex)+1 && e.hop.SwitchID == sent.getReceiver() && e.Peer == sent.hop.SwitchID && e.hasSameFragment(sent)
 }
+
+// getReceiver returns the switch at which the link of a Sent event ends.
+func (e *event) getReceiver() string { return cmp.Or(e.Receiver, e.Peer) }
 
 func (e *event) hasSameFragment(other *event) bool {
 	return e.FragmentOffset == other.FragmentOffset && e.FragmentLength == other.FragmentLength

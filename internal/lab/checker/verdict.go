@@ -209,7 +209,7 @@ func (c *traceCheck) checkGraph(direction *pb.DirectionResult) error {
 		from, to := nodes[edge.GetFromNodeIndex()], nodes[edge.GetToNodeIndex()]
 		if err := errors.Join(
 			checkCount("sent_count", edge.GetSentCount(), countAt(from, func(_ *packetTruth, e *event) bool {
-				return e.Peer == to.GetSwitchId() && e.getRecordKind() == pb.EventKind_leave
+				return (e.Peer == to.GetSwitchId() || e.Receiver == to.GetSwitchId()) && e.getRecordKind() == pb.EventKind_leave
 			})),
 			checkCount("arrived_count", edge.GetArrivedCount(), countAt(to, func(_ *packetTruth, e *event) bool { return e.isArrival() && e.Peer == from.GetSwitchId() })),
 			checkCount("lost_count", edge.GetLostCount(), countAt(from, func(p *packetTruth, e *event) bool { return e.Peer == to.GetSwitchId() && p.isLostOnLink(e) })),

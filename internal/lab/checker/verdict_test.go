@@ -155,6 +155,11 @@ func TestCheckJudgesReasons(t *testing.T) {
 		{pb.InconclusiveReason_nic_not_found, func(f *fixture) { f.trace.StaleInventory = true }},
 		{pb.InconclusiveReason_sample_incomplete, func(f *fixture) { f.trace.Request.PacketCap = 2 * packetCount }},
 		{pb.InconclusiveReason_clock_uncertain, func(f *fixture) { f.trace.Final.Evidence.Epochs[1].ClockSamples[0].ResponseTime = int64(at(1)) }},
+		{pb.InconclusiveReason_hop_stalled, func(f *fixture) {
+			f.TracerFaults = []*faults.Fault{{Kind: faults.StallDatapath, Switches: []string{"b"}}}
+		}},
+		{pb.InconclusiveReason_tracer_unavailable, func(f *fixture) { f.addCollectorFault(3, 8) }},
+		{pb.InconclusiveReason_unsampled_loss, func(f *fixture) { f.addUnmarkedLoss("b", markSecond, 5) }},
 		{pb.InconclusiveReason_store_restored, func(f *fixture) { f.NodeFaults = []*history.NodeFault{{Effect: history.StoreFault}} }},
 	} {
 		cases = append(cases,

@@ -40,7 +40,7 @@ func (f partFilter) RecordTracer(event *TracerEvent) {
 	}
 }
 
-// LoadLedgerPart is LoadLedger with all switches, but only the hops of part.
+// LoadLedgerPart is LoadLedger with all switches and flows, but only the hops of part.
 func LoadLedgerPart(part ledger.Part, directories []string) (ledger.Ledger, error) {
 	builders := make([]Builder, len(directories))
 	var group errgroup.Group
@@ -53,6 +53,7 @@ func LoadLedgerPart(part ledger.Part, directories []string) (ledger.Ledger, erro
 	for index := range builders {
 		built := builders[index].Build()
 		merged.Switches, merged.Hops = append(merged.Switches, built.Switches...), append(merged.Hops, built.Hops...)
+		merged.Flows = append(merged.Flows, built.Flows...)
 	}
 	return merged, err
 }
@@ -62,8 +63,10 @@ type Builder struct {
 	mutex    sync.Mutex // Guards all fields.
 	switches map[string]*switchState
 	// switchOrder and hops are in the order of their first events.
-	switchOrder []*switchState
-	hops        []*ledger.Hop
+	switchOrder  []*switchState
+	hops         []*ledger.Hop
+	flows        []*ledger.FlowCounts
+	flowsByPoint map[vswitch.FlowPoint]*ledger.FlowCounts
 }
 
 type switchState struct {
@@ -74,11 +77,11 @@ type switchState struct {
 	finishedCounts, counts Counts
 }
 
-// Build returns the ledger so far. Its hops change with later events.
+// Build returns the ledger so far. Its hops and flows change with later events.
 func (b *Builder) Build() ledger.Ledger {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	built := ledger.Ledger{Hops: slices.Clone(b.hops)}
+	built := ledger.Ledger{Hops: slices.Clone(b.hops), Flows: slices.Clone(b.flows)}
 	for _, state := range b.switchOrder {
 		totals, result := state.finishedCounts.combine(state.counts), state.Switch
 		result.ReceiveDropCount, result.PeakBufferBytes, result.AlteredCount = totals.ReceiveDropCount, totals.PeakBufferBytes, totals.AlteredCount
@@ -108,9 +111,34 @@ func (b *Builder) Record(event vswitch.Event) {
 	b.ensureHop(b.ensureSwitch(event.Switch), event.Tag).AddEvent(ledger.Time(event.Time), event.PacketID, detail)
 }
 
+// CountPacket counts one packet of period at point.
+func (b *Builder) CountPacket(point vswitch.FlowPoint, period uint32) { b.AddCount(point, period, 1) }
+
+// AddCount counts packetCount packets of period at point.
+func (b *Builder) AddCount(point vswitch.FlowPoint, period, packetCount uint32) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	counts := b.flowsByPoint[point]
+	if counts == nil {
+		if b.flowsByPoint == nil {
+			b.flowsByPoint = map[vswitch.FlowPoint]*ledger.FlowCounts{}
+		}
+		counts = &ledger.FlowCounts{PeriodLength: vswitch.CountPeriod, FlowPoint: ledger.FlowPoint{
+			FlowID: point.FlowID, SwitchID: point.Switch, Action: countedActions[point.Kind], Peer: point.Peer, IsFiltered: point.IsFiltered,
+		}}
+		b.flowsByPoint[point], b.flows = counts, append(b.flows, counts)
+	}
+	counts.Add(period, packetCount)
+}
+
+var countedActions = map[vswitch.EventKind]ledger.Action{
+	vswitch.EventEntered: ledger.Entered, vswitch.EventArrived: ledger.Arrived, vswitch.EventSent: ledger.Sent,
+	vswitch.EventDelivered: ledger.Delivered, vswitch.EventLost: ledger.Dropped,
+}
+
 func describeEvent(event *vswitch.Event) ledger.Detail {
 	detail := ledger.Detail{
-		HopIndex: event.HopIndex, Peer: event.Peer, Epoch: event.Epoch,
+		HopIndex: event.HopIndex, Peer: event.Peer, Receiver: event.Receiver, Epoch: event.Epoch,
 		FragmentOffset: event.FragmentOffset, FragmentLength: event.FragmentLength,
 		Reason: event.Reason, RuleID: event.RuleID, RuleGroup: event.RuleGroup, Queue: event.Queue, MTU: event.MTU,
 	}

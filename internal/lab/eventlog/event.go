@@ -19,9 +19,10 @@ type TracerRecorder interface {
 	RecordTracer(event *TracerEvent)
 }
 
-// Recorder receives the events of marked packets and of the tracer.
+// Recorder receives the events of marked packets and of the tracer, and the counts of flows.
 type Recorder interface {
-	vswitch.Ledger
+	Record(event vswitch.Event)
+	AddCount(point vswitch.FlowPoint, period, packetCount uint32)
 	TracerRecorder
 }
 

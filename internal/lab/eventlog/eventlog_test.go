@@ -21,6 +21,8 @@ import (
 
 type packetList []vswitch.Event
 
+func (*packetList) AddCount(vswitch.FlowPoint, uint32, uint32) {}
+
 func (l *packetList) Record(event vswitch.Event) { *l = append(*l, event) }
 func (*packetList) RecordTracer(*TracerEvent)    {}
 
@@ -92,7 +94,10 @@ func TestLedgerPartsHoldEachHopOnce(t *testing.T) {
 }
 
 // recordScript records a trace at one switch whose process is killed at 50 and replaced at 60.
-func recordScript(first, second Recorder) {
+func recordScript(first, second interface {
+	vswitch.Ledger
+	TracerRecorder
+}) {
 	batch := &pb.RecordBatch{
 		Tag: 7, Epoch: 11, Events: []*pb.Event{{Kind: pb.EventKind_arrive, HopIndex: 1}, {Kind: pb.EventKind_error, HopIndex: 1}},
 		Flows: []*pb.NetworkFlow{{}}, Gaps: []*pb.Gap{{FirstSequence: 1, RecordCount: 2}}, Watermark: &pb.Watermark{Time: 999, RecordCount: 4},
@@ -120,10 +125,21 @@ func recordScript(first, second Recorder) {
 		}
 	}
 	second.Record(vswitch.Event{Kind: vswitch.EventLost, Site: vswitch.SiteReceive, Time: 70, Switch: "s", Tag: 7, PacketID: 6, Peer: "r"})
+	// One period has more packets than one count of a file holds, and an earlier period follows it.
+	point := vswitch.FlowPoint{FlowID: 3, Switch: "s", Kind: vswitch.EventSent, Peer: "r", IsFiltered: true}
+	for range 600 {
+		first.CountPacket(point, 9)
+	}
+	first.CountPacket(point, 7)
+	second.CountPacket(point, 9)
 }
 
 func TestLedgerSpansAKilledProcess(t *testing.T) {
 	expected := ledger.Ledger{
+		Flows: []*ledger.FlowCounts{{
+			FlowPoint:    ledger.FlowPoint{FlowID: 3, SwitchID: "s", Action: ledger.Sent, Peer: "r", IsFiltered: true},
+			PeriodLength: vswitch.CountPeriod, FirstPeriod: 7, Counts: []uint32{1, 0, 601},
+		}},
 		Switches: []*ledger.Switch{{
 			SwitchID: "s", StandingRules: []ledger.Rule{{ID: 1, IsLogRule: true, RequestTime: 2, EndTime: 3, Refused: true}},
 			RestartTimes: []ledger.Time{60}, ReceiveDropCount: 5, PeakBufferBytes: 900, UnmarkedEnteredCount: 5, UnmarkedExitedCount: 4, AlteredCount: 1,
@@ -184,7 +200,7 @@ func TestReadFileRejectsAnotherVersionAndATruncatedFile(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, damaged := range [][]byte{data[:len(data)-1], data[:3], slices.Concat(data[:7], []byte{2}, data[8:])} {
+	for _, damaged := range [][]byte{data[:len(data)-1], data[:3], slices.Concat(data[:7], []byte{3}, data[8:])} {
 		path := t.TempDir() + "/damaged.events"
 		if err := os.WriteFile(path, damaged, 0o600); err != nil {
 			t.Fatal(err)

@@ -18,8 +18,10 @@ import (
 //
 // A context is a vswitch.Event without the fields that differ among the packets of a trace. It is stored once, as
 // JSON, so that it needs no layout here. The strings of tracer events are also stored once.
+//
+// A count is the index of a vswitch.FlowPoint, a period, and one byte that the writer increments in place.
 const (
-	fileMagic           = "HTEVNT\x00\x01"
+	fileMagic           = "HTEVNT\x00\x02"
 	committedSizeOffset = 8
 	headerSize          = 16
 	fileExtension       = ".events"
@@ -33,6 +35,9 @@ const (
 	// resetCode discards all contexts, which bounds the memory of writer and reader.
 	resetCode
 	tracerCode
+	// pointCode precedes the next flow point, and countCode a count.
+	pointCode
+	countCode
 	firstContextCode
 )
 
@@ -103,6 +108,18 @@ func (c *codec) codePacket(event *vswitch.Event) {
 	codeNumber(c, &event.Size)
 	codeNumber(c, &event.Flow.SourcePort)
 	codeNumber(c, &event.Flow.DestinationPort)
+}
+
+// codePoint stores the fields of point, but not its switches.
+func (c *codec) codePoint(point *vswitch.FlowPoint) {
+	var filteredCount uint8
+	if point.IsFiltered {
+		filteredCount = 1
+	}
+	codeNumber(c, &point.FlowID)
+	codeText(c, &point.Kind)
+	codeNumber(c, &filteredCount)
+	point.IsFiltered = filteredCount != 0
 }
 
 // codeTracer stores the fields of event that its kind sets, but not its strings.

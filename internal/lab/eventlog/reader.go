@@ -11,6 +11,9 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
 )
 
+// maxPeriod, about 12 days, bounds the memory that a damaged count can take.
+const maxPeriod = 1 << 22
+
 // ListFiles returns the paths of the event logs in directory, oldest first. All events of one switch in one process
 // are in one file, in the order in which they were recorded.
 func ListFiles(directory string) ([]string, error) {
@@ -85,6 +88,7 @@ type decoder struct {
 	codec
 	contexts    []vswitch.Event
 	texts       []string
+	points      []vswitch.FlowPoint
 	tracerEvent TracerEvent
 }
 
@@ -122,6 +126,12 @@ func (d *decoder) decodeEntry(recorder Recorder) {
 		if d.codeTracer(&d.tracerEvent); d.err == nil {
 			recorder.RecordTracer(&d.tracerEvent)
 		}
+	case pointCode:
+		point := vswitch.FlowPoint{Switch: d.decodeText(), Peer: d.decodeText()}
+		d.codePoint(&point)
+		d.points = append(d.points, point)
+	case countCode:
+		d.decodeCount(recorder)
 	default:
 		if code-firstContextCode >= uint64(len(d.contexts)) {
 			d.err = errTruncated
@@ -132,6 +142,17 @@ func (d *decoder) decodeEntry(recorder Recorder) {
 			recorder.Record(event)
 		}
 	}
+}
+
+func (d *decoder) decodeCount(recorder Recorder) {
+	var pointIndex, period uint32
+	codeNumber(&d.codec, &pointIndex)
+	if codeNumber(&d.codec, &period); d.err != nil || int(pointIndex) >= len(d.points) || len(d.data) == 0 || period > maxPeriod {
+		d.err = errTruncated
+		return
+	}
+	recorder.AddCount(d.points[pointIndex], period, uint32(d.data[0]))
+	d.data = d.data[1:]
 }
 
 func (d *decoder) decodeText() string {

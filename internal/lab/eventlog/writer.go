@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -33,7 +34,14 @@ type Writer struct {
 	encoder        codec
 	contextIndexes map[vswitch.Event]uint32
 	textIndexes    map[string]uint32
+	points         map[vswitch.FlowPoint]*pointState
 	err            error
+}
+
+// pointState is the index of a flow point, and the period and the offset in the file of its latest count.
+type pointState struct {
+	index, period uint32
+	countOffset   int
 }
 
 // NewWriter creates a file in directory, with a name that sorts after those of earlier files.
@@ -42,7 +50,9 @@ func NewWriter(directory string) (*Writer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create event log: %w", err)
 	}
-	writer := &Writer{file: file, size: headerSize, contextIndexes: map[vswitch.Event]uint32{}, textIndexes: map[string]uint32{}}
+	writer := &Writer{
+		file: file, size: headerSize, contextIndexes: map[vswitch.Event]uint32{}, textIndexes: map[string]uint32{}, points: map[vswitch.FlowPoint]*pointState{},
+	}
 	if err := writer.growFile(headerSize); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -63,6 +73,37 @@ func (w *Writer) Record(event vswitch.Event) {
 	w.appendNumber(firstContextCode + index)
 	w.encoder.codePacket(&event)
 	w.commit()
+}
+
+// CountPacket counts one packet of period at point.
+func (w *Writer) CountPacket(point vswitch.FlowPoint, period uint32) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	state := w.points[point]
+	switch {
+	case w.err != nil:
+		return
+	case state == nil:
+		state = w.definePoint(point)
+	case state.period == period && w.mapping[state.countOffset] < math.MaxUint8:
+		w.mapping[state.countOffset]++
+		return
+	}
+	for _, number := range [...]uint32{countCode, state.index, period, 1} {
+		w.appendNumber(number)
+	}
+	w.commit()
+	state.period, state.countOffset = period, w.size-1
+}
+
+func (w *Writer) definePoint(point vswitch.FlowPoint) *pointState {
+	for _, number := range [...]uint32{pointCode, w.internText(point.Switch), w.internText(point.Peer)} {
+		w.appendNumber(number)
+	}
+	state := &pointState{index: uint32(len(w.points))}
+	w.points[point] = state
+	w.encoder.codePoint(&point)
+	return state
 }
 
 // RecordTracer appends a tracer event.

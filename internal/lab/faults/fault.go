@@ -81,6 +81,8 @@ const (
 	LimitBuffers Kind = "limit_buffers"
 	// SkewClock sets ClockOffset and ClockRateErrorPPM.
 	SkewClock Kind = "skew_clock"
+	// UseProtocol1 makes the agent exchange only what agent protocol 1 has.
+	UseProtocol1 Kind = "use_protocol_1"
 )
 
 // MaxClockRateErrorPPM is the largest rate error of a clock, in parts per million, that the tracer tolerates.
@@ -96,7 +98,7 @@ var Kinds = []Kind{
 	DelayRequests, ReorderRequests, DuplicateRequests, ReplayRequests, LoseRequests,
 	DelayStatuses, ReorderStatuses, DuplicateStatuses, ReplayStatuses, LoseStatuses,
 	Partition, PartitionToCollectors, PartitionFromCollectors,
-	RestartAgent, StopAgent, StopSwitch, PauseSwitch, StallDatapath, LimitBuffers, SkewClock,
+	RestartAgent, StopAgent, StopSwitch, PauseSwitch, StallDatapath, LimitBuffers, SkewClock, UseProtocol1,
 }
 
 // Fault is one tracer fault. Its times are lab times.
@@ -116,6 +118,8 @@ type Fault struct {
 	Delay       Delay   `json:"delay,omitzero"`
 	// StandingRuleOnly restricts a fault of rule installation to the standing log rule.
 	StandingRuleOnly bool `json:"standing_rule_only,omitzero"`
+	// SampleRulesOnly restricts it to sample rules.
+	SampleRulesOnly bool `json:"sample_rules_only,omitzero"`
 	// KeepsRecords preserves the agent's record memory in a restart or a stop, as the end of a process does.
 	KeepsRecords bool `json:"keeps_records,omitzero"`
 
@@ -159,6 +163,9 @@ func (f *Fault) Validate() error {
 func (f *Fault) StopsAgent() bool {
 	return f.Kind == RestartAgent || f.Kind == StopAgent || f.Kind == StopSwitch
 }
+
+// ConfiguresAgent reports whether k applies to each agent that starts while the fault is active.
+func (k Kind) ConfiguresAgent() bool { return k == LimitBuffers || k == SkewClock || k == UseProtocol1 }
 
 // EndTime returns End, or Forever if f has no end.
 func (f *Fault) EndTime() time.Duration {

@@ -257,6 +257,9 @@ func (i *Injector) scheduleReconcile(now time.Duration) {
 
 func (i *Injector) startAgent(settings AgentSettings) {
 	started := &lifetime{injector: i, clock: newSkewedClock(&i.agentClock, settings)}
+	if settings.UsesProtocol1 {
+		started.protocol1 = &protocol1Filter{rates: map[samplerKey]float64{}}
+	}
 	i.record(eventlog.TracerEvent{Kind: eventlog.AgentStarted})
 	started.agent = i.target.StartAgent(func(datapath agent.Datapath) *agent.Agent {
 		started.Datapath = datapath

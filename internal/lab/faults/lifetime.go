@@ -14,6 +14,8 @@ type lifetime struct {
 	injector *Injector
 	clock    *skewedClock
 	agent    *agent.Agent
+	// protocol1 is nil unless the agent uses agent protocol 1.
+	protocol1 *protocol1Filter
 
 	isStopped       atomic.Bool
 	sentRecordCount atomic.Uint64
@@ -23,7 +25,7 @@ type lifetime struct {
 func (l *lifetime) InstallRule(rule agent.Rule, done func(error)) {
 	event := describeRule(eventlog.RuleRequested, rule)
 	l.injector.record(event)
-	delay, refusal := l.injector.plan.Load().DrawArming(event.Tag, l.injector.config.Clock.Now())
+	delay, refusal := l.injector.plan.Load().DrawInstallation(rule.Kind, event.Tag, l.injector.config.Clock.Now())
 	finish := func(err error) {
 		event := describeRule(eventlog.RuleLive, rule)
 		if err != nil {

@@ -148,6 +148,9 @@ func (l *Link) pullMessages(plan *Plan, now time.Duration) {
 		pull = l.session.NextStatuses
 	}
 	for message := pull(); message != nil; message = pull() {
+		if l.lifetime.protocol1 != nil {
+			message = convertToProtocol1(message)
+		}
 		admitAll(l, plan, now, envelope{class: Statuses}, message.GetStatuses())
 		admitAll(l, plan, now, envelope{class: Records, releasedHold: releasedHold}, message.GetBatches())
 	}
@@ -266,6 +269,9 @@ func (l *Link) deliverRequests() {
 		l.recordDelivery(&due)
 		switch request := due.message.(type) {
 		case *pb.Subscribe:
+			if l.lifetime.protocol1 != nil {
+				request = l.lifetime.protocol1.convertRequest(request)
+			}
 			l.session.Handle(&pb.CollectorMessage{Subscribes: []*pb.Subscribe{request}})
 		case *pb.Fetch:
 			l.session.Handle(&pb.CollectorMessage{Fetches: []*pb.Fetch{request}})

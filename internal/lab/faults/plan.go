@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/lab/draw"
 	"github.com/curiocloud/hoptrace/mark"
 )
@@ -39,13 +40,18 @@ func NewPlan(baseline Baseline, switchID string, allFaults []Fault) Plan {
 	return plan
 }
 
-// DrawArming returns how long the installation of any rule of tag takes if it is requested at now, and the fault
-// that then refuses it, or nil.
+// DrawArming is DrawInstallation for a log rule.
 func (p *Plan) DrawArming(tag mark.Tag, now time.Duration) (delay time.Duration, refusal *Fault) {
+	return p.DrawInstallation(agent.LogRule, tag, now)
+}
+
+// DrawInstallation returns how long the installation of a rule of kind and tag takes if it is requested at now, and
+// the fault that then refuses it, or nil.
+func (p *Plan) DrawInstallation(kind agent.RuleKind, tag mark.Tag, now time.Duration) (delay time.Duration, refusal *Fault) {
 	delay = p.ArmingDelay.ComputeQuantile(p.deriveKey("baseline arming", tag).Uniform())
 	for _, fault := range p.Faults {
 		if (fault.Kind != SlowArming && fault.Kind != RefuseArming) || !fault.IsActive(now) ||
-			(fault.StandingRuleOnly && tag != StandingTag) {
+			(fault.StandingRuleOnly && tag != StandingTag) || (fault.SampleRulesOnly && kind != agent.SampleRule) {
 			continue
 		}
 		if faultDelay, isAffected := drawEffect(fault, p.deriveKey(fault.ID, tag)); isAffected {
@@ -144,6 +150,7 @@ type AgentSettings struct {
 	MaxBufferBytes, MaxTraceRecordCount int
 	ClockOffset                         time.Duration
 	ClockRateErrorPPM                   float64
+	UsesProtocol1                       bool
 }
 
 // ComputeAgentSettings returns the settings of an agent that starts at now. A later fault overrides an earlier one.
@@ -158,6 +165,8 @@ func (p *Plan) ComputeAgentSettings(now time.Duration) AgentSettings {
 		case LimitBuffers:
 			settings.MaxBufferBytes = cmp.Or(fault.MaxBufferBytes, settings.MaxBufferBytes)
 			settings.MaxTraceRecordCount = cmp.Or(fault.MaxTraceRecordCount, settings.MaxTraceRecordCount)
+		case UseProtocol1:
+			settings.UsesProtocol1 = true
 		case SkewClock:
 			settings.ClockOffset, settings.ClockRateErrorPPM = fault.ClockOffset, fault.ClockRateErrorPPM
 			if fault.RandomizeClock {
@@ -177,7 +186,7 @@ func (p *Plan) AffectsTag(fault *Fault, tag mark.Tag) bool {
 		if fault.StandingRuleOnly {
 			tag = StandingTag
 		}
-	case LimitBuffers, SkewClock:
+	case LimitBuffers, SkewClock, UseProtocol1:
 		tag = StandingTag
 	case DelayRecords, DelayRequests, DelayStatuses, HoldRecords:
 	default:

@@ -15,21 +15,23 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// FormatVersion is the version of the JSON Lines form.
-const FormatVersion = 1
+// FormatVersion is the version of the JSON Lines form. Version 1 has a subset of its lines and fields.
+const FormatVersion = 2
 
 // line is one line of the file. The first has FormatVersion and Run, and each later one has one other field.
 type line struct {
-	FormatVersion int            `json:"format_version,omitempty"`
-	Run           *Run           `json:"run,omitempty"`
-	NetworkFault  *NetworkFault  `json:"network_fault,omitempty"`
-	TracerFault   *faults.Fault  `json:"tracer_fault,omitempty"`
-	NodeFault     *NodeFault     `json:"node_fault,omitempty"`
-	Trace         *encodedTrace  `json:"trace,omitempty"`
-	Listed        *ListedTrace   `json:"listed,omitempty"`
-	Usage         *Usage         `json:"usage,omitempty"`
-	Switch        *ledger.Switch `json:"switch,omitempty"`
-	Hop           *ledger.Hop    `json:"hop,omitempty"`
+	FormatVersion int                `json:"format_version,omitempty"`
+	Run           *Run               `json:"run,omitempty"`
+	NetworkFault  *NetworkFault      `json:"network_fault,omitempty"`
+	TracerFault   *faults.Fault      `json:"tracer_fault,omitempty"`
+	NodeFault     *NodeFault         `json:"node_fault,omitempty"`
+	Trace         *encodedTrace      `json:"trace,omitempty"`
+	Listed        *ListedTrace       `json:"listed,omitempty"`
+	Usage         *Usage             `json:"usage,omitempty"`
+	Switch        *ledger.Switch     `json:"switch,omitempty"`
+	Hop           *ledger.Hop        `json:"hop,omitempty"`
+	FlowCounts    *ledger.FlowCounts `json:"flow_counts,omitempty"`
+	Notice        *Notice            `json:"notice,omitempty"`
 	// End is set on the last line, so that a truncated file is detected.
 	End bool `json:"end,omitempty"`
 }
@@ -79,6 +81,12 @@ func (h *History) Write(writer io.Writer) error {
 	}
 	for _, hop := range h.Ledger.Hops {
 		writeLine(line{Hop: hop})
+	}
+	for _, counts := range h.Ledger.Flows {
+		writeLine(line{FlowCounts: counts})
+	}
+	for index := range h.Notices {
+		writeLine(line{Notice: &h.Notices[index]})
 	}
 	writeLine(line{End: true})
 	if err != nil {
@@ -130,8 +138,8 @@ func Read(reader io.Reader) (*History, error) {
 			decoder.DisallowUnknownFields()
 			err := decoder.Decode(&entry)
 			switch {
-			case history == nil && (entry.FormatVersion != FormatVersion || entry.Run == nil):
-				err = fmt.Errorf("format_version is %d, expected %d and a run", entry.FormatVersion, FormatVersion)
+			case history == nil && (entry.FormatVersion < 1 || entry.FormatVersion > FormatVersion || entry.Run == nil):
+				err = fmt.Errorf("format_version is %d, expected 1 to %d and a run", entry.FormatVersion, FormatVersion)
 			case err != nil:
 			case history == nil:
 				history = &History{Run: *entry.Run}
@@ -171,8 +179,12 @@ func (h *History) addLine(entry *line) error {
 	case entry.Hop != nil:
 		h.Ledger.Hops = append(h.Ledger.Hops, entry.Hop)
 		return validateHop(entry.Hop)
+	case entry.FlowCounts != nil:
+		h.Ledger.Flows = append(h.Ledger.Flows, entry.FlowCounts)
+	case entry.Notice != nil:
+		h.Notices = append(h.Notices, *entry.Notice)
 	default:
-		return errors.New("no entry, expected network_fault, tracer_fault, node_fault, trace, listed, usage, switch, hop or end")
+		return errors.New("no entry, expected network_fault, tracer_fault, node_fault, trace, listed, usage, switch, hop, flow_counts, notice or end")
 	}
 	return nil
 }

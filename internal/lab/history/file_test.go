@@ -42,7 +42,7 @@ func TestReadRefusesBadInput(t *testing.T) {
 	for text, expectedError := range map[string]string{
 		"":                                       "truncated",
 		header:                                   "truncated",
-		`{"format_version":2,"run":{"added":1}}`: "line 1: format_version is 2",
+		`{"format_version":3,"run":{"added":1}}`: "line 1: format_version is 3",
 		header + `{"hop":`:                       "line 2",
 		header + `{}`:                            "line 2: no entry",
 		header + `{"hops":{}}`:                   `unknown field "hops"`,

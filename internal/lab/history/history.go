@@ -27,8 +27,15 @@ type History struct {
 	// Ledger is fetched after the last verdict's attachment has finished and the rules have had time to be released.
 	Ledger ledger.Ledger
 	// Listed is every trace that ListTraces returned at the end of the run.
-	Listed []ListedTrace
-	Usage  []Usage
+	Listed  []ListedTrace
+	Usage   []Usage
+	Notices []Notice
+}
+
+// Notice is the first reply of ListIncidents that showed a switch as unreachable.
+type Notice struct {
+	Time     ledger.Time `json:"time"`
+	SwitchID string      `json:"switch_id"`
 }
 
 // Run describes the run as a whole.

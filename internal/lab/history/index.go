@@ -24,6 +24,7 @@ type Index struct {
 	switchFaults map[string][]*NodeFault
 	switches     map[string]*ledger.Switch
 	hops         map[mark.Tag][]*ledger.Hop
+	flowCounts   map[packet.FlowID][]*ledger.FlowCounts
 	traceCounts  map[string]int
 	tracesByFlow map[packet.FlowID][]*Trace
 }
@@ -39,7 +40,7 @@ func NewIndex(h *History) *Index {
 	index := &Index{
 		History: h, networkFaults: map[networkFaultKey][]*NetworkFault{}, tracerFaults: map[string][]int{},
 		switchFaults: map[string][]*NodeFault{}, switches: map[string]*ledger.Switch{}, hops: map[mark.Tag][]*ledger.Hop{},
-		traceCounts: map[string]int{}, tracesByFlow: map[packet.FlowID][]*Trace{},
+		traceCounts: map[string]int{}, tracesByFlow: map[packet.FlowID][]*Trace{}, flowCounts: map[packet.FlowID][]*ledger.FlowCounts{},
 	}
 	for _, fault := range h.NetworkFaults {
 		for _, flowID := range listOrZero(fault.Fault.Flows) {
@@ -64,6 +65,9 @@ func NewIndex(h *History) *Index {
 	}
 	for _, hop := range h.Ledger.Hops {
 		index.hops[hop.Tag] = append(index.hops[hop.Tag], hop)
+	}
+	for _, counts := range h.Ledger.Flows {
+		index.flowCounts[counts.FlowID] = append(index.flowCounts[counts.FlowID], counts)
 	}
 	for _, trace := range h.Traces {
 		if len(trace.Flows) > 0 {
@@ -131,6 +135,15 @@ func (i *Index) GetSwitch(switchID string) *ledger.Switch {
 // ListHops returns the ledger of tag.
 func (i *Index) ListHops(tag mark.Tag) []*ledger.Hop { return i.hops[tag] }
 
+// ListFlowCounts returns the ledger of the flows of trace in one direction.
+func (i *Index) ListFlowCounts(trace *Trace, reply bool) FlowLedger {
+	var listed FlowLedger
+	for _, flowID := range trace.ListFlowIDs(reply) {
+		listed = append(listed, i.flowCounts[flowID]...)
+	}
+	return listed
+}
+
 // CountTraces returns the number of traces that have switchID on a path.
 func (i *Index) CountTraces(switchID string) int { return i.traceCounts[switchID] }
 
@@ -156,6 +169,21 @@ func (t *Trace) ListSwitchIDs() []string {
 	}
 	slices.Sort(switchIDs)
 	return slices.Compact(switchIDs)
+}
+
+// ListFlowIDs returns the ID of each flow of t in one direction once.
+func (t *Trace) ListFlowIDs(reply bool) []packet.FlowID {
+	var flowIDs []packet.FlowID
+	for index := range t.Flows {
+		flowID := t.Flows[index].ID
+		if reply {
+			flowID = flowID.Reply()
+		}
+		if !slices.Contains(flowIDs, flowID) {
+			flowIDs = append(flowIDs, flowID)
+		}
+	}
+	return flowIDs
 }
 
 // Limits are the parameters of a trace.

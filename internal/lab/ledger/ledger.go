@@ -1,4 +1,4 @@
-// Package ledger is the stand-in network's own account of what happened to marked packets, rules and records. It is
+// Package ledger is the stand-in network's own account of what happened to packets, rules and records. It is
 // the ground truth of a lab run, and the product never sees it.
 package ledger
 
@@ -39,6 +39,8 @@ const (
 	LostOutbound Action = "lost_outbound"
 	// LostInbound is a loss on the link from Peer or in the receiving NIC, in place of Arrived.
 	LostInbound Action = "lost_inbound"
+	// Entered is any arrival from a port. Only FlowCounts have it.
+	Entered Action = "entered"
 	// LateGap concerns no packet, and only stands for a sequence number in Epoch.GapTimes.
 	LateGap Action = "gap"
 )
@@ -49,6 +51,8 @@ type Detail struct {
 	// HopIndex is the number of switches that the packet had passed before this one.
 	HopIndex uint8  `json:"hop_index"`
 	Peer     string `json:"peer,omitempty"`
+	// Receiver is set with Sent if another switch had taken over the address of Peer.
+	Receiver string `json:"receiver,omitempty"`
 	// Reply is set with Marked if the packet belongs to the reply direction of its flow.
 	Reply bool `json:"reply,omitempty"`
 	// HookDuration is set with Marked: the packet was marked at most this long before the event's time, rounded down
@@ -150,6 +154,8 @@ type Ledger struct {
 	Switches []*Switch
 	// Hops has at most one entry for each tag and switch.
 	Hops []*Hop
+	// Flows has at most one entry for each FlowPoint.
+	Flows []*FlowCounts
 }
 
 // Part selects the hops of every Count-th tag, so that a ledger larger than memory can be judged in Count steps.

@@ -2,6 +2,7 @@ package packet
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
 
@@ -14,6 +15,9 @@ const MaxSize = 65535
 // DefaultTTL is the TTL of a Template that has none.
 const DefaultTTL = 64
 
+// DefaultTCPFlags are the flags of a Template that has none: PSH and ACK.
+const DefaultTCPFlags = 0x18
+
 const (
 	sequenceSize = 8
 	// patternOffset is the offset in the IP payload from which every protocol holds payloadPattern.
@@ -21,7 +25,7 @@ const (
 
 	icmpEchoReply, icmpEchoRequest     = 0, 8
 	icmpv6EchoReply, icmpv6EchoRequest = 129, 128
-	tcpPushAcknowledgeFlags            = 0x18
+	tcpFlagsOffset                     = 13
 )
 
 // payloadPattern holds the byte of a generated IP payload at each offset, so a single fragment can be verified.
@@ -44,6 +48,8 @@ type Template struct {
 	Sequence     uint64
 	TTL          uint8
 	DontFragment bool
+	TCPFlags     uint8
+	Account      Account
 }
 
 // Build appends the Ethernet frame that template describes to buffer.
@@ -61,7 +67,7 @@ func Build(buffer []byte, template *Template) []byte {
 	buffer = append(append(buffer, zeroHeaders[:frame.payloadOffset]...), payloadPattern[:size-headerSize]...)
 	frame.Bytes = buffer[start:]
 	copy(frame.Bytes, destinationAddress[:])
-	frame.SetLabel(Label{FlowID: template.FlowID, Generated: true})
+	frame.SetLabel(Label{FlowID: template.FlowID, Generated: true, Account: template.Account})
 	frame.writeIPHeader(template)
 	frame.writeTransportHeader(template)
 	binary.BigEndian.PutUint64(frame.Payload()[transportSize:], template.Sequence)
@@ -105,7 +111,7 @@ func (f *Frame) writeTransportHeader(template *Template) {
 	case flow.TCP:
 		binary.BigEndian.PutUint32(header[4:], uint32(template.Sequence)*uint32(len(f.Payload())-tcpHeaderSize))
 		binary.BigEndian.PutUint32(header[8:], 1)
-		header[12], header[13] = tcpHeaderSize/4<<4, tcpPushAcknowledgeFlags
+		header[12], header[tcpFlagsOffset] = tcpHeaderSize/4<<4, cmp.Or(template.TCPFlags, DefaultTCPFlags)
 		binary.BigEndian.PutUint16(header[14:], 0xFFFF)
 	case flow.UDP:
 		binary.BigEndian.PutUint16(header[4:], uint16(len(f.Payload())))
@@ -123,6 +129,14 @@ func writeEchoHeader(header []byte, requestType, replyType byte, template *Templ
 	}
 	binary.BigEndian.PutUint16(header[4:], uint16(template.FlowID))
 	binary.BigEndian.PutUint16(header[6:], uint16(template.Sequence))
+}
+
+// TCPFlags returns the flags of the TCP header, or 0 if f has none.
+func (f *Frame) TCPFlags() uint8 {
+	if f.Flow.Protocol != flow.TCP || f.FragmentOffset != 0 {
+		return 0
+	}
+	return f.Payload()[tcpFlagsOffset]
 }
 
 // Sequence returns Template.Sequence of a generated frame. It returns 0 for a fragment that does not hold it.

@@ -84,7 +84,7 @@ func (f *Frame) Parse(data []byte) error {
 	if len(data) < EthernetHeaderSize {
 		return ErrTruncated
 	}
-	f.Label = parseLabel(data[sourceAddressOffset:])
+	f.Label = parseLabel(data)
 	var err error
 	switch binary.BigEndian.Uint16(data[etherTypeOffset:]) {
 	case etherTypeIPv4:

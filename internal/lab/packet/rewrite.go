@@ -8,10 +8,10 @@ import (
 	"github.com/curiocloud/hoptrace/flow"
 )
 
-// SetLabel replaces the Ethernet source address with label.
+// SetLabel stores label in the Ethernet addresses.
 func (f *Frame) SetLabel(label Label) {
 	f.Label = label
-	label.encode(f.Bytes[sourceAddressOffset:])
+	label.encode(f.Bytes)
 }
 
 // DecrementTTL subtracts 1 from a TTL that is not 0.

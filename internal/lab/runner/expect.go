@@ -3,9 +3,11 @@ package runner
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/scenario"
@@ -13,7 +15,7 @@ import (
 )
 
 // checkExpectation returns one line if the final verdict of trace differs from expected, and otherwise none.
-func checkExpectation(expected *scenario.Expectation, trace *history.Trace) []string {
+func checkExpectation(expected *scenario.Expectation, trace *history.Trace, wait time.Duration) []string {
 	if trace.Final.GetVerdict() == nil {
 		return []string{trace.Name + " has no verdict to compare with its expectation"}
 	}
@@ -45,6 +47,23 @@ func checkExpectation(expected *scenario.Expectation, trace *history.Trace) []st
 	if expected.LateRecords && !actual.LateRecords {
 		differences = append(differences, "no late record was attached")
 	}
+	compare("end_cause", expected.EndCause, actual.EndCause)
+	compare("coverage", expected.Coverage, actual.Coverage)
+	compare("missing_at", expected.MissingAt, actual.MissingAt)
+	compare("missing_before", expected.MissingBefore, actual.MissingBefore)
+	require := func(isMet bool, format string, arguments ...any) {
+		if !isMet {
+			differences = append(differences, fmt.Sprintf(format, arguments...))
+		}
+	}
+	require(expected.ExcludedOutcome != actual.Outcome, "outcome is the excluded %q", actual.Outcome)
+	require(expected.ExcludedReason == "" || expected.ExcludedReason != actual.Reason, "reason is the excluded %q", actual.Reason)
+	require(actual.MinMissingCount >= expected.MinMissingCount, "missing_count is %d, expected at least %d", actual.MinMissingCount, expected.MinMissingCount)
+	require(actual.MinLostShare >= expected.MinLostShare && actual.MaxLostShare <= cmp.Or(expected.MaxLostShare, 1),
+		"the lost share is %.3f, expected %g to %g", actual.MinLostShare, expected.MinLostShare, cmp.Or(expected.MaxLostShare, 1))
+	require(regexp.MustCompile(expected.Mentions).MatchString(trace.Final.GetSummary()+" "+trace.Final.GetNextStep()),
+		"the headline and the next step do not match %q", expected.Mentions)
+	require(expected.MaxWait == 0 || wait <= expected.MaxWait, "the wait is %s, expected at most %s", wait.Round(time.Millisecond), expected.MaxWait)
 	if len(differences) == 0 {
 		return nil
 	}
@@ -56,6 +75,7 @@ func describeVerdict(trace *pb.Trace) scenario.Expectation {
 	verdict := trace.GetVerdict()
 	described := scenario.Expectation{
 		Outcome: verdict.GetOutcome().String(), Direction: verdict.GetDirection().String(), LateRecords: trace.GetLateRecordCount() > 0,
+		EndCause: verdict.GetEndCause().String(),
 	}
 	var deciding *pb.DirectionResult
 	for _, result := range verdict.GetDirections() {
@@ -69,6 +89,7 @@ func describeVerdict(trace *pb.Trace) scenario.Expectation {
 		}
 		described.SiteCount += len(result.GetLossSites())
 	}
+	describeCounts(deciding, &described)
 	nodes := slices.SortedStableFunc(slices.Values(deciding.GetNodes()), func(a, b *pb.PathNode) int {
 		return cmp.Or(cmp.Compare(a.GetHopIndex(), b.GetHopIndex()), cmp.Compare(a.GetSwitchId(), b.GetSwitchId()))
 	})
@@ -90,4 +111,22 @@ func describeVerdict(trace *pb.Trace) scenario.Expectation {
 		}
 	}
 	return described
+}
+
+// describeCounts sets the fields of described that concern the flow counts and the lost share of result.
+func describeCounts(result *pb.DirectionResult, described *scenario.Expectation) {
+	described.Coverage = result.GetFlowCounts().GetCoverage().String()
+	described.MinLostShare = float64(result.GetLostCount()) / float64(max(1, result.GetMarkedCount()))
+	described.MaxLostShare = described.MinLostShare
+	nodes := result.GetNodes()
+	for _, node := range nodes {
+		if missingCount := node.GetFlowCounts().GetMissingCount(); missingCount > described.MinMissingCount {
+			described.MinMissingCount, described.MissingAt = missingCount, node.GetSwitchId()
+		}
+	}
+	for _, edge := range result.GetEdges() {
+		if missingCount := edge.GetFlowCounts().GetMissingCount(); missingCount > described.MinMissingCount && int(edge.GetToNodeIndex()) < len(nodes) {
+			described.MinMissingCount, described.MissingAt, described.MissingBefore = missingCount, "", nodes[edge.GetToNodeIndex()].GetSwitchId()
+		}
+	}
 }

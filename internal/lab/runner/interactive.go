@@ -9,12 +9,12 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/scenario"
 )
 
-// StartTraffic starts the flows and the faults of the scenario, and submits no trace. A flow that is the only one of
-// its group runs until the lab is closed, and any other for its trace's deadline.
+// StartTraffic starts the flows and the faults of the scenario, and submits no trace. A flow without a duration runs
+// until the lab is closed.
 func (l *Lab) StartTraffic() error {
 	for _, planned := range l.Plan.Flows {
-		if last := &planned.Traffic[len(planned.Traffic)-1]; planned.Name != planned.Group.Name && last.End == 0 {
-			last.End = last.Start + planned.Group.Trace.Deadline
+		for index := range planned.Traffic {
+			planned.Traffic[index].IsCounted = false // Nothing is judged, and the event logs would grow without a bound.
 		}
 	}
 	return l.startPlan()

@@ -69,7 +69,7 @@ func (l *Lab) finishRun(result *Result, err error) (*Result, error) {
 	result.Problems = append(result.Problems, l.problems...)
 	for index, planned := range l.Plan.Traces {
 		if expect := planned.Flow.Group.Expect; expect != nil {
-			result.Problems = append(result.Problems, checkExpectation(expect, result.History.Traces[index])...)
+			result.Problems = append(result.Problems, checkExpectation(expect, result.History.Traces[index], result.Judgement.Traces[index].VerdictDelay)...)
 		}
 	}
 	return result, nil

@@ -100,7 +100,7 @@ func (w *workload) driveTrace(index int) {
 	config := &planned.Flow.Group.Trace
 	defer w.finishTrace(planned.Flow)
 	ctx := withRecord(w.ctx, record)
-	createContext, cancelCreate := context.WithTimeout(ctx, config.Deadline+gracePeriod)
+	createContext, cancelCreate := context.WithTimeout(ctx, w.computeTimeout(config.Deadline))
 	defer cancelCreate()
 	created, err := w.api.CreateTraceWithUnusedKey(createContext, planned.Request, record.IdempotencyKey)
 	if err != nil {
@@ -114,7 +114,7 @@ func (w *workload) driveTrace(index int) {
 	w.acknowledgedCount++
 	w.stateMutex.Unlock()
 
-	ctx, cancel := context.WithTimeout(ctx, config.Deadline+gracePeriod)
+	ctx, cancel := context.WithTimeout(ctx, w.computeTimeout(config.Deadline))
 	defer cancel()
 	if config.CancelAfter != 0 {
 		w.background.Go(func() {
@@ -134,6 +134,24 @@ func (w *workload) driveTrace(index int) {
 	if w.onVerdict != nil {
 		w.onVerdict(planned, decided)
 	}
+}
+
+// computeTimeout returns how long from now a client waits for something that is due in duration.
+func (w *workload) computeTimeout(duration time.Duration) time.Duration {
+	now := w.clock.Now()
+	return extendOverOutages(w.Plan.Faults.Actions, now, duration+gracePeriod) - now
+}
+
+// extendOverOutages returns when timeout has passed since startTime, and since the end of each fault of controllers
+// and collectors that begins before then. A fault without an end extends nothing.
+func extendOverOutages(actions []*topology.Action, startTime, timeout time.Duration) time.Duration {
+	endTime := startTime + timeout
+	for index := 0; index < len(actions); index++ {
+		if action := actions[index]; action.Fault.IsControlPlaneFault() && action.Start < endTime && action.End > endTime-timeout {
+			endTime, index = action.End+timeout, -1
+		}
+	}
+	return endTime
 }
 
 func (w *workload) finishTrace(traced *topology.Flow) {
@@ -183,7 +201,7 @@ func (w *workload) readRecentTrace(ctx context.Context, reader *client.Client) {
 
 // readFinalTraces reads each trace with its evidence once its attachment has finished, and then from each controller.
 func (w *workload) readFinalTraces() {
-	attachmentEnd := w.clock.Now() + w.options.Scenario.Cluster.AttachmentPeriod + gracePeriod
+	attachmentEnd := w.clock.Now() + w.computeTimeout(w.options.Scenario.Cluster.AttachmentPeriod)
 	w.forEachTrace(func(ctx context.Context, record *history.Trace, traceID string) {
 		for {
 			readContext, cancel := context.WithTimeout(ctx, max(readTimeout, attachmentEnd-w.clock.Now()))
@@ -202,7 +220,8 @@ func (w *workload) readFinalTraces() {
 		// A controller that is still down is given up after its first failure.
 		ctx, giveUp := context.WithCancel(w.ctx)
 		w.forEachTrace(func(_ context.Context, record *history.Trace, traceID string) {
-			if ctx.Err() != nil {
+			// A verdict that appears only after the final read is missing, not changed.
+			if ctx.Err() != nil || record.Final.GetVerdict() == nil {
 				return
 			}
 			if _, err := w.readers[index].GetTrace(withRecord(ctx, record), traceID, false); classifyError(err) == history.StatusUnknown {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"reflect"
+	"regexp"
 	"slices"
 	"time"
 
@@ -32,7 +33,7 @@ var (
 	}
 	defaultTrace = Trace{
 		PacketCap: 300, MarksPerSecond: 30, Window: time.Minute, Deadline: 5 * time.Minute,
-		Directions: ForwardOnly, VM: SourceVM, Probe: new(false), Count: 1,
+		Directions: ForwardOnly, VM: SourceVM, Probe: new(false), Count: 1, WaitForLoss: new(false),
 	}
 )
 
@@ -121,6 +122,9 @@ func (v *validator) completeGroup(key string, group *FlowGroup) {
 	checkChoice(v, key+".ip_version", group.IPVersion, 4, 6)
 	v.completeTraffic(key+".traffic", &group.Traffic, v.scenario.Defaults.Traffic)
 	v.completeTrace(key+".trace", &group.Trace, v.scenario.Defaults.Trace)
+	if filter := group.Trace.Filter; group.Protocol != "tcp" && (len(group.Traffic.TCPFlags) > 0 || filter.TCPFlags+filter.ExcludedTCPFlags != "") {
+		v.reportf(key+".protocol", "is %s, expected tcp for traffic or a filter with TCP flags", group.Protocol)
+	}
 	if group.Protocol == "icmp" {
 		group.Traffic.SourcePortCount = 1
 	}
@@ -176,6 +180,9 @@ func (v *validator) completeTraffic(key string, target *Traffic, defaults Traffi
 	checkRange(v, key+".ttl", target.TTL, 1, math.MaxUint8)
 	checkRange(v, key+".start", target.Start, 0, maxDuration)
 	checkRange(v, key+".duration", target.Duration, 0, maxDuration)
+	for index, flags := range target.TCPFlags {
+		v.checkTCPFlags(fmt.Sprintf("%s.tcp_flags[%d]", key, index), flags)
+	}
 	for index, size := range target.Sizes {
 		checkRange(v, fmt.Sprintf("%s.sizes[%d]", key, index), size, 1, traffic.MaxSize)
 	}
@@ -195,6 +202,12 @@ func (v *validator) completeTrace(key string, target *Trace, defaults Trace) {
 	for index, field := range target.Wildcards {
 		checkChoice(v, fmt.Sprintf("%s.wildcards[%d]", key, index), field,
 			WildcardSourcePort, WildcardDestinationPort, WildcardSourceAddress, WildcardDestinationAddress)
+	}
+	v.checkTCPFlags(key+".filter.tcp_flags", target.Filter.TCPFlags)
+	v.checkTCPFlags(key+".filter.excluded_tcp_flags", target.Filter.ExcludedTCPFlags)
+	checkRange(v, key+".filter.min_size", target.Filter.MinSize, 0, math.MaxUint16)
+	if target.Filter.MaxSize != 0 {
+		checkRange(v, key+".filter.max_size", target.Filter.MaxSize, max(1, target.Filter.MinSize), math.MaxUint16)
 	}
 	if *target.Probe && target.Directions == BothDirections {
 		v.reportf(key+".probe", "is true, which needs directions: forward, because no guest answers a probe")
@@ -248,4 +261,16 @@ func (v *validator) checkExpectation(key string, group *FlowGroup) {
 	checkEnum("reply", expect.Reply, pb.Outcome_name)
 	checkEnum("direction", expect.Direction, pb.Direction_name)
 	checkEnum("reason", expect.Reason, pb.DropReason_name, pb.InconclusiveReason_name)
+	checkEnum("excluded_outcome", expect.ExcludedOutcome, pb.Outcome_name)
+	checkEnum("excluded_reason", expect.ExcludedReason, pb.DropReason_name, pb.InconclusiveReason_name)
+	checkEnum("end_cause", expect.EndCause, pb.EndCause_name)
+	if expect.Coverage != "" {
+		checkChoice(v, key+".coverage", expect.Coverage, slices.Sorted(maps.Keys(pb.CountCoverage_value))...)
+	}
+	checkRange(v, key+".min_lost_share", expect.MinLostShare, 0, 1)
+	checkRange(v, key+".max_lost_share", expect.MaxLostShare, 0, 1)
+	checkRange(v, key+".max_wait", expect.MaxWait, 0, maxDuration)
+	if _, err := regexp.Compile(expect.Mentions); err != nil {
+		v.reportf(key+".mentions", "is %q, expected a regular expression: %v", expect.Mentions, err)
+	}
 }

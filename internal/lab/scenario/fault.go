@@ -29,6 +29,7 @@ const (
 	Reroute      Kind = "reroute"
 	Loop         Kind = "loop"
 	Migrate      Kind = "migrate"
+	Takeover     Kind = "takeover"
 )
 
 // The faults of nodes.
@@ -113,12 +114,15 @@ type Fault struct {
 	RepeatInterval time.Duration `yaml:"repeat_interval"`
 	Probability    *float64      `yaml:"probability"`
 
-	Direction          string `yaml:"direction"`
-	NextHop            string `yaml:"next_hop"`
-	MinSize            int    `yaml:"min_size"`
-	MaxSize            int    `yaml:"max_size"`
-	LaterFragmentsOnly bool   `yaml:"later_fragments_only"`
-	OnLink             bool   `yaml:"on_link"`
+	Direction          string   `yaml:"direction"`
+	NextHop            string   `yaml:"next_hop"`
+	MinSize            int      `yaml:"min_size"`
+	MaxSize            int      `yaml:"max_size"`
+	LaterFragmentsOnly bool     `yaml:"later_fragments_only"`
+	OnLink             bool     `yaml:"on_link"`
+	TCPFlags           TCPFlags `yaml:"tcp_flags"`
+	PacketInterval     int      `yaml:"packet_interval"`
+	MarkCount          int      `yaml:"mark_count"`
 
 	Reason           string  `yaml:"reason"`
 	RuleID           string  `yaml:"rule_id"`
@@ -128,7 +132,7 @@ type Fault struct {
 	PacketsPerSecond float64 `yaml:"packets_per_second"`
 	MTU              int     `yaml:"mtu"`
 	Delay            Delay   `yaml:"delay"`
-	// To is the switch of a detour or the new host of a VM.
+	// To is the switch of a detour, the standby of a takeover or the new host of a VM.
 	To             string `yaml:"to"`
 	StaleRoutes    bool   `yaml:"stale_routes"`
 	StaleInventory bool   `yaml:"stale_inventory"`
@@ -139,6 +143,7 @@ type Fault struct {
 	LosesRecords        bool          `yaml:"loses_records"`
 	Age                 time.Duration `yaml:"age"`
 	StandingRuleOnly    bool          `yaml:"standing_rule_only"`
+	SampleRulesOnly     bool          `yaml:"sample_rules_only"`
 	MaxBufferBytes      int           `yaml:"max_buffer_bytes"`
 	MaxTraceRecordCount int           `yaml:"max_trace_record_count"`
 	UntilRecordCount    int           `yaml:"until_record_count"`
@@ -195,6 +200,7 @@ var kindRules = buildKindRules()
 func buildKindRules() map[Kind]kindRule {
 	rules := map[Kind]kindRule{
 		Migrate:         {isNetwork: true, targets: hopTarget, keys: "to stale_routes stale_inventory"},
+		Takeover:        {isNetwork: true, targets: hopTarget, keys: "duration direction to!"},
 		Kill:            {targets: switchTargets | controlPlaneTargets, keys: "duration loses_records"},
 		Pause:           {targets: switchTargets | controlPlaneTargets, keys: "duration"},
 		Restart:         {targets: switchTargets | controlPlaneTargets, keys: "forwarding_gap loses_records"},
@@ -218,7 +224,7 @@ func buildKindRules() map[Kind]kindRule {
 		ExhaustQueue: "queue! capacity packets_per_second", SwapIDs: "on_link", StripMark: "on_link", CorruptMark: "on_link",
 		Duplicate: "on_link", Fragment: "mtu", HopDelay: "delay!", LinkDelay: "delay!", Rewrite: "", Reroute: "to", Loop: "",
 	} {
-		rule := kindRule{true, switchTargets, "duration probability direction next_hop min_size max_size later_fragments_only " + keys}
+		rule := kindRule{true, switchTargets, "duration probability direction next_hop min_size max_size later_fragments_only tcp_flags packet_interval mark_count " + keys}
 		if kind == Reroute {
 			rule.targets = hopTarget
 		}
@@ -228,9 +234,9 @@ func buildKindRules() map[Kind]kindRule {
 		keys := "duration probability "
 		switch verb, _, _ := strings.Cut(string(kind), "_"); verb {
 		case "slow":
-			keys += "delay! standing_rule_only"
+			keys += "delay! standing_rule_only sample_rules_only"
 		case "refuse":
-			keys += "delay standing_rule_only"
+			keys += "delay standing_rule_only sample_rules_only"
 		case "delay", "reorder", "replay":
 			keys += "delay! peers"
 		case "hold":
@@ -241,6 +247,7 @@ func buildKindRules() map[Kind]kindRule {
 			keys += "peers"
 		case "limit":
 			keys += "max_buffer_bytes max_trace_record_count"
+		case "use":
 		case "skew":
 			keys += "offset rate_error_ppm randomize"
 		default:

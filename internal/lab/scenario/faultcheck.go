@@ -139,6 +139,9 @@ func (v *validator) checkFaultNumbers(key string, fault *Fault) {
 	if fault.MTU != 0 {
 		checkRange(v, key+".mtu", fault.MTU, 68, math.MaxUint16-1)
 	}
+	v.checkTCPFlags(key+".tcp_flags", fault.TCPFlags)
+	checkRange(v, key+".packet_interval", fault.PacketInterval, 0, 1_000_000)
+	checkRange(v, key+".mark_count", fault.MarkCount, 0, 1_000_000)
 	checkRange(v, key+".capacity", fault.Capacity, 0, 1_000_000)
 	checkRange(v, key+".packets_per_second", fault.PacketsPerSecond, 0, 1e9)
 	checkRange(v, key+".forwarding_gap", fault.ForwardingGap, 0, maxDuration)
@@ -248,6 +251,7 @@ func (p Path) FindHops(fault *Fault) []int {
 		isUnsuitable := fault.NeedsNextTunnel() && index == exitIndex ||
 			fault.Queue == pb.Queue_receive.String() && index == entryIndex ||
 			fault.Queue == pb.Queue_vm_nic.String() && (index != exitIndex || !exitsToVM) ||
+			fault.Kind == Takeover && (index == entryIndex || hop.Role != Router && hop.Role != Gateway) ||
 			fault.Kind == Loop && len(hops) == 1 ||
 			fault.Kind == Migrate && (hop.Role != Hypervisor || len(hops) == 1)
 		if matches && !isUnsuitable {

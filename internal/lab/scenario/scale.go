@@ -6,7 +6,8 @@ import (
 )
 
 // Scale multiplies the counts of s by factor and keeps its timings. It scales the fleet, the switch processes, the
-// arrivals, and the switches and records that a fault counts. No count falls below what the paths need.
+// arrivals, the switches and records that a fault counts, and the queues that all flows share.
+// No count falls below what the paths need.
 func (s *Scenario) Scale(factor float64) error {
 	if !(factor > 0 && factor <= 100) {
 		return fmt.Errorf("scale is %v, expected more than 0 and at most 100", factor)
@@ -26,6 +27,8 @@ func (s *Scenario) Scale(factor float64) error {
 		scaleCount(&s.Faults[index].UntilRecordCount, 1)
 		if s.Faults[index].Switch != "" {
 			scaleCount(&s.Faults[index].Count, 1)
+			scaleCount(&s.Faults[index].Capacity, 1)
+			s.Faults[index].PacketsPerSecond *= factor
 		}
 	}
 	if fleet := s.Fleet; fleet != nil {

@@ -129,6 +129,8 @@ type Traffic struct {
 	BurstSize        int             `yaml:"burst_size"`
 	// Sizes are lengths of IP packets in bytes; each packet takes one of them.
 	Sizes []int `yaml:"sizes"`
+	// Each packet takes one of TCPFlags.
+	TCPFlags []TCPFlags `yaml:"tcp_flags"`
 	// SourcePortCount is the number of connections that the packets are spread over.
 	SourcePortCount int `yaml:"source_port_count"`
 	TTL             int `yaml:"ttl"`
@@ -182,6 +184,17 @@ type Trace struct {
 	Interval time.Duration `yaml:"interval"`
 	// CancelAfter is 0 for a trace that is not cancelled.
 	CancelAfter time.Duration `yaml:"cancel_after"`
+	Filter      Filter        `yaml:"filter"`
+	WaitForLoss *bool         `yaml:"wait_for_loss"`
+}
+
+// Filter narrows a trace to the forward packets that have TCPFlags, none of ExcludedTCPFlags, and a size in bytes
+// from MinSize to MaxSize. A MaxSize of 0 is no bound.
+type Filter struct {
+	TCPFlags         TCPFlags `yaml:"tcp_flags"`
+	ExcludedTCPFlags TCPFlags `yaml:"excluded_tcp_flags"`
+	MinSize          int      `yaml:"min_size"`
+	MaxSize          int      `yaml:"max_size"`
 }
 
 // NoRule is the Expectation.RuleID of a denial for which no allow rule matched.
@@ -211,4 +224,22 @@ type Expectation struct {
 	Reply   string `yaml:"reply"`
 	// LateRecords requires that records were attached after the verdict.
 	LateRecords bool `yaml:"late_records"`
+	// ExcludedOutcome and ExcludedReason are what Outcome and Reason must not be.
+	ExcludedOutcome string `yaml:"excluded_outcome"`
+	ExcludedReason  string `yaml:"excluded_reason"`
+	EndCause        string `yaml:"end_cause"`
+	// Coverage is that of the flow counts from the first hop to the last.
+	Coverage string `yaml:"coverage"`
+	// MissingAt is the hop, or MissingBefore the receiver of the link, at which the flow counts miss the most packets.
+	// MinMissingCount is a lower bound on their number.
+	MissingAt       string `yaml:"missing_at"`
+	MissingBefore   string `yaml:"missing_before"`
+	MinMissingCount uint64 `yaml:"min_missing_count"`
+	// MinLostShare and MaxLostShare bound the share of the marked packets that are proven lost.
+	MinLostShare float64 `yaml:"min_lost_share"`
+	MaxLostShare float64 `yaml:"max_lost_share"`
+	// Mentions is a regular expression that the headline or the next step must match.
+	Mentions string `yaml:"mentions"`
+	// MaxWait bounds the time from the submission to the verdict.
+	MaxWait time.Duration `yaml:"max_wait"`
 }

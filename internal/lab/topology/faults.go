@@ -111,7 +111,7 @@ func (p *Plan) CompileFault(fault *scenario.Fault, groupName string, now time.Du
 	if groupName == "" {
 		return &compiled, p.compileScenarioFault(&compiled, &started, now)
 	}
-	if (fault.Kind == scenario.Reroute || fault.Kind == scenario.Migrate) && p.switchesByID[fault.To] == nil {
+	if (fault.Kind == scenario.Reroute || fault.Kind == scenario.Migrate || fault.Kind == scenario.Takeover) && p.switchesByID[fault.To] == nil {
 		return nil, fmt.Errorf("to is %q, expected the name of a running switch", fault.To)
 	}
 	for _, member := range p.Flows {
@@ -209,7 +209,7 @@ func (p *Plan) addSwitchFault(compiled *Faults, drawn occurrence, switchIDs []st
 	}
 	fault := &faults.Fault{
 		ID: drawn.id, Kind: faults.Kind(drawn.Kind), Switches: switchIDs, Collectors: drawn.Peers, Start: drawn.start, End: drawn.end,
-		Probability: *drawn.Probability, Delay: faults.Delay(drawn.Delay), StandingRuleOnly: drawn.StandingRuleOnly,
+		Probability: *drawn.Probability, Delay: faults.Delay(drawn.Delay), StandingRuleOnly: drawn.StandingRuleOnly, SampleRulesOnly: drawn.SampleRulesOnly,
 		MaxBufferBytes: drawn.MaxBufferBytes, MaxTraceRecordCount: drawn.MaxTraceRecordCount,
 		ClockOffset: drawn.Offset, ClockRateErrorPPM: drawn.RateErrorPPM, RandomizeClock: drawn.Randomize,
 	}

@@ -33,8 +33,7 @@ func (p *Plan) compileFlowFaults(compiled *Faults, target *Flow, list []scenario
 
 		// A tracer fault hits every trace of its switch, so in a fleet it does not begin before its flow.
 		var earlyStart time.Duration
-		configuresAgent := faults.Kind(fault.Kind) == faults.LimitBuffers || faults.Kind(fault.Kind) == faults.SkewClock
-		if target.route.path.UsesFleet() && !configuresAgent {
+		if target.route.path.UsesFleet() && !faults.Kind(fault.Kind).ConfiguresAgent() {
 			earlyStart = max(1, origin-LeadTime)
 		}
 		for _, hopIndex := range hopIndexes {
@@ -70,6 +69,9 @@ func (p *Plan) compileHopFault(compiled *Faults, target *Flow, hopIndex int, dra
 	fault.Flows = []packet.FlowID{target.Traffic[0].ID}
 	if drawn.Direction == scenario.Reply {
 		fault.Flows[0] = fault.Flows[0].Reply()
+	}
+	if drawn.Kind == scenario.Takeover {
+		return p.addTakeover(compiled, &target.route, hopIndex, switchIDs[0], drawn, fault)
 	}
 	if drawn.Kind == scenario.Reroute {
 		fault.NextHops = p.addDetour(compiled, &target.route, hopIndex, drawn)
@@ -124,6 +126,7 @@ var networkFaultKinds = map[scenario.Kind]vswitch.FaultKind{
 	scenario.Duplicate: vswitch.FaultDuplicate, scenario.Fragment: vswitch.FaultFragment,
 	scenario.HopDelay: vswitch.FaultDelay, scenario.LinkDelay: vswitch.FaultDelay,
 	scenario.Rewrite: vswitch.FaultRewrite, scenario.Reroute: vswitch.FaultReroute, scenario.Loop: vswitch.FaultLoop,
+	scenario.Takeover: vswitch.FaultTakeover,
 }
 
 func buildNetworkFault(drawn occurrence) vswitch.Fault {
@@ -131,6 +134,7 @@ func buildNetworkFault(drawn occurrence) vswitch.Fault {
 		ID: drawn.id, Kind: networkFaultKinds[drawn.Kind], Probability: *drawn.Probability,
 		OnLink:  drawn.OnLink || drawn.Kind == scenario.LinkDrop || drawn.Kind == scenario.LinkDelay,
 		NextHop: drawn.NextHop, MinSize: drawn.MinSize, MaxSize: drawn.MaxSize, LaterFragmentsOnly: drawn.LaterFragmentsOnly,
+		TCPFlags: drawn.TCPFlags.Bits(), PacketInterval: drawn.PacketInterval, MarkCount: drawn.MarkCount,
 		Reason: pb.DropReason(pb.DropReason_value[drawn.Reason]), Queue: pb.Queue(pb.Queue_value[drawn.Queue]), MTU: drawn.MTU,
 		QueueLimit: vswitch.QueueLimit{Capacity: drawn.Capacity, PacketsPerSecond: drawn.PacketsPerSecond},
 		Delay:      max(drawn.Delay.P50, drawn.Delay.Minimum), Jitter: drawn.Delay.Maximum - drawn.Delay.Minimum,
@@ -157,16 +161,46 @@ func (p *Plan) addDetour(compiled *Faults, r *route, hopIndex int, drawn occurre
 		detourID = p.drawSwitch(r.network, scenario.Router, r.listSwitchIDs(), r.group.Name+"-detour")
 	}
 	p.ensureSwitch(detourID, scenario.Router)
-	routes, linkIndex := r.buildForwardRoutes(hopIndex), hopIndex
+	compiled.copyRoutes(r, hopIndex, drawn.Direction, detourID)
+	linkIndex := hopIndex
 	if drawn.Direction == scenario.Reply {
-		routes, linkIndex = r.buildReplyRoutes(hopIndex, -1), hopIndex-1
+		linkIndex--
 	}
-	if compiled.Tables == nil {
-		compiled.Tables = TableSet{}
-	}
-	tables := compiled.Tables.ensureTables(detourID)
-	tables.Routes = append(tables.Routes, routes...)
 	nextHops := r.buildNextHops(linkIndex, []string{detourID})
 	nextHops[0].Network = r.network.number
 	return nextHops
+}
+
+// addTakeover lists the standby drawn.To as a hint, and makes it receive the packets for activeID, a switch of hop hopIndex.
+func (p *Plan) addTakeover(compiled *Faults, r *route, hopIndex int, activeID string, drawn occurrence, fault vswitch.Fault) error {
+	role, senderIndex := r.hops[hopIndex].Role, hopIndex-1
+	if drawn.Direction == scenario.Reply {
+		senderIndex = hopIndex + 1
+	}
+	p.ensureSwitch(drawn.To, role)
+	r.network.listSwitch(drawn.To, role == scenario.Gateway)
+	if tables := compiled.copyRoutes(r, hopIndex, drawn.Direction, drawn.To); role == scenario.Gateway {
+		ensureExternalPort(tables)
+	}
+	fault.OnLink, fault.NextHop, fault.Receiver = true, activeID, drawn.To
+	for _, senderID := range r.hops[senderIndex].Switches {
+		if err := p.addNetworkFault(compiled, senderID, drawn, fault); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyRoutes gives switchID the routes that hop hopIndex of r has in direction, and returns its added tables.
+func (f *Faults) copyRoutes(r *route, hopIndex int, direction, switchID string) *vswitch.Tables {
+	routes := r.buildForwardRoutes(hopIndex)
+	if direction == scenario.Reply {
+		routes = r.buildReplyRoutes(hopIndex, -1)
+	}
+	if f.Tables == nil {
+		f.Tables = TableSet{}
+	}
+	tables := f.Tables.ensureTables(switchID)
+	tables.Routes = append(tables.Routes, routes...)
+	return tables
 }

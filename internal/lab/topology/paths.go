@@ -17,12 +17,12 @@ import (
 // sampleCount is the number of packets by which the shares of paths are estimated when a fault moves only some.
 const sampleCount = 200
 
-// computePaths returns the paths of target in each period between its reroutes, rewrites and migrations.
+// computePaths returns the paths of target in each period between its reroutes, rewrites, takeovers and migrations.
 // It sends packets through switches in memory, because the branch that a flow takes depends on their hash functions
 // and on the ports that NAT allocates.
 func (p *Plan) computePaths(target *Flow, compiled *Faults) ([]history.Path, error) {
 	routingFaults := slices.DeleteFunc(slices.Clone(compiled.Network), func(fault *history.NetworkFault) bool {
-		return fault.Fault.Kind != vswitch.FaultReroute && fault.Fault.Kind != vswitch.FaultRewrite
+		return fault.Fault.Kind != vswitch.FaultReroute && fault.Fault.Kind != vswitch.FaultRewrite && fault.Fault.Kind != vswitch.FaultTakeover
 	})
 	boundaries := []ledger.Time{0}
 	for _, fault := range routingFaults {

@@ -32,6 +32,10 @@ func (p *Plan) buildTraffic(added *Flow) traffic.Flow {
 		},
 		SourcePortCount: config.SourcePortCount, Pattern: config.Pattern, PacketsPerSecond: config.PacketsPerSecond,
 		Start: added.Arrival - LeadTime, TTL: uint8(config.TTL), DontFragment: *config.DontFragment, Reply: *config.Replies,
+		IsCounted: !added.Group.Background, Filter: buildFilter(&added.Group.Trace.Filter),
+	}
+	for _, flags := range config.TCPFlags {
+		built.TCPFlags = append(built.TCPFlags, int(flags.Bits()))
 	}
 	if built.Tuple.Protocol.HasPorts() {
 		built.Tuple.SourcePort = uint16(firstSourcePort + p.random.IntN(sourcePortRange))
@@ -53,6 +57,11 @@ func (p *Plan) buildTraffic(added *Flow) traffic.Flow {
 		built.Sizes = append(built.Sizes, traffic.SizeRange{Minimum: uint16(size)})
 	}
 	return built
+}
+
+func buildFilter(config *scenario.Filter) traffic.Filter {
+	flags := config.TCPFlags.Bits()
+	return traffic.Filter{TCPFlagMask: flags | config.ExcludedTCPFlags.Bits(), TCPFlags: flags, MinSize: config.MinSize, MaxSize: config.MaxSize}
 }
 
 func buildRequest(added *Flow) *pb.TraceRequest {
@@ -79,7 +88,12 @@ func buildRequest(added *Flow) *pb.TraceRequest {
 	request := &pb.TraceRequest{
 		Nic: nicName, Flow: selector.Proto(), PacketCap: uint32(config.PacketCap), MarksPerSecond: config.MarksPerSecond,
 		Window: durationpb.New(config.Window), Deadline: durationpb.New(config.Deadline),
-		Directions: pb.Directions_forward_only, Probe: *config.Probe,
+		Directions: pb.Directions_forward_only, Probe: *config.Probe, WaitForLoss: *config.WaitForLoss,
+	}
+	if filter := added.Traffic[0].Filter; filter != (traffic.Filter{}) {
+		request.Filter = &pb.PacketFilter{
+			TcpFlagMask: uint32(filter.TCPFlagMask), TcpFlags: uint32(filter.TCPFlags), MinSize: uint32(filter.MinSize), MaxSize: uint32(filter.MaxSize),
+		}
 	}
 	if config.Directions == scenario.BothDirections {
 		request.Directions = pb.Directions_both_directions

@@ -73,6 +73,27 @@ type Flow struct {
 	DontFragment bool  `json:"dont_fragment,omitzero"`
 	// Reply makes the receiving guest, or the outside, answer each packet with one of the same size.
 	Reply bool `json:"reply,omitzero"`
+	// Each TCP packet takes one of TCPFlags. Empty means packet.DefaultTCPFlags.
+	TCPFlags []int `json:"tcp_flags,omitempty"`
+
+	// IsCounted makes the ledger count every packet of the flow and its replies.
+	IsCounted bool `json:"is_counted,omitzero"`
+	// Filter is that of the flow's traces.
+	Filter Filter `json:"filter,omitzero"`
+}
+
+// Filter selects packets as a pb.PacketFilter does. Its zero value selects all.
+type Filter struct {
+	TCPFlagMask uint8 `json:"tcp_flag_mask,omitzero"`
+	TCPFlags    uint8 `json:"tcp_flags,omitzero"`
+	MinSize     int   `json:"min_size,omitzero"`
+	MaxSize     int   `json:"max_size,omitzero"`
+}
+
+// Matches reports whether f selects emission.
+func (f *Filter) Matches(emission *Emission) bool {
+	size := int(emission.Size)
+	return emission.TCPFlags&f.TCPFlagMask == f.TCPFlags && size >= f.MinSize && (f.MaxSize == 0 || size <= f.MaxSize)
 }
 
 // Validate returns an error that names the first invalid field.

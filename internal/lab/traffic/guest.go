@@ -22,6 +22,7 @@ func (f *Flow) AppendFrame(buffer []byte, emission *Emission, sendTime time.Dura
 	}
 	return packet.Build(buffer, &packet.Template{
 		Flow: emission.Tuple, FlowID: f.ID, Size: int(emission.Size), Sequence: stamp, TTL: f.TTL, DontFragment: f.DontFragment,
+		TCPFlags: emission.TCPFlags, Account: packet.Account{IsCounted: f.IsCounted, IsFiltered: f.IsCounted && !f.Filter.Matches(emission)},
 	})
 }
 
@@ -48,6 +49,7 @@ func ReceiveFrame(buffer []byte, frame *packet.Frame, now time.Duration, stats *
 	stats.SentReplyCount++
 	return packet.Build(buffer, &packet.Template{
 		Flow: frame.Flow.Reverse(), FlowID: frame.Label.FlowID.Reply(), Size: frame.Size(), Sequence: stamp &^ replyRequestBit,
+		Account: packet.Account{IsCounted: frame.Label.Account.IsCounted},
 	})
 }
 

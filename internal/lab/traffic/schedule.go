@@ -7,6 +7,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/lab/draw"
+	"github.com/curiocloud/hoptrace/internal/lab/packet"
 )
 
 // maxOffset ends the schedule of a flow whose next send time would overflow.
@@ -20,6 +21,8 @@ type Emission struct {
 	// Size is the length of the IP packet in bytes.
 	Size  uint16
 	Tuple flow.Tuple
+	// TCPFlags is 0 for another protocol.
+	TCPFlags uint8
 }
 
 // Schedule iterates over the packets of a flow in the order of time. A copy continues independently.
@@ -56,6 +59,11 @@ func (s *Schedule) Next() (Emission, bool) {
 	emission := Emission{Time: sendTime, Sequence: s.sequence, Size: s.drawSize(), Tuple: s.flow.Tuple}
 	if s.flow.SourcePortCount > 1 {
 		emission.Tuple.SourcePort += uint16(s.drawUniform(drawSourcePort) * float64(s.flow.SourcePortCount))
+	}
+	if flags := s.flow.TCPFlags; len(flags) > 0 {
+		emission.TCPFlags = uint8(flags[int(s.key.WithText("flags").WithNumber(uint64(s.sequence)).Uniform()*float64(len(flags)))])
+	} else if s.flow.Tuple.Protocol == flow.TCP {
+		emission.TCPFlags = packet.DefaultTCPFlags
 	}
 	s.advance()
 	return emission, true

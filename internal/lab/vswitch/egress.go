@@ -49,6 +49,7 @@ func (s *Switch) outputToPort(j *job) {
 		s.counters[altered].Add(1)
 	}
 	s.count(j, toPorts)
+	s.countPacket(j, EventDelivered, "")
 	if s.isRecorded(j) {
 		s.config.Ledger.Record(s.newOutputEvent(j, EventDelivered, true))
 	}
@@ -113,23 +114,28 @@ func (s *Switch) transmit(j *job, sentMark []byte, isOriginal bool) {
 	}
 	j.datagram = packet.Tunnel{Link: j.nextHop.Link, Network: j.frame.Flow.Network, Mark: linkMark}.Append(j.datagram[:0])
 	j.datagram = append(j.datagram, j.frame.Bytes...)
+	if fault := s.drawFault(j, faultPoint{kind: FaultTakeover, onLink: true}); fault != nil {
+		j.receiver = fault.Receiver
+	}
 	var event Event
 	if j.truth.isMarked() {
 		nextTruth := j.getNextTruth()
 		j.datagram = nextTruth.appendTrailer(j.datagram)
 		event = s.newOutputEvent(j, EventSent, isOriginal)
 		event.NextVisitID, event.Mark, event.LinkMark = nextTruth.visitID, getMarkState(sentMark), getMarkState(linkMark)
+		event.Receiver = j.receiver
 	}
 
 	dropFault, delay := s.drawFault(j, faultPoint{kind: FaultDrop, onLink: true}), s.drawDelay(j, true)
 	isSentNow := isOriginal && dropFault == nil && delay == 0
 	if isSentNow {
-		if err := s.config.Underlay.Send(j.nextHop.Peer, j.nextHop.Link, j.datagram); err != nil {
+		if err := s.config.Underlay.Send(j.getReceiver(), j.nextHop.Link, j.datagram); err != nil {
 			s.discard(j, SiteHop, newSendLoss(err))
 			return
 		}
 		s.count(j, toTunnels)
 	}
+	s.countPacket(j, EventSent, j.getReceiver())
 	if isOriginal {
 		s.reportLeave(j, sentMark)
 	}
@@ -151,7 +157,7 @@ func (s *Switch) transmit(j *job, sentMark []byte, isOriginal bool) {
 
 // sendFromLink sends a datagram whose leave is already logged.
 func (s *Switch) sendFromLink(j *job) {
-	if err := s.config.Underlay.Send(j.nextHop.Peer, j.nextHop.Link, j.datagram); err != nil {
+	if err := s.config.Underlay.Send(j.getReceiver(), j.nextHop.Link, j.datagram); err != nil {
 		s.discard(j, SiteLink, loss{counter: lostToErrors})
 		return
 	}

@@ -39,10 +39,13 @@ const (
 	// FaultLoop makes the packet alternate between this switch and the previous one until its TTL expires. At the
 	// first hop the loop is with the next switch.
 	FaultLoop FaultKind = "loop"
+	// FaultTakeover delivers to Receiver what the switch sends to NextHop, as when a tunnel address moves to a standby.
+	// It needs OnLink.
+	FaultTakeover FaultKind = "takeover"
 )
 
-// Fault is a network fault in one switch, or on the links from it. Whether it applies to a packet never depends on
-// the packet's mark.
+// Fault is a network fault in one switch, or on the links from it. Unless it has a MarkCount, whether it applies
+// to a packet never depends on marks.
 type Fault struct {
 	// ID is the key for Switch.InjectFault and Switch.ClearFault, and appears in ledger events.
 	ID   string    `json:"id"`
@@ -60,6 +63,12 @@ type Fault struct {
 	MinSize            int  `json:"min_size,omitempty"`
 	MaxSize            int  `json:"max_size,omitempty"`
 	LaterFragmentsOnly bool `json:"later_fragments_only,omitempty"`
+	// TCPFlags selects the TCP packets that have all of these flags.
+	TCPFlags uint8 `json:"tcp_flags,omitempty"`
+	// PacketInterval, unless it is 0, selects only every PacketInterval-th of the packets that the other fields select.
+	PacketInterval int `json:"packet_interval,omitempty"`
+	// MarkCount, unless it is 0, ends the fault when it has applied to that many marked packets.
+	MarkCount int `json:"mark_count,omitempty"`
 	// Probability applies to each selected packet independently. It is above 0 and at most 1.
 	Probability float64 `json:"probability"`
 	// The fault starts StartAfter after its injection and lasts for Duration, or until it is cleared if Duration is 0.
@@ -77,4 +86,5 @@ type Fault struct {
 	Jitter     time.Duration `json:"jitter,omitempty"`
 	SourcePool SourcePool    `json:"source_pool,omitzero"`
 	NextHops   []NextHop     `json:"next_hops,omitempty"`
+	Receiver   string        `json:"receiver,omitempty"`
 }

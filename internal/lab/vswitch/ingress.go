@@ -20,7 +20,7 @@ func (s *Switch) ReceiveFromPort(portName string, frame []byte) error {
 		return fmt.Errorf("frame of %d bytes from port %q of switch %s: %w", len(frame), portName, s.config.ID, err)
 	}
 	if label := j.frame.Label; label.Probe || label.Looping {
-		j.frame.SetLabel(packet.Label{FlowID: label.FlowID, Generated: label.Generated})
+		j.frame.SetLabel(packet.Label{FlowID: label.FlowID, Generated: label.Generated, Account: label.Account})
 	}
 
 	s.mutex.Lock()
@@ -37,6 +37,7 @@ func (s *Switch) ReceiveFromPort(portName string, frame []byte) error {
 	}
 	s.mutex.Unlock()
 
+	s.countPacket(j, EventEntered, "")
 	kind, hookTime := EventMarked, s.config.Clock.Now()
 	switch {
 	case !isForwarding:

@@ -51,7 +51,9 @@ type injectedFault struct {
 	seed                      uint64
 	startTime                 time.Duration
 	drawCount, probeDrawCount atomic.Uint64
-	queue                     queue // Guarded by Switch.mutex.
+	// selectedCount counts tenant packets for PacketInterval, and hitMarkCount marked packets for MarkCount.
+	selectedCount, hitMarkCount atomic.Int64
+	queue                       queue // Guarded by Switch.mutex.
 }
 
 // faultTable never overwrites an element of its slices, so a job can keep them without the lock.
@@ -131,7 +133,22 @@ func (s *Switch) isFaultApplied(fault *injectedFault, j *job, point faultPoint) 
 			return false
 		}
 	}
-	return float64(fault.drawNumber(j)>>11) < fault.Probability*(1<<53)
+	if fault.MarkCount != 0 && fault.hitMarkCount.Load() >= int64(fault.MarkCount) ||
+		fault.PacketInterval != 0 && !fault.isAtInterval(j) || float64(fault.drawNumber(j)>>11) >= fault.Probability*(1<<53) {
+		return false
+	}
+	if fault.MarkCount != 0 && j.truth.isMarked() {
+		fault.hitMarkCount.Add(1)
+	}
+	return true
+}
+
+// isAtInterval counts j, and reports whether PacketInterval selects it. A probe takes a random position instead.
+func (f *injectedFault) isAtInterval(j *job) bool {
+	if j.frame.Label.Probe {
+		return f.drawNumber(j)%uint64(f.PacketInterval) == 0
+	}
+	return f.selectedCount.Add(1)%int64(f.PacketInterval) == 0
 }
 
 func (f *injectedFault) selects(j *job) bool {
@@ -139,6 +156,7 @@ func (f *injectedFault) selects(j *job) bool {
 	return (f.PreviousHop == "" || f.PreviousHop == j.previousHop) &&
 		(f.NextHop == "" || f.NextHop == j.nextHop.Peer || f.NextHop == j.nextHop.Port) &&
 		size >= f.MinSize && (f.MaxSize == 0 || size <= f.MaxSize) &&
+		(f.TCPFlags == 0 || j.frame.TCPFlags()&f.TCPFlags == f.TCPFlags) &&
 		(!f.LaterFragmentsOnly || j.frame.FragmentOffset != 0)
 }
 

@@ -47,7 +47,9 @@ type packetState struct {
 	// faults are those for the packet's flow, then those for all flows.
 	faults [2][]*injectedFault
 
-	nextHop     NextHop
+	nextHop NextHop
+	// receiver is set if another switch has taken over the address of nextHop.Peer.
+	receiver    string
 	outputQueue *queue // Nil if the output has no limit.
 	swapIDs     bool
 	// copyID distinguishes the fragments and duplicates of one visit.

@@ -14,6 +14,22 @@ import (
 type Ledger interface {
 	// Record is called concurrently and with no lock held. It must not block.
 	Record(event Event)
+	// CountPacket is called like Record, for marked and unmarked packets whose label says that they are counted.
+	CountPacket(point FlowPoint, period uint32)
+}
+
+// CountPeriod is the time that one packet.Account.Period stands for.
+const CountPeriod = 250 * time.Millisecond
+
+// FlowPoint is a position at which the packets of a flow are counted. A fragmented datagram counts as its first fragment.
+type FlowPoint struct {
+	FlowID packet.FlowID `json:"flow_id"`
+	Switch string        `json:"switch"`
+	// Kind is EventEntered, EventArrived, EventSent, EventDelivered, or EventLost for a loss inside Switch.
+	Kind EventKind `json:"kind"`
+	// Peer is the other end of the link with EventArrived and EventSent.
+	Peer       string `json:"peer,omitempty"`
+	IsFiltered bool   `json:"is_filtered,omitempty"`
 }
 
 // EventKind is what happened to a packet.
@@ -37,6 +53,8 @@ const (
 	// EventWithheld ends a probe whose tunnel to Peer cannot carry the mark. It is not a loss: the agent logs a
 	// leave without a mark.
 	EventWithheld EventKind = "withheld"
+	// EventEntered is any arrival from a port. Only a FlowPoint has it.
+	EventEntered EventKind = "entered"
 )
 
 // Site is the position of a loss.
@@ -83,9 +101,11 @@ type Event struct {
 	VisitID     uint32 `json:"visit_id"`
 	NextVisitID uint32 `json:"next_visit_id,omitempty"`
 	// Peer and Link are the previous hop for an arrival, SiteReceive and SiteHop, and the next hop otherwise.
-	Peer string     `json:"peer,omitempty"`
-	Link pb.Link    `json:"link,omitempty"`
-	Flow flow.Tuple `json:"flow"`
+	Peer string  `json:"peer,omitempty"`
+	Link pb.Link `json:"link,omitempty"`
+	// Receiver is set with EventSent if another switch has taken over the address of Peer.
+	Receiver string     `json:"receiver,omitempty"`
+	Flow     flow.Tuple `json:"flow"`
 	// Size is that of the IP packet. FragmentOffset and FragmentLength are the range of the original IP payload;
 	// a FragmentLength of 0 extends to its end.
 	Size           uint16 `json:"size"`

@@ -87,6 +87,8 @@ func (u testUnderlay) Send(peer string, link pb.Link, datagram []byte) error {
 
 func (testUnderlay) DrainReceiveQueue(done func()) { done() }
 
+func (*network) CountPacket(vswitch.FlowPoint, uint32) {} // TestLedgerCountsEveryPacketOfAFlow has its own ledger.
+
 func (n *network) Record(event vswitch.Event) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

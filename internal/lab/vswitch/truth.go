@@ -53,6 +53,9 @@ func (j *job) getNextTruth() truth {
 	return next
 }
 
+// getReceiver returns the switch at which the tunnel to the next hop of j ends.
+func (j *job) getReceiver() string { return cmp.Or(j.receiver, j.nextHop.Peer) }
+
 func getMarkState(encodedMark []byte) MarkState {
 	if encodedMark == nil {
 		return MarkAbsent
@@ -88,13 +91,30 @@ func (s *Switch) newOutputEvent(j *job, kind EventKind, isReported bool) Event {
 	return event
 }
 
+// countPacket adds j to the ledger's counts of its flow. With EventEntered it first stores the period in j's label.
+func (s *Switch) countPacket(j *job, kind EventKind, peer string) {
+	label := j.frame.Label
+	if !label.Account.IsCounted || j.frame.FragmentOffset != 0 || s.config.Ledger == nil {
+		return
+	}
+	if kind == EventEntered {
+		label.Account.Period = uint32(s.config.Clock.Now() / CountPeriod)
+		j.frame.SetLabel(label)
+	}
+	s.config.Ledger.CountPacket(FlowPoint{label.FlowID, s.config.ID, kind, peer, label.Account.IsFiltered}, label.Account.Period)
+}
+
 func (s *Switch) recordArrival(j *job) {
+	s.countPacket(j, EventArrived, j.previousHop)
 	if s.isRecorded(j) {
 		s.config.Ledger.Record(s.newEvent(j, EventArrived, true))
 	}
 }
 
 func (s *Switch) recordLoss(j *job, site Site, cause *loss, isReported bool) {
+	if site == SiteHop || site == SiteReceive && j.inputPort != 0 {
+		s.countPacket(j, EventLost, "")
+	}
 	if !s.isRecorded(j) {
 		return
 	}

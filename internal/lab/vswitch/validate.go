@@ -129,7 +129,7 @@ func validateMTU(mtu int) error {
 }
 
 var (
-	linkFaultKinds = []FaultKind{FaultDrop, FaultDelay, FaultDuplicate, FaultSwapID, FaultStripMark, FaultCorruptMark}
+	linkFaultKinds = []FaultKind{FaultDrop, FaultDelay, FaultDuplicate, FaultSwapID, FaultStripMark, FaultCorruptMark, FaultTakeover}
 	faultKinds     = append([]FaultKind{FaultExhaustQueue, FaultFragment, FaultRewrite, FaultReroute, FaultLoop}, linkFaultKinds...)
 )
 
@@ -153,6 +153,10 @@ func (f *Fault) Validate() error {
 		return fmt.Errorf("reason is %s with on_link, expected none, because a link logs nothing", f.Reason)
 	case f.Kind == FaultExhaustQueue && (f.Queue < pb.Queue_receive || f.Queue > pb.Queue_vm_nic):
 		return fmt.Errorf("queue is %s, expected receive, transmit or vm_nic", f.Queue)
+	case min(f.PacketInterval, f.MarkCount) < 0:
+		return fmt.Errorf("packet_interval is %d and mark_count is %d, expected no negative value", f.PacketInterval, f.MarkCount)
+	case f.Kind == FaultTakeover && (!f.OnLink || f.NextHop == "" || f.Receiver == ""):
+		return fmt.Errorf("on_link is %t, next_hop is %q and receiver is %q, expected all to be set with kind takeover", f.OnLink, f.NextHop, f.Receiver)
 	case f.Kind == FaultReroute && len(f.NextHops) == 0:
 		return errors.New("next_hops is empty, expected at least one with kind reroute")
 	case f.NextHop != "" && (f.Kind == FaultRewrite || f.Kind == FaultExhaustQueue && f.Queue == pb.Queue_receive):
