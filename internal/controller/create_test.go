@@ -52,10 +52,22 @@ func TestCreateTraceFillsDefaults(t *testing.T) {
 	t.Parallel()
 	server := startWithInventory(t, controller.Config{})
 	for expected, modify := range map[string]func(*pb.TraceRequest){
-		"300 30 1m0s 5m0s 1s 10m0s true":   func(*pb.TraceRequest) {},
-		"300 30 1m0s 5m0s 1s 10m0s false":  func(r *pb.TraceRequest) { r.Probe = true },
-		"300 30 15s 30s 1s 10m0s true":     func(r *pb.TraceRequest) { r.Deadline = durationpb.New(30 * time.Second) },
-		"300 30 10m0s 14m0s 1s 10m0s true": func(r *pb.TraceRequest) { r.Window = durationpb.New(10 * time.Minute) },
+		"300 30 1m0s 5m0s 1s 10m0s true":     func(*pb.TraceRequest) {},
+		"300 30 1m0s 5m0s 1s 10m0s false":    func(r *pb.TraceRequest) { r.Probe = true },
+		"300 30 15s 30s 1s 10m0s true":       func(r *pb.TraceRequest) { r.Deadline = durationpb.New(30 * time.Second) },
+		"300 0.25 10m0s 14m0s 1s 10m0s true": func(r *pb.TraceRequest) { r.Window = durationpb.New(10 * time.Minute) },
+		"300 0.0833 1h0m0s 1h4m0s 1s 10m0s false": func(r *pb.TraceRequest) {
+			r.Window, r.Directions = durationpb.New(time.Hour), pb.Directions_forward_only
+		},
+		"300 7 10m0s 14m0s 1s 10m0s true":  func(r *pb.TraceRequest) { r.Window, r.MarksPerSecond = durationpb.New(10*time.Minute), 7 },
+		"300 1000 10ms 5m0s 1s 10m0s true": func(r *pb.TraceRequest) { r.Window = durationpb.New(10 * time.Millisecond) },
+		// Two gateways and the replies share the cap.
+		"300 1 1m40s 5m40s 1s 10m0s true": func(r *pb.TraceRequest) {
+			r.Window, r.Flow = durationpb.New(100*time.Second), newRequest("", "198.51.100.1", "10.0.1.5").GetFlow()
+		},
+		"300 30 10m0s 14m0s 1s 10m0s true":   func(r *pb.TraceRequest) { r.WaitForLoss = true },
+		"300 30 1h0m0s 1h4m0s 1s 10m0s true": func(r *pb.TraceRequest) { r.WaitForLoss, r.Window = true, durationpb.New(time.Hour) },
+		"300 30 26m0s 30m0s 1s 10m0s true":   func(r *pb.TraceRequest) { r.WaitForLoss, r.Deadline = true, durationpb.New(30*time.Minute) },
 	} {
 		request := newValidRequest()
 		modify(request)
@@ -64,7 +76,7 @@ func TestCreateTraceFillsDefaults(t *testing.T) {
 		plan := server.waitForActiveTrace(t, trace).Plan
 		actual := fmt.Sprint(plan.GetPacketCap(), plan.GetMarksPerSecond(), plan.GetWindow().AsDuration(), plan.GetDeadline().AsDuration(),
 			plan.GetTransitBound().AsDuration(), plan.GetAttachmentPeriod().AsDuration(), plan.GetTraceReplies())
-		if actual != expected || trace.GetRequest().GetNic() != "eth0" || trace.GetTenant() != "tenant-1" || trace.GetSubmitter() != "support" {
+		if actual != expected || plan.GetWaitsForLoss() != request.GetWaitForLoss() || trace.GetRequest().GetNic() != "eth0" || trace.GetTenant() != "tenant-1" || trace.GetSubmitter() != "support" {
 			t.Errorf("plan = %s of trace %v, expected %s", actual, trace, expected)
 		}
 	}
@@ -74,7 +86,7 @@ func TestCreateTraceRefusesBadRequests(t *testing.T) {
 	t.Parallel()
 	server := startWithInventory(t, controller.Config{})
 	for expectedText, modify := range map[string]func(*pb.TraceRequest){
-		"vm is empty":                     func(r *pb.TraceRequest) { r.Vm = "" },
+		"wait_for_loss is set with probe": func(r *pb.TraceRequest) { r.WaitForLoss, r.Probe = true, true },
 		`vm is "vm-9"`:                    func(r *pb.TraceRequest) { r.Vm = "vm-9" },
 		`nic is "ens3"`:                   func(r *pb.TraceRequest) { r.Nic = "ens3" },
 		"eth0, eth1":                      func(r *pb.TraceRequest) { r.Vm, r.Flow.SourceAddress = "vm-2", "10.0.3.9" },
@@ -103,7 +115,7 @@ func TestCreateTraceRefusesBadRequests(t *testing.T) {
 		requireError(t, err, connect.CodeInvalidArgument, expectedText)
 	}
 	_, err := server.createTrace(t.Context(), nil, "")
-	requireError(t, err, connect.CodeInvalidArgument, "vm is empty")
+	requireError(t, err, connect.CodeInvalidArgument, "flow is absent")
 	_, err = server.createTrace(t.Context(), &pb.TraceRequest{Note: strings.Repeat("x", 1<<20)}, "")
 	requireError(t, err, connect.CodeResourceExhausted, "larger than")
 	response, err := server.traces.ListTraces(t.Context(), connect.NewRequest(&pb.ListTracesRequest{}))

@@ -48,7 +48,7 @@ func (l Limits) resolveRequest(ctx context.Context, view *table.View, request *p
 	r := &resolver{view: view, nic: nic, network: network, plan: &pb.TracePlan{
 		PacketCap: request.GetPacketCap(), MarksPerSecond: request.GetMarksPerSecond(), Window: request.GetWindow(), Deadline: request.GetDeadline(),
 		TransitBound: durationpb.New(l.TransitBound), AttachmentPeriod: durationpb.New(l.AttachmentPeriod),
-		TraceReplies: request.GetDirections() == pb.Directions_both_directions, Probe: request.GetProbe(),
+		TraceReplies: request.GetDirections() == pb.Directions_both_directions, Probe: request.GetProbe(), WaitsForLoss: request.GetWaitForLoss(),
 	}}
 	isSource, isDestination := hasAddress(nic, selector.Source), hasAddress(nic, selector.Destination)
 	// If both sides match, an exact destination outweighs a source prefix that merely includes the NIC.
@@ -64,6 +64,10 @@ func (l Limits) resolveRequest(ctx context.Context, view *table.View, request *p
 	}
 	if err == nil {
 		err = r.validateOrigins(ctx)
+	}
+	if err == nil && request.GetMarksPerSecond() == 0 {
+		request.MarksPerSecond = l.spreadCap(request, r.countBusyFirstHops(selector))
+		r.plan.MarksPerSecond = request.GetMarksPerSecond()
 	}
 	r.addHints(network.GetRouterIds()...)
 	r.addHints(network.GetGatewayIds()...)
@@ -197,6 +201,18 @@ func (r *resolver) validateOrigins(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// countBusyFirstHops returns the first hops that the flow may enter at once. One connection enters at one gateway.
+func (r *resolver) countBusyFirstHops(selector flow.Selector) int {
+	if selector.Source.IsSingleIP() && (selector.SourcePort != 0 || !selector.Protocol.HasPorts()) {
+		return 1
+	}
+	switchIDs := map[string]bool{}
+	for _, origin := range r.plan.Origins {
+		switchIDs[origin.GetSwitchId()] = true
+	}
+	return len(switchIDs)
 }
 
 // addHints skips the switches of origins, which are armed anyway.

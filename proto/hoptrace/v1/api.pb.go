@@ -130,13 +130,15 @@ func (EarlierAttempts) EnumDescriptor() ([]byte, []int) {
 // TraceRequest describes a trace. Unset limits take the controller's defaults.
 type TraceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	// May be empty; see tenant.
+	Vm string `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
 	// May be empty if the VM has one NIC.
 	Nic string `protobuf:"bytes,2,opt,name=nic,proto3" json:"nic,omitempty"`
 	// The NIC's address is the source of an outbound flow or the destination of an inbound one.
 	Flow *Flow `protobuf:"bytes,3,opt,name=flow,proto3" json:"flow,omitempty"`
 	// The most packets that are marked, in both directions together.
-	PacketCap      uint32               `protobuf:"varint,4,opt,name=packet_cap,json=packetCap,proto3" json:"packet_cap,omitempty"`
+	PacketCap uint32 `protobuf:"varint,4,opt,name=packet_cap,json=packetCap,proto3" json:"packet_cap,omitempty"`
+	// With a window and without wait_for_loss, the default spreads packet_cap over the window.
 	MarksPerSecond float64              `protobuf:"fixed64,5,opt,name=marks_per_second,json=marksPerSecond,proto3" json:"marks_per_second,omitempty"`
 	Window         *durationpb.Duration `protobuf:"bytes,6,opt,name=window,proto3" json:"window,omitempty"`
 	Deadline       *durationpb.Duration `protobuf:"bytes,7,opt,name=deadline,proto3" json:"deadline,omitempty"`
@@ -150,10 +152,12 @@ type TraceRequest struct {
 	// Watches the flow's counters for the whole window, and spends most of the cap only when they show loss.
 	WaitForLoss bool `protobuf:"varint,12,opt,name=wait_for_loss,json=waitForLoss,proto3" json:"wait_for_loss,omitempty"`
 	// Without vm, the NIC is found by the flow's addresses. These narrow the search for a private address.
-	Tenant        string `protobuf:"bytes,13,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Network       string `protobuf:"bytes,14,opt,name=network,proto3" json:"network,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tenant  string `protobuf:"bytes,13,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Network string `protobuf:"bytes,14,opt,name=network,proto3" json:"network,omitempty"`
+	// Output only: the names of the limits, and of directions, that the controller filled in. A rerun leaves them unset.
+	DefaultedFields []string `protobuf:"bytes,15,rep,name=defaulted_fields,json=defaultedFields,proto3" json:"defaulted_fields,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TraceRequest) Reset() {
@@ -282,6 +286,13 @@ func (x *TraceRequest) GetNetwork() string {
 		return x.Network
 	}
 	return ""
+}
+
+func (x *TraceRequest) GetDefaultedFields() []string {
+	if x != nil {
+		return x.DefaultedFields
+	}
+	return nil
 }
 
 type Trace struct {
@@ -1762,7 +1773,7 @@ var File_hoptrace_v1_api_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x15hoptrace/v1/api.proto\x12\vhoptrace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1bhoptrace/v1/collector.proto\x1a\x1ahoptrace/v1/evidence.proto\x1a\x18hoptrace/v1/record.proto\x1a\x19hoptrace/v1/verdict.proto\"\xf6\x03\n" +
+	"\x15hoptrace/v1/api.proto\x12\vhoptrace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1bhoptrace/v1/collector.proto\x1a\x1ahoptrace/v1/evidence.proto\x1a\x18hoptrace/v1/record.proto\x1a\x19hoptrace/v1/verdict.proto\"\xa1\x04\n" +
 	"\fTraceRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x10\n" +
 	"\x03nic\x18\x02 \x01(\tR\x03nic\x12%\n" +
@@ -1781,7 +1792,8 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\x06filter\x18\v \x01(\v2\x19.hoptrace.v1.PacketFilterR\x06filter\x12\"\n" +
 	"\rwait_for_loss\x18\f \x01(\bR\vwaitForLoss\x12\x16\n" +
 	"\x06tenant\x18\r \x01(\tR\x06tenant\x12\x18\n" +
-	"\anetwork\x18\x0e \x01(\tR\anetwork\"\x89\x05\n" +
+	"\anetwork\x18\x0e \x01(\tR\anetwork\x12)\n" +
+	"\x10defaulted_fields\x18\x0f \x03(\tR\x0fdefaultedFields\"\x89\x05\n" +
 	"\x05Trace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x123\n" +
 	"\arequest\x18\x02 \x01(\v2\x19.hoptrace.v1.TraceRequestR\arequest\x12\x10\n" +

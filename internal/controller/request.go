@@ -1,0 +1,205 @@
+package controller
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/inventory"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// The defaults of a request. Each is lowered to the operator's maximum.
+const (
+	defaultPacketCap      = 300
+	defaultMarksPerSecond = 30
+	defaultWindow         = 60 * time.Second
+	defaultDeadline       = 300 * time.Second
+	// defaultWaitWindow is the window with wait_for_loss.
+	defaultWaitWindow = 10 * time.Minute
+)
+
+const (
+	minMarksPerSecond      = 0.01
+	minWindow              = time.Millisecond
+	minDeadline            = time.Second
+	maxNoteBytes           = 1024
+	maxIdempotencyKeyBytes = 256
+	maxFlowFieldBytes      = 64
+)
+
+// normalizeRequest checks what needs no inventory, and returns a copy of sent with the defaults filled in. The rate
+// stays 0 if spreadCap is to set it.
+func (l Limits) normalizeRequest(sent *pb.TraceRequest) (*pb.TraceRequest, flow.Selector, error) {
+	if err := validateTexts(sent); err != nil {
+		return nil, flow.Selector{}, err
+	}
+	selector, err := flow.SelectorFromProto(sent.GetFlow())
+	if err != nil {
+		return nil, flow.Selector{}, fmt.Errorf("flow: %w", err)
+	}
+	if selector.Protocol == flow.ICMP && !selector.Source.Addr().Is4() || selector.Protocol == flow.ICMPv6 && selector.Source.Addr().Is4() {
+		return nil, flow.Selector{}, fmt.Errorf("flow: protocol is %s with source_address %s, expected icmp for IPv4 and icmpv6 for IPv6",
+			selector.Protocol, sent.GetFlow().GetSourceAddress())
+	}
+	request := proto.CloneOf(sent)
+	request.ProtoReflect().SetUnknown(nil)
+	request.Flow, request.DefaultedFields = selector.Proto(), listDefaultedFields(sent)
+	return request, selector, errors.Join(l.fillSampling(request), l.fillTimes(request), fillDirections(request), validateModes(request))
+}
+
+func listDefaultedFields(sent *pb.TraceRequest) []string {
+	var names []string
+	for _, field := range []struct {
+		name    string
+		isUnset bool
+	}{
+		{"packet_cap", sent.GetPacketCap() == 0}, {"marks_per_second", sent.GetMarksPerSecond() == 0},
+		{"window", sent.GetWindow().AsDuration() == 0}, {"deadline", sent.GetDeadline().AsDuration() == 0},
+		{"directions", sent.GetDirections() == pb.Directions_directions_unspecified},
+	} {
+		if field.isUnset {
+			names = append(names, field.name)
+		}
+	}
+	return names
+}
+
+// validateModes checks the filter, probe and wait_for_loss of request against each other and the flow.
+func validateModes(request *pb.TraceRequest) error {
+	if request.GetProbe() && request.GetWaitForLoss() {
+		return errors.New("wait_for_loss is set with probe, expected one of them: an idle flow has no packets to count")
+	}
+	return nil
+}
+
+func validateTexts(request *pb.TraceRequest) error {
+	if err := errors.Join(validateOptionalName("vm", request.GetVm()), validateOptionalName("nic", request.GetNic()),
+		validateOptionalName("tenant", request.GetTenant()), validateOptionalName("network", request.GetNetwork())); err != nil {
+		return err
+	}
+	message := request.GetFlow()
+	if message == nil {
+		return errors.New("flow is absent, expected a protocol, a source_address and a destination_address")
+	}
+	return errors.Join(
+		validateText("flow.protocol", message.GetProtocol(), maxFlowFieldBytes),
+		validateText("flow.source_address", message.GetSourceAddress(), maxFlowFieldBytes),
+		validateText("flow.destination_address", message.GetDestinationAddress(), maxFlowFieldBytes),
+		validateText("note", request.GetNote(), maxNoteBytes),
+	)
+}
+
+func validateOptionalName(field, value string) error {
+	if value == "" {
+		return nil
+	}
+	return inventory.ValidateName(field, value)
+}
+
+func validateText(field, value string, maxBytes int) error {
+	if len(value) > maxBytes {
+		return fmt.Errorf("%s is %.40q... (%d bytes), expected at most %d bytes", field, value, len(value), maxBytes)
+	}
+	if !utf8.ValidString(value) || strings.ContainsRune(value, 0) {
+		return fmt.Errorf("%s is %.40q, expected UTF-8 text without NUL", field, value)
+	}
+	return nil
+}
+
+func (l Limits) fillSampling(request *pb.TraceRequest) error {
+	if request.GetPacketCap() == 0 {
+		request.PacketCap = min(defaultPacketCap, l.MaxPacketCap)
+	}
+	if request.GetPacketCap() > l.MaxPacketCap {
+		return fmt.Errorf("packet_cap is %d, expected 1 to %d", request.GetPacketCap(), l.MaxPacketCap)
+	}
+	if request.GetMarksPerSecond() == 0 {
+		if request.GetWindow().AsDuration() != 0 && !request.GetWaitForLoss() {
+			return nil
+		}
+		request.MarksPerSecond = min(defaultMarksPerSecond, l.MaxMarksPerSecond)
+	}
+	if rate := request.GetMarksPerSecond(); !(rate >= minMarksPerSecond && rate <= l.MaxMarksPerSecond) { // Also true for NaN.
+		return fmt.Errorf("marks_per_second is %v, expected %v to %v", rate, minMarksPerSecond, l.MaxMarksPerSecond)
+	}
+	return nil
+}
+
+// spreadCap returns the rate at which the cap of request lasts for its window, if firstHopCount first hops and any
+// replies all keep up. The rate has three significant digits.
+func (l Limits) spreadCap(request *pb.TraceRequest, firstHopCount int) float64 {
+	samplerCount := firstHopCount
+	if request.GetDirections() == pb.Directions_both_directions {
+		samplerCount++
+	}
+	rate := float64(request.GetPacketCap()) / float64(samplerCount) / request.GetWindow().AsDuration().Seconds()
+	scale := math.Pow(10, max(0, 2-math.Floor(math.Log10(rate))))
+	return min(max(math.Floor(rate*scale+1e-9)/scale, minMarksPerSecond), l.MaxMarksPerSecond)
+}
+
+// fillTimes fits the default of window or deadline to the other one, if only that is given.
+func (l Limits) fillTimes(request *pb.TraceRequest) error {
+	window, err := parseDuration("window", request.GetWindow(), minWindow, l.MaxWindow)
+	if err != nil {
+		return err
+	}
+	deadline, err := parseDuration("deadline", request.GetDeadline(), minDeadline, l.MaxDeadline)
+	if err != nil {
+		return err
+	}
+	if window == 0 && request.GetWaitForLoss() {
+		window = min(defaultWaitWindow, l.MaxWindow, l.MaxDeadline/2)
+		if deadline != 0 {
+			window = min(l.MaxWindow, max(deadline/2, deadline-(defaultDeadline-defaultWindow)))
+		}
+	}
+	if deadline == 0 {
+		deadline = min(max(window, defaultWindow)+defaultDeadline-defaultWindow, l.MaxDeadline)
+	}
+	if window == 0 {
+		window = min(defaultWindow, l.MaxWindow, deadline/2)
+	}
+	if window > deadline {
+		return fmt.Errorf("window is %s, expected at most the deadline, %s", window, deadline)
+	}
+	request.Window, request.Deadline = durationpb.New(window), durationpb.New(deadline)
+	return nil
+}
+
+// parseDuration returns 0 if value is absent or 0.
+func parseDuration(field string, value *durationpb.Duration, minimum, maximum time.Duration) (time.Duration, error) {
+	if value != nil && !value.IsValid() {
+		return 0, fmt.Errorf("%s has %d seconds and %d nanoseconds, expected a duration", field, value.GetSeconds(), value.GetNanos())
+	}
+	duration := value.AsDuration()
+	if duration != 0 && (duration < minimum || duration > maximum) {
+		return 0, fmt.Errorf("%s is %s, expected %s to %s", field, duration, minimum, maximum)
+	}
+	return duration, nil
+}
+
+func fillDirections(request *pb.TraceRequest) error {
+	switch request.GetDirections() {
+	case pb.Directions_directions_unspecified:
+		request.Directions = pb.Directions_both_directions
+		if request.GetProbe() {
+			request.Directions = pb.Directions_forward_only
+		}
+	case pb.Directions_both_directions:
+		if request.GetProbe() {
+			return errors.New("directions is both_directions with probe, expected forward_only: a probe never reaches a guest, so it has no reply")
+		}
+	case pb.Directions_forward_only:
+	default:
+		return fmt.Errorf("directions is %d, expected both_directions or forward_only", request.GetDirections())
+	}
+	return nil
+}
