@@ -16,7 +16,9 @@ var ErrMalformedBatch = errors.New("malformed record batch")
 
 // Record is one row of a RecordBatch. The indexes refer to the batch's Events and Flows.
 type Record struct {
-	Time       time.Duration
+	Time time.Duration
+	// FlowCount is the value of the record's flow counter, or 0 if it has none.
+	FlowCount  uint64
 	Sequence   uint32
 	EventIndex uint32
 	FlowIndex  uint32
@@ -32,7 +34,7 @@ type Tables struct {
 }
 
 // BatchBuilder appends records, in ascending order of sequence, to Batch. The batch gets only the events and flows
-// that its records use.
+// that its records use, and the column of flow counts only if a record has one.
 type BatchBuilder struct {
 	Batch    *pb.RecordBatch
 	tables   Tables
@@ -76,6 +78,12 @@ func (b *BatchBuilder) Append(record Record) {
 	batch.Sizes = append(batch.Sizes, uint32(record.Size))
 	batch.EventIndexes = append(batch.EventIndexes, b.eventNumbers[record.EventIndex]-1)
 	batch.FlowIndexes = append(batch.FlowIndexes, b.flowNumbers[record.FlowIndex]-1)
+	if record.FlowCount != 0 && batch.FlowCounts == nil {
+		batch.FlowCounts = make([]uint64, len(batch.PacketIds)-1, cap(batch.PacketIds))
+	}
+	if batch.FlowCounts != nil {
+		batch.FlowCounts = append(batch.FlowCounts, record.FlowCount)
+	}
 	b.previous = record
 }
 
@@ -87,6 +95,9 @@ func ValidateBatch(batch *pb.RecordBatch) error {
 		if length != recordCount {
 			return fmt.Errorf("%w: a column has %d values, expected %d", ErrMalformedBatch, length, recordCount)
 		}
+	}
+	if length := len(batch.GetFlowCounts()); length != 0 && length != recordCount {
+		return fmt.Errorf("%w: flow_counts has %d values, expected 0 or %d", ErrMalformedBatch, length, recordCount)
 	}
 	var sequence uint64
 	for row := range recordCount {
@@ -123,6 +134,9 @@ func Records(batch *pb.RecordBatch) iter.Seq[Record] {
 				Size:       uint16(batch.Sizes[row]),
 				EventIndex: batch.EventIndexes[row],
 				FlowIndex:  batch.FlowIndexes[row],
+			}
+			if len(batch.FlowCounts) > 0 {
+				record.FlowCount = batch.FlowCounts[row]
 			}
 			if !yield(record) {
 				return

@@ -1,0 +1,43 @@
+// Package protocolone makes an agent appear to its collectors as one of agent protocol 1. Each function returns a copy
+// of its argument without the fields that protocol 2 added. The agent still samples as one of protocol 2 does.
+package protocolone
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// DowngradeRequest removes the packet filters. Protocol 1 also ignores a changed marks_per_second, which this does not.
+func DowngradeRequest(request *pb.Subscribe) *pb.Subscribe {
+	request = proto.CloneOf(request)
+	for _, sampler := range request.GetSamplers() {
+		sampler.Filter = nil
+	}
+	return request
+}
+
+// DowngradeStatus removes the protocol version, and the samplers' times, competition and stalls.
+func DowngradeStatus(status *pb.HopStatus) *pb.HopStatus {
+	status = proto.CloneOf(status)
+	status.ProtocolVersion = 0
+	downgradeSamplers(status.GetSamplers())
+	return status
+}
+
+// DowngradeBatch removes the flow counts and readings.
+func DowngradeBatch(batch *pb.RecordBatch) *pb.RecordBatch {
+	batch = proto.CloneOf(batch)
+	batch.FlowCounts = nil
+	if watermark := batch.GetWatermark(); watermark != nil {
+		watermark.CorruptMarksSince, watermark.FlowReadings, watermark.ReadTime = nil, nil, 0
+		downgradeSamplers(watermark.GetSamplers())
+	}
+	return batch
+}
+
+func downgradeSamplers(samplers []*pb.SamplerStatus) {
+	for _, sampler := range samplers {
+		sampler.OpenTime, sampler.CloseTime, sampler.CompetingTraceCount, sampler.DisplacedCount, sampler.Stalls = nil, nil, 0, 0, nil
+	}
+}
