@@ -59,8 +59,8 @@ func TestMiddlewareAdmitsOnlyKnownTokens(t *testing.T) {
 		fmt.Fprint(writer, identity)
 	}), Chain{openTestFile(t, path)})
 	for header, expectedBody := range map[string]string{
-		"Bearer " + token:       "{support tracer}",
-		"bearer  " + token:      "{support tracer}",
+		"Bearer " + token:       "{support tracer []}",
+		"bearer  " + token:      "{support tracer []}",
 		"":                      "no bearer token",
 		"Bearer":                "no bearer token",
 		"Basic " + token:        "no bearer token",
@@ -107,6 +107,46 @@ func TestTokenFileFollowsChanges(t *testing.T) {
 	})
 }
 
+func TestTokenKeepsItsTenantsUntilItExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "tokens")
+		token, err := GrantToken(path, Grant{Identity{Name: "partner", Role: RoleTracer, Tenants: []string{"Café #7", "50%"}}, time.Now().Add(time.Hour)})
+		testrequire.NoError(t, err)
+		file := openTestFile(t, path)
+		time.Sleep(time.Hour - time.Second)
+		expectResult(t, file, token, "{partner tracer [50% Café #7]} <nil>")
+		time.Sleep(time.Second)
+		expectResult(t, Chain{file}, token, `the token of "partner" expired at 2000-01-01T01:00:00Z`)
+	})
+}
+
+func TestAuditLogBoundsRepeatedEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var output strings.Builder
+		audit := NewAuditLog(slog.New(slog.NewTextHandler(&output, nil)))
+		failureCount := 0
+		authenticator := AuditedAuthenticator{Chain{}, audit, func() { failureCount++ }}
+		ctx := NewContext(t.Context(), Identity{Name: "support"})
+		for range 2 {
+			for range failureBurstCount + 7 {
+				expectResult(t, authenticator, "secret", "not valid")
+				audit.RecordTrace(ctx, EventTraceRead, "trace-1", "tenant-1")
+			}
+			time.Sleep(repeatedReadInterval)
+		}
+		for text, expectedCount := range map[string]int{
+			"event=sign_in_failed": 2 * failureBurstCount, "suppressed_count=7": 1, "event=trace_read caller=support trace=trace-1": 2, "secret": 0,
+		} {
+			if count := strings.Count(output.String(), text); count != expectedCount {
+				t.Errorf("the log has %q %d times, expected %d", text, count, expectedCount)
+			}
+		}
+		if failureCount != 2*(failureBurstCount+7) {
+			t.Errorf("failureCount is %d, expected every failure", failureCount)
+		}
+	})
+}
+
 func TestConcurrentEditsKeepEveryToken(t *testing.T) {
 	const tokenCount = 16
 	path := filepath.Join(t.TempDir(), "tokens")
@@ -126,7 +166,13 @@ func TestConcurrentEditsKeepEveryToken(t *testing.T) {
 func TestTokenFileFormats(t *testing.T) {
 	hash := hashPrefix + strings.Repeat("ab", 32)
 	for content, expected := range map[string]string{
-		"\ufeff# tokens\r\n\r\nops\tADMIN  " + strings.ToUpper(hash) + " # note\r\n": "[{ops admin}] <nil>",
+		"\ufeff# tokens\r\n\r\nops\tADMIN  " + strings.ToUpper(hash) + " # note\r\n": "[{{ops admin []} 0001-",
+		"ops viewer " + hash + " Tenant=b%20c tenant=a expires=2030-01-31T00:00:00Z": "[{{ops viewer [a b c]} 2030-01-31",
+		"ops viewer " + hash + " tenants=a":                                          "line 1: field 4: expected",
+		"ops viewer " + hash + " tenant=":                                            "a tenant is empty",
+		"ops viewer " + hash + " expires=2030":                                       `expires is "2030"`,
+		"ops admin " + hash + " tenant=a":                                            "admin with tenants",
+		"ops viewer " + hash + " tenant=a\nops viewer " + hash:                       "line 2: the hash already belongs",
 		"ops admin":                                    "line 1: found 2 fields",
 		"\nops root " + hash:                           `line 2: role is "root"`,
 		"ops admin hoptrace_TOKEN":                     "line 1: the third field is not sha256:",

@@ -38,6 +38,18 @@ func ParseRole(name string) (Role, error) {
 type Identity struct {
 	Name string
 	Role Role
+	// Tenants are the only tenants whose traces and NICs the caller may access. Nil stands for all. An admin has all.
+	Tenants []string
+}
+
+// CanAccessTenant reports whether the caller may access the traces and NICs of tenant.
+func (i Identity) CanAccessTenant(tenant string) bool {
+	return i.Tenants == nil || slices.Contains(i.Tenants, tenant)
+}
+
+// sortTenants returns a sorted copy of tenants without duplicates, or nil if there are none.
+func sortTenants(tenants []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(tenants)))
 }
 
 type identityKey struct{}

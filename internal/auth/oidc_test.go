@@ -5,11 +5,13 @@ import (
 	"crypto/rsa"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -18,52 +20,178 @@ import (
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
-func TestOIDC(t *testing.T) {
-	key, err := rsa.GenerateKey(rand.Reader, 2048)
-	testrequire.NoError(t, err)
-	otherKey, err := rsa.GenerateKey(rand.Reader, 2048)
-	testrequire.NoError(t, err)
-	provider := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: key.Public(), KeyID: "key", Algorithm: oidc.RS256}}}
-	var isAvailable atomic.Bool
-	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if !isAvailable.Load() {
-			writer.WriteHeader(http.StatusBadGateway)
-			return
-		}
-		provider.ServeHTTP(writer, request)
-	}))
-	defer server.Close()
-	provider.SetIssuer(server.URL)
+const (
+	testIssuer  = "https://provider.test"
+	validClaims = `"email":"user@example.net","access":{"groups":["sre","staff","support"]}`
+	errorPage   = "<html>internal details</html>"
+)
+
+var getTestKeys = sync.OnceValue(func() map[string]*rsa.PrivateKey {
+	keys := map[string]*rsa.PrivateKey{}
+	for _, keyID := range []string{"first", "second"} {
+		keys[keyID], _ = rsa.GenerateKey(rand.Reader, 2048) // It fails only for a size below 1024.
+	}
+	return keys
+})
+
+// testProvider is the transport to an in-memory provider, so that tests can use virtual time.
+type testProvider struct {
+	mutex          sync.Mutex // Guards the fields below.
+	keyID          string
+	failingPath    string
+	keysFetchCount int
+}
+
+func (p *testProvider) RoundTrip(request *http.Request) (*http.Response, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	response := httptest.NewRecorder()
+	if request.URL.Path == "/keys" {
+		p.keysFetchCount++
+	}
+	if request.URL.Path == p.failingPath {
+		http.Error(response, errorPage, http.StatusBadGateway)
+		return response.Result(), nil
+	}
+	server := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: getTestKeys()[p.keyID].Public(), KeyID: p.keyID, Algorithm: oidc.RS256}}}
+	server.SetIssuer(testIssuer)
+	server.ServeHTTP(response, request)
+	return response.Result(), nil
+}
+
+func (p *testProvider) setState(keyID, failingPath string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.keyID, p.failingPath = keyID, failingPath
+}
+
+func newTestOIDC(t *testing.T, tenantClaim string) (*OIDC, *testProvider) {
+	provider := &testProvider{keyID: "first"}
 	authenticator, err := NewOIDC(OIDCConfig{
-		IssuerURL: server.URL, ClientID: "hoptrace", NameClaim: "email", RoleClaim: "access.groups",
-		RolesByValue: map[string]Role{"support": RoleTracer, "sre": RoleAdmin}, HTTPClient: server.Client(),
+		IssuerURL: testIssuer, ClientID: "hoptrace", NameClaim: "email", RoleClaim: "access.groups", TenantClaim: tenantClaim,
+		TrustedAudiences: []string{"account"}, TrustedParties: []string{"hoptrace-cli"},
+		RolesByValue: map[string]Role{"support": RoleTracer, "sre": RoleAdmin},
+		HTTPClient:   &http.Client{Transport: provider}, Logger: slog.New(slog.DiscardHandler),
 	})
 	testrequire.NoError(t, err)
-	signToken := func(key *rsa.PrivateKey, issuer, audience string, lifetime time.Duration, claims string) string {
-		return oidctest.SignIDToken(key, "key", oidc.RS256, fmt.Sprintf(`{"iss":%q,"aud":%q,"exp":%d,%s}`, issuer, audience, time.Now().Add(lifetime).Unix(), claims))
-	}
-	signClaims := func(claims string) string { return signToken(key, server.URL, "hoptrace", time.Hour, claims) }
-	const validClaims = `"email":"user@example.net","access":{"groups":["sre","staff","support"]}`
+	return authenticator, provider
+}
 
-	if _, err := authenticator.Authenticate(t.Context(), signClaims(validClaims)); !errors.Is(err, ErrProviderUnavailable) {
-		t.Fatalf("error is %v while the provider is down, expected ErrProviderUnavailable", err)
-	}
-	isAvailable.Store(true)
-	for expected, token := range map[string]string{
-		"{oidc:user@example.net admin} <nil>":  signClaims(validClaims),
-		"{oidc:user@example.net tracer} <nil>": signClaims(`"email":"user@example.net","access.groups":"support"`),
-		"{oidc:user@example.net none} <nil>":   signClaims(`"email":"user@example.net","access":{"groups":["admin"]}`),
-		`claim "email" of the token`:           signClaims(`"access":{"groups":["sre"]}`),
-		"has not verified":                     signClaims(validClaims + `,"email_verified":false`),
-		"failed to verify signature":           signToken(otherKey, server.URL, "hoptrace", time.Hour, validClaims),
-		"different provider":                   signToken(key, server.URL+"/other", "hoptrace", time.Hour, validClaims),
-		"expected audience":                    signToken(key, server.URL, "other", time.Hour, validClaims),
-		"token is expired":                     signToken(key, server.URL, "hoptrace", -time.Hour, validClaims),
-		ErrUnknownToken.Error():                "hoptrace_TOKEN",
+// signToken lets claims replace the standard ones.
+func signToken(keyID, headerKeyID, claims string) string {
+	var standard []string
+	for name, value := range map[string]string{
+		"iss": `"` + testIssuer + `"`, "aud": `"hoptrace"`, "iat": fmt.Sprint(time.Now().Unix()), "exp": fmt.Sprint(time.Now().Add(time.Hour).Unix()),
 	} {
-		identity, err := authenticator.Authenticate(t.Context(), token)
-		if actual := fmt.Sprint(identity, err); !strings.Contains(actual, expected) || err != nil && identity != (Identity{}) {
-			t.Errorf("result is %s, expected %s", actual, expected)
+		if !strings.Contains(claims, `"`+name+`"`) {
+			standard = append(standard, fmt.Sprintf("%q:%s", name, value))
 		}
 	}
+	return oidctest.SignIDToken(getTestKeys()[keyID], headerKeyID, oidc.RS256, "{"+strings.Join(append(standard, claims), ",")+"}")
+}
+
+func expectResult(t *testing.T, authenticator Authenticator, token, expected string) {
+	t.Helper()
+	identity, err := authenticator.Authenticate(t.Context(), token)
+	if actual := fmt.Sprint(identity, err); !strings.Contains(actual, expected) || strings.Contains(actual, errorPage) || err != nil && identity.Role != 0 {
+		t.Errorf("result is %s, expected %s", actual, expected)
+	}
+}
+
+func TestOIDCChecksClaims(t *testing.T) {
+	authenticator, _ := newTestOIDC(t, "")
+	for claims, expected := range map[string]string{
+		validClaims: "{oidc:user@example.net admin []} <nil>",
+		`"email":"user@example.net","access.groups":"support"`:         "{oidc:user@example.net tracer []} <nil>",
+		`"email":"user@example.net","access":{"groups":["admin"]}`:     "{oidc:user@example.net none []} <nil>",
+		`"access":{"groups":["sre"]}`:                                  `claim "email" of the token`,
+		validClaims + `,"email_verified":false`:                        "has not verified",
+		validClaims + `,"iss":"https://provider.test/other"`:           "different provider",
+		validClaims + `,"exp":1000`:                                    "token is expired",
+		validClaims + `,"aud":"other"`:                                 "expected audience",
+		validClaims + `,"aud":"account"`:                               "expected audience",
+		validClaims + `,"aud":["hoptrace","other"],"azp":"hoptrace"`:   `audience "other"`,
+		validClaims + `,"aud":["hoptrace","account"],"azp":"hoptrace"`: "admin []} <nil>",
+		validClaims + `,"azp":"hoptrace-cli"`:                          "admin []} <nil>",
+		validClaims + `,"azp":"account"`:                               `azp is "account"`,
+		validClaims + `,"azp":["hoptrace"]`:                            `azp is ["hoptrace"]`,
+	} {
+		expectResult(t, authenticator, signToken("first", "first", claims), expected)
+	}
+	expectResult(t, authenticator, signToken("first", "", validClaims), "admin []} <nil>")
+	expectResult(t, authenticator, signToken("second", "first", validClaims), "failed to verify signature")
+	expectResult(t, authenticator, "eyJhbGciOiJub25lIn0.e30.", "malformed")
+	expectResult(t, authenticator, "hoptrace_TOKEN", ErrUnknownToken.Error())
+}
+
+func TestOIDCLimitsCallersToTenants(t *testing.T) {
+	authenticator, _ := newTestOIDC(t, "tenants")
+	for claims, expected := range map[string]string{
+		`"access.groups":"support","tenants":["b","a"]`: "tracer [a b]} <nil>",
+		`"access.groups":"support","tenants":"*"`:       "tracer []} <nil>",
+		`"access.groups":"support","tenants":[]`:        `claim "tenants"`,
+		`"access.groups":"support","tenants":""`:        `claim "tenants"`,
+		`"access.groups":"support"`:                     `claim "tenants"`,
+		`"access.groups":"sre","tenants":["a"]`:         "admin []} <nil>",
+	} {
+		expectResult(t, authenticator, signToken("first", "first", `"email":"user@example.net",`+claims), expected)
+	}
+}
+
+func TestOIDCReportsAFailingProviderAsUnavailable(t *testing.T) {
+	for _, failingPath := range []string{"/.well-known/openid-configuration", "/keys"} {
+		synctest.Test(t, func(t *testing.T) {
+			authenticator, provider := newTestOIDC(t, "")
+			token := signToken("first", "first", validClaims)
+			provider.setState("first", failingPath)
+			for range 2 * fetchBurstCount {
+				expectResult(t, authenticator, token, ErrProviderUnavailable.Error())
+			}
+			provider.setState("first", "")
+			time.Sleep(minFetchInterval)
+			expectResult(t, authenticator, token, "<nil>")
+
+			provider.setState("first", failingPath)
+			time.Sleep(keyRefreshAge)
+			expectResult(t, authenticator, token, "<nil>")
+			expectResult(t, authenticator, signToken("second", "second", validClaims), ErrProviderUnavailable.Error())
+			time.Sleep(maxKeyAge)
+			expectResult(t, authenticator, token, ErrProviderUnavailable.Error())
+		})
+	}
+}
+
+func TestOIDCFollowsKeyRotation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authenticator, provider := newTestOIDC(t, "")
+		expectResult(t, authenticator, signToken("first", "first", validClaims), "<nil>")
+		provider.setState("second", "")
+		expectResult(t, authenticator, signToken("second", "second", validClaims), "<nil>")
+
+		// No token of the new key arrives, so only the age of the keys can reveal the withdrawal.
+		provider.setState("first", "")
+		time.Sleep(keyRefreshAge)
+		expectResult(t, authenticator, signToken("second", "second", validClaims), "failed to verify signature")
+	})
+}
+
+func TestUnknownKeyIDsCauseFewFetches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authenticator, provider := newTestOIDC(t, "")
+		for index := range 50 {
+			expectResult(t, authenticator, signToken("second", fmt.Sprint(index), validClaims+`,"iat":1000`), "failed to verify signature")
+		}
+		if provider.keysFetchCount > fetchBurstCount {
+			t.Errorf("the keys were fetched %d times, expected at most %d", provider.keysFetchCount, fetchBurstCount)
+		}
+		// A rotation during the flood delays a valid token, and does not refuse it.
+		time.Sleep(time.Second)
+		provider.setState("second", "")
+		token := signToken("second", "second", validClaims)
+		if _, err := authenticator.Authenticate(t.Context(), token); !errors.Is(err, ErrProviderUnavailable) {
+			t.Errorf("error is %v, expected ErrProviderUnavailable", err)
+		}
+		time.Sleep(minFetchInterval)
+		expectResult(t, authenticator, token, "<nil>")
+	})
 }

@@ -1,11 +1,13 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -15,14 +17,16 @@ import (
 	"github.com/curiocloud/hoptrace/internal/atomicfile"
 )
 
-// CreateToken adds a token for identity to the file at path, which it creates if necessary, and
-// returns the token. The file stores only its hash. A name may have several tokens, for rotation.
+// CreateToken is GrantToken for a token that does not expire.
 func CreateToken(path string, identity Identity) (string, error) {
+	return GrantToken(path, Grant{Identity: identity})
+}
+
+// GrantToken adds a token for grant to the file at path, which it creates if necessary, and
+// returns the token. The file stores only its hash. A name may have several tokens, for rotation.
+func GrantToken(path string, grant Grant) (string, error) {
 	token := tokenPrefix + rand.Text()
-	if err := validateTokenName(identity.Name); err != nil {
-		return "", err
-	}
-	if _, err := ParseRole(identity.Role.String()); err != nil {
+	if err := grant.validate(); err != nil {
 		return "", err
 	}
 	lock, err := lockTokenFile(path)
@@ -37,8 +41,7 @@ func CreateToken(path string, identity Identity) (string, error) {
 	if _, err := parseTokenLines(path, lines); err != nil {
 		return "", err
 	}
-	line := fmt.Sprintf("%s %s %s%x", identity.Name, identity.Role, hashPrefix, sha256.Sum256([]byte(token)))
-	return token, writeLines(path, append(lines, line))
+	return token, writeLines(path, append(lines, grant.formatLine(sha256.Sum256([]byte(token)))))
 }
 
 // RevokeTokens removes every token of name from the file at path.
@@ -62,15 +65,12 @@ func RevokeTokens(path, name string) error {
 	return writeLines(path, keptLines)
 }
 
-// ListTokens returns the identity of every token in the file at path, sorted by name.
-func ListTokens(path string) ([]Identity, error) {
+// ListTokens returns the grant of every token in the file at path, sorted by name and expiry.
+func ListTokens(path string) ([]Grant, error) {
 	tokens, err := readTokenTable(path)
-	identities := make([]Identity, 0, len(tokens))
-	for _, identity := range tokens {
-		identities = append(identities, identity)
-	}
-	slices.SortFunc(identities, func(a, b Identity) int { return strings.Compare(a.Name, b.Name) })
-	return identities, err
+	return slices.SortedFunc(maps.Values(tokens), func(a, b Grant) int {
+		return cmp.Or(strings.Compare(a.Name, b.Name), a.Expiry.Compare(b.Expiry))
+	}), err
 }
 
 // lockTokenFile serializes edits, so that a concurrent edit cannot undo a revocation. The lock is on

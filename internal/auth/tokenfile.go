@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/url"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,7 +18,8 @@ import (
 	"unicode/utf8"
 )
 
-// A token file has one line for each token: NAME ROLE sha256:HEX. Blank lines and lines that start
+// A token file has one line for each token: NAME ROLE sha256:HEX, then optionally expires=TIME and
+// any number of tenant=NAME, with NAME percent-encoded. Blank lines and lines that start
 // with # are ignored. The hash prefix is the version of the format. A token has 130 random bits,
 // so the file is not secret and an unsalted hash suffices.
 const (
@@ -30,7 +33,39 @@ var tokenNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN@._+/-]*$`)
 
 type tokenHash [sha256.Size]byte
 
-type tokenTable map[tokenHash]Identity
+// Grant is what a token permits.
+type Grant struct {
+	Identity
+	// Expiry is zero for a token that does not expire.
+	Expiry time.Time
+}
+
+func (g Grant) validate() error {
+	if _, err := ParseRole(g.Role.String()); err != nil {
+		return err
+	}
+	if g.Role == RoleAdmin && g.Tenants != nil {
+		return errors.New("role is admin with tenants, expected viewer or tracer: an admin can replace the inventory and read a backup of all tenants")
+	}
+	if slices.Contains(g.Tenants, "") {
+		return errors.New("a tenant is empty, expected its name in the inventory")
+	}
+	return validateTokenName(g.Name)
+}
+
+// formatLine returns the line of the token file for g.
+func (g Grant) formatLine(hash tokenHash) string {
+	line := fmt.Sprintf("%s %s %s%x", g.Name, g.Role, hashPrefix, hash[:])
+	if !g.Expiry.IsZero() {
+		line += " expires=" + g.Expiry.UTC().Format(time.RFC3339)
+	}
+	for _, tenant := range sortTenants(g.Tenants) {
+		line += " tenant=" + url.PathEscape(tenant)
+	}
+	return line
+}
+
+type tokenTable map[tokenHash]Grant
 
 // TokenFile authenticates the tokens of a file, and follows changes of the file.
 type TokenFile struct {
@@ -57,11 +92,14 @@ func OpenTokenFile(path string, logger *slog.Logger) (*TokenFile, error) {
 // Authenticate implements Authenticator.
 func (f *TokenFile) Authenticate(_ context.Context, token string) (Identity, error) {
 	f.reloadIfDue()
-	identity, isKnown := (*f.tokens.Load())[sha256.Sum256([]byte(token))]
+	grant, isKnown := (*f.tokens.Load())[sha256.Sum256([]byte(token))]
 	if !isKnown {
 		return Identity{}, ErrUnknownToken
 	}
-	return identity, nil
+	if !grant.Expiry.IsZero() && !time.Now().Before(grant.Expiry) {
+		return Identity{}, fmt.Errorf("the token of %q expired at %s", grant.Name, grant.Expiry.UTC().Format(time.RFC3339))
+	}
+	return grant.Identity, nil
 }
 
 // reloadIfDue replaces the table by the valid lines of the file. Keeping the previous table after
@@ -112,12 +150,12 @@ func parseTokenLines(path string, lines []string) (tokenTable, error) {
 		if len(fields) == 0 {
 			continue
 		}
-		hash, identity, err := parseTokenFields(fields)
-		if previous, isDuplicate := tokens[hash]; err == nil && isDuplicate && previous != identity {
+		hash, grant, err := parseTokenFields(fields)
+		if previous, isDuplicate := tokens[hash]; err == nil && isDuplicate && previous.formatLine(hash) != grant.formatLine(hash) {
 			err = fmt.Errorf("the hash already belongs to name %q with role %s", previous.Name, previous.Role)
 		}
 		if err == nil {
-			tokens[hash] = identity
+			tokens[hash] = grant
 		} else if firstError == nil {
 			firstError = fmt.Errorf("%s line %d: %w", path, index+1, err)
 		}
@@ -130,21 +168,45 @@ func splitTokenLine(line string) []string {
 	return strings.Fields(content)
 }
 
-func parseTokenFields(fields []string) (tokenHash, Identity, error) {
-	if len(fields) != 3 {
-		return tokenHash{}, Identity{}, fmt.Errorf("found %d fields, expected NAME ROLE %sHEX", len(fields), hashPrefix)
+// parseTokenFields does not quote a field that it does not know, which may be a token that was pasted in place of its hash.
+func parseTokenFields(fields []string) (tokenHash, Grant, error) {
+	if len(fields) < 3 {
+		return tokenHash{}, Grant{}, fmt.Errorf("found %d fields, expected NAME ROLE %sHEX", len(fields), hashPrefix)
 	}
 	role, err := ParseRole(fields[1])
-	if err := errors.Join(validateTokenName(fields[0]), err); err != nil {
-		return tokenHash{}, Identity{}, err
+	if err != nil {
+		return tokenHash{}, Grant{}, err
 	}
 	digits, hasPrefix := strings.CutPrefix(strings.ToLower(fields[2]), hashPrefix)
 	hash, err := hex.DecodeString(digits)
 	if !hasPrefix || err != nil || len(hash) != sha256.Size {
-		// The value is not quoted, because it may be a token that was pasted in place of its hash.
-		return tokenHash{}, Identity{}, fmt.Errorf("the third field is not %s followed by %d hexadecimal digits", hashPrefix, 2*sha256.Size)
+		return tokenHash{}, Grant{}, fmt.Errorf("the third field is not %s followed by %d hexadecimal digits", hashPrefix, 2*sha256.Size)
 	}
-	return tokenHash(hash), Identity{Name: fields[0], Role: role}, nil
+	grant := Grant{Identity: Identity{Name: fields[0], Role: role}}
+	for index, field := range fields[3:] {
+		if err := grant.parseRestriction(field); err != nil {
+			return tokenHash{}, Grant{}, fmt.Errorf("field %d: %w", index+4, err)
+		}
+	}
+	grant.Tenants = sortTenants(grant.Tenants)
+	return tokenHash(hash), grant, grant.validate()
+}
+
+func (g *Grant) parseRestriction(field string) error {
+	switch key, value, _ := strings.Cut(field, "="); strings.ToLower(key) {
+	case "expires":
+		expiry, err := time.Parse(time.RFC3339, value)
+		if err != nil || expiry.IsZero() || !g.Expiry.IsZero() {
+			return fmt.Errorf("expires is %.40q, expected one time such as 2030-01-31T00:00:00Z", value)
+		}
+		g.Expiry = expiry
+		return nil
+	case "tenant":
+		tenant, err := url.PathUnescape(value)
+		g.Tenants = append(g.Tenants, tenant)
+		return err
+	}
+	return errors.New("expected expires=TIME or tenant=NAME")
 }
 
 func validateTokenName(name string) error {

@@ -24,7 +24,7 @@ func newMetrics(registerer prometheus.Registerer, countRunningTraces func() floa
 		return factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + "running_traces", Help: "Traces without a verdict that this collector drives."}, countRunningTraces)
-	return &metrics{
+	m := &metrics{
 		verdicts: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: metricPrefix + "verdicts_total", Help: "Verdicts that this collector committed.",
 		}, []string{"outcome", "reason"}),
@@ -37,12 +37,24 @@ func newMetrics(registerer prometheus.Registerer, countRunningTraces func() floa
 		refusedReports:     newCounter("refused_reports_total", "Statuses and batches that were malformed or over a limit."),
 		refusedWrites:      newCounter("refused_writes_total", "Writes that the store refused as invalid."),
 	}
+	// Prometheus sees no increase in a series that first appears with a positive value.
+	for outcome := range pb.Outcome_name {
+		for reason := range pb.InconclusiveReason_name {
+			if outcome != 0 && reason != 0 {
+				m.getVerdictCounter(pb.Outcome(outcome), pb.InconclusiveReason(reason))
+			}
+		}
+	}
+	return m
 }
 
 func (m *metrics) countVerdict(verdict *pb.Verdict) {
-	reason := ""
-	if verdict.GetOutcome() == pb.Outcome_inconclusive {
-		reason = verdict.GetReason().String()
+	m.getVerdictCounter(verdict.GetOutcome(), verdict.GetReason()).Inc()
+}
+
+func (m *metrics) getVerdictCounter(outcome pb.Outcome, reason pb.InconclusiveReason) prometheus.Counter {
+	if outcome != pb.Outcome_inconclusive {
+		return m.verdicts.WithLabelValues(outcome.String(), "")
 	}
-	m.verdicts.WithLabelValues(verdict.GetOutcome().String(), reason).Inc()
+	return m.verdicts.WithLabelValues(outcome.String(), reason.String())
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/curiocloud/hoptrace/internal/auth"
 	"github.com/curiocloud/hoptrace/internal/store"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 	"github.com/curiocloud/hoptrace/proto/hoptrace/v1/hoptracev1connect"
@@ -40,6 +41,7 @@ type Config struct {
 	Version    string
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	Audit      *auth.AuditLog
 	// CollectorClient reaches collectors at https://<progress address>. Without it, WatchTrace sends no progress.
 	CollectorClient *http.Client
 	// ListControllers is called by GetStatus.
@@ -60,6 +62,9 @@ type Controller struct {
 	// importSlot admits one import at a time, because each is held in memory.
 	importSlot  chan struct{}
 	submissions submissionLimiter
+	// streams limits the calls of WatchTrace, and waits those of GetTrace that wait.
+	streams, waits *waiterLimiter
+	watches        sharedWatches
 	// stopped is closed when Run returns, and ends the calls that wait.
 	stopped chan struct{}
 }
@@ -86,6 +91,8 @@ func New(config Config) (*Controller, error) {
 	c := &Controller{
 		config: config, store: config.Store, running: config.Store.NewRunningTraces(), roster: config.Store.NewRoster(),
 		importSlot: make(chan struct{}, 1), submissions: submissionLimiter{limit: maxSubmissionCount}, stopped: make(chan struct{}),
+		streams: newWaiterLimiter("streams", maxStreamsPerCaller),
+		waits:   newWaiterLimiter("waiting calls", config.Limits.MaxRunningTraces+maxWaitersPerTrace),
 	}
 	c.metrics = newMetrics(c)
 	return c, nil

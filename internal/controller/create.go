@@ -32,7 +32,7 @@ func (c *Controller) CreateTrace(ctx context.Context, request *connect.Request[p
 	}
 	storeContext, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	trace, err := c.submitTrace(storeContext, caller.Name, idempotency, request.Msg.GetRequest())
+	trace, err := c.submitTrace(storeContext, caller, idempotency, request.Msg.GetRequest())
 	// The inventory, the limits or the load may have changed since an earlier attempt was accepted. A refusal stands
 	// only if the key is unknown. Looking it up first would cost every new trace a read.
 	earlierAttempts := request.Msg.GetEarlierAttempts()
@@ -54,6 +54,11 @@ func (c *Controller) CreateTrace(ctx context.Context, request *connect.Request[p
 	if err != nil {
 		return nil, c.convertError(ctx, err)
 	}
+	// A known idempotency key may belong to another token of the same name.
+	if err := c.checkTraceTenant(ctx, trace); err != nil {
+		return nil, err
+	}
+	c.auditTrace(ctx, auth.EventTraceCreated, trace)
 	return connect.NewResponse(&pb.CreateTraceResponse{Trace: explainTrace(trace)}), nil
 }
 
@@ -76,7 +81,7 @@ func parseIdempotency(submitter string, request *pb.CreateTraceRequest) (store.I
 }
 
 // submitTrace returns a *connect.Error if it refuses the request.
-func (c *Controller) submitTrace(ctx context.Context, submitter string, idempotency store.Idempotency, sent *pb.TraceRequest) (*pb.Trace, error) {
+func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idempotency store.Idempotency, sent *pb.TraceRequest) (*pb.Trace, error) {
 	limits := c.config.Limits
 	request, selector, err := limits.normalizeRequest(sent)
 	if err != nil {
@@ -86,18 +91,19 @@ func (c *Controller) submitTrace(ctx context.Context, submitter string, idempote
 		return nil, err
 	}
 	admissionLimits := store.AdmissionLimits{TotalCount: limits.MaxRunningTraces, TenantCount: limits.MaxRunningTracesPerTenant}
-	if err := c.running.CheckTotal(admissionLimits); err != nil {
+	if err := c.running.CheckTotal(caller.Name, admissionLimits); err != nil {
 		return nil, newOverloadError(err, admissionRetryDelay)
 	}
-	if err := c.submissions.acquire(); err != nil {
+	if err := c.submissions.acquire(caller.Name); err != nil {
 		return nil, newOverloadError(err, submissionRetryDelay)
 	}
-	defer func(startTime time.Time) { c.submissions.release(time.Since(startTime)) }(time.Now())
+	defer func(startTime time.Time) { c.submissions.release(caller.Name, time.Since(startTime)) }(time.Now())
 	resolve := func(readInventory func(context.Context) (*store.Inventory, error)) (store.NewTrace, error) {
 		current, err := readInventory(ctx)
 		if err != nil {
 			return store.NewTrace{}, err
 		}
+		current.RestrictToTenants(caller.Tenants)
 		return limits.resolveRequest(ctx, current.View, proto.CloneOf(request), selector)
 	}
 	// A refusal must not rest on an inventory that lacks an acknowledged change.
@@ -112,14 +118,14 @@ func (c *Controller) submitTrace(ctx context.Context, submitter string, idempote
 	if err != nil {
 		return nil, err
 	}
-	err = c.running.Admit(ctx, reserved.Tag, submission.Tenant, admissionLimits)
+	err = c.running.Admit(ctx, reserved.Tag, store.TraceOwner{Tenant: submission.Tenant, Submitter: caller.Name}, admissionLimits)
 	if _, atLimit := errors.AsType[*store.AdmissionError](err); atLimit {
 		return nil, newOverloadError(err, admissionRetryDelay)
 	}
 	if err != nil {
 		return nil, err
 	}
-	submission.Submitter, submission.Idempotency, submission.Plan.SubmitTime = submitter, idempotency, timestamppb.Now()
+	submission.Submitter, submission.Idempotency, submission.Plan.SubmitTime = caller.Name, idempotency, timestamppb.Now()
 	trace, created, err := c.store.CreateTrace(ctx, reserved, submission)
 	if created {
 		c.metrics.createdTraces.Inc()

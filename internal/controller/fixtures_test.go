@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -71,14 +72,14 @@ func startTLSServer(t testing.TB, handler http.Handler) *httptest.Server {
 	return server
 }
 
-// startController serves every call as an admin, unless the header Role names another role.
+// startController serves every call as the admin "support", unless the headers Caller, Role and Tenant say otherwise.
 func startController(t testing.TB, config controller.Config) *testServer {
 	config.Logger = slog.New(slog.DiscardHandler)
 	c, err := controller.New(config)
 	requireNoError(t, err)
 	handler := c.Handler()
 	server := startTLSServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		caller := auth.Identity{Name: "support", Role: auth.RoleAdmin}
+		caller := auth.Identity{Name: cmp.Or(request.Header.Get("Caller"), "support"), Role: auth.RoleAdmin, Tenants: request.Header.Values("Tenant")}
 		if name := request.Header.Get("Role"); name != "" {
 			caller.Role, _ = auth.ParseRole(name) // An unknown name gives the role that permits nothing.
 		}

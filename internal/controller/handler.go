@@ -1,65 +1,96 @@
 package controller
 
 import (
-	"fmt"
 	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/internal/auth"
+	"github.com/curiocloud/hoptrace/internal/rpclimit"
 	"github.com/curiocloud/hoptrace/proto/hoptrace/v1/hoptracev1connect"
-)
-
-// The largest request messages, before and after decompression.
-const (
-	maxTraceMessageBytes     = 64 << 10
-	maxInventoryMessageBytes = 8 << 20
 )
 
 // minCompressedBytes avoids the CPU time of gzip for the replies about one trace.
 const minCompressedBytes = 16 << 10
 
+// requestLimits bound one request message; see rpclimit.NewHandlerOptions.
+type requestLimits struct{ maxBytes, maxDecodedBytes int }
+
+var (
+	smallRequest  = requestLimits{maxBytes: 64 << 10, maxDecodedBytes: 64 << 10}
+	updateRequest = requestLimits{maxBytes: 8 << 20, maxDecodedBytes: 8 << 20}
+	importRequest = requestLimits{maxBytes: 8 << 20, maxDecodedBytes: 64 << 20}
+)
+
+// maxDecodingUpdateCount bounds the inventory updates in memory. The store applies one at a time anyway.
+const maxDecodingUpdateCount = 16
+
+// requiredRoles has the role of every method. It is checked before the request's body is read.
+var requiredRoles = map[string]auth.Role{
+	hoptracev1connect.TraceServiceCreateTraceProcedure:         auth.RoleTracer,
+	hoptracev1connect.TraceServiceCancelTraceProcedure:         auth.RoleTracer,
+	hoptracev1connect.TraceServiceGetTraceProcedure:            auth.RoleViewer,
+	hoptracev1connect.TraceServiceWatchTraceProcedure:          auth.RoleViewer,
+	hoptracev1connect.TraceServiceListTracesProcedure:          auth.RoleViewer,
+	hoptracev1connect.TraceServiceListIncidentsProcedure:       auth.RoleViewer,
+	hoptracev1connect.TraceServiceGetStatusProcedure:           auth.RoleViewer,
+	hoptracev1connect.InventoryServiceGetVMProcedure:           auth.RoleViewer,
+	hoptracev1connect.InventoryServiceImportInventoryProcedure: auth.RoleAdmin,
+	hoptracev1connect.InventoryServiceUpdateInventoryProcedure: auth.RoleAdmin,
+}
+
 // Handler serves TraceService and InventoryService as gRPC, gRPC-Web and Connect. It must be wrapped in middleware
 // that puts the caller in the context.
 func (c *Controller) Handler() http.Handler {
-	options := connect.WithHandlerOptions(
-		connect.WithInterceptors(c.metrics), connect.WithCompressMinBytes(minCompressedBytes),
-		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
-	)
+	newOptions := func(limits requestLimits) connect.HandlerOption {
+		return connect.WithHandlerOptions(connect.WithInterceptors(c.metrics), connect.WithCompressMinBytes(minCompressedBytes),
+			rpclimit.NewHandlerOptions(limits.maxBytes, limits.maxDecodedBytes))
+	}
 	mux := http.NewServeMux()
-	mux.Handle(hoptracev1connect.NewTraceServiceHandler(c, options, connect.WithReadMaxBytes(maxTraceMessageBytes)))
-	inventoryPath, inventoryHandler := hoptracev1connect.NewInventoryServiceHandler(c, options, connect.WithReadMaxBytes(maxInventoryMessageBytes))
-	mux.Handle(inventoryPath, inventoryHandler)
+	mux.Handle(hoptracev1connect.NewTraceServiceHandler(c, newOptions(smallRequest)))
+	mux.Handle(hoptracev1connect.NewInventoryServiceHandler(c, newOptions(smallRequest)))
+	_, updateHandler := hoptracev1connect.NewInventoryServiceHandler(c, newOptions(updateRequest))
+	mux.Handle(hoptracev1connect.InventoryServiceUpdateInventoryProcedure, limitConcurrency(updateHandler, maxDecodingUpdateCount))
+	_, importHandler := hoptracev1connect.NewInventoryServiceHandler(c, newOptions(importRequest))
 	mux.HandleFunc(hoptracev1connect.InventoryServiceImportInventoryProcedure, func(writer http.ResponseWriter, request *http.Request) {
 		// Without a deadline a stalled client would hold importSlot for ever.
 		if err := http.NewResponseController(writer).SetReadDeadline(time.Now().Add(importTimeout)); err != nil {
 			c.config.Logger.Warn("the import has no read deadline", "error", err)
 		}
-		inventoryHandler.ServeHTTP(writer, request)
+		importHandler.ServeHTTP(writer, request)
 	})
-	return mux
+	return c.requireRole(mux)
 }
 
-// jsonCodec replaces Connect's codec of the same name. It writes the field names of the proto files, and refuses
-// unknown fields, so that a misspelled limit is not silently replaced by its default.
-type jsonCodec string
-
-func (c jsonCodec) Name() string { return string(c) }
-
-func (jsonCodec) Marshal(value any) ([]byte, error) {
-	message, isMessage := value.(proto.Message)
-	if !isMessage {
-		return nil, fmt.Errorf("value has type %T, expected a protobuf message", value)
-	}
-	return protojson.MarshalOptions{UseProtoNames: true}.Marshal(message)
+func (c *Controller) requireRole(next http.Handler) http.Handler {
+	errorWriter := connect.NewErrorWriter()
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		procedure := request.URL.Path
+		role, isKnown := requiredRoles[procedure]
+		if !isKnown {
+			http.NotFound(writer, request)
+			return
+		}
+		if err := auth.Require(request.Context(), role); err != nil {
+			c.metrics.observeCall(procedure, time.Now(), err)
+			c.config.Audit.RecordRefusal(request.Context(), procedure, err)
+			_ = errorWriter.Write(writer, request, err) // Fails only if the caller has disconnected.
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
 }
 
-func (jsonCodec) Unmarshal(data []byte, value any) error {
-	message, isMessage := value.(proto.Message)
-	if !isMessage {
-		return fmt.Errorf("value has type %T, expected a protobuf message", value)
-	}
-	return protojson.Unmarshal(data, message)
+// limitConcurrency lets requests beyond maxCount wait, with their bodies unread.
+func limitConcurrency(next http.Handler, maxCount int) http.Handler {
+	slots := make(chan struct{}, maxCount)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		select {
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
+			next.ServeHTTP(writer, request)
+		case <-request.Context().Done():
+		}
+	})
 }

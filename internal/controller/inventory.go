@@ -114,6 +114,8 @@ func (c *Controller) GetVM(ctx context.Context, request *connect.Request[pb.GetV
 	if err != nil {
 		return nil, c.convertError(ctx, err)
 	}
+	caller, _ := auth.FromContext(ctx)
+	current.RestrictToTenants(caller.Tenants)
 	nics, err := current.ListNICs(storeContext, vm)
 	if err != nil {
 		return nil, c.convertError(ctx, err)

@@ -30,7 +30,7 @@ func newMetrics(c *Controller) *metrics {
 	addGauge("live_collectors", "Collectors with a recent heartbeat.", func() int64 { return int64(len(c.roster.ListCollectors())) })
 	addGauge("store_used_bytes", "Size of the store without its free pages.", func() int64 { return c.getUsage().UsedBytes })
 	addGauge("store_quota_bytes", "Quota of the store.", func() int64 { return c.getUsage().QuotaBytes })
-	return &metrics{
+	m := &metrics{
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "requests_total", Help: "API calls by method and result code.",
 		}, []string{"method", "code"}),
@@ -44,6 +44,14 @@ func newMetrics(c *Controller) *metrics {
 			Name: prefix + "early_expired_traces_total", Help: "Traces that this controller removed before the end of their retention, near the store's quota.",
 		}),
 	}
+	// Prometheus sees no increase in a series that first appears with a positive value.
+	for procedure := range requiredRoles {
+		m.requests.WithLabelValues(path.Base(procedure), "ok")
+		for code := connect.CodeCanceled; code <= connect.CodeUnauthenticated; code++ {
+			m.requests.WithLabelValues(path.Base(procedure), code.String())
+		}
+	}
+	return m
 }
 
 func (m *metrics) observeCall(procedure string, startTime time.Time, err error) {

@@ -37,10 +37,21 @@ func (c *Controller) GetTrace(ctx context.Context, request *connect.Request[pb.G
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	if wait > 0 {
+		release, err := c.waits.acquire(ctx, tag)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
+	if err := c.authorizeTenant(ctx, tag); err != nil {
+		return nil, err
+	}
 	trace, err := c.waitForVerdict(ctx, tag, request.Msg.GetIncludeEvidence(), min(wait, maxWait), nil)
 	if err != nil {
 		return nil, c.convertError(ctx, err)
 	}
+	c.auditTrace(ctx, auth.EventTraceRead, trace)
 	return connect.NewResponse(&pb.GetTraceResponse{Trace: trace}), nil
 }
 
@@ -99,17 +110,19 @@ func (c *Controller) CancelTrace(ctx context.Context, request *connect.Request[p
 	if err != nil {
 		return nil, err
 	}
+	if err := c.authorizeTenant(ctx, tag); err != nil {
+		return nil, err
+	}
 	storeContext, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	if err := c.store.CancelTrace(storeContext, tag); err != nil {
 		return nil, c.convertError(ctx, err)
 	}
 	trace, err := readTrace(ctx, c.store.GetTrace, tag, false)
+	c.config.Audit.RecordTrace(ctx, auth.EventTraceCancelled, store.FormatTraceID(tag), trace.GetTenant()) // Also if the read failed.
 	if err != nil {
 		return nil, c.convertError(ctx, err)
 	}
-	caller, _ := auth.FromContext(ctx)
-	c.config.Logger.Info("trace cancellation requested", "trace", trace.GetId(), "caller", caller.Name)
 	return connect.NewResponse(&pb.CancelTraceResponse{Trace: trace}), nil
 }
 
@@ -131,6 +144,7 @@ func (c *Controller) ListTraces(ctx context.Context, request *connect.Request[pb
 	for _, trace := range traces {
 		explainTrace(trace)
 	}
+	c.auditList(ctx, traces)
 	return connect.NewResponse(&pb.ListTracesResponse{Traces: traces, NextPageToken: store.FormatTraceID(next)}), nil
 }
 

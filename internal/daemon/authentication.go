@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/spf13/pflag"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
@@ -20,19 +22,25 @@ type authenticationOptions struct {
 	oidc              auth.OIDCConfig
 	oidcRoles         []string
 	oidcAuthorityPath string
+	audit             auditOptions
 }
 
 func (o *authenticationOptions) register(flags *pflag.FlagSet) {
 	flags.StringVar(&o.tokenPath, "token-file", "", "`file` of token hashes, as written by 'hoptrace token create'")
 	flags.StringVar(&o.oidc.IssuerURL, "oidc-issuer", "", "`URL` of an OpenID Connect provider whose tokens are accepted")
 	flags.StringVar(&o.oidc.ClientID, "oidc-client-id", "", "audience that an OIDC token must have")
+	flags.StringSliceVar(&o.oidc.TrustedAudiences, "oidc-trusted-audience", nil, "further audiences that an OIDC token may have")
+	flags.StringSliceVar(&o.oidc.TrustedParties, "oidc-trusted-party", nil, "client IDs, other than --oidc-client-id, that an OIDC token may have as azp")
+	flags.StringVar(&o.oidc.TenantClaim, "oidc-tenant-claim", "", "claim that lists the tenants of a caller who is not an admin, or * for all (default: every caller has all)")
 	flags.StringVar(&o.oidc.NameClaim, "oidc-name-claim", "email", "claim with the caller's name")
 	flags.StringVar(&o.oidc.RoleClaim, "oidc-role-claim", "groups", "claim whose values select the role; dots select nested claims")
 	flags.StringArrayVar(&o.oidcRoles, "oidc-role", nil, "`value=role` that gives callers with that claim value a role (repeatable)")
 	flags.StringVar(&o.oidcAuthorityPath, "oidc-ca-file", "", "CA `file` that verifies the provider (default: the system's)")
+	o.audit.register(flags)
 }
 
-func (o *authenticationOptions) newAuthenticator(logger *slog.Logger) (auth.Chain, error) {
+func (o *authenticationOptions) newAuthenticator(node *node, audit *auth.AuditLog) (auth.Authenticator, error) {
+	logger := node.logger
 	var chain auth.Chain
 	if o.tokenPath != "" {
 		tokens, err := auth.OpenTokenFile(o.tokenPath, logger)
@@ -42,7 +50,7 @@ func (o *authenticationOptions) newAuthenticator(logger *slog.Logger) (auth.Chai
 		chain = append(chain, tokens)
 	}
 	if o.oidc.IssuerURL != "" || o.oidc.ClientID != "" || len(o.oidcRoles) > 0 {
-		provider, err := o.newOIDC()
+		provider, err := o.newOIDC(logger)
 		if err != nil {
 			return nil, err
 		}
@@ -51,15 +59,19 @@ func (o *authenticationOptions) newAuthenticator(logger *slog.Logger) (auth.Chai
 	if len(chain) == 0 {
 		return nil, errors.New("--token-file or --oidc-issuer is required, because the API has no anonymous access")
 	}
-	return chain, nil
+	failures := promauto.With(node.registry).NewCounter(prometheus.CounterOpts{
+		Name: "hoptrace_controller_failed_sign_ins_total", Help: "Tokens that were unknown, expired or otherwise not valid.",
+	})
+	return auth.AuditedAuthenticator{Authenticator: chain, Audit: audit, CountFailure: failures.Inc}, nil
 }
 
-func (o *authenticationOptions) newOIDC() (*auth.OIDC, error) {
+func (o *authenticationOptions) newOIDC(logger *slog.Logger) (*auth.OIDC, error) {
 	roleNames, err := parsePairs("oidc-role", "VALUE=ROLE", o.oidcRoles)
 	if err != nil {
 		return nil, err
 	}
 	config := o.oidc
+	config.Logger = logger
 	config.RolesByValue = map[string]auth.Role{}
 	for value, roleName := range roleNames {
 		if config.RolesByValue[value], err = auth.ParseRole(roleName); err != nil {

@@ -50,7 +50,8 @@ func newControllerCommand() *cobra.Command {
 type controllerProcess struct {
 	*node
 	options       *controllerOptions
-	authenticator auth.Chain
+	authenticator auth.Authenticator
+	audit         *auth.AuditLog
 	member        *etcdserver.Server // Nil if the store is external.
 	// services is nil until the store is open.
 	services atomic.Pointer[http.ServeMux]
@@ -71,7 +72,10 @@ func newControllerProcess(options *controllerOptions, command *cobra.Command) (*
 		return nil, err
 	}
 	process := &controllerProcess{node: node, options: options}
-	if process.authenticator, err = options.authentication.newAuthenticator(node.logger); err != nil {
+	if process.audit, err = options.authentication.audit.newAuditLog(node, command.ErrOrStderr()); err != nil {
+		return nil, err
+	}
+	if process.authenticator, err = options.authentication.newAuthenticator(node, process.audit); err != nil {
 		return nil, err
 	}
 	process.member, err = options.newEmbeddedStore(node)
@@ -117,6 +121,7 @@ func (p *controllerProcess) newAPIHandler() http.Handler {
 		if path := request.URL.Path; path != hoptracev1connect.InventoryServiceImportInventoryProcedure && path != hoptracev1connect.AdminServiceRestoreProcedure {
 			request.Body = http.MaxBytesReader(writer, request.Body, maxRequestBodyBytes)
 		}
+		request = auth.WithSource(request)
 		if services := p.services.Load(); services != nil {
 			services.ServeHTTP(writer, request)
 		} else {
@@ -169,6 +174,7 @@ func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Sto
 		Version:         version.Get(),
 		Logger:          p.logger,
 		Registerer:      p.registry,
+		Audit:           p.audit,
 		CollectorClient: &http.Client{Transport: collectorTransport},
 		ListControllers: administration.ListControllers,
 	})

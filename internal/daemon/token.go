@@ -1,8 +1,11 @@
 package daemon
 
 import (
+	"cmp"
 	"fmt"
+	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -11,6 +14,8 @@ import (
 
 func newTokenCommand() *cobra.Command {
 	var path, name, roleName string
+	var tenants []string
+	var validity validityFlag
 	create := &cobra.Command{
 		Use:   "create",
 		Short: "Add a token to a controller's token file, and print it once",
@@ -19,7 +24,11 @@ func newTokenCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			token, err := auth.CreateToken(path, auth.Identity{Name: name, Role: role})
+			grant := auth.Grant{Identity: auth.Identity{Name: name, Role: role, Tenants: tenants}}
+			if validity != 0 {
+				grant.Expiry = time.Now().Add(time.Duration(validity))
+			}
+			token, err := auth.GrantToken(path, grant)
 			if err != nil {
 				return err
 			}
@@ -34,16 +43,16 @@ func newTokenCommand() *cobra.Command {
 	}
 	list := &cobra.Command{
 		Use:   "list",
-		Short: "List the name and role of each token",
+		Short: "List the name, role, expiry and tenants of each token",
 		RunE: func(command *cobra.Command, _ []string) error {
-			identities, err := auth.ListTokens(path)
+			grants, err := auth.ListTokens(path)
 			if err != nil {
 				return err
 			}
 			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "NAME\tROLE")
-			for _, identity := range identities {
-				fmt.Fprintf(table, "%s\t%s\n", identity.Name, identity.Role)
+			fmt.Fprintln(table, "NAME\tROLE\tEXPIRES\tTENANTS")
+			for _, grant := range grants {
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", grant.Name, grant.Role, formatExpiry(grant.Expiry), cmp.Or(strings.Join(grant.Tenants, ", "), "all"))
 			}
 			return table.Flush()
 		},
@@ -58,6 +67,18 @@ func newTokenCommand() *cobra.Command {
 		requireFlags(command, "name")
 	}
 	create.Flags().StringVar(&roleName, "role", "", "viewer, tracer or admin")
+	create.Flags().Var(&validity, "validity", "lifetime of the token, such as 8h or 90d (default: it does not expire)")
+	create.Flags().StringArrayVar(&tenants, "tenant", nil, "limit a viewer or tracer to this tenant (repeatable; default: all tenants)")
 	requireFlags(create, "role")
 	return newGroupCommand("token", "Create, list and revoke API tokens", create, revoke, list)
+}
+
+func formatExpiry(expiry time.Time) string {
+	switch {
+	case expiry.IsZero():
+		return "never"
+	case time.Now().Before(expiry):
+		return expiry.UTC().Format(time.RFC3339)
+	}
+	return expiry.UTC().Format(time.RFC3339) + " (expired)"
 }

@@ -22,14 +22,7 @@ type Inventory struct {
 
 	head            *pb.StoredInventory
 	headModRevision int64
-	revision        int64
-}
-
-// topologyCache has the decompressed switches and networks of one version of the inventory, as far as they were read.
-// Every submission needs one of each, and a fleet's take a few megabytes.
-type topologyCache struct {
-	writeID uint64
-	buckets [table.TopologyBucketCount]atomic.Pointer[[]byte]
+	source          *bucketSource
 }
 
 // ReadInventory returns the current inventory. It includes every import and update that has returned.
@@ -55,25 +48,12 @@ func (s *Store) readInventory(ctx context.Context, options ...clientv3.OpOption)
 	}
 	topology := s.topology.Load()
 	if topology == nil || topology.writeID != head.GetWriteId() {
-		topology = &topologyCache{writeID: head.GetWriteId()}
+		topology = &topologyCache{writeID: head.GetWriteId(), networksSlot: make(chan struct{}, 1)}
 		s.topology.Store(topology)
 	}
-	view := table.NewView(func(ctx context.Context, id table.BucketID) ([]byte, error) {
-		if id < table.TopologyBucketCount && topology.buckets[id].Load() != nil {
-			return *topology.buckets[id].Load(), nil
-		}
-		response, err := s.read(ctx, clientv3.OpGet(formatBucketKey(head.GetGeneration(), id), atRevision(revision)...))
-		if err != nil {
-			return nil, fmt.Errorf("read the inventory: %w", err)
-		}
-		bucket, err := decompress(getValue(response.Responses[0]))
-		if err == nil && id < table.TopologyBucketCount {
-			topology.buckets[id].Store(&bucket)
-		}
-		return bucket, err
-	})
+	source := &bucketSource{store: s, generation: head.GetGeneration(), revision: revision, topology: topology}
 	return &Inventory{
-		View: view, head: head, headModRevision: getKeyValue(response.Responses[0]).GetModRevision(), revision: revision,
+		View: table.NewView(source), source: source, head: head, headModRevision: getKeyValue(response.Responses[0]).GetModRevision(),
 		Counts: table.Counts{
 			SwitchCount: head.GetSwitchCount(), NetworkCount: head.GetNetworkCount(), VMCount: head.GetVmCount(), NICCount: head.GetNicCount(),
 		},
@@ -210,13 +190,7 @@ func (s *Store) loadSwitches(ctx context.Context) error {
 		return err
 	}
 	addresses := make(map[string]string, current.Counts.SwitchCount)
-	generation := current.head.GetGeneration()
-	keys := keyRange{formatBucketKey(generation, 0), formatBucketKey(generation, table.SwitchBucketCount)}
-	if err := s.scanRange(ctx, keys, current.revision, func(entry *mvccpb.KeyValue) error {
-		bucket, err := decompress(entry.Value)
-		if err != nil {
-			return err
-		}
+	if err := current.source.scanBuckets(ctx, 0, table.SwitchBucketCount, func(_ table.BucketID, bucket []byte) error {
 		switches, err := table.DecodeSwitches(bucket)
 		for _, member := range switches {
 			addresses[member.GetId()] = member.GetAgentAddress()

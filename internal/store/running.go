@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"fmt"
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -18,40 +17,23 @@ type RunningTraces struct {
 	store  *Store
 	loaded chan struct{} // Closed after the first snapshot.
 
-	mutex          sync.Mutex // Guards the fields below.
-	traces         map[mark.Tag]runningTrace
-	countsByTenant map[string]int
-	subscriptions  map[mark.Tag]map[*Subscription]bool
+	mutex         sync.Mutex // Guards the fields below.
+	traces        map[mark.Tag]runningTrace
+	counts        admissionCounts
+	subscriptions map[mark.Tag]map[*Subscription]bool
 }
 
 type runningTrace struct {
-	tenant string
+	owner TraceOwner
 	// observed is false from admission until the watch reports the trace.
 	observed bool
-}
-
-// AdmissionLimits are the most traces that may run.
-type AdmissionLimits struct{ TotalCount, TenantCount int }
-
-// AdmissionError is returned by Admit at a limit.
-type AdmissionError struct {
-	// Tenant is empty if the limit is the one for all tenants.
-	Tenant string
-	Limit  int
-}
-
-func (e *AdmissionError) Error() string {
-	if e.Tenant != "" {
-		return fmt.Sprintf("tenant %q has reached the limit of %d running traces per tenant", e.Tenant, e.Limit)
-	}
-	return fmt.Sprintf("the limit of %d running traces has been reached", e.Limit)
 }
 
 // NewRunningTraces returns a RunningTraces that is empty until Run is called.
 func (s *Store) NewRunningTraces() *RunningTraces {
 	return &RunningTraces{
 		store: s, loaded: make(chan struct{}), traces: map[mark.Tag]runningTrace{},
-		countsByTenant: map[string]int{}, subscriptions: map[mark.Tag]map[*Subscription]bool{},
+		subscriptions: map[mark.Tag]map[*Subscription]bool{},
 	}
 }
 
@@ -78,17 +60,17 @@ func (r *RunningTraces) Run(ctx context.Context) error {
 			}
 			var trace pb.StoredTrace
 			_ = decodeMessage(event.Kv.Value, &trace) // The index logs a damaged value. The trace then counts for no tenant.
-			r.putLocked(tag, runningTrace{tenant: trace.GetTenant(), observed: true})
+			r.putLocked(tag, runningTrace{owner: TraceOwner{trace.GetTenant(), trace.GetSubmitter()}, observed: true})
 		},
 	})
 }
 
 func (r *RunningTraces) load(ctx context.Context, revision int64) error {
-	tenants := map[mark.Tag]string{}
+	owners := map[mark.Tag]TraceOwner{}
 	if err := r.store.scanRange(ctx, newPrefixRange(activePrefix), revision, func(entry *mvccpb.KeyValue) error {
 		// A collector logs and skips a damaged value, so it is not running.
 		if trace, err := activeValue(entry.Value).decode(); err == nil && !trace.GetState().GetDecided() {
-			tenants[parseTagKey(entry.Key)] = trace.GetTenant()
+			owners[parseTagKey(entry.Key)] = TraceOwner{trace.GetTenant(), trace.GetSubmitter()}
 		}
 		return nil
 	}); err != nil {
@@ -97,9 +79,9 @@ func (r *RunningTraces) load(ctx context.Context, revision int64) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	clear(r.traces)
-	clear(r.countsByTenant)
-	for tag, tenant := range tenants {
-		r.putLocked(tag, runningTrace{tenant: tenant, observed: true})
+	r.counts = admissionCounts{}
+	for tag, owner := range owners {
+		r.putLocked(tag, runningTrace{owner: owner, observed: true})
 	}
 	for tag := range r.subscriptions {
 		if !r.traces[tag].observed {
@@ -117,16 +99,15 @@ func (r *RunningTraces) Count() int {
 }
 
 // CheckTotal returns the *AdmissionError that Admit would return at the limit for all tenants.
-func (r *RunningTraces) CheckTotal(limits AdmissionLimits) error {
-	if r.Count() >= limits.TotalCount {
-		return &AdmissionError{Limit: limits.TotalCount}
-	}
-	return nil
+func (r *RunningTraces) CheckTotal(submitter string, limits AdmissionLimits) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.counts.checkTotal(submitter, limits)
 }
 
 // Admit counts tag as running, or returns an *AdmissionError. The caller must create the trace or call Withdraw.
 // Traces that other controllers are creating at this moment are not counted.
-func (r *RunningTraces) Admit(ctx context.Context, tag mark.Tag, tenant string, limits AdmissionLimits) error {
+func (r *RunningTraces) Admit(ctx context.Context, tag mark.Tag, owner TraceOwner, limits AdmissionLimits) error {
 	select {
 	case <-r.loaded:
 	case <-ctx.Done():
@@ -134,13 +115,10 @@ func (r *RunningTraces) Admit(ctx context.Context, tag mark.Tag, tenant string, 
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.countsByTenant[tenant] >= limits.TenantCount {
-		return &AdmissionError{Tenant: tenant, Limit: limits.TenantCount}
+	if err := r.counts.check(owner, limits); err != nil {
+		return err
 	}
-	if len(r.traces) >= limits.TotalCount {
-		return &AdmissionError{Limit: limits.TotalCount}
-	}
-	r.putLocked(tag, runningTrace{tenant: tenant})
+	r.putLocked(tag, runningTrace{owner: owner})
 	return nil
 }
 
@@ -194,14 +172,12 @@ func (r *RunningTraces) notifyLocked(tag mark.Tag) {
 func (r *RunningTraces) putLocked(tag mark.Tag, trace runningTrace) {
 	r.removeLocked(tag)
 	r.traces[tag] = trace
-	r.countsByTenant[trace.tenant]++
+	r.counts.add(trace.owner, 1)
 }
 
 func (r *RunningTraces) removeLocked(tag mark.Tag) {
 	if trace, found := r.traces[tag]; found {
 		delete(r.traces, tag)
-		if r.countsByTenant[trace.tenant]--; r.countsByTenant[trace.tenant] == 0 {
-			delete(r.countsByTenant, trace.tenant)
-		}
+		r.counts.add(trace.owner, -1)
 	}
 }

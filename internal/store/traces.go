@@ -38,7 +38,7 @@ func (s *Store) CreateTrace(ctx context.Context, reserved ReservedTag, submissio
 		Request: submission.Request, Tenant: submission.Tenant, Submitter: submission.Submitter, Inbound: submission.Inbound,
 		SubmitTime: submission.Plan.GetSubmitTime(), IdempotencyHash: submission.Idempotency.keyHash, RequestHash: submission.Idempotency.requestHash,
 	}
-	active, err := encodeActiveValue(1, &pb.StoredActiveTrace{Plan: []byte(encodeMessage(submission.Plan)), Tenant: submission.Tenant})
+	active, err := encodeActiveValue(1, &pb.StoredActiveTrace{Plan: []byte(encodeMessage(submission.Plan)), Tenant: submission.Tenant, Submitter: submission.Submitter})
 	if err != nil {
 		return nil, false, fmt.Errorf("create trace: %w", err)
 	}

@@ -16,9 +16,15 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-func newView(buckets [][]byte) *View {
-	return NewView(func(_ context.Context, id BucketID) ([]byte, error) { return buckets[id], nil })
+type memorySource [][]byte
+
+func (s memorySource) ReadBucket(_ context.Context, id BucketID) ([]byte, error) { return s[id], nil }
+
+func (s memorySource) ReadNetworkBuckets(context.Context) ([][]byte, error) {
+	return s[SwitchBucketCount:TopologyBucketCount], nil
 }
+
+func newView(buckets [][]byte) *View { return NewView(memorySource(buckets)) }
 
 func buildBuckets(t *testing.T, nics ...*pb.NIC) ([][]byte, Counts) {
 	t.Helper()

@@ -20,14 +20,26 @@ const MaxAddressMatchCount = 8
 // View reads one unchanging version of an inventory, and keeps each bucket that it has read. It is not safe for
 // concurrent use.
 type View struct {
-	readBucket func(context.Context, BucketID) ([]byte, error)
-	buckets    map[BucketID][]byte
+	source  BucketSource
+	buckets map[BucketID][]byte
+	// tenants is nil unless RestrictToTenants has set it.
+	tenants []string
 }
 
-// NewView returns a View of the buckets that readBucket returns. An absent bucket is empty.
-func NewView(readBucket func(context.Context, BucketID) ([]byte, error)) *View {
-	return &View{readBucket: readBucket, buckets: map[BucketID][]byte{}}
+// BucketSource reads the buckets of one version of an inventory. An absent bucket is empty.
+type BucketSource interface {
+	ReadBucket(ctx context.Context, id BucketID) ([]byte, error)
+	// ReadNetworkBuckets returns the buckets from SwitchBucketCount up to TopologyBucketCount.
+	ReadNetworkBuckets(ctx context.Context) ([][]byte, error)
 }
+
+// NewView returns a View of the buckets of source.
+func NewView(source BucketSource) *View {
+	return &View{source: source, buckets: map[BucketID][]byte{}}
+}
+
+// RestrictToTenants hides the NICs of all other tenants from ListNICs and FindNICsByAddress. Nil hides none.
+func (v *View) RestrictToTenants(tenants []string) { v.tenants = tenants }
 
 // GetSwitch returns nil if there is no such switch.
 func (v *View) GetSwitch(ctx context.Context, id string) (*pb.Switch, error) {
@@ -51,18 +63,40 @@ func (v *View) GetNetwork(ctx context.Context, id string) (*pb.Network, error) {
 func (v *View) ListNICs(ctx context.Context, vm string) ([]*pb.NIC, error) {
 	nics, err := findMessages[pb.NIC](ctx, v, vmTable.locateKey(vm), matchKey(vm))
 	slices.SortFunc(nics, func(a, b *pb.NIC) int { return strings.Compare(a.GetName(), b.GetName()) })
-	return nics, err
+	if v.tenants == nil || err != nil {
+		return nics, err
+	}
+	var visible []*pb.NIC
+	for _, nic := range nics {
+		network, err := v.GetNetwork(ctx, nic.GetNetworkId())
+		if err != nil {
+			return nil, err
+		}
+		if slices.Contains(v.tenants, network.GetTenant()) {
+			visible = append(visible, nic)
+		}
+	}
+	return visible, nil
 }
 
 // FindNICs returns up to MaxAddressMatchCount NICs that have address in the network, which may be PublicNetwork.
 func (v *View) FindNICs(ctx context.Context, networkID string, address netip.Addr) ([]*pb.NIC, error) {
+	var nics []*pb.NIC
+	err := v.visitNICs(ctx, networkID, address, func(nic *pb.NIC) (bool, error) {
+		nics = append(nics, nic)
+		return len(nics) == MaxAddressMatchCount, nil
+	})
+	return nics, err
+}
+
+// visitNICs calls visit for each NIC that has address in the network, until visit is done or fails.
+func (v *View) visitNICs(ctx context.Context, networkID string, address netip.Addr, visit func(*pb.NIC) (isDone bool, err error)) error {
 	text := address.String()
 	key := computeAddressKey(networkID, text)
 	bucket, err := v.loadBucket(ctx, key.bucket)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	var nics []*pb.NIC
 	var searchedBuckets []BucketID
 	for fingerprint, value := range iterateRecords(bucket) {
 		if !bytes.Equal(fingerprint, key.fingerprint[:]) {
@@ -76,19 +110,18 @@ func (v *View) FindNICs(ctx context.Context, networkID string, address netip.Add
 		// The substring search avoids decoding the other NICs of the bucket.
 		candidates, err := findMessages[pb.NIC](ctx, v, vmBucket, func(_, value []byte) bool { return bytes.Contains(value, []byte(text)) })
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for _, nic := range candidates {
 			if networkID == PublicNetwork && slices.Contains(nic.GetPublicAddresses(), text) ||
 				networkID == nic.GetNetworkId() && slices.Contains(nic.GetAddresses(), text) {
-				nics = append(nics, nic)
+				if isDone, err := visit(nic); isDone || err != nil {
+					return err
+				}
 			}
 		}
-		if len(nics) >= MaxAddressMatchCount {
-			return nics[:MaxAddressMatchCount], nil
-		}
 	}
-	return nics, nil
+	return nil
 }
 
 // DecodeSwitches returns the switches of a bucket whose ID is below SwitchBucketCount.
@@ -100,7 +133,7 @@ func (v *View) loadBucket(ctx context.Context, id BucketID) ([]byte, error) {
 	bucket, found := v.buckets[id]
 	if !found {
 		var err error
-		if bucket, err = v.readBucket(ctx, id); err != nil {
+		if bucket, err = v.source.ReadBucket(ctx, id); err != nil {
 			return nil, err
 		}
 		v.buckets[id] = bucket

@@ -234,8 +234,10 @@ type StoredActiveTrace struct {
 	LateRecordCount uint32      `protobuf:"varint,4,opt,name=late_record_count,json=lateRecordCount,proto3" json:"late_record_count,omitempty"`
 	// The number of updates that have attached late records.
 	AttachmentCount uint32 `protobuf:"varint,5,opt,name=attachment_count,json=attachmentCount,proto3" json:"attachment_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For admission. Empty in a trace that an earlier release created.
+	Submitter     string `protobuf:"bytes,6,opt,name=submitter,proto3" json:"submitter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredActiveTrace) Reset() {
@@ -301,6 +303,13 @@ func (x *StoredActiveTrace) GetAttachmentCount() uint32 {
 		return x.AttachmentCount
 	}
 	return 0
+}
+
+func (x *StoredActiveTrace) GetSubmitter() string {
+	if x != nil {
+		return x.Submitter
+	}
+	return ""
 }
 
 type StoredVerdict struct {
@@ -964,13 +973,14 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\vsubmit_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"submitTime\x12)\n" +
 	"\x10idempotency_hash\x18\x06 \x01(\fR\x0fidempotencyHash\x12!\n" +
-	"\frequest_hash\x18\a \x01(\fR\vrequestHash\"\xc5\x01\n" +
+	"\frequest_hash\x18\a \x01(\fR\vrequestHash\"\xe3\x01\n" +
 	"\x11StoredActiveTrace\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\x12-\n" +
 	"\x05state\x18\x02 \x01(\v2\x17.hoptrace.v1.TraceStateR\x05state\x12\x16\n" +
 	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12*\n" +
 	"\x11late_record_count\x18\x04 \x01(\rR\x0flateRecordCount\x12)\n" +
-	"\x10attachment_count\x18\x05 \x01(\rR\x0fattachmentCount\"\xd9\x01\n" +
+	"\x10attachment_count\x18\x05 \x01(\rR\x0fattachmentCount\x12\x1c\n" +
+	"\tsubmitter\x18\x06 \x01(\tR\tsubmitter\"\xd9\x01\n" +
 	"\rStoredVerdict\x12=\n" +
 	"\fverdict_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\vverdictTime\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\fR\averdict\x12\x1a\n" +

@@ -1,0 +1,54 @@
+package daemon
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+
+	"github.com/spf13/pflag"
+	"gopkg.in/natefinch/lumberjack.v2"
+
+	"github.com/curiocloud/hoptrace/internal/auth"
+)
+
+const auditFileMegabytes = 100
+
+type auditOptions struct {
+	path      string
+	fileCount int
+}
+
+func (o *auditOptions) register(flags *pflag.FlagSet) {
+	flags.StringVar(&o.path, "audit-log", "", "`file` of the audit log, which is rotated at 100 MiB (default: the log on standard error, at every --log-level)")
+	flags.IntVar(&o.fileCount, "audit-log-file-count", 100, "compressed earlier files of --audit-log that are kept; 0 keeps all")
+}
+
+// newAuditLog returns a log whose file stays open until the process ends. Entries are not buffered.
+func (o *auditOptions) newAuditLog(node *node, logOutput io.Writer) (*auth.AuditLog, error) {
+	if o.fileCount < 0 {
+		return nil, fmt.Errorf("--audit-log-file-count is %d, expected 0 or more", o.fileCount)
+	}
+	format := node.options.logFormat
+	if o.path != "" {
+		file := &lumberjack.Logger{Filename: o.path, MaxSize: auditFileMegabytes, MaxBackups: o.fileCount, Compress: true}
+		if _, err := file.Write(nil); err != nil {
+			return nil, fmt.Errorf("--audit-log is %q: %w", o.path, err)
+		}
+		format, logOutput = "json", fallbackWriter{file: file, fallback: logOutput}
+	}
+	logger, err := newLogger(slog.LevelInfo.String(), format, logOutput)
+	if err != nil {
+		return nil, err
+	}
+	return auth.NewAuditLog(logger.With("controller", node.credentials.Identity().Name)), nil
+}
+
+// fallbackWriter keeps the entries that file cannot take, as on a full disk.
+type fallbackWriter struct{ file, fallback io.Writer }
+
+func (w fallbackWriter) Write(entry []byte) (int, error) {
+	if byteCount, err := w.file.Write(entry); err == nil {
+		return byteCount, nil
+	}
+	return w.fallback.Write(entry)
+}

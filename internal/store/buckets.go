@@ -1,0 +1,80 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/curiocloud/hoptrace/internal/inventory/table"
+)
+
+// topologyCache has the decompressed switches and networks of one version of the inventory, as far as they were read.
+// Every submission needs one of each, and a fleet's take a few megabytes.
+type topologyCache struct {
+	writeID uint64
+	buckets [table.TopologyBucketCount]atomic.Pointer[[]byte]
+
+	networksSlot   chan struct{} // Guards networkBuckets.
+	networkBuckets [][]byte
+}
+
+// bucketSource reads the buckets of one generation at one revision.
+type bucketSource struct {
+	store      *Store
+	generation uint64
+	revision   int64
+	topology   *topologyCache
+}
+
+// ReadBucket implements table.BucketSource.
+func (b *bucketSource) ReadBucket(ctx context.Context, id table.BucketID) ([]byte, error) {
+	if id < table.TopologyBucketCount && b.topology.buckets[id].Load() != nil {
+		return *b.topology.buckets[id].Load(), nil
+	}
+	response, err := b.store.read(ctx, clientv3.OpGet(formatBucketKey(b.generation, id), atRevision(b.revision)...))
+	if err != nil {
+		return nil, fmt.Errorf("read the inventory: %w", err)
+	}
+	bucket, err := decompress(getValue(response.Responses[0]))
+	if err == nil && id < table.TopologyBucketCount {
+		b.topology.buckets[id].Store(&bucket)
+	}
+	return bucket, err
+}
+
+// ReadNetworkBuckets implements table.BucketSource.
+func (b *bucketSource) ReadNetworkBuckets(ctx context.Context) ([][]byte, error) {
+	release, err := acquireSlot(ctx, b.topology.networksSlot)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if b.topology.networkBuckets == nil {
+		buckets := make([][]byte, table.TopologyBucketCount)
+		if err := b.scanBuckets(ctx, table.SwitchBucketCount, table.TopologyBucketCount, func(id table.BucketID, bucket []byte) error {
+			buckets[id] = bucket
+			b.topology.buckets[id].Store(&bucket)
+			return nil
+		}); err != nil {
+			return nil, fmt.Errorf("read the networks: %w", err)
+		}
+		b.topology.networkBuckets = buckets[table.SwitchBucketCount:]
+	}
+	return b.topology.networkBuckets, nil
+}
+
+// scanBuckets passes the stored buckets from firstID up to endID to visit, decompressed and in order.
+func (b *bucketSource) scanBuckets(ctx context.Context, firstID, endID table.BucketID, visit func(table.BucketID, []byte) error) error {
+	keys := keyRange{formatBucketKey(b.generation, firstID), formatBucketKey(b.generation, endID)}
+	return b.store.scanRange(ctx, keys, b.revision, func(entry *mvccpb.KeyValue) error {
+		bucket, err := decompress(entry.Value)
+		if err != nil {
+			return err
+		}
+		return visit(table.BucketID(binary.BigEndian.Uint16(entry.Key[len(entry.Key)-2:])), bucket)
+	})
+}
