@@ -5,12 +5,14 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 )
 
 // The prefixes of the keys that a collector puts and deletes.
 var (
-	collectorPutPrefixes    = []string{activePrefix, verdictPrefix, evidencePrefix, latePrefix, outcomePrefix, lossPrefix, collectorPrefix}
-	collectorDeletePrefixes = []string{activePrefix, collectorPrefix}
+	collectorPutPrefixes    = []string{layout.ActivePrefix, layout.VerdictPrefix, layout.EvidencePrefix, layout.LatePrefix, layout.OutcomePrefix, layout.LossPrefix, layout.CollectorPrefix}
+	collectorDeletePrefixes = []string{layout.ActivePrefix, layout.CollectorPrefix}
 )
 
 // AuthorizeCollectorTxn returns an error if either branch of txn has a write that a collector does not need.
@@ -18,7 +20,7 @@ func AuthorizeCollectorTxn(txn *etcdserverpb.TxnRequest) error {
 	// A collector may be the first to open an empty store.
 	isStoreEmpty := slices.ContainsFunc(txn.GetCompare(), func(condition *etcdserverpb.Compare) bool {
 		return condition.GetTarget() == etcdserverpb.Compare_CREATE && condition.GetResult() == etcdserverpb.Compare_EQUAL &&
-			condition.GetCreateRevision() == 0 && string(condition.GetKey()) == formatKey && len(condition.GetRangeEnd()) == 0
+			condition.GetCreateRevision() == 0 && string(condition.GetKey()) == layout.FormatKey && len(condition.GetRangeEnd()) == 0
 	})
 	for branchIndex, operations := range [][]*etcdserverpb.RequestOp{txn.GetSuccess(), txn.GetFailure()} {
 		for _, operation := range operations {
@@ -32,7 +34,7 @@ func AuthorizeCollectorTxn(txn *etcdserverpb.TxnRequest) error {
 
 func authorizeCollectorOperation(operation *etcdserverpb.RequestOp, isStoreEmpty bool) error {
 	if put := operation.GetRequestPut(); put != nil {
-		isInitialization := isStoreEmpty && (string(put.GetKey()) == formatKey || string(put.GetKey()) == tagSpaceKey)
+		isInitialization := isStoreEmpty && (string(put.GetKey()) == layout.FormatKey || string(put.GetKey()) == layout.TagSpaceKey)
 		if !isInitialization && !hasAnyPrefix(put.GetKey(), collectorPutPrefixes) {
 			return fmt.Errorf("a collector may not put the key %.80q", put.GetKey())
 		}

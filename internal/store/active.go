@@ -3,15 +3,13 @@ package store
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
-	"fmt"
-	"math/rand/v2"
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -27,86 +25,37 @@ type ActiveTrace struct {
 	IsFromSnapshot bool
 }
 
-const (
-	activeHeaderSize = 16
-	// maxComparedValueBytes is the size up to which sending a value again costs less than a second comparison.
-	maxComparedValueBytes = 4 << 10
-	// A restore sets the bits of a version from restoreVersionShift up at random, so that no version from before the
-	// restore matches. etcd's revisions were rejected as versions: they start again in a restored store.
-	restoreVersionShift = 32
-)
-
-// activeValue is the value of an active trace: its version, a random write ID and a pb.StoredActiveTrace. It is nil
-// for a trace that is not active, and is never modified.
-type activeValue []byte
-
-func encodeActiveValue(version int64, trace *pb.StoredActiveTrace) (activeValue, error) {
-	return proto.MarshalOptions{}.MarshalAppend([]byte(encodeUint64(uint64(version))+encodeUint64(rand.Uint64())), trace)
-}
-
-func (v activeValue) getVersion() int64 {
-	if len(v) < activeHeaderSize {
-		return 0
-	}
-	return int64(binary.BigEndian.Uint64(v))
-}
-
-func (v activeValue) decode() (*pb.StoredActiveTrace, error) {
-	if len(v) < activeHeaderSize {
-		return nil, fmt.Errorf("an active trace has %d bytes, expected at least %d", len(v), activeHeaderSize)
-	}
-	trace := &pb.StoredActiveTrace{}
-	err := decodeMessage(v[activeHeaderSize:], trace)
-	if trace.State == nil {
-		trace.State = &pb.TraceState{}
-	}
-	return trace, err
-}
-
-// compareUnchanged holds while the value of key has the version and write ID of v. etcd reads and decodes the value
-// for each comparison.
-func (v activeValue) compareUnchanged(key string) []clientv3.Cmp {
-	if len(v) <= maxComparedValueBytes {
-		return []clientv3.Cmp{compareValue(key, string(v))}
-	}
-	header := newPrefixRange(string(v[:activeHeaderSize]))
-	return []clientv3.Cmp{
-		clientv3.Compare(clientv3.Value(key), ">", header.start),
-		clientv3.Compare(clientv3.Value(key), "<", header.end),
-	}
-}
-
 // activeCache avoids a read in UpdateTrace. A stale entry costs a round trip and never a wrong write. Only
 // WatchActiveTraces adds entries, because only it learns when to remove them.
 type activeCache struct {
 	mutex  sync.Mutex // Guards values.
-	values map[mark.Tag]activeValue
+	values map[mark.Tag]layout.ActiveValue
 }
 
-func (c *activeCache) getValue(tag mark.Tag) activeValue {
+func (c *activeCache) getValue(tag mark.Tag) layout.ActiveValue {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.values[tag]
 }
 
 // setValue removes the entry if value is nil.
-func (c *activeCache) setValue(tag mark.Tag, value activeValue) {
+func (c *activeCache) setValue(tag mark.Tag, value layout.ActiveValue) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
 	case value == nil:
 		delete(c.values, tag)
 	case c.values == nil:
-		c.values = map[mark.Tag]activeValue{tag: value}
-	case value.getVersion() >= c.values[tag].getVersion():
+		c.values = map[mark.Tag]layout.ActiveValue{tag: value}
+	case value.GetVersion() >= c.values[tag].GetVersion():
 		c.values[tag] = value
 	}
 }
 
-func (c *activeCache) refreshValue(tag mark.Tag, value activeValue) {
+func (c *activeCache) refreshValue(tag mark.Tag, value layout.ActiveValue) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if cached, found := c.values[tag]; found && value.getVersion() > cached.getVersion() {
+	if cached, found := c.values[tag]; found && value.GetVersion() > cached.GetVersion() {
 		c.values[tag] = value
 	}
 }
@@ -116,7 +65,7 @@ func (c *activeCache) refreshValue(tag mark.Tag, value activeValue) {
 // so versions may be skipped. A restored trace is reported as removed and then as new. It returns when ctx ends.
 func (s *Store) WatchActiveTraces(ctx context.Context, handle func(tag mark.Tag, trace *ActiveTrace)) error {
 	type reportedTrace struct {
-		value activeValue
+		value layout.ActiveValue
 		plan  *pb.TracePlan
 	}
 	reported := map[mark.Tag]reportedTrace{}
@@ -127,19 +76,19 @@ func (s *Store) WatchActiveTraces(ctx context.Context, handle func(tag mark.Tag,
 			handle(tag, nil)
 		}
 	}
-	put := func(tag mark.Tag, value activeValue, isFromSnapshot bool) {
+	put := func(tag mark.Tag, value layout.ActiveValue, isFromSnapshot bool) {
 		if bytes.Equal(reported[tag].value, value) {
 			return
 		}
-		version, previousVersion := value.getVersion(), reported[tag].value.getVersion()
-		if version <= previousVersion || version>>restoreVersionShift != previousVersion>>restoreVersionShift {
+		version, previousVersion := value.GetVersion(), reported[tag].value.GetVersion()
+		if version <= previousVersion || version>>layout.RestoreVersionShift != previousVersion>>layout.RestoreVersionShift {
 			remove(tag)
 		}
 		plan := reported[tag].plan
-		trace, err := value.decode()
+		trace, err := value.Decode()
 		if err == nil && plan == nil {
 			plan = &pb.TracePlan{}
-			err = decodeMessage(trace.GetPlan(), plan)
+			err = layout.DecodeMessage(trace.GetPlan(), plan)
 		}
 		if err != nil {
 			s.logger.Error("skipped an active trace", "trace", FormatTraceID(tag), "error", err)
@@ -154,13 +103,13 @@ func (s *Store) WatchActiveTraces(ctx context.Context, handle func(tag mark.Tag,
 			s.activeCache.setValue(tag, nil)
 		}
 	}()
-	return s.follow(ctx, follower{
-		keys: newPrefixRange(activePrefix),
-		replace: func(snapshot []*mvccpb.KeyValue) {
+	return s.Follow(ctx, kv.Follower{
+		Keys: layout.NewPrefixRange(layout.ActivePrefix),
+		Replace: func(snapshot []*mvccpb.KeyValue) {
 			present := make(map[mark.Tag]bool, len(snapshot))
 			for _, entry := range snapshot {
-				present[parseTagKey(entry.Key)] = true
-				put(parseTagKey(entry.Key), entry.Value, true)
+				present[layout.ParseTagKey(entry.Key)] = true
+				put(layout.ParseTagKey(entry.Key), entry.Value, true)
 			}
 			for tag := range reported {
 				if !present[tag] {
@@ -168,20 +117,20 @@ func (s *Store) WatchActiveTraces(ctx context.Context, handle func(tag mark.Tag,
 				}
 			}
 		},
-		apply: func(event *clientv3.Event) {
+		Apply: func(event *clientv3.Event) {
 			if event.Type == clientv3.EventTypeDelete {
-				remove(parseTagKey(event.Kv.Key))
+				remove(layout.ParseTagKey(event.Kv.Key))
 			} else {
-				put(parseTagKey(event.Kv.Key), event.Kv.Value, false)
+				put(layout.ParseTagKey(event.Kv.Key), event.Kv.Value, false)
 			}
 		},
 	})
 }
 
-func (s *Store) readActiveValue(ctx context.Context, tag mark.Tag) (activeValue, error) {
-	response, err := s.read(ctx, clientv3.OpGet(formatTagKey(activePrefix, tag)))
+func (s *Store) readActiveValue(ctx context.Context, tag mark.Tag) (layout.ActiveValue, error) {
+	response, err := s.Read(ctx, clientv3.OpGet(layout.FormatTagKey(layout.ActivePrefix, tag)))
 	if err != nil {
 		return nil, err
 	}
-	return getValue(response.Responses[0]), nil
+	return kv.GetValue(response.Responses[0]), nil
 }

@@ -13,6 +13,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -36,7 +38,7 @@ func (s *Store) Backup(ctx context.Context, output io.Writer) error {
 	}
 	checksum := sha256.New()
 	writer := &backupWriter{store: s, revision: revision, output: io.MultiWriter(compressor, checksum)}
-	err = writer.writeRecord(&pb.BackupRecord{Content: &pb.BackupRecord_TagSpace{TagSpace: ranges.toMessage()}})
+	err = writer.writeRecord(&pb.BackupRecord{Content: &pb.BackupRecord_TagSpace{TagSpace: ranges.ToMessage()}})
 	if err == nil {
 		err = writer.writeInventory(ctx)
 	}
@@ -66,39 +68,39 @@ func (w *backupWriter) writeRecord(record *pb.BackupRecord) error {
 	return err
 }
 
-func (w *backupWriter) writeValues(ctx context.Context, keys keyRange) error {
-	return w.store.scanRange(ctx, keys, w.revision, func(entry *mvccpb.KeyValue) error {
+func (w *backupWriter) writeValues(ctx context.Context, keys layout.KeyRange) error {
+	return w.store.ScanRange(ctx, keys, w.revision, func(entry *mvccpb.KeyValue) error {
 		return w.writeRecord(&pb.BackupRecord{Content: &pb.BackupRecord_Value{Value: &pb.BackupValue{Key: entry.Key, Value: entry.Value}}})
 	})
 }
 
 func (w *backupWriter) writeInventory(ctx context.Context) error {
-	response, err := w.store.read(ctx, clientv3.OpGet(inventoryKey, atRevision(w.revision)...))
-	if err != nil || getKeyValue(response.Responses[0]) == nil {
+	response, err := w.store.Read(ctx, clientv3.OpGet(layout.InventoryKey, kv.AtRevision(w.revision)...))
+	if err != nil || kv.GetKeyValue(response.Responses[0]) == nil {
 		return err
 	}
 	head := &pb.StoredInventory{}
-	if err := decodeMessage(getValue(response.Responses[0]), head); err != nil {
+	if err := layout.DecodeMessage(kv.GetValue(response.Responses[0]), head); err != nil {
 		return err
 	}
 	if err := w.writeRecord(&pb.BackupRecord{Content: &pb.BackupRecord_Inventory{Inventory: head}}); err != nil {
 		return err
 	}
-	return w.writeValues(ctx, newPrefixRange(bucketPrefix+encodeUint64(head.GetGeneration())))
+	return w.writeValues(ctx, layout.NewPrefixRange(layout.BucketPrefix+layout.EncodeUint64(head.GetGeneration())))
 }
 
 // writeTraces writes traces, which are a page of scanTraces.
-func (w *backupWriter) writeTraces(ctx context.Context, window tagRange, traces []*mvccpb.KeyValue) error {
-	verdicts, err := w.store.readWindow(ctx, verdictPrefix, window, w.revision)
+func (w *backupWriter) writeTraces(ctx context.Context, window layout.TagRange, traces []*mvccpb.KeyValue) error {
+	verdicts, err := w.store.readWindow(ctx, layout.VerdictPrefix, window, w.revision)
 	if err != nil {
 		return err
 	}
-	actives, err := w.store.readWindow(ctx, activePrefix, window, w.revision)
+	actives, err := w.store.readWindow(ctx, layout.ActivePrefix, window, w.revision)
 	if err != nil {
 		return err
 	}
 	for _, entry := range traces {
-		tag := parseTagKey(entry.Key)
+		tag := layout.ParseTagKey(entry.Key)
 		record, err := decodeBackupTrace(tag, entry.Value, verdicts[tag], actives[tag])
 		if err != nil {
 			return err
@@ -107,22 +109,22 @@ func (w *backupWriter) writeTraces(ctx context.Context, window tagRange, traces 
 			return err
 		}
 	}
-	if err := w.writeValues(ctx, newTagRange(evidencePrefix, window)); err != nil {
+	if err := w.writeValues(ctx, layout.NewTagRange(layout.EvidencePrefix, window)); err != nil {
 		return err
 	}
-	return w.writeValues(ctx, newTagRange(latePrefix, window))
+	return w.writeValues(ctx, layout.NewTagRange(layout.LatePrefix, window))
 }
 
 // decodeBackupTrace decodes the values of one trace. verdict and active are nil if absent.
-func decodeBackupTrace(tag mark.Tag, trace, verdict []byte, active activeValue) (*pb.BackupTrace, error) {
+func decodeBackupTrace(tag mark.Tag, trace, verdict []byte, active layout.ActiveValue) (*pb.BackupTrace, error) {
 	record := &pb.BackupTrace{Tag: uint64(tag), Trace: &pb.StoredTrace{}}
-	err := decodeMessage(trace, record.Trace)
+	err := layout.DecodeMessage(trace, record.Trace)
 	if err == nil && verdict != nil {
 		record.Verdict = &pb.StoredVerdict{}
-		err = decodeMessage(verdict, record.Verdict)
+		err = layout.DecodeMessage(verdict, record.Verdict)
 	}
 	if err == nil && active != nil {
-		record.Active, err = active.decode()
+		record.Active, err = active.Decode()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("trace %s: %w", FormatTraceID(tag), err)
@@ -131,15 +133,15 @@ func decodeBackupTrace(tag mark.Tag, trace, verdict []byte, active activeValue) 
 }
 
 // listPermanentValues returns the values of record that stay until retention, apart from late records.
-func listPermanentValues(record *pb.BackupTrace) ([]keyValue, error) {
+func listPermanentValues(record *pb.BackupTrace) ([]layout.KeyValue, error) {
 	tag := mark.Tag(record.GetTag())
-	values := listTraceValues(tag, record.GetTrace())
+	values := layout.ListTraceValues(tag, record.GetTrace())
 	if record.GetVerdict() == nil {
 		return values, nil
 	}
 	var verdict pb.Verdict
-	if err := decompressMessage(record.GetVerdict().GetVerdict(), &verdict); err != nil {
+	if err := layout.DecompressMessage(record.GetVerdict().GetVerdict(), &verdict); err != nil {
 		return nil, fmt.Errorf("trace %s: %w", FormatTraceID(tag), err)
 	}
-	return append(values, listVerdictValues(tag, record.GetTrace().GetTenant(), record.GetVerdict(), &verdict)...), nil
+	return append(values, layout.ListVerdictValues(tag, record.GetTrace().GetTenant(), record.GetVerdict(), &verdict)...), nil
 }

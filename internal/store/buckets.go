@@ -10,6 +10,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/curiocloud/hoptrace/internal/inventory/table"
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 )
 
 // topologyCache has the decompressed switches and networks of one version of the inventory, as far as they were read.
@@ -35,11 +37,11 @@ func (b *bucketSource) ReadBucket(ctx context.Context, id table.BucketID) ([]byt
 	if id < table.TopologyBucketCount && b.topology.buckets[id].Load() != nil {
 		return *b.topology.buckets[id].Load(), nil
 	}
-	response, err := b.store.read(ctx, clientv3.OpGet(formatBucketKey(b.generation, id), atRevision(b.revision)...))
+	response, err := b.store.Read(ctx, clientv3.OpGet(layout.FormatBucketKey(b.generation, id), kv.AtRevision(b.revision)...))
 	if err != nil {
 		return nil, fmt.Errorf("read the inventory: %w", err)
 	}
-	bucket, err := decompress(getValue(response.Responses[0]))
+	bucket, err := layout.Decompress(kv.GetValue(response.Responses[0]))
 	if err == nil && id < table.TopologyBucketCount {
 		b.topology.buckets[id].Store(&bucket)
 	}
@@ -48,7 +50,7 @@ func (b *bucketSource) ReadBucket(ctx context.Context, id table.BucketID) ([]byt
 
 // ReadNetworkBuckets implements table.BucketSource.
 func (b *bucketSource) ReadNetworkBuckets(ctx context.Context) ([][]byte, error) {
-	release, err := acquireSlot(ctx, b.topology.networksSlot)
+	release, err := kv.AcquireSlot(ctx, b.topology.networksSlot)
 	if err != nil {
 		return nil, err
 	}
@@ -69,9 +71,9 @@ func (b *bucketSource) ReadNetworkBuckets(ctx context.Context) ([][]byte, error)
 
 // scanBuckets passes the stored buckets from firstID up to endID to visit, decompressed and in order.
 func (b *bucketSource) scanBuckets(ctx context.Context, firstID, endID table.BucketID, visit func(table.BucketID, []byte) error) error {
-	keys := keyRange{formatBucketKey(b.generation, firstID), formatBucketKey(b.generation, endID)}
-	return b.store.scanRange(ctx, keys, b.revision, func(entry *mvccpb.KeyValue) error {
-		bucket, err := decompress(entry.Value)
+	keys := layout.KeyRange{Start: layout.FormatBucketKey(b.generation, firstID), End: layout.FormatBucketKey(b.generation, endID)}
+	return b.store.ScanRange(ctx, keys, b.revision, func(entry *mvccpb.KeyValue) error {
+		bucket, err := layout.Decompress(entry.Value)
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,9 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 )
 
 // storedKeyOverheadBytes is what etcd stores for a key beside the key and the value.
@@ -22,15 +25,15 @@ type EarlyExpiry struct {
 
 // ReadEarlyExpiry returns the current state. Two equal results have no removal between them.
 func (s *Store) ReadEarlyExpiry(ctx context.Context) (EarlyExpiry, error) {
-	response, err := s.read(ctx, clientv3.OpGet(earlyExpiryKey))
+	response, err := s.Read(ctx, clientv3.OpGet(layout.EarlyExpiryKey))
 	if err != nil {
 		return EarlyExpiry{}, err
 	}
-	modRevision := getKeyValue(response.Responses[0]).GetModRevision()
+	modRevision := kv.GetKeyValue(response.Responses[0]).GetModRevision()
 	if modRevision == 0 {
 		return EarlyExpiry{IsCompacted: true}, nil
 	}
-	_, err = s.read(ctx, clientv3.OpGet(earlyExpiryKey, atRevision(modRevision-1)...))
+	_, err = s.Read(ctx, clientv3.OpGet(layout.EarlyExpiryKey, kv.AtRevision(modRevision-1)...))
 	if errors.Is(err, rpctypes.ErrCompacted) {
 		return EarlyExpiry{IsCompacted: true, modRevision: modRevision}, nil
 	}
@@ -43,10 +46,10 @@ func (s *Store) RemoveOldestTraces(
 	ctx context.Context, previous EarlyExpiry, now time.Time, minRetention time.Duration, byteCount int64,
 ) (removedCount int, err error) {
 	removalID := rand.Text()
-	putState := []clientv3.Op{clientv3.OpPut(earlyExpiryKey, removalID)}
-	response, err := s.writeIf(ctx, bulkWrite,
-		[]clientv3.Cmp{compareUnchanged(earlyExpiryKey, previous.modRevision)}, putState, clientv3.OpGet(earlyExpiryKey))
-	if err != nil || !response.GetSucceeded() && string(getValue(response.Responses[0])) != removalID {
+	putState := []clientv3.Op{clientv3.OpPut(layout.EarlyExpiryKey, removalID)}
+	response, err := s.WriteIf(ctx, kv.BulkWrite,
+		[]clientv3.Cmp{kv.CompareUnchanged(layout.EarlyExpiryKey, previous.modRevision)}, putState, clientv3.OpGet(layout.EarlyExpiryKey))
+	if err != nil || !response.GetSucceeded() && string(kv.GetValue(response.Responses[0])) != removalID {
 		return 0, err
 	}
 	return s.runRetentionPass(ctx, &retentionPass{now: now, cutoff: now.Add(-minRetention), remainingBytes: byteCount, extraWrites: putState})

@@ -10,6 +10,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -23,24 +25,24 @@ const (
 )
 
 func formatEvidencePartPrefix(tag mark.Tag, hash []byte) string {
-	return formatTagKey(evidencePrefix, tag) + string(hash)
+	return layout.FormatTagKey(layout.EvidencePrefix, tag) + string(hash)
 }
 
 // storeEvidence completes stored, whose Evidence is set, for a write that compares the trace with previous. Evidence
 // that does not fit that write is stored before it, under keys that its content determines, so that two drivers never
 // mix their parts. Parts whose verdict is not stored are removed with the trace.
-func (s *Store) storeEvidence(ctx context.Context, tag mark.Tag, previous activeValue, stored *pb.StoredVerdict) error {
+func (s *Store) storeEvidence(ctx context.Context, tag mark.Tag, previous layout.ActiveValue, stored *pb.StoredVerdict) error {
 	evidence := stored.GetEvidence()
 	if len(evidence) <= maxEvidencePartBytes {
 		return nil
 	}
 	stored.Evidence = nil
-	release, err := acquireSlot(ctx, s.evidenceSlot)
+	release, err := kv.AcquireSlot(ctx, s.evidenceSlot)
 	if err != nil {
 		return err
 	}
 	defer release()
-	usageContext, cancel := context.WithTimeout(ctx, outageTimeout)
+	usageContext, cancel := context.WithTimeout(ctx, kv.OutageTimeout)
 	defer cancel()
 	usage, err := s.GetUsage(usageContext)
 	if err != nil {
@@ -53,9 +55,9 @@ func (s *Store) storeEvidence(ctx context.Context, tag mark.Tag, previous active
 	hash := sha256.Sum256(evidence)
 	stored.EvidenceHash, stored.EvidencePartBytes = hash[:], uint64(len(evidence))
 	for index, part := range slices.Collect(slices.Chunk(evidence, maxEvidencePartBytes)) {
-		put := clientv3.OpPut(formatEvidencePartPrefix(tag, hash[:])+encodeUint64(uint64(index)), string(part))
+		put := clientv3.OpPut(formatEvidencePartPrefix(tag, hash[:])+layout.EncodeUint64(uint64(index)), string(part))
 		// If the trace has changed, it never has the value previous again, and the write of the verdict fails too.
-		response, err := s.writeIf(ctx, bulkWrite, previous.compareUnchanged(formatTagKey(activePrefix, tag)), []clientv3.Op{put})
+		response, err := s.WriteIf(ctx, kv.BulkWrite, previous.CompareUnchanged(layout.FormatTagKey(layout.ActivePrefix, tag)), []clientv3.Op{put})
 		if !response.GetSucceeded() {
 			return err
 		}
@@ -66,12 +68,12 @@ func (s *Store) storeEvidence(ctx context.Context, tag mark.Tag, previous active
 // readEvidence returns nil if storedVerdict, read at revision, is empty or has no evidence.
 func (s *Store) readEvidence(ctx context.Context, tag mark.Tag, storedVerdict []byte, revision int64) (*pb.Evidence, error) {
 	var stored pb.StoredVerdict
-	if err := decodeMessage(storedVerdict, &stored); err != nil {
+	if err := layout.DecodeMessage(storedVerdict, &stored); err != nil {
 		return nil, err
 	}
 	compressed := stored.GetEvidence()
 	if expectedHash := stored.GetEvidenceHash(); expectedHash != nil {
-		if err := s.scanRange(ctx, newPrefixRange(formatEvidencePartPrefix(tag, expectedHash)), revision, func(entry *mvccpb.KeyValue) error {
+		if err := s.ScanRange(ctx, layout.NewPrefixRange(formatEvidencePartPrefix(tag, expectedHash)), revision, func(entry *mvccpb.KeyValue) error {
 			compressed = append(compressed, entry.Value...)
 			return nil
 		}); err != nil {
@@ -85,5 +87,5 @@ func (s *Store) readEvidence(ctx context.Context, tag mark.Tag, storedVerdict []
 		return nil, nil
 	}
 	evidence := &pb.Evidence{}
-	return evidence, decompressMessage(compressed, evidence)
+	return evidence, layout.DecompressMessage(compressed, evidence)
 }

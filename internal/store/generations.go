@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curiocloud/hoptrace/internal/inventory/table"
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -26,17 +28,17 @@ const bucketsPerDelete = 512
 // importWriterCount lets compression and commits overlap. Each writer delays an acknowledgement by up to one request.
 const importWriterCount = 3
 
-// bulkWriter collects puts into requests of about bulkWriteBytes.
+// bulkWriter collects puts into requests of about kv.BulkWriteBytes.
 type bulkWriter struct {
 	send      func(operations []clientv3.Op) error
-	values    []keyValue
+	values    []layout.KeyValue
 	byteCount int
 }
 
-func (w *bulkWriter) addValues(values ...keyValue) error {
+func (w *bulkWriter) addValues(values ...layout.KeyValue) error {
 	for _, entry := range values {
-		size := len(entry.key) + len(entry.value)
-		if w.byteCount+size > bulkWriteBytes || len(w.values) == 16*maxNestedOperationCount {
+		size := len(entry.Key) + len(entry.Value)
+		if w.byteCount+size > kv.BulkWriteBytes || len(w.values) == 16*kv.MaxNestedOperationCount {
 			if err := w.flush(); err != nil {
 				return err
 			}
@@ -51,7 +53,7 @@ func (w *bulkWriter) flush() error {
 	if len(w.values) == 0 {
 		return nil
 	}
-	operations, _ := newPuts(w.values)
+	operations, _ := kv.NewPuts(w.values)
 	w.values, w.byteCount = w.values[:0], 0
 	return w.send(operations)
 }
@@ -61,17 +63,17 @@ func (w *bulkWriter) flush() error {
 func (s *Store) ImportInventory(ctx context.Context, buckets [][]byte, counts table.Counts) error {
 	head := &pb.StoredInventory{Generation: rand.Uint64(), SwitchesId: rand.Uint64(), WriteId: rand.Uint64()}
 	addCounts(head, counts)
-	stateKey := formatGenerationKey(head.Generation)
+	stateKey := layout.FormatGenerationKey(head.Generation)
 	// Each write also puts the state, which shows that the import is alive.
 	writeStaged := func(ctx context.Context, operations []clientv3.Op, nextState string) error {
-		response, err := s.writeIf(ctx, bulkWrite, []clientv3.Cmp{compareValue(stateKey, generationStaging)},
+		response, err := s.WriteIf(ctx, kv.BulkWrite, []clientv3.Cmp{kv.CompareValue(stateKey, generationStaging)},
 			append(operations, clientv3.OpPut(stateKey, nextState)), clientv3.OpGet(stateKey))
-		if err == nil && !response.GetSucceeded() && string(getValue(response.Responses[0])) != nextState {
+		if err == nil && !response.GetSucceeded() && string(kv.GetValue(response.Responses[0])) != nextState {
 			return fmt.Errorf("%w: the import stalled and was abandoned", ErrUnavailable)
 		}
 		return err
 	}
-	_, err := s.writeIf(ctx, bulkWrite, []clientv3.Cmp{compareAbsent(stateKey)}, []clientv3.Op{clientv3.OpPut(stateKey, generationStaging)})
+	_, err := s.WriteIf(ctx, kv.BulkWrite, []clientv3.Cmp{kv.CompareAbsent(stateKey)}, []clientv3.Op{clientv3.OpPut(stateKey, generationStaging)})
 	if err != nil {
 		return err
 	}
@@ -84,7 +86,7 @@ func (s *Store) ImportInventory(ctx context.Context, buckets [][]byte, counts ta
 				if buckets[id] = nil; len(bucket) == 0 {
 					continue
 				}
-				if err := writer.addValues(keyValue{formatBucketKey(head.Generation, table.BucketID(id)), string(compress(bucket))}); err != nil {
+				if err := writer.addValues(layout.KeyValue{Key: layout.FormatBucketKey(head.Generation, table.BucketID(id)), Value: string(layout.Compress(bucket))}); err != nil {
 					return err
 				}
 			}
@@ -94,22 +96,22 @@ func (s *Store) ImportInventory(ctx context.Context, buckets [][]byte, counts ta
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return writeStaged(ctx, []clientv3.Op{clientv3.OpPut(inventoryKey, encodeMessage(head))}, generationComplete)
+	return writeStaged(ctx, []clientv3.Op{clientv3.OpPut(layout.InventoryKey, layout.EncodeMessage(head))}, generationComplete)
 }
 
 // RemoveUnusedGenerations removes the generations that have been replaced, and those of imports that have written
 // nothing after idleRevision. It returns the current revision, for a later call.
 func (s *Store) RemoveUnusedGenerations(ctx context.Context, idleRevision int64) (revision int64, err error) {
-	response, err := s.read(ctx, clientv3.OpGet(inventoryKey), newPrefixRange(generationPrefix).newGet())
+	response, err := s.Read(ctx, clientv3.OpGet(layout.InventoryKey), layout.NewPrefixRange(layout.GenerationPrefix).NewGet())
 	if err != nil {
 		return 0, err
 	}
 	var head pb.StoredInventory
-	if err := decodeMessage(getValue(response.Responses[0]), &head); err != nil {
+	if err := layout.DecodeMessage(kv.GetValue(response.Responses[0]), &head); err != nil {
 		return 0, err
 	}
-	for _, state := range getKeyValues(response.Responses[1]) {
-		generation := binary.BigEndian.Uint64(state.Key[len(generationPrefix):])
+	for _, state := range kv.GetKeyValues(response.Responses[1]) {
+		generation := binary.BigEndian.Uint64(state.Key[len(layout.GenerationPrefix):])
 		if generation == head.GetGeneration() || string(state.Value) == generationStaging && state.ModRevision > idleRevision {
 			continue
 		}
@@ -122,18 +124,18 @@ func (s *Store) RemoveUnusedGenerations(ctx context.Context, idleRevision int64)
 
 // removeGeneration does nothing if the state of generation has changed since modRevision.
 func (s *Store) removeGeneration(ctx context.Context, generation uint64, modRevision int64) error {
-	stateKey := formatGenerationKey(generation)
-	if _, err := s.writeIf(ctx, bulkWrite,
-		[]clientv3.Cmp{compareUnchanged(stateKey, modRevision)}, []clientv3.Op{clientv3.OpPut(stateKey, generationAbandoned)}); err != nil {
+	stateKey := layout.FormatGenerationKey(generation)
+	if _, err := s.WriteIf(ctx, kv.BulkWrite,
+		[]clientv3.Cmp{kv.CompareUnchanged(stateKey, modRevision)}, []clientv3.Op{clientv3.OpPut(stateKey, generationAbandoned)}); err != nil {
 		return err
 	}
-	isAbandoned := []clientv3.Cmp{compareValue(stateKey, generationAbandoned)}
+	isAbandoned := []clientv3.Cmp{kv.CompareValue(stateKey, generationAbandoned)}
 	for first := table.BucketID(0); first < table.BucketCount; first += bucketsPerDelete {
-		buckets := keyRange{formatBucketKey(generation, first), formatBucketKey(generation, first+bucketsPerDelete)}
-		if response, err := s.writeIf(ctx, bulkWrite, isAbandoned, []clientv3.Op{buckets.newDelete()}); !response.GetSucceeded() {
+		buckets := layout.KeyRange{Start: layout.FormatBucketKey(generation, first), End: layout.FormatBucketKey(generation, first+bucketsPerDelete)}
+		if response, err := s.WriteIf(ctx, kv.BulkWrite, isAbandoned, []clientv3.Op{buckets.NewDelete()}); !response.GetSucceeded() {
 			return err
 		}
 	}
-	_, err := s.writeIf(ctx, bulkWrite, isAbandoned, []clientv3.Op{clientv3.OpDelete(stateKey)})
+	_, err := s.WriteIf(ctx, kv.BulkWrite, isAbandoned, []clientv3.Op{clientv3.OpDelete(stateKey)})
 	return err
 }

@@ -13,6 +13,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -47,14 +49,14 @@ func NewIdempotency(submitter, key string, request *pb.TraceRequest) (Idempotenc
 	if err != nil {
 		return Idempotency{}, fmt.Errorf("encode request: %w", err)
 	}
-	keyHash, requestHash := sha256.Sum256([]byte(encodeUint64(uint64(len(submitter)))+submitter+key)), sha256.Sum256(encoded)
+	keyHash, requestHash := sha256.Sum256([]byte(layout.EncodeUint64(uint64(len(submitter)))+submitter+key)), sha256.Sum256(encoded)
 	return Idempotency{keyHash: keyHash[:hashSize], requestHash: requestHash[:hashSize]}, nil
 }
 
-func (i Idempotency) formatKey() string { return idempotencyPrefix + string(i.keyHash) }
+func (i Idempotency) formatKey() string { return layout.IdempotencyPrefix + string(i.keyHash) }
 
 func (i Idempotency) formatClosedKey() string {
-	return closedPrefix + string(i.keyHash) + encodeUint64(i.SubmissionID)
+	return layout.ClosedPrefix + string(i.keyHash) + layout.EncodeUint64(i.SubmissionID)
 }
 
 // FindTrace returns the trace that was created with idempotency, or ErrNotFound.
@@ -62,20 +64,20 @@ func (s *Store) FindTrace(ctx context.Context, idempotency Idempotency) (*pb.Tra
 	if idempotency.keyHash == nil {
 		return nil, ErrNotFound
 	}
-	response, err := s.read(ctx, clientv3.OpGet(idempotency.formatKey()))
+	response, err := s.Read(ctx, clientv3.OpGet(idempotency.formatKey()))
 	if err != nil {
 		return nil, err
 	}
-	value := getValue(response.Responses[0])
+	value := kv.GetValue(response.Responses[0])
 	if value == nil {
 		return nil, ErrNotFound
 	}
 	tag := mark.Tag(binary.BigEndian.Uint64(value))
-	if response, err = s.read(ctx, newTraceReads(tag, atRevision(response.Header.Revision)...)...); err != nil {
+	if response, err = s.Read(ctx, newTraceReads(tag, kv.AtRevision(response.Header.Revision)...)...); err != nil {
 		return nil, err
 	}
 	var stored pb.StoredTrace
-	if err := decodeMessage(getValue(response.Responses[0]), &stored); err != nil {
+	if err := layout.DecodeMessage(kv.GetValue(response.Responses[0]), &stored); err != nil {
 		return nil, err
 	}
 	if !bytes.Equal(stored.GetRequestHash(), idempotency.requestHash) {
@@ -87,10 +89,10 @@ func (s *Store) FindTrace(ctx context.Context, idempotency Idempotency) (*pb.Tra
 // CloseSubmission is FindTrace for a submission of which another attempt may be in flight. After it has returned
 // ErrNotFound, no attempt with the same SubmissionID creates a trace.
 func (s *Store) CloseSubmission(ctx context.Context, idempotency Idempotency) (*pb.Trace, error) {
-	operations, byteCount := newPuts([]keyValue{{idempotency.formatClosedKey(), encodeUint64(uint64(time.Now().UnixMilli()))}})
-	response, err := s.batcher.commit(ctx, write{
-		txn:         clientv3.OpTxn([]clientv3.Cmp{compareAbsent(idempotency.formatKey())}, operations, nil),
-		conflictKey: idempotency.formatKey(), byteCount: byteCount, interval: createInterval,
+	operations, byteCount := kv.NewPuts([]layout.KeyValue{{Key: idempotency.formatClosedKey(), Value: layout.EncodeUint64(uint64(time.Now().UnixMilli()))}})
+	response, err := s.Commit(ctx, kv.Write{
+		Txn:         clientv3.OpTxn([]clientv3.Cmp{kv.CompareAbsent(idempotency.formatKey())}, operations, nil),
+		ConflictKey: idempotency.formatKey(), ByteCount: byteCount, Interval: kv.CreateInterval,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("close the submission: %w", err)
@@ -103,24 +105,24 @@ func (s *Store) CloseSubmission(ctx context.Context, idempotency Idempotency) (*
 
 // RemoveClosedSubmissions removes the keys that CloseSubmission wrote more than closedSubmissionRetention before now.
 func (s *Store) RemoveClosedSubmissions(ctx context.Context, now time.Time) error {
-	response, err := s.read(ctx)
+	response, err := s.Read(ctx)
 	if err != nil {
 		return err
 	}
 	var deletes []clientv3.Op
 	flush := func() (err error) {
 		if len(deletes) > 0 {
-			_, err = s.transact(ctx, bulkWrite, deletes...)
+			_, err = s.Transact(ctx, kv.BulkWrite, deletes...)
 			deletes = nil
 		}
 		return err
 	}
-	cutoff := encodeUint64(uint64(max(now.Add(-closedSubmissionRetention).UnixMilli(), 0)))
-	if err := s.scanRange(ctx, newPrefixRange(closedPrefix), response.Header.Revision, func(entry *mvccpb.KeyValue) error {
+	cutoff := layout.EncodeUint64(uint64(max(now.Add(-closedSubmissionRetention).UnixMilli(), 0)))
+	if err := s.ScanRange(ctx, layout.NewPrefixRange(layout.ClosedPrefix), response.Header.Revision, func(entry *mvccpb.KeyValue) error {
 		if string(entry.Value) < cutoff {
 			deletes = append(deletes, clientv3.OpDelete(string(entry.Key)))
 		}
-		if len(deletes) == maxNestedOperationCount {
+		if len(deletes) == kv.MaxNestedOperationCount {
 			return flush()
 		}
 		return nil

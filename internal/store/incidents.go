@@ -14,6 +14,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -115,7 +117,7 @@ func (s *Store) ListIncidents(ctx context.Context, period time.Duration, limit i
 
 // readLossMinutes returns the minutes from that of start on that have losses. They are never modified.
 func (s *Store) readLossMinutes(ctx context.Context, start, now time.Time) ([]*lossMinute, error) {
-	release, err := acquireSlot(ctx, s.losses.slot)
+	release, err := kv.AcquireSlot(ctx, s.losses.slot)
 	if err != nil {
 		return nil, err
 	}
@@ -128,12 +130,12 @@ func (s *Store) readLossMinutes(ctx context.Context, start, now time.Time) ([]*l
 		startTimes = append(startTimes, startTime)
 	}
 	var minutes []*lossMinute
-	for group := range slices.Chunk(startTimes, maxReadOperationCount) {
+	for group := range slices.Chunk(startTimes, kv.MaxReadOperationCount) {
 		var counts []clientv3.Op
 		for _, startTime := range group {
-			counts = append(counts, newLossRange(startTime, 0, 1).newGet(clientv3.WithCountOnly()))
+			counts = append(counts, newLossRange(startTime, 0, 1).NewGet(clientv3.WithCountOnly()))
 		}
-		response, err := s.transact(ctx, bulkRead, counts...)
+		response, err := s.Transact(ctx, kv.BulkRead, counts...)
 		if err != nil {
 			return nil, err
 		}
@@ -159,9 +161,9 @@ func (s *Store) readLossMinutes(ctx context.Context, start, now time.Time) ([]*l
 // through the whole minute takes time quadratic in keyCount.
 func (s *Store) readLossMinute(ctx context.Context, startTime time.Time, keyCount, revision int64) (*lossMinute, error) {
 	minute := &lossMinute{keyCount: keyCount, examples: map[unique.Handle[siteKey]]*pb.LossSite{}}
-	partCount := 1 + 2*keyCount/scanPageSize
+	partCount := 1 + 2*keyCount/kv.ScanPageSize
 	for partIndex := range partCount {
-		if err := s.scanRange(ctx, newLossRange(startTime, partIndex, partCount), revision, minute.addLoss); err != nil {
+		if err := s.ScanRange(ctx, newLossRange(startTime, partIndex, partCount), revision, minute.addLoss); err != nil {
 			return nil, err
 		}
 	}
@@ -169,16 +171,16 @@ func (s *Store) readLossMinute(ctx context.Context, startTime time.Time, keyCoun
 }
 
 // newLossRange returns the keys of one of partCount equal parts of the minute from startTime on.
-func newLossRange(startTime time.Time, partIndex, partCount int64) keyRange {
+func newLossRange(startTime time.Time, partIndex, partCount int64) layout.KeyRange {
 	formatBound := func(index int64) string {
-		return formatLossPrefix(startTime.Add(time.Duration(int64(time.Minute) * index / partCount)))
+		return layout.FormatLossPrefix(startTime.Add(time.Duration(int64(time.Minute) * index / partCount)))
 	}
-	return keyRange{formatBound(partIndex), formatBound(partIndex + 1)}
+	return layout.KeyRange{Start: formatBound(partIndex), End: formatBound(partIndex + 1)}
 }
 
 func (m *lossMinute) addLoss(entry *mvccpb.KeyValue) error {
 	var loss pb.StoredLoss
-	if err := decodeMessage(entry.Value, &loss); err != nil {
+	if err := layout.DecodeMessage(entry.Value, &loss); err != nil {
 		return err
 	}
 	for _, site := range loss.GetSites() {
@@ -191,8 +193,8 @@ func (m *lossMinute) addLoss(entry *mvccpb.KeyValue) error {
 		})
 		m.examples[key] = site
 		m.entries = append(m.entries, lossEntry{
-			site: key, tenant: unique.Make(loss.GetTenant()), tag: parseTagKey(entry.Key),
-			timeMillis: parseLossTime(entry.Key).UnixMilli(), packetCount: site.GetPacketCount(),
+			site: key, tenant: unique.Make(loss.GetTenant()), tag: layout.ParseTagKey(entry.Key),
+			timeMillis: layout.ParseLossTime(entry.Key).UnixMilli(), packetCount: site.GetPacketCount(),
 		})
 	}
 	return nil

@@ -11,6 +11,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -52,26 +54,26 @@ func (x *traceIndex) run(ctx context.Context) {
 	case <-ctx.Done():
 		return
 	}
-	// follow returns only when the store is closed.
-	_ = x.store.follow(ctx, follower{
-		keys: newPrefixRange(traceAndOutcomePrefix), load: x.load, apply: x.applyEvent, advance: x.advance, progressRequests: x.progressRequests,
+	// Follow returns only when the store is closed.
+	_ = x.store.Follow(ctx, kv.Follower{
+		Keys: layout.NewPrefixRange(layout.TraceAndOutcomePrefix), Load: x.load, Apply: x.applyEvent, Advance: x.advance, ProgressRequests: x.progressRequests,
 	})
 }
 
 func (x *traceIndex) load(ctx context.Context, revision int64) error {
-	response, err := x.store.read(ctx, newTagRangeReads(atRevision(revision)...)...)
+	response, err := x.store.Read(ctx, layout.NewTagRangeReads(kv.AtRevision(revision)...)...)
 	if err != nil {
 		return err
 	}
-	ranges, err := decodeTagRanges(response.Responses)
+	ranges, err := layout.DecodeTagRanges(response.Responses)
 	if err != nil {
 		return err
 	}
 	content := &indexRows{furtherSwitches: map[mark.Tag][]textHash{}}
-	if err := x.store.scanTraces(ctx, ranges, revision, func(ctx context.Context, window tagRange, traces []*mvccpb.KeyValue) error {
+	if err := x.store.scanTraces(ctx, ranges, revision, func(ctx context.Context, window layout.TagRange, traces []*mvccpb.KeyValue) error {
 		outcomes, err := x.store.readOutcomes(ctx, window, revision, len(traces))
 		for _, entry := range traces {
-			x.store.logIndexError(parseTagKey(entry.Key), content.putTrace(parseTagKey(entry.Key), entry.Value))
+			x.store.logIndexError(layout.ParseTagKey(entry.Key), content.putTrace(layout.ParseTagKey(entry.Key), entry.Value))
 		}
 		for tag, value := range outcomes {
 			x.store.logIndexError(tag, content.putOutcome(tag, value))
@@ -88,31 +90,31 @@ func (x *traceIndex) load(ctx context.Context, revision int64) error {
 }
 
 // readOutcomes returns the encoded pb.StoredOutcome of each verdict in window, which has traceCount traces.
-func (s *Store) readOutcomes(ctx context.Context, window tagRange, revision int64, traceCount int) (map[mark.Tag][]byte, error) {
-	outcomes, err := s.readWindow(ctx, outcomePrefix, window, revision)
+func (s *Store) readOutcomes(ctx context.Context, window layout.TagRange, revision int64, traceCount int) (map[mark.Tag][]byte, error) {
+	outcomes, err := s.readWindow(ctx, layout.OutcomePrefix, window, revision)
 	if err != nil || len(outcomes) == traceCount {
 		return outcomes, err
 	}
-	verdicts, err := s.readWindow(ctx, verdictPrefix, window, revision)
+	verdicts, err := s.readWindow(ctx, layout.VerdictPrefix, window, revision)
 	for tag, value := range verdicts {
 		if _, found := outcomes[tag]; found {
 			continue
 		}
 		var stored pb.StoredVerdict
 		var verdict pb.Verdict
-		s.logIndexError(tag, cmp.Or(decodeMessage(value, &stored), decompressMessage(stored.GetVerdict(), &verdict)))
-		outcomes[tag] = []byte(encodeMessage(newStoredOutcome(verdict.GetOutcome(), listLossSites(&verdict))))
+		s.logIndexError(tag, cmp.Or(layout.DecodeMessage(value, &stored), layout.DecompressMessage(stored.GetVerdict(), &verdict)))
+		outcomes[tag] = []byte(layout.EncodeMessage(layout.NewStoredOutcome(verdict.GetOutcome(), layout.ListLossSites(&verdict))))
 	}
 	return outcomes, err
 }
 
-func isOutcomeKey(key []byte) bool { return bytes.HasPrefix(key, []byte(outcomePrefix)) }
+func isOutcomeKey(key []byte) bool { return bytes.HasPrefix(key, []byte(layout.OutcomePrefix)) }
 
 func (x *traceIndex) applyEvent(event *clientv3.Event) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.eventRevision = event.Kv.ModRevision
-	switch tag := parseTagKey(event.Kv.Key); {
+	switch tag := layout.ParseTagKey(event.Kv.Key); {
 	case event.Type == clientv3.EventTypeDelete:
 		x.content.removeRow(tag)
 	case isOutcomeKey(event.Kv.Key):
@@ -155,9 +157,9 @@ func (x *traceIndex) waitForRevision(ctx context.Context, revision int64) error 
 		case <-advanced:
 		case <-time.After(progressRetryDelay):
 		case <-ctx.Done():
-			return fmt.Errorf("the index of traces is not loaded yet: %w", wrapContextError(ctx))
-		case <-x.store.router.ctx.Done():
-			return errClosed
+			return fmt.Errorf("the index of traces is not loaded yet: %w", kv.WrapContextError(ctx))
+		case <-x.store.Closed():
+			return kv.ErrClosed
 		}
 	}
 }

@@ -43,19 +43,15 @@ func TestListHasEveryWriteThatHasReturned(t *testing.T) {
 	}
 }
 
-func TestOpenUpgradesFormat1(t *testing.T) {
+func TestOpenUpgradesFormat2(t *testing.T) {
 	t.Parallel()
 	_, client := storetest.StartServer(t, storetest.NewConfig(t))
 	s := storetest.Open(t, client)
 	decided, running := createTrace(t, s), createTrace(t, s)
 	applyUpdates(t, s, decided, newVerdictUpdate(false, newHopSite("host-1")))
 	s.Close()
-	// Format 1 has the same values, with index keys in place of the outcome.
-	operations := []clientv3.Op{clientv3.OpPut("hoptrace/format", "1"), clientv3.OpDelete("hoptrace/1/trace-outcome/", clientv3.WithPrefix())}
-	expectedKeyCount := countKeys(t, client, "hoptrace/") - 1
-	for _, index := range []string{"running", "vm", "tenant", "submitter", "outcome", "switch"} {
-		operations = append(operations, clientv3.OpPut("hoptrace/1/"+index+"/value\x0012345678", ""))
-	}
+	operations := []clientv3.Op{clientv3.OpPut("hoptrace/format", "2"), clientv3.OpPut("hoptrace/1/collector/a", "")}
+	expectedKeyCount := countKeys(t, client, "hoptrace/")
 	_, err := client.Txn(t.Context()).Then(operations...).Commit()
 	requireNoError(t, err)
 

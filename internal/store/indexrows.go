@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -123,7 +124,7 @@ func (r *indexRows) removeRow(tag mark.Tag) {
 
 func (r *indexRows) putTrace(tag mark.Tag, value []byte) error {
 	var trace pb.StoredTrace
-	if err := decodeMessage(value, &trace); err != nil {
+	if err := layout.DecodeMessage(value, &trace); err != nil {
 		return err
 	}
 	r.updateRow(tag, func(row *indexRow) {
@@ -135,7 +136,7 @@ func (r *indexRows) putTrace(tag mark.Tag, value []byte) error {
 
 func (r *indexRows) putOutcome(tag mark.Tag, value []byte) error {
 	var stored pb.StoredOutcome
-	if err := decodeMessage(value, &stored); err != nil {
+	if err := layout.DecodeMessage(value, &stored); err != nil {
 		return err
 	}
 	r.updateRow(tag, func(row *indexRow) {

@@ -11,6 +11,8 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/contexttime"
 	"github.com/curiocloud/hoptrace/internal/inventory/table"
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -31,19 +33,19 @@ func (s *Store) ReadInventory(ctx context.Context) (*Inventory, error) { return 
 // ReadRecentInventory skips the quorum round of ReadInventory while the endpoint is known to have a quorum. The result
 // lags by the endpoint's replication delay, and by at most maxLocalReadAge.
 func (s *Store) ReadRecentInventory(ctx context.Context) (*Inventory, error) {
-	if s.router.getQuorumAge() > maxLocalReadAge {
+	if !s.HasRecentQuorum() {
 		return s.readInventory(ctx)
 	}
 	return s.readInventory(ctx, clientv3.WithSerializable())
 }
 
 func (s *Store) readInventory(ctx context.Context, options ...clientv3.OpOption) (*Inventory, error) {
-	response, err := s.read(ctx, clientv3.OpGet(inventoryKey, options...))
+	response, err := s.Read(ctx, clientv3.OpGet(layout.InventoryKey, options...))
 	if err != nil {
 		return nil, fmt.Errorf("read the inventory: %w", err)
 	}
 	head, revision := &pb.StoredInventory{}, response.Header.Revision
-	if err := decodeMessage(getValue(response.Responses[0]), head); err != nil {
+	if err := layout.DecodeMessage(kv.GetValue(response.Responses[0]), head); err != nil {
 		return nil, err
 	}
 	topology := s.topology.Load()
@@ -53,7 +55,7 @@ func (s *Store) readInventory(ctx context.Context, options ...clientv3.OpOption)
 	}
 	source := &bucketSource{store: s, generation: head.GetGeneration(), revision: revision, topology: topology}
 	return &Inventory{
-		View: table.NewView(source), source: source, head: head, headModRevision: getKeyValue(response.Responses[0]).GetModRevision(),
+		View: table.NewView(source), source: source, head: head, headModRevision: kv.GetKeyValue(response.Responses[0]).GetModRevision(),
 		Counts: table.Counts{
 			SwitchCount: head.GetSwitchCount(), NetworkCount: head.GetNetworkCount(), VMCount: head.GetVmCount(), NICCount: head.GetNicCount(),
 		},
@@ -80,7 +82,7 @@ func (s *Store) GetNIC(ctx context.Context, vm, nic string) (*pb.NIC, error) {
 
 // UpdateInventory removes and then puts entries, atomically. Invalid entries give a table.EntryError.
 func (s *Store) UpdateInventory(ctx context.Context, put, remove *pb.InventoryEntries) error {
-	release, err := acquireSlot(ctx, s.updateSlot)
+	release, err := kv.AcquireSlot(ctx, s.updateSlot)
 	if err != nil {
 		return err
 	}
@@ -102,11 +104,11 @@ func (s *Store) UpdateInventory(ctx context.Context, put, remove *pb.InventoryEn
 
 // commitChange reports false if another import or update came after current.
 func (s *Store) commitChange(ctx context.Context, current *Inventory, change table.Change) (applied bool, err error) {
-	var values []keyValue
+	var values []layout.KeyValue
 	head := current.head
 	if current.headModRevision == 0 {
 		head.Generation = rand.Uint64()
-		values = append(values, keyValue{formatGenerationKey(head.Generation), generationComplete})
+		values = append(values, layout.KeyValue{Key: layout.FormatGenerationKey(head.Generation), Value: generationComplete})
 	}
 	head.WriteId = rand.Uint64()
 	addCounts(head, change.Counts)
@@ -114,16 +116,16 @@ func (s *Store) commitChange(ctx context.Context, current *Inventory, change tab
 		if id < table.SwitchBucketCount {
 			head.SwitchesId = head.WriteId
 		}
-		values = append(values, keyValue{formatBucketKey(head.Generation, id), string(compress(bucket))})
+		values = append(values, layout.KeyValue{Key: layout.FormatBucketKey(head.Generation, id), Value: string(layout.Compress(bucket))})
 	}
-	encodedHead := encodeMessage(head)
-	operations, byteCount := newPuts(append(values, keyValue{inventoryKey, encodedHead}))
-	if byteCount > maxWriteBytes || len(operations) > maxNestedOperationCount*maxNestedOperationCount {
+	encodedHead := layout.EncodeMessage(head)
+	operations, byteCount := kv.NewPuts(append(values, layout.KeyValue{Key: layout.InventoryKey, Value: encodedHead}))
+	if byteCount > kv.MaxWriteBytes || len(operations) > kv.MaxNestedOperationCount*kv.MaxNestedOperationCount {
 		return false, table.NewEntryError(fmt.Errorf("the update rewrites %d buckets with %d bytes, which is too much for one write; send fewer entries",
 			len(change.Buckets), byteCount))
 	}
-	response, err := s.writeIf(ctx, interactiveWrite,
-		[]clientv3.Cmp{compareUnchanged(inventoryKey, current.headModRevision)}, operations, clientv3.OpGet(inventoryKey))
+	response, err := s.WriteIf(ctx, kv.InteractiveWrite,
+		[]clientv3.Cmp{kv.CompareUnchanged(layout.InventoryKey, current.headModRevision)}, operations, clientv3.OpGet(layout.InventoryKey))
 	if err != nil {
 		return false, fmt.Errorf("update the inventory: %w", err)
 	}
@@ -131,15 +133,15 @@ func (s *Store) commitChange(ctx context.Context, current *Inventory, change tab
 		return true, nil
 	}
 	// Another copy of this request may have been applied first, and other changes after it, which a repeat would undo.
-	for version := getKeyValue(response.Responses[0]); version.GetModRevision() > current.headModRevision; {
+	for version := kv.GetKeyValue(response.Responses[0]); version.GetModRevision() > current.headModRevision; {
 		if string(version.Value) == encodedHead {
 			return true, nil
 		}
-		earlier, err := s.read(ctx, clientv3.OpGet(inventoryKey, atRevision(version.ModRevision-1)...))
+		earlier, err := s.Read(ctx, clientv3.OpGet(layout.InventoryKey, kv.AtRevision(version.ModRevision-1)...))
 		if err != nil {
 			return false, fmt.Errorf("update the inventory: %w", err)
 		}
-		version = getKeyValue(earlier.Responses[0])
+		version = kv.GetKeyValue(earlier.Responses[0])
 	}
 	return false, nil
 }
@@ -167,17 +169,17 @@ func (s *Store) GetAgentAddress(switchID string) (address string, found bool) {
 
 func (s *Store) followSwitches(ctx context.Context) {
 	reload := func() {
-		for err := s.loadSwitches(ctx); err != nil && contexttime.Sleep(ctx, slowHedgeDelay); err = s.loadSwitches(ctx) {
+		for err := s.loadSwitches(ctx); err != nil && contexttime.Sleep(ctx, kv.SlowHedgeDelay); err = s.loadSwitches(ctx) {
 			s.logger.Warn("could not load the switches", "error", err)
 		}
 	}
-	// follow returns only when the store is closed.
-	_ = s.follow(ctx, follower{
-		keys:    keyRange{inventoryKey, inventoryKey + "\x00"},
-		replace: func([]*mvccpb.KeyValue) { reload() },
-		apply: func(event *clientv3.Event) {
+	// Follow returns only when the store is closed.
+	_ = s.Follow(ctx, kv.Follower{
+		Keys:    layout.KeyRange{Start: layout.InventoryKey, End: layout.InventoryKey + "\x00"},
+		Replace: func([]*mvccpb.KeyValue) { reload() },
+		Apply: func(event *clientv3.Event) {
 			var head pb.StoredInventory
-			if decodeMessage(event.Kv.Value, &head) != nil || head.GetSwitchesId() != s.switches.switchesID {
+			if layout.DecodeMessage(event.Kv.Value, &head) != nil || head.GetSwitchesId() != s.switches.switchesID {
 				reload()
 			}
 		},

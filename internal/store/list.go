@@ -8,6 +8,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -32,7 +33,7 @@ type Query struct {
 // the last one. A page before the last may be short. It waits until the index is loaded; see StartIndex.
 func (s *Store) ListTraces(ctx context.Context, query Query) (traces []*pb.Trace, next mark.Tag, err error) {
 	s.StartIndex()
-	response, err := s.read(ctx)
+	response, err := s.Read(ctx)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -40,12 +41,12 @@ func (s *Store) ListTraces(ctx context.Context, query Query) (traces []*pb.Trace
 		return nil, 0, err
 	}
 	tags, next, revision := s.index.findTags(query)
-	for group := range slices.Chunk(tags, maxReadOperationCount/readsPerTrace) {
+	for group := range slices.Chunk(tags, kv.MaxReadOperationCount/readsPerTrace) {
 		var operations []clientv3.Op
 		for _, tag := range group {
-			operations = append(operations, newTraceReads(tag, atRevision(revision)...)...)
+			operations = append(operations, newTraceReads(tag, kv.AtRevision(revision)...)...)
 		}
-		if response, err = s.read(ctx, operations...); err != nil {
+		if response, err = s.Read(ctx, operations...); err != nil {
 			return nil, 0, err
 		}
 		for index, tag := range group {

@@ -16,6 +16,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/curiocloud/hoptrace/internal/contexttime"
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -40,7 +42,7 @@ type Member struct {
 // RankCollectors returns names in the order in which they drive the trace with tag: the owner first. It is a
 // rendezvous hash, so a collector that joins or leaves changes the owner of its own share only.
 func RankCollectors(tag mark.Tag, names []string) []string {
-	prefix := encodeUint64(uint64(tag))
+	prefix := layout.EncodeUint64(uint64(tag))
 	ranked := slices.Clone(names)
 	slices.SortFunc(ranked, func(a, b string) int {
 		return cmp.Or(cmp.Compare(xxhash.Sum64String(prefix+a), xxhash.Sum64String(prefix+b)), strings.Compare(a, b))
@@ -69,18 +71,18 @@ func (s *Store) RunMembership(ctx context.Context, self Member, handle func(live
 			handle(slices.Clone(names))
 		}
 	}
-	return s.follow(ctx, follower{
-		keys: newPrefixRange(collectorPrefix),
-		replace: func(snapshot []*mvccpb.KeyValue) {
+	return s.Follow(ctx, kv.Follower{
+		Keys: layout.NewPrefixRange(layout.CollectorPrefix),
+		Replace: func(snapshot []*mvccpb.KeyValue) {
 			detector.replacePeers(snapshot)
 			report()
 		},
-		apply: func(event *clientv3.Event) {
+		Apply: func(event *clientv3.Event) {
 			for name, modRevision := range detector.applyEvent(event) {
 				goroutines.Go(func() {
-					key := collectorPrefix + name
+					key := layout.CollectorPrefix + name
 					// After a failure, the detector reports the peer again.
-					_, _ = s.writeIf(ctx, bulkWrite, []clientv3.Cmp{compareUnchanged(key, modRevision)}, []clientv3.Op{clientv3.OpDelete(key)})
+					_, _ = s.WriteIf(ctx, kv.BulkWrite, []clientv3.Cmp{kv.CompareUnchanged(key, modRevision)}, []clientv3.Op{clientv3.OpDelete(key)})
 				})
 			}
 			report()
@@ -89,26 +91,26 @@ func (s *Store) RunMembership(ctx context.Context, self Member, handle func(live
 }
 
 func (s *Store) sendHeartbeats(ctx context.Context, self Member, runID uint64) {
-	key := collectorPrefix + self.Name
+	key := layout.CollectorPrefix + self.Name
 	heartbeat := &pb.StoredHeartbeat{Status: &pb.CollectorStatus{Name: self.Name, Address: self.ProgressAddress}, RunId: runID}
 	// A pause of at least half the interval follows each write, so that heartbeats never come in a burst after an outage.
 	computePause := func() time.Duration {
-		return time.Until(alignTime(time.Now().Add(heartbeatInterval*3/2), heartbeatInterval))
+		return time.Until(kv.AlignTime(time.Now().Add(heartbeatInterval*3/2), heartbeatInterval))
 	}
 	for running := true; running; running = contexttime.Sleep(ctx, computePause()) {
 		heartbeat.Sequence++
 		if self.CountRunningTraces != nil {
 			heartbeat.Status.RunningTraceCount = uint64(self.CountRunningTraces())
 		}
-		value := encodeMessage(heartbeat)
+		value := layout.EncodeMessage(heartbeat)
 		// The write is not batched, so that a backlog of verdicts cannot make a collector look dead.
-		if _, err := s.transact(ctx, interactiveWrite, clientv3.OpPut(key, value)); err != nil && ctx.Err() == nil {
+		if _, err := s.Transact(ctx, kv.InteractiveWrite, clientv3.OpPut(key, value)); err != nil && ctx.Err() == nil {
 			s.logger.Debug("heartbeat failed", "error", err)
 		}
 	}
 	departureContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), departureTimeout)
 	defer cancel()
-	if _, err := s.transact(departureContext, interactiveWrite, clientv3.OpDelete(key)); err != nil {
+	if _, err := s.Transact(departureContext, kv.InteractiveWrite, clientv3.OpDelete(key)); err != nil {
 		s.logger.Warn("could not announce the collector's departure", "error", err)
 	}
 }
@@ -130,7 +132,7 @@ type peer struct {
 	missedCount int
 }
 
-func parseCollectorName(key []byte) string { return string(key[len(collectorPrefix):]) }
+func parseCollectorName(key []byte) string { return string(key[len(layout.CollectorPrefix):]) }
 
 // isNewHeartbeat reports whether heartbeat is not a copy of previous, which may be nil, or of one before it. A
 // collector that can send but not receive repeats one heartbeat for ever, and must not count as live.
@@ -143,7 +145,7 @@ func (d *failureDetector) replacePeers(snapshot []*mvccpb.KeyValue) {
 	d.peers = map[string]*peer{}
 	for _, entry := range snapshot {
 		var heartbeat pb.StoredHeartbeat
-		if name := parseCollectorName(entry.Key); name != d.selfName && decodeMessage(entry.Value, &heartbeat) == nil {
+		if name := parseCollectorName(entry.Key); name != d.selfName && layout.DecodeMessage(entry.Value, &heartbeat) == nil {
 			d.peers[name] = updatePeer(previous[name], &heartbeat, entry.ModRevision)
 		}
 	}
@@ -162,7 +164,7 @@ func updatePeer(known *peer, heartbeat *pb.StoredHeartbeat, modRevision int64) *
 func (d *failureDetector) applyEvent(event *clientv3.Event) map[string]int64 {
 	name := parseCollectorName(event.Kv.Key)
 	var heartbeat pb.StoredHeartbeat
-	if event.Type == clientv3.EventTypeDelete || decodeMessage(event.Kv.Value, &heartbeat) != nil {
+	if event.Type == clientv3.EventTypeDelete || layout.DecodeMessage(event.Kv.Value, &heartbeat) != nil {
 		delete(d.peers, name)
 		return nil
 	}

@@ -18,6 +18,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -29,7 +31,7 @@ var (
 )
 
 const (
-	maxBackupRecordBytes = 4 * maxWriteBytes
+	maxBackupRecordBytes = 4 * kv.MaxWriteBytes
 	maxBackupWindowBytes = 64 << 20
 )
 
@@ -54,17 +56,17 @@ func (s *Store) Restore(ctx context.Context, input io.Reader) error {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	ranges := convertTagRanges(first.GetTagSpace())
+	ranges := layout.ConvertTagRanges(first.GetTagSpace())
 	if len(ranges) == 0 {
 		return fmt.Errorf("%w: its first record has no tag ranges", ErrInvalidBackup)
 	}
-	session := &restoreSession{store: s, format: restoringFormatPrefix + cryptorand.Text()}
+	session := &restoreSession{store: s, format: layout.RestoringFormatPrefix + cryptorand.Text()}
 	usedEnd, err := session.begin(ctx)
 	if err != nil {
 		return err
 	}
 	if err = session.loadRecords(ctx, reader); err == nil {
-		err = session.finish(ctx, encodeNewTagSpace(ranges, usedEnd, time.Now()))
+		err = session.finish(ctx, layout.EncodeNewTagSpace(ranges, usedEnd, time.Now()))
 	}
 	if err != nil {
 		return fmt.Errorf("%w; the store serves nothing until a restore succeeds", err)
@@ -112,7 +114,7 @@ func (r *backupReader) readRecord() (*pb.BackupRecord, error) {
 
 type restoreSession struct {
 	store *Store
-	// format is the value of formatKey while this restore owns the store.
+	// format is the value of layout.FormatKey while this restore owns the store.
 	format string
 }
 
@@ -120,34 +122,34 @@ var errRestoreReplaced = errors.New("another restore has taken over the store")
 
 // begin stops the store from serving and clears it. It returns the end of the tags that the store has reserved.
 func (r *restoreSession) begin(ctx context.Context) (usedEnd mark.Tag, err error) {
-	response, err := r.store.router.execute(ctx, interactiveRead, newTxn(clientv3.OpGet(formatKey)))
+	response, err := r.store.Execute(ctx, kv.InteractiveRead, kv.NewTxn(clientv3.OpGet(layout.FormatKey)))
 	if err != nil {
 		return 0, err
 	}
-	format := getKeyValue(response.Responses[0])
-	conditions := []clientv3.Cmp{compareUnchanged(formatKey, format.GetModRevision())}
-	if err := checkFormat(format.GetValue()); err == nil {
+	format := kv.GetKeyValue(response.Responses[0])
+	conditions := []clientv3.Cmp{kv.CompareUnchanged(layout.FormatKey, format.GetModRevision())}
+	if err := kv.CheckFormat(format.GetValue()); err == nil {
 		// A comparison on a range reads all of it, so a store that is in use is refused by the cheaper check first.
 		if err := r.store.checkEmpty(ctx); err != nil {
 			return 0, err
 		}
-		conditions = append(conditions, compareAbsent(inventoryKey), compareAbsent(tracePrefix).WithPrefix())
+		conditions = append(conditions, kv.CompareAbsent(layout.InventoryKey), kv.CompareAbsent(layout.TracePrefix).WithPrefix())
 	} else if !errors.Is(err, ErrRestoreIncomplete) {
 		return 0, err
 	}
-	reads := append(newTagRangeReads(), clientv3.OpGet(formatKey))
-	writes := []clientv3.Op{newPrefixRange(dataPrefix).newDelete(), clientv3.OpPut(formatKey, r.format)}
-	if response, err = r.store.router.execute(ctx, bulkWrite, newTxn(append([]clientv3.Op{clientv3.OpTxn(conditions, writes, nil)}, reads...)...)); err != nil {
+	reads := append(layout.NewTagRangeReads(), clientv3.OpGet(layout.FormatKey))
+	writes := []clientv3.Op{layout.NewPrefixRange(layout.DataPrefix).NewDelete(), clientv3.OpPut(layout.FormatKey, r.format)}
+	if response, err = r.store.Execute(ctx, kv.BulkWrite, kv.NewTxn(append([]clientv3.Op{clientv3.OpTxn(conditions, writes, nil)}, reads...)...)); err != nil {
 		return 0, err
 	}
-	switch string(getValue(response.Responses[3])) {
+	switch string(kv.GetValue(response.Responses[3])) {
 	case r.format:
-		ranges, err := decodeTagRanges(response.Responses[1:])
+		ranges, err := layout.DecodeTagRanges(response.Responses[1:])
 		if err != nil {
 			return 0, err
 		}
-		return ranges.getCurrent().end, nil
-	case formatVersion:
+		return ranges.GetCurrent().End, nil
+	case layout.FormatVersion:
 		return 0, ErrNotEmpty
 	}
 	return 0, errRestoreReplaced
@@ -167,14 +169,14 @@ func (s *Store) checkEmpty(ctx context.Context) error {
 
 func (r *restoreSession) loadRecords(ctx context.Context, reader *backupReader) error {
 	writer := bulkWriter{send: func(operations []clientv3.Op) error {
-		response, err := r.store.router.execute(ctx, bulkWrite,
-			clientv3.OpTxn([]clientv3.Cmp{compareValue(formatKey, r.format)}, nestOperations(operations), nil))
+		response, err := r.store.Execute(ctx, kv.BulkWrite,
+			clientv3.OpTxn([]clientv3.Cmp{kv.CompareValue(layout.FormatKey, r.format)}, kv.NestOperations(operations), nil))
 		if err == nil && !response.Succeeded {
 			return errRestoreReplaced
 		}
 		return err
 	}}
-	version := (1+rand.Int64N(1<<30))<<restoreVersionShift + 1
+	version := (1+rand.Int64N(1<<30))<<layout.RestoreVersionShift + 1
 	for {
 		record, err := reader.readRecord()
 		if errors.Is(err, io.EOF) {
@@ -193,19 +195,19 @@ func (r *restoreSession) loadRecords(ctx context.Context, reader *backupReader) 
 	}
 }
 
-func listRestoredValues(record *pb.BackupRecord, version int64) ([]keyValue, error) {
+func listRestoredValues(record *pb.BackupRecord, version int64) ([]layout.KeyValue, error) {
 	switch content := record.GetContent().(type) {
 	case *pb.BackupRecord_Inventory:
-		return []keyValue{
-			{inventoryKey, encodeMessage(content.Inventory)},
-			{formatGenerationKey(content.Inventory.GetGeneration()), generationComplete},
+		return []layout.KeyValue{
+			{Key: layout.InventoryKey, Value: layout.EncodeMessage(content.Inventory)},
+			{Key: layout.FormatGenerationKey(content.Inventory.GetGeneration()), Value: generationComplete},
 		}, nil
 	case *pb.BackupRecord_Value:
 		key := string(content.Value.GetKey())
-		if !hasAnyPrefix(content.Value.GetKey(), []string{evidencePrefix, latePrefix, bucketPrefix}) {
+		if !hasAnyPrefix(content.Value.GetKey(), []string{layout.EvidencePrefix, layout.LatePrefix, layout.BucketPrefix}) {
 			return nil, fmt.Errorf("it has the unexpected key %.60q", key)
 		}
-		return []keyValue{{key, string(content.Value.GetValue())}}, nil
+		return []layout.KeyValue{{Key: key, Value: string(content.Value.GetValue())}}, nil
 	case *pb.BackupRecord_Trace:
 		values, err := listPermanentValues(content.Trace)
 		active := content.Trace.GetActive()
@@ -218,19 +220,19 @@ func listRestoredValues(record *pb.BackupRecord, version int64) ([]keyValue, err
 		if !active.State.Decided {
 			active.State.RequestedEnd = pb.EndCause_restored_from_backup
 		}
-		value, err := encodeActiveValue(version, active)
-		return append(values, keyValue{formatTagKey(activePrefix, mark.Tag(content.Trace.GetTag())), string(value)}), err
+		value, err := layout.EncodeActiveValue(version, active)
+		return append(values, layout.KeyValue{Key: layout.FormatTagKey(layout.ActivePrefix, mark.Tag(content.Trace.GetTag())), Value: string(value)}), err
 	}
 	return nil, fmt.Errorf("it has an unexpected record of type %T", record.GetContent())
 }
 
 func (r *restoreSession) finish(ctx context.Context, tagSpace string) error {
-	response, err := r.store.router.execute(ctx, bulkWrite, clientv3.OpTxn(
-		[]clientv3.Cmp{compareValue(formatKey, r.format)},
-		[]clientv3.Op{clientv3.OpPut(tagSpaceKey, tagSpace), clientv3.OpDelete(tagCounterKey), clientv3.OpPut(formatKey, formatVersion)},
-		[]clientv3.Op{clientv3.OpGet(tagSpaceKey)},
+	response, err := r.store.Execute(ctx, kv.BulkWrite, clientv3.OpTxn(
+		[]clientv3.Cmp{kv.CompareValue(layout.FormatKey, r.format)},
+		[]clientv3.Op{clientv3.OpPut(layout.TagSpaceKey, tagSpace), clientv3.OpDelete(layout.TagCounterKey), clientv3.OpPut(layout.FormatKey, layout.FormatVersion)},
+		[]clientv3.Op{clientv3.OpGet(layout.TagSpaceKey)},
 	))
-	if err == nil && !response.Succeeded && string(getValue(response.Responses[0])) != tagSpace {
+	if err == nil && !response.Succeeded && string(kv.GetValue(response.Responses[0])) != tagSpace {
 		return errRestoreReplaced
 	}
 	return err

@@ -10,6 +10,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -42,21 +44,21 @@ func (s *Store) runRetentionPass(ctx context.Context, pass *retentionPass) (remo
 	if err != nil {
 		return 0, err
 	}
-	if cursor.base != ranges.getCurrent().start {
-		cursor.base, cursor.start = ranges.getCurrent().start, 0
+	if cursor.base != ranges.GetCurrent().Start {
+		cursor.base, cursor.start = ranges.GetCurrent().Start, 0
 	}
 	pass.store = s
 	for _, tags := range ranges {
 		width := mark.Tag(initialWindowWidth)
-		for start := max(tags.start, cursor.start); start < tags.end && !pass.finished && err == nil; {
-			window := tagRange{start, min(start+width, tags.end)}
+		for start := max(tags.Start, cursor.start); start < tags.End && !pass.finished && err == nil; {
+			window := layout.TagRange{Start: start, End: min(start+width, tags.End)}
 			var isEmpty bool
 			if isEmpty, err = pass.visitWindow(ctx, window); isEmpty {
 				width = min(width*windowGrowthFactor, maxRetentionWindowWidth)
 			} else {
 				width = initialWindowWidth
 			}
-			start = window.end
+			start = window.End
 		}
 	}
 	if err != nil {
@@ -81,14 +83,14 @@ type retentionPass struct {
 	extraWrites []clientv3.Op
 }
 
-func (p *retentionPass) visitWindow(ctx context.Context, window tagRange) (isEmpty bool, err error) {
-	response, err := p.store.transact(ctx, bulkRead, newTagRange(tracePrefix, window).newGet(clientv3.WithKeysOnly()))
+func (p *retentionPass) visitWindow(ctx context.Context, window layout.TagRange) (isEmpty bool, err error) {
+	response, err := p.store.Transact(ctx, kv.BulkRead, layout.NewTagRange(layout.TracePrefix, window).NewGet(clientv3.WithKeysOnly()))
 	if err != nil {
 		return false, err
 	}
 	var tags []mark.Tag
-	for _, entry := range slices.Backward(getKeyValues(response.Responses[0])) {
-		tags = append(tags, parseTagKey(entry.Key))
+	for _, entry := range slices.Backward(kv.GetKeyValues(response.Responses[0])) {
+		tags = append(tags, layout.ParseTagKey(entry.Key))
 	}
 	if p.firstTag == 0 && len(tags) > 0 {
 		p.firstTag = tags[0]
@@ -106,17 +108,17 @@ func (p *retentionPass) visitTraces(ctx context.Context, tags []mark.Tag) error 
 	for _, tag := range tags {
 		reads = append(reads, newTraceReads(tag)...)
 	}
-	response, err := p.store.transact(ctx, bulkRead, reads...)
+	response, err := p.store.Transact(ctx, kv.BulkRead, reads...)
 	if err != nil {
 		return err
 	}
 	expiredCount := 0
 	for index, tag := range tags {
 		responses := response.Responses[index*readsPerTrace:]
-		if getKeyValue(responses[0]) == nil { // Another controller removed it.
+		if kv.GetKeyValue(responses[0]) == nil { // Another controller removed it.
 			continue
 		}
-		record, err := decodeBackupTrace(tag, getValue(responses[0]), getValue(responses[1]), nil)
+		record, err := decodeBackupTrace(tag, kv.GetValue(responses[0]), kv.GetValue(responses[1]), nil)
 		if err != nil {
 			return err
 		}
@@ -134,7 +136,7 @@ func (p *retentionPass) visitTraces(ctx context.Context, tags []mark.Tag) error 
 			return err
 		}
 		// The condition keeps a repeated request from removing an idempotency key that a new trace has taken.
-		exists := clientv3.Compare(clientv3.CreateRevision(formatTagKey(tracePrefix, tag)), ">", 0)
+		exists := clientv3.Compare(clientv3.CreateRevision(layout.FormatTagKey(layout.TracePrefix, tag)), ">", 0)
 		deletes = append(deletes, clientv3.OpTxn([]clientv3.Cmp{exists}, operations, nil))
 		expiredCount++
 		if p.remainingBytes -= byteCount; p.remainingBytes <= 0 {
@@ -143,7 +145,7 @@ func (p *retentionPass) visitTraces(ctx context.Context, tags []mark.Tag) error 
 		}
 	}
 	if expiredCount > 0 {
-		if _, err := p.store.transact(ctx, bulkWrite, append(deletes, p.extraWrites...)...); err != nil {
+		if _, err := p.store.Transact(ctx, kv.BulkWrite, append(deletes, p.extraWrites...)...); err != nil {
 			return err
 		}
 	}
@@ -154,13 +156,13 @@ func (p *retentionPass) visitTraces(ctx context.Context, tags []mark.Tag) error 
 // newTraceDeletes also returns the stored size of record, without its late records.
 func newTraceDeletes(record *pb.BackupTrace) (operations []clientv3.Op, byteCount int64, err error) {
 	values, err := listPermanentValues(record)
-	for _, prefix := range []string{evidencePrefix, latePrefix} {
-		operations = append(operations, newPrefixRange(formatTagKey(prefix, mark.Tag(record.GetTag()))).newDelete())
+	for _, prefix := range []string{layout.EvidencePrefix, layout.LatePrefix} {
+		operations = append(operations, layout.NewPrefixRange(layout.FormatTagKey(prefix, mark.Tag(record.GetTag()))).NewDelete())
 	}
 	byteCount = int64(record.GetVerdict().GetEvidencePartBytes())
 	for _, entry := range values {
-		operations = append(operations, clientv3.OpDelete(entry.key))
-		byteCount += int64(len(entry.key) + len(entry.value) + storedKeyOverheadBytes)
+		operations = append(operations, clientv3.OpDelete(entry.Key))
+		byteCount += int64(len(entry.Key) + len(entry.Value) + storedKeyOverheadBytes)
 	}
 	return operations, byteCount, err
 }

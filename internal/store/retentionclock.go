@@ -7,6 +7,9 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 )
 
 // maxRetentionClockRate is above 1 so that the stored clock catches up after the cluster was down.
@@ -17,17 +20,17 @@ const maxRetentionClockRate = 2
 // clock and wallTime, so a wall clock that is far ahead cannot expire every trace. If only the write fails, the time
 // is returned with the error; after any other error it is zero.
 func (s *Store) AdvanceRetentionClock(ctx context.Context, wallTime time.Time, elapsed time.Duration) (time.Time, error) {
-	response, err := s.read(ctx, clientv3.OpGet(retentionClockKey))
+	response, err := s.Read(ctx, clientv3.OpGet(layout.RetentionClockKey))
 	if err != nil {
 		return time.Time{}, err
 	}
 	milliseconds := wallTime.UnixMilli()
-	if value := getValue(response.Responses[0]); len(value) == 8 {
+	if value := kv.GetValue(response.Responses[0]); len(value) == 8 {
 		stored, maxStep := int64(binary.BigEndian.Uint64(value)), maxRetentionClockRate*elapsed.Milliseconds()
 		milliseconds = min(max(milliseconds, stored-maxStep), stored+maxStep)
 	} else if len(value) != 0 {
-		return time.Time{}, fmt.Errorf("%s has %d bytes, expected 8", retentionClockKey, len(value))
+		return time.Time{}, fmt.Errorf("%s has %d bytes, expected 8", layout.RetentionClockKey, len(value))
 	}
-	_, err = s.transact(ctx, bulkWrite, clientv3.OpPut(retentionClockKey, encodeUint64(uint64(milliseconds))))
+	_, err = s.Transact(ctx, kv.BulkWrite, clientv3.OpPut(layout.RetentionClockKey, layout.EncodeUint64(uint64(milliseconds))))
 	return time.UnixMilli(min(milliseconds, wallTime.UnixMilli())), err
 }

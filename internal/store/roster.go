@@ -10,6 +10,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -35,19 +37,19 @@ func (s *Store) NewRoster() *Roster { return &Roster{store: s, entries: map[stri
 
 // Run follows the store until ctx ends. A collector is listed from its next heartbeat: a stored one may be old.
 func (r *Roster) Run(ctx context.Context) error {
-	return r.store.follow(ctx, follower{
-		keys: newPrefixRange(collectorPrefix),
-		replace: func([]*mvccpb.KeyValue) {
+	return r.store.Follow(ctx, kv.Follower{
+		Keys: layout.NewPrefixRange(layout.CollectorPrefix),
+		Replace: func([]*mvccpb.KeyValue) {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			clear(r.entries)
 		},
-		apply: func(event *clientv3.Event) {
+		Apply: func(event *clientv3.Event) {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			name := parseCollectorName(event.Kv.Key)
 			var heartbeat pb.StoredHeartbeat
-			if event.Type == clientv3.EventTypeDelete || decodeMessage(event.Kv.Value, &heartbeat) != nil {
+			if event.Type == clientv3.EventTypeDelete || layout.DecodeMessage(event.Kv.Value, &heartbeat) != nil {
 				delete(r.entries, name)
 			} else if isNewHeartbeat(&heartbeat, r.entries[name].heartbeat) {
 				r.entries[name] = rosterEntry{&heartbeat, time.Now()}

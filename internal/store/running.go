@@ -7,6 +7,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -40,26 +42,26 @@ func (s *Store) NewRunningTraces() *RunningTraces {
 // Run follows the store until ctx ends. It must be called once.
 func (r *RunningTraces) Run(ctx context.Context) error {
 	markLoaded := sync.OnceFunc(func() { close(r.loaded) })
-	return r.store.follow(ctx, follower{
-		keys: newPrefixRange(traceAndOutcomePrefix),
-		load: func(ctx context.Context, revision int64) error {
+	return r.store.Follow(ctx, kv.Follower{
+		Keys: layout.NewPrefixRange(layout.TraceAndOutcomePrefix),
+		Load: func(ctx context.Context, revision int64) error {
 			err := r.load(ctx, revision)
 			if err == nil {
 				markLoaded()
 			}
 			return err
 		},
-		apply: func(event *clientv3.Event) {
+		Apply: func(event *clientv3.Event) {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
-			tag := parseTagKey(event.Kv.Key)
+			tag := layout.ParseTagKey(event.Kv.Key)
 			if event.Type == clientv3.EventTypeDelete || isOutcomeKey(event.Kv.Key) {
 				r.removeLocked(tag)
 				r.notifyLocked(tag)
 				return
 			}
 			var trace pb.StoredTrace
-			_ = decodeMessage(event.Kv.Value, &trace) // The index logs a damaged value. The trace then counts for no tenant.
+			_ = layout.DecodeMessage(event.Kv.Value, &trace) // The index logs a damaged value. The trace then counts for no tenant.
 			r.putLocked(tag, runningTrace{owner: TraceOwner{trace.GetTenant(), trace.GetSubmitter()}, observed: true})
 		},
 	})
@@ -67,10 +69,10 @@ func (r *RunningTraces) Run(ctx context.Context) error {
 
 func (r *RunningTraces) load(ctx context.Context, revision int64) error {
 	owners := map[mark.Tag]TraceOwner{}
-	if err := r.store.scanRange(ctx, newPrefixRange(activePrefix), revision, func(entry *mvccpb.KeyValue) error {
+	if err := r.store.ScanRange(ctx, layout.NewPrefixRange(layout.ActivePrefix), revision, func(entry *mvccpb.KeyValue) error {
 		// A collector logs and skips a damaged value, so it is not running.
-		if trace, err := activeValue(entry.Value).decode(); err == nil && !trace.GetState().GetDecided() {
-			owners[parseTagKey(entry.Key)] = TraceOwner{trace.GetTenant(), trace.GetSubmitter()}
+		if trace, err := layout.ActiveValue(entry.Value).Decode(); err == nil && !trace.GetState().GetDecided() {
+			owners[layout.ParseTagKey(entry.Key)] = TraceOwner{trace.GetTenant(), trace.GetSubmitter()}
 		}
 		return nil
 	}); err != nil {
@@ -111,7 +113,7 @@ func (r *RunningTraces) Admit(ctx context.Context, tag mark.Tag, owner TraceOwne
 	select {
 	case <-r.loaded:
 	case <-ctx.Done():
-		return wrapContextError(ctx)
+		return kv.WrapContextError(ctx)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -143,7 +145,7 @@ type Subscription struct {
 
 // Subscribe misses no verdict that is committed after it returns. The caller must call unsubscribe.
 func (r *RunningTraces) Subscribe(tag mark.Tag) (subscription *Subscription, unsubscribe func()) {
-	subscription = &Subscription{Changed: make(chan struct{}, 1), Outage: r.store.getOutageSignal()}
+	subscription = &Subscription{Changed: make(chan struct{}, 1), Outage: r.store.GetOutageSignal()}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.subscriptions[tag] == nil {

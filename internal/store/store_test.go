@@ -33,7 +33,7 @@ func countKeys(t testing.TB, client *clientv3.Client, prefix string) int64 {
 func TestOpenRefusesAnotherFormat(t *testing.T) {
 	t.Parallel()
 	_, client := storetest.StartServer(t, storetest.NewConfig(t))
-	_, err := client.Put(t.Context(), "hoptrace/format", "3")
+	_, err := client.Put(t.Context(), "hoptrace/format", "4")
 	requireNoError(t, err)
 	options := store.Options{WatchClient: client.Watcher.(*storetest.InProcessWatcher).WatchClient}
 	if _, err := store.Open(t.Context(), client, options); !errors.Is(err, store.ErrUnsupportedFormat) {

@@ -11,6 +11,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -38,24 +40,24 @@ func (s *Store) CreateTrace(ctx context.Context, reserved ReservedTag, submissio
 		Request: submission.Request, Tenant: submission.Tenant, Submitter: submission.Submitter, Inbound: submission.Inbound,
 		SubmitTime: submission.Plan.GetSubmitTime(), IdempotencyHash: submission.Idempotency.keyHash, RequestHash: submission.Idempotency.requestHash,
 	}
-	active, err := encodeActiveValue(1, &pb.StoredActiveTrace{Plan: []byte(encodeMessage(submission.Plan)), Tenant: submission.Tenant, Submitter: submission.Submitter})
+	active, err := layout.EncodeActiveValue(1, &pb.StoredActiveTrace{Plan: []byte(layout.EncodeMessage(submission.Plan)), Tenant: submission.Tenant, Submitter: submission.Submitter})
 	if err != nil {
 		return nil, false, fmt.Errorf("create trace: %w", err)
 	}
-	operations, byteCount := newPuts(append(listTraceValues(tag, stored), keyValue{formatTagKey(activePrefix, tag), string(active)}))
-	traceKey := formatTagKey(tracePrefix, tag)
+	operations, byteCount := kv.NewPuts(append(layout.ListTraceValues(tag, stored), layout.KeyValue{Key: layout.FormatTagKey(layout.ActivePrefix, tag), Value: string(active)}))
+	traceKey := layout.FormatTagKey(layout.TracePrefix, tag)
 	conflictKey, fallbacks := traceKey, []clientv3.Op{clientv3.OpGet(traceKey)}
 	if stored.IdempotencyHash != nil {
 		conflictKey = submission.Idempotency.formatKey()
 	}
-	conditions := []clientv3.Cmp{compareAbsent(conflictKey), compareValue(tagSpaceKey, reserved.space)}
+	conditions := []clientv3.Cmp{kv.CompareAbsent(conflictKey), kv.CompareValue(layout.TagSpaceKey, reserved.space)}
 	if submission.Idempotency.SubmissionID != 0 {
 		closedKey := submission.Idempotency.formatClosedKey()
-		conditions, fallbacks = append(conditions, compareAbsent(closedKey)), append(fallbacks, clientv3.OpGet(closedKey))
+		conditions, fallbacks = append(conditions, kv.CompareAbsent(closedKey)), append(fallbacks, clientv3.OpGet(closedKey))
 	}
-	response, err := s.batcher.commit(ctx, write{
-		txn:         clientv3.OpTxn(conditions, operations, fallbacks),
-		conflictKey: conflictKey, byteCount: byteCount, interval: createInterval,
+	response, err := s.Commit(ctx, kv.Write{
+		Txn:         clientv3.OpTxn(conditions, operations, fallbacks),
+		ConflictKey: conflictKey, ByteCount: byteCount, Interval: kv.CreateInterval,
 	})
 	if err != nil {
 		return nil, false, fmt.Errorf("create trace: %w", err)
@@ -64,12 +66,12 @@ func (s *Store) CreateTrace(ctx context.Context, reserved ReservedTag, submissio
 		return convertTrace(tag, stored), true, nil
 	}
 	// The trace exists if another copy of this request was applied first. It may have a verdict by now.
-	if bytes.Equal(getValue(response.Responses[0]), []byte(encodeMessage(stored))) {
+	if bytes.Equal(kv.GetValue(response.Responses[0]), []byte(layout.EncodeMessage(stored))) {
 		trace, err = s.GetTrace(ctx, tag, false)
 		return trace, err == nil, err
 	}
 	if trace, err = s.FindTrace(ctx, submission.Idempotency); errors.Is(err, ErrNotFound) {
-		if len(fallbacks) > 1 && getKeyValue(response.Responses[1]) != nil {
+		if len(fallbacks) > 1 && kv.GetKeyValue(response.Responses[1]) != nil {
 			return nil, false, ErrSubmissionClosed
 		}
 		s.discardTagBlock(ctx)
@@ -93,7 +95,7 @@ func (s *Store) GetDecidedTrace(ctx context.Context, tag mark.Tag, includeEviden
 }
 
 func (s *Store) readTrace(ctx context.Context, tag mark.Tag, includeEvidence bool, options ...clientv3.OpOption) (*pb.Trace, error) {
-	response, err := s.read(ctx, newTraceReads(tag, options...)...)
+	response, err := s.Read(ctx, newTraceReads(tag, options...)...)
 	if err != nil {
 		return nil, err
 	}
@@ -101,13 +103,13 @@ func (s *Store) readTrace(ctx context.Context, tag mark.Tag, includeEvidence boo
 	if err != nil || !includeEvidence {
 		return trace, err
 	}
-	trace.Evidence, err = s.readEvidence(ctx, tag, getValue(response.Responses[1]), response.Header.Revision)
-	if err != nil || len(getKeyValues(response.Responses[3])) == 0 {
+	trace.Evidence, err = s.readEvidence(ctx, tag, kv.GetValue(response.Responses[1]), response.Header.Revision)
+	if err != nil || len(kv.GetKeyValues(response.Responses[3])) == 0 {
 		return trace, err
 	}
-	err = s.scanRange(ctx, newPrefixRange(formatTagKey(latePrefix, tag)), response.Header.Revision, func(entry *mvccpb.KeyValue) error {
+	err = s.ScanRange(ctx, layout.NewPrefixRange(layout.FormatTagKey(layout.LatePrefix, tag)), response.Header.Revision, func(entry *mvccpb.KeyValue) error {
 		var attachment pb.StoredLateRecords
-		err := decompressMessage(entry.Value, &attachment)
+		err := layout.DecompressMessage(entry.Value, &attachment)
 		trace.LateRecords = append(trace.LateRecords, attachment.GetLateRecords()...)
 		return err
 	})
@@ -117,36 +119,36 @@ func (s *Store) readTrace(ctx context.Context, tag mark.Tag, includeEvidence boo
 func newTraceReads(tag mark.Tag, options ...clientv3.OpOption) []clientv3.Op {
 	options = slices.Clip(options)
 	return []clientv3.Op{
-		clientv3.OpGet(formatTagKey(tracePrefix, tag), options...),
-		clientv3.OpGet(formatTagKey(verdictPrefix, tag), options...),
-		clientv3.OpGet(formatTagKey(activePrefix, tag), append(options, clientv3.WithCountOnly())...),
-		newPrefixRange(formatTagKey(latePrefix, tag)).newGet(append(options, clientv3.WithKeysOnly())...),
+		clientv3.OpGet(layout.FormatTagKey(layout.TracePrefix, tag), options...),
+		clientv3.OpGet(layout.FormatTagKey(layout.VerdictPrefix, tag), options...),
+		clientv3.OpGet(layout.FormatTagKey(layout.ActivePrefix, tag), append(options, clientv3.WithCountOnly())...),
+		layout.NewPrefixRange(layout.FormatTagKey(layout.LatePrefix, tag)).NewGet(append(options, clientv3.WithKeysOnly())...),
 	}
 }
 
 // decodeTrace decodes the responses to newTraceReads.
 func decodeTrace(tag mark.Tag, responses []*etcdserverpb.ResponseOp) (*pb.Trace, error) {
-	if getKeyValue(responses[0]) == nil {
+	if kv.GetKeyValue(responses[0]) == nil {
 		return nil, fmt.Errorf("trace %s: %w", FormatTraceID(tag), ErrNotFound)
 	}
 	var stored pb.StoredTrace
-	if err := decodeMessage(getValue(responses[0]), &stored); err != nil {
+	if err := layout.DecodeMessage(kv.GetValue(responses[0]), &stored); err != nil {
 		return nil, err
 	}
 	trace := convertTrace(tag, &stored)
 	trace.AttachmentFinished = responses[2].GetResponseRange().GetCount() == 0
-	if lateKeys := getKeyValues(responses[3]); len(lateKeys) > 0 {
-		trace.LateRecordCount = parseLateRecordCount(lateKeys[len(lateKeys)-1].Key)
+	if lateKeys := kv.GetKeyValues(responses[3]); len(lateKeys) > 0 {
+		trace.LateRecordCount = layout.ParseLateRecordCount(lateKeys[len(lateKeys)-1].Key)
 	}
-	if getKeyValue(responses[1]) == nil {
+	if kv.GetKeyValue(responses[1]) == nil {
 		return trace, nil
 	}
 	var verdict pb.StoredVerdict
-	if err := decodeMessage(getValue(responses[1]), &verdict); err != nil {
+	if err := layout.DecodeMessage(kv.GetValue(responses[1]), &verdict); err != nil {
 		return nil, err
 	}
 	trace.Verdict, trace.VerdictTime = &pb.Verdict{}, verdict.GetVerdictTime()
-	return trace, decompressMessage(verdict.GetVerdict(), trace.Verdict)
+	return trace, layout.DecompressMessage(verdict.GetVerdict(), trace.Verdict)
 }
 
 func convertTrace(tag mark.Tag, stored *pb.StoredTrace) *pb.Trace {

@@ -13,6 +13,8 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/curiocloud/hoptrace/internal/contexttime"
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -30,7 +32,7 @@ func (s *Store) UpdateTrace(
 	ctx context.Context, tag mark.Tag, expectedVersion int64, update *pb.TraceUpdate,
 ) (state *pb.TraceState, version int64, applied bool, err error) {
 	current, applied, err := s.swapActiveValue(ctx, tag, expectedVersion, update)
-	for (errors.Is(err, ErrRestoreIncomplete) || errors.Is(err, ErrUnavailable)) && !errors.Is(err, errClosed) && contexttime.Sleep(ctx, probeInterval) {
+	for (errors.Is(err, ErrRestoreIncomplete) || errors.Is(err, ErrUnavailable)) && !errors.Is(err, kv.ErrClosed) && contexttime.Sleep(ctx, kv.ProbeInterval) {
 		current, applied, err = s.swapActiveValue(ctx, tag, expectedVersion, update)
 	}
 	if err != nil {
@@ -40,11 +42,11 @@ func (s *Store) UpdateTrace(
 		return nil, 0, false, nil
 	}
 	s.activeCache.refreshValue(tag, current)
-	trace, err := current.decode()
+	trace, err := current.Decode()
 	if err != nil {
 		return nil, 0, false, err
 	}
-	return trace.GetState(), current.getVersion(), applied, nil
+	return trace.GetState(), current.GetVersion(), applied, nil
 }
 
 // CancelTrace sets requested_end, unless the trace is not running or is already ending.
@@ -52,7 +54,7 @@ func (s *Store) CancelTrace(ctx context.Context, tag mark.Tag) error {
 	current, err := s.readActiveValue(ctx, tag)
 	for err == nil && current != nil {
 		var trace *pb.StoredActiveTrace
-		if trace, err = current.decode(); err != nil || trace.State.Decided || trace.State.RequestedEnd != pb.EndCause_end_cause_unspecified {
+		if trace, err = current.Decode(); err != nil || trace.State.Decided || trace.State.RequestedEnd != pb.EndCause_end_cause_unspecified {
 			break
 		}
 		trace.State.RequestedEnd = pb.EndCause_cancel_requested
@@ -63,10 +65,10 @@ func (s *Store) CancelTrace(ctx context.Context, tag mark.Tag) error {
 
 func (s *Store) swapActiveValue(
 	ctx context.Context, tag mark.Tag, expectedVersion int64, update *pb.TraceUpdate,
-) (current activeValue, applied bool, err error) {
+) (current layout.ActiveValue, applied bool, err error) {
 	current = s.activeCache.getValue(tag)
-	if current == nil || current.getVersion() != expectedVersion {
-		if current, err = s.readActiveValue(ctx, tag); current == nil || current.getVersion() != expectedVersion {
+	if current == nil || current.GetVersion() != expectedVersion {
+		if current, err = s.readActiveValue(ctx, tag); current == nil || current.GetVersion() != expectedVersion {
 			return current, false, err
 		}
 	}
@@ -75,9 +77,9 @@ func (s *Store) swapActiveValue(
 
 // commitUpdate applies update if the trace still has the value previous.
 func (s *Store) commitUpdate(
-	ctx context.Context, tag mark.Tag, previous activeValue, update *pb.TraceUpdate,
-) (current activeValue, applied bool, err error) {
-	trace, err := previous.decode()
+	ctx context.Context, tag mark.Tag, previous layout.ActiveValue, update *pb.TraceUpdate,
+) (current layout.ActiveValue, applied bool, err error) {
+	trace, err := previous.Decode()
 	if err != nil {
 		return nil, false, err
 	}
@@ -90,47 +92,47 @@ func (s *Store) commitUpdate(
 		if err := s.storeEvidence(ctx, tag, previous, stored); err != nil {
 			return nil, false, err
 		}
-		values = append(values, listVerdictValues(tag, trace.GetTenant(), stored, update.GetVerdict())...)
+		values = append(values, layout.ListVerdictValues(tag, trace.GetTenant(), stored, update.GetVerdict())...)
 	}
-	key := formatTagKey(activePrefix, tag)
-	next, err := encodeActiveValue(previous.getVersion()+1, trace)
+	key := layout.FormatTagKey(layout.ActivePrefix, tag)
+	next, err := layout.EncodeActiveValue(previous.GetVersion()+1, trace)
 	if err != nil {
 		return nil, false, fmt.Errorf("%w: state: %w", ErrInvalidUpdate, err)
 	}
 	if !update.GetFinished() {
-		values = append(values, keyValue{key, string(next)})
+		values = append(values, layout.KeyValue{Key: key, Value: string(next)})
 	}
-	operations, byteCount := newPuts(values)
-	if byteCount > maxWriteBytes {
-		return nil, false, fmt.Errorf("%w: it has %d bytes after compression, expected at most %d", ErrInvalidUpdate, byteCount, maxWriteBytes)
+	operations, byteCount := kv.NewPuts(values)
+	if byteCount > kv.MaxWriteBytes {
+		return nil, false, fmt.Errorf("%w: it has %d bytes after compression, expected at most %d", ErrInvalidUpdate, byteCount, kv.MaxWriteBytes)
 	}
 	if update.GetFinished() {
 		operations = append(operations, clientv3.OpDelete(key))
 	}
-	request := write{
-		txn:         clientv3.OpTxn(previous.compareUnchanged(key), operations, []clientv3.Op{clientv3.OpGet(key)}),
-		conflictKey: key, byteCount: byteCount + min(len(previous), maxComparedValueBytes), interval: updateInterval,
+	request := kv.Write{
+		Txn:         clientv3.OpTxn(previous.CompareUnchanged(key), operations, []clientv3.Op{clientv3.OpGet(key)}),
+		ConflictKey: key, ByteCount: byteCount + min(len(previous), layout.MaxComparedValueBytes), Interval: kv.UpdateInterval,
 	}
 	if trace.GetState().GetRequestedEnd() != previousEnd { // Only a controller sets it, whose next batch may have creations.
-		request.interval = createInterval
+		request.Interval = kv.CreateInterval
 	}
 	if wasDecided {
-		request.maxDelay = backgroundWriteDelay
+		request.MaxDelay = kv.BackgroundWriteDelay
 	}
-	response, err := s.batcher.commit(ctx, request)
+	response, err := s.Commit(ctx, request)
 	if err != nil {
 		return nil, false, err
 	}
 	if response.GetSucceeded() {
 		return next, true, nil
 	}
-	current = getValue(response.Responses[0])
+	current = kv.GetValue(response.Responses[0])
 	return current, bytes.Equal(current, next), nil // Equal if another copy of this request was applied first.
 }
 
 // applyUpdate changes trace, and returns the late records and any new verdict. Invariant: decided is set in the write
 // that stores the verdict and is never cleared, so the compare-and-swap on the state makes the verdict write-once.
-func applyUpdate(tag mark.Tag, trace *pb.StoredActiveTrace, update *pb.TraceUpdate) (values []keyValue, stored *pb.StoredVerdict, err error) {
+func applyUpdate(tag mark.Tag, trace *pb.StoredActiveTrace, update *pb.TraceUpdate) (values []layout.KeyValue, stored *pb.StoredVerdict, err error) {
 	previous := trace.GetState()
 	trace.State = proto.CloneOf(cmp.Or(update.GetState(), previous))
 	hasVerdict := previous.GetDecided() || update.GetVerdict() != nil
@@ -145,15 +147,15 @@ func applyUpdate(tag mark.Tag, trace *pb.StoredActiveTrace, update *pb.TraceUpda
 		return nil, nil, err
 	}
 	if hasVerdict && !previous.GetDecided() {
-		verdict, verdictErr := compressMessage(update.GetVerdict())
-		evidence, evidenceErr := compressMessage(update.GetEvidence())
+		verdict, verdictErr := layout.CompressMessage(update.GetVerdict())
+		evidence, evidenceErr := layout.CompressMessage(update.GetEvidence())
 		if err := errors.Join(verdictErr, evidenceErr); err != nil {
 			return nil, nil, fmt.Errorf("verdict or evidence: %w", err)
 		}
 		stored = &pb.StoredVerdict{VerdictTime: timestamppb.Now(), Verdict: verdict, Evidence: evidence}
 	}
 	if len(update.GetLateRecords()) > 0 {
-		compressed, err := compressMessage(&pb.StoredLateRecords{LateRecords: update.GetLateRecords()})
+		compressed, err := layout.CompressMessage(&pb.StoredLateRecords{LateRecords: update.GetLateRecords()})
 		if err != nil {
 			return nil, nil, fmt.Errorf("late_records: %w", err)
 		}
@@ -161,7 +163,7 @@ func applyUpdate(tag mark.Tag, trace *pb.StoredActiveTrace, update *pb.TraceUpda
 		for _, late := range update.GetLateRecords() {
 			trace.LateRecordCount += uint32(len(late.GetBatch().GetSequenceDeltas()))
 		}
-		values = append(values, keyValue{formatLateKey(tag, trace.AttachmentCount, trace.LateRecordCount), string(compressed)})
+		values = append(values, layout.KeyValue{Key: layout.FormatLateKey(tag, trace.AttachmentCount, trace.LateRecordCount), Value: string(compressed)})
 	}
 	return values, stored, nil
 }
@@ -196,7 +198,7 @@ func validateGrants(previous *pb.TraceState, grants []*pb.Grant, encodedPlan []b
 		return nil
 	}
 	var plan pb.TracePlan
-	if err := decodeMessage(encodedPlan, &plan); err != nil {
+	if err := layout.DecodeMessage(encodedPlan, &plan); err != nil {
 		return err
 	}
 	if grantedCount > uint64(plan.GetPacketCap()) {

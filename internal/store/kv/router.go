@@ -1,4 +1,4 @@
-package store
+package kv
 
 import (
 	"context"
@@ -17,13 +17,14 @@ import (
 	"google.golang.org/grpc/codes"
 )
 
+// The timing of attempts.
 const (
 	// interactiveHedgeDelay is the wait before another copy of a request is sent. etcd does not tell a caller that its
 	// proposal was lost with a leader, so this delay is what a leader failure costs beyond the election.
 	interactiveHedgeDelay = 200 * time.Millisecond
-	slowHedgeDelay        = time.Second
+	SlowHedgeDelay        = time.Second
 	maxHedgeDelay         = 2 * time.Second
-	// After fastAttemptCount copies, further ones follow at slowHedgeDelay.
+	// After fastAttemptCount copies, further ones follow at SlowHedgeDelay.
 	fastAttemptCount = 10
 	// A copy waits at least hedgeLatencyFactor times the recent latency of successful attempts. With a fixed delay, a
 	// store that load has slowed beyond it gets several copies of every request, and never recovers.
@@ -34,13 +35,15 @@ const (
 	attemptTimeout     = 10 * time.Second
 )
 
-type requestKind int
+// RequestKind selects how soon a request is sent again.
+type RequestKind int
 
+// A client waits for an interactive request. A bulk request may be large.
 const (
-	interactiveRead requestKind = iota
-	interactiveWrite
-	bulkRead
-	bulkWrite
+	InteractiveRead RequestKind = iota
+	InteractiveWrite
+	BulkRead
+	BulkWrite
 )
 
 // endpoint is one etcd member.
@@ -217,16 +220,16 @@ type attemptResult struct {
 
 // execute sends txn until a copy succeeds, etcd rejects it, or ctx ends. Earlier copies stay open: with a timeout on
 // each instead, no write would succeed on a disk that is slower than the timeout.
-func (r *router) execute(ctx context.Context, kind requestKind, txn clientv3.Op) (*clientv3.TxnResponse, error) {
+func (r *router) execute(ctx context.Context, kind RequestKind, txn clientv3.Op) (*clientv3.TxnResponse, error) {
 	if ctx.Err() != nil {
-		return nil, wrapContextError(ctx)
+		return nil, WrapContextError(ctx)
 	}
 	if r.ctx.Err() != nil {
-		return nil, errClosed
+		return nil, ErrClosed
 	}
 	first := r.getRoute().endpoint
 	// A read of the in-process member needs no copy, so it is spared a goroutine: etcd repeats its quorum round itself.
-	if first.connection == nil && (kind == interactiveRead || kind == bulkRead) {
+	if first.connection == nil && (kind == InteractiveRead || kind == BulkRead) {
 		if response, err := first.kv.Do(ctx, txn); err == nil {
 			return response.Txn(), nil
 		}
@@ -244,8 +247,8 @@ func (r *router) execute(ctx context.Context, kind requestKind, txn clientv3.Op)
 		case <-ctx.Done():
 		}
 	}
-	hedgeDelay := slowHedgeDelay
-	if kind == interactiveWrite || kind == interactiveRead && first.connection != nil {
+	hedgeDelay := SlowHedgeDelay
+	if kind == InteractiveWrite || kind == InteractiveRead && first.connection != nil {
 		hedgeDelay = interactiveHedgeDelay
 	}
 	go send(first)
@@ -257,10 +260,10 @@ func (r *router) execute(ctx context.Context, kind requestKind, txn clientv3.Op)
 		case result := <-results:
 			if result.err == nil {
 				r.failOver(first, result.endpoint)
-				if kind == interactiveWrite {
+				if kind == InteractiveWrite {
 					r.observeWrite()
 				}
-				if kind == interactiveWrite || kind == interactiveRead {
+				if kind == InteractiveWrite || kind == InteractiveRead {
 					r.observeLatency(result.latency)
 				}
 				return result.response, nil
@@ -278,18 +281,19 @@ func (r *router) execute(ctx context.Context, kind requestKind, txn clientv3.Op)
 			member = r.getNextEndpoint(member)
 			go send(member)
 			if attemptCount++; attemptCount == fastAttemptCount {
-				hedgeDelay = slowHedgeDelay
+				hedgeDelay = SlowHedgeDelay
 			}
 			timer.Reset(r.computeHedgeDelay(hedgeDelay))
 		case <-ctx.Done():
-			return nil, fmt.Errorf("%w (last attempt: %s)", wrapContextError(ctx), lastErr.Error())
+			return nil, fmt.Errorf("%w (last attempt: %s)", WrapContextError(ctx), lastErr.Error())
 		case <-r.ctx.Done():
-			return nil, errClosed
+			return nil, ErrClosed
 		}
 	}
 }
 
-var errClosed = fmt.Errorf("%w: it is closed", ErrUnavailable)
+// ErrClosed is returned after Close.
+var ErrClosed = fmt.Errorf("%w: it is closed", ErrUnavailable)
 
 func isPermanentError(err error) bool {
 	etcdError, found := errors.AsType[rpctypes.EtcdError](err)

@@ -1,4 +1,4 @@
-package store
+package kv
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/curiocloud/hoptrace/internal/contexttime"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 )
 
 // progressInterval is how often a live watch receives a response, so that silence means a stall.
@@ -19,71 +20,71 @@ const progressInterval = 500 * time.Millisecond
 // endpoint is left much sooner, by the probes.
 const watchStallTimeout = 4 * progressInterval
 
-// follower receives the content of a key range. Its methods are called sequentially.
-type follower struct {
-	keys keyRange
-	// replace receives the whole range: first, and again whenever changes were missed.
-	replace func(snapshot []*mvccpb.KeyValue)
-	// load is called instead of replace, if it is set, to read the state at revision by itself.
-	load func(ctx context.Context, revision int64) error
-	// apply receives each later change, in the order of revisions.
-	apply func(event *clientv3.Event)
+// Follower receives the content of a key range. Its methods are called sequentially.
+type Follower struct {
+	Keys layout.KeyRange
+	// Replace receives the whole range: first, and again whenever changes were missed.
+	Replace func(snapshot []*mvccpb.KeyValue)
+	// Load is called instead of replace, if it is set, to read the state at revision by itself.
+	Load func(ctx context.Context, revision int64) error
+	// Apply receives each later change, in the order of revisions.
+	Apply func(event *clientv3.Event)
 	// advance, if it is set, receives a revision up to which apply has had every change. A value in progressRequests
 	// asks for the current one.
-	advance          func(revision int64)
-	progressRequests <-chan struct{}
+	Advance          func(revision int64)
+	ProgressRequests <-chan struct{}
 }
 
-// follow runs until ctx ends or the store is closed.
-func (s *Store) follow(ctx context.Context, target follower) error {
+// Follow runs until ctx ends or the store is closed.
+func (db *DB) Follow(ctx context.Context, target Follower) error {
 	for {
-		lifetimeCount := s.router.getRoute().lifetimeCount
-		revision, err := s.sendSnapshot(ctx, target)
+		lifetimeCount := db.router.getRoute().lifetimeCount
+		revision, err := db.sendSnapshot(ctx, target)
 		if err != nil && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrRestoreIncomplete) {
-			s.logger.Warn("store listing failed", "prefix", target.keys.start, "error", err)
+			db.logger.Warn("store listing failed", "prefix", target.Keys.Start, "error", err)
 		}
 		for resumable := err == nil; resumable; {
-			route := s.router.getRoute()
-			if route.lifetimeCount != lifetimeCount || s.router.ctx.Err() != nil || ctx.Err() != nil {
+			route := db.router.getRoute()
+			if route.lifetimeCount != lifetimeCount || db.router.ctx.Err() != nil || ctx.Err() != nil {
 				break
 			}
-			revision, resumable = s.sendChanges(ctx, route, target, revision)
+			revision, resumable = db.sendChanges(ctx, route, target, revision)
 		}
 		if !contexttime.Sleep(ctx, errorRetryDelay) {
 			return ctx.Err()
 		}
-		if s.router.ctx.Err() != nil {
-			return errClosed
+		if db.router.ctx.Err() != nil {
+			return ErrClosed
 		}
 	}
 }
 
-func (s *Store) sendSnapshot(ctx context.Context, target follower) (revision int64, err error) {
-	response, err := s.read(ctx)
+func (db *DB) sendSnapshot(ctx context.Context, target Follower) (revision int64, err error) {
+	response, err := db.Read(ctx)
 	if err != nil {
 		return 0, err
 	}
-	if target.load != nil {
-		return response.Header.Revision, target.load(ctx, response.Header.Revision)
+	if target.Load != nil {
+		return response.Header.Revision, target.Load(ctx, response.Header.Revision)
 	}
 	var snapshot []*mvccpb.KeyValue
-	if err := s.scanRange(ctx, target.keys, response.Header.Revision, func(entry *mvccpb.KeyValue) error {
+	if err := db.ScanRange(ctx, target.Keys, response.Header.Revision, func(entry *mvccpb.KeyValue) error {
 		snapshot = append(snapshot, entry)
 		return nil
 	}); err != nil {
 		return 0, err
 	}
-	target.replace(snapshot)
+	target.Replace(snapshot)
 	return response.Header.Revision, nil
 }
 
 // sendChanges watches on route until that fails or is replaced. It returns the revision up to which target has all
 // changes, and whether another watch can resume from there.
-func (s *Store) sendChanges(ctx context.Context, route *route, target follower, revision int64) (int64, bool) {
+func (db *DB) sendChanges(ctx context.Context, route *route, target Follower, revision int64) (int64, bool) {
 	// Each watch has its own Watcher, and so its own stream. On a shared stream, a progress notification that was computed
 	// before this watch existed can reach it ahead of its events, and a resumption would skip those. Also, a progress
 	// request that meets the end of its stream opens a new one, which only Close ends.
-	watcher := clientv3.NewWatchFromWatchClient(route.endpoint.watchClient, s.router.client)
+	watcher := clientv3.NewWatchFromWatchClient(route.endpoint.watchClient, db.router.client)
 	defer watcher.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	var requester sync.WaitGroup
@@ -91,18 +92,18 @@ func (s *Store) sendChanges(ctx context.Context, route *route, target follower, 
 	defer cancel()
 	defer context.AfterFunc(route.ctx, cancel)()
 	stallTimer := time.AfterFunc(watchStallTimeout, func() {
-		s.router.failOver(route.endpoint, s.router.getNextEndpoint(route.endpoint))
+		db.router.failOver(route.endpoint, db.router.getNextEndpoint(route.endpoint))
 		cancel()
 	})
 	defer stallTimer.Stop()
 	// The watch starts at revision and not after it: etcd sends no progress to a watch that starts in the future.
 	startRevision := revision
-	responses := watcher.Watch(ctx, target.keys.start, clientv3.WithRange(target.keys.end), clientv3.WithRev(revision))
+	responses := watcher.Watch(ctx, target.Keys.Start, clientv3.WithRange(target.Keys.End), clientv3.WithRev(revision))
 	requester.Go(func() {
 		for ticks := time.Tick(progressInterval); ; {
 			select {
 			case <-ticks:
-			case <-target.progressRequests:
+			case <-target.ProgressRequests:
 			case <-ctx.Done():
 				return
 			}
@@ -116,15 +117,15 @@ func (s *Store) sendChanges(ctx context.Context, route *route, target follower, 
 		stallTimer.Stop()
 		for _, event := range response.Events {
 			if event.Kv.ModRevision > startRevision {
-				target.apply(event)
+				target.Apply(event)
 				revision = event.Kv.ModRevision
 			}
 		}
 		if response.IsProgressNotify() {
 			revision = max(revision, response.Header.GetRevision())
 		}
-		if target.advance != nil {
-			target.advance(revision)
+		if target.Advance != nil {
+			target.Advance(revision)
 		}
 		stallTimer.Reset(watchStallTimeout)
 	}

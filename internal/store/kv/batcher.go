@@ -1,4 +1,4 @@
-package store
+package kv
 
 import (
 	"context"
@@ -12,12 +12,13 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
+// The sizes and the pace of batches.
 const (
 	maxBatchBytes = 512 << 10
-	// The time between the batches of one process. An acknowledgement waits for one createInterval at most, and a
+	// CreateInterval and UpdateInterval are the time between the batches of one process. An acknowledgement waits for one CreateInterval at most, and a
 	// verdict for two updateIntervals: its first grant's and its own. See journal/controller-cpu.md.
-	createInterval  = 50 * time.Millisecond
-	updateInterval  = 150 * time.Millisecond
+	CreateInterval  = 50 * time.Millisecond
+	UpdateInterval  = 150 * time.Millisecond
 	batchBurstCount = 3
 	// The most batches in flight when another starts. Full ones keep up the throughput on a slow disk.
 	maxPartialBatchCount = 2
@@ -25,28 +26,28 @@ const (
 	// No batch starts while those in flight have maxInFlightBytes. More would only queue in etcd, ahead of every other
 	// request, until they are sent again for being slow.
 	maxInFlightBytes = maxBatchBytes
-	// backgroundWriteDelay is how long a write that no client waits for may wait for a batch of others.
-	backgroundWriteDelay = 200 * time.Millisecond
+	// BackgroundWriteDelay is how long a write that no client waits for may wait for a batch of others.
+	BackgroundWriteDelay = 200 * time.Millisecond
 	idleDelay            = time.Hour
 )
 
-// write is a transaction of at most maxNestedOperationCount operations.
-type write struct {
-	txn clientv3.Op
-	// conflictKey is equal for any two writes that change the same key. etcd rejects those in one request.
-	conflictKey string
-	byteCount   int
-	// maxDelay is how long the write may wait before it starts a batch by itself.
-	maxDelay time.Duration
-	// interval is the pause after a batch that starts with this write.
-	interval time.Duration
+// Write is a transaction of at most MaxNestedOperationCount operations.
+type Write struct {
+	Txn clientv3.Op
+	// ConflictKey is equal for any two writes that change the same key. etcd rejects those in one request.
+	ConflictKey string
+	ByteCount   int
+	// MaxDelay is how long the write may wait before it starts a batch by itself.
+	MaxDelay time.Duration
+	// Interval is the pause after a batch that starts with this write.
+	Interval time.Duration
 }
 
 type queuedWrite struct {
-	write
-	ctx     context.Context
-	dueTime time.Time
-	result  chan writeResult
+	Write
+	ctx          context.Context
+	dueTime      time.Time
+	handleResult func(*etcdserverpb.TxnResponse, error)
 }
 
 type writeResult struct {
@@ -57,7 +58,7 @@ type writeResult struct {
 // batcher is a paced group commit. A proposal costs each member a disk synchronization and several wake-ups, whatever
 // its size, so under load a process starts one batch each interval. When idle it sends a write at once.
 type batcher struct {
-	store *Store
+	db *DB
 	// changed wakes run after a write was queued or a batch has ended.
 	changed chan struct{}
 
@@ -69,35 +70,37 @@ type batcher struct {
 	nextStartTime time.Time
 }
 
-// commit applies request, and retries until ctx ends.
-func (b *batcher) commit(ctx context.Context, request write) (*etcdserverpb.TxnResponse, error) {
-	for {
-		queued := &queuedWrite{write: request, ctx: ctx, dueTime: time.Now().Add(request.maxDelay), result: make(chan writeResult, 1)}
-		b.enqueue(queued)
-		b.signalChange()
-		select {
-		case result := <-queued.result:
-			if !errors.Is(result.err, context.DeadlineExceeded) {
-				return result.response, result.err
-			}
-		case <-ctx.Done():
-			return nil, wrapContextError(ctx)
-		case <-b.store.router.ctx.Done():
-			return nil, errClosed
-		}
+// Submit queues request and returns at once. It retries until ctx ends. It calls handleResult at most once, on another
+// goroutine, and not at all if ctx ends or db is closed first. handleResult must not block.
+func (db *DB) Submit(ctx context.Context, request Write, handleResult func(*etcdserverpb.TxnResponse, error)) {
+	db.batcher.enqueue(&queuedWrite{Write: request, ctx: ctx, dueTime: time.Now().Add(request.MaxDelay), handleResult: handleResult})
+	db.batcher.signalChange()
+}
+
+// Commit is Submit for a caller that waits for the result.
+func (db *DB) Commit(ctx context.Context, request Write) (*etcdserverpb.TxnResponse, error) {
+	results := make(chan writeResult, 1)
+	db.Submit(ctx, request, func(response *etcdserverpb.TxnResponse, err error) { results <- writeResult{response, err} })
+	select {
+	case result := <-results:
+		return result.response, result.err
+	case <-ctx.Done():
+		return nil, WrapContextError(ctx)
+	case <-db.Closed():
+		return nil, ErrClosed
 	}
 }
 
 func (b *batcher) enqueue(queued *queuedWrite) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	index := sort.Search(len(b.queue), func(index int) bool { return b.queue[index].maxDelay > queued.maxDelay })
+	index := sort.Search(len(b.queue), func(index int) bool { return b.queue[index].MaxDelay > queued.MaxDelay })
 	b.queue = slices.Insert(b.queue, index, queued)
 }
 
 func countBytes(batch []*queuedWrite) (byteCount int) {
 	for _, queued := range batch {
-		byteCount += queued.byteCount
+		byteCount += queued.ByteCount
 	}
 	return byteCount
 }
@@ -144,13 +147,13 @@ func (b *batcher) takeDueBatch(now time.Time) ([]*queuedWrite, time.Duration) {
 	defer b.mutex.Unlock()
 	byteCount := 0
 	dueTime := now.Add(idleDelay)
-	for _, queued := range b.queue[:min(len(b.queue), maxNestedOperationCount)] {
-		byteCount += queued.byteCount
+	for _, queued := range b.queue[:min(len(b.queue), MaxNestedOperationCount)] {
+		byteCount += queued.ByteCount
 		if queued.dueTime.Before(dueTime) {
 			dueTime = queued.dueTime
 		}
 	}
-	isFull := len(b.queue) >= maxNestedOperationCount || byteCount >= maxBatchBytes
+	isFull := len(b.queue) >= MaxNestedOperationCount || byteCount >= maxBatchBytes
 	if b.inFlightBytes >= maxInFlightBytes || b.inFlightCount >= maxFullBatchCount || !isFull && b.inFlightCount >= maxPartialBatchCount {
 		return nil, idleDelay
 	}
@@ -162,18 +165,18 @@ func (b *batcher) takeDueBatch(now time.Time) ([]*queuedWrite, time.Duration) {
 		b.inFlightCount++
 		b.inFlightBytes += countBytes(batch)
 		// nextStartTime may lag now by some intervals, which lets a short run of writes after a pause go at once.
-		interval := batch[0].interval
-		tickTime := alignTime(now, interval)
+		interval := batch[0].Interval
+		tickTime := AlignTime(now, interval)
 		lag := min(max(tickTime.Sub(b.nextStartTime), 0), (batchBurstCount-1)*interval).Round(interval)
 		b.nextStartTime = tickTime.Add(interval - lag)
 	}
 	return batch, idleDelay
 }
 
-// alignTime returns the last multiple of interval on the wall clock, with the monotonic reading of now. Processes with
+// AlignTime returns the last multiple of interval on the wall clock, with the monotonic reading of now. Processes with
 // synchronized clocks thus write at the same moments, and etcd shares its messages, disk synchronizations and wake-ups
 // between them. A wrong clock only loses that gain.
-func alignTime(now time.Time, interval time.Duration) time.Time {
+func AlignTime(now time.Time, interval time.Duration) time.Time {
 	return now.Add(-now.Sub(now.Truncate(interval)))
 }
 
@@ -183,14 +186,14 @@ func (b *batcher) takeBatchLocked() []*queuedWrite {
 	conflictKeys := map[string]bool{}
 	byteCount := 0
 	for _, queued := range b.queue {
-		isFull := len(batch) == maxNestedOperationCount || len(batch) > 0 && byteCount+queued.byteCount > maxBatchBytes
+		isFull := len(batch) == MaxNestedOperationCount || len(batch) > 0 && byteCount+queued.ByteCount > maxBatchBytes
 		switch {
-		case isFull || conflictKeys[queued.conflictKey]:
+		case isFull || conflictKeys[queued.ConflictKey]:
 			remaining = append(remaining, queued)
 		case queued.ctx.Err() == nil:
 			batch = append(batch, queued)
-			conflictKeys[queued.conflictKey] = true
-			byteCount += queued.byteCount
+			conflictKeys[queued.ConflictKey] = true
+			byteCount += queued.ByteCount
 		}
 	}
 	b.queue = remaining
@@ -200,16 +203,19 @@ func (b *batcher) takeBatchLocked() []*queuedWrite {
 func (b *batcher) sendBatch(ctx context.Context, batch []*queuedWrite) {
 	txns := make([]clientv3.Op, len(batch))
 	for index, queued := range batch {
-		txns[index] = queued.txn
+		txns[index] = queued.Txn
 	}
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	response, err := b.store.transact(ctx, interactiveWrite, txns...)
+	response, err := b.db.Transact(ctx, InteractiveWrite, txns...)
 	for index, queued := range batch {
-		result := writeResult{err: err}
-		if err == nil {
-			result.response = response.Responses[index].GetResponseTxn()
+		switch {
+		case errors.Is(err, context.DeadlineExceeded):
+			b.enqueue(queued)
+		case err != nil:
+			queued.handleResult(nil, err)
+		default:
+			queued.handleResult(response.Responses[index].GetResponseTxn(), nil)
 		}
-		queued.result <- result
 	}
 }

@@ -1,4 +1,4 @@
-package store
+package layout
 
 import (
 	"fmt"
@@ -22,9 +22,11 @@ var (
 	})
 )
 
-func compress(data []byte) []byte { return getEncoder().EncodeAll(data, nil) }
+// Compress returns a Zstandard frame of data.
+func Compress(data []byte) []byte { return getEncoder().EncodeAll(data, nil) }
 
-func decompress(data []byte) ([]byte, error) {
+// Decompress is the inverse of Compress.
+func Decompress(data []byte) ([]byte, error) {
 	decompressed, err := getDecoder().DecodeAll(data, nil)
 	if err != nil {
 		return nil, fmt.Errorf("decompress a stored value: %w", err)
@@ -32,9 +34,9 @@ func decompress(data []byte) ([]byte, error) {
 	return decompressed, nil
 }
 
-// encodeMessage encodes a message that has been encoded or decoded before, or whose strings are otherwise known to
+// EncodeMessage encodes a message that has been encoded or decoded before, or whose strings are otherwise known to
 // be UTF-8. Invalid UTF-8 is the only cause of an encoding error.
-func encodeMessage(message proto.Message) string {
+func EncodeMessage(message proto.Message) string {
 	encoded, err := proto.Marshal(message)
 	if err != nil {
 		panic(fmt.Sprintf("encode %T: %v", message, err))
@@ -42,25 +44,28 @@ func encodeMessage(message proto.Message) string {
 	return string(encoded)
 }
 
-func decodeMessage(data []byte, message proto.Message) error {
+// DecodeMessage decodes a stored value into message.
+func DecodeMessage(data []byte, message proto.Message) error {
 	if err := proto.Unmarshal(data, message); err != nil {
 		return fmt.Errorf("decode a stored %s: %w", message.ProtoReflect().Descriptor().Name(), err)
 	}
 	return nil
 }
 
-func compressMessage(message proto.Message) ([]byte, error) {
+// CompressMessage encodes and compresses message.
+func CompressMessage(message proto.Message) ([]byte, error) {
 	encoded, err := proto.Marshal(message)
 	if err != nil {
 		return nil, err
 	}
-	return compress(encoded), nil
+	return Compress(encoded), nil
 }
 
-func decompressMessage(data []byte, message proto.Message) error {
-	decompressed, err := decompress(data)
+// DecompressMessage is the inverse of CompressMessage.
+func DecompressMessage(data []byte, message proto.Message) error {
+	decompressed, err := Decompress(data)
 	if err != nil {
 		return err
 	}
-	return decodeMessage(decompressed, message)
+	return DecodeMessage(decompressed, message)
 }

@@ -1,0 +1,267 @@
+// Package kv sends the store's requests to etcd: hedged transactions, paced batches and watches that survive a failover.
+//
+// Every request may be sent more than once, and an abandoned copy may still be applied later. Each write is therefore
+// conditional on a state that it ends, or is harmless when repeated.
+package kv
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/curiocloud/hoptrace/internal/contexttime"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
+)
+
+// The timing of probes.
+const (
+	ProbeInterval = 200 * time.Millisecond
+	// lazyProbeInterval applies while writes show that the endpoint has a quorum, and where there is no other endpoint.
+	lazyProbeInterval = time.Second
+	// recentQuorumAge is how long a successful write stands in for a probe.
+	recentQuorumAge = 250 * time.Millisecond
+	// maxLocalReadAge is how long after its last proof of a quorum a member's own copy of the inventory is used.
+	maxLocalReadAge = lazyProbeInterval + 2*ProbeInterval
+	// OutageTimeout is how long a probe may fail before waiting callers are told to use another controller.
+	OutageTimeout = 3 * time.Second
+	// maxReadCount bounds the interactive reads in flight. In etcd they queue for a mutex that applying a write also
+	// needs, so without a bound a burst of reads stalls every write.
+	maxReadCount = 64
+)
+
+// Errors that callers handle.
+var (
+	// ErrUnavailable is returned when etcd did not answer in time. A write may still take effect.
+	ErrUnavailable = errors.New("the store is unavailable")
+	// ErrRestoreIncomplete is returned by every operation but Restore while a restore runs or after it failed.
+	ErrRestoreIncomplete = errors.New("a restore of the store has not finished; wait for it, or run it again")
+	// ErrUnsupportedFormat is returned when the store was written by a release with another stored format.
+	ErrUnsupportedFormat = errors.New("unsupported stored format")
+)
+
+// Options configures a DB.
+type Options struct {
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+	// WatchClient opens watch streams. It is required with an in-process client, and otherwise unused.
+	WatchClient etcdserverpb.WatchClient
+}
+
+// DB is safe for concurrent use.
+type DB struct {
+	logger  *slog.Logger
+	router  *router
+	batcher *batcher
+	// readSlots has capacity maxReadCount.
+	readSlots chan struct{}
+
+	goroutines sync.WaitGroup
+
+	outageMutex sync.Mutex // Guards outage.
+	outage      chan struct{}
+}
+
+// Open checks the stored format, or initializes an empty store. It waits for a quorum until ctx ends. If client has
+// endpoints, the DB dials each of them separately. The caller closes client after the DB.
+func Open(ctx context.Context, client *clientv3.Client, options Options) (*DB, error) {
+	logger := cmp.Or(options.Logger, slog.Default())
+	router, err := newRouter(client, options.WatchClient, logger)
+	if err != nil {
+		return nil, err
+	}
+	db := &DB{logger: logger, router: router, readSlots: make(chan struct{}, maxReadCount), outage: make(chan struct{})}
+	db.batcher = &batcher{db: db, changed: make(chan struct{}, 1)}
+	if err := db.probe(ctx); err != nil {
+		db.Close()
+		return nil, err
+	}
+	db.goroutines.Go(func() { db.batcher.run(router.ctx) })
+	db.goroutines.Go(func() { db.runProbes(router.ctx) })
+	return db, nil
+}
+
+// Close stops the background work of db. Pending and later operations fail.
+func (db *DB) Close() {
+	db.router.close()
+	db.goroutines.Wait()
+}
+
+// Closed returns a channel that Close closes.
+func (db *DB) Closed() <-chan struct{} { return db.router.ctx.Done() }
+
+// HasRecentQuorum reports whether the endpoint's own copy lags by at most maxLocalReadAge.
+func (db *DB) HasRecentQuorum() bool { return db.router.getQuorumAge() <= maxLocalReadAge }
+
+// Execute sends txn without the check of the stored format that Transact makes.
+func (db *DB) Execute(ctx context.Context, kind RequestKind, txn clientv3.Op) (*clientv3.TxnResponse, error) {
+	return db.router.execute(ctx, kind, txn)
+}
+
+// CheckReady returns nil if a quorum answers and the store can serve.
+func (db *DB) CheckReady(ctx context.Context) error {
+	_, err := db.Read(ctx)
+	return err
+}
+
+// Usage is the size of the database of one etcd member.
+type Usage struct {
+	// UsedBytes excludes free pages.
+	UsedBytes int64
+	// QuotaBytes is 0 if etcd is older than 3.6 and does not report it.
+	QuotaBytes int64
+	// OutOfSpace is set while etcd refuses writes because of its quota.
+	OutOfSpace bool
+}
+
+// GetUsage asks the member that db currently uses.
+func (db *DB) GetUsage(ctx context.Context) (Usage, error) {
+	endpoint := db.router.getRoute().endpoint
+	status, err := endpoint.maintenance.Status(ctx, endpoint.address)
+	if err != nil {
+		return Usage{}, fmt.Errorf("%w: get status: %w", ErrUnavailable, err)
+	}
+	return Usage{
+		UsedBytes: status.DbSizeInUse, QuotaBytes: status.DbSizeQuota,
+		OutOfSpace: strings.Contains(strings.Join(status.Errors, " "), etcdserverpb.AlarmType_NOSPACE.String()),
+	}, nil
+}
+
+// runProbes makes a linearizable read every ProbeInterval. That moves the router, and with it every watch, off an
+// endpoint that is paused or has lost its quorum, even when nothing else is sent.
+func (db *DB) runProbes(ctx context.Context) {
+	for probeTime := time.Now(); contexttime.Sleep(ctx, ProbeInterval); {
+		isInProcess := db.router.getRoute().endpoint.connection == nil
+		if time.Since(probeTime) < lazyProbeInterval && (isInProcess || db.router.getQuorumAge() < recentQuorumAge) {
+			continue
+		}
+		probeTime = time.Now()
+		probeContext, cancel := context.WithTimeout(ctx, OutageTimeout)
+		err := db.probe(probeContext)
+		cancel()
+		if err != nil && ctx.Err() == nil {
+			db.logger.Warn("store probe failed", "error", err)
+			db.outageMutex.Lock()
+			close(db.outage)
+			db.outage = make(chan struct{})
+			db.outageMutex.Unlock()
+		}
+	}
+}
+
+// GetOutageSignal returns a channel that is closed when the next probe fails.
+func (db *DB) GetOutageSignal() <-chan struct{} {
+	db.outageMutex.Lock()
+	defer db.outageMutex.Unlock()
+	return db.outage
+}
+
+// probe initializes an empty store or upgrades an old one, and tells the router which lifetime of the store it found.
+func (db *DB) probe(ctx context.Context) error {
+	for {
+		response, err := db.router.execute(ctx, InteractiveRead, NewTxn(clientv3.OpGet(layout.FormatKey), clientv3.OpGet(layout.TagSpaceKey)))
+		if err != nil {
+			return err
+		}
+		format := GetValue(response.Responses[0])
+		if upgrade, found := layout.NewUpgrade(string(format)); found {
+			if _, err := db.router.execute(ctx, BulkWrite, upgrade); err != nil {
+				return fmt.Errorf("upgrade the stored format from %s to %s: %w", format, layout.FormatVersion, err)
+			}
+			continue
+		}
+		if format != nil {
+			db.router.observeLifetime(string(format)+string(GetValue(response.Responses[1])), response.Header.Revision)
+			if err := CheckFormat(format); !errors.Is(err, ErrRestoreIncomplete) {
+				return err
+			}
+			return nil
+		}
+		if _, err = db.router.execute(ctx, InteractiveWrite, clientv3.OpTxn(
+			[]clientv3.Cmp{CompareAbsent(layout.FormatKey)},
+			[]clientv3.Op{clientv3.OpPut(layout.FormatKey, layout.FormatVersion), clientv3.OpPut(layout.TagSpaceKey, layout.EncodeNewTagSpace(nil, 0, time.Now()))},
+			nil,
+		)); err != nil {
+			return err
+		}
+	}
+}
+
+// CheckFormat returns nil if a store whose format key has the value format can serve.
+func CheckFormat(format []byte) error {
+	switch {
+	case string(format) == layout.FormatVersion:
+		return nil
+	case format == nil:
+		return fmt.Errorf("%w: it is not initialized", ErrUnavailable)
+	case strings.HasPrefix(string(format), layout.RestoringFormatPrefix):
+		return ErrRestoreIncomplete
+	}
+	return fmt.Errorf("%w: the store has version %.40q, expected %q", ErrUnsupportedFormat, format, layout.FormatVersion)
+}
+
+// Transact applies operations atomically if the store can serve. Reads made with AtRevision are not checked: their
+// revision came from an earlier call, which was.
+func (db *DB) Transact(ctx context.Context, kind RequestKind, operations ...clientv3.Op) (*clientv3.TxnResponse, error) {
+	if kind == InteractiveRead {
+		release, err := AcquireSlot(ctx, db.readSlots)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
+	var readOptions []clientv3.OpOption
+	if len(operations) > 0 && operations[0].IsSerializable() {
+		if operations[0].Rev() > 0 {
+			return db.router.execute(ctx, kind, NewTxn(operations...))
+		}
+		readOptions = append(readOptions, clientv3.WithSerializable())
+	}
+	response, err := db.router.execute(ctx, kind, clientv3.OpTxn(
+		[]clientv3.Cmp{CompareValue(layout.FormatKey, layout.FormatVersion)}, operations, []clientv3.Op{clientv3.OpGet(layout.FormatKey, readOptions...)}))
+	if err != nil {
+		return nil, err
+	}
+	if !response.Succeeded {
+		return nil, CheckFormat(GetValue(response.Responses[0]))
+	}
+	return response, nil
+}
+
+// Read is Transact for an interactive read.
+func (db *DB) Read(ctx context.Context, operations ...clientv3.Op) (*clientv3.TxnResponse, error) {
+	return db.Transact(ctx, InteractiveRead, operations...)
+}
+
+// WriteIf applies operations if conditions hold, and otherwise fallbacks. It does not join a batch.
+func (db *DB) WriteIf(
+	ctx context.Context, kind RequestKind, conditions []clientv3.Cmp, operations []clientv3.Op, fallbacks ...clientv3.Op,
+) (*etcdserverpb.TxnResponse, error) {
+	response, err := db.Transact(ctx, kind, clientv3.OpTxn(conditions, NestOperations(operations), fallbacks))
+	if err != nil {
+		return nil, err
+	}
+	return response.Responses[0].GetResponseTxn(), nil
+}
+
+// AcquireSlot takes a channel as a semaphore that ctx can interrupt.
+func AcquireSlot(ctx context.Context, slot chan struct{}) (release func(), err error) {
+	select {
+	case slot <- struct{}{}:
+		return func() { <-slot }, nil
+	case <-ctx.Done():
+		return nil, WrapContextError(ctx)
+	}
+}
+
+// WrapContextError returns ErrUnavailable with the cause for which ctx has ended.
+func WrapContextError(ctx context.Context) error {
+	return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+}

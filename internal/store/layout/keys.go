@@ -1,0 +1,136 @@
+// Package layout defines the keys of the store and the encoding of their values.
+package layout
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/curiocloud/hoptrace/internal/inventory/table"
+	"github.com/curiocloud/hoptrace/mark"
+)
+
+// The values of FormatKey.
+const (
+	FormatVersion         = "3"
+	RestoringFormatPrefix = "restoring "
+)
+
+// The key layout. Numbers are big-endian. TAG is the complement of a tag, so that the newest trace sorts first.
+const (
+	// FormatVersion, or RestoringFormatPrefix and a random ID.
+	FormatKey = "hoptrace/format"
+	// pb.StoredTagSpace.
+	TagSpaceKey = "hoptrace/tag-space"
+	// Empty. Its etcd version is the number of tag blocks that have been reserved.
+	TagCounterKey = "hoptrace/tag-counter"
+	// Unix milliseconds; see AdvanceRetentionClock.
+	RetentionClockKey = "hoptrace/retention-clock"
+
+	// A restore replaces everything under DataPrefix.
+	DataPrefix = "hoptrace/1/"
+	// + TAG: pb.StoredTrace.
+	TracePrefix = DataPrefix + "trace/"
+	// + TAG: pb.StoredOutcome.
+	OutcomePrefix = DataPrefix + "trace-outcome/"
+	// TraceAndOutcomePrefix lets one watch follow both.
+	TraceAndOutcomePrefix = DataPrefix + "trace"
+	// + TAG: pb.StoredVerdict.
+	VerdictPrefix = DataPrefix + "verdict/"
+	// + TAG + hash + index: a part of the compressed pb.Evidence; see storeEvidence.
+	EvidencePrefix = DataPrefix + "evidence/"
+	// + TAG: version, write ID and pb.StoredActiveTrace.
+	ActivePrefix = DataPrefix + "active/"
+	// + TAG + attachment count + late record count, both including this value: compressed pb.StoredLateRecords.
+	LatePrefix = DataPrefix + "late/"
+	// + hash: the tag.
+	IdempotencyPrefix = DataPrefix + "key/"
+	// + hash + submission ID: the Unix milliseconds at which the submission was closed; see CloseSubmission.
+	ClosedPrefix = DataPrefix + "closed/"
+	// + verdict time in Unix milliseconds + TAG: pb.StoredLoss.
+	LossPrefix = DataPrefix + "loss/"
+	// A random ID, written with each removal by RemoveOldestTraces.
+	EarlyExpiryKey = DataPrefix + "early-expiry"
+	// + name: pb.StoredHeartbeat.
+	CollectorPrefix = DataPrefix + "collector/"
+	// pb.StoredInventory.
+	InventoryKey = DataPrefix + "inventory"
+	// + generation: generationStaging, generationComplete or generationAbandoned.
+	GenerationPrefix = DataPrefix + "generation/"
+	// + generation + bucket ID: a compressed bucket.
+	BucketPrefix = DataPrefix + "bucket/"
+)
+
+// maxIndexedSwitchCount bounds the memory for one trace in the index.
+const maxIndexedSwitchCount = 56
+
+// EncodeUint64 returns value in big-endian order.
+func EncodeUint64(value uint64) string { return string(binary.BigEndian.AppendUint64(nil, value)) }
+
+// FormatTagKey returns prefix + TAG.
+func FormatTagKey(prefix string, tag mark.Tag) string { return prefix + EncodeUint64(^uint64(tag)) }
+
+// ParseTagKey returns the tag of a key that ends with TAG.
+func ParseTagKey(key []byte) mark.Tag { return mark.Tag(^binary.BigEndian.Uint64(key[len(key)-8:])) }
+
+// FormatLateKey returns the key of one attachment; see LatePrefix.
+func FormatLateKey(tag mark.Tag, attachmentCount, recordCount uint32) string {
+	return FormatTagKey(LatePrefix, tag) + EncodeUint64(uint64(attachmentCount)<<32|uint64(recordCount))
+}
+
+// ParseLateRecordCount returns the recordCount of a result of FormatLateKey.
+func ParseLateRecordCount(key []byte) uint32 { return binary.BigEndian.Uint32(key[len(key)-4:]) }
+
+// FormatLossPrefix returns the start of the loss keys of verdictTime.
+func FormatLossPrefix(verdictTime time.Time) string {
+	return LossPrefix + EncodeUint64(uint64(max(verdictTime.UnixMilli(), 0)))
+}
+
+// ParseLossTime returns the verdict time of a loss key.
+func ParseLossTime(key []byte) time.Time {
+	return time.UnixMilli(int64(binary.BigEndian.Uint64(key[len(LossPrefix):])))
+}
+
+// FormatGenerationKey returns the key of the state of an inventory generation.
+func FormatGenerationKey(generation uint64) string {
+	return GenerationPrefix + EncodeUint64(generation)
+}
+
+// FormatBucketKey returns the key of an inventory bucket.
+func FormatBucketKey(generation uint64, id table.BucketID) string {
+	return BucketPrefix + EncodeUint64(generation) + string(binary.BigEndian.AppendUint16(nil, uint16(id)))
+}
+
+// KeyRange is the keys from start up to, and without, end.
+type KeyRange struct{ Start, End string }
+
+// NewPrefixRange returns the keys that start with prefix.
+func NewPrefixRange(prefix string) KeyRange {
+	return KeyRange{prefix, clientv3.GetPrefixRangeEnd(prefix)}
+}
+
+// NewTagRange returns the keys under prefix of the tags in window, whose start is positive.
+func NewTagRange(prefix string, window TagRange) KeyRange {
+	return KeyRange{FormatTagKey(prefix, window.End-1), FormatTagKey(prefix, window.Start-1)}
+}
+
+// NewGet returns a read of r.
+func (r KeyRange) NewGet(options ...clientv3.OpOption) clientv3.Op {
+	return clientv3.OpGet(r.Start, append(slices.Clip(options), clientv3.WithRange(r.End))...)
+}
+
+// NewDelete returns the removal of r.
+func (r KeyRange) NewDelete() clientv3.Op {
+	return clientv3.OpDelete(r.Start, clientv3.WithRange(r.End))
+}
+
+// NewUpgrade returns the write that converts a store whose FormatKey has the value format, if there is one. Format 3
+// has the values of format 2. Its number stops the controllers that let collectors write to the store.
+func NewUpgrade(format string) (upgrade clientv3.Op, found bool) {
+	return clientv3.OpTxn(
+		[]clientv3.Cmp{clientv3.Compare(clientv3.Value(FormatKey), "=", "2")},
+		[]clientv3.Op{clientv3.OpPut(FormatKey, FormatVersion), NewPrefixRange(DataPrefix + "collector/").NewDelete()}, nil,
+	), format == "2"
+}

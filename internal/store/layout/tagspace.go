@@ -1,0 +1,87 @@
+package layout
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// See journal/trace-tags.md.
+const (
+	TagBlockSize = 256
+	// restoreTagGap exceeds the tags that a store uses in ten years at a thousand traces a second.
+	restoreTagGap = 1 << 40
+	// randomTagSpan separates two restores of one backup, whatever the clock says.
+	randomTagSpan = 1 << 46
+	// The clock orders lifetimes that know nothing of each other: it adds 2^28 tags a second from clockOrigin.
+	clockTagShift = 28
+	clockOrigin   = 1767225600 // 2026-01-01 in Unix seconds.
+	maxClockTag   = mark.MaxTag / 2
+)
+
+// TagRange is the tags from start to end - 1.
+type TagRange struct{ Start, End mark.Tag }
+
+// TagRanges holds every tag that a stored trace can have, in ascending order. The last range is the current lifetime.
+type TagRanges []TagRange
+
+// NewTagRangeReads returns the reads whose responses DecodeTagRanges takes.
+func NewTagRangeReads(options ...clientv3.OpOption) []clientv3.Op {
+	return []clientv3.Op{clientv3.OpGet(TagSpaceKey, options...), clientv3.OpGet(TagCounterKey, options...)}
+}
+
+// DecodeTagRanges decodes the responses to NewTagRangeReads.
+func DecodeTagRanges(responses []*etcdserverpb.ResponseOp) (TagRanges, error) {
+	var space pb.StoredTagSpace
+	if err := DecodeMessage(findKeyValue(responses[0]).GetValue(), &space); err != nil {
+		return nil, err
+	}
+	base := mark.Tag(space.GetBase())
+	return append(ConvertTagRanges(&space), TagRange{base, base + mark.Tag(findKeyValue(responses[1]).GetVersion())*TagBlockSize}), nil
+}
+
+// findKeyValue returns nil if the key that response has read is absent.
+func findKeyValue(response *etcdserverpb.ResponseOp) *mvccpb.KeyValue {
+	if values := response.GetResponseRange().GetKvs(); len(values) > 0 {
+		return values[0]
+	}
+	return nil
+}
+
+// ConvertTagRanges returns the ranges of the lifetimes before that of space.
+func ConvertTagRanges(space *pb.StoredTagSpace) TagRanges {
+	var ranges TagRanges
+	for _, earlier := range space.GetEarlierRanges() {
+		ranges = append(ranges, TagRange{mark.Tag(earlier.GetStart()), mark.Tag(earlier.GetEnd())})
+	}
+	return ranges
+}
+
+// GetCurrent returns the range of the current lifetime.
+func (r TagRanges) GetCurrent() TagRange { return r[len(r)-1] }
+
+// ToMessage returns r as the earlier ranges of a tag space.
+func (r TagRanges) ToMessage() *pb.StoredTagSpace {
+	space := &pb.StoredTagSpace{}
+	for _, tags := range r {
+		space.EarlierRanges = append(space.EarlierRanges, &pb.StoredTagRange{Start: uint64(tags.Start), End: uint64(tags.End)})
+	}
+	return space
+}
+
+// EncodeNewTagSpace starts a lifetime far above earlier and usedEnd.
+func EncodeNewTagSpace(earlier TagRanges, usedEnd mark.Tag, now time.Time) string {
+	if len(earlier) > 0 {
+		usedEnd = max(usedEnd, earlier.GetCurrent().End)
+	}
+	clockTag := mark.Tag(min(max(now.Unix()-clockOrigin, 0), int64(maxClockTag>>clockTagShift))) << clockTagShift
+	space := earlier.ToMessage()
+	space.Base = uint64(max(usedEnd+restoreTagGap, clockTag)) + rand.Uint64N(randomTagSpan)
+	return EncodeMessage(space)
+}
