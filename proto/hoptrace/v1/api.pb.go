@@ -321,8 +321,10 @@ type Trace struct {
 	AttachmentFinished bool `protobuf:"varint,15,opt,name=attachment_finished,json=attachmentFinished,proto3" json:"attachment_finished,omitempty"`
 	// The evidence had a shorter retention than the verdict, and it has ended.
 	EvidenceExpired bool `protobuf:"varint,16,opt,name=evidence_expired,json=evidenceExpired,proto3" json:"evidence_expired,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Provisional, and only without a verdict: hop_unreachable for each switch on the path that no collector can reach.
+	Notices       []*Uncertainty `protobuf:"bytes,17,rep,name=notices,proto3" json:"notices,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Trace) Reset() {
@@ -465,6 +467,13 @@ func (x *Trace) GetEvidenceExpired() bool {
 		return x.EvidenceExpired
 	}
 	return false
+}
+
+func (x *Trace) GetNotices() []*Uncertainty {
+	if x != nil {
+		return x.Notices
+	}
+	return nil
 }
 
 type CreateTraceRequest struct {
@@ -1131,9 +1140,11 @@ func (x *ListIncidentsRequest) GetLimit() uint32 {
 type ListIncidentsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Most traces first.
-	Incidents     []*Incident `protobuf:"bytes,1,rep,name=incidents,proto3" json:"incidents,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Incidents []*Incident `protobuf:"bytes,1,rep,name=incidents,proto3" json:"incidents,omitempty"`
+	// Provisional: the switches that running traces wait for now, most traces first. A hint off the path is not listed.
+	UnreachableSwitches []*UnreachableSwitch `protobuf:"bytes,2,rep,name=unreachable_switches,json=unreachableSwitches,proto3" json:"unreachable_switches,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ListIncidentsResponse) Reset() {
@@ -1169,6 +1180,13 @@ func (*ListIncidentsResponse) Descriptor() ([]byte, []int) {
 func (x *ListIncidentsResponse) GetIncidents() []*Incident {
 	if x != nil {
 		return x.Incidents
+	}
+	return nil
+}
+
+func (x *ListIncidentsResponse) GetUnreachableSwitches() []*UnreachableSwitch {
+	if x != nil {
+		return x.UnreachableSwitches
 	}
 	return nil
 }
@@ -1325,6 +1343,10 @@ type GetStatusResponse struct {
 	CallerName        string                 `protobuf:"bytes,9,opt,name=caller_name,json=callerName,proto3" json:"caller_name,omitempty"`
 	CallerRole        string                 `protobuf:"bytes,10,opt,name=caller_role,json=callerRole,proto3" json:"caller_role,omitempty"`
 	Archive           *ArchiveStatus         `protobuf:"bytes,11,opt,name=archive,proto3" json:"archive,omitempty"`
+	// As in ListIncidentsResponse.
+	UnreachableSwitches []*UnreachableSwitch `protobuf:"bytes,12,rep,name=unreachable_switches,json=unreachableSwitches,proto3" json:"unreachable_switches,omitempty"`
+	// Traces that have no verdict a minute after their deadline.
+	OverdueTraceCount uint64 `protobuf:"varint,13,opt,name=overdue_trace_count,json=overdueTraceCount,proto3" json:"overdue_trace_count,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1434,6 +1456,20 @@ func (x *GetStatusResponse) GetArchive() *ArchiveStatus {
 		return x.Archive
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetUnreachableSwitches() []*UnreachableSwitch {
+	if x != nil {
+		return x.UnreachableSwitches
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetOverdueTraceCount() uint64 {
+	if x != nil {
+		return x.OverdueTraceCount
+	}
+	return 0
 }
 
 // ArchiveStatus describes the storage of finished traces.
@@ -1793,7 +1829,7 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\rwait_for_loss\x18\f \x01(\bR\vwaitForLoss\x12\x16\n" +
 	"\x06tenant\x18\r \x01(\tR\x06tenant\x12\x18\n" +
 	"\anetwork\x18\x0e \x01(\tR\anetwork\x12)\n" +
-	"\x10defaulted_fields\x18\x0f \x03(\tR\x0fdefaultedFields\"\x89\x05\n" +
+	"\x10defaulted_fields\x18\x0f \x03(\tR\x0fdefaultedFields\"\xbd\x05\n" +
 	"\x05Trace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x123\n" +
 	"\arequest\x18\x02 \x01(\v2\x19.hoptrace.v1.TraceRequestR\arequest\x12\x10\n" +
@@ -1812,7 +1848,8 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\flate_records\x18\r \x03(\v2\x18.hoptrace.v1.LateRecordsR\vlateRecords\x12*\n" +
 	"\x11late_record_count\x18\x0e \x01(\rR\x0flateRecordCount\x12/\n" +
 	"\x13attachment_finished\x18\x0f \x01(\bR\x12attachmentFinished\x12)\n" +
-	"\x10evidence_expired\x18\x10 \x01(\bR\x0fevidenceExpired\"\xe0\x01\n" +
+	"\x10evidence_expired\x18\x10 \x01(\bR\x0fevidenceExpired\x122\n" +
+	"\anotices\x18\x11 \x03(\v2\x18.hoptrace.v1.UncertaintyR\anotices\"\xe0\x01\n" +
 	"\x12CreateTraceRequest\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.hoptrace.v1.TraceRequestR\arequest\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12#\n" +
@@ -1857,9 +1894,10 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\x05trace\x18\x01 \x01(\v2\x12.hoptrace.v1.TraceR\x05trace\"_\n" +
 	"\x14ListIncidentsRequest\x121\n" +
 	"\x06period\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06period\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"L\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x9f\x01\n" +
 	"\x15ListIncidentsResponse\x123\n" +
-	"\tincidents\x18\x01 \x03(\v2\x15.hoptrace.v1.IncidentR\tincidents\"\xe1\x02\n" +
+	"\tincidents\x18\x01 \x03(\v2\x15.hoptrace.v1.IncidentR\tincidents\x12Q\n" +
+	"\x14unreachable_switches\x18\x02 \x03(\v2\x1e.hoptrace.v1.UnreachableSwitchR\x13unreachableSwitches\"\xe1\x02\n" +
 	"\bIncident\x12)\n" +
 	"\x04site\x18\x01 \x01(\v2\x15.hoptrace.v1.LossSiteR\x04site\x12\x1f\n" +
 	"\vtrace_count\x18\x02 \x01(\rR\n" +
@@ -1871,7 +1909,7 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\x11example_trace_ids\x18\x06 \x03(\tR\x0fexampleTraceIds\x12\x10\n" +
 	"\x03key\x18\a \x01(\tR\x03key\x124\n" +
 	"\bunproven\x18\b \x01(\v2\x18.hoptrace.v1.UncertaintyR\bunproven\"\x12\n" +
-	"\x10GetStatusRequest\"\xe8\x03\n" +
+	"\x10GetStatusRequest\"\xeb\x04\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12?\n" +
 	"\vcontrollers\x18\x02 \x03(\v2\x1d.hoptrace.v1.ControllerStatusR\vcontrollers\x12<\n" +
@@ -1888,7 +1926,9 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\vcaller_role\x18\n" +
 	" \x01(\tR\n" +
 	"callerRole\x124\n" +
-	"\aarchive\x18\v \x01(\v2\x1a.hoptrace.v1.ArchiveStatusR\aarchive\"\xa7\x03\n" +
+	"\aarchive\x18\v \x01(\v2\x1a.hoptrace.v1.ArchiveStatusR\aarchive\x12Q\n" +
+	"\x14unreachable_switches\x18\f \x03(\v2\x1e.hoptrace.v1.UnreachableSwitchR\x13unreachableSwitches\x12.\n" +
+	"\x13overdue_trace_count\x18\r \x01(\x04R\x11overdueTraceCount\"\xa7\x03\n" +
 	"\rArchiveStatus\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\tR\blocation\x12\x1f\n" +
 	"\vtrace_count\x18\x02 \x01(\x04R\n" +
@@ -1985,10 +2025,11 @@ var file_hoptrace_v1_api_proto_goTypes = []any{
 	(*Verdict)(nil),               // 27: hoptrace.v1.Verdict
 	(*Evidence)(nil),              // 28: hoptrace.v1.Evidence
 	(*LateRecords)(nil),           // 29: hoptrace.v1.LateRecords
-	(Outcome)(0),                  // 30: hoptrace.v1.Outcome
-	(*Progress)(nil),              // 31: hoptrace.v1.Progress
-	(*LossSite)(nil),              // 32: hoptrace.v1.LossSite
-	(*Uncertainty)(nil),           // 33: hoptrace.v1.Uncertainty
+	(*Uncertainty)(nil),           // 30: hoptrace.v1.Uncertainty
+	(Outcome)(0),                  // 31: hoptrace.v1.Outcome
+	(*Progress)(nil),              // 32: hoptrace.v1.Progress
+	(*UnreachableSwitch)(nil),     // 33: hoptrace.v1.UnreachableSwitch
+	(*LossSite)(nil),              // 34: hoptrace.v1.LossSite
 }
 var file_hoptrace_v1_api_proto_depIdxs = []int32{
 	23, // 0: hoptrace.v1.TraceRequest.flow:type_name -> hoptrace.v1.Flow
@@ -2002,50 +2043,53 @@ var file_hoptrace_v1_api_proto_depIdxs = []int32{
 	26, // 8: hoptrace.v1.Trace.verdict_time:type_name -> google.protobuf.Timestamp
 	28, // 9: hoptrace.v1.Trace.evidence:type_name -> hoptrace.v1.Evidence
 	29, // 10: hoptrace.v1.Trace.late_records:type_name -> hoptrace.v1.LateRecords
-	2,  // 11: hoptrace.v1.CreateTraceRequest.request:type_name -> hoptrace.v1.TraceRequest
-	1,  // 12: hoptrace.v1.CreateTraceRequest.earlier_attempts:type_name -> hoptrace.v1.EarlierAttempts
-	3,  // 13: hoptrace.v1.CreateTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	24, // 14: hoptrace.v1.GetTraceRequest.wait:type_name -> google.protobuf.Duration
-	3,  // 15: hoptrace.v1.GetTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	30, // 16: hoptrace.v1.ListTracesRequest.outcome:type_name -> hoptrace.v1.Outcome
-	26, // 17: hoptrace.v1.ListTracesRequest.since:type_name -> google.protobuf.Timestamp
-	26, // 18: hoptrace.v1.ListTracesRequest.until:type_name -> google.protobuf.Timestamp
-	26, // 19: hoptrace.v1.ListTracesRequest.verdict_since:type_name -> google.protobuf.Timestamp
-	3,  // 20: hoptrace.v1.ListTracesResponse.traces:type_name -> hoptrace.v1.Trace
-	3,  // 21: hoptrace.v1.WatchTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	31, // 22: hoptrace.v1.WatchTraceResponse.progress:type_name -> hoptrace.v1.Progress
-	3,  // 23: hoptrace.v1.CancelTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	24, // 24: hoptrace.v1.ListIncidentsRequest.period:type_name -> google.protobuf.Duration
-	16, // 25: hoptrace.v1.ListIncidentsResponse.incidents:type_name -> hoptrace.v1.Incident
-	32, // 26: hoptrace.v1.Incident.site:type_name -> hoptrace.v1.LossSite
-	26, // 27: hoptrace.v1.Incident.first_time:type_name -> google.protobuf.Timestamp
-	26, // 28: hoptrace.v1.Incident.last_time:type_name -> google.protobuf.Timestamp
-	33, // 29: hoptrace.v1.Incident.unproven:type_name -> hoptrace.v1.Uncertainty
-	21, // 30: hoptrace.v1.GetStatusResponse.controllers:type_name -> hoptrace.v1.ControllerStatus
-	22, // 31: hoptrace.v1.GetStatusResponse.collectors:type_name -> hoptrace.v1.CollectorStatus
-	19, // 32: hoptrace.v1.GetStatusResponse.archive:type_name -> hoptrace.v1.ArchiveStatus
-	24, // 33: hoptrace.v1.ArchiveStatus.retention:type_name -> google.protobuf.Duration
-	24, // 34: hoptrace.v1.ArchiveStatus.evidence_retention:type_name -> google.protobuf.Duration
-	20, // 35: hoptrace.v1.ArchiveStatus.nodes:type_name -> hoptrace.v1.ArchiveNodeStatus
-	4,  // 36: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
-	6,  // 37: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
-	8,  // 38: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
-	10, // 39: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
-	12, // 40: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
-	14, // 41: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
-	17, // 42: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
-	5,  // 43: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
-	7,  // 44: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
-	9,  // 45: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
-	11, // 46: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
-	13, // 47: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
-	15, // 48: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
-	18, // 49: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
-	43, // [43:50] is the sub-list for method output_type
-	36, // [36:43] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	30, // 11: hoptrace.v1.Trace.notices:type_name -> hoptrace.v1.Uncertainty
+	2,  // 12: hoptrace.v1.CreateTraceRequest.request:type_name -> hoptrace.v1.TraceRequest
+	1,  // 13: hoptrace.v1.CreateTraceRequest.earlier_attempts:type_name -> hoptrace.v1.EarlierAttempts
+	3,  // 14: hoptrace.v1.CreateTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	24, // 15: hoptrace.v1.GetTraceRequest.wait:type_name -> google.protobuf.Duration
+	3,  // 16: hoptrace.v1.GetTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	31, // 17: hoptrace.v1.ListTracesRequest.outcome:type_name -> hoptrace.v1.Outcome
+	26, // 18: hoptrace.v1.ListTracesRequest.since:type_name -> google.protobuf.Timestamp
+	26, // 19: hoptrace.v1.ListTracesRequest.until:type_name -> google.protobuf.Timestamp
+	26, // 20: hoptrace.v1.ListTracesRequest.verdict_since:type_name -> google.protobuf.Timestamp
+	3,  // 21: hoptrace.v1.ListTracesResponse.traces:type_name -> hoptrace.v1.Trace
+	3,  // 22: hoptrace.v1.WatchTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	32, // 23: hoptrace.v1.WatchTraceResponse.progress:type_name -> hoptrace.v1.Progress
+	3,  // 24: hoptrace.v1.CancelTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	24, // 25: hoptrace.v1.ListIncidentsRequest.period:type_name -> google.protobuf.Duration
+	16, // 26: hoptrace.v1.ListIncidentsResponse.incidents:type_name -> hoptrace.v1.Incident
+	33, // 27: hoptrace.v1.ListIncidentsResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
+	34, // 28: hoptrace.v1.Incident.site:type_name -> hoptrace.v1.LossSite
+	26, // 29: hoptrace.v1.Incident.first_time:type_name -> google.protobuf.Timestamp
+	26, // 30: hoptrace.v1.Incident.last_time:type_name -> google.protobuf.Timestamp
+	30, // 31: hoptrace.v1.Incident.unproven:type_name -> hoptrace.v1.Uncertainty
+	21, // 32: hoptrace.v1.GetStatusResponse.controllers:type_name -> hoptrace.v1.ControllerStatus
+	22, // 33: hoptrace.v1.GetStatusResponse.collectors:type_name -> hoptrace.v1.CollectorStatus
+	19, // 34: hoptrace.v1.GetStatusResponse.archive:type_name -> hoptrace.v1.ArchiveStatus
+	33, // 35: hoptrace.v1.GetStatusResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
+	24, // 36: hoptrace.v1.ArchiveStatus.retention:type_name -> google.protobuf.Duration
+	24, // 37: hoptrace.v1.ArchiveStatus.evidence_retention:type_name -> google.protobuf.Duration
+	20, // 38: hoptrace.v1.ArchiveStatus.nodes:type_name -> hoptrace.v1.ArchiveNodeStatus
+	4,  // 39: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
+	6,  // 40: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
+	8,  // 41: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
+	10, // 42: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
+	12, // 43: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
+	14, // 44: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
+	17, // 45: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
+	5,  // 46: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
+	7,  // 47: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
+	9,  // 48: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
+	11, // 49: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
+	13, // 50: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
+	15, // 51: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
+	18, // 52: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
+	46, // [46:53] is the sub-list for method output_type
+	39, // [39:46] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_api_proto_init() }

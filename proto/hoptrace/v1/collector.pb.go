@@ -226,6 +226,95 @@ func (x *Progress) GetNotices() []*Uncertainty {
 	return nil
 }
 
+// UnreachableSwitch is provisional: a switch that no collector can reach now. It is not blamed for any loss.
+type UnreachableSwitch struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	SwitchId string                 `protobuf:"bytes,1,opt,name=switch_id,json=switchId,proto3" json:"switch_id,omitempty"`
+	// For how long every attempt to reach it has failed.
+	Duration *durationpb.Duration `protobuf:"bytes,2,opt,name=duration,proto3" json:"duration,omitempty"`
+	// The attempts have failed for the controller's --switch-down-after, while the same collectors reached other switches.
+	IsDown bool `protobuf:"varint,3,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
+	// The traces without a verdict that have the switch on their path, and their tenants.
+	RunningTraceCount uint32 `protobuf:"varint,4,opt,name=running_trace_count,json=runningTraceCount,proto3" json:"running_trace_count,omitempty"`
+	TenantCount       uint32 `protobuf:"varint,5,opt,name=tenant_count,json=tenantCount,proto3" json:"tenant_count,omitempty"`
+	// The newest of them.
+	ExampleTraceIds []string `protobuf:"bytes,6,rep,name=example_trace_ids,json=exampleTraceIds,proto3" json:"example_trace_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *UnreachableSwitch) Reset() {
+	*x = UnreachableSwitch{}
+	mi := &file_hoptrace_v1_collector_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnreachableSwitch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnreachableSwitch) ProtoMessage() {}
+
+func (x *UnreachableSwitch) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_collector_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnreachableSwitch.ProtoReflect.Descriptor instead.
+func (*UnreachableSwitch) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_collector_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UnreachableSwitch) GetSwitchId() string {
+	if x != nil {
+		return x.SwitchId
+	}
+	return ""
+}
+
+func (x *UnreachableSwitch) GetDuration() *durationpb.Duration {
+	if x != nil {
+		return x.Duration
+	}
+	return nil
+}
+
+func (x *UnreachableSwitch) GetIsDown() bool {
+	if x != nil {
+		return x.IsDown
+	}
+	return false
+}
+
+func (x *UnreachableSwitch) GetRunningTraceCount() uint32 {
+	if x != nil {
+		return x.RunningTraceCount
+	}
+	return 0
+}
+
+func (x *UnreachableSwitch) GetTenantCount() uint32 {
+	if x != nil {
+		return x.TenantCount
+	}
+	return 0
+}
+
+func (x *UnreachableSwitch) GetExampleTraceIds() []string {
+	if x != nil {
+		return x.ExampleTraceIds
+	}
+	return nil
+}
+
 // TracePlan is what a controller resolved from a request. It never changes.
 type TracePlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -257,7 +346,7 @@ type TracePlan struct {
 
 func (x *TracePlan) Reset() {
 	*x = TracePlan{}
-	mi := &file_hoptrace_v1_collector_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_collector_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +358,7 @@ func (x *TracePlan) String() string {
 func (*TracePlan) ProtoMessage() {}
 
 func (x *TracePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_collector_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_collector_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +371,7 @@ func (x *TracePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TracePlan.ProtoReflect.Descriptor instead.
 func (*TracePlan) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_collector_proto_rawDescGZIP(), []int{3}
+	return file_hoptrace_v1_collector_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TracePlan) GetTag() uint64 {
@@ -422,7 +511,7 @@ type TraceState struct {
 
 func (x *TraceState) Reset() {
 	*x = TraceState{}
-	mi := &file_hoptrace_v1_collector_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_collector_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +523,7 @@ func (x *TraceState) String() string {
 func (*TraceState) ProtoMessage() {}
 
 func (x *TraceState) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_collector_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_collector_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +536,7 @@ func (x *TraceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceState.ProtoReflect.Descriptor instead.
 func (*TraceState) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_collector_proto_rawDescGZIP(), []int{4}
+	return file_hoptrace_v1_collector_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TraceState) GetAddedOrigins() []*Origin {
@@ -545,7 +634,7 @@ type StoredRecords struct {
 
 func (x *StoredRecords) Reset() {
 	*x = StoredRecords{}
-	mi := &file_hoptrace_v1_collector_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_collector_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +646,7 @@ func (x *StoredRecords) String() string {
 func (*StoredRecords) ProtoMessage() {}
 
 func (x *StoredRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_collector_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_collector_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +659,7 @@ func (x *StoredRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRecords.ProtoReflect.Descriptor instead.
 func (*StoredRecords) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_collector_proto_rawDescGZIP(), []int{5}
+	return file_hoptrace_v1_collector_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoredRecords) GetSwitchId() string {
@@ -605,7 +694,7 @@ type LateRecords struct {
 
 func (x *LateRecords) Reset() {
 	*x = LateRecords{}
-	mi := &file_hoptrace_v1_collector_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_collector_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +706,7 @@ func (x *LateRecords) String() string {
 func (*LateRecords) ProtoMessage() {}
 
 func (x *LateRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_collector_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_collector_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +719,7 @@ func (x *LateRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateRecords.ProtoReflect.Descriptor instead.
 func (*LateRecords) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_collector_proto_rawDescGZIP(), []int{6}
+	return file_hoptrace_v1_collector_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LateRecords) GetSwitchId() string {
@@ -663,7 +752,7 @@ type TraceUpdate struct {
 
 func (x *TraceUpdate) Reset() {
 	*x = TraceUpdate{}
-	mi := &file_hoptrace_v1_collector_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_collector_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +764,7 @@ func (x *TraceUpdate) String() string {
 func (*TraceUpdate) ProtoMessage() {}
 
 func (x *TraceUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_collector_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_collector_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +777,7 @@ func (x *TraceUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceUpdate.ProtoReflect.Descriptor instead.
 func (*TraceUpdate) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_collector_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_collector_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TraceUpdate) GetState() *TraceState {
@@ -740,7 +829,14 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\n" +
 	"directions\x18\x02 \x03(\v2\x1c.hoptrace.v1.DirectionResultR\n" +
 	"directions\x122\n" +
-	"\anotices\x18\x03 \x03(\v2\x18.hoptrace.v1.UncertaintyR\anotices\"\x89\x05\n" +
+	"\anotices\x18\x03 \x03(\v2\x18.hoptrace.v1.UncertaintyR\anotices\"\xff\x01\n" +
+	"\x11UnreachableSwitch\x12\x1b\n" +
+	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x125\n" +
+	"\bduration\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bduration\x12\x17\n" +
+	"\ais_down\x18\x03 \x01(\bR\x06isDown\x12.\n" +
+	"\x13running_trace_count\x18\x04 \x01(\rR\x11runningTraceCount\x12!\n" +
+	"\ftenant_count\x18\x05 \x01(\rR\vtenantCount\x12*\n" +
+	"\x11example_trace_ids\x18\x06 \x03(\tR\x0fexampleTraceIds\"\x89\x05\n" +
 	"\tTracePlan\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12;\n" +
 	"\vsubmit_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -813,59 +909,61 @@ func file_hoptrace_v1_collector_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_collector_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hoptrace_v1_collector_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_hoptrace_v1_collector_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_hoptrace_v1_collector_proto_goTypes = []any{
 	(Phase)(0),                    // 0: hoptrace.v1.Phase
 	(*GetProgressRequest)(nil),    // 1: hoptrace.v1.GetProgressRequest
 	(*GetProgressResponse)(nil),   // 2: hoptrace.v1.GetProgressResponse
 	(*Progress)(nil),              // 3: hoptrace.v1.Progress
-	(*TracePlan)(nil),             // 4: hoptrace.v1.TracePlan
-	(*TraceState)(nil),            // 5: hoptrace.v1.TraceState
-	(*StoredRecords)(nil),         // 6: hoptrace.v1.StoredRecords
-	(*LateRecords)(nil),           // 7: hoptrace.v1.LateRecords
-	(*TraceUpdate)(nil),           // 8: hoptrace.v1.TraceUpdate
-	(*DirectionResult)(nil),       // 9: hoptrace.v1.DirectionResult
-	(*Uncertainty)(nil),           // 10: hoptrace.v1.Uncertainty
-	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
-	(*Origin)(nil),                // 12: hoptrace.v1.Origin
-	(*durationpb.Duration)(nil),   // 13: google.protobuf.Duration
-	(*Grant)(nil),                 // 14: hoptrace.v1.Grant
-	(EndCause)(0),                 // 15: hoptrace.v1.EndCause
-	(*Evidence)(nil),              // 16: hoptrace.v1.Evidence
-	(*Range)(nil),                 // 17: hoptrace.v1.Range
-	(*RecordBatch)(nil),           // 18: hoptrace.v1.RecordBatch
-	(*Verdict)(nil),               // 19: hoptrace.v1.Verdict
+	(*UnreachableSwitch)(nil),     // 4: hoptrace.v1.UnreachableSwitch
+	(*TracePlan)(nil),             // 5: hoptrace.v1.TracePlan
+	(*TraceState)(nil),            // 6: hoptrace.v1.TraceState
+	(*StoredRecords)(nil),         // 7: hoptrace.v1.StoredRecords
+	(*LateRecords)(nil),           // 8: hoptrace.v1.LateRecords
+	(*TraceUpdate)(nil),           // 9: hoptrace.v1.TraceUpdate
+	(*DirectionResult)(nil),       // 10: hoptrace.v1.DirectionResult
+	(*Uncertainty)(nil),           // 11: hoptrace.v1.Uncertainty
+	(*durationpb.Duration)(nil),   // 12: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
+	(*Origin)(nil),                // 14: hoptrace.v1.Origin
+	(*Grant)(nil),                 // 15: hoptrace.v1.Grant
+	(EndCause)(0),                 // 16: hoptrace.v1.EndCause
+	(*Evidence)(nil),              // 17: hoptrace.v1.Evidence
+	(*Range)(nil),                 // 18: hoptrace.v1.Range
+	(*RecordBatch)(nil),           // 19: hoptrace.v1.RecordBatch
+	(*Verdict)(nil),               // 20: hoptrace.v1.Verdict
 }
 var file_hoptrace_v1_collector_proto_depIdxs = []int32{
 	3,  // 0: hoptrace.v1.GetProgressResponse.progress:type_name -> hoptrace.v1.Progress
 	0,  // 1: hoptrace.v1.Progress.phase:type_name -> hoptrace.v1.Phase
-	9,  // 2: hoptrace.v1.Progress.directions:type_name -> hoptrace.v1.DirectionResult
-	10, // 3: hoptrace.v1.Progress.notices:type_name -> hoptrace.v1.Uncertainty
-	11, // 4: hoptrace.v1.TracePlan.submit_time:type_name -> google.protobuf.Timestamp
-	12, // 5: hoptrace.v1.TracePlan.origins:type_name -> hoptrace.v1.Origin
-	13, // 6: hoptrace.v1.TracePlan.window:type_name -> google.protobuf.Duration
-	13, // 7: hoptrace.v1.TracePlan.deadline:type_name -> google.protobuf.Duration
-	13, // 8: hoptrace.v1.TracePlan.transit_bound:type_name -> google.protobuf.Duration
-	13, // 9: hoptrace.v1.TracePlan.attachment_period:type_name -> google.protobuf.Duration
-	12, // 10: hoptrace.v1.TraceState.added_origins:type_name -> hoptrace.v1.Origin
-	14, // 11: hoptrace.v1.TraceState.grants:type_name -> hoptrace.v1.Grant
-	15, // 12: hoptrace.v1.TraceState.requested_end:type_name -> hoptrace.v1.EndCause
-	6,  // 13: hoptrace.v1.TraceState.stored_records:type_name -> hoptrace.v1.StoredRecords
-	11, // 14: hoptrace.v1.TraceState.writer_submit_time:type_name -> google.protobuf.Timestamp
-	16, // 15: hoptrace.v1.TraceState.checkpoint:type_name -> hoptrace.v1.Evidence
-	17, // 16: hoptrace.v1.StoredRecords.sequences:type_name -> hoptrace.v1.Range
-	18, // 17: hoptrace.v1.LateRecords.batch:type_name -> hoptrace.v1.RecordBatch
-	5,  // 18: hoptrace.v1.TraceUpdate.state:type_name -> hoptrace.v1.TraceState
-	19, // 19: hoptrace.v1.TraceUpdate.verdict:type_name -> hoptrace.v1.Verdict
-	16, // 20: hoptrace.v1.TraceUpdate.evidence:type_name -> hoptrace.v1.Evidence
-	7,  // 21: hoptrace.v1.TraceUpdate.late_records:type_name -> hoptrace.v1.LateRecords
-	1,  // 22: hoptrace.v1.CollectorService.GetProgress:input_type -> hoptrace.v1.GetProgressRequest
-	2,  // 23: hoptrace.v1.CollectorService.GetProgress:output_type -> hoptrace.v1.GetProgressResponse
-	23, // [23:24] is the sub-list for method output_type
-	22, // [22:23] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	10, // 2: hoptrace.v1.Progress.directions:type_name -> hoptrace.v1.DirectionResult
+	11, // 3: hoptrace.v1.Progress.notices:type_name -> hoptrace.v1.Uncertainty
+	12, // 4: hoptrace.v1.UnreachableSwitch.duration:type_name -> google.protobuf.Duration
+	13, // 5: hoptrace.v1.TracePlan.submit_time:type_name -> google.protobuf.Timestamp
+	14, // 6: hoptrace.v1.TracePlan.origins:type_name -> hoptrace.v1.Origin
+	12, // 7: hoptrace.v1.TracePlan.window:type_name -> google.protobuf.Duration
+	12, // 8: hoptrace.v1.TracePlan.deadline:type_name -> google.protobuf.Duration
+	12, // 9: hoptrace.v1.TracePlan.transit_bound:type_name -> google.protobuf.Duration
+	12, // 10: hoptrace.v1.TracePlan.attachment_period:type_name -> google.protobuf.Duration
+	14, // 11: hoptrace.v1.TraceState.added_origins:type_name -> hoptrace.v1.Origin
+	15, // 12: hoptrace.v1.TraceState.grants:type_name -> hoptrace.v1.Grant
+	16, // 13: hoptrace.v1.TraceState.requested_end:type_name -> hoptrace.v1.EndCause
+	7,  // 14: hoptrace.v1.TraceState.stored_records:type_name -> hoptrace.v1.StoredRecords
+	13, // 15: hoptrace.v1.TraceState.writer_submit_time:type_name -> google.protobuf.Timestamp
+	17, // 16: hoptrace.v1.TraceState.checkpoint:type_name -> hoptrace.v1.Evidence
+	18, // 17: hoptrace.v1.StoredRecords.sequences:type_name -> hoptrace.v1.Range
+	19, // 18: hoptrace.v1.LateRecords.batch:type_name -> hoptrace.v1.RecordBatch
+	6,  // 19: hoptrace.v1.TraceUpdate.state:type_name -> hoptrace.v1.TraceState
+	20, // 20: hoptrace.v1.TraceUpdate.verdict:type_name -> hoptrace.v1.Verdict
+	17, // 21: hoptrace.v1.TraceUpdate.evidence:type_name -> hoptrace.v1.Evidence
+	8,  // 22: hoptrace.v1.TraceUpdate.late_records:type_name -> hoptrace.v1.LateRecords
+	1,  // 23: hoptrace.v1.CollectorService.GetProgress:input_type -> hoptrace.v1.GetProgressRequest
+	2,  // 24: hoptrace.v1.CollectorService.GetProgress:output_type -> hoptrace.v1.GetProgressResponse
+	24, // [24:25] is the sub-list for method output_type
+	23, // [23:24] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_collector_proto_init() }
@@ -882,7 +980,7 @@ func file_hoptrace_v1_collector_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_collector_proto_rawDesc), len(file_hoptrace_v1_collector_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

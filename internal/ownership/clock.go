@@ -1,0 +1,87 @@
+package ownership
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// offsetWindow is the least time for which a RemoteClock keeps its best reading.
+	offsetWindow = 5 * time.Second
+	// Wall clocks within maxAgreedOffset of each other agree.
+	maxAgreedOffset = 2 * time.Second
+)
+
+// RemoteClock follows another machine's clock from readings that arrive with any delay. A delay only makes a reading
+// too early, so the latest of the recent ones counts. A pause of the receiver therefore does not shift it.
+type RemoteClock struct {
+	// The offsets are the most by which a reading has exceeded the local time, in the last and in the current window.
+	previousOffset, offset time.Duration
+	windowStart            time.Duration
+	hasReading             bool
+}
+
+// AddReading takes remoteTime, which was received at the local time now.
+func (c *RemoteClock) AddReading(now, remoteTime time.Duration) {
+	switch offset := remoteTime - now; {
+	case !c.hasReading:
+		*c = RemoteClock{previousOffset: offset, offset: offset, windowStart: now, hasReading: true}
+	case now-c.windowStart >= offsetWindow:
+		c.previousOffset, c.offset, c.windowStart = c.offset, offset, now
+	default:
+		c.offset = max(c.offset, offset)
+	}
+}
+
+// GetOffset returns the remote time less the local time.
+func (c *RemoteClock) GetOffset() time.Duration { return max(c.previousOffset, c.offset) }
+
+// ClusterClock is the median of the controllers' wall clocks. Submissions are stamped and aged by it, so one wrong wall
+// clock changes no deadline. Monotonic clocks alone were rejected: they cannot measure an outage of all controllers.
+// The zero value has no peers.
+type ClusterClock struct {
+	// peers has nil for a controller that is known but has not been heard. One that has stopped keeps its vote.
+	peers map[string]*RemoteClock
+}
+
+// ExpectPeer notes that the controller called name exists.
+func (c *ClusterClock) ExpectPeer(name string) {
+	if c.peers == nil {
+		c.peers = map[string]*RemoteClock{}
+	}
+	if _, isKnown := c.peers[name]; !isKnown {
+		c.peers[name] = nil
+	}
+}
+
+// AddReading takes the wall time of the peer called name, which was received at the monotonic time now.
+func (c *ClusterClock) AddReading(name string, now time.Duration, wallTime time.Time) {
+	if c.ExpectPeer(name); c.peers[name] == nil {
+		c.peers[name] = &RemoteClock{}
+	}
+	c.peers[name].AddReading(now, time.Duration(wallTime.UnixNano()))
+}
+
+// GetTime returns the cluster's time when this controller's clocks show now and wallTime. That is wallTime if it agrees
+// with the median. isSettled is set if no peer that has yet to be heard could change the result.
+func (c *ClusterClock) GetTime(now time.Duration, wallTime time.Time) (clusterTime time.Time, isSettled bool) {
+	// leads are the amounts by which each clock is ahead of wallTime.
+	leads, agreedCount := append(make([]time.Duration, 0, 8), 0), 0
+	for _, peer := range c.peers {
+		if peer != nil {
+			leads = append(leads, now+peer.GetOffset()-time.Duration(wallTime.UnixNano()))
+		}
+	}
+	slices.Sort(leads)
+	// Of two middle values, the one nearer to this controller's own counts.
+	median := min(max(0, leads[(len(leads)-1)/2]), leads[len(leads)/2])
+	for _, lead := range leads {
+		if (lead - median).Abs() <= maxAgreedOffset {
+			agreedCount++
+		}
+	}
+	if median.Abs() > maxAgreedOffset {
+		wallTime = wallTime.Add(median)
+	}
+	return wallTime, len(leads) > len(c.peers) || 2*agreedCount > len(c.peers)+1
+}

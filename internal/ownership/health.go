@@ -1,0 +1,105 @@
+package ownership
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+const (
+	// DefaultSwitchDownAfter is for how long every attempt to reach a switch must fail before it is down.
+	DefaultSwitchDownAfter = time.Minute
+	// outageRetention keeps an outage that no collector reports, until the next owner of its traces has failed too.
+	outageRetention = 15 * time.Second
+	// maxWaitingAge is for how long a report says which traces wait for a switch.
+	maxWaitingAge = 3 * time.Second
+)
+
+// SwitchHealth merges the collectors' reports of the switches that they cannot reach. It is soft state: the collectors
+// repeat their reports to every controller.
+type SwitchHealth struct {
+	downAfter time.Duration
+	outages   map[string]*outage
+}
+
+type outage struct {
+	// The attempts from startTime to failureTime have failed. Those from verifiedStart to verifiedEnd did while the
+	// collector reached other switches. Only the part after answerTime counts.
+	startTime, failureTime, verifiedStart, verifiedEnd, answerTime time.Duration
+	reportTime                                                     time.Duration
+	waitingByCollector                                             map[string]waitingTraces
+}
+
+type waitingTraces struct {
+	tags       []uint64
+	reportTime time.Duration
+}
+
+// NewSwitchHealth returns a SwitchHealth in which a switch is down after downAfter.
+func NewSwitchHealth(downAfter time.Duration) *SwitchHealth {
+	return &SwitchHealth{downAfter: downAfter, outages: map[string]*outage{}}
+}
+
+// AddReport takes the report that the collector called name has made at now.
+func (h *SwitchHealth) AddReport(now time.Duration, name string, report *pb.SwitchReport) {
+	for _, failed := range report.GetFailed() {
+		startTime, failureTime := now-time.Duration(failed.GetFirstAttemptAge()), now-time.Duration(failed.GetLastFailureAge())
+		o := h.outages[failed.GetSwitchId()]
+		if o == nil || o.failureTime < o.answerTime && o.answerTime < startTime {
+			o = &outage{
+				startTime: startTime, failureTime: failureTime, verifiedStart: math.MaxInt64 / 2, verifiedEnd: startTime, answerTime: math.MinInt64,
+				waitingByCollector: map[string]waitingTraces{},
+			}
+			h.outages[failed.GetSwitchId()] = o
+		}
+		o.startTime, o.failureTime, o.reportTime = min(o.startTime, startTime), max(o.failureTime, failureTime), now
+		if duration := time.Duration(failed.GetVerifiedDuration()); duration > 0 {
+			if failureTime-duration > o.verifiedEnd+outageRetention {
+				o.verifiedStart = failureTime - duration
+			}
+			o.verifiedStart, o.verifiedEnd = min(o.verifiedStart, failureTime-duration), max(o.verifiedEnd, failureTime)
+		}
+		o.waitingByCollector[name] = waitingTraces{failed.GetWaitingTags(), now}
+	}
+	for _, reached := range report.GetReached() {
+		if o := h.outages[reached.GetSwitchId()]; o != nil {
+			o.answerTime = max(o.answerTime, now-time.Duration(reached.GetAnswerAge()))
+		}
+	}
+}
+
+// ListOutages returns every switch that a collector fails to reach, ordered by ID.
+func (h *SwitchHealth) ListOutages(now time.Duration) (outages []*pb.SwitchOutage) {
+	maps.DeleteFunc(h.outages, func(_ string, o *outage) bool { return now-o.reportTime > outageRetention })
+	for _, switchID := range slices.Sorted(maps.Keys(h.outages)) {
+		o, listed := h.outages[switchID], &pb.SwitchOutage{SwitchId: switchID}
+		if o.answerTime < o.failureTime {
+			listed.Duration = int64(now - max(o.startTime, o.answerTime))
+			listed.IsDown = o.verifiedEnd-max(o.verifiedStart, o.answerTime) >= h.downAfter
+		}
+		outages = append(outages, listed)
+	}
+	return outages
+}
+
+// ListWaitingTraces returns the traces that were last reported to have switchID on their path, the newest first.
+func (h *SwitchHealth) ListWaitingTraces(now time.Duration, switchID string) (tags []mark.Tag) {
+	o := h.outages[switchID]
+	if o == nil {
+		return nil
+	}
+	for _, waiting := range o.waitingByCollector {
+		if now-waiting.reportTime <= maxWaitingAge {
+			for _, tag := range waiting.tags {
+				tags = append(tags, mark.Tag(tag))
+			}
+		}
+	}
+	slices.SortFunc(tags, func(a, b mark.Tag) int { return cmp.Compare(b, a) })
+	return slices.Compact(tags)
+}

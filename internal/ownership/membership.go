@@ -1,0 +1,102 @@
+package ownership
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+const (
+	// HeartbeatInterval is the time between the heartbeats of a controller, and so between its ticks.
+	HeartbeatInterval = 250 * time.Millisecond
+	// MaxUnansweredTickCount is the number of ticks in a row after which a controller stops listing a silent collector.
+	MaxUnansweredTickCount = 4
+	// A run of a controller is dead, and later its key is removed, after this many of the observer's own heartbeats
+	// without one from it.
+	deadHeartbeatCount    = 5
+	removalHeartbeatCount = 240
+)
+
+// Membership is one controller's view of the live controllers and collectors. A collector is live while the latest
+// heartbeat of a live controller lists it. Liveness is measured in the observer's own heartbeats as they come back from
+// the store, so neither an outage of the store nor a pause of the observer makes anyone dead.
+type Membership struct {
+	runID uint64
+	runs  map[uint64]*controllerRun
+	// ownSequence outlives the observer's key, which a restore removes.
+	ownSequence uint64
+}
+
+type controllerRun struct {
+	heartbeat *pb.ControllerHeartbeat
+	// missedCount is the number of own heartbeats since the run's last new one.
+	missedCount int
+}
+
+// NewMembership returns the view of the controller whose heartbeats have runID.
+func NewMembership(runID uint64) *Membership {
+	return &Membership{runID: runID, runs: map[uint64]*controllerRun{}}
+}
+
+// GetOwnSequence returns the sequence of the observer's latest heartbeat in the store.
+func (m *Membership) GetOwnSequence() uint64 { return m.ownSequence }
+
+// AddHeartbeat reports whether heartbeat is new. Several copies of one may be stored, in any order, and a controller
+// that can write but not read repeats one for ever.
+func (m *Membership) AddHeartbeat(heartbeat *pb.ControllerHeartbeat) (isNew bool) {
+	if run := m.runs[heartbeat.GetRunId()]; run != nil && heartbeat.GetSequence() <= run.heartbeat.GetSequence() {
+		return false
+	}
+	if heartbeat.GetRunId() == m.runID {
+		m.ownSequence = heartbeat.GetSequence()
+		for _, run := range m.runs {
+			run.missedCount++
+		}
+	}
+	m.runs[heartbeat.GetRunId()] = &controllerRun{heartbeat: heartbeat}
+	return true
+}
+
+// TakeExpiredRuns forgets the runs whose keys should be removed, and returns their IDs.
+func (m *Membership) TakeExpiredRuns() (runIDs []uint64) {
+	for runID, run := range m.runs {
+		if run.missedCount >= removalHeartbeatCount {
+			runIDs = append(runIDs, runID)
+			delete(m.runs, runID)
+		}
+	}
+	return runIDs
+}
+
+// listLiveRuns returns the most recent run first.
+func (m *Membership) listLiveRuns() []*controllerRun {
+	runs := slices.DeleteFunc(slices.Collect(maps.Values(m.runs)), func(run *controllerRun) bool { return run.missedCount >= deadHeartbeatCount })
+	slices.SortFunc(runs, func(a, b *controllerRun) int {
+		return cmp.Or(cmp.Compare(a.missedCount, b.missedCount), cmp.Compare(a.heartbeat.GetRunId(), b.heartbeat.GetRunId()))
+	})
+	return runs
+}
+
+// ListCollectors returns the live collectors, ordered by name. The caller must not modify them.
+func (m *Membership) ListCollectors() (collectors []*pb.CollectorStatus) {
+	for _, run := range m.listLiveRuns() {
+		collectors = append(collectors, run.heartbeat.GetCollectors()...)
+	}
+	slices.SortStableFunc(collectors, func(a, b *pb.CollectorStatus) int { return strings.Compare(a.GetName(), b.GetName()) })
+	return slices.CompactFunc(collectors, func(a, b *pb.CollectorStatus) bool { return a.GetName() == b.GetName() })
+}
+
+// GetControllerAddresses returns the address of each live controller that serves collectors, by name.
+func (m *Membership) GetControllerAddresses() map[string]string {
+	addresses := map[string]string{}
+	for _, run := range slices.Backward(m.listLiveRuns()) {
+		if address := run.heartbeat.GetAddress(); address != "" {
+			addresses[run.heartbeat.GetName()] = address
+		}
+	}
+	return addresses
+}
