@@ -114,12 +114,14 @@ func (c *traceCheck) isDeliverable(hop *hopTruth, epoch *epochTruth, sequence in
 	if epoch.ConfirmTime == 0 && hop.findRestart(c.readableTime) <= epoch.recordTimes[0] {
 		return false
 	}
-	fetchTime := max(recordTime, c.readableTime)
-	if c.isFetchable(hop, fetchTime, min(dueTime, lossTime.Add(-attachmentMargin))) {
-		return true
+	fetchTime, recoveryTime := max(recordTime, c.readableTime), c.findRecoveryTime(hop, epoch, dueTime)
+	hasOpening := c.isFetchable(hop, fetchTime, min(dueTime, lossTime.Add(-attachmentMargin))) ||
+		(recoveryTime < dueTime && c.isFetchable(hop, max(fetchTime, recoveryTime.Add(dialTimeout)), dueTime))
+	lastTime := dueTime.Add(attachmentMargin)
+	if recoveryTime == never {
+		lastTime = min(lastTime, lossTime)
 	}
-	recoveryTime := c.findRecoveryTime(hop, epoch, dueTime)
-	return recoveryTime < dueTime && c.isFetchable(hop, max(fetchTime, recoveryTime.Add(dialTimeout)), dueTime)
+	return hasOpening && c.findAnswerTime(hop, faults.Records, c.findDiscoveryTime(hop), recordTime) <= lastTime
 }
 
 // findRecoveryTime returns when the last restart of hop before dueTime ended, if the records of epoch outlived every

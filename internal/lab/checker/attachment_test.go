@@ -103,3 +103,87 @@ func TestCheckAttachment(t *testing.T) {
 		}, "1 are not stored"},
 	})
 }
+
+func makeFaultAtB(kind faults.Kind, startSecond, endSecond float64) *faults.Fault {
+	return &faults.Fault{Kind: kind, Switches: []string{"b"}, Start: time.Duration(at(startSecond)), End: time.Duration(at(endSecond))}
+}
+
+// listTimes returns the times from firstSecond until the end of the attachment period, intervalSeconds apart.
+func listTimes(firstSecond, intervalSeconds float64) []ledger.Time {
+	var times []ledger.Time
+	for second := firstSecond; second < 40; second += intervalSeconds {
+		times = append(times, at(second))
+	}
+	return times
+}
+
+// withholdRecords makes b hand over nothing under injected, while it is asked at requestTimes.
+func withholdRecords(requestTimes []ledger.Time, injected ...*faults.Fault) func(*fixture) {
+	return func(f *fixture) {
+		evidence := f.trace.Final.GetEvidence()
+		evidence.Epochs[1].Sequences, evidence.Events = nil, []*pb.Event{{Peer: "b"}}
+		f.TracerFaults, f.hops["b"].RequestTimes = injected, requestTimes
+		clear(f.getEpoch("b").Records)
+	}
+}
+
+const notStored = "20 are not stored"
+
+// The verdict is readable at 9 s, and the attachment period ends at 39 s. Each excused case has a neighbor that is not.
+func TestOpeningIsExcusedOnlyByAttemptsAroundIt(t *testing.T) {
+	const lose, hold, partition = faults.LoseRecords, faults.HoldRecords, faults.Partition
+	everySecond := listTimes(9.01, 1)
+	shortOpening := []*faults.Fault{makeFaultAtB(lose, 1, 15.2), makeFaultAtB(hold, 15.3, 0)}
+	withDials := func(dialTimes []ledger.Time, injected ...*faults.Fault) func(*fixture) {
+		return func(f *fixture) {
+			withholdRecords(nil, injected...)(f)
+			f.Ledger.Switches = []*ledger.Switch{{SwitchID: "b", BlockedDialTimes: dialTimes}}
+		}
+	}
+	withRandomLoss := func(lostTimes []ledger.Time) func(*fixture) {
+		return func(f *fixture) {
+			withholdRecords(everySecond, &faults.Fault{Kind: lose, Probability: 0.5}, makeFaultAtB(lose, 16, 0))(f)
+			f.hops["b"].LostMessageTimes = lostTimes
+		}
+	}
+	runGateCases(t, UnattachedRecord, []gateCase{
+		{"opening between two requests", delivered, withholdRecords(everySecond, shortOpening...), ""},
+		{"opening without any request", delivered, withholdRecords(nil, shortOpening...), notStored},
+		{"opening between requests 2.6 s apart", delivered, withholdRecords(listTimes(9.01, 2.6), shortOpening...), notStored},
+		{"opening after the last request", delivered, withholdRecords(everySecond[:7], shortOpening...), notStored},
+		{"request in the opening", delivered, withholdRecords(listTimes(9.25, 1), shortOpening...), notStored},
+		{"one loss until the due time", delivered, withholdRecords(everySecond, makeFaultAtB(lose, 1, 34)), notStored},
+		{"hold 40 ms after the verdict", delivered, withholdRecords(nil, makeFaultAtB(hold, 9.04, 0)), ""},
+		{"hold 60 ms after the verdict", delivered, withholdRecords(nil, makeFaultAtB(hold, 9.06, 0)), notStored},
+		{"hold before a late first request", delivered, withholdRecords(listTimes(9.5, 1), makeFaultAtB(hold, 9.4, 0)), notStored},
+		{"hold that ends in a permanent loss", delivered, withholdRecords(everySecond, makeFaultAtB(hold, 1, 20), makeFaultAtB(lose, 19.9, 0)), ""},
+		{"hold that ends in a temporary loss", delivered, withholdRecords(everySecond, makeFaultAtB(hold, 1, 20), makeFaultAtB(lose, 19.9, 30)), notStored},
+		{"hold that ends before a permanent loss", delivered, withholdRecords(everySecond, makeFaultAtB(hold, 1, 20), makeFaultAtB(lose, 20.1, 0)), notStored},
+		{"opening during a blocked dial", delivered, withDials(listTimes(8, 5), makeFaultAtB(partition, 1, 15), makeFaultAtB(partition, 17, 0)), ""},
+		{"opening 3 s after a blocked dial", delivered, withDials(listTimes(6, 12), makeFaultAtB(partition, 1, 15), makeFaultAtB(partition, 17, 0)), notStored},
+		{"one partition until the due time", delivered, withDials(listTimes(8, 5)[:6], makeFaultAtB(partition, 1, 34)), notStored},
+		{"every answer lost at random", delivered, withRandomLoss(everySecond), ""},
+		{"one answer not lost", delivered, withRandomLoss(everySecond[1:]), notStored},
+	})
+}
+
+func TestHopIsDueOnceANeighborCanNameIt(t *testing.T) {
+	// Only late records name b, whose own are held from 20 s on. Its neighbors are cut off until endSecond.
+	cutOffNeighbors := func(endSecond float64, edit func(*fixture)) func(*fixture) {
+		return func(f *fixture) {
+			partition := makeFaultAtB(faults.Partition, 6, endSecond)
+			partition.Switches = []string{"a", "c"}
+			withholdRecords(nil, makeFaultAtB(faults.HoldRecords, 20, 0), partition)(f)
+			f.trace.Final.Evidence.Events = nil
+			edit(f)
+		}
+	}
+	keep := func(*fixture) {}
+	runGateCases(t, UnattachedRecord, []gateCase{
+		{"named before the hold", delivered, cutOffNeighbors(19, keep), notStored},
+		{"named during the hold", delivered, cutOffNeighbors(21, keep), ""},
+		{"asked before the hold", delivered, cutOffNeighbors(21, func(f *fixture) { f.hops["b"].RequestTimes = []ledger.Time{at(3)} }), notStored},
+		{"hop of the evidence", delivered, cutOffNeighbors(21, func(f *fixture) { f.trace.Final.Evidence.Hops = []*pb.HopEvidence{{SwitchId: "b"}} }), notStored},
+		{"peer in the evidence", delivered, cutOffNeighbors(21, func(f *fixture) { f.trace.Final.Evidence.Events = []*pb.Event{{Peer: "b"}} }), notStored},
+	})
+}
