@@ -47,6 +47,7 @@ func NewCommand() *cobra.Command {
 	flags.IntVar(&options.workerCount, "worker-count", runtime.GOMAXPROCS(0), "number of schedules that run at once")
 	flags.BoolVar(&options.FullSize, "full-size", false, "give every trace the default cap, window and deadline")
 	flags.BoolVar(&options.AttachmentFaults, "attachment-faults", false, "concentrate faults between a verdict and the end of its attachment period")
+	flags.StringVar(&options.Situation, "situation", "", "give every schedule this situation: "+strings.Join(situationNames, ", "))
 	flags.StringVar(&options.outputDirectory, "output-directory", "", "write the scripts of shrunk schedules here: failures as they are found, and one for each kind of miss at the end")
 	flags.StringVar(&options.schedulePath, "schedule", "", "run the script in this file instead, and print its report")
 	flags.StringVar(&options.historyPath, "history", "", "with --schedule, write the history to this file")
@@ -119,7 +120,7 @@ func (o *commandOptions) replaySchedule(command *cobra.Command) error {
 		}
 	}
 	for _, failure := range outcome.Failures {
-		err = errors.Join(err, fmt.Errorf("%s: %s", failure.Kind, failure.Cause))
+		err = errors.Join(err, errors.New(strings.TrimSpace(failure.Kind+": "+failure.Cause+"\n"+failure.Stack)))
 	}
 	return err
 }

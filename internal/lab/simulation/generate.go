@@ -33,6 +33,8 @@ type Series struct {
 	FullSize bool
 	// AttachmentFaults gives each schedule one flow, and adds faults between a verdict and the end of its attachment period.
 	AttachmentFaults bool
+	// Situation, if set, is one of situationNames that every schedule has, or anySituation.
+	Situation string
 }
 
 // Generate returns the schedule of seed: a few flows over shared switches, their traces, and faults of every kind at
@@ -58,7 +60,7 @@ func (s Series) Generate(seed uint64) *Schedule {
 		g.addFlow(packet.FlowID(index + 1))
 	}
 	g.removeConflictingFaults()
-	slices.SortStableFunc(g.Traces, func(left, right Trace) int { return cmp.Compare(left.SubmitTime, right.SubmitTime) })
+	g.sortTraces()
 	for range choose(g, 0, 1, 1, 2, 2, 3, 4, 6) {
 		g.addTracerFault(g.drawTime)
 	}
@@ -66,10 +68,23 @@ func (s Series) Generate(seed uint64) *Schedule {
 		g.addNodeFault(g.drawTime)
 	}
 	g.RecordLimit = choose[uint32](g, 0, 0, 0, 0, 10, 40)
+	if situations[s.Situation] != nil {
+		g.addSituation(s.Situation)
+	} else if s.Situation != "" {
+		for range choose(g, 0, 1, 1, 1, 2, 3) {
+			g.addSituation(choose(g, situationNames...))
+		}
+	}
+	g.removeConflictingFaults()
+	g.sortTraces()
 	if s.AttachmentFaults {
 		g.addAttachmentFaults()
 	}
 	return g.Schedule
+}
+
+func (g *generator) sortTraces() {
+	slices.SortStableFunc(g.Traces, func(left, right Trace) int { return cmp.Compare(left.SubmitTime, right.SubmitTime) })
 }
 
 func choose[Value comparable](g *generator, values ...Value) Value {
@@ -83,10 +98,14 @@ func (g *generator) drawDuration(minimum, maximum time.Duration) time.Duration {
 	return time.Duration(float64(minimum) * math.Pow(float64(maximum)/float64(minimum), g.random.Float64())).Round(time.Microsecond)
 }
 
+// computeMarkingTime returns how long trace marks a flow that is fast enough.
+func computeMarkingTime(trace *Trace) time.Duration {
+	return min(trace.Window, time.Duration(float64(trace.PacketCap)/trace.MarksPerSecond*float64(time.Second)))
+}
+
 // drawTime returns a time at which trace probably arms, marks or waits for proof.
 func (g *generator) drawTime(trace *Trace) time.Duration {
-	markingTime := min(trace.Window, time.Duration(float64(trace.PacketCap)/trace.MarksPerSecond*float64(time.Second)))
-	activeTime := markingTime + 2*g.Baseline.ArmingDelay.P50 + 2*g.TransitBound + 2*g.Baseline.RecordDelay.P50
+	activeTime := computeMarkingTime(trace) + 2*g.Baseline.ArmingDelay.P50 + 2*g.TransitBound + 2*g.Baseline.RecordDelay.P50
 	return trace.SubmitTime + time.Duration((g.random.Float64()*1.15-0.15)*float64(min(activeTime, 30*time.Second))).Round(time.Microsecond)
 }
 

@@ -100,16 +100,38 @@ func (g *generator) stripAllMarks(stripping *history.NetworkFault, trace *Trace)
 	}
 }
 
-// removeConflictingFaults removes duplication and fragmentation from a flow with a loop, where they would double a
-// packet at every turn.
+// removeConflictingFaults removes each network fault that conflicts with the rest of the schedule.
 func (g *generator) removeConflictingFaults() {
 	all := slices.Clone(g.NetworkFaults)
 	g.NetworkFaults = slices.DeleteFunc(g.NetworkFaults, func(injected *history.NetworkFault) bool {
-		fault := &injected.Fault
-		return (fault.Kind == vswitch.FaultDuplicate || fault.Kind == vswitch.FaultFragment) && slices.ContainsFunc(all, func(other *history.NetworkFault) bool {
-			return other.Fault.Kind == vswitch.FaultLoop && other.Fault.Flows[0].Forward() == fault.Flows[0].Forward()
-		})
+		f := g.findFlow(injected.Fault.Flows[0].Forward())
+		hasOther := func(isMatch func(*vswitch.Fault) bool) bool {
+			return slices.ContainsFunc(all, func(other *history.NetworkFault) bool {
+				return other != injected && other.Fault.Flows[0].Forward() == f.ID && isMatch(&other.Fault)
+			})
+		}
+		switch injected.Fault.Kind {
+		case vswitch.FaultLoop:
+			return f.Reply
+		case vswitch.FaultDuplicate, vswitch.FaultFragment:
+			// In a loop they would double a packet at every turn.
+			return hasOther(func(other *vswitch.Fault) bool { return other.Kind == vswitch.FaultLoop })
+		default:
+			// Only flow counters tell a stripped mark from a lost packet, and only on a link that neither loses nor adds any.
+			return isPartialStripping(injected) && (hasOther(changesLinkCounts) ||
+				slices.ContainsFunc(g.TracerFaults, func(fault *faults.Fault) bool { return fault.Kind == faults.UseProtocol1 }))
+		}
 	})
+}
+
+func isPartialStripping(injected *history.NetworkFault) bool {
+	fault := &injected.Fault
+	return fault.Kind == vswitch.FaultStripMark && fault.OnLink && (fault.Probability < 1 || fault.MarkCount != 0 || injected.Span != history.Span{})
+}
+
+func changesLinkCounts(fault *vswitch.Fault) bool {
+	return (fault.OnLink && slices.Contains([]vswitch.FaultKind{vswitch.FaultDrop, vswitch.FaultDuplicate, vswitch.FaultTakeover}, fault.Kind)) ||
+		fault.Queue == pb.Queue_receive
 }
 
 func (g *generator) drawLoggedDrop(fault *vswitch.Fault) {

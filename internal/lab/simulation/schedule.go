@@ -77,6 +77,8 @@ type Stage struct {
 	Link          pb.Link `json:"link"`
 	HasNoHeadroom bool    `json:"has_no_headroom,omitempty"`
 	HasSourceNAT  bool    `json:"has_source_nat,omitempty"`
+	// StandbyID, if set, is a hinted switch with the tables of the first of SwitchIDs. Only a takeover sends it packets.
+	StandbyID string `json:"standby_id,omitempty"`
 	// DenyRule, if set, denies the forward packets: by that rule, or by no allow rule if it is "default".
 	DenyRule string `json:"deny_rule,omitempty"`
 }
@@ -120,11 +122,13 @@ const (
 	DriveAllTraces NodeFaultKind = "drive_all_traces"
 	// StopStore delays every write until the end.
 	StopStore NodeFaultKind = "stop_store"
+	// RestoreStore takes a backup at the start, and at the end restores each trace of it that still has no verdict.
+	RestoreStore NodeFaultKind = "restore_store"
 	// FillRuleTable makes a switch refuse new rules.
 	FillRuleTable NodeFaultKind = "fill_rule_table"
 )
 
-var nodeFaultKinds = []NodeFaultKind{CrashCollector, PauseCollector, IsolateCollector, DriveAllTraces, StopStore, FillRuleTable}
+var nodeFaultKinds = []NodeFaultKind{CrashCollector, PauseCollector, IsolateCollector, DriveAllTraces, StopStore, RestoreStore, FillRuleTable}
 
 // NodeFault is a fault of a collector, of the store or of a switch's rule table, from Start until End.
 type NodeFault struct {

@@ -8,6 +8,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/curiocloud/hoptrace/internal/commit"
+	"github.com/curiocloud/hoptrace/internal/explain"
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -16,8 +18,7 @@ import (
 // attachmentPeriod is shorter than the product's default, which would only add idle virtual time.
 const attachmentPeriod = 40 * time.Second
 
-// storedTrace is a trace in the store, and its client. The store enforces nothing but the version of a write, so a
-// tracer that grants or decides twice is not stopped.
+// storedTrace is a trace in the store, and its client. An update that the controller's rules refuse fails the run.
 type storedTrace struct {
 	*Trace
 	flow    *runningFlow
@@ -64,6 +65,11 @@ func (w *world) addTrace(trace *Trace, f *runningFlow) {
 		stored.plan.Origins = append(stored.plan.Origins,
 			&pb.Origin{Direction: pb.Direction_forward, SwitchId: switchID, Port: f.getEntryPort(), Selector: request.GetFlow()})
 	}
+	for _, stage := range f.Route {
+		if stage.StandbyID != "" {
+			stored.plan.HintSwitchIds = append(slices.Clip(stored.plan.HintSwitchIds), stage.StandbyID)
+		}
+	}
 	for _, switchID := range trace.HintSwitchIDs {
 		w.getNode(switchID)
 	}
@@ -102,6 +108,22 @@ func (w *world) scheduleClient(stored *storedTrace) {
 	}
 }
 
+// scheduleRestore carries out a RestoreStore. As in etcd, the restored states have newer versions.
+func (w *world) scheduleRestore(fault NodeFault) {
+	w.clock.runAt(fault.Start, func() {
+		for _, stored := range w.traces {
+			backup := proto.CloneOf(stored.state)
+			w.clock.runAt(fault.End, func() {
+				if stored.history.Final.GetVerdict() == nil {
+					backup.RequestedEnd = pb.EndCause_restored_from_backup
+					stored.state, stored.version = backup, stored.version+1
+					w.publishState(stored)
+				}
+			})
+		}
+	})
+}
+
 // commit calls apply when a request that is sent now reaches a store that is up.
 func (w *world) commit(apply func()) {
 	w.clock.AfterFunc(w.schedule.StoreDelay, func() { w.waitForStore(apply) })
@@ -137,13 +159,19 @@ func (w *world) applyUpdate(stored *storedTrace, expectedVersion int64, update *
 	if stored.state == nil || stored.version != expectedVersion {
 		return
 	}
+	next, err := commit.Check(stored.plan, stored.state, update)
+	if err != nil {
+		w.failures = append(w.failures, Failure{Kind: "refused_commit", Cause: fmt.Sprintf("%s: %v", stored.history.Name, err)})
+		return
+	}
 	final := stored.history.Final
-	stored.state, stored.version = update.GetState(), stored.version+1
+	stored.state, stored.version = next, stored.version+1
 	if update.GetVerdict() != nil {
 		if final.GetVerdict() == nil {
 			stored.flow.undecidedCount--
 		}
 		final.Verdict, final.Evidence = update.GetVerdict(), update.GetEvidence()
+		final.Summary, final.NextStep = explain.FormatSummary(final), explain.FormatNextStep(final)
 		w.recordCall(stored, history.GetTrace, w.clock.now)
 	}
 	final.LateRecords = append(final.LateRecords, update.GetLateRecords()...)

@@ -159,6 +159,9 @@ func (w *world) installRoute(r flowRoute) {
 		for branchIndex, switchID := range stage.SwitchIDs {
 			mustApply(w.getNode(switchID).vswitch.Apply(r.buildTables(stageIndex, branchIndex)))
 		}
+		if stage.StandbyID != "" {
+			mustApply(w.getNode(stage.StandbyID).vswitch.Apply(r.buildTables(stageIndex, 0)))
+		}
 	}
 }
 
@@ -188,6 +191,9 @@ func (w *world) attachServers(r, previous flowRoute) {
 	for index, switchID := range r.stages[len(r.stages)-1].SwitchIDs {
 		port := vswitch.Port{Name: r.getExitPort(index), Network: r.getNetwork(len(r.stages))}
 		w.attachPort(port, switchID, previous.stages[len(previous.stages)-1].SwitchIDs[index])
+		if standbyID := r.stages[len(r.stages)-1].StandbyID; standbyID != "" && index == 0 {
+			w.attachPort(port, standbyID, standbyID)
+		}
 	}
 }
 

@@ -26,6 +26,8 @@ const (
 // Failure is a broken promise. Kind is a gate of the checker, "unverified_verdict", "refused_report", "livelock" or "panic".
 type Failure struct {
 	Kind, Cause string
+	// Stack is set for a panic.
+	Stack string
 }
 
 // Outcome is the result of one schedule. History and Result are nil after a panic or a livelock.
@@ -60,7 +62,7 @@ type world struct {
 func Run(schedule *Schedule) (outcome Outcome) {
 	defer func() {
 		if cause := recover(); cause != nil {
-			outcome = Outcome{Failures: []Failure{{Kind: "panic", Cause: fmt.Sprintf("%v\n%s", cause, debug.Stack())}}}
+			outcome = Outcome{Failures: []Failure{{Kind: "panic", Cause: fmt.Sprint(cause), Stack: string(debug.Stack())}}}
 		}
 	}()
 	w := newWorld(schedule)
@@ -111,6 +113,9 @@ func newWorld(schedule *Schedule) *world {
 			}
 		}
 	}
+	for _, fault := range schedule.NodeFaults {
+		w.history.Run.EndTime = max(w.history.Run.EndTime, ledger.Time(fault.End+settleTime))
+	}
 	w.injectFaults()
 	for _, n := range w.nodes {
 		n.injector.Start(n.vswitch)
@@ -137,6 +142,9 @@ func (w *world) injectFaults() {
 		switch fault.Kind {
 		case StopStore:
 			recorded.Effect = history.StoreFault
+		case RestoreStore:
+			recorded.Effect = history.StoreFault
+			w.scheduleRestore(fault)
 		case FillRuleTable:
 			recorded.Effect, recorded.End = history.RuleTableFull, ledger.Time(fault.End)
 			target := w.getNode(fault.Node).vswitch
