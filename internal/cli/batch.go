@@ -30,7 +30,8 @@ func newBatchCommand() *cobra.Command {
 		Use:   "batch FILE",
 		Short: "Trace every row of a CSV or JSON Lines file",
 		Long: "Batch submits one trace for each row of FILE (- reads standard input), and waits for the verdicts.\n" +
-			"The fields are vm, nic and flow, and optionally direction, probe, packet_cap, rate, window, deadline and note.\n" +
+			"The fields are flow, and optionally vm, nic, tenant, network, tcp_flags, packet_size, wait_for_loss, direction, probe,\n" +
+			"packet_cap, rate, window, deadline and note.\n" +
 			"Flags give the values for empty fields. Nothing is submitted if a row is malformed.\n\n" +
 			"The exit code is that of a refused row, or else the first that occurs of 4 dropped, 3 denied, 5 inconclusive, 0 no_loss.",
 		Example: "  printf 'vm,flow\\nvm-42,tcp 10.0.1.5:* -> 10.0.2.9:443\\n' | hoptrace batch - --note 'ticket 4711'",
@@ -51,12 +52,33 @@ func newBatchCommand() *cobra.Command {
 		if err != nil {
 			return markInvalid(fmt.Errorf("%s: nothing was submitted:\n%w", arguments[0], err))
 		}
+		s.printRowNotices(rows)
 		s.runBatch(rows, options)
 		if err := s.printBatch(rows); err != nil {
 			return err
 		}
 		return concludeBatch(rows, options.getIdempotencyKey())
 	})
+}
+
+// printRowNotices prints each distinct notice once, with the first line that has it.
+func (p *printer) printRowNotices(rows []batchRow) {
+	var notices []string
+	lineNumbersByNotice := map[string][]int{}
+	for _, row := range rows {
+		for _, notice := range row.notices {
+			if lineNumbersByNotice[notice] = append(lineNumbersByNotice[notice], row.lineNumber); len(lineNumbersByNotice[notice]) == 1 {
+				notices = append(notices, notice)
+			}
+		}
+	}
+	for _, notice := range notices {
+		if lineNumbers := lineNumbersByNotice[notice]; len(lineNumbers) == 1 {
+			p.printNotice("Line %d: %s", lineNumbers[0], notice)
+		} else {
+			p.printNotice("Line %d and %d more: %s", lineNumbers[0], len(lineNumbers)-1, notice)
+		}
+	}
 }
 
 // runBatch sets the trace or the error of each row.
@@ -156,7 +178,7 @@ func (p *printer) printBatch(rows []batchRow) error {
 		if row.err != nil {
 			finding = client.ErrorMessage(row.err)
 		}
-		result.addRow(fmt.Sprint(row.lineNumber), trace.GetId(), explain.FormatPort(trace), explain.FormatFlow(row.request.GetFlow()), status, finding)
+		result.addRow(fmt.Sprint(row.lineNumber), trace.GetId(), explain.FormatPort(trace), explain.FormatSelection(row.request), status, finding)
 	}
 	return p.printTables(result)
 }

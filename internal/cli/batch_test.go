@@ -57,12 +57,12 @@ func TestBatchPacketCapMayHaveAZeroFraction(t *testing.T) {
 func TestBatchWithMalformedRowsSubmitsNothing(t *testing.T) {
 	service := useService(t)
 	for text, expectedMessages := range map[string][]string{
-		batchFile + "mtu,,10.0.1.5 -> 10.0.2.9\n,," + exampleFlow: {"line 4: the protocol is missing", "line 5: vm is empty"},
-		"vm;flow;rate\nmtu;" + exampleFlow + ";1,5":               {`line 2: rate is "1,5"`},
-		"vm,flow,window\nmtu," + exampleFlow + ",30":              {`window is "30", expected a duration`},
-		"vm,flow,protocol\nmtu," + exampleFlow + ",udp":           {"both flow and protocol"},
-		"vm,flw\nmtu," + exampleFlow:                              {`line 1: header: field "flw" is unknown`},
-		"vm,flow,note\nmtu," + exampleFlow + ",caf\xe9":           {"line 2: note is", "UTF-8"},
+		batchFile + "mtu,,10.0.1.5 -> 10.0.2.9\nmtu,,":  {"line 4: the protocol is missing", "line 5: the flow is empty"},
+		"vm;flow;rate\nmtu;" + exampleFlow + ";1,5":     {`line 2: rate is "1,5"`},
+		"vm,flow,window\nmtu," + exampleFlow + ",30":    {`window is "30", expected a duration`},
+		"vm,flow,protocol\nmtu," + exampleFlow + ",udp": {"both flow and protocol"},
+		"vm,flw\nmtu," + exampleFlow:                    {`line 1: header: field "flw" is unknown`},
+		"vm,flow,note\nmtu," + exampleFlow + ",caf\xe9": {"line 2: note is", "UTF-8"},
 		"vm,flow\n": {"no rows"},
 		"vm,flow,packet_cap\nmtu," + exampleFlow + ",1.000\nmtu," + exampleFlow + ",10.5": {`line 2: packet_cap is "1.000"`, `line 3: packet_cap is "10.5"`},
 		batchFile + "#DIV/0!,," + exampleFlow:                                             {`line 4: vm is "#DIV/0!"`},

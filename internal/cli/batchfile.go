@@ -15,12 +15,13 @@ const (
 	maxReportedErrorCount = 20
 )
 
-var batchSchema = &rowfile.Schema{Columns: requesttext.FieldNames, BooleanColumns: []string{"probe"}}
+var batchSchema = &rowfile.Schema{Columns: requesttext.FieldNames, BooleanColumns: []string{"probe", "wait_for_loss"}}
 
 // batchRow is one request of a batch file and, later, its result.
 type batchRow struct {
 	lineNumber int
 	request    *pb.TraceRequest
+	notices    []string
 	trace      *pb.Trace
 	err        error
 }
@@ -45,11 +46,11 @@ func readBatch(input io.Reader, defaults *pb.TraceRequest) ([]batchRow, error) {
 		for index, name := range batchSchema.Columns {
 			cells[name] = fields[index]
 		}
-		request, err := requesttext.Parse(cells, defaults)
+		request, notices, err := requesttext.Parse(cells, defaults)
 		if err != nil {
 			rowErrors = append(rowErrors, rowfile.WrapLineError(lineNumber, err))
 		}
-		rows = append(rows, batchRow{lineNumber: lineNumber, request: request})
+		rows = append(rows, batchRow{lineNumber: lineNumber, request: request, notices: notices})
 	}
 	if len(rows) == 0 {
 		return nil, errors.New("the file has no rows, expected a header such as vm,nic,flow and one row for each trace")

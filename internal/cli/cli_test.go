@@ -159,7 +159,7 @@ func TestInvalidInput(t *testing.T) {
 		"get,\x1b[2J":                                "no trace has it",
 		"get":                                        "hoptrace get --help",
 		"list,-o,yaml":                               "text, json, markdown",
-		"list,--since,yesterday":                     `since is "yesterday"`,
+		"list,--since,soon":                          `since is "soon"`,
 		"list,--running,--outcome,denied":            "none of the others",
 		"status,--server,nowhere":                    `server is "nowhere"`,
 		"status,--ca-file,cli_test.go":               "no PEM certificate",

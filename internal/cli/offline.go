@@ -7,7 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/curiocloud/hoptrace/internal/explain"
 	"github.com/curiocloud/hoptrace/internal/version"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // flowJSON is pb.Flow with null for a wildcard port, which protojson would omit.
@@ -17,6 +19,9 @@ type flowJSON struct {
 	SourcePort         *uint32 `json:"source_port"`
 	DestinationAddress string  `json:"destination_address"`
 	DestinationPort    *uint32 `json:"destination_port"`
+	// These have the syntax of the flags of the same names.
+	TCPFlags   string `json:"tcp_flags,omitempty"`
+	PacketSize string `json:"packet_size,omitempty"`
 }
 
 func newParseFlowCommand() *cobra.Command {
@@ -31,18 +36,20 @@ func newParseFlowCommand() *cobra.Command {
 		if len(arguments) == 0 {
 			arguments = []string{"-"}
 		}
-		selector, err := output.readFlow(strings.Join(arguments, " "))
+		pasted, err := output.readFlow(strings.Join(arguments, " "))
 		if err != nil {
 			return err
 		}
-		message := selector.Proto()
+		output.printNotices(pasted.Notices)
+		message := pasted.Selector.Proto()
 		encoded, err := json.Marshal(flowJSON{
 			message.GetProtocol(), message.GetSourceAddress(), message.SourcePort, message.GetDestinationAddress(), message.DestinationPort,
+			explain.FormatTCPFlags(pasted.Filter), explain.FormatSizeBounds(pasted.Filter),
 		})
 		if err != nil {
 			return err
 		}
-		return output.printLine(selector.String(), encoded)
+		return output.printLine(explain.FormatSelection(&pb.TraceRequest{Flow: message, Filter: pasted.Filter}), encoded)
 	})
 }
 

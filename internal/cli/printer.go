@@ -62,6 +62,12 @@ func (p *printer) printNotice(format string, values ...any) {
 	fmt.Fprintln(p.noticeOutput, explain.Sanitize(fmt.Sprintf(format, values...)))
 }
 
+func (p *printer) printNotices(notices []string) {
+	for _, notice := range notices {
+		p.printNotice("%s", notice)
+	}
+}
+
 func (p *printer) reportRetry(refusal error, delay time.Duration) {
 	p.retryNotice.Do(func() { p.printNotice("Retrying in %s: %s", delay, client.ErrorMessage(refusal)) })
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/curiocloud/hoptrace/internal/client"
+	"github.com/curiocloud/hoptrace/internal/requesttext"
 )
 
 // session is what a command that calls the API works with.
@@ -15,14 +16,18 @@ type session struct {
 }
 
 // withSession gives command the connection and output flags, and makes it call run. If the command's usage line
-// ends in ID, the shell completes trace IDs.
+// ends in ID, the shell completes trace IDs, and a link to the trace's page may stand for the ID.
 func withSession(command *cobra.Command, run func(s *session, arguments []string) error) *cobra.Command {
 	flags := &client.Flags{}
 	flags.Register(command.Flags())
-	if strings.HasSuffix(command.Use, " ID") {
+	takesID := strings.HasSuffix(command.Use, " ID")
+	if takesID {
 		command.ValidArgsFunction = newTraceIDCompleter(flags)
 	}
 	return withPrinter(command, func(output *printer, arguments []string) error {
+		if takesID {
+			arguments[0], _ = requesttext.FindTraceID(arguments[0])
+		}
 		config, err := flags.LoadConfig()
 		if err != nil {
 			return markInvalid(err)

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/client"
 	"github.com/curiocloud/hoptrace/internal/explain"
 	"github.com/curiocloud/hoptrace/internal/flowtext"
@@ -29,6 +27,9 @@ type submitOptions struct {
 	window, deadline     time.Duration
 	direction            *choice
 	probe, noWait        bool
+	waitForLoss          bool
+	tenant, network      string
+	tcpFlags, packetSize string
 	note, idempotencyKey string
 	isKeyGenerated       bool
 }
@@ -37,10 +38,15 @@ func addSubmitFlags(command *cobra.Command) *submitOptions {
 	set := command.Flags()
 	set.SortFlags = false
 	options := &submitOptions{set: set}
+	set.StringVar(&options.tenant, "tenant", "", "the tenant in whose networks a private address is looked up, without a VM")
+	set.StringVar(&options.network, "network", "", "the network in which a private address is looked up, without a VM")
+	set.StringVar(&options.tcpFlags, "tcp-flags", "", "only packets with these `flags` set or, after -, clear: syn,-ack; any removes the condition")
+	set.StringVar(&options.packetSize, "packet-size", "", "only IP packets of this `size` in bytes: 1500, 100-200 or 1400-; any removes the condition")
+	set.BoolVar(&options.waitForLoss, "wait-for-loss", false, "watch the flow's counters for the window (default 10m), and spend most of the cap when loss begins")
 	options.direction = addChoiceFlag(command, "direction", "", "whether replies are traced too (default both; forward with --probe)", "", "both", "forward")
 	set.BoolVar(&options.probe, "probe", false, "trace synthetic packets, for a flow that is idle")
 	set.Uint32Var(&options.packetCap, "packet-cap", 0, "most packets to mark, in both directions together (default: the controller's)")
-	set.Float64Var(&options.rate, "rate", 0, "most marks per second (default: the controller's)")
+	set.Float64Var(&options.rate, "rate", 0, "most marks per second (default: the controller's, or the cap spread over --window)")
 	set.DurationVar(&options.window, "window", 0, "how long packets are marked (default: the controller's)")
 	set.DurationVar(&options.deadline, "deadline", 0, "time after which the verdict is given, proven or not (default: the controller's)")
 	set.StringVar(&options.note, "note", "", "free text stored with the trace, such as a ticket number")
@@ -61,7 +67,16 @@ func (o *submitOptions) apply(request *pb.TraceRequest) error {
 	if o.set.Changed("probe") && o.probe != request.GetProbe() {
 		request.Probe, request.Directions = o.probe, pb.Directions_directions_unspecified
 	}
-	overrides := &pb.TraceRequest{PacketCap: o.packetCap, MarksPerSecond: o.rate, Directions: requesttext.DirectionsByName[o.direction.value], Note: o.note}
+	if o.set.Changed("wait-for-loss") {
+		request.WaitForLoss = o.waitForLoss
+	}
+	var err error
+	if request.Filter, err = flowtext.OverrideFilter(request.GetFilter(), o.tcpFlags, o.packetSize); err != nil {
+		return markInvalid(err)
+	}
+	overrides := &pb.TraceRequest{
+		PacketCap: o.packetCap, MarksPerSecond: o.rate, Directions: requesttext.DirectionsByName[o.direction.value], Note: o.note, Tenant: o.tenant, Network: o.network,
+	}
 	proto.Merge(request, overrides)
 	if o.window > 0 {
 		request.Window = durationpb.New(o.window)
@@ -76,19 +91,22 @@ const flowUsage = "the five-tuple as `text`, typed or pasted from a log; - reads
 
 func newTraceCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "trace --vm VM [--nic NIC] --flow TEXT",
+		Use:   "trace [--vm VM [--nic NIC]] --flow TEXT",
 		Short: "Trace a flow and wait for the verdict",
 		Long: "Trace marks a sample of a flow's packets, follows them hop by hop, and names where they are lost.\n" +
-			"The VM is the source of the flow or, for an inbound flow, its destination.\n\n" + exitCodeHelp,
+			"The VM is the source of the flow or, for an inbound flow, its destination. Without --vm, the NIC is found by\n" +
+			"a public address of the flow, or by a private one with --tenant or --network.\n\n" + exitCodeHelp,
 		Example: `  hoptrace trace --vm vm-42 --nic eth0 --flow 'tcp 10.0.1.5:51514 -> 10.0.2.9:443'
-  hoptrace trace --vm vm-42 --flow 'udp 10.0.1.5:* -> 10.0.2.0/24:53' --probe -o markdown`,
+  hoptrace trace --vm vm-42 --flow 'udp 10.0.1.5:* -> 10.0.2.0/24:53' --probe -o markdown
+  hoptrace trace --flow 'tcp * -> 203.0.113.7:443' --tcp-flags syn
+  hoptrace trace --tenant acme --flow 'tcp 10.0.1.5:* -> 10.0.2.9:443' --wait-for-loss --window 1h`,
 		Args: cobra.NoArgs,
 	}
 	request := &pb.TraceRequest{}
-	command.Flags().StringVar(&request.Vm, "vm", "", "the VM's ID")
+	command.Flags().StringVar(&request.Vm, "vm", "", "the VM's ID, or vm/nic")
 	command.Flags().StringVar(&request.Nic, "nic", "", "the NIC's name; optional if the VM has one NIC")
 	flowText := command.Flags().String("flow", "", flowUsage)
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired("vm"), command.MarkFlagRequired("flow")))
+	cobra.CheckErr(command.MarkFlagRequired("flow"))
 	options := addSubmitFlags(command)
 	return withSession(command, func(s *session, _ []string) error {
 		return s.submit(request, *flowText, options)
@@ -115,23 +133,27 @@ func newRerunCommand() *cobra.Command {
 		if *anySourcePort {
 			earlier.Request.Flow.SourcePort = nil
 		}
-		return s.submit(earlier.GetRequest(), *flowText, options)
+		return s.submit(requesttext.NewRerun(earlier.GetRequest()), *flowText, options)
 	})
 }
 
 // submit creates a trace from request, whose flow flowText sets or, if it is not empty, replaces.
 func (s *session) submit(request *pb.TraceRequest, flowText string, options *submitOptions) error {
 	if flowText != "" || request.GetFlow() == nil {
-		selector, err := s.readFlow(flowText)
+		pasted, err := s.readFlow(flowText)
 		if err != nil {
 			return fmt.Errorf("--flow: %w", err)
 		}
-		request.Flow = selector.Proto()
+		notices, err := requesttext.SetSelection(request, pasted, options.tcpFlags, options.packetSize)
+		if err != nil {
+			return markInvalid(err)
+		}
+		s.printNotices(notices)
 	}
 	if err := options.apply(request); err != nil {
 		return err
 	}
-	s.printNotice("Flow: %s", explain.FormatFlow(request.GetFlow()))
+	s.printNotice("Flow: %s", explain.FormatSelection(request))
 	key := options.getIdempotencyKey()
 	trace, err := s.createTrace(request, key, options.isKeyGenerated)
 	if isOutcomeUnknown(err) {
@@ -139,6 +161,9 @@ func (s *session) submit(request *pb.TraceRequest, flowText string, options *sub
 	}
 	if err != nil {
 		return err
+	}
+	if request.GetVm() == "" {
+		s.printNotice("NIC: %s of tenant %s", explain.FormatPort(trace), trace.GetTenant())
 	}
 	if options.noWait && s.format == formatText {
 		return s.printText(explain.Sanitize(trace.GetId()) + "\n")
@@ -170,21 +195,21 @@ func isOutcomeUnknown(err error) bool {
 }
 
 // readFlow parses text, or standard input if text is "-".
-func (p *printer) readFlow(text string) (flow.Selector, error) {
+func (p *printer) readFlow(text string) (flowtext.Result, error) {
 	if text == "-" {
 		input, err := p.openInput(text)
 		if err != nil {
-			return flow.Selector{}, err
+			return flowtext.Result{}, err
 		}
 		defer input.Close()
 		pasted, err := io.ReadAll(io.LimitReader(rowfile.DecodeText(input), flowtext.MaxTextBytes+1))
 		if err != nil {
-			return flow.Selector{}, err
+			return flowtext.Result{}, err
 		}
 		text = string(pasted)
 	}
-	selector, err := flowtext.Parse(text)
-	return selector, markInvalid(err)
+	result, err := flowtext.Parse(text)
+	return result, markInvalid(err)
 }
 
 // followTrace waits for the verdict of trace id, prints it, and returns its exit code.

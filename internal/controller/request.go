@@ -52,7 +52,7 @@ func (l Limits) normalizeRequest(sent *pb.TraceRequest) (*pb.TraceRequest, flow.
 	request := proto.CloneOf(sent)
 	request.ProtoReflect().SetUnknown(nil)
 	request.Flow, request.DefaultedFields = selector.Proto(), listDefaultedFields(sent)
-	return request, selector, errors.Join(l.fillSampling(request), l.fillTimes(request), fillDirections(request), validateModes(request))
+	return request, selector, errors.Join(l.fillSampling(request), l.fillTimes(request), fillDirections(request), normalizeModes(request, selector))
 }
 
 func listDefaultedFields(sent *pb.TraceRequest) []string {
@@ -72,12 +72,27 @@ func listDefaultedFields(sent *pb.TraceRequest) []string {
 	return names
 }
 
-// validateModes checks the filter, probe and wait_for_loss of request against each other and the flow.
-func validateModes(request *pb.TraceRequest) error {
-	if request.GetProbe() && request.GetWaitForLoss() {
-		return errors.New("wait_for_loss is set with probe, expected one of them: an idle flow has no packets to count")
+// normalizeModes checks the filter, probe and wait_for_loss of request against each other and the flow, and removes an
+// empty filter.
+func normalizeModes(request *pb.TraceRequest, selector flow.Selector) error {
+	filter, err := flow.FilterFromProto(request.GetFilter())
+	if filter == (flow.Filter{}) {
+		request.Filter = nil
+	} else {
+		request.Filter.ProtoReflect().SetUnknown(nil)
 	}
-	return nil
+	switch {
+	case err != nil:
+		return fmt.Errorf("filter: %w", err)
+	case filter.TCPFlagMask != 0 && selector.Protocol != flow.TCP:
+		return fmt.Errorf("filter has a condition on TCP flags, but flow.protocol is %s", selector.Protocol)
+	case request.GetProbe() && request.GetFilter() != nil:
+		return errors.New("filter is set with probe, expected one of them: a filter selects among real packets")
+	case request.GetProbe() && request.GetWaitForLoss():
+		return errors.New("wait_for_loss is set with probe, expected one of them: an idle flow has no packets to count")
+	default:
+		return nil
+	}
 }
 
 func validateTexts(request *pb.TraceRequest) error {

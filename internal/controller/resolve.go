@@ -27,16 +27,17 @@ type resolver struct {
 	view    *table.View
 	nic     *pb.NIC
 	network *pb.Network
+	filter  *pb.PacketFilter
 	plan    *pb.TracePlan
 }
 
-// resolveRequest sets request.nic, and returns the trace without its submitter, submission time and idempotency.
+// resolveRequest sets the vm, the nic and any missing rate of request, and returns the trace without its submitter, submission time and idempotency.
 func (l Limits) resolveRequest(ctx context.Context, view *table.View, request *pb.TraceRequest, selector flow.Selector) (store.NewTrace, error) {
 	nic, err := selectNIC(ctx, view, request, selector)
 	if err != nil {
 		return store.NewTrace{}, err
 	}
-	request.Nic = nic.GetName()
+	request.Vm, request.Nic = nic.GetVm(), nic.GetName()
 	network, err := view.GetNetwork(ctx, nic.GetNetworkId())
 	if err != nil {
 		return store.NewTrace{}, err
@@ -45,7 +46,10 @@ func (l Limits) resolveRequest(ctx context.Context, view *table.View, request *p
 		return store.NewTrace{}, newError(connect.CodeFailedPrecondition, "nic %q is in network %q, which is not in the inventory",
 			inventory.FormatPortName(nic), nic.GetNetworkId())
 	}
-	r := &resolver{view: view, nic: nic, network: network, plan: &pb.TracePlan{
+	if err := validateScope(request, nic, network); err != nil {
+		return store.NewTrace{}, err
+	}
+	r := &resolver{view: view, filter: request.GetFilter(), nic: nic, network: network, plan: &pb.TracePlan{
 		PacketCap: request.GetPacketCap(), MarksPerSecond: request.GetMarksPerSecond(), Window: request.GetWindow(), Deadline: request.GetDeadline(),
 		TransitBound: durationpb.New(l.TransitBound), AttachmentPeriod: durationpb.New(l.AttachmentPeriod),
 		TraceReplies: request.GetDirections() == pb.Directions_both_directions, Probe: request.GetProbe(), WaitsForLoss: request.GetWaitForLoss(),
@@ -72,31 +76,6 @@ func (l Limits) resolveRequest(ctx context.Context, view *table.View, request *p
 	r.addHints(network.GetRouterIds()...)
 	r.addHints(network.GetGatewayIds()...)
 	return store.NewTrace{Request: request, Tenant: network.GetTenant(), Inbound: inbound, Plan: r.plan}, err
-}
-
-// selectNIC takes the NIC that the request names. Without a name it takes the VM's only NIC, or else the only one
-// that has an address of the flow.
-func selectNIC(ctx context.Context, view *table.View, request *pb.TraceRequest, selector flow.Selector) (*pb.NIC, error) {
-	nics, err := view.ListNICs(ctx, request.GetVm())
-	if err != nil {
-		return nil, err
-	}
-	if len(nics) == 0 {
-		return nil, newInvalidArgument("vm is %q, which is not in the inventory", request.GetVm())
-	}
-	var names []string
-	var candidates []*pb.NIC
-	for _, nic := range nics {
-		names = append(names, nic.GetName())
-		if nic.GetName() == request.GetNic() ||
-			request.GetNic() == "" && (len(nics) == 1 || hasAddress(nic, selector.Source) || hasAddress(nic, selector.Destination)) {
-			candidates = append(candidates, nic)
-		}
-	}
-	if len(candidates) != 1 {
-		return nil, newInvalidArgument("nic is %q, expected one of the NICs of vm %q: %.1000s", request.GetNic(), request.GetVm(), strings.Join(names, ", "))
-	}
-	return candidates[0], nil
 }
 
 func (r *resolver) resolveOutbound(ctx context.Context, selector flow.Selector) error {
@@ -179,7 +158,7 @@ func (r *resolver) addNICOrigin(nic *pb.NIC, selector flow.Selector) {
 }
 
 func (r *resolver) addOrigin(switchID, port string, selector flow.Selector) {
-	r.plan.Origins = append(r.plan.Origins, &pb.Origin{Direction: pb.Direction_forward, SwitchId: switchID, Port: port, Selector: selector.Proto()})
+	r.plan.Origins = append(r.plan.Origins, &pb.Origin{Direction: pb.Direction_forward, SwitchId: switchID, Port: port, Selector: selector.Proto(), Filter: r.filter})
 }
 
 func (r *resolver) validateOrigins(ctx context.Context) error {

@@ -7,13 +7,18 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/curiocloud/hoptrace/internal/auth"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-const progressInterval = 500 * time.Millisecond
+const (
+	progressInterval = 500 * time.Millisecond
+	// maxProgressAge is longer than a takeover. Older progress gets the notice tracer_unavailable.
+	maxProgressAge = 4 * time.Second
+)
 
 // WatchTrace sends the trace at once, then with its progress every progressInterval, and last with its verdict.
 func (c *Controller) WatchTrace(ctx context.Context, request *connect.Request[pb.WatchTraceRequest], stream *connect.ServerStream[pb.WatchTraceResponse]) error {
@@ -76,9 +81,16 @@ func (c *Controller) publishProgress(ctx context.Context, trace *pb.Trace, publi
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
 	var progress *pb.Progress
+	answerTime := time.Now()
 	for {
 		if current := c.fetchProgress(ctx, mark.Tag(trace.GetTag())); current != nil {
-			progress = current
+			progress, answerTime = current, time.Now()
+		} else if time.Since(answerTime) > maxProgressAge {
+			outage := &pb.Uncertainty{Reason: pb.InconclusiveReason_tracer_unavailable}
+			if progress.GetPhase() != pb.Phase_phase_unspecified {
+				outage.Period = &pb.Period{Start: durationpb.New(answerTime.Sub(trace.GetSubmitTime().AsTime()))}
+			}
+			progress = &pb.Progress{Phase: progress.GetPhase(), Directions: progress.GetDirections(), Notices: []*pb.Uncertainty{outage}}
 		}
 		publish(&pb.WatchTraceResponse{Trace: trace, Progress: progress})
 		select {

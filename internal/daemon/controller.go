@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"runtime/debug"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -110,22 +111,26 @@ func (p *controllerProcess) run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// newAPIHandler answers with code unavailable, and the reason, until the store is open.
+// newAPIHandler answers with code unavailable, and the reason, until the store is open. Browsers get a page that retries.
 func (p *controllerProcess) newAPIHandler() http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	refuse := auth.NewMiddleware(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		reason := fmt.Errorf("controller %s is starting: %s", p.credentials.Identity().Name, p.getStartupReason())
 		_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeUnavailable, reason)) // Fails only if the caller has disconnected.
 	}), p.authenticator)
+	startingPage := web.NewStartingHandler()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if path := request.URL.Path; path != hoptracev1connect.InventoryServiceImportInventoryProcedure && path != hoptracev1connect.AdminServiceRestoreProcedure {
 			request.Body = http.MaxBytesReader(writer, request.Body, maxRequestBodyBytes)
 		}
 		request = auth.WithSource(request)
-		if services := p.services.Load(); services != nil {
+		switch services := p.services.Load(); {
+		case services != nil:
 			services.ServeHTTP(writer, request)
-		} else {
+		case strings.HasPrefix(request.URL.Path, "/hoptrace.v1."):
 			refuse.ServeHTTP(writer, request)
+		default:
+			startingPage.ServeHTTP(writer, request)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package explain
 
 import (
 	"fmt"
+	"slices"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -62,6 +63,9 @@ func ListFacts(trace *pb.Trace) []Fact {
 	if bound := verdict.GetTransitBound().AsDuration(); bound > 0 {
 		addFact("Assumes", "the underlay delivers a packet within "+FormatDuration(bound)+" (the transit bound) or never")
 	}
+	if trace.GetEvidenceExpired() {
+		addFact("Evidence", "removed at the end of its retention")
+	}
 	addFact("Late records", describeLateRecords(trace))
 	return facts
 }
@@ -79,6 +83,9 @@ func describeLateRecords(trace *pb.Trace) string {
 
 // FormatPhase returns what a running trace is doing.
 func FormatPhase(progress *pb.Progress) string {
+	if slices.ContainsFunc(progress.GetNotices(), isCollectorOutage) {
+		return "no collector reports on the trace"
+	}
 	switch progress.GetPhase() {
 	case pb.Phase_arming_hops:
 		return "arming hops"

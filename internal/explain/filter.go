@@ -4,28 +4,26 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/curiocloud/hoptrace/flow"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// TCPFlagNames holds the name of bit i of the TCP flags at index i.
-var TCPFlagNames = []string{"fin", "syn", "rst", "psh", "ack", "urg", "ece", "cwr"}
-
-// FormatTCPFlags returns the flag condition of filter as "syn,!ack", or "" if it has none.
+// FormatTCPFlags returns the flag condition of filter as "+syn,-ack", or "" if it has none.
 func FormatTCPFlags(filter *pb.PacketFilter) string {
 	var set, unset []string
-	for bit, name := range TCPFlagNames {
+	for bit, name := range flow.TCPFlagNames {
 		switch {
 		case filter.GetTcpFlagMask()&(1<<bit) == 0:
 		case filter.GetTcpFlags()&(1<<bit) != 0:
-			set = append(set, name)
+			set = append(set, "+"+name)
 		default:
-			unset = append(unset, "!"+name)
+			unset = append(unset, "-"+name)
 		}
 	}
 	return strings.Join(append(set, unset...), ",")
 }
 
-// FormatSizeBounds returns the size condition of filter as "1500", "100-200", "1400-" or "-100", or "" if it has none.
+// FormatSizeBounds returns the size condition of filter as "1500", "100-200", "1400-" or "0-100", or "" if it has none.
 func FormatSizeBounds(filter *pb.PacketFilter) string {
 	switch minSize, maxSize := filter.GetMinSize(), filter.GetMaxSize(); {
 	case minSize == 0 && maxSize == 0:
@@ -39,9 +37,9 @@ func FormatSizeBounds(filter *pb.PacketFilter) string {
 	}
 }
 
-// FormatFilter returns filter as "tcp_flags=syn,!ack size=1400-", or "" if it matches every packet.
+// FormatFilter returns filter as "tcp_flags=+syn,-ack packet_size=1400-", or "" if it matches every packet.
 func FormatFilter(filter *pb.PacketFilter) string {
-	return strings.TrimSpace(prefixIfSet("tcp_flags=", FormatTCPFlags(filter)) + prefixIfSet(" size=", FormatSizeBounds(filter)))
+	return strings.TrimSpace(prefixIfSet("tcp_flags=", FormatTCPFlags(filter)) + prefixIfSet(" packet_size=", FormatSizeBounds(filter)))
 }
 
 // FormatSelection returns the flow of request, followed by its filter if it has one.

@@ -17,13 +17,16 @@ func FormatStatus(trace *pb.Trace) string {
 }
 
 // FormatFinding returns the verdict of trace in a few words, for a table: the major groups of packets that were not shown
-// delivered, largest first, and the longest delay if it stands out.
+// delivered, largest first, and the longest delay if it stands out. For a running trace it has the notices.
 func FormatFinding(trace *pb.Trace) string {
 	verdict := trace.GetVerdict()
-	if verdict == nil {
-		return ""
-	}
 	var labels []string
+	if verdict == nil {
+		for _, notice := range trace.GetNotices() {
+			labels = append(labels, wording{trace: trace}.describeUncertainty(nil, notice))
+		}
+		return prefixIfSet("provisional: ", joinClauses(labels...))
+	}
 	directions := listDirections(verdict)
 	// The largest site is shown however small it is, unless the outcome is not its own.
 	needsSite := verdict.GetOutcome() != pb.Outcome_inconclusive

@@ -56,8 +56,21 @@ func listAllGroups(result *pb.DirectionResult) []packetGroup {
 		}
 		group.cause.PacketCount, group.cause.LastSeenSwitchId = group.packetCount, listNames(sendersByIndex[index], "switch")
 	}
-	slices.SortStableFunc(groups, func(left, right packetGroup) int { return cmp.Compare(right.packetCount, left.packetCount) })
+	slices.SortStableFunc(groups, compareGroups)
 	return groups
+}
+
+// getSeenCount returns the packets of g that a hop logged. Other IDs were granted, and may never have been used.
+func (g packetGroup) getSeenCount() uint32 {
+	if g.site == nil && g.cause.GetLastSeenSwitchId() == "" {
+		return 0
+	}
+	return g.packetCount
+}
+
+// compareGroups orders the larger group first, and packets that were seen before IDs that may be unused.
+func compareGroups(left, right packetGroup) int {
+	return cmp.Or(cmp.Compare(right.getSeenCount(), left.getSeenCount()), cmp.Compare(right.packetCount, left.packetCount))
 }
 
 func (g packetGroup) includes(cause *pb.Uncertainty) bool {
@@ -74,7 +87,7 @@ func listGroups(result *pb.DirectionResult) []packetGroup {
 	allGroups := listAllGroups(result)
 	var totalCount uint32
 	for _, group := range allGroups {
-		totalCount += group.packetCount
+		totalCount += group.getSeenCount()
 	}
 	var groups []packetGroup
 	siteCount, missingCause := 0, result.GetCause()
@@ -103,11 +116,11 @@ type directionGroups struct {
 	groups []packetGroup
 }
 
-func (d directionGroups) getLargestCount() uint32 {
+func (d directionGroups) getLargest() packetGroup {
 	if len(d.groups) == 0 {
-		return 0
+		return packetGroup{}
 	}
-	return d.groups[0].packetCount
+	return d.groups[0]
 }
 
 // listDirections returns at least one direction. The one with the largest group comes first, or else the one that
@@ -127,7 +140,7 @@ func listDirections(verdict *pb.Verdict) []directionGroups {
 		first.groups = []packetGroup{{result: first.result, cause: &pb.Uncertainty{Reason: verdict.GetReason()}, isMajor: true}}
 	}
 	slices.SortStableFunc(directions, func(left, right directionGroups) int {
-		return cmp.Compare(right.getLargestCount(), left.getLargestCount())
+		return compareGroups(left.getLargest(), right.getLargest())
 	})
 	return directions
 }
@@ -138,7 +151,7 @@ func mergeGroups(directions []directionGroups) []packetGroup {
 	for _, direction := range directions {
 		groups = append(groups, direction.groups...)
 	}
-	slices.SortStableFunc(groups, func(left, right packetGroup) int { return cmp.Compare(right.packetCount, left.packetCount) })
+	slices.SortStableFunc(groups, compareGroups)
 	return groups
 }
 
@@ -146,11 +159,12 @@ func hasNoReplies(result *pb.DirectionResult) bool {
 	return result.GetDirection() == pb.Direction_reply && result.GetCause().GetReason() == pb.InconclusiveReason_no_traffic
 }
 
-// hasUnmarkableReplies reports whether the first hop of the replies has said that it cannot mark packets.
+// hasUnmarkableReplies reports whether the first hop of the replies has said that it cannot mark packets, or did not
+// watch while a reply could come.
 func hasUnmarkableReplies(result *pb.DirectionResult) bool {
 	cause := result.GetCause()
 	return result.GetDirection() == pb.Direction_reply && result.GetMarkedCount() == 0 &&
-		cause.GetReason() == pb.InconclusiveReason_sample_incomplete && cause.GetDetail() != ""
+		cause.GetReason() == pb.InconclusiveReason_sample_incomplete && (cause.GetDetail() != "" || result.GetMatchedCount() == 0)
 }
 
 func findDirection(verdict *pb.Verdict, direction pb.Direction) *pb.DirectionResult {

@@ -52,6 +52,9 @@ func FormatMarkdown(trace *pb.Trace) string {
 	if trace.GetVerdict() != nil {
 		fmt.Fprintf(&builder, "**Verdict:** %s\n\n**Next step:** %s\n\n", EscapeMarkdown(FormatSummary(trace)), EscapeMarkdown(FormatNextStep(trace)))
 	}
+	for _, notice := range ListNotices(&pb.WatchTraceResponse{Trace: trace}, FlagNames) {
+		fmt.Fprintf(&builder, "**Provisional:** %s\n\n", EscapeMarkdown(notice))
+	}
 	for _, path := range DescribePaths(trace) {
 		writeMarkdownPath(&builder, path)
 	}

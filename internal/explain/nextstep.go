@@ -16,7 +16,7 @@ type OptionNames struct {
 var (
 	FlagNames = OptionNames{
 		rate: "--rate", deadline: "--deadline", packetCap: "--packet-cap", window: "--window", probe: "--probe", waitForLoss: "--wait-for-loss",
-		filter: "--tcp-flags and --size", bothDirections: "--direction both", forwardOnly: "--direction forward",
+		filter: "--tcp-flags and --packet-size", bothDirections: "--direction both", forwardOnly: "--direction forward",
 	}
 	FormLabels = OptionNames{
 		rate: "“Marks per second”", deadline: "“Deadline”", packetCap: "“Packet cap”", window: "“Window”", probe: "“Send probes”", waitForLoss: "“Wait for loss”",
@@ -132,7 +132,10 @@ func (w wording) suggestLargerSample(result *pb.DirectionResult) string {
 		return fmt.Sprintf("Competing traces of the same flow (%d) thinned the sample: read their verdicts, or rerun when they have ended.", result.GetCompetingTraceCount())
 	case pb.SampleLimit_limited_by_window:
 		option := "a longer " + names.window
-		if result.GetMatchedCount() > 2*uint64(result.GetMarkedCount()) {
+		if defaulted := request.GetDefaultedFields(); slices.Contains(defaulted, "marks_per_second") && !slices.Contains(defaulted, "window") &&
+			result.GetMatchedCount() > 2*uint64(result.GetMarkedCount()) {
+			option = "a larger " + names.packetCap + ", which is spread over it"
+		} else if result.GetMatchedCount() > 2*uint64(result.GetMarkedCount()) {
 			option += " or a higher " + names.rate
 		}
 		return fmt.Sprintf("The window of %s limited the sample to %s: for rarer loss, rerun with %s. %s",

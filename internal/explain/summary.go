@@ -54,12 +54,21 @@ func (w wording) summarizeVerdict(omittedPrefix string) string {
 	}
 	sentences = append(sentences, delays)
 	if filter := FormatFilter(w.trace.GetRequest().GetFilter()); filter != "" {
-		sentences = append(sentences, "Only forward packets with "+filter+" were sampled.")
+		sentences = append(sentences, describeFilter(filter, findDirection(verdict, pb.Direction_forward)))
 	}
 	if verdict.GetProbe() {
 		sentences = append(sentences, "The packets were synthetic probes.")
 	}
 	return joinSentences(sentences...)
+}
+
+func describeFilter(filter string, forward *pb.DirectionResult) string {
+	if slices.ContainsFunc(forward.GetNodes(), func(node *pb.PathNode) bool {
+		return node.GetHopIndex() == 0 && node.GetArrivedCount() > 1 && node.GetFlowCounts().GetCoverage() == pb.CountCoverage_counts_absent
+	}) {
+		return "The filter " + filter + " may not have applied: the first hop reported no flow counts, and an agent of protocol 1 ignores filters."
+	}
+	return "Only forward packets with " + filter + " were sampled."
 }
 
 func (w wording) summarizeDirection(direction directionGroups) string {
@@ -69,6 +78,8 @@ func (w wording) summarizeDirection(direction directionGroups) string {
 		return joinClauses(w.summarizeGroups(direction), w.describeInterruptions(direction), describeCompetition(result))
 	case hasNoReplies(result):
 		return joinClauses("no replies were seen", w.describeInterruptions(direction))
+	case hasUnmarkableReplies(result) && result.GetCause().GetDetail() == "":
+		return "replies were not sampled"
 	case hasUnmarkableReplies(result):
 		return Sanitize("replies could not be marked at " + result.GetCause().GetSwitchId() + formatDetail(result.GetCause()))
 	}

@@ -71,7 +71,7 @@ func FormatText(trace *pb.Trace, style Style) string {
 func FormatVerdictText(trace *pb.Trace, style Style) string {
 	verdict := trace.GetVerdict()
 	if verdict == nil {
-		return "RUNNING: no verdict yet.\n"
+		return "RUNNING: no verdict yet.\n" + formatNotices(&pb.WatchTraceResponse{Trace: trace}, style)
 	}
 	var builder strings.Builder
 	label := strings.ToUpper(strings.ReplaceAll(FormatStatus(trace), "_", " "))
@@ -88,15 +88,19 @@ func FormatVerdictText(trace *pb.Trace, style Style) string {
 // FormatProgressText returns the provisional state of a running trace.
 func FormatProgressText(update *pb.WatchTraceResponse, style Style) string {
 	text := style.Paint(ToneUnproven, "PROVISIONAL") + "  " + FormatPhase(update.GetProgress()) + "; a missing packet is not yet a loss\n"
-	var notices strings.Builder
-	for _, notice := range ListNotices(update, FlagNames) {
-		style.writeRemarks(&notices, "", []Remark{{Tone: ToneUnproven, Text: "provisional: " + notice}})
-	}
-	text += notices.String()
+	text += formatNotices(update, style)
 	for _, path := range DescribeProgress(update) {
 		text += "\n" + formatPath(path, style)
 	}
 	return text
+}
+
+func formatNotices(update *pb.WatchTraceResponse, style Style) string {
+	var builder strings.Builder
+	for _, notice := range ListNotices(update, FlagNames) {
+		style.writeRemarks(&builder, "", []Remark{{Tone: ToneUnproven, Text: "provisional: " + notice}})
+	}
+	return builder.String()
 }
 
 func formatPath(path Path, style Style) string {

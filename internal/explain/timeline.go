@@ -25,9 +25,11 @@ type Timeline struct {
 
 // Period is one of the consecutive parts of a Timeline.
 type Period struct {
-	Source *pb.TimelinePeriod
-	// Start is a clock time in UTC.
-	Start string
+	Start, End time.Time
+	// PacketIDs are those that were marked in the period.
+	PacketIDs []*pb.Range
+	// LossRate is the share of the flow's packets that are missing or, if that is 0, of the marked ones that were lost.
+	LossRate float64
 	// Tone is ToneLoss if marked packets were lost, ToneUnproven if only counts show loss, and ToneMuted without packets.
 	Tone Tone
 	Text string
@@ -58,14 +60,15 @@ func (s *timeSpan) add(period *pb.TimelinePeriod) {
 	s.counts.MissingCount += period.GetFlowMissingCount()
 }
 
-func formatClock(instant time.Time) string { return instant.UTC().Format(time.TimeOnly) }
+// FormatClock returns the time of day of instant in UTC.
+func FormatClock(instant time.Time) string { return instant.UTC().Format(time.TimeOnly) }
 
 // formatTimes returns "from 02:00:03 to 02:00:05" or "at 02:00:03".
 func (s *timeSpan) formatTimes() string {
 	if s.start.Equal(s.end) {
-		return "at " + formatClock(s.start)
+		return "at " + FormatClock(s.start)
 	}
-	return "from " + formatClock(s.start) + " to " + formatClock(s.end)
+	return "from " + FormatClock(s.start) + " to " + FormatClock(s.end)
 }
 
 func (s *timeSpan) getTone() Tone {
@@ -79,6 +82,13 @@ func (s *timeSpan) getTone() Tone {
 	default:
 		return ToneNeutral
 	}
+}
+
+func (s *timeSpan) computeLossRate() float64 {
+	if s.counts.GetMissingCount() > 0 {
+		return float64(s.counts.GetMissingCount()) / float64(max(s.counts.GetEnteredCount(), s.counts.GetMissingCount()))
+	}
+	return float64(s.lostCount) / float64(max(1, s.markedCount, s.lostCount))
 }
 
 func (s *timeSpan) describe() string {
@@ -157,8 +167,12 @@ func (w wording) describeTimeline(result *pb.DirectionResult) *Timeline {
 	for _, period := range result.GetTimeline() {
 		span := w.newTimeSpan(period.GetPeriod())
 		span.add(period)
-		timeline.Periods = append(timeline.Periods, Period{period, formatClock(span.start), span.getTone(), span.describe()})
-		timeline.Start, timeline.End = timeline.Periods[0].Start, formatClock(span.end)
+		submitTime := w.trace.GetSubmitTime().AsTime()
+		timeline.Periods = append(timeline.Periods, Period{
+			Start: submitTime.Add(period.GetPeriod().GetStart().AsDuration()), End: submitTime.Add(period.GetPeriod().GetEnd().AsDuration()),
+			PacketIDs: period.GetPacketIds(), LossRate: span.computeLossRate(), Tone: span.getTone(), Text: span.describe(),
+		})
+		timeline.Start, timeline.End = FormatClock(timeline.Periods[0].Start), FormatClock(span.end)
 	}
 	spans := w.listTimeSpans(result, func(period *pb.TimelinePeriod) bool {
 		return period.GetLostCount() > 0 || period.GetFlowMissingCount() > 0

@@ -18,7 +18,11 @@ func (w wording) describeUncertainty(result *pb.DirectionResult, cause *pb.Uncer
 	}
 	text := w.describeReason(cause) + formatDetail(cause)
 	if cause.GetPacketCount() > 0 {
-		text += "; " + FormatCount(cause.GetPacketCount(), "packet") + " unproven"
+		bound := ""
+		if cause.GetLastSeenSwitchId() == "" {
+			bound = "up to " // Granted IDs may be unused.
+		}
+		text += "; " + bound + FormatCount(cause.GetPacketCount(), "packet") + " unproven"
 	}
 	return Sanitize(text + prefixIfSet(", last seen at ", cause.GetLastSeenSwitchId()))
 }
@@ -157,7 +161,11 @@ func ListNotices(update *pb.WatchTraceResponse, names OptionNames) []string {
 		deliveredCount += result.GetDeliveredCount()
 	}
 	var notices []string
-	for _, notice := range update.GetProgress().GetNotices() {
+	for _, notice := range getLatestNotices(update) {
+		if isCollectorOutage(notice) {
+			notices = append(notices, w.describeCollectorOutage(notice))
+			continue
+		}
 		text := w.describeUncertainty(nil, notice)
 		if notice.GetPacketCount() > 0 && deliveredCount == 0 {
 			text += "; none reached the destination"
@@ -168,4 +176,24 @@ func ListNotices(update *pb.WatchTraceResponse, names OptionNames) []string {
 		notices = append(notices, text)
 	}
 	return notices
+}
+
+// getLatestNotices prefers the collector's notices, which have counts, to those of the trace.
+func getLatestNotices(update *pb.WatchTraceResponse) []*pb.Uncertainty {
+	if update.GetProgress() != nil {
+		return update.GetProgress().GetNotices()
+	}
+	return update.GetTrace().GetNotices()
+}
+
+func isCollectorOutage(notice *pb.Uncertainty) bool {
+	return notice.GetReason() == pb.InconclusiveReason_tracer_unavailable
+}
+
+func (w wording) describeCollectorOutage(notice *pb.Uncertainty) string {
+	since := ""
+	if notice.GetPeriod() != nil {
+		since = " since " + FormatClock(w.newTimeSpan(notice.GetPeriod()).start) + " UTC"
+	}
+	return "No collector has reported" + since + ", so the counts are not current. The trace continues when a collector is back."
 }

@@ -71,11 +71,13 @@ var (
 )
 
 // findKeyedTuples returns the tuples that line gives as keys and values. A repeated key starts the next tuple.
-func findKeyedTuples(line string) ([]tuple, error) {
+// unread is line without them.
+func findKeyedTuples(line string) (tuples []tuple, unread string, err error) {
 	if strings.Contains(line, "actions=") {
 		line = openFlowActions.ReplaceAllString(line, "$1 ")
 	}
-	var tuples []tuple
+	var unreadText strings.Builder
+	readEnd := 0
 	for _, span := range keyPattern.FindAllStringIndex(line, -1) {
 		key := line[span[0]:span[1]]
 		target, isOption := optionFields[key]
@@ -95,27 +97,30 @@ func findKeyedTuples(line string) ([]tuple, error) {
 		}
 		switch {
 		case target == undirectedField:
-			return nil, fmt.Errorf("%s does not say whether %q is the source or the destination: use the src or dst form of the field", key, value)
+			return nil, "", fmt.Errorf("%s does not say whether %q is the source or the destination: use the src or dst form of the field", key, value)
 		case !isEquality(operator):
-			return nil, fmt.Errorf("%s is compared with %q, expected one value", key, operator)
+			return nil, "", fmt.Errorf("%s is compared with %q, expected one value", key, operator)
 		case negationPattern.MatchString(line[max(0, span[0]-8):span[0]]):
-			return nil, errors.New("the condition on " + key + " is negated, expected the value to trace")
+			return nil, "", errors.New("the condition on " + key + " is negated, expected the value to trace")
 		}
 		if len(tuples) == 0 || isTaken(&tuples[len(tuples)-1], target, value) {
 			tuples = append(tuples, tuple{isKeyed: true})
 		}
 		*tuples[len(tuples)-1].getField(target) = value
+		unreadText.WriteString(line[min(readEnd, span[0]):span[0]] + conditionSeparator)
+		readEnd = span[1] + len(match[0])
 	}
+	unread = unreadText.String() + line[readEnd:]
 	if len(tuples) > 1 {
-		return selectOriginalTuples(tuples, line), nil
+		return selectOriginalTuples(tuples, line), unread, nil
 	}
 	if len(tuples) == 0 {
-		return nil, nil
+		return nil, unread, nil
 	}
 	if match := alternativePattern.FindString(line); match != "" {
-		return nil, fmt.Errorf("the filter has an alternative or an exclusion at %q, expected one flow", match)
+		return nil, "", newAlternativeError(match)
 	}
-	return tuples, nil
+	return tuples, unread, nil
 }
 
 // isTaken reports whether target is already set in current. A repeated protocol adds nothing.

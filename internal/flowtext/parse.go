@@ -1,7 +1,8 @@
-// Package flowtext finds the five-tuple in text pasted from a log, a packet capture or a filter.
+// Package flowtext finds the five-tuple, and conditions on TCP flags and size, in text pasted from a log, a packet capture or a filter.
 package flowtext
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -10,6 +11,7 @@ import (
 	"unicode"
 
 	"github.com/curiocloud/hoptrace/flow"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // MaxTextBytes is the longest text that Parse accepts.
@@ -22,37 +24,44 @@ const (
 	minTerminalWidth   = 60
 )
 
-// ambiguityError reports text that holds several flows.
-type ambiguityError struct{ first, second flow.Selector }
-
-func (e *ambiguityError) Error() string {
-	return fmt.Sprintf("the text holds more than one flow, such as %q and %q: keep only the one to trace", e.first, e.second)
+// Result is what a text says about the packets to trace.
+type Result struct {
+	Selector flow.Selector
+	// Filter has the conditions of a filter or a rule, or is nil. The flags and the size of a logged packet are no conditions.
+	Filter *pb.PacketFilter
+	// Notices are sentences on what was ignored or interpreted. The user must see them.
+	Notices []string
 }
 
+// refusalError reports text that was understood and cannot be traced. Joining its lines would only hide the cause.
+type refusalError struct{ error }
+
+func refuse(format string, values ...any) error { return refusalError{fmt.Errorf(format, values...)} }
+
 // Parse returns the one flow that text describes. An error says what is missing, invalid or ambiguous.
-func Parse(text string) (flow.Selector, error) {
+func Parse(text string) (Result, error) {
 	if len(text) > MaxTextBytes {
-		return flow.Selector{}, fmt.Errorf("the flow text is too long, expected at most %d bytes: keep only the line with the flow", MaxTextBytes)
+		return Result{}, fmt.Errorf("the flow text is too long, expected at most %d bytes: keep only the line with the flow", MaxTextBytes)
 	}
 	lines := strings.FieldsFunc(normalize(text), func(character rune) bool { return character == '\n' })
 	if len(lines) == 0 {
-		return flow.Selector{}, errors.New("the flow is empty, expected text such as " + example)
+		return Result{}, errors.New("the flow is empty, expected text such as " + example)
 	}
 	separated, err := parseLine(strings.Join(lines, " "))
-	if _, isAmbiguous := errors.AsType[*ambiguityError](err); len(lines) == 1 || isAmbiguous && !isHardWrapped(lines) {
+	if _, isRefusal := errors.AsType[refusalError](err); len(lines) == 1 || isRefusal && !isHardWrapped(lines) {
 		return separated, err
 	}
-	var readings []flow.Selector
+	var readings []Result
 	if err == nil {
 		readings = append(readings, separated)
 	}
 	for _, line := range listRejoinings(lines) {
-		if selector, err := parseLine(line); err == nil {
-			readings = append(readings, selector)
+		if reading, err := parseLine(line); err == nil {
+			readings = append(readings, reading)
 		}
 	}
 	if len(readings) == 0 {
-		return flow.Selector{}, err
+		return Result{}, err
 	}
 	return chooseReading(readings, lines)
 }
@@ -84,33 +93,35 @@ func isHardWrapped(lines []string) bool {
 		!slices.ContainsFunc(lines[:last], func(line string) bool { return len(line) != width })
 }
 
-// chooseReading returns the reading that agrees with all others and has the most ports. A wrong guess about a
-// line break may hide a port, but if it changes a value the text is ambiguous, unless a terminal wrapped it.
-func chooseReading(readings []flow.Selector, lines []string) (flow.Selector, error) {
+// chooseReading returns the first reading that agrees with all others and has the most ports and conditions. A wrong
+// guess about a line break may hide one of those, but if it changes a value the text is ambiguous, unless a terminal
+// wrapped it.
+func chooseReading(readings []Result, lines []string) (Result, error) {
 	best := readings[0]
 	for _, reading := range readings[1:] {
 		switch {
+		case refines(best, reading):
 		case refines(reading, best):
 			best = reading
-		case refines(best, reading):
 		case isHardWrapped(lines):
 			return parseLine(strings.Join(lines, ""))
+		case reading.Selector == best.Selector:
+			return Result{}, errors.New("a line break changes a condition on flags or size: put the filter on one line")
 		default:
-			return flow.Selector{}, fmt.Errorf("a line break makes the flow either %q or %q: put it on one line", best, reading)
+			return Result{}, fmt.Errorf("a line break makes the flow either %q or %q: put it on one line", best.Selector, reading.Selector)
 		}
 	}
 	return best, nil
 }
 
-// refines reports whether specific equals general, apart from ports that general leaves open.
-func refines(specific, general flow.Selector) bool {
-	if general.SourcePort == 0 {
-		general.SourcePort = specific.SourcePort
-	}
-	if general.DestinationPort == 0 {
-		general.DestinationPort = specific.DestinationPort
-	}
-	return specific == general
+// refines reports whether specific equals general, apart from the ports, flags and bounds that general leaves open.
+func refines(specific, general Result) bool {
+	selector := general.Selector
+	selector.SourcePort = cmp.Or(selector.SourcePort, specific.Selector.SourcePort)
+	selector.DestinationPort = cmp.Or(selector.DestinationPort, specific.Selector.DestinationPort)
+	narrow, wide := newCondition(specific.Filter), newCondition(general.Filter)
+	return specific.Selector == selector && narrow.flagMask&wide.flagMask == wide.flagMask && narrow.flags&wide.flagMask == wide.flags &&
+		(wide.minSize == 0 || wide.minSize == narrow.minSize) && (wide.maxSize == maxPacketSize || wide.maxSize == narrow.maxSize)
 }
 
 var (
@@ -143,42 +154,76 @@ func normalize(text string) string {
 }
 
 // parseLine parses normalized text without line breaks.
-func parseLine(line string) (flow.Selector, error) {
-	keyed, err := findKeyedTuples(line)
+func parseLine(line string) (Result, error) {
+	line, hasTunnel := removeOuterHeaders(line)
+	line, conditions, notices, err := extractConditions(line)
 	if err != nil {
-		return flow.Selector{}, err
+		return Result{}, err
+	}
+	if conditions.flagMask != 0 {
+		line += conditionSeparator + "tcp" // The condition may have been all that named the protocol.
+	}
+	result, err := parseTuple(line)
+	_, isRefusal := errors.AsType[refusalError](err)
+	switch {
+	case err != nil && hasTunnel && !isRefusal:
+		return Result{}, newTunnelError(err)
+	case err != nil:
+		return Result{}, err
+	case conditions.flagMask != 0 && result.Selector.Protocol != flow.TCP:
+		return Result{}, refuse("the filter has a condition on TCP flags, but its protocol is %s", result.Selector.Protocol)
+	case hasTunnel:
+		notices = append(notices, tunnelNotice)
+	}
+	result.Filter, result.Notices = conditions.getFilter(), append(notices, result.Notices...)
+	return result, nil
+}
+
+// parseTuple parses a line that has no conditions on flags or size.
+func parseTuple(line string) (Result, error) {
+	line = interfacePrefix.ReplaceAllString(line, " $1")
+	keyed, unread, err := findKeyedTuples(line)
+	if err != nil {
+		return Result{}, err
 	}
 	if match := portList.FindStringSubmatch(line); match != nil {
-		return flow.Selector{}, fmt.Errorf("destination port is %q, expected one port or *", match[1])
+		return Result{}, fmt.Errorf("destination port is %q, expected one port or *", match[1])
 	}
 	tokens := splitTokens(line)
 	tuples := findPositionalTuples(tokens)
 	complete := slices.DeleteFunc(slices.Clone(keyed), isIncomplete)
 	switch {
 	case len(complete) > 0 && len(complete) < len(keyed):
-		return flow.Selector{}, errors.New("the text gives an address or port more than once: keep only the flow to trace")
+		return Result{}, errors.New("the text gives an address or port more than once: keep only the flow to trace")
 	case len(complete) > 0:
 		tuples = slices.Concat(complete, slices.DeleteFunc(tuples, func(t tuple) bool { return !t.hasArrow }))
 	case len(tuples) == 0:
-		return flow.Selector{}, describeMissingAddress(keyed, tokens)
+		return Result{}, describeMissingAddress(keyed, tokens)
 	case len(keyed) > 0:
+		if index := slices.IndexFunc(keyed, func(t tuple) bool { return t.protocol != "" && t.protocol != keyed[0].protocol }); index >= 0 {
+			return Result{}, refuse("the text gives the protocols %s and %s: keep only the flow to trace", keyed[0].protocol, keyed[index].protocol)
+		}
 		for index := range tuples {
 			tuples[index].fillFrom(keyed[0])
 		}
 	}
-	var result flow.Selector
+	var result Result
 	protocols := newLineProtocols(line)
 	for index, found := range tuples {
-		selector, err := found.resolve(protocols)
+		current, err := found.resolve(protocols)
 		if err != nil {
-			return flow.Selector{}, err
+			return Result{}, err
 		}
-		if index > 0 && selector != result {
-			return flow.Selector{}, &ambiguityError{result, selector}
+		if index > 0 && current.Selector != result.Selector {
+			return Result{}, refuse("the text holds more than one flow, such as %q and %q: keep only the one to trace", result.Selector, current.Selector)
 		}
-		result = selector
+		result = current
 	}
-	return result, nil
+	notice, err := describeIgnoredConditions(line, unread, len(complete) > 0)
+	if notice != "" {
+		result.Notices = append(result.Notices, notice)
+	}
+	return result, err
 }
 
 func describeMissingAddress(keyed []tuple, tokens []string) error {

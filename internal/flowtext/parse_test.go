@@ -3,6 +3,9 @@ package flowtext
 import (
 	"strings"
 	"testing"
+
+	"github.com/curiocloud/hoptrace/internal/explain"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 const (
@@ -27,6 +30,13 @@ var standardForms = []string{
 var variantsByFlow = map[string][]string{
 	tcpFlow: {
 		"TCP 10.0.1.5:51514 → 10.0.2.9:443",
+		"DROP 1024 OUT 52 TCP 10.0.1.5/51514->10.0.2.9/443 S",
+		"%ASA-4-106023: Deny tcp src outside:10.0.1.5/51514 dst inside:10.0.2.9/443 by access-group acl_out",
+		"%ASA-6-106015: Deny TCP (no connection) from 10.0.1.5/51514 to 10.0.2.9/443 flags RST on interface inside",
+		"10.0.1.5:51514 (ID:7) -> 10.0.2.9:443 (ID:9) to-endpoint FORWARDED (TCP Flags: SYN)",
+		"Jan  8 02:00:00.123: 10.0.1.5:51514 (world) <> 10.0.2.9:443 (ID:9) Policy denied DROPPED (TCP Flags: SYN)",
+		"10.0.2.9:443 (remote-node) <- 10.0.1.5:51514 (host) to-overlay FORWARDED (TCP Flags: ACK, PSH)",
+		"10.0.1.5:51514 (tcp) -> 10.0.2.9:443",
 		"\ufeff tcp\u00a010.0.1.5:51514\u200b => 10.0.2.9:443.\r\n",
 		"`tcp 10.0.1.5:51514 --> 10.0.2.9:443`",
 		"> tcp 10.0.1.5:51514\n> -> 10.0.2.9:443",
@@ -119,13 +129,20 @@ var variantsByFlow = map[string][]string{
 	},
 	"tcp [2001:db8::/64]:* -> [2001:db8::9]:443": {"tcp 2001:db8::/64 -> [2001:db8::9]:443", "tcp [2001:db8::]/64:* -> [2001:db8::9]:443"},
 	"tcp 0.0.0.0/0:* -> 10.0.2.9:443":            {"tcp *:* -> 10.0.2.9:443", "tcp any -> 10.0.2.9:443"},
+	"tcp 10.0.1.5:51514 -> 10.0.2.9:22":          {"DROP 1024 OUT 52 TCP 10.0.1.5/51514->10.0.2.9/22 S"},
+	"udp [fd00::1]:40000 -> [fd00::2]:123":       {"DROP 1024 OUT 76 UDP fd00:0:0:0:0:0:0:1/40000->fd00:0:0:0:0:0:0:2/123"},
+	"tcp 10.0.1.0/24:* -> 10.0.2.0/25:*":         {"tcp 10.0.1.0/24 -> 10.0.2.0/25", "-p tcp -s 10.0.1.5/24 -d 10.0.2.9/25"},
 	"47 10.0.1.5 -> 10.0.2.9":                    {"gre 10.0.1.5 -> 10.0.2.9"},
+}
+
+func formatResult(result Result) string {
+	return explain.FormatSelection(&pb.TraceRequest{Flow: result.Selector.Proto(), Filter: result.Filter})
 }
 
 func assertParses(t *testing.T, text, expectedFlow string) {
 	t.Helper()
-	if selector, err := Parse(text); err != nil || selector.String() != expectedFlow {
-		t.Errorf("Parse(%q) = %v, %v; expected %s", text, selector, err, expectedFlow)
+	if result, err := Parse(text); err != nil || formatResult(result) != expectedFlow {
+		t.Errorf("Parse(%q) = %v, %v; expected %s", text, formatResult(result), err, expectedFlow)
 	}
 }
 
@@ -207,6 +224,11 @@ func TestParseErrors(t *testing.T) {
 		tcpFlow + "\n" + udpFlow:                         "more than one flow",
 		strings.Repeat("x", MaxTextBytes+1):              "at most 8192",
 
+		"DROP 1024 OUT 76 UDP fd00:0:0:0:0:0:0:1/123->fd00:0:0:0:0:0:0:2/123":                    "ambiguous, because a slash may precede a port or a prefix length: write [fd00::1]:123 -> [fd00::2]:123",
+		"TCP 10.0.1.5/20->10.0.2.9/21":                                                           "ambiguous",
+		"TCP 10.0.1.0/24->10.0.2.9/443":                                                          "ambiguous",
+		"TCP 10.0.1.5/70000->10.0.2.9/443":                                                       `source port is "70000"`,
+		"proto UDP (17) proto TCP (6) 10.0.1.5.1 > 10.0.2.9.2":                                   "protocols udp and tcp",
 		"ip.src==10.0.1.5 && ip.dst==10.0.2.9 && tcp.port==443":                                  "source or the destination",
 		"ip.src==10.0.1.5 && ip.dst!=10.0.2.9 && tcp":                                            `compared with "!="`,
 		"ip.src==10.0.1.5 && !(ip.dst==10.0.2.9) && tcp":                                         "negated",
@@ -228,9 +250,13 @@ func FuzzParse(f *testing.F) {
 	for _, variants := range variantsByFlow {
 		f.Add(variants[0])
 	}
+	for _, conditions := range conditionsByFilter {
+		f.Add(pcapFilter + " and " + conditions[0])
+	}
+	f.Add(verboseTunnelCapture)
 	f.Fuzz(func(t *testing.T, text string) {
-		if selector, err := Parse(text); err == nil {
-			assertParses(t, selector.String(), selector.String())
+		if result, err := Parse(text); err == nil {
+			assertParses(t, formatResult(result), formatResult(result))
 		}
 	})
 }

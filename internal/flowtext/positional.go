@@ -17,6 +17,12 @@ var (
 	// portList matches the ports of "-> 10.0.2.9:80,443".
 	portList     = regexp.MustCompile(`> *[^\s,]+[\d\]]:(\d+,\d+)\b`)
 	arrowPattern = regexp.MustCompile(`<-+>|<=+>|[-=]+>`)
+	// annotatedEndpoint matches a source that a remark without an address follows, as in Hubble's "10.0.1.5:80 (ID:7) ->".
+	annotatedEndpoint = regexp.MustCompile(`(\S) +([(\[][a-z][\w:=/ -]*[)\]]) *(<-|[-=]*>)`)
+	// hubbleUnknownDirection matches the "<>" of a packet that may be a reply or not. Its source is still on the left.
+	hubbleUnknownDirection = regexp.MustCompile(`<>( .* (?:dropped|forwarded|denied|allowed|audited|traced|translated|error) \()`)
+	// interfacePrefix matches the interface before an address and its port: "outside:10.0.1.5/443".
+	interfacePrefix = regexp.MustCompile(` [a-z][\w-]{3,}:(\d+\.\d+\.\d+\.\d+/\d+)`)
 )
 
 // splitTokens returns the words of line, with each arrow as "->", "<-" or "<->".
@@ -27,6 +33,12 @@ func splitTokens(line string) []string {
 			match := protocolPrefix.FindStringSubmatch(text)
 			return cmp.Or(match[1], match[2]) + " " + match[3] // After an arrow, the protocol is only repeated.
 		})
+	}
+	if strings.Contains(line, "<>") {
+		line = hubbleUnknownDirection.ReplaceAllString(line, "->$1")
+	}
+	if strings.Contains(line, ") ") || strings.Contains(line, "] ") {
+		line = annotatedEndpoint.ReplaceAllString(line, "$1 $3")
 	}
 	line = protocolSuffix.ReplaceAllString(line, "$1 $2")
 	if strings.Contains(line, " port ") || strings.Contains(line, "(") {

@@ -37,12 +37,76 @@ func (t *tuple) fillFrom(other tuple) {
 }
 
 // resolve validates t. protocols is used if t has no protocol of its own.
-func (t *tuple) resolve(protocols lineProtocols) (flow.Selector, error) {
-	var selector flow.Selector
-	var err error
-	if selector.Protocol, err = t.resolveProtocol(protocols); err != nil {
-		return flow.Selector{}, err
+func (t *tuple) resolve(protocols lineProtocols) (Result, error) {
+	protocol, err := t.resolveProtocol(protocols)
+	if err == nil {
+		err = t.splitSlashPorts()
 	}
+	if err != nil {
+		return Result{}, err
+	}
+	var result Result
+	for _, text := range []string{t.source, t.destination} {
+		address, _ := splitEndpoint(text)
+		if prefix, err := netip.ParsePrefix(address); err == nil && prefix != prefix.Masked() {
+			result.Notices = append(result.Notices, fmt.Sprintf("%s is read as the prefix %s. A port follows a colon.", prefix, prefix.Masked()))
+		}
+	}
+	result.Selector, err = t.resolveEnds(protocol)
+	return result, err
+}
+
+// maxPrefixLength is the longest prefix of any IP version.
+const maxPrefixLength = 128
+
+// slashedEndpoint is an address that a slash and a number follow: a prefix length or, in firewall logs, a port.
+type slashedEndpoint struct {
+	address netip.Addr
+	number  int
+}
+
+func parseSlashedEndpoint(text string) (endpoint slashedEndpoint, isValid bool) {
+	host, suffix, _ := strings.Cut(text, "/")
+	address, err := netip.ParseAddr(strings.Trim(host, "[]"))
+	number, numberError := strconv.Atoi(suffix)
+	return slashedEndpoint{address, number}, err == nil && numberError == nil && isNumber(suffix)
+}
+
+func (e slashedEndpoint) mustBePort() bool { return e.number > e.address.BitLen() }
+
+// isNetwork reports whether e is a prefix without host bits.
+func (e slashedEndpoint) isNetwork() bool {
+	prefix := netip.PrefixFrom(e.address, e.number)
+	return prefix.IsValid() && prefix == prefix.Masked()
+}
+
+func (e slashedEndpoint) formatAsPort() string { return fmt.Sprintf("[%s]:%d", e.address, e.number) }
+
+// splitSlashPorts rewrites the ends of t whose number after the slash is a port. A log writes both ends alike, so one
+// number that is too large for a prefix length decides for both.
+func (t *tuple) splitSlashPorts() error {
+	source, isSourceSlashed := parseSlashedEndpoint(t.source)
+	destination, isDestinationSlashed := parseSlashedEndpoint(t.destination)
+	switch hasNetwork := source.isNetwork() || destination.isNetwork(); {
+	case !isSourceSlashed || !isDestinationSlashed:
+		if isSourceSlashed && source.number > maxPrefixLength {
+			t.source = source.formatAsPort()
+		}
+		if isDestinationSlashed && destination.number > maxPrefixLength {
+			t.destination = destination.formatAsPort()
+		}
+	case (source.mustBePort() || destination.mustBePort()) && !hasNetwork:
+		t.source, t.destination = source.formatAsPort(), destination.formatAsPort()
+	case source.mustBePort() || destination.mustBePort() || !t.isKeyed && t.destinationPort == "" && (!source.isNetwork() || !destination.isNetwork()):
+		return refuse("%q and %q are ambiguous, because a slash may precede a port or a prefix length: write %s -> %s, or give each prefix as its first address and a port or *",
+			t.source, t.destination, netip.AddrPortFrom(source.address, uint16(source.number)), netip.AddrPortFrom(destination.address, uint16(destination.number)))
+	}
+	return nil
+}
+
+func (t *tuple) resolveEnds(protocol flow.Protocol) (flow.Selector, error) {
+	selector := flow.Selector{Protocol: protocol}
+	var err error
 	if selector.Source, selector.SourcePort, err = t.resolveEnd("source", t.source, t.sourcePort, selector.Protocol); err != nil {
 		return flow.Selector{}, err
 	}

@@ -4,14 +4,12 @@ package requesttext
 import (
 	"cmp"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"regexp"
 	"strconv"
 	"strings"
-	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -26,11 +24,11 @@ import (
 // FieldNames are the fields that Parse reads. The flow is given by flow, or by the five fields after it.
 var FieldNames = []string{
 	"vm", "nic", "flow", "protocol", "source_address", "source_port", "destination_address", "destination_port",
-	"direction", "probe", "packet_cap", "rate", "window", "deadline", "note",
+	"direction", "probe", "packet_cap", "rate", "window", "deadline", "note", "tenant", "network", "tcp_flags", "packet_size", "wait_for_loss",
 }
 
 // integerFieldNames are the fields in which a spreadsheet or a data frame may write an integer as 10.0.
-var integerFieldNames = []string{"protocol", "source_port", "destination_port", "probe", "packet_cap"}
+var integerFieldNames = []string{"protocol", "source_port", "destination_port", "probe", "packet_cap", "packet_size", "wait_for_loss"}
 
 // zeroFractionPattern leaves out 1.000, whose point may separate thousands.
 var zeroFractionPattern = regexp.MustCompile(`^(\d+)[.,]00?$`)
@@ -38,11 +36,12 @@ var zeroFractionPattern = regexp.MustCompile(`^(\d+)[.,]00?$`)
 // DirectionsByName holds the values of the field direction.
 var DirectionsByName = map[string]pb.Directions{"both": pb.Directions_both_directions, "forward": pb.Directions_forward_only}
 
-// Parse returns the request that fields describe. An empty field keeps its value from defaults.
-func Parse(fields map[string]string, defaults *pb.TraceRequest) (*pb.TraceRequest, error) {
+// Parse returns the request that fields describe, and the notices of SetSelection. An empty field keeps its value
+// from defaults.
+func Parse(fields map[string]string, defaults *pb.TraceRequest) (request *pb.TraceRequest, notices []string, err error) {
 	for _, name := range FieldNames {
 		if !utf8.ValidString(fields[name]) {
-			return nil, fmt.Errorf("%s is %.60q, expected text in UTF-8", name, fields[name])
+			return nil, nil, fmt.Errorf("%s is %.60q, expected text in UTF-8", name, fields[name])
 		}
 	}
 	fields = maps.Clone(fields)
@@ -51,19 +50,61 @@ func Parse(fields map[string]string, defaults *pb.TraceRequest) (*pb.TraceReques
 			fields[name] = match[1]
 		}
 	}
-	request := proto.CloneOf(defaults)
-	if err := cmp.Or(parseTarget(fields, request), parseOptions(fields, request)); err != nil {
-		return nil, err
+	request = proto.CloneOf(defaults)
+	request.Vm, request.Nic, request.Note = fields["vm"], fields["nic"], cmp.Or(fields["note"], request.GetNote())
+	request.Tenant, request.Network = cmp.Or(fields["tenant"], request.GetTenant()), cmp.Or(fields["network"], request.GetNetwork())
+	pasted, err := parseFlow(fields)
+	if err == nil {
+		notices, err = SetSelection(request, pasted, fields["tcp_flags"], fields["packet_size"])
 	}
-	return request, nil
+	if err := cmp.Or(err, parseOptions(fields, request)); err != nil {
+		return nil, nil, err
+	}
+	return request, notices, nil
 }
 
-// Format is the inverse of Parse, for a request whose defaults are filled in.
+// SetSelection sets the flow and the filter of request. Each of the two conditions is the first that is given of
+// tcpFlags or packetSize, that of pasted, and that of request. The notices say what of pasted does not apply.
+func SetSelection(request *pb.TraceRequest, pasted flowtext.Result, tcpFlags, packetSize string) (notices []string, err error) {
+	pastedFlags, pastedSize := explain.FormatTCPFlags(pasted.Filter), explain.FormatSizeBounds(pasted.Filter)
+	request.Flow = pasted.Selector.Proto()
+	if request.Filter, err = flowtext.OverrideFilter(request.GetFilter(), cmp.Or(tcpFlags, pastedFlags), cmp.Or(packetSize, pastedSize)); err != nil {
+		return nil, err
+	}
+	notices = pasted.Notices
+	if pastedFlags != "" && pastedFlags != explain.FormatTCPFlags(request.GetFilter()) {
+		notices = append(notices, fmt.Sprintf("The TCP flags %q replace the pasted condition, %s.", tcpFlags, pastedFlags))
+	}
+	if pastedSize != "" && pastedSize != explain.FormatSizeBounds(request.GetFilter()) {
+		notices = append(notices, fmt.Sprintf("The packet size %q replaces the pasted condition, %s.", packetSize, pastedSize))
+	}
+	return notices, nil
+}
+
+// Format is the inverse of Parse. It leaves out the fields that request does not set.
 func Format(request *pb.TraceRequest) map[string]string {
+	fields := formatKeyFields(request)
+	maps.DeleteFunc(fields, func(name, value string) bool { return unsetValues[name] == value })
+	return fields
+}
+
+// unsetValues holds what formatKeyFields gives for an unset field, where that is not "".
+var unsetValues = map[string]string{"probe": "false", "packet_cap": "0", "rate": "0", "window": "0s", "deadline": "0s"}
+
+// formatKeyFields returns the input of DeriveKey. It must stay the same for a request, so a new field is absent if unset.
+func formatKeyFields(request *pb.TraceRequest) map[string]string {
 	fields := map[string]string{
+		"tenant": request.GetTenant(), "network": request.GetNetwork(),
+		"tcp_flags": explain.FormatTCPFlags(request.GetFilter()), "packet_size": explain.FormatSizeBounds(request.GetFilter()),
+	}
+	maps.DeleteFunc(fields, func(_, value string) bool { return value == "" })
+	maps.Copy(fields, map[string]string{
 		"vm": request.GetVm(), "nic": request.GetNic(), "flow": explain.FormatFlow(request.GetFlow()), "note": request.GetNote(),
 		"probe": strconv.FormatBool(request.GetProbe()), "packet_cap": fmt.Sprint(request.GetPacketCap()), "rate": fmt.Sprint(request.GetMarksPerSecond()),
 		"window": request.GetWindow().AsDuration().String(), "deadline": request.GetDeadline().AsDuration().String(),
+	})
+	if request.GetWaitForLoss() {
+		fields["wait_for_loss"] = "true"
 	}
 	for name, directions := range DirectionsByName {
 		if directions == request.GetDirections() {
@@ -75,43 +116,24 @@ func Format(request *pb.TraceRequest) map[string]string {
 
 // DeriveKey returns an idempotency key that is the same exactly if scope and request are.
 func DeriveKey(scope string, request *pb.TraceRequest) string {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q", scope, Format(request))) // fmt sorts the keys of a map.
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q", scope, formatKeyFields(request))) // fmt sorts the keys of a map.
 	return fmt.Sprintf("%x", digest[:16])
 }
 
-// ParseSince reads an age such as "2h", a UTC date or time, or an RFC 3339 time.
-func ParseSince(text string, now time.Time) (time.Time, error) {
-	if age, err := time.ParseDuration(text); err == nil && age >= 0 {
-		return now.Add(-age), nil
-	}
-	for _, layout := range []string{time.RFC3339, time.DateOnly, time.DateTime, time.DateTime + " UTC"} {
-		if instant, err := time.Parse(layout, text); err == nil {
-			return instant, nil
-		}
-	}
-	return time.Time{}, fmt.Errorf("since is %q, expected a duration such as 2h, a date such as 2027-01-31, or an RFC 3339 time", text)
-}
-
-func parseTarget(fields map[string]string, request *pb.TraceRequest) error {
-	request.Vm, request.Nic, request.Note = fields["vm"], fields["nic"], cmp.Or(fields["note"], request.GetNote())
-	if request.GetVm() == "" {
-		return errors.New("vm is empty")
-	}
+func parseFlow(fields map[string]string) (flowtext.Result, error) {
 	var keyed []string
 	for _, name := range []string{"protocol", "source_address", "source_port", "destination_address", "destination_port"} {
 		if strings.ContainsFunc(fields[name], isSeparator) {
-			return fmt.Errorf("%s is %q, expected one value in ASCII, without spaces or separators", name, fields[name])
+			return flowtext.Result{}, fmt.Errorf("%s is %q, expected one value in ASCII, without spaces or separators", name, fields[name])
 		}
 		if fields[name] != "" {
 			keyed = append(keyed, name+"="+fields[name])
 		}
 	}
 	if fields["flow"] != "" && len(keyed) > 0 {
-		return fmt.Errorf("the request has both flow and %s, expected one or the other", keyed[0])
+		return flowtext.Result{}, fmt.Errorf("the request has both flow and %s, expected one or the other", keyed[0])
 	}
-	selector, err := flowtext.Parse(fields["flow"] + strings.Join(keyed, " "))
-	request.Flow = selector.Proto()
-	return err
+	return flowtext.Parse(fields["flow"] + strings.Join(keyed, " "))
 }
 
 // isSeparator reports whether flowtext.Parse may end a value at character, and then ignore the rest.
@@ -132,6 +154,10 @@ func parseOptions(fields map[string]string, request *pb.TraceRequest) error {
 		}},
 		{"probe", "true or false", func(text string) (isValid bool) {
 			request.Probe, isValid = booleansByName[text]
+			return isValid
+		}},
+		{"wait_for_loss", "true or false", func(text string) (isValid bool) {
+			request.WaitForLoss, isValid = booleansByName[text]
 			return isValid
 		}},
 		{"packet_cap", "a whole number above 0, without a thousands separator", func(text string) bool {
@@ -155,7 +181,7 @@ func parseOptions(fields map[string]string, request *pb.TraceRequest) error {
 }
 
 func parseDuration(text string, target **durationpb.Duration) bool {
-	duration, err := time.ParseDuration(strings.ReplaceAll(text, " ", ""))
+	duration, err := ParseDuration("duration", text)
 	*target = durationpb.New(duration)
 	return err == nil && duration > 0
 }

@@ -2,6 +2,8 @@ package web
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strings"
@@ -9,7 +11,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/curiocloud/hoptrace/internal/client"
-	"github.com/curiocloud/hoptrace/internal/flowtext"
 	"github.com/curiocloud/hoptrace/internal/requesttext"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -22,6 +23,9 @@ type formPage struct {
 	// Nonce identifies this rendering of the form, so that submitting it twice creates one trace.
 	Nonce  string
 	Recent []*pb.Trace
+	Echo   flowEcho
+	// NeedsConfirmation says that the form was not submitted, because Echo has notices that had not been shown.
+	NeedsConfirmation bool
 }
 
 func readFields(values url.Values) map[string]string {
@@ -32,63 +36,70 @@ func readFields(values url.Values) map[string]string {
 	return fields
 }
 
+// newFormPage returns the form with the fields and the nonce of values.
+func newFormPage(request *http.Request, values url.Values) *formPage {
+	return &formPage{frame: newFrame(request, "New trace", "new"), Fields: readFields(values), Nonce: cmp.Or(values.Get("nonce"), client.NewIdempotencyKey())}
+}
+
 // showForm fills the form from the query's fields, or from the trace that the query's rerun names.
 func (s *server) showForm(writer http.ResponseWriter, request *http.Request) error {
-	page := formPage{frame: newFrame(request, "New trace", "new"), Fields: readFields(request.Form), Nonce: client.NewIdempotencyKey()}
+	request.Form.Del("nonce")
+	page := newFormPage(request, request.Form)
 	if id := request.Form.Get("rerun"); id != "" {
 		earlier, err := s.getTrace(request, &pb.GetTraceRequest{Id: id})
 		if err != nil {
 			return err
 		}
-		if page.Fields = requesttext.Format(earlier.GetRequest()); page.Fields["direction"] == "both" {
-			delete(page.Fields, "direction") // The default, which also suits probes.
-		}
+		page.Fields = requesttext.Format(requesttext.NewRerun(earlier.GetRequest()))
 	}
 	recent, err := s.service.ListTraces(request.Context(), connect.NewRequest(&pb.ListTracesRequest{PageSize: recentTraceCount}))
 	if err != nil {
 		return err
 	}
 	page.Recent = recent.Msg.GetTraces()
-	render(s, writer, http.StatusOK, "form", page)
+	render(s, writer, request, http.StatusOK, "form", page)
 	return nil
 }
 
 type flowEcho struct {
-	Flow  *pb.Flow
-	Error error
+	Request *pb.TraceRequest
+	Notices []string
+	Error   error
 }
 
-// echoFlow returns the fragment that says how the pasted flow is understood.
+// GetDigest identifies the notices of e.
+func (e flowEcho) GetDigest() string {
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(strings.Join(e.Notices, "\n"))))
+}
+
+// echoFlow returns the fragment that says how the pasted flow and the form's conditions are understood.
 func (s *server) echoFlow(writer http.ResponseWriter, request *http.Request) error {
-	selector, err := flowtext.Parse(request.PostForm.Get("flow"))
-	render(s, writer, http.StatusOK, "flow-echo", flowEcho{selector.Proto(), err})
+	var echo flowEcho
+	echo.Request, echo.Notices, echo.Error = requesttext.Parse(readFields(request.PostForm), &pb.TraceRequest{})
+	render(s, writer, request, http.StatusOK, "flow-echo", echo)
 	return nil
 }
 
 func (s *server) createTrace(writer http.ResponseWriter, request *http.Request) error {
-	page := formPage{
-		frame: newFrame(request, "New trace", "new"), Fields: readFields(request.PostForm),
-		Nonce: cmp.Or(request.PostForm.Get("nonce"), client.NewIdempotencyKey()),
-	}
-	if trace, err := s.submitForm(request, &page); err != nil {
-		render(s, writer, page.fail(err), "form", &page)
-	} else {
-		redirectToTrace(writer, request, trace.GetId())
-	}
-	return nil
-}
-
-func (s *server) submitForm(request *http.Request, page *formPage) (*pb.Trace, error) {
-	traceRequest, err := requesttext.Parse(page.Fields, &pb.TraceRequest{})
+	page := newFormPage(request, request.PostForm)
+	traceRequest, notices, err := requesttext.Parse(page.Fields, &pb.TraceRequest{})
 	if err != nil {
-		return nil, markInvalid(err)
+		render(s, writer, request, page.fail(markInvalid(err)), "form", page)
+		return nil
+	}
+	// The echo may not have been shown: it needs JavaScript and a moment. No condition is ignored without being shown.
+	if page.Echo = (flowEcho{Request: traceRequest, Notices: notices}); len(notices) > 0 && request.PostForm.Get("shown") != page.Echo.GetDigest() {
+		page.NeedsConfirmation = true
+		render(s, writer, request, http.StatusOK, "form", page)
+		return nil
 	}
 	message := &pb.CreateTraceRequest{Request: traceRequest, IdempotencyKey: requesttext.DeriveKey(page.Nonce, traceRequest)}
-	response, err := s.service.CreateTrace(request.Context(), connect.NewRequest(message))
-	if err != nil {
-		return nil, err
+	if response, err := s.service.CreateTrace(request.Context(), connect.NewRequest(message)); err != nil {
+		render(s, writer, request, page.fail(err), "form", page)
+	} else {
+		redirectToTrace(writer, request, response.Msg.GetTrace().GetId())
 	}
-	return response.Msg.GetTrace(), nil
+	return nil
 }
 
 func redirectToTrace(writer http.ResponseWriter, request *http.Request, id string) {

@@ -42,24 +42,31 @@ type server struct {
 	logger        *slog.Logger
 }
 
-// NewHandler returns the handler of the web page, for the root of a controller's HTTPS listener.
-func NewHandler(service Service, authenticator auth.Authenticator, logger *slog.Logger) http.Handler {
-	s := &server{service: service, authenticator: authenticator, logger: logger}
-	s.templates = template.Must(template.New("").Funcs(template.FuncMap{
-		"sanitize": explain.Sanitize, "flow": explain.FormatFlow, "port": explain.FormatPort, "subject": explain.FormatSubject,
+func newServer(service Service, authenticator auth.Authenticator, logger *slog.Logger) *server {
+	templates := template.Must(template.New("").Funcs(template.FuncMap{
+		"sanitize": explain.Sanitize, "selection": explain.FormatSelection, "port": explain.FormatPort,
 		"status": explain.FormatStatus, "finding": explain.FormatFinding, "headline": explain.FormatHeadline,
-		"nextStep":    func(trace *pb.Trace) string { return explain.FormatNextStepWith(trace, explain.FormLabels) },
 		"outcomeTone": explain.GetOutcomeTone, "facts": explain.ListFacts, "formatTime": explain.FormatTime, "count": explain.FormatCount[uint32],
-		"siteLocation": explain.FormatSiteLocation, "siteCause": explain.FormatSiteCause, "isDenial": explain.IsDenial,
+		"describeIncident": explain.DescribeIncident, "describeUnreachable": explain.DescribeUnreachable, "incidentURL": formatIncidentURL,
+		"nextStep":  func(trace *pb.Trace) string { return explain.FormatNextStepWith(trace, explain.FormLabels) },
 		"increment": func(index uint32) uint32 { return index + 1 },
 		"list":      func(items ...string) []string { return items },
 	}).ParseFS(files, "templates/*.html"))
+	return &server{service, authenticator, templates, logger}
+}
 
+func newStaticMux() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /static/{name}", func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Cache-Control", "max-age=300")
 		http.ServeFileFS(writer, request, files, "static/"+request.PathValue("name"))
 	})
+	return mux
+}
+
+// NewHandler returns the handler of the web page, for the root of a controller's HTTPS listener.
+func NewHandler(service Service, authenticator auth.Authenticator, logger *slog.Logger) http.Handler {
+	s, mux := newServer(service, authenticator, logger), newStaticMux()
 	mux.HandleFunc("POST /sign-in", s.signIn)
 	mux.HandleFunc("POST /sign-out", s.signOut)
 	for pattern, handle := range map[string]pageHandler{
@@ -76,7 +83,12 @@ func NewHandler(service Service, authenticator auth.Authenticator, logger *slog.
 	} {
 		mux.Handle(pattern, s.requireSession(handle))
 	}
-	protected := http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(mux, maxFormBytes))
+	return protect(mux)
+}
+
+// protect adds the security headers to handler, and refuses large and cross-origin requests.
+func protect(handler http.Handler) http.Handler {
+	protected := http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(handler, maxFormBytes))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		header := writer.Header()
 		header.Set("Content-Security-Policy", contentSecurityPolicy)
@@ -136,7 +148,8 @@ func (f *frame) fail(err error) int {
 func markInvalid(err error) error { return connect.NewError(connect.CodeInvalidArgument, err) }
 
 // render writes the template name. A page is rendered in full first, so that a failure never sends half of one.
-func render[Page any](s *server, writer http.ResponseWriter, status int, name string, page Page) {
+// A page that is unavailable reloads itself.
+func render[Page any](s *server, writer http.ResponseWriter, request *http.Request, status int, name string, page Page) {
 	var buffer bytes.Buffer
 	if err := s.templates.ExecuteTemplate(&buffer, name, page); err != nil {
 		s.logger.Error("render page", "template", name, "error", err)
@@ -144,6 +157,9 @@ func render[Page any](s *server, writer http.ResponseWriter, status int, name st
 		return
 	}
 	writer.Header().Set("Content-Type", "text/html; charset=utf-8")
+	if status == http.StatusServiceUnavailable && request.Method == http.MethodGet {
+		writer.Header().Set("Refresh", retryDelaySeconds)
+	}
 	writer.WriteHeader(status)
 	_, _ = buffer.WriteTo(writer) // Fails only if the browser has disconnected.
 }

@@ -27,23 +27,28 @@ type historyPage struct {
 	NextURL string
 }
 
-// showHistory lists the traces that match the query. A VM field that holds a trace ID opens that trace.
+// showHistory lists the traces that match the query. A VM field that holds a trace ID or a link opens that trace.
 func (s *server) showHistory(writer http.ResponseWriter, request *http.Request) error {
 	page := historyPage{frame: newFrame(request, "History", "history"), Query: request.Form}
 	filter, err := parseFilter(request.Form)
 	if err != nil {
-		render(s, writer, page.fail(markInvalid(err)), "history", &page)
+		render(s, writer, request, page.fail(markInvalid(err)), "history", &page)
 		return nil
 	}
-	if filter.GetVm() != "" {
-		if trace, err := s.getTrace(request, &pb.GetTraceRequest{Id: filter.GetVm()}); err == nil {
+	if id, isLink := requesttext.FindTraceID(filter.GetVm()); id != "" {
+		switch trace, err := s.getTrace(request, &pb.GetTraceRequest{Id: id}); {
+		case err == nil:
 			redirectToTrace(writer, request, trace.GetId())
+			return nil
+		case isLink:
+			render(s, writer, request, page.fail(err), "history", &page)
 			return nil
 		}
 	}
 	response, err := s.service.ListTraces(request.Context(), connect.NewRequest(filter))
 	if err != nil {
-		return err
+		render(s, writer, request, page.fail(err), "history", &page)
+		return nil
 	}
 	page.Traces = response.Msg.GetTraces()
 	if token := response.Msg.GetNextPageToken(); token != "" {
@@ -51,7 +56,7 @@ func (s *server) showHistory(writer http.ResponseWriter, request *http.Request) 
 		next.Set("page", token)
 		page.NextURL = "/traces?" + next.Encode()
 	}
-	render(s, writer, http.StatusOK, "history", page)
+	render(s, writer, request, http.StatusOK, "history", page)
 	return nil
 }
 
@@ -60,39 +65,45 @@ func parseFilter(query url.Values) (*pb.ListTracesRequest, error) {
 	outcome := getValue("outcome")
 	filter := &pb.ListTracesRequest{
 		PageSize: historyPageSize, PageToken: getValue("page"), Vm: getValue("vm"), Tenant: getValue("tenant"),
-		SwitchId: getValue("switch"), Submitter: getValue("submitter"),
+		SwitchId: getValue("switch"), Submitter: getValue("submitter"), Note: getValue("note"), IncidentKey: query.Get("incident"),
 		Outcome: pb.Outcome(pb.Outcome_value[outcome]), RunningOnly: outcome == "running",
 	}
 	if outcome != "" && filter.GetOutcome() == pb.Outcome_outcome_unspecified && !filter.GetRunningOnly() {
 		return nil, fmt.Errorf("outcome is %q, expected denied, dropped, no_loss, inconclusive or running", outcome)
 	}
-	if since := getValue("since"); since != "" {
-		instant, err := requesttext.ParseSince(since, time.Now())
+	if text := getValue("verdict_since"); text != "" {
+		instant, err := time.Parse(time.RFC3339Nano, text)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("verdict_since is %.60q, expected an RFC 3339 time", text)
 		}
-		filter.Since = timestamppb.New(instant)
+		filter.VerdictSince = timestamppb.New(instant)
 	}
-	return filter, nil
+	return filter, requesttext.SetTimeRange(filter, getValue("since"), getValue("until"), time.Now())
+}
+
+// formatIncidentURL returns the history of the traces that incident counts.
+func formatIncidentURL(incident *pb.Incident) string {
+	return "/traces?" + url.Values{"incident": {incident.GetKey()}, "verdict_since": {incident.GetFirstTime().AsTime().Format(time.RFC3339Nano)}}.Encode()
 }
 
 type incidentsPage struct {
 	frame
-	Period    string
-	Incidents []*pb.Incident
+	Period      string
+	Incidents   []*pb.Incident
+	Unreachable []*pb.UnreachableSwitch
 }
 
 func (s *server) showIncidents(writer http.ResponseWriter, request *http.Request) error {
 	page := incidentsPage{frame: newFrame(request, "Incidents", "incidents"), Period: cmp.Or(request.Form.Get("period"), "1h")}
-	period, err := time.ParseDuration(page.Period)
+	period, err := requesttext.ParseDuration("period", page.Period)
 	if err != nil {
-		return markInvalid(fmt.Errorf("period is %q, expected a duration such as 1h", page.Period))
+		return markInvalid(err)
 	}
 	response, err := s.service.ListIncidents(request.Context(), connect.NewRequest(&pb.ListIncidentsRequest{Period: durationpb.New(period)}))
 	if err != nil {
 		return err
 	}
-	page.Incidents = response.Msg.GetIncidents()
-	render(s, writer, http.StatusOK, "incidents", page)
+	page.Incidents, page.Unreachable = response.Msg.GetIncidents(), response.Msg.GetUnreachableSwitches()
+	render(s, writer, request, http.StatusOK, "incidents", page)
 	return nil
 }

@@ -25,6 +25,8 @@ type signInPage struct {
 	frame
 	// Next is the path to open after signing in.
 	Next string
+	// Draft has the fields of a trace form that was submitted without a session. The form shows them after signing in.
+	Draft url.Values
 }
 
 // requireSession authenticates every request by the token in its cookie. Controllers keep no session state, so a
@@ -37,13 +39,15 @@ func (s *server) requireSession(handle pageHandler) http.Handler {
 		}
 		cookie, err := request.Cookie(cookieName)
 		if err != nil {
-			render(s, writer, http.StatusUnauthorized, "sign-in", page)
+			page.Draft = readDraft(request)
+			render(s, writer, request, http.StatusUnauthorized, "sign-in", page)
 			return
 		}
 		token, _ := url.QueryUnescape(cookie.Value) // A malformed value gives the empty token, which is refused.
 		identity, err := s.authenticate(request, token)
 		if err != nil {
-			render(s, writer, page.fail(err), "sign-in", &page)
+			page.Draft = readDraft(request)
+			render(s, writer, request, page.fail(err), "sign-in", &page)
 			return
 		}
 		request = request.WithContext(auth.NewContext(request.Context(), identity))
@@ -54,7 +58,7 @@ func (s *server) requireSession(handle pageHandler) http.Handler {
 		}
 		if err != nil {
 			failure := newFrame(request, "Error", "")
-			render(s, writer, failure.fail(err), "error", &failure)
+			render(s, writer, request, failure.fail(err), "error", &failure)
 		}
 	})
 }
@@ -75,17 +79,23 @@ func (s *server) authenticate(request *http.Request, token string) (auth.Identit
 }
 
 func (s *server) signIn(writer http.ResponseWriter, request *http.Request) {
-	page := signInPage{frame: newFrame(request, "Sign in", ""), Next: request.PostFormValue("next")}
+	page := signInPage{frame: newFrame(request, "Sign in", ""), Next: request.PostFormValue("next"), Draft: readDraft(request)}
 	// Browsers read "//host", "/\host" and such paths with a tab or line break in them as another site.
 	if !strings.HasPrefix(page.Next, "/") || strings.Contains(page.Next, "//") || strings.ContainsAny(page.Next, "\\\t\r\n") {
 		page.Next = "/"
 	}
 	token := strings.TrimSpace(request.PostFormValue("token"))
-	if _, err := s.authenticate(request, token); err != nil {
-		render(s, writer, page.fail(err), "sign-in", &page)
+	identity, err := s.authenticate(request, token)
+	if err != nil {
+		render(s, writer, request, page.fail(err), "sign-in", &page)
 		return
 	}
 	setSessionCookie(writer, url.QueryEscape(token), int(sessionDuration.Seconds()))
+	if page.Draft != nil {
+		request = request.WithContext(auth.NewContext(request.Context(), identity))
+		render(s, writer, request, http.StatusOK, "form", newFormPage(request, page.Draft))
+		return
+	}
 	http.Redirect(writer, request, page.Next, http.StatusSeeOther)
 }
 

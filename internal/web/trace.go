@@ -17,13 +17,15 @@ import (
 type pathView struct {
 	explain.Path
 	Graph drawing.Graph
-	// Grid is nil while the trace runs.
+	// Grid and Bars are nil while the trace runs.
 	Grid *drawing.Grid
+	Bars *drawing.Timeline
 }
 
 type progressView struct {
-	Phase string
-	Paths []pathView
+	Phase   string
+	Notices []string
+	Paths   []pathView
 }
 
 type tracePage struct {
@@ -50,17 +52,17 @@ func (s *server) showTrace(writer http.ResponseWriter, request *http.Request) er
 	}
 	page := tracePage{
 		frame: newFrame(request, explain.FormatStatus(trace)+": "+explain.FormatPort(trace), ""), Trace: trace,
-		Evidence: explain.BuildEvidenceTables(trace), Markdown: explain.FormatMarkdown(trace), Progress: buildProgress(nil),
+		Evidence: explain.BuildEvidenceTables(trace), Markdown: explain.FormatMarkdown(trace), Progress: buildProgress(&pb.WatchTraceResponse{Trace: trace}),
 	}
 	for _, path := range explain.DescribePaths(trace) {
-		page.Paths = append(page.Paths, pathView{path, drawing.NewGraph(path), drawing.NewGrid(path)})
+		page.Paths = append(page.Paths, pathView{path, drawing.NewGraph(path), drawing.NewGrid(path), drawing.NewTimeline(path)})
 	}
-	render(s, writer, http.StatusOK, "trace", page)
+	render(s, writer, request, http.StatusOK, "trace", page)
 	return nil
 }
 
 func buildProgress(update *pb.WatchTraceResponse) progressView {
-	view := progressView{Phase: explain.FormatPhase(update.GetProgress())}
+	view := progressView{Phase: explain.FormatPhase(update.GetProgress()), Notices: explain.ListNotices(update, explain.FormLabels)}
 	for _, path := range explain.DescribeProgress(update) {
 		view.Paths = append(view.Paths, pathView{Path: path, Graph: drawing.NewGraph(path)})
 	}

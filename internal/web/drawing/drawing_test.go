@@ -16,19 +16,19 @@ func TestGraphsShowEveryLossInsideTheirBounds(t *testing.T) {
 			graph := NewGraph(path)
 			siteCount := 0
 			for index, node := range graph.Nodes {
-				bottom := node.Y + nodeHeight + len(node.Captions)*captionHeight
+				bottom := node.bottom
 				if node.Left < 0 || node.Y < 0 || node.Left+graph.NodeWidth > graph.Width || bottom > graph.Height {
 					t.Errorf("%s: node %+v is outside %d x %d", trace.GetId(), node, graph.Width, graph.Height)
 				}
-				if slices.ContainsFunc(graph.Nodes[index+1:], func(other *Node) bool { return other.X == node.X && other.Y < bottom }) {
-					t.Errorf("%s: node %s overlaps another", trace.GetId(), node.Label)
+				if slices.ContainsFunc(graph.Nodes[index+1:], func(other *Node) bool { return other.X == node.X && other.Y < bottom && node.Y < other.bottom }) {
+					t.Errorf("%s: node %v overlaps another", trace.GetId(), node.Label)
 				}
 				if node.Tone == explain.ToneLoss {
 					siteCount++
 				}
 			}
 			for _, edge := range graph.Edges {
-				if edge.LostCount > 0 {
+				if edge.lostCount > 0 {
 					siteCount++
 				}
 			}

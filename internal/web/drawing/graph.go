@@ -1,68 +1,73 @@
-// Package drawing lays out the path graph and the packet grid. The page's templates turn the results into SVG.
+// Package drawing lays out the path graph, the timeline and the packet grid. The page's templates turn the results into SVG.
 package drawing
 
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/curiocloud/hoptrace/internal/explain"
 )
 
-// Sizes in SVG units, which are pixels unless the graph is scaled down to fit.
 const (
-	minNodeWidth   = 128
-	nodeHeight     = 54
-	minColumnGap   = 88
-	maxColumnGap   = 190
-	preferredWidth = 1180
-	captionHeight  = 16
-	rowGap         = 56
-	margin         = 14
-	loopHeight     = 46
-	characterWidth = 9
-	maxLabelLength = 26
+	maxLabelLength    = 24
+	maxLabelLineCount = 3
 )
 
-// Graph is a path in columns, one for each hop index.
+// Graph is a path in columns, one for each hop index. Sizes are in SVG units.
 type Graph struct {
 	Width, Height, NodeWidth, NodeHeight int
-	Nodes                                []*Node
-	Edges                                []*Edge
+	// DisplayWidth and DisplayHeight are in pixels. A graph is scaled down to fit only while its text stays legible.
+	DisplayWidth, DisplayHeight int
+	Nodes                       []*Node
+	Edges                       []*Edge
 }
 
 // Node is a switch. X is its center and Y its top.
 type Node struct {
-	X, Y, Left             int
-	Label, Counts, Tooltip string
-	Tone                   explain.Tone
-	// Captions stand below the node.
-	Captions []Caption
+	X, Y, Left int
+	Tooltip    string
+	Tone       explain.Tone
+	// IsFocus is set on the one node or edge that the page scrolls into view.
+	IsFocus bool
+	// Label has the switch's ID and Counts its packets, both inside the node. Captions stand below it.
+	Label    []Line
+	Counts   Line
+	Captions []Line
 
-	column   int
-	hopIndex uint32
+	switchID       string
+	column, bottom int
+	hopIndex       uint32
+	lostCount      uint32
+	remarks        []explain.Remark
 }
 
-// Caption is a line of text whose baseline is at Y.
-type Caption struct {
+// Line is a line of text whose baseline is at Y.
+type Line struct {
 	Y    int
 	Tone explain.Tone
 	Text string
 }
 
-// Edge is a tunnel between two switches. X and Y are the middle of Path.
+// Edge is a tunnel between two switches. Its path runs through its own label, which no other path or label touches.
 type Edge struct {
-	X, Y                                int
-	Path, Arrow, Encapsulation, Tooltip string
-	SentCount, LostCount                uint32
-	Tone                                explain.Tone
-	// IsSloped says that Path would cross labels above and below its middle, so they stand in a box on it.
-	IsSloped bool
-	from, to *Node
+	// X is the center of the label, Left and Top its corner.
+	X, Left, Top, LabelWidth, LabelHeight int
+	Path, Arrow, Tooltip                  string
+	Tone                                  explain.Tone
+	IsFocus                               bool
+	// Label is empty for a healthy edge among very many.
+	Label []Line
+
+	from, to             *Node
+	encapsulation        string
+	sentCount, lostCount uint32
+	anomalies            []string
 }
 
 // NewGraph lays out path. All visits to a switch of a forwarding loop share one node, so the loop is drawn as a cycle.
 func NewGraph(path explain.Path) Graph {
-	graph := Graph{NodeWidth: minNodeWidth, NodeHeight: nodeHeight}
+	var graph Graph
 	result := path.Result
 	nodes := make([]*Node, len(result.GetNodes()))
 	loopNodes := map[string]*Node{}
@@ -73,38 +78,51 @@ func NewGraph(path explain.Path) Graph {
 		}
 		if slices.Contains(result.GetLoopSwitchIds(), hop.Node.GetSwitchId()) {
 			loopNodes[hop.Node.GetSwitchId()] = node
-			node.Counts = "in the loop"
+			node.Counts.Text = "in the loop"
 		}
 		node.describe(hop)
 		nodes[hop.NodeIndex] = node
 	}
+	edgesByEnds := map[[2]*Node]*Edge{}
 	for _, hop := range path.Hops {
 		for _, link := range hop.Links {
-			target := nodes[link.Edge.GetToNodeIndex()]
-			if target == nil {
-				target = loopNodes[result.GetNodes()[link.Edge.GetToNodeIndex()].GetSwitchId()]
+			ends := [2]*Node{nodes[hop.NodeIndex], nodes[link.Edge.GetToNodeIndex()]}
+			if ends[1] == nil {
+				ends[1] = loopNodes[result.GetNodes()[link.Edge.GetToNodeIndex()].GetSwitchId()]
 			}
-			graph.addEdge(nodes[hop.NodeIndex], target, link)
+			if edgesByEnds[ends] == nil {
+				edgesByEnds[ends] = graph.addEdge(ends[0], ends[1], link)
+			}
+			edgesByEnds[ends].describe(link)
 		}
 	}
-	graph.positionNodes(len(loopNodes) > 0)
-	for _, edge := range graph.Edges {
-		edge.route(graph.NodeWidth)
-	}
+	graph.layOut(graph.chooseFocus(path), len(loopNodes) > 0)
 	return graph
 }
 
-func shorten(text string, maxLength int) string {
-	if characters := []rune(text); len(characters) > maxLength {
-		return string(characters[:maxLength-1]) + "…"
+// wrapText splits text into lines of at most maxLength characters, after a space or a separator where it can.
+func wrapText(text string, maxLength int, tone explain.Tone) []Line {
+	var lines []Line
+	for rest := []rune(text); len(rest) > 0; {
+		end := min(len(rest), maxLength)
+		if end < len(rest) && len(lines) == maxLabelLineCount-1 {
+			return append(lines, Line{Tone: tone, Text: string(rest[:end-1]) + "…"})
+		}
+		for index := end; end < len(rest) && index > maxLength/2; index-- {
+			if strings.ContainsRune(" -./", rest[index-1]) {
+				end = index
+				break
+			}
+		}
+		lines, rest = append(lines, Line{Tone: tone, Text: string(rest[:end])}), rest[end:]
 	}
-	return text
+	return lines
 }
 
 func (g *Graph) addNode(hop explain.Hop) *Node {
 	node := &Node{
-		Label: shorten(hop.SwitchID, maxLabelLength), Tooltip: hop.SwitchID, Tone: explain.ToneNeutral, hopIndex: hop.Node.GetHopIndex(),
-		Counts: fmt.Sprintf("%d in · %d out", hop.Node.GetArrivedCount(), hop.Node.GetLeftCount()),
+		Label: wrapText(hop.SwitchID, maxLabelLength, explain.ToneNeutral), Tooltip: hop.SwitchID, switchID: hop.SwitchID, Tone: explain.ToneNeutral, hopIndex: hop.Node.GetHopIndex(),
+		Counts: Line{Text: fmt.Sprintf("%d in · %d out", hop.Node.GetArrivedCount(), hop.Node.GetLeftCount())},
 	}
 	if len(g.Nodes) > 0 {
 		previous := g.Nodes[len(g.Nodes)-1]
@@ -112,83 +130,76 @@ func (g *Graph) addNode(hop explain.Hop) *Node {
 			node.column++
 		}
 	}
-	g.NodeWidth = max(g.NodeWidth, characterWidth*len([]rune(node.Label))+2*margin)
 	g.Nodes = append(g.Nodes, node)
 	return node
 }
 
-// describe adds the short forms of the remarks of hop as captions, and the remarks to the tooltip.
+func raiseTone(current, other explain.Tone) explain.Tone {
+	if other == explain.ToneLoss || other == explain.ToneUnproven && current != explain.ToneLoss {
+		return other
+	}
+	return current
+}
+
 func (n *Node) describe(hop explain.Hop) {
+	n.remarks, n.lostCount = append(n.remarks, hop.Remarks...), n.lostCount+hop.Node.GetLostCount()
 	for _, remark := range hop.Remarks {
-		n.Tooltip += "\n" + remark.Text
-		if remark.Tone == explain.ToneLoss || remark.Tone == explain.ToneUnproven && n.Tone != explain.ToneLoss {
-			n.Tone = remark.Tone
-		}
-		if remark.Label != "" {
-			n.Captions = append(n.Captions, Caption{Tone: remark.Tone, Text: shorten(remark.Label, maxLabelLength+6)})
-		}
+		n.Tooltip, n.Tone = n.Tooltip+"\n"+remark.Text, raiseTone(n.Tone, remark.Tone)
 	}
 }
 
-func (g *Graph) addEdge(from, to *Node, link explain.Link) {
-	index := slices.IndexFunc(g.Edges, func(edge *Edge) bool { return edge.from == from && edge.to == to })
-	if index < 0 {
-		index = len(g.Edges)
-		g.Edges = append(g.Edges, &Edge{
-			from: from, to: to, Tone: explain.ToneNeutral, Tooltip: link.Text,
-			Encapsulation: explain.GetLinkName(link.Edge.GetLink()), SentCount: link.Edge.GetSentCount(),
-		})
+func (g *Graph) addEdge(from, to *Node, link explain.Link) *Edge {
+	edge := &Edge{
+		from: from, to: to, Tone: explain.ToneNeutral, Tooltip: from.switchID + ", " + link.Text,
+		encapsulation: explain.GetLinkName(link.Edge.GetLink()), sentCount: link.Edge.GetSentCount(),
 	}
-	edge := g.Edges[index]
-	if edge.LostCount += link.Edge.GetLostCount(); edge.LostCount > 0 || to.column <= from.column {
-		edge.Tone = explain.ToneLoss
+	if edge.closesLoop() {
+		edge.Tone, edge.encapsulation = explain.ToneLoss, "loop"
+	}
+	g.Edges = append(g.Edges, edge)
+	return edge
+}
+
+func (e *Edge) closesLoop() bool { return e.to.column <= e.from.column }
+
+func (e *Edge) describe(link explain.Link) {
+	if e.lostCount += link.Edge.GetLostCount(); e.lostCount > 0 {
+		e.Tone = explain.ToneLoss
 	}
 	for _, remark := range link.Remarks {
-		edge.Tooltip += "\n" + remark.Text
+		e.Tooltip, e.Tone = e.Tooltip+"\n"+remark.Text, raiseTone(e.Tone, remark.Tone)
+		if remark.Tone == explain.ToneUnproven {
+			e.anomalies = append(e.anomalies, remark.Label)
+		}
 	}
 }
 
-// positionNodes stacks the nodes of each column at one pitch, centered on a common axis.
-func (g *Graph) positionNodes(hasLoop bool) {
-	var rowCounts []int
-	captionCount := 0
-	for _, node := range g.Nodes {
-		if node.column == len(rowCounts) {
-			rowCounts = append(rowCounts, 0)
+// chooseFocus marks the node or edge of the largest group of packets that were not shown delivered, or else the first
+// with a remark of concern. It returns that node, or the ends of that edge.
+func (g *Graph) chooseFocus(path explain.Path) []*Node {
+	var focus []*Node
+	var isFocus *bool
+	var bestScore uint32
+	consider := func(tone explain.Tone, packetCount uint32, flag *bool, nodes ...*Node) {
+		if tone != explain.ToneNeutral {
+			packetCount++
 		}
-		rowCounts[node.column]++
-		captionCount = max(captionCount, len(node.Captions))
-	}
-	pitch, top, maxRowCount := nodeHeight+captionCount*captionHeight+rowGap, margin, slices.Max(rowCounts)
-	if hasLoop {
-		top += loopHeight
-	}
-	columnGap := min(maxColumnGap, max(minColumnGap, preferredWidth/len(rowCounts)-g.NodeWidth))
-	rowIndexes := make([]int, len(rowCounts))
-	for _, node := range g.Nodes {
-		node.Left = columnGap/2 + node.column*(g.NodeWidth+columnGap)
-		node.X = node.Left + g.NodeWidth/2
-		node.Y = top + (maxRowCount-rowCounts[node.column])*pitch/2 + rowIndexes[node.column]*pitch
-		rowIndexes[node.column]++
-		for index := range node.Captions {
-			node.Captions[index].Y = node.Y + nodeHeight + (index+1)*captionHeight + 2
+		if packetCount > bestScore {
+			bestScore, isFocus, focus = packetCount, flag, nodes
 		}
 	}
-	g.Width, g.Height = len(rowCounts)*(g.NodeWidth+columnGap), top+maxRowCount*pitch-rowGap+margin
-}
-
-// route draws a forward edge between the nodes' sides, and an edge that closes a loop as an arc over their tops.
-func (e *Edge) route(nodeWidth int) {
-	from, to := e.from, e.to
-	if to.column <= from.column {
-		startX, endX, apex := from.X+margin, to.X-margin, min(from.Y, to.Y)-loopHeight
-		e.Path = fmt.Sprintf("M%d %dC%d %d %d %d %d %d", startX, from.Y, startX, apex, endX, apex, endX, to.Y-2)
-		e.Arrow = fmt.Sprintf("M%d %dl-4 -8h8z", endX, to.Y)
-		e.X, e.Y, e.Encapsulation = (startX+endX)/2, (from.Y+to.Y+6*apex)/8, "loop, "+e.Encapsulation
-		return
+	unprovenCounts := map[string]uint32{}
+	for _, cause := range path.Result.GetUncertainties() {
+		unprovenCounts[explain.Sanitize(cause.GetSwitchId())] += cause.GetPacketCount()
 	}
-	startX, startY, endX, endY := from.Left+nodeWidth, from.Y+nodeHeight/2, to.Left-8, to.Y+nodeHeight/2
-	e.X, e.Y, e.IsSloped = (startX+endX)/2, (startY+endY)/2, startY != endY
-	e.Path = fmt.Sprintf("M%d %dC%d %d %d %d %d %d", startX, startY, e.X, startY, e.X, endY, endX, endY)
-	e.Arrow = fmt.Sprintf("M%d %dl-8 -4v8z", to.Left, endY)
+	for _, edge := range g.Edges {
+		consider(edge.Tone, edge.lostCount, &edge.IsFocus, edge.from, edge.to)
+	}
+	for _, node := range g.Nodes {
+		consider(node.Tone, max(node.lostCount, unprovenCounts[node.switchID]), &node.IsFocus, node)
+	}
+	if isFocus != nil {
+		*isFocus = true
+	}
+	return focus
 }

@@ -13,10 +13,12 @@ import (
 // maxSeparateCellCount is the most columns that are drawn with a gap between them. Above it, runs of cells merge.
 const maxSeparateCellCount = 400
 
-// Grid has one column for each packet, in the order of their IDs, and one row for each hop and each lossy link.
+// Grid has one column for each packet, in the order of marking, and one row for each hop and each lossy link.
 type Grid struct {
-	ColumnCount, FirstID, LastID int
-	Rows                         []Row
+	ColumnCount int
+	Rows        []Row
+	// Ticks label columns at equal distances: with when the packet was marked, or with its ID if that is unknown.
+	Ticks []string
 }
 
 // Row is a hop, a link or the packets' fates.
@@ -86,7 +88,7 @@ func NewGrid(path explain.Path) *Grid {
 	if len(packetIDs) == 0 {
 		return nil
 	}
-	grid := &Grid{ColumnCount: len(packetIDs), FirstID: packetIDs[0], LastID: packetIDs[len(packetIDs)-1]}
+	grid := &Grid{ColumnCount: len(packetIDs), Ticks: sortByTime(packetIDs, path.Timeline)}
 	for _, hop := range path.Hops {
 		grid.addRow(fmt.Sprintf("%d  %s", hop.Node.GetHopIndex()+1, hop.SwitchID), hops[hop.NodeIndex], packetIDs)
 		for _, link := range hop.Links {
@@ -98,6 +100,35 @@ func NewGrid(path explain.Path) *Grid {
 	}
 	grid.addRow("Fate", fates, packetIDs)
 	return grid
+}
+
+// sortByTime orders packetIDs, which are ascending, by their periods of timeline. It returns the ticks of their axis.
+func sortByTime(packetIDs []int, timeline *explain.Timeline) (ticks []string) {
+	firstID, lastID := packetIDs[0], packetIDs[len(packetIDs)-1]
+	if timeline == nil {
+		return []string{fmt.Sprint("packet ", firstID), fmt.Sprint("packet ", lastID)}
+	}
+	periodIndexes := slices.Repeat([]int{-1}, lastID+1)
+	for periodIndex, period := range timeline.Periods {
+		for _, ids := range period.PacketIDs {
+			for packetID := int(ids.GetFirst()); packetID < min(lastID+1, int(ids.GetFirst()+ids.GetCount())); packetID++ {
+				periodIndexes[packetID] = periodIndex
+			}
+		}
+	}
+	// A packet without a time stays next to the one with the previous ID.
+	previousIndex := 0
+	for _, packetID := range packetIDs {
+		if periodIndexes[packetID] < 0 {
+			periodIndexes[packetID] = previousIndex
+		}
+		previousIndex = periodIndexes[packetID]
+	}
+	slices.SortStableFunc(packetIDs, func(left, right int) int { return periodIndexes[left] - periodIndexes[right] })
+	for index := range axisTickCount - 1 {
+		ticks = append(ticks, explain.FormatClock(timeline.Periods[periodIndexes[packetIDs[index*len(packetIDs)/(axisTickCount-1)]]].Start))
+	}
+	return append(ticks, explain.FormatClock(timeline.Periods[periodIndexes[packetIDs[len(packetIDs)-1]]].End))
 }
 
 // locateLoss returns the site of group and the index, in its node_indexes, of the hop that lost it or last sent it.

@@ -1,10 +1,45 @@
-// The server renders all content, escaped. This script only fetches fragments of it and copies text.
+// The server renders all content, escaped. This script only fetches fragments of it, scrolls and copies text.
 "use strict";
 
 const echoDelayMilliseconds = 150;
 const silenceTimeoutMilliseconds = 4000;
+const retryDelayMilliseconds = 1000;
 
-// followProgress replaces the content of container until the trace has its verdict or the session has ended.
+// patchChildren makes the children of target equal to those of source. It keeps the elements that it can, and with them
+// their scroll positions and any selection.
+function patchChildren(target, source) {
+  [...source.childNodes].forEach((update, index) => {
+    const current = target.childNodes[index];
+    if (!current) {
+      target.append(update.cloneNode(true));
+    } else if (current.nodeName !== update.nodeName) {
+      current.replaceWith(update.cloneNode(true));
+    } else if (current.nodeType !== Node.ELEMENT_NODE) {
+      if (current.nodeValue !== update.nodeValue) current.nodeValue = update.nodeValue;
+    } else if (!current.isEqualNode(update)) {
+      current.getAttributeNames().filter((name) => !update.hasAttribute(name)).forEach((name) => current.removeAttribute(name));
+      [...update.attributes].forEach(({ name, value }) => current.setAttribute(name, value));
+      patchChildren(current, update);
+    }
+  });
+  while (target.childNodes.length > source.childNodes.length) target.lastChild.remove();
+}
+
+// reloadWhenServed waits until a controller answers, so that the browser's own error page never replaces this one.
+async function reloadWhenServed() {
+  const response = await fetch(location.href, { method: "HEAD" }).catch(() => null);
+  if (response && response.status !== 502 && response.status !== 504) location.reload();
+  else setTimeout(reloadWhenServed, retryDelayMilliseconds);
+}
+
+// scrollToFocus centers the graph in canvas on its largest loss.
+function scrollToFocus(canvas) {
+  const focus = canvas.querySelector(".focus rect")?.getBoundingClientRect();
+  const view = canvas.getBoundingClientRect();
+  if (focus) canvas.scrollLeft += (focus.left + focus.right - view.left - view.right) / 2;
+}
+
+// followProgress updates the content of container until the trace has its verdict or the session has ended.
 function followProgress(container) {
   const connectionAlert = document.getElementById("connection");
   const events = new EventSource(container.dataset.source);
@@ -16,32 +51,36 @@ function followProgress(container) {
   }
   restartSilenceTimer();
   events.addEventListener("progress", (event) => {
-    container.innerHTML = event.data;
+    const fragment = document.createElement("template");
+    fragment.innerHTML = event.data;
+    patchChildren(container, fragment.content);
     restartSilenceTimer();
   });
   events.addEventListener("verdict", () => {
     events.close();
-    location.reload();
+    reloadWhenServed();
   });
   // The browser reconnects by itself, unless the server refused the stream. The reloaded page then says why.
   events.addEventListener("error", () => {
-    if (events.readyState === EventSource.CLOSED) setTimeout(() => location.reload(), silenceTimeoutMilliseconds);
+    if (events.readyState === EventSource.CLOSED) setTimeout(reloadWhenServed, retryDelayMilliseconds);
   });
 }
 
-// echoFlow shows in output how the server understands the text of input.
-function echoFlow(input, output) {
+// echoFlow shows in output how the server understands the flow and the conditions of form.
+function echoFlow(form, output) {
+  const inputs = ["flow", "tcp_flags", "packet_size"].map((name) => form.elements[name]);
+  const readQuery = () => new URLSearchParams(inputs.map((input) => [input.name, input.value]));
   let timer;
   async function updateEcho() {
-    const flow = input.value;
-    const response = flow.trim() && await fetch("/flow", { method: "POST", body: new URLSearchParams({ flow }) }).catch(() => null);
+    const query = readQuery();
+    const response = query.get("flow").trim() && await fetch("/flow", { method: "POST", body: query }).catch(() => null);
     const fragment = response?.ok ? await response.text() : "";
-    if (flow === input.value) output.innerHTML = fragment;
+    if (`${query}` === `${readQuery()}`) output.innerHTML = fragment;
   }
-  input.addEventListener("input", () => {
+  inputs.forEach((input) => input.addEventListener("input", () => {
     clearTimeout(timer);
     timer = setTimeout(updateEcho, echoDelayMilliseconds);
-  });
+  }));
   updateEcho();
 }
 
@@ -57,5 +96,6 @@ function enableCopyButton(button) {
 }
 
 document.querySelectorAll("#progress").forEach(followProgress);
-document.querySelectorAll("textarea[name=flow]").forEach((input) => echoFlow(input, document.getElementById("flow-echo")));
+document.querySelectorAll("#flow-echo").forEach((output) => echoFlow(output.closest("form"), output));
+document.querySelectorAll(".canvas").forEach(scrollToFocus);
 document.querySelectorAll("[data-copy]").forEach(enableCopyButton);

@@ -1,0 +1,71 @@
+package controller_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/internal/controller"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+func TestCreateTraceFindsTheNICByAnAddress(t *testing.T) {
+	t.Parallel()
+	server := startWithInventory(t, controller.Config{})
+	const overlappingNetwork = "kind,id,tenant\nnetwork,net-3,tenant-1\nkind,vm,name,switch_id,network_id,addresses\nnic,team/vm-4,eth0,host-3,net-3,10.0.3.9\n"
+	requireNoError(t, server.importFile(t.Context(), strings.NewReader(testInventory+overlappingNetwork)))
+	for _, test := range []struct{ vm, tenant, network, source, destination, expectedPort, expectedError string }{
+		{source: "0.0.0.0/0", destination: "203.0.113.7", expectedPort: "vm-1/eth0"},
+		{source: "198.51.100.1", destination: "203.0.113.7", expectedPort: "vm-1/eth0"},
+		{source: "203.0.113.9", destination: "203.0.113.7", expectedPort: "vm-3/ens3"},
+		{tenant: "tenant-2", source: "10.0.2.9", destination: "10.0.1.5", expectedPort: "vm-3/ens3"},
+		{tenant: "tenant-1", source: "10.0.2.9", destination: "10.0.1.5", expectedPort: "vm-2/eth0"},
+		{network: "net-3", source: "10.0.3.9", destination: "10.0.1.5", expectedPort: "team/vm-4/eth0"},
+		{vm: "vm-2/eth1", source: "10.0.3.9", destination: "10.0.2.9", expectedPort: "vm-2/eth1"},
+		{vm: "team/vm-4", source: "10.0.3.9", destination: "10.0.2.9", expectedPort: "team/vm-4/eth0"},
+		{tenant: "tenant-1", source: "10.0.3.9", destination: "10.0.1.5", expectedError: "team/vm-4/eth0 (network net-3, tenant tenant-1), vm-2/eth1 (network net-1"},
+		{source: "10.0.1.5", destination: "10.0.2.9", expectedError: "a tenant or a network for a private address"},
+		{tenant: "tenant-2", source: "10.0.1.5", destination: "203.0.113.7", expectedError: `10.0.1.5 or 203.0.113.7 with tenant "tenant-2"`},
+		{source: "10.0.1.0/24", destination: "10.0.2.0/24", expectedError: "no single address"},
+		{vm: "vm-1", tenant: "tenant-2", source: "10.0.1.5", destination: "10.0.2.9", expectedError: `belongs to tenant "tenant-1"`},
+		{vm: "vm-1", network: "net-2", source: "10.0.1.5", destination: "10.0.2.9", expectedError: `is in network "net-1"`},
+	} {
+		request := newRequest(test.vm, test.source, test.destination)
+		request.Tenant, request.Network = test.tenant, test.network
+		trace, err := server.createTrace(t.Context(), request, "")
+		if test.expectedError != "" {
+			requireError(t, err, connect.CodeInvalidArgument, test.expectedError)
+		} else if port := trace.GetRequest().GetVm() + "/" + trace.GetRequest().GetNic(); err != nil || port != test.expectedPort {
+			t.Errorf("%+v: port = %s, error %v", test, port, err)
+		}
+	}
+}
+
+func TestTheFilterReachesEveryForwardOrigin(t *testing.T) {
+	t.Parallel()
+	server := startWithInventory(t, controller.Config{})
+	request := newRequest("vm-1", "198.51.100.1", "203.0.113.7")
+	request.Filter, request.PacketCap = &pb.PacketFilter{TcpFlagMask: 0x12, TcpFlags: 0x02, MaxSize: 100}, 20
+	trace, err := server.createTrace(t.Context(), request, "")
+	requireNoError(t, err)
+	origins := server.waitForActiveTrace(t, trace).Plan.GetOrigins()
+	if len(origins) != 2 || slices.ContainsFunc(origins, func(origin *pb.Origin) bool { return !proto.Equal(origin.GetFilter(), request.GetFilter()) }) {
+		t.Errorf("origins = %v, expected two with the filter", origins)
+	}
+	if actual, expected := trace.GetRequest().GetDefaultedFields(), []string{"marks_per_second", "window", "deadline", "directions"}; !slices.Equal(actual, expected) {
+		t.Errorf("defaulted_fields = %q, expected %q", actual, expected)
+	}
+	for expectedText, modify := range map[string]func(*pb.TraceRequest){
+		"filter: tcp_flags is 0x4": func(r *pb.TraceRequest) { r.Filter.TcpFlags = 4 },
+		"protocol is udp":          func(r *pb.TraceRequest) { r.Flow.Protocol = "udp" },
+		"filter is set with probe": func(r *pb.TraceRequest) { r.Probe = true },
+	} {
+		invalid := proto.CloneOf(request)
+		modify(invalid)
+		_, err := server.createTrace(t.Context(), invalid, "")
+		requireError(t, err, connect.CodeInvalidArgument, expectedText)
+	}
+}

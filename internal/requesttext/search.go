@@ -1,0 +1,45 @@
+package requesttext
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+var traceLink = regexp.MustCompile(`(?i)(?:^|://\S*?|:\d+)/traces/([\w-]+)`)
+
+// FindTraceID returns the ID in text if that holds a link to a trace's page, and otherwise text without surrounding space.
+func FindTraceID(text string) (id string, isLink bool) {
+	text = strings.TrimSpace(text)
+	if match := traceLink.FindStringSubmatch(text); match != nil {
+		return match[1], true
+	}
+	return text, false
+}
+
+// SetTimeRange sets since and until of request from their texts, of which each may be empty.
+func SetTimeRange(request *pb.ListTracesRequest, sinceText, untilText string, now time.Time) error {
+	if sinceText != "" {
+		since, err := ParseSince(sinceText, now)
+		if err != nil {
+			return err
+		}
+		request.Since = timestamppb.New(since)
+	}
+	if untilText != "" {
+		until, err := ParseUntil(untilText, now)
+		if err != nil {
+			return err
+		}
+		request.Until = timestamppb.New(until)
+	}
+	if since, until := request.GetSince(), request.GetUntil(); since != nil && until != nil && !since.AsTime().Before(until.AsTime()) {
+		return fmt.Errorf("since is %s, expected a time before until, %s", since.AsTime().Format(time.RFC3339), until.AsTime().Format(time.RFC3339))
+	}
+	return nil
+}
