@@ -48,9 +48,12 @@ func newBatchCommand() *cobra.Command {
 			return err
 		}
 		defer file.Close()
-		rows, err := readBatch(file, defaults)
+		rows, notice, err := readBatch(file, defaults)
 		if err != nil {
 			return markInvalid(fmt.Errorf("%s: nothing was submitted:\n%w", arguments[0], err))
+		}
+		if notice != "" {
+			s.printNotice("%s", notice)
 		}
 		s.printRowNotices(rows)
 		s.runBatch(rows, options)

@@ -24,7 +24,7 @@ func encodeUTF16(text string) string {
 }
 
 func TestBatchFilesAsPeopleSaveThem(t *testing.T) {
-	expectedRows, err := readBatch(strings.NewReader(batchFile), &pb.TraceRequest{})
+	expectedRows, _, err := readBatch(strings.NewReader(batchFile), &pb.TraceRequest{})
 	if err != nil || len(expectedRows) != 2 || !expectedRows[1].request.GetProbe() || expectedRows[1].request.GetFlow().GetDestinationPort() != 53 {
 		t.Fatalf("rows %v, error %v", expectedRows, err)
 	}
@@ -40,7 +40,7 @@ func TestBatchFilesAsPeopleSaveThem(t *testing.T) {
 		"JSON Lines": `{"vm":"denied","nic":"eth0","flow":"` + exampleFlow + `","note":"ticket 1"}` + "\n\n" +
 			`{"vm":"no-loss","protocol":"udp","source_address":"10.0.1.5","source_port":null,"destination_address":"10.0.2.9","destination_port":53,"probe":true}`,
 	} {
-		rows, err := readBatch(strings.NewReader(text), &pb.TraceRequest{})
+		rows, _, err := readBatch(strings.NewReader(text), &pb.TraceRequest{})
 		if err != nil || len(rows) != 2 || !proto.Equal(rows[0].request, expectedRows[0].request) || !proto.Equal(rows[1].request, expectedRows[1].request) {
 			t.Errorf("%s: rows %v, error %v", name, rows, err)
 		}
@@ -48,7 +48,7 @@ func TestBatchFilesAsPeopleSaveThem(t *testing.T) {
 }
 
 func TestBatchPacketCapMayHaveAZeroFraction(t *testing.T) {
-	rows, err := readBatch(strings.NewReader("vm,flow,packet_cap\n10.0,"+exampleFlow+",10.0"), &pb.TraceRequest{})
+	rows, _, err := readBatch(strings.NewReader("vm,flow,packet_cap\n10.0,"+exampleFlow+",10.0"), &pb.TraceRequest{})
 	if err != nil || rows[0].request.GetPacketCap() != 10 || rows[0].request.GetVm() != "10.0" {
 		t.Errorf("rows %v, error %v, expected a cap of 10 and the VM 10.0", rows, err)
 	}
@@ -101,5 +101,12 @@ func TestCorrectedBatchTracesNoRowTwice(t *testing.T) {
 	}
 	if requests := service.ListRequests(); len(requests) != 4 || requests[0].GetPacketCap() != 20 {
 		t.Errorf("requests = %v, expected 4 with packet_cap 20", requests)
+	}
+}
+
+func TestBatchIgnoresAnExtraColumnWithANotice(t *testing.T) {
+	rows, notice, err := readBatch(strings.NewReader("Remarks,vm,flow\n#4711,vm-1,"+exampleFlow), &pb.TraceRequest{})
+	if err != nil || len(rows) != 1 || notice != `Ignored the column "Remarks".` {
+		t.Errorf("rows %v, notice %q, error %v, expected one row and a notice", rows, notice, err)
 	}
 }

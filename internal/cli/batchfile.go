@@ -15,7 +15,7 @@ const (
 	maxReportedErrorCount = 20
 )
 
-var batchSchema = &rowfile.Schema{Columns: requesttext.FieldNames, BooleanColumns: []string{"probe", "wait_for_loss"}}
+var batchSchema = &rowfile.Schema{Columns: requesttext.FieldNames, BooleanColumns: []string{"probe", "wait_for_loss"}, TextColumns: []string{"note"}}
 
 // batchRow is one request of a batch file and, later, its result.
 type batchRow struct {
@@ -27,9 +27,9 @@ type batchRow struct {
 }
 
 // readBatch returns all rows of input, or an error for each bad one. Fields that a row leaves empty come from defaults.
-func readBatch(input io.Reader, defaults *pb.TraceRequest) ([]batchRow, error) {
+// notice names the columns that were ignored.
+func readBatch(input io.Reader, defaults *pb.TraceRequest) (rows []batchRow, notice string, err error) {
 	reader, fields := rowfile.NewReader(input, batchSchema), make([]string, len(batchSchema.Columns))
-	var rows []batchRow
 	var rowErrors []error
 	for len(rowErrors) < maxReportedErrorCount {
 		lineNumber, err := reader.ReadRow(fields)
@@ -37,10 +37,10 @@ func readBatch(input io.Reader, defaults *pb.TraceRequest) ([]batchRow, error) {
 			break
 		}
 		if err != nil {
-			return nil, errors.Join(append(rowErrors, err)...)
+			return nil, "", errors.Join(append(rowErrors, err)...)
 		}
 		if len(rows) == maxBatchRowCount {
-			return nil, fmt.Errorf("the file has more than %d rows: split it", maxBatchRowCount)
+			return nil, "", fmt.Errorf("the file has more than %d rows: split it", maxBatchRowCount)
 		}
 		cells := map[string]string{}
 		for index, name := range batchSchema.Columns {
@@ -53,7 +53,7 @@ func readBatch(input io.Reader, defaults *pb.TraceRequest) ([]batchRow, error) {
 		rows = append(rows, batchRow{lineNumber: lineNumber, request: request, notices: notices})
 	}
 	if len(rows) == 0 {
-		return nil, errors.New("the file has no rows, expected a header such as vm,nic,flow and one row for each trace")
+		return nil, "", errors.New("the file has no rows, expected a header such as vm,nic,flow and one row for each trace")
 	}
-	return rows, errors.Join(rowErrors...)
+	return rows, reader.FormatNotice(), errors.Join(rowErrors...)
 }

@@ -164,7 +164,7 @@ func TestInvalidInput(t *testing.T) {
 		"status,--server,nowhere":                    `server is "nowhere"`,
 		"status,--ca-file,cli_test.go":               "no PEM certificate",
 		"status,--token-file,cli_test.go":            "expected the token alone",
-		"inventory,export":                           `unknown command "export"`,
+		"inventory,delete":                           `unknown command "delete"`,
 		"trce":                                       "Did you mean",
 	} {
 		if actual := run(t, strings.Split(command, ",")...).assert(t, exitInvalidInput, expectedMessage); actual.output != "" {

@@ -2,9 +2,7 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 
@@ -12,8 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/curiocloud/hoptrace/internal/client"
-	"github.com/curiocloud/hoptrace/internal/explain"
-	"github.com/curiocloud/hoptrace/internal/inventory"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 	"github.com/curiocloud/hoptrace/proto/hoptrace/v1/hoptracev1connect"
 )
@@ -28,12 +24,8 @@ func newParentCommand(use, short string, children ...*cobra.Command) *cobra.Comm
 }
 
 func newInventoryCommand() *cobra.Command {
-	return newParentCommand("inventory", "Import, update and read the switches, networks and NICs",
-		withInventory(&cobra.Command{
-			Use:   "import FILE",
-			Short: "Replace the whole inventory from a CSV or JSON Lines file; - reads standard input",
-			Args:  cobra.ExactArgs(1),
-		}, importInventory),
+	return newParentCommand("inventory", "Import, export, update and read the switches, networks and NICs",
+		newImportCommand(), newExportCommand(),
 		withInventory(&cobra.Command{Use: "get VM", Short: "Print a VM's NICs", Args: cobra.ExactArgs(1)}, printVM),
 		newParentCommand("update", "Add or change one entry", newUpdateNICCommand(), newUpdateSwitchCommand(), newUpdateNetworkCommand()),
 		newParentCommand("remove", "Remove one entry",
@@ -56,39 +48,6 @@ func withInventory(command *cobra.Command, run func(s *session, service inventor
 		}
 		return run(s, service, arguments)
 	})
-}
-
-func importInventory(s *session, service inventoryService, arguments []string) error {
-	file, err := s.openInput(arguments[0])
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	// Closing the stream commits the import. Cancelling its context discards it.
-	ctx, cancel := context.WithCancel(s.ctx)
-	defer cancel()
-	stream := service.ImportInventory(ctx)
-	for reader := inventory.NewReader(file); ; {
-		entries, err := reader.ReadBatch()
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		if err != nil {
-			return markInvalid(fmt.Errorf("%s: %w; nothing was imported", arguments[0], err))
-		}
-		if err := stream.Send(&pb.ImportInventoryRequest{Entries: entries}); errors.Is(err, io.EOF) {
-			break // The controller has ended the stream, and CloseAndReceive returns its error.
-		} else if err != nil {
-			return err
-		}
-	}
-	response, err := stream.CloseAndReceive()
-	if err != nil {
-		return err
-	}
-	counts := response.Msg
-	return s.printConfirmation(fmt.Sprintf("Imported %s, %s, %s and %s.", explain.FormatCount(counts.GetSwitchCount(), "switch"),
-		explain.FormatCount(counts.GetNetworkCount(), "network"), explain.FormatCount(counts.GetVmCount(), "VM"), explain.FormatCount(counts.GetNicCount(), "NIC")), counts)
 }
 
 func printVM(s *session, service inventoryService, arguments []string) error {

@@ -21,6 +21,7 @@ const inventoryFile = "kind,id,agent_address,tenant,vm,name,switch_id,network_id
 
 // inventoryRecorder knows only vm-1/eth0, and records the changes that would be committed.
 type inventoryRecorder struct {
+	hoptracev1connect.UnimplementedInventoryServiceHandler
 	importCount atomic.Int32
 	update      atomic.Pointer[pb.UpdateInventoryRequest]
 }

@@ -37,6 +37,7 @@ var requiredRoles = map[string]auth.Role{
 	hoptracev1connect.TraceServiceGetStatusProcedure:           auth.RoleViewer,
 	hoptracev1connect.InventoryServiceGetVMProcedure:           auth.RoleViewer,
 	hoptracev1connect.InventoryServiceImportInventoryProcedure: auth.RoleAdmin,
+	hoptracev1connect.InventoryServiceExportInventoryProcedure: auth.RoleAdmin,
 	hoptracev1connect.InventoryServiceUpdateInventoryProcedure: auth.RoleAdmin,
 }
 

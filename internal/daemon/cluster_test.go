@@ -22,6 +22,8 @@ import (
 const (
 	runMainVariable = "HOPTRACE_TEST_RUN_MAIN"
 	testTimeout     = 60 * time.Second
+	// balancerHost is in the certificate of every controller.
+	balancerHost = "127.0.0.1"
 )
 
 // TestMain lets the test binary act as the hoptrace program, so that nodes are real processes.
@@ -117,7 +119,7 @@ func (c *testCluster) defineNode(role, name string) *testNode {
 	node := &testNode{cluster: c, name: name, host: fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))}
 	issueCommand := fmt.Sprintf("certs issue --ca-directory ca --role %s --name %s --output-directory %s", role, name, name)
 	if role == "controller" {
-		issueCommand += " --host " + node.host
+		issueCommand += " --host " + node.host + "," + balancerHost
 	}
 	c.run(issueCommand)
 	node.arguments = []string{role, "--certificate-directory", name, "--metrics-address", node.host + ":7080", "--source-address", node.host}

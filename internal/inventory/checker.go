@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -9,16 +10,23 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
+// maxIDBytes bounds the memory for the switches and networks that are defined or referred to: 3 million with short IDs.
+const (
+	maxIDBytes = 256 << 20
+	bytesPerID = 64
+)
+
 // Checker validates the entries of a whole inventory, in any order: their fields, that none is defined twice, and
 // that every switch and network that they refer to is defined. Each error starts with the position of the entry.
 type Checker struct {
 	positionName string
 	entryCount   int
-	switches     definitions
-	networks     definitions
+	switches     *definitions
+	networks     *definitions
 	// nicPositions is keyed by a hash, which takes a quarter of the memory of the names. With 3 million NICs, one
-	// check in 4 million reports a false duplicate; seed is random, so the retry passes.
-	nicPositions map[uint64]int
+	// check in 4 million reports a false duplicate; seed is random, so the retry passes. The key is an array so that
+	// an entry has no padding. The map is nil after SkipDuplicateNICs.
+	nicPositions map[[8]byte]uint32
 	seed         maphash.Seed
 }
 
@@ -28,6 +36,8 @@ type definitions struct {
 	positions map[string]int
 	// undefined holds the first reference to each ID that is not in positions.
 	undefined map[string]reference
+	// idBytes estimates the memory of both maps.
+	idBytes int
 }
 
 type reference struct {
@@ -39,12 +49,15 @@ type reference struct {
 func NewChecker(positionName string) *Checker {
 	return &Checker{
 		positionName: positionName,
-		switches:     definitions{kind: kindSwitch, positions: map[string]int{}, undefined: map[string]reference{}},
-		networks:     definitions{kind: kindNetwork, positions: map[string]int{}, undefined: map[string]reference{}},
-		nicPositions: map[uint64]int{},
+		switches:     &definitions{kind: kindSwitch, positions: map[string]int{}, undefined: map[string]reference{}},
+		networks:     &definitions{kind: kindNetwork, positions: map[string]int{}, undefined: map[string]reference{}},
+		nicPositions: map[[8]byte]uint32{},
 		seed:         maphash.MakeSeed(),
 	}
 }
+
+// SkipDuplicateNICs is for a caller that finds duplicate NICs itself. The memory of c then does not grow with the NICs.
+func (c *Checker) SkipDuplicateNICs() { c.nicPositions = nil }
 
 // CheckEntries checks and normalizes entries. Their positions continue the count of entries checked so far.
 func (c *Checker) CheckEntries(entries *pb.InventoryEntries) error {
@@ -73,7 +86,7 @@ func (c *Checker) Finish() error {
 	}
 	var firstErr error
 	var firstPosition int
-	for _, defined := range []definitions{c.switches, c.networks} {
+	for _, defined := range []*definitions{c.switches, c.networks} {
 		for id, use := range defined.undefined {
 			if firstErr == nil || use.position < firstPosition {
 				firstPosition = use.position
@@ -111,15 +124,24 @@ func (c *Checker) checkNIC(entry *pb.NIC, position int) error {
 	portName := FormatPortName(entry)
 	err := NormalizeNIC(entry)
 	if err == nil {
-		hash := maphash.String(c.seed, portName)
-		if firstPosition, found := c.nicPositions[hash]; found {
-			err = c.newDuplicateError(firstPosition)
-		}
-		c.nicPositions[hash] = position
+		err = c.defineNIC(portName, position)
 		c.switches.addReference(entry.GetSwitchId(), "switch_id", position)
 		c.networks.addReference(entry.GetNetworkId(), "network_id", position)
 	}
 	return c.countEntry(position, kindNIC, portName, err)
+}
+
+func (c *Checker) defineNIC(portName string, position int) error {
+	if c.nicPositions == nil {
+		return nil
+	}
+	var hash [8]byte
+	binary.LittleEndian.PutUint64(hash[:], maphash.String(c.seed, portName))
+	if firstPosition, found := c.nicPositions[hash]; found {
+		return c.newDuplicateError(int(firstPosition))
+	}
+	c.nicPositions[hash] = uint32(position)
+	return nil
 }
 
 // countEntry counts one entry, and returns err with the entry's position and name.
@@ -128,17 +150,23 @@ func (c *Checker) countEntry(position int, kind, name string, err error) error {
 	if err == nil && c.entryCount > MaxEntryCount {
 		err = fmt.Errorf("the inventory has more than %d entries", MaxEntryCount)
 	}
+	if err == nil && c.switches.idBytes+c.networks.idBytes > maxIDBytes {
+		err = fmt.Errorf("the IDs of the switches and networks take more than %d bytes, at %d bytes each plus their length", maxIDBytes, bytesPerID)
+	}
 	if err != nil {
 		return fmt.Errorf("%s %d: %s %.80q: %w", c.positionName, position, kind, name, err)
 	}
 	return nil
 }
 
-func (c *Checker) define(defined definitions, id string, position int) error {
+func (c *Checker) define(defined *definitions, id string, position int) error {
 	if firstPosition, found := defined.positions[id]; found {
 		return c.newDuplicateError(firstPosition)
 	}
 	defined.positions[strings.Clone(id)] = position
+	if _, isCounted := defined.undefined[id]; !isCounted {
+		defined.idBytes += bytesPerID + len(id)
+	}
 	delete(defined.undefined, id)
 	return nil
 }
@@ -147,11 +175,12 @@ func (c *Checker) newDuplicateError(firstPosition int) error {
 	return fmt.Errorf("already defined in %s %d", c.positionName, firstPosition)
 }
 
-func (d definitions) addReference(id, field string, position int) {
+func (d *definitions) addReference(id, field string, position int) {
 	if _, found := d.positions[id]; found {
 		return
 	}
 	if _, found := d.undefined[id]; !found {
 		d.undefined[strings.Clone(id)] = reference{field: field, position: position}
+		d.idBytes += bytesPerID + len(id)
 	}
 }

@@ -76,6 +76,9 @@ func (r *Reader) ReadBatch() (*pb.InventoryEntries, error) {
 	return entries, nil
 }
 
+// FormatNotice names the columns that were ignored, or returns "". It may be called once ReadBatch has returned io.EOF.
+func (r *Reader) FormatNotice() string { return r.rows.FormatNotice() }
+
 // parseRows appends the next rows to rows, and sends them to r.parsed.
 func (r *Reader) parseRows(rows []numberedRow) {
 	for byteCount := 0; byteCount < batchBytes; {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -54,29 +55,44 @@ func readAll(input io.Reader) (*pb.InventoryEntries, error) {
 	}
 }
 
-func writeAll(t *testing.T, entries *pb.InventoryEntries) *bytes.Buffer {
+func writeAll(t *testing.T, newWriter func(io.Writer) *inventory.Writer, entries *pb.InventoryEntries) *bytes.Buffer {
 	var file bytes.Buffer
-	writer := inventory.NewWriter(&file)
-	var errs []error
-	for _, entry := range entries.GetSwitches() {
-		errs = append(errs, writer.WriteSwitch(entry))
-	}
-	for _, entry := range entries.GetNetworks() {
-		errs = append(errs, writer.WriteNetwork(entry))
-	}
-	for _, entry := range entries.GetNics() {
-		errs = append(errs, writer.WriteNIC(entry))
-	}
-	if err := errors.Join(append(errs, writer.Flush())...); err != nil {
+	writer := newWriter(&file)
+	if err := errors.Join(writer.WriteEntries(entries), writer.Flush()); err != nil {
 		t.Fatal(err)
 	}
 	return &file
 }
 
+func TestWrittenNamesStayTextInASpreadsheet(t *testing.T) {
+	entries := &pb.InventoryEntries{Networks: []*pb.Network{{Id: "=1+1", Tenant: "#N/A"}, {Id: "'@a", Tenant: "'b"}}}
+	file := writeAll(t, inventory.NewCSVWriter, entries)
+	if expected := "network,'=1+1,,'#N/A,,,,,,,,\nnetwork,''@a,,'b,"; !strings.Contains(file.String(), expected) {
+		t.Errorf("the file is %q, expected %q in it", file, expected)
+	}
+	if again, err := readAll(file); !proto.Equal(again, entries) {
+		t.Errorf("entries were read as %v, error = %v", again, err)
+	}
+}
+
+func TestCheckerBoundsTheIDsThatItKeeps(t *testing.T) {
+	checker, prefix := inventory.NewChecker("entry"), strings.Repeat("x", 240)
+	for index := range 500_000 {
+		id := prefix + strconv.Itoa(index)
+		nic := &pb.NIC{Vm: strconv.Itoa(index), Name: "eth0", SwitchId: id, NetworkId: id, Addresses: []string{"10.0.0.1"}}
+		if err := checker.CheckEntries(&pb.InventoryEntries{Nics: []*pb.NIC{nic}}); strings.Contains(fmt.Sprint(err), "take more than") {
+			return
+		}
+	}
+	t.Error("a million undefined switches and networks with long IDs were accepted")
+}
+
 func TestReaderAcceptsFilesAsPeopleSaveThem(t *testing.T) {
 	header, rows, _ := strings.Cut(cleanCSV, "\n")
 	files := map[string]string{
-		"written by Writer":  writeAll(t, cleanEntries).String(),
+		"written as CSV":     writeAll(t, inventory.NewCSVWriter, cleanEntries).String(),
+		"written as JSON":    writeAll(t, inventory.NewJSONWriter, cleanEntries).String(),
+		"extra column":       "Remarks," + strings.ReplaceAll(strings.TrimSpace(cleanCSV), "\n", "\n#7,"),
 		"semicolons":         strings.ReplaceAll(cleanCSV, ",", ";"),
 		"sep line":           "sep=;\n" + strings.ReplaceAll(cleanCSV, ",", ";"),
 		"tabs":               strings.ReplaceAll(cleanCSV, ",", "\t"),
@@ -110,7 +126,8 @@ func TestReaderAcceptsFilesAsPeopleSaveThem(t *testing.T) {
 func TestReaderNamesTheBadLine(t *testing.T) {
 	for _, test := range []struct{ file, expectedPrefix, expectedText string }{
 		{"", "the inventory has no entries", ""},
-		{"kind,id,location\n", "line 1:", `"location"`},
+		{"kind,id,agent_addrss\n", "line 1:", `"agent_addrss" is unknown, and resembles agent_address`},
+		{"kind,vm,addresses,Public IP\n", "line 1:", `resembles public_addresses`},
 		{"[" + cleanJSON, "line 1:", "array"},
 		{"\n\n" + strings.Replace(cleanCSV, "10.0.1.5", "10.0.1.256", 1), "line 4:", `addresses has "10.0.1.256"`},
 		{strings.Replace(cleanCSV, ":7400", "", 1), "line 3:", `agent_address is "192.0.2.1"`},
@@ -151,8 +168,10 @@ func FuzzReader(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if again, err := readAll(writeAll(t, entries)); !proto.Equal(again, entries) {
-			t.Errorf("entries %v were written and read as %v, error = %v", entries, again, err)
+		for _, newWriter := range []func(io.Writer) *inventory.Writer{inventory.NewCSVWriter, inventory.NewJSONWriter} {
+			if again, err := readAll(writeAll(t, newWriter, entries)); !proto.Equal(again, entries) {
+				t.Errorf("entries %v were written and read as %v, error = %v", entries, again, err)
+			}
 		}
 	})
 }

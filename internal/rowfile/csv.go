@@ -10,56 +10,106 @@ import (
 	"strings"
 )
 
+const csvSeparators = ",;\t|"
+
+// The elements of csvSource.columns that are not indexes of fields.
 const (
-	csvSeparators = ",;\t|"
 	// columnUnnamed stands for an empty header cell. Every cell below it must be empty.
 	columnUnnamed = -1
+	columnIgnored = -2
 )
 
 type csvSource struct {
 	schema           *Schema
+	extra            *extraColumns
+	lines            *csvLineReader
 	reader           *csv.Reader
 	skippedLineCount int // Lines of the file before the header.
 	columns          []int
+	// firstName is the first cell of the header.
+	firstName string
 }
 
 // newCSVSource reads the header from input, which starts with headerLine.
-func newCSVSource(schema *Schema, input io.Reader, headerLine string, skippedLineCount int) (*csvSource, error) {
-	reader := csv.NewReader(&errorValueEscaper{input: bufio.NewReader(input)})
-	if index := strings.IndexAny(headerLine, csvSeparators); index >= 0 {
-		reader.Comma = rune(headerLine[index])
-	}
-	reader.Comment = '#'
+func newCSVSource(extra *extraColumns, input io.Reader, headerLine string, skippedLineCount int) (*csvSource, error) {
+	lines := &csvLineReader{input: bufio.NewReader(input), lineNumber: skippedLineCount}
+	reader := csv.NewReader(lines)
+	reader.Comma = selectSeparator(extra.schema, headerLine)
 	reader.FieldsPerRecord = -1
 	reader.ReuseRecord = true
 	reader.TrimLeadingSpace = reader.Comma != '\t'
-	source := &csvSource{schema: schema, reader: reader, skippedLineCount: skippedLineCount}
+	source := &csvSource{schema: extra.schema, extra: extra, lines: lines, reader: reader, skippedLineCount: skippedLineCount}
 	cells, lineNumber, err := source.readCells()
 	if err != nil {
 		return nil, err
 	}
-	if source.columns, err = source.parseHeader(cells); err != nil {
-		return nil, WrapLineError(lineNumber, fmt.Errorf("header: %w", err))
-	}
-	return source, nil
+	return source, source.applyHeader(cells, lineNumber)
 }
 
-func (s *csvSource) parseHeader(cells []string) ([]int, error) {
-	var columns []int
-	for _, cell := range cells {
-		found := columnUnnamed
-		if strings.TrimSpace(cell) != "" {
-			var err error
-			if found, err = s.schema.findColumn(cell); err != nil && len(columns) == 0 {
-				return nil, fmt.Errorf("%w; start a line above the header with #", err)
-			} else if err != nil {
-				return nil, err
-			}
-			if slices.Contains(columns, found) {
-				return nil, fmt.Errorf("field %s appears twice", s.schema.Columns[found])
-			}
+// selectSeparator returns the separator that splits headerLine into the most names of fields. The name of an extra column
+// may contain another one.
+func selectSeparator(schema *Schema, headerLine string) rune {
+	selected, bestCount := ',', 0
+	if index := strings.IndexAny(headerLine, csvSeparators); index >= 0 {
+		selected = rune(headerLine[index])
+	}
+	for _, separator := range csvSeparators {
+		if fieldCount := countFields(schema, strings.Split(strings.ReplaceAll(headerLine, `"`, ""), string(separator))); fieldCount > bestCount {
+			selected, bestCount = separator, fieldCount
 		}
-		columns = append(columns, found)
+	}
+	return selected
+}
+
+func countFields(schema *Schema, names []string) (fieldCount int) {
+	for _, name := range names {
+		if name != "" && schema.findColumn(name) >= 0 {
+			fieldCount++
+		}
+	}
+	return fieldCount
+}
+
+func (s *csvSource) applyHeader(cells []string, lineNumber int) error {
+	columns, err := s.parseHeader(cells)
+	if err != nil {
+		return WrapLineError(lineNumber, fmt.Errorf("header: %w", err))
+	}
+	s.columns, s.firstName = columns, strings.Clone(trimName(cells[0]))
+	// Free text in the first column may start with #, and its row must not be lost as a comment.
+	s.lines.hasComments = columns[0] != columnIgnored && (columns[0] < 0 || !slices.Contains(s.schema.TextColumns, s.schema.Columns[columns[0]]))
+	if s.reader.Comment = 0; s.lines.hasComments {
+		s.reader.Comment = '#'
+	}
+	return nil
+}
+
+func trimName(cell string) string { return strings.Trim(cell, " \t"+string(byteOrderMark)) }
+
+func (s *csvSource) parseHeader(cells []string) ([]int, error) {
+	columns, present := make([]int, len(cells)), []int{}
+	for index, cell := range cells {
+		switch columns[index] = s.schema.findColumn(cell); {
+		case trimName(cell) == "":
+			columns[index] = columnUnnamed
+		case columns[index] < 0:
+			columns[index] = columnIgnored
+		case slices.Contains(present, columns[index]):
+			return nil, fmt.Errorf("field %s appears twice", s.schema.Columns[columns[index]])
+		default:
+			present = append(present, columns[index])
+		}
+	}
+	if len(present) == 0 {
+		return nil, fmt.Errorf("field %.60q is unknown, expected one of %s; start a line above the header with #", cells[0], strings.Join(s.schema.Columns, ", "))
+	}
+	for index, column := range columns {
+		if column != columnIgnored {
+			continue
+		}
+		if err := s.extra.add(trimName(cells[index]), present); err != nil {
+			return nil, err
+		}
 	}
 	return columns, nil
 }
@@ -79,40 +129,41 @@ func (s *csvSource) readCells() (cells []string, lineNumber int, err error) {
 func (s *csvSource) readRow(fields []string) (int, error) {
 	for {
 		cells, lineNumber, err := s.readCells()
-		if err != nil {
-			return 0, err
-		}
-		if s.adoptHeader(cells) {
-			continue
-		}
 		isEmpty := true
-		for index, cell := range cells {
-			if cell = strings.TrimSpace(cell); cell == "" {
-				continue
-			}
-			if index >= len(s.columns) || s.columns[index] == columnUnnamed {
-				return 0, WrapLineError(lineNumber, fmt.Errorf("cell %d is %.60q, but its column has no header", index+1, cell))
-			}
-			if cell[0] == '#' && errorValuePattern.MatchString(cell) {
-				return 0, WrapLineError(lineNumber, fmt.Errorf("%s is %.60q, which is a spreadsheet's error value", s.schema.Columns[s.columns[index]], cell))
-			}
-			fields[s.columns[index]], isEmpty = cell, false
+		switch {
+		case err != nil:
+			return 0, err
+		case s.isHeader(cells):
+			err = s.applyHeader(cells, lineNumber)
+		case len(cells) == 1 && !s.lines.hasComments && strings.HasPrefix(cells[0], "#"):
+		default:
+			isEmpty, err = s.storeCells(fields, cells, lineNumber)
 		}
-		if !isEmpty {
-			return lineNumber, nil
+		if err != nil || !isEmpty {
+			return lineNumber, err
 		}
 	}
 }
 
-// adoptHeader reports whether cells is another header that starts with the first column, as in concatenated files,
-// and if so applies it to the following rows.
-func (s *csvSource) adoptHeader(cells []string) bool {
-	if !strings.EqualFold(strings.Trim(cells[0], " "+string(byteOrderMark)), s.schema.Columns[0]) {
-		return false
+// isHeader reports whether cells is a later header, as in concatenated files.
+func (s *csvSource) isHeader(cells []string) bool {
+	name := trimName(cells[0])
+	return name != "" && (strings.EqualFold(name, s.schema.Columns[0]) || strings.EqualFold(name, s.firstName)) && countFields(s.schema, cells) > 1
+}
+
+func (s *csvSource) storeCells(fields, cells []string, lineNumber int) (isEmpty bool, err error) {
+	isEmpty = true
+	for index, cell := range cells {
+		switch cell = strings.TrimSpace(cell); {
+		case cell == "":
+		case index >= len(s.columns) || s.columns[index] == columnUnnamed:
+			return false, WrapLineError(lineNumber, fmt.Errorf("cell %d is %.60q, but its column has no header", index+1, cell))
+		case s.columns[index] == columnIgnored:
+		case cell[0] == '#' && errorValuePattern.MatchString(cell):
+			return false, WrapLineError(lineNumber, fmt.Errorf("%s is %.60q, which is a spreadsheet's error value", s.schema.Columns[s.columns[index]], cell))
+		default:
+			fields[s.columns[index]], isEmpty = unescapeCell(cell), false
+		}
 	}
-	columns, err := s.parseHeader(cells)
-	if err == nil {
-		s.columns = columns
-	}
-	return err == nil
+	return isEmpty, nil
 }

@@ -10,6 +10,7 @@ import (
 
 type jsonSource struct {
 	schema     *Schema
+	extra      *extraColumns
 	input      *bufio.Reader
 	lineNumber int
 }
@@ -41,11 +42,20 @@ func (s *jsonSource) parseObject(line string, fields []string) error {
 	if !json.Valid([]byte(line)) {
 		return fmt.Errorf("expected one complete JSON object on the line: %w", json.Unmarshal([]byte(line), &struct{}{}))
 	}
-	for name, rest := cutToken(line[1:]); name != "}"; name, rest = cutToken(rest) {
-		index, err := s.schema.findColumn(unquote(name))
-		if err != nil {
-			return err
+	var newNames []string
+	present := make([]int, 0, 32)
+	for token, rest := cutToken(line[1:]); token != "}"; token, rest = cutToken(rest) {
+		name, index := unquote(token), -1
+		if !s.extra.contains(name) {
+			if index = s.schema.findColumn(name); index < 0 {
+				newNames = append(newNames, name)
+			}
 		}
+		if index < 0 {
+			rest = skipValue(rest)
+			continue
+		}
+		present = append(present, index)
 		column := s.schema.Columns[index]
 		if fields[index] != "" {
 			return fmt.Errorf("field %s appears twice", column)
@@ -56,7 +66,28 @@ func (s *jsonSource) parseObject(line string, fields []string) error {
 		}
 		fields[index], rest = strings.TrimSpace(text), after
 	}
+	for _, name := range newNames {
+		if err := s.extra.add(name, present); err != nil {
+			return err
+		}
+	}
 	return nil
+}
+
+// skipValue returns what follows the value at the start of text.
+func skipValue(text string) (rest string) {
+	for depth := 0; ; {
+		var token string
+		switch token, text = cutToken(text); token {
+		case "{", "[":
+			depth++
+		case "}", "]":
+			depth--
+		}
+		if depth == 0 {
+			return text
+		}
+	}
 }
 
 // cutCell returns the value at the start of text as a CSV cell of column would hold it.

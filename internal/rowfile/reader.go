@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
-	"unicode"
 
 	unicodeencoding "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -19,37 +17,6 @@ const (
 	byteOrderMark = '\uFEFF'
 )
 
-// Schema describes the fields of a file.
-type Schema struct {
-	// Columns are the fields' names, in lower case with underscores.
-	Columns []string
-	// ListColumns may be arrays of strings in JSON Lines. Their items are joined with spaces.
-	ListColumns []string
-	// BooleanColumns may be true or false in JSON Lines.
-	BooleanColumns []string
-}
-
-// findColumn matches name without regard to letter case, spaces, hyphens and underscores.
-func (s *Schema) findColumn(name string) (int, error) {
-	index := slices.Index(s.Columns, name)
-	if index < 0 {
-		index = slices.IndexFunc(s.Columns, func(known string) bool { return foldName(known) == foldName(name) })
-	}
-	if index < 0 {
-		return 0, fmt.Errorf("field %.60q is unknown, expected one of %s", name, strings.Join(s.Columns, ", "))
-	}
-	return index, nil
-}
-
-func foldName(name string) string {
-	return strings.Map(func(character rune) rune {
-		if character == '_' || character == '-' || character == byteOrderMark || unicode.IsSpace(character) {
-			return -1
-		}
-		return unicode.ToLower(character)
-	}, name)
-}
-
 // rowSource reads the rows of one file format into fields, which is empty.
 type rowSource interface {
 	readRow(fields []string) (lineNumber int, err error)
@@ -58,13 +25,13 @@ type rowSource interface {
 // Reader reads a file in UTF-8 or, with a byte order mark, UTF-16.
 type Reader struct {
 	input  *bufio.Reader
-	schema *Schema
+	extra  extraColumns
 	source rowSource // Nil until the format is known.
 }
 
 // NewReader returns a Reader that takes the format from the first line of input that is not blank or a comment.
 func NewReader(input io.Reader, schema *Schema) *Reader {
-	return &Reader{input: bufio.NewReaderSize(&lineNormalizer{input: DecodeText(input)}, 64<<10), schema: schema}
+	return &Reader{input: bufio.NewReaderSize(&lineNormalizer{input: DecodeText(input)}, 64<<10), extra: extraColumns{schema: schema}}
 }
 
 // DecodeText returns input as UTF-8 without a byte order mark.
@@ -86,6 +53,21 @@ func (r *Reader) ReadRow(fields []string) (lineNumber int, err error) {
 	return r.source.readRow(fields)
 }
 
+// FormatNotice returns a sentence that names the columns that were ignored so far, or "" if there are none.
+func (r *Reader) FormatNotice() string {
+	quoted := make([]string, len(r.extra.names))
+	for index, name := range r.extra.names {
+		quoted[index] = fmt.Sprintf("%.60q", name)
+	}
+	switch len(quoted) {
+	case 0:
+		return ""
+	case 1:
+		return "Ignored the column " + quoted[0] + "."
+	}
+	return "Ignored the columns " + strings.Join(quoted, ", ") + "."
+}
+
 // openRowSource skips blank lines, empty rows, comments and a spreadsheet's "sep=" line, and detects the format.
 func (r *Reader) openRowSource() (rowSource, error) {
 	for skippedLineCount := 0; ; skippedLineCount++ {
@@ -102,9 +84,9 @@ func (r *Reader) openRowSource() (rowSource, error) {
 		case '[':
 			return nil, WrapLineError(skippedLineCount+1, errors.New("found a JSON array, expected one JSON object on each line"))
 		case '{':
-			return &jsonSource{schema: r.schema, input: bufio.NewReader(rest), lineNumber: skippedLineCount}, nil
+			return &jsonSource{schema: r.extra.schema, extra: &r.extra, input: bufio.NewReader(rest), lineNumber: skippedLineCount}, nil
 		}
-		return newCSVSource(r.schema, rest, line, skippedLineCount)
+		return newCSVSource(&r.extra, rest, line, skippedLineCount)
 	}
 }
 

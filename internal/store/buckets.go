@@ -57,7 +57,7 @@ func (b *bucketSource) ReadNetworkBuckets(ctx context.Context) ([][]byte, error)
 	defer release()
 	if b.topology.networkBuckets == nil {
 		buckets := make([][]byte, table.TopologyBucketCount)
-		if err := b.scanBuckets(ctx, table.SwitchBucketCount, table.TopologyBucketCount, func(id table.BucketID, bucket []byte) error {
+		if err := b.ScanBuckets(ctx, table.SwitchBucketCount, table.TopologyBucketCount, func(id table.BucketID, bucket []byte) error {
 			buckets[id] = bucket
 			b.topology.buckets[id].Store(&bucket)
 			return nil
@@ -69,8 +69,8 @@ func (b *bucketSource) ReadNetworkBuckets(ctx context.Context) ([][]byte, error)
 	return b.topology.networkBuckets, nil
 }
 
-// scanBuckets passes the stored buckets from firstID up to endID to visit, decompressed and in order.
-func (b *bucketSource) scanBuckets(ctx context.Context, firstID, endID table.BucketID, visit func(table.BucketID, []byte) error) error {
+// ScanBuckets implements table.BucketSource.
+func (b *bucketSource) ScanBuckets(ctx context.Context, firstID, endID table.BucketID, visit func(table.BucketID, []byte) error) error {
 	keys := layout.KeyRange{Start: layout.FormatBucketKey(b.generation, firstID), End: layout.FormatBucketKey(b.generation, endID)}
 	return b.store.ScanRange(ctx, keys, b.revision, func(entry *mvccpb.KeyValue) error {
 		bucket, err := layout.Decompress(entry.Value)

@@ -58,9 +58,9 @@ func (w *bulkWriter) flush() error {
 	return w.send(operations)
 }
 
-// ImportInventory writes buckets as a new generation, and then makes that the inventory in one write. It sets the
-// elements of buckets to nil as it goes. RemoveUnusedGenerations removes what it replaces or leaves unfinished.
-func (s *Store) ImportInventory(ctx context.Context, buckets [][]byte, counts table.Counts) error {
+// ImportInventory writes buckets as a new generation, and then makes that the inventory in one write.
+// RemoveUnusedGenerations removes what it replaces or leaves unfinished.
+func (s *Store) ImportInventory(ctx context.Context, buckets *table.Buckets, counts table.Counts) error {
 	head := &pb.StoredInventory{Generation: rand.Uint64(), SwitchesId: rand.Uint64(), WriteId: rand.Uint64()}
 	addCounts(head, counts)
 	stateKey := layout.FormatGenerationKey(head.Generation)
@@ -81,12 +81,15 @@ func (s *Store) ImportInventory(ctx context.Context, buckets [][]byte, counts ta
 	for firstID := range importWriterCount {
 		group.Go(func() error {
 			writer := bulkWriter{send: func(operations []clientv3.Op) error { return writeStaged(groupContext, operations, generationStaging) }}
-			for id := firstID; id < len(buckets); id += importWriterCount {
-				bucket := buckets[id]
-				if buckets[id] = nil; len(bucket) == 0 {
+			for id := table.BucketID(firstID); id < table.BucketCount; id += importWriterCount {
+				bucket, err := buckets.Read(id)
+				if err != nil {
+					return err
+				}
+				if len(bucket) == 0 {
 					continue
 				}
-				if err := writer.addValues(layout.KeyValue{Key: layout.FormatBucketKey(head.Generation, table.BucketID(id)), Value: string(layout.Compress(bucket))}); err != nil {
+				if err := writer.addValues(layout.KeyValue{Key: layout.FormatBucketKey(head.Generation, id), Value: string(layout.Compress(bucket))}); err != nil {
 					return err
 				}
 			}

@@ -192,7 +192,7 @@ func (s *Store) loadSwitches(ctx context.Context) error {
 		return err
 	}
 	addresses := make(map[string]string, current.Counts.SwitchCount)
-	if err := current.source.scanBuckets(ctx, 0, table.SwitchBucketCount, func(_ table.BucketID, bucket []byte) error {
+	if err := current.source.ScanBuckets(ctx, 0, table.SwitchBucketCount, func(_ table.BucketID, bucket []byte) error {
 		switches, err := table.DecodeSwitches(bucket)
 		for _, member := range switches {
 			addresses[member.GetId()] = member.GetAgentAddress()

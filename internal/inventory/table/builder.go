@@ -22,25 +22,37 @@ type EntryError struct{ error }
 // Counts is the number of entries of each kind, or a change of those numbers.
 type Counts struct{ SwitchCount, NetworkCount, VMCount, NICCount int64 }
 
-// Builder validates a whole inventory and collects it into buckets in memory.
+// Builder validates a whole inventory and collects it into buckets.
 type Builder struct {
 	checker *inventory.Checker
 	// adder adds one batch while the caller receives and checks the next. It owns the fields below until it is waited for.
-	adder      errgroup.Group
-	buckets    [][]byte
-	counts     Counts
-	totalBytes int
-	scratch    []byte
+	adder   errgroup.Group
+	buckets *Buckets
+	counts  Counts
+	scratch []byte
 }
 
-// NewBuilder returns an empty Builder.
+// NewBuilder returns an empty Builder. The caller must call Close.
 func NewBuilder() *Builder {
-	return &Builder{checker: inventory.NewChecker("entry"), buckets: make([][]byte, BucketCount)}
+	checker := inventory.NewChecker("entry")
+	checker.SkipDuplicateNICs()
+	return &Builder{checker: checker, buckets: &Buckets{maxBufferedBytes: defaultMaxBufferedBytes}}
 }
 
-// AddEntries normalizes entries in place and adds them. The caller must not modify them afterwards. An error, which is
-// an EntryError, may be about earlier entries, and leaves b unusable.
+// Close frees the temporary file of the buckets, which cannot be read afterwards.
+func (b *Builder) Close() {
+	_ = b.adder.Wait() // The error no longer matters.
+	if b.buckets.file != nil {
+		_ = b.buckets.file.Close() // Nothing that was written is needed again.
+	}
+}
+
+// AddEntries normalizes entries in place and adds them. The caller must not modify them afterwards. An error may be about
+// earlier entries, and leaves b unusable. Invalid entries give an EntryError.
 func (b *Builder) AddEntries(entries *pb.InventoryEntries) error {
+	if entries == nil {
+		return nil
+	}
 	checkErr := b.checker.CheckEntries(entries)
 	if err := b.adder.Wait(); err != nil {
 		return err
@@ -73,8 +85,8 @@ func (b *Builder) addCheckedEntries(entries *pb.InventoryEntries) error {
 	return nil
 }
 
-// Finish returns the buckets, indexed by BucketID, and their counts. An error is an EntryError.
-func (b *Builder) Finish() ([][]byte, Counts, error) {
+// Finish returns the buckets and their counts. Invalid entries give an EntryError.
+func (b *Builder) Finish() (*Buckets, Counts, error) {
 	if err := b.adder.Wait(); err != nil {
 		return nil, Counts{}, err
 	}
@@ -82,11 +94,20 @@ func (b *Builder) Finish() ([][]byte, Counts, error) {
 		return nil, Counts{}, EntryError{err}
 	}
 	b.checker = nil
-	vms := map[string]bool{}
-	for _, bucket := range b.buckets[vmTable.firstBucket:] {
+	vms, nics := map[string]bool{}, map[entryKey]bool{}
+	for id := vmTable.firstBucket; id < BucketCount; id++ {
+		bucket, err := b.buckets.Read(id)
+		if err != nil {
+			return nil, Counts{}, err
+		}
 		clear(vms)
-		for vm := range iterateRecords(bucket) {
-			vms[string(vm)] = true
+		clear(nics)
+		for vm, value := range iterateRecords(bucket) {
+			nic := vmTable.getEntryKey(vm, value)
+			if nics[nic] {
+				return nil, Counts{}, EntryError{fmt.Errorf("nic %q is defined twice", nic.key+"/"+nic.name)}
+			}
+			vms[nic.key], nics[nic] = true, true
 		}
 		b.counts.VMCount += int64(len(vms))
 	}
@@ -97,8 +118,8 @@ func (b *Builder) addNIC(entry *pb.NIC) error {
 	b.counts.NICCount++
 	vmBucket := vmTable.locateKey(entry.GetVm())
 	for key := range iterateAddressKeys(entry) {
-		if !b.addRecord(key.bucket, string(key.fingerprint[:]), encodeBucketID(vmBucket)) {
-			return b.newSizeError(inventory.FormatPortName(entry))
+		if err := b.addRecord(key.bucket, entry.GetVm(), string(key.fingerprint[:]), encodeBucketID(vmBucket)); err != nil {
+			return err
 		}
 	}
 	return b.addMessage(vmBucket, entry.GetVm(), entry)
@@ -109,25 +130,19 @@ func (b *Builder) addMessage(id BucketID, key string, message proto.Message) err
 	if b.scratch, err = (proto.MarshalOptions{}).MarshalAppend(b.scratch[:0], message); err != nil {
 		return EntryError{fmt.Errorf("encode entry %q: %w", key, err)}
 	}
-	if !b.addRecord(id, key, b.scratch) {
-		return b.newSizeError(key)
+	return b.addRecord(id, key, key, b.scratch)
+}
+
+func (b *Builder) addRecord(id BucketID, entryName, key string, value []byte) error {
+	switch err := b.buckets.appendRecord(id, key, value); {
+	case err != nil:
+		return err
+	case b.buckets.totalBytes > maxTotalBytes:
+		return EntryError{fmt.Errorf("the inventory is larger than %d bytes", maxTotalBytes)}
+	case b.buckets.sizes[id] > MaxBucketBytes:
+		return newBucketSizeError(entryName)
 	}
 	return nil
-}
-
-// addRecord reports whether the size limits still hold.
-func (b *Builder) addRecord(id BucketID, key string, value []byte) bool {
-	b.totalBytes -= len(b.buckets[id])
-	b.buckets[id] = appendRecord(b.buckets[id], key, value)
-	b.totalBytes += len(b.buckets[id])
-	return len(b.buckets[id]) <= MaxBucketBytes && b.totalBytes <= maxTotalBytes
-}
-
-func (b *Builder) newSizeError(name string) error {
-	if b.totalBytes > maxTotalBytes {
-		return EntryError{fmt.Errorf("the inventory is larger than %d bytes", maxTotalBytes)}
-	}
-	return newBucketSizeError(name)
 }
 
 func newBucketSizeError(name string) error {

@@ -24,18 +24,31 @@ func (s memorySource) ReadNetworkBuckets(context.Context) ([][]byte, error) {
 	return s[SwitchBucketCount:TopologyBucketCount], nil
 }
 
+func (s memorySource) ScanBuckets(_ context.Context, firstID, endID BucketID, visit func(BucketID, []byte) error) (err error) {
+	for id := firstID; id < endID && err == nil; id++ {
+		err = visit(id, s[id])
+	}
+	return err
+}
+
 func newView(buckets [][]byte) *View { return NewView(memorySource(buckets)) }
 
 func buildBuckets(t *testing.T, nics ...*pb.NIC) ([][]byte, Counts) {
 	t.Helper()
 	builder := NewBuilder()
+	defer builder.Close()
+	builder.buckets.maxBufferedBytes = 200 // Most tests then read buckets from several runs and from memory.
 	if err := builder.AddEntries(&pb.InventoryEntries{
 		Switches: []*pb.Switch{{Id: "host-1", AgentAddress: "192.0.2.1:7400"}},
 		Networks: []*pb.Network{{Id: "net-0", Tenant: "tenant-0"}, {Id: "net-1", Tenant: "tenant-1"}}, Nics: nics,
 	}); err != nil {
 		t.Fatal(err)
 	}
-	buckets, counts, err := builder.Finish()
+	built, counts, err := builder.Finish()
+	buckets := make([][]byte, BucketCount)
+	for id := BucketID(0); id < BucketCount && err == nil; id++ {
+		buckets[id], err = built.Read(id)
+	}
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -142,5 +155,22 @@ func TestBuilderRefusesAnOversizedBucket(t *testing.T) {
 	}
 	if !strings.Contains(fmt.Sprint(err), `"vm-1" exceeds`) {
 		t.Errorf("error = %v, expected one that names vm-1", err)
+	}
+}
+
+func TestBuilderRefusesADuplicateNIC(t *testing.T) {
+	builder := NewBuilder()
+	defer builder.Close()
+	builder.buckets.maxBufferedBytes = 1
+	entries := &pb.InventoryEntries{Switches: []*pb.Switch{{Id: "host-1", AgentAddress: "192.0.2.1:7400"}}, Networks: []*pb.Network{{Id: "net-1", Tenant: "tenant-1"}}}
+	for index, name := range []string{"eth0", "eth1", "eth0"} {
+		entries.Nics = append(entries.Nics, &pb.NIC{Vm: "vm-1", Name: name, SwitchId: "host-1", NetworkId: "net-1", Addresses: []string{fmt.Sprint("10.0.0.", index)}})
+	}
+	err := builder.AddEntries(entries)
+	if err == nil {
+		_, _, err = builder.Finish()
+	}
+	if _, isEntryError := errors.AsType[EntryError](err); !isEntryError || !strings.Contains(err.Error(), `"vm-1/eth0" is defined twice`) {
+		t.Errorf("error = %v, expected an EntryError that names vm-1/eth0", err)
 	}
 }

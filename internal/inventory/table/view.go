@@ -31,6 +31,9 @@ type BucketSource interface {
 	ReadBucket(ctx context.Context, id BucketID) ([]byte, error)
 	// ReadNetworkBuckets returns the buckets from SwitchBucketCount up to TopologyBucketCount.
 	ReadNetworkBuckets(ctx context.Context) ([][]byte, error)
+	// ScanBuckets passes the buckets from firstID up to endID to visit, in order. It may skip empty ones, and is safe for
+	// concurrent use.
+	ScanBuckets(ctx context.Context, firstID, endID BucketID, visit func(BucketID, []byte) error) error
 }
 
 // NewView returns a View of the buckets of source.
@@ -126,7 +129,7 @@ func (v *View) visitNICs(ctx context.Context, networkID string, address netip.Ad
 
 // DecodeSwitches returns the switches of a bucket whose ID is below SwitchBucketCount.
 func DecodeSwitches(bucket []byte) ([]*pb.Switch, error) {
-	return decodeMessages[pb.Switch](bucket, func(_, _ []byte) bool { return true })
+	return appendMessages([]*pb.Switch(nil), bucket)
 }
 
 func (v *View) loadBucket(ctx context.Context, id BucketID) ([]byte, error) {

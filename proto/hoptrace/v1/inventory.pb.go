@@ -291,8 +291,13 @@ func (x *InventoryEntries) GetNics() []*NIC {
 }
 
 type ImportInventoryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entries       *InventoryEntries      `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Entries *InventoryEntries      `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
+	// In place of entries, for an import that is checked and compared, but not stored. It is no flag beside entries,
+	// because a controller that does not know a flag would store them.
+	DryRunEntries *InventoryEntries `protobuf:"bytes,2,opt,name=dry_run_entries,json=dryRunEntries,proto3" json:"dry_run_entries,omitempty"`
+	// Confirms an import that has a large_removal. One message of the stream suffices.
+	AllowRemoval  bool `protobuf:"varint,3,opt,name=allow_removal,json=allowRemoval,proto3" json:"allow_removal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,12 +339,32 @@ func (x *ImportInventoryRequest) GetEntries() *InventoryEntries {
 	return nil
 }
 
+func (x *ImportInventoryRequest) GetDryRunEntries() *InventoryEntries {
+	if x != nil {
+		return x.DryRunEntries
+	}
+	return nil
+}
+
+func (x *ImportInventoryRequest) GetAllowRemoval() bool {
+	if x != nil {
+		return x.AllowRemoval
+	}
+	return false
+}
+
 type ImportInventoryResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SwitchCount   uint64                 `protobuf:"varint,1,opt,name=switch_count,json=switchCount,proto3" json:"switch_count,omitempty"`
-	NetworkCount  uint64                 `protobuf:"varint,2,opt,name=network_count,json=networkCount,proto3" json:"network_count,omitempty"`
-	VmCount       uint64                 `protobuf:"varint,3,opt,name=vm_count,json=vmCount,proto3" json:"vm_count,omitempty"`
-	NicCount      uint64                 `protobuf:"varint,4,opt,name=nic_count,json=nicCount,proto3" json:"nic_count,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SwitchCount  uint64                 `protobuf:"varint,1,opt,name=switch_count,json=switchCount,proto3" json:"switch_count,omitempty"`
+	NetworkCount uint64                 `protobuf:"varint,2,opt,name=network_count,json=networkCount,proto3" json:"network_count,omitempty"`
+	VmCount      uint64                 `protobuf:"varint,3,opt,name=vm_count,json=vmCount,proto3" json:"vm_count,omitempty"`
+	NicCount     uint64                 `protobuf:"varint,4,opt,name=nic_count,json=nicCount,proto3" json:"nic_count,omitempty"`
+	// The difference from the previous inventory.
+	Switches *InventoryChange `protobuf:"bytes,5,opt,name=switches,proto3" json:"switches,omitempty"`
+	Networks *InventoryChange `protobuf:"bytes,6,opt,name=networks,proto3" json:"networks,omitempty"`
+	Nics     *InventoryChange `protobuf:"bytes,7,opt,name=nics,proto3" json:"nics,omitempty"`
+	// Empty unless the import removes so much that it needs allow_removal. Then it says how much.
+	LargeRemoval  string `protobuf:"bytes,8,opt,name=large_removal,json=largeRemoval,proto3" json:"large_removal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +427,174 @@ func (x *ImportInventoryResponse) GetNicCount() uint64 {
 	return 0
 }
 
+func (x *ImportInventoryResponse) GetSwitches() *InventoryChange {
+	if x != nil {
+		return x.Switches
+	}
+	return nil
+}
+
+func (x *ImportInventoryResponse) GetNetworks() *InventoryChange {
+	if x != nil {
+		return x.Networks
+	}
+	return nil
+}
+
+func (x *ImportInventoryResponse) GetNics() *InventoryChange {
+	if x != nil {
+		return x.Nics
+	}
+	return nil
+}
+
+func (x *ImportInventoryResponse) GetLargeRemoval() string {
+	if x != nil {
+		return x.LargeRemoval
+	}
+	return ""
+}
+
+type InventoryChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AddedCount    uint64                 `protobuf:"varint,1,opt,name=added_count,json=addedCount,proto3" json:"added_count,omitempty"`
+	ChangedCount  uint64                 `protobuf:"varint,2,opt,name=changed_count,json=changedCount,proto3" json:"changed_count,omitempty"`
+	RemovedCount  uint64                 `protobuf:"varint,3,opt,name=removed_count,json=removedCount,proto3" json:"removed_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InventoryChange) Reset() {
+	*x = InventoryChange{}
+	mi := &file_hoptrace_v1_inventory_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InventoryChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InventoryChange) ProtoMessage() {}
+
+func (x *InventoryChange) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_inventory_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InventoryChange.ProtoReflect.Descriptor instead.
+func (*InventoryChange) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_inventory_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *InventoryChange) GetAddedCount() uint64 {
+	if x != nil {
+		return x.AddedCount
+	}
+	return 0
+}
+
+func (x *InventoryChange) GetChangedCount() uint64 {
+	if x != nil {
+		return x.ChangedCount
+	}
+	return 0
+}
+
+func (x *InventoryChange) GetRemovedCount() uint64 {
+	if x != nil {
+		return x.RemovedCount
+	}
+	return 0
+}
+
+type ExportInventoryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportInventoryRequest) Reset() {
+	*x = ExportInventoryRequest{}
+	mi := &file_hoptrace_v1_inventory_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportInventoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportInventoryRequest) ProtoMessage() {}
+
+func (x *ExportInventoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_inventory_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportInventoryRequest.ProtoReflect.Descriptor instead.
+func (*ExportInventoryRequest) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_inventory_proto_rawDescGZIP(), []int{7}
+}
+
+type ExportInventoryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       *InventoryEntries      `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportInventoryResponse) Reset() {
+	*x = ExportInventoryResponse{}
+	mi := &file_hoptrace_v1_inventory_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportInventoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportInventoryResponse) ProtoMessage() {}
+
+func (x *ExportInventoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_inventory_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportInventoryResponse.ProtoReflect.Descriptor instead.
+func (*ExportInventoryResponse) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_inventory_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ExportInventoryResponse) GetEntries() *InventoryEntries {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 type UpdateInventoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Put   *InventoryEntries      `protobuf:"bytes,1,opt,name=put,proto3" json:"put,omitempty"`
@@ -413,7 +606,7 @@ type UpdateInventoryRequest struct {
 
 func (x *UpdateInventoryRequest) Reset() {
 	*x = UpdateInventoryRequest{}
-	mi := &file_hoptrace_v1_inventory_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_inventory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +618,7 @@ func (x *UpdateInventoryRequest) String() string {
 func (*UpdateInventoryRequest) ProtoMessage() {}
 
 func (x *UpdateInventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_inventory_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_inventory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +631,7 @@ func (x *UpdateInventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateInventoryRequest.ProtoReflect.Descriptor instead.
 func (*UpdateInventoryRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_inventory_proto_rawDescGZIP(), []int{6}
+	return file_hoptrace_v1_inventory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UpdateInventoryRequest) GetPut() *InventoryEntries {
@@ -463,7 +656,7 @@ type UpdateInventoryResponse struct {
 
 func (x *UpdateInventoryResponse) Reset() {
 	*x = UpdateInventoryResponse{}
-	mi := &file_hoptrace_v1_inventory_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_inventory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +668,7 @@ func (x *UpdateInventoryResponse) String() string {
 func (*UpdateInventoryResponse) ProtoMessage() {}
 
 func (x *UpdateInventoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_inventory_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_inventory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +681,7 @@ func (x *UpdateInventoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateInventoryResponse.ProtoReflect.Descriptor instead.
 func (*UpdateInventoryResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_inventory_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_inventory_proto_rawDescGZIP(), []int{10}
 }
 
 type GetVMRequest struct {
@@ -500,7 +693,7 @@ type GetVMRequest struct {
 
 func (x *GetVMRequest) Reset() {
 	*x = GetVMRequest{}
-	mi := &file_hoptrace_v1_inventory_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_inventory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +705,7 @@ func (x *GetVMRequest) String() string {
 func (*GetVMRequest) ProtoMessage() {}
 
 func (x *GetVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_inventory_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_inventory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +718,7 @@ func (x *GetVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVMRequest.ProtoReflect.Descriptor instead.
 func (*GetVMRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_inventory_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_inventory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetVMRequest) GetVm() string {
@@ -548,7 +741,7 @@ type GetVMResponse struct {
 
 func (x *GetVMResponse) Reset() {
 	*x = GetVMResponse{}
-	mi := &file_hoptrace_v1_inventory_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_inventory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +753,7 @@ func (x *GetVMResponse) String() string {
 func (*GetVMResponse) ProtoMessage() {}
 
 func (x *GetVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_inventory_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_inventory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +766,7 @@ func (x *GetVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVMResponse.ProtoReflect.Descriptor instead.
 func (*GetVMResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_inventory_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_inventory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetVMResponse) GetNics() []*NIC {
@@ -623,14 +816,28 @@ const file_hoptrace_v1_inventory_proto_rawDesc = "" +
 	"\x10InventoryEntries\x12/\n" +
 	"\bswitches\x18\x01 \x03(\v2\x13.hoptrace.v1.SwitchR\bswitches\x120\n" +
 	"\bnetworks\x18\x02 \x03(\v2\x14.hoptrace.v1.NetworkR\bnetworks\x12$\n" +
-	"\x04nics\x18\x03 \x03(\v2\x10.hoptrace.v1.NICR\x04nics\"Q\n" +
+	"\x04nics\x18\x03 \x03(\v2\x10.hoptrace.v1.NICR\x04nics\"\xbd\x01\n" +
 	"\x16ImportInventoryRequest\x127\n" +
-	"\aentries\x18\x01 \x01(\v2\x1d.hoptrace.v1.InventoryEntriesR\aentries\"\x99\x01\n" +
+	"\aentries\x18\x01 \x01(\v2\x1d.hoptrace.v1.InventoryEntriesR\aentries\x12E\n" +
+	"\x0fdry_run_entries\x18\x02 \x01(\v2\x1d.hoptrace.v1.InventoryEntriesR\rdryRunEntries\x12#\n" +
+	"\rallow_removal\x18\x03 \x01(\bR\fallowRemoval\"\xe4\x02\n" +
 	"\x17ImportInventoryResponse\x12!\n" +
 	"\fswitch_count\x18\x01 \x01(\x04R\vswitchCount\x12#\n" +
 	"\rnetwork_count\x18\x02 \x01(\x04R\fnetworkCount\x12\x19\n" +
 	"\bvm_count\x18\x03 \x01(\x04R\avmCount\x12\x1b\n" +
-	"\tnic_count\x18\x04 \x01(\x04R\bnicCount\"\x80\x01\n" +
+	"\tnic_count\x18\x04 \x01(\x04R\bnicCount\x128\n" +
+	"\bswitches\x18\x05 \x01(\v2\x1c.hoptrace.v1.InventoryChangeR\bswitches\x128\n" +
+	"\bnetworks\x18\x06 \x01(\v2\x1c.hoptrace.v1.InventoryChangeR\bnetworks\x120\n" +
+	"\x04nics\x18\a \x01(\v2\x1c.hoptrace.v1.InventoryChangeR\x04nics\x12#\n" +
+	"\rlarge_removal\x18\b \x01(\tR\flargeRemoval\"|\n" +
+	"\x0fInventoryChange\x12\x1f\n" +
+	"\vadded_count\x18\x01 \x01(\x04R\n" +
+	"addedCount\x12#\n" +
+	"\rchanged_count\x18\x02 \x01(\x04R\fchangedCount\x12#\n" +
+	"\rremoved_count\x18\x03 \x01(\x04R\fremovedCount\"\x18\n" +
+	"\x16ExportInventoryRequest\"R\n" +
+	"\x17ExportInventoryResponse\x127\n" +
+	"\aentries\x18\x01 \x01(\v2\x1d.hoptrace.v1.InventoryEntriesR\aentries\"\x80\x01\n" +
 	"\x16UpdateInventoryRequest\x12/\n" +
 	"\x03put\x18\x01 \x01(\v2\x1d.hoptrace.v1.InventoryEntriesR\x03put\x125\n" +
 	"\x06remove\x18\x02 \x01(\v2\x1d.hoptrace.v1.InventoryEntriesR\x06remove\"\x19\n" +
@@ -643,10 +850,11 @@ const file_hoptrace_v1_inventory_proto_rawDesc = "" +
 	"\x15tenants_by_network_id\x18\x03 \x03(\v22.hoptrace.v1.GetVMResponse.TenantsByNetworkIdEntryR\x12tenantsByNetworkId\x1aE\n" +
 	"\x17TenantsByNetworkIdEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\x90\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xf0\x02\n" +
 	"\x10InventoryService\x12^\n" +
 	"\x0fImportInventory\x12#.hoptrace.v1.ImportInventoryRequest\x1a$.hoptrace.v1.ImportInventoryResponse(\x01\x12\\\n" +
-	"\x0fUpdateInventory\x12#.hoptrace.v1.UpdateInventoryRequest\x1a$.hoptrace.v1.UpdateInventoryResponse\x12>\n" +
+	"\x0fUpdateInventory\x12#.hoptrace.v1.UpdateInventoryRequest\x1a$.hoptrace.v1.UpdateInventoryResponse\x12^\n" +
+	"\x0fExportInventory\x12#.hoptrace.v1.ExportInventoryRequest\x1a$.hoptrace.v1.ExportInventoryResponse0\x01\x12>\n" +
 	"\x05GetVM\x12\x19.hoptrace.v1.GetVMRequest\x1a\x1a.hoptrace.v1.GetVMResponseB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
 
 var (
@@ -661,7 +869,7 @@ func file_hoptrace_v1_inventory_proto_rawDescGZIP() []byte {
 	return file_hoptrace_v1_inventory_proto_rawDescData
 }
 
-var file_hoptrace_v1_inventory_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_hoptrace_v1_inventory_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_hoptrace_v1_inventory_proto_goTypes = []any{
 	(*Switch)(nil),                  // 0: hoptrace.v1.Switch
 	(*Network)(nil),                 // 1: hoptrace.v1.Network
@@ -669,32 +877,42 @@ var file_hoptrace_v1_inventory_proto_goTypes = []any{
 	(*InventoryEntries)(nil),        // 3: hoptrace.v1.InventoryEntries
 	(*ImportInventoryRequest)(nil),  // 4: hoptrace.v1.ImportInventoryRequest
 	(*ImportInventoryResponse)(nil), // 5: hoptrace.v1.ImportInventoryResponse
-	(*UpdateInventoryRequest)(nil),  // 6: hoptrace.v1.UpdateInventoryRequest
-	(*UpdateInventoryResponse)(nil), // 7: hoptrace.v1.UpdateInventoryResponse
-	(*GetVMRequest)(nil),            // 8: hoptrace.v1.GetVMRequest
-	(*GetVMResponse)(nil),           // 9: hoptrace.v1.GetVMResponse
-	nil,                             // 10: hoptrace.v1.GetVMResponse.TenantsByNetworkIdEntry
+	(*InventoryChange)(nil),         // 6: hoptrace.v1.InventoryChange
+	(*ExportInventoryRequest)(nil),  // 7: hoptrace.v1.ExportInventoryRequest
+	(*ExportInventoryResponse)(nil), // 8: hoptrace.v1.ExportInventoryResponse
+	(*UpdateInventoryRequest)(nil),  // 9: hoptrace.v1.UpdateInventoryRequest
+	(*UpdateInventoryResponse)(nil), // 10: hoptrace.v1.UpdateInventoryResponse
+	(*GetVMRequest)(nil),            // 11: hoptrace.v1.GetVMRequest
+	(*GetVMResponse)(nil),           // 12: hoptrace.v1.GetVMResponse
+	nil,                             // 13: hoptrace.v1.GetVMResponse.TenantsByNetworkIdEntry
 }
 var file_hoptrace_v1_inventory_proto_depIdxs = []int32{
 	0,  // 0: hoptrace.v1.InventoryEntries.switches:type_name -> hoptrace.v1.Switch
 	1,  // 1: hoptrace.v1.InventoryEntries.networks:type_name -> hoptrace.v1.Network
 	2,  // 2: hoptrace.v1.InventoryEntries.nics:type_name -> hoptrace.v1.NIC
 	3,  // 3: hoptrace.v1.ImportInventoryRequest.entries:type_name -> hoptrace.v1.InventoryEntries
-	3,  // 4: hoptrace.v1.UpdateInventoryRequest.put:type_name -> hoptrace.v1.InventoryEntries
-	3,  // 5: hoptrace.v1.UpdateInventoryRequest.remove:type_name -> hoptrace.v1.InventoryEntries
-	2,  // 6: hoptrace.v1.GetVMResponse.nics:type_name -> hoptrace.v1.NIC
-	10, // 7: hoptrace.v1.GetVMResponse.tenants_by_network_id:type_name -> hoptrace.v1.GetVMResponse.TenantsByNetworkIdEntry
-	4,  // 8: hoptrace.v1.InventoryService.ImportInventory:input_type -> hoptrace.v1.ImportInventoryRequest
-	6,  // 9: hoptrace.v1.InventoryService.UpdateInventory:input_type -> hoptrace.v1.UpdateInventoryRequest
-	8,  // 10: hoptrace.v1.InventoryService.GetVM:input_type -> hoptrace.v1.GetVMRequest
-	5,  // 11: hoptrace.v1.InventoryService.ImportInventory:output_type -> hoptrace.v1.ImportInventoryResponse
-	7,  // 12: hoptrace.v1.InventoryService.UpdateInventory:output_type -> hoptrace.v1.UpdateInventoryResponse
-	9,  // 13: hoptrace.v1.InventoryService.GetVM:output_type -> hoptrace.v1.GetVMResponse
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	3,  // 4: hoptrace.v1.ImportInventoryRequest.dry_run_entries:type_name -> hoptrace.v1.InventoryEntries
+	6,  // 5: hoptrace.v1.ImportInventoryResponse.switches:type_name -> hoptrace.v1.InventoryChange
+	6,  // 6: hoptrace.v1.ImportInventoryResponse.networks:type_name -> hoptrace.v1.InventoryChange
+	6,  // 7: hoptrace.v1.ImportInventoryResponse.nics:type_name -> hoptrace.v1.InventoryChange
+	3,  // 8: hoptrace.v1.ExportInventoryResponse.entries:type_name -> hoptrace.v1.InventoryEntries
+	3,  // 9: hoptrace.v1.UpdateInventoryRequest.put:type_name -> hoptrace.v1.InventoryEntries
+	3,  // 10: hoptrace.v1.UpdateInventoryRequest.remove:type_name -> hoptrace.v1.InventoryEntries
+	2,  // 11: hoptrace.v1.GetVMResponse.nics:type_name -> hoptrace.v1.NIC
+	13, // 12: hoptrace.v1.GetVMResponse.tenants_by_network_id:type_name -> hoptrace.v1.GetVMResponse.TenantsByNetworkIdEntry
+	4,  // 13: hoptrace.v1.InventoryService.ImportInventory:input_type -> hoptrace.v1.ImportInventoryRequest
+	9,  // 14: hoptrace.v1.InventoryService.UpdateInventory:input_type -> hoptrace.v1.UpdateInventoryRequest
+	7,  // 15: hoptrace.v1.InventoryService.ExportInventory:input_type -> hoptrace.v1.ExportInventoryRequest
+	11, // 16: hoptrace.v1.InventoryService.GetVM:input_type -> hoptrace.v1.GetVMRequest
+	5,  // 17: hoptrace.v1.InventoryService.ImportInventory:output_type -> hoptrace.v1.ImportInventoryResponse
+	10, // 18: hoptrace.v1.InventoryService.UpdateInventory:output_type -> hoptrace.v1.UpdateInventoryResponse
+	8,  // 19: hoptrace.v1.InventoryService.ExportInventory:output_type -> hoptrace.v1.ExportInventoryResponse
+	12, // 20: hoptrace.v1.InventoryService.GetVM:output_type -> hoptrace.v1.GetVMResponse
+	17, // [17:21] is the sub-list for method output_type
+	13, // [13:17] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_inventory_proto_init() }
@@ -708,7 +926,7 @@ func file_hoptrace_v1_inventory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_inventory_proto_rawDesc), len(file_hoptrace_v1_inventory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -39,6 +39,9 @@ const (
 	// InventoryServiceUpdateInventoryProcedure is the fully-qualified name of the InventoryService's
 	// UpdateInventory RPC.
 	InventoryServiceUpdateInventoryProcedure = "/hoptrace.v1.InventoryService/UpdateInventory"
+	// InventoryServiceExportInventoryProcedure is the fully-qualified name of the InventoryService's
+	// ExportInventory RPC.
+	InventoryServiceExportInventoryProcedure = "/hoptrace.v1.InventoryService/ExportInventory"
 	// InventoryServiceGetVMProcedure is the fully-qualified name of the InventoryService's GetVM RPC.
 	InventoryServiceGetVMProcedure = "/hoptrace.v1.InventoryService/GetVM"
 )
@@ -49,6 +52,8 @@ type InventoryServiceClient interface {
 	ImportInventory(context.Context) *connect.ClientStreamForClient[v1.ImportInventoryRequest, v1.ImportInventoryResponse]
 	// UpdateInventory adds, replaces and removes single entries, atomically.
 	UpdateInventory(context.Context, *connect.Request[v1.UpdateInventoryRequest]) (*connect.Response[v1.UpdateInventoryResponse], error)
+	// ExportInventory streams one version of the whole inventory. It is complete only if the stream ends without an error.
+	ExportInventory(context.Context, *connect.Request[v1.ExportInventoryRequest]) (*connect.ServerStreamForClient[v1.ExportInventoryResponse], error)
 	GetVM(context.Context, *connect.Request[v1.GetVMRequest]) (*connect.Response[v1.GetVMResponse], error)
 }
 
@@ -75,6 +80,12 @@ func NewInventoryServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(inventoryServiceMethods.ByName("UpdateInventory")),
 			connect.WithClientOptions(opts...),
 		),
+		exportInventory: connect.NewClient[v1.ExportInventoryRequest, v1.ExportInventoryResponse](
+			httpClient,
+			baseURL+InventoryServiceExportInventoryProcedure,
+			connect.WithSchema(inventoryServiceMethods.ByName("ExportInventory")),
+			connect.WithClientOptions(opts...),
+		),
 		getVM: connect.NewClient[v1.GetVMRequest, v1.GetVMResponse](
 			httpClient,
 			baseURL+InventoryServiceGetVMProcedure,
@@ -88,6 +99,7 @@ func NewInventoryServiceClient(httpClient connect.HTTPClient, baseURL string, op
 type inventoryServiceClient struct {
 	importInventory *connect.Client[v1.ImportInventoryRequest, v1.ImportInventoryResponse]
 	updateInventory *connect.Client[v1.UpdateInventoryRequest, v1.UpdateInventoryResponse]
+	exportInventory *connect.Client[v1.ExportInventoryRequest, v1.ExportInventoryResponse]
 	getVM           *connect.Client[v1.GetVMRequest, v1.GetVMResponse]
 }
 
@@ -101,6 +113,11 @@ func (c *inventoryServiceClient) UpdateInventory(ctx context.Context, req *conne
 	return c.updateInventory.CallUnary(ctx, req)
 }
 
+// ExportInventory calls hoptrace.v1.InventoryService.ExportInventory.
+func (c *inventoryServiceClient) ExportInventory(ctx context.Context, req *connect.Request[v1.ExportInventoryRequest]) (*connect.ServerStreamForClient[v1.ExportInventoryResponse], error) {
+	return c.exportInventory.CallServerStream(ctx, req)
+}
+
 // GetVM calls hoptrace.v1.InventoryService.GetVM.
 func (c *inventoryServiceClient) GetVM(ctx context.Context, req *connect.Request[v1.GetVMRequest]) (*connect.Response[v1.GetVMResponse], error) {
 	return c.getVM.CallUnary(ctx, req)
@@ -112,6 +129,8 @@ type InventoryServiceHandler interface {
 	ImportInventory(context.Context, *connect.ClientStream[v1.ImportInventoryRequest]) (*connect.Response[v1.ImportInventoryResponse], error)
 	// UpdateInventory adds, replaces and removes single entries, atomically.
 	UpdateInventory(context.Context, *connect.Request[v1.UpdateInventoryRequest]) (*connect.Response[v1.UpdateInventoryResponse], error)
+	// ExportInventory streams one version of the whole inventory. It is complete only if the stream ends without an error.
+	ExportInventory(context.Context, *connect.Request[v1.ExportInventoryRequest], *connect.ServerStream[v1.ExportInventoryResponse]) error
 	GetVM(context.Context, *connect.Request[v1.GetVMRequest]) (*connect.Response[v1.GetVMResponse], error)
 }
 
@@ -134,6 +153,12 @@ func NewInventoryServiceHandler(svc InventoryServiceHandler, opts ...connect.Han
 		connect.WithSchema(inventoryServiceMethods.ByName("UpdateInventory")),
 		connect.WithHandlerOptions(opts...),
 	)
+	inventoryServiceExportInventoryHandler := connect.NewServerStreamHandler(
+		InventoryServiceExportInventoryProcedure,
+		svc.ExportInventory,
+		connect.WithSchema(inventoryServiceMethods.ByName("ExportInventory")),
+		connect.WithHandlerOptions(opts...),
+	)
 	inventoryServiceGetVMHandler := connect.NewUnaryHandler(
 		InventoryServiceGetVMProcedure,
 		svc.GetVM,
@@ -146,6 +171,8 @@ func NewInventoryServiceHandler(svc InventoryServiceHandler, opts ...connect.Han
 			inventoryServiceImportInventoryHandler.ServeHTTP(w, r)
 		case InventoryServiceUpdateInventoryProcedure:
 			inventoryServiceUpdateInventoryHandler.ServeHTTP(w, r)
+		case InventoryServiceExportInventoryProcedure:
+			inventoryServiceExportInventoryHandler.ServeHTTP(w, r)
 		case InventoryServiceGetVMProcedure:
 			inventoryServiceGetVMHandler.ServeHTTP(w, r)
 		default:
@@ -163,6 +190,10 @@ func (UnimplementedInventoryServiceHandler) ImportInventory(context.Context, *co
 
 func (UnimplementedInventoryServiceHandler) UpdateInventory(context.Context, *connect.Request[v1.UpdateInventoryRequest]) (*connect.Response[v1.UpdateInventoryResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hoptrace.v1.InventoryService.UpdateInventory is not implemented"))
+}
+
+func (UnimplementedInventoryServiceHandler) ExportInventory(context.Context, *connect.Request[v1.ExportInventoryRequest], *connect.ServerStream[v1.ExportInventoryResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("hoptrace.v1.InventoryService.ExportInventory is not implemented"))
 }
 
 func (UnimplementedInventoryServiceHandler) GetVM(context.Context, *connect.Request[v1.GetVMRequest]) (*connect.Response[v1.GetVMResponse], error) {

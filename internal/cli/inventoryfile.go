@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	"github.com/curiocloud/hoptrace/internal/atomicfile"
+	"github.com/curiocloud/hoptrace/internal/explain"
+	"github.com/curiocloud/hoptrace/internal/inventory"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+func newImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import FILE",
+		Short: "Replace the whole inventory from a CSV or JSON Lines file; - reads standard input",
+		Args:  cobra.ExactArgs(1),
+	}
+	var isDryRun, allowsRemoval bool
+	command.Flags().BoolVar(&isDryRun, "dry-run", false, "check the file and count what would change, without importing it")
+	command.Flags().BoolVar(&allowsRemoval, "allow-removal", false, "import even if that removes more than 10% of the switches, networks or NICs")
+	return withInventory(command, func(s *session, service inventoryService, arguments []string) error {
+		response, err := s.importInventory(service, arguments[0], isDryRun, allowsRemoval)
+		if err != nil {
+			return err
+		}
+		if err := s.printConfirmation(formatImport(response, isDryRun), response); err != nil {
+			return err
+		}
+		if isDryRun && !allowsRemoval && response.GetLargeRemoval() != "" {
+			return fmt.Errorf("the import would be refused without --allow-removal, because it removes %s", response.GetLargeRemoval())
+		}
+		return nil
+	})
+}
+
+func (s *session) importInventory(service inventoryService, path string, isDryRun, allowsRemoval bool) (*pb.ImportInventoryResponse, error) {
+	file, err := s.openInput(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	// Closing the stream commits the import. Cancelling its context discards it.
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	stream := service.ImportInventory(ctx)
+	for reader := inventory.NewReader(file); ; {
+		entries, err := reader.ReadBatch()
+		if errors.Is(err, io.EOF) {
+			if notice := reader.FormatNotice(); notice != "" {
+				s.printNotice("%s", notice)
+			}
+			break
+		}
+		if err != nil {
+			return nil, markInvalid(fmt.Errorf("%s: %w; nothing was imported", path, err))
+		}
+		request := &pb.ImportInventoryRequest{Entries: entries, AllowRemoval: allowsRemoval}
+		if isDryRun {
+			request = &pb.ImportInventoryRequest{DryRunEntries: entries}
+		}
+		if err := stream.Send(request); errors.Is(err, io.EOF) {
+			break // The controller has ended the stream, and CloseAndReceive returns its error.
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	response, err := stream.CloseAndReceive()
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg, nil
+}
+
+func formatImport(response *pb.ImportInventoryResponse, isDryRun bool) string {
+	text := fmt.Sprintf("Imported %s, %s, %s and %s.", explain.FormatCount(response.GetSwitchCount(), "switch"),
+		explain.FormatCount(response.GetNetworkCount(), "network"), explain.FormatCount(response.GetVmCount(), "VM"), explain.FormatCount(response.GetNicCount(), "NIC"))
+	if isDryRun {
+		text = strings.Replace(text, "Imported", "Dry run: would import", 1)
+	}
+	for index, change := range []*pb.InventoryChange{response.GetSwitches(), response.GetNetworks(), response.GetNics()} {
+		if change.GetAddedCount()+change.GetChangedCount()+change.GetRemovedCount() > 0 {
+			text += fmt.Sprintf(" %s: %d added, %d changed, %d removed.", []string{"Switches", "Networks", "NICs"}[index],
+				change.GetAddedCount(), change.GetChangedCount(), change.GetRemovedCount())
+		}
+	}
+	return text
+}
+
+func newExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export [FILE]",
+		Short: "Write the whole inventory to FILE or standard output, as CSV or, with -o json or a .jsonl name, as JSON Lines",
+		Args:  cobra.MaximumNArgs(1),
+	}
+	return withInventory(command, func(s *session, service inventoryService, arguments []string) error {
+		path := append(arguments, "-")[0]
+		newWriter := inventory.NewCSVWriter
+		if s.format == formatJSON || slices.Contains([]string{".json", ".jsonl", ".ndjson"}, strings.ToLower(filepath.Ext(path))) {
+			newWriter = inventory.NewJSONWriter
+		}
+		export := func(output io.Writer) error { return exportInventory(s.ctx, service, newWriter(output)) }
+		if path == "-" {
+			return export(s.output)
+		}
+		return atomicfile.WriteStream(path, 0o600, export)
+	})
+}
+
+func exportInventory(ctx context.Context, service inventoryService, writer *inventory.Writer) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := service.ExportInventory(ctx, connect.NewRequest(&pb.ExportInventoryRequest{}))
+	if err != nil {
+		return err
+	}
+	for stream.Receive() {
+		if err := writer.WriteEntries(stream.Msg().GetEntries()); err != nil {
+			return err
+		}
+	}
+	if err := stream.Err(); err != nil {
+		return err
+	}
+	return writer.Flush()
+}

@@ -1,0 +1,128 @@
+package table
+
+import (
+	"bytes"
+	"context"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+const (
+	// nicNameField is the number of pb.NIC.name.
+	nicNameField = 2
+	// comparisonPartCount is the number of ranges of one table that are compared in parallel.
+	comparisonPartCount = 4
+	exportBatchBytes    = 256 << 10
+)
+
+// entryKey identifies an entry within its table. name is empty except for a NIC.
+type entryKey struct{ key, name string }
+
+func (t hashTable) getEntryKey(key, value []byte) entryKey {
+	for t == vmTable && len(value) > 0 {
+		number, _, fieldBytes := protowire.ConsumeField(value)
+		if fieldBytes < 0 {
+			break
+		}
+		if number == nicNameField {
+			name, _ := protowire.ConsumeString(value[protowire.SizeTag(nicNameField):])
+			return entryKey{string(key), name}
+		}
+		value = value[fieldBytes:]
+	}
+	return entryKey{key: string(key)}
+}
+
+// Difference counts the current entries of one kind that an import removes or changes.
+type Difference struct{ RemovedCount, ChangedCount int64 }
+
+// Differences is the effect of an import on the current entries.
+type Differences struct{ Switches, Networks, NICs Difference }
+
+// Compare returns what would become of the entries of v if imported replaced them.
+func (v *View) Compare(ctx context.Context, imported *Buckets) (differences Differences, err error) {
+	if differences.Switches, err = v.compareTable(ctx, switchTable, imported); err != nil {
+		return differences, err
+	}
+	if differences.Networks, err = v.compareTable(ctx, networkTable, imported); err != nil {
+		return differences, err
+	}
+	differences.NICs, err = v.compareTable(ctx, vmTable, imported)
+	return differences, err
+}
+
+func (v *View) compareTable(ctx context.Context, table hashTable, imported *Buckets) (Difference, error) {
+	var parts [comparisonPartCount]Difference
+	group, ctx := errgroup.WithContext(ctx)
+	partSize := table.bucketCount / comparisonPartCount
+	for index := range parts {
+		firstID := table.firstBucket + BucketID(index)*partSize
+		group.Go(func() error {
+			return v.source.ScanBuckets(ctx, firstID, firstID+partSize, func(id BucketID, current []byte) error {
+				replacement, err := imported.Read(id)
+				if err == nil && !bytes.Equal(current, replacement) {
+					parts[index].addBucket(table, current, replacement)
+				}
+				return err
+			})
+		})
+	}
+	err := group.Wait()
+	var total Difference
+	for _, part := range parts {
+		total.RemovedCount += part.RemovedCount
+		total.ChangedCount += part.ChangedCount
+	}
+	return total, err
+}
+
+func (d *Difference) addBucket(table hashTable, current, replacement []byte) {
+	valuesByKey := map[entryKey][]byte{}
+	for key, value := range iterateRecords(replacement) {
+		valuesByKey[table.getEntryKey(key, value)] = value
+	}
+	for key, value := range iterateRecords(current) {
+		if newValue, isKept := valuesByKey[table.getEntryKey(key, value)]; !isKept {
+			d.RemovedCount++
+		} else if !bytes.Equal(value, newValue) {
+			d.ChangedCount++
+		}
+	}
+}
+
+// Export passes all entries to send in batches: the switches, the networks and then the NICs, each in the order of their buckets.
+func (v *View) Export(ctx context.Context, send func(*pb.InventoryEntries) error) error {
+	batch, batchBytes := &pb.InventoryEntries{}, 0
+	flush := func() error {
+		full := batch
+		batch, batchBytes = &pb.InventoryEntries{}, 0
+		return send(full)
+	}
+	for _, table := range []hashTable{switchTable, networkTable, vmTable} {
+		if err := v.source.ScanBuckets(ctx, table.firstBucket, table.firstBucket+table.bucketCount, func(_ BucketID, bucket []byte) (err error) {
+			switch table {
+			case switchTable:
+				batch.Switches, err = appendMessages(batch.Switches, bucket)
+			case networkTable:
+				batch.Networks, err = appendMessages(batch.Networks, bucket)
+			default:
+				batch.Nics, err = appendMessages(batch.Nics, bucket)
+			}
+			if batchBytes += len(bucket); batchBytes < exportBatchBytes || err != nil {
+				return err
+			}
+			return flush()
+		}); err != nil {
+			return err
+		}
+	}
+	return flush()
+}
+
+func appendMessages[T pb.Switch | pb.Network | pb.NIC, P messagePointer[T]](messages []P, bucket []byte) ([]P, error) {
+	decoded, err := decodeMessages[T, P](bucket, func(_, _ []byte) bool { return true })
+	return append(messages, decoded...), err
+}
