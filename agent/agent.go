@@ -2,21 +2,28 @@
 // marked packets, and serves the records and watermarks to collectors.
 //
 // A switch implements Datapath, calls the packet hooks (the Arrive, Leave and Discard methods), and runs Serve.
-// For an unmarked packet the hooks take no lock, allocate nothing and never block. When a buffer is full, records
-// are discarded and declared as a gap; packets are never affected.
+// For an unmarked packet the hooks allocate nothing and never wait. For a marked one they wait for no I/O, and for no
+// work that grows with the number of traces. When a buffer is full, records are discarded and declared as a gap; packets are never affected.
 package agent
 
 import (
 	"cmp"
-	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/mark"
 )
+
+// ProtocolVersion is the version of the agent protocol that this package speaks.
+const ProtocolVersion = 2
+
+// yieldInterval is the number of steps after which a long loop lets the hooks take the mutex.
+const yieldInterval = 32
 
 // The defaults of Config.
 const (
@@ -24,6 +31,8 @@ const (
 	DefaultMaxTraceCount       = 65536
 	DefaultMaxTraceRecordCount = 65536
 	DefaultMaxMarksPerSecond   = 50000
+	DefaultMaxProbesPerSecond  = 500
+	DefaultMaxFlowCounterCount = 131072
 	DefaultRetention           = 15 * time.Minute
 )
 
@@ -36,6 +45,12 @@ type Config struct {
 	// for all tags, so that a trace waits only for its first hop. Set it if the datapath cannot match any mark. It adds
 	// seconds to each wait; see journal/arming-ahead.md.
 	ArmPerTrace bool
+	// HooksAllPackets states that the datapath calls the hooks for every packet, marked or not and with or without a
+	// rule. The agent then keeps flow counters, which show loss that the sample misses, and needs no CountRule. It is
+	// off by default because a datapath that leaves out packets would show false loss; see journal/flow-counters.md.
+	HooksAllPackets bool
+	// Offload is set for a datapath that marks and counts by itself. It overrides HooksAllPackets.
+	Offload Offload
 	// NewEpoch returns a nonzero value that this switch has never used, in earlier runs too. It defaults to 64
 	// random bits.
 	NewEpoch func() uint64
@@ -50,6 +65,10 @@ type Config struct {
 	MaxTraceRecordCount int
 	// MaxMarksPerSecond bounds the marks of all samplers together.
 	MaxMarksPerSecond float64
+	// MaxProbesPerSecond bounds the probes of all samplers together.
+	MaxProbesPerSecond float64
+	// MaxFlowCounterCount bounds the flow counters of all traces together. Further flows get none.
+	MaxFlowCounterCount int
 	// Retention is how long records of the standing rule wait for a collector to subscribe.
 	Retention time.Duration
 }
@@ -57,6 +76,7 @@ type Config struct {
 // Stats is a snapshot of an agent's resource use.
 type Stats struct {
 	TraceCount           int
+	FlowCounterCount     int
 	SessionCount         int
 	BufferBytes          int
 	PeakBufferBytes      int
@@ -74,27 +94,35 @@ type Agent struct {
 	startTime   time.Duration
 
 	// The packet hooks read these without the mutex.
-	samplerTable        flowTable
-	counterTable        flowTable
+	samplerTable        selectorTable[flow.Filter, samplerGroup]
+	counterTable        selectorTable[tunnelEnd, atomic.Uint64]
+	flowCounters        flowTable[flowCounter]
+	stalls              stallMonitor
 	demand              demandPoller
 	nextMarkTime        atomic.Int64
 	receiveDropCount    atomic.Uint64
 	lastReceiveDropTime atomic.Int64
 
+	// entryMutex lets only one caller other than a hook wait for mutex, so no hook waits behind thousands of timers.
+	entryMutex sync.Mutex
 	// mutex guards the fields below and every trace, sampler, counter and session. No critical section does I/O or
 	// encodes records.
 	mutex         sync.Mutex
 	deferredCalls []func()
 	closed        bool
-	traces        map[mark.Tag]*trace
-	endedEpochs   map[mark.Tag][]*endedEpoch
-	chunks        chunkPool
-	removals      removalHistory
-	corruptMarks  []corruptSpan
-	standingRule  installation
-	flushGroups   map[time.Duration]*flushGroup
-	lastRuleID    uint64
-	stats         Stats
+	// isMemoryReleased is set when a later agent may use Config.RecordMemory.
+	isMemoryReleased bool
+	stepCount        int
+	probes           probeQueue
+	traces           map[mark.Tag]*trace
+	endedEpochs      map[mark.Tag][]*endedEpoch
+	chunks           chunkPool
+	removals         removalHistory
+	corruptMarks     []corruptSpan
+	standingRule     installation
+	flushGroups      map[time.Duration]*flushGroup
+	lastRuleID       uint64
+	stats            Stats
 }
 
 // New returns a running agent. Unless config.ArmPerTrace is set, it starts to install the standing rule from a timer.
@@ -112,6 +140,9 @@ func New(config Config) *Agent {
 	config.MaxTraceCount = cmp.Or(config.MaxTraceCount, DefaultMaxTraceCount)
 	config.MaxTraceRecordCount = min(cmp.Or(config.MaxTraceRecordCount, DefaultMaxTraceRecordCount), DefaultMaxTraceRecordCount)
 	config.MaxMarksPerSecond = cmp.Or(config.MaxMarksPerSecond, DefaultMaxMarksPerSecond)
+	config.MaxProbesPerSecond = cmp.Or(config.MaxProbesPerSecond, DefaultMaxProbesPerSecond)
+	config.MaxFlowCounterCount = cmp.Or(config.MaxFlowCounterCount, DefaultMaxFlowCounterCount)
+	config.HooksAllPackets = config.HooksAllPackets && config.Offload == nil
 	config.Retention = cmp.Or(config.Retention, DefaultRetention)
 	a := &Agent{config: config, flushOffset: config.NewEpoch() * 0x9E3779B97F4A7C15 >> 8, traces: map[mark.Tag]*trace{}}
 	a.endedEpochs, a.chunks.memory = map[mark.Tag][]*endedEpoch{}, config.RecordMemory
@@ -119,7 +150,12 @@ func New(config Config) *Agent {
 	a.flushGroups = map[time.Duration]*flushGroup{}
 	a.startTime = a.now()
 	a.removals.completeSince = a.startTime
-	a.nextMarkTime.Store(int64(a.now() - switchMarkBurst))
+	a.nextMarkTime.Store(int64(a.startTime - switchMarkBurst))
+	a.probes.slotTime = a.startTime
+	a.stalls.latest = &stall{start: a.startTime, end: a.startTime}
+	a.stalls.packetTime.Store(int64(a.startTime))
+	a.stalls.silenceEnd.Store(int64(a.startTime))
+	a.stalls.silenceStart.Store(int64(a.startTime))
 	if !config.ArmPerTrace {
 		a.standingRule.rule = Rule{Kind: LogRule, FirstTag: 1, LastTag: mark.MaxTag}
 		a.schedule(0, a.installStandingRule)
@@ -129,25 +165,43 @@ func New(config Config) *Agent {
 
 // Close removes all rules, and leaves the records in Config.RecordMemory. The hooks do nothing afterwards, and sessions send nothing.
 func (a *Agent) Close() {
-	a.mutex.Lock()
-	defer a.unlock()
+	a.lock()
 	a.closed = true
-	for _, trace := range a.listTraces() {
-		a.removeTrace(trace, false)
-	}
+	a.unlock()
+	a.growMemory()
+	a.lock()
+	defer a.unlock()
+	a.isMemoryReleased = true
+	a.visitTraces(func(t *trace) { a.removeTrace(t, false) })
 	a.uninstallRule(&a.standingRule)
 }
 
 // Stats returns the agent's current resource use.
 func (a *Agent) Stats() Stats {
-	a.mutex.Lock()
+	a.lock()
 	defer a.unlock()
 	stats := a.stats
-	stats.TraceCount = len(a.traces)
+	stats.TraceCount, stats.FlowCounterCount = len(a.traces), a.flowCounters.entryCount
 	return stats
 }
 
 func (a *Agent) now() time.Duration { return a.config.Clock.Now() }
+
+// lock takes the mutex for any caller but a packet hook.
+func (a *Agent) lock() {
+	a.entryMutex.Lock()
+	defer a.entryMutex.Unlock()
+	a.mutex.Lock()
+}
+
+// yield is called after each step of a loop whose length grows with the number of traces. It may release the mutex.
+func (a *Agent) yield() {
+	if a.stepCount++; a.stepCount%yieldInterval == 0 {
+		a.unlock()
+		runtime.Gosched()
+		a.lock()
+	}
+}
 
 // unlock releases the mutex and then makes the calls that the critical section deferred.
 func (a *Agent) unlock() {
@@ -164,7 +218,7 @@ func (a *Agent) deferCall(call func()) { a.deferredCalls = append(a.deferredCall
 // schedule calls callback after delay with the mutex held, unless the agent is closed by then.
 func (a *Agent) schedule(delay time.Duration, callback func()) Timer {
 	return a.config.Clock.AfterFunc(delay, func() {
-		a.mutex.Lock()
+		a.lock()
 		defer a.unlock()
 		if !a.closed {
 			callback()
@@ -172,9 +226,26 @@ func (a *Agent) schedule(delay time.Duration, callback func()) Timer {
 	})
 }
 
-// listTraces returns the traces in order of tag, which keeps a simulation deterministic.
-func (a *Agent) listTraces() []*trace {
-	return slices.SortedFunc(maps.Values(a.traces), func(left, right *trace) int { return cmp.Compare(left.tag, right.tag) })
+// visitTraces calls visit for each trace that exists throughout the call. It releases the mutex between them. The
+// order of tags keeps a simulation deterministic.
+func (a *Agent) visitTraces(visit func(t *trace)) {
+	traceCount := len(a.traces)
+	a.unlock()
+	tags := make([]mark.Tag, 0, traceCount)
+	a.lock()
+	for tag := range a.traces {
+		tags = append(tags, tag)
+		a.yield()
+	}
+	a.unlock()
+	slices.Sort(tags)
+	a.lock()
+	for _, tag := range slices.Compact(tags) {
+		if t := a.traces[tag]; t != nil {
+			visit(t)
+		}
+		a.yield()
+	}
 }
 
 // reserveBuffer accounts for size more bytes, and reports whether MaxBufferBytes allows them.

@@ -11,7 +11,9 @@ import (
 // The layout of a chunk. The header is little-endian, and a change of it or of the entries needs a new chunkFormat.
 const (
 	chunkSize   = 512
-	chunkFormat = 1
+	chunkFormat = 2
+	// countlessFormat has no flow counts in its records. It is still read.
+	countlessFormat = 1
 
 	tagOffset    = 0  // 8 bytes
 	epochOffset  = 8  // 8 bytes
@@ -19,7 +21,8 @@ const (
 	commitOffset = 20 // 4 bytes, in the first chunk: the committed record count, plus gapFlag.
 	headerSize   = 24
 
-	firstChunkNumber = chunkFormat<<24 + 1
+	formatShift      = 24
+	firstChunkNumber = chunkFormat<<formatShift + 1
 	// gapFlag says that the epoch made a record after the committed ones that was not stored.
 	gapFlag = 1 << 31
 )
@@ -30,13 +33,13 @@ const (
 	tableEntry
 	firstRecordEntry
 
-	// maxRecordEntrySize is that of a time and four 16-bit values.
-	maxRecordEntrySize = binary.MaxVarintLen64 + 4*binary.MaxVarintLen16
+	// maxRecordEntrySize is that of a time, a flow count and four 16-bit values.
+	maxRecordEntrySize = 2*binary.MaxVarintLen64 + 4*binary.MaxVarintLen16
 	maxTableHeaderSize = 1 + binary.MaxVarintLen16
 )
 
-// chunk holds records of one epoch of one trace as varints, about 8 bytes each. The time and the packet ID are
-// differences from the previous record of the chunk. The table entries of an epoch, joined, are a pb.RecordBatch with
+// chunk holds records of one epoch of one trace as varints, about 9 bytes each. The time, the packet ID and the flow
+// count are differences from the previous record of the chunk. The table entries of an epoch, joined, are a pb.RecordBatch with
 // its events and flows.
 //
 // Invariant: at whichever instruction the process is killed, the committed records can be read. The chunk's number and the
@@ -69,7 +72,8 @@ func (c *chunk) writeRecord(offset int, record, previous wire.Record) int {
 	encoded := binary.AppendUvarint(c[:offset], firstRecordEntry+uint64(record.EventIndex))
 	encoded = binary.AppendVarint(encoded, int64(record.Time-previous.Time))
 	encoded = binary.AppendVarint(encoded, int64(record.PacketID)-int64(previous.PacketID))
-	return len(binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(record.Size)), uint64(record.FlowIndex)))
+	encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(record.Size)), uint64(record.FlowIndex))
+	return len(binary.AppendVarint(encoded, int64(record.FlowCount-previous.FlowCount)))
 }
 
 // writeTable writes as much of table as fits at offset, and returns the next offset and the rest.
@@ -105,6 +109,9 @@ func (c *chunk) listEntries(yield func(record wire.Record, table []byte) bool) {
 			record.PacketID += mark.PacketID(readDifference())
 			record.Size = uint16(readValue())
 			record.FlowIndex = uint32(readValue())
+			if c.getNumber()>>formatShift != countlessFormat {
+				record.FlowCount += uint64(readDifference())
+			}
 		}
 		if !isValid || !yield(record, table) {
 			return

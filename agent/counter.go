@@ -2,55 +2,78 @@ package agent
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/curiocloud/hoptrace/flow"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// Limits on the counters of one trace at one switch. A counter beyond them is ignored.
+// Limits on the requested counters of one trace at one switch. A counter beyond them is ignored.
 const (
 	maxCounterCount     = 32
 	maxCounterFlowCount = 512
 )
 
+// tunnelEnd is one direction of the tunnel to peer.
+type tunnelEnd struct {
+	peer string
+	sent bool
+}
+
 // counter counts the packets of some flows on one tunnel, as pb.Counter specifies.
 type counter struct {
-	packetCount  atomic.Uint64
-	id           uint32
-	peer         string
-	sent         bool
-	entries      []flowEntry
+	tunnelEnd
+	id uint32
+	// installation stays in ruleAbsent with Config.HooksAllPackets.
 	installation installation
+	isLive       bool
+	liveSince    time.Duration
+	entries      []*selectorEntry[tunnelEnd, atomic.Uint64]
+	// initialCount is the sum of entries when the counter went live.
+	initialCount uint64
 }
 
 // applyCounter creates the counter that request describes. The flows of an existing counter do not change.
 func (a *Agent) applyCounter(t *trace, request *pb.Counter) {
 	c := t.findOrCreateCounter(request)
-	if c == nil {
+	if c == nil || c.isLive {
 		return
 	}
 	a.installRule(&c.installation, func() {
 		if c.installation.state == ruleLive {
-			for index := range c.entries {
-				a.counterTable.add(&c.entries[index])
-			}
-			c.installation.liveSince = a.now()
-			a.requestWatermark(t)
+			a.startCounter(t, c)
 		}
 		a.publishStatus(t)
 	})
 }
 
+func (a *Agent) startCounter(t *trace, c *counter) {
+	for _, tuple := range c.installation.rule.Flows {
+		c.entries = append(c.entries, a.counterTable.acquire(tuple.Network, tuple.Selector(), c.tunnelEnd))
+	}
+	c.isLive, c.initialCount = true, c.sumEntries()
+	c.liveSince = a.now()
+	a.requestWatermark(t)
+}
+
+func (c *counter) sumEntries() (sum uint64) {
+	for _, entry := range c.entries {
+		sum += entry.value.Load()
+	}
+	return sum
+}
+
 func (t *trace) findOrCreateCounter(request *pb.Counter) *counter {
+	end := tunnelEnd{peer: request.GetPeer(), sent: request.GetSent()}
 	for _, c := range t.counters {
-		if c.id == request.GetCounterId() && c.peer == request.GetPeer() && c.sent == request.GetSent() {
+		if c.id == request.GetCounterId() && c.tunnelEnd == end {
 			return c
 		}
 	}
 	if len(t.counters) == maxCounterCount || len(request.GetFlows()) > maxCounterFlowCount {
 		return nil
 	}
-	c := &counter{id: request.GetCounterId(), peer: request.GetPeer(), sent: request.GetSent()}
+	c := &counter{id: request.GetCounterId(), tunnelEnd: end}
 	c.installation.rule = Rule{Kind: CountRule, FirstTag: t.tag, LastTag: t.tag, Peer: c.peer, Sent: c.sent}
 	for _, message := range request.GetFlows() {
 		tuple, err := flow.TupleFromProto(message)
@@ -58,7 +81,6 @@ func (t *trace) findOrCreateCounter(request *pb.Counter) *counter {
 			// A counter that omits a flow would report false silence.
 			return nil
 		}
-		c.entries = append(c.entries, flowEntry{selector: tuple.Selector(), network: tuple.Network, counter: c})
 		c.installation.rule.Flows = append(c.installation.rule.Flows, tuple)
 	}
 	t.counters = append(t.counters, c)
@@ -66,26 +88,44 @@ func (t *trace) findOrCreateCounter(request *pb.Counter) *counter {
 }
 
 func (a *Agent) removeCounter(c *counter) {
-	if c.installation.state == ruleLive {
-		for index := range c.entries {
-			a.counterTable.remove(&c.entries[index])
-		}
+	for _, entry := range c.entries {
+		a.counterTable.release(entry)
 	}
 	a.uninstallRule(&c.installation)
 }
 
-func (a *Agent) countPacket(peer string, sent bool, tuple *flow.Tuple) {
-	if view := a.counterTable.view.Load(); view != nil {
-		countMatches(view, peer, sent, tuple)
+// readCounters adds the readings of the live counters of t to watermark, after its drain.
+func (a *Agent) readCounters(t *trace, watermark *pb.Watermark) {
+	for _, c := range t.counters {
+		if !c.isLive {
+			continue
+		}
+		reading := &pb.CounterReading{
+			CounterId: c.id, Peer: c.peer, Sent: c.sent, ArmedSince: int64(c.liveSince),
+			PacketCount: c.sumEntries() - c.initialCount, ReadTime: watermark.GetTime(),
+		}
+		if a.config.Offload != nil {
+			reading.PacketCount = a.config.Offload.CountMatches(c.installation.rule.ID)
+		}
+		if c.sent {
+			reading.ReadTime = int64(a.now())
+		}
+		watermark.Counters = append(watermark.Counters, reading)
+	}
+}
+
+func (a *Agent) countRequested(end tunnelEnd, packet *Packet) {
+	if !a.counterTable.isEmpty() {
+		a.countMatches(end, packet)
 	}
 }
 
 // countMatches counts every match, however long it has waited: a count of 0 proves a loss, and Packet.ReceiveDelay may
 // come from a wall clock.
-func countMatches(view *flowView, peer string, sent bool, tuple *flow.Tuple) {
-	for entry := range view.findEntries(0, tuple) {
-		if entry.network == tuple.Network && entry.counter.sent == sent && entry.counter.peer == peer {
-			entry.counter.packetCount.Add(1)
+func (a *Agent) countMatches(end tunnelEnd, packet *Packet) {
+	for entry := range a.counterTable.findEntries(packet.Flow.Network, &packet.Flow) {
+		if entry.qualifier == end {
+			entry.value.Add(packet.getSegmentCount())
 		}
 	}
 }

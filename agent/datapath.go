@@ -26,11 +26,12 @@ type Datapath interface {
 
 	// Drain calls done once, after every packet that had reached the switch before the call has been sent or
 	// discarded and its hooks have returned. That covers every queue: kernel receive buffers, shapers, reassembly
-	// and transmit. Packets that are known not to carry tag need not be waited for.
+	// and transmit. It need not wait for a packet that is known to carry another tag, nor for an unmarked one that is
+	// not of Agent.ListCountedFlows(tag). With AnyTag it checks that the datapath is running.
 	Drain(tag mark.Tag, done func())
 
 	// SendProbe builds a packet for probe.Flow and forwards it as if it had arrived at probe.Port, with
-	// ArriveAsProbe in place of ArriveFromPort.
+	// ArriveAsProbe in place of ArriveFromPort. In every queue a probe must yield to tenant packets.
 	SendProbe(probe Probe)
 }
 
@@ -41,9 +42,9 @@ type RuleKind uint8
 const (
 	// LogRule logs marked packets whose tag lies in FirstTag..LastTag.
 	LogRule RuleKind = iota + 1
-	// SampleRule marks packets that arrive at Port and match Selector.
+	// SampleRule marks packets that arrive at Port and match Selector and Filter, or the probes for them if Probe is set.
 	SampleRule
-	// CountRule counts the packets of Flows on the tunnel to or from Peer.
+	// CountRule counts the packets of Flows on the tunnel to or from Peer. Config.HooksAllPackets replaces it.
 	CountRule
 )
 
@@ -55,6 +56,8 @@ type Rule struct {
 	FirstTag, LastTag mark.Tag
 	Port              PortID
 	Selector          flow.Selector
+	Filter            flow.Filter
+	Probe             bool
 	Peer              string
 	Sent              bool
 	Flows             []flow.Tuple

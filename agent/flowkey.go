@@ -19,6 +19,9 @@ type shape struct {
 	salt uint64
 }
 
+// exactShape has every field of a tuple.
+var exactShape = shape{source: math.MaxUint64, destination: math.MaxUint64, ports: math.MaxUint64, salt: firstMixConstant}
+
 func findShape(selector *flow.Selector) shape {
 	exact := shape{ports: math.MaxUint32 << 16}
 	if selector.Source.IsSingleIP() {
@@ -37,28 +40,24 @@ func findShape(selector *flow.Selector) shape {
 	return exact
 }
 
-// flowKey is a hash of a shape, a port, a protocol and the exact fields of a tuple.
+// flowKey is a hash of a shape, a port or a network, a protocol and the exact fields of a tuple. It is never 0.
 type flowKey uint64
 
 // keyInput is the part of a flowKey that all shapes share.
 type keyInput struct{ source, destination, ports, protocol uint64 }
 
 // packPorts keeps the two ports apart: one load of both, which a parser has just stored singly, stalls for 10 ns.
-func packPorts(port PortID, tuple *flow.Tuple) uint64 {
-	return uint64(tuple.DestinationPort)<<48 | uint64(port)<<16 | uint64(tuple.SourcePort)
+func packPorts(scope uint32, tuple *flow.Tuple) uint64 {
+	return uint64(tuple.DestinationPort)<<48 | uint64(scope)<<16 | uint64(tuple.SourcePort)
 }
 
-// makeIPv4KeyInput puts the addresses into different halves of a word, so that they need no hash of their own.
-func makeIPv4KeyInput(port PortID, tuple *flow.Tuple) keyInput {
-	return keyInput{getWords(&tuple.Source)[1] << 32, uint64(uint32(getWords(&tuple.Destination)[1])), packPorts(port, tuple), uint64(tuple.Protocol)}
-}
-
-func makeKeyInput(port PortID, tuple *flow.Tuple) keyInput {
+// makeKeyInput puts IPv4 addresses into different halves of a word, so that they need no hash of their own.
+func makeKeyInput(scope uint32, tuple *flow.Tuple) keyInput {
 	if tuple.Source.Is4() {
-		return makeIPv4KeyInput(port, tuple)
+		return keyInput{getWords(&tuple.Source)[1] << 32, uint64(uint32(getWords(&tuple.Destination)[1])), packPorts(scope, tuple), uint64(tuple.Protocol)}
 	}
 	source, destination := getWords(&tuple.Source), getWords(&tuple.Destination)
-	return keyInput{mixBits(source[0], source[1]), bits.RotateLeft64(mixBits(destination[0], destination[1]), 1), packPorts(port, tuple), uint64(tuple.Protocol)}
+	return keyInput{mixBits(source[0], source[1]), bits.RotateLeft64(mixBits(destination[0], destination[1]), 1), packPorts(scope, tuple), uint64(tuple.Protocol)}
 }
 
 // computeKey multiplies twice: after one product the filter passed 12% of other flows at consecutive ports. The
@@ -66,11 +65,8 @@ func makeKeyInput(port PortID, tuple *flow.Tuple) keyInput {
 func (s *shape) computeKey(input keyInput) flowKey {
 	high, low := bits.Mul64(input.ports&s.ports^firstMixConstant, input.source&s.source^input.destination&s.destination^secondMixConstant)
 	high, low = bits.Mul64(high^low^input.protocol, s.salt)
-	return flowKey(high ^ low)
+	return flowKey(high^low) | 1
 }
-
-// isPartial reports whether s leaves out an address, which must then be compared with its prefix.
-func (s *shape) isPartial() bool { return s.source&s.destination == 0 }
 
 // getFilterBits uses the high bits of k, because the low bits choose its slot.
 func (k flowKey) getFilterBits() uint64 { return 1<<(k>>58) | 1<<(k>>52&63) | 1<<(k>>46&63) }

@@ -2,171 +2,190 @@ package agent
 
 import (
 	"iter"
-	"math/bits"
 	"slices"
 	"sync/atomic"
-
-	"github.com/curiocloud/hoptrace/flow"
 )
 
-// slotsPerFilterWord gives 5,000 entries a filter of 4 KiB, which stays in the cache between system calls and passes
-// 6% of other flows. See journal/tenant-traffic.md.
-const slotsPerFilterWord = 32
+const (
+	// slotsPerFilterWord gives a full level a filter that passes 6% of other flows. See journal/tenant-traffic.md.
+	slotsPerFilterWord = 32
+	// minSlotsPerEntry bounds the load of a level.
+	minSlotsPerEntry = 3
+	// Each new level is levelGrowth times as large as the one before, within these bounds.
+	minLevelSlotCount, maxLevelSlotCount = 32, 32768
+	levelGrowth                          = 16
+)
 
-// flowView is what readers see: a hash table with linear probing behind a Bloom filter. For each shape, a packet
-// reads one word of the filter, and then usually at most one slot. A writer changes single slots, or replaces the view.
-type flowView struct {
-	shapes []shape
-	// filter has the bits of each key in the word for its first slot.
+// The fields of flowSlot.state, from the low bits up.
+const (
+	// overflowFlag is set while a search must continue in the next slot.
+	overflowFlag = 1
+	// The generation changes with each entry, so that a delayed packet cannot be counted for a later one.
+	generationUnit = 2
+	packetUnit     = 1 << 16
+	generationMask = packetUnit - generationUnit
+)
+
+// flowSlot holds a packet count in the table itself, because a packet's cost is that of its cache misses when
+// thousands of flows are traced. Readers load state first. The other fields belong to that generation if state still
+// has it afterwards.
+type flowSlot[Entry any] struct {
+	// key is 0 in a free slot.
+	key   atomic.Uint64
+	state atomic.Uint64
+	entry atomic.Pointer[Entry]
+	// locator chose the entry's first slot and its filter bits. Only writers read it.
+	locator flowKey
+}
+
+func (s *flowSlot[Entry]) getPacketCount() uint64 { return s.state.Load() / packetUnit }
+
+// addPackets returns the new packet count, or 0 if the slot no longer has key.
+func (s *flowSlot[Entry]) addPackets(key flowKey, count uint64) uint64 {
+	for {
+		state := s.state.Load()
+		if flowKey(s.key.Load()) != key {
+			return 0
+		}
+		if s.state.CompareAndSwap(state, state+count*packetUnit) {
+			return state/packetUnit + count
+		}
+	}
+}
+
+// startGeneration clears the packet count. The key must be 0.
+func (s *flowSlot[Entry]) startGeneration() {
+	state := s.state.Load()
+	s.state.Store((state+generationUnit)&generationMask | state&overflowFlag)
+}
+
+// tableLevel is a hash table with linear probing behind a Bloom filter. A packet reads one word of the filter, and then
+// usually at most one cache line of slots.
+type tableLevel[Entry any] struct {
+	// filter has the bits of each locator in the word for its first slot.
 	filter []atomic.Uint64
 	// The length of slots is a power of 2.
-	slots []flowSlot
+	slots []flowSlot[Entry]
 	// overflowCounts holds, for each slot, the number of entries that found it full and lie in a later one. Only
 	// writers use it; readers see overflowFlag.
 	overflowCounts []uint32
+	entryCount     int
 }
 
-// flowTable finds the entries that match a packet, without a lock. Writers hold the agent's mutex.
-type flowTable struct {
-	// view is nil while the table is empty.
-	view atomic.Pointer[flowView]
-	// shapeCounts holds the number of entries of each of view.shapes.
-	shapeCounts []int
-	entryCount  int
+// flowTable finds entries without a lock. Writers hold the agent's mutex. An entry never moves: the table grows by a
+// new level, and a level ends with its last entry. Rehashing was rejected, because a marked packet would wait for it.
+type flowTable[Entry any] struct {
+	// levels is nil while the table is empty. The newest level comes first.
+	levels     atomic.Pointer[[]*tableLevel[Entry]]
+	entryCount int
 }
 
-func (v *flowView) getIndex(position flowKey) uint64 {
-	return uint64(position) & uint64(len(v.slots)-1)
+// slotReference is the position of an entry in a flowTable.
+type slotReference[Entry any] struct {
+	level *tableLevel[Entry]
+	slot  *flowSlot[Entry]
 }
 
-func (v *flowView) getFilterIndex(key flowKey) uint64 { return v.getIndex(key) / slotsPerFilterWord }
-
-func (v *flowView) mayContain(key flowKey) bool {
-	return key.getFilterBits()&^v.filter[v.getFilterIndex(key)].Load() == 0
+// getFirstIndex returns an even index, so that two entries with one locator usually share a cache line.
+func (l *tableLevel[Entry]) getFirstIndex(locator flowKey) int {
+	return int(locator) & (len(l.slots) - 2)
 }
 
-// listSlots yields each slot that has key, with a progress that was loaded before that key.
-func (v *flowView) listSlots(key flowKey) iter.Seq2[*flowSlot, progress] {
-	return func(yield func(*flowSlot, progress) bool) {
-		for position := key; ; {
-			slot := &v.slots[v.getIndex(position)]
-			current := slot.loadProgress()
-			if flowKey(slot.key.Load()) == key && !yield(slot, current) {
+func (l *tableLevel[Entry]) getNextIndex(index int) int { return (index + 1) & (len(l.slots) - 1) }
+
+func (l *tableLevel[Entry]) getFilterIndex(locator flowKey) int {
+	return int(uint(l.getFirstIndex(locator)) / slotsPerFilterWord)
+}
+
+func (l *tableLevel[Entry]) mayContain(locator flowKey) bool {
+	return locator.getFilterBits()&^l.filter[l.getFilterIndex(locator)].Load() == 0
+}
+
+// listSlots yields each slot of the search for locator that has key.
+func (l *tableLevel[Entry]) listSlots(locator, key flowKey) iter.Seq[*flowSlot[Entry]] {
+	return func(yield func(*flowSlot[Entry]) bool) {
+		for index, remainingCount := l.getFirstIndex(locator), len(l.slots); remainingCount > 0; index, remainingCount = l.getNextIndex(index), remainingCount-1 {
+			slot := &l.slots[index]
+			if flowKey(slot.key.Load()) == key && !yield(slot) || slot.state.Load()&overflowFlag == 0 {
 				return
 			}
-			if position++; current&overflowFlag == 0 || position-key == flowKey(len(v.slots)) {
-				return
-			}
 		}
 	}
-}
-
-// findEntries yields each entry of port whose selector matches tuple.
-func (v *flowView) findEntries(port PortID, tuple *flow.Tuple) iter.Seq[*flowEntry] {
-	return func(yield func(*flowEntry) bool) {
-		input := makeKeyInput(port, tuple)
-		for index := range v.shapes {
-			key := v.shapes[index].computeKey(input)
-			if !v.mayContain(key) {
-				continue
-			}
-			for slot := range v.listSlots(key) {
-				if entry := slot.findEntry(key, port, tuple); entry != nil && !yield(entry) {
-					return
-				}
-			}
-		}
-	}
-}
-
-func (v *flowView) insertEntry(entry *flowEntry) {
-	index := v.getIndex(entry.key)
-	for ; v.slots[index].entry.Load() != nil; index = v.getIndex(flowKey(index + 1)) {
-		v.overflowCounts[index]++
-		v.slots[index].progress.Or(uint64(overflowFlag))
-	}
-	entry.openSlot(&v.slots[index])
-	v.filter[v.getFilterIndex(entry.key)].Or(entry.key.getFilterBits())
-}
-
-func (v *flowView) deleteEntry(entry *flowEntry) {
-	slot := entry.slot
-	entry.closeSlot()
-	slot.entry.Store(nil)
-	slot.key.Store(0)
-	for index := v.getIndex(entry.key); &v.slots[index] != slot; index = v.getIndex(flowKey(index + 1)) {
-		if v.overflowCounts[index]--; v.overflowCounts[index] == 0 {
-			v.slots[index].progress.And(^uint64(overflowFlag))
-		}
-	}
-	v.rebuildFilterWord(v.getFilterIndex(entry.key))
 }
 
 // rebuildFilterWord reads the slots of the word at filterIndex, and those into which they have overflowed.
-func (v *flowView) rebuildFilterWord(filterIndex uint64) {
+func (l *tableLevel[Entry]) rebuildFilterWord(filterIndex int) {
 	var word uint64
-	for offset := range uint64(len(v.slots)) {
-		slot := &v.slots[v.getIndex(flowKey(filterIndex*slotsPerFilterWord+offset))]
-		if key := flowKey(slot.key.Load()); slot.entry.Load() != nil && v.getFilterIndex(key) == filterIndex {
-			word |= key.getFilterBits()
+	for offset := range l.slots {
+		slot := &l.slots[(filterIndex*slotsPerFilterWord+offset)&(len(l.slots)-1)]
+		if slot.key.Load() != 0 && l.getFilterIndex(slot.locator) == filterIndex {
+			word |= slot.locator.getFilterBits()
 		}
-		if offset+1 >= slotsPerFilterWord && slot.loadProgress()&overflowFlag == 0 {
+		if offset+1 >= slotsPerFilterWord && slot.state.Load()&overflowFlag == 0 {
 			break
 		}
 	}
-	v.filter[filterIndex].Store(word)
+	l.filter[filterIndex].Store(word)
 }
 
-// resize moves the entries into slotCount new slots. The old ones are closed and keep their entries, so that a packet
-// that still reads them can add itself to spilledCount.
-func (v *flowView) resize(slotCount int) {
-	oldSlots := v.slots
-	v.slots, v.overflowCounts = make([]flowSlot, slotCount), make([]uint32, slotCount)
-	v.filter = make([]atomic.Uint64, max(1, slotCount/slotsPerFilterWord))
-	for index := range oldSlots {
-		if entry := oldSlots[index].entry.Load(); entry != nil {
-			entry.closeSlot()
-			v.insertEntry(entry)
+func (t *flowTable[Entry]) isEmpty() bool { return t.levels.Load() == nil }
+
+func (t *flowTable[Entry]) getLevels() []*tableLevel[Entry] {
+	if levels := t.levels.Load(); levels != nil {
+		return *levels
+	}
+	return nil
+}
+
+// add inserts entry with a packet count of 0. key must not be 0.
+func (t *flowTable[Entry]) add(locator, key flowKey, entry *Entry) slotReference[Entry] {
+	level := t.findOrCreateLevel()
+	index := level.getFirstIndex(locator)
+	for ; level.slots[index].key.Load() != 0; index = level.getNextIndex(index) {
+		level.overflowCounts[index]++
+		level.slots[index].state.Or(overflowFlag)
+	}
+	slot := &level.slots[index]
+	slot.locator = locator
+	slot.entry.Store(entry)
+	slot.startGeneration()
+	slot.key.Store(uint64(key))
+	level.filter[level.getFilterIndex(locator)].Or(locator.getFilterBits())
+	level.entryCount++
+	t.entryCount++
+	return slotReference[Entry]{level, slot}
+}
+
+// findOrCreateLevel prefers the newest level, so that the smaller ones become empty.
+func (t *flowTable[Entry]) findOrCreateLevel() *tableLevel[Entry] {
+	levels, slotCount := t.getLevels(), minLevelSlotCount
+	for _, level := range levels {
+		if minSlotsPerEntry*(level.entryCount+1) <= len(level.slots) {
+			return level
+		}
+		slotCount = min(max(slotCount, levelGrowth*len(level.slots)), maxLevelSlotCount)
+	}
+	created := &tableLevel[Entry]{
+		filter: make([]atomic.Uint64, slotCount/slotsPerFilterWord), slots: make([]flowSlot[Entry], slotCount), overflowCounts: make([]uint32, slotCount),
+	}
+	t.levels.Store(new(append([]*tableLevel[Entry]{created}, levels...)))
+	return created
+}
+
+func (t *flowTable[Entry]) remove(removed slotReference[Entry]) {
+	level, slot := removed.level, removed.slot
+	slot.key.Store(0)
+	slot.entry.Store(nil)
+	for index := level.getFirstIndex(slot.locator); &level.slots[index] != slot; index = level.getNextIndex(index) {
+		if level.overflowCounts[index]--; level.overflowCounts[index] == 0 {
+			level.slots[index].state.And(^uint64(overflowFlag))
 		}
 	}
-}
-
-// add inserts entry, which must never have been in a table.
-func (t *flowTable) add(entry *flowEntry) {
-	exact, tuple := findShape(&entry.selector), entry.selector.FirstTuple()
-	entry.key = exact.computeKey(makeKeyInput(entry.port, &tuple))
-	t.countEntries(exact, 1)
-	t.view.Load().insertEntry(entry)
-}
-
-// remove deletes entry, which must be in the table.
-func (t *flowTable) remove(entry *flowEntry) {
-	t.view.Load().deleteEntry(entry)
-	t.countEntries(findShape(&entry.selector), -1)
-}
-
-// countEntries adds change to the number of entries of the shape exact, and replaces the view if it no longer fits.
-// Between a sixteenth and a third of its slots are in use.
-func (t *flowTable) countEntries(exact shape, change int) {
-	if t.entryCount += change; t.entryCount == 0 {
-		t.shapeCounts = nil
-		t.view.Store(nil)
-		return
+	level.rebuildFilterWord(level.getFilterIndex(slot.locator))
+	level.entryCount--
+	if t.entryCount--; t.entryCount == 0 {
+		t.levels.Store(nil)
+	} else if level.entryCount == 0 {
+		t.levels.Store(new(slices.DeleteFunc(slices.Clone(t.getLevels()), func(other *tableLevel[Entry]) bool { return other == level })))
 	}
-	var view flowView
-	if current := t.view.Load(); current != nil {
-		view = *current
-	}
-	oldShapeCount := len(view.shapes)
-	if index := slices.Index(view.shapes, exact); index < 0 {
-		view.shapes, t.shapeCounts = append(slices.Clip(view.shapes), exact), append(t.shapeCounts, change)
-	} else if t.shapeCounts[index] += change; t.shapeCounts[index] == 0 {
-		view.shapes, t.shapeCounts = slices.Delete(slices.Clone(view.shapes), index, index+1), slices.Delete(t.shapeCounts, index, index+1)
-	}
-	if 3*t.entryCount > len(view.slots) || 16*t.entryCount < len(view.slots) {
-		view.resize(1 << bits.Len(uint(3*t.entryCount)))
-	} else if len(view.shapes) == oldShapeCount {
-		return
-	}
-	t.view.Store(new(view))
 }

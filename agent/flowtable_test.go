@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 	"testing"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/curiocloud/hoptrace/flow"
 )
+
+type testTable = selectorTable[int, int]
 
 func drawTuple(t *rapid.T) flow.Tuple {
 	addresses := []string{"10.0.0.1", "10.0.0.2", "10.0.1.1"}
@@ -25,38 +28,34 @@ func drawTuple(t *rapid.T) flow.Tuple {
 
 func TestFlowTableFindsWhatALinearSearchFinds(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var table flowTable
-		var entries []*flowEntry
+		var table testTable
+		var entries []*selectorEntry[int, int]
 		for range 200 {
 			if len(entries) > 0 && rapid.IntRange(0, 2).Draw(t, "operation") == 0 {
 				index := rapid.IntRange(0, len(entries)-1).Draw(t, "removed index")
-				table.remove(entries[index])
+				table.release(entries[index])
 				entries = slices.Delete(entries, index, index+1)
 			} else {
-				entry := &flowEntry{selector: drawTuple(t).Selector(), port: PortID(rapid.IntRange(0, 1).Draw(t, "port"))}
+				selector := drawTuple(t).Selector()
 				if rapid.Bool().Draw(t, "prefix") {
-					entry.selector.Destination = netip.PrefixFrom(entry.selector.Destination.Addr(), 24).Masked()
+					selector.Destination = netip.PrefixFrom(selector.Destination.Addr(), 24).Masked()
 				}
 				if rapid.Bool().Draw(t, "source prefix") {
-					entry.selector.Source = netip.PrefixFrom(entry.selector.Source.Addr(), 24).Masked()
+					selector.Source = netip.PrefixFrom(selector.Source.Addr(), 24).Masked()
 				}
-				table.add(entry)
-				entries = append(entries, entry)
+				entries = append(entries, table.acquire(rapid.Uint32Max(1).Draw(t, "scope"), selector, rapid.IntRange(0, 1).Draw(t, "qualifier")))
 			}
-			tuple, visitCounts := drawTuple(t), map[*flowEntry]int{}
-			if view := table.view.Load(); view != nil {
-				for entry := range view.findEntries(1, &tuple) {
-					visitCounts[entry]++
-				}
+			tuple, visitCounts, expectedCounts := drawTuple(t), map[*selectorEntry[int, int]]int{}, map[*selectorEntry[int, int]]int{}
+			for entry := range table.findEntries(1, &tuple) {
+				visitCounts[entry]++
 			}
 			for _, entry := range entries {
-				if matches := entry.port == 1 && entry.selector.Matches(&tuple); matches != (visitCounts[entry] == 1) {
-					t.Fatalf("%s was visited %d times for %s", entry.selector, visitCounts[entry], tuple)
+				if entry.scope == 1 && entry.selector.Matches(&tuple) {
+					expectedCounts[entry] = 1
 				}
-				delete(visitCounts, entry)
 			}
-			if len(visitCounts) > 0 {
-				t.Fatalf("%d removed entries were visited", len(visitCounts))
+			if !maps.Equal(visitCounts, expectedCounts) {
+				t.Fatalf("the visits for %s are %v, expected %v", tuple, visitCounts, expectedCounts)
 			}
 		}
 	})
@@ -66,7 +65,7 @@ func TestKeyDependsOnEveryBit(t *testing.T) {
 	address := netip.MustParseAddr("10.0.0.1")
 	base := flow.Tuple{Protocol: flow.UDP, Source: address, Destination: address, SourcePort: 1, DestinationPort: 1}
 	exact, tuples := findShape(new(base.Selector())), map[flowKey]flow.Tuple{}
-	addKey := func(port PortID, tuple flow.Tuple) {
+	addKey := func(port uint32, tuple flow.Tuple) {
 		key := exact.computeKey(makeKeyInput(port, &tuple))
 		if other, found := tuples[key]; found {
 			t.Errorf("%s at port %d has the key of %s", tuple, port, other)
@@ -119,20 +118,20 @@ func TestFilterRejectsMostOtherFlows(t *testing.T) {
 	const entryCount = 5000
 	address := netip.MustParseAddr("10.0.0.1")
 	tuple := flow.Tuple{Protocol: flow.UDP, Source: address, Destination: address, SourcePort: 1, DestinationPort: 1}
-	var table flowTable
-	entries := make([]flowEntry, 5*entryCount)
+	var table testTable
+	entries := make([]*selectorEntry[int, int], 5*entryCount)
 	for index := range entries {
-		entries[index] = flowEntry{selector: tuple.Selector(), port: PortID(index)}
-		if table.add(&entries[index]); index >= entryCount {
-			table.remove(&entries[index-entryCount])
+		if entries[index] = table.acquire(uint32(index), tuple.Selector(), 0); index >= entryCount {
+			table.release(entries[index-entryCount])
 		}
 	}
-	view, passedCount := table.view.Load(), 0
-	for index := range entries {
-		isPassed := view.mayContain(entries[index].key)
-		if entries[index].slot != nil && !isPassed {
+	exact, passedCount := findShape(new(tuple.Selector())), 0
+	for index, entry := range entries {
+		key := exact.computeKey(makeKeyInput(entry.scope, &tuple))
+		isPassed := slices.ContainsFunc(table.getLevels(), func(level *tableLevel[selectorEntry[int, int]]) bool { return level.mayContain(key) })
+		if entry.userCount > 0 && !isPassed {
 			t.Fatalf("the filter rejects entry %d, which is in the table", index)
-		} else if entries[index].slot == nil && isPassed {
+		} else if entry.userCount == 0 && isPassed {
 			passedCount++
 		}
 	}
@@ -145,20 +144,19 @@ func TestFilterRejectsMostOtherFlows(t *testing.T) {
 func TestFlowTableHoldsManyEntriesOfOneFlow(t *testing.T) {
 	address := netip.MustParseAddr("10.0.0.1")
 	tuple := flow.Tuple{Protocol: flow.UDP, Source: address, Destination: address, SourcePort: 1, DestinationPort: 1}
-	var table flowTable
-	entries := make([]flowEntry, 1000)
+	var table testTable
+	entries := make([]*selectorEntry[int, int], 1000)
 	for index := range entries {
-		entries[index] = flowEntry{selector: tuple.Selector()}
-		table.add(&entries[index])
+		entries[index] = table.acquire(0, tuple.Selector(), index)
 	}
 	for index := range entries {
 		matchCount := 0
-		for range table.view.Load().findEntries(0, &tuple) {
+		for range table.findEntries(0, &tuple) {
 			matchCount++
 		}
 		if matchCount != len(entries)-index {
 			t.Fatalf("%d matches, expected %d", matchCount, len(entries)-index)
 		}
-		table.remove(&entries[index])
+		table.release(entries[index])
 	}
 }

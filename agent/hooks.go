@@ -20,6 +20,13 @@ type Packet struct {
 	// FragmentOffset and FragmentLength are the range of the original IP payload that a fragment holds, in bytes.
 	// FragmentLength is 0 in the last fragment and in an unfragmented packet.
 	FragmentOffset, FragmentLength uint16
+	// TCPFlags is the flags byte of a TCP header. Bit 0 is FIN.
+	TCPFlags uint8
+	// SegmentCount is the number of packets on the wire that a buffer with segmentation offload stands for, and 0 for
+	// any other packet. Size is that of one segment. A mark belongs to the last segment only.
+	SegmentCount uint16
+	// FlowCounter is used only with Config.Offload.
+	FlowCounter FlowCounter
 	// ReceiveDelay is how long the packet waited in this switch before ArriveFromTunnel, or 0 if that is unknown.
 	// Without it, a backlog of this switch looks like a link that exceeds the transit bound.
 	ReceiveDelay time.Duration
@@ -27,6 +34,8 @@ type Packet struct {
 	// time of an arrival must precede the send, and must follow every Drain call that finished without the packet.
 	Time time.Duration
 }
+
+func (p *Packet) getSegmentCount() uint64 { return uint64(max(p.SegmentCount, 1)) }
 
 // Drop is the cause of a discard. See pb.Drop for the fields.
 type Drop struct {
@@ -37,18 +46,21 @@ type Drop struct {
 }
 
 // ArriveFromPort is called for each packet from a VM or from outside the cloud, before any ACL. It may mark the packet.
-func (a *Agent) ArriveFromPort(port PortID, packet *Packet) (visit Visit) {
-	if a.samplerTable.view.Load() != nil {
-		visit = a.samplePacket(port, packet)
+func (a *Agent) ArriveFromPort(port PortID, packet *Packet) Visit {
+	if a.flowCounters.isEmpty() && a.samplerTable.isEmpty() || packet.FragmentOffset != 0 {
+		return Visit{}
 	}
-	return visit
+	return a.samplePacket(port, a.countVisit(Visit{}, countingPoint{kind: pb.EventKind_arrive, port: port}, packet), packet)
 }
 
 // ArriveAsProbe is called for the packet that the datapath built for probe. If the result is not marked, the
 // datapath must discard the packet without calling another hook.
 func (a *Agent) ArriveAsProbe(probe Probe, packet *Packet) Visit {
-	probe.sampler.spilledCount.Add(1)
-	return a.markPacket(probe.sampler, packet)
+	a.mutex.Lock()
+	defer a.unlock()
+	a.stalls.notePacket(a.now())
+	probe.sampler.matchedCount++
+	return a.markPacket(probe.sampler, flowCount{}, packet)
 }
 
 // ArriveAsFragment is called, in place of ArriveFromPort, for a later fragment of a datagram whose first fragment
@@ -58,7 +70,7 @@ func (a *Agent) ArriveAsFragment(first Visit, packet *Packet) Visit {
 		a.mutex.Lock()
 		defer a.unlock()
 		if sampler, found := first.trace.findSampler(first.Mark().PacketID); found {
-			a.appendRecord(first, sampler.makeArriveEvent(), packet)
+			a.appendRecord(first, sampler.makeArriveEvent(), flowCount{}, packet)
 		}
 	}
 	return first
@@ -70,7 +82,10 @@ func (a *Agent) ArriveFromTunnel(peer string, link pb.Link, encodedMark []byte, 
 	if encodedMark != nil {
 		return a.logTunnelArrival(peer, link, encodedMark, packet)
 	}
-	a.countPacket(peer, false, &packet.Flow)
+	a.countRequested(tunnelEnd{peer: peer}, packet)
+	if !a.flowCounters.isEmpty() {
+		a.countFlow(countingPoint{kind: pb.EventKind_arrive, peer: peer}, packet)
+	}
 	return Visit{}
 }
 
@@ -78,9 +93,9 @@ func (a *Agent) logTunnelArrival(peer string, link pb.Link, encodedMark []byte, 
 	parsed, err := mark.Parse(encodedMark)
 	if err != nil || parsed.Tag == 0 {
 		a.noteCorruptMark(&packet.Flow)
-		a.countPacket(peer, false, &packet.Flow)
-		return Visit{}
+		return a.ArriveFromTunnel(peer, link, nil, packet)
 	}
+	counted := a.countVisit(newVisit(nil, parsed), countingPoint{kind: pb.EventKind_arrive, peer: peer}, packet)
 	arrival := event{kind: pb.EventKind_arrive, link: link, peer: peer}
 	if packet.ReceiveDelay >= receiveDelayThreshold {
 		arrival.receiveDelayExponent = uint8(bits.Len64(uint64(packet.ReceiveDelay / time.Millisecond)))
@@ -91,11 +106,11 @@ func (a *Agent) logTunnelArrival(peer string, link pb.Link, encodedMark []byte, 
 	if t == nil && a.standingRule.state == ruleLive {
 		t = a.createTrace(parsed.Tag, a.config.Retention)
 	}
-	if t == nil || !t.isArmed() {
+	if t == nil || !t.isArmed() || a.closed {
 		return newVisit(nil, parsed)
 	}
 	visit := newVisit(t, parsed)
-	a.appendRecord(visit, arrival, packet)
+	a.appendRecord(visit, arrival, counted, packet)
 	if parsed.Flush {
 		a.requestWatermark(t)
 	}
@@ -105,32 +120,38 @@ func (a *Agent) logTunnelArrival(peer string, link pb.Link, encodedMark []byte, 
 // LeaveToTunnel is called for each packet after it was sent to the switch peer. sentMark is the mark in the bytes
 // that were sent, or nil.
 func (a *Agent) LeaveToTunnel(visit Visit, peer string, link pb.Link, sentMark []byte, packet *Packet) {
-	if visit.trace != nil || a.counterTable.view.Load() != nil {
-		a.logTunnelDeparture(visit, peer, link, sentMark, packet)
+	a.countRequested(tunnelEnd{peer: peer, sent: true}, packet)
+	if visit.trace != nil || !a.flowCounters.isEmpty() {
+		a.handleLeave(visit, peer, link, sentMark, packet)
 	}
 }
 
-func (a *Agent) logTunnelDeparture(visit Visit, peer string, link pb.Link, sentMark []byte, packet *Packet) {
-	a.countPacket(peer, true, &packet.Flow)
-	if visit.trace != nil {
+// handleLeave counts a leave to a tunnel or a port, and logs it if visit is logged.
+func (a *Agent) handleLeave(visit Visit, peer string, link pb.Link, sentMark []byte, packet *Packet) {
+	counted := a.countVisit(visit, countingPoint{kind: pb.EventKind_leave, peer: peer}, packet)
+	if visit.trace == nil {
+		return
+	}
+	departure := event{kind: pb.EventKind_leave, link: link, peer: peer}
+	if !departure.isAtPort() {
 		parsed, err := mark.Parse(sentMark)
-		markMissing := err != nil || parsed != visit.computeNextMark()
-		a.logEvent(visit, event{kind: pb.EventKind_leave, link: link, peer: peer, markMissing: markMissing}, packet)
+		departure.markMissing = err != nil || parsed != visit.computeNextMark()
 	}
+	a.logEvent(visit, departure, counted, packet)
 }
 
-// LeaveToPort is called after a packet was handed, without its mark, to the port portName. link is pb.Link_vm_port
+// LeaveToPort is called for each packet after it was handed, without its mark, to the port portName. link is pb.Link_vm_port
 // or pb.Link_external_port. A probe is logged here and then discarded.
 func (a *Agent) LeaveToPort(visit Visit, portName string, link pb.Link, packet *Packet) {
-	if visit.trace != nil {
-		a.logEvent(visit, event{kind: pb.EventKind_leave, link: link, peer: portName}, packet)
+	if visit.trace != nil || !a.flowCounters.isEmpty() {
+		a.handleLeave(visit, portName, link, nil, packet)
 	}
 }
 
 // Discard is called when the switch discards a packet and knows why.
 func (a *Agent) Discard(visit Visit, drop *Drop, packet *Packet) {
 	if visit.trace != nil {
-		a.logEvent(visit, event{kind: pb.EventKind_error, drop: *drop}, packet)
+		a.logEvent(visit, event{kind: pb.EventKind_error, drop: *drop}, flowCount{}, packet)
 	}
 }
 
@@ -142,8 +163,8 @@ func (a *Agent) CountReceiveDrops(count uint64) {
 	}
 }
 
-func (a *Agent) logEvent(visit Visit, logged event, packet *Packet) {
+func (a *Agent) logEvent(visit Visit, logged event, counted flowCount, packet *Packet) {
 	a.mutex.Lock()
 	defer a.unlock()
-	a.appendRecord(visit, logged, packet)
+	a.appendRecord(visit, logged, counted, packet)
 }

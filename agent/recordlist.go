@@ -13,6 +13,13 @@ type recordList struct {
 	// usedSize and previous belong to the last chunk.
 	usedSize int
 	previous wire.Record
+	// recoverableCount is the number of records before the first gap.
+	recoverableCount uint32
+	hasGap           bool
+	// mayLagMarks is set if a packet can be marked before its record is stored.
+	mayLagMarks bool
+	// The last heapChunkCount chunks are not in the RecordMemory yet.
+	heapChunkCount int
 }
 
 type listedChunk struct {
@@ -20,20 +27,53 @@ type listedChunk struct {
 	firstPosition uint32
 }
 
-// addChunk continues the list in the free chunk added.
+// addChunk continues the list in the free chunk added, or on the heap if that is nil.
 func (l *recordList) addChunk(key epochKey, added *chunk) {
+	if added == nil {
+		if added = new(chunk); l.heapChunkCount == 0 && len(l.chunks) > 0 {
+			l.chunks[0].setCommit(l.chunks[0].getCommit() | gapFlag)
+		}
+		l.heapChunkCount++
+	}
 	added.initialize(key, len(l.chunks))
 	l.chunks = append(l.chunks, listedChunk{added, l.count})
 	l.usedSize, l.previous = headerSize, wire.Record{}
+}
+
+// moveHeapChunk copies the first chunk that is on the heap into the free chunk target.
+func (l *recordList) moveHeapChunk(target *chunk) {
+	moved := &l.chunks[len(l.chunks)-l.heapChunkCount]
+	number := moved.getNumber()
+	moved.setNumber(0)
+	moved.setCommit(gapFlag)
+	*target = *moved.chunk
+	target.setNumber(number)
+	moved.chunk = target
+	l.heapChunkCount--
+	l.commit()
+}
+
+// commit lets a later agent serve the records before the first gap, once no chunk is on the heap.
+func (l *recordList) commit() {
+	switch {
+	case l.heapChunkCount > 0:
+	case l.hasGap || l.mayLagMarks:
+		l.chunks[0].setCommit(l.recoverableCount | gapFlag)
+	default:
+		l.chunks[0].setCommit(l.recoverableCount)
+	}
 }
 
 // isFull reports whether the next entry needs a new chunk.
 func (l *recordList) isFull() bool { return l.usedSize+maxRecordEntrySize > chunkSize }
 
 // isRecoverable reports whether a later agent can serve further records. It cannot number those after a gap.
-func (l *recordList) isRecoverable() bool { return l.chunks[0].getCommit()&gapFlag == 0 }
+func (l *recordList) isRecoverable() bool { return !l.hasGap }
 
-func (l *recordList) noteGap() { l.chunks[0].setCommit(l.chunks[0].getCommit() | gapFlag) }
+func (l *recordList) noteGap() {
+	l.hasGap = true
+	l.commit()
+}
 
 // appendTable stores the start of table, and returns the rest. The list must not be full.
 func (l *recordList) appendTable(table []byte) (rest []byte) {
@@ -45,7 +85,8 @@ func (l *recordList) appendTable(table []byte) (rest []byte) {
 func (l *recordList) append(record wire.Record) {
 	l.usedSize, l.previous = l.chunks[len(l.chunks)-1].writeRecord(l.usedSize, record, l.previous), record
 	if l.count++; l.isRecoverable() {
-		l.chunks[0].setCommit(l.count)
+		l.recoverableCount = l.count
+		l.commit()
 	}
 }
 

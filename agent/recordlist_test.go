@@ -16,7 +16,8 @@ func TestRecordListReadsBackAnyRange(t *testing.T) {
 	generator := rapid.Custom(func(t *rapid.T) wire.Record {
 		return wire.Record{
 			Time: time.Duration(rapid.Int64().Draw(t, "time")), PacketID: mark.PacketID(rapid.Uint16Max(uint16(mark.MaxPacketID)).Draw(t, "packet ID")),
-			Size: rapid.Uint16().Draw(t, "size"), EventIndex: uint32(rapid.Uint16().Draw(t, "event")), FlowIndex: uint32(rapid.Uint16().Draw(t, "flow")),
+			FlowCount: rapid.Uint64().Draw(t, "flow count"),
+			Size:      rapid.Uint16().Draw(t, "size"), EventIndex: uint32(rapid.Uint16().Draw(t, "event")), FlowIndex: uint32(rapid.Uint16().Draw(t, "flow")),
 		}
 	})
 	rapid.Check(t, func(t *rapid.T) {

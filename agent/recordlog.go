@@ -49,9 +49,9 @@ type recordLog struct {
 }
 
 // appendRecord numbers a record and then stores it, or declares it in a gap if a limit is reached.
-func (a *Agent) appendRecord(visit Visit, logged event, packet *Packet) {
+func (a *Agent) appendRecord(visit Visit, logged event, counted flowCount, packet *Packet) {
 	t := visit.trace
-	if t.removed.Load() {
+	if t.removed.Load() || a.closed {
 		return
 	}
 	logged.hopIndex = visit.Mark().HopIndex
@@ -66,6 +66,7 @@ func (a *Agent) appendRecord(visit Visit, logged event, packet *Packet) {
 		(!isNew || a.extendTables(t, logged, eventIndex, packet.Flow, flowIndex)) && a.reserveEntry(t) {
 		log.records.append(wire.Record{
 			Time: cmp.Or(packet.Time, now), PacketID: visit.Mark().PacketID, Size: packet.Size, EventIndex: uint32(eventIndex), FlowIndex: uint32(flowIndex),
+			FlowCount: a.useFlowCounter(t, counted, packet, eventIndex, flowIndex),
 		})
 		isNewDeparture = t.outline.addDeparture(log, departure{uint32(eventIndex), uint32(flowIndex), visit.Mark().PacketID})
 	} else {
@@ -126,30 +127,18 @@ func (a *Agent) reserveEntry(t *trace) bool {
 	if !t.log.records.isFull() {
 		return true
 	}
-	added := a.takeChunk(0)
-	if added != nil {
-		t.log.records.addChunk(epochKey{t.tag, t.epoch}, added)
-		t.log.sizeBytes += chunkSize
+	if !a.reserveBuffer(chunkSize) {
+		return false
 	}
-	return added != nil
-}
-
-// takeChunk accounts for a chunk and extraBytes. It returns nil if the limit or the memory does not allow them.
-func (a *Agent) takeChunk(extraBytes int) *chunk {
-	if !a.reserveBuffer(chunkSize + extraBytes) {
-		return nil
-	}
-	taken := a.chunks.take()
-	if taken == nil {
-		a.stats.BufferBytes -= chunkSize + extraBytes
-	}
-	return taken
+	a.addChunk(t)
+	t.log.sizeBytes += chunkSize
+	return true
 }
 
 // freeLog empties log. The first chunk is freed first, so a later agent cannot recover a part. A closed agent leaves
 // the chunks to the next one.
 func (a *Agent) freeLog(log *recordLog) {
-	for index := 0; index < len(log.records.chunks) && !a.closed; index++ {
+	for index := 0; index < len(log.records.chunks)-log.records.heapChunkCount && !a.closed; index++ {
 		a.chunks.put(log.records.chunks[index].chunk)
 	}
 	a.stats.BufferBytes -= log.sizeBytes

@@ -57,6 +57,7 @@ func (a *Agent) recoverEpochs() {
 			if a.traces[tag] == nil {
 				a.removeEndedEpochs(tag)
 			}
+			a.yield()
 		}
 	})
 }
@@ -64,11 +65,16 @@ func (a *Agent) recoverEpochs() {
 // parseLog returns the committed records in the chunks of one epoch, which are ordered by number.
 func parseLog(chunks []*chunk) (log recordLog, isValid bool) {
 	log.nextSequence, log.sizeBytes = chunks[0].getCommit()&^gapFlag, len(chunks)*chunkSize
+	format := chunks[0].getNumber() >> formatShift
+	if format != chunkFormat && format != countlessFormat {
+		return recordLog{}, false
+	}
+	log.records.hasGap = chunks[0].getCommit()&gapFlag != 0
 	var table []byte
 	var tableSize int
 	var eventCount, flowCount uint64
 	for index, parsed := range chunks {
-		if parsed.getNumber() != firstChunkNumber+uint32(index) {
+		if parsed.getNumber() != format<<formatShift+1+uint32(index) {
 			return recordLog{}, false
 		}
 		log.records.chunks = append(log.records.chunks, listedChunk{parsed, log.records.count})

@@ -3,8 +3,10 @@ package agent_test
 import (
 	"errors"
 	"net/netip"
+	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,11 +73,11 @@ func TestRecordsOutliveTheirAgent(t *testing.T) {
 // boundedMemory fails to grow while isFull is set.
 type boundedMemory struct {
 	agent.HeapMemory
-	isFull bool
+	isFull atomic.Bool
 }
 
 func (m *boundedMemory) Grow(size int) ([]byte, error) {
-	if m.isFull {
+	if m.isFull.Load() {
 		return nil, errors.New("no space left on device")
 	}
 	return m.HeapMemory.Grow(size)
@@ -83,17 +85,71 @@ func (m *boundedMemory) Grow(size int) ([]byte, error) {
 
 func TestEndedEpochWithAGapIsIncomplete(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		memory := &boundedMemory{}
+		memory := &agent.HeapMemory{}
 		first := restart(t, memory)
 		for packetID := range mark.PacketID(1000) {
-			memory.isFull = packetID < 900
-			first.receiveMarked(packetID)
+			if first.receiveMarked(packetID); packetID == 600 {
+				first.DeclareLostRecords(testTag, 0, 0)
+			}
 		}
 		first.advance(time.Second)
 		first.Close()
 		gaps, ended := first.batches[0].GetGaps(), restart(t, memory).status.GetEndedEpochs()
 		if len(gaps) != 1 || len(ended) != 1 || ended[0].GetIsComplete() || ended[0].GetRecordCount() != gaps[0].GetFirstSequence() {
 			t.Errorf("gaps = %v and ended epochs = %v, expected an incomplete epoch that ends at the gap", gaps, ended)
+		}
+	})
+}
+
+func TestRecordsWaitOnTheHeapUntilTheMemoryGrows(t *testing.T) {
+	const packetCount = 2000
+	for _, staysFull := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			memory := &boundedMemory{}
+			first := restart(t, memory)
+			first.advance(0)
+			memory.isFull.Store(true)
+			for packetID := range mark.PacketID(packetCount) {
+				first.receiveMarked(packetID)
+			}
+			first.advance(time.Second)
+			memory.isFull.Store(staysFull)
+			if first.advance(time.Second); len(first.listRecords()) != packetCount {
+				t.Errorf("%d records, expected %d", len(first.listRecords()), packetCount)
+			}
+			// The first agent is not closed, as after a kill.
+			second := restart(t, copyMemory(memory.ListSegments()...))
+			ended := second.status.GetEndedEpochs()[0]
+			second.fetchEnded(ended.GetEpoch())
+			if records := second.listRecords(); ended.GetIsComplete() == staysFull || (len(records) < packetCount) != staysFull ||
+				len(records) == 0 || !slices.Equal(records, first.listRecords()[:ended.GetRecordCount()]) {
+				t.Errorf("staysFull %t: the ended epoch is %v with %d records", staysFull, ended, len(records))
+			}
+		})
+	}
+}
+
+func copyMemory(segments ...[]byte) *agent.HeapMemory {
+	memory, content := &agent.HeapMemory{}, slices.Concat(segments...)
+	segment, _ := memory.Grow(len(content))
+	copy(segment, content)
+	return memory
+}
+
+// An agent of chunk format 1 wrote the file, with logVariedPackets(20).
+func TestRecordsOfChunkFormat1AreRecovered(t *testing.T) {
+	content, err := os.ReadFile("testdata/chunk-format-1.bin")
+	if err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		expected, actual := restart(t, &agent.HeapMemory{}), restart(t, copyMemory(content))
+		expected.logVariedPackets(20)
+		expected.advance(time.Second)
+		ended := actual.status.GetEndedEpochs()[0]
+		actual.fetchEnded(ended.GetEpoch())
+		if expected.batches[0].Epoch = ended.GetEpoch(); !ended.GetIsComplete() || !proto.Equal(actual.batches[0], expected.batches[0]) {
+			t.Errorf("the ended epoch %v has the batch %v, expected %v", ended, actual.batches[0], expected.batches[0])
 		}
 	})
 }
@@ -139,10 +195,7 @@ func FuzzRecovery(f *testing.F) {
 	first.Close()
 	f.Add(slices.Concat(memory.ListSegments()...))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		memory := &agent.HeapMemory{}
-		segment, _ := memory.Grow(len(content))
-		copy(segment, content)
-		next := restart(t, memory)
+		next := restart(t, copyMemory(content))
 		for _, ended := range next.status.GetEndedEpochs() {
 			next.batches = nil
 			next.fetchEnded(ended.GetEpoch())

@@ -39,7 +39,7 @@ func (a *Agent) installRule(target *installation, onResult func()) {
 	target.rule.ID = a.lastRuleID
 	target.state = ruleInstalling
 	done := func(err error) {
-		a.mutex.Lock()
+		a.lock()
 		defer a.unlock()
 		switch {
 		case target.state == ruleRemoved:
@@ -71,8 +71,6 @@ func (a *Agent) installStandingRule() {
 		if a.standingRule.state != ruleLive {
 			a.schedule(standingRuleRetryDelay, a.installStandingRule)
 		}
-		for _, trace := range a.listTraces() {
-			a.applyLogRuleResult(trace)
-		}
+		a.visitTraces(a.applyLogRuleResult)
 	})
 }

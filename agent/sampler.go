@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"time"
@@ -18,19 +19,19 @@ const (
 	// maxSamplerCount bounds the samplers of one trace at one switch.
 	maxSamplerCount = 64
 	// switchMarkBurst is how far the switch's total mark rate may run ahead of Config.MaxMarksPerSecond.
-	switchMarkBurst    = 100 * time.Millisecond
-	firstEphemeralPort = 32768
+	switchMarkBurst = 100 * time.Millisecond
 )
 
 // sampler marks the packets of one flow at one port.
 //
 // Invariant: it uses each granted ID at most once, in ascending order, and at most rate*t + 2 IDs in any t seconds.
 type sampler struct {
-	flowEntry
-
 	id           uint64
 	trace        *trace
 	portName     string
+	port         PortID
+	selector     flow.Selector
+	filter       flow.Filter
 	installation installation
 	state        pb.SamplerState
 	errorText    string
@@ -46,19 +47,43 @@ type sampler struct {
 	isFinalGrant bool
 	markLimit    uint32
 	markedCount  uint32
-	// matchedCountAtMark counts the packets that had matched by the latest mark.
-	matchedCountAtMark uint64
 	// awaitingGrant is set once a packet has matched that no ID was left for.
 	awaitingGrant bool
-	demand        demandState
-	// slotTime is the theoretical arrival time of the generic cell rate algorithm, with a tolerance of one interval.
-	slotTime time.Duration
-	// nextMarkTime is when the next probe is sent, or the next packet may be marked after its random delay.
-	nextMarkTime  time.Duration
+	// slotTime is when the next mark may be made, by the generic cell rate algorithm with a tolerance of one interval.
+	slotTime      time.Duration
 	window        time.Duration
 	windowUsed    time.Duration
 	windowStart   time.Duration
 	windowRunning bool
+
+	hasOpened           bool
+	openTime, closeTime time.Duration
+	// matchedCount and competingCount are exact for a closed sampler, and matchedCount also for one of probes.
+	matchedCount   uint64
+	competingCount uint32
+	// matchedCountAtMark counts the packets that had matched by the latest mark.
+	matchedCountAtMark uint64
+	// isWaiting is set while the sampler can mark. displacedCount does not cover its wait since waitStart.
+	isWaiting        bool
+	waitStart        time.Duration
+	takenCountAtWait uint64
+	displacedCount   uint32
+	// stallCursor is the latest of the agent's stalls that stalls covers. It is nil unless the sampler is open.
+	stallCursor *stall
+	stalls      []stall
+
+	// entry is set while the sampler is open and the hooks match its packets. Its group had matched initialCount
+	// packets before.
+	entry        *groupEntry
+	initialCount uint64
+	contender    contender
+	demandNumber int
+
+	nextProbeTime time.Duration
+	// isProbeDelayed is set if the latest probe had to wait for the switch's limit.
+	isProbeQueued, isProbeDelayed bool
+
+	offer offerState
 }
 
 type idRange struct{ first, count uint32 }
@@ -76,11 +101,48 @@ func (s *sampler) computeWindowUsed(now time.Duration) time.Duration {
 	return s.windowUsed
 }
 
-func (s *sampler) describe(now time.Duration) *pb.SamplerStatus {
-	return &pb.SamplerStatus{
-		SamplerId: s.id, State: s.state, Error: s.errorText, MarkedCount: s.markedCount, MarkLimit: s.markLimit,
-		MatchedCount: s.matchedCountAtMark + s.countSinceMark(), WindowUsed: int64(s.computeWindowUsed(now)),
+// isOffloaded reports whether the datapath matches the packets of s now.
+func (a *Agent) isOffloaded(s *sampler) bool {
+	return a.config.Offload != nil && !s.probe && s.state == pb.SamplerState_sampler_open
+}
+
+func (a *Agent) countMatchedPackets(s *sampler) uint64 {
+	if s.entry != nil {
+		s.matchedCount = s.entry.value.matchedCount.Load() - s.initialCount
+	} else if a.isOffloaded(s) {
+		s.matchedCount = max(s.matchedCount, a.config.Offload.CountMatches(s.installation.rule.ID))
 	}
+	return s.matchedCount
+}
+
+// countCompetitors returns the most samplers of other traces that one packet of s has matched.
+func (s *sampler) countCompetitors() uint32 {
+	if s.entry != nil {
+		count := s.entry.value.findPeak(s.initialCount)
+		for _, own := range s.trace.samplers {
+			if own.entry == s.entry && count > 0 {
+				count--
+			}
+		}
+		s.competingCount = max(s.competingCount, count)
+	}
+	return s.competingCount
+}
+
+func (a *Agent) describeSampler(s *sampler, now time.Duration) *pb.SamplerStatus {
+	a.copyStalls(s, now)
+	status := &pb.SamplerStatus{
+		SamplerId: s.id, State: s.state, Error: s.errorText, MarkedCount: s.markedCount, MarkLimit: s.markLimit,
+		MatchedCount: a.countMatchedPackets(s), WindowUsed: int64(s.computeWindowUsed(now)),
+		CompetingTraceCount: s.countCompetitors(), DisplacedCount: s.displacedCount + s.countDisplaced(now, 0), Stalls: encodeStalls(s.stalls),
+	}
+	if s.hasOpened {
+		status.OpenTime = new(int64(s.openTime))
+	}
+	if s.isClosed() {
+		status.CloseTime = new(int64(s.closeTime))
+	}
+	return status
 }
 
 func (s *sampler) makeArriveEvent() event {
@@ -122,13 +184,35 @@ func (a *Agent) applySampler(t *trace, request *pb.Sampler, port portLookup) {
 		s.isFinalGrant = s.isFinalGrant || request.GetIsFinalGrant()
 	}
 	if request.MarkLimit != nil && s.markLimit != request.GetMarkLimit() {
+		a.withdrawOffer(s)
 		s.markLimit = request.GetMarkLimit()
 		a.publishStatus(t)
 	}
 	if s.installation.state == ruleAbsent {
 		a.installSampler(s, request, port)
+	} else if interval, err := computeInterval(request.GetMarksPerSecond()); err == nil && interval != s.interval {
+		a.changeInterval(s, interval)
 	}
 	a.updateSampler(s)
+}
+
+func computeInterval(marksPerSecond float64) (time.Duration, error) {
+	if !(marksPerSecond >= 1/maxLease.Seconds()) {
+		return 0, fmt.Errorf("marks_per_second is %g, expected a positive rate", marksPerSecond)
+	}
+	return max(time.Microsecond, time.Duration(math.Ceil(float64(time.Second)/marksPerSecond))), nil
+}
+
+// changeInterval keeps the fraction of an interval that s must still wait, so a change gains no mark by itself.
+func (a *Agent) changeInterval(s *sampler, interval time.Duration) {
+	a.withdrawOffer(s)
+	now := a.now()
+	rescale := func(dueTime time.Duration) time.Duration {
+		return now + time.Duration(min(max(float64(dueTime-now)/float64(s.interval), -1), 2)*float64(interval))
+	}
+	s.displacedCount += s.countDisplaced(now, 0)
+	s.restartWait(now)
+	s.slotTime, s.nextProbeTime, s.interval = rescale(s.slotTime), rescale(s.nextProbeTime), interval
 }
 
 func (a *Agent) findOrCreateSampler(t *trace, request *pb.Sampler) *sampler {
@@ -142,11 +226,9 @@ func (a *Agent) findOrCreateSampler(t *trace, request *pb.Sampler) *sampler {
 	}
 	now := a.now()
 	s := &sampler{
-		flowEntry: flowEntry{eligibleTime: never},
-
 		id: request.GetSamplerId(), trace: t, portName: request.GetPort(), probe: request.GetProbe(), rateGroup: request.GetRateGroup(),
 		state: pb.SamplerState_sampler_installing, window: time.Duration(request.GetWindow()),
-		leaseEnd: now + clampLease(request.GetLease()), slotTime: now, nextMarkTime: now,
+		leaseEnd: now + clampLease(request.GetLease()), slotTime: now, nextProbeTime: now,
 	}
 	for _, other := range t.samplers {
 		if other.rateGroup == s.rateGroup {
@@ -158,19 +240,17 @@ func (a *Agent) findOrCreateSampler(t *trace, request *pb.Sampler) *sampler {
 }
 
 func (a *Agent) installSampler(s *sampler, request *pb.Sampler, port portLookup) {
-	selector, err := flow.SelectorFromProto(request.GetSelector())
-	rate := request.GetMarksPerSecond()
-	switch {
+	selector, selectorErr := flow.SelectorFromProto(request.GetSelector())
+	filter, filterErr := flow.FilterFromProto(request.GetFilter())
+	interval, rateErr := computeInterval(request.GetMarksPerSecond())
+	switch err := cmp.Or(selectorErr, filterErr, rateErr); {
 	case err != nil:
 		s.state, s.errorText = pb.SamplerState_sampler_refused, sanitizeText(err.Error())
-	case !(rate >= 1/maxLease.Seconds()):
-		s.state, s.errorText = pb.SamplerState_sampler_refused, fmt.Sprintf("marks_per_second is %g, expected a positive rate", rate)
 	case !port.found:
 		s.state, s.errorText = pb.SamplerState_sampler_port_not_found, sanitizeText(fmt.Sprintf("the switch has no port %q", s.portName))
 	default:
-		s.interval = max(time.Microsecond, time.Duration(math.Ceil(float64(time.Second)/rate)))
-		s.selector, s.port, s.sampler = selector, port.id, s
-		s.installation.rule = Rule{Kind: SampleRule, FirstTag: s.trace.tag, LastTag: s.trace.tag, Port: port.id, Selector: selector}
+		s.selector, s.filter, s.port, s.interval = selector, filter, port.id, interval
+		s.installation.rule = Rule{Kind: SampleRule, FirstTag: s.trace.tag, LastTag: s.trace.tag, Port: port.id, Selector: selector, Filter: filter, Probe: s.probe}
 		if s.state == pb.SamplerState_sampler_port_not_found {
 			s.state, s.errorText = pb.SamplerState_sampler_installing, ""
 		}
@@ -204,21 +284,18 @@ func (s *sampler) addGrants(grants []*pb.Range) {
 	}
 }
 
-// updateSampler derives the state, the window, eligibleTime and the timer of s from its other fields.
+// updateSampler derives the state, the window, the contention and the timer of s from its other fields.
 func (a *Agent) updateSampler(s *sampler) {
 	if s.isClosed() {
 		return
 	}
 	now := a.now()
 	if s.state == pb.SamplerState_sampler_installing && s.installation.state == ruleLive && s.trace.isArmed() {
-		s.state, s.slotTime = pb.SamplerState_sampler_open, max(s.slotTime, now)
-		if !s.probe {
-			a.samplerTable.add(&s.flowEntry)
-		}
+		a.openSampler(s, now)
 	}
 	isOpen := s.state == pb.SamplerState_sampler_open
 	isExhausted := isOpen && s.markedCount == s.grantedCount
-	if isExhausted && !s.awaitingGrant && (s.probe || s.countSinceMark() > 0) {
+	if isExhausted && !s.awaitingGrant && (s.probe || a.countMatchedPackets(s) > s.matchedCountAtMark) {
 		s.awaitingGrant = true
 		a.publishStatus(s.trace)
 	}
@@ -236,21 +313,44 @@ func (a *Agent) updateSampler(s *sampler) {
 	}
 }
 
+func (a *Agent) openSampler(s *sampler, now time.Duration) {
+	s.state, s.slotTime, s.hasOpened, s.openTime = pb.SamplerState_sampler_open, max(s.slotTime, now), true, now
+	s.offer.pollTime = now
+	a.watchForStalls(s, now)
+	if a.isOffloaded(s) {
+		s.trace.log.records.mayLagMarks = true
+		s.trace.log.records.commit()
+	} else if !s.probe {
+		s.entry = a.samplerTable.acquire(uint32(s.port), s.selector, s.filter)
+		s.initialCount = s.entry.value.addMember(s)
+	}
+}
+
+// updateWait starts or ends the time in which s competes for packets.
+func (s *sampler) updateWait(now time.Duration) {
+	if s.isWaiting != s.canMark() {
+		s.displacedCount += s.countDisplaced(now, 0)
+		s.isWaiting = s.canMark()
+		s.restartWait(now)
+	}
+	if s.entry != nil {
+		s.entry.value.updateContender(s, now)
+	}
+}
+
 func (a *Agent) scheduleSampler(s *sampler, now time.Duration, awaitsDemand bool) {
-	timerTime, eligibleTime := s.leaseEnd, never
+	timerTime := s.leaseEnd
 	if s.windowRunning {
 		timerTime = min(timerTime, now+s.window-s.windowUsed)
 	}
-	if s.canMark() {
-		if s.probe {
-			timerTime = min(timerTime, max(now, s.nextMarkTime))
-		} else {
-			eligibleTime = max(s.slotTime, s.nextMarkTime)
-		}
-	}
-	a.setAwaitingDemand(s, awaitsDemand)
-	if !awaitsDemand {
-		s.setEligibleTime(eligibleTime)
+	s.updateWait(now)
+	switch {
+	case s.entry != nil:
+		a.setAwaitingDemand(s, awaitsDemand)
+	case a.isOffloaded(s):
+		timerTime = min(timerTime, a.updateOffer(s, now))
+	case s.canMark() && !s.isProbeQueued:
+		timerTime = min(timerTime, max(now, s.nextProbeTime, s.slotTime))
 	}
 	a.scheduleUpdate(s, now, timerTime)
 }
@@ -265,8 +365,8 @@ func (a *Agent) scheduleUpdate(s *sampler, now, updateTime time.Duration) {
 	s.timer = a.schedule(updateTime-now, func() {
 		// A timer that was stopped too late replaces its successor.
 		stopTimer(&s.timer)
-		if s.probe && s.canMark() && a.now() >= s.nextMarkTime {
-			a.sendProbe(s)
+		if s.probe && s.canMark() && !s.isProbeQueued && a.now() >= max(s.nextProbeTime, s.slotTime) {
+			a.queueProbe(s)
 		}
 		a.updateSampler(s)
 	})
@@ -277,10 +377,10 @@ func (a *Agent) closeSampler(s *sampler, state pb.SamplerState) {
 	if s.isClosed() {
 		return
 	}
-	if s.state == pb.SamplerState_sampler_open && !s.probe {
-		a.samplerTable.remove(&s.flowEntry)
-	}
-	s.windowUsed, s.windowRunning = s.computeWindowUsed(a.now()), false
+	a.withdrawOffer(s)
+	a.countMatchedPackets(s)
+	now := a.now()
+	s.windowUsed, s.windowRunning, s.closeTime = s.computeWindowUsed(now), false, now
 	if s.state == pb.SamplerState_sampler_port_not_found {
 		// The final state must still say why the sampler never opened.
 		state = pb.SamplerState_sampler_port_removed
@@ -289,8 +389,16 @@ func (a *Agent) closeSampler(s *sampler, state pb.SamplerState) {
 		s.errorText = "marking ended before the switch had installed its rules"
 	}
 	s.state = state
-	a.setAwaitingDemand(s, false)
-	s.setEligibleTime(never)
+	if s.updateWait(now); s.hasOpened {
+		a.endStallWatch(s, now)
+	}
+	if s.entry != nil {
+		s.countCompetitors()
+		a.setAwaitingDemand(s, false)
+		s.entry.value.removeMember()
+		a.samplerTable.release(s.entry)
+		s.entry = nil
+	}
 	stopTimer(&s.timer)
 	a.uninstallRule(&s.installation)
 	a.publishStatus(s.trace)
@@ -299,13 +407,13 @@ func (a *Agent) closeSampler(s *sampler, state pb.SamplerState) {
 
 // RemovePort tells the agent that port no longer exists, as after a migration. Its samplers end.
 func (a *Agent) RemovePort(port PortID) {
-	a.mutex.Lock()
+	a.lock()
 	defer a.unlock()
-	for _, t := range a.listTraces() {
+	a.visitTraces(func(t *trace) {
 		for _, s := range t.samplers {
 			if s.installation.state != ruleAbsent && s.port == port {
 				a.closeSampler(s, pb.SamplerState_sampler_port_removed)
 			}
 		}
-	}
+	})
 }

@@ -44,7 +44,7 @@ type portLookup struct {
 
 // OpenSession starts a session. notify must not block; it is called when Next may have a new message.
 func (a *Agent) OpenSession(notify func()) *Session {
-	a.mutex.Lock()
+	a.lock()
 	defer a.unlock()
 	a.stats.SessionCount++
 	return &Session{agent: a, notify: notify, subscriptions: map[mark.Tag]*subscription{}}
@@ -52,7 +52,7 @@ func (a *Agent) OpenSession(notify func()) *Session {
 
 // Close ends the session's subscriptions. Rules and records stay until they are released or expire.
 func (s *Session) Close() {
-	s.agent.mutex.Lock()
+	s.agent.lock()
 	defer s.agent.unlock()
 	if s.closed {
 		return
@@ -61,6 +61,7 @@ func (s *Session) Close() {
 	s.agent.stats.SessionCount--
 	for _, subscription := range s.subscriptions {
 		subscription.cancel()
+		s.agent.yield()
 	}
 	s.statusQueue, s.batchQueue, s.refusals = nil, nil, nil
 }
@@ -83,7 +84,7 @@ func (s *Session) Handle(message *pb.CollectorMessage) {
 }
 
 func (s *Session) runLocked(handler func()) {
-	s.agent.mutex.Lock()
+	s.agent.lock()
 	defer s.agent.unlock()
 	if !s.closed && !s.agent.closed {
 		handler()
@@ -146,8 +147,8 @@ func (s *Session) refuse(request *pb.Subscribe) {
 	now := int64(s.agent.now())
 	status := &pb.HopStatus{
 		Tag: request.GetTag(), State: pb.ArmState_refused, Error: "the agent's trace table or record buffer is full",
-		ArmsAhead: !s.agent.config.ArmPerTrace,
-		DriverId:  request.GetDriverId(), RequestTime: request.GetRequestTime(), ReceiveTime: now, ReplyTime: now,
+		ArmsAhead: !s.agent.config.ArmPerTrace, ProtocolVersion: ProtocolVersion,
+		DriverId: request.GetDriverId(), RequestTime: request.GetRequestTime(), ReceiveTime: now, ReplyTime: now,
 	}
 	if s.agent.removals.byTag[mark.Tag(request.GetTag())].released {
 		status.State, status.Error = pb.ArmState_released, "the trace was released"
@@ -209,8 +210,10 @@ func (s *Session) takeStatuses() []*pb.HopStatus {
 	statuses := slices.Clone(s.refusals[:refusalCount])
 	s.refusals = s.refusals[refusalCount:]
 	for len(s.statusQueue) > 0 && len(statuses) < maxMessageStatusCount {
-		if next := popSubscription(&s.statusQueue); !next.trace.removed.Load() {
+		if next := popFirst(&s.statusQueue); !next.trace.removed.Load() {
 			statuses = append(statuses, next.takeStatus())
+		} else {
+			s.agent.yield()
 		}
 	}
 	return statuses
@@ -220,8 +223,9 @@ func (s *Session) takeLogSlices(maxCount int) []logSlice {
 	var logSlices []logSlice
 	remainingCount := uint32(maxMessageRecordCount)
 	for len(s.batchQueue) > 0 && len(logSlices) < maxCount && remainingCount > 0 {
-		next := popSubscription(&s.batchQueue)
+		next := popFirst(&s.batchQueue)
 		if next.trace.removed.Load() {
+			s.agent.yield()
 			continue
 		}
 		if taken := next.takeLogSlice(remainingCount); taken.endSequence > taken.firstSequence || taken.watermark != nil {
@@ -232,7 +236,7 @@ func (s *Session) takeLogSlices(maxCount int) []logSlice {
 	return logSlices
 }
 
-func popSubscription(queue *[]*subscription) *subscription {
+func popFirst[Element any](queue *[]*Element) *Element {
 	first := (*queue)[0]
 	(*queue)[0] = nil
 	*queue = (*queue)[1:]

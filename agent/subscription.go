@@ -77,10 +77,10 @@ func (s *subscription) takeStatus() *pb.HopStatus {
 	a := s.session.agent
 	now := a.now()
 	status := &pb.HopStatus{
-		Tag: uint64(s.trace.tag), ArmsAhead: !a.config.ArmPerTrace, AgentStartTime: int64(a.startTime),
+		Tag: uint64(s.trace.tag), ArmsAhead: !a.config.ArmPerTrace, AgentStartTime: int64(a.startTime), ProtocolVersion: ProtocolVersion,
 		DriverId: s.driverID, RequestTime: s.requestTime, ReceiveTime: int64(s.receiveTime), ReplyTime: int64(now),
 	}
-	s.trace.describe(status, now)
+	a.describeTrace(s.trace, status, now)
 	status.EndedEpochs = a.describeEndedEpochs(s.trace.tag)
 	if s.reportsDeliveries {
 		status.Deliveries = s.trace.log.describeDepartures(s.trace.outline.deliveries)

@@ -34,8 +34,8 @@ func TestSamplersWithoutAGrantShareOneTimerAndNoticeAPacket(t *testing.T) {
 			f.advance(time.Nanosecond)
 		}
 		clock.timerCount.Store(0)
-		if f.advance(time.Second); clock.timerCount.Load() > 20 {
-			t.Errorf("%d timers in 1 s, expected at most 20", clock.timerCount.Load())
+		if f.advance(time.Second); clock.timerCount.Load() > 20+2 {
+			t.Errorf("%d timers in 1 s, expected at most 20 polls and 2 checks for a stall", clock.timerCount.Load())
 		}
 		f.forward(&packet)
 		f.forward(&packet)
@@ -44,6 +44,7 @@ func TestSamplersWithoutAGrantShareOneTimerAndNoticeAPacket(t *testing.T) {
 		if sampler := f.status.GetSamplers()[0]; sampler.GetMatchedCount() != 2 || time.Duration(sampler.GetWindowUsed()) > 1050*time.Millisecond {
 			t.Errorf("sampler is %v, expected 2 matches and a window that stopped by 1.05 s", sampler)
 		}
+		f.subscribe(1000, &pb.Sampler{Stop: true})
 		f.advance(time.Minute)
 		clock.timerCount.Store(0)
 		if f.advance(time.Second); clock.timerCount.Load() != 0 {

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"container/list"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,7 @@ type trace struct {
 	outline       outline
 	samplers      []*sampler
 	counters      []*counter
+	counterUses   []counterUse
 	subscriptions []*subscription
 
 	// startTime is the earliest time at which a packet of the trace can have arrived.
@@ -55,7 +57,8 @@ func (t *trace) isArmed() bool { return !t.removed.Load() && t.logRule.state == 
 // claim to have been armed all along with no records, and that silence would prove a drop.
 type removalHistory struct {
 	byTag map[mark.Tag]removal
-	queue []removal
+	// queue holds each removal, oldest first. A slice was rejected: a hook would wait while it is copied.
+	queue list.List
 	// completeSince is the time since which every removal, and every failure to create a trace, is in byTag.
 	completeSince time.Duration
 }
@@ -71,13 +74,18 @@ func (h *removalHistory) add(entry removal) {
 		h.byTag = map[mark.Tag]removal{}
 	}
 	h.byTag[entry.tag] = entry
-	h.queue = append(h.queue, entry)
-	for oldest := h.queue[0]; len(h.queue) > maxRemovalCount || entry.time-oldest.time > removalMemory; oldest = h.queue[0] {
+	h.queue.PushBack(entry)
+	// Each addition forgets at most two removals, which bounds its time.
+	for range 2 {
+		oldest := h.queue.Front().Value.(removal)
+		if h.queue.Len() <= maxRemovalCount && entry.time-oldest.time <= removalMemory {
+			return
+		}
 		if h.byTag[oldest.tag] == oldest {
 			delete(h.byTag, oldest.tag)
 		}
 		h.completeSince = max(h.completeSince, oldest.time)
-		h.queue = h.queue[1:]
+		h.queue.Remove(h.queue.Front())
 	}
 }
 
@@ -88,12 +96,7 @@ func (a *Agent) createTrace(tag mark.Tag, lease time.Duration) *trace {
 	if previous.released || a.closed {
 		return nil
 	}
-	// The first chunk exists without a record, to tell a later agent that the epoch marked nothing.
-	var first *chunk
-	if len(a.traces) < a.config.MaxTraceCount {
-		first = a.takeChunk(traceOverheadBytes)
-	}
-	if first == nil {
+	if len(a.traces) >= a.config.MaxTraceCount || !a.reserveBuffer(chunkSize+traceOverheadBytes) {
 		// The packet in hand arrived before the next instant, so a later epoch must not cover it.
 		a.removals.completeSince = now + 1
 		return nil
@@ -103,7 +106,8 @@ func (a *Agent) createTrace(tag mark.Tag, lease time.Duration) *trace {
 		absentSince: a.removals.completeSince, startTime: now, expiryTime: now, minRecordTime: now,
 		initialReceiveDropCount: a.receiveDropCount.Load(),
 	}
-	created.log.records.addChunk(epochKey{tag, created.epoch}, first)
+	// The first chunk exists without a record, to tell a later agent that the epoch marked nothing.
+	a.addChunk(created)
 	created.log.sizeBytes = chunkSize + traceOverheadBytes
 	if wasRemoved {
 		created.absentSince = max(created.absentSince, previous.time+1)
@@ -169,6 +173,7 @@ func (a *Agent) removeTrace(t *trace, released bool) {
 	for _, counter := range t.counters {
 		a.removeCounter(counter)
 	}
+	a.releaseFlowCounters(t)
 	if a.config.ArmPerTrace {
 		a.uninstallRule(t.logRule)
 	}
@@ -179,8 +184,8 @@ func (a *Agent) removeTrace(t *trace, released bool) {
 	a.removals.add(removal{tag: t.tag, time: a.now(), released: released})
 }
 
-// describe fills in the fields of status that concern the trace.
-func (t *trace) describe(status *pb.HopStatus, now time.Duration) {
+// describeTrace fills in the fields of status that concern the trace.
+func (a *Agent) describeTrace(t *trace, status *pb.HopStatus, now time.Duration) {
 	status.Epoch, status.UnarmedSince = t.epoch, int64(t.absentSince)
 	t.outline.describe(status)
 	switch {
@@ -192,21 +197,21 @@ func (t *trace) describe(status *pb.HopStatus, now time.Duration) {
 	default:
 		status.State = pb.ArmState_arming
 	}
-	status.Samplers = t.describeSamplers(now)
+	status.Samplers = a.describeSamplers(t, now)
 	for _, counter := range t.counters {
 		if counter.installation.refusal != "" {
 			status.CounterError = counter.installation.refusal
 		}
-		if counter.installation.state == ruleLive && !counter.sent {
+		if counter.isLive && !counter.sent {
 			status.LiveCounters = append(status.LiveCounters, &pb.Counter{Peer: counter.peer, CounterId: counter.id})
 		}
 	}
 }
 
-func (t *trace) describeSamplers(now time.Duration) []*pb.SamplerStatus {
+func (a *Agent) describeSamplers(t *trace, now time.Duration) []*pb.SamplerStatus {
 	var statuses []*pb.SamplerStatus
 	for _, sampler := range t.samplers {
-		statuses = append(statuses, sampler.describe(now))
+		statuses = append(statuses, a.describeSampler(sampler, now))
 	}
 	return statuses
 }

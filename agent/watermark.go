@@ -46,12 +46,12 @@ func (a *Agent) startWatermark(t *trace) {
 	t.drainCount++
 	now := a.now()
 	t.minRecordTime = now + 1
-	watermark := &pb.Watermark{Time: int64(now), Samplers: t.describeSamplers(now)}
+	watermark := &pb.Watermark{Time: int64(now), Samplers: a.describeSamplers(t, now), FlowReadings: t.prepareFlowReadings()}
 	a.deferCall(func() { a.config.Datapath.Drain(t.tag, func() { a.finishWatermark(t, watermark) }) })
 }
 
 func (a *Agent) finishWatermark(t *trace, watermark *pb.Watermark) {
-	a.mutex.Lock()
+	a.lock()
 	defer a.unlock()
 	t.drainCount--
 	if t.removed.Load() {
@@ -60,24 +60,19 @@ func (a *Agent) finishWatermark(t *trace, watermark *pb.Watermark) {
 	watermark.RecordCount = t.log.nextSequence
 	watermark.ReceiveDropCount = a.receiveDropCount.Load() - t.initialReceiveDropCount
 	watermark.LastReceiveDropTime = a.lastReceiveDropTime.Load()
+	corruptMarksSince := max(t.startTime, a.startTime, a.now()-maxTraceAge)
+	if !a.config.HooksAllPackets {
+		corruptMarksSince = max(corruptMarksSince, t.logRule.liveSince)
+	}
+	watermark.CorruptMarksSince = new(int64(corruptMarksSince))
 	for _, span := range a.corruptMarks {
 		if span.lastTime >= t.startTime {
 			watermark.CorruptMarks = append(watermark.CorruptMarks,
 				&pb.CorruptMarks{FlowHash: span.flowHash, FirstTime: int64(span.firstTime), LastTime: int64(span.lastTime)})
 		}
 	}
-	for _, c := range t.counters {
-		if c.installation.state == ruleLive {
-			reading := &pb.CounterReading{
-				CounterId: c.id, Peer: c.peer, Sent: c.sent, ArmedSince: int64(c.installation.liveSince),
-				PacketCount: c.packetCount.Load(), ReadTime: watermark.GetTime(),
-			}
-			if c.sent {
-				reading.ReadTime = int64(a.now())
-			}
-			watermark.Counters = append(watermark.Counters, reading)
-		}
-	}
+	a.readCounters(t, watermark)
+	a.readFlowCounters(t, watermark)
 	for _, subscription := range t.subscriptions {
 		if subscription.watermark == nil || subscription.watermark.GetTime() <= watermark.GetTime() {
 			subscription.watermark = watermark

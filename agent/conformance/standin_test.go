@@ -146,7 +146,7 @@ func (s *standIn) SetPaused(isPaused bool) error {
 
 func (s *standIn) Restart() error {
 	s.agent = s.StartAgent(func(datapath agent.Datapath) *agent.Agent {
-		config := agent.Config{Datapath: datapath, ArmPerTrace: !s.armAhead}
+		config := agent.Config{Datapath: datapath, ArmPerTrace: !s.armAhead, HooksAllPackets: true}
 		if s.defect == reusesEpoch {
 			config.NewEpoch = func() uint64 { return 1 }
 		}

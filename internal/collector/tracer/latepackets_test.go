@@ -51,15 +51,16 @@ func TestLinkThatOnlyDelaysPacketsIsNotNamed(t *testing.T) {
 }
 
 func TestLatePacketsDoNotCountAsLostAfterHighLatency(t *testing.T) {
-	const lossTime, maxLostCount = 8 * time.Second, 1
+	const lossTime = 8 * time.Second
+	var maxLostCount int
 	forEachStartTime(t, func(n *network, startTime time.Duration) {
 		link := n.switches[2]
 		link.linkDelay = 600 * time.Millisecond
-		n.AfterFunc(lossTime, func() { link.losesOnLink = true })
-		n.AfterFunc(lossTime+2*flowInterval, func() { link.losesOnLink = false })
+		n.AfterFunc(lossTime, func() { link.losesOnLink, maxLostCount = true, n.markCount })
+		n.AfterFunc(lossTime+2*flowInterval, func() { link.losesOnLink, maxLostCount = false, n.markCount-maxLostCount })
 		n.AfterFunc(lossTime+startTime, func() { link.linkDelay = 4900 * time.Millisecond })
 	}, func(n *network) error {
-		if lostCount := n.verdict.GetDirections()[0].GetLostCount(); lostCount > maxLostCount {
+		if lostCount := n.verdict.GetDirections()[0].GetLostCount(); int(lostCount) > maxLostCount {
 			return fmt.Errorf("lost_count = %d, expected at most %d", lostCount, maxLostCount)
 		}
 		return nil

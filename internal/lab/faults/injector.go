@@ -264,7 +264,7 @@ func (i *Injector) startAgent(settings AgentSettings) {
 	started.agent = i.target.StartAgent(func(datapath agent.Datapath) *agent.Agent {
 		started.Datapath = datapath
 		config := i.config.Agent
-		config.Datapath, config.Clock = started, started.clock
+		config.Datapath, config.Clock, config.HooksAllPackets = started, started.clock, true
 		config.MaxBufferBytes = cmp.Or(settings.MaxBufferBytes, config.MaxBufferBytes)
 		config.MaxTraceRecordCount = cmp.Or(settings.MaxTraceRecordCount, config.MaxTraceRecordCount)
 		return agent.New(config)

@@ -128,7 +128,7 @@ type armedAgents struct {
 
 func (p *tenantPath) startAgents(t testing.TB, mode tracingMode) *armedAgents {
 	newAgent := func(datapath agent.Datapath) *agent.Agent {
-		return agent.New(agent.Config{Datapath: datapath, ArmPerTrace: true})
+		return agent.New(agent.Config{Datapath: datapath, ArmPerTrace: true, HooksAllPackets: true})
 	}
 	agents := &armedAgents{path: p, sender: p.sender.StartAgent(newAgent), receiver: p.receiver.StartAgent(newAgent), nextTag: 1}
 	agents.senderSession, agents.receiverSession = agents.sender.OpenSession(func() {}), agents.receiver.OpenSession(func() {})
@@ -325,7 +325,7 @@ func BenchmarkHostMemory(b *testing.B) {
 		}
 		host := newUnconnectedSwitch(b, tables)
 		host.StartAgent(func(datapath agent.Datapath) *agent.Agent {
-			return agent.New(agent.Config{Datapath: datapath, ArmPerTrace: true})
+			return agent.New(agent.Config{Datapath: datapath, ArmPerTrace: true, HooksAllPackets: true})
 		})
 		hosts = append(hosts, host)
 	}

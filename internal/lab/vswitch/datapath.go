@@ -16,7 +16,6 @@ type datapath struct {
 
 	// Guarded by owner.mutex.
 	ruleCount, standingRuleCount int
-	countRuleCounts              map[mark.Tag]int
 	// pendingInstalls are the done functions of rules that were installed before the switch called the agent's hooks.
 	pendingInstalls []func(error)
 }
@@ -79,19 +78,19 @@ func (d *datapath) countRuleLocked(rule *agent.Rule, change int) {
 	if rule.IsStanding() {
 		d.standingRuleCount += change
 	}
-	if rule.Kind == agent.CountRule {
-		if putEntry(&d.countRuleCounts, rule.FirstTag, d.countRuleCounts[rule.FirstTag]+change); d.countRuleCounts[rule.FirstTag] == 0 {
-			delete(d.countRuleCounts, rule.FirstTag)
-		}
-	}
 }
 
 // Drain waits first for the underlay's receive queue, and then for the jobs that are in the switch at that time.
 func (d *datapath) Drain(tag mark.Tag, done func()) {
 	s := d.owner
 	s.config.Underlay.DrainReceiveQueue(func() {
+		waiter := &drainWaiter{source: d, tag: tag, done: done}
 		s.mutex.Lock()
-		waiter := &drainWaiter{source: d, tag: tag, hasCountRule: d.countRuleCounts[tag] > 0, done: done}
+		if s.datapath == d && len(s.tracker.classified)+len(s.tracker.anyJobs) > 0 {
+			s.mutex.Unlock()
+			waiter.setCountedFlows(d.agent.ListCountedFlows(tag))
+			s.mutex.Lock()
+		}
 		s.tracker.addWaiter(waiter)
 		isComplete := waiter.jobCount == 0
 		s.mutex.Unlock()

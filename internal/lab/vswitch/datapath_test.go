@@ -123,7 +123,9 @@ func TestDrainWaitsForTheQueuedPacketsOfItsTag(t *testing.T) {
 				}
 				if n.startTrace(testFlow, 100, false); test.hasCounter {
 					request := newSubscribe(testTag)
-					request.Counters = []*pb.Counter{{Peer: "a", Flows: []*pb.NetworkFlow{testFlow.Proto()}}}
+					counted := testFlow
+					counted.Network = tenantNetwork
+					request.Counters = []*pb.Counter{{Peer: "a", Flows: []*pb.NetworkFlow{counted.Proto()}}}
 					subscribe(n.agents["b"].session, request)
 				}
 				template := packet.Template{Flow: testFlow, Size: 500}

@@ -3,6 +3,8 @@ package vswitch
 import (
 	"slices"
 
+	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/mark"
 )
 
@@ -12,39 +14,57 @@ type drainClass uint64
 const (
 	// classAny is a job that is being processed, or that waits in the receive queue with a corrupt mark.
 	classAny drainClass = 0
-	// classUncounted is an unmarked packet in the receive queue. It matters to a tag that has a count rule.
-	classUncounted = drainClass(mark.MaxTag) + 1
-	// classNone is an unmarked packet that has arrived, or a packet that has left.
-	classNone = drainClass(mark.MaxTag) + 2
+	// classNone is a packet that has left.
+	classNone = drainClass(mark.MaxTag) + 1
+	// classUnmarked, with a hash of its addresses in the other bits, is an unmarked packet. It matters to a tag that
+	// counts its flow.
+	classUnmarked drainClass = 1 << 63
 )
+
+func getUnmarkedClass(tuple flow.Tuple) drainClass {
+	tuple.SourcePort, tuple.DestinationPort = 0, 0
+	return classUnmarked | drainClass(hashTuple(0, &tuple))
+}
 
 // getDrainClass returns the class of j while it waits for next. It uses only what a real switch knows, not j.truth.
 func (j *job) getDrainClass(next stage) drainClass {
 	switch {
-	case next == stageArrive && j.receivedMark == nil:
-		return classUncounted
-	case next == stageArrive:
+	case next == stageLink:
+		return classNone
+	case next == stageArrive && j.receivedMark != nil:
 		if received, err := mark.Parse(j.receivedMark); err == nil {
 			return drainClass(received.Tag)
 		}
 		return classAny
-	case next != stageLink && j.visit.IsMarked():
+	case j.visit.IsMarked():
 		return drainClass(j.visit.Mark().Tag)
 	}
-	return classNone
+	return getUnmarkedClass(j.frame.Flow)
 }
 
 // drainWaiter is a call of Drain that waits for jobs.
 type drainWaiter struct {
-	source       *datapath
-	tag          mark.Tag
-	hasCountRule bool
+	source *datapath
+	tag    mark.Tag
+	// countedFlows holds the flows that the agent counts for tag, by class.
+	countedFlows map[drainClass][]flow.Tuple
 	jobCount     int
 	done         func()
 }
 
-func (w *drainWaiter) waitsFor(class drainClass) bool {
-	return class == classAny || class == drainClass(w.tag) || class == classUncounted && w.hasCountRule
+func (w *drainWaiter) setCountedFlows(flows []flow.Tuple) {
+	for _, tuple := range flows {
+		class := getUnmarkedClass(tuple)
+		putEntry(&w.countedFlows, class, append(w.countedFlows[class], tuple))
+	}
+}
+
+func (w *drainWaiter) waitsFor(j *job) bool {
+	class := j.tracking.class
+	return class == classAny || class == drainClass(w.tag) || slices.ContainsFunc(w.countedFlows[class], func(tuple flow.Tuple) bool {
+		selector := tuple.Selector()
+		return tuple.Network == j.tracking.flow.Network && selector.Matches(&j.tracking.flow)
+	})
 }
 
 // completeDrains is called with no lock held. A replaced agent gets no answer: packets that reached the switch before
@@ -61,6 +81,8 @@ type jobTracking struct {
 	class   drainClass
 	index   int // In the tracker's list for class.
 	waiters []*drainWaiter
+	// flow is that of an unmarked packet when it got its class.
+	flow flow.Tuple
 }
 
 // jobTracker lists the jobs of a switch by class, so a delayed flow never delays the watermarks of other traces.
@@ -89,6 +111,9 @@ func (t *jobTracker) setJobs(class drainClass, jobs []*job) {
 }
 
 func (t *jobTracker) link(j *job, class drainClass) {
+	if class >= classUnmarked {
+		j.tracking.flow = j.frame.Flow
+	}
 	if j.tracking.class = class; class != classNone {
 		jobs := t.getJobs(class)
 		j.tracking.index = len(jobs)
@@ -129,7 +154,7 @@ func (t *jobTracker) reclassify(j *job, class drainClass) (completed []*drainWai
 		return nil
 	}
 	j.tracking.waiters = slices.DeleteFunc(j.tracking.waiters, func(waiter *drainWaiter) bool {
-		if waiter.waitsFor(class) {
+		if waiter.waitsFor(j) {
 			return false
 		}
 		if waiter.jobCount--; waiter.jobCount == 0 {
@@ -147,12 +172,18 @@ func (t *jobTracker) remove(j *job) []*drainWaiter {
 
 // addWaiter makes waiter wait for the current jobs that concern it.
 func (t *jobTracker) addWaiter(waiter *drainWaiter) {
-	for _, class := range [...]drainClass{classAny, classUncounted, drainClass(waiter.tag)} {
-		if waiter.waitsFor(class) {
-			for _, j := range t.getJobs(class) {
+	addClass := func(class drainClass) {
+		for _, j := range t.getJobs(class) {
+			if waiter.waitsFor(j) {
 				j.tracking.waiters = append(j.tracking.waiters, waiter)
 				waiter.jobCount++
 			}
 		}
+	}
+	if addClass(classAny); waiter.tag != agent.AnyTag {
+		addClass(drainClass(waiter.tag))
+	}
+	for class := range waiter.countedFlows {
+		addClass(class)
 	}
 }

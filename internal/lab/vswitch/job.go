@@ -97,6 +97,7 @@ func (j *job) getHookPacket() *agent.Packet {
 		Size:           uint16(j.frame.Size()),
 		FragmentOffset: j.frame.FragmentOffset,
 		FragmentLength: j.frame.FragmentLength(),
+		TCPFlags:       j.frame.TCPFlags(),
 		ReceiveDelay:   j.receiveDelay,
 	}
 	return &j.hookPacket

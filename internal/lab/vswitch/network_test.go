@@ -172,7 +172,7 @@ func (n *network) startAgent(id string) {
 	}
 	next.session = n.switches[id].StartAgent(func(datapath agent.Datapath) *agent.Agent {
 		next.datapath = datapath
-		return agent.New(agent.Config{Datapath: datapath, ArmPerTrace: true})
+		return agent.New(agent.Config{Datapath: datapath, ArmPerTrace: true, HooksAllPackets: true})
 	}).OpenSession(func() {})
 	n.agents[id] = next
 }

@@ -40,6 +40,8 @@ type queue struct {
 	limit QueueLimit
 	// idleTime is the time at which the queue will have served all its packets.
 	idleTime time.Duration
+	// probeIdleTime is the same with its probes, which are served only while no tenant packet waits.
+	probeIdleTime time.Duration
 }
 
 func (q *queue) getIfLimited() *queue {
@@ -49,17 +51,20 @@ func (q *queue) getIfLimited() *queue {
 	return q
 }
 
-// admit returns the time for which a packet waits, or false if the queue is full. A probe shares the fate of a tenant
-// packet but takes no capacity, so it never delays or displaces one.
+// admit returns the time for which a packet waits, or false if the queue is full. A probe waits behind all packets and
+// uses the capacity that tenant packets leave, so it never delays or displaces one.
 func (q *queue) admit(now time.Duration, isProbe bool) (delay time.Duration, isAdmitted bool) {
 	if q.limit.PacketsPerSecond == 0 {
 		return 0, false
 	}
 	interval := time.Duration(float64(time.Second) / q.limit.PacketsPerSecond)
-	if delay = max(q.idleTime-now, 0); float64(delay) > float64(q.limit.Capacity)*float64(interval) {
+	if delay = max(q.idleTime-now, 0); isProbe {
+		delay = max(q.probeIdleTime-now, 0)
+	}
+	if float64(delay) > float64(q.limit.Capacity)*float64(interval) {
 		return 0, false
 	}
-	if !isProbe {
+	if q.probeIdleTime = max(q.probeIdleTime, now) + interval; !isProbe {
 		q.idleTime = now + delay + interval
 	}
 	return delay, true

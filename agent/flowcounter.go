@@ -1,0 +1,179 @@
+package agent
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// maxTraceFlowCounterCount bounds the flow counters of one trace at one switch.
+const maxTraceFlowCounterCount = 1024
+
+// peerSeed affects only which keys are equal, so its value does not change the behavior of an agent.
+var peerSeed = maphash.MakeSeed()
+
+// countingPoint is where a flow counter counts: the kind and the peer of its records. The hook for arrivals from a
+// port knows only its PortID, so there port replaces peer.
+type countingPoint struct {
+	kind pb.EventKind
+	port PortID
+	peer string
+}
+
+// computeKey tells apart the counters of one tuple. Two counters share a key with a probability of 2^-63.
+func (p countingPoint) computeKey(locator flowKey) flowKey {
+	return flowKey(mixBits(uint64(locator)+uint64(p.kind)<<32+uint64(p.port), maphash.String(peerSeed, p.peer))) | 1
+}
+
+// locateFlow gives all counters of tuple one locator, so that its arrival and its leave usually share a cache line.
+func locateFlow(tuple *flow.Tuple) flowKey {
+	return exactShape.computeKey(makeKeyInput(tuple.Network, tuple))
+}
+
+// flowCounter is a counter that was learned from a marked packet. Its value is the packet count of its slot. It lasts
+// as long as any trace that has one of its values in a record.
+type flowCounter struct {
+	position   slotReference[flowCounter]
+	key        flowKey
+	traceCount int
+}
+
+// counterUse is the use of one flow counter by one trace.
+type counterUse struct {
+	// name is the key for the kind, the peer and the tuple of the records. It differs from counter.key at a port.
+	name flowKey
+	// With Config.Offload, offloadID replaces counter.
+	counter   *flowCounter
+	offloadID uint64
+	// sequence and flowIndex are those of the first stored record that has a value.
+	sequence, flowIndex uint32
+}
+
+// flowCount is the result of counting a packet. The zero value is that of a packet that cannot be counted.
+type flowCount struct {
+	point countingPoint
+	// counter is nil if the flow had none.
+	counter *flowCounter
+	value   uint64
+}
+
+// countFlow counts packet if its flow has a counter at point. It takes no lock.
+func (a *Agent) countFlow(point countingPoint, packet *Packet) (counter *flowCounter, value uint64) {
+	if packet.FragmentOffset != 0 {
+		return nil, 0
+	}
+	locator := locateFlow(&packet.Flow)
+	for _, level := range a.flowCounters.getLevels() {
+		if !level.mayContain(locator) {
+			continue
+		}
+		key := point.computeKey(locator)
+		for slot := range level.listSlots(locator, key) {
+			counter = slot.entry.Load()
+			if value = slot.addPackets(key, packet.getSegmentCount()); value != 0 {
+				return counter, value
+			}
+		}
+	}
+	return nil, 0
+}
+
+// countVisit is countFlow for a packet that may be marked. A probe is not counted.
+func (a *Agent) countVisit(visit Visit, point countingPoint, packet *Packet) (counted flowCount) {
+	if visit.fields&probeField == 0 && packet.FragmentOffset == 0 {
+		counted.point = point
+		counted.counter, counted.value = a.countFlow(point, packet)
+	}
+	return counted
+}
+
+// useFlowCounter returns the flow count for the record of packet that t is about to store, and keeps the counter for
+// the lifetime of t. It creates a missing counter, and returns 0 if a limit does not allow that.
+func (a *Agent) useFlowCounter(t *trace, counted flowCount, packet *Packet, eventIndex, flowIndex int) uint64 {
+	isOffloaded := a.config.Offload != nil
+	if counted.point.kind == pb.EventKind_event_kind_unspecified || !a.config.HooksAllPackets && (!isOffloaded || packet.FlowCounter.ID == 0) {
+		return 0
+	}
+	locator := locateFlow(&packet.Flow)
+	name := countingPoint{kind: counted.point.kind, peer: t.log.events[eventIndex].peer}.computeKey(locator)
+	useIndex := slices.IndexFunc(t.counterUses, func(use counterUse) bool { return use.name == name })
+	if useIndex < 0 && len(t.counterUses) == maxTraceFlowCounterCount {
+		return 0
+	}
+	var offloadID uint64
+	if isOffloaded {
+		offloadID, counted.value = packet.FlowCounter.ID, packet.FlowCounter.Count
+	} else if counted.counter == nil || counted.counter.traceCount == 0 {
+		// Another packet may have created the counter since this one looked, or its last trace may have ended.
+		if counted.counter, counted.value = a.countFlow(counted.point, packet); counted.counter == nil {
+			if useIndex >= 0 || a.flowCounters.entryCount >= a.config.MaxFlowCounterCount {
+				return 0
+			}
+			created := &flowCounter{key: counted.point.computeKey(locator)}
+			created.position = a.flowCounters.add(locator, created.key, created)
+			counted.counter, counted.value = created, created.position.slot.addPackets(created.key, packet.getSegmentCount())
+		}
+	}
+	if useIndex < 0 {
+		t.counterUses = append(t.counterUses, counterUse{name, counted.counter, offloadID, t.log.nextSequence, uint32(flowIndex)})
+		if !isOffloaded {
+			counted.counter.traceCount++
+		}
+	} else if use := t.counterUses[useIndex]; use.counter != counted.counter || use.offloadID != offloadID {
+		// The port has returned under another PortID, or the datapath has evicted the counter.
+		return 0
+	}
+	return counted.value
+}
+
+func (a *Agent) releaseFlowCounters(t *trace) {
+	for _, use := range t.counterUses {
+		if use.counter == nil {
+			continue
+		}
+		if use.counter.traceCount--; use.counter.traceCount == 0 {
+			a.flowCounters.remove(use.counter.position)
+		}
+	}
+	t.counterUses = nil
+}
+
+// prepareFlowReadings returns an empty reading for each flow counter of t. A counter that is learned during the drain
+// gets none, because the drain does not wait for its unmarked packets.
+func (t *trace) prepareFlowReadings() (readings []*pb.FlowReading) {
+	for _, use := range t.counterUses {
+		readings = append(readings, &pb.FlowReading{Sequence: use.sequence})
+	}
+	return readings
+}
+
+// readFlowCounters fills in the prepared readings of watermark, after its drain.
+func (a *Agent) readFlowCounters(t *trace, watermark *pb.Watermark) {
+	for index, reading := range watermark.GetFlowReadings() {
+		if use := t.counterUses[index]; use.counter != nil {
+			reading.PacketCount = use.counter.position.slot.getPacketCount()
+		} else if count, found := a.config.Offload.ReadFlowCounter(use.offloadID); found {
+			reading.PacketCount = count
+		}
+	}
+	watermark.FlowReadings = slices.DeleteFunc(watermark.FlowReadings, func(reading *pb.FlowReading) bool { return reading.GetPacketCount() == 0 })
+	watermark.ReadTime = int64(a.now())
+}
+
+// ListCountedFlows returns the flows whose unmarked packets a Drain for tag must wait for. A port of 0 matches any port.
+func (a *Agent) ListCountedFlows(tag mark.Tag) (flows []flow.Tuple) {
+	a.lock()
+	defer a.unlock()
+	if t := a.traces[tag]; t != nil {
+		for _, use := range t.counterUses {
+			flows = append(flows, t.log.flows[use.flowIndex])
+		}
+		for _, c := range t.counters {
+			flows = append(flows, c.installation.rule.Flows...)
+		}
+	}
+	return flows
+}

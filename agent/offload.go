@@ -1,0 +1,160 @@
+package agent
+
+import (
+	"math"
+	"time"
+
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// Offload is what a datapath provides that matches, marks and counts by itself, as one in a kernel does. It calls the
+// hooks afterwards and only for marked packets: ArriveMarked in place of ArriveFromPort, each with Packet.Time and
+// Packet.FlowCounter. Grants, rates and windows stay in the agent, which offers one mark at a time to each SampleRule.
+//
+// The agent calls these methods with its mutex held, so they must not block or call the agent.
+type Offload interface {
+	// OfferMark is called only while the rule has no offer.
+	OfferMark(ruleID uint64, offer Offer)
+	// WithdrawOffer atomically ends the rule's offer. If a packet has taken it, its call of ArriveMarked must
+	// precede the end of any later Drain.
+	WithdrawOffer(ruleID uint64) (wasTaken bool)
+	// CountMatches returns the number of packets that a live SampleRule has matched, or that a live CountRule has counted.
+	CountMatches(ruleID uint64) uint64
+	// ReadFlowCounter returns the value of the counter with that FlowCounter.ID, if it still exists.
+	ReadFlowCounter(id uint64) (count uint64, found bool)
+}
+
+// FlowCounter is the datapath's flow counter for a packet at a hook. See pb.RecordBatch.FlowCounts.
+type FlowCounter struct {
+	// ID is never used for another counter, and is 0 if the packet has none. A datapath may evict a counter: a trace
+	// that has a value of it then gets no further value for that flow.
+	ID uint64
+	// Count includes the packet.
+	Count uint64
+}
+
+// Offer lets the datapath mark one packet. From StartTime on it passes over SkipCount matching packets, but over none
+// after SkipEndTime, and marks the next. The times are on Config.Clock.
+type Offer struct {
+	Mark        mark.Mark
+	StartTime   time.Duration
+	SkipCount   uint32
+	SkipEndTime time.Duration
+}
+
+// offerState is a sampler's part of an Offload. The agent does not see the times of packets, so it reads their count
+// once in each interval, and skips a random number of the packets that a busy interval has.
+type offerState struct {
+	isOffered bool
+	offered   Offer
+	// matchedCount was read at pollTime. hasTraffic is set if it had grown since the reading before.
+	hasTraffic   bool
+	pollTime     time.Duration
+	matchedCount uint64
+	// These are moving averages of the packets in an interval, of their square, and of 1.
+	packetCount, squaredCount, weight float64
+}
+
+// offerHistoryDecay gives the averages of an offerState a memory of about spanIntervalCount intervals.
+const offerHistoryDecay = 1 - 1.0/spanIntervalCount
+
+// ArriveMarked is called, with Config.Offload, for a packet or a fragment that has taken the offer of assigned.
+func (a *Agent) ArriveMarked(assigned mark.Mark, packet *Packet) Visit {
+	a.mutex.Lock()
+	defer a.unlock()
+	t := a.traces[assigned.Tag]
+	if t == nil {
+		return newVisit(nil, assigned)
+	}
+	s, found := t.findSampler(assigned.PacketID)
+	if !found {
+		return newVisit(nil, assigned)
+	}
+	visit := newVisit(t, assigned)
+	a.appendRecord(visit, s.makeArriveEvent(), a.countVisit(visit, countingPoint{kind: pb.EventKind_arrive, port: s.port}, packet), packet)
+	if s.offer.isOffered && s.offer.offered.Mark.PacketID == assigned.PacketID {
+		now := a.now()
+		a.countOfferedMark(s, min(max(packet.Time, s.offer.offered.StartTime), now))
+		a.offerInTurn(s, now)
+	}
+	return visit
+}
+
+func (a *Agent) countOfferedMark(s *sampler, markTime time.Duration) {
+	s.offer.isOffered = false
+	a.countMark(s, markTime)
+}
+
+// withdrawOffer makes markedCount of s exact. It must precede any change that an outstanding offer could violate.
+func (a *Agent) withdrawOffer(s *sampler) {
+	if !s.offer.isOffered {
+		return
+	}
+	if s.offer.isOffered = false; a.config.Offload.WithdrawOffer(s.installation.rule.ID) {
+		a.countOfferedMark(s, a.now())
+	}
+}
+
+// updateOffer offers the next mark of s if that is possible, and returns when it should be called again.
+func (a *Agent) updateOffer(s *sampler, now time.Duration) time.Duration {
+	state, pollInterval := &s.offer, max(s.interval, packetTimeResolution)
+	if elapsed := now - state.pollTime; elapsed >= pollInterval {
+		matchedCount := a.countMatchedPackets(s)
+		if state.hasTraffic = matchedCount > state.matchedCount; state.hasTraffic {
+			a.stalls.notePacket(state.pollTime)
+		}
+		count := float64(matchedCount-state.matchedCount) * float64(s.interval) / float64(elapsed)
+		state.packetCount, state.squaredCount = offerHistoryDecay*state.packetCount+count, offerHistoryDecay*state.squaredCount+count*count
+		state.pollTime, state.matchedCount, state.weight = now, matchedCount, offerHistoryDecay*state.weight+1
+	}
+	a.offerInTurn(s, now)
+	if s.markedCount == s.grantedCount && !s.awaitingGrant {
+		return min(state.pollTime+pollInterval, now+demandPollInterval)
+	}
+	return state.pollTime + pollInterval
+}
+
+// offerInTurn gives the next mark of the rate group of s to the sampler with traffic that has waited longest. A group
+// has one offer at a time, because two could be taken at once.
+func (a *Agent) offerInTurn(s *sampler, now time.Duration) {
+	var holder, chosen *sampler
+	for _, other := range s.trace.samplers {
+		if other.rateGroup != s.rateGroup || other.probe || !other.canMark() {
+			continue
+		}
+		if other.offer.isOffered {
+			holder = other
+		}
+		if chosen == nil || other.offer.hasTraffic && (!chosen.offer.hasTraffic || other.waitStart < chosen.waitStart) {
+			chosen = other
+		}
+	}
+	if holder != nil {
+		if holder.offer.hasTraffic || !chosen.offer.hasTraffic {
+			return
+		}
+		a.withdrawOffer(holder)
+	}
+	if chosen != nil {
+		a.offerMark(chosen, now)
+	}
+}
+
+func (a *Agent) offerMark(s *sampler, now time.Duration) {
+	state := &s.offer
+	offer := Offer{Mark: s.makeNextMark(), StartTime: max(s.slotTime, time.Duration(a.nextMarkTime.Load())), SkipEndTime: never}
+	a.chargeSwitchRate(now)
+	if s.markedCount > 0 && state.packetCount > 0 {
+		// busyCount is the size of the interval that a random packet lies in.
+		meanCount, busyCount := state.packetCount/state.weight, state.squaredCount/state.packetCount
+		if busyCount <= 1.25*meanCount+1.5 {
+			// The intervals differ no more than those of Poisson traffic.
+			busyCount = math.Floor(meanCount + 0.1)
+			offer.SkipEndTime = s.slotTime + s.interval
+		}
+		offer.SkipCount = uint32(s.drawRandom() % uint64(min(max(math.Round(busyCount), 1), math.MaxUint32)))
+	}
+	state.isOffered, state.offered = true, offer
+	a.config.Offload.OfferMark(s.installation.rule.ID, offer)
+}

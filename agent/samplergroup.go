@@ -1,0 +1,268 @@
+package agent
+
+import (
+	"container/heap"
+	"math/rand/v2"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/curiocloud/hoptrace/flow"
+)
+
+const (
+	// maxBurstMarkCount bounds the marks of one group in one burst, and with them the work of one packet.
+	maxBurstMarkCount = 64
+	// idleGroupInterval scales the burstModel of a group that no sampler has contended for yet.
+	idleGroupInterval = 100 * time.Millisecond
+)
+
+// groupEntry is a samplerGroup in the agent's table.
+type groupEntry = selectorEntry[flow.Filter, samplerGroup]
+
+// samplerGroup chooses the packets for the open samplers that have one port, selector and filter.
+//
+// At the first packet of a burst it divides the predicted size into one stratum for each mark that the rate limits
+// allow, and marks a random position in each. Every position is therefore equally likely. Marking the first packet
+// after each interval was rejected: that is the head of a burst, and queues drop tails. See journal/fair-sample.md.
+type samplerGroup struct {
+	matchedCount atomic.Uint64
+	demand       groupDemand
+
+	// mutex guards the fields below and each member's contender. It is taken after the agent's mutex. An unmarked packet
+	// only tries to take it.
+	mutex    sync.Mutex
+	interval time.Duration
+	// wakeTime is the earliest slot time in sleeping, or 0 if that is empty or the time must be read again.
+	wakeTime time.Duration
+	plan     burstPlan
+	// ready holds the samplers that may mark now, by turn, and sleeping those that wait for their slot time.
+	ready, sleeping contenderHeap
+	// rivalCount is the most samplers of other groups that a packet has matched since the latest entry of peaks.
+	rivalCount uint32
+	model      burstModel
+	random     rand.PCG
+	// turn is that of the latest mark.
+	turn        uint64
+	memberCount atomic.Uint32
+	// takenCount counts the packets that were marked for any trace, or were kept unmarked by the switch's limit.
+	takenCount atomic.Uint64
+	// peaks has ascending matched counts and descending sampler counts.
+	peaks []contentionPeak
+}
+
+// burstPlan is the positions to mark in the current burst.
+type burstPlan struct {
+	// nextPosition lies in the stratum with stratumIndex. The plan has ended if that equals stratumCount.
+	nextPosition, stratumIndex, stratumCount, burstSize uint32
+}
+
+// contentionPeak states that samplerCount samplers matched one of the group's first matchedCount packets, after those
+// of the previous peak.
+type contentionPeak struct {
+	matchedCount uint64
+	samplerCount uint32
+}
+
+// contender is a sampler's part of its group.
+type contender struct {
+	sampler *sampler
+	// queue is nil while the sampler cannot mark. priority is its slot time in sleeping, and its turn in ready.
+	queue    *contenderHeap
+	index    int
+	priority uint64
+	// These are copies of the sampler's fields. isFirst is set until its first mark.
+	slotTime, interval time.Duration
+	isFirst            bool
+	// turn has a round in its high 32 bits. The low bits are random, so no trace keeps one phase of a periodic flow.
+	turn uint64
+}
+
+// contenderHeap implements heap.Interface with the lowest priority first.
+type contenderHeap []*contender
+
+func (h contenderHeap) Len() int           { return len(h) }
+func (h contenderHeap) Less(a, b int) bool { return h[a].priority < h[b].priority }
+
+func (h contenderHeap) Swap(a, b int) {
+	h[a], h[b] = h[b], h[a]
+	h[a].index, h[b].index = a, b
+}
+
+func (h *contenderHeap) Push(value any) {
+	added := value.(*contender)
+	added.queue, added.index = h, len(*h)
+	*h = append(*h, added)
+}
+
+func (h *contenderHeap) Pop() any {
+	lastIndex := len(*h) - 1
+	removed := (*h)[lastIndex]
+	(*h)[lastIndex], *h, removed.queue = nil, (*h)[:lastIndex], nil
+	return removed
+}
+
+// offerPacket reports whether the packet that arrives at now should be marked, and the slot time of the sampler whose
+// turn it is. rivalCount samplers of other groups match it too. It allocates nothing.
+func (g *samplerGroup) offerPacket(now time.Duration, rivalCount uint32) (slotTime time.Duration, isChosen bool) {
+	if !g.mutex.TryLock() {
+		return 0, false
+	}
+	defer g.mutex.Unlock()
+	g.rivalCount = max(g.rivalCount, rivalCount)
+	if g.interval == 0 {
+		g.interval = idleGroupInterval
+	}
+	position := g.model.addPacket(now, g.interval)
+	if now >= g.wakeTime {
+		g.wakeContenders(now)
+	}
+	if position == 0 {
+		g.plan = burstPlan{}
+	}
+	if len(g.ready) == 0 {
+		return 0, false
+	}
+	if position == 0 {
+		g.planBurst(now)
+	}
+	if isChosen = g.plan.stratumIndex < g.plan.stratumCount && position >= g.plan.nextPosition; isChosen {
+		g.plan.stratumIndex++
+		g.drawPosition()
+	}
+	// The first mark starts the flow counters of every hop, so it waits for no plan.
+	return g.ready[0].slotTime, isChosen || g.ready[0].isFirst
+}
+
+func (g *samplerGroup) wakeContenders(now time.Duration) {
+	for range maxBurstMarkCount {
+		if len(g.sleeping) == 0 {
+			g.wakeTime = never
+			return
+		}
+		if g.wakeTime = g.sleeping[0].slotTime; now < g.wakeTime {
+			return
+		}
+		g.makeReady(heap.Pop(&g.sleeping).(*contender))
+	}
+}
+
+func (g *samplerGroup) makeReady(woken *contender) {
+	if woken.priority = 0; !woken.isFirst {
+		// A sampler that has slept or paused gains no rounds by it.
+		woken.turn = max(woken.turn>>32, g.turn>>32)<<32 | g.random.Uint64()>>32
+		woken.priority = woken.turn
+	}
+	heap.Push(&g.ready, woken)
+}
+
+// planBurst decides whether the burst that begins at now is sampled, and with how many marks.
+func (g *samplerGroup) planBurst(now time.Duration) {
+	next := g.ready[0]
+	g.interval = next.interval
+	// A mark after slotTime plus one interval slows the sample. Each burst until then is equally likely.
+	laterCount := g.model.countBurstsWithin(next.slotTime+next.interval-now) / uint32(len(g.ready)+len(g.sleeping))
+	if g.drawBelow(laterCount+1) != 0 {
+		return
+	}
+	var markCount uint32
+	for _, waiting := range g.ready[:min(len(g.ready), maxBurstMarkCount/2)] {
+		if markCount++; now >= waiting.slotTime+waiting.interval {
+			markCount++
+		}
+	}
+	size := g.model.predictBurstSize()
+	g.plan = burstPlan{stratumCount: min(markCount, size), burstSize: size}
+	g.drawPosition()
+}
+
+// drawPosition draws from the current stratum. Two strata may share a position, which then gets the first mark, and
+// its successor the second.
+func (g *samplerGroup) drawPosition() {
+	if plan := &g.plan; plan.stratumIndex < plan.stratumCount {
+		plan.nextPosition = uint32((uint64(plan.stratumIndex)*uint64(plan.burstSize) + uint64(g.drawBelow(plan.burstSize))) / uint64(plan.stratumCount))
+	}
+}
+
+func (g *samplerGroup) drawBelow(limit uint32) uint32 {
+	return uint32(g.random.Uint64() >> 32 * uint64(limit) >> 32)
+}
+
+// takeTurn returns the sampler whose turn it is, or nil.
+func (g *samplerGroup) takeTurn() *sampler {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if len(g.ready) == 0 {
+		return nil
+	}
+	chosen := g.ready[0]
+	g.turn = max(g.turn, chosen.priority)
+	chosen.turn = g.turn + 1<<32
+	return chosen.sampler
+}
+
+// updateContender puts s into the queue that its slot time calls for at now, or into none if it cannot mark.
+func (g *samplerGroup) updateContender(s *sampler, now time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	c := &s.contender
+	if c.queue != nil {
+		heap.Remove(c.queue, c.index)
+	}
+	c.sampler, c.slotTime, c.interval, c.isFirst = s, s.slotTime, s.interval, s.markedCount == 0
+	switch {
+	case !s.canMark():
+	case now >= c.slotTime:
+		g.makeReady(c)
+	default:
+		// The offset keeps the order of negative times.
+		c.priority = uint64(c.slotTime) + 1<<63
+		heap.Push(&g.sleeping, c)
+		g.wakeTime = min(g.wakeTime, c.slotTime)
+	}
+	// An unmarked packet that wakes samplers must not allocate.
+	if contenderCount := len(g.ready) + len(g.sleeping); cap(g.ready) < contenderCount {
+		g.ready = append(make(contenderHeap, 0, 2*contenderCount), g.ready...)
+	}
+}
+
+// addMember counts s as a member from the next packet on, and returns the number of packets that have matched so far.
+func (g *samplerGroup) addMember(s *sampler) uint64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	matchedCount := g.recordPeak()
+	if g.memberCount.Add(1) == 1 {
+		g.interval = s.interval
+		g.random.Seed(s.trace.epoch, s.id)
+	}
+	return matchedCount
+}
+
+func (g *samplerGroup) removeMember() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.recordPeak()
+	g.memberCount.Add(^uint32(0))
+}
+
+// recordPeak accounts for the packets since its last call, and returns matchedCount.
+func (g *samplerGroup) recordPeak() uint64 {
+	latest := contentionPeak{matchedCount: g.matchedCount.Load(), samplerCount: g.memberCount.Load() + g.rivalCount}
+	if len(g.peaks) == 0 || g.peaks[len(g.peaks)-1].matchedCount < latest.matchedCount {
+		keptCount := sort.Search(len(g.peaks), func(index int) bool { return g.peaks[index].samplerCount <= latest.samplerCount })
+		g.peaks, g.rivalCount = append(g.peaks[:keptCount], latest), 0
+	}
+	return latest.matchedCount
+}
+
+// findPeak returns the most samplers that one packet has matched, of the packets after the first initialCount.
+func (g *samplerGroup) findPeak(initialCount uint64) uint32 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.recordPeak()
+	if index := sort.Search(len(g.peaks), func(index int) bool { return g.peaks[index].matchedCount > initialCount }); index < len(g.peaks) {
+		return g.peaks[index].samplerCount
+	}
+	return 0
+}
