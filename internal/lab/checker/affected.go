@@ -63,6 +63,13 @@ func (c *traceCheck) isHitByControlFault(endTime ledger.Time) bool {
 	})
 }
 
+// hasAnyControlFault reports whether any collector or controller had a fault from submission until the verdict.
+func (c *traceCheck) hasAnyControlFault() bool {
+	return slices.ContainsFunc(c.index.ControlFaults, func(fault *history.NodeFault) bool {
+		return fault.Overlaps(c.submitTime.Add(-commitAllowance), c.readableTime)
+	})
+}
+
 // findFirstRequestTime returns when a switch first got a request for a rule of the trace, or the acknowledgement if none did.
 func (c *traceCheck) findFirstRequestTime() ledger.Time {
 	firstTime := never

@@ -64,6 +64,8 @@ type TraceResult struct {
 	AcknowledgementDelay time.Duration
 	// VerdictDelay is the time from then until the verdict was readable, whatever it says, or Infinite.
 	VerdictDelay time.Duration
+	// IsIdle reports that the flow sends nothing and the trace has no probes.
+	IsIdle bool
 	// Outcome is unspecified without a verdict.
 	Outcome   pb.Outcome
 	Reference reference.Result
@@ -133,7 +135,9 @@ type traceCheck struct {
 	// that a message which a switch handed over may not have been used. hasAttachmentFault is the same until the end of
 	// the attachment period.
 	hasControlFault, hasAttachmentFault bool
-	result                              TraceResult
+	// isLenient omits the rules that verdicts from evidence of version 2 do not meet.
+	isLenient bool
+	result    TraceResult
 }
 
 func checkTrace(index *history.Index, trace *history.Trace, listed []history.ListedTrace) TraceResult {
@@ -146,7 +150,7 @@ func checkTrace(index *history.Index, trace *history.Trace, listed []history.Lis
 		limits: trace.ResolveLimits(), verdict: trace.Final.GetVerdict(),
 		submitTime: submission.CallTime, storeTime: submission.CallTime, readableTime: index.Run.EndTime,
 	}
-	c.result.SubmitTime = c.submitTime
+	c.result.SubmitTime, c.isLenient = c.submitTime, trace.Final.GetEvidence().GetFormatVersion() == 2
 	if call := trace.FindFirstCall(isAcknowledgement, getReturnTime); call != nil {
 		c.storeTime, c.result.Acknowledged, c.result.AcknowledgementDelay = call.ReturnTime, true, call.ReturnTime.Sub(c.submitTime)
 	}

@@ -61,7 +61,7 @@ func newFixture(packetFate fate) *fixture {
 	f.buildVerdict(packetFate)
 	f.trace = &history.Trace{
 		Name: "trace", Request: &pb.TraceRequest{PacketCap: packetCount, MarksPerSecond: 10, Deadline: durationpb.New(time.Minute), Directions: pb.Directions_forward_only},
-		Flows: []traffic.Flow{{ID: 1, Switch: "a", Pattern: traffic.Steady, PacketsPerSecond: 10}},
+		Flows: []traffic.Flow{{ID: 1, Switch: "a", Pattern: traffic.Steady, PacketsPerSecond: 10, IsCounted: true}},
 		Paths: []history.Path{{SwitchIDs: pathSwitchIDs}},
 		Calls: []history.Call{
 			{Method: history.CreateTrace, Controller: "controller-1", CallTime: at(submitSecond), ReturnTime: at(submitSecond + 0.01), Status: history.StatusOK, TraceID: "id"},
@@ -90,6 +90,7 @@ func newFixture(packetFate fate) *fixture {
 		f.NetworkFaults = append(f.NetworkFaults, fault)
 	}
 	f.storeAllRecords()
+	f.addFlow(1, markSecond, packetCount, ledger.Delivered, pathSwitchIDs...)
 	return f
 }
 
@@ -154,7 +155,6 @@ func (f *fixture) addFlow(flowID packet.FlowID, second float64, packetCount uint
 		counts.Add(uint32(time.Duration(at(second))/vswitch.CountPeriod), packetCount)
 		f.Ledger.Flows = append(f.Ledger.Flows, counts)
 	}
-	f.trace.Flows[0].IsCounted = true
 	add(switchIDs[0], ledger.Entered, "")
 	for index, switchID := range switchIDs[1:] {
 		if add(switchIDs[index], ledger.Sent, switchID); action == ledger.Arrived && index == len(switchIDs)-2 {

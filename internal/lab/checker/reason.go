@@ -9,7 +9,6 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/faults"
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
-	"github.com/curiocloud/hoptrace/internal/lab/traffic"
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -19,6 +18,8 @@ const (
 	commitAllowance = 2 * time.Second
 	// dialTimeout is how long a collector waits for a connection.
 	dialTimeout = 5 * time.Second
+	// lateArrivalMargin is how long beyond the transit bound a verdict waits for a packet that has vanished on a link.
+	lateArrivalMargin = 4 * time.Second
 	// certainRoundTrip is the longest round trip that cannot make two clocks uncertain.
 	certainRoundTrip = 10 * time.Millisecond
 )
@@ -38,16 +39,56 @@ func (c *traceCheck) checkUncertainties(direction *pb.DirectionResult) error {
 			switchIDs = append(switchIDs, c.listSwitchIDs()...)
 		}
 		if !slices.ContainsFunc(switchIDs, func(switchID string) bool {
-			return c.isReasonTrue(uncertainty.GetReason(), c.getHop(switchID), isReply(direction))
+			hop := c.getHop(switchID)
+			return c.isReasonTrue(uncertainty, hop, isReply(direction)) && (c.isLenient || !c.blamesOutageOnSwitch(uncertainty.GetReason(), hop))
 		}) {
 			return fmt.Errorf("the reason %s at %q is untrue", uncertainty.GetReason(), uncertainty.GetSwitchId())
+		}
+	}
+	for _, interruption := range direction.GetInterruptions() {
+		reason, switchID := interruption.GetReason(), interruption.GetSwitchId()
+		if reason != pb.InconclusiveReason_hop_restarted && reason != pb.InconclusiveReason_hop_stalled ||
+			!c.isReasonTrue(&pb.Uncertainty{Reason: reason}, c.getHop(switchID), isReply(direction)) {
+			return fmt.Errorf("the interruption %s at %q is untrue", reason, switchID)
 		}
 	}
 	return nil
 }
 
-func (c *traceCheck) isReasonTrue(reason pb.InconclusiveReason, hop *hopTruth, reply bool) bool {
+// blamesOutageOnSwitch reports whether reason accuses hop of lacking evidence when nothing was wrong with it, and a
+// fault of a collector or the store had lasted until the evidence was closed.
+func (c *traceCheck) blamesOutageOnSwitch(reason pb.InconclusiveReason, hop *hopTruth) bool {
+	closeTime := c.readableTime.Add(-commitAllowance)
+	if !c.hasControlFault || c.isCutOff(hop.SwitchID, c.readableTime) || c.hasSwitchFault(hop.SwitchID, c.readableTime) ||
+		!slices.ContainsFunc(c.index.ControlFaults, func(fault *history.NodeFault) bool {
+			return fault.Effect != history.ControllerFault && fault.Overlaps(closeTime, c.readableTime)
+		}) {
+		return false
+	}
 	switch reason {
+	case pb.InconclusiveReason_hop_not_armed:
+		return !c.hasTracerFault(hop.SwitchID, c.readableTime, faults.SlowArming, faults.RefuseArming, faults.LimitBuffers) &&
+			!hop.hadPendingRule(closeTime) && !c.missedPacket(hop)
+	case pb.InconclusiveReason_records_incomplete:
+		return !c.hasTracerFault(hop.SwitchID, c.readableTime, faults.DelayRecords, faults.HoldRecords, faults.ReorderRecords, faults.LoseRecords) &&
+			!slices.ContainsFunc(hop.epochs, func(epoch *epochTruth) bool { return epoch.hasGapBetween(0, never) }) && !c.heldPacket(hop, closeTime)
+	default:
+		return false
+	}
+}
+
+// heldPacket reports whether a marked packet that had been sent to hop, or marked there, was still in it after closeTime.
+func (c *traceCheck) heldPacket(hop *hopTruth, closeTime ledger.Time) bool {
+	for packetID := range c.packets {
+		if p := &c.packets[packetID]; p.has(func(e *event) bool { return e.hop == hop && e.time > closeTime }) && p.mark != nil && p.mark.time < closeTime {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, reply bool) bool {
+	switch uncertainty.GetReason() {
 	case pb.InconclusiveReason_no_traffic:
 		return c.hadNoTraffic(reply)
 	case pb.InconclusiveReason_hop_not_armed:
@@ -56,16 +97,15 @@ func (c *traceCheck) isReasonTrue(reason pb.InconclusiveReason, hop *hopTruth, r
 		return hop.findRestart(c.submitTime) <= c.getLatestEvidenceTime() || len(hop.epochs) > 1 ||
 			c.hasSwitchFault(hop.SwitchID, c.readableTime, history.SwitchRestart, history.AgentOutage)
 	case pb.InconclusiveReason_hop_unreachable:
-		return len(hop.Collectors) == 0 || c.hasControlFault || c.isCutOff(hop.SwitchID, c.readableTime)
+		return len(hop.Collectors) == 0 && !c.hasControlFault || c.isLenient && c.hasControlFault || c.isCutOff(hop.SwitchID, c.readableTime)
 	case pb.InconclusiveReason_records_incomplete:
-		return c.hasControlFault || c.isCutOff(hop.SwitchID, c.readableTime) || c.hadIncompleteRecords(hop)
+		return c.isLenient && c.hasControlFault || c.isCutOff(hop.SwitchID, c.readableTime) || c.hadIncompleteRecords(hop)
 	case pb.InconclusiveReason_mark_lost:
-		// If a link loses every marked packet and then lets unmarked ones pass, that cannot be told from lost marks.
-		return c.lostMarks(reply) || slices.ContainsFunc(c.listSilentLinks(hop, reply), func(senderID string) bool {
+		return c.lostMarks(reply) || c.isLenient && slices.ContainsFunc(c.listLossyLinks(hop, reply), func(senderID string) bool {
 			return slices.ContainsFunc(hop.Rules, func(rule ledger.Rule) bool { return rule.IsCountRule }) && !c.isLinkDown(senderID, hop.SwitchID, reply)
 		})
 	case pb.InconclusiveReason_mark_unverified:
-		return len(c.listSilentLinks(hop, reply)) > 0
+		return len(c.listLossyLinks(hop, reply)) > 0
 	case pb.InconclusiveReason_cancelled:
 		return c.isCancelled()
 	case pb.InconclusiveReason_transit_bound_exceeded:
@@ -81,11 +121,11 @@ func (c *traceCheck) isReasonTrue(reason pb.InconclusiveReason, hop *hopTruth, r
 			return fault.Effect == history.StoreFault && fault.Overlaps(c.submitTime, c.readableTime)
 		})
 	case pb.InconclusiveReason_hop_stalled:
-		return c.hasSwitchFault(hop.SwitchID, c.readableTime, history.DatapathStall, history.SwitchPause)
+		return c.hasSwitchFault(hop.SwitchID, c.readableTime, history.DatapathStall, history.SwitchPause) || c.hadLateGuests(hop.SwitchID)
 	case pb.InconclusiveReason_tracer_unavailable:
-		return c.hasControlFault
+		return c.hasAnyControlFault()
 	case pb.InconclusiveReason_unsampled_loss:
-		return c.index.ListFlowCounts(c.trace, reply).CountLostCopies(history.CoverPeriods(c.submitTime, c.readableTime)) > 0
+		return !c.isFlowCounted() && !c.limits.Probe || c.countFlowLossAt(uncertainty, reply) > 0
 	default:
 		return false
 	}
@@ -96,73 +136,12 @@ func (c *traceCheck) isCancelled() bool {
 	return call != nil && call.CallTime <= c.readableTime
 }
 
-// hadNoTraffic reports whether a sampler of the direction was live and no packet passed it.
-func (c *traceCheck) hadNoTraffic(reply bool) bool {
-	if c.countMarks(reply) > 0 {
-		return false
-	}
-	if reply {
-		return !c.hadReplies()
-	}
-	wasSampled := false
-	for _, hop := range c.hops {
-		for _, span := range hop.listSampledSpans(c.readableTime) {
-			wasSampled = true
-			if !c.hasSwitchFault(hop.SwitchID, c.readableTime) && slices.ContainsFunc(c.trace.Flows, func(flow traffic.Flow) bool {
-				return flow.Switch == hop.SwitchID && c.sendsDuring(&flow, span)
-			}) {
-				return false
-			}
-		}
-	}
-	return wasSampled
-}
-
-// listSampledSpans returns the times before endTime for which the hop had both a log rule and a sample rule.
-func (h *hopTruth) listSampledSpans(endTime ledger.Time) []history.Span {
-	var spans []history.Span
-	for _, rule := range h.Rules {
-		for _, armed := range h.armedSpans {
-			span := history.Span{Start: max(rule.LiveTime, armed.Start), End: min(endTime, convertEnd(rule.EndTime), convertEnd(armed.End))}
-			if !rule.IsLogRule && !rule.IsCountRule && rule.LiveTime != 0 && span.Start < span.End {
-				spans = append(spans, span)
-			}
-		}
-	}
-	return spans
-}
-
 // convertEnd returns never for the end time 0.
 func convertEnd(endTime ledger.Time) ledger.Time {
 	if endTime == 0 {
 		return never
 	}
 	return endTime
-}
-
-// sendsDuring reports whether flow sends a packet well inside span.
-func (c *traceCheck) sendsDuring(flow *traffic.Flow, span history.Span) bool {
-	schedule := traffic.NewSchedule(c.run.Seed, flow)
-	schedule.SkipTo(span.Start.Sub(c.run.StartTime) + time.Second)
-	sendTime, found := schedule.PeekTime()
-	return found && c.run.StartTime.Add(sendTime+commitAllowance) < span.End
-}
-
-// hadReplies reports whether a marked packet of a flow with one tuple was answered while its last hop was sampling.
-func (c *traceCheck) hadReplies() bool {
-	if len(c.trace.Flows) != 1 || !c.trace.Flows[0].Reply || c.trace.Flows[0].SourcePortCount > 1 {
-		return false
-	}
-	// After a change of path, replies may pass another switch or have another tuple.
-	changeTime := c.findPathChange()
-	return c.countPackets(false, func(p *packetTruth) bool {
-		return p.isEverDelivered() && p.has(func(e *event) bool {
-			return e.Action == ledger.Delivered && e.hop != p.mark.hop && e.FragmentOffset == 0 && e.FragmentLength == 0 &&
-				slices.ContainsFunc(e.hop.listSampledSpans(c.readableTime), func(span history.Span) bool {
-					return span.Start.Add(time.Second) < e.time && e.time.Add(commitAllowance) < min(span.End, changeTime)
-				})
-		})
-	}) > 0
 }
 
 // wasNotArmed reports whether hop had refused or not yet confirmed a rule, or was not armed for some packet.
@@ -174,11 +153,20 @@ func (c *traceCheck) wasNotArmed(hop *hopTruth) bool {
 		return true
 	}
 	closeTime := c.readableTime.Add(-commitAllowance)
-	if len(hop.epochs) == 0 || slices.ContainsFunc(hop.epochs, func(epoch *epochTruth) bool { return !epoch.isConfirmed(closeTime) }) ||
+	return len(hop.epochs) == 0 || slices.ContainsFunc(hop.epochs, func(epoch *epochTruth) bool { return !epoch.isConfirmed(closeTime) }) ||
 		slices.ContainsFunc(hop.Rules, func(rule ledger.Rule) bool { return rule.LiveTime == 0 || rule.LiveTime > closeTime }) ||
-		!hop.isArmed(closeTime, closeTime) || hop.findRestart(c.submitTime) <= c.readableTime {
-		return true
-	}
+		!hop.isArmed(closeTime, closeTime) || hop.findRestart(c.submitTime) <= c.readableTime || c.missedPacket(hop)
+}
+
+// hadPendingRule reports whether a rule that had been requested by closeTime was refused or not yet live then.
+func (h *hopTruth) hadPendingRule(closeTime ledger.Time) bool {
+	return slices.ContainsFunc(h.Rules, func(rule ledger.Rule) bool {
+		return rule.RequestTime <= closeTime && (rule.LiveTime == 0 || rule.LiveTime > closeTime)
+	})
+}
+
+// missedPacket reports whether a marked packet was sent to hop while it was not armed.
+func (c *traceCheck) missedPacket(hop *hopTruth) bool {
 	for packetID := range c.packets {
 		if p := &c.packets[packetID]; p.has(func(e *event) bool {
 			return (e.Action == ledger.Sent && e.Peer == hop.SwitchID && p.mark != nil && !hop.isArmed(p.mark.time.Add(-armingTolerance), e.time)) ||
@@ -192,7 +180,7 @@ func (c *traceCheck) wasNotArmed(hop *hopTruth) bool {
 
 // wasNotConfirmed reports whether a fault kept the confirmation of hop from the collector that decided.
 func (c *traceCheck) wasNotConfirmed(hop *hopTruth) bool {
-	if !c.hasControlFault && !c.isCutOff(hop.SwitchID, c.readableTime) {
+	if (!c.isLenient || !c.hasControlFault) && !c.isCutOff(hop.SwitchID, c.readableTime) {
 		return false
 	}
 	evidence := c.trace.Final.GetEvidence()
@@ -220,11 +208,17 @@ func (c *traceCheck) hasOriginWithoutSampler(hop *hopTruth, reply bool) bool {
 func (c *traceCheck) hadIncompleteRecords(hop *hopTruth) bool {
 	lastTime := c.submitTime
 	for packetID := range c.packets {
-		for _, e := range c.packets[packetID].events {
-			if e.hop == hop {
-				lastTime = max(lastTime, e.time)
-			} else if e.Action == ledger.Sent && e.Peer == hop.SwitchID {
+		p := &c.packets[packetID]
+		for index := range p.events {
+			e := &p.events[index]
+			isVanished, isToHop := p.vanishesAfter(e), e.Action == ledger.Sent && e.Peer == hop.SwitchID
+			switch {
+			case isVanished && isToHop:
+				lastTime = max(lastTime, e.time.Add(c.run.TransitBound+lateArrivalMargin+armingTolerance))
+			case isToHop, isVanished && e.hop != hop: // A standby could have received it.
 				lastTime = max(lastTime, e.time.Add(c.run.TransitBound+armingTolerance))
+			case e.hop == hop:
+				lastTime = max(lastTime, e.time)
 			}
 		}
 	}
@@ -276,24 +270,24 @@ func (c *traceCheck) listNetworkFaults(switchID string, reply bool) []*history.N
 	return listed
 }
 
-// listSilentLinks returns the switches that sent hop marked packets of the direction, of which hop reported none and at
-// least one did not arrive with its mark.
-func (c *traceCheck) listSilentLinks(hop *hopTruth, reply bool) []string {
-	var senderIDs, heardIDs []string
+// listLossyLinks returns the switches that sent hop a marked packet of the direction which did not arrive with its mark.
+func (c *traceCheck) listLossyLinks(hop *hopTruth, reply bool) []string {
+	var senderIDs []string
 	for packetID := range c.packets {
 		p := c.getPacket(packetID, reply)
 		for index := 0; p != nil && index < len(p.events); index++ {
-			switch e := &p.events[index]; {
-			case e.Action == ledger.Sent && e.Peer == hop.SwitchID && !slices.Contains(senderIDs, e.hop.SwitchID) &&
-				(p.isLostOnLink(e) || p.has(func(arrival *event) bool { return arrival.receives(e) && arrival.MarkMissing })):
+			if e := &p.events[index]; e.Peer == hop.SwitchID && !slices.Contains(senderIDs, e.hop.SwitchID) && p.vanishesAfter(e) {
 				senderIDs = append(senderIDs, e.hop.SwitchID)
-			case e.Action == ledger.Arrived && e.hop == hop && !c.hasControlFault && len(hop.Collectors) == 1 &&
-				e.getHandoverTime(packetID) < c.readableTime.Add(-commitAllowance):
-				heardIDs = append(heardIDs, e.Peer)
 			}
 		}
 	}
-	return slices.DeleteFunc(senderIDs, func(senderID string) bool { return slices.Contains(heardIDs, senderID) })
+	return senderIDs
+}
+
+// vanishesAfter reports whether the event sent is a send after which its peer did not get the packet with its mark.
+func (p *packetTruth) vanishesAfter(sent *event) bool {
+	return sent.Action == ledger.Sent && (sent.Receiver != "" || p.isLostOnLink(sent) ||
+		p.has(func(arrival *event) bool { return arrival.receives(sent) && arrival.MarkMissing }))
 }
 
 // isLinkDown reports whether a fault lost every packet of the direction from senderID to receiverID throughout the trace.

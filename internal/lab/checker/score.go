@@ -11,6 +11,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/lab/reference"
+	"github.com/curiocloud/hoptrace/internal/lab/traffic"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -19,6 +20,8 @@ const (
 	requiredSiteShare = 0.1
 	// A no_loss verdict must rest on requiredSampleShare of the reference's sample.
 	requiredSampleShare = 0.8
+	// unsampled_loss answers a trace whose flow lost less than maxUnsampledLossShare.
+	maxUnsampledLossShare = 0.03
 )
 
 // sampleFaultKinds are the tracer faults that can shorten a sample. A repeated message or a clock offset cannot.
@@ -33,6 +36,7 @@ var sampleFaultKinds = slices.DeleteFunc(slices.Clone(faults.Kinds), func(kind f
 func (c *traceCheck) score() {
 	result := &c.result
 	result.Affected = c.isHitByFault()
+	result.IsIdle = !c.limits.Probe && !slices.ContainsFunc(c.trace.Flows, func(flow traffic.Flow) bool { return flow.Pattern != traffic.Idle })
 	result.Reference = reference.Calculate(c.index, c.trace, c.submitTime)
 	result.Answerable = result.Reference.Answerable && !c.trace.IsRefused() && !c.isCancelled()
 	if result.VerdictDelay = c.readableTime.Sub(c.submitTime); c.verdict == nil {
@@ -54,7 +58,7 @@ func (c *traceCheck) findMiss() string {
 	switch {
 	case c.verdict == nil:
 		return "no verdict"
-	case c.verdict.GetOutcome() == pb.Outcome_inconclusive:
+	case c.verdict.GetOutcome() == pb.Outcome_inconclusive && !c.locatesSmallLoss():
 		cause := c.findDirection(c.verdict.GetDirection() == pb.Direction_reply).GetCause()
 		return fmt.Sprintf("inconclusive: %s at %q", c.verdict.GetReason(), cause.GetSwitchId())
 	}
@@ -72,6 +76,18 @@ func (c *traceCheck) findMiss() string {
 		return fmt.Sprintf("no_loss on %d packets, where the reference has %d", sampleCount, expectedCount)
 	}
 	return ""
+}
+
+// locatesSmallLoss reports whether the verdict is unsampled_loss at a position that lost packets, for a flow that lost
+// too few for a sample to be sure of one.
+func (c *traceCheck) locatesSmallLoss() bool {
+	reply := c.verdict.GetDirection() == pb.Direction_reply
+	direction := c.findDirection(reply)
+	if c.verdict.GetReason() != pb.InconclusiveReason_unsampled_loss || direction.GetCause().GetSwitchId() == "" {
+		return false
+	}
+	lostCount, enteredCount := c.measureFlowLoss(reply, []history.Span{c.findSampleSpan(direction)})
+	return float64(lostCount) < maxUnsampledLossShare*float64(enteredCount) && c.countFlowLossAt(direction.GetCause(), reply) > 0
 }
 
 // findPathChange returns when the first path began between the submission and the verdict, or never.

@@ -15,6 +15,9 @@ import (
 // armingTolerance is how far the product may misjudge the order of a mark and the arming of another switch.
 const armingTolerance = 100 * time.Millisecond
 
+// An unproven group of more than dominanceFactor times the proven losses makes the outcome inconclusive.
+const dominanceFactor = 10
+
 // checkVerdict returns the first claim of the verdict that the ledger contradicts.
 func (c *traceCheck) checkVerdict() error {
 	if c.verdict.GetProbe() != c.limits.Probe {
@@ -25,7 +28,10 @@ func (c *traceCheck) checkVerdict() error {
 			return fmt.Errorf("%s: %w", direction.GetDirection(), err)
 		}
 	}
-	return c.checkOverallOutcome()
+	if err := c.checkOverallOutcome(); err != nil || c.isLenient {
+		return err
+	}
+	return c.checkWording()
 }
 
 func isReply(direction *pb.DirectionResult) bool {
@@ -49,13 +55,18 @@ func (c *traceCheck) checkOverallOutcome() error {
 	case forward == nil:
 		return errors.New("the verdict has no forward direction")
 	case len(sites) > 0 || outcome == pb.Outcome_denied || outcome == pb.Outcome_dropped:
-		return checkLossOutcome(outcome, sites)
+		return c.checkLossOutcome(outcome, sites, slices.Concat(listUnprovenGroups(forward), listUnprovenGroups(reply)))
 	case outcome == pb.Outcome_no_loss:
-		// A reply direction without a sample contradicts nothing. If replies were being lost, the verdict is a miss.
 		hasNoReplies := c.countMarks(true) == 0
 		if forward.GetOutcome() != pb.Outcome_no_loss || (reply.GetOutcome() != pb.Outcome_no_loss && !hasNoReplies) {
 			return fmt.Errorf("outcome is no_loss, but forward is %s and reply is %s with %d marked replies",
 				forward.GetOutcome(), reply.GetOutcome(), c.countMarks(true))
+		}
+		// A reply direction without a sample says why it has none, and that reason is checked.
+		if c.limits.TracesReplies && reply == nil && !c.isLenient {
+			if err := c.checkFlowHadNoLoss(&pb.DirectionResult{Direction: pb.Direction_reply}, c.findSampleSpan(forward)); err != nil {
+				return fmt.Errorf("reply: %w", err)
+			}
 		}
 	case outcome != pb.Outcome_inconclusive:
 		return fmt.Errorf("outcome is %s", outcome)
@@ -66,11 +77,32 @@ func (c *traceCheck) checkOverallOutcome() error {
 	return nil
 }
 
-// checkLossOutcome checks that outcome is that of a largest of sites.
-func checkLossOutcome(outcome pb.Outcome, sites []*pb.LossSite) error {
-	var largestCount uint32
+// listUnprovenGroups returns the uncertainties of direction that concern packets which a hop logged, and which did not
+// vanish on a link that is a loss site anyway. The IDs of the others may be unused.
+func listUnprovenGroups(direction *pb.DirectionResult) []*pb.Uncertainty {
+	return slices.DeleteFunc(slices.Clone(direction.GetUncertainties()), func(uncertainty *pb.Uncertainty) bool {
+		return uncertainty.GetLastSeenSwitchId() == "" || uncertainty.GetReason() == pb.InconclusiveReason_mark_unverified &&
+			slices.ContainsFunc(direction.GetLossSites(), func(site *pb.LossSite) bool {
+				return site.GetSwitchId() == uncertainty.GetSwitchId() && site.GetPreviousSwitchId() == uncertainty.GetLastSeenSwitchId()
+			})
+	})
+}
+
+// checkLossOutcome checks that outcome is that of a largest of sites, or inconclusive if all of them together are under
+// a tenth of one of uncertainties.
+func (c *traceCheck) checkLossOutcome(outcome pb.Outcome, sites []*pb.LossSite, uncertainties []*pb.Uncertainty) error {
+	var largestCount, lostCount, unprovenCount uint32
 	for _, site := range sites {
-		largestCount = max(largestCount, site.GetPacketCount())
+		largestCount, lostCount = max(largestCount, site.GetPacketCount()), lostCount+site.GetPacketCount()
+	}
+	for _, uncertainty := range uncertainties {
+		unprovenCount = max(unprovenCount, uncertainty.GetPacketCount())
+	}
+	if len(sites) > 0 && dominanceFactor*lostCount < unprovenCount && !c.isLenient {
+		if outcome != pb.Outcome_inconclusive {
+			return fmt.Errorf("outcome is %s, but %d packets are proven lost and one group of %d is unproven", outcome, lostCount, unprovenCount)
+		}
+		return nil
 	}
 	for _, site := range sites {
 		siteOutcome := pb.Outcome_dropped
@@ -108,8 +140,8 @@ func (c *traceCheck) checkDirection(direction *pb.DirectionResult) error {
 		}
 	}
 	for packetID := range idsByFate[pb.Fate_discovery].All() {
-		if packet := c.getPacket(packetID, reply); packet == nil || !c.isDiscovery(packet) {
-			return fmt.Errorf("packet %d is reported as a discovery packet, but it was not marked before its path was first armed", packetID)
+		if packet := c.getPacket(packetID, reply); !c.isDeclaredDiscovery(packetID) && !c.isUndeclaredDiscovery(packet) {
+			return fmt.Errorf("packet %d is reported as a discovery packet, but its grant did not declare it", packetID)
 		}
 	}
 	err := errors.Join(
@@ -118,19 +150,22 @@ func (c *traceCheck) checkDirection(direction *pb.DirectionResult) error {
 		checkCount("lost_count", direction.GetLostCount(), lostIDs.Count()),
 		checkCount("discovery_count", direction.GetDiscoveryCount(), idsByFate[pb.Fate_discovery].Count()),
 		c.checkGraph(direction), c.checkUncertainties(direction))
+	if err == nil {
+		err = c.checkFlowCounts(direction)
+	}
 	switch outcome := direction.GetOutcome(); {
 	case err != nil:
 		return err
 	case len(direction.GetLossSites()) > 0 || outcome == pb.Outcome_denied || outcome == pb.Outcome_dropped:
-		return checkLossOutcome(outcome, direction.GetLossSites())
+		return c.checkLossOutcome(outcome, direction.GetLossSites(), listUnprovenGroups(direction))
 	case outcome == pb.Outcome_no_loss:
 		return c.checkNoLoss(direction, idsByFate[pb.Fate_delivered].Union(idsByFate[pb.Fate_discovery]))
 	}
 	return nil
 }
 
-func checkCount(field string, reportedCount uint32, trueCount int) error {
-	if int(reportedCount) > trueCount {
+func checkCount[Count uint32 | uint64](field string, reportedCount Count, trueCount int) error {
+	if uint64(reportedCount) > uint64(trueCount) {
 		return fmt.Errorf("%s is %d, expected at most %d", field, reportedCount, trueCount)
 	}
 	return nil
@@ -148,7 +183,8 @@ func (c *traceCheck) checkDelivered(packetID int, reply bool) error {
 	return nil
 }
 
-// checkNoLoss checks that accountedIDs, the delivered and discovery packets, are all that were marked.
+// checkNoLoss checks that accountedIDs, the delivered and discovery packets, are all that were marked, and that the
+// claim holds for the flow.
 func (c *traceCheck) checkNoLoss(direction *pb.DirectionResult, accountedIDs packetset.Set) error {
 	if direction.GetDeliveredCount() == 0 || direction.GetUnprovenCount() > 0 {
 		return fmt.Errorf("no_loss with delivered_count %d and unproven_count %d", direction.GetDeliveredCount(), direction.GetUnprovenCount())
@@ -158,7 +194,32 @@ func (c *traceCheck) checkNoLoss(direction *pb.DirectionResult, accountedIDs pac
 			return fmt.Errorf("no_loss omits packet %d, which was marked", packetID)
 		}
 	}
-	return nil
+	if c.isLenient {
+		return nil
+	}
+	span := c.findSampleSpan(direction)
+	for _, switchID := range c.listFirstHopIDs(isReply(direction)) {
+		if len(c.getHop(switchID).listSampledSpans(c.readableTime)) > 0 && c.wasStalled(switchID, span) &&
+			!slices.ContainsFunc(direction.GetInterruptions(), func(interruption *pb.Interruption) bool { return interruption.GetSwitchId() == switchID }) {
+			return fmt.Errorf("no_loss omits that the first hop %s was stalled", switchID)
+		}
+	}
+	return c.checkFlowHadNoLoss(direction, span)
+}
+
+// isDeclaredDiscovery reports whether packetID lies in a discovery grant, of the epoch that marked it if one did.
+func (c *traceCheck) isDeclaredDiscovery(packetID int) bool {
+	return slices.ContainsFunc(c.trace.Final.GetEvidence().GetGrants(), func(grant *pb.Grant) bool {
+		first, count := int(grant.GetPacketIds().GetFirst()), int(grant.GetPacketIds().GetCount())
+		return grant.GetIsDiscovery() && packetID >= first && packetID < first+count &&
+			(packetID >= len(c.packets) || c.packets[packetID].mark == nil || c.packets[packetID].mark.Epoch == grant.GetEpoch())
+	})
+}
+
+// isUndeclaredDiscovery reports whether evidence of version 2, whose grants declare nothing, may leave packet out of the
+// sample: it was delivered, and marked before its path was first armed.
+func (c *traceCheck) isUndeclaredDiscovery(packet *packetTruth) bool {
+	return c.trace.Final.GetEvidence().GetFormatVersion() == 2 && packet != nil && c.isDiscovery(packet) && (c.isLenient || packet.isEverDelivered())
 }
 
 // isDiscovery reports whether a hop on the real path of packet had not been armed at any time from the trace's first

@@ -110,6 +110,10 @@ func TestCheckRejectsFalseReassurance(t *testing.T) {
 		f.direction.DeliveredCount, f.direction.DiscoveryCount = 7, 3
 		f.direction.PacketGroups = []*pb.PacketGroup{{PacketIds: makeIDs(0, 3), Fate: pb.Fate_discovery}, {PacketIds: makeIDs(3, 7), Fate: pb.Fate_delivered}}
 	}
+	armLate := func(f *fixture) { f.hops["c"].Rules[0].LiveTime = at(markSecond + 0.25) }
+	declareDiscovery := func(f *fixture, count uint32, epoch uint64) {
+		f.trace.Final.Evidence.Grants = []*pb.Grant{{Epoch: epoch, PacketIds: &pb.Range{Count: count}, IsDiscovery: true}}
+	}
 	runGateCases(t, WrongVerdict, []gateCase{
 		{"lost packets", droppedAtB, func(f *fixture) { f.buildVerdict(delivered); f.trace.Final.Verdict = f.verdict }, "reported as delivered, but it was lost"},
 		{"later fragment missing", delivered, func(f *fixture) {
@@ -128,8 +132,15 @@ func TestCheckRejectsFalseReassurance(t *testing.T) {
 			f.addEvent("c", packetCount, at(4), ledger.Detail{Action: ledger.Marked, Reply: true})
 		}, "1 marked replies"},
 		{"discovery on an armed path", delivered, claimDiscovery, "reported as a discovery packet"},
-		{"discovery before the first arming", delivered, func(f *fixture) { claimDiscovery(f); f.hops["c"].Rules[0].LiveTime = at(markSecond + 0.25) }, ""},
-		{"discovery after a restart", delivered, func(f *fixture) { claimDiscovery(f); f.hops["c"].Rules[0].EndTime = at(markSecond + 0.15) }, "reported as a discovery packet"},
+		{"undeclared discovery", delivered, func(f *fixture) { claimDiscovery(f); armLate(f) }, "did not declare it"},
+		{"declared discovery", delivered, func(f *fixture) { claimDiscovery(f); declareDiscovery(f, 3, 1) }, ""},
+		{"discovery beyond the grant", delivered, func(f *fixture) { claimDiscovery(f); declareDiscovery(f, 2, 1) }, "packet 2 is reported as a discovery packet"},
+		{"discovery by a grant of another epoch", delivered, func(f *fixture) { claimDiscovery(f); declareDiscovery(f, 3, 2) }, "did not declare it"},
+		{"version 2, discovery before the first arming", delivered, func(f *fixture) { claimDiscovery(f); armLate(f); f.trace.Final.Evidence.FormatVersion = 2 }, ""},
+		{"version 2, discovery after a restart", delivered, func(f *fixture) {
+			claimDiscovery(f)
+			f.hops["c"].Rules[0].EndTime, f.trace.Final.Evidence.FormatVersion = at(markSecond+0.15), 2
+		}, "reported as a discovery packet"},
 	})
 }
 
@@ -139,7 +150,9 @@ func TestCheckJudgesReasons(t *testing.T) {
 		reason   pb.InconclusiveReason
 		makeTrue func(*fixture)
 	}{
-		{pb.InconclusiveReason_no_traffic, func(f *fixture) { f.hops["a"].Events, f.trace.Flows[0].Pattern = nil, traffic.Idle }},
+		{pb.InconclusiveReason_no_traffic, func(f *fixture) {
+			f.hops["a"].Events, f.Ledger.Flows, f.trace.Flows[0].Pattern = nil, nil, traffic.Idle
+		}},
 		{pb.InconclusiveReason_hop_not_armed, func(f *fixture) { f.hops["b"].Rules[0] = ledger.Rule{IsLogRule: true, Refused: true} }},
 		{pb.InconclusiveReason_hop_restarted, func(f *fixture) {
 			f.Ledger.Switches = []*ledger.Switch{{SwitchID: "b", RestartTimes: []ledger.Time{at(3)}}}

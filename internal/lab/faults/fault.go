@@ -164,6 +164,13 @@ func (f *Fault) StopsAgent() bool {
 	return f.Kind == RestartAgent || f.Kind == StopAgent || f.Kind == StopSwitch
 }
 
+// BlocksAllCollectors reports whether no collector gets an answer from a switch while f is active.
+func (f *Fault) BlocksAllCollectors() bool {
+	isTotalLoss := (f.Kind == LoseRequests || f.Kind == LoseStatuses) && f.isCertain()
+	return len(f.Collectors) == 0 && (isTotalLoss ||
+		slices.Contains([]Kind{Partition, PartitionToCollectors, PartitionFromCollectors, StopAgent, StopSwitch, PauseSwitch}, f.Kind))
+}
+
 // ConfiguresAgent reports whether k applies to each agent that starts while the fault is active.
 func (k Kind) ConfiguresAgent() bool { return k == LimitBuffers || k == SkewClock || k == UseProtocol1 }
 

@@ -1,6 +1,11 @@
 package history
 
-import "github.com/curiocloud/hoptrace/internal/lab/vswitch"
+import (
+	"slices"
+
+	"github.com/curiocloud/hoptrace/internal/lab/ledger"
+	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
+)
 
 // NetworkFault is a fault in one switch or on its links. Span replaces Fault.StartAfter and Fault.Duration.
 type NetworkFault struct {
@@ -42,6 +47,39 @@ type NodeFault struct {
 	Span
 	Effect Effect `json:"effect"`
 	Node   string `json:"node"`
+	// IsDown is set if the collector or controller does no work during the fault.
+	IsDown bool `json:"is_down,omitempty"`
 	// Name is the scenario's name for the fault.
 	Name string `json:"name,omitempty"`
+}
+
+// findOutages returns the times at which controlFaults leave run without a quorum or without a collector.
+func findOutages(run *Run, controlFaults []*NodeFault) []Span {
+	var changeTimes []ledger.Time
+	for _, fault := range controlFaults {
+		changeTimes = append(changeTimes, fault.Start, fault.End)
+	}
+	slices.Sort(changeTimes)
+	var outages []Span
+	wasOut := false
+	for _, changeTime := range changeTimes {
+		collectors, controllers := map[string]bool{}, map[string]bool{}
+		for _, fault := range controlFaults {
+			switch {
+			case !fault.IsDown || !fault.Contains(changeTime):
+			case fault.Effect == CollectorFault:
+				collectors[fault.Node] = true
+			default:
+				controllers[fault.Node] = true
+			}
+		}
+		isOut := len(collectors) >= max(1, run.CollectorCount) || 2*len(controllers) >= max(1, run.ControllerCount)
+		if isOut && !wasOut {
+			outages = append(outages, Span{Start: changeTime})
+		} else if wasOut && !isOut {
+			outages[len(outages)-1].End = changeTime
+		}
+		wasOut = isOut
+	}
+	return outages
 }

@@ -58,6 +58,9 @@ type Run struct {
 	VMCount      int         `json:"vm_count"`
 	ProcessCount int         `json:"process_count"`
 	MachineCount int         `json:"machine_count"`
+	// These include the nodes that faults add. They are 0 in a file of version 1.
+	ControllerCount int `json:"controller_count,omitempty"`
+	CollectorCount  int `json:"collector_count,omitempty"`
 }
 
 // Trace is one idempotency key: what was asked, what the flow does, and what clients saw.

@@ -17,6 +17,8 @@ type Index struct {
 	*History
 	// ControlFaults are the node faults of collectors and controllers.
 	ControlFaults []*NodeFault
+	// Outages are the times without a quorum of controllers or without any collector, in order.
+	Outages []Span
 
 	networkFaults map[networkFaultKey][]*NetworkFault
 	// tracerFaults holds indexes into TracerFaults by switch ID; the key "" is for those that cover all switches.
@@ -60,6 +62,7 @@ func NewIndex(h *History) *Index {
 			index.switchFaults[fault.Node] = append(index.switchFaults[fault.Node], fault)
 		}
 	}
+	index.Outages = findOutages(&h.Run, index.ControlFaults)
 	for _, switchLedger := range h.Ledger.Switches {
 		index.switches[switchLedger.SwitchID] = switchLedger
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/lab/faults"
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/mark"
@@ -27,7 +28,11 @@ type hop struct {
 	gaps, outages, pauses, refusals []interval
 	// stalls are the times for which packets wait, pauses included.
 	stalls []interval
-	epochs []epoch
+	// deadTimes are the times of DeadSwitchDuration or more for which the switch is unreachable.
+	deadTimes []interval
+	// ruleKind is the kind of rule that it is slowest to install.
+	ruleKind agent.RuleKind
+	epochs   []epoch
 	// recordDelay applies to every record if plan has no faults.
 	recordDelay time.Duration
 }
@@ -50,7 +55,10 @@ func (c *calculation) getHop(switchID string) *hop {
 	if found := c.hops[switchID]; found != nil {
 		return found
 	}
-	h := &hop{switchID: switchID, tag: c.tag, plan: c.index.BuildPlan(switchID)}
+	h := &hop{switchID: switchID, tag: c.tag, plan: c.index.BuildPlan(switchID), ruleKind: agent.LogRule}
+	if c.isOrigin(switchID) {
+		h.ruleKind = agent.SampleRule
+	}
 	c.hops[switchID] = h
 	if len(h.plan.Faults) == 0 {
 		h.recordDelay = h.plan.ComputeArrival(faults.Records, c.tag, "", 0)
@@ -70,6 +78,13 @@ func (c *calculation) getHop(switchID string) *hop {
 			h.refusals = append(h.refusals, span)
 		}
 	}
+	h.deadTimes = slices.Concat(h.outages, h.pauses)
+	for _, fault := range h.plan.Faults {
+		if fault.BlocksAllCollectors() {
+			h.deadTimes = append(h.deadTimes, interval{fault.Start, fault.EndTime()})
+		}
+	}
+	h.deadTimes = slices.DeleteFunc(h.deadTimes, func(span interval) bool { return span.end-span.start < DeadSwitchDuration })
 	slices.SortFunc(h.outages, func(left, right interval) int { return cmp.Compare(left.start, right.start) })
 	var agentStart time.Duration
 	for _, outage := range h.outages {
@@ -78,6 +93,13 @@ func (c *calculation) getHop(switchID string) *hop {
 	}
 	c.addEpoch(h, interval{agentStart, never})
 	return h
+}
+
+// isOrigin reports whether switchID is a first hop of a traced direction.
+func (c *calculation) isOrigin(switchID string) bool {
+	return c.trace != nil && slices.ContainsFunc(c.trace.Paths, func(path history.Path) bool {
+		return len(path.SwitchIDs) > 0 && path.SwitchIDs[0] == switchID && (!path.Reply || c.limits.TracesReplies)
+	})
 }
 
 // addEpoch arms h during one lifetime of its agent, if that lasts long enough.
@@ -105,7 +127,7 @@ func (c *calculation) addEpoch(h *hop, lifetime interval) {
 // when a refusal ends.
 func (h *hop) installRule(requestTime time.Duration) time.Duration {
 	for requestTime = skipIntervals(h.refusals, requestTime); requestTime != never; {
-		delay, refusal := h.plan.DrawArming(h.tag, requestTime)
+		delay, refusal := h.plan.DrawInstallation(h.ruleKind, h.tag, requestTime)
 		if refusal == nil {
 			return skipIntervals(h.pauses, requestTime+delay)
 		}

@@ -12,7 +12,10 @@ type source struct {
 	flow     *traffic.Flow
 	reply    bool
 	schedule traffic.Schedule
-	origin   *origin
+	// afterMark is schedule as it stood after the previous mark, if there was one.
+	afterMark    *traffic.Schedule
+	origin       *origin
+	isUnfiltered bool
 }
 
 // origin is the rate limit of one first hop and direction: a token bucket that holds two marks.
@@ -29,7 +32,7 @@ func (c *calculation) takeSample(startTime time.Duration, packetCap int) *sample
 	sources, origins := c.buildSources(startTime)
 	for _, first := range origins {
 		if !first.reply {
-			taken.noteReached(first.hop)
+			c.noteReached(taken, first.hop, startTime)
 		}
 	}
 	interval := time.Duration(float64(time.Second) / c.limits.MarksPerSecond)
@@ -40,9 +43,17 @@ func (c *calculation) takeSample(startTime time.Duration, packetCap int) *sample
 			break
 		}
 		emission, _ := next.schedule.Next()
-		if c.isTakenByCompetitor(next.flow, emission, emission.Time-startTime) || !c.markPacket(taken, next, emission) {
+		if !next.selects(&emission) || c.isTakenByCompetitor(next.flow, emission, emission.Time-startTime) {
 			continue
 		}
+		chosen := emission
+		if next.afterMark != nil && taken.ForwardMarkCount+taken.ReplyMarkCount < packetCap-1 { // The last mark keeps the sample's length.
+			chosen = c.choosePacket(next, *next.afterMark, emission)
+		}
+		if !c.markPacket(taken, next, chosen) {
+			continue
+		}
+		next.afterMark = new(next.schedule)
 		next.origin.slotTime, next.origin.isUsed = max(next.origin.slotTime+interval, emission.Time), true
 		if taken.ForwardMarkCount+taken.ReplyMarkCount == packetCap {
 			endTime = emission.Time
@@ -71,7 +82,7 @@ func (c *calculation) buildSources(startTime time.Duration) ([]*source, []*origi
 		if first == nil {
 			return
 		}
-		added := &source{flow: flow, reply: reply, schedule: traffic.NewSchedule(c.index.Run.Seed, scheduled)}
+		added := &source{flow: flow, reply: reply, isUnfiltered: reply || c.limits.Probe, schedule: traffic.NewSchedule(c.index.Run.Seed, scheduled)}
 		for _, existing := range origins {
 			if existing.hop == first && existing.reply == reply {
 				added.origin = existing
@@ -133,9 +144,9 @@ func (c *calculation) markPacket(taken *sample, from *source, emission traffic.E
 		if draw.Key(c.tag).WithNumber(uint64(emission.Sequence)).Uniform() >= request.deliveredShare {
 			return false
 		}
-		taken.noteReached(first)
+		c.noteReached(taken, first, emission.Time)
 	}
-	if armed := first.findEpoch(emission.Time); armed == nil || skipIntervals(first.stalls, emission.Time) != emission.Time {
+	if !first.isSampling(emission.Time) {
 		return false
 	}
 	fate := c.followPacket(taken, from.flow, from.reply, emission)
@@ -148,8 +159,37 @@ func (c *calculation) markPacket(taken *sample, from *source, emission traffic.E
 	return true
 }
 
-func (s *sample) noteReached(reached *hop) {
-	if confirmTime := reached.getFirstConfirmTime(); confirmTime > s.armedTime {
-		s.armedTime, s.slowestHop = confirmTime, reached.switchID
+// noteReached records that taken needs the hop reached at instant.
+func (c *calculation) noteReached(taken *sample, reached *hop, instant time.Duration) {
+	if confirmTime := reached.getFirstConfirmTime(); confirmTime > taken.armedTime {
+		taken.armedTime, taken.slowestHop = confirmTime, reached.switchID
 	}
+	for _, dead := range reached.deadTimes {
+		if dead.start <= instant && dead.end > c.submitTime && taken.DeadSwitchID == "" {
+			taken.DeadSwitchID, taken.DeadTime = reached.switchID, c.index.Run.StartTime.Add(dead.start)
+		}
+	}
+}
+
+// choosePacket returns a uniform choice among the packets after previous up to emission, which one mark stands for.
+// The first packet after each slot would be in phase with a periodic loss.
+func (c *calculation) choosePacket(from *source, previous traffic.Schedule, emission traffic.Emission) traffic.Emission {
+	firstTime, _ := previous.PeekTime()
+	position := draw.Key(c.tag).WithText("position").WithNumber(uint64(emission.Sequence)).Uniform()
+	previous.SkipTo(firstTime + time.Duration(position*float64(emission.Time-firstTime)))
+	chosen, _ := previous.Next()
+	if first := from.origin.hop; from.selects(&chosen) && first.isSampling(chosen.Time) && c.findFirstHop(from.flow, from.reply, chosen.Time) == first {
+		return chosen
+	}
+	return emission
+}
+
+// selects reports whether the trace's filter, which applies to forward packets only, selects emission.
+func (s *source) selects(emission *traffic.Emission) bool {
+	return s.isUnfiltered || s.flow.Filter.Matches(emission)
+}
+
+// isSampling reports whether h can mark a packet at instant.
+func (h *hop) isSampling(instant time.Duration) bool {
+	return h.findEpoch(instant) != nil && skipIntervals(h.stalls, instant) == instant
 }

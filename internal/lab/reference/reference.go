@@ -1,9 +1,10 @@
 // Package reference calculates what an ideal tracer would conclude about a trace, and when. Its inputs are the paths,
 // the traffic schedule, the injected faults and their draws. It reads nothing that the product did except the tag,
-// which keys the draws.
+// which keys the draws. Only the loss of a queue that all flows share comes from the ledger.
 //
 // The reference tracer arms every hop that its packets reach at submission, in parallel, then marks at the trace's
-// rate up to the cap or the window. It obeys the product's evidence rules. A fault with a probability takes its
+// rate up to the cap or the window, and chooses packets uniformly. Its clock stops while there is no quorum or no
+// collector. It obeys the product's evidence rules. A fault with a probability takes its
 // expected share of each packet.
 package reference
 
@@ -22,8 +23,13 @@ import (
 // DeadlineMargin is how long before the deadline the reference must conclude for a trace to be answerable.
 const DeadlineMargin = 30 * time.Second
 
+// DeadSwitchDuration is how long a switch must stay unreachable to count as dead.
+const DeadSwitchDuration = time.Minute
+
 const (
-	never = faults.Forever
+	// lossyShare is the share of a direction's sample from which a trace counts as lossy.
+	lossyShare = 0.1
+	never      = faults.Forever
 	// negligibleProbability is the chance of an inconclusive sample that still counts as conclusive.
 	negligibleProbability = 0.001
 )
@@ -49,6 +55,11 @@ type Result struct {
 	LostCounts map[Site]float64
 	// IsTotalLoss reports that one site takes the whole forward sample.
 	IsTotalLoss bool
+	// IsLossy reports that 10% or more of one direction's sample is lost.
+	IsLossy bool
+	// DeadSwitchID is a dead switch that the trace needs, which makes it unanswerable. It became unreachable at DeadTime.
+	DeadSwitchID string
+	DeadTime     ledger.Time
 }
 
 // calculation is the state of Calculate. Its times count from the start of the run.
@@ -96,7 +107,7 @@ func Calculate(index *history.Index, trace *history.Trace, submitTime ledger.Tim
 	taken := c.takeSample(startTime, 1)
 	for isComplete := false; !isComplete || taken.armedTime > startTime; isComplete = true {
 		if startTime = max(startTime, taken.armedTime); startTime > c.latestTime {
-			return Result{Obstacle: taken.slowestHop + " cannot be armed in time"}
+			return Result{Obstacle: taken.slowestHop + " cannot be armed in time", DeadSwitchID: taken.DeadSwitchID, DeadTime: taken.DeadTime}
 		}
 		taken = c.takeSample(startTime, c.limits.PacketCap)
 	}
@@ -105,8 +116,10 @@ func Calculate(index *history.Index, trace *history.Trace, submitTime ledger.Tim
 
 func (c *calculation) conclude(taken *sample) Result {
 	result := taken.Result
-	conclusionTime := max(taken.proofTime, taken.recordTime)
+	conclusionTime := c.addOutages(max(taken.proofTime, taken.recordTime))
 	switch {
+	case taken.DeadSwitchID != "":
+		result.Obstacle = taken.DeadSwitchID + " is dead"
 	case taken.ForwardMarkCount == 0:
 		result.Obstacle = "no packet matches"
 	case (1-taken.allProvenProbability)*taken.noLossProbability > negligibleProbability:
@@ -118,8 +131,30 @@ func (c *calculation) conclude(taken *sample) Result {
 		result.IsTotalLoss = slices.ContainsFunc(slices.Collect(maps.Keys(result.LostCounts)), func(site Site) bool {
 			return !site.Reply && math.Round(result.LostCounts[site]) == float64(result.ForwardMarkCount)
 		})
+		lostCounts := map[bool]float64{}
+		for site, lostCount := range result.LostCounts {
+			lostCounts[site.Reply] += lostCount
+		}
+		isLossy := func(lostCount float64, markCount int) bool {
+			return lostCount > 0 && lostCount+1e-9 >= lossyShare*float64(markCount)
+		}
+		result.IsLossy = isLossy(lostCounts[false], result.ForwardMarkCount) || isLossy(lostCounts[true], result.ReplyMarkCount)
 	}
 	return result
+}
+
+// addOutages returns conclusionTime, delayed by the time since the submission without a quorum or a collector.
+func (c *calculation) addOutages(conclusionTime time.Duration) time.Duration {
+	for _, span := range c.index.Outages {
+		switch outage := c.convertSpan(span); {
+		case outage.start >= conclusionTime || outage.end <= c.submitTime:
+		case outage.end == never:
+			return never
+		default:
+			conclusionTime = addDelay(conclusionTime, outage.end-max(outage.start, c.submitTime))
+		}
+	}
+	return conclusionTime
 }
 
 // noteUnproven records that a packet is unproven with probability, for the cause at switchID.

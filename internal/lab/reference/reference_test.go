@@ -61,6 +61,23 @@ func addCompetitor(marksPerSecond float64, status history.Status) change {
 	}
 }
 
+// stopNodes takes nodes down, in a cluster of 3 controllers and 2 collectors.
+func stopNodes(effect history.Effect, startSecond, endSecond time.Duration, nodes ...string) change {
+	return func(h *history.History) {
+		h.Run.ControllerCount, h.Run.CollectorCount = 3, 2
+		for _, node := range nodes {
+			span := history.Span{Start: ledger.Time(startSecond * time.Second), End: ledger.Time(endSecond * time.Second)}
+			h.NodeFaults = append(h.NodeFaults, &history.NodeFault{Span: span, Effect: effect, Node: node, IsDown: true})
+		}
+	}
+}
+
+func slowSampleRules(switchID string) change {
+	return func(h *history.History) {
+		h.TracerFaults = []*faults.Fault{{Kind: faults.SlowArming, Switches: []string{switchID}, SampleRulesOnly: true, Delay: faults.Delay{P50: 3 * time.Second}}}
+	}
+}
+
 func calculate(changes []change) Result {
 	h := newHistory()
 	for _, apply := range changes {
@@ -110,7 +127,16 @@ func TestCalculateAnswerableTraces(t *testing.T) {
 			h.Run.ArmAhead, h.TracerFaults = true, []*faults.Fault{{Kind: faults.RefuseArming, StandingRuleOnly: true}}
 			h.Traces[0].Final = &pb.Trace{Tag: 7}
 		}}, 12.4, 100, nil},
-		{"collector crash", []change{func(h *history.History) { h.NodeFaults = []*history.NodeFault{{Effect: history.CollectorFault}} }}, 12.4, 100, nil},
+		{"one collector is down", []change{stopNodes(history.CollectorFault, 15, 25, "1")}, 12.4, 100, nil},
+		{"both collectors are down", []change{stopNodes(history.CollectorFault, 15, 25, "1"), stopNodes(history.CollectorFault, 18, 30, "2")}, 19.4, 100, nil},
+		{"one controller is down", []change{stopNodes(history.StoreFault, 5, 15, "1")}, 12.4, 100, nil},
+		{"no quorum at the submission", []change{stopNodes(history.StoreFault, 5, 15, "1", "2")}, 17.4, 100, nil},
+		{"no quorum after the conclusion", []change{stopNodes(history.StoreFault, 23, 40, "1", "2")}, 12.4, 100, nil},
+		{"unreachable for 59 s", []change{addTracerFault("b", faults.Partition, 0, 59)}, 61.4, 100, nil},
+		{"every tenth packet", []change{addNetworkFault("b", vswitch.Fault{Kind: vswitch.FaultDrop, Probability: 1, PacketInterval: 10})}, 12.4, 100, map[Site]float64{siteAtB: 10}},
+		{"the first marks", []change{addNetworkFault("b", vswitch.Fault{Kind: vswitch.FaultDrop, Probability: 1, MarkCount: 5})}, 12.4, 100, map[Site]float64{siteAtB: 5}},
+		{"slow sample rule of a middle hop", []change{slowSampleRules("b")}, 12.4, 100, nil},
+		{"slow sample rule of the first hop", []change{slowSampleRules("a")}, 15.4, 100, nil},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			result := calculate(testCase.changes)
@@ -133,6 +159,8 @@ func TestCalculateAnswerableTraces(t *testing.T) {
 func TestCalculateUnanswerableTraces(t *testing.T) {
 	for expectedObstacle, changes := range map[string][]change{
 		"no packet matches":                 {func(h *history.History) { h.Traces[0].Flows[0].Pattern = traffic.Idle }},
+		"b is dead":                         {addTracerFault("b", faults.Partition, 0, 60)},
+		"too close to the deadline":         {stopNodes(history.CollectorFault, 15, 80, "1", "2")},
 		"c cannot be armed":                 {addTracerFault("c", faults.StopAgent, 0, 0)},
 		"b cannot be armed":                 {addTracerFault("b", faults.RefuseArming, 0, 0)},
 		"c does not report a delivery":      {addTracerFault("c", faults.RestartAgent, 15, 0)},
@@ -146,6 +174,49 @@ func TestCalculateUnanswerableTraces(t *testing.T) {
 	} {
 		if result := calculate(changes); result.Answerable || !strings.Contains(result.Obstacle, expectedObstacle) {
 			t.Errorf("result = %+v, expected the obstacle %q", result, expectedObstacle)
+		}
+	}
+}
+
+func TestCalculateNamesTheDeadSwitchThatATraceNeeds(t *testing.T) {
+	for _, test := range []struct {
+		name             string
+		changes          []change
+		expectedSwitchID string
+	}{
+		{"dead from the start", []change{addTracerFault("b", faults.StopSwitch, 5, 0)}, "b"},
+		{"dies during the sample", []change{addTracerFault("c", faults.StopSwitch, 15, 0)}, "c"},
+		{"dies after the sample", []change{addTracerFault("c", faults.StopSwitch, 30, 0)}, ""},
+		{"behind a total loss", []change{dropAtB, addTracerFault("c", faults.StopSwitch, 5, 0)}, ""},
+	} {
+		result := calculate(test.changes)
+		if result.DeadSwitchID != test.expectedSwitchID || result.Answerable != (test.expectedSwitchID == "") || (result.DeadTime == 0) != result.Answerable {
+			t.Errorf("%s: result = %+v, expected the dead switch %q", test.name, result, test.expectedSwitchID)
+		}
+	}
+}
+
+func TestCalculateSamplesUniformly(t *testing.T) {
+	// A loss of 30 ms in every 100 ms is in phase with the slots of the rate limit.
+	periodicLoss := func(h *history.History) {
+		for start := 12030 * time.Millisecond; start < 23*time.Second; start += 100 * time.Millisecond {
+			addNetworkFault("b", vswitch.Fault{Kind: vswitch.FaultDrop, Probability: 1})(h)
+			h.NetworkFaults[len(h.NetworkFaults)-1].Span = history.Span{Start: ledger.Time(start), End: ledger.Time(start + 30*time.Millisecond)}
+		}
+	}
+	// The queue could serve the mean rate, but takes only 12 packets of each burst of 40.
+	burstLoss := func(h *history.History) {
+		h.Traces[0].Flows[0].Pattern, h.Traces[0].Flows[0].BurstSize = traffic.Burst, 40
+		limit := vswitch.QueueLimit{Capacity: 11, PacketsPerSecond: 2000}
+		addNetworkFault("b", vswitch.Fault{Kind: vswitch.FaultExhaustQueue, Queue: pb.Queue_transmit, QueueLimit: limit, Probability: 1})(h)
+	}
+	filterSmallPackets := func(h *history.History) {
+		h.Traces[0].Flows[0].Sizes, h.Traces[0].Flows[0].Filter.MinSize = []traffic.SizeRange{{Minimum: 100}, {Minimum: 1000}}, 500
+		addNetworkFault("b", vswitch.Fault{Kind: vswitch.FaultDrop, Probability: 1, MinSize: 500})(h)
+	}
+	for expectedCount, apply := range map[float64]change{30: periodicLoss, 70: burstLoss, 100: filterSmallPackets} {
+		if result := calculate([]change{apply}); math.Abs(result.LostCounts[siteAtB]-expectedCount) > 10 || !result.IsLossy {
+			t.Errorf("result = %+v, expected a lossy one with about %g packets lost at b", result, expectedCount)
 		}
 	}
 }

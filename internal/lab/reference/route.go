@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/lab/history"
+	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/traffic"
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
@@ -29,6 +30,8 @@ type step struct {
 type timedFault struct {
 	*vswitch.Fault
 	span interval
+	// overflowShare is the share of the flow's packets that a queue with a service rate discards.
+	overflowShare float64
 }
 
 func (r *route) carries(flow *traffic.Flow, reply bool, instant time.Duration) bool {
@@ -56,6 +59,9 @@ func (c *calculation) buildRoute(flow *traffic.Flow, path *history.Path) *route 
 		added := step{hop: c.getHop(switchID)}
 		for _, injected := range c.index.ListNetworkFaults(switchID, flowID) {
 			fault := timedFault{Fault: &injected.Fault, span: c.convertSpan(injected.Span)}
+			if fault.QueueLimit.PacketsPerSecond > 0 {
+				fault.overflowShare = c.computeOverflowShare(fault.Fault, flow, path.Reply, switchID)
+			}
 			switch {
 			case !matchesNeighbor(fault.PreviousHop, path.SwitchIDs, index-1) || !matchesNeighbor(fault.NextHop, path.SwitchIDs, index+1):
 			case fault.OnLink:
@@ -71,6 +77,24 @@ func (c *calculation) buildRoute(flow *traffic.Flow, path *history.Path) *route 
 		built.steps = append(built.steps, added)
 	}
 	return built
+}
+
+// computeOverflowShare returns the share of the packets of flow that the queue of fault at switchID discards.
+func (c *calculation) computeOverflowShare(fault *vswitch.Fault, flow *traffic.Flow, reply bool, switchID string) float64 {
+	if len(fault.Flows) == 0 && flow.IsCounted {
+		// The load of a shared queue depends on when the other traces end.
+		flows, start := c.index.ListFlowCounts(c.trace, reply), c.index.Run.StartTime.Add(c.submitTime)
+		span := history.Span{Start: start, End: start.Add(c.limits.Window)}
+		if fault.Queue == pb.Queue_receive {
+			return float64(flows.CountLostOnLink(span, "", switchID)) / float64(max(1, flows.Sum(span, ledger.Sent, "", switchID)))
+		}
+		return float64(flows.CountLostAtHop(span, switchID)) / float64(max(1, flows.CountReceived(span, switchID)))
+	}
+	admittedShare := fault.QueueLimit.PacketsPerSecond / (fault.Probability * flow.PacketsPerSecond)
+	if flow.Pattern == traffic.Burst { // The queue takes its capacity from each burst, and serves one more packet at once.
+		admittedShare = min(admittedShare, float64(fault.QueueLimit.Capacity+1)/(fault.Probability*float64(flow.BurstSize)))
+	}
+	return max(0, 1-admittedShare)
 }
 
 // matchesNeighbor reports whether the PreviousHop or NextHop name of a fault selects position index of switchIDs. Beyond
@@ -89,9 +113,10 @@ type fate struct{ deliveredShare, provenLostShare float64 }
 type walk struct {
 	*calculation
 	fate
-	taken *sample
-	route *route
-	size  int
+	taken    *sample
+	route    *route
+	size     int
+	tcpFlags uint8
 	// markedShare and unmarkedShare are the probabilities that the packet is under way with and without its mark.
 	markedShare, unmarkedShare float64
 	fragmentedShare            float64
@@ -106,6 +131,9 @@ type walk struct {
 
 // followPacket adds to taken what happens to emission on each route in the direction.
 func (c *calculation) followPacket(taken *sample, flow *traffic.Flow, reply bool, emission traffic.Emission) fate {
+	if reply && emission.TCPFlags != 0 {
+		emission.TCPFlags = packet.DefaultTCPFlags
+	}
 	var totalWeight float64
 	for _, candidate := range c.routes {
 		if candidate.carries(flow, reply, emission.Time) {
@@ -118,7 +146,7 @@ func (c *calculation) followPacket(taken *sample, flow *traffic.Flow, reply bool
 			continue
 		}
 		w := walk{
-			calculation: c, taken: taken, route: candidate, size: int(emission.Size), now: emission.Time,
+			calculation: c, taken: taken, route: candidate, size: int(emission.Size), tcpFlags: emission.TCPFlags, now: emission.Time,
 			markedShare: cmp.Or(candidate.path.Weight, 1) / totalWeight, packetIndex: taken.ForwardMarkCount + taken.ReplyMarkCount,
 		}
 		for index := 0; index < len(candidate.steps) && w.markedShare+w.unmarkedShare > 0; index++ {
@@ -141,17 +169,18 @@ type effects struct {
 
 func (w *walk) applyFaults(injected []timedFault, result *effects) {
 	for _, fault := range injected {
-		if !fault.span.contains(w.now) || w.size < fault.MinSize || (fault.MaxSize != 0 && w.size > fault.MaxSize) {
+		if !fault.span.contains(w.now) || w.size < fault.MinSize || (fault.MaxSize != 0 && w.size > fault.MaxSize) ||
+			w.tcpFlags&fault.TCPFlags != fault.TCPFlags || (fault.MarkCount != 0 && w.packetIndex >= fault.MarkCount) {
 			continue
 		}
-		share := fault.Probability
+		share := fault.Probability / float64(max(1, fault.PacketInterval))
 		if fault.LaterFragmentsOnly {
 			share *= w.fragmentedShare
 		}
 		switch fault.Kind {
 		case vswitch.FaultExhaustQueue:
 			if limit := fault.QueueLimit; limit.PacketsPerSecond > 0 {
-				if share *= max(0, 1-limit.PacketsPerSecond/(share*w.route.flow.PacketsPerSecond)); share > 0 {
+				if share *= fault.overflowShare; share > 0 {
 					result.delay += time.Duration(float64(limit.Capacity) / limit.PacketsPerSecond * float64(time.Second))
 				}
 			}
@@ -178,7 +207,7 @@ func (w *walk) crossLink(from, to *step) {
 	w.now += link.delay
 	w.applyFaults(to.receiveFaults, &receiver)
 	if w.markedShare > 0 {
-		w.taken.noteReached(to.hop)
+		w.noteReached(w.taken, to.hop, w.now)
 	}
 	lostShare := 1 - (1-link.lostShare)*(1-receiver.lostShare)
 	if skipIntervals(to.hop.gaps, w.now) != w.now {

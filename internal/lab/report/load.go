@@ -22,6 +22,7 @@ const (
 type Cost struct {
 	CollectorCPUCores           float64 `json:"collector_cpu_cores"`
 	ControllerCPUCores          float64 `json:"controller_cpu_cores"`
+	CPUSecondsPerTrace          float64 `json:"cpu_seconds_per_trace"`
 	CollectorPeakRSSBytes       uint64  `json:"collector_peak_rss_bytes"`
 	ControllerPeakRSSBytes      uint64  `json:"controller_peak_rss_bytes"`
 	AgentPeakBufferBytes        uint64  `json:"agent_peak_buffer_bytes"`
@@ -47,6 +48,29 @@ func measureMarking(traces []checker.TraceResult) (int, history.Span) {
 		}
 	}
 	return peakCount, fullLoad
+}
+
+// measureThroughput sets the rate of verdicts and the CPU time for each during fullLoad. The cores are already set.
+func (r *Report) measureThroughput(traces []checker.TraceResult, fullLoad history.Span) {
+	var verdictTimes []ledger.Time
+	for index := range traces {
+		if trace := &traces[index]; trace.VerdictDelay != checker.Infinite && fullLoad.Contains(trace.SubmitTime.Add(trace.VerdictDelay)) {
+			verdictTimes = append(verdictTimes, trace.SubmitTime.Add(trace.VerdictDelay))
+		}
+	}
+	duration := fullLoad.End.Sub(fullLoad.Start)
+	if len(verdictTimes) == 0 || duration <= 0 {
+		return
+	}
+	r.CPUSecondsPerTrace = (r.CollectorCPUCores + r.ControllerCPUCores) * duration.Seconds() / float64(len(verdictTimes))
+	slices.Sort(verdictTimes)
+	window, leastCount := min(duration, time.Minute), len(verdictTimes)
+	for start := fullLoad.Start; start.Add(window) <= fullLoad.End; start = start.Add(time.Second) {
+		firstIndex, _ := slices.BinarySearch(verdictTimes, start)
+		endIndex, _ := slices.BinarySearch(verdictTimes, start.Add(window))
+		leastCount = min(leastCount, endIndex-firstIndex)
+	}
+	r.SustainedTracesPerSecond = float64(leastCount) / window.Seconds()
 }
 
 // measureLateRecords returns the peak number of records that had been generated and not yet handed over, to the second.

@@ -74,6 +74,14 @@ type Results struct {
 	UnanswerableConclusiveCount           int     `json:"unanswerable_conclusive_count"`
 	WaitP50                               Seconds `json:"wait_p50_s"`
 	WaitP99                               Seconds `json:"wait_p99_s"`
+	AllWaitP99                            Seconds `json:"all_wait_p99_s"`
+	LossCount                             int     `json:"loss_count"`
+	LossWaitP50                           Seconds `json:"loss_wait_p50_s"`
+	LossWaitP99                           Seconds `json:"loss_wait_p99_s"`
+	DeadSwitchTraceCount                  int     `json:"dead_switch_trace_count"`
+	DeadSwitchNotice                      Seconds `json:"dead_switch_notice_s"`
+	DeadSwitchWaitP99                     Seconds `json:"dead_switch_wait_p99_s"`
+	SustainedTracesPerSecond              float64 `json:"sustained_traces_per_second"`
 	ReferenceWaitP50                      Seconds `json:"reference_wait_p50_s"`
 	ReferenceWaitP99                      Seconds `json:"reference_wait_p99_s"`
 	ExcessP50                             Seconds `json:"excess_p50_s"`
@@ -133,6 +141,8 @@ func Build(h *history.History, result *checker.Result) *Report {
 	r.PeakLateRecordCount = measureLateRecords(result.Traces)
 	samples := slices.SortedFunc(slices.Values(h.Usage), func(left, right history.Usage) int { return cmp.Compare(left.Time, right.Time) })
 	r.Cost, r.Timeline = measureCost(h, samples, fullLoad), buildTimeline(result.Traces, samples)
+	r.measureAllWaits(result.Traces, h.Notices)
+	r.measureThroughput(result.Traces, fullLoad)
 	return r
 }
 

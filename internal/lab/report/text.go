@@ -30,6 +30,13 @@ func (r *Report) WriteText(writer io.Writer) error {
 		r.WrongVerdictCount, r.TimerTracerWrongVerdictCount, r.StreamingTimerTracerWrongVerdictCount)
 	fmt.Fprintf(table, "wait\tp50 %s, p99 %s; reference p50 %s, p99 %s\n", r.WaitP50, r.WaitP99, r.ReferenceWaitP50, r.ReferenceWaitP99)
 	fmt.Fprintf(table, "excess\tp50 %s, p99 %s\n", r.ExcessP50, r.ExcessP99)
+	fmt.Fprintf(table, "all waits\tp99 %s, answerable or not\n", r.AllWaitP99)
+	if r.LossCount > 0 {
+		fmt.Fprintf(table, "loss of 10%% or more\t%d traces, wait p50 %s, p99 %s\n", r.LossCount, r.LossWaitP50, r.LossWaitP99)
+	}
+	if r.DeadSwitchTraceCount > 0 {
+		fmt.Fprintf(table, "dead switches\t%d traces, wait p99 %s; shown in incidents after %s\n", r.DeadSwitchTraceCount, r.DeadSwitchWaitP99, r.DeadSwitchNotice)
+	}
 	if r.AffectedCount > 0 {
 		fmt.Fprintf(table, "affected\t%d traces, excess p99 %s, maximum %s; the others p99 %s\n",
 			r.AffectedCount, r.AffectedExcessP99, r.AffectedExcessMax, r.UnaffectedExcessP99)
@@ -38,6 +45,7 @@ func (r *Report) WriteText(writer io.Writer) error {
 		fmt.Fprintf(table, "total loss\t%d traces, wait p50 %s; reference p50 %s\n", r.TotalLossCount, r.TotalLossWaitP50, r.TotalLossReferenceWaitP50)
 	}
 	fmt.Fprintf(table, "acknowledgement\tp99 %s\n", r.AcknowledgementP99)
+	fmt.Fprintf(table, "at full load\tat least %.0f verdicts a second, %.2f ms of CPU each\n", r.SustainedTracesPerSecond, 1000*r.CPUSecondsPerTrace)
 	fmt.Fprintf(table, "collectors\t%.2f cores, %d MiB\n", r.CollectorCPUCores, r.CollectorPeakRSSBytes/mebibyte)
 	fmt.Fprintf(table, "controllers\t%.2f cores, %d MiB\n", r.ControllerCPUCores, r.ControllerPeakRSSBytes/mebibyte)
 	fmt.Fprintf(table, "agent buffers\t%.1f MiB in all, %.1f MiB at the busiest\n",

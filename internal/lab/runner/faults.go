@@ -217,6 +217,9 @@ func (l *Lab) holdFault(ctx context.Context, action *topology.Action, selection 
 			records = append(records, l.beginNodeFault(history.ControllerFault, node.Name, action.ID))
 		}
 	}
+	for _, record := range records {
+		record.IsDown = action.Fault.StopsNode()
+	}
 	l.logf("%s: %s", action.ID, strings.Join(names, ", "))
 	endFault, err := l.Cluster.ApplyFault(action.Fault, selection.Nodes, action.ID)
 	kind := action.Fault.Kind

@@ -124,7 +124,7 @@ func (l *Lab) sampleUsage(node *cluster.Node) {
 		if err != nil {
 			if l.Cluster.IsAttached() && outage == nil && l.ctx.Err() == nil {
 				outage = l.beginNodeFault(effect, node.Name, "outage")
-				outage.Start = sampleTime.Add(-usageInterval)
+				outage.Start, outage.IsDown = sampleTime.Add(-usageInterval), true
 				l.logf("%s does not answer", node.Name)
 			}
 			return
@@ -170,6 +170,7 @@ func (l *Lab) describeRun(endTime ledger.Time, clockTolerance time.Duration) his
 		Scenario: l.options.Name, Seed: l.options.Seed, Baseline: l.Plan.Baseline, Scale: l.options.Scale, ArmAhead: l.options.ArmAhead,
 		TransitBound: settings.TransitBound, AttachmentPeriod: settings.AttachmentPeriod, EndTime: endTime, ClockTolerance: clockTolerance,
 		SwitchCount: len(l.Plan.Switches), VMCount: l.Plan.VMCount(), MachineCount: l.Cluster.Layout.CountMachines(),
-		ProcessCount: len(l.Cluster.ListActiveNodes(cluster.Controller, cluster.Collector)),
+		ProcessCount:    len(l.Cluster.ListActiveNodes(cluster.Controller, cluster.Collector)),
+		ControllerCount: settings.ControllerCount, CollectorCount: l.options.Scenario.CountCollectors(),
 	}
 }

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -158,6 +159,11 @@ func (f *Fault) IsNetworkFault() bool { return kindRules[f.Kind].isNetwork }
 // IsControlPlaneFault reports whether f concerns controllers or collectors.
 func (f *Fault) IsControlPlaneFault() bool {
 	return f.Controller != "" || f.Collector != "" || f.Kind == AddCollector
+}
+
+// StopsNode reports whether a controller or collector with the fault f does no work.
+func (f *Fault) StopsNode() bool {
+	return slices.Contains([]Kind{Kill, Pause, Restart, EmptyDisk, OldDisk, RemoveCollector}, f.Kind) || f.Kind == Partition && len(f.Peers) == 0
 }
 
 // IsSwitchProcessFault reports whether f concerns the processes that run its switches.

@@ -9,8 +9,14 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/lab/faults"
 	"github.com/curiocloud/hoptrace/internal/lab/history"
+	"github.com/curiocloud/hoptrace/internal/lab/ledger"
+	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/scenario"
+	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
 )
+
+// lossySampleSize is the number of marks after which the trace of a lossy flow may end.
+const lossySampleSize = 66
 
 // Faults are the occurrences of faults, with their targets chosen and their times drawn.
 type Faults struct {
@@ -184,13 +190,28 @@ func (p *Plan) selectSwitches(fault *scenario.Fault, instant time.Duration) ([]s
 // traces. The other flows add less than 1 in all, to break ties.
 func (p *Plan) computeLoads(instant time.Duration) map[string]float64 {
 	loads := map[string]float64{}
+	lossyFlows, lossySwitches := map[packet.FlowID]bool{}, map[string]bool{}
+	for _, fault := range p.Faults.Network {
+		if fault.Fault.Kind != vswitch.FaultDrop && fault.Fault.Kind != vswitch.FaultExhaustQueue || !fault.Contains(ledger.Time(instant)) {
+			continue
+		}
+		if len(fault.Fault.Flows) == 0 {
+			lossySwitches[fault.SwitchID] = true
+		} else {
+			lossyFlows[fault.Fault.Flows[0].Forward()] = true
+		}
+	}
 	for _, member := range p.Flows {
 		load, trace := 1/float64(2*len(p.Flows)+1), &member.Group.Trace
-		markingTime := time.Duration(float64(trace.PacketCap) / trace.MarksPerSecond * float64(time.Second))
+		packetCount, switchIDs := trace.PacketCap, member.route.listSwitchIDs()
+		if lossyFlows[member.Traffic[0].ID] || slices.ContainsFunc(switchIDs, func(id string) bool { return lossySwitches[id] }) {
+			packetCount = min(packetCount, lossySampleSize)
+		}
+		markingTime := time.Duration(float64(packetCount) / trace.MarksPerSecond * float64(time.Second))
 		if age := instant - member.Arrival; !member.Group.Background && age >= 0 && age < min(markingTime, trace.Window) {
 			load = 1
 		}
-		for _, id := range member.route.listSwitchIDs() {
+		for _, id := range switchIDs {
 			loads[id] += load
 		}
 	}

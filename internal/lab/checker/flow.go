@@ -1,0 +1,185 @@
+package checker
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/lab/history"
+	"github.com/curiocloud/hoptrace/internal/lab/ledger"
+	"github.com/curiocloud/hoptrace/internal/lab/traffic"
+	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+const (
+	// no_loss is wrong for a flow that lost maxCleanLossShare of its packets, and at least minLossCount.
+	maxCleanLossShare = 0.01
+	minLossCount      = 3
+	// Without complete counts, it is wrong only if a uniform sample misses that loss with less than minMissProbability.
+	minMissProbability = 1e-4
+	// periodTolerance is how far a time that a verdict counts from the submission may be off.
+	periodTolerance = 500 * time.Millisecond
+	// countLeadTime is how long before the submission a packet that a flow counter includes may have entered.
+	countLeadTime = 10 * time.Second
+)
+
+// isFlowCounted reports whether the ledger counts the packets that the trace samples.
+func (c *traceCheck) isFlowCounted() bool {
+	return !c.limits.Probe && slices.ContainsFunc(c.trace.Flows, func(flow traffic.Flow) bool { return flow.IsCounted })
+}
+
+// convertPeriod returns the lab times of period, each moved outward by margin and by the uncertainty of the submission's
+// time. A negative margin moves them inward.
+func (c *traceCheck) convertPeriod(period *pb.Period, margin time.Duration) history.Span {
+	startOrigin, endOrigin := c.submitTime, c.storeTime
+	if margin < 0 {
+		startOrigin, endOrigin = endOrigin, startOrigin
+	}
+	return history.Span{Start: startOrigin.Add(period.GetStart().AsDuration() - margin), End: endOrigin.Add(period.GetEnd().AsDuration() + margin)}
+}
+
+// findSampleSpan returns the interval that direction covers: at least from the first to the last mark of its sample.
+func (c *traceCheck) findSampleSpan(direction *pb.DirectionResult) history.Span {
+	span := history.Span{Start: never}
+	for packetID := range c.packets {
+		if packet := c.getPacket(packetID, isReply(direction)); packet != nil && !c.isDeclaredDiscovery(packetID) {
+			span = history.Span{Start: min(span.Start, packet.mark.time), End: max(span.End, packet.mark.time)}
+		}
+	}
+	switch period := direction.GetSamplePeriod(); {
+	case period != nil && !c.hasAnyControlFault(): // After such a fault the trace's age may come from a wrong wall clock.
+		declared := c.convertPeriod(period, -periodTolerance)
+		span = history.Span{Start: min(span.Start, declared.Start), End: max(span.End, min(declared.End, c.readableTime))}
+	case period == nil && span.End != 0 && c.countMarks(false)+c.countMarks(true) < c.limits.PacketCap:
+		// A sample that states no period and did not reach its cap stands for the window.
+		span.End = max(span.End, min(span.Start.Add(c.limits.Window), c.readableTime.Add(-commitAllowance)))
+	}
+	return span
+}
+
+// listCoveredSpans returns span without the restarts of a first or last hop that direction discloses.
+func (c *traceCheck) listCoveredSpans(direction *pb.DirectionResult, span history.Span) []history.Span {
+	var excluded, covered []history.Span
+	for _, interruption := range direction.GetInterruptions() {
+		if interruption.GetReason() == pb.InconclusiveReason_hop_restarted && c.isEndOfPath(interruption.GetSwitchId()) {
+			excluded = append(excluded, c.convertPeriod(interruption.GetPeriod(), periodTolerance))
+		}
+	}
+	slices.SortFunc(excluded, func(left, right history.Span) int { return cmp.Compare(left.Start, right.Start) })
+	for _, gap := range excluded {
+		covered = append(covered, history.Span{Start: span.Start, End: min(span.End, gap.Start)})
+		span.Start = max(span.Start, gap.End)
+	}
+	return slices.DeleteFunc(append(covered, span), func(part history.Span) bool { return part.End <= part.Start })
+}
+
+func (c *traceCheck) isEndOfPath(switchID string) bool {
+	return slices.ContainsFunc(c.trace.Paths, func(path history.Path) bool {
+		return len(path.SwitchIDs) > 0 && (path.SwitchIDs[0] == switchID || path.SwitchIDs[len(path.SwitchIDs)-1] == switchID)
+	})
+}
+
+// measureFlowLoss returns a lower bound on the packets that the flow lost in spans, and an upper bound on those it sent.
+func (c *traceCheck) measureFlowLoss(reply bool, spans []history.Span) (lostCount, enteredCount int) {
+	flows := c.index.ListFlowCounts(c.trace, reply).ExcludeFiltered()
+	for _, span := range spans {
+		lostCount += flows.CountUndelivered(span)
+		enteredCount += flows.Sum(history.CoverPeriods(span.Start, span.End), ledger.Entered, "", "")
+	}
+	return lostCount, enteredCount
+}
+
+// checkFlowHadNoLoss checks a claim of no_loss in span against all packets of the flow in direction.
+func (c *traceCheck) checkFlowHadNoLoss(direction *pb.DirectionResult, span history.Span) error {
+	lostCount, enteredCount := c.measureFlowLoss(isReply(direction), c.listCoveredSpans(direction, span))
+	lostShare := float64(lostCount) / float64(max(1, enteredCount))
+	if !c.isFlowCounted() || lostCount < minLossCount || lostShare < maxCleanLossShare {
+		return nil
+	}
+	if counts := direction.GetFlowCounts(); counts != nil && counts.GetCoverage() != pb.CountCoverage_counts_complete &&
+		math.Pow(1-lostShare, float64(direction.GetDeliveredCount())) >= minMissProbability {
+		return nil
+	}
+	return fmt.Errorf("no_loss, but the flow lost %d of %d packets from %s to %s after the submission", lostCount, enteredCount,
+		span.Start.Sub(c.submitTime).Round(time.Millisecond), span.End.Sub(c.submitTime).Round(time.Millisecond))
+}
+
+// getCountSpan selects every packet that a flow counter of the trace can include.
+func (c *traceCheck) getCountSpan() history.Span {
+	return history.CoverPeriods(c.submitTime.Add(-countLeadTime), c.readableTime)
+}
+
+// checkFlowCounts checks that no count of the path, a hop or a link exceeds the ledger's. The edges are valid.
+func (c *traceCheck) checkFlowCounts(direction *pb.DirectionResult) error {
+	if !c.isFlowCounted() {
+		return nil
+	}
+	flows, span, nodes := c.index.ListFlowCounts(c.trace, isReply(direction)), c.getCountSpan(), direction.GetNodes()
+	enteredCount, lostCount := flows.Sum(span, ledger.Entered, "", ""), flows.CountLostCopies(span)
+	errs := []error{compareFlowCounts("the path", direction.GetFlowCounts(), enteredCount, lostCount)}
+	timeline := &pb.FlowCounts{}
+	for _, period := range direction.GetTimeline() {
+		timeline.EnteredCount += period.GetFlowEnteredCount()
+		timeline.MissingCount += period.GetFlowMissingCount()
+	}
+	errs = append(errs, compareFlowCounts("the timeline", timeline, enteredCount, lostCount))
+	for _, node := range nodes {
+		switchID := node.GetSwitchId()
+		errs = append(errs, compareFlowCounts(switchID, node.GetFlowCounts(), flows.CountReceived(span, switchID), flows.CountLostAtHop(span, switchID)))
+	}
+	for _, edge := range direction.GetEdges() {
+		fromID, toID := nodes[edge.GetFromNodeIndex()].GetSwitchId(), nodes[edge.GetToNodeIndex()].GetSwitchId()
+		receiverID := toID
+		if c.hasTakeover(fromID, isReply(direction)) {
+			receiverID = "" // The sender counts the packets for the standby under the address that it took over.
+		}
+		errs = append(errs, compareFlowCounts("the link from "+fromID+" to "+toID, edge.GetFlowCounts(),
+			flows.Sum(span, ledger.Sent, fromID, receiverID), flows.CountLostOnLink(span, fromID, receiverID)))
+	}
+	return cmp.Or(errs...)
+}
+
+func (c *traceCheck) hasTakeover(senderID string, reply bool) bool {
+	return slices.ContainsFunc(c.listNetworkFaults(senderID, reply), func(fault *history.NetworkFault) bool { return fault.Fault.Kind == vswitch.FaultTakeover })
+}
+
+func compareFlowCounts(position string, counts *pb.FlowCounts, enteredCount, lostCount int) error {
+	if err := errors.Join(
+		checkCount("entered_count", counts.GetEnteredCount(), enteredCount), checkCount("missing_count", counts.GetMissingCount(), max(0, lostCount)),
+	); err != nil {
+		return fmt.Errorf("flow counts of %s: %w", position, err)
+	}
+	return nil
+}
+
+// countFlowLossAt returns the copies of the flow's packets that were lost at the position of cause: in its switch, or
+// between its two switches, which need not be neighbors.
+func (c *traceCheck) countFlowLossAt(cause *pb.Uncertainty, reply bool) int {
+	flows, span := c.index.ListFlowCounts(c.trace, reply), c.getCountSpan()
+	fromID, toID := cause.GetLastSeenSwitchId(), cause.GetSwitchId()
+	switch {
+	case toID == "":
+		return flows.CountLostCopies(span)
+	case fromID == "" || fromID == toID:
+		return flows.CountLostAtHop(span, toID)
+	}
+	lostCount := flows.CountLostOnLink(span, fromID, toID)
+	for _, path := range c.trace.Paths {
+		firstIndex, lastIndex := slices.Index(path.SwitchIDs, fromID), slices.Index(path.SwitchIDs, toID)
+		if path.Reply != reply || firstIndex < 0 {
+			continue
+		}
+		pathLostCount := 0
+		for index := firstIndex; index < lastIndex; index++ {
+			if pathLostCount += flows.CountLostOnLink(span, path.SwitchIDs[index], path.SwitchIDs[index+1]); index > firstIndex {
+				pathLostCount += flows.CountLostAtHop(span, path.SwitchIDs[index])
+			}
+		}
+		lostCount = max(lostCount, pathLostCount)
+	}
+	return lostCount
+}

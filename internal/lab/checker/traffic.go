@@ -1,0 +1,195 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/lab/faults"
+	"github.com/curiocloud/hoptrace/internal/lab/history"
+	"github.com/curiocloud/hoptrace/internal/lab/ledger"
+	"github.com/curiocloud/hoptrace/internal/lab/traffic"
+)
+
+const (
+	// minStallDuration is the shortest stall of a first hop that a verdict must report. An agent reports those of 1 s.
+	minStallDuration = 2 * time.Second
+	// minReplyWatchDuration is the shortest time in which no reply must have flowed for a claim that none was seen.
+	minReplyWatchDuration = time.Second
+)
+
+// hadNoTraffic reports whether the first hops of the direction watched for packets, were not stalled, and had none.
+func (c *traceCheck) hadNoTraffic(reply bool) bool {
+	switch {
+	case c.countMarks(reply) > 0:
+		return false
+	case !c.isLenient && slices.ContainsFunc(c.listFirstHopIDs(reply), func(switchID string) bool {
+		return slices.ContainsFunc(c.listWatchedSpans(c.getHop(switchID)), func(span history.Span) bool { return c.wasStalled(switchID, span) })
+	}):
+		return false
+	case reply:
+		return !c.hadAnsweredMarks() && (c.isLenient || !c.hadReplies())
+	default:
+		return c.hadNoScheduledPackets() && (c.isLenient || !c.hadForwardPackets())
+	}
+}
+
+// listFirstHopIDs returns the switches at which packets of the direction enter, or would enter.
+func (c *traceCheck) listFirstHopIDs(reply bool) []string {
+	var switchIDs []string
+	for _, path := range c.trace.Paths {
+		switch {
+		case path.Reply || len(path.SwitchIDs) == 0:
+		case !reply:
+			switchIDs = append(switchIDs, path.SwitchIDs[0])
+		case !path.EndsInDrop:
+			switchIDs = append(switchIDs, path.SwitchIDs[len(path.SwitchIDs)-1])
+		}
+	}
+	slices.Sort(switchIDs)
+	return slices.Compact(switchIDs)
+}
+
+// wasStalled reports whether switchID processed nothing for minStallDuration of span. An agent of protocol 1 cannot tell.
+func (c *traceCheck) wasStalled(switchID string, span history.Span) bool {
+	return !c.hasTracerFault(switchID, c.readableTime, faults.UseProtocol1) &&
+		slices.ContainsFunc(c.index.ListSwitchFaults(switchID), func(fault *history.NodeFault) bool {
+			return (fault.Effect == history.DatapathStall || fault.Effect == history.SwitchPause) &&
+				min(convertEnd(fault.End), span.End).Sub(max(fault.Start, span.Start)) >= minStallDuration
+		})
+}
+
+// listWatchedSpans returns the sampled spans of hop, within one window from the first and before the evidence was closed.
+func (c *traceCheck) listWatchedSpans(hop *hopTruth) []history.Span {
+	spans := hop.listSampledSpans(c.readableTime)
+	for index := range spans {
+		spans[index].End = min(spans[index].End, spans[0].Start.Add(c.limits.Window), c.readableTime.Add(-commitAllowance))
+	}
+	return spans
+}
+
+// hasEntered reports whether a packet that the trace selects entered at switchID well inside span. An empty ID matches any.
+func (c *traceCheck) hasEntered(reply bool, switchID string, span history.Span) bool {
+	inner := history.Span{Start: span.Start.Add(armingTolerance), End: span.End.Add(-armingTolerance)}
+	return c.isFlowCounted() && c.index.ListFlowCounts(c.trace, reply).ExcludeFiltered().Sum(inner, ledger.Entered, switchID, "") > 0
+}
+
+// hadForwardPackets reports whether a packet entered while its first hop watched, or at any time of a trace whose first
+// hop did not watch for a whole window.
+func (c *traceCheck) hadForwardPackets() bool {
+	for _, switchID := range c.listFirstHopIDs(false) {
+		hop := c.getHop(switchID)
+		var sampledDuration time.Duration
+		for _, span := range hop.listSampledSpans(c.readableTime) {
+			sampledDuration += span.End.Sub(span.Start)
+		}
+		spans := c.listWatchedSpans(hop)
+		if sampledDuration < c.limits.Window-periodTolerance {
+			spans = []history.Span{{Start: c.storeTime, End: min(c.readableTime.Add(-commitAllowance), c.findPathChange())}}
+		}
+		if slices.ContainsFunc(spans, func(span history.Span) bool { return c.hasEntered(false, switchID, span) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// hadReplies reports whether replies flowed while forward packets were marked and no hop ever watched for them, or flowed
+// after their first hop had begun to watch.
+func (c *traceCheck) hadReplies() bool {
+	var spans []history.Span
+	for _, switchID := range c.listFirstHopIDs(true) {
+		sampled := c.getHop(switchID).listSampledSpans(c.readableTime)
+		if slices.Contains(c.listFirstHopIDs(false), switchID) {
+			sampled = sampled[max(min(1, len(sampled)), len(sampled)-1):] // The others may be those of the forward direction.
+		}
+		spans = append(spans, sampled...)
+	}
+	if len(spans) == 0 {
+		return c.hasEntered(true, "", history.Span{Start: c.firstMarkTime, End: c.readableTime})
+	}
+	// A sampler sees the replies to one tuple on one path.
+	if len(c.trace.Flows) != 1 || c.trace.Flows[0].SourcePortCount > 1 {
+		return false
+	}
+	start := spans[0].Start
+	end := max(spans[len(spans)-1].End, c.lastMarkTime)
+	end = max(start.Add(minReplyWatchDuration), min(end, c.readableTime.Add(-commitAllowance)))
+	return c.hasEntered(true, "", history.Span{Start: start, End: min(end, start.Add(c.limits.Window), c.readableTime, c.findPathChange())})
+}
+
+// hadNoScheduledPackets reports whether a forward sampler was live, and the flows' schedules have no packet for it.
+func (c *traceCheck) hadNoScheduledPackets() bool {
+	wasSampled := false
+	for _, hop := range c.hops {
+		for _, span := range hop.listSampledSpans(c.readableTime) {
+			wasSampled = true
+			if !c.hasSwitchFault(hop.SwitchID, c.readableTime) && c.isScheduledDuring(hop.SwitchID, history.Span{Start: span.Start.Add(time.Second), End: span.End.Add(-commitAllowance)}) {
+				return false
+			}
+		}
+	}
+	return wasSampled
+}
+
+// isScheduledDuring reports whether a guest at switchID is due to send a packet that the trace selects in span.
+func (c *traceCheck) isScheduledDuring(switchID string, span history.Span) bool {
+	return slices.ContainsFunc(c.trace.Flows, func(flow traffic.Flow) bool {
+		schedule := traffic.NewSchedule(c.run.Seed, &flow)
+		schedule.SkipTo(span.Start.Sub(c.run.StartTime))
+		for flow.Switch == switchID {
+			emission, found := schedule.Next()
+			if !found || c.run.StartTime.Add(emission.Time) >= span.End {
+				return false
+			}
+			if flow.Filter.Matches(&emission) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// hadLateGuests reports whether the process of the first hop switchID fell behind by itself, as on a busy machine: no
+// packet entered for half a second in which some were due.
+func (c *traceCheck) hadLateGuests(switchID string) bool {
+	const gapDuration = 500 * time.Millisecond
+	flows := c.index.ListFlowCounts(c.trace, false)
+	for start := c.submitTime; c.isFlowCounted() && start.Add(gapDuration) < c.readableTime; start = start.Add(gapDuration / 4) {
+		gap := history.Span{Start: start, End: start.Add(gapDuration)}
+		if c.isScheduledDuring(switchID, gap) && flows.Sum(history.CoverPeriods(gap.Start, gap.End), ledger.Entered, switchID, "") == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// listSampledSpans returns the times before endTime for which the hop had both a log rule and a sample rule.
+func (h *hopTruth) listSampledSpans(endTime ledger.Time) []history.Span {
+	var spans []history.Span
+	for _, rule := range h.Rules {
+		for _, armed := range h.armedSpans {
+			span := history.Span{Start: max(rule.LiveTime, armed.Start), End: min(endTime, convertEnd(rule.EndTime), convertEnd(armed.End))}
+			if !rule.IsLogRule && !rule.IsCountRule && rule.LiveTime != 0 && span.Start < span.End {
+				spans = append(spans, span)
+			}
+		}
+	}
+	return spans
+}
+
+// hadAnsweredMarks reports whether a marked packet of a flow with one tuple was answered while its last hop was sampling.
+func (c *traceCheck) hadAnsweredMarks() bool {
+	if len(c.trace.Flows) != 1 || !c.trace.Flows[0].Reply || c.trace.Flows[0].SourcePortCount > 1 {
+		return false
+	}
+	// After a change of path, replies may pass another switch or have another tuple.
+	changeTime := c.findPathChange()
+	return c.countPackets(false, func(p *packetTruth) bool {
+		return p.isEverDelivered() && p.has(func(e *event) bool {
+			return e.Action == ledger.Delivered && e.hop != p.mark.hop && e.FragmentOffset == 0 && e.FragmentLength == 0 &&
+				slices.ContainsFunc(e.hop.listSampledSpans(c.readableTime), func(span history.Span) bool {
+					return span.Start.Add(time.Second) < e.time && e.time.Add(commitAllowance) < min(span.End, changeTime)
+				})
+		})
+	}) > 0
+}

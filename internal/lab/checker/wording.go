@@ -1,0 +1,84 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// packetGroup is packets that were not shown delivered, for one cause. A text addresses it if it has one of switchIDs.
+type packetGroup struct {
+	packetCount uint32
+	switchIDs   []string
+}
+
+// checkWording checks that the headline and the next step address a largest group of packets, and that the headline of a
+// no_loss names the switch of each interruption. A history without wording has nothing to check.
+func (c *traceCheck) checkWording() error {
+	headline, nextStep := c.trace.Final.GetSummary(), c.trace.Final.GetNextStep()
+	if headline == "" {
+		return nil
+	}
+	var groups []packetGroup
+	for _, direction := range c.verdict.GetDirections() {
+		groups = append(groups, listPacketGroups(direction)...)
+		for _, interruption := range direction.GetInterruptions() {
+			if c.verdict.GetOutcome() == pb.Outcome_no_loss && !hasName(headline, interruption.GetSwitchId()) {
+				return fmt.Errorf("the headline %q omits %s at %s", headline, interruption.GetReason(), interruption.GetSwitchId())
+			}
+		}
+	}
+	var largestCount uint32
+	for _, group := range groups {
+		largestCount = max(largestCount, group.packetCount)
+	}
+	groups = slices.DeleteFunc(groups, func(group packetGroup) bool { return group.packetCount < largestCount })
+	for _, text := range [][2]string{{"headline", headline}, {"next step", nextStep}} {
+		if largestCount > 0 && !slices.ContainsFunc(groups, func(group packetGroup) bool { return group.isAddressedBy(text[1]) }) {
+			return fmt.Errorf("the %s %q omits the largest group, %d packets at %q", text[0], text[1], largestCount, groups[0].switchIDs)
+		}
+	}
+	return nil
+}
+
+// listPacketGroups joins the uncertainties that have one reason and one switch.
+func listPacketGroups(direction *pb.DirectionResult) []packetGroup {
+	var groups []packetGroup
+	for _, site := range direction.GetLossSites() {
+		groups = append(groups, packetGroup{site.GetPacketCount(), []string{site.GetSwitchId()}})
+	}
+	uncertainties := listUnprovenGroups(direction)
+	for _, uncertainty := range uncertainties {
+		var group packetGroup
+		for _, other := range uncertainties {
+			if other.GetReason() == uncertainty.GetReason() && other.GetSwitchId() == uncertainty.GetSwitchId() {
+				group.packetCount += other.GetPacketCount()
+			}
+		}
+		switch uncertainty.GetReason() {
+		case pb.InconclusiveReason_cancelled, pb.InconclusiveReason_tracer_unavailable, pb.InconclusiveReason_store_restored: // No switch is at issue.
+		case pb.InconclusiveReason_mark_lost: // The sender may have had no space for the mark.
+			group.switchIDs = []string{uncertainty.GetSwitchId(), uncertainty.GetLastSeenSwitchId()}
+		default:
+			group.switchIDs = []string{uncertainty.GetSwitchId()}
+		}
+		group.switchIDs = slices.DeleteFunc(group.switchIDs, func(switchID string) bool { return switchID == "" })
+		groups = append(groups, group)
+	}
+	return groups
+}
+
+func (g packetGroup) isAddressedBy(text string) bool {
+	return len(g.switchIDs) == 0 || slices.ContainsFunc(g.switchIDs, func(switchID string) bool { return hasName(text, switchID) })
+}
+
+// hasName reports whether name is a word of text, so that router-11 does not stand for router-1.
+func hasName(text, name string) bool {
+	words := strings.FieldsFunc(text, func(character rune) bool {
+		return !unicode.IsLetter(character) && !unicode.IsDigit(character) && !strings.ContainsRune("-_.", character)
+	})
+	return slices.ContainsFunc(words, func(word string) bool { return word == name || word == name+"." })
+}

@@ -1,0 +1,49 @@
+description: Loss that is too rare for a sample, and paths on which some agents have no flow counters.
+
+cluster: {switch_process_count: 2, attachment_period: 5s}
+
+flows:
+  - name: rare-loss-in-a-hop
+    description: 5,000 packets a second, of which a router loses 0.1%
+    path: [host-1, router-1, {switch: nat-1, role: nat}, host-2]
+    traffic: {packets_per_second: 5000}
+    faults: [{kind: silent_drop, hop: router-1, probability: 0.001}]
+    expect: {excluded_outcome: no_loss, missing_at: router-1, min_missing_count: 10, coverage: counts_complete}
+
+  - name: rare-loss-on-a-link
+    description: the same on a link behind a NAT
+    arrivals: [{start: 15s}]
+    path: [host-3, {switch: nat-2, role: nat}, router-2, host-4]
+    traffic: {packets_per_second: 5000}
+    faults: [{kind: link_drop, hop: nat-2, probability: 0.001}]
+    expect: {excluded_outcome: no_loss, missing_before: router-2, min_missing_count: 10, coverage: counts_complete}
+
+  - name: counts-balance
+    description: branches, a load balancer, fragments and replies, and nothing is lost
+    path: [host-5, {switches: [router-3, router-4]}, {switch: lb-1, role: load_balancer}, router-5, {switches: [host-6, host-7]}]
+    traffic: {packets_per_second: 100, source_port_count: 4, replies: true, sizes: [128, 1400]}
+    trace: {directions: both}
+    faults: [{kind: fragment, hop: router-5, mtu: 1000}]
+    expect: {outcome: no_loss}
+
+  - name: old-router
+    description: the ends of the path count, although an agent between them does not
+    path: [host-8, router-6, host-9]
+    faults: [{kind: use_protocol_1, hop: router-6}]
+    expect: {outcome: no_loss, coverage: counts_complete}
+
+  - name: old-path
+    description: no agent counts, and the verdict says so
+    path: [host-10, router-7, host-11]
+    faults: [{kind: use_protocol_1, hop: all}]
+    expect: {outcome: no_loss, coverage: counts_absent}
+
+  - name: old-path-with-a-lossy-link
+    path: [host-12, router-8, router-9, host-13]
+    faults: [{kind: use_protocol_1, hop: all}, {kind: link_drop, hop: router-8, probability: 0.3}]
+    expect: {outcome: dropped, from: router-8, before: router-9}
+
+  - name: old-receiver-of-a-dead-link
+    path: [host-14, router-10, router-11, host-15]
+    faults: [{kind: use_protocol_1, hop: router-11}, {kind: link_drop, hop: router-10}]
+    expect: {outcome: dropped, from: router-10, before: router-11}
