@@ -80,6 +80,7 @@ func (w *workload) submitTraces() {
 	for _, reader := range w.readers {
 		w.repeat(ctx, time.Duration(float64(time.Second)/w.options.Scenario.Clients.ReadsPerSecond), func() { w.readRecentTrace(ctx, reader) })
 	}
+	w.watchIncidents(ctx)
 	w.repeat(w.ctx, pollInterval, w.stopFinishedFlows)
 	w.repeat(ctx, progressInterval, func() {
 		w.stateMutex.Lock()
