@@ -1,0 +1,76 @@
+// Package buckettest runs an S3-compatible server for tests and the lab.
+package buckettest
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/curiocloud/hoptrace/internal/archive/objects"
+	"github.com/curiocloud/hoptrace/internal/contexttime"
+)
+
+const (
+	bucketName   = "hoptrace"
+	region       = "us-east-1"
+	startTimeout = time.Minute
+)
+
+// Server is a MinIO process on a loopback address, with one empty bucket.
+type Server struct {
+	Config  objects.BucketConfig
+	Process *os.Process
+}
+
+// Start keeps the server's files in directory. Its error wraps exec.ErrNotFound if the program minio is not installed.
+func Start(ctx context.Context, directory string) (*Server, error) {
+	address, err := findFreeAddress()
+	if err != nil {
+		return nil, err
+	}
+	user, password := "hoptrace", rand.Text()
+	config := objects.BucketConfig{URL: "http://" + address + "/" + bucketName + "/archive", Region: region, CredentialsFile: filepath.Join(directory, "credentials")}
+	if err := os.WriteFile(config.CredentialsFile, fmt.Appendf(nil, "[default]\naws_access_key_id = %s\naws_secret_access_key = %s\n", user, password), 0o600); err != nil {
+		return nil, err
+	}
+	command := exec.Command("minio", "server", "--quiet", "--address", address, filepath.Join(directory, "data"))
+	command.Env = []string{"HOME=" + directory, "MINIO_ROOT_USER=" + user, "MINIO_ROOT_PASSWORD=" + password, "MINIO_BROWSER=off", "MINIO_UPDATE=off"}
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := command.Start(); err != nil {
+		return nil, fmt.Errorf("start an S3-compatible server; install MinIO, such as conda-forge's minio-server: %w", err)
+	}
+	server := &Server{Config: config, Process: command.Process}
+	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(user, password, ""), Region: region, MaxRetries: 1})
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	for client != nil && contexttime.Sleep(ctx, 100*time.Millisecond) {
+		if err = client.MakeBucket(ctx, bucketName, minio.MakeBucketOptions{}); err == nil {
+			return server, nil
+		}
+	}
+	server.Stop()
+	return nil, fmt.Errorf("create a bucket at %s: %w", address, err)
+}
+
+func findFreeAddress() (string, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	return listener.Addr().String(), listener.Close()
+}
+
+// Stop kills the server and waits for it.
+func (s *Server) Stop() {
+	_ = s.Process.Kill() // Both fail only if the process has been stopped already.
+	_, _ = s.Process.Wait()
+}

@@ -1,0 +1,294 @@
+package index
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/curiocloud/hoptrace/internal/testrequire"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+var testStartTime = time.Date(2026, 3, 1, 0, 0, 0, 0, time.UTC)
+
+func drawName(random *rand.Rand, prefix string, count int) string {
+	return prefix + strconv.Itoa(random.IntN(1+random.IntN(1+random.IntN(count))))
+}
+
+// generateSummaries returns skewed traces in the order of their positions, with both dense and sparse tags.
+func generateSummaries(random *rand.Rand, count int) (summaries []*pb.TraceSummary) {
+	tag, submitTime := uint64(1<<40), testStartTime
+	for index := range count {
+		tag, submitTime = tag+1, submitTime.Add(time.Millisecond)
+		if index > count/2 && random.IntN(20) == 0 {
+			tag, submitTime = tag+random.Uint64N(30000), submitTime.Add(time.Duration(random.Int64N(int64(20*time.Minute))))
+		}
+		summary := Summarize(tag, &pb.StoredTrace{
+			Tenant: drawName(random, "tenant-", 30), Submitter: drawName(random, "user-", 3), SubmitTime: timestamppb.New(submitTime),
+			Request:         &pb.TraceRequest{Vm: drawName(random, "VM-", 300), Nic: drawName(random, "eth", 2), Note: drawName(random, "Ticket #", 50)},
+			IdempotencyHash: fmt.Append(nil, "key ", tag),
+		})
+		verdict := &pb.Verdict{Outcome: pb.Outcome(1 + random.IntN(4))}
+		for range random.IntN(3) {
+			direction := &pb.DirectionResult{LossSites: []*pb.LossSite{{
+				Kind: pb.SiteKind(1 + random.IntN(2)), SwitchId: drawName(random, "switch-", 40), PreviousSwitchId: drawName(random, "router-", 3),
+				PacketCount: random.Uint32N(300), ReceiverNicDropped: random.IntN(2) == 0,
+			}}}
+			if random.IntN(5) == 0 {
+				direction = &pb.DirectionResult{Cause: &pb.Uncertainty{Reason: pb.InconclusiveReason_hop_unreachable, SwitchId: drawName(random, "switch-", 5), PacketCount: 3}}
+			}
+			verdict.Directions = append(verdict.Directions, direction)
+		}
+		AddVerdict(summary, submitTime.Add(time.Duration(random.Int64N(int64(3*time.Minute)))), verdict)
+		summaries = append(summaries, summary)
+	}
+	slices.SortFunc(summaries, func(a, b *pb.TraceSummary) int { return cmp.Compare(a.GetVerdictTime(), b.GetVerdictTime()) })
+	for position, summary := range summaries {
+		summary.Position = uint64(position)
+	}
+	return summaries
+}
+
+func openIndex(t testing.TB, directory string) *Index {
+	x, err := Open(directory, slog.New(slog.DiscardHandler))
+	testrequire.NoError(t, err)
+	t.Cleanup(x.Close)
+	return x
+}
+
+func addSummaries(t testing.TB, x *Index, random *rand.Rand, summaries []*pb.TraceSummary) {
+	for len(summaries) > 0 {
+		batch := summaries[:1+random.IntN(min(len(summaries), 1+random.IntN(1500)))]
+		testrequire.NoError(t, x.Add(batch, &pb.IndexState{EndPosition: batch[len(batch)-1].GetPosition() + 1}))
+		if summaries = summaries[len(batch):]; random.IntN(8) == 0 {
+			testrequire.NoError(t, x.database.Flush())
+		}
+	}
+}
+
+func drawQuery(random *rand.Rand, summaries []*pb.TraceSummary) *Query {
+	drawSummary := func() *pb.TraceSummary { return summaries[random.IntN(len(summaries))] }
+	query := &Query{}
+	for range random.IntN(4) {
+		switch summary := drawSummary(); random.IntN(13) {
+		case 0:
+			query.VM = summary.GetVm()
+		case 1:
+			query.NIC = summary.GetNic()
+		case 2:
+			query.NoteWords = summary.GetNoteWords()
+		case 3:
+			query.Tenant = summary.GetTenant()
+		case 4:
+			query.Submitter = summary.GetSubmitter()
+		case 5:
+			query.SwitchID = drawName(random, "switch-", 40)
+		case 6:
+			query.AllowedTenants = []string{summary.GetTenant(), drawSummary().GetTenant(), "absent"}[random.IntN(4):]
+		case 7:
+			query.Outcome = summary.GetOutcome()
+		case 8:
+			for _, share := range summary.GetIncidents() {
+				query.IncidentKey = share.GetKey()
+			}
+		case 9:
+			query.Since = time.UnixMicro(summary.GetSubmitTime())
+		case 10:
+			query.Until = time.UnixMicro(summary.GetSubmitTime())
+		case 11:
+			query.VerdictSince = time.UnixMilli(summary.GetVerdictTime())
+		case 12:
+			query.BeforeTag = summary.GetTag()
+		}
+	}
+	return query
+}
+
+func listTags(summaries []*pb.TraceSummary) (tags []uint64) {
+	for _, summary := range summaries {
+		tags = append(tags, summary.GetTag())
+	}
+	return tags
+}
+
+func selectMatches(summaries []*pb.TraceSummary, query *Query) []*pb.TraceSummary {
+	matches := slices.DeleteFunc(slices.Clone(summaries), func(summary *pb.TraceSummary) bool { return !query.Matches(summary) })
+	slices.SortFunc(matches, func(a, b *pb.TraceSummary) int { return cmp.Compare(b.GetTag(), a.GetTag()) })
+	return matches
+}
+
+func formatTag(tag uint64) string { return strconv.FormatUint(tag, 10) }
+
+// groupByScan is ListIncidents without an index.
+func groupByScan(summaries []*pb.TraceSummary, query IncidentQuery) []*pb.Incident {
+	matches := selectMatches(summaries, &Query{VerdictSince: query.Since, AllowedTenants: query.AllowedTenants})
+	slices.SortStableFunc(matches, func(a, b *pb.TraceSummary) int { return cmp.Compare(b.GetVerdictTime(), a.GetVerdictTime()) })
+	incidents, seenTenants := map[uint64]*pb.Incident{}, map[string]bool{}
+	for _, summary := range matches {
+		for _, share := range summary.GetIncidents() {
+			incident, verdictTime := incidents[share.GetKey()], timestamppb.New(time.UnixMilli(summary.GetVerdictTime()))
+			if incident == nil {
+				incident = &pb.Incident{Key: FormatIncidentKey(share.GetKey()), LastTime: verdictTime, Site: proto.CloneOf(share.GetSite()), Unproven: proto.CloneOf(share.GetUnproven())}
+				incidents[share.GetKey()] = incident
+			}
+			if incident.TraceCount++; incident.TraceCount <= 5 {
+				incident.ExampleTraceIds = append(incident.ExampleTraceIds, formatTag(summary.GetTag()))
+			}
+			if incident.FirstTime = verdictTime; !seenTenants[incident.Key+summary.GetTenant()] {
+				seenTenants[incident.Key+summary.GetTenant()] = true
+				incident.TenantCount++
+			}
+			if incident.Site == nil {
+				incident.Unproven.PacketCount += share.GetPacketCount()
+			} else if incident.Site.PacketCount += share.GetPacketCount(); incident.Site.PreviousSwitchId != share.Site.PreviousSwitchId {
+				incident.Site.PreviousSwitchId = ""
+			}
+		}
+	}
+	sorted := slices.SortedFunc(maps.Values(incidents), func(a, b *pb.Incident) int {
+		return cmp.Or(cmp.Compare(b.TraceCount, a.TraceCount), b.LastTime.AsTime().Compare(a.LastTime.AsTime()), cmp.Compare(a.Key, b.Key))
+	})
+	return sorted[:min(len(sorted), query.Limit)]
+}
+
+// checkReads compares the reads of x, which has the traces before indexedCount, with scans of all unexpired ones.
+func checkReads(t *testing.T, x *Index, random *rand.Rand, head *pb.ArchiveHead, summaries []*pb.TraceSummary, indexedCount int) {
+	indexed := summaries[head.GetStartPosition():indexedCount]
+	testrequire.NoError(t, x.Read(head, 0, func(view *View) error {
+		for range 100 {
+			query, limit := drawQuery(random, summaries), []int{1, 50, 5000}[random.IntN(3)]
+			actual, err := view.List(t.Context(), query, limit)
+			expected := selectMatches(indexed, query)
+			if expected = expected[:min(limit, len(expected))]; err != nil || !slices.Equal(listTags(actual), listTags(expected)) {
+				t.Fatalf("%+v lists %d traces with error %v, expected %d", query, len(actual), err, len(expected))
+			}
+			summary := summaries[random.IntN(len(summaries))]
+			found, err := view.FindIdempotencyKey(summary.GetIdempotencyHash())
+			if err != nil || slices.Contains(indexed, summary) != proto.Equal(found, summary) {
+				t.Fatalf("the key of position %d finds %v with error %v", summary.GetPosition(), found, err)
+			}
+		}
+		for range 12 {
+			query := IncidentQuery{
+				Since: time.UnixMilli(summaries[random.IntN(len(summaries))].GetVerdictTime()), Limit: []int{3, 1000}[random.IntN(2)], FormatID: formatTag,
+				AllowedTenants: [][]string{nil, nil, {"tenant-0", "tenant-7", "tenant-0"}}[random.IntN(3)],
+				Unarchived:     selectMatches(summaries[indexedCount-100:], &Query{}),
+			}
+			actual, err := view.ListIncidents(t.Context(), query)
+			testrequire.NoError(t, err)
+			query.Since = time.UnixMilli(max(query.Since.UnixMilli(), head.GetExpiredTime()+1))
+			if expected := groupByScan(summaries, query); !slices.EqualFunc(actual, expected, func(a, b *pb.Incident) bool { return proto.Equal(a, b) }) {
+				t.Fatalf("incidents since %s of %v = %v, expected %v", query.Since, query.AllowedTenants, actual[:min(3, len(actual))], expected[:min(3, len(expected))])
+			}
+		}
+		return nil
+	}))
+}
+
+func removeExpired(t *testing.T, x *Index, head *pb.ArchiveHead) {
+	for hasMore, err := true, error(nil); hasMore; {
+		hasMore, err = x.RemoveExpired(head)
+		testrequire.NoError(t, err)
+	}
+}
+
+func TestReadsEqualScans(t *testing.T) {
+	for seed := range uint64(2) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			random, directory := rand.New(rand.NewPCG(seed, 0)), t.TempDir()
+			summaries, x := generateSummaries(random, 20000), openIndex(t, directory)
+			addSummaries(t, x, random, summaries[:19000])
+			checkReads(t, x, random, &pb.ArchiveHead{}, summaries, 19000)
+			x.Close()
+			x = openIndex(t, directory)
+			head := &pb.ArchiveHead{StartPosition: 13000, ExpiredTime: summaries[12999].GetVerdictTime()}
+			checkReads(t, x, random, head, summaries, 19000)
+			removeExpired(t, x, head)
+			checkReads(t, x, random, head, summaries, 19000)
+
+			removeExpired(t, x, &pb.ArchiveHead{StartPosition: 19000, ExpiredTime: testStartTime.AddDate(1, 0, 0).UnixMilli()})
+			testrequire.NoError(t, scanKeys(x.database, nil, nil, func(key, _ []byte) error {
+				if key[0] != stateKind {
+					return fmt.Errorf("key %q remains after every trace has expired", key)
+				}
+				return nil
+			}))
+		})
+	}
+}
+
+func TestCorruptFilesAreNeverTakenForAnAnswer(t *testing.T) {
+	random, directory := rand.New(rand.NewPCG(1, 0)), t.TempDir()
+	summaries, x := generateSummaries(random, 2000), openIndex(t, directory)
+	addSummaries(t, x, random, summaries)
+	testrequire.NoError(t, x.database.Compact(t.Context(), []byte{0}, []byte{255}, false))
+	x.Close()
+	paths, _ := filepath.Glob(filepath.Join(directory, "*.sst"))
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		testrequire.NoError(t, err)
+		clear(content[:len(content)*3/4])
+		testrequire.NoError(t, os.WriteFile(path, content, 0o600))
+	}
+	x = openIndex(t, directory)
+	err := x.Read(&pb.ArchiveHead{}, 2000, func(view *View) error {
+		_, err := view.List(t.Context(), &Query{}, 2000)
+		return err
+	})
+	if err == nil || !x.NeedsReset() && x.State().GetEndPosition() > 0 {
+		t.Fatalf("error = %v and NeedsReset = %t after %d files were damaged", err, x.NeedsReset(), len(paths))
+	}
+	testrequire.NoError(t, x.Reset())
+	addSummaries(t, x, random, summaries)
+	checkReads(t, x, random, &pb.ArchiveHead{}, summaries, 2000)
+}
+
+func TestAddVerdict(t *testing.T) {
+	newLink := func(sender string, hasDropped bool) *pb.LossSite {
+		return &pb.LossSite{Kind: pb.SiteKind_before_hop, SwitchId: "gateway", PreviousSwitchId: sender, ReceiverNicDropped: hasDropped, PacketCount: 2}
+	}
+	newCause := func(reason pb.InconclusiveReason) *pb.DirectionResult {
+		return &pb.DirectionResult{Cause: &pb.Uncertainty{Reason: reason, SwitchId: "b", LastSeenSwitchId: "a"}}
+	}
+	for name, test := range map[string]struct {
+		direction             *pb.DirectionResult
+		expectedSwitchIDs     []string
+		expectedIncidentCount int
+	}{
+		"two links":      {&pb.DirectionResult{LossSites: []*pb.LossSite{newLink("a", false), newLink("b", false)}}, []string{"a", "b", "gateway"}, 2},
+		"overloaded NIC": {&pb.DirectionResult{LossSites: []*pb.LossSite{newLink("a", true), newLink("b", true)}}, []string{"a", "b", "gateway"}, 1},
+		"hop":            {&pb.DirectionResult{LossSites: []*pb.LossSite{{Kind: pb.SiteKind_at_hop, SwitchId: "b", PreviousSwitchId: "a"}}}, []string{"b"}, 1},
+		"unreachable":    {newCause(pb.InconclusiveReason_hop_unreachable), []string{"b"}, 1},
+		"stalled":        {newCause(pb.InconclusiveReason_hop_stalled), []string{"b"}, 0},
+		"unsampled loss": {newCause(pb.InconclusiveReason_unsampled_loss), []string{"a", "b"}, 0},
+		"restarted":      {newCause(pb.InconclusiveReason_hop_restarted), nil, 0},
+	} {
+		summary := &pb.TraceSummary{}
+		AddVerdict(summary, testStartTime, &pb.Verdict{Directions: []*pb.DirectionResult{test.direction, test.direction}})
+		if !slices.Equal(summary.GetSwitchIds(), test.expectedSwitchIDs) || len(summary.GetIncidents()) != test.expectedIncidentCount {
+			t.Errorf("%s: summary = %v, expected switches %v and %d incidents", name, summary, test.expectedSwitchIDs, test.expectedIncidentCount)
+		}
+	}
+}
+
+func TestSplitWords(t *testing.T) {
+	for text, expected := range map[string][]string{
+		"INC-1234, inc again": {"1234", "again", "inc"}, "ΟΔΟΣ οδος": {"οδοσ"}, "障害 A": {"a", "害", "障"}, " #- ": nil,
+	} {
+		if actual := SplitWords(text); !slices.Equal(actual, expected) {
+			t.Errorf("SplitWords(%q) = %q, expected %q", text, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package index
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// Query selects traces. A zero field matches every trace.
+type Query struct {
+	// VM, NIC and NoteWords are as FoldCase and SplitWords give them.
+	VM, NIC                     string
+	NoteWords                   []string
+	Tenant, Submitter, SwitchID string
+	// AllowedTenants, unless it is nil, has the only tenants whose traces match.
+	AllowedTenants []string
+	Outcome        pb.Outcome
+	IncidentKey    uint64
+	RunningOnly    bool
+	// Since and VerdictSince are inclusive, and Until is exclusive.
+	Since, Until, VerdictSince time.Time
+	// BeforeTag is an exclusive upper bound on the tag.
+	BeforeTag uint64
+}
+
+// FormatIncidentKey returns the pb.Incident.Key of an incident.
+func FormatIncidentKey(key uint64) string { return fmt.Sprintf("%016x", key) }
+
+// ParseIncidentKey is the inverse of FormatIncidentKey.
+func ParseIncidentKey(text string) (key uint64, isValid bool) {
+	key, err := strconv.ParseUint(text, 16, 64)
+	return key, err == nil && key != 0 && len(text) == 16
+}
+
+// Matches defines the filters. The postings of an index only narrow down the traces that it is called for.
+func (q *Query) Matches(summary *pb.TraceSummary) bool {
+	switch {
+	case q.VM != "" && summary.Vm != q.VM,
+		q.NIC != "" && summary.Nic != q.NIC,
+		q.Tenant != "" && summary.Tenant != q.Tenant,
+		q.Submitter != "" && summary.Submitter != q.Submitter,
+		q.SwitchID != "" && !slices.Contains(summary.SwitchIds, q.SwitchID),
+		q.AllowedTenants != nil && !slices.Contains(q.AllowedTenants, summary.Tenant),
+		q.Outcome != pb.Outcome_outcome_unspecified && summary.Outcome != q.Outcome,
+		q.IncidentKey != 0 && findShare(summary, q.IncidentKey) == nil,
+		q.RunningOnly && summary.VerdictTime != nil,
+		!q.VerdictSince.IsZero() && summary.VerdictTime == nil,
+		q.BeforeTag != 0 && summary.Tag >= q.BeforeTag,
+		slices.ContainsFunc(q.NoteWords, func(word string) bool { return !slices.Contains(summary.NoteWords, word) }):
+		return false
+	}
+	return q.overlapsTimes(getBounds(summary))
+}
+
+// overlapsTimes reports whether a trace within limits can match the time filters.
+func (q *Query) overlapsTimes(limits bounds) bool {
+	return (q.Since.IsZero() || limits.maxSubmitTime >= q.Since.UnixMicro()) &&
+		(q.Until.IsZero() || limits.minSubmitTime < q.Until.UnixMicro()) &&
+		(q.VerdictSince.IsZero() || limits.maxVerdictTime >= q.VerdictSince.UnixMilli())
+}
+
+// listClauses returns sets of terms. A matching trace has a term of each.
+func (q *Query) listClauses() [][]uint64 {
+	var clauses [][]uint64
+	addClause := func(kind termKind, value string) {
+		if value != "" {
+			clauses = append(clauses, []uint64{hashFields(kind, value)})
+		}
+	}
+	// The more selective come first, so that the others are read less often.
+	addClause(vmTerm, q.VM)
+	if q.IncidentKey != 0 {
+		clauses = append(clauses, []uint64{q.IncidentKey})
+	}
+	for _, word := range q.NoteWords {
+		addClause(noteTerm, word)
+	}
+	addClause(switchTerm, q.SwitchID)
+	addClause(tenantTerm, q.Tenant)
+	if q.AllowedTenants != nil {
+		var terms []uint64
+		for _, tenant := range q.AllowedTenants {
+			terms = append(terms, hashFields(tenantTerm, tenant))
+		}
+		clauses = append(clauses, terms)
+	}
+	addClause(submitterTerm, q.Submitter)
+	addClause(nicTerm, q.NIC)
+	if q.Outcome != pb.Outcome_outcome_unspecified {
+		addClause(outcomeTerm, q.Outcome.String())
+	}
+	if len(clauses) == 0 {
+		return [][]uint64{{hashFields(everyTraceTerm)}}
+	}
+	return clauses
+}

@@ -1,0 +1,153 @@
+package index
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/cespare/xxhash/v2"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// Summarize returns the summary of a trace without its verdict.
+func Summarize(tag uint64, trace *pb.StoredTrace) *pb.TraceSummary {
+	request := trace.GetRequest()
+	return &pb.TraceSummary{
+		Tag: tag, SubmitTime: trace.GetSubmitTime().AsTime().UnixMicro(), Tenant: trace.GetTenant(), Submitter: trace.GetSubmitter(),
+		Vm: FoldCase(request.GetVm()), Nic: FoldCase(request.GetNic()), NoteWords: SplitWords(request.GetNote()),
+		IdempotencyHash: trace.GetIdempotencyHash(),
+	}
+}
+
+// FoldCase returns the same text for any letter case of text.
+func FoldCase(text string) string { return strings.ToLower(strings.ToUpper(text)) }
+
+// SplitWords returns the distinct words of text, as FoldCase gives them. A word is a run of letters and digits, or one
+// character of a script that is written without spaces.
+func SplitWords(text string) []string {
+	var spaced strings.Builder
+	for _, character := range FoldCase(text) {
+		switch {
+		case character > unicode.MaxLatin1 && unicode.In(character, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai):
+			spaced.WriteString(" " + string(character) + " ")
+		case unicode.In(character, unicode.Letter, unicode.Number, unicode.Mark):
+			spaced.WriteRune(character)
+		default:
+			spaced.WriteByte(' ')
+		}
+	}
+	words := strings.Fields(spaced.String())
+	slices.Sort(words)
+	return slices.Compact(words)
+}
+
+// AddVerdict completes summary.
+func AddVerdict(summary *pb.TraceSummary, verdictTime time.Time, verdict *pb.Verdict) {
+	summary.VerdictTime, summary.Outcome = new(max(verdictTime.UnixMilli(), 0)), verdict.GetOutcome()
+	for _, direction := range verdict.GetDirections() {
+		for _, site := range direction.GetLossSites() {
+			share := newSiteShare(site)
+			summary.SwitchIds = append(summary.SwitchIds, site.GetSwitchId(), share.GetSite().GetPreviousSwitchId())
+			addShare(summary, share)
+		}
+		switch cause := direction.GetCause(); cause.GetReason() {
+		case pb.InconclusiveReason_hop_unreachable:
+			addShare(summary, &pb.IncidentShare{
+				Key: hashFields(unreachableTerm, cause.GetSwitchId()), PacketCount: cause.GetPacketCount(),
+				Unproven: &pb.Uncertainty{Reason: cause.GetReason(), SwitchId: cause.GetSwitchId()},
+			})
+			fallthrough
+		case pb.InconclusiveReason_hop_stalled:
+			summary.SwitchIds = append(summary.SwitchIds, cause.GetSwitchId())
+		case pb.InconclusiveReason_unsampled_loss: // On a link, it names both ends.
+			summary.SwitchIds = append(summary.SwitchIds, cause.GetSwitchId(), cause.GetLastSeenSwitchId())
+		}
+	}
+	slices.Sort(summary.SwitchIds)
+	summary.SwitchIds = slices.DeleteFunc(slices.Compact(summary.SwitchIds), func(switchID string) bool { return switchID == "" })
+}
+
+// newSiteShare groups by hop, reason and rule, or by link. All links into a NIC that discarded packets are one group.
+func newSiteShare(site *pb.LossSite) *pb.IncidentShare {
+	share := &pb.IncidentShare{PacketCount: site.GetPacketCount(), Site: &pb.LossSite{
+		Kind: site.GetKind(), SwitchId: site.GetSwitchId(), Drop: site.GetDrop(), ReceiverNicDropped: site.GetReceiverNicDropped(),
+	}}
+	switch drop := site.GetDrop(); {
+	case site.GetKind() != pb.SiteKind_before_hop:
+		share.Key = hashFields(hopTerm, site.GetSwitchId(), drop.GetReason().String(), drop.GetRuleGroup(), drop.GetRuleId())
+		return share
+	case site.GetReceiverNicDropped():
+		share.Key = hashFields(receiverTerm, site.GetSwitchId())
+	default:
+		share.Key = hashFields(linkTerm, site.GetSwitchId(), site.GetPreviousSwitchId())
+	}
+	share.Site.PreviousSwitchId = site.GetPreviousSwitchId()
+	return share
+}
+
+// addShare joins the shares of one incident, as from both directions, so that the trace counts once.
+func addShare(summary *pb.TraceSummary, share *pb.IncidentShare) {
+	earlier := findShare(summary, share.GetKey())
+	if earlier == nil {
+		summary.Incidents = append(summary.Incidents, share)
+		return
+	}
+	earlier.PacketCount += share.GetPacketCount()
+	if earlier.GetSite().GetPreviousSwitchId() != share.GetSite().GetPreviousSwitchId() {
+		earlier.Site.PreviousSwitchId = ""
+	}
+}
+
+func findShare(summary *pb.TraceSummary, key uint64) *pb.IncidentShare {
+	for _, share := range summary.GetIncidents() {
+		if share.GetKey() == key {
+			return share
+		}
+	}
+	return nil
+}
+
+// termKind separates the hashes of different fields. Its values are stored, and are part of incident keys.
+type termKind byte
+
+const (
+	everyTraceTerm termKind = iota
+	tenantTerm
+	submitterTerm
+	vmTerm
+	nicTerm
+	noteTerm
+	outcomeTerm
+	switchTerm
+	hopTerm
+	linkTerm
+	receiverTerm
+	unreachableTerm
+)
+
+func hashFields(kind termKind, fields ...string) uint64 {
+	encoded := append(make([]byte, 0, 128), byte(kind))
+	for _, field := range fields {
+		encoded = append(binary.AppendUvarint(encoded, uint64(len(field))), field...)
+	}
+	return xxhash.Sum64(encoded)
+}
+
+// appendTerms appends the hash of every filter value that summary matches.
+func appendTerms(terms []uint64, summary *pb.TraceSummary) []uint64 {
+	terms = append(terms, hashFields(everyTraceTerm), hashFields(tenantTerm, summary.GetTenant()), hashFields(submitterTerm, summary.GetSubmitter()),
+		hashFields(vmTerm, summary.GetVm()), hashFields(nicTerm, summary.GetNic()), hashFields(outcomeTerm, summary.GetOutcome().String()))
+	for _, word := range summary.GetNoteWords() {
+		terms = append(terms, hashFields(noteTerm, word))
+	}
+	for _, switchID := range summary.GetSwitchIds() {
+		terms = append(terms, hashFields(switchTerm, switchID))
+	}
+	for _, share := range summary.GetIncidents() {
+		terms = append(terms, share.GetKey())
+	}
+	return terms
+}

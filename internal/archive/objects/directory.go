@@ -1,0 +1,156 @@
+package objects
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/curiocloud/hoptrace/internal/atomicfile"
+)
+
+// Directory is the copies on one controller's disk.
+type Directory struct {
+	path string
+	// reservedBytes stay free, so that the archive does not stop the store that shares its disk.
+	reservedBytes int64
+}
+
+// OpenDirectory creates path if necessary, and removes the temporary files of an earlier process.
+func OpenDirectory(path string, reservedBytes int64) (*Directory, error) {
+	directory := &Directory{path: path, reservedBytes: reservedBytes}
+	if err := directory.create(); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), ".") {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(path, entry.Name())))
+		}
+	}
+	return directory, err
+}
+
+// create makes the directory and its missing parents durable.
+func (d *Directory) create() error {
+	if _, err := os.Stat(d.path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := &Directory{path: filepath.Dir(d.path)}
+	if err := parent.create(); err != nil {
+		return err
+	}
+	if err := os.Mkdir(d.path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return atomicfile.SyncDirectory(parent.path)
+}
+
+// GetFreeBytes returns the space that this process can still use on the file system of path.
+func GetFreeBytes(path string) (int64, error) {
+	var status unix.Statfs_t
+	if err := unix.Statfs(path, &status); err != nil {
+		return 0, fmt.Errorf("get the free space of %s: %w", path, err)
+	}
+	return int64(status.Bavail) * int64(status.Bsize), nil //nolint:unconvert // The type of Bsize depends on the platform.
+}
+
+func (d *Directory) resolveName(name string) (string, error) {
+	if !filepath.IsLocal(name) || name != filepath.Base(name) || strings.HasPrefix(name, ".") {
+		return "", fmt.Errorf("the file name is %.100q, expected one without a directory or a leading dot", name)
+	}
+	return filepath.Join(d.path, name), nil
+}
+
+// Write durably replaces the file name by the size bytes that produce writes.
+func (d *Directory) Write(name string, size int64, produce func(io.Writer) error) error {
+	path, err := d.resolveName(name)
+	if err == nil {
+		err = d.create()
+	}
+	if err != nil {
+		return err
+	}
+	freeBytes, err := GetFreeBytes(d.path)
+	if err != nil {
+		return err
+	}
+	if freeBytes-size < d.reservedBytes {
+		return fmt.Errorf("the disk of %s has %d free bytes, expected %d and a reserve of %d", d.path, freeBytes, size, d.reservedBytes)
+	}
+	return atomicfile.WriteStream(path, 0o600, produce)
+}
+
+func (d *Directory) writeFrom(name string, content io.Reader, size int64) error {
+	return d.Write(name, size, func(file io.Writer) error {
+		_, err := io.CopyN(file, content, size)
+		return err
+	})
+}
+
+// ReadRange is Store.ReadRange for this copy alone.
+func (d *Directory) ReadRange(_ context.Context, name string, offset, size int64, verify func([]byte) error) ([]byte, error) {
+	path, err := d.resolveName(name)
+	if err != nil {
+		return nil, err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, classifyFileError(err)
+	}
+	defer file.Close()
+	return readVerified(io.NewSectionReader(file, offset, size), size, verify, classifyFileError)
+}
+
+// classifyFileError tells a missing, short or unreadable file from a passing condition, such as a lack of descriptors.
+func classifyFileError(err error) error {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, unix.EIO) {
+		return fmt.Errorf("%w: %w", ErrLost, err)
+	}
+	return wrapUnavailable(err)
+}
+
+func wrapUnavailable(err error) error { return fmt.Errorf("%w: %w", ErrUnavailable, err) }
+
+func readVerified(input io.Reader, size int64, verify func([]byte) error, classifyError func(error) error) ([]byte, error) {
+	content := make([]byte, size)
+	if _, err := io.ReadFull(input, content); err != nil {
+		return nil, classifyError(err)
+	}
+	if err := verify(content); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrLost, err)
+	}
+	return content, nil
+}
+
+// List returns the complete files.
+func (d *Directory) List() ([]Object, error) {
+	entries, err := os.ReadDir(d.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var files []Object
+	for _, entry := range entries {
+		// An error means that the file has just been removed.
+		if info, err := entry.Info(); err == nil && !strings.HasPrefix(entry.Name(), ".") {
+			files = append(files, Object{Name: entry.Name(), Size: info.Size()})
+		}
+	}
+	return files, nil
+}
+
+func (d *Directory) sweep(isGarbage func(name string) bool) error {
+	files, err := d.List()
+	for _, file := range files {
+		if isGarbage(file.Name) {
+			err = errors.Join(err, os.Remove(filepath.Join(d.path, file.Name)))
+		}
+	}
+	return err
+}
