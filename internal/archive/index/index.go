@@ -61,7 +61,9 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 	l.logger.Error(fmt.Sprintf(format, arguments...), "component", "pebble")
 }
 
-func (l pebbleLogger) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(format, arguments...)) }
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	panic(fmt.Sprintf(format, arguments...))
+}
 
 func (x *Index) openDatabase() (err error) {
 	// There are no Bloom filters: those of a large index exceed any fixed cache, and one is far larger than a block.

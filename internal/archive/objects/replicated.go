@@ -53,7 +53,7 @@ func (r *Replicated) Put(ctx context.Context, name string, content io.ReaderAt, 
 		if err := <-results; err != nil {
 			failures = append(failures, err)
 		} else if syncedCount++; syncedCount == copyCount/2+1 {
-			defer time.AfterFunc(max(minStragglerWait, time.Since(startTime)), cancel).Stop()
+			time.AfterFunc(max(minStragglerWait, time.Since(startTime)), cancel)
 		}
 		if 2*len(failures) >= copyCount {
 			return fmt.Errorf("%w: %d of %d controllers did not store %s: %w", ErrUnavailable, len(failures), copyCount, name, errors.Join(failures...))

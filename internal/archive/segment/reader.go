@@ -173,7 +173,9 @@ func (r *Reader) visitRun(ctx context.Context, run []block, visit func(block, []
 		return nil
 	}
 	content, err := r.source.ReadRange(ctx, r.name, start, last.offset+int64(last.size)-start, func(content []byte) error {
-		return forEachBlock(content, func(current block, content []byte) error { return verifyChecksum(content, current.offset, current.checksum) })
+		return forEachBlock(content, func(current block, content []byte) error {
+			return verifyChecksum(content, current.offset, current.checksum)
+		})
 	})
 	if errors.Is(err, ErrCorrupt) && len(run) > 1 { // The copies may be corrupt in different blocks.
 		if err := r.visitRun(ctx, run[:len(run)/2], visit); err != nil {

@@ -32,8 +32,10 @@ type ArchivedTrace struct {
 	// A Verdict.
 	Verdict         []byte `protobuf:"bytes,4,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	LateRecordCount uint32 `protobuf:"varint,5,opt,name=late_record_count,json=lateRecordCount,proto3" json:"late_record_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// verdict has a stored value that could not be decoded or decompressed.
+	IsDamaged     bool `protobuf:"varint,6,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchivedTrace) Reset() {
@@ -101,13 +103,22 @@ func (x *ArchivedTrace) GetLateRecordCount() uint32 {
 	return 0
 }
 
+func (x *ArchivedTrace) GetIsDamaged() bool {
+	if x != nil {
+		return x.IsDamaged
+	}
+	return false
+}
+
 // ArchivedEvidence is a record of a segment's second stream.
 type ArchivedEvidence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An Evidence. It is absent if the verdict was stored without one.
 	Evidence []byte `protobuf:"bytes,1,opt,name=evidence,proto3,oneof" json:"evidence,omitempty"`
 	// Each is a StoredLateRecords.
-	Attachments   [][]byte `protobuf:"bytes,2,rep,name=attachments,proto3" json:"attachments,omitempty"`
+	Attachments [][]byte `protobuf:"bytes,2,rep,name=attachments,proto3" json:"attachments,omitempty"`
+	// One of the fields has a stored value that could not be decompressed.
+	IsDamaged     bool `protobuf:"varint,3,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +165,13 @@ func (x *ArchivedEvidence) GetAttachments() [][]byte {
 		return x.Attachments
 	}
 	return nil
+}
+
+func (x *ArchivedEvidence) GetIsDamaged() bool {
+	if x != nil {
+		return x.IsDamaged
+	}
+	return false
 }
 
 // Segment describes an immutable file with the traces from first_position to end_position - 1.
@@ -439,6 +457,8 @@ type ArchiveHead struct {
 	MinExpiredTag uint64 `protobuf:"fixed64,6,opt,name=min_expired_tag,json=minExpiredTag,proto3" json:"min_expired_tag,omitempty"`
 	MaxExpiredTag uint64 `protobuf:"fixed64,7,opt,name=max_expired_tag,json=maxExpiredTag,proto3" json:"max_expired_tag,omitempty"`
 	ExpiredTime   int64  `protobuf:"varint,8,opt,name=expired_time,json=expiredTime,proto3" json:"expired_time,omitempty"`
+	// The tag_chain before start_position.
+	StartTagChain uint64 `protobuf:"fixed64,9,opt,name=start_tag_chain,json=startTagChain,proto3" json:"start_tag_chain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,6 +549,13 @@ func (x *ArchiveHead) GetExpiredTime() int64 {
 	return 0
 }
 
+func (x *ArchiveHead) GetStartTagChain() uint64 {
+	if x != nil {
+		return x.StartTagChain
+	}
+	return 0
+}
+
 // ArchiveNode is what a controller reports to the others, every few seconds.
 type ArchiveNode struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -541,9 +568,12 @@ type ArchiveNode struct {
 	// Why its last attempt to archive failed. Another controller then takes over.
 	ArchivingError string `protobuf:"bytes,6,opt,name=archiving_error,json=archivingError,proto3" json:"archiving_error,omitempty"`
 	// Why its index does not advance.
-	IndexingError string `protobuf:"bytes,7,opt,name=indexing_error,json=indexingError,proto3" json:"indexing_error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IndexingError    string `protobuf:"bytes,7,opt,name=indexing_error,json=indexingError,proto3" json:"indexing_error,omitempty"`
+	LostSegmentCount uint64 `protobuf:"varint,8,opt,name=lost_segment_count,json=lostSegmentCount,proto3" json:"lost_segment_count,omitempty"`
+	// The oldest revision of etcd that the controller is reading, or 0.
+	PinnedRevision int64 `protobuf:"varint,9,opt,name=pinned_revision,json=pinnedRevision,proto3" json:"pinned_revision,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ArchiveNode) Reset() {
@@ -623,6 +653,20 @@ func (x *ArchiveNode) GetIndexingError() string {
 		return x.IndexingError
 	}
 	return ""
+}
+
+func (x *ArchiveNode) GetLostSegmentCount() uint64 {
+	if x != nil {
+		return x.LostSegmentCount
+	}
+	return 0
+}
+
+func (x *ArchiveNode) GetPinnedRevision() int64 {
+	if x != nil {
+		return x.PinnedRevision
+	}
+	return 0
 }
 
 // TraceSummary is what lists and incidents need of one trace.
@@ -844,7 +888,7 @@ type IndexState struct {
 	// The index has the traces before end_position, except those in gaps and those that have expired.
 	EndPosition uint64 `protobuf:"varint,2,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
 	TagChain    uint64 `protobuf:"fixed64,3,opt,name=tag_chain,json=tagChain,proto3" json:"tag_chain,omitempty"`
-	// Positions of which no controller had an intact copy. Only their positions and tags are set.
+	// Positions of which no intact copy existed, each with the tags of its segment.
 	Gaps          []*Segment `protobuf:"bytes,4,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -912,16 +956,20 @@ var File_hoptrace_v1_archive_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x19hoptrace/v1/archive.proto\x12\vhoptrace.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x19hoptrace/v1/verdict.proto\"\xbc\x01\n" +
+	"\x19hoptrace/v1/archive.proto\x12\vhoptrace.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x19hoptrace/v1/verdict.proto\"\xdb\x01\n" +
 	"\rArchivedTrace\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\fR\x05trace\x12=\n" +
 	"\fverdict_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\vverdictTime\x12\x18\n" +
 	"\averdict\x18\x04 \x01(\fR\averdict\x12*\n" +
-	"\x11late_record_count\x18\x05 \x01(\rR\x0flateRecordCount\"b\n" +
+	"\x11late_record_count\x18\x05 \x01(\rR\x0flateRecordCount\x12\x1d\n" +
+	"\n" +
+	"is_damaged\x18\x06 \x01(\bR\tisDamaged\"\x81\x01\n" +
 	"\x10ArchivedEvidence\x12\x1f\n" +
 	"\bevidence\x18\x01 \x01(\fH\x00R\bevidence\x88\x01\x01\x12 \n" +
-	"\vattachments\x18\x02 \x03(\fR\vattachmentsB\v\n" +
+	"\vattachments\x18\x02 \x03(\fR\vattachments\x12\x1d\n" +
+	"\n" +
+	"is_damaged\x18\x03 \x01(\bR\tisDamagedB\v\n" +
 	"\t_evidence\"\xbf\x03\n" +
 	"\aSegment\x12\x1d\n" +
 	"\n" +
@@ -946,7 +994,7 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\rrecord_counts\x18\x01 \x03(\rR\frecordCounts\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\rR\x05sizes\x12-\n" +
 	"\x12uncompressed_sizes\x18\x03 \x03(\rR\x11uncompressedSizes\x12\x1c\n" +
-	"\tchecksums\x18\x04 \x03(\x06R\tchecksums\"\xab\x02\n" +
+	"\tchecksums\x18\x04 \x03(\x06R\tchecksums\"\xd3\x02\n" +
 	"\vArchiveHead\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\x06R\tarchiveId\x12%\n" +
@@ -956,7 +1004,8 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\ttag_chain\x18\x05 \x01(\x06R\btagChain\x12&\n" +
 	"\x0fmin_expired_tag\x18\x06 \x01(\x06R\rminExpiredTag\x12&\n" +
 	"\x0fmax_expired_tag\x18\a \x01(\x06R\rmaxExpiredTag\x12!\n" +
-	"\fexpired_time\x18\b \x01(\x03R\vexpiredTime\"\xc5\x02\n" +
+	"\fexpired_time\x18\b \x01(\x03R\vexpiredTime\x12&\n" +
+	"\x0fstart_tag_chain\x18\t \x01(\x06R\rstartTagChain\"\x9c\x03\n" +
 	"\vArchiveNode\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x01 \x01(\x04R\tfreeBytes\x12\x1e\n" +
@@ -965,7 +1014,9 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\x15unindexed_trace_count\x18\x04 \x01(\x04R\x13unindexedTraceCount\x12+\n" +
 	"\x0fdays_until_full\x18\x05 \x01(\x01H\x00R\rdaysUntilFull\x88\x01\x01\x12'\n" +
 	"\x0farchiving_error\x18\x06 \x01(\tR\x0earchivingError\x12%\n" +
-	"\x0eindexing_error\x18\a \x01(\tR\rindexingErrorB\x12\n" +
+	"\x0eindexing_error\x18\a \x01(\tR\rindexingError\x12,\n" +
+	"\x12lost_segment_count\x18\b \x01(\x04R\x10lostSegmentCount\x12'\n" +
+	"\x0fpinned_revision\x18\t \x01(\x03R\x0epinnedRevisionB\x12\n" +
 	"\x10_days_until_full\"\xc1\x03\n" +
 	"\fTraceSummary\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x1a\n" +
