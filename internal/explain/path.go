@@ -80,6 +80,8 @@ type Path struct {
 	Hops   []Hop
 	// Remarks concern the direction as a whole.
 	Remarks []Remark
+	// IsLeading says that the headline begins with this direction.
+	IsLeading bool
 	// HasFlowCounts is false for probes, and for a verdict from before flow counters.
 	HasFlowCounts bool
 	// Timeline is nil if the verdict has none.
@@ -88,7 +90,12 @@ type Path struct {
 
 // DescribePaths words each direction of the verdict of trace that has a path to show.
 func DescribePaths(trace *pb.Trace) []Path {
-	return wording{trace: trace}.describePaths(trace.GetVerdict().GetDirections(), trace.GetVerdict().GetProbe())
+	verdict := trace.GetVerdict()
+	paths, leading := wording{trace: trace}.describePaths(verdict.GetDirections(), verdict.GetProbe()), listDirections(verdict)[0].result
+	for index := range paths {
+		paths[index].IsLeading = paths[index].Result == leading
+	}
+	return paths
 }
 
 // DescribeProgress words each direction of a running trace.
@@ -266,7 +273,7 @@ func describeEdge(transit delay, includesFlowCounts bool) string {
 	if includesFlowCounts {
 		text += "; flow " + formatFlowCounts(edge.GetFlowCounts())
 	}
-	return joinClauses(text, transit.formatTimes())
+	return joinClauses(text, prefixIfSet("took ", transit.formatTimes()))
 }
 
 // listAnomalies returns remarks on the hop or link of measured, if it is among outliers or if only its counts show loss.

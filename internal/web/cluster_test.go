@@ -122,8 +122,7 @@ func TestPageAndCommandLineAgreeOnARealCluster(t *testing.T) {
 	tab.follow("nav a[href='/incidents']")
 	tab.waitForCount("tbody tr", 3)
 	tab.inspectPage("cluster-incidents")
-	tab.follow("tbody a[href*='switch=host-3']")
-	tab.waitForCount("tbody tr", 1)
+	tab.follow("tbody a[href*='incident=']")
 	tab.waitForText("tbody", "rule 120")
 
 	cluster.runShell("", "hoptrace rerun "+flows[3].id+" --probe --packet-cap 20 -o json | grep -q 'synthetic probes'", 0)

@@ -45,7 +45,7 @@ type server struct {
 func newServer(service Service, authenticator auth.Authenticator, logger *slog.Logger) *server {
 	templates := template.Must(template.New("").Funcs(template.FuncMap{
 		"sanitize": explain.Sanitize, "selection": explain.FormatSelection, "port": explain.FormatPort,
-		"status": explain.FormatStatus, "finding": explain.FormatFinding, "headline": explain.FormatHeadline,
+		"status": explain.FormatStatus, "finding": explain.FormatFinding,
 		"outcomeTone": explain.GetOutcomeTone, "facts": explain.ListFacts, "formatTime": explain.FormatTime, "count": explain.FormatCount[uint32],
 		"describeIncident": explain.DescribeIncident, "describeUnreachable": explain.DescribeUnreachable, "incidentURL": formatIncidentURL,
 		"nextStep":  func(trace *pb.Trace) string { return explain.FormatNextStepWith(trace, explain.FormLabels) },

@@ -11,7 +11,7 @@ import (
 
 // findLayoutFaults lists the texts of graphs that are illegible, cut, outside their box or overlapping, and the focus
 // if it is scrolled out of view or, in a wide window, below it.
-const findLayoutFaults = `[...document.querySelectorAll(".canvas")].flatMap((canvas, canvasIndex) => {
+const findLayoutFaults = `[...document.querySelectorAll(".canvas")].flatMap((canvas) => {
 	const getBox = (element) => element.getBoundingClientRect();
 	const contains = (outer, inner) => inner.left >= outer.left - 1 && inner.right <= outer.right + 1 && inner.top >= outer.top - 2 && inner.bottom <= outer.bottom + 2;
 	const overlaps = (a, b) => Math.min(a.right, b.right) - Math.max(a.left, b.left) > 1 && Math.min(a.bottom, b.bottom) - Math.max(a.top, b.top) > 2;
@@ -26,7 +26,7 @@ const findLayoutFaults = `[...document.querySelectorAll(".canvas")].flatMap((can
 		if (parts.slice(0, index).some((other) => overlaps(getBox(part), getBox(other)))) faults.push("overlapping: " + part.parentNode.textContent);
 	});
 	for (const part of graph.querySelectorAll(".focus rect, .focus text")) {
-		const isBelow = innerWidth >= 1280 && canvasIndex === 0 && getBox(part).bottom > innerHeight;
+		const isBelow = innerWidth >= 1280 && getBox(part).bottom > innerHeight;
 		if (!contains(getBox(canvas), getBox(part)) || isBelow) faults.push("out of view: " + part.parentNode.textContent);
 	}
 	return faults;
@@ -43,7 +43,7 @@ func TestBrowserShowsTheLossSiteLegiblyAtEveryWidth(t *testing.T) {
 			}
 			tab.open("/traces/" + trace.GetId())
 			tab.inspectPage(fmt.Sprint(trace.GetId(), "-", size[0]))
-			if result := trace.GetVerdict().GetDirections()[0]; result.GetLostCount()+result.GetUnprovenCount() > 0 {
+			if result := trace.GetVerdict().GetDirections()[trace.GetVerdict().GetDirection()-1]; result.GetLostCount()+result.GetUnprovenCount() > 0 {
 				tab.waitForCount(".focus", 1)
 			}
 			if faults := tab.evaluate(findLayoutFaults); faults != "" {

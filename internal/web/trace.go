@@ -5,6 +5,8 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"regexp"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -13,6 +15,8 @@ import (
 	"github.com/curiocloud/hoptrace/internal/web/drawing"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
+
+var leadingClause = regexp.MustCompile(`^.*?(?:[;.] |$)`)
 
 type pathView struct {
 	explain.Path
@@ -30,7 +34,10 @@ type progressView struct {
 
 type tracePage struct {
 	frame
-	Trace    *pb.Trace
+	Trace *pb.Trace
+	// LeadingClause and OtherClauses are the headline.
+	LeadingClause, OtherClauses string
+	// Paths has first the direction that leads the headline.
 	Paths    []pathView
 	Progress progressView
 	Evidence []explain.Table
@@ -57,6 +64,12 @@ func (s *server) showTrace(writer http.ResponseWriter, request *http.Request) er
 	for _, path := range explain.DescribePaths(trace) {
 		page.Paths = append(page.Paths, pathView{path, drawing.NewGraph(path), drawing.NewGrid(path), drawing.NewTimeline(path)})
 	}
+	if len(page.Paths) > 1 && page.Paths[1].IsLeading {
+		slices.Reverse(page.Paths)
+	}
+	headline := explain.FormatHeadline(trace)
+	page.LeadingClause = leadingClause.FindString(headline)
+	page.OtherClauses = headline[len(page.LeadingClause):]
 	render(s, writer, request, http.StatusOK, "trace", page)
 	return nil
 }
