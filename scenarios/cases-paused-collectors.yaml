@@ -8,16 +8,21 @@ defaults:
 
 flows:
   - name: outbound
-    arrivals: [{duration: 4s, count: 60, pattern: steady}]
+    description: a sample that its first grant covers can still end in no_loss. The checker judges each reason
+    arrivals: [{duration: 3s, count: 45, pattern: steady}]
     path: [host-1, router-1, router-2, host-2]
-    expect: &outage {outcome: inconclusive, reason: tracer_unavailable}
+
+  - name: submitted-during-the-pause
+    arrivals: [{start: 5s, duration: 1s, count: 15, pattern: steady}]
+    path: [host-1, router-1, router-2, host-2]
+    expect: {outcome: inconclusive, reason: tracer_unavailable}
 
   - name: inbound
     description: the flow starts and ends during the pause
     arrivals: [{duration: 4s, count: 40, pattern: steady}]
     path: [outside, {switches: [gateway-1, gateway-2]}, router-3, host-3]
     traffic: {start: 3s, duration: 5s}
-    expect: *outage
+    expect: {excluded_reason: no_traffic}
 
 faults:
   - {kind: pause, collector: all, start: 3s, duration: 50s}

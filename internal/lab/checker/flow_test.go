@@ -166,6 +166,7 @@ func TestNoTrafficMustHoldForTheFlow(t *testing.T) {
 		{"a reply while its first hop watched", delivered, watchReplies(3, 6, 5), "is untrue"},
 		{"a reply before its first hop watched", delivered, watchReplies(3, 6, 2.25), ""},
 		{"a reply just after a short watch", delivered, watchReplies(3, 3.1, 3.5), "is untrue"},
+		{"a reply just before a watch that the verdict cut short", delivered, watchReplies(verdictSecond-0.1, verdictSecond, verdictSecond-0.5), "is untrue"},
 		{"replies that no hop watched for", delivered, watchReplies(0, 6, 2.25), "is untrue"},
 	})
 }
@@ -182,6 +183,7 @@ func TestTheLargestGroupDecides(t *testing.T) {
 	const dropped, inconclusive = pb.Outcome_dropped, pb.Outcome_inconclusive
 	runGateCases(t, WrongVerdict, []gateCase{
 		{"the site is largest", droppedAtB, addUnproven(9, dropped, "Dropped at b.", "Inspect b: it lost them."), ""},
+		{"the next step names the rule", deniedAtB, addUnproven(9, pb.Outcome_denied, "Denied at b.", "Change rule-1."), ""},
 		{"the headline omits the site", droppedAtB, addUnproven(9, dropped, "c did not answer.", "Inspect b."), "the headline"},
 		{"the headline omits the unproven group", droppedAtB, addUnproven(11, dropped, "Dropped at b.", "Check c."), "the headline"},
 		{"the next step omits it", droppedAtB, addUnproven(11, dropped, "c did not answer.", "Inspect b."), "the next step"},

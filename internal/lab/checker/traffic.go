@@ -111,7 +111,7 @@ func (c *traceCheck) hadReplies() bool {
 	if len(c.trace.Flows) != 1 || c.trace.Flows[0].SourcePortCount > 1 {
 		return false
 	}
-	start := spans[0].Start
+	start := min(spans[0].Start, c.readableTime.Add(-minReplyWatchDuration))
 	end := max(spans[len(spans)-1].End, c.lastMarkTime)
 	end = max(start.Add(minReplyWatchDuration), min(end, c.readableTime.Add(-commitAllowance)))
 	return c.hasEntered(true, "", history.Span{Start: start, End: min(end, start.Add(c.limits.Window), c.readableTime, c.findPathChange())})

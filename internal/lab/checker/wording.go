@@ -9,10 +9,11 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// packetGroup is packets that were not shown delivered, for one cause. A text addresses it if it has one of switchIDs.
+// packetGroup is packets that were not shown delivered, for one cause. A text addresses it if it has one of names:
+// its switch, or its rule.
 type packetGroup struct {
 	packetCount uint32
-	switchIDs   []string
+	names       []string
 }
 
 // checkWording checks that the headline and the next step address a largest group of packets, and that the headline of a
@@ -38,7 +39,7 @@ func (c *traceCheck) checkWording() error {
 	groups = slices.DeleteFunc(groups, func(group packetGroup) bool { return group.packetCount < largestCount })
 	for _, text := range [][2]string{{"headline", headline}, {"next step", nextStep}} {
 		if largestCount > 0 && !slices.ContainsFunc(groups, func(group packetGroup) bool { return group.isAddressedBy(text[1]) }) {
-			return fmt.Errorf("the %s %q omits the largest group, %d packets at %q", text[0], text[1], largestCount, groups[0].switchIDs)
+			return fmt.Errorf("the %s %q omits the largest group, %d packets at %q", text[0], text[1], largestCount, groups[0].names)
 		}
 	}
 	return nil
@@ -48,7 +49,7 @@ func (c *traceCheck) checkWording() error {
 func listPacketGroups(direction *pb.DirectionResult) []packetGroup {
 	var groups []packetGroup
 	for _, site := range direction.GetLossSites() {
-		groups = append(groups, packetGroup{site.GetPacketCount(), []string{site.GetSwitchId()}})
+		groups = append(groups, packetGroup{site.GetPacketCount(), []string{site.GetSwitchId(), site.GetDrop().GetRuleId(), site.GetDrop().GetRuleGroup()}})
 	}
 	uncertainties := listUnprovenGroups(direction)
 	for _, uncertainty := range uncertainties {
@@ -61,18 +62,18 @@ func listPacketGroups(direction *pb.DirectionResult) []packetGroup {
 		switch uncertainty.GetReason() {
 		case pb.InconclusiveReason_cancelled, pb.InconclusiveReason_tracer_unavailable, pb.InconclusiveReason_store_restored: // No switch is at issue.
 		case pb.InconclusiveReason_mark_lost: // The sender may have had no space for the mark.
-			group.switchIDs = []string{uncertainty.GetSwitchId(), uncertainty.GetLastSeenSwitchId()}
+			group.names = []string{uncertainty.GetSwitchId(), uncertainty.GetLastSeenSwitchId()}
 		default:
-			group.switchIDs = []string{uncertainty.GetSwitchId()}
+			group.names = []string{uncertainty.GetSwitchId()}
 		}
-		group.switchIDs = slices.DeleteFunc(group.switchIDs, func(switchID string) bool { return switchID == "" })
+		group.names = slices.DeleteFunc(group.names, func(switchID string) bool { return switchID == "" })
 		groups = append(groups, group)
 	}
 	return groups
 }
 
 func (g packetGroup) isAddressedBy(text string) bool {
-	return len(g.switchIDs) == 0 || slices.ContainsFunc(g.switchIDs, func(switchID string) bool { return hasName(text, switchID) })
+	return len(g.names) == 0 || slices.ContainsFunc(g.names, func(name string) bool { return name != "" && hasName(text, name) })
 }
 
 // hasName reports whether name is a word of text, so that router-11 does not stand for router-1.

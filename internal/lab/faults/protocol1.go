@@ -3,8 +3,7 @@ package faults
 import (
 	"sync"
 
-	"google.golang.org/protobuf/proto"
-
+	"github.com/curiocloud/hoptrace/internal/lab/protocolone"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -21,36 +20,25 @@ type samplerKey struct{ tag, samplerID uint64 }
 func (f *protocol1Filter) convertRequest(request *pb.Subscribe) *pb.Subscribe {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	converted := proto.CloneOf(request)
+	converted := protocolone.DowngradeRequest(request)
 	for _, sampler := range converted.GetSamplers() {
 		key := samplerKey{request.GetTag(), sampler.GetSamplerId()}
 		if _, found := f.rates[key]; !found {
 			f.rates[key] = sampler.GetMarksPerSecond()
 		}
-		sampler.MarksPerSecond, sampler.Filter = f.rates[key], nil
+		sampler.MarksPerSecond = f.rates[key]
 	}
 	return converted
 }
 
 // convertToProtocol1 returns a copy of message without the fields that agent protocol 2 added.
 func convertToProtocol1(message *pb.AgentMessage) *pb.AgentMessage {
-	converted := proto.CloneOf(message)
-	for _, status := range converted.GetStatuses() {
-		status.ProtocolVersion = 0
-		convertSamplers(status.GetSamplers())
+	converted := &pb.AgentMessage{}
+	for _, status := range message.GetStatuses() {
+		converted.Statuses = append(converted.Statuses, protocolone.DowngradeStatus(status))
 	}
-	for _, batch := range converted.GetBatches() {
-		batch.FlowCounts = nil
-		if watermark := batch.GetWatermark(); watermark != nil {
-			watermark.CorruptMarksSince, watermark.FlowReadings, watermark.ReadTime = nil, nil, 0
-			convertSamplers(watermark.GetSamplers())
-		}
+	for _, batch := range message.GetBatches() {
+		converted.Batches = append(converted.Batches, protocolone.DowngradeBatch(batch))
 	}
 	return converted
-}
-
-func convertSamplers(samplers []*pb.SamplerStatus) {
-	for _, sampler := range samplers {
-		sampler.OpenTime, sampler.CloseTime, sampler.CompetingTraceCount, sampler.DisplacedCount, sampler.Stalls = nil, nil, 0, 0, nil
-	}
 }

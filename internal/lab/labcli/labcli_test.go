@@ -141,6 +141,11 @@ func TestSmokePassesAndWritesItsFiles(t *testing.T) {
 	if len(recorded.NodeFaults) != 2 || len(recorded.Ledger.Hops) == 0 {
 		t.Errorf("history has %d node faults and %d ledger hops, expected the 2 kills and a ledger", len(recorded.NodeFaults), len(recorded.Ledger.Hops))
 	}
+	scorePath := filepath.Join(t.TempDir(), "score.json")
+	runCommand(t, newLabCommand(t.TempDir(), "score", historyPath, "--report", scorePath), exitSuccess, "passed")
+	if score, err := os.ReadFile(scorePath); err != nil || !bytes.Equal(score, encoded) {
+		t.Errorf("the score of the history differs from the run's report (error %v):\n%s\n%s", err, score, encoded)
+	}
 }
 
 func TestUnmetExpectationFailsTheRun(t *testing.T) {

@@ -57,7 +57,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(newDemoCommand(), newRunCommand(), newUpCommand(), newFaultCommand(), newStatusCommand(), newCheckCommand(), newPrepareCommand(),
+	root.AddCommand(newDemoCommand(), newRunCommand(), newScoreCommand(), newUpCommand(), newFaultCommand(), newStatusCommand(), newCheckCommand(), newPrepareCommand(),
 		simulation.NewCommand(), switchhost.NewCommand())
 	return root
 }
