@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/curiocloud/hoptrace/agent/wire"
+	"github.com/curiocloud/hoptrace/internal/collector/engine"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -67,14 +68,12 @@ func (s *socket) transfer(systemCall uintptr, buffer []byte) (int, error) {
 	return int(count), nil
 }
 
-// connection is an authenticated connection to an agent, on which no call blocks.
+// connection implements engine.Connection.
 type connection struct {
 	socket  socket
 	secured *tls.Conn
 	// incomplete is the start of a message.
 	incomplete []byte
-	// readCount is the size of the latest read, in bytes.
-	readCount int
 }
 
 // dialConnection blocks until the handshake is complete or ctx ends.
@@ -104,40 +103,40 @@ func dialConnection(ctx context.Context, dialer *net.Dialer, address string, con
 	return c, nil
 }
 
-// close sends no close_notify alert, because the framing reveals a truncated message.
-func (c *connection) close() { _ = unix.Close(c.socket.descriptor) }
+// Close sends no close_notify alert, because the framing reveals a truncated message.
+func (c *connection) Close() { _ = unix.Close(c.socket.descriptor) }
 
-// receive reads once, and returns the messages that are then complete, even with an error.
-func (c *connection) receive() (messages []reports, err error) {
+// Receive reads once.
+func (c *connection) Receive() (input engine.Input, err error) {
 	buffers := readBufferPool.Get().(*readBuffers)
 	defer readBufferPool.Put(buffers)
 	count, err := c.socket.transfer(unix.SYS_READ, buffers.ciphertext[:])
-	c.readCount = count
+	input.ByteCount, input.HasMore = count, count == readSize
 	switch {
 	case errors.Is(err, unix.EAGAIN):
-		return nil, nil
+		return input, nil
 	case err != nil:
-		return nil, os.NewSyscallError("read", err)
+		return input, os.NewSyscallError("read", err)
 	case count == 0:
-		return nil, io.EOF
+		return input, io.EOF
 	}
 	c.socket.input = buffers.ciphertext[:count]
 	defer func() { c.socket.input = nil }()
 	for err == nil {
 		var decodeErr error
 		count, err = c.secured.Read(buffers.plaintext[:])
-		if messages, decodeErr = c.decodeMessages(messages, buffers.plaintext[:count]); decodeErr != nil {
-			return messages, decodeErr
+		if input.Messages, decodeErr = c.decodeMessages(input.Messages, buffers.plaintext[:count]); decodeErr != nil {
+			return input, decodeErr
 		}
 	}
 	if errors.Is(err, unix.EAGAIN) {
-		return messages, nil
+		return input, nil
 	}
-	return messages, err
+	return input, err
 }
 
 // decodeMessages appends to messages those that plaintext completes. It does not keep plaintext.
-func (c *connection) decodeMessages(messages []reports, plaintext []byte) ([]reports, error) {
+func (c *connection) decodeMessages(messages []engine.Reports, plaintext []byte) ([]engine.Reports, error) {
 	if len(c.incomplete) > 0 {
 		c.incomplete = append(c.incomplete, plaintext...)
 		plaintext = c.incomplete
@@ -153,7 +152,7 @@ func (c *connection) decodeMessages(messages []reports, plaintext []byte) ([]rep
 			}
 			return messages, nil
 		}
-		message, err := decodeReports(encoded)
+		message, err := engine.DecodeReports(encoded)
 		if err != nil {
 			return messages, err
 		}
@@ -162,8 +161,8 @@ func (c *connection) decodeMessages(messages []reports, plaintext []byte) ([]rep
 	return messages, nil
 }
 
-// send adds message to the output, which flush writes.
-func (c *connection) send(message *pb.CollectorMessage) error {
+// Send adds message to the output, which Flush writes.
+func (c *connection) Send(message *pb.CollectorMessage) error {
 	frame, err := wire.EncodeFrame(message)
 	if err == nil {
 		_, err = c.secured.Write(frame)
@@ -171,15 +170,15 @@ func (c *connection) send(message *pb.CollectorMessage) error {
 	return err
 }
 
-func (c *connection) hasOutput() bool { return len(c.socket.output) > 0 }
+func (c *connection) HasOutput() bool { return len(c.socket.output) > 0 }
 
-// flush writes as much of the output as the kernel takes.
-func (c *connection) flush() error {
-	if !c.hasOutput() {
+// Flush writes as much of the output as the kernel takes.
+func (c *connection) Flush() error {
+	if !c.HasOutput() {
 		return nil
 	}
 	count, err := c.socket.transfer(unix.SYS_WRITE, c.socket.output)
-	if c.socket.output = c.socket.output[count:]; !c.hasOutput() {
+	if c.socket.output = c.socket.output[count:]; !c.HasOutput() {
 		c.socket.output = nil
 	}
 	if errors.Is(err, unix.EAGAIN) {

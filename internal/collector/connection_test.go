@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/agent/wire"
+	"github.com/curiocloud/hoptrace/internal/collector/engine"
 	"github.com/curiocloud/hoptrace/internal/pki"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -49,17 +50,17 @@ func connectAgent(t *testing.T) (*connection, *wire.Conn) {
 	}()
 	dialled, err := dialConnection(t.Context(), &net.Dialer{}, listener.Addr().String(), issueCredentials(pki.RoleCollector).AgentClientConfig("node"))
 	check(t, err)
-	t.Cleanup(dialled.close)
+	t.Cleanup(dialled.Close)
 	check(t, <-handshakeResult)
 	t.Cleanup(func() { _ = agentEnd.Close() })
 	return dialled, wire.NewConn(agentEnd)
 }
 
-func receiveUntilError(dialled *connection) (all []reports, err error) {
+func receiveUntilError(dialled *connection) (all []engine.Reports, err error) {
 	for ; err == nil; time.Sleep(time.Millisecond) {
-		var messages []reports
-		messages, err = dialled.receive()
-		all = append(all, messages...)
+		var input engine.Input
+		input, err = dialled.Receive()
+		all = append(all, input.Messages...)
 	}
 	return all, err
 }
@@ -86,8 +87,8 @@ func TestConnectionReassemblesMessagesFromAnySplit(t *testing.T) {
 		}
 	}()
 	actual, err := receiveUntilError(dialled)
-	if !errors.Is(err, io.EOF) || !slices.EqualFunc(actual, expected, func(left reports, right *pb.AgentMessage) bool {
-		return proto.Equal(&pb.AgentMessage{Statuses: left.statuses}, right)
+	if !errors.Is(err, io.EOF) || !slices.EqualFunc(actual, expected, func(left engine.Reports, right *pb.AgentMessage) bool {
+		return proto.Equal(&pb.AgentMessage{Statuses: left.Statuses}, right)
 	}) {
 		t.Errorf("received %d messages and %v, expected the %d that were sent and EOF", len(actual), err, len(expected))
 	}
@@ -105,15 +106,15 @@ func TestConnectionRefusesOversizedMessageByItsPrefix(t *testing.T) {
 func TestConnectionKeepsOutputUntilAgentReads(t *testing.T) {
 	dialled, agentEnd := connectAgent(t)
 	sentCount := uint64(0)
-	for ; !dialled.hasOutput(); sentCount++ {
+	for ; !dialled.HasOutput(); sentCount++ {
 		request := &pb.Subscribe{Tag: sentCount, Samplers: []*pb.Sampler{{Port: strings.Repeat("p", 100_000)}}}
-		check(t, errors.Join(dialled.send(&pb.CollectorMessage{Subscribes: []*pb.Subscribe{request}}), dialled.flush()))
+		check(t, errors.Join(dialled.Send(&pb.CollectorMessage{Subscribes: []*pb.Subscribe{request}}), dialled.Flush()))
 	}
 	flushResult := make(chan error, 1)
 	go func() {
 		var err error
-		for ; err == nil && dialled.hasOutput(); time.Sleep(time.Millisecond) {
-			err = dialled.flush()
+		for ; err == nil && dialled.HasOutput(); time.Sleep(time.Millisecond) {
+			err = dialled.Flush()
 		}
 		flushResult <- err
 	}()

@@ -4,11 +4,10 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"time"
 
 	"connectrpc.com/connect"
 
-	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/store/traceid"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 	"github.com/curiocloud/hoptrace/proto/hoptrace/v1/hoptracev1connect"
@@ -29,28 +28,13 @@ func (s progressService) GetProgress(ctx context.Context, request *connect.Reque
 	if progress := s.collector.getProgress(ctx, tag); progress != nil {
 		return connect.NewResponse(&pb.GetProgressResponse{Progress: progress}), nil
 	}
-	return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("this collector does not drive trace %s", store.FormatTraceID(tag)))
+	return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("this collector does not drive trace %s", traceid.Format(tag)))
 }
 
 // getProgress returns nil if the collector does not drive the trace, or if ctx ends.
 func (c *Collector) getProgress(ctx context.Context, tag mark.Tag) *pb.Progress {
 	result := make(chan *pb.Progress, 1)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	c.loop.post(func() {
-		active := c.traces[tag]
-		if active == nil || active.driver == nil {
-			cancel()
-			return
-		}
-		// The event is dropped if the driver stops first.
-		d := active.driver
-		stop := context.AfterFunc(d.ctx, cancel)
-		d.queueEvent(func(now time.Duration) {
-			stop()
-			result <- d.tracer.Progress(now)
-		})
-	})
+	c.loop.post(func() { c.engine.RequestProgress(tag, func(progress *pb.Progress) { result <- progress }) })
 	select {
 	case progress := <-result:
 		return progress

@@ -14,8 +14,9 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/curiocloud/hoptrace/internal/contexttime"
 	"github.com/curiocloud/hoptrace/internal/controller"
-	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/ownership"
 	"github.com/curiocloud/hoptrace/internal/store/storetest"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -120,10 +121,17 @@ func TestWatchTraceTakesProgressFromTheSecondDriver(t *testing.T) {
 	server := startWithInventory(t, controller.Config{CollectorClient: owner.Client()})
 	trace, err := server.createTrace(t.Context(), newValidRequest(), "")
 	requireNoError(t, err)
-	for rank, name := range store.RankCollectors(mark.Tag(trace.GetTag()), []string{"a", "b"}) {
-		member := store.Member{Name: name, ProgressAddress: strings.TrimPrefix([]string{owner.URL, driver.URL}[rank], "https://")}
-		startTask(t, func(ctx context.Context) error { return server.store.RunMembership(ctx, member, func([]string) {}) })
+	heartbeat := &pb.ControllerHeartbeat{RunId: 1, Name: "peer"}
+	for rank, name := range ownership.NewTable([]string{"a", "b"}).GetDrivers(mark.Tag(trace.GetTag())) {
+		heartbeat.Collectors = append(heartbeat.Collectors, &pb.CollectorStatus{Name: name, Address: strings.TrimPrefix([]string{owner.URL, driver.URL}[rank], "https://")})
 	}
+	startTask(t, func(ctx context.Context) (err error) {
+		for err == nil && contexttime.Sleep(ctx, ownership.HeartbeatInterval/2) {
+			heartbeat.Sequence, heartbeat.WallTime = heartbeat.Sequence+1, time.Now().UnixNano()
+			err = server.store.PutHeartbeat(ctx, heartbeat, nil)
+		}
+		return ctx.Err()
+	})
 	storetest.WaitUntil(t, "both collectors are listed", func() bool { return len(server.getStatus(t).GetCollectors()) == 2 })
 	ctx, cancel := context.WithTimeout(t.Context(), storetest.Timeout)
 	defer cancel()

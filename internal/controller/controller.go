@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/curiocloud/hoptrace/internal/auth"
+	"github.com/curiocloud/hoptrace/internal/commitservice"
 	"github.com/curiocloud/hoptrace/internal/store"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 	"github.com/curiocloud/hoptrace/proto/hoptrace/v1/hoptracev1connect"
@@ -37,6 +39,10 @@ type Config struct {
 	Retention time.Duration
 	// MinRetention is how long a trace is kept even if the store is near its quota.
 	MinRetention time.Duration
+	// Name is this controller's, and StoreAddress the host:port at which collectors reach ServeCollector.
+	Name, StoreAddress string
+	// SwitchDownAfter is as in commitservice.Config.
+	SwitchDownAfter time.Duration
 	// Version is reported by GetStatus.
 	Version    string
 	Logger     *slog.Logger
@@ -54,7 +60,7 @@ type Controller struct {
 	config  Config
 	store   *store.Store
 	running *store.RunningTraces
-	roster  *store.Roster
+	commits *commitservice.Service
 	metrics *metrics
 	usage   atomic.Pointer[store.Usage] // Nil until the first reading.
 	// lastUsageCheck belongs to the goroutine of runCleanup.
@@ -89,11 +95,15 @@ func New(config Config) (*Controller, error) {
 	config.MinRetention = cmp.Or(config.MinRetention, DefaultMinRetention)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	c := &Controller{
-		config: config, store: config.Store, running: config.Store.NewRunningTraces(), roster: config.Store.NewRoster(),
+		config: config, store: config.Store, running: config.Store.NewRunningTraces(),
 		importSlot: make(chan struct{}, 1), submissions: submissionLimiter{limit: maxSubmissionCount}, stopped: make(chan struct{}),
 		streams: newWaiterLimiter("streams", maxStreamsPerCaller),
 		waits:   newWaiterLimiter("waiting calls", config.Limits.MaxRunningTraces+maxWaitersPerTrace),
 	}
+	c.commits = commitservice.New(commitservice.Config{
+		Store: config.Store, Running: c.running, Name: config.Name, Address: config.StoreAddress, SwitchDownAfter: config.SwitchDownAfter,
+		Logger: config.Logger, Registerer: config.Registerer,
+	})
 	c.metrics = newMetrics(c)
 	return c, nil
 }
@@ -104,14 +114,18 @@ func (c *Controller) Run(ctx context.Context) error {
 	c.store.StartIndex()
 	runContext, cancel := context.WithCancel(ctx)
 	var goroutines sync.WaitGroup
-	goroutines.Go(func() { _ = c.roster.Run(runContext) }) // It ends for the same reasons as the watch below.
 	goroutines.Go(func() { c.runUsageReadings(runContext) })
 	goroutines.Go(func() { c.runCleanup(runContext) })
-	err := c.running.Run(runContext)
+	err := c.commits.Run(runContext)
 	cancel()
 	goroutines.Wait()
 	if errors.Is(err, ctx.Err()) {
 		return nil
 	}
 	return err
+}
+
+// ServeCollector is commitservice.Service.ServeCollector.
+func (c *Controller) ServeCollector(connection net.Conn, name string) {
+	c.commits.ServeCollector(connection, name)
 }

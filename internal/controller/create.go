@@ -114,6 +114,10 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 	if err != nil {
 		return nil, err
 	}
+	submitTime, err := c.commits.GetTime(ctx)
+	if err != nil {
+		return nil, err
+	}
 	reserved, err := c.store.ReserveTag(ctx)
 	if err != nil {
 		return nil, err
@@ -125,7 +129,7 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 	if err != nil {
 		return nil, err
 	}
-	submission.Submitter, submission.Idempotency, submission.Plan.SubmitTime = caller.Name, idempotency, timestamppb.Now()
+	submission.Submitter, submission.Idempotency, submission.Plan.SubmitTime = caller.Name, idempotency, timestamppb.New(submitTime)
 	trace, created, err := c.store.CreateTrace(ctx, reserved, submission)
 	if created {
 		c.metrics.createdTraces.Inc()

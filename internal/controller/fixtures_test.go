@@ -166,12 +166,12 @@ func (s *testServer) waitForActiveTrace(t *testing.T, trace *pb.Trace) (found *s
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), storetest.Timeout)
 	defer cancel()
-	err := s.store.WatchActiveTraces(ctx, func(tag mark.Tag, active *store.ActiveTrace) {
+	err := s.store.WatchActiveTraces(ctx, store.ActiveWatch{HandleTrace: func(tag mark.Tag, active *store.ActiveTrace) {
 		if uint64(tag) == trace.GetTag() {
 			found = active
 			cancel()
 		}
-	})
+	}})
 	if found == nil {
 		t.Fatalf("trace %s is not active: %v", trace.GetId(), err)
 	}

@@ -27,7 +27,6 @@ func newMetrics(c *Controller) *metrics {
 	}
 	addGauge("running_traces", "Traces of the whole cluster that have no verdict.", func() int64 { return int64(c.running.Count()) })
 	addGauge("running_traces_limit", "The most running traces that are admitted.", func() int64 { return int64(c.config.Limits.MaxRunningTraces) })
-	addGauge("live_collectors", "Collectors with a recent heartbeat.", func() int64 { return int64(len(c.roster.ListCollectors())) })
 	addGauge("store_used_bytes", "Size of the store without its free pages.", func() int64 { return c.getUsage().UsedBytes })
 	addGauge("store_quota_bytes", "Quota of the store.", func() int64 { return c.getUsage().QuotaBytes })
 	m := &metrics{

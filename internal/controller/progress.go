@@ -2,12 +2,10 @@ package controller
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
-	"github.com/curiocloud/hoptrace/internal/store"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 	"github.com/curiocloud/hoptrace/proto/hoptrace/v1/hoptracev1connect"
@@ -16,8 +14,6 @@ import (
 const (
 	progressTimeout  = time.Second
 	maxProgressBytes = 4 << 20
-	// driverCount is the number of collectors that may drive a trace: its owner and the next in rank.
-	driverCount = 2
 )
 
 // fetchProgress returns nil if neither collector that may drive the trace has its progress.
@@ -25,14 +21,8 @@ func (c *Controller) fetchProgress(ctx context.Context, tag mark.Tag) *pb.Progre
 	if c.config.CollectorClient == nil {
 		return nil
 	}
-	collectors := c.roster.ListCollectors()
-	names := make([]string, len(collectors))
-	for index, collector := range collectors {
-		names[index] = collector.GetName()
-	}
-	for _, name := range store.RankCollectors(tag, names)[:min(driverCount, len(names))] {
-		address := collectors[slices.Index(names, name)].GetAddress()
-		client := hoptracev1connect.NewCollectorServiceClient(c.config.CollectorClient, "https://"+address,
+	for _, driver := range c.commits.ListDrivers(tag) {
+		client := hoptracev1connect.NewCollectorServiceClient(c.config.CollectorClient, "https://"+driver.GetAddress(),
 			connect.WithReadMaxBytes(maxProgressBytes), connect.WithAcceptCompression("gzip", nil, nil))
 		callContext, cancel := context.WithTimeout(ctx, progressTimeout)
 		response, err := client.GetProgress(callContext, connect.NewRequest(&pb.GetProgressRequest{Tag: uint64(tag)}))
@@ -41,7 +31,7 @@ func (c *Controller) fetchProgress(ctx context.Context, tag mark.Tag) *pb.Progre
 			return response.Msg.GetProgress()
 		}
 		if connect.CodeOf(err) != connect.CodeNotFound && ctx.Err() == nil {
-			c.config.Logger.Debug("progress request failed", "collector", name, "error", err)
+			c.config.Logger.Debug("progress request failed", "collector", driver.GetName(), "error", err)
 		}
 	}
 	return nil

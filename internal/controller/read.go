@@ -52,6 +52,7 @@ func (c *Controller) GetTrace(ctx context.Context, request *connect.Request[pb.G
 		return nil, c.convertError(ctx, err)
 	}
 	c.auditTrace(ctx, auth.EventTraceRead, trace)
+	c.addNotices(trace)
 	return connect.NewResponse(&pb.GetTraceResponse{Trace: trace}), nil
 }
 
@@ -145,6 +146,7 @@ func (c *Controller) ListTraces(ctx context.Context, request *connect.Request[pb
 		explainTrace(trace)
 	}
 	c.auditList(ctx, traces)
+	c.addNotices(traces...)
 	return connect.NewResponse(&pb.ListTracesResponse{Traces: traces, NextPageToken: store.FormatTraceID(next)}), nil
 }
 
@@ -193,7 +195,9 @@ func (c *Controller) ListIncidents(
 	if err != nil {
 		return nil, c.convertError(ctx, err)
 	}
-	return connect.NewResponse(&pb.ListIncidentsResponse{Incidents: incidents}), nil
+	return connect.NewResponse(&pb.ListIncidentsResponse{
+		Incidents: incidents, UnreachableSwitches: c.listUnreachableSwitches(ctx, getPageSize(request.Msg.GetLimit())),
+	}), nil
 }
 
 // GetStatus describes the cluster as this controller sees it. It fails if the store does not answer.
@@ -210,9 +214,10 @@ func (c *Controller) GetStatus(ctx context.Context, _ *connect.Request[pb.GetSta
 	caller, _ := auth.FromContext(ctx)
 	usage := c.getUsage()
 	status := &pb.GetStatusResponse{
-		Version: c.config.Version, Collectors: c.roster.ListCollectors(), RunningTraceCount: uint64(c.running.Count()),
+		Version: c.config.Version, Collectors: c.commits.ListCollectors(), RunningTraceCount: uint64(c.running.Count()),
 		SwitchCount: uint64(current.Counts.SwitchCount), VmCount: uint64(current.Counts.VMCount),
 		StoreSizeBytes: uint64(usage.UsedBytes), StoreQuotaBytes: uint64(usage.QuotaBytes),
+		UnreachableSwitches: c.listUnreachableSwitches(ctx, defaultPageSize), OverdueTraceCount: uint64(c.commits.CountOverdueTraces()),
 		CallerName: caller.Name, CallerRole: caller.Role.String(),
 	}
 	if c.config.ListControllers != nil {

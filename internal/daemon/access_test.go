@@ -12,13 +12,12 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
-	"google.golang.org/grpc/connectivity"
 
 	"github.com/curiocloud/hoptrace/agent/agenttls"
 	"github.com/curiocloud/hoptrace/agent/wire"
+	"github.com/curiocloud/hoptrace/internal/commit"
 	"github.com/curiocloud/hoptrace/internal/pki"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -33,7 +32,14 @@ func (c *testCluster) revokeKey(directory string, node *testNode) {
 	c.writeFile(node.name+"/ca.pem", string(bundle))
 }
 
-func TestCollectorHasLimitedAccessUntilItIsRevoked(t *testing.T) {
+func (n *testNode) waitForLog(expectedText string) {
+	testrequire.WaitUntil(n.cluster.t, testTimeout, n.name+" logs "+expectedText, func() bool {
+		log, err := os.ReadFile(n.cluster.getPath(n.name + ".log"))
+		return err == nil && strings.Contains(string(log), expectedText)
+	})
+}
+
+func TestCollectorHasNoAccessToEtcdAndNoSessionOnceRevoked(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t, 1)
 	controller := cluster.controllers[0]
@@ -46,51 +52,30 @@ func TestCollectorHasLimitedAccessUntilItIsRevoked(t *testing.T) {
 	})
 	testrequire.NoError(t, err)
 	defer client.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
-	defer cancel()
-	keys, err := client.Get(ctx, "hoptrace/", clientv3.WithPrefix(), clientv3.WithKeysOnly())
+	ctx, cancel := context.WithCancel(t.Context())
+	readResult := make(chan error, 1)
+	go func() {
+		_, err := client.Get(ctx, "hoptrace/format")
+		readResult <- err
+	}()
+	controller.waitForLog("refused a collector that asks for direct access to the store")
+	if cancel(); <-readResult == nil {
+		t.Error("a collector has read a key of the store")
+	}
+
+	config := credentials.ClientConfig(pki.Identity{Role: pki.RoleController})
+	config.NextProtos = []string{commit.ProtocolName}
+	session, err := tls.Dial("tcp", controller.host+":7001", config)
 	testrequire.NoError(t, err)
-
-	expectDenial := func(description string, err error) {
-		t.Helper()
-		if !errors.Is(rpctypes.Error(err), rpctypes.ErrPermissionDenied) {
-			t.Errorf("%s: error is %v, expected a denial", description, err)
-		}
-	}
-	isStoreEmpty := []clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision("hoptrace/format"), "=", 0)}
-	for _, stored := range keys.Kvs {
-		key := string(stored.Key)
-		for _, write := range []clientv3.Op{clientv3.OpPut(key, ""), clientv3.OpDelete(key)} {
-			for _, operation := range []clientv3.Op{
-				write, clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpTxn(nil, []clientv3.Op{write}, nil)}, nil), clientv3.OpTxn(isStoreEmpty, nil, []clientv3.Op{write}),
-			} {
-				_, err = client.Do(ctx, operation)
-				expectDenial("write "+key, err)
-			}
-		}
-	}
-	_, err = client.Txn(ctx).Then(clientv3.OpDelete("hoptrace/1/active/", clientv3.WithFromKey())).Commit()
-	expectDenial("delete a range", err)
-	_, err = client.MemberAddAsLearner(ctx, []string{"https://" + controller.host + ":7003"})
-	expectDenial("add a member", err)
-	_, err = client.Compact(ctx, keys.Header.Revision)
-	expectDenial("compact", err)
-	_, err = client.AuthEnable(ctx)
-	expectDenial("enable authentication", err)
-	snapshot, err := client.SnapshotWithVersion(ctx)
-	if err == nil {
-		snapshot.Snapshot.Close()
-	}
-	expectDenial("take a snapshot", err)
-
+	defer session.Close()
+	testrequire.NoError(t, session.SetDeadline(time.Now().Add(testTimeout)))
+	testrequire.NoError(t, wire.NewConn(session).Receive(&pb.ControllerMessage{}))
 	cluster.revokeKey("k0", controller)
 	cluster.expectFailure("certs renew --ca-directory ca k0", "its key is revoked")
-	testrequire.WaitUntil(t, testTimeout, "the idle connection has ended", func() bool { return client.ActiveConnection().GetState() != connectivity.Ready })
-	testrequire.WaitUntil(t, testTimeout, "the controller logs why it refuses the next connection", func() bool {
-		client.ActiveConnection().Connect()
-		log, err := os.ReadFile(cluster.getPath(controller.name + ".log"))
-		return err == nil && strings.Contains(string(log), "its key is revoked")
-	})
+	if _, err := io.Copy(io.Discard, session); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the session of a revoked collector stayed open")
+	}
+	controller.waitForLog("its key is revoked") // client keeps dialling.
 
 	// etcd and the command line also read ca.pem, and the name gets a new key.
 	controller.terminate()
@@ -137,6 +122,10 @@ func TestCollectorClosesTheConnectionsOfRevokedKeys(t *testing.T) {
 	cluster.revokeKey("hv-1", collector)
 	// The messages keep the collector from ending the connection for its silence.
 	testrequire.WaitUntil(t, testTimeout, "the collector has closed its connection to the revoked agent", func() bool { return agentEnd.Send(&pb.AgentMessage{}) != nil })
+
+	cluster.revokeKey("c0", collector)
+	collector.waitForLog("the key of the controller is revoked")
+	testrequire.WaitUntil(t, testTimeout, "the collector is not ready", func() bool { return strings.Contains(collector.getMonitoringPage("/readyz"), "not ready") })
 }
 
 func TestEndlessRequestBodyIsRefused(t *testing.T) {

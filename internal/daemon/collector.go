@@ -3,15 +3,14 @@ package daemon
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"net"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curiocloud/hoptrace/internal/collector"
 	"github.com/curiocloud/hoptrace/internal/pki"
-	"github.com/curiocloud/hoptrace/internal/store"
 )
 
 type collectorOptions struct {
@@ -27,8 +26,12 @@ func newCollectorCommand() *cobra.Command {
 		Short: "Run a collector, which drives a share of the traces to their verdicts",
 		RunE: func(command *cobra.Command, _ []string) error {
 			options.advertiseAddress = cmp.Or(options.advertiseAddress, options.listenAddress)
-			if host, _, err := net.SplitHostPort(options.advertiseAddress); err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
+			if !isDialable(options.advertiseAddress) {
 				return fmt.Errorf("--advertise-address is %q, expected a HOST:PORT that controllers can dial", options.advertiseAddress)
+			}
+			if remote := options.remoteStore; remote.authorityPath+remote.certificatePath+remote.keyPath != "" {
+				return errors.New("a collector has no access to an external etcd: remove --store-ca-file, --store-certificate-file and --store-key-file, " +
+					"and set --store-endpoints to the controllers' --store-address")
 			}
 			node, err := newNode(&options.nodeOptions, pki.RoleCollector, command.ErrOrStderr())
 			if err != nil {
@@ -40,38 +43,31 @@ func newCollectorCommand() *cobra.Command {
 	options.register(command)
 	command.Flags().StringVar(&options.listenAddress, "listen-address", "", "listen `host:port` on which controllers ask for progress")
 	command.Flags().StringVar(&options.advertiseAddress, "advertise-address", "", "`host:port` that controllers dial (default: the listen address)")
+	for _, name := range []string{"store-ca-file", "store-certificate-file", "store-key-file"} {
+		command.Flags().Lookup(name).Hidden = true // They only lead to the message above.
+	}
 	requireFlags(command, "store-endpoints", "listen-address")
 	return command
 }
 
 func runCollector(ctx context.Context, node *node, options *collectorOptions) error {
+	controllerAddresses, err := options.remoteStore.parseEndpoints()
+	if err != nil {
+		return err
+	}
+	service := collector.New(collector.Config{
+		Address: options.advertiseAddress, ControllerAddresses: controllerAddresses,
+		Credentials: node.credentials, Dialer: node.dialer, Logger: node.logger, Registerer: node.registry,
+	})
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return node.serveMonitoring(ctx) })
-	group.Go(func() error {
-		return node.useRemoteStore(ctx, func(opened *store.Store) error { return serveCollector(ctx, node, options, opened) })
-	})
-	return group.Wait()
-}
-
-func serveCollector(ctx context.Context, node *node, options *collectorOptions, opened *store.Store) error {
-	service := collector.New(collector.Config{
-		Name:                node.credentials.Identity().Name,
-		Address:             options.advertiseAddress,
-		Store:               opened,
-		Dialer:              node.dialer,
-		BuildAgentTLSConfig: node.credentials.AgentClientConfig,
-		AfterRevocation:     node.credentials.AfterRevocation,
-		Logger:              node.logger,
-		Registerer:          node.registry,
-	})
-	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return service.Run(ctx) })
 	group.Go(func() error { return followLoad(ctx, 1) })
 	group.Go(func() error { return boundHeapGrowth(ctx) })
 	group.Go(func() error {
 		return node.serveHTTP(ctx, "listen-address", options.listenAddress, node.credentials.ServerConfig(pki.RoleController), service.Handler())
 	})
-	node.readiness.setCheck(opened.CheckReady)
-	node.logger.Info("the collector is ready", "address", options.advertiseAddress)
+	node.readiness.setCheck(service.CheckReady)
+	node.logger.Info("connecting to the controllers", "address", options.advertiseAddress, "controller_addresses", controllerAddresses)
 	return group.Wait()
 }

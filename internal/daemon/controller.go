@@ -54,8 +54,9 @@ type controllerProcess struct {
 	authenticator auth.Authenticator
 	audit         *auth.AuditLog
 	member        *etcdserver.Server // Nil if the store is external.
-	// services is nil until the store is open.
-	services atomic.Pointer[http.ServeMux]
+	// controller and services are nil until the store is open.
+	controller atomic.Pointer[controller.Controller]
+	services   atomic.Pointer[http.ServeMux]
 }
 
 func newControllerProcess(options *controllerOptions, command *cobra.Command) (*controllerProcess, error) {
@@ -68,6 +69,9 @@ func newControllerProcess(options *controllerOptions, command *cobra.Command) (*
 	if options.minRetention <= 0 {
 		return nil, fmt.Errorf("--min-retention is %s, expected a positive duration", options.minRetention)
 	}
+	if options.switchDownAfter <= 0 {
+		return nil, fmt.Errorf("--switch-down-after is %s, expected a positive duration", options.switchDownAfter)
+	}
 	node, err := newNode(&options.nodeOptions, pki.RoleController, command.ErrOrStderr())
 	if err != nil {
 		return nil, err
@@ -79,7 +83,7 @@ func newControllerProcess(options *controllerOptions, command *cobra.Command) (*
 	if process.authenticator, err = options.authentication.newAuthenticator(node, process.audit); err != nil {
 		return nil, err
 	}
-	process.member, err = options.newEmbeddedStore(node)
+	process.member, err = options.newEmbeddedStore(node, process.serveCollector)
 	return process, err
 }
 
@@ -107,6 +111,8 @@ func (p *controllerProcess) run(ctx context.Context) error {
 	})
 	if p.member != nil {
 		group.Go(func() error { return p.member.Run(memberContext) })
+	} else if p.options.storeAddress != "" {
+		group.Go(func() error { return p.serveStoreAddress(ctx) })
 	}
 	return group.Wait()
 }
@@ -181,6 +187,9 @@ func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Sto
 		Registerer:      p.registry,
 		Audit:           p.audit,
 		CollectorClient: &http.Client{Transport: collectorTransport},
+		Name:            p.credentials.Identity().Name,
+		StoreAddress:    p.getAdvertisedStoreAddress(),
+		SwitchDownAfter: p.options.switchDownAfter,
 		ListControllers: administration.ListControllers,
 	})
 	if err != nil {
@@ -192,6 +201,7 @@ func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Sto
 	mux.Handle("/"+hoptracev1connect.InventoryServiceName+"/", publicHandler)
 	mux.Handle("/"+hoptracev1connect.AdminServiceName+"/", auth.NewMiddleware(administration.Handler(), p.authenticator))
 	mux.Handle("/", web.NewHandler(service, p.authenticator, p.logger)) // It authenticates by a cookie.
+	p.controller.Store(service)
 	p.services.Store(mux)
 	p.readiness.setCheck(opened.CheckReady)
 	p.logger.Info("the controller is ready", "api_address", p.options.apiAddress)

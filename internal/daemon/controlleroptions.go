@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"cmp"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -11,21 +12,22 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/controller"
 	"github.com/curiocloud/hoptrace/internal/etcdserver"
-	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/ownership"
 )
 
 const minQuotaBytes = 1 << 20
 
 // embeddedStoreFlags are the flags that --store-endpoints excludes.
-var embeddedStoreFlags = []string{"data-directory", "store-address", "store-advertise-address", "peer-address", "peer-listen-address", "initial-cluster", "store-quota-bytes", "store-history"}
+var embeddedStoreFlags = []string{"data-directory", "peer-address", "peer-listen-address", "initial-cluster", "store-quota-bytes", "store-history"}
 
 type controllerOptions struct {
 	nodeOptions
-	authentication authenticationOptions
-	apiAddress     string
-	limits         controller.Limits
-	retention      time.Duration
-	minRetention   time.Duration
+	authentication  authenticationOptions
+	apiAddress      string
+	limits          controller.Limits
+	switchDownAfter time.Duration
+	retention       time.Duration
+	minRetention    time.Duration
 
 	dataDirectory         string
 	storeAddress          string
@@ -44,8 +46,8 @@ func (o *controllerOptions) register(command *cobra.Command) {
 	o.authentication.register(flags)
 
 	flags.StringVar(&o.dataDirectory, "data-directory", "", "`directory` of the embedded store")
-	flags.StringVar(&o.storeAddress, "store-address", "", "listen `host:port` of the embedded store, for collectors")
-	flags.StringVar(&o.storeAdvertiseAddress, "store-advertise-address", "", "`host:port` that collectors learn for the embedded store (default: --store-address, with the peer address's host for a wildcard)")
+	flags.StringVar(&o.storeAddress, "store-address", "", "listen `host:port` for collectors")
+	flags.StringVar(&o.storeAdvertiseAddress, "store-advertise-address", "", "`host:port` that collectors learn for --store-address (default: --store-address, with the peer address's host for a wildcard)")
 	flags.StringSliceVar(&o.initialCluster, "initial-cluster", nil, "`name=host:port,...` with the peer address of every controller, this one included")
 	flags.StringVar(&o.peerAddress, "peer-address", "", "`host:port` that other controllers dial (default: as in --initial-cluster)")
 	flags.StringVar(&o.peerListenAddress, "peer-listen-address", "", "listen `host:port` for other controllers (default: the peer address)")
@@ -63,18 +65,22 @@ func (o *controllerOptions) register(command *cobra.Command) {
 	flags.IntVar(&o.limits.MaxRunningTracesPerTenant, "max-running-traces-per-tenant", defaults.MaxRunningTracesPerTenant, "most traces without a verdict for one tenant")
 	flags.DurationVar(&o.limits.TransitBound, "transit-bound", defaults.TransitBound, "time within which the underlay delivers a packet or never does")
 	flags.DurationVar(&o.limits.AttachmentPeriod, "attachment-period", defaults.AttachmentPeriod, "how long late records are attached after a verdict")
+	flags.DurationVar(&o.switchDownAfter, "switch-down-after", ownership.DefaultSwitchDownAfter, "how long every attempt to reach a switch must fail before traces stop waiting for it")
 
 	requireFlags(command, "api-address")
 	command.MarkFlagsOneRequired("data-directory", "store-endpoints")
-	command.MarkFlagsRequiredTogether("data-directory", "store-address", "initial-cluster")
+	command.MarkFlagsRequiredTogether("data-directory", "initial-cluster")
 	for _, name := range embeddedStoreFlags {
 		command.MarkFlagsMutuallyExclusive("store-endpoints", name)
 	}
 }
 
 // newEmbeddedStore returns nil if the store is external.
-func (o *controllerOptions) newEmbeddedStore(node *node) (*etcdserver.Server, error) {
+func (o *controllerOptions) newEmbeddedStore(node *node, serveCollector func(*tls.Conn)) (*etcdserver.Server, error) {
 	if len(o.remoteStore.endpoints) > 0 {
+		if o.remoteStore.authorityPath != "" && o.storeAddress == "" {
+			return nil, errors.New("--store-address is empty, expected the HOST:PORT at which collectors reach this controller; they have no access to an external etcd")
+		}
 		return nil, nil
 	}
 	initialCluster, err := parsePairs("initial-cluster", "NAME=HOST:PORT", o.initialCluster)
@@ -104,7 +110,7 @@ func (o *controllerOptions) newEmbeddedStore(node *node) (*etcdserver.Server, er
 		InitialCluster:          initialCluster,
 		QuotaBytes:              o.quotaBytes,
 		HistoryRetention:        o.historyRetention,
-		AuthorizeCollectorTxn:   store.AuthorizeCollectorTxn,
+		ServeCollector:          serveCollector,
 		Logger:                  node.logger,
 	}
 	if o.sourceAddress != nil {

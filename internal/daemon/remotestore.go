@@ -37,10 +37,22 @@ type remoteStoreOptions struct {
 }
 
 func (o *remoteStoreOptions) register(flags *pflag.FlagSet) {
-	flags.StringSliceVar(&o.endpoints, "store-endpoints", nil, "`host:port,...` of the controllers' store addresses, or of an external etcd")
+	flags.StringSliceVar(&o.endpoints, "store-endpoints", nil, "`host:port,...` of the controllers' store addresses; on a controller, also of an external etcd")
 	flags.StringVar(&o.authorityPath, "store-ca-file", "", "CA `file` that verifies an external etcd by its host name")
 	flags.StringVar(&o.certificatePath, "store-certificate-file", "", "client certificate `file` for an external etcd (default: node.pem)")
 	flags.StringVar(&o.keyPath, "store-key-file", "", "client key `file` for an external etcd (default: node-key.pem)")
+}
+
+// parseEndpoints returns each endpoint as host:port.
+func (o *remoteStoreOptions) parseEndpoints() (addresses []string, err error) {
+	for _, endpoint := range o.endpoints {
+		address := strings.TrimPrefix(strings.TrimSpace(endpoint), "https://")
+		if _, _, err := net.SplitHostPort(address); err != nil || strings.Contains(address, "/") {
+			return nil, fmt.Errorf("--store-endpoints has item %q, expected HOST:PORT", endpoint)
+		}
+		addresses = append(addresses, address)
+	}
+	return addresses, nil
 }
 
 func (o *remoteStoreOptions) buildTLSConfig(credentials *pki.Credentials) (*tls.Config, error) {
@@ -64,13 +76,12 @@ func (o *remoteStoreOptions) buildTLSConfig(credentials *pki.Credentials) (*tls.
 // newRemoteClient returns a client for --store-endpoints. It does not wait for a connection.
 func (n *node) newRemoteClient() (*clientv3.Client, error) {
 	options := &n.options.remoteStore
-	var endpoints []string
-	for _, endpoint := range options.endpoints {
-		address := strings.TrimPrefix(strings.TrimSpace(endpoint), "https://")
-		if _, _, err := net.SplitHostPort(address); err != nil || strings.Contains(address, "/") {
-			return nil, fmt.Errorf("--store-endpoints has item %q, expected HOST:PORT", endpoint)
-		}
-		endpoints = append(endpoints, "https://"+address)
+	endpoints, err := options.parseEndpoints()
+	if err != nil {
+		return nil, err
+	}
+	for index, address := range endpoints {
+		endpoints[index] = "https://" + address
 	}
 	tlsConfig, err := options.buildTLSConfig(n.credentials)
 	if err != nil {

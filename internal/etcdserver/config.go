@@ -19,13 +19,11 @@ import (
 	"strconv"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/embed"
-
-	bolt "go.etcd.io/bbolt"
 
 	"github.com/curiocloud/hoptrace/internal/pki"
 )
@@ -53,7 +51,7 @@ type Config struct {
 	// Credentials are a controller's, loaded from a directory. Their name is the member's name.
 	Credentials   *pki.Credentials
 	DataDirectory string
-	// ClientAddress is the listen address for collectors.
+	// ClientAddress is the listen address for collectors, and for controllers without a member.
 	ClientAddress string
 	// AdvertisedClientAddress is where collectors reach ClientAddress. If it is empty, that is the port of ClientAddress
 	// on its host, or on the host of the peer address if it listens on all interfaces.
@@ -67,9 +65,9 @@ type Config struct {
 	QuotaBytes    int64
 	// HistoryRetention is the minimum age of a revision that is compacted.
 	HistoryRetention time.Duration
-	// AuthorizeCollectorTxn returns an error for a transaction that a collector may not make.
-	AuthorizeCollectorTxn func(*etcdserverpb.TxnRequest) error
-	Logger                *slog.Logger
+	// ServeCollector, if set, takes ownership of each connection from a collector, after its handshake.
+	ServeCollector func(*tls.Conn)
+	Logger         *slog.Logger
 }
 
 func (c Config) getName() string { return c.Credentials.Identity().Name }

@@ -25,6 +25,7 @@ import (
 	"go.etcd.io/etcd/server/v3/proxy/grpcproxy/adapter"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/curiocloud/hoptrace/internal/contexttime"
@@ -80,6 +81,9 @@ func (s *Server) Ready() <-chan struct{} { return s.ready }
 
 // WaitReason says why Ready is not closed yet.
 func (s *Server) WaitReason() string { return *s.waitReason.Load() }
+
+// GetAdvertisedClientAddress returns the host:port at which collectors reach this member.
+func (s *Server) GetAdvertisedClientAddress() string { return s.config.getAdvertisedClientAddress() }
 
 // NewClient returns a client that calls this member without a socket. Ready must be closed.
 func (s *Server) NewClient() *clientv3.Client { return v3client.New(s.getRunning().etcd) }
@@ -231,11 +235,12 @@ func (s *Server) serveClients(ctx context.Context, etcd *etcdserver.EtcdServer) 
 	if err != nil {
 		return fmt.Errorf("listen on the store address: %w", err)
 	}
-	server := v3rpc.Server(etcd, nil, nil, append(s.listAccessOptions(),
+	server := v3rpc.Server(etcd, nil, nil,
+		grpc.Creds(clientDispatcher{credentials.NewTLS(nil), s.config}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}),
 		grpc.WaitForHandlers(true),
-	)...)
+	)
 	defer server.Stop()
 	defer context.AfterFunc(ctx, server.Stop)()
 	s.config.Logger.Info("the store member is ready", "applied_index", etcd.AppliedIndex())

@@ -25,7 +25,7 @@ func TestPortsAdmitOnlyTheirRoles(t *testing.T) {
 		address    string
 		isAccepted bool
 	}{
-		{pki.RoleController, clientAddress, true}, {pki.RoleCollector, clientAddress, true}, {pki.RoleAgent, clientAddress, false},
+		{pki.RoleController, clientAddress, true}, {pki.RoleCollector, clientAddress, false}, {pki.RoleAgent, clientAddress, false},
 		{pki.RoleController, peerAddress, true}, {pki.RoleCollector, peerAddress, false}, {pki.RoleAgent, peerAddress, false},
 	} {
 		config := cluster.issueCredentials(test.role, "caller").ClientConfig(pki.Identity{Role: pki.RoleController})

@@ -3,134 +3,135 @@ package store
 import (
 	"bytes"
 	"context"
-	"sync"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
+	"github.com/curiocloud/hoptrace/internal/store/traceid"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// ActiveTrace is a trace whose attachment has not finished.
+// ActiveTrace is one version of a trace whose attachment has not finished. It is never modified.
 type ActiveTrace struct {
-	// Plan is shared by all versions, and must not be modified.
+	// Plan is shared by all versions.
 	Plan  *pb.TracePlan
 	State *pb.TraceState
-	// Version grows with each update. It is positive.
+	// Version grows with each update, and is replaced by a restore. It is positive.
 	Version int64
-	// IsFromSnapshot is set if the trace was found by a listing, so that its last change may be of any age.
-	IsFromSnapshot bool
+	// WriteID identifies the write of this version.
+	WriteID uint64
+	// Stored has State, and Plan in encoded form.
+	Stored *pb.StoredActiveTrace
+
+	value layout.ActiveValue
 }
 
-// activeCache avoids a read in UpdateTrace. A stale entry costs a round trip and never a wrong write. Only
-// WatchActiveTraces adds entries, because only it learns when to remove them.
-type activeCache struct {
-	mutex  sync.Mutex // Guards values.
-	values map[mark.Tag]layout.ActiveValue
-}
-
-func (c *activeCache) getValue(tag mark.Tag) layout.ActiveValue {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.values[tag]
-}
-
-// setValue removes the entry if value is nil.
-func (c *activeCache) setValue(tag mark.Tag, value layout.ActiveValue) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	switch {
-	case value == nil:
-		delete(c.values, tag)
-	case c.values == nil:
-		c.values = map[mark.Tag]layout.ActiveValue{tag: value}
-	case value.GetVersion() >= c.values[tag].GetVersion():
-		c.values[tag] = value
+// decodeActiveTrace takes the plan from earlier, another version of the trace, unless that is nil.
+func decodeActiveTrace(value layout.ActiveValue, earlier *ActiveTrace) (*ActiveTrace, error) {
+	stored, err := value.Decode()
+	if err != nil {
+		return nil, err
 	}
+	trace := &ActiveTrace{State: stored.GetState(), Version: value.GetVersion(), WriteID: value.GetWriteID(), Stored: stored, value: value}
+	if earlier != nil {
+		trace.Plan = earlier.Plan
+		return trace, nil
+	}
+	trace.Plan = &pb.TracePlan{}
+	return trace, layout.DecodeMessage(stored.GetPlan(), trace.Plan)
 }
 
-func (c *activeCache) refreshValue(tag mark.Tag, value layout.ActiveValue) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if cached, found := c.values[tag]; found && value.GetVersion() > cached.GetVersion() {
-		c.values[tag] = value
-	}
+// ActiveWatch receives the active traces and the controllers' heartbeats, in the order of their writes. Its functions are
+// called sequentially, and all but HandleTrace may be nil.
+type ActiveWatch struct {
+	// HandleTrace receives each active trace and then each change, with nil when the trace is no longer active. After a
+	// lost watch it receives the difference, so versions may be skipped. A restored trace is removed and then new.
+	HandleTrace func(tag mark.Tag, trace *ActiveTrace)
+	// HandleHeartbeat receives each stored heartbeat. One from a listing may be of any age.
+	HandleHeartbeat func(heartbeat *pb.ControllerHeartbeat, isFromListing bool)
+	// HandleListing is called after the traces and heartbeats of each listing.
+	HandleListing func()
+	// Advance and ProgressRequests are as in kv.Follower.
+	Advance          func(revision int64)
+	ProgressRequests <-chan struct{}
 }
 
-// WatchActiveTraces calls handle for each active trace and then for each change, with a nil trace when it is no
-// longer active. The calls are sequential, and handle owns the state. After a lost watch it reports the difference,
-// so versions may be skipped. A restored trace is reported as removed and then as new. It returns when ctx ends.
-func (s *Store) WatchActiveTraces(ctx context.Context, handle func(tag mark.Tag, trace *ActiveTrace)) error {
-	type reportedTrace struct {
-		value layout.ActiveValue
-		plan  *pb.TracePlan
-	}
-	reported := map[mark.Tag]reportedTrace{}
+// WatchActiveTraces returns when ctx ends. A damaged value is logged, and counts as absent.
+func (s *Store) WatchActiveTraces(ctx context.Context, watch ActiveWatch) error {
+	reported := map[mark.Tag]*ActiveTrace{}
 	remove := func(tag mark.Tag) {
-		if _, found := reported[tag]; found {
+		if reported[tag] != nil {
 			delete(reported, tag)
-			s.activeCache.setValue(tag, nil)
-			handle(tag, nil)
+			watch.HandleTrace(tag, nil)
 		}
 	}
-	put := func(tag mark.Tag, value layout.ActiveValue, isFromSnapshot bool) {
-		if bytes.Equal(reported[tag].value, value) {
+	put := func(entry *mvccpb.KeyValue, isFromListing bool) {
+		tag, isTrace := layout.ParseActiveKey(entry.Key)
+		if !isTrace {
+			if heartbeat := new(pb.ControllerHeartbeat); watch.HandleHeartbeat != nil && layout.DecodeMessage(entry.Value, heartbeat) == nil {
+				watch.HandleHeartbeat(heartbeat, isFromListing)
+			}
 			return
 		}
-		version, previousVersion := value.GetVersion(), reported[tag].value.GetVersion()
-		if version <= previousVersion || version>>layout.RestoreVersionShift != previousVersion>>layout.RestoreVersionShift {
-			remove(tag)
+		if earlier, version := reported[tag], layout.ActiveValue(entry.Value).GetVersion(); earlier != nil {
+			if bytes.Equal(earlier.value, entry.Value) {
+				return
+			}
+			if version <= earlier.Version || version>>layout.RestoreVersionShift != earlier.Version>>layout.RestoreVersionShift {
+				remove(tag)
+			}
 		}
-		plan := reported[tag].plan
-		trace, err := value.Decode()
-		if err == nil && plan == nil {
-			plan = &pb.TracePlan{}
-			err = layout.DecodeMessage(trace.GetPlan(), plan)
-		}
+		trace, err := decodeActiveTrace(entry.Value, reported[tag])
 		if err != nil {
-			s.logger.Error("skipped an active trace", "trace", FormatTraceID(tag), "error", err)
+			s.logger.Error("skipped an active trace", "trace", traceid.Format(tag), "error", err)
+			remove(tag)
 			return
 		}
-		reported[tag] = reportedTrace{value, plan}
-		s.activeCache.setValue(tag, value)
-		handle(tag, &ActiveTrace{Plan: plan, State: trace.GetState(), Version: version, IsFromSnapshot: isFromSnapshot})
+		reported[tag] = trace
+		watch.HandleTrace(tag, trace)
 	}
-	defer func() {
-		for tag := range reported {
-			s.activeCache.setValue(tag, nil)
-		}
-	}()
 	return s.Follow(ctx, kv.Follower{
-		Keys: layout.NewPrefixRange(layout.ActivePrefix),
-		Replace: func(snapshot []*mvccpb.KeyValue) {
-			present := make(map[mark.Tag]bool, len(snapshot))
-			for _, entry := range snapshot {
-				present[layout.ParseTagKey(entry.Key)] = true
-				put(layout.ParseTagKey(entry.Key), entry.Value, true)
+		Keys: layout.NewActiveRange(), Advance: watch.Advance, ProgressRequests: watch.ProgressRequests,
+		Replace: func(listing []*mvccpb.KeyValue) {
+			isListed := make(map[mark.Tag]bool, len(listing))
+			for _, entry := range listing {
+				tag, _ := layout.ParseActiveKey(entry.Key)
+				isListed[tag] = true
+				put(entry, true)
 			}
 			for tag := range reported {
-				if !present[tag] {
+				if !isListed[tag] {
 					remove(tag)
 				}
 			}
+			if watch.HandleListing != nil {
+				watch.HandleListing()
+			}
 		},
 		Apply: func(event *clientv3.Event) {
-			if event.Type == clientv3.EventTypeDelete {
-				remove(layout.ParseTagKey(event.Kv.Key))
-			} else {
-				put(layout.ParseTagKey(event.Kv.Key), event.Kv.Value, false)
+			if event.Type != clientv3.EventTypeDelete {
+				put(event.Kv, false)
+			} else if tag, isTrace := layout.ParseActiveKey(event.Kv.Key); isTrace {
+				remove(tag)
 			}
 		},
 	})
 }
 
-func (s *Store) readActiveValue(ctx context.Context, tag mark.Tag) (layout.ActiveValue, error) {
-	response, err := s.Read(ctx, clientv3.OpGet(layout.FormatTagKey(layout.ActivePrefix, tag)))
-	if err != nil {
-		return nil, err
+// PutHeartbeat stores heartbeat outside any batch, so that a backlog of verdicts cannot make a controller look dead. It
+// also removes the heartbeats of expiredRunIDs.
+func (s *Store) PutHeartbeat(ctx context.Context, heartbeat *pb.ControllerHeartbeat, expiredRunIDs []uint64) error {
+	operations := []clientv3.Op{clientv3.OpPut(layout.FormatHeartbeatKey(heartbeat.GetRunId()), layout.EncodeMessage(heartbeat))}
+	for _, runID := range expiredRunIDs {
+		operations = append(operations, clientv3.OpDelete(layout.FormatHeartbeatKey(runID)))
 	}
-	return kv.GetValue(response.Responses[0]), nil
+	_, err := s.Transact(ctx, kv.InteractiveWrite, kv.NestOperations(operations)...)
+	return err
 }
+
+// GetAgentAddresses returns the host:port of every switch's agent from memory, or nil before the first import. It may
+// lag a change by some milliseconds. The pointer changes with the content, which the caller must not modify.
+func (s *Store) GetAgentAddresses() *map[string]string { return s.switches.addresses.Load() }

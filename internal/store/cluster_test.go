@@ -19,7 +19,6 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/store"
 	"github.com/curiocloud/hoptrace/internal/store/storetest"
-	"github.com/curiocloud/hoptrace/mark"
 )
 
 // pausableNetwork connects clients to etcd members. A paused address keeps its connections open and silent, as a
@@ -146,7 +145,7 @@ func TestWatchReportsChangesThatWereCompacted(t *testing.T) {
 	view := watchActiveTraces(t, observer)
 	view.waitForTrace(t, granted, 1)
 	running := observer.NewRunningTraces()
-	startTask(t, running.Run)
+	startTask(t, func(ctx context.Context) error { return running.Run(ctx, store.ActiveWatch{}) })
 	storetest.WaitUntil(t, "2 traces are running", func() bool { return running.Count() == 2 })
 	subscription, unsubscribe := running.Subscribe(finished)
 	defer unsubscribe()
@@ -163,70 +162,5 @@ func TestWatchReportsChangesThatWereCompacted(t *testing.T) {
 	storetest.WaitUntil(t, "the subscription is notified", func() bool { return len(subscription.Changed) == 1 })
 	if _, removalCount := view.getTrace(granted); removalCount != 0 || running.Count() != 1 {
 		t.Errorf("the remaining trace was removed %d times and %d traces run, expected 0 and 1", removalCount, running.Count())
-	}
-}
-
-// memberView is what a RunMembership has reported.
-type memberView struct {
-	liveNames   atomic.Pointer[[]string]
-	changeCount atomic.Int64
-	stop        func()
-}
-
-func startMember(t *testing.T, s *store.Store, name string) *memberView {
-	view := &memberView{}
-	view.liveNames.Store(&[]string{})
-	view.stop = startTask(t, func(ctx context.Context) error {
-		return s.RunMembership(ctx, store.Member{Name: name}, func(liveNames []string) {
-			view.changeCount.Add(1)
-			view.liveNames.Store(&liveNames)
-		})
-	})
-	return view
-}
-
-func (v *memberView) waitForNames(t *testing.T, expectedNames ...string) {
-	t.Helper()
-	storetest.WaitUntil(t, fmt.Sprint("the live collectors are ", expectedNames), func() bool { return slices.Equal(*v.liveNames.Load(), expectedNames) })
-}
-
-func TestMembership(t *testing.T) {
-	t.Parallel()
-	server, client := storetest.StartServer(t, storetest.NewConfig(t))
-	firstNetwork, secondNetwork, address := &pausableNetwork{}, &pausableNetwork{}, getClientAddress(server)
-	first, second := startMember(t, firstNetwork.openStore(t, address), "a"), startMember(t, secondNetwork.openStore(t, address), "b")
-	first.waitForNames(t, "a", "b")
-	second.waitForNames(t, "a", "b")
-	secondChangeCount := second.changeCount.Load()
-
-	secondNetwork.pausedAddresses.Store(address, true)
-	first.waitForNames(t, "a")
-	secondNetwork.pausedAddresses.Clear()
-	first.waitForNames(t, "a", "b")
-	if second.changeCount.Load() != secondChangeCount {
-		t.Errorf("the paused collector changed its view, to %v", *second.liveNames.Load())
-	}
-	second.stop()
-	if count := countKeys(t, client, "hoptrace/1/collector/"); count != 1 {
-		t.Errorf("%d collector keys after a graceful exit, expected 1", count)
-	}
-	first.waitForNames(t, "a")
-}
-
-func TestRankCollectorsMovesOnlyTheShareOfTheOneThatLeft(t *testing.T) {
-	t.Parallel()
-	ownedCounts := map[string]int{}
-	for tag := mark.Tag(1 << 50); tag < 1<<50+9000; tag++ {
-		ranked := store.RankCollectors(tag, []string{"collector-1", "collector-2", "collector-3"})
-		ownedCounts[ranked[0]]++
-		expected := slices.DeleteFunc(ranked, func(name string) bool { return name == "collector-2" })
-		if actual := store.RankCollectors(tag, []string{"collector-3", "collector-1"}); !slices.Equal(actual, expected) {
-			t.Fatalf("tag %d: rank = %v, expected %v", tag, actual, expected)
-		}
-	}
-	for name, count := range ownedCounts {
-		if count < 2700 || count > 3300 {
-			t.Errorf("%s owns %d of 9000 traces, expected about 3000", name, count)
-		}
 	}
 }

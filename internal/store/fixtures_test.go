@@ -32,7 +32,7 @@ func newSubmission(vm, tenant string) store.NewTrace {
 			Protocol: "tcp", SourceAddress: "10.0.1.5", DestinationAddress: "10.0.2.9", DestinationPort: new(uint32(443)),
 		}},
 		Tenant: tenant, Submitter: "support",
-		Plan: &pb.TracePlan{PacketCap: testPacketCap, SubmitTime: timestamppb.Now()},
+		Plan: &pb.TracePlan{Origins: []*pb.Origin{{}}, PacketCap: testPacketCap, SubmitTime: timestamppb.Now()},
 	}
 }
 
@@ -107,7 +107,7 @@ func getTrace(t testing.TB, s *store.Store, tag mark.Tag) *pb.Trace {
 }
 
 // startTask runs task until the test ends or stop is called.
-func startTask(t testing.TB, task func(context.Context) error) (stop func()) {
+func startTask(t testing.TB, task func(context.Context) error) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var goroutine sync.WaitGroup
 	goroutine.Go(func() {
@@ -115,12 +115,11 @@ func startTask(t testing.TB, task func(context.Context) error) (stop func()) {
 			t.Errorf("a task ended early: %v", err)
 		}
 	})
-	stop = func() {
+	stop := func() {
 		cancel()
 		goroutine.Wait()
 	}
 	t.Cleanup(stop)
-	return stop
 }
 
 // activeView is what a WatchActiveTraces has reported.
@@ -133,7 +132,7 @@ type activeView struct {
 func watchActiveTraces(t testing.TB, s *store.Store) *activeView {
 	view := &activeView{traces: map[mark.Tag]*store.ActiveTrace{}, removalCounts: map[mark.Tag]int{}}
 	startTask(t, func(ctx context.Context) error {
-		return s.WatchActiveTraces(ctx, func(tag mark.Tag, trace *store.ActiveTrace) {
+		return s.WatchActiveTraces(ctx, store.ActiveWatch{HandleTrace: func(tag mark.Tag, trace *store.ActiveTrace) {
 			view.mutex.Lock()
 			defer view.mutex.Unlock()
 			if previous := view.traces[tag]; previous != nil && trace != nil && trace.Version <= previous.Version {
@@ -142,7 +141,7 @@ func watchActiveTraces(t testing.TB, s *store.Store) *activeView {
 			if view.traces[tag] = trace; trace == nil {
 				view.removalCounts[tag]++
 			}
-		})
+		}})
 	})
 	return view
 }

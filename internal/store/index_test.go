@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -62,7 +63,7 @@ func TestOpenUpgradesFormat2(t *testing.T) {
 	requireListedTags(t, s, store.Query{SwitchID: "host-1", Outcome: pb.Outcome_dropped}, decided)
 	requireListedTags(t, s, store.Query{RunningOnly: true}, running)
 	counter := s.NewRunningTraces()
-	startTask(t, counter.Run)
+	startTask(t, func(ctx context.Context) error { return counter.Run(ctx, store.ActiveWatch{}) })
 	storetest.WaitUntil(t, "1 trace is running", func() bool { return counter.Count() == 1 })
 	applyUpdates(t, s, running, newVerdictUpdate(true))
 	storetest.WaitUntil(t, "no trace is running", func() bool { return counter.Count() == 0 })
@@ -71,7 +72,6 @@ func TestOpenUpgradesFormat2(t *testing.T) {
 func TestOnlyOneUpdateOfAVersionIsApplied(t *testing.T) {
 	t.Parallel()
 	s := storetest.Start(t)
-	watchActiveTraces(t, s)                      // Its cache lets both updates reach etcd.
 	for _, switchCount := range []int{1, 2000} { // A large value is compared by its header.
 		tag, state := createTrace(t, s), &pb.TraceState{SwitchIds: slices.Repeat([]string{"host-1"}, switchCount)}
 		applyUpdates(t, s, tag, &pb.TraceUpdate{State: state})

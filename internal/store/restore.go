@@ -12,6 +12,7 @@ import (
 	"hash"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -236,4 +237,8 @@ func (r *restoreSession) finish(ctx context.Context, tagSpace string) error {
 		return errRestoreReplaced
 	}
 	return err
+}
+
+func hasAnyPrefix(key []byte, prefixes []string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return bytes.HasPrefix(key, []byte(prefix)) })
 }

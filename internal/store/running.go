@@ -4,13 +4,8 @@ import (
 	"context"
 	"sync"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
-
 	"github.com/curiocloud/hoptrace/internal/store/kv"
-	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/mark"
-	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // RunningTraces follows the traces that have no verdict, through one watch. It counts them for admission, and wakes
@@ -39,58 +34,50 @@ func (s *Store) NewRunningTraces() *RunningTraces {
 	}
 }
 
-// Run follows the store until ctx ends. It must be called once.
-func (r *RunningTraces) Run(ctx context.Context) error {
-	markLoaded := sync.OnceFunc(func() { close(r.loaded) })
-	return r.store.Follow(ctx, kv.Follower{
-		Keys: layout.NewPrefixRange(layout.TraceAndOutcomePrefix),
-		Load: func(ctx context.Context, revision int64) error {
-			err := r.load(ctx, revision)
-			if err == nil {
-				markLoaded()
-			}
-			return err
-		},
-		Apply: func(event *clientv3.Event) {
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			tag := layout.ParseTagKey(event.Kv.Key)
-			if event.Type == clientv3.EventTypeDelete || isOutcomeKey(event.Kv.Key) {
-				r.removeLocked(tag)
-				r.notifyLocked(tag)
-				return
-			}
-			var trace pb.StoredTrace
-			_ = layout.DecodeMessage(event.Kv.Value, &trace) // The index logs a damaged value. The trace then counts for no tenant.
-			r.putLocked(tag, runningTrace{owner: TraceOwner{trace.GetTenant(), trace.GetSubmitter()}, observed: true})
-		},
-	})
+// Run follows the store until ctx ends, and passes what it receives on to watch. It must be called once.
+func (r *RunningTraces) Run(ctx context.Context, watch ActiveWatch) error {
+	markLoaded, handleTrace := sync.OnceFunc(func() { close(r.loaded) }), watch.HandleTrace
+	watch.HandleTrace = func(tag mark.Tag, trace *ActiveTrace) {
+		r.applyChange(tag, trace)
+		if handleTrace != nil {
+			handleTrace(tag, trace)
+		}
+	}
+	handleListing := watch.HandleListing
+	watch.HandleListing = func() {
+		r.removeUnobserved()
+		if markLoaded(); handleListing != nil {
+			handleListing()
+		}
+	}
+	return r.store.WatchActiveTraces(ctx, watch)
 }
 
-func (r *RunningTraces) load(ctx context.Context, revision int64) error {
-	owners := map[mark.Tag]TraceOwner{}
-	if err := r.store.ScanRange(ctx, layout.NewPrefixRange(layout.ActivePrefix), revision, func(entry *mvccpb.KeyValue) error {
-		// A collector logs and skips a damaged value, so it is not running.
-		if trace, err := layout.ActiveValue(entry.Value).Decode(); err == nil && !trace.GetState().GetDecided() {
-			owners[layout.ParseTagKey(entry.Key)] = TraceOwner{trace.GetTenant(), trace.GetSubmitter()}
-		}
-		return nil
-	}); err != nil {
-		return err
-	}
+func (r *RunningTraces) applyChange(tag mark.Tag, trace *ActiveTrace) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	clear(r.traces)
-	r.counts = admissionCounts{}
-	for tag, owner := range owners {
-		r.putLocked(tag, runningTrace{owner: owner, observed: true})
+	if trace == nil || trace.State.GetDecided() {
+		r.removeLocked(tag)
+		r.notifyLocked(tag)
+	} else if !r.traces[tag].observed {
+		r.putLocked(tag, runningTrace{owner: TraceOwner{trace.Stored.GetTenant(), trace.Stored.GetSubmitter()}, observed: true})
+	}
+}
+
+// removeUnobserved follows a listing, before which a trace may have been created and finished unseen.
+func (r *RunningTraces) removeUnobserved() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for tag, trace := range r.traces {
+		if !trace.observed {
+			r.removeLocked(tag)
+		}
 	}
 	for tag := range r.subscriptions {
 		if !r.traces[tag].observed {
 			r.notifyLocked(tag)
 		}
 	}
-	return nil
 }
 
 // Count returns the number of running traces.

@@ -43,14 +43,13 @@ func ParseTraceID(id string) (tag mark.Tag, valid bool) { return traceid.Parse(i
 // Store is safe for concurrent use.
 type Store struct {
 	*kv.DB
-	logger      *slog.Logger
-	tags        tagAllocator
-	activeCache activeCache
-	switches    switchDirectory
-	topology    atomic.Pointer[topologyCache]
-	losses      lossCache
-	index       *traceIndex
-	retention   retentionCursor
+	logger    *slog.Logger
+	tags      tagAllocator
+	switches  switchDirectory
+	topology  atomic.Pointer[topologyCache]
+	losses    lossCache
+	index     *traceIndex
+	retention retentionCursor
 	// updateSlot admits one inventory update at a time, because concurrent ones would conflict.
 	updateSlot chan struct{}
 	// evidenceSlot admits one write of evidence in parts at a time, so that each sees the usage after the last.

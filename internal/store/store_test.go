@@ -90,7 +90,7 @@ func TestUpdateTraceRefusesBrokenInvariants(t *testing.T) {
 		"count that overflows":         newGrantUpdate(stored, newGrant(100, 1<<32-50)),
 		"packet ID over the maximum":   newGrantUpdate(stored, newGrant(uint32(mark.MaxPacketID), 2)),
 		"grant removed":                newGrantUpdate(),
-		"grant shrunk":                 newGrantUpdate(newGrant(0, 99)),
+		"grant grown":                  newGrantUpdate(newGrant(0, 101)),
 		"grant moved to another epoch": newGrantUpdate(&pb.Grant{Epoch: 8, PacketIds: stored.GetPacketIds()}),
 		"finished without a verdict":   {Finished: true},
 		"decided without a verdict":    {State: &pb.TraceState{Grants: []*pb.Grant{stored}, Decided: true}},

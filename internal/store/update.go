@@ -1,212 +1,200 @@
 package store
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"math/rand/v2"
+	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	"github.com/curiocloud/hoptrace/internal/contexttime"
+	"github.com/curiocloud/hoptrace/internal/commit"
 	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
+	"github.com/curiocloud/hoptrace/internal/store/traceid"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// ErrInvalidUpdate is returned by UpdateTrace for an update that would break an invariant or is too large.
+// ErrInvalidUpdate is returned for an update that would break an invariant or is too large.
 var ErrInvalidUpdate = errors.New("invalid trace update")
 
-// UpdateTrace applies update atomically if the trace is active at expectedVersion, and retries until ctx ends. It
-// returns the resulting state, or with applied false the current one, which is nil if the trace is not active. That
-// state may include update, if the reply to it was lost and another write followed.
-//
-// A verdict is stored only if the trace has none, and sets TraceState.decided. Grants must extend the stored ones,
-// must not overlap, and must not sum to more than the cap.
+// Proposal is an update of one version of an active trace.
+type Proposal struct {
+	Tag      mark.Tag
+	Previous *ActiveTrace
+	Update   *pb.TraceUpdate
+	// WriteID becomes ActiveTrace.WriteID, and Time the time of a verdict.
+	WriteID uint64
+	Time    time.Time
+}
+
+// SubmitUpdate applies proposal atomically if commit.Apply accepts it and the trace still has its previous version. It
+// does not wait, and retries until ctx ends. A watch shows the result; handleError, which must not block, receives any
+// failure other than a changed version. The caller has checked a verdict against its evidence.
+func (s *Store) SubmitUpdate(ctx context.Context, proposal Proposal, handleError func(error)) {
+	change, err := prepareChange(proposal)
+	if err != nil {
+		handleError(err)
+		return
+	}
+	submit := func() {
+		request, err := s.buildWrite(ctx, change)
+		if err != nil {
+			handleError(err)
+			return
+		}
+		s.Submit(ctx, request, func(_ *etcdserverpb.TxnResponse, err error) {
+			if err != nil {
+				handleError(err)
+			}
+		})
+	}
+	if len(change.verdict.GetEvidence()) > maxEvidencePartBytes {
+		go submit() // It writes the parts first, and ends with ctx.
+	} else {
+		submit()
+	}
+}
+
+// UpdateTrace is SubmitUpdate for a caller that follows no watch and waits. It returns the resulting state, or with
+// applied false the current one, which is nil if the trace is not active.
 func (s *Store) UpdateTrace(
 	ctx context.Context, tag mark.Tag, expectedVersion int64, update *pb.TraceUpdate,
 ) (state *pb.TraceState, version int64, applied bool, err error) {
-	current, applied, err := s.swapActiveValue(ctx, tag, expectedVersion, update)
-	for (errors.Is(err, ErrRestoreIncomplete) || errors.Is(err, ErrUnavailable)) && !errors.Is(err, kv.ErrClosed) && contexttime.Sleep(ctx, kv.ProbeInterval) {
-		current, applied, err = s.swapActiveValue(ctx, tag, expectedVersion, update)
+	current, err := s.readActiveTrace(ctx, tag)
+	if current != nil && current.Version == expectedVersion {
+		var change *traceChange
+		if change, err = prepareChange(Proposal{Tag: tag, Previous: current, Update: update, WriteID: rand.Uint64(), Time: time.Now()}); err == nil {
+			current, applied, err = s.commitTraceChange(ctx, change)
+		}
 	}
 	if err != nil {
-		return nil, 0, false, fmt.Errorf("update trace %s: %w", FormatTraceID(tag), err)
+		return nil, 0, false, fmt.Errorf("update trace %s: %w", traceid.Format(tag), err)
 	}
 	if current == nil {
 		return nil, 0, false, nil
 	}
-	s.activeCache.refreshValue(tag, current)
-	trace, err := current.Decode()
-	if err != nil {
-		return nil, 0, false, err
-	}
-	return trace.GetState(), current.GetVersion(), applied, nil
+	return current.State, current.Version, applied, nil
 }
 
 // CancelTrace sets requested_end, unless the trace is not running or is already ending.
 func (s *Store) CancelTrace(ctx context.Context, tag mark.Tag) error {
-	current, err := s.readActiveValue(ctx, tag)
-	for err == nil && current != nil {
-		var trace *pb.StoredActiveTrace
-		if trace, err = current.Decode(); err != nil || trace.State.Decided || trace.State.RequestedEnd != pb.EndCause_end_cause_unspecified {
-			break
-		}
-		trace.State.RequestedEnd = pb.EndCause_cancel_requested
-		current, _, err = s.commitUpdate(ctx, tag, current, &pb.TraceUpdate{State: trace.State})
+	current, err := s.readActiveTrace(ctx, tag)
+	for err == nil && current != nil && !current.State.GetDecided() && current.State.GetRequestedEnd() == pb.EndCause_end_cause_unspecified {
+		change := &traceChange{Proposal: Proposal{Tag: tag, Previous: current, WriteID: rand.Uint64()}, next: proto.CloneOf(current.Stored)}
+		change.next.State.RequestedEnd = pb.EndCause_cancel_requested
+		current, _, err = s.commitTraceChange(ctx, change)
 	}
 	return err
 }
 
-func (s *Store) swapActiveValue(
-	ctx context.Context, tag mark.Tag, expectedVersion int64, update *pb.TraceUpdate,
-) (current layout.ActiveValue, applied bool, err error) {
-	current = s.activeCache.getValue(tag)
-	if current == nil || current.GetVersion() != expectedVersion {
-		if current, err = s.readActiveValue(ctx, tag); current == nil || current.GetVersion() != expectedVersion {
-			return current, false, err
-		}
+// readActiveTrace returns nil if the trace is not active.
+func (s *Store) readActiveTrace(ctx context.Context, tag mark.Tag) (*ActiveTrace, error) {
+	response, err := s.Read(ctx, clientv3.OpGet(layout.FormatTagKey(layout.ActivePrefix, tag)))
+	if err != nil || kv.GetKeyValue(response.Responses[0]) == nil {
+		return nil, err
 	}
-	return s.commitUpdate(ctx, tag, current, update)
+	return decodeActiveTrace(kv.GetValue(response.Responses[0]), nil)
 }
 
-// commitUpdate applies update if the trace still has the value previous.
-func (s *Store) commitUpdate(
-	ctx context.Context, tag mark.Tag, previous layout.ActiveValue, update *pb.TraceUpdate,
-) (current layout.ActiveValue, applied bool, err error) {
-	trace, err := previous.Decode()
-	if err != nil {
-		return nil, false, err
-	}
-	wasDecided, previousEnd := trace.GetState().GetDecided(), trace.GetState().GetRequestedEnd()
-	values, stored, err := applyUpdate(tag, trace, update)
-	if err != nil {
-		return nil, false, fmt.Errorf("%w: %w", ErrInvalidUpdate, err)
-	}
-	if stored != nil {
-		if err := s.storeEvidence(ctx, tag, previous, stored); err != nil {
-			return nil, false, err
-		}
-		values = append(values, layout.ListVerdictValues(tag, trace.GetTenant(), stored, update.GetVerdict())...)
-	}
-	key := layout.FormatTagKey(layout.ActivePrefix, tag)
-	next, err := layout.EncodeActiveValue(previous.GetVersion()+1, trace)
-	if err != nil {
-		return nil, false, fmt.Errorf("%w: state: %w", ErrInvalidUpdate, err)
-	}
-	if !update.GetFinished() {
-		values = append(values, layout.KeyValue{Key: key, Value: string(next)})
-	}
-	operations, byteCount := kv.NewPuts(values)
-	if byteCount > kv.MaxWriteBytes {
-		return nil, false, fmt.Errorf("%w: it has %d bytes after compression, expected at most %d", ErrInvalidUpdate, byteCount, kv.MaxWriteBytes)
-	}
-	if update.GetFinished() {
-		operations = append(operations, clientv3.OpDelete(key))
-	}
-	request := kv.Write{
-		Txn:         clientv3.OpTxn(previous.CompareUnchanged(key), operations, []clientv3.Op{clientv3.OpGet(key)}),
-		ConflictKey: key, ByteCount: byteCount + min(len(previous), layout.MaxComparedValueBytes), Interval: kv.UpdateInterval,
-	}
-	if trace.GetState().GetRequestedEnd() != previousEnd { // Only a controller sets it, whose next batch may have creations.
-		request.Interval = kv.CreateInterval
-	}
-	if wasDecided {
-		request.MaxDelay = kv.BackgroundWriteDelay
-	}
-	response, err := s.Commit(ctx, request)
-	if err != nil {
-		return nil, false, err
-	}
-	if response.GetSucceeded() {
-		return next, true, nil
-	}
-	current = kv.GetValue(response.Responses[0])
-	return current, bytes.Equal(current, next), nil // Equal if another copy of this request was applied first.
+// traceChange is what a valid proposal stores.
+type traceChange struct {
+	Proposal
+	next *pb.StoredActiveTrace
+	// verdict is nil unless the proposal decides the trace.
+	verdict *pb.StoredVerdict
+	values  []layout.KeyValue
 }
 
-// applyUpdate changes trace, and returns the late records and any new verdict. Invariant: decided is set in the write
-// that stores the verdict and is never cleared, so the compare-and-swap on the state makes the verdict write-once.
-func applyUpdate(tag mark.Tag, trace *pb.StoredActiveTrace, update *pb.TraceUpdate) (values []layout.KeyValue, stored *pb.StoredVerdict, err error) {
-	previous := trace.GetState()
-	trace.State = proto.CloneOf(cmp.Or(update.GetState(), previous))
-	hasVerdict := previous.GetDecided() || update.GetVerdict() != nil
-	switch {
-	case !hasVerdict && (trace.State.GetDecided() || update.GetFinished() || len(update.GetLateRecords()) > 0):
-		return nil, nil, errors.New("decided, finished or late_records is set, but the trace has no verdict")
-	case previous.GetRequestedEnd() != pb.EndCause_end_cause_unspecified && trace.State.GetRequestedEnd() != previous.GetRequestedEnd():
-		return nil, nil, fmt.Errorf("requested_end is %s, expected it to stay %s", trace.State.GetRequestedEnd(), previous.GetRequestedEnd())
+func prepareChange(proposal Proposal) (*traceChange, error) {
+	previous, update := proposal.Previous, proposal.Update
+	state, err := commit.Apply(previous.Plan, previous.State, update)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidUpdate, err)
 	}
-	trace.State.Decided = hasVerdict
-	if err := validateGrants(previous, trace.State.GetGrants(), trace.GetPlan()); err != nil {
-		return nil, nil, err
-	}
-	if hasVerdict && !previous.GetDecided() {
+	stored := previous.Stored
+	change := &traceChange{Proposal: proposal, next: &pb.StoredActiveTrace{
+		Plan: stored.GetPlan(), State: state, Tenant: stored.GetTenant(), Submitter: stored.GetSubmitter(),
+		LateRecordCount: stored.GetLateRecordCount(), AttachmentCount: stored.GetAttachmentCount(),
+	}}
+	if state.GetDecided() && !previous.State.GetDecided() {
 		verdict, verdictErr := layout.CompressMessage(update.GetVerdict())
 		evidence, evidenceErr := layout.CompressMessage(update.GetEvidence())
 		if err := errors.Join(verdictErr, evidenceErr); err != nil {
-			return nil, nil, fmt.Errorf("verdict or evidence: %w", err)
+			return nil, fmt.Errorf("%w: verdict or evidence: %w", ErrInvalidUpdate, err)
 		}
-		stored = &pb.StoredVerdict{VerdictTime: timestamppb.Now(), Verdict: verdict, Evidence: evidence}
+		change.verdict = &pb.StoredVerdict{VerdictTime: timestamppb.New(proposal.Time), Verdict: verdict, Evidence: evidence}
 	}
 	if len(update.GetLateRecords()) > 0 {
 		compressed, err := layout.CompressMessage(&pb.StoredLateRecords{LateRecords: update.GetLateRecords()})
 		if err != nil {
-			return nil, nil, fmt.Errorf("late_records: %w", err)
+			return nil, fmt.Errorf("%w: late_records: %w", ErrInvalidUpdate, err)
 		}
-		trace.AttachmentCount++
+		change.next.AttachmentCount++
 		for _, late := range update.GetLateRecords() {
-			trace.LateRecordCount += uint32(len(late.GetBatch().GetSequenceDeltas()))
+			change.next.LateRecordCount += uint32(len(late.GetBatch().GetSequenceDeltas()))
 		}
-		values = append(values, layout.KeyValue{Key: layout.FormatLateKey(tag, trace.AttachmentCount, trace.LateRecordCount), Value: string(compressed)})
+		key := layout.FormatLateKey(proposal.Tag, change.next.AttachmentCount, change.next.LateRecordCount)
+		change.values = append(change.values, layout.KeyValue{Key: key, Value: string(compressed)})
 	}
-	return values, stored, nil
+	return change, nil
 }
 
-// validateGrants checks that grants keep every packet ID of previous with its origin and epoch.
-func validateGrants(previous *pb.TraceState, grants []*pb.Grant, encodedPlan []byte) error {
-	getStart := func(grant *pb.Grant) uint64 { return uint64(grant.GetPacketIds().GetFirst()) }
-	getEnd := func(grant *pb.Grant) uint64 { return getStart(grant) + uint64(grant.GetPacketIds().GetCount()) }
-	grants = slices.DeleteFunc(slices.Clone(grants), func(grant *pb.Grant) bool { return getStart(grant) == getEnd(grant) })
-	slices.SortFunc(grants, func(a, b *pb.Grant) int { return cmp.Compare(getStart(a), getStart(b)) })
-	var grantedCount, previousCount, usedEnd uint64
-	for _, grant := range grants {
-		if getStart(grant) < usedEnd {
-			return fmt.Errorf("packet ID %d is in two grants", getStart(grant))
+// buildWrite returns the compare-and-swap of change. If it fails, it applies fallbacks.
+func (s *Store) buildWrite(ctx context.Context, change *traceChange, fallbacks ...clientv3.Op) (kv.Write, error) {
+	previous, values, key := change.Previous, change.values, layout.FormatTagKey(layout.ActivePrefix, change.Tag)
+	if change.verdict != nil {
+		if err := s.storeEvidence(ctx, change.Tag, previous.value, change.verdict); err != nil {
+			return kv.Write{}, err
 		}
-		usedEnd = getEnd(grant)
-		grantedCount += getEnd(grant) - getStart(grant)
+		values = append(values, layout.ListVerdictValues(change.Tag, change.next.GetTenant(), change.verdict, change.Update.GetVerdict())...)
 	}
-	if usedEnd > uint64(mark.MaxPacketID)+1 {
-		return fmt.Errorf("a grant has packet ID %d, expected at most %d", usedEnd-1, mark.MaxPacketID)
-	}
-	for _, stored := range previous.GetGrants() {
-		previousCount += getEnd(stored) - getStart(stored)
-		if getStart(stored) < getEnd(stored) && !slices.ContainsFunc(grants, func(grant *pb.Grant) bool {
-			return grant.GetOriginIndex() == stored.GetOriginIndex() && grant.GetEpoch() == stored.GetEpoch() &&
-				getStart(grant) <= getStart(stored) && getEnd(stored) <= getEnd(grant)
-		}) {
-			return fmt.Errorf("the stored grant from packet ID %d is missing or changed", getStart(stored))
+	if !change.Update.GetFinished() {
+		next, err := layout.EncodeActiveValueWithID(previous.Version+1, change.WriteID, change.next)
+		if err != nil {
+			return kv.Write{}, fmt.Errorf("%w: state: %w", ErrInvalidUpdate, err)
 		}
+		values = append(values, layout.KeyValue{Key: key, Value: string(next)})
 	}
-	if grantedCount == previousCount {
-		return nil
+	operations, byteCount := kv.NewPuts(values)
+	if byteCount > kv.MaxWriteBytes {
+		return kv.Write{}, fmt.Errorf("%w: it has %d bytes after compression, expected at most %d", ErrInvalidUpdate, byteCount, kv.MaxWriteBytes)
 	}
-	var plan pb.TracePlan
-	if err := layout.DecodeMessage(encodedPlan, &plan); err != nil {
-		return err
+	if change.Update.GetFinished() {
+		operations = append(operations, clientv3.OpDelete(key))
 	}
-	if grantedCount > uint64(plan.GetPacketCap()) {
-		return fmt.Errorf("the grants have %d packet IDs, expected at most packet_cap %d", grantedCount, plan.GetPacketCap())
+	request := kv.Write{
+		Txn:         clientv3.OpTxn(previous.value.CompareUnchanged(key), operations, fallbacks),
+		ConflictKey: key, ByteCount: byteCount + min(len(previous.value), layout.MaxComparedValueBytes), Interval: kv.CreateInterval,
 	}
-	// After a restore, the IDs that look free may have been granted since the backup.
-	if previous.GetDecided() || previous.GetRequestedEnd() == pb.EndCause_restored_from_backup {
-		return fmt.Errorf("%d packet IDs are granted after the verdict or a restore", grantedCount-previousCount)
+	if previous.State.GetDecided() {
+		request.MaxDelay = kv.BackgroundWriteDelay
 	}
-	return nil
+	return request, nil
+}
+
+// commitTraceChange returns the trace after the attempt, which is nil if another write has finished it.
+func (s *Store) commitTraceChange(ctx context.Context, change *traceChange) (current *ActiveTrace, applied bool, err error) {
+	request, err := s.buildWrite(ctx, change, clientv3.OpGet(layout.FormatTagKey(layout.ActivePrefix, change.Tag)))
+	if err != nil {
+		return nil, false, err
+	}
+	response, err := s.Commit(ctx, request)
+	switch {
+	case err != nil:
+		return nil, false, err
+	case response.GetSucceeded():
+		return &ActiveTrace{State: change.next.GetState(), Version: change.Previous.Version + 1}, true, nil
+	case kv.GetKeyValue(response.Responses[0]) == nil:
+		return nil, false, nil
+	}
+	if current, err = decodeActiveTrace(kv.GetValue(response.Responses[0]), change.Previous); err != nil {
+		return nil, false, err
+	}
+	return current, current.WriteID == change.WriteID, nil // Equal if another copy of this request was applied first.
 }

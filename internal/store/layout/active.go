@@ -8,6 +8,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -26,8 +27,16 @@ type ActiveValue []byte
 
 // EncodeActiveValue returns a value with a new write ID.
 func EncodeActiveValue(version int64, trace *pb.StoredActiveTrace) (ActiveValue, error) {
-	return proto.MarshalOptions{}.MarshalAppend([]byte(EncodeUint64(uint64(version))+EncodeUint64(rand.Uint64())), trace)
+	return EncodeActiveValueWithID(version, rand.Uint64(), trace)
 }
+
+// EncodeActiveValueWithID is EncodeActiveValue for a write whose ID the caller has chosen.
+func EncodeActiveValueWithID(version int64, writeID uint64, trace *pb.StoredActiveTrace) (ActiveValue, error) {
+	return proto.MarshalOptions{}.MarshalAppend([]byte(EncodeUint64(uint64(version))+EncodeUint64(writeID)), trace)
+}
+
+// GetWriteID requires a value that Decode accepts.
+func (v ActiveValue) GetWriteID() uint64 { return binary.BigEndian.Uint64(v[8:]) }
 
 // GetVersion returns 0 for a value without a header.
 func (v ActiveValue) GetVersion() int64 {
@@ -62,3 +71,17 @@ func (v ActiveValue) CompareUnchanged(key string) []clientv3.Cmp {
 		clientv3.Compare(clientv3.Value(key), "<", header.End),
 	}
 }
+
+// NewActiveRange returns the keys under heartbeatPrefix and ActivePrefix, which are adjacent so that one watch follows both.
+func NewActiveRange() KeyRange { return KeyRange{heartbeatPrefix, NewPrefixRange(ActivePrefix).End} }
+
+// ParseActiveKey returns the tag of key, if that is the key of an active trace.
+func ParseActiveKey(key []byte) (tag mark.Tag, isTrace bool) {
+	if len(key) != len(ActivePrefix)+8 || string(key[:len(ActivePrefix)]) != ActivePrefix {
+		return 0, false
+	}
+	return ParseTagKey(key), true
+}
+
+// FormatHeartbeatKey returns the key of one run of a controller.
+func FormatHeartbeatKey(runID uint64) string { return heartbeatPrefix + EncodeUint64(runID) }

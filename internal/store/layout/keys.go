@@ -53,8 +53,8 @@ const (
 	LossPrefix = DataPrefix + "loss/"
 	// A random ID, written with each removal by RemoveOldestTraces.
 	EarlyExpiryKey = DataPrefix + "early-expiry"
-	// + name: pb.StoredHeartbeat.
-	CollectorPrefix = DataPrefix + "collector/"
+	// + run ID: pb.ControllerHeartbeat.
+	heartbeatPrefix = DataPrefix + "active-controller/"
 	// pb.StoredInventory.
 	InventoryKey = DataPrefix + "inventory"
 	// + generation: generationStaging, generationComplete or generationAbandoned.

@@ -1,11 +1,8 @@
-package collector
+package engine
 
 import "github.com/curiocloud/hoptrace/internal/collector/tracer"
 
 const (
-	// unadmittedRecordLimit bounds the records from each hop of a trace that has not been admitted. It exceeds those of
-	// the default cap, which take no more memory than the rest of a trace and its connections.
-	unadmittedRecordLimit = 1024
 	// recordBudget bounds, in records of 16 bytes, both the reserved and the draining records. The budgets are separate
 	// so that a complete sample never waits for a trace that is still marking.
 	recordBudget = 8 << 20

@@ -1,4 +1,4 @@
-package collector
+package engine
 
 import (
 	"slices"
@@ -42,8 +42,8 @@ func FuzzDecodeReports(f *testing.F) {
 		expected := &pb.AgentMessage{}
 		expectedErr := proto.Unmarshal(encoded, expected)
 		expected.ProtoReflect().SetUnknown(nil)
-		decoded, err := decodeReports(encoded)
-		actual := &pb.AgentMessage{Statuses: decoded.statuses}
+		decoded, err := DecodeReports(encoded)
+		actual := &pb.AgentMessage{Statuses: decoded.Statuses}
 		var decoder batchDecoder
 		for index := 0; index < len(decoded.batches) && err == nil; index++ {
 			var batch *pb.RecordBatch

@@ -1,4 +1,4 @@
-package collector
+package engine
 
 import (
 	"slices"
@@ -39,7 +39,8 @@ func TestWorkListPreparesEachItemOnceBeforeItFinishes(t *testing.T) {
 	}
 	prepareCounts := make([]int, len(expected))
 	var finished []int
-	list.process(func(item int) {
+	startTime := time.Now()
+	list.process(func() time.Duration { return time.Since(startTime) }, func(item int) {
 		time.Sleep(maxSerialTime) // The items after the first run in parallel.
 		prepareCounts[item]++
 	}, func(item int) {
@@ -61,7 +62,7 @@ func TestWorkListKeepsOrderOfItemsBeyondItsTimeSlice(t *testing.T) {
 	}
 	changed.moveTo(&loaded, func(item int) bool { return item%2 == 1 })
 	var finished []int
-	loaded.processFor(0, func(int) {}, func(item int) { finished = append(finished, item) })
+	loaded.processFor(func() time.Duration { return 0 }, 0, func(int) {}, func(item int) { finished = append(finished, item) })
 	changed.add(1)
 	loaded.add(1)
 	loaded.add(3)

@@ -1,4 +1,4 @@
-package collector
+package engine
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
@@ -35,7 +35,7 @@ func newMetrics(registerer prometheus.Registerer, countRunningTraces func() floa
 		receivedMessages:   newCounter("received_messages_total", "Messages received from agents."),
 		records:            newCounter("records_total", "Records received, repeated ones included."),
 		refusedReports:     newCounter("refused_reports_total", "Statuses and batches that were malformed or over a limit."),
-		refusedWrites:      newCounter("refused_writes_total", "Writes that the store refused as invalid."),
+		refusedWrites:      newCounter("refused_writes_total", "Commits that a controller refused as invalid."),
 	}
 	// Prometheus sees no increase in a series that first appears with a positive value.
 	for outcome := range pb.Outcome_name {

@@ -1,4 +1,4 @@
-package collector
+package engine
 
 import (
 	"slices"
@@ -24,10 +24,10 @@ const (
 	flowIndexesField    protowire.Number = 8
 )
 
-// reports is a pb.AgentMessage whose batches stay encoded until their traces are advanced. Reading a backlog then
+// Reports is a pb.AgentMessage whose batches stay encoded until their traces are advanced. Reading a backlog then
 // takes little time, and the statuses behind it do not wait for its decoding.
-type reports struct {
-	statuses []*pb.HopStatus
+type Reports struct {
+	Statuses []*pb.HopStatus
 	batches  []encodedBatch
 }
 
@@ -68,8 +68,8 @@ func (f field) mergeInto(message proto.Message) error {
 	return proto.UnmarshalOptions{Merge: true}.Unmarshal(f.encoded, message)
 }
 
-// decodeReports decodes a pb.AgentMessage. It does not keep encoded.
-func decodeReports(encoded []byte) (reports, error) {
+// DecodeReports decodes a pb.AgentMessage. It does not keep encoded.
+func DecodeReports(encoded []byte) (Reports, error) {
 	var message pb.AgentMessage
 	var batches []encodedBatch
 	err := visitFields(encoded, func(f field) error {
@@ -80,7 +80,7 @@ func decodeReports(encoded []byte) (reports, error) {
 		batches = append(batches, encodedBatch{tag, slices.Clone(f.value)})
 		return err
 	})
-	return reports{message.GetStatuses(), batches}, err
+	return Reports{message.GetStatuses(), batches}, err
 }
 
 // findTag returns the tag of an encoded pb.RecordBatch. As in any message, the last occurrence of the field counts.

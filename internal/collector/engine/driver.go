@@ -1,0 +1,250 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/internal/collector/tracer"
+	"github.com/curiocloud/hoptrace/internal/commit"
+	"github.com/curiocloud/hoptrace/internal/store/traceid"
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// refusedWriteDelay separates attempts at a write that the controller refuses.
+const refusedWriteDelay = time.Second
+
+// driver runs one tracer.
+type driver struct {
+	engine *Engine
+	trace  *assignedTrace
+	tag    mark.Tag
+
+	tracer *tracer.Tracer // nil once the driver has stopped.
+	// events and progressHandlers wait for advance, whose actions wait for performActions.
+	events           []timedEvent
+	progressHandlers []func(*pb.Progress)
+	// batchBytes is the size of the encoded batches in events.
+	batchBytes int
+	actions    tracer.Actions
+	// pending is the tracer's write, until its result is passed to the tracer.
+	pending   *pendingCommit
+	timer     *timer
+	links     []*link
+	demand    tracer.Demand
+	isRunning bool // The trace is counted as having no verdict.
+}
+
+type pendingCommit struct {
+	update *pb.TraceUpdate
+	// request is nil once the update has been refused.
+	request   *pb.Commit
+	encodeErr error
+}
+
+// event passes something to a tracer. Those of different drivers may run in parallel.
+type event func(now time.Duration)
+
+// timedEvent keeps the time at which an event was queued, so that its wait does not widen a clock sample.
+type timedEvent struct {
+	handle event
+	time   time.Duration
+}
+
+func startDriver(e *Engine, trace *assignedTrace) *driver {
+	d := &driver{
+		engine: e, trace: trace, tag: mark.Tag(trace.plan.GetTag()),
+		tracer: tracer.New(e.config.Now(), tracer.Config{
+			Plan: trace.plan, State: trace.state, Version: trace.version, DriverID: e.config.NewID() | 1, SubmitTime: trace.submitTime,
+			IsArmedAhead: e.isArmedAhead, GetBacklogTime: e.getBacklogTime, RecordLimit: e.config.RecordLimit,
+		}),
+	}
+	d.timer = newTimer(d.wake)
+	d.setRunning(!trace.state.GetDecided())
+	e.driverCount++
+	e.admission.setDemand(d, d.tracer.GetDemand())
+	d.wake()
+	return d
+}
+
+func (d *driver) wake() { d.engine.loop.changedDrivers.add(d) }
+
+func (d *driver) queueEvent(queued event) {
+	if d.tracer != nil {
+		d.events = append(d.events, timedEvent{queued, d.engine.config.Now()})
+		d.wake()
+	}
+}
+
+// advance passes the queued events to the tracer, and takes its actions.
+func (d *driver) advance() {
+	if d.tracer == nil {
+		return
+	}
+	for _, queued := range d.events {
+		queued.handle(queued.time)
+	}
+	d.events = slices.Delete(d.events, 0, len(d.events))
+	for _, handle := range d.progressHandlers {
+		handle(d.tracer.Progress(d.engine.config.Now()))
+	}
+	d.progressHandlers = nil
+	d.actions = d.tracer.Advance(d.engine.config.Now())
+	if update := d.actions.Update; update != nil {
+		encoded, err := proto.Marshal(update)
+		if len(encoded) > commit.MaxUpdateBytes {
+			err = fmt.Errorf("the update has %d bytes, expected at most %d", len(encoded), commit.MaxUpdateBytes)
+		}
+		d.pending = &pendingCommit{update, &pb.Commit{Tag: uint64(d.tag), ExpectedVersion: d.actions.ExpectedVersion, Update: encoded}, err}
+	}
+}
+
+func (d *driver) performActions() {
+	if d.tracer == nil {
+		return
+	}
+	e, actions := d.engine, d.actions
+	d.actions = tracer.Actions{}
+	d.addBatchBytes(-d.batchBytes)
+	for _, request := range actions.Requests {
+		l := e.openLink(request.SwitchID)
+		if !slices.Contains(d.links, l) {
+			d.links = append(d.links, l)
+		}
+		l.enqueue(d, request.Message)
+	}
+	if actions.Update != nil {
+		d.startCommit()
+	}
+	if actions.LookupNIC {
+		report := e.controllers.getReport()
+		report.NicLookupTags = append(report.NicLookupTags, uint64(d.tag))
+	}
+	if actions.Done {
+		d.stop()
+	} else {
+		e.loop.setTimer(d.timer, actions.WakeTime)
+		e.admission.setDemand(d, d.tracer.GetDemand())
+	}
+}
+
+func (d *driver) admit() {
+	d.tracer.Admit(d.engine.config.Now())
+	d.engine.admission.setDemand(d, d.tracer.GetDemand())
+	d.wake()
+}
+
+func (d *driver) stop() {
+	if d.tracer == nil {
+		return
+	}
+	for _, handle := range d.progressHandlers {
+		handle(nil)
+	}
+	d.timer.stop()
+	d.addBatchBytes(-d.batchBytes)
+	d.setRunning(false)
+	d.engine.driverCount--
+	d.engine.admission.setDemand(d, tracer.Demand{})
+	for _, joined := range d.links {
+		joined.leave(d)
+	}
+	d.tracer, d.events, d.progressHandlers, d.pending, d.links = nil, nil, nil, nil, nil
+}
+
+func (d *driver) setRunning(isRunning bool) {
+	if isRunning && !d.isRunning {
+		d.engine.runningCount.Add(1)
+	} else if !isRunning && d.isRunning {
+		d.engine.runningCount.Add(-1)
+	}
+	d.isRunning = isRunning
+}
+
+// handleState takes a later stored state, or nil if the trace is no longer active. Either answers the pending commit.
+func (d *driver) handleState(state *pb.TraceState, version int64, writeID uint64) {
+	d.setRunning(d.isRunning && state != nil && !state.GetDecided())
+	pending := d.pending
+	if d.pending = nil; pending == nil {
+		d.queueEvent(func(now time.Duration) { d.tracer.HandleState(now, state, version) })
+		return
+	}
+	if verdict := pending.update.GetVerdict(); verdict != nil && state != nil && writeID == pending.request.GetWriteId() {
+		d.engine.metrics.countVerdict(verdict)
+	}
+	d.queueEvent(func(now time.Duration) { d.tracer.HandleWriteResult(now, state, version) })
+}
+
+func (d *driver) handleStatus(switchID string, status *pb.HopStatus) {
+	d.queueEvent(func(now time.Duration) { d.logRefusal(switchID, d.tracer.HandleStatus(now, switchID, status)) })
+}
+
+// handleBatch takes ownership of encoded, which is a pb.RecordBatch.
+func (d *driver) handleBatch(switchID string, encoded []byte) {
+	d.addBatchBytes(len(encoded))
+	d.queueEvent(func(now time.Duration) {
+		decoder := batchDecoderPool.Get().(*batchDecoder)
+		defer batchDecoderPool.Put(decoder)
+		batch, err := decoder.decode(encoded)
+		if err == nil {
+			d.engine.metrics.records.Add(float64(len(batch.GetSequenceDeltas())))
+			err = d.tracer.HandleBatch(now, switchID, batch)
+		}
+		d.logRefusal(switchID, err)
+	})
+}
+
+func (d *driver) addBatchBytes(byteCount int) {
+	d.batchBytes += byteCount
+	d.engine.loop.batchBytes += byteCount
+}
+
+func (d *driver) logRefusal(switchID string, err error) {
+	if err != nil {
+		d.engine.metrics.refusedReports.Inc()
+		d.engine.config.Logger.Warn("refused a report", "trace", traceid.Format(d.tag), "switch", switchID, "error", err)
+	}
+}
+
+func (d *driver) handleConnectionFailure(switchID string, cause error) {
+	d.queueEvent(func(now time.Duration) { d.tracer.HandleConnectionFailure(now, switchID, cause) })
+}
+
+func (d *driver) startCommit() {
+	if err := d.pending.encodeErr; err != nil {
+		d.handleRefusal(err.Error())
+		return
+	}
+	d.pending.request.WriteId = d.engine.config.NewID()
+	d.repeatCommit()
+}
+
+// repeatCommit sends the pending commit, if there is one. d may be nil.
+func (d *driver) repeatCommit() {
+	if d != nil && d.pending != nil && d.pending.request != nil {
+		d.engine.controllers.addCommit(d.pending.request)
+	}
+}
+
+func (d *driver) handleRefusal(reason string) {
+	e, refused := d.engine, d.pending
+	if refused == nil || refused.request == nil {
+		return
+	}
+	refused.request = nil
+	e.metrics.refusedWrites.Inc()
+	e.config.Logger.Error("a commit was refused", "trace", traceid.Format(d.tag), "error", reason)
+	e.loop.setTimer(newTimer(func() {
+		if d.pending != refused {
+			return
+		}
+		d.pending = nil
+		d.wake()
+		if d.tracer.HandleWriteRefusal(e.config.Now(), refused.update); d.tracer.HasGivenUp() {
+			e.giveUp(d.trace)
+		}
+	}), e.config.Now()+refusedWriteDelay)
+}

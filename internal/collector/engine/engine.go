@@ -1,0 +1,126 @@
+// Package engine is the logic of a collector: it runs a tracer for each assigned trace, proposes their updates to a
+// controller, and decides when to dial and to drop the connections to agents.
+//
+// It has no I/O and no clock of its own, and is deterministic for given inputs. The caller passes in what has happened,
+// and calls RunIteration. Only the methods that say so may be called concurrently.
+package engine
+
+import (
+	"cmp"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/curiocloud/hoptrace/internal/collector/tracer"
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// DefaultRecordLimit is the usual Config.RecordLimit. It exceeds the records of the default cap, which take no more
+// memory than the rest of a trace and its connections.
+const DefaultRecordLimit = 1024
+
+// Config connects an Engine to its environment. No function may call back into the Engine.
+type Config struct {
+	// Now reads a monotonic clock. It must be safe for concurrent use.
+	Now func() time.Duration
+	// NewID returns a random number.
+	NewID func() uint64
+	// Dial starts to connect to the agent of switchID. HandleDial must follow, within DialTimeout.
+	Dial func(switchID, address string)
+	// GetLateTime, if set, returns the latest time at which the caller was late in calling HandleReadable.
+	GetLateTime func() time.Duration
+	// RecordLimit, unless it is 0, bounds the records from each hop of a trace that has not been admitted.
+	RecordLimit uint32
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
+}
+
+// Engine drives the traces that are assigned to one collector. It holds no durable state.
+type Engine struct {
+	config       Config
+	metrics      *metrics
+	runningCount atomic.Int64
+	loop         eventLoop
+
+	controllers  controllers
+	directory    *pb.AgentDirectory
+	traces       map[mark.Tag]*assignedTrace
+	driverCount  int
+	links        map[string]*link
+	admission    admissionControl
+	reachability *reachability
+}
+
+// New returns an Engine without sessions and traces.
+func New(config Config) *Engine {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	e := &Engine{config: config, traces: map[mark.Tag]*assignedTrace{}, links: map[string]*link{}}
+	e.metrics = newMetrics(config.Registerer, func() float64 { return float64(e.CountRunningTraces()) })
+	e.reachability = newReachability(e)
+	e.controllers.switchTime = never
+	return e
+}
+
+// CountRunningTraces returns the number of driven traces without a verdict. It is safe for concurrent use.
+func (e *Engine) CountRunningTraces() int { return int(e.runningCount.Load()) }
+
+// GetWakeTime returns when to call RunIteration if nothing is passed in first, or tracer.Never.
+func (e *Engine) GetWakeTime() time.Duration {
+	if e.loop.hasWork() {
+		return e.config.Now()
+	}
+	return min(e.loop.timers.PeekTime(), tracer.Never)
+}
+
+// IsIdle reports whether no timer of e is urgent, because it drives no trace and has no link.
+func (e *Engine) IsIdle() bool { return e.driverCount == 0 && len(e.links) == 0 }
+
+// RunIteration reads the readable links, advances each tracer once for all its events, and sends one message to each
+// agent and to the controller. Tracers with batches may wait for a later iteration. hasMoreInput says that further links
+// are readable. The result says that the next iteration should follow at once.
+func (e *Engine) RunIteration(hasMoreInput bool) (hasMoreWork bool) {
+	now, loop := e.config.Now, &e.loop
+	startTime := now()
+	loop.expireTimers(startTime)
+	loop.readableLinks.process(now, (*link).receiveReports, func(l *link) {
+		hasMoreInput = hasMoreInput || l.input.HasMore
+		l.dispatchReports()
+	})
+	e.admission.admitTraces((*driver).admit)
+	loop.changedDrivers.moveTo(&loop.loadedDrivers, func(d *driver) bool { return d.batchBytes > 0 })
+	loop.changedDrivers.process(now, (*driver).advance, (*driver).performActions)
+	timeSlice := max((now()-startTime)/4, 1)
+	if loop.batchBytes > maxWaitingBatchBytes {
+		timeSlice = tracer.Never
+	} else if !hasMoreInput {
+		timeSlice = max(timeSlice, batchTimeSlice)
+	}
+	loop.loadedDrivers.processFor(now, timeSlice, (*driver).advance, (*driver).performActions)
+	e.controllers.flush()
+	loop.changedLinks.process(now, (*link).sendRequests, (*link).updateState)
+	return hasMoreInput || loop.batchBytes > 0
+}
+
+// RequestProgress calls handle once, in this or a later iteration and on any goroutine. Its argument is nil if e does not
+// drive the trace with tag.
+func (e *Engine) RequestProgress(tag mark.Tag, handle func(*pb.Progress)) {
+	if trace := e.traces[tag]; trace != nil && trace.driver != nil {
+		trace.driver.progressHandlers = append(trace.driver.progressHandlers, handle)
+		trace.driver.wake()
+	} else {
+		handle(nil)
+	}
+}
+
+// Close stops every tracer and closes every connection to an agent.
+func (e *Engine) Close() {
+	for _, trace := range e.traces {
+		trace.stopDriver()
+	}
+	for _, l := range e.links {
+		l.disconnect()
+	}
+}

@@ -1,0 +1,333 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/internal/collector/tracer"
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+const (
+	// DialTimeout bounds a connection's establishment, and writeTimeout a write.
+	DialTimeout  = 5 * time.Second
+	writeTimeout = 5 * time.Second
+	// A connection is broken when minUnansweredCount messages in a row are unanswered: the first for an answer timeout,
+	// and the last for maxStallTime. A lost message or a stall therefore breaks none. The timeout doubles after each
+	// connection that exceeded it: with a fixed one, a switch with a longer round trip could never answer.
+	minUnansweredCount                 = 3
+	maxStallTime                       = 2 * time.Second
+	minAnswerTimeout, maxAnswerTimeout = 5 * time.Second, 20 * time.Second
+	// redialDelay keeps the retries of many traces from becoming a dial each.
+	redialDelay = 50 * time.Millisecond
+	// linkIdleTimeout is how long a connection stays open after its last trace.
+	linkIdleTimeout = 2 * time.Second
+	// maxMergedSize bounds, in bytes, a message that joins the requests of several traces.
+	maxMergedSize = 256 << 10
+	// A read of backlogSize bytes shows that the agent is sending a backlog, behind which its replies wait.
+	backlogSize = 16 << 10
+)
+
+var (
+	errUnknownSwitch = errors.New("the inventory has no such switch")
+	errNoAnswer      = fmt.Errorf("no answer to a request: %w", os.ErrDeadlineExceeded)
+	errWriteTimeout  = fmt.Errorf("the switch did not read a request within %s", writeTimeout)
+	errClosedByPeer  = errors.New("the switch closed the connection")
+)
+
+// Connection is an authenticated connection to an agent, on which no call blocks. Calls on different connections may
+// run in parallel.
+type Connection interface {
+	// Receive returns the messages that have arrived, even with an error. io.EOF means that the agent has closed.
+	Receive() (Input, error)
+	// Send adds message to the output, of which Flush writes as much as the network takes.
+	Send(message *pb.CollectorMessage) error
+	Flush() error
+	HasOutput() bool
+	Close()
+}
+
+// Input is the result of one read from a Connection.
+type Input struct {
+	Messages []Reports
+	// ByteCount includes the bytes of an incomplete message.
+	ByteCount int
+	// HasMore is set if the read stopped at a limit.
+	HasMore bool
+}
+
+// link multiplexes the traces of one switch over one connection, which it dials when there is something to send.
+// Requests are dropped when the connection fails; the drivers are told, and repeat them.
+type link struct {
+	engine   *Engine
+	switchID string
+	drivers  map[mark.Tag]*driver
+	// connection is nil while the link is down.
+	connection Connection
+	// needsProbe asks for a dial although there is nothing to send.
+	isDialing, needsProbe bool
+	queue                 []*pb.CollectorMessage
+	input                 Input
+	// failure is an error of the connection that the drivers have not been told yet.
+	failure error
+	// isArmedAhead is set while the connection is up and its latest status showed a live standing rule.
+	isArmedAhead bool
+
+	// backlogTime is when a read last returned backlogSize bytes, and answerTime when one last returned a message.
+	backlogTime, answerTime time.Duration
+	// attemptTime is when the dial, or the first of unansweredCount messages, began. It is tracer.Never if there is none.
+	attemptTime     time.Duration
+	unansweredCount int
+	answerTimeout   time.Duration
+
+	// timer reads the connection before a deadline is checked, in case it was the collector that was late.
+	timer *timer
+	// answerDeadline is tracer.Never unless an answer is expected. writeDeadline applies while there is output, and
+	// idleDeadline while there is no driver.
+	answerDeadline, writeDeadline, idleDeadline time.Duration
+	redialTime                                  time.Duration
+}
+
+// HandleDial reports the result of Config.Dial: a connection, of which e takes ownership, or an error.
+func (e *Engine) HandleDial(switchID string, connection Connection, err error) {
+	l := e.links[switchID]
+	if l.isDialing, l.failure = false, err; err == nil {
+		l.connection, l.attemptTime = connection, tracer.Never
+		e.metrics.dials.Inc()
+		e.metrics.connections.Inc()
+		e.reachability.noteHandshake(l)
+	}
+	e.loop.changedLinks.add(l)
+}
+
+// HandleReadable reports that the connection to switchID has input, or has been closed.
+func (e *Engine) HandleReadable(switchID string) {
+	if l := e.links[switchID]; l != nil {
+		e.loop.readableLinks.add(l)
+	}
+}
+
+// FailConnection ends connection with cause, if it is still the one to switchID.
+func (e *Engine) FailConnection(switchID string, connection Connection, cause error) {
+	if l := e.links[switchID]; l != nil && l.connection == connection {
+		l.failure = cause
+		l.reportFailure()
+		e.loop.changedLinks.add(l)
+	}
+}
+
+// openLink returns the link to switchID, which it creates if there is none.
+func (e *Engine) openLink(switchID string) *link {
+	l := e.links[switchID]
+	if l == nil {
+		l = &link{
+			engine: e, switchID: switchID, drivers: map[mark.Tag]*driver{}, backlogTime: never, answerTime: never,
+			attemptTime: tracer.Never, answerDeadline: tracer.Never, answerTimeout: minAnswerTimeout, redialTime: never, idleDeadline: never,
+		}
+		l.timer = newTimer(func() { e.loop.readableLinks.add(l) })
+		e.links[switchID] = l
+	}
+	return l
+}
+
+// isArmedAhead reports whether switchID is connected and has a live standing rule.
+func (e *Engine) isArmedAhead(switchID string) bool {
+	l := e.links[switchID]
+	return l != nil && l.isArmedAhead
+}
+
+// getBacklogTime returns the latest time at which input from switchID may have been waiting for this collector.
+func (e *Engine) getBacklogTime(switchID string) time.Duration {
+	backlogTime := never
+	if e.config.GetLateTime != nil {
+		backlogTime = e.config.GetLateTime()
+	}
+	if l := e.links[switchID]; l != nil {
+		return max(backlogTime, l.backlogTime)
+	}
+	return backlogTime
+}
+
+// enqueue takes ownership of message. The reports for d's trace go to d until it leaves.
+func (l *link) enqueue(d *driver, message *pb.CollectorMessage) {
+	l.drivers[d.tag] = d
+	l.queue = append(l.queue, message)
+	l.engine.loop.changedLinks.add(l)
+}
+
+func (l *link) leave(d *driver) {
+	if l.drivers[d.tag] != d {
+		return
+	}
+	if delete(l.drivers, d.tag); len(l.drivers) == 0 {
+		l.idleDeadline = l.engine.config.Now() + linkIdleTimeout
+		l.engine.loop.changedLinks.add(l)
+	}
+}
+
+func (l *link) receiveReports() {
+	if l.connection == nil || l.failure != nil {
+		return
+	}
+	now := l.engine.config.Now()
+	var err error
+	switch l.input, err = l.connection.Receive(); {
+	case errors.Is(err, io.EOF):
+		l.failure = errClosedByPeer
+	case err != nil:
+		l.failure = fmt.Errorf("connection lost: %w", err)
+	case len(l.input.Messages) > 0:
+		l.answerTime = now
+		l.resetAttempt()
+	case l.input.ByteCount == 0 && now >= l.answerDeadline:
+		l.failure = errNoAnswer
+	}
+	if l.input.ByteCount >= backlogSize {
+		l.backlogTime = now
+	}
+}
+
+// dispatchReports passes each received report to its driver.
+func (l *link) dispatchReports() {
+	if messageCount := len(l.input.Messages); messageCount > 0 {
+		l.engine.metrics.receivedMessages.Add(float64(messageCount))
+		l.engine.reachability.noteAnswer(l.switchID)
+	}
+	for _, message := range l.input.Messages {
+		for _, status := range message.Statuses {
+			if status.GetState() != pb.ArmState_released {
+				l.isArmedAhead = status.GetArmsAhead() && status.GetState() == pb.ArmState_armed
+			}
+			if d := l.drivers[mark.Tag(status.GetTag())]; d != nil {
+				d.handleStatus(l.switchID, status)
+			}
+		}
+		for _, batch := range message.batches {
+			if d := l.drivers[batch.tag]; d != nil {
+				d.handleBatch(l.switchID, batch.data)
+			}
+		}
+	}
+	l.input = Input{}
+	// Marking pauses in this iteration: each packet that meets a restarting hop can stay unproven.
+	l.reportFailure()
+	l.engine.loop.changedLinks.add(l)
+}
+
+// sendRequests sends the queue, unless the agent has not read the earlier requests yet.
+func (l *link) sendRequests() {
+	if l.connection == nil || l.failure != nil {
+		return
+	}
+	now := l.engine.config.Now()
+	l.failure = l.connection.Flush()
+	for l.failure == nil && len(l.queue) > 0 && !l.connection.HasOutput() {
+		message := l.mergeRequests()
+		if l.writeDeadline = now + writeTimeout; len(message.GetSubscribes())+len(message.GetReleases()) > 0 {
+			l.expectAnswer(now)
+		}
+		l.engine.metrics.sentMessages.Inc()
+		l.failure = errors.Join(l.connection.Send(message), l.connection.Flush())
+	}
+	if l.failure == nil && l.connection.HasOutput() && now >= l.writeDeadline {
+		l.failure = errWriteTimeout
+	}
+}
+
+func (l *link) expectAnswer(now time.Duration) {
+	l.attemptTime = min(l.attemptTime, now)
+	if l.unansweredCount++; l.unansweredCount == minUnansweredCount {
+		l.answerDeadline = max(l.attemptTime+l.answerTimeout, now+maxStallTime)
+	}
+}
+
+func (l *link) resetAttempt() {
+	l.attemptTime, l.unansweredCount, l.answerDeadline = tracer.Never, 0, tracer.Never
+}
+
+// mergeRequests removes the start of the queue, and returns it as one message.
+func (l *link) mergeRequests() *pb.CollectorMessage {
+	merged, count := l.queue[0], 1
+	for size := 0; count < len(l.queue) && size < maxMergedSize; count++ {
+		next := l.queue[count]
+		size += proto.Size(next)
+		merged.Subscribes = append(merged.Subscribes, next.GetSubscribes()...)
+		merged.Fetches = append(merged.Fetches, next.GetFetches()...)
+		merged.Releases = append(merged.Releases, next.GetReleases()...)
+	}
+	l.queue = slices.Delete(l.queue, 0, count)
+	return merged
+}
+
+// reportFailure ends a connection that has failed, and tells the drivers.
+func (l *link) reportFailure() {
+	if l.failure == nil {
+		return
+	}
+	l.engine.metrics.connectionFailures.Inc()
+	for _, tag := range slices.Sorted(maps.Keys(l.drivers)) {
+		l.drivers[tag].handleConnectionFailure(l.switchID, l.failure)
+	}
+	l.disconnect()
+	l.engine.reachability.noteFailure(l)
+	if l.answerTimeout = min(2*l.answerTimeout, maxAnswerTimeout); !errors.Is(l.failure, errNoAnswer) {
+		l.answerTimeout = minAnswerTimeout
+	}
+	l.resetAttempt()
+	l.failure, l.queue, l.isArmedAhead, l.redialTime = nil, nil, false, l.engine.config.Now()+redialDelay
+}
+
+// updateState reports a failure, dials, removes the link if it is idle, and sets its timer.
+func (l *link) updateState() {
+	e := l.engine
+	now := e.config.Now()
+	if e.links[l.switchID] != l {
+		return
+	}
+	l.reportFailure()
+	wakeTime, needsDial := l.answerDeadline, l.connection == nil && (len(l.queue) > 0 || l.needsProbe)
+	switch {
+	case l.isDialing:
+	case l.connection != nil && l.connection.HasOutput():
+		wakeTime = now
+	case needsDial && now < l.redialTime:
+		wakeTime = l.redialTime
+	case needsDial:
+		l.startDial()
+	case len(l.drivers) > 0 || len(l.queue) > 0:
+	case now < l.idleDeadline:
+		wakeTime = min(wakeTime, l.idleDeadline)
+	default:
+		l.disconnect()
+		l.timer.stop()
+		delete(e.links, l.switchID)
+		return
+	}
+	e.loop.setTimer(l.timer, wakeTime)
+}
+
+func (l *link) startDial() {
+	e := l.engine
+	l.isDialing, l.needsProbe, l.attemptTime = true, false, e.config.Now()
+	if address, found := e.directory.GetAddresses()[l.switchID]; found {
+		e.config.Dial(l.switchID, address)
+	} else {
+		e.HandleDial(l.switchID, nil, errUnknownSwitch)
+	}
+}
+
+func (l *link) disconnect() {
+	if l.connection != nil {
+		l.connection.Close()
+		l.connection = nil
+		l.engine.metrics.connections.Dec()
+	}
+}

@@ -1,0 +1,154 @@
+package engine
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/collector/tracer"
+	"github.com/curiocloud/hoptrace/internal/timequeue"
+)
+
+const (
+	// maxSerialTime is how long a phase of an iteration runs on one goroutine before others join it.
+	maxSerialTime = 5 * time.Millisecond
+	// A phase of more than burstFactor times maxSerialTime is a burst, as after a takeover or a released backlog.
+	burstFactor = 20
+	// An iteration advances drivers with batches for a quarter of the time that its reads and its other drivers took, and
+	// for batchTimeSlice if no input is left. It advances all of them if their batches exceed maxWaitingBatchBytes.
+	batchTimeSlice       = 25 * time.Millisecond
+	maxWaitingBatchBytes = 128 << 20
+)
+
+// maxProcessorCount is the GOMAXPROCS that a burst gets at once. The node lowers it from its CPU use, which cannot
+// reveal a burst on a machine that is busy with other processes.
+var maxProcessorCount = runtime.GOMAXPROCS(0)
+
+// eventLoop is the work that waits for the next iteration.
+type eventLoop struct {
+	timers                      timequeue.Queue[*timer]
+	readableLinks, changedLinks workList[*link]
+	// A changed driver with batches to decode moves to loadedDrivers, for which no other driver waits. The batches have batchBytes in all.
+	changedDrivers, loadedDrivers workList[*driver]
+	batchBytes                    int
+}
+
+func (l *eventLoop) hasWork() bool {
+	return len(l.readableLinks.items)+len(l.changedLinks.items)+len(l.changedDrivers.items)+len(l.loadedDrivers.items) > 0
+}
+
+// timer calls expire in the first iteration at or after dueTime. Postponing it adds no entry to the queue.
+type timer struct {
+	expire func()
+	// queuedTime is the time of the timer's valid entry in the queue. Both times are tracer.Never if it is not set.
+	dueTime, queuedTime time.Duration
+}
+
+func newTimer(expire func()) *timer {
+	return &timer{expire: expire, dueTime: tracer.Never, queuedTime: tracer.Never}
+}
+
+func (l *eventLoop) setTimer(t *timer, dueTime time.Duration) {
+	if t.dueTime = dueTime; dueTime < t.queuedTime {
+		t.queuedTime = dueTime
+		l.timers.Push(dueTime, t)
+	}
+}
+
+// stop ends t for good. Its entries stay in the queue, but no longer keep its owner in memory.
+func (t *timer) stop() { t.expire, t.dueTime = nil, tracer.Never }
+
+func (l *eventLoop) expireTimers(now time.Duration) {
+	for queuedTime := l.timers.PeekTime(); queuedTime <= now; queuedTime = l.timers.PeekTime() {
+		t := l.timers.Pop()
+		if t.queuedTime != queuedTime {
+			continue
+		}
+		if t.queuedTime = tracer.Never; t.dueTime > now {
+			l.setTimer(t, t.dueTime)
+		} else {
+			t.dueTime = tracer.Never
+			t.expire()
+		}
+	}
+}
+
+// workList is a set that keeps the order of insertion. The zero value is empty.
+type workList[Item comparable] struct {
+	items   []Item
+	members map[Item]bool
+}
+
+func (w *workList[Item]) add(item Item) {
+	if w.members == nil {
+		w.members = map[Item]bool{}
+	}
+	if !w.members[item] {
+		w.members[item], w.items = true, append(w.items, item)
+	}
+}
+
+// moveTo adds the items that match to other, and removes them from w.
+func (w *workList[Item]) moveTo(other *workList[Item], matches func(Item) bool) {
+	w.items = slices.DeleteFunc(w.items, func(item Item) bool {
+		if !matches(item) {
+			return false
+		}
+		other.add(item)
+		delete(w.members, item)
+		return true
+	})
+}
+
+// process empties the list. It calls prepare for all items, possibly in parallel, and then finish for each in turn.
+// Goroutines start only if now advances during the call. prepare may change only its item. An item that finish adds waits for the next call.
+func (w *workList[Item]) process(now func() time.Duration, prepare, finish func(Item)) {
+	w.processFor(now, tracer.Never, prepare, finish)
+}
+
+// processFor is like process, but prepares no further item after maxDuration. The remaining items stay in order.
+func (w *workList[Item]) processFor(now func() time.Duration, maxDuration time.Duration, prepare, finish func(Item)) {
+	if len(w.items) == 0 {
+		return
+	}
+	items, startTime := w.items, now()
+	count := 0
+	for ; count < len(items) && (count == 0 || now()-startTime < min(maxSerialTime, maxDuration)); count++ {
+		prepare(items[count])
+	}
+	if count < len(items) {
+		if len(items) > burstFactor*count && runtime.GOMAXPROCS(0) < maxProcessorCount {
+			runtime.GOMAXPROCS(maxProcessorCount)
+		}
+		count += runInParallel(items[count:], prepare, func() bool { return now()-startTime < maxDuration })
+	}
+	w.items = append(make([]Item, 0, len(items)), items[count:]...)
+	for _, item := range items[:count] {
+		delete(w.members, item)
+	}
+	for _, item := range items[:count] {
+		finish(item)
+	}
+}
+
+// runInParallel handles the first items while hasTime, and returns their number. It uses one goroutine for each
+// processor. More would delay the heartbeats until peers take the traces over.
+func runInParallel[Item any](items []Item, handle func(Item), hasTime func() bool) int {
+	var takenCount atomic.Int64
+	var workers sync.WaitGroup
+	for range min(len(items), runtime.GOMAXPROCS(0)) {
+		workers.Go(func() {
+			for hasTime() {
+				count := takenCount.Add(1)
+				if count > int64(len(items)) {
+					return
+				}
+				handle(items[count-1])
+			}
+		})
+	}
+	workers.Wait()
+	return min(len(items), int(takenCount.Load()))
+}

@@ -1,0 +1,207 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/collector/tracer"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+const (
+	// reportInterval separates the reports of switch health, which are sent only while some switch does not answer.
+	reportInterval = time.Second
+	// A switch that does not answer is dialled again after probeInterval, until probePeriod after its last trace.
+	probeInterval = 3 * time.Second
+	probePeriod   = 2 * time.Minute
+	// maxProbeCount bounds the probes that start with one report.
+	maxProbeCount = 256
+	// A collector that has reached no switch for maxContactGap may be cut off, so its failures verify no outage.
+	maxContactGap = 10 * time.Second
+	// A list of outages is not used after maxSharedAge, because the switches may have returned.
+	maxSharedAge = 10 * time.Second
+)
+
+// reachability tracks the switches that this collector fails to reach, and those that any collector does.
+type reachability struct {
+	engine   *Engine
+	timer    *timer
+	failures map[string]*failure
+	// The collector has reached some switch at least every maxContactGap from contactStart until contactTime.
+	contactStart, contactTime time.Duration
+	// controlID is the switch that is dialled to show that the collector is not cut off, if its traces show nothing.
+	controlID string
+
+	// shared is the controller's list, which was received at sharedTime. answerTimes has its switches that have answered.
+	shared      map[string]*pb.SwitchOutage
+	sharedTime  time.Duration
+	answerTimes map[string]time.Duration
+}
+
+// failure is an unbroken series of failed attempts to reach one switch.
+type failure struct {
+	startTime, lastTime time.Duration
+	// neededTime is when a trace last used the switch.
+	neededTime time.Duration
+	// isSilent is set if the agent accepts connections but does not answer, so that a handshake proves nothing.
+	isSilent bool
+}
+
+func newReachability(e *Engine) *reachability {
+	r := &reachability{engine: e, failures: map[string]*failure{}, answerTimes: map[string]time.Duration{}, contactTime: never}
+	r.timer = newTimer(r.report)
+	return r
+}
+
+func (r *reachability) scheduleReport() {
+	if r.timer.dueTime == tracer.Never {
+		r.engine.loop.setTimer(r.timer, r.engine.config.Now()+reportInterval)
+	}
+}
+
+func (r *reachability) noteAnswer(switchID string) {
+	now := r.engine.config.Now()
+	if now-r.contactTime > maxContactGap {
+		r.contactStart = now
+	}
+	r.contactTime, r.controlID = now, switchID
+	if r.failures[switchID] != nil || r.shared[switchID] != nil {
+		delete(r.failures, switchID)
+		r.answerTimes[switchID] = now
+		r.scheduleReport()
+	}
+}
+
+func (r *reachability) noteHandshake(l *link) {
+	if f := r.failures[l.switchID]; f == nil || !f.isSilent || len(l.drivers) == 0 {
+		r.noteAnswer(l.switchID)
+	}
+}
+
+func (r *reachability) noteFailure(l *link) {
+	now, f := r.engine.config.Now(), r.failures[l.switchID]
+	if f == nil {
+		if len(l.drivers) == 0 {
+			return
+		}
+		f = &failure{startTime: min(l.attemptTime, now), neededTime: now}
+		r.failures[l.switchID] = f
+		r.scheduleReport()
+	}
+	f.lastTime, f.isSilent = now, errors.Is(l.failure, errNoAnswer) || errors.Is(l.failure, errClosedByPeer)
+}
+
+func (r *reachability) setSharedOutages(list *pb.OutageList) {
+	r.shared, r.sharedTime = make(map[string]*pb.SwitchOutage, len(list.GetOutages())), r.engine.config.Now()
+	for _, outage := range list.GetOutages() {
+		r.shared[outage.GetSwitchId()] = outage
+		if l := r.engine.links[outage.GetSwitchId()]; l != nil && l.answerTime > r.sharedTime-time.Duration(outage.GetDuration()) {
+			r.answerTimes[l.switchID] = l.answerTime
+			r.scheduleReport()
+		}
+	}
+}
+
+// GetOutage returns for how long no collector has reached switchID, and whether that makes it down.
+func (e *Engine) GetOutage(switchID string) (duration time.Duration, isDown bool) {
+	r, now := e.reachability, e.config.Now()
+	outage := r.shared[switchID]
+	if outage.GetDuration() == 0 || now-r.sharedTime > maxSharedAge {
+		return 0, false
+	}
+	duration = time.Duration(outage.GetDuration()) + now - r.sharedTime
+	if l := e.links[switchID]; l != nil && l.answerTime > now-duration {
+		return 0, false
+	}
+	return duration, outage.GetIsDown()
+}
+
+// report tells every controller what has failed and what has answered, and probes the switches that have failed.
+func (r *reachability) report() {
+	e, now, report := r.engine, r.engine.config.Now(), &pb.SwitchReport{}
+	var probedIDs []string
+	for _, switchID := range slices.Sorted(maps.Keys(r.failures)) {
+		f, l := r.failures[switchID], e.links[switchID]
+		if l != nil && len(l.drivers) > 0 {
+			f.neededTime = now
+		} else if now-f.neededTime > probePeriod {
+			delete(r.failures, switchID)
+			continue
+		}
+		failed := &pb.FailedSwitch{
+			SwitchId: switchID, FirstAttemptAge: int64(now - f.startTime), LastFailureAge: int64(now - f.lastTime), WaitingTags: l.listWaitingTags(),
+		}
+		if now-r.contactTime <= maxContactGap {
+			failed.VerifiedDuration = int64(max(0, f.lastTime-max(f.startTime, r.contactStart)))
+		}
+		if report.Failed = append(report.Failed, failed); now-f.lastTime >= probeInterval && (l == nil || l.isDown()) {
+			probedIDs = append(probedIDs, switchID)
+		}
+	}
+	for _, switchID := range slices.Sorted(maps.Keys(r.answerTimes)) {
+		report.Reached = append(report.Reached, &pb.ReachedSwitch{SwitchId: switchID, AnswerAge: int64(now - r.answerTimes[switchID])})
+	}
+	clear(r.answerTimes)
+	for _, session := range e.controllers.sessions {
+		session.transport.Send(&pb.CollectorReport{Switches: report})
+	}
+	if len(r.failures) == 0 {
+		return
+	}
+	r.scheduleReport()
+	slices.SortStableFunc(probedIDs, func(a, b string) int { return cmp.Compare(r.failures[a].lastTime, r.failures[b].lastTime) })
+	for _, switchID := range probedIDs[:min(len(probedIDs), maxProbeCount)] {
+		r.probe(switchID)
+	}
+	if now-r.contactTime >= probeInterval {
+		r.probeControl()
+	}
+}
+
+// probeControl dials the switch that answered last. While nothing answers, it goes on through the directory.
+func (r *reachability) probeControl() {
+	isUsable := func(switchID string) bool {
+		l := r.engine.links[switchID]
+		return switchID != "" && r.failures[switchID] == nil && (l == nil || l.isDown())
+	}
+	if r.engine.config.Now()-r.contactTime >= probeInterval+reportInterval || !isUsable(r.controlID) {
+		var firstID, nextID string
+		for switchID := range r.engine.directory.GetAddresses() {
+			if isUsable(switchID) {
+				firstID = min(cmp.Or(firstID, switchID), switchID)
+				if switchID > r.controlID {
+					nextID = min(cmp.Or(nextID, switchID), switchID)
+				}
+			}
+		}
+		r.controlID = cmp.Or(nextID, firstID)
+	}
+	if r.controlID != "" {
+		r.probe(r.controlID)
+	}
+}
+
+func (r *reachability) probe(switchID string) {
+	l := r.engine.openLink(switchID)
+	l.needsProbe = true
+	r.engine.loop.changedLinks.add(l)
+}
+
+func (l *link) isDown() bool { return l.connection == nil && !l.isDialing }
+
+// listWaitingTags returns the traces without a verdict that have the switch of l on their path. l may be nil.
+func (l *link) listWaitingTags() (tags []uint64) {
+	if l == nil {
+		return nil
+	}
+	for tag, d := range l.drivers {
+		if d.isRunning && slices.Contains(d.trace.state.GetPathSwitchIds(), l.switchID) {
+			tags = append(tags, uint64(tag))
+		}
+	}
+	slices.Sort(tags)
+	return tags
+}

@@ -1,0 +1,119 @@
+package commitservice
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/internal/commit"
+	"github.com/curiocloud/hoptrace/internal/ownership"
+	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/store/traceid"
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// handleProposals takes the reports in order, until the session ends.
+func (c *session) handleProposals(reports <-chan *pb.CollectorReport) error {
+	for isSubscribed := false; ; {
+		var report *pb.CollectorReport
+		select {
+		case report = <-reports:
+		case <-c.ctx.Done():
+			return c.ctx.Err()
+		}
+		if request := report.GetAssignmentRequest(); (request != nil) == isSubscribed {
+			return errors.New("assignment_request is repeated or missing, expected one before the first commit")
+		} else if isSubscribed = true; request != nil {
+			if err := c.subscribe(request); err != nil {
+				return err
+			}
+		}
+		for _, request := range report.GetCommits() {
+			c.startCommit(request)
+		}
+		for _, tag := range report.GetNicLookupTags() {
+			c.startLookup(mark.Tag(tag))
+		}
+	}
+}
+
+func (c *session) subscribe(request *pb.AssignmentRequest) error {
+	s := c.service
+	if err := s.waitUntilCurrent(c.ctx); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	c.subscription, c.directoryID = ownership.NewSubscription(c.name, s.liveNames, request), request.GetDirectoryId()
+	c.getMessageLocked().Outages = s.refreshOutagesLocked()
+	s.noteAllTracesLocked(c)
+	return nil
+}
+
+// startCommit checks request and queues its write. The watch then carries the new version to the collector.
+func (c *session) startCommit(request *pb.Commit) {
+	s := c.service
+	proposal := store.Proposal{Tag: mark.Tag(request.GetTag()), Update: &pb.TraceUpdate{}, WriteID: request.GetWriteId()}
+	s.mutex.Lock()
+	if c.subscription.BeginCommit(request, s.getTraceLocked(proposal.Tag)) {
+		proposal.Previous, proposal.Time = s.traces[proposal.Tag].stored, s.getTimeLocked()
+	}
+	s.mutex.Unlock()
+	if proposal.Previous == nil {
+		s.metrics.staleCommits.Inc()
+		return
+	}
+	s.metrics.commits.Inc()
+	err := proto.Unmarshal(request.GetUpdate(), proposal.Update)
+	if request.Update = nil; err == nil { // The error handler keeps request until the write has ended.
+		err = commit.CheckVerdict(proposal.Previous.Plan, proposal.Previous.State, proposal.Update)
+	}
+	if err != nil {
+		c.failCommit(request, err)
+		return
+	}
+	s.config.Store.SubmitUpdate(c.ctx, proposal, func(err error) { c.failCommit(request, err) })
+}
+
+func (c *session) failCommit(request *pb.Commit, cause error) {
+	if errors.Is(cause, store.ErrUnavailable) || errors.Is(cause, store.ErrRestoreIncomplete) || errors.Is(cause, store.ErrUnsupportedFormat) {
+		c.end(cause) // The collector repeats its commits in its next session.
+		return
+	}
+	s := c.service
+	s.metrics.refusedCommits.Inc()
+	s.config.Logger.Warn("refused a commit", "collector", c.name, "trace", traceid.Format(mark.Tag(request.GetTag())), "error", cause)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	message := c.getMessageLocked()
+	message.Refusals = append(message.Refusals, c.subscription.RefuseCommit(request, cause))
+}
+
+// startLookup finds the switch of the origin NIC of one of the collector's own traces. It ignores a failure.
+func (c *session) startLookup(tag mark.Tag) {
+	s := c.service
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.traces[tag] == nil || !c.subscription.Holds(tag) {
+		return
+	}
+	select {
+	case c.lookupSlots <- struct{}{}:
+	default:
+		return
+	}
+	plan := s.traces[tag].stored.Plan
+	c.goroutines.Go(func() {
+		defer func() { <-c.lookupSlots }()
+		ctx, cancel := context.WithTimeout(c.ctx, lookupTimeout)
+		defer cancel()
+		if nic, err := s.config.Store.GetNIC(ctx, plan.GetOriginVm(), plan.GetOriginNic()); err == nil {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			message := c.getMessageLocked()
+			message.NicLocations = append(message.NicLocations, &pb.NICLocation{Tag: uint64(tag), SwitchId: nic.GetSwitchId()})
+		}
+	})
+}

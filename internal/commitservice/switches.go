@@ -1,0 +1,96 @@
+package commitservice
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/curiocloud/hoptrace/internal/store/traceid"
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+const (
+	// minListedOutage keeps the restart of an agent out of the lists of unreachable switches.
+	minListedOutage = 3 * time.Second
+	maxExampleCount = 5
+)
+
+// WaitedSwitch is a switch that no collector can reach, and that running traces have on their path.
+type WaitedSwitch struct {
+	ID       string
+	Duration time.Duration
+	IsDown   bool
+	// Traces has the newest first.
+	Traces []WaitingTrace
+}
+
+// WaitingTrace is a trace without a verdict.
+type WaitingTrace struct {
+	Tag    mark.Tag
+	Tenant string
+}
+
+// ListWaitedSwitches returns the switches on which traces of the tenants that isVisible accepts wait, most traces first.
+func (s *Service) ListWaitedSwitches(isVisible func(tenant string) bool) (switches []WaitedSwitch) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := s.now()
+	for _, outage := range s.health.ListOutages(now) {
+		waited := WaitedSwitch{ID: outage.GetSwitchId(), Duration: time.Duration(outage.GetDuration()), IsDown: outage.GetIsDown()}
+		for _, tag := range s.health.ListWaitingTraces(now, waited.ID) {
+			if trace := s.traces[tag]; trace != nil && !trace.State.GetDecided() && isVisible(trace.stored.Stored.GetTenant()) {
+				waited.Traces = append(waited.Traces, WaitingTrace{tag, trace.stored.Stored.GetTenant()})
+			}
+		}
+		if len(waited.Traces) > 0 && isListed(outage) {
+			switches = append(switches, waited)
+		}
+	}
+	slices.SortStableFunc(switches, func(a, b WaitedSwitch) int { return len(b.Traces) - len(a.Traces) })
+	return switches
+}
+
+// ToMessage returns w as the API shows it.
+func (w WaitedSwitch) ToMessage() *pb.UnreachableSwitch {
+	message := &pb.UnreachableSwitch{SwitchId: w.ID, Duration: durationpb.New(w.Duration), IsDown: w.IsDown, RunningTraceCount: uint32(len(w.Traces))}
+	tenants := map[string]bool{}
+	for index, trace := range w.Traces {
+		if tenants[trace.Tenant] = true; index < maxExampleCount {
+			message.ExampleTraceIds = append(message.ExampleTraceIds, traceid.Format(trace.Tag))
+		}
+	}
+	message.TenantCount = uint32(len(tenants))
+	return message
+}
+
+// ListNotices returns the unreachable switches on the path of the trace with tag, as of the last list of outages.
+func (s *Service) ListNotices(tag mark.Tag) []*pb.Uncertainty {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.notices[tag]
+}
+
+// refreshOutagesLocked returns the list for the collectors, and updates the notices.
+func (s *Service) refreshOutagesLocked() *pb.OutageList {
+	now := s.now()
+	list := &pb.OutageList{Outages: s.health.ListOutages(now)}
+	s.notices = map[mark.Tag][]*pb.Uncertainty{}
+	for _, outage := range list.GetOutages() {
+		if !isListed(outage) {
+			continue
+		}
+		notice := &pb.Uncertainty{
+			Reason: pb.InconclusiveReason_hop_unreachable, SwitchId: outage.GetSwitchId(), UnreachableDuration: durationpb.New(time.Duration(outage.GetDuration())),
+		}
+		for _, tag := range s.health.ListWaitingTraces(now, outage.GetSwitchId()) {
+			s.notices[tag] = append(s.notices[tag], notice)
+		}
+	}
+	return list
+}
+
+func isListed(outage *pb.SwitchOutage) bool {
+	return time.Duration(outage.GetDuration()) >= minListedOutage || outage.GetIsDown()
+}
