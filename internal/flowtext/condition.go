@@ -105,7 +105,7 @@ var conditionSyntaxes = []conditionSyntax{
 		},
 	},
 	{ // Open vSwitch and hoptrace. Without a sign or a mask, the field describes one logged packet.
-		[]string{"tcp_flags"}, regexp.MustCompile(`\btcp_flags[=(](?:([+-][a-z]+(?:,?[+-][a-z]+)*)|(\w+)/(\w+))`),
+		[]string{"tcp_flags"}, regexp.MustCompile(`\btcp_flags[=(](?:((?:[a-z]+,)*[+!-][a-z]+(?:,?[+!-][a-z]+)*)|(\w+)/(\w+))`),
 		func(groups []string) (condition, bool, bool) {
 			if groups[1] == "" {
 				return parseFlagComparison(groups[3], "==", groups[2])
@@ -115,7 +115,7 @@ var conditionSyntaxes = []conditionSyntax{
 		},
 	},
 	{
-		[]string{"--length", "packet_size="}, regexp.MustCompile(`(?:--length +|\bpacket_size=)([\d:-]+)`),
+		[]string{"--length", "packet_size="}, regexp.MustCompile(`(?:--length +|\bpacket_size=)((?:[<>]=?)?[\d:-]+)`),
 		func(groups []string) (condition, bool, bool) {
 			parsed, err := parseSizeRange(groups[1])
 			return parsed, false, err == nil
@@ -141,8 +141,21 @@ var (
 	leadingNegation = regexp.MustCompile(`(?:!|\bnot\b)[ (]*$`)
 	// negatedConjunction matches "not (a and b)", which is an alternative.
 	negatedConjunction = regexp.MustCompile(`(?:!|\bnot\b) *\((?:[^()]|\([^()]*\))*(?:&&|\band\b)`)
-	frameSizePattern   = regexp.MustCompile(`^[ (]?(?:len|frame|greater|less)`)
+	// arithmeticContinuation matches the rest of an expression whose start looks like a whole condition.
+	arithmeticContinuation = regexp.MustCompile(`^ *(?:[+*/]|- *\d|>>|<<)`)
+	lastWordPattern        = regexp.MustCompile(`\b([a-z]+) +$`)
+	frameSizePattern       = regexp.MustCompile(`^[ (]?(?:len|frame|greater|less)`)
 )
+
+func isComparative(text string) bool {
+	return strings.HasPrefix(text, "less") || strings.HasPrefix(text, "greater")
+}
+
+// endsInProse reports whether text ends in a word that pcap-filter does not have before a condition.
+func endsInProse(text string) bool {
+	match := lastWordPattern.FindStringSubmatch(text)
+	return match != nil && !slices.Contains([]string{"and", "or", "not", "tcp", "udp"}, match[1])
+}
 
 // conditionSeparator replaces what has been read in a line, and splits what has not.
 const conditionSeparator = " ; "
@@ -158,6 +171,9 @@ func extractConditions(line string) (rest string, all condition, notices []strin
 		end := 0
 		for _, span := range syntax.pattern.FindAllStringIndex(line, -1) {
 			text, precedingText := line[span[0]:span[1]], line[end:span[0]]
+			if arithmeticContinuation.MatchString(line[span[1]:]) || isComparative(text) && endsInProse(precedingText) {
+				continue
+			}
 			negation := leadingNegation.FindString(precedingText)
 			parsed, isNegated, isValid := syntax.parse(syntax.pattern.FindStringSubmatch(text))
 			if isValid && isNegated != (negation != "") {

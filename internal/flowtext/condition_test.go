@@ -54,7 +54,8 @@ func TestParseConditions(t *testing.T) {
 	textsByFilter := map[string][]string{
 		"tcp_flags=+syn,-fin,-rst,-ack": {iptablesRule + " --syn -j DROP", iptablesRule + " --tcp-flags FIN,SYN,RST,ACK SYN -j REJECT --reject-with tcp-reset"},
 		"packet_size=1400-1500":         {iptablesRule + " -m length --length 1400:1500"},
-		"tcp_flags=+syn,-ack":           {openFlowMatch + ",tcp_flags=+syn-ack actions=drop", openFlowMatch + ",tcp_flags=0x002/0x012"},
+		"packet_size=1401-":             {filteredFlow + " packet_size=>1400"},
+		"tcp_flags=+syn,-ack":           {filteredFlow + " tcp_flags=syn,!ack", openFlowMatch + ",tcp_flags=+syn-ack actions=drop", openFlowMatch + ",tcp_flags=0x002/0x012"},
 		"tcp_flags=+syn":                {"sudo tcpdump -nn -i eth0 'src host 10.0.1.5 and dst host 10.0.2.9 and tcp[13] & 2 != 0'"},
 	}
 	for filter, conditions := range conditionsByFilter {
@@ -90,6 +91,9 @@ func TestNoConditionIsDroppedSilently(t *testing.T) {
 		iptablesRule + " -i eth0 -m conntrack --ctstate NEW -j LOG": "-i eth0; --ctstate new",
 		openFlowMatch + ",in_port=3,tcp_flags=ack actions=drop":     "in_port=3; tcp_flags=ack",
 		"ip saddr 10.0.1.5 ip daddr 10.0.2.9 tcp flags syn drop":    "tcp flags syn drop",
+		filteredFlow + " tcp_flags=syn":                             "tcp_flags=syn",
+		pcapFilter + " and ip[2:2] > 100 + 20":                      "ip[2:2] > 100 + 20",
+		"-i eth0 -s 10.0.1.5 -d 10.0.2.9 -p tcp":                    "-i eth0",
 		filteredFlow + " and ip.ttl < 5":                            "ip.ttl < 5",
 	} {
 		assertParses(t, text, filteredFlow)
@@ -99,6 +103,10 @@ func TestNoConditionIsDroppedSilently(t *testing.T) {
 		if !strings.Contains(form, "in_port") {
 			assertNotices(t, form)
 		}
+	}
+	for _, log := range []string{filteredFlow + " failed in less 5 ms", "src=10.0.1.5 dst=10.0.2.9 proto=tcp read and write failed or timed out"} {
+		assertParses(t, log, filteredFlow)
+		assertNotices(t, log)
 	}
 	assertNotices(t, "tcp 10.0.1.5 -> 10.0.2.9/22", "10.0.2.9/22 is read as the prefix 10.0.0.0/22")
 }
@@ -154,6 +162,9 @@ func TestParseTakesTheInnerFlowOfATunnel(t *testing.T) {
 		"10:00:00.0 IP 192.0.2.1.26000 > 192.0.2.2.4789: VXLAN, flags [I] (0x08), vni 7\n" + inner,
 		"10:00:00.0 IP 192.0.2.1.26000 > 192.0.2.2.6081: Geneve, Flags [C], vni 0x7, options [8 bytes]: " + inner,
 		"IP6 (hlim 64, next-header UDP (17) payload length: 90) fd00::1.26000 > fd00::2.4790: VXLAN-GPE, flags [IP], vni 7\n\t" + inner,
+		strings.Replace(numericCapture, "VXLAN", "[bad udp cksum 0x1 -> 0x2!] VXLAN", 1),
+		strings.Replace(numericCapture, "VXLAN, flags [I] (0x08), vni 7", "[no cksum] Geneve, Flags [C], vni 0x7, proto TEB (0x6558), options [class (0x102) type 0x80(C)]", 1),
+		strings.ReplaceAll(numericCapture, "IP (", "52:54:00:aa:bb:01 > 52:54:00:aa:bb:02, ethertype IPv4 (0x0800), length 124: ("),
 		"IP 192.0.2.1 > 192.0.2.2: GREv0, key=0x7, length 68: " + inner,
 		"IP 192.0.2.1 > 192.0.2.2: " + inner + " (ipip-proto-4)",
 		"tunnel(tun_id=0x7,src=192.0.2.1,dst=192.0.2.2,geneve({class=0x102}),flags(+key)),ipv4(src=10.0.1.5,dst=10.0.2.9,proto=6),tcp(src=51514,dst=443)",
@@ -170,4 +181,5 @@ func TestParseTakesTheInnerFlowOfATunnel(t *testing.T) {
 		}
 	}
 	assertParses(t, "udp 192.0.2.1:26000 -> 192.0.2.2:4789", "udp 192.0.2.1:26000 -> 192.0.2.2:4789")
+	assertNotices(t, "IP 192.0.2.1.26000 > 192.0.2.2.4789: UDP, length 82", "port 4789 is that of VXLAN")
 }

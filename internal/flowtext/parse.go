@@ -68,8 +68,18 @@ func Parse(text string) (Result, error) {
 
 // listRejoinings returns the texts that result if some line breaks split a token.
 func listRejoinings(lines []string) []string {
+	// A break next to a space splits no token.
+	var merged []string
+	for index, line := range lines {
+		if index > 0 && (strings.HasSuffix(lines[index-1], " ") || strings.HasPrefix(line, " ")) {
+			merged[len(merged)-1] += line
+		} else {
+			merged = append(merged, line)
+		}
+	}
+	lines = merged
 	breakCount := len(lines) - 1
-	if breakCount > maxMixedBreakCount {
+	if breakCount == 0 || breakCount > maxMixedBreakCount {
 		return []string{strings.Join(lines, "")}
 	}
 	var texts []string
@@ -174,6 +184,8 @@ func parseLine(line string) (Result, error) {
 		return Result{}, refuse("the filter has a condition on TCP flags, but its protocol is %s", result.Selector.Protocol)
 	case hasTunnel:
 		notices = append(notices, tunnelNotice)
+	case describeTunnelPort(result.Selector) != "":
+		notices = append(notices, describeTunnelPort(result.Selector))
 	}
 	result.Filter, result.Notices = conditions.getFilter(), append(notices, result.Notices...)
 	return result, nil
@@ -181,7 +193,10 @@ func parseLine(line string) (Result, error) {
 
 // parseTuple parses a line that has no conditions on flags or size.
 func parseTuple(line string) (Result, error) {
-	line = interfacePrefix.ReplaceAllString(line, " $1")
+	if strings.Contains(line, "/") {
+		line = interfacePrefix.ReplaceAllString(line, " $1")
+	}
+	line = strings.ReplaceAll(line, " mask 255.", "/255.")
 	keyed, unread, err := findKeyedTuples(line)
 	if err != nil {
 		return Result{}, err

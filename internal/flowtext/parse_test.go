@@ -131,7 +131,7 @@ var variantsByFlow = map[string][]string{
 	"tcp 0.0.0.0/0:* -> 10.0.2.9:443":            {"tcp *:* -> 10.0.2.9:443", "tcp any -> 10.0.2.9:443"},
 	"tcp 10.0.1.5:51514 -> 10.0.2.9:22":          {"DROP 1024 OUT 52 TCP 10.0.1.5/51514->10.0.2.9/22 S"},
 	"udp [fd00::1]:40000 -> [fd00::2]:123":       {"DROP 1024 OUT 76 UDP fd00:0:0:0:0:0:0:1/40000->fd00:0:0:0:0:0:0:2/123"},
-	"tcp 10.0.1.0/24:* -> 10.0.2.0/25:*":         {"tcp 10.0.1.0/24 -> 10.0.2.0/25", "-p tcp -s 10.0.1.5/24 -d 10.0.2.9/25"},
+	"tcp 10.0.1.0/24:* -> 10.0.2.0/25:*":         {"tcp 10.0.1.0/24 -> 10.0.2.0/25", "tcp and src net 10.0.1.0 mask 255.255.255.0 and dst net 10.0.2.0/25", "-p tcp -s 10.0.1.5/24 -d 10.0.2.9/25"},
 	"47 10.0.1.5 -> 10.0.2.9":                    {"gre 10.0.1.5 -> 10.0.2.9"},
 }
 
@@ -263,10 +263,14 @@ func FuzzParse(f *testing.F) {
 
 func BenchmarkParse(b *testing.B) {
 	for name, text := range map[string]string{
-		"line":    standardForms[2],
-		"largest": strings.Repeat(strings.Repeat(tcpFlow+" ", 46)+"\n", 5),
-		"capture": strings.Repeat(standardForms[1]+"\n", 85),
-		"log":     strings.Repeat(strings.Repeat("app worker 12 retry 10.1 status=failed ", 50)+"\n", 4) + standardForms[8],
+		"line":       standardForms[2],
+		"largest":    strings.Repeat(strings.Repeat(tcpFlow+" ", 46)+"\n", 5),
+		"unspaced":   strings.Repeat(strings.TrimSpace(strings.Repeat(tcpFlow+" ", 46))+";\n", 4) + tcpFlow,
+		"filter":     pcapFilter + " and tcp[tcpflags] & (tcp-syn|tcp-ack) == tcp-syn and greater 100",
+		"conditions": pcapFilter + strings.Repeat(strings.Repeat(" and tcp[13] & 2 != 0 and ip.len > 100 and vlan 7", 32)+"\n", 5),
+		"tunnels":    strings.Repeat(verboseTunnelCapture+"\n", 27),
+		"capture":    strings.Repeat(standardForms[1]+"\n", 85),
+		"log":        strings.Repeat(strings.Repeat("app worker 12 retry 10.1 status=failed ", 50)+"\n", 4) + standardForms[8],
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
