@@ -11,7 +11,6 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/lab/traffic"
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
-	"github.com/curiocloud/hoptrace/internal/verdict"
 )
 
 const (
@@ -23,7 +22,8 @@ const (
 	maxCallbackCount = 500_000
 )
 
-// Failure is a broken promise. Kind is a gate of the checker, "unverified_verdict", "refused_report", "livelock" or "panic".
+// Failure is a broken promise. Kind is a gate of the checker, "refused_commit" (which covers verdict.Verify),
+// "refused_report", "unexpected_verdict", "livelock" or "panic".
 type Failure struct {
 	Kind, Cause string
 	// Stack is set for a panic.
@@ -77,11 +77,6 @@ func Run(schedule *Schedule) (outcome Outcome) {
 	w.addFindings("run", result.Findings)
 	for index, trace := range w.history.Traces {
 		w.addFindings(trace.Name, result.Traces[index].Findings)
-		if final := trace.Final; final.GetVerdict() != nil {
-			if err := verdict.Verify(final.GetVerdict(), final.GetEvidence()); err != nil {
-				w.failures = append(w.failures, Failure{Kind: "unverified_verdict", Cause: fmt.Sprintf("%s: %v", trace.Name, err)})
-			}
-		}
 	}
 	return Outcome{History: w.history, Result: result, Failures: w.failures}
 }
