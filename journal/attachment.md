@@ -110,4 +110,71 @@ A scratch generator with faults of collectors and of the store of up to 90 s sho
 
 It was not as strict as the one that it replaced: it also excused schedules that a retry could meet, such as the 7 above that the new product had passed. The previous checker is restored, and the
 revision is [a patch](experiments/attachment-check-with-retries.patch). The figures under "previous checker" are therefore the current ones, and the series of ten million traces ran under the revision.
-A schedule that only the revision accepts is in `experiments/open-schedules`. A replacement must excuse only what no collector can fetch, such as batches that a permanent loss takes.
+A schedule that only the revision accepted is `no-retry-fits-between-two-faults`. A replacement must excuse only what no collector can fetch, such as batches that a permanent loss takes.
+
+## The replacement: excuse an opening only by the collector's own attempts
+
+### Problem
+
+The old check knows the faults and sends its request at the instant at which one ends. A collector with any finite rate of requests misses some opening,
+so no collector could pass. The withdrawn revision excused every opening under 2.5 or 5 s, also for a collector that never asked. That is why it was weaker.
+
+### Options
+
+| option | result |
+|---|---|
+| A smaller fixed opening, such as 250 ms | Rejected without a run. It still excuses an idle collector, and a product that passes must poll each dead hop five times a second for ten minutes. |
+| Excuse whatever was not handed over although the collector kept asking | Rejected: it excuses an agent that ignores a request, and a poll that asks for no resend (672 schedules below). |
+| Take a closed connection as the end of its requests | Rejected: it excuses a collector that closes too early, which was round-trip-exceeds-link-timeout. |
+| Replay the recorded attempts against the faults, and add the attempts that were owed | Chosen: `checker/attempts.go`. |
+
+### The rule
+
+The ledger now has the time of each request to a switch with faults, of each request or batch that a fault discarded, and of each dial that a fault made time out.
+A record is due if the old conditions hold, unchanged, **and** one of these requests is answered before the attachment period ends or a restart destroys the record:
+
+1. a request that the collector really sent after the verdict;
+2. a request at any instant from 50 ms after the verdict until the collector's first attempt;
+3. a request at any instant of a pause between attempts that is over 2.5 s, or over 100 ms after a dial that timed out. The time after the last attempt is such a pause.
+
+Each such request gets the best of every draw that the ledger does not record: no reordering, no fault of a single collector, no need for a status or a watermark, and
+whatever the request really asked for, it counts as asking for everything. It fails only if a total loss is active when it or its answer is released, if the ledger
+shows a discard at that time, or if a later blocked dial shows that its connection had ended.
+
+### Why it is as strict
+
+The new check rejects a subset of what the old one rejects, so the question is what lies in the difference. Take a history that the old check rejects and the new one accepts.
+The old check has an instant at which a request succeeds. By 2 and 3 that instant is not in any pause that is too long, so it lies between two recorded attempts at
+most 2.5 s apart, inside a dial that was waiting, or in the first 50 ms. By 1, the faults took every attempt that was made, whatever it contained. So the collector asked at
+once, kept asking, and could not have been answered. It follows that the check still rejects each of these, for an opening of any length:
+
+- a collector that does not ask, asks late, backs off too far, stops asking, or finishes early (2 and 3);
+- a request of the wrong kind, an agent that does not answer it, and an answer that is not stored (1);
+- one fault that ends by the due time, because the next attempt then succeeds. Records that were handed over, stored twice or invented are judged by unchanged code.
+
+With no attempt in the ledger, as in a history of an earlier release, every instant after the first 50 ms is owed.
+
+Three things are excused that depend on no attempt. No collector can do any of them:
+
+| excused | why it cannot be fetched | limit |
+|---|---|---|
+| A held batch that is released into a permanent loss | The injector discards it at the release. The old check did not model that. | A loss that ends is judged as before. |
+| A hop that nothing has named yet | A collector cannot ask 40,600 switches. | The hop is due from the earliest answer of a neighbor under the same rule, which does not depend on how slow the collector was. One that the evidence names, or that was asked, is due at once. |
+| The time in which no collector runs or no quorum exists, and records whose lease ended in it | The gate for leaked rules demands that leases end. | Only outages over 15 s, which the old schedules did not have. The lease must cover the deadline and the attachment period, and is owed a renewal if any time was left. |
+
+### Measured
+
+`experiments/compare-attachment-checks.py` puts one defect at a time into the tracer of ae698d2, and runs 100,000 schedules of `--attachment-faults` from seed 1,000,000 under both checks.
+
+| defect | schedules that only the new check accepts | schedules that both reject |
+|---|---|---|
+| none | 5 | 0 |
+| a poll asks for no resend | the same 5 | 672 |
+| records are flushed after 500 ms | the same 5 | 3 |
+| a backoff follows a timeout | 4 of the same 5 | 2 |
+| the answer timeout is fixed | the same 5 | 1 |
+
+The five are seeds 1003867, 1046899, 1047628, 1084106 and 1094074 of the table above. No failure that a defect added is excused.
+
+Wrong guesses: the first version allowed 2.5 s after a timed-out dial too, and so excused seed 1069364 under the backoff defect; that row is from the final rule on the seeds that
+failed before. It also took a hop for known if any collector had ever asked it, but that knowledge ends with a crash (seed 1231961).

@@ -114,6 +114,9 @@ func (c *traceCheck) isDeliverable(hop *hopTruth, epoch *epochTruth, sequence in
 	if epoch.ConfirmTime == 0 && hop.findRestart(c.readableTime) <= epoch.recordTimes[0] {
 		return false
 	}
+	if c.hasLeaseEnded(hop, recordTime) {
+		return false
+	}
 	fetchTime, recoveryTime := max(recordTime, c.readableTime), c.findRecoveryTime(hop, epoch, dueTime)
 	hasOpening := c.isFetchable(hop, fetchTime, min(dueTime, lossTime.Add(-attachmentMargin))) ||
 		(recoveryTime < dueTime && c.isFetchable(hop, max(fetchTime, recoveryTime.Add(dialTimeout)), dueTime))
@@ -122,6 +125,24 @@ func (c *traceCheck) isDeliverable(hop *hopTruth, epoch *epochTruth, sequence in
 		lastTime = min(lastTime, lossTime)
 	}
 	return hasOpening && c.findAnswerTime(hop, faults.Records, c.findDiscoveryTime(hop), recordTime) <= lastTime
+}
+
+// hasLeaseEnded reports whether an outage of the whole tracer left no time to renew the lease of hop, with which its
+// records expire. Rules must expire by themselves, so no lease need outlast the deadline and the attachment period.
+func (c *traceCheck) hasLeaseEnded(hop *hopTruth, recordTime ledger.Time) bool {
+	deadline := c.submitTime.Add(c.limits.Deadline)
+	leaseEnd := deadline.Add(c.run.AttachmentPeriod)
+	return slices.ContainsFunc(c.listLongOutages(), func(outage history.Span) bool {
+		return outage.Overlaps(deadline, leaseEnd) && recordTime <= max(leaseEnd, convertEnd(outage.End)) &&
+			!c.isFetchable(hop, deadline, leaseEnd)
+	})
+}
+
+// listLongOutages returns the outages of the whole tracer that last longer than a failover.
+func (c *traceCheck) listLongOutages() []history.Span {
+	return slices.DeleteFunc(slices.Clone(c.index.Outages), func(outage history.Span) bool {
+		return convertEnd(outage.End).Sub(outage.Start) <= failoverPeriod+attachmentMargin
+	})
 }
 
 // findRecoveryTime returns when the last restart of hop before dueTime ended, if the records of epoch outlived every
@@ -174,12 +195,15 @@ func (c *traceCheck) listCollectorOutages(switchID string) []history.Span {
 	}
 	if !c.hasAttachmentFault && len(outages) == 1 {
 		// A second collector makes up for one that is cut off from the hop, but not for two faults at once.
-		return nil
+		outages = nil
 	}
 	for _, fault := range c.index.ControlFaults {
 		if c.hasAttachmentFault {
 			outages = append(outages, history.Span{Start: fault.Start, End: min(convertEnd(fault.End), fault.Start.Add(failoverPeriod))})
 		}
+	}
+	for _, outage := range c.listLongOutages() {
+		outages = append(outages, history.Span{Start: outage.Start, End: min(convertEnd(outage.End), c.run.EndTime)})
 	}
 	slices.SortFunc(outages, func(left, right history.Span) int { return cmp.Compare(left.Start, right.Start) })
 	return outages

@@ -160,7 +160,7 @@ func TestOpeningIsExcusedOnlyByAttemptsAroundIt(t *testing.T) {
 		{"hold that ends in a temporary loss", delivered, withholdRecords(everySecond, makeFaultAtB(hold, 1, 20), makeFaultAtB(lose, 19.9, 30)), notStored},
 		{"hold that ends before a permanent loss", delivered, withholdRecords(everySecond, makeFaultAtB(hold, 1, 20), makeFaultAtB(lose, 20.1, 0)), notStored},
 		{"opening during a blocked dial", delivered, withDials(listTimes(8, 5), makeFaultAtB(partition, 1, 15), makeFaultAtB(partition, 17, 0)), ""},
-		{"opening 3 s after a blocked dial", delivered, withDials(listTimes(6, 12), makeFaultAtB(partition, 1, 15), makeFaultAtB(partition, 17, 0)), notStored},
+		{"opening between dials 200 ms apart", delivered, withDials(listTimes(8, 5.2), makeFaultAtB(partition, 1, 15), makeFaultAtB(partition, 19, 0)), notStored},
 		{"one partition until the due time", delivered, withDials(listTimes(8, 5)[:6], makeFaultAtB(partition, 1, 34)), notStored},
 		{"every answer lost at random", delivered, withRandomLoss(everySecond), ""},
 		{"one answer not lost", delivered, withRandomLoss(everySecond[1:]), notStored},
@@ -185,5 +185,24 @@ func TestHopIsDueOnceANeighborCanNameIt(t *testing.T) {
 		{"asked before the hold", delivered, cutOffNeighbors(21, func(f *fixture) { f.hops["b"].RequestTimes = []ledger.Time{at(3)} }), notStored},
 		{"hop of the evidence", delivered, cutOffNeighbors(21, func(f *fixture) { f.trace.Final.Evidence.Hops = []*pb.HopEvidence{{SwitchId: "b"}} }), notStored},
 		{"peer in the evidence", delivered, cutOffNeighbors(21, func(f *fixture) { f.trace.Final.Evidence.Events = []*pb.Event{{Peer: "b"}} }), notStored},
+	})
+}
+
+// The deadline is at 61 s, so a lease need not outlast 91 s.
+func TestOutageOfEveryCollectorExcusesOnlyWhatItMakesUnfetchable(t *testing.T) {
+	stopCollector := func(startSecond, endSecond, readableSecond float64, collectorCount int) func(*fixture) {
+		return func(f *fixture) {
+			withholdRecords(nil)(f)
+			f.addCollectorFault(startSecond, endSecond)
+			f.NodeFaults[0].IsDown, f.Run.CollectorCount, f.Run.EndTime = true, collectorCount, at(200)
+			f.trace.Calls[1].CallTime, f.trace.Calls[1].ReturnTime = at(readableSecond), at(readableSecond)
+		}
+	}
+	runGateCases(t, UnattachedRecord, []gateCase{
+		{"throughout the period", delivered, stopCollector(10, 50, 9, 1), ""},
+		{"throughout the period, but another collector runs", delivered, stopCollector(10, 50, 9, 2), notStored},
+		{"until before the due time", delivered, stopCollector(10, 33, 9, 1), notStored},
+		{"beyond the lease", delivered, stopCollector(5, 92, 100, 1), ""},
+		{"until just before the lease ends", delivered, stopCollector(5, 90, 100, 1), notStored},
 	})
 }

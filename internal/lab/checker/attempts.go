@@ -21,6 +21,8 @@ const (
 	reactionTime = 50 * time.Millisecond
 	// maxRetryInterval is the longest time between two attempts in which no further attempt is owed.
 	maxRetryInterval = 2500 * time.Millisecond
+	// maxRedialDelay replaces it after a dial that timed out, which has been the backoff.
+	maxRedialDelay = 100 * time.Millisecond
 )
 
 // attemptLog is the faults of the connections to one hop, and the attempts to reach it. Its times are those of faults.
@@ -58,19 +60,20 @@ func (c *traceCheck) findAnswerTime(hop *hopTruth, class faults.Class, startTime
 }
 
 // listSendTimes returns the times of the requests from startTime on, and the best times for the requests that were owed:
-// from reactionTime after startTime until the first attempt, and throughout each pause longer than maxRetryInterval.
+// from reactionTime after startTime until the first attempt, and throughout each pause that is too long.
 func (l *attemptLog) listSendTimes(startTime, readyTime time.Duration) []time.Duration {
-	type attempt struct{ start, end time.Duration }
-	attempts := []attempt{{faults.Forever, faults.Forever}}
+	// After an attempt, the next is due by nextDueTime.
+	type attempt struct{ start, end, nextDueTime time.Duration }
+	attempts := []attempt{{start: faults.Forever}}
 	var sendTimes []time.Duration
 	for _, requestTime := range l.requestTimes {
 		if requestTime >= startTime {
-			attempts, sendTimes = append(attempts, attempt{requestTime, requestTime}), append(sendTimes, requestTime)
+			attempts, sendTimes = append(attempts, attempt{requestTime, requestTime, requestTime + maxRetryInterval}), append(sendTimes, requestTime)
 		}
 	}
 	for _, dialTime := range l.blockedDialTimes {
 		if dialTime+dialTimeout >= startTime {
-			attempts = append(attempts, attempt{dialTime, dialTime + dialTimeout})
+			attempts = append(attempts, attempt{dialTime, dialTime + dialTimeout, dialTime + dialTimeout + maxRedialDelay})
 		}
 	}
 	slices.SortFunc(attempts, func(left, right attempt) int { return cmp.Compare(left.start, right.start) })
@@ -83,9 +86,9 @@ func (l *attemptLog) listSendTimes(startTime, readyTime time.Duration) []time.Du
 			changeTimes = append(changeTimes, changeTime, changeTime-delay)
 		}
 	}
-	pauseStart, allowedPause := startTime+reactionTime, time.Duration(0)
+	pauseStart, dueTime := startTime+reactionTime, startTime+reactionTime
 	for _, next := range attempts {
-		if next.start > pauseStart+allowedPause {
+		if next.start > dueTime {
 			sendTimes = append(sendTimes, pauseStart+time.Nanosecond)
 			for _, changeTime := range changeTimes {
 				if pauseStart < changeTime && changeTime < next.start {
@@ -93,7 +96,7 @@ func (l *attemptLog) listSendTimes(startTime, readyTime time.Duration) []time.Du
 				}
 			}
 		}
-		pauseStart, allowedPause = max(pauseStart, next.end), maxRetryInterval
+		pauseStart, dueTime = max(pauseStart, next.end), max(dueTime, next.nextDueTime)
 	}
 	return sendTimes
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/lab/checker"
@@ -93,6 +94,7 @@ func newWorld(schedule *Schedule) *world {
 		Run: history.Run{
 			Scenario: "simulation", Seed: schedule.Seed, Baseline: schedule.Baseline, Scale: 1, ArmAhead: schedule.ArmAhead,
 			TransitBound: schedule.TransitBound, AttachmentPeriod: attachmentPeriod, ClockTolerance: time.Microsecond,
+			ControllerCount: 1, CollectorCount: schedule.CollectorCount,
 		},
 		NetworkFaults: schedule.NetworkFaults, TracerFaults: schedule.TracerFaults,
 	}
@@ -132,7 +134,7 @@ func (w *world) injectFaults() {
 	for _, fault := range w.schedule.NodeFaults {
 		recorded := &history.NodeFault{
 			Span: history.Span{Start: ledger.Time(fault.Start), End: ledger.Time(fault.End + detectionDelay)}, Effect: history.CollectorFault,
-			Node: fault.Node, Name: string(fault.Kind),
+			Node: fault.Node, Name: string(fault.Kind), IsDown: slices.Contains([]NodeFaultKind{CrashCollector, PauseCollector, IsolateCollector, StopStore}, fault.Kind),
 		}
 		switch fault.Kind {
 		case StopStore:
