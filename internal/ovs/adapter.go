@@ -11,14 +11,11 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"net"
-	"net/netip"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/internal/agentprocess"
 	"github.com/curiocloud/hoptrace/internal/ovs/openflow"
 	"github.com/curiocloud/hoptrace/internal/ovs/wiretap"
 	"github.com/curiocloud/hoptrace/mark"
@@ -43,23 +40,17 @@ type Config struct {
 	RegisterIndex        int
 	MetadataIndex        int
 	RuleTimeout          time.Duration
-	ArmAhead             bool
-	// RecordMemory passes the records from the agent of one connection to that of the next.
-	RecordMemory agent.RecordMemory
-	// Listen opens the listener for collectors, each time the adapter has connected to the bridge.
-	Listen func() (net.Listener, error)
-	Logger *slog.Logger
 }
 
 // Run serves collectors until ctx ends. Each connection to the bridge has an agent of its own, so a restart of
 // ovs-vswitchd ends all epochs, and collectors cannot connect while the bridge is unusable.
-func Run(ctx context.Context, config Config) {
+func Run(ctx context.Context, config Config, process *agentprocess.Process) {
 	lastMessage := ""
 	for ctx.Err() == nil {
-		wasConnected, err := serveBridge(ctx, config)
+		wasConnected, err := serveBridge(ctx, config, process)
 		if ctx.Err() == nil && (wasConnected || err.Error() != lastMessage) {
 			lastMessage = err.Error()
-			config.Logger.Warn("bridge is unavailable; retrying", "bridge", config.Bridge, "error", err)
+			process.Logger.Warn("bridge is unavailable; retrying", "bridge", config.Bridge, "error", err)
 		}
 		select {
 		case <-ctx.Done():
@@ -71,6 +62,7 @@ func Run(ctx context.Context, config Config) {
 // adapter is the agent.Datapath of one connection to the bridge.
 type adapter struct {
 	config   Config
+	logger   *slog.Logger
 	bridge   bridge
 	pipeline pipeline
 	clock    agent.Clock
@@ -83,7 +75,7 @@ type adapter struct {
 	// Only the goroutine of runRounds uses the remaining fields.
 	connection            *openflow.Conn
 	markTaps, counterTaps []*wiretap.Tap
-	peers                 map[netip.Addr]string
+	peers                 agentprocess.Peers
 	ports                 map[uint32]*port
 	arePortsStale         bool
 	links                 linkMonitor
@@ -102,68 +94,63 @@ type adapter struct {
 }
 
 // serveBridge always returns an error.
-func serveBridge(ctx context.Context, config Config) (wasConnected bool, err error) {
+func serveBridge(ctx context.Context, config Config, process *agentprocess.Process) (wasConnected bool, err error) {
 	a := &adapter{
-		config: config, bridge: bridge{config.Bridge, config.RunDirectory}, clock: agent.NewSystemClock(), wake: make(chan struct{}, 1),
+		config: config, logger: process.Logger, bridge: bridge{config.Bridge, config.RunDirectory}, clock: agent.NewSystemClock(), wake: make(chan struct{}, 1),
 		logRules: map[mark.Tag]agent.Rule{}, countRules: map[uint64]agent.Rule{}, visits: map[visitKey]*visit{}, ruleTexts: map[uint32]string{},
 	}
-	group, ctx := errgroup.WithContext(ctx)
 	if a.connection, err = openflow.Dial(ctx, a.bridge.getSocketPath(), controllerID, a.notify); err != nil {
-		return false, errors.Join(err, group.Wait())
+		return false, err
 	}
-	context.AfterFunc(ctx, a.connection.Close)
+	defer a.connection.Close()
+	defer context.AfterFunc(ctx, a.connection.Close)()
 	defer func() { closeTaps(&a.markTaps); closeTaps(&a.counterTaps) }()
-	listener, err := a.prepareBridge(ctx)
-	if err != nil {
-		return false, errors.Join(err, group.Wait())
+	if err := a.prepareBridge(ctx); err != nil {
+		return false, err
 	}
-	config.Logger.Info("serving collectors", "bridge", config.Bridge, "address", listener.Addr())
-	a.agent = agent.New(agent.Config{Datapath: a, Clock: a.clock, RecordMemory: config.RecordMemory, ArmPerTrace: !config.ArmAhead})
-	defer a.agent.Close()
-	group.Go(func() error { return a.agent.Serve(ctx, listener) })
-	group.Go(func() error { return a.runRounds(ctx) })
-	err = group.Wait()
+	err = process.Serve(ctx, agent.Config{Datapath: a, Clock: a.clock}, func(ctx context.Context, tracer *agent.Agent) error {
+		defer context.AfterFunc(ctx, a.connection.Close)()
+		a.agent = tracer
+		return a.runRounds(ctx)
+	})
 	cleanupContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
 	_ = a.bridge.changeFlows(cleanupContext, []string{a.pipeline.formatDeletionOfAllRules()}) // A bridge that has exited has no rules.
-	return true, err
+	return a.agent != nil, err
 }
 
-// prepareBridge checks the bridge, installs the base flows and opens the packet sockets and the listener.
-func (a *adapter) prepareBridge(ctx context.Context) (listener net.Listener, err error) {
+// prepareBridge checks the bridge, installs the base flows and opens the packet sockets.
+func (a *adapter) prepareBridge(ctx context.Context) (err error) {
 	a.pipeline = pipeline{firstTable: a.config.FirstTable, argumentRegister: a.config.RegisterIndex}
 	for t := range tableCount {
 		tableID := a.pipeline.getTableID(t)
 		all, allError := a.connection.QueryTable(tableID, 0, 0, a)
 		own, ownError := a.connection.QueryTable(tableID, flowCookie, math.MaxUint64, a)
 		if err := errors.Join(allError, ownError); err != nil {
-			return nil, err
+			return err
 		}
 		if all.FlowCount > own.FlowCount {
-			return nil, fmt.Errorf("table %d has flows of another owner; --first-table must start %d unused tables", tableID, tableCount)
+			return fmt.Errorf("table %d has flows of another owner; --first-table must start %d unused tables", tableID, tableCount)
 		}
 	}
-	if a.peers, err = readPeers(a.config.PeersFile); err != nil {
-		return nil, err
+	if a.peers, err = agentprocess.ReadPeers(a.config.PeersFile); err != nil {
+		return err
 	}
 	if a.ports, err = a.bridge.loadPorts(ctx, a.config.UnderlayInterfaces); err != nil {
-		return nil, err
+		return err
 	}
 	if err := a.mapMarkOption(ctx); err != nil {
-		return nil, err
+		return err
 	}
 	if err := a.bridge.changeFlows(ctx, append(a.pipeline.listBaseFlows(), a.pipeline.formatDeletionOfAllRules())); err != nil {
-		return nil, err
+		return err
 	}
 	if a.markTaps, err = openTaps(a.config.UnderlayInterfaces, wiretap.SelectMarks()); err != nil {
-		return nil, err
+		return err
 	}
 	// A packet that may precede the first reading of the links cannot be confirmed.
 	a.timeConverter.calibrate(a.clock)
-	if err := a.links.readLinks(a.clock); err != nil {
-		return nil, err
-	}
-	return a.config.Listen()
+	return a.links.readLinks(a.clock)
 }
 
 // mapMarkOption chooses the field for the mark. The switch forwards marks once their option is mapped, so the mapping
@@ -260,10 +247,10 @@ func (a *adapter) refreshState(ctx context.Context) (err error) {
 	a.refreshTime = a.clock.Now()
 	a.audit.isCurrent = false
 	clear(a.ruleTexts)
-	if peers, err := readPeers(a.config.PeersFile); err == nil {
+	if peers, err := agentprocess.ReadPeers(a.config.PeersFile); err == nil {
 		a.peers = peers
 	} else {
-		a.config.Logger.Warn("keeping the previous peers", "error", err)
+		a.logger.Warn("keeping the previous peers", "error", err)
 	}
 	commands := a.pipeline.listBaseFlows()
 	for _, rule := range a.logRules {
@@ -274,11 +261,3 @@ func (a *adapter) refreshState(ctx context.Context) (err error) {
 
 // HandlePortChange implements openflow.Handler.
 func (a *adapter) HandlePortChange() { a.arePortsStale = true }
-
-// getPeer returns the switch ID of address. An unlisted address stands for itself, and no verdict can rest on it.
-func (a *adapter) getPeer(address netip.Addr) string {
-	if switchID, found := a.peers[address]; found {
-		return switchID
-	}
-	return address.String()
-}

@@ -30,7 +30,7 @@ func (a *adapter) areOutputsHooked(ctx context.Context) bool {
 	}
 	violation := a.pipeline.findUnhookedOutput(flows + groups)
 	if violation != "" && violation != a.audit.violation {
-		a.config.Logger.Warn("silent drops are inconclusive, because a flow outputs without the hook or changes the mark",
+		a.logger.Warn("silent drops are inconclusive, because a flow outputs without the hook or changes the mark",
 			"hook", a.pipeline.formatResubmit(outputHook), "flow", violation)
 	}
 	a.audit = auditResult{isCurrent: true, violation: violation}

@@ -34,7 +34,7 @@ func (f *fixture) forwardBatches(b *testing.B, send func(index int)) {
 			send(index + offset)
 		}
 		for range batchSize {
-			<-f.outputs
+			<-f.Outputs()
 		}
 	}
 	b.StopTimer()

@@ -1,18 +1,15 @@
 package ovs
 
 import (
+	"context"
 	"fmt"
-	"log/slog"
 	"math"
-	"net"
 	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/curiocloud/hoptrace/agent"
-	"github.com/curiocloud/hoptrace/agent/agenttls"
-	"github.com/curiocloud/hoptrace/agent/recordfile"
+	"github.com/curiocloud/hoptrace/internal/agentprocess"
 	"github.com/curiocloud/hoptrace/internal/ovs/openflow"
 )
 
@@ -26,63 +23,49 @@ const (
 
 // NewCommand returns the command "agent", with its subcommand "ovs".
 func NewCommand() *cobra.Command {
+	parent := &cobra.Command{Use: "agent", Short: "Run an agent beside a switch"}
+	parent.AddCommand(NewBridgeCommand())
+	return parent
+}
+
+// NewBridgeCommand returns the command "ovs".
+func NewBridgeCommand() *cobra.Command {
 	var config Config
-	var switchID, certificateDirectory, listenAddress, recordPath string
+	var options agentprocess.Options
 	command := &cobra.Command{
 		Use:   "ovs",
 		Short: "Run the agent of an Open vSwitch bridge",
 		Long: "Run the agent of an Open vSwitch bridge with the user-space datapath, in the network namespace of ovs-vswitchd.\n" +
 			"The bridge's flows must resubmit to the agent's hook tables, as docs/open-vswitch.md describes.",
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if err := config.validate(); err != nil {
-				return err
-			}
-			if _, err := net.ResolveTCPAddr("tcp", listenAddress); err != nil {
-				return fmt.Errorf("--listen-address is %q, expected HOST:PORT: %w", listenAddress, err)
-			}
-			server, err := agenttls.LoadServer(certificateDirectory, switchID)
-			if err != nil {
 				return err
 			}
 			// Open vSwitch's programs would resolve a relative path against their own run directory.
 			if config.RunDirectory, err = filepath.Abs(config.RunDirectory); err != nil {
 				return err
 			}
-			if config.RecordMemory = new(agent.HeapMemory); recordPath != "" {
-				records, err := recordfile.Open(recordPath, agent.DefaultMaxBufferBytes)
-				if err != nil {
-					return fmt.Errorf("--record-file: %w", err)
-				}
-				defer records.Close()
-				config.RecordMemory = records
-			}
-			config.Listen = func() (net.Listener, error) { return server.Listen(listenAddress) }
-			config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-			Run(command.Context(), config)
-			return nil
+			return options.Run(command, func(ctx context.Context, process *agentprocess.Process) error {
+				Run(ctx, config, process)
+				return nil
+			})
 		},
 	}
+	options.AddFlags(command)
 	flags := command.Flags()
-	flags.StringVar(&switchID, "switch-id", "", "ID of the switch in the inventory and in its certificate")
-	flags.StringVar(&certificateDirectory, "certificate-directory", "", "directory with ca.pem, node.pem and node-key.pem")
-	flags.StringVar(&listenAddress, "listen-address", "", "HOST:PORT on which collectors connect")
 	flags.StringSliceVar(&config.UnderlayInterfaces, "underlay-interface", nil, "every interface on which Geneve packets arrive or leave")
 	flags.StringVar(&config.PeersFile, "peers-file", "", "file with a tunnel address and a switch ID on each line")
-	flags.StringVar(&recordPath, "record-file", "", "file on a tmpfs in which records outlive a restart of the agent (default: memory only)")
 	flags.StringVar(&config.Bridge, "bridge", "br-int", "bridge that has the tunnel ports")
 	flags.StringVar(&config.RunDirectory, "run-directory", "/var/run/openvswitch", "directory with db.sock and the bridge's management socket")
 	flags.Uint8Var(&config.FirstTable, "first-table", 240, fmt.Sprintf("first of %d OpenFlow tables that the bridge does not use", tableCount))
 	flags.IntVar(&config.RegisterIndex, "register-index", 15, "number of the register that passes the argument to a hook")
 	flags.IntVar(&config.MetadataIndex, "metadata-index", maxMetadataIndex, "number of the tun_metadata field for the mark, unless one is mapped")
 	flags.DurationVar(&config.RuleTimeout, "rule-timeout", 30*time.Second, "time after which log rules expire if the agent stops renewing them")
-	flags.BoolVar(&config.ArmAhead, "arm-ahead", true, "keep one log rule for all traces instead of one for each")
-	for _, name := range []string{"switch-id", "certificate-directory", "listen-address", "underlay-interface", "peers-file"} {
+	for _, name := range []string{"underlay-interface", "peers-file"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
-	parent := &cobra.Command{Use: "agent", Short: "Run an agent beside a switch"}
-	parent.AddCommand(command)
-	return parent
+	return command
 }
 
 func (c *Config) validate() error {
@@ -99,6 +82,6 @@ func (c *Config) validate() error {
 	case len(c.UnderlayInterfaces) == 0:
 		return fmt.Errorf("--underlay-interface is %q, expected at least one interface", c.UnderlayInterfaces)
 	}
-	_, err := readPeers(c.PeersFile)
+	_, err := agentprocess.ReadPeers(c.PeersFile)
 	return err
 }

@@ -36,7 +36,7 @@ func (f *fixture) expectOwnMarks(t *testing.T) {
 	for _, sent := range findSimilarMarks() {
 		requireSuccess(t, f.SendFromTunnel(sent.Append(nil), conformance.ToTunnel.BuildFrame(0)))
 		select {
-		case output := <-f.outputs:
+		case output := <-f.Outputs():
 			if forwarded, err := mark.Parse(output.Mark); err != nil || forwarded.Tag != sent.Tag {
 				t.Errorf("the packet with tag %d left with tag %d (error %v)", sent.Tag, forwarded.Tag, err)
 			}
@@ -49,7 +49,7 @@ func (f *fixture) expectOwnMarks(t *testing.T) {
 func TestUnarmedSwitchKeepsEachMark(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, "--arm-ahead=false")
-	waitUntil(t, "the agent serves collectors", func() bool { return strings.Contains(f.readAgentLog(), "serving collectors") })
+	waitUntil(t, "the agent serves collectors", func() bool { return strings.Contains(f.ReadAgentLog(), "serving collectors") })
 	f.expectOwnMarks(t)
 }
 
@@ -61,6 +61,6 @@ func TestSwitchKeepsEachMarkBeforeTheBaseFlowsAreInstalled(t *testing.T) {
 	requireSuccess(t, err, os.WriteFile(filepath.Join(directory, "ovs-ofctl"), []byte(script), 0o700))
 	t.Setenv("PATH", directory+string(os.PathListSeparator)+os.Getenv("PATH"))
 	f.startAgent(t)
-	waitUntil(t, "the agent has failed to add its flows", func() bool { return strings.Contains(f.readAgentLog(), "injected failure") })
+	waitUntil(t, "the agent has failed to add its flows", func() bool { return strings.Contains(f.ReadAgentLog(), "injected failure") })
 	f.expectOwnMarks(t)
 }

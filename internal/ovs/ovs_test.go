@@ -122,7 +122,7 @@ func TestOverflowDuringPauseBecomesGap(t *testing.T) {
 	for name, setPaused := range map[string]func(*fixture, bool) error{
 		"switch": (*fixture).SetPaused,
 		"agent": func(f *fixture, isPaused bool) error {
-			return f.agent.SendSignal(map[bool]syscall.Signal{true: syscall.SIGSTOP, false: syscall.SIGCONT}[isPaused])
+			return f.Agent.SendSignal(map[bool]syscall.Signal{true: syscall.SIGSTOP, false: syscall.SIGCONT}[isPaused])
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -231,11 +231,11 @@ func TestRulesAreRenewedAndExpireWithoutTheAgent(t *testing.T) {
 	if actual, expected := formatObservation(observed), "arrive geneve previous; leave geneve next"; actual != expected {
 		t.Errorf("after the rule timeout the agent reported %q, expected %q", actual, expected)
 	}
-	<-f.outputs
-	f.agent.Kill()
+	<-f.Outputs()
+	f.Agent.Kill()
 	waitUntil(t, "the rules have expired", func() bool { return f.runFlowCommand(t, "dump-flows", "table=244") == "" })
 	f.sendMarked(t, 2, conformance.ToTunnel.BuildFrame(2))
-	if carried, err := mark.Parse((<-f.outputs).Mark); err != nil || carried.HopIndex != 2 {
+	if carried, err := mark.Parse((<-f.Outputs()).Mark); err != nil || carried.HopIndex != 2 {
 		t.Errorf("without the agent the forwarded mark is %+v (error %v), expected hop index 2", carried, err)
 	}
 }
@@ -263,13 +263,13 @@ func TestOperatorPipelineIsUnchanged(t *testing.T) {
 	if actual, expected := formatObservation(f.observeFrames(t, frame)), "arrive geneve previous; leave geneve next"; actual != expected {
 		t.Fatalf("the agent reported %q, expected %q", actual, expected)
 	}
-	if forwarded := (<-f.outputs).Frame; !slices.Equal(forwarded, frame) {
+	if forwarded := (<-f.Outputs()).Frame; !slices.Equal(forwarded, frame) {
 		t.Errorf("the forwarded frame is %x, expected %x", forwarded, frame)
 	}
 	if during := describeBridge(); during != before {
 		t.Errorf("with the agent the bridge is\n%s\nexpected\n%s", during, before)
 	}
-	requireSuccess(t, f.agent.SendSignal(syscall.SIGTERM), f.agent.Wait())
+	requireSuccess(t, f.Agent.SendSignal(syscall.SIGTERM), f.Agent.Wait())
 	if rules := f.runFlowCommand(t, "dump-flows", "table=244"); rules != "" {
 		t.Errorf("the agent left the rules %q at exit", rules)
 	}
@@ -296,7 +296,7 @@ func TestUnsupportedBridgeIsRefused(t *testing.T) {
 			flags, err := prepare(f)
 			requireSuccess(t, err)
 			f.startAgent(t, flags...)
-			waitUntil(t, "the agent has logged the cause", func() bool { return strings.Contains(f.readAgentLog(), expectedText) })
+			waitUntil(t, "the agent has logged the cause", func() bool { return strings.Contains(f.ReadAgentLog(), expectedText) })
 			if connection, err := f.Dial(); err == nil {
 				t.Errorf("the agent accepted the connection from %s", connection.LocalAddr())
 			}
@@ -316,7 +316,7 @@ func TestArmingUnderTrafficMakesNoGap(t *testing.T) {
 		sender.Go(func() {
 			for packetID := mark.PacketID(0); !isArmed.Load() && packetID < mark.MaxPacketID; packetID++ {
 				if f.SendFromTunnel(mark.Mark{Tag: tag, PacketID: packetID, HopIndex: 1}.Append(nil), conformance.ToTunnel.BuildFrame(0)) == nil {
-					<-f.outputs
+					<-f.Outputs()
 				}
 			}
 		})
@@ -350,7 +350,7 @@ func TestOnlyProbesWithValidChecksumEnd(t *testing.T) {
 			corrupt[number/4/8] ^= 1 << (number / 4 % 8)
 			requireSuccess(t, f.SendFromTunnel(probe, conformance.ToTunnel.BuildFrame(2*number+1)), f.SendFromTunnel(corrupt, frame))
 			select {
-			case output := <-f.outputs:
+			case output := <-f.Outputs():
 				if !slices.Equal(output.Frame, frame) {
 					t.Fatalf("the probe with the mark %x was forwarded", probe)
 				}
@@ -372,7 +372,7 @@ func TestProbeEndsDespiteActionSet(t *testing.T) {
 	})
 	// The guest's socket shows only the payload.
 	const payloadOffset = packet.EthernetHeaderSize + 28
-	if delivered := (<-f.outputs).Frame; !slices.Equal(delivered[payloadOffset:], frame[payloadOffset:]) {
+	if delivered := (<-f.Outputs()).Frame; !slices.Equal(delivered[payloadOffset:], frame[payloadOffset:]) {
 		t.Errorf("the guest received the probe %x", delivered)
 	}
 }

@@ -37,7 +37,7 @@ func TestRecordsOutliveRestarts(t *testing.T) {
 			f := startFixture(t, flags...)
 			observed := f.observeFrames(t, conformance.ToTunnel.BuildFrame(1))
 			if process == "agent" {
-				f.agent.Kill()
+				f.Agent.Kill()
 				requireSuccess(t, os.RemoveAll(filepath.Join(f.Directory, "proxy")))
 				f.startAgent(t, flags...)
 			} else {

@@ -85,7 +85,7 @@ func (a *adapter) handleMarkedPacket(packet *wiretap.Packet) {
 	parsed, err := mark.Parse(packet.Mark)
 	if err != nil {
 		if !packet.IsOutgoing && packet.Mark != nil {
-			a.agent.ArriveFromTunnel(a.getPeer(packet.Peer), pb.Link_geneve, packet.Mark, &packet.Inner)
+			a.agent.ArriveFromTunnel(a.peers.GetSwitchID(packet.Peer), pb.Link_geneve, packet.Mark, &packet.Inner)
 		}
 		return
 	}
@@ -96,7 +96,7 @@ func (a *adapter) handleMarkedPacket(packet *wiretap.Packet) {
 	lowerBound, upperBound := a.timeConverter.convert(packet.Time, a.previousRoundTime+1, v.lastSeenTime)
 	if packet.IsOutgoing {
 		packet.Inner.Time = upperBound
-		v.sends = append(v.sends, tunnelPacket{a.getPeer(packet.Peer), slices.Clone(packet.Mark), packet.Inner})
+		v.sends = append(v.sends, tunnelPacket{a.peers.GetSwitchID(packet.Peer), slices.Clone(packet.Mark), packet.Inner})
 		return
 	}
 	if v.receiveCount == 0 && len(v.sends) == 0 {
@@ -109,9 +109,9 @@ func (a *adapter) countUnmarkedPacket(packet *wiretap.Packet) {
 	switch {
 	case packet.Mark != nil:
 	case packet.IsOutgoing:
-		a.agent.LeaveToTunnel(agent.Visit{}, a.getPeer(packet.Peer), pb.Link_geneve, nil, &packet.Inner)
+		a.agent.LeaveToTunnel(agent.Visit{}, a.peers.GetSwitchID(packet.Peer), pb.Link_geneve, nil, &packet.Inner)
 	default:
-		a.agent.ArriveFromTunnel(a.getPeer(packet.Peer), pb.Link_geneve, nil, &packet.Inner)
+		a.agent.ArriveFromTunnel(a.peers.GetSwitchID(packet.Peer), pb.Link_geneve, nil, &packet.Inner)
 	}
 }
 

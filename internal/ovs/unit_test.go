@@ -1,38 +1,11 @@
 package ovs
 
 import (
-	"maps"
-	"net/netip"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 )
-
-func writePeersFile(t *testing.T, content string) string {
-	path := filepath.Join(t.TempDir(), "peers")
-	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	return path
-}
-
-func TestReadPeers(t *testing.T) {
-	expected := map[netip.Addr]string{netip.MustParseAddr("192.0.2.1"): "hv-1", netip.MustParseAddr("fd00::2"): "hv-2"}
-	for _, content := range []string{"192.0.2.1 hv-1\nfd00::2 hv-2\n", "\uFEFF# peers\r\n\r\n192.0.2.1,hv-1\r\nFD00::2;\thv-2 # rack 2\r\n192.0.2.1 hv-1"} {
-		if peers, err := readPeers(writePeersFile(t, content)); err != nil || !maps.Equal(peers, expected) {
-			t.Errorf("readPeers(%q) = %v, %v; expected %v", content, peers, err, expected)
-		}
-	}
-	for content, expectedText := range map[string]string{
-		"\nhv-1 192.0.2.1": `line 2 is "hv-1 192.0.2.1"`, "192.0.2.1": "line 1", "192.0.2.1 a\n192.0.2.1 b": `gives it to "a"`,
-	} {
-		if _, err := readPeers(writePeersFile(t, content)); err == nil || !strings.Contains(err.Error(), expectedText) {
-			t.Errorf("readPeers(%q) returned the error %v, expected %q in it", content, err, expectedText)
-		}
-	}
-}
 
 func TestCommandRejectsInvalidFlags(t *testing.T) {
 	for flag, expectedText := range map[string]string{
@@ -40,11 +13,11 @@ func TestCommandRejectsInvalidFlags(t *testing.T) {
 		"--metadata-index=-1": "--metadata-index is -1", "--rule-timeout=1s": "--rule-timeout is 1s",
 		"--peers-file=missing": "read --peers-file", "--listen-address=7444": `--listen-address is "7444"`,
 	} {
-		command := NewCommand()
+		command := NewBridgeCommand()
 		command.SilenceErrors, command.SilenceUsage = true, true
 		command.SetArgs([]string{
-			"ovs", "--switch-id=s", "--certificate-directory=d", "--listen-address=127.0.0.1:0", "--underlay-interface=eth0",
-			"--peers-file=" + writePeersFile(t, ""), flag,
+			"--switch-id=s", "--certificate-directory=d", "--listen-address=127.0.0.1:0", "--underlay-interface=eth0",
+			"--peers-file=" + os.DevNull, flag,
 		})
 		if err := command.Execute(); err == nil || !strings.Contains(err.Error(), expectedText) {
 			t.Errorf("%s: the error is %v, expected %q in it", flag, err, expectedText)

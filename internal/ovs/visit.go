@@ -104,7 +104,7 @@ func (a *adapter) HandlePacketIn(packetIn *openflow.PacketIn) {
 	}
 	packet.Flow.Network = uint32(packetIn.TunnelID)
 	if hook == arriveHook {
-		v.arrivals = append(v.arrivals, tunnelPacket{a.getPeer(packetIn.TunnelSource), slices.Clone(encodedMark), packet})
+		v.arrivals = append(v.arrivals, tunnelPacket{a.peers.GetSwitchID(packetIn.TunnelSource), slices.Clone(encodedMark), packet})
 		// The base flows end a probe and remove the last mark, and connection tracking can hold a fragment for 15 s.
 		v.mayEndUnlogged = v.mayEndUnlogged || isRepeated || parsed.Probe || parsed.HopIndex == mark.MaxHopIndex ||
 			packet.FragmentOffset != 0 || packet.FragmentLength != 0
@@ -208,7 +208,7 @@ func (a *adapter) reportExit(ctx context.Context, logged agent.Visit, e *exit, a
 		if err != nil {
 			destination = e.tunnelDestination
 		}
-		a.agent.LeaveToTunnel(logged, a.getPeer(destination), pb.Link_vxlan, nil, &e.packet)
+		a.agent.LeaveToTunnel(logged, a.peers.GetSwitchID(destination), pb.Link_vxlan, nil, &e.packet)
 	case e.port.isKernelDevice() && a.links.hasAccepted(e.port.interfaceName, int(e.packet.Size), arrivalTime):
 		name, link := cmp.Or(e.port.externalIDs[portNameKey], e.port.interfaceName), pb.Link_vm_port
 		if name == agent.ExternalPortName {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -151,13 +150,9 @@ func (h *Host) SetPaused(isPaused bool) error {
 
 // BuildAgentArguments writes the peers file, and returns the arguments of "hoptrace agent ovs" for the host.
 func (h *Host) BuildAgentArguments(switchID, certificateDirectory, listenAddress string, peers map[string]netip.Addr) ([]string, error) {
-	var lines strings.Builder
-	for peerID, address := range peers {
-		fmt.Fprintln(&lines, address, peerID)
-	}
 	peersFile := filepath.Join(h.Directory, "peers.txt")
 	return []string{
 		"agent", "ovs", "--switch-id", switchID, "--certificate-directory", certificateDirectory, "--listen-address", listenAddress,
 		"--run-directory", h.Directory, "--underlay-interface", UnderlayInterface, "--peers-file", peersFile,
-	}, os.WriteFile(peersFile, []byte(lines.String()), 0o600)
+	}, netns.WritePeersFile(peersFile, peers)
 }

@@ -1,0 +1,103 @@
+// Package agentprocess is what the agents that run beside a switch have in common: their flags, certificate, record
+// file, listener and metrics.
+package agentprocess
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/agent/agenttls"
+	"github.com/curiocloud/hoptrace/agent/recordfile"
+)
+
+// Options are the flags of every agent.
+type Options struct {
+	switchID, certificateDirectory, listenAddress, recordPath, metricsAddress string
+	armAhead                                                                  bool
+}
+
+// AddFlags defines the flags on command.
+func (o *Options) AddFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&o.switchID, "switch-id", "", "ID of the switch in the inventory and in its certificate")
+	flags.StringVar(&o.certificateDirectory, "certificate-directory", "", "directory with ca.pem, node.pem and node-key.pem")
+	flags.StringVar(&o.listenAddress, "listen-address", "", "HOST:PORT on which collectors connect")
+	flags.StringVar(&o.recordPath, "record-file", "", "file on a tmpfs in which records outlive a restart of the agent (default: memory only)")
+	flags.StringVar(&o.metricsAddress, "metrics-address", "", "listen `host:port` of /metrics, without TLS or authentication (default: off)")
+	flags.BoolVar(&o.armAhead, "arm-ahead", true, "keep one log rule for all traces instead of one for each")
+	for _, name := range []string{"switch-id", "certificate-directory", "listen-address"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}
+
+// Process runs one agent at a time.
+type Process struct {
+	Logger *slog.Logger
+	// Registry takes the metrics of the datapath.
+	Registry *prometheus.Registry
+
+	options *Options
+	server  *agenttls.Server
+	// recordMemory passes the records from one agent to the next.
+	recordMemory agent.RecordMemory
+	// serving is the agent that collectors can reach, or nil.
+	serving atomic.Pointer[agent.Agent]
+}
+
+// Run checks the options, and calls serve while it serves the metrics. The end of the command's context is no error.
+func (o *Options) Run(command *cobra.Command, serve func(ctx context.Context, process *Process) error) (err error) {
+	if _, err := net.ResolveTCPAddr("tcp", o.listenAddress); err != nil {
+		return fmt.Errorf("--listen-address is %q, expected HOST:PORT: %w", o.listenAddress, err)
+	}
+	p := &Process{
+		Logger: slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)), Registry: prometheus.NewRegistry(),
+		options: o, recordMemory: new(agent.HeapMemory),
+	}
+	if p.server, err = agenttls.LoadServer(o.certificateDirectory, o.switchID); err != nil {
+		return err
+	}
+	if o.recordPath != "" {
+		records, err := recordfile.Open(o.recordPath, agent.DefaultMaxBufferBytes)
+		if err != nil {
+			return fmt.Errorf("--record-file: %w", err)
+		}
+		defer records.Close()
+		p.recordMemory = records
+	}
+	group, ctx := errgroup.WithContext(command.Context())
+	group.Go(func() error { return p.serveMetrics(ctx) })
+	group.Go(func() error { return serve(ctx, p) })
+	if err := group.Wait(); command.Context().Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// GetSwitchID returns the value of --switch-id.
+func (p *Process) GetSwitchID() string { return p.options.switchID }
+
+// Serve starts an agent with config, and serves it to collectors until ctx ends or runDatapath fails.
+func (p *Process) Serve(ctx context.Context, config agent.Config, runDatapath func(ctx context.Context, tracer *agent.Agent) error) error {
+	listener, err := p.server.Listen(p.options.listenAddress)
+	if err != nil {
+		return err
+	}
+	config.RecordMemory, config.ArmPerTrace = p.recordMemory, !p.options.armAhead
+	tracer := agent.New(config)
+	defer tracer.Close()
+	p.serving.Store(tracer)
+	defer p.serving.Store(nil)
+	p.Logger.Info("serving collectors", "address", listener.Addr())
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return tracer.Serve(ctx, listener) })
+	group.Go(func() error { return runDatapath(ctx, tracer) })
+	return group.Wait()
+}

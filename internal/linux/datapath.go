@@ -1,0 +1,164 @@
+// Package linux runs a hoptrace agent on a Linux host, with eBPF programs around the kernel's unmodified datapath.
+// docs/linux.md describes its use.
+//
+// The programs of package hooks mark, count and report. This package offers them the marks of package agent, and turns
+// their events into records. A packet's fate is recorded only if the kernel has shown it; any other is a gap.
+package linux
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/internal/agentprocess"
+	"github.com/curiocloud/hoptrace/internal/linux/hooks"
+	"github.com/curiocloud/hoptrace/internal/linux/nftrace"
+	"github.com/curiocloud/hoptrace/internal/ovn"
+	"github.com/curiocloud/hoptrace/mark"
+)
+
+// datapath is the agent.Datapath and the agent.Offload of the host. Three goroutines run it: one reads events, one
+// runs rounds and one refreshes.
+type datapath struct {
+	config *config
+	logger *slog.Logger
+	clock  kernelClock
+	hooks  *hooks.Hooks
+	events *hooks.EventReader
+	tracer *agent.Agent
+	view   atomic.Pointer[hostView]
+	// nftables is nil without --nftables.
+	nftables *nftrace.Monitor
+	// wake starts a round.
+	wake          chan struct{}
+	unprovenCount prometheus.Counter
+
+	// These have mutexes of their own, which are never held during a call of the agent.
+	rules    ruleTable
+	counters counterTable
+
+	drainMutex sync.Mutex // Guards drains.
+	drains     []drainRequest
+
+	visitMutex sync.Mutex // Guards visits and their content. It is held during calls of the agent's hooks.
+	visits     map[[mark.Size]byte]*visit
+
+	// Only runRefreshes uses these.
+	topology         topology
+	ovnReader        ovn.Reader
+	receiveDropCount uint64
+	refreshWarning   warning
+
+	// Only runRounds uses these.
+	explainer      ovn.Explainer
+	explainWarning warning
+	lostEventCount uint64
+}
+
+// run serves collectors until ctx ends or the host is unsupported. The programs end with it, and forwarding goes on.
+func run(ctx context.Context, c *config, process *agentprocess.Process) (err error) {
+	d := &datapath{
+		config: c, logger: process.Logger, wake: make(chan struct{}, 1), visits: map[[mark.Size]byte]*visit{},
+		rules: newRuleTable(), counters: counterTable{entries: map[uint64]*counterEntry{}},
+		ovnReader: ovn.Reader{Host: c.ovnHost, SwitchID: process.GetSwitchID()}, explainer: ovn.Explainer{Host: c.ovnHost},
+	}
+	d.view.Store(&hostView{})
+	if d.topology, err = d.readTopology(ctx); err != nil {
+		return err
+	}
+	if d.hooks, err = hooks.Load(hooks.Config{SocketMarkMask: c.socketMarkMask, RingBytes: c.ringKiB << 10}); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, d.hooks.Close()) }()
+	if d.events, err = d.hooks.NewEventReader(); err != nil {
+		return err
+	}
+	if c.usesNFTables {
+		if d.nftables, err = nftrace.Open(ctx, c.socketMarkMask); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, d.nftables.Close(context.WithoutCancel(ctx))) }()
+	}
+	defer d.detachInterfaces()
+	if err := d.applyTopology(); errors.Is(err, ovn.ErrUnsupportedHost) || len(d.view.Load().underlays) == 0 {
+		return err
+	}
+	defer d.registerMetrics(process.Registry)()
+	return process.Serve(ctx, agent.Config{Datapath: d, Offload: d, Clock: d.clock}, func(ctx context.Context, tracer *agent.Agent) error {
+		d.tracer = tracer
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() error { return d.events.Run(ctx, d.handleEvent) })
+		group.Go(func() error { return d.runRounds(ctx) })
+		group.Go(func() error { return d.runRefreshes(ctx) })
+		return group.Wait()
+	})
+}
+
+// registerMetrics returns the function that ends their reading of the kernel's memory.
+func (d *datapath) registerMetrics(registry *prometheus.Registry) (stop func()) {
+	var mutex sync.RWMutex // Guards isStopped.
+	isStopped := false
+	guard := func(read func() int) func() float64 {
+		return func() float64 {
+			mutex.RLock()
+			defer mutex.RUnlock()
+			if isStopped {
+				return 0
+			}
+			return float64(read())
+		}
+	}
+	factory := promauto.With(registry)
+	addGauge := func(name, help string, read func() int) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: agentprocess.MetricPrefix + name, Help: help}, guard(read))
+	}
+	addGauge("ports", "Ports with hooks.", func() int { return len(d.view.Load().portIndexes) })
+	addGauge("peers", "Switches with which marks are exchanged.", func() int { return len(d.view.Load().peerAddresses) })
+	addGauge("flow_counters", "Flow counters in the kernel.", func() int { return int(d.hooks.CountFlowCounters()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: agentprocess.MetricPrefix + "lost_events_total", Help: "Events that found the kernel's buffer full."},
+		guard(func() int { return int(d.hooks.CountLostEvents()) }))
+	d.unprovenCount = factory.NewCounter(prometheus.CounterOpts{
+		Name: agentprocess.MetricPrefix + "unproven_packets_total", Help: "Marked packets whose fate the kernel did not show.",
+	})
+	return func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		isStopped = true
+	}
+}
+
+// kernelClock is CLOCK_MONOTONIC, on which the programs date their events.
+type kernelClock struct{}
+
+func (kernelClock) Now() time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &now); err != nil {
+		panic("read CLOCK_MONOTONIC: " + err.Error())
+	}
+	return time.Duration(now.Nano())
+}
+
+func (kernelClock) AfterFunc(delay time.Duration, callback func()) agent.Timer {
+	return time.AfterFunc(delay, callback)
+}
+
+// warning logs a failure that recurs only when its text changes.
+type warning struct{ lastText string }
+
+func (w *warning) report(ctx context.Context, logger *slog.Logger, message string, err error) {
+	if err == nil {
+		w.lastText = ""
+	} else if err.Error() != w.lastText && ctx.Err() == nil {
+		w.lastText = err.Error()
+		logger.Warn(message, "error", err)
+	}
+}

@@ -1,0 +1,121 @@
+package linux
+
+import (
+	"context"
+	"time"
+
+	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/internal/linux/hooks"
+	"github.com/curiocloud/hoptrace/internal/ovn"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// The reasons of Open vSwitch are those of enum ovs_drop_reason, which has had these numbers since Linux 6.6.
+const (
+	netfilterReason    = "NETFILTER_DROP"
+	lastActionReason   = "OPENVSWITCH_1"
+	explicitDropReason = "OPENVSWITCH_3"
+)
+
+// dropReasons translates the kernel's reasons. Any other, such as that of a socket or of a capture, does not prove that
+// the switch dropped the packet.
+var dropReasons = func() map[string]pb.DropReason {
+	reasons := map[string]pb.DropReason{}
+	for reason, names := range map[pb.DropReason][]string{
+		pb.DropReason_unknown: {
+			"NOT_SPECIFIED", "TC_INGRESS", "TC_EGRESS", "OTHERHOST", "NOMEM", "TAP_FILTER", "TAP_TXFILTER", netfilterReason,
+			lastActionReason, "OPENVSWITCH_2", explicitDropReason, "OPENVSWITCH_4", "OPENVSWITCH_6", "OPENVSWITCH_7", "OPENVSWITCH_10",
+		},
+		pb.DropReason_rate_limit:   {"OPENVSWITCH_5"},
+		pb.DropReason_spoof_check:  {"IP_RPFILTER", "IP_INVALID_SOURCE", "IP_LOCAL_SOURCE", "MAC_INVALID_SOURCE"},
+		pb.DropReason_no_route:     {"IP_INNOROUTES", "IP_OUTNOROUTES", "IP_INADDRERRORS", "NO_TX_TARGET"},
+		pb.DropReason_no_neighbor:  {"NEIGH_CREATEFAIL", "NEIGH_FAILED", "NEIGH_QUEUEFULL", "NEIGH_DEAD"},
+		pb.DropReason_ttl_expired:  {"OPENVSWITCH_11"},
+		pb.DropReason_mtu_exceeded: {"PKT_TOO_BIG"},
+		pb.DropReason_malformed:    {"IP_CSUM", "IP_INHDR", "UDP_CSUM", "SKB_CSUM", "PKT_TOO_SMALL", "HDR_TRUNC", "IPV6_BAD_EXTHDR"},
+		pb.DropReason_tunnel_error: {"TUNNEL_TXINFO", "IP_TUNNEL_ECN", "VXLAN_INVALID_HDR", "VXLAN_VNI_NOT_FOUND"},
+		pb.DropReason_port_down:    {"DEV_READY"},
+		pb.DropReason_queue_full:   {"QDISC_DROP", "QDISC_BURST_DROP", "QDISC_OVERLIMIT", "QDISC_CONGESTED", "CAKE_FLOOD", "FQ_BAND_LIMIT", "FQ_FLOW_LIMIT", "FULL_RING", "CPU_BACKLOG"},
+	} {
+		for _, name := range names {
+			reasons[name] = reason
+		}
+	}
+	return reasons
+}()
+
+// connectionStates translates hooks.Event.ConnectionState. A packet without a connection is invalid if it was tracked.
+var connectionStates = [...]string{"trk,inv", "trk,est", "trk,rel", "trk,new", "trk,est,rpl", "trk,rel,rpl", "trk,inv", "trk,inv", "trk,new"}
+
+// recordDrops gives each visit an error record, a gap, or nothing for a proven drop without a reason.
+func (d *datapath) recordDrops(ctx context.Context, unsent []*visit) {
+	explanations := map[ovn.Packet]ovn.Explanation{}
+	for _, v := range unsent {
+		drop := d.findCause(ctx, v, explanations)
+		if drop == nil {
+			d.declareUnproven(v.logged, v.packet.Time)
+		} else if drop.Reason != pb.DropReason_unknown {
+			v.latest.Time, v.latest.FlowCounter = time.Duration(v.drop.Time), agent.FlowCounter{}
+			d.tracer.Discard(v.logged, drop, &v.latest)
+		}
+	}
+}
+
+// findCause returns nil unless the drop of v is proven.
+func (d *datapath) findCause(ctx context.Context, v *visit, explanations map[ovn.Packet]ovn.Explanation) *agent.Drop {
+	name := d.hooks.GetReasonName(v.drop.Reason)
+	reason, isDrop := dropReasons[name]
+	if !isDrop || v.dropCount == 0 || v.queuedCount > v.sentCount+v.dropCount {
+		return nil
+	}
+	drop, at := &agent.Drop{Reason: reason}, d.view.Load().interfaces[v.drop.InterfaceIndex]
+	switch {
+	case name == netfilterReason && d.nftables != nil:
+		if rule, found := d.nftables.TakeRule(v.drop.SocketMark); found {
+			return d.nftables.Describe(ctx, rule)
+		}
+	case (name == lastActionReason || name == explicitDropReason) && d.config.usesOVN:
+		return d.explainByOVN(ctx, v, explanations)
+	case name == "IP_INHDR" && v.drop.Version != 0 && v.drop.Lifetime <= 1:
+		drop.Reason = pb.DropReason_ttl_expired
+	case reason == pb.DropReason_queue_full && v.queuedCount == 0:
+		drop.Queue = pb.Queue_receive
+	case reason == pb.DropReason_queue_full && at != nil && at.role == hooks.Port && at.Name != agent.ExternalPortName:
+		drop.Queue = pb.Queue_vm_nic
+	case reason == pb.DropReason_queue_full:
+		drop.Queue = pb.Queue_transmit
+	}
+	return drop
+}
+
+// explainByOVN asks once in a round about each kind of packet. The flows must confirm the drop, because Open vSwitch
+// also frees a packet of which it has given a copy to ovn-controller.
+func (d *datapath) explainByOVN(ctx context.Context, v *visit, explanations map[ovn.Packet]ovn.Explanation) *agent.Drop {
+	packet := ovn.Packet{
+		HardwareAddresses: v.arrival.HardwareAddresses, FirstOption: v.arrival.FirstOption, Flow: v.latest.Flow, TCPFlags: v.arrival.TCPFlags,
+		Lifetime: v.arrival.Lifetime, ICMPType: v.arrival.ICMPType, ConnectionState: connectionStates[v.drop.ConnectionState],
+	}
+	if v.arrival.Link != 0 {
+		packet.Peer = v.arrival.Peer.Get()
+	} else if port := d.view.Load().interfaces[v.arrival.InterfaceIndex]; port != nil {
+		packet.InterfaceName = port.InterfaceName
+	}
+	explanation, found := explanations[packet]
+	if !found {
+		var err error
+		explanation, err = d.explainer.Explain(ctx, &packet)
+		if d.explainWarning.report(ctx, d.logger, "a drop could not be explained, and stays unproven", err); err != nil {
+			explanation = ovn.Explanation{}
+		}
+		explanations[packet] = explanation
+	}
+	switch {
+	case !explanation.IsDropped:
+		return nil
+	case explanation.Drop == nil:
+		return &agent.Drop{Reason: pb.DropReason_unknown}
+	case time.Since(explanation.Since) < d.clock.Now()-v.packet.Time:
+		return nil
+	}
+	return explanation.Drop
+}

@@ -1,0 +1,115 @@
+package hooks
+
+import (
+	"github.com/cilium/ebpf/asm"
+	"golang.org/x/sys/unix"
+
+	"github.com/curiocloud/hoptrace/internal/linux/bpf"
+	"github.com/curiocloud/hoptrace/mark"
+)
+
+// The bits of bpf.TunnelKey.Flags.
+const (
+	checksumFlag     = 0x0001
+	dontFragmentFlag = 0x0100
+	controlFlag      = 0x0200
+	criticalFlag     = 0x0400
+)
+
+// criticalBit is the C bit in the second byte of a Geneve header, and a reserved bit in the last byte of an option header.
+const criticalBit = 0x40
+
+// buildTunnelEgress is the program of a Geneve interface. It appends the mark's option to the packet's tunnel metadata,
+// from which the kernel builds the header and its checksum. Any doubt leaves the packet as it is, without the mark.
+func (a assembler) buildTunnelEgress() {
+	a.Block(func(done bpf.Label) {
+		a.JumpIf(done, bpf.Not(a.isFollowed(bpf.SocketBuffer("Mark").Value)))
+		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
+		found := a.findSlot(event, bpf.SocketBuffer("Mark").Value, done)
+		p.parseFrame(event)
+		p.countSegments(event, bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))
+		a.JumpIf(done, bpf.Not(hasFingerprint(event, found)), event.Field("SegmentCount").IsNot(1), bpf.As[uint8](found.Field("NextMark"), 0).Is(0))
+
+		key, family := a.readTunnelKey(event.Field("Peer"), done)
+		flags := a.Save(key.Field("Flags").BigEndian())
+		maxPayloadSize := bpf.Lookup[uint32](a.Builder, a.tables.peers, event.Field("Peer"), done)
+		options := bpf.LookupNumber[optionBuffer](a.Builder, a.tables.options, bpf.Constant(0), done)
+		optionsSize := a.Call(asm.FnSkbGetTunnelOpt, bpf.Context(), options.Address(), bpf.Constant(maxOptionsSize))
+		a.If(optionsSize.Is(-int32(unix.ENOENT)), func() { a.Set(optionsSize, bpf.Constant(0)) })
+		a.JumpIf(done, flags.Mask(controlFlag).IsNot(0), optionsSize.IsAbove(bpf.Constant(maxOptionsSize-markOptionSize)),
+			optionsSize.Add(bpf.SocketBuffer("Length")).Plus(tunnelHeaderSize+markOptionSize).IsAbove(maxPayloadSize))
+
+		option := options.Address().Add(optionsSize.Mask(0xFC))
+		a.SetBigEndian(bpf.At[uint32](option, 0), bpf.Constant(uint32(markOptionHeader)))
+		// The kernel clears the C bit of new metadata. restoreCriticalBit takes it from the option.
+		a.If(flags.Mask(criticalFlag).IsNot(0), func() { a.SetBigEndian(bpf.At[uint32](option, 0), bpf.Constant(uint32(markOptionHeader|criticalBit))) })
+		a.Copy(bpf.At[[mark.Size]byte](option, optionHeaderSize), found.Field("NextMark"))
+		a.writeTunnelKey(key, family, flags, done)
+		a.Run(asm.FnSkbSetTunnelOpt, bpf.Context(), options.Address(), optionsSize.Mask(0xFC).Plus(markOptionSize))
+	})
+	a.Return(bpf.Continue)
+}
+
+// readTunnelKey returns the packet's tunnel metadata and the helpers' flag for its address family, and sets peer.
+func (a assembler) readTunnelKey(peer bpf.Memory, missing bpf.Label) (key, family bpf.Memory) {
+	key, family = bpf.DeclareZero[bpf.TunnelKey](a.Builder), a.Save(bpf.Constant(0))
+	read := func() bpf.Memory {
+		return a.Call(asm.FnSkbGetTunnelKey, bpf.Context(), key.Address(), bpf.Constant(key.Size()), family.Or(bpf.Constant(unix.BPF_F_TUNINFO_FLAGS)))
+	}
+	a.IfElse(read().Is(0), func() {
+		setMappedAddress(a.Builder, peer, bpf.As[uint32](key.Field("Local"), 0).BigEndian())
+	}, func() {
+		a.Set(family, bpf.Constant(unix.BPF_F_TUNINFO_IPV6))
+		a.JumpIf(missing, read().IsNot(0))
+		a.Copy(peer, key.Field("Local"))
+	})
+	return key, family
+}
+
+// writeTunnelKey replaces the packet's tunnel metadata by an equal copy, because only a copy can take new options.
+func (a assembler) writeTunnelKey(key, family, flags bpf.Memory, failure bpf.Label) {
+	source, helperFlags := bpf.Declare[[4]uint32](a.Builder), a.Save(family)
+	a.Copy(source, key.Field("Remote"))
+	a.Copy(key.Field("Remote"), key.Field("Local"))
+	a.Copy(key.Field("Local"), source)
+	a.Clear(key.Field("Flags"))
+	a.If(flags.Mask(checksumFlag).Is(0), func() { a.Set(helperFlags, helperFlags.Or(bpf.Constant(unix.BPF_F_ZERO_CSUM_TX))) })
+	a.If(flags.Mask(dontFragmentFlag).IsNot(0), func() { a.Set(helperFlags, helperFlags.Or(bpf.Constant(unix.BPF_F_DONT_FRAGMENT))) })
+	a.JumpIf(failure, a.Call(asm.FnSkbSetTunnelKey, bpf.Context(), key.Address(), bpf.Constant(key.Size()), helperFlags).IsNot(0))
+}
+
+// buildEgress is the program for packets on their way to a port or to the underlay. It reports that a marked packet
+// enters the qdisc, so that watermarks wait for it.
+func (a assembler) buildEgress(isUnderlay bool) {
+	a.Block(func(done bpf.Label) {
+		a.JumpIf(done, bpf.Not(a.isFollowed(bpf.SocketBuffer("Mark").Value)))
+		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
+		found := a.findSlot(event, bpf.SocketBuffer("Mark").Value, done)
+		if isUnderlay {
+			headerOffset, optionOffset := p.parseTunnel(event, "Destination")
+			a.restoreCriticalBit(p, headerOffset, optionOffset)
+		}
+		p.parseFrame(event)
+		a.JumpIf(done, bpf.Not(hasFingerprint(event, found)))
+		a.Set(event.Field("InterfaceIndex"), bpf.SocketBuffer("InterfaceIndex"))
+		a.setTime(event)
+		a.reportEvent(event, Queued)
+	})
+	a.Return(bpf.Continue)
+}
+
+// restoreCriticalBit moves criticalBit from the mark's option to the Geneve header. Both bytes have odd offsets, so the
+// UDP checksum stays right, whether it is final or still to be completed by the NIC.
+func (a assembler) restoreCriticalBit(p *parser, headerOffset, optionOffset bpf.Memory) {
+	a.Block(func(end bpf.Label) {
+		a.JumpIf(end, optionOffset.Is(0))
+		field := bpf.Declare[uint8](a.Builder)
+		p.read(field, optionOffset.Plus(optionHeaderSize-1))
+		a.JumpIf(end, field.Mask(criticalBit).Is(0))
+		for _, offset := range []bpf.Value{optionOffset.Plus(optionHeaderSize - 1), headerOffset.Plus(1)} {
+			p.read(field, offset)
+			a.Set(field, field.Xor(bpf.Constant(criticalBit)))
+			a.JumpIf(end, a.Call(asm.FnSkbStoreBytes, bpf.Context(), offset, field.Address(), bpf.Constant(1), bpf.Constant(0)).IsNot(0))
+		}
+	})
+}

@@ -1,0 +1,215 @@
+// Package hooks holds the eBPF programs of the Linux agent, and the tables that control them.
+//
+// A marked packet passes these programs, and carries the index of its slot in skb->mark between them:
+//
+//	port ingress       takes an offered mark      Marked
+//	underlay ingress   reads the Geneve option    Arrived
+//	(the datapath, which is not changed)
+//	tunnel egress      appends the Geneve option
+//	egress             enters the qdisc           Queued
+//	transmit start     reads the final bytes
+//	transmit end       the driver accepted it     Sent
+//	drop               anywhere in between        Dropped
+//
+// No program writes to an unmarked packet or its metadata, and none discards a packet but a probe.
+package hooks
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/bits"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/link"
+
+	"github.com/curiocloud/hoptrace/internal/linux/bpf"
+)
+
+// The bounds on the bits of Config.SocketMarkMask.
+const (
+	MinSocketMarkBitCount = 8
+	MaxSocketMarkBitCount = 16
+)
+
+// Config configures Load.
+type Config struct {
+	// SocketMarkMask is the consecutive bits of skb->mark that nothing else on the host reads or writes.
+	SocketMarkMask uint32
+	// RingBytes is the size of the ring buffer of events, a power of 2 and at least a page.
+	RingBytes uint32
+}
+
+// Role is the purpose of an interface.
+type Role uint32
+
+// The roles.
+const (
+	// Port is a VM's NIC or an external port.
+	Port Role = iota + 1
+	// Underlay sends and receives tunnel packets.
+	Underlay
+	// Tunnel is a Geneve interface in external mode.
+	Tunnel
+)
+
+// Hooks is the loaded programs of one network namespace. Unless a method says otherwise, it is safe for concurrent use.
+type Hooks struct {
+	socketMarkMask  uint32
+	namespaceCookie uint64
+	kernel          *kernelLayout
+	tables          tables
+	// programs are those of each role.
+	programs map[Role]map[bpf.Direction]*ebpf.Program
+	// closers release the resources, in reverse order.
+	closers []io.Closer
+
+	samplers       samplerTable
+	tunnelCounters tunnelCounterTable
+	// peers is the content of tables.peers.
+	peers map[Address]uint32
+}
+
+// Load loads the programs for the calling thread's network namespace, and attaches those of the tracepoints.
+func Load(config Config) (*Hooks, error) {
+	h := &Hooks{socketMarkMask: config.SocketMarkMask}
+	if err := h.load(config); err != nil {
+		return nil, errors.Join(err, h.Close())
+	}
+	return h, nil
+}
+
+func (h *Hooks) load(config Config) (err error) {
+	if h.kernel, err = loadKernelLayout(); err != nil {
+		return err
+	}
+	if h.namespaceCookie, err = readNamespaceCookie(); err != nil {
+		return fmt.Errorf("read the cookie of the network namespace: %w", err)
+	}
+	if err := h.createTables(config.RingBytes); err != nil {
+		return fmt.Errorf("create the eBPF maps, which requires CAP_BPF: %w", err)
+	}
+	loadProgram := func(spec ebpf.ProgramSpec, build func(assembler)) (program *ebpf.Program) {
+		if err == nil {
+			if program, err = bpf.LoadProgram(spec, func(b *bpf.Builder) { build(assembler{b, h}) }); err == nil {
+				h.closers = append(h.closers, program)
+			}
+		}
+		return program
+	}
+	loadClassifier := func(name string, build func(assembler)) *ebpf.Program {
+		return loadProgram(ebpf.ProgramSpec{Name: name, Type: ebpf.SchedCLS}, build)
+	}
+	attachTracepoint := func(name, tracepoint string, build func(assembler)) {
+		program := loadProgram(ebpf.ProgramSpec{Name: name, Type: ebpf.Tracing, AttachType: ebpf.AttachTraceRawTp, AttachTo: tracepoint}, build)
+		if err == nil {
+			var attached link.Link
+			if attached, err = link.AttachTracing(link.TracingOptions{Program: program}); err == nil {
+				h.closers = append(h.closers, attached)
+			}
+		}
+	}
+	h.programs = map[Role]map[bpf.Direction]*ebpf.Program{
+		Port: {
+			bpf.Ingress: loadClassifier("ht_port_in", assembler.buildPortIngress),
+			bpf.Egress:  loadClassifier("ht_port_out", func(a assembler) { a.buildEgress(false) }),
+		},
+		Underlay: {
+			bpf.Ingress: loadClassifier("ht_underlay_in", assembler.buildUnderlayIngress),
+			bpf.Egress:  loadClassifier("ht_underlay_out", func(a assembler) { a.buildEgress(true) }),
+		},
+		Tunnel: {bpf.Egress: loadClassifier("ht_tunnel_out", assembler.buildTunnelEgress)},
+	}
+	attachTracepoint("ht_drop", "kfree_skb", assembler.buildDrop)
+	attachTracepoint("ht_xmit_end", "net_dev_xmit", assembler.buildTransmitEnd)
+	attachTracepoint("ht_xmit_start", "net_dev_start_xmit", assembler.buildTransmitStart)
+	return err
+}
+
+func (h *Hooks) getSocketMarkShift() int { return bits.TrailingZeros32(h.socketMarkMask) }
+
+// Close releases the programs and the tables. No method may run during or after it. An Interface is closed separately.
+func (h *Hooks) Close() (err error) {
+	for _, closer := range slices.Backward(h.closers) {
+		err = errors.Join(err, closer.Close())
+	}
+	return err
+}
+
+// Interface is a network interface with the programs of its role.
+type Interface struct {
+	hooks       *Hooks
+	index       int
+	attachments []bpf.Attachment
+}
+
+// Attach runs the programs of role on the interface with index.
+func (h *Hooks) Attach(index int, role Role) (*Interface, error) {
+	attached := &Interface{hooks: h, index: index}
+	if role != Tunnel {
+		if err := h.tables.interfaces.Put(uint32(index), role); err != nil {
+			return nil, fmt.Errorf("add to the table of %d interfaces: %w", maxInterfaceCount, err)
+		}
+	}
+	for direction, program := range h.programs[role] {
+		attachment, err := bpf.Attach(program, index, direction)
+		if err != nil {
+			attached.Close()
+			return nil, err
+		}
+		attached.attachments = append(attached.attachments, attachment)
+	}
+	return attached, nil
+}
+
+// IsAttached reports whether the interface still exists and runs its programs.
+func (i *Interface) IsAttached() bool {
+	return !slices.ContainsFunc(i.attachments, func(attachment bpf.Attachment) bool { return !attachment.IsAttached() })
+}
+
+// Close removes the programs. It ignores failures, which mean that the interface or its programs are gone.
+func (i *Interface) Close() {
+	_ = i.hooks.tables.interfaces.Delete(uint32(i.index))
+	for _, attachment := range i.attachments {
+		_ = attachment.Close()
+	}
+}
+
+// SetPeers replaces the tunnel addresses with which marks are exchanged. pathMTUs has the MTU toward each. It is not
+// safe for concurrent use with itself.
+func (h *Hooks) SetPeers(pathMTUs map[netip.Addr]int) (err error) {
+	const ipv4HeaderSize, ipv6HeaderSize = 20, 40
+	peers := map[Address]uint32{}
+	for address, mtu := range pathMTUs {
+		headerSize := ipv6HeaderSize
+		if address.Is4() {
+			headerSize = ipv4HeaderSize
+		}
+		peers[address.As16()] = uint32(max(0, mtu-headerSize-udpHeaderSize))
+	}
+	for address := range h.peers {
+		if _, found := peers[address]; !found {
+			err = errors.Join(err, h.tables.peers.Delete(address))
+		}
+	}
+	for address, maxPayloadSize := range peers {
+		if previous, found := h.peers[address]; !found || previous != maxPayloadSize {
+			if err := h.tables.peers.Put(address, maxPayloadSize); err != nil {
+				return fmt.Errorf("add %s to the table of %d peers: %w", address.Get(), maxPeerCount, err)
+			}
+		}
+	}
+	h.peers = peers
+	return err
+}
+
+// CountLostEvents returns the number of events that have found the ring buffer full.
+func (h *Hooks) CountLostEvents() uint64 { return atomic.LoadUint64(&h.tables.shared.LostEventCount) }
+
+// WaitForPrograms returns after an RCU grace period: when the kernel has finished each program, and each batch of
+// packets, that a CPU had begun before the call. An update of a map of maps waits for one. membarrier(2) does too, but
+// fails on hosts with nohz_full.
+func (h *Hooks) WaitForPrograms() error { return h.tables.barrier.Put(uint32(0), h.tables.globals) }

@@ -1,0 +1,99 @@
+package hooks
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/cilium/ebpf/btf"
+	"golang.org/x/sys/unix"
+)
+
+// kernelLayout is what the programs need to know of the running kernel's types.
+type kernelLayout struct {
+	// These are offsets in struct sk_buff.
+	socketMark, device, length, pagedLength, head, data, tail, end, networkHeader, connection int
+	// These are offsets in struct skb_shared_info, net_device and net.
+	segmentationSize, deviceIndex, deviceNamespace, namespaceCookie int
+	// reasonNames and subsystemNames are the enumerators of drop reasons without their prefixes. Their numbers change
+	// between versions.
+	reasonNames, subsystemNames map[uint32]string
+}
+
+func loadKernelLayout() (*kernelLayout, error) {
+	types, err := btf.LoadKernelSpec()
+	if err != nil {
+		return nil, fmt.Errorf("read the kernel's BTF, which requires CONFIG_DEBUG_INFO_BTF: %w", err)
+	}
+	findOffset := func(typeName, fieldName string) int {
+		var structure *btf.Struct
+		if typeError := types.TypeByName(typeName, &structure); typeError != nil {
+			err = errors.Join(err, typeError)
+			return 0
+		}
+		offset, found := findMember(structure.Members, fieldName)
+		if !found {
+			err = errors.Join(err, fmt.Errorf("the kernel's struct %s has no field %s", typeName, fieldName))
+		}
+		return offset
+	}
+	k := &kernelLayout{
+		socketMark: findOffset("sk_buff", "mark"), device: findOffset("sk_buff", "dev"), length: findOffset("sk_buff", "len"),
+		pagedLength: findOffset("sk_buff", "data_len"), head: findOffset("sk_buff", "head"), data: findOffset("sk_buff", "data"),
+		tail: findOffset("sk_buff", "tail"), end: findOffset("sk_buff", "end"), networkHeader: findOffset("sk_buff", "network_header"),
+		connection: findOffset("sk_buff", "_nfct"), segmentationSize: findOffset("skb_shared_info", "gso_size"),
+		deviceIndex: findOffset("net_device", "ifindex"), deviceNamespace: findOffset("net_device", "nd_net"),
+		namespaceCookie: findOffset("net", "net_cookie"),
+		reasonNames:     listEnumerators(types, "skb_drop_reason", "SKB_DROP_REASON_"),
+		subsystemNames:  listEnumerators(types, "skb_drop_reason_subsys", "SKB_DROP_REASON_SUBSYS_"),
+	}
+	return k, err
+}
+
+// findMember returns the offset of the member with name in bytes. It searches anonymous structs and unions too.
+func findMember(members []btf.Member, name string) (offset int, found bool) {
+	for _, member := range members {
+		var nested []btf.Member
+		switch composite := member.Type.(type) {
+		case *btf.Struct:
+			nested = composite.Members
+		case *btf.Union:
+			nested = composite.Members
+		}
+		if nestedOffset, found := findMember(nested, name); member.Name == name || (member.Name == "" && found) {
+			return int(member.Offset.Bytes()) + nestedOffset, true
+		}
+	}
+	return 0, false
+}
+
+// listEnumerators returns no names if the kernel lacks the type.
+func listEnumerators(types *btf.Spec, typeName, prefix string) map[uint32]string {
+	names := map[uint32]string{}
+	var enumeration *btf.Enum
+	if types.TypeByName(typeName, &enumeration) == nil {
+		for _, value := range enumeration.Values {
+			names[uint32(value.Value)] = strings.TrimPrefix(value.Name, prefix)
+		}
+	}
+	return names
+}
+
+// GetReasonName returns the kernel's name of Event.Reason, such as "QDISC_DROP". The reason of a subsystem is that
+// subsystem's name and the reason's number, such as "OPENVSWITCH_1".
+func (h *Hooks) GetReasonName(reason uint32) string {
+	const subsystemShift = 16
+	if subsystem := reason >> subsystemShift; subsystem != 0 {
+		return fmt.Sprintf("%s_%d", h.kernel.subsystemNames[subsystem], uint16(reason))
+	}
+	return h.kernel.reasonNames[reason]
+}
+
+func readNamespaceCookie() (uint64, error) {
+	descriptor, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(descriptor)
+	return unix.GetsockoptUint64(descriptor, unix.SOL_SOCKET, unix.SO_NETNS_COOKIE)
+}

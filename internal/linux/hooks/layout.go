@@ -1,0 +1,219 @@
+package hooks
+
+import (
+	"net/netip"
+
+	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/mark"
+)
+
+// The types of this file are the memory that the programs share with Go. Their padding is explicit.
+
+// Address is an IPv6 address, or an IPv4 address mapped into one.
+type Address [16]byte
+
+// Get returns a as an IPv4 or IPv6 address.
+func (a Address) Get() netip.Addr { return netip.AddrFrom16(a).Unmap() }
+
+// Tuple is a five-tuple, with the ports in host byte order.
+type Tuple struct {
+	Source, Destination         Address
+	SourcePort, DestinationPort uint16
+	Protocol                    flow.Protocol
+	// Version is 4 or 6, or 0 if the packet was not parsed.
+	Version uint8
+	_       [2]byte
+}
+
+func makeTuple(tuple flow.Tuple) Tuple {
+	made := Tuple{
+		Source: tuple.Source.As16(), Destination: tuple.Destination.As16(), SourcePort: tuple.SourcePort,
+		DestinationPort: tuple.DestinationPort, Protocol: tuple.Protocol, Version: 6,
+	}
+	if tuple.Source.Is4() {
+		made.Version = 4
+	}
+	return made
+}
+
+// Get returns t in network.
+func (t *Tuple) Get(network uint32) flow.Tuple {
+	tuple := flow.Tuple{
+		Source: netip.AddrFrom16(t.Source), Destination: netip.AddrFrom16(t.Destination), Network: network,
+		SourcePort: t.SourcePort, DestinationPort: t.DestinationPort, Protocol: t.Protocol,
+	}
+	if t.Version == 4 {
+		tuple.Source, tuple.Destination = tuple.Source.Unmap(), tuple.Destination.Unmap()
+	}
+	return tuple
+}
+
+// Point is a flow where it enters or leaves the switch. It is the key of a counter.
+type Point struct {
+	Tuple
+	// Peer and Network are set on a tunnel, and PortIndex, an interface index, on a port.
+	Peer      Address
+	Network   uint32
+	PortIndex uint32
+	IsLeaving uint64
+}
+
+// Headers is what the programs read of an IP packet besides its tuple.
+type Headers struct {
+	fingerprint
+	// Size, FragmentOffset and FragmentLength are as in agent.Packet.
+	Size, FragmentOffset, FragmentLength uint16
+	// HeaderSize covers the IP and transport headers.
+	HeaderSize uint16
+	// SegmentCount is the number of packets on the wire.
+	SegmentCount uint32
+	TCPFlags     uint8
+	// Lifetime is the TTL or the hop limit.
+	Lifetime uint8
+	// ICMPType is the type and the code.
+	ICMPType [2]byte
+}
+
+// fingerprint is what a switch keeps of a packet when it translates or fragments it. It tells the packet from another
+// that has its skb->mark, such as an ICMP error or a TCP reset in reply to it.
+type fingerprint struct {
+	Identification uint32
+	// Sequence is TCP's or ICMP's sequence number, or UDP's length. It is 0 in a later fragment.
+	Sequence uint32
+}
+
+// EventKind says what happened to a marked packet.
+type EventKind uint8
+
+// The kinds of event.
+const (
+	// Marked is the arrival from a port of a packet that took an offer, or of a later fragment of one.
+	Marked EventKind = iota + 1
+	// Arrived is an arrival from a tunnel. Its mark may be corrupt.
+	Arrived
+	// Unfollowed is an arrival from a tunnel after which there is no event: of a probe, which is discarded, from an
+	// address that is no peer, or of a packet whose skb->mark is in use.
+	Unfollowed
+	// Queued means that the packet is about to enter the qdisc of an interface.
+	Queued
+	// Sent means that the driver of an interface has accepted the packet.
+	Sent
+	// Dropped means that the kernel has freed the packet without consuming it.
+	Dropped
+)
+
+// Event is one record of the ring buffer.
+type Event struct {
+	Point
+	Headers
+	// Mark identifies the visit. It has this switch's hop index. SentMark is that of the bytes that were Sent.
+	Mark, SentMark [mark.Size]byte
+	// Time is on CLOCK_MONOTONIC.
+	Time uint64
+	// CounterID identifies the flow counter of Point, and is 0 without one. Count includes this packet.
+	CounterID, Count uint64
+	// HardwareAddresses are the destination and the source of the tenant's frame, and FirstOption is the start of its
+	// first Geneve option.
+	HardwareAddresses [12]byte
+	FirstOption       [8]byte
+	InterfaceIndex    uint32
+	// SocketMark is the part of skb->mark that identifies the visit.
+	SocketMark uint32
+	// Reason is the kernel's enum skb_drop_reason.
+	Reason uint32
+	Kind   EventKind
+	// Link is a pb.Link for a tunnel, and 0 otherwise.
+	Link uint8
+	// ConnectionState is 0 for a dropped packet without a connection, and its enum ip_conntrack_info plus 1 otherwise.
+	ConnectionState uint8
+	_               [5]byte
+}
+
+// slot holds the mark of a packet while it is in the switch. The packet carries the slot's index in skb->mark.
+type slot struct {
+	fingerprint
+	// NextMark is 0 if the hop index cannot be incremented.
+	Mark, NextMark [mark.Size]byte
+}
+
+// globals are the variables that the programs read without a lookup. While a count is 0, they skip its table.
+type globals struct {
+	SamplerCount, FlowCounterCount, TunnelCounterCount uint64
+	LostEventCount                                     uint64
+	// UnreadableCount counts the packets that left with headers outside the linear part of their buffer.
+	UnreadableCount uint64
+	_               [3]uint64
+	// These change with each marked packet, so they have a cache line of their own.
+	VisitCount, LastCounterID uint64
+	_                         [6]uint64
+	ChecksumTable             [256]uint32
+}
+
+// flowCounter counts the packets at a Point, from its first marked one on.
+type flowCounter struct {
+	Count, ID uint64
+	// UnreadableCount is that of globals at the start. A counter of leaving packets is void once the two differ.
+	UnreadableCount uint64
+}
+
+// Limits on the samplers of one port.
+const (
+	maxShapeCount  = 16
+	maxBucketCount = 32
+)
+
+// portShapes lists the masks of a port's selectors. A packet is looked up once for each.
+type portShapes struct {
+	Count uint64
+	Masks [maxShapeCount]Tuple
+}
+
+// bucketKey is a selector at a port. The tuple is masked.
+type bucketKey struct {
+	Tuple
+	Mask      Tuple
+	PortIndex uint64
+}
+
+// bucket lists the samplers that have one bucketKey.
+type bucket struct {
+	Count          uint64
+	SamplerIndexes [maxBucketCount]uint32
+}
+
+// sampler is the kernel's part of a sampler. It has a cache line of its own.
+type sampler struct {
+	// Offer is the first 4 bytes of the offered mark, or 0. The packet that exchanges it for 0 owns the mark.
+	Offer uint32
+	// A matching packet has TCPFlags under TCPFlagMask, and a size from MinSize to MaxSize.
+	TCPFlagMask, TCPFlags uint8
+	_                     [2]byte
+	TagField              [mark.TagSize]byte
+	MatchedCount          uint64
+	// From StartTime to SkipEndTime, packets are passed over until SkippedCount reaches SkipCount.
+	StartTime, SkipEndTime  uint64
+	SkipCount, SkippedCount uint64
+	MinSize, MaxSize        uint32
+}
+
+// datagramKey identifies the fragments of a datagram from a port.
+type datagramKey struct {
+	Source, Destination       Address
+	PortIndex, Identification uint32
+}
+
+// markedDatagram is the mark of a first fragment, which the later ones share until ExpiryTime.
+type markedDatagram struct {
+	Mark       [mark.Size]byte
+	ExpiryTime uint64
+}
+
+// transmission is the packet that a CPU is handing to a driver.
+type transmission struct {
+	// Buffer is the address of its sk_buff, or 0.
+	Buffer uint64
+	Event  Event
+}
+
+// optionBuffer holds the Geneve options of a packet, with room for the mark's after any length.
+type optionBuffer [512]byte

@@ -1,0 +1,145 @@
+package hooks
+
+import (
+	"time"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
+	"golang.org/x/sys/unix"
+
+	"github.com/curiocloud/hoptrace/internal/linux/bpf"
+	"github.com/curiocloud/hoptrace/mark"
+)
+
+// datagramLifetime is how long the later fragments of a marked datagram take its mark. An IPv4 identification recurs
+// after 65,536 datagrams.
+const datagramLifetime = 100 * time.Millisecond
+
+// buildPortIngress is the program for packets from a VM or from outside the cloud. It matches, marks and counts them.
+func (a assembler) buildPortIngress() {
+	a.Block(func(done bpf.Label) {
+		a.JumpIf(done, a.getGlobal("SamplerCount").Or(a.getGlobal("FlowCounterCount")).Is(0))
+		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
+		p.parseFrame(event)
+		p.countSegments(event, bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))
+		a.Set(event.Field("PortIndex"), bpf.SocketBuffer("InterfaceIndex"))
+		a.Set(event.Field("InterfaceIndex"), event.Field("PortIndex"))
+		a.If(event.Field("FragmentOffset").IsNot(0), func() {
+			a.markLaterFragment(event, done)
+			a.Jump(done)
+		})
+		a.Block(func(unmarked bpf.Label) {
+			a.JumpIf(unmarked, a.getGlobal("SamplerCount").Is(0))
+			a.markPacket(event, a.chooseSampler(event, unmarked), unmarked)
+			a.Jump(done)
+		})
+		a.countFlow(event)
+	})
+	a.Return(bpf.Continue)
+}
+
+// chooseSampler counts the packet for each sampler that matches it. It returns the sampler whose offer has been due
+// longest, or jumps to none.
+func (a assembler) chooseSampler(event bpf.Memory, none bpf.Label) bpf.Memory {
+	const noTime = -1
+	chosenIndex, chosenTime := a.Save(event.Field("Count")), a.Save(event.Field("Count").Plus(noTime))
+	shapes := bpf.LookupNumber[portShapes](a.Builder, a.tables.shapes, event.Field("PortIndex"), none)
+	a.Repeat(maxShapeCount, func(shapeIndex bpf.Value, end bpf.Label) {
+		a.JumpIf(end, shapeIndex.Equals(shapes.Field("Count")))
+		a.forEachSampler(event, shapes.Field("Masks").Element(shapeIndex), func(index, matched bpf.Memory, next bpf.Label) {
+			a.JumpIf(next, bpf.Not(passesFilter(event, matched)))
+			a.AddAtomically(matched.Field("MatchedCount"), event.Field("SegmentCount"))
+			a.requireDueOffer(event, matched, next)
+			a.JumpIf(next, matched.Field("StartTime").IsAbove(chosenTime))
+			a.Set(chosenIndex, index)
+			a.Set(chosenTime, matched.Field("StartTime"))
+		})
+	})
+	a.JumpIf(none, chosenTime.Is(noTime))
+	return bpf.LookupNumber[sampler](a.Builder, a.tables.samplers, chosenIndex, none)
+}
+
+// forEachSampler runs body for each sampler of the packet's port whose selector has mask and matches.
+func (a assembler) forEachSampler(event, mask bpf.Memory, body func(index, matched bpf.Memory, next bpf.Label)) {
+	a.Block(func(end bpf.Label) {
+		key := bpf.Declare[bucketKey](a.Builder)
+		a.Copy(key.Field("Mask"), mask)
+		maskWords, tupleWords := key.Field("Mask").ListWords(), event.Field("Tuple").ListWords()
+		for index, word := range key.Field("Tuple").ListWords() {
+			a.Set(word, tupleWords[index].And(maskWords[index]))
+		}
+		a.Set(key.Field("PortIndex"), event.Field("PortIndex"))
+		found := bpf.Lookup[bucket](a.Builder, a.tables.buckets, key, end)
+		a.Repeat(maxBucketCount, func(position bpf.Value, end bpf.Label) {
+			a.JumpIf(end, position.Equals(found.Field("Count")))
+			a.Block(func(next bpf.Label) {
+				index := a.Save(found.Field("SamplerIndexes").Element(position))
+				body(index, bpf.LookupNumber[sampler](a.Builder, a.tables.samplers, index, next), next)
+			})
+		})
+	})
+}
+
+func passesFilter(event, matched bpf.Memory) bpf.Condition {
+	flagMask, size := matched.Field("TCPFlagMask"), event.Field("Size")
+	hasFlags := bpf.All(event.Field("Protocol").Is(unix.IPPROTO_TCP), event.Field("TCPFlags").And(flagMask).Equals(matched.Field("TCPFlags")))
+	return bpf.All(bpf.Any(flagMask.Is(0), hasFlags), bpf.Not(size.IsBelow(matched.Field("MinSize"))), bpf.Not(size.IsAbove(matched.Field("MaxSize"))))
+}
+
+// requireDueOffer jumps to notDue unless matched has an offer for this packet.
+func (a assembler) requireDueOffer(event, matched bpf.Memory, notDue bpf.Label) {
+	a.JumpIf(notDue, matched.Field("Offer").Is(0))
+	a.setTime(event)
+	a.JumpIf(notDue, event.Field("Time").IsBelow(matched.Field("StartTime")))
+	a.If(event.Field("Time").IsBelow(matched.Field("SkipEndTime")), func() {
+		a.JumpIf(notDue, a.FetchAndAdd(matched.Field("SkippedCount"), event.Field("SegmentCount")).IsBelow(matched.Field("SkipCount")))
+	})
+}
+
+// markPacket takes the offer of chosen, or jumps to unmarked. The event's space is reserved first, so the agent learns
+// of every offer that is taken. The segments of one buffer would share an ID, so such a buffer is never marked.
+func (a assembler) markPacket(event, chosen bpf.Memory, unmarked bpf.Label) {
+	a.JumpIf(unmarked, event.Field("SegmentCount").IsNot(1), a.isFollowed(bpf.SocketBuffer("Mark").Value))
+	reserved := a.Call(asm.FnRingbufReserve, bpf.Map(a.tables.events), bpf.Constant(event.Size()), bpf.Constant(0))
+	a.JumpIf(unmarked, reserved.Is(0))
+	offer, encoded := a.Exchange(chosen.Field("Offer"), bpf.Constant(0)), event.Field("Mark")
+	a.If(offer.Is(0), func() {
+		a.Run(asm.FnRingbufDiscard, reserved, bpf.Constant(0))
+		a.Jump(unmarked)
+	})
+	a.Set(bpf.As[uint32](encoded, 0), offer)
+	a.Copy(bpf.As[[mark.TagSize]byte](encoded, mark.TagOffset), chosen.Field("TagField"))
+	a.setChecksum(encoded)
+	// The offer may be newer than the time that chooseSampler read.
+	a.setTime(event)
+	a.openSlot(event)
+	a.startFlowCounter(event)
+	a.countFlow(event)
+	a.Set(event.Field("Kind"), bpf.Constant(Marked))
+	a.Copy(bpf.At[Event](reserved, 0), event)
+	a.Run(asm.FnRingbufSubmit, reserved, bpf.Constant(0))
+	a.If(event.Field("FragmentLength").IsNot(0), func() {
+		datagram := bpf.Declare[markedDatagram](a.Builder)
+		a.Copy(datagram.Field("Mark"), encoded)
+		a.Set(datagram.Field("ExpiryTime"), event.Field("Time").Plus(int(datagramLifetime)))
+		a.Run(asm.FnMapUpdateElem, bpf.Map(a.tables.datagrams), a.makeDatagramKey(event).Address(), datagram.Address(), bpf.Constant(uint64(ebpf.UpdateAny)))
+	})
+}
+
+func (a assembler) makeDatagramKey(event bpf.Memory) bpf.Memory {
+	key := bpf.Declare[datagramKey](a.Builder)
+	for _, name := range []string{"Source", "Destination", "PortIndex", "Identification"} {
+		a.Copy(key.Field(name), event.Field(name))
+	}
+	return key
+}
+
+// markLaterFragment gives the packet the mark of its datagram's first fragment, or jumps to unmarked.
+func (a assembler) markLaterFragment(event bpf.Memory, unmarked bpf.Label) {
+	datagram := bpf.Lookup[markedDatagram](a.Builder, a.tables.datagrams, a.makeDatagramKey(event), unmarked)
+	a.setTime(event)
+	a.JumpIf(unmarked, event.Field("Time").IsAbove(datagram.Field("ExpiryTime")), a.isFollowed(bpf.SocketBuffer("Mark").Value))
+	a.Copy(event.Field("Mark"), datagram.Field("Mark"))
+	a.openSlot(event)
+	a.reportEvent(event, Marked)
+}

@@ -1,0 +1,147 @@
+package hooks
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/mark"
+)
+
+// samplerTable mirrors the tables of shapes and buckets.
+type samplerTable struct {
+	mutex   sync.Mutex // Guards the fields below, and writes to those tables.
+	buckets map[bucketKey][]uint32
+	// shapeCounts has, for each port, the number of samplers with each mask.
+	shapeCounts map[uint64]map[Tuple]int
+	// Indexes from unusedIndex on have never been used. freeIndexes are reused after those and in order, so that no
+	// program still holds one.
+	unusedIndex uint32
+	freeIndexes []uint32
+}
+
+// Sampler counts the packets from a port that match a selector, and gives one of them each mark that is offered.
+type Sampler struct {
+	hooks  *Hooks
+	key    bucketKey
+	index  uint32
+	shared *sampler
+}
+
+func makeAddressMask(prefix netip.Prefix) Address {
+	const bitCount = 8 * len(Address{})
+	return Address(net.CIDRMask(bitCount-prefix.Addr().BitLen()+prefix.Bits(), bitCount))
+}
+
+func makeBucketKey(portIndex int, selector flow.Selector) bucketKey {
+	key := bucketKey{
+		PortIndex: uint64(portIndex), Tuple: makeTuple(selector.FirstTuple()),
+		Mask: Tuple{Source: makeAddressMask(selector.Source), Destination: makeAddressMask(selector.Destination), Protocol: math.MaxUint8, Version: math.MaxUint8},
+	}
+	if selector.SourcePort != 0 {
+		key.Mask.SourcePort = math.MaxUint16
+	}
+	if selector.DestinationPort != 0 {
+		key.Mask.DestinationPort = math.MaxUint16
+	}
+	return key
+}
+
+// AddSampler starts to match the packets from the interface portIndex. Its marks have tag.
+func (h *Hooks) AddSampler(portIndex int, selector flow.Selector, filter flow.Filter, tag mark.Tag) (*Sampler, error) {
+	t, s := &h.samplers, &Sampler{hooks: h, key: makeBucketKey(portIndex, selector)}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch shapeCounts := t.shapeCounts[s.key.PortIndex]; {
+	case len(t.buckets[s.key]) == maxBucketCount:
+		return nil, fmt.Errorf("the port has %d samplers for %s, which is the limit", maxBucketCount, selector)
+	case len(shapeCounts) == maxShapeCount && shapeCounts[s.key.Mask] == 0:
+		return nil, fmt.Errorf("the port's samplers have %d combinations of prefix lengths and wildcard ports, which is the limit", maxShapeCount)
+	case t.unusedIndex < maxSamplerCount:
+		s.index = t.unusedIndex
+		t.unusedIndex++
+	case len(t.freeIndexes) > 0:
+		s.index, t.freeIndexes = t.freeIndexes[0], t.freeIndexes[1:]
+	default:
+		return nil, fmt.Errorf("the switch has %d samplers, which is the limit", maxSamplerCount)
+	}
+	s.shared = &h.tables.sharedSamplers[s.index]
+	*s.shared = sampler{
+		TagField:    [mark.TagSize]byte(mark.Mark{Tag: tag}.Append(nil)[mark.TagOffset:]),
+		TCPFlagMask: filter.TCPFlagMask, TCPFlags: filter.TCPFlags, MinSize: uint32(filter.MinSize), MaxSize: uint32(cmp.Or(filter.MaxSize, math.MaxUint16)),
+	}
+	if err := s.publishLocked(append(t.buckets[s.key], s.index), 1); err != nil {
+		return nil, errors.Join(err, s.removeLocked())
+	}
+	return s, nil
+}
+
+// publishLocked makes indexes the bucket of s, which adds change to the number of samplers.
+func (s *Sampler) publishLocked(indexes []uint32, change int) error {
+	t, tables := &s.hooks.samplers, &s.hooks.tables
+	if t.buckets == nil {
+		t.buckets, t.shapeCounts = map[bucketKey][]uint32{}, map[uint64]map[Tuple]int{}
+	}
+	atomic.AddUint64(&tables.shared.SamplerCount, uint64(change))
+	shapeCounts := t.shapeCounts[s.key.PortIndex]
+	if shapeCounts == nil {
+		shapeCounts = map[Tuple]int{}
+	}
+	if shapeCounts[s.key.Mask] += change; shapeCounts[s.key.Mask] == 0 {
+		delete(shapeCounts, s.key.Mask)
+	}
+	t.buckets[s.key], t.shapeCounts[s.key.PortIndex] = indexes, shapeCounts
+
+	var bucketError error
+	if listed := (bucket{Count: uint64(len(indexes))}); copy(listed.SamplerIndexes[:], indexes) > 0 {
+		bucketError = tables.buckets.Put(&s.key, &listed)
+	} else {
+		delete(t.buckets, s.key)
+		bucketError = tables.buckets.Delete(&s.key)
+	}
+	if shapes := (portShapes{Count: uint64(len(shapeCounts))}); copy(shapes.Masks[:], slices.Collect(maps.Keys(shapeCounts))) > 0 {
+		return errors.Join(bucketError, tables.shapes.Put(uint32(s.key.PortIndex), &shapes))
+	}
+	delete(t.shapeCounts, s.key.PortIndex)
+	return errors.Join(bucketError, tables.shapes.Delete(uint32(s.key.PortIndex)))
+}
+
+func (s *Sampler) removeLocked() error {
+	t := &s.hooks.samplers
+	t.freeIndexes = append(t.freeIndexes, s.index)
+	return s.publishLocked(slices.DeleteFunc(t.buckets[s.key], func(index uint32) bool { return index == s.index }), -1)
+}
+
+// Close removes s.
+func (s *Sampler) Close() error {
+	s.WithdrawOffer()
+	s.hooks.samplers.mutex.Lock()
+	defer s.hooks.samplers.mutex.Unlock()
+	return s.removeLocked()
+}
+
+// OfferMark gives offered to one packet: from startTime on, the one after skipCount others, or the first after
+// skipEndTime. The times are on CLOCK_MONOTONIC. No other offer may be outstanding.
+func (s *Sampler) OfferMark(offered mark.Mark, startTime, skipEndTime time.Duration, skipCount uint32) {
+	atomic.StoreUint64(&s.shared.StartTime, uint64(max(0, startTime)))
+	atomic.StoreUint64(&s.shared.SkipEndTime, uint64(max(0, skipEndTime)))
+	atomic.StoreUint64(&s.shared.SkipCount, uint64(skipCount))
+	atomic.StoreUint64(&s.shared.SkippedCount, 0)
+	atomic.StoreUint32(&s.shared.Offer, binary.NativeEndian.Uint32(offered.Append(make([]byte, 0, mark.Size))))
+}
+
+// WithdrawOffer ends the outstanding offer, and reports whether a packet has taken it.
+func (s *Sampler) WithdrawOffer() (wasTaken bool) { return atomic.SwapUint32(&s.shared.Offer, 0) == 0 }
+
+// CountMatches returns the number of wire segments that have matched.
+func (s *Sampler) CountMatches() uint64 { return atomic.LoadUint64(&s.shared.MatchedCount) }

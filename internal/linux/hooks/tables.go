@@ -1,0 +1,98 @@
+package hooks
+
+import (
+	"hash/crc32"
+	"os"
+	"unsafe"
+
+	"github.com/cilium/ebpf"
+	"golang.org/x/sys/unix"
+)
+
+// The capacities of the tables.
+const (
+	maxInterfaceCount     = 1 << 14
+	maxPeerCount          = 1 << 17
+	maxSamplerCount       = 1 << 16
+	maxFlowCounterCount   = 1 << 16
+	maxTunnelCounterCount = 1 << 16
+	maxDatagramCount      = 1 << 12
+)
+
+// tables are the eBPF maps.
+type tables struct {
+	events, globals, barrier *ebpf.Map
+	// interfaces has the Role of each port and underlay interface, and peers the largest UDP payload toward each Address.
+	interfaces, peers            *ebpf.Map
+	slots, datagrams             *ebpf.Map
+	shapes, buckets, samplers    *ebpf.Map
+	flowCounters, tunnelCounters *ebpf.Map
+	// options and transmissions have one value for each CPU.
+	options, transmissions *ebpf.Map
+
+	// shared and sharedSamplers are the memory of globals and samplers. Go accesses what changes there atomically.
+	shared         *globals
+	sharedSamplers []sampler
+}
+
+func describeTable[Key, Value any](name string, mapType ebpf.MapType, capacity, flags uint32) *ebpf.MapSpec {
+	var key Key
+	var value Value
+	return &ebpf.MapSpec{Name: "ht_" + name, Type: mapType, KeySize: uint32(unsafe.Sizeof(key)), ValueSize: uint32(unsafe.Sizeof(value)), MaxEntries: capacity, Flags: flags}
+}
+
+func (h *Hooks) createTables(ringBytes uint32) (err error) {
+	// A value of a table without preallocation stays valid for a program that found it before it was replaced.
+	const onDemand = unix.BPF_F_NO_PREALLOC
+	create := func(spec *ebpf.MapSpec) (table *ebpf.Map) {
+		if err == nil {
+			if table, err = ebpf.NewMap(spec); err == nil {
+				h.closers = append(h.closers, table)
+			}
+		}
+		return table
+	}
+	globalsSpec, barrierSpec := describeTable[uint32, globals]("globals", ebpf.Array, 1, unix.BPF_F_MMAPABLE), describeTable[uint32, uint32]("barrier", ebpf.ArrayOfMaps, 1, 0)
+	barrierSpec.InnerMap = globalsSpec
+	h.tables = tables{
+		events: create(&ebpf.MapSpec{Name: "ht_events", Type: ebpf.RingBuf, MaxEntries: ringBytes}), globals: create(globalsSpec), barrier: create(barrierSpec),
+		interfaces:     create(describeTable[uint32, Role]("interfaces", ebpf.Hash, maxInterfaceCount, onDemand)),
+		peers:          create(describeTable[Address, uint32]("peers", ebpf.Hash, maxPeerCount, onDemand)),
+		slots:          create(describeTable[uint32, slot]("slots", ebpf.Array, h.socketMarkMask>>h.getSocketMarkShift()+1, 0)),
+		datagrams:      create(describeTable[datagramKey, markedDatagram]("datagrams", ebpf.LRUHash, maxDatagramCount, 0)),
+		shapes:         create(describeTable[uint32, portShapes]("shapes", ebpf.Hash, maxInterfaceCount, onDemand)),
+		buckets:        create(describeTable[bucketKey, bucket]("buckets", ebpf.Hash, maxSamplerCount, onDemand)),
+		samplers:       create(describeTable[uint32, sampler]("samplers", ebpf.Array, maxSamplerCount, unix.BPF_F_MMAPABLE)),
+		flowCounters:   create(describeTable[Point, flowCounter]("flow_counts", ebpf.Hash, maxFlowCounterCount, 0)),
+		tunnelCounters: create(describeTable[Point, uint64]("link_counts", ebpf.Hash, maxTunnelCounterCount, onDemand)),
+		options:        create(describeTable[uint32, optionBuffer]("options", ebpf.PerCPUArray, 1, 0)),
+		transmissions:  create(describeTable[uint32, transmission]("transmit", ebpf.PerCPUArray, 1, 0)),
+	}
+	if err != nil {
+		return err
+	}
+	shared, err := mapTable[globals](h, h.tables.globals)
+	if err != nil {
+		return err
+	}
+	h.tables.shared = &shared[0]
+	h.tables.shared.ChecksumTable = *crc32.MakeTable(crc32.Castagnoli)
+	h.tables.sharedSamplers, err = mapTable[sampler](h, h.tables.samplers)
+	return err
+}
+
+// mapping is a table's memory in this process. ebpf.Memory was rejected: it has no atomic operations.
+type mapping []byte
+
+func (m mapping) Close() error { return unix.Munmap(m) }
+
+func mapTable[Value globals | sampler](h *Hooks, table *ebpf.Map) ([]Value, error) {
+	pageSize := os.Getpagesize()
+	size := (int(table.MaxEntries()*table.ValueSize()) + pageSize - 1) / pageSize * pageSize
+	memory, err := unix.Mmap(table.FD(), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, err
+	}
+	h.closers = append(h.closers, mapping(memory))
+	return unsafe.Slice((*Value)(unsafe.Pointer(&memory[0])), table.MaxEntries()), nil
+}

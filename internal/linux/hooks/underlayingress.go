@@ -1,0 +1,54 @@
+package hooks
+
+import (
+	"github.com/curiocloud/hoptrace/internal/linux/bpf"
+)
+
+// buildUnderlayIngress is the program for packets from other switches, before the kernel removes their tunnel header.
+// The mark's option stays in the header, where it keeps receive offload from merging the packet with its neighbours.
+func (a assembler) buildUnderlayIngress() {
+	a.Block(func(done bpf.Label) {
+		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
+		headerOffset, optionOffset := p.parseTunnel(event, "Source")
+		a.JumpIf(done, bpf.All(optionOffset.Is(0), bpf.Not(a.isCounting())))
+		p.parseFrame(event)
+		p.countSegments(event, bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))
+		a.If(optionOffset.IsNot(0), func() {
+			p.read(event.Field("Mark"), optionOffset.Plus(optionHeaderSize))
+			p.read(event.Field("FirstOption"), headerOffset.Plus(tunnelHeaderSize))
+			a.Set(event.Field("InterfaceIndex"), bpf.SocketBuffer("InterfaceIndex"))
+			a.setTime(event)
+			a.Block(func(corrupt bpf.Label) {
+				a.validateMark(event.Field("Mark"), corrupt)
+				a.followArrival(event)
+				a.Jump(done)
+			})
+			a.reportEvent(event, Arrived)
+		})
+		a.countFlow(event)
+		a.countOnTunnel(event)
+	})
+	a.Return(bpf.Continue)
+}
+
+// followArrival reports a packet with a valid mark, and opens its slot. A probe ends here, because the datapath would
+// create connection state for it. It is no packet of the flow, so it is not counted.
+func (a assembler) followArrival(event bpf.Memory) {
+	a.Block(func(end bpf.Label) {
+		a.Block(func(unfollowed bpf.Label) {
+			bpf.Lookup[uint32](a.Builder, a.tables.peers, event.Field("Peer"), unfollowed)
+			a.If(bpf.As[encodedMark](event.Field("Mark"), 0).Field("Flags").Mask(probeFlag).IsNot(0), func() {
+				a.reportEvent(event, Unfollowed)
+				a.Return(bpf.Discard)
+			})
+			a.JumpIf(unfollowed, a.isFollowed(bpf.SocketBuffer("Mark").Value))
+			a.openSlot(event)
+			a.startFlowCounter(event)
+			a.countFlow(event)
+			a.reportEvent(event, Arrived)
+			a.Jump(end)
+		})
+		a.countFlow(event)
+		a.reportEvent(event, Unfollowed)
+	})
+}

@@ -1,0 +1,115 @@
+package linux
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/curiocloud/hoptrace/internal/linux/hooks"
+	"github.com/curiocloud/hoptrace/internal/ovn"
+)
+
+func refuseHost(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", ovn.ErrUnsupportedHost, fmt.Sprintf(format, arguments...))
+}
+
+// assignRoles returns the role of each link that has one, or why the hooks would miss packets of this host.
+func (c *config) assignRoles(links []netlink.Link, described topology) (map[netlink.Link]hooks.Role, error) {
+	roles := map[netlink.Link]hooks.Role{}
+	for _, link := range links {
+		name := link.Attrs().Name
+		_, isPort := described.ports[name]
+		geneve, isGeneve := link.(*netlink.Geneve)
+		switch isUnderlay := slices.Contains(c.underlayInterfaces, name); {
+		case isUnderlay && isPort:
+			return nil, refuseHost("%s is both an underlay interface and a port", name)
+		case isUnderlay:
+			roles[link] = hooks.Underlay
+		case isPort:
+			roles[link] = hooks.Port
+		case isGeneve && geneve.Dport != hooks.GenevePort:
+			return nil, refuseHost("the Geneve interface %s uses UDP port %d, expected %d", name, geneve.Dport, hooks.GenevePort)
+		case isGeneve && !geneve.FlowBased:
+			return nil, refuseHost("the Geneve interface %s is not in external mode, so it cannot send options", name)
+		case isGeneve || slices.Contains(c.tunnelInterfaces, name):
+			roles[link] = hooks.Tunnel
+		}
+		if err := checkLink(link, roles[link]); err != nil {
+			return nil, err
+		}
+	}
+	for _, name := range c.underlayInterfaces {
+		if !slices.ContainsFunc(links, func(link netlink.Link) bool { return link.Attrs().Name == name }) {
+			return nil, refuseHost("--underlay-interface %s does not exist", name)
+		}
+	}
+	return roles, nil
+}
+
+func checkLink(link netlink.Link, role hooks.Role) error {
+	const vxlanGPEPort = 4790
+	attributes := link.Attrs()
+	vxlan, isVXLAN := link.(*netlink.Vxlan)
+	switch {
+	case isVXLAN && vxlan.Port == vxlanGPEPort:
+		return refuseHost("%s is a VXLAN-GPE interface, whose marks the hooks do not read", attributes.Name)
+	case role == 0:
+	case attributes.EncapType != "ether":
+		return refuseHost("%s has the link type %s, expected Ethernet", attributes.Name, attributes.EncapType)
+	case attributes.Xdp != nil && attributes.Xdp.Attached:
+		return refuseHost("%s has an XDP program, which can drop or redirect packets before the hooks", attributes.Name)
+	case role == hooks.Underlay && slices.Contains([]string{"bond", "team", "vlan", "bridge", "openvswitch"}, link.Type()):
+		return refuseHost("--underlay-interface %s has the type %s, and a packet can be lost below it; give its physical interfaces", attributes.Name, link.Type())
+	case role == hooks.Tunnel:
+		// The kernel keeps changed tunnel metadata in one buffer for each CPU, so a queued packet would get that of a later one.
+		qdiscs, err := netlink.QdiscList(link)
+		if index := slices.IndexFunc(qdiscs, func(qdisc netlink.Qdisc) bool {
+			return !slices.Contains([]string{"noqueue", "noop", "clsact", "ingress"}, qdisc.Type())
+		}); index >= 0 {
+			return refuseHost("the tunnel interface %s has the qdisc %s, expected noqueue", attributes.Name, qdiscs[index].Type())
+		}
+		return err
+	}
+	return nil
+}
+
+// checkRoutingRules refuses a host on which the hooks' bits of skb->mark would change a packet's route.
+func (c *config) checkRoutingRules() error {
+	rules, err := netlink.RuleList(unix.AF_UNSPEC)
+	for _, rule := range rules {
+		if rule.Mask != nil && *rule.Mask&c.socketMarkMask != 0 {
+			return refuseHost("routing rule %d matches fwmark %#x/%#x, which overlaps --skb-mark-mask %#x; narrow one of the masks", rule.Priority, rule.Mark, *rule.Mask, c.socketMarkMask)
+		}
+	}
+	return err
+}
+
+// findPathMTUs returns the MTU toward each peer: the least of its route, that route's interface and the underlay
+// interfaces. It is 0 for a peer without a route, which is then sent no mark.
+func findPathMTUs(described topology, links []netlink.Link, roles map[netlink.Link]hooks.Role) (map[netip.Addr]int, error) {
+	const maxIPSize = 1<<16 - 1
+	underlayMTU, linkMTUs := maxIPSize, map[int]int{}
+	for _, link := range links {
+		if linkMTUs[link.Attrs().Index] = link.Attrs().MTU; roles[link] == hooks.Underlay {
+			underlayMTU = min(underlayMTU, link.Attrs().MTU)
+		}
+	}
+	handle, err := netlink.NewHandle(unix.NETLINK_ROUTE)
+	if err != nil {
+		return nil, err
+	}
+	defer handle.Close()
+	pathMTUs := map[netip.Addr]int{}
+	for address := range described.peers {
+		routes, err := handle.RouteGet(address.AsSlice())
+		if pathMTUs[address] = 0; err == nil && len(routes) > 0 {
+			if pathMTUs[address] = min(underlayMTU, linkMTUs[routes[0].LinkIndex]); routes[0].MTU != 0 {
+				pathMTUs[address] = min(pathMTUs[address], routes[0].MTU)
+			}
+		}
+	}
+	return pathMTUs, nil
+}

@@ -1,0 +1,156 @@
+package linux
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/vishvananda/netlink"
+
+	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/internal/agentprocess"
+	"github.com/curiocloud/hoptrace/internal/linux/hooks"
+	"github.com/curiocloud/hoptrace/internal/ovn"
+)
+
+// hookedInterface is an interface with its programs. It does not change.
+type hookedInterface struct {
+	*hooks.Interface
+	// Port has only an InterfaceName unless role is hooks.Port.
+	ovn.Port
+	role hooks.Role
+}
+
+// hostView is the host at one refresh. It does not change.
+type hostView struct {
+	peers         agentprocess.Peers
+	peerAddresses map[string][]netip.Addr
+	// interfaces is indexed by interface index, which is also the agent.PortID.
+	interfaces  map[uint32]*hookedInterface
+	underlays   []*hookedInterface
+	portIndexes map[string]uint32
+}
+
+// checkUnderlays returns an error if marked packets may have arrived unseen. Only a new epoch is sound after that.
+func (v *hostView) checkUnderlays() error {
+	for _, underlay := range v.underlays {
+		if !underlay.IsAttached() {
+			return refuseHost("the underlay interface %s, or its tc filter, was deleted", underlay.InterfaceName)
+		}
+	}
+	return nil
+}
+
+// runRefreshes follows the host. It keeps the last topology while there is no new one, and ends if the host becomes unsupported.
+func (d *datapath) runRefreshes(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(d.config.refreshInterval):
+		}
+		described, readError := d.readTopology(ctx)
+		if readError == nil {
+			d.topology = described
+		}
+		err := errors.Join(readError, d.applyTopology())
+		if d.nftables != nil {
+			err = errors.Join(err, d.nftables.InstallTables(ctx))
+		}
+		if errors.Is(err, ovn.ErrUnsupportedHost) {
+			return err
+		}
+		d.refreshWarning.report(ctx, d.logger, "the host could not be read in full; keeping its previous state", err)
+	}
+}
+
+// applyTopology attaches and detaches programs, so that they fit d.topology and the interfaces that exist.
+func (d *datapath) applyTopology() error {
+	links, err := netlink.LinkList()
+	if err != nil {
+		return fmt.Errorf("list the interfaces: %w", err)
+	}
+	roles, err := d.config.assignRoles(links, d.topology)
+	previous := d.view.Load()
+	if err := errors.Join(err, d.config.checkRoutingRules(), previous.checkUnderlays()); err != nil {
+		return err
+	}
+	pathMTUs, err := findPathMTUs(d.topology, links, roles)
+	if err != nil {
+		return err
+	}
+	view := &hostView{peers: d.topology.peers, peerAddresses: map[string][]netip.Addr{}, interfaces: map[uint32]*hookedInterface{}, portIndexes: map[string]uint32{}}
+	for address, switchID := range view.peers {
+		view.peerAddresses[switchID] = append(view.peerAddresses[switchID], address)
+	}
+	expected := map[uint32]hookedInterface{}
+	for link, role := range roles {
+		port := d.topology.ports[link.Attrs().Name]
+		port.InterfaceName = link.Attrs().Name
+		expected[uint32(link.Attrs().Index)] = hookedInterface{Port: port, role: role}
+	}
+	var removedPorts []agent.PortID
+	for index, hooked := range previous.interfaces {
+		if expected[index].Port == hooked.Port && expected[index].role == hooked.role && hooked.IsAttached() {
+			view.interfaces[index] = hooked
+			continue
+		}
+		if hooked.Close(); hooked.role == hooks.Underlay {
+			err = errors.Join(err, refuseHost("the underlay interface %s was renamed", hooked.InterfaceName))
+		}
+		removedPorts = append(removedPorts, agent.PortID(index))
+	}
+	err = errors.Join(err, d.attachInterfaces(view, expected))
+	d.view.Store(view)
+	for _, port := range removedPorts {
+		d.tracer.RemovePort(port)
+	}
+	d.countReceiveDrops(roles)
+	return errors.Join(err, d.hooks.SetPeers(pathMTUs))
+}
+
+// attachInterfaces completes view. A port whose programs cannot be attached is left out, so its packets are unproven.
+func (d *datapath) attachInterfaces(view *hostView, expected map[uint32]hookedInterface) (err error) {
+	for index, hooked := range expected {
+		if view.interfaces[index] == nil {
+			var attachError error
+			if hooked.Interface, attachError = d.hooks.Attach(int(index), hooked.role); attachError != nil {
+				if attachError = fmt.Errorf("attach the programs to %s: %w", hooked.InterfaceName, attachError); hooked.role == hooks.Underlay {
+					attachError = refuseHost("%v", attachError)
+				}
+				err = errors.Join(err, attachError)
+				continue
+			}
+			view.interfaces[index] = &hooked
+		}
+		switch hooked.role {
+		case hooks.Port:
+			view.portIndexes[hooked.Name] = index
+		case hooks.Underlay:
+			view.underlays = append(view.underlays, view.interfaces[index])
+		}
+	}
+	return err
+}
+
+// countReceiveDrops reports the packets that the underlay's NICs had no room for.
+func (d *datapath) countReceiveDrops(roles map[netlink.Link]hooks.Role) {
+	var total uint64
+	for link, role := range roles {
+		if statistics := link.Attrs().Statistics; role == hooks.Underlay && statistics != nil {
+			total += statistics.RxMissedErrors + statistics.RxFifoErrors + statistics.RxOverErrors
+		}
+	}
+	if d.tracer != nil && total > d.receiveDropCount {
+		d.tracer.CountReceiveDrops(total - d.receiveDropCount)
+	}
+	d.receiveDropCount = total
+}
+
+func (d *datapath) detachInterfaces() {
+	for _, hooked := range d.view.Load().interfaces {
+		hooked.Close()
+	}
+}

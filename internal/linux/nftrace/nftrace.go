@@ -1,0 +1,201 @@
+// Package nftrace names the nftables rule that has dropped a marked packet. It turns the kernel's rule tracing on for
+// packets with some bits of skb->mark, in tables of its own, and reads the verdicts. The operator's rules do not change.
+package nftrace
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os/exec"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
+
+	"github.com/curiocloud/hoptrace/agent"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+const (
+	receiveBufferBytes = 16 << 20
+	dropVerdict        = 0
+	// maxCachedRuleCount bounds the rules that a Monitor remembers.
+	maxCachedRuleCount = 4096
+	// messageHeaderSize is that of struct nfgenmsg, whose first byte is the table's family.
+	messageHeaderSize = 4
+)
+
+var familyNames = map[byte]string{
+	unix.NFPROTO_INET: "inet", unix.NFPROTO_IPV4: "ip", unix.NFPROTO_IPV6: "ip6", unix.NFPROTO_BRIDGE: "bridge", unix.NFPROTO_NETDEV: "netdev",
+}
+
+// Rule is a rule with a drop verdict, or the policy of a chain if handle is 0.
+type Rule struct {
+	family, table, chain string
+	handle               uint64
+}
+
+// Monitor reads the verdicts. Its methods but InstallTables are not safe for concurrent use.
+type Monitor struct {
+	socketMarkMask uint32
+	descriptor     int
+	buffer         []byte
+	// dropRules has the last drop of each value of the masked skb->mark.
+	dropRules map[uint32]Rule
+	// descriptions is valid until the ruleset changes.
+	descriptions map[Rule]*agent.Drop
+}
+
+// Open starts to trace the packets whose skb->mark has a bit of socketMarkMask.
+func Open(ctx context.Context, socketMarkMask uint32) (*Monitor, error) {
+	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.NETLINK_NETFILTER)
+	if err != nil {
+		return nil, fmt.Errorf("open a netfilter socket: %w", err)
+	}
+	m := &Monitor{socketMarkMask: socketMarkMask, descriptor: descriptor, buffer: make([]byte, 1<<16), dropRules: map[uint32]Rule{}, descriptions: map[Rule]*agent.Drop{}}
+	if err := errors.Join(
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, receiveBufferBytes),
+		unix.Bind(descriptor, &unix.SockaddrNetlink{Family: unix.AF_NETLINK, Groups: 1<<(unix.NFNLGRP_NFTRACE-1) | 1<<(unix.NFNLGRP_NFTABLES-1)}),
+		m.InstallTables(ctx),
+	); err != nil {
+		return nil, errors.Join(fmt.Errorf("trace nftables: %w", err), unix.Close(descriptor))
+	}
+	return m, nil
+}
+
+func runNFT(ctx context.Context, arguments ...string) (string, error) {
+	output, err := exec.CommandContext(ctx, "nft", arguments...).CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("nft: %.300s: %w", output, err)
+	}
+	return string(output), nil
+}
+
+// formatForEachFamily applies format to the families whose prerouting hooks see forwarded packets.
+func formatForEachFamily(format string) string {
+	return strings.ReplaceAll(format, "FAMILY", "inet") + strings.ReplaceAll(format, "FAMILY", "bridge")
+}
+
+// InstallTables creates the tables unless they exist. "nft flush ruleset" deletes them.
+func (m *Monitor) InstallTables(ctx context.Context) error {
+	rule := fmt.Sprintf("meta mark & 0x%08x != 0x00000000 meta nftrace set 1", m.socketMarkMask)
+	if listed, err := runNFT(ctx, formatForEachFamily("list table FAMILY hoptrace\n")); err == nil && strings.Count(listed, rule) == 2 {
+		return nil
+	}
+	_, err := runNFT(ctx, formatForEachFamily("add table FAMILY hoptrace\nflush table FAMILY hoptrace\n"+
+		"add chain FAMILY hoptrace marked { type filter hook prerouting priority -1000; }\nadd rule FAMILY hoptrace marked "+rule+"\n"))
+	return err
+}
+
+// Close deletes the tables.
+func (m *Monitor) Close(ctx context.Context) error {
+	_, err := runNFT(ctx, formatForEachFamily("add table FAMILY hoptrace\ndelete table FAMILY hoptrace\n"))
+	return errors.Join(err, unix.Close(m.descriptor))
+}
+
+// ReadVerdicts reads the verdicts that the kernel gave before the call. It sends a verdict before it frees the packet.
+func (m *Monitor) ReadVerdicts() error {
+	for {
+		size, err := unix.Read(m.descriptor, m.buffer)
+		switch {
+		case errors.Is(err, unix.EAGAIN):
+			return nil
+		case errors.Is(err, unix.ENOBUFS):
+			// A lost verdict must not be replaced by an older one with the same skb->mark.
+			clear(m.dropRules)
+			clear(m.descriptions)
+			continue
+		case err != nil:
+			return fmt.Errorf("read the trace of nftables: %w", err)
+		}
+		messages, err := syscall.ParseNetlinkMessage(m.buffer[:size])
+		if err != nil {
+			return fmt.Errorf("parse the trace of nftables: %w", err)
+		}
+		for _, message := range messages {
+			if message.Header.Type != unix.NFNL_SUBSYS_NFTABLES<<8|unix.NFT_MSG_TRACE {
+				clear(m.descriptions)
+			} else if socketMark, rule, isDrop := parseTrace(message.Data); isDrop {
+				m.dropRules[socketMark&m.socketMarkMask] = rule
+			} else {
+				delete(m.dropRules, socketMark&m.socketMarkMask)
+			}
+		}
+	}
+}
+
+// parseTrace returns the skb->mark of a trace message, and its rule if that has dropped the packet.
+func parseTrace(data []byte) (socketMark uint32, rule Rule, isDrop bool) {
+	if len(data) < messageHeaderSize {
+		return 0, Rule{}, false
+	}
+	attributes := parseAttributes(data[messageHeaderSize:])
+	readNumber := func(value []byte) (number uint64) {
+		for _, digit := range value {
+			number = number<<8 | uint64(digit)
+		}
+		return number
+	}
+	verdict, hasVerdict := parseAttributes(attributes[unix.NFTA_TRACE_VERDICT])[unix.NFTA_VERDICT_CODE]
+	rule = Rule{
+		family: familyNames[data[0]], table: unix.ByteSliceToString(attributes[unix.NFTA_TRACE_TABLE]),
+		chain: unix.ByteSliceToString(attributes[unix.NFTA_TRACE_CHAIN]), handle: readNumber(attributes[unix.NFTA_TRACE_RULE_HANDLE]),
+	}
+	if readNumber(attributes[unix.NFTA_TRACE_TYPE]) == unix.NFT_TRACETYPE_POLICY {
+		verdict, hasVerdict = attributes[unix.NFTA_TRACE_POLICY]
+		rule.handle = 0
+	}
+	return uint32(readNumber(attributes[unix.NFTA_TRACE_MARK])), rule, hasVerdict && readNumber(verdict) == dropVerdict
+}
+
+func parseAttributes(data []byte) map[uint16][]byte {
+	attributes := map[uint16][]byte{}
+	for len(data) >= unix.NLA_HDRLEN {
+		size := int(binary.NativeEndian.Uint16(data))
+		if size < unix.NLA_HDRLEN || size > len(data) {
+			break
+		}
+		attributes[binary.NativeEndian.Uint16(data[2:])&nl.NLA_TYPE_MASK] = data[unix.NLA_HDRLEN:size]
+		data = data[min(len(data), (size+unix.NLA_ALIGNTO-1)&^(unix.NLA_ALIGNTO-1)):]
+	}
+	return attributes
+}
+
+// TakeRule returns the rule that has dropped the packet whose masked skb->mark is socketMark.
+func (m *Monitor) TakeRule(socketMark uint32) (rule Rule, found bool) {
+	rule, found = m.dropRules[socketMark]
+	delete(m.dropRules, socketMark)
+	return rule, found
+}
+
+var commentPattern = regexp.MustCompile(` comment "([^"]+)"$`)
+
+// Describe returns the denial by rule. Its ID is the rule's comment, or else its handle. A rule that has been deleted
+// meanwhile has no text.
+func (m *Monitor) Describe(ctx context.Context, rule Rule) *agent.Drop {
+	if described, found := m.descriptions[rule]; found {
+		return described
+	}
+	drop := &agent.Drop{Reason: pb.DropReason_acl_deny, RuleGroup: rule.family + " " + rule.table + " " + rule.chain}
+	if rule.handle != 0 {
+		drop.RuleID = strconv.FormatUint(rule.handle, 10)
+		chain, _ := runNFT(ctx, "--handle", "--stateless", "list", "chain", rule.family, rule.table, rule.chain) // A deleted chain has no rules.
+		for line := range strings.Lines(chain) {
+			if text, found := strings.CutSuffix(strings.TrimSpace(line), " # handle "+drop.RuleID); found && !strings.HasSuffix(text, "{") {
+				drop.RuleText = text
+			}
+		}
+		if comment := commentPattern.FindStringSubmatch(drop.RuleText); comment != nil {
+			drop.RuleID, drop.RuleText = comment[1], strings.TrimSuffix(drop.RuleText, comment[0])
+		}
+	}
+	if len(m.descriptions) == maxCachedRuleCount {
+		clear(m.descriptions)
+	}
+	m.descriptions[rule] = drop
+	return drop
+}

@@ -1,0 +1,137 @@
+package linux
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/mark"
+)
+
+const (
+	// A round starts roundInterval after the previous one if there is work, and idleInterval after it otherwise.
+	roundInterval = 10 * time.Millisecond
+	idleInterval  = time.Second
+	// counterDeletionInterval separates two scans of the flow counters.
+	counterDeletionInterval = 2 * time.Second
+)
+
+type drainRequest struct {
+	tag         mark.Tag
+	requestTime time.Duration
+	done        func()
+}
+
+// Drain implements agent.Datapath.
+func (d *datapath) Drain(tag mark.Tag, done func()) {
+	d.drainMutex.Lock()
+	defer d.drainMutex.Unlock()
+	d.drains = append(d.drains, drainRequest{tag, d.clock.Now(), done})
+	d.startRound()
+}
+
+func (d *datapath) startRound() {
+	select {
+	case d.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (d *datapath) runRounds(ctx context.Context) error {
+	// Events that were lost before the first round may be as old as the programs.
+	var previousTime, deletionTime time.Duration
+	for {
+		startTime := d.clock.Now()
+		hasWork, err := d.runRound(ctx, previousTime, startTime)
+		if previousTime = startTime; err == nil && startTime >= deletionTime {
+			err, deletionTime = d.deleteUnusedCounters(), startTime+counterDeletionInterval
+		}
+		if err != nil {
+			return err
+		}
+		if time.Sleep(startTime + roundInterval - d.clock.Now()); hasWork {
+			continue
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-d.wake:
+		case <-time.After(idleInterval):
+		}
+	}
+}
+
+// runRound reads all that the kernel has done up to startTime, settles the visits and finishes the drains that this allows.
+func (d *datapath) runRound(ctx context.Context, previousTime, startTime time.Duration) (hasWork bool, err error) {
+	if err := d.hooks.WaitForPrograms(); err != nil {
+		return false, err
+	}
+	if err := d.events.Flush(ctx); err != nil {
+		return false, err
+	}
+	if err := d.view.Load().checkUnderlays(); err != nil {
+		return false, err
+	}
+	if d.nftables != nil {
+		if err := d.nftables.ReadVerdicts(); err != nil {
+			return false, err
+		}
+	}
+	if lostEventCount := d.hooks.CountLostEvents(); lostEventCount != d.lostEventCount {
+		d.lostEventCount = lostEventCount
+		d.tracer.DeclareLostRecords(agent.AnyTag, min(previousTime, d.findEarliestArrival()), d.clock.Now())
+	}
+	unsent, earliestArrivals := d.takeSettledVisits(startTime)
+	d.recordDrops(ctx, unsent)
+	return d.finishDrains(startTime, earliestArrivals) || len(earliestArrivals) > 0, nil
+}
+
+func (d *datapath) findEarliestArrival() time.Duration {
+	d.visitMutex.Lock()
+	defer d.visitMutex.Unlock()
+	earliest := d.clock.Now()
+	for _, v := range d.visits {
+		earliest = min(earliest, v.packet.Time)
+	}
+	return earliest
+}
+
+// takeSettledVisits removes the settled visits, and returns the logged ones that have not left, in order of arrival. It
+// also returns the earliest arrival of each trace's remaining visits.
+func (d *datapath) takeSettledVisits(completeTime time.Duration) (unsent []*visit, earliestArrivals map[mark.Tag]time.Duration) {
+	d.visitMutex.Lock()
+	defer d.visitMutex.Unlock()
+	earliestArrivals = map[mark.Tag]time.Duration{}
+	for key, v := range d.visits {
+		if tag := v.logged.Mark().Tag; !v.isSettled(completeTime) {
+			earliestArrivals[tag] = min(cmp.Or(earliestArrivals[tag], v.packet.Time), v.packet.Time)
+		} else if delete(d.visits, key); v.logged.IsLogged() && !v.hasLeft() {
+			unsent = append(unsent, v)
+		}
+	}
+	slices.SortFunc(unsent, func(left, right *visit) int { return cmp.Compare(left.packet.Time, right.packet.Time) })
+	return unsent, earliestArrivals
+}
+
+// finishDrains finishes each drain from before completeTime that no remaining visit of its trace precedes.
+func (d *datapath) finishDrains(completeTime time.Duration, earliestArrivals map[mark.Tag]time.Duration) (hasUnfinished bool) {
+	var finished []func()
+	d.drainMutex.Lock()
+	d.drains = slices.DeleteFunc(d.drains, func(drain drainRequest) bool {
+		earliest, hasVisit := earliestArrivals[drain.tag]
+		// A packet that took an offer just before the request has a later time.
+		isFinished := drain.requestTime < completeTime && (!hasVisit || earliest > drain.requestTime)
+		if isFinished {
+			finished = append(finished, drain.done)
+		}
+		return isFinished
+	})
+	hasUnfinished = len(d.drains) > 0
+	d.drainMutex.Unlock()
+	for _, done := range finished {
+		done()
+	}
+	return hasUnfinished
+}

@@ -1,0 +1,237 @@
+package ovn
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/flow"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+const (
+	// maxRecirculationCount exceeds the passes through connection tracking that a packet makes on one host.
+	maxRecirculationCount = 16
+	// maxCachedFlowCount bounds the logical flows that an Explainer remembers.
+	maxCachedFlowCount = 4096
+	// portsOptionHeader is the class and the type of the Geneve option that has the logical input and output ports.
+	portsOptionHeader = 0x010280
+)
+
+// Packet is a packet that the kernel's Open vSwitch has dropped, as far as OVN's flows can match it.
+type Packet struct {
+	// The packet came from the interface InterfaceName, or else from the tunnel to Peer with FirstOption.
+	InterfaceName string
+	Peer          netip.Addr
+	FirstOption   [8]byte
+	// HardwareAddresses are the destination and the source.
+	HardwareAddresses  [12]byte
+	Flow               flow.Tuple
+	TCPFlags, Lifetime uint8
+	ICMPType           [2]byte
+	// ConnectionState is as in ofproto/trace, such as "trk,new".
+	ConnectionState string
+}
+
+// Explanation is what the flows of a host do with a Packet now.
+type Explanation struct {
+	// IsDropped is false if they forward it, or give it to ovn-controller.
+	IsDropped bool
+	// Drop is nil unless a logical flow gives the reason.
+	Drop *agent.Drop
+	// Since is a time from which the OpenFlow flows of that reason have been installed. It explains no earlier drop.
+	Since time.Time
+}
+
+// Explainer finds the ACL that drops a packet. It is not safe for concurrent use.
+type Explainer struct {
+	Host
+	// logicalFlows is indexed by cookie. A logical flow keeps its match and actions for as long as it exists.
+	logicalFlows map[uint32]logicalFlow
+}
+
+// matchedFlow is an OpenFlow flow of a trace that stems from a logical flow.
+type matchedFlow struct {
+	priority int
+	cookie   uint32
+}
+
+var (
+	matchedFlowPattern = regexp.MustCompile(`(?m)^ *\d+\. .*priority (\d+), cookie 0x([0-9a-f]{1,8})$`)
+	durationPattern    = regexp.MustCompile(`duration=([0-9.]+s)`)
+)
+
+// Explain simulates packet with ofproto/trace. The cookie of the last flow leads to a logical flow, and that to its ACL.
+func (e *Explainer) Explain(ctx context.Context, packet *Packet) (Explanation, error) {
+	state, err := e.readLocalState(ctx)
+	if err != nil {
+		return Explanation{}, err
+	}
+	trace, err := e.tracePacket(ctx, state, packet)
+	if err != nil {
+		return Explanation{}, err
+	}
+	matched, isDropped := parseTrace(trace)
+	if !isDropped || len(matched) == 0 {
+		return Explanation{IsDropped: isDropped}, nil
+	}
+	last, err := e.findLogicalFlow(ctx, state, matched[len(matched)-1])
+	if err != nil {
+		return Explanation{}, err
+	}
+	drop := describeDrop(last)
+	if drop == nil {
+		return Explanation{IsDropped: true}, nil
+	}
+	since, err := e.readInstallTime(ctx, state, matched[len(matched)-1].cookie)
+	return Explanation{IsDropped: true, Drop: drop, Since: since}, err
+}
+
+// parseTrace returns the flows with a cookie that the packet matched, and whether its last pass has no action.
+func parseTrace(trace string) (matched []matchedFlow, isDropped bool) {
+	for _, groups := range matchedFlowPattern.FindAllStringSubmatch(trace, -1) {
+		priority, priorityError := strconv.Atoi(groups[1])
+		if cookie, err := strconv.ParseUint(groups[2], 16, 32); err == nil && priorityError == nil {
+			matched = append(matched, matchedFlow{priority, uint32(cookie)})
+		}
+	}
+	const prefix = "\nDatapath actions: "
+	index := strings.LastIndex(trace, prefix)
+	if index < 0 {
+		return matched, false
+	}
+	// A denial of an established connection records itself in connection tracking, and does nothing else.
+	actions, _, _ := strings.Cut(trace[index+len(prefix):], "\n")
+	return matched, actions == "drop" || commitPattern.MatchString(actions)
+}
+
+var commitPattern = regexp.MustCompile(`^ct\(commit,[^()]*(\([^()]*\)[^()]*)*\)(,drop)?$`)
+
+// describeDrop returns nil unless the stage of last, the flow that dropped a packet, is a reason.
+func describeDrop(last logicalFlow) *agent.Drop {
+	stage, hint := last.ExternalIDs["stage-name"], last.ExternalIDs["stage-hint"]
+	direction, isACL := map[string]string{"ls_in_acl": "from-lport", "ls_in_acl_after_lb": "from-lport", "ls_out_acl": "to-lport"}[stage]
+	switch {
+	case isACL && hint != "":
+		// northd adds 1,000 to the priority of an ACL, and conditions on its own registers to the match.
+		const priorityOffset = 1000
+		match := last.Match
+		if _, own, found := strings.Cut(match, " && ("); found && strings.HasPrefix(match, "reg") {
+			match = strings.TrimSuffix(own, ")")
+		}
+		return &agent.Drop{
+			Reason: pb.DropReason_acl_deny, RuleID: hint, RuleGroup: "OVN " + direction,
+			RuleText: fmt.Sprintf("%s %d (%s) drop", direction, last.Priority-priorityOffset, match),
+		}
+	case strings.HasSuffix(stage, "_port_sec"):
+		return &agent.Drop{Reason: pb.DropReason_spoof_check}
+	}
+	return nil
+}
+
+// formatFlow returns packet in the syntax of ovs-fields(7).
+func formatFlow(packet *Packet, portNumber int) string {
+	tuple := packet.Flow
+	text := fmt.Sprintf("in_port=%d,dl_dst=%s,dl_src=%s", portNumber, net.HardwareAddr(packet.HardwareAddresses[:6]), net.HardwareAddr(packet.HardwareAddresses[6:]))
+	if packet.Peer.IsValid() {
+		text += fmt.Sprintf(",tun_id=%d", tuple.Network)
+		if binary.BigEndian.Uint32(packet.FirstOption[:])>>8 == portsOptionHeader {
+			text += fmt.Sprintf(",tun_metadata0=%#x", packet.FirstOption[4:])
+		}
+	}
+	addressFormat := ",ip,nw_src=%s,nw_dst=%s"
+	if !tuple.Source.Is4() {
+		addressFormat = ",ipv6,ipv6_src=%s,ipv6_dst=%s"
+	}
+	text += fmt.Sprintf(addressFormat+",nw_proto=%d,nw_ttl=%d", tuple.Source, tuple.Destination, uint8(tuple.Protocol), packet.Lifetime)
+	switch name := tuple.Protocol.String(); {
+	case tuple.Protocol.HasPorts():
+		text += fmt.Sprintf(",%[1]s_src=%d,%[1]s_dst=%[3]d", name, tuple.SourcePort, tuple.DestinationPort)
+	case tuple.Protocol == flow.ICMP || tuple.Protocol == flow.ICMPv6:
+		text += fmt.Sprintf(",%[1]s_type=%d,%[1]s_code=%[3]d", name, packet.ICMPType[0], packet.ICMPType[1])
+	}
+	if tuple.Protocol == flow.TCP {
+		text += fmt.Sprintf(",tcp_flags=%#x", packet.TCPFlags)
+	}
+	return text
+}
+
+func (e *Explainer) tracePacket(ctx context.Context, state *localState, packet *Packet) (string, error) {
+	index := slices.IndexFunc(state.interfaces, func(listed switchInterface) bool {
+		remote, _ := netip.ParseAddr(listed.Options["remote_ip"]) // An interface that is no tunnel has none.
+		return listed.Name == packet.InterfaceName || (listed.Type == "geneve" && remote.IsValid() && remote == packet.Peer)
+	})
+	if index < 0 {
+		return "", fmt.Errorf("the switch has neither an interface %q nor a Geneve tunnel to %s", packet.InterfaceName, packet.Peer)
+	}
+	processID, err := os.ReadFile(filepath.Join(e.RunDirectory, "ovs-vswitchd.pid"))
+	if err != nil {
+		return "", err
+	}
+	c, err := (&Remote{Addresses: "unix:" + filepath.Join(e.RunDirectory, "ovs-vswitchd."+strings.TrimSpace(string(processID))+".ctl")}).dial(ctx)
+	if err != nil {
+		return "", fmt.Errorf("connect to ovs-vswitchd: %w", err)
+	}
+	defer c.close()
+	arguments := []json.RawMessage{encode(state.bridgeName), encode(formatFlow(packet, state.interfaces[index].PortNumber.getFirst()))}
+	return call[string](c, "ofproto/trace", append(arguments, slices.Repeat([]json.RawMessage{encode("--ct-next"), encode(packet.ConnectionState)}, maxRecirculationCount)...)...)
+}
+
+// findLogicalFlow returns the zero logicalFlow if matched stems from another kind of row. A cookie is the first 32 bits
+// of a UUID, which the server cannot search, so it is asked for the flows of the priority.
+func (e *Explainer) findLogicalFlow(ctx context.Context, state *localState, matched matchedFlow) (logicalFlow, error) {
+	if cached, found := e.logicalFlows[matched.cookie]; found {
+		return cached, nil
+	}
+	c, err := state.dialSouthbound(ctx)
+	if err != nil {
+		return logicalFlow{}, err
+	}
+	defer c.close()
+	candidates, err := selectRows[logicalFlow](c, southboundDatabase, whereEqual("priority", encode(matched.priority)))
+	if err != nil {
+		return logicalFlow{}, err
+	}
+	candidates = slices.DeleteFunc(candidates, func(candidate logicalFlow) bool {
+		return !strings.HasPrefix(string(candidate.UUID), fmt.Sprintf("%08x", matched.cookie))
+	})
+	if e.logicalFlows == nil || len(e.logicalFlows) == maxCachedFlowCount {
+		e.logicalFlows = map[uint32]logicalFlow{}
+	}
+	if e.logicalFlows[matched.cookie] = (logicalFlow{}); len(candidates) == 1 {
+		e.logicalFlows[matched.cookie] = candidates[0]
+	}
+	return e.logicalFlows[matched.cookie], nil
+}
+
+// readInstallTime returns a time by which each present flow with cookie had been installed.
+func (e *Explainer) readInstallTime(ctx context.Context, state *localState, cookie uint32) (time.Time, error) {
+	command := exec.CommandContext(ctx, "ovs-ofctl", "--protocols=OpenFlow15", "--no-names", "dump-flows",
+		"unix:"+filepath.Join(e.RunDirectory, state.bridgeName+".mgmt"), fmt.Sprintf("cookie=%#x/-1", cookie))
+	output, err := command.CombinedOutput()
+	if err != nil {
+		return time.Time{}, fmt.Errorf("%s: %.300s: %w", command, output, err)
+	}
+	var ages []time.Duration
+	for _, groups := range durationPattern.FindAllSubmatch(output, -1) {
+		age, parseError := time.ParseDuration(string(groups[1]))
+		ages, err = append(ages, age), errors.Join(err, parseError)
+	}
+	if len(ages) == 0 {
+		return time.Now(), nil
+	}
+	return time.Now().Add(-slices.Min(ages)), err
+}

@@ -1,0 +1,175 @@
+package ovn
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// table is the replica of one table, indexed by UUID.
+type table[Row row] map[uuid]Row
+
+// tableUpdate has the new content of each row that has changed, or none for a deleted row.
+type tableUpdate[Row row] map[string]struct {
+	New *Row `json:"new"`
+}
+
+func (t table[Row]) apply(update tableUpdate[Row]) {
+	for id, changed := range update {
+		if delete(t, uuid(id)); changed.New != nil {
+			t[uuid(id)] = *changed.New
+		}
+	}
+}
+
+func addMonitorRequest[Row row](requests map[string]map[string][]string) {
+	var zero Row
+	requests[zero.getTable()] = map[string][]string{"columns": listColumns[Row]()}
+}
+
+// replica is the part of the southbound database from which the inventory is derived.
+type replica struct {
+	chassis        table[chassis]
+	encapsulations table[encapsulation]
+	datapaths      table[datapathBinding]
+	ports          table[portBinding]
+}
+
+type replicaUpdate struct {
+	Chassis        tableUpdate[chassis]         `json:"Chassis"`
+	Encapsulations tableUpdate[encapsulation]   `json:"Encap"`
+	Datapaths      tableUpdate[datapathBinding] `json:"Datapath_Binding"`
+	Ports          tableUpdate[portBinding]     `json:"Port_Binding"`
+}
+
+func (r *replica) apply(update replicaUpdate) {
+	r.chassis.apply(update.Chassis)
+	r.encapsulations.apply(update.Encapsulations)
+	r.datapaths.apply(update.Datapaths)
+	r.ports.apply(update.Ports)
+}
+
+// FollowInventory calls handle with the whole inventory, and again after the database has changed. Changes during a
+// call are passed together. It returns the first error of handle or of the connection. A chassis has its agent at
+// agentPort of its tunnel address.
+func FollowInventory(ctx context.Context, southbound Remote, agentPort uint16, handle func(*pb.InventoryEntries) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	var mutex sync.Mutex // Guards state.
+	state := &replica{table[chassis]{}, table[encapsulation]{}, table[datapathBinding]{}, table[portBinding]{}}
+	changed := make(chan struct{}, 1)
+	group.Go(func() error {
+		return fmt.Errorf("read the southbound database at %s: %w", southbound.Addresses, monitorTables(ctx, southbound, func(update replicaUpdate) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			state.apply(update)
+			select {
+			case changed <- struct{}{}:
+			default:
+			}
+		}))
+	})
+	group.Go(func() error {
+		for {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-changed:
+			}
+			mutex.Lock()
+			entries := state.buildInventory(agentPort)
+			mutex.Unlock()
+			if err := handle(entries); err != nil {
+				return err
+			}
+		}
+	})
+	return group.Wait()
+}
+
+// monitorTables always returns an error.
+func monitorTables(ctx context.Context, southbound Remote, apply func(replicaUpdate)) error {
+	c, err := southbound.dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.close()
+	requests := map[string]map[string][]string{}
+	addMonitorRequest[chassis](requests)
+	addMonitorRequest[encapsulation](requests)
+	addMonitorRequest[datapathBinding](requests)
+	addMonitorRequest[portBinding](requests)
+	update, err := call[replicaUpdate](c, "monitor", encode(southboundDatabase), null, encode(requests))
+	for err == nil {
+		apply(update)
+		var notification message
+		if notification, err = c.receive(); err == nil {
+			var parameters [2]replicaUpdate // The first is the monitor's ID, null.
+			if err = json.Unmarshal(notification.Params, &parameters); notification.Method != "update" {
+				err = errors.New("the server has ended the monitor")
+			}
+			update = parameters[1]
+		}
+	}
+	return err
+}
+
+// buildInventory returns the entries in order of their names. A port that is bound to no chassis is no NIC.
+func (r *replica) buildInventory(agentPort uint16) *pb.InventoryEntries {
+	switches, networks, nics := map[string]*pb.Switch{}, map[string]*pb.Network{}, map[string]*pb.NIC{}
+	tunnelAddresses := map[string]string{}
+	for _, listed := range r.encapsulations {
+		tunnelAddresses[listed.ChassisName] = min(cmp.Or(tunnelAddresses[listed.ChassisName], listed.Address), listed.Address)
+	}
+	for _, listed := range r.chassis {
+		if address := tunnelAddresses[listed.Name]; address != "" {
+			defaultAddress := net.JoinHostPort(address, strconv.Itoa(int(agentPort)))
+			switches[listed.Name] = &pb.Switch{Id: listed.Name, AgentAddress: cmp.Or(listed.ExternalIDs["hoptrace-agent-address"], defaultAddress)}
+		}
+	}
+	for _, port := range slices.SortedFunc(maps.Values(r.ports), func(left, right portBinding) int { return cmp.Compare(left.LogicalPort, right.LogicalPort) }) {
+		switchID, datapath := r.chassis[port.Chassis.getFirst()].Name, r.datapaths[port.Datapath.getFirst()]
+		networkID := cmp.Or(datapath.ExternalIDs["name"], datapath.ExternalIDs["logical-switch"])
+		if port.Type != "" || switches[switchID] == nil || networkID == "" {
+			continue
+		}
+		if networks[networkID] == nil {
+			tenant := cmp.Or(port.ExternalIDs["hoptrace-tenant"], port.ExternalIDs["neutron:project_id"], networkID)
+			networks[networkID] = &pb.Network{Id: networkID, Tenant: tenant}
+		}
+		nic := &pb.NIC{SwitchId: switchID, NetworkId: networkID, Addresses: port.listAddresses()}
+		nic.Vm, nic.Name = port.getNIC()
+		nics[nic.GetVm()+"/"+nic.GetName()] = nic
+	}
+	return &pb.InventoryEntries{Switches: listByKey(switches), Networks: listByKey(networks), Nics: listByKey(nics)}
+}
+
+// listAddresses returns the IP addresses that follow the Ethernet addresses in the column mac.
+func (b *portBinding) listAddresses() (addresses []string) {
+	for field := range strings.FieldsSeq(strings.Join(b.Addresses, " ")) {
+		field, _, _ = strings.Cut(field, "/")
+		if address, err := netip.ParseAddr(field); err == nil && !slices.Contains(addresses, address.String()) {
+			addresses = append(addresses, address.String())
+		}
+	}
+	return addresses
+}
+
+func listByKey[Entry *pb.Switch | *pb.Network | *pb.NIC](entries map[string]Entry) (sorted []Entry) {
+	for _, key := range slices.Sorted(maps.Keys(entries)) {
+		sorted = append(sorted, entries[key])
+	}
+	return sorted
+}

@@ -1,0 +1,177 @@
+package ovn
+
+import (
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"strings"
+)
+
+// The names of the databases.
+const (
+	southboundDatabase = "OVN_Southbound"
+	switchDatabase     = "Open_vSwitch"
+)
+
+// row is a struct whose JSON fields are columns of a table.
+type row interface{ getTable() string }
+
+func listColumns[Row row]() (columns []string) {
+	for field := range reflect.TypeFor[Row]().Fields() {
+		columns = append(columns, field.Tag.Get("json"))
+	}
+	return columns
+}
+
+// condition is a column, a function and a value.
+type condition [3]json.RawMessage
+
+func whereEqual(column string, value json.RawMessage) condition {
+	return condition{encode(column), encode("=="), value}
+}
+
+// selectRows returns the rows that meet all conditions. The server filters them.
+func selectRows[Row row](c *connection, database string, conditions ...condition) ([]Row, error) {
+	var zero Row
+	results, err := call[[]struct {
+		Rows           []Row
+		Error, Details string
+	}](c, "transact", encode(database), encode(map[string]json.RawMessage{
+		"op": encode("select"), "table": encode(zero.getTable()), "where": encode(append([]condition{}, conditions...)), "columns": encode(listColumns[Row]()),
+	}))
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("select from %s of %s: %w", zero.getTable(), database, err)
+	case len(results) != 1 || results[0].Error != "":
+		return nil, fmt.Errorf("select from %s of %s: the results are %.300s", zero.getTable(), database, encode(results))
+	}
+	return results[0].Rows, nil
+}
+
+// decodeTagged decodes the content of [tag, content], and reports whether data has that form.
+func decodeTagged[Content any](data []byte, tag string, content *Content) (isTagged bool, err error) {
+	var pair []json.RawMessage
+	if isPair := json.Unmarshal(data, &pair) == nil && len(pair) == 2; !isPair || string(pair[0]) != `"`+tag+`"` {
+		return false, nil
+	}
+	return true, json.Unmarshal(pair[1], content)
+}
+
+// uuid is the ID of a row.
+type uuid string
+
+func (u *uuid) UnmarshalJSON(data []byte) error {
+	isTagged, err := decodeTagged(data, "uuid", (*string)(u))
+	if !isTagged {
+		return fmt.Errorf("a UUID is %.80s", data)
+	}
+	return err
+}
+
+func (u uuid) encode() json.RawMessage { return encode([]string{"uuid", string(u)}) }
+
+// set is a column with any number of values. A set of one is sent as that value.
+type set[Element string | uuid | int] []Element
+
+func (s *set[Element]) UnmarshalJSON(data []byte) error {
+	if isTagged, err := decodeTagged(data, "set", (*[]Element)(s)); isTagged {
+		return err
+	}
+	*s = make(set[Element], 1)
+	return json.Unmarshal(data, &(*s)[0])
+}
+
+// getFirst returns the zero value for an empty set.
+func (s set[Element]) getFirst() (first Element) {
+	if len(s) > 0 {
+		return s[0]
+	}
+	return first
+}
+
+// stringMap is a column that maps strings to strings.
+type stringMap map[string]string
+
+func (m *stringMap) UnmarshalJSON(data []byte) error {
+	var pairs [][2]string
+	isTagged, err := decodeTagged(data, "map", &pairs)
+	if !isTagged {
+		return fmt.Errorf("a map is %.80s", data)
+	}
+	*m = stringMap{}
+	for _, pair := range pairs {
+		(*m)[pair[0]] = pair[1]
+	}
+	return err
+}
+
+// The rows of the southbound database.
+type (
+	chassis struct {
+		Name        string    `json:"name"`
+		ExternalIDs stringMap `json:"external_ids"`
+	}
+	encapsulation struct {
+		Address     string `json:"ip"`
+		ChassisName string `json:"chassis_name"`
+	}
+	datapathBinding struct {
+		TunnelKey   uint32    `json:"tunnel_key"`
+		ExternalIDs stringMap `json:"external_ids"`
+	}
+	portBinding struct {
+		LogicalPort string      `json:"logical_port"`
+		Type        string      `json:"type"`
+		Chassis     set[uuid]   `json:"chassis"`
+		Datapath    set[uuid]   `json:"datapath"`
+		Addresses   set[string] `json:"mac"`
+		ExternalIDs stringMap   `json:"external_ids"`
+	}
+	logicalFlow struct {
+		UUID        uuid      `json:"_uuid"`
+		Priority    int       `json:"priority"`
+		Match       string    `json:"match"`
+		ExternalIDs stringMap `json:"external_ids"`
+	}
+)
+
+func (chassis) getTable() string         { return "Chassis" }
+func (encapsulation) getTable() string   { return "Encap" }
+func (datapathBinding) getTable() string { return "Datapath_Binding" }
+func (portBinding) getTable() string     { return "Port_Binding" }
+func (logicalFlow) getTable() string     { return "Logical_Flow" }
+
+// getNIC returns the VM and the NIC of a logical port. The inventory and the agent must agree on them.
+func (b *portBinding) getNIC() (vm, nic string) {
+	if vm, nic, found := strings.Cut(b.ExternalIDs["hoptrace-port"], "/"); found {
+		return vm, nic
+	}
+	name := strings.ReplaceAll(b.LogicalPort, "/", "_")
+	if vm := b.ExternalIDs["neutron:device_id"]; vm != "" {
+		return vm, name
+	}
+	return name, "eth0"
+}
+
+// The rows of a host's Open vSwitch.
+type (
+	switchSettings struct {
+		ExternalIDs stringMap `json:"external_ids"`
+		OtherConfig stringMap `json:"other_config"`
+	}
+	bridge struct {
+		Name         string `json:"name"`
+		DatapathType string `json:"datapath_type"`
+	}
+	switchInterface struct {
+		Name        string    `json:"name"`
+		Type        string    `json:"type"`
+		PortNumber  set[int]  `json:"ofport"`
+		Options     stringMap `json:"options"`
+		ExternalIDs stringMap `json:"external_ids"`
+	}
+)
+
+func (switchSettings) getTable() string  { return "Open_vSwitch" }
+func (bridge) getTable() string          { return "Bridge" }
+func (switchInterface) getTable() string { return "Interface" }
