@@ -38,7 +38,7 @@ func (c *traceCheck) checkCalls(listed []history.ListedTrace) {
 		c.addFinding(ChangedVerdict, 1, "a client read a verdict, and the last read has none")
 	case c.verdict == nil && (c.result.Acknowledged || isListedWithoutVerdict):
 		c.addFinding(MissingVerdict, 1, "the trace has no verdict %s after its submission", c.run.EndTime.Sub(c.submitTime))
-	case c.result.Acknowledged && len(c.index.Listed) > 0 && len(listed) == 0:
+	case c.result.Acknowledged && len(c.index.Listed) > 0 && len(listed) == 0 && (c.run.Retention == 0 || c.submitTime.Add(c.run.Retention) > c.run.EndTime):
 		c.addFinding(MissingVerdict, 1, "the acknowledged trace is not in the final list")
 	}
 	if !isLinearizable(c.trace.Calls) {

@@ -198,6 +198,15 @@ func checkRun(index *history.Index) []Finding {
 				"%s lost %d unmarked packets without a cause and altered %d", switchLedger.SwitchID, lostCount, switchLedger.AlteredCount)})
 		}
 	}
+	missingCount := 0
+	for _, trace := range index.Unjudged {
+		if trace.AcknowledgementTime != 0 && trace.VerdictTime == 0 {
+			missingCount++
+		}
+	}
+	if missingCount > 0 {
+		findings = append(findings, Finding{MissingVerdict, missingCount, fmt.Sprintf("%d unjudged traces have no verdict", missingCount)})
+	}
 	namesByTag, hasUnreadTrace := map[mark.Tag]string{}, false
 	for _, trace := range index.Traces {
 		if trace.Final == nil {

@@ -28,6 +28,9 @@ func TestCheckCalls(t *testing.T) {
 		{"no verdict", delivered, (*fixture).removeVerdict, "has no verdict"},
 		{"trace lost", delivered, func(f *fixture) { f.removeVerdict(); f.trace.Final = nil }, "has no verdict"},
 		{"trace not listed", delivered, func(f *fixture) { f.Listed[0].Name = "other" }, "not in the final list"},
+		{"trace expired", delivered, func(f *fixture) { f.Listed[0].Name, f.Run.Retention = "other", 98*time.Second }, ""},
+		{"trace not listed within its retention", delivered, func(f *fixture) { f.Listed[0].Name, f.Run.Retention = "other", 100*time.Second }, "not in the final list"},
+		{"unjudged trace", delivered, func(f *fixture) { f.Unjudged = []history.UnjudgedTrace{{AcknowledgementTime: 1}, {}} }, "1 unjudged traces have no verdict"},
 		{"trace refused", delivered, func(f *fixture) { f.removeVerdict(); f.trace.Calls[0].Status, f.Listed = history.StatusRefused, nil }, ""},
 	})
 	runGateCases(t, ChangedVerdict, []gateCase{

@@ -107,5 +107,8 @@ func (c commandLines) buildArguments(node NodeAddress) []string {
 		"--peer-address", c.getAdvertisedAddress(node, peerPort), "--peer-listen-address", node.getAddress(peerPort),
 		"--initial-cluster", strings.Join(members, ","),
 		"--transit-bound", c.settings.TransitBound.String(), "--attachment-period", c.settings.AttachmentPeriod.String())
+	if c.settings.Retention != 0 {
+		arguments = append(arguments, "--retention", c.settings.Retention.String())
+	}
 	return append(arguments, c.settings.ControllerArguments...)
 }

@@ -32,6 +32,8 @@ type line struct {
 	Hop           *ledger.Hop        `json:"hop,omitempty"`
 	FlowCounts    *ledger.FlowCounts `json:"flow_counts,omitempty"`
 	Notice        *Notice            `json:"notice,omitempty"`
+	Unjudged      *UnjudgedTrace     `json:"unjudged,omitempty"`
+	StoreSize     *StoreSize         `json:"store_size,omitempty"`
 	// End is set on the last line, so that a truncated file is detected.
 	End bool `json:"end,omitempty"`
 }
@@ -87,6 +89,12 @@ func (h *History) Write(writer io.Writer) error {
 	}
 	for index := range h.Notices {
 		writeLine(line{Notice: &h.Notices[index]})
+	}
+	for index := range h.Unjudged {
+		writeLine(line{Unjudged: &h.Unjudged[index]})
+	}
+	for index := range h.StoreSizes {
+		writeLine(line{StoreSize: &h.StoreSizes[index]})
 	}
 	writeLine(line{End: true})
 	if err != nil {
@@ -183,8 +191,12 @@ func (h *History) addLine(entry *line) error {
 		h.Ledger.Flows = append(h.Ledger.Flows, entry.FlowCounts)
 	case entry.Notice != nil:
 		h.Notices = append(h.Notices, *entry.Notice)
+	case entry.Unjudged != nil:
+		h.Unjudged = append(h.Unjudged, *entry.Unjudged)
+	case entry.StoreSize != nil:
+		h.StoreSizes = append(h.StoreSizes, *entry.StoreSize)
 	default:
-		return errors.New("no entry, expected network_fault, tracer_fault, node_fault, trace, listed, usage, switch, hop, flow_counts, notice or end")
+		return errors.New("no entry, expected network_fault, tracer_fault, node_fault, trace, listed, usage, switch, hop, flow_counts, notice, unjudged, store_size or end")
 	}
 	return nil
 }

@@ -30,6 +30,23 @@ type History struct {
 	Listed  []ListedTrace
 	Usage   []Usage
 	Notices []Notice
+	// Unjudged are the traces that a run with too many to judge left out of Traces.
+	Unjudged   []UnjudgedTrace
+	StoreSizes []StoreSize
+}
+
+// UnjudgedTrace is what a client saw of a trace. A time is 0 if the event did not happen.
+type UnjudgedTrace struct {
+	SubmitTime          ledger.Time `json:"submit_time"`
+	AcknowledgementTime ledger.Time `json:"acknowledgement_time,omitempty"`
+	VerdictTime         ledger.Time `json:"verdict_time,omitempty"`
+	Outcome             pb.Outcome  `json:"outcome,omitempty"`
+}
+
+// StoreSize is one reading of the size of etcd's database.
+type StoreSize struct {
+	Time  ledger.Time `json:"time"`
+	Bytes uint64      `json:"bytes"`
 }
 
 // Notice is the first reply of ListIncidents that showed a switch as unreachable.
@@ -48,6 +65,8 @@ type Run struct {
 	ArmAhead         bool            `json:"arm_ahead"`
 	TransitBound     time.Duration   `json:"transit_bound"`
 	AttachmentPeriod time.Duration   `json:"attachment_period"`
+	// Retention is 0 if no trace expires during the run.
+	Retention time.Duration `json:"retention,omitempty"`
 	// ClockTolerance is the uncertainty of the lab's clock between two processes or machines.
 	ClockTolerance time.Duration `json:"clock_tolerance"`
 	// StartTime is the origin of the times in tracer faults and flows.

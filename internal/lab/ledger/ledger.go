@@ -159,7 +159,13 @@ type Ledger struct {
 }
 
 // Part selects the hops of every Count-th tag, so that a ledger larger than memory can be judged in Count steps.
-type Part struct{ Index, Count int }
+type Part struct {
+	Index, Count int
+	// Tags, unless it is nil, leaves out every other tag.
+	Tags map[mark.Tag]bool
+}
 
 // Contains reports whether the hops of tag belong to p.
-func (p Part) Contains(tag mark.Tag) bool { return int(tag%mark.Tag(p.Count)) == p.Index }
+func (p Part) Contains(tag mark.Tag) bool {
+	return int(tag%mark.Tag(p.Count)) == p.Index && (p.Tags == nil || p.Tags[tag])
+}

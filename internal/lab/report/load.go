@@ -51,8 +51,13 @@ func measureMarking(traces []checker.TraceResult) (int, history.Span) {
 }
 
 // measureThroughput sets the rate of verdicts and the CPU time for each during fullLoad. The cores are already set.
-func (r *Report) measureThroughput(traces []checker.TraceResult, fullLoad history.Span) {
+func (r *Report) measureThroughput(traces []checker.TraceResult, unjudged []history.UnjudgedTrace, fullLoad history.Span) {
 	var verdictTimes []ledger.Time
+	for _, trace := range unjudged {
+		if trace.VerdictTime != 0 && fullLoad.Contains(trace.VerdictTime) {
+			verdictTimes = append(verdictTimes, trace.VerdictTime)
+		}
+	}
 	for index := range traces {
 		if trace := &traces[index]; trace.VerdictDelay != checker.Infinite && fullLoad.Contains(trace.SubmitTime.Add(trace.VerdictDelay)) {
 			verdictTimes = append(verdictTimes, trace.SubmitTime.Add(trace.VerdictDelay))

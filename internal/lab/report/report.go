@@ -54,6 +54,7 @@ type Gates struct {
 // Work is the size of the run.
 type Work struct {
 	TraceCount            int            `json:"trace_count"`
+	UnjudgedCount         int            `json:"unjudged_count"`
 	UnacknowledgedCount   int            `json:"unacknowledged_count"`
 	AnswerableCount       int            `json:"answerable_count"`
 	OutcomeCounts         map[string]int `json:"outcome_counts"`
@@ -136,13 +137,17 @@ func Build(h *history.History, result *checker.Result) *Report {
 		r.addTrace(describeTrace(h.Traces[index]), &result.Traces[index])
 	}
 	r.computeResults(result.Traces)
+	r.addUnjudged(h.Unjudged, result.Traces)
 	var fullLoad history.Span
 	r.PeakMarkingTraceCount, fullLoad = measureMarking(result.Traces)
+	if len(h.Unjudged) > 0 {
+		fullLoad = findSubmissionSpan(h.Unjudged)
+	}
 	r.PeakLateRecordCount = measureLateRecords(result.Traces)
 	samples := slices.SortedFunc(slices.Values(h.Usage), func(left, right history.Usage) int { return cmp.Compare(left.Time, right.Time) })
-	r.Cost, r.Timeline = measureCost(h, samples, fullLoad), buildTimeline(result.Traces, samples)
-	r.measureAllWaits(result.Traces, h.Notices)
-	r.measureThroughput(result.Traces, fullLoad)
+	r.Cost, r.Timeline = measureCost(h, samples, fullLoad), buildTimeline(result.Traces, samples, h.StoreSizes)
+	r.measureAllWaits(result.Traces, h)
+	r.measureThroughput(result.Traces, h.Unjudged, fullLoad)
 	return r
 }
 

@@ -19,6 +19,9 @@ func (r *Report) WriteText(writer io.Writer) error {
 	fmt.Fprintf(table, "fleet\t%d switches, %d VMs, %d processes, %d machines\n", r.SwitchCount, r.VMCount, r.ProcessCount, r.MachineCount)
 	fmt.Fprintf(table, "traces\t%d, of which %d answerable and %d not acknowledged; at peak %d marking and %d records waiting\n",
 		r.TraceCount, r.AnswerableCount, r.UnacknowledgedCount, r.PeakMarkingTraceCount, r.PeakLateRecordCount)
+	if r.UnjudgedCount > 0 {
+		fmt.Fprintf(table, "not judged\t%d of them, which count only in the outcomes, the acknowledgements, all waits and the full load\n", r.UnjudgedCount)
+	}
 	var outcomes []string
 	for _, outcome := range slices.Sorted(maps.Keys(r.OutcomeCounts)) {
 		outcomes = append(outcomes, fmt.Sprintf("%d %s", r.OutcomeCounts[outcome], outcome))

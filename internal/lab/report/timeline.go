@@ -28,10 +28,13 @@ type Interval struct {
 	AcknowledgementP99 Seconds `json:"acknowledgement_p99_s"`
 	CollectorCPUCores  float64 `json:"collector_cpu_cores"`
 	ControllerCPUCores float64 `json:"controller_cpu_cores"`
+	// RSSBytes is the peak of the collectors plus that of the controllers, and StoreSizeBytes the peak of etcd's database.
+	RSSBytes       uint64 `json:"rss_bytes"`
+	StoreSizeBytes uint64 `json:"store_size_bytes"`
 }
 
 // buildTimeline returns the intervals from the first submission to the last. samples is sorted by time.
-func buildTimeline(traces []checker.TraceResult, samples []history.Usage) []Interval {
+func buildTimeline(traces []checker.TraceResult, samples []history.Usage, storeSizes []history.StoreSize) []Interval {
 	submitted := slices.DeleteFunc(slices.Clone(traces), func(trace checker.TraceResult) bool { return trace.SubmitTime == 0 })
 	slices.SortFunc(submitted, func(left, right checker.TraceResult) int { return int(left.SubmitTime - right.SubmitTime) })
 	timeline := []Interval{}
@@ -56,6 +59,16 @@ func buildTimeline(traces []checker.TraceResult, samples []history.Usage) []Inte
 		}
 		interval.CollectorCPUCores, _ = measureRole(samples, history.Collector, span)
 		interval.ControllerCPUCores, _ = measureRole(samples, history.Controller, span)
+		intervalSamples := slices.DeleteFunc(slices.Clone(samples), func(sample history.Usage) bool { return !span.Contains(sample.Time) })
+		for _, role := range []history.Role{history.Collector, history.Controller} {
+			_, rssBytes := measureRole(intervalSamples, role, span)
+			interval.RSSBytes += rssBytes
+		}
+		for _, size := range storeSizes {
+			if span.Contains(size.Time) {
+				interval.StoreSizeBytes = max(interval.StoreSizeBytes, size.Bytes)
+			}
+		}
 		timeline, remaining = append(timeline, interval), remaining[traceCount:]
 	}
 	return timeline
@@ -64,11 +77,11 @@ func buildTimeline(traces []checker.TraceResult, samples []history.Usage) []Inte
 // WriteTimeline writes the timeline of r for a terminal.
 func (r *Report) WriteTimeline(writer io.Writer) error {
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "from\tsubmitted\tnot acknowledged\tmisses\tmarking\texcess p99\tacknowledgement p99\tcollector cores\tcontroller cores\t")
+	fmt.Fprintln(table, "from\tsubmitted\tnot acknowledged\tmisses\tmarking\texcess p99\tacknowledgement p99\tcollector cores\tcontroller cores\tmemory\tetcd\t")
 	for _, interval := range r.Timeline {
-		fmt.Fprintf(table, "%.0f s\t%d\t%d\t%d\t%d\t%s\t%s\t%.2f\t%.2f\t\n", time.Duration(interval.Start).Seconds(), interval.TraceCount,
+		fmt.Fprintf(table, "%.0f s\t%d\t%d\t%d\t%d\t%s\t%s\t%.2f\t%.2f\t%d MiB\t%d MiB\t\n", time.Duration(interval.Start).Seconds(), interval.TraceCount,
 			interval.UnacknowledgedCount, interval.MissCount, interval.MarkingTraceCount, interval.ExcessP99, interval.AcknowledgementP99,
-			interval.CollectorCPUCores, interval.ControllerCPUCores)
+			interval.CollectorCPUCores, interval.ControllerCPUCores, interval.RSSBytes/mebibyte, interval.StoreSizeBytes/mebibyte)
 	}
 	return table.Flush()
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // measureAllWaits sets the waits of lossy traces, and those that include the traces that are not answerable.
-func (r *Report) measureAllWaits(traces []checker.TraceResult, notices []history.Notice) {
+func (r *Report) measureAllWaits(traces []checker.TraceResult, h *history.History) {
 	var allWaits, lossWaits, deadSwitchWaits []time.Duration
 	// needTimes holds, for each dead switch, when it was first both unreachable and needed.
 	needTimes := map[string]ledger.Time{}
@@ -35,12 +35,19 @@ func (r *Report) measureAllWaits(traces []checker.TraceResult, notices []history
 			lossWaits = append(lossWaits, trace.Wait)
 		}
 	}
+	for _, trace := range h.Unjudged {
+		if trace.VerdictTime != 0 {
+			allWaits = append(allWaits, trace.VerdictTime.Sub(trace.SubmitTime))
+		} else if trace.AcknowledgementTime != 0 {
+			allWaits = append(allWaits, checker.Infinite)
+		}
+	}
 	r.AllWaitP99, r.DeadSwitchTraceCount, r.DeadSwitchWaitP99 = computePercentile(allWaits, 99), len(deadSwitchWaits), computePercentile(deadSwitchWaits, 99)
 	r.LossCount, r.LossWaitP50, r.LossWaitP99 = len(lossWaits), computePercentile(lossWaits, 50), computePercentile(lossWaits, 99)
 	for switchID, needTime := range needTimes {
 		delay := checker.Infinite
-		if index := slices.IndexFunc(notices, func(notice history.Notice) bool { return notice.SwitchID == switchID }); index >= 0 {
-			delay = notices[index].Time.Sub(needTime)
+		if index := slices.IndexFunc(h.Notices, func(notice history.Notice) bool { return notice.SwitchID == switchID }); index >= 0 {
+			delay = h.Notices[index].Time.Sub(needTime)
 		}
 		r.DeadSwitchNotice = max(r.DeadSwitchNotice, Seconds(delay))
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/checker"
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/reference"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 func expectValues(t *testing.T, h *history.History, traces []checker.TraceResult, expectedValues map[string]string) {
@@ -52,4 +53,15 @@ func TestThroughputIsThatOfTheWorstMinute(t *testing.T) {
 		}
 	}
 	expectValues(t, h, traces, map[string]string{"sustained_traces_per_second": "1", "cpu_seconds_per_trace": "1.1764705882352942"})
+}
+
+func TestUnjudgedTracesCountInTheLoadAndTheWaits(t *testing.T) {
+	h := &history.History{Unjudged: []history.UnjudgedTrace{{SubmitTime: at(1)}}}
+	for second := 1; second <= 100; second++ {
+		trace := history.UnjudgedTrace{SubmitTime: at(second), AcknowledgementTime: at(second + 1), VerdictTime: at(second + 3), Outcome: pb.Outcome_no_loss}
+		h.Unjudged = append(h.Unjudged, trace, trace)
+	}
+	expectValues(t, h, nil, map[string]string{
+		"trace_count": "201", "unjudged_count": "201", "unacknowledged_count": "1", "acknowledgement_p99_s": "1", "all_wait_p99_s": "3", "sustained_traces_per_second": "2",
+	})
 }

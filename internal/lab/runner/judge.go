@@ -4,6 +4,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/checker"
 	"github.com/curiocloud/hoptrace/internal/lab/eventlog"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
+	"github.com/curiocloud/hoptrace/mark"
 )
 
 // maxPartMarkCount bounds the marks of the traces that are judged together. Their ledger takes about 6 GB of memory.
@@ -21,6 +22,12 @@ func (l *Lab) judgeHistory() (*checker.Result, error) {
 		}
 	}
 	part := ledger.Part{Count: 1}
+	if len(l.history.Unjudged) > 0 {
+		part.Tags = map[mark.Tag]bool{}
+		for _, trace := range l.history.Traces {
+			part.Tags[mark.Tag(trace.Final.GetTag())] = true
+		}
+	}
 	if !l.options.KeepsLedger {
 		part.Count += markCount / maxPartMarkCount
 	}

@@ -74,6 +74,8 @@ type Lab struct {
 	controllers map[string]*cluster.Node
 	// eventLogDirectories holds the ledger of stand-in switches once the workload has ended.
 	eventLogDirectories []string
+	// judgedTraces has the planned trace of each element of history.Traces.
+	judgedTraces []*topology.Trace
 	// startTime is the lab time of the scenario's time 0, once the plan has been started.
 	startTime time.Duration
 	// ctx ends when the lab is closed or fails. background holds the goroutines that run until then.

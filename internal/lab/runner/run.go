@@ -67,7 +67,7 @@ func (l *Lab) finishRun(result *Result, err error) (*Result, error) {
 	}
 	result.Report = report.Build(result.History, result.Judgement)
 	result.Problems = append(result.Problems, l.problems...)
-	for index, planned := range l.Plan.Traces {
+	for index, planned := range l.judgedTraces {
 		if expect := planned.Flow.Group.Expect; expect != nil {
 			result.Problems = append(result.Problems, checkExpectation(expect, result.History.Traces[index], result.Judgement.Traces[index].VerdictDelay)...)
 		}
@@ -168,7 +168,7 @@ func (l *Lab) describeRun(endTime ledger.Time, clockTolerance time.Duration) his
 	settings := &l.options.Scenario.Cluster
 	return history.Run{
 		Scenario: l.options.Name, Seed: l.options.Seed, Baseline: l.Plan.Baseline, Scale: l.options.Scale, ArmAhead: l.options.ArmAhead,
-		TransitBound: settings.TransitBound, AttachmentPeriod: settings.AttachmentPeriod, EndTime: endTime, ClockTolerance: clockTolerance,
+		TransitBound: settings.TransitBound, AttachmentPeriod: settings.AttachmentPeriod, Retention: settings.Retention, EndTime: endTime, ClockTolerance: clockTolerance,
 		SwitchCount: len(l.Plan.Switches), VMCount: l.Plan.VMCount(), MachineCount: l.Cluster.Layout.CountMachines(),
 		ProcessCount:    len(l.Cluster.ListActiveNodes(cluster.Controller, cluster.Collector)),
 		ControllerCount: settings.ControllerCount, CollectorCount: l.options.Scenario.CountCollectors(),

@@ -23,8 +23,11 @@ const (
 	gracePeriod = time.Minute
 	readTimeout = time.Second
 	// recentEventCount is the number of latest acknowledgements and verdicts from which readers choose a trace.
-	recentEventCount = 256
-	finalReaderCount = 256
+	recentEventCount  = 256
+	finalReaderCount  = 256
+	storeSizeInterval = 5 * time.Second
+	// expiryMargin is how long before the earliest end of its retention a trace is read no more.
+	expiryMargin = 10 * time.Second
 )
 
 // workload is the clients of one run.
@@ -37,7 +40,7 @@ type workload struct {
 	readers []*client.Client
 
 	stateMutex sync.Mutex // Guards the fields below.
-	// traceIDs has an element for each trace of the plan, which is empty until the trace is acknowledged.
+	// traceIDs has an element for each judged trace, which is empty until the trace is acknowledged.
 	traceIDs []string
 	// events holds an index into traceIDs for each acknowledgement and each verdict.
 	events []int
@@ -48,7 +51,7 @@ type workload struct {
 }
 
 func newWorkload(lab *Lab, onVerdict func(*topology.Trace, *pb.Trace)) (*workload, error) {
-	w := &workload{Lab: lab, onVerdict: onVerdict, traceIDs: make([]string, len(lab.Plan.Traces)), finishedCounts: map[*topology.Flow]int{}}
+	w := &workload{Lab: lab, onVerdict: onVerdict, finishedCounts: map[*topology.Flow]int{}}
 	w.stopFlows = lab.stopFlows
 	for _, server := range lab.ListServers() {
 		reader, err := lab.newClient([]string{server}, readTimeout)
@@ -58,8 +61,12 @@ func newWorkload(lab *Lab, onVerdict func(*topology.Trace, *pb.Trace)) (*workloa
 		w.readers = append(w.readers, reader)
 	}
 	for _, planned := range lab.Plan.Traces {
+		if planned.IsUnjudged {
+			continue
+		}
+		lab.judgedTraces, w.traceIDs = append(lab.judgedTraces, planned), append(w.traceIDs, "")
 		lab.history.Traces = append(lab.history.Traces, &history.Trace{
-			Name: planned.Name, IdempotencyKey: client.NewIdempotencyKey(), Request: planned.Request,
+			Name: planned.Name, IdempotencyKey: client.NewIdempotencyKey(), Request: planned.BuildRequest(),
 			Flows: planned.Flow.Traffic, Paths: planned.Flow.Paths, StaleInventory: planned.StaleInventory,
 		})
 	}
@@ -85,33 +92,78 @@ func (w *workload) submitTraces() {
 	w.repeat(ctx, progressInterval, func() {
 		w.stateMutex.Lock()
 		defer w.stateMutex.Unlock()
-		w.logf("%d of %d traces acknowledged, %d with a verdict", w.acknowledgedCount, len(w.traceIDs), w.verdictCount)
+		w.logf("%d of %d traces acknowledged, %d with a verdict", w.acknowledgedCount, len(w.Plan.Traces), w.verdictCount)
 	})
+	w.repeat(ctx, storeSizeInterval, func() { w.sampleStoreSize(ctx) })
 	var clients sync.WaitGroup
-	for index, planned := range w.Plan.Traces {
-		if w.sleepUntil(ctx, planned.SubmitTime) {
-			clients.Go(func() { w.driveTrace(index) })
+	judgedCount := 0
+	for _, planned := range w.Plan.Traces {
+		index := judgedCount
+		switch {
+		case !w.sleepUntil(ctx, planned.SubmitTime):
+		case planned.IsUnjudged:
+			clients.Go(func() { w.driveUnjudgedTrace(planned) })
+		default:
+			judgedCount++
+			clients.Go(func() { w.driveJudgedTrace(index) })
 		}
 	}
 	clients.Wait()
 }
 
-func (w *workload) driveTrace(index int) {
-	planned, record := w.Plan.Traces[index], w.history.Traces[index]
+func (w *workload) sampleStoreSize(ctx context.Context) {
+	if status, err := w.api.GetStatus(ctx); err == nil {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.history.StoreSizes = append(w.history.StoreSizes, history.StoreSize{Time: w.getTime(), Bytes: status.GetStoreSizeBytes()})
+	}
+}
+
+func (w *workload) driveJudgedTrace(index int) {
+	record := w.history.Traces[index]
+	ctx := withRecord(w.ctx, record)
+	noteEvent := func(traceID string) {
+		w.stateMutex.Lock()
+		defer w.stateMutex.Unlock()
+		w.traceIDs[index], w.events = traceID, append(w.events, index)
+	}
+	decided := w.driveTrace(ctx, w.judgedTraces[index], record.Request, record.IdempotencyKey, noteEvent)
+	if decided == nil {
+		return
+	}
+	noteEvent(decided.GetId())
+	// The trace may have expired by the end of the run.
+	if settings := &w.options.Scenario.Cluster; settings.Retention != 0 && w.sleepUntil(ctx, w.clock.Now()+settings.AttachmentPeriod) {
+		w.readFinalTrace(ctx, record, decided.GetId(), w.clock.Now()+w.computeTimeout(0))
+	}
+}
+
+func (w *workload) driveUnjudgedTrace(planned *topology.Trace) {
+	record := history.UnjudgedTrace{SubmitTime: w.getTime()}
+	decided := w.driveTrace(w.ctx, planned, planned.BuildRequest(), client.NewIdempotencyKey(), func(string) { record.AcknowledgementTime = w.getTime() })
+	if decided != nil {
+		record.VerdictTime, record.Outcome = w.getTime(), decided.GetVerdict().GetOutcome()
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.history.Unjudged = append(w.history.Unjudged, record)
+}
+
+// driveTrace submits request, calls onAcknowledged with the trace's ID, and returns the trace with its verdict or nil.
+func (w *workload) driveTrace(ctx context.Context, planned *topology.Trace, request *pb.TraceRequest, idempotencyKey string, onAcknowledged func(string)) *pb.Trace {
 	config := &planned.Flow.Group.Trace
 	defer w.finishTrace(planned.Flow)
-	ctx := withRecord(w.ctx, record)
 	createContext, cancelCreate := context.WithTimeout(ctx, w.computeTimeout(config.Deadline))
 	defer cancelCreate()
-	created, err := w.api.CreateTraceWithUnusedKey(createContext, planned.Request, record.IdempotencyKey)
+	created, err := w.api.CreateTraceWithUnusedKey(createContext, request, idempotencyKey)
 	if err != nil {
 		if classifyError(err) != history.StatusRefused || !w.options.Scenario.Clients.AllowRefusals {
 			w.addProblem("%s was not acknowledged: %v", planned.Name, err)
 		}
-		return
+		return nil
 	}
+	onAcknowledged(created.GetId())
 	w.stateMutex.Lock()
-	w.traceIDs[index], w.events = created.GetId(), append(w.events, index)
 	w.acknowledgedCount++
 	w.stateMutex.Unlock()
 
@@ -126,15 +178,15 @@ func (w *workload) driveTrace(index int) {
 	}
 	decided, err := w.api.WaitForVerdict(ctx, created.GetId(), false)
 	if err != nil {
-		return // The checker reports the missing verdict.
+		return nil // The checker reports the missing verdict.
 	}
 	w.stateMutex.Lock()
 	defer w.stateMutex.Unlock()
-	w.events = append(w.events, index)
 	w.verdictCount++
 	if w.onVerdict != nil {
 		w.onVerdict(planned, decided)
 	}
+	return decided
 }
 
 // computeTimeout returns how long from now a client waits for something that is due in duration.
@@ -197,25 +249,16 @@ func (w *workload) readRecentTrace(ctx context.Context, reader *client.Client) {
 	index := w.events[len(w.events)-1-rand.IntN(2)*rand.IntN(min(len(w.events), recentEventCount))]
 	traceID := w.traceIDs[index]
 	w.stateMutex.Unlock()
-	_, _ = reader.GetTrace(withRecord(ctx, w.history.Traces[index]), traceID, false) // The history has the result.
+	if !w.mayHaveExpired(index) {
+		_, _ = reader.GetTrace(withRecord(ctx, w.history.Traces[index]), traceID, false) // The history has the result.
+	}
 }
 
 // readFinalTraces reads each trace with its evidence once its attachment has finished, and then from each controller.
 func (w *workload) readFinalTraces() {
 	attachmentEnd := w.clock.Now() + w.computeTimeout(w.options.Scenario.Cluster.AttachmentPeriod)
 	w.forEachTrace(func(ctx context.Context, record *history.Trace, traceID string) {
-		for {
-			readContext, cancel := context.WithTimeout(ctx, max(readTimeout, attachmentEnd-w.clock.Now()))
-			trace, err := w.api.GetTrace(readContext, traceID, true)
-			cancel()
-			if err == nil {
-				record.Final = trace
-			}
-			if trace.GetVerdict() == nil || trace.GetAttachmentFinished() || w.clock.Now() > attachmentEnd ||
-				!w.sleepUntil(ctx, w.clock.Now()+pollInterval) {
-				return
-			}
-		}
+		w.readFinalTrace(ctx, record, traceID, attachmentEnd)
 	})
 	for index, node := range w.Cluster.ListActiveNodes(cluster.Controller) {
 		// A controller that is still down is given up after its first failure.
@@ -236,14 +279,37 @@ func (w *workload) readFinalTraces() {
 	}
 }
 
-// forEachTrace calls read for each acknowledged trace, from several goroutines.
+// readFinalTrace reads a trace with its evidence until its attachment has finished, or until endTime.
+func (w *workload) readFinalTrace(ctx context.Context, record *history.Trace, traceID string, endTime time.Duration) {
+	for {
+		readContext, cancel := context.WithTimeout(ctx, max(readTimeout, endTime-w.clock.Now()))
+		trace, err := w.api.GetTrace(readContext, traceID, true)
+		cancel()
+		if err == nil {
+			record.Final = trace
+		}
+		if trace.GetVerdict() == nil || trace.GetAttachmentFinished() || w.clock.Now() > endTime || !w.sleepUntil(ctx, w.clock.Now()+pollInterval) {
+			return
+		}
+	}
+}
+
+// mayHaveExpired reports whether the retention of the judged trace with index may end before a read of it does.
+func (w *workload) mayHaveExpired(index int) bool {
+	retention := w.options.Scenario.Cluster.Retention
+	return retention != 0 && w.clock.Now() > w.judgedTraces[index].SubmitTime+retention-expiryMargin
+}
+
+// forEachTrace calls read for each acknowledged trace that has not expired, from several goroutines.
 func (w *workload) forEachTrace(read func(ctx context.Context, record *history.Trace, traceID string)) {
 	var group errgroup.Group
 	group.SetLimit(finalReaderCount)
 	for index, record := range w.history.Traces {
 		if traceID := w.traceIDs[index]; traceID != "" {
 			group.Go(func() error {
-				read(withRecord(w.ctx, record), record, traceID)
+				if !w.mayHaveExpired(index) {
+					read(withRecord(w.ctx, record), record, traceID)
+				}
 				return nil
 			})
 		}

@@ -19,6 +19,7 @@ import (
 const (
 	MaxSwitchCount    = 250_000
 	MaxFlowCount      = 2_000_000
+	maxTraceCount     = 20_000_000
 	MaxCollectorCount = 64
 	maxVMCount        = 10_000_000
 	maxDuration       = 24 * time.Hour
@@ -46,6 +47,8 @@ func (v *validator) completeScenario() {
 	fillZero(&scenario.Switches.MaxRuleCount, vswitch.DefaultMaxRuleCount)
 	checkRange(v, "switches.max_rule_count", scenario.Switches.MaxRuleCount, 1, math.MaxInt32)
 	fillZero(&scenario.Clients.ReadsPerSecond, 10)
+	fillZero(&scenario.Clients.JudgedShare, 1)
+	checkRange(v, "clients.judged_share", scenario.Clients.JudgedShare, 1e-6, 1)
 	checkRange(v, "clients.failover_delay", scenario.Clients.FailoverDelay, 0, time.Minute)
 	checkRange(v, "clients.reads_per_second", scenario.Clients.ReadsPerSecond, 0.01, 10_000)
 	if scenario.Fleet != nil {
@@ -94,6 +97,9 @@ func (v *validator) completeCluster(cluster *Cluster) {
 	checkRange(v, "cluster.switch_process_count", cluster.SwitchProcessCount, 0, 4096)
 	checkRange(v, "cluster.transit_bound", cluster.TransitBound, 10*time.Millisecond, time.Minute)
 	checkRange(v, "cluster.attachment_period", cluster.AttachmentPeriod, time.Second, time.Hour)
+	if cluster.Retention != 0 {
+		checkRange(v, "cluster.retention", cluster.Retention, cluster.AttachmentPeriod+time.Minute, maxDuration)
+	}
 }
 
 func (v *validator) completeFleet(fleet *Fleet) {
@@ -194,7 +200,7 @@ func (v *validator) completeTrace(key string, target *Trace, defaults Trace) {
 	checkRange(v, key+".marks_per_second", target.MarksPerSecond, 0.01, 1e6)
 	checkRange(v, key+".window", target.Window, time.Millisecond, maxDuration)
 	checkRange(v, key+".deadline", target.Deadline, target.Window, maxDuration)
-	checkRange(v, key+".count", target.Count, 1, 1000)
+	checkRange(v, key+".count", target.Count, 1, 10_000)
 	checkRange(v, key+".interval", target.Interval, 0, maxDuration)
 	checkRange(v, key+".cancel_after", target.CancelAfter, 0, maxDuration)
 	checkChoice(v, key+".directions", target.Directions, ForwardOnly, BothDirections)

@@ -56,14 +56,17 @@ func (s *Scenario) CountRequiredSwitches(role Role) int {
 }
 
 func (s *Scenario) checkSize() error {
-	traceCount, switchCount := 0, 0
+	flowCount, traceCount, switchCount := 0, 0, 0
 	for _, group := range s.Flows {
 		for _, phase := range group.Arrivals {
-			traceCount += phase.Count * group.Trace.Count
+			flowCount, traceCount = flowCount+phase.Count, traceCount+phase.Count*group.Trace.Count
 		}
 	}
-	if traceCount > MaxFlowCount {
-		return fmt.Errorf("the scenario has %d flows and traces, expected at most %d", traceCount, MaxFlowCount)
+	if judgedCount := max(flowCount, int(float64(traceCount)*s.Clients.JudgedShare)); judgedCount > MaxFlowCount {
+		return fmt.Errorf("the scenario has %d flows and traces, expected at most %d", judgedCount, MaxFlowCount)
+	}
+	if traceCount > maxTraceCount {
+		return fmt.Errorf("the scenario has %d traces, judged or not, expected at most %d", traceCount, maxTraceCount)
 	}
 	if s.Fleet == nil {
 		return nil

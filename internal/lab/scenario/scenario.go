@@ -31,6 +31,8 @@ type Cluster struct {
 	SwitchProcessCount int           `yaml:"switch_process_count"`
 	TransitBound       time.Duration `yaml:"transit_bound"`
 	AttachmentPeriod   time.Duration `yaml:"attachment_period"`
+	// Retention is 0 for the controllers' default, which outlasts any run.
+	Retention time.Duration `yaml:"retention"`
 	// The arguments are appended to each controller's or collector's command line.
 	ControllerArguments []string `yaml:"controller_arguments"`
 	CollectorArguments  []string `yaml:"collector_arguments"`
@@ -77,6 +79,8 @@ type Clients struct {
 	ReadsPerSecond float64 `yaml:"reads_per_second"`
 	// AllowRefusals accepts that the cluster refuses traces as overload. A refused trace is not retried.
 	AllowRefusals bool `yaml:"allow_refusals"`
+	// JudgedShare of the traces are judged against the ledger. Of the others the lab keeps only the outcome and the waits.
+	JudgedShare float64 `yaml:"judged_share"`
 }
 
 // Defaults holds the values of the keys that a flow group leaves out.

@@ -70,11 +70,13 @@ type Flow struct {
 type Trace struct {
 	Name       string
 	SubmitTime time.Duration
-	// Request has Name as its note.
+	// Request may be shared with other traces, and may lack the note.
 	Request *pb.TraceRequest
 	Flow    *Flow
 	// StaleInventory is set if the inventory does not name the switch that has the NIC at SubmitTime.
 	StaleInventory bool
+	// IsUnjudged leaves the trace out of the share that is judged against the ledger.
+	IsUnjudged bool
 }
 
 // ErrRealNetwork is returned by Compile for a scenario that package realnet runs.

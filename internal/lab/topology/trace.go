@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/lab/draw"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/scenario"
 	"github.com/curiocloud/hoptrace/internal/lab/traffic"
@@ -110,10 +111,10 @@ func (p *Plan) addTraces(traced *Flow) {
 	config := &traced.Group.Trace
 	for index := range config.Count {
 		trace := &Trace{
-			Name: numberName(traced.Name, "#", index, config.Count), Flow: traced, Request: proto.CloneOf(traced.Request),
+			Name: numberName(traced.Name, "#", index, config.Count), Flow: traced, Request: traced.Request,
 			SubmitTime: traced.Arrival + time.Duration(index)*config.Interval,
 		}
-		trace.Request.Note = trace.Name
+		trace.IsUnjudged = draw.Key(p.Baseline.Seed).WithText(trace.Name).Uniform() > p.Scenario.Clients.JudgedShare
 		for _, change := range traced.migrations {
 			if change.TrafficIndex > 0 && change.Time <= trace.SubmitTime {
 				trace.StaleInventory = change.NIC == nil
@@ -121,4 +122,11 @@ func (p *Plan) addTraces(traced *Flow) {
 		}
 		p.Traces = append(p.Traces, trace)
 	}
+}
+
+// BuildRequest returns the request of t, with its name as the note.
+func (t *Trace) BuildRequest() *pb.TraceRequest {
+	request := proto.CloneOf(t.Request)
+	request.Note = t.Name
+	return request
 }
