@@ -2,26 +2,31 @@ package simulation
 
 import (
 	"fmt"
-	"slices"
+	"log/slog"
+	"strings"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/collector/tracer"
+	"github.com/curiocloud/hoptrace/internal/collector/engine"
 	"github.com/curiocloud/hoptrace/internal/lab/draw"
+	"github.com/curiocloud/hoptrace/internal/timequeue"
+	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
+// These are the times of the collector's I/O, which is modelled here.
 const (
-	// detectionDelay is how long the collectors take to notice that one has stopped or returned.
-	detectionDelay = time.Second
-	// minTakeoverTime is the least time that a collector gives a trace that it first sees before any grant.
-	minTakeoverTime = 15 * time.Second
+	// iterationInterval separates the iterations of an engine that is not idle.
+	iterationInterval = 10 * time.Millisecond
+	// A pause of maxInputDelay makes the event loop late.
+	maxInputDelay = 500 * time.Millisecond
+	// A session ends when the controller has been silent for sessionTimeout.
+	sessionTimeout = 5 * time.Second
 )
 
-// collector models the I/O around the real tracers: ownership, the store's watch and the connections to agents.
+// collector is one node that runs the real engine.
 type collector struct {
 	world *world
 	name  string
-	index int
 	// process is nil while the collector has crashed.
 	process *process
 }
@@ -29,233 +34,148 @@ type collector struct {
 // process is one run of a collector. Events of a process that has ended are dropped.
 type process struct {
 	*collector
+	engine      *engine.Engine
 	clockOffset time.Duration
-	traces      []*activeTrace
-	links       []*link
-	isLive      []bool
-	// postponed are the events that wait for the end of a pause.
+	randomKey   draw.Key
+	// session is nil while there is none with the controller.
+	session *session
+	// postponed are the events that wait for the end of a pause. lateTime is when the last long pause ended.
 	postponed []func()
-}
-
-// activeTrace is a process's view of a trace.
-type activeTrace struct {
-	stored     *storedTrace
-	state      *pb.TraceState
-	version    int64
-	submitTime time.Duration
-	driver     *driver
+	lateTime  time.Duration
+	// iteration runs the engine at iterationTime, which is timequeue.Never if it is not scheduled.
+	iteration     *virtualTimer
+	iterationTime time.Duration
 }
 
 func formatCollectorName(index int) string { return fmt.Sprint("collector-", index) }
 
 func (w *world) startCollectors() {
 	for index := range w.schedule.CollectorCount {
-		w.collectors = append(w.collectors, &collector{world: w, name: formatCollectorName(index), index: index})
-	}
-	reconcile := func() {
-		for _, c := range w.collectors {
-			c.reconcile()
+		c := &collector{world: w, name: formatCollectorName(index)}
+		w.collectors = append(w.collectors, c)
+		c.reconcile()
+		for _, fault := range w.schedule.NodeFaults {
+			if fault.Node == c.name {
+				w.clock.runAt(fault.Start, c.reconcile)
+				w.clock.runAt(fault.End, func() { c.endFault(fault) })
+			}
 		}
 	}
-	reconcile()
-	for _, fault := range w.schedule.NodeFaults {
-		for _, changeTime := range []time.Duration{fault.Start, fault.Start + detectionDelay, fault.End, fault.End + detectionDelay} {
-			w.clock.runAt(changeTime, reconcile)
-		}
+}
+
+func (c *collector) endFault(fault NodeFault) {
+	if p := c.process; p != nil && fault.Kind == PauseCollector && fault.End-fault.Start > maxInputDelay {
+		p.lateTime = p.now()
 	}
+	c.reconcile()
 }
 
 // reconcile brings c into the state that the faults require now.
 func (c *collector) reconcile() {
-	w := c.world
-	if w.findFaultEnd(c.name, CrashCollector) != 0 {
-		if c.process != nil {
-			for _, l := range c.process.links {
-				l.close()
-			}
-		}
+	w, p := c.world, c.process
+	switch isCrashed := w.findFaultEnd(c.name, CrashCollector) != 0; {
+	case isCrashed && p != nil:
+		p.engine.Close()
+		p.closeSession()
 		c.process = nil
-		return
-	}
-	if c.process == nil {
-		offsetKey := draw.Key(w.schedule.Seed).WithText(c.name).WithNumber(uint64(w.clock.now))
-		c.process = &process{collector: c, clockOffset: time.Duration(offsetKey.Uniform()*float64(time.Hour)) - w.clock.now}
-	}
-	p := c.process
-	for len(p.postponed) > 0 && w.findFaultEnd(c.name, PauseCollector) == 0 {
-		event := p.postponed[0]
-		p.postponed = p.postponed[1:]
-		event()
-	}
-	if w.findFaultEnd(c.name, PauseCollector, IsolateCollector) != 0 {
-		return
-	}
-	p.isLive = p.isLive[:0]
-	for _, other := range w.collectors {
-		p.isLive = append(p.isLive, other == c || !slices.ContainsFunc(w.schedule.NodeFaults, func(fault NodeFault) bool {
-			seenTime := w.clock.now - detectionDelay
-			return fault.Node == other.name && fault.Kind != DriveAllTraces && fault.Start <= seenTime && seenTime < fault.End
-		}))
-	}
-	for _, stored := range w.traces {
-		p.applyState(stored, stored.state, stored.version)
+	case !isCrashed && p == nil:
+		c.process = c.startProcess()
+	case !isCrashed && !p.isPaused():
+		postponed := p.postponed
+		p.postponed = nil
+		for _, event := range postponed {
+			p.handle(event)
+		}
 	}
 }
 
-// handle runs event now, after a pause, or never if p has ended.
-func (p *process) handle(event func()) {
-	switch {
-	case p.process != p:
-	case p.world.findFaultEnd(p.name, PauseCollector) != 0 || len(p.postponed) > 0:
-		p.postponed = append(p.postponed, event)
-	default:
-		event()
+func (c *collector) startProcess() *process {
+	w := c.world
+	p := &process{
+		collector: c, randomKey: draw.Key(w.schedule.Seed).WithText(c.name).WithNumber(uint64(w.clock.now)), lateTime: -timequeue.Never,
+		iteration: &virtualTimer{}, iterationTime: timequeue.Never,
 	}
+	p.clockOffset = time.Duration(p.randomKey.Uniform()*float64(time.Hour)) - w.clock.now
+	p.engine = engine.New(engine.Config{
+		Now: p.now, NewID: p.drawID, Dial: p.dial, GetLateTime: func() time.Duration { return p.lateTime }, RecordLimit: w.schedule.RecordLimit,
+		Logger: slog.New(slog.NewTextHandler(warningWriter{w}, &slog.HandlerOptions{Level: slog.LevelWarn})),
+	})
+	return p
+}
+
+// warningWriter fails the run with each line of a log: no fault of a schedule makes a report or a commit invalid.
+type warningWriter struct{ world *world }
+
+func (w warningWriter) Write(line []byte) (int, error) {
+	_, message, _ := strings.Cut(strings.TrimSpace(string(line)), "msg=")
+	w.world.failures = append(w.world.failures, Failure{Kind: "collector_warning", Cause: strings.ReplaceAll(message, `"`, "")})
+	return len(line), nil
 }
 
 func (p *process) now() time.Duration { return p.world.clock.now + p.clockOffset }
 
-// receiveState is the store's watch. A collector that misses a change catches up in reconcile.
-func (c *collector) receiveState(stored *storedTrace, state *pb.TraceState, version int64) {
-	if c.process != nil && c.world.findFaultEnd(c.name, PauseCollector, IsolateCollector) == 0 && len(c.process.isLive) > 0 {
-		c.process.applyState(stored, state, version)
-	}
+func (p *process) drawID() uint64 {
+	p.randomKey = p.randomKey.WithNumber(1)
+	return uint64(p.randomKey)
 }
 
-func (c *collector) requestProgress(stored *storedTrace) {
-	if p := c.process; p != nil {
-		if d := p.findDriver(stored.Tag); d != nil {
-			d.post(func(now time.Duration) { d.tracer.Progress(now) })
-		}
-	}
-}
+func (p *process) isPaused() bool { return p.world.findFaultEnd(p.name, PauseCollector) != 0 }
 
-func (p *process) findTrace(tag uint64) *activeTrace {
-	for _, active := range p.traces {
-		if active.stored.Tag == tag {
-			return active
-		}
-	}
-	return nil
-}
-
-func (p *process) findDriver(tag uint64) *driver {
-	if active := p.findTrace(tag); active != nil {
-		return active.driver
-	}
-	return nil
-}
-
-func (p *process) applyState(stored *storedTrace, state *pb.TraceState, version int64) {
-	active := p.findTrace(stored.Tag)
-	if active == nil {
-		active = &activeTrace{stored: stored, submitTime: p.now()}
-		if len(state.GetGrants()) > 0 {
-			active.submitTime -= p.world.clock.now - stored.SubmitTime
-		} else if len(state.GetSwitchIds()) > 0 {
-			active.submitTime -= max(0, min(p.world.clock.now-stored.SubmitTime, stored.Deadline-minTakeoverTime))
-		}
-		p.traces = append(p.traces, active)
-	}
-	if version > active.version {
-		active.state, active.version = state, version
-		if d := active.driver; d != nil {
-			d.run(func(now time.Duration) { d.tracer.HandleState(now, state, version) })
-		}
-	}
-	rank := p.computeRank(stored.Tag)
-	shouldDrive := active.state != nil &&
-		(rank == 0 || (rank == 1 && active.state.GetNeedsSecondDriver()) || p.world.findFaultEnd(p.name, DriveAllTraces) != 0)
-	if shouldDrive && active.driver == nil {
-		active.driver = p.startDriver(active)
-	} else if !shouldDrive && active.driver != nil {
-		active.driver.tracer, active.driver = nil, nil
-	}
-}
-
-// computeRank returns the number of live collectors that precede p for tag.
-func (p *process) computeRank(tag uint64) int {
-	rank := 0
-	for index := int(tag % uint64(len(p.isLive))); index != p.index; index = (index + 1) % len(p.isLive) {
-		if p.isLive[index] {
-			rank++
-		}
-	}
-	return rank
-}
-
-// driver runs one tracer.
-type driver struct {
-	process *process
-	stored  *storedTrace
-	// tracer is nil once the driver has stopped.
-	tracer    *tracer.Tracer
-	timer     *virtualTimer
-	wakeTime  time.Duration
-	switchIDs []string
-}
-
-func (p *process) startDriver(active *activeTrace) *driver {
-	p.world.driverCount++
-	d := &driver{process: p, stored: active.stored, timer: &virtualTimer{}, wakeTime: tracer.Never, tracer: tracer.New(p.now(), tracer.Config{
-		Plan: active.stored.plan, State: active.state, Version: active.version, DriverID: p.world.driverCount, SubmitTime: active.submitTime,
-		RecordLimit: p.world.schedule.RecordLimit,
-	})}
-	p.world.clock.AfterFunc(0, d.wake)
-	return d
-}
-
-func (d *driver) wake() { d.post(func(time.Duration) { d.wakeTime = tracer.Never }) }
-
-// post is run for an event from outside the process.
-func (d *driver) post(event func(now time.Duration)) { d.process.handle(func() { d.run(event) }) }
-
-// run passes an event to the tracer, and carries out what follows from it.
-func (d *driver) run(event func(now time.Duration)) {
-	if d.tracer == nil {
+// handle runs event now, after a pause, or never if p has ended. It then schedules the iteration that the engine needs.
+func (p *process) handle(event func()) {
+	if p.process != p {
 		return
 	}
-	p, w := d.process, d.process.world
-	event(p.now())
-	actions := d.tracer.Advance(p.now())
-	if d.tracer.GetDemand().IsBlocked {
-		w.clock.AfterFunc(0, func() { d.post(func(now time.Duration) { d.tracer.Admit(now) }) })
+	if p.isPaused() || len(p.postponed) > 0 {
+		p.postponed = append(p.postponed, event)
+		return
 	}
-	for _, request := range actions.Requests {
-		if !slices.Contains(d.switchIDs, request.SwitchID) {
-			d.switchIDs = append(d.switchIDs, request.SwitchID)
-		}
-		p.getLink(request.SwitchID).send(request.Message)
+	event()
+	wakeTime := p.engine.GetWakeTime()
+	if wakeTime >= p.now()+maxDuration {
+		return
 	}
-	if actions.Update != nil {
-		d.callStore(func() func(time.Duration) {
-			w.applyUpdate(d.stored, actions.ExpectedVersion, actions.Update)
-			state, version := d.stored.state, d.stored.version
-			return func(now time.Duration) { d.tracer.HandleWriteResult(now, state, version) }
-		})
-	}
-	if actions.LookupNIC {
-		d.callStore(func() func(time.Duration) {
-			_, listedID := d.stored.flow.locateClient(w.clock.now)
-			return func(now time.Duration) { d.tracer.HandleNICLocation(now, listedID) }
-		})
-	}
-	if actions.Done {
-		d.tracer = nil
-	} else if actions.WakeTime != d.wakeTime {
-		d.timer.Stop()
-		d.wakeTime, d.timer = actions.WakeTime, w.clock.runAt(actions.WakeTime-p.clockOffset, d.wake)
+	wakeTime = max(wakeTime, p.now()+1)
+	if wakeTime = (wakeTime + iterationInterval - 1).Truncate(iterationInterval) - p.clockOffset; wakeTime < p.iterationTime {
+		p.iteration.Stop()
+		p.iterationTime, p.iteration = wakeTime, p.world.clock.runAt(wakeTime, p.wake)
 	}
 }
 
-// callStore runs serve at the store and passes its result to the tracer. A request from an isolated collector arrives
-// when the isolation ends, even if the collector has crashed by then.
-func (d *driver) callStore(serve func() (handleResult func(now time.Duration))) {
-	w := d.process.world
-	w.clock.runAt(w.findFaultEnd(d.process.name, IsolateCollector), func() {
-		w.commit(func() {
-			handleResult := serve()
-			w.clock.AfterFunc(w.schedule.StoreDelay, func() { d.post(handleResult) })
-		})
+// wake runs an iteration. One that is due in a pause follows the events of that pause, as the poll follows them.
+func (p *process) wake() {
+	if p.iterationTime = timequeue.Never; p.isPaused() {
+		p.handle(func() {})
+		return
+	}
+	p.handle(func() { p.engine.RunIteration(false) })
+}
+
+// keepSession ends a silent session, and starts one if there is none.
+func (p *process) keepSession() {
+	w := p.world
+	if p.isPaused() {
+		return
+	}
+	p.handle(func() {
+		if p.session != nil && w.clock.now-p.session.receiveTime >= sessionTimeout {
+			p.closeSession()
+		}
+		if p.session == nil && w.findFaultEnd(p.name, IsolateCollector) == 0 {
+			p.session = w.controller.openSession(p)
+		}
 	})
+}
+
+func (p *process) closeSession() {
+	if closed := p.session; closed != nil {
+		closed.Close()
+		p.engine.CloseSession(closed.engineSession)
+	}
+}
+
+func (c *collector) requestProgress(tag mark.Tag) {
+	if p := c.process; p != nil {
+		p.handle(func() { p.engine.RequestProgress(tag, func(*pb.Progress) {}) })
+	}
 }

@@ -22,13 +22,13 @@ type Schedule struct {
 	ArmAhead      bool            `json:"arm_ahead,omitempty"`
 	Baseline      faults.Baseline `json:"baseline"`
 	TransitBound  time.Duration   `json:"transit_bound"`
-	// LinkDelay applies between switches, AgentDelay between a collector and an agent, and StoreDelay between a
-	// collector and the store, each one way.
+	// LinkDelay applies between switches, AgentDelay between a collector and an agent, each one way.
+	// StoreDelay is the time of a write, and the round trip between a collector and the controller.
 	LinkDelay      time.Duration `json:"link_delay"`
 	AgentDelay     time.Duration `json:"agent_delay"`
 	StoreDelay     time.Duration `json:"store_delay"`
 	CollectorCount int           `json:"collector_count"`
-	// RecordLimit, if set, models collectors without free memory, which admit a trace only when it is blocked.
+	// RecordLimit, if set, bounds the records from each hop of a trace that has not been admitted.
 	RecordLimit uint32 `json:"record_limit,omitempty"`
 
 	Flows         []Flow                  `json:"flows"`
@@ -116,7 +116,7 @@ type NodeFaultKind string
 const (
 	CrashCollector NodeFaultKind = "crash_collector"
 	PauseCollector NodeFaultKind = "pause_collector"
-	// IsolateCollector cuts a collector off from the store. It keeps driving its traces while another takes them over.
+	// IsolateCollector cuts a collector off from the controller. It keeps driving its traces while another takes them over.
 	IsolateCollector NodeFaultKind = "isolate_collector"
 	// DriveAllTraces makes a collector drive every trace beside its owner.
 	DriveAllTraces NodeFaultKind = "drive_all_traces"

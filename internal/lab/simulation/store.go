@@ -8,25 +8,27 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/curiocloud/hoptrace/internal/commit"
 	"github.com/curiocloud/hoptrace/internal/explain"
+	"github.com/curiocloud/hoptrace/internal/lab/draw"
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
+	"github.com/curiocloud/hoptrace/internal/ownership"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
+	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // attachmentPeriod is shorter than the product's default, which would only add idle virtual time.
 const attachmentPeriod = 40 * time.Second
 
-// storedTrace is a trace in the store, and its client. An update that the controller's rules refuse fails the run.
+// storedTrace is a trace in the store, and its client.
 type storedTrace struct {
 	*Trace
 	flow    *runningFlow
 	history *history.Trace
 	plan    *pb.TracePlan
-	// state is nil once the trace has finished.
-	state   *pb.TraceState
-	version int64
+	// active is nil before the acknowledgement, and once the trace has finished. A write replaces it.
+	active *ownership.Trace
 }
 
 func (w *world) addTrace(trace *Trace, f *runningFlow) {
@@ -44,7 +46,7 @@ func (w *world) addTrace(trace *Trace, f *runningFlow) {
 	}
 	trueID, listedID := f.locateClient(trace.SubmitTime)
 	stored := &storedTrace{
-		Trace: trace, flow: f, state: &pb.TraceState{}, version: 1,
+		Trace: trace, flow: f,
 		history: &history.Trace{
 			Name: name, IdempotencyKey: name, Request: request, Flows: f.senders, Paths: f.paths, StaleInventory: trueID != listedID,
 			Final: &pb.Trace{Id: name, Tag: trace.Tag, Request: request},
@@ -83,18 +85,15 @@ func (w *world) scheduleClient(stored *storedTrace) {
 		w.commit(func() {
 			w.recordCall(stored, history.CreateTrace, stored.SubmitTime)
 			w.traces = append(w.traces, stored)
-			w.publishState(stored)
+			w.storeState(stored, &pb.TraceState{}, 1, 0)
 		})
 	})
 	if stored.CancelTime != 0 {
 		w.clock.runAt(stored.CancelTime, func() {
 			w.commit(func() {
 				w.recordCall(stored, history.CancelTrace, stored.CancelTime)
-				if stored.state != nil && !stored.state.GetDecided() {
-					stored.state = proto.CloneOf(stored.state)
-					stored.state.RequestedEnd = pb.EndCause_cancel_requested
-					stored.version++
-					w.publishState(stored)
+				if active := stored.active; active != nil && !active.State.GetDecided() && active.State.GetRequestedEnd() == 0 {
+					w.storeState(stored, requestEnd(active.State, pb.EndCause_cancel_requested), active.Version+1, 0)
 				}
 			})
 		})
@@ -102,26 +101,32 @@ func (w *world) scheduleClient(stored *storedTrace) {
 	if stored.WatchTime != 0 {
 		w.clock.runAt(stored.WatchTime, func() {
 			for _, c := range w.collectors {
-				c.requestProgress(stored)
+				c.requestProgress(mark.Tag(stored.Tag))
 			}
 		})
 	}
 }
 
-// scheduleRestore carries out a RestoreStore. As in etcd, the restored states have newer versions.
+// scheduleRestore carries out a RestoreStore. A restored version is unrelated to the earlier ones.
 func (w *world) scheduleRestore(fault NodeFault) {
 	w.clock.runAt(fault.Start, func() {
+		w.clock.runAt(fault.End, w.controller.endSessions)
+		version := int64(draw.Key(w.schedule.Seed).WithNumber(uint64(fault.End))>>34+1)<<layout.RestoreVersionShift + 1
 		for _, stored := range w.traces {
-			backup := proto.CloneOf(stored.state)
+			backup := stored.active
 			w.clock.runAt(fault.End, func() {
 				if stored.history.Final.GetVerdict() == nil {
-					backup.RequestedEnd = pb.EndCause_restored_from_backup
-					stored.state, stored.version = backup, stored.version+1
-					w.publishState(stored)
+					w.storeState(stored, requestEnd(backup.State, pb.EndCause_restored_from_backup), version, 0)
 				}
 			})
 		}
 	})
+}
+
+func requestEnd(state *pb.TraceState, cause pb.EndCause) *pb.TraceState {
+	state = proto.CloneOf(state)
+	state.RequestedEnd = cause
+	return state
 }
 
 // commit calls apply when a request that is sent now reaches a store that is up.
@@ -154,38 +159,33 @@ func (w *world) recordCall(stored *storedTrace, method history.Method, callTime 
 	})
 }
 
-// applyUpdate is the store's compare-and-swap.
-func (w *world) applyUpdate(stored *storedTrace, expectedVersion int64, update *pb.TraceUpdate) {
-	if stored.state == nil || stored.version != expectedVersion {
-		return
-	}
-	next, err := commit.Check(stored.plan, stored.state, update)
-	if err != nil {
-		w.failures = append(w.failures, Failure{Kind: "refused_commit", Cause: fmt.Sprintf("%s: %v", stored.history.Name, err)})
-		return
-	}
+// applyUpdate stores update, which leads to the state next.
+func (w *world) applyUpdate(stored *storedTrace, update *pb.TraceUpdate, next *pb.TraceState, writeID uint64) {
 	final := stored.history.Final
-	stored.state, stored.version = next, stored.version+1
-	if update.GetVerdict() != nil {
-		if final.GetVerdict() == nil {
-			stored.flow.undecidedCount--
-		}
+	if update.GetVerdict() != nil && final.GetVerdict() == nil {
+		stored.flow.undecidedCount--
 		final.Verdict, final.Evidence = update.GetVerdict(), update.GetEvidence()
 		final.Summary, final.NextStep = explain.FormatSummary(final), explain.FormatNextStep(final)
 		w.recordCall(stored, history.GetTrace, w.clock.now)
 	}
 	final.LateRecords = append(final.LateRecords, update.GetLateRecords()...)
-	if update.GetFinished() {
-		stored.state, final.AttachmentFinished = nil, true
+	if !update.GetFinished() {
+		w.storeState(stored, next, stored.active.Version+1, writeID)
+		return
 	}
-	w.publishState(stored)
+	stored.active, final.AttachmentFinished = nil, true
+	w.finishedCount++
+	w.controller.publish(stored)
 }
 
-func (w *world) publishState(stored *storedTrace) {
-	state, version := stored.state, stored.version
-	w.clock.AfterFunc(w.schedule.StoreDelay, func() {
-		for _, c := range w.collectors {
-			c.receiveState(stored, state, version)
-		}
-	})
+func (w *world) storeState(stored *storedTrace, state *pb.TraceState, version int64, writeID uint64) {
+	encodedPlan, err := proto.Marshal(stored.plan)
+	mustApply(err)
+	stored.active = &ownership.Trace{Version: version, WriteID: writeID, EncodedPlan: encodedPlan, State: state, SubmitTime: stored.SubmitTime}
+	w.controller.publish(stored)
+}
+
+// findTrace returns the acknowledged trace with tag.
+func (w *world) findTrace(tag mark.Tag) *storedTrace {
+	return w.traces[slices.IndexFunc(w.traces, func(stored *storedTrace) bool { return mark.Tag(stored.Tag) == tag })]
 }

@@ -19,12 +19,14 @@ const (
 	startTime = time.Millisecond
 	// settleTime follows the last deadline. It covers the faults, the attachment period and the expiry of rules.
 	settleTime = 5 * time.Minute
+	// detectionDelay is how long after the end of a fault the collectors may still be taking traces back.
+	detectionDelay = time.Second
 	// maxCallbackCount in one second of virtual time ends a run as a livelock.
 	maxCallbackCount = 500_000
 )
 
 // Failure is a broken promise. Kind is a gate of the checker, "refused_commit" (which covers verdict.Verify),
-// "refused_report", "unexpected_verdict", "livelock" or "panic".
+// "collector_warning", "unexpected_verdict", "livelock" or "panic".
 type Failure struct {
 	Kind, Cause string
 	// Stack is set for a panic.
@@ -54,9 +56,10 @@ type world struct {
 	frameBuffer []byte
 
 	collectors []*collector
+	controller *controller
 	// traces are those that have been acknowledged.
-	traces      []*storedTrace
-	driverCount uint64
+	traces        []*storedTrace
+	finishedCount int
 }
 
 // Run simulates schedule and judges the run.
@@ -119,6 +122,7 @@ func newWorld(schedule *Schedule) *world {
 	}
 	w.history.Run.SwitchCount = len(w.nodes)
 	w.startCollectors()
+	w.startController()
 	return w
 }
 
