@@ -220,7 +220,7 @@ func (g *generator) drawTrace(f *Flow, submitTime time.Duration) *Trace {
 		Tag: g.random.Uint64()>>10<<4 | uint64(len(g.Traces)), FlowID: f.ID, SubmitTime: submitTime,
 		PacketCap: choose[uint32](g, 1, 3, 8, 12, 12, 12, 20, 20, 20, 30), MarksPerSecond: choose[float64](g, 5, 10, 10, 30),
 		Window: choose(g, 3*time.Second, 8*time.Second, 8*time.Second), Deadline: choose(g, 10*time.Second, time.Minute, time.Minute, time.Minute, 90*time.Second),
-		Probe: g.drawChance(0.08),
+		Probe: g.drawChance(0.08) && f.FilterMinSize == 0,
 	}
 	if g.drawChance(0.02) {
 		trace.PacketCap, trace.MarksPerSecond, trace.Window, trace.Deadline = choose[uint32](g, 80, 100, 150), 30, 20*time.Second, 90*time.Second

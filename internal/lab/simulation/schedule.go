@@ -65,6 +65,8 @@ type Flow struct {
 	SourcePortCount  int                 `json:"source_port_count,omitempty"`
 	Sizes            []traffic.SizeRange `json:"sizes,omitempty"`
 	Reply            bool                `json:"reply,omitempty"`
+	// FilterMinSize restricts the flow's traces to packets of at least that size.
+	FilterMinSize int `json:"filter_min_size,omitempty"`
 	// End is when the flow stops, or 0.
 	End time.Duration `json:"end,omitempty"`
 }
@@ -103,6 +105,7 @@ type Trace struct {
 	Deadline       time.Duration `json:"deadline"`
 	TraceReplies   bool          `json:"trace_replies,omitempty"`
 	Probe          bool          `json:"probe,omitempty"`
+	WaitForLoss    bool          `json:"wait_for_loss,omitempty"`
 	HintSwitchIDs  []string      `json:"hint_switch_ids,omitempty"`
 	// A client cancels the trace at CancelTime, and asks for its progress at WatchTime, unless they are 0.
 	CancelTime time.Duration `json:"cancel_time,omitempty"`

@@ -67,6 +67,7 @@ func (s *Schedule) listSimplifications() editList {
 		trace := &s.Traces[index]
 		addReset(&edits, &trace.TraceReplies, false)
 		addReset(&edits, &trace.Probe, false)
+		addReset(&edits, &trace.WaitForLoss, false)
 		addReset(&edits, &trace.CancelTime, 0)
 		addReset(&edits, &trace.WatchTime, 0)
 		addRemovals(&edits, &trace.HintSwitchIDs)
@@ -127,6 +128,7 @@ func (f *Flow) addSimplifications(edits *editList) {
 		addReset(edits, &f.Protocol, defaultFlow.Protocol)
 	}
 	addReset(edits, &f.SourcePortCount, 0)
+	addReset(edits, &f.FilterMinSize, 0)
 	addRemovals(edits, &f.Sizes)
 	for index := range f.Route {
 		addReset(edits, &f.Route[index].HasSourceNAT, false)

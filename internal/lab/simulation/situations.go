@@ -35,6 +35,8 @@ var situations = map[string]func(g *generator, f *Flow, trace *Trace){
 	"collector_outage":  (*generator).addCollectorOutage,
 	"protocol_1":        (*generator).addProtocol1Agents,
 	"dead_switch":       (*generator).addDeadSwitch,
+	"packet_filter":     (*generator).addPacketFilter,
+	"wait_for_loss":     (*generator).addWaitForLoss,
 	"restore":           (*generator).addRestore,
 }
 
@@ -99,6 +101,32 @@ func (g *generator) addRareLoss(f *Flow, trace *Trace) {
 		fault.Flows = []packet.FlowID{f.ID.Reply()}
 	}
 	g.injectIntoFlow(f, g.drawPathSwitchID(f), fault)
+}
+
+// addPacketFilter traces only the large packets of f. Half of the time, packets of one size are lost.
+func (g *generator) addPacketFilter(f *Flow, _ *Trace) {
+	if slices.ContainsFunc(f.Route, func(stage Stage) bool { return stage.HasNoHeadroom }) {
+		return
+	}
+	f.Sizes, f.FilterMinSize = []traffic.SizeRange{{Minimum: 100, Maximum: 300}, {Minimum: 1200, Maximum: 1400}}, 1000
+	g.editTraces(f, func(edited *Trace) { edited.Probe = false })
+	if fault := g.drawDrop(choose(g, 1, 0.3)); g.drawChance(0.5) {
+		fault.MinSize, fault.MaxSize = 1000, choose(g, 0, 0, 999)
+		if fault.MaxSize != 0 {
+			fault.MinSize = 0
+		}
+		g.injectIntoFlow(f, g.drawPathSwitchID(f), fault)
+	}
+}
+
+// addWaitForLoss makes the traces of f wait for a loss, which usually comes and goes within the window.
+func (g *generator) addWaitForLoss(f *Flow, trace *Trace) {
+	g.editTraces(f, func(edited *Trace) { edited.WaitForLoss = !edited.Probe })
+	if g.drawChance(0.7) {
+		added := g.injectIntoFlow(f, g.drawPathSwitchID(f), g.drawDrop(choose(g, 1, 0.5, 0.1)))
+		added.Start = ledger.Time(trace.SubmitTime + g.drawDuration(trace.Window/10, trace.Window))
+		added.End = added.Start.Add(g.drawDuration(200*time.Millisecond, 5*time.Second))
+	}
 }
 
 func (g *generator) addCompetingTraces(f *Flow, trace *Trace) {

@@ -39,7 +39,10 @@ func (w *world) addTrace(trace *Trace, f *runningFlow) {
 	name := fmt.Sprint("trace-", trace.Tag)
 	request := &pb.TraceRequest{
 		Flow: selector.Proto(), PacketCap: trace.PacketCap, MarksPerSecond: trace.MarksPerSecond, Window: durationpb.New(trace.Window),
-		Deadline: durationpb.New(trace.Deadline), Directions: pb.Directions_forward_only, Probe: trace.Probe, Note: name,
+		Deadline: durationpb.New(trace.Deadline), Directions: pb.Directions_forward_only, Probe: trace.Probe, WaitForLoss: trace.WaitForLoss, Note: name,
+	}
+	if f.FilterMinSize != 0 {
+		request.Filter = &pb.PacketFilter{MinSize: uint32(f.FilterMinSize)}
 	}
 	if trace.TraceReplies {
 		request.Directions = pb.Directions_both_directions
@@ -55,6 +58,7 @@ func (w *world) addTrace(trace *Trace, f *runningFlow) {
 			Tag: trace.Tag, HintSwitchIds: trace.HintSwitchIDs, PacketCap: trace.PacketCap, MarksPerSecond: trace.MarksPerSecond,
 			Window: request.GetWindow(), Deadline: request.GetDeadline(), TransitBound: durationpb.New(w.schedule.TransitBound),
 			AttachmentPeriod: durationpb.New(attachmentPeriod), TraceReplies: trace.TraceReplies, Probe: trace.Probe,
+			WaitsForLoss: trace.WaitForLoss,
 		},
 	}
 	originIDs := f.Route[0].SwitchIDs
@@ -65,7 +69,7 @@ func (w *world) addTrace(trace *Trace, f *runningFlow) {
 	for index := range originIDs {
 		switchID := originIDs[(index+int(trace.Tag))%len(originIDs)]
 		stored.plan.Origins = append(stored.plan.Origins,
-			&pb.Origin{Direction: pb.Direction_forward, SwitchId: switchID, Port: f.getEntryPort(), Selector: request.GetFlow()})
+			&pb.Origin{Direction: pb.Direction_forward, SwitchId: switchID, Port: f.getEntryPort(), Selector: request.GetFlow(), Filter: request.GetFilter()})
 	}
 	for _, stage := range f.Route {
 		if stage.StandbyID != "" {
