@@ -62,3 +62,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+      - alert: HoptraceSwitchCertificateExpiresSoon
+        expr: min(hoptrace_controller_switch_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of an enrolled switch expires in {{ $value | humanizeDuration }}; 'hoptrace enrolment list' names it."

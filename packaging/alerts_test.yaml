@@ -15,6 +15,7 @@ tests:
       - {series: 'hoptrace_controller_requests_total{method="CreateTrace", code="ok"}', values: 0+100x40}
       - {series: 'hoptrace_collector_verdicts_total{outcome="inconclusive", reason="no_traffic"}', values: 0+100x40}
       - {series: hoptrace_certificate_expiry_timestamp_seconds, values: 31536000x40}
+      - {series: hoptrace_controller_switch_certificate_expiry_timestamp_seconds, values: 7776000x40}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 35m, exp_samples: []}
   - name: every alert fires
@@ -31,5 +32,6 @@ tests:
       - {series: 'hoptrace_controller_requests_total{method="CreateTrace", code="resource_exhausted"}', values: 0+100x40}
       - {series: 'hoptrace_collector_verdicts_total{outcome="inconclusive", reason="hop_unreachable"}', values: 0+100x40}
       - {series: hoptrace_certificate_expiry_timestamp_seconds, values: 86400x40}
+      - {series: hoptrace_controller_switch_certificate_expiry_timestamp_seconds, values: 86400x40}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 35m, exp_samples: [{labels: "{}", value: 10}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 35m, exp_samples: [{labels: "{}", value: 11}]}

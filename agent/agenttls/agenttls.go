@@ -1,15 +1,22 @@
-// Package agenttls provides the TLS listener of an agent.
+// Package agenttls provides the TLS listener of an agent, and enrols its switch.
 package agenttls
 
 import (
+	"context"
 	"fmt"
 	"net"
+	"sync"
+	"time"
 
 	"github.com/curiocloud/hoptrace/internal/pki"
 )
 
 // Server is the certificate of one switch. Renewed files and revocations take effect without a restart.
-type Server struct{ credentials *pki.Credentials }
+type Server struct {
+	credentials *pki.Credentials
+	stopRenewal context.CancelFunc
+	renewal     sync.WaitGroup
+}
 
 // LoadServer reads ca.pem, node.pem and node-key.pem from certificateDirectory, as written by
 // `hoptrace certs issue --role agent --name SWITCH_ID`.
@@ -21,7 +28,16 @@ func LoadServer(certificateDirectory, switchID string) (*Server, error) {
 	if name := credentials.Identity().Name; name != switchID {
 		return nil, fmt.Errorf("the certificate in %q is for switch %q, expected %q", certificateDirectory, name, switchID)
 	}
-	return &Server{credentials}, nil
+	return &Server{credentials: credentials, stopRenewal: func() {}}, nil
+}
+
+// Expiry returns the time at which the current certificate expires.
+func (s *Server) Expiry() time.Time { return s.credentials.Expiry() }
+
+// Close ends the renewal that StartServer began. Listeners stay open.
+func (s *Server) Close() {
+	s.stopRenewal()
+	s.renewal.Wait()
 }
 
 // Listen listens on the TCP address, and accepts only collectors. An open connection is closed within a second of the

@@ -23,6 +23,8 @@ const (
 	EventInventoryImported Event = "inventory_imported"
 	EventInventoryUpdated  Event = "inventory_updated"
 	EventInventoryExported Event = "inventory_exported"
+	EventJoinTokensCreated Event = "join_tokens_created"
+	EventCertificateIssued Event = "certificate_issued"
 	EventRequestRefused    Event = "request_refused"
 	EventSignInFailed      Event = "sign_in_failed"
 )
@@ -116,7 +118,7 @@ func (a *AuditLog) isRepeatedRead(ctx context.Context, traceID string) bool {
 
 // RecordRefusal records that an authenticated caller may not access resource.
 func (a *AuditLog) RecordRefusal(ctx context.Context, resource string, cause error) {
-	a.recordFailure(ctx, EventRequestRefused, cause, slog.String("resource", resource))
+	a.recordFailure(ctx, EventRequestRefused, cause, slog.String("resource", resource[:min(len(resource), maxReasonBytes)]))
 }
 
 // RecordFailedSignIn records a credential that was refused. cause must not contain the credential.

@@ -45,6 +45,19 @@ func NewMiddleware(next http.Handler, authenticator Authenticator) http.Handler 
 	})
 }
 
+// RequireRole returns a handler that refuses a caller without role before it reads the request's body.
+func RequireRole(next http.Handler, role Role, audit *AuditLog) http.Handler {
+	errorWriter := connect.NewErrorWriter()
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if err := Require(request.Context(), role); err != nil {
+			audit.RecordRefusal(request.Context(), request.URL.Path, err)
+			_ = errorWriter.Write(writer, request, err) // Fails only if the caller has disconnected.
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
 func authenticateRequest(request *http.Request, authenticator Authenticator) (Identity, error) {
 	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	token = strings.TrimSpace(token)

@@ -39,7 +39,7 @@ func NewRootCommand() *cobra.Command {
 	}
 	addGroup("Tracing", newTraceCommand(), newBatchCommand(), newRerunCommand(), newWatchCommand(), newCancelCommand(), newParseFlowCommand())
 	addGroup("Results", newGetCommand(), newListCommand(), newIncidentsCommand(), newVerifyCommand())
-	addGroup("Operation", append(daemon.Commands(), ovs.NewCommand(), newInventoryCommand(), newStatusCommand())...)
+	addGroup("Operation", append(daemon.Commands(), ovs.NewCommand(), newInventoryCommand(), newEnrolmentCommand(), newStatusCommand())...)
 	root.AddCommand(newVersionCommand())
 	return root
 }

@@ -23,6 +23,7 @@ type authenticationOptions struct {
 	oidcRoles         []string
 	oidcAuthorityPath string
 	audit             auditOptions
+	enrolment         enrolmentOptions
 }
 
 func (o *authenticationOptions) register(flags *pflag.FlagSet) {
@@ -37,6 +38,7 @@ func (o *authenticationOptions) register(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&o.oidcRoles, "oidc-role", nil, "`value=role` that gives callers with that claim value a role (repeatable)")
 	flags.StringVar(&o.oidcAuthorityPath, "oidc-ca-file", "", "CA `file` that verifies the provider (default: the system's)")
 	o.audit.register(flags)
+	o.enrolment.register(flags)
 }
 
 func (o *authenticationOptions) newAuthenticator(node *node, audit *auth.AuditLog) (auth.Authenticator, error) {

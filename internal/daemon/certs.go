@@ -19,7 +19,7 @@ func newCertsCommand() *cobra.Command {
 	var authorityDirectory string
 	command := newGroupCommand("certs", "Create the certificate authority, and issue, renew and revoke node certificates",
 		newCertsInitCommand(&authorityDirectory), newCertsIssueCommand(&authorityDirectory), newCertsRenewCommand(&authorityDirectory),
-		newCertsRevokeCommand(&authorityDirectory))
+		newCertsRevokeCommand(&authorityDirectory), newCertsInitEnrolmentCommand(&authorityDirectory))
 	for _, subcommand := range command.Commands() {
 		subcommand.Flags().StringVar(&authorityDirectory, "ca-directory", "", "`directory` with ca.pem and ca-key.pem")
 		requireFlags(subcommand, "ca-directory")
@@ -118,21 +118,31 @@ func newCertsRenewCommand(authorityDirectory *string) *cobra.Command {
 
 func newCertsRevokeCommand(authorityDirectory *string) *cobra.Command {
 	return &cobra.Command{
-		Use:   "revoke NODE_DIRECTORY...",
-		Short: "Revoke the key of each node.pem; it takes effect on each node that gets the new ca.pem",
+		Use:   "revoke NODE_DIRECTORY|sha256:KEY...",
+		Short: "Revoke the key of each node.pem, or a key that 'hoptrace enrolment list' shows; it takes effect on each node that gets the new ca.pem",
 		Args:  cobra.MinimumNArgs(1),
-		RunE: func(command *cobra.Command, directories []string) error {
+		RunE: func(command *cobra.Command, arguments []string) error {
 			var failures []error
-			for _, directory := range directories {
-				if identity, err := pki.Revoke(*authorityDirectory, directory); err != nil {
+			for _, argument := range arguments {
+				if owner, err := revokeKey(*authorityDirectory, argument); err != nil {
 					failures = append(failures, err)
 				} else {
-					fmt.Fprintf(command.OutOrStdout(), "%s: revoked the key of %s. Copy %s to every node.\n", directory, identity, filepath.Join(*authorityDirectory, pki.AuthorityFile))
+					fmt.Fprintf(command.OutOrStdout(), "%s: revoked the key of %s. Copy %s to every node.\n", argument, owner, filepath.Join(*authorityDirectory, pki.AuthorityFile))
 				}
 			}
 			return errors.Join(failures...)
 		},
 	}
+}
+
+// revokeKey takes a node directory or the hash of a key.
+func revokeKey(authorityDirectory, argument string) (owner string, err error) {
+	if strings.HasPrefix(strings.ToLower(argument), pki.KeyHashPrefix) {
+		owner = "an enrolled switch"
+		return owner, pki.RevokeKey(authorityDirectory, argument, owner)
+	}
+	identity, err := pki.Revoke(authorityDirectory, argument)
+	return identity.String(), err
 }
 
 func printCertificate(output io.Writer, directory string, credentials *pki.Credentials) {

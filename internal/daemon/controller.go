@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -53,6 +54,7 @@ type controllerProcess struct {
 	options       *controllerOptions
 	authenticator auth.Authenticator
 	audit         *auth.AuditLog
+	enroller      *pki.Enroller      // Nil if enrolment is off.
 	member        *etcdserver.Server // Nil if the store is external.
 	// controller and services are nil until the store is open.
 	controller atomic.Pointer[controller.Controller]
@@ -78,6 +80,9 @@ func newControllerProcess(options *controllerOptions, command *cobra.Command) (*
 	}
 	process := &controllerProcess{node: node, options: options}
 	if process.audit, err = options.authentication.audit.newAuditLog(node, command.ErrOrStderr()); err != nil {
+		return nil, err
+	}
+	if process.enroller, err = options.authentication.enrolment.loadEnroller(node.credentials); err != nil {
 		return nil, err
 	}
 	if process.authenticator, err = options.authentication.newAuthenticator(node, process.audit); err != nil {
@@ -133,6 +138,8 @@ func (p *controllerProcess) newAPIHandler() http.Handler {
 		switch services := p.services.Load(); {
 		case services != nil:
 			services.ServeHTTP(writer, request)
+		case request.URL.Path == hoptracev1connect.EnrolmentServiceCheckInProcedure: // A switch has no bearer token.
+			_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeUnavailable, errors.New("the controller is starting")))
 		case strings.HasPrefix(request.URL.Path, "/hoptrace.v1."):
 			refuse.ServeHTTP(writer, request)
 		default:
@@ -200,6 +207,7 @@ func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Sto
 	mux.Handle("/"+hoptracev1connect.TraceServiceName+"/", publicHandler)
 	mux.Handle("/"+hoptracev1connect.InventoryServiceName+"/", publicHandler)
 	mux.Handle("/"+hoptracev1connect.AdminServiceName+"/", auth.NewMiddleware(administration.Handler(), p.authenticator))
+	defer p.startEnrolment(ctx, opened, mux)()
 	mux.Handle("/", web.NewHandler(service, p.authenticator, p.logger)) // It authenticates by a cookie.
 	p.controller.Store(service)
 	p.services.Store(mux)

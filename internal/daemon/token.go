@@ -10,12 +10,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/curiocloud/hoptrace/internal/auth"
+	"github.com/curiocloud/hoptrace/internal/requesttext"
 )
 
 func newTokenCommand() *cobra.Command {
-	var path, name, roleName string
+	var path, name, roleName, validityText string
 	var tenants []string
-	var validity validityFlag
 	create := &cobra.Command{
 		Use:   "create",
 		Short: "Add a token to a controller's token file, and print it once",
@@ -25,8 +25,12 @@ func newTokenCommand() *cobra.Command {
 				return err
 			}
 			grant := auth.Grant{Identity: auth.Identity{Name: name, Role: role, Tenants: tenants}}
-			if validity != 0 {
-				grant.Expiry = time.Now().Add(time.Duration(validity))
+			if command.Flags().Changed("validity") {
+				validity, err := parseValidity("--validity", validityText)
+				if err != nil {
+					return err
+				}
+				grant.Expiry = time.Now().Add(validity)
 			}
 			token, err := auth.GrantToken(path, grant)
 			if err != nil {
@@ -67,10 +71,18 @@ func newTokenCommand() *cobra.Command {
 		requireFlags(command, "name")
 	}
 	create.Flags().StringVar(&roleName, "role", "", "viewer, tracer or admin")
-	create.Flags().Var(&validity, "validity", "lifetime of the token, such as 8h or 90d (default: it does not expire)")
+	create.Flags().StringVar(&validityText, "validity", "", "lifetime of the token, a `duration` such as 8h or 90d (default: it does not expire)")
 	create.Flags().StringArrayVar(&tenants, "tenant", nil, "limit a viewer or tracer to this tenant (repeatable; default: all tenants)")
 	requireFlags(create, "role")
 	return newGroupCommand("token", "Create, list and revoke API tokens", create, revoke, list)
+}
+
+func parseValidity(flagName, text string) (time.Duration, error) {
+	validity, err := requesttext.ParseDuration(flagName, text)
+	if err == nil && validity < time.Second {
+		return 0, fmt.Errorf("%s is %q, expected at least 1s", flagName, text)
+	}
+	return validity, err
 }
 
 func formatExpiry(expiry time.Time) string {

@@ -53,18 +53,19 @@ func NewAuthority(validity time.Duration) (*Authority, error) {
 	if validity == 0 {
 		validity = DefaultAuthorityValidity
 	}
+	return newAuthority(validity, &x509.Certificate{Subject: pkix.Name{CommonName: "hoptrace CA"}})
+}
+
+// newAuthority completes template, which has the name and the constraints.
+func newAuthority(validity time.Duration, template *x509.Certificate) (*Authority, error) {
 	key, err := generateKey()
 	if err != nil {
 		return nil, err
 	}
-	template := &x509.Certificate{
-		// The random suffix distinguishes two authorities in one trust bundle during a rotation.
-		Subject:               pkix.Name{CommonName: "hoptrace CA " + rand.Text()[:8]},
-		KeyUsage:              x509.KeyUsageCertSign,
-		BasicConstraintsValid: true,
-		IsCA:                  true,
-		MaxPathLenZero:        true,
-	}
+	// The random suffix distinguishes two authorities in one trust bundle during a rotation.
+	template.Subject.CommonName += " " + rand.Text()[:8]
+	template.KeyUsage = x509.KeyUsageCertSign
+	template.BasicConstraintsValid, template.IsCA, template.MaxPathLenZero = true, true, true
 	certificate, err := signCertificate(template, validity, key.Public(), template, key)
 	if err != nil {
 		return nil, err

@@ -53,7 +53,7 @@ func readPEMFile(directory, name string) ([]byte, error) {
 func loadKeyPair(directory, certificateName, keyName string) (*tls.Certificate, *trustBundle, error) {
 	certificate, certificateError := readPEMFile(directory, certificateName)
 	key, keyError := readPEMFile(directory, keyName)
-	encoded, bundleError := readPEMFile(directory, AuthorityFile)
+	trusted, bundleError := loadTrustBundle(directory)
 	if err := cmp.Or(certificateError, keyError, bundleError); err != nil {
 		return nil, nil, err
 	}
@@ -61,22 +61,39 @@ func loadKeyPair(directory, certificateName, keyName string) (*tls.Certificate, 
 	if err != nil {
 		return nil, nil, fmt.Errorf("load %s and %s from directory %q: %w", certificateName, keyName, directory, err)
 	}
-	trusted, err := parseTrustBundle(encoded)
-	if err != nil {
-		return nil, nil, fmt.Errorf("load %s: %w", filepath.Join(directory, AuthorityFile), err)
-	}
 	return &pair, trusted, nil
 }
 
-func writeKeyAndBundle(directory, keyName string, key crypto.PrivateKey, trusted *trustBundle) error {
-	rawKey, err := x509.MarshalPKCS8PrivateKey(key)
+func loadTrustBundle(directory string) (*trustBundle, error) {
+	encoded, err := readPEMFile(directory, AuthorityFile)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	trusted, err := parseTrustBundle(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("load %s: %w", filepath.Join(directory, AuthorityFile), err)
+	}
+	return trusted, nil
+}
+
+// writeExtended writes b and then lines to ca.pem in directory.
+func (b *trustBundle) writeExtended(directory string, lines []byte) error {
+	return atomicfile.WriteBytes(filepath.Join(directory, AuthorityFile), fmt.Appendf(nil, "%s\n%s", bytes.TrimSpace(b.encoded), lines), 0o644)
+}
+
+func writeKeyAndBundle(directory, keyName string, key crypto.PrivateKey, trusted *trustBundle) error {
 	if err := os.MkdirAll(directory, 0o750); err != nil {
 		return err
 	}
 	if err := atomicfile.WriteBytes(filepath.Join(directory, AuthorityFile), trusted.encoded, 0o644); err != nil {
+		return err
+	}
+	return writeKey(directory, keyName, key)
+}
+
+func writeKey(directory, keyName string, key crypto.PrivateKey) error {
+	rawKey, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
 		return err
 	}
 	keyPath := filepath.Join(directory, keyName)

@@ -7,10 +7,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"strings"
-
-	"github.com/curiocloud/hoptrace/internal/atomicfile"
 )
 
 // revocationPrefix starts a line of ca.pem that revokes a key. PEM parsers skip text outside blocks, so the list
@@ -19,9 +16,16 @@ const revocationPrefix = "revoked "
 
 var errRevoked = errors.New("its key is revoked")
 
+// KeyHashPrefix starts the hash by which ca.pem and an enrolment name a key.
+const KeyHashPrefix = "sha256:"
+
 func formatKeyHash(certificate *x509.Certificate) string {
-	hash := sha256.Sum256(certificate.RawSubjectPublicKeyInfo)
-	return "sha256:" + hex.EncodeToString(hash[:])
+	return hashKey(certificate.RawSubjectPublicKeyInfo)
+}
+
+func hashKey(subjectPublicKeyInfo []byte) string {
+	hash := sha256.Sum256(subjectPublicKeyInfo)
+	return KeyHashPrefix + hex.EncodeToString(hash[:])
 }
 
 // parseRevokedKeys returns the results of formatKeyHash that the content of ca.pem lists.
@@ -33,13 +37,20 @@ func parseRevokedKeys(encoded []byte) (map[string]bool, error) {
 			continue
 		}
 		keyHash := strings.Fields(entry)[0]
-		digits, hasAlgorithm := strings.CutPrefix(keyHash, "sha256:")
-		if hash, err := hex.DecodeString(digits); !hasAlgorithm || err != nil || len(hash) != sha256.Size {
-			return nil, fmt.Errorf("a revoked key is %.80q, expected sha256: and 64 hexadecimal digits", keyHash)
+		if err := validateKeyHash(keyHash); err != nil {
+			return nil, err
 		}
 		revokedKeys[keyHash] = true
 	}
 	return revokedKeys, nil
+}
+
+func validateKeyHash(keyHash string) error {
+	digits, hasAlgorithm := strings.CutPrefix(keyHash, KeyHashPrefix)
+	if hash, err := hex.DecodeString(digits); !hasAlgorithm || err != nil || len(hash) != sha256.Size {
+		return fmt.Errorf("a revoked key is %.80q, expected sha256: and 64 hexadecimal digits", keyHash)
+	}
+	return nil
 }
 
 func (b *trustBundle) checkRevocation(certificate *x509.Certificate) error {
@@ -51,10 +62,6 @@ func (b *trustBundle) checkRevocation(certificate *x509.Certificate) error {
 
 // Revoke lists the key of node.pem in nodeDirectory as revoked in ca.pem in authorityDirectory, unless it is listed.
 func Revoke(authorityDirectory, nodeDirectory string) (Identity, error) {
-	authority, err := LoadAuthority(authorityDirectory)
-	if err != nil {
-		return Identity{}, err
-	}
 	encoded, err := readPEMFile(nodeDirectory, CertificateFile)
 	if err != nil {
 		return Identity{}, err
@@ -68,9 +75,21 @@ func Revoke(authorityDirectory, nodeDirectory string) (Identity, error) {
 		return Identity{}, fmt.Errorf("parse %s in directory %q: %w", CertificateFile, nodeDirectory, err)
 	}
 	identity, err := ParseIdentity(certificate)
-	if err != nil || authority.trusted.revokedKeys[formatKeyHash(certificate)] {
-		return identity, err
+	if err != nil {
+		return Identity{}, err
 	}
-	bundle := fmt.Appendf(nil, "%s\n%s%s %s\n", strings.TrimSpace(string(authority.trusted.encoded)), revocationPrefix, formatKeyHash(certificate), identity)
-	return identity, atomicfile.WriteBytes(filepath.Join(authorityDirectory, AuthorityFile), bundle, 0o644)
+	return identity, RevokeKey(authorityDirectory, formatKeyHash(certificate), identity.String())
+}
+
+// RevokeKey is Revoke for the hash of a key. remark follows the hash on its line.
+func RevokeKey(authorityDirectory, keyHash, remark string) error {
+	keyHash = strings.ToLower(keyHash)
+	if err := validateKeyHash(keyHash); err != nil {
+		return err
+	}
+	authority, err := LoadAuthority(authorityDirectory)
+	if err != nil || authority.trusted.revokedKeys[keyHash] {
+		return err
+	}
+	return authority.trusted.writeExtended(authorityDirectory, fmt.Appendf(nil, "%s%s %s\n", revocationPrefix, keyHash, remark))
 }

@@ -2,12 +2,12 @@
 package rpclimit
 
 import (
-	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
 
 	"connectrpc.com/connect"
+	"github.com/klauspost/compress/gzip"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 )
@@ -20,30 +20,39 @@ func NewHandlerOptions(maxBytes, maxDecodedBytes int) connect.HandlerOption {
 		connect.WithReadMaxBytes(maxBytes),
 		connect.WithCompression("gzip",
 			func() connect.Decompressor { return &limitedDecompressor{maxBytes: maxBytes} },
-			func() connect.Compressor { return gzip.NewWriter(io.Discard) }),
+			newCompressor),
 		connect.WithCodec(codec{name: "proto", maxDecodedBytes: maxDecodedBytes}),
 		connect.WithCodec(codec{name: "json", isJSON: true, maxDecodedBytes: maxDecodedBytes}),
 		connect.WithCodec(codec{name: "json; charset=utf-8", isJSON: true, maxDecodedBytes: maxDecodedBytes}),
 	)
 }
 
+// newCompressor uses the fastest level, because compression otherwise dominates a large response such as an export.
+func newCompressor() connect.Compressor {
+	compressor, _ := gzip.NewWriterLevel(io.Discard, gzip.BestSpeed) // It fails only for an invalid level.
+	return compressor
+}
+
 // limitedDecompressor fails once its output exceeds maxBytes. Connect would decompress an oversized message to its
 // end, only to report the size.
 type limitedDecompressor struct {
-	gzip.Reader
+	// reader is not embedded, because its WriteTo would bypass the limit.
+	reader                gzip.Reader
 	maxBytes, outputBytes int
 }
 
 func (d *limitedDecompressor) Reset(input io.Reader) error {
 	d.outputBytes = 0
-	return d.Reader.Reset(input)
+	return d.reader.Reset(input)
 }
+
+func (d *limitedDecompressor) Close() error { return d.reader.Close() }
 
 func (d *limitedDecompressor) Read(buffer []byte) (int, error) {
 	if d.outputBytes > d.maxBytes {
 		return 0, errors.New("decompression stopped at the limit")
 	}
-	byteCount, err := d.Reader.Read(buffer)
+	byteCount, err := d.reader.Read(buffer)
 	d.outputBytes += byteCount
 	return byteCount, err
 }

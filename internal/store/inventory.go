@@ -191,15 +191,13 @@ func (s *Store) loadSwitches(ctx context.Context) error {
 	if err != nil || current.head.GetSwitchesId() == s.switches.switchesID {
 		return err
 	}
-	addresses := make(map[string]string, current.Counts.SwitchCount)
-	if err := current.source.ScanBuckets(ctx, 0, table.SwitchBucketCount, func(_ table.BucketID, bucket []byte) error {
-		switches, err := table.DecodeSwitches(bucket)
-		for _, member := range switches {
-			addresses[member.GetId()] = member.GetAgentAddress()
-		}
+	switches, err := current.ListSwitches(ctx)
+	if err != nil {
 		return err
-	}); err != nil {
-		return err
+	}
+	addresses := make(map[string]string, len(switches))
+	for _, member := range switches {
+		addresses[member.GetId()] = member.GetAgentAddress()
 	}
 	s.switches.addresses.Store(&addresses)
 	s.switches.switchesID = current.head.GetSwitchesId()

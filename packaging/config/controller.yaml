@@ -14,6 +14,9 @@ initial-cluster:
   ctl-3: ctl-3.example.net:7380
 
 token-file: /etc/hoptrace/tokens
+# audit-log: /var/lib/hoptrace/audit.log
+
+# enrolment-directory: /etc/hoptrace/enrolment
 
 # oidc-issuer: https://login.example.net
 # oidc-client-id: hoptrace

@@ -127,9 +127,13 @@ func (v *View) visitNICs(ctx context.Context, networkID string, address netip.Ad
 	return nil
 }
 
-// DecodeSwitches returns the switches of a bucket whose ID is below SwitchBucketCount.
-func DecodeSwitches(bucket []byte) ([]*pb.Switch, error) {
-	return appendMessages([]*pb.Switch(nil), bucket)
+// ListSwitches returns all switches, in no order.
+func (v *View) ListSwitches(ctx context.Context) (switches []*pb.Switch, err error) {
+	err = v.source.ScanBuckets(ctx, 0, SwitchBucketCount, func(_ BucketID, bucket []byte) (err error) {
+		switches, err = appendMessages(switches, bucket)
+		return err
+	})
+	return switches, err
 }
 
 func (v *View) loadBucket(ctx context.Context, id BucketID) ([]byte, error) {

@@ -1,0 +1,211 @@
+package daemon_test
+
+import (
+	"context"
+	"crypto/tls"
+	"flag"
+	"fmt"
+	"log/slog"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curiocloud/hoptrace/agent/agenttls"
+	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/testrequire"
+)
+
+var enrolledSwitchCount = flag.Int("switch-count", 100, "switches in TestFleetEnrols")
+
+// startEnrolmentCluster has the switches hv-0 to hv-(switchCount - 1) in its inventory.
+func startEnrolmentCluster(t *testing.T, controllerCount, switchCount int, arguments ...string) *testCluster {
+	cluster := newTestCluster(t)
+	cluster.run("certs init-enrolment --ca-directory ca --output-directory enrolment")
+	for range controllerCount {
+		controller := cluster.defineController()
+		controller.arguments = slices.Concat(controller.arguments, []string{"--enrolment-directory", "enrolment"}, arguments)
+	}
+	for _, controller := range cluster.controllers {
+		controller.launchEmbedded()
+	}
+	waitUntilReady(cluster.controllers...)
+	var inventory strings.Builder
+	inventory.WriteString("id,agent_address\n")
+	for index := range switchCount {
+		fmt.Fprintf(&inventory, "hv-%d,127.0.0.1:1\n", index)
+	}
+	cluster.writeFile("switches.csv", inventory.String())
+	cluster.run("inventory import switches.csv")
+	return cluster
+}
+
+// provisionSwitch gives a new switch what an operator would: ca.pem and a token.
+func (c *testCluster) provisionSwitch(directory, tokenLine string) {
+	testrequire.NoError(c.t, os.MkdirAll(c.getPath(directory), 0o700))
+	c.writeFile(directory+"/ca.pem", c.readFile("ca/ca.pem"))
+	c.writeFile(directory+"/join-token", tokenLine)
+}
+
+func (c *testCluster) startSwitch(directory, switchID string) (*agenttls.Server, error) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	defer time.AfterFunc(testTimeout, cancel).Stop()
+	return agenttls.StartServer(ctx, c.getPath(directory), switchID, agenttls.Enrolment{
+		Controllers: strings.Split(c.joinAddresses(7443), ","), JoinTokenFile: c.getPath(directory + "/join-token"), Logger: slog.New(slog.DiscardHandler),
+	})
+}
+
+func (c *testCluster) mustStartSwitch(directory, switchID string) *agenttls.Server {
+	c.t.Helper()
+	server, err := c.startSwitch(directory, switchID)
+	testrequire.NoError(c.t, err)
+	c.t.Cleanup(server.Close)
+	return server
+}
+
+func (c *testCluster) expectRefusedSwitch(directory, switchID, expectedText string) {
+	c.t.Helper()
+	_, err := c.startSwitch(directory, switchID)
+	c.expectText(fmt.Sprint(err), expectedText)
+}
+
+func TestSwitchEnrolsAndRenews(t *testing.T) {
+	t.Parallel()
+	cluster := startEnrolmentCluster(t, 1, 2, "--switch-certificate-validity", "20s")
+	controller := cluster.controllers[0]
+	cluster.provisionSwitch("hv-0", cluster.run("enrolment token hv-0 hv-1"))
+
+	// The switch starts while the controller is down, and then not ready.
+	controller.terminate()
+	var enrolment errgroup.Group
+	var server *agenttls.Server
+	enrolment.Go(func() (err error) {
+		server, err = cluster.startSwitch("hv-0", "hv-0")
+		return err
+	})
+	controller.launchEmbedded()
+	testrequire.NoError(t, enrolment.Wait())
+	defer server.Close()
+	firstExpiry := server.Expiry()
+	testrequire.NoError(t, os.Remove(cluster.getPath("hv-0/join-token")))
+	listener, err := server.Listen("127.0.0.1:0")
+	testrequire.NoError(t, err)
+	defer listener.Close()
+	testrequire.WaitUntil(t, testTimeout, "the certificate is renewed", func() bool { return server.Expiry().After(firstExpiry) })
+	testrequire.WaitUntil(t, testTimeout, "the new expiry is reported", func() bool {
+		return strings.Contains(cluster.run("enrolment list hv-0"), server.Expiry().UTC().Format(time.RFC3339))
+	})
+
+	cluster.defineNode("collector", "k0")
+	collector, err := pki.LoadCredentials(cluster.getPath("k0"), pki.RoleCollector)
+	testrequire.NoError(t, err)
+	enrolment.Go(func() error {
+		connection, err := listener.Accept()
+		if err != nil {
+			return err
+		}
+		defer connection.Close()
+		return connection.(*tls.Conn).Handshake()
+	})
+	connection, err := tls.Dial("tcp", listener.Addr().String(), collector.AgentClientConfig("hv-0"))
+	testrequire.NoError(t, err)
+	defer connection.Close()
+	testrequire.NoError(t, enrolment.Wait())
+	if expiry := connection.ConnectionState().PeerCertificates[0].NotAfter; !expiry.After(firstExpiry) {
+		t.Errorf("the listener's certificate expires at %s, expected later than %s", expiry, firstExpiry)
+	}
+	cluster.expectText(cluster.run("enrolment list"), "Enrolled: 1 of 2 switches.", "not enrolled")
+	cluster.expectText(controller.getMonitoringPage("/metrics"), "hoptrace_controller_enrolled_switches 1")
+	cluster.expectText(cluster.readFile("c0.log"), `"event":"join_tokens_created","caller":"operator"`, `"switch":"hv-0"`, `"is_renewal":true`)
+}
+
+func TestEnrolmentAdmitsOneKeyForEachSwitch(t *testing.T) {
+	t.Parallel()
+	cluster := startEnrolmentCluster(t, 1, 3)
+	waitForRefusal := func(directory, switchID, expectedText string) {
+		t.Helper()
+		server := cluster.mustStartSwitch(directory, switchID) // Its certificate is still valid.
+		defer server.Close()
+		testrequire.WaitUntil(t, testTimeout, "the log has "+expectedText, func() bool { return strings.Contains(cluster.readFile("c0.log"), expectedText) })
+	}
+	cluster.expectFailure("enrolment token hv-0 hv-9", `switch "hv-9" is not in the inventory`)
+	cluster.expectFailure("enrolment token hv-0 --validity 8d", "at most 168h")
+	token := strings.Fields(cluster.run("enrolment token hv-0"))[1]
+	cluster.provisionSwitch("first", token)
+	cluster.expectRefusedSwitch("first", "hv-1", `not valid for switch "hv-1"`)
+	cluster.mustStartSwitch("first", "hv-0").Close()
+	// The answer may have been lost, so the same key may use the token again.
+	testrequire.NoError(t, os.Remove(cluster.getPath("first/node.pem")))
+	cluster.mustStartSwitch("first", "hv-0").Close()
+
+	// A reinstalled host takes the switch over with a later token, and the earlier key cannot take it back.
+	cluster.provisionSwitch("second", cluster.run("enrolment token hv-0"))
+	cluster.mustStartSwitch("second", "hv-0").Close()
+	waitForRefusal("first", "hv-0", "has had another key")
+	cluster.provisionSwitch("copy", cluster.readFile("second/join-token"))
+	cluster.expectRefusedSwitch("copy", "hv-0", "has had another key")
+
+	cluster.revokeKey(regexp.MustCompile(`sha256:\w+`).FindString(cluster.run("enrolment list hv-0")), cluster.controllers[0])
+	testrequire.WaitUntil(t, testTimeout, "the revoked key is refused", func() bool {
+		cluster.writeFile("second/node.pem", "")
+		server, err := cluster.startSwitch("second", "hv-0")
+		if err == nil {
+			server.Close()
+		}
+		return strings.Contains(fmt.Sprint(err), "its key is revoked")
+	})
+
+	// A certificate that was issued by hand needs no token.
+	cluster.run("certs issue --ca-directory ca --role agent --name hv-1 --output-directory hv-1")
+	server := cluster.mustStartSwitch("hv-1", "hv-1")
+	cluster.waitForOutput("enrolment list hv-1", server.Expiry().UTC().Format(time.RFC3339))
+	cluster.run("inventory remove switch hv-1")
+	waitForRefusal("hv-1", "hv-1", `switch \"hv-1\" is not in the inventory`)
+
+	cluster.token = strings.TrimSpace(cluster.run("token create --token-file tokens --name support --role tracer --validity 1d"))
+	testrequire.WaitUntil(t, testTimeout, "a tracer is refused for its role", func() bool {
+		output, _ := cluster.tryCommand("enrolment token hv-2")
+		return strings.Contains(output, "has role tracer")
+	})
+}
+
+// TestFleetEnrols logs its timings. docs/enrolment.md has those for -switch-count 40600.
+func TestFleetEnrols(t *testing.T) {
+	t.Parallel()
+	const concurrentCount = 256
+	cluster := startEnrolmentCluster(t, 3, *enrolledSwitchCount)
+	startTime := time.Now()
+	tokenLines := slices.Collect(strings.Lines(cluster.run("enrolment token --unenrolled")))
+	t.Logf("%d tokens: %s", len(tokenLines), time.Since(startTime))
+	for _, line := range tokenLines {
+		cluster.provisionSwitch(strings.Fields(line)[0], line)
+	}
+	startTime = time.Now()
+	var switches errgroup.Group
+	switches.SetLimit(concurrentCount)
+	for index, line := range tokenLines {
+		if index == len(tokenLines)/2 {
+			cluster.controllers[0].kill()
+		}
+		switches.Go(func() error {
+			switchID := strings.Fields(line)[0]
+			server, err := cluster.startSwitch(switchID, switchID)
+			if err == nil {
+				server.Close()
+			}
+			return err
+		})
+	}
+	testrequire.NoError(t, switches.Wait())
+	t.Logf("enrolment, with a controller killed halfway: %s", time.Since(startTime))
+	startTime = time.Now()
+	cluster.expectText(cluster.run("enrolment list"), fmt.Sprintf("Enrolled: %d of %[1]d switches.", *enrolledSwitchCount))
+	t.Logf("list: %s", time.Since(startTime))
+	for _, controller := range cluster.controllers[1:] {
+		t.Log(regexp.MustCompile(`(?m)^process_(cpu_seconds_total|resident_memory_bytes) .*`).FindAllString(controller.getMonitoringPage("/metrics"), -1))
+	}
+}

@@ -1,0 +1,160 @@
+package pki
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+// CreateEnrolmentAuthority writes an authority that can certify only agents to outputDirectory, and adds it to ca.pem in
+// authorityDirectory. It is a second root, because the cluster's authority may not have intermediate ones.
+func CreateEnrolmentAuthority(authorityDirectory, outputDirectory string) error {
+	cluster, err := LoadAuthority(authorityDirectory)
+	if err != nil {
+		return err
+	}
+	enrolment, err := newAuthority(DefaultAuthorityValidity, &x509.Certificate{
+		Subject:                     pkix.Name{CommonName: "hoptrace enrolment CA"},
+		ExtKeyUsage:                 []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+		PermittedDNSDomainsCritical: true,
+		PermittedDNSDomains:         []string{RoleAgent.DNSName()},
+		ExcludedIPRanges: []*net.IPNet{
+			{IP: make(net.IP, net.IPv4len), Mask: make(net.IPMask, net.IPv4len)}, {IP: make(net.IP, net.IPv6len), Mask: make(net.IPMask, net.IPv6len)},
+		},
+	})
+	if err != nil {
+		return err
+	}
+	if err := enrolment.WriteDirectory(outputDirectory); err != nil {
+		return err
+	}
+	return cluster.trusted.writeExtended(authorityDirectory, enrolment.trusted.encoded)
+}
+
+// Enroller certifies the keys of agents on a controller. It is safe for concurrent use.
+type Enroller struct {
+	authority *Authority
+	// controller supplies the current authorities and revocations.
+	controller *Credentials
+	validity   time.Duration
+	tokenKey   []byte
+}
+
+// LoadEnroller reads a directory that CreateEnrolmentAuthority wrote. validity is the lifetime of the certificates.
+func LoadEnroller(directory string, controller *Credentials, validity time.Duration) (*Enroller, error) {
+	authority, err := LoadAuthority(directory)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.Equal(authority.certificate.PermittedDNSDomains, []string{RoleAgent.DNSName()}) {
+		return nil, fmt.Errorf("the authority in %q can certify every role, expected one from 'hoptrace certs init-enrolment'", directory)
+	}
+	if _, err := authority.certificate.Verify(x509.VerifyOptions{Roots: controller.getMaterial().trusted.pool}); err != nil {
+		return nil, fmt.Errorf("%s does not trust the authority in %q; copy the cluster's current %s there: %w",
+			filepath.Join(controller.directory, AuthorityFile), directory, AuthorityFile, err)
+	}
+	secret, err := x509.MarshalPKCS8PrivateKey(authority.key)
+	if err != nil {
+		return nil, err
+	}
+	tokenKey, err := hkdf.Key(sha256.New, secret, nil, "hoptrace join token 1", sha256.Size)
+	return &Enroller{authority: authority, controller: controller, validity: validity, tokenKey: tokenKey}, err
+}
+
+// Applicant is a switch that has proved to have a key, and its right to a certificate for it.
+type Applicant struct {
+	SwitchID, KeyHash string
+	// CredentialTime is when the join token or the certificate of the switch was issued.
+	CredentialTime time.Time
+	// Expiry is that of the switch's certificate, or zero if it has a join token.
+	Expiry time.Time
+	// NeedsCertificate is set if the switch has no certificate, or one that is due for renewal.
+	NeedsCertificate bool
+
+	key crypto.PublicKey
+}
+
+func (e *Enroller) parseSigningRequest(encoded []byte) (*Applicant, error) {
+	request, err := x509.ParseCertificateRequest(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("signing_request is not a PKCS #10 request: %w", err)
+	}
+	// The kind of key is checked first, which bounds the cost of the signature for an unauthenticated caller.
+	if key, isECDSA := request.PublicKey.(*ecdsa.PublicKey); !isECDSA || key.Curve != elliptic.P256() {
+		return nil, errors.New("the key of signing_request is not an ECDSA P-256 key")
+	}
+	if err := request.CheckSignature(); err != nil {
+		return nil, fmt.Errorf("signing_request: %w", err)
+	}
+	applicant := &Applicant{SwitchID: request.Subject.CommonName, KeyHash: hashKey(request.RawSubjectPublicKeyInfo), key: request.PublicKey}
+	if e.controller.getMaterial().trusted.revokedKeys[applicant.KeyHash] {
+		return nil, fmt.Errorf("switch %.80q: %w", applicant.SwitchID, errRevoked)
+	}
+	return applicant, nil
+}
+
+// AuthenticateJoin checks a switch that has a join token.
+func (e *Enroller) AuthenticateJoin(signingRequest []byte, joinToken string) (*Applicant, error) {
+	applicant, err := e.parseSigningRequest(signingRequest)
+	if err != nil {
+		return nil, err
+	}
+	applicant.NeedsCertificate = true
+	applicant.CredentialTime, err = e.verifyJoinToken(applicant.SwitchID, joinToken)
+	return applicant, err
+}
+
+// AuthenticateRenewal checks a switch that has a valid certificate, from any trusted authority.
+func (e *Enroller) AuthenticateRenewal(signingRequest, encodedCertificate []byte) (*Applicant, error) {
+	applicant, err := e.parseSigningRequest(signingRequest)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := x509.ParseCertificate(encodedCertificate)
+	if err != nil {
+		return nil, fmt.Errorf("parse the certificate of switch %.80q: %w", applicant.SwitchID, err)
+	}
+	identity, err := verifyChain([]*x509.Certificate{certificate}, e.controller.getMaterial().trusted, x509.ExtKeyUsageServerAuth)
+	if err != nil {
+		return nil, err
+	}
+	if identity != (Identity{RoleAgent, applicant.SwitchID}) || formatKeyHash(certificate) != applicant.KeyHash {
+		return nil, fmt.Errorf("the certificate is for %s, expected one for switch %.80q and the key of signing_request", identity, applicant.SwitchID)
+	}
+	applicant.CredentialTime, applicant.Expiry = getIssueTime(certificate), certificate.NotAfter
+	// Near the end of the authority's own lifetime, a renewal gains nothing.
+	applicant.NeedsCertificate = !time.Now().Before(getRenewalTime(certificate)) && certificate.NotAfter.Before(e.authority.certificate.NotAfter)
+	return applicant, nil
+}
+
+// Certify returns a new certificate for applicant in DER.
+func (e *Enroller) Certify(applicant *Applicant) ([]byte, error) {
+	template, err := Request{Identity: Identity{RoleAgent, applicant.SwitchID}}.buildTemplate()
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := signCertificate(template, e.validity, applicant.key, e.authority.certificate, e.authority.key)
+	if err != nil {
+		return nil, err
+	}
+	return certificate.Raw, nil
+}
+
+func getIssueTime(certificate *x509.Certificate) time.Time {
+	return certificate.NotBefore.Add(backdating)
+}
+
+// getRenewalTime returns the middle of the lifetime of certificate.
+func getRenewalTime(certificate *x509.Certificate) time.Time {
+	return certificate.NotAfter.Add(-certificate.NotAfter.Sub(getIssueTime(certificate)) / 2)
+}
