@@ -11,8 +11,9 @@ import (
 	"github.com/curiocloud/hoptrace/mark"
 )
 
-// PartitionCount is the number of fixed groups in which traces are assigned.
-const PartitionCount = 1024
+// PartitionCount is the number of fixed groups in which traces are assigned. With 1,024, the busiest of 16 collectors
+// gets about a quarter more than the mean.
+const PartitionCount = 4096
 
 // Table has the two collectors that rank first for each partition. It is immutable.
 type Table struct {

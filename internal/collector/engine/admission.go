@@ -2,14 +2,13 @@ package engine
 
 import "github.com/curiocloud/hoptrace/internal/collector/tracer"
 
-const (
-	// recordBudget bounds, in records of 16 bytes, both the reserved and the draining records. The budgets are separate
-	// so that a complete sample never waits for a trace that is still marking.
-	recordBudget = 8 << 20
-)
+// defaultRecordBudget bounds, in records of 16 bytes, both the reserved and the draining records. The budgets are separate
+// so that a complete sample never waits for a trace that is still marking.
+const defaultRecordBudget = 8 << 20
 
 // admissionControl lets the records of large traces wait at their switches until the collector has memory for them.
 type admissionControl struct {
+	budget                       int
 	reservedCount, drainingCount int
 	// waiting has the traces in the order of their start, and blocked those that cannot go on. An entry may be outdated.
 	waiting, blocked []*driver
@@ -30,12 +29,12 @@ func (a *admissionControl) setDemand(d *driver, demand tracer.Demand) {
 
 // admitTraces calls admit, which must update the demand, for each trace that the budgets allow.
 func (a *admissionControl) admitTraces(admit func(*driver)) {
-	for len(a.blocked) > 0 && a.drainingCount < recordBudget {
+	for len(a.blocked) > 0 && a.drainingCount < a.budget {
 		if d := popDriver(&a.blocked); d.demand.IsBlocked {
 			admit(d)
 		}
 	}
-	for len(a.waiting) > 0 && (a.reservedCount < recordBudget || a.waiting[0].demand.WaitingCount == 0) {
+	for len(a.waiting) > 0 && (a.reservedCount < a.budget || a.waiting[0].demand.WaitingCount == 0) {
 		if d := popDriver(&a.waiting); d.demand.WaitingCount > 0 && !d.demand.IsBlocked {
 			admit(d)
 		}

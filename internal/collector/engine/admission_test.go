@@ -8,8 +8,8 @@ import (
 )
 
 func TestBlockedTracesDrainWithinBudgetWhileOthersMark(t *testing.T) {
-	const recordCount = recordBudget / 2
-	var control admissionControl
+	const recordCount = defaultRecordBudget / 2
+	control := admissionControl{budget: defaultRecordBudget}
 	drivers := make([]*driver, 7)
 	for index := range drivers {
 		drivers[index] = &driver{}

@@ -34,8 +34,10 @@ type Config struct {
 	GetLateTime func() time.Duration
 	// RecordLimit, unless it is 0, bounds the records from each hop of a trace that has not been admitted.
 	RecordLimit uint32
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
+	// RecordBudget, unless it is 0, replaces defaultRecordBudget.
+	RecordBudget int
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
 }
 
 // Engine drives the traces that are assigned to one collector. It holds no durable state.
@@ -59,6 +61,7 @@ func New(config Config) *Engine {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{config: config, traces: map[mark.Tag]*assignedTrace{}, links: map[string]*link{}}
 	e.metrics = newMetrics(config.Registerer, func() float64 { return float64(e.CountRunningTraces()) })
+	e.admission.budget = cmp.Or(config.RecordBudget, defaultRecordBudget)
 	e.reachability = newReachability(e)
 	e.controllers.switchTime = never
 	return e

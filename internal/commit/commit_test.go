@@ -1,0 +1,114 @@
+package commit_test
+
+import (
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/curiocloud/hoptrace/internal/commit"
+	"github.com/curiocloud/hoptrace/internal/verdict"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+var testPlan = &pb.TracePlan{
+	Tag: 7, PacketCap: 300, TransitBound: durationpb.New(time.Second), Origins: []*pb.Origin{{Direction: pb.Direction_forward, SwitchId: "host-1"}},
+}
+
+func newGrant(epoch uint64, first, count uint32) *pb.Grant {
+	return &pb.Grant{Epoch: epoch, PacketIds: &pb.Range{First: first, Count: count}}
+}
+
+func newState(grants ...*pb.Grant) *pb.TraceState { return &pb.TraceState{Grants: grants} }
+
+func TestApplyEnforcesTheCapAndWhatIsFinal(t *testing.T) {
+	stored, reply := newGrant(1, 0, 100), &pb.Origin{Direction: pb.Direction_reply, SwitchId: "host-2"}
+	running, decided := newState(stored), &pb.TraceState{Grants: []*pb.Grant{stored}, Decided: true}
+	restored := &pb.TraceState{Grants: []*pb.Grant{stored}, RequestedEnd: pb.EndCause_restored_from_backup}
+	for _, test := range []struct {
+		name           string
+		previous, next *pb.TraceState
+		expectedError  string
+	}{
+		{"grant up to the cap", running, newState(stored, newGrant(1, 100, 200)), ""},
+		{"freed IDs granted again", running, newState(newGrant(1, 0, 10), newGrant(2, 10, 290)), ""},
+		{"grant freed entirely", running, newState(newGrant(1, 0, 0), newGrant(2, 0, 300)), ""},
+		{"gap filled", newState(newGrant(1, 0, 10), newGrant(1, 100, 50)), newState(newGrant(1, 0, 10), newGrant(1, 100, 50), newGrant(2, 10, 90)), ""},
+		{"ID at the cap", running, newState(stored, newGrant(1, 300, 1)), "less than packet_cap 300"},
+		{"count that overflows", running, newState(stored, newGrant(1, 100, math.MaxUint32)), "less than packet_cap 300"},
+		{"overlap", running, newState(stored, newGrant(2, 99, 2)), "packet ID 99 is in two grants"},
+		{"grant removed", running, newState(), "missing, moved or grown"},
+		{"grant grown", running, newState(newGrant(1, 0, 101)), "missing, moved or grown"},
+		{"grant moved", running, newState(newGrant(1, 1, 99)), "missing, moved or grown"},
+		{"grant given to another epoch", running, newState(newGrant(2, 0, 100)), "missing, moved or grown"},
+		{"grant declared as discovery later", running, newState(&pb.Grant{Epoch: 1, PacketIds: stored.GetPacketIds(), IsDiscovery: true}), "missing, moved or grown"},
+		{"grant without an origin", running, newState(stored, &pb.Grant{OriginIndex: 1}), "origin_index 1"},
+		{"grant after the verdict", decided, newState(stored, newGrant(1, 100, 1)), "after the verdict"},
+		{"grant after a restore", restored, &pb.TraceState{Grants: []*pb.Grant{stored, newGrant(1, 100, 1)}, RequestedEnd: restored.RequestedEnd}, "or a restore"},
+		{"requested_end cleared", restored, running, "requested_end"},
+		{"requested_end set by a collector", running, restored, "requested_end"},
+		{"origin removed", &pb.TraceState{AddedOrigins: []*pb.Origin{reply}}, newState(), "added_origins"},
+		{"decided without a verdict", running, decided, "has no verdict"},
+	} {
+		_, err := commit.Apply(testPlan, test.previous, &pb.TraceUpdate{State: test.next})
+		if (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
+			t.Errorf("%s: error = %v, expected %q", test.name, err, test.expectedError)
+		}
+	}
+	update := &pb.TraceUpdate{State: newState(stored)}
+	if next, err := commit.Apply(testPlan, decided, update); !next.GetDecided() || update.State.GetDecided() {
+		t.Errorf("state = %v and error = %v after %v, expected decided in a copy", next, err, update)
+	}
+}
+
+func TestCheckTiesTheVerdictToItsEvidenceAndTrace(t *testing.T) {
+	previous := newState(newGrant(1, 0, 100))
+	newUpdate := func(change func(*pb.Evidence)) *pb.TraceUpdate {
+		evidence := &pb.Evidence{
+			FormatVersion: verdict.FormatVersion, Tag: 7, PacketCap: 300, TransitBound: int64(time.Second),
+			EndCause: pb.EndCause_deadline_reached, Origins: testPlan.GetOrigins(), Grants: []*pb.Grant{newGrant(1, 0, 50)},
+		}
+		change(evidence)
+		return &pb.TraceUpdate{Verdict: verdict.Decide(evidence), Evidence: evidence}
+	}
+	valid := newUpdate(func(*pb.Evidence) {})
+	if next, err := commit.Check(testPlan, previous, valid); !next.GetDecided() || err != nil {
+		t.Fatalf("state = %v, error = %v, expected a decided state", next, err)
+	}
+	for expectedError, update := range map[string]*pb.TraceUpdate{
+		"does not support":    {Verdict: &pb.Verdict{Outcome: pb.Outcome_dropped}, Evidence: valid.GetEvidence()},
+		"has tag 0":           {Verdict: valid.GetVerdict()},
+		"has tag 8":           newUpdate(func(evidence *pb.Evidence) { evidence.Tag = 8 }),
+		"has packet_cap 301":  newUpdate(func(evidence *pb.Evidence) { evidence.PacketCap = 301 }),
+		"transit_bound 1ms":   newUpdate(func(evidence *pb.Evidence) { evidence.TransitBound = int64(time.Millisecond) }),
+		"has probe true":      newUpdate(func(evidence *pb.Evidence) { evidence.Probe = true }),
+		"that was not stored": newUpdate(func(evidence *pb.Evidence) { evidence.Grants[0].PacketIds.Count = 101 }),
+	} {
+		if _, err := commit.Check(testPlan, previous, update); err == nil || !strings.Contains(err.Error(), expectedError) {
+			t.Errorf("error = %v, expected %q", err, expectedError)
+		}
+	}
+}
+
+// FuzzCheck requires that no accepted update lets the grants exceed the cap or takes a verdict back.
+func FuzzCheck(f *testing.F) {
+	seed, _ := proto.Marshal(&pb.TraceUpdate{State: newState(newGrant(1, 0, 10), newGrant(2, 10, 290))})
+	f.Add(seed, false)
+	f.Fuzz(func(t *testing.T, encoded []byte, isDecided bool) {
+		update, previous := &pb.TraceUpdate{}, &pb.TraceState{Grants: []*pb.Grant{newGrant(1, 0, 100)}, Decided: isDecided}
+		if proto.Unmarshal(encoded, update) != nil {
+			return
+		}
+		next, err := commit.Check(testPlan, previous, update)
+		grantedCount := uint64(0)
+		for _, grant := range next.GetGrants() {
+			grantedCount += uint64(grant.GetPacketIds().GetCount())
+		}
+		if err == nil && (grantedCount > 300 || !commit.CanFollow(next, previous)) {
+			t.Errorf("accepted %v after %v", next, previous)
+		}
+	})
+}

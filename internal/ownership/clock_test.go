@@ -1,0 +1,57 @@
+package ownership
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestRemoteClockIgnoresAPauseAndFollowsAStep(t *testing.T) {
+	var clock RemoteClock
+	for now := time.Duration(0); now < 2*time.Minute; now += HeartbeatInterval {
+		receiveTime, offset := now, time.Hour
+		if now >= 20*time.Second {
+			receiveTime = max(now, time.Minute)
+		}
+		if now >= 100*time.Second {
+			offset = -time.Hour
+		}
+		clock.AddReading(receiveTime, now+offset)
+		if isAfterStep := now >= 100*time.Second && now <= 110*time.Second; !isAfterStep && clock.GetOffset() != offset {
+			t.Fatalf("after the reading of %s the offset is %s, expected %s", now, clock.GetOffset(), offset)
+		}
+	}
+}
+
+func TestClusterClockOutvotesOneWrongClock(t *testing.T) {
+	const now, unheard = time.Minute, time.Duration(-1)
+	trueTime := time.Unix(1_800_000_000, 0)
+	for _, test := range []struct {
+		name            string
+		ownError        time.Duration
+		peerErrors      []time.Duration
+		expectedError   time.Duration
+		expectedSettled bool
+	}{
+		{"alone", time.Hour, nil, time.Hour, true},
+		{"own clock ahead", time.Hour, []time.Duration{0, 0}, 0, true},
+		{"own clock behind", -time.Hour, []time.Duration{0, 0}, 0, true},
+		{"one peer wrong", 0, []time.Duration{0, -time.Hour}, 0, true},
+		{"two of five wrong", time.Hour, []time.Duration{0, time.Hour, 0, 0}, 0, true},
+		{"one peer agrees", 0, []time.Duration{0, unheard}, 0, true},
+		{"one peer disagrees", time.Hour, []time.Duration{0, unheard}, time.Hour, false},
+		{"no peer heard", 0, []time.Duration{unheard, unheard}, 0, false},
+	} {
+		var clock ClusterClock
+		for index, peerError := range test.peerErrors {
+			if name := fmt.Sprint(index); peerError == unheard {
+				clock.ExpectPeer(name)
+			} else {
+				clock.AddReading(name, 0, trueTime.Add(peerError-now))
+			}
+		}
+		if actual, isSettled := clock.GetTime(now, trueTime.Add(test.ownError)); actual.Sub(trueTime) != test.expectedError || isSettled != test.expectedSettled {
+			t.Errorf("%s: error = %s, settled = %t, expected %s and %t", test.name, actual.Sub(trueTime), isSettled, test.expectedError, test.expectedSettled)
+		}
+	}
+}

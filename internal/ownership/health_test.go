@@ -1,0 +1,87 @@
+package ownership
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+func TestSwitchIsDownAfterAMinuteOfVerifiedFailures(t *testing.T) {
+	// reportFailure is a collector whose attempts have failed since startSecond, and were verified since verifiedSecond.
+	reportFailure := func(second, startSecond, verifiedSecond int) *pb.SwitchReport {
+		return &pb.SwitchReport{Failed: []*pb.FailedSwitch{{
+			SwitchId: "router-1", FirstAttemptAge: int64(second-startSecond) * 1e9, VerifiedDuration: int64(max(0, second-verifiedSecond)) * 1e9,
+		}}}
+	}
+	reached := &pb.SwitchReport{Reached: []*pb.ReachedSwitch{{SwitchId: "router-1"}}}
+	for _, test := range []struct {
+		name       string
+		getReports func(second int) map[string]*pb.SwitchReport
+		// expectedSecond is when the switch is first down, or 0.
+		expectedSecond int
+	}{
+		{"dead", func(second int) map[string]*pb.SwitchReport {
+			return map[string]*pb.SwitchReport{"a": reportFailure(second, 0, 0)}
+		}, 60},
+		{"the collector is cut off from all switches at first", func(second int) map[string]*pb.SwitchReport {
+			return map[string]*pb.SwitchReport{"a": reportFailure(second, 0, 100)}
+		}, 160},
+		{"another collector takes over", func(second int) map[string]*pb.SwitchReport {
+			if second < 40 {
+				return map[string]*pb.SwitchReport{"a": reportFailure(second, 0, 0)}
+			} else if second < 47 {
+				return nil
+			}
+			return map[string]*pb.SwitchReport{"b": reportFailure(second, 42, 42)}
+		}, 60},
+		{"another collector reaches it", func(second int) map[string]*pb.SwitchReport {
+			if second%10 == 0 {
+				return map[string]*pb.SwitchReport{"a": reportFailure(second, 0, 0), "b": reached}
+			}
+			return map[string]*pb.SwitchReport{"a": reportFailure(second, 0, 0)}
+		}, 0},
+		{"it answers once in between", func(second int) map[string]*pb.SwitchReport {
+			if second < 50 {
+				return map[string]*pb.SwitchReport{"a": reportFailure(second, 0, 0)}
+			} else if second < 55 {
+				return map[string]*pb.SwitchReport{"a": reached}
+			}
+			return map[string]*pb.SwitchReport{"a": reportFailure(second, 55, 55)}
+		}, 115},
+	} {
+		health, downSecond := NewSwitchHealth(time.Minute), 0
+		for second := 1; second < 200 && downSecond == 0; second++ {
+			now, reports := time.Duration(second)*time.Second, test.getReports(second)
+			for _, name := range slices.Sorted(maps.Keys(reports)) {
+				health.AddReport(now, name, reports[name])
+			}
+			if outages := health.ListOutages(now); len(outages) > 0 && outages[0].GetIsDown() {
+				downSecond = second
+			}
+		}
+		if downSecond != test.expectedSecond {
+			t.Errorf("%s: down at second %d, expected %d", test.name, downSecond, test.expectedSecond)
+		}
+	}
+}
+
+func TestOutageEndsWithAnAnswerAndIsForgotten(t *testing.T) {
+	health := NewSwitchHealth(time.Minute)
+	for name, tags := range map[string][]uint64{"a": {1, 2}, "b": {2, 3}} {
+		health.AddReport(0, name, &pb.SwitchReport{Failed: []*pb.FailedSwitch{{SwitchId: "r", FirstAttemptAge: 70e9, VerifiedDuration: 70e9, WaitingTags: tags}}})
+	}
+	if tags := health.ListWaitingTraces(0, "r"); !slices.Equal(tags, []mark.Tag{3, 2, 1}) || !health.ListOutages(0)[0].GetIsDown() {
+		t.Errorf("waiting traces = %v of %v, expected [3 2 1] of a switch that is down", tags, health.ListOutages(0))
+	}
+	health.AddReport(time.Second, "b", &pb.SwitchReport{Reached: []*pb.ReachedSwitch{{SwitchId: "r"}}})
+	if outage := health.ListOutages(2 * time.Second)[0]; outage.GetIsDown() || outage.GetDuration() != 0 {
+		t.Errorf("outage = %v after an answer, expected no duration", outage)
+	}
+	if outages := health.ListOutages(time.Minute); len(outages) > 0 {
+		t.Errorf("outages = %v a minute after the last failure, expected none", outages)
+	}
+}
