@@ -4,6 +4,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -12,8 +13,10 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/curiocloud/hoptrace/internal/archive"
 	"github.com/curiocloud/hoptrace/internal/auth"
 	"github.com/curiocloud/hoptrace/internal/etcdserver"
+	"github.com/curiocloud/hoptrace/internal/rpclimit"
 	"github.com/curiocloud/hoptrace/internal/store"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 	"github.com/curiocloud/hoptrace/proto/hoptrace/v1/hoptracev1connect"
@@ -22,25 +25,25 @@ import (
 const (
 	maxChunkBytes     = 256 << 10
 	membershipTimeout = 15 * time.Second
-	// restoreTimeout lets a backup of the default quota, 8 GiB, arrive at 0.4 MiB a second.
-	restoreTimeout = 6 * time.Hour
+	// restoreTimeout lets a backup of 1 TiB arrive at 6 MiB a second.
+	restoreTimeout = 48 * time.Hour
 )
 
 // Service implements AdminService.
 type Service struct {
-	store  *store.Store
-	member *etcdserver.Server
-	logger *slog.Logger
+	archive *archive.Archive
+	member  *etcdserver.Server
+	logger  *slog.Logger
 }
 
 // NewService returns the service. member is ready, or nil if the store is an external etcd.
-func NewService(store *store.Store, member *etcdserver.Server, logger *slog.Logger) *Service {
-	return &Service{store: store, member: member, logger: logger}
+func NewService(archive *archive.Archive, member *etcdserver.Server, logger *slog.Logger) *Service {
+	return &Service{archive: archive, member: member, logger: logger}
 }
 
 // Handler serves callers whose identity, in the request's context, has the admin role.
 func (s *Service) Handler() http.Handler {
-	_, handler := hoptracev1connect.NewAdminServiceHandler(s, connect.WithReadMaxBytes(4*maxChunkBytes))
+	_, handler := hoptracev1connect.NewAdminServiceHandler(s, rpclimit.NewHandlerOptions(4*maxChunkBytes, 8*maxChunkBytes))
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if err := auth.Require(request.Context(), auth.RoleAdmin); err != nil {
@@ -112,6 +115,9 @@ func (s *Service) AddMember(ctx context.Context, request *connect.Request[pb.Add
 // RemoveMember implements AdminService.
 func (s *Service) RemoveMember(ctx context.Context, request *connect.Request[pb.RemoveMemberRequest]) (*connect.Response[pb.RemoveMemberResponse], error) {
 	return connect.NewResponse(&pb.RemoveMemberResponse{}), s.callMember(ctx, func(ctx context.Context) error {
+		if err := s.archive.CheckRemoval(request.Msg.GetName()); err != nil {
+			return fmt.Errorf("%w: %w", etcdserver.ErrInvalidChange, err)
+		}
 		return s.member.RemoveMember(ctx, request.Msg.GetName())
 	})
 }
@@ -119,19 +125,20 @@ func (s *Service) RemoveMember(ctx context.Context, request *connect.Request[pb.
 // Backup implements AdminService.
 func (s *Service) Backup(ctx context.Context, _ *connect.Request[pb.BackupRequest], stream *connect.ServerStream[pb.BackupResponse]) error {
 	output := ChunkWriter(func(chunk []byte) error { return stream.Send(&pb.BackupResponse{Chunk: chunk}) })
-	return convertStoreError(s.store.Backup(ctx, output))
+	return convertStoreError(s.archive.Backup(ctx, output))
 }
 
 // Restore implements AdminService.
 func (s *Service) Restore(ctx context.Context, stream *connect.ClientStream[pb.RestoreRequest]) (*connect.Response[pb.RestoreResponse], error) {
-	return connect.NewResponse(&pb.RestoreResponse{}), convertStoreError(s.store.Restore(ctx, &chunkReader{stream: stream}))
+	recoveredCount, err := s.archive.Restore(ctx, &chunkReader{stream: stream})
+	return connect.NewResponse(&pb.RestoreResponse{RecoveredTraceCount: uint64(recoveredCount)}), convertStoreError(err)
 }
 
 func convertStoreError(err error) error {
 	switch {
-	case errors.Is(err, store.ErrInvalidBackup):
+	case errors.Is(err, archive.ErrInvalidBackup):
 		return connect.NewError(connect.CodeInvalidArgument, err)
-	case errors.Is(err, store.ErrNotEmpty), errors.Is(err, store.ErrRestoreIncomplete):
+	case errors.Is(err, archive.ErrNotEmpty), errors.Is(err, store.ErrRestoreIncomplete):
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	case errors.Is(err, store.ErrUnavailable):
 		return connect.NewError(connect.CodeUnavailable, err)

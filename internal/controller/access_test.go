@@ -20,6 +20,8 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/curiocloud/hoptrace/internal/archive"
+	"github.com/curiocloud/hoptrace/internal/archive/archivetest"
 	"github.com/curiocloud/hoptrace/internal/auth"
 	"github.com/curiocloud/hoptrace/internal/controller"
 	"github.com/curiocloud/hoptrace/internal/store/storetest"
@@ -87,7 +89,9 @@ func newAuditLog() (*auth.AuditLog, *logBuffer) {
 
 func TestEveryMethodChecksTheRoleBeforeItReadsTheBody(t *testing.T) {
 	t.Parallel()
-	c, err := controller.New(controller.Config{Store: storetest.Start(t), Limits: controller.DefaultLimits()})
+	opened := storetest.Start(t)
+	traces, _ := archivetest.Start(t, archive.Config{Store: opened})
+	c, err := controller.New(controller.Config{Store: opened, Archive: traces, Limits: controller.DefaultLimits()})
 	requireNoError(t, err)
 	for _, service := range []protoreflect.ServiceDescriptor{
 		pb.File_hoptrace_v1_api_proto.Services().ByName("TraceService"), pb.File_hoptrace_v1_inventory_proto.Services().ByName("InventoryService"),

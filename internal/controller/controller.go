@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/curiocloud/hoptrace/internal/archive"
 	"github.com/curiocloud/hoptrace/internal/auth"
 	"github.com/curiocloud/hoptrace/internal/commitservice"
 	"github.com/curiocloud/hoptrace/internal/store"
@@ -22,23 +22,15 @@ import (
 	"github.com/curiocloud/hoptrace/proto/hoptrace/v1/hoptracev1connect"
 )
 
-// The values of Config.Retention and Config.MinRetention if they are 0.
-const (
-	DefaultRetention    = 30 * 24 * time.Hour
-	DefaultMinRetention = time.Hour
-)
-
 // storeTimeout bounds the store operations of one request. The client then retries, on any controller.
 const storeTimeout = 5 * time.Second
 
-// Config configures a Controller. Only Store and Limits are required.
+// Config configures a Controller. Only Store, Archive and Limits are required.
 type Config struct {
-	Store  *store.Store
-	Limits Limits
-	// Retention is how long a trace is kept after its verdict.
-	Retention time.Duration
-	// MinRetention is how long a trace is kept even if the store is near its quota.
-	MinRetention time.Duration
+	Store *store.Store
+	// Archive serves all reads of traces. The caller runs it.
+	Archive *archive.Archive
+	Limits  Limits
 	// Name is this controller's, and StoreAddress the host:port at which collectors reach ServeCollector.
 	Name, StoreAddress string
 	// SwitchDownAfter is as in commitservice.Config.
@@ -59,12 +51,11 @@ type Config struct {
 type Controller struct {
 	config  Config
 	store   *store.Store
+	archive *archive.Archive
 	running *store.RunningTraces
 	commits *commitservice.Service
 	metrics *metrics
 	usage   atomic.Pointer[store.Usage] // Nil until the first reading.
-	// lastUsageCheck belongs to the goroutine of runCleanup.
-	lastUsageCheck usageCheck
 	// importSlot admits one import at a time, because each is held in memory.
 	importSlot  chan struct{}
 	submissions submissionLimiter
@@ -82,20 +73,15 @@ var (
 
 // New validates config. The Controller admits traces only while Run runs.
 func New(config Config) (*Controller, error) {
-	if config.Store == nil {
-		return nil, errors.New("the controller's Store is nil")
+	if config.Store == nil || config.Archive == nil {
+		return nil, errors.New("the controller's Store or Archive is nil")
 	}
 	if err := config.Limits.Validate(); err != nil {
 		return nil, err
 	}
-	if config.Retention < 0 || config.MinRetention < 0 {
-		return nil, fmt.Errorf("retention is %s with minimum %s, expected positive durations", config.Retention, config.MinRetention)
-	}
-	config.Retention = cmp.Or(config.Retention, DefaultRetention)
-	config.MinRetention = cmp.Or(config.MinRetention, DefaultMinRetention)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	c := &Controller{
-		config: config, store: config.Store, running: config.Store.NewRunningTraces(),
+		config: config, store: config.Store, archive: config.Archive, running: config.Store.NewRunningTraces(),
 		importSlot: make(chan struct{}, 1), submissions: submissionLimiter{limit: maxSubmissionCount}, stopped: make(chan struct{}),
 		streams: newWaiterLimiter("streams", maxStreamsPerCaller),
 		waits:   newWaiterLimiter("waiting calls", config.Limits.MaxRunningTraces+maxWaitersPerTrace),
@@ -108,10 +94,9 @@ func New(config Config) (*Controller, error) {
 	return c, nil
 }
 
-// Run follows the store and removes expired data until ctx ends, and then returns nil. It must be called once.
+// Run follows the store and removes unused inventory data until ctx ends, and then returns nil. It must be called once.
 func (c *Controller) Run(ctx context.Context) error {
 	defer close(c.stopped)
-	c.store.StartIndex()
 	runContext, cancel := context.WithCancel(ctx)
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() { c.runUsageReadings(runContext) })

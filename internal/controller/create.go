@@ -37,9 +37,9 @@ func (c *Controller) CreateTrace(ctx context.Context, request *connect.Request[p
 	// only if the key is unknown. Looking it up first would cost every new trace a read.
 	earlierAttempts := request.Msg.GetEarlierAttempts()
 	if _, isRefusal := errors.AsType[*connect.Error](err); isRefusal && earlierAttempts != pb.EarlierAttempts_none_accepted {
-		findTrace := c.store.FindTrace
+		findTrace := c.archive.FindTrace
 		if earlierAttempts == pb.EarlierAttempts_some_unanswered {
-			findTrace = c.store.CloseSubmission
+			findTrace = c.archive.CloseSubmission
 		}
 		if known, findErr := findTrace(storeContext, idempotency); !errors.Is(findErr, store.ErrNotFound) {
 			trace, err = known, findErr
@@ -90,6 +90,9 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 	if err := c.checkQuota(0); err != nil {
 		return nil, err
 	}
+	if err := c.archive.CheckSpace(); err != nil {
+		return nil, newOverloadError(err, diskRetryDelay)
+	}
 	admissionLimits := store.AdmissionLimits{TotalCount: limits.MaxRunningTraces, TenantCount: limits.MaxRunningTracesPerTenant}
 	if err := c.running.CheckTotal(caller.Name, admissionLimits); err != nil {
 		return nil, newOverloadError(err, admissionRetryDelay)
@@ -130,7 +133,7 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 		return nil, err
 	}
 	submission.Submitter, submission.Idempotency, submission.Plan.SubmitTime = caller.Name, idempotency, timestamppb.New(submitTime)
-	trace, created, err := c.store.CreateTrace(ctx, reserved, submission)
+	trace, created, err := c.archive.CreateTrace(ctx, reserved, submission)
 	if created {
 		c.metrics.createdTraces.Inc()
 	}

@@ -43,6 +43,8 @@ func (c *Controller) convertError(ctx context.Context, err error) error {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	case errors.Is(err, store.ErrNotFound):
 		return connect.NewError(connect.CodeNotFound, err)
+	case errors.Is(err, store.ErrDamaged):
+		return connect.NewError(connect.CodeDataLoss, err)
 	case errors.Is(err, store.ErrIdempotencyConflict):
 		return connect.NewError(connect.CodeAlreadyExists, err)
 	case errors.Is(err, store.ErrUnavailable), errors.Is(err, store.ErrRestoreIncomplete):

@@ -14,6 +14,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/curiocloud/hoptrace/internal/archive"
+	"github.com/curiocloud/hoptrace/internal/archive/archivetest"
 	"github.com/curiocloud/hoptrace/internal/auth"
 	"github.com/curiocloud/hoptrace/internal/controller"
 	"github.com/curiocloud/hoptrace/internal/inventory"
@@ -45,6 +47,7 @@ nic,vm-3,ens3,host-3,net-2,10.0.2.9,203.0.113.9
 type testServer struct {
 	*httptest.Server
 	store     *store.Store
+	archive   *archive.Archive
 	traces    hoptracev1connect.TraceServiceClient
 	inventory hoptracev1connect.InventoryServiceClient
 	stop      func()
@@ -75,6 +78,9 @@ func startTLSServer(t testing.TB, handler http.Handler) *httptest.Server {
 // startController serves every call as the admin "support", unless the headers Caller, Role and Tenant say otherwise.
 func startController(t testing.TB, config controller.Config) *testServer {
 	config.Logger = slog.New(slog.DiscardHandler)
+	if config.Archive == nil {
+		config.Archive, _ = archivetest.Start(t, archive.Config{Store: config.Store})
+	}
 	c, err := controller.New(config)
 	requireNoError(t, err)
 	handler := c.Handler()
@@ -86,7 +92,7 @@ func startController(t testing.TB, config controller.Config) *testServer {
 		handler.ServeHTTP(writer, request.WithContext(auth.NewContext(request.Context(), caller)))
 	}))
 	return &testServer{
-		Server: server, store: config.Store, stop: startTask(t, c.Run),
+		Server: server, store: config.Store, archive: config.Archive, stop: startTask(t, c.Run),
 		traces:    hoptracev1connect.NewTraceServiceClient(server.Client(), server.URL, connect.WithGRPC()),
 		inventory: hoptracev1connect.NewInventoryServiceClient(server.Client(), server.URL, connect.WithGRPC()),
 	}

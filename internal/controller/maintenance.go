@@ -20,7 +20,9 @@ const (
 	// Admission ends at quotaPercent of the quota. Each running trace counts as reservedBytesPerTrace until its verdict.
 	quotaPercent          = 85
 	reservedBytesPerTrace = 16 << 10
-	quotaRetryDelay       = time.Minute
+	// The archive frees the quota within seconds once it runs again, but a full disk needs an operator or an expiry.
+	quotaRetryDelay = 5 * time.Second
+	diskRetryDelay  = time.Minute
 )
 
 func (c *Controller) getUsage() store.Usage {
@@ -35,11 +37,11 @@ func (c *Controller) getUsage() store.Usage {
 func (c *Controller) checkQuota(addedBytes int64) error {
 	usage := c.getUsage()
 	if usage.OutOfSpace {
-		return newOverloadError(errors.New("the store has exceeded its quota; shorten the retention or raise the quota"), quotaRetryDelay)
+		return newOverloadError(errors.New("the store has exceeded its quota; see in hoptrace status whether the archive has stalled, or raise the quota"), quotaRetryDelay)
 	}
 	neededBytes := addedBytes + int64(c.running.Count())*reservedBytesPerTrace
 	if usage.QuotaBytes > 0 && usage.UsedBytes+neededBytes > usage.QuotaBytes/100*quotaPercent {
-		return newOverloadError(fmt.Errorf("the store is near its quota of %d bytes, with %d used and %d needed; shorten --min-retention or raise the quota",
+		return newOverloadError(fmt.Errorf("the store is near its quota of %d bytes, with %d used and %d needed; see in hoptrace status whether the archive has stalled, or raise the quota",
 			usage.QuotaBytes, usage.UsedBytes, neededBytes), quotaRetryDelay)
 	}
 	return nil
@@ -62,26 +64,13 @@ func (c *Controller) runUsageReadings(ctx context.Context) {
 	}
 }
 
-// runCleanup removes expired traces and unused inventory generations. Every controller does so, at its own times; the
-// removals are idempotent, so no leader is needed.
+// runCleanup removes unused inventory generations. Every controller does so, at its own times; the removals are
+// idempotent, so no leader is needed.
 func (c *Controller) runCleanup(ctx context.Context) {
-	lastAdvanceTime := time.Now()
 	var idleRevision int64
 	for contexttime.Sleep(ctx, cleanupInterval+rand.N(cleanupInterval/2)) {
-		wallTime := time.Now()
-		clockContext, cancel := context.WithTimeout(ctx, storeTimeout) // A store over its quota refuses the write.
-		now, clockErr := c.store.AdvanceRetentionClock(clockContext, wallTime, wallTime.Sub(lastAdvanceTime))
-		cancel()
-		if clockErr == nil {
-			lastAdvanceTime = wallTime
-		} else if now.IsZero() { // The store logs its own outages.
-			continue
-		}
-		removedCount, retentionErr := c.store.RemoveExpiredTraces(ctx, now, c.config.Retention)
-		c.metrics.expiredTraces.Add(float64(removedCount))
-		var generationErr error
-		idleRevision, generationErr = c.store.RemoveUnusedGenerations(ctx, idleRevision)
-		if err := errors.Join(clockErr, retentionErr, generationErr, c.store.RemoveClosedSubmissions(ctx, now), c.expireEarly(ctx, now)); err != nil && ctx.Err() == nil {
+		var err error
+		if idleRevision, err = c.store.RemoveUnusedGenerations(ctx, idleRevision); err != nil && ctx.Err() == nil {
 			c.config.Logger.Warn("cleanup failed", "error", err)
 		}
 	}

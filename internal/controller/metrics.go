@@ -12,11 +12,9 @@ import (
 
 // metrics is also the interceptor that measures each call.
 type metrics struct {
-	requests           *prometheus.CounterVec
-	requestDurations   *prometheus.HistogramVec
-	createdTraces      prometheus.Counter
-	expiredTraces      prometheus.Counter
-	earlyExpiredTraces prometheus.Counter
+	requests         *prometheus.CounterVec
+	requestDurations *prometheus.HistogramVec
+	createdTraces    prometheus.Counter
 }
 
 func newMetrics(c *Controller) *metrics {
@@ -38,10 +36,6 @@ func newMetrics(c *Controller) *metrics {
 			Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 15, 60, 300},
 		}, []string{"method"}),
 		createdTraces: factory.NewCounter(prometheus.CounterOpts{Name: prefix + "created_traces_total", Help: "Traces that this controller created."}),
-		expiredTraces: factory.NewCounter(prometheus.CounterOpts{Name: prefix + "expired_traces_total", Help: "Traces that this controller removed after their retention."}),
-		earlyExpiredTraces: factory.NewCounter(prometheus.CounterOpts{
-			Name: prefix + "early_expired_traces_total", Help: "Traces that this controller removed before the end of their retention, near the store's quota.",
-		}),
 	}
 	// Prometheus sees no increase in a series that first appears with a positive value.
 	for procedure := range requiredRoles {

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,14 +17,7 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-const (
-	maxWait               = 10 * time.Minute
-	defaultPageSize       = 50
-	maxPageSize           = 1000
-	defaultIncidentPeriod = time.Hour
-	// incidentTimeout allows for the first call on a controller, which decodes the whole period.
-	incidentTimeout = 30 * time.Second
-)
+const maxWait = 10 * time.Minute
 
 // GetTrace is a linearizable read, which may wait for the verdict.
 func (c *Controller) GetTrace(ctx context.Context, request *connect.Request[pb.GetTraceRequest]) (*connect.Response[pb.GetTraceResponse], error) {
@@ -65,7 +57,7 @@ func (c *Controller) waitForVerdict(
 	defer unsubscribe()
 	timer := time.NewTimer(wait)
 	defer timer.Stop()
-	get := c.store.GetTrace
+	get := c.archive.GetTrace
 	// A caller that only waits for a running trace needs no read before the verdict.
 	for mustRead := !subscription.WasRunning || wait == 0 || onRunning != nil; ; mustRead = true {
 		if mustRead {
@@ -80,9 +72,9 @@ func (c *Controller) waitForVerdict(
 		}
 		select {
 		case <-subscription.Changed:
-			get = c.store.GetDecidedTrace
+			get = c.archive.GetDecidedTrace
 		case <-timer.C:
-			get, wait = c.store.GetTrace, 0
+			get, wait = c.archive.GetTrace, 0
 		case <-subscription.Outage:
 			return nil, fmt.Errorf("%w: this controller has lost contact with it", store.ErrUnavailable)
 		case <-c.stopped:
@@ -119,85 +111,12 @@ func (c *Controller) CancelTrace(ctx context.Context, request *connect.Request[p
 	if err := c.store.CancelTrace(storeContext, tag); err != nil {
 		return nil, c.convertError(ctx, err)
 	}
-	trace, err := readTrace(ctx, c.store.GetTrace, tag, false)
+	trace, err := readTrace(ctx, c.archive.GetTrace, tag, false)
 	c.config.Audit.RecordTrace(ctx, auth.EventTraceCancelled, store.FormatTraceID(tag), trace.GetTenant()) // Also if the read failed.
 	if err != nil {
 		return nil, c.convertError(ctx, err)
 	}
 	return connect.NewResponse(&pb.CancelTraceResponse{Trace: trace}), nil
-}
-
-// ListTraces returns the newest traces that match every filter.
-func (c *Controller) ListTraces(ctx context.Context, request *connect.Request[pb.ListTracesRequest]) (*connect.Response[pb.ListTracesResponse], error) {
-	if err := auth.Require(ctx, auth.RoleViewer); err != nil {
-		return nil, err
-	}
-	query, err := parseQuery(request.Msg)
-	if err != nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, err)
-	}
-	storeContext, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	traces, next, err := c.store.ListTraces(storeContext, query)
-	if err != nil {
-		return nil, c.convertError(ctx, err)
-	}
-	for _, trace := range traces {
-		explainTrace(trace)
-	}
-	c.auditList(ctx, traces)
-	c.addNotices(traces...)
-	return connect.NewResponse(&pb.ListTracesResponse{Traces: traces, NextPageToken: store.FormatTraceID(next)}), nil
-}
-
-func parseQuery(request *pb.ListTracesRequest) (store.Query, error) {
-	query := store.Query{
-		VM: request.GetVm(), Tenant: request.GetTenant(), Submitter: request.GetSubmitter(), SwitchID: request.GetSwitchId(),
-		Outcome: request.GetOutcome(), RunningOnly: request.GetRunningOnly(), Limit: getPageSize(request.GetPageSize()),
-	}
-	if _, known := pb.Outcome_name[int32(query.Outcome)]; !known {
-		return query, fmt.Errorf("outcome is %d, expected denied, dropped, no_loss or inconclusive", query.Outcome)
-	}
-	if since := request.GetSince(); since != nil {
-		if !since.IsValid() {
-			return query, fmt.Errorf("since has %d seconds and %d nanoseconds, expected a time", since.GetSeconds(), since.GetNanos())
-		}
-		query.Since = since.AsTime()
-	}
-	if token := request.GetPageToken(); token != "" {
-		var valid bool
-		if query.Before, valid = store.ParseTraceID(token); !valid {
-			return query, fmt.Errorf("page_token is %.40q, expected the next_page_token of an earlier reply", token)
-		}
-	}
-	return query, errors.Join(validateOptionalName("vm", query.VM), validateOptionalName("tenant", query.Tenant),
-		validateText("submitter", query.Submitter, maxNoteBytes), validateOptionalName("switch_id", query.SwitchID))
-}
-
-func getPageSize(requested uint32) int {
-	return int(min(cmp.Or(requested, defaultPageSize), maxPageSize))
-}
-
-// ListIncidents groups recent verdicts by loss site.
-func (c *Controller) ListIncidents(
-	ctx context.Context, request *connect.Request[pb.ListIncidentsRequest],
-) (*connect.Response[pb.ListIncidentsResponse], error) {
-	if err := auth.Require(ctx, auth.RoleViewer); err != nil {
-		return nil, err
-	}
-	period, err := parseDuration("period", request.Msg.GetPeriod(), time.Millisecond, store.MaxIncidentPeriod)
-	if err != nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, err)
-	}
-	storeContext, cancel := context.WithTimeout(ctx, incidentTimeout)
-	defer cancel()
-	incidents, err := c.store.ListIncidents(storeContext, cmp.Or(period, defaultIncidentPeriod), getPageSize(request.Msg.GetLimit()))
-	if err != nil {
-		return nil, c.convertError(ctx, err)
-	}
-	return connect.NewResponse(&pb.ListIncidentsResponse{
-		Incidents: incidents, UnreachableSwitches: c.listUnreachableSwitches(ctx, getPageSize(request.Msg.GetLimit())),
-	}), nil
 }
 
 // GetStatus describes the cluster as this controller sees it. It fails if the store does not answer.
@@ -218,7 +137,7 @@ func (c *Controller) GetStatus(ctx context.Context, _ *connect.Request[pb.GetSta
 		SwitchCount: uint64(current.Counts.SwitchCount), VmCount: uint64(current.Counts.VMCount),
 		StoreSizeBytes: uint64(usage.UsedBytes), StoreQuotaBytes: uint64(usage.QuotaBytes),
 		UnreachableSwitches: c.listUnreachableSwitches(ctx, defaultPageSize), OverdueTraceCount: uint64(c.commits.CountOverdueTraces()),
-		CallerName: caller.Name, CallerRole: caller.Role.String(),
+		Archive: c.archive.GetStatus(), CallerName: caller.Name, CallerRole: caller.Role.String(),
 	}
 	if c.config.ListControllers != nil {
 		status.Controllers = c.config.ListControllers(storeContext)

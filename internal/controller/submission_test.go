@@ -11,9 +11,9 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/curiocloud/hoptrace/internal/archive"
 	"github.com/curiocloud/hoptrace/internal/client"
 	"github.com/curiocloud/hoptrace/internal/controller"
-	"github.com/curiocloud/hoptrace/internal/store"
 	"github.com/curiocloud/hoptrace/internal/store/storetest"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -59,7 +59,7 @@ func (c twoControllers) submitTrace(t *testing.T, send func(context.Context, int
 }
 
 func (c twoControllers) countTraces(t *testing.T) int {
-	traces, _, err := c.accepting.store.ListTraces(t.Context(), store.Query{Limit: 10})
+	traces, _, err := c.accepting.archive.ListTraces(t.Context(), archive.Query{Limit: 10})
 	requireNoError(t, err)
 	return len(traces)
 }

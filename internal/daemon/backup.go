@@ -62,9 +62,13 @@ func restoreBackup(command *cobra.Command, service adminClient, arguments []stri
 	if errors.Is(copyError, io.EOF) {
 		copyError = nil
 	}
-	if _, err := stream.CloseAndReceive(); err != nil || copyError != nil {
+	response, err := stream.CloseAndReceive()
+	if err != nil || copyError != nil {
 		return errors.Join(copyError, err)
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Restored %s.\n", arguments[0])
+	if count := response.Msg.GetRecoveredTraceCount(); count > 0 {
+		fmt.Fprintf(command.OutOrStdout(), "Surviving segments of the archive had %d more finished traces, which were restored too.\n", count)
+	}
 	return nil
 }

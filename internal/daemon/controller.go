@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime/debug"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curiocloud/hoptrace/internal/admin"
+	"github.com/curiocloud/hoptrace/internal/archive/objects"
 	"github.com/curiocloud/hoptrace/internal/auth"
 	"github.com/curiocloud/hoptrace/internal/controller"
 	"github.com/curiocloud/hoptrace/internal/etcdserver"
@@ -51,11 +53,12 @@ func newControllerCommand() *cobra.Command {
 
 type controllerProcess struct {
 	*node
-	options       *controllerOptions
-	authenticator auth.Authenticator
-	audit         *auth.AuditLog
-	enroller      *pki.Enroller      // Nil if enrolment is off.
-	member        *etcdserver.Server // Nil if the store is external.
+	options        *controllerOptions
+	authenticator  auth.Authenticator
+	audit          *auth.AuditLog
+	enroller       *pki.Enroller      // Nil if enrolment is off.
+	member         *etcdserver.Server // Nil if the store is external.
+	archiveStorage *archiveStorage
 	// controller and services are nil until the store is open.
 	controller atomic.Pointer[controller.Controller]
 	services   atomic.Pointer[http.ServeMux]
@@ -65,11 +68,8 @@ func newControllerProcess(options *controllerOptions, command *cobra.Command) (*
 	if err := options.limits.Validate(); err != nil {
 		return nil, err
 	}
-	if options.retention <= 0 {
-		return nil, fmt.Errorf("--retention is %s, expected a positive duration", options.retention)
-	}
-	if options.minRetention <= 0 {
-		return nil, fmt.Errorf("--min-retention is %s, expected a positive duration", options.minRetention)
+	if err := options.archive.validate(); err != nil {
+		return nil, err
 	}
 	if options.switchDownAfter <= 0 {
 		return nil, fmt.Errorf("--switch-down-after is %s, expected a positive duration", options.switchDownAfter)
@@ -88,7 +88,10 @@ func newControllerProcess(options *controllerOptions, command *cobra.Command) (*
 	if process.authenticator, err = options.authentication.newAuthenticator(node, process.audit); err != nil {
 		return nil, err
 	}
-	process.member, err = options.newEmbeddedStore(node, process.serveCollector)
+	if process.archiveStorage, err = options.openArchiveStorage(); err != nil {
+		return nil, err
+	}
+	process.member, err = options.newEmbeddedStore(node, process.serveCollector, objects.NewHandler(process.archiveStorage.local))
 	return process, err
 }
 
@@ -118,6 +121,9 @@ func (p *controllerProcess) run(ctx context.Context) error {
 		group.Go(func() error { return p.member.Run(memberContext) })
 	} else if p.options.storeAddress != "" {
 		group.Go(func() error { return p.serveStoreAddress(ctx) })
+	}
+	if p.member == nil && p.archiveStorage.bucket == nil {
+		group.Go(func() error { return p.servePeers(ctx) })
 	}
 	return group.Wait()
 }
@@ -174,7 +180,17 @@ func (p *controllerProcess) openStoreAndServe(ctx context.Context) error {
 }
 
 func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Store) error {
-	administration := admin.NewService(opened, p.member, p.logger)
+	traces, peerTransport, err := p.openArchive(opened)
+	if err != nil {
+		return err
+	}
+	defer peerTransport.CloseIdleConnections()
+	ctx, stopArchive := context.WithCancel(ctx)
+	var archiving sync.WaitGroup
+	defer archiving.Wait()
+	defer stopArchive()
+	archiving.Go(func() { traces.Run(ctx) })
+	administration := admin.NewService(traces, p.member, p.logger)
 	collectorTransport := &http.Transport{
 		DialContext:         p.dialer.DialContext,
 		TLSClientConfig:     p.credentials.ClientConfig(pki.Identity{Role: pki.RoleCollector}),
@@ -187,8 +203,7 @@ func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Sto
 	service, err := controller.New(controller.Config{
 		Store:           opened,
 		Limits:          p.options.limits,
-		Retention:       p.options.retention,
-		MinRetention:    p.options.minRetention,
+		Archive:         traces,
 		Version:         version.Get(),
 		Logger:          p.logger,
 		Registerer:      p.registry,
@@ -211,7 +226,7 @@ func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Sto
 	mux.Handle("/", web.NewHandler(service, p.authenticator, p.logger)) // It authenticates by a cookie.
 	p.controller.Store(service)
 	p.services.Store(mux)
-	p.readiness.setCheck(opened.CheckReady)
+	p.readiness.setCheck(traces.CheckReady)
 	p.logger.Info("the controller is ready", "api_address", p.options.apiAddress)
 	return service.Run(ctx)
 }

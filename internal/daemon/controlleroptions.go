@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,7 +19,7 @@ import (
 const minQuotaBytes = 1 << 20
 
 // embeddedStoreFlags are the flags that --store-endpoints excludes.
-var embeddedStoreFlags = []string{"data-directory", "peer-address", "peer-listen-address", "initial-cluster", "store-quota-bytes", "store-history"}
+var embeddedStoreFlags = []string{"peer-address", "store-quota-bytes", "store-history"}
 
 type controllerOptions struct {
 	nodeOptions
@@ -26,8 +27,7 @@ type controllerOptions struct {
 	apiAddress      string
 	limits          controller.Limits
 	switchDownAfter time.Duration
-	retention       time.Duration
-	minRetention    time.Duration
+	archive         archiveOptions
 
 	dataDirectory         string
 	storeAddress          string
@@ -45,18 +45,17 @@ func (o *controllerOptions) register(command *cobra.Command) {
 	flags.StringVar(&o.apiAddress, "api-address", "", "listen `host:port` of the API and the web page")
 	o.authentication.register(flags)
 
-	flags.StringVar(&o.dataDirectory, "data-directory", "", "`directory` of the embedded store")
+	flags.StringVar(&o.dataDirectory, "data-directory", "", "`directory` of the embedded store, the archive and its index")
 	flags.StringVar(&o.storeAddress, "store-address", "", "listen `host:port` for collectors")
 	flags.StringVar(&o.storeAdvertiseAddress, "store-advertise-address", "", "`host:port` that collectors learn for --store-address (default: --store-address, with the peer address's host for a wildcard)")
 	flags.StringSliceVar(&o.initialCluster, "initial-cluster", nil, "`name=host:port,...` with the peer address of every controller, this one included")
 	flags.StringVar(&o.peerAddress, "peer-address", "", "`host:port` that other controllers dial (default: as in --initial-cluster)")
 	flags.StringVar(&o.peerListenAddress, "peer-listen-address", "", "listen `host:port` for other controllers (default: the peer address)")
 	flags.Int64Var(&o.quotaBytes, "store-quota-bytes", etcdserver.DefaultQuotaBytes, "maximum size of the embedded store's database")
-	flags.DurationVar(&o.historyRetention, "store-history", etcdserver.DefaultHistoryRetention, "age at which old revisions are compacted; a backup must finish within it")
+	flags.DurationVar(&o.historyRetention, "store-history", etcdserver.DefaultHistoryRetention, "age at which old revisions are compacted, unless archived traces have made that necessary sooner")
 
 	defaults := controller.DefaultLimits()
-	flags.DurationVar(&o.retention, "retention", controller.DefaultRetention, "how long verdicts are kept")
-	flags.DurationVar(&o.minRetention, "min-retention", controller.DefaultMinRetention, "how long verdicts are kept even if the store is near its quota")
+	o.archive.register(flags)
 	flags.Uint32Var(&o.limits.MaxPacketCap, "max-packet-cap", defaults.MaxPacketCap, "most packets that one trace may mark")
 	flags.Float64Var(&o.limits.MaxMarksPerSecond, "max-marks-per-second", defaults.MaxMarksPerSecond, "highest mark rate of one trace")
 	flags.DurationVar(&o.limits.MaxWindow, "max-window", defaults.MaxWindow, "longest marking window of one trace")
@@ -67,16 +66,15 @@ func (o *controllerOptions) register(command *cobra.Command) {
 	flags.DurationVar(&o.limits.AttachmentPeriod, "attachment-period", defaults.AttachmentPeriod, "how long late records are attached after a verdict")
 	flags.DurationVar(&o.switchDownAfter, "switch-down-after", ownership.DefaultSwitchDownAfter, "how long every attempt to reach a switch must fail before traces stop waiting for it")
 
-	requireFlags(command, "api-address")
-	command.MarkFlagsOneRequired("data-directory", "store-endpoints")
-	command.MarkFlagsRequiredTogether("data-directory", "initial-cluster")
+	requireFlags(command, "api-address", "data-directory")
+	command.MarkFlagsOneRequired("initial-cluster", "store-endpoints")
 	for _, name := range embeddedStoreFlags {
 		command.MarkFlagsMutuallyExclusive("store-endpoints", name)
 	}
 }
 
 // newEmbeddedStore returns nil if the store is external.
-func (o *controllerOptions) newEmbeddedStore(node *node, serveCollector func(*tls.Conn)) (*etcdserver.Server, error) {
+func (o *controllerOptions) newEmbeddedStore(node *node, serveCollector func(*tls.Conn), archiveHandler http.Handler) (*etcdserver.Server, error) {
 	if len(o.remoteStore.endpoints) > 0 {
 		if o.remoteStore.authorityPath != "" && o.storeAddress == "" {
 			return nil, errors.New("--store-address is empty, expected the HOST:PORT at which collectors reach this controller; they have no access to an external etcd")
@@ -94,8 +92,6 @@ func (o *controllerOptions) newEmbeddedStore(node *node, serveCollector func(*tl
 		return nil, fmt.Errorf("--peer-address is %q, expected %q as in --initial-cluster", o.peerAddress, ownAddress)
 	case storeAddressError != nil:
 		return nil, fmt.Errorf("--store-address is %q, expected HOST:PORT", o.storeAddress)
-	case o.dataDirectory == "":
-		return nil, errors.New("--data-directory is empty, expected a path")
 	case o.quotaBytes < minQuotaBytes:
 		return nil, fmt.Errorf("--store-quota-bytes is %d, expected at least %d", o.quotaBytes, minQuotaBytes)
 	case o.historyRetention < time.Second:
@@ -111,6 +107,7 @@ func (o *controllerOptions) newEmbeddedStore(node *node, serveCollector func(*tl
 		QuotaBytes:              o.quotaBytes,
 		HistoryRetention:        o.historyRetention,
 		ServeCollector:          serveCollector,
+		ArchiveHandler:          archiveHandler,
 		Logger:                  node.logger,
 	}
 	if o.sourceAddress != nil {

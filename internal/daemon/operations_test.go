@@ -183,7 +183,8 @@ func TestExternalEtcd(t *testing.T) {
 	testrequire.NoError(t, err)
 	defer etcd.Close()
 
-	controller.launch("--store-endpoints", cluster.joinAddresses(7001), "--store-ca-file", "etcd-ca/ca.pem", "--store-address", controller.host+":7003")
+	controller.launch("--store-endpoints", cluster.joinAddresses(7001), "--store-ca-file", "etcd-ca/ca.pem", "--store-address", controller.host+":7003",
+		"--data-directory", controller.getDataDirectory(), "--initial-cluster", "c0="+controller.host+":7004")
 	waitUntilReady(controller)
 	collector := cluster.startCollector("--store-endpoints", cluster.joinAddresses(7003))
 	cluster.importInventory()
@@ -202,24 +203,27 @@ func TestInvalidSettingsAreRefused(t *testing.T) {
 	withoutTokens := fmt.Sprintf("controller --certificate-directory c0 --api-address %[1]s:7443 --data-directory data --store-address %[1]s:7001 --initial-cluster c0=%[1]s:7002", host)
 	controller := withoutTokens + " --token-file tokens "
 	for commandLine, expectedMessage := range map[string]string{
-		withoutTokens:                                "the API has no anonymous access",
-		controller + "--name c1":                     `--name is "c1", expected "c0"`,
-		controller + "--config misspelled.yaml":      `line 1: key "retension": unknown key`,
-		controller + "--initial-cluster c0=h:1":      `--initial-cluster has "c0" twice`,
-		controller + "--initial-cluster c1=:7002":    `peer address of member "c1" is ":7002"`,
-		controller + "--peer-address h:1":            `--peer-address is "h:1"`,
-		controller + "--max-packet-cap 0":            "the maximum packet cap is 0",
-		controller + "--store-endpoints h:1":         "none of the others can be",
-		controller + "--oidc-role sre=root":          `role is "root"`,
-		controller + "--metrics-address no-port":     `--metrics-address is "no-port"`,
-		controller + "--certificate-directory ca":    "ca/node.pem",
-		"certs init --ca-directory ca":               "never replaced",
-		"certs renew --ca-directory ca c0 absent":    "absent/node.pem",
-		"token revoke --token-file tokens --name ab": `no token with name "ab"`,
-		"collector --certificate-directory c0 --store-endpoints h:1 --listen-address h:1 --store-ca-file x":                   "no access to an external etcd",
-		"controller --certificate-directory c0 --token-file tokens --api-address h:1 --store-endpoints h:1 --store-ca-file x": "--store-address is empty",
-		controller + "--switch-down-after 0s": "--switch-down-after is 0s",
-		"member promote":                      `unknown command "promote"`,
+		withoutTokens:                                           "the API has no anonymous access",
+		controller + "--name c1":                                `--name is "c1", expected "c0"`,
+		controller + "--config misspelled.yaml":                 `line 1: key "retension": unknown key`,
+		controller + "--initial-cluster c0=h:1":                 `--initial-cluster has "c0" twice`,
+		controller + "--initial-cluster c1=:7002":               `peer address of member "c1" is ":7002"`,
+		controller + "--peer-address h:1":                       `--peer-address is "h:1"`,
+		controller + "--max-packet-cap 0":                       "the maximum packet cap is 0",
+		controller + "--store-endpoints h:1 --store-history 1m": "none of the others can be",
+		controller + "--oidc-role sre=root":                     `role is "root"`,
+		controller + "--metrics-address no-port":                `--metrics-address is "no-port"`,
+		controller + "--certificate-directory ca":               "ca/node.pem",
+		"certs init --ca-directory ca":                          "never replaced",
+		"certs renew --ca-directory ca c0 absent":               "absent/node.pem",
+		"token revoke --token-file tokens --name ab":            `no token with name "ab"`,
+		"collector --certificate-directory c0 --store-endpoints h:1 --listen-address h:1 --store-ca-file x":                                                                  "no access to an external etcd",
+		"controller --certificate-directory c0 --token-file tokens --api-address h:1 --data-directory data --store-endpoints h:1 --store-ca-file x --initial-cluster c0=h:2": "--store-address is empty",
+		"controller --certificate-directory c0 --token-file tokens --api-address h:1 --data-directory data --store-endpoints h:1":                                            "--initial-cluster and --archive-url are empty",
+		controller + "--evidence-retention 800h":                                                "--evidence-retention is 800h",
+		controller + "--archive-url https://127.0.0.1/bucket":                                   "need each other",
+		controller + "--switch-down-after 0s":                                                   "--switch-down-after is 0s",
+		"member promote":                                                                        `unknown command "promote"`,
 		"certs issue --ca-directory ca --role agent --name a --output-directory c0":             "must not have a node-key.pem",
 		"collector --certificate-directory c0 --store-endpoints h:1 --listen-address h:1":       "expected role collector",
 		"collector --certificate-directory c0 --store-endpoints h:1 --listen-address 0.0.0.0:1": "controllers can dial",

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math"
 	"net"
+	"net/http"
 	"net/url"
 	"path/filepath"
 	"regexp"
@@ -67,6 +68,8 @@ type Config struct {
 	HistoryRetention time.Duration
 	// ServeCollector, if set, takes ownership of each connection from a collector, after its handshake.
 	ServeCollector func(*tls.Conn)
+	// ArchiveHandler, if it is set, serves the other controllers under /hoptrace/archive/ on the peer listener.
+	ArchiveHandler http.Handler
 	Logger         *slog.Logger
 }
 

@@ -38,6 +38,16 @@ func listConfiguredMembers(etcd *etcdserver.EtcdServer) []Member {
 	return members
 }
 
+// ListOtherVoters returns the peer addresses of the other members that vote. Ready must be closed.
+func (s *Server) ListOtherVoters() (addresses []string) {
+	for _, member := range listConfiguredMembers(s.getRunning().etcd) {
+		if !member.IsLearner && member.Name != s.config.getName() {
+			addresses = append(addresses, member.PeerAddress)
+		}
+	}
+	return addresses
+}
+
 // ListMembers returns the members, sorted by name. Ready must be closed.
 func (s *Server) ListMembers(ctx context.Context) []MemberStatus {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)

@@ -43,6 +43,9 @@ func (s *Server) newPeerHandler() http.Handler {
 	handle(vouchPath, s.serveVouch)
 	handle(statusPath, s.serveStatus)
 	handle(defragmentPath, s.serveDefragment)
+	if s.config.ArchiveHandler != nil {
+		mux.Handle("/hoptrace/archive/", s.config.ArchiveHandler)
+	}
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		if running := s.getRunning(); running != nil {
 			running.peerHandler.ServeHTTP(writer, request)

@@ -92,7 +92,7 @@ func writeAndWatch(t *testing.T, s *store.Store, view *activeView, fault string)
 	t.Helper()
 	startTime := time.Now()
 	ctx := newTimeoutContext(t, storetest.Timeout)
-	tag, err := submitTrace(ctx, s, newSubmission("vm-1", "tenant-1"))
+	tag, err := submitTrace(ctx, s, newSubmission("vm-1"))
 	requireNoError(t, err)
 	if _, version, applied, err := s.UpdateTrace(ctx, tag, 1, newGrantUpdate(newGrant(0, 10))); !applied || version != 2 {
 		t.Fatalf("%s: applied = %t, version = %d, error = %v, expected version 2", fault, applied, version, err)
@@ -130,7 +130,7 @@ func TestWritesAndWatchesSurviveMemberFailures(t *testing.T) {
 	leaderIndex := slices.IndexFunc(servers, func(server *embed.Etcd) bool { return server.Server.Leader() == server.Server.MemberID() })
 	servers[max(leaderIndex, 0)].Server.HardStop()
 	writeAndWatch(t, writer, view, "leader stopped")
-	if count := len(listAllTags(t, writer, store.Query{Limit: 100})); count != 14 {
+	if count := countStoredTraces(t, writer); count != 14 {
 		t.Errorf("%d traces, expected 14", count)
 	}
 }

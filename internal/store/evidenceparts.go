@@ -1,13 +1,10 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
-	"fmt"
 	"slices"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/curiocloud/hoptrace/internal/store/kv"
@@ -63,29 +60,4 @@ func (s *Store) storeEvidence(ctx context.Context, tag mark.Tag, previous layout
 		}
 	}
 	return nil
-}
-
-// readEvidence returns nil if storedVerdict, read at revision, is empty or has no evidence.
-func (s *Store) readEvidence(ctx context.Context, tag mark.Tag, storedVerdict []byte, revision int64) (*pb.Evidence, error) {
-	var stored pb.StoredVerdict
-	if err := layout.DecodeMessage(storedVerdict, &stored); err != nil {
-		return nil, err
-	}
-	compressed := stored.GetEvidence()
-	if expectedHash := stored.GetEvidenceHash(); expectedHash != nil {
-		if err := s.ScanRange(ctx, layout.NewPrefixRange(formatEvidencePartPrefix(tag, expectedHash)), revision, func(entry *mvccpb.KeyValue) error {
-			compressed = append(compressed, entry.Value...)
-			return nil
-		}); err != nil {
-			return nil, err
-		}
-		if hash := sha256.Sum256(compressed); !bytes.Equal(hash[:], expectedHash) {
-			return nil, fmt.Errorf("the evidence of trace %s has hash %x, expected %x", FormatTraceID(tag), hash, expectedHash)
-		}
-	}
-	if len(compressed) == 0 {
-		return nil, nil
-	}
-	evidence := &pb.Evidence{}
-	return evidence, layout.DecompressMessage(compressed, evidence)
 }

@@ -7,11 +7,13 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/curiocloud/hoptrace/internal/inventory/table"
 	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/internal/store/storetest"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -26,12 +28,12 @@ func requireNoError(t testing.TB, err error) {
 	}
 }
 
-func newSubmission(vm, tenant string) store.NewTrace {
+func newSubmission(vm string) store.NewTrace {
 	return store.NewTrace{
 		Request: &pb.TraceRequest{Vm: vm, Nic: "eth0", PacketCap: testPacketCap, Flow: &pb.Flow{
 			Protocol: "tcp", SourceAddress: "10.0.1.5", DestinationAddress: "10.0.2.9", DestinationPort: new(uint32(443)),
 		}},
-		Tenant: tenant, Submitter: "support",
+		Tenant: "tenant-1", Submitter: "support",
 		Plan: &pb.TracePlan{Origins: []*pb.Origin{{}}, PacketCap: testPacketCap, SubmitTime: timestamppb.Now()},
 	}
 }
@@ -47,7 +49,7 @@ func submitTrace(ctx context.Context, s *store.Store, submission store.NewTrace)
 
 func createTrace(t testing.TB, s *store.Store) mark.Tag {
 	t.Helper()
-	tag, err := submitTrace(t.Context(), s, newSubmission("vm-1", "tenant-1"))
+	tag, err := submitTrace(t.Context(), s, newSubmission("vm-1"))
 	requireNoError(t, err)
 	return tag
 }
@@ -104,6 +106,13 @@ func getTrace(t testing.TB, s *store.Store, tag mark.Tag) *pb.Trace {
 	trace, err := s.GetTrace(t.Context(), tag, true)
 	requireNoError(t, err)
 	return trace
+}
+
+func countStoredTraces(t testing.TB, s *store.Store) int64 {
+	t.Helper()
+	response, err := s.Read(t.Context(), layout.NewPrefixRange(layout.TracePrefix).NewGet(clientv3.WithCountOnly()))
+	requireNoError(t, err)
+	return response.Responses[0].GetResponseRange().GetCount()
 }
 
 // startTask runs task until the test ends or stop is called.

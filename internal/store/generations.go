@@ -102,6 +102,14 @@ func (s *Store) ImportInventory(ctx context.Context, buckets *table.Buckets, cou
 	return writeStaged(ctx, []clientv3.Op{clientv3.OpPut(layout.InventoryKey, layout.EncodeMessage(head))}, generationComplete)
 }
 
+// ListInventoryValues returns the values that make the buckets of head's generation the inventory.
+func ListInventoryValues(head *pb.StoredInventory) []layout.KeyValue {
+	return []layout.KeyValue{
+		{Key: layout.InventoryKey, Value: layout.EncodeMessage(head)},
+		{Key: layout.FormatGenerationKey(head.GetGeneration()), Value: generationComplete},
+	}
+}
+
 // RemoveUnusedGenerations removes the generations that have been replaced, and those of imports that have written
 // nothing after idleRevision. It returns the current revision, for a later call.
 func (s *Store) RemoveUnusedGenerations(ctx context.Context, idleRevision int64) (revision int64, err error) {

@@ -53,6 +53,18 @@ func NewIdempotency(submitter, key string, request *pb.TraceRequest) (Idempotenc
 	return Idempotency{keyHash: keyHash[:hashSize], requestHash: requestHash[:hashSize]}, nil
 }
 
+// KeyHash returns the hash under which the key is stored, or nil without a key.
+func (i Idempotency) KeyHash() []byte { return i.keyHash }
+
+// DecodeMatching decodes record, which has the key of i, or returns ErrIdempotencyConflict if it has another request.
+func (i Idempotency) DecodeMatching(record Record) (*pb.Trace, error) {
+	trace, stored, err := record.decode()
+	if err == nil && !bytes.Equal(stored.GetRequestHash(), i.requestHash) {
+		return nil, fmt.Errorf("%w, for trace %s", ErrIdempotencyConflict, trace.GetId())
+	}
+	return trace, err
+}
+
 func (i Idempotency) formatKey() string { return layout.IdempotencyPrefix + string(i.keyHash) }
 
 func (i Idempotency) formatClosedKey() string {
@@ -72,18 +84,18 @@ func (s *Store) FindTrace(ctx context.Context, idempotency Idempotency) (*pb.Tra
 	if value == nil {
 		return nil, ErrNotFound
 	}
+	if len(value) != 8 {
+		return nil, fmt.Errorf("%w: the idempotency key has a value of %d bytes, expected 8", ErrDamaged, len(value))
+	}
 	tag := mark.Tag(binary.BigEndian.Uint64(value))
 	if response, err = s.Read(ctx, newTraceReads(tag, kv.AtRevision(response.Header.Revision)...)...); err != nil {
 		return nil, err
 	}
-	var stored pb.StoredTrace
-	if err := layout.DecodeMessage(kv.GetValue(response.Responses[0]), &stored); err != nil {
-		return nil, err
+	record, err := s.buildRecord(ctx, tag, response.Responses, 0, false)
+	if errors.Is(err, ErrNotFound) {
+		return nil, fmt.Errorf("%w: the idempotency key belongs to trace %s, which is missing", ErrDamaged, FormatTraceID(tag))
 	}
-	if !bytes.Equal(stored.GetRequestHash(), idempotency.requestHash) {
-		return nil, fmt.Errorf("%w, for trace %s", ErrIdempotencyConflict, FormatTraceID(tag))
-	}
-	return decodeTrace(tag, response.Responses)
+	return idempotency.DecodeMatching(record)
 }
 
 // CloseSubmission is FindTrace for a submission of which another attempt may be in flight. After it has returned

@@ -11,7 +11,7 @@ import (
 
 func TestClosedSubmissionIsKeptForAnHour(t *testing.T) {
 	t.Parallel()
-	s, submission := storetest.Start(t), newSubmission("vm-1", "tenant-1")
+	s, submission := storetest.Start(t), newSubmission("vm-1")
 	var err error
 	submission.Idempotency, err = store.NewIdempotency("support", "key", submission.Request)
 	requireNoError(t, err)

@@ -32,7 +32,7 @@ func TestSlowStoreGetsOneCopyOfEachWrite(t *testing.T) {
 		requireNoError(t, err)
 		copyCount.Store(0)
 		startTime.Store(new(time.Now()))
-		_, _, err = s.CreateTrace(t.Context(), reserved, newSubmission("vm-1", "tenant-1"))
+		_, _, err = s.CreateTrace(t.Context(), reserved, newSubmission("vm-1"))
 		requireNoError(t, err)
 	}
 	if copyCount.Load() > 1 {
@@ -68,7 +68,7 @@ func TestReadsInFlightAreBounded(t *testing.T) {
 		})
 	}
 	storetest.WaitUntil(t, "the reads have started", func() bool { return startedCount.Load() >= maxReadCount })
-	if _, _, err := s.CreateTrace(newTimeoutContext(t, storetest.Timeout), reserved, newSubmission("vm-1", "tenant-1")); err != nil {
+	if _, _, err := s.CreateTrace(newTimeoutContext(t, storetest.Timeout), reserved, newSubmission("vm-1")); err != nil {
 		t.Errorf("error = %v, expected a write not to wait for reads", err)
 	}
 	if startedCount.Load() != maxReadCount {

@@ -34,3 +34,16 @@ func (s *Store) AdvanceRetentionClock(ctx context.Context, wallTime time.Time, e
 	_, err = s.Transact(ctx, kv.BulkWrite, clientv3.OpPut(layout.RetentionClockKey, layout.EncodeUint64(uint64(milliseconds))))
 	return time.UnixMilli(min(milliseconds, wallTime.UnixMilli())), err
 }
+
+// ReadLatestTime returns the later of the stored clock and the wall clock. It is too early only if both are.
+func (s *Store) ReadLatestTime(ctx context.Context) (time.Time, error) {
+	response, err := s.Read(ctx, clientv3.OpGet(layout.RetentionClockKey))
+	if err != nil {
+		return time.Time{}, err
+	}
+	milliseconds := time.Now().UnixMilli()
+	if value := kv.GetValue(response.Responses[0]); len(value) == 8 {
+		milliseconds = max(milliseconds, int64(binary.BigEndian.Uint64(value)))
+	}
+	return time.UnixMilli(milliseconds), nil
+}

@@ -1,4 +1,4 @@
-// Package store holds the traces and the inventory in etcd. Package layout has its keys, and package kv its requests.
+// Package store holds the inventory, and the traces until they are archived, in etcd. Package layout has its keys, and package kv its requests.
 package store
 
 import (
@@ -43,13 +43,10 @@ func ParseTraceID(id string) (tag mark.Tag, valid bool) { return traceid.Parse(i
 // Store is safe for concurrent use.
 type Store struct {
 	*kv.DB
-	logger    *slog.Logger
-	tags      tagAllocator
-	switches  switchDirectory
-	topology  atomic.Pointer[topologyCache]
-	losses    lossCache
-	index     *traceIndex
-	retention retentionCursor
+	logger   *slog.Logger
+	tags     tagAllocator
+	switches switchDirectory
+	topology atomic.Pointer[topologyCache]
 	// updateSlot admits one inventory update at a time, because concurrent ones would conflict.
 	updateSlot chan struct{}
 	// evidenceSlot admits one write of evidence in parts at a time, so that each sees the usage after the last.
@@ -70,15 +67,12 @@ func Open(ctx context.Context, client *clientv3.Client, options Options) (*Store
 		DB: db, logger: cmp.Or(options.Logger, slog.Default()), cancel: cancel,
 		updateSlot: make(chan struct{}, 1), evidenceSlot: make(chan struct{}, 1),
 	}
-	s.index = newTraceIndex(s)
 	s.tags.slot = make(chan struct{}, 1)
-	s.losses = lossCache{slot: make(chan struct{}, 1), minutes: map[int64]*lossMinute{}}
 	if err := s.loadSwitches(ctx); err != nil && !errors.Is(err, ErrRestoreIncomplete) {
 		s.Close()
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
 	s.goroutines.Go(func() { s.followSwitches(background) })
-	s.goroutines.Go(func() { s.index.run(background) })
 	return s, nil
 }
 

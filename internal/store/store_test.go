@@ -46,7 +46,7 @@ func TestConcurrentRetriesCreateOneTrace(t *testing.T) {
 	_, client := storetest.StartServer(t, storetest.NewConfig(t))
 	stores := []*store.Store{storetest.Open(t, client), storetest.Open(t, client)}
 	submit := func(s *store.Store, submitter, vm string) (mark.Tag, error) {
-		submission := newSubmission(vm, "tenant-1")
+		submission := newSubmission(vm)
 		var err error
 		if submission.Idempotency, err = store.NewIdempotency(submitter, "ticket-1", submission.Request); err != nil {
 			return 0, err
@@ -174,7 +174,8 @@ func TestTraceLifecycle(t *testing.T) {
 
 func TestVerdictWithManyLossSitesIsStored(t *testing.T) {
 	t.Parallel()
-	s := storetest.Start(t)
+	_, client := storetest.StartServer(t, storetest.NewConfig(t))
+	s := storetest.Open(t, client)
 	var sites []*pb.LossSite
 	for index := range 300 {
 		sites = append(sites, newHopSite(store.FormatTraceID(mark.Tag(index+1))))
@@ -185,7 +186,7 @@ func TestVerdictWithManyLossSitesIsStored(t *testing.T) {
 	var drivers sync.WaitGroup
 	for range 200 {
 		drivers.Go(func() {
-			tag, err := submitTrace(t.Context(), s, newSubmission("vm-1", "tenant-1"))
+			tag, err := submitTrace(t.Context(), s, newSubmission("vm-1"))
 			if err == nil {
 				_, _, _, err = s.UpdateTrace(t.Context(), tag, 1, update)
 			}
@@ -195,8 +196,8 @@ func TestVerdictWithManyLossSitesIsStored(t *testing.T) {
 		})
 	}
 	drivers.Wait()
-	if count, err := s.RemoveExpiredTraces(t.Context(), farFuture, 0); count != 200 || err != nil {
-		t.Errorf("removed %d traces with error %v, expected 200", count, err)
+	if count := countKeys(t, client, "hoptrace/1/verdict/"); count != 200 {
+		t.Errorf("%d verdicts, expected 200", count)
 	}
 }
 

@@ -15,20 +15,13 @@ import (
 // tagBlockLifetime bounds how far the order of tags differs from the order of submissions.
 const tagBlockLifetime = time.Second
 
-func (s *Store) readTagRanges(ctx context.Context) (ranges layout.TagRanges, revision int64, err error) {
-	response, err := s.Read(ctx, layout.NewTagRangeReads()...)
-	if err != nil {
-		return nil, 0, err
-	}
-	ranges, err = layout.DecodeTagRanges(response.Responses)
-	return ranges, response.Header.Revision, err
-}
-
 // ReservedTag is a tag that no other trace has had or will have.
 type ReservedTag struct {
 	Tag mark.Tag
 	// space is the value of tagSpaceKey under which Tag was reserved.
 	space string
+	// base is the first tag of that space.
+	base mark.Tag
 }
 
 // tagAllocator hands out a block of tags.
@@ -36,6 +29,7 @@ type tagAllocator struct {
 	slot       chan struct{} // Guards the fields below, also while a block is being reserved.
 	free       layout.TagRange
 	space      string
+	base       mark.Tag
 	expiryTime time.Time
 }
 
@@ -62,14 +56,15 @@ func (s *Store) ReserveTag(ctx context.Context) (ReservedTag, error) {
 		}
 		s.tags.free = layout.TagRange{Start: end - layout.TagBlockSize, End: end}
 		s.tags.space = string(kv.GetValue(response.Responses[1]))
+		s.tags.base = ranges.GetCurrent().Start
 		s.tags.expiryTime = time.Now().Add(tagBlockLifetime)
 	}
 	s.tags.free.Start++
-	return ReservedTag{Tag: s.tags.free.Start - 1, space: s.tags.space}, nil
+	return ReservedTag{Tag: s.tags.free.Start - 1, space: s.tags.space, base: s.tags.base}, nil
 }
 
-// discardTagBlock makes the next ReserveTag reserve a new block.
-func (s *Store) discardTagBlock(ctx context.Context) {
+// DiscardTagBlock makes the next ReserveTag reserve a new block.
+func (s *Store) DiscardTagBlock(ctx context.Context) {
 	if release, err := kv.AcquireSlot(ctx, s.tags.slot); err == nil {
 		s.tags.free = layout.TagRange{}
 		release()

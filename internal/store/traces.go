@@ -5,10 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/curiocloud/hoptrace/internal/store/kv"
@@ -17,8 +14,22 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// readsPerTrace is the number of operations in newTraceReads.
-const readsPerTrace = 4
+// ErrFenced is returned by CreateTrace if the trace, or one with its idempotency key, may have left etcd for a part of the
+// archive beyond NewTrace.Fence.
+var ErrFenced = errors.New("the archive has advanced")
+
+// Fence is the part of the archive in which the caller has looked for a trace and its idempotency key.
+type Fence struct{ ArchiveID, EndPosition uint64 }
+
+// compareRemoved holds while no trace beyond f has left etcd. It also keeps a late copy of a creation from bringing
+// back a trace that has been archived.
+func (f *Fence) compareRemoved(reserved ReservedTag) clientv3.Cmp {
+	limit := f.EndPosition + 1
+	if f.ArchiveID != uint64(reserved.base) {
+		limit = 0
+	}
+	return clientv3.Compare(clientv3.Value(layout.RemovedPositionKey), "<", layout.EncodeUint64(limit))
+}
 
 // NewTrace is a validated and resolved submission. Its strings are UTF-8.
 type NewTrace struct {
@@ -29,6 +40,8 @@ type NewTrace struct {
 	Idempotency       Idempotency
 	// Plan has everything but the tag.
 	Plan *pb.TracePlan
+	// Fence is nil only for a store without an archive.
+	Fence *Fence
 }
 
 // CreateTrace stores submission under reserved, and returns after it is durable. If the idempotency key is known, it
@@ -46,11 +59,14 @@ func (s *Store) CreateTrace(ctx context.Context, reserved ReservedTag, submissio
 	}
 	operations, byteCount := kv.NewPuts(append(layout.ListTraceValues(tag, stored), layout.KeyValue{Key: layout.FormatTagKey(layout.ActivePrefix, tag), Value: string(active)}))
 	traceKey := layout.FormatTagKey(layout.TracePrefix, tag)
-	conflictKey, fallbacks := traceKey, []clientv3.Op{clientv3.OpGet(traceKey)}
+	conflictKey, fallbacks := traceKey, []clientv3.Op{clientv3.OpGet(traceKey), clientv3.OpGet(layout.TagSpaceKey)}
 	if stored.IdempotencyHash != nil {
 		conflictKey = submission.Idempotency.formatKey()
 	}
 	conditions := []clientv3.Cmp{kv.CompareAbsent(conflictKey), kv.CompareValue(layout.TagSpaceKey, reserved.space)}
+	if submission.Fence != nil {
+		conditions = append(conditions, submission.Fence.compareRemoved(reserved))
+	}
 	if submission.Idempotency.SubmissionID != 0 {
 		closedKey := submission.Idempotency.formatClosedKey()
 		conditions, fallbacks = append(conditions, kv.CompareAbsent(closedKey)), append(fallbacks, clientv3.OpGet(closedKey))
@@ -66,21 +82,25 @@ func (s *Store) CreateTrace(ctx context.Context, reserved ReservedTag, submissio
 		return convertTrace(tag, stored), true, nil
 	}
 	// The trace exists if another copy of this request was applied first. It may have a verdict by now.
-	if bytes.Equal(kv.GetValue(response.Responses[0]), []byte(layout.EncodeMessage(stored))) {
+	created = bytes.Equal(kv.GetValue(response.Responses[0]), []byte(layout.EncodeMessage(stored)))
+	if created {
 		trace, err = s.GetTrace(ctx, tag, false)
-		return trace, err == nil, err
+	} else {
+		trace, err = s.FindTrace(ctx, submission.Idempotency)
 	}
-	if trace, err = s.FindTrace(ctx, submission.Idempotency); errors.Is(err, ErrNotFound) {
-		if len(fallbacks) > 1 && kv.GetKeyValue(response.Responses[1]) != nil {
-			return nil, false, ErrSubmissionClosed
-		}
-		s.discardTagBlock(ctx)
+	switch {
+	case !errors.Is(err, ErrNotFound):
+		return trace, created && err == nil, err
+	case string(kv.GetValue(response.Responses[1])) != reserved.space:
+		s.DiscardTagBlock(ctx)
 		return nil, false, fmt.Errorf("%w: it was restored while the trace was being created", ErrUnavailable)
+	case len(fallbacks) > 2 && kv.GetKeyValue(response.Responses[2]) != nil:
+		return nil, false, ErrSubmissionClosed
 	}
-	return trace, false, err
+	return nil, false, ErrFenced
 }
 
-// GetTrace is a linearizable read. It leaves summary and next_step empty.
+// GetTrace is a linearizable read of a trace that has not been archived. It leaves summary and next_step empty.
 func (s *Store) GetTrace(ctx context.Context, tag mark.Tag, includeEvidence bool) (*pb.Trace, error) {
 	return s.readTrace(ctx, tag, includeEvidence)
 }
@@ -99,61 +119,9 @@ func (s *Store) readTrace(ctx context.Context, tag mark.Tag, includeEvidence boo
 	if err != nil {
 		return nil, err
 	}
-	trace, err := decodeTrace(tag, response.Responses)
-	if err != nil || !includeEvidence {
-		return trace, err
-	}
-	trace.Evidence, err = s.readEvidence(ctx, tag, kv.GetValue(response.Responses[1]), response.Header.Revision)
-	if err != nil || len(kv.GetKeyValues(response.Responses[3])) == 0 {
-		return trace, err
-	}
-	err = s.ScanRange(ctx, layout.NewPrefixRange(layout.FormatTagKey(layout.LatePrefix, tag)), response.Header.Revision, func(entry *mvccpb.KeyValue) error {
-		var attachment pb.StoredLateRecords
-		err := layout.DecompressMessage(entry.Value, &attachment)
-		trace.LateRecords = append(trace.LateRecords, attachment.GetLateRecords()...)
-		return err
-	})
-	return trace, err
-}
-
-func newTraceReads(tag mark.Tag, options ...clientv3.OpOption) []clientv3.Op {
-	options = slices.Clip(options)
-	return []clientv3.Op{
-		clientv3.OpGet(layout.FormatTagKey(layout.TracePrefix, tag), options...),
-		clientv3.OpGet(layout.FormatTagKey(layout.VerdictPrefix, tag), options...),
-		clientv3.OpGet(layout.FormatTagKey(layout.ActivePrefix, tag), append(options, clientv3.WithCountOnly())...),
-		layout.NewPrefixRange(layout.FormatTagKey(layout.LatePrefix, tag)).NewGet(append(options, clientv3.WithKeysOnly())...),
-	}
-}
-
-// decodeTrace decodes the responses to newTraceReads.
-func decodeTrace(tag mark.Tag, responses []*etcdserverpb.ResponseOp) (*pb.Trace, error) {
-	if kv.GetKeyValue(responses[0]) == nil {
-		return nil, fmt.Errorf("trace %s: %w", FormatTraceID(tag), ErrNotFound)
-	}
-	var stored pb.StoredTrace
-	if err := layout.DecodeMessage(kv.GetValue(responses[0]), &stored); err != nil {
+	record, err := s.buildRecord(ctx, tag, response.Responses, response.Header.Revision, includeEvidence)
+	if err != nil {
 		return nil, err
 	}
-	trace := convertTrace(tag, &stored)
-	trace.AttachmentFinished = responses[2].GetResponseRange().GetCount() == 0
-	if lateKeys := kv.GetKeyValues(responses[3]); len(lateKeys) > 0 {
-		trace.LateRecordCount = layout.ParseLateRecordCount(lateKeys[len(lateKeys)-1].Key)
-	}
-	if kv.GetKeyValue(responses[1]) == nil {
-		return trace, nil
-	}
-	var verdict pb.StoredVerdict
-	if err := layout.DecodeMessage(kv.GetValue(responses[1]), &verdict); err != nil {
-		return nil, err
-	}
-	trace.Verdict, trace.VerdictTime = &pb.Verdict{}, verdict.GetVerdictTime()
-	return trace, layout.DecompressMessage(verdict.GetVerdict(), trace.Verdict)
-}
-
-func convertTrace(tag mark.Tag, stored *pb.StoredTrace) *pb.Trace {
-	return &pb.Trace{
-		Id: FormatTraceID(tag), Tag: uint64(tag), Request: stored.GetRequest(), Tenant: stored.GetTenant(),
-		Submitter: stored.GetSubmitter(), Inbound: stored.GetInbound(), SubmitTime: stored.GetSubmitTime(),
-	}
+	return record.Decode()
 }

@@ -152,7 +152,7 @@ func (s *Store) buildWrite(ctx context.Context, change *traceChange, fallbacks .
 		if err := s.storeEvidence(ctx, change.Tag, previous.value, change.verdict); err != nil {
 			return kv.Write{}, err
 		}
-		values = append(values, layout.ListVerdictValues(change.Tag, change.next.GetTenant(), change.verdict, change.Update.GetVerdict())...)
+		values = append(values, layout.KeyValue{Key: layout.FormatTagKey(layout.VerdictPrefix, change.Tag), Value: layout.EncodeMessage(change.verdict)})
 	}
 	if !change.Update.GetFinished() {
 		next, err := layout.EncodeActiveValueWithID(previous.Version+1, change.WriteID, change.next)

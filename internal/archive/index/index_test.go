@@ -83,7 +83,7 @@ func drawQuery(random *rand.Rand, summaries []*pb.TraceSummary) *Query {
 	for range random.IntN(4) {
 		switch summary := drawSummary(); random.IntN(13) {
 		case 0:
-			query.VM = summary.GetVm()
+			query.VM = summary.GetVm() + []string{"", "/" + summary.GetNic()}[random.IntN(2)]
 		case 1:
 			query.NIC = summary.GetNic()
 		case 2:

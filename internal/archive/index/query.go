@@ -11,7 +11,7 @@ import (
 
 // Query selects traces. A zero field matches every trace.
 type Query struct {
-	// VM, NIC and NoteWords are as FoldCase and SplitWords give them.
+	// VM, NIC and NoteWords are as FoldCase and SplitWords give them. VM may also be "VM/NIC".
 	VM, NIC                     string
 	NoteWords                   []string
 	Tenant, Submitter, SwitchID string
@@ -38,7 +38,7 @@ func ParseIncidentKey(text string) (key uint64, isValid bool) {
 // Matches defines the filters. The postings of an index only narrow down the traces that it is called for.
 func (q *Query) Matches(summary *pb.TraceSummary) bool {
 	switch {
-	case q.VM != "" && summary.Vm != q.VM,
+	case q.VM != "" && summary.Vm != q.VM && (len(q.VM) != len(summary.Vm)+1+len(summary.Nic) || q.VM != summary.Vm+"/"+summary.Nic),
 		q.NIC != "" && summary.Nic != q.NIC,
 		q.Tenant != "" && summary.Tenant != q.Tenant,
 		q.Submitter != "" && summary.Submitter != q.Submitter,
@@ -71,7 +71,15 @@ func (q *Query) listClauses() [][]uint64 {
 		}
 	}
 	// The more selective come first, so that the others are read less often.
-	addClause(vmTerm, q.VM)
+	if q.VM != "" {
+		terms := []uint64{hashFields(vmTerm, q.VM)}
+		for index, character := range q.VM {
+			if character == '/' {
+				terms = append(terms, hashFields(vmTerm, q.VM[:index]))
+			}
+		}
+		clauses = append(clauses, terms)
+	}
 	if q.IncidentKey != 0 {
 		clauses = append(clauses, []uint64{q.IncidentKey})
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -20,11 +21,14 @@ type Directory struct {
 	path string
 	// reservedBytes stay free, so that the archive does not stop the store that shares its disk.
 	reservedBytes int64
+
+	damagedMutex sync.Mutex // Guards damagedNames.
+	damagedNames map[string]bool
 }
 
 // OpenDirectory creates path if necessary, and removes the temporary files of an earlier process.
 func OpenDirectory(path string, reservedBytes int64) (*Directory, error) {
-	directory := &Directory{path: path, reservedBytes: reservedBytes}
+	directory := &Directory{path: path, reservedBytes: reservedBytes, damagedNames: map[string]bool{}}
 	if err := directory.create(); err != nil {
 		return nil, err
 	}
@@ -61,6 +65,15 @@ func GetFreeBytes(path string) (int64, error) {
 	return int64(status.Bavail) * int64(status.Bsize), nil //nolint:unconvert // The type of Bsize depends on the platform.
 }
 
+// CheckFreeBytes returns an error unless reservedBytes stay free on the file system of path after neededBytes are written.
+func CheckFreeBytes(path string, neededBytes, reservedBytes int64) error {
+	freeBytes, err := GetFreeBytes(path)
+	if err == nil && freeBytes-neededBytes < reservedBytes {
+		return fmt.Errorf("the disk of %s has %d free bytes, expected %d and a reserve of %d", path, freeBytes, neededBytes, reservedBytes)
+	}
+	return err
+}
+
 func (d *Directory) resolveName(name string) (string, error) {
 	if !filepath.IsLocal(name) || name != filepath.Base(name) || strings.HasPrefix(name, ".") {
 		return "", fmt.Errorf("the file name is %.100q, expected one without a directory or a leading dot", name)
@@ -74,17 +87,31 @@ func (d *Directory) Write(name string, size int64, produce func(io.Writer) error
 	if err == nil {
 		err = d.create()
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = CheckFreeBytes(d.path, size, d.reservedBytes)
 	}
-	freeBytes, err := GetFreeBytes(d.path)
-	if err != nil {
-		return err
+	if err == nil {
+		err = atomicfile.WriteStream(path, 0o600, produce)
 	}
-	if freeBytes-size < d.reservedBytes {
-		return fmt.Errorf("the disk of %s has %d free bytes, expected %d and a reserve of %d", d.path, freeBytes, size, d.reservedBytes)
+	if err == nil {
+		d.setDamaged(name, false)
 	}
-	return atomicfile.WriteStream(path, 0o600, produce)
+	return err
+}
+
+// IsDamaged reports whether a read has found the file name short or corrupt since it was last written.
+func (d *Directory) IsDamaged(name string) bool {
+	d.damagedMutex.Lock()
+	defer d.damagedMutex.Unlock()
+	return d.damagedNames[name]
+}
+
+func (d *Directory) setDamaged(name string, isDamaged bool) {
+	d.damagedMutex.Lock()
+	defer d.damagedMutex.Unlock()
+	if d.damagedNames[name] = true; !isDamaged {
+		delete(d.damagedNames, name)
+	}
 }
 
 func (d *Directory) writeFrom(name string, content io.Reader, size int64) error {
@@ -105,7 +132,11 @@ func (d *Directory) ReadRange(_ context.Context, name string, offset, size int64
 		return nil, classifyFileError(err)
 	}
 	defer file.Close()
-	return readVerified(io.NewSectionReader(file, offset, size), size, verify, classifyFileError)
+	content, err := readVerified(io.NewSectionReader(file, offset, size), size, verify, classifyFileError)
+	if errors.Is(err, ErrLost) {
+		d.setDamaged(name, true)
+	}
+	return content, err
 }
 
 // classifyFileError tells a missing, short or unreadable file from a passing condition, such as a lack of descriptors.
@@ -145,11 +176,13 @@ func (d *Directory) List() ([]Object, error) {
 	return files, nil
 }
 
-func (d *Directory) sweep(isGarbage func(name string) bool) error {
+// Sweep removes the files for which isGarbage is true.
+func (d *Directory) Sweep(isGarbage func(name string) bool) error {
 	files, err := d.List()
 	for _, file := range files {
 		if isGarbage(file.Name) {
-			err = errors.Join(err, os.Remove(filepath.Join(d.path, file.Name)))
+			err = errors.Join(err, os.RemoveAll(filepath.Join(d.path, file.Name)))
+			d.setDamaged(file.Name, false)
 		}
 	}
 	return err

@@ -130,8 +130,8 @@ func TestAFileIsLostOnlyIfEveryControllerSaysSo(t *testing.T) {
 		testrequire.NoError(t, os.WriteFile(filepath.Join(cluster.paths[index], "a"), []byte(text), 0o600))
 	}
 	testrequire.NoError(t, readFile(t, cluster.store, "a", 0, 10))
-	if damaged := cluster.store.TakeDamagedNames(); !damaged["a"] {
-		t.Errorf("damaged names = %v, expected a", damaged)
+	if !cluster.store.Local.IsDamaged("a") {
+		t.Error("the corrupt local copy is not marked as damaged")
 	}
 	testrequire.NoError(t, os.Remove(filepath.Join(cluster.paths[2], "a")))
 	if err := readFile(t, cluster.store, "a", 0, 10); !errors.Is(err, objects.ErrLost) || errors.Is(err, objects.ErrUnavailable) {

@@ -26,9 +26,6 @@ type Replicated struct {
 	Client *http.Client
 	// ListPeers returns the base URLs of the other controllers that count toward a majority.
 	ListPeers func() []string
-
-	damagedMutex sync.Mutex // Guards damagedNames.
-	damagedNames map[string]bool
 }
 
 // Location implements Store.
@@ -62,14 +59,11 @@ func (r *Replicated) Put(ctx context.Context, name string, content io.ReaderAt, 
 	return nil
 }
 
-// ReadRange prefers the local copy. If that is missing or corrupt, TakeDamagedNames reports it.
+// ReadRange prefers the local copy.
 func (r *Replicated) ReadRange(ctx context.Context, name string, offset, size int64, verify func([]byte) error) ([]byte, error) {
 	content, err := r.Local.ReadRange(ctx, name, offset, size, verify)
 	if err == nil {
 		return content, nil
-	}
-	if errors.Is(err, ErrLost) {
-		r.MarkDamaged(name)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var readers sync.WaitGroup
@@ -121,25 +115,6 @@ func (f *partialFailure) Is(target error) bool {
 	return !errors.Is(target, ErrLost) && errors.Is(f.all, target)
 }
 
-// MarkDamaged records that the local copy of name is missing or corrupt.
-func (r *Replicated) MarkDamaged(name string) {
-	r.damagedMutex.Lock()
-	defer r.damagedMutex.Unlock()
-	if r.damagedNames == nil {
-		r.damagedNames = map[string]bool{}
-	}
-	r.damagedNames[name] = true
-}
-
-// TakeDamagedNames returns the names that were marked since its last call.
-func (r *Replicated) TakeDamagedNames() map[string]bool {
-	r.damagedMutex.Lock()
-	defer r.damagedMutex.Unlock()
-	names := r.damagedNames
-	r.damagedNames = nil
-	return names
-}
-
 // List returns the files of every controller that answers. Copies that differ in size are listed separately.
 func (r *Replicated) List(ctx context.Context) ([]Object, error) {
 	files, err := r.Local.List()
@@ -163,5 +138,5 @@ func (r *Replicated) List(ctx context.Context) ([]Object, error) {
 
 // Sweep removes local copies. Each controller sweeps its own.
 func (r *Replicated) Sweep(_ context.Context, isGarbage func(name string) bool) error {
-	return r.Local.sweep(isGarbage)
+	return r.Local.Sweep(isGarbage)
 }

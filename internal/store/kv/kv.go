@@ -57,6 +57,7 @@ type Options struct {
 
 // DB is safe for concurrent use.
 type DB struct {
+	pins    revisionPins
 	logger  *slog.Logger
 	router  *router
 	batcher *batcher

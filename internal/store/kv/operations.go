@@ -86,6 +86,7 @@ func AtRevision(revision int64, options ...clientv3.OpOption) []clientv3.OpOptio
 // ScanRange calls visit for each key of keys at revision. etcd counts the rest of the range for every page, so the
 // range must not hold more than some hundred thousand keys.
 func (db *DB) ScanRange(ctx context.Context, keys layout.KeyRange, revision int64, visit func(*mvccpb.KeyValue) error) error {
+	defer db.PinRevision(revision)()
 	for {
 		response, err := db.Transact(ctx, BulkRead, keys.NewGet(AtRevision(revision, clientv3.WithLimit(ScanPageSize))...))
 		if err != nil {

@@ -4,7 +4,6 @@ package layout
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -33,10 +32,6 @@ const (
 	DataPrefix = "hoptrace/1/"
 	// + TAG: pb.StoredTrace.
 	TracePrefix = DataPrefix + "trace/"
-	// + TAG: pb.StoredOutcome.
-	OutcomePrefix = DataPrefix + "trace-outcome/"
-	// TraceAndOutcomePrefix lets one watch follow both.
-	TraceAndOutcomePrefix = DataPrefix + "trace"
 	// + TAG: pb.StoredVerdict.
 	VerdictPrefix = DataPrefix + "verdict/"
 	// + TAG + hash + index: a part of the compressed pb.Evidence; see storeEvidence.
@@ -49,10 +44,16 @@ const (
 	IdempotencyPrefix = DataPrefix + "key/"
 	// + hash + submission ID: the Unix milliseconds at which the submission was closed; see CloseSubmission.
 	ClosedPrefix = DataPrefix + "closed/"
-	// + verdict time in Unix milliseconds + TAG: pb.StoredLoss.
-	LossPrefix = DataPrefix + "loss/"
-	// A random ID, written with each removal by RemoveOldestTraces.
-	EarlyExpiryKey = DataPrefix + "early-expiry"
+	// The manifest and the reports of package archive are under ArchivePrefix.
+	ArchivePrefix = DataPrefix + "archive/"
+	// pb.ArchiveHead.
+	ArchiveHeadKey = ArchivePrefix + "head"
+	// See EncodeRemovedPosition.
+	RemovedPositionKey = ArchivePrefix + "removed"
+	// + first position: pb.Segment.
+	SegmentPrefix = ArchivePrefix + "segment/"
+	// + controller name: pb.ArchiveNode.
+	ArchiveNodePrefix = ArchivePrefix + "node/"
 	// + run ID: pb.ControllerHeartbeat.
 	heartbeatPrefix = DataPrefix + "active-controller/"
 	// pb.StoredInventory.
@@ -62,9 +63,6 @@ const (
 	// + generation + bucket ID: a compressed bucket.
 	BucketPrefix = DataPrefix + "bucket/"
 )
-
-// maxIndexedSwitchCount bounds the memory for one trace in the index.
-const maxIndexedSwitchCount = 56
 
 // EncodeUint64 returns value in big-endian order.
 func EncodeUint64(value uint64) string { return string(binary.BigEndian.AppendUint64(nil, value)) }
@@ -83,14 +81,10 @@ func FormatLateKey(tag mark.Tag, attachmentCount, recordCount uint32) string {
 // ParseLateRecordCount returns the recordCount of a result of FormatLateKey.
 func ParseLateRecordCount(key []byte) uint32 { return binary.BigEndian.Uint32(key[len(key)-4:]) }
 
-// FormatLossPrefix returns the start of the loss keys of verdictTime.
-func FormatLossPrefix(verdictTime time.Time) string {
-	return LossPrefix + EncodeUint64(uint64(max(verdictTime.UnixMilli(), 0)))
-}
-
-// ParseLossTime returns the verdict time of a loss key.
-func ParseLossTime(key []byte) time.Time {
-	return time.UnixMilli(int64(binary.BigEndian.Uint64(key[len(LossPrefix):])))
+// EncodeRemovedPosition returns the value which says that the traces before position are no longer in etcd. The values of
+// one archive are in the order of their positions.
+func EncodeRemovedPosition(position, archiveID uint64) string {
+	return EncodeUint64(position) + EncodeUint64(archiveID)
 }
 
 // FormatGenerationKey returns the key of the state of an inventory generation.
@@ -133,4 +127,9 @@ func NewUpgrade(format string) (upgrade clientv3.Op, found bool) {
 		[]clientv3.Cmp{clientv3.Compare(clientv3.Value(FormatKey), "=", "2")},
 		[]clientv3.Op{clientv3.OpPut(FormatKey, FormatVersion), NewPrefixRange(DataPrefix + "collector/").NewDelete()}, nil,
 	), format == "2"
+}
+
+// ListObsoleteRanges returns the keys of format 2 that nothing reads. There can be millions, so NewUpgrade leaves them.
+func ListObsoleteRanges() []KeyRange {
+	return []KeyRange{NewPrefixRange(DataPrefix + "trace-outcome/"), NewPrefixRange(DataPrefix + "loss/"), NewPrefixRange(DataPrefix + "early-expiry")}
 }

@@ -403,9 +403,11 @@ func (x *RestoreRequest) GetChunk() []byte {
 }
 
 type RestoreResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Traces that finished after the backup, and were taken from surviving segments of the archive.
+	RecoveredTraceCount uint64 `protobuf:"varint,1,opt,name=recovered_trace_count,json=recoveredTraceCount,proto3" json:"recovered_trace_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RestoreResponse) Reset() {
@@ -438,6 +440,13 @@ func (*RestoreResponse) Descriptor() ([]byte, []int) {
 	return file_hoptrace_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
+func (x *RestoreResponse) GetRecoveredTraceCount() uint64 {
+	if x != nil {
+		return x.RecoveredTraceCount
+	}
+	return 0
+}
+
 var File_hoptrace_v1_admin_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_admin_proto_rawDesc = "" +
@@ -458,8 +467,9 @@ const file_hoptrace_v1_admin_proto_rawDesc = "" +
 	"\x0eBackupResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"&\n" +
 	"\x0eRestoreRequest\x12\x14\n" +
-	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"\x11\n" +
-	"\x0fRestoreResponse2\x8e\x03\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"E\n" +
+	"\x0fRestoreResponse\x122\n" +
+	"\x15recovered_trace_count\x18\x01 \x01(\x04R\x13recoveredTraceCount2\x8e\x03\n" +
 	"\fAdminService\x12P\n" +
 	"\vListMembers\x12\x1f.hoptrace.v1.ListMembersRequest\x1a .hoptrace.v1.ListMembersResponse\x12J\n" +
 	"\tAddMember\x12\x1d.hoptrace.v1.AddMemberRequest\x1a\x1e.hoptrace.v1.AddMemberResponse\x12S\n" +

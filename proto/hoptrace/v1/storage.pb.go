@@ -390,60 +390,6 @@ func (x *StoredVerdict) GetEvidencePartBytes() uint64 {
 	return 0
 }
 
-// StoredOutcome is what the filters of a list need of one verdict.
-type StoredOutcome struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Outcome Outcome                `protobuf:"varint,1,opt,name=outcome,proto3,enum=hoptrace.v1.Outcome" json:"outcome,omitempty"`
-	// The switches of the largest loss sites.
-	SwitchIds     []string `protobuf:"bytes,2,rep,name=switch_ids,json=switchIds,proto3" json:"switch_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StoredOutcome) Reset() {
-	*x = StoredOutcome{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StoredOutcome) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StoredOutcome) ProtoMessage() {}
-
-func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StoredOutcome.ProtoReflect.Descriptor instead.
-func (*StoredOutcome) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *StoredOutcome) GetOutcome() Outcome {
-	if x != nil {
-		return x.Outcome
-	}
-	return Outcome_outcome_unspecified
-}
-
-func (x *StoredOutcome) GetSwitchIds() []string {
-	if x != nil {
-		return x.SwitchIds
-	}
-	return nil
-}
-
 type StoredLateRecords struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LateRecords   []*LateRecords         `protobuf:"bytes,1,rep,name=late_records,json=lateRecords,proto3" json:"late_records,omitempty"`
@@ -453,7 +399,7 @@ type StoredLateRecords struct {
 
 func (x *StoredLateRecords) Reset() {
 	*x = StoredLateRecords{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +411,7 @@ func (x *StoredLateRecords) String() string {
 func (*StoredLateRecords) ProtoMessage() {}
 
 func (x *StoredLateRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,66 +424,12 @@ func (x *StoredLateRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredLateRecords.ProtoReflect.Descriptor instead.
 func (*StoredLateRecords) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{6}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoredLateRecords) GetLateRecords() []*LateRecords {
 	if x != nil {
 		return x.LateRecords
-	}
-	return nil
-}
-
-// StoredLoss is what the list of incidents needs of one verdict.
-type StoredLoss struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	// Without packet IDs and sizes.
-	Sites         []*LossSite `protobuf:"bytes,2,rep,name=sites,proto3" json:"sites,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StoredLoss) Reset() {
-	*x = StoredLoss{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StoredLoss) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StoredLoss) ProtoMessage() {}
-
-func (x *StoredLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StoredLoss.ProtoReflect.Descriptor instead.
-func (*StoredLoss) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *StoredLoss) GetTenant() string {
-	if x != nil {
-		return x.Tenant
-	}
-	return ""
-}
-
-func (x *StoredLoss) GetSites() []*LossSite {
-	if x != nil {
-		return x.Sites
 	}
 	return nil
 }
@@ -561,7 +453,7 @@ type StoredInventory struct {
 
 func (x *StoredInventory) Reset() {
 	*x = StoredInventory{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +465,7 @@ func (x *StoredInventory) String() string {
 func (*StoredInventory) ProtoMessage() {}
 
 func (x *StoredInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +478,7 @@ func (x *StoredInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredInventory.ProtoReflect.Descriptor instead.
 func (*StoredInventory) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoredInventory) GetSwitchCount() int64 {
@@ -650,7 +542,7 @@ type StoredHeartbeat struct {
 
 func (x *StoredHeartbeat) Reset() {
 	*x = StoredHeartbeat{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +554,7 @@ func (x *StoredHeartbeat) String() string {
 func (*StoredHeartbeat) ProtoMessage() {}
 
 func (x *StoredHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +567,7 @@ func (x *StoredHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredHeartbeat.ProtoReflect.Descriptor instead.
 func (*StoredHeartbeat) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredHeartbeat) GetStatus() *CollectorStatus {
@@ -709,6 +601,8 @@ type BackupRecord struct {
 	//	*BackupRecord_Value
 	//	*BackupRecord_Inventory
 	//	*BackupRecord_Sha256
+	//	*BackupRecord_Archive
+	//	*BackupRecord_Archived
 	Content       isBackupRecord_Content `protobuf_oneof:"content"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -716,7 +610,7 @@ type BackupRecord struct {
 
 func (x *BackupRecord) Reset() {
 	*x = BackupRecord{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +622,7 @@ func (x *BackupRecord) String() string {
 func (*BackupRecord) ProtoMessage() {}
 
 func (x *BackupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +635,7 @@ func (x *BackupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
 func (*BackupRecord) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BackupRecord) GetContent() isBackupRecord_Content {
@@ -796,6 +690,24 @@ func (x *BackupRecord) GetSha256() []byte {
 	return nil
 }
 
+func (x *BackupRecord) GetArchive() *BackupArchive {
+	if x != nil {
+		if x, ok := x.Content.(*BackupRecord_Archive); ok {
+			return x.Archive
+		}
+	}
+	return nil
+}
+
+func (x *BackupRecord) GetArchived() *BackupArchivedTrace {
+	if x != nil {
+		if x, ok := x.Content.(*BackupRecord_Archived); ok {
+			return x.Archived
+		}
+	}
+	return nil
+}
+
 type isBackupRecord_Content interface {
 	isBackupRecord_Content()
 }
@@ -806,11 +718,12 @@ type BackupRecord_TagSpace struct {
 }
 
 type BackupRecord_Trace struct {
+	// Only in a backup of version 1.
 	Trace *BackupTrace `protobuf:"bytes,2,opt,name=trace,proto3,oneof"`
 }
 
 type BackupRecord_Value struct {
-	// A value under the prefix of late records or of inventory buckets.
+	// A value of a trace that is in etcd, or an inventory bucket.
 	Value *BackupValue `protobuf:"bytes,3,opt,name=value,proto3,oneof"`
 }
 
@@ -823,6 +736,15 @@ type BackupRecord_Sha256 struct {
 	Sha256 []byte `protobuf:"bytes,5,opt,name=sha256,proto3,oneof"`
 }
 
+type BackupRecord_Archive struct {
+	// The second record, from version 2 on.
+	Archive *BackupArchive `protobuf:"bytes,6,opt,name=archive,proto3,oneof"`
+}
+
+type BackupRecord_Archived struct {
+	Archived *BackupArchivedTrace `protobuf:"bytes,7,opt,name=archived,proto3,oneof"`
+}
+
 func (*BackupRecord_TagSpace) isBackupRecord_Content() {}
 
 func (*BackupRecord_Trace) isBackupRecord_Content() {}
@@ -832,6 +754,10 @@ func (*BackupRecord_Value) isBackupRecord_Content() {}
 func (*BackupRecord_Inventory) isBackupRecord_Content() {}
 
 func (*BackupRecord_Sha256) isBackupRecord_Content() {}
+
+func (*BackupRecord_Archive) isBackupRecord_Content() {}
+
+func (*BackupRecord_Archived) isBackupRecord_Content() {}
 
 // BackupTrace is a trace without its index entries, which a restore derives.
 type BackupTrace struct {
@@ -846,7 +772,7 @@ type BackupTrace struct {
 
 func (x *BackupTrace) Reset() {
 	*x = BackupTrace{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +784,7 @@ func (x *BackupTrace) String() string {
 func (*BackupTrace) ProtoMessage() {}
 
 func (x *BackupTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +797,7 @@ func (x *BackupTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupTrace.ProtoReflect.Descriptor instead.
 func (*BackupTrace) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BackupTrace) GetTag() uint64 {
@@ -912,7 +838,7 @@ type BackupValue struct {
 
 func (x *BackupValue) Reset() {
 	*x = BackupValue{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +850,7 @@ func (x *BackupValue) String() string {
 func (*BackupValue) ProtoMessage() {}
 
 func (x *BackupValue) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +863,7 @@ func (x *BackupValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupValue.ProtoReflect.Descriptor instead.
 func (*BackupValue) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BackupValue) GetKey() []byte {
@@ -954,11 +880,117 @@ func (x *BackupValue) GetValue() []byte {
 	return nil
 }
 
+type BackupArchive struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Head  *ArchiveHead           `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
+	// The backup has the archived traces before this position. Later ones were still in etcd.
+	EndPosition   uint64 `protobuf:"varint,2,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupArchive) Reset() {
+	*x = BackupArchive{}
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupArchive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupArchive) ProtoMessage() {}
+
+func (x *BackupArchive) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupArchive.ProtoReflect.Descriptor instead.
+func (*BackupArchive) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *BackupArchive) GetHead() *ArchiveHead {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *BackupArchive) GetEndPosition() uint64 {
+	if x != nil {
+		return x.EndPosition
+	}
+	return 0
+}
+
+type BackupArchivedTrace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Trace *ArchivedTrace         `protobuf:"bytes,1,opt,name=trace,proto3" json:"trace,omitempty"`
+	// Absent if it had expired.
+	Evidence      *ArchivedEvidence `protobuf:"bytes,2,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupArchivedTrace) Reset() {
+	*x = BackupArchivedTrace{}
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupArchivedTrace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupArchivedTrace) ProtoMessage() {}
+
+func (x *BackupArchivedTrace) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupArchivedTrace.ProtoReflect.Descriptor instead.
+func (*BackupArchivedTrace) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *BackupArchivedTrace) GetTrace() *ArchivedTrace {
+	if x != nil {
+		return x.Trace
+	}
+	return nil
+}
+
+func (x *BackupArchivedTrace) GetEvidence() *ArchivedEvidence {
+	if x != nil {
+		return x.Evidence
+	}
+	return nil
+}
+
 var File_hoptrace_v1_storage_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\n" +
-	"\x19hoptrace/v1/storage.proto\x12\vhoptrace.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15hoptrace/v1/api.proto\x1a\x1bhoptrace/v1/collector.proto\x1a\x19hoptrace/v1/verdict.proto\"h\n" +
+	"\x19hoptrace/v1/storage.proto\x12\vhoptrace.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15hoptrace/v1/api.proto\x1a\x19hoptrace/v1/archive.proto\x1a\x1bhoptrace/v1/collector.proto\"h\n" +
 	"\x0eStoredTagSpace\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x06R\x04base\x12B\n" +
 	"\x0eearlier_ranges\x18\x02 \x03(\v2\x1b.hoptrace.v1.StoredTagRangeR\rearlierRanges\"8\n" +
@@ -986,17 +1018,9 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\averdict\x18\x02 \x01(\fR\averdict\x12\x1a\n" +
 	"\bevidence\x18\x03 \x01(\fR\bevidence\x12#\n" +
 	"\revidence_hash\x18\x04 \x01(\fR\fevidenceHash\x12.\n" +
-	"\x13evidence_part_bytes\x18\x05 \x01(\x04R\x11evidencePartBytes\"^\n" +
-	"\rStoredOutcome\x12.\n" +
-	"\aoutcome\x18\x01 \x01(\x0e2\x14.hoptrace.v1.OutcomeR\aoutcome\x12\x1d\n" +
-	"\n" +
-	"switch_ids\x18\x02 \x03(\tR\tswitchIds\"P\n" +
+	"\x13evidence_part_bytes\x18\x05 \x01(\x04R\x11evidencePartBytes\"P\n" +
 	"\x11StoredLateRecords\x12;\n" +
-	"\flate_records\x18\x01 \x03(\v2\x18.hoptrace.v1.LateRecordsR\vlateRecords\"Q\n" +
-	"\n" +
-	"StoredLoss\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12+\n" +
-	"\x05sites\x18\x02 \x03(\v2\x15.hoptrace.v1.LossSiteR\x05sites\"\xed\x01\n" +
+	"\flate_records\x18\x01 \x03(\v2\x18.hoptrace.v1.LateRecordsR\vlateRecords\"\xed\x01\n" +
 	"\x0fStoredInventory\x12!\n" +
 	"\fswitch_count\x18\x01 \x01(\x03R\vswitchCount\x12#\n" +
 	"\rnetwork_count\x18\x02 \x01(\x03R\fnetworkCount\x12\x19\n" +
@@ -1011,13 +1035,15 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\x0fStoredHeartbeat\x124\n" +
 	"\x06status\x18\x01 \x01(\v2\x1c.hoptrace.v1.CollectorStatusR\x06status\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x91\x02\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x89\x03\n" +
 	"\fBackupRecord\x12:\n" +
 	"\ttag_space\x18\x01 \x01(\v2\x1b.hoptrace.v1.StoredTagSpaceH\x00R\btagSpace\x120\n" +
 	"\x05trace\x18\x02 \x01(\v2\x18.hoptrace.v1.BackupTraceH\x00R\x05trace\x120\n" +
 	"\x05value\x18\x03 \x01(\v2\x18.hoptrace.v1.BackupValueH\x00R\x05value\x12<\n" +
 	"\tinventory\x18\x04 \x01(\v2\x1c.hoptrace.v1.StoredInventoryH\x00R\tinventory\x12\x18\n" +
-	"\x06sha256\x18\x05 \x01(\fH\x00R\x06sha256B\t\n" +
+	"\x06sha256\x18\x05 \x01(\fH\x00R\x06sha256\x126\n" +
+	"\aarchive\x18\x06 \x01(\v2\x1a.hoptrace.v1.BackupArchiveH\x00R\aarchive\x12>\n" +
+	"\barchived\x18\a \x01(\v2 .hoptrace.v1.BackupArchivedTraceH\x00R\barchivedB\t\n" +
 	"\acontent\"\xbd\x01\n" +
 	"\vBackupTrace\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12.\n" +
@@ -1026,7 +1052,13 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\x06active\x18\x04 \x01(\v2\x1e.hoptrace.v1.StoredActiveTraceR\x06active\"5\n" +
 	"\vBackupValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05valueB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
+	"\x05value\x18\x02 \x01(\fR\x05value\"`\n" +
+	"\rBackupArchive\x12,\n" +
+	"\x04head\x18\x01 \x01(\v2\x18.hoptrace.v1.ArchiveHeadR\x04head\x12!\n" +
+	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\x82\x01\n" +
+	"\x13BackupArchivedTrace\x120\n" +
+	"\x05trace\x18\x01 \x01(\v2\x1a.hoptrace.v1.ArchivedTraceR\x05trace\x129\n" +
+	"\bevidence\x18\x02 \x01(\v2\x1d.hoptrace.v1.ArchivedEvidenceR\bevidenceB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
 
 var (
 	file_hoptrace_v1_storage_proto_rawDescOnce sync.Once
@@ -1047,21 +1079,22 @@ var file_hoptrace_v1_storage_proto_goTypes = []any{
 	(*StoredTrace)(nil),           // 2: hoptrace.v1.StoredTrace
 	(*StoredActiveTrace)(nil),     // 3: hoptrace.v1.StoredActiveTrace
 	(*StoredVerdict)(nil),         // 4: hoptrace.v1.StoredVerdict
-	(*StoredOutcome)(nil),         // 5: hoptrace.v1.StoredOutcome
-	(*StoredLateRecords)(nil),     // 6: hoptrace.v1.StoredLateRecords
-	(*StoredLoss)(nil),            // 7: hoptrace.v1.StoredLoss
-	(*StoredInventory)(nil),       // 8: hoptrace.v1.StoredInventory
-	(*StoredHeartbeat)(nil),       // 9: hoptrace.v1.StoredHeartbeat
-	(*BackupRecord)(nil),          // 10: hoptrace.v1.BackupRecord
-	(*BackupTrace)(nil),           // 11: hoptrace.v1.BackupTrace
-	(*BackupValue)(nil),           // 12: hoptrace.v1.BackupValue
+	(*StoredLateRecords)(nil),     // 5: hoptrace.v1.StoredLateRecords
+	(*StoredInventory)(nil),       // 6: hoptrace.v1.StoredInventory
+	(*StoredHeartbeat)(nil),       // 7: hoptrace.v1.StoredHeartbeat
+	(*BackupRecord)(nil),          // 8: hoptrace.v1.BackupRecord
+	(*BackupTrace)(nil),           // 9: hoptrace.v1.BackupTrace
+	(*BackupValue)(nil),           // 10: hoptrace.v1.BackupValue
+	(*BackupArchive)(nil),         // 11: hoptrace.v1.BackupArchive
+	(*BackupArchivedTrace)(nil),   // 12: hoptrace.v1.BackupArchivedTrace
 	(*TraceRequest)(nil),          // 13: hoptrace.v1.TraceRequest
 	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
 	(*TraceState)(nil),            // 15: hoptrace.v1.TraceState
-	(Outcome)(0),                  // 16: hoptrace.v1.Outcome
-	(*LateRecords)(nil),           // 17: hoptrace.v1.LateRecords
-	(*LossSite)(nil),              // 18: hoptrace.v1.LossSite
-	(*CollectorStatus)(nil),       // 19: hoptrace.v1.CollectorStatus
+	(*LateRecords)(nil),           // 16: hoptrace.v1.LateRecords
+	(*CollectorStatus)(nil),       // 17: hoptrace.v1.CollectorStatus
+	(*ArchiveHead)(nil),           // 18: hoptrace.v1.ArchiveHead
+	(*ArchivedTrace)(nil),         // 19: hoptrace.v1.ArchivedTrace
+	(*ArchivedEvidence)(nil),      // 20: hoptrace.v1.ArchivedEvidence
 }
 var file_hoptrace_v1_storage_proto_depIdxs = []int32{
 	1,  // 0: hoptrace.v1.StoredTagSpace.earlier_ranges:type_name -> hoptrace.v1.StoredTagRange
@@ -1069,22 +1102,25 @@ var file_hoptrace_v1_storage_proto_depIdxs = []int32{
 	14, // 2: hoptrace.v1.StoredTrace.submit_time:type_name -> google.protobuf.Timestamp
 	15, // 3: hoptrace.v1.StoredActiveTrace.state:type_name -> hoptrace.v1.TraceState
 	14, // 4: hoptrace.v1.StoredVerdict.verdict_time:type_name -> google.protobuf.Timestamp
-	16, // 5: hoptrace.v1.StoredOutcome.outcome:type_name -> hoptrace.v1.Outcome
-	17, // 6: hoptrace.v1.StoredLateRecords.late_records:type_name -> hoptrace.v1.LateRecords
-	18, // 7: hoptrace.v1.StoredLoss.sites:type_name -> hoptrace.v1.LossSite
-	19, // 8: hoptrace.v1.StoredHeartbeat.status:type_name -> hoptrace.v1.CollectorStatus
-	0,  // 9: hoptrace.v1.BackupRecord.tag_space:type_name -> hoptrace.v1.StoredTagSpace
-	11, // 10: hoptrace.v1.BackupRecord.trace:type_name -> hoptrace.v1.BackupTrace
-	12, // 11: hoptrace.v1.BackupRecord.value:type_name -> hoptrace.v1.BackupValue
-	8,  // 12: hoptrace.v1.BackupRecord.inventory:type_name -> hoptrace.v1.StoredInventory
+	16, // 5: hoptrace.v1.StoredLateRecords.late_records:type_name -> hoptrace.v1.LateRecords
+	17, // 6: hoptrace.v1.StoredHeartbeat.status:type_name -> hoptrace.v1.CollectorStatus
+	0,  // 7: hoptrace.v1.BackupRecord.tag_space:type_name -> hoptrace.v1.StoredTagSpace
+	9,  // 8: hoptrace.v1.BackupRecord.trace:type_name -> hoptrace.v1.BackupTrace
+	10, // 9: hoptrace.v1.BackupRecord.value:type_name -> hoptrace.v1.BackupValue
+	6,  // 10: hoptrace.v1.BackupRecord.inventory:type_name -> hoptrace.v1.StoredInventory
+	11, // 11: hoptrace.v1.BackupRecord.archive:type_name -> hoptrace.v1.BackupArchive
+	12, // 12: hoptrace.v1.BackupRecord.archived:type_name -> hoptrace.v1.BackupArchivedTrace
 	2,  // 13: hoptrace.v1.BackupTrace.trace:type_name -> hoptrace.v1.StoredTrace
 	4,  // 14: hoptrace.v1.BackupTrace.verdict:type_name -> hoptrace.v1.StoredVerdict
 	3,  // 15: hoptrace.v1.BackupTrace.active:type_name -> hoptrace.v1.StoredActiveTrace
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	18, // 16: hoptrace.v1.BackupArchive.head:type_name -> hoptrace.v1.ArchiveHead
+	19, // 17: hoptrace.v1.BackupArchivedTrace.trace:type_name -> hoptrace.v1.ArchivedTrace
+	20, // 18: hoptrace.v1.BackupArchivedTrace.evidence:type_name -> hoptrace.v1.ArchivedEvidence
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_storage_proto_init() }
@@ -1093,14 +1129,16 @@ func file_hoptrace_v1_storage_proto_init() {
 		return
 	}
 	file_hoptrace_v1_api_proto_init()
+	file_hoptrace_v1_archive_proto_init()
 	file_hoptrace_v1_collector_proto_init()
-	file_hoptrace_v1_verdict_proto_init()
-	file_hoptrace_v1_storage_proto_msgTypes[10].OneofWrappers = []any{
+	file_hoptrace_v1_storage_proto_msgTypes[8].OneofWrappers = []any{
 		(*BackupRecord_TagSpace)(nil),
 		(*BackupRecord_Trace)(nil),
 		(*BackupRecord_Value)(nil),
 		(*BackupRecord_Inventory)(nil),
 		(*BackupRecord_Sha256)(nil),
+		(*BackupRecord_Archive)(nil),
+		(*BackupRecord_Archived)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

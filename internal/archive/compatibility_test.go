@@ -1,4 +1,4 @@
-package store_test
+package archive_test
 
 import (
 	"bytes"
@@ -11,7 +11,9 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/internal/archive/index"
 	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/testrequire"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -19,7 +21,7 @@ import (
 func readFixture(t *testing.T, directory, name string) []byte {
 	t.Helper()
 	content, err := os.ReadFile(filepath.Join(directory, name))
-	requireNoError(t, err)
+	testrequire.NoError(t, err)
 	return content
 }
 
@@ -27,42 +29,50 @@ func readFixture(t *testing.T, directory, name string) []byte {
 // its inventory. Never regenerate one: change the code until it opens, and add a directory for a new format.
 func TestReleasedBackupsRestore(t *testing.T) {
 	t.Parallel()
-	directories, err := filepath.Glob("testdata/format-*")
+	directories, err := filepath.Glob("testdata/backup-*")
 	if len(directories) == 0 {
 		t.Fatalf("no fixture was found: error = %v", err)
 	}
 	for _, directory := range directories {
-		s := restoreIntoNewStore(t, readFixture(t, directory, "backup"))
-		var expectedTags []mark.Tag
-		for line := range bytes.Lines(readFixture(t, directory, "traces.jsonl")) {
-			expected := &pb.Trace{}
-			requireNoError(t, protojson.Unmarshal(line, expected))
-			checkRestoredTrace(t, s, expected)
-			expectedTags = append(expectedTags, mark.Tag(expected.GetTag()))
-		}
-		if tags := listAllTags(t, s, store.Query{Limit: 3}); len(tags) == 0 || !slices.Equal(tags, expectedTags) {
-			t.Errorf("%s: tags = %v, expected %v", directory, tags, expectedTags)
-		}
-		var entries pb.InventoryEntries
-		requireNoError(t, protojson.Unmarshal(readFixture(t, directory, "inventory.json"), &entries))
-		checkRestoredInventory(t, s, &entries)
+		s := restoreIntoNewCluster(t, readFixture(t, directory, "backup"))
+		checkFixture(t, s, directory)
 	}
 }
 
-func checkRestoredTrace(t *testing.T, s *store.Store, expected *pb.Trace) {
+// checkFixture compares s with the fixture in directory, before and after its finished traces are archived.
+func checkFixture(t *testing.T, s *testNode, directory string) {
+	for range 2 {
+		var expectedTags []mark.Tag
+		for line := range bytes.Lines(readFixture(t, directory, "traces.jsonl")) {
+			expected := &pb.Trace{}
+			testrequire.NoError(t, protojson.Unmarshal(line, expected))
+			checkRestoredTrace(t, s, expected)
+			expectedTags = append(expectedTags, mark.Tag(expected.GetTag()))
+		}
+		if tags := s.listTags(index.Query{}, 3); len(tags) == 0 || !slices.Equal(tags, expectedTags) {
+			t.Errorf("%s: tags = %v, expected %v", directory, tags, expectedTags)
+		}
+		s.waitUntilArchived()
+	}
+	var entries pb.InventoryEntries
+	testrequire.NoError(t, protojson.Unmarshal(readFixture(t, directory, "inventory.json"), &entries))
+	checkRestoredInventory(t, s.store, &entries)
+}
+
+func checkRestoredTrace(t *testing.T, s *testNode, expected *pb.Trace) {
 	tag := mark.Tag(expected.GetTag())
-	if actual := getTrace(t, s, tag); !proto.Equal(actual, expected) {
+	if actual := s.getTrace(tag); !proto.Equal(actual, expected) {
 		t.Errorf("trace = %v, expected %v", actual, expected)
 	}
-	query := store.Query{
-		VM: expected.GetRequest().GetVm(), Tenant: expected.GetTenant(), Submitter: expected.GetSubmitter(),
-		Outcome: expected.GetVerdict().GetOutcome(), RunningOnly: expected.GetVerdict() == nil, Limit: 10,
+	query := index.Query{
+		VM: index.FoldCase(expected.GetRequest().GetVm()), Tenant: expected.GetTenant(), Submitter: expected.GetSubmitter(),
+		Outcome: expected.GetVerdict().GetOutcome(), RunningOnly: expected.GetVerdict() == nil,
 	}
-	if !slices.Contains(listAllTags(t, s, query), tag) {
+	if !slices.Contains(s.listTags(query, 10), tag) {
 		t.Errorf("the list for %+v lacks trace %s", query, expected.GetId())
 	}
 	if !expected.GetAttachmentFinished() {
-		if plan := watchActiveTraces(t, s).waitForTrace(t, tag, 1).Plan; plan.GetPacketCap() != expected.GetRequest().GetPacketCap() {
+		if plan := s.waitForActiveTrace(tag).Plan; plan.GetPacketCap() != expected.GetRequest().GetPacketCap() {
 			t.Errorf("plan = %v, expected the packet cap of %v", plan, expected.GetRequest())
 		}
 	}
@@ -70,7 +80,7 @@ func checkRestoredTrace(t *testing.T, s *store.Store, expected *pb.Trace) {
 
 func checkRestoredInventory(t *testing.T, s *store.Store, expected *pb.InventoryEntries) {
 	current, err := s.ReadInventory(t.Context())
-	requireNoError(t, err)
+	testrequire.NoError(t, err)
 	if current.Counts.NICCount != int64(len(expected.GetNics())) || current.Counts.NetworkCount != int64(len(expected.GetNetworks())) ||
 		current.Counts.SwitchCount != int64(len(expected.GetSwitches())) {
 		t.Errorf("counts = %+v, expected those of %v", current.Counts, expected)

@@ -1,0 +1,178 @@
+package archive
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/internal/archive/segment"
+	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// tracesPerRemoval bounds the time for which one removal delays the other writes of etcd.
+const tracesPerRemoval = 256
+
+// listedTrace is a trace that the manifest lists, and that is still in etcd.
+type listedTrace struct {
+	position uint64
+	// tag is 0 if the segment is lost. The trace then stays in etcd, and is archived again.
+	tag             mark.Tag
+	idempotencyHash []byte
+	// removalTime leaves the controllers time to index the trace, so that no request has to wait for that.
+	removalTime time.Time
+}
+
+// archiver appends segments and removes their traces from etcd. It has no state that the store lacks.
+type archiver struct {
+	*Archive
+	archiveID uint64
+	// listed has the positions from the removed one on, up to listedEnd - 1.
+	listed    []listedTrace
+	listedEnd uint64
+	// unlisted is a segment that could not be stored or committed. Retrying it leaves no further file behind.
+	unlisted *segmentFile
+}
+
+func (a *Archive) runArchiver(ctx context.Context) {
+	worker := &archiver{Archive: a}
+	a.repeat(ctx, "archive finished traces", a.config.Interval, stepTimeout, func(ctx context.Context, current *view) (hasMore bool, err error) {
+		if !a.isArchiver(current) {
+			*worker = archiver{Archive: a}
+			return false, nil
+		}
+		if hasMore, err = worker.step(ctx, current); err != nil {
+			a.archivingFailure.Store(&failure{err.Error(), time.Now()})
+		} else {
+			a.archivingFailure.Store(nil)
+		}
+		return hasMore, err
+	})
+}
+
+func (w *archiver) step(ctx context.Context, current *view) (hasMore bool, err error) {
+	if err := w.readListed(ctx, current); err != nil {
+		return false, err
+	}
+	if current, err = w.removeListed(ctx, current); err == nil {
+		err = w.readListed(ctx, current)
+	}
+	if err == nil && w.unlisted == nil {
+		w.unlisted, hasMore, err = w.buildSegment(ctx, current)
+	}
+	if err != nil || w.unlisted == nil {
+		return false, err
+	}
+	if err := w.unlisted.put(ctx, w.config.Objects); err != nil {
+		return false, err
+	}
+	info := w.unlisted.info
+	if current, err = w.changeManifest(ctx, current, func(_ *view, head *pb.ArchiveHead) []clientv3.Op {
+		if head.GetEndPosition() != info.GetFirstPosition() {
+			return nil
+		}
+		head.EndPosition, head.TagChain = info.GetEndPosition(), info.GetTagChain()
+		return []clientv3.Op{newSegmentPut(info)}
+	}); err != nil {
+		return false, err
+	}
+	return hasMore, w.readListed(ctx, current)
+}
+
+// readListed brings listed and unlisted up to date with current.
+func (w *archiver) readListed(ctx context.Context, current *view) error {
+	if w.archiveID != current.head.GetArchiveId() || w.listedEnd > current.head.GetEndPosition() {
+		*w = archiver{Archive: w.Archive, archiveID: current.head.GetArchiveId()}
+	}
+	if w.unlisted != nil && w.unlisted.info.GetFirstPosition() != current.head.GetEndPosition() {
+		w.unlisted = nil
+	}
+	w.listed = slices.DeleteFunc(w.listed, func(trace listedTrace) bool { return trace.position < current.removedPosition })
+	w.listedEnd = max(w.listedEnd, current.removedPosition)
+	removalTime := time.Now().Add(w.config.Interval)
+	addTrace := func(tag uint64, idempotencyHash []byte) {
+		w.listed = append(w.listed, listedTrace{w.listedEnd, mark.Tag(tag), idempotencyHash, removalTime})
+		w.listedEnd++
+	}
+	return w.scanPositions(ctx, current, w.listedEnd, current.head.GetEndPosition(), func(reader *segment.Reader, first, end uint64) error {
+		traces, err := readTraces(ctx, reader, first, end)
+		if err != nil {
+			return err
+		}
+		w.listedEnd = first
+		for _, trace := range traces {
+			var stored pb.StoredTrace
+			_ = proto.Unmarshal(trace.GetTrace(), &stored) // The key of a damaged trace stays taken.
+			addTrace(trace.GetTag(), stored.GetIdempotencyHash())
+		}
+		return nil
+	}, func(first, end uint64) error {
+		for w.listedEnd = first; w.listedEnd < end; {
+			addTrace(0, nil)
+		}
+		return nil
+	})
+}
+
+// removeListed removes the traces that are due from etcd, and returns a view after that.
+func (w *archiver) removeListed(ctx context.Context, current *view) (*view, error) {
+	dueCount := slices.IndexFunc(w.listed, func(trace listedTrace) bool { return time.Now().Before(trace.removalTime) })
+	if dueCount < 0 {
+		dueCount = len(w.listed)
+	}
+	revision := current.revision
+	for traces := range slices.Chunk(w.listed[:dueCount], tracesPerRemoval) {
+		var removals []store.Removal
+		for _, trace := range traces {
+			if trace.tag != 0 {
+				removals = append(removals, store.Removal{Tag: trace.tag, IdempotencyHash: trace.idempotencyHash})
+			}
+		}
+		// The condition keeps a late copy from deleting a key that a new trace has taken, or a trace of a restored store.
+		conditions := []clientv3.Cmp{kv.CompareValue(layout.RemovedPositionKey, layout.EncodeRemovedPosition(traces[0].position, w.archiveID))}
+		operations := append(store.NewRemovals(removals), clientv3.OpPut(layout.RemovedPositionKey, layout.EncodeRemovedPosition(traces[len(traces)-1].position+1, w.archiveID)))
+		response, err := w.store.Transact(ctx, kv.BulkWrite, clientv3.OpTxn(conditions, kv.NestOperations(operations), nil))
+		if err != nil {
+			return nil, err
+		}
+		revision = response.Header.Revision
+	}
+	return w.waitForRevision(ctx, revision)
+}
+
+// buildSegment returns the oldest finished traces that the manifest does not list, or nil if there are none.
+func (w *archiver) buildSegment(ctx context.Context, current *view) (file *segmentFile, hasMore bool, err error) {
+	isListed := make(map[mark.Tag]bool, len(w.listed))
+	for _, trace := range w.listed {
+		isListed[trace.tag] = true
+	}
+	var tags []mark.Tag
+	current.finishedTags.Scan(func(tag uint64, _ struct{}) bool {
+		if !isListed[mark.Tag(tag)] {
+			tags = append(tags, mark.Tag(tag))
+		}
+		return len(tags) < 2*maxScanCount
+	})
+	if len(tags) == 0 {
+		return nil, false, nil
+	}
+	now, err := w.store.ReadLatestTime(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+	records, isFull := w.newBatch(current.head, now), false
+	if err := w.store.ScanRecords(ctx, tags, true, func(record store.Record) bool {
+		isFull = !record.IsActive && !records.add(record)
+		return !isFull
+	}); err != nil || len(records.traces) == 0 {
+		return nil, false, err
+	}
+	file, err = records.encode()
+	return file, isFull || len(tags) == 2*maxScanCount, err
+}

@@ -1,0 +1,125 @@
+package archive
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/klauspost/compress/zstd"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/curiocloud/hoptrace/internal/archive/segment"
+	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// A backup is a header and then a Zstandard stream of length-prefixed pb.BackupRecord messages.
+const (
+	backupHeader = "hoptrace backup 2\n"
+	// A backup with firstBackupHeader has no archive.
+	firstBackupHeader = "hoptrace backup 1\n"
+)
+
+// Backup writes the traces and the inventory as they are at one revision, and leaves out only what has no intact copy.
+// After an error, output holds a backup that Restore rejects.
+func (a *Archive) Backup(ctx context.Context, output io.Writer) error {
+	current, err := a.readView(ctx)
+	if err == nil {
+		_, err = io.WriteString(output, backupHeader)
+	}
+	if err != nil {
+		return fmt.Errorf("back up: %w", err)
+	}
+	compressor, err := zstd.NewWriter(output, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2))
+	if err != nil {
+		return err
+	}
+	checksum := sha256.New()
+	writer := &backupWriter{Archive: a, view: current, output: io.MultiWriter(compressor, checksum)}
+	if err = writer.writeStore(ctx); errors.Is(err, rpctypes.ErrCompacted) {
+		err = fmt.Errorf("etcd compacted revision %d before its content was sent; use a faster connection, or raise --store-history or the quota: %w", current.revision, err)
+	}
+	if err == nil {
+		err = writer.writeArchive(ctx)
+	}
+	if err == nil {
+		err = writer.writeRecord(&pb.BackupRecord{Content: &pb.BackupRecord_Sha256{Sha256: checksum.Sum(nil)}})
+	}
+	if err = errors.Join(err, compressor.Close()); err != nil {
+		return fmt.Errorf("back up: %w", convertError(err))
+	}
+	return nil
+}
+
+type backupWriter struct {
+	*Archive
+	view   *view
+	output io.Writer
+}
+
+func (w *backupWriter) writeRecord(record *pb.BackupRecord) error {
+	_, err := protodelim.MarshalTo(w.output, record)
+	return err
+}
+
+func (w *backupWriter) writeValue(entry *mvccpb.KeyValue) error {
+	return w.writeRecord(&pb.BackupRecord{Content: &pb.BackupRecord_Value{Value: &pb.BackupValue{Key: entry.Key, Value: entry.Value}}})
+}
+
+// writeStore copies the values of traces without decoding them, so that a damaged one cannot stop it.
+func (w *backupWriter) writeStore(ctx context.Context) error {
+	revision := w.view.revision
+	defer w.store.PinRevision(revision)()
+	ranges, err := readTagRanges(ctx, w.store.DB, revision)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(
+		w.writeRecord(&pb.BackupRecord{Content: &pb.BackupRecord_TagSpace{TagSpace: ranges.ToMessage()}}),
+		w.writeRecord(&pb.BackupRecord{Content: &pb.BackupRecord_Archive{Archive: &pb.BackupArchive{Head: w.view.head, EndPosition: w.view.removedPosition}}}),
+		w.writeInventory(ctx),
+	); err != nil {
+		return err
+	}
+	return scanTraceValues(ctx, w.store.DB, revision, []string{layout.VerdictPrefix, layout.ActivePrefix, layout.EvidencePrefix, layout.LatePrefix}, w.writeValue)
+}
+
+func (w *backupWriter) writeInventory(ctx context.Context) error {
+	response, err := w.store.Read(ctx, clientv3.OpGet(layout.InventoryKey, kv.AtRevision(w.view.revision)...))
+	if err != nil || kv.GetKeyValue(response.Responses[0]) == nil {
+		return err
+	}
+	head := &pb.StoredInventory{}
+	if err := layout.DecodeMessage(kv.GetValue(response.Responses[0]), head); err != nil {
+		w.logger.Error("the inventory is damaged, and is left out of the backup", "error", err)
+		return nil
+	}
+	if err := w.writeRecord(&pb.BackupRecord{Content: &pb.BackupRecord_Inventory{Inventory: head}}); err != nil {
+		return err
+	}
+	return w.store.ScanRange(ctx, layout.NewPrefixRange(layout.BucketPrefix+layout.EncodeUint64(head.GetGeneration())), w.view.revision, w.writeValue)
+}
+
+// writeArchive writes the traces that writeStore did not find. Positions never change, so it needs no old revision.
+func (w *backupWriter) writeArchive(ctx context.Context) error {
+	nextPosition := w.view.head.GetStartPosition()
+	return w.scanPositions(ctx, w.view, nextPosition, w.view.removedPosition, func(reader *segment.Reader, first, end uint64) error {
+		return scanRecords(ctx, reader, first, end, func(position uint64, record store.Record) error {
+			if position < nextPosition { // The part is being repeated.
+				return nil
+			}
+			nextPosition = position + 1
+			return w.writeRecord(&pb.BackupRecord{Content: &pb.BackupRecord_Archived{Archived: &pb.BackupArchivedTrace{Trace: record.Trace, Evidence: record.Evidence}}})
+		})
+	}, func(first, end uint64) error {
+		w.logger.Error("traces without an intact copy are left out of the backup", "first_position", first, "trace_count", end-first)
+		return nil
+	})
+}

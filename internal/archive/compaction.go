@@ -1,0 +1,82 @@
+package archive
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+const (
+	// historyBytesPerTrace estimates what a removed trace leaves in etcd's history.
+	historyBytesPerTrace = 8 << 10
+	// The history is compacted when removed traces take maxHistoryBytes of it, or 1/historyQuotaDivisor of the quota.
+	maxHistoryBytes     = 32 << 20
+	historyQuotaDivisor = 16
+	// A revision stays readable for historyIntervalCount intervals, which lets a reader's pin become known. Above half
+	// of the quota it stays for tightIntervalCount, and above unpinnedQuotaPercent no pin holds it.
+	historyIntervalCount = 3 * reportIntervalCount
+	tightIntervalCount   = 1
+	unpinnedQuotaPercent = 65
+)
+
+type historySample struct {
+	time            time.Time
+	revision        int64
+	removedPosition uint64
+}
+
+// runCompactions frees the space of removed traces. etcd's own compaction goes by age alone, and at thousands of traces
+// a second its history would exceed any quota.
+func (a *Archive) runCompactions(ctx context.Context) {
+	if !a.config.CompactsHistory {
+		return
+	}
+	var samples []historySample
+	var compacted historySample
+	a.repeat(ctx, "compact etcd", a.config.Interval, stepTimeout, func(ctx context.Context, current *view) (bool, error) {
+		if current.revision < compacted.revision || current.removedPosition < compacted.removedPosition { // The store was restored.
+			samples, compacted = nil, historySample{}
+		}
+		samples = append(samples[max(len(samples)-2*historyIntervalCount, 0):], historySample{time.Now(), current.revision, current.removedPosition})
+		if !a.isArchiver(current) || current.removedPosition == compacted.removedPosition {
+			return false, nil
+		}
+		usage, err := a.store.GetUsage(ctx)
+		if err != nil {
+			return false, err
+		}
+		minAge, minBytes := historyIntervalCount*a.config.Interval, uint64(min(maxHistoryBytes, usage.QuotaBytes/historyQuotaDivisor))
+		if usage.UsedBytes > usage.QuotaBytes/2 {
+			minAge, minBytes = tightIntervalCount*a.config.Interval, 1
+		}
+		oldCount := slices.IndexFunc(samples, func(sample historySample) bool { return time.Since(sample.time) < minAge })
+		if oldCount <= 0 || samples[oldCount-1].revision <= compacted.revision {
+			return false, nil
+		}
+		target := samples[oldCount-1]
+		if (target.removedPosition-compacted.removedPosition)*historyBytesPerTrace < minBytes {
+			return false, nil
+		}
+		for _, node := range a.listLiveNodes(current) {
+			if pinned := current.nodes[node].GetPinnedRevision(); pinned > 0 && pinned < target.revision && usage.UsedBytes < usage.QuotaBytes/100*unpinnedQuotaPercent {
+				return false, nil
+			}
+		}
+		if err = a.store.Compact(ctx, target.revision); err == nil {
+			compacted = target
+		}
+		return false, err
+	})
+}
+
+// removeObsoleteKeys ends when the store has no keys of format 2 left that nothing reads.
+func (a *Archive) removeObsoleteKeys(ctx context.Context) {
+	ctx, finish := context.WithCancel(ctx)
+	defer finish()
+	a.repeat(ctx, "remove obsolete keys", a.config.Interval, stepTimeout, func(ctx context.Context, _ *view) (hasMore bool, err error) {
+		if hasMore, err = a.store.RemoveObsoleteKeys(ctx); !hasMore && err == nil {
+			finish()
+		}
+		return hasMore, err
+	})
+}

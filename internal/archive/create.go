@@ -1,0 +1,97 @@
+package archive
+
+import (
+	"context"
+	"errors"
+
+	"github.com/curiocloud/hoptrace/internal/archive/index"
+	"github.com/curiocloud/hoptrace/internal/store"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// CreateTrace is store.Store.CreateTrace that also knows the idempotency keys of archived traces.
+func (a *Archive) CreateTrace(ctx context.Context, reserved store.ReservedTag, submission store.NewTrace) (trace *pb.Trace, created bool, err error) {
+	// The first view may be stale, which costs a second attempt: the creation is conditional on what the index had.
+	current, err := a.waitForRevision(ctx, 0)
+	for isRetry := false; err == nil; isRetry = true {
+		var own, known *pb.TraceSummary
+		var state *pb.IndexState
+		if current, state, err = a.readIndex(ctx, current, func(indexed *index.View) (err error) {
+			if isRetry { // A copy of the last attempt may have created the trace, which has been archived since.
+				own, err = indexed.GetSummary(uint64(reserved.Tag))
+			}
+			if known = own; known == nil && err == nil && submission.Idempotency.KeyHash() != nil {
+				known, err = indexed.FindIdempotencyKey(submission.Idempotency.KeyHash())
+			}
+			return err
+		}); err != nil {
+			break
+		}
+		if known != nil {
+			if trace, err = a.readKnownTrace(ctx, current, known, submission.Idempotency); !errors.Is(err, store.ErrNotFound) {
+				return trace, own != nil && err == nil, err
+			}
+		}
+		submission.Fence = &store.Fence{ArchiveID: state.GetArchiveId(), EndPosition: state.GetEndPosition()}
+		trace, created, err = a.store.CreateTrace(ctx, reserved, submission)
+		if errors.Is(err, store.ErrSubmissionClosed) { // The key may have been archived before the submission was closed.
+			if trace, findErr := a.findArchivedTrace(ctx, submission.Idempotency); !errors.Is(findErr, store.ErrNotFound) {
+				return trace, false, findErr
+			}
+		}
+		if !errors.Is(err, store.ErrFenced) {
+			return trace, created, err
+		}
+		current, err = a.readView(ctx)
+	}
+	return nil, false, err
+}
+
+// FindTrace is store.Store.FindTrace for all traces.
+func (a *Archive) FindTrace(ctx context.Context, idempotency store.Idempotency) (*pb.Trace, error) {
+	if trace, err := a.store.FindTrace(ctx, idempotency); !errors.Is(err, store.ErrNotFound) {
+		return trace, err
+	}
+	return a.findArchivedTrace(ctx, idempotency)
+}
+
+// CloseSubmission is store.Store.CloseSubmission for all traces.
+func (a *Archive) CloseSubmission(ctx context.Context, idempotency store.Idempotency) (*pb.Trace, error) {
+	if trace, err := a.store.CloseSubmission(ctx, idempotency); !errors.Is(err, store.ErrNotFound) {
+		return trace, err
+	}
+	return a.findArchivedTrace(ctx, idempotency)
+}
+
+// findArchivedTrace follows a request that did not find the key of idempotency in etcd.
+func (a *Archive) findArchivedTrace(ctx context.Context, idempotency store.Idempotency) (*pb.Trace, error) {
+	if idempotency.KeyHash() == nil {
+		return nil, store.ErrNotFound
+	}
+	current, err := a.readView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var summary *pb.TraceSummary
+	if current, _, err = a.readIndex(ctx, current, func(indexed *index.View) (err error) {
+		summary, err = indexed.FindIdempotencyKey(idempotency.KeyHash())
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	if summary == nil {
+		return nil, store.ErrNotFound
+	}
+	return a.readKnownTrace(ctx, current, summary, idempotency)
+}
+
+func (a *Archive) readKnownTrace(ctx context.Context, current *view, summary *pb.TraceSummary, idempotency store.Idempotency) (*pb.Trace, error) {
+	record, err := a.readRecord(ctx, current, summary, false)
+	if errors.Is(err, errExpired) {
+		return nil, store.ErrNotFound
+	}
+	if err != nil {
+		return nil, err
+	}
+	return idempotency.DecodeMatching(record)
+}

@@ -1,0 +1,202 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/internal/archive/index"
+	"github.com/curiocloud/hoptrace/internal/archive/objects"
+	"github.com/curiocloud/hoptrace/internal/archive/segment"
+	"github.com/curiocloud/hoptrace/internal/contexttime"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// gapIntervalCount is the number of intervals between two attempts to read lost positions.
+const gapIntervalCount = 30
+
+var errDiverged = errors.New("the index has other traces than the manifest, as after etcd was rolled back")
+
+// indexer is the only writer of the index.
+type indexer struct {
+	*Archive
+	// cleanedPosition is the start position up to which expired traces have been removed.
+	cleanedPosition uint64
+	gapRetryTime    time.Time
+}
+
+func (a *Archive) runIndexer(ctx context.Context) {
+	worker := &indexer{Archive: a}
+	for {
+		current, err := a.view.waitUntil(ctx, func(current *view) bool { return current.head != nil })
+		if err != nil {
+			return
+		}
+		stepContext, cancel := context.WithTimeout(ctx, rewriteTimeout)
+		hasMore, err := worker.step(stepContext, current)
+		cancel()
+		switch {
+		case err != nil && ctx.Err() == nil:
+			if a.indexingError.Swap(&failure{err.Error(), time.Now()}) == nil {
+				a.logger.Warn("indexing the archive failed, and is retried", "error", err)
+			}
+			contexttime.Sleep(ctx, a.config.Interval/4)
+			continue
+		case !hasMore:
+			idleContext, cancel := context.WithTimeout(ctx, a.config.Interval)
+			_, _ = a.view.waitUntil(idleContext, func(next *view) bool { return next.head != current.head }) // It fails at the timeout.
+			cancel()
+		}
+		a.indexingError.Store(nil)
+	}
+}
+
+func (w *indexer) step(ctx context.Context, current *view) (hasMore bool, err error) {
+	head, state := current.head, w.index.State()
+	if w.index.NeedsReset() || state.GetArchiveId() != head.GetArchiveId() || state.GetEndPosition() > head.GetEndPosition() {
+		return true, w.resetIndex(head)
+	}
+	if state.GetEndPosition() <= head.GetStartPosition() {
+		if state.GetEndPosition() < head.GetStartPosition() || state.GetTagChain() != head.GetStartTagChain() {
+			return true, w.resetIndex(head)
+		}
+		w.coverage.set(state)
+	} else if err := w.confirmCoverage(current); err != nil {
+		w.logger.Warn("the archive's index is rebuilt", "reason", err)
+		return true, w.resetIndex(head)
+	}
+	// Removing goes first, because it frees space, and one chunk at a time, so that it does not delay new traces.
+	if w.cleanedPosition != head.GetStartPosition() {
+		if hasMore, err = w.index.RemoveExpired(head); err != nil {
+			return false, err
+		} else if !hasMore {
+			w.cleanedPosition = head.GetStartPosition()
+		}
+	}
+	if state.GetEndPosition() == head.GetEndPosition() {
+		return hasMore, w.fillGaps(ctx, current)
+	}
+	if err := objects.CheckFreeBytes(w.config.Directory, 0, w.config.MinFreeBytes/4); err != nil {
+		return false, err
+	}
+	end := head.GetEndPosition()
+	if info := current.findSegment(state.GetEndPosition()); info != nil {
+		end = info.GetEndPosition()
+	}
+	return true, w.extendIndex(ctx, current, end)
+}
+
+func (w *indexer) resetIndex(head *pb.ArchiveHead) error {
+	w.coverage.set(nil)
+	w.cleanedPosition = 0
+	if err := w.index.Reset(); err != nil {
+		return fmt.Errorf("empty the index: %w", err)
+	}
+	return w.index.Add(nil, &pb.IndexState{ArchiveId: head.GetArchiveId(), EndPosition: head.GetStartPosition(), TagChain: head.GetStartTagChain()})
+}
+
+// confirmCoverage lets reads use the index if it ends with a segment, and has the same tags as the manifest up to there.
+func (w *indexer) confirmCoverage(current *view) error {
+	state := w.index.State()
+	if last := current.findSegment(state.GetEndPosition() - 1); last.GetEndPosition() == state.GetEndPosition() {
+		if last.GetTagChain() != state.GetTagChain() {
+			return errDiverged
+		}
+		w.coverage.set(state)
+	}
+	return nil
+}
+
+// extendIndex indexes the positions up to end - 1.
+func (w *indexer) extendIndex(ctx context.Context, current *view, end uint64) error {
+	addPart := func(first, partEnd uint64, traces []*pb.ArchivedTrace, gap *pb.Segment) error {
+		state := proto.CloneOf(w.index.State())
+		if state.GetEndPosition() != first {
+			return fmt.Errorf("the positions from %d to %d expired while they were indexed", state.GetEndPosition(), first-1)
+		}
+		state.EndPosition = partEnd
+		for _, trace := range traces {
+			state.TagChain = extendTagChain(state.GetTagChain(), trace.GetTag())
+		}
+		if gap != nil {
+			state.Gaps = append(state.Gaps, gap)
+		}
+		// The chain cannot be computed across a gap.
+		if last := current.findSegment(partEnd - 1); last != nil && len(state.GetGaps()) > 0 && state.Gaps[len(state.Gaps)-1].GetEndPosition() >= last.GetFirstPosition() {
+			state.TagChain = last.GetTagChain()
+		}
+		return w.index.Add(summarizeTraces(first, traces), state)
+	}
+	return w.scanPositions(ctx, current, w.index.State().GetEndPosition(), end, func(reader *segment.Reader, first, end uint64) error {
+		traces, err := readTraces(ctx, reader, first, end)
+		if err != nil {
+			return err
+		}
+		return addPart(first, end, traces, nil)
+	}, func(first, end uint64) error {
+		info := current.findSegment(first)
+		return addPart(first, end, nil, &pb.Segment{FirstPosition: first, EndPosition: end, MinTag: info.GetMinTag(), MaxTag: info.GetMaxTag()})
+	})
+}
+
+// summarizeTraces indexes what it can decode of a damaged trace.
+func summarizeTraces(firstPosition uint64, traces []*pb.ArchivedTrace) []*pb.TraceSummary {
+	summaries := make([]*pb.TraceSummary, len(traces))
+	for offset, trace := range traces {
+		var stored pb.StoredTrace
+		var verdict pb.Verdict
+		if proto.Unmarshal(trace.GetTrace(), &stored) != nil {
+			stored.Reset()
+		} else if trace.GetIsDamaged() || proto.Unmarshal(trace.GetVerdict(), &verdict) != nil {
+			verdict.Reset()
+		}
+		summaries[offset] = index.Summarize(trace.GetTag(), &stored)
+		summaries[offset].Position = firstPosition + uint64(offset)
+		index.AddVerdict(summaries[offset], trace.GetVerdictTime().AsTime(), &verdict)
+	}
+	return summaries
+}
+
+// fillGaps indexes lost positions that have a copy again, and forgets those that have expired.
+func (w *indexer) fillGaps(ctx context.Context, current *view) error {
+	if time.Now().Before(w.gapRetryTime) {
+		return nil
+	}
+	w.gapRetryTime = time.Now().Add(gapIntervalCount * w.config.Interval)
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	// narrowGap stores that the gap which ends at gapEnd now starts at first.
+	narrowGap := func(gapEnd, first uint64, summaries []*pb.TraceSummary) error {
+		state := proto.CloneOf(w.index.State())
+		state.Gaps = slices.DeleteFunc(state.Gaps, func(gap *pb.Segment) bool {
+			if gap.GetEndPosition() == gapEnd {
+				gap.FirstPosition = first
+			}
+			return gap.GetFirstPosition() >= gap.GetEndPosition()
+		})
+		return w.index.Add(summaries, state)
+	}
+	for _, gap := range w.index.State().GetGaps() {
+		var err error
+		if gap.GetEndPosition() <= current.head.GetStartPosition() {
+			err = narrowGap(gap.GetEndPosition(), gap.GetEndPosition(), nil)
+		} else {
+			err = w.scanPositions(ctx, current, gap.GetFirstPosition(), gap.GetEndPosition(), func(reader *segment.Reader, first, end uint64) error {
+				traces, err := readTraces(ctx, reader, first, end)
+				if err != nil {
+					return err
+				}
+				w.lostSegments.set(segment.FormatName(reader.Info()), false)
+				return narrowGap(gap.GetEndPosition(), end, summarizeTraces(first, traces))
+			}, func(_, _ uint64) error { return objects.ErrLost })
+		}
+		if err != nil && !errors.Is(err, objects.ErrLost) && !errors.Is(err, objects.ErrUnavailable) {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,148 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curiocloud/hoptrace/internal/archive/index"
+	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/traceid"
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// parallelReadCount bounds the reads of segments for one list. Those of a bucket each take a round trip.
+const parallelReadCount = 16
+
+// Query selects the traces of a list.
+type Query struct {
+	index.Query
+	// WaitingTags has running traces that pass the filter SwitchID although no verdict names that switch.
+	WaitingTags []mark.Tag
+	// Limit is the page size. It must be positive.
+	Limit int
+}
+
+// ListTraces returns a page of traces in descending order of tag, and the BeforeTag of the next page, or 0 after the
+// last one. A page before the last may be short. A trace that cannot be decoded or has no intact copy is left out.
+func (a *Archive) ListTraces(ctx context.Context, query Query) (traces []*pb.Trace, next mark.Tag, err error) {
+	current, err := a.readView(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	stored := current.selectTraces(&query)
+	var archived []*pb.TraceSummary
+	if !query.RunningOnly {
+		if current, _, err = a.readIndex(ctx, current, func(indexed *index.View) (err error) {
+			archived, err = indexed.List(ctx, &query.Query, query.Limit+1)
+			return err
+		}); err != nil {
+			return nil, 0, err
+		}
+	}
+	isStored := make(map[uint64]bool, len(stored))
+	for _, summary := range stored {
+		isStored[summary.GetTag()] = true
+	}
+	page := append(slices.DeleteFunc(archived, func(summary *pb.TraceSummary) bool { return isStored[summary.GetTag()] }), stored...)
+	slices.SortFunc(page, func(a, b *pb.TraceSummary) int { return cmp.Compare(b.GetTag(), a.GetTag()) })
+	if len(page) > query.Limit {
+		page, next = page[:query.Limit], mark.Tag(page[query.Limit].GetTag()+1)
+	}
+	if traces, err = a.readPage(ctx, current, page, isStored); err != nil {
+		return nil, 0, err
+	}
+	return slices.DeleteFunc(traces, func(trace *pb.Trace) bool { return trace == nil || query.RunningOnly && trace.GetVerdict() != nil }), next, nil
+}
+
+// selectTraces returns the newest traces in etcd that match query, one more than its limit.
+func (v *view) selectTraces(query *Query) (summaries []*pb.TraceSummary) {
+	isWaiting := make(map[uint64]bool, len(query.WaitingTags))
+	for _, tag := range query.WaitingTags {
+		isWaiting[uint64(tag)] = true
+	}
+	anySwitch := query.Query
+	anySwitch.SwitchID = ""
+	v.traces.Descend(query.BeforeTag-1, func(tag uint64, summary *pb.TraceSummary) bool {
+		if query.Matches(summary) || len(isWaiting) > 0 && isWaiting[tag] && summary.VerdictTime == nil && anySwitch.Matches(summary) {
+			summaries = append(summaries, summary)
+		}
+		return len(summaries) <= query.Limit
+	})
+	return summaries
+}
+
+// readPage returns a trace, or nil, for each of page.
+func (a *Archive) readPage(ctx context.Context, current *view, page []*pb.TraceSummary, isStored map[uint64]bool) ([]*pb.Trace, error) {
+	var storedTags []mark.Tag
+	for _, summary := range page {
+		if isStored[summary.GetTag()] {
+			storedTags = append(storedTags, mark.Tag(summary.GetTag()))
+		}
+	}
+	records := make(map[uint64]store.Record, len(storedTags))
+	if err := a.store.ScanRecords(ctx, storedTags, false, func(record store.Record) bool {
+		records[record.Trace.GetTag()] = record
+		return true
+	}); err != nil {
+		return nil, err
+	}
+	readTrace := func(ctx context.Context, summary *pb.TraceSummary) (*pb.Trace, error) {
+		record, found := records[summary.GetTag()]
+		var err error
+		if !found && isStored[summary.GetTag()] { // It has been removed from etcd since the view.
+			return a.getArchivedTrace(ctx, mark.Tag(summary.GetTag()), false)
+		} else if !found {
+			if record, err = a.readRecord(ctx, current, summary, false); err != nil {
+				return nil, err
+			}
+		}
+		return record.Decode()
+	}
+	traces := make([]*pb.Trace, len(page))
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(parallelReadCount)
+	for offset, summary := range page {
+		group.Go(func() (err error) {
+			if traces[offset], err = readTrace(groupContext, summary); errors.Is(err, store.ErrDamaged) {
+				a.logger.Warn("a trace is left out of a list", "error", err)
+			} else if !errors.Is(err, store.ErrNotFound) && !errors.Is(err, errExpired) {
+				return err
+			}
+			return nil
+		})
+	}
+	return traces, group.Wait()
+}
+
+// ListIncidents groups the verdicts from since on, and returns the limit groups with the most traces. allowedTenants is
+// as in index.Query.
+func (a *Archive) ListIncidents(ctx context.Context, since time.Time, allowedTenants []string, limit int) (incidents []*pb.Incident, err error) {
+	release, err := kv.AcquireSlot(ctx, a.incidentSlots)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	current, err := a.readView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	query := index.IncidentQuery{Since: since, AllowedTenants: allowedTenants, Limit: limit, FormatID: func(tag uint64) string { return traceid.Format(mark.Tag(tag)) }}
+	current.traces.Reverse(func(_ uint64, summary *pb.TraceSummary) bool {
+		if len(summary.GetIncidents()) > 0 {
+			query.Unarchived = append(query.Unarchived, summary)
+		}
+		return true
+	})
+	_, _, err = a.readIndex(ctx, current, func(indexed *index.View) (err error) {
+		incidents, err = indexed.ListIncidents(ctx, query)
+		return err
+	})
+	return incidents, err
+}

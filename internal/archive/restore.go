@@ -1,0 +1,285 @@
+package archive
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// ErrNotEmpty is returned by Restore for a store that is in use.
+var ErrNotEmpty = errors.New("the store has traces or an inventory; restore into an empty store")
+
+var errRestoreReplaced = errors.New("another restore has taken over the store")
+
+// Restore loads a backup into a store that has no traces and no inventory, or whose last restore did not finish.
+// Nothing is served from its first write until it has verified the checksum; if it fails in between, it must be run
+// again. It returns the number of traces that it took from surviving segments: those that finished after the backup.
+// The other running traces end with restored_from_backup, and later tags are far above those of the backup.
+func (a *Archive) Restore(ctx context.Context, input io.Reader) (recoveredCount int, err error) {
+	reader, err := openBackup(input)
+	if err != nil {
+		return 0, err
+	}
+	defer reader.decompressor.Close()
+	first, err := reader.readRecord()
+	if err != nil && !errors.Is(err, io.EOF) {
+		return 0, err
+	}
+	ranges := layout.ConvertTagRanges(first.GetTagSpace())
+	if len(ranges) == 0 {
+		return 0, fmt.Errorf("%w: its first record has no tag ranges", ErrInvalidBackup)
+	}
+	session := &restoreSession{
+		Archive: a, format: layout.RestoringFormatPrefix + cryptorand.Text(), version: (1+rand.Int64N(1<<30))<<layout.RestoreVersionShift + 1,
+		sourceID: uint64(ranges.GetCurrent().Start), storedTraces: map[mark.Tag][]byte{},
+	}
+	if err := session.begin(ctx, ranges); err != nil {
+		return 0, err
+	}
+	if err = session.loadRecords(ctx, reader); err == nil {
+		recoveredCount, err = session.recoverTraces(ctx)
+	}
+	if err == nil {
+		err = session.finish(ctx)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("%w; the store serves nothing until a restore succeeds", convertError(err))
+	}
+	a.store.DiscardTagBlock(ctx)
+	return recoveredCount, nil
+}
+
+type restoreSession struct {
+	*Archive
+	// format is the value of layout.FormatKey while this restore owns the store.
+	format string
+	// version is that of every active trace, and tagSpace the new value of layout.TagSpaceKey.
+	version  int64
+	tagSpace string
+	head     *pb.ArchiveHead
+	// The backup has the positions before sourceEnd of the archive sourceID.
+	sourceID, sourceEnd uint64
+	// storedTraces has the idempotency hash of each trace that the restore has put into etcd.
+	storedTraces map[mark.Tag][]byte
+	// archivedTags has those of the new archive that a surviving segment may have too.
+	archivedTags tagSet
+	survivors    []*survivor
+
+	// pending and batch are written when they are full.
+	pending      []clientv3.Op
+	pendingBytes int
+	batch        *batch
+}
+
+// begin stops the store from serving and clears it.
+func (r *restoreSession) begin(ctx context.Context, ranges layout.TagRanges) error {
+	response, err := r.store.Execute(ctx, kv.InteractiveRead, kv.NewTxn(clientv3.OpGet(layout.FormatKey)))
+	if err != nil {
+		return err
+	}
+	format := kv.GetKeyValue(response.Responses[0])
+	conditions := []clientv3.Cmp{kv.CompareUnchanged(layout.FormatKey, format.GetModRevision())}
+	if err := kv.CheckFormat(format.GetValue()); err == nil {
+		// A comparison on a range reads all of it, so a store that is in use is refused by the cheaper check first.
+		current, err := r.readView(ctx)
+		if err != nil {
+			return err
+		}
+		if current.traces.Len() > 0 || current.segments.Len() > 0 {
+			return ErrNotEmpty
+		}
+		conditions = append(conditions, kv.CompareAbsent(layout.InventoryKey), kv.CompareAbsent(layout.TracePrefix).WithPrefix(), current.compareHead())
+	} else if !errors.Is(err, kv.ErrRestoreIncomplete) {
+		return err
+	}
+	reads := append(layout.NewTagRangeReads(), clientv3.OpGet(layout.FormatKey))
+	writes := []clientv3.Op{layout.NewPrefixRange(layout.DataPrefix).NewDelete(), clientv3.OpPut(layout.FormatKey, r.format)}
+	if response, err = r.store.Execute(ctx, kv.BulkWrite, kv.NewTxn(append([]clientv3.Op{clientv3.OpTxn(conditions, writes, nil)}, reads...)...)); err != nil {
+		return err
+	}
+	if format := string(kv.GetValue(response.Responses[3])); format == layout.FormatVersion {
+		return ErrNotEmpty
+	} else if format != r.format {
+		return errRestoreReplaced
+	}
+	usedRanges, err := layout.DecodeTagRanges(response.Responses[1:])
+	if err != nil {
+		return err
+	}
+	r.tagSpace = layout.EncodeNewTagSpace(ranges, usedRanges.GetCurrent().End, time.Now())
+	var space pb.StoredTagSpace
+	err = layout.DecodeMessage([]byte(r.tagSpace), &space)
+	r.head = &pb.ArchiveHead{ArchiveId: space.GetBase()}
+	return err
+}
+
+func (r *restoreSession) loadRecords(ctx context.Context, reader *backupReader) error {
+	for isFirst := true; ; isFirst = false {
+		record, err := reader.readRecord()
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		if source := record.GetArchive(); isFirst {
+			if source != nil {
+				r.sourceEnd, r.head.ExpiredTime = source.GetEndPosition(), source.GetHead().GetExpiredTime()
+				r.head.MinExpiredTag, r.head.MaxExpiredTag = source.GetHead().GetMinExpiredTag(), source.GetHead().GetMaxExpiredTag()
+			}
+			if err := r.listSurvivors(ctx); err != nil {
+				return err
+			}
+			if source != nil {
+				continue
+			}
+		}
+		if record == nil {
+			return r.flushOperations(ctx)
+		}
+		if err := r.loadRecord(ctx, record); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *restoreSession) loadRecord(ctx context.Context, record *pb.BackupRecord) error {
+	switch content := record.GetContent().(type) {
+	case *pb.BackupRecord_Inventory:
+		return r.putValues(ctx, store.ListInventoryValues(content.Inventory)...)
+	case *pb.BackupRecord_Value:
+		return r.loadValue(ctx, string(content.Value.GetKey()), content.Value.GetValue())
+	case *pb.BackupRecord_Archived:
+		return r.appendRecord(ctx, store.Record{Trace: content.Archived.GetTrace(), Evidence: content.Archived.GetEvidence()})
+	case *pb.BackupRecord_Trace:
+		trace, tag := content.Trace, mark.Tag(content.Trace.GetTag())
+		err := r.loadValue(ctx, layout.FormatTagKey(layout.TracePrefix, tag), []byte(layout.EncodeMessage(trace.GetTrace())))
+		if err == nil && trace.GetVerdict() != nil {
+			err = r.loadValue(ctx, layout.FormatTagKey(layout.VerdictPrefix, tag), []byte(layout.EncodeMessage(trace.GetVerdict())))
+		}
+		if err == nil && trace.GetActive() != nil {
+			err = r.loadActiveTrace(ctx, layout.FormatTagKey(layout.ActivePrefix, tag), trace.GetActive())
+		}
+		return err
+	}
+	return fmt.Errorf("%w: it has an unexpected record of type %T", ErrInvalidBackup, record.GetContent())
+}
+
+// loadValue stores a damaged value as it is.
+func (r *restoreSession) loadValue(ctx context.Context, key string, value []byte) error {
+	values := []layout.KeyValue{{Key: key, Value: string(value)}}
+	switch hasPrefix := func(prefix string) bool { return strings.HasPrefix(key, prefix) && len(key) >= len(prefix)+8 }; {
+	case len(key)+len(value) > kv.MaxWriteBytes+kv.BulkWriteBytes:
+		return fmt.Errorf("%w: the value of key %.60q has %d bytes, which is more than etcd stores", ErrInvalidBackup, key, len(value))
+	case hasPrefix(layout.TracePrefix):
+		tag, stored := layout.ParseTagKey([]byte(key)), &pb.StoredTrace{}
+		if r.storedTraces[tag] = nil; layout.DecodeMessage(value, stored) == nil && len(key) == len(layout.TracePrefix)+8 {
+			values, r.storedTraces[tag] = layout.ListTraceValues(tag, stored), stored.GetIdempotencyHash()
+		}
+	case hasPrefix(layout.ActivePrefix):
+		if active, err := layout.ActiveValue(value).Decode(); err == nil {
+			return r.loadActiveTrace(ctx, key, active)
+		}
+	case !hasPrefix(layout.VerdictPrefix) && !hasPrefix(layout.EvidencePrefix) && !hasPrefix(layout.LatePrefix) && !hasPrefix(layout.BucketPrefix):
+		return fmt.Errorf("%w: it has the unexpected key %.60q", ErrInvalidBackup, key)
+	}
+	return r.putValues(ctx, values...)
+}
+
+func (r *restoreSession) loadActiveTrace(ctx context.Context, key string, active *pb.StoredActiveTrace) error {
+	if active.State == nil {
+		active.State = &pb.TraceState{}
+	}
+	if !active.State.Decided {
+		active.State.RequestedEnd = pb.EndCause_restored_from_backup
+	}
+	value, err := layout.EncodeActiveValue(r.version, active)
+	if err != nil {
+		return err
+	}
+	return r.putValues(ctx, layout.KeyValue{Key: key, Value: string(value)})
+}
+
+func (r *restoreSession) putValues(ctx context.Context, values ...layout.KeyValue) error {
+	operations, byteCount := kv.NewPuts(values)
+	return r.addOperations(ctx, byteCount, operations...)
+}
+
+func (r *restoreSession) addOperations(ctx context.Context, byteCount int, operations ...clientv3.Op) (err error) {
+	if r.pendingBytes+byteCount > kv.BulkWriteBytes || len(r.pending) >= 4*tracesPerRemoval {
+		err = r.flushOperations(ctx)
+	}
+	r.pending, r.pendingBytes = append(r.pending, operations...), r.pendingBytes+byteCount
+	return err
+}
+
+// flushOperations changes the format key with each write, so that a late copy cannot put back what a later write deleted.
+func (r *restoreSession) flushOperations(ctx context.Context) error {
+	previous := r.format
+	r.format = layout.RestoringFormatPrefix + cryptorand.Text()
+	operations := append(kv.NestOperations(r.pending), clientv3.OpPut(layout.FormatKey, r.format))
+	r.pending, r.pendingBytes = nil, 0
+	response, err := r.store.Execute(ctx, kv.BulkWrite,
+		clientv3.OpTxn([]clientv3.Cmp{kv.CompareValue(layout.FormatKey, previous)}, operations, []clientv3.Op{clientv3.OpGet(layout.FormatKey)}))
+	if err == nil && !response.Succeeded && string(kv.GetValue(response.Responses[0])) != r.format {
+		return errRestoreReplaced
+	}
+	return err
+}
+
+func (r *restoreSession) appendRecord(ctx context.Context, record store.Record) error {
+	r.archivedTags.add(record.Trace.GetTag())
+	if r.batch != nil && r.batch.add(record) {
+		return nil
+	}
+	if err := r.flushBatch(ctx); err != nil {
+		return err
+	}
+	r.batch = r.newBatch(r.head, time.Now())
+	r.batch.add(record)
+	return nil
+}
+
+func (r *restoreSession) flushBatch(ctx context.Context) error {
+	if r.batch == nil {
+		return nil
+	}
+	file, err := r.batch.encode()
+	if err == nil {
+		err = file.put(ctx, r.config.Objects)
+	}
+	if err != nil {
+		return err
+	}
+	r.batch, r.head.EndPosition, r.head.TagChain = nil, file.info.GetEndPosition(), file.info.GetTagChain()
+	put := newSegmentPut(file.info)
+	return r.addOperations(ctx, len(put.ValueBytes()), put)
+}
+
+func (r *restoreSession) finish(ctx context.Context) error {
+	if err := r.flushBatch(ctx); err != nil {
+		return err
+	}
+	if err := r.flushOperations(ctx); err != nil {
+		return err
+	}
+	response, err := r.store.Execute(ctx, kv.BulkWrite, clientv3.OpTxn(
+		[]clientv3.Cmp{kv.CompareValue(layout.FormatKey, r.format)},
+		append(newManifestPuts(r.head), clientv3.OpPut(layout.TagSpaceKey, r.tagSpace), clientv3.OpDelete(layout.TagCounterKey), clientv3.OpPut(layout.FormatKey, layout.FormatVersion)),
+		[]clientv3.Op{clientv3.OpGet(layout.TagSpaceKey)},
+	))
+	if err == nil && !response.Succeeded && string(kv.GetValue(response.Responses[0])) != r.tagSpace {
+		return errRestoreReplaced
+	}
+	return err
+}

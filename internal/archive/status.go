@@ -1,0 +1,182 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/curiocloud/hoptrace/internal/archive/objects"
+	"github.com/curiocloud/hoptrace/internal/contexttime"
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+const (
+	// Each controller reports every reportIntervalCount intervals, and is live for liveIntervalCount after that.
+	reportIntervalCount = 2
+	liveIntervalCount   = 5
+	// A controller that could not archive leaves that to another for failureIntervalCount intervals.
+	failureIntervalCount = 60
+	// growthPeriod is the time over which the growth of the archive is measured.
+	growthPeriod = 24 * time.Hour
+)
+
+// runReports does not wait for a view, so that the revision which the view is loaded from is pinned.
+func (a *Archive) runReports(ctx context.Context) {
+	for ctx.Err() == nil {
+		report := a.buildReport()
+		a.report.Store(report)
+		writeContext, cancel := context.WithTimeout(ctx, liveIntervalCount*a.config.Interval)
+		// The store logs its own outages.
+		_, _ = a.store.Transact(writeContext, kv.BulkWrite, clientv3.OpPut(layout.ArchiveNodePrefix+a.config.Name, layout.EncodeMessage(report)))
+		cancel()
+		contexttime.Sleep(ctx, reportIntervalCount*a.config.Interval)
+	}
+}
+
+func (a *Archive) buildReport() *pb.ArchiveNode {
+	report := &pb.ArchiveNode{MissingSegmentCount: uint64(a.missingSegmentCount.Load()), PinnedRevision: a.store.GetPinnedRevision()}
+	if last := a.archivingFailure.Load(); last != nil && time.Since(last.time) < failureIntervalCount*a.config.Interval {
+		report.ArchivingError = strings.ToValidUTF8(last.text, "?")
+	}
+	if last := a.indexingError.Load(); last != nil {
+		report.IndexingError = strings.ToValidUTF8(last.text, "?")
+	}
+	freeBytes, _ := objects.GetFreeBytes(a.config.Directory) // A disk that does not answer counts as full.
+	report.FreeBytes, report.IsDiskLow = uint64(freeBytes), freeBytes < a.config.MinFreeBytes
+	current, _ := a.view.get()
+	if current == nil {
+		return report
+	}
+	indexed := a.index.State()
+	if end := current.head.GetEndPosition(); indexed.GetEndPosition() < end {
+		report.UnindexedTraceCount = end - max(indexed.GetEndPosition(), current.head.GetStartPosition())
+	}
+	current.segments.Scan(func(_ uint64, info *pb.Segment) bool {
+		if a.lostSegments.has(info) || slices.ContainsFunc(indexed.GetGaps(), func(gap *pb.Segment) bool { return current.findSegment(gap.GetFirstPosition()) == info }) {
+			report.LostSegmentCount++
+		}
+		return true
+	})
+	if archiveBytes := current.countBytes(); archiveBytes > 0 {
+		localBytes := a.index.GetDiskBytes()
+		if _, isReplicated := a.config.Objects.(*objects.Replicated); isReplicated {
+			localBytes += archiveBytes
+		}
+		growth := estimateGrowth(current.segments.Values(), time.Now(), a.config.Retention) * float64(localBytes) / float64(archiveBytes)
+		if growth > 0 {
+			report.DaysUntilFull = new(float64(max(freeBytes-a.config.MinFreeBytes, 0)) / growth)
+		}
+	}
+	return report
+}
+
+func (v *view) countBytes() (byteCount int64) {
+	v.segments.Scan(func(_ uint64, info *pb.Segment) bool {
+		byteCount += info.GetSize()
+		return true
+	})
+	return byteCount
+}
+
+// estimateGrowth returns the bytes a day that recent segments have added, less those that expire in as long a period.
+func estimateGrowth(segments []*pb.Segment, now time.Time, retention time.Duration) float64 {
+	end := now.UnixMilli()
+	period := min(growthPeriod.Milliseconds(), retention.Milliseconds(), max(end-segments[0].GetFirstRetentionStart(), time.Minute.Milliseconds()))
+	// countFrom returns the bytes of info from start on, as if its traces were spread evenly.
+	countFrom := func(info *pb.Segment, start int64) float64 {
+		span := max(info.GetRetentionStart()-info.GetFirstRetentionStart(), 0) + 1
+		return float64(info.GetSize()) * float64(min(max(info.GetRetentionStart()+1-start, 0), span)) / float64(span)
+	}
+	var netBytes float64
+	for _, info := range segments {
+		expiringBytes := float64(info.GetSize()) - countFrom(info, end+period-retention.Milliseconds())
+		netBytes += countFrom(info, end-period) - expiringBytes
+	}
+	return netBytes * float64((24 * time.Hour).Milliseconds()) / float64(period)
+}
+
+// listLiveNodes returns the names of the controllers with a recent report, sorted.
+func (a *Archive) listLiveNodes(current *view) (names []string) {
+	for name, report := range current.nodes {
+		if time.Since(report.receiveTime) < liveIntervalCount*a.config.Interval {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// isArchiver reports whether this controller should change the manifest: it is the first one that is live, has not
+// failed and has space, or there is no such controller.
+func (a *Archive) isArchiver(current *view) bool {
+	for _, name := range a.listLiveNodes(current) {
+		if report := current.nodes[name]; report.GetArchivingError() == "" && !report.GetIsDiskLow() {
+			return name == a.config.Name
+		}
+	}
+	return true
+}
+
+// CheckSpace returns an error while so many disks are nearly full that new traces should be refused. The acknowledged
+// ones then still finish, and are archived.
+func (a *Archive) CheckSpace() error {
+	current, _ := a.view.get()
+	if current == nil {
+		return nil
+	}
+	names := a.listLiveNodes(current)
+	lowNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !current.nodes[name].GetIsDiskLow() })
+	if len(lowNames) > 0 && 2*len(lowNames) >= len(names) {
+		return fmt.Errorf("the disks of %s have less than %d free bytes; free space or shorten --retention", strings.Join(lowNames, ", "), a.config.MinFreeBytes)
+	}
+	return nil
+}
+
+// CheckRemoval returns an error if the controller name has segments that the others are still fetching.
+func (a *Archive) CheckRemoval(name string) error {
+	current, _ := a.view.get()
+	if current == nil {
+		return fmt.Errorf("%w: the manifest is not loaded yet", kv.ErrUnavailable)
+	}
+	names := a.listLiveNodes(current)
+	if !slices.Contains(names, name) {
+		return nil
+	}
+	for _, other := range names {
+		if count := current.nodes[other].GetMissingSegmentCount(); count > current.nodes[name].GetMissingSegmentCount() {
+			return fmt.Errorf("controller %s is still fetching %d segments of the archive; wait until hoptrace status shows none missing", other, count)
+		}
+	}
+	return nil
+}
+
+// GetStatus returns nil until the manifest is loaded.
+func (a *Archive) GetStatus() *pb.ArchiveStatus {
+	current, _ := a.view.get()
+	if current == nil || current.head == nil {
+		return nil
+	}
+	status := &pb.ArchiveStatus{
+		Location: a.config.Objects.Location(), TraceCount: current.head.GetEndPosition() - current.head.GetStartPosition(),
+		SizeBytes: uint64(current.countBytes()), SegmentCount: uint64(current.segments.Len()),
+		WaitingTraceCount: uint64(max(current.finishedTags.Len()-int(current.head.GetEndPosition()-current.removedPosition), 0)),
+		Retention:         durationpb.New(a.config.Retention), EvidenceRetention: durationpb.New(a.config.EvidenceRetention),
+	}
+	for _, name := range a.listLiveNodes(current) {
+		report := current.nodes[name]
+		status.LostSegmentCount = max(status.GetLostSegmentCount(), report.GetLostSegmentCount())
+		status.Nodes = append(status.Nodes, &pb.ArchiveNodeStatus{
+			Name: name, FreeBytes: report.GetFreeBytes(), MissingSegmentCount: report.GetMissingSegmentCount(), UnindexedTraceCount: report.GetUnindexedTraceCount(),
+			DaysUntilFull: report.DaysUntilFull, Error: cmp.Or(report.GetArchivingError(), report.GetIndexingError()),
+		})
+	}
+	return status
+}

@@ -1,0 +1,236 @@
+package archive
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"strings"
+	"time"
+
+	"github.com/tidwall/btree"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/internal/archive/index"
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
+	"github.com/curiocloud/hoptrace/internal/store/traceid"
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// progressRetryDelay is needed because etcd ignores a progress request while a watch is catching up.
+const progressRetryDelay = 5 * time.Millisecond
+
+// view is the manifest and a summary of the traces in etcd, at one revision. A published view is immutable.
+type view struct {
+	revision int64
+	// head is nil until the archive is initialized.
+	head            *pb.ArchiveHead
+	encodedHead     string
+	removedPosition uint64
+	// segments is keyed by first position, and traces by tag.
+	segments *btree.Map[uint64, *pb.Segment]
+	traces   *btree.Map[uint64, *pb.TraceSummary]
+	// finishedTags has the tags of traces that are not active.
+	finishedTags *btree.Map[uint64, struct{}]
+	nodes        map[string]nodeReport
+}
+
+type nodeReport struct {
+	*pb.ArchiveNode
+	// receiveTime is on this controller's clock.
+	receiveTime time.Time
+}
+
+// findSegment returns nil if position has expired or does not exist yet.
+func (v *view) findSegment(position uint64) (found *pb.Segment) {
+	v.segments.Descend(position, func(_ uint64, info *pb.Segment) bool {
+		if position < info.GetEndPosition() {
+			found = info
+		}
+		return false
+	})
+	return found
+}
+
+// follower builds views from one watch.
+type follower struct {
+	archive *Archive
+	// next is the unpublished view.
+	next view
+	// isChanged is set if the trees of next differ from the published ones.
+	isChanged bool
+}
+
+func (a *Archive) followStore(ctx context.Context) {
+	f := &follower{archive: a}
+	// Follow returns only when ctx ends or the store is closed.
+	_ = a.store.Follow(ctx, kv.Follower{
+		Keys: layout.NewPrefixRange(layout.DataPrefix), Load: f.load, Advance: f.publish, ProgressRequests: a.progressRequests,
+		Apply: func(event *clientv3.Event) { f.apply(event.Kv, event.Type == clientv3.EventTypeDelete) },
+	})
+}
+
+func (f *follower) load(ctx context.Context, revision int64) error {
+	db := f.archive.store.DB
+	f.archive.view.set(nil) // After a restore, the revisions start again.
+	defer db.PinRevision(revision)()
+	f.next = view{
+		segments: &btree.Map[uint64, *pb.Segment]{}, traces: &btree.Map[uint64, *pb.TraceSummary]{}, finishedTags: &btree.Map[uint64, struct{}]{},
+		nodes: map[string]nodeReport{},
+	}
+	apply := func(entry *mvccpb.KeyValue) error {
+		f.apply(entry, false)
+		return nil
+	}
+	if err := db.ScanRange(ctx, layout.NewPrefixRange(layout.ArchivePrefix), revision, apply); err != nil {
+		return err
+	}
+	if err := scanTraceValues(ctx, db, revision, []string{layout.VerdictPrefix, layout.ActivePrefix}, apply); err != nil {
+		return err
+	}
+	if f.next.head == nil {
+		if err := f.archive.initializeManifest(ctx); err != nil {
+			return err
+		}
+	}
+	f.isChanged = true
+	f.publish(revision)
+	return nil
+}
+
+// publish shares the trees with next, which copies a node when it first changes it.
+func (f *follower) publish(revision int64) {
+	published, _ := f.archive.view.get()
+	if f.isChanged {
+		published = new(f.next)
+		f.next.segments, f.next.traces, f.next.finishedTags = published.segments.Copy(), published.traces.Copy(), published.finishedTags.Copy()
+	} else {
+		published = new(*published)
+	}
+	published.revision, f.isChanged = revision, false
+	f.archive.view.set(published)
+}
+
+// apply ignores a damaged value, so that it keeps no other trace from being listed.
+func (f *follower) apply(entry *mvccpb.KeyValue, isDeleted bool) {
+	key := string(entry.Key)
+	var err error
+	if strings.HasPrefix(key, layout.ArchivePrefix) {
+		f.isChanged, err = true, f.applyManifest(entry, isDeleted)
+	} else if len(key) > 8 {
+		err = f.applyTrace(key[:len(key)-8], uint64(layout.ParseTagKey(entry.Key)), entry.Value, isDeleted)
+	}
+	if err != nil {
+		f.archive.logger.Error("a stored value is damaged", "key", fmt.Sprintf("%q", key), "error", err)
+	}
+}
+
+func (f *follower) applyManifest(entry *mvccpb.KeyValue, isDeleted bool) error {
+	switch key := string(entry.Key); {
+	case key == layout.ArchiveHeadKey:
+		f.next.head, f.next.encodedHead = nil, string(entry.Value)
+		if head := new(pb.ArchiveHead); !isDeleted {
+			if err := layout.DecodeMessage(entry.Value, head); err != nil {
+				return err
+			}
+			f.next.head = head
+		}
+	case key == layout.RemovedPositionKey && len(entry.Value) >= 8:
+		f.next.removedPosition = binary.BigEndian.Uint64(entry.Value)
+	case strings.HasPrefix(key, layout.SegmentPrefix) && len(key) == len(layout.SegmentPrefix)+8:
+		position, info := binary.BigEndian.Uint64(entry.Key[len(layout.SegmentPrefix):]), &pb.Segment{}
+		if f.next.segments.Delete(position); !isDeleted {
+			if err := layout.DecodeMessage(entry.Value, info); err != nil {
+				return err
+			}
+			f.next.segments.Set(position, info)
+		}
+	case strings.HasPrefix(key, layout.ArchiveNodePrefix):
+		name, report := key[len(layout.ArchiveNodePrefix):], nodeReport{&pb.ArchiveNode{}, time.Now()}
+		f.next.nodes = maps.Clone(f.next.nodes)
+		if delete(f.next.nodes, name); !isDeleted {
+			f.next.nodes[name] = report
+			return layout.DecodeMessage(entry.Value, report.ArchiveNode)
+		}
+	}
+	return nil
+}
+
+// applyTrace relies on the order of a trace's keys, in a creation and in load: that under layout.TracePrefix is first.
+func (f *follower) applyTrace(prefix string, tag uint64, value []byte, isDeleted bool) (err error) {
+	switch {
+	case prefix == layout.TracePrefix && isDeleted:
+		f.next.traces.Delete(tag)
+		f.next.finishedTags.Delete(tag)
+	case prefix == layout.TracePrefix:
+		var stored pb.StoredTrace
+		err = layout.DecodeMessage(value, &stored)
+		if _, isKnown := f.next.traces.Get(tag); !isKnown {
+			f.next.traces.Set(tag, index.Summarize(tag, &stored))
+			f.next.finishedTags.Set(tag, struct{}{})
+		}
+	case prefix == layout.ActivePrefix && isDeleted:
+		if _, isKnown := f.next.traces.Get(tag); isKnown {
+			f.next.finishedTags.Set(tag, struct{}{})
+		}
+	case prefix == layout.ActivePrefix:
+		if _, isFinished := f.next.finishedTags.Get(tag); !isFinished {
+			return nil
+		}
+		f.next.finishedTags.Delete(tag)
+	case prefix == layout.VerdictPrefix && !isDeleted:
+		running, isKnown := f.next.traces.Get(tag)
+		if !isKnown || running.VerdictTime != nil {
+			return nil
+		}
+		var stored pb.StoredVerdict
+		var verdict pb.Verdict
+		if err = layout.DecodeMessage(value, &stored); err == nil {
+			err = layout.DecompressMessage(stored.GetVerdict(), &verdict)
+		}
+		summary := proto.CloneOf(running)
+		index.AddVerdict(summary, stored.GetVerdictTime().AsTime(), &verdict)
+		f.next.traces.Set(tag, summary)
+	default:
+		return nil
+	}
+	if f.isChanged = true; err != nil {
+		return fmt.Errorf("trace %s: %w", traceid.Format(mark.Tag(tag)), err)
+	}
+	return nil
+}
+
+// waitForRevision returns a view with every change up to revision.
+func (a *Archive) waitForRevision(ctx context.Context, revision int64) (*view, error) {
+	for {
+		current, changed := a.view.get()
+		if current != nil && current.head != nil && current.revision >= revision {
+			return current, nil
+		}
+		select {
+		case a.progressRequests <- struct{}{}:
+		default:
+		}
+		select {
+		case <-changed:
+		case <-time.After(progressRetryDelay):
+		case <-ctx.Done():
+			return nil, fmt.Errorf("the list of traces is not loaded yet: %w", kv.WrapContextError(ctx))
+		case <-a.store.Closed():
+			return nil, kv.ErrClosed
+		}
+	}
+}
+
+// readView returns a view with every write that returned before the call.
+func (a *Archive) readView(ctx context.Context) (*view, error) {
+	response, err := a.store.Read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return a.waitForRevision(ctx, response.Header.Revision)
+}

@@ -1,0 +1,134 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/curiocloud/hoptrace/internal/archive"
+	"github.com/curiocloud/hoptrace/internal/archive/index"
+	"github.com/curiocloud/hoptrace/internal/auth"
+	"github.com/curiocloud/hoptrace/internal/store"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+const (
+	defaultPageSize       = 50
+	maxPageSize           = 1000
+	defaultIncidentPeriod = time.Hour
+	// incidentTimeout allows for a period with hundreds of millions of losses.
+	incidentTimeout = 30 * time.Second
+)
+
+// ListTraces returns the newest traces that match every filter.
+func (c *Controller) ListTraces(ctx context.Context, request *connect.Request[pb.ListTracesRequest]) (*connect.Response[pb.ListTracesResponse], error) {
+	if err := auth.Require(ctx, auth.RoleViewer); err != nil {
+		return nil, err
+	}
+	query, err := parseQuery(request.Msg)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	caller, _ := auth.FromContext(ctx)
+	query.AllowedTenants = caller.Tenants
+	if query.SwitchID != "" {
+		for _, waited := range c.listWaitedSwitches(ctx) {
+			for index := 0; waited.ID == query.SwitchID && index < len(waited.Traces); index++ {
+				query.WaitingTags = append(query.WaitingTags, waited.Traces[index].Tag)
+			}
+		}
+	}
+	storeContext, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	traces, next, err := c.archive.ListTraces(storeContext, query)
+	if err != nil {
+		return nil, c.convertError(ctx, err)
+	}
+	for _, trace := range traces {
+		explainTrace(trace)
+	}
+	c.auditList(ctx, traces)
+	c.addNotices(traces...)
+	return connect.NewResponse(&pb.ListTracesResponse{Traces: traces, NextPageToken: store.FormatTraceID(next)}), nil
+}
+
+func parseQuery(request *pb.ListTracesRequest) (archive.Query, error) {
+	if err := errors.Join(
+		validateText("vm", request.GetVm(), maxNoteBytes), validateOptionalName("nic", request.GetNic()), validateOptionalName("tenant", request.GetTenant()),
+		validateText("submitter", request.GetSubmitter(), maxNoteBytes), validateOptionalName("switch_id", request.GetSwitchId()),
+		validateText("note", request.GetNote(), maxNoteBytes),
+	); err != nil {
+		return archive.Query{}, err
+	}
+	query := archive.Query{Limit: getPageSize(request.GetPageSize()), Query: index.Query{
+		VM: index.FoldCase(request.GetVm()), NIC: index.FoldCase(request.GetNic()), NoteWords: index.SplitWords(request.GetNote()),
+		Tenant: request.GetTenant(), Submitter: request.GetSubmitter(), SwitchID: request.GetSwitchId(),
+		Outcome: request.GetOutcome(), RunningOnly: request.GetRunningOnly(),
+	}}
+	if _, known := pb.Outcome_name[int32(query.Outcome)]; !known {
+		return query, fmt.Errorf("outcome is %d, expected denied, dropped, no_loss or inconclusive", query.Outcome)
+	}
+	if strings.TrimSpace(request.GetNote()) != "" && len(query.NoteWords) == 0 {
+		return query, fmt.Errorf("note is %.40q, expected a word of letters or digits", request.GetNote())
+	}
+	if key := request.GetIncidentKey(); key != "" {
+		var valid bool
+		if query.IncidentKey, valid = index.ParseIncidentKey(key); !valid {
+			return query, fmt.Errorf("incident_key is %.40q, expected the key of an incident", key)
+		}
+	}
+	if token := request.GetPageToken(); token != "" {
+		tag, valid := store.ParseTraceID(token)
+		if query.BeforeTag = uint64(tag); !valid {
+			return query, fmt.Errorf("page_token is %.40q, expected the next_page_token of an earlier reply", token)
+		}
+	}
+	return query, errors.Join(parseTime("since", request.GetSince(), &query.Since), parseTime("until", request.GetUntil(), &query.Until),
+		parseTime("verdict_since", request.GetVerdictSince(), &query.VerdictSince))
+}
+
+// parseTime leaves result unchanged if the field is absent.
+func parseTime(field string, value *timestamppb.Timestamp, result *time.Time) error {
+	if value == nil {
+		return nil
+	}
+	if !value.IsValid() {
+		return fmt.Errorf("%s has %d seconds and %d nanoseconds, expected a time", field, value.GetSeconds(), value.GetNanos())
+	}
+	*result = value.AsTime()
+	return nil
+}
+
+func getPageSize(requested uint32) int {
+	return int(min(cmp.Or(requested, defaultPageSize), maxPageSize))
+}
+
+// ListIncidents groups recent verdicts by loss site.
+func (c *Controller) ListIncidents(
+	ctx context.Context, request *connect.Request[pb.ListIncidentsRequest],
+) (*connect.Response[pb.ListIncidentsResponse], error) {
+	if err := auth.Require(ctx, auth.RoleViewer); err != nil {
+		return nil, err
+	}
+	period, err := parseDuration("period", request.Msg.GetPeriod(), time.Millisecond, math.MaxInt64)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	storeContext, cancel := context.WithTimeout(ctx, incidentTimeout)
+	defer cancel()
+	caller, _ := auth.FromContext(ctx)
+	incidents, err := c.archive.ListIncidents(storeContext, time.Now().Add(-cmp.Or(period, defaultIncidentPeriod)), caller.Tenants, getPageSize(request.Msg.GetLimit()))
+	if err != nil {
+		return nil, c.convertError(ctx, err)
+	}
+	return connect.NewResponse(&pb.ListIncidentsResponse{
+		Incidents: incidents, UnreachableSwitches: c.listUnreachableSwitches(ctx, getPageSize(request.Msg.GetLimit())),
+	}), nil
+}
