@@ -16,6 +16,8 @@ const (
 	unevenSquareRatio = 3.25
 	// A gap of these multiples of the mean gap ends a burst.
 	unevenBurstGap, evenBurstGap = 2, 1.0 / 8
+	// The bursts of Poisson traffic have a weighted mean size of 1.27, and 1 in 5,000 is larger than maxChanceBurstSize.
+	minMeanBurstSize, maxChanceBurstSize = 1.6, 4
 )
 
 // moments summarizes positive values. One outlier must not change the model, so its methods leave out the largest.
@@ -98,19 +100,27 @@ func (m *burstModel) addPacket(now, interval time.Duration) uint32 {
 
 // predictBurstSize returns a size that covers nearly all packets of the current burst, or 0 during the first burst.
 // An estimate that is too low would leave the tails of bursts out of the sample; one that is too high only slows it.
+// It returns 1 if the bursts are no larger than chance makes them in Poisson traffic.
 func (m *burstModel) predictBurstSize() uint32 {
 	sizes := m.current.burstSizes.merge(m.previous.burstSizes)
+	meanSize := sizes.computeWeightedMean()
+	if meanSize != 0 && meanSize < minMeanBurstSize && m.lastBurstSize <= maxChanceBurstSize {
+		return 1
+	}
 	// This is the maximum if the sizes are constant or uniform, and three times their mean if they are exponential.
-	return max(m.lastBurstSize, uint32(min(1.5*sizes.computeWeightedMean(), sizes.secondLargest)))
+	return max(m.lastBurstSize, uint32(min(1.5*meanSize, sizes.secondLargest)))
 }
 
-// countBurstsWithin returns how many more bursts can be relied on to begin within duration.
-func (m *burstModel) countBurstsWithin(duration time.Duration) uint32 {
-	gap := m.current.burstGaps.merge(m.previous.burstGaps).computeWeightedMean()
-	if gap == 0 || duration <= 0 {
+// countLater returns how many more bursts are expected to begin within duration, or how many packets if burstSize is 1.
+func (m *burstModel) countLater(duration time.Duration, burstSize uint32) uint32 {
+	gaps := m.current.burstGaps.merge(m.previous.burstGaps)
+	if burstSize == 1 {
+		gaps = m.current.packetGaps.merge(m.previous.packetGaps)
+	}
+	if gaps.sum == 0 || duration <= 0 {
 		return 0
 	}
-	return uint32(min(toSeconds(duration)/gap, math.MaxInt32))
+	return uint32(min(toSeconds(duration)*gaps.count/gaps.sum, math.MaxInt32))
 }
 
 func toSeconds(duration time.Duration) float32 { return float32(duration) * 1e-9 }

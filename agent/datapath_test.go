@@ -29,8 +29,11 @@ var testPacket = agent.Packet{Size: 100, Flow: flow.Tuple{
 type fakeDatapath struct {
 	installDelay, drainDelay time.Duration
 	installError             error
-	mutex                    sync.Mutex
-	ruleCount                int
+	sendProbe                func(agent.Probe)
+	// drain, if set, replaces drainDelay.
+	drain     func(done func())
+	mutex     sync.Mutex
+	ruleCount int
 }
 
 func (*fakeDatapath) LookupPort(name string) (agent.PortID, bool) {
@@ -47,9 +50,16 @@ func (d *fakeDatapath) InstallRule(_ agent.Rule, done func(error)) {
 	})
 }
 
-func (d *fakeDatapath) RemoveRule(agent.Rule)         { d.addRules(-1) }
-func (d *fakeDatapath) Drain(_ mark.Tag, done func()) { runAfter(d.drainDelay, done) }
-func (*fakeDatapath) SendProbe(agent.Probe)           {}
+func (d *fakeDatapath) RemoveRule(agent.Rule)       { d.addRules(-1) }
+func (d *fakeDatapath) SendProbe(probe agent.Probe) { d.sendProbe(probe) }
+
+func (d *fakeDatapath) Drain(_ mark.Tag, done func()) {
+	if d.drain != nil {
+		d.drain(done)
+	} else {
+		runAfter(d.drainDelay, done)
+	}
+}
 
 func (d *fakeDatapath) addRules(count int) int {
 	d.mutex.Lock()
@@ -112,12 +122,19 @@ func (f *fixture) fetch() {
 	f.session.Handle(&pb.CollectorMessage{Fetches: []*pb.Fetch{{Tag: testTag}}})
 }
 
-// startSampler arms tag, and grants packetCount IDs to a sampler of tuple.
-func (f *fixture) startSampler(tag uint64, tuple flow.Tuple, rate float64, packetCount uint32) *pb.Sampler {
-	sampler := &pb.Sampler{
+func makeSampler(tuple flow.Tuple, rate float64) *pb.Sampler {
+	return &pb.Sampler{
 		Port: "vm-1/eth0", Selector: tuple.Selector().Proto(), MarksPerSecond: rate,
 		Window: int64(time.Minute), Lease: int64(time.Hour), MarkLimit: new(uint32(math.MaxUint32)),
 	}
+}
+
+func (f *fixture) startSampler(tag uint64, tuple flow.Tuple, rate float64, packetCount uint32) *pb.Sampler {
+	return f.grant(tag, makeSampler(tuple, rate), packetCount)
+}
+
+// grant arms tag, and grants packetCount IDs to sampler.
+func (f *fixture) grant(tag uint64, sampler *pb.Sampler, packetCount uint32) *pb.Sampler {
 	f.subscribe(tag, sampler)
 	sampler.GrantEpoch, sampler.Grants = f.status.GetEpoch(), []*pb.Range{{Count: packetCount}}
 	f.subscribe(tag, sampler)

@@ -44,7 +44,7 @@ type Offer struct {
 }
 
 // offerState is a sampler's part of an Offload. The agent does not see the times of packets, so it reads their count
-// once in each interval, and skips a random number of the packets that a busy interval has.
+// once in each interval, and skips a random number of the packets that an interval has.
 type offerState struct {
 	isOffered bool
 	offered   Offer
@@ -52,12 +52,19 @@ type offerState struct {
 	hasTraffic   bool
 	pollTime     time.Duration
 	matchedCount uint64
-	// These are moving averages of the packets in an interval, of their square, and of 1.
-	packetCount, squaredCount, weight float64
+	// intervalCounts are the packets of the latest two intervals that had any.
+	intervalCounts [2]uint64
 }
 
-// offerHistoryDecay gives the averages of an offerState a memory of about spanIntervalCount intervals.
-const offerHistoryDecay = 1 - 1.0/spanIntervalCount
+// predictPacketCount returns the number of packets among which the next mark is drawn. It is a count that an interval
+// really had, and so a multiple of the size of regular bursts; with a mean their heads would be marked more often.
+func (s *offerState) predictPacketCount() uint64 {
+	smaller, larger := min(s.intervalCounts[0], s.intervalCounts[1]), max(s.intervalCounts[0], s.intervalCounts[1])
+	if smaller == 0 || larger > 2*smaller+2 {
+		return larger
+	}
+	return smaller
+}
 
 // ArriveMarked is called, with Config.Offload, for a packet or a fragment that has taken the offer of assigned.
 func (a *Agent) ArriveMarked(assigned mark.Mark, packet *Packet) Visit {
@@ -103,10 +110,10 @@ func (a *Agent) updateOffer(s *sampler, now time.Duration) time.Duration {
 		matchedCount := a.countMatchedPackets(s)
 		if state.hasTraffic = matchedCount > state.matchedCount; state.hasTraffic {
 			a.stalls.notePacket(state.pollTime)
+			intervalCount := uint64((elapsed + s.interval/2) / s.interval)
+			state.intervalCounts = [2]uint64{max((matchedCount-state.matchedCount)/intervalCount, 1), state.intervalCounts[0]}
 		}
-		count := float64(matchedCount-state.matchedCount) * float64(s.interval) / float64(elapsed)
-		state.packetCount, state.squaredCount = offerHistoryDecay*state.packetCount+count, offerHistoryDecay*state.squaredCount+count*count
-		state.pollTime, state.matchedCount, state.weight = now, matchedCount, offerHistoryDecay*state.weight+1
+		state.pollTime, state.matchedCount = now, matchedCount
 	}
 	a.offerInTurn(s, now)
 	if s.markedCount == s.grantedCount && !s.awaitingGrant {
@@ -143,18 +150,16 @@ func (a *Agent) offerInTurn(s *sampler, now time.Duration) {
 
 func (a *Agent) offerMark(s *sampler, now time.Duration) {
 	state := &s.offer
-	offer := Offer{Mark: s.makeNextMark(), StartTime: max(s.slotTime, time.Duration(a.nextMarkTime.Load())), SkipEndTime: never}
-	a.chargeSwitchRate(now)
-	if s.markedCount > 0 && state.packetCount > 0 {
-		// busyCount is the size of the interval that a random packet lies in.
-		meanCount, busyCount := state.packetCount/state.weight, state.squaredCount/state.packetCount
-		if busyCount <= 1.25*meanCount+1.5 {
-			// The intervals differ no more than those of Poisson traffic.
-			busyCount = math.Floor(meanCount + 0.1)
-			offer.SkipEndTime = s.slotTime + s.interval
+	// SkipEndTime bounds the wait after a flow has become much slower.
+	offer := Offer{Mark: s.makeNextMark(), StartTime: max(s.slotTime, time.Duration(a.nextMarkTime.Load())), SkipEndTime: now + spanIntervalCount*s.interval}
+	if s.markedCount > 0 {
+		packetCount := state.predictPacketCount()
+		if packetCount == 0 {
+			return
 		}
-		offer.SkipCount = uint32(s.drawRandom() % uint64(min(max(math.Round(busyCount), 1), math.MaxUint32)))
+		offer.SkipCount = uint32(s.drawRandom() % min(packetCount, math.MaxUint32))
 	}
+	a.chargeSwitchRate(now)
 	state.isOffered, state.offered = true, offer
 	a.config.Offload.OfferMark(s.installation.rule.ID, offer)
 }

@@ -11,12 +11,8 @@ import (
 	"github.com/curiocloud/hoptrace/flow"
 )
 
-const (
-	// maxBurstMarkCount bounds the marks of one group in one burst, and with them the work of one packet.
-	maxBurstMarkCount = 64
-	// idleGroupInterval scales the burstModel of a group that no sampler has contended for yet.
-	idleGroupInterval = 100 * time.Millisecond
-)
+// maxBurstMarkCount bounds the marks of one group in one burst, and with them the work of one packet.
+const maxBurstMarkCount = 64
 
 // groupEntry is a samplerGroup in the agent's table.
 type groupEntry = selectorEntry[flow.Filter, samplerGroup]
@@ -32,11 +28,14 @@ type samplerGroup struct {
 
 	// mutex guards the fields below and each member's contender. It is taken after the agent's mutex. An unmarked packet
 	// only tries to take it.
-	mutex    sync.Mutex
+	mutex sync.Mutex
+	// interval scales model. It is that of the sampler that was last ready, or a shorter one.
 	interval time.Duration
-	// wakeTime is the earliest slot time in sleeping, or 0 if that is empty or the time must be read again.
+	// wakeTime is at most the earliest slot time in sleeping.
 	wakeTime time.Duration
 	plan     burstPlan
+	// remainingCount counts down the bursts until the next sampled one. It is 0 until that is drawn.
+	remainingCount uint32
 	// ready holds the samplers that may mark now, by turn, and sleeping those that wait for their slot time.
 	ready, sleeping contenderHeap
 	// rivalCount is the most samplers of other groups that a packet has matched since the latest entry of peaks.
@@ -111,20 +110,17 @@ func (g *samplerGroup) offerPacket(now time.Duration, rivalCount uint32) (slotTi
 	}
 	defer g.mutex.Unlock()
 	g.rivalCount = max(g.rivalCount, rivalCount)
-	if g.interval == 0 {
-		g.interval = idleGroupInterval
-	}
 	position := g.model.addPacket(now, g.interval)
 	if now >= g.wakeTime {
 		g.wakeContenders(now)
 	}
 	if position == 0 {
-		g.plan = burstPlan{}
+		g.plan = burstPlan{burstSize: g.model.predictBurstSize()}
 	}
 	if len(g.ready) == 0 {
 		return 0, false
 	}
-	if position == 0 {
+	if position == 0 || g.plan.burstSize == 1 {
 		g.planBurst(now)
 	}
 	if isChosen = g.plan.stratumIndex < g.plan.stratumCount && position >= g.plan.nextPosition; isChosen {
@@ -157,23 +153,28 @@ func (g *samplerGroup) makeReady(woken *contender) {
 	heap.Push(&g.ready, woken)
 }
 
-// planBurst decides whether the burst that begins at now is sampled, and with how many marks.
+// planBurst decides whether the burst that begins at now is sampled, and with how many marks. With a
+// burstSize of 1, each packet is a burst.
 func (g *samplerGroup) planBurst(now time.Duration) {
 	next := g.ready[0]
 	g.interval = next.interval
-	// A mark after slotTime plus one interval slows the sample. Each burst until then is equally likely.
-	laterCount := g.model.countBurstsWithin(next.slotTime+next.interval-now) / uint32(len(g.ready)+len(g.sleeping))
-	if g.drawBelow(laterCount+1) != 0 {
+	// A mark after dueTime slows the sample. Each burst until then is equally likely. They are counted and not timed,
+	// because a time favors the packets after a long gap.
+	dueTime := next.slotTime + next.interval
+	if g.remainingCount == 0 {
+		g.remainingCount = 1 + g.drawBelow(1+g.model.countLater(dueTime-now, g.plan.burstSize)/uint32(len(g.ready)+len(g.sleeping)))
+	}
+	if g.remainingCount--; g.remainingCount > 0 && now < dueTime+next.interval {
 		return
 	}
+	g.remainingCount = 0
 	var markCount uint32
 	for _, waiting := range g.ready[:min(len(g.ready), maxBurstMarkCount/2)] {
 		if markCount++; now >= waiting.slotTime+waiting.interval {
 			markCount++
 		}
 	}
-	size := g.model.predictBurstSize()
-	g.plan = burstPlan{stratumCount: min(markCount, size), burstSize: size}
+	g.plan.stratumIndex, g.plan.stratumCount = 0, min(markCount, g.plan.burstSize)
 	g.drawPosition()
 }
 
@@ -211,6 +212,7 @@ func (g *samplerGroup) updateContender(s *sampler, now time.Duration) {
 		heap.Remove(c.queue, c.index)
 	}
 	c.sampler, c.slotTime, c.interval, c.isFirst = s, s.slotTime, s.interval, s.markedCount == 0
+	g.interval = min(g.interval, s.interval)
 	switch {
 	case !s.canMark():
 	case now >= c.slotTime:

@@ -5,14 +5,9 @@
 package conformance
 
 import (
-	"encoding/binary"
 	"net"
 	"net/netip"
-	"slices"
 	"testing"
-
-	"github.com/gopacket/gopacket"
-	"github.com/gopacket/gopacket/layers"
 
 	"github.com/curiocloud/hoptrace/flow"
 )
@@ -46,7 +41,13 @@ const (
 	// FailedSend goes to a tunnel, and FailedDelivery to a port, on which the send fails.
 	FailedSend
 	FailedDelivery
+	// Translated goes to NextSwitchID with the destination port TranslatedPort. So does its reply, with the source port
+	// restored. Only Features.Translation requires it.
+	Translated
 )
+
+// TranslatedPort is the destination port with which a packet of the route Translated leaves.
+const TranslatedPort = 8007
 
 // Output is a frame that the switch sent.
 type Output struct {
@@ -81,8 +82,15 @@ type Switch interface {
 type Features struct {
 	// Marking means that the switch can be a first hop. Without it, the switch must refuse samplers.
 	Marking bool
-	// Probes means that the switch forwards probes.
+	// Probes means that the switch forwards probes and, with Marking, sends them. Without it, it must refuse to send any.
 	Probes bool
+	// ForwardsProbes means that the switch forwards probes, although it sends none.
+	ForwardsProbes bool
+	// FlowCounters means that records have flow counts. Without it, none may have one.
+	FlowCounters bool
+	// Translation means that the fixture has the route Translated, and Fragments that the route ToTunnel forwards a
+	// later fragment after its first one. They extend the checks of FlowCounters.
+	Translation, Fragments bool
 	// LossyLogs means that logs can be lost before they reach the agent.
 	LossyLogs bool
 }
@@ -117,16 +125,27 @@ func ListChecks(features Features) []Check {
 		{"PausedWatermark", checkPausedWatermark}, {"Burst", checkBurst}, {"Counters", checkCounters},
 		{"Restart", checkRestart}, {"LeaseAndRelease", checkLeaseAndRelease},
 	}
-	if features.Marking {
-		checks = append(checks, Check{"Marking", checkMarking})
-	} else {
-		checks = append(checks, Check{"SamplerRefused", checkSamplerRefused})
-	}
-	if features.Probes {
-		checks = append(checks, Check{"ProbeForwarded", checkProbeForwarded})
-	}
-	if features.LossyLogs {
-		checks = append(checks, Check{"LostLogs", checkLostLogs})
+	for _, optional := range []struct {
+		isRequired bool
+		Check
+	}{
+		{features.Marking, Check{"Marking", checkMarking}},
+		{features.Marking, Check{"Filter", checkFilter}},
+		{features.Marking, Check{"Stall", checkStall}},
+		{!features.Marking, Check{"SamplerRefused", checkSamplerRefused}},
+		{features.Probes || features.ForwardsProbes, Check{"ProbeForwarded", checkProbeForwarded}},
+		{features.Marking && features.Probes, Check{"ProbeSent", checkProbeSent}},
+		{features.Marking && !features.Probes, Check{"ProbeRefused", checkProbeRefused}},
+		{features.FlowCounters, Check{"FlowCounts", checkFlowCounts}},
+		{features.FlowCounters && features.Marking, Check{"FirstHopFlowCounts", checkFirstHopFlowCounts}},
+		{features.FlowCounters && features.Translation, Check{"TranslatedFlowCounts", checkTranslatedFlowCounts}},
+		{features.FlowCounters && features.Fragments, Check{"FragmentFlowCounts", checkFragmentFlowCounts}},
+		{!features.FlowCounters, Check{"NoFlowCounts", checkNoFlowCounts}},
+		{features.LossyLogs, Check{"LostLogs", checkLostLogs}},
+	} {
+		if optional.isRequired {
+			checks = append(checks, optional.Check)
+		}
 	}
 	return checks
 }
@@ -148,36 +167,4 @@ func (r Route) GetFlow() flow.Tuple {
 		Network: Network, Protocol: flow.UDP, SourcePort: 40000, DestinationPort: uint16(r),
 		Source: netip.MustParseAddr("10.0.0.1"), Destination: netip.MustParseAddr("10.0.0.2"),
 	}
-}
-
-// packetSize is the length of the IP packet in a frame from BuildFrame.
-const packetSize = 20 + 8 + 32
-
-// BuildFrame returns the Ethernet frame for r whose payload holds number.
-func (r Route) BuildFrame(number int) []byte {
-	tuple, hardwareAddress := r.GetFlow(), net.HardwareAddr{2, 0, 0, 0, 0, 1}
-	ip := &layers.IPv4{Version: 4, TTL: 64, Protocol: layers.IPProtocolUDP, SrcIP: tuple.Source.AsSlice(), DstIP: tuple.Destination.AsSlice()}
-	udp := &layers.UDP{SrcPort: layers.UDPPort(tuple.SourcePort), DstPort: layers.UDPPort(r)}
-	buffer := gopacket.NewSerializeBuffer()
-	err := udp.SetNetworkLayerForChecksum(ip)
-	if err == nil {
-		err = gopacket.SerializeLayers(buffer, gopacket.SerializeOptions{FixLengths: true, ComputeChecksums: true},
-			&layers.Ethernet{SrcMAC: hardwareAddress, DstMAC: hardwareAddress, EthernetType: layers.EthernetTypeIPv4}, ip, udp, gopacket.Payload(buildPayload(number)))
-	}
-	if err != nil {
-		panic("serialize a UDP packet: " + err.Error())
-	}
-	return buffer.Bytes()
-}
-
-func buildPayload(number int) []byte {
-	return slices.Repeat(binary.BigEndian.AppendUint32(nil, uint32(number)), 8)
-}
-
-// extractPayload returns the UDP payload of frame, or nil.
-func extractPayload(frame []byte) []byte {
-	if transport := gopacket.NewPacket(frame, layers.LayerTypeEthernet, gopacket.Lazy).TransportLayer(); transport != nil {
-		return transport.LayerPayload()
-	}
-	return nil
 }

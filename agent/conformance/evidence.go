@@ -3,9 +3,6 @@ package conformance
 import (
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -119,70 +116,4 @@ func checkLeaseAndRelease(s *session) {
 	if s.subscribe(&pb.Subscribe{}); s.status.GetState() != pb.ArmState_released {
 		s.Fatalf("a Subscribe after the Release has the status {%v}, expected released", s.status)
 	}
-}
-
-const (
-	firstGrantedID = 100
-	grantedCount   = 8
-)
-
-// installSampler grants IDs in grantEpoch to a sampler for ToTunnel, and returns when it has expectedState.
-func (s *session) installSampler(grantEpoch uint64, expectedState pb.SamplerState) {
-	s.subscribe(&pb.Subscribe{Samplers: []*pb.Sampler{{
-		Port: SourcePortName, Selector: ToTunnel.GetFlow().Selector().Proto(), MarksPerSecond: marksPerSecond,
-		Window: int64(time.Hour), Lease: int64(time.Hour), MarkLimit: proto.Uint32(2 * grantedCount),
-		GrantEpoch: grantEpoch, Grants: []*pb.Range{{First: firstGrantedID, Count: grantedCount}}, IsFinalGrant: true,
-	}}})
-	s.waitUntil("sampler state "+expectedState.String(), func() bool {
-		return len(s.status.GetSamplers()) == 1 && s.status.GetSamplers()[0].GetState() == expectedState
-	})
-}
-
-const marksPerSecond = 20
-
-// collectMarks sends packets from the port until expectedCount are marked and for quietPeriod more, and returns the marks.
-func (s *session) collectMarks(expectedCount int) []mark.Mark {
-	var marks []mark.Mark
-	startTime := time.Now()
-	for number, endTime := 0, startTime.Add(quietPeriod); time.Now().Before(endTime); number++ {
-		s.requireSuccess("send from the port", s.target.SendFromPort(ToTunnel.BuildFrame(number)))
-		if encoded := s.requireOutput(ToTunnel, number); encoded != nil {
-			parsed, err := mark.Parse(encoded)
-			s.requireSuccess("parse a mark", err)
-			if marks = append(marks, parsed); float64(len(marks)) > marksPerSecond*time.Since(startTime).Seconds()+2 {
-				s.Fatalf("%d packets were marked in %s at %d marks a second", len(marks), time.Since(startTime), marksPerSecond)
-			}
-		}
-		if len(marks) < expectedCount && time.Since(startTime) < waitTimeout {
-			endTime = time.Now().Add(quietPeriod)
-		}
-		time.Sleep(time.Millisecond)
-	}
-	if len(marks) != expectedCount {
-		s.Fatalf("%d packets were marked, expected %d", len(marks), expectedCount)
-	}
-	return marks
-}
-
-func checkMarking(s *session) {
-	s.arm(&pb.Subscribe{})
-	s.installSampler(s.status.GetEpoch()+1, pb.SamplerState_sampler_open)
-	s.collectMarks(0)
-	s.installSampler(s.status.GetEpoch(), pb.SamplerState_sampler_open)
-	for index, sent := range s.collectMarks(grantedCount) {
-		if sent.Tag != traceTag || int(sent.PacketID) != firstGrantedID+index || sent.HopIndex != 1 {
-			s.Fatalf("mark %d is %+v, expected tag %d, packet ID %d and hop index 1", index, sent, traceTag, firstGrantedID+index)
-		}
-	}
-	// A grant that is delivered again adds nothing.
-	s.installSampler(s.status.GetEpoch(), pb.SamplerState_sampler_cap_reached)
-	s.collectMarks(0)
-	s.passWatermark()
-	s.requireRecord(firstGrantedID, ToTunnel, &pb.Event{Kind: pb.EventKind_arrive, Link: pb.Link_vm_port, Peer: SourcePortName})
-	s.requireRecordCount(2 * grantedCount)
-}
-
-func checkSamplerRefused(s *session) {
-	s.arm(&pb.Subscribe{})
-	s.installSampler(s.status.GetEpoch(), pb.SamplerState_sampler_unsupported)
 }

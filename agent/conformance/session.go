@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"time"
 
@@ -133,7 +134,7 @@ func (s *session) arm(request *pb.Subscribe) {
 // requestWatermark asks for a watermark that covers the packets sent so far. hasPassed reports whether it has arrived.
 func (s *session) requestWatermark() (hasPassed func() bool) {
 	s.subscribe(&pb.Subscribe{})
-	minTime := s.status.GetReplyTime()
+	minTime, previous := s.status.GetReplyTime(), s.watermark
 	s.requireSuccess("fetch", s.connection.Send(&pb.CollectorMessage{Fetches: []*pb.Fetch{{Tag: uint64(s.tag)}}}))
 	return func() bool {
 		for sequence := range s.watermark.GetRecordCount() {
@@ -143,7 +144,7 @@ func (s *session) requestWatermark() (hasPassed func() bool) {
 				return false
 			}
 		}
-		return s.watermark.GetTime() >= minTime
+		return s.watermark != previous && s.watermark.GetTime() >= minTime
 	}
 }
 
@@ -203,15 +204,21 @@ func makeMark(packetID int) mark.Mark {
 // requireOutput returns the mark of the next output, which must be the packet with number.
 func (s *session) requireOutput(route Route, number int) []byte {
 	s.Helper()
+	output := s.receiveOutput(fmt.Sprintf("packet %d", number))
+	if payload := extractPayload(output.Frame); output.IsPort != (route == ToPort) || !bytes.Equal(payload, buildPayload(number)) {
+		s.Fatalf("the next output has IsPort %t and the payload %x, expected packet %d of route %d", output.IsPort, payload, number, route)
+	}
+	return output.Mark
+}
+
+func (s *session) receiveOutput(description string) Output {
+	s.Helper()
 	select {
 	case output := <-s.target.Outputs():
-		if payload := extractPayload(output.Frame); output.IsPort != (route == ToPort) || !bytes.Equal(payload, buildPayload(number)) {
-			s.Fatalf("the next output has IsPort %t and the payload %x, expected packet %d of route %d", output.IsPort, payload, number, route)
-		}
-		return output.Mark
+		return output
 	case <-time.After(waitTimeout):
-		s.Fatalf("packet %d was not forwarded within %s", number, waitTimeout)
-		return nil
+		s.Fatalf("%s was not sent within %s", description, waitTimeout)
+		return Output{}
 	}
 }
 

@@ -9,15 +9,18 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/agent/conformance"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
+	"github.com/curiocloud/hoptrace/internal/lab/protocolone"
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-var standInFeatures = conformance.Features{Marking: true, Probes: true}
+var standInFeatures = conformance.Features{Marking: true, Probes: true, FlowCounters: true, Translation: true, Fragments: true}
 
 // defect is a violation of the contract that a standIn has on purpose.
 type defect int
@@ -28,7 +31,28 @@ const (
 	ignoresSendErrors
 	reusesEpoch
 	resetsHopIndex
+	sendsNoProbes
+	hasNoFlowCounters
+	// countsTwice passes each unmarked packet to a hook twice.
+	countsTwice
+	ignoresFilters
 )
+
+// probelessDatapath accepts requests for probes, and sends none.
+type probelessDatapath struct{ agent.Datapath }
+
+func (probelessDatapath) SendProbe(agent.Probe) {}
+
+// filterlessConnection removes the filters from the requests that it receives.
+type filterlessConnection struct{ agent.Connection }
+
+func (c filterlessConnection) Receive() (*pb.CollectorMessage, error) {
+	message, err := c.Connection.Receive()
+	for index, request := range message.GetSubscribes() {
+		message.Subscribes[index] = protocolone.DowngradeRequest(request)
+	}
+	return message, err
+}
 
 // standIn is the lab's switch as a conformance.Switch.
 type standIn struct {
@@ -59,10 +83,16 @@ func startStandIn(t *testing.T, armAhead bool, builtIn defect) *standIn {
 		ACLGroups: []vswitch.ACLGroup{{Name: "group", Rules: []vswitch.ACLRule{
 			{ID: conformance.DenyRuleID, Match: matchRoute(conformance.Denied)}, {ID: "allow", Allow: true},
 		}}},
+		Translations: []vswitch.Translation{{
+			Network: conformance.Network, Match: matchRoute(conformance.Translated),
+			Backends: []vswitch.Backend{{Address: conformance.Translated.GetFlow().Destination, Port: conformance.TranslatedPort}},
+		}},
 		NetworkACLs: []vswitch.NetworkACL{{Network: conformance.Network, Groups: []string{"group"}}},
 	}
 	for route, nextHop := range map[conformance.Route]vswitch.NextHop{
 		conformance.ToTunnel:       {Peer: conformance.NextSwitchID, Link: pb.Link_geneve},
+		conformance.TranslatedPort: {Peer: conformance.NextSwitchID, Link: pb.Link_geneve},
+		conformance.Route(conformance.Translated.GetFlow().SourcePort): {Peer: conformance.NextSwitchID, Link: pb.Link_geneve},
 		conformance.ToPort:         {Port: conformance.DestinationPortName},
 		conformance.SilentDrop:     {Peer: "silent", Link: pb.Link_geneve},
 		conformance.FailedSend:     {Peer: "unreachable", Link: pb.Link_geneve},
@@ -116,8 +146,12 @@ func (s *standIn) DrainReceiveQueue(done func()) {
 
 func (s *standIn) Dial() (net.Conn, error) {
 	collectorEnd, agentEnd := net.Pipe()
+	connection := agent.NewConnection(agentEnd)
+	if s.defect == ignoresFilters {
+		connection = filterlessConnection{connection}
+	}
 	go func(current *agent.Agent) {
-		_ = current.ServeConnection(context.Background(), agent.NewConnection(agentEnd))
+		_ = current.ServeConnection(context.Background(), connection)
 	}(s.agent)
 	return collectorEnd, nil
 }
@@ -125,6 +159,9 @@ func (s *standIn) Dial() (net.Conn, error) {
 func (s *standIn) SendFromTunnel(encodedMark, frame []byte) error {
 	datagram := append(packet.Tunnel{Link: pb.Link_geneve, Network: conformance.Network, Mark: encodedMark}.Append(nil), frame...)
 	s.runUnlessPaused(func() { s.ReceiveFromTunnel(conformance.PreviousSwitchID, datagram, 0) })
+	if s.defect == countsTwice && encodedMark == nil {
+		s.runUnlessPaused(func() { s.ReceiveFromTunnel(conformance.PreviousSwitchID, datagram, 0) })
+	}
 	return nil
 }
 
@@ -146,7 +183,10 @@ func (s *standIn) SetPaused(isPaused bool) error {
 
 func (s *standIn) Restart() error {
 	s.agent = s.StartAgent(func(datapath agent.Datapath) *agent.Agent {
-		config := agent.Config{Datapath: datapath, ArmPerTrace: !s.armAhead, HooksAllPackets: true}
+		config := agent.Config{Datapath: datapath, ArmPerTrace: !s.armAhead, HooksAllPackets: s.defect != hasNoFlowCounters}
+		if s.defect == sendsNoProbes {
+			config.Datapath = probelessDatapath{datapath}
+		}
 		if s.defect == reusesEpoch {
 			config.NewEpoch = func() uint64 { return 1 }
 		}
@@ -177,16 +217,23 @@ func (r *failureRecorder) Fatalf(format string, arguments ...any) {
 }
 
 func TestChecksRejectDefects(t *testing.T) {
-	checks := conformance.ListChecks(standInFeatures)
+	checks := slices.Concat(conformance.ListChecks(standInFeatures), conformance.ListChecks(conformance.Features{Marking: true}))
 	for checkName, builtIn := range map[string]defect{
+		"ProbeSent": sendsNoProbes, "ProbeRefused": noDefect, "Stall": drainsEarly, "Filter": ignoresFilters, "NoFlowCounts": noDefect,
+		"FlowCounts": countsTwice, "TranslatedFlowCounts": countsTwice, "FragmentFlowCounts": countsTwice, "FirstHopFlowCounts": hasNoFlowCounters,
 		"PausedWatermark": drainsEarly, "FailedSend": ignoresSendErrors, "Restart": reusesEpoch, "LeaseAndRelease": reusesEpoch, "Forwarding": resetsHopIndex,
 	} {
 		check := checks[slices.IndexFunc(checks, func(check conformance.Check) bool { return check.Name == checkName })]
-		recorder, target := &failureRecorder{}, startStandIn(t, false, builtIn)
-		var finished sync.WaitGroup
-		finished.Go(func() { check.Run(recorder, target) })
-		if finished.Wait(); recorder.message == "" {
-			t.Errorf("check %s passed a switch with defect %d", checkName, builtIn)
-		}
+		// In virtual time a check waits out its timeout at once.
+		synctest.Test(t, func(t *testing.T) {
+			recorder, target := &failureRecorder{}, startStandIn(t, false, builtIn)
+			var finished sync.WaitGroup
+			finished.Go(func() { check.Run(recorder, target) })
+			if finished.Wait(); recorder.message == "" {
+				t.Errorf("check %s passed a switch with defect %d", checkName, builtIn)
+			}
+			t.Logf("%s: %.150s", checkName, recorder.message)
+			time.Sleep(time.Minute)
+		})
 	}
 }

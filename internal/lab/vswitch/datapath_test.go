@@ -95,6 +95,7 @@ func TestDrainWaitsForTheQueuedPacketsOfItsTag(t *testing.T) {
 		{name: "idle", tag: testTag},
 		{name: "delay", faults: []fault{delay}, tag: testTag, expectedDuration: delayWait},
 		{name: "delay of another tag", faults: []fault{delay}, tag: testTag + 1},
+		{name: "no tag", faults: []fault{delay}, tag: agent.AnyTag},
 		{name: "link delay", faults: []fault{{Kind: vswitch.FaultDelay, Delay: time.Second, OnLink: true}}, tag: testTag},
 		{name: "transmit queue", faults: []fault{newQueue(pb.Queue_transmit)}, tag: testTag, expectedDuration: queueWait},
 		{name: "receive queue", faults: []fault{newQueue(pb.Queue_receive)}, tag: testTag, expectedDuration: queueWait},
@@ -109,6 +110,10 @@ func TestDrainWaitsForTheQueuedPacketsOfItsTag(t *testing.T) {
 			faults: []fault{newQueue(pb.Queue_receive), delay}, tag: testTag + 1, expectedDuration: queueWait,
 		},
 		{name: "no mark in the receive queue", upstream: []fault{{Kind: vswitch.FaultStripMark}}, faults: []fault{newQueue(pb.Queue_receive)}, tag: testTag},
+		{
+			name: "no mark in a delay with a counter", upstream: []fault{{Kind: vswitch.FaultStripMark}},
+			faults: []fault{delay}, tag: testTag, hasCounter: true, expectedDuration: delayWait,
+		},
 		{
 			name: "no mark in the receive queue with a counter", upstream: []fault{{Kind: vswitch.FaultStripMark}},
 			faults: []fault{newQueue(pb.Queue_receive)}, tag: testTag, hasCounter: true, expectedDuration: queueWait,

@@ -1,0 +1,159 @@
+package agent_test
+
+import (
+	"iter"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/mark"
+)
+
+const (
+	millisecond = time.Millisecond
+	backToBack  = 15 * time.Microsecond
+	// The defaults of a trace.
+	sampleRate, sampleCap, sampleWindow = 10, 300, time.Minute
+)
+
+// traffic yields the time of each packet of an endless flow, and whether a later hop loses it.
+type traffic func(random *rand.Rand) iter.Seq2[time.Duration, bool]
+
+// makeBursts sends drawSize packets, spacing apart, about once in each period. Those from keptCount on are lost.
+func makeBursts(period, spacing time.Duration, drawSize func(*rand.Rand) int, keptCount int) traffic {
+	return func(random *rand.Rand) iter.Seq2[time.Duration, bool] {
+		return func(yield func(time.Duration, bool) bool) {
+			for start := time.Duration(random.Int64N(int64(period))); ; start += period {
+				jitter := time.Duration(random.Int64N(int64(min(period/50, millisecond))))
+				for position := range drawSize(random) {
+					if !yield(start+jitter+time.Duration(position)*spacing, position >= keptCount) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+func fixSize(size int) func(*rand.Rand) int { return func(*rand.Rand) int { return size } }
+
+// makePeriodic loses one packet in lossPeriod, as a policer does.
+func makePeriodic(packetsPerSecond time.Duration, lossPeriod int) traffic {
+	return func(random *rand.Rand) iter.Seq2[time.Duration, bool] {
+		return func(yield func(time.Duration, bool) bool) {
+			index := random.IntN(lossPeriod)
+			for now := range makeBursts(time.Second/packetsPerSecond, 0, fixSize(1), 1)(random) {
+				if index++; !yield(now, index%lossPeriod == 0) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// makePoisson passes the packets through a queue of 4 that serves 80% of their rate.
+func makePoisson(packetsPerSecond float64) traffic {
+	return func(random *rand.Rand) iter.Seq2[time.Duration, bool] {
+		return func(yield func(time.Duration, bool) bool) {
+			var now, idleTime time.Duration
+			serviceTime := time.Duration(float64(time.Second) / packetsPerSecond / 0.8)
+			for isLost := false; yield(now, isLost); {
+				now += time.Duration(random.ExpFloat64() / packetsPerSecond * float64(time.Second))
+				if isLost = idleTime-now > 4*serviceTime; !isLost {
+					idleTime = max(idleTime, now) + serviceTime
+				}
+			}
+		}
+	}
+}
+
+// loseRandomly replaces the losses of pattern by independent ones of 20%.
+func loseRandomly(pattern traffic) traffic {
+	return func(random *rand.Rand) iter.Seq2[time.Duration, bool] {
+		return func(yield func(time.Duration, bool) bool) {
+			for now := range pattern(random) {
+				if !yield(now, random.IntN(5) == 0) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// pauseSender holds the packets of pattern back for 200 ms in every 7 s, and then sends them at once.
+func pauseSender(pattern traffic) traffic {
+	return func(random *rand.Rand) iter.Seq2[time.Duration, bool] {
+		return func(yield func(time.Duration, bool) bool) {
+			for now, isLost := range pattern(random) {
+				if remaining := 7*time.Second - now%(7*time.Second); remaining < 200*millisecond {
+					now += remaining
+				}
+				if !yield(now, isLost) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// sample is what one trace has marked.
+type sample struct {
+	markTimes []time.Duration
+	lostCount int
+}
+
+// runTraces starts traceCount traces of one flow, and sends it until all have reached the cap or the window ends.
+func runTraces(t *testing.T, seed uint64, pattern traffic, traceCount int, isOffloaded bool) (samples []sample, flowLossRate float64) {
+	random, clock := rand.New(rand.NewPCG(seed, 0)), &manualClock{}
+	config, kernel := agent.Config{ArmPerTrace: true, Clock: clock, NewEpoch: func() uint64 { return random.Uint64() | 1 }}, newFakeKernel(clock)
+	if isOffloaded {
+		config.Offload = kernel
+	}
+	f := newFixture(t, config, &fakeDatapath{})
+	for index := range traceCount {
+		f.startSampler(uint64(index)+1, testPacket.Flow, sampleRate, sampleCap)
+	}
+	samples = make([]sample, traceCount)
+	var packetCount, lostCount, markCount int
+	for now, isLost := range pattern(random) {
+		if now >= sampleWindow || markCount == traceCount*sampleCap {
+			break
+		}
+		clock.advanceTo(now)
+		var tag mark.Tag
+		if isOffloaded {
+			tag = kernel.forward(f).Mark().Tag
+		} else {
+			tag = f.ArriveFromPort(testPort, &testPacket).Mark().Tag
+		}
+		if packetCount++; isLost {
+			lostCount++
+		}
+		if tag == 0 {
+			if packetCount == 1 {
+				t.Errorf("seed %d: the first packet is unmarked", seed)
+			}
+			continue
+		}
+		markCount++
+		if samples[tag-1].markTimes = append(samples[tag-1].markTimes, now); isLost {
+			samples[tag-1].lostCount++
+		}
+	}
+	for _, taken := range samples {
+		requireRate(t, taken.markTimes, sampleRate)
+	}
+	return samples, float64(lostCount) / float64(packetCount)
+}
+
+func requireRate(t *testing.T, markTimes []time.Duration, rate float64) {
+	t.Helper()
+	for first := range markTimes {
+		for last := first; last < len(markTimes); last++ {
+			if seconds := (markTimes[last] - markTimes[first]).Seconds(); float64(last-first+1) > rate*seconds+2+1e-9 {
+				t.Fatalf("%d marks in %g s at a rate of %g", last-first+1, seconds, rate)
+			}
+		}
+	}
+}
