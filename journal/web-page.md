@@ -48,3 +48,21 @@ Twenty traces of a real cluster were read on the command line, and nine of them,
 
 244 altered copies of inventory, batch and scenario files gave the same result, the altered text as typed, or an error with its line and cause. An unknown column is
 refused on purpose. So is a `packet_cap` of `10.0`, which a data frame writes for a column with empty cells.
+
+## The graph's layout
+
+**Problem.** Labels stood at the midpoints of their edges, and two crossing edges share one, so the red box showed another link's count. Eight hops with long names, or any path on a phone, had the loss out of view.
+
+| option | for | against |
+|---|---|---|
+| Graphviz as WebAssembly in the controller, or dagre or ELK in the browser (not built) | General layouts | The layers are known already. One adds a WebAssembly runtime to the binary; the others need scripts for what now works without. None keeps the loss in view. |
+| Labels at a third of each edge (not built) | A small change | They still collide with three or more branches |
+| A column of labels between two columns of nodes | No two labels can overlap, and each edge runs through its own | Tall for a full mesh, so beyond 12 links only those with a finding get a label |
+
+The last is what Graphviz does for edge labels, in about 190 lines. The nodes of the largest loss come first in their columns, and columns align at the top, so the loss is always in the first row. A graph shrinks to 82% at
+most, and beyond that scrolls, opening at the loss. A browser test measures every text's box against its own and its neighbours' at 1280 and 390 px.
+
+Screenshots again showed what the assertions had not: at 390 px the table of hops had its events off-screen and rows of empty space, a headline of three clauses was a block of bold text, and with loss in
+the replies the first graph was the healthy one.
+
+Saving and restoring `scrollLeft` around each update was rejected, because replacing the element ends a drag. The script now patches the elements in place.

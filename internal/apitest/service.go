@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/curiocloud/hoptrace/internal/auth"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -27,8 +28,28 @@ type Service struct {
 	examplesByName map[string]*pb.Trace
 }
 
-// RunningVM is the VM whose traces stay running.
-const RunningVM = "running"
+// The VMs whose traces stay running. Those of WaitingVM wait for a switch that does not answer.
+const (
+	RunningVM = "running"
+	WaitingVM = "waiting"
+)
+
+const unreachableSwitchID = "router-11"
+
+var unreachableDuration = durationpb.New(12 * time.Second)
+
+func (s *Service) listUnreachableSwitches() []*pb.UnreachableSwitch {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, trace := range s.traces {
+		if len(trace.GetNotices()) > 0 {
+			return []*pb.UnreachableSwitch{{
+				SwitchId: unreachableSwitchID, Duration: unreachableDuration, RunningTraceCount: 1, TenantCount: 1, ExampleTraceIds: []string{trace.GetId()},
+			}}
+		}
+	}
+	return nil
+}
 
 // NewService returns a Service that holds the examples.
 func NewService() *Service {
@@ -57,6 +78,7 @@ func (s *Service) SetVerdict(id, exampleName string) {
 	for _, trace := range s.traces {
 		if trace.GetId() == id && trace.GetVerdict() == nil {
 			trace.Verdict, trace.VerdictTime = s.examplesByName[exampleName].GetVerdict(), s.examplesByName[exampleName].GetVerdictTime()
+			trace.Notices = nil
 		}
 	}
 }
@@ -78,7 +100,7 @@ func (s *Service) CreateTrace(ctx context.Context, request *connect.Request[pb.C
 	}
 	vm := request.Msg.GetRequest().GetVm()
 	example := s.examplesByName[vm]
-	if example == nil && vm != RunningVM {
+	if example == nil && vm != RunningVM && vm != WaitingVM {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("vm is %q, which is not in the inventory", vm))
 	}
 	s.mutex.Lock()
@@ -90,6 +112,9 @@ func (s *Service) CreateTrace(ctx context.Context, request *connect.Request[pb.C
 			Id: id, Request: request.Msg.GetRequest(), SubmitTime: s.traces[0].GetSubmitTime(),
 			Verdict: example.GetVerdict(), VerdictTime: example.GetVerdictTime(),
 		})
+		if vm == WaitingVM {
+			s.traces[len(s.traces)-1].Notices = []*pb.Uncertainty{{Reason: pb.InconclusiveReason_hop_unreachable, SwitchId: unreachableSwitchID, UnreachableDuration: unreachableDuration}}
+		}
 	}
 	s.mutex.Unlock()
 	trace, err := s.findTrace(id)
@@ -126,7 +151,7 @@ func (s *Service) StreamTrace(_ context.Context, id string, send func(*pb.WatchT
 		}
 		result := buildDirection(route{packetCount: packetCount, switchIDs: "host-1 router-4 host-2"})
 		result.Direction, result.Outcome = pb.Direction_forward, pb.Outcome_outcome_unspecified
-		progress := &pb.Progress{Phase: pb.Phase_marking_packets, Directions: []*pb.DirectionResult{result}}
+		progress := &pb.Progress{Phase: pb.Phase_marking_packets, Directions: []*pb.DirectionResult{result}, Notices: trace.GetNotices()}
 		if err := send(&pb.WatchTraceResponse{Trace: trace, Progress: progress}); err != nil || trace.GetVerdict() != nil {
 			return err
 		}
@@ -168,12 +193,12 @@ func (s *Service) ListTraces(_ context.Context, request *connect.Request[pb.List
 
 // ListIncidents returns the sites of the examples "denied" and "branches".
 func (s *Service) ListIncidents(context.Context, *connect.Request[pb.ListIncidentsRequest]) (*connect.Response[pb.ListIncidentsResponse], error) {
-	response := &pb.ListIncidentsResponse{}
+	response := &pb.ListIncidentsResponse{UnreachableSwitches: s.listUnreachableSwitches()}
 	for index, name := range []string{"denied", "branches"} {
 		example := s.examplesByName[name]
 		response.Incidents = append(response.Incidents, &pb.Incident{
 			Site: example.GetVerdict().GetDirections()[0].GetLossSites()[0], TraceCount: uint32(412 - 411*index), TenantCount: uint32(37 - 36*index),
-			FirstTime: example.GetSubmitTime(), LastTime: example.GetVerdictTime(), ExampleTraceIds: []string{name},
+			FirstTime: example.GetSubmitTime(), LastTime: example.GetVerdictTime(), ExampleTraceIds: []string{name}, Key: name,
 		})
 	}
 	return connect.NewResponse(response), nil
@@ -183,7 +208,8 @@ func (s *Service) ListIncidents(context.Context, *connect.Request[pb.ListInciden
 func (s *Service) GetStatus(context.Context, *connect.Request[pb.GetStatusRequest]) (*connect.Response[pb.GetStatusResponse], error) {
 	return connect.NewResponse(&pb.GetStatusResponse{
 		Version: "v1.0.0", SwitchCount: 40600, VmCount: 3000000, StoreSizeBytes: 3 << 19, StoreQuotaBytes: 8 << 30, CallerName: "support", CallerRole: "tracer",
-		Controllers: []*pb.ControllerStatus{{Name: "c1", Address: "c1:7443", Reachable: true, Leader: true}, {Name: "c2", Address: "c2:7443"}},
-		Collectors:  []*pb.CollectorStatus{{Name: "k1", Address: "k1:7444", RunningTraceCount: 2}},
+		Controllers:         []*pb.ControllerStatus{{Name: "c1", Address: "c1:7443", Reachable: true, Leader: true}, {Name: "c2", Address: "c2:7443"}},
+		UnreachableSwitches: s.listUnreachableSwitches(),
+		Collectors:          []*pb.CollectorStatus{{Name: "k1", Address: "k1:7444", RunningTraceCount: 2}},
 	}), nil
 }

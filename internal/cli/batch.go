@@ -94,6 +94,13 @@ func (s *session) runBatch(rows []batchRow, options *submitOptions) {
 		return fmt.Sprintf("%d of %d acknowledged, %d with a verdict\n", acknowledgedCount.Load(), len(rows), verdictCount.Load())
 	})
 	defer stopProgress()
+	var ownIDs sync.Map
+	defer s.startReporter(func(ctx context.Context) {
+		s.reportUnreachableSwitches(ctx, func(id string) bool {
+			_, isOwn := ownIDs.Load(id)
+			return isOwn
+		})
+	})()
 	submissions := semaphore.NewWeighted(maxConcurrentSubmissionCount)
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -119,6 +126,7 @@ func (s *session) runBatch(rows []batchRow, options *submitOptions) {
 			if acknowledgedCount.Add(1); options.noWait {
 				return
 			}
+			ownIDs.Store(row.trace.GetId(), true)
 			waitingCount.Add(1)
 			defer waitingCount.Add(-1)
 			var decided *pb.Trace
@@ -151,14 +159,13 @@ func (p *printer) showProgress(describe func() string) (stop func()) {
 	stopped := make(chan struct{})
 	var group sync.WaitGroup
 	group.Go(func() {
-		view := &liveView{output: p.output, height: p.terminalHeight}
-		defer view.clear()
+		defer p.drawLive("")
 		for {
 			select {
 			case <-stopped:
 				return
 			case <-time.After(200 * time.Millisecond):
-				view.draw(describe())
+				p.drawLive(describe())
 			}
 		}
 	})

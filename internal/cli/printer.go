@@ -35,8 +35,9 @@ type printer struct {
 	// terminalHeight is 0 unless output is a terminal that can be redrawn.
 	terminalHeight int
 
-	noticeMutex  sync.Mutex // Guards noticeOutput.
+	noticeMutex  sync.Mutex // Guards noticeOutput and live.
 	noticeOutput io.Writer
+	live         *liveView
 	retryNotice  sync.Once
 }
 
@@ -59,7 +60,22 @@ func withPrinter(command *cobra.Command, run func(output *printer, arguments []s
 func (p *printer) printNotice(format string, values ...any) {
 	p.noticeMutex.Lock()
 	defer p.noticeMutex.Unlock()
+	if p.live != nil { // The next redraw would erase the notice.
+		p.live.clear()
+	}
 	fmt.Fprintln(p.noticeOutput, explain.Sanitize(fmt.Sprintf(format, values...)))
+}
+
+// drawLive replaces the block that it last drew on the terminal with text. The empty text ends the block.
+func (p *printer) drawLive(text string) {
+	p.noticeMutex.Lock()
+	defer p.noticeMutex.Unlock()
+	if p.live == nil {
+		p.live = &liveView{output: p.output, height: p.terminalHeight}
+	}
+	if p.live.draw(text); text == "" {
+		p.live = nil
+	}
 }
 
 func (p *printer) printNotices(notices []string) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"time"
@@ -224,16 +225,17 @@ func (s *session) followTrace(id string) error {
 	return exitWithOutcome(trace.GetVerdict().GetOutcome())
 }
 
-// waitForVerdict shows provisional progress meanwhile if the output is text on a terminal.
+// waitForVerdict shows provisional progress meanwhile if the output is text on a terminal, and otherwise its notices.
 func (s *session) waitForVerdict(id string) (trace *pb.Trace, err error) {
 	if s.terminalHeight == 0 || s.format != formatText {
+		stopReporting := s.startReporter(func(ctx context.Context) { s.reportTraceNotices(ctx, id) })
 		trace, err = s.client.WaitForVerdict(s.ctx, id, false)
+		stopReporting()
 	} else {
-		view := &liveView{output: s.output, height: s.terminalHeight}
 		trace, err = s.client.WatchTrace(s.ctx, id, func(update *pb.WatchTraceResponse) {
-			view.draw(explain.FormatProgressText(update, s.style))
+			s.drawLive(explain.FormatProgressText(update, s.style))
 		})
-		view.clear()
+		s.drawLive("")
 	}
 	if isOutcomeUnknown(err) {
 		return nil, fmt.Errorf("%w\nThe trace is not affected. Resume with: hoptrace watch %s", err, id)

@@ -53,7 +53,7 @@ func FormatMarkdown(trace *pb.Trace) string {
 		fmt.Fprintf(&builder, "**Verdict:** %s\n\n**Next step:** %s\n\n", EscapeMarkdown(FormatSummary(trace)), EscapeMarkdown(FormatNextStep(trace)))
 	}
 	for _, notice := range ListNotices(&pb.WatchTraceResponse{Trace: trace}, FlagNames) {
-		fmt.Fprintf(&builder, "**Provisional:** %s\n\n", EscapeMarkdown(notice))
+		fmt.Fprintf(&builder, "**Provisional:** %s\n\n", EscapeMarkdown(notice.Text))
 	}
 	for _, path := range DescribePaths(trace) {
 		writeMarkdownPath(&builder, path)

@@ -98,7 +98,7 @@ func FormatProgressText(update *pb.WatchTraceResponse, style Style) string {
 func formatNotices(update *pb.WatchTraceResponse, style Style) string {
 	var builder strings.Builder
 	for _, notice := range ListNotices(update, FlagNames) {
-		style.writeRemarks(&builder, "", []Remark{{Tone: ToneUnproven, Text: "provisional: " + notice}})
+		style.writeRemarks(&builder, "", []Remark{{Tone: ToneUnproven, Text: "provisional: " + notice.Text}})
 	}
 	return builder.String()
 }

@@ -153,17 +153,23 @@ func (w wording) suggestForNoTraffic() string {
 	}
 }
 
+// Notice is a provisional statement on a running trace.
+type Notice struct {
+	Cause *pb.Uncertainty
+	Text  string
+}
+
 // ListNotices says what the running trace of update is waiting for, and what to try. All of it is provisional.
-func ListNotices(update *pb.WatchTraceResponse, names OptionNames) []string {
+func ListNotices(update *pb.WatchTraceResponse, names OptionNames) []Notice {
 	w := wording{update.GetTrace(), names}
 	var deliveredCount uint32
 	for _, result := range update.GetProgress().GetDirections() {
 		deliveredCount += result.GetDeliveredCount()
 	}
-	var notices []string
+	var notices []Notice
 	for _, notice := range getLatestNotices(update) {
 		if isCollectorOutage(notice) {
-			notices = append(notices, w.describeCollectorOutage(notice))
+			notices = append(notices, Notice{notice, w.describeCollectorOutage(notice)})
 			continue
 		}
 		text := w.describeUncertainty(nil, notice)
@@ -173,7 +179,7 @@ func ListNotices(update *pb.WatchTraceResponse, names OptionNames) []string {
 		if text += "."; notice.GetReason() == pb.InconclusiveReason_no_traffic {
 			text = joinSentences(capitalize(text), w.suggestForNoTraffic())
 		}
-		notices = append(notices, text)
+		notices = append(notices, Notice{notice, text})
 	}
 	return notices
 }

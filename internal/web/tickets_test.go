@@ -34,6 +34,9 @@ func (c httpCaller) sendRequest(method, path, body string) string {
 		c.t.Fatal(err)
 	}
 	request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + c.token}, "Cookie": {"__Host-hoptrace-token=" + c.token}}
+	if method == http.MethodPost && !strings.HasPrefix(path, "/hoptrace.v1.") {
+		request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	}
 	response, err := c.client.Do(request)
 	if err != nil {
 		c.t.Fatal(err)

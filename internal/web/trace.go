@@ -28,7 +28,7 @@ type pathView struct {
 
 type progressView struct {
 	Phase   string
-	Notices []string
+	Notices []explain.Notice
 	Paths   []pathView
 }
 

@@ -1,6 +1,7 @@
 package drawing
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -86,5 +87,30 @@ func TestDrawCellsMergesRunsOnlyInLargeGrids(t *testing.T) {
 	}
 	if path := drawCells(set, packetIDs[:3]); path != "M0 0h.8v1h-.8zM1 0h.8v1h-.8z" {
 		t.Errorf("small grid: path = %q", path)
+	}
+}
+
+func TestLabelsOfAFullMeshDoNotOverlap(t *testing.T) {
+	for _, branchCount := range []int{2, 3, 8} {
+		result := &pb.DirectionResult{}
+		for index := range 2 * branchCount {
+			result.Nodes = append(result.Nodes, &pb.PathNode{SwitchId: fmt.Sprint("router-", index), HopIndex: uint32(index / branchCount)})
+		}
+		for index := range branchCount * branchCount {
+			result.Edges = append(result.Edges, &pb.PathEdge{
+				FromNodeIndex: uint32(index / branchCount), ToNodeIndex: uint32(branchCount + index%branchCount), SentCount: 100, LostCount: uint32(index % 3 * index),
+			})
+		}
+		graph := NewGraph(explain.DescribePaths(&pb.Trace{Verdict: &pb.Verdict{Directions: []*pb.DirectionResult{result}}})[0])
+		for index, edge := range graph.Edges {
+			if edge.lostCount > 0 && edge.Label[len(edge.Label)-1].Text != fmt.Sprint(edge.lostCount, " lost") || edge.IsFocus && edge.Top > graph.NodeHeight {
+				t.Errorf("%d branches: edge %+v, expected its own count, and the focus in the first row", branchCount, edge)
+			}
+			for _, other := range graph.Edges[:index] {
+				if edge.Top <= other.Top+other.LabelHeight && other.Top <= edge.Top+edge.LabelHeight || edge.Top+edge.LabelHeight > graph.Height {
+					t.Errorf("%d branches: the labels of %q and %q overlap, or one is outside the graph", branchCount, edge.Tooltip, other.Tooltip)
+				}
+			}
+		}
 	}
 }
