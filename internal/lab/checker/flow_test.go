@@ -154,6 +154,11 @@ func TestNoTrafficMustHoldForTheFlow(t *testing.T) {
 	}
 	runGateCases(t, WrongVerdict, []gateCase{
 		{"idle", delivered, watchForward, ""},
+		{"a guest that is behind its schedule", delivered, func(f *fixture) { watchForward(f); f.trace.Flows[0].Pattern = traffic.Steady }, ""},
+		{"a scheduled packet of a flow without counts", delivered, func(f *fixture) {
+			watchForward(f)
+			f.trace.Flows[0].Pattern, f.trace.Flows[0].IsCounted = traffic.Steady, false
+		}, "is untrue"},
 		{"a packet in the window", delivered, func(f *fixture) { watchForward(f); f.addUnmarkedLoss("a", 4, 1) }, "is untrue"},
 		{"a packet before the window", delivered, func(f *fixture) { watchForward(f); f.addUnmarkedLoss("a", 1.25, 1) }, ""},
 		{"a packet after a window that was cut short", delivered, func(f *fixture) {

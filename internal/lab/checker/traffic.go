@@ -28,8 +28,12 @@ func (c *traceCheck) hadNoTraffic(reply bool) bool {
 		return false
 	case reply:
 		return !c.hadAnsweredMarks() && (c.isLenient || !c.hadReplies())
+	case !slices.ContainsFunc(c.hops, func(hop *hopTruth) bool { return len(hop.listSampledSpans(c.readableTime)) > 0 }):
+		return false
+	case c.isFlowCounted() && !c.isLenient: // The schedule is no truth here: a guest on a busy machine falls behind it.
+		return !c.hadForwardPackets()
 	default:
-		return c.hadNoScheduledPackets() && (c.isLenient || !c.hadForwardPackets())
+		return !c.hadScheduledPackets()
 	}
 }
 
@@ -117,18 +121,13 @@ func (c *traceCheck) hadReplies() bool {
 	return c.hasEntered(true, "", history.Span{Start: start, End: min(end, start.Add(c.limits.Window), c.readableTime, c.findPathChange())})
 }
 
-// hadNoScheduledPackets reports whether a forward sampler was live, and the flows' schedules have no packet for it.
-func (c *traceCheck) hadNoScheduledPackets() bool {
-	wasSampled := false
-	for _, hop := range c.hops {
-		for _, span := range hop.listSampledSpans(c.readableTime) {
-			wasSampled = true
-			if !c.hasSwitchFault(hop.SwitchID, c.readableTime) && c.isScheduledDuring(hop.SwitchID, history.Span{Start: span.Start.Add(time.Second), End: span.End.Add(-commitAllowance)}) {
-				return false
-			}
-		}
-	}
-	return wasSampled
+// hadScheduledPackets reports whether a flow's schedule has a packet well inside the time for which its sampler was live.
+func (c *traceCheck) hadScheduledPackets() bool {
+	return slices.ContainsFunc(c.hops, func(hop *hopTruth) bool {
+		return !c.hasSwitchFault(hop.SwitchID, c.readableTime) && slices.ContainsFunc(hop.listSampledSpans(c.readableTime), func(span history.Span) bool {
+			return c.isScheduledDuring(hop.SwitchID, history.Span{Start: span.Start.Add(time.Second), End: span.End.Add(-commitAllowance)})
+		})
+	})
 }
 
 // isScheduledDuring reports whether a guest at switchID is due to send a packet that the trace selects in span.
