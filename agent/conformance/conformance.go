@@ -86,6 +86,8 @@ type Features struct {
 	Probes bool
 	// ForwardsProbes means that the switch forwards probes, although it sends none.
 	ForwardsProbes bool
+	// Stalls means that SetPaused stops all processing, so that it is a stall even while no packet waits.
+	Stalls bool
 	// FlowCounters means that records have flow counts. Without it, none may have one.
 	FlowCounters bool
 	// Translation means that the fixture has the route Translated, and Fragments that the route ToTunnel forwards a
@@ -131,7 +133,7 @@ func ListChecks(features Features) []Check {
 	}{
 		{features.Marking, Check{"Marking", checkMarking}},
 		{features.Marking, Check{"Filter", checkFilter}},
-		{features.Marking, Check{"Stall", checkStall}},
+		{features.Marking && features.Stalls, Check{"Stall", checkStall}},
 		{!features.Marking, Check{"SamplerRefused", checkSamplerRefused}},
 		{features.Probes || features.ForwardsProbes, Check{"ProbeForwarded", checkProbeForwarded}},
 		{features.Marking && features.Probes, Check{"ProbeSent", checkProbeSent}},

@@ -20,7 +20,7 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-var standInFeatures = conformance.Features{Marking: true, Probes: true, FlowCounters: true, Translation: true, Fragments: true}
+var standInFeatures = conformance.Features{Marking: true, Probes: true, Stalls: true, FlowCounters: true, Translation: true, Fragments: true}
 
 // defect is a violation of the contract that a standIn has on purpose.
 type defect int
