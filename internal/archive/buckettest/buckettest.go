@@ -38,11 +38,11 @@ func Start(ctx context.Context, directory string) (*Server, error) {
 		return nil, err
 	}
 	user, password := "hoptrace", rand.Text()
-	config := objects.BucketConfig{URL: "http://" + address + "/" + bucketName + "/archive", Region: region, CredentialsFile: filepath.Join(directory, "credentials")}
+	config := objects.BucketConfig{URL: "http://" + address + "/" + bucketName + "/archive", Region: region, CredentialsFile: filepath.Join(directory, "bucket-credentials")}
 	if err := os.WriteFile(config.CredentialsFile, fmt.Appendf(nil, "[default]\naws_access_key_id = %s\naws_secret_access_key = %s\n", user, password), 0o600); err != nil {
 		return nil, err
 	}
-	command := exec.Command("minio", "server", "--quiet", "--address", address, filepath.Join(directory, "data"))
+	command := exec.Command("minio", "server", "--quiet", "--address", address, filepath.Join(directory, "bucket"))
 	command.Env = []string{"HOME=" + directory, "MINIO_ROOT_USER=" + user, "MINIO_ROOT_PASSWORD=" + password, "MINIO_BROWSER=off", "MINIO_UPDATE=off"}
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := command.Start(); err != nil {

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/archive/buckettest"
 	"github.com/curiocloud/hoptrace/internal/lab/scenario"
 	"github.com/curiocloud/hoptrace/internal/pki"
 )
@@ -53,6 +54,8 @@ type Cluster struct {
 	reservation io.Closer
 	proxies     *proxyNetwork
 	stopProxies context.CancelFunc
+	// bucket is nil unless the scenario uses one.
+	bucket *buckettest.Server
 
 	mutex sync.Mutex // Guards spareCollectors.
 	// spareCollectors wait for an add_collector fault.
@@ -116,6 +119,13 @@ func (c *Cluster) startNodes(config Config) error {
 			return err
 		}
 	}
+	if config.Scenario.Cluster.UsesBucket {
+		var err error
+		if c.bucket, err = buckettest.Start(context.Background(), c.directory); err != nil {
+			return err
+		}
+		lines.bucket = c.bucket.Config
+	}
 	c.spareCollectors = c.listNodes(Collector)[config.Scenario.Cluster.CollectorCount:]
 	for _, node := range c.Nodes {
 		program := []string{config.LabBinary}
@@ -170,6 +180,9 @@ func (c *Cluster) Close() error {
 		kills.Go(func() { errs[index] = node.update(func() { node.stopCount += 1 << 20 }) })
 	}
 	kills.Wait()
+	if c.bucket != nil {
+		c.bucket.Stop()
+	}
 	if c.proxies != nil {
 		c.stopProxies()
 		c.proxies.goroutines.Wait()

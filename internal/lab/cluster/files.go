@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/curiocloud/hoptrace/internal/archive/objects"
 	"github.com/curiocloud/hoptrace/internal/auth"
 	"github.com/curiocloud/hoptrace/internal/lab/scenario"
 	"github.com/curiocloud/hoptrace/internal/pki"
@@ -66,6 +67,8 @@ type commandLines struct {
 	directory, dataDirectory string
 	// usesProxies advertises the addresses of the proxies, which tell the nodes apart by their source addresses.
 	usesProxies bool
+	// bucket has an empty URL if the archive is on the controllers.
+	bucket objects.BucketConfig
 }
 
 func (c commandLines) getAdvertisedAddress(node NodeAddress, portOffset uint16) string {
@@ -109,6 +112,9 @@ func (c commandLines) buildArguments(node NodeAddress) []string {
 		"--transit-bound", c.settings.TransitBound.String(), "--attachment-period", c.settings.AttachmentPeriod.String())
 	if c.settings.Retention != 0 {
 		arguments = append(arguments, "--retention", c.settings.Retention.String())
+	}
+	if c.bucket.URL != "" {
+		arguments = append(arguments, "--archive-url", c.bucket.URL, "--archive-credentials-file", c.bucket.CredentialsFile, "--archive-region", c.bucket.Region)
 	}
 	return append(arguments, c.settings.ControllerArguments...)
 }

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -16,6 +17,9 @@ import (
 // Prepare writes to directory what the machines need to run a cluster: credentials, the layout, and a script for
 // each machine that starts its nodes. It returns the names of the scripts.
 func Prepare(ctx context.Context, directory string, machines *scenario.Machines, settings *scenario.Cluster, switchProcessCount int) ([]string, error) {
+	if settings.UsesBucket {
+		return nil, errors.New("cluster.uses_bucket is set, but the lab starts no server on another machine; put --archive-url in controller_arguments")
+	}
 	hostsByRole := map[Role][]string{Controller: machines.Controllers, Collector: machines.Collectors, SwitchProcess: machines.Switches}
 	addresses, hostNames := map[string]netip.Addr{}, map[netip.Addr]string{}
 	for _, host := range machines.ListHosts() {

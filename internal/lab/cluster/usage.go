@@ -73,6 +73,15 @@ func (c *Cluster) SampleUsage(ctx context.Context, node *Node) (Usage, error) {
 	return status.Usage, err
 }
 
+// SampleBucketUsage returns the usage of the S3-compatible server, if the lab runs one.
+func (c *Cluster) SampleBucketUsage() (usage Usage, found bool) {
+	if c.bucket == nil {
+		return Usage{}, false
+	}
+	status, err := readProcessStatus(c.bucket.Process.Pid)
+	return status.Usage, err == nil
+}
+
 // getLoad returns the CPU seconds that the node used during its latest samples.
 func (n *Node) getLoad() float64 {
 	n.mutex.Lock()

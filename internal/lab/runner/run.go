@@ -89,6 +89,7 @@ func (l *Lab) runWorkload(result *Result, onVerdict func(*topology.Trace, *pb.Tr
 			l.sampleUsage(node)
 		}
 	}
+	l.repeat(l.ctx, usageInterval, l.sampleBucketUsage)
 	clients.submitTraces()
 	l.warnOfLateFaults()
 	for _, planned := range l.Plan.Flows {
@@ -101,6 +102,12 @@ func (l *Lab) runWorkload(result *Result, onVerdict func(*topology.Trace, *pb.Tr
 	}
 	l.logf("waiting for late records and for the release of rules")
 	clients.readFinalTraces()
+	if l.options.Scenario.Clients.ResubmitsAtEnd {
+		clients.resubmitTraces()
+	}
+	if l.options.Scenario.Clients.RefusalsNeedFault {
+		l.reportRefusalsWithoutFault()
+	}
 	if l.history.Listed, err = clients.listTraces(); err != nil {
 		return err
 	}

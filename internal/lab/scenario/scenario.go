@@ -33,6 +33,8 @@ type Cluster struct {
 	AttachmentPeriod   time.Duration `yaml:"attachment_period"`
 	// Retention is 0 for the controllers' default, which outlasts any run.
 	Retention time.Duration `yaml:"retention"`
+	// UsesBucket keeps the archive in an S3-compatible server that the lab starts, and not on the controllers.
+	UsesBucket bool `yaml:"uses_bucket"`
 	// The arguments are appended to each controller's or collector's command line.
 	ControllerArguments []string `yaml:"controller_arguments"`
 	CollectorArguments  []string `yaml:"collector_arguments"`
@@ -79,6 +81,10 @@ type Clients struct {
 	ReadsPerSecond float64 `yaml:"reads_per_second"`
 	// AllowRefusals accepts that the cluster refuses traces as overload. A refused trace is not retried.
 	AllowRefusals bool `yaml:"allow_refusals"`
+	// RefusalsNeedFault makes a problem of each refusal, even one that is retried, unless a node had a fault at the time.
+	RefusalsNeedFault bool `yaml:"refusals_need_fault"`
+	// ResubmitsAtEnd submits each trace again with its idempotency key after the final reads.
+	ResubmitsAtEnd bool `yaml:"resubmits_at_end"`
 	// JudgedShare of the traces are judged against the ledger. Of the others the lab keeps only the outcome and the waits.
 	JudgedShare float64 `yaml:"judged_share"`
 }
