@@ -19,3 +19,21 @@ The field is a submission time and not a write time, so that it stays true when 
 
 Costs: about 14 bytes in each state. A clock that is behind by less than 40 s can now delay a deadline by its whole error, where the delay was at most the time since the last write.
 Each further clock with an offset of its own can add its own 20 s.
+
+## Replaced: controllers supply the age
+
+The limit of 20 s was itself the bug. After all collectors had stopped for 40 s the age was too small, a watermark left out older corrupt marks, and a healthy link was blamed.
+It also cost a write of every trace every 20 s.
+
+| option | result |
+|---|---|
+| A controller measures the age on its monotonic clock from when it saw the creation | Right until that controller restarts, and wrong by the pause for one that was paused |
+| A stored clock that advances only while some controller runs | Cannot measure an outage of all controllers |
+| **The median of the controllers' wall clocks stamps and ages a trace; the age then moves to the monotonic clock** | Chosen. It needs no new stored field, so traces of format 2 have a true age too |
+
+The heartbeats carry the wall clocks. A controller with a wrong clock must not stamp a trace in its first moments, so it waits until a majority agrees, or for five heartbeats.
+
+Sending an age was wrong in the first design: a paused collector reads it 40 s late. The assignment carries a time on the controller's monotonic clock instead, and the collector keeps
+the best offset that it has seen in the last 5 to 10 s. A delay only ever lowers a reading, so the highest counts. The same filter takes the controllers' votes.
+
+With one controller, or two that disagree, there is no majority and the own clock counts.

@@ -67,3 +67,25 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of an enrolled switch expires in {{ $value | humanizeDuration }}; 'hoptrace enrolment list' names it."
+      - alert: HoptraceTracesOverdue
+        expr: max(hoptrace_controller_overdue_traces) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} traces have no verdict a minute after their deadline."
+      - alert: HoptraceCommitsRefused
+        expr: sum(increase(hoptrace_controller_refused_commits_total[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A controller has refused a collector's update as invalid; its log names the collector and the cause.
+      - alert: HoptraceStoreOutOfSpace
+        expr: max(hoptrace_store_out_of_space) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The store has exceeded its quota, and refuses writes.
+      - alert: HoptraceStoreCorrupt
+        expr: sum(increase(hoptrace_store_corruption_alarms_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The controllers' databases have differed; check the disk and memory of the controller that the logs name.

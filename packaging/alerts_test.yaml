@@ -7,6 +7,10 @@ tests:
       - {series: 'up{job="hoptrace"}', values: 1x40}
       - {series: 'hoptrace_ready{role="controller"}', values: 1x40}
       - {series: hoptrace_controller_live_collectors, values: 2x40}
+      - {series: hoptrace_controller_overdue_traces, values: 0x40}
+      - {series: hoptrace_controller_refused_commits_total, values: 0x40}
+      - {series: hoptrace_store_out_of_space, values: 0x40}
+      - {series: hoptrace_store_corruption_alarms_total, values: 0x40}
       - {series: hoptrace_controller_store_used_bytes, values: 10x40}
       - {series: hoptrace_controller_store_quota_bytes, values: 100x40}
       - {series: 'etcd_disk_wal_fsync_duration_seconds_bucket{job="hoptrace", le="0.008"}', values: 0+100x40}
@@ -24,6 +28,10 @@ tests:
       - {series: 'up{job="hoptrace"}', values: 0x40}
       - {series: 'hoptrace_ready{role="controller"}', values: 0x40}
       - {series: hoptrace_controller_live_collectors, values: 0x40}
+      - {series: hoptrace_controller_overdue_traces, values: 3x40}
+      - {series: hoptrace_controller_refused_commits_total, values: 0+1x40}
+      - {series: hoptrace_store_out_of_space, values: 1x40}
+      - {series: hoptrace_store_corruption_alarms_total, values: 0+1x40}
       - {series: hoptrace_controller_store_used_bytes, values: 84x40}
       - {series: hoptrace_controller_store_quota_bytes, values: 100x40}
       - {series: 'etcd_disk_wal_fsync_duration_seconds_bucket{job="hoptrace", le="0.512"}', values: 0+100x40}
@@ -34,4 +42,4 @@ tests:
       - {series: hoptrace_certificate_expiry_timestamp_seconds, values: 86400x40}
       - {series: hoptrace_controller_switch_certificate_expiry_timestamp_seconds, values: 86400x40}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 35m, exp_samples: [{labels: "{}", value: 11}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 35m, exp_samples: [{labels: "{}", value: 15}]}

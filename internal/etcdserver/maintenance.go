@@ -38,7 +38,7 @@ func (s *Server) getStorageStatus(etcd *etcdserver.EtcdServer) storageStatus {
 	status := storageStatus{IsNearQuota: fileBytes > quotaBytes/10*9}
 	status.NeedsDefragmentation = fileBytes > quotaBytes/2 && fileBytes-usedBytes > quotaBytes/5
 	// Freed pages count as used until the next write, and under the alarm there may be none.
-	if fileBytes > quotaBytes/2 && len(listSpaceAlarms(etcd)) > 0 && getCompactedRevision(etcd) != s.defragmentedRevision.Load() {
+	if fileBytes > quotaBytes/2 && len(listAlarms(etcd, etcdserverpb.AlarmType_NOSPACE)) > 0 && getCompactedRevision(etcd) != s.defragmentedRevision.Load() {
 		status.NeedsDefragmentation = true
 	}
 	return status
@@ -51,10 +51,6 @@ func getCompactedRevision(etcd *etcdserver.EtcdServer) int64 {
 	defer transaction.RUnlock()
 	revision, _ := mvcc.UnsafeReadFinishedCompact(transaction)
 	return revision
-}
-
-func listSpaceAlarms(etcd *etcdserver.EtcdServer) []*etcdserverpb.AlarmMember {
-	return slices.DeleteFunc(etcd.Alarms(), func(alarm *etcdserverpb.AlarmMember) bool { return alarm.GetAlarm() != etcdserverpb.AlarmType_NOSPACE })
 }
 
 func (s *Server) serveStatus(writer http.ResponseWriter, _ *http.Request) error {
@@ -163,9 +159,8 @@ func (s *Server) clearSpaceAlarms(ctx context.Context, etcd *etcdserver.EtcdServ
 	if slices.ContainsFunc(members, func(member MemberStatus) bool { return member.storage.IsNearQuota }) {
 		return nil
 	}
-	for _, alarm := range listSpaceAlarms(etcd) {
-		request := &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_DEACTIVATE, MemberID: alarm.GetMemberID(), Alarm: alarm.GetAlarm()}
-		if _, err := etcd.Alarm(ctx, request); err != nil {
+	for _, alarm := range listAlarms(etcd, etcdserverpb.AlarmType_NOSPACE) {
+		if err := clearAlarm(ctx, etcd, alarm); err != nil {
 			return err
 		}
 		s.config.Logger.Info("the database is below its quota again; writes resume")

@@ -115,6 +115,9 @@ func (s *Server) Run(ctx context.Context) error {
 	if err == nil {
 		err = s.runEtcd(ctx, founding)
 	}
+	if errors.Is(err, ErrCorrupt) {
+		return errors.Join(err, s.setDatabaseAside())
+	}
 	if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
 		return nil
 	}
@@ -200,6 +203,8 @@ func (s *Server) runEtcd(ctx context.Context, founding *founding) error {
 		if err := s.waitUntilCurrent(ctx, etcd); err != nil {
 			return err
 		}
+		group.Go(func() error { return s.watchAlarms(ctx, etcd) })
+		go runHashChecks(ctx, etcd) // A check can wait seconds for a peer, which must not delay the exit.
 		return s.serveClients(ctx, etcd)
 	})
 	return group.Wait()

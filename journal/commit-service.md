@@ -1,0 +1,55 @@
+# Controllers commit; collectors propose
+
+## Problem
+
+A collector wrote to etcd itself, through a filter on key prefixes. It checked the cap and write-once in its own process, so a stolen or faulty one could
+overwrite a verdict or break a list with one junk value. Every collector also watched every trace, so capacity fell with each one added.
+
+## The protocol
+
+| question | options | choice |
+|---|---|---|
+| Where collectors connect | A new port; the API's port with client certificates; the store address | The store address, so no configuration or firewall changes. The handshake dispatches by role, and a collector's connection never reaches etcd's gRPC server. |
+| Framing | A Connect stream; gRPC; sized messages on TLS | Sized messages. Revocation needs the connection itself, and a stream adds only flow control that TCP has. |
+| One controller or all | One session, moved on failure; a session with each | All. Liveness and switch health then survive a controller's loss with no gap, and a failover needs no handshake. |
+| The answer to a commit | A result message; the next version on the stream | The next version. A result and the stream would be two orders of the same states, which is how `UpdateTrace` once handed a restored state to a tracer as a newer one. |
+| Catching up after a failover | Resume from an etcd revision; send everything; send the difference to what the collector says it holds | The difference. Revisions start again after a restore, and 3,000 traces are 2 MB. The same code serves the start, a change of owners and a slow collector. |
+
+A session is subscribed at most once, and is closed when the collector leaves it. Unsubscribing was rejected: messages in flight would describe changes to an older state.
+
+The evidence check recovers from a panic. A collector repeats its commit at each controller in turn, so one bad value would otherwise stop all of them.
+
+## Liveness
+
+Heartbeats of each collector in etcd would be 64 proposals a second with 16 collectors. Each controller now writes one that lists its collectors: 12 a second for any number.
+Letting each controller judge alone was rejected: in a partial partition they would disagree for as long as it lasts.
+
+Answering ticks from the event loop itself was the first idea, and was dropped unbuilt. Iterations of over a second occur in a backlog's drain, and moving an overloaded
+collector's traces overloads the next. The session's goroutine answers, unless the current iteration is 5 s old.
+
+A closed connection removes a collector from the next heartbeat, so a killed one is replaced after one interval instead of five.
+
+A subscriber always counts itself as live. Otherwise a collector that was only slow would drop its tracers, and with them the only copy of a rebooted switch's records.
+
+## Partitions
+
+1,024 partitions failed the old balance test: one of three collectors owned 3,342 of 9,000 traces. Over 100 sets of 16 names, the busiest collector had 1.23 times the mean with 1,024
+and 1.11 times with 4,096. The first would use up the whole margin of 80% of linear scaling. Bounded loads were rejected unbuilt: they move traces between collectors that did not fail.
+
+The partition is a hash of the tag. Under a light load only the first tags of each block of 256 are used, so the remainder would hit a few partitions.
+
+## Writes of a trace
+
+A trace costs five puts (request, three states, verdict) and one for its idempotency key, not the three that were aimed at. Folding the request and the verdict into the active key
+saves two puts, but the end of attachment would then write the evidence a second time, and every stored value would need a migration. The values of format 2 are unchanged instead.
+
+One comparison for each batch is safe only with a fence that every writer of a collector's traces increments, second drivers and cancellations included, and a stored
+list of owners. Writers through different controllers then conflict and need a fallback with one comparison for each trace. That was not built.
+
+## Corruption checks
+
+etcd has three. The initial check refuses to start if any one peer differs, and the periodic one blames whoever differs from the leader. Both would replace an intact database when
+the other is the corrupt one. Only the check of compaction hashes goes by the majority, and it costs no extra scan, so only that one is on.
+
+Its alarm stops every request in the whole cluster until someone clears it. The member that it names now sets its database aside and exits, the leader clears the alarm,
+and the disk guard copies the database at the next start. `TestMemberWithACorruptValueIsReplaced` changes bytes in a stopped member's file; that member served the wrong value until the check.
