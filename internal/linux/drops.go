@@ -13,6 +13,7 @@ import (
 // The reasons of Open vSwitch are those of enum ovs_drop_reason, which has had these numbers since Linux 6.6.
 const (
 	netfilterReason    = "NETFILTER_DROP"
+	backlogReason      = "CPU_BACKLOG"
 	lastActionReason   = "OPENVSWITCH_1"
 	explicitDropReason = "OPENVSWITCH_3"
 )
@@ -35,7 +36,7 @@ var dropReasons = func() map[string]pb.DropReason {
 		pb.DropReason_malformed:    {"IP_CSUM", "IP_INHDR", "UDP_CSUM", "SKB_CSUM", "PKT_TOO_SMALL", "HDR_TRUNC", "IPV6_BAD_EXTHDR"},
 		pb.DropReason_tunnel_error: {"TUNNEL_TXINFO", "IP_TUNNEL_ECN", "VXLAN_INVALID_HDR", "VXLAN_VNI_NOT_FOUND"},
 		pb.DropReason_port_down:    {"DEV_READY"},
-		pb.DropReason_queue_full:   {"QDISC_DROP", "QDISC_BURST_DROP", "QDISC_OVERLIMIT", "QDISC_CONGESTED", "CAKE_FLOOD", "FQ_BAND_LIMIT", "FQ_FLOW_LIMIT", "FULL_RING", "CPU_BACKLOG"},
+		pb.DropReason_queue_full:   {"QDISC_DROP", "QDISC_BURST_DROP", "QDISC_OVERLIMIT", "QDISC_CONGESTED", "CAKE_FLOOD", "FQ_BAND_LIMIT", "FQ_FLOW_LIMIT", "FULL_RING", backlogReason},
 	} {
 		for _, name := range names {
 			reasons[name] = reason
@@ -78,7 +79,7 @@ func (d *datapath) findCause(ctx context.Context, v *visit, explanations map[ovn
 		return d.explainByOVN(ctx, v, explanations)
 	case name == "IP_INHDR" && v.drop.Version != 0 && v.drop.Lifetime <= 1:
 		drop.Reason = pb.DropReason_ttl_expired
-	case reason == pb.DropReason_queue_full && v.queuedCount == 0:
+	case name == backlogReason && v.queuedCount == 0:
 		drop.Queue = pb.Queue_receive
 	case reason == pb.DropReason_queue_full && at != nil && at.role == hooks.Port && at.Name != agent.ExternalPortName:
 		drop.Queue = pb.Queue_vm_nic

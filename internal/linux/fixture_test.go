@@ -45,6 +45,7 @@ func startSwitch(t testing.TB) (f *fixture) {
 	var err error
 	f.host, err = linuxhost.Start(namespace, f.Directory)
 	requireSuccess(t, err)
+	t.Cleanup(func() { requireSuccess(t, f.host.Close()) })
 	const network = conformance.Network
 	requireSuccess(t, f.host.AddNetwork(network), f.host.AddTunnelRoute(network, netip.MustParsePrefix("10.0.0.0/8"), switchtest.NextAddress),
 		f.host.AddPort("vm1", conformance.SourcePortName, network), f.host.AddPort("vm2", conformance.DestinationPortName, network), f.host.AddPort("vm3", "vm-3/eth0", network))

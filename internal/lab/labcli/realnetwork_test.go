@@ -16,15 +16,26 @@ import (
 )
 
 // The scenario's first traces must end before its kill, so starved cores fail it. The default runs it only once.
-var openVSwitchArming = flag.String("open-vswitch-arming", aheadArming, "arming mode of TestOpenVSwitchScenario")
+var realNetworkArming = flag.String("real-network-arming", aheadArming, "arming mode of TestOpenVSwitchScenario and TestLinuxScenario")
 
 func TestOpenVSwitchScenario(t *testing.T) {
-	if err := realnet.CheckRequirements(); err != nil {
+	if err := realnet.CheckRequirements(false); err != nil {
 		t.Skipf("cannot run real guests and Open vSwitch: %v", err)
 	}
+	runRealNetwork(t, "open-vswitch.yaml")
+}
+
+func TestLinuxScenario(t *testing.T) {
+	if err := realnet.CheckRequirements(true); err != nil {
+		t.Skipf("cannot run real guests and the Linux agent: %v", err)
+	}
+	runRealNetwork(t, "linux.yaml")
+}
+
+func runRealNetwork(t *testing.T, scenarioName string) {
 	directory, outputDirectory := t.TempDir(), t.TempDir()
 	reportPath, historyPath := filepath.Join(outputDirectory, "report.json"), filepath.Join(outputDirectory, "history.jsonl")
-	runCommand(t, raisePriority(newLabCommand(directory, "run", "../../../scenarios/open-vswitch.yaml", "--arming", *openVSwitchArming,
+	runCommand(t, raisePriority(newLabCommand(directory, "run", "../../../scenarios/"+scenarioName, "--arming", *realNetworkArming,
 		"--report", reportPath, "--history", historyPath)),
 		exitSuccess, "passed: all are zero", " 0 of them altered", " 0 were lost")
 	expectNothingLeft(t, directory)

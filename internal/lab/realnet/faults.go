@@ -15,6 +15,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/eventlog"
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
+	"github.com/curiocloud/hoptrace/internal/lab/realnet/linuxhost"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/ovshost"
 	"github.com/curiocloud/hoptrace/internal/lab/scenario"
 	"github.com/curiocloud/hoptrace/internal/lab/switchhost"
@@ -50,7 +51,8 @@ func (n *Network) InjectFaults(ctx context.Context, startTime time.Duration, rep
 			if !sleepUntil(fault.Start) {
 				return ctx.Err()
 			}
-			report(fmt.Sprintf("%s ovs-vswitchd of %s for %s", fault.Kind, fault.At, fault.Duration))
+			program := map[bool]string{false: "ovs-vswitchd", true: "the agent"}[n.config.Network.Linux]
+			report(fmt.Sprintf("%s %s of %s for %s", fault.Kind, program, fault.At, fault.Duration))
 			if err := n.applySwitchFault(ctx, fault); err != nil {
 				return fmt.Errorf("%s %s: %w", fault.Kind, fault.At, err)
 			}
@@ -68,6 +70,9 @@ func (n *Network) applySwitchFault(ctx context.Context, fault scenario.RealSwitc
 		defer n.mutex.Unlock()
 		applied.End, n.nodeFaults = n.getTime(), append(n.nodeFaults, applied)
 	}()
+	if h.linux != nil {
+		return n.applyAgentFault(ctx, h, fault, applied)
+	}
 	if fault.Kind == scenario.Pause {
 		err := h.openVSwitch.SetPaused(true)
 		sleep(ctx, fault.Duration)
@@ -93,6 +98,14 @@ func describeFault(t *tenant, h *hop, fault scenario.RealFault) vswitch.Fault {
 		described.Reason, described.RuleID, described.RuleGroup = pb.DropReason_acl_deny, fmt.Sprintf("%#x", fault.RuleCookie), standInRuleGroup
 		if h.OpenVSwitch {
 			described.RuleGroup = ovshost.Bridge
+		} else if h.linux != nil {
+			described.RuleGroup = linuxhost.RuleGroup
+		}
+	}
+	if fault.Kind == scenario.ExhaustQueue {
+		described.Reason, described.Queue = pb.DropReason_queue_full, pb.Queue_transmit
+		if t.getReceiver(fault.Reply).hop == h {
+			described.Queue = pb.Queue_vm_nic
 		}
 	}
 	return described
@@ -109,8 +122,10 @@ func (n *Network) injectTenantFault(ctx context.Context, t *tenant, fault scenar
 	switch {
 	case fault.Kind == scenario.LinkDrop:
 		// All three encapsulations have the network identifier at the same offset.
-		_, err = n.router.Run(nil, "nft", fmt.Sprintf("add rule ip lab loss ip saddr %s ip daddr %s meta l4proto udp @th,96,24 %d numgen random mod 1000 <= %d drop",
-			h.address, hops[slices.Index(hops, h)+1].address, t.network, int(math.Round(1000*fault.Probability))-1))
+		_, err = n.router.Run(nil, "nft", fmt.Sprintf("add rule ip lab loss ip saddr %s ip daddr %s meta l4proto udp @th,96,24 %d %s drop",
+			h.address, hops[slices.Index(hops, h)+1].address, t.network, formatProbability(fault.Probability)))
+	case h.linux != nil:
+		err = n.injectLinuxFault(t, h, fault, destination)
 	case !h.OpenVSwitch:
 		_, err = h.standIn.Update(ctx, &switchhost.Update{NetworkFaults: []switchhost.NetworkFault{{Switch: h.ID, Fault: injected.Fault}}})
 	case fault.Kind == scenario.ACLDeny:
@@ -121,10 +136,18 @@ func (n *Network) injectTenantFault(ctx context.Context, t *tenant, fault scenar
 	if err != nil {
 		return fmt.Errorf("inject fault %s: %w", faultID, err)
 	}
+	for _, f := range t.flows {
+		injected.Fault.Flows = append(injected.Fault.Flows, f.getID(fault.Reply))
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.networkFaults = append(n.networkFaults, injected)
 	return nil
+}
+
+// formatProbability returns the nftables expression that matches packets at random.
+func formatProbability(probability float64) string {
+	return fmt.Sprintf("numgen random mod 1000 <= %d", int(math.Round(1000*probability))-1)
 }
 
 // findDropCause returns the fault that explains a packet of t which entered h and never left.

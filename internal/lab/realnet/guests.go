@@ -14,6 +14,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
+	"github.com/curiocloud/hoptrace/internal/lab/realnet/linuxhost"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/netns"
 	"github.com/curiocloud/hoptrace/internal/lab/scenario"
 )
@@ -22,7 +23,7 @@ const (
 	firstNetwork         = 100
 	nicName              = "eth0"
 	guestInterface       = "guest0"
-	guestHardwareAddress = "02:00:00:00:00:01"
+	guestHardwareAddress = linuxhost.HardwareAddress
 	firstClientPort      = 20000
 	firstServerPort      = 5201
 	// Each program sends packetsPerSecond packets with payloadSize bytes.
@@ -52,6 +53,8 @@ type guest struct {
 }
 
 type guestFlow struct {
+	// id is that of the flow in the history. It differs from that of every tenant.
+	id      packet.FlowID
 	name    string
 	tuple   flow.Tuple
 	process *netns.Process
@@ -60,6 +63,20 @@ type guestFlow struct {
 func (g *guest) getPortName() string { return g.name + "/" + nicName }
 
 func (t *tenant) listGuests() []*guest { return []*guest{t.client, t.server} }
+
+func (t *tenant) getReceiver(isReply bool) *guest {
+	if isReply {
+		return t.client
+	}
+	return t.server
+}
+
+func (f *guestFlow) getID(isReply bool) packet.FlowID {
+	if isReply {
+		return f.id.Reply()
+	}
+	return f.id
+}
 
 func (t *tenant) getTapName() string { return fmt.Sprintf("tap%d", t.network) }
 
@@ -97,7 +114,7 @@ func (n *Network) addTenant(index int) (err error) {
 			tuple.Protocol = flow.UDP
 		}
 		t.client.addresses = append(t.client.addresses, tuple.Source)
-		t.flows = append(t.flows, &guestFlow{name: fmt.Sprintf("%s-%d", t.Name, flowIndex+1), tuple: tuple})
+		t.flows = append(t.flows, &guestFlow{id: packet.FlowID(t.network<<8) + packet.FlowID(flowIndex), name: fmt.Sprintf("%s-%d", t.Name, flowIndex+1), tuple: tuple})
 	}
 	n.tenants = append(n.tenants, t)
 	if t.VXLANServer {
@@ -125,8 +142,10 @@ func (n *Network) connectGuest(ctx context.Context, t *tenant, g *guest) (err er
 	if g.hop == nil {
 		err = errors.Join(t.vxlanEndpoint.assignAddress(), g.RunIP(fmt.Sprintf("link add %s type vxlan id %d remote %s dstport %d nolearning",
 			guestInterface, t.network, n.hops[len(n.hops)-1].address, packet.VXLANPort)))
-	} else if g.Namespace, err = n.createNamespace(); err == nil {
-		err = g.hop.MoveLink(t.getTapName(), g.Namespace, guestInterface)
+	} else if g.hop.linux == nil {
+		if g.Namespace, err = n.createNamespace(); err == nil {
+			err = g.hop.MoveLink(t.getTapName(), g.Namespace, guestInterface)
+		}
 	}
 	if err != nil {
 		return err

@@ -59,9 +59,12 @@ func (n *Network) startHop(ctx context.Context, h *hop) (err error) {
 	if h.capture, err = n.startCapture(ctx, h.Namespace, interfaceName, h.ID); err != nil {
 		return err
 	}
-	if h.OpenVSwitch {
+	switch {
+	case n.config.Network.Linux:
+		err = n.startLinux(ctx, h)
+	case h.OpenVSwitch:
 		err = n.startOpenVSwitch(ctx, h)
-	} else {
+	default:
 		err = n.startStandIn(ctx, h)
 	}
 	if err != nil {
@@ -189,20 +192,32 @@ func (n *Network) startOpenVSwitch(ctx context.Context, h *hop) (err error) {
 	}); err != nil {
 		return err
 	}
+	return n.setUpAgent(ctx, h, h.openVSwitch.BuildAgentArguments)
+}
+
+// setUpAgent starts the agent beside h, and the proxy in front of it.
+func (n *Network) setUpAgent(ctx context.Context, h *hop, buildArguments func(switchID, certificateDirectory, listenAddress string, peers map[string]netip.Addr) ([]string, error)) error {
 	credentials, err := n.config.Authority.Issue(pki.Request{Identity: pki.Identity{Role: pki.RoleAgent, Name: h.ID}})
 	if err != nil {
 		return err
 	}
 	certificateDirectory := filepath.Join(h.directory, "certificates")
-	arguments, err := h.openVSwitch.BuildAgentArguments(h.ID, certificateDirectory, agentAddress, n.listTunnelAddresses())
+	arguments, err := buildArguments(h.ID, certificateDirectory, agentAddress, n.listTunnelAddresses())
 	if err := errors.Join(err, credentials.WriteDirectory(certificateDirectory)); err != nil {
 		return err
 	}
-	arguments = slices.Concat(n.config.ProductCommand, arguments, []string{"--arm-ahead=" + strconv.FormatBool(n.config.ArmAhead)})
-	if _, err := h.StartLogged(n.getLogPath(h.ID), nil, arguments...); err != nil {
-		return err
+	h.agentCommand = slices.Concat(n.config.ProductCommand, arguments, []string{"--arm-ahead=" + strconv.FormatBool(n.config.ArmAhead)})
+	if h.linux != nil {
+		h.agentCommand = append(h.agentCommand, "--record-file", filepath.Join(h.directory, "records"))
 	}
 	if h.agentProxyAddress, err = n.startRecordingProxy(h, credentials); err != nil {
+		return err
+	}
+	return n.startAgent(ctx, h)
+}
+
+func (n *Network) startAgent(ctx context.Context, h *hop) (err error) {
+	if h.agent, err = h.StartLogged(n.getLogPath(h.ID), nil, h.agentCommand...); err != nil {
 		return err
 	}
 	n.recordAgentEvent(h, eventlog.TracerEvent{Kind: eventlog.AgentStarted})

@@ -1,5 +1,5 @@
-// Package realnet runs the real_network of a scenario: Linux guests on TAP ports, stand-in switches and Open vSwitch,
-// each in a network namespace of its own, joined by a router. Its ledger of packets comes from captures alone.
+// Package realnet runs the real_network of a scenario: Linux guests, and stand-in switches and Open vSwitch or Linux
+// hosts, each in a network namespace of its own, joined by a router. Its ledger of packets comes from captures alone.
 package realnet
 
 import (
@@ -18,6 +18,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/eventlog"
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
+	"github.com/curiocloud/hoptrace/internal/lab/realnet/linuxhost"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/netns"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/ovshost"
 	"github.com/curiocloud/hoptrace/internal/lab/scenario"
@@ -37,9 +38,13 @@ const (
 
 var routerHardwareAddress = net.HardwareAddr{2, 0, 0, 0, 0, 0xFE}
 
-// CheckRequirements returns why this machine cannot run a real network, or nil.
-func CheckRequirements() error {
-	return netns.CheckRequirements(append([]string{"tcpdump", "nft", "ping", "curl", "iperf3"}, ovshost.Programs...)...)
+// CheckRequirements returns why this machine cannot run a real network, with Linux hops or with the others, or nil.
+func CheckRequirements(isLinux bool) error {
+	programs := []string{"tcpdump", "nft", "ping", "curl", "iperf3"}
+	if isLinux {
+		return linuxhost.CheckRequirements(programs...)
+	}
+	return netns.CheckRequirements(append(programs, ovshost.Programs...)...)
 }
 
 // Config configures a Network.
@@ -67,8 +72,10 @@ type Network struct {
 	endpointCount int
 	hops          []*hop
 	tenants       []*tenant
-	// agentEvents holds what the agents of the Open vSwitch hops have told collectors.
+	// agentEvents holds what the agents of the Open vSwitch and Linux hops have told collectors.
 	agentEvents eventlog.Builder
+	// samplerEvents has each samplerEvent that is in agentEvents.
+	samplerEvents sync.Map
 
 	mutex         sync.Mutex // Guards the fields below.
 	namespaces    []*netns.Namespace
@@ -84,7 +91,7 @@ type endpoint struct {
 	address, gateway netip.Addr
 }
 
-// hop is a switch. It has either standIn or openVSwitch.
+// hop is a switch. It has one of standIn, openVSwitch and linux.
 type hop struct {
 	scenario.RealHop
 	endpoint
@@ -95,6 +102,10 @@ type hop struct {
 	capture           *capture
 	standIn           *switchhost.Client
 	openVSwitch       *ovshost.Host
+	linux             *linuxhost.Host
+	// agent runs agentCommand beside openVSwitch or linux.
+	agent        *netns.Process
+	agentCommand []string
 }
 
 // Start returns when every switch forwards and every flow's connection is open.

@@ -148,6 +148,32 @@ func (r *recordingRelay) recordStatus(status *pb.HopStatus, armedEpochs map[mark
 	case status.GetState() == pb.ArmState_released:
 		record(eventlog.RuleRemoved, 0)
 	}
+	for _, sampler := range status.GetSamplers() {
+		r.recordSampler(status, sampler)
+	}
+}
+
+// recordSampler takes the times of a sample rule from the agent. All connections report them, and the first counts.
+func (r *recordingRelay) recordSampler(status *pb.HopStatus, sampler *pb.SamplerStatus) {
+	record := func(kind eventlog.TracerEventKind, agentTime *int64) {
+		if agentTime == nil {
+			return
+		}
+		event := samplerEvent{ruleID: status.GetEpoch() + sampler.GetSamplerId() + 1, kind: kind}
+		if _, isRepeated := r.samplerEvents.LoadOrStore(event, true); !isRepeated {
+			r.recordAgentEvent(r.hop, eventlog.TracerEvent{
+				Kind: kind, Time: r.clockOffset + time.Duration(*agentTime), Tag: mark.Tag(status.GetTag()), RuleID: event.ruleID, RuleKind: agent.SampleRule,
+			})
+		}
+	}
+	record(eventlog.RuleRequested, sampler.OpenTime)
+	record(eventlog.RuleLive, sampler.OpenTime)
+	record(eventlog.RuleRemoved, sampler.CloseTime)
+}
+
+type samplerEvent struct {
+	ruleID uint64
+	kind   eventlog.TracerEventKind
 }
 
 func (r *recordingRelay) recordBatch(batch *pb.RecordBatch) {

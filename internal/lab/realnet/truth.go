@@ -79,6 +79,7 @@ func (n *Network) CompleteHistory(ctx context.Context, run *history.History) (To
 	for _, t := range n.tenants {
 		b.compareGuests(t, t.client, t.server)
 		b.compareGuests(t, t.server, t.client)
+		b.countFlows(t)
 	}
 	for _, isReply := range []bool{false, true} {
 		hops := n.listHops(isReply)
@@ -98,7 +99,7 @@ func (b *truthBuilder) loadAgentEvents(ctx context.Context) (err error) {
 	for _, h := range b.hops {
 		if h.OpenVSwitch {
 			installedRules[h.ID], err = h.openVSwitch.Run("", "ovs-ofctl", "dump-flows", ovshost.Bridge)
-		} else {
+		} else if h.standIn != nil {
 			directories = append(directories, h.directory)
 			_, err = h.standIn.GetStats(ctx) // It completes the event log.
 		}
@@ -221,7 +222,9 @@ func (t *Totals) addLoss(site string, sendTime ledger.Time) {
 
 func (b *truthBuilder) mayBeLost(t *tenant, isReply bool, sendTime ledger.Time) bool {
 	first, last := sendTime.Add(-outageMargin), sendTime.Add(outageMargin)
-	return last > b.stopTime || slices.ContainsFunc(b.nodeFaults, func(fault *history.NodeFault) bool { return fault.Overlaps(first, last) }) ||
+	// The fault of a Linux hop hits only its agent, and excuses no loss.
+	hasOutage := b.hops[0].linux == nil && slices.ContainsFunc(b.nodeFaults, func(fault *history.NodeFault) bool { return fault.Overlaps(first, last) })
+	return last > b.stopTime || hasOutage ||
 		slices.ContainsFunc(b.networkFaults, func(fault *history.NetworkFault) bool {
 			return fault.Fault.Flows[0] == t.getFlowID(isReply) && fault.Overlaps(first, last)
 		})
@@ -230,10 +233,7 @@ func (b *truthBuilder) mayBeLost(t *tenant, isReply bool, sendTime ledger.Time) 
 // followPacket adds the events of the packet with key, which hops[0] sent with a mark.
 func (b *truthBuilder) followPacket(hops []*hop, key packetKey, first sighting) {
 	t := b.tenants[key.network-firstNetwork]
-	sender, receiver := t.client, t.server
-	if key.isReply {
-		sender, receiver = receiver, sender
-	}
+	sender, receiver := t.getReceiver(!key.isReply), t.getReceiver(key.isReply)
 	b.totals.MarkedCount++
 	arrival, arrivalDetail := first, ledger.Detail{Action: ledger.Marked, Peer: sender.getPortName(), Reply: key.isReply}
 	for index, h := range hops {
@@ -256,7 +256,7 @@ func (b *truthBuilder) followPacket(hops []*hop, key packetKey, first sighting) 
 			if isLast && arrival.isForNATAddress() { // The NAT lost the reply's session in a restart.
 				cause = vswitch.Fault{Reason: pb.DropReason_no_route}
 			}
-			addEvent(arrival.time, pb.EventKind_error, ledger.Detail{Action: ledger.Dropped, Reason: cause.Reason, RuleID: cause.RuleID, RuleGroup: cause.RuleGroup})
+			addEvent(arrival.time, pb.EventKind_error, ledger.Detail{Action: ledger.Dropped, Reason: cause.Reason, RuleID: cause.RuleID, RuleGroup: cause.RuleGroup, Queue: cause.Queue})
 			return
 		}
 		addEvent(departure.time, pb.EventKind_leave, ledger.Detail{Action: ledger.Sent, Peer: hops[index+1].ID, MarkMissing: departure.carried.Tag == 0})
@@ -274,7 +274,7 @@ func (b *truthBuilder) addEvent(h *hop, carried mark.Mark, eventTime ledger.Time
 	hopLedger := b.openHopLedger(hopKey{h.ID, carried.Tag})
 	isDue := arrivedMarked && detail.Reason != pb.DropReason_unknown &&
 		!slices.ContainsFunc(b.nodeFaults, func(fault *history.NodeFault) bool {
-			return fault.Node == h.ID && fault.Effect == history.SwitchRestart && fault.Overlaps(eventTime, eventTime)
+			return fault.Node == h.ID && endsEpochs(fault) && fault.Overlaps(eventTime, eventTime.Add(b.getReportDelay(h)))
 		})
 	var dueEpoch uint64
 	for _, epoch := range hopLedger.Epochs {
@@ -286,13 +286,25 @@ func (b *truthBuilder) addEvent(h *hop, carried mark.Mark, eventTime ledger.Time
 		if isDue && epoch.ConfirmTime != 0 && epoch.ConfirmTime.Add(confirmMargin) < eventTime &&
 			!slices.ContainsFunc(epoch.Records, func(record ledger.Record) bool { return record.Kind == ledger.GapKind }) &&
 			!slices.ContainsFunc(b.nodeFaults, func(fault *history.NodeFault) bool {
-				return fault.Node == h.ID && fault.Effect == history.SwitchRestart && fault.Start > epoch.ConfirmTime && fault.Start < eventTime
+				return fault.Node == h.ID && endsEpochs(fault) && fault.Start > epoch.ConfirmTime && fault.Start < eventTime
 			}) {
 			dueEpoch = epoch.Epoch
 		}
 	}
 	detail.Epoch = cmp.Or(detail.Epoch, dueEpoch)
 	hopLedger.AddEvent(eventTime, carried.PacketID, detail)
+}
+
+func endsEpochs(fault *history.NodeFault) bool {
+	return fault.Effect == history.SwitchRestart || fault.Effect == history.AgentOutage
+}
+
+// getReportDelay returns how long the kernel's report of an event may wait for the agent of h, and be lost with it.
+func (b *truthBuilder) getReportDelay(h *hop) time.Duration {
+	if h.linux != nil {
+		return outageMargin
+	}
+	return 0
 }
 
 func (b *truthBuilder) openHopLedger(key hopKey) *ledger.Hop {

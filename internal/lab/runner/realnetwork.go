@@ -26,7 +26,7 @@ func runRealNetwork(ctx context.Context, options Options, onVerdict func(*topolo
 	if options.AttachDirectory != "" || options.Scale != 1 {
 		return nil, fmt.Errorf("%s has a real_network, which supports neither --attach nor --scale", options.Name)
 	}
-	if err := realnet.CheckRequirements(); err != nil {
+	if err := realnet.CheckRequirements(options.Scenario.RealNetwork.Linux); err != nil {
 		return nil, fmt.Errorf("%s has a real_network: %w", options.Name, err)
 	}
 	lab := newLab(ctx, &topology.Plan{Scenario: options.Scenario, Baseline: faults.Baseline{Seed: options.Seed}}, options)

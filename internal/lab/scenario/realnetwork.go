@@ -11,6 +11,8 @@ const (
 	maxRealHopCount    = 16
 	maxRealTenantCount = 40
 	maxRealFlowCount   = 100
+	// maxQueueLoss keeps the wait in a full queue under a second.
+	maxQueueLoss = 0.9
 )
 
 // Program is the real program that sends a tenant's traffic.
@@ -24,12 +26,14 @@ const (
 	Iperf3UDP Program = "iperf3-udp"
 )
 
-// RealNetwork describes one path of stand-in and Open vSwitch hops in network namespaces, and the tenants whose real
-// guests send traffic along it. docs/open-vswitch.md is the reference.
+// RealNetwork describes one path of switches in network namespaces, and the tenants whose real guests send traffic
+// along it. docs/real-networks.md is the reference.
 type RealNetwork struct {
+	// Linux makes every hop forward in the kernel, with the Linux agent. Otherwise a hop is a stand-in or Open vSwitch.
+	Linux   bool         `yaml:"linux"`
 	Hops    []RealHop    `yaml:"hops"`
 	Tenants []RealTenant `yaml:"tenants"`
-	// Faults kill or pause Open vSwitch hops.
+	// Faults kill or pause Open vSwitch hops, or the agents of Linux hops.
 	Faults []RealSwitchFault `yaml:"faults"`
 }
 
@@ -57,7 +61,8 @@ type RealTenant struct {
 }
 
 // RealFault discards a tenant's packets from client to server, or from server to client if Reply is set. A LinkDrop
-// applies on the link on which they leave At.
+// applies on the link on which they leave At. An ExhaustQueue shapes them there, or at the port of the last hop, to the
+// rate at which Probability of them are lost.
 type RealFault struct {
 	Kind        Kind    `yaml:"kind"`
 	At          string  `yaml:"at"`
@@ -67,7 +72,7 @@ type RealFault struct {
 	RuleCookie uint32 `yaml:"rule_cookie"`
 }
 
-// RealSwitchFault sends SIGKILL or SIGSTOP to ovs-vswitchd, and starts or continues it after Duration.
+// RealSwitchFault sends SIGKILL or SIGSTOP to ovs-vswitchd or to the Linux agent, and starts or continues it after Duration.
 type RealSwitchFault struct {
 	Kind     Kind          `yaml:"kind"`
 	At       string        `yaml:"at"`
@@ -102,8 +107,8 @@ func (v *validator) completeRealNetwork(network *RealNetwork) {
 		checkChoice(v, key+".kind", fault.Kind, Kill, Pause)
 		checkRange(v, key+".start", fault.Start, previousEnd, maxDuration)
 		checkRange(v, key+".duration", fault.Duration, 0, maxDuration)
-		if hopIndex := network.FindHop(fault.At); hopIndex < 0 || !network.Hops[hopIndex].OpenVSwitch {
-			v.reportf(key+".at", "is %q, expected a hop with open_vswitch: true", fault.At)
+		if hopIndex := network.FindHop(fault.At); hopIndex < 0 || !(network.Linux || network.Hops[hopIndex].OpenVSwitch) {
+			v.reportf(key+".at", "is %q, expected a hop with open_vswitch: true, or any hop with linux: true", fault.At)
 		}
 		previousEnd = fault.Start + fault.Duration
 	}
@@ -116,6 +121,8 @@ func (v *validator) completeRealHop(key string, network *RealNetwork, index int)
 	}
 	roles, links := []Role{Router, NAT, LoadBalancer}, []string{"geneve", "vxlan_gpe"}
 	switch {
+	case network.Linux && hop.OpenVSwitch:
+		v.reportf(key+".open_vswitch", "is true, but real_network.linux makes every hop a Linux host")
 	case isEnd && hop.OpenVSwitch:
 		v.reportf(key+".open_vswitch", "is true, but the first and the last hop mark packets, which only the stand-in can")
 	case isEnd:
@@ -123,7 +130,7 @@ func (v *validator) completeRealHop(key string, network *RealNetwork, index int)
 	case hop.OpenVSwitch:
 		roles = roles[:2]
 	}
-	if hop.OpenVSwitch || (index+1 < len(network.Hops) && network.Hops[index+1].OpenVSwitch) {
+	if network.Linux || hop.OpenVSwitch || (index+1 < len(network.Hops) && network.Hops[index+1].OpenVSwitch) {
 		links = links[:1]
 	}
 	fillZero(&hop.Role, roles[0])
@@ -148,10 +155,17 @@ func (v *validator) completeRealTenant(key string, network *RealNetwork, index i
 	if trace := &tenant.Trace; trace.Count != 1 || *trace.Probe || trace.VM != SourceVM || len(trace.Wildcards) > 0 {
 		v.reportf(key+".trace", "sets count, probe, vm or wildcards, which a real network does not support")
 	}
+	kinds := []Kind{ACLDeny, SilentDrop, LinkDrop}
+	if network.Linux {
+		kinds = append(kinds, ExhaustQueue)
+	}
+	if network.Linux && tenant.VXLANServer {
+		v.reportf(key+".vxlan_server", "is true, but the hops of real_network.linux have only Geneve tunnels")
+	}
 	for faultIndex := range tenant.Faults {
 		faultKey, fault := fmt.Sprintf("%s.faults[%d]", key, faultIndex), &tenant.Faults[faultIndex]
 		fillZero(&fault.Probability, 1)
-		checkChoice(v, faultKey+".kind", fault.Kind, ACLDeny, SilentDrop, LinkDrop)
+		checkChoice(v, faultKey+".kind", fault.Kind, kinds...)
 		checkRange(v, faultKey+".probability", fault.Probability, 0.01, 1)
 		firstIndex, lastIndex := 1, len(network.Hops)-1 // Captures cannot show the mark of a packet that its first hop drops.
 		if fault.Kind == LinkDrop {
@@ -167,6 +181,8 @@ func (v *validator) completeRealTenant(key string, network *RealNetwork, index i
 			v.reportf(faultKey+".at", "is %q, expected one of hops %d to %d in the direction of the packets", fault.At, firstIndex, lastIndex)
 		case fault.Kind != LinkDrop && network.Hops[hopIndex].OpenVSwitch && fault.Probability != 1:
 			v.reportf(faultKey+".probability", "is %v, expected 1 for an OpenFlow rule", fault.Probability)
+		case fault.Kind == ExhaustQueue && (fault.Probability > maxQueueLoss || tenant.FlowCount > 1 || (tenant.Program != Ping && tenant.Program != Iperf3UDP)):
+			v.reportf(faultKey+".kind", "is %s, which needs a probability of at most %v and one flow of %s or %s, whose rate is known", ExhaustQueue, maxQueueLoss, Ping, Iperf3UDP)
 		case (fault.Kind == ACLDeny) != (fault.RuleCookie != 0):
 			v.reportf(faultKey+".rule_cookie", "is %d, but it is required with %s and invalid otherwise", fault.RuleCookie, ACLDeny)
 		case slices.ContainsFunc(tenant.Faults[:faultIndex], func(other RealFault) bool {

@@ -14,7 +14,18 @@ func TestRealNetworkErrors(t *testing.T) {
 	if _, err := Parse("valid.yaml", format(hops, tenant+", faults: [{kind: link_drop, at: c, reply: true}]", "{kind: kill, at: b}")); err != nil {
 		t.Fatal(err)
 	}
+	formatLinux := func(hops, tenant string) []byte {
+		return append(format(hops, tenant, "{kind: kill, at: a}"), "  linux: true\n"...)
+	}
+	const queue = ", faults: [{kind: exhaust_queue, at: b, probability: 0.5}]"
+	if _, err := Parse("valid.yaml", formatLinux("{id: a}, {id: b}", tenant+queue)); err != nil {
+		t.Fatal(err)
+	}
 	for expectedText, content := range map[string][]byte{
+		`kind is "exhaust_queue"`:           format(hops, tenant+queue, ""),
+		"whose rate is known":               formatLinux("{id: a}, {id: b}", "name: t, program: curl"+queue),
+		"makes every hop a Linux host":      formatLinux(hops, tenant),
+		"vxlan_server is true":              formatLinux("{id: a}, {id: b}", tenant+", vxlan_server: true"),
 		"hops has 1 hops":                   format("{id: a}", tenant, ""),
 		"hops[0].open_vswitch is true":      format("{id: a, open_vswitch: true}, {id: b}", tenant, ""),
 		`hops[0].link is "vxlan_gpe"`:       format("{id: a, link: vxlan_gpe}, {id: b, open_vswitch: true}, {id: c}", tenant, ""),

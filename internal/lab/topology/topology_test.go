@@ -189,7 +189,7 @@ func TestEveryBuiltInScenarioCompiles(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, name := range names {
-		if name == "open-vswitch.yaml" { // Package realnet compiles it.
+		if name == "open-vswitch.yaml" || name == "linux.yaml" { // Package realnet compiles them.
 			continue
 		}
 		if plan := compileFile(t, name, 0.002, 1); len(plan.Traces) == 0 {

@@ -5,18 +5,18 @@ import (
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
+	"github.com/cilium/ebpf/link"
 	"golang.org/x/sys/unix"
 
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/linux/bpf"
 )
 
-// Not every kernel has a Geneve driver, so a host uses its VXLAN driver on Geneve's port, and three tc filters translate
+// Not every kernel has a Geneve driver, so a host uses its VXLAN driver on Geneve's port, and three tc programs translate
 // between the two headers. They stand in for the driver: they pass any option on, and know nothing of marks.
 
 const (
-	// filterPriority follows that of the agent.
-	filterPriority = 100
+	filterPriority = 1
 	optionsSize    = 20
 	// The first word of each tunnel header. That of Geneve lacks the length of its options.
 	vxlanWord, geneveWord = 0x08000000, 0x00006558
@@ -111,22 +111,27 @@ func buildDecoder(b *bpf.Builder, _ *ebpf.Map) {
 	b.Return(bpf.Continue)
 }
 
-// attachGeneveFilters runs in the host's namespace. The filters hold the programs until the namespace ends.
-func attachGeneveFilters(tunnelIndex, underlayIndex int) error {
+// attachGenevePrograms runs in the host's namespace. The encoder must precede the agent's program, so it uses tcx and
+// lasts as long as the result. The others must follow, so they are filters, which last as long as the namespace.
+func attachGenevePrograms(tunnelIndex, underlayIndex int) (encoder link.Link, err error) {
 	savedOptions, err := ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.Hash, KeySize: 4, ValueSize: optionsSize, MaxEntries: 1 << 14})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer savedOptions.Close()
-	attach := func(name string, build func(*bpf.Builder, *ebpf.Map), interfaceIndex int, direction bpf.Direction) error {
-		program, err := bpf.LoadProgram(ebpf.ProgramSpec{Name: name, Type: ebpf.SchedCLS}, func(b *bpf.Builder) { build(b, savedOptions) })
+	var programs []*ebpf.Program
+	for _, build := range []func(*bpf.Builder, *ebpf.Map){buildOptionSaver, buildDecoder, buildEncoder} {
+		program, err := bpf.LoadProgram(ebpf.ProgramSpec{Name: "lab_geneve", Type: ebpf.SchedCLS}, func(b *bpf.Builder) { build(b, savedOptions) })
 		if err != nil {
-			return err
+			return nil, err
 		}
 		defer program.Close()
-		_, err = bpf.AttachFilter(program, interfaceIndex, direction, filterPriority)
-		return err
+		programs = append(programs, program)
 	}
-	return errors.Join(attach("lab_options", buildOptionSaver, tunnelIndex, bpf.Egress),
-		attach("lab_encode", buildEncoder, underlayIndex, bpf.Egress), attach("lab_decode", buildDecoder, underlayIndex, bpf.Ingress))
+	_, saverError := bpf.AttachFilter(programs[0], tunnelIndex, bpf.Egress, filterPriority)
+	_, decoderError := bpf.AttachFilter(programs[1], underlayIndex, bpf.Ingress, filterPriority)
+	if err := errors.Join(saverError, decoderError); err != nil {
+		return nil, err
+	}
+	return link.AttachTCX(link.TCXOptions{Interface: underlayIndex, Program: programs[2], Attach: ebpf.AttachTCXEgress})
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/features"
+	"github.com/cilium/ebpf/link"
 
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/netns"
@@ -27,7 +28,8 @@ const (
 	// NetworkMask is the bits of skb->mark that hold the network identifier.
 	NetworkMask = 0xFFFF
 	// HardwareAddress is that of the tunnel interface, of each port and of each guest, none of which uses ARP.
-	HardwareAddress = "02:00:00:00:00:01"
+	HardwareAddress  = "02:00:00:00:00:01"
+	minKernelVersion = 6<<16 | 6<<8
 	// RuleGroup is the nftables chain in which a packet can be denied.
 	RuleGroup = "inet lab acl"
 )
@@ -54,7 +56,10 @@ func CheckRequirements(programs ...string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(program.Close(), features.HaveProgramType(ebpf.SchedCLS), features.HaveMapType(ebpf.RingBuf))
+	if version, err := features.LinuxVersionCode(); err != nil || version < minKernelVersion {
+		return errors.Join(fmt.Errorf("the kernel's version is %d.%d, expected 6.6 or later for tcx", version>>16, uint8(version>>8)), err, program.Close())
+	}
+	return program.Close()
 }
 
 // Host is the switch. Its methods are not safe for concurrent use.
@@ -63,6 +68,7 @@ type Host struct {
 	// Directory receives the files of the agent.
 	Directory string
 	portLines strings.Builder
+	encoder   link.Link
 }
 
 // Start configures namespace, whose underlay interface has its address and its routes.
@@ -86,9 +92,14 @@ func Start(namespace *netns.Namespace, directory string) (*Host, error) {
 		if err := errors.Join(tunnelError, underlayError); err != nil {
 			return err
 		}
-		return attachGeneveFilters(tunnel.Index, underlay.Index)
+		var err error
+		h.encoder, err = attachGenevePrograms(tunnel.Index, underlay.Index)
+		return err
 	})
 }
+
+// Close ends the encoding of Geneve headers. The namespace is closed separately.
+func (h *Host) Close() error { return h.encoder.Close() }
 
 // ApplyRules runs nftables commands.
 func (h *Host) ApplyRules(commands string) error {
