@@ -24,6 +24,8 @@ const (
 func (p *Process) registerMetrics() {
 	p.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	factory := promauto.With(p.Registry)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: MetricPrefix + "certificate_expiry_timestamp_seconds", Help: "When the switch's certificate expires."},
+		func() float64 { return float64(p.server.Expiry().Unix()) })
 	// Each value is 0 while no agent serves.
 	readStats := func(get func(agent.Stats) uint64) func() float64 {
 		return func() float64 {

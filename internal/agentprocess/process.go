@@ -21,6 +21,7 @@ import (
 // Options are the flags of every agent.
 type Options struct {
 	switchID, certificateDirectory, listenAddress, recordPath, metricsAddress string
+	enrolment                                                                 agenttls.Enrolment
 	armAhead                                                                  bool
 }
 
@@ -33,6 +34,7 @@ func (o *Options) AddFlags(command *cobra.Command) {
 	flags.StringVar(&o.recordPath, "record-file", "", "file on a tmpfs in which records outlive a restart of the agent (default: memory only)")
 	flags.StringVar(&o.metricsAddress, "metrics-address", "", "listen `host:port` of /metrics, without TLS or authentication (default: off)")
 	flags.BoolVar(&o.armAhead, "arm-ahead", true, "keep one log rule for all traces instead of one for each")
+	o.enrolment.RegisterFlags(flags)
 	for _, name := range []string{"switch-id", "certificate-directory", "listen-address"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
@@ -61,9 +63,11 @@ func (o *Options) Run(command *cobra.Command, serve func(ctx context.Context, pr
 		Logger: slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)), Registry: prometheus.NewRegistry(),
 		options: o, recordMemory: new(agent.HeapMemory),
 	}
-	if p.server, err = agenttls.LoadServer(o.certificateDirectory, o.switchID); err != nil {
+	o.enrolment.Logger = p.Logger
+	if p.server, err = agenttls.StartServer(command.Context(), o.certificateDirectory, o.switchID, o.enrolment); err != nil {
 		return err
 	}
+	defer p.server.Close()
 	if o.recordPath != "" {
 		records, err := recordfile.Open(o.recordPath, agent.DefaultMaxBufferBytes)
 		if err != nil {

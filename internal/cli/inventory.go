@@ -25,7 +25,7 @@ func newParentCommand(use, short string, children ...*cobra.Command) *cobra.Comm
 
 func newInventoryCommand() *cobra.Command {
 	return newParentCommand("inventory", "Import, export, update and read the switches, networks and NICs",
-		newImportCommand(), newExportCommand(),
+		newImportCommand(), newImportOVNCommand(), newExportCommand(),
 		withInventory(&cobra.Command{Use: "get VM", Short: "Print a VM's NICs", Args: cobra.ExactArgs(1)}, printVM),
 		newParentCommand("update", "Add or change one entry", newUpdateNICCommand(), newUpdateSwitchCommand(), newUpdateNetworkCommand()),
 		newParentCommand("remove", "Remove one entry",

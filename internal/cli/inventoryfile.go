@@ -24,60 +24,67 @@ func newImportCommand() *cobra.Command {
 		Short: "Replace the whole inventory from a CSV or JSON Lines file; - reads standard input",
 		Args:  cobra.ExactArgs(1),
 	}
-	var isDryRun, allowsRemoval bool
-	command.Flags().BoolVar(&isDryRun, "dry-run", false, "check the file and count what would change, without importing it")
-	command.Flags().BoolVar(&allowsRemoval, "allow-removal", false, "import even if that removes more than 10% of the switches, networks or NICs")
+	options := addImportFlags(command)
 	return withInventory(command, func(s *session, service inventoryService, arguments []string) error {
-		response, err := s.importInventory(service, arguments[0], isDryRun, allowsRemoval)
+		file, err := s.openInput(arguments[0])
 		if err != nil {
 			return err
 		}
-		if err := s.printConfirmation(formatImport(response, isDryRun), response); err != nil {
-			return err
-		}
-		if isDryRun && !allowsRemoval && response.GetLargeRemoval() != "" {
-			return fmt.Errorf("the import would be refused without --allow-removal, because it removes %s", response.GetLargeRemoval())
-		}
-		return nil
+		defer file.Close()
+		reader := inventory.NewReader(file)
+		return s.importInventory(service, options, func() (*pb.InventoryEntries, error) {
+			entries, err := reader.ReadBatch()
+			if err != nil && !errors.Is(err, io.EOF) {
+				return nil, markInvalid(fmt.Errorf("%s: %w; nothing was imported", arguments[0], err))
+			}
+			if notice := reader.FormatNotice(); err != nil && notice != "" {
+				s.printNotice("%s", notice)
+			}
+			return entries, err
+		})
 	})
 }
 
-func (s *session) importInventory(service inventoryService, path string, isDryRun, allowsRemoval bool) (*pb.ImportInventoryResponse, error) {
-	file, err := s.openInput(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
+type importOptions struct{ isDryRun, allowsRemoval bool }
+
+func addImportFlags(command *cobra.Command) *importOptions {
+	options := &importOptions{}
+	command.Flags().BoolVar(&options.isDryRun, "dry-run", false, "check the entries and count what would change, without importing them")
+	command.Flags().BoolVar(&options.allowsRemoval, "allow-removal", false, "import even if that removes more than 10% of the switches, networks or NICs")
+	return options
+}
+
+// importInventory imports the results of readBatch up to io.EOF, and prints what has changed.
+func (s *session) importInventory(service inventoryService, options *importOptions, readBatch func() (*pb.InventoryEntries, error)) error {
 	// Closing the stream commits the import. Cancelling its context discards it.
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	stream := service.ImportInventory(ctx)
-	for reader := inventory.NewReader(file); ; {
-		entries, err := reader.ReadBatch()
-		if errors.Is(err, io.EOF) {
-			if notice := reader.FormatNotice(); notice != "" {
-				s.printNotice("%s", notice)
-			}
-			break
-		}
+	for entries, err := readBatch(); !errors.Is(err, io.EOF); entries, err = readBatch() {
 		if err != nil {
-			return nil, markInvalid(fmt.Errorf("%s: %w; nothing was imported", path, err))
+			return err
 		}
-		request := &pb.ImportInventoryRequest{Entries: entries, AllowRemoval: allowsRemoval}
-		if isDryRun {
+		request := &pb.ImportInventoryRequest{Entries: entries, AllowRemoval: options.allowsRemoval}
+		if options.isDryRun {
 			request = &pb.ImportInventoryRequest{DryRunEntries: entries}
 		}
 		if err := stream.Send(request); errors.Is(err, io.EOF) {
 			break // The controller has ended the stream, and CloseAndReceive returns its error.
 		} else if err != nil {
-			return nil, err
+			return err
 		}
 	}
 	response, err := stream.CloseAndReceive()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return response.Msg, nil
+	if err := s.printConfirmation(formatImport(response.Msg, options.isDryRun), response.Msg); err != nil {
+		return err
+	}
+	if removal := response.Msg.GetLargeRemoval(); options.isDryRun && !options.allowsRemoval && removal != "" {
+		return fmt.Errorf("the import would be refused without --allow-removal, because it removes %s", removal)
+	}
+	return nil
 }
 
 func formatImport(response *pb.ImportInventoryResponse, isDryRun bool) string {

@@ -15,6 +15,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/client"
 	"github.com/curiocloud/hoptrace/internal/daemon"
 	"github.com/curiocloud/hoptrace/internal/explain"
+	"github.com/curiocloud/hoptrace/internal/linux"
 	"github.com/curiocloud/hoptrace/internal/ovs"
 	"github.com/curiocloud/hoptrace/internal/version"
 )
@@ -39,7 +40,7 @@ func NewRootCommand() *cobra.Command {
 	}
 	addGroup("Tracing", newTraceCommand(), newBatchCommand(), newRerunCommand(), newWatchCommand(), newCancelCommand(), newParseFlowCommand())
 	addGroup("Results", newGetCommand(), newListCommand(), newIncidentsCommand(), newVerifyCommand())
-	addGroup("Operation", append(daemon.Commands(), ovs.NewCommand(), newInventoryCommand(), newEnrolmentCommand(), newStatusCommand())...)
+	addGroup("Operation", append(daemon.Commands(), newParentCommand("agent", "Run an agent beside a switch", linux.NewCommand(), ovs.NewCommand()), newInventoryCommand(), newEnrolmentCommand(), newStatusCommand())...)
 	root.AddCommand(newVersionCommand())
 	return root
 }

@@ -21,15 +21,8 @@ const (
 	maxRuleTimeout   = math.MaxUint16 * time.Second
 )
 
-// NewCommand returns the command "agent", with its subcommand "ovs".
+// NewCommand returns the command "ovs".
 func NewCommand() *cobra.Command {
-	parent := &cobra.Command{Use: "agent", Short: "Run an agent beside a switch"}
-	parent.AddCommand(NewBridgeCommand())
-	return parent
-}
-
-// NewBridgeCommand returns the command "ovs".
-func NewBridgeCommand() *cobra.Command {
 	var config Config
 	var options agentprocess.Options
 	command := &cobra.Command{

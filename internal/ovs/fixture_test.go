@@ -21,7 +21,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/ovs"
 )
 
-func TestMain(m *testing.M) { switchtest.RunMain(m, ovs.NewBridgeCommand()) }
+func TestMain(m *testing.M) { switchtest.RunMain(m, ovs.NewCommand()) }
 
 var (
 	requireSuccess = switchtest.RequireSuccess

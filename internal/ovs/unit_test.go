@@ -13,7 +13,7 @@ func TestCommandRejectsInvalidFlags(t *testing.T) {
 		"--metadata-index=-1": "--metadata-index is -1", "--rule-timeout=1s": "--rule-timeout is 1s",
 		"--peers-file=missing": "read --peers-file", "--listen-address=7444": `--listen-address is "7444"`,
 	} {
-		command := NewBridgeCommand()
+		command := NewCommand()
 		command.SilenceErrors, command.SilenceUsage = true, true
 		command.SetArgs([]string{
 			"--switch-id=s", "--certificate-directory=d", "--listen-address=127.0.0.1:0", "--underlay-interface=eth0",

@@ -107,7 +107,7 @@ func (v *validator) completeRealNetwork(network *RealNetwork) {
 		checkChoice(v, key+".kind", fault.Kind, Kill, Pause)
 		checkRange(v, key+".start", fault.Start, previousEnd, maxDuration)
 		checkRange(v, key+".duration", fault.Duration, 0, maxDuration)
-		if hopIndex := network.FindHop(fault.At); hopIndex < 0 || !(network.Linux || network.Hops[hopIndex].OpenVSwitch) {
+		if hopIndex := network.FindHop(fault.At); hopIndex < 0 || (!network.Linux && !network.Hops[hopIndex].OpenVSwitch) {
 			v.reportf(key+".at", "is %q, expected a hop with open_vswitch: true, or any hop with linux: true", fault.At)
 		}
 		previousEnd = fault.Start + fault.Duration

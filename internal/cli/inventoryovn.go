@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/internal/contexttime"
+	"github.com/curiocloud/hoptrace/internal/ovn"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+const (
+	// maxOVNBatchSize bounds the entries of one request. A larger change is imported, so it needs --allow-removal like one.
+	maxOVNBatchSize = 1000
+	// ovnUpdateInterval separates two updates, and ovnRetryDelay follows a failure.
+	ovnUpdateInterval = time.Second
+	ovnRetryDelay     = 5 * time.Second
+)
+
+var errImported = errors.New("the inventory has been imported")
+
+func newImportOVNCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "import-ovn SOUTHBOUND",
+		Short:   "Replace the whole inventory from OVN's southbound database, and optionally follow it",
+		Example: "  hoptrace inventory import-ovn tcp:192.0.2.1:6642,tcp:192.0.2.2:6642 --follow",
+		Args:    cobra.ExactArgs(1),
+	}
+	var southbound ovn.Remote
+	options, flags := addImportFlags(command), command.Flags()
+	southbound.AddTLSFlags(flags)
+	agentPort := flags.Uint16("agent-port", 7444, "port of each agent at the tunnel address of its chassis")
+	follows := flags.Bool("follow", false, "keep running, and apply each change of the database")
+	command.MarkFlagsMutuallyExclusive("follow", "dry-run")
+	return withInventory(command, func(s *session, service inventoryService, arguments []string) error {
+		southbound.Addresses = arguments[0]
+		for hasImported := false; ; {
+			var stored *pb.InventoryEntries
+			err := ovn.FollowInventory(s.ctx, southbound, *agentPort, func(entries *pb.InventoryEntries) error {
+				if err := s.storeInventory(service, options, stored, entries); err != nil {
+					return err
+				}
+				if stored, hasImported = entries, true; !*follows {
+					return errImported
+				}
+				contexttime.Sleep(s.ctx, ovnUpdateInterval)
+				return nil
+			})
+			if !hasImported {
+				return err
+			}
+			if *follows && s.ctx.Err() == nil {
+				s.printNotice("Importing again in %s: %v", ovnRetryDelay, err)
+			}
+			if !*follows || !contexttime.Sleep(s.ctx, ovnRetryDelay) {
+				return nil
+			}
+		}
+	})
+}
+
+// storeInventory changes the inventory from stored, which is nil if it is unknown, to entries.
+func (s *session) storeInventory(service inventoryService, options *importOptions, stored, entries *pb.InventoryEntries) error {
+	put, remove := &pb.InventoryEntries{}, &pb.InventoryEntries{}
+	put.Switches, remove.Switches = compareEntries(stored.GetSwitches(), entries.GetSwitches(), (*pb.Switch).GetId)
+	put.Networks, remove.Networks = compareEntries(stored.GetNetworks(), entries.GetNetworks(), (*pb.Network).GetId)
+	put.Nics, remove.Nics = compareEntries(stored.GetNics(), entries.GetNics(), func(nic *pb.NIC) string { return nic.GetVm() + "/" + nic.GetName() })
+	switch changeCount := countEntries(put) + countEntries(remove); {
+	case stored == nil || changeCount > maxOVNBatchSize:
+		batches := splitEntries(entries)
+		return s.importInventory(service, options, func() (batch *pb.InventoryEntries, err error) {
+			if len(batches) == 0 {
+				return nil, io.EOF
+			}
+			batch, batches = batches[0], batches[1:]
+			return batch, nil
+		})
+	case changeCount == 0:
+		return nil
+	}
+	_, err := service.UpdateInventory(s.ctx, connect.NewRequest(&pb.UpdateInventoryRequest{Put: put, Remove: remove}))
+	if err == nil {
+		s.printNotice("Updated the inventory: %d stored, %d removed.", countEntries(put), countEntries(remove))
+	}
+	return err
+}
+
+func countEntries(entries *pb.InventoryEntries) int {
+	return len(entries.GetSwitches()) + len(entries.GetNetworks()) + len(entries.GetNics())
+}
+
+// compareEntries returns the entries of next that are new or changed, and those of previous that next lacks.
+func compareEntries[Entry proto.Message](previous, next []Entry, getKey func(Entry) string) (put, removed []Entry) {
+	remaining := map[string]Entry{}
+	for _, entry := range previous {
+		remaining[getKey(entry)] = entry
+	}
+	for _, entry := range next {
+		if !proto.Equal(remaining[getKey(entry)], entry) {
+			put = append(put, entry)
+		}
+		delete(remaining, getKey(entry))
+	}
+	for _, entry := range previous {
+		if _, isRemoved := remaining[getKey(entry)]; isRemoved {
+			removed = append(removed, entry)
+		}
+	}
+	return put, removed
+}
+
+// splitEntries returns at least one batch.
+func splitEntries(entries *pb.InventoryEntries) []*pb.InventoryEntries {
+	batches := []*pb.InventoryEntries{{}}
+	for switches := range slices.Chunk(entries.GetSwitches(), maxOVNBatchSize) {
+		batches = append(batches, &pb.InventoryEntries{Switches: switches})
+	}
+	for networks := range slices.Chunk(entries.GetNetworks(), maxOVNBatchSize) {
+		batches = append(batches, &pb.InventoryEntries{Networks: networks})
+	}
+	for nics := range slices.Chunk(entries.GetNics(), maxOVNBatchSize) {
+		batches = append(batches, &pb.InventoryEntries{Nics: nics})
+	}
+	return batches
+}
