@@ -37,17 +37,18 @@ func locateFlow(tuple *flow.Tuple) flowKey {
 // as long as any trace that has one of its values in a record.
 type flowCounter struct {
 	position   slotReference[flowCounter]
-	key        flowKey
 	traceCount int
 }
 
 // counterUse is the use of one flow counter by one trace.
 type counterUse struct {
-	// name is the key for the kind, the peer and the tuple of the records. It differs from counter.key at a port.
+	// name is the key for the kind, the peer and the tuple of the records. It differs from that of counter at a port.
 	name flowKey
 	// With Config.Offload, offloadID replaces counter.
 	counter   *flowCounter
 	offloadID uint64
+	// probeCount counts the probes of the trace, which only its own values include.
+	probeCount uint64
 	// sequence and flowIndex are those of the first stored record that has a value.
 	sequence, flowIndex uint32
 }
@@ -58,22 +59,20 @@ type flowCount struct {
 	// counter is nil if the flow had none.
 	counter *flowCounter
 	value   uint64
+	isProbe bool
 }
 
-// countFlow counts packet if its flow has a counter at point. It takes no lock.
-func (a *Agent) countFlow(point countingPoint, packet *Packet) (counter *flowCounter, value uint64) {
-	if packet.FragmentOffset != 0 {
-		return nil, 0
-	}
-	locator := locateFlow(&packet.Flow)
+// countFlow adds packetCount to the counter of tuple at point, if there is one. It takes no lock.
+func (a *Agent) countFlow(point countingPoint, tuple *flow.Tuple, packetCount uint64) (*flowCounter, uint64) {
+	locator := locateFlow(tuple)
 	for _, level := range a.flowCounters.getLevels() {
 		if !level.mayContain(locator) {
 			continue
 		}
 		key := point.computeKey(locator)
 		for slot := range level.listSlots(locator, key) {
-			counter = slot.entry.Load()
-			if value = slot.addPackets(key, packet.getSegmentCount()); value != 0 {
+			counter := slot.entry.Load()
+			if value, hasKey := slot.addPackets(key, packetCount); hasKey {
 				return counter, value
 			}
 		}
@@ -81,52 +80,73 @@ func (a *Agent) countFlow(point countingPoint, packet *Packet) (counter *flowCou
 	return nil, 0
 }
 
-// countVisit is countFlow for a packet that may be marked. A probe is not counted.
+// countVisit counts a packet that may be marked. A probe is left to useFlowCounter, and a later fragment is not counted.
 func (a *Agent) countVisit(visit Visit, point countingPoint, packet *Packet) (counted flowCount) {
-	if visit.fields&probeField == 0 && packet.FragmentOffset == 0 {
-		counted.point = point
-		counted.counter, counted.value = a.countFlow(point, packet)
+	if packet.FragmentOffset != 0 {
+		return flowCount{}
+	}
+	if counted.point, counted.isProbe = point, visit.fields&probeField != 0; !counted.isProbe {
+		counted.counter, counted.value = a.countFlow(point, &packet.Flow, packet.getSegmentCount())
 	}
 	return counted
 }
 
-// useFlowCounter returns the flow count for the record of packet that t is about to store, and keeps the counter for
-// the lifetime of t. It creates a missing counter, and returns 0 if a limit does not allow that.
-func (a *Agent) useFlowCounter(t *trace, counted flowCount, packet *Packet, eventIndex, flowIndex int) uint64 {
+// useFlowCounter returns the flow count for the next record of t, which has peer. If that record is stored, with the
+// flow at flowIndex, t starts to use the counter for its lifetime. The result is 0 if a limit does not allow that.
+func (a *Agent) useFlowCounter(t *trace, counted flowCount, peer string, packet *Packet, isStored bool, flowIndex int) uint64 {
 	isOffloaded := a.config.Offload != nil
 	if counted.point.kind == pb.EventKind_event_kind_unspecified || !a.config.HooksAllPackets && (!isOffloaded || packet.FlowCounter.ID == 0) {
 		return 0
 	}
-	locator := locateFlow(&packet.Flow)
-	name := countingPoint{kind: counted.point.kind, peer: t.log.events[eventIndex].peer}.computeKey(locator)
+	name := countingPoint{kind: counted.point.kind, peer: peer}.computeKey(locateFlow(&packet.Flow))
 	useIndex := slices.IndexFunc(t.counterUses, func(use counterUse) bool { return use.name == name })
-	if useIndex < 0 && len(t.counterUses) == maxTraceFlowCounterCount {
+	if useIndex < 0 && (!isStored || len(t.counterUses) == maxTraceFlowCounterCount) {
 		return 0
 	}
 	var offloadID uint64
 	if isOffloaded {
 		offloadID, counted.value = packet.FlowCounter.ID, packet.FlowCounter.Count
-	} else if counted.counter == nil || counted.counter.traceCount == 0 {
-		// Another packet may have created the counter since this one looked, or its last trace may have ended.
-		if counted.counter, counted.value = a.countFlow(counted.point, packet); counted.counter == nil {
-			if useIndex >= 0 || a.flowCounters.entryCount >= a.config.MaxFlowCounterCount {
-				return 0
-			}
-			created := &flowCounter{key: counted.point.computeKey(locator)}
-			created.position = a.flowCounters.add(locator, created.key, created)
-			counted.counter, counted.value = created, created.position.slot.addPackets(created.key, packet.getSegmentCount())
-		}
+	} else if !a.ensureFlowCounter(&counted, packet, useIndex < 0) {
+		return 0
 	}
 	if useIndex < 0 {
-		t.counterUses = append(t.counterUses, counterUse{name, counted.counter, offloadID, t.log.nextSequence, uint32(flowIndex)})
+		useIndex = len(t.counterUses)
+		t.counterUses = append(t.counterUses, counterUse{name: name, counter: counted.counter, offloadID: offloadID, sequence: t.log.nextSequence, flowIndex: uint32(flowIndex)})
 		if !isOffloaded {
 			counted.counter.traceCount++
 		}
-	} else if use := t.counterUses[useIndex]; use.counter != counted.counter || use.offloadID != offloadID {
+	}
+	use := &t.counterUses[useIndex]
+	if use.counter != counted.counter || use.offloadID != offloadID {
 		// The port has returned under another PortID, or the datapath has evicted the counter.
 		return 0
 	}
-	return counted.value
+	if counted.isProbe {
+		use.probeCount++
+	}
+	return counted.value + use.probeCount
+}
+
+// ensureFlowCounter reports whether counted has, or could be given, a live counter that includes packet.
+func (a *Agent) ensureFlowCounter(counted *flowCount, packet *Packet, mayCreate bool) bool {
+	if counted.counter != nil && counted.counter.traceCount > 0 {
+		return true
+	}
+	packetCount := packet.getSegmentCount()
+	if counted.isProbe {
+		packetCount = 0
+	}
+	// Another packet may have created the counter since this one looked for it.
+	if counted.counter, counted.value = a.countFlow(counted.point, &packet.Flow, packetCount); counted.counter != nil {
+		return true
+	}
+	if !mayCreate || a.flowCounters.entryCount >= a.config.MaxFlowCounterCount {
+		return false
+	}
+	locator, created := locateFlow(&packet.Flow), &flowCounter{}
+	created.position = a.flowCounters.add(locator, counted.point.computeKey(locator), created)
+	counted.counter, counted.value = a.countFlow(counted.point, &packet.Flow, packetCount)
+	return true
 }
 
 func (a *Agent) releaseFlowCounters(t *trace) {
@@ -154,9 +174,9 @@ func (t *trace) prepareFlowReadings() (readings []*pb.FlowReading) {
 func (a *Agent) readFlowCounters(t *trace, watermark *pb.Watermark) {
 	for index, reading := range watermark.GetFlowReadings() {
 		if use := t.counterUses[index]; use.counter != nil {
-			reading.PacketCount = use.counter.position.slot.getPacketCount()
+			reading.PacketCount = use.counter.position.slot.getPacketCount() + use.probeCount
 		} else if count, found := a.config.Offload.ReadFlowCounter(use.offloadID); found {
-			reading.PacketCount = count
+			reading.PacketCount = count + use.probeCount
 		}
 	}
 	watermark.FlowReadings = slices.DeleteFunc(watermark.FlowReadings, func(reading *pb.FlowReading) bool { return reading.GetPacketCount() == 0 })

@@ -94,23 +94,29 @@ func TestFirstHopCountsItsPortAndTunnel(t *testing.T) {
 	})
 }
 
-func TestRecordsHaveNoFlowCountWithoutACounter(t *testing.T) {
-	for name, test := range map[string]struct {
-		config  agent.Config
-		carried mark.Mark
-	}{
-		"the hooks see only some packets": {agent.Config{ArmPerTrace: true}, mark.Mark{Tag: testTag}},
-		"probe":                           {countingConfig, mark.Mark{Tag: testTag, Probe: true}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				f := newFixture(t, test.config, &fakeDatapath{})
-				f.subscribe(testTag)
-				f.relay(test.carried.Append(nil), testPacket)
-				f.requireCounts(t, []uint64{0, 0}, nil)
-			})
-		})
-	}
+func TestRecordsHaveNoFlowCountUnlessTheHooksSeeAllPackets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, agent.Config{ArmPerTrace: true}, &fakeDatapath{})
+		f.subscribe(testTag)
+		f.relay(encodeMark(testTag), testPacket)
+		f.requireCounts(t, []uint64{0, 0}, nil)
+	})
+}
+
+func TestProbesCountOnlyForTheirOwnTraceAndAlsoInAGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := countingConfig
+		config.MaxTraceRecordCount = 4
+		f := newFixture(t, config, &fakeDatapath{})
+		f.subscribe(testTag + 1)
+		f.subscribe(testTag)
+		for range 3 {
+			f.relay(mark.Mark{Tag: testTag, Probe: true}.Append(nil), testPacket)
+			f.relay(mark.Mark{Tag: testTag + 1, Probe: true}.Append(nil), testPacket)
+			f.relay(nil, testPacket)
+		}
+		f.requireCounts(t, []uint64{1, 1, 3, 3}, []uint64{6, 6})
+	})
 }
 
 func TestFlowCountersAreSharedBoundedAndReleased(t *testing.T) {

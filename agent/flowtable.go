@@ -40,15 +40,15 @@ type flowSlot[Entry any] struct {
 
 func (s *flowSlot[Entry]) getPacketCount() uint64 { return s.state.Load() / packetUnit }
 
-// addPackets returns the new packet count, or 0 if the slot no longer has key.
-func (s *flowSlot[Entry]) addPackets(key flowKey, count uint64) uint64 {
+// addPackets returns the new packet count, if the slot still has key.
+func (s *flowSlot[Entry]) addPackets(key flowKey, count uint64) (sum uint64, hasKey bool) {
 	for {
 		state := s.state.Load()
 		if flowKey(s.key.Load()) != key {
-			return 0
+			return 0, false
 		}
 		if s.state.CompareAndSwap(state, state+count*packetUnit) {
-			return state/packetUnit + count
+			return state/packetUnit + count, true
 		}
 	}
 }

@@ -60,7 +60,7 @@ func (a *Agent) ArriveAsProbe(probe Probe, packet *Packet) Visit {
 	defer a.unlock()
 	a.stalls.notePacket(a.now())
 	probe.sampler.matchedCount++
-	return a.markPacket(probe.sampler, flowCount{}, packet)
+	return a.markPacket(probe.sampler, flowCount{point: countingPoint{kind: pb.EventKind_arrive, port: probe.Port}, isProbe: true}, packet)
 }
 
 // ArriveAsFragment is called, in place of ArriveFromPort, for a later fragment of a datagram whose first fragment
@@ -84,7 +84,7 @@ func (a *Agent) ArriveFromTunnel(peer string, link pb.Link, encodedMark []byte, 
 	}
 	a.countRequested(tunnelEnd{peer: peer}, packet)
 	if !a.flowCounters.isEmpty() {
-		a.countFlow(countingPoint{kind: pb.EventKind_arrive, peer: peer}, packet)
+		a.countVisit(Visit{}, countingPoint{kind: pb.EventKind_arrive, peer: peer}, packet)
 	}
 	return Visit{}
 }

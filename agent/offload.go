@@ -30,7 +30,7 @@ type FlowCounter struct {
 	// ID is never used for another counter, and is 0 if the packet has none. A datapath may evict a counter: a trace
 	// that has a value of it then gets no further value for that flow.
 	ID uint64
-	// Count includes the packet.
+	// Count includes the packet, unless that is a probe. A counter counts no packet with a valid mark of a probe.
 	Count uint64
 }
 

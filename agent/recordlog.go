@@ -62,11 +62,12 @@ func (a *Agent) appendRecord(visit Visit, logged event, counted flowCount, packe
 	a.stats.RecordCount++
 	now := max(a.now(), t.minRecordTime)
 	isNewDeparture := false
-	if int(log.records.count) < a.config.MaxTraceRecordCount &&
-		(!isNew || a.extendTables(t, logged, eventIndex, packet.Flow, flowIndex)) && a.reserveEntry(t) {
+	isStored := int(log.records.count) < a.config.MaxTraceRecordCount &&
+		(!isNew || a.extendTables(t, logged, eventIndex, packet.Flow, flowIndex)) && a.reserveEntry(t)
+	if value := a.useFlowCounter(t, counted, logged.peer, packet, isStored, flowIndex); isStored {
 		log.records.append(wire.Record{
 			Time: cmp.Or(packet.Time, now), PacketID: visit.Mark().PacketID, Size: packet.Size, EventIndex: uint32(eventIndex), FlowIndex: uint32(flowIndex),
-			FlowCount: a.useFlowCounter(t, counted, packet, eventIndex, flowIndex),
+			FlowCount: value,
 		})
 		isNewDeparture = t.outline.addDeparture(log, departure{uint32(eventIndex), uint32(flowIndex), visit.Mark().PacketID})
 	} else {

@@ -139,6 +139,7 @@ func ListChecks(features Features) []Check {
 		{features.Marking && features.Probes, Check{"ProbeSent", checkProbeSent}},
 		{features.Marking && !features.Probes, Check{"ProbeRefused", checkProbeRefused}},
 		{features.FlowCounters, Check{"FlowCounts", checkFlowCounts}},
+		{features.FlowCounters && features.Probes, Check{"ProbeFlowCounts", checkProbeFlowCounts}},
 		{features.FlowCounters && features.Marking, Check{"FirstHopFlowCounts", checkFirstHopFlowCounts}},
 		{features.FlowCounters && features.Translation, Check{"TranslatedFlowCounts", checkTranslatedFlowCounts}},
 		{features.FlowCounters && features.Fragments, Check{"FragmentFlowCounts", checkFragmentFlowCounts}},

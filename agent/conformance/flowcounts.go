@@ -38,14 +38,14 @@ func (s *session) requireIncrease(kind pb.EventKind, tuple flow.Tuple, packetIDs
 	}
 }
 
-// checkFlowCounts puts an unmarked packet, a corrupt mark, a probe and another flow between two marked packets.
+// checkFlowCounts puts an unmarked packet, a corrupt mark, a probe of another trace and another flow between two marked packets.
 func checkFlowCounts(s *session) {
 	s.arm(&pb.Subscribe{})
 	for index, route := range []Route{ToTunnel, ToPort, Denied} {
 		packetIDs, other, corrupt := [2]int{10 * index, 10*index + 1}, route.GetFlow(), makeMark(0).Append(nil)
 		other.SourcePort++
 		corrupt[mark.Size-1]++
-		probe := mark.Mark{Tag: traceTag, PacketID: mark.PacketID(10*index + 2), HopIndex: 1, Probe: true}
+		probe := mark.Mark{Tag: traceTag + 1, HopIndex: 1, Probe: true}
 		for _, encodedMark := range [][]byte{makeMark(packetIDs[0]).Append(nil), nil, corrupt, probe.Append(nil), makeMark(packetIDs[1]).Append(nil), nil} {
 			s.sendSettled(nil, buildUDPFrame(other, 0))
 			s.sendSettled(encodedMark, route.BuildFrame(0))
@@ -53,10 +53,18 @@ func checkFlowCounts(s *session) {
 		if s.requireIncrease(pb.EventKind_arrive, route.GetFlow(), packetIDs, 3, 1); route != Denied {
 			s.requireIncrease(pb.EventKind_leave, route.GetFlow(), packetIDs, 3, 1)
 		}
-		if found := s.findRecord(int(probe.PacketID), pb.EventKind_arrive); found != nil && found.FlowCount != 0 {
-			s.Fatalf("a probe has the flow count %d, expected 0", found.FlowCount)
-		}
 	}
+}
+
+// checkProbeFlowCounts requires that the probes of a trace count for it as tenant packets do.
+func checkProbeFlowCounts(s *session) {
+	s.arm(&pb.Subscribe{})
+	for packetID := range mark.PacketID(2) {
+		s.sendSettled(mark.Mark{Tag: traceTag, PacketID: packetID, HopIndex: 1, Probe: true}.Append(nil), ToTunnel.BuildFrame(0))
+		s.sendSettled(nil, ToTunnel.BuildFrame(0))
+	}
+	s.requireIncrease(pb.EventKind_arrive, ToTunnel.GetFlow(), [2]int{0, 1}, 2, 1)
+	s.requireIncrease(pb.EventKind_leave, ToTunnel.GetFlow(), [2]int{0, 1}, 2, 1)
 }
 
 func checkFirstHopFlowCounts(s *session) {

@@ -125,8 +125,8 @@ func checkProbeSent(s *session) {
 	s.passWatermark()
 	s.requireRecordCount(2 * grantedCount)
 	for _, logged := range s.records {
-		if logged.tuple != ToTunnel.GetFlow() || logged.FlowCount != 0 {
-			s.Fatalf("a probe has a record for %v with the flow count %d, expected %v and 0", logged.tuple, logged.FlowCount, ToTunnel.GetFlow())
+		if logged.tuple != ToTunnel.GetFlow() {
+			s.Fatalf("a probe has a record for %v, expected %v", logged.tuple, ToTunnel.GetFlow())
 		}
 	}
 }

@@ -220,7 +220,7 @@ func TestChecksRejectDefects(t *testing.T) {
 	checks := slices.Concat(conformance.ListChecks(standInFeatures), conformance.ListChecks(conformance.Features{Marking: true}))
 	for checkName, builtIn := range map[string]defect{
 		"ProbeSent": sendsNoProbes, "ProbeRefused": noDefect, "Stall": drainsEarly, "Filter": ignoresFilters, "NoFlowCounts": noDefect,
-		"FlowCounts": countsTwice, "TranslatedFlowCounts": countsTwice, "FragmentFlowCounts": countsTwice, "FirstHopFlowCounts": hasNoFlowCounters,
+		"FlowCounts": countsTwice, "ProbeFlowCounts": countsTwice, "TranslatedFlowCounts": countsTwice, "FragmentFlowCounts": countsTwice, "FirstHopFlowCounts": hasNoFlowCounters,
 		"PausedWatermark": drainsEarly, "FailedSend": ignoresSendErrors, "Restart": reusesEpoch, "LeaseAndRelease": reusesEpoch, "Forwarding": resetsHopIndex,
 	} {
 		check := checks[slices.IndexFunc(checks, func(check conformance.Check) bool { return check.Name == checkName })]
