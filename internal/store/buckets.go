@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -32,20 +33,37 @@ type bucketSource struct {
 	topology   *topologyCache
 }
 
-// ReadBucket implements table.BucketSource.
-func (b *bucketSource) ReadBucket(ctx context.Context, id table.BucketID) ([]byte, error) {
-	if id < table.TopologyBucketCount && b.topology.buckets[id].Load() != nil {
-		return *b.topology.buckets[id].Load(), nil
+// ReadBuckets implements table.BucketSource.
+func (b *bucketSource) ReadBuckets(ctx context.Context, ids ...table.BucketID) ([][]byte, error) {
+	buckets := make([][]byte, len(ids))
+	var uncachedIndexes []int
+	for index, id := range ids {
+		if id < table.TopologyBucketCount && b.topology.buckets[id].Load() != nil {
+			buckets[index] = *b.topology.buckets[id].Load()
+		} else {
+			uncachedIndexes = append(uncachedIndexes, index)
+		}
 	}
-	response, err := b.store.Read(ctx, clientv3.OpGet(layout.FormatBucketKey(b.generation, id), kv.AtRevision(b.revision)...))
-	if err != nil {
-		return nil, fmt.Errorf("read the inventory: %w", err)
+	for indexes := range slices.Chunk(uncachedIndexes, kv.MaxNestedOperationCount) {
+		reads := make([]clientv3.Op, len(indexes))
+		for readIndex, index := range indexes {
+			reads[readIndex] = clientv3.OpGet(layout.FormatBucketKey(b.generation, ids[index]), kv.AtRevision(b.revision)...)
+		}
+		response, err := b.store.Read(ctx, reads...)
+		if err != nil {
+			return nil, fmt.Errorf("read the inventory: %w", err)
+		}
+		for readIndex, index := range indexes {
+			bucket, err := layout.Decompress(kv.GetValue(response.Responses[readIndex]))
+			if err != nil {
+				return nil, err
+			}
+			if buckets[index] = bucket; ids[index] < table.TopologyBucketCount {
+				b.topology.buckets[ids[index]].Store(&bucket)
+			}
+		}
 	}
-	bucket, err := layout.Decompress(kv.GetValue(response.Responses[0]))
-	if err == nil && id < table.TopologyBucketCount {
-		b.topology.buckets[id].Store(&bucket)
-	}
-	return bucket, err
+	return buckets, nil
 }
 
 // ReadNetworkBuckets implements table.BucketSource.

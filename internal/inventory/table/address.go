@@ -44,12 +44,20 @@ func (v *View) FindNICsByAddress(ctx context.Context, address netip.Addr, scope 
 			return nil, err
 		}
 	}
+	networkIDs, address = append([]string{PublicNetwork}, networkIDs...), address.Unmap()
+	bucketIDs := make([]BucketID, len(networkIDs))
+	for index, networkID := range networkIDs {
+		bucketIDs[index] = computeAddressKey(networkID, address.String()).bucket
+	}
+	if err := v.loadBuckets(ctx, bucketIDs...); err != nil {
+		return nil, err
+	}
 	matchesByPort := map[string]AddressMatch{}
-	for _, networkID := range append([]string{PublicNetwork}, networkIDs...) {
+	for _, networkID := range networkIDs {
 		if len(matchesByPort) > MaxAddressMatchCount {
 			break
 		}
-		if err := v.visitNICs(ctx, networkID, address.Unmap(), func(nic *pb.NIC) (bool, error) {
+		if err := v.visitNICs(ctx, networkID, address, func(nic *pb.NIC) (bool, error) {
 			network, err := v.GetNetwork(ctx, nic.GetNetworkId())
 			isInScope := (scope.NetworkID == "" || nic.GetNetworkId() == scope.NetworkID) && (tenants == nil || slices.Contains(tenants, network.GetTenant()))
 			if portName := inventory.FormatPortName(nic); isInScope && matchesByPort[portName].NIC == nil {

@@ -18,7 +18,12 @@ import (
 
 type memorySource [][]byte
 
-func (s memorySource) ReadBucket(_ context.Context, id BucketID) ([]byte, error) { return s[id], nil }
+func (s memorySource) ReadBuckets(_ context.Context, ids ...BucketID) (buckets [][]byte, _ error) {
+	for _, id := range ids {
+		buckets = append(buckets, s[id])
+	}
+	return buckets, nil
+}
 
 func (s memorySource) ReadNetworkBuckets(context.Context) ([][]byte, error) {
 	return s[SwitchBucketCount:TopologyBucketCount], nil

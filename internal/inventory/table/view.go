@@ -28,7 +28,8 @@ type View struct {
 
 // BucketSource reads the buckets of one version of an inventory. An absent bucket is empty.
 type BucketSource interface {
-	ReadBucket(ctx context.Context, id BucketID) ([]byte, error)
+	// ReadBuckets returns one bucket for each of ids.
+	ReadBuckets(ctx context.Context, ids ...BucketID) ([][]byte, error)
 	// ReadNetworkBuckets returns the buckets from SwitchBucketCount up to TopologyBucketCount.
 	ReadNetworkBuckets(ctx context.Context) ([][]byte, error)
 	// ScanBuckets passes the buckets from firstID up to endID to visit, in order. It may skip empty ones, and is safe for
@@ -100,6 +101,10 @@ func (v *View) visitNICs(ctx context.Context, networkID string, address netip.Ad
 	if err != nil {
 		return err
 	}
+	// The substring search avoids parsing the bucket for each of a tenant's networks that lack the address.
+	if !bytes.Contains(bucket, key.fingerprint[:]) {
+		return nil
+	}
 	var searchedBuckets []BucketID
 	for fingerprint, value := range iterateRecords(bucket) {
 		if !bytes.Equal(fingerprint, key.fingerprint[:]) {
@@ -137,15 +142,25 @@ func (v *View) ListSwitches(ctx context.Context) (switches []*pb.Switch, err err
 }
 
 func (v *View) loadBucket(ctx context.Context, id BucketID) ([]byte, error) {
-	bucket, found := v.buckets[id]
-	if !found {
-		var err error
-		if bucket, err = v.source.ReadBucket(ctx, id); err != nil {
-			return nil, err
-		}
-		v.buckets[id] = bucket
+	err := v.loadBuckets(ctx, id)
+	return v.buckets[id], err
+}
+
+// loadBuckets reads those of ids that v lacks. It may reorder ids.
+func (v *View) loadBuckets(ctx context.Context, ids ...BucketID) error {
+	slices.Sort(ids)
+	ids = slices.DeleteFunc(slices.Compact(ids), func(id BucketID) bool {
+		_, isLoaded := v.buckets[id]
+		return isLoaded
+	})
+	if len(ids) == 0 {
+		return nil
 	}
-	return bucket, nil
+	buckets, err := v.source.ReadBuckets(ctx, ids...)
+	for index, bucket := range buckets {
+		v.buckets[ids[index]] = bucket
+	}
+	return err
 }
 
 type recordFilter func(key, value []byte) bool
