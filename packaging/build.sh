@@ -28,7 +28,7 @@ for architecture in ${ARCHITECTURES:-amd64 arm64}; do
   CGO_ENABLED=0 GOOS=linux GOARCH=$architecture go build -trimpath -o "$release_directory/bin/" \
     -ldflags "-s -w -X github.com/curiocloud/hoptrace/internal/version.release=v$VERSION" ./cmd/hoptrace ./cmd/hoptrace-lab
   cp -r README.md CHANGELOG.md docs scenarios packaging/{config,debian,systemd} "$release_directory"
-  cp packaging/alerts.yaml wireshark/hoptrace.lua "$release_directory"
+  cp packaging/{alerts.yaml,dashboard.json} wireshark/hoptrace.lua "$release_directory"
   (cd "$release_directory" && ARCHITECTURE=$architecture "$staging_directory/nfpm" package \
     --config debian/nfpm.yaml --packager deb --target "$output_directory/$name.deb")
   tar --directory "$staging_directory" --exclude "$name/debian" --sort=name --owner=0 --group=0 \

@@ -42,14 +42,9 @@ func NewService(archive *archive.Archive, member *etcdserver.Server, logger *slo
 }
 
 // Handler serves callers whose identity, in the request's context, has the admin role.
-func (s *Service) Handler() http.Handler {
+func (s *Service) Handler(audit *auth.AuditLog) http.Handler {
 	_, handler := hoptracev1connect.NewAdminServiceHandler(s, rpclimit.NewHandlerOptions(4*maxChunkBytes, 8*maxChunkBytes))
-	errorWriter := connect.NewErrorWriter()
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if err := auth.Require(request.Context(), auth.RoleAdmin); err != nil {
-			_ = errorWriter.Write(writer, request, err) // Fails only if the caller has disconnected.
-			return
-		}
+	return auth.RequireRole(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		caller, _ := auth.FromContext(request.Context())
 		s.logger.Info("administrative request", "caller", caller.Name, "procedure", request.URL.Path)
 		if request.URL.Path == hoptracev1connect.AdminServiceRestoreProcedure {
@@ -58,7 +53,7 @@ func (s *Service) Handler() http.Handler {
 			}
 		}
 		handler.ServeHTTP(writer, request)
-	})
+	}), auth.RoleAdmin, audit)
 }
 
 // ListControllers returns the members of the embedded store, or none if the store is external.

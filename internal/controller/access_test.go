@@ -214,6 +214,35 @@ func TestWaitsAreLimitedForEachCaller(t *testing.T) {
 	}
 }
 
+func TestFloodOfReadsDoesNotDelayAnotherCaller(t *testing.T) {
+	t.Parallel()
+	const floodCount, maxReadCount = 200, 48
+	_, client := storetest.StartServer(t, storetest.NewConfig(t))
+	var floodMutex sync.RWMutex
+	var startedCount atomic.Int64
+	storetest.InterceptRequests(client, func(ctx context.Context, _ bool) {
+		if caller, _ := auth.FromContext(ctx); caller.Name == "flood" {
+			startedCount.Add(1)
+			floodMutex.RLock()
+			defer floodMutex.RUnlock()
+		}
+	})
+	server := startWithInventory(t, controller.Config{Store: storetest.Open(t, client)})
+	flood := server.withCaller("flood")
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	floodMutex.Lock()
+	defer floodMutex.Unlock()
+	for range floodCount {
+		calls.Go(func() { _, _ = flood.traces.GetStatus(t.Context(), connect.NewRequest(&pb.GetStatusRequest{})) }) // It may time out.
+	}
+	storetest.WaitUntil(t, "the flood has reached the store", func() bool { return startedCount.Load() >= maxReadCount })
+	for range 20 {
+		_, err := server.createTrace(t.Context(), newValidRequest(), "")
+		requireNoError(t, err)
+	}
+}
+
 func TestCallerIsLimitedToTenants(t *testing.T) {
 	t.Parallel()
 	audit, log := newAuditLog()

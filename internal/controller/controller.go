@@ -62,6 +62,7 @@ type Controller struct {
 	// streams limits the calls of WatchTrace, and waits those of GetTrace that wait.
 	streams, waits *waiterLimiter
 	watches        sharedWatches
+	reads          readQueues
 	// stopped is closed when Run returns, and ends the calls that wait.
 	stopped chan struct{}
 }

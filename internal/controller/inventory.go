@@ -54,8 +54,11 @@ func (c *Controller) GetVM(ctx context.Context, request *connect.Request[pb.GetV
 	if err := inventory.ValidateName("vm", vm); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	storeContext, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
+	storeContext, finish, err := c.reads.startRead(ctx, storeTimeout)
+	if err != nil {
+		return nil, c.convertError(ctx, err)
+	}
+	defer finish()
 	current, err := c.store.ReadInventory(storeContext)
 	if err != nil {
 		return nil, c.convertError(ctx, err)

@@ -45,8 +45,11 @@ func (c *Controller) ListTraces(ctx context.Context, request *connect.Request[pb
 			}
 		}
 	}
-	storeContext, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
+	storeContext, finish, err := c.reads.startRead(ctx, storeTimeout)
+	if err != nil {
+		return nil, c.convertError(ctx, err)
+	}
+	defer finish()
 	traces, next, err := c.archive.ListTraces(storeContext, query)
 	if err != nil {
 		return nil, c.convertError(ctx, err)
@@ -121,8 +124,11 @@ func (c *Controller) ListIncidents(
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	storeContext, cancel := context.WithTimeout(ctx, incidentTimeout)
-	defer cancel()
+	storeContext, finish, err := c.reads.startRead(ctx, incidentTimeout)
+	if err != nil {
+		return nil, c.convertError(ctx, err)
+	}
+	defer finish()
 	caller, _ := auth.FromContext(ctx)
 	incidents, err := c.archive.ListIncidents(storeContext, time.Now().Add(-cmp.Or(period, defaultIncidentPeriod)), caller.Tenants, getPageSize(request.Msg.GetLimit()))
 	if err != nil {

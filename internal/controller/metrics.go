@@ -39,6 +39,7 @@ func newMetrics(c *Controller) *metrics {
 	}
 	// Prometheus sees no increase in a series that first appears with a positive value.
 	for procedure := range requiredRoles {
+		m.requestDurations.WithLabelValues(path.Base(procedure))
 		m.requests.WithLabelValues(path.Base(procedure), "ok")
 		for code := connect.CodeCanceled; code <= connect.CodeUnauthenticated; code++ {
 			m.requests.WithLabelValues(path.Base(procedure), code.String())

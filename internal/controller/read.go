@@ -61,7 +61,7 @@ func (c *Controller) waitForVerdict(
 	// A caller that only waits for a running trace needs no read before the verdict.
 	for mustRead := !subscription.WasRunning || wait == 0 || onRunning != nil; ; mustRead = true {
 		if mustRead {
-			trace, err := readTrace(ctx, get, tag, includeEvidence)
+			trace, err := c.readTrace(ctx, get, tag, includeEvidence)
 			if err != nil || trace.GetVerdict() != nil || wait == 0 {
 				return trace, err
 			}
@@ -87,9 +87,12 @@ func (c *Controller) waitForVerdict(
 
 type traceGetter func(ctx context.Context, tag mark.Tag, includeEvidence bool) (*pb.Trace, error)
 
-func readTrace(ctx context.Context, get traceGetter, tag mark.Tag, includeEvidence bool) (*pb.Trace, error) {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
+func (c *Controller) readTrace(ctx context.Context, get traceGetter, tag mark.Tag, includeEvidence bool) (*pb.Trace, error) {
+	ctx, finish, err := c.reads.startRead(ctx, storeTimeout)
+	if err != nil {
+		return nil, err
+	}
+	defer finish()
 	trace, err := get(ctx, tag, includeEvidence)
 	if err != nil {
 		return nil, err
@@ -111,7 +114,7 @@ func (c *Controller) CancelTrace(ctx context.Context, request *connect.Request[p
 	if err := c.store.CancelTrace(storeContext, tag); err != nil {
 		return nil, c.convertError(ctx, err)
 	}
-	trace, err := readTrace(ctx, c.archive.GetTrace, tag, false)
+	trace, err := c.readTrace(ctx, c.archive.GetTrace, tag, false)
 	c.config.Audit.RecordTrace(ctx, auth.EventTraceCancelled, store.FormatTraceID(tag), trace.GetTenant()) // Also if the read failed.
 	if err != nil {
 		return nil, c.convertError(ctx, err)
@@ -124,8 +127,11 @@ func (c *Controller) GetStatus(ctx context.Context, _ *connect.Request[pb.GetSta
 	if err := auth.Require(ctx, auth.RoleViewer); err != nil {
 		return nil, err
 	}
-	storeContext, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
+	storeContext, finish, err := c.reads.startRead(ctx, storeTimeout)
+	if err != nil {
+		return nil, c.convertError(ctx, err)
+	}
+	defer finish()
 	current, err := c.store.ReadInventory(storeContext)
 	if err != nil {
 		return nil, c.convertError(ctx, err)

@@ -221,7 +221,7 @@ func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Sto
 	publicHandler := auth.NewMiddleware(service.Handler(), p.authenticator)
 	mux.Handle("/"+hoptracev1connect.TraceServiceName+"/", publicHandler)
 	mux.Handle("/"+hoptracev1connect.InventoryServiceName+"/", publicHandler)
-	mux.Handle("/"+hoptracev1connect.AdminServiceName+"/", auth.NewMiddleware(administration.Handler(), p.authenticator))
+	mux.Handle("/"+hoptracev1connect.AdminServiceName+"/", auth.NewMiddleware(administration.Handler(p.audit), p.authenticator))
 	defer p.startEnrolment(ctx, opened, mux)()
 	mux.Handle("/", web.NewHandler(service, p.authenticator, p.logger)) // It authenticates by a cookie.
 	p.controller.Store(service)

@@ -17,6 +17,7 @@ contents:
   - {src: systemd/*, dst: /usr/lib/systemd/system/}
   - {src: config/*, dst: /etc/hoptrace/, type: config|noreplace}
   - {src: alerts.yaml, dst: /usr/share/hoptrace/alerts.yaml}
+  - {src: dashboard.json, dst: /usr/share/hoptrace/dashboard.json}
   - {src: hoptrace.lua, dst: /usr/share/hoptrace/hoptrace.lua}
   - {src: CHANGELOG.md, dst: /usr/share/doc/hoptrace/CHANGELOG.md}
   - {src: scenarios, dst: /usr/share/hoptrace/scenarios, type: tree}
