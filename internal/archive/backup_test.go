@@ -186,7 +186,7 @@ func TestRunningControllersFollowRestore(t *testing.T) {
 	waitForTrace(survivor.createTrace(), "a new trace is seen", func(trace *store.ActiveTrace) bool { return trace != nil })
 	survivor.checkTraces(archived)
 	s.waitUntil("the switch has its restored address", func() bool {
-		address, _ := survivor.store.GetAgentAddress("host-1")
+		address := (*survivor.store.GetAgentAddresses())["host-1"]
 		return address == "127.0.0.1:7000"
 	})
 }

@@ -17,7 +17,6 @@ type directoryCache struct {
 	directory *pb.AgentDirectory
 }
 
-// getDirectory returns nil if the store has no inventory.
 func (d *directoryCache) getDirectory(source *store.Store) *pb.AgentDirectory {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

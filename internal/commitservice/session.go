@@ -167,7 +167,7 @@ func (c *session) takeMessage() *pb.ControllerMessage {
 	if c.subscription == nil {
 		return message
 	}
-	if directory != nil && directory.GetId() != c.directoryID {
+	if directory.GetId() != c.directoryID {
 		message.Directory, c.directoryID = directory, directory.GetId()
 	}
 	if c.subscription.TakeChanges(message, maxAssignmentBytes, s.getTraceLocked); c.subscription.HasChanges() {

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"os"
 	"testing"
+	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
@@ -64,4 +66,21 @@ func TestMemberWithACorruptValueIsReplaced(t *testing.T) {
 	if value, _ := readValue(corrupt); value != intactValue {
 		t.Errorf("value = %q after the repair, expected %q", value, intactValue)
 	}
+}
+
+func TestAlarmWithoutAMajorityEndsWhenAllMembersRun(t *testing.T) {
+	cluster, members := startTestCluster(t, 3)
+	cluster.writeKeys(members[0], 5)
+	members[2].stop()
+	etcd := members[0].server.getRunning().etcd
+	retryRequest(t, func(ctx context.Context) error {
+		_, err := etcd.Alarm(ctx, &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_ACTIVATE, Alarm: etcdserverpb.AlarmType_CORRUPT})
+		return err
+	})
+	if time.Sleep(4 * alarmInterval); len(etcd.Alarms()) != 1 {
+		t.Errorf("alarms = %v while a member is down, expected the one that was raised", etcd.Alarms())
+	}
+	startMembers(members[2])
+	cluster.writeKeys(members[0], 5)
+	cluster.expectAllKeys(members...)
 }

@@ -14,6 +14,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -122,6 +123,9 @@ func commitBarrier(ctx context.Context, etcd *etcdserver.EtcdServer) error {
 	result := make(chan error, 1)
 	go func() {
 		_, err := etcd.DeleteRange(ctx, &etcdserverpb.DeleteRangeRequest{Key: []byte(barrierKey)})
+		if errors.Is(err, etcderrors.ErrCorrupt) { // The entry was committed, and then refused under the alarm.
+			err = nil
+		}
 		result <- err
 	}()
 	// etcd announces a new leader but not the loss of one, after which the proposal only times out.

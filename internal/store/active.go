@@ -131,7 +131,3 @@ func (s *Store) PutHeartbeat(ctx context.Context, heartbeat *pb.ControllerHeartb
 	_, err := s.Transact(ctx, kv.InteractiveWrite, kv.NestOperations(operations)...)
 	return err
 }
-
-// GetAgentAddresses returns the host:port of every switch's agent from memory, or nil before the first import. It may
-// lag a change by some milliseconds. The pointer changes with the content, which the caller must not modify.
-func (s *Store) GetAgentAddresses() *map[string]string { return s.switches.addresses.Load() }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
+	"github.com/curiocloud/hoptrace/internal/store/traceid"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -46,7 +47,7 @@ func (s *Store) storeEvidence(ctx context.Context, tag mark.Tag, previous layout
 		return err
 	}
 	if usage.QuotaBytes > 0 && float64(usage.UsedBytes+int64(len(evidence))) > maxQuotaShareForParts*float64(usage.QuotaBytes) {
-		s.logger.Warn("the store is near its quota; storing the verdict without its evidence", "trace", FormatTraceID(tag), "evidence_bytes", len(evidence))
+		s.logger.Warn("the store is near its quota; storing the verdict without its evidence", "trace", traceid.Format(tag), "evidence_bytes", len(evidence))
 		return nil
 	}
 	hash := sha256.Sum256(evidence)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
+	"github.com/curiocloud/hoptrace/internal/store/traceid"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -93,7 +94,7 @@ func (s *Store) FindTrace(ctx context.Context, idempotency Idempotency) (*pb.Tra
 	}
 	record, err := s.buildRecord(ctx, tag, response.Responses, 0, false)
 	if errors.Is(err, ErrNotFound) {
-		return nil, fmt.Errorf("%w: the idempotency key belongs to trace %s, which is missing", ErrDamaged, FormatTraceID(tag))
+		return nil, fmt.Errorf("%w: the idempotency key belongs to trace %s, which is missing", ErrDamaged, traceid.Format(tag))
 	}
 	return idempotency.DecodeMatching(record)
 }
@@ -104,7 +105,7 @@ func (s *Store) CloseSubmission(ctx context.Context, idempotency Idempotency) (*
 	operations, byteCount := kv.NewPuts([]layout.KeyValue{{Key: idempotency.formatClosedKey(), Value: layout.EncodeUint64(uint64(time.Now().UnixMilli()))}})
 	response, err := s.Commit(ctx, kv.Write{
 		Txn:         clientv3.OpTxn([]clientv3.Cmp{kv.CompareAbsent(idempotency.formatKey())}, operations, nil),
-		ConflictKey: idempotency.formatKey(), ByteCount: byteCount, Interval: kv.CreateInterval,
+		ConflictKey: idempotency.formatKey(), ByteCount: byteCount,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("close the submission: %w", err)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -159,13 +160,13 @@ type switchDirectory struct {
 	switchesID uint64
 }
 
-// GetAgentAddress returns the host:port of a switch's agent from memory. It may lag a change by some milliseconds.
-func (s *Store) GetAgentAddress(switchID string) (address string, found bool) {
-	if addresses := s.switches.addresses.Load(); addresses != nil {
-		address, found = (*addresses)[switchID]
-	}
-	return address, found
+// GetAgentAddresses returns the host:port of every switch's agent from memory. It may lag
+// a change by some milliseconds. The pointer changes with the content, which the caller must not modify.
+func (s *Store) GetAgentAddresses() *map[string]string {
+	return cmp.Or(s.switches.addresses.Load(), &noAddresses)
 }
+
+var noAddresses map[string]string
 
 func (s *Store) followSwitches(ctx context.Context) {
 	reload := func() {

@@ -73,7 +73,7 @@ func (s *Store) CreateTrace(ctx context.Context, reserved ReservedTag, submissio
 	}
 	response, err := s.Commit(ctx, kv.Write{
 		Txn:         clientv3.OpTxn(conditions, operations, fallbacks),
-		ConflictKey: conflictKey, ByteCount: byteCount, Interval: kv.CreateInterval,
+		ConflictKey: conflictKey, ByteCount: byteCount,
 	})
 	if err != nil {
 		return nil, false, fmt.Errorf("create trace: %w", err)

@@ -170,7 +170,7 @@ func (s *Store) buildWrite(ctx context.Context, change *traceChange, fallbacks .
 	}
 	request := kv.Write{
 		Txn:         clientv3.OpTxn(previous.value.CompareUnchanged(key), operations, fallbacks),
-		ConflictKey: key, ByteCount: byteCount + min(len(previous.value), layout.MaxComparedValueBytes), Interval: kv.CreateInterval,
+		ConflictKey: key, ByteCount: byteCount + min(len(previous.value), layout.MaxComparedValueBytes),
 	}
 	if previous.State.GetDecided() {
 		request.MaxDelay = kv.BackgroundWriteDelay

@@ -8,6 +8,7 @@ package engine
 import (
 	"cmp"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,8 +37,10 @@ type Config struct {
 	RecordLimit uint32
 	// RecordBudget, unless it is 0, replaces defaultRecordBudget.
 	RecordBudget int
-	Logger       *slog.Logger
-	Registerer   prometheus.Registerer
+	// ContainsPanics makes a panic of one tracer end only that tracer. The simulation leaves it off, to fail at once.
+	ContainsPanics bool
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
 }
 
 // Engine drives the traces that are assigned to one collector. It holds no durable state.
@@ -54,6 +57,8 @@ type Engine struct {
 	links        map[string]*link
 	admission    admissionControl
 	reachability *reachability
+	// panics has the text of the panic of each *driver, until that is stopped in the same iteration.
+	panics sync.Map
 }
 
 // New returns an Engine without sessions and traces.
@@ -94,14 +99,14 @@ func (e *Engine) RunIteration(hasMoreInput bool) (hasMoreWork bool) {
 	})
 	e.admission.admitTraces((*driver).admit)
 	loop.changedDrivers.moveTo(&loop.loadedDrivers, func(d *driver) bool { return d.batchBytes > 0 })
-	loop.changedDrivers.process(now, (*driver).advance, (*driver).performActions)
+	loop.changedDrivers.process(now, e.advanceDriver, e.finishDriver)
 	timeSlice := max((now()-startTime)/4, 1)
 	if loop.batchBytes > maxWaitingBatchBytes {
 		timeSlice = tracer.Never
 	} else if !hasMoreInput {
 		timeSlice = max(timeSlice, batchTimeSlice)
 	}
-	loop.loadedDrivers.processFor(now, timeSlice, (*driver).advance, (*driver).performActions)
+	loop.loadedDrivers.processFor(now, timeSlice, e.advanceDriver, e.finishDriver)
 	e.controllers.flush()
 	loop.changedLinks.process(now, (*link).sendRequests, (*link).updateState)
 	return hasMoreInput || loop.batchBytes > 0

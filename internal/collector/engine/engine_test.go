@@ -188,3 +188,15 @@ func TestSharedOutageAppliesUntilTheSwitchAnswersOrTheListIsOld(t *testing.T) {
 		t.Errorf("outage = %s, %t from an old list, expected none", duration, isDown)
 	}
 }
+
+func TestPanicOfATracerPausesOnlyItsTrace(t *testing.T) {
+	w := newTestWorld(t)
+	w.config.ContainsPanics = true
+	controller := w.connectController()
+	controller.assign(1, newCancelledState())
+	w.traces[testTag].driver.queueEvent(func(time.Duration) { panic("violated invariant") })
+	if w.runFor(time.Second); w.CountRunningTraces() != 0 {
+		t.Errorf("%d traces run after the panic, expected 0", w.CountRunningTraces())
+	}
+	controller.waitForCommit(restartDelay + time.Minute)
+}

@@ -14,6 +14,7 @@ type metrics struct {
 	connections                    prometheus.Gauge
 	dials, connectionFailures      prometheus.Counter
 	sentMessages, receivedMessages prometheus.Counter
+	panics                         prometheus.Counter
 	records                        prometheus.Counter
 	refusedReports, refusedWrites  prometheus.Counter
 }
@@ -35,6 +36,7 @@ func newMetrics(registerer prometheus.Registerer, countRunningTraces func() floa
 		receivedMessages:   newCounter("received_messages_total", "Messages received from agents."),
 		records:            newCounter("records_total", "Records received, repeated ones included."),
 		refusedReports:     newCounter("refused_reports_total", "Statuses and batches that were malformed or over a limit."),
+		panics:             newCounter("tracer_panics_total", "Tracers that were restarted after a panic."),
 		refusedWrites:      newCounter("refused_writes_total", "Commits that a controller refused as invalid."),
 	}
 	// Prometheus sees no increase in a series that first appears with a positive value.

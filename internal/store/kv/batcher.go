@@ -15,10 +15,9 @@ import (
 // The sizes and the pace of batches.
 const (
 	maxBatchBytes = 512 << 10
-	// CreateInterval and UpdateInterval are the time between the batches of one process. An acknowledgement waits for one CreateInterval at most, and a
-	// verdict for two updateIntervals: its first grant's and its own. See journal/controller-cpu.md.
-	CreateInterval  = 50 * time.Millisecond
-	UpdateInterval  = 150 * time.Millisecond
+	// batchInterval is the time between the batches of one process, and so the most that it adds to an acknowledgement.
+	// See journal/controller-cpu.md.
+	batchInterval   = 50 * time.Millisecond
 	batchBurstCount = 3
 	// The most batches in flight when another starts. Full ones keep up the throughput on a slow disk.
 	maxPartialBatchCount = 2
@@ -39,8 +38,6 @@ type Write struct {
 	ByteCount   int
 	// MaxDelay is how long the write may wait before it starts a batch by itself.
 	MaxDelay time.Duration
-	// Interval is the pause after a batch that starts with this write.
-	Interval time.Duration
 }
 
 type queuedWrite struct {
@@ -165,10 +162,9 @@ func (b *batcher) takeDueBatch(now time.Time) ([]*queuedWrite, time.Duration) {
 		b.inFlightCount++
 		b.inFlightBytes += countBytes(batch)
 		// nextStartTime may lag now by some intervals, which lets a short run of writes after a pause go at once.
-		interval := batch[0].Interval
-		tickTime := AlignTime(now, interval)
-		lag := min(max(tickTime.Sub(b.nextStartTime), 0), (batchBurstCount-1)*interval).Round(interval)
-		b.nextStartTime = tickTime.Add(interval - lag)
+		tickTime := AlignTime(now, batchInterval)
+		lag := min(max(tickTime.Sub(b.nextStartTime), 0), (batchBurstCount-1)*batchInterval).Round(batchInterval)
+		b.nextStartTime = tickTime.Add(batchInterval - lag)
 	}
 	return batch, idleDelay
 }

@@ -530,67 +530,6 @@ func (x *StoredInventory) GetGeneration() uint64 {
 	return 0
 }
 
-type StoredHeartbeat struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Status *CollectorStatus       `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
-	// Random for each run of the collector.
-	RunId         uint64 `protobuf:"fixed64,2,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StoredHeartbeat) Reset() {
-	*x = StoredHeartbeat{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StoredHeartbeat) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StoredHeartbeat) ProtoMessage() {}
-
-func (x *StoredHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StoredHeartbeat.ProtoReflect.Descriptor instead.
-func (*StoredHeartbeat) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *StoredHeartbeat) GetStatus() *CollectorStatus {
-	if x != nil {
-		return x.Status
-	}
-	return nil
-}
-
-func (x *StoredHeartbeat) GetRunId() uint64 {
-	if x != nil {
-		return x.RunId
-	}
-	return 0
-}
-
-func (x *StoredHeartbeat) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
 // BackupRecord is one record of a backup. The first is tag_space and the last is sha256.
 type BackupRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -610,7 +549,7 @@ type BackupRecord struct {
 
 func (x *BackupRecord) Reset() {
 	*x = BackupRecord{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +561,7 @@ func (x *BackupRecord) String() string {
 func (*BackupRecord) ProtoMessage() {}
 
 func (x *BackupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +574,7 @@ func (x *BackupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
 func (*BackupRecord) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BackupRecord) GetContent() isBackupRecord_Content {
@@ -772,7 +711,7 @@ type BackupTrace struct {
 
 func (x *BackupTrace) Reset() {
 	*x = BackupTrace{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +723,7 @@ func (x *BackupTrace) String() string {
 func (*BackupTrace) ProtoMessage() {}
 
 func (x *BackupTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +736,7 @@ func (x *BackupTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupTrace.ProtoReflect.Descriptor instead.
 func (*BackupTrace) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BackupTrace) GetTag() uint64 {
@@ -838,7 +777,7 @@ type BackupValue struct {
 
 func (x *BackupValue) Reset() {
 	*x = BackupValue{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +789,7 @@ func (x *BackupValue) String() string {
 func (*BackupValue) ProtoMessage() {}
 
 func (x *BackupValue) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +802,7 @@ func (x *BackupValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupValue.ProtoReflect.Descriptor instead.
 func (*BackupValue) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BackupValue) GetKey() []byte {
@@ -891,7 +830,7 @@ type BackupArchive struct {
 
 func (x *BackupArchive) Reset() {
 	*x = BackupArchive{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +842,7 @@ func (x *BackupArchive) String() string {
 func (*BackupArchive) ProtoMessage() {}
 
 func (x *BackupArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +855,7 @@ func (x *BackupArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupArchive.ProtoReflect.Descriptor instead.
 func (*BackupArchive) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BackupArchive) GetHead() *ArchiveHead {
@@ -944,7 +883,7 @@ type BackupArchivedTrace struct {
 
 func (x *BackupArchivedTrace) Reset() {
 	*x = BackupArchivedTrace{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +895,7 @@ func (x *BackupArchivedTrace) String() string {
 func (*BackupArchivedTrace) ProtoMessage() {}
 
 func (x *BackupArchivedTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +908,7 @@ func (x *BackupArchivedTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupArchivedTrace.ProtoReflect.Descriptor instead.
 func (*BackupArchivedTrace) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BackupArchivedTrace) GetTrace() *ArchivedTrace {
@@ -1031,11 +970,7 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\bwrite_id\x18\x06 \x01(\x06R\awriteId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\a \x01(\x06R\n" +
-	"generation\"z\n" +
-	"\x0fStoredHeartbeat\x124\n" +
-	"\x06status\x18\x01 \x01(\v2\x1c.hoptrace.v1.CollectorStatusR\x06status\x12\x15\n" +
-	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x89\x03\n" +
+	"generation\"\x89\x03\n" +
 	"\fBackupRecord\x12:\n" +
 	"\ttag_space\x18\x01 \x01(\v2\x1b.hoptrace.v1.StoredTagSpaceH\x00R\btagSpace\x120\n" +
 	"\x05trace\x18\x02 \x01(\v2\x18.hoptrace.v1.BackupTraceH\x00R\x05trace\x120\n" +
@@ -1072,7 +1007,7 @@ func file_hoptrace_v1_storage_proto_rawDescGZIP() []byte {
 	return file_hoptrace_v1_storage_proto_rawDescData
 }
 
-var file_hoptrace_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_hoptrace_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_hoptrace_v1_storage_proto_goTypes = []any{
 	(*StoredTagSpace)(nil),        // 0: hoptrace.v1.StoredTagSpace
 	(*StoredTagRange)(nil),        // 1: hoptrace.v1.StoredTagRange
@@ -1081,46 +1016,43 @@ var file_hoptrace_v1_storage_proto_goTypes = []any{
 	(*StoredVerdict)(nil),         // 4: hoptrace.v1.StoredVerdict
 	(*StoredLateRecords)(nil),     // 5: hoptrace.v1.StoredLateRecords
 	(*StoredInventory)(nil),       // 6: hoptrace.v1.StoredInventory
-	(*StoredHeartbeat)(nil),       // 7: hoptrace.v1.StoredHeartbeat
-	(*BackupRecord)(nil),          // 8: hoptrace.v1.BackupRecord
-	(*BackupTrace)(nil),           // 9: hoptrace.v1.BackupTrace
-	(*BackupValue)(nil),           // 10: hoptrace.v1.BackupValue
-	(*BackupArchive)(nil),         // 11: hoptrace.v1.BackupArchive
-	(*BackupArchivedTrace)(nil),   // 12: hoptrace.v1.BackupArchivedTrace
-	(*TraceRequest)(nil),          // 13: hoptrace.v1.TraceRequest
-	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
-	(*TraceState)(nil),            // 15: hoptrace.v1.TraceState
-	(*LateRecords)(nil),           // 16: hoptrace.v1.LateRecords
-	(*CollectorStatus)(nil),       // 17: hoptrace.v1.CollectorStatus
-	(*ArchiveHead)(nil),           // 18: hoptrace.v1.ArchiveHead
-	(*ArchivedTrace)(nil),         // 19: hoptrace.v1.ArchivedTrace
-	(*ArchivedEvidence)(nil),      // 20: hoptrace.v1.ArchivedEvidence
+	(*BackupRecord)(nil),          // 7: hoptrace.v1.BackupRecord
+	(*BackupTrace)(nil),           // 8: hoptrace.v1.BackupTrace
+	(*BackupValue)(nil),           // 9: hoptrace.v1.BackupValue
+	(*BackupArchive)(nil),         // 10: hoptrace.v1.BackupArchive
+	(*BackupArchivedTrace)(nil),   // 11: hoptrace.v1.BackupArchivedTrace
+	(*TraceRequest)(nil),          // 12: hoptrace.v1.TraceRequest
+	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
+	(*TraceState)(nil),            // 14: hoptrace.v1.TraceState
+	(*LateRecords)(nil),           // 15: hoptrace.v1.LateRecords
+	(*ArchiveHead)(nil),           // 16: hoptrace.v1.ArchiveHead
+	(*ArchivedTrace)(nil),         // 17: hoptrace.v1.ArchivedTrace
+	(*ArchivedEvidence)(nil),      // 18: hoptrace.v1.ArchivedEvidence
 }
 var file_hoptrace_v1_storage_proto_depIdxs = []int32{
 	1,  // 0: hoptrace.v1.StoredTagSpace.earlier_ranges:type_name -> hoptrace.v1.StoredTagRange
-	13, // 1: hoptrace.v1.StoredTrace.request:type_name -> hoptrace.v1.TraceRequest
-	14, // 2: hoptrace.v1.StoredTrace.submit_time:type_name -> google.protobuf.Timestamp
-	15, // 3: hoptrace.v1.StoredActiveTrace.state:type_name -> hoptrace.v1.TraceState
-	14, // 4: hoptrace.v1.StoredVerdict.verdict_time:type_name -> google.protobuf.Timestamp
-	16, // 5: hoptrace.v1.StoredLateRecords.late_records:type_name -> hoptrace.v1.LateRecords
-	17, // 6: hoptrace.v1.StoredHeartbeat.status:type_name -> hoptrace.v1.CollectorStatus
-	0,  // 7: hoptrace.v1.BackupRecord.tag_space:type_name -> hoptrace.v1.StoredTagSpace
-	9,  // 8: hoptrace.v1.BackupRecord.trace:type_name -> hoptrace.v1.BackupTrace
-	10, // 9: hoptrace.v1.BackupRecord.value:type_name -> hoptrace.v1.BackupValue
-	6,  // 10: hoptrace.v1.BackupRecord.inventory:type_name -> hoptrace.v1.StoredInventory
-	11, // 11: hoptrace.v1.BackupRecord.archive:type_name -> hoptrace.v1.BackupArchive
-	12, // 12: hoptrace.v1.BackupRecord.archived:type_name -> hoptrace.v1.BackupArchivedTrace
-	2,  // 13: hoptrace.v1.BackupTrace.trace:type_name -> hoptrace.v1.StoredTrace
-	4,  // 14: hoptrace.v1.BackupTrace.verdict:type_name -> hoptrace.v1.StoredVerdict
-	3,  // 15: hoptrace.v1.BackupTrace.active:type_name -> hoptrace.v1.StoredActiveTrace
-	18, // 16: hoptrace.v1.BackupArchive.head:type_name -> hoptrace.v1.ArchiveHead
-	19, // 17: hoptrace.v1.BackupArchivedTrace.trace:type_name -> hoptrace.v1.ArchivedTrace
-	20, // 18: hoptrace.v1.BackupArchivedTrace.evidence:type_name -> hoptrace.v1.ArchivedEvidence
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	12, // 1: hoptrace.v1.StoredTrace.request:type_name -> hoptrace.v1.TraceRequest
+	13, // 2: hoptrace.v1.StoredTrace.submit_time:type_name -> google.protobuf.Timestamp
+	14, // 3: hoptrace.v1.StoredActiveTrace.state:type_name -> hoptrace.v1.TraceState
+	13, // 4: hoptrace.v1.StoredVerdict.verdict_time:type_name -> google.protobuf.Timestamp
+	15, // 5: hoptrace.v1.StoredLateRecords.late_records:type_name -> hoptrace.v1.LateRecords
+	0,  // 6: hoptrace.v1.BackupRecord.tag_space:type_name -> hoptrace.v1.StoredTagSpace
+	8,  // 7: hoptrace.v1.BackupRecord.trace:type_name -> hoptrace.v1.BackupTrace
+	9,  // 8: hoptrace.v1.BackupRecord.value:type_name -> hoptrace.v1.BackupValue
+	6,  // 9: hoptrace.v1.BackupRecord.inventory:type_name -> hoptrace.v1.StoredInventory
+	10, // 10: hoptrace.v1.BackupRecord.archive:type_name -> hoptrace.v1.BackupArchive
+	11, // 11: hoptrace.v1.BackupRecord.archived:type_name -> hoptrace.v1.BackupArchivedTrace
+	2,  // 12: hoptrace.v1.BackupTrace.trace:type_name -> hoptrace.v1.StoredTrace
+	4,  // 13: hoptrace.v1.BackupTrace.verdict:type_name -> hoptrace.v1.StoredVerdict
+	3,  // 14: hoptrace.v1.BackupTrace.active:type_name -> hoptrace.v1.StoredActiveTrace
+	16, // 15: hoptrace.v1.BackupArchive.head:type_name -> hoptrace.v1.ArchiveHead
+	17, // 16: hoptrace.v1.BackupArchivedTrace.trace:type_name -> hoptrace.v1.ArchivedTrace
+	18, // 17: hoptrace.v1.BackupArchivedTrace.evidence:type_name -> hoptrace.v1.ArchivedEvidence
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_storage_proto_init() }
@@ -1131,7 +1063,7 @@ func file_hoptrace_v1_storage_proto_init() {
 	file_hoptrace_v1_api_proto_init()
 	file_hoptrace_v1_archive_proto_init()
 	file_hoptrace_v1_collector_proto_init()
-	file_hoptrace_v1_storage_proto_msgTypes[8].OneofWrappers = []any{
+	file_hoptrace_v1_storage_proto_msgTypes[7].OneofWrappers = []any{
 		(*BackupRecord_TagSpace)(nil),
 		(*BackupRecord_Trace)(nil),
 		(*BackupRecord_Value)(nil),
@@ -1146,7 +1078,7 @@ func file_hoptrace_v1_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_storage_proto_rawDesc), len(file_hoptrace_v1_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

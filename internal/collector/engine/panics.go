@@ -1,0 +1,32 @@
+package engine
+
+import (
+	"fmt"
+	"runtime/debug"
+
+	"github.com/curiocloud/hoptrace/internal/store/traceid"
+)
+
+// advanceDriver contains a panic of the tracer, if Config.ContainsPanics is set. Whatever state or report caused it would
+// reach the next owner too, and so end every collector in turn.
+func (e *Engine) advanceDriver(d *driver) {
+	if e.config.ContainsPanics {
+		defer func() {
+			if cause := recover(); cause != nil {
+				e.panics.Store(d, fmt.Sprintf("%v\n%s", cause, debug.Stack()))
+			}
+		}()
+	}
+	d.advance()
+}
+
+func (e *Engine) finishDriver(d *driver) {
+	cause, hasPanicked := e.panics.LoadAndDelete(d)
+	if !hasPanicked {
+		d.performActions()
+		return
+	}
+	e.metrics.panics.Inc()
+	e.config.Logger.Error("a tracer panicked", "trace", traceid.Format(d.tag), "error", cause)
+	e.giveUp(d.trace)
+}
