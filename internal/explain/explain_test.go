@@ -182,3 +182,15 @@ func TestEvidenceTables(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkAPIWording measures what every read of a trace costs a controller.
+func BenchmarkAPIWording(b *testing.B) {
+	for _, name := range []string{"denied", "counted", "eight-hops"} {
+		trace := apitest.GetExample(name)
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				trace.Summary, trace.NextStep = FormatSummary(trace), FormatNextStep(trace)
+			}
+		})
+	}
+}

@@ -122,7 +122,9 @@ func TestPageAndCommandLineAgreeOnARealCluster(t *testing.T) {
 	tab.follow("nav a[href='/incidents']")
 	tab.waitForCount("tbody tr", 3)
 	tab.inspectPage("cluster-incidents")
-	tab.follow("tbody a[href*='incident=']")
+	tab.evaluate("[...document.querySelectorAll('tbody tr')].find((row) => row.textContent.includes('host-3')).querySelector('a').id = 'denial'")
+	tab.follow("#denial")
+	tab.waitForCount("tbody tr", 1)
 	tab.waitForText("tbody", "rule 120")
 
 	cluster.runShell("", "hoptrace rerun "+flows[3].id+" --probe --packet-cap 20 -o json | grep -q 'synthetic probes'", 0)

@@ -155,15 +155,24 @@ func (g *Graph) positionColumn(column []*Node, left, top int) {
 	}
 }
 
-// routeEdges stacks the labels of the edges that leave one column, each as near to the middle of its ends as it can be.
+// routeEdges stacks the labels of the edges that leave one column, each as near as it can be to the middle of its ends
+// or, where all edges share one end, to its other end.
 func (g *Graph) routeEdges(edges []*Edge, gap int) {
 	slices.SortStableFunc(edges, func(left, right *Edge) int {
 		return cmp.Or(cmp.Compare(left.from.Y+left.to.Y, right.from.Y+right.to.Y), cmp.Compare(left.from.Y, right.from.Y))
 	})
 	freeTop := 0
+	sharesStart := !slices.ContainsFunc(edges, func(edge *Edge) bool { return edge.from != edges[0].from })
+	sharesEnd := !slices.ContainsFunc(edges, func(edge *Edge) bool { return edge.to != edges[0].to })
 	for _, edge := range edges {
 		startX, startY, endX, endY := edge.from.Left+g.NodeWidth, edge.from.Y+g.NodeHeight/2, edge.to.Left-arrowLength, edge.to.Y+g.NodeHeight/2
-		y := max((startY+endY)/2, freeTop+edge.LabelHeight/2)
+		y := (startY + endY) / 2
+		if sharesStart {
+			y = endY
+		} else if sharesEnd {
+			y = startY
+		}
+		y = max(y, freeTop+edge.LabelHeight/2)
 		edge.positionLabel(startX+(gap-arrowLength)/2, y)
 		freeTop = edge.Top + edge.LabelHeight + labelGap
 		g.Height = max(g.Height, freeTop+margin)
