@@ -11,6 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/explain"
+	"github.com/curiocloud/hoptrace/internal/fact"
+	"github.com/curiocloud/hoptrace/internal/proof"
 	"github.com/curiocloud/hoptrace/internal/rowfile"
 	"github.com/curiocloud/hoptrace/internal/verdict"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -24,6 +26,8 @@ type verificationJSON struct {
 	Verified bool   `json:"verified"`
 	Summary  string `json:"summary,omitempty"`
 	Error    string `json:"error,omitempty"`
+	// UnrecordedPremises are those that the evidence of an earlier release has no data on.
+	UnrecordedPremises []proof.PremiseName `json:"unrecorded_premises,omitempty"`
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -46,7 +50,14 @@ func newVerifyCommand() *cobra.Command {
 		result := verificationJSON{ID: trace.GetId(), Verified: true, Summary: explain.FormatSummary(trace)}
 		line := "VERIFIED: the evidence of trace " + result.ID + " gives its verdict. " + result.Summary
 		var exit error
-		if err := verifyTrace(trace); err != nil {
+		unrecorded, err := verdict.VerifyPremises(trace.GetVerdict(), trace.GetEvidence())
+		if result.UnrecordedPremises = unrecorded; len(unrecorded) > 0 {
+			line += fmt.Sprintf(" Its evidence has version %d, which does not record the premises %s.", trace.GetEvidence().GetFormatVersion(), unrecorded)
+		}
+		if err == nil {
+			err = checkExport(trace)
+		}
+		if err != nil {
 			result = verificationJSON{ID: trace.GetId(), Error: err.Error()}
 			line, exit = "REJECTED: trace "+result.ID+": "+result.Error, &exitError{code: exitUnsupported}
 		}
@@ -87,13 +98,10 @@ func readExport(input io.Reader) (*pb.Trace, error) {
 	}
 }
 
-// verifyTrace checks that the evidence gives the verdict, that it belongs to the request, and that the exported
-// wording is that of the verdict.
-func verifyTrace(trace *pb.Trace) error {
+// checkExport checks that the evidence, which is well formed, belongs to the request, and that the exported wording is
+// that of the verdict.
+func checkExport(trace *pb.Trace) error {
 	request, evidence := trace.GetRequest(), trace.GetEvidence()
-	if err := verdict.Verify(trace.GetVerdict(), evidence); err != nil {
-		return err
-	}
 	origin := evidence.GetOrigins()[0]
 	switch {
 	case evidence.GetEndCause() == pb.EndCause_end_cause_unspecified:
@@ -108,6 +116,8 @@ func verifyTrace(trace *pb.Trace) error {
 		return fmt.Errorf("the evidence starts at port %q, but the request names %q", origin.GetPort(), explain.FormatPort(trace))
 	case !trace.GetInbound() && !isSameOutboundFlow(origin.GetSelector(), request.GetFlow()):
 		return fmt.Errorf("the evidence is of the flow %s, but the request names %s", explain.FormatFlow(origin.GetSelector()), explain.FormatFlow(request.GetFlow()))
+	case evidence.GetFormatVersion() != fact.FormatVersion:
+		// An earlier release may have worded the export. The command prints its own wording.
 	case trace.GetSummary() != "" && trace.GetSummary() != explain.FormatSummary(trace):
 		return fmt.Errorf("summary is %q, but this version words the verdict as %q", trace.GetSummary(), explain.FormatSummary(trace))
 	case trace.GetNextStep() != "" && trace.GetNextStep() != explain.FormatNextStep(trace):

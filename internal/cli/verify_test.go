@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/explain"
+	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/verdict"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -24,6 +25,7 @@ func loadExport(t *testing.T) *pb.Trace {
 	if err != nil {
 		t.Fatal(err)
 	}
+	evidence.FormatVersion = fact.FormatVersion
 	trace := &pb.Trace{
 		Id: "t", Tag: evidence.GetTag(), Evidence: evidence, Verdict: proto.CloneOf(verdict.Decide(evidence)),
 		Request: &pb.TraceRequest{Vm: "vm-3", Nic: "eth0", PacketCap: 300, Flow: proto.CloneOf(evidence.GetOrigins()[0].GetSelector())},
@@ -50,7 +52,7 @@ func TestVerifyRejectsAlteredExports(t *testing.T) {
 				epoch.Watermark = nil
 			}
 		},
-		"format_version": func(trace *pb.Trace) { trace.Evidence.FormatVersion = verdict.FormatVersion + 1 },
+		"format_version": func(trace *pb.Trace) { trace.Evidence.FormatVersion = fact.FormatVersion + 1 },
 		"provisional":    func(trace *pb.Trace) { trace.Evidence.EndCause = 0; trace.Verdict = verdict.Decide(trace.Evidence) },
 		"has tag":        func(trace *pb.Trace) { trace.Tag++ },
 		"packet_cap":     func(trace *pb.Trace) { trace.Request.PacketCap = 10 },

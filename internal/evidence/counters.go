@@ -1,40 +1,149 @@
 package evidence
 
 import (
-	"github.com/curiocloud/hoptrace/internal/verdict"
+	"cmp"
+	"slices"
+
+	"github.com/curiocloud/hoptrace/flow"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// findCounters sets counterIDs.
-func (s *summarizer) findCounters() {
-	readIDs := map[uint32]bool{}
-	for _, epoch := range s.log.epochs {
-		for _, reading := range epoch.facts.GetCounterReadings() {
-			readIDs[reading.GetCounterId()] = true
+// maxReadingCount bounds the readings of one flow counter, and the requested readings of one epoch. The earliest and
+// the latest are kept. Discarding one can withhold a proof but never makes one.
+const maxReadingCount = 48
+
+// reading is the value of a counter. It includes every packet that had reached the hop by time, and none that came
+// after readTime.
+type reading struct {
+	time, readTime int64
+	count          uint32
+}
+
+// requestedReading is a reading of a pb.Counter.
+type requestedReading struct {
+	*pb.CounterReading
+	// latestReadTime is a time after the read.
+	latestReadTime int64
+}
+
+// flowCounter is one of the counters that hops start by themselves; see pb.RecordBatch.FlowCounts.
+type flowCounter struct {
+	key counterKey
+	// readings are ordered by time.
+	readings []reading
+}
+
+type counterKey struct {
+	epochIndex, flowIndex uint16
+	kind                  pb.EventKind
+	peer                  string
+}
+
+// flowCounters numbers the counters of a log from 1.
+type flowCounters struct {
+	list    []flowCounter
+	numbers map[counterKey]uint16
+	// recentNumbers has, for each event, the counter of its latest record.
+	recentNumbers []uint16
+}
+
+func (c *flowCounters) get(number uint16) *flowCounter { return &c.list[number-1] }
+
+// internCounter returns the number of the counter that a record carries, or 0 for a later fragment, which is not counted.
+func (l *Log) internCounter(epoch *Epoch, eventIndex, flowIndex uint16) uint16 {
+	c := &l.counters
+	for len(c.recentNumbers) <= int(eventIndex) {
+		c.recentNumbers = append(c.recentNumbers, 0)
+	}
+	if recent := c.recentNumbers[eventIndex]; recent != 0 && c.get(recent).key.epochIndex == epoch.index && c.get(recent).key.flowIndex == flowIndex {
+		return recent
+	}
+	event := l.events[eventIndex]
+	key := counterKey{epoch.index, flowIndex, event.GetKind(), event.GetPeer()}
+	if event.GetFragmentOffset() != 0 || event.GetKind() == pb.EventKind_error {
+		return 0
+	}
+	if c.numbers[key] == 0 && len(c.list) < maxTableSize {
+		if c.numbers == nil {
+			c.numbers = map[counterKey]uint16{}
+		}
+		c.list = append(c.list, flowCounter{key: key})
+		c.numbers[key] = uint16(len(c.list))
+	}
+	c.recentNumbers[eventIndex] = c.numbers[key]
+	return c.numbers[key]
+}
+
+// addReadings adds the counter values of a watermark that has passed.
+func (l *Log) addReadings(epoch *Epoch, watermark *pb.Watermark) {
+	for _, value := range watermark.GetFlowReadings() {
+		if number := l.findCounterNumber(epoch, value.GetSequence()); number != 0 {
+			counter := l.counters.get(number)
+			counter.readings = insertReading(counter.readings, reading{watermark.GetTime(), watermark.GetReadTime(), uint32(value.GetPacketCount())},
+				func(left, right reading) int { return cmp.Compare(left.time, right.time) })
 		}
 	}
-	if len(readIDs) == 0 {
-		return
-	}
-	for _, origin := range s.evidence.GetOrigins() {
-		counterIDs := make([]uint32, len(s.log.tuples))
-		for index, tuple := range s.log.tuples {
-			if _, counterID := verdict.BuildCounter(origin, tuple); readIDs[counterID] {
-				counterIDs[index] = counterID
-			}
-		}
-		s.counterIDs = append(s.counterIDs, counterIDs)
+	for _, value := range watermark.GetCounters() {
+		epoch.requestedReadings = insertReading(epoch.requestedReadings, requestedReading{value, max(value.GetReadTime(), watermark.GetReadTime())},
+			func(left, right requestedReading) int {
+				return cmp.Or(cmp.Compare(left.GetReadTime(), right.GetReadTime()), cmp.Compare(left.GetCounterId(), right.GetCounterId()),
+					cmp.Compare(left.GetPeer(), right.GetPeer()), compareFlags(left.GetSent(), right.GetSent()))
+			})
 	}
 }
 
-// getCounterID returns pb.Step.CounterId for a record of packetID, which must be granted. A later fragment has none,
-// because the receiver may not know its ports.
-func (s *summarizer) getCounterID(packetID int, held record) uint32 {
-	if s.counterIDs == nil {
+func compareFlags(left, right bool) int {
+	switch {
+	case left == right:
 		return 0
+	case right:
+		return -1
 	}
-	if event := s.log.events[held.eventIndex]; event.GetKind() != pb.EventKind_leave || event.GetFragmentOffset() != 0 {
-		return 0
+	return 1
+}
+
+func insertReading[R reading | requestedReading](readings []R, added R, compare func(left, right R) int) []R {
+	index, isHeld := slices.BinarySearchFunc(readings, added, compare)
+	if !isHeld {
+		readings = slices.Insert(readings, index, added)
 	}
-	return s.counterIDs[verdict.FindGrant(s.evidence.GetGrants(), packetID).GetOriginIndex()][held.flowIndex]
+	if len(readings) > maxReadingCount {
+		readings = slices.Delete(readings, maxReadingCount/2, maxReadingCount/2+1)
+	}
+	return readings
+}
+
+// findCounterNumber returns the counter of the record of epoch with sequence, or 0.
+func (l *Log) findCounterNumber(epoch *Epoch, sequence uint32) uint16 {
+	for _, run := range l.runs {
+		if run.epochIndex == epoch.index && sequence-run.firstSequence < uint32(len(run.records)) {
+			return run.records[sequence-run.firstSequence].counterNumber
+		}
+	}
+	return 0
+}
+
+// BuildCounter returns the flow and the nonzero ID of the counters to request for packets of origin that cross a link
+// with tuple. The lowest bit of the ID is the direction, because both directions can cross one link the same way.
+func BuildCounter(origin *pb.Origin, tuple flow.Tuple) (counted flow.Tuple, counterID uint32) {
+	// A port that is a wildcard at the origin is one here too, because the connections seen so far may have ended.
+	if origin.GetSelector().SourcePort == nil {
+		tuple.SourcePort = 0
+	}
+	if origin.GetSelector().DestinationPort == nil {
+		tuple.DestinationPort = 0
+	}
+	counterID = tuple.Hash()<<2 | 2
+	if origin.GetDirection() == pb.Direction_reply {
+		counterID |= 1
+	}
+	return tuple, counterID
+}
+
+// GetCounterDirection returns the direction whose packets the requested counters with counterID count.
+func GetCounterDirection(counterID uint32) pb.Direction {
+	if counterID&1 == 1 {
+		return pb.Direction_reply
+	}
+	return pb.Direction_forward
 }

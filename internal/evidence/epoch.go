@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/verdict"
+	"github.com/curiocloud/hoptrace/internal/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -13,20 +13,21 @@ import (
 const (
 	maxClockSampleCount      = 3
 	maxWaitingWatermarkCount = 16
-	maxCounterReadingCount   = 48
 )
 
 // Epoch is what one hop has reported in one epoch.
 type Epoch struct {
 	facts *pb.EpochEvidence
 	index uint16
-	clock verdict.Clock
+	clock fact.Clock
 	// held has the records that arrived; accounted has the declared gaps too.
 	held, accounted sequenceSet
 	// waitingWatermarks lack some of their records. They are ordered by time.
 	waitingWatermarks []*pb.Watermark
 	// recentWatermarks may precede a gap that has not arrived yet.
 	recentWatermarks []watermarkPosition
+	// requestedReadings are those of the counters that the collector asked for, oldest first.
+	requestedReadings []requestedReading
 	// end is set once a later agent has said how the epoch ended.
 	end *pb.EndedEpoch
 	// lastLeaveTime is the time of the latest leave to a tunnel, and lastMarkTime of the latest arrive from a port.
@@ -45,10 +46,10 @@ func (e *Epoch) Watermark() *pb.Watermark {
 }
 
 // WatermarkBounds returns the earliest and the latest time, on the collector's clock, of the watermark that has
-// passed. Both are verdict.DistantPast if there is none. e may be nil.
+// passed. Both are fact.DistantPast if there is none. e may be nil.
 func (e *Epoch) WatermarkBounds() (earliest, latest time.Duration) {
 	if e.Watermark() == nil || !e.clock.IsKnown() {
-		return time.Duration(verdict.DistantPast), time.Duration(verdict.DistantPast)
+		return time.Duration(fact.DistantPast), time.Duration(fact.DistantPast)
 	}
 	return time.Duration(e.clock.Earliest(e.Watermark().GetTime())), time.Duration(e.clock.Latest(e.Watermark().GetTime()))
 }
@@ -68,19 +69,11 @@ func (e *Epoch) checkCompleteness() {
 
 // MeasureClockUncertainty returns the width of the narrowest clock sample.
 func (e *Epoch) MeasureClockUncertainty() time.Duration {
-	width := verdict.DistantFuture
+	width := fact.DistantFuture
 	for _, sample := range e.facts.GetClockSamples() {
 		width = min(width, computeWidth(sample))
 	}
 	return time.Duration(width)
-}
-
-// HasUnmarkedArrival reports whether a counter of the hop has seen a packet of direction arrive unmarked from peer.
-// e may be nil.
-func (e *Epoch) HasUnmarkedArrival(peer string, direction pb.Direction) bool {
-	return e != nil && slices.ContainsFunc(e.facts.GetCounterReadings(), func(reading *pb.CounterReading) bool {
-		return verdict.IsReceiveReading(reading, peer, direction) && reading.GetPacketCount() > 0
-	})
 }
 
 // addClockSample keeps the first sample, which is closest to the arming, the newest, and the narrowest of the others.
@@ -92,7 +85,7 @@ func (e *Epoch) addClockSample(sample *pb.ClockSample) {
 		})
 		samples = slices.DeleteFunc(samples, func(other *pb.ClockSample) bool { return other == widest })
 	}
-	clock := verdict.NewClock(samples, ClockErrorPPM)
+	clock := fact.NewClock(samples, ClockErrorPPM)
 	if len(e.facts.GetClockSamples()) > 0 && !e.clock.IsKnown() {
 		// The samples that contradict one another stay as evidence.
 		return
@@ -145,9 +138,6 @@ func (e *Epoch) addWatermark(received *pb.Watermark) {
 		position.applyTo(gap)
 	}
 	e.recentWatermarks = append(e.recentWatermarks[max(0, len(e.recentWatermarks)-maxWaitingWatermarkCount):], position)
-	for _, reading := range received.GetCounters() {
-		e.addCounterReading(reading)
-	}
 	index, _ := slices.BinarySearchFunc(e.waitingWatermarks, received.GetTime(), func(waiting *pb.Watermark, target int64) int {
 		return cmp.Compare(waiting.GetTime(), target+1)
 	})
@@ -157,36 +147,22 @@ func (e *Epoch) addWatermark(received *pb.Watermark) {
 	}
 }
 
-// addCounterReading keeps the earliest readings and the latest ones.
-func (e *Epoch) addCounterReading(reading *pb.CounterReading) {
-	readings := e.facts.GetCounterReadings()
-	index := len(readings)
-	for ; index > 0 && readings[index-1].GetReadTime() >= reading.GetReadTime(); index-- {
-		if other := readings[index-1]; other.GetReadTime() == reading.GetReadTime() && other.GetPeer() == reading.GetPeer() &&
-			other.GetSent() == reading.GetSent() && other.GetCounterId() == reading.GetCounterId() {
-			return
-		}
-	}
-	readings = slices.Insert(readings, index, reading)
-	if len(readings) > maxCounterReadingCount {
-		readings = slices.Delete(readings, maxCounterReadingCount/2, maxCounterReadingCount/2+1)
-	}
-	e.facts.CounterReadings = readings
-}
-
-// advanceWatermark lets each watermark pass whose records are all held or declared in a gap.
+// advanceWatermark lets each watermark pass whose records are all held or declared in a gap, and returns those.
 // Invariant: the watermark never decreases. A timeout was rejected: it cannot tell a late record from a drop.
-func (e *Epoch) advanceWatermark() {
+func (e *Epoch) advanceWatermark() (passed []*pb.Watermark) {
 	accountedCount := e.accounted.countPrefix()
 	e.waitingWatermarks = slices.DeleteFunc(e.waitingWatermarks, func(waiting *pb.Watermark) bool {
 		if waiting.GetRecordCount() > accountedCount {
 			return false
 		}
-		if passed := e.facts.GetWatermark(); passed == nil || compareWatermarks(waiting, passed) >= 0 {
+		if latest := e.facts.GetWatermark(); latest == nil || compareWatermarks(waiting, latest) >= 0 {
 			e.facts.Watermark = waiting
+			e.facts.CorruptMarksSince = cmp.Or(waiting.CorruptMarksSince, e.facts.CorruptMarksSince)
 		}
+		passed = append(passed, waiting)
 		return true
 	})
+	return passed
 }
 
 // compareWatermarks orders by time. On a coarse clock, two watermarks can have one time and different samplers.

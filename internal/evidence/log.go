@@ -12,7 +12,8 @@ import (
 
 	"github.com/curiocloud/hoptrace/agent/wire"
 	"github.com/curiocloud/hoptrace/flow"
-	"github.com/curiocloud/hoptrace/internal/verdict"
+	"github.com/curiocloud/hoptrace/internal/fact"
+	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -42,27 +43,34 @@ type eventKey struct {
 	peer, ruleID, ruleGroup, ruleText        string
 }
 
+// eventTraits is what the summary reads of an event for each record.
+type eventTraits struct {
+	// rank orders the records of a packet by hop index and kind.
+	rank uint16
+	// promptIndex is that of the event without receive_delayed. That flag concerns only the search for slow links, and
+	// would split a trail in two at each busy hop.
+	promptIndex    uint16
+	fragmentOffset uint16
+	// carriesMark is set on a leave to a tunnel with a mark.
+	carriesMark, isDelivery bool
+}
+
+func (t eventTraits) getKind() pb.EventKind { return pb.EventKind(t.rank & 3) }
+
+func (t eventTraits) getHopIndex() uint32 { return uint32(t.rank >> 2) }
+
 // Log holds everything that the hops have reported about one trace. The zero Log is empty.
 type Log struct {
 	epochs       []*Epoch
 	events       []*pb.Event
 	eventIndexes map[eventKey]uint16
-	// eventRanks orders the records of a packet by hop index and kind.
-	eventRanks []uint16
-	// promptEvents has, for each event, the index of the one without receive_delayed. That flag concerns only the
-	// search for slow links, and would split a trail in two at each busy hop.
-	promptEvents []uint16
+	traits       []eventTraits
 	tuples       []flow.Tuple
 	flowIndexes  map[flow.Tuple]uint16
 	runs         []recordRun
 	recordCount  int
-	// maxLinkLatency is set by Summarize.
-	maxLinkLatency time.Duration
+	counters     flowCounters
 }
-
-// GetMaxLinkLatency returns the longest time that a packet provably took from a leave to the next arrive, as of the
-// latest Summarize. It includes the wait in the receiver's queue.
-func (l *Log) GetMaxLinkLatency() time.Duration { return l.maxLinkLatency }
 
 // Events returns the distinct events so far, in order of arrival. The list only grows.
 func (l *Log) Events() []*pb.Event { return l.events }
@@ -80,7 +88,7 @@ func (l *Log) FindEpoch(switchID string, epochID uint64) *Epoch {
 // FindLastActivity returns, on the collector's clock, an upper bound on the time of the latest leave to a tunnel and
 // a lower bound on the time of the latest mark.
 func (l *Log) FindLastActivity() (lastLeaveTime, lastMarkTime time.Duration) {
-	leaveTime, markTime := verdict.DistantPast, verdict.DistantPast
+	leaveTime, markTime := fact.DistantPast, fact.DistantPast
 	for _, epoch := range l.epochs {
 		if epoch.clock.IsKnown() {
 			leaveTime, markTime = max(leaveTime, epoch.clock.Latest(epoch.lastLeaveTime)), max(markTime, epoch.clock.Earliest(epoch.lastMarkTime))
@@ -98,14 +106,15 @@ func (l *Log) openEpoch(switchID string, epochID uint64) (*Epoch, error) {
 	}
 	epoch := &Epoch{
 		facts: &pb.EpochEvidence{SwitchId: switchID, Epoch: epochID}, index: uint16(len(l.epochs)),
-		lastLeaveTime: verdict.DistantPast, lastMarkTime: verdict.DistantPast,
+		lastLeaveTime: fact.DistantPast, lastMarkTime: fact.DistantPast,
 	}
 	l.epochs = append(l.epochs, epoch)
 	return epoch, nil
 }
 
-// AddStatus adds a status that answers a request of this collector and arrived at responseTime on its clock.
-func (l *Log) AddStatus(switchID string, status *pb.HopStatus, responseTime time.Duration) error {
+// AddStatus adds a status that answers a request of this collector and arrived at responseTime on its clock. traceAge is
+// at most the trace_age of that request.
+func (l *Log) AddStatus(switchID string, status *pb.HopStatus, responseTime, traceAge time.Duration) error {
 	if status.GetEpoch() == 0 {
 		return nil
 	}
@@ -118,6 +127,10 @@ func (l *Log) AddStatus(switchID string, status *pb.HopStatus, responseTime time
 		ReplyTime: status.GetReplyTime(), ResponseTime: int64(responseTime),
 	})
 	epoch.facts.AgentStartTime = status.GetAgentStartTime()
+	if status.GetProtocolVersion() < 2 && epoch.facts.CorruptMarksSince == nil {
+		// Its watermarks do not say this, and go back as far as the request asked.
+		epoch.facts.CorruptMarksSince = new(status.GetReceiveTime() - int64(traceAge))
+	}
 	if status.GetState() == pb.ArmState_armed {
 		epoch.facts.Confirmed, epoch.facts.ArmedSince, epoch.facts.UnarmedSince = true, status.GetArmedSince(), status.GetUnarmedSince()
 		epoch.facts.UnarmedUntil = nil
@@ -173,9 +186,13 @@ func (l *Log) AddBatch(switchID string, batch *pb.RecordBatch) error {
 			l.addRun(epoch, run)
 			run.firstSequence, run.records = row.Sequence, run.records[len(run.records):]
 		}
-		run.records = append(run.records, storedRecord{
+		added := storedRecord{
 			time: int64(row.Time), packetID: row.PacketID, size: row.Size, eventIndex: eventIndexes[row.EventIndex], flowIndex: flowIndexes[row.FlowIndex],
-		})
+		}
+		if row.FlowCount != 0 {
+			added.flowCount, added.counterNumber = uint32(row.FlowCount), l.internCounter(epoch, added.eventIndex, added.flowIndex)
+		}
+		run.records = append(run.records, added)
 	}
 	if run.records != nil {
 		l.addRun(epoch, run)
@@ -186,7 +203,9 @@ func (l *Log) AddBatch(switchID string, batch *pb.RecordBatch) error {
 	if batch.GetWatermark() != nil {
 		epoch.addWatermark(batch.GetWatermark())
 	}
-	epoch.advanceWatermark()
+	for _, passed := range epoch.advanceWatermark() {
+		l.addReadings(epoch, passed)
+	}
 	epoch.checkCompleteness()
 	return nil
 }
@@ -201,7 +220,7 @@ func (l *Log) addRun(epoch *Epoch, run recordRun) {
 	for _, added := range run.records {
 		firstTime = min(firstTime, added.time)
 		switch event := l.events[added.eventIndex]; {
-		case event.GetKind() == pb.EventKind_leave && verdict.IsTunnel(event.GetLink()):
+		case event.GetKind() == pb.EventKind_leave && proof.IsTunnel(event.GetLink()):
 			epoch.lastLeaveTime = max(epoch.lastLeaveTime, added.time)
 		case event.GetKind() == pb.EventKind_arrive && event.GetHopIndex() == 0:
 			epoch.lastMarkTime = max(epoch.lastMarkTime, added.time)
@@ -227,13 +246,15 @@ func (l *Log) internEvent(event *pb.Event) uint16 {
 		index = uint16(len(l.events))
 		l.eventIndexes[key] = index
 		l.events = append(l.events, event)
-		l.eventRanks = append(l.eventRanks, uint16(event.GetHopIndex())<<2|uint16(event.GetKind()))
-		l.promptEvents = append(l.promptEvents, index)
+		l.traits = append(l.traits, eventTraits{
+			rank: uint16(event.GetHopIndex())<<2 | uint16(event.GetKind()), promptIndex: index, fragmentOffset: uint16(event.GetFragmentOffset()),
+			carriesMark: event.GetKind() == pb.EventKind_leave && proof.IsTunnel(event.GetLink()) && !event.GetMarkMissing(), isDelivery: proof.IsDelivery(event),
+		})
 		if event.GetReceiveDelayed() {
 			prompt := proto.CloneOf(event)
 			prompt.ReceiveDelayed, prompt.ReceiveDelayExponent = false, 0
 			promptIndex := l.internEvent(prompt)
-			l.promptEvents[index] = promptIndex
+			l.traits[index].promptIndex = promptIndex
 		}
 	}
 	return index

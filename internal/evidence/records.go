@@ -8,11 +8,13 @@ import (
 	"github.com/curiocloud/hoptrace/mark"
 )
 
-// storedRecord takes 16 bytes. The indexes refer to the log's tables.
+// storedRecord takes 24 bytes. The indexes refer to the log's tables.
 type storedRecord struct {
-	time                        int64
-	packetID                    mark.PacketID
-	eventIndex, flowIndex, size uint16
+	time int64
+	// flowCount has the low bits of the value of the flow counter with counterNumber, unless that is 0.
+	flowCount                                  uint32
+	packetID                                   mark.PacketID
+	eventIndex, flowIndex, size, counterNumber uint16
 }
 
 // recordRun is records of one epoch with consecutive sequence numbers. Records stay in the order of arrival, and are
@@ -25,10 +27,15 @@ type recordRun struct {
 
 // record is one record of the packet whose list holds it.
 type record struct {
-	time                                    int64
-	epochIndex, eventIndex, flowIndex, size uint16
+	time                                                   int64
+	flowCount                                              uint32
+	epochIndex, eventIndex, flowIndex, size, counterNumber uint16
 	// loggedEventIndex is that of the event as it was logged, with its receive delay.
 	loggedEventIndex uint16
+	// markCheck is a pb.MarkCheck. hasVanished is set on a leave with a mark that no record follows, and isCompared
+	// once the counts around it have decided markCheck.
+	markCheck               uint8
+	hasVanished, isCompared bool
 }
 
 // packetTable has the records of each packet, ordered by hop index and kind.
@@ -37,6 +44,8 @@ type packetTable struct {
 	packets [][]record
 	storage []record
 	counts  []int
+	// passages and deliveries are indexed by counter number.
+	passages, deliveries [][]passage
 }
 
 var packetTables = sync.Pool{New: func() any { return new(packetTable) }}
@@ -60,20 +69,20 @@ func (l *Log) sortByPacket() *packetTable {
 	}
 	// With the runs in this order, the records of most packets need no sorting.
 	slices.SortStableFunc(l.runs, func(left, right recordRun) int {
-		return cmp.Compare(l.eventRanks[left.records[0].eventIndex], l.eventRanks[right.records[0].eventIndex])
+		return cmp.Compare(l.traits[left.records[0].eventIndex].rank, l.traits[right.records[0].eventIndex].rank)
 	})
 	for _, run := range l.runs {
 		for _, stored := range run.records {
-			eventIndex := l.promptEvents[stored.eventIndex]
+			eventIndex := l.traits[stored.eventIndex].promptIndex
 			table.packets[stored.packetID] = append(table.packets[stored.packetID], record{
 				time: stored.time, epochIndex: run.epochIndex, eventIndex: eventIndex, flowIndex: stored.flowIndex, size: stored.size,
-				loggedEventIndex: stored.eventIndex,
+				loggedEventIndex: stored.eventIndex, flowCount: stored.flowCount, counterNumber: stored.counterNumber,
 			})
 		}
 	}
 	for _, records := range table.packets {
 		for index := 1; index < len(records); index++ {
-			if l.eventRanks[records[index-1].eventIndex] >= l.eventRanks[records[index].eventIndex] {
+			if l.traits[records[index-1].eventIndex].rank >= l.traits[records[index].eventIndex].rank {
 				slices.SortFunc(records, l.compareRecords)
 				break
 			}
@@ -83,7 +92,7 @@ func (l *Log) sortByPacket() *packetTable {
 }
 
 func (l *Log) compareRecords(left, right record) int {
-	if order := cmp.Compare(l.eventRanks[left.eventIndex], l.eventRanks[right.eventIndex]); order != 0 {
+	if order := cmp.Compare(l.traits[left.eventIndex].rank, l.traits[right.eventIndex].rank); order != 0 {
 		return order
 	}
 	return cmp.Or(cmp.Compare(left.epochIndex, right.epochIndex), cmp.Compare(left.eventIndex, right.eventIndex), cmp.Compare(left.time, right.time))

@@ -1,3 +1,5 @@
+// Package verdict words the conclusions of package proof as a verdict, and checks a stored one against its evidence.
+// It has no I/O, clock or goroutine.
 package verdict
 
 import (
@@ -9,157 +11,232 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/packetset"
+	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// missProbability is the chance with which a clean sample misses independent loss at its excluded_loss_rate.
-const missProbability = 0.05
+const (
+	// missProbability is the chance with which a clean sample misses independent loss at its excluded_loss_rate.
+	missProbability = 0.05
+	// An unproven group decides the outcome if it is more than minorLossDivisor times as large as all proven losses.
+	minorLossDivisor = 10
+)
 
 // Decide returns the verdict of evidence, which must be well formed (see Verify).
-func Decide(evidence *pb.Evidence) *pb.Verdict {
-	analysis := Analyze(evidence)
+func Decide(evidence *pb.Evidence) *pb.Verdict { return Build(proof.Analyze(evidence)) }
+
+// Build returns the verdict of analysis.
+func Build(analysis *proof.Analysis) *pb.Verdict {
+	evidence := analysis.Evidence
 	result := &pb.Verdict{
-		EndCause: evidence.GetEndCause(), Probe: evidence.GetProbe(),
-		TransitBound: durationpb.New(time.Duration(evidence.GetTransitBound())),
+		EndCause: evidence.GetEndCause(), Probe: evidence.GetProbe(), TransitBound: durationpb.New(time.Duration(evidence.GetTransitBound())),
 	}
-	var deciding *pb.DirectionResult
-	for _, sample := range analysis.Samples {
-		direction := analysis.decideDirection(sample)
-		result.Directions = append(result.Directions, direction)
-		if deciding == nil || rankDirection(direction) > rankDirection(deciding) {
-			deciding = direction
+	for index := range analysis.Samples {
+		result.Directions = append(result.Directions, buildDirection(analysis, &analysis.Samples[index]))
+	}
+	deciding := slices.MaxFunc(result.Directions, func(left, right *pb.DirectionResult) int {
+		return cmp.Compare(rankDirection(left), rankDirection(right))
+	})
+	result.Outcome, result.Reason, result.Direction = deciding.GetOutcome(), deciding.GetCause().GetReason(), deciding.GetDirection()
+	if len(deciding.GetLossSites()) == 0 {
+		return result
+	}
+	result.Outcome, result.Reason = getSiteOutcome(deciding.LossSites[0]), pb.InconclusiveReason_inconclusive_reason_unspecified
+	var lostCount uint32
+	for _, direction := range result.Directions {
+		lostCount += direction.GetLostCount()
+	}
+	for _, direction := range result.Directions {
+		if findDominantUncertainty(direction, lostCount) != nil {
+			result.Outcome, result.Reason, result.Direction = pb.Outcome_inconclusive, direction.GetCause().GetReason(), direction.GetDirection()
+			break
 		}
 	}
-	result.Outcome, result.Reason, result.Direction = deciding.GetOutcome(), deciding.GetCause().GetReason(), deciding.GetDirection()
 	return result
 }
 
-// rankDirection orders directions by how much they decide the outcome: the largest loss, then a doubt, then no loss.
+// rankDirection orders directions by how much they decide the outcome: the largest loss, then unproven packets or a
+// missing sample, then no loss. Replies that were not seen, or that cannot be marked, decide nothing.
 func rankDirection(direction *pb.DirectionResult) int {
 	reason := direction.GetCause().GetReason()
 	switch {
 	case len(direction.GetLossSites()) > 0:
-		return 2 + int(direction.LossSites[0].GetPacketCount())
+		return math.MaxUint16 + int(countLargestSite(direction))
 	case direction.GetOutcome() == pb.Outcome_no_loss:
 		return 1
-	case direction.GetDirection() == pb.Direction_reply && direction.GetMarkedCount() == 0 &&
+	case direction.GetDirection() == pb.Direction_reply && direction.GetMatchedCount()+uint64(direction.GetUnprovenCount()) == 0 &&
 		(reason == pb.InconclusiveReason_no_traffic || reason == pb.InconclusiveReason_sample_incomplete):
 		return 0
 	}
-	return 2
+	return 2 + int(direction.GetCause().GetPacketCount())
 }
 
-func (j *Judge) decideDirection(sample Sample) *pb.DirectionResult {
-	origins := j.summarizeOrigins(sample.Direction)
-	result := &pb.DirectionResult{Direction: sample.Direction, MatchedCount: origins.matchedCount}
-	sites, uncertainties := make([]*pb.LossSite, len(sample.Groups)), make([]*pb.Uncertainty, len(sample.Groups))
-	for index, group := range sample.Groups {
-		count := uint32(group.Count)
-		if !group.MayBeUnused {
-			result.MarkedCount += count
+func countLargestSite(direction *pb.DirectionResult) uint32 {
+	if len(direction.GetLossSites()) == 0 {
+		return 0
+	}
+	return direction.LossSites[0].GetPacketCount()
+}
+
+func getSiteOutcome(site *pb.LossSite) pb.Outcome {
+	if site.GetDrop().GetReason() == pb.DropReason_acl_deny {
+		return pb.Outcome_denied
+	}
+	return pb.Outcome_dropped
+}
+
+// findDominantUncertainty returns a group of packets beside which lostCount proven losses are minor, or nil. IDs that may
+// be unused are no packets, and those that vanished at a proven site are no other group.
+func findDominantUncertainty(direction *pb.DirectionResult, lostCount uint32) *pb.Uncertainty {
+	for _, group := range direction.GetUncertainties() {
+		if group.GetPacketCount() > minorLossDivisor*lostCount && group.GetLastSeenSwitchId() != "" && !slices.ContainsFunc(direction.GetLossSites(), func(site *pb.LossSite) bool {
+			return group.GetReason() == pb.InconclusiveReason_mark_unverified && site.GetKind() == pb.SiteKind_before_hop &&
+				site.GetSwitchId() == group.GetSwitchId() && site.GetPreviousSwitchId() == group.GetLastSeenSwitchId()
+		}) {
+			return group
 		}
-		switch group.Fate.Kind {
+	}
+	return nil
+}
+
+func buildDirection(analysis *proof.Analysis, sample *proof.Sample) *pb.DirectionResult {
+	result := &pb.DirectionResult{Direction: sample.Direction, MatchedCount: sample.MatchedCount, MarkedCount: uint32(sample.MarkedCount)}
+	sites, uncertainties := make([]*pb.LossSite, len(sample.Groups)), make([]*pb.Uncertainty, len(sample.Groups))
+	for index := range sample.Groups {
+		switch group := &sample.Groups[index]; group.State {
 		case pb.Fate_delivered:
-			result.DeliveredCount += count
-			result.DeliveredSizes = extendSizes(result.DeliveredSizes, group.Trail)
+			result.DeliveredCount += uint32(group.Count)
+			result.DeliveredSizes = extendSizes(result.DeliveredSizes, group.Steps[0])
 		case pb.Fate_discovery:
-			result.DiscoveryCount += count
+			result.DiscoveryCount += uint32(group.Count)
 		case pb.Fate_lost:
-			result.LostCount += count
-			sites[index] = j.addLossSite(result, group)
+			result.LostCount += uint32(group.Count)
+			sites[index] = addLossSite(analysis, result, group)
 		default:
-			result.UnprovenCount += count
-			uncertainties[index] = j.addUncertainty(result, group.Fate.Doubt, count)
+			result.UnprovenCount += uint32(group.Count)
+			uncertainties[index] = addUncertainty(analysis, result, group)
 		}
 	}
 	slices.SortStableFunc(result.LossSites, func(left, right *pb.LossSite) int { return cmp.Compare(right.PacketCount, left.PacketCount) })
 	slices.SortStableFunc(result.Uncertainties, func(left, right *pb.Uncertainty) int { return cmp.Compare(right.PacketCount, left.PacketCount) })
-	for index, nodeIndexes := range j.buildPath(result, sample) {
-		group := sample.Groups[index]
+	for index, nodeIndexes := range buildPath(analysis, result, sample) {
+		group := &sample.Groups[index]
 		causeIndex := max(0, slices.Index(result.LossSites, sites[index]), slices.Index(result.Uncertainties, uncertainties[index]))
-		addPacketGroup(result, &pb.PacketGroup{Fate: group.Fate.Kind, NodeIndexes: nodeIndexes, CauseIndex: uint32(causeIndex)}, group.PacketIDs)
+		addPacketGroup(result, &pb.PacketGroup{Fate: group.State, NodeIndexes: nodeIndexes, CauseIndex: uint32(causeIndex)}, group.PacketIDs)
 	}
-	j.decideOutcome(result, origins)
+	decideOutcome(analysis, result, sample)
+	if !analysis.IsReleasedFormat() {
+		describeSample(analysis, result, sample)
+	}
 	return result
 }
 
-func (j *Judge) decideOutcome(result *pb.DirectionResult, origins originSummary) {
-	doubt := origins.findDoubt(result.GetDeliveredCount())
+func decideOutcome(analysis *proof.Analysis, result *pb.DirectionResult, sample *proof.Sample) {
 	result.Outcome = pb.Outcome_inconclusive
+	dominant, endCause := findDominantUncertainty(result, result.GetLostCount()), analysis.Evidence.GetEndCause()
 	switch {
-	case len(result.LossSites) > 0 && result.LossSites[0].GetDrop().GetReason() == pb.DropReason_acl_deny:
-		result.Outcome = pb.Outcome_denied
+	case len(result.LossSites) > 0 && dominant == nil:
+		result.Outcome = getSiteOutcome(result.LossSites[0])
 	case len(result.LossSites) > 0:
-		result.Outcome = pb.Outcome_dropped
-	case j.evidence.GetEndCause() == pb.EndCause_restored_from_backup:
+		result.Cause = proto.CloneOf(dominant)
+	case endCause == pb.EndCause_restored_from_backup:
 		result.Cause = &pb.Uncertainty{Reason: pb.InconclusiveReason_store_restored}
-	case len(result.Uncertainties) == 0 && doubt.Reason == 0:
+	case sample.Missing.Premise == "" && !sample.HasNoTraffic:
 		result.Outcome = pb.Outcome_no_loss
 		// Rounding keeps the value equal on processors whose math.Pow differs in the last bit.
 		result.ExcludedLossRate = math.Ceil(1e6*(1-math.Pow(missProbability, 1/float64(result.GetDeliveredCount())))) / 1e6
-	case j.evidence.GetEndCause() == pb.EndCause_cancel_requested:
+	case endCause == pb.EndCause_cancel_requested && !isUnreachable(dominant):
 		result.Cause = &pb.Uncertainty{Reason: pb.InconclusiveReason_cancelled}
 	case len(result.Uncertainties) > 0:
 		result.Cause = proto.CloneOf(result.Uncertainties[0])
+	case sample.HasNoTraffic:
+		result.Cause = &pb.Uncertainty{Reason: pb.InconclusiveReason_no_traffic, SwitchId: sample.Origins[len(sample.Origins)-1].GetSwitchId()}
 	default:
-		result.Cause = j.describeDoubt(doubt)
+		result.Cause = describeMissing(analysis, &sample.Missing)
 	}
 }
 
-func (j *Judge) addLossSite(result *pb.DirectionResult, group Group) *pb.LossSite {
-	site := group.Fate.Site
-	drop := site.Drop
-	if drop.GetReason() == pb.DropReason_drop_reason_unspecified {
-		drop = &pb.Drop{Reason: pb.DropReason_unknown}
-	}
-	index := slices.IndexFunc(result.LossSites, func(other *pb.LossSite) bool {
-		return other.Kind == site.Kind && other.SwitchId == site.SwitchID && proto.Equal(other.Drop, drop) &&
-			(site.Kind == pb.SiteKind_at_hop || other.PreviousSwitchId == site.PreviousSwitchID)
-	})
-	if index < 0 {
-		index = len(result.LossSites)
-		result.LossSites = append(result.LossSites,
-			&pb.LossSite{Kind: site.Kind, SwitchId: site.SwitchID, PreviousSwitchId: site.PreviousSwitchID, Drop: drop})
-	}
-	merged := result.LossSites[index]
-	if merged.PreviousSwitchId != site.PreviousSwitchID {
-		merged.PreviousSwitchId = ""
-	}
-	merged.PacketCount += uint32(group.Count)
-	merged.PacketIds = packetset.Set(merged.PacketIds).Union(group.PacketIDs)
-	merged.Sizes = extendSizes(merged.Sizes, group.Trail)
-	merged.ReceiverNicDropped = merged.ReceiverNicDropped || (site.Kind == pb.SiteKind_before_hop && j.receiverNICDropped(group))
-	return merged
+func isUnreachable(group *pb.Uncertainty) bool {
+	return group.GetReason() == pb.InconclusiveReason_hop_unreachable
 }
 
-// receiverNICDropped reports whether the NIC of the switch that group never reached discarded packets since they were sent.
-func (j *Judge) receiverNICDropped(group Group) bool {
-	receiver := j.findHop(group.Fate.Site.SwitchID)
-	leave := j.findTunnelStep(group.Trail, j.findHop(group.Fate.Site.PreviousSwitchID), pb.EventKind_leave, receiver)
-	sendTime := j.getEpoch(leave).clock.Earliest(leave.GetFirstTime())
-	return slices.ContainsFunc(receiver.epochs, func(receiving *epoch) bool {
+func isSameSite(left, right *pb.LossSite) bool {
+	return left.GetKind() == right.GetKind() && left.GetSwitchId() == right.GetSwitchId() && proto.Equal(left.GetDrop(), right.GetDrop()) &&
+		(left.GetKind() == pb.SiteKind_at_hop || left.GetPreviousSwitchId() == right.GetPreviousSwitchId())
+}
+
+func addLossSite(analysis *proof.Analysis, result *pb.DirectionResult, group *proof.Group) *pb.LossSite {
+	site := &pb.LossSite{Kind: group.Site.Kind, SwitchId: group.Site.SwitchID, PreviousSwitchId: group.Site.PreviousSwitchID, Drop: group.Site.Drop}
+	if site.Drop.GetReason() == pb.DropReason_drop_reason_unspecified {
+		site.Drop = &pb.Drop{Reason: pb.DropReason_unknown}
+	}
+	if index := slices.IndexFunc(result.LossSites, func(other *pb.LossSite) bool { return isSameSite(other, site) }); index >= 0 {
+		site = result.LossSites[index]
+	} else {
+		result.LossSites = append(result.LossSites, site)
+	}
+	if site.PreviousSwitchId != group.Site.PreviousSwitchID {
+		site.PreviousSwitchId = ""
+	}
+	site.PacketCount += uint32(group.Count)
+	site.PacketIds = packetset.Set(site.PacketIds).Union(group.PacketIDs)
+	site.Sizes = extendSizes(site.Sizes, group.Steps[0])
+	site.ReceiverNicDropped = site.ReceiverNicDropped || (group.IsOnLink() && hasReceiverNICDropped(analysis, group))
+	return site
+}
+
+// hasReceiverNICDropped reports whether the NIC of the switch that group never reached discarded packets since they were marked.
+func hasReceiverNICDropped(analysis *proof.Analysis, group *proof.Group) bool {
+	markTime := analysis.GetInterval(group.Steps[0]).Start
+	return slices.ContainsFunc(analysis.GetHop(group.Site.SwitchID).Epochs, func(receiving *fact.Epoch) bool {
 		watermark := receiving.GetWatermark()
-		return watermark.GetReceiveDropCount() > 0 && receiving.clock.Latest(watermark.GetLastReceiveDropTime()) >= sendTime
+		return watermark.GetReceiveDropCount() > 0 && !receiving.NewTime(watermark.GetLastReceiveDropTime()).Precedes(markTime)
 	})
 }
 
-func (j *Judge) addUncertainty(result *pb.DirectionResult, doubt Doubt, count uint32) *pb.Uncertainty {
+func addUncertainty(analysis *proof.Analysis, result *pb.DirectionResult, group *proof.Group) *pb.Uncertainty {
+	added := describeMissing(analysis, &group.Missing)
+	added.LastSeenSwitchId = group.GetLastSeenSwitchID()
+	if group.MayBeUnused {
+		added.Detail = cmp.Or(added.Detail, "it has not reported which of its granted packet IDs it used")
+	}
 	index := slices.IndexFunc(result.Uncertainties, func(other *pb.Uncertainty) bool {
-		return doubt == Doubt{Reason: other.Reason, SwitchID: other.SwitchId, LastSeenSwitchID: other.LastSeenSwitchId, Detail: other.Detail}
+		return other.Reason == added.Reason && other.SwitchId == added.SwitchId && other.LastSeenSwitchId == added.LastSeenSwitchId && other.Detail == added.Detail
 	})
 	if index < 0 {
-		index = len(result.Uncertainties)
-		result.Uncertainties = append(result.Uncertainties, j.describeDoubt(doubt))
+		index, result.Uncertainties = len(result.Uncertainties), append(result.Uncertainties, added)
 	}
-	result.Uncertainties[index].PacketCount += count
+	result.Uncertainties[index].PacketCount += uint32(group.Count)
 	return result.Uncertainties[index]
 }
 
-func (j *Judge) describeDoubt(doubt Doubt) *pb.Uncertainty {
-	uncertainty := &pb.Uncertainty{Reason: doubt.Reason, SwitchId: doubt.SwitchID, LastSeenSwitchId: doubt.LastSeenSwitchID, Detail: doubt.Detail}
-	if doubt.Reason == pb.InconclusiveReason_hop_unreachable {
-		uncertainty.UnreachableDuration = durationpb.New(time.Duration(j.findHop(doubt.SwitchID).GetUnreachableDuration()))
+// describeMissing returns the reason for missing, without a packet count.
+func describeMissing(analysis *proof.Analysis, missing *proof.Missing) *pb.Uncertainty {
+	uncertainty := &pb.Uncertainty{Reason: missing.GetReason(), SwitchId: missing.SwitchID}
+	cause := missing.Cause
+	if cause == nil {
+		// A request to end the trace is why a report was not waited for.
+		if endCause := analysis.Evidence.GetEndCause(); missing.State == fact.Pending && endCause == pb.EndCause_cancel_requested {
+			uncertainty.Reason = pb.InconclusiveReason_cancelled
+		} else if endCause == pb.EndCause_restored_from_backup {
+			uncertainty.Reason = pb.InconclusiveReason_store_restored
+		}
+		return uncertainty
+	}
+	uncertainty.Detail = cause.Detail
+	switch cause.Kind {
+	case fact.Unreachable:
+		uncertainty.UnreachableDuration = durationpb.New(time.Duration(cause.Duration))
+	case fact.CountedLoss:
+		uncertainty.LastSeenSwitchId = cause.PeerID
+	case fact.Restarted:
+		uncertainty.Period = newPeriod(analysis, findRestartInterval(analysis, cause))
+	case fact.Stalled:
+		uncertainty.Period = newPeriod(analysis, cause.Valid)
+	case fact.TracerDown:
+		uncertainty.SwitchId, uncertainty.Period = "", newPeriod(analysis, cause.Valid)
 	}
 	return uncertainty
 }
@@ -175,12 +252,11 @@ func addPacketGroup(result *pb.DirectionResult, added *pb.PacketGroup, packetIDs
 	result.PacketGroups[index].PacketIds = packetset.Set(result.PacketGroups[index].PacketIds).Union(packetIDs)
 }
 
-// extendSizes adds the sizes of the first record of trail to sizes, which may be nil.
-func extendSizes(sizes *pb.SizeRange, trail *pb.Trail) *pb.SizeRange {
-	first := trail.Steps[0]
+// extendSizes adds the sizes of step to sizes, which may be nil.
+func extendSizes(sizes *pb.SizeRange, step *pb.Step) *pb.SizeRange {
 	if sizes == nil {
-		return &pb.SizeRange{MinBytes: first.GetMinSize(), MaxBytes: first.GetMaxSize()}
+		return &pb.SizeRange{MinBytes: step.GetMinSize(), MaxBytes: step.GetMaxSize()}
 	}
-	sizes.MinBytes, sizes.MaxBytes = min(sizes.MinBytes, first.GetMinSize()), max(sizes.MaxBytes, first.GetMaxSize())
+	sizes.MinBytes, sizes.MaxBytes = min(sizes.MinBytes, step.GetMinSize()), max(sizes.MaxBytes, step.GetMaxSize())
 	return sizes
 }

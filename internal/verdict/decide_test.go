@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/evidence"
 	"github.com/curiocloud/hoptrace/internal/verdict"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -24,7 +25,7 @@ func countOnLink(s *script, armTime time.Duration, sentCount, receivedCount uint
 	s.armAll()
 	s.mark(s.a)
 	s.mark(s.a)
-	_, counterID := verdict.BuildCounter(&pb.Origin{Direction: pb.Direction_forward, Selector: testTuple.Selector().Proto()}, testTuple)
+	_, counterID := evidence.BuildCounter(&pb.Origin{Direction: pb.Direction_forward, Selector: testTuple.Selector().Proto()}, testTuple)
 	s.a.issueWatermark(11 * second).Counters = []*pb.CounterReading{
 		{Peer: "b", CounterId: counterID, Sent: true, ArmedSince: s.a.toHopTime(4 * second), ReadTime: s.a.toHopTime(11 * second), PacketCount: sentCount},
 	}
@@ -90,7 +91,7 @@ var scriptTests = []struct {
 		s.mark(s.a, s.b, s.c)
 		s.finish(s.a, s.b, s.c)
 	}},
-	{"a restart may have lost the matched count", "inconclusive sample_incomplete a", func(s *script) {
+	{"a restart may have lost the matched count", "inconclusive hop_restarted a", func(s *script) {
 		s.armAll()
 		s.grantedCount = 0
 		s.a.arm(2*second, 3*second)
@@ -120,7 +121,7 @@ var scriptTests = []struct {
 		s.b.discard(s.mark(s.a), denial)
 		s.finish(s.a)
 	}},
-	{"a denial needs the hop's confirmation", "inconclusive records_incomplete b unproven=1", func(s *script) {
+	{"a denial needs the hop's confirmation", "inconclusive hop_not_armed b unproven=1", func(s *script) {
 		s.armAll()
 		s.reports[1].status.State = pb.ArmState_arming
 		s.b.discard(s.mark(s.a), denial)
@@ -162,7 +163,13 @@ var scriptTests = []struct {
 		s.armAll()
 		loseOnLink(s)
 		s.finish(s.a)
-		s.b.issueWatermark(2200 * millisecond)
+		s.b.issueWatermark(6200 * millisecond)
+	}},
+	{"silence needs the late-arrival margin", "inconclusive records_incomplete b delivered=1 unproven=1", func(s *script) {
+		s.armAll()
+		loseOnLink(s)
+		s.finish(s.a)
+		s.b.issueWatermark(6090 * millisecond)
 	}},
 	{"silence needs the transit bound", "inconclusive records_incomplete b delivered=1 unproven=1", func(s *script) {
 		s.armAll()
@@ -199,7 +206,8 @@ var scriptTests = []struct {
 		s.mark(s.a)
 		s.finish(s.a, s.b, s.c)
 	}},
-	{"packets before the first arming leave the sample, delivered or not", "no_loss delivered=2 discovery=2", func(s *script) {
+	{"declared discovery packets are outside the sample, delivered or not", "no_loss delivered=2 discovery=2", func(s *script) {
+		s.discoveryCount = 2
 		s.a.arm(0, 0)
 		s.b.arm(0, 1120*millisecond)
 		s.c.arm(0, 0)
@@ -209,21 +217,8 @@ var scriptTests = []struct {
 		s.mark(s.a, s.b, s.c)
 		s.finish(s.a, s.b, s.c)
 	}},
-	{"packets that passed another unarmed hop stay in the sample", "no_loss delivered=30 discovery=1", func(s *script) {
-		s.a.arm(0, 0)
-		s.b.arm(0, 4*second)
-		s.c.arm(0, 1020*millisecond)
-		s.b.forward(s.mark(s.a))
-		for range 30 {
-			s.mark(s.a, s.c)
-		}
-		s.finish(s.a, s.b, s.c)
-	}},
-	{"an epoch that ended unconfirmed was unarmed until its last status", "no_loss delivered=1 discovery=1", func(s *script) {
-		restartWhileArming(s, 1010*millisecond)
-	}},
-	{"it may have been armed afterwards", "inconclusive hop_restarted b delivered=1 unproven=1", func(s *script) {
-		restartWhileArming(s, 990*millisecond)
+	{"a hop that restarts while it arms", "inconclusive hop_restarted b delivered=1 unproven=1", func(s *script) {
+		restartWhileArming(s)
 	}},
 	{"an ended epoch used only the IDs that it has records of", "no_loss delivered=41", func(s *script) {
 		restartFirstHop(s, func() { s.mark(s.a, s.b, s.c) })
@@ -236,7 +231,7 @@ var scriptTests = []struct {
 			}
 		})
 	}},
-	{"discovery cannot hide much of the sample", "inconclusive hop_not_armed b delivered=1 unproven=20", func(s *script) {
+	{"a packet of the sample that meets an unarmed hop is no discovery packet", "inconclusive hop_not_armed b delivered=1 unproven=20", func(s *script) {
 		s.a.arm(0, 0)
 		s.b.arm(0, 2950*millisecond)
 		s.c.arm(0, 0)
@@ -283,7 +278,7 @@ var scriptTests = []struct {
 			}
 		}
 	}},
-	{"total loss on a link, but unmarked packets arrive", "inconclusive mark_lost b unproven=2", func(s *script) { countOnLink(s, 5*second, 200, 200) }},
+	{"a link may recover just as the sample ends", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, 5*second, 200, 200) }},
 	{"a lossy link may take a few marked packets by chance", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, 5*second, 200, 140) }},
 	{"a few unmarked packets do not show that a link is sound", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, 5*second, 20, 20) }},
 	{"packets that arrived before the sender counted", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, 3*second, 200, 200) }},
@@ -328,11 +323,11 @@ func TestDecide(t *testing.T) {
 	}
 }
 
-// restartWhileArming lets b say at statusTime that it is arming, and restart between the first packet and the second.
-func restartWhileArming(s *script, statusTime time.Duration) {
+// restartWhileArming lets b say that it is arming, and restart between the first packet and the second.
+func restartWhileArming(s *script) {
 	s.a.arm(0, 0)
 	s.c.arm(0, 0)
-	s.b.arm(0, statusTime)
+	s.b.arm(0, 990*millisecond)
 	s.reports[len(s.reports)-1].status.State = pb.ArmState_arming
 	s.b.arm(1050*millisecond, 1060*millisecond)
 	s.mark(s.a)

@@ -7,6 +7,8 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/curiocloud/hoptrace/internal/fact"
+	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -17,32 +19,44 @@ type nodeKey struct {
 
 type edgeKey struct{ from, to uint32 }
 
+// delaySum gives a mean.
+type delaySum struct{ sum, count int64 }
+
+func (s delaySum) add(delay int64, packetCount int) delaySum {
+	return delaySum{s.sum + delay*int64(packetCount), s.count + int64(packetCount)}
+}
+
 // pathBuilder draws the trails of one direction as a graph.
 type pathBuilder struct {
-	*Judge
+	*proof.Analysis
 	result      *pb.DirectionResult
 	nodeIndexes map[nodeKey]uint32
 	edges       map[edgeKey]*pb.PathEdge
-	// residenceSums and residenceCounts give the mean residence of each node.
-	residenceSums, residenceCounts []int64
+	// residences has an element for each node.
+	residences []delaySum
+	transits   map[*pb.PathEdge]delaySum
 	// counted holds the counters that the current group was added to. Fragments and copies count once.
 	counted map[*uint32]bool
 }
 
 // buildPath sets the nodes, edges and loop of result. It returns, for each group, the nodes that logged it.
-func (j *Judge) buildPath(result *pb.DirectionResult, sample Sample) [][]uint32 {
+func buildPath(analysis *proof.Analysis, result *pb.DirectionResult, sample *proof.Sample) [][]uint32 {
 	builder := pathBuilder{
-		Judge: j, result: result,
-		nodeIndexes: map[nodeKey]uint32{}, edges: map[edgeKey]*pb.PathEdge{}, counted: map[*uint32]bool{},
+		Analysis: analysis, result: result,
+		nodeIndexes: map[nodeKey]uint32{}, edges: map[edgeKey]*pb.PathEdge{}, counted: map[*uint32]bool{}, transits: map[*pb.PathEdge]delaySum{},
 	}
 	builder.createNodes(sample)
 	groupNodes := make([][]uint32, len(sample.Groups))
-	for index, group := range sample.Groups {
-		groupNodes[index] = builder.addGroup(group)
+	for index := range sample.Groups {
+		groupNodes[index] = builder.addGroup(&sample.Groups[index])
+	}
+	builder.addFlowCounts()
+	for edge, transit := range builder.transits {
+		edge.MeanTransit = durationpb.New(time.Duration(transit.sum / transit.count))
 	}
 	for index, node := range result.Nodes {
-		if count := builder.residenceCounts[index]; count > 0 {
-			node.MeanResidence = durationpb.New(time.Duration(builder.residenceSums[index] / count))
+		if residence := builder.residences[index]; residence.count > 0 {
+			node.MeanResidence = durationpb.New(time.Duration(residence.sum / residence.count))
 		}
 	}
 	slices.SortFunc(result.Edges, func(left, right *pb.PathEdge) int {
@@ -53,10 +67,10 @@ func (j *Judge) buildPath(result *pb.DirectionResult, sample Sample) [][]uint32 
 
 // locate returns the node of step, and the node at the other end of its tunnel if it has one.
 func (b *pathBuilder) locate(step *pb.Step) (own, peer nodeKey, hasPeer bool) {
-	event := b.getEvent(step)
-	own = nodeKey{event.GetHopIndex(), b.getEpoch(step).GetSwitchId()}
+	event := b.GetEvent(step)
+	own = nodeKey{event.GetHopIndex(), b.GetEpoch(step).GetSwitchId()}
 	switch {
-	case event.GetKind() == pb.EventKind_error || !IsTunnel(event.GetLink()):
+	case event.GetKind() == pb.EventKind_error || !proof.IsTunnel(event.GetLink()):
 		return own, nodeKey{}, false
 	case event.GetKind() == pb.EventKind_leave:
 		return own, nodeKey{own.hopIndex + 1, event.GetPeer()}, true
@@ -64,10 +78,10 @@ func (b *pathBuilder) locate(step *pb.Step) (own, peer nodeKey, hasPeer bool) {
 	return own, nodeKey{own.hopIndex - 1, event.GetPeer()}, own.hopIndex > 0
 }
 
-func (b *pathBuilder) createNodes(sample Sample) {
+func (b *pathBuilder) createNodes(sample *proof.Sample) {
 	var keys []nodeKey
 	for _, group := range sample.Groups {
-		for _, step := range group.Trail.GetSteps() {
+		for _, step := range group.Steps {
 			own, peer, hasPeer := b.locate(step)
 			if keys = append(keys, own); hasPeer {
 				keys = append(keys, peer)
@@ -75,7 +89,7 @@ func (b *pathBuilder) createNodes(sample Sample) {
 		}
 	}
 	if len(keys) == 0 {
-		for _, origin := range b.evidence.GetOrigins() {
+		for _, origin := range b.Evidence.GetOrigins() {
 			if origin.GetDirection() == sample.Direction {
 				keys = append(keys, nodeKey{0, origin.GetSwitchId()})
 			}
@@ -85,9 +99,9 @@ func (b *pathBuilder) createNodes(sample Sample) {
 		return cmp.Or(cmp.Compare(left.hopIndex, right.hopIndex), cmp.Compare(left.switchID, right.switchID))
 	})
 	for index, key := range slices.Compact(keys) {
-		target := b.findHop(key.switchID)
-		node := &pb.PathNode{SwitchId: key.switchID, HopIndex: key.hopIndex, State: target.GetState(), Restarted: target.hasRestarted()}
-		for _, candidate := range target.epochs {
+		target := b.GetHop(key.switchID)
+		node := &pb.PathNode{SwitchId: key.switchID, HopIndex: key.hopIndex, State: target.GetState(), Restarted: target.FindCause(fact.Always, fact.Restarted) != nil}
+		for _, candidate := range target.Epochs {
 			for _, gap := range candidate.GetGaps() {
 				node.GapRecordCount += gap.GetRecordCount()
 			}
@@ -95,35 +109,35 @@ func (b *pathBuilder) createNodes(sample Sample) {
 		b.nodeIndexes[key] = uint32(index)
 		b.result.Nodes = append(b.result.Nodes, node)
 	}
-	b.residenceSums, b.residenceCounts = make([]int64, len(b.result.Nodes)), make([]int64, len(b.result.Nodes))
+	b.residences = make([]delaySum, len(b.result.Nodes))
 }
 
-func (b *pathBuilder) addGroup(group Group) []uint32 {
+func (b *pathBuilder) addGroup(group *proof.Group) []uint32 {
 	clear(b.counted)
 	var nodeIndexes []uint32
 	var lossCounter *uint32
-	site := group.Fate.Site
-	for _, step := range group.Trail.GetSteps() {
+	site := group.Site
+	for _, step := range group.Steps {
 		own, peer, hasPeer := b.locate(step)
-		event, nodeIndex := b.getEvent(step), b.nodeIndexes[own]
+		event, nodeIndex := b.GetEvent(step), b.nodeIndexes[own]
 		if !slices.Contains(nodeIndexes, nodeIndex) {
 			nodeIndexes = append(nodeIndexes, nodeIndex)
 		}
 		b.addStep(nodeIndex, step, group)
-		if site.Kind == pb.SiteKind_at_hop && own == (nodeKey{group.Fate.HopIndex, site.SwitchID}) {
+		if site.Kind == pb.SiteKind_at_hop && own == (nodeKey{group.HopIndex, site.SwitchID}) {
 			lossCounter = &b.result.Nodes[nodeIndex].LostCount
 		}
 		if hasPeer && event.GetKind() == pb.EventKind_arrive {
-			b.count(&b.findEdge(peer, own, event.GetLink()).ArrivedCount, group)
+			b.addArrival(b.findEdge(peer, own, event.GetLink()), step, group)
 		} else if hasPeer {
 			edge := b.findEdge(own, peer, event.GetLink())
 			b.count(&edge.SentCount, group)
-			if site.Kind == pb.SiteKind_before_hop && own == (nodeKey{group.Fate.HopIndex, site.PreviousSwitchID}) && site.SwitchID == peer.switchID {
+			if site.Kind == pb.SiteKind_before_hop && own == (nodeKey{group.HopIndex, site.PreviousSwitchID}) && site.SwitchID == peer.switchID {
 				lossCounter = &edge.LostCount
 			}
 		}
 	}
-	if group.Fate.Kind == pb.Fate_lost {
+	if group.State == pb.Fate_lost {
 		b.count(lossCounter, group)
 		if site.Drop.GetReason() == pb.DropReason_ttl_expired && b.result.LoopSwitchIds == nil {
 			b.result.LoopSwitchIds = b.findLoop(nodeIndexes)
@@ -132,22 +146,21 @@ func (b *pathBuilder) addGroup(group Group) []uint32 {
 	return nodeIndexes
 }
 
-func (b *pathBuilder) addStep(nodeIndex uint32, step *pb.Step, group Group) {
-	node, event := b.result.Nodes[nodeIndex], b.getEvent(step)
-	tuple := b.evidence.Flows[step.GetFlowIndex()].GetFlow()
+func (b *pathBuilder) addStep(nodeIndex uint32, step *pb.Step, group *proof.Group) {
+	node, event := b.result.Nodes[nodeIndex], b.GetEvent(step)
+	tuple := b.Evidence.Flows[step.GetFlowIndex()].GetFlow()
 	if event.GetKind() == pb.EventKind_arrive {
 		b.count(&node.ArrivedCount, group)
 		if node.FlowOut == nil && event.GetFragmentOffset() == 0 {
 			node.FlowIn = tuple
 		}
-		if !IsTunnel(event.GetLink()) {
+		if !proof.IsTunnel(event.GetLink()) {
 			node.EntryPort = event.GetPeer()
 		}
 		return
 	}
 	if step.GetMaxResidence() > 0 {
-		b.residenceSums[nodeIndex] += step.GetMeanResidence() * int64(group.Count)
-		b.residenceCounts[nodeIndex] += int64(group.Count)
+		b.residences[nodeIndex] = b.residences[nodeIndex].add(step.GetMeanResidence(), group.Count)
 		node.MaxResidence = durationpb.New(max(node.GetMaxResidence().AsDuration(), time.Duration(step.GetMaxResidence())))
 	}
 	if event.GetKind() != pb.EventKind_leave {
@@ -157,15 +170,45 @@ func (b *pathBuilder) addStep(nodeIndex uint32, step *pb.Step, group Group) {
 	if node.FlowOut == nil && event.GetFragmentOffset() == 0 {
 		node.FlowOut = tuple
 	}
-	if IsDelivery(event) {
+	if proof.IsDelivery(event) {
 		node.ExitPort, node.ExitLink = event.GetPeer(), event.GetLink()
-		if group.Fate.Kind == pb.Fate_delivered || group.Fate.Kind == pb.Fate_discovery {
+		if group.Missing.Premise == "" && group.State != pb.Fate_lost {
 			b.count(&node.DeliveredCount, group)
 		}
 	}
 }
 
-func (b *pathBuilder) count(counter *uint32, group Group) {
+func (b *pathBuilder) addArrival(edge *pb.PathEdge, arrive *pb.Step, group *proof.Group) {
+	b.count(&edge.ArrivedCount, group)
+	if arrive.GetMaxTransit() > 0 {
+		b.transits[edge] = b.transits[edge].add(arrive.GetMeanTransit(), group.Count)
+		edge.MaxTransit = durationpb.New(max(edge.GetMaxTransit().AsDuration(), time.Duration(arrive.GetMaxTransit())))
+		edge.TransitUncertainty = durationpb.New(max(edge.GetTransitUncertainty().AsDuration(), time.Duration(arrive.GetTransitUncertainty())))
+	}
+}
+
+// addFlowCounts adds the balances of the hops and links.
+func (b *pathBuilder) addFlowCounts() {
+	for _, balance := range b.Evidence.GetBalances() {
+		fromIndex, hasNode := b.nodeIndexes[nodeKey{balance.GetHopIndex(), b.Epochs[balance.GetFromEpochIndex()].GetSwitchId()}]
+		toIndex, hasReceiver := b.nodeIndexes[nodeKey{balance.GetHopIndex() + 1, b.Epochs[balance.GetToEpochIndex()].GetSwitchId()}]
+		if balance.GetDirection() != b.result.GetDirection() || !hasNode {
+			continue
+		}
+		var counts **pb.FlowCounts
+		if edge := b.edges[edgeKey{fromIndex, toIndex}]; balance.GetScope() == pb.CountScope_link_scope && hasReceiver && edge != nil {
+			counts = &edge.FlowCounts
+		} else if balance.GetScope() == pb.CountScope_hop_scope {
+			counts = &b.result.Nodes[fromIndex].FlowCounts
+		} else {
+			continue
+		}
+		*counts = cmp.Or(*counts, &pb.FlowCounts{})
+		proof.AddBalance(*counts, balance)
+	}
+}
+
+func (b *pathBuilder) count(counter *uint32, group *proof.Group) {
 	if !b.counted[counter] {
 		b.counted[counter] = true
 		*counter += uint32(group.Count)

@@ -36,10 +36,11 @@ type report struct {
 // script writes what the hops a, b and c report. Its times are the collector's; each hop's clock is minutes off.
 // Packet i is marked at 1 s + i * 100 ms and takes 1 ms for each hop.
 type script struct {
-	a, b, c      *scriptHop
-	reports      []report
-	packetCount  int
-	grantedCount uint32
+	a, b, c     *scriptHop
+	reports     []report
+	packetCount int
+	// The first discoveryCount of the granted IDs are for discovery packets.
+	grantedCount, discoveryCount uint32
 }
 
 type scriptHop struct {
@@ -173,7 +174,7 @@ func (s *script) buildEvidence(t testing.TB, reports []report) *pb.Evidence {
 		if next.batch != nil {
 			err = log.AddBatch(next.switchID, next.batch)
 		} else {
-			err = log.AddStatus(next.switchID, next.status, next.responseTime)
+			err = log.AddStatus(next.switchID, next.status, next.responseTime, time.Hour)
 		}
 		if err != nil {
 			t.Fatal(err)
@@ -185,7 +186,10 @@ func (s *script) buildEvidence(t testing.TB, reports []report) *pb.Evidence {
 		Hops:    []*pb.HopEvidence{s.a.evidence, s.b.evidence, s.c.evidence},
 	}
 	if s.grantedCount > 0 {
-		summary.Grants = []*pb.Grant{{Epoch: 1, PacketIds: &pb.Range{Count: s.grantedCount}}}
+		summary.Grants = []*pb.Grant{
+			{Epoch: 1, PacketIds: &pb.Range{Count: s.discoveryCount}, IsDiscovery: true},
+			{Epoch: 1, PacketIds: &pb.Range{First: s.discoveryCount, Count: s.grantedCount - s.discoveryCount}},
+		}
 	}
 	log.Summarize(summary)
 	return log.Seal(summary)

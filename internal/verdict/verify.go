@@ -3,11 +3,14 @@ package verdict
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/agent/wire"
+	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/packetset"
+	"github.com/curiocloud/hoptrace/internal/proof"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -18,24 +21,30 @@ var (
 	ErrUnsupported       = errors.New("the evidence does not support the verdict")
 )
 
-// Verify recomputes the verdict of evidence, and returns nil if it equals claimed.
+// Verify returns nil if evidence supports claimed. Evidence of the current format must give exactly that verdict.
 func Verify(claimed *pb.Verdict, evidence *pb.Evidence) error {
+	_, err := VerifyPremises(claimed, evidence)
+	return err
+}
+
+// VerifyPremises is Verify, and also returns the premises that evidence is too old to record. Such evidence must prove
+// each packet that the verdict calls lost or delivered, by all other premises.
+func VerifyPremises(claimed *pb.Verdict, evidence *pb.Evidence) (unrecorded []proof.PremiseName, err error) {
 	if err := validateEvidence(evidence); err != nil {
-		return fmt.Errorf("%w: %w", ErrMalformedEvidence, err)
+		return nil, fmt.Errorf("%w: %w", ErrMalformedEvidence, err)
 	}
-	computed := Decide(evidence)
+	analysis := proof.Analyze(evidence)
+	computed := Build(analysis)
+	if analysis.IsReleasedFormat() {
+		return listUnrecordedPremises(analysis, claimed), checkReleasedVerdict(claimed, computed)
+	}
 	if proto.Equal(claimed, computed) {
-		return nil
+		return nil, nil
 	}
-	difference := fmt.Sprintf("both give %s, but the counts, the path or other details differ", describeOutcome(computed))
 	if claimedText, computedText := describeOutcome(claimed), describeOutcome(computed); claimedText != computedText {
-		difference = fmt.Sprintf("the verdict says %s, the evidence gives %s", claimedText, computedText)
+		return nil, fmt.Errorf("%w: the verdict says %s, the evidence gives %s", ErrUnsupported, claimedText, computedText)
 	}
-	if version := evidence.GetFormatVersion(); version != FormatVersion {
-		return fmt.Errorf("%w by the rules of format_version %d: %s; it has format_version %d, so check it with the program that decided it",
-			ErrUnsupported, FormatVersion, difference, version)
-	}
-	return fmt.Errorf("%w: %s", ErrUnsupported, difference)
+	return nil, fmt.Errorf("%w: both give %s, but the counts, the path or other details differ", ErrUnsupported, describeOutcome(computed))
 }
 
 func describeOutcome(result *pb.Verdict) string {
@@ -53,8 +62,8 @@ func describeOutcome(result *pb.Verdict) string {
 
 func validateEvidence(evidence *pb.Evidence) error {
 	switch {
-	case evidence.GetFormatVersion() < 1 || evidence.GetFormatVersion() > FormatVersion:
-		return fmt.Errorf("format_version is %d, expected 1 to %d", evidence.GetFormatVersion(), FormatVersion)
+	case evidence.GetFormatVersion() < fact.ReleasedFormatVersion || evidence.GetFormatVersion() > fact.FormatVersion:
+		return fmt.Errorf("format_version is %d, expected %d to %d", evidence.GetFormatVersion(), fact.ReleasedFormatVersion, fact.FormatVersion)
 	case evidence.GetTransitBound() <= 0:
 		return fmt.Errorf("transit_bound is %d, expected a positive duration", evidence.GetTransitBound())
 	case evidence.GetPacketCap() > uint32(mark.MaxPacketID)+1:
@@ -65,14 +74,31 @@ func validateEvidence(evidence *pb.Evidence) error {
 	if err := wire.ValidateBatch(&pb.RecordBatch{Events: evidence.GetEvents()}); err != nil {
 		return err
 	}
-	nextID := uint64(0)
+	var granted packetset.Set
 	for index, grant := range evidence.GetGrants() {
 		first := uint64(grant.GetPacketIds().GetFirst())
 		end := first + uint64(grant.GetPacketIds().GetCount())
-		if first < nextID || end > uint64(evidence.GetPacketCap()) || int(grant.GetOriginIndex()) >= len(evidence.GetOrigins()) {
-			return fmt.Errorf("grant %d overlaps another, exceeds packet_cap %d or has no origin", index, evidence.GetPacketCap())
+		if end > uint64(evidence.GetPacketCap()) || int(grant.GetOriginIndex()) >= len(evidence.GetOrigins()) {
+			return fmt.Errorf("grant %d exceeds packet_cap %d or has no origin", index, evidence.GetPacketCap())
 		}
-		nextID = end
+		for packetID := int(first); packetID < int(end); packetID++ {
+			if granted.Contains(packetID) {
+				return fmt.Errorf("grant %d overlaps another", index)
+			}
+			granted = granted.Add(packetID)
+		}
+	}
+	for index, balance := range evidence.GetBalances() {
+		if int(max(balance.GetFromEpochIndex(), balance.GetToEpochIndex())) >= len(evidence.GetEpochs()) {
+			return fmt.Errorf("balance %d names an epoch that the evidence does not have", index)
+		}
+	}
+	for index, period := range evidence.GetMarkPeriods() {
+		if slices.ContainsFunc(period.GetPacketIds(), func(packetIDs *pb.Range) bool {
+			return uint64(packetIDs.GetFirst())+uint64(packetIDs.GetCount()) > uint64(evidence.GetPacketCap())
+		}) {
+			return fmt.Errorf("mark period %d exceeds packet_cap %d", index, evidence.GetPacketCap())
+		}
 	}
 	var seen packetset.Set
 	for index, trail := range evidence.GetTrails() {
@@ -89,10 +115,11 @@ func validateTrail(evidence *pb.Evidence, trail *pb.Trail, seen packetset.Set) e
 	if packetIDs.First() < 0 || len(trail.GetSteps()) == 0 {
 		return errors.New("it has no packets or no steps")
 	}
-	originIndex := FindGrant(evidence.GetGrants(), packetIDs.First()).GetOriginIndex()
+	first := fact.FindGrant(evidence.GetGrants(), packetIDs.First())
 	for packetID := range packetIDs.All() {
-		if grant := FindGrant(evidence.GetGrants(), packetID); grant == nil || grant.GetOriginIndex() != originIndex || seen.Contains(packetID) {
-			return fmt.Errorf("packet %d is in another trail, or was not granted to the trail's origin", packetID)
+		if grant := fact.FindGrant(evidence.GetGrants(), packetID); grant == nil || grant.GetOriginIndex() != first.GetOriginIndex() ||
+			grant.GetIsDiscovery() != first.GetIsDiscovery() || seen.Contains(packetID) {
+			return fmt.Errorf("packet %d is in another trail, or its grant differs in origin or kind from the trail's first", packetID)
 		}
 	}
 	hopIndex := uint32(0)

@@ -2,7 +2,6 @@ package verdict_test
 
 import (
 	"errors"
-	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -42,20 +41,6 @@ func TestVerifyRejectsWhatTheEvidenceDoesNotSupport(t *testing.T) {
 		if err := verdict.Verify(claimed, stored); !errors.Is(err, test.expectedError) {
 			t.Errorf("%s: error = %v, expected %v", name, err, test.expectedError)
 		}
-	}
-}
-
-func TestVerifyNamesTheVersionOfOlderEvidence(t *testing.T) {
-	s := newLinkLossScript()
-	stored := s.buildEvidence(t, s.reports)
-	claimed := verdict.Decide(stored)
-	stored.FormatVersion = 1
-	if err := verdict.Verify(claimed, stored); err != nil {
-		t.Fatal(err)
-	}
-	claimed.Directions[0].DeliveredCount++
-	if err := verdict.Verify(claimed, stored); !errors.Is(err, verdict.ErrUnsupported) || !strings.Contains(err.Error(), "it has format_version 1") {
-		t.Errorf("error = %v, expected ErrUnsupported with the evidence's version", err)
 	}
 }
 

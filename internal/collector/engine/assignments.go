@@ -17,8 +17,6 @@ import (
 const (
 	// restartDelay is the pause before a trace that its tracer has given up gets a new one.
 	restartDelay = 30 * time.Second
-	// minTakeoverTime is the least time until the deadline of a trace that the collector first sees before any grant.
-	minTakeoverTime = 15 * time.Second
 	// A restore changes a version by more than maxVersionStep, and updates never do.
 	maxVersionStep = 1 << 31
 )
@@ -58,9 +56,6 @@ func (e *Engine) applyAssignment(assignment *pb.Assignment, clockOffset time.Dur
 		if err := proto.Unmarshal(assignment.GetPlan(), trace.plan); err != nil || trace.plan.GetTag() != uint64(tag) {
 			e.config.Logger.Error("ignored an assignment without a valid plan", "trace", traceid.Format(tag), "error", err)
 			return
-		}
-		if len(state.GetGrants()) == 0 {
-			trace.submitTime = max(trace.submitTime, e.config.Now()-max(0, trace.plan.GetDeadline().AsDuration()-minTakeoverTime))
 		}
 		e.traces[tag] = trace
 	case assignment.GetVersion() == trace.version && assignment.GetWriteId() == trace.writeID:

@@ -198,7 +198,7 @@ func (l *link) listWaitingTags() (tags []uint64) {
 		return nil
 	}
 	for tag, d := range l.drivers {
-		if d.isRunning && slices.Contains(d.trace.state.GetPathSwitchIds(), l.switchID) {
+		if d.isRunning && d.tracer.IsOnPath(l.switchID) {
 			tags = append(tags, uint64(tag))
 		}
 	}

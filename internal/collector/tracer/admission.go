@@ -1,17 +1,13 @@
 package tracer
 
 import (
-	"slices"
 	"time"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-const (
-	// estimatedHopCount is the length of the path that a trace's records are estimated for.
-	estimatedHopCount = 6
-	// drainTimeout is how long a trace that was admitted to drain is expected to need for its verdict. One that takes
-	// longer waits for something else, such as a dead hop, and must not keep the others from draining.
-	drainTimeout = 10 * time.Second
-)
+// estimatedHopCount is the length of the path that a trace's records are estimated for.
+const estimatedHopCount = 6
 
 // Demand is what a trace needs of the collector's memory.
 type Demand struct {
@@ -46,25 +42,22 @@ func newAdmission(packetCap, recordLimit uint32) admission {
 
 // Admit lets all records of the trace leave their switches. Advance must follow.
 func (t *Tracer) Admit(now time.Duration) {
-	if t.now = now; t.admission.recordLimit == 0 {
+	if t.setTime(now); t.admission.recordLimit == 0 {
 		return
 	}
 	if t.isBlocked() {
-		t.admission.drainEnd = now + drainTimeout
+		t.admission.drainEnd = now + timing.drainTimeout
 	} else {
 		t.admission.isReserved = true
 	}
 	t.admission.recordLimit = 0
-	for _, h := range t.hops {
-		h.needsSubscribe = true
-	}
 }
 
 // GetDemand returns the demand as of the latest call of New, Admit or Advance.
 func (t *Tracer) GetDemand() Demand {
 	estimatedCount := 2 * estimatedHopCount * int(t.plan.GetPacketCap())
 	switch {
-	case t.state.GetDecided():
+	case t.phase >= attaching:
 		return Demand{DrainingCount: t.log.CountRecords()}
 	case t.admission.recordLimit != 0:
 		return Demand{WaitingCount: estimatedCount, IsBlocked: t.isBlocked()}
@@ -79,21 +72,19 @@ func (t *Tracer) GetDemand() Demand {
 // isBlocked requires that a hop has sent all that it may. Otherwise traces whose records cannot come yet would be
 // admitted one after another, and their records would then all come at once.
 func (t *Tracer) isBlocked() bool {
-	return (t.conclusion.closeTime != unset || t.now < t.watchedUntil || slices.ContainsFunc(t.origins, (*origin).isHeld)) &&
-		slices.ContainsFunc(t.hops, func(h *hop) bool {
-			if h.epoch == nil {
-				return false
-			}
-			sequence, _ := h.epoch.FindFirstMissing()
-			return sequence >= t.admission.recordLimit
-		})
+	return (t.phase != marking || t.now < t.watchedUntil || t.loss.signTime != unset || t.plan.GetWaitsForLoss()) && t.hasSession(func(s *session) bool {
+		if s.epoch == nil {
+			return false
+		}
+		sequence, _ := s.epoch.FindFirstMissing()
+		return sequence >= t.admission.recordLimit
+	})
 }
 
 // updateAdmission admits a trace that is about to end. Memory must not cost a verdict or a late record.
 func (t *Tracer) updateAdmission() {
-	if t.admission.recordLimit != 0 && (t.state.GetDecided() || t.conclusion.stopTime != unset ||
-		t.hasReached(t.deadline-min(2*proofTime, t.plan.GetDeadline().AsDuration()/2))) {
+	if t.phase == attaching || t.state.GetRequestedEnd() != pb.EndCause_end_cause_unspecified ||
+		t.now >= t.deadline-min(2*timing.proofTime, t.plan.GetDeadline().AsDuration()/2) {
 		t.Admit(t.now)
 	}
-	t.hasReached(t.admission.drainEnd)
 }

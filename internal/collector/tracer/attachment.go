@@ -1,7 +1,6 @@
 package tracer
 
 import (
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -18,21 +17,9 @@ import (
 //
 // Watermarks and the state of other hops only decide when a hop stops logging. See journal/attachment.md.
 
-const (
-	// attachInterval is the least time between two writes of late records.
-	attachInterval = time.Second
-	// Drained hops are released without waiting for a hint that has been unreachable for unreachableReleaseDelay.
-	// A hop on the path is waited for: it may hold packets, of which the later hops will make records.
-	unreachableReleaseDelay = 3 * time.Second
-	// Polls are minPollInterval apart at both ends of the attachment period. In between, the interval is the time to
-	// the nearer end divided by pollIntervalDivisor, which gives about 75 polls in 10 minutes.
-	minPollInterval     = time.Second
-	pollIntervalDivisor = 8
-	// leaseExtension is added to the leases each time that the verdict is overdue.
-	leaseExtension = 30 * time.Second
-	// releaseTimeout is the time after the attachment period in which releases are still repeated.
-	releaseTimeout = 2 * time.Second
-)
+// Between the ends of the attachment period, the interval of polls is the time to the nearer end divided by
+// pollIntervalDivisor, which gives about 75 polls in 10 minutes.
+const pollIntervalDivisor = 8
 
 // attachment is the state of the phase after the verdict.
 type attachment struct {
@@ -54,113 +41,132 @@ func (t *Tracer) computeAttachmentEnd() time.Duration {
 
 // extendLeases keeps the records at the hops while the verdict is late, as it is in an outage of the store.
 func (t *Tracer) extendLeases() {
-	if t.hasReached(t.attachment.leasedStartTime) {
-		t.attachment.leasedStartTime = t.now + leaseExtension
-		t.hasReached(t.attachment.leasedStartTime)
-		for _, h := range t.hops {
-			h.needsSubscribe = true
-		}
+	if t.now >= t.attachment.leasedStartTime {
+		t.attachment.leasedStartTime = t.now + timing.leaseExtension
 	}
 }
 
 // attach stores the records that are not part of the verdict, releases each hop once its records are stored, and
 // then finishes the trace.
 func (t *Tracer) attach() {
-	if t.attachment.startTime == unset {
-		t.attachment.startTime, t.review = t.now, review{}
+	a := &t.attachment
+	if a.startTime == unset {
+		a.startTime, t.review = t.now, review{}
 	}
 	t.stopMarking(pb.EndCause_sample_complete)
-	isExpired := t.hasReached(t.computeAttachmentEnd())
+	t.wakeAt(t.computeAttachmentEnd())
+	isExpired := t.now >= t.computeAttachmentEnd()
 	// An origin that cannot be reached is stopped by the lease of its sampler.
-	if t.conclusion.closeTime == unset && !slices.ContainsFunc(t.origins, func(o *origin) bool { return !o.isClosed && !t.isLongUnreachable(o.hop) }) {
-		t.conclusion.closeTime = t.now
+	if t.ending.closeTime == unset && !t.hasOrigin(func(o *origin) bool { return !o.isClosed && !t.isLongUnreachable(o.session) }) {
+		t.ending.closeTime = t.now
 	}
-	isQuiet := t.conclusion.closeTime != unset && !slices.ContainsFunc(t.hops, func(h *hop) bool {
-		return !t.isDrained(h) && !t.isAccountedFor(h) && (h.isOnPath || !t.isLongUnreachable(h))
+	// A hop on the path is waited for: it may hold packets, of which the later hops will make records.
+	isQuiet := t.ending.closeTime != unset && !t.hasSession(func(s *session) bool {
+		return !t.isDrained(s) && !t.isAccountedFor(s) && (s.isOnPath || !t.isLongUnreachable(s))
 	})
-	isReleasable := func(h *hop) bool { return isExpired || t.isAccountedFor(h) || (isQuiet && t.isDrained(h)) }
-	for _, h := range t.hops {
+	isReleasable := func(s *session) bool { return isExpired || t.isAccountedFor(s) || (isQuiet && t.isDrained(s)) }
+	for _, s := range t.sessions {
 		// The release takes the place of the first poll, unless a write holds it up.
-		if h.release == nil && (!isReleasable(h) || t.hasReached(t.attachment.startTime+minPollInterval)) && t.isPollDue(h) {
-			h.needsSubscribe = true
+		if s.release == nil && (!isReleasable(s) || t.now >= a.startTime+timing.minPollInterval) {
+			s.needs.statusTime = t.computePollTime(s)
 		}
 	}
-	if t.writeInFlight || (!isQuiet && !isExpired && !t.hasReached(t.attachment.writeTime+attachInterval)) {
+	if t.wakeAt(a.writeTime + timing.attachInterval); t.isWriting() || (!isQuiet && !isExpired && t.now < a.writeTime+timing.attachInterval) {
 		return
 	}
 	// A release discards the hop's records, so they are stored first. So is the hop, for the next owner to release.
 	if late, stored := t.collectLateRecords(); len(late) > 0 || t.needsSecondDriver() != t.state.GetNeedsSecondDriver() {
 		state := proto.CloneOf(t.state)
-		state.StoredRecords, state.NeedsSecondDriver, t.attachment.writeTime = stored, t.needsSecondDriver(), t.now
+		state.StoredRecords, state.NeedsSecondDriver, a.writeTime = stored, t.needsSecondDriver(), t.now
 		t.write(&pb.TraceUpdate{State: state, LateRecords: late})
 		return
 	}
 	t.log.DiscardRecords()
-	for _, h := range t.hops {
-		if h.release == nil && isReleasable(h) {
-			h.release, h.needsSubscribe = t.buildRelease(h, isExpired), true
+	for _, s := range t.sessions {
+		if s.release == nil && isReleasable(s) {
+			s.release = t.buildRelease(s, isExpired)
 		}
 	}
-	// A hint that has never answered is not waited for; a rule there expires by its lease.
-	isReleased := !slices.ContainsFunc(t.hops, func(h *hop) bool { return !h.isReleased && (h.release == nil || h.status != nil || h.isOnPath) })
-	// A second driver may hold the only copy of the records of an epoch that has ended, and gets time to store them.
-	isReleased = isReleased && (!t.state.GetNeedsSecondDriver() || t.hasReached(t.attachment.startTime+attachInterval))
-	if (isReleased && (!t.isSecondDriver || t.hasReached(t.attachment.startTime+secondDriverEndDelay))) || t.hasReached(t.computeAttachmentEnd()+releaseTimeout) {
+	if t.isAttachmentOver() {
 		t.write(&pb.TraceUpdate{State: proto.CloneOf(t.state), Finished: true})
 	}
 }
 
-// isAccountedFor reports whether the verdict waited for every packet and h has reported on all of them. No other hop
-// is then known to hold a packet for h, and the conditional release checks the rest without a further watermark.
-func (t *Tracer) isAccountedFor(h *hop) bool {
-	return t.attachment.expectsNoRecords && t.conclusion.closeTime != unset && h.status != nil && (!h.isOnPath || t.isCurrent(h)) && !t.awaitsRecovery(h)
+func (t *Tracer) isAttachmentOver() bool {
+	// A hint that has never answered is not waited for; a rule there expires by its lease.
+	isReleased := !t.hasSession(func(s *session) bool { return !s.isReleased && (s.release == nil || s.status != nil || s.isOnPath) })
+	// A second driver may hold the only copy of the records of an epoch that has ended, and gets time to store them.
+	endTime := t.attachment.startTime
+	if t.isSecondDriver() {
+		endTime += timing.secondDriverEndDelay
+	} else if t.state.GetNeedsSecondDriver() {
+		endTime += timing.attachInterval
+	}
+	return (isReleased && t.now >= endTime) || t.now >= t.computeAttachmentEnd()+timing.releaseTimeout
 }
 
-func (t *Tracer) isPollDue(h *hop) bool {
-	distance := min(h.subscribeTime-t.attachment.startTime, t.computeAttachmentEnd()-h.subscribeTime)
-	return h.flushInterval != attachmentFlushInterval || t.hasReached(h.subscribeTime+max(minPollInterval, distance/pollIntervalDivisor))
+// isAccountedFor reports whether the verdict waited for every packet and s has reported on all of them. No other hop
+// is then known to hold a packet for s, and the conditional release checks the rest without a further watermark.
+func (t *Tracer) isAccountedFor(s *session) bool {
+	return t.attachment.expectsNoRecords && t.ending.closeTime != unset && s.status != nil && (!s.isOnPath || t.isCurrent(s)) && !t.awaitsRecovery(s)
 }
 
-// sendAttachmentRequest sends h its release or a poll, if one is due.
-func (t *Tracer) sendAttachmentRequest(h *hop) {
-	isRetryDue := (h.unansweredSince != unset || h.release != nil) && t.isRetryDue(h)
-	if !isRetryDue && (!h.needsSubscribe || (h.failure != "" && h.release == nil)) {
+func (t *Tracer) computePollTime(s *session) time.Duration {
+	if s.sent != t.getDesiredSubscription(s) {
+		return t.now
+	}
+	distance := min(s.subscribeTime-t.attachment.startTime, t.computeAttachmentEnd()-s.subscribeTime)
+	return s.subscribeTime + max(timing.minPollInterval, distance/pollIntervalDivisor)
+}
+
+// sendAttachmentRequest sends s its release or a poll, if one is due.
+func (t *Tracer) sendAttachmentRequest(s *session) {
+	dueTime := Never
+	switch {
+	case s.release != nil && s.release != s.sent.release:
+		dueTime = t.now
+	case s.release == nil && s.failure == "":
+		dueTime = s.needs.statusTime
+	}
+	if s.unansweredSince != unset || s.release != nil {
+		dueTime = min(dueTime, s.computeRetryTime())
+	}
+	if t.wakeAt(dueTime); t.now < dueTime {
 		return
 	}
-	t.noteRequest(h)
-	if h.release != nil {
-		t.send(h, &pb.CollectorMessage{Releases: []*pb.Release{h.release}})
-		return
+	if s.release != nil {
+		t.send(s, &pb.CollectorMessage{Releases: []*pb.Release{s.release}})
+	} else {
+		subscribe := t.buildSubscribe(s)
+		fetch := &pb.Fetch{Tag: subscribe.GetTag(), ResendEpoch: subscribe.GetResumeEpoch(), ResendSequence: subscribe.GetResumeSequence()}
+		t.send(s, &pb.CollectorMessage{Subscribes: []*pb.Subscribe{subscribe}, Fetches: []*pb.Fetch{fetch}})
 	}
-	subscribe := t.buildSubscribe(h)
-	fetch := &pb.Fetch{Tag: subscribe.GetTag(), ResendEpoch: subscribe.GetResumeEpoch(), ResendSequence: subscribe.GetResumeSequence()}
-	t.send(h, &pb.CollectorMessage{Subscribes: []*pb.Subscribe{subscribe}, Fetches: []*pb.Fetch{fetch}})
-	t.isPollDue(h) // Sets the wake time of the next poll.
+	t.noteRequest(s)
 }
 
-// buildRelease returns the release of h, all of whose held records are stored. Until the attachment period has ended
+// buildRelease returns the release of s, all of whose held records are stored. Until the attachment period has ended
 // it is conditional: a packet that waited in an unarmed hop can make records after any watermark.
-func (t *Tracer) buildRelease(h *hop, isExpired bool) *pb.Release {
+func (t *Tracer) buildRelease(s *session, isExpired bool) *pb.Release {
 	release := &pb.Release{Tag: t.plan.GetTag()}
 	if isExpired {
 		return release
 	}
 	release.StoredRecordCount = new(uint32)
-	if h.epoch != nil {
-		release.StoredEpoch = h.epoch.ID()
-		*release.StoredRecordCount, _ = h.epoch.FindFirstMissing()
+	if s.epoch != nil {
+		release.StoredEpoch = s.epoch.ID()
+		*release.StoredRecordCount, _ = s.epoch.FindFirstMissing()
 	}
 	return release
 }
 
-// resumeAttachment drains the hops again after h has declined its release.
-func (t *Tracer) resumeAttachment(h *hop) {
-	if h.release != nil && !h.isReleased {
-		h.release, h.needsSubscribe, h.isOnPath = nil, true, true
-		t.conclusion.closeTime, t.attachment.expectsNoRecords = t.now, false
+// resumeAttachment drains the hops again after s has declined its release.
+func (t *Tracer) resumeAttachment(s *session) {
+	if s.release != nil && !s.isReleased {
+		s.release, s.isOnPath = nil, true
+		t.ending.closeTime, t.attachment.expectsNoRecords = t.now, false
 	}
 }
 
-func (t *Tracer) isLongUnreachable(h *hop) bool {
-	return h.unansweredSince != unset && t.hasReached(h.getSilenceStart()+unreachableReleaseDelay)
+func (t *Tracer) isLongUnreachable(s *session) bool {
+	return s.isSilentFor(t.now, timing.unreachableReleaseDelay)
 }

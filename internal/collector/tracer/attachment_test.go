@@ -3,8 +3,6 @@ package tracer_test
 import (
 	"testing"
 	"time"
-
-	"github.com/curiocloud/hoptrace/internal/collector/tracer"
 )
 
 func TestHealthyTraceIsReleasedWithItsVerdict(t *testing.T) {
@@ -36,17 +34,5 @@ func TestPollsThinOutWhileAttachmentWaitsForAHop(t *testing.T) {
 	// A poll of the five reachable hops takes at least 10 messages.
 	if n.run(); messageCounts[0] < 60 || messageCounts[1] > 25 || messageCounts[2] < 60 {
 		t.Errorf("messages in 8s = %d, expected a poll about every second at both ends of the period and at most one in its middle", messageCounts)
-	}
-}
-
-func TestAnswerBackoffDoublesOnlyAfterUnansweredRequests(t *testing.T) {
-	var backoff tracer.AnswerBackoff
-	for index, step := range []struct {
-		isUnanswered bool
-		expected     time.Duration
-	}{{false, 5 * time.Second}, {true, 10 * time.Second}, {true, 20 * time.Second}, {true, 20 * time.Second}, {false, 5 * time.Second}} {
-		if backoff.NoteFailure(step.isUnanswered); backoff.GetTimeout() != step.expected {
-			t.Errorf("timeout after failure %d = %s, expected %s", index, backoff.GetTimeout(), step.expected)
-		}
 	}
 }

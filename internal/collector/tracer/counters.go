@@ -5,131 +5,134 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/flow"
-	"github.com/curiocloud/hoptrace/internal/verdict"
-	"github.com/curiocloud/hoptrace/mark"
+	"github.com/curiocloud/hoptrace/internal/evidence"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-const (
-	// A link gets counters when it has been silent for silentLinkDelay. Packets that vanish before the counters are
-	// live stay unproven, so the delay is short; it only keeps the race of two statuses from costing rules.
-	silentLinkDelay     = 300 * time.Millisecond
-	counterReadInterval = 700 * time.Millisecond
-	// maxCounterCount bounds the counters of one hop. Each covers one tuple.
-	maxCounterCount = 16
-)
+// maxCounterCount bounds the requested counters of one hop. Each covers one tuple.
+const maxCounterCount = 16
 
-// silentLink is a link on which marked packets were sent, and none is known to have arrived.
+// silentLink is a link on which marked packets were sent, and none is known to have arrived. Its receiver cannot learn
+// the flow from a mark, so the collector asks for counters.
 type silentLink struct {
-	sender, receiver *hop
-	since            time.Duration
+	sender, receiver *session
+	// liveTime is when the first counter was seen to be live. It suffices, because a flow may show new tuples for as long
+	// as it is marked.
+	since, liveTime time.Duration
 }
 
-// findSilentLinks compares the statuses of each two neighbors, so it needs no records.
+// countSilentLinks starts counters on each link whose receiver sees no mark, or no longer does.
+func (t *Tracer) countSilentLinks() {
+	t.findSilentLinks()
+	for _, link := range t.silentLinks {
+		if t.wakeAt(link.since + timing.silentLinkDelay); t.now >= link.since+timing.silentLinkDelay {
+			t.countNewFlows(link.sender, link.receiver)
+		}
+		if proofTime := t.computeFirstProofTime(&link); link.liveTime != unset && !link.receiver.mayHaveWatermark(proofTime) {
+			link.receiver.requestWatermark(t.now, proofTime, false)
+		}
+		// Telling stripped marks from heavy loss takes readings of both ends at about the same time.
+		if slices.ContainsFunc(link.receiver.epoch.Watermark().GetCounters(), func(reading *pb.CounterReading) bool {
+			return !reading.GetSent() && reading.GetPeer() == link.sender.switchID && reading.GetPacketCount() > 0
+		}) && !t.review.hasStrippedMarks {
+			dueTime := link.receiver.fetches.time + timing.counterReadInterval<<min(link.receiver.fetches.unansweredCount/2, 4)
+			link.receiver.requestWatermark(t.now, dueTime, false)
+			link.sender.requestWatermark(t.now, dueTime, false)
+		}
+	}
+	for _, site := range t.review.unverifiedLinks {
+		t.countNewFlows(t.openSession(site.PreviousSwitchID), t.openSession(site.SwitchID))
+	}
+}
+
+// findSilentLinks compares the statuses of each two neighbours, so it needs no records.
 func (t *Tracer) findSilentLinks() {
 	known := t.silentLinks
 	t.silentLinks = nil
-	// A packet that was marked before the receiver was armed says nothing about the link.
-	isDiscovering := slices.ContainsFunc(t.origins, func(o *origin) bool { return o.isOpen() && o.pacing.isStepping })
-	for _, sender := range t.hops {
+	for _, sender := range t.sessions {
 		for _, receiverID := range sender.status.GetNextSwitchIds() {
-			receiver := t.openHop(receiverID)
-			if receiver.getState(t.now) != pb.ArmState_armed || slices.Contains(receiver.status.GetPreviousSwitchIds(), sender.switchID) {
+			receiver := t.openSession(receiverID)
+			if receiver.state != pb.ArmState_armed || slices.Contains(receiver.status.GetPreviousSwitchIds(), sender.switchID) {
 				continue
 			}
-			link := silentLink{sender, receiver, t.now}
-			if index := slices.IndexFunc(known, func(other silentLink) bool { return other.sender == sender && other.receiver == receiver }); index >= 0 && !isDiscovering {
+			link := silentLink{sender, receiver, t.now, unset}
+			if index := slices.IndexFunc(known, func(other silentLink) bool { return other.sender == sender && other.receiver == receiver }); index >= 0 {
 				link = known[index]
+			}
+			if link.liveTime == unset && slices.ContainsFunc(receiver.status.GetLiveCounters(), func(live *pb.Counter) bool { return live.GetPeer() == sender.switchID }) {
+				link.liveTime = t.now
 			}
 			t.silentLinks = append(t.silentLinks, link)
 		}
 	}
 }
 
-// checkLinks arms counters at both ends of each link on which every marked packet has vanished, and reads them.
-func (t *Tracer) checkLinks() {
-	for _, link := range t.silentLinks {
-		if t.conclusion.closeTime == unset && t.hasReached(link.since+silentLinkDelay) {
-			t.countNewFlows(link.sender, link.receiver)
-		}
-	}
-	for group := range t.review.listGroups {
-		if !isUnverified(group.Fate) {
-			continue
-		}
-		sender, receiver := t.openHop(group.Fate.Site.PreviousSwitchID), t.openHop(group.Fate.Site.SwitchID)
-		if group.Fate.Pending || t.conclusion.closeTime == unset {
-			t.countNewFlows(sender, receiver)
-		}
-		if group.Fate.Pending {
-			t.pollHop(sender, counterReadInterval)
-			t.pollHop(receiver, counterReadInterval)
-		}
-	}
-}
-
 // countNewFlows adds a pair of counters for each tuple with which packets have left sender for receiver and that no
 // counter covers yet. A NAT may change the tuple at any time.
-func (t *Tracer) countNewFlows(sender, receiver *hop) {
-	if sender.departureRequestTime == nil {
-		sender.departureRequestTime, sender.needsSubscribe = new(t.now), true
+func (t *Tracer) countNewFlows(sender, receiver *session) {
+	if sender.departureTime == unset {
+		sender.departureTime = t.now
 	}
 	for _, departure := range sender.status.GetDepartures() {
 		if max(len(sender.counters), len(receiver.counters)) >= maxCounterCount {
 			return
 		}
-		o := t.findOrigin(mark.PacketID(departure.GetPacketId()))
+		o := t.findMarker(departure.GetPacketId())
 		sent, err := flow.TupleFromProto(departure.GetFlow())
 		if o == nil || err != nil || departure.GetPeer() != receiver.switchID {
 			continue
 		}
-		tuple, counterID := verdict.BuildCounter(o.Origin, sent)
-		if !hasReceiveCounter(receiver.counters, sender.switchID, counterID) {
+		tuple, counterID := evidence.BuildCounter(o.Origin, sent)
+		if !slices.ContainsFunc(receiver.counters, func(counter *pb.Counter) bool {
+			return !counter.GetSent() && counter.GetPeer() == sender.switchID && counter.GetCounterId() == counterID
+		}) {
 			flows := []*pb.NetworkFlow{tuple.Proto()}
 			sender.counters = append(sender.counters, &pb.Counter{CounterId: counterID, Peer: receiver.switchID, Sent: true, Flows: flows})
 			receiver.counters = append(receiver.counters, &pb.Counter{CounterId: counterID, Peer: sender.switchID, Flows: flows})
-			sender.needsSubscribe, receiver.needsSubscribe = true, true
 		}
 	}
 }
 
-func hasReceiveCounter(counters []*pb.Counter, peer string, counterID uint32) bool {
+// hasCounter reports whether one of counters counts the packets of direction that arrive on l.
+func (l *silentLink) hasCounter(counters []*pb.Counter, direction pb.Direction) bool {
 	return slices.ContainsFunc(counters, func(counter *pb.Counter) bool {
-		return !counter.GetSent() && counter.GetPeer() == peer && counter.GetCounterId() == counterID
+		return !counter.GetSent() && counter.GetPeer() == l.sender.switchID && evidence.GetCounterDirection(counter.GetCounterId()) == direction
 	})
 }
 
-// awaitsTuples reports whether the sender of link has yet to list its departures.
-func (t *Tracer) awaitsTuples(link silentLink) bool {
-	sender := link.sender
-	return sender.getState(t.now) == pb.ArmState_armed &&
-		(sender.departureRequestTime == nil || time.Duration(sender.status.GetRequestTime()) < *sender.departureRequestTime)
+// computeFirstProofTime returns when the counters of l can have proven the loss of a packet.
+func (t *Tracer) computeFirstProofTime(l *silentLink) time.Duration {
+	return l.liveTime + t.getTransitBound() + timing.counterReadInterval
 }
 
-// awaitsCounters reports whether a packet of direction that is marked now may vanish on a silent link whose counters
-// are not live yet, and whether there is time to wait for them.
-func (t *Tracer) awaitsCounters(direction pb.Direction) bool {
-	return slices.ContainsFunc(t.silentLinks, func(link silentLink) bool {
-		if t.awaitsTuples(link) {
-			return true
+// chooseCounterLimit returns the mark limit that keeps a third of a small sample for the time in which the counters of a
+// silent link are live, and a third for after their first proof. A short sample could end before a link is seen to be silent.
+func (t *Tracer) chooseCounterLimit(direction pb.Direction) uint32 {
+	third, limit := max(1, min(minLossSampleCount, t.plan.GetPacketCap())/3), uint32(unlimited)
+	if t.computeMarkingTime(t.plan.GetPacketCap()) < timing.shortSampleTime && !t.hasDelivery(direction) && t.loss.signTime == unset &&
+		!slices.ContainsFunc(t.silentLinks, func(link silentLink) bool { return link.liveTime != unset }) {
+		return third
+	}
+	for index := range t.silentLinks {
+		link := &t.silentLinks[index]
+		switch receiver := link.receiver; {
+		case receiver.status.GetCounterError() != "" || !link.hasCounter(receiver.counters, direction):
+		case link.liveTime == unset:
+			return third
+		case t.now < t.computeFirstProofTime(link):
+			limit = 2 * third
 		}
-		// The first live counter suffices, because a flow may show new tuples for as long as it is marked.
-		isForLink := func(counter *pb.Counter) bool {
-			return !counter.GetSent() && counter.GetPeer() == link.sender.switchID && verdict.GetCounterDirection(counter.GetCounterId()) == direction
-		}
-		status := link.receiver.status
-		if status.GetCounterError() != "" || !slices.ContainsFunc(link.receiver.counters, isForLink) || slices.ContainsFunc(status.GetLiveCounters(), isForLink) {
-			return false
-		}
-		t.pollStatus(link.receiver, unsettledPollInterval)
-		return true
-	}) && !t.hasReached(t.computeLatestStart())
+	}
+	return limit
 }
 
-// isUnverified reports whether fate is that of packets which vanished on a link, and may only have lost their marks.
-func isUnverified(fate verdict.Fate) bool {
-	return fate.Kind == pb.Fate_unproven && fate.Site.Kind == pb.SiteKind_before_hop && fate.Doubt.Reason != pb.InconclusiveReason_mark_lost
+// hasPendingCounter reports whether a receive counter of s is not known to be live.
+func (s *session) hasPendingCounter() bool {
+	receiveCount := 0
+	for _, counter := range s.counters {
+		if !counter.GetSent() {
+			receiveCount++
+		}
+	}
+	return receiveCount > len(s.status.GetLiveCounters())
 }
-
-// awaitsMarkCheck reports whether fate is unverified, and counters may still tell why.
-func awaitsMarkCheck(fate verdict.Fate) bool { return fate.Pending && isUnverified(fate) }

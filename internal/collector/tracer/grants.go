@@ -1,6 +1,7 @@
 package tracer
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -10,12 +11,15 @@ import (
 )
 
 const (
-	// A direction gets its IDs in grantPartCount parts, so that a restart of its first hop leaves budget.
-	grantPartCount = 3
-	// statusPollInterval is the least time between two requests for a sampler's progress.
-	statusPollInterval = 100 * time.Millisecond
-	// secondDriverDelay is how long a hop may be unreachable before another collector tries it too.
-	secondDriverDelay = 3 * time.Second
+	// A round of shared grants has at most one in sharedRoundDivisor IDs of the cap, and the last about one in
+	// lastRoundDivisor, because errors in its rates cannot be corrected.
+	sharedRoundDivisor = 3
+	lastRoundDivisor   = 8
+	// A sampler that has made minSteadyCount marks at steadyRateShare of the rate limit is not asked before a grant.
+	steadyRateShare = 0.95
+	minSteadyCount  = 5
+	// A sampler holds at most maxGrantGrowth unused IDs for each that it has used, because a few marks say little about its rate.
+	maxGrantGrowth = 6
 )
 
 // holds reports whether grant is for o in its hop's current epoch.
@@ -23,162 +27,255 @@ func (o *origin) holds(grant *pb.Grant) bool {
 	return int(grant.GetOriginIndex()) == o.index && grant.GetEpoch() == o.epoch
 }
 
-// appendGrant grants o the next packetCount IDs, if that is not 0.
-func (o *origin) appendGrant(grants []*pb.Grant, packetCount uint32) []*pb.Grant {
-	if packetCount == 0 {
+// countGranted returns the IDs of grants that are for o, in all epochs.
+func (t *Tracer) countGranted(o *origin, grants []*pb.Grant) uint32 {
+	return sumGrants(grants, func(grant *pb.Grant) bool { return int(grant.GetOriginIndex()) == o.index })
+}
+
+// countUnused returns the IDs that the sampler of o had left at its latest status.
+func (t *Tracer) countUnused(o *origin) uint32 {
+	grantedCount := sumGrants(t.state.GetGrants(), o.holds)
+	return grantedCount - min(grantedCount, o.sampler.GetMarkedCount())
+}
+
+// getAllowedIDs keeps ID 0 for the first reply. A hop takes a skipped ID for a sign of loss.
+func (t *Tracer) getAllowedIDs(o *origin) idRange {
+	if t.plan.GetTraceReplies() && t.plan.GetPacketCap() > 1 && !o.isReply() {
+		return idRange{1, t.plan.GetPacketCap()}
+	}
+	return idRange{0, t.plan.GetPacketCap()}
+}
+
+// hasSkippedIDs reports whether the IDs of a sampler jump by so few that a hop takes it for a loss.
+func (t *Tracer) hasSkippedIDs() bool {
+	const maxSkippedCount = 16
+	grants := t.state.GetGrants()
+	for index, grant := range grants {
+		nextID := findMinID(grants[:index], grant.GetOriginIndex(), grant.GetEpoch())
+		if first := grant.GetPacketIds().GetFirst(); nextID > 0 && first > nextID && first-nextID <= maxSkippedCount {
+			return true
+		}
+	}
+	return false
+}
+
+// hasFinalGrant reports whether o will get no further ID.
+func (t *Tracer) hasFinalGrant(o *origin) bool {
+	grants, allowed := t.state.GetGrants(), t.getAllowedIDs(o)
+	return len(listFreeIDs(grants, max(allowed.first, findMinID(grants, uint32(o.index), o.epoch)), allowed.end)) == 0 && !t.mayRegainIDs()
+}
+
+// mayRegainIDs reports whether evidence is on its way, or at hand, that shows IDs of an ended sampler to be unused.
+func (t *Tracer) mayRegainIDs() bool {
+	for index, grant := range t.state.GetGrants() {
+		o := t.origins[grant.GetOriginIndex()]
+		hasEnded := (o.epoch != 0 && !o.holds(grant)) || (o.isClosed && o.closeState != pb.SamplerState_sampler_cap_reached)
+		if hasEnded && (t.review.time < o.stateTime || t.review.getUsedCount(index, grant) < grant.GetPacketIds().GetCount() ||
+			(t.now < o.stateTime+timing.answerTimeout && (t.review.isStale || t.awaitsRecovery(o.session) || t.awaitsLastMarks(o)))) {
+			return true
+		}
+	}
+	return false
+}
+
+// writeProgress stores new grants and origins, and the request for a second driver.
+func (t *Tracer) writeProgress() {
+	if t.isWriting() {
+		return
+	}
+	grants := t.state.GetGrants()
+	if t.phase == marking && t.hasOrigin((*origin).isOpen) {
+		grants = t.grantIDs(t.returnUnusedIDs(slices.Clip(grants)))
+	}
+	for index, added := range t.newOrigins {
+		// The first reply is marked at once, and one that comes after the forward sample has taken the cap still is.
+		if s := t.openSession(added.GetSwitchId()); added.GetDirection() == pb.Direction_reply && s.state == pb.ArmState_armed {
+			grants = appendGrants(slices.Clip(grants), uint32(len(t.origins)+index), s.status.GetEpoch(), !s.status.GetArmsAhead(), 1, idRange{0, t.plan.GetPacketCap()})
+		}
+	}
+	needsSecondDriver := t.needsSecondDriver()
+	if slices.Equal(grants, t.state.GetGrants()) && len(t.newOrigins) == 0 && needsSecondDriver == t.state.GetNeedsSecondDriver() {
+		return
+	}
+	state := proto.CloneOf(t.state)
+	state.Grants, state.NeedsSecondDriver, state.AddedOrigins = grants, needsSecondDriver, append(state.AddedOrigins, t.newOrigins...)
+	origins := slices.Concat(t.plan.GetOrigins(), state.GetAddedOrigins())
+	for _, grant := range grants {
+		if !grant.GetIsDiscovery() && len(state.WindowStartAges) == int(origins[grant.GetOriginIndex()].GetDirection()-pb.Direction_forward) {
+			state.WindowStartAges = append(state.WindowStartAges, int64(t.now-t.config.SubmitTime))
+		}
+	}
+	t.write(&pb.TraceUpdate{State: state})
+}
+
+// needsSecondDriver reports whether a hop on the path is or was unreachable for secondDriverDelay, and may be reachable
+// for another collector.
+func (t *Tracer) needsSecondDriver() bool {
+	return t.state.GetNeedsSecondDriver() || t.hasSession(func(s *session) bool {
+		return s.isOnPath && !s.isDown && s.isSilentFor(t.now, timing.secondDriverDelay)
+	})
+}
+
+// returnUnusedIDs returns grants without the IDs that the evidence proves unused.
+func (t *Tracer) returnUnusedIDs(grants []*pb.Grant) []*pb.Grant {
+	for index, grant := range grants {
+		if usedCount := t.review.getUsedCount(index, grant); usedCount < grant.GetPacketIds().GetCount() {
+			grants = slices.Clone(grants)
+			grants[index] = proto.CloneOf(grant)
+			grants[index].PacketIds.Count = usedCount
+		}
+	}
+	return grants
+}
+
+// isSoleOrigin reports whether o is the one place where forward packets can enter.
+func (t *Tracer) isSoleOrigin(o *origin) bool { return !o.isReply() && len(t.plan.GetOrigins()) == 1 }
+
+// isSharingCap reports whether several origins can mark at one time.
+func (t *Tracer) isSharingCap() bool { return t.plan.GetTraceReplies() || len(t.plan.GetOrigins()) > 1 }
+
+// grantIDs appends the next round of grants when a sampler is about to run out.
+func (t *Tracer) grantIDs(grants []*pb.Grant) []*pb.Grant {
+	packetCap := t.plan.GetPacketCap()
+	var takers []*origin
+	for _, o := range t.origins {
+		if !o.isOpen() {
+			continue
+		}
+		t.pollSampler(o)
+		// An origin that may be idle gets no IDs before a packet matches. After a restart, it waits for the lower ones.
+		if (!t.isSoleOrigin(o) && !o.hasMatched && !t.plan.GetProbe()) || t.awaitsSiblings(o) ||
+			(!slices.ContainsFunc(grants, o.holds) && t.mayRegainIDs() && t.now < o.stateTime+timing.retryDelay) {
+			continue
+		}
+		if packetCount, isDone := t.planDiscovery(o); isDone {
+			takers = append(takers, o)
+		} else if packetCount > 0 {
+			o.discovery = discovery{grantTime: t.now, useTime: unset, packetCount: packetCount}
+			grants = appendGrants(grants, uint32(o.index), o.epoch, true, packetCount, t.getAllowedIDs(o))
+		}
+	}
+	freeCount := countFreeIDs(grants, packetCap)
+	if freeCount == 0 || len(takers) == 0 {
 		return grants
 	}
-	return append(grants, &pb.Grant{OriginIndex: uint32(o.index), Epoch: o.epoch, PacketIds: &pb.Range{First: findNextID(grants), Count: packetCount}})
+	forwardBudget, roundSize := freeCount-min(freeCount, t.computeReplyReserve(grants)), t.computeRoundSize(freeCount)
+	leadTime, isDue := min(timing.grantLeadTime, t.computeMarkingTime(roundSize)/2), false
+	shares := make([]share, len(takers))
+	for index, o := range takers {
+		var endTime time.Duration
+		shares[index], endTime = t.estimateShare(o)
+		t.wakeAt(endTime - leadTime)
+		isDue = isDue || (t.now >= endTime-leadTime && (o.isReply() || forwardBudget > 0))
+	}
+	if !isDue || (t.isSharingCap() && t.awaitsRates(takers)) {
+		return grants
+	}
+	// A sampler's first few IDs only measure its rate, which the others' shares depend on.
+	if index := slices.IndexFunc(takers, func(o *origin) bool { return t.countUnused(o) == 0 && o.sampler.GetMarkedCount() < minSteadyCount }); index >= 0 && len(takers) > 1 {
+		takers, shares = takers[index:index+1], shares[index:index+1]
+		roundSize = min(roundSize, max(1, freeCount/2))
+	}
+	divideIDs(shares, roundSize, forwardBudget, t.computeMarkingTime(packetCap/sharedRoundDivisor/2).Seconds())
+	for index, o := range takers {
+		grants = appendGrants(grants, uint32(o.index), o.epoch, false, shares[index].addedCount, t.getAllowedIDs(o))
+	}
+	return grants
 }
 
-func sumGrants(grants []*pb.Grant, include func(*pb.Grant) bool) (packetCount uint32, grantCount int) {
-	for _, grant := range grants {
-		if include(grant) {
-			packetCount, grantCount = packetCount+grant.GetPacketIds().GetCount(), grantCount+1
+// computeRoundSize returns how many of freeCount IDs the next round grants. A reboot of a first hop voids the IDs that
+// it holds, so a long sample keeps half back at first.
+func (t *Tracer) computeRoundSize(freeCount uint32) uint32 {
+	packetCap := t.plan.GetPacketCap()
+	if lastCount := packetCap / lastRoundDivisor; t.isSharingCap() && freeCount > 2*lastCount {
+		return min(freeCount-lastCount, (packetCap+sharedRoundDivisor-1)/sharedRoundDivisor)
+	}
+	if !t.isSharingCap() && len(t.state.GetWindowStartAges()) == 0 && t.computeMarkingTime(packetCap) > timing.singleGrantTime {
+		return (freeCount + 1) / 2
+	}
+	return freeCount
+}
+
+// pollSampler asks for the status of o when its rate is to be checked, and when a report of its end may have been lost.
+func (t *Tracer) pollSampler(o *origin) {
+	if o.getWindowUsed() < timing.idleReplyTime && o.isReply() && !o.hasMatched {
+		o.session.pollStatus(max(timing.idleReplyTime-o.getWindowUsed(), timing.retryDelay))
+	}
+	if !o.isReply() {
+		o.session.requestStatus(o.stateTime + timing.rateCheckDelay)
+	}
+	remainingTime := min(computeDuration(float64(t.countUnused(o)), t.estimateRate(o)), t.plan.GetWindow().AsDuration()-o.getWindowUsed())
+	if o.hasMatched || slices.ContainsFunc(t.state.GetGrants(), o.holds) {
+		o.session.pollStatus(remainingTime + timing.unsettledPollInterval)
+	} else {
+		o.session.pollStatus(timing.siblingTimeout)
+	}
+}
+
+// estimateShare returns the state of o now, and when it will have used its IDs.
+func (t *Tracer) estimateShare(o *origin) (estimate share, endTime time.Duration) {
+	estimate = share{isReply: o.isReply(), rate: t.estimateRate(o), unusedCount: float64(t.countUnused(o)), maxUnusedCount: math.Inf(1)}
+	switch {
+	case estimate.unusedCount == 0:
+		endTime = t.now
+	case o.sent != t.getDesiredSettings(o) || o.session.unansweredSince != unset || o.sampler.GetMarkedCount() >= o.sampler.GetMarkLimit():
+		// The sampler is held, or its next status is to come.
+		endTime = Never
+	default:
+		endTime = o.session.statusTime + computeDuration(estimate.unusedCount, estimate.rate)
+		estimate.unusedCount = max(0, (endTime-t.now).Seconds()*estimate.rate)
+	}
+	usedCount := float64(sumGrants(t.state.GetGrants(), o.holds)) - estimate.unusedCount
+	if t.isSharingCap() && !(t.isSoleOrigin(o) && t.estimateRate(o) == t.getMarkRate()) {
+		// The first grant lasts a sampler of unknown rate until its next.
+		estimate.maxUnusedCount = max(math.Ceil(2*timing.grantLeadTime.Seconds()*t.plan.GetMarksPerSecond()), maxGrantGrowth*usedCount)
+	}
+	return estimate, endTime
+}
+
+// awaitsRates asks for the status of each sampler whose progress cannot be predicted, and reports whether a reply is
+// worth waiting for.
+func (t *Tracer) awaitsRates(takers []*origin) (isWaiting bool) {
+	for _, o := range takers {
+		s := o.session
+		isSteady := o.sampler.GetMarkedCount() >= minSteadyCount && t.estimateRate(o) >= steadyRateShare*t.getMarkRate()
+		if !isSteady && t.countUnused(o) > 0 && t.now-s.statusTime > 2*timing.statusPollInterval && !s.isSilentFor(t.now, timing.statusPollInterval) {
+			s.pollStatus(0)
+			t.wakeAt(t.now + timing.statusPollInterval)
+			isWaiting = true
 		}
 	}
-	return packetCount, grantCount
-}
-
-// countGranted returns the IDs that o has been granted in all epochs.
-func (t *Tracer) countGranted(o *origin) uint32 {
-	packetCount, _ := sumGrants(t.state.GetGrants(), func(grant *pb.Grant) bool { return int(grant.GetOriginIndex()) == o.index })
-	return packetCount
-}
-
-// findLastMarkedID returns the ID of the latest packet that o is known to have marked in its epoch, or -1.
-func (t *Tracer) findLastMarkedID(o *origin) int {
-	offset := int(o.sampler.GetMarkedCount()) - 1
-	for _, grant := range t.state.GetGrants() {
-		if packetIDs := grant.GetPacketIds(); o.holds(grant) && offset >= 0 {
-			if offset < int(packetIDs.GetCount()) {
-				return int(packetIDs.GetFirst()) + offset
-			}
-			offset -= int(packetIDs.GetCount())
-		}
-	}
-	return -1
-}
-
-// findNextID returns the lowest ID that is not granted. Grants are contiguous from 0.
-func findNextID(grants []*pb.Grant) uint32 {
-	if len(grants) == 0 {
-		return 0
-	}
-	last := grants[len(grants)-1].GetPacketIds()
-	return last.GetFirst() + last.GetCount()
-}
-
-// computeBudget returns how many more IDs direction may get now, if grants are made.
-func (t *Tracer) computeBudget(grants []*pb.Grant, direction pb.Direction) uint32 {
-	keptCount := uint32(0)
-	if direction == pb.Direction_forward {
-		keptCount = t.computeReplyReserve(grants)
-	}
-	if t.awaitsCounters(pb.Direction_forward) || t.awaitsCounters(pb.Direction_reply) {
-		// The last part is kept for the time in which counters can prove its loss.
-		keptCount = max(keptCount, t.computePartSize())
-	}
-	return t.plan.GetPacketCap() - min(t.plan.GetPacketCap(), findNextID(grants)+keptCount)
-}
-
-// isFullyGranted reports whether there will be no further grant.
-func (t *Tracer) isFullyGranted() bool {
-	return findNextID(t.state.GetGrants()) >= t.plan.GetPacketCap()
-}
-
-// computePartSize returns the size of one grant, which is smaller when several origins share the cap.
-func (t *Tracer) computePartSize() uint32 {
-	activeCount := uint32(0)
-	for _, o := range t.origins {
-		if o.hasMatched && !o.isClosed {
-			activeCount++
-		}
-	}
-	divisor := grantPartCount * max(activeCount, 1)
-	if t.plan.GetTraceReplies() {
-		divisor = max(divisor, 2*grantPartCount)
-	}
-	return (t.plan.GetPacketCap() + divisor - 1) / divisor
-}
-
-func (t *Tracer) isSoleOrigin(o *origin) bool {
-	return o.GetDirection() == pb.Direction_forward && len(t.plan.GetOrigins()) == 1
-}
-
-// awaitsFirstGrant reports whether a request with the first grant of o is about to be sent.
-func (t *Tracer) awaitsFirstGrant(o *origin) bool {
-	return t.isSoleOrigin(o) && len(t.state.GetGrants()) == 0
-}
-
-// needsGrant reports whether o is about to run out of IDs, and asks its hop for progress when that may be so.
-func (t *Tracer) needsGrant(o *origin, partSize uint32) bool {
-	granted, _ := sumGrants(t.state.GetGrants(), o.holds)
-	if granted == 0 {
-		// An origin that may be idle gets no IDs before a packet matches, because a grant is never taken back.
-		return (t.isSoleOrigin(o) || o.hasMatched || t.plan.GetProbe()) && !t.awaitsSiblings(o) && !t.awaitsHints()
-	}
-	remaining, reserve := granted-min(granted, o.sampler.GetMarkedCount()), partSize/2
-	if t.isFullyGranted() {
-		// The hop reports when it has finished. This poll is for a report that is lost.
-		t.pollStatus(o.hop, t.computeMarkingTime(remaining)+unsettledPollInterval)
-		return false
-	}
-	if remaining <= reserve+reserve/4 {
-		return true
-	}
-	if o.sampler.GetMarkedCount() >= o.sampler.GetMarkLimit() {
-		return false
-	}
-	delay := max(t.computeMarkingTime(remaining-reserve), statusPollInterval)
-	// A sampler that has kept up with its rate is not asked first. The reply to the grant corrects the estimate.
-	if o.pacing.limit == unlimited && o.sampler.GetMarkedCount() > 0 && o.hop.unansweredSince == unset &&
-		time.Duration(o.sampler.GetWindowUsed()) <= t.computeMarkingTime(o.sampler.GetMarkedCount()*5/4+2) {
-		return t.hasReached(o.hop.statusTime + delay)
-	}
-	t.pollStatus(o.hop, delay)
-	return false
+	return isWaiting
 }
 
 // awaitsSiblings reports whether other gateways are still arming. Starting without them would leave the flows that
 // enter there out of the sample.
 func (t *Tracer) awaitsSiblings(o *origin) bool {
 	planned := t.origins[:len(t.plan.GetOrigins())]
-	return o.index < len(planned) && slices.ContainsFunc(planned, func(other *origin) bool {
-		return other.sampler.GetState() <= pb.SamplerState_sampler_installing && other.hop.getState(t.now) <= pb.ArmState_armed
-	}) && !t.hasReached(o.createTime+secondaryOriginTimeout)
-}
-
-// needsSecondDriver reports whether a hop on the path is or was unreachable for secondDriverDelay.
-func (t *Tracer) needsSecondDriver() bool {
-	return t.state.GetNeedsSecondDriver() || slices.ContainsFunc(t.hops, func(h *hop) bool {
-		return h.isOnPath && h.unansweredSince != unset && t.hasReached(h.getSilenceStart()+secondDriverDelay)
+	return o.index < len(planned) && t.now < o.createTime+timing.siblingTimeout && slices.ContainsFunc(planned, func(other *origin) bool {
+		return other.sampler.GetState() <= pb.SamplerState_sampler_installing && other.session.state <= pb.ArmState_armed
 	})
 }
 
-// writeProgress stores new grants and origins, and the request for a second driver.
-func (t *Tracer) writeProgress() {
-	grants := slices.Clip(t.state.GetGrants())
-	partSize := t.computePartSize()
-	for _, o := range t.origins {
-		if !o.isOpen() {
-			continue
-		}
-		if _, grantCount := sumGrants(t.state.GetGrants(), o.holds); grantCount != o.sentGrantCount || t.isFullyGranted() != o.sentFinalGrant {
-			o.hop.needsSubscribe = true
-		}
-		if !t.isSharingCap(o) && t.needsGrant(o, partSize) {
-			grants = o.appendGrant(grants, min(t.limitGrantSize(o, partSize), t.computeBudget(grants, o.GetDirection())))
-		}
+// computeReplyReserve returns how many of the IDs after grants are kept for replies. They get at least a quarter of
+// the cap, and up to half if that is needed to show a site that takes 10%.
+func (t *Tracer) computeReplyReserve(grants []*pb.Grant) uint32 {
+	minCount := max(t.plan.GetPacketCap()/4, min(t.plan.GetPacketCap()/2, minLossSampleCount))
+	if !t.plan.GetTraceReplies() || !t.mayHaveFastReplies() {
+		return 0
 	}
-	grants = t.shareCap(grants)
-	needsSecondDriver := t.needsSecondDriver()
-	hasChange := len(grants) > len(t.state.GetGrants()) || len(t.newOrigins) > 0 || needsSecondDriver != t.state.GetNeedsSecondDriver()
-	if t.writeInFlight || (!hasChange && !t.hasReached(t.submitTime+time.Duration(t.state.GetAge())+MaxWriteInterval)) {
-		return
+	return minCount - min(minCount, sumGrants(grants, func(grant *pb.Grant) bool { return t.origins[grant.GetOriginIndex()].isReply() }))
+}
+
+// mayHaveFastReplies reports whether replies keep up with the rate limit, or their first hop has yet to watch for them.
+func (t *Tracer) mayHaveFastReplies() bool {
+	switch {
+	case t.now >= t.computeLatestStart():
+		return false
+	case len(t.newOrigins) > 0:
+		return true
+	case !t.loss.hasDelivery:
+		return !t.review.hasEndedPacket && !t.hasSession(func(s *session) bool { return s.isOnPath && s.isDown })
 	}
-	state := proto.CloneOf(t.state)
-	state.Grants, state.NeedsSecondDriver = grants, needsSecondDriver
-	state.AddedOrigins = append(state.AddedOrigins, t.newOrigins...)
-	t.write(&pb.TraceUpdate{State: state})
+	return t.hasOrigin(func(o *origin) bool { return o.isReply() && !o.isClosed && !o.isStopping && !t.isSlow(o) })
 }

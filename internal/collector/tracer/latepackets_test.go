@@ -70,17 +70,20 @@ func TestLatePacketsDoNotCountAsLostAfterHighLatency(t *testing.T) {
 // The times are virtual.
 func TestWaitForLatePacketsEnds(t *testing.T) {
 	for _, test := range []struct {
-		name          string
-		isUnreachable bool
-		maxWait       time.Duration
-	}{{"receiver answers", false, 37 * time.Second}, {"receiver fails after the proof", true, 52 * time.Second}} {
+		name, expected string
+		isUnreachable  bool
+		maxWait        time.Duration
+	}{
+		{"receiver answers", "dropped before_hop s3", false, 37 * time.Second},
+		{"receiver fails within the margin", "inconclusive hop_unreachable s3", true, 100 * time.Second},
+	} {
 		t.Run(test.name, func(t *testing.T) {
 			n := newNetwork(t, true)
 			n.AfterFunc(31*time.Second, func() { n.switches[2].losesOnLink = true })
 			n.AfterFunc(34*time.Second, func() { n.switches[3].isUnreachable = test.isUnreachable })
 			n.run()
-			if actual := describe(n.verdict); actual != "dropped before_hop s3" || n.verdictTime > test.maxWait {
-				t.Errorf("verdict = %q after %s, expected a loss before s3 within %s", actual, n.verdictTime, test.maxWait)
+			if actual := describe(n.verdict); actual != test.expected || n.verdictTime > test.maxWait {
+				t.Errorf("verdict = %q after %s, expected %q within %s", actual, n.verdictTime, test.expected, test.maxWait)
 			}
 		})
 	}

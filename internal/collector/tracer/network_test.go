@@ -59,6 +59,21 @@ type network struct {
 	// One in replyDivisor delivered packets is answered, or none if it is 0.
 	replyDivisor, deliveredCount       int
 	markCount, messageCount, ruleCount int
+	epochCount                         uint64
+}
+
+// getOutage counts a switch as down after a minute.
+func (n *network) getOutage(switchID string) (duration time.Duration, isDown bool) {
+	s := n.switches[switchID[1]-'0']
+	if !s.isUnreachable || s.outageStart == 0 {
+		s.outageStart = n.now
+	}
+	return n.now - s.outageStart, n.now >= s.outageStart+time.Minute
+}
+
+func (n *network) newEpoch() uint64 {
+	n.epochCount++
+	return n.epochCount
 }
 
 type virtualTimer struct{ callback func() }
@@ -84,7 +99,7 @@ type chainSwitch struct {
 	session                  *agent.Session
 	armingDelay, recordDelay time.Duration
 	// linkDelay is the latency of the next link.
-	linkDelay time.Duration
+	linkDelay, outageStart time.Duration
 	// The faults: refuse rules, answer no collector, deny or lose packets, and lose or strip them on the next link.
 	refuses, isUnreachable, denies, losesOnLink, stripsOnLink bool
 }
@@ -94,7 +109,12 @@ func (*chainSwitch) Drain(_ mark.Tag, done func())          { done() }
 func (*chainSwitch) SendProbe(agent.Probe)                  {}
 
 func (s *chainSwitch) InstallRule(rule agent.Rule, done func(error)) {
-	s.network.AfterFunc(s.armingDelay, func() {
+	delay := s.armingDelay
+	if rule.IsStanding() {
+		// The hints are armed by the time that the first sampler is.
+		delay -= delay / 100
+	}
+	s.network.AfterFunc(delay, func() {
 		if s.refuses {
 			done(errors.New("the table is full"))
 			return
@@ -116,7 +136,7 @@ func newNetwork(tb testing.TB, armAhead bool) *network {
 	}}
 	for index := range 6 {
 		s := &chainSwitch{network: n, id: fmt.Sprint("s", index), armingDelay: armingDelay, recordDelay: time.Duration(200+10*index) * time.Millisecond}
-		s.Agent = agent.New(agent.Config{Datapath: s, Clock: n, ArmPerTrace: !armAhead})
+		s.Agent = agent.New(agent.Config{Datapath: s, Clock: n, ArmPerTrace: !armAhead, HooksAllPackets: true, NewEpoch: n.newEpoch})
 		n.switches = append(n.switches, s)
 	}
 	return n
@@ -126,6 +146,7 @@ func newNetwork(tb testing.TB, armAhead bool) *network {
 func (n *network) startTracer() {
 	n.tracer = tracer.New(n.now, tracer.Config{Plan: n.plan, State: n.state, Version: n.version, DriverID: uint64(n.now) + 1, RecordLimit: n.recordLimit,
 		GetBacklogTime: func(string) time.Duration { return min(n.now, n.backlogEnd) },
+		GetOutage:      n.getOutage,
 	})
 	for _, s := range n.switches {
 		if s.session != nil {

@@ -22,7 +22,8 @@ type refusals struct {
 // HandleWriteRefusal reports that the store will never accept update. The trace then ends with smaller writes: no
 // further grant, a verdict without records, and fewer late records at a time.
 func (t *Tracer) HandleWriteRefusal(now time.Duration, update *pb.TraceUpdate) {
-	t.now, t.writeInFlight = now, false
+	t.setTime(now)
+	t.writeTime = unset
 	t.refusals.count++
 	t.refusals.hasVerdict = t.refusals.hasVerdict || update.GetVerdict() != nil
 	t.stopMarking(pb.EndCause_deadline_reached)
@@ -33,13 +34,13 @@ func (t *Tracer) HandleWriteRefusal(now time.Duration, update *pb.TraceUpdate) {
 func (t *Tracer) HasGivenUp() bool { return t.refusals.count >= maxRefusalCount }
 
 // sealEvidence returns the evidence for the verdict, and the records that are part of it.
-func (t *Tracer) sealEvidence(endCause pb.EndCause) (*pb.Evidence, []*pb.StoredRecords) {
-	sealed := t.log.Seal(t.summarize(endCause))
+func (t *Tracer) sealEvidence(summary *pb.Evidence) (*pb.Evidence, []*pb.StoredRecords) {
+	sealed := t.log.Seal(summary)
 	if !t.refusals.hasVerdict {
 		return sealed, t.log.ListHeld()
 	}
 	// Every marked packet is then unproven, and its records are attached.
-	sealed.Trails, sealed.Events, sealed.Flows = nil, nil, nil
+	sealed.Trails, sealed.Events, sealed.Flows, sealed.Balances, sealed.MarkPeriods = nil, nil, nil, nil, nil
 	for _, epoch := range sealed.GetEpochs() {
 		epoch.Sequences, epoch.IsComplete = nil, false
 	}

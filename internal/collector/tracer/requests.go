@@ -7,188 +7,205 @@ import (
 )
 
 const (
-	// A message costs as much as a thousand records, so the records of most traces wait for their last packet or for
-	// a fetch. Hops flush quickly while someone watches the trace or a hop is blind, and at once after the verdict.
-	slowFlushInterval       = time.Minute
-	fastFlushInterval       = 500 * time.Millisecond
-	attachmentFlushInterval = 10 * time.Millisecond
-	// An unanswered request is repeated after retryDelay, or after reconnectDelay if the connection broke. The
-	// delay doubles up to maxRetryDelay.
-	retryDelay     = 500 * time.Millisecond
-	reconnectDelay = 50 * time.Millisecond
-	maxRetryDelay  = 2 * time.Second
-	// unsettledPollInterval is how often a hop is asked while a rule is not live: a status may be lost, and a
-	// refused rule is tried again.
-	unsettledPollInterval = 2 * time.Second
-	// A hop that has been silent for this long is asked, to notice a restart that did not close the connection.
-	idleTimeout = 40 * time.Second
-	// An unanswered fetch is repeated after fetchRetryDelay, which doubles up to maxFetchRetryDelay.
-	fetchRetryDelay    = time.Second
-	maxFetchRetryDelay = 4 * time.Second
-	// A hop that arms for the trace is asked up to maxClockProbeCount times for a clock sample within
-	// maxClockUncertainty, so that the packets before its arming can be told from those after it.
-	maxClockUncertainty = 20 * time.Millisecond
-	maxClockProbeCount  = 6
+	// A hop that arms for the trace is asked up to maxClockProbeCount times for a narrow clock sample, so that the packets
+	// before its arming can be told from those after it.
+	maxClockProbeCount = 6
 	// After earlyResendFetchCount unanswered fetches the records are asked for again, once. On a slow path, waiting
 	// for a later batch to reveal a lost one would cost the delay twice.
 	earlyResendFetchCount = 2
-	// leaseMargin keeps log rules alive a little beyond the attachment period.
-	leaseMargin = 5 * time.Second
 )
 
-func computeBackoff(delay time.Duration, attemptCount int, maxDelay time.Duration) time.Duration {
-	return min(delay<<min(attemptCount, 16), maxDelay)
+// subscription is the part of a Subscribe, apart from its samplers, whose change makes a new request due.
+type subscription struct {
+	flushInterval     time.Duration
+	leaseEnd          time.Duration
+	counterCount      int
+	reportsDepartures bool
+	recordLimit       uint32
+	release           *pb.Release
 }
 
-// fetchAt gets a watermark from h that is issued at or after dueTime, and repeats the request while the caller
-// keeps asking. With isExact, a clock sample comes along, so that the watermark is provably that late.
-func (t *Tracer) fetchAt(h *hop, dueTime time.Duration, isExact bool) {
-	if h.fetchTime >= dueTime {
-		dueTime, isExact = h.fetchTime+computeBackoff(fetchRetryDelay, max(0, h.unansweredFetchCount-1), maxFetchRetryDelay), true
+func (t *Tracer) getDesiredSubscription(s *session) subscription {
+	desired := subscription{
+		flushInterval: timing.slowFlushInterval, leaseEnd: t.computeAttachmentEnd(), counterCount: len(s.counters),
+		reportsDepartures: s.departureTime != unset, recordLimit: t.admission.recordLimit, release: s.release,
 	}
-	if t.hasReached(dueTime) && h.failure == "" {
-		h.needsFetch = true
-		h.needsSubscribe = h.needsSubscribe || isExact
+	switch {
+	case t.phase == attaching:
+		desired.flushInterval = timing.attachmentFlushInterval
+	case !s.isOnPath && s.subscribeTime != unset:
+		desired.flushInterval = s.sent.flushInterval
+	case t.now < t.watchedUntil:
+		desired.flushInterval = timing.watchedFlushInterval
+	case t.hasOrigin(t.isSparse):
+		desired.flushInterval = timing.sparseFlushInterval
 	}
+	return desired
 }
 
-// pollHop gets a watermark from h every interval, or less often while none comes back.
-func (t *Tracer) pollHop(h *hop, interval time.Duration) {
-	if t.hasReached(h.fetchTime+computeBackoff(interval, max(0, h.unansweredFetchCount-2), max(interval, maxFetchRetryDelay))) && h.failure == "" {
-		h.needsFetch = true
-	}
-}
-
-// sendRequests sends h what has changed, and repeats what is unanswered.
-func (t *Tracer) sendRequests(h *hop) {
-	if h.isReleased {
+// sendRequests sends s what has changed or is needed, and repeats what is unanswered.
+func (t *Tracer) sendRequests(s *session) {
+	if s.isReleased {
 		return
 	}
-	if t.state.GetDecided() {
-		t.sendAttachmentRequest(h)
+	t.recoverRecords(s)
+	if t.phase == attaching {
+		t.sendAttachmentRequest(s)
 		return
 	}
-	resendSequence, needsResend := t.checkMissingRecords(h)
-	needsSubscribe := t.isSubscribeDue(h)
-	needsFetch := h.needsFetch && h.status.GetState() == pb.ArmState_armed
-	if needsFetch && h.oldestFetchTime == unset {
-		h.oldestFetchTime = t.now
-	}
-	if h.needsFetch {
-		h.needsFetch, h.fetchTime = false, t.now
-		h.unansweredFetchCount++
-		t.hasReached(t.now + fetchRetryDelay)
-	}
-	if !needsSubscribe && !needsFetch {
-		return
-	}
+	fetch := t.buildFetch(s)
 	message := &pb.CollectorMessage{}
-	if needsSubscribe {
-		t.noteRequest(h)
-		message.Subscribes = []*pb.Subscribe{t.buildSubscribe(h)}
+	if dueTime := t.computeSubscribeTime(s); dueTime <= t.now || (fetch != nil && s.needs.needsClockSample) {
+		message.Subscribes = []*pb.Subscribe{t.buildSubscribe(s)}
+		t.noteRequest(s)
+	} else if t.wakeAt(dueTime); fetch == nil {
+		return
 	}
-	if needsFetch {
-		fetch := &pb.Fetch{Tag: t.plan.GetTag()}
-		if needsResend {
-			fetch.ResendEpoch, fetch.ResendSequence = h.epoch.ID(), resendSequence
-		}
+	if fetch != nil && s.status.GetState() == pb.ArmState_armed {
 		message.Fetches = []*pb.Fetch{fetch}
 	}
-	t.send(h, message)
+	if len(message.Subscribes)+len(message.Fetches) > 0 {
+		t.send(s, message)
+	}
 }
 
-func (t *Tracer) send(h *hop, message *pb.CollectorMessage) {
-	t.actions.Requests = append(t.actions.Requests, Request{SwitchID: h.switchID, Message: message})
+func (t *Tracer) send(s *session, message *pb.CollectorMessage) {
+	t.actions.Requests = append(t.actions.Requests, Request{SwitchID: s.switchID, Message: message})
 }
 
-// noteRequest starts the wait for a reply of h.
-func (t *Tracer) noteRequest(h *hop) {
-	if h.unansweredSince == unset {
-		h.unansweredSince = t.now
+// noteRequest starts the wait for a reply of s.
+func (t *Tracer) noteRequest(s *session) {
+	if s.unansweredSince == unset {
+		s.unansweredSince = t.now
 	} else {
-		h.retryCount++
+		s.retryCount++
 	}
-	h.needsSubscribe, h.subscribeTime = false, t.now
-	t.isRetryDue(h)
+	s.sent, s.subscribeTime = t.getDesiredSubscription(s), t.now
+	t.wakeAt(s.computeRetryTime())
 }
 
-func (t *Tracer) isRetryDue(h *hop) bool {
-	delay := retryDelay
-	if h.failure != "" {
-		delay = reconnectDelay
+func (s *session) computeRetryTime() time.Duration {
+	delay := timing.retryDelay
+	if s.failure != "" {
+		delay = timing.reconnectDelay
 	}
-	return t.hasReached(h.subscribeTime + computeBackoff(delay, h.retryCount, maxRetryDelay))
+	return s.subscribeTime + computeBackoff(delay, s.retryCount, timing.maxRetryDelay)
 }
 
-func (t *Tracer) isSubscribeDue(h *hop) bool {
+// computeSubscribeTime returns when the next Subscribe to s is due.
+func (t *Tracer) computeSubscribeTime(s *session) time.Duration {
 	switch {
-	case h.failure != "":
-		return t.isRetryDue(h)
-	case h.needsSubscribe || (h.isOnPath && h.flushInterval != t.chooseFlushInterval()):
-		return true
-	case h.unansweredSince != unset:
-		return t.isRetryDue(h)
-	case !h.status.GetArmsAhead() && h.epoch != nil && h.statusCount < maxClockProbeCount && h.epoch.MeasureClockUncertainty() > maxClockUncertainty:
-		return t.hasReached(h.statusTime + statusPollInterval)
-	case h.status.GetState() != pb.ArmState_armed || h.status.GetCounterError() != "" || t.hasUnsettledOrigin(h):
-		return t.hasReached(h.statusTime + unsettledPollInterval)
+	case s.failure != "":
+		return s.computeRetryTime()
+	case s.sent != t.getDesiredSubscription(s) || t.hasOrigin(func(o *origin) bool { return o.session == s && t.hasUnsentSettings(o) }):
+		return t.now
+	case s.unansweredSince != unset:
+		return min(s.needs.statusTime, s.computeRetryTime())
+	case s.isOnPath && !s.status.GetArmsAhead() && s.epoch != nil && s.statusCount < maxClockProbeCount && s.epoch.MeasureClockUncertainty() > timing.maxClockUncertainty:
+		return min(s.needs.statusTime, s.statusTime+timing.statusPollInterval)
+	case s.status.GetState() != pb.ArmState_armed || s.hasPendingCounter() ||
+		t.hasOrigin(func(o *origin) bool { return o.session == s && !o.isClosed && !o.isOpen() }):
+		return min(s.needs.statusTime, s.statusTime+timing.unsettledPollInterval)
+	case s.isOnPath:
+		return min(s.needs.statusTime, s.heardTime+timing.idleTimeout)
 	}
-	return h.isOnPath && t.hasReached(h.heardTime+idleTimeout)
+	return s.needs.statusTime
 }
 
-// checkMissingRecords fetches from h if records that it has sent stay missing, and returns where to resend from.
-func (t *Tracer) checkMissingRecords(h *hop) (sequence uint32, needsResend bool) {
+// buildFetch returns the fetch that is due at s, or nil. It asks again for records that were sent and stay missing.
+func (t *Tracer) buildFetch(s *session) *pb.Fetch {
+	f := &s.fetches
+	var sequence uint32
 	wasSent := false
-	if h.epoch != nil {
-		sequence, wasSent = h.epoch.FindFirstMissing()
+	if s.epoch != nil {
+		sequence, wasSent = s.epoch.FindFirstMissing()
 	}
+	needsResend := s.epoch != nil && f.unansweredCount == earlyResendFetchCount
 	if !wasSent {
-		h.missingSince = unset
-		return sequence, h.epoch != nil && h.unansweredFetchCount == earlyResendFetchCount
+		f.missingSince = unset
+	} else {
+		if f.missingSince == unset || f.missingSequence != sequence {
+			f.missingSince, f.missingSequence = t.now, sequence
+		}
+		// The batch may only be reordered.
+		resendTime := max(f.missingSince+timing.retryDelay, t.limitBacklogWait(f.missingSince, f.reorderEnd))
+		s.requestWatermark(t.now, resendTime, false)
+		needsResend = t.now >= resendTime
 	}
-	if h.missingSince == unset || h.missingSequence != sequence {
-		h.missingSince, h.missingSequence = t.now, sequence
+	if t.wakeAt(s.needs.fetchTime); s.needs.fetchTime > t.now || s.failure != "" || s.status == nil {
+		return nil
 	}
-	// The batch may only be reordered.
-	resendTime := max(h.missingSince+retryDelay, t.limitBacklogWait(h.missingSince, h.reorderEnd))
-	t.fetchAt(h, resendTime, false)
-	return sequence, t.now >= resendTime
+	if f.time, f.unansweredCount = t.now, f.unansweredCount+1; f.oldestTime == unset && s.status.GetState() == pb.ArmState_armed {
+		f.oldestTime = t.now
+	}
+	fetch := &pb.Fetch{Tag: t.plan.GetTag()}
+	if needsResend {
+		fetch.ResendEpoch, fetch.ResendSequence = s.epoch.ID(), sequence
+	}
+	return fetch
 }
 
-func (t *Tracer) chooseFlushInterval() time.Duration {
-	if t.state.GetDecided() {
-		return attachmentFlushInterval
-	}
-	if !t.hasReached(t.watchedUntil) || t.review.hasBlindHop {
-		return fastFlushInterval
-	}
-	return slowFlushInterval
+// limitBacklogWait returns the end of a wait from startTime to endTime that takes at most a quarter of the time until
+// the verdict is due. The rest is for a batch that was lost and must be sent again.
+func (t *Tracer) limitBacklogWait(startTime, endTime time.Duration) time.Duration {
+	return min(endTime, startTime+(t.computeDueTime()-startTime)/4)
 }
 
-func (t *Tracer) buildSubscribe(h *hop) *pb.Subscribe {
-	h.flushInterval = t.chooseFlushInterval()
+// computeTraceAge returns an upper bound on the age of the trace at requestTime.
+func (t *Tracer) computeTraceAge(requestTime time.Duration) time.Duration {
+	return requestTime - t.config.SubmitTime + timing.leaseExtension
+}
+
+func (t *Tracer) buildSubscribe(s *session) *pb.Subscribe {
+	desired := t.getDesiredSubscription(s)
 	request := &pb.Subscribe{
-		Tag: t.plan.GetTag(), DriverId: t.driverID, RequestTime: int64(t.now), TraceAge: int64(t.now - t.submitTime + leaseMargin),
-		Lease: int64(t.computeAttachmentEnd() - t.now + leaseMargin), FlushInterval: int64(h.flushInterval), Counters: h.counters,
-		ReportsDeliveries: t.plan.GetTraceReplies(), ReportsDepartures: h.departureRequestTime != nil, RecordLimit: t.admission.recordLimit,
+		Tag: t.plan.GetTag(), DriverId: t.config.DriverID, RequestTime: int64(t.now), TraceAge: int64(t.computeTraceAge(t.now)),
+		Lease: int64(desired.leaseEnd - t.now + timing.leaseMargin), FlushInterval: int64(desired.flushInterval), Counters: s.counters,
+		ReportsDeliveries: t.plan.GetTraceReplies(), ReportsDepartures: desired.reportsDepartures, RecordLimit: desired.recordLimit,
 	}
-	if h.epoch != nil {
-		request.ResumeEpoch = h.epoch.ID()
-		request.ResumeSequence, _ = h.epoch.FindFirstMissing()
+	if s.epoch != nil {
+		request.ResumeEpoch = s.epoch.ID()
+		request.ResumeSequence, _ = s.epoch.FindFirstMissing()
 	}
 	for _, o := range t.origins {
-		if o.hop == h && !o.isClosed {
+		if o.session == s && !o.isClosed {
 			request.Samplers = append(request.Samplers, t.buildSampler(o))
 		}
 	}
 	return request
 }
 
+// findUnrecovered returns the first record of an ended epoch that s holds and the log does not, or an epoch of 0.
+func (t *Tracer) findUnrecovered(s *session) (epoch uint64, sequence uint32) {
+	for _, ended := range s.status.GetEndedEpochs() {
+		if sequence, _ = t.log.FindEpoch(s.switchID, ended.GetEpoch()).FindFirstMissing(); sequence < ended.GetRecordCount() {
+			return ended.GetEpoch(), sequence
+		}
+	}
+	return 0, 0
+}
+
+func (t *Tracer) awaitsRecovery(s *session) bool {
+	epoch, _ := t.findUnrecovered(s)
+	return epoch != 0
+}
+
+// recoverRecords fetches the records that have outlived a restart of s, one epoch at a time.
+func (t *Tracer) recoverRecords(s *session) {
+	f := &s.fetches
+	epoch, sequence := t.findUnrecovered(s)
+	if epoch == 0 || s.failure != "" || s.release != nil || (epoch == f.recoveryEpoch && t.now < f.recoveryTime+timing.maxRetryDelay) {
+		return
+	}
+	f.recoveryEpoch, f.recoveryTime = epoch, t.now
+	t.send(s, &pb.CollectorMessage{Fetches: []*pb.Fetch{{Tag: t.plan.GetTag(), ResendEpoch: epoch, ResendSequence: sequence}}})
+}
+
 // releaseHops releases, without waiting for replies, the hops that only this tracer may know of.
 func (t *Tracer) releaseHops() {
-	for _, h := range t.hops {
-		if !h.isReleased && h.failure == "" {
-			t.send(h, &pb.CollectorMessage{Releases: []*pb.Release{{Tag: t.plan.GetTag()}}})
+	for _, s := range t.sessions {
+		if !s.isReleased && s.failure == "" {
+			t.send(s, &pb.CollectorMessage{Releases: []*pb.Release{{Tag: t.plan.GetTag()}}})
 		}
 	}
 }

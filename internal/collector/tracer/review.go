@@ -4,175 +4,187 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/verdict"
+	"github.com/curiocloud/hoptrace/internal/fact"
+	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// The evidence of a trace that only delivers packets is judged once, at its end. While packets are also lost it is
-// judged every slowReviewInterval; while none is delivered or a hop is blind, every fastReviewInterval.
-const (
-	slowReviewInterval = 6 * time.Second
-	fastReviewInterval = 500 * time.Millisecond
-	// After marking has ended, the evidence is judged when every hop has reported, or after lastRecordsDelay.
-	lastRecordsDelay = 900 * time.Millisecond
-)
-
-// review is the result of the latest judging of the evidence.
+// review is what the tracer keeps of the latest analysis of the evidence.
 type review struct {
 	time time.Duration
 	// isStale is set when the evidence has changed since.
 	isStale bool
-	samples []verdict.Sample
-	// hasSettledPacket is set if a packet has come to its end, or as near as a watermark can show.
-	hasSettledPacket bool
-	awaitsMarkCheck  bool
-	// hasBlindHop is set if a hop on the path has refused its rule or has been unreachable for a while.
-	hasBlindHop bool
-	// backlogStart is when the first batch of a backlog has arrived since, and backlogEnd until when the others are waited for. Both are 0 without one.
+	pending []pendingPremise
+	// usedCounts has, for each grant, how many of its first IDs may have been used.
+	usedCounts []uint32
+	// unverifiedLinks lost marks that no counter covers, and have no proven loss.
+	unverifiedLinks []proof.Site
+	// hasEndedPacket is set if a packet has come as far as it will.
+	hasEndedPacket, hasStrippedMarks bool
+	// hasMissingPacket is set if a packet that was marked a transit bound before the latest round is not known to be delivered.
+	hasMissingPacket bool
+	// needsSighting is set if packets are unproven for good, unless a later hop has logged them.
+	needsSighting bool
+	// needsHints stays set once packets have gone missing that a hint may have seen. hintDueTime is from when the
+	// watermarks of the hints cover those that vanished on a link.
+	needsHints  bool
+	hintDueTime time.Duration
+	// backlogStart is when the first batch of a backlog has arrived since, and backlogEnd until when the others are
+	// waited for. Both are 0 without one.
 	backlogStart, backlogEnd time.Duration
 }
 
-// summarize returns the evidence so far. It shares messages with the tracer.
-func (t *Tracer) summarize(endCause pb.EndCause) *pb.Evidence {
-	if t.summary != nil {
-		t.summary.EndCause = endCause // No trail depends on it.
-		return t.summary
+// pendingPremise is the latest report that the premises need of one switch.
+type pendingPremise struct {
+	switchID string
+	// dueTime is that of a fact.Result.
+	dueTime time.Duration
+	// hasVanished is set if it is the last step of naming a link.
+	hasVanished bool
+}
+
+func (r *review) getUsedCount(grantIndex int, grant *pb.Grant) uint32 {
+	if grantIndex < len(r.usedCounts) {
+		return min(r.usedCounts[grantIndex], grant.GetPacketIds().GetCount())
 	}
+	return grant.GetPacketIds().GetCount()
+}
+
+func (r *review) isPending(switchID string) bool {
+	return slices.ContainsFunc(r.pending, func(premise pendingPremise) bool { return premise.switchID == switchID })
+}
+
+func (r *review) addPending(missing *proof.Missing, hasVanished bool) {
+	index := slices.IndexFunc(r.pending, func(premise pendingPremise) bool { return premise.switchID == missing.SwitchID })
+	if index < 0 {
+		index, r.pending = len(r.pending), append(r.pending, pendingPremise{switchID: missing.SwitchID, dueTime: unset})
+	}
+	premise := &r.pending[index]
+	if premise.hasVanished = premise.hasVanished || hasVanished; missing.DueTime < fact.DistantFuture/2 {
+		premise.dueTime = max(premise.dueTime, time.Duration(missing.DueTime))
+	}
+}
+
+// summarize returns the evidence so far. It shares messages with the tracer.
+func (t *Tracer) summarize() *pb.Evidence {
 	summary := &pb.Evidence{
-		Tag: t.plan.GetTag(), PacketCap: t.plan.GetPacketCap(), TransitBound: int64(t.getTransitBound()), EndCause: endCause,
-		Probe: t.plan.GetProbe(), TraceReplies: t.plan.GetTraceReplies(), Grants: t.state.GetGrants(), DriverId: t.driverID,
+		Tag: t.plan.GetTag(), PacketCap: t.plan.GetPacketCap(), TransitBound: int64(t.getTransitBound()),
+		Probe: t.plan.GetProbe(), TraceReplies: t.plan.GetTraceReplies(), Grants: t.state.GetGrants(), DriverId: t.config.DriverID,
+		SubmitTime: int64(t.config.SubmitTime), TracerOutages: t.outages, Hops: t.describeHops(),
 	}
 	for _, o := range t.origins {
 		summary.Origins = append(summary.Origins, o.Origin)
-	}
-	for _, h := range t.hops {
-		if h.isOnPath {
-			summary.Hops = append(summary.Hops, h.describe(t.now))
-		}
 	}
 	t.log.Summarize(summary)
 	return summary
 }
 
-// refreshReview judges the evidence again if it has changed and a decision may depend on it.
-func (t *Tracer) refreshReview() {
-	hasBlindHop := slices.ContainsFunc(t.hops, t.isBlind)
-	t.review.isStale = t.review.isStale || hasBlindHop != t.review.hasBlindHop
-	t.review.hasBlindHop = hasBlindHop
-	if !t.review.isStale || t.awaitsBacklog() {
-		return
+// updateReview asks for the evidence that the trace needs, and analyzes it if it has changed and no more is about to
+// come. It returns the evidence if it did.
+func (t *Tracer) updateReview() (summary *pb.Evidence) {
+	if t.requestEvidence(); !t.review.isStale {
+		return nil
 	}
-	interval := slowReviewInterval
+	if dueTime := t.computeReviewTime(); t.now < dueTime {
+		t.wakeAt(dueTime)
+		return nil
+	}
+	summary = t.summarize()
+	t.analyze(summary)
+	for _, s := range t.sessions {
+		s.needs.fetchTime, s.needs.needsClockSample, s.needs.isAwaited = Never, false, false
+	}
+	t.requestEvidence()
+	return summary
+}
+
+// computeReviewTime returns when stale evidence is analyzed. A backlog arrives in many batches, and analyzing after each
+// would take longer than receiving them.
+func (t *Tracer) computeReviewTime() time.Duration {
+	r := &t.review
 	switch {
-	case t.conclusion.closeTime != unset && (t.awaitsLastRecords() || slices.ContainsFunc(t.origins, (*origin).awaitsLastMarks)):
-		if !t.hasReached(t.conclusion.closeTime + lastRecordsDelay) {
-			return
+	case t.phase == marking && len(t.log.Events()) == 0 && !t.mayRegainIDs():
+		return Never
+	case r.backlogEnd != 0 && t.hasSession(t.isBacklogIncomplete):
+		return t.limitBacklogWait(r.backlogStart, r.backlogEnd)
+	case t.hasSession(func(s *session) bool { return s.needs.isAwaited && s.state == pb.ArmState_armed }):
+		return max(r.time, t.loss.roundTime, t.ending.closeTime) + timing.awaitedReviewInterval
+	case t.phase == marking && r.time >= t.loss.roundTime && !t.mayRegainIDs():
+		return r.time + timing.markingReviewInterval
+	}
+	return t.now
+}
+
+func (t *Tracer) isBacklogIncomplete(s *session) bool {
+	if !s.isOnPath || s.failure != "" || s.epoch == nil {
+		return false
+	}
+	_, isMissingRecords := s.epoch.FindFirstMissing()
+	return isMissingRecords || (s.fetches.oldestTime != unset && s.fetches.oldestTime < t.review.backlogStart)
+}
+
+// analyze replaces the review, and stops marking if the answer is known.
+func (t *Tracer) analyze(summary *pb.Evidence) {
+	analysis := proof.Analyze(summary)
+	t.review = review{time: t.now, needsHints: t.review.needsHints, hintDueTime: unset}
+	r := &t.review
+	for index, grant := range summary.GetGrants() {
+		r.usedCounts = append(r.usedCounts, grant.GetPacketIds().GetCount()-analysis.UnusedCounts[index])
+	}
+	var missingCount uint64
+	for _, sample := range analysis.Samples {
+		if sample.Missing.State == fact.Pending {
+			r.addPending(&sample.Missing, false)
 		}
-		// A backlog arrives in many batches, and judging after each would take longer than receiving them.
-		interval = lastRecordsDelay
-	case t.conclusion.closeTime != unset || slices.ContainsFunc(t.origins, (*origin).isHeld):
-		interval = 0
-	case len(t.log.Events()) == 0:
-		t.review.time = t.now
-		return
-	case t.awaitsDelivery() || hasBlindHop || t.review.awaitsMarkCheck:
-		interval = fastReviewInterval
-	case t.lossSignTime == unset:
-		return
-	}
-	if t.hasReached(t.review.time + interval) {
-		t.updateReview()
-	}
-}
-
-// updateReview judges the evidence now.
-func (t *Tracer) updateReview() {
-	t.summary = t.summarize(pb.EndCause_end_cause_unspecified)
-	t.review = review{time: t.now, hasBlindHop: t.review.hasBlindHop, samples: verdict.Analyze(t.summary).Samples}
-	for group := range t.review.listGroups {
-		// Only the fates are needed from here on, and the trails are the larger part.
-		group.Trail = nil
-		t.review.hasSettledPacket = t.review.hasSettledPacket || isSettled(group.Fate)
-		t.review.awaitsMarkCheck = t.review.awaitsMarkCheck || awaitsMarkCheck(group.Fate)
-		if isSettled(group.Fate) && group.Fate.Kind != pb.Fate_delivered {
-			t.noteLossSign()
-		}
-	}
-}
-
-// awaitsLastMarks reports whether o has closed and its last records are on their way. Until they come, the time of the
-// last mark is unknown, and every hop that has reported before seems to be current.
-func (o *origin) awaitsLastMarks() bool {
-	return verdict.IsClosed(o.sampler.GetState()) && o.sampler.GetMarkedCount() > 0 && o.hop.failure == "" &&
-		!verdict.IsClosed(verdict.FindSampler(o.hop.epoch.Watermark().GetSamplers(), o.index).GetState())
-}
-
-// isBlind reports whether h is on the path and cannot be expected to give evidence soon.
-func (t *Tracer) isBlind(h *hop) bool {
-	return h.isOnPath && (h.failure != "" || h.getState(t.now) == pb.ArmState_refused || (h.unansweredSince != unset && t.hasReached(h.getSilenceStart()+answerTimeout)))
-}
-
-// isSettled reports whether fate is proven, apart from the check for lost marks.
-func isSettled(fate verdict.Fate) bool {
-	return fate.Kind == pb.Fate_delivered || fate.Site.Kind != pb.SiteKind_site_kind_unspecified
-}
-
-// awaits reports whether a watermark of switchID alone may change a fate.
-func (r *review) awaits(switchID string) bool {
-	for group := range r.listGroups {
-		if fate := group.Fate; fate.Kind == pb.Fate_unproven && (fate.Doubt.SwitchID == switchID || fate.Doubt.LastSeenSwitchID == switchID) {
-			return true
-		}
-	}
-	return false
-}
-
-// listGroups yields the groups of both directions.
-func (r *review) listGroups(yield func(*verdict.Group) bool) {
-	for _, sample := range r.samples {
 		for index := range sample.Groups {
-			if !yield(&sample.Groups[index]) {
-				return
+			if group := &sample.Groups[index]; t.reviewGroup(analysis, &sample, group) {
+				missingCount += minRiseCount * uint64(group.Count)
 			}
 		}
 	}
-}
-
-func (r *review) getGroups(direction pb.Direction) []verdict.Group {
-	for _, sample := range r.samples {
-		if sample.Direction == direction {
-			return sample.Groups
+	for _, balance := range summary.GetBalances() {
+		if balance.GetScope() == pb.CountScope_path_scope {
+			missingCount += balance.GetMissingCount() + balance.GetOverdueCount()
 		}
 	}
-	return nil
+	if t.phase != marking {
+		return
+	}
+	t.noteMissingPackets(missingCount)
+	if cause := t.findEarlyEnd(analysis); cause != pb.EndCause_end_cause_unspecified {
+		t.stopMarking(cause)
+	}
 }
 
-// watchDuration is how long after a call of Progress the hops keep flushing quickly.
-const watchDuration = 5 * time.Second
-
-// Progress returns the provisional counts. Advance must follow, because the hops then flush more often for a while.
-func (t *Tracer) Progress(now time.Duration) *pb.Progress {
-	t.now, t.watchedUntil = now, now+watchDuration
-	progress := &pb.Progress{Phase: pb.Phase_arming_hops}
+// reviewGroup adds what group needs to the review, and reports whether its packets have gone missing.
+func (t *Tracer) reviewGroup(analysis *proof.Analysis, sample *proof.Sample, group *proof.Group) (isMissing bool) {
+	r, isMarkLost := &t.review, group.Missing.GetReason() == pb.InconclusiveReason_mark_lost
+	isMissing = group.HasVanished() || isMarkLost
+	r.hasEndedPacket = r.hasEndedPacket || isMissing || group.State == pb.Fate_delivered
+	r.hasStrippedMarks = r.hasStrippedMarks || group.Missing.HasCause(fact.MarksStripped)
+	if isMissing {
+		t.noteLossSign(t.now)
+	}
+	r.hasMissingPacket = r.hasMissingPacket || isMissing || (group.State == pb.Fate_unproven && group.Steps != nil &&
+		time.Duration(analysis.GetInterval(group.Steps[0]).Start.Earliest()) < t.loss.roundTime-t.getTransitBound())
+	if group.State != pb.Fate_unproven {
+		return isMissing
+	}
+	if group.IsOnLink() && !isMarkLost {
+		r.hintDueTime = max(r.hintDueTime, time.Duration(analysis.GetInterval(group.Steps[len(group.Steps)-1]).End.Latest())+t.getTransitBound())
+	}
 	switch {
-	case t.state.GetDecided():
-		return &pb.Progress{Phase: pb.Phase_awaiting_proof}
-	case t.conclusion.closeTime != unset:
-		progress.Phase = pb.Phase_awaiting_proof
-	case slices.ContainsFunc(t.origins, func(o *origin) bool { return o.isOpen() && !o.isHeld() }):
-		progress.Phase = pb.Phase_marking_packets
-	}
-	for _, direction := range verdict.Decide(t.summarize(pb.EndCause_end_cause_unspecified)).GetDirections() {
-		for _, node := range direction.GetNodes() {
-			node.LostCount = 0
+	case group.IsPending():
+		r.addPending(&group.Missing, group.HasVanished())
+		r.needsHints = r.needsHints || group.HasVanished() || group.Missing.HasCause(fact.Unreachable)
+	case group.IsUnverified() && slices.ContainsFunc(sample.Groups, func(other proof.Group) bool {
+		return other.Site == group.Site && (other.State == pb.Fate_lost || other.AwaitsOtherReceivers())
+	}):
+	case !isMarkLost:
+		r.needsSighting, r.needsHints = true, true
+		if group.IsUnverified() && !slices.Contains(r.unverifiedLinks, group.Site) {
+			r.unverifiedLinks = append(r.unverifiedLinks, group.Site)
 		}
-		for _, edge := range direction.GetEdges() {
-			edge.LostCount = 0
-		}
-		progress.Directions = append(progress.Directions, &pb.DirectionResult{
-			Direction: direction.GetDirection(), Nodes: direction.GetNodes(), Edges: direction.GetEdges(), MatchedCount: direction.GetMatchedCount(),
-			MarkedCount: direction.GetMarkedCount(), DeliveredCount: direction.GetDeliveredCount(), DiscoveryCount: direction.GetDiscoveryCount(),
-		})
 	}
-	return progress
+	return isMissing
 }

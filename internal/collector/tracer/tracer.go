@@ -3,6 +3,9 @@
 // It has no I/O, clock or goroutine. The caller passes in each event with the time on its monotonic clock, calls
 // Advance, and carries out the returned Actions. Safety does not depend on there being one Tracer for a trace:
 // grants and the verdict are conditional writes, and every request to an agent is idempotent.
+//
+// Each Advance derives what the trace needs from what it knows. A session for each hop turns the difference between
+// that and what the hop has acknowledged into requests.
 package tracer
 
 import (
@@ -10,20 +13,19 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/evidence"
-	"github.com/curiocloud/hoptrace/internal/verdict"
+	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// Never is the WakeTime of a Tracer that waits only for events. unset is the time of what has not happened.
+// Never is later than any time. unset is the time of what has not happened.
 const (
-	Never = time.Duration(verdict.DistantFuture)
-	unset = time.Duration(verdict.DistantPast)
+	Never = time.Duration(fact.DistantFuture)
+	unset = time.Duration(fact.DistantPast)
 )
 
-// MaxWriteInterval is the longest time between two writes of a trace without a verdict. The stored age therefore bounds
-// the true one for a collector that takes over, whatever the wall clocks say.
-const MaxWriteInterval = 20 * time.Second
+// maxOutageCount bounds the outages in the evidence. The latest are kept.
+const maxOutageCount = 8
 
 // Config is the start of a Tracer.
 type Config struct {
@@ -38,6 +40,8 @@ type Config struct {
 	IsArmedAhead func(switchID string) bool
 	// GetBacklogTime, if set, returns the latest time at which the caller was behind with the input from switchID.
 	GetBacklogTime func(switchID string) time.Duration
+	// GetOutage, if set, returns for how long all attempts to reach switchID have failed, and whether it counts as down.
+	GetOutage func(switchID string) (duration time.Duration, isDown bool)
 	// RecordLimit, unless it is 0, bounds the records that each hop sends before Admit.
 	RecordLimit uint32
 }
@@ -62,66 +66,74 @@ type Actions struct {
 	Done bool
 }
 
+// phase is how far a trace has come.
+type phase uint8
+
+const (
+	// marking: some origin may still mark packets. A new origin returns a trace to this phase.
+	marking phase = iota
+	// proving: the pending premises are fetched.
+	proving
+	// attaching: the verdict is stored, and later records are attached to it.
+	attaching
+	// finished: the trace is no longer active.
+	finished
+)
+
 // Tracer drives one trace. It is not safe for concurrent use. It keeps, and does not change, the messages that it is given.
 type Tracer struct {
-	plan       *pb.TracePlan
-	driverID   uint64
-	submitTime time.Duration
-	deadline   time.Duration
+	config   Config
+	plan     *pb.TracePlan
+	deadline time.Duration
+	phase    phase
 
-	state         *pb.TraceState
-	version       int64
-	writeInFlight bool
-	inactive      bool
+	state   *pb.TraceState
+	version int64
+	// writeTime is when the write in flight began.
+	writeTime time.Duration
+	// outages are the periods in which the trace was not served.
+	outages []*pb.Interval
 
-	log     evidence.Log
-	hops    []*hop
-	origins []*origin
+	log      evidence.Log
+	sessions []*session
+	origins  []*origin
 	// The log's events up to eventCount have been acted on.
-	eventCount                    int
-	hasDelivery, hasReplyDelivery bool
-	// lossSignTime is when a hop first logged an error or suspected a loss, or when marking has resumed since.
-	lossSignTime time.Duration
-	// undeliveredSince is since when a direction has had marked packets and no delivery.
-	undeliveredSince time.Duration
-	silentLinks      []silentLink
-	// isSecondDriver is set if another collector may have been driving the trace since before this one.
-	isSecondDriver  bool
-	isArmedAhead    func(switchID string) bool
-	getBacklogTime  func(switchID string) time.Duration
-	hintsSubscribed bool
+	eventCount int
 	// newOrigins await their write to the store.
 	newOrigins     []*pb.Origin
 	nextLookupTime time.Duration
 	watchedUntil   time.Duration
+	silentLinks    []silentLink
 
+	loss       lossWatch
 	review     review
-	conclusion conclusion
+	ending     ending
 	attachment attachment
 	admission  admission
 	refusals   refusals
 
-	// The fields below belong to the running call of Advance. summary is set if it has judged the evidence.
-	now     time.Duration
-	summary *pb.Evidence
+	now time.Duration
+	// actions are those of the running or the latest call of Advance.
 	actions Actions
 }
 
 // New returns a Tracer that starts, or takes over, the trace in config.
 func New(now time.Duration, config Config) *Tracer {
+	duration := config.Plan.GetDeadline().AsDuration()
 	t := &Tracer{
-		plan: config.Plan, driverID: config.DriverID, submitTime: config.SubmitTime, now: now,
-		deadline: config.SubmitTime + config.Plan.GetDeadline().AsDuration(), nextLookupTime: now, watchedUntil: unset,
-		isArmedAhead: config.IsArmedAhead, getBacklogTime: config.GetBacklogTime, lossSignTime: unset, undeliveredSince: unset, isSecondDriver: config.State.GetNeedsSecondDriver(),
-		review:     review{time: unset},
-		conclusion: conclusion{closeTime: unset, stopTime: unset, drainTime: unset},
-		admission:  newAdmission(config.Plan.GetPacketCap(), config.RecordLimit),
-		attachment: attachment{startTime: unset, writeTime: unset},
+		config: config, plan: config.Plan, now: now, deadline: config.SubmitTime + duration, actions: Actions{WakeTime: now},
+		writeTime: unset, nextLookupTime: now, watchedUntil: unset,
+		loss: lossWatch{signTime: unset, roundTime: unset, riseTime: unset, pollTime: unset, undeliveredSince: unset}, review: review{time: unset},
+		admission: newAdmission(config.Plan.GetPacketCap(), config.RecordLimit),
 	}
-	if t.conclusion.dueTime = t.deadline - min(commitMargin, config.Plan.GetDeadline().AsDuration()/10); len(config.State.GetGrants()) > 0 {
-		t.conclusion.dueTime = max(t.conclusion.dueTime, now+takeoverTime)
+	t.ending = ending{dueTime: t.deadline - min(timing.commitMargin, duration/10), closeTime: unset, stopTime: unset, drainTime: unset}
+	t.attachment = attachment{startTime: unset, writeTime: unset, leasedStartTime: t.deadline}
+	if len(config.State.GetGrants()) > 0 {
+		t.ending.dueTime = max(t.ending.dueTime, now+timing.takeoverTime)
 	}
-	t.attachment.leasedStartTime = t.deadline
+	if !t.isSecondDriver() {
+		t.noteOutage(config.SubmitTime + time.Duration(config.State.GetAge()))
+	}
 	t.adoptState(config.State, config.Version)
 	return t
 }
@@ -129,11 +141,39 @@ func New(now time.Duration, config Config) *Tracer {
 // Tag returns the tag of the trace.
 func (t *Tracer) Tag() mark.Tag { return mark.Tag(t.plan.GetTag()) }
 
+// IsOnPath reports whether switchID is an origin, or packets of the trace have been sent to it.
+func (t *Tracer) IsOnPath(switchID string) bool {
+	s := t.findSession(switchID)
+	return s != nil && s.isOnPath
+}
+
+// isSecondDriver reports whether another collector may have been driving the trace since before this one.
+func (t *Tracer) isSecondDriver() bool { return t.config.State.GetNeedsSecondDriver() }
+
+// setTime begins every call. A call that comes long after the wake time shows that the collector did not run.
+func (t *Tracer) setTime(now time.Duration) {
+	if t.now = max(t.now, now); t.noteOutage(t.actions.WakeTime) {
+		t.actions.WakeTime = t.now
+		for _, s := range t.sessions {
+			s.backlogTime = t.now
+		}
+	}
+}
+
+// noteOutage records that the trace has not been served since startTime, and reports whether that is long enough to count.
+func (t *Tracer) noteOutage(startTime time.Duration) bool {
+	if t.now-startTime < timing.minOutage {
+		return false
+	}
+	t.outages = append(t.outages[max(0, len(t.outages)+1-maxOutageCount):], &pb.Interval{Start: int64(startTime), End: int64(t.now)})
+	t.ending.dueTime, t.review.isStale = max(t.ending.dueTime, t.now+timing.takeoverTime), true
+	return true
+}
+
 // HandleState reports the stored state, or nil if the trace is no longer active. An outdated version is ignored.
 func (t *Tracer) HandleState(now time.Duration, state *pb.TraceState, version int64) {
-	t.now = now
-	if state == nil {
-		t.inactive = true
+	if t.setTime(now); state == nil {
+		t.phase = finished
 	} else if version > t.version {
 		t.adoptState(state, version)
 	}
@@ -141,90 +181,86 @@ func (t *Tracer) HandleState(now time.Duration, state *pb.TraceState, version in
 
 // HandleWriteResult reports the stored state after the attempt to write Actions.Update, whether it applied or not.
 func (t *Tracer) HandleWriteResult(now time.Duration, state *pb.TraceState, version int64) {
-	t.writeInFlight = false
+	if t.setTime(now); t.isWriting() {
+		t.noteOutage(t.writeTime)
+	}
+	t.writeTime = unset
 	t.HandleState(now, state, version)
 }
 
 // HandleStatus reports a status from switchID.
 func (t *Tracer) HandleStatus(now time.Duration, switchID string, status *pb.HopStatus) error {
-	t.now = now
-	h := t.findHop(switchID)
+	t.setTime(now)
+	s := t.findSession(switchID)
 	switch {
-	case h == nil:
+	case s == nil:
 		return nil
 	case status.GetState() == pb.ArmState_released:
-		h.isReleased, h.unansweredSince, h.failure = true, unset, ""
-		t.review.isStale = true
+		s.isReleased, s.unansweredSince, s.failure = true, unset, ""
 		return nil
 	case status.GetReleaseDeclined():
-		t.resumeAttachment(h)
+		t.resumeAttachment(s)
 		return nil
-	case status.GetDriverId() != t.driverID:
+	case status.GetDriverId() != t.config.DriverID:
 		return nil
 	}
-	if err := t.log.AddStatus(switchID, status, now); err != nil {
+	if err := t.log.AddStatus(switchID, status, now, t.computeTraceAge(time.Duration(status.GetRequestTime()))); err != nil {
 		return err
 	}
-	// A new clock sample alone is no reason to judge again: a watermark comes with each one that matters.
-	t.review.isStale = t.review.isStale || h.getState(now) != status.GetState() || h.status.GetEpoch() != status.GetEpoch() ||
-		h.status.GetCounterError() != status.GetCounterError()
-	h.acceptStatus(now, status, t.log.FindEpoch(switchID, status.GetEpoch()))
-	t.hasDelivery = t.hasDelivery || status.GetHasDelivered()
-	t.followDeliveries(switchID, status.GetDeliveries())
-	if status.GetSuspectsLoss() {
-		t.noteLossSign()
-	}
-	h.isOnPath = h.isOnPath || status.GetHasDelivered() || status.GetSuspectsLoss()
-	for _, neighborID := range slices.Concat(status.GetNextSwitchIds(), status.GetPreviousSwitchIds()) {
-		h.isOnPath = true
-		t.addToPath(neighborID)
-	}
+	// Otherwise a status adds only a clock sample.
+	t.review.isStale = t.review.isStale || s.status.GetEpoch() != status.GetEpoch() || (t.phase == proving && (t.review.needsSighting || t.review.isPending(switchID)))
+	s.acceptStatus(t.now, status, t.log.FindEpoch(switchID, status.GetEpoch()))
+	t.followStatus(s, status)
 	return nil
 }
 
 // HandleBatch reports records or a watermark from switchID. An error concerns only that batch. The tracer keeps only the
 // events, gaps and watermark of batch, so the caller may reuse the rest.
 func (t *Tracer) HandleBatch(now time.Duration, switchID string, batch *pb.RecordBatch) error {
-	t.now = now
-	h := t.findHop(switchID)
-	if h == nil {
+	t.setTime(now)
+	s := t.findSession(switchID)
+	if s == nil {
 		return nil
 	}
-	t.review.isStale = t.review.isStale || len(batch.GetSequenceDeltas())+len(batch.GetGaps()) > 0 || t.review.awaits(switchID)
-	h.acceptBatch(now, batch)
-	t.noteReplyDelay(h)
+	t.review.isStale = true
+	if delay := s.acceptBatch(t.now, batch); delay >= timing.answerTimeout && t.review.backlogEnd == 0 {
+		t.review.backlogStart, t.review.backlogEnd = t.now, t.now+min(delay, timing.maxBacklogWait)
+	}
 	return t.log.AddBatch(switchID, batch)
 }
 
 // HandleConnectionFailure reports that the connection to switchID broke or could not be made.
 func (t *Tracer) HandleConnectionFailure(now time.Duration, switchID string, cause error) {
-	t.now = now
-	if h := t.findHop(switchID); h != nil {
-		h.acceptFailure(now, cause)
-		t.review.isStale = true
+	t.setTime(now)
+	if s := t.findSession(switchID); s != nil {
+		s.acceptFailure(t.now, cause)
 	}
 }
 
 // Advance acts on all events so far and on the passing of time.
 func (t *Tracer) Advance(now time.Duration) Actions {
-	t.now, t.actions = now, Actions{WakeTime: Never}
-	if t.inactive {
+	t.setTime(now)
+	t.actions = Actions{WakeTime: t.now + timing.tick}
+	if t.phase == finished {
 		t.releaseHops()
 		t.actions.Done = true
 		return t.actions
 	}
-	t.noteBacklogs()
-	t.followPackets()
-	t.updateOrigins()
-	if t.state.GetDecided() {
+	t.followRecords()
+	for _, s := range t.sessions {
+		t.updateSession(s)
+	}
+	for _, o := range t.origins {
+		o.update(t.now)
+	}
+	if t.phase == attaching {
 		t.attach()
 	} else {
 		t.drive()
 	}
 	t.updateAdmission()
-	for _, h := range t.hops {
-		t.sendRequests(h)
-		t.recoverRecords(h)
+	for _, s := range t.sessions {
+		t.sendRequests(s)
 	}
 	return t.actions
 }
@@ -232,51 +268,80 @@ func (t *Tracer) Advance(now time.Duration) Actions {
 // drive takes the trace toward its verdict.
 func (t *Tracer) drive() {
 	t.extendLeases()
-	t.checkEndConditions()
-	t.refreshReview()
-	t.subscribeToHints()
-	t.findSilentLinks()
-	t.checkLinks()
-	t.paceMarking()
-	t.requestEvidence()
-	if !t.conclude() && t.refusals.count == 0 {
+	t.lookForNIC()
+	t.stopOrigins()
+	t.updatePhase()
+	t.watchForLoss()
+	summary := t.updateReview()
+	t.openHints()
+	if t.phase == marking {
+		t.countSilentLinks()
+		t.paceOrigins()
+	}
+	if !t.conclude(summary) && t.refusals.count == 0 {
 		t.writeProgress()
 	}
-	t.summary = nil
 }
 
 func (t *Tracer) adoptState(state *pb.TraceState, version int64) {
 	t.state, t.version = state, version
 	t.review.isStale = true
+	if state.GetDecided() && t.phase < attaching {
+		t.phase = attaching
+	}
 	t.adoptOrigins()
 	for _, switchID := range state.GetSwitchIds() {
-		t.openHop(switchID)
+		t.openSession(switchID)
 	}
 	for _, switchID := range state.GetPathSwitchIds() {
-		t.openHop(switchID).isOnPath = true
+		t.openSession(switchID).isOnPath = true
 	}
 }
+
+func (t *Tracer) isWriting() bool { return t.writeTime != unset }
 
 // write asks the caller to store update, whose state must be a copy. No other write may be in flight.
 func (t *Tracer) write(update *pb.TraceUpdate) {
-	update.State.SwitchIds, update.State.PathSwitchIds = t.listSwitchIDs()
-	update.State.Age = int64(t.now - t.submitTime)
-	t.writeInFlight = true
+	state := update.GetState()
+	state.SwitchIds, state.PathSwitchIds, state.Age = nil, nil, int64(t.now-t.config.SubmitTime)
+	for _, s := range t.sessions {
+		if state.SwitchIds = append(state.SwitchIds, s.switchID); s.isOnPath {
+			state.PathSwitchIds = append(state.PathSwitchIds, s.switchID)
+		}
+	}
+	t.writeTime = t.now
 	t.actions.Update, t.actions.ExpectedVersion = update, t.version
 }
 
-// hasReached reports whether it is at least dueTime. If not, it makes sure that Advance runs then.
-func (t *Tracer) hasReached(dueTime time.Duration) bool {
-	if t.now >= dueTime {
-		return true
+// wakeAt makes sure that Advance runs at dueTime, if that is to come.
+func (t *Tracer) wakeAt(dueTime time.Duration) {
+	if dueTime > t.now {
+		t.actions.WakeTime = min(t.actions.WakeTime, dueTime)
 	}
-	t.actions.WakeTime = min(t.actions.WakeTime, dueTime)
-	return false
 }
 
 func (t *Tracer) getTransitBound() time.Duration { return t.plan.GetTransitBound().AsDuration() }
 
-// computeMarkingTime returns how long one origin takes for packetCount marks.
+// computeMarkingTime returns how long one origin takes for packetCount marks at the plan's rate.
 func (t *Tracer) computeMarkingTime(packetCount uint32) time.Duration {
-	return time.Duration(float64(packetCount) / t.plan.GetMarksPerSecond() * float64(time.Second))
+	return computeDuration(float64(packetCount), t.plan.GetMarksPerSecond())
+}
+
+func computeDuration(packetCount, packetsPerSecond float64) time.Duration {
+	return time.Duration(min(packetCount/packetsPerSecond*float64(time.Second), float64(Never)))
+}
+
+// computeLatestStart returns the last time at which a whole sample can start and still be proven by the deadline.
+func (t *Tracer) computeLatestStart() time.Duration {
+	sampleTime := min(t.computeMarkingTime(t.plan.GetPacketCap()), t.plan.GetWindow().AsDuration())
+	duration := t.plan.GetDeadline().AsDuration()
+	return t.deadline - min(sampleTime+min(timing.proofTime, duration/4), duration/2)
+}
+
+func (t *Tracer) hasSession(isMatch func(*session) bool) bool {
+	return slices.ContainsFunc(t.sessions, isMatch)
+}
+
+func (t *Tracer) hasOrigin(isMatch func(*origin) bool) bool {
+	return slices.ContainsFunc(t.origins, isMatch)
 }

@@ -36,30 +36,30 @@ func TestTraceReachesItsVerdict(t *testing.T) {
 		expectedLateCount  int
 	}{
 		{"healthy", "no_loss", func(*network) {}, 32 * time.Second, 300, 300, 0},
-		{"total denial ends early", "denied at_hop s3", func(n *network) { n.switches[3].denies = true }, 9 * time.Second, 66, 70, 0},
-		{"total loss on a link ends early", "dropped before_hop s3", func(n *network) { n.switches[2].losesOnLink = true }, 10 * time.Second, 66, 70, 0},
-		{"stripped marks", "inconclusive mark_lost s3", func(n *network) { n.switches[2].stripsOnLink = true }, 35 * time.Second, 300, 300, 0},
+		{"total denial ends early", "denied at_hop s3", func(n *network) { n.switches[3].denies = true }, 9 * time.Second, 66, 90, 0},
+		{"total loss on a link ends early", "dropped before_hop s3", func(n *network) { n.switches[2].losesOnLink = true }, 11500 * time.Millisecond, 66, 90, 0},
+		{"stripped marks", "inconclusive mark_lost s3", func(n *network) { n.switches[2].stripsOnLink = true }, 11 * time.Second, 66, 90, 0},
 		{"loss that starts late", "dropped before_hop s2", func(n *network) {
 			n.AfterFunc(25*time.Second, func() { n.switches[1].losesOnLink = true })
 		}, 33 * time.Second, 300, 300, 0},
 		{"refusal at the last hop", "inconclusive hop_not_armed s5", func(n *network) { n.switches[5].refuses = true }, 66 * time.Second, 300, 300, 0},
-		{"unreachable last hop", "inconclusive hop_unreachable s5", func(n *network) { n.switches[5].isUnreachable = true }, 300 * time.Second, 300, 300, 0},
+		{"unreachable last hop", "inconclusive hop_unreachable s5", func(n *network) { n.switches[5].isUnreachable = true }, 62 * time.Second, 300, 300, 0},
 		{"late records of a middle hop", "no_loss", func(n *network) {
 			n.AfterFunc(15*time.Second, func() { n.switches[2].recordDelay = time.Minute })
-		}, 33500 * time.Millisecond, 300, 300, 300},
+		}, 33600 * time.Millisecond, 300, 300, 300},
 		{"takeover", "no_loss", func(n *network) { n.AfterFunc(20*time.Second, n.startTracer) }, 32 * time.Second, 300, 300, 0},
 		{"takeover at the deadline", "inconclusive hop_unreachable s5", func(n *network) {
-			n.switches[5].isUnreachable = true
-			n.AfterFunc(299400*time.Millisecond, n.startTracer)
-		}, 305 * time.Second, 300, 300, 0},
+			n.switches[5].isUnreachable, n.plan.Deadline = true, durationpb.New(55*time.Second)
+			n.AfterFunc(54400*time.Millisecond, n.startTracer)
+		}, 60 * time.Second, 300, 300, 0},
 		{"cancellation", "inconclusive cancelled", func(n *network) { n.AfterFunc(10*time.Second, n.cancel) }, 12 * time.Second, 1, 90, 0},
 		{"replies share the cap", "no_loss, no_loss", func(n *network) { n.plan.TraceReplies, n.replyDivisor = true, 1 }, 18 * time.Second, 300, 300, 0},
-		{"slow replies take less of the cap", "no_loss, no_loss", func(n *network) { n.plan.TraceReplies, n.replyDivisor = true, 5 }, 24 * time.Second, 300, 300, 0},
+		{"slow replies take less of the cap", "no_loss, no_loss", func(n *network) { n.plan.TraceReplies, n.replyDivisor = true, 5 }, 24 * time.Second, 295, 300, 0},
 		{"rare replies do not hold up the sample", "no_loss, no_loss", func(n *network) { n.plan.TraceReplies, n.replyDivisor = true, 20 }, 31 * time.Second, 300, 300, 0},
 		{"replies do not wait for late records", "no_loss, no_loss", func(n *network) {
 			n.plan.TraceReplies, n.replyDivisor, n.switches[5].recordDelay = true, 1, 4*time.Second
-		}, 22 * time.Second, 300, 300, 0},
-		{"idle replies leave the cap", "no_loss, inconclusive no_traffic s5", func(n *network) { n.plan.TraceReplies = true }, 32 * time.Second, 300, 300, 0},
+		}, 22500 * time.Millisecond, 300, 300, 0},
+		{"idle replies leave the cap", "no_loss, inconclusive no_traffic s5", func(n *network) { n.plan.TraceReplies = true }, 32 * time.Second, 299, 299, 0},
 	} {
 		for _, armAhead := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/ahead=%t", test.name, armAhead), func(t *testing.T) {

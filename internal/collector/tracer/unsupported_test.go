@@ -39,8 +39,8 @@ func TestSwitchThatCannotMarkDelaysNoVerdict(t *testing.T) {
 		t.Run(fmt.Sprint("ahead=", armAhead), func(t *testing.T) {
 			forward, both := runWithoutMarkingAt(t, 5, armAhead, false), runWithoutMarkingAt(t, 5, armAhead, true)
 			summary := explain.FormatSummary(&pb.Trace{Verdict: both.verdict})
-			if both.verdict.GetOutcome() != pb.Outcome_no_loss || both.markCount != 30 || !strings.Contains(summary, "replies could not be marked at s5") {
-				t.Errorf("%d marks gave %s: %s; expected 30, no_loss and a sentence on the replies", both.markCount, both.verdict.GetOutcome(), summary)
+			if both.verdict.GetOutcome() != pb.Outcome_no_loss || both.markCount != 29 || !strings.Contains(summary, "replies could not be marked at s5") {
+				t.Errorf("%d marks gave %s: %s; expected 29, no_loss and a sentence on the replies", both.markCount, both.verdict.GetOutcome(), summary)
 			}
 			if both.verdictTime > forward.verdictTime+time.Second {
 				t.Errorf("the verdict came after %s, expected at most a second after the %s of a forward trace", both.verdictTime, forward.verdictTime)

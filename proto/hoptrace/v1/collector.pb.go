@@ -503,10 +503,8 @@ type TraceState struct {
 	WriterSubmitTime *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=writer_submit_time,json=writerSubmitTime,proto3" json:"writer_submit_time,omitempty"`
 	// The age at which each direction's window began, forward first. A trace has one window, whatever restarts.
 	WindowStartAges []int64 `protobuf:"varint,11,rep,packed,name=window_start_ages,json=windowStartAges,proto3" json:"window_start_ages,omitempty"`
-	// Evidence that proved a loss before the verdict. It stands in for records that are lost afterwards.
-	Checkpoint    *Evidence `protobuf:"bytes,12,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TraceState) Reset() {
@@ -612,13 +610,6 @@ func (x *TraceState) GetWriterSubmitTime() *timestamppb.Timestamp {
 func (x *TraceState) GetWindowStartAges() []int64 {
 	if x != nil {
 		return x.WindowStartAges
-	}
-	return nil
-}
-
-func (x *TraceState) GetCheckpoint() *Evidence {
-	if x != nil {
-		return x.Checkpoint
 	}
 	return nil
 }
@@ -856,7 +847,7 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\x11attachment_period\x18\f \x01(\v2\x19.google.protobuf.DurationR\x10attachmentPeriod\x12#\n" +
 	"\rtrace_replies\x18\r \x01(\bR\ftraceReplies\x12\x14\n" +
 	"\x05probe\x18\x0e \x01(\bR\x05probe\x12$\n" +
-	"\x0ewaits_for_loss\x18\x0f \x01(\bR\fwaitsForLoss\"\xc1\x04\n" +
+	"\x0ewaits_for_loss\x18\x0f \x01(\bR\fwaitsForLoss\"\x8a\x04\n" +
 	"\n" +
 	"TraceState\x128\n" +
 	"\radded_origins\x18\x01 \x03(\v2\x13.hoptrace.v1.OriginR\faddedOrigins\x12*\n" +
@@ -871,10 +862,7 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\x03age\x18\t \x01(\x03R\x03age\x12H\n" +
 	"\x12writer_submit_time\x18\n" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\x10writerSubmitTime\x12*\n" +
-	"\x11window_start_ages\x18\v \x03(\x03R\x0fwindowStartAges\x125\n" +
-	"\n" +
-	"checkpoint\x18\f \x01(\v2\x15.hoptrace.v1.EvidenceR\n" +
-	"checkpoint\"t\n" +
+	"\x11window_start_ages\x18\v \x03(\x03R\x0fwindowStartAges\"t\n" +
 	"\rStoredRecords\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x120\n" +
@@ -928,10 +916,10 @@ var file_hoptrace_v1_collector_proto_goTypes = []any{
 	(*Origin)(nil),                // 14: hoptrace.v1.Origin
 	(*Grant)(nil),                 // 15: hoptrace.v1.Grant
 	(EndCause)(0),                 // 16: hoptrace.v1.EndCause
-	(*Evidence)(nil),              // 17: hoptrace.v1.Evidence
-	(*Range)(nil),                 // 18: hoptrace.v1.Range
-	(*RecordBatch)(nil),           // 19: hoptrace.v1.RecordBatch
-	(*Verdict)(nil),               // 20: hoptrace.v1.Verdict
+	(*Range)(nil),                 // 17: hoptrace.v1.Range
+	(*RecordBatch)(nil),           // 18: hoptrace.v1.RecordBatch
+	(*Verdict)(nil),               // 19: hoptrace.v1.Verdict
+	(*Evidence)(nil),              // 20: hoptrace.v1.Evidence
 }
 var file_hoptrace_v1_collector_proto_depIdxs = []int32{
 	3,  // 0: hoptrace.v1.GetProgressResponse.progress:type_name -> hoptrace.v1.Progress
@@ -950,20 +938,19 @@ var file_hoptrace_v1_collector_proto_depIdxs = []int32{
 	16, // 13: hoptrace.v1.TraceState.requested_end:type_name -> hoptrace.v1.EndCause
 	7,  // 14: hoptrace.v1.TraceState.stored_records:type_name -> hoptrace.v1.StoredRecords
 	13, // 15: hoptrace.v1.TraceState.writer_submit_time:type_name -> google.protobuf.Timestamp
-	17, // 16: hoptrace.v1.TraceState.checkpoint:type_name -> hoptrace.v1.Evidence
-	18, // 17: hoptrace.v1.StoredRecords.sequences:type_name -> hoptrace.v1.Range
-	19, // 18: hoptrace.v1.LateRecords.batch:type_name -> hoptrace.v1.RecordBatch
-	6,  // 19: hoptrace.v1.TraceUpdate.state:type_name -> hoptrace.v1.TraceState
-	20, // 20: hoptrace.v1.TraceUpdate.verdict:type_name -> hoptrace.v1.Verdict
-	17, // 21: hoptrace.v1.TraceUpdate.evidence:type_name -> hoptrace.v1.Evidence
-	8,  // 22: hoptrace.v1.TraceUpdate.late_records:type_name -> hoptrace.v1.LateRecords
-	1,  // 23: hoptrace.v1.CollectorService.GetProgress:input_type -> hoptrace.v1.GetProgressRequest
-	2,  // 24: hoptrace.v1.CollectorService.GetProgress:output_type -> hoptrace.v1.GetProgressResponse
-	24, // [24:25] is the sub-list for method output_type
-	23, // [23:24] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	17, // 16: hoptrace.v1.StoredRecords.sequences:type_name -> hoptrace.v1.Range
+	18, // 17: hoptrace.v1.LateRecords.batch:type_name -> hoptrace.v1.RecordBatch
+	6,  // 18: hoptrace.v1.TraceUpdate.state:type_name -> hoptrace.v1.TraceState
+	19, // 19: hoptrace.v1.TraceUpdate.verdict:type_name -> hoptrace.v1.Verdict
+	20, // 20: hoptrace.v1.TraceUpdate.evidence:type_name -> hoptrace.v1.Evidence
+	8,  // 21: hoptrace.v1.TraceUpdate.late_records:type_name -> hoptrace.v1.LateRecords
+	1,  // 22: hoptrace.v1.CollectorService.GetProgress:input_type -> hoptrace.v1.GetProgressRequest
+	2,  // 23: hoptrace.v1.CollectorService.GetProgress:output_type -> hoptrace.v1.GetProgressResponse
+	23, // [23:24] is the sub-list for method output_type
+	22, // [22:23] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_collector_proto_init() }

@@ -21,6 +21,116 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type CountScope int32
+
+const (
+	CountScope_count_scope_unspecified CountScope = 0
+	CountScope_hop_scope               CountScope = 1
+	CountScope_link_scope              CountScope = 2
+	// From a first hop to a last hop.
+	CountScope_path_scope CountScope = 3
+)
+
+// Enum value maps for CountScope.
+var (
+	CountScope_name = map[int32]string{
+		0: "count_scope_unspecified",
+		1: "hop_scope",
+		2: "link_scope",
+		3: "path_scope",
+	}
+	CountScope_value = map[string]int32{
+		"count_scope_unspecified": 0,
+		"hop_scope":               1,
+		"link_scope":              2,
+		"path_scope":              3,
+	}
+)
+
+func (x CountScope) Enum() *CountScope {
+	p := new(CountScope)
+	*p = x
+	return p
+}
+
+func (x CountScope) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CountScope) Descriptor() protoreflect.EnumDescriptor {
+	return file_hoptrace_v1_evidence_proto_enumTypes[0].Descriptor()
+}
+
+func (CountScope) Type() protoreflect.EnumType {
+	return &file_hoptrace_v1_evidence_proto_enumTypes[0]
+}
+
+func (x CountScope) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CountScope.Descriptor instead.
+func (CountScope) EnumDescriptor() ([]byte, []int) {
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{0}
+}
+
+// MarkCheck is what the flow counters say about packets that left on a link and have no later record.
+type MarkCheck int32
+
+const (
+	// They may have arrived without their marks.
+	MarkCheck_marks_unchecked MarkCheck = 0
+	// Between the marked packets before and after them, at least as many packets as marks went missing.
+	MarkCheck_counts_balance MarkCheck = 1
+	// The receiver counted no packet of their tuple from before they left until the transit bound after.
+	MarkCheck_nothing_arrived MarkCheck = 2
+	// No counter covers them, and other marked packets crossed the link: before and after them if it has counters.
+	MarkCheck_link_carries_marks MarkCheck = 3
+)
+
+// Enum value maps for MarkCheck.
+var (
+	MarkCheck_name = map[int32]string{
+		0: "marks_unchecked",
+		1: "counts_balance",
+		2: "nothing_arrived",
+		3: "link_carries_marks",
+	}
+	MarkCheck_value = map[string]int32{
+		"marks_unchecked":    0,
+		"counts_balance":     1,
+		"nothing_arrived":    2,
+		"link_carries_marks": 3,
+	}
+)
+
+func (x MarkCheck) Enum() *MarkCheck {
+	p := new(MarkCheck)
+	*p = x
+	return p
+}
+
+func (x MarkCheck) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MarkCheck) Descriptor() protoreflect.EnumDescriptor {
+	return file_hoptrace_v1_evidence_proto_enumTypes[1].Descriptor()
+}
+
+func (MarkCheck) Type() protoreflect.EnumType {
+	return &file_hoptrace_v1_evidence_proto_enumTypes[1]
+}
+
+func (x MarkCheck) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MarkCheck.Descriptor instead.
+func (MarkCheck) EnumDescriptor() ([]byte, []int) {
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{1}
+}
+
 type EndCause int32
 
 const (
@@ -33,7 +143,7 @@ const (
 	EndCause_restored_from_backup  EndCause = 5
 	// Marking stopped early, because a loss of some packets was proven and went on.
 	EndCause_lasting_loss EndCause = 6
-	// Marking stopped early, because the packets end at a switch that is down or on a link that carries no mark.
+	// The trace ended early, because the packets end at a switch that is down or on a link that carries no mark.
 	EndCause_path_unobservable EndCause = 7
 )
 
@@ -72,11 +182,11 @@ func (x EndCause) String() string {
 }
 
 func (EndCause) Descriptor() protoreflect.EnumDescriptor {
-	return file_hoptrace_v1_evidence_proto_enumTypes[0].Descriptor()
+	return file_hoptrace_v1_evidence_proto_enumTypes[2].Descriptor()
 }
 
 func (EndCause) Type() protoreflect.EnumType {
-	return &file_hoptrace_v1_evidence_proto_enumTypes[0]
+	return &file_hoptrace_v1_evidence_proto_enumTypes[2]
 }
 
 func (x EndCause) Number() protoreflect.EnumNumber {
@@ -85,7 +195,7 @@ func (x EndCause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EndCause.Descriptor instead.
 func (EndCause) EnumDescriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{0}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{2}
 }
 
 type Direction int32
@@ -121,11 +231,11 @@ func (x Direction) String() string {
 }
 
 func (Direction) Descriptor() protoreflect.EnumDescriptor {
-	return file_hoptrace_v1_evidence_proto_enumTypes[1].Descriptor()
+	return file_hoptrace_v1_evidence_proto_enumTypes[3].Descriptor()
 }
 
 func (Direction) Type() protoreflect.EnumType {
-	return &file_hoptrace_v1_evidence_proto_enumTypes[1]
+	return &file_hoptrace_v1_evidence_proto_enumTypes[3]
 }
 
 func (x Direction) Number() protoreflect.EnumNumber {
@@ -134,7 +244,7 @@ func (x Direction) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Direction.Descriptor instead.
 func (Direction) EnumDescriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{1}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{3}
 }
 
 // Evidence is the input of the verdict function. Times are nanoseconds on the monotonic clock of the hop that
@@ -161,9 +271,19 @@ type Evidence struct {
 	// Links on which a packet provably took longer than transit_bound.
 	SlowLinks []*SlowLink `protobuf:"bytes,16,rep,name=slow_links,json=slowLinks,proto3" json:"slow_links,omitempty"`
 	// Identifies the collector's clock, as in Subscribe.
-	DriverId      uint64 `protobuf:"fixed64,17,opt,name=driver_id,json=driverId,proto3" json:"driver_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DriverId uint64 `protobuf:"fixed64,17,opt,name=driver_id,json=driverId,proto3" json:"driver_id,omitempty"` // The remaining fields are unset in format_version 2.
+	// When the trace was submitted, on the collector's clock. It dates the verdict's periods, and no proof uses it.
+	SubmitTime int64 `protobuf:"varint,18,opt,name=submit_time,json=submitTime,proto3" json:"submit_time,omitempty"`
+	// On the collector's clock: periods in which this collector, or the store, did not serve the trace.
+	TracerOutages []*Interval `protobuf:"bytes,19,rep,name=tracer_outages,json=tracerOutages,proto3" json:"tracer_outages,omitempty"`
+	// The longest time that a packet provably took from a leave to the next arrive, with its wait in the receiver.
+	MaxLinkLatency int64 `protobuf:"varint,20,opt,name=max_link_latency,json=maxLinkLatency,proto3" json:"max_link_latency,omitempty"`
+	// Links on which more marks than packets went missing. Their transit_time is unset.
+	StrippingLinks []*SlowLink     `protobuf:"bytes,21,rep,name=stripping_links,json=strippingLinks,proto3" json:"stripping_links,omitempty"`
+	Balances       []*CountBalance `protobuf:"bytes,22,rep,name=balances,proto3" json:"balances,omitempty"`
+	MarkPeriods    []*MarkPeriod   `protobuf:"bytes,23,rep,name=mark_periods,json=markPeriods,proto3" json:"mark_periods,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Evidence) Reset() {
@@ -315,6 +435,249 @@ func (x *Evidence) GetDriverId() uint64 {
 	return 0
 }
 
+func (x *Evidence) GetSubmitTime() int64 {
+	if x != nil {
+		return x.SubmitTime
+	}
+	return 0
+}
+
+func (x *Evidence) GetTracerOutages() []*Interval {
+	if x != nil {
+		return x.TracerOutages
+	}
+	return nil
+}
+
+func (x *Evidence) GetMaxLinkLatency() int64 {
+	if x != nil {
+		return x.MaxLinkLatency
+	}
+	return 0
+}
+
+func (x *Evidence) GetStrippingLinks() []*SlowLink {
+	if x != nil {
+		return x.StrippingLinks
+	}
+	return nil
+}
+
+func (x *Evidence) GetBalances() []*CountBalance {
+	if x != nil {
+		return x.Balances
+	}
+	return nil
+}
+
+func (x *Evidence) GetMarkPeriods() []*MarkPeriod {
+	if x != nil {
+		return x.MarkPeriods
+	}
+	return nil
+}
+
+// CountBalance compares the flow counters at two points, between marked packets that both logged.
+type CountBalance struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Direction Direction              `protobuf:"varint,1,opt,name=direction,proto3,enum=hoptrace.v1.Direction" json:"direction,omitempty"`
+	Scope     CountScope             `protobuf:"varint,2,opt,name=scope,proto3,enum=hoptrace.v1.CountScope" json:"scope,omitempty"`
+	// The upstream and the downstream point. They have the same epoch in a hop.
+	HopIndex       uint32 `protobuf:"varint,3,opt,name=hop_index,json=hopIndex,proto3" json:"hop_index,omitempty"`
+	FromEpochIndex uint32 `protobuf:"varint,4,opt,name=from_epoch_index,json=fromEpochIndex,proto3" json:"from_epoch_index,omitempty"`
+	ToEpochIndex   uint32 `protobuf:"varint,5,opt,name=to_epoch_index,json=toEpochIndex,proto3" json:"to_epoch_index,omitempty"`
+	EnteredCount   uint64 `protobuf:"varint,6,opt,name=entered_count,json=enteredCount,proto3" json:"entered_count,omitempty"`
+	// A lower bound on those that did not reach the downstream point.
+	MissingCount uint64 `protobuf:"varint,7,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
+	// Some packets between the first mark and the end of marking are not in entered_count, or may be missing unnoticed.
+	IsPartial bool `protobuf:"varint,8,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	// Further packets that had not reached the downstream point when it was last read. A reading from due_time on, on the
+	// collector's clock, shows whether they are missing.
+	OverdueCount  uint64 `protobuf:"varint,9,opt,name=overdue_count,json=overdueCount,proto3" json:"overdue_count,omitempty"`
+	DueTime       int64  `protobuf:"varint,10,opt,name=due_time,json=dueTime,proto3" json:"due_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountBalance) Reset() {
+	*x = CountBalance{}
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountBalance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountBalance) ProtoMessage() {}
+
+func (x *CountBalance) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountBalance.ProtoReflect.Descriptor instead.
+func (*CountBalance) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CountBalance) GetDirection() Direction {
+	if x != nil {
+		return x.Direction
+	}
+	return Direction_direction_unspecified
+}
+
+func (x *CountBalance) GetScope() CountScope {
+	if x != nil {
+		return x.Scope
+	}
+	return CountScope_count_scope_unspecified
+}
+
+func (x *CountBalance) GetHopIndex() uint32 {
+	if x != nil {
+		return x.HopIndex
+	}
+	return 0
+}
+
+func (x *CountBalance) GetFromEpochIndex() uint32 {
+	if x != nil {
+		return x.FromEpochIndex
+	}
+	return 0
+}
+
+func (x *CountBalance) GetToEpochIndex() uint32 {
+	if x != nil {
+		return x.ToEpochIndex
+	}
+	return 0
+}
+
+func (x *CountBalance) GetEnteredCount() uint64 {
+	if x != nil {
+		return x.EnteredCount
+	}
+	return 0
+}
+
+func (x *CountBalance) GetMissingCount() uint64 {
+	if x != nil {
+		return x.MissingCount
+	}
+	return 0
+}
+
+func (x *CountBalance) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
+func (x *CountBalance) GetOverdueCount() uint64 {
+	if x != nil {
+		return x.OverdueCount
+	}
+	return 0
+}
+
+func (x *CountBalance) GetDueTime() int64 {
+	if x != nil {
+		return x.DueTime
+	}
+	return 0
+}
+
+// MarkPeriod is the packets of a direction that were marked in one period.
+type MarkPeriod struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Direction Direction              `protobuf:"varint,1,opt,name=direction,proto3,enum=hoptrace.v1.Direction" json:"direction,omitempty"`
+	// On the collector's clock.
+	Interval  *Interval `protobuf:"bytes,2,opt,name=interval,proto3" json:"interval,omitempty"`
+	PacketIds []*Range  `protobuf:"bytes,3,rep,name=packet_ids,json=packetIds,proto3" json:"packet_ids,omitempty"`
+	// The period's part of the balances with path_scope.
+	EnteredCount  uint64 `protobuf:"varint,4,opt,name=entered_count,json=enteredCount,proto3" json:"entered_count,omitempty"`
+	MissingCount  uint64 `protobuf:"varint,5,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkPeriod) Reset() {
+	*x = MarkPeriod{}
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkPeriod) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkPeriod) ProtoMessage() {}
+
+func (x *MarkPeriod) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkPeriod.ProtoReflect.Descriptor instead.
+func (*MarkPeriod) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MarkPeriod) GetDirection() Direction {
+	if x != nil {
+		return x.Direction
+	}
+	return Direction_direction_unspecified
+}
+
+func (x *MarkPeriod) GetInterval() *Interval {
+	if x != nil {
+		return x.Interval
+	}
+	return nil
+}
+
+func (x *MarkPeriod) GetPacketIds() []*Range {
+	if x != nil {
+		return x.PacketIds
+	}
+	return nil
+}
+
+func (x *MarkPeriod) GetEnteredCount() uint64 {
+	if x != nil {
+		return x.EnteredCount
+	}
+	return 0
+}
+
+func (x *MarkPeriod) GetMissingCount() uint64 {
+	if x != nil {
+		return x.MissingCount
+	}
+	return 0
+}
+
 // Origin is a port at which packets are marked.
 type Origin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -329,7 +692,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +704,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +717,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{1}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Origin) GetDirection() Direction {
@@ -407,7 +770,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +782,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +795,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{2}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Grant) GetOriginIndex() uint32 {
@@ -475,14 +838,16 @@ type HopEvidence struct {
 	UnreachableDuration int64  `protobuf:"varint,5,opt,name=unreachable_duration,json=unreachableDuration,proto3" json:"unreachable_duration,omitempty"`
 	CounterError        string `protobuf:"bytes,6,opt,name=counter_error,json=counterError,proto3" json:"counter_error,omitempty"`
 	// The samplers in the hop's latest status.
-	Samplers      []*SamplerStatus `protobuf:"bytes,7,rep,name=samplers,proto3" json:"samplers,omitempty"`
+	Samplers []*SamplerStatus `protobuf:"bytes,7,rep,name=samplers,proto3" json:"samplers,omitempty"`
+	// The inventory named the switch, and no packet is known to have been sent to it.
+	IsHint        bool `protobuf:"varint,8,opt,name=is_hint,json=isHint,proto3" json:"is_hint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HopEvidence) Reset() {
 	*x = HopEvidence{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +859,7 @@ func (x *HopEvidence) String() string {
 func (*HopEvidence) ProtoMessage() {}
 
 func (x *HopEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +872,7 @@ func (x *HopEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopEvidence.ProtoReflect.Descriptor instead.
 func (*HopEvidence) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{3}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HopEvidence) GetSwitchId() string {
@@ -559,6 +924,13 @@ func (x *HopEvidence) GetSamplers() []*SamplerStatus {
 	return nil
 }
 
+func (x *HopEvidence) GetIsHint() bool {
+	if x != nil {
+		return x.IsHint
+	}
+	return false
+}
+
 // EpochEvidence is what one hop reported in one epoch.
 type EpochEvidence struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -574,25 +946,27 @@ type EpochEvidence struct {
 	Gaps      []*Gap     `protobuf:"bytes,8,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// The sequence numbers of the records that this evidence was made from.
 	Sequences []*Range `protobuf:"bytes,9,rep,name=sequences,proto3" json:"sequences,omitempty"`
-	// The counter readings of all watermarks, oldest first.
+	// Only in format_version 2: the counter readings of all watermarks, oldest first.
 	CounterReadings []*CounterReading `protobuf:"bytes,10,rep,name=counter_readings,json=counterReadings,proto3" json:"counter_readings,omitempty"`
 	// The time of the earliest record or gap.
 	FirstRecordTime *int64 `protobuf:"varint,11,opt,name=first_record_time,json=firstRecordTime,proto3,oneof" json:"first_record_time,omitempty"`
-	// When the agent of this epoch started. In format_version 1 it is set only with confirmed.
+	// When the agent of this epoch started.
 	AgentStartTime int64 `protobuf:"varint,12,opt,name=agent_start_time,json=agentStartTime,proto3" json:"agent_start_time,omitempty"`
 	// The epoch has ended, and this evidence was made from every record that it made.
 	IsComplete bool `protobuf:"varint,13,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// Set without confirmed: the hop was not armed at any time from unarmed_since to this one.
 	UnarmedUntil *int64 `protobuf:"varint,14,opt,name=unarmed_until,json=unarmedUntil,proto3,oneof" json:"unarmed_until,omitempty"`
-	// Records are held, but neither the first nor its gap, so first_record_time may be too late.
+	// Only in format_version 2: records are held, but neither the first nor its gap.
 	MissesFirstRecord bool `protobuf:"varint,15,opt,name=misses_first_record,json=missesFirstRecord,proto3" json:"misses_first_record,omitempty"`
+	// The watermark's corrupt_marks is complete from this time on.
+	CorruptMarksSince *int64 `protobuf:"varint,16,opt,name=corrupt_marks_since,json=corruptMarksSince,proto3,oneof" json:"corrupt_marks_since,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *EpochEvidence) Reset() {
 	*x = EpochEvidence{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +978,7 @@ func (x *EpochEvidence) String() string {
 func (*EpochEvidence) ProtoMessage() {}
 
 func (x *EpochEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +991,7 @@ func (x *EpochEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochEvidence.ProtoReflect.Descriptor instead.
 func (*EpochEvidence) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{4}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EpochEvidence) GetSwitchId() string {
@@ -725,6 +1099,13 @@ func (x *EpochEvidence) GetMissesFirstRecord() bool {
 	return false
 }
 
+func (x *EpochEvidence) GetCorruptMarksSince() int64 {
+	if x != nil && x.CorruptMarksSince != nil {
+		return *x.CorruptMarksSince
+	}
+	return 0
+}
+
 // ClockSample relates a hop's clock to the collector's: request_time precedes receive_time, and reply_time
 // precedes response_time.
 type ClockSample struct {
@@ -741,7 +1122,7 @@ type ClockSample struct {
 
 func (x *ClockSample) Reset() {
 	*x = ClockSample{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +1134,7 @@ func (x *ClockSample) String() string {
 func (*ClockSample) ProtoMessage() {}
 
 func (x *ClockSample) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +1147,7 @@ func (x *ClockSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockSample.ProtoReflect.Descriptor instead.
 func (*ClockSample) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{5}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClockSample) GetRequestTime() int64 {
@@ -810,7 +1191,7 @@ type Trail struct {
 
 func (x *Trail) Reset() {
 	*x = Trail{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +1203,7 @@ func (x *Trail) String() string {
 func (*Trail) ProtoMessage() {}
 
 func (x *Trail) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +1216,7 @@ func (x *Trail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trail.ProtoReflect.Descriptor instead.
 func (*Trail) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{6}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Trail) GetPacketIds() []byte {
@@ -871,15 +1252,21 @@ type Step struct {
 	// On a leave or error: the mean and the longest time since the packet's arrive at this hop.
 	MeanResidence int64 `protobuf:"varint,10,opt,name=mean_residence,json=meanResidence,proto3" json:"mean_residence,omitempty"`
 	MaxResidence  int64 `protobuf:"varint,11,opt,name=max_residence,json=maxResidence,proto3" json:"max_residence,omitempty"`
-	// On a leave: the ID of the counters for the packets' tuple if any hop has read a counter with that ID, otherwise 0.
-	CounterId     uint32 `protobuf:"fixed32,12,opt,name=counter_id,json=counterId,proto3" json:"counter_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only in format_version 2, on a leave: the ID of the counters for the packets' tuple.
+	CounterId uint32 `protobuf:"fixed32,12,opt,name=counter_id,json=counterId,proto3" json:"counter_id,omitempty"`
+	// On a leave to a tunnel that no record follows.
+	MarkCheck MarkCheck `protobuf:"varint,13,opt,name=mark_check,json=markCheck,proto3,enum=hoptrace.v1.MarkCheck" json:"mark_check,omitempty"`
+	// On an arrive that follows a leave: the mean and the longest time on the link, and a bound on their error.
+	MeanTransit        int64 `protobuf:"varint,14,opt,name=mean_transit,json=meanTransit,proto3" json:"mean_transit,omitempty"`
+	MaxTransit         int64 `protobuf:"varint,15,opt,name=max_transit,json=maxTransit,proto3" json:"max_transit,omitempty"`
+	TransitUncertainty int64 `protobuf:"varint,16,opt,name=transit_uncertainty,json=transitUncertainty,proto3" json:"transit_uncertainty,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +1278,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +1291,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Step) GetEpochIndex() uint32 {
@@ -991,6 +1378,34 @@ func (x *Step) GetCounterId() uint32 {
 	return 0
 }
 
+func (x *Step) GetMarkCheck() MarkCheck {
+	if x != nil {
+		return x.MarkCheck
+	}
+	return MarkCheck_marks_unchecked
+}
+
+func (x *Step) GetMeanTransit() int64 {
+	if x != nil {
+		return x.MeanTransit
+	}
+	return 0
+}
+
+func (x *Step) GetMaxTransit() int64 {
+	if x != nil {
+		return x.MaxTransit
+	}
+	return 0
+}
+
+func (x *Step) GetTransitUncertainty() int64 {
+	if x != nil {
+		return x.TransitUncertainty
+	}
+	return 0
+}
+
 type SlowLink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FromSwitchId  string                 `protobuf:"bytes,1,opt,name=from_switch_id,json=fromSwitchId,proto3" json:"from_switch_id,omitempty"`
@@ -1002,7 +1417,7 @@ type SlowLink struct {
 
 func (x *SlowLink) Reset() {
 	*x = SlowLink{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1429,7 @@ func (x *SlowLink) String() string {
 func (*SlowLink) ProtoMessage() {}
 
 func (x *SlowLink) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1442,7 @@ func (x *SlowLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowLink.ProtoReflect.Descriptor instead.
 func (*SlowLink) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SlowLink) GetFromSwitchId() string {
@@ -1055,7 +1470,7 @@ var File_hoptrace_v1_evidence_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\xb6\x05\n" +
+	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\xf2\a\n" +
 	"\bEvidence\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x1d\n" +
@@ -1076,7 +1491,35 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x06trails\x18\x0f \x03(\v2\x12.hoptrace.v1.TrailR\x06trails\x124\n" +
 	"\n" +
 	"slow_links\x18\x10 \x03(\v2\x15.hoptrace.v1.SlowLinkR\tslowLinks\x12\x1b\n" +
-	"\tdriver_id\x18\x11 \x01(\x06R\bdriverId\"\xd1\x01\n" +
+	"\tdriver_id\x18\x11 \x01(\x06R\bdriverId\x12\x1f\n" +
+	"\vsubmit_time\x18\x12 \x01(\x03R\n" +
+	"submitTime\x12<\n" +
+	"\x0etracer_outages\x18\x13 \x03(\v2\x15.hoptrace.v1.IntervalR\rtracerOutages\x12(\n" +
+	"\x10max_link_latency\x18\x14 \x01(\x03R\x0emaxLinkLatency\x12>\n" +
+	"\x0fstripping_links\x18\x15 \x03(\v2\x15.hoptrace.v1.SlowLinkR\x0estrippingLinks\x125\n" +
+	"\bbalances\x18\x16 \x03(\v2\x19.hoptrace.v1.CountBalanceR\bbalances\x12:\n" +
+	"\fmark_periods\x18\x17 \x03(\v2\x17.hoptrace.v1.MarkPeriodR\vmarkPeriods\"\x89\x03\n" +
+	"\fCountBalance\x124\n" +
+	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12-\n" +
+	"\x05scope\x18\x02 \x01(\x0e2\x17.hoptrace.v1.CountScopeR\x05scope\x12\x1b\n" +
+	"\thop_index\x18\x03 \x01(\rR\bhopIndex\x12(\n" +
+	"\x10from_epoch_index\x18\x04 \x01(\rR\x0efromEpochIndex\x12$\n" +
+	"\x0eto_epoch_index\x18\x05 \x01(\rR\ftoEpochIndex\x12#\n" +
+	"\rentered_count\x18\x06 \x01(\x04R\fenteredCount\x12#\n" +
+	"\rmissing_count\x18\a \x01(\x04R\fmissingCount\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\b \x01(\bR\tisPartial\x12#\n" +
+	"\roverdue_count\x18\t \x01(\x04R\foverdueCount\x12\x19\n" +
+	"\bdue_time\x18\n" +
+	" \x01(\x03R\adueTime\"\xf2\x01\n" +
+	"\n" +
+	"MarkPeriod\x124\n" +
+	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x121\n" +
+	"\binterval\x18\x02 \x01(\v2\x15.hoptrace.v1.IntervalR\binterval\x121\n" +
+	"\n" +
+	"packet_ids\x18\x03 \x03(\v2\x12.hoptrace.v1.RangeR\tpacketIds\x12#\n" +
+	"\rentered_count\x18\x04 \x01(\x04R\fenteredCount\x12#\n" +
+	"\rmissing_count\x18\x05 \x01(\x04R\fmissingCount\"\xd1\x01\n" +
 	"\x06Origin\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12\x1b\n" +
 	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12\x12\n" +
@@ -1088,7 +1531,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x121\n" +
 	"\n" +
 	"packet_ids\x18\x03 \x01(\v2\x12.hoptrace.v1.RangeR\tpacketIds\x12!\n" +
-	"\fis_discovery\x18\x04 \x01(\bR\visDiscovery\"\xa2\x02\n" +
+	"\fis_discovery\x18\x04 \x01(\bR\visDiscovery\"\xbb\x02\n" +
 	"\vHopEvidence\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +
@@ -1096,7 +1539,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\rcurrent_epoch\x18\x04 \x01(\x06R\fcurrentEpoch\x121\n" +
 	"\x14unreachable_duration\x18\x05 \x01(\x03R\x13unreachableDuration\x12#\n" +
 	"\rcounter_error\x18\x06 \x01(\tR\fcounterError\x126\n" +
-	"\bsamplers\x18\a \x03(\v2\x1a.hoptrace.v1.SamplerStatusR\bsamplers\"\xb9\x05\n" +
+	"\bsamplers\x18\a \x03(\v2\x1a.hoptrace.v1.SamplerStatusR\bsamplers\x12\x17\n" +
+	"\ais_hint\x18\b \x01(\bR\x06isHint\"\x86\x06\n" +
 	"\rEpochEvidence\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x1c\n" +
@@ -1115,9 +1559,11 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\vis_complete\x18\r \x01(\bR\n" +
 	"isComplete\x12(\n" +
 	"\runarmed_until\x18\x0e \x01(\x03H\x01R\funarmedUntil\x88\x01\x01\x12.\n" +
-	"\x13misses_first_record\x18\x0f \x01(\bR\x11missesFirstRecordB\x14\n" +
+	"\x13misses_first_record\x18\x0f \x01(\bR\x11missesFirstRecord\x123\n" +
+	"\x13corrupt_marks_since\x18\x10 \x01(\x03H\x02R\x11corruptMarksSince\x88\x01\x01B\x14\n" +
 	"\x12_first_record_timeB\x10\n" +
-	"\x0e_unarmed_until\"\x97\x01\n" +
+	"\x0e_unarmed_untilB\x16\n" +
+	"\x14_corrupt_marks_since\"\x97\x01\n" +
 	"\vClockSample\x12!\n" +
 	"\frequest_time\x18\x01 \x01(\x03R\vrequestTime\x12!\n" +
 	"\freceive_time\x18\x02 \x01(\x03R\vreceiveTime\x12\x1d\n" +
@@ -1127,7 +1573,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x05Trail\x12\x1d\n" +
 	"\n" +
 	"packet_ids\x18\x01 \x01(\fR\tpacketIds\x12'\n" +
-	"\x05steps\x18\x02 \x03(\v2\x11.hoptrace.v1.StepR\x05steps\"\x93\x03\n" +
+	"\x05steps\x18\x02 \x03(\v2\x11.hoptrace.v1.StepR\x05steps\"\xbf\x04\n" +
 	"\x04Step\x12\x1f\n" +
 	"\vepoch_index\x18\x01 \x01(\rR\n" +
 	"epochIndex\x12\x1f\n" +
@@ -1146,12 +1592,31 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	" \x01(\x03R\rmeanResidence\x12#\n" +
 	"\rmax_residence\x18\v \x01(\x03R\fmaxResidence\x12\x1d\n" +
 	"\n" +
-	"counter_id\x18\f \x01(\aR\tcounterId\"u\n" +
+	"counter_id\x18\f \x01(\aR\tcounterId\x125\n" +
+	"\n" +
+	"mark_check\x18\r \x01(\x0e2\x16.hoptrace.v1.MarkCheckR\tmarkCheck\x12!\n" +
+	"\fmean_transit\x18\x0e \x01(\x03R\vmeanTransit\x12\x1f\n" +
+	"\vmax_transit\x18\x0f \x01(\x03R\n" +
+	"maxTransit\x12/\n" +
+	"\x13transit_uncertainty\x18\x10 \x01(\x03R\x12transitUncertainty\"u\n" +
 	"\bSlowLink\x12$\n" +
 	"\x0efrom_switch_id\x18\x01 \x01(\tR\ffromSwitchId\x12 \n" +
 	"\fto_switch_id\x18\x02 \x01(\tR\n" +
 	"toSwitchId\x12!\n" +
-	"\ftransit_time\x18\x03 \x01(\x03R\vtransitTime*\xb9\x01\n" +
+	"\ftransit_time\x18\x03 \x01(\x03R\vtransitTime*X\n" +
+	"\n" +
+	"CountScope\x12\x1b\n" +
+	"\x17count_scope_unspecified\x10\x00\x12\r\n" +
+	"\thop_scope\x10\x01\x12\x0e\n" +
+	"\n" +
+	"link_scope\x10\x02\x12\x0e\n" +
+	"\n" +
+	"path_scope\x10\x03*a\n" +
+	"\tMarkCheck\x12\x13\n" +
+	"\x0fmarks_unchecked\x10\x00\x12\x12\n" +
+	"\x0ecounts_balance\x10\x01\x12\x13\n" +
+	"\x0fnothing_arrived\x10\x02\x12\x16\n" +
+	"\x12link_carries_marks\x10\x03*\xb9\x01\n" +
 	"\bEndCause\x12\x19\n" +
 	"\x15end_cause_unspecified\x10\x00\x12\x13\n" +
 	"\x0fsample_complete\x10\x01\x12\x0e\n" +
@@ -1179,58 +1644,73 @@ func file_hoptrace_v1_evidence_proto_rawDescGZIP() []byte {
 	return file_hoptrace_v1_evidence_proto_rawDescData
 }
 
-var file_hoptrace_v1_evidence_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hoptrace_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_hoptrace_v1_evidence_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_hoptrace_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_hoptrace_v1_evidence_proto_goTypes = []any{
-	(EndCause)(0),          // 0: hoptrace.v1.EndCause
-	(Direction)(0),         // 1: hoptrace.v1.Direction
-	(*Evidence)(nil),       // 2: hoptrace.v1.Evidence
-	(*Origin)(nil),         // 3: hoptrace.v1.Origin
-	(*Grant)(nil),          // 4: hoptrace.v1.Grant
-	(*HopEvidence)(nil),    // 5: hoptrace.v1.HopEvidence
-	(*EpochEvidence)(nil),  // 6: hoptrace.v1.EpochEvidence
-	(*ClockSample)(nil),    // 7: hoptrace.v1.ClockSample
-	(*Trail)(nil),          // 8: hoptrace.v1.Trail
-	(*Step)(nil),           // 9: hoptrace.v1.Step
-	(*SlowLink)(nil),       // 10: hoptrace.v1.SlowLink
-	(*Event)(nil),          // 11: hoptrace.v1.Event
-	(*NetworkFlow)(nil),    // 12: hoptrace.v1.NetworkFlow
-	(*Flow)(nil),           // 13: hoptrace.v1.Flow
-	(*PacketFilter)(nil),   // 14: hoptrace.v1.PacketFilter
-	(*Range)(nil),          // 15: hoptrace.v1.Range
-	(ArmState)(0),          // 16: hoptrace.v1.ArmState
-	(*SamplerStatus)(nil),  // 17: hoptrace.v1.SamplerStatus
-	(*Watermark)(nil),      // 18: hoptrace.v1.Watermark
-	(*Gap)(nil),            // 19: hoptrace.v1.Gap
-	(*CounterReading)(nil), // 20: hoptrace.v1.CounterReading
+	(CountScope)(0),        // 0: hoptrace.v1.CountScope
+	(MarkCheck)(0),         // 1: hoptrace.v1.MarkCheck
+	(EndCause)(0),          // 2: hoptrace.v1.EndCause
+	(Direction)(0),         // 3: hoptrace.v1.Direction
+	(*Evidence)(nil),       // 4: hoptrace.v1.Evidence
+	(*CountBalance)(nil),   // 5: hoptrace.v1.CountBalance
+	(*MarkPeriod)(nil),     // 6: hoptrace.v1.MarkPeriod
+	(*Origin)(nil),         // 7: hoptrace.v1.Origin
+	(*Grant)(nil),          // 8: hoptrace.v1.Grant
+	(*HopEvidence)(nil),    // 9: hoptrace.v1.HopEvidence
+	(*EpochEvidence)(nil),  // 10: hoptrace.v1.EpochEvidence
+	(*ClockSample)(nil),    // 11: hoptrace.v1.ClockSample
+	(*Trail)(nil),          // 12: hoptrace.v1.Trail
+	(*Step)(nil),           // 13: hoptrace.v1.Step
+	(*SlowLink)(nil),       // 14: hoptrace.v1.SlowLink
+	(*Event)(nil),          // 15: hoptrace.v1.Event
+	(*NetworkFlow)(nil),    // 16: hoptrace.v1.NetworkFlow
+	(*Interval)(nil),       // 17: hoptrace.v1.Interval
+	(*Range)(nil),          // 18: hoptrace.v1.Range
+	(*Flow)(nil),           // 19: hoptrace.v1.Flow
+	(*PacketFilter)(nil),   // 20: hoptrace.v1.PacketFilter
+	(ArmState)(0),          // 21: hoptrace.v1.ArmState
+	(*SamplerStatus)(nil),  // 22: hoptrace.v1.SamplerStatus
+	(*Watermark)(nil),      // 23: hoptrace.v1.Watermark
+	(*Gap)(nil),            // 24: hoptrace.v1.Gap
+	(*CounterReading)(nil), // 25: hoptrace.v1.CounterReading
 }
 var file_hoptrace_v1_evidence_proto_depIdxs = []int32{
-	0,  // 0: hoptrace.v1.Evidence.end_cause:type_name -> hoptrace.v1.EndCause
-	3,  // 1: hoptrace.v1.Evidence.origins:type_name -> hoptrace.v1.Origin
-	4,  // 2: hoptrace.v1.Evidence.grants:type_name -> hoptrace.v1.Grant
-	5,  // 3: hoptrace.v1.Evidence.hops:type_name -> hoptrace.v1.HopEvidence
-	6,  // 4: hoptrace.v1.Evidence.epochs:type_name -> hoptrace.v1.EpochEvidence
-	11, // 5: hoptrace.v1.Evidence.events:type_name -> hoptrace.v1.Event
-	12, // 6: hoptrace.v1.Evidence.flows:type_name -> hoptrace.v1.NetworkFlow
-	8,  // 7: hoptrace.v1.Evidence.trails:type_name -> hoptrace.v1.Trail
-	10, // 8: hoptrace.v1.Evidence.slow_links:type_name -> hoptrace.v1.SlowLink
-	1,  // 9: hoptrace.v1.Origin.direction:type_name -> hoptrace.v1.Direction
-	13, // 10: hoptrace.v1.Origin.selector:type_name -> hoptrace.v1.Flow
-	14, // 11: hoptrace.v1.Origin.filter:type_name -> hoptrace.v1.PacketFilter
-	15, // 12: hoptrace.v1.Grant.packet_ids:type_name -> hoptrace.v1.Range
-	16, // 13: hoptrace.v1.HopEvidence.state:type_name -> hoptrace.v1.ArmState
-	17, // 14: hoptrace.v1.HopEvidence.samplers:type_name -> hoptrace.v1.SamplerStatus
-	7,  // 15: hoptrace.v1.EpochEvidence.clock_samples:type_name -> hoptrace.v1.ClockSample
-	18, // 16: hoptrace.v1.EpochEvidence.watermark:type_name -> hoptrace.v1.Watermark
-	19, // 17: hoptrace.v1.EpochEvidence.gaps:type_name -> hoptrace.v1.Gap
-	15, // 18: hoptrace.v1.EpochEvidence.sequences:type_name -> hoptrace.v1.Range
-	20, // 19: hoptrace.v1.EpochEvidence.counter_readings:type_name -> hoptrace.v1.CounterReading
-	9,  // 20: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	2,  // 0: hoptrace.v1.Evidence.end_cause:type_name -> hoptrace.v1.EndCause
+	7,  // 1: hoptrace.v1.Evidence.origins:type_name -> hoptrace.v1.Origin
+	8,  // 2: hoptrace.v1.Evidence.grants:type_name -> hoptrace.v1.Grant
+	9,  // 3: hoptrace.v1.Evidence.hops:type_name -> hoptrace.v1.HopEvidence
+	10, // 4: hoptrace.v1.Evidence.epochs:type_name -> hoptrace.v1.EpochEvidence
+	15, // 5: hoptrace.v1.Evidence.events:type_name -> hoptrace.v1.Event
+	16, // 6: hoptrace.v1.Evidence.flows:type_name -> hoptrace.v1.NetworkFlow
+	12, // 7: hoptrace.v1.Evidence.trails:type_name -> hoptrace.v1.Trail
+	14, // 8: hoptrace.v1.Evidence.slow_links:type_name -> hoptrace.v1.SlowLink
+	17, // 9: hoptrace.v1.Evidence.tracer_outages:type_name -> hoptrace.v1.Interval
+	14, // 10: hoptrace.v1.Evidence.stripping_links:type_name -> hoptrace.v1.SlowLink
+	5,  // 11: hoptrace.v1.Evidence.balances:type_name -> hoptrace.v1.CountBalance
+	6,  // 12: hoptrace.v1.Evidence.mark_periods:type_name -> hoptrace.v1.MarkPeriod
+	3,  // 13: hoptrace.v1.CountBalance.direction:type_name -> hoptrace.v1.Direction
+	0,  // 14: hoptrace.v1.CountBalance.scope:type_name -> hoptrace.v1.CountScope
+	3,  // 15: hoptrace.v1.MarkPeriod.direction:type_name -> hoptrace.v1.Direction
+	17, // 16: hoptrace.v1.MarkPeriod.interval:type_name -> hoptrace.v1.Interval
+	18, // 17: hoptrace.v1.MarkPeriod.packet_ids:type_name -> hoptrace.v1.Range
+	3,  // 18: hoptrace.v1.Origin.direction:type_name -> hoptrace.v1.Direction
+	19, // 19: hoptrace.v1.Origin.selector:type_name -> hoptrace.v1.Flow
+	20, // 20: hoptrace.v1.Origin.filter:type_name -> hoptrace.v1.PacketFilter
+	18, // 21: hoptrace.v1.Grant.packet_ids:type_name -> hoptrace.v1.Range
+	21, // 22: hoptrace.v1.HopEvidence.state:type_name -> hoptrace.v1.ArmState
+	22, // 23: hoptrace.v1.HopEvidence.samplers:type_name -> hoptrace.v1.SamplerStatus
+	11, // 24: hoptrace.v1.EpochEvidence.clock_samples:type_name -> hoptrace.v1.ClockSample
+	23, // 25: hoptrace.v1.EpochEvidence.watermark:type_name -> hoptrace.v1.Watermark
+	24, // 26: hoptrace.v1.EpochEvidence.gaps:type_name -> hoptrace.v1.Gap
+	18, // 27: hoptrace.v1.EpochEvidence.sequences:type_name -> hoptrace.v1.Range
+	25, // 28: hoptrace.v1.EpochEvidence.counter_readings:type_name -> hoptrace.v1.CounterReading
+	13, // 29: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
+	1,  // 30: hoptrace.v1.Step.mark_check:type_name -> hoptrace.v1.MarkCheck
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_evidence_proto_init() }
@@ -1239,14 +1719,14 @@ func file_hoptrace_v1_evidence_proto_init() {
 		return
 	}
 	file_hoptrace_v1_record_proto_init()
-	file_hoptrace_v1_evidence_proto_msgTypes[4].OneofWrappers = []any{}
+	file_hoptrace_v1_evidence_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_evidence_proto_rawDesc), len(file_hoptrace_v1_evidence_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   9,
+			NumEnums:      4,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

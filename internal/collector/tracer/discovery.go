@@ -1,0 +1,83 @@
+package tracer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/proof"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// Discovery packets find the hops that are not armed yet, so that no packet of the sample meets one. Their grant declares
+// them before they are marked. They are needed if hops arm for each trace, or if a hint is not armed.
+const (
+	// maxDiscoveryCount bounds the packets for one connection. A wildcard may take one in wildcardDiscoveryDivisor IDs
+	// of the cap, to find the branches of its connections.
+	maxDiscoveryCount        = 10
+	wildcardDiscoveryDivisor = 6
+)
+
+// discovery is the latest round of discovery packets of an origin.
+type discovery struct {
+	// grantTime is when packetCount IDs were granted, and useTime when the last was seen to be used.
+	grantTime, useTime time.Duration
+	packetCount        uint32
+}
+
+// planDiscovery returns how many discovery IDs o gets now, and whether its sample may begin.
+func (t *Tracer) planDiscovery(o *origin) (packetCount uint32, isDone bool) {
+	grants, d := t.state.GetGrants(), &o.discovery
+	if slices.ContainsFunc(grants, func(grant *pb.Grant) bool { return int(grant.GetOriginIndex()) == o.index && !grant.GetIsDiscovery() }) {
+		return 0, true
+	}
+	grantedCount, packetCap := t.countGranted(o, grants), t.plan.GetPacketCap()
+	armsPerTrace, branchCount := !o.session.status.GetArmsAhead(), uint32(0)
+	if armsPerTrace && proof.HasWildcard(o.GetSelector()) {
+		branchCount = packetCap / wildcardDiscoveryDivisor / uint32(len(t.origins))
+	}
+	canRepeat := grantedCount < min(branchCount+maxDiscoveryCount, packetCap/2) && t.now < t.computeLatestStart()
+	if grantedCount == 0 {
+		if t.hasSession(t.awaitsHint) && canRepeat {
+			t.wakeAt(t.now + timing.statusPollInterval)
+			return 0, false
+		}
+		return 1, !canRepeat || (!armsPerTrace && !t.hasSession(t.isUnarmedHint))
+	}
+	if t.countUnused(o) > 0 {
+		d.useTime = unset
+		return 0, false
+	}
+	if d.useTime == unset {
+		d.useTime = t.now
+	}
+	settleTime, isDelivered := d.useTime+t.getTransitBound(), t.hasDelivery(o.GetDirection())
+	if isDelivered || t.hasSession(func(s *session) bool { return s.status.GetSuspectsLoss() }) {
+		settleTime = d.useTime + min(time.Duration(branchCount), 1)*timing.statusPollInterval
+	}
+	hasArmedHop := t.hasSession(func(s *session) bool { return s.isOnPath && s != o.session && s.armTime > d.grantTime })
+	// A slow flow is not searched for branches, because that would use up its window.
+	isFast := d.useTime-d.grantTime <= 3*t.computeMarkingTime(d.packetCount)+timing.retryDelay
+	switch t.wakeAt(settleTime); {
+	case !canRepeat:
+		return 0, true
+	case t.isPathBlocked(o):
+		return 0, false
+	case hasArmedHop && (!isDelivered || branchCount > 0):
+		return max(1, min(d.packetCount, branchCount-min(branchCount, grantedCount))), false
+	case t.now < settleTime:
+		return 0, false
+	case isDelivered && isFast && grantedCount < branchCount:
+		return min(3*grantedCount+1, branchCount-grantedCount), false
+	}
+	return 0, true
+}
+
+// awaitsHint reports whether the first status of the hint s is about to come.
+func (t *Tracer) awaitsHint(s *session) bool {
+	return !s.isOnPath && s.status == nil && s.state == pb.ArmState_arming && t.now < s.stateTime+timing.hintTimeout
+}
+
+// isUnarmedHint reports whether s may be on the path, and may be armed soon.
+func (t *Tracer) isUnarmedHint(s *session) bool {
+	return !s.isOnPath && (s.state == pb.ArmState_arming || s.state == pb.ArmState_refused || t.isRestarting(s))
+}

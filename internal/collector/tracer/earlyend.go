@@ -1,0 +1,136 @@
+package tracer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/fact"
+	"github.com/curiocloud/hoptrace/internal/proof"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// Marking stops early once further marks would not change the answer. It never does for no_loss or no_traffic. See
+// journal/early-ends.md for what each rule costs.
+const (
+	// In minLossSampleCount packets, a second site that takes 10% shows with 99.9% probability.
+	minLossSampleCount = 66
+	// minSparseLossCount packets suffice if one site has taken all of a sparse flow.
+	minSparseLossCount = 3
+	// Marking goes on while the counters show more than unexplainedLossPercent missing at a site without a proven loss.
+	unexplainedLossPercent = 3
+)
+
+// pathEnd is the packets of one direction whose records end at one site for good.
+type pathEnd struct {
+	site proof.Site
+	// provenCount are lost there, and unobservableCount went on without marks or to a switch that is down.
+	provenCount, unobservableCount, packetCount int
+	firstTime, lastTime                         time.Duration
+}
+
+// sampleEnds is how the packets of one direction have ended so far.
+type sampleEnds struct {
+	ends []pathEnd
+	// otherCount are delivered, or have been unproven for long. lastMarkTime is the time of the latest mark.
+	otherCount   int
+	lastMarkTime time.Duration
+}
+
+func (t *Tracer) listPathEnds(analysis *proof.Analysis, sample *proof.Sample) sampleEnds {
+	result := sampleEnds{lastMarkTime: unset}
+	for index := range sample.Groups {
+		group := &sample.Groups[index]
+		if group.Steps == nil || group.State == pb.Fate_discovery {
+			continue
+		}
+		marked := analysis.GetInterval(group.Steps[0])
+		end := pathEnd{site: group.Site, packetCount: group.Count, firstTime: time.Duration(marked.Start.Latest()), lastTime: time.Duration(marked.End.Earliest())}
+		result.lastMarkTime = max(result.lastMarkTime, end.lastTime)
+		switch {
+		case group.State == pb.Fate_lost || group.AwaitsOtherReceivers():
+			end.provenCount = group.Count
+		case group.Missing.GetReason() == pb.InconclusiveReason_mark_lost || (group.IsPending() && t.openSession(group.Missing.SwitchID).isDown):
+			end.unobservableCount = group.Count
+		case group.IsUnverified():
+		default:
+			if !group.IsPending() || end.firstTime < t.now-t.getTransitBound()-timing.recentLossTime {
+				result.otherCount += group.Count
+			}
+			continue
+		}
+		result.add(end)
+	}
+	return result
+}
+
+func (e *sampleEnds) add(added pathEnd) {
+	index := slices.IndexFunc(e.ends, func(end pathEnd) bool { return isSameLocation(end.site, added.site) })
+	if index < 0 {
+		e.ends = append(e.ends, added)
+		return
+	}
+	end := &e.ends[index]
+	end.provenCount, end.unobservableCount = end.provenCount+added.provenCount, end.unobservableCount+added.unobservableCount
+	end.packetCount, end.firstTime, end.lastTime = end.packetCount+added.packetCount, min(end.firstTime, added.firstTime), max(end.lastTime, added.lastTime)
+}
+
+func isSameLocation(left, right proof.Site) bool {
+	return left.Kind == right.Kind && left.SwitchID == right.SwitchID && (left.Kind == pb.SiteKind_at_hop || left.PreviousSwitchID == right.PreviousSwitchID)
+}
+
+// findEarlyEnd returns why marking can stop now, if it can.
+func (t *Tracer) findEarlyEnd(analysis *proof.Analysis) (cause pb.EndCause) {
+	isSampleSufficient := len(t.newOrigins) == 0
+	for index := range analysis.Samples {
+		sample := &analysis.Samples[index]
+		ends := t.listPathEnds(analysis, sample)
+		isSampleSufficient = isSampleSufficient && t.isSufficient(sample) && !hasUnexplainedLoss(analysis, sample.Direction, ends.ends)
+		for _, end := range ends.ends {
+			endCause, isTotal := pb.EndCause_lasting_loss, len(ends.ends) == 1 && ends.otherCount == 0 && !t.hasDelivery(sample.Direction)
+			switch {
+			case end.provenCount+end.unobservableCount == 0:
+				continue
+			case end.provenCount == 0:
+				endCause = pb.EndCause_path_unobservable
+			case isTotal:
+				endCause = pb.EndCause_total_loss
+			}
+			// A trace that waits for loss has its answer once the loss that it proved is over.
+			if (isTotal && end.packetCount >= minSparseLossCount && t.loss.roundTime >= end.firstTime+timing.sparseLossTime) || (end.provenCount > 0 && t.isWaitingForLoss()) {
+				return endCause
+			}
+			hasLasted := end.lastTime-end.firstTime >= timing.lastingLossTime || t.openSession(end.site.SwitchID).isDown
+			if hasLasted && end.lastTime >= ends.lastMarkTime-t.getTransitBound()-timing.recentLossTime && cause != pb.EndCause_lasting_loss {
+				cause = endCause
+			}
+		}
+	}
+	if !isSampleSufficient {
+		return pb.EndCause_end_cause_unspecified
+	}
+	return cause
+}
+
+// isSufficient reports whether sample is large enough to show a second site, or no more can be expected of it.
+func (t *Tracer) isSufficient(sample *proof.Sample) bool {
+	return sample.MarkedCount-sample.CountPackets(pb.Fate_discovery) >= minLossSampleCount || !t.hasOrigin(func(o *origin) bool {
+		return o.GetDirection() == sample.Direction && !o.isClosed && !o.isStopping && (o.hasMatched || !t.isSlow(o))
+	})
+}
+
+// hasUnexplainedLoss reports whether the counters show loss at a hop or link where no marked packet has ended.
+func hasUnexplainedLoss(analysis *proof.Analysis, direction pb.Direction, ends []pathEnd) bool {
+	return slices.ContainsFunc(analysis.Evidence.GetBalances(), func(balance *pb.CountBalance) bool {
+		site := proof.Site{
+			Kind: pb.SiteKind_at_hop, SwitchID: analysis.Epochs[balance.GetToEpochIndex()].GetSwitchId(), PreviousSwitchID: analysis.Epochs[balance.GetFromEpochIndex()].GetSwitchId(),
+		}
+		if balance.GetScope() == pb.CountScope_link_scope {
+			site.Kind = pb.SiteKind_before_hop
+		}
+		return balance.GetDirection() == direction && balance.GetScope() != pb.CountScope_path_scope &&
+			fact.IsCountedLoss(balance.GetMissingCount(), balance.GetEnteredCount()) && 100*balance.GetMissingCount() >= unexplainedLossPercent*balance.GetEnteredCount() &&
+			!slices.ContainsFunc(ends, func(end pathEnd) bool {
+				return end.provenCount+end.unobservableCount > 0 && isSameLocation(end.site, site)
+			})
+	})
+}

@@ -1,0 +1,153 @@
+package tracer
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/internal/proof"
+	"github.com/curiocloud/hoptrace/internal/verdict"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// ending is how far the trace has come toward its verdict.
+type ending struct {
+	// dueTime is when the verdict is written at the latest.
+	dueTime time.Duration
+	// stopCause is why the collector ended marking at stopTime.
+	stopCause pb.EndCause
+	stopTime  time.Duration
+	// closeTime is when all origins were known to have ended.
+	closeTime time.Duration
+	// lastPacketReports is set if the last packet carries the flush flag and will probably reach every hop.
+	lastPacketReports bool
+	// drainTime is since when no hop has had anything more to report about unproven packets.
+	drainTime time.Duration
+}
+
+// stopMarking keeps the first cause, unless cause is a request.
+func (t *Tracer) stopMarking(cause pb.EndCause) {
+	e := &t.ending
+	if e.stopTime == unset || (cause == t.state.GetRequestedEnd() && cause != e.stopCause) {
+		e.stopCause, e.stopTime = cause, t.now
+	}
+	t.newOrigins = nil
+	for _, o := range t.origins {
+		o.isStopping = true
+	}
+}
+
+// stopOrigins stops all origins on request or near the deadline, and each that the trace no longer waits for.
+func (t *Tracer) stopOrigins() {
+	stopTime := t.deadline - min(timing.stopMargin+proof.LateArrivalMargin+t.getTransitBound(), t.plan.GetDeadline().AsDuration()/4)
+	switch t.wakeAt(stopTime); {
+	case t.state.GetRequestedEnd() != pb.EndCause_end_cause_unspecified:
+		t.stopMarking(t.state.GetRequestedEnd())
+	case t.ending.stopTime != unset || (t.now >= stopTime && t.phase == marking):
+		t.stopMarking(pb.EndCause_deadline_reached)
+	}
+	hasForwardEnded := !t.isLookingForNIC() && !t.hasOrigin(func(o *origin) bool { return !o.isReply() && !t.hasEnded(o) })
+	for _, o := range t.origins {
+		// Replies that keep up use their IDs soon. Others would hold the trace up until their window ends.
+		isOutrun := o.isReply() && hasForwardEnded && o.isOpen() &&
+			(t.isSlow(o) || t.now >= o.session.statusTime+2*t.computeMarkingTime(t.countUnused(o))+timing.unsettledPollInterval)
+		if !o.isClosed && (o.session.isDown || isOutrun || (!o.isOpen() && t.isHopeless(o))) {
+			o.isStopping = true
+		}
+	}
+}
+
+// updatePhase moves between marking and proving.
+func (t *Tracer) updatePhase() {
+	e := &t.ending
+	if len(t.newOrigins) > 0 || t.isLookingForNIC() || t.hasOrigin(func(o *origin) bool { return !t.hasEnded(o) }) {
+		t.phase, e.closeTime = marking, unset
+		return
+	}
+	if t.phase == proving {
+		return
+	}
+	t.phase, e.closeTime, t.review.isStale = proving, t.now, true
+	first := t.origins[0]
+	e.lastPacketReports = !proof.HasWildcard(first.GetSelector()) && first.closeState == pb.SamplerState_sampler_cap_reached &&
+		t.loss.hasDelivery && t.loss.signTime == unset && !t.hasOrigin(func(o *origin) bool { return o != first && o.hasMatched })
+}
+
+// computeDueTime returns when the verdict is written with whatever evidence there is.
+func (t *Tracer) computeDueTime() time.Duration {
+	e := &t.ending
+	switch {
+	case t.state.GetRequestedEnd() == pb.EndCause_end_cause_unspecified || e.stopTime == unset:
+		return e.dueTime
+	case t.hasPendingLink():
+		return min(e.dueTime, e.stopTime+timing.linkCancelTimeout)
+	}
+	return min(e.dueTime, e.stopTime+timing.cancelTimeout)
+}
+
+// conclude writes the verdict if no further evidence is to be waited for, and reports whether it did. summary is the
+// evidence if this Advance has analyzed it.
+func (t *Tracer) conclude(summary *pb.Evidence) bool {
+	t.updateDrainTime()
+	if t.now >= t.computeDueTime() && t.review.isStale && !t.isWriting() {
+		// The newest evidence may put the due time off.
+		summary = t.summarize()
+		t.analyze(summary)
+	}
+	isSettled, cause := t.isSettled(), t.ending.stopCause
+	t.wakeAt(t.computeDueTime())
+	t.wakeAt(t.ending.closeTime + timing.pathTimeout)
+	switch {
+	case !isSettled && t.now < t.computeDueTime():
+		return false
+	case t.isWriting():
+		return true
+	case !isSettled && t.state.GetRequestedEnd() == pb.EndCause_end_cause_unspecified:
+		cause = pb.EndCause_deadline_reached
+	case cause == pb.EndCause_end_cause_unspecified && t.hasSession(func(s *session) bool { return s.isDown && t.review.isPending(s.switchID) }):
+		cause = pb.EndCause_path_unobservable
+	case cause == pb.EndCause_end_cause_unspecified:
+		cause = pb.EndCause_sample_complete
+	}
+	if summary == nil {
+		summary = t.summarize()
+	}
+	summary.EndCause = cause
+	sealed, storedRecords := t.sealEvidence(summary)
+	state := proto.CloneOf(t.state)
+	state.Decided, state.StoredRecords = true, storedRecords
+	t.attachment.expectsNoRecords = isSettled
+	t.write(&pb.TraceUpdate{State: state, Verdict: verdict.Decide(sealed), Evidence: sealed})
+	return true
+}
+
+func (t *Tracer) updateDrainTime() {
+	if t.phase != proving || !t.review.needsSighting || t.hasSession(func(s *session) bool { return !t.isDrained(s) && !t.isGivenUp(s) }) {
+		t.ending.drainTime = unset
+	} else if t.ending.drainTime == unset {
+		t.ending.drainTime = t.now
+	}
+}
+
+// isGivenUp reports whether the verdict does not wait for s. Health decides when to stop waiting, never whom to blame.
+func (t *Tracer) isGivenUp(s *session) bool {
+	return s.isDown || (!s.isOnPath && s.state == pb.ArmState_unreachable)
+}
+
+// isSettled reports whether marking has ended and waiting cannot improve the verdict.
+func (t *Tracer) isSettled() bool {
+	r, e := &t.review, &t.ending
+	if t.phase != proving || r.isStale || slices.ContainsFunc(r.pending, func(premise pendingPremise) bool {
+		s := t.findSession(premise.switchID)
+		return s == nil || !s.isDown
+	}) {
+		return false
+	}
+	if r.needsSighting {
+		return e.drainTime != unset && (!t.isSecondDriver() || t.now >= e.drainTime+timing.secondDriverEndDelay)
+	}
+	return t.now >= e.closeTime+timing.pathTimeout || !t.hasSession(func(s *session) bool {
+		return t.lacksLastRecords(s) || (s.state == pb.ArmState_armed && t.awaitsRecovery(s))
+	})
+}

@@ -1,0 +1,119 @@
+package tracer
+
+import (
+	"time"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// A trace that waits for loss marks quickly once the counters show minRiseCount more missing packets.
+const minRiseCount = 3
+
+// lossWatch decides when to collect evidence while marking goes on. A trace that shows no sign of loss collects none.
+type lossWatch struct {
+	hasDelivery, hasReplyDelivery bool
+	// undeliveredSince is since when a direction has had marked packets and no delivery.
+	undeliveredSince time.Duration
+	// signTime is when a hop first suspected a loss, or when marking has resumed since.
+	signTime time.Duration
+	// roundTime is when all hops were last asked for a watermark.
+	roundTime time.Duration
+	// A trace that waits for loss last read its counters at pollTime, and saw missingCount rise at riseTime.
+	pollTime, riseTime time.Duration
+	missingCount       uint64
+}
+
+func (t *Tracer) hasDelivery(direction pb.Direction) bool {
+	if direction == pb.Direction_reply {
+		return t.loss.hasReplyDelivery
+	}
+	return t.loss.hasDelivery
+}
+
+func (t *Tracer) noteLossSign(signTime time.Duration) {
+	if t.loss.signTime == unset {
+		t.loss.signTime = signTime
+	}
+}
+
+// isWaitingForLoss reports whether the trace spends only the marks that keep its counters aligned.
+func (t *Tracer) isWaitingForLoss() bool {
+	return t.plan.GetWaitsForLoss() && t.now >= t.loss.riseTime+timing.lastingLossTime
+}
+
+// noteMissingPackets follows the packets that the evidence does not show delivered, counted or marked.
+func (t *Tracer) noteMissingPackets(missingCount uint64) {
+	if t.plan.GetWaitsForLoss() && missingCount >= t.loss.missingCount+minRiseCount {
+		if t.isWaitingForLoss() {
+			t.loss.signTime = t.now
+		}
+		t.loss.riseTime, t.loss.missingCount = t.now, missingCount
+	}
+}
+
+// watchForLoss starts the rounds in which all hops are asked.
+func (t *Tracer) watchForLoss() {
+	w := &t.loss
+	if t.phase != marking {
+		return
+	}
+	// No hop can see a link that loses every packet, or a hop that does not answer.
+	if !t.hasOrigin(func(o *origin) bool { return o.sampler.GetMarkedCount() > 0 && !t.hasDelivery(o.GetDirection()) }) {
+		w.undeliveredSince = unset
+	} else if w.undeliveredSince == unset {
+		w.undeliveredSince = t.now
+	}
+	if t.wakeAt(w.undeliveredSince + t.getTransitBound()); w.undeliveredSince != unset && t.now >= w.undeliveredSince+t.getTransitBound() {
+		t.noteLossSign(w.undeliveredSince)
+	}
+	if t.hasSession(func(s *session) bool { return s.isOnPath && s.isDown }) {
+		t.noteLossSign(t.now)
+	}
+	if w.signTime != unset && t.hasOrigin(func(o *origin) bool { return o.isOpen() && o.limit.desired == 0 }) {
+		w.signTime = t.now
+	}
+	if w.signTime != unset {
+		if t.now >= t.computeNextRoundTime() {
+			w.roundTime = t.now
+		}
+		t.wakeAt(t.computeNextRoundTime())
+	}
+	if t.plan.GetWaitsForLoss() && t.now >= w.pollTime+timing.lossPollInterval {
+		w.pollTime = t.now
+	}
+}
+
+// computeNextRoundTime returns when all hops are asked next. The first round secures a proof against a reboot, the
+// second comes when the trace could end early, and later ones at growing intervals.
+func (t *Tracer) computeNextRoundTime() time.Duration {
+	w := &t.loss
+	firstTime := w.signTime + t.getTransitBound() + timing.clockMargin
+	if w.roundTime < firstTime {
+		return firstTime
+	}
+	if t.review.time >= w.roundTime && !t.review.hasMissingPacket {
+		// The sign was false, as when packets overtake one another. A hop gives it only once.
+		return w.roundTime + max(timing.sparseLossTime, w.roundTime-w.signTime)
+	}
+	sampleTime := unset
+	for _, o := range t.origins {
+		if markedCount := o.sampler.GetMarkedCount(); o.isOpen() && o.hasMatched && markedCount <= minLossSampleCount {
+			sampleTime = max(sampleTime, o.session.statusTime+computeDuration(float64(minLossSampleCount+1-markedCount), t.estimateRate(o)))
+		}
+	}
+	endTime := min(max(firstTime+timing.lastingLossTime, sampleTime), firstTime+timing.sparseLossTime)
+	return max(endTime, w.roundTime+max(timing.minRoundInterval, (w.roundTime-w.signTime)/5))
+}
+
+// requestRound asks for the watermarks of the latest round, and for the readings of a trace that waits for loss.
+func (t *Tracer) requestRound() {
+	for _, s := range t.sessions {
+		minTime := t.loss.roundTime
+		if s.status.GetHasDelivered() || t.hasOrigin(func(o *origin) bool { return o.session == s && o.hasMatched }) {
+			minTime = max(minTime, t.loss.pollTime)
+		}
+		if s.isOnPath && s.status.GetState() == pb.ArmState_armed && minTime != unset && !s.mayHaveWatermark(minTime) {
+			s.requestWatermark(t.now, minTime, false)
+		}
+	}
+}

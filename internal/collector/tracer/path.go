@@ -1,0 +1,133 @@
+package tracer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/proof"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// maxHopCount bounds the switches of one trace. Further ones are never confirmed armed.
+const maxHopCount = 512
+
+func (t *Tracer) findSession(switchID string) *session {
+	for _, s := range t.sessions {
+		if s.switchID == switchID {
+			return s
+		}
+	}
+	return nil
+}
+
+// openSession returns the session for switchID, which subscribes if it is new. Beyond maxHopCount it returns one that
+// nothing is sent to.
+func (t *Tracer) openSession(switchID string) *session {
+	s := t.findSession(switchID)
+	if s == nil {
+		if s = newSession(switchID, t.now); len(t.sessions) < maxHopCount {
+			t.sessions = append(t.sessions, s)
+		}
+	}
+	return s
+}
+
+// addToPath notes that a packet has passed between switchID and a neighbour.
+func (t *Tracer) addToPath(switchID string, isReceiver bool) {
+	s := t.openSession(switchID)
+	s.isOnPath, s.isAddressed = true, s.isAddressed || isReceiver
+}
+
+// followStatus follows the packets that a status of s tells of. Statuses overtake a backlog of records.
+func (t *Tracer) followStatus(s *session, status *pb.HopStatus) {
+	s.isOnPath = s.isOnPath || status.GetHasDelivered() || status.GetSuspectsLoss() || len(status.GetNextSwitchIds())+len(status.GetPreviousSwitchIds()) > 0
+	for _, switchID := range status.GetNextSwitchIds() {
+		t.addToPath(switchID, true)
+	}
+	for _, switchID := range status.GetPreviousSwitchIds() {
+		t.addToPath(switchID, false)
+	}
+	t.loss.hasDelivery = t.loss.hasDelivery || status.GetHasDelivered()
+	t.followDeliveries(s, status.GetDeliveries())
+	if status.GetSuspectsLoss() && !t.hasSkippedIDs() {
+		t.noteLossSign(t.now)
+	}
+}
+
+// followRecords follows the packets of each new event.
+func (t *Tracer) followRecords() {
+	events := t.log.Events()
+	for _, event := range events[t.eventCount:] {
+		switch {
+		case event.GetKind() == pb.EventKind_error || event.GetMarkMissing():
+			// The peer can have no record of packets without a mark, and may be outside the cloud.
+			t.noteLossSign(t.now)
+		case proof.IsTunnel(event.GetLink()):
+			t.addToPath(event.GetPeer(), event.GetKind() == pb.EventKind_leave)
+		case proof.IsDelivery(event):
+			t.loss.hasDelivery = true
+		}
+	}
+	t.eventCount = len(events)
+}
+
+// openHints arms the likely path while the first hop's sampler is being installed. It leaves out the switches that are
+// known to have a standing rule, until packets go missing and they may have seen them.
+func (t *Tracer) openHints() {
+	if needsAll := t.review.needsHints || t.config.IsArmedAhead == nil; needsAll || len(t.state.GetGrants()) == 0 {
+		for _, switchID := range t.plan.GetHintSwitchIds() {
+			if t.findSession(switchID) == nil && (needsAll || !t.config.IsArmedAhead(switchID)) {
+				t.openSession(switchID)
+			}
+		}
+	}
+}
+
+// updateSession derives the state of s, and clears its needs.
+func (t *Tracer) updateSession(s *session) {
+	s.needs = noNeeds
+	if s.unansweredSince != unset && s.failure == "" && t.config.GetBacklogTime != nil {
+		// A backlog on the connection or in the collector does not make the switch unreachable.
+		s.backlogTime = max(s.backlogTime, t.config.GetBacklogTime(s.switchID))
+	}
+	if state := s.deriveState(t.now); state != s.state {
+		s.state, s.stateTime, t.review.isStale = state, t.now, true
+	}
+	duration, isDown := t.getOutage(s)
+	if s.isDown = isDown; s.agentEndTime != unset {
+		s.agentEndTime = min(s.agentEndTime, t.now-duration)
+	}
+}
+
+// getOutage returns for how long s has been unreachable, for this collector or for all, and whether it is down.
+func (t *Tracer) getOutage(s *session) (duration time.Duration, isDown bool) {
+	if s.state != pb.ArmState_unreachable {
+		return 0, false
+	}
+	if t.config.GetOutage != nil {
+		duration, isDown = t.config.GetOutage(s.switchID)
+	}
+	return max(duration, t.now-s.unansweredSince), isDown
+}
+
+// describeHops returns the state of each switch of the path, and of each hint.
+func (t *Tracer) describeHops() []*pb.HopEvidence {
+	hops := make([]*pb.HopEvidence, 0, len(t.sessions))
+	for _, s := range t.sessions {
+		hop := &pb.HopEvidence{
+			SwitchId: s.switchID, State: s.state, Error: s.status.GetError(), CurrentEpoch: s.status.GetEpoch(),
+			CounterError: s.status.GetCounterError(), Samplers: s.status.GetSamplers(),
+			IsHint: !s.isAddressed && slices.Contains(t.plan.GetHintSwitchIds(), s.switchID),
+		}
+		if duration, _ := t.getOutage(s); s.state == pb.ArmState_unreachable {
+			hop.Error, hop.UnreachableDuration = s.failure, int64(duration)
+		}
+		hops = append(hops, hop)
+	}
+	for _, switchID := range t.plan.GetHintSwitchIds() {
+		if t.findSession(switchID) == nil {
+			hops = append(hops, &pb.HopEvidence{SwitchId: switchID, State: pb.ArmState_arming, IsHint: true})
+		}
+	}
+	return hops
+}

@@ -1,0 +1,105 @@
+package tracer
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// requestEvidence states the watermarks that the trace needs.
+func (t *Tracer) requestEvidence() {
+	if t.phase == marking {
+		t.requestRound()
+		return
+	}
+	t.requestLastRecords()
+	if t.review.time < t.ending.closeTime {
+		// The premises of that review leave out the last packets.
+		return
+	}
+	for _, premise := range t.review.pending {
+		if s := t.openSession(premise.switchID); premise.dueTime != unset && (s.isOnPath || premise.dueTime > t.review.hintDueTime) {
+			t.requestProof(s, premise.dueTime)
+		}
+	}
+	for _, s := range t.sessions {
+		if !s.isAddressed && t.review.needsHints && t.review.hintDueTime != unset {
+			// Each claim names only the first hint that it waits for.
+			t.requestProof(s, t.review.hintDueTime)
+		}
+		if t.review.needsSighting && !t.isDrained(s) {
+			t.requestProof(s, t.computeQuietTime()+timing.clockMargin)
+			if s.status.GetState() != pb.ArmState_armed {
+				s.requestStatus(t.computeQuietTime())
+			}
+		}
+	}
+}
+
+// hasPendingLink reports whether packets that vanished on a link wait for a further premise.
+func (t *Tracer) hasPendingLink() bool {
+	return slices.ContainsFunc(t.review.pending, func(premise pendingPremise) bool { return premise.hasVanished })
+}
+
+// requestProof asks s for a watermark that is provably from dueTime or later.
+func (t *Tracer) requestProof(s *session, dueTime time.Duration) {
+	if !s.hasWatermark(dueTime) && s.status.GetState() == pb.ArmState_armed {
+		s.requestWatermark(t.now, dueTime+timing.driftMargin, true)
+	}
+}
+
+// requestLastRecords gets the last records of each hop. A closed sampler reports unasked, and its last packet makes each
+// hop that it reaches report, so a hop is asked at once only if that packet may have missed it.
+func (t *Tracer) requestLastRecords() {
+	dueTime := t.ending.closeTime + timing.lastPacketMargin
+	if t.ending.lastPacketReports {
+		dueTime = t.ending.closeTime + timing.awaitedReviewInterval
+	}
+	for _, s := range t.sessions {
+		switch {
+		case t.hasOrigin(func(o *origin) bool { return o.session == s && t.awaitsLastMarks(o) }):
+			s.requestWatermark(t.now, t.ending.closeTime+timing.fetchRetryDelay, false)
+		case t.lacksLastRecords(s):
+			s.requestWatermark(t.now, dueTime, false)
+		default:
+			continue
+		}
+		s.needs.isAwaited = s.needs.isAwaited || t.now < t.ending.closeTime+timing.pathTimeout
+	}
+}
+
+// lacksLastRecords reports whether s is on the path and can still be expected to report the last packets.
+func (t *Tracer) lacksLastRecords(s *session) bool {
+	return s.isOnPath && s.state <= pb.ArmState_armed && (len(t.log.Events()) > 0 || t.loss.hasDelivery) && !t.isCurrent(s)
+}
+
+// isCurrent reports whether s has issued a watermark since the last packet was marked.
+func (t *Tracer) isCurrent(s *session) bool {
+	_, lastMarkTime := t.log.FindLastActivity()
+	if t.hasOrigin(func(o *origin) bool { return o.sampler.GetMarkedCount() > 0 && t.awaitsLastMarks(o) }) {
+		lastMarkTime = t.ending.closeTime - timing.lastPacketMargin
+	}
+	return s.mayHaveWatermark(lastMarkTime)
+}
+
+// computeQuietTime returns when every packet that is known to have been sent has arrived or never will.
+func (t *Tracer) computeQuietTime() time.Duration {
+	lastLeaveTime, _ := t.log.FindLastActivity()
+	return max(lastLeaveTime, t.ending.closeTime) + t.getTransitBound()
+}
+
+// isDrained reports whether s will have no further record of the trace. Marking must have ended.
+func (t *Tracer) isDrained(s *session) bool {
+	switch {
+	case s.isReleased || s.release != nil:
+		return true
+	case t.awaitsRecovery(s):
+		return false
+	case s.status == nil:
+		return !s.isOnPath && s.state == pb.ArmState_unreachable
+	case s.status.GetState() != pb.ArmState_armed:
+		return s.hasAnswered(t.computeQuietTime())
+	}
+	return s.hasWatermark(t.computeQuietTime())
+}

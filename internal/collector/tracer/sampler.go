@@ -1,0 +1,170 @@
+package tracer
+
+import (
+	"math"
+	"time"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+const unlimited = math.MaxUint32
+
+// samplerSettings is the part of a pb.Sampler whose change makes a new request due.
+type samplerSettings struct {
+	isSet          bool
+	grantEpoch     uint64
+	grantCount     int
+	isFinalGrant   bool
+	isStopping     bool
+	marksPerSecond float64
+	markLimit      uint32
+}
+
+func (t *Tracer) getDesiredSettings(o *origin) samplerSettings {
+	desired := samplerSettings{isSet: true, isStopping: o.isStopping, marksPerSecond: t.getMarkRate(), markLimit: o.limit.desired}
+	for _, grant := range t.state.GetGrants() {
+		if o.holds(grant) {
+			desired.grantCount++
+		}
+	}
+	// An origin that has not opened learns that it gets no IDs only once it has watched its flow.
+	desired.isFinalGrant = (desired.grantCount > 0 || o.isOpen()) && t.hasFinalGrant(o)
+	if desired.grantCount > 0 || desired.isFinalGrant {
+		desired.grantEpoch = o.epoch
+	}
+	return desired
+}
+
+func (t *Tracer) hasUnsentSettings(o *origin) bool {
+	return !o.isClosed && (o.sent != t.getDesiredSettings(o) || (o.limit.needsRequest() && o.limit.sendTime == unset))
+}
+
+// buildSampler returns the request for o, and notes that it is sent.
+func (t *Tracer) buildSampler(o *origin) *pb.Sampler {
+	o.sent = t.getDesiredSettings(o)
+	sampler := &pb.Sampler{
+		SamplerId: uint64(o.index), RateGroup: uint32(o.GetDirection()), Port: o.GetPort(), Selector: o.GetSelector(), Filter: o.GetFilter(),
+		Probe: t.plan.GetProbe(), Stop: o.isStopping, MarksPerSecond: o.sent.marksPerSecond, Lease: int64(t.deadline - t.now),
+		Window: int64(t.computeRemainingWindow(o)), GrantEpoch: o.sent.grantEpoch, IsFinalGrant: o.sent.isFinalGrant,
+	}
+	if o.limit.needsRequest() {
+		sampler.MarkLimit = new(o.limit.desired)
+		if o.limit.sendTime == unset {
+			o.limit.sendTime = t.now
+		}
+	}
+	for _, grant := range t.state.GetGrants() {
+		if o.holds(grant) {
+			sampler.Grants = append(sampler.Grants, grant.GetPacketIds())
+		}
+	}
+	return sampler
+}
+
+// computeRemainingWindow returns the window of a sampler that is created now. A direction has one window, whatever
+// restarts or migrates; the time without an agent does not count.
+func (t *Tracer) computeRemainingWindow(o *origin) time.Duration {
+	window, startAges := t.plan.GetWindow().AsDuration(), t.state.GetWindowStartAges()
+	if index := int(o.GetDirection() - pb.Direction_forward); index < len(startAges) {
+		endTime := t.now
+		if o.session.unansweredSince != unset {
+			endTime = o.session.unansweredSince
+		}
+		return min(window, max(window-(endTime-t.config.SubmitTime-time.Duration(startAges[index])), timing.idleReplyTime))
+	}
+	return window
+}
+
+// markLimit is how far the sampler of one origin may run. A driver sends it when its own decision changes, and not to
+// undo that of another.
+type markLimit struct {
+	desired uint32
+	// isAcknowledged is set if the hop needs no request. sendTime is when desired was first sent.
+	isAcknowledged bool
+	sendTime       time.Duration
+	// foreignTime is since when the sampler has had a lower limit that this driver did not set.
+	foreignTime time.Duration
+}
+
+func newMarkLimit(isTakeover bool) markLimit {
+	return markLimit{desired: unlimited, isAcknowledged: isTakeover, sendTime: unset, foreignTime: unset}
+}
+
+func (l *markLimit) needsRequest() bool { return !l.isAcknowledged }
+
+func (l *markLimit) request(desired uint32) {
+	*l = markLimit{desired: desired, sendTime: unset, foreignTime: unset}
+}
+
+// paceOrigins sets the mark limit of each origin.
+func (t *Tracer) paceOrigins() {
+	for _, o := range t.origins {
+		l := &o.limit
+		if o.isClosed || o.isStopping {
+			continue
+		}
+		if l.sendTime != unset && o.sampler != nil && o.session.hasAnswered(l.sendTime) {
+			l.isAcknowledged = true
+		}
+		switch desired := t.chooseLimit(o); {
+		case desired != l.desired:
+			l.request(desired)
+		case !l.isAcknowledged || o.sampler == nil || o.sampler.GetMarkLimit() >= desired:
+			l.foreignTime = unset
+		default:
+			t.reviewForeignPause(l)
+		}
+	}
+}
+
+// reviewForeignPause ends a pause that another driver or a restart made, once every hop of the path has answered since.
+func (t *Tracer) reviewForeignPause(l *markLimit) {
+	if l.foreignTime == unset {
+		l.foreignTime = t.now
+	}
+	isPathKnown := true
+	for _, s := range t.sessions {
+		if s.isOnPath && s.state != pb.ArmState_unreachable && !s.hasAnswered(l.foreignTime) {
+			s.requestStatus(l.foreignTime)
+			isPathKnown = false
+		}
+	}
+	if isPathKnown {
+		l.request(l.desired)
+	}
+}
+
+// chooseLimit keeps the cap from being spent on packets that can prove nothing.
+func (t *Tracer) chooseLimit(o *origin) uint32 {
+	switch {
+	case t.now >= t.computeLatestStart():
+		return unlimited
+	case t.isPathBlocked(o):
+		return 0
+	}
+	return t.chooseCounterLimit(o.GetDirection())
+}
+
+// isPathBlocked reports whether packets that o marks now would pass a hop unlogged, and it is worth waiting. A hop that
+// only does not answer probably logs, and keeps its records for later.
+func (t *Tracer) isPathBlocked(o *origin) bool {
+	return t.hasSession(func(s *session) bool {
+		if !s.isOnPath || s == o.session || s.state == pb.ArmState_armed ||
+			t.hasOrigin(func(other *origin) bool { return other.session == s && !other.isReply() && !other.hasMatched }) {
+			return false
+		}
+		switch s.state {
+		case pb.ArmState_arming:
+			// A hop that has yet to answer may be the cause of a pause, and is not armed if the first hop arms for each trace.
+			return s.status != nil || (o.sampler != nil && (o.sampler.GetMarkLimit() == 0 || !o.session.status.GetArmsAhead()))
+		case pb.ArmState_refused:
+			return t.now < s.stateTime+timing.refusalTimeout
+		}
+		return t.isRestarting(s)
+	})
+}
+
+// isRestarting reports whether s has lost its agent, and can be expected to have one again soon.
+func (t *Tracer) isRestarting(s *session) bool {
+	return s.state == pb.ArmState_unreachable && t.now < s.agentEndTime+timing.restartTimeout
+}

@@ -1,0 +1,157 @@
+package evidence
+
+import (
+	"slices"
+
+	"github.com/curiocloud/hoptrace/internal/proof"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// passage is a marked packet at a flow counter. It is an anchor if it has exactly one record there and one, with a
+// count, at the point that the counter is compared with. Anchors delimit the counts, as in RFC 6374.
+type passage struct {
+	from *record
+	// to is nil unless the passage is an anchor.
+	to       *record
+	packetID int
+}
+
+// anchoredRun is consecutive passages whose anchors all reach one counter. It starts with an anchor.
+type anchoredRun struct {
+	passages []passage
+	// lastIndex is that of the last anchor.
+	lastIndex int
+	// deficit is the packets that went missing from the first anchor to the last. noise is the most by which that
+	// number has ever fallen, which takes reordering or duplicates.
+	deficit, noise int64
+}
+
+func (r *anchoredRun) getLastAnchor() passage { return r.passages[r.lastIndex] }
+
+// subtractCounts returns the packets between two values of a counter, of which only the low bits are kept.
+func subtractCounts(later, earlier uint32) int64 { return int64(int32(later - earlier)) }
+
+// computeDeficit returns the packets that went missing between two anchors.
+func computeDeficit(earlier, later passage) int64 {
+	return subtractCounts(later.from.flowCount, earlier.from.flowCount) - subtractCounts(later.to.flowCount, earlier.to.flowCount)
+}
+
+// collectPassages sets the passages and deliveries of each counter, and returns the marks that vanished on links.
+func (s *summarizer) collectPassages() (vanished []passage) {
+	s.passages, s.deliveries = resetLists(s.passages, len(s.log.counters.list)+1), resetLists(s.deliveries, len(s.log.counters.list)+1)
+	for packetID, grant := range s.listPackets {
+		records := s.packets[packetID]
+		var delivery *record
+		deliveryCount := 0
+		for index := range records {
+			from := &records[index]
+			traits := s.log.traits[from.eventIndex]
+			if traits.isDelivery && traits.fragmentOffset == 0 {
+				delivery, deliveryCount = from, deliveryCount+1
+			}
+			if !traits.carriesMark && traits.getKind() != pb.EventKind_arrive {
+				continue
+			}
+			to, fromCount, toCount := s.findNextRecord(records, index)
+			if from.hasVanished = traits.carriesMark && toCount == 0 && !s.hasLaterSighting(records, index); from.hasVanished {
+				vanished = append(vanished, passage{from: from, packetID: packetID})
+			}
+			if from.counterNumber != 0 {
+				s.passages[from.counterNumber] = append(s.passages[from.counterNumber], newPassage(from, to, fromCount == 1 && toCount == 1, packetID))
+			}
+		}
+		if first := &records[0]; first.counterNumber != 0 && s.log.traits[first.eventIndex].rank == uint16(pb.EventKind_arrive) && !grant.GetIsDiscovery() {
+			s.deliveries[first.counterNumber] = append(s.deliveries[first.counterNumber], newPassage(first, delivery, deliveryCount == 1, packetID))
+		}
+	}
+	for _, passages := range slices.Concat(s.passages, s.deliveries) {
+		// IDs ascend with time, except across origins and around loops.
+		if !slices.IsSortedFunc(passages, comparePassages) {
+			slices.SortStableFunc(passages, comparePassages)
+		}
+	}
+	return vanished
+}
+
+func newPassage(from, to *record, isSingle bool, packetID int) passage {
+	if !isSingle || to.counterNumber == 0 {
+		to = nil
+	}
+	return passage{from, to, packetID}
+}
+
+func comparePassages(left, right passage) int {
+	return int(subtractCounts(left.from.flowCount, right.from.flowCount))
+}
+
+// resetLists returns count empty lists, which reuse the memory of lists.
+func resetLists(lists [][]passage, count int) [][]passage {
+	lists = slices.Grow(lists[:0], count)[:count]
+	for index := range lists {
+		lists[index] = lists[index][:0]
+	}
+	return lists
+}
+
+// findNextRecord returns a record of the same bytes at the point after that of records[index]: the leave after an
+// arrive, or the next hop's arrive after a leave. It also counts the copies at both points.
+func (s *summarizer) findNextRecord(records []record, index int) (next *record, ownCount, nextCount int) {
+	own := s.log.traits[records[index].eventIndex]
+	nextRank := own.rank + 1
+	if own.getKind() == pb.EventKind_leave {
+		nextRank = own.rank + 3
+	}
+	for index > 0 && s.log.traits[records[index-1].eventIndex].rank == own.rank {
+		index--
+	}
+	for ; index < len(records); index++ {
+		switch other := s.log.traits[records[index].eventIndex]; {
+		case other.rank > nextRank:
+			return next, ownCount, nextCount
+		case other.fragmentOffset != own.fragmentOffset:
+		case other.rank == own.rank:
+			ownCount++
+		case other.rank == nextRank:
+			next, nextCount = &records[index], nextCount+1
+		}
+	}
+	return next, ownCount, nextCount
+}
+
+// hasLaterSighting reports whether a later hop logged the first byte of records[index].
+func (s *summarizer) hasLaterSighting(records []record, index int) bool {
+	own := s.log.events[records[index].eventIndex]
+	return slices.ContainsFunc(records[index+1:], func(held record) bool {
+		other := s.log.events[held.eventIndex]
+		return other.GetHopIndex() > own.GetHopIndex() && proof.CoversOffset(other, own.GetFragmentOffset())
+	})
+}
+
+// splitRuns divides passages where their anchors change to another counter, as after a restart or a change of path.
+// It returns nil if they return to an earlier one: the packets between the marks may then have taken either way.
+func splitRuns(passages []passage) []anchoredRun {
+	var runs []anchoredRun
+	startIndex := 0
+	var maxDeficit int64
+	for index, current := range passages {
+		if current.to == nil {
+			continue
+		}
+		if len(runs) == 0 || runs[len(runs)-1].passages[0].to.counterNumber != current.to.counterNumber {
+			if slices.ContainsFunc(runs, func(earlier anchoredRun) bool {
+				return earlier.passages[0].to.counterNumber == current.to.counterNumber
+			}) {
+				return nil
+			}
+			if len(runs) > 0 {
+				runs[len(runs)-1].passages = passages[startIndex:index]
+			}
+			runs, startIndex, maxDeficit = append(runs, anchoredRun{passages: passages[index:]}), index, 0
+		}
+		run := &runs[len(runs)-1]
+		run.lastIndex, run.deficit = index-startIndex, computeDeficit(run.passages[0], current)
+		maxDeficit = max(maxDeficit, run.deficit)
+		run.noise = max(run.noise, maxDeficit-run.deficit)
+	}
+	return runs
+}

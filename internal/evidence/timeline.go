@@ -1,0 +1,71 @@
+package evidence
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/fact"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// A direction is divided into periods of at least minPeriodDuration. One that delivers everything needs only enough of
+// them for a time axis.
+const (
+	minPeriodDuration     = int64(time.Second)
+	maxPeriodCount        = 60
+	maxHealthyPeriodCount = 4
+)
+
+// addMarkPeriods dates the packets of each direction by their first records.
+func (s *summarizer) addMarkPeriods() {
+	offsets := make([]int64, len(s.log.epochs))
+	for index, epoch := range s.log.epochs {
+		offsets[index] = epoch.clock.Estimate(epoch.facts.GetFirstRecordTime()) - epoch.facts.GetFirstRecordTime()
+	}
+	// periods has the period of each packet.
+	periods := make([]*pb.MarkPeriod, len(s.packets))
+	for _, direction := range []pb.Direction{pb.Direction_forward, pb.Direction_reply} {
+		listMarkTimes := func(yield func(int, int64) bool) {
+			for packetID, grant := range s.listPackets {
+				first := &s.packets[packetID][0]
+				if s.getOrigin(grant).GetDirection() == direction && s.getClock(first).IsKnown() && !yield(packetID, first.time+offsets[first.epochIndex]) {
+					return
+				}
+			}
+		}
+		firstTime, lastTime, periodCount := fact.DistantFuture, fact.DistantPast, int64(maxHealthyPeriodCount)
+		for packetID, markTime := range listMarkTimes {
+			firstTime, lastTime = min(firstTime, markTime), max(lastTime, markTime)
+			if records := s.packets[packetID]; !s.log.traits[records[len(records)-1].eventIndex].isDelivery {
+				periodCount = maxPeriodCount
+			}
+		}
+		if firstTime > lastTime {
+			continue
+		}
+		if slices.ContainsFunc(s.countChanges, func(change countChange) bool { return change.missingCount > 0 }) {
+			periodCount = maxPeriodCount
+		}
+		duration, firstIndex := max(minPeriodDuration, (lastTime-firstTime)/periodCount+1), len(s.evidence.MarkPeriods)
+		for start := firstTime; start <= lastTime; start += duration {
+			s.evidence.MarkPeriods = append(s.evidence.MarkPeriods, &pb.MarkPeriod{Direction: direction, Interval: &pb.Interval{Start: start, End: min(start+duration, lastTime)}})
+		}
+		for packetID, markTime := range listMarkTimes {
+			periods[packetID] = s.evidence.MarkPeriods[firstIndex+int((markTime-firstTime)/duration)]
+			periods[packetID].PacketIds = appendID(periods[packetID].PacketIds, uint32(packetID))
+		}
+	}
+	for _, change := range s.countChanges {
+		if period := periods[change.packetID]; period != nil {
+			period.EnteredCount, period.MissingCount = period.EnteredCount+uint64(change.enteredCount), period.MissingCount+uint64(change.missingCount)
+		}
+	}
+}
+
+func appendID(ranges []*pb.Range, packetID uint32) []*pb.Range {
+	if last := len(ranges) - 1; last >= 0 && ranges[last].First+ranges[last].Count == packetID {
+		ranges[last].Count++
+		return ranges
+	}
+	return append(ranges, &pb.Range{First: packetID, Count: 1})
+}

@@ -1,0 +1,162 @@
+package fact
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// A first hop that stalls for less than maxStallDuration in all only delays packets, unless its NIC discards some.
+const maxStallDuration = int64(5 * time.Second)
+
+// IsClosed reports whether a sampler in state never marks again in its epoch.
+func IsClosed(state pb.SamplerState) bool { return state >= pb.SamplerState_sampler_cap_reached }
+
+// FindSampler returns the status of the origin with originIndex, or nil.
+func FindSampler(samplers []*pb.SamplerStatus, originIndex int) *pb.SamplerStatus {
+	for _, sampler := range samplers {
+		if sampler.GetSamplerId() == uint64(originIndex) {
+			return sampler
+		}
+	}
+	return nil
+}
+
+// FindGrant returns the grant that holds packetID, or nil.
+func FindGrant(grants []*pb.Grant, packetID int) *pb.Grant {
+	for _, grant := range grants {
+		if uint32(packetID)-grant.GetPacketIds().GetFirst() < grant.GetPacketIds().GetCount() {
+			return grant
+		}
+	}
+	return nil
+}
+
+// Sampling is what the samplers of one origin did, over all epochs.
+type Sampling struct {
+	*pb.Origin
+	Hop *Hop
+	// Final is the status that tells how the origin ended. It is nil if there is none.
+	Final                               *pb.SamplerStatus
+	MatchedCount                        uint64
+	DisplacedCount, CompetingTraceCount uint32
+	// Open is from the first time at which a sampler saw the port's packets until the last. Unknown ends are distant.
+	Open Interval
+}
+
+// GetSampling returns what the origin with originIndex did.
+func (s *Set) GetSampling(originIndex int) Sampling {
+	origin := s.Evidence.Origins[originIndex]
+	sampling := Sampling{Origin: origin, Hop: s.GetHop(origin.GetSwitchId()), Open: Always}
+	var completed *pb.SamplerStatus
+	for _, epoch := range sampling.Hop.Epochs {
+		sampler := FindSampler(epoch.GetWatermark().GetSamplers(), originIndex)
+		if !epoch.HasEnded() {
+			if latest := FindSampler(epoch.Hop.GetSamplers(), originIndex); latest != nil && !IsClosed(sampler.GetState()) {
+				sampler = latest
+			}
+			sampling.Final = sampler
+		}
+		if sampler == nil {
+			continue
+		}
+		if isComplete(sampler.GetState()) {
+			completed = sampler
+		}
+		sampling.MatchedCount += sampler.GetMatchedCount()
+		sampling.DisplacedCount += sampler.GetDisplacedCount()
+		sampling.CompetingTraceCount = max(sampling.CompetingTraceCount, sampler.GetCompetingTraceCount())
+		if start := epoch.NewTime(sampler.GetOpenTime()); sampler.OpenTime != nil && (sampling.Open.Start == Always.Start || start.Precedes(sampling.Open.Start)) {
+			sampling.Open.Start = start
+		}
+		if end := epoch.NewTime(sampler.GetCloseTime()); sampler.CloseTime != nil && sampler.OpenTime != nil &&
+			(sampling.Open.End == Always.End || sampling.Open.End.Precedes(end)) {
+			sampling.Open.End = end
+		}
+	}
+	sampling.Final = cmp.Or(completed, sampling.Final)
+	return sampling
+}
+
+func isComplete(state pb.SamplerState) bool {
+	return state == pb.SamplerState_sampler_cap_reached || state == pb.SamplerState_sampler_window_ended
+}
+
+// HasOpened reports whether a sampler is known to have seen the port's packets.
+func (s *Sampling) HasOpened() bool {
+	return s.Open.Start != Always.Start || s.MatchedCount > 0 || s.Final.GetWindowUsed() > 0 || isComplete(s.Final.GetState())
+}
+
+// LacksPort reports whether the switch does not have the origin's port.
+func (s *Sampling) LacksPort() bool {
+	return slices.Contains([]pb.SamplerState{pb.SamplerState_sampler_port_not_found, pb.SamplerState_sampler_port_removed}, s.Final.GetState())
+}
+
+// CheckSampling checks that the origin ran until its window ended or the cap was used.
+func (s *Set) CheckSampling(sampling *Sampling) Result {
+	h, final := sampling.Hop, sampling.Final
+	switch state := final.GetState(); {
+	case isComplete(state):
+		return Result{}
+	case sampling.LacksPort():
+		return h.Fail(&Fact{Kind: PortMissing, SwitchID: h.GetSwitchId(), Valid: Always, Detail: final.GetError()})
+	case state == pb.SamplerState_sampler_unsupported && sampling.GetDirection() == pb.Direction_reply:
+		// Like a flow without replies, this leaves the outcome to the forward sample.
+		return h.Fail(&Fact{Kind: CannotMark, SwitchID: h.GetSwitchId(), Valid: Always, Detail: final.GetError()})
+	case state == pb.SamplerState_sampler_refused || state == pb.SamplerState_sampler_unsupported:
+		return h.Fail(&Fact{Kind: Refused, SwitchID: h.GetSwitchId(), Valid: Always, Detail: final.GetError()})
+	}
+	if cause := h.FindCause(Always, Unreachable, Refused); cause != nil && !IsClosed(final.GetState()) {
+		return h.Fail(cause)
+	}
+	if cause := cmp.Or(s.FindOutage(Always), h.FindCause(Always, Stalled, Restarted)); cause != nil || sampling.HasOpened() {
+		return h.Fail(cause)
+	}
+	if final.GetState() == pb.SamplerState_sampler_installing || final.GetError() != "" || h.GetState() == pb.ArmState_arming {
+		return h.Fail(&Fact{Kind: Unarmed, SwitchID: h.GetSwitchId(), Valid: Always, Detail: final.GetError()})
+	}
+	return h.Fail(nil)
+}
+
+// CheckUninterrupted checks that the matched count of the origin is that of all packets that its port offered.
+func (s *Set) CheckUninterrupted(sampling *Sampling) Result {
+	h := sampling.Hop
+	if cause := h.FindCause(Interval{sampling.Open.Start, sampling.Open.End}, Stalled); cause != nil {
+		return h.Fail(cause)
+	}
+	for _, outage := range s.outages {
+		// The engineer asked for traffic at the submission, and the sampler opened long after it.
+		if sampling.GetDirection() == pb.Direction_forward && outage.Valid.End.Precedes(sampling.Open.Start) {
+			return h.Fail(outage)
+		}
+	}
+	for _, epoch := range h.Epochs {
+		if epoch.HasEnded() && !IsClosed(FindSampler(epoch.GetWatermark().GetSamplers(), slices.Index(s.Evidence.Origins, sampling.Origin)).GetState()) {
+			return s.explainEnd(epoch)
+		}
+	}
+	if restart := h.FindCause(Always, Restarted); restart != nil && len(h.Epochs) == 1 {
+		return h.Fail(restart)
+	}
+	return Result{}
+}
+
+// CheckNotStalled checks that the origin's switch did not stall for long, or while its NIC discarded packets.
+func (s *Set) CheckNotStalled(sampling *Sampling) Result {
+	var longest *Fact
+	var totalDuration int64
+	hasDiscarded := false
+	for stall := range sampling.Hop.ListFacts(Stalled) {
+		if totalDuration += stall.Duration; longest == nil || stall.Duration > longest.Duration {
+			longest = stall
+		}
+		watermark := stall.Epoch.GetWatermark()
+		hasDiscarded = hasDiscarded || (watermark.GetReceiveDropCount() > 0 && stall.Valid.Start.Precedes(stall.Epoch.NewTime(watermark.GetLastReceiveDropTime())))
+	}
+	if totalDuration >= maxStallDuration || hasDiscarded {
+		return sampling.Hop.Fail(longest)
+	}
+	return Result{}
+}

@@ -1,0 +1,38 @@
+// Package proof decides what the facts of a trace prove about each packet and each direction.
+//
+// Every claim is an ordered list of premises, and this file has all of them. A claim is proven, or it has a first
+// missing premise, which GetReason words. Nothing is concluded by elimination.
+package proof
+
+// The claims about packets that were not delivered. The last record of the packets selects one.
+var (
+	// loggedDrop: the hop discarded the packets for the reason that it logged.
+	loggedDrop = []premise[packetQuestion]{hopArmed, watermarkPassed, arrivalLogged, predecessorSent}
+
+	// silentAtHop: the packets arrived at the hop and never left it.
+	silentAtHop = []premise[packetQuestion]{hopArmed, recordsComplete, predecessorSent}
+
+	// lostOnLink: the hop sent the packets, and the receiver never saw them.
+	lostOnLink = []premise[packetQuestion]{
+		sentWithMark, hopArmed, arrivalLogged, clockRelated,
+		receiverArmed, receiverRecordsComplete, marksIntact, linkNotSlow,
+		marginPassed, notStripped, otherReceiversComplete,
+	}
+
+	// neverSent: the guest fragmented the datagram, and this part never reached the first hop.
+	neverSent = []premise[packetQuestion]{firstHopLogged, firstHopSawNothingMore}
+)
+
+// The claims about a direction in which no loss is proven.
+var (
+	// noLoss: the flow lost nothing in the period of the sample.
+	noLoss = []premise[directionQuestion]{
+		everyPacketDelivered, samplingComplete, originsNotStalled, sampleNotEmpty, noCountedLoss, thinSampleCounted,
+	}
+
+	// noTraffic: no packet of the flow was sent in the window.
+	noTraffic = []premise[directionQuestion]{everyPacketDelivered, originsUninterrupted, windowWatched, requestsAnswerable}
+)
+
+// UnrecordedNoLossPremises are those of noLoss on which evidence of the released format has no data.
+var UnrecordedNoLossPremises = []PremiseName{originsNotStalled.name, noCountedLoss.name, thinSampleCounted.name}

@@ -1,0 +1,179 @@
+package proof
+
+import (
+	"slices"
+
+	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/fact"
+	"github.com/curiocloud/hoptrace/internal/packetset"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// Counts cover a sample if they include all but one in uncountedDivisor of the packets that matched.
+const uncountedDivisor = 100
+
+// directionQuestion asks whether a direction lost nothing.
+type directionQuestion struct {
+	*Analysis
+	sample *Sample
+}
+
+// concludeDirection sets the result of sample. That of the forward direction must be set before that of the replies.
+func (a *Analysis) concludeDirection(sample *Sample) {
+	claim := noLoss
+	if sample.MatchedCount == 0 {
+		claim = noTraffic
+	}
+	sample.Missing = findMissing(claim, &directionQuestion{a, sample}, a.noteUnrecorded)
+	sample.HasNoTraffic = sample.MatchedCount == 0 && sample.Missing.Premise == ""
+}
+
+// checkOrigins returns the first result of check that does not hold. It leaves out an origin whose NIC has moved to a
+// later one.
+func (q *directionQuestion) checkOrigins(check func(*fact.Sampling) fact.Result) fact.Result {
+	origins := q.sample.Origins
+	for index := range origins {
+		origin := &origins[index]
+		if origin.LacksPort() && slices.ContainsFunc(origins[index+1:], func(later fact.Sampling) bool { return later.GetPort() == origin.GetPort() }) {
+			continue
+		}
+		if result := check(origin); result.State != fact.Holds {
+			return result
+		}
+	}
+	return fact.Result{}
+}
+
+// checkWatched checks that origin watched the flow for as long as the trace sampled it. Replies are watched until
+// the forward sample is complete.
+func (q *directionQuestion) checkWatched(origin *fact.Sampling) fact.Result {
+	if q.sample.Direction == pb.Direction_reply && origin.HasOpened() && origin.Final.GetState() == pb.SamplerState_sampler_stopped &&
+		checkSamplingComplete(&directionQuestion{q.Analysis, &q.Samples[0]}).State == fact.Holds {
+		return fact.Result{}
+	}
+	return q.CheckSampling(origin)
+}
+
+// This includes idsAccounted, because an ID that may have been used is an unproven group.
+var everyPacketDelivered = premise[directionQuestion]{"EveryPacketDelivered", pb.InconclusiveReason_records_incomplete, func(q *directionQuestion) fact.Result {
+	if q.sample.CountPackets(pb.Fate_lost)+q.sample.CountPackets(pb.Fate_unproven) > 0 {
+		return fact.Result{State: fact.Fails}
+	}
+	return fact.Result{}
+}}
+
+var samplingComplete = premise[directionQuestion]{"SamplingComplete", pb.InconclusiveReason_sample_incomplete, checkSamplingComplete}
+
+// checkSamplingComplete checks that every origin at which the flow can enter ran to its window or to the cap.
+func checkSamplingComplete(q *directionQuestion) fact.Result {
+	markedCount := 0
+	for _, trail := range q.Evidence.GetTrails() {
+		markedCount += packetset.Set(trail.GetPacketIds()).Count()
+	}
+	isCapUsed := markedCount == int(q.Evidence.GetPacketCap())
+	return q.checkOrigins(func(origin *fact.Sampling) fact.Result {
+		hasMarked := slices.ContainsFunc(q.sample.Groups, func(group Group) bool {
+			return !group.MayBeUnused && q.Evidence.Origins[group.OriginIndex] == origin.Origin
+		})
+		// One connection enters at one origin, so a gateway that never saw it is of no concern if another did.
+		isElsewhere := q.sample.Direction == pb.Direction_forward && !hasMarked && origin.MatchedCount == 0 && q.sample.MarkedCount > 0 &&
+			!HasWildcard(origin.GetSelector()) && !slices.ContainsFunc(q.sample.Origins, func(other fact.Sampling) bool { return other.LacksPort() })
+		if isElsewhere || (isCapUsed && (hasMarked || origin.HasOpened())) {
+			return fact.Result{}
+		}
+		return q.checkWatched(origin)
+	})
+}
+
+// HasWildcard reports whether selector matches more than one tuple.
+func HasWildcard(selector *pb.Flow) bool {
+	parsed, err := flow.SelectorFromProto(selector)
+	return err != nil || !parsed.IsExact()
+}
+
+var originsNotStalled = premise[directionQuestion]{"OriginsNotStalled", pb.InconclusiveReason_hop_stalled, func(q *directionQuestion) fact.Result {
+	return q.checkOrigins(q.CheckNotStalled)
+}}
+
+var sampleNotEmpty = premise[directionQuestion]{"SampleNotEmpty", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
+	if q.sample.CountPackets(pb.Fate_delivered) == 0 {
+		return q.sample.Origins[0].Hop.Fail(q.FindOutage(fact.Always))
+	}
+	return fact.Result{}
+}}
+
+var noCountedLoss = premise[directionQuestion]{"NoCountedLoss", pb.InconclusiveReason_records_incomplete, func(q *directionQuestion) fact.Result {
+	return q.CheckNoCountedLoss(q.sample.Direction)
+}}
+
+// A few marks say little, so the counts must stand in for those that competing traces took.
+var thinSampleCounted = premise[directionQuestion]{"ThinSampleCounted", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
+	if q.sample.IsThinned() && q.SumCounts(q.sample).GetCoverage() != pb.CountCoverage_counts_complete {
+		return q.sample.Origins[0].Hop.Fail(nil)
+	}
+	return fact.Result{}
+}}
+
+// IsThinned reports whether competing traces took marks that the sample did not make up for.
+func (s *Sample) IsThinned() bool {
+	return slices.ContainsFunc(s.Origins, func(origin fact.Sampling) bool {
+		return origin.DisplacedCount > 0 && origin.Final.GetState() != pb.SamplerState_sampler_cap_reached
+	})
+}
+
+// SumCounts returns the flow counts of sample from its first hops to its last.
+func (a *Analysis) SumCounts(sample *Sample) *pb.FlowCounts {
+	counts := &pb.FlowCounts{}
+	for _, balance := range a.Evidence.GetBalances() {
+		if balance.GetDirection() == sample.Direction && balance.GetScope() == pb.CountScope_path_scope {
+			AddBalance(counts, balance)
+		}
+	}
+	// Connections that were never marked have no counters, and those of a thin sample begin late.
+	mayOmitPackets := sample.IsThinned() || slices.ContainsFunc(sample.Origins, func(origin fact.Sampling) bool { return HasWildcard(origin.GetSelector()) })
+	if counts.Coverage == pb.CountCoverage_counts_complete && mayOmitPackets && counts.EnteredCount < sample.MatchedCount-sample.MatchedCount/uncountedDivisor {
+		counts.Coverage = pb.CountCoverage_counts_partial
+	}
+	return counts
+}
+
+// AddBalance adds balance to counts.
+func AddBalance(counts *pb.FlowCounts, balance *pb.CountBalance) {
+	if counts.Coverage == pb.CountCoverage_counts_absent {
+		counts.Coverage = pb.CountCoverage_counts_complete
+	}
+	if balance.GetIsPartial() {
+		counts.Coverage = pb.CountCoverage_counts_partial
+	}
+	counts.EnteredCount += balance.GetEnteredCount()
+	counts.MissingCount += balance.GetMissingCount()
+}
+
+var originsUninterrupted = premise[directionQuestion]{"OriginsUninterrupted", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
+	return q.checkOrigins(q.CheckUninterrupted)
+}}
+
+var windowWatched = premise[directionQuestion]{"WindowWatched", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
+	return q.checkOrigins(func(origin *fact.Sampling) fact.Result {
+		if origin.Final.GetState() == pb.SamplerState_sampler_cap_reached {
+			// Other origins used the cap before the window ended.
+			return origin.Hop.Fail(nil)
+		}
+		return q.checkWatched(origin)
+	})
+}}
+
+// The first hop of the replies opens only after a delivery, so it has missed the reply to that packet.
+var requestsAnswerable = premise[directionQuestion]{"RequestsAnswerable", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
+	if q.sample.Direction == pb.Direction_forward {
+		return fact.Result{}
+	}
+	for _, group := range q.Samples[0].Groups {
+		if group.State == pb.Fate_delivered && slices.ContainsFunc(q.sample.Origins, func(origin fact.Sampling) bool {
+			return origin.Open.Start == fact.Always.Start || origin.Open.Start.Precedes(q.GetInterval(group.Steps[len(group.Steps)-1]).End)
+		}) {
+			return fact.Result{}
+		}
+	}
+	return q.sample.Origins[0].Hop.Fail(nil)
+}}

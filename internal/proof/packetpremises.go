@@ -1,0 +1,212 @@
+package proof
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/fact"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// LateArrivalMargin is how long beyond the transit bound a link gets to deliver a packet before it is named. A starved
+// machine delivered packets after up to 2.7 s; see journal/starved-hosts.md.
+const LateArrivalMargin = 4 * time.Second
+
+// packetQuestion asks what happened to packets after their last record.
+type packetQuestion struct {
+	*Prover
+	steps []*pb.Step
+	last  *pb.Step
+	// epoch logged last. arrive is the last arrive of that visit, or nil.
+	epoch  *fact.Epoch
+	arrive *pb.Step
+	// For a link: its receiver, the interval in which the packets could reach it, and its epoch that was armed then.
+	receiver      *fact.Hop
+	transit       fact.Interval
+	receiverEpoch *fact.Epoch
+}
+
+// getArrival returns when the packets reached the hop of their last record.
+func (q *packetQuestion) getArrival() fact.Interval {
+	if q.arrive != nil {
+		return q.GetInterval(q.arrive)
+	}
+	return q.GetInterval(q.last)
+}
+
+var hopArmed = premise[packetQuestion]{"Armed", pb.InconclusiveReason_hop_not_armed, func(q *packetQuestion) fact.Result {
+	return q.CheckConfirmed(q.epoch)
+}}
+
+var watermarkPassed = premise[packetQuestion]{"WatermarkPassed", pb.InconclusiveReason_records_incomplete, func(q *packetQuestion) fact.Result {
+	return q.CheckProcessed(q.epoch, q.getArrival())
+}}
+
+var recordsComplete = premise[packetQuestion]{"RecordsComplete", pb.InconclusiveReason_records_incomplete, func(q *packetQuestion) fact.Result {
+	return q.CheckRecordsComplete(q.epoch, q.getArrival())
+}}
+
+// The leave is logged after the send, so only the arrive gives a time before it.
+var arrivalLogged = premise[packetQuestion]{"ArrivalLogged", pb.InconclusiveReason_records_incomplete, func(q *packetQuestion) fact.Result {
+	if q.arrive != nil {
+		return fact.Result{}
+	}
+	if result := q.CheckProcessed(q.epoch, q.getArrival()); result.State != fact.Holds {
+		return result
+	}
+	return q.epoch.Hop.Fail(nil)
+}}
+
+// At the first hop, its own record of the arrival from a port stands for the predecessor.
+var predecessorSent = premise[packetQuestion]{"PredecessorSent", pb.InconclusiveReason_records_incomplete, func(q *packetQuestion) fact.Result {
+	arrival := q.GetEvent(q.arrive)
+	if !IsTunnel(arrival.GetLink()) || slices.ContainsFunc(q.steps, func(step *pb.Step) bool {
+		event := q.GetEvent(step)
+		return event.GetKind() == pb.EventKind_leave && event.GetHopIndex()+1 == arrival.GetHopIndex() &&
+			q.GetEpoch(step).GetSwitchId() == arrival.GetPeer() && event.GetPeer() == q.epoch.GetSwitchId()
+	}) {
+		return fact.Result{}
+	}
+	return q.explainMissingLeave(q.arrive)
+}}
+
+// explainMissingLeave returns why the switch that arrive names has no leave for its packets.
+func (q *packetQuestion) explainMissingLeave(arrive *pb.Step) fact.Result {
+	previous, hopIndex := q.GetHop(q.GetEvent(arrive).GetPeer()), q.GetEvent(arrive).GetHopIndex()-1
+	// The packets may have waited in the current switch long after previous had processed them.
+	arrivalTime, wasArmed := q.GetInterval(arrive).End, hopIndex == 0
+	for _, step := range q.steps {
+		switch event, end := q.GetEvent(step), q.GetInterval(step).End; {
+		case event.GetHopIndex() == hopIndex && q.GetEpoch(step).Hop == previous:
+			arrivalTime, wasArmed = end, true
+		case event.GetKind() == pb.EventKind_leave && event.GetHopIndex()+1 == hopIndex && event.GetPeer() == previous.GetSwitchId():
+			if end = end.Add(q.getTransitTime(q.GetEpoch(step).Hop, previous)); end.Latest() < arrivalTime.Latest() {
+				arrivalTime = end
+			}
+		}
+	}
+	return q.ExplainMissingRecord(previous, arrivalTime, wasArmed)
+}
+
+var sentWithMark = premise[packetQuestion]{"SentWithMark", pb.InconclusiveReason_mark_lost, func(q *packetQuestion) fact.Result {
+	if !q.GetEvent(q.last).GetMarkMissing() {
+		return fact.Result{}
+	}
+	return q.epoch.Hop.Fail(q.getRemovalFact(q.epoch.Hop, q.receiver))
+}}
+
+var clockRelated = premise[packetQuestion]{"ClockRelated", pb.InconclusiveReason_clock_uncertain, func(q *packetQuestion) fact.Result {
+	return q.CheckClock(q.epoch)
+}}
+
+// The receiver must be armed from before the first arrive of the sender's visit. A duplicated packet has several.
+var receiverArmed = premise[packetQuestion]{"ReceiverArmed", pb.InconclusiveReason_hop_not_armed, func(q *packetQuestion) fact.Result {
+	firstTime := q.last.GetFirstTime()
+	for _, step := range q.steps {
+		if q.isSameVisit(step, q.last) {
+			firstTime = min(firstTime, step.GetFirstTime())
+		}
+	}
+	q.transit = fact.Interval{Start: q.epoch.NewTime(firstTime), End: q.GetInterval(q.last).End.Add(q.getTransitTime(q.epoch.Hop, q.receiver))}
+	result := q.CheckArmed(q.receiver, q.transit, q.getArrival().End)
+	q.receiverEpoch = result.Epoch
+	return result
+}}
+
+var receiverRecordsComplete = premise[packetQuestion]{"ReceiverRecordsComplete", pb.InconclusiveReason_records_incomplete, func(q *packetQuestion) fact.Result {
+	return q.CheckRecordsComplete(q.receiverEpoch, q.transit)
+}}
+
+var marksIntact = premise[packetQuestion]{"MarksIntact", pb.InconclusiveReason_mark_unverified, func(q *packetQuestion) fact.Result {
+	return q.CheckMarksIntact(q.receiverEpoch, q.transit, q.last.GetCorruptFlowHash())
+}}
+
+var linkNotSlow = premise[packetQuestion]{"LinkNotSlow", pb.InconclusiveReason_transit_bound_exceeded, func(q *packetQuestion) fact.Result {
+	if slow := q.receiver.FindLinkFact(fact.SlowLink, q.epoch.GetSwitchId()); slow != nil {
+		return q.receiver.Fail(slow)
+	}
+	return fact.Result{}
+}}
+
+// A standby may have taken over the receiver's address. A hint that can give no evidence is not waited for, because
+// one dead switch would otherwise keep every link of its network from being named.
+var otherReceiversComplete = premise[packetQuestion]{"OtherReceiversComplete", pb.InconclusiveReason_records_incomplete, func(q *packetQuestion) fact.Result {
+	if q.IsReleasedFormat() {
+		return fact.Result{State: fact.NotRecorded}
+	}
+	for _, hint := range q.listOtherReceivers() {
+		result := q.CheckArmed(hint, q.transit, q.getArrival().End)
+		if result.State == fact.Holds {
+			result = q.CheckProcessed(result.Epoch, q.transit)
+		}
+		if result.State == fact.Pending && hint.GetState() != pb.ArmState_unreachable && (hint.FindCurrentEpoch() == nil || hint.GetState() == pb.ArmState_armed) {
+			return result
+		}
+	}
+	return fact.Result{}
+}}
+
+// listOtherReceivers returns the hints, and the switches that packets were sent to in place of the receiver.
+func (q *packetQuestion) listOtherReceivers() []*fact.Hop {
+	hops := slices.Clip(q.Hints)
+	for _, event := range q.Evidence.GetEvents() {
+		if event.GetKind() == pb.EventKind_leave && IsTunnel(event.GetLink()) && !event.GetMarkMissing() &&
+			event.GetHopIndex() == q.GetEvent(q.last).GetHopIndex() && event.GetPeer() != q.receiver.GetSwitchId() && event.GetPeer() != q.epoch.GetSwitchId() &&
+			q.GetHop(event.GetPeer()).GetState() == pb.ArmState_armed {
+			hops = append(hops, q.GetHop(event.GetPeer()))
+		}
+	}
+	return hops
+}
+
+// One packet that stays missing shows that a link loses packets, so the margin runs from the first. Once a packet of
+// the trace has taken half the transit bound on any link, it runs from each.
+var marginPassed = premise[packetQuestion]{"MarginPassed", pb.InconclusiveReason_records_incomplete, func(q *packetQuestion) fact.Result {
+	if q.IsReleasedFormat() {
+		return fact.Result{State: fact.NotRecorded}
+	}
+	leave := q.GetInterval(q.last)
+	start := leave.Start
+	if q.Evidence.GetMaxLinkLatency() > q.Evidence.GetTransitBound()/2 {
+		start = leave.End
+	} else if first, found := q.firstVanishTimes[q.getVanishKey()]; found && first.Latest() < start.Latest() {
+		start = first
+	}
+	return q.CheckProcessed(q.receiverEpoch, fact.Interval{Start: start, End: start.Add(q.Evidence.GetTransitBound() + int64(LateArrivalMargin))})
+}}
+
+// vanishKey identifies the packets that share a late-arrival margin. Those after which nothing arrived have their own:
+// the link may have become slow since it lost the others.
+type vanishKey struct {
+	sender        *fact.Hop
+	receiverEpoch *fact.Epoch
+	isLinkSilent  bool
+}
+
+func (q *packetQuestion) getVanishKey() vanishKey {
+	return vanishKey{q.epoch.Hop, q.receiverEpoch, q.last.GetMarkCheck() == pb.MarkCheck_nothing_arrived}
+}
+
+var notStripped = premise[packetQuestion]{"NotStripped", pb.InconclusiveReason_mark_unverified, func(q *packetQuestion) fact.Result {
+	switch stripping := q.receiver.FindLinkFact(fact.MarksStripped, q.epoch.GetSwitchId()); {
+	case q.IsReleasedFormat():
+		return fact.Result{State: fact.NotRecorded}
+	case stripping != nil || q.last.GetMarkCheck() == pb.MarkCheck_marks_unchecked:
+		return q.receiver.Fail(stripping)
+	}
+	return fact.Result{}
+}}
+
+var firstHopLogged = premise[packetQuestion]{"FirstHopLogged", pb.InconclusiveReason_records_incomplete, func(q *packetQuestion) fact.Result {
+	switch event := q.GetEvent(q.last); {
+	case event.GetHopIndex() == 0:
+		return fact.Result{}
+	case event.GetKind() == pb.EventKind_arrive:
+		return q.explainMissingLeave(q.last)
+	}
+	return q.ExplainMissingRecord(q.epoch.Hop, q.GetInterval(q.last).End, true)
+}}
+
+var firstHopSawNothingMore = premise[packetQuestion]{"FirstHopSawNothingMore", pb.InconclusiveReason_records_incomplete, func(q *packetQuestion) fact.Result {
+	return q.CheckRecordsComplete(q.epoch, fact.Interval{Start: fact.Always.Start, End: q.GetInterval(q.last).End.Add(q.Evidence.GetTransitBound())})
+}}

@@ -1,0 +1,203 @@
+package proof
+
+import (
+	"slices"
+
+	"github.com/curiocloud/hoptrace/internal/fact"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// Prover draws conclusions about packets from their records.
+type Prover struct {
+	*fact.Set
+	// UnrecordedPremises lists those that were taken to hold because the evidence is too old to record them.
+	UnrecordedPremises []PremiseName
+	// firstVanishTimes has when the first packet that vanished on each link had left. Analyze fills it.
+	firstVanishTimes map[vanishKey]fact.Time
+	removalFacts     map[[2]*fact.Hop]*fact.Fact
+}
+
+// NewProver returns a Prover for evidence, which must not change afterwards, apart from its trails and flows.
+func NewProver(evidence *pb.Evidence) *Prover { return &Prover{Set: fact.NewSet(evidence)} }
+
+// IsTunnel reports whether link connects two switches.
+func IsTunnel(link pb.Link) bool { return link != pb.Link_vm_port && link != pb.Link_external_port }
+
+// IsDelivery reports whether event hands a packet to a VM or to the outside of the cloud.
+func IsDelivery(event *pb.Event) bool {
+	return event.GetKind() == pb.EventKind_leave && !IsTunnel(event.GetLink())
+}
+
+// GetEvent returns the event of step.
+func (p *Prover) GetEvent(step *pb.Step) *pb.Event { return p.Evidence.Events[step.GetEventIndex()] }
+
+// GetEpoch returns the epoch that logged step.
+func (p *Prover) GetEpoch(step *pb.Step) *fact.Epoch { return &p.Epochs[step.GetEpochIndex()] }
+
+// GetInterval returns the times of the records of step.
+func (p *Prover) GetInterval(step *pb.Step) fact.Interval {
+	epoch := p.GetEpoch(step)
+	return fact.Interval{Start: epoch.NewTime(step.GetFirstTime()), End: epoch.NewTime(step.GetFirstTime() + step.GetTimeSpan())}
+}
+
+func (p *Prover) isSameVisit(left, right *pb.Step) bool {
+	return left.GetEpochIndex() == right.GetEpochIndex() && p.GetEvent(left).GetHopIndex() == p.GetEvent(right).GetHopIndex()
+}
+
+// getTransitTime returns how long to wait for a packet on a link: the transit bound, or twice the longest transit if
+// the link is known to exceed the bound.
+func (p *Prover) getTransitTime(sender, receiver *fact.Hop) int64 {
+	if slow := receiver.FindLinkFact(fact.SlowLink, sender.GetSwitchId()); slow != nil {
+		return 2 * slow.Duration
+	}
+	return p.Evidence.GetTransitBound()
+}
+
+// getRemovalFact returns one fact for all packets that left sender for receiver without their mark.
+func (p *Prover) getRemovalFact(sender, receiver *fact.Hop) *fact.Fact {
+	link := [2]*fact.Hop{sender, receiver}
+	if p.removalFacts[link] == nil {
+		if p.removalFacts == nil {
+			p.removalFacts = map[[2]*fact.Hop]*fact.Fact{}
+		}
+		p.removalFacts[link] = &fact.Fact{
+			Kind: fact.MarkRemoved, SwitchID: sender.GetSwitchId(), Valid: fact.Always,
+			Detail: "the packets left for " + receiver.GetSwitchId() + " without their mark",
+		}
+	}
+	return p.removalFacts[link]
+}
+
+func (p *Prover) noteUnrecorded(name PremiseName) {
+	if !slices.Contains(p.UnrecordedPremises, name) {
+		p.UnrecordedPremises = append(p.UnrecordedPremises, name)
+	}
+}
+
+// Conclude returns what happened to packets whose records are steps, which is not empty and is ordered by hop index.
+// Where a step spans an interval, a loss is proven only if it is proven for every time in the interval.
+func (p *Prover) Conclude(steps []*pb.Step) Conclusion {
+	var offsets []uint32
+	for _, step := range steps {
+		if event := p.GetEvent(step); event.GetFragmentLength() != 0 {
+			offsets = append(offsets, event.GetFragmentOffset(), event.GetFragmentOffset()+event.GetFragmentLength())
+		} else if event.GetFragmentOffset() != 0 {
+			offsets = append(offsets, event.GetFragmentOffset())
+		}
+	}
+	if offsets == nil {
+		return p.concludeBytes(steps)
+	}
+	// Every byte of a fragmented packet must be delivered. Bytes between two fragment boundaries share their records.
+	offsets = append(offsets, 0)
+	slices.Sort(offsets)
+	result := Conclusion{State: pb.Fate_delivered}
+	for _, offset := range slices.Compact(offsets) {
+		covering := slices.DeleteFunc(slices.Clone(steps), func(step *pb.Step) bool { return !CoversOffset(p.GetEvent(step), offset) })
+		part := Conclusion{State: pb.Fate_delivered}
+		if len(covering) > 0 {
+			part = p.concludeBytes(covering)
+		} else if unsent := p.prove(neverSent, p.newQuestion(steps, steps[0])); unsent.State != pb.Fate_lost {
+			part, part.Site = unsent, Site{Kind: pb.SiteKind_at_hop, SwitchID: unsent.GetLastSeenSwitchID()}
+		}
+		if rankPart(&part) > rankPart(&result) {
+			result = part
+		}
+	}
+	return result
+}
+
+// CoversOffset reports whether the record of event includes the byte of the IP payload at offset.
+func CoversOffset(event *pb.Event, offset uint32) bool {
+	return offset >= event.GetFragmentOffset() && (event.GetFragmentLength() == 0 || offset < event.GetFragmentOffset()+event.GetFragmentLength())
+}
+
+// rankPart orders the conclusions about a packet's parts: the highest is the packet's.
+func rankPart(part *Conclusion) int {
+	switch {
+	case part.State == pb.Fate_lost:
+		return 3
+	case part.IsPending():
+		return 2
+	case part.State == pb.Fate_unproven:
+		return 1
+	}
+	return 0
+}
+
+// concludeBytes concludes about one byte range, which all steps cover. A sighting clears every earlier hop, so only the
+// steps with the highest hop index can be where the bytes were lost. Each copy of a duplicated packet must be lost.
+func (p *Prover) concludeBytes(steps []*pb.Step) Conclusion {
+	if slices.ContainsFunc(steps, func(step *pb.Step) bool { return IsDelivery(p.GetEvent(step)) }) {
+		return Conclusion{State: pb.Fate_delivered}
+	}
+	lastHopIndex := p.GetEvent(steps[len(steps)-1]).GetHopIndex()
+	var result Conclusion
+	for _, step := range slices.Backward(steps) {
+		event := p.GetEvent(step)
+		if event.GetHopIndex() != lastHopIndex {
+			break
+		}
+		var claim []premise[packetQuestion]
+		switch {
+		case event.GetKind() == pb.EventKind_leave:
+			claim = lostOnLink
+		case p.findLastStep(steps, step, pb.EventKind_leave) != nil:
+			continue
+		case event.GetKind() == pb.EventKind_error:
+			claim = loggedDrop
+		case p.findLastStep(steps, step, pb.EventKind_error) != nil:
+			continue
+		default:
+			claim = silentAtHop
+		}
+		if result = p.prove(claim, p.newQuestion(steps, step)); result.State != pb.Fate_lost {
+			break
+		}
+	}
+	return result
+}
+
+func (p *Prover) newQuestion(steps []*pb.Step, last *pb.Step) *packetQuestion {
+	question := &packetQuestion{Prover: p, steps: steps, last: last, epoch: p.GetEpoch(last), arrive: p.findLastStep(steps, last, pb.EventKind_arrive)}
+	if event := p.GetEvent(last); event.GetKind() == pb.EventKind_leave && IsTunnel(event.GetLink()) {
+		question.receiver = p.GetHop(event.GetPeer())
+	}
+	return question
+}
+
+// prove returns the state lost if claim holds.
+func (p *Prover) prove(claim []premise[packetQuestion], q *packetQuestion) Conclusion {
+	event := p.GetEvent(q.last)
+	conclusion := Conclusion{
+		State: pb.Fate_lost, HopIndex: event.GetHopIndex(), Missing: findMissing(claim, q, p.noteUnrecorded),
+		Site: Site{Kind: pb.SiteKind_at_hop, SwitchID: q.epoch.GetSwitchId(), Drop: event.GetDrop()},
+	}
+	if q.receiver != nil {
+		conclusion.Site = Site{Kind: pb.SiteKind_before_hop, SwitchID: q.receiver.GetSwitchId(), PreviousSwitchID: q.epoch.GetSwitchId()}
+	} else if q.arrive != nil && IsTunnel(p.GetEvent(q.arrive).GetLink()) {
+		conclusion.Site.PreviousSwitchID = p.GetEvent(q.arrive).GetPeer()
+	}
+	if conclusion.Missing.Premise != "" {
+		conclusion.State = pb.Fate_unproven
+	}
+	if p.firstVanishTimes != nil && conclusion.IsOnLink() && conclusion.HasVanished() {
+		key, start := q.getVanishKey(), p.GetInterval(q.last).Start
+		if first, found := p.firstVanishTimes[key]; !found || start.Latest() < first.Latest() {
+			p.firstVanishTimes[key] = start
+		}
+	}
+	return conclusion
+}
+
+// findLastStep returns the last step of kind in the same visit as sibling, or nil.
+func (p *Prover) findLastStep(steps []*pb.Step, sibling *pb.Step, kind pb.EventKind) *pb.Step {
+	var found *pb.Step
+	for _, step := range steps {
+		if p.GetEvent(step).GetKind() == kind && p.isSameVisit(step, sibling) &&
+			(found == nil || step.GetFirstTime()+step.GetTimeSpan() > found.GetFirstTime()+found.GetTimeSpan()) {
+			found = step
+		}
+	}
+	return found
+}

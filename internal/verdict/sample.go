@@ -1,0 +1,163 @@
+package verdict
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/curiocloud/hoptrace/internal/fact"
+	"github.com/curiocloud/hoptrace/internal/packetset"
+	"github.com/curiocloud/hoptrace/internal/proof"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// describeSample sets what the verdict says about the extent of a sample. The path of result must be set.
+func describeSample(analysis *proof.Analysis, result *pb.DirectionResult, sample *proof.Sample) {
+	interval := findSampleInterval(analysis, sample)
+	result.SamplePeriod, result.SampleLimit = newPeriod(analysis, interval), findSampleLimit(analysis, sample)
+	for _, origin := range sample.Origins {
+		result.CompetingTraceCount = max(result.CompetingTraceCount, origin.CompetingTraceCount)
+	}
+	result.FlowCounts = analysis.SumCounts(sample)
+	addInterruptions(analysis, result, interval)
+	addTimeline(analysis, result)
+}
+
+// newPeriod returns interval in whole milliseconds since the submission, or nil if its clocks are unknown.
+func newPeriod(analysis *proof.Analysis, interval fact.Interval) *pb.Period {
+	start, hasStart := interval.Start.Estimate()
+	end, hasEnd := interval.End.Estimate()
+	if !hasStart || !hasEnd {
+		return nil
+	}
+	convert := func(collectorTime int64) *durationpb.Duration {
+		return durationpb.New(time.Duration(max(0, collectorTime-analysis.Evidence.GetSubmitTime())).Round(time.Millisecond))
+	}
+	return &pb.Period{Start: convert(start), End: convert(max(start, end))}
+}
+
+// extendInterval returns the smallest interval around the known ends of interval and added.
+func extendInterval(interval, added fact.Interval) fact.Interval {
+	if start, isKnown := added.Start.Estimate(); isKnown {
+		if current, hasCurrent := interval.Start.Estimate(); !hasCurrent || start < current {
+			interval.Start = added.Start
+		}
+	}
+	if end, isKnown := added.End.Estimate(); isKnown {
+		if current, hasCurrent := interval.End.Estimate(); !hasCurrent || end > current {
+			interval.End = added.End
+		}
+	}
+	return interval
+}
+
+// findSampleInterval returns the time from the first mark of the sample until marking ended. Without a mark, it starts
+// when a sampler opened.
+func findSampleInterval(analysis *proof.Analysis, sample *proof.Sample) fact.Interval {
+	marked, open := fact.Always, fact.Always
+	for _, group := range sample.Groups {
+		if group.Steps != nil && !fact.FindGrant(analysis.Evidence.GetGrants(), group.PacketIDs.First()).GetIsDiscovery() {
+			marked = extendInterval(marked, analysis.GetInterval(group.Steps[0]))
+		}
+	}
+	for _, origin := range sample.Origins {
+		if marked == fact.Always || origin.MatchedCount > 0 {
+			open = extendInterval(open, origin.Open)
+		}
+	}
+	if marked != fact.Always {
+		open.Start = marked.Start
+	}
+	return extendInterval(marked, open)
+}
+
+func findSampleLimit(analysis *proof.Analysis, sample *proof.Sample) pb.SampleLimit {
+	hasState := func(state pb.SamplerState) bool {
+		return slices.ContainsFunc(sample.Origins, func(origin fact.Sampling) bool { return origin.Final.GetState() == state })
+	}
+	switch {
+	case sample.IsThinned():
+		return pb.SampleLimit_limited_by_competition
+	case hasState(pb.SamplerState_sampler_window_ended):
+		return pb.SampleLimit_limited_by_window
+	case hasState(pb.SamplerState_sampler_cap_reached):
+		return pb.SampleLimit_limited_by_cap
+	case analysis.Evidence.GetEndCause() == pb.EndCause_sample_complete && sample.Direction == pb.Direction_reply:
+		// Replies are stopped with the forward sample.
+		return findSampleLimit(analysis, &analysis.Samples[0])
+	}
+	return pb.SampleLimit_limited_by_early_end
+}
+
+// findRestartInterval returns the time from the last record of a switch before restart until its first after it. Without
+// such records, the start of the agent and its arming stand for them.
+func findRestartInterval(analysis *proof.Analysis, restart *fact.Fact) fact.Interval {
+	epoch := restart.Epoch
+	startTime := epoch.NewTime(epoch.GetAgentStartTime())
+	before := fact.Always
+	for _, trail := range analysis.Evidence.GetTrails() {
+		for _, step := range trail.GetSteps() {
+			if logged := analysis.GetInterval(step); analysis.GetEpoch(step).Hop == epoch.Hop && analysis.GetEpoch(step) != epoch && !startTime.Precedes(logged.Start) {
+				before = extendInterval(before, logged)
+			}
+		}
+	}
+	interval := fact.Interval{Start: before.End, End: epoch.NewTime(max(epoch.GetAgentStartTime(), epoch.GetArmedSince(), epoch.GetFirstRecordTime()))}
+	return extendInterval(interval, fact.Interval{Start: startTime, End: startTime})
+}
+
+// addInterruptions lists the restarts that the flow counts do not bridge, and the stalls of the first hops.
+func addInterruptions(analysis *proof.Analysis, result *pb.DirectionResult, sampleInterval fact.Interval) {
+	isBridged := result.GetFlowCounts().GetCoverage() == pb.CountCoverage_counts_complete
+	var listed, middleRestarts []*fact.Fact
+	for _, node := range result.GetNodes() {
+		hop := analysis.GetHop(node.GetSwitchId())
+		if node.GetHopIndex() == 0 {
+			listed = append(listed, slices.Collect(hop.ListFacts(fact.Stalled))...)
+		}
+		if restarts := slices.Collect(hop.ListFacts(fact.Restarted)); node.GetHopIndex() == 0 || node.GetExitPort() != "" {
+			listed = append(listed, restarts...)
+		} else if !isBridged {
+			middleRestarts = append(middleRestarts, restarts...)
+		}
+	}
+	listed = append(listed, middleRestarts...)
+	for index, cause := range listed {
+		reason, interval := pb.InconclusiveReason_hop_stalled, cause.Valid
+		if cause.Kind == fact.Restarted {
+			reason, interval = pb.InconclusiveReason_hop_restarted, findRestartInterval(analysis, cause)
+		}
+		if slices.Index(listed, cause) < index || !interval.MayOverlap(sampleInterval) {
+			continue
+		}
+		result.Interruptions = append(result.Interruptions, &pb.Interruption{Reason: reason, SwitchId: cause.SwitchID, Period: newPeriod(analysis, interval)})
+		if cause.Kind == fact.Restarted && isBridged {
+			result.FlowCounts.Coverage = pb.CountCoverage_counts_partial
+		}
+	}
+}
+
+func addTimeline(analysis *proof.Analysis, result *pb.DirectionResult) {
+	var lostIDs packetset.Set
+	for _, site := range result.GetLossSites() {
+		lostIDs = lostIDs.Union(site.GetPacketIds())
+	}
+	for _, marked := range analysis.Evidence.GetMarkPeriods() {
+		if marked.GetDirection() != result.GetDirection() {
+			continue
+		}
+		interval := fact.Interval{Start: fact.NewCollectorTime(marked.GetInterval().GetStart()), End: fact.NewCollectorTime(marked.GetInterval().GetEnd())}
+		period := &pb.TimelinePeriod{
+			Period: newPeriod(analysis, interval), PacketIds: marked.GetPacketIds(), FlowEnteredCount: marked.GetEnteredCount(), FlowMissingCount: marked.GetMissingCount(),
+		}
+		for _, packetIDs := range marked.GetPacketIds() {
+			for offset := range packetIDs.GetCount() {
+				if lostIDs.Contains(int(packetIDs.GetFirst() + offset)) {
+					period.LostCount++
+				}
+			}
+		}
+		result.Timeline = append(result.Timeline, period)
+	}
+}
