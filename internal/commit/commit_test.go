@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/curiocloud/hoptrace/internal/commit"
+	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/verdict"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -68,7 +69,7 @@ func TestCheckTiesTheVerdictToItsEvidenceAndTrace(t *testing.T) {
 	previous := newState(newGrant(1, 0, 100))
 	newUpdate := func(change func(*pb.Evidence)) *pb.TraceUpdate {
 		evidence := &pb.Evidence{
-			FormatVersion: verdict.FormatVersion, Tag: 7, PacketCap: 300, TransitBound: int64(time.Second),
+			FormatVersion: fact.FormatVersion, Tag: 7, PacketCap: 300, TransitBound: int64(time.Second),
 			EndCause: pb.EndCause_deadline_reached, Origins: testPlan.GetOrigins(), Grants: []*pb.Grant{newGrant(1, 0, 50)},
 		}
 		change(evidence)

@@ -20,6 +20,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/agent/wire"
 	"github.com/curiocloud/hoptrace/internal/commitservice"
+	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/ownership"
 	"github.com/curiocloud/hoptrace/internal/store"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
@@ -159,7 +160,7 @@ func newGrantUpdate(count uint32) *pb.TraceUpdate {
 
 func newVerdictUpdate(plan *pb.TracePlan, endCause pb.EndCause) *pb.TraceUpdate {
 	evidence := &pb.Evidence{
-		FormatVersion: verdict.FormatVersion, Tag: plan.GetTag(), PacketCap: plan.GetPacketCap(), TransitBound: int64(time.Second), Origins: plan.GetOrigins(), EndCause: endCause,
+		FormatVersion: fact.FormatVersion, Tag: plan.GetTag(), PacketCap: plan.GetPacketCap(), TransitBound: int64(time.Second), Origins: plan.GetOrigins(), EndCause: endCause,
 	}
 	return &pb.TraceUpdate{Verdict: verdict.Decide(evidence), Evidence: evidence}
 }

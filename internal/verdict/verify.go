@@ -21,14 +21,17 @@ var (
 	ErrUnsupported       = errors.New("the evidence does not support the verdict")
 )
 
-// Verify returns nil if evidence supports claimed. Evidence of the current format must give exactly that verdict.
+// Verify returns nil if evidence has the current format and gives exactly claimed.
 func Verify(claimed *pb.Verdict, evidence *pb.Evidence) error {
+	if version := evidence.GetFormatVersion(); version != fact.FormatVersion {
+		return fmt.Errorf("%w: format_version is %d, expected %d", ErrMalformedEvidence, version, fact.FormatVersion)
+	}
 	_, err := VerifyPremises(claimed, evidence)
 	return err
 }
 
-// VerifyPremises is Verify, and also returns the premises that evidence is too old to record. Such evidence must prove
-// each packet that the verdict calls lost or delivered, by all other premises.
+// VerifyPremises is Verify for a stored verdict of any release. It returns the premises that evidence is too old to
+// record. Such evidence must prove each packet that the verdict calls lost, by all other premises.
 func VerifyPremises(claimed *pb.Verdict, evidence *pb.Evidence) (unrecorded []proof.PremiseName, err error) {
 	if err := validateEvidence(evidence); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformedEvidence, err)
