@@ -172,15 +172,22 @@ func (n *Namespace) MoveLink(name string, target *Namespace, newName string) err
 	return n.RunIP(fmt.Sprintf("link set %s netns %d name %s", name, target.threadID, newName))
 }
 
-// Connect joins the interface name to peerName in peer by a veth pair with mtu. Both are up and compute their
-// checksums, as a user-space switch requires.
-func (n *Namespace) Connect(name string, peer *Namespace, peerName string, mtu int) error {
+// ConnectWithOffloads joins the interface name to peerName in peer by a veth pair with mtu. Both are up.
+func (n *Namespace) ConnectWithOffloads(name string, peer *Namespace, peerName string, mtu int) error {
 	if err := n.RunIP(fmt.Sprintf("link add %s mtu %d up type veth peer name %s mtu %d netns %d", name, mtu, peerName, mtu, peer.threadID)); err != nil {
+		return err
+	}
+	return peer.RunIP("link set " + peerName + " up")
+}
+
+// Connect is ConnectWithOffloads for interfaces that compute their checksums, as a user-space switch requires.
+func (n *Namespace) Connect(name string, peer *Namespace, peerName string, mtu int) error {
+	if err := n.ConnectWithOffloads(name, peer, peerName, mtu); err != nil {
 		return err
 	}
 	_, ownError := n.Run(nil, "ethtool", "--offload", name, "tx", "off")
 	_, peerError := peer.Run(nil, "ethtool", "--offload", peerName, "tx", "off")
-	return errors.Join(ownError, peerError, peer.RunIP("link set "+peerName+" up"))
+	return errors.Join(ownError, peerError)
 }
 
 // Wait returns the result of the process when it has ended.

@@ -1,0 +1,260 @@
+package ovntest
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/gopacket/gopacket"
+	"github.com/gopacket/gopacket/layers"
+	"github.com/gopacket/gopacket/pcapgo"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/curiocloud/hoptrace/internal/cli"
+	"github.com/curiocloud/hoptrace/internal/lab/realnet/qemu"
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+var (
+	isInMachine = flag.Bool("in-machine", false, "set by TestOVN for the test binary in a virtual machine")
+	// Linux reports the drops of Open vSwitch from 6.6 on.
+	reportsDrops = flag.Bool("reports-drops", false, "set with -in-machine if the kernel reports the drops of Open vSwitch")
+)
+
+// TestMain makes the test binary act as hoptrace when that is its first argument.
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && os.Args[1] == "hoptrace" {
+		os.Args = os.Args[1:]
+		os.Exit(cli.Main())
+	}
+	os.Exit(m.Run())
+}
+
+func TestOVN(t *testing.T) {
+	if *isInMachine {
+		traceAcrossOVN(t)
+		return
+	}
+	kernels, err := qemu.ListKernels()
+	for _, program := range []string{"ovn-northd", "ovn-controller", "ovs-vswitchd", "ip", "ping", "tcpdump"} {
+		_, lookupError := exec.LookPath(program)
+		err = errors.Join(err, lookupError)
+	}
+	if err != nil {
+		t.Skipf("cannot run OVN in a virtual machine: %v", err)
+	}
+	binary, err := os.Executable()
+	requireSuccess(t, err)
+	for _, kernel := range kernels {
+		t.Run(kernel.String(), func(t *testing.T) {
+			t.Parallel()
+			modules := []string{"veth", "vport-geneve", "sch_ingress", "cls_bpf", "crc32c"}
+			console, err := kernel.Run(t.Context(), t.TempDir(), modules, binary, "-test.run=^TestOVN$", "-test.v", "-in-machine",
+				fmt.Sprint("-reports-drops=", kernel.Major > 6 || kernel.Minor >= 6))
+			t.Log(console)
+			requireSuccess(t, err)
+		})
+	}
+}
+
+// tracedFlow is a flow from vm1, and what its verdict must say.
+type tracedFlow struct {
+	// network, source and destination are those of net.Dial.
+	network, source, destination string
+	// deniedAt and aclName are empty for a healthy flow.
+	deniedAt, aclName, ruleText string
+	reason                      pb.DropReason
+}
+
+var tracedFlows = map[string]tracedFlow{
+	"healthy":       {network: "udp", source: "10.0.0.1:4001", destination: "10.0.0.2:7000"},
+	"healthy IPv6":  {network: "tcp", source: "[fd00::1]:4002", destination: "[fd00::2]:7000"},
+	"load balancer": {network: "tcp", source: "10.0.0.1:4003", destination: "10.0.9.9:80"},
+	"denied at the receiver": {
+		network: "udp", source: "10.0.0.1:4004", destination: "10.0.0.2:7001", deniedAt: "hv2", aclName: "inbound", reason: pb.DropReason_acl_deny,
+		ruleText: `to-lport 1001 (outport == "vm2" && udp.dst == 7001) drop`,
+	},
+	"denied at the sender": {
+		network: "udp", source: "[fd00::1]:4005", destination: "[fd00::2]:7002", deniedAt: "hv1", aclName: "outbound", reason: pb.DropReason_acl_deny,
+		ruleText: `from-lport 1002 (ip6 && udp.dst == 7002) drop`,
+	},
+	"denied behind the load balancer": {
+		network: "udp", source: "10.0.0.1:4006", destination: "10.0.9.9:53", deniedAt: "hv2", aclName: "backend", reason: pb.DropReason_acl_deny,
+		ruleText: `to-lport 1003 (ip4.dst == 10.0.0.2 && udp.dst == 7003) drop`,
+	},
+	"spoofed": {network: "udp", source: "10.0.0.77:4007", destination: "10.0.0.2:7000", deniedAt: "hv1", reason: pb.DropReason_spoof_check},
+}
+
+func traceAcrossOVN(t *testing.T) {
+	c := startCloud(t)
+	central := c.hosts[0]
+	c.configureOVN("lb-add web 10.0.9.9:80 10.0.0.2:7000 tcp -- ls-lb-add blue web -- lb-add dns 10.0.9.9:53 10.0.0.2:7003 udp -- ls-lb-add blue dns " +
+		"-- acl-add blue from-lport 1 ip allow-related " +
+		`-- --name=inbound acl-add blue to-lport 1001 'outport == "vm2" && udp.dst == 7001' drop ` +
+		"-- --name=outbound acl-add blue from-lport 1002 'ip6 && udp.dst == 7002' drop " +
+		"-- --name=backend acl-add blue to-lport 1003 'ip4.dst == 10.0.0.2 && udp.dst == 7003' drop")
+	c.waitUntil("vm1 reaches vm2", func() error {
+		_, err := c.guests[0].Run(nil, "ping", "-c", "1", "-W", "1", "10.0.0.2")
+		return err
+	})
+	c.configureOVN("--wait=hv sync")
+	requireSuccess(t, c.guests[0].RunIP("route add 10.0.9.9 via 10.0.0.2", "address add 10.0.0.77/24 dev eth0", "neighbor replace 10.0.0.2 lladdr 02:00:00:00:00:02 dev eth0"))
+	c.waitForOutput(central, "hoptrace inventory import-ovn unix:DIR/sb.sock", "2 switches, 1 network, 2 VMs")
+	c.start(central, "follower", "hoptrace inventory import-ovn unix:DIR/sb.sock --follow")
+	c.startServers()
+	for _, traced := range tracedFlows {
+		c.startClient(traced)
+	}
+	for _, host := range c.hosts {
+		c.waitForOutput(host, "cat DIR/agent.out", "serving collectors")
+	}
+	capture := c.start(c.hosts[1], "tcpdump", "tcpdump --interface eth0 --relinquish-privileges=root --packet-buffered -w DIR/underlay.pcap udp port 6081")
+	c.waitForOutput(c.hosts[1], "cat DIR/tcpdump.out", "listening on")
+
+	var traces sync.WaitGroup
+	for name, traced := range tracedFlows {
+		traces.Go(func() { c.checkTrace(name, traced) })
+	}
+	traces.Wait()
+	capture.Kill()
+	c.checkMarkedHeaders(c.hosts[1].getPath("underlay.pcap"))
+
+	// ovn-controller deletes all flows but its own when it starts. The agent has none.
+	c.controllers[1].Kill()
+	c.startController(1)
+	c.configureOVN("--wait=hv set logical_switch_port vm2 external_ids:hoptrace-port=database/ens3")
+	c.waitForOutput(central, "hoptrace inventory get database", "ens3")
+	c.checkTrace("denied after a restart of ovn-controller", tracedFlows["denied at the receiver"])
+}
+
+// startServers echoes TCP and UDP on port 7000 of vm2.
+func (c *cloud) startServers() {
+	requireSuccess(c, c.guests[1].Do(func() error {
+		listener, listenError := net.Listen("tcp", "[::]:7000")
+		socket, err := net.ListenPacket("udp", "[::]:7000")
+		if err := errors.Join(listenError, err); err != nil {
+			return err
+		}
+		go func() {
+			for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+				go func() { _, _ = io.Copy(connection, connection) }()
+			}
+		}()
+		go func() {
+			buffer := make([]byte, 2048)
+			for size, sender, err := socket.ReadFrom(buffer); err == nil; size, sender, err = socket.ReadFrom(buffer) {
+				_, _ = socket.WriteTo(buffer[:size], sender)
+			}
+		}()
+		return nil
+	}))
+}
+
+// startClient sends 10 packets a second until the machine stops.
+func (c *cloud) startClient(traced tracedFlow) {
+	var connection net.Conn
+	c.waitUntil("vm1 connects to "+traced.destination, func() error {
+		return c.guests[0].Do(func() (err error) {
+			dialer := net.Dialer{Timeout: 10 * time.Second}
+			if traced.network == "tcp" {
+				dialer.LocalAddr, err = net.ResolveTCPAddr("tcp", traced.source)
+			} else {
+				dialer.LocalAddr, err = net.ResolveUDPAddr("udp", traced.source)
+			}
+			if err == nil {
+				connection, err = dialer.DialContext(context.Background(), traced.network, traced.destination)
+			}
+			return err
+		})
+	})
+	go func() { _, _ = io.Copy(io.Discard, connection) }()
+	go func() {
+		for range time.Tick(100 * time.Millisecond) {
+			_, _ = connection.Write(make([]byte, 101))
+		}
+	}()
+}
+
+func (c *cloud) checkTrace(name string, traced tracedFlow) {
+	directions := map[bool]string{true: "both", false: "forward"}[traced.deniedAt == ""]
+	// The exit status tells the outcome, which the output has too.
+	output, runError := c.hosts[0].runCommand(fmt.Sprintf("hoptrace trace --vm vm1 --nic eth0 --direction %s --packet-cap 30 --rate 5 --window 40s --deadline 150s -o json --flow '%s %s -> %s'",
+		directions, traced.network, traced.source, traced.destination))
+	trace := &pb.Trace{}
+	if err := protojson.Unmarshal([]byte(output), trace); err != nil || len(trace.GetVerdict().GetDirections()) == 0 {
+		c.Errorf("%s: the output is %.1000q: %v", name, output, errors.Join(runError, err))
+		return
+	}
+	verdict := trace.GetVerdict()
+	forward := verdict.GetDirections()[0]
+	c.Logf("%s: %s %s, %d delivered, %d lost, %d unproven, sites %v, counts {%v}", name, verdict.GetOutcome(), verdict.GetReason(),
+		forward.GetDeliveredCount(), forward.GetLostCount(), forward.GetUnprovenCount(), forward.GetLossSites(), forward.GetFlowCounts())
+	switch sites := forward.GetLossSites(); {
+	case traced.deniedAt == "":
+		for _, direction := range verdict.GetDirections() {
+			if direction.GetOutcome() != pb.Outcome_no_loss || len(direction.GetNodes()) != 2 || len(verdict.GetDirections()) != 2 {
+				c.Errorf("%s: the verdict is {%v}, expected no_loss across both hosts in both directions", name, verdict)
+			}
+		}
+	case !*reportsDrops:
+		if verdict.GetOutcome() != pb.Outcome_inconclusive || verdict.GetReason() != pb.InconclusiveReason_records_incomplete || len(sites) > 0 {
+			c.Errorf("%s: the verdict is {%v}, expected records_incomplete, because this kernel does not show the drop", name, verdict)
+		}
+	case len(sites) != 1 || sites[0].GetSwitchId() != traced.deniedAt || sites[0].GetDrop().GetReason() != traced.reason || sites[0].GetDrop().GetRuleText() != traced.ruleText:
+		c.Errorf("%s: the verdict is {%v}, expected one site at %s with %s by %q", name, verdict, traced.deniedAt, traced.reason, traced.ruleText)
+	case traced.aclName != "":
+		named, err := c.hosts[0].runCommand("ovn-nbctl --db=unix:DIR/nb.sock get acl " + sites[0].GetDrop().GetRuleId() + " name")
+		if err != nil || strings.TrimSpace(named) != traced.aclName || verdict.GetOutcome() != pb.Outcome_denied {
+			c.Errorf("%s: the outcome is %s by the ACL %q (error %v), expected denied by %q", name, verdict.GetOutcome(), named, err, traced.aclName)
+		}
+	}
+}
+
+// checkMarkedHeaders requires that the mark follows OVN's own option, and that the C bit and the reserved bits are as
+// OVN sends them. A wrong UDP checksum would not show on a veth, so it is verified here where it is final.
+func (c *cloud) checkMarkedHeaders(path string) {
+	file, err := os.Open(path)
+	requireSuccess(c, err)
+	defer file.Close()
+	reader, err := pcapgo.NewReader(file)
+	requireSuccess(c, err)
+	markedCount, verifiedCount := 0, 0
+	for frame, _, err := reader.ReadPacketData(); err == nil; frame, _, err = reader.ReadPacketData() {
+		decoded := gopacket.NewPacket(frame, layers.LayerTypeEthernet, gopacket.Default)
+		outer := decoded.Layer(layers.LayerTypeUDP).(*layers.UDP)
+		const ownOptionSize, markOffset = 8, 8 + 8 + 4
+		header := outer.Payload
+		if header[0] == ownOptionSize/4 {
+			continue
+		}
+		markedCount++
+		if _, err := mark.Parse(header[markOffset:][:mark.Size]); err != nil || header[1] != 0x40 || header[markOffset-1] != mark.Size/4 {
+			c.Fatalf("a marked packet has the header %x, expected the C bit, OVN's option and a valid mark (%v)", header[:markOffset+mark.Size], err)
+		}
+		// The outer checksum is computed for the inner packet as the NIC will complete it.
+		inner := gopacket.NewPacket(header[markOffset+mark.Size:], layers.LayerTypeEthernet, gopacket.Default)
+		if transport, isUDP := inner.TransportLayer().(*layers.UDP); isUDP {
+			requireSuccess(c, transport.SetNetworkLayerForChecksum(inner.NetworkLayer()), outer.SetNetworkLayerForChecksum(decoded.NetworkLayer()))
+			innerError, innerResult := transport.VerifyChecksum()
+			checksumField := header[len(header)-len(transport.Payload)-2:]
+			checksumField[0], checksumField[1] = byte(innerResult.Correct>>8), byte(innerResult.Correct)
+			outerError, outerResult := outer.VerifyChecksum()
+			if verifiedCount++; errors.Join(innerError, outerError) != nil || outer.Checksum == 0 || !outerResult.Valid {
+				c.Fatalf("the marked packet %x has the outer checksum %+v", frame, outerResult)
+			}
+		}
+	}
+	if c.Logf("the capture has %d marked packets, of which %d have a verified checksum", markedCount, verifiedCount); verifiedCount < 30 {
+		c.Error("expected at least 30")
+	}
+}
