@@ -60,6 +60,8 @@ func startSwitch(t testing.TB) (f *fixture) {
 		add table netdev lab
 		add chain netdev lab early { type filter hook ingress device %s priority 0; }
 		add rule netdev lab early udp dport %d drop`, conformance.Denied, conformance.DenyRuleID, linuxhost.TunnelInterface, conformance.SilentDrop)))
+	requireSuccess(t, f.host.ApplyRules(fmt.Sprintf("add rule inet lab acl udp dport %[1]d udp dport set %[2]d\nadd rule inet lab acl udp sport %[2]d udp sport set %[1]d",
+		conformance.Translated, conformance.TranslatedPort)))
 	// No packet of a check may wait for an ARP reply, because only a few can.
 	for _, address := range switchtest.PeerAddresses {
 		_, err = namespace.Run(nil, "ping", "-c", "1", address.String())
@@ -128,7 +130,7 @@ func TestLinuxConforms(t *testing.T) {
 	for _, armAhead := range []string{"--arm-ahead=true", "--arm-ahead=false"} {
 		t.Run(armAhead, func(t *testing.T) {
 			t.Parallel()
-			conformance.Run(t, conformance.Features{Marking: true, FlowCounters: true, LossyLogs: true}, func(t *testing.T) conformance.Switch { return startFixture(t, armAhead) })
+			conformance.Run(t, conformance.Features{Marking: true, FlowCounters: true, Translation: true, Fragments: true, LossyLogs: true}, func(t *testing.T) conformance.Switch { return startFixture(t, armAhead) })
 		})
 	}
 }

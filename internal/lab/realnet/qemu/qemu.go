@@ -35,7 +35,7 @@ for module in %s; do /busybox insmod /$module; done
 /busybox mount -t devtmpfs devtmpfs /host/dev
 /busybox mount -t tmpfs tmpfs /host/run
 export PATH=/usr/sbin:/usr/bin:/sbin:/bin TMPDIR=/run HOME=/run
-/busybox chroot /host env --chdir=%s %s
+/busybox chroot /host /usr/bin/env --chdir=%s %s
 echo "` + exitText + `$?"
 /busybox poweroff -f
 `
