@@ -42,11 +42,14 @@ func (s *Service) buildHeartbeat() (heartbeat *pb.ControllerHeartbeat, expiredRu
 		RunId: s.runID, Sequence: s.membership.GetOwnSequence() + 1, Name: s.config.Name, Address: s.config.Address,
 		WallTime: s.config.GetWallTime().UnixNano(),
 	}
+	// A collector may have several sessions, of which the newest counts.
+	statuses := map[string]*pb.CollectorStatus{}
 	for _, session := range s.sessions {
 		if session.status != nil && session.unansweredCount < ownership.MaxUnansweredTickCount {
-			heartbeat.Collectors = append(heartbeat.Collectors, session.status)
+			statuses[session.name] = session.status
 		}
 	}
+	heartbeat.Collectors = slices.Collect(maps.Values(statuses))
 	return heartbeat, s.membership.TakeExpiredRuns()
 }
 

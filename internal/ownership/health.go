@@ -18,6 +18,9 @@ const (
 	outageRetention = 15 * time.Second
 	// maxWaitingAge is for how long a report says which traces wait for a switch.
 	maxWaitingAge = 3 * time.Second
+	// Further outages and longer IDs are ignored, so that the list of outages fits one message.
+	maxOutageCount   = 200_000
+	maxSwitchIDBytes = 255
 )
 
 // SwitchHealth merges the collectors' reports of the switches that they cannot reach. It is soft state: the collectors
@@ -50,6 +53,9 @@ func (h *SwitchHealth) AddReport(now time.Duration, name string, report *pb.Swit
 	for _, failed := range report.GetFailed() {
 		startTime, failureTime := now-time.Duration(failed.GetFirstAttemptAge()), now-time.Duration(failed.GetLastFailureAge())
 		o := h.outages[failed.GetSwitchId()]
+		if o == nil && (len(h.outages) >= maxOutageCount || len(failed.GetSwitchId()) > maxSwitchIDBytes) {
+			continue
+		}
 		if o == nil || o.failureTime < o.answerTime && o.answerTime < startTime {
 			o = &outage{
 				startTime: startTime, failureTime: failureTime, verifiedStart: math.MaxInt64 / 2, verifiedEnd: startTime, answerTime: math.MinInt64,
