@@ -53,3 +53,8 @@ the other is the corrupt one. Only the check of compaction hashes goes by the ma
 
 Its alarm stops every request in the whole cluster until someone clears it. The member that it names now sets its database aside and exits, the leader clears the alarm,
 and the disk guard copies the database at the next start. `TestMemberWithACorruptValueIsReplaced` changes bytes in a stopped member's file; that member served the wrong value until the check.
+
+## A controller that did not exit
+
+The new restore test hung once in about 60 runs: the controller ignored SIGTERM. Its sessions end first, the collector redials at once, and the test paused it in the middle of that
+handshake. gRPC's `Stop` waits up to two minutes for handshakes. They now end with the member's context.

@@ -37,8 +37,7 @@ func TestPausedCollectorSurvivesARestoreOfAnOlderState(t *testing.T) {
 	traceID := cluster.submitLongTrace()
 	cluster.run("backup saved")
 	collector := cluster.startCollector("--store-endpoints", cluster.joinAddresses(7001))
-	cluster.run("cancel " + traceID)
-	cluster.waitForOutput("get -o json "+traceID, "cancel_requested")
+	cluster.waitForOutput("list --switch hv-1", traceID)
 	testrequire.NoError(t, collector.process.Process.Signal(syscall.SIGSTOP))
 
 	controller := cluster.controllers[0]

@@ -1,6 +1,7 @@
 package etcdserver
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -17,15 +18,17 @@ import (
 type clientDispatcher struct {
 	credentials.TransportCredentials
 	config Config
+	// ctx ends the handshakes. gRPC waits for them when it stops, so a stalled client would delay the exit by minutes.
+	ctx context.Context
 }
 
 func (d clientDispatcher) ServerHandshake(rawConnection net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	config := d.config.Credentials.ServerConfig(pki.RoleController, pki.RoleCollector)
 	config.NextProtos = []string{"h2", commit.ProtocolName}
 	connection := d.config.Credentials.NewServerConnection(rawConnection, config)
-	if err := connection.Handshake(); err != nil { // gRPC sets a deadline.
-		_ = connection.Close()       // The connection is being discarded.
-		if !errors.Is(err, io.EOF) { // A check of the port is no failure.
+	if err := connection.HandshakeContext(d.ctx); err != nil { // gRPC sets a deadline.
+		_ = connection.Close()                             // The connection is being discarded.
+		if !errors.Is(err, io.EOF) && d.ctx.Err() == nil { // A check of the port is no failure.
 			d.config.Logger.Warn("a TLS handshake at the store address failed", "client_address", rawConnection.RemoteAddr().String(), "error", err)
 		}
 		return nil, nil, err

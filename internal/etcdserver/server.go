@@ -241,7 +241,7 @@ func (s *Server) serveClients(ctx context.Context, etcd *etcdserver.EtcdServer) 
 		return fmt.Errorf("listen on the store address: %w", err)
 	}
 	server := v3rpc.Server(etcd, nil, nil,
-		grpc.Creds(clientDispatcher{credentials.NewTLS(nil), s.config}),
+		grpc.Creds(clientDispatcher{credentials.NewTLS(nil), s.config, ctx}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}),
 		grpc.WaitForHandlers(true),

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -113,4 +114,16 @@ func TestWritesResumeAfterQuotaIsExhausted(t *testing.T) {
 	for _, member := range cluster.members {
 		testrequire.WaitUntil(t, testTimeout, member.config.getName()+" is defragmented", func() bool { return member.server.getRunning().etcd.Backend().Size() < 1<<20 })
 	}
+}
+
+func TestStalledHandshakeDoesNotDelayTheExit(t *testing.T) {
+	_, members := startTestCluster(t, 1)
+	stalled, err := net.Dial("tcp", members[0].config.ClientAddress)
+	testrequire.NoError(t, err)
+	defer stalled.Close()
+	// Connections are accepted in order, so this handshake shows that the first has begun.
+	completed, err := tls.Dial("tcp", members[0].config.ClientAddress, members[0].config.Credentials.ClientConfig(pki.Identity{Role: pki.RoleController}))
+	testrequire.NoError(t, errors.Join(err, completed.Close()))
+	members[0].cancel()
+	testrequire.WaitUntil(t, testTimeout, "the member has stopped", func() bool { return len(members[0].result) > 0 })
 }
