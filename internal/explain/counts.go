@@ -96,8 +96,10 @@ func (w wording) describeUnsampledLoss(result *pb.DirectionResult, cause *pb.Unc
 	}
 	text += prefixIfSet(" ", w.formatLossTimes(result, func(period *pb.TimelinePeriod) bool { return period.GetFlowMissingCount() > 0 }))
 	share := ", most "
-	if localCounts.GetMissingCount() > 0 {
-		share = fmt.Sprintf(", %d of them ", min(localCounts.GetMissingCount(), counts.GetMissingCount()))
+	if localCount := localCounts.GetMissingCount(); localCount > 0 && localCount >= counts.GetMissingCount() {
+		share = ", all "
+	} else if localCount > 0 {
+		share = fmt.Sprintf(", %d of them ", localCount)
 	}
 	return text + prefixIfSet(share, formatCountedLocation(cause))
 }

@@ -29,7 +29,8 @@ func BuildEvidenceTables(trace *pb.Trace) []Table {
 	evidence := trace.GetEvidence()
 	var tables []Table
 	for _, table := range []Table{
-		tabulateHops(evidence), tabulateGrants(evidence), tabulateCounters(evidence), tabulateSlowLinks(evidence), tabulateLateRecords(trace.GetLateRecords()),
+		tabulateHops(evidence), tabulateGrants(evidence), tabulateMarkChecks(evidence), tabulateCounters(evidence), tabulateSlowLinks(evidence),
+		tabulateOutages(trace), tabulateLateRecords(trace.GetLateRecords()),
 	} {
 		if len(table.Rows) > 0 {
 			tables = append(tables, table)
@@ -105,7 +106,59 @@ func continuesGrant(next, previous *pb.Grant) bool {
 		next.GetPacketIds().GetFirst() == computeGrantEnd(previous)
 }
 
-// tabulateCounters has the last reading of each counter. The two ends of a link count over different periods.
+var markCheckWording = map[pb.MarkCheck]string{
+	pb.MarkCheck_marks_unchecked:    "nothing: they may have arrived without their marks",
+	pb.MarkCheck_counts_balance:     "at least as many packets as marks went missing",
+	pb.MarkCheck_nothing_arrived:    "the receiver counted no packet of the flow",
+	pb.MarkCheck_link_carries_marks: "nothing, but other marked packets crossed the link",
+}
+
+// tabulateMarkChecks has one row for each link and result of a check. Evidence of version 2 has no such results.
+func tabulateMarkChecks(evidence *pb.Evidence) Table {
+	table := Table{Title: "Packets that left on a link and were not seen again", Header: []string{"From", "To", "Packets", "Flow counters show", "Packet IDs"}}
+	if evidence.GetFormatVersion() <= 2 {
+		return table
+	}
+	type rowKey struct {
+		from, to string
+		check    pb.MarkCheck
+	}
+	var keys []rowKey
+	packets := map[rowKey]packetset.Set{}
+	for _, trail := range evidence.GetTrails() {
+		if len(trail.GetSteps()) == 0 {
+			continue
+		}
+		step := trail.GetSteps()[len(trail.GetSteps())-1]
+		if int(step.GetEventIndex()) >= len(evidence.GetEvents()) || int(step.GetEpochIndex()) >= len(evidence.GetEpochs()) {
+			continue
+		}
+		event := evidence.GetEvents()[step.GetEventIndex()]
+		if event.GetKind() != pb.EventKind_leave || event.GetLink() == pb.Link_vm_port || event.GetLink() == pb.Link_external_port {
+			continue
+		}
+		key := rowKey{evidence.GetEpochs()[step.GetEpochIndex()].GetSwitchId(), event.GetPeer(), step.GetMarkCheck()}
+		if _, exists := packets[key]; !exists {
+			keys = append(keys, key)
+		}
+		packets[key] = packets[key].Union(trail.GetPacketIds())
+	}
+	for _, key := range keys {
+		table.addRow(key.from, key.to, fmt.Sprint(packets[key].Count()), markCheckWording[key.check], FormatPacketIDs(packets[key]))
+	}
+	return table
+}
+
+func tabulateOutages(trace *pb.Trace) Table {
+	table := Table{Title: "Outages of hoptrace during the trace", Header: []string{"Start", "Duration"}}
+	for _, outage := range trace.GetEvidence().GetTracerOutages() {
+		start := trace.GetSubmitTime().AsTime().Add(time.Duration(outage.GetStart() - trace.GetEvidence().GetSubmitTime()))
+		table.addRow(FormatTime(start), FormatDuration(time.Duration(outage.GetEnd()-outage.GetStart())))
+	}
+	return table
+}
+
+// tabulateCounters has the last reading of each counter in evidence of version 2. The two ends of a link count over different periods.
 func tabulateCounters(evidence *pb.Evidence) Table {
 	table := Table{Title: "Counters on links that no mark crossed", Header: []string{"Switch", "Epoch", "Packets of the flow", "Count", "Period"}}
 	for _, epoch := range evidence.GetEpochs() {

@@ -172,9 +172,13 @@ func TestEvidenceTables(t *testing.T) {
 				{Peer: "c", ReadTime: 1e9, PacketCount: 4}, {Peer: "c", Sent: true, ReadTime: 2e9, PacketCount: 5}, {Peer: "c", ReadTime: 3e9, PacketCount: 6},
 			},
 		}, {SwitchId: "a", Epoch: 2, IsComplete: true}},
+		FormatVersion: 3, SubmitTime: 5e9, TracerOutages: []*pb.Interval{{Start: 8e9, End: 48e9}},
+		Events: []*pb.Event{{Kind: pb.EventKind_leave, Link: pb.Link_geneve, Peer: "b"}, {Kind: pb.EventKind_leave, Link: pb.Link_vm_port}},
+		Trails: []*pb.Trail{{PacketIds: []byte{0b110}, Steps: []*pb.Step{{MarkCheck: pb.MarkCheck_nothing_arrived}}}, {PacketIds: []byte{1}, Steps: []*pb.Step{{EventIndex: 1}}}},
 	}}))
 	for _, expected := range []string{
 		"confirmed armed 6 passed, 9 records, 2 s after arming 3 records]", "[b  refused: table full 0 none passed ]", "01 0-99]", "02 100-149]",
+		"[[a b 2 the receiver counted no packet of the flow 1-2]]", "00:00:03 UTC 40 s]",
 		"none passed; every record was recovered", "[[a 0000000000000001 sent to c 5 2 s] [a 0000000000000001 arrived without a mark from c 6 3 s]]",
 	} {
 		if !strings.Contains(actual, expected) {

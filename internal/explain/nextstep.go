@@ -44,9 +44,10 @@ func FormatNextStepWith(trace *pb.Trace, names OptionNames) string {
 		}
 	}
 	for _, current := range listHeadlineDelays(verdict) {
-		// The step for a link that exceeded the transit bound covers its delay.
+		// The step for a full queue, or for a link that exceeded the transit bound, covers its delay.
 		if !slices.ContainsFunc(groups, func(group packetGroup) bool {
-			return group.cause.GetReason() == pb.InconclusiveReason_transit_bound_exceeded && group.cause.GetSwitchId() == current.switchID
+			return group.cause.GetReason() == pb.InconclusiveReason_transit_bound_exceeded && group.cause.GetSwitchId() == current.switchID ||
+				group.site.GetDrop().GetReason() == pb.DropReason_queue_full && group.site.GetSwitchId() == current.switchID && current.node != nil
 		}) {
 			delaySteps = append(delaySteps, current.suggest())
 		}
@@ -99,6 +100,7 @@ func (w wording) suggestForNoLoss(hasDelay bool) string {
 		return node.GetDeliveredCount() > 0 && node.GetExitLink() == pb.Link_external_port
 	})
 	var steps []string
+	isForwardOnly := w.trace.GetRequest().GetDirections() == pb.Directions_forward_only
 	switch {
 	case verdict.GetProbe():
 		return "The path carried the probes up to its last switch. Rerun without " + w.names.probe + " while the flow is active to trace real packets."
@@ -108,12 +110,12 @@ func (w wording) suggestForNoLoss(hasDelay bool) string {
 		steps = append(steps, "Check the path outside the cloud, which was not traced.")
 	case hasNoReplies(reply):
 		return "If replies are expected, check the destination guest: its firewall, and whether the service listens."
-	case reply.GetOutcome() != pb.Outcome_no_loss:
+	case reply.GetOutcome() != pb.Outcome_no_loss && !isForwardOnly:
 		steps = append(steps, "Check the replies, which were not sampled, and the guests.")
 	default:
 		steps = append(steps, "Check the guests and the application.")
 	}
-	if w.trace.GetRequest().GetDirections() == pb.Directions_forward_only {
+	if isForwardOnly {
 		steps = append(steps, "Only the forward direction was traced: rerun with "+w.names.bothDirections+".")
 	}
 	return joinSentences(append(steps, w.suggestLargerSample(forward))...)

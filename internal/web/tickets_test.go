@@ -78,11 +78,11 @@ func TestEveryInterfaceAnswersEachKindOfTicket(t *testing.T) {
 		{name: "both-directions", exitCode: 3, expectedSummary: "denied at host-1: rule 31",
 			expectedDetails: []string{"dropped at router-1", "rewrites source", "rewrites destination", "changes Geneve to VXLAN-GPE", "s, max "}},
 		{name: "inbound-from-vm", exitCode: 3, expectedSummary: "denied at host-3: rule 22", expectedDetails: []string{"inbound", "Geneve to router-1"}},
-		{name: "inbound-from-outside", expectedSummary: "sampled packets reached vm-", expectedDetails: []string{"inbound", "from external"}},
+		{name: "inbound-from-outside", expectedSummary: "UTC reached vm-", expectedDetails: []string{"inbound", "from external"}},
 		{name: "backends", exitCode: 4, expectedSummary: "dropped at host-3",
 			expectedDetails: []string{"/24:*", "Geneve to host-2: ", "Geneve to host-3: ", "delivered to vm-"}},
 		{name: "sizes", exitCode: 4, expectedSummary: "lost packets had 1400 bytes, delivered ones 128 bytes"},
-		{name: "dead-link", exitCode: 4, expectedSummary: "dropped between router-2 and host-1", expectedDetails: []string{"arrived without a mark from router-2"}},
+		{name: "dead-link", exitCode: 4, expectedSummary: "dropped between router-2 and host-1", expectedDetails: []string{"the receiver counted no packet of the flow"}},
 		{name: "idle", isProbe: true, expectedSummary: "The packets were synthetic probes."},
 	}
 	for index, ticket := range tickets {
