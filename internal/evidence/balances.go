@@ -74,7 +74,7 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 		omittedCount := subtractCounts(passages[len(passages)-1].from.flowCount, passages[0].from.flowCount) + 1 - anchoredCount
 		// What is uncertain matters little beside a much larger loss.
 		uncertainCount := omittedCount + max(2*run.noise, run.deficit-anchoredMissingCount) + end.uncertainCount
-		balance.IsPartial = balance.IsPartial || uncertainCount > max(enteredCount/maxUncertainDivisor, missingCount/2)
+		balance.IsPartial = balance.IsPartial || uncertainCount > max(enteredCount/maxUncertainDivisor, missingCount/2, fact.MinCountedLoss-1-missingCount)
 		if scope == pb.CountScope_path_scope {
 			s.addCountChanges(run, anchoredMissingCount, end.enteredCount, missingCount-anchoredMissingCount)
 		}

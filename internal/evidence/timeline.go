@@ -16,7 +16,7 @@ const (
 	maxHealthyPeriodCount = 4
 )
 
-// addMarkPeriods dates the packets of each direction by their first records.
+// addMarkPeriods dates the packets of each direction by their first records on a known clock.
 func (s *summarizer) addMarkPeriods() {
 	offsets := make([]int64, len(s.log.epochs))
 	for index, epoch := range s.log.epochs {
@@ -27,8 +27,9 @@ func (s *summarizer) addMarkPeriods() {
 	for _, direction := range []pb.Direction{pb.Direction_forward, pb.Direction_reply} {
 		listMarkTimes := func(yield func(int, int64) bool) {
 			for packetID, grant := range s.listPackets {
-				first := &s.packets[packetID][0]
-				if s.getOrigin(grant).GetDirection() == direction && s.getClock(first).IsKnown() && !yield(packetID, first.time+offsets[first.epochIndex]) {
+				records := s.packets[packetID]
+				index := slices.IndexFunc(records, func(held record) bool { return s.getClock(&held).IsKnown() })
+				if s.getOrigin(grant).GetDirection() == direction && index >= 0 && !yield(packetID, records[index].time+offsets[records[index].epochIndex]) {
 					return
 				}
 			}

@@ -4,15 +4,15 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// The counters show loss if at least minCountedLoss packets are missing, and one in countedLossDivisor or more.
+// The counters show loss if at least MinCountedLoss packets are missing, and one in countedLossDivisor or more.
 const (
-	minCountedLoss     = 3
+	MinCountedLoss     = 3
 	countedLossDivisor = 2000
 )
 
 // IsCountedLoss reports whether missingCount of enteredCount packets is enough to withhold no_loss.
 func IsCountedLoss(missingCount, enteredCount uint64) bool {
-	return missingCount >= minCountedLoss && missingCount*countedLossDivisor >= enteredCount
+	return missingCount >= MinCountedLoss && missingCount*countedLossDivisor >= enteredCount
 }
 
 // CheckNoCountedLoss checks that the flow counters of the first and last hops of direction show no loss. Counters that

@@ -12,6 +12,9 @@ import (
 // Counts cover a sample if they include all but one in uncountedDivisor of the packets that matched.
 const uncountedDivisor = 100
 
+// In MinSampleCount packets, a site that takes 10% shows with 99.9% probability.
+const MinSampleCount = 66
+
 // directionQuestion asks whether a direction lost nothing.
 type directionQuestion struct {
 	*Analysis
@@ -106,9 +109,11 @@ var noCountedLoss = premise[directionQuestion]{"NoCountedLoss", pb.InconclusiveR
 	return q.CheckNoCountedLoss(q.sample.Direction)
 }}
 
-// A few marks say little, so the counts must stand in for those that competing traces took.
+// A few marks say little, so the counts must stand in for those that competing traces took. They begin with the first
+// mark, which may have come late.
 var thinSampleCounted = premise[directionQuestion]{"ThinSampleCounted", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
-	if q.sample.IsThinned() && q.SumCounts(q.sample).GetCoverage() != pb.CountCoverage_counts_complete {
+	if counts := q.sumBalances(q.sample); q.sample.IsThinned() && q.sample.CountPackets(pb.Fate_delivered) < MinSampleCount &&
+		(counts.GetCoverage() != pb.CountCoverage_counts_complete || 2*counts.GetEnteredCount() < q.sample.MatchedCount) {
 		return q.sample.Origins[0].Hop.Fail(nil)
 	}
 	return fact.Result{}
@@ -121,16 +126,21 @@ func (s *Sample) IsThinned() bool {
 	})
 }
 
-// SumCounts returns the flow counts of sample from its first hops to its last.
-func (a *Analysis) SumCounts(sample *Sample) *pb.FlowCounts {
+func (a *Analysis) sumBalances(sample *Sample) *pb.FlowCounts {
 	counts := &pb.FlowCounts{}
 	for _, balance := range a.Evidence.GetBalances() {
 		if balance.GetDirection() == sample.Direction && balance.GetScope() == pb.CountScope_path_scope {
 			AddBalance(counts, balance)
 		}
 	}
-	// Connections that were never marked have no counters, and those of a thin sample begin late.
-	mayOmitPackets := sample.IsThinned() || slices.ContainsFunc(sample.Origins, func(origin fact.Sampling) bool { return HasWildcard(origin.GetSelector()) })
+	return counts
+}
+
+// SumCounts returns the flow counts of sample from its first hops to its last.
+func (a *Analysis) SumCounts(sample *Sample) *pb.FlowCounts {
+	counts := a.sumBalances(sample)
+	// Connections that were never marked have no counters.
+	mayOmitPackets := slices.ContainsFunc(sample.Origins, func(origin fact.Sampling) bool { return HasWildcard(origin.GetSelector()) })
 	if counts.Coverage == pb.CountCoverage_counts_complete && mayOmitPackets && counts.EnteredCount < sample.MatchedCount-sample.MatchedCount/uncountedDivisor {
 		counts.Coverage = pb.CountCoverage_counts_partial
 	}

@@ -136,7 +136,8 @@ var otherReceiversComplete = premise[packetQuestion]{"OtherReceiversComplete", p
 	}
 	for _, hint := range q.listOtherReceivers() {
 		result := q.CheckArmed(hint, q.transit, q.getArrival().End)
-		if result.State == fact.Holds {
+		// A status overtakes a backlog of records, so an idle hint does not hold the verdict up.
+		if result.State == fact.Holds && (hint.IdleUntil == nil || hint.GetIdleUntil() < q.transit.End.Latest()) {
 			result = q.CheckProcessed(result.Epoch, q.transit)
 		}
 		if result.State == fact.Pending && hint.GetState() != pb.ArmState_unreachable && (hint.FindCurrentEpoch() == nil || hint.GetState() == pb.ArmState_armed) {

@@ -52,13 +52,20 @@ func extendInterval(interval, added fact.Interval) fact.Interval {
 	return interval
 }
 
+// findMarkInterval returns the times of the first of steps whose clock is known. A collector that takes over has no clock
+// for an epoch that had ended.
+func findMarkInterval(analysis *proof.Analysis, steps []*pb.Step) fact.Interval {
+	index := slices.IndexFunc(steps, func(step *pb.Step) bool { return analysis.GetEpoch(step).Clock.IsKnown() })
+	return analysis.GetInterval(steps[max(0, index)])
+}
+
 // findSampleInterval returns the time from the first mark of the sample until marking ended. Without a mark, it starts
 // when a sampler opened.
 func findSampleInterval(analysis *proof.Analysis, sample *proof.Sample) fact.Interval {
 	marked, open := fact.Always, fact.Always
 	for _, group := range sample.Groups {
 		if group.Steps != nil && !fact.FindGrant(analysis.Evidence.GetGrants(), group.PacketIDs.First()).GetIsDiscovery() {
-			marked = extendInterval(marked, analysis.GetInterval(group.Steps[0]))
+			marked = extendInterval(marked, findMarkInterval(analysis, group.Steps))
 		}
 	}
 	for _, origin := range sample.Origins {
@@ -91,16 +98,17 @@ func findSampleLimit(analysis *proof.Analysis, sample *proof.Sample) pb.SampleLi
 }
 
 // findRestartInterval returns the time from the last record of a switch before restart until its first after it. Without
-// such records, the start of the agent and its arming stand for them.
+// such records, the submission and the agent's arming stand for them.
 func findRestartInterval(analysis *proof.Analysis, restart *fact.Fact) fact.Interval {
 	epoch := restart.Epoch
 	startTime := epoch.NewTime(epoch.GetAgentStartTime())
-	before := fact.Always
+	before := fact.Interval{Start: fact.Always.Start, End: fact.NewCollectorTime(analysis.Evidence.GetSubmitTime())}
 	for _, trail := range analysis.Evidence.GetTrails() {
-		for _, step := range trail.GetSteps() {
-			if logged := analysis.GetInterval(step); analysis.GetEpoch(step).Hop == epoch.Hop && analysis.GetEpoch(step) != epoch && !startTime.Precedes(logged.Start) {
-				before = extendInterval(before, logged)
-			}
+		logged := findMarkInterval(analysis, trail.GetSteps())
+		if !startTime.Precedes(logged.Start) && slices.ContainsFunc(trail.GetSteps(), func(step *pb.Step) bool {
+			return analysis.GetEpoch(step).Hop == epoch.Hop && analysis.GetEpoch(step) != epoch
+		}) {
+			before = extendInterval(before, logged)
 		}
 	}
 	interval := fact.Interval{Start: before.End, End: epoch.NewTime(max(epoch.GetAgentStartTime(), epoch.GetArmedSince(), epoch.GetFirstRecordTime()))}

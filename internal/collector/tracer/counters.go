@@ -6,6 +6,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/evidence"
+	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -28,8 +29,11 @@ func (t *Tracer) countSilentLinks() {
 		if t.wakeAt(link.since + timing.silentLinkDelay); t.now >= link.since+timing.silentLinkDelay {
 			t.countNewFlows(link.sender, link.receiver)
 		}
-		if proofTime := t.computeFirstProofTime(&link); link.liveTime != unset && !link.receiver.mayHaveWatermark(proofTime) {
-			link.receiver.requestWatermark(t.now, proofTime, false)
+		// Only a reading before the link recovers proves a loss, so the first few do not wait for a round.
+		for delay := t.computeFirstProofTime(&link) - link.liveTime; link.liveTime != unset && delay < timing.sparseLossTime; delay *= 2 {
+			if !link.receiver.mayHaveWatermark(link.liveTime + delay) {
+				link.receiver.requestWatermark(t.now, link.liveTime+delay, false)
+			}
 		}
 		// Telling stripped marks from heavy loss takes readings of both ends at about the same time.
 		if slices.ContainsFunc(link.receiver.epoch.Watermark().GetCounters(), func(reading *pb.CounterReading) bool {
@@ -108,7 +112,7 @@ func (t *Tracer) computeFirstProofTime(l *silentLink) time.Duration {
 // chooseCounterLimit returns the mark limit that keeps a third of a small sample for the time in which the counters of a
 // silent link are live, and a third for after their first proof. A short sample could end before a link is seen to be silent.
 func (t *Tracer) chooseCounterLimit(direction pb.Direction) uint32 {
-	third, limit := max(1, min(minLossSampleCount, t.plan.GetPacketCap())/3), uint32(unlimited)
+	third, limit := max(1, min(proof.MinSampleCount, t.plan.GetPacketCap())/3), uint32(unlimited)
 	if t.computeMarkingTime(t.plan.GetPacketCap()) < timing.shortSampleTime && !t.hasDelivery(direction) && t.loss.signTime == unset &&
 		!slices.ContainsFunc(t.silentLinks, func(link silentLink) bool { return link.liveTime != unset }) {
 		return third

@@ -56,7 +56,7 @@ func (t *Tracer) planDiscovery(o *origin) (packetCount uint32, isDone bool) {
 	}
 	hasArmedHop := t.hasSession(func(s *session) bool { return s.isOnPath && s != o.session && s.armTime > d.grantTime })
 	// A slow flow is not searched for branches, because that would use up its window.
-	isFast := d.useTime-d.grantTime <= 3*t.computeMarkingTime(d.packetCount)+timing.retryDelay
+	isFast := d.useTime-d.grantTime <= t.computeMarkingTime(d.packetCount)*3/2+timing.silentLinkDelay
 	switch t.wakeAt(settleTime); {
 	case !canRepeat:
 		return 0, true

@@ -12,8 +12,6 @@ import (
 // Marking stops early once further marks would not change the answer. It never does for no_loss or no_traffic. See
 // journal/early-ends.md for what each rule costs.
 const (
-	// In minLossSampleCount packets, a second site that takes 10% shows with 99.9% probability.
-	minLossSampleCount = 66
 	// minSparseLossCount packets suffice if one site has taken all of a sparse flow.
 	minSparseLossCount = 3
 	// Marking goes on while the counters show more than unexplainedLossPercent missing at a site without a proven loss.
@@ -113,7 +111,7 @@ func (t *Tracer) findEarlyEnd(analysis *proof.Analysis) (cause pb.EndCause) {
 
 // isSufficient reports whether sample is large enough to show a second site, or no more can be expected of it.
 func (t *Tracer) isSufficient(sample *proof.Sample) bool {
-	return sample.MarkedCount-sample.CountPackets(pb.Fate_discovery) >= minLossSampleCount || !t.hasOrigin(func(o *origin) bool {
+	return sample.MarkedCount-sample.CountPackets(pb.Fate_discovery) >= proof.MinSampleCount || !t.hasOrigin(func(o *origin) bool {
 		return o.GetDirection() == sample.Direction && !o.isClosed && !o.isStopping && (o.hasMatched || !t.isSlow(o))
 	})
 }

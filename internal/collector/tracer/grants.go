@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -260,7 +261,7 @@ func (t *Tracer) awaitsSiblings(o *origin) bool {
 // computeReplyReserve returns how many of the IDs after grants are kept for replies. They get at least a quarter of
 // the cap, and up to half if that is needed to show a site that takes 10%.
 func (t *Tracer) computeReplyReserve(grants []*pb.Grant) uint32 {
-	minCount := max(t.plan.GetPacketCap()/4, min(t.plan.GetPacketCap()/2, minLossSampleCount))
+	minCount := max(t.plan.GetPacketCap()/4, min(t.plan.GetPacketCap()/2, proof.MinSampleCount))
 	if !t.plan.GetTraceReplies() || !t.mayHaveFastReplies() {
 		return 0
 	}

@@ -3,6 +3,7 @@ package tracer
 import (
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -97,8 +98,8 @@ func (t *Tracer) computeNextRoundTime() time.Duration {
 	}
 	sampleTime := unset
 	for _, o := range t.origins {
-		if markedCount := o.sampler.GetMarkedCount(); o.isOpen() && o.hasMatched && markedCount <= minLossSampleCount {
-			sampleTime = max(sampleTime, o.session.statusTime+computeDuration(float64(minLossSampleCount+1-markedCount), t.estimateRate(o)))
+		if markedCount := o.sampler.GetMarkedCount(); o.isOpen() && o.hasMatched && markedCount <= proof.MinSampleCount {
+			sampleTime = max(sampleTime, o.session.statusTime+computeDuration(float64(proof.MinSampleCount+1-markedCount), t.estimateRate(o)))
 		}
 	}
 	endTime := min(max(firstTime+timing.lastingLossTime, sampleTime), firstTime+timing.sparseLossTime)

@@ -119,6 +119,9 @@ func (t *Tracer) describeHops() []*pb.HopEvidence {
 			CounterError: s.status.GetCounterError(), Samplers: s.status.GetSamplers(),
 			IsHint: !s.isAddressed && slices.Contains(t.plan.GetHintSwitchIds(), s.switchID),
 		}
+		if hop.IsHint && !s.isOnPath && s.status != nil {
+			hop.IdleUntil = new(s.status.GetRequestTime())
+		}
 		if duration, _ := t.getOutage(s); s.state == pb.ArmState_unreachable {
 			hop.Error, hop.UnreachableDuration = s.failure, int64(duration)
 		}

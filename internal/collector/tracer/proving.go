@@ -30,9 +30,6 @@ func (t *Tracer) requestEvidence() {
 		}
 		if t.review.needsSighting && !t.isDrained(s) {
 			t.requestProof(s, t.computeQuietTime()+timing.clockMargin)
-			if s.status.GetState() != pb.ArmState_armed {
-				s.requestStatus(t.computeQuietTime())
-			}
 		}
 	}
 }
@@ -42,9 +39,13 @@ func (t *Tracer) hasPendingLink() bool {
 	return slices.ContainsFunc(t.review.pending, func(premise pendingPremise) bool { return premise.hasVanished })
 }
 
-// requestProof asks s for a watermark that is provably from dueTime or later.
+// requestProof asks s for a watermark that is provably from dueTime or later. A status does for a switch that has
+// logged nothing or is not armed.
 func (t *Tracer) requestProof(s *session, dueTime time.Duration) {
-	if !s.hasWatermark(dueTime) && s.status.GetState() == pb.ArmState_armed {
+	if !s.isOnPath || s.status.GetState() != pb.ArmState_armed {
+		s.requestStatus(dueTime + timing.driftMargin)
+		s.needs.isAwaited = s.needs.isAwaited || (dueTime < t.now && !s.hasAnswered(dueTime))
+	} else if !s.hasWatermark(dueTime) {
 		s.requestWatermark(t.now, dueTime+timing.driftMargin, true)
 	}
 }
@@ -98,7 +99,7 @@ func (t *Tracer) isDrained(s *session) bool {
 		return false
 	case s.status == nil:
 		return !s.isOnPath && s.state == pb.ArmState_unreachable
-	case s.status.GetState() != pb.ArmState_armed:
+	case s.status.GetState() != pb.ArmState_armed || !s.isOnPath:
 		return s.hasAnswered(t.computeQuietTime())
 	}
 	return s.hasWatermark(t.computeQuietTime())

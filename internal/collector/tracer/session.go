@@ -144,7 +144,8 @@ func (s *session) acceptStatus(now time.Duration, status *pb.HopStatus, epoch *e
 		(status.GetEpoch() == previous.GetEpoch() && status.GetReplyTime() < previous.GetReplyTime())) {
 		return
 	}
-	if status.GetState() == pb.ArmState_armed && previous != nil && (previous.GetState() != pb.ArmState_armed || previous.GetEpoch() != status.GetEpoch()) {
+	if status.GetState() == pb.ArmState_armed && (previous != nil || !status.GetArmsAhead()) &&
+		(previous.GetState() != pb.ArmState_armed || previous.GetEpoch() != status.GetEpoch()) {
 		s.armTime = now
 	}
 	s.status, s.statusTime, s.heardTime, s.epoch = status, now, now, epoch

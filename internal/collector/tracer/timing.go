@@ -93,7 +93,7 @@ var timing = struct {
 	unsettledPollInterval: 2 * time.Second, idleTimeout: 40 * time.Second, statusPollInterval: 100 * time.Millisecond,
 	maxClockUncertainty: 20 * time.Millisecond, maxBacklogWait: 10 * time.Second,
 
-	slowFlushInterval: time.Minute, sparseFlushInterval: 2 * time.Second, watchedFlushInterval: 500 * time.Millisecond,
+	slowFlushInterval: time.Minute, sparseFlushInterval: 10 * time.Second, watchedFlushInterval: 500 * time.Millisecond,
 	attachmentFlushInterval: 10 * time.Millisecond, rateCheckDelay: 3 * time.Second, watchDuration: 5 * time.Second,
 
 	lookupInterval: 500 * time.Millisecond, migrationTimeout: 10 * time.Second,

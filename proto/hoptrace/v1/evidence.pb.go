@@ -840,7 +840,9 @@ type HopEvidence struct {
 	// The samplers in the hop's latest status.
 	Samplers []*SamplerStatus `protobuf:"bytes,7,rep,name=samplers,proto3" json:"samplers,omitempty"`
 	// The inventory named the switch, and no packet is known to have been sent to it.
-	IsHint        bool `protobuf:"varint,8,opt,name=is_hint,json=isHint,proto3" json:"is_hint,omitempty"`
+	IsHint bool `protobuf:"varint,8,opt,name=is_hint,json=isHint,proto3" json:"is_hint,omitempty"`
+	// On a hint: a time on the collector's clock by which it had logged no packet of the trace in its current epoch.
+	IdleUntil     *int64 `protobuf:"varint,9,opt,name=idle_until,json=idleUntil,proto3,oneof" json:"idle_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -929,6 +931,13 @@ func (x *HopEvidence) GetIsHint() bool {
 		return x.IsHint
 	}
 	return false
+}
+
+func (x *HopEvidence) GetIdleUntil() int64 {
+	if x != nil && x.IdleUntil != nil {
+		return *x.IdleUntil
+	}
+	return 0
 }
 
 // EpochEvidence is what one hop reported in one epoch.
@@ -1531,7 +1540,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x121\n" +
 	"\n" +
 	"packet_ids\x18\x03 \x01(\v2\x12.hoptrace.v1.RangeR\tpacketIds\x12!\n" +
-	"\fis_discovery\x18\x04 \x01(\bR\visDiscovery\"\xbb\x02\n" +
+	"\fis_discovery\x18\x04 \x01(\bR\visDiscovery\"\xee\x02\n" +
 	"\vHopEvidence\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +
@@ -1540,7 +1549,10 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x14unreachable_duration\x18\x05 \x01(\x03R\x13unreachableDuration\x12#\n" +
 	"\rcounter_error\x18\x06 \x01(\tR\fcounterError\x126\n" +
 	"\bsamplers\x18\a \x03(\v2\x1a.hoptrace.v1.SamplerStatusR\bsamplers\x12\x17\n" +
-	"\ais_hint\x18\b \x01(\bR\x06isHint\"\x86\x06\n" +
+	"\ais_hint\x18\b \x01(\bR\x06isHint\x12\"\n" +
+	"\n" +
+	"idle_until\x18\t \x01(\x03H\x00R\tidleUntil\x88\x01\x01B\r\n" +
+	"\v_idle_until\"\x86\x06\n" +
 	"\rEpochEvidence\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x1c\n" +
@@ -1719,6 +1731,7 @@ func file_hoptrace_v1_evidence_proto_init() {
 		return
 	}
 	file_hoptrace_v1_record_proto_init()
+	file_hoptrace_v1_evidence_proto_msgTypes[5].OneofWrappers = []any{}
 	file_hoptrace_v1_evidence_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
