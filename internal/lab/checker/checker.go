@@ -135,9 +135,7 @@ type traceCheck struct {
 	// that a message which a switch handed over may not have been used. hasAttachmentFault is the same until the end of
 	// the attachment period.
 	hasControlFault, hasAttachmentFault bool
-	// isLenient omits the rules that verdicts from evidence of version 2 do not meet.
-	isLenient bool
-	result    TraceResult
+	result                              TraceResult
 }
 
 func checkTrace(index *history.Index, trace *history.Trace, listed []history.ListedTrace) TraceResult {
@@ -150,7 +148,7 @@ func checkTrace(index *history.Index, trace *history.Trace, listed []history.Lis
 		limits: trace.ResolveLimits(), verdict: trace.Final.GetVerdict(),
 		submitTime: submission.CallTime, storeTime: submission.CallTime, readableTime: index.Run.EndTime,
 	}
-	c.result.SubmitTime, c.isLenient = c.submitTime, trace.Final.GetEvidence().GetFormatVersion() == 2
+	c.result.SubmitTime = c.submitTime
 	if call := trace.FindFirstCall(isAcknowledgement, getReturnTime); call != nil {
 		c.storeTime, c.result.Acknowledged, c.result.AcknowledgementDelay = call.ReturnTime, true, call.ReturnTime.Sub(c.submitTime)
 	}

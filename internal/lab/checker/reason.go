@@ -40,7 +40,7 @@ func (c *traceCheck) checkUncertainties(direction *pb.DirectionResult) error {
 		}
 		if !slices.ContainsFunc(switchIDs, func(switchID string) bool {
 			hop := c.getHop(switchID)
-			return c.isReasonTrue(uncertainty, hop, isReply(direction)) && (c.isLenient || !c.blamesOutageOnSwitch(uncertainty.GetReason(), hop))
+			return c.isReasonTrue(uncertainty, hop, isReply(direction)) && !c.blamesOutageOnSwitch(uncertainty.GetReason(), hop)
 		}) {
 			return fmt.Errorf("the reason %s at %q is untrue", uncertainty.GetReason(), uncertainty.GetSwitchId())
 		}
@@ -97,15 +97,13 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 		return hop.findRestart(c.submitTime) <= c.getLatestEvidenceTime() || len(hop.epochs) > 1 ||
 			c.hasSwitchFault(hop.SwitchID, c.readableTime, history.SwitchRestart, history.AgentOutage)
 	case pb.InconclusiveReason_hop_unreachable:
-		return len(hop.Collectors) == 0 && !c.hasControlFault || c.isLenient && c.hasControlFault || c.isCutOff(hop.SwitchID, c.readableTime)
+		return len(hop.Collectors) == 0 && !c.hasControlFault || c.isCutOff(hop.SwitchID, c.readableTime)
 	case pb.InconclusiveReason_records_incomplete:
-		return c.isLenient && c.hasControlFault || c.isCutOff(hop.SwitchID, c.readableTime) || c.hadIncompleteRecords(hop)
+		return c.isCutOff(hop.SwitchID, c.readableTime) || c.hadIncompleteRecords(hop)
 	case pb.InconclusiveReason_mark_lost:
-		return c.lostMarks(reply) || c.isLenient && slices.ContainsFunc(c.listLossyLinks(hop, reply), func(senderID string) bool {
-			return slices.ContainsFunc(hop.Rules, func(rule ledger.Rule) bool { return rule.IsCountRule }) && !c.isLinkDown(senderID, hop.SwitchID, reply)
-		})
+		return c.lostMarks(reply)
 	case pb.InconclusiveReason_mark_unverified:
-		return len(c.listLossyLinks(hop, reply)) > 0
+		return c.hadPacketVanishBefore(hop, reply)
 	case pb.InconclusiveReason_cancelled:
 		return c.isCancelled()
 	case pb.InconclusiveReason_transit_bound_exceeded:
@@ -180,7 +178,7 @@ func (c *traceCheck) missedPacket(hop *hopTruth) bool {
 
 // wasNotConfirmed reports whether a fault kept the confirmation of hop from the collector that decided.
 func (c *traceCheck) wasNotConfirmed(hop *hopTruth) bool {
-	if (!c.isLenient || !c.hasControlFault) && !c.isCutOff(hop.SwitchID, c.readableTime) {
+	if !c.isCutOff(hop.SwitchID, c.readableTime) {
 		return false
 	}
 	evidence := c.trace.Final.GetEvidence()
@@ -270,34 +268,17 @@ func (c *traceCheck) listNetworkFaults(switchID string, reply bool) []*history.N
 	return listed
 }
 
-// listLossyLinks returns the switches that sent hop a marked packet of the direction which did not arrive with its mark.
-func (c *traceCheck) listLossyLinks(hop *hopTruth, reply bool) []string {
-	var senderIDs []string
-	for packetID := range c.packets {
-		p := c.getPacket(packetID, reply)
-		for index := 0; p != nil && index < len(p.events); index++ {
-			if e := &p.events[index]; e.Peer == hop.SwitchID && !slices.Contains(senderIDs, e.hop.SwitchID) && p.vanishesAfter(e) {
-				senderIDs = append(senderIDs, e.hop.SwitchID)
-			}
-		}
-	}
-	return senderIDs
+// hadPacketVanishBefore reports whether a marked packet of the direction was sent to hop, and did not arrive with its mark.
+func (c *traceCheck) hadPacketVanishBefore(hop *hopTruth, reply bool) bool {
+	return c.countPackets(reply, func(p *packetTruth) bool {
+		return p.has(func(e *event) bool { return e.Peer == hop.SwitchID && p.vanishesAfter(e) })
+	}) > 0
 }
 
 // vanishesAfter reports whether the event sent is a send after which its peer did not get the packet with its mark.
 func (p *packetTruth) vanishesAfter(sent *event) bool {
 	return sent.Action == ledger.Sent && (sent.Receiver != "" || p.isLostOnLink(sent) ||
 		p.has(func(arrival *event) bool { return arrival.receives(sent) && arrival.MarkMissing }))
-}
-
-// isLinkDown reports whether a fault lost every packet of the direction from senderID to receiverID throughout the trace.
-func (c *traceCheck) isLinkDown(senderID, receiverID string, reply bool) bool {
-	return slices.ContainsFunc(c.listNetworkFaults(senderID, reply), func(injected *history.NetworkFault) bool {
-		fault := &injected.Fault
-		return injected.Contains(c.submitTime) && injected.Contains(c.readableTime) && fault.Kind == vswitch.FaultDrop && fault.OnLink &&
-			fault.Probability == 1 && (fault.NextHop == "" || fault.NextHop == receiverID) && fault.PreviousHop == "" &&
-			fault.MinSize == 0 && fault.MaxSize == 0 && !fault.LaterFragmentsOnly
-	})
 }
 
 func (c *traceCheck) exceedsTransitBound(p *packetTruth) bool {

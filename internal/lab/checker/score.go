@@ -20,8 +20,6 @@ const (
 	requiredSiteShare = 0.1
 	// A no_loss verdict must rest on requiredSampleShare of the reference's sample.
 	requiredSampleShare = 0.8
-	// unsampled_loss answers a trace whose flow lost less than maxUnsampledLossShare.
-	maxUnsampledLossShare = 0.03
 )
 
 // sampleFaultKinds are the tracer faults that can shorten a sample. A repeated message or a clock offset cannot.
@@ -87,7 +85,7 @@ func (c *traceCheck) locatesSmallLoss() bool {
 		return false
 	}
 	lostCount, enteredCount := c.measureFlowLoss(reply, []history.Span{c.findSampleSpan(direction)})
-	return float64(lostCount) < maxUnsampledLossShare*float64(enteredCount) && c.countFlowLossAt(direction.GetCause(), reply) > 0
+	return float64(lostCount) < reference.MaxUnsampledLossShare*float64(enteredCount) && c.countFlowLossAt(direction.GetCause(), reply) > 0
 }
 
 // findPathChange returns when the first path began between the submission and the verdict, or never.

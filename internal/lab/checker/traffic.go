@@ -22,15 +22,15 @@ func (c *traceCheck) hadNoTraffic(reply bool) bool {
 	switch {
 	case c.countMarks(reply) > 0:
 		return false
-	case !c.isLenient && slices.ContainsFunc(c.listFirstHopIDs(reply), func(switchID string) bool {
+	case slices.ContainsFunc(c.listFirstHopIDs(reply), func(switchID string) bool {
 		return slices.ContainsFunc(c.listWatchedSpans(c.getHop(switchID)), func(span history.Span) bool { return c.wasStalled(switchID, span) })
 	}):
 		return false
 	case reply:
-		return !c.hadAnsweredMarks() && (c.isLenient || !c.hadReplies())
+		return !c.hadAnsweredMarks() && !c.hadReplies()
 	case !slices.ContainsFunc(c.hops, func(hop *hopTruth) bool { return len(hop.listSampledSpans(c.readableTime)) > 0 }):
 		return false
-	case c.isFlowCounted() && !c.isLenient: // The schedule is no truth here: a guest on a busy machine falls behind it.
+	case c.isFlowCounted(): // The schedule is no truth here: a guest on a busy machine falls behind it.
 		return !c.hadForwardPackets()
 	default:
 		return !c.hadScheduledPackets()

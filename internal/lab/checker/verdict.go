@@ -28,7 +28,7 @@ func (c *traceCheck) checkVerdict() error {
 			return fmt.Errorf("%s: %w", direction.GetDirection(), err)
 		}
 	}
-	if err := c.checkOverallOutcome(); err != nil || c.isLenient {
+	if err := c.checkOverallOutcome(); err != nil {
 		return err
 	}
 	return c.checkWording()
@@ -55,7 +55,7 @@ func (c *traceCheck) checkOverallOutcome() error {
 	case forward == nil:
 		return errors.New("the verdict has no forward direction")
 	case len(sites) > 0 || outcome == pb.Outcome_denied || outcome == pb.Outcome_dropped:
-		return c.checkLossOutcome(outcome, sites, slices.Concat(listUnprovenGroups(forward), listUnprovenGroups(reply)))
+		return checkLossOutcome(outcome, sites, slices.Concat(listUnprovenGroups(forward), listUnprovenGroups(reply)))
 	case outcome == pb.Outcome_no_loss:
 		hasNoReplies := c.countMarks(true) == 0
 		if forward.GetOutcome() != pb.Outcome_no_loss || (reply.GetOutcome() != pb.Outcome_no_loss && !hasNoReplies) {
@@ -63,7 +63,7 @@ func (c *traceCheck) checkOverallOutcome() error {
 				forward.GetOutcome(), reply.GetOutcome(), c.countMarks(true))
 		}
 		// A reply direction without a sample says why it has none, and that reason is checked.
-		if c.limits.TracesReplies && reply == nil && !c.isLenient {
+		if c.limits.TracesReplies && reply == nil {
 			if err := c.checkFlowHadNoLoss(&pb.DirectionResult{Direction: pb.Direction_reply}, c.findSampleSpan(forward)); err != nil {
 				return fmt.Errorf("reply: %w", err)
 			}
@@ -90,7 +90,7 @@ func listUnprovenGroups(direction *pb.DirectionResult) []*pb.Uncertainty {
 
 // checkLossOutcome checks that outcome is that of a largest of sites, or inconclusive if all of them together are under
 // a tenth of one of uncertainties.
-func (c *traceCheck) checkLossOutcome(outcome pb.Outcome, sites []*pb.LossSite, uncertainties []*pb.Uncertainty) error {
+func checkLossOutcome(outcome pb.Outcome, sites []*pb.LossSite, uncertainties []*pb.Uncertainty) error {
 	var largestCount, lostCount, unprovenCount uint32
 	for _, site := range sites {
 		largestCount, lostCount = max(largestCount, site.GetPacketCount()), lostCount+site.GetPacketCount()
@@ -98,7 +98,7 @@ func (c *traceCheck) checkLossOutcome(outcome pb.Outcome, sites []*pb.LossSite, 
 	for _, uncertainty := range uncertainties {
 		unprovenCount = max(unprovenCount, uncertainty.GetPacketCount())
 	}
-	if len(sites) > 0 && dominanceFactor*lostCount < unprovenCount && !c.isLenient {
+	if len(sites) > 0 && dominanceFactor*lostCount < unprovenCount {
 		if outcome != pb.Outcome_inconclusive {
 			return fmt.Errorf("outcome is %s, but %d packets are proven lost and one group of %d is unproven", outcome, lostCount, unprovenCount)
 		}
@@ -157,7 +157,7 @@ func (c *traceCheck) checkDirection(direction *pb.DirectionResult) error {
 	case err != nil:
 		return err
 	case len(direction.GetLossSites()) > 0 || outcome == pb.Outcome_denied || outcome == pb.Outcome_dropped:
-		return c.checkLossOutcome(outcome, direction.GetLossSites(), listUnprovenGroups(direction))
+		return checkLossOutcome(outcome, direction.GetLossSites(), listUnprovenGroups(direction))
 	case outcome == pb.Outcome_no_loss:
 		return c.checkNoLoss(direction, idsByFate[pb.Fate_delivered].Union(idsByFate[pb.Fate_discovery]))
 	}
@@ -194,9 +194,6 @@ func (c *traceCheck) checkNoLoss(direction *pb.DirectionResult, accountedIDs pac
 			return fmt.Errorf("no_loss omits packet %d, which was marked", packetID)
 		}
 	}
-	if c.isLenient {
-		return nil
-	}
 	span := c.findSampleSpan(direction)
 	for _, switchID := range c.listFirstHopIDs(isReply(direction)) {
 		if len(c.getHop(switchID).listSampledSpans(c.readableTime)) > 0 && c.wasStalled(switchID, span) &&
@@ -219,7 +216,7 @@ func (c *traceCheck) isDeclaredDiscovery(packetID int) bool {
 // isUndeclaredDiscovery reports whether evidence of version 2, whose grants declare nothing, may leave packet out of the
 // sample: it was delivered, and marked before its path was first armed.
 func (c *traceCheck) isUndeclaredDiscovery(packet *packetTruth) bool {
-	return c.trace.Final.GetEvidence().GetFormatVersion() == 2 && packet != nil && c.isDiscovery(packet) && (c.isLenient || packet.isEverDelivered())
+	return c.trace.Final.GetEvidence().GetFormatVersion() == 2 && packet != nil && c.isDiscovery(packet) && packet.isEverDelivered()
 }
 
 // isDiscovery reports whether a hop on the real path of packet had not been armed at any time from the trace's first

@@ -17,7 +17,7 @@ type packetGroup struct {
 }
 
 // checkWording checks that the headline and the next step address a largest group of packets, and that the headline of a
-// no_loss names the switch of each interruption. A history without wording has nothing to check.
+// no_loss names each first or last hop that was interrupted. A history without wording has nothing to check.
 func (c *traceCheck) checkWording() error {
 	headline, nextStep := c.trace.Final.GetSummary(), c.trace.Final.GetNextStep()
 	if headline == "" {
@@ -27,7 +27,7 @@ func (c *traceCheck) checkWording() error {
 	for _, direction := range c.verdict.GetDirections() {
 		groups = append(groups, listPacketGroups(direction)...)
 		for _, interruption := range direction.GetInterruptions() {
-			if c.verdict.GetOutcome() == pb.Outcome_no_loss && !hasName(headline, interruption.GetSwitchId()) {
+			if c.verdict.GetOutcome() == pb.Outcome_no_loss && c.isEndOfPath(interruption.GetSwitchId()) && !hasName(headline, interruption.GetSwitchId()) {
 				return fmt.Errorf("the headline %q omits %s at %s", headline, interruption.GetReason(), interruption.GetSwitchId())
 			}
 		}

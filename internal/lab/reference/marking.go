@@ -1,6 +1,8 @@
 package reference
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/lab/draw"
@@ -35,7 +37,7 @@ func (c *calculation) takeSample(startTime time.Duration, packetCap int) *sample
 			c.noteReached(taken, first.hop, startTime)
 		}
 	}
-	interval := time.Duration(float64(time.Second) / c.limits.MarksPerSecond)
+	markInterval := time.Duration(float64(time.Second) / c.limits.MarksPerSecond)
 	endTime := startTime + c.limits.Window
 	for taken.ForwardMarkCount+taken.ReplyMarkCount < packetCap {
 		next := findNextSource(sources, endTime)
@@ -54,15 +56,25 @@ func (c *calculation) takeSample(startTime time.Duration, packetCap int) *sample
 			continue
 		}
 		next.afterMark = new(next.schedule)
-		next.origin.slotTime, next.origin.isUsed = max(next.origin.slotTime+interval, emission.Time), true
+		next.origin.slotTime, next.origin.isUsed = max(next.origin.slotTime+markInterval, emission.Time), true
 		if taken.ForwardMarkCount+taken.ReplyMarkCount == packetCap {
 			endTime = emission.Time
 		}
 	}
+	for _, from := range sources {
+		if !from.isUnfiltered && from.flow.Filter == (traffic.Filter{}) {
+			flowDuration := min(endTime, cmp.Or(from.flow.End, never)) - max(startTime, from.flow.Start)
+			taken.unmarkedCount += int(max(0, flowDuration.Seconds()) * from.flow.PacketsPerSecond)
+		}
+	}
+	taken.unmarkedCount -= taken.ForwardMarkCount
 	// Granted IDs stay unproven until the watermark of their epoch shows which were used.
 	for _, first := range origins {
 		if first.reply && !first.isUsed {
 			continue
+		}
+		if slices.ContainsFunc(first.hop.stalls, func(stall interval) bool { return min(stall.end, endTime)-max(stall.start, startTime) > maxCleanStall }) {
+			taken.noteUnproven(1, first.hop.switchID, "is stalled")
 		}
 		if reportTime := first.hop.computeReportTime(startTime, endTime, -1); reportTime <= c.latestTime {
 			taken.proofTime = max(taken.proofTime, reportTime)

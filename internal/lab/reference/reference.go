@@ -26,10 +26,17 @@ const DeadlineMargin = 30 * time.Second
 // DeadSwitchDuration is how long a switch must stay unreachable to count as dead.
 const DeadSwitchDuration = time.Minute
 
+// MaxUnsampledLossShare is the loss below which flow counts answer a trace as well as a lost mark does.
+const MaxUnsampledLossShare = 0.03
+
 const (
 	// lossyShare is the share of a direction's sample from which a trace counts as lossy.
 	lossyShare = 0.1
-	never      = faults.Forever
+	// minCountedLoss is the least loss of unmarked packets that rules out no_loss.
+	minCountedLoss = 3
+	// maxCleanStall is the longest stall of a first hop that a no_loss can merely disclose.
+	maxCleanStall = 5 * time.Second
+	never         = faults.Forever
 	// negligibleProbability is the chance of an inconclusive sample that still counts as conclusive.
 	negligibleProbability = 0.001
 )
@@ -83,6 +90,8 @@ type sample struct {
 	allProvenProbability, noLossProbability float64
 	// proofTime is when the last proof arrives, and recordTime when the last record does that arrives in time.
 	proofTime, recordTime time.Duration
+	// unmarkedCount is the number of forward packets of the sample's period that it does not mark.
+	unmarkedCount int
 	// armedTime is when the last of the hops that packets reached confirmed its rule.
 	armedTime   time.Duration
 	slowestHop  string
@@ -124,6 +133,8 @@ func (c *calculation) conclude(taken *sample) Result {
 		result.Obstacle = "no packet matches"
 	case (1-taken.allProvenProbability)*taken.noLossProbability > negligibleProbability:
 		result.Obstacle = taken.unprovenWhy
+	case taken.noLossProbability > negligibleProbability && taken.hasLargeUnmarkedLoss():
+		result.Obstacle = "the sample is too small to be sure of a lost packet"
 	case conclusionTime > c.latestTime:
 		result.Obstacle = "the sample ends too close to the deadline"
 	default:
@@ -155,6 +166,17 @@ func (c *calculation) addOutages(conclusionTime time.Duration) time.Duration {
 		}
 	}
 	return conclusionTime
+}
+
+// hasLargeUnmarkedLoss reports whether the forward flow loses so much that a sample without a loss does not answer the trace.
+func (s *sample) hasLargeUnmarkedLoss() bool {
+	var lostShare float64
+	for site, lostCount := range s.LostCounts {
+		if !site.Reply {
+			lostShare += lostCount / float64(s.ForwardMarkCount)
+		}
+	}
+	return lostShare >= MaxUnsampledLossShare && lostShare*float64(s.unmarkedCount) >= minCountedLoss
 }
 
 // noteUnproven records that a packet is unproven with probability, for the cause at switchID.

@@ -133,6 +133,11 @@ func TestCalculateAnswerableTraces(t *testing.T) {
 		{"no quorum at the submission", []change{stopNodes(history.StoreFault, 5, 15, "1", "2")}, 17.4, 100, nil},
 		{"no quorum after the conclusion", []change{stopNodes(history.StoreFault, 23, 40, "1", "2")}, 12.4, 100, nil},
 		{"unreachable for 59 s", []change{addTracerFault("b", faults.Partition, 0, 59)}, 61.4, 100, nil},
+		{"short stall of the first hop", []change{addTracerFault("a", faults.StallDatapath, 12, 15)}, 15.3, 100, nil},
+		{"loss that counts answer", []change{addNetworkFault("b", vswitch.Fault{Kind: vswitch.FaultDrop, Probability: 0.02})}, 12.4, 100, map[Site]float64{siteAtB: 2}},
+		{"loss of a flow that is sampled whole", []change{
+			addNetworkFault("b", vswitch.Fault{Kind: vswitch.FaultDrop, Probability: 0.05}), func(h *history.History) { h.Traces[0].Flows[0].PacketsPerSecond = 1 },
+		}, 22.5, 20, map[Site]float64{siteAtB: 1}},
 		{"every tenth packet", []change{addNetworkFault("b", vswitch.Fault{Kind: vswitch.FaultDrop, Probability: 1, PacketInterval: 10})}, 12.4, 100, map[Site]float64{siteAtB: 10}},
 		{"the first marks", []change{addNetworkFault("b", vswitch.Fault{Kind: vswitch.FaultDrop, Probability: 1, MarkCount: 5})}, 12.4, 100, map[Site]float64{siteAtB: 5}},
 		{"slow sample rule of a middle hop", []change{slowSampleRules("b")}, 12.4, 100, nil},
@@ -159,6 +164,8 @@ func TestCalculateAnswerableTraces(t *testing.T) {
 func TestCalculateUnanswerableTraces(t *testing.T) {
 	for expectedObstacle, changes := range map[string][]change{
 		"no packet matches":                 {func(h *history.History) { h.Traces[0].Flows[0].Pattern = traffic.Idle }},
+		"a is stalled":                      {addTracerFault("a", faults.StallDatapath, 15, 21)},
+		"the sample is too small":           {addNetworkFault("b", vswitch.Fault{Kind: vswitch.FaultDrop, Probability: 0.05})},
 		"b is dead":                         {addTracerFault("b", faults.Partition, 0, 60)},
 		"too close to the deadline":         {stopNodes(history.CollectorFault, 15, 80, "1", "2")},
 		"c cannot be armed":                 {addTracerFault("c", faults.StopAgent, 0, 0)},
