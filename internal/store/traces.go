@@ -44,15 +44,20 @@ type NewTrace struct {
 	Fence *Fence
 }
 
+// BuildStored returns the part of the trace that never changes.
+func (n NewTrace) BuildStored() *pb.StoredTrace {
+	return &pb.StoredTrace{
+		Request: n.Request, Tenant: n.Tenant, Submitter: n.Submitter, Inbound: n.Inbound,
+		SubmitTime: n.Plan.GetSubmitTime(), IdempotencyHash: n.Idempotency.keyHash, RequestHash: n.Idempotency.requestHash,
+	}
+}
+
 // CreateTrace stores submission under reserved, and returns after it is durable. If the idempotency key is known, it
 // returns that trace instead, with created false.
 func (s *Store) CreateTrace(ctx context.Context, reserved ReservedTag, submission NewTrace) (trace *pb.Trace, created bool, err error) {
 	tag := reserved.Tag
 	submission.Plan.Tag = uint64(tag)
-	stored := &pb.StoredTrace{
-		Request: submission.Request, Tenant: submission.Tenant, Submitter: submission.Submitter, Inbound: submission.Inbound,
-		SubmitTime: submission.Plan.GetSubmitTime(), IdempotencyHash: submission.Idempotency.keyHash, RequestHash: submission.Idempotency.requestHash,
-	}
+	stored := submission.BuildStored()
 	active, err := layout.EncodeActiveValue(1, &pb.StoredActiveTrace{Plan: []byte(layout.EncodeMessage(submission.Plan)), Tenant: submission.Tenant, Submitter: submission.Submitter})
 	if err != nil {
 		return nil, false, fmt.Errorf("create trace: %w", err)
