@@ -12,11 +12,14 @@ const (
 	// The history is compacted when removed traces take maxHistoryBytes of it, or 1/historyQuotaDivisor of the quota.
 	maxHistoryBytes     = 32 << 20
 	historyQuotaDivisor = 16
-	// A revision stays readable for historyIntervalCount intervals, which lets a reader's pin become known. Above half
-	// of the quota it stays for tightIntervalCount, and above unpinnedQuotaPercent no pin holds it.
+	// A revision stays readable for historyIntervalCount intervals, which lets a reader's pin become known. Above
+	// tightQuotaPercent it stays for tightIntervalCount, and above unpinnedQuotaPercent no pin holds it.
 	historyIntervalCount = 3 * reportIntervalCount
 	tightIntervalCount   = 1
+	tightQuotaPercent    = 40
 	unpinnedQuotaPercent = 65
+	// While the archive has stalled, heartbeats and running traces still add to the history of a store above tightQuotaPercent.
+	stalledIntervalCount = 15
 )
 
 type historySample struct {
@@ -33,12 +36,12 @@ func (a *Archive) runCompactions(ctx context.Context) {
 	}
 	var samples []historySample
 	var compacted historySample
-	a.repeat(ctx, "compact etcd", a.config.Interval, stepTimeout, func(ctx context.Context, current *view) (bool, error) {
+	a.repeat(ctx, "compact etcd", a.config.Interval, rewriteTimeout, func(ctx context.Context, current *view) (bool, error) {
 		if current.revision < compacted.revision || current.removedPosition < compacted.removedPosition { // The store was restored.
 			samples, compacted = nil, historySample{}
 		}
 		samples = append(samples[max(len(samples)-2*historyIntervalCount, 0):], historySample{time.Now(), current.revision, current.removedPosition})
-		if !a.isArchiver(current) || current.removedPosition == compacted.removedPosition {
+		if !a.isArchiver(current) || current.removedPosition == compacted.removedPosition && time.Since(compacted.time) < stalledIntervalCount*a.config.Interval {
 			return false, nil
 		}
 		usage, err := a.store.GetUsage(ctx)
@@ -46,8 +49,8 @@ func (a *Archive) runCompactions(ctx context.Context) {
 			return false, err
 		}
 		minAge, minBytes := historyIntervalCount*a.config.Interval, uint64(min(maxHistoryBytes, usage.QuotaBytes/historyQuotaDivisor))
-		if usage.UsedBytes > usage.QuotaBytes/2 {
-			minAge, minBytes = tightIntervalCount*a.config.Interval, 1
+		if usage.UsedBytes > usage.QuotaBytes/100*tightQuotaPercent {
+			minAge, minBytes = tightIntervalCount*a.config.Interval, 0
 		}
 		oldCount := slices.IndexFunc(samples, func(sample historySample) bool { return time.Since(sample.time) < minAge })
 		if oldCount <= 0 || samples[oldCount-1].revision <= compacted.revision {

@@ -2,21 +2,30 @@ package archive_test
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/internal/archive"
 	"github.com/curiocloud/hoptrace/internal/archive/index"
 	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
+	"github.com/curiocloud/hoptrace/internal/store/storetest"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
+
+// fixtureRetention outlasts the fixtures.
+const fixtureRetention = 200 * 365 * 24 * time.Hour
 
 func readFixture(t *testing.T, directory, name string) []byte {
 	t.Helper()
@@ -34,9 +43,53 @@ func TestReleasedBackupsRestore(t *testing.T) {
 		t.Fatalf("no fixture was found: error = %v", err)
 	}
 	for _, directory := range directories {
-		s := restoreIntoNewCluster(t, readFixture(t, directory, "backup"))
+		s := startCluster(t, 1, archive.Config{Retention: fixtureRetention}).nodes[0]
+		s.restoreBackup(readFixture(t, directory, "backup"))
 		checkFixture(t, s, directory)
 	}
+}
+
+// TestReleasedStoreIsUpgraded opens the keys of a cluster of ae698d2, which had finished, attaching and running traces.
+func TestReleasedStoreIsUpgraded(t *testing.T) {
+	t.Parallel()
+	const directory = "testdata/backup-1-ae698d2"
+	cluster := newCluster(t, storetest.NewConfig(t), 3, archive.Config{Retention: fixtureRetention})
+	for line := range bytes.Lines(readFixture(t, directory, "store.jsonl")) {
+		var entry struct {
+			Key, Value []byte
+			Version    int
+		}
+		testrequire.NoError(t, json.Unmarshal(line, &entry))
+		if string(entry.Key) != layout.TagCounterKey { // Only its version has a meaning.
+			entry.Version = 1
+		}
+		for range entry.Version {
+			_, err := cluster.client.Put(t.Context(), string(entry.Key), string(entry.Value))
+			testrequire.NoError(t, err)
+		}
+	}
+	for _, node := range cluster.nodes {
+		node.store = storetest.Open(t, cluster.client)
+		node.start()
+	}
+	s := cluster.nodes[1]
+	checkFixture(t, s, directory)
+	s.waitUntil("the obsolete keys are gone", func() bool {
+		return cluster.countKeys(layout.DataPrefix+"trace-outcome/")+cluster.countKeys(layout.DataPrefix+"loss/")+cluster.countKeys(layout.DataPrefix+"collector/") == 0
+	})
+	if incidents, err := s.ListIncidents(t.Context(), time.Time{}, nil, 10); len(incidents) != 4 || incidents[0].GetUnproven().GetSwitchId() != "router-5" || incidents[0].GetTraceCount() != 2 {
+		t.Errorf("incidents = %v with error %v, expected 2 unproven traces at router-5, and 3 loss sites", incidents, err)
+	}
+	// The key is known, although this is another request.
+	idempotency, err := store.NewIdempotency("lab", "key-2", &pb.TraceRequest{})
+	testrequire.NoError(t, err)
+	if _, err := s.FindTrace(t.Context(), idempotency); !errors.Is(err, store.ErrIdempotencyConflict) {
+		t.Errorf("an idempotency key from before the upgrade: error = %v, expected ErrIdempotencyConflict", err)
+	}
+	running := s.listTags(index.Query{RunningOnly: true}, 10)[0]
+	_, _, _, err = s.store.UpdateTrace(t.Context(), running, s.waitForActiveTrace(running).Version, newVerdictUpdate(true, 0))
+	testrequire.NoError(t, err)
+	s.waitUntil("the running trace is finished and archived", func() bool { return s.GetStatus().GetTraceCount() == 7 })
 }
 
 // checkFixture compares s with the fixture in directory, before and after its finished traces are archived.

@@ -40,6 +40,8 @@ type testCluster struct {
 	directory   string
 	token       string
 	controllers []*testNode
+	// program is the hoptrace that commands and nodes run.
+	program string
 }
 
 type testNode struct {
@@ -51,7 +53,7 @@ type testNode struct {
 }
 
 func newTestCluster(t *testing.T) *testCluster {
-	cluster := &testCluster{t: t, directory: t.TempDir()}
+	cluster := &testCluster{t: t, directory: t.TempDir(), program: os.Args[0]}
 	cluster.run("certs init --ca-directory ca")
 	cluster.token = strings.TrimSpace(cluster.run("token create --token-file tokens --name operator --role admin"))
 	return cluster
@@ -70,7 +72,7 @@ func startTestCluster(t *testing.T, controllerCount int) *testCluster {
 }
 
 func (c *testCluster) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(ctx, os.Args[0], arguments...)
+	command := exec.CommandContext(ctx, c.program, arguments...)
 	command.Dir = c.directory
 	command.Env = append(os.Environ(), runMainVariable+"=1", "HOPTRACE_SERVER="+c.joinAddresses(7443), "HOPTRACE_CA_FILE=ca/ca.pem", "HOPTRACE_TOKEN="+c.token)
 	return command

@@ -36,7 +36,7 @@ func (s *Server) getStorageStatus(etcd *etcdserver.EtcdServer) storageStatus {
 	}
 	fileBytes, usedBytes, quotaBytes := etcd.Backend().Size(), etcd.Backend().SizeInUse(), s.config.QuotaBytes
 	status := storageStatus{IsNearQuota: fileBytes > quotaBytes/10*9}
-	status.NeedsDefragmentation = fileBytes > quotaBytes/2 && fileBytes-usedBytes > quotaBytes/5
+	status.NeedsDefragmentation = fileBytes > quotaBytes/4*3 && fileBytes-usedBytes > quotaBytes/5
 	// Freed pages count as used until the next write, and under the alarm there may be none.
 	if fileBytes > quotaBytes/2 && len(listAlarms(etcd, etcdserverpb.AlarmType_NOSPACE)) > 0 && getCompactedRevision(etcd) != s.defragmentedRevision.Load() {
 		status.NeedsDefragmentation = true

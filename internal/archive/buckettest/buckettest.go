@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -29,6 +30,7 @@ const (
 type Server struct {
 	Config  objects.BucketConfig
 	Process *os.Process
+	exited  chan struct{}
 }
 
 // Start keeps the server's files in directory. Its error wraps exec.ErrNotFound if the program minio is not installed.
@@ -45,10 +47,19 @@ func Start(ctx context.Context, directory string) (*Server, error) {
 	command := exec.Command("minio", "server", "--quiet", "--address", address, filepath.Join(directory, "bucket"))
 	command.Env = []string{"HOME=" + directory, "MINIO_ROOT_USER=" + user, "MINIO_ROOT_PASSWORD=" + password, "MINIO_BROWSER=off", "MINIO_UPDATE=off"}
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := command.Start(); err != nil {
+	started, exited := make(chan error), make(chan struct{})
+	go func() {
+		defer close(exited)
+		runtime.LockOSThread() // The signal is sent when the thread that started the process ends.
+		err := command.Start()
+		if started <- err; err == nil {
+			_ = command.Wait() // Stop kills the process.
+		}
+	}()
+	if err := <-started; err != nil {
 		return nil, fmt.Errorf("start an S3-compatible server; install MinIO, such as conda-forge's minio-server: %w", err)
 	}
-	server := &Server{Config: config, Process: command.Process}
+	server := &Server{Config: config, Process: command.Process, exited: exited}
 	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(user, password, ""), Region: region, MaxRetries: 1})
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
@@ -71,6 +82,6 @@ func findFreeAddress() (string, error) {
 
 // Stop kills the server and waits for it.
 func (s *Server) Stop() {
-	_ = s.Process.Kill() // Both fail only if the process has been stopped already.
-	_, _ = s.Process.Wait()
+	_ = s.Process.Kill() // It fails only if the process has ended already.
+	<-s.exited
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 // revisionPins has the revisions that long reads of this process use, once for each.
@@ -41,9 +42,10 @@ func (db *DB) GetPinnedRevision() int64 {
 	return slices.Min(db.pins.revisions)
 }
 
-// Compact discards the history of etcd before revision.
+// Compact discards the history of etcd before revision. It returns when that is done, because each compaction reads every
+// key, and further ones would queue.
 func (db *DB) Compact(ctx context.Context, revision int64) error {
-	if _, err := db.router.getRoute().endpoint.kv.Compact(ctx, revision); err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
+	if _, err := db.router.getRoute().endpoint.kv.Compact(ctx, revision, clientv3.WithCompactPhysical()); err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
 		return fmt.Errorf("%w: compact revision %d: %w", ErrUnavailable, revision, err)
 	}
 	return nil

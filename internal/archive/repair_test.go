@@ -1,0 +1,257 @@
+package archive_test
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/curiocloud/hoptrace/internal/archive"
+	"github.com/curiocloud/hoptrace/internal/archive/buckettest"
+	"github.com/curiocloud/hoptrace/internal/archive/index"
+	"github.com/curiocloud/hoptrace/internal/archive/objects"
+	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
+	"github.com/curiocloud/hoptrace/internal/testrequire"
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+func changeFile(t testing.TB, path string, change func([]byte) []byte) {
+	content, err := os.ReadFile(path)
+	testrequire.NoError(t, err)
+	testrequire.NoError(t, os.WriteFile(path, change(content), 0o600))
+}
+
+func flipByteAt(divisor int) func([]byte) []byte {
+	return func(content []byte) []byte {
+		if len(content) > 0 {
+			content[len(content)/divisor] ^= 1
+		}
+		return content
+	}
+}
+
+func (c *testCluster) restartAll(change func()) {
+	for _, node := range c.nodes {
+		node.stop()
+	}
+	change()
+	for _, node := range c.nodes {
+		node.start()
+	}
+}
+
+// hasSameFiles reports whether n has every segment of other, with the same content.
+func (n *testNode) hasSameFiles(other *testNode) bool {
+	for _, path := range other.listSegmentFiles() {
+		expected, _ := os.ReadFile(path) // A file that has just been merged away differs, until the next call.
+		if actual, err := os.ReadFile(filepath.Join(n.getSegmentDirectory(), filepath.Base(path))); err != nil || !bytes.Equal(actual, expected) {
+			return false
+		}
+	}
+	return true
+}
+
+func TestOneDamagedDiskIsRepaired(t *testing.T) {
+	t.Parallel()
+	changeAll := func(pattern string, change func([]byte) []byte) func(*testNode, string) {
+		return func(node *testNode, _ string) {
+			paths, _ := filepath.Glob(filepath.Join(node.config.Directory, pattern)) // The patterns are valid.
+			for _, path := range paths {
+				changeFile(node.t, path, change)
+			}
+		}
+	}
+	for name, damage := range map[string]func(node *testNode, oldDirectory string){
+		"lost": func(node *testNode, _ string) { testrequire.NoError(node.t, os.RemoveAll(node.config.Directory)) },
+		"old": func(node *testNode, oldDirectory string) {
+			testrequire.NoError(node.t, errors.Join(os.RemoveAll(node.config.Directory), os.Rename(oldDirectory, node.config.Directory)))
+		},
+		"corrupt segments":   changeAll("segments/*", flipByteAt(2)),
+		"truncated segments": changeAll("segments/*", func(content []byte) []byte { return content[:len(content)/2] }),
+		"corrupt index":      changeAll("index/*", flipByteAt(3)),
+		"zeroed index":       changeAll("index/*", func(content []byte) []byte { return make([]byte, len(content)) }),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, 3, archive.Config{})
+			victim, writer, oldDirectory := cluster.nodes[0], cluster.nodes[1], filepath.Join(t.TempDir(), "old")
+			traces := writer.finishTraces(50)
+			cluster.checkConverged(traces)
+			victim.stop()
+			testrequire.NoError(t, os.CopyFS(oldDirectory, os.DirFS(victim.config.Directory)))
+			victim.start()
+			traces = append(traces, writer.finishTraces(50)...)
+			cluster.checkConverged(traces)
+			victim.stop()
+			damage(victim, oldDirectory)
+			victim.start()
+			// No request reads the copies first. An index may fail a request when it finds its damage, but gives no wrong answer.
+			victim.waitUntil("the copies are intact", func() bool { return victim.hasSameFiles(writer) })
+			victim.waitUntil("the index answers", func() bool {
+				listed, _, err := victim.ListTraces(t.Context(), archive.Query{Limit: 1000})
+				_, incidentErr := victim.ListIncidents(t.Context(), time.Time{}, nil, 1)
+				if err == nil && len(listed) != len(traces) || err != nil && !errors.Is(err, store.ErrUnavailable) {
+					t.Fatalf("the list has %d traces with error %v, expected %d or ErrUnavailable", len(listed), err, len(traces))
+				}
+				return err == nil && incidentErr == nil
+			})
+			cluster.checkConverged(traces)
+		})
+	}
+}
+
+func TestFullDisks(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, archive.Config{})
+	writer := cluster.nodes[2]
+	setFull := func(node *testNode, isFull bool) {
+		node.stop()
+		if node.config.MinFreeBytes = 0; isFull {
+			node.config.MinFreeBytes = math.MaxInt64
+		}
+		node.start()
+	}
+	setFull(cluster.nodes[0], true)
+	traces := writer.finishTraces(20)
+	writer.waitUntilArchived()
+	writer.checkTraces(traces)
+	if _, _, err := cluster.nodes[0].submitTrace(t.Context(), newSubmission("vm-1", "tenant-1", traces[0].GetRequest().GetNote())); !errors.Is(err, store.ErrUnavailable) {
+		t.Errorf("a controller that cannot index: error = %v, expected ErrUnavailable", err)
+	}
+	writer.waitUntil("one full disk refuses nothing, and keeps the others from being removed", func() bool {
+		return writer.CheckSpace() == nil && writer.CheckRemoval("c0") == nil && writer.CheckRemoval("c1") != nil
+	})
+
+	setFull(cluster.nodes[1], true)
+	writer.waitUntil("new traces are refused", func() bool { return writer.CheckSpace() != nil })
+	traces = append(traces, writer.finishTraces(20)...)
+	writer.waitUntil("the status shows the stall", func() bool {
+		status := writer.GetStatus()
+		return status.GetWaitingTraceCount() == 20 && len(status.GetNodes()) == 3 && strings.Contains(status.GetNodes()[2].GetError(), "free bytes")
+	})
+	if count := cluster.countKeys(layout.TracePrefix); count != 20 {
+		t.Errorf("%d traces are in etcd, expected the 20 that no majority has", count)
+	}
+	writer.checkTraces(traces)
+
+	setFull(cluster.nodes[0], false)
+	setFull(cluster.nodes[1], false)
+	writer.waitUntil("new traces are accepted", func() bool { return writer.CheckSpace() == nil })
+	cluster.checkConverged(traces)
+}
+
+func TestASegmentWithoutAnyCopyIsReportedAndBlocksNothing(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, archive.Config{Interval: 20 * time.Millisecond})
+	s := cluster.nodes[1]
+	lost := s.finishTraces(1)
+	cluster.checkConverged(lost)
+	path := s.listSegmentFiles()[0]
+	content, err := os.ReadFile(path)
+	testrequire.NoError(t, err)
+	cluster.restartAll(func() {
+		for _, node := range cluster.nodes {
+			testrequire.NoError(t, os.RemoveAll(node.config.Directory))
+		}
+	})
+	s.waitUntilArchived()
+	var traces []*pb.Trace
+	s.waitUntil("the other segments are merged", func() bool {
+		traces = append(traces, s.finishTraces(1)...)
+		return cluster.readHead().GetRewriteCount() > 0
+	})
+	s.waitUntil("the status shows the loss", func() bool { return s.GetStatus().GetLostSegmentCount() == 1 })
+	if _, err := s.GetTrace(t.Context(), mark.Tag(lost[0].GetTag()), false); !errors.Is(err, store.ErrDamaged) {
+		t.Errorf("error = %v, expected ErrDamaged", err)
+	}
+	s.checkTraces(traces)
+	restoreIntoNewCluster(t, s.createBackup()).checkTraces(traces)
+
+	testrequire.NoError(t, os.WriteFile(path, content, 0o600))
+	for _, node := range cluster.nodes {
+		node.waitUntil("the copy is found", func() bool {
+			_, err := node.GetTrace(t.Context(), mark.Tag(lost[0].GetTag()), false)
+			return err == nil && node.GetStatus().GetLostSegmentCount() == 0
+		})
+	}
+	cluster.checkConverged(append(traces, lost...))
+}
+
+func TestAnIndexOfAnotherHistoryIsRebuilt(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, archive.Config{})
+	s, otherIndex := cluster.nodes[0], filepath.Join(t.TempDir(), "index")
+	traces := s.finishTraces(5)
+	cluster.checkConverged(traces)
+	manifest, err := cluster.client.Get(t.Context(), layout.ArchivePrefix, clientv3.WithPrefix())
+	testrequire.NoError(t, err)
+	s.finishTraces(5)
+	s.waitUntilArchived()
+	// etcd is rolled back, and other traces take the same positions while this index is away.
+	cluster.restartAll(func() {
+		_, err = cluster.client.Delete(t.Context(), layout.ArchivePrefix, clientv3.WithPrefix())
+		for _, entry := range manifest.Kvs {
+			_, putErr := cluster.client.Put(t.Context(), string(entry.Key), string(entry.Value))
+			err = errors.Join(err, putErr)
+		}
+		testrequire.NoError(t, errors.Join(err, os.Rename(filepath.Join(s.config.Directory, "index"), otherIndex)))
+	})
+	traces = append(traces, s.finishTraces(7)...)
+	s.waitUntilArchived()
+	cluster.restartAll(func() {
+		testrequire.NoError(t, errors.Join(os.RemoveAll(filepath.Join(s.config.Directory, "index")), os.Rename(otherIndex, filepath.Join(s.config.Directory, "index"))))
+	})
+	cluster.checkConverged(traces)
+}
+
+func TestSegmentsMoveToABucketAndSurviveThere(t *testing.T) {
+	t.Parallel()
+	server, err := buckettest.Start(t.Context(), t.TempDir())
+	if errors.Is(err, exec.ErrNotFound) {
+		t.Skip(err)
+	}
+	testrequire.NoError(t, err)
+	t.Cleanup(server.Stop)
+	bucket, err := objects.NewBucket(server.Config)
+	testrequire.NoError(t, err)
+	cluster := startCluster(t, 3, archive.Config{Interval: 20 * time.Millisecond})
+	s := cluster.nodes[1]
+	traces := s.finishTraces(30)
+	cluster.checkConverged(traces)
+	backup := s.createBackup()
+	cluster.restartAll(func() {
+		for _, node := range cluster.nodes {
+			node.config.Objects = bucket
+		}
+	})
+	s.waitUntilArchived()
+	s.waitUntil("segments are merged, and only those of the manifest are left", func() bool {
+		if cluster.readHead().GetRewriteCount() == 0 {
+			traces = append(traces, s.finishTraces(2)...)
+			return false
+		}
+		files, err := bucket.List(t.Context())
+		return err == nil && len(files) == len(cluster.listManifestNames()) && len(s.listSegmentFiles()) == 0
+	})
+	s.waitUntilArchived()
+	cluster.restartAll(func() { testrequire.NoError(t, os.RemoveAll(s.config.Directory)) })
+	s.waitUntilArchived()
+	s.checkTraces(traces)
+
+	replacement := startCluster(t, 1, archive.Config{Objects: bucket}).nodes[0]
+	if count := replacement.restoreBackup(backup); count != len(traces)-30 {
+		t.Errorf("%d traces were recovered, expected %d", count, len(traces)-30)
+	}
+	replacement.waitUntilArchived()
+	replacement.checkTraces(traces)
+	replacement.requireListedTags(index.Query{RunningOnly: true})
+}

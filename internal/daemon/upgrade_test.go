@@ -1,0 +1,73 @@
+package daemon_test
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/curiocloud/hoptrace/internal/testrequire"
+)
+
+var releasedProgram = flag.String("released-program", "", "absolute path of a hoptrace built from the last release, for TestRollingUpgrade")
+
+// getStoredFields returns what the API has for a trace, without its wording.
+func (c *testCluster) getStoredFields(traceID string) (fields map[string]json.RawMessage) {
+	var indented map[string]json.RawMessage
+	testrequire.NoError(c.t, json.Unmarshal([]byte(c.run("get -o json "+traceID)), &indented))
+	fields = map[string]json.RawMessage{}
+	for _, name := range []string{"id", "request", "submit_time", "verdict_time", "verdict", "evidence"} {
+		if fields[name] = json.RawMessage(strings.Join(strings.Fields(string(indented[name])), "")); len(fields[name]) == 0 {
+			c.t.Fatalf("trace %s has no %s", traceID, name)
+		}
+	}
+	return fields
+}
+
+// TestRollingUpgrade replaces the nodes of a released cluster one at a time, while a trace runs.
+func TestRollingUpgrade(t *testing.T) {
+	if *releasedProgram == "" {
+		t.Skip("-released-program is not set")
+	}
+	t.Parallel()
+	cluster := newTestCluster(t)
+	cluster.program = *releasedProgram
+	for range 3 {
+		node := cluster.defineController()
+		node.arguments = append(node.arguments, "--attachment-period", "1s", "--min-retention", "2h")
+	}
+	for _, controller := range cluster.controllers {
+		controller.launchEmbedded()
+	}
+	waitUntilReady(cluster.controllers...)
+	collector := cluster.startCollector("--store-endpoints", cluster.joinAddresses(7001))
+	cluster.importInventory()
+	submit := func(key, deadline string) string {
+		return traceIDPattern.FindStringSubmatch(cluster.run("trace --vm vm-1 --no-wait -o json --idempotency-key "+key+" --deadline "+deadline+" --flow", "tcp 10.0.1.5:51514 -> 10.0.2.9:443"))[1]
+	}
+	finishedID := submit("finished", "1s")
+	cluster.waitForOutput("get -o json "+finishedID, "hop_unreachable")
+	runningID, expected := submit("running", "20s"), cluster.getStoredFields(finishedID)
+
+	cluster.program = os.Args[0]
+	for _, controller := range cluster.controllers {
+		controller.terminate()
+		controller.launchEmbedded()
+		waitUntilReady(controller)
+	}
+	collector.kill()
+	collector.launch("--store-endpoints", cluster.joinAddresses(7001), "--listen-address", collector.host+":7444")
+	cluster.waitForOutput("get -o json "+runningID, "hop_unreachable")
+	testrequire.WaitUntil(t, testTimeout, "both traces are archived", func() bool {
+		return strings.Contains(cluster.controllers[0].getMonitoringPage("/metrics"), "\nhoptrace_archive_traces 2\n")
+	})
+	cluster.program = *releasedProgram // Its client keeps working.
+	if actual := cluster.getStoredFields(finishedID); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("trace = %s, expected %s", actual, expected)
+	}
+	if ids := submit("finished", "1s") + submit("running", "20s"); ids != finishedID+runningID {
+		t.Errorf("the idempotency keys give the IDs %s, expected %s and %s", ids, finishedID, runningID)
+	}
+}
