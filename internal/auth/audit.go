@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -72,7 +73,7 @@ type sourceKey struct{}
 
 // WithSource returns request with its origin in the context, for the entries that it causes.
 func WithSource(request *http.Request) *http.Request {
-	origin := source{address: request.RemoteAddr, forwardedFor: request.Header.Get("X-Forwarded-For")}
+	origin := source{address: request.RemoteAddr, forwardedFor: strings.Join(request.Header.Values("X-Forwarded-For"), ", ")}
 	return request.WithContext(context.WithValue(request.Context(), sourceKey{}, origin))
 }
 

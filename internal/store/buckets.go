@@ -21,8 +21,8 @@ type topologyCache struct {
 	writeID uint64
 	buckets [table.TopologyBucketCount]atomic.Pointer[[]byte]
 
-	networksSlot   chan struct{} // Guards networkBuckets.
-	networkBuckets [][]byte
+	tenantIndexSlot chan struct{} // Guards tenantIndex.
+	tenantIndex     table.TenantIndex
 }
 
 // bucketSource reads the buckets of one generation at one revision.
@@ -66,25 +66,21 @@ func (b *bucketSource) ReadBuckets(ctx context.Context, ids ...table.BucketID) (
 	return buckets, nil
 }
 
-// ReadNetworkBuckets implements table.BucketSource.
-func (b *bucketSource) ReadNetworkBuckets(ctx context.Context) ([][]byte, error) {
-	release, err := kv.AcquireSlot(ctx, b.topology.networksSlot)
+// GetTenantIndex implements table.BucketSource.
+func (b *bucketSource) GetTenantIndex(ctx context.Context) (table.TenantIndex, error) {
+	release, err := kv.AcquireSlot(ctx, b.topology.tenantIndexSlot)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	if b.topology.networkBuckets == nil {
-		buckets := make([][]byte, table.TopologyBucketCount)
-		if err := b.ScanBuckets(ctx, table.SwitchBucketCount, table.TopologyBucketCount, func(id table.BucketID, bucket []byte) error {
-			buckets[id] = bucket
-			b.topology.buckets[id].Store(&bucket)
-			return nil
-		}); err != nil {
+	if b.topology.tenantIndex == nil {
+		index, err := table.BuildTenantIndex(ctx, b)
+		if err != nil {
 			return nil, fmt.Errorf("read the networks: %w", err)
 		}
-		b.topology.networkBuckets = buckets[table.SwitchBucketCount:]
+		b.topology.tenantIndex = index
 	}
-	return b.topology.networkBuckets, nil
+	return b.topology.tenantIndex, nil
 }
 
 // ScanBuckets implements table.BucketSource.

@@ -51,7 +51,7 @@ func (s *Store) readInventory(ctx context.Context, options ...clientv3.OpOption)
 	}
 	topology := s.topology.Load()
 	if topology == nil || topology.writeID != head.GetWriteId() {
-		topology = &topologyCache{writeID: head.GetWriteId(), networksSlot: make(chan struct{}, 1)}
+		topology = &topologyCache{writeID: head.GetWriteId(), tenantIndexSlot: make(chan struct{}, 1)}
 		s.topology.Store(topology)
 	}
 	source := &bucketSource{store: s, generation: head.GetGeneration(), revision: revision, topology: topology}

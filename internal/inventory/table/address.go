@@ -1,14 +1,11 @@
 package table
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"net/netip"
 	"slices"
 	"strings"
-
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/curiocloud/hoptrace/internal/inventory"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -73,33 +70,28 @@ func (v *View) FindNICsByAddress(ctx context.Context, address netip.Addr, scope 
 	}), nil
 }
 
-// listNetworkIDs scans all networks, which needs no index in the stored format; see journal/address-lookup.md.
-func (v *View) listNetworkIDs(ctx context.Context, tenants []string) ([]string, error) {
+func (v *View) listNetworkIDs(ctx context.Context, tenants []string) (networkIDs []string, err error) {
 	if len(tenants) == 0 {
 		return nil, nil
 	}
-	buckets, err := v.source.ReadNetworkBuckets(ctx)
-	if err != nil {
-		return nil, err
-	}
-	var networkIDs []string
+	index, err := v.source.GetTenantIndex(ctx)
 	for _, tenant := range tenants {
-		// Searching for the encoded name avoids decoding the networks of other tenants.
-		encodedName := protowire.AppendString(nil, tenant)
-		for _, bucket := range buckets {
-			if !bytes.Contains(bucket, encodedName) {
-				continue
-			}
-			candidates, err := decodeMessages[pb.Network](bucket, func(_, value []byte) bool { return bytes.Contains(value, encodedName) })
-			if err != nil {
-				return nil, err
-			}
-			for _, network := range candidates {
-				if network.GetTenant() == tenant {
-					networkIDs = append(networkIDs, network.GetId())
-				}
-			}
-		}
+		networkIDs = append(networkIDs, index[tenant]...)
 	}
-	return networkIDs, nil
+	return networkIDs, err
+}
+
+// TenantIndex maps a tenant to the IDs of its networks. It is derived, and not stored; see journal/address-lookup.md.
+type TenantIndex map[string][]string
+
+// BuildTenantIndex reads all networks of source.
+func BuildTenantIndex(ctx context.Context, source BucketSource) (TenantIndex, error) {
+	index := TenantIndex{}
+	return index, source.ScanBuckets(ctx, SwitchBucketCount, TopologyBucketCount, func(_ BucketID, bucket []byte) error {
+		for networkID, network := range iterateRecords(bucket) {
+			tenant := getStringField(network, networkTenantField)
+			index[tenant] = append(index[tenant], string(networkID))
+		}
+		return nil
+	})
 }

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// nicNameField is the number of pb.NIC.name.
-	nicNameField = 2
+	// The numbers of pb.NIC.name and pb.Network.tenant.
+	nicNameField, networkTenantField = 2, 2
 	// comparisonPartCount is the number of ranges of one table that are compared in parallel.
 	comparisonPartCount = 4
 	exportBatchBytes    = 256 << 10
@@ -22,18 +22,25 @@ const (
 type entryKey struct{ key, name string }
 
 func (t hashTable) getEntryKey(key, value []byte) entryKey {
-	for t == vmTable && len(value) > 0 {
-		number, _, fieldBytes := protowire.ConsumeField(value)
-		if fieldBytes < 0 {
-			break
-		}
-		if number == nicNameField {
-			name, _ := protowire.ConsumeString(value[protowire.SizeTag(nicNameField):])
-			return entryKey{string(key), name}
-		}
-		value = value[fieldBytes:]
+	if t == vmTable {
+		return entryKey{string(key), getStringField(value, nicNameField)}
 	}
 	return entryKey{key: string(key)}
+}
+
+// getStringField returns a field of an encoded message without decoding the others, or "" if it is absent.
+func getStringField(message []byte, field protowire.Number) string {
+	for {
+		number, _, fieldBytes := protowire.ConsumeField(message)
+		if fieldBytes < 0 {
+			return ""
+		}
+		if number == field {
+			text, _ := protowire.ConsumeString(message[protowire.SizeTag(field):])
+			return text
+		}
+		message = message[fieldBytes:]
+	}
 }
 
 // Difference counts the current entries of one kind that an import removes or changes.

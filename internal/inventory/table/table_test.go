@@ -25,8 +25,8 @@ func (s memorySource) ReadBuckets(_ context.Context, ids ...BucketID) (buckets [
 	return buckets, nil
 }
 
-func (s memorySource) ReadNetworkBuckets(context.Context) ([][]byte, error) {
-	return s[SwitchBucketCount:TopologyBucketCount], nil
+func (s memorySource) GetTenantIndex(ctx context.Context) (TenantIndex, error) {
+	return BuildTenantIndex(ctx, s)
 }
 
 func (s memorySource) ScanBuckets(_ context.Context, firstID, endID BucketID, visit func(BucketID, []byte) error) (err error) {

@@ -30,8 +30,8 @@ type View struct {
 type BucketSource interface {
 	// ReadBuckets returns one bucket for each of ids.
 	ReadBuckets(ctx context.Context, ids ...BucketID) ([][]byte, error)
-	// ReadNetworkBuckets returns the buckets from SwitchBucketCount up to TopologyBucketCount.
-	ReadNetworkBuckets(ctx context.Context) ([][]byte, error)
+	// GetTenantIndex returns the result of BuildTenantIndex, which the caller must not modify.
+	GetTenantIndex(ctx context.Context) (TenantIndex, error)
 	// ScanBuckets passes the buckets from firstID up to endID to visit, in order. It may skip empty ones, and is safe for
 	// concurrent use.
 	ScanBuckets(ctx context.Context, firstID, endID BucketID, visit func(BucketID, []byte) error) error

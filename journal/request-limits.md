@@ -1,0 +1,29 @@
+# Limits on one caller's requests
+
+## Decoding
+
+Four gzipped `UpdateInventory` requests with 2.7 million empty NICs each took a controller of ae698d2 from 39 to 1,273 MiB, and 5 s, before their 403. With an admin's token it reached 2,595 MiB.
+An empty message is 2 bytes on the wire and over 100 in memory, so no limit on the encoded size can admit real imports and refuse these.
+
+The role is now checked from a table before the body is read: 40 MiB and 0.05 s. A pass over the encoded message counts its elements without allocating, against a
+budget for each method: 103 MiB and 0.4 s for the admin. Connect also decompressed an oversized message to its end to report its size, so the decompressor stops at the limit. Changing the gzip
+library reopened that hole through an embedded `WriteTo` method; the test caught it.
+
+## Streams
+
+10,000 `WatchTrace` streams on one trace for 20 s, while another caller reads it (`experiments/watch-streams.go.txt`). One controller, one run each, at a load average of 90 on 32 cores.
+
+| | streams | the other caller's p50, p99 | controller's CPU and peak memory |
+|---|---|---|---|
+| ae698d2, one token | 8,107 failed with 503 | 37 ms, 7.5 s, and one 503 | 16 s, 513 MiB |
+| ae698d2, 100 tokens | 1,158 failed | 9 ms, 1.6 s | 70 s, 1,091 MiB |
+| Shared and limited, one token | 100 served, 9,900 refused with 429 | 5 ms, 46 ms | 5 s, 161 MiB |
+| Shared and limited, 100 tokens | All served, 331,000 messages against 143,500 | 149 ms, 1.7 s | 22 s, 277 MiB |
+
+In the last row the other caller is no better off; the reader shared its process with the 10,000 streams, and the cause was not examined.
+
+A limit of a few hundred waiting `GetTrace` calls for each caller would break batches, which wait for every trace. The limit is that of running traces, and 100 for one trace, which bounds the
+reads that one verdict causes.
+
+Plain reads had the same fault: 200 slow ones from one caller held all 64 of the store's read slots, and another caller's submission got 503. Each caller now has 48 slots, and queues behind
+itself. A timeout in that queue is `unavailable` and not `resource_exhausted`, because the client would otherwise stay with a controller that has lost its quorum.
