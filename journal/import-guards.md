@@ -11,8 +11,8 @@ Comparing counts is free, but passes the file of another cluster of the same siz
 bucket by bucket, and skips equal ones. That also gives the dry run its counts. The limit is 10% of any kind, since a file that is cut at 85% should not pass. One
 removed entry passes unless it is the last, or every edit of a ten-line inventory would need the flag.
 
-The first version had a flag `dry_run` in the request. An older controller would have ignored it and imported the file. Probing for a newer method first worked on
-paper but logged a false export. The entries now travel in another field, and an older controller sees an empty import, which it refuses.
+The first version had a flag `dry_run` in the request. An older controller would have ignored it and imported the file. Probing for a newer method first would have
+logged a false export. The entries now travel in another field, and an older controller sees an empty import, which it refuses.
 
 ## Memory
 
