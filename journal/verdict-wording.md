@@ -36,3 +36,15 @@ several connections. Changing the rate as replies appear would get both, but age
 
 A stored request has every default filled in, so `rerun --window 5m` kept the rate of 30 and the deadline of 300 s, and undid the feature. Guessing from the values which were defaults fails
 for an operator's lower maxima, so the request now records them in `defaulted_fields`.
+
+## Reading real verdicts
+
+Every distinct headline of `cases-sampling`, `cases-hops` and `cases-links` was read, and three traces in full.
+
+| it read | it now reads |
+|---|---|
+| "took 23 µs ± 18 ms, max 1.9 ms" | "took under 18 ms" |
+| 52 of 233 marked packets lost (22%), and beside it "266 of 2171 packets (12.3%) missing" from partial counts | "at least 266", and the timeline's bars use the marked packets unless the counts are complete |
+| "142 of 752 packets missing, 142 of them at router-7" | "all at router-7" |
+| Two next steps for one full queue, for its loss and for its delay; two for replies that were not traced | One each |
+| A link that turned slow just before the deadline: "rerun with a lower rate" | That the packets may have been late or lost on that link |

@@ -66,3 +66,15 @@ Screenshots again showed what the assertions had not: at 390 px the table of hop
 the replies the first graph was the healthy one.
 
 Saving and restoring `scrollLeft` around each update was rejected, because replacing the element ends a drag. The script now patches the elements in place.
+
+## Gaps between interfaces, with the new options
+
+docs/cli.md has the table: every option through every interface, on a million VMs and 19,000 traces. No single call took over 65 ms, and a trace of 6,011 packets over 80 links costs 4 to 9 ms more than one of 10.
+
+| gap | measured | what was done |
+|---|---|---|
+| A long paste with line breaks | Up to 198 ms against 0.6 ms for one line | 5 to 6 times faster where the breaks are next to spaces ([pasted-flows.md](pasted-flows.md)) |
+| A batch by tenant and address, against one by VM, 2,000 rows, alternating | 7.4, 7.9 and 4.2 s against 4.4, 6.1 and 2.3 s at a load average of about 90; 2 to 4.5 s more of the controller's CPU | After the inventory read a tenant's buckets in batches: 1.1, 1.0 and 1.6 s against 0.5, 1.1 and 1.5 s. The load differed too, so the gain by itself is not known. |
+| The command line's start-up | About 15 ms more than `curl` | Nothing. Package initialization takes 14 ms in all, and no package more than 1.3 ms. |
+
+Wording a verdict for the API takes 18 to 52 µs (`BenchmarkAPIWording`, busy machine).

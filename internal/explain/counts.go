@@ -46,6 +46,8 @@ func summarizeFlowCounts(result *pb.DirectionResult) string {
 		return ""
 	case counts.GetCoverage() == pb.CountCoverage_counts_complete:
 		return "flow counts show " + formatMissing(counts)
+	case counts.GetCoverage() == pb.CountCoverage_counts_partial && counts.GetMissingCount() > 0:
+		return "flow counts are partial and show at least " + formatMissing(counts)
 	case counts.GetCoverage() == pb.CountCoverage_counts_partial:
 		return "flow counts are partial and show " + formatMissing(counts)
 	default:

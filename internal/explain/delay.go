@@ -40,10 +40,14 @@ func newLinkDelay(edge *pb.PathEdge, from, to *pb.PathNode) delay {
 	}
 }
 
-// formatTimes returns "250 ms ± 2 ms, max 270 ms", or "" if nothing was timed.
+// formatTimes returns "250 ms ± 2 ms, max 270 ms", "under 2 ms" if the uncertainty exceeds every time, or "" if nothing
+// was timed.
 func (d delay) formatTimes() string {
 	if d.mean == 0 && d.uncertainty == 0 {
 		return ""
+	}
+	if d.uncertainty > max(d.mean, d.longest) {
+		return "under " + FormatDuration(d.mean+d.uncertainty)
 	}
 	text := FormatDuration(d.mean)
 	if d.uncertainty > 0 {

@@ -142,6 +142,12 @@ func TestADelayStandsOutOnlyBeyondItsUncertainty(t *testing.T) {
 	}
 }
 
+func TestATimeWithinItsUncertaintyIsAnUpperBound(t *testing.T) {
+	trace := apitest.GetExample("counted")
+	trace.Verdict.Directions[0].Edges[0].TransitUncertainty = durationpb.New(18 * time.Millisecond)
+	assertInOrder(t, FormatText(trace, Style{}), "took under 18 ms\n", "took 420 µs ± 150 µs, max 900 µs\n")
+}
+
 func TestARestartSaysWhenItHappenedAndWhatWasProven(t *testing.T) {
 	trace := apitest.GetExample("unreachable")
 	result := trace.Verdict.Directions[0]

@@ -113,6 +113,9 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 	case pb.InconclusiveReason_hop_unreachable:
 		return "Check whether " + hop + " is up and its agent is reachable, then rerun the trace. It may still be forwarding."
 	case pb.InconclusiveReason_records_incomplete:
+		if isOnLink(cause) && w.trace.GetVerdict().GetEndCause() == pb.EndCause_deadline_reached {
+			return fmt.Sprintf("Rerun the trace with a longer %s: the packets may have been late or lost %s, or the records late.", names.deadline, formatCountedLocation(cause))
+		}
 		return fmt.Sprintf("Rerun the trace with a lower %s or a longer %s, so that %s can hand over its records.", names.rate, names.deadline, hop)
 	case pb.InconclusiveReason_mark_lost:
 		return "Check what removes or changes the mark" + prefixIfSet(" ", formatCountedLocation(cause)) +

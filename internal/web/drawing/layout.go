@@ -125,7 +125,7 @@ func (e *Edge) writeLabel(includesEncapsulation, includesHealthy bool) {
 		split := strings.LastIndex(anomaly, " ")
 		e.Label = append(e.Label, Line{Tone: explain.ToneUnproven, Text: anomaly[:split]}, Line{Tone: explain.ToneUnproven, Text: anomaly[split+1:]})
 	}
-	e.LabelWidth, e.LabelHeight = measure(e.Label, smallCharacterWidth)+labelGap, len(e.Label)*(lineHeight-2)+labelGap
+	e.LabelWidth, e.LabelHeight = measure(e.Label, smallCharacterWidth)+nodePadding, len(e.Label)*(lineHeight-2)+labelGap
 }
 
 // positionLabel centers the label of e on x and y.
