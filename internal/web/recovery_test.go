@@ -94,3 +94,17 @@ func TestARerunWithoutProbesTracesBothDirections(t *testing.T) {
 	assertResponse(t, site.send(apitest.TracerToken, "/traces", form), http.StatusSeeOther)
 	assertResponse(t, site.send(apitest.TracerToken, "/?rerun=trace-2", nil), http.StatusOK, `<option value="forward" selected>`)
 }
+
+func TestBrowserWaitsForTheQuorumOfARealCluster(t *testing.T) {
+	tab := startBrowser(t, "")
+	cluster := startLab(t, "cluster.yaml")
+	tab.baseURL = cluster.find(`page is at (\S+)`)[0]
+	id := strings.TrimSpace(cluster.runShell("", cluster.find(`# denied\n(.*)`)[0]+" --rate 1 --no-wait", 0))
+	tab.signIn("/traces/"+id, cluster.runShell("", `printf %s "$HOPTRACE_TOKEN"`, 0))
+	tab.waitForCount("#progress .canvas", 1)
+	cluster.runShell("", "hoptrace-lab fault inject kill controller=controller-2 && hoptrace-lab fault inject kill controller=controller-3 && "+
+		"hoptrace-lab fault inject kill controller=controller-1 duration=1s", 0)
+	tab.waitForText("h1", "Starting")
+	cluster.runShell("", "hoptrace-lab fault clear all && hoptrace cancel --retry-timeout 1m "+id, 0)
+	tab.waitForText("#verdict", "rule 120")
+}

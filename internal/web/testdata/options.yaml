@@ -27,6 +27,10 @@ flows:
     path: [host-1, router-3, host-2]
     faults: [{kind: link_delay, hop: router-3, delay: 800ms}]
 
+  - name: very-slow-link
+    path: [host-1, router-6, host-2]
+    faults: [&delay {kind: link_delay, hop: router-6, delay: 750ms}, *delay, *delay, *delay, *delay, *delay, *delay, *delay]
+
   - name: intermittent
     path: [host-1, router-4, host-2]
 
