@@ -1,7 +1,7 @@
 description: Loss that is too rare for a sample, and paths on which some agents have no flow counters.
 
 # In one process a guest cannot outrun the switches, so no socket overflows on a busy machine.
-cluster: {switch_process_count: 1, attachment_period: 5s}
+cluster: {controller_count: 1, switch_process_count: 1, attachment_period: 5s}
 
 flows:
   - name: rare-loss-in-a-hop

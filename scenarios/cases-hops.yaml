@@ -1,6 +1,6 @@
 description: First and last hops that stall, restart or arm slowly, each with the right answer.
 
-cluster: {switch_process_count: 2, attachment_period: 5s}
+cluster: {controller_count: 1, switch_process_count: 1, attachment_period: 5s}
 
 flows:
   - name: replies-arm-slowly

@@ -1,7 +1,7 @@
 description: Links that look lossy and are not, and losses that hide larger ones, each with the right answer.
 
 # In one process a guest cannot outrun the switches, so no socket overflows on a busy machine.
-cluster: {switch_process_count: 1, attachment_period: 15s}
+cluster: {controller_count: 1, switch_process_count: 1, attachment_period: 15s}
 
 flows:
   - name: some-marks-stripped

@@ -1,6 +1,6 @@
 description: Every collector is paused until long after the deadline. No verdict may suspect a switch.
 
-cluster: {switch_process_count: 2, attachment_period: 5s}
+cluster: {controller_count: 1, switch_process_count: 1, attachment_period: 5s}
 
 defaults:
   traffic: {packets_per_second: 10, replies: true}

@@ -1,7 +1,7 @@
 description: Flows whose loss a careless sample misses, each with the right answer.
 
 # In one process a guest cannot outrun the switches, so no socket overflows on a busy machine.
-cluster: {switch_process_count: 1, attachment_period: 5s}
+cluster: {controller_count: 1, switch_process_count: 1, attachment_period: 5s}
 
 flows:
   - name: burst-tails-at-a-nic

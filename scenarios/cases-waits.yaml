@@ -1,6 +1,6 @@
 description: Traces whose answer is known long before their window or deadline ends.
 
-cluster: {switch_process_count: 2, attachment_period: 2s}
+cluster: {controller_count: 1, switch_process_count: 1, attachment_period: 2s}
 
 flows:
   - name: dead-router
@@ -50,4 +50,6 @@ flows:
 faults:
   - {kind: slow_arming, switch: router-9, start: 500ms, duration: 5s, delay: 15s}
   - {kind: restart, switch: router-9, start: 1s}
+  # No tracer can prove a packet that is marked between the stop and the pause, so the guests send none then.
+  - {kind: stall_datapath, switch: host-13, start: 4900ms, duration: 900ms}
   - {kind: stop_agent, switch: router-10, start: 5s, duration: 6s}

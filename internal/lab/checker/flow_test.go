@@ -76,6 +76,14 @@ func TestNoLossMustHoldForTheFlow(t *testing.T) {
 			f.trace.Request.Directions = pb.Directions_both_directions
 			f.addFlow(packet.FlowID(1).Reply(), lossSecond, 5, ledger.Dropped, "c", "b")
 		}, "reply: no_loss, but the flow lost 5"},
+		{"stall of a starved thread", delivered, func(f *fixture) {
+			f.makeInconclusive(pb.InconclusiveReason_hop_stalled, "c")
+			f.Ledger.Switches = []*ledger.Switch{{SwitchID: "c", Stalls: []ledger.Stall{{Start: at(2), End: at(4)}}}}
+		}, ""},
+		{"stall of a thread that was starved after the verdict", delivered, func(f *fixture) {
+			f.makeInconclusive(pb.InconclusiveReason_hop_stalled, "c")
+			f.Ledger.Switches = []*ledger.Switch{{SwitchID: "c", Stalls: []ledger.Stall{{Start: at(verdictSecond), End: at(endSecond)}}}}
+		}, "is untrue"},
 		{"undisclosed stall", delivered, stall, "first hop a was stalled"},
 		{"disclosed stall", delivered, func(f *fixture) {
 			stall(f)

@@ -148,18 +148,11 @@ func (c *traceCheck) isScheduledDuring(switchID string, span history.Span) bool 
 	})
 }
 
-// hadLateGuests reports whether the process of the first hop switchID fell behind by itself, as on a busy machine: no
-// packet entered for half a second in which some were due.
-func (c *traceCheck) hadLateGuests(switchID string) bool {
-	const gapDuration = 500 * time.Millisecond
-	flows := c.index.ListFlowCounts(c.trace, false)
-	for start := c.submitTime; c.isFlowCounted() && start.Add(gapDuration) < c.readableTime; start = start.Add(gapDuration / 4) {
-		gap := history.Span{Start: start, End: start.Add(gapDuration)}
-		if c.isScheduledDuring(switchID, gap) && flows.Sum(history.CoverPeriods(gap.Start, gap.End), ledger.Entered, switchID, "") == 0 {
-			return true
-		}
-	}
-	return false
+// wasStarved reports whether the thread of switchID stalled during the trace without a fault, as on a busy machine.
+func (c *traceCheck) wasStarved(switchID string) bool {
+	return slices.ContainsFunc(c.index.GetSwitch(switchID).Stalls, func(stall ledger.Stall) bool {
+		return stall.Start < c.readableTime && stall.End > c.submitTime
+	})
 }
 
 // listSampledSpans returns the times before endTime for which the hop had both a log rule and a sample rule.

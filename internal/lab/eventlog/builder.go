@@ -86,7 +86,7 @@ func (b *Builder) Build() ledger.Ledger {
 		totals, result := state.finishedCounts.combine(state.counts), state.Switch
 		result.ReceiveDropCount, result.PeakBufferBytes, result.AlteredCount = totals.ReceiveDropCount, totals.PeakBufferBytes, totals.AlteredCount
 		result.UnmarkedEnteredCount, result.UnmarkedExitedCount = totals.UnmarkedEnteredCount, totals.UnmarkedExitedCount
-		if totals != (Counts{}) || len(result.StandingRules)+len(result.RestartTimes)+len(result.BlockedDialTimes) > 0 {
+		if totals != (Counts{}) || len(result.Stalls)+len(result.StandingRules)+len(result.RestartTimes)+len(result.BlockedDialTimes) > 0 {
 			built.Switches = append(built.Switches, &result)
 		}
 	}
@@ -190,6 +190,8 @@ func (b *Builder) RecordTracer(event *TracerEvent) {
 		b.ensureHop(state, event.Tag).AddStatus(eventTime, &pb.HopStatus{State: pb.ArmState_armed, Epoch: event.Epoch})
 	case BatchSent:
 		b.ensureHop(state, event.Tag).AddBatch(eventTime, event.Collector, event.Batch, func(time.Duration) ledger.Time { return ledger.Time(event.WatermarkTime) })
+	case WorkerStalled:
+		state.Stalls = append(state.Stalls, ledger.Stall{Start: eventTime.Add(-event.Duration), End: eventTime})
 	case CountsChanged:
 		state.counts = event.Counts
 	case RequestSent:

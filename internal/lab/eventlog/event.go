@@ -61,6 +61,8 @@ const (
 	MessageLost
 	// DialBlocked is the start of a connection attempt that a fault makes time out.
 	DialBlocked
+	// WorkerStalled sets Duration, for which the thread that forwards the switch's packets had not run.
+	WorkerStalled
 )
 
 // TracerEvent is something that the tracer did at a switch, as seen from outside the agent.
@@ -80,6 +82,7 @@ type TracerEvent struct {
 	// WatermarkTime is in lab time.
 	WatermarkTime time.Duration
 	Counts        Counts
+	Duration      time.Duration
 }
 
 // Counts are the totals of one switch since its process started.

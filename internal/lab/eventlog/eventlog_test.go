@@ -111,6 +111,7 @@ func recordScript(first, second interface {
 		{Time: 10, Kind: RuleRequested, Tag: 7, RuleID: 2, RuleKind: agent.LogRule}, {Time: 20, Kind: RuleLive, Tag: 7, RuleID: 2},
 		{Time: 21, Kind: ArmingConfirmed, Tag: 7, Epoch: 11},
 		{Time: 40, Kind: BatchSent, Tag: 7, Epoch: 11, Collector: "c1", Batch: batch, WatermarkTime: 35},
+		{Time: 40, Kind: WorkerStalled, Duration: 15},
 		{Time: 41, Kind: CountsChanged, Counts: Counts{ReceiveDropCount: 1}},
 		{Time: 42, Kind: CountsChanged, Counts: Counts{ReceiveDropCount: 3, PeakBufferBytes: 900, UnmarkedEnteredCount: 5, UnmarkedExitedCount: 4}},
 		{Time: 60, Kind: ProcessStarted}, {Time: 60, Kind: AgentStarted},
@@ -142,7 +143,7 @@ func TestLedgerSpansAKilledProcess(t *testing.T) {
 		}},
 		Switches: []*ledger.Switch{{
 			SwitchID: "s", StandingRules: []ledger.Rule{{ID: 1, IsLogRule: true, RequestTime: 2, EndTime: 3, Refused: true}},
-			RestartTimes: []ledger.Time{60}, ReceiveDropCount: 5, PeakBufferBytes: 900, UnmarkedEnteredCount: 5, UnmarkedExitedCount: 4, AlteredCount: 1,
+			RestartTimes: []ledger.Time{60}, Stalls: []ledger.Stall{{Start: 25, End: 40}}, ReceiveDropCount: 5, PeakBufferBytes: 900, UnmarkedEnteredCount: 5, UnmarkedExitedCount: 4, AlteredCount: 1,
 		}},
 		Hops: []*ledger.Hop{{
 			Tag: 7, SwitchID: "s", Collectors: []string{"c1"}, Drivers: []ledger.Driver{{ID: 9, Collector: "c1", StartTime: 10}},

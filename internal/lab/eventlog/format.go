@@ -134,6 +134,8 @@ func (c *codec) codeTracer(event *TracerEvent) {
 		codeNumber(c, &event.RuleKind)
 	case SubscribeReceived:
 		codeNumber(c, &event.DriverID)
+	case WorkerStalled:
+		c.codeTime(&event.Duration, 0)
 	case CountsChanged:
 		counts := &event.Counts
 		for _, count := range [...]*uint64{&counts.ReceiveDropCount, &counts.PeakBufferBytes,

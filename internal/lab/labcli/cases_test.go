@@ -2,24 +2,29 @@ package labcli
 
 import (
 	"io/fs"
-	"sync"
+	"runtime"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/curiocloud/hoptrace/scenarios"
 )
 
+const runsPerCore = 2
+
 func TestEveryCaseHasItsRightAnswer(t *testing.T) {
-	t.Parallel()
-	names, err := fs.Glob(scenarios.Files, "cases*.yaml")
+	names, err := fs.Glob(scenarios.Files, "cases-*.yaml")
 	if err != nil || len(names) == 0 {
 		t.Fatalf("the case files are %q, with the error %v", names, err)
 	}
-	// The runs mostly wait for timeouts. As parallel subtests, only as many as there are cores would run at once.
-	var runs sync.WaitGroup
+	// A run mostly waits, so more fit than the one for each core that parallel subtests would allow.
+	var runs errgroup.Group
+	runs.SetLimit(runsPerCore * runtime.GOMAXPROCS(0))
 	for _, name := range names {
-		runs.Go(func() {
+		runs.Go(func() error {
 			t.Run(name, func(t *testing.T) { runCommand(t, newLabCommand(t.TempDir(), "run", name), exitSuccess) })
+			return nil
 		})
 	}
-	runs.Wait()
+	_ = runs.Wait() // A subtest reports its own failure.
 }

@@ -136,6 +136,8 @@ type Switch struct {
 	RestartTimes []Time `json:"restart_times,omitempty"`
 	// BlockedDialTimes are the starts of the connection attempts that timed out because of a fault.
 	BlockedDialTimes []Time `json:"blocked_dial_times,omitempty"`
+	// Stalls are the long times in which the switch's thread did not run, with or without an injected fault.
+	Stalls []Stall `json:"stalls,omitempty"`
 	// ReceiveDropCount counts packets of any tenant that the NIC or the socket discarded.
 	ReceiveDropCount uint64 `json:"receive_drop_count,omitempty"`
 	PeakBufferBytes  uint64 `json:"peak_buffer_bytes,omitempty"`
@@ -147,6 +149,12 @@ type Switch struct {
 	UnmarkedExitedCount  uint64 `json:"unmarked_exited_count,omitempty"`
 	// AlteredCount counts packets that reached a port with bytes that no table or fault changed.
 	AlteredCount uint64 `json:"altered_count,omitempty"`
+}
+
+// Stall is a time in which a switch forwarded nothing.
+type Stall struct {
+	Start Time `json:"start"`
+	End   Time `json:"end"`
 }
 
 // Ledger is the account of any number of switches.

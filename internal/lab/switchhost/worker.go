@@ -17,8 +17,9 @@ const (
 	maxEmissionCount = 256
 	// maxBatchCount bounds the recvmmsg calls for one socket in one round, so that it cannot starve the others.
 	maxBatchCount = 16
-	// maxWaitTime keeps the computation of a timeout from overflowing.
-	maxWaitTime = time.Hour
+	// An idle worker runs a round each maxWaitTime, so rounds that are minStallDuration apart show that it was starved.
+	maxWaitTime      = 250 * time.Millisecond
+	minStallDuration = 750 * time.Millisecond
 )
 
 // worker is the one goroutine that reads the sockets and runs the guests of a set of switches.
@@ -114,8 +115,14 @@ func (w *worker) wakeLocked() {
 
 // run serves the switches until stop is called or a system call fails.
 func (w *worker) run() error {
-	for w.err == nil {
+	for previousTime := w.fleet.clock.Now(); w.err == nil; {
 		startTime := w.fleet.clock.Now()
+		if duration := startTime - previousTime; duration >= minStallDuration {
+			for _, queue := range w.queues {
+				queue.owner.worker.log.RecordTracer(&eventlog.TracerEvent{Kind: eventlog.WorkerStalled, Time: startTime, Switch: queue.owner.id, Duration: duration})
+			}
+		}
+		previousTime = startTime
 		switch w.runRound() {
 		case roundStopped:
 			return w.err
