@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/curiocloud/hoptrace/internal/fact"
@@ -77,34 +78,45 @@ func (p *Prover) noteUnrecorded(name PremiseName) {
 // Conclude returns what happened to packets whose records are steps, which is not empty and is ordered by hop index.
 // Where a step spans an interval, a loss is proven only if it is proven for every time in the interval.
 func (p *Prover) Conclude(steps []*pb.Step) Conclusion {
-	var offsets []uint32
-	for _, step := range steps {
-		if event := p.GetEvent(step); event.GetFragmentLength() != 0 {
-			offsets = append(offsets, event.GetFragmentOffset(), event.GetFragmentOffset()+event.GetFragmentLength())
-		} else if event.GetFragmentOffset() != 0 {
-			offsets = append(offsets, event.GetFragmentOffset())
-		}
-	}
-	if offsets == nil {
-		return p.concludeBytes(steps)
-	}
-	// Every byte of a fragmented packet must be delivered. Bytes between two fragment boundaries share their records.
-	offsets = append(offsets, 0)
-	slices.Sort(offsets)
 	result := Conclusion{State: pb.Fate_delivered}
-	for _, offset := range slices.Compact(offsets) {
-		covering := slices.DeleteFunc(slices.Clone(steps), func(step *pb.Step) bool { return !CoversOffset(p.GetEvent(step), offset) })
-		part := Conclusion{State: pb.Fate_delivered}
-		if len(covering) > 0 {
-			part = p.concludeBytes(covering)
-		} else if unsent := p.prove(neverSent, p.newQuestion(steps, steps[0])); unsent.State != pb.Fate_lost {
-			part, part.Site = unsent, Site{Kind: pb.SiteKind_at_hop, SwitchID: unsent.GetLastSeenSwitchID()}
-		}
+	for part := range p.ConcludeParts(steps) {
 		if rankPart(&part) > rankPart(&result) {
 			result = part
 		}
 	}
 	return result
+}
+
+// ConcludeParts yields what happened to each part of fragmented packets, or once to whole ones. Every byte must be
+// delivered, and the bytes between two fragment boundaries share their records.
+func (p *Prover) ConcludeParts(steps []*pb.Step) iter.Seq[Conclusion] {
+	return func(yield func(Conclusion) bool) {
+		offsets := []uint32{0}
+		for _, step := range steps {
+			if event := p.GetEvent(step); event.GetFragmentLength() != 0 {
+				offsets = append(offsets, event.GetFragmentOffset(), event.GetFragmentOffset()+event.GetFragmentLength())
+			} else if event.GetFragmentOffset() != 0 {
+				offsets = append(offsets, event.GetFragmentOffset())
+			}
+		}
+		if len(offsets) == 1 {
+			yield(p.concludeBytes(steps))
+			return
+		}
+		slices.Sort(offsets)
+		for _, offset := range slices.Compact(offsets) {
+			covering := slices.DeleteFunc(slices.Clone(steps), func(step *pb.Step) bool { return !CoversOffset(p.GetEvent(step), offset) })
+			part := Conclusion{State: pb.Fate_delivered}
+			if len(covering) > 0 {
+				part = p.concludeBytes(covering)
+			} else if unsent := p.prove(neverSent, p.newQuestion(steps, steps[0])); unsent.State != pb.Fate_lost {
+				part, part.Site = unsent, Site{Kind: pb.SiteKind_at_hop, SwitchID: unsent.GetLastSeenSwitchID()}
+			}
+			if !yield(part) {
+				return
+			}
+		}
+	}
 }
 
 // CoversOffset reports whether the record of event includes the byte of the IP payload at offset.

@@ -167,11 +167,15 @@ func isSameSite(left, right *pb.LossSite) bool {
 		(left.GetKind() == pb.SiteKind_at_hop || left.GetPreviousSwitchId() == right.GetPreviousSwitchId())
 }
 
-func addLossSite(analysis *proof.Analysis, result *pb.DirectionResult, group *proof.Group) *pb.LossSite {
-	site := &pb.LossSite{Kind: group.Site.Kind, SwitchId: group.Site.SwitchID, PreviousSwitchId: group.Site.PreviousSwitchID, Drop: group.Site.Drop}
+func newLossSite(site proof.Site) *pb.LossSite {
 	if site.Drop.GetReason() == pb.DropReason_drop_reason_unspecified {
 		site.Drop = &pb.Drop{Reason: pb.DropReason_unknown}
 	}
+	return &pb.LossSite{Kind: site.Kind, SwitchId: site.SwitchID, PreviousSwitchId: site.PreviousSwitchID, Drop: site.Drop}
+}
+
+func addLossSite(analysis *proof.Analysis, result *pb.DirectionResult, group *proof.Group) *pb.LossSite {
+	site := newLossSite(group.Site)
 	if index := slices.IndexFunc(result.LossSites, func(other *pb.LossSite) bool { return isSameSite(other, site) }); index >= 0 {
 		site = result.LossSites[index]
 	} else {

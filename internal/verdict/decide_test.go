@@ -1,13 +1,10 @@
 package verdict_test
 
 import (
-	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/evidence"
-	"github.com/curiocloud/hoptrace/internal/verdict"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -301,24 +298,12 @@ var scriptTests = []struct {
 	}},
 }
 
-// TestDecide runs each script in order, and then with its reports shuffled and repeated.
 func TestDecide(t *testing.T) {
 	for _, test := range scriptTests {
 		t.Run(test.name, func(t *testing.T) {
 			s := newScript()
 			test.write(s)
-			reports := s.reports
-			for seed := range uint64(20) {
-				stored := s.buildEvidence(t, reports)
-				if actual := describe(stored); actual != test.expected {
-					t.Fatalf("seed %d: verdict = %q, expected %q", seed, actual, test.expected)
-				}
-				if err := verdict.Verify(verdict.Decide(stored), stored); err != nil {
-					t.Fatalf("seed %d: %v", seed, err)
-				}
-				reports = slices.Concat(s.reports, s.reports[:len(s.reports)/2])
-				rand.New(rand.NewPCG(seed, 0)).Shuffle(len(reports), func(left, right int) { reports[left], reports[right] = reports[right], reports[left] })
-			}
+			s.checkInAnyOrder(t, test.expected)
 		})
 	}
 }

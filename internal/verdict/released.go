@@ -24,14 +24,14 @@ func listUnrecordedPremises(analysis *proof.Analysis, claimed *pb.Verdict) []pro
 
 // checkReleasedVerdict checks the claims of a verdict from evidence of the released format against computed, which is
 // what that evidence proves. Its reasons for unproven packets blame nobody, and are not compared.
-func checkReleasedVerdict(claimed, computed *pb.Verdict) error {
+func checkReleasedVerdict(analysis *proof.Analysis, claimed, computed *pb.Verdict) error {
 	if len(claimed.GetDirections()) != len(computed.GetDirections()) || claimed.GetEndCause() != computed.GetEndCause() ||
 		claimed.GetProbe() != computed.GetProbe() || !proto.Equal(claimed.GetTransitBound(), computed.GetTransitBound()) {
 		return fmt.Errorf("%w: the directions, end_cause, probe or transit_bound differ", ErrUnsupported)
 	}
 	var deciding *pb.DirectionResult
 	for index, direction := range claimed.GetDirections() {
-		if err := checkReleasedDirection(direction, computed.Directions[index]); err != nil {
+		if err := checkReleasedDirection(analysis, &analysis.Samples[index], direction, computed.Directions[index]); err != nil {
 			return fmt.Errorf("%w: %s: %w", ErrUnsupported, direction.GetDirection(), err)
 		}
 		if direction.GetDirection() == claimed.GetDirection() {
@@ -47,14 +47,27 @@ func checkReleasedVerdict(claimed, computed *pb.Verdict) error {
 	return nil
 }
 
-func checkReleasedDirection(claimed, computed *pb.DirectionResult) error {
+// listLostIDs returns the packets of sample of which a part is proven lost at site.
+func listLostIDs(analysis *proof.Analysis, sample *proof.Sample, site *pb.LossSite) (packetIDs packetset.Set) {
+	for _, group := range sample.Groups {
+		if group.State != pb.Fate_lost {
+			continue
+		}
+		for part := range analysis.ConcludeParts(group.Steps) {
+			if part.State == pb.Fate_lost && isSameSite(site, newLossSite(part.Site)) {
+				packetIDs = packetIDs.Union(group.PacketIDs)
+			}
+		}
+	}
+	return packetIDs
+}
+
+func checkReleasedDirection(analysis *proof.Analysis, sample *proof.Sample, claimed, computed *pb.DirectionResult) error {
 	var lostCount uint32
 	for _, site := range claimed.GetLossSites() {
-		packetIDs := packetset.Set(site.GetPacketIds())
+		packetIDs, provenIDs := packetset.Set(site.GetPacketIds()), listLostIDs(analysis, sample, site)
 		if lostCount += site.GetPacketCount(); packetIDs.Count() != int(site.GetPacketCount()) || site.GetPacketCount() > countLargestSite(claimed) ||
-			!slices.ContainsFunc(computed.GetLossSites(), func(proven *pb.LossSite) bool {
-				return isSameSite(site, proven) && slices.Clone(packetIDs).Union(proven.GetPacketIds()).Count() == int(proven.GetPacketCount())
-			}) {
+			provenIDs.Count() != slices.Clone(provenIDs).Union(packetIDs).Count() {
 			return fmt.Errorf("the loss of %d packets %s %q is not proven", site.GetPacketCount(), site.GetKind(), site.GetSwitchId())
 		}
 	}

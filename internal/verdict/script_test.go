@@ -2,7 +2,9 @@ package verdict_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -41,6 +43,11 @@ type script struct {
 	packetCount int
 	// The first discoveryCount of the granted IDs are for discovery packets.
 	grantedCount, discoveryCount uint32
+	// With isCounted the hops have flow counters, and unmarkedCount packets precede each mark.
+	isCounted     bool
+	unmarkedCount uint64
+	hints         []*pb.HopEvidence
+	outages       []*pb.Interval
 }
 
 type scriptHop struct {
@@ -51,6 +58,9 @@ type scriptHop struct {
 	next         string
 	clockOffset  time.Duration
 	nextSequence uint32
+	// The values of the flow counters, and a record of each, by event kind.
+	flowCounts       [pb.EventKind_error + 1]uint64
+	counterSequences [pb.EventKind_error + 1]*uint32
 }
 
 func newScript() *script {
@@ -101,7 +111,12 @@ func (h *scriptHop) logAt(recordTime time.Duration, packetID int, event *pb.Even
 		EventCount: 1, EncodeEvent: func(uint32) *pb.Event { return event },
 		FlowCount: 1, EncodeFlow: func(uint32) *pb.NetworkFlow { return testTuple.Proto() },
 	})
-	builder.Append(wire.Record{Sequence: h.nextSequence, Time: time.Duration(h.toHopTime(recordTime)), PacketID: mark.PacketID(packetID), Size: 100})
+	record := wire.Record{Sequence: h.nextSequence, Time: time.Duration(h.toHopTime(recordTime)), PacketID: mark.PacketID(packetID), Size: 100}
+	if kind := event.GetKind(); h.script.isCounted && kind != pb.EventKind_error {
+		h.flowCounts[kind] += h.script.unmarkedCount + 1
+		record.FlowCount, h.counterSequences[kind] = h.flowCounts[kind], new(h.nextSequence)
+	}
+	builder.Append(record)
 	h.nextSequence++
 	h.send(builder.Batch)
 }
@@ -140,7 +155,12 @@ func (h *scriptHop) overflow(packetID int) {
 
 // issueWatermark returns the watermark, which the script may still change.
 func (h *scriptHop) issueWatermark(watermarkTime time.Duration) *pb.Watermark {
-	watermark := &pb.Watermark{Time: h.toHopTime(watermarkTime), RecordCount: h.nextSequence}
+	watermark := &pb.Watermark{Time: h.toHopTime(watermarkTime), RecordCount: h.nextSequence, ReadTime: h.toHopTime(watermarkTime)}
+	for kind, sequence := range h.counterSequences {
+		if sequence != nil {
+			watermark.FlowReadings = append(watermark.FlowReadings, &pb.FlowReading{Sequence: *sequence, PacketCount: h.flowCounts[kind]})
+		}
+	}
 	if h.hopIndex == 0 {
 		watermark.Samplers = []*pb.SamplerStatus{{
 			State: pb.SamplerState_sampler_cap_reached, MarkedCount: uint32(h.script.packetCount), MatchedCount: uint64(h.script.packetCount), WindowUsed: 1,
@@ -157,6 +177,14 @@ func (s *script) mark(hops ...*scriptHop) int {
 		h.forward(s.packetCount - 1)
 	}
 	return s.packetCount - 1
+}
+
+// count takes packetCount unmarked packets through hops.
+func (s *script) count(packetCount uint64, hops ...*scriptHop) {
+	for _, h := range hops {
+		h.flowCounts[pb.EventKind_arrive] += packetCount
+		h.flowCounts[pb.EventKind_leave] += packetCount
+	}
 }
 
 func (s *script) finish(hops ...*scriptHop) {
@@ -183,7 +211,7 @@ func (s *script) buildEvidence(t testing.TB, reports []report) *pb.Evidence {
 	summary := &pb.Evidence{
 		Tag: 1, PacketCap: 300, TransitBound: int64(second), EndCause: pb.EndCause_sample_complete,
 		Origins: []*pb.Origin{{Direction: pb.Direction_forward, SwitchId: "a", Port: "vm/eth0", Selector: testTuple.Selector().Proto()}},
-		Hops:    []*pb.HopEvidence{s.a.evidence, s.b.evidence, s.c.evidence},
+		Hops:    append([]*pb.HopEvidence{s.a.evidence, s.b.evidence, s.c.evidence}, s.hints...), TracerOutages: s.outages,
 	}
 	if s.grantedCount > 0 {
 		summary.Grants = []*pb.Grant{
@@ -193,6 +221,23 @@ func (s *script) buildEvidence(t testing.TB, reports []report) *pb.Evidence {
 	}
 	log.Summarize(summary)
 	return log.Seal(summary)
+}
+
+// checkInAnyOrder checks the verdict of the reports in order, and then shuffled and repeated.
+func (s *script) checkInAnyOrder(t *testing.T, expected string) {
+	t.Helper()
+	reports := s.reports
+	for seed := range uint64(20) {
+		stored := s.buildEvidence(t, reports)
+		if actual := describe(stored); actual != expected {
+			t.Fatalf("seed %d: verdict = %q, expected %q", seed, actual, expected)
+		}
+		if err := verdict.Verify(verdict.Decide(stored), stored); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		reports = slices.Concat(s.reports, s.reports[:len(s.reports)/2])
+		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(reports), func(left, right int) { reports[left], reports[right] = reports[right], reports[left] })
+	}
 }
 
 // describe returns the verdict of stored in one line.

@@ -39,7 +39,7 @@ func VerifyPremises(claimed *pb.Verdict, evidence *pb.Evidence) (unrecorded []pr
 	analysis := proof.Analyze(evidence)
 	computed := Build(analysis)
 	if analysis.IsReleasedFormat() {
-		return listUnrecordedPremises(analysis, claimed), checkReleasedVerdict(claimed, computed)
+		return listUnrecordedPremises(analysis, claimed), checkReleasedVerdict(analysis, claimed, computed)
 	}
 	if proto.Equal(claimed, computed) {
 		return nil, nil

@@ -1,0 +1,267 @@
+package verdict_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/verdict"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// newCountedScript returns a script whose hops count the flow, which has unmarkedCount packets before each mark.
+func newCountedScript(unmarkedCount uint64) *script {
+	s := newScript()
+	s.isCounted, s.unmarkedCount = true, unmarkedCount
+	s.armAll()
+	return s
+}
+
+func (s *script) deliver(packetCount int) {
+	for range packetCount {
+		s.mark(s.a, s.b, s.c)
+	}
+}
+
+// strip marks a packet that loses its mark between a and b, and is delivered.
+func (s *script) strip() {
+	s.mark(s.a)
+	s.count(s.unmarkedCount+1, s.b, s.c)
+}
+
+// loseMark marks a packet that is lost between a and b. The unmarked ones before it are delivered.
+func (s *script) loseMark() {
+	s.mark(s.a)
+	s.count(s.unmarkedCount, s.b, s.c)
+}
+
+// endWindow closes the sampler 5 s after the last mark, and returns the time.
+func (s *script) endWindow() (closeTime time.Duration, sampler *pb.SamplerStatus) {
+	closeTime = s.a.computeTime(s.packetCount) + 5*second
+	sampler = s.a.issueWatermark(closeTime).Samplers[0]
+	sampler.State, sampler.OpenTime, sampler.CloseTime = pb.SamplerState_sampler_window_ended, new(s.a.toHopTime(second/2)), new(s.a.toHopTime(closeTime))
+	return closeTime, sampler
+}
+
+var countTests = []struct {
+	name, expected string
+	unmarkedCount  uint64
+	write          func(s *script)
+}{
+	{"counts that balance", "no_loss delivered=40", 500, func(s *script) {
+		s.deliver(40)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"unmarked packets lost on a link", "inconclusive unsampled_loss b delivered=40", 500, func(s *script) {
+		s.deliver(20)
+		s.count(11, s.a)
+		s.deliver(20)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"unmarked packets lost in a hop", "inconclusive unsampled_loss c delivered=40", 500, func(s *script) {
+		s.deliver(20)
+		s.count(11, s.a, s.b)
+		s.c.flowCounts[pb.EventKind_arrive] += 11
+		s.deliver(20)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"under 0.05% of the flow", "no_loss delivered=40", 500, func(s *script) {
+		s.deliver(20)
+		s.count(9, s.a)
+		s.deliver(20)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"two packets", "no_loss delivered=40", 1, func(s *script) {
+		s.deliver(20)
+		s.count(2, s.a)
+		s.deliver(20)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"packets that marks overtook", "no_loss delivered=41", 10, func(s *script) {
+		s.deliver(20)
+		s.count(8, s.a)
+		s.deliver(1)
+		s.count(8, s.b, s.c)
+		s.deliver(19)
+		s.count(8, s.a)
+		s.deliver(1)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"the rest of a burst, lost after the last mark", "inconclusive unsampled_loss b delivered=2", 0, func(s *script) {
+		s.deliver(2)
+		s.count(100, s.a)
+		s.endWindow()
+		s.finish(s.b, s.c)
+	}},
+	{"the rest of a burst may be under way", "inconclusive records_incomplete c delivered=2", 0, func(s *script) {
+		s.deliver(2)
+		s.count(100, s.a)
+		closeTime, _ := s.endWindow()
+		s.c.issueWatermark(closeTime + second/2)
+	}},
+	{"the rest of a burst, delivered", "no_loss delivered=2", 0, func(s *script) {
+		s.deliver(2)
+		s.count(100, s.a, s.b, s.c)
+		closeTime, _ := s.endWindow()
+		s.c.issueWatermark(closeTime + 20*millisecond)
+	}},
+	{"a lost mark between two that crossed", "dropped before_hop:b:unknown=1 delivered=4", 5, func(s *script) {
+		s.deliver(2)
+		s.loseMark()
+		s.deliver(2)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"a stripped mark between two that crossed", "inconclusive mark_lost b delivered=4 unproven=1", 5, func(s *script) {
+		s.deliver(2)
+		s.strip()
+		s.deliver(2)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"no packet is named on a link that strips marks", "inconclusive mark_lost b delivered=12 unproven=2", 5, func(s *script) {
+		s.deliver(4)
+		s.strip()
+		s.deliver(4)
+		s.loseMark()
+		s.deliver(4)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"a mark that vanished before the receiver counted", "inconclusive mark_unverified b delivered=2 unproven=1", 5, func(s *script) {
+		s.loseMark()
+		s.deliver(2)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"a link that fails for good", "dropped before_hop:b:unknown=3 delivered=2", 5, func(s *script) {
+		s.deliver(2)
+		s.count(2, s.a, s.b, s.c)
+		for range 3 {
+			s.mark(s.a)
+		}
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"a link that strips every mark from some time on", "inconclusive mark_lost b delivered=2 unproven=30", 5, func(s *script) {
+		s.deliver(2)
+		for range 30 {
+			s.strip()
+		}
+		s.b.issueWatermark(20 * second)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"the same on a flow that is too fast for readings to agree", "inconclusive mark_lost b delivered=2 unproven=60", 500, func(s *script) {
+		s.deliver(2)
+		for range 60 {
+			s.strip()
+		}
+		s.b.issueWatermark(20 * second)
+		s.count(5000, s.a)
+		s.finish(s.a, s.c)
+	}},
+	{"a link that recovers as the sample ends", "inconclusive mark_unverified b delivered=2 unproven=30", 5, func(s *script) {
+		s.deliver(2)
+		for range 30 {
+			s.mark(s.a)
+		}
+		s.count(100000, s.a, s.b, s.c)
+		s.b.issueWatermark(20 * second)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"a thin sample whose counts cover the flow", "no_loss delivered=3", 100, func(s *script) {
+		s.deliver(3)
+		_, sampler := s.endWindow()
+		sampler.DisplacedCount, sampler.MatchedCount = 50, 303
+	}},
+	{"a thin sample whose counts begin late", "inconclusive sample_incomplete a delivered=3", 100, func(s *script) {
+		s.deliver(3)
+		_, sampler := s.endWindow()
+		sampler.DisplacedCount, sampler.MatchedCount = 50, 3000
+	}},
+	{"a short stall of the first hop", "no_loss delivered=3", 0, func(s *script) { stallFirstHop(s, 3, 2*second) }},
+	{"a long stall of the first hop", "inconclusive hop_stalled a delivered=3", 0, func(s *script) { stallFirstHop(s, 3, 5*second) }},
+	{"a stalled first hop says nothing about traffic", "inconclusive hop_stalled a", 0, func(s *script) { stallFirstHop(s, 0, 2*second) }},
+	{"a hint may have got the packets", "inconclusive records_incomplete standby delivered=2 unproven=1", 5, func(s *script) { loseBesideHint(s, second) }},
+	{"a hint that has been idle has not", "dropped before_hop:b:unknown=1 delivered=2", 5, func(s *script) { loseBesideHint(s, 3*second) }},
+	{"a dead hint is not waited for", "dropped before_hop:b:unknown=1 delivered=2", 5, func(s *script) {
+		loseBesideHint(s, second).State = pb.ArmState_unreachable
+	}},
+	{"corrupt marks that the watermark may omit", "inconclusive mark_unverified b delivered=2 unproven=1", 5, func(s *script) {
+		s.deliver(1)
+		s.loseMark()
+		s.deliver(1)
+		s.finish(s.a, s.c)
+		s.b.issueWatermark(30 * second).CorruptMarksSince = new(s.b.toHopTime(10 * second))
+	}},
+	{"a sampler that opened after an outage of the tracer", "inconclusive tracer_unavailable ", 0, func(s *script) {
+		s.outages = []*pb.Interval{{Start: int64(-time.Minute), End: 0}}
+		s.endWindow()
+	}},
+}
+
+func stallFirstHop(s *script, packetCount int, duration time.Duration) {
+	s.deliver(packetCount)
+	_, sampler := s.endWindow()
+	sampler.Stalls = []*pb.Interval{{Start: s.a.toHopTime(second), End: s.a.toHopTime(second + duration)}}
+}
+
+// loseBesideHint loses the packet of 1.1 s between a and b, while a hint is known to be idle until idleTime.
+func loseBesideHint(s *script, idleTime time.Duration) *pb.HopEvidence {
+	hint := &scriptHop{script: s, evidence: &pb.HopEvidence{SwitchId: "standby", IsHint: true, IdleUntil: new(int64(idleTime))}}
+	hint.arm(0, 0)
+	s.hints = append(s.hints, hint.evidence)
+	s.deliver(1)
+	s.loseMark()
+	s.deliver(1)
+	s.finish(s.a, s.b, s.c)
+	return hint.evidence
+}
+
+func TestDecideWithCounts(t *testing.T) {
+	for _, test := range countTests {
+		t.Run(test.name, func(t *testing.T) {
+			s := newCountedScript(test.unmarkedCount)
+			test.write(s)
+			s.checkInAnyOrder(t, test.expected)
+		})
+	}
+}
+
+func TestCountsAreShownWherePacketsWentMissing(t *testing.T) {
+	s := newCountedScript(99)
+	s.deliver(30)
+	s.count(7, s.a, s.b)
+	s.deliver(30)
+	s.finish(s.a, s.b, s.c)
+	forward := verdict.Decide(s.buildEvidence(t, s.reports)).GetDirections()[0]
+	var missingCounts []uint64
+	for index, node := range forward.GetNodes() {
+		if missingCounts = append(missingCounts, node.GetFlowCounts().GetMissingCount()); index < len(forward.GetEdges()) {
+			missingCounts = append(missingCounts, forward.Edges[index].GetFlowCounts().GetMissingCount())
+		}
+	}
+	if expected := []uint64{0, 0, 0, 7, 0}; !slices.Equal(missingCounts, expected) || forward.GetCause().GetLastSeenSwitchId() != "b" {
+		t.Errorf("missing counts along the path = %v and cause = %v, expected %v and the link from b", missingCounts, forward.GetCause(), expected)
+	}
+	if counts := forward.GetFlowCounts(); counts.GetEnteredCount() != 59*100+1+7 || counts.GetMissingCount() != 7 || counts.GetCoverage() != pb.CountCoverage_counts_complete {
+		t.Errorf("flow_counts = %v, expected 7 of 5908 missing, and complete", counts)
+	}
+	// The loss precedes the mark of 4 s.
+	for _, period := range forward.GetTimeline() {
+		start, end := period.GetPeriod().GetStart().AsDuration(), period.GetPeriod().GetEnd().AsDuration()
+		if hasLoss := start <= 4*second && end > 4*second; hasLoss != (period.GetFlowMissingCount() == 7) {
+			t.Errorf("the period from %s to %s has %d missing packets", start, end, period.GetFlowMissingCount())
+		}
+	}
+}
+
+func TestLargeUnprovenGroupDecidesTheOutcome(t *testing.T) {
+	for unprovenCount, expected := range map[int]pb.Outcome{10: pb.Outcome_denied, 11: pb.Outcome_inconclusive} {
+		s := newScript()
+		s.a.arm(0, 0)
+		s.a.discard(s.mark(), denial)
+		for range unprovenCount {
+			s.mark(s.a)
+		}
+		s.finish(s.a)
+		if result := verdict.Decide(s.buildEvidence(t, s.reports)); result.GetOutcome() != expected || len(result.GetDirections()[0].GetLossSites()) != 1 {
+			t.Errorf("1 denied and %d unproven packets give %v, expected %s and the site", unprovenCount, result, expected)
+		}
+	}
+}
