@@ -14,6 +14,9 @@ import (
 const (
 	// minSparseLossCount packets suffice if one site has taken all of a sparse flow.
 	minSparseLossCount = 3
+	// Replies that need more than sparseLossTime for a full sample need only minSlowReplyCount marks, in which a site that
+	// takes 10% shows with 99% probability. Forward loss is what makes them slow.
+	minSlowReplyCount = 44
 	// Marking goes on while the counters show more than unexplainedLossPercent missing at a site without a proven loss.
 	unexplainedLossPercent = 3
 )
@@ -76,44 +79,89 @@ func isSameLocation(left, right proof.Site) bool {
 	return left.Kind == right.Kind && left.SwitchID == right.SwitchID && (left.Kind == pb.SiteKind_at_hop || left.PreviousSwitchID == right.PreviousSwitchID)
 }
 
-// findEarlyEnd returns why marking can stop now, if it can.
-func (t *Tracer) findEarlyEnd(analysis *proof.Analysis) (cause pb.EndCause) {
-	isSampleSufficient := len(t.newOrigins) == 0
+// earlyEnd is a finding that further marks would not change.
+type earlyEnd struct {
+	cause pb.EndCause
+	// isImmediate is set if the sample need not grow large enough to show a second site.
+	isImmediate bool
+}
+
+// findEarlyEnd returns the zero earlyEnd if marking must go on.
+func (t *Tracer) findEarlyEnd(analysis *proof.Analysis) (found earlyEnd) {
+	isLossExplained := true
 	for index := range analysis.Samples {
 		sample := &analysis.Samples[index]
 		ends := t.listPathEnds(analysis, sample)
-		isSampleSufficient = isSampleSufficient && t.isSufficient(sample) && !hasUnexplainedLoss(analysis, sample.Direction, ends.ends)
+		isLossExplained = isLossExplained && !hasUnexplainedLoss(analysis, sample.Direction, ends.ends)
 		for _, end := range ends.ends {
-			endCause, isTotal := pb.EndCause_lasting_loss, len(ends.ends) == 1 && ends.otherCount == 0 && !t.hasDelivery(sample.Direction)
+			cause, isTotal := pb.EndCause_lasting_loss, len(ends.ends) == 1 && ends.otherCount == 0 && !t.hasDelivery(sample.Direction)
 			switch {
 			case end.provenCount+end.unobservableCount == 0:
 				continue
 			case end.provenCount == 0:
-				endCause = pb.EndCause_path_unobservable
+				cause = pb.EndCause_path_unobservable
 			case isTotal:
-				endCause = pb.EndCause_total_loss
+				cause = pb.EndCause_total_loss
 			}
 			// A trace that waits for loss has its answer once the loss that it proved is over.
 			if (isTotal && end.packetCount >= minSparseLossCount && t.loss.roundTime >= end.firstTime+timing.sparseLossTime) || (end.provenCount > 0 && t.isWaitingForLoss()) {
-				return endCause
+				return earlyEnd{cause, true}
 			}
 			hasLasted := end.lastTime-end.firstTime >= timing.lastingLossTime || t.openSession(end.site.SwitchID).isDown
-			if hasLasted && end.lastTime >= ends.lastMarkTime-t.getTransitBound()-timing.recentLossTime && cause != pb.EndCause_lasting_loss {
-				cause = endCause
+			if hasLasted && end.lastTime >= ends.lastMarkTime-t.getTransitBound()-timing.recentLossTime && found.cause != pb.EndCause_lasting_loss {
+				found.cause = cause
 			}
 		}
 	}
-	if !isSampleSufficient {
-		return pb.EndCause_end_cause_unspecified
+	if !isLossExplained {
+		return earlyEnd{}
 	}
-	return cause
+	return found
 }
 
-// isSufficient reports whether sample is large enough to show a second site, or no more can be expected of it.
-func (t *Tracer) isSufficient(sample *proof.Sample) bool {
-	return sample.MarkedCount-sample.CountPackets(pb.Fate_discovery) >= proof.MinSampleCount || !t.hasOrigin(func(o *origin) bool {
-		return o.GetDirection() == sample.Direction && !o.isClosed && !o.isStopping && (o.hasMatched || !t.isSlow(o))
-	})
+// endEarly stops marking if the review has found the answer and each direction has enough marks.
+func (t *Tracer) endEarly() {
+	if t.review.earlyEnd.cause == pb.EndCause_end_cause_unspecified {
+		return
+	}
+	isSufficient := len(t.newOrigins) == 0
+	for _, direction := range []pb.Direction{pb.Direction_forward, pb.Direction_reply} {
+		isSufficient = t.checkSampleSize(direction) && isSufficient
+	}
+	if isSufficient || t.review.earlyEnd.isImmediate {
+		t.stopMarking(t.review.earlyEnd.cause)
+	}
+}
+
+// checkSampleSize reports whether direction has enough marks to show a second site, or no more can be expected of it.
+// If not, it asks for the status of its samplers when they will have.
+func (t *Tracer) checkSampleSize(direction pb.Direction) bool {
+	var markedCount uint32
+	var rate float64
+	var active []*origin
+	for _, o := range t.origins {
+		if o.GetDirection() != direction {
+			continue
+		}
+		discoveryCount := sumGrants(t.state.GetGrants(), func(grant *pb.Grant) bool { return o.holds(grant) && grant.GetIsDiscovery() })
+		markedCount += o.sampler.GetMarkedCount() - min(discoveryCount, o.sampler.GetMarkedCount())
+		if !o.isClosed && !o.isStopping && (o.hasMatched || !t.isSlow(o)) {
+			rate, active = rate+t.estimateRate(o), append(active, o)
+		}
+	}
+	missingCount := proof.MinSampleCount - min(proof.MinSampleCount, max(markedCount, t.review.sampleCounts[direction]))
+	if direction == pb.Direction_reply && len(active) > 0 && computeDuration(proof.MinSampleCount, rate) > timing.sparseLossTime {
+		missingCount -= min(missingCount, proof.MinSampleCount-minSlowReplyCount)
+	}
+	if missingCount == 0 || len(active) == 0 {
+		return true
+	}
+	for _, o := range active {
+		if o.isOpen() {
+			o.session.pollStatus(max(timing.retryDelay/2, min(computeDuration(float64(missingCount)+0.5, rate), timing.sparseLossTime/2)))
+		}
+	}
+	return false
 }
 
 // hasUnexplainedLoss reports whether the counters show loss at a hop or link where no marked packet has ended.

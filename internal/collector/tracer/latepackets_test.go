@@ -74,7 +74,7 @@ func TestWaitForLatePacketsEnds(t *testing.T) {
 		isUnreachable  bool
 		maxWait        time.Duration
 	}{
-		{"receiver answers", "dropped before_hop s3", false, 37 * time.Second},
+		{"receiver answers", "dropped before_hop s3", false, 39 * time.Second},
 		{"receiver fails within the margin", "inconclusive hop_unreachable s3", true, 100 * time.Second},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -86,5 +86,14 @@ func TestWaitForLatePacketsEnds(t *testing.T) {
 				t.Errorf("verdict = %q after %s, expected %q within %s", actual, n.verdictTime, test.expected, test.maxWait)
 			}
 		})
+	}
+}
+
+func TestSmallSampleDoesNotNameASlowLink(t *testing.T) {
+	n := newNetwork(t, true)
+	n.plan.PacketCap, n.switches[2].linkDelay = 12, 6*time.Second
+	n.run()
+	if actual := describe(n.verdict); actual != "no_loss" || n.verdict.GetDirections()[0].GetEdges()[2].GetMaxTransit().AsDuration() < 5900*time.Millisecond {
+		t.Errorf("verdict = %q with edges %v, expected no_loss and a transit of 6s", actual, n.verdict.GetDirections()[0].GetEdges())
 	}
 }

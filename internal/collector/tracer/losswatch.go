@@ -3,7 +3,6 @@ package tracer
 import (
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -96,13 +95,16 @@ func (t *Tracer) computeNextRoundTime() time.Duration {
 		// The sign was false, as when packets overtake one another. A hop gives it only once.
 		return w.roundTime + max(timing.sparseLossTime, w.roundTime-w.signTime)
 	}
-	sampleTime := unset
-	for _, o := range t.origins {
-		if markedCount := o.sampler.GetMarkedCount(); o.isOpen() && o.hasMatched && markedCount <= proof.MinSampleCount {
-			sampleTime = max(sampleTime, o.session.statusTime+computeDuration(float64(proof.MinSampleCount+1-markedCount), t.estimateRate(o)))
-		}
+	// The first loss may have come late, and one on a link shows only after the transit bound.
+	endTime := firstTime + timing.lastingLossTime
+	if len(t.review.lossyReceiverIDs) > 0 && w.hasDelivery {
+		endTime += timing.retryDelay
 	}
-	endTime := min(max(firstTime+timing.lastingLossTime, sampleTime), firstTime+timing.sparseLossTime)
+	if t.hasOrigin(t.isSparse) {
+		endTime = firstTime + timing.sparseLossTime
+	} else if t.review.earlyEnd.cause != pb.EndCause_end_cause_unspecified {
+		return w.roundTime + timing.sparseLossTime
+	}
 	return max(endTime, w.roundTime+max(timing.minRoundInterval, (w.roundTime-w.signTime)/5))
 }
 

@@ -15,7 +15,10 @@ func (t *Tracer) requestEvidence() {
 	}
 	t.requestLastRecords()
 	if t.review.time < t.ending.closeTime {
-		// The premises of that review leave out the last packets.
+		// The premises of that review leave out the last packets, but a link that lost some will lose those too.
+		for _, switchID := range t.review.lossyReceiverIDs {
+			t.requestProof(t.openSession(switchID), t.ending.closeTime+t.getTransitBound()+timing.lastPacketMargin)
+		}
 		return
 	}
 	for _, premise := range t.review.pending {
@@ -37,6 +40,13 @@ func (t *Tracer) requestEvidence() {
 // hasPendingLink reports whether packets that vanished on a link wait for a further premise.
 func (t *Tracer) hasPendingLink() bool {
 	return slices.ContainsFunc(t.review.pending, func(premise pendingPremise) bool { return premise.hasVanished })
+}
+
+// awaitsLateArrivals reports whether packets are waited for beyond their transit bound. They may come at any time.
+func (t *Tracer) awaitsLateArrivals() bool {
+	return t.review.time >= t.ending.closeTime && slices.ContainsFunc(t.review.pending, func(premise pendingPremise) bool {
+		return premise.dueTime > t.ending.closeTime+t.getTransitBound()+timing.retryDelay
+	})
 }
 
 // requestProof asks s for a watermark that is provably from dueTime or later. A status does for a switch that has

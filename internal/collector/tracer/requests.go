@@ -35,6 +35,8 @@ func (t *Tracer) getDesiredSubscription(s *session) subscription {
 		desired.flushInterval = timing.attachmentFlushInterval
 	case !s.isOnPath && s.subscribeTime != unset:
 		desired.flushInterval = s.sent.flushInterval
+	case t.phase == proving && (s.sent.flushInterval == timing.lateFlushInterval || t.awaitsLateArrivals()):
+		desired.flushInterval = timing.lateFlushInterval
 	case t.now < t.watchedUntil:
 		desired.flushInterval = timing.watchedFlushInterval
 	case t.hasOrigin(t.isSparse):

@@ -17,6 +17,11 @@ type review struct {
 	pending []pendingPremise
 	// usedCounts has, for each grant, how many of its first IDs may have been used.
 	usedCounts []uint32
+	earlyEnd   earlyEnd
+	// sampleCounts has the marks of each direction, without discovery packets.
+	sampleCounts [pb.Direction_reply + 1]uint32
+	// lossyReceiverIDs are those of the links on which packets have vanished.
+	lossyReceiverIDs []string
 	// unverifiedLinks lost marks that no counter covers, and have no proven loss.
 	unverifiedLinks []proof.Site
 	// hasEndedPacket is set if a packet has come as far as it will.
@@ -133,6 +138,7 @@ func (t *Tracer) analyze(summary *pb.Evidence) {
 	}
 	var missingCount uint64
 	for _, sample := range analysis.Samples {
+		r.sampleCounts[sample.Direction] = uint32(sample.MarkedCount - min(sample.MarkedCount, sample.CountPackets(pb.Fate_discovery)))
 		if sample.Missing.State == fact.Pending {
 			r.addPending(&sample.Missing, false)
 		}
@@ -142,6 +148,7 @@ func (t *Tracer) analyze(summary *pb.Evidence) {
 			}
 		}
 	}
+	t.awaitSilentLinks(analysis)
 	for _, balance := range summary.GetBalances() {
 		if balance.GetScope() == pb.CountScope_path_scope {
 			missingCount += balance.GetMissingCount() + balance.GetOverdueCount()
@@ -151,8 +158,34 @@ func (t *Tracer) analyze(summary *pb.Evidence) {
 		return
 	}
 	t.noteMissingPackets(missingCount)
-	if cause := t.findEarlyEnd(analysis); cause != pb.EndCause_end_cause_unspecified {
-		t.stopMarking(cause)
+	r.earlyEnd = t.findEarlyEnd(analysis)
+}
+
+// awaitSilentLinks gives a link on which nothing arrives any more silentLinkTimeout to deliver its packets, although its
+// premises hold. A small sample would otherwise end, and name a slow link, sooner than a full one.
+func (t *Tracer) awaitSilentLinks(analysis *proof.Analysis) {
+	firstTimes := map[string]time.Duration{}
+	var silentIDs []string
+	for _, sample := range analysis.Samples {
+		for _, group := range sample.Groups {
+			if !group.IsOnLink() || !group.HasVanished() {
+				continue
+			}
+			last, receiverID := group.Steps[len(group.Steps)-1], group.Site.SwitchID
+			leaveTime := time.Duration(analysis.GetInterval(last).Start.Latest())
+			if firstTime, found := firstTimes[receiverID]; last.GetMarkCheck() != pb.MarkCheck_counts_balance && (!found || leaveTime < firstTime) {
+				firstTimes[receiverID] = leaveTime
+			}
+			if last.GetMarkCheck() == pb.MarkCheck_nothing_arrived && !slices.Contains(silentIDs, receiverID) {
+				silentIDs = append(silentIDs, receiverID)
+			}
+		}
+	}
+	for _, receiverID := range silentIDs {
+		dueTime := firstTimes[receiverID] + t.getTransitBound() + timing.silentLinkTimeout
+		if s := t.openSession(receiverID); s.state == pb.ArmState_armed && !s.hasWatermark(dueTime) {
+			t.review.addPending(&proof.Missing{Result: fact.Result{SwitchID: receiverID, DueTime: int64(dueTime)}}, true)
+		}
 	}
 }
 
@@ -164,6 +197,9 @@ func (t *Tracer) reviewGroup(analysis *proof.Analysis, sample *proof.Sample, gro
 	r.hasStrippedMarks = r.hasStrippedMarks || group.Missing.HasCause(fact.MarksStripped)
 	if isMissing {
 		t.noteLossSign(t.now)
+	}
+	if group.HasVanished() && group.IsOnLink() && !slices.Contains(r.lossyReceiverIDs, group.Site.SwitchID) {
+		r.lossyReceiverIDs = append(r.lossyReceiverIDs, group.Site.SwitchID)
 	}
 	r.hasMissingPacket = r.hasMissingPacket || isMissing || (group.State == pb.Fate_unproven && group.Steps != nil &&
 		time.Duration(analysis.GetInterval(group.Steps[0]).Start.Earliest()) < t.loss.roundTime-t.getTransitBound())

@@ -24,7 +24,7 @@ var timing = struct {
 
 	// A message costs as much as a thousand records, so the records of most traces wait for their last packet or for a
 	// fetch. Those of a sparse flow would wait long enough to be lost in a reboot.
-	slowFlushInterval, sparseFlushInterval, watchedFlushInterval, attachmentFlushInterval time.Duration
+	slowFlushInterval, sparseFlushInterval, watchedFlushInterval, lateFlushInterval, attachmentFlushInterval time.Duration
 	// A sampler is asked for its rate rateCheckDelay after it opened. A call of Progress lasts for watchDuration.
 	rateCheckDelay, watchDuration time.Duration
 
@@ -45,6 +45,8 @@ var timing = struct {
 	// costing rules. They are read every counterReadInterval while unmarked packets arrive. A sample of less than
 	// shortSampleTime could end before that.
 	silentLinkDelay, counterReadInterval, shortSampleTime time.Duration
+	// If the deadline allows, a link on which nothing arrives is named only silentLinkTimeout after the transit bound.
+	silentLinkTimeout time.Duration
 
 	// Early ends. A loss must have lasted for lastingLossTime, and gone on within recentLossTime of the latest mark that
 	// can be proven lost. A sparse flow must have lost every packet for sparseLossTime.
@@ -94,13 +96,14 @@ var timing = struct {
 	maxClockUncertainty: 20 * time.Millisecond, maxBacklogWait: 10 * time.Second,
 
 	slowFlushInterval: time.Minute, sparseFlushInterval: 10 * time.Second, watchedFlushInterval: 500 * time.Millisecond,
-	attachmentFlushInterval: 10 * time.Millisecond, rateCheckDelay: 3 * time.Second, watchDuration: 5 * time.Second,
+	lateFlushInterval: 200 * time.Millisecond, attachmentFlushInterval: 10 * time.Millisecond, rateCheckDelay: 3 * time.Second, watchDuration: 5 * time.Second,
 
 	lookupInterval: 500 * time.Millisecond, migrationTimeout: 10 * time.Second,
 	refusalTimeout: 30 * time.Second, siblingTimeout: 10 * time.Second,
 	idleReplyTime: time.Second, noTrafficNoticeDelay: 5 * time.Second,
 	grantLeadTime: time.Second, singleGrantTime: 4 * time.Second, hintTimeout: 250 * time.Millisecond, restartTimeout: 10 * time.Second,
 	silentLinkDelay: 300 * time.Millisecond, counterReadInterval: 300 * time.Millisecond, shortSampleTime: 2 * time.Second,
+	silentLinkTimeout: 6 * time.Second,
 
 	lastingLossTime: 5 * time.Second, recentLossTime: 3 * time.Second, sparseLossTime: 10 * time.Second,
 	minRoundInterval: 1500 * time.Millisecond, lossPollInterval: time.Second,

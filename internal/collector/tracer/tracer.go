@@ -275,6 +275,7 @@ func (t *Tracer) drive() {
 	summary := t.updateReview()
 	t.openHints()
 	if t.phase == marking {
+		t.endEarly()
 		t.countSilentLinks()
 		t.paceOrigins()
 	}

@@ -1,0 +1,35 @@
+# What the flow counts may conclude
+
+Counters withhold, and never name. This entry is about the arithmetic in `internal/evidence`; the agent's side has its own.
+
+## Marks that vanish on a link
+
+| position of the mark | rule | why |
+|---|---|---|
+| Between two marks that both ends counted | Named if the interval misses at least as many packets as marks. If it and its neighbours miss fewer, the link strips marks. | One overtaking packet moves a loss into the next interval, so one interval alone does not show stripping. |
+| After the last such mark | Named if the receiver's count did not grow beyond what was sent before the first of them. | The first version demanded the anchor's count exactly. One unmarked packet between the anchor and the outage left all later marks unverified. |
+| Before the first | Unverified, unless a requested counter stayed 0. | The design allowed the old rule here. That blames a link that strips marks only at the start. |
+| Its connection has no second mark, or no counter | Named if other marks crossed before and after it. With protocol 1, if any did. | A wildcard over new connections never has an interval. |
+
+"Deficit at least the missing marks" was rejected for open intervals: a reading includes later packets, and a link with 50% loss that starts to strip would pass it.
+
+A link strips marks in an open interval if an upper bound on the missing packets is below the vanished marks, or, on a flow too fast for two readings to agree, if that loss rate
+would take all those marks with a probability of at most 1e-7. The loss rate is bounded only over the time in which marks were sent. The released rule used any time, so a link
+that recovered as the sample ended was `mark_lost`.
+
+## Reordering
+
+The deficit between the first and the last anchor is the loss, plus packets that overtook the first, plus packets that the last overtook. A rigorous bound subtracts a
+transit bound's worth of traffic, which is 5,000 packets in the case that must show 150. So order is inferred from the marks.
+
+| attempt | result |
+|---|---|
+| Subtract twice the largest fall of the deficit | 46 of 600 schedules failed, most with counts too high in samples of 3 to 20 marks. |
+| Also doubt the intervals within the anchors' spread of delay of either end | Most of those passed. But a stall of 3 s near the end cancelled a real loss of 20 of 595, and gave a wrong `no_loss` in `restarts`. |
+
+A packet that no mark's delay betrays cannot be told from a lost one while the flow goes on. The later steps are in the entries on the simulation.
+
+## The tail
+
+Packets after the last mark are compared by readings. They count as missing only on a downstream reading that is the transit bound and the margin later. A healthy flow
+passes at the first reading, so only a real deficit waits.
