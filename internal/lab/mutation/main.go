@@ -1,4 +1,4 @@
-// Command mutation removes each evidence condition from the product in turn, and prints the tests that notice as a
+// Command mutation removes each premise of internal/proof, and each other evidence condition, in turn, and prints the tests that notice as a
 // Markdown table. It changes no file: the compiler reads the mutated source through "go test -overlay". Run it from
 // the root of the repository. Arguments select conditions by name.
 package main
@@ -19,8 +19,13 @@ import (
 	"strings"
 )
 
-// testedPackages hold the unit tests of the evidence rules, and the simulation.
-var testedPackages = []string{"./mark", "./agent", "./internal/verdict", "./internal/evidence", "./internal/collector/tracer", "./internal/lab/simulation"}
+// stages are the arguments of "go test", the quickest first. A mutation goes on to the next only if it survives.
+var stages = [][]string{
+	{"./internal/fact", "./internal/proof", "./internal/verdict", "./internal/evidence"},
+	{"./mark", "./agent", "./internal/collector/tracer"},
+	{"-run=TestRegressions", "./internal/lab/simulation"},
+	{"-run=TestRandomSchedules", "./internal/lab/simulation"},
+}
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
@@ -33,6 +38,10 @@ func main() {
 }
 
 func runMutations(ctx context.Context, output io.Writer, conditions []string) error {
+	mutations, err := listMutations(".")
+	if err != nil {
+		return err
+	}
 	for _, condition := range conditions {
 		if !slices.ContainsFunc(mutations, func(m mutation) bool { return m.condition == condition }) {
 			return fmt.Errorf("no mutation has the condition %q", condition)
@@ -59,6 +68,11 @@ func runMutations(ctx context.Context, output io.Writer, conditions []string) er
 	return survivors
 }
 
+func listMutations(rootDirectory string) ([]mutation, error) {
+	premiseMutations, err := listPremiseMutations(rootDirectory)
+	return append(premiseMutations, sourceMutations...), err
+}
+
 // apply returns the mutated source of the repository at rootDirectory.
 func (m *mutation) apply(rootDirectory string) ([]byte, error) {
 	source, err := os.ReadFile(filepath.Join(rootDirectory, m.path))
@@ -68,7 +82,7 @@ func (m *mutation) apply(rootDirectory string) ([]byte, error) {
 	if count := bytes.Count(source, []byte(m.original)); count != 1 {
 		return nil, fmt.Errorf("%s contains %q %d times, expected once", m.path, m.original, count)
 	}
-	return bytes.Replace(source, []byte(m.original), []byte(m.replacement), 1), nil
+	return append(bytes.Replace(source, []byte(m.original), []byte(m.replacement), 1), m.suffix...), nil
 }
 
 // run returns the tests that fail under m.
@@ -90,10 +104,19 @@ func (m *mutation) run(ctx context.Context) ([]string, error) {
 	return runTests(ctx, "-overlay", overlayPath)
 }
 
-// runTests returns the top-level tests that fail. A build failure is an error, so it never counts as a detection.
+// runTests returns the tests that fail in the first stage that has any.
 func runTests(ctx context.Context, flags ...string) ([]string, error) {
-	arguments := slices.Concat([]string{"test", "-json", "-vet=off", "-timeout=5m"}, flags, testedPackages)
-	command := exec.CommandContext(ctx, "go", arguments...)
+	for _, stage := range stages {
+		if failedTests, err := runStage(ctx, slices.Concat(flags, stage)); err != nil || len(failedTests) > 0 {
+			return failedTests, err
+		}
+	}
+	return nil, nil
+}
+
+// runStage returns the top-level tests that fail. A build failure is an error, so it never counts as a detection.
+func runStage(ctx context.Context, arguments []string) ([]string, error) {
+	command := exec.CommandContext(ctx, "go", append([]string{"test", "-json", "-vet=off", "-timeout=10m"}, arguments...)...)
 	// A failing property test would otherwise write its input into testdata.
 	command.Env = append(os.Environ(), "RAPID_NOFAILFILE=true")
 	events, runErr := command.Output()

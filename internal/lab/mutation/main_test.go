@@ -8,6 +8,10 @@ import (
 
 // TestMutationsApply fails when a change to the product leaves a mutation behind.
 func TestMutationsApply(t *testing.T) {
+	mutations, err := listMutations("../../..")
+	if err != nil {
+		t.Fatal(err)
+	}
 	for _, m := range mutations {
 		source, err := m.apply("../../..")
 		if err == nil {

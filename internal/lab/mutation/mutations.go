@@ -5,55 +5,53 @@ type mutation struct {
 	condition, description string
 	path                   string
 	original, replacement  string
+	// suffix is appended to the file.
+	suffix string
 }
 
 const (
-	proofPath   = "internal/verdict/proof.go"
-	samplerPath = "agent/sampler.go"
+	checkPath     = "internal/fact/check.go"
+	premisesPath  = "internal/proof/packetpremises.go"
+	markCheckPath = "internal/evidence/markcheck.go"
+	samplerPath   = "agent/sampler.go"
 )
 
-var mutations = []mutation{
-	{"armed", "a link is blamed although the receiver was armed after the send", proofPath,
-		"!candidate.GetConfirmed() || candidate.clock.Latest(candidate.GetArmedSince()) > from", "!candidate.GetConfirmed()"},
-	{"armed", "a hop is blamed before it confirmed its rule", proofPath,
-		"!current.GetConfirmed() || !current.hasPassed(", "!current.hasPassed("},
-	{"same epoch", "the arming of one epoch and the watermark of another prove silence", proofPath,
-		"if candidate.GetWatermark() != nil && candidate.clock.Earliest(candidate.GetWatermark().GetTime()) >= until {",
-		"if slices.ContainsFunc(target.epochs, func(e *epoch) bool { return e.GetWatermark() != nil && e.clock.Earliest(e.GetWatermark().GetTime()) >= until }) {"},
-	{"predecessor's leave", "a hop is blamed without the leave record of its predecessor", proofPath,
-		"if !j.hasCounterpart(steps, arrive) {", "if false {"},
-	{"watermark", "a hop is blamed before its watermark has passed", proofPath,
-		"!current.GetConfirmed() || !current.hasPassed(computeLastTime(awaited))", "!current.GetConfirmed()"},
-	{"watermark", "a link is blamed before the receiver's watermark has passed", proofPath,
-		"if candidate.GetWatermark() != nil && candidate.clock.Earliest(candidate.GetWatermark().GetTime()) >= until {", "if true {"},
-	{"watermark", "a watermark passes while some of its records are outstanding", "internal/evidence/epoch.go",
-		"if waiting.GetRecordCount() > accountedCount {", "if waiting.GetRecordCount() > accountedCount && false {"},
-	{"watermark", "a gap at the receiver is ignored", proofPath,
-		"case covering.hasGap(", "case false && covering.hasGap("},
-	{"queue drain", "a watermark is issued over packets that wait in the datapath", "agent/watermark.go",
-		"a.config.Datapath.Drain(t.tag, func() { a.finishWatermark(t, watermark) })", "a.finishWatermark(t, watermark)"},
-	{"transit bound", "silence counts from the moment of the leave", proofPath,
-		"sender.clock.Latest(computeLastTime(leave)) + transitTime", "sender.clock.Latest(computeLastTime(leave)) + 0*transitTime"},
-	{"byte order", "a swapped packet ID is not restored", "mark/mark.go",
-		"packetField = bits.ReverseBytes16(packetField)", "_ = bits.ReverseBytes16(packetField)"},
-	{"byte order", "a swapped tag is not restored", "mark/mark.go",
-		"tagField = bits.ReverseBytes64(tagField)", "_ = bits.ReverseBytes64(tagField)"},
-	{"grant accounting", "an agent accepts a grant of another epoch", samplerPath,
-		"if request.GetGrantEpoch() == t.epoch {", "if true {"},
-	{"grant accounting", "a grant that is delivered twice counts twice", samplerPath,
-		"grant.GetFirst() >= nextID &&", "(grant.GetFirst() >= nextID || true) &&"},
-	{"grant accounting", "a collector issues a used grant again after a restart", "internal/collector/tracer/grants.go",
-		"int(grant.GetOriginIndex()) == o.index && grant.GetEpoch() == o.epoch", "int(grant.GetOriginIndex()) == o.index"},
-	{"grant accounting", "granted IDs count as unused without a watermark", "internal/verdict/analysis.go",
-		"case !IsClosed(sampler.GetState()) && !origin.GetIsComplete():", "case false:"},
-	{"grant accounting", "an ended epoch counts as complete before its records are held", "internal/evidence/epoch.go",
-		"&& e.held.countPrefix() == count && len(e.held) == int(min(count, 1))", "|| count > 0"},
-	{"grant accounting", "an ended epoch counts as complete after a gap", "agent/recovery.go",
-		"IsComplete: ended.log.records.isRecoverable()", "IsComplete: true"},
-	{"intact mark", "a link is blamed for packets that left without their mark", proofPath,
-		"if event.GetMarkMissing() {", "if false {"},
-	{"intact mark", "the counters of one direction answer the check of the other", "internal/verdict/markcheck.go",
-		" && GetCounterDirection(reading.GetCounterId()) == direction", ""},
-	{"intact mark", "a counter proves the loss of packets that were sent before it was live", "internal/verdict/markcheck.go",
-		"e.clock.Latest(reading.GetArmedSince()) <= from && ", ""},
+func replace(condition, description, path, original, replacement string) mutation {
+	return mutation{condition: condition, description: description, path: path, original: original, replacement: replacement}
+}
+
+// sourceMutations remove the conditions that are no premise of their own: those that make a fact true.
+var sourceMutations = []mutation{
+	replace("armed", "a receiver counts as armed before its rule was live", "internal/fact/set.go",
+		"Valid: Interval{before.End, Always.End}", "Valid: Always"),
+	replace("same epoch", "the arming of one epoch and the watermark of another prove silence", checkPath,
+		"if fact.Epoch == e && fact.Valid.Contains(interval) {", "if fact.Valid.Contains(interval) {"),
+	replace("watermark", "a watermark passes while some of its records are outstanding", "internal/evidence/epoch.go",
+		"if waiting.GetRecordCount() > accountedCount {", "if waiting.GetRecordCount() > accountedCount && false {"),
+	replace("watermark", "a gap is ignored", checkPath, "if gap.Epoch == e && ", "if false && "),
+	replace("queue drain", "a watermark is issued over packets that wait in the datapath", "agent/watermark.go",
+		"a.config.Datapath.Drain(t.tag, func() { a.finishWatermark(t, watermark) })", "a.finishWatermark(t, watermark)"),
+	replace("transit bound", "silence counts from the moment of the leave", premisesPath,
+		"End.Add(q.getTransitTime(q.epoch.Hop, q.receiver))", "End"),
+	replace("byte order", "a swapped packet ID is not restored", "mark/mark.go",
+		"packetField = bits.ReverseBytes16(packetField)", "_ = bits.ReverseBytes16(packetField)"),
+	replace("byte order", "a swapped tag is not restored", "mark/mark.go",
+		"tagField = bits.ReverseBytes64(tagField)", "_ = bits.ReverseBytes64(tagField)"),
+	replace("grant accounting", "an agent accepts a grant of another epoch", samplerPath, "if request.GetGrantEpoch() == t.epoch {", "if true {"),
+	replace("grant accounting", "a grant that is delivered twice counts twice", samplerPath,
+		"grant.GetFirst() >= nextID &&", "(grant.GetFirst() >= nextID || true) &&"),
+	replace("grant accounting", "granted IDs count as unused without a watermark", "internal/proof/analysis.go",
+		"case !fact.IsClosed(sampler.GetState()) && !epoch.GetIsComplete():", "case false:"),
+	replace("grant accounting", "a marked packet without any record counts as unused", "internal/proof/analysis.go",
+		"used.add(packetID)", "a.UnusedCounts[grantIndex]++"),
+	replace("grant accounting", "an ended epoch counts as complete before its records are held", "internal/evidence/epoch.go",
+		"&& e.held.countPrefix() == count && len(e.held) == int(min(count, 1))", "|| count > 0"),
+	replace("grant accounting", "an ended epoch counts as complete after a gap", "agent/recovery.go",
+		"ended.log.records.isRecoverable()", "true"),
+	replace("intact mark", "a list of corrupt marks proves their absence before it began", checkPath,
+		"case e.covers(CorruptionListed, interval):", "case true:"),
+	replace("intact mark", "a counter proves the loss of packets that were sent before it was live", markCheckPath,
+		"receiver.clock.Latest(value.GetArmedSince()) <= from && ", "from != 0 && "),
+	replace("intact mark", "marks count as lost although fewer packets are missing", markCheckPath,
+		"(packetCount < markCount || run.showsReordering())", "(packetCount < 0 || run.showsReordering())"),
 }
