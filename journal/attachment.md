@@ -173,6 +173,9 @@ Three things are excused that depend on no attempt. No collector can do any of t
 | records are flushed after 500 ms | the same 5 | 3 |
 | a backoff follows a timeout | 4 of the same 5 | 2 |
 | the answer timeout is fixed | the same 5 | 1 |
+| retries are 4 s apart | 4 of the same 5 | 0 |
+| polls are 3 s apart | 4 of the same 5 | 1, the fifth |
+| releases are unconditional | the same 5 | 1,135 |
 
 The five are seeds 1003867, 1046899, 1047628, 1084106 and 1094074 of the table above. No failure that a defect added is excused.
 

@@ -98,3 +98,14 @@ func (c *traceCheck) isHitByFault(kinds ...faults.Kind) bool {
 			})
 		})
 }
+
+// findMigration returns when a VM first moved away from switchID after the submission, or never.
+func (c *traceCheck) findMigration(switchID string) ledger.Time {
+	migrationTime := never
+	for _, fault := range c.index.ListSwitchFaults(switchID) {
+		if fault.Effect == history.Migration && fault.Start >= c.submitTime {
+			migrationTime = min(migrationTime, fault.Start)
+		}
+	}
+	return migrationTime
+}

@@ -113,13 +113,14 @@ func (c *traceCheck) getCountSpan() history.Span {
 	return history.CoverPeriods(c.submitTime.Add(-countLeadTime), c.readableTime)
 }
 
-// checkFlowCounts checks that no count of the path, a hop or a link exceeds the ledger's. The edges are valid.
+// checkFlowCounts checks that no count of the path, a hop or a link exceeds the ledger's. A packet is missing if it was
+// lost or displaced there: no counter can tell the two apart when a marked packet comes out. The edges are valid.
 func (c *traceCheck) checkFlowCounts(direction *pb.DirectionResult) error {
 	if !c.isFlowCounted() {
 		return nil
 	}
 	flows, span, nodes := c.index.ListFlowCounts(c.trace, isReply(direction)), c.getCountSpan(), direction.GetNodes()
-	enteredCount, lostCount := flows.Sum(span, ledger.Entered, "", ""), flows.CountLostCopies(span)
+	enteredCount, lostCount := flows.Sum(span, ledger.Entered, "", ""), countMissingCopies(flows, span)
 	errs := []error{compareFlowCounts("the path", direction.GetFlowCounts(), enteredCount, lostCount)}
 	timeline := &pb.FlowCounts{}
 	for _, period := range direction.GetTimeline() {
@@ -129,7 +130,7 @@ func (c *traceCheck) checkFlowCounts(direction *pb.DirectionResult) error {
 	errs = append(errs, compareFlowCounts("the timeline", timeline, enteredCount, lostCount))
 	for _, node := range nodes {
 		switchID := node.GetSwitchId()
-		errs = append(errs, compareFlowCounts(switchID, node.GetFlowCounts(), flows.CountReceived(span, switchID), flows.CountLostAtHop(span, switchID)))
+		errs = append(errs, compareFlowCounts(switchID, node.GetFlowCounts(), flows.CountReceived(span, switchID), countMissingAtHop(flows, span, switchID)))
 	}
 	for _, edge := range direction.GetEdges() {
 		fromID, toID := nodes[edge.GetFromNodeIndex()].GetSwitchId(), nodes[edge.GetToNodeIndex()].GetSwitchId()
@@ -138,7 +139,7 @@ func (c *traceCheck) checkFlowCounts(direction *pb.DirectionResult) error {
 			receiverID = "" // The sender counts the packets for the standby under the address that it took over.
 		}
 		errs = append(errs, compareFlowCounts("the link from "+fromID+" to "+toID, edge.GetFlowCounts(),
-			flows.Sum(span, ledger.Sent, fromID, receiverID), flows.CountLostOnLink(span, fromID, receiverID)))
+			flows.Sum(span, ledger.Sent, fromID, receiverID), max(0, flows.CountLostOnLink(span, fromID, receiverID))+flows.CountDisplaced(span, fromID, toID)))
 	}
 	return cmp.Or(errs...)
 }
@@ -156,18 +157,18 @@ func compareFlowCounts(position string, counts *pb.FlowCounts, enteredCount, los
 	return nil
 }
 
-// countFlowLossAt returns the copies of the flow's packets that were lost at the position of cause: in its switch, or
+// countFlowLossAt returns the copies of the flow's packets that were lost or displaced at the position of cause: in its switch, or
 // between its two switches, which need not be neighbors.
 func (c *traceCheck) countFlowLossAt(cause *pb.Uncertainty, reply bool) int {
 	flows, span := c.index.ListFlowCounts(c.trace, reply), c.getCountSpan()
 	fromID, toID := cause.GetLastSeenSwitchId(), cause.GetSwitchId()
 	switch {
 	case toID == "":
-		return flows.CountLostCopies(span)
+		return countMissingCopies(flows, span)
 	case fromID == "" || fromID == toID:
-		return flows.CountLostAtHop(span, toID)
+		return countMissingAtHop(flows, span, toID)
 	}
-	lostCount := flows.CountLostOnLink(span, fromID, toID)
+	lostCount := countMissingOnLink(flows, span, fromID, toID)
 	for _, path := range c.trace.Paths {
 		firstIndex, lastIndex := slices.Index(path.SwitchIDs, fromID), slices.Index(path.SwitchIDs, toID)
 		if path.Reply != reply || firstIndex < 0 {
@@ -175,11 +176,23 @@ func (c *traceCheck) countFlowLossAt(cause *pb.Uncertainty, reply bool) int {
 		}
 		pathLostCount := 0
 		for index := firstIndex; index < lastIndex; index++ {
-			if pathLostCount += flows.CountLostOnLink(span, path.SwitchIDs[index], path.SwitchIDs[index+1]); index > firstIndex {
-				pathLostCount += flows.CountLostAtHop(span, path.SwitchIDs[index])
+			if pathLostCount += countMissingOnLink(flows, span, path.SwitchIDs[index], path.SwitchIDs[index+1]); index > firstIndex {
+				pathLostCount += countMissingAtHop(flows, span, path.SwitchIDs[index])
 			}
 		}
 		lostCount = max(lostCount, pathLostCount)
 	}
 	return lostCount
+}
+
+func countMissingCopies(flows history.FlowLedger, span history.Span) int {
+	return max(0, flows.CountLostCopies(span)) + flows.Sum(span, ledger.Displaced, "", "")
+}
+
+func countMissingAtHop(flows history.FlowLedger, span history.Span, switchID string) int {
+	return flows.CountLostAtHop(span, switchID) + flows.CountDisplaced(span, switchID, "")
+}
+
+func countMissingOnLink(flows history.FlowLedger, span history.Span, senderID, receiverID string) int {
+	return max(0, flows.CountLostOnLink(span, senderID, receiverID)) + flows.CountDisplaced(span, senderID, receiverID)
 }

@@ -61,7 +61,8 @@ func (c *traceCheck) blamesOutageOnSwitch(reason pb.InconclusiveReason, hop *hop
 	closeTime := c.readableTime.Add(-commitAllowance)
 	if !c.hasControlFault || c.isCutOff(hop.SwitchID, c.readableTime) || c.hasSwitchFault(hop.SwitchID, c.readableTime) ||
 		!slices.ContainsFunc(c.index.ControlFaults, func(fault *history.NodeFault) bool {
-			return fault.Effect != history.ControllerFault && fault.Overlaps(closeTime, c.readableTime)
+			return fault.Overlaps(closeTime, c.readableTime) &&
+				(fault.Effect == history.StoreFault || fault.Effect == history.CollectorFault && !c.wasDecidedWithout(fault.Node, closeTime))
 		}) {
 		return false
 	}
@@ -70,11 +71,21 @@ func (c *traceCheck) blamesOutageOnSwitch(reason pb.InconclusiveReason, hop *hop
 		return !c.hasTracerFault(hop.SwitchID, c.readableTime, faults.SlowArming, faults.RefuseArming, faults.LimitBuffers) &&
 			!hop.hadPendingRule(closeTime) && !c.missedPacket(hop)
 	case pb.InconclusiveReason_records_incomplete:
-		return !c.hasTracerFault(hop.SwitchID, c.readableTime, faults.DelayRecords, faults.HoldRecords, faults.ReorderRecords, faults.LoseRecords) &&
+		return c.findDueWatermarkTime(hop) < closeTime && !c.hasTracerFault(hop.SwitchID, c.readableTime, faults.DelayRecords, faults.HoldRecords, faults.ReorderRecords, faults.LoseRecords) &&
 			!slices.ContainsFunc(hop.epochs, func(epoch *epochTruth) bool { return epoch.hasGapBetween(0, never) }) && !c.heldPacket(hop, closeTime)
 	default:
 		return false
 	}
+}
+
+// wasDecidedWithout reports whether another collector than name gave the verdict, and had driven the trace since well
+// before closeTime.
+func (c *traceCheck) wasDecidedWithout(name string, closeTime ledger.Time) bool {
+	return slices.ContainsFunc(c.hops, func(hop *hopTruth) bool {
+		return slices.ContainsFunc(hop.Drivers, func(driver ledger.Driver) bool {
+			return driver.ID == c.trace.Final.GetEvidence().GetDriverId() && driver.Collector != name && driver.StartTime < closeTime.Add(-commitAllowance)
+		})
+	})
 }
 
 // heldPacket reports whether a marked packet that had been sent to hop, or marked there, was still in it after closeTime.
@@ -201,9 +212,8 @@ func (c *traceCheck) hasOriginWithoutSampler(hop *hopTruth, reply bool) bool {
 	return isOrigin && missingCount > len(hop.listSampledSpans(c.readableTime.Add(-commitAllowance)))
 }
 
-// hadIncompleteRecords reports whether hop had declared a gap, or had not handed the driver that decided a watermark
-// past every packet that could reach it.
-func (c *traceCheck) hadIncompleteRecords(hop *hopTruth) bool {
+// findDueWatermarkTime returns the time that a watermark of hop must pass to cover every packet that could reach it.
+func (c *traceCheck) findDueWatermarkTime(hop *hopTruth) ledger.Time {
 	lastTime := c.submitTime
 	for packetID := range c.packets {
 		p := &c.packets[packetID]
@@ -226,6 +236,31 @@ func (c *traceCheck) hadIncompleteRecords(hop *hopTruth) bool {
 			lastTime = max(lastTime, convertEnd(rule.EndTime))
 		}
 	}
+	// A last hop's counters must be read after the packets that followed the last mark could have reached it.
+	if slices.ContainsFunc(hop.Details, func(detail ledger.Detail) bool { return detail.Action == ledger.Delivered }) {
+		lastTime = max(lastTime, c.findLastPacketDueTime())
+	}
+	return lastTime
+}
+
+// findLastPacketDueTime returns when an unmarked packet that entered as the last sampler ended can be called missing.
+// It is 0 if the flow lost and displaced none.
+func (c *traceCheck) findLastPacketDueTime() (dueTime ledger.Time) {
+	if countMissingCopies(slices.Concat(c.index.ListFlowCounts(c.trace, false), c.index.ListFlowCounts(c.trace, true)), c.getCountSpan()) == 0 {
+		return 0
+	}
+	for _, hop := range c.hops {
+		for _, span := range hop.listSampledSpans(c.readableTime) {
+			dueTime = max(dueTime, span.End.Add(c.run.TransitBound+lateArrivalMargin))
+		}
+	}
+	return dueTime
+}
+
+// hadIncompleteRecords reports whether hop had declared a gap, or had not handed the driver that decided a watermark
+// past every packet that could reach it.
+func (c *traceCheck) hadIncompleteRecords(hop *hopTruth) bool {
+	lastTime := c.findDueWatermarkTime(hop)
 	return len(hop.epochs) == 0 || slices.ContainsFunc(hop.epochs, func(epoch *epochTruth) bool {
 		received := epoch
 		if len(hop.Drivers) > 1 {

@@ -85,7 +85,7 @@ func (c *traceCheck) locatesSmallLoss() bool {
 		return false
 	}
 	lostCount, enteredCount := c.measureFlowLoss(reply, []history.Span{c.findSampleSpan(direction)})
-	return float64(lostCount) < reference.MaxUnsampledLossShare*float64(enteredCount) && c.countFlowLossAt(direction.GetCause(), reply) > 0
+	return lostCount > 0 && float64(lostCount) < reference.MaxUnsampledLossShare*float64(enteredCount) && c.countFlowLossAt(direction.GetCause(), reply) > 0
 }
 
 // findPathChange returns when the first path began between the submission and the verdict, or never.

@@ -196,7 +196,9 @@ func (c *traceCheck) checkNoLoss(direction *pb.DirectionResult, accountedIDs pac
 	}
 	span := c.findSampleSpan(direction)
 	for _, switchID := range c.listFirstHopIDs(isReply(direction)) {
-		if len(c.getHop(switchID).listSampledSpans(c.readableTime)) > 0 && c.wasStalled(switchID, span) &&
+		// A switch stops being a first hop when its VM moves away.
+		firstHopSpan := history.Span{Start: span.Start, End: min(span.End, c.findMigration(switchID))}
+		if len(c.getHop(switchID).listSampledSpans(c.readableTime)) > 0 && c.wasStalled(switchID, firstHopSpan) &&
 			!slices.ContainsFunc(direction.GetInterruptions(), func(interruption *pb.Interruption) bool { return interruption.GetSwitchId() == switchID }) {
 			return fmt.Errorf("no_loss omits that the first hop %s was stalled", switchID)
 		}

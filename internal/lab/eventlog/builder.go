@@ -133,7 +133,7 @@ func (b *Builder) AddCount(point vswitch.FlowPoint, period, packetCount uint32) 
 
 var countedActions = map[vswitch.EventKind]ledger.Action{
 	vswitch.EventEntered: ledger.Entered, vswitch.EventArrived: ledger.Arrived, vswitch.EventSent: ledger.Sent,
-	vswitch.EventDelivered: ledger.Delivered, vswitch.EventLost: ledger.Dropped,
+	vswitch.EventDelivered: ledger.Delivered, vswitch.EventLost: ledger.Dropped, vswitch.EventDisplaced: ledger.Displaced,
 }
 
 func describeEvent(event *vswitch.Event) ledger.Detail {

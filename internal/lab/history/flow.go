@@ -48,6 +48,17 @@ func (l FlowLedger) CountLostOnLink(span Span, senderID, receiverID string) int 
 	return l.Sum(span, ledger.Sent, senderID, receiverID) - l.Sum(span, ledger.Arrived, receiverID, senderID)
 }
 
+// CountDisplaced returns the displaced packets inside switchID if peerID is empty, and otherwise on the link between the two.
+func (l FlowLedger) CountDisplaced(span Span, switchID, peerID string) int {
+	total := 0
+	for _, counts := range l {
+		if counts.Action == ledger.Displaced && (counts.SwitchID == switchID && counts.Peer == peerID || counts.SwitchID == peerID && counts.Peer == switchID) {
+			total += counts.SumWithin(span.Start, span.End)
+		}
+	}
+	return total
+}
+
 // CountLostCopies returns the losses at all hops and links. With duplicates it exceeds CountUndelivered.
 func (l FlowLedger) CountLostCopies(span Span) int {
 	return l.CountLostAtHop(span, "") + l.CountLostOnLink(span, "", "")

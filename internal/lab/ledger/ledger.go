@@ -41,6 +41,9 @@ const (
 	LostInbound Action = "lost_inbound"
 	// Entered is any arrival from a port. Only FlowCounts have it.
 	Entered Action = "entered"
+	// Displaced is a packet that changed places with a marked one, or that a loop or a takeover sent another way, inside
+	// the switch or on its link with Peer. Only FlowCounts have it.
+	Displaced Action = "displaced"
 	// LateGap concerns no packet, and only stands for a sequence number in Epoch.GapTimes.
 	LateGap Action = "gap"
 )

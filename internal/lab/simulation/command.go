@@ -22,6 +22,7 @@ const heapBytesPerWorker = 128 << 20
 
 type commandOptions struct {
 	Series
+	shrinksMisses                              bool
 	firstSeed                                  uint64
 	scheduleCount, workerCount                 int
 	outputDirectory, schedulePath, historyPath string
@@ -48,7 +49,8 @@ func NewCommand() *cobra.Command {
 	flags.BoolVar(&options.FullSize, "full-size", false, "give every trace the default cap, window and deadline")
 	flags.BoolVar(&options.AttachmentFaults, "attachment-faults", false, "concentrate faults between a verdict and the end of its attachment period")
 	flags.StringVar(&options.Situation, "situation", "", "give every schedule this situation: "+strings.Join(situationNames, ", "))
-	flags.StringVar(&options.outputDirectory, "output-directory", "", "write the scripts of shrunk schedules here: failures as they are found, and one for each kind of miss at the end")
+	flags.StringVar(&options.outputDirectory, "output-directory", "", "write the scripts of shrunk schedules here, as failures are found")
+	flags.BoolVar(&options.shrinksMisses, "shrink-misses", true, "with --output-directory, also write one script for each kind of miss at the end")
 	flags.StringVar(&options.schedulePath, "schedule", "", "run the script in this file instead, and print its report")
 	flags.StringVar(&options.historyPath, "history", "", "with --schedule, write the history to this file")
 	return command
@@ -70,7 +72,7 @@ func (o *commandOptions) runSeeds(command *cobra.Command) error {
 	if err := errors.Join(progress.err, summary.WriteText(command.OutOrStdout(), time.Since(progress.startTime))); err != nil {
 		return err
 	}
-	if command.Context().Err() == nil {
+	if o.shrinksMisses && command.Context().Err() == nil {
 		if err := o.writeMisses(summary.ListProblems()); err != nil {
 			return err
 		}

@@ -116,10 +116,15 @@ func (g *generator) removeConflictingFaults() {
 		case vswitch.FaultDuplicate, vswitch.FaultFragment:
 			// In a loop they would double a packet at every turn.
 			return hasOther(func(other *vswitch.Fault) bool { return other.Kind == vswitch.FaultLoop })
+		case vswitch.FaultDelay:
+			// Until the first unmarked packet arrives, a link that is slow and strips marks looks like one that is down.
+			return injected.Fault.OnLink && injected.Fault.Delay > g.TransitBound &&
+				hasOther(func(other *vswitch.Fault) bool { return other.Kind == vswitch.FaultStripMark && other.OnLink })
 		default:
 			// Only flow counters tell a stripped mark from a lost packet, and only on a link that neither loses nor adds any.
-			return isPartialStripping(injected) && (hasOther(changesLinkCounts) ||
-				slices.ContainsFunc(g.TracerFaults, func(fault *faults.Fault) bool { return fault.Kind == faults.UseProtocol1 }))
+			// They do not cover a connection with one mark, an agent of protocol 1 or a restart.
+			return isPartialStripping(injected) && (hasOther(changesLinkCounts) || f.SourcePortCount > 1 ||
+				slices.ContainsFunc(g.TracerFaults, func(fault *faults.Fault) bool { return fault.Kind == faults.UseProtocol1 || fault.StopsAgent() }))
 		}
 	})
 }

@@ -116,6 +116,7 @@ func (s *Switch) transmit(j *job, sentMark []byte, isOriginal bool) {
 	j.datagram = append(j.datagram, j.frame.Bytes...)
 	if fault := s.drawFault(j, faultPoint{kind: FaultTakeover, onLink: true}); fault != nil {
 		j.receiver = fault.Receiver
+		s.countPacket(j, EventDisplaced, j.nextHop.Peer)
 	}
 	var event Event
 	if j.truth.isMarked() {
@@ -147,6 +148,7 @@ func (s *Switch) transmit(j *job, sentMark []byte, isOriginal bool) {
 	}
 	switch {
 	case isSentNow:
+		s.countOvertaking(j, stageLink)
 		s.finish(j)
 	case dropFault != nil:
 		s.discard(j, SiteLink, loss{counter: lostToFaults, faultID: dropFault.ID})

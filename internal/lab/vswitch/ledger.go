@@ -25,7 +25,7 @@ const CountPeriod = 250 * time.Millisecond
 type FlowPoint struct {
 	FlowID packet.FlowID `json:"flow_id"`
 	Switch string        `json:"switch"`
-	// Kind is EventEntered, EventArrived, EventSent, EventDelivered, or EventLost for a loss inside Switch.
+	// Kind is EventEntered, EventArrived, EventSent, EventDelivered, EventDisplaced, or EventLost for a loss inside Switch.
 	Kind EventKind `json:"kind"`
 	// Peer is the other end of the link with EventArrived and EventSent.
 	Peer       string `json:"peer,omitempty"`
@@ -55,6 +55,9 @@ const (
 	EventWithheld EventKind = "withheld"
 	// EventEntered is any arrival from a port. Only a FlowPoint has it.
 	EventEntered EventKind = "entered"
+	// EventDisplaced is a packet that changed places with a marked one, or that a loop or a takeover sent another way,
+	// inside Switch or on its link with Peer. Only a FlowPoint has it.
+	EventDisplaced EventKind = "displaced"
 )
 
 // Site is the position of a loss.

@@ -21,7 +21,7 @@ const (
 )
 
 func (s *Switch) resume(j *job, next stage) {
-	switch {
+	switch s.countOvertaking(j, next); {
 	case next == stageArrive:
 		s.arriveFromTunnel(j)
 	case next == stageFragment:
@@ -155,6 +155,7 @@ func (s *Switch) hold(j *job, delay time.Duration, next stage) {
 		s.loseToStop(j)
 		return
 	}
+	s.waiting.add(j, next)
 	completed := s.tracker.reclassify(j, class)
 	if next == stageLink && s.config.LinkClock != nil {
 		s.mutex.Unlock()

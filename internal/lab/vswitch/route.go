@@ -26,6 +26,9 @@ func (s *Switch) forward(j *job) {
 		s.discard(j, SiteHop, cause)
 		return
 	}
+	if j.frame.Label.Looping {
+		s.countPacket(j, EventDisplaced, "")
+	}
 	s.holdOrResume(j, s.drawDelay(j, false), stageFragment)
 }
 

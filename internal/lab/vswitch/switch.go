@@ -24,6 +24,7 @@ type Switch struct {
 	counters  [counterCount]atomic.Uint64
 	// identification numbers probes and the IPv6 packets that a fault fragments.
 	identification atomic.Uint32
+	waiting        waitingPackets
 
 	// mutex guards the remaining fields. It is never held during a call to the agent, the Underlay, the PortOutput,
 	// the Ledger or a done function.
@@ -123,6 +124,7 @@ func (s *Switch) SetForwarding(isForwarding bool) {
 	}
 	s.mutex.Unlock()
 	for _, j := range lostJobs {
+		s.waiting.pass(j, j.getWaitKey(j.release.stage))
 		s.loseToStop(j)
 	}
 }

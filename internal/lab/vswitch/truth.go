@@ -94,7 +94,7 @@ func (s *Switch) newOutputEvent(j *job, kind EventKind, isReported bool) Event {
 // countPacket adds j to the ledger's counts of its flow. With EventEntered it first stores the period in j's label.
 func (s *Switch) countPacket(j *job, kind EventKind, peer string) {
 	label := j.frame.Label
-	if !label.Account.IsCounted || j.frame.FragmentOffset != 0 || s.config.Ledger == nil {
+	if !j.isCounted() || s.config.Ledger == nil {
 		return
 	}
 	if kind == EventEntered {
