@@ -16,7 +16,7 @@ const (
 	// A reading more than maxReadingDelay after the end of marking includes packets that are not the trace's concern.
 	maxReadingDelay = int64(2 * time.Second)
 	// A balance is partial if it omits, or could hide the loss of, more than one in maxUncertainDivisor packets.
-	maxUncertainDivisor = 200
+	maxUncertainDivisor = 400
 	// A deficit that never falls over minOrderedAnchorCount anchors shows that packets keep their order. A packet that
 	// takes up to maxPromptDelay longer than others is taken to keep it too.
 	minOrderedAnchorCount = 30
@@ -74,7 +74,7 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 		omittedCount := subtractCounts(passages[len(passages)-1].from.flowCount, passages[0].from.flowCount) + 1 - anchoredCount
 		// What is uncertain matters little beside a much larger loss.
 		uncertainCount := omittedCount + max(2*run.noise, run.deficit-anchoredMissingCount) + end.uncertainCount
-		balance.IsPartial = balance.IsPartial || uncertainCount > max(enteredCount/maxUncertainDivisor, missingCount/2, fact.MinCountedLoss-1-missingCount)
+		balance.IsPartial = balance.IsPartial || uncertainCount > max(enteredCount/maxUncertainDivisor, (missingCount-1)/2, fact.MinCountedLoss-1-missingCount)
 		if scope == pb.CountScope_path_scope {
 			s.addCountChanges(run, anchoredMissingCount, end.enteredCount, missingCount-anchoredMissingCount)
 		}
@@ -108,8 +108,7 @@ func (s *summarizer) countOvertaken(run *anchoredRun) int64 {
 		delay := s.measureDelay(anchor)
 		minDelay, maxDelay = min(minDelay, delay), max(maxDelay, delay)
 	}
-	isOrderShown := len(anchors) >= minOrderedAnchorCount && run.noise == 0
-	if !isOrderShown {
+	if len(anchors) < minOrderedAnchorCount || run.showsReordering() {
 		// So few anchors may all have been delayed, and other packets by more.
 		minDelay, maxDelay = 0, 2*maxDelay
 	}
@@ -120,9 +119,10 @@ func (s *summarizer) countOvertaken(run *anchoredRun) int64 {
 	for exposure := maxDelay - s.measureDelay(last); exposure > maxPromptDelay && startIndex < endIndex && anchors[endIndex].from.time > last.from.time-exposure; {
 		endIndex--
 	}
-	if isOrderShown {
-		// The deficit never fell, so only what it gained near the two ends is in doubt.
-		return run.deficit - computeDeficit(anchors[startIndex], anchors[endIndex])
+	if !run.showsReordering() {
+		// A queue delays packets in order. Had an end been overtaken by more than its neighbour, the two would have changed places.
+		startIndex, endIndex = min(startIndex, 1), max(endIndex, len(anchors)-2)
+		return run.deficit - computeDeficit(anchors[min(startIndex, endIndex)], anchors[endIndex])
 	}
 	return subtractCounts(anchors[startIndex].from.flowCount, first.from.flowCount) + subtractCounts(last.from.flowCount, anchors[endIndex].from.flowCount)
 }

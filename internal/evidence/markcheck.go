@@ -17,6 +17,8 @@ type suspectLink struct {
 	vanished             []passage
 	// The marks that crossed have IDs from firstCrossedID to lastCrossedID, which is -1 if none did.
 	firstCrossedID, lastCrossedID int
+	// firstLeave and lastLeave are the sender's first and last records of such marks, or nil.
+	firstLeave, lastLeave *record
 	// hasCounts is set if both ends counted such a mark, and hasDuplicates if more copies arrived than left.
 	hasCounts, hasDuplicates bool
 	isStripping              bool
@@ -37,8 +39,7 @@ func (s *summarizer) checkMarks(vanished []passage) {
 		}
 		s.checkRequestedCounters(link)
 		for _, mark := range link.vanished {
-			isBetweenCrossings := link.firstCrossedID <= mark.packetID && mark.packetID <= link.lastCrossedID
-			if !mark.from.isCompared && link.lastCrossedID >= 0 && (isBetweenCrossings || !link.hasCounts) {
+			if !mark.from.isCompared && link.lastCrossedID >= 0 && (link.isBetweenCrossings(mark) || !link.hasCounts) {
 				mark.from.setMarkCheck(pb.MarkCheck_link_carries_marks)
 			}
 		}
@@ -46,6 +47,17 @@ func (s *summarizer) checkMarks(vanished []passage) {
 			s.evidence.StrippingLinks = addLink(s.evidence.StrippingLinks, link.senderID, link.receiverID, 0)
 		}
 	}
+}
+
+// isBetweenCrossings reports whether marks crossed l both before and after mark. The order of IDs stands in for that of
+// the leaves only across epochs: an earlier hop may have reordered the packets.
+func (l *suspectLink) isBetweenCrossings(mark passage) bool {
+	return l.firstCrossedID <= mark.packetID && mark.packetID <= l.lastCrossedID && !mark.from.precedes(l.firstLeave) && !l.lastLeave.precedes(mark.from)
+}
+
+// precedes reports whether one epoch logged r before other. Either may be nil.
+func (r *record) precedes(other *record) bool {
+	return r != nil && other != nil && r.epochIndex == other.epochIndex && r.time < other.time
 }
 
 func (r *record) setMarkCheck(check pb.MarkCheck) { r.markCheck, r.isCompared = uint8(check), true }
@@ -83,6 +95,13 @@ func (s *summarizer) findCrossings(link *suspectLink) {
 			link.firstCrossedID, link.lastCrossedID = min(link.firstCrossedID, packetID), max(link.lastCrossedID, packetID)
 			if leaveIndex := s.findPreviousIndex(records, index); leaveIndex != index {
 				_, leaveCount, arriveCount := s.findNextRecord(records, leaveIndex)
+				leave := &records[leaveIndex]
+				if link.firstLeave == nil || leave.precedes(link.firstLeave) {
+					link.firstLeave = leave
+				}
+				if !leave.precedes(link.lastLeave) {
+					link.lastLeave = leave
+				}
 				link.hasCounts = link.hasCounts || (records[leaveIndex].counterNumber != 0 && records[index].counterNumber != 0)
 				link.hasDuplicates = link.hasDuplicates || arriveCount > leaveCount
 			}
@@ -124,7 +143,7 @@ func (s *summarizer) checkBetweenAnchors(link *suspectLink, run *anchoredRun) {
 	}
 	// With reordering, the deficit of a short interval says little.
 	_, totalMarkCount := measure(0, len(anchorIndexes))
-	balancesInTotal := run.noise > 0 && run.deficit > run.noise && run.deficit+run.noise >= totalMarkCount
+	balancesInTotal := run.showsReordering() && run.deficit > 2*run.noise+s.countOvertaken(run) && run.deficit+run.noise >= totalMarkCount
 	if run.noise > 0 && run.deficit+2*run.noise < totalMarkCount {
 		link.isStripping = link.isStripping || s.isSilenceReal(run.getLastAnchor().to)
 	}
@@ -132,11 +151,11 @@ func (s *summarizer) checkBetweenAnchors(link *suspectLink, run *anchoredRun) {
 		check := pb.MarkCheck_counts_balance
 		if packetCount, markCount := measure(index-1, index); markCount == 0 {
 			continue
-		} else if packetCount-run.noise < markCount && !balancesInTotal {
+		} else if (packetCount < markCount || run.showsReordering()) && !balancesInTotal {
 			// One packet that overtakes an anchor moves a loss to the next interval, so the neighbours are included.
 			widePacketCount, wideMarkCount := measure(index-2, index+1)
 			closing := run.passages[anchorIndexes[min(index+1, len(anchorIndexes)-1)]].to
-			link.isStripping = link.isStripping || (run.noise == 0 && widePacketCount < wideMarkCount && s.isSilenceReal(closing))
+			link.isStripping = link.isStripping || (!run.showsReordering() && widePacketCount < wideMarkCount && s.isSilenceReal(closing))
 			check = pb.MarkCheck_marks_unchecked
 		}
 		for _, mark := range run.passages[anchorIndexes[index-1]:anchorIndexes[index]] {

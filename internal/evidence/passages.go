@@ -24,7 +24,11 @@ type anchoredRun struct {
 	// deficit is the packets that went missing from the first anchor to the last. noise is the most by which that
 	// number has ever fallen, which takes reordering or duplicates.
 	deficit, noise int64
+	// hasInversion is set if an anchor came out before an earlier one.
+	hasInversion bool
 }
+
+func (r *anchoredRun) showsReordering() bool { return r.noise > 0 || r.hasInversion }
 
 func (r *anchoredRun) getLastAnchor() passage { return r.passages[r.lastIndex] }
 
@@ -149,6 +153,7 @@ func splitRuns(passages []passage) []anchoredRun {
 			runs, startIndex, maxDeficit = append(runs, anchoredRun{passages: passages[index:]}), index, 0
 		}
 		run := &runs[len(runs)-1]
+		run.hasInversion = run.hasInversion || subtractCounts(current.to.flowCount, run.getLastAnchor().to.flowCount) < 0
 		run.lastIndex, run.deficit = index-startIndex, computeDeficit(run.passages[0], current)
 		maxDeficit = max(maxDeficit, run.deficit)
 		run.noise = max(run.noise, maxDeficit-run.deficit)

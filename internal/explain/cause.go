@@ -3,6 +3,7 @@ package explain
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -121,7 +122,7 @@ func suggestForSite(site *pb.LossSite, result *pb.DirectionResult) string {
 		return "If this traffic should pass, add an allow rule" + prefixIfSet(" to group ", drop.GetRuleGroup()) + ", which " + switchID + " enforces."
 	case IsDenial(site):
 		return "If this traffic should pass, change rule " + drop.GetRuleId() + prefixIfSet(" of group ", drop.GetRuleGroup()) + ", which " + switchID + " enforces."
-	case drop.GetReason() == pb.DropReason_ttl_expired && formatLoop(result) != "":
+	case drop.GetReason() == pb.DropReason_ttl_expired && slices.Contains(result.GetLoopSwitchIds(), switchID):
 		return "Check the routes to the destination on " + joinList(result.GetLoopSwitchIds()) + "."
 	case dropWording[drop.GetReason()].nextStep != "":
 		return fmt.Sprintf(dropWording[drop.GetReason()].nextStep, switchID)

@@ -153,21 +153,19 @@ func (w wording) summarizeSite(group packetGroup, isFirstSite bool) string {
 // describeInterruptions returns a clause on the times that the sample does not cover, or "". It leaves out those that
 // are the cause of a group of direction.
 func (w wording) describeInterruptions(direction directionGroups) string {
-	var texts []string
+	var texts, switchIDs []string
 	for _, interruption := range direction.result.GetInterruptions() {
 		if !slices.ContainsFunc(direction.groups, func(group packetGroup) bool {
 			return group.cause.GetReason() == interruption.GetReason() && group.cause.GetSwitchId() == interruption.GetSwitchId() &&
 				w.formatPeriod(group.cause.GetPeriod()) == w.formatPeriod(interruption.GetPeriod())
 		}) {
-			texts = append(texts, w.describeInterruption(interruption))
+			texts, switchIDs = append(texts, w.describeInterruption(interruption)), append(switchIDs, Sanitize(interruption.GetSwitchId()))
 		}
 	}
 	if excessCount := len(texts) - maxListedInterruptionCount; excessCount > 0 {
-		var switchIDs []string
-		for _, interruption := range direction.result.GetInterruptions() {
-			switchIDs = append(switchIDs, interruption.GetSwitchId())
-		}
-		texts = append(texts[:maxListedInterruptionCount], fmt.Sprintf("%s restarted or stalled %s", listNames(switchIDs, "switch"), FormatCount(excessCount, "more time")))
+		// Every switch is named, because the verdict holds only with each interruption disclosed.
+		names := joinList(slices.Compact(slices.Sorted(slices.Values(switchIDs[maxListedInterruptionCount:]))))
+		texts = append(texts[:maxListedInterruptionCount], fmt.Sprintf("%s restarted or stalled %s", names, FormatCount(excessCount, "more time")))
 	}
 	if len(texts) == 0 {
 		return ""

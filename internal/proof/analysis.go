@@ -29,6 +29,8 @@ type Sample struct {
 	// MarkedCount counts the packets that are known to have been marked, and MatchedCount those that matched.
 	MarkedCount  int
 	MatchedCount uint64
+	// IsCapUsed is set if every packet ID of the trace, in either direction, has a record.
+	IsCapUsed bool
 	// HasNoTraffic is set if the claim noTraffic holds.
 	HasNoTraffic bool
 	// Missing is the first missing premise of noLoss, or of noTraffic if no packet matched.
@@ -48,8 +50,12 @@ type Analysis struct {
 func Analyze(evidence *pb.Evidence) *Analysis {
 	a := &Analysis{Prover: NewProver(evidence), UnusedCounts: make([]uint32, len(evidence.GetGrants()))}
 	a.firstVanishTimes = map[vanishKey]fact.Time{}
+	recordedCount := 0
+	for _, trail := range evidence.GetTrails() {
+		recordedCount += packetset.Set(trail.GetPacketIds()).Count()
+	}
 	for _, direction := range []pb.Direction{pb.Direction_forward, pb.Direction_reply} {
-		sample := Sample{Direction: direction}
+		sample := Sample{Direction: direction, IsCapUsed: recordedCount == int(evidence.GetPacketCap())}
 		for index, origin := range evidence.GetOrigins() {
 			if origin.GetDirection() == direction {
 				sample.Origins = append(sample.Origins, a.GetSampling(index))

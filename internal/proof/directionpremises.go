@@ -5,7 +5,6 @@ import (
 
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/fact"
-	"github.com/curiocloud/hoptrace/internal/packetset"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -69,11 +68,6 @@ var samplingComplete = premise[directionQuestion]{"SamplingComplete", pb.Inconcl
 
 // checkSamplingComplete checks that every origin at which the flow can enter ran to its window or to the cap.
 func checkSamplingComplete(q *directionQuestion) fact.Result {
-	markedCount := 0
-	for _, trail := range q.Evidence.GetTrails() {
-		markedCount += packetset.Set(trail.GetPacketIds()).Count()
-	}
-	isCapUsed := markedCount == int(q.Evidence.GetPacketCap())
 	return q.checkOrigins(func(origin *fact.Sampling) fact.Result {
 		hasMarked := slices.ContainsFunc(q.sample.Groups, func(group Group) bool {
 			return !group.MayBeUnused && q.Evidence.Origins[group.OriginIndex] == origin.Origin
@@ -81,7 +75,7 @@ func checkSamplingComplete(q *directionQuestion) fact.Result {
 		// One connection enters at one origin, so a gateway that never saw it is of no concern if another did.
 		isElsewhere := q.sample.Direction == pb.Direction_forward && !hasMarked && origin.MatchedCount == 0 && q.sample.MarkedCount > 0 &&
 			!HasWildcard(origin.GetSelector()) && !slices.ContainsFunc(q.sample.Origins, func(other fact.Sampling) bool { return other.LacksPort() })
-		if isElsewhere || (isCapUsed && (hasMarked || origin.HasOpened())) {
+		if isElsewhere || (q.sample.IsCapUsed && (hasMarked || origin.HasOpened())) {
 			return fact.Result{}
 		}
 		return q.checkWatched(origin)
@@ -121,7 +115,7 @@ var thinSampleCounted = premise[directionQuestion]{"ThinSampleCounted", pb.Incon
 
 // IsThinned reports whether competing traces took marks that the sample did not make up for.
 func (s *Sample) IsThinned() bool {
-	return slices.ContainsFunc(s.Origins, func(origin fact.Sampling) bool {
+	return !s.IsCapUsed && slices.ContainsFunc(s.Origins, func(origin fact.Sampling) bool {
 		return origin.DisplacedCount > 0 && origin.Final.GetState() != pb.SamplerState_sampler_cap_reached
 	})
 }
@@ -141,7 +135,10 @@ func (a *Analysis) SumCounts(sample *Sample) *pb.FlowCounts {
 	counts := a.sumBalances(sample)
 	// Connections that were never marked have no counters.
 	mayOmitPackets := slices.ContainsFunc(sample.Origins, func(origin fact.Sampling) bool { return HasWildcard(origin.GetSelector()) })
-	if counts.Coverage == pb.CountCoverage_counts_complete && mayOmitPackets && counts.EnteredCount < sample.MatchedCount-sample.MatchedCount/uncountedDivisor {
+	// After a migration, nothing counts the packets until the NIC's new switch marks one.
+	hasMigrated := slices.ContainsFunc(sample.Origins, func(origin fact.Sampling) bool { return origin.LacksPort() && origin.MatchedCount > 0 })
+	if counts.Coverage == pb.CountCoverage_counts_complete &&
+		(hasMigrated || (mayOmitPackets && counts.EnteredCount < sample.MatchedCount-sample.MatchedCount/uncountedDivisor)) {
 		counts.Coverage = pb.CountCoverage_counts_partial
 	}
 	return counts
