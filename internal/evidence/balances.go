@@ -184,7 +184,9 @@ func (s *summarizer) measureTail(run *anchoredRun) tail {
 	for _, received := range downstream {
 		receivedCount := max(0, subtractCounts(received.count, anchor.to.flowCount))
 		end.overdueCount, receiveTime = max(0, sentCount-receivedCount), max(receiveTime, toClock.Earliest(received.time))
-		end.uncertainCount = min(sentCount, max(0, receivedCount-sentCount))
+		// Packets that were sent between the two readings take the places of lost ones.
+		laterCount := sentCount * max(0, toClock.Latest(received.readTime)-fromClock.Earliest(sent.time)) / max(1, sent.time-anchor.from.time)
+		end.uncertainCount = min(sentCount, max(laterCount, receivedCount-sentCount)+fact.MinCountedLoss)
 		if isClosed && receiveTime >= finalTime {
 			end.missingCount, end.overdueCount = end.overdueCount, 0
 		} else if isClosed && receiveTime >= end.dueTime {

@@ -144,6 +144,8 @@ func (s *summarizer) checkBetweenAnchors(link *suspectLink, run *anchoredRun) {
 	// With reordering, the deficit of a short interval says little.
 	_, totalMarkCount := measure(0, len(anchorIndexes))
 	balancesInTotal := run.showsReordering() && run.deficit > 2*run.noise+s.countOvertaken(run) && run.deficit+run.noise >= totalMarkCount
+	// Packets that take long may have changed places although no anchors have.
+	isOrdered := !run.showsReordering() && (s.measureLongestDelay(run) <= maxPromptDelay || 2*run.deficit+fact.MinCountedLoss <= totalMarkCount)
 	if run.noise > 0 && run.deficit+2*run.noise < totalMarkCount {
 		link.isStripping = link.isStripping || s.isSilenceReal(run.getLastAnchor().to)
 	}
@@ -155,7 +157,7 @@ func (s *summarizer) checkBetweenAnchors(link *suspectLink, run *anchoredRun) {
 			// One packet that overtakes an anchor moves a loss to the next interval, so the neighbours are included.
 			widePacketCount, wideMarkCount := measure(index-2, index+1)
 			closing := run.passages[anchorIndexes[min(index+1, len(anchorIndexes)-1)]].to
-			link.isStripping = link.isStripping || (!run.showsReordering() && widePacketCount < wideMarkCount && s.isSilenceReal(closing))
+			link.isStripping = link.isStripping || (isOrdered && widePacketCount < wideMarkCount && s.isSilenceReal(closing))
 			check = pb.MarkCheck_marks_unchecked
 		}
 		for _, mark := range run.passages[anchorIndexes[index-1]:anchorIndexes[index]] {

@@ -23,7 +23,10 @@ func (c *traceCheck) hadNoTraffic(reply bool) bool {
 	case c.countMarks(reply) > 0:
 		return false
 	case slices.ContainsFunc(c.listFirstHopIDs(reply), func(switchID string) bool {
-		return slices.ContainsFunc(c.listWatchedSpans(c.getHop(switchID)), func(span history.Span) bool { return c.wasStalled(switchID, span) })
+		return slices.ContainsFunc(c.listWatchedSpans(c.getHop(switchID)), func(span history.Span) bool {
+			// A sampler from before the first mark is that of the forward direction.
+			return c.wasStalled(switchID, span) && (!reply || span.Start > c.firstMarkTime)
+		})
 	}):
 		return false
 	case reply:
@@ -80,11 +83,18 @@ func (c *traceCheck) hasEntered(reply bool, switchID string, span history.Span) 
 // hadForwardPackets reports whether a packet entered while its first hop watched, or at any time of a trace whose first
 // hop did not watch for a whole window.
 func (c *traceCheck) hadForwardPackets() bool {
-	for _, switchID := range c.listFirstHopIDs(false) {
+	switchIDs := c.listFirstHopIDs(false)
+	// The first hops of a VM that migrates share one window.
+	hasMigrated := slices.ContainsFunc(switchIDs, func(switchID string) bool { return c.findMigration(switchID) != never })
+	for _, switchID := range switchIDs {
 		hop := c.getHop(switchID)
 		var sampledDuration time.Duration
-		for _, span := range hop.listSampledSpans(c.readableTime) {
-			sampledDuration += span.End.Sub(span.Start)
+		for _, otherID := range switchIDs {
+			for _, span := range c.getHop(otherID).listSampledSpans(c.readableTime) {
+				if otherID == switchID || hasMigrated {
+					sampledDuration += span.End.Sub(span.Start)
+				}
+			}
 		}
 		spans := c.listWatchedSpans(hop)
 		if sampledDuration < c.limits.Window-periodTolerance {

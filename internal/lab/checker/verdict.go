@@ -83,7 +83,8 @@ func listUnprovenGroups(direction *pb.DirectionResult) []*pb.Uncertainty {
 	return slices.DeleteFunc(slices.Clone(direction.GetUncertainties()), func(uncertainty *pb.Uncertainty) bool {
 		return uncertainty.GetLastSeenSwitchId() == "" || uncertainty.GetReason() == pb.InconclusiveReason_mark_unverified &&
 			slices.ContainsFunc(direction.GetLossSites(), func(site *pb.LossSite) bool {
-				return site.GetSwitchId() == uncertainty.GetSwitchId() && site.GetPreviousSwitchId() == uncertainty.GetLastSeenSwitchId()
+				return site.GetKind() == pb.SiteKind_before_hop && site.GetSwitchId() == uncertainty.GetSwitchId() &&
+					site.GetPreviousSwitchId() == uncertainty.GetLastSeenSwitchId()
 			})
 	})
 }
@@ -196,9 +197,10 @@ func (c *traceCheck) checkNoLoss(direction *pb.DirectionResult, accountedIDs pac
 	}
 	span := c.findSampleSpan(direction)
 	for _, switchID := range c.listFirstHopIDs(isReply(direction)) {
-		// A switch stops being a first hop when its VM moves away.
-		firstHopSpan := history.Span{Start: span.Start, End: min(span.End, c.findMigration(switchID))}
-		if len(c.getHop(switchID).listSampledSpans(c.readableTime)) > 0 && c.wasStalled(switchID, firstHopSpan) &&
+		// A switch stops being a first hop when its VM moves away, and cannot notice a stall before its sampler is live.
+		if slices.ContainsFunc(c.getHop(switchID).listSampledSpans(c.readableTime), func(sampled history.Span) bool {
+			return c.wasStalled(switchID, history.Span{Start: max(span.Start, sampled.Start), End: min(span.End, sampled.End, c.findMigration(switchID))})
+		}) &&
 			!slices.ContainsFunc(direction.GetInterruptions(), func(interruption *pb.Interruption) bool { return interruption.GetSwitchId() == switchID }) {
 			return fmt.Errorf("no_loss omits that the first hop %s was stalled", switchID)
 		}

@@ -117,9 +117,11 @@ func (g *generator) removeConflictingFaults() {
 			// In a loop they would double a packet at every turn.
 			return hasOther(func(other *vswitch.Fault) bool { return other.Kind == vswitch.FaultLoop })
 		case vswitch.FaultDelay:
-			// Until the first unmarked packet arrives, a link that is slow and strips marks looks like one that is down.
-			return injected.Fault.OnLink && injected.Fault.Delay > g.TransitBound &&
-				hasOther(func(other *vswitch.Fault) bool { return other.Kind == vswitch.FaultStripMark && other.OnLink })
+			// The late-arrival margin runs from the first mark that vanished on a link, so it must not vanish for another cause.
+			return injected.Fault.OnLink && injected.Fault.Delay > g.TransitBound && (hasOther(stripsOnLink) || hasOther(changesLinkCounts))
+		case vswitch.FaultTakeover:
+			// A standby learns of a flow only from its marks.
+			return hasOther(stripsOnLink)
 		default:
 			// Only flow counters tell a stripped mark from a lost packet, and only on a link that neither loses nor adds any.
 			// They do not cover a connection with one mark, an agent of protocol 1 or a restart.
@@ -131,8 +133,10 @@ func (g *generator) removeConflictingFaults() {
 
 func isPartialStripping(injected *history.NetworkFault) bool {
 	fault := &injected.Fault
-	return fault.Kind == vswitch.FaultStripMark && fault.OnLink && (fault.Probability < 1 || fault.MarkCount != 0 || injected.Span != history.Span{})
+	return stripsOnLink(fault) && (fault.Probability < 1 || fault.MarkCount != 0 || injected.Span != history.Span{})
 }
+
+func stripsOnLink(fault *vswitch.Fault) bool { return fault.Kind == vswitch.FaultStripMark && fault.OnLink }
 
 func changesLinkCounts(fault *vswitch.Fault) bool {
 	return (fault.OnLink && slices.Contains([]vswitch.FaultKind{vswitch.FaultDrop, vswitch.FaultDuplicate, vswitch.FaultTakeover}, fault.Kind)) ||
