@@ -120,7 +120,7 @@ func (c *traceCheck) checkFlowCounts(direction *pb.DirectionResult) error {
 		return nil
 	}
 	flows, span, nodes := c.index.ListFlowCounts(c.trace, isReply(direction)), c.getCountSpan(), direction.GetNodes()
-	enteredCount, lostCount := flows.Sum(span, ledger.Entered, "", ""), countMissingCopies(flows, span)
+	enteredCount, lostCount := flows.Sum(span, ledger.Entered, "", ""), countMissingCopies(flows, span)+c.countRerouted(flows)
 	errs := []error{compareFlowCounts("the path", direction.GetFlowCounts(), enteredCount, lostCount)}
 	timeline := &pb.FlowCounts{}
 	for _, period := range direction.GetTimeline() {
@@ -164,7 +164,7 @@ func (c *traceCheck) countFlowLossAt(cause *pb.Uncertainty, reply bool) int {
 	fromID, toID := cause.GetLastSeenSwitchId(), cause.GetSwitchId()
 	switch {
 	case toID == "":
-		return countMissingCopies(flows, span)
+		return countMissingCopies(flows, span) + c.countRerouted(flows)
 	case fromID == "" || fromID == toID:
 		return countMissingAtHop(flows, span, toID)
 	}
@@ -183,6 +183,15 @@ func (c *traceCheck) countFlowLossAt(cause *pb.Uncertainty, reply bool) int {
 		lostCount = max(lostCount, pathLostCount)
 	}
 	return lostCount
+}
+
+// countRerouted returns the delivered packets that a change of path may have sent to another exit than the last mark.
+func (c *traceCheck) countRerouted(flows history.FlowLedger) int {
+	changeTime := c.findPathChange()
+	if changeTime > c.readableTime {
+		return 0
+	}
+	return flows.Sum(history.CoverPeriods(changeTime.Add(-countLeadTime), c.readableTime), ledger.Delivered, "", "")
 }
 
 func countMissingCopies(flows history.FlowLedger, span history.Span) int {

@@ -199,7 +199,8 @@ func (c *traceCheck) checkNoLoss(direction *pb.DirectionResult, accountedIDs pac
 	for _, switchID := range c.listFirstHopIDs(isReply(direction)) {
 		// A switch stops being a first hop when its VM moves away, and cannot notice a stall before its sampler is live.
 		if slices.ContainsFunc(c.getHop(switchID).listSampledSpans(c.readableTime), func(sampled history.Span) bool {
-			return c.wasStalled(switchID, history.Span{Start: max(span.Start, sampled.Start), End: min(span.End, sampled.End, c.findMigration(switchID))})
+			end := min(span.End, c.getHop(switchID).findRestart(sampled.Start), c.findMigration(switchID))
+			return c.wasStalled(switchID, history.Span{Start: max(span.Start, sampled.Start), End: end})
 		}) &&
 			!slices.ContainsFunc(direction.GetInterruptions(), func(interruption *pb.Interruption) bool { return interruption.GetSwitchId() == switchID }) {
 			return fmt.Errorf("no_loss omits that the first hop %s was stalled", switchID)

@@ -136,7 +136,9 @@ func isPartialStripping(injected *history.NetworkFault) bool {
 	return stripsOnLink(fault) && (fault.Probability < 1 || fault.MarkCount != 0 || injected.Span != history.Span{})
 }
 
-func stripsOnLink(fault *vswitch.Fault) bool { return fault.Kind == vswitch.FaultStripMark && fault.OnLink }
+func stripsOnLink(fault *vswitch.Fault) bool {
+	return fault.Kind == vswitch.FaultStripMark && fault.OnLink
+}
 
 func changesLinkCounts(fault *vswitch.Fault) bool {
 	return (fault.OnLink && slices.Contains([]vswitch.FaultKind{vswitch.FaultDrop, vswitch.FaultDuplicate, vswitch.FaultTakeover}, fault.Kind)) ||
