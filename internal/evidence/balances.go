@@ -39,11 +39,11 @@ func (s *summarizer) addBalances() {
 		s.compareCounters(s.passages[number], scope)
 		s.compareCounters(s.deliveries[number], pb.CountScope_path_scope)
 	}
-	if slices.ContainsFunc(s.log.events, func(event *pb.Event) bool { return event.GetFragmentLength() != 0 }) {
-		// Later fragments are not counted.
-		for _, balance := range s.evidence.GetBalances() {
-			balance.IsPartial = true
-		}
+	// Later fragments are not counted, and a mark without its first hop's count delimits nothing.
+	hasFragments := slices.ContainsFunc(s.log.events, func(event *pb.Event) bool { return event.GetFragmentLength() != 0 })
+	for _, balance := range s.evidence.GetBalances() {
+		balance.IsPartial = balance.IsPartial || hasFragments ||
+			(balance.GetScope() == pb.CountScope_path_scope && slices.Contains(s.uncountedDirections, balance.GetDirection()))
 	}
 }
 
@@ -63,7 +63,7 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 		anchoredCount := subtractCounts(last.from.flowCount, first.from.flowCount) + 1
 		// Every packet that reordering moved across the first or the last anchor changes the deficit by one.
 		allowance := 2*run.noise + s.countOvertaken(run)
-		anchoredMissingCount := max(0, run.deficit-allowance)
+		anchoredMissingCount := max(0, min(run.deficit, anchoredCount-run.anchorCount)-allowance)
 		enteredCount, missingCount := anchoredCount+end.enteredCount, anchoredMissingCount+max(0, end.missingCount-2*run.noise)
 		balance := s.openBalance(first, scope)
 		balance.EnteredCount += uint64(enteredCount)

@@ -24,6 +24,7 @@ type anchoredRun struct {
 	// deficit is the packets that went missing from the first anchor to the last. noise is the most by which that
 	// number has ever fallen, which takes reordering or duplicates.
 	deficit, noise int64
+	anchorCount    int64
 	// hasInversion is set if an anchor came out before an earlier one.
 	hasInversion bool
 }
@@ -64,8 +65,12 @@ func (s *summarizer) collectPassages() (vanished []passage) {
 				s.passages[from.counterNumber] = append(s.passages[from.counterNumber], newPassage(from, to, fromCount == 1 && toCount == 1, packetID))
 			}
 		}
-		if first := &records[0]; first.counterNumber != 0 && s.log.traits[first.eventIndex].rank == uint16(pb.EventKind_arrive) && !grant.GetIsDiscovery() {
+		switch first, direction := &records[0], s.getOrigin(grant).GetDirection(); {
+		case grant.GetIsDiscovery():
+		case first.counterNumber != 0 && s.log.traits[first.eventIndex].rank == uint16(pb.EventKind_arrive):
 			s.deliveries[first.counterNumber] = append(s.deliveries[first.counterNumber], newPassage(first, delivery, deliveryCount == 1, packetID))
+		case !slices.Contains(s.uncountedDirections, direction):
+			s.uncountedDirections = append(s.uncountedDirections, direction)
 		}
 	}
 	for _, passages := range slices.Concat(s.passages, s.deliveries) {
@@ -155,6 +160,7 @@ func splitRuns(passages []passage) []anchoredRun {
 		run := &runs[len(runs)-1]
 		run.hasInversion = run.hasInversion || subtractCounts(current.to.flowCount, run.getLastAnchor().to.flowCount) < 0
 		run.lastIndex, run.deficit = index-startIndex, computeDeficit(run.passages[0], current)
+		run.anchorCount++
 		maxDeficit = max(maxDeficit, run.deficit)
 		run.noise = max(run.noise, maxDeficit-run.deficit)
 	}

@@ -27,6 +27,8 @@ type summarizer struct {
 	scratch     []*pb.Step
 	// countChanges are the parts of the balances with path scope, for the timeline.
 	countChanges []countChange
+	// uncountedDirections have a sampled packet without a count from its first hop.
+	uncountedDirections []pb.Direction
 }
 
 // Summarize completes evidence with what the log holds. The fields that describe the plan, the grants and the hops must
