@@ -104,7 +104,8 @@ type Agent struct {
 	lastReceiveDropTime atomic.Int64
 
 	// entryMutex lets only one caller other than a hook wait for mutex, so no hook waits behind thousands of timers.
-	entryMutex sync.Mutex
+	entryMutex       sync.Mutex
+	waitingHookCount atomic.Int32
 	// mutex guards the fields below and every trace, sampler, counter and session. No critical section does I/O or
 	// encodes records.
 	mutex         sync.Mutex
@@ -194,11 +195,22 @@ func (a *Agent) lock() {
 	a.mutex.Lock()
 }
 
+// lockForHook takes the mutex for a marked packet.
+func (a *Agent) lockForHook() {
+	if !a.mutex.TryLock() {
+		a.waitingHookCount.Add(1)
+		a.mutex.Lock()
+		a.waitingHookCount.Add(-1)
+	}
+}
+
 // yield is called after each step of a loop whose length grows with the number of traces. It may release the mutex.
 func (a *Agent) yield() {
 	if a.stepCount++; a.stepCount%yieldInterval == 0 {
-		a.unlock()
-		runtime.Gosched()
+		// A sync.Mutex lets its last holder take it again for 1 ms before it serves a waiter.
+		if a.unlock(); a.waitingHookCount.Load() > 0 {
+			runtime.Gosched()
+		}
 		a.lock()
 	}
 }

@@ -1,9 +1,6 @@
 package agent
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // The times of a burstModel are multiples of the interval between two marks. See journal/fair-sample.md.
 const (
@@ -14,10 +11,18 @@ const (
 	// Traffic is uneven if the mean square of its gaps exceeds unevenSquareRatio times the square of their mean. The
 	// ratio is 1 for periodic traffic and 2 for Poisson traffic.
 	unevenSquareRatio = 3.25
+	// Above maxTrustedSquareRatio the model must see every packet, to find out whether the traffic is uneven.
+	maxTrustedSquareRatio = 2.25
 	// A gap of these multiples of the mean gap ends a burst.
 	unevenBurstGap, evenBurstGap = 2, 1.0 / 8
 	// The bursts of Poisson traffic have a weighted mean size of 1.27, and 1 in 5,000 is larger than maxChanceBurstSize.
 	minMeanBurstSize, maxChanceBurstSize = 1.6, 4
+	// The bursts have stopped when none has come in the time of staleBurstCount times their packets.
+	staleBurstCount = 10
+	// maxFirstBurstGap ends the first burst, before there is a mean gap.
+	maxFirstBurstGap = 12 * time.Millisecond
+	// After its start or a surprise, the model sees every packet for learningIntervalCount intervals or maxLearningTime.
+	learningIntervalCount, maxLearningTime = 5, 2 * time.Second
 )
 
 // moments summarizes positive values. One outlier must not change the model, so its methods leave out the largest.
@@ -49,13 +54,19 @@ func (m moments) computeWeightedMean() float32 {
 	return min(max(m.squareSum-m.largest*m.largest, 0)/max(m.sum-m.largest, m.secondLargest), m.secondLargest)
 }
 
-func (m moments) isUneven() bool {
-	return m.computeWeightedMean()*(m.count-1) > unevenSquareRatio*(m.sum-m.largest)
+// computeSquareRatio returns the mean square over the square of the mean, or 0 with too few values.
+func (m moments) computeSquareRatio() float32 {
+	if m.secondLargest == 0 {
+		return 0
+	}
+	return m.computeWeightedMean() * (m.count - 1) / max(m.sum-m.largest, m.secondLargest)
 }
 
 // trafficSpan describes the traffic of one span of time. The gaps are in seconds.
 type trafficSpan struct {
-	// burstGaps lie between the first packets of consecutive bursts.
+	// packetCount includes the packets that the model has not seen.
+	duration, packetCount float32
+	// packetGaps lie between packets that the model has seen, and burstGaps between the first packets of bursts.
 	packetGaps, burstGaps, burstSizes moments
 }
 
@@ -67,40 +78,88 @@ type burstModel struct {
 	endingGap time.Duration
 	// burstSize is the number of packets of the current burst, and lastBurstSize that of the one before.
 	burstSize, lastBurstSize uint32
-	current, previous        trafficSpan
+	// predictedSize covers nearly all packets of the current burst. It is 0 during the first burst.
+	predictedSize uint32
+	// largeBurstTime is when the latest burst of at least half its predicted size ended.
+	largeBurstTime time.Duration
+	// The model must see every packet until trustTime.
+	trustTime         time.Duration
+	current, previous trafficSpan
 }
 
 // addPacket returns the position, from 0, that a packet at now has in its burst.
 func (m *burstModel) addPacket(now, interval time.Duration) uint32 {
 	if m.burstSize == 0 {
-		m.lastTime, m.burstTime, m.burstSize, m.endingGap = now, now, 1, time.Duration(evenBurstGap*float64(interval))
+		m.lastTime, m.burstTime, m.burstSize, m.endingGap = now, now, 1, min(interval/8, maxFirstBurstGap)
+		m.distrust(now, interval)
 		return 0
 	}
 	gap := max(now-m.lastTime, 0)
 	m.lastTime += gap
-	m.current.packetGaps.add(toSeconds(min(gap, maxGapIntervalCount*interval)))
+	m.current.packetGaps.add(m.addDuration(gap, 1, interval))
 	if gap < m.endingGap && now-m.burstTime < interval {
 		m.burstSize++
 		return m.burstSize - 1
 	}
+	if 2*m.burstSize >= m.predictedSize {
+		m.largeBurstTime = m.lastTime
+	} else if m.countLater(m.burstTime-m.largeBurstTime, 1) > staleBurstCount*m.predictedSize {
+		m.forget()
+	}
 	m.current.burstGaps.add(toSeconds(min(m.lastTime-m.burstTime, maxGapIntervalCount*interval)))
 	m.current.burstSizes.add(float32(m.burstSize))
 	m.burstTime, m.lastBurstSize, m.burstSize = m.lastTime, m.burstSize, 1
-	// A float32 counts exactly up to 2^24.
-	if gaps := &m.current.packetGaps; gaps.sum >= spanIntervalCount*toSeconds(interval) || gaps.count >= 1<<18 {
-		m.previous, m.current = m.current, trafficSpan{}
-	}
-	gaps, factor := m.current.packetGaps.merge(m.previous.packetGaps), float32(evenBurstGap)
-	if gaps.isUneven() {
-		factor = unevenBurstGap
-	}
-	m.endingGap = min(time.Duration(factor*gaps.sum/gaps.count*float32(time.Second)), interval/2)
+	m.startBurst(interval)
 	return 0
 }
 
-// predictBurstSize returns a size that covers nearly all packets of the current burst, or 0 during the first burst.
-// An estimate that is too low would leave the tails of bursts out of the sample; one that is too high only slows it.
-// It returns 1 if the bursts are no larger than chance makes them in Poisson traffic.
+// addPacketAfter is addPacket for a packet that follows missedCount unseen ones. It is taken to begin a burst.
+func (m *burstModel) addPacketAfter(missedCount uint32, now, interval time.Duration) {
+	gapCount, duration := float32(missedCount+1), max(now-m.lastTime, 1)
+	squareRatio := max(m.current.packetGaps.merge(m.previous.packetGaps).computeSquareRatio(), 1)
+	// The limit is 3 standard deviations, and 2 packets for rounding.
+	if surprise := gapCount - float32(m.countLater(duration, 1)); surprise*surprise > 9*gapCount*(squareRatio-1)+4 {
+		m.distrust(now, interval)
+	}
+	m.addDuration(duration, gapCount, interval)
+	m.lastTime, m.burstTime, m.burstSize = now, now, 1
+	m.startBurst(interval)
+}
+
+// addDuration adds packetCount packets that took duration, and returns the seconds for which that counts.
+func (m *burstModel) addDuration(duration time.Duration, packetCount float32, interval time.Duration) float32 {
+	seconds := toSeconds(min(duration, maxGapIntervalCount*interval))
+	m.current.duration, m.current.packetCount = m.current.duration+seconds, m.current.packetCount+packetCount
+	return seconds
+}
+
+// forget discards the history, after the traffic has changed.
+func (m *burstModel) forget() { m.current, m.previous = trafficSpan{}, trafficSpan{} }
+
+func (m *burstModel) distrust(now, interval time.Duration) {
+	m.trustTime = now + min(learningIntervalCount*interval, maxLearningTime)
+}
+
+func (m *burstModel) startBurst(interval time.Duration) {
+	m.predictedSize = m.predictBurstSize()
+	// A float32 counts exactly up to 2^24.
+	if m.current.duration >= spanIntervalCount*toSeconds(interval) || m.current.packetCount >= 1<<18 {
+		m.previous, m.current = m.current, trafficSpan{}
+	}
+	gaps, factor := m.current.packetGaps.merge(m.previous.packetGaps), float32(evenBurstGap)
+	squareRatio := gaps.computeSquareRatio()
+	if squareRatio > unevenSquareRatio {
+		factor = unevenBurstGap
+	}
+	if squareRatio > maxTrustedSquareRatio {
+		m.distrust(m.lastTime, interval)
+	}
+	meanGap := (m.current.duration + m.previous.duration) / max(m.current.packetCount+m.previous.packetCount, 1)
+	m.endingGap = min(time.Duration(factor*meanGap*float32(time.Second)), interval/2)
+}
+
+// predictBurstSize errs upwards: too low a size would leave the tails of bursts out of the sample, and too high a one
+// only slows it. It returns 1 if the bursts are no larger than chance makes them in Poisson traffic.
 func (m *burstModel) predictBurstSize() uint32 {
 	sizes := m.current.burstSizes.merge(m.previous.burstSizes)
 	meanSize := sizes.computeWeightedMean()
@@ -113,14 +172,14 @@ func (m *burstModel) predictBurstSize() uint32 {
 
 // countLater returns how many more bursts are expected to begin within duration, or how many packets if burstSize is 1.
 func (m *burstModel) countLater(duration time.Duration, burstSize uint32) uint32 {
-	gaps := m.current.burstGaps.merge(m.previous.burstGaps)
-	if burstSize == 1 {
-		gaps = m.current.packetGaps.merge(m.previous.packetGaps)
+	count, seconds := m.current.packetCount+m.previous.packetCount, m.current.duration+m.previous.duration
+	if burstSize != 1 {
+		count, seconds = m.current.burstGaps.count+m.previous.burstGaps.count, m.current.burstGaps.sum+m.previous.burstGaps.sum
 	}
-	if gaps.sum == 0 || duration <= 0 {
+	if seconds == 0 || duration <= 0 {
 		return 0
 	}
-	return uint32(min(toSeconds(duration)*gaps.count/gaps.sum, math.MaxInt32))
+	return uint32(min(toSeconds(duration)*count/seconds, 1<<30))
 }
 
 func toSeconds(duration time.Duration) float32 { return float32(duration) * 1e-9 }

@@ -39,6 +39,10 @@ func (a *Agent) applyCounter(t *trace, request *pb.Counter) {
 	if c == nil || c.isLive {
 		return
 	}
+	if a.config.HooksAllPackets {
+		a.startCounter(t, c)
+		return
+	}
 	a.installRule(&c.installation, func() {
 		if c.installation.state == ruleLive {
 			a.startCounter(t, c)

@@ -65,8 +65,9 @@ type flowCount struct {
 // countFlow adds packetCount to the counter of tuple at point, if there is one. It takes no lock.
 func (a *Agent) countFlow(point countingPoint, tuple *flow.Tuple, packetCount uint64) (*flowCounter, uint64) {
 	locator := locateFlow(tuple)
+	filterBits := locator.getFilterBits()
 	for _, level := range a.flowCounters.getLevels() {
-		if !level.mayContain(locator) {
+		if !level.mayContain(locator, filterBits) {
 			continue
 		}
 		key := point.computeKey(locator)
@@ -85,7 +86,7 @@ func (a *Agent) countVisit(visit Visit, point countingPoint, packet *Packet) (co
 	if packet.FragmentOffset != 0 {
 		return flowCount{}
 	}
-	if counted.point, counted.isProbe = point, visit.fields&probeField != 0; !counted.isProbe {
+	if counted.point, counted.isProbe = point, visit.fields&probeField != 0; !counted.isProbe && !a.flowCounters.isEmpty() {
 		counted.counter, counted.value = a.countFlow(point, &packet.Flow, packet.getSegmentCount())
 	}
 	return counted
@@ -174,7 +175,7 @@ func (t *trace) prepareFlowReadings() (readings []*pb.FlowReading) {
 func (a *Agent) readFlowCounters(t *trace, watermark *pb.Watermark) {
 	for index, reading := range watermark.GetFlowReadings() {
 		if use := t.counterUses[index]; use.counter != nil {
-			reading.PacketCount = use.counter.position.slot.getPacketCount() + use.probeCount
+			reading.PacketCount = use.counter.position.getSlot().getPacketCount() + use.probeCount
 		} else if count, found := a.config.Offload.ReadFlowCounter(use.offloadID); found {
 			reading.PacketCount = count + use.probeCount
 		}

@@ -170,6 +170,24 @@ func TestFlowCountIsExactWhileCountersChange(t *testing.T) {
 	})
 }
 
+func TestRequestedCountersNeedNoRuleAndStartAtZero(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, agent.Config{HooksAllPackets: true}, &fakeDatapath{installDelay: time.Minute})
+		f.advance(time.Minute)
+		for _, tag := range []uint64{testTag + 1, testTag} {
+			f.session.Handle(&pb.CollectorMessage{Subscribes: []*pb.Subscribe{{
+				Tag: tag, DriverId: 1, Lease: int64(time.Hour), Counters: []*pb.Counter{{Peer: "peer", Flows: []*pb.NetworkFlow{testPacket.Flow.Proto()}}},
+			}}})
+			f.relay(nil, testPacket)
+			f.advance(0)
+		}
+		f.fetch()
+		if f.advance(0); len(f.status.GetLiveCounters()) != 1 || f.findWatermark().GetCounters()[0].GetPacketCount() != 1 {
+			t.Errorf("status = %v and watermark = %v, expected a live counter with 1 packet", f.status, f.findWatermark())
+		}
+	})
+}
+
 func TestWatermarkStatesSinceWhenItListsCorruptMarks(t *testing.T) {
 	for age, expectedSince := range map[time.Duration]time.Duration{time.Second: 59 * time.Second, time.Hour: 0} {
 		synctest.Test(t, func(t *testing.T) {

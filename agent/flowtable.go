@@ -34,8 +34,8 @@ type flowSlot[Entry any] struct {
 	key   atomic.Uint64
 	state atomic.Uint64
 	entry atomic.Pointer[Entry]
-	// locator chose the entry's first slot and its filter bits. Only writers read it.
-	locator flowKey
+	// bypass is a bypassLimit in the table of samplers, and unused in the others.
+	bypass atomic.Uint64
 }
 
 func (s *flowSlot[Entry]) getPacketCount() uint64 { return s.state.Load() / packetUnit }
@@ -66,10 +66,17 @@ type tableLevel[Entry any] struct {
 	filter []atomic.Uint64
 	// The length of slots is a power of 2.
 	slots []flowSlot[Entry]
-	// overflowCounts holds, for each slot, the number of entries that found it full and lie in a later one. Only
-	// writers use it; readers see overflowFlag.
-	overflowCounts []uint32
-	entryCount     int
+	// details has an element for each slot.
+	details    []slotDetails
+	entryCount int
+}
+
+// slotDetails is the part of a slot that only writers use.
+type slotDetails struct {
+	// locator chose the entry's first slot and its filter bits.
+	locator flowKey
+	// overflowCount is the number of entries that found the slot full and lie in a later one.
+	overflowCount uint32
 }
 
 // flowTable finds entries without a lock. Writers hold the agent's mutex. An entry never moves: the table grows by a
@@ -83,8 +90,10 @@ type flowTable[Entry any] struct {
 // slotReference is the position of an entry in a flowTable.
 type slotReference[Entry any] struct {
 	level *tableLevel[Entry]
-	slot  *flowSlot[Entry]
+	index int
 }
+
+func (r slotReference[Entry]) getSlot() *flowSlot[Entry] { return &r.level.slots[r.index] }
 
 // getFirstIndex returns an even index, so that two entries with one locator usually share a cache line.
 func (l *tableLevel[Entry]) getFirstIndex(locator flowKey) int {
@@ -97,8 +106,9 @@ func (l *tableLevel[Entry]) getFilterIndex(locator flowKey) int {
 	return int(uint(l.getFirstIndex(locator)) / slotsPerFilterWord)
 }
 
-func (l *tableLevel[Entry]) mayContain(locator flowKey) bool {
-	return locator.getFilterBits()&^l.filter[l.getFilterIndex(locator)].Load() == 0
+// mayContain takes the filterBits of locator, which are the same in each level.
+func (l *tableLevel[Entry]) mayContain(locator flowKey, filterBits uint64) bool {
+	return filterBits&^l.filter[l.getFilterIndex(locator)].Load() == 0
 }
 
 // listSlots yields each slot of the search for locator that has key.
@@ -117,9 +127,10 @@ func (l *tableLevel[Entry]) listSlots(locator, key flowKey) iter.Seq[*flowSlot[E
 func (l *tableLevel[Entry]) rebuildFilterWord(filterIndex int) {
 	var word uint64
 	for offset := range l.slots {
-		slot := &l.slots[(filterIndex*slotsPerFilterWord+offset)&(len(l.slots)-1)]
-		if slot.key.Load() != 0 && l.getFilterIndex(slot.locator) == filterIndex {
-			word |= slot.locator.getFilterBits()
+		index := (filterIndex*slotsPerFilterWord + offset) & (len(l.slots) - 1)
+		slot, locator := &l.slots[index], l.details[index].locator
+		if slot.key.Load() != 0 && l.getFilterIndex(locator) == filterIndex {
+			word |= locator.getFilterBits()
 		}
 		if offset+1 >= slotsPerFilterWord && slot.state.Load()&overflowFlag == 0 {
 			break
@@ -142,18 +153,19 @@ func (t *flowTable[Entry]) add(locator, key flowKey, entry *Entry) slotReference
 	level := t.findOrCreateLevel()
 	index := level.getFirstIndex(locator)
 	for ; level.slots[index].key.Load() != 0; index = level.getNextIndex(index) {
-		level.overflowCounts[index]++
+		level.details[index].overflowCount++
 		level.slots[index].state.Or(overflowFlag)
 	}
 	slot := &level.slots[index]
-	slot.locator = locator
+	level.details[index].locator = locator
+	slot.bypass.Store(0)
 	slot.entry.Store(entry)
 	slot.startGeneration()
 	slot.key.Store(uint64(key))
 	level.filter[level.getFilterIndex(locator)].Or(locator.getFilterBits())
 	level.entryCount++
 	t.entryCount++
-	return slotReference[Entry]{level, slot}
+	return slotReference[Entry]{level, index}
 }
 
 // findOrCreateLevel prefers the newest level, so that the smaller ones become empty.
@@ -166,22 +178,22 @@ func (t *flowTable[Entry]) findOrCreateLevel() *tableLevel[Entry] {
 		slotCount = min(max(slotCount, levelGrowth*len(level.slots)), maxLevelSlotCount)
 	}
 	created := &tableLevel[Entry]{
-		filter: make([]atomic.Uint64, slotCount/slotsPerFilterWord), slots: make([]flowSlot[Entry], slotCount), overflowCounts: make([]uint32, slotCount),
+		filter: make([]atomic.Uint64, slotCount/slotsPerFilterWord), slots: make([]flowSlot[Entry], slotCount), details: make([]slotDetails, slotCount),
 	}
 	t.levels.Store(new(append([]*tableLevel[Entry]{created}, levels...)))
 	return created
 }
 
 func (t *flowTable[Entry]) remove(removed slotReference[Entry]) {
-	level, slot := removed.level, removed.slot
+	level, slot, locator := removed.level, removed.getSlot(), removed.level.details[removed.index].locator
 	slot.key.Store(0)
 	slot.entry.Store(nil)
-	for index := level.getFirstIndex(slot.locator); &level.slots[index] != slot; index = level.getNextIndex(index) {
-		if level.overflowCounts[index]--; level.overflowCounts[index] == 0 {
+	for index := level.getFirstIndex(locator); index != removed.index; index = level.getNextIndex(index) {
+		if level.details[index].overflowCount--; level.details[index].overflowCount == 0 {
 			level.slots[index].state.And(^uint64(overflowFlag))
 		}
 	}
-	level.rebuildFilterWord(level.getFilterIndex(slot.locator))
+	level.rebuildFilterWord(level.getFilterIndex(locator))
 	level.entryCount--
 	if t.entryCount--; t.entryCount == 0 {
 		t.levels.Store(nil)

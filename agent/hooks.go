@@ -50,13 +50,17 @@ func (a *Agent) ArriveFromPort(port PortID, packet *Packet) Visit {
 	if a.flowCounters.isEmpty() && a.samplerTable.isEmpty() || packet.FragmentOffset != 0 {
 		return Visit{}
 	}
-	return a.samplePacket(port, a.countVisit(Visit{}, countingPoint{kind: pb.EventKind_arrive, port: port}, packet), packet)
+	counted := flowCount{point: countingPoint{kind: pb.EventKind_arrive, port: port}}
+	if !a.flowCounters.isEmpty() {
+		counted.counter, counted.value = a.countFlow(counted.point, &packet.Flow, packet.getSegmentCount())
+	}
+	return a.samplePacket(port, &counted, packet)
 }
 
 // ArriveAsProbe is called for the packet that the datapath built for probe. If the result is not marked, the
 // datapath must discard the packet without calling another hook.
 func (a *Agent) ArriveAsProbe(probe Probe, packet *Packet) Visit {
-	a.mutex.Lock()
+	a.lockForHook()
 	defer a.unlock()
 	a.stalls.notePacket(a.now())
 	probe.sampler.matchedCount++
@@ -67,7 +71,7 @@ func (a *Agent) ArriveAsProbe(probe Probe, packet *Packet) Visit {
 // arrived from a port with the visit first. The fragment shares that packet's mark.
 func (a *Agent) ArriveAsFragment(first Visit, packet *Packet) Visit {
 	if first.trace != nil {
-		a.mutex.Lock()
+		a.lockForHook()
 		defer a.unlock()
 		if sampler, found := first.trace.findSampler(first.Mark().PacketID); found {
 			a.appendRecord(first, sampler.makeArriveEvent(), flowCount{}, packet)
@@ -83,8 +87,8 @@ func (a *Agent) ArriveFromTunnel(peer string, link pb.Link, encodedMark []byte, 
 		return a.logTunnelArrival(peer, link, encodedMark, packet)
 	}
 	a.countRequested(tunnelEnd{peer: peer}, packet)
-	if !a.flowCounters.isEmpty() {
-		a.countVisit(Visit{}, countingPoint{kind: pb.EventKind_arrive, peer: peer}, packet)
+	if !a.flowCounters.isEmpty() && packet.FragmentOffset == 0 {
+		a.countFlow(countingPoint{kind: pb.EventKind_arrive, peer: peer}, &packet.Flow, packet.getSegmentCount())
 	}
 	return Visit{}
 }
@@ -100,7 +104,7 @@ func (a *Agent) logTunnelArrival(peer string, link pb.Link, encodedMark []byte, 
 	if packet.ReceiveDelay >= receiveDelayThreshold {
 		arrival.receiveDelayExponent = uint8(bits.Len64(uint64(packet.ReceiveDelay / time.Millisecond)))
 	}
-	a.mutex.Lock()
+	a.lockForHook()
 	defer a.unlock()
 	t := a.traces[parsed.Tag]
 	if t == nil && a.standingRule.state == ruleLive {
@@ -164,7 +168,7 @@ func (a *Agent) CountReceiveDrops(count uint64) {
 }
 
 func (a *Agent) logEvent(visit Visit, logged event, counted flowCount, packet *Packet) {
-	a.mutex.Lock()
+	a.lockForHook()
 	defer a.unlock()
 	a.appendRecord(visit, logged, counted, packet)
 }

@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"fmt"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -15,15 +16,18 @@ import (
 
 // newBusyFixture returns an agent with 5,000 samplers on one port. The first one matches testPacket and has just marked it.
 func newBusyFixture(tb testing.TB) *fixture {
-	f := newFixture(tb, agent.Config{ArmPerTrace: true}, &fakeDatapath{})
+	f := newFixture(tb, countingConfig, &fakeDatapath{})
 	for index := range uint16(5000) {
 		tuple := testPacket.Flow
 		tuple.SourcePort += index
 		f.startSampler(uint64(index)+1, tuple, 0.001, 300)
 	}
-	if !f.ArriveFromPort(testPort, &testPacket).IsMarked() {
+	visit := f.ArriveFromPort(testPort, &testPacket)
+	if !visit.IsMarked() {
 		tb.Fatal("the first packet was not marked")
 	}
+	f.LeaveToTunnel(visit, "next", pb.Link_geneve, nil, &testPacket)
+	f.relay(encodeMark(1), testPacket)
 	return f
 }
 
@@ -42,6 +46,7 @@ func TestHooksAllocateNothingForUnmarkedPackets(t *testing.T) {
 	allocationCount := testing.AllocsPerRun(1000, func() {
 		f.forward(untraced)
 		f.forward(&testPacket)
+		f.LeaveToPort(f.ArriveFromTunnel("peer", pb.Link_geneve, nil, &testPacket), "vm-2/eth0", pb.Link_vm_port, &testPacket)
 		visit := f.ArriveFromTunnel("peer", pb.Link_geneve, nil, untraced)
 		f.LeaveToPort(visit, "vm-1/eth0", pb.Link_vm_port, untraced)
 		f.Discard(visit, &agent.Drop{Reason: pb.DropReason_no_route}, untraced)
@@ -143,5 +148,42 @@ func BenchmarkRuleChange(b *testing.B) {
 		tuple.SourcePort++
 		f.startSampler(tag, tuple, 10, 300)
 		f.session.Handle(&pb.CollectorMessage{Releases: []*pb.Release{{Tag: tag - traceCount}}})
+	}
+}
+
+// steppedClock has the time that a benchmark gives it, and runs no timer.
+type steppedClock struct{ now time.Duration }
+
+func (c *steppedClock) Now() time.Duration                          { return c.now }
+func (c *steppedClock) AfterFunc(time.Duration, func()) agent.Timer { return c }
+func (*steppedClock) Stop() bool                                    { return true }
+
+// BenchmarkEvenFlows sends 5,000 flows of 100 packets a second in turn, so that their state does not stay in the cache.
+// A traced flow has 1% of its packets marked. The time includes those, and no reading of a real clock.
+func BenchmarkEvenFlows(b *testing.B) {
+	const flowCount = 5000
+	for _, hasCounters := range []bool{false, true} {
+		for name, destinationPort := range map[string]uint16{"traced": testPacket.Flow.DestinationPort, "untraced": 80} {
+			b.Run(fmt.Sprintf("counters=%t/%s", hasCounters, name), func(b *testing.B) {
+				clock, packet := &steppedClock{}, testPacket
+				f := newFixture(b, agent.Config{ArmPerTrace: true, HooksAllPackets: hasCounters, Clock: clock}, &fakeDatapath{})
+				for index := range uint16(flowCount) {
+					packet.Flow.SourcePort = index + 1
+					f.startSampler(uint64(index)+1, packet.Flow, 1, 10000)
+				}
+				send := func(index int) {
+					clock.now += 10 * time.Millisecond / flowCount
+					packet.Flow.SourcePort = uint16(index%flowCount) + 1
+					f.forward(&packet)
+				}
+				for index := range 300 * flowCount {
+					send(index)
+				}
+				packet.Flow.DestinationPort = destinationPort
+				for index := 0; b.Loop(); index++ {
+					send(index)
+				}
+			})
+		}
 	}
 }

@@ -8,60 +8,96 @@ import (
 )
 
 // maxMatchedGroupCount bounds the groups that one packet is offered to. Further ones only count it.
-const maxMatchedGroupCount = 16
+const maxMatchedGroupCount = 8
+
+// groupMatch is a group that has counted a packet, and its count with that packet.
+type groupMatch struct {
+	slot         *flowSlot[groupEntry]
+	matchedCount uint64
+}
 
 // samplePacket counts packet for each group of port that matches it, and marks it if one of them chooses it.
-func (a *Agent) samplePacket(port PortID, counted flowCount, packet *Packet) Visit {
-	var buffer [maxMatchedGroupCount]*samplerGroup
-	var samplerCount, groupCount uint32
-	for entry := range a.samplerTable.findEntries(uint32(port), &packet.Flow) {
-		if !entry.qualifier.Matches(packet.Flow.Protocol, packet.TCPFlags, packet.Size) {
+func (a *Agent) samplePacket(port PortID, counted *flowCount, packet *Packet) Visit {
+	var buffer [maxMatchedGroupCount]groupMatch
+	var groupCount uint64
+	var now time.Duration
+	isBypassed := true
+	for slot, key := range a.samplerTable.findSlots(uint32(port), &packet.Flow) {
+		// A group that can be bypassed matches every packet with its key, which two flows share with a probability of 2^-63.
+		limit := bypassLimit(slot.bypass.Load())
+		if limit == 0 {
+			if entry := slot.entry.Load(); !entry.matches(uint32(port), &packet.Flow) || !entry.qualifier.Matches(packet.Flow.Protocol, packet.TCPFlags, packet.Size) {
+				continue
+			}
+		}
+		if groupCount == 0 {
+			now = a.now()
+		}
+		matchedCount, hasKey := slot.addPackets(key, packet.getSegmentCount())
+		if !hasKey {
 			continue
 		}
-		g := &entry.value
-		matchedCount := g.matchedCount.Add(packet.getSegmentCount())
-		if g.demand.isWanted.Load() {
-			a.reportDemand(g)
-		}
-		samplerCount += g.memberCount.Load()
+		isBypassed = isBypassed && limit.covers(now, matchedCount)
 		// Reservoir sampling gives each of too many groups its share of the packets.
 		index := groupCount
 		if groupCount++; index >= maxMatchedGroupCount {
-			index = uint32(mixBits(matchedCount, uint64(index)) % uint64(groupCount))
+			index = mixBits(matchedCount, index) % groupCount
 		}
 		if index < maxMatchedGroupCount {
-			buffer[index] = g
+			buffer[index] = groupMatch{slot, matchedCount}
 		}
 	}
-	if groupCount == 0 {
+	if groupCount > 0 {
+		a.stalls.notePacket(now)
+	}
+	if isBypassed {
 		return Visit{}
 	}
-	now, groups := a.now(), buffer[:min(groupCount, maxMatchedGroupCount)]
-	a.stalls.notePacket(now)
+	return a.offerToGroups(buffer[:min(groupCount, maxMatchedGroupCount)], now, counted, packet)
+}
+
+func (a *Agent) offerToGroups(matches []groupMatch, now time.Duration, counted *flowCount, packet *Packet) Visit {
+	var groups [maxMatchedGroupCount]*samplerGroup
+	var samplerCount uint32
+	for index, match := range matches {
+		if entry := match.slot.entry.Load(); entry != nil {
+			groups[index] = &entry.value
+			samplerCount += entry.value.memberCount.Load()
+		}
+	}
 	var chosen *samplerGroup
 	var chosenSlotTime time.Duration
-	for _, g := range groups {
+	for index, g := range groups[:len(matches)] {
+		if g == nil {
+			continue
+		}
+		if g.demand.isWanted.Load() {
+			a.reportDemand(g)
+		}
 		var rivalCount uint32
-		if groupCount > 1 {
+		if len(matches) > 1 {
 			rivalCount = samplerCount - min(g.memberCount.Load(), samplerCount)
 		}
-		if slotTime, isChosen := g.offerPacket(now, rivalCount); isChosen && (chosen == nil || slotTime < chosenSlotTime) {
+		if slotTime, isChosen := g.offerPacket(now, matches[index].matchedCount, rivalCount); isChosen && (chosen == nil || slotTime < chosenSlotTime) {
 			chosen, chosenSlotTime = g, slotTime
 		}
 	}
 	if chosen == nil {
 		return Visit{}
 	}
-	for _, g := range groups {
-		g.takenCount.Add(1)
+	for _, g := range groups[:len(matches)] {
+		if g != nil {
+			g.takenCount.Add(1)
+		}
 	}
 	if now < time.Duration(a.nextMarkTime.Load()) {
 		return Visit{}
 	}
-	a.mutex.Lock()
+	a.lockForHook()
 	defer a.unlock()
-	if s := chosen.takeTurn(); s != nil {
-		return a.markPacket(s, counted, packet)
+	// The slot of chosen may have been that of another flow when it counted the packet.
+	if s := chosen.takeTurn(); s != nil && s.entry.matches(uint32(counted.point.port), &packet.Flow) && s.filter.Matches(packet.Flow.Protocol, packet.TCPFlags, packet.Size) {
+		return a.markPacket(s, *counted, packet)
 	}
 	return Visit{}
 }

@@ -68,7 +68,7 @@ func (s *offerState) predictPacketCount() uint64 {
 
 // ArriveMarked is called, with Config.Offload, for a packet or a fragment that has taken the offer of assigned.
 func (a *Agent) ArriveMarked(assigned mark.Mark, packet *Packet) Visit {
-	a.mutex.Lock()
+	a.lockForHook()
 	defer a.unlock()
 	t := a.traces[assigned.Tag]
 	if t == nil {

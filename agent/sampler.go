@@ -108,7 +108,7 @@ func (a *Agent) isOffloaded(s *sampler) bool {
 
 func (a *Agent) countMatchedPackets(s *sampler) uint64 {
 	if s.entry != nil {
-		s.matchedCount = s.entry.value.matchedCount.Load() - s.initialCount
+		s.matchedCount = s.entry.position.getSlot().getPacketCount() - s.initialCount
 	} else if a.isOffloaded(s) {
 		s.matchedCount = max(s.matchedCount, a.config.Offload.CountMatches(s.installation.rule.ID))
 	}
@@ -343,13 +343,14 @@ func (a *Agent) scheduleSampler(s *sampler, now time.Duration, awaitsDemand bool
 	if s.windowRunning {
 		timerTime = min(timerTime, now+s.window-s.windowUsed)
 	}
+	if s.entry != nil {
+		a.setAwaitingDemand(s, awaitsDemand)
+	}
 	s.updateWait(now)
 	switch {
-	case s.entry != nil:
-		a.setAwaitingDemand(s, awaitsDemand)
 	case a.isOffloaded(s):
 		timerTime = min(timerTime, a.updateOffer(s, now))
-	case s.canMark() && !s.isProbeQueued:
+	case s.probe && s.canMark() && !s.isProbeQueued:
 		timerTime = min(timerTime, max(now, s.nextProbeTime, s.slotTime))
 	}
 	a.scheduleUpdate(s, now, timerTime)

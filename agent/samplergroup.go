@@ -14,6 +14,9 @@ import (
 // maxBurstMarkCount bounds the marks of one group in one burst, and with them the work of one packet.
 const maxBurstMarkCount = 64
 
+// maxUnmetCount is the most expected bursts that may fail to come in two intervals before the flow counts as changed.
+const maxUnmetCount = 8
+
 // groupEntry is a samplerGroup in the agent's table.
 type groupEntry = selectorEntry[flow.Filter, samplerGroup]
 
@@ -23,8 +26,7 @@ type groupEntry = selectorEntry[flow.Filter, samplerGroup]
 // allow, and marks a random position in each. Every position is therefore equally likely. Marking the first packet
 // after each interval was rejected: that is the head of a burst, and queues drop tails. See journal/fair-sample.md.
 type samplerGroup struct {
-	matchedCount atomic.Uint64
-	demand       groupDemand
+	demand groupDemand
 
 	// mutex guards the fields below and each member's contender. It is taken after the agent's mutex. An unmarked packet
 	// only tries to take it.
@@ -34,6 +36,11 @@ type samplerGroup struct {
 	// wakeTime is at most the earliest slot time in sleeping.
 	wakeTime time.Duration
 	plan     burstPlan
+	// slot holds the group's matched count. It is nil while the group has no member.
+	slot *flowSlot[groupEntry]
+	// observedCount is the matched count at the latest offered packet. isBypassed is set if later ones may pass unseen.
+	observedCount             uint64
+	canBeBypassed, isBypassed bool
 	// remainingCount counts down the bursts until the next sampled one. It is 0 until that is drawn.
 	remainingCount uint32
 	// ready holds the samplers that may mark now, by turn, and sleeping those that wait for their slot time.
@@ -102,20 +109,43 @@ func (h *contenderHeap) Pop() any {
 	return removed
 }
 
-// offerPacket reports whether the packet that arrives at now should be marked, and the slot time of the sampler whose
-// turn it is. rivalCount samplers of other groups match it too. It allocates nothing.
-func (g *samplerGroup) offerPacket(now time.Duration, rivalCount uint32) (slotTime time.Duration, isChosen bool) {
+// offerPacket reports whether the packet that arrives at now, and has raised the matched count to matchedCount, should
+// be marked. slotTime is that of the sampler whose turn it is. rivalCount samplers of other groups match the packet too.
+func (g *samplerGroup) offerPacket(now time.Duration, matchedCount uint64, rivalCount uint32) (slotTime time.Duration, isChosen bool) {
 	if !g.mutex.TryLock() {
 		return 0, false
 	}
 	defer g.mutex.Unlock()
+	if g.slot == nil {
+		return 0, false
+	}
 	g.rivalCount = max(g.rivalCount, rivalCount)
-	position := g.model.addPacket(now, g.interval)
+	var position uint32
+	hasMissedPackets := g.isBypassed && matchedCount > g.observedCount+1
+	if hasMissedPackets {
+		missedCount := uint32(min(matchedCount-g.observedCount-1, maxBypassCount))
+		g.model.addPacketAfter(missedCount, now, g.interval)
+		g.remainingCount -= min(missedCount, max(g.remainingCount, 1)-1)
+	} else {
+		position = g.model.addPacket(now, g.interval)
+	}
+	if g.observedCount = matchedCount; g.isBypassed {
+		g.isBypassed = false
+		g.slot.bypass.Store(0)
+	}
+	// The gap before this packet must show that it begins a burst, or a bypass would hide the bursts from the model.
+	if slotTime, isChosen = g.choosePacket(now, position); !isChosen && !hasMissedPackets && position == 0 && g.plan.burstSize == 1 {
+		g.startBypass(now)
+	}
+	return slotTime, isChosen
+}
+
+func (g *samplerGroup) choosePacket(now time.Duration, position uint32) (slotTime time.Duration, isChosen bool) {
 	if now >= g.wakeTime {
 		g.wakeContenders(now)
 	}
 	if position == 0 {
-		g.plan = burstPlan{burstSize: g.model.predictBurstSize()}
+		g.plan = burstPlan{burstSize: g.model.predictedSize}
 	}
 	if len(g.ready) == 0 {
 		return 0, false
@@ -167,6 +197,9 @@ func (g *samplerGroup) planBurst(now time.Duration) {
 	if g.remainingCount--; g.remainingCount > 0 && now < dueTime+next.interval {
 		return
 	}
+	if g.remainingCount > maxUnmetCount {
+		g.model.forget()
+	}
 	g.remainingCount = 0
 	var markCount uint32
 	for _, waiting := range g.ready[:min(len(g.ready), maxBurstMarkCount/2)] {
@@ -207,6 +240,7 @@ func (g *samplerGroup) takeTurn() *sampler {
 func (g *samplerGroup) updateContender(s *sampler, now time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	g.slot.bypass.Store(0)
 	c := &s.contender
 	if c.queue != nil {
 		heap.Remove(c.queue, c.index)
@@ -233,24 +267,27 @@ func (g *samplerGroup) updateContender(s *sampler, now time.Duration) {
 func (g *samplerGroup) addMember(s *sampler) uint64 {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	matchedCount := g.recordPeak()
-	if g.memberCount.Add(1) == 1 {
-		g.interval = s.interval
+	if g.memberCount.Load() == 0 {
+		g.interval, g.slot = s.interval, s.entry.position.getSlot()
+		g.canBeBypassed = s.filter == flow.Filter{} && s.selector.Source.IsSingleIP() && s.selector.Destination.IsSingleIP()
 		g.random.Seed(s.trace.epoch, s.id)
 	}
-	return matchedCount
+	defer g.memberCount.Add(1)
+	return g.recordPeak()
 }
 
 func (g *samplerGroup) removeMember() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.recordPeak()
-	g.memberCount.Add(^uint32(0))
+	if g.memberCount.Add(^uint32(0)) == 0 {
+		g.slot = nil
+	}
 }
 
-// recordPeak accounts for the packets since its last call, and returns matchedCount.
+// recordPeak accounts for the packets since its last call, and returns the matched count.
 func (g *samplerGroup) recordPeak() uint64 {
-	latest := contentionPeak{matchedCount: g.matchedCount.Load(), samplerCount: g.memberCount.Load() + g.rivalCount}
+	latest := contentionPeak{matchedCount: g.slot.getPacketCount(), samplerCount: g.memberCount.Load() + g.rivalCount}
 	if len(g.peaks) == 0 || g.peaks[len(g.peaks)-1].matchedCount < latest.matchedCount {
 		keptCount := sort.Search(len(g.peaks), func(index int) bool { return g.peaks[index].samplerCount <= latest.samplerCount })
 		g.peaks, g.rivalCount = append(g.peaks[:keptCount], latest), 0

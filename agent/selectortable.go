@@ -36,21 +36,38 @@ func (t *selectorTable[Qualifier, Value]) getShapes() []shape {
 	return nil
 }
 
-// findEntries yields each entry of scope whose selector matches tuple.
-func (t *selectorTable[Qualifier, Value]) findEntries(scope uint32, tuple *flow.Tuple) iter.Seq[*selectorEntry[Qualifier, Value]] {
-	return func(yield func(*selectorEntry[Qualifier, Value]) bool) {
+// matches reports whether e, which may be nil, is for scope and tuple.
+func (e *selectorEntry[Qualifier, Value]) matches(scope uint32, tuple *flow.Tuple) bool {
+	return e != nil && e.scope == scope && e.selector.Matches(tuple)
+}
+
+// findSlots yields each slot that has a key of scope and tuple, with that key.
+func (t *selectorTable[Qualifier, Value]) findSlots(scope uint32, tuple *flow.Tuple) iter.Seq2[*flowSlot[selectorEntry[Qualifier, Value]], flowKey] {
+	return func(yield func(*flowSlot[selectorEntry[Qualifier, Value]], flowKey) bool) {
 		input, shapes, levels := makeKeyInput(scope, tuple), t.getShapes(), t.getLevels()
 		for index := range shapes {
 			key := shapes[index].computeKey(input)
+			filterBits := key.getFilterBits()
 			for _, level := range levels {
-				if !level.mayContain(key) {
+				if !level.mayContain(key, filterBits) {
 					continue
 				}
 				for slot := range level.listSlots(key, key) {
-					if entry := slot.entry.Load(); entry != nil && entry.scope == scope && entry.selector.Matches(tuple) && !yield(entry) {
+					if !yield(slot, key) {
 						return
 					}
 				}
+			}
+		}
+	}
+}
+
+// findEntries yields each entry of scope whose selector matches tuple.
+func (t *selectorTable[Qualifier, Value]) findEntries(scope uint32, tuple *flow.Tuple) iter.Seq[*selectorEntry[Qualifier, Value]] {
+	return func(yield func(*selectorEntry[Qualifier, Value]) bool) {
+		for slot := range t.findSlots(scope, tuple) {
+			if entry := slot.entry.Load(); entry.matches(scope, tuple) && !yield(entry) {
+				return
 			}
 		}
 	}

@@ -97,6 +97,26 @@ func pauseSender(pattern traffic) traffic {
 	}
 }
 
+// switchPattern sends first for 5 s, and then second.
+func switchPattern(first, second traffic) traffic {
+	return func(random *rand.Rand) iter.Seq2[time.Duration, bool] {
+		return func(yield func(time.Duration, bool) bool) {
+			for now, isLost := range first(random) {
+				if now >= 5*time.Second {
+					break
+				} else if !yield(now, isLost) {
+					return
+				}
+			}
+			for now, isLost := range second(random) {
+				if !yield(now+5*time.Second, isLost) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // sample is what one trace has marked.
 type sample struct {
 	markTimes []time.Duration

@@ -87,7 +87,7 @@ func (a *Agent) finishWatermark(t *trace, watermark *pb.Watermark) {
 
 func (a *Agent) noteCorruptMark(tuple *flow.Tuple) {
 	flowHash := tuple.Hash()
-	a.mutex.Lock()
+	a.lockForHook()
 	defer a.unlock()
 	a.stats.CorruptMarkCount++
 	now := a.now()
