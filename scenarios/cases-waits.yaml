@@ -50,6 +50,6 @@ flows:
 faults:
   - {kind: slow_arming, switch: router-9, start: 500ms, duration: 5s, delay: 15s}
   - {kind: restart, switch: router-9, start: 1s}
-  # No tracer can prove a packet that is marked between the stop and the pause, so the guests send none then.
-  - {kind: stall_datapath, switch: host-13, start: 4900ms, duration: 900ms}
+  # No tracer can prove a packet that is under way at the stop or marked before the pause, so the guests send none then.
+  - {kind: stall_datapath, switch: host-13, start: 3500ms, duration: 3s}
   - {kind: stop_agent, switch: router-10, start: 5s, duration: 6s}
