@@ -19,6 +19,8 @@ const (
 	minMeanBurstSize, maxChanceBurstSize = 1.6, 4
 	// The bursts have stopped when none has come in the time of staleBurstCount times their packets.
 	staleBurstCount = 10
+	// A size is usual from minVoteCount on.
+	minVoteCount, maxVoteCount = 3, 16
 	// maxFirstBurstGap ends the first burst, before there is a mean gap.
 	maxFirstBurstGap = 12 * time.Millisecond
 	// After its start or a surprise, the model sees every packet for learningIntervalCount intervals or maxLearningTime.
@@ -80,6 +82,10 @@ type burstModel struct {
 	burstSize, lastBurstSize uint32
 	// predictedSize covers nearly all packets of the current burst. It is 0 during the first burst.
 	predictedSize uint32
+	// backlogSize is the number of packets that the mean rate gives for the time from the previous burst to this one.
+	backlogSize uint32
+	// usualSize is the size of most recent bursts if usualVoteCount is high, by Boyer and Moore's majority vote.
+	usualSize, usualVoteCount uint32
 	// largeBurstTime is when the latest burst of at least half its predicted size ended.
 	largeBurstTime time.Duration
 	// The model must see every packet until trustTime.
@@ -101,16 +107,36 @@ func (m *burstModel) addPacket(now, interval time.Duration) uint32 {
 		m.burstSize++
 		return m.burstSize - 1
 	}
-	if 2*m.burstSize >= m.predictedSize {
+	size := m.discountBacklog()
+	if 2*size >= m.predictedSize {
 		m.largeBurstTime = m.lastTime
 	} else if m.countLater(m.burstTime-m.largeBurstTime, 1) > staleBurstCount*m.predictedSize {
 		m.forget()
 	}
 	m.current.burstGaps.add(toSeconds(min(m.lastTime-m.burstTime, maxGapIntervalCount*interval)))
-	m.current.burstSizes.add(float32(m.burstSize))
-	m.burstTime, m.lastBurstSize, m.burstSize = m.lastTime, m.burstSize, 1
+	m.current.burstSizes.add(float32(size))
+	m.backlogSize = m.countLater(m.lastTime-m.burstTime, 1)
+	m.burstTime, m.lastBurstSize, m.burstSize = m.lastTime, size, 1
 	m.startBurst(interval)
 	return 0
+}
+
+// discountBacklog returns the size of the burst that has just ended, or the usual size if a regular sender has only
+// made up for a pause. Such a burst is announced by the gap before it, and must not slow the sample of the others.
+func (m *burstModel) discountBacklog() uint32 {
+	size := m.burstSize
+	if m.usualVoteCount >= minVoteCount && size > m.usualSize && size <= m.backlogSize+m.backlogSize/4+m.usualSize {
+		size = m.usualSize
+	}
+	switch {
+	case m.usualVoteCount == 0:
+		m.usualSize, m.usualVoteCount = m.burstSize, 1
+	case m.burstSize == m.usualSize:
+		m.usualVoteCount = min(m.usualVoteCount+1, maxVoteCount)
+	default:
+		m.usualVoteCount--
+	}
+	return size
 }
 
 // addPacketAfter is addPacket for a packet that follows missedCount unseen ones. It is taken to begin a burst.
@@ -122,7 +148,7 @@ func (m *burstModel) addPacketAfter(missedCount uint32, now, interval time.Durat
 		m.distrust(now, interval)
 	}
 	m.addDuration(duration, gapCount, interval)
-	m.lastTime, m.burstTime, m.burstSize = now, now, 1
+	m.lastTime, m.burstTime, m.burstSize, m.backlogSize = now, now, 1, 0
 	m.startBurst(interval)
 }
 

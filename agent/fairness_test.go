@@ -67,8 +67,10 @@ func TestSampleHasTheLossRateOfItsFlow(t *testing.T) {
 	for _, test := range []fairnessCase{
 		{name: "periodic 12/s", pattern: loseRandomly(makePeriodic(12, 1)), maxSeconds: 30.2},
 		{name: "periodic 12/s, policed to 10/s", pattern: makePeriodic(12, 6), maxSeconds: 30.2, isLossTimed: true},
-		{name: "periodic 12/s, with pauses", pattern: pauseSender(loseRandomly(makePeriodic(12, 1))), maxSeconds: 31},
-		{name: "periodic 50/s, with pauses", pattern: pauseSender(makePeriodic(50, 5)), maxSeconds: 31},
+		{name: "periodic 12/s, with pauses", pattern: pauseSender(loseRandomly(makePeriodic(12, 1))), maxSeconds: 33},
+		{name: "periodic 50/s, with pauses", pattern: pauseSender(makePeriodic(50, 5)), maxSeconds: 33},
+		{name: "12 bursts/s of 3, with pauses", pattern: pauseSender(makeBursts(time.Second/12, backToBack, fixSize(3), 2)), maxSeconds: 33},
+		{name: "12 bursts/s of 20, with pauses", pattern: pauseSender(makeBursts(time.Second/12, backToBack, fixSize(20), 12)), maxSeconds: 33},
 		{name: "periodic 20/s", pattern: makePeriodic(20, 2), maxSeconds: 30.2},
 		{name: "periodic 50/s", pattern: makePeriodic(50, 5), maxSeconds: 30.2},
 		{name: "periodic 1000/s", pattern: makePeriodic(1000, 4), maxSeconds: 30.2},

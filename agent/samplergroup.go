@@ -61,7 +61,8 @@ type samplerGroup struct {
 // burstPlan is the positions to mark in the current burst.
 type burstPlan struct {
 	// nextPosition lies in the stratum with stratumIndex. The plan has ended if that equals stratumCount.
-	nextPosition, stratumIndex, stratumCount, burstSize uint32
+	// It counts from firstPosition.
+	firstPosition, nextPosition, stratumIndex, stratumCount, burstSize uint32
 }
 
 // contentionPeak states that samplerCount samplers matched one of the group's first matchedCount packets, after those
@@ -151,9 +152,13 @@ func (g *samplerGroup) choosePacket(now time.Duration, position uint32) (slotTim
 		return 0, false
 	}
 	if position == 0 || g.plan.burstSize == 1 {
+		if g.plan.firstPosition = position; position > 0 && g.model.backlogSize > position+1 {
+			// The rest of a backlog is a burst of its own.
+			g.plan.burstSize, g.remainingCount = g.model.backlogSize-position, 1
+		}
 		g.planBurst(now)
 	}
-	if isChosen = g.plan.stratumIndex < g.plan.stratumCount && position >= g.plan.nextPosition; isChosen {
+	if isChosen = g.plan.stratumIndex < g.plan.stratumCount && position >= g.plan.firstPosition+g.plan.nextPosition; isChosen {
 		g.plan.stratumIndex++
 		g.drawPosition()
 	}

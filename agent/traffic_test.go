@@ -81,15 +81,20 @@ func loseRandomly(pattern traffic) traffic {
 	}
 }
 
-// pauseSender holds the packets of pattern back for 200 ms in every 7 s, and then sends them at once.
+// pauseSender runs the sender for 600 ms and then holds its packets back for 80 ms, on average, as a busy host does.
 func pauseSender(pattern traffic) traffic {
 	return func(random *rand.Rand) iter.Seq2[time.Duration, bool] {
 		return func(yield func(time.Duration, bool) bool) {
+			var pauseStart, pauseEnd, sendTime time.Duration
 			for now, isLost := range pattern(random) {
-				if remaining := 7*time.Second - now%(7*time.Second); remaining < 200*millisecond {
-					now += remaining
+				for now >= pauseEnd {
+					pauseStart = pauseEnd + time.Duration(random.ExpFloat64()*float64(600*millisecond))
+					pauseEnd = pauseStart + time.Duration(random.ExpFloat64()*float64(80*millisecond))
 				}
-				if !yield(now, isLost) {
+				if now >= pauseStart {
+					now = pauseEnd
+				}
+				if sendTime = max(now, sendTime+backToBack); !yield(sendTime, isLost) {
 					return
 				}
 			}
