@@ -14,7 +14,7 @@ const (
 	// Above maxTrustedSquareRatio the model must see every packet, to find out whether the traffic is uneven.
 	maxTrustedSquareRatio = 2.25
 	// A gap of these multiples of the mean gap ends a burst.
-	unevenBurstGap, evenBurstGap = 2, 1.0 / 8
+	unevenBurstGap, evenBurstGap = 0.75, 1.0 / 8
 	// The bursts of Poisson traffic have a weighted mean size of 1.27, and 1 in 5,000 is larger than maxChanceBurstSize.
 	minMeanBurstSize, maxChanceBurstSize = 1.6, 4
 	// The bursts have stopped when none has come in the time of staleBurstCount times their packets.
