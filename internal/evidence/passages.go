@@ -66,10 +66,9 @@ func (s *summarizer) collectPassages() (vanished []passage) {
 			}
 		}
 		switch first, direction := &records[0], s.getOrigin(grant).GetDirection(); {
-		case grant.GetIsDiscovery():
 		case first.counterNumber != 0 && s.log.traits[first.eventIndex].rank == uint16(pb.EventKind_arrive):
 			s.deliveries[first.counterNumber] = append(s.deliveries[first.counterNumber], newPassage(first, delivery, deliveryCount == 1, packetID))
-		case !slices.Contains(s.uncountedDirections, direction):
+		case !grant.GetIsDiscovery() && !slices.Contains(s.uncountedDirections, direction):
 			s.uncountedDirections = append(s.uncountedDirections, direction)
 		}
 	}

@@ -91,7 +91,7 @@ func (a *Analysis) addGroups(sample *Sample) {
 	a.addUnrecordedIDs(sample, recorded)
 	for index := range sample.Groups {
 		group := &sample.Groups[index]
-		if group.State != pb.Fate_lost && fact.FindGrant(a.Evidence.GetGrants(), group.PacketIDs.First()).GetIsDiscovery() {
+		if fact.FindGrant(a.Evidence.GetGrants(), group.PacketIDs.First()).GetIsDiscovery() && a.mayHaveMetUnarmedHop(group) {
 			group.State = pb.Fate_discovery
 		}
 		if !group.MayBeUnused {
@@ -99,6 +99,24 @@ func (a *Analysis) addGroups(sample *Sample) {
 		}
 	}
 	sample.MatchedCount = max(sample.MatchedCount, uint64(sample.MarkedCount))
+}
+
+// mayHaveMetUnarmedHop reports whether group is not proven lost, and lacks the records of a hop that may not have been
+// armed. Any other discovery packet is as good as one of the sample: its loss would be proven.
+func (a *Analysis) mayHaveMetUnarmedHop(group *Group) bool {
+	if group.State != pb.Fate_delivered {
+		return slices.Contains([]PremiseName{hopArmed.name, receiverArmed.name, predecessorSent.name, idsAccounted}, group.Missing.Premise) ||
+			group.Missing.HasCause(fact.Restarted)
+	}
+	nextHopIndex := uint32(0)
+	for _, step := range group.Steps {
+		hopIndex := a.GetEvent(step).GetHopIndex()
+		if hopIndex > nextHopIndex {
+			return true
+		}
+		nextHopIndex = hopIndex + 1
+	}
+	return false
 }
 
 // idsAccounted is the premise of noLoss that each granted ID has a record or is proven unused.

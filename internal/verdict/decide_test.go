@@ -203,8 +203,8 @@ var scriptTests = []struct {
 		s.mark(s.a)
 		s.finish(s.a, s.b, s.c)
 	}},
-	{"declared discovery packets are outside the sample, delivered or not", "no_loss delivered=2 discovery=2", func(s *script) {
-		s.discoveryCount = 2
+	{"declared discovery packets are outside the sample, unless every hop logged them", "no_loss delivered=2 discovery=2", func(s *script) {
+		s.discoveryCount = 3
 		s.a.arm(0, 0)
 		s.b.arm(0, 1120*millisecond)
 		s.c.arm(0, 0)

@@ -37,7 +37,7 @@ func (t *Tracer) planDiscovery(o *origin) (packetCount uint32, isDone bool) {
 	}
 	canRepeat := grantedCount < min(branchCount+maxDiscoveryCount, packetCap/2) && t.now < t.computeLatestStart()
 	if grantedCount == 0 {
-		if t.hasSession(t.awaitsHint) && canRepeat {
+		if t.hasSession(t.awaitsHint) && t.now < t.computeLatestStart() {
 			t.wakeAt(t.now + timing.statusPollInterval)
 			return 0, false
 		}
@@ -72,8 +72,12 @@ func (t *Tracer) planDiscovery(o *origin) (packetCount uint32, isDone bool) {
 	return 0, true
 }
 
-// awaitsHint reports whether the first status of the hint s is about to come.
+// awaitsHint reports whether the first status of the hint s is about to come. A cap that has few IDs to spare for
+// discovery also waits for its rule.
 func (t *Tracer) awaitsHint(s *session) bool {
+	if t.plan.GetPacketCap() < 3*maxDiscoveryCount {
+		return t.isUnarmedHint(s) && s.state != pb.ArmState_refused && t.now < t.config.SubmitTime+timing.siblingTimeout
+	}
 	return !s.isOnPath && s.status == nil && s.state == pb.ArmState_arming && t.now < s.stateTime+timing.hintTimeout
 }
 
