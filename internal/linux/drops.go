@@ -77,6 +77,8 @@ func (d *datapath) findCause(ctx context.Context, v *visit, explanations map[ovn
 		}
 	case (name == lastActionReason || name == explicitDropReason) && d.config.usesOVN:
 		return d.explainByOVN(ctx, v, explanations)
+	case v.drop.HasNoCarrier != 0 && v.queuedCount > 0:
+		drop.Reason = pb.DropReason_port_down
 	case name == "IP_INHDR" && v.drop.Version != 0 && v.drop.Lifetime <= 1:
 		drop.Reason = pb.DropReason_ttl_expired
 	case name == backlogReason && v.queuedCount == 0:

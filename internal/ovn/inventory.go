@@ -48,6 +48,10 @@ type replica struct {
 	ports          table[portBinding]
 }
 
+func newReplica() *replica {
+	return &replica{table[chassis]{}, table[encapsulation]{}, table[datapathBinding]{}, table[portBinding]{}}
+}
+
 type replicaUpdate struct {
 	Chassis        tableUpdate[chassis]         `json:"Chassis"`
 	Encapsulations tableUpdate[encapsulation]   `json:"Encap"`
@@ -68,7 +72,7 @@ func (r *replica) apply(update replicaUpdate) {
 func FollowInventory(ctx context.Context, southbound Remote, agentPort uint16, handle func(*pb.InventoryEntries) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var mutex sync.Mutex // Guards state.
-	state := &replica{table[chassis]{}, table[encapsulation]{}, table[datapathBinding]{}, table[portBinding]{}}
+	state := newReplica()
 	changed := make(chan struct{}, 1)
 	group.Go(func() error {
 		return fmt.Errorf("read the southbound database at %s: %w", southbound.Addresses, monitorTables(ctx, southbound, func(update replicaUpdate) {

@@ -14,7 +14,7 @@ type kernelLayout struct {
 	// These are offsets in struct sk_buff.
 	socketMark, device, length, pagedLength, head, data, tail, end, networkHeader, connection int
 	// These are offsets in struct skb_shared_info, net_device and net.
-	segmentationSize, deviceIndex, deviceNamespace, namespaceCookie int
+	segmentationSize, deviceIndex, deviceState, deviceNamespace, namespaceCookie int
 	// reasonNames and subsystemNames are the enumerators of drop reasons without their prefixes. Their numbers change
 	// between versions.
 	reasonNames, subsystemNames map[uint32]string
@@ -43,9 +43,9 @@ func loadKernelLayout() (*kernelLayout, error) {
 		tail: findOffset("sk_buff", "tail"), end: findOffset("sk_buff", "end"), networkHeader: findOffset("sk_buff", "network_header"),
 		connection: findOffset("sk_buff", "_nfct"), segmentationSize: findOffset("skb_shared_info", "gso_size"),
 		deviceIndex: findOffset("net_device", "ifindex"), deviceNamespace: findOffset("net_device", "nd_net"),
-		namespaceCookie: findOffset("net", "net_cookie"),
-		reasonNames:     listEnumerators(types, "skb_drop_reason", "SKB_DROP_REASON_"),
-		subsystemNames:  listEnumerators(types, "skb_drop_reason_subsys", "SKB_DROP_REASON_SUBSYS_"),
+		deviceState: findOffset("net_device", "state"), namespaceCookie: findOffset("net", "net_cookie"),
+		reasonNames:    listEnumerators(types, "skb_drop_reason", "SKB_DROP_REASON_"),
+		subsystemNames: listEnumerators(types, "skb_drop_reason_subsys", "SKB_DROP_REASON_SUBSYS_"),
 	}
 	return k, err
 }

@@ -126,7 +126,9 @@ type Event struct {
 	Link uint8
 	// ConnectionState is 0 for a dropped packet without a connection, and its enum ip_conntrack_info plus 1 otherwise.
 	ConnectionState uint8
-	_               [5]byte
+	// HasNoCarrier is 1 if the link of the interface at which the packet was dropped is down.
+	HasNoCarrier uint8
+	_            [4]byte
 }
 
 // slot holds the mark of a packet while it is in the switch. The packet carries the slot's index in skb->mark.

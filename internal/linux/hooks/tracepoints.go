@@ -122,6 +122,8 @@ func (a assembler) buildDrop() {
 		connection := getBufferField[uint64](a.kernel.connection)
 		a.If(connection.IsNot(0), func() { a.Set(event.Field("ConnectionState"), connection.Mask(7).Plus(1)) })
 		a.Set(event.Field("InterfaceIndex"), bpf.At[uint32](device, a.kernel.deviceIndex))
+		const noCarrierBit = 2 // __LINK_STATE_NOCARRIER
+		a.Set(event.Field("HasNoCarrier"), bpf.At[uint64](device, a.kernel.deviceState).ShiftRight(noCarrierBit).Mask(1))
 		a.Set(event.Field("Reason"), getArgument(2))
 		a.setTime(event)
 		a.reportEvent(event, Dropped)

@@ -207,3 +207,11 @@ func (p *Process) Kill() {
 	_ = p.command.Process.Kill() // It fails only if the process has ended.
 	<-p.exited
 }
+
+// Pause sends SIGSTOP, and returns when every thread of the process has stopped.
+func (p *Process) Pause() error {
+	if err := p.SendSignal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	return unix.Waitid(unix.P_PID, p.ID(), &unix.Siginfo{}, unix.WSTOPPED, nil)
+}

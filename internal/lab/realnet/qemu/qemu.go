@@ -1,5 +1,5 @@
 // Package qemu runs a program under a distribution's kernel, in a virtual machine without acceleration or a network. The
-// machine sees the host's files read-only, and can write to /run.
+// machine sees the host's files, and what it writes stays in its memory.
 package qemu
 
 import (
@@ -28,8 +28,9 @@ const (
 	// initScript is completed with the modules, the working directory and the command.
 	initScript = `#!/busybox sh
 for module in %s; do /busybox insmod /$module; done
-/busybox mkdir /host
-/busybox mount -t 9p -o trans=virtio,version=9p2000.L,msize=524288,cache=loose,ro host /host
+/busybox mkdir /lower /upper /work /host
+/busybox mount -t 9p -o trans=virtio,version=9p2000.L,msize=524288,cache=loose,ro host /lower
+/busybox mount -t overlay -o lowerdir=/lower,upperdir=/upper,workdir=/work overlay /host
 /busybox mount -t proc proc /host/proc
 /busybox mount -t sysfs sysfs /host/sys
 /busybox mount -t devtmpfs devtmpfs /host/dev
@@ -101,7 +102,7 @@ func quoteWords(words ...string) string {
 // buildInitialFiles writes the initramfs "initrd" to directory. The machine cannot load a module later.
 func (k Kernel) buildInitialFiles(directory string, modules, arguments []string) error {
 	dependencies, err := runInDirectory(directory, slices.Concat(
-		[]string{"modprobe", "--dirname", k.root, "--set-version", k.release, "--show-depends", "--all", "virtio_pci", "9pnet_virtio", "9p"}, modules)...)
+		[]string{"modprobe", "--dirname", k.root, "--set-version", k.release, "--show-depends", "--all", "virtio_pci", "9pnet_virtio", "9p", "overlay"}, modules)...)
 	if err != nil {
 		return err
 	}
@@ -136,7 +137,7 @@ func (k Kernel) Run(ctx context.Context, directory string, modules []string, arg
 	command := exec.CommandContext(ctx, program, "-accel", "tcg", "-cpu", "max", "-smp", strconv.Itoa(min(runtime.NumCPU(), maxCPUCount)), "-m", "3072",
 		"-nodefaults", "-display", "none", "-serial", "stdio", "-no-reboot",
 		"-kernel", filepath.Join(k.root, "boot", "vmlinuz-"+k.release), "-initrd", filepath.Join(directory, "initrd"),
-		"-append", "console=ttyS0 quiet panic=-1 mitigations=off",
+		"-append", "console=ttyS0 loglevel=3 rootfstype=tmpfs panic=-1 mitigations=off",
 		"-virtfs", "local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap")
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	console, err := command.CombinedOutput()

@@ -122,8 +122,8 @@ func NewRig(t testing.TB) *Rig {
 		return conformance.Output{Mark: tunnel.Mark, Frame: frame}
 	})
 	go r.receiveOutputs(r.Listen(t, conformance.ToPort.GetFlow().Destination, uint16(conformance.ToPort)), func(payload []byte) conformance.Output {
-		frame := conformance.ToPort.BuildFrame(0)
-		return conformance.Output{IsPort: true, Frame: append(frame[:len(frame)-len(payload)], payload...)}
+		const payloadOffset = packet.EthernetHeaderSize + 20 + 8
+		return conformance.Output{IsPort: true, Frame: append(conformance.ToPort.BuildFrame(0)[:payloadOffset], payload...)}
 	})
 	return r
 }
