@@ -4,9 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -14,7 +12,6 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/link"
 	"github.com/vishvananda/netlink"
-	"golang.org/x/sys/unix"
 
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/linuxhost"
@@ -25,11 +22,11 @@ import (
 
 const (
 	iperfPort          = 5201
-	measuredRoundCount = 7
+	measuredRoundCount = 9
 )
 
 // cost is one measurement of the path from guest to guest.
-type cost struct{ gigabitsPerSecond, packetNanoseconds, p99Microseconds, programNanoseconds float64 }
+type cost struct{ gigabitsPerSecond, packetNanoseconds, p99Microseconds float64 }
 
 // BenchmarkPath measures two hosts with the agents off, with empty programs at the same hooks, idle, and tracing the
 // measured flows. The modes alternate, and each figure is the median of its rounds. The programs of both hosts run on
@@ -51,8 +48,8 @@ func BenchmarkPath(b *testing.B) {
 	modes, costs := []string{"off", "empty", "idle", "tracing"}, map[string][]cost{}
 	for range measuredRoundCount {
 		for _, mode := range modes {
-			processID, stop := startMode(b, hosts, mode, tuple)
-			costs[mode] = append(costs[mode], measureCost(b, hosts[0], sendPacket, processID))
+			stop := startMode(b, hosts, mode, tuple)
+			costs[mode] = append(costs[mode], measureCost(b, hosts[0], sendPacket))
 			stop()
 		}
 	}
@@ -67,27 +64,27 @@ func BenchmarkPath(b *testing.B) {
 			return fmt.Sprintf("%.1f (%.1f to %.1f) %s", values[len(values)/2], values[0], values[len(values)-1], unit)
 		}
 		b.Log(mode, describe("Gbit/s", func(c cost) float64 { return c.gigabitsPerSecond }), describe("ns/packet", func(c cost) float64 { return c.packetNanoseconds }),
-			describe("p99-µs", func(c cost) float64 { return c.p99Microseconds }), describe("program-ns/packet", func(c cost) float64 { return c.programNanoseconds }))
+			describe("p99-µs", func(c cost) float64 { return c.p99Microseconds }))
 	}
 }
 
-// startMode returns the processes that hold the mode's programs.
-func startMode(b *testing.B, hosts [2]*pairedHost, mode string, tuple flow.Tuple) (processIDs []int, stop func()) {
+// startMode returns the function that ends the mode.
+func startMode(b *testing.B, hosts [2]*pairedHost, mode string, tuple flow.Tuple) (stop func()) {
 	var stops []func() error
 	for index, h := range hosts {
 		switch mode {
 		case "off":
 		case "empty":
-			processIDs, stops = []int{os.Getpid()}, append(stops, attachEmptyPrograms(b, h)...)
+			stops = append(stops, attachEmptyPrograms(b, h)...)
 		default:
 			h.startAgent(b, "--nftables=false")
-			processIDs, stops = append(processIDs, h.agent.ID()), append(stops, func() error { return h.agent.SendSignal(syscall.SIGTERM) }, h.agent.Wait)
+			stops = append(stops, func() error { return h.agent.SendSignal(syscall.SIGTERM) }, h.agent.Wait)
 			if connectCollector(b, h.Dial); mode == "tracing" && index == 0 {
 				openBenchmarkSamplers(b, h, tuple)
 			}
 		}
 	}
-	return processIDs, func() {
+	return func() {
 		for _, stop := range stops {
 			requireSuccess(b, stop())
 		}
@@ -137,26 +134,8 @@ func attachEmptyPrograms(b *testing.B, h *pairedHost) (closers []func() error) {
 	return closers
 }
 
-// sumProgramTime returns the time that the kernel has measured for the programs of the processes.
-func sumProgramTime(b *testing.B, processIDs []int) (total time.Duration) {
-	for _, processID := range processIDs {
-		paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/fdinfo/*", processID))
-		requireSuccess(b, err)
-		for _, path := range paths {
-			content, _ := os.ReadFile(path) // A descriptor may have been closed.
-			if _, rest, found := strings.Cut(string(content), "run_time_ns:"); found {
-				var runTime time.Duration
-				_, err := fmt.Sscan(rest, &runTime)
-				requireSuccess(b, err)
-				total += runTime
-			}
-		}
-	}
-	return total
-}
-
-func measureCost(b *testing.B, sender *pairedHost, sendPacket func(), processIDs []int) (measured cost) {
-	const packetCount = 200000
+func measureCost(b *testing.B, sender *pairedHost, sendPacket func()) (measured cost) {
+	const packetCount = 30000
 	delays := make([]time.Duration, packetCount)
 	for index := range delays {
 		start := time.Now()
@@ -166,17 +145,7 @@ func measureCost(b *testing.B, sender *pairedHost, sendPacket func(), processIDs
 	slices.Sort(delays)
 	measured.packetNanoseconds, measured.p99Microseconds = float64(delays[packetCount/2]), float64(delays[packetCount*99/100])/1e3
 
-	// The kernel's timing of programs slows them, so it has a pass of its own.
-	statistics, err := ebpf.EnableStats(unix.BPF_STATS_RUN_TIME)
-	requireSuccess(b, err)
-	initialTime := sumProgramTime(b, processIDs)
-	for range packetCount / 4 {
-		sendPacket()
-	}
-	measured.programNanoseconds = float64(sumProgramTime(b, processIDs)-initialTime) / (packetCount / 4)
-	requireSuccess(b, statistics.Close())
-
-	output, err := sender.guest.Run(nil, "iperf3", "--client", guestAddresses[1].String(), "--port", fmt.Sprint(iperfPort), "--time", "2", "--json")
+	output, err := sender.guest.Run(nil, "iperf3", "--client", guestAddresses[1].String(), "--port", fmt.Sprint(iperfPort), "--time", "1", "--json")
 	var report struct {
 		End struct {
 			Received struct {

@@ -1,6 +1,8 @@
 package hooks
 
 import (
+	"golang.org/x/sys/unix"
+
 	"github.com/curiocloud/hoptrace/internal/linux/bpf"
 )
 
@@ -8,6 +10,7 @@ import (
 // The mark's option stays in the header, where it keeps receive offload from merging the packet with its neighbours.
 func (a assembler) buildUnderlayIngress() {
 	a.Block(func(done bpf.Label) {
+		a.If(bpf.Not(a.isCounting()), func() { a.skipWithoutRoomForMark(done) })
 		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
 		headerOffset, optionOffset := p.parseTunnel(event, "Source")
 		a.JumpIf(done, bpf.All(optionOffset.Is(0), bpf.Not(a.isCounting())))
@@ -29,6 +32,26 @@ func (a assembler) buildUnderlayIngress() {
 		a.countOnTunnel(event)
 	})
 	a.Return(bpf.Continue)
+}
+
+// skipWithoutRoomForMark jumps to skip for the common packets that cannot have a mark: those without IP options or
+// extension headers that are not Geneve, or whose options are too short. It reads the buffer in place, without a helper.
+func (a assembler) skipWithoutRoomForMark(skip bpf.Label) {
+	const ethernetSize, ipv4Size, ipv6Size, plainIPv4 = 14, 20, 40, 0x45
+	a.Block(func(unknown bpf.Label) {
+		data := a.Save(bpf.SocketBuffer("Data"))
+		a.JumpIf(unknown, data.Plus(ethernetSize+ipv6Size+udpHeaderSize+tunnelHeaderSize).IsAbove(bpf.SocketBuffer("DataEnd")))
+		etherType, ipv4, ipv6 := bpf.At[ethernetHeader](data, 0).Field("Type").BigEndian(), bpf.At[ipv4Header](data, ethernetSize), bpf.At[ipv6Header](data, ethernetSize)
+		checkUDP := func(offset int) {
+			a.JumpIf(skip, bpf.At[transportHeader](data, offset).Field("DestinationPort").BigEndian().IsNot(GenevePort),
+				bpf.At[tunnelHeader](data, offset+udpHeaderSize).Field("OptionWordCount").Mask(0x3F).IsBelow(bpf.Constant(markOptionSize/4)))
+		}
+		a.If(bpf.All(etherType.Is(unix.ETH_P_IP), ipv4.Field("VersionAndSize").Is(plainIPv4)), func() {
+			a.JumpIf(skip, ipv4.Field("Protocol").IsNot(unix.IPPROTO_UDP))
+			checkUDP(ethernetSize + ipv4Size)
+		})
+		a.If(bpf.All(etherType.Is(unix.ETH_P_IPV6), ipv6.Field("Protocol").Is(unix.IPPROTO_UDP)), func() { checkUDP(ethernetSize + ipv6Size) })
+	})
 }
 
 // followArrival reports a packet with a valid mark, and opens its slot. A probe ends here, because the datapath would

@@ -29,6 +29,8 @@ var requireSuccess = switchtest.RequireSuccess
 type node struct {
 	*netns.Namespace
 	name, directory string
+	// token is that of the API.
+	token string
 }
 
 // cloud is OVN with the hosts hv1 and hv2. The databases and hoptrace's own nodes run on hv1.
@@ -46,7 +48,7 @@ func (n *node) listEnvironment() (environment []string) {
 	for _, name := range []string{"OVS_RUNDIR", "OVS_LOGDIR", "OVS_DBDIR", "OVS_SYSCONFDIR", "OVN_RUNDIR", "OVN_LOGDIR"} {
 		environment = append(environment, name+"="+n.directory)
 	}
-	return append(environment, "HOPTRACE_SERVER=127.0.0.1:7443", "HOPTRACE_CA_FILE="+n.getPath("ca/ca.pem"), "HOPTRACE_TOKEN_FILE="+n.getPath("operator.token"))
+	return append(environment, "HOPTRACE_SERVER=127.0.0.1:7443", "HOPTRACE_CA_FILE="+n.getPath("ca/ca.pem"), "HOPTRACE_TOKEN="+n.token)
 }
 
 // splitCommand splits at spaces outside single quotes. The word hoptrace is the test binary, and DIR is the directory.
@@ -122,7 +124,7 @@ func startCloud(t *testing.T) *cloud {
 	c := &cloud{T: t}
 	for index := range c.hosts {
 		name := fmt.Sprint("hv", index+1)
-		c.hosts[index], c.guests[index] = &node{switchtest.CreateNamespace(t), name, filepath.Join(os.TempDir(), name)}, switchtest.CreateNamespace(t)
+		c.hosts[index], c.guests[index] = &node{Namespace: switchtest.CreateNamespace(t), name: name, directory: filepath.Join(os.TempDir(), name)}, switchtest.CreateNamespace(t)
 		requireSuccess(t, os.Mkdir(c.hosts[index].directory, 0o700))
 	}
 	t.Cleanup(func() {
@@ -179,7 +181,8 @@ func (c *cloud) startHoptrace() {
 		})
 	}
 	token := c.run(central, "hoptrace token create --token-file DIR/tokens --name operator --role admin")
-	requireSuccess(c, group.Wait(), os.WriteFile(central.getPath("operator.token"), []byte(token), 0o600))
+	requireSuccess(c, group.Wait())
+	central.token = token
 	c.start(central, "controller", "hoptrace controller --certificate-directory DIR/certificates-ctl --data-directory DIR/data --token-file DIR/tokens "+
 		"--api-address 127.0.0.1:7443 --store-address 127.0.0.1:7379 --peer-listen-address 127.0.0.1:7380 --initial-cluster ctl=127.0.0.1:7380")
 	c.start(central, "collector", "hoptrace collector --certificate-directory DIR/certificates-col --store-endpoints 127.0.0.1:7379 "+

@@ -1,0 +1,68 @@
+package hooks
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cilium/ebpf"
+
+	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/lab/packet"
+	"github.com/curiocloud/hoptrace/internal/linux/bpf"
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// BenchmarkClassifiers runs the tc programs on an unmarked packet, in the kernel's test harness and on no interface.
+// Each figure is the least of 20 batches, which discounts the other work of the machine.
+func BenchmarkClassifiers(b *testing.B) {
+	const samplerCount, loopbackIndex = 5000, 1
+	h, err := Load(Config{SocketMarkMask: 0xFFFF0000, RingBytes: 1 << 20})
+	if err != nil {
+		b.Skipf("cannot load the programs: %v", err)
+	}
+	defer h.Close()
+	empty, err := bpf.LoadProgram(ebpf.ProgramSpec{Type: ebpf.SchedCLS}, func(builder *bpf.Builder) { builder.Return(bpf.Continue) })
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer empty.Close()
+	tuple := flow.Tuple{Protocol: flow.UDP, Source: netip.MustParseAddr("10.0.0.1"), Destination: netip.MustParseAddr("10.0.0.2"), SourcePort: 1, DestinationPort: GenevePort}
+	frame := packet.Build(nil, &packet.Template{Flow: tuple, Size: 100})
+	tunnelFrame := slices.Concat(frame[:packet.EthernetHeaderSize+20+udpHeaderSize], packet.Tunnel{Link: pb.Link_geneve, Network: 7}.Append(nil), frame)
+	measure := func(name string, program *ebpf.Program, input []byte) {
+		least := time.Hour
+		for range 20 {
+			_, duration, err := program.Benchmark(input, 20000, nil)
+			if err != nil {
+				b.Fatal(err)
+			}
+			least = min(least, duration)
+		}
+		b.ReportMetric(float64(least), name+"-ns")
+	}
+	addSampler := func(tuple flow.Tuple) *Sampler {
+		added, err := h.AddSampler(loopbackIndex, tuple.Selector(), flow.Filter{}, 1)
+		if err != nil {
+			b.Fatal(err)
+		}
+		return added
+	}
+	portIngress, underlayIngress := h.programs[Port][bpf.Ingress], h.programs[Underlay][bpf.Ingress]
+	measure("empty", empty, frame)
+	measure("idle-port", portIngress, frame)
+	measure("idle-underlay", underlayIngress, tunnelFrame)
+	measure("egress", h.programs[Underlay][bpf.Egress], tunnelFrame)
+	for index := range uint16(samplerCount) {
+		other := tuple
+		other.SourcePort += 1 + index
+		addSampler(other)
+	}
+	measure("other-flow-port", portIngress, frame)
+	// The first packet takes the mark, and starts the flow's counter.
+	addSampler(tuple).OfferMark(mark.Mark{Tag: 1}, 0, 0, 0)
+	measure("traced-flow-port", portIngress, frame)
+	measure("counting-underlay", underlayIngress, tunnelFrame)
+}
