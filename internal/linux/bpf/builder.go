@@ -140,16 +140,18 @@ func (b *Builder) Save(source Operand) Memory {
 	return variable
 }
 
-// evaluateOperands leaves source in R1 and the pointer of target in R2.
-func (b *Builder) evaluateOperands(target Memory, source Operand) {
+// evaluateOperands leaves source in R1, and returns the register that holds the pointer of target.
+func (b *Builder) evaluateOperands(target Memory, source Operand) asm.Register {
 	b.emit(source.getValue().evaluate(temporaryRegisters)...)
-	b.emit(target.pointer.evaluate(temporaryRegisters[1:])...)
+	base, instructions := target.pointer.locate(temporaryRegisters[1:])
+	b.emit(instructions...)
+	return base
 }
 
 // Set stores the low bytes of source in target.
 func (b *Builder) Set(target Memory, source Operand) {
-	b.evaluateOperands(target, source)
-	b.emit(asm.StoreMem(asm.R2, int16(target.offset), asm.R1, target.getAccessSize()))
+	base := b.evaluateOperands(target, source)
+	b.emit(asm.StoreMem(base, int16(target.offset), asm.R1, target.getAccessSize()))
 }
 
 // SetBigEndian is Set in network byte order.
@@ -159,9 +161,9 @@ func (b *Builder) SetBigEndian(target Memory, source Operand) {
 
 // Clear sets the bytes of target to 0.
 func (b *Builder) Clear(target Memory) {
-	b.evaluateOperands(target, Constant(0))
+	base := b.evaluateOperands(target, Constant(0))
 	for _, word := range target.ListWords() {
-		b.emit(asm.StoreMem(asm.R2, int16(word.offset), asm.R1, word.getAccessSize()))
+		b.emit(asm.StoreMem(base, int16(word.offset), asm.R1, word.getAccessSize()))
 	}
 }
 
@@ -174,16 +176,18 @@ func (b *Builder) Copy(target, source Memory) {
 	for (target.offset|source.offset|target.Size())%wordSize != 0 {
 		wordSize /= 2
 	}
-	b.evaluateOperands(target, source.pointer)
+	sourceBase, sourceInstructions := source.pointer.locate(temporaryRegisters)
+	base, instructions := target.pointer.locate(temporaryRegisters[1:])
+	b.emit(append(sourceInstructions, instructions...)...)
 	for offset := 0; offset < target.Size(); offset += wordSize {
-		b.emit(asm.LoadMem(asm.R3, asm.R1, int16(source.offset+offset), getSize(wordSize)),
-			asm.StoreMem(asm.R2, int16(target.offset+offset), asm.R3, getSize(wordSize)))
+		b.emit(asm.LoadMem(asm.R3, sourceBase, int16(source.offset+offset), getSize(wordSize)),
+			asm.StoreMem(base, int16(target.offset+offset), asm.R3, getSize(wordSize)))
 	}
 }
 
 func (b *Builder) applyAtomic(operation asm.AtomicOp, target Memory, source Operand) {
-	b.evaluateOperands(target, source)
-	instruction := operation.Mem(asm.R2, asm.R1, target.getAccessSize(), int16(target.offset))
+	base := b.evaluateOperands(target, source)
+	instruction := operation.Mem(base, asm.R1, target.getAccessSize(), int16(target.offset))
 	// The kernel reads the operation from the immediate, which asm.Instruction.Marshal does not fill in.
 	instruction.Constant = int64(operation >> 8)
 	b.emit(instruction)

@@ -18,9 +18,10 @@ type Memory struct {
 
 func newMemory(pointer Value, offset int, layout reflect.Type) Memory {
 	m := Memory{pointer: pointer, offset: offset, layout: layout}
-	m.Value = pointer.apply(func(register asm.Register) asm.Instruction {
-		return asm.LoadMem(register, register, int16(offset), m.getAccessSize())
-	})
+	m.Value = Value{evaluate: func(registers []asm.Register) asm.Instructions {
+		base, instructions := pointer.locate(registers)
+		return append(instructions, asm.LoadMem(registers[0], base, int16(offset), m.getAccessSize()))
+	}}
 	return m
 }
 
@@ -34,7 +35,7 @@ func As[Layout any](m Memory, offset int) Memory { return At[Layout](m.pointer, 
 
 // Global returns the value of table, which is an array with one element.
 func Global[Layout any](table *ebpf.Map) Memory {
-	return At[Layout](Value{func(registers []asm.Register) asm.Instructions {
+	return At[Layout](Value{evaluate: func(registers []asm.Register) asm.Instructions {
 		return asm.Instructions{asm.LoadMapValue(registers[0], table.FD(), 0)}
 	}}, 0)
 }

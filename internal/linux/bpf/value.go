@@ -22,6 +22,8 @@ var temporaryRegisters = []asm.Register{asm.R1, asm.R2, asm.R3, asm.R4, asm.R5, 
 type Value struct {
 	// evaluate leaves the result in registers[0], and may overwrite the other registers.
 	evaluate func(registers []asm.Register) asm.Instructions
+	// register already holds the result, unless it is R0.
+	register asm.Register
 }
 
 // Operand is a Value, or Memory that holds a number.
@@ -36,7 +38,7 @@ type Integer interface {
 
 // Constant returns number.
 func Constant[Number Integer](number Number) Value {
-	return Value{func(registers []asm.Register) asm.Instructions {
+	return Value{evaluate: func(registers []asm.Register) asm.Instructions {
 		if value := int64(number); value < math.MinInt32 || value > math.MaxInt32 {
 			return asm.Instructions{asm.LoadImm(registers[0], value, asm.DWord)}
 		}
@@ -45,9 +47,18 @@ func Constant[Number Integer](number Number) Value {
 }
 
 func copyRegister(source asm.Register) Value {
-	return Value{func(registers []asm.Register) asm.Instructions {
+	return Value{register: source, evaluate: func(registers []asm.Register) asm.Instructions {
 		return asm.Instructions{asm.Mov.Reg(registers[0], source)}
 	}}
+}
+
+// locate returns a register that holds v after the instructions. Before Linux 6.8 the verifier follows a number through
+// the stack only if each access names the frame pointer itself, so that register must not be copied.
+func (v Value) locate(registers []asm.Register) (asm.Register, asm.Instructions) {
+	if v.register != asm.R0 {
+		return v.register, nil
+	}
+	return registers[0], v.evaluate(registers)
 }
 
 // Context returns the program's argument.
@@ -55,13 +66,13 @@ func Context() Value { return copyRegister(contextRegister) }
 
 // Map returns the argument by which a helper takes table.
 func Map(table *ebpf.Map) Value {
-	return Value{func(registers []asm.Register) asm.Instructions {
+	return Value{evaluate: func(registers []asm.Register) asm.Instructions {
 		return asm.Instructions{asm.LoadMapPtr(registers[0], table.FD())}
 	}}
 }
 
 func (v Value) apply(instruction func(register asm.Register) asm.Instruction) Value {
-	return Value{func(registers []asm.Register) asm.Instructions {
+	return Value{evaluate: func(registers []asm.Register) asm.Instructions {
 		return append(v.evaluate(registers), instruction(registers[0]))
 	}}
 }
@@ -71,7 +82,7 @@ func (v Value) applyImmediate(operation asm.ALUOp, immediate int32) Value {
 }
 
 func (v Value) combine(operation asm.ALUOp, other Operand) Value {
-	return Value{func(registers []asm.Register) asm.Instructions {
+	return Value{evaluate: func(registers []asm.Register) asm.Instructions {
 		return append(append(v.evaluate(registers), other.getValue().evaluate(registers[1:])...), operation.Reg(registers[0], registers[1]))
 	}}
 }

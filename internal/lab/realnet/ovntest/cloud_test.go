@@ -87,6 +87,7 @@ func (c *cloud) waitUntil(description string, attempt func() error) {
 	c.Helper()
 	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(300 * time.Millisecond) {
 		if err := attempt(); err == nil {
+			c.Logf("%s: %s", time.Now().Format(time.TimeOnly), description)
 			return
 		} else if time.Now().After(deadline) {
 			c.Fatalf("waited in vain until %s: %v", description, err)
@@ -105,9 +106,9 @@ func (c *cloud) waitForOutput(n *node, command, expectedText string) {
 	})
 }
 
-func (c *cloud) configureOVN(arguments string) string {
+func (c *cloud) configureOVN(arguments string) {
 	c.Helper()
-	return c.run(c.hosts[0], "ovn-nbctl --db=unix:DIR/nb.sock --timeout=180 "+arguments)
+	c.run(c.hosts[0], "ovn-nbctl --db=unix:DIR/nb.sock --timeout=180 "+arguments)
 }
 
 func (c *cloud) printLogs() {

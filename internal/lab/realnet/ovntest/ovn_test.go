@@ -59,10 +59,8 @@ func TestOVN(t *testing.T) {
 		t.Run(kernel.String(), func(t *testing.T) {
 			t.Parallel()
 			modules := []string{"veth", "vport-geneve", "sch_ingress", "cls_bpf", "crc32c"}
-			console, err := kernel.Run(t.Context(), t.TempDir(), modules, binary, "-test.run=^TestOVN$", "-test.v", "-in-machine",
-				fmt.Sprint("-reports-drops=", kernel.Major > 6 || kernel.Minor >= 6))
-			t.Log(console)
-			requireSuccess(t, err)
+			requireSuccess(t, kernel.Run(t.Context(), t.TempDir(), modules, t.Output(), binary, "-test.run=^TestOVN$", "-test.v", "-in-machine",
+				fmt.Sprint("-reports-drops=", kernel.Major > 6 || kernel.Minor >= 6)))
 		})
 	}
 }
@@ -71,9 +69,9 @@ func TestOVN(t *testing.T) {
 type tracedFlow struct {
 	// network, source and destination are those of net.Dial.
 	network, source, destination string
-	// deniedAt and aclName are empty for a healthy flow.
-	deniedAt, aclName, ruleText string
-	reason                      pb.DropReason
+	// deniedAt and aclPriority are empty for a healthy flow.
+	deniedAt, aclPriority, ruleText string
+	reason                          pb.DropReason
 }
 
 var tracedFlows = map[string]tracedFlow{
@@ -81,28 +79,31 @@ var tracedFlows = map[string]tracedFlow{
 	"healthy IPv6":  {network: "tcp", source: "[fd00::1]:4002", destination: "[fd00::2]:7000"},
 	"load balancer": {network: "tcp", source: "10.0.0.1:4003", destination: "10.0.9.9:80"},
 	"denied at the receiver": {
-		network: "udp", source: "10.0.0.1:4004", destination: "10.0.0.2:7001", deniedAt: "hv2", aclName: "inbound", reason: pb.DropReason_acl_deny,
+		network: "udp", source: "10.0.0.1:4004", destination: "10.0.0.2:7001", deniedAt: "hv2", aclPriority: "1001", reason: pb.DropReason_acl_deny,
 		ruleText: `to-lport 1001 (outport == "vm2" && udp.dst == 7001) drop`,
 	},
 	"denied at the sender": {
-		network: "udp", source: "[fd00::1]:4005", destination: "[fd00::2]:7002", deniedAt: "hv1", aclName: "outbound", reason: pb.DropReason_acl_deny,
+		network: "udp", source: "[fd00::1]:4005", destination: "[fd00::2]:7002", deniedAt: "hv1", aclPriority: "1002", reason: pb.DropReason_acl_deny,
 		ruleText: `from-lport 1002 (ip6 && udp.dst == 7002) drop`,
 	},
 	"denied behind the load balancer": {
-		network: "udp", source: "10.0.0.1:4006", destination: "10.0.9.9:53", deniedAt: "hv2", aclName: "backend", reason: pb.DropReason_acl_deny,
+		network: "udp", source: "10.0.0.1:4006", destination: "10.0.9.9:53", deniedAt: "hv2", aclPriority: "1003", reason: pb.DropReason_acl_deny,
 		ruleText: `to-lport 1003 (ip4.dst == 10.0.0.2 && udp.dst == 7003) drop`,
 	},
-	"spoofed": {network: "udp", source: "10.0.0.77:4007", destination: "10.0.0.2:7000", deniedAt: "hv1", reason: pb.DropReason_spoof_check},
+	// The kernel gives the packet to ovn-controller, and reports no drop.
+	"denied and logged": {network: "udp", source: "10.0.0.1:4008", destination: "10.0.0.2:7004", deniedAt: "hv2"},
+	"spoofed":           {network: "udp", source: "10.0.0.77:4007", destination: "10.0.0.2:7000", deniedAt: "hv1", reason: pb.DropReason_spoof_check},
 }
 
 func traceAcrossOVN(t *testing.T) {
 	c := startCloud(t)
 	central := c.hosts[0]
 	c.configureOVN("lb-add web 10.0.9.9:80 10.0.0.2:7000 tcp -- ls-lb-add blue web -- lb-add dns 10.0.9.9:53 10.0.0.2:7003 udp -- ls-lb-add blue dns " +
-		"-- acl-add blue from-lport 1 ip allow-related " +
-		`-- --name=inbound acl-add blue to-lport 1001 'outport == "vm2" && udp.dst == 7001' drop ` +
-		"-- --name=outbound acl-add blue from-lport 1002 'ip6 && udp.dst == 7002' drop " +
-		"-- --name=backend acl-add blue to-lport 1003 'ip4.dst == 10.0.0.2 && udp.dst == 7003' drop")
+		"-- lsp-set-addresses vm1 '02:00:00:00:00:01 10.0.0.1 10.0.0.77 fd00::1' -- acl-add blue from-lport 1 ip allow-related " +
+		`-- acl-add blue to-lport 1001 'outport == "vm2" && udp.dst == 7001' drop ` +
+		"-- acl-add blue from-lport 1002 'ip6 && udp.dst == 7002' drop " +
+		"-- acl-add blue to-lport 1003 'ip4.dst == 10.0.0.2 && udp.dst == 7003' drop " +
+		"-- --log acl-add blue to-lport 1004 'udp.dst == 7004' drop")
 	c.waitUntil("vm1 reaches vm2", func() error {
 		_, err := c.guests[0].Run(nil, "ping", "-c", "1", "-W", "1", "10.0.0.2")
 		return err
@@ -206,16 +207,16 @@ func (c *cloud) checkTrace(name string, traced tracedFlow) {
 				c.Errorf("%s: the verdict is {%v}, expected no_loss across both hosts in both directions", name, verdict)
 			}
 		}
-	case !*reportsDrops:
+	case !*reportsDrops || traced.reason == pb.DropReason_drop_reason_unspecified:
 		if verdict.GetOutcome() != pb.Outcome_inconclusive || verdict.GetReason() != pb.InconclusiveReason_records_incomplete || len(sites) > 0 {
-			c.Errorf("%s: the verdict is {%v}, expected records_incomplete, because this kernel does not show the drop", name, verdict)
+			c.Errorf("%s: the verdict is {%v}, expected records_incomplete, because the kernel does not show the drop", name, verdict)
 		}
 	case len(sites) != 1 || sites[0].GetSwitchId() != traced.deniedAt || sites[0].GetDrop().GetReason() != traced.reason || sites[0].GetDrop().GetRuleText() != traced.ruleText:
 		c.Errorf("%s: the verdict is {%v}, expected one site at %s with %s by %q", name, verdict, traced.deniedAt, traced.reason, traced.ruleText)
-	case traced.aclName != "":
-		named, err := c.hosts[0].runCommand("ovn-nbctl --db=unix:DIR/nb.sock get acl " + sites[0].GetDrop().GetRuleId() + " name")
-		if err != nil || strings.TrimSpace(named) != traced.aclName || verdict.GetOutcome() != pb.Outcome_denied {
-			c.Errorf("%s: the outcome is %s by the ACL %q (error %v), expected denied by %q", name, verdict.GetOutcome(), named, err, traced.aclName)
+	case traced.aclPriority != "":
+		named, err := c.hosts[0].runCommand("ovn-nbctl --db=unix:DIR/nb.sock get acl " + sites[0].GetDrop().GetRuleId() + " priority")
+		if err != nil || strings.TrimSpace(named) != traced.aclPriority || verdict.GetOutcome() != pb.Outcome_denied {
+			c.Errorf("%s: the outcome is %s by the ACL of priority %q (error %v), expected denied by %q", name, verdict.GetOutcome(), named, err, traced.aclPriority)
 		}
 	}
 }

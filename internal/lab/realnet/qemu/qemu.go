@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -128,11 +129,11 @@ func (k Kernel) buildInitialFiles(directory string, modules, arguments []string)
 	return err
 }
 
-// Run boots k with modules, runs arguments as root, and returns the console's output. directory must be empty.
-func (k Kernel) Run(ctx context.Context, directory string, modules []string, arguments ...string) (string, error) {
+// Run boots k with modules, runs arguments as root, and copies the console's output to console. directory must be empty.
+func (k Kernel) Run(ctx context.Context, directory string, modules []string, console io.Writer, arguments ...string) error {
 	const maxCPUCount = 4
 	if err := k.buildInitialFiles(directory, modules, arguments); err != nil {
-		return "", err
+		return err
 	}
 	command := exec.CommandContext(ctx, program, "-accel", "tcg", "-cpu", "max", "-smp", strconv.Itoa(min(runtime.NumCPU(), maxCPUCount)), "-m", "3072",
 		"-nodefaults", "-display", "none", "-serial", "stdio", "-no-reboot",
@@ -140,10 +141,12 @@ func (k Kernel) Run(ctx context.Context, directory string, modules []string, arg
 		"-append", "console=ttyS0 loglevel=3 rootfstype=tmpfs panic=-1 mitigations=off",
 		"-virtfs", "local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap")
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	console, err := command.CombinedOutput()
-	output := strings.ReplaceAll(string(console), "\r", "")
-	if err == nil && !strings.Contains(output, exitText+"0\n") {
-		err = errors.New("the program in the virtual machine has failed")
+	var output strings.Builder
+	command.Stdout = io.MultiWriter(console, &output)
+	command.Stderr = command.Stdout
+	err := command.Run()
+	if err == nil && !strings.Contains(output.String(), exitText+"0\r") {
+		return errors.New("the program in the virtual machine has failed")
 	}
-	return output, err
+	return err
 }
