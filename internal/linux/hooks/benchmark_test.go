@@ -1,7 +1,6 @@
 package hooks
 
 import (
-	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -18,18 +17,13 @@ import (
 // BenchmarkClassifiers runs the tc programs on an unmarked packet, in the kernel's test harness and on no interface.
 // Each figure is the least of 20 batches, which discounts the other work of the machine.
 func BenchmarkClassifiers(b *testing.B) {
-	const samplerCount, loopbackIndex = 5000, 1
-	h, err := Load(Config{SocketMarkMask: 0xFFFF0000, RingBytes: 1 << 20})
-	if err != nil {
-		b.Skipf("cannot load the programs: %v", err)
-	}
-	defer h.Close()
+	const samplerCount = 5000
+	h, tuple := loadHooks(b), exampleTuple
 	empty, err := bpf.LoadProgram(ebpf.ProgramSpec{Type: ebpf.SchedCLS}, func(builder *bpf.Builder) { builder.Return(bpf.Continue) })
 	if err != nil {
 		b.Fatal(err)
 	}
 	defer empty.Close()
-	tuple := flow.Tuple{Protocol: flow.UDP, Source: netip.MustParseAddr("10.0.0.1"), Destination: netip.MustParseAddr("10.0.0.2"), SourcePort: 1, DestinationPort: GenevePort}
 	frame := packet.Build(nil, &packet.Template{Flow: tuple, Size: 100})
 	tunnelFrame := slices.Concat(frame[:packet.EthernetHeaderSize+20+udpHeaderSize], packet.Tunnel{Link: pb.Link_geneve, Network: 7}.Append(nil), frame)
 	measure := func(name string, program *ebpf.Program, input []byte) {

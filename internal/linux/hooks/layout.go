@@ -162,6 +162,8 @@ type flowCounter struct {
 const (
 	maxShapeCount  = 16
 	maxBucketCount = 32
+	// maxMatchCount bounds the sum, over the shapes, of the largest bucket.
+	maxMatchCount = 64
 )
 
 // portShapes lists the masks of a port's selectors. A packet is looked up once for each.
@@ -181,6 +183,13 @@ type bucketKey struct {
 type bucket struct {
 	Count          uint64
 	SamplerIndexes [maxBucketCount]uint32
+}
+
+// matchList is the samplers that match the packet on a CPU. A whole bucket can be copied to any of its positions.
+type matchList struct {
+	Count, ChosenIndex, ChosenTime uint64
+	SamplerIndexes                 [maxMatchCount]uint32
+	_                              [maxBucketCount]uint32
 }
 
 // sampler is the kernel's part of a sampler. It has a cache line of its own.

@@ -15,6 +15,9 @@ import (
 // after 65,536 datagrams.
 const datagramLifetime = 100 * time.Millisecond
 
+// noTime is later than any time.
+const noTime = -1
+
 // buildPortIngress is the program for packets from a VM or from outside the cloud. It matches, marks and counts them.
 func (a assembler) buildPortIngress() {
 	a.Block(func(done bpf.Label) {
@@ -41,12 +44,14 @@ func (a assembler) buildPortIngress() {
 // chooseSampler counts the packet for each sampler that matches it. It returns the sampler whose offer has been due
 // longest, or jumps to none.
 func (a assembler) chooseSampler(event bpf.Memory, none bpf.Label) bpf.Memory {
-	const noTime = -1
-	chosenIndex, chosenTime := a.Save(event.Field("Count")), a.Save(event.Field("Count").Plus(noTime))
-	shapes := bpf.LookupNumber[portShapes](a.Builder, a.tables.shapes, event.Field("PortIndex"), none)
-	a.Repeat(maxShapeCount, func(shapeIndex bpf.Value, end bpf.Label) {
-		a.JumpIf(end, shapeIndex.Equals(shapes.Field("Count")))
-		a.forEachSampler(event, shapes.Field("Masks").Element(shapeIndex), func(index, matched bpf.Memory, next bpf.Label) {
+	matches := a.listMatches(event, none)
+	chosenIndex, chosenTime := matches.Field("ChosenIndex"), matches.Field("ChosenTime")
+	a.Set(chosenTime, bpf.Constant(noTime))
+	a.Repeat(maxMatchCount, func(position bpf.Value, end bpf.Label) {
+		a.JumpIf(end, position.Equals(matches.Field("Count")))
+		a.Block(func(next bpf.Label) {
+			index := matches.Field("SamplerIndexes").Element(position)
+			matched := bpf.LookupNumber[sampler](a.Builder, a.tables.samplers, index, next)
 			a.JumpIf(next, bpf.Not(passesFilter(event, matched)))
 			a.AddAtomically(matched.Field("MatchedCount"), event.Field("SegmentCount"))
 			a.requireDueOffer(event, matched, next)
@@ -59,25 +64,29 @@ func (a assembler) chooseSampler(event bpf.Memory, none bpf.Label) bpf.Memory {
 	return bpf.LookupNumber[sampler](a.Builder, a.tables.samplers, chosenIndex, none)
 }
 
-// forEachSampler runs body for each sampler of the packet's port whose selector has mask and matches.
-func (a assembler) forEachSampler(event, mask bpf.Memory, body func(index, matched bpf.Memory, next bpf.Label)) {
-	a.Block(func(end bpf.Label) {
-		key := bpf.Declare[bucketKey](a.Builder)
-		a.Copy(key.Field("Mask"), mask)
-		maskWords, tupleWords := key.Field("Mask").ListWords(), event.Field("Tuple").ListWords()
-		for index, word := range key.Field("Tuple").ListWords() {
-			a.Set(word, tupleWords[index].And(maskWords[index]))
-		}
-		a.Set(key.Field("PortIndex"), event.Field("PortIndex"))
-		found := bpf.Lookup[bucket](a.Builder, a.tables.buckets, key, end)
-		a.Repeat(maxBucketCount, func(position bpf.Value, end bpf.Label) {
-			a.JumpIf(end, position.Equals(found.Field("Count")))
-			a.Block(func(next bpf.Label) {
-				index := a.Save(found.Field("SamplerIndexes").Element(position))
-				body(index, bpf.LookupNumber[sampler](a.Builder, a.tables.samplers, index, next), next)
-			})
+// listMatches returns the matchList of the samplers whose selectors match, or jumps to none. Visiting each bucket's
+// samplers in a nested loop was rejected: the verifier of Linux 6.12 walks every combination of the two indexes.
+func (a assembler) listMatches(event bpf.Memory, none bpf.Label) bpf.Memory {
+	shapes := bpf.LookupNumber[portShapes](a.Builder, a.tables.shapes, event.Field("PortIndex"), none)
+	matches := bpf.LookupNumber[matchList](a.Builder, a.tables.matches, bpf.Constant(0), none)
+	count := matches.Field("Count")
+	a.Clear(count)
+	a.Repeat(maxShapeCount, func(shapeIndex bpf.Value, end bpf.Label) {
+		a.JumpIf(end, shapeIndex.Equals(shapes.Field("Count")))
+		a.Block(func(next bpf.Label) {
+			key := bpf.Declare[bucketKey](a.Builder)
+			a.Copy(key.Field("Mask"), shapes.Field("Masks").Element(shapeIndex))
+			maskWords, tupleWords := key.Field("Mask").ListWords(), event.Field("Tuple").ListWords()
+			for index, word := range key.Field("Tuple").ListWords() {
+				a.Set(word, tupleWords[index].And(maskWords[index]))
+			}
+			a.Set(key.Field("PortIndex"), event.Field("PortIndex"))
+			found := bpf.Lookup[bucket](a.Builder, a.tables.buckets, key, next)
+			a.Copy(bpf.As[[maxBucketCount]uint32](matches.Field("SamplerIndexes").Element(count), 0), found.Field("SamplerIndexes"))
+			a.Set(count, count.Add(found.Field("Count")))
 		})
 	})
+	return matches
 }
 
 func passesFilter(event, matched bpf.Memory) bpf.Condition {

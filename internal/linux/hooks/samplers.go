@@ -22,13 +22,16 @@ import (
 type samplerTable struct {
 	mutex   sync.Mutex // Guards the fields below, and writes to those tables.
 	buckets map[bucketKey][]uint32
-	// shapeCounts has, for each port, the number of samplers with each mask.
-	shapeCounts map[uint64]map[Tuple]int
+	// shapes has, for each port, the use of each mask.
+	shapes map[uint64]map[Tuple]shapeUse
 	// Indexes from unusedIndex on have never been used. freeIndexes are reused after those and in order, so that no
 	// program still holds one.
 	unusedIndex uint32
 	freeIndexes []uint32
 }
+
+// shapeUse is the number of samplers with a mask, and the most that have shared a bucket while it was in use.
+type shapeUse struct{ samplerCount, peakBucketSize int }
 
 // Sampler counts the packets from a port that match a selector, and gives one of them each mark that is offered.
 type Sampler struct {
@@ -62,10 +65,16 @@ func (h *Hooks) AddSampler(portIndex int, selector flow.Selector, filter flow.Fi
 	t, s := &h.samplers, &Sampler{hooks: h, key: makeBucketKey(portIndex, selector)}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	switch shapeCounts := t.shapeCounts[s.key.PortIndex]; {
+	shapes, matchCount := t.shapes[s.key.PortIndex], 0
+	for _, use := range shapes {
+		matchCount += use.peakBucketSize
+	}
+	switch {
 	case len(t.buckets[s.key]) == maxBucketCount:
 		return nil, fmt.Errorf("the port has %d samplers for %s, which is the limit", maxBucketCount, selector)
-	case len(shapeCounts) == maxShapeCount && shapeCounts[s.key.Mask] == 0:
+	case matchCount == maxMatchCount && len(t.buckets[s.key]) == shapes[s.key.Mask].peakBucketSize:
+		return nil, fmt.Errorf("%d samplers of the port may match one packet, which is the limit", maxMatchCount)
+	case len(shapes) == maxShapeCount && shapes[s.key.Mask].samplerCount == 0:
 		return nil, fmt.Errorf("the port's samplers have %d combinations of prefix lengths and wildcard ports, which is the limit", maxShapeCount)
 	case t.unusedIndex < maxSamplerCount:
 		s.index = t.unusedIndex
@@ -90,17 +99,18 @@ func (h *Hooks) AddSampler(portIndex int, selector flow.Selector, filter flow.Fi
 func (s *Sampler) publishLocked(indexes []uint32, change int) error {
 	t, tables := &s.hooks.samplers, &s.hooks.tables
 	if t.buckets == nil {
-		t.buckets, t.shapeCounts = map[bucketKey][]uint32{}, map[uint64]map[Tuple]int{}
+		t.buckets, t.shapes = map[bucketKey][]uint32{}, map[uint64]map[Tuple]shapeUse{}
 	}
 	atomic.AddUint64(&tables.shared.SamplerCount, uint64(change))
-	shapeCounts := t.shapeCounts[s.key.PortIndex]
-	if shapeCounts == nil {
-		shapeCounts = map[Tuple]int{}
+	uses := t.shapes[s.key.PortIndex]
+	if uses == nil {
+		uses = map[Tuple]shapeUse{}
 	}
-	if shapeCounts[s.key.Mask] += change; shapeCounts[s.key.Mask] == 0 {
-		delete(shapeCounts, s.key.Mask)
+	use := uses[s.key.Mask]
+	if uses[s.key.Mask] = (shapeUse{use.samplerCount + change, max(use.peakBucketSize, len(indexes))}); use.samplerCount+change == 0 {
+		delete(uses, s.key.Mask)
 	}
-	t.buckets[s.key], t.shapeCounts[s.key.PortIndex] = indexes, shapeCounts
+	t.buckets[s.key], t.shapes[s.key.PortIndex] = indexes, uses
 
 	var bucketError error
 	if listed := (bucket{Count: uint64(len(indexes))}); copy(listed.SamplerIndexes[:], indexes) > 0 {
@@ -109,10 +119,10 @@ func (s *Sampler) publishLocked(indexes []uint32, change int) error {
 		delete(t.buckets, s.key)
 		bucketError = tables.buckets.Delete(&s.key)
 	}
-	if shapes := (portShapes{Count: uint64(len(shapeCounts))}); copy(shapes.Masks[:], slices.Collect(maps.Keys(shapeCounts))) > 0 {
+	if shapes := (portShapes{Count: uint64(len(uses))}); copy(shapes.Masks[:], slices.Collect(maps.Keys(uses))) > 0 {
 		return errors.Join(bucketError, tables.shapes.Put(uint32(s.key.PortIndex), &shapes))
 	}
-	delete(t.shapeCounts, s.key.PortIndex)
+	delete(t.shapes, s.key.PortIndex)
 	return errors.Join(bucketError, tables.shapes.Delete(uint32(s.key.PortIndex)))
 }
 

@@ -27,8 +27,8 @@ type tables struct {
 	slots, datagrams             *ebpf.Map
 	shapes, buckets, samplers    *ebpf.Map
 	flowCounters, tunnelCounters *ebpf.Map
-	// options and transmissions have one value for each CPU.
-	options, transmissions *ebpf.Map
+	// matches, options and transmissions have one value for each CPU.
+	matches, options, transmissions *ebpf.Map
 
 	// shared and sharedSamplers are the memory of globals and samplers. Go accesses what changes there atomically.
 	shared         *globals
@@ -65,6 +65,7 @@ func (h *Hooks) createTables(ringBytes uint32) (err error) {
 		samplers:       create(describeTable[uint32, sampler]("samplers", ebpf.Array, maxSamplerCount, unix.BPF_F_MMAPABLE)),
 		flowCounters:   create(describeTable[Point, flowCounter]("flow_counts", ebpf.Hash, maxFlowCounterCount, 0)),
 		tunnelCounters: create(describeTable[Point, uint64]("link_counts", ebpf.Hash, maxTunnelCounterCount, onDemand)),
+		matches:        create(describeTable[uint32, matchList]("matches", ebpf.PerCPUArray, 1, 0)),
 		options:        create(describeTable[uint32, optionBuffer]("options", ebpf.PerCPUArray, 1, 0)),
 		transmissions:  create(describeTable[uint32, transmission]("transmit", ebpf.PerCPUArray, 1, 0)),
 	}
