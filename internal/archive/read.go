@@ -82,10 +82,25 @@ func (a *Archive) CheckReady(ctx context.Context) error {
 
 // GetTrace is store.Store.GetTrace for all traces.
 func (a *Archive) GetTrace(ctx context.Context, tag mark.Tag, includeEvidence bool) (*pb.Trace, error) {
+	// An archived trace never changes, so one that is probably not in etcd is looked for there only second.
+	if current, _ := a.view.get(); current != nil && !current.mayHaveTrace(tag) {
+		if trace, err := a.getArchivedTrace(ctx, tag, includeEvidence); err == nil {
+			return trace, nil
+		}
+	}
 	if trace, err := a.store.GetTrace(ctx, tag, includeEvidence); !errors.Is(err, store.ErrNotFound) {
 		return trace, err
 	}
 	return a.getArchivedTrace(ctx, tag, includeEvidence)
+}
+
+// mayHaveTrace is a guess. It is true for the traces of v, and for tags that are newer than the last segment.
+func (v *view) mayHaveTrace(tag mark.Tag) bool {
+	if _, found := v.traces.Get(uint64(tag)); found {
+		return true
+	}
+	_, last, found := v.segments.Max()
+	return !found || uint64(tag) > last.GetMaxTag()
 }
 
 // GetDecidedTrace is store.Store.GetDecidedTrace for all traces.
@@ -96,7 +111,7 @@ func (a *Archive) GetDecidedTrace(ctx context.Context, tag mark.Tag, includeEvid
 	return a.getArchivedTrace(ctx, tag, includeEvidence)
 }
 
-// getArchivedTrace follows a read that did not find tag in etcd.
+// getArchivedTrace returns store.ErrNotFound rightly only after a read that did not find tag in etcd.
 func (a *Archive) getArchivedTrace(ctx context.Context, tag mark.Tag, includeEvidence bool) (*pb.Trace, error) {
 	current, err := a.readView(ctx)
 	if err != nil {

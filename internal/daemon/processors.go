@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"runtime"
+	"runtime/metrics"
 	"syscall"
 	"time"
 )
@@ -14,6 +15,8 @@ const (
 	busyShare      = 0.8
 	idleShare      = 0.6
 	idleCheckCount = 10
+	// It also doubles above maxRunnableCount waiting goroutines for each processor: on a busy machine, no thread gets busyShare.
+	maxRunnableCount = 32
 )
 
 // processorPolicy chooses GOMAXPROCS from the load.
@@ -21,11 +24,11 @@ type processorPolicy struct {
 	count, minCount, maxCount, idleCount int
 }
 
-// update returns the count for a process that has just used usedCores.
-func (p *processorPolicy) update(usedCores float64) int {
+// update returns the count for a process that has just used usedCores, and has runnableCount goroutines waiting.
+func (p *processorPolicy) update(usedCores float64, runnableCount int) int {
 	p.idleCount++
 	switch {
-	case usedCores > busyShare*float64(p.count):
+	case usedCores > busyShare*float64(p.count), runnableCount > maxRunnableCount*p.count:
 		p.count, p.idleCount = min(2*p.count, p.maxCount), 0
 	case usedCores > idleShare*float64(p.count-1):
 		p.idleCount = 0
@@ -42,6 +45,7 @@ func followLoad(ctx context.Context, minCount int) error {
 	policy := processorPolicy{count: runtime.GOMAXPROCS(0), minCount: minCount, maxCount: runtime.GOMAXPROCS(0)}
 	ticker := time.NewTicker(processorCheckInterval)
 	defer ticker.Stop()
+	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	previousTime, previousCPUTime := time.Now(), readCPUTime()
 	for {
 		select {
@@ -51,8 +55,9 @@ func followLoad(ctx context.Context, minCount int) error {
 		case <-ticker.C:
 		}
 		now, cpuTime := time.Now(), readCPUTime()
+		metrics.Read(runnable)
 		policy.count = runtime.GOMAXPROCS(0) // A collector raises it for a burst.
-		runtime.GOMAXPROCS(policy.update(float64(cpuTime-previousCPUTime) / float64(now.Sub(previousTime))))
+		runtime.GOMAXPROCS(policy.update(float64(cpuTime-previousCPUTime)/float64(now.Sub(previousTime)), int(runnable[0].Value.Uint64())))
 		previousTime, previousCPUTime = now, cpuTime
 	}
 }

@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -187,8 +189,8 @@ func (x *Index) Add(summaries []*pb.TraceSummary, state *pb.IndexState) error {
 		losses = appendLosses(losses, summary)
 	}
 	addLosses(merged, losses)
-	for key, value := range merged {
-		_ = batch.Merge([]byte(key), value, nil)
+	for _, key := range slices.Sorted(maps.Keys(merged)) { // Pebble inserts adjacent keys faster.
+		_ = batch.Merge([]byte(key), merged[key], nil)
 	}
 	if err := setMessage(formatKey(stateKind), state); err != nil {
 		return err

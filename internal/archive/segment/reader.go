@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"sort"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -189,8 +190,15 @@ func (r *Reader) visitRun(ctx context.Context, run []block, visit func(block, []
 	return forEachBlock(content, visit)
 }
 
+// blockBuffer holds all but the blocks with a large record.
+type blockBuffer [2 * blockBytes]byte
+
+var blockBuffers = sync.Pool{New: func() any { return new(blockBuffer) }}
+
 func (b block) visitRecords(content []byte, visit func(position uint64, record []byte) error) error {
-	records, err := getDecoder().DecodeAll(content, make([]byte, 0, min(b.uncompressedSize, 4*blockBytes)))
+	buffer := blockBuffers.Get().(*blockBuffer)
+	defer blockBuffers.Put(buffer)
+	records, err := getDecoder().DecodeAll(content, buffer[:0])
 	if err != nil {
 		return fmt.Errorf("%w: the block at offset %d: %w", ErrCorrupt, b.offset, err)
 	}
@@ -207,7 +215,7 @@ func (b block) visitRecords(content []byte, visit func(position uint64, record [
 	return nil
 }
 
-// Scan passes the records of stream at the positions from first to end - 1 to visit, which may keep them.
+// Scan passes the records of stream at the positions from first to end - 1 to visit, which must not keep them.
 func (r *Reader) Scan(ctx context.Context, stream Stream, first, end uint64, visit func(position uint64, record []byte) error) error {
 	blocks, err := r.findBlocks(stream, first, end)
 	if err != nil {

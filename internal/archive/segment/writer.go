@@ -35,7 +35,7 @@ const (
 	magic       = "hoptseg1"
 	trailerSize = 4 + 8 + 8
 	// blockBytes is the uncompressed size at which a block ends. A read of one record decompresses that much.
-	blockBytes    = 64 << 10
+	blockBytes    = 32 << 10
 	maxBlockBytes = 1 << 30
 )
 
