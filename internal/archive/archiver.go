@@ -17,7 +17,7 @@ import (
 )
 
 // tracesPerRemoval bounds the time for which one removal delays the other writes of etcd.
-const tracesPerRemoval = 256
+const tracesPerRemoval = 128
 
 // listedTrace is a trace that the manifest lists, and that is still in etcd.
 type listedTrace struct {

@@ -1,12 +1,15 @@
 package archive_test
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,6 +33,7 @@ import (
 var (
 	archivedCount  = flag.Int("archived-count", 200_000, "archived traces in BenchmarkReads")
 	archivedPeriod = flag.Duration("archived-period", 29*24*time.Hour, "the period in which they were submitted")
+	keptDirectory  = flag.String("archived-directory", "", "keeps the archive for further runs with the same count and period")
 	arrivalRate    = flag.Float64("arrival-rate", 5000, "new traces a second during the reads")
 )
 
@@ -113,31 +117,44 @@ func (a archivedTraces) fillArchive(b *testing.B, node *testNode) {
 	}
 }
 
-// startArrivals creates and finishes traces until stop, which returns their rate and the acknowledgements' durations.
+// startArrivals creates and finishes traces until stop, which returns the rate at which they were archived, and the acknowledgements' durations.
 func startArrivals(b *testing.B, node *testNode) (stop func() (float64, []time.Duration)) {
 	ctx, cancel := context.WithCancel(b.Context())
 	limiter, startTime := rate.NewLimiter(rate.Limit(*arrivalRate), 500), time.Now()
 	var number atomic.Int64
+	number.Store(time.Now().UnixMicro()) // No earlier run has used these keys.
 	var clients sync.WaitGroup
-	durations := make([][]time.Duration, 2000)
+	// As in a controller, a verdict is proposed for the version that a watch has delivered.
+	var updates sync.Map
+	clients.Go(func() {
+		_ = node.store.WatchActiveTraces(ctx, store.ActiveWatch{HandleTrace: func(tag mark.Tag, trace *store.ActiveTrace) {
+			if trace == nil {
+				return
+			}
+			if update, found := updates.LoadAndDelete(trace.Plan.GetOriginVm()); found {
+				proposal := store.Proposal{Tag: tag, Previous: trace, Update: update.(*pb.TraceUpdate), Time: time.Now()}
+				go node.store.SubmitUpdate(ctx, proposal, func(error) {}) // A trace without a verdict is missing from the rate.
+			}
+		}})
+	})
+	firstCount, durations := node.GetStatus().GetTraceCount(), make([][]time.Duration, 1000)
 	for client := range durations {
 		clients.Go(func() {
 			for limiter.Wait(ctx) == nil {
 				submission, update := generateTrace(*archivedCount + int(number.Add(1)))
-				trace, _, err := node.submitTrace(b.Context(), submission)
-				if durations[client] = append(durations[client], time.Since(submission.Plan.GetSubmitTime().AsTime())); err == nil {
-					_, _, _, err = node.store.UpdateTrace(b.Context(), mark.Tag(trace.GetTag()), 1, update)
-				}
-				if err != nil {
+				submission.Plan.OriginVm = submission.Request.GetNote()
+				updates.Store(submission.Plan.GetOriginVm(), update)
+				if _, _, err := node.submitTrace(b.Context(), submission); err != nil {
 					b.Error(err)
 				}
+				durations[client] = append(durations[client], time.Since(submission.Plan.GetSubmitTime().AsTime()))
 			}
 		})
 	}
 	return func() (float64, []time.Duration) {
 		cancel()
 		clients.Wait()
-		return float64(number.Load()) / time.Since(startTime).Seconds(), slices.Concat(durations...)
+		return float64(node.GetStatus().GetTraceCount()-firstCount) / time.Since(startTime).Seconds(), slices.Concat(durations...)
 	}
 }
 
@@ -162,17 +179,24 @@ func printUsage(phase string, node *testNode, startTime time.Time) {
 // BenchmarkReads measures one controller with a full archive while traces arrive, and checks the answers. Run it with
 // -benchtime 1x.
 func BenchmarkReads(b *testing.B) {
+	defer debug.SetGCPercent(debug.SetGCPercent(200)) // As in a controller.
 	config := storetest.NewConfig(b)
 	config.QuotaBackendBytes = 8 << 30
+	directory := cmp.Or(*keptDirectory, b.TempDir())
+	config.Dir = filepath.Join(directory, "etcd")
 	node := newCluster(b, config, 1, archive.Config{Interval: time.Second, CompactsHistory: true}).nodes[0]
+	node.config.Directory = filepath.Join(directory, "archive")
 	node.start()
 	traces, startTime := archivedTraces{time.Now()}, time.Now()
-	traces.fillArchive(b, node)
+	if node.readHead().GetEndPosition() == 0 {
+		traces.fillArchive(b, node)
+	}
 	printUsage("filled", node, startTime)
 	for node.CheckReady(b.Context()) != nil {
 		time.Sleep(100 * time.Millisecond)
 	}
 	printUsage("indexed", node, startTime)
+	traces.endTime = node.getTrace(traces.getTag(0)).GetSubmitTime().AsTime().Add(*archivedPeriod)
 	node.stop()
 	startTime = time.Now()
 	node.start()
@@ -256,5 +280,5 @@ func BenchmarkReads(b *testing.B) {
 	measure("incidents: one tenant", 100, func(n int, s store.NewTrace) error { return listIncidents(traces.getTime(n), []string{s.Tenant}) })
 	printUsage("read", node, startTime)
 	tracesPerSecond, acknowledgements := stopArrivals()
-	fmt.Printf("%.0f traces a second arrived; acknowledgement %s\n", tracesPerSecond, formatLatency(acknowledgements))
+	fmt.Printf("%.0f traces a second were archived; acknowledgement %s\n", tracesPerSecond, formatLatency(acknowledgements))
 }

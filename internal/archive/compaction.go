@@ -53,7 +53,8 @@ func (a *Archive) runCompactions(ctx context.Context) {
 			minAge, minBytes = tightIntervalCount*a.config.Interval, 0
 		}
 		oldCount := slices.IndexFunc(samples, func(sample historySample) bool { return time.Since(sample.time) < minAge })
-		if oldCount <= 0 || samples[oldCount-1].revision <= compacted.revision {
+		// A compaction reads every key, and slows down writes meanwhile, so each removes about as much history as it leaves.
+		if oldCount <= 0 || samples[oldCount-1].time.Sub(compacted.time) < minAge*3/4 {
 			return false, nil
 		}
 		target := samples[oldCount-1]

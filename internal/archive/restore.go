@@ -216,7 +216,7 @@ func (r *restoreSession) putValues(ctx context.Context, values ...layout.KeyValu
 }
 
 func (r *restoreSession) addOperations(ctx context.Context, byteCount int, operations ...clientv3.Op) (err error) {
-	if r.pendingBytes+byteCount > kv.BulkWriteBytes || len(r.pending) >= 4*tracesPerRemoval {
+	if r.pendingBytes+byteCount > kv.BulkWriteBytes || len(r.pending) >= 16*kv.MaxNestedOperationCount {
 		err = r.flushOperations(ctx)
 	}
 	r.pending, r.pendingBytes = append(r.pending, operations...), r.pendingBytes+byteCount
