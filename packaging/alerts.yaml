@@ -33,6 +33,30 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The store of {{ $labels.instance }} uses {{ $value | humanizePercentage }} of its quota; new traces are refused at 85%."
+      - alert: HoptraceArchiveStalled
+        expr: hoptrace_archive_failing == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot archive or index finished traces. If no controller can, the store fills and new traces are refused."
+      - alert: HoptraceArchiveDiskFillsSoon
+        expr: hoptrace_archive_days_until_full < 7
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full in {{ $value | humanize }} days."
+      - alert: HoptraceArchiveDiskLow
+        expr: hoptrace_archive_free_bytes < hoptrace_archive_min_free_bytes
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full; new traces are refused when half of the controllers' are."
+      - alert: HoptraceArchiveSegmentLost
+        expr: max(hoptrace_archive_lost_segments) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} segments of the archive have no intact copy."
       - alert: HoptraceStoreDiskSlow
         expr: histogram_quantile(0.99, rate(etcd_disk_wal_fsync_duration_seconds_bucket{job=~"hoptrace.*"}[5m])) > 0.1
         for: 10m

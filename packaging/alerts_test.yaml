@@ -11,6 +11,11 @@ tests:
       - {series: hoptrace_controller_refused_commits_total, values: 0x40}
       - {series: hoptrace_store_out_of_space, values: 0x40}
       - {series: hoptrace_store_corruption_alarms_total, values: 0x40}
+      - {series: hoptrace_archive_failing, values: 0x40}
+      - {series: hoptrace_archive_days_until_full, values: 90x40}
+      - {series: hoptrace_archive_free_bytes, values: 50x40}
+      - {series: hoptrace_archive_min_free_bytes, values: 1x40}
+      - {series: hoptrace_archive_lost_segments, values: 0x40}
       - {series: hoptrace_controller_store_used_bytes, values: 10x40}
       - {series: hoptrace_controller_store_quota_bytes, values: 100x40}
       - {series: 'etcd_disk_wal_fsync_duration_seconds_bucket{job="hoptrace", le="0.008"}', values: 0+100x40}
@@ -32,6 +37,11 @@ tests:
       - {series: hoptrace_controller_refused_commits_total, values: 0+1x40}
       - {series: hoptrace_store_out_of_space, values: 1x40}
       - {series: hoptrace_store_corruption_alarms_total, values: 0+1x40}
+      - {series: hoptrace_archive_failing, values: 1x40}
+      - {series: hoptrace_archive_days_until_full, values: 3x40}
+      - {series: hoptrace_archive_free_bytes, values: 1x40}
+      - {series: hoptrace_archive_min_free_bytes, values: 2x40}
+      - {series: hoptrace_archive_lost_segments, values: 1x40}
       - {series: hoptrace_controller_store_used_bytes, values: 84x40}
       - {series: hoptrace_controller_store_quota_bytes, values: 100x40}
       - {series: 'etcd_disk_wal_fsync_duration_seconds_bucket{job="hoptrace", le="0.512"}', values: 0+100x40}
@@ -42,4 +52,4 @@ tests:
       - {series: hoptrace_certificate_expiry_timestamp_seconds, values: 86400x40}
       - {series: hoptrace_controller_switch_certificate_expiry_timestamp_seconds, values: 86400x40}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 35m, exp_samples: [{labels: "{}", value: 15}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 35m, exp_samples: [{labels: "{}", value: 19}]}

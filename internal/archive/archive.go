@@ -49,6 +49,7 @@ const (
 	// readerCacheSize bounds the directories in memory. That of a large segment has 250 KB.
 	readerCacheSize      = 64
 	maxIncidentCallCount = 2
+	lossIntervalCount    = 60
 )
 
 // Config configures an Archive. Store, Objects, Name and Directory are required.
@@ -93,6 +94,9 @@ type Archive struct {
 	report                          atomic.Pointer[pb.ArchiveNode]
 	missingSegmentCount             atomic.Int64
 	archivingFailure, indexingError atomic.Pointer[failure]
+
+	lossMutex                   sync.Mutex // Guards the times of confirmLoss.
+	firstLossTime, lastLossTime time.Time
 }
 
 type failure struct {

@@ -113,10 +113,11 @@ func (w *archiver) readListed(ctx context.Context, current *view) error {
 		}
 		return nil
 	}, func(first, end uint64) error {
-		for w.listedEnd = first; w.listedEnd < end; {
+		err := w.confirmLoss()
+		for w.listedEnd = first; w.listedEnd < end && err == nil; {
 			addTrace(0, nil)
 		}
-		return nil
+		return err
 	})
 }
 

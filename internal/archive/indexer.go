@@ -138,6 +138,9 @@ func (w *indexer) extendIndex(ctx context.Context, current *view, end uint64) er
 		}
 		return addPart(first, end, traces, nil)
 	}, func(first, end uint64) error {
+		if err := w.confirmLoss(); err != nil {
+			return err
+		}
 		info := current.findSegment(first)
 		return addPart(first, end, nil, &pb.Segment{FirstPosition: first, EndPosition: end, MinTag: info.GetMinTag(), MaxTag: info.GetMaxTag()})
 	})

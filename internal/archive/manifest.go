@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -102,6 +103,21 @@ func (v *view) hasSegment(file *pb.Segment) bool {
 }
 
 var errExpired = errors.New("the position has expired")
+
+// confirmLoss returns objects.ErrLost until reads have found no intact copy for lossIntervalCount intervals. Until then
+// the controller rather serves nothing than do without traces that may only be on their way into a bucket.
+func (a *Archive) confirmLoss() error {
+	now, timeout := time.Now(), lossIntervalCount*a.config.Interval
+	a.lossMutex.Lock()
+	defer a.lossMutex.Unlock()
+	if now.Sub(a.lastLossTime) > timeout {
+		a.firstLossTime = now
+	}
+	if a.lastLossTime = now; now.Sub(a.firstLossTime) < timeout {
+		return fmt.Errorf("a segment is not found: %w", objects.ErrLost)
+	}
+	return nil
+}
 
 // useSegment calls use with the segment that has position. If that fails and the segment has been rewritten meanwhile,
 // it calls use again with the new one. It returns errExpired if there is none, and objects.ErrLost only for a segment

@@ -16,6 +16,9 @@ initial-cluster:
 token-file: /etc/hoptrace/tokens
 # audit-log: /var/lib/hoptrace/audit.log
 
+# archive-url: https://s3.example.net/hoptrace/archive
+# archive-credentials-file: /etc/hoptrace/archive-credentials
+
 # enrolment-directory: /etc/hoptrace/enrolment
 
 # oidc-issuer: https://login.example.net
