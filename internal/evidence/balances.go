@@ -17,6 +17,9 @@ const (
 	maxReadingDelay = int64(2 * time.Second)
 	// A balance is partial if it omits, or could hide the loss of, more than one in maxUncertainDivisor packets.
 	maxUncertainDivisor = 400
+	// A deficit is not put down to overtaking if loss at its rate would take maxDoubtedMarkCount marks on average. Such a
+	// loss was in a pause of marking, and no_loss would be far from true.
+	maxDoubtedMarkCount = 6
 	// A deficit that never falls over minOrderedAnchorCount anchors shows that packets keep their order. A packet that
 	// takes up to maxPromptDelay longer than others is taken to keep it too.
 	minOrderedAnchorCount = 30
@@ -63,7 +66,11 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 		anchoredCount := subtractCounts(last.from.flowCount, first.from.flowCount) + 1
 		// Every packet that reordering moved across the first or the last anchor changes the deficit by one.
 		allowance := 2*run.noise + s.countOvertaken(run)
-		anchoredMissingCount := max(0, min(run.deficit, anchoredCount-run.anchorCount)-allowance)
+		deficit := min(run.deficit, anchoredCount-run.anchorCount)
+		if (deficit-2*run.noise)*run.anchorCount >= maxDoubtedMarkCount*anchoredCount {
+			allowance = 2 * run.noise
+		}
+		anchoredMissingCount := max(0, deficit-allowance)
 		enteredCount, missingCount := anchoredCount+end.enteredCount, anchoredMissingCount+max(0, end.missingCount-2*run.noise)
 		balance := s.openBalance(first, scope)
 		balance.EnteredCount += uint64(enteredCount)

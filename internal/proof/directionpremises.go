@@ -11,7 +11,7 @@ import (
 // Counts cover a sample if they include all but one in uncountedDivisor of the packets that matched.
 const uncountedDivisor = 100
 
-// In MinSampleCount packets, a site that takes 10% shows with 99.9% probability.
+// MinSampleCount is the number of packets in which a site that takes 10% shows with 99.9% probability.
 const MinSampleCount = 66
 
 // directionQuestion asks whether a direction lost nothing.
@@ -133,15 +133,18 @@ func (a *Analysis) sumBalances(sample *Sample) *pb.FlowCounts {
 // SumCounts returns the flow counts of sample from its first hops to its last.
 func (a *Analysis) SumCounts(sample *Sample) *pb.FlowCounts {
 	counts := a.sumBalances(sample)
-	// Connections that were never marked have no counters.
-	mayOmitPackets := slices.ContainsFunc(sample.Origins, func(origin fact.Sampling) bool { return HasWildcard(origin.GetSelector()) })
 	// After a migration, nothing counts the packets until the NIC's new switch marks one.
 	hasMigrated := slices.ContainsFunc(sample.Origins, func(origin fact.Sampling) bool { return origin.LacksPort() && origin.MatchedCount > 0 })
-	if counts.Coverage == pb.CountCoverage_counts_complete &&
-		(hasMigrated || (mayOmitPackets && counts.EnteredCount < sample.MatchedCount-sample.MatchedCount/uncountedDivisor)) {
+	if counts.Coverage == pb.CountCoverage_counts_complete && (hasMigrated || a.OmitsConnections(sample)) {
 		counts.Coverage = pb.CountCoverage_counts_partial
 	}
 	return counts
+}
+
+// OmitsConnections reports whether connections of sample were never marked, and so have no counters.
+func (a *Analysis) OmitsConnections(sample *Sample) bool {
+	return slices.ContainsFunc(sample.Origins, func(origin fact.Sampling) bool { return HasWildcard(origin.GetSelector()) }) &&
+		a.sumBalances(sample).GetEnteredCount() < sample.MatchedCount-sample.MatchedCount/uncountedDivisor
 }
 
 // AddBalance adds balance to counts.

@@ -114,7 +114,12 @@ var receiverArmed = premise[packetQuestion]{"ReceiverArmed", pb.InconclusiveReas
 }}
 
 var receiverRecordsComplete = premise[packetQuestion]{"ReceiverRecordsComplete", pb.InconclusiveReason_records_incomplete, func(q *packetQuestion) fact.Result {
-	return q.CheckRecordsComplete(q.receiverEpoch, q.transit)
+	result := q.CheckRecordsComplete(q.receiverEpoch, q.transit)
+	if result.State == fact.Pending && result.Cause == nil {
+		// The watermark is due so late only because the link is slow.
+		result.Cause = q.receiver.FindLinkFact(fact.SlowLink, q.epoch.GetSwitchId())
+	}
+	return result
 }}
 
 var marksIntact = premise[packetQuestion]{"MarksIntact", pb.InconclusiveReason_mark_unverified, func(q *packetQuestion) fact.Result {

@@ -20,6 +20,9 @@ func describeSample(analysis *proof.Analysis, result *pb.DirectionResult, sample
 		result.CompetingTraceCount = max(result.CompetingTraceCount, origin.CompetingTraceCount)
 	}
 	result.FlowCounts = analysis.SumCounts(sample)
+	if analysis.OmitsConnections(sample) {
+		markCountsPartial(result)
+	}
 	addInterruptions(analysis, result, interval)
 	addTimeline(analysis, result)
 }
@@ -139,9 +142,37 @@ func addInterruptions(analysis *proof.Analysis, result *pb.DirectionResult, samp
 		if slices.Index(listed, cause) < index || !interval.MayOverlap(sampleInterval) {
 			continue
 		}
-		result.Interruptions = append(result.Interruptions, &pb.Interruption{Reason: reason, SwitchId: cause.SwitchID, Period: newPeriod(analysis, interval)})
+		addInterruption(result, &pb.Interruption{Reason: reason, SwitchId: cause.SwitchID, Period: newPeriod(analysis, interval)})
 		if cause.Kind == fact.Restarted && isBridged {
 			result.FlowCounts.Coverage = pb.CountCoverage_counts_partial
+		}
+	}
+}
+
+// addInterruption joins added to one of the same kind that it overlaps, as when a switch restarts twice without a mark between.
+func addInterruption(result *pb.DirectionResult, added *pb.Interruption) {
+	start, end := added.GetPeriod().GetStart().AsDuration(), added.GetPeriod().GetEnd().AsDuration()
+	for _, other := range result.GetInterruptions() {
+		otherStart, otherEnd := other.GetPeriod().GetStart().AsDuration(), other.GetPeriod().GetEnd().AsDuration()
+		if other.GetReason() == added.GetReason() && other.GetSwitchId() == added.GetSwitchId() && other.Period != nil && added.Period != nil &&
+			start <= otherEnd && otherStart <= end {
+			other.Period = &pb.Period{Start: durationpb.New(min(start, otherStart)), End: durationpb.New(max(end, otherEnd))}
+			return
+		}
+	}
+	result.Interruptions = append(result.Interruptions, added)
+}
+
+// markCountsPartial says of every hop and link that its counts omit some connections.
+func markCountsPartial(result *pb.DirectionResult) {
+	for _, node := range result.GetNodes() {
+		if node.FlowCounts != nil {
+			node.FlowCounts.Coverage = pb.CountCoverage_counts_partial
+		}
+	}
+	for _, edge := range result.GetEdges() {
+		if edge.FlowCounts != nil {
+			edge.FlowCounts.Coverage = pb.CountCoverage_counts_partial
 		}
 	}
 }
