@@ -22,6 +22,8 @@ type suspectLink struct {
 	// hasCounts is set if both ends counted such a mark, and hasDuplicates if more copies arrived than left.
 	hasCounts, hasDuplicates bool
 	isStripping              bool
+	// isFiltered is set if only some of the flow's packets are marked.
+	isFiltered bool
 }
 
 func (s *summarizer) checkMarks(vanished []passage) {
@@ -64,7 +66,8 @@ func (r *record) setMarkCheck(check pb.MarkCheck) { r.markCheck, r.isCompared = 
 
 func (s *summarizer) findSuspectLinks(vanished []passage) (links []*suspectLink) {
 	for _, mark := range vanished {
-		direction := s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID)).GetDirection()
+		origin := s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID))
+		direction := origin.GetDirection()
 		index := slices.IndexFunc(links, func(link *suspectLink) bool { return link.direction == direction && s.isOnLink(mark.from, link) })
 		if index < 0 {
 			index, links = len(links), append(links, &suspectLink{
@@ -73,6 +76,7 @@ func (s *summarizer) findSuspectLinks(vanished []passage) (links []*suspectLink)
 			})
 		}
 		links[index].vanished = append(links[index].vanished, mark)
+		links[index].isFiltered = origin.GetFilter() != nil
 	}
 	return links
 }
@@ -175,7 +179,7 @@ func (s *summarizer) checkAfterAnchors(link *suspectLink, run *anchoredRun) {
 		return
 	}
 	senderClock, receiverClock := s.getClock(anchor.from), s.getClock(anchor.to)
-	comparison := countComparison{transitBound: s.evidence.GetTransitBound(), allowance: 2 * run.noise}
+	comparison := countComparison{transitBound: s.evidence.GetTransitBound(), allowance: 2 * run.noise, isFiltered: link.isFiltered}
 	for _, value := range s.log.counters.get(anchor.to.counterNumber).readings {
 		if count := subtractCounts(value.count, anchor.to.flowCount); value.time >= anchor.to.time && count >= 0 {
 			comparison.received = append(comparison.received, newCountPoint(receiverClock, value.time, value.readTime, count))
@@ -279,7 +283,7 @@ func (s *summarizer) compareRequestedCounters(receiver *Epoch, link *suspectLink
 		sent = sent[1:]
 	}
 	// These counters leave out marked arrivals, so a mark that is still under way cannot distort them.
-	comparison := countComparison{sent: subtractFirst(sent), received: subtractFirst(received[receivedIndex:])}
+	comparison := countComparison{sent: subtractFirst(sent), received: subtractFirst(received[receivedIndex:]), isFiltered: link.isFiltered}
 	for _, mark := range marks {
 		if clock := s.getClock(mark); clock.Earliest(mark.time) >= received[receivedIndex].latest {
 			comparison.vanishTimes = append(comparison.vanishTimes, clock.Latest(mark.time))

@@ -35,6 +35,8 @@ type countComparison struct {
 	transitBound int64
 	// allowance bounds the packets that were sent before the start and arrived after it.
 	allowance int64
+	// isFiltered is set if the marks are no fair sample of the counted packets, so that a link may lose just them.
+	isFiltered bool
 }
 
 // showsStripping reports whether, at some reading of the receiver, too few packets were missing to explain the marks.
@@ -55,7 +57,7 @@ func (c *countComparison) showsStripping() bool {
 		// a link that recovered when the sample ended delivers many packets too.
 		for _, sent := range slices.Backward(c.sent[:laterIndex]) {
 			if sent.latest <= c.vanishTimes[markCount-1] {
-				if computeLossProbability(sent.count, maxMissingCount, c.countMarksUntil(sent.latest)) <= maxLossProbability {
+				if !c.isFiltered && computeLossProbability(sent.count, maxMissingCount, c.countMarksUntil(sent.latest)) <= maxLossProbability {
 					return true
 				}
 				break

@@ -54,11 +54,18 @@ func (s *summarizer) listPackets(yield func(int, *pb.Grant) bool) {
 	for _, grant := range s.evidence.GetGrants() {
 		first := int(grant.GetPacketIds().GetFirst())
 		for packetID := first; packetID < min(first+int(grant.GetPacketIds().GetCount()), len(s.packets)); packetID++ {
-			if count := len(s.packets[packetID]); count > 0 && count <= maxPacketRecordCount && !yield(packetID, grant) {
+			if count := len(s.packets[packetID]); count > 0 && count <= maxPacketRecordCount && s.isMarkedUnder(packetID, grant) && !yield(packetID, grant) {
 				return
 			}
 		}
 	}
+}
+
+// isMarkedUnder reports whether the first hop's record of packetID, if it is held, is of the epoch of grant. A restore can
+// bring back a grant whose IDs had gone to another since the backup.
+func (s *summarizer) isMarkedUnder(packetID int, grant *pb.Grant) bool {
+	first := &s.packets[packetID][0]
+	return s.log.traits[first.eventIndex].getHopIndex() != 0 || s.log.epochs[first.epochIndex].ID() == grant.GetEpoch()
 }
 
 func (s *summarizer) getOrigin(grant *pb.Grant) *pb.Origin {

@@ -143,8 +143,9 @@ func (a *Analysis) SumCounts(sample *Sample) *pb.FlowCounts {
 
 // OmitsConnections reports whether connections of sample were never marked, and so have no counters.
 func (a *Analysis) OmitsConnections(sample *Sample) bool {
-	return slices.ContainsFunc(sample.Origins, func(origin fact.Sampling) bool { return HasWildcard(origin.GetSelector()) }) &&
-		a.sumBalances(sample).GetEnteredCount() < sample.MatchedCount-sample.MatchedCount/uncountedDivisor
+	// The replies of a connection are watched only from its first marked delivery on.
+	return slices.ContainsFunc(a.Samples[0].Origins, func(origin fact.Sampling) bool { return HasWildcard(origin.GetSelector()) }) &&
+		(sample.Direction == pb.Direction_reply || a.sumBalances(sample).GetEnteredCount() < sample.MatchedCount-sample.MatchedCount/uncountedDivisor)
 }
 
 // AddBalance adds balance to counts.

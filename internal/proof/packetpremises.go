@@ -139,18 +139,46 @@ var otherReceiversComplete = premise[packetQuestion]{"OtherReceiversComplete", p
 	if q.IsReleasedFormat() {
 		return fact.Result{State: fact.NotRecorded}
 	}
-	for _, hint := range q.listOtherReceivers() {
-		result := q.CheckArmed(hint, q.transit, q.getArrival().End)
-		// A status overtakes a backlog of records, so an idle hint does not hold the verdict up.
-		if result.State == fact.Holds && (hint.IdleUntil == nil || hint.GetIdleUntil() < q.transit.End.Latest()) {
-			result = q.CheckProcessed(result.Epoch, q.transit)
+	for _, standby := range q.listStandbys() {
+		if result := q.checkSawNothing(standby); result.State != fact.Holds {
+			return result
 		}
+	}
+	for _, hint := range q.listOtherReceivers() {
+		result := q.checkSawNothing(hint)
 		if result.State == fact.Pending && hint.GetState() != pb.ArmState_unreachable && (hint.FindCurrentEpoch() == nil || hint.GetState() == pb.ArmState_armed) {
 			return result
 		}
 	}
 	return fact.Result{}
 }}
+
+// checkSawNothing checks that hop would have logged the packets, and has reported on their time.
+func (q *packetQuestion) checkSawNothing(hop *fact.Hop) fact.Result {
+	result := q.CheckArmed(hop, q.transit, q.getArrival().End)
+	// A status overtakes a backlog of records, so an idle hint does not hold the verdict up.
+	if result.State == fact.Holds && (hop.IdleUntil == nil || hop.GetIdleUntil() < q.transit.End.Latest()) {
+		return q.CheckProcessed(result.Epoch, q.transit)
+	}
+	return result
+}
+
+// listStandbys returns the switches that have logged packets although none was sent to them, and that are no origin.
+func (q *packetQuestion) listStandbys() (hops []*fact.Hop) {
+	for index := range q.Epochs {
+		hop := q.Epochs[index].Hop
+		if q.Epochs[index].FirstRecordTime != nil && hop != q.epoch.Hop && !slices.Contains(hops, hop) &&
+			!slices.ContainsFunc(q.Evidence.GetOrigins(), func(origin *pb.Origin) bool {
+				return origin.GetDirection() == pb.Direction_forward && origin.GetSwitchId() == hop.GetSwitchId()
+			}) &&
+			!slices.ContainsFunc(q.Evidence.GetEvents(), func(event *pb.Event) bool {
+				return event.GetKind() == pb.EventKind_leave && event.GetPeer() == hop.GetSwitchId()
+			}) {
+			hops = append(hops, hop)
+		}
+	}
+	return hops
+}
 
 // listOtherReceivers returns the hints, and the switches that packets were sent to in place of the receiver.
 func (q *packetQuestion) listOtherReceivers() []*fact.Hop {

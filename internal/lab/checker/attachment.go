@@ -11,6 +11,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/lab/reference"
 	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // attachmentMargin is how long before the end of the attachment period, a restart of its hop or a fault of a collector a
@@ -44,7 +45,7 @@ func (c *traceCheck) checkAttachment() {
 	}
 	for _, hop := range c.hops {
 		// A hint that no record names need not be waited for while it is cut off.
-		isFindable := hasMarks(hop.Hop) || (len(hop.Collectors) > 0 && !c.hasAttachmentFault && !c.isCutOff(hop.SwitchID, dueTime)) || stored.namedSwitches[hop.SwitchID]
+		isFindable := c.isKnownOrigin(hop) || (len(hop.Collectors) > 0 && !c.hasAttachmentFault && !c.isCutOff(hop.SwitchID, dueTime)) || stored.namedSwitches[hop.SwitchID]
 		for _, epoch := range hop.epochs {
 			missingCount, repeatedCount := 0, 0
 			for sequence, count := range stored.counts[epochKey{hop.SwitchID, epoch.Epoch.Epoch}] {
@@ -60,6 +61,12 @@ func (c *traceCheck) checkAttachment() {
 			}
 		}
 	}
+}
+
+// isKnownOrigin reports whether hop marked packets, unless a restore has erased the origin that did.
+func (c *traceCheck) isKnownOrigin(hop *hopTruth) bool {
+	return hasMarks(hop.Hop) && (c.verdict.GetEndCause() != pb.EndCause_restored_from_backup ||
+		slices.ContainsFunc(c.trace.Final.GetEvidence().GetOrigins(), func(origin *pb.Origin) bool { return origin.GetSwitchId() == hop.SwitchID }))
 }
 
 func (c *traceCheck) collectStoredRecords() *storedRecords {

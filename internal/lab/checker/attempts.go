@@ -165,7 +165,7 @@ func (c *traceCheck) findDiscoveryTime(hop *hopTruth) ledger.Time {
 // findContactTime returns the time of the verdict if its collector knew of hop, that of a later first request, or never.
 func (c *traceCheck) findContactTime(hop *hopTruth) ledger.Time {
 	evidence := c.trace.Final.GetEvidence()
-	if hasMarks(hop.Hop) ||
+	if c.isKnownOrigin(hop) ||
 		slices.ContainsFunc(evidence.GetHops(), func(known *pb.HopEvidence) bool { return known.GetSwitchId() == hop.SwitchID }) ||
 		slices.ContainsFunc(evidence.GetEvents(), func(logged *pb.Event) bool { return logged.GetPeer() == hop.SwitchID && !logged.GetMarkMissing() }) {
 		return c.readableTime

@@ -12,6 +12,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/lab/traffic"
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
+	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -120,7 +121,8 @@ func (c *traceCheck) checkFlowCounts(direction *pb.DirectionResult) error {
 		return nil
 	}
 	flows, span, nodes := c.index.ListFlowCounts(c.trace, isReply(direction)), c.getCountSpan(), direction.GetNodes()
-	enteredCount, lostCount := flows.Sum(span, ledger.Entered, "", ""), countMissingCopies(flows, span)+c.countRerouted(flows)
+	reroutedCount, probeCount := c.countRerouted(flows), c.countUnmarkedProbes()
+	enteredCount, lostCount := flows.Sum(span, ledger.Entered, "", ""), countMissingCopies(flows, span)+reroutedCount
 	errs := []error{compareFlowCounts("the path", direction.GetFlowCounts(), enteredCount, lostCount)}
 	timeline := &pb.FlowCounts{}
 	for _, period := range direction.GetTimeline() {
@@ -130,7 +132,8 @@ func (c *traceCheck) checkFlowCounts(direction *pb.DirectionResult) error {
 	errs = append(errs, compareFlowCounts("the timeline", timeline, enteredCount, lostCount))
 	for _, node := range nodes {
 		switchID := node.GetSwitchId()
-		errs = append(errs, compareFlowCounts(switchID, node.GetFlowCounts(), flows.CountReceived(span, switchID), countMissingAtHop(flows, span, switchID)))
+		errs = append(errs, compareFlowCounts(switchID, node.GetFlowCounts(),
+			flows.CountReceived(span, switchID)+probeCount, countMissingAtHop(flows, span, switchID)+reroutedCount+probeCount))
 	}
 	for _, edge := range direction.GetEdges() {
 		fromID, toID := nodes[edge.GetFromNodeIndex()].GetSwitchId(), nodes[edge.GetToNodeIndex()].GetSwitchId()
@@ -139,7 +142,8 @@ func (c *traceCheck) checkFlowCounts(direction *pb.DirectionResult) error {
 			receiverID = "" // The sender counts the packets for the standby under the address that it took over.
 		}
 		errs = append(errs, compareFlowCounts("the link from "+fromID+" to "+toID, edge.GetFlowCounts(),
-			flows.Sum(span, ledger.Sent, fromID, receiverID), max(0, flows.CountLostOnLink(span, fromID, receiverID))+flows.CountDisplaced(span, fromID, toID)))
+			flows.Sum(span, ledger.Sent, fromID, receiverID)+probeCount,
+			max(0, flows.CountLostOnLink(span, fromID, receiverID))+flows.CountDisplaced(span, fromID, toID)+probeCount))
 	}
 	return cmp.Or(errs...)
 }
@@ -165,14 +169,20 @@ func (c *traceCheck) countFlowLossAt(cause *pb.Uncertainty, reply bool) int {
 	switch {
 	case toID == "":
 		return countMissingCopies(flows, span) + c.countRerouted(flows)
-	case fromID == "" || fromID == toID:
-		return countMissingAtHop(flows, span, toID)
+	case fromID == "":
+		return countMissingAtHop(flows, span, toID) + c.countRerouted(flows)
 	}
 	lostCount := countMissingOnLink(flows, span, fromID, toID)
+	if fromID == toID {
+		lostCount = countMissingAtHop(flows, span, toID)
+	}
 	for _, path := range c.trace.Paths {
-		firstIndex, lastIndex := slices.Index(path.SwitchIDs, fromID), slices.Index(path.SwitchIDs, toID)
+		firstIndex, lastIndex := slices.Index(path.SwitchIDs, fromID), len(path.SwitchIDs)-1
 		if path.Reply != reply || firstIndex < 0 {
 			continue
+		}
+		for lastIndex >= 0 && path.SwitchIDs[lastIndex] != toID { // A path may visit a switch twice.
+			lastIndex--
 		}
 		pathLostCount := 0
 		for index := firstIndex; index < lastIndex; index++ {
@@ -182,7 +192,26 @@ func (c *traceCheck) countFlowLossAt(cause *pb.Uncertainty, reply bool) int {
 		}
 		lostCount = max(lostCount, pathLostCount)
 	}
-	return lostCount
+	return lostCount + c.countRerouted(flows)
+}
+
+// countUnmarkedProbes returns the most probes of the flow's traces that one switch got without their marks. Its counters
+// take them for the tenant's packets.
+func (c *traceCheck) countUnmarkedProbes() (probeCount int) {
+	for _, other := range c.index.ListFlowTraces(c.trace.Flows[0].ID) {
+		largestCount := 0
+		for _, hop := range c.index.ListHops(mark.Tag(other.Final.GetTag())) {
+			count := 0
+			for _, entry := range hop.Events {
+				if detail := &hop.Details[entry.DetailIndex]; other.Request.GetProbe() && detail.Action == ledger.Arrived && detail.MarkMissing {
+					count++
+				}
+			}
+			largestCount = max(largestCount, count)
+		}
+		probeCount += largestCount
+	}
+	return probeCount
 }
 
 // countRerouted returns the delivered packets that a change of path may have sent to another exit than the last mark.

@@ -16,6 +16,8 @@ import (
 const (
 	// commitAllowance is how long before a verdict is readable its evidence may have been closed.
 	commitAllowance = 2 * time.Second
+	// A fault of the tracer that lasts up to minOutageDuration delays evidence no more than a slow switch does.
+	minOutageDuration = 3 * time.Second
 	// dialTimeout is how long a collector waits for a connection.
 	dialTimeout = 5 * time.Second
 	// lateArrivalMargin is how long beyond the transit bound a verdict waits for a packet that has vanished on a link.
@@ -61,7 +63,7 @@ func (c *traceCheck) blamesOutageOnSwitch(reason pb.InconclusiveReason, hop *hop
 	closeTime := c.readableTime.Add(-commitAllowance)
 	if !c.hasControlFault || c.isCutOff(hop.SwitchID, c.readableTime) || c.hasSwitchFault(hop.SwitchID, c.readableTime) ||
 		!slices.ContainsFunc(c.index.ControlFaults, func(fault *history.NodeFault) bool {
-			return fault.Overlaps(closeTime, c.readableTime) &&
+			return fault.Overlaps(closeTime, c.readableTime) && convertEnd(fault.End).Sub(fault.Start) > minOutageDuration &&
 				(fault.Effect == history.StoreFault || fault.Effect == history.CollectorFault && !c.wasDecidedWithout(fault.Node, closeTime))
 		}) {
 		return false
@@ -122,7 +124,7 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 	case pb.InconclusiveReason_nic_not_found:
 		return c.trace.StaleInventory || c.hasSwitchFault(hop.SwitchID, c.readableTime, history.Migration)
 	case pb.InconclusiveReason_sample_incomplete:
-		return c.countMarks(reply) < c.limits.PacketCap
+		return c.countMarks(reply) < c.limits.PacketCap || c.findDirection(reply).GetDiscoveryCount() > 0 && c.findDirection(reply).GetDeliveredCount() == 0
 	case pb.InconclusiveReason_clock_uncertain:
 		return c.hasControlFault || slices.ContainsFunc(c.trace.Final.GetEvidence().GetEpochs(), hasSlowClockSamples) || c.wasNotArmed(hop)
 	case pb.InconclusiveReason_store_restored:
@@ -244,14 +246,15 @@ func (c *traceCheck) findDueWatermarkTime(hop *hopTruth) ledger.Time {
 }
 
 // findLastPacketDueTime returns when an unmarked packet that entered as the last sampler ended can be called missing.
-// It is 0 if the flow lost and displaced none.
+// The late-arrival margin applies only if the flow lost or displaced any.
 func (c *traceCheck) findLastPacketDueTime() (dueTime ledger.Time) {
-	if countMissingCopies(slices.Concat(c.index.ListFlowCounts(c.trace, false), c.index.ListFlowCounts(c.trace, true)), c.getCountSpan()) == 0 {
-		return 0
+	transitTime := c.run.TransitBound
+	if countMissingCopies(slices.Concat(c.index.ListFlowCounts(c.trace, false), c.index.ListFlowCounts(c.trace, true)), c.getCountSpan()) > 0 {
+		transitTime += lateArrivalMargin
 	}
 	for _, hop := range c.hops {
 		for _, span := range hop.listSampledSpans(c.readableTime) {
-			dueTime = max(dueTime, span.End.Add(c.run.TransitBound+lateArrivalMargin))
+			dueTime = max(dueTime, span.End.Add(transitTime))
 		}
 	}
 	return dueTime

@@ -27,7 +27,8 @@ func (c *traceCheck) checkWording() error {
 	for _, direction := range c.verdict.GetDirections() {
 		groups = append(groups, listPacketGroups(direction)...)
 		for _, interruption := range direction.GetInterruptions() {
-			if c.verdict.GetOutcome() == pb.Outcome_no_loss && c.isEndOfPath(interruption.GetSwitchId()) && !hasName(headline, interruption.GetSwitchId()) {
+			if c.verdict.GetOutcome() == pb.Outcome_no_loss && direction.GetOutcome() == pb.Outcome_no_loss &&
+				c.isEndOfPath(interruption.GetSwitchId()) && !hasName(headline, interruption.GetSwitchId()) {
 				return fmt.Errorf("the headline %q omits %s at %s", headline, interruption.GetReason(), interruption.GetSwitchId())
 			}
 		}

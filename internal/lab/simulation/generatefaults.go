@@ -120,8 +120,9 @@ func (g *generator) removeConflictingFaults() {
 			// The late-arrival margin runs from the first mark that vanished on a link, so it must not vanish for another cause.
 			return injected.Fault.OnLink && injected.Fault.Delay > g.TransitBound && (hasOther(stripsOnLink) || hasOther(changesLinkCounts))
 		case vswitch.FaultTakeover:
-			// A standby learns of a flow only from its marks.
-			return hasOther(stripsOnLink)
+			// A standby learns of a flow only from its marks, and a hint that gives no evidence is not waited for.
+			return hasOther(stripsOnLink) || g.Baseline.ArmingDelay.P99 != 0 ||
+				slices.ContainsFunc(g.TracerFaults, func(fault *faults.Fault) bool { return fault.CoversSwitch(injected.Fault.Receiver) })
 		default:
 			// Only flow counters tell a stripped mark from a lost packet, and only on a link that neither loses nor adds any.
 			// They do not cover a connection with one mark, an agent of protocol 1 or a restart.

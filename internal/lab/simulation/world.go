@@ -143,6 +143,11 @@ func (w *world) injectFaults() {
 		switch fault.Kind {
 		case StopStore:
 			recorded.Effect = history.StoreFault
+		case DriveAllTraces:
+			// Only the start and the end of a second driver disturb a trace.
+			ending := *recorded
+			ending.Start, recorded.End = ledger.Time(fault.End), ledger.Time(fault.Start+detectionDelay)
+			w.history.NodeFaults = append(w.history.NodeFaults, &ending)
 		case RestoreStore:
 			recorded.Effect = history.StoreFault
 			w.scheduleRestore(fault)

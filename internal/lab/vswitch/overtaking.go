@@ -35,6 +35,9 @@ type waitingPackets struct {
 
 func (j *job) isCounted() bool { return j.frame.Label.Account.IsCounted && j.frame.FragmentOffset == 0 }
 
+// canOvertake includes probes, which delimit counts although they are not counted.
+func (j *job) canOvertake() bool { return j.isCounted() || j.frame.Label.Probe }
+
 func (j *job) getWaitKey(next stage) waitKey {
 	key := waitKey{flowID: j.frame.Label.FlowID, stage: next}
 	switch next {
@@ -47,7 +50,7 @@ func (j *job) getWaitKey(next stage) waitKey {
 }
 
 func (w *waitingPackets) add(j *job, next stage) {
-	if !j.isCounted() {
+	if !j.canOvertake() {
 		return
 	}
 	w.mutex.Lock()
@@ -84,12 +87,12 @@ func (w *waitingPackets) pass(j *job, key waitKey) (displaced []packet.Account) 
 
 // countOvertaking notes that j goes on to next, whether it was held or not.
 func (s *Switch) countOvertaking(j *job, next stage) {
-	if s.waiting.count.Load() == 0 || !j.isCounted() {
+	if s.waiting.count.Load() == 0 || !j.canOvertake() {
 		return
 	}
 	key := j.getWaitKey(next)
 	for _, account := range s.waiting.pass(j, key) {
-		if s.config.Ledger != nil {
+		if account.IsCounted && s.config.Ledger != nil {
 			s.config.Ledger.CountPacket(FlowPoint{key.flowID, s.config.ID, EventDisplaced, key.peer, account.IsFiltered}, account.Period)
 		}
 	}
