@@ -1,0 +1,111 @@
+# A sample that represents the flow
+
+## Problem
+
+ae698d2 marked the first packet after each interval, or after a random delay in its first half. In bursty traffic that is the
+head of a burst, and queues drop tails: flows that lost 70% had samples that lost 0.1%. Two traces of one periodic flow took
+turns, so that one saw every loss and the other none.
+
+The rate limit stays: at most rate × t + 2 marks in any t seconds. At the full rate that leaves no freedom but the choice of one
+packet in each fixed slot of one interval. A mark that comes after its slot moves all later slots, and is never made up.
+
+## Method
+
+    go test ./agent -run 'TestSampleHas|TestOffloadedSample' -v
+
+Each pattern runs on a virtual clock with 100 or more seeded samples of 300 packets at 10 marks a second and a window of 60 s. "Covered" is the
+share of samples whose 95% Wilson interval holds the flow's own loss rate. The time is that of the slowest sample.
+
+## Options
+
+Only the last two were built. The others fell to a counterexample on paper.
+
+| option | why not |
+|---|---|
+| A random index among the mean packets of a slot | With 15 bursts of 10 a second a slot has 10 or 20. An index below 15 marks positions 1 to 5 twice as often. The first version for kernel datapaths did this, and showed 35% for a loss of 50%. |
+| One random packet in each block of N packets, skipped if the limit refuses it | The refused ones are the later marks of a burst, so tails are left out again. It also needs N a few percent high, which is a second of wait. |
+| A pool of positions drawn from past packets, each marked when it next occurs | Unbiased by construction, but rare positions fill the pool. Each rule for evicting them brought a bias back. |
+| Per burst, with a probability of 1 over the bursts that the slot still has time for | Right for bursts and periodic flows. For Poisson traffic through a queue it showed 15.4% for 22.4%, and 18.4% once close packets no longer formed bursts: a time favors the packets after a long gap. |
+| **Per burst, with a counted number of bursts skipped** | Chosen. The same Poisson flow shows 21%. |
+
+`burstModel` splits the flow into bursts by its gaps, and predicts a size that covers nearly all packets of the next one. When a mark is due, the group skips a
+random number of the bursts that the slot is expected to have, divides the predicted size into one stratum for each available mark, and marks a random position in
+each. A burst that is shorter than predicted may get no mark. That costs time, and keeps every packet equally likely.
+
+Samplers of one port, selector and filter share a group. They take turns in rounds, in a new random order each round. Before, a packet updated each of 500 samplers.
+
+## Results
+
+Losses and coverage are in percent.
+
+| traffic | flow's loss | ae698d2: sample | covered | cap or window | now: sample | covered | cap or window |
+|---|---|---|---|---|---|---|---|
+| periodic 12/s | 19.8 | 19.8 | 100 | 30.0 s | 19.7 | 100 | 30.0 s |
+| periodic 12/s, policed to 10/s | 16.7 | 14.9 | 74 | 30.0 s | 16.3 | 63 | 30.0 s |
+| periodic 12/s, with pauses | 19.8 | 19.7 | 100 | 32.1 s | 19.6 | 100 | 32.3 s |
+| periodic 50/s, with pauses | 20.0 | 21.7 | 22 | 31.9 s | 19.8 | 94 | 32.2 s |
+| 12 bursts/s of 3, with pauses | 33.3 | 0.0 | 0 | 32.0 s | 33.9 | 97 | 32.0 s |
+| 12 bursts/s of 20, with pauses | 40.0 | 0.2 | 0 | 32.9 s | 40.4 | 94 | 32.0 s |
+| periodic 20/s | 50.0 | 43.0 | 0 | 29.9 s | 50.4 | 93 | 30.0 s |
+| periodic 50/s | 20.0 | 17.0 | 0 | 29.9 s | 20.0 | 91 | 30.0 s |
+| periodic 1000/s | 25.0 | 24.9 | 95 | 30.0 s | 24.9 | 97 | 30.0 s |
+| Poisson 20/s | 19.9 | 20.0 | 99 | 33.0 s | 19.9 | 99 | 34.2 s |
+| Poisson 50/s | 19.9 | 19.9 | 98 | 30.1 s | 19.6 | 96 | 31.6 s |
+| Poisson 20/s, queue | 22.2 | 7.5 | 0 | 33.0 s | 10.9 | 0 | 34.3 s |
+| Poisson 50/s, queue | 22.3 | 7.2 | 0 | 30.2 s | 14.2 | 1 | 31.8 s |
+| Poisson 500/s, queue | 22.4 | 12.1 | 0 | 30.0 s | 21.5 | 96 | 30.2 s |
+| 10 bursts/s of 2 | 50.0 | 0.0 | 0 | 30.0 s | 49.7 | 97 | 30.0 s |
+| 10 bursts/s of 20 | 70.0 | 0.1 | 0 | 30.0 s | 69.5 | 94 | 30.0 s |
+| 10 bursts/s of 20, over 40 ms | 70.0 | 26.7 | 0 | 30.0 s | 69.5 | 93 | 30.4 s |
+| 15 bursts/s of 10 | 50.0 | 0.1 | 0 | 30.0 s | 49.7 | 97 | 30.0 s |
+| 50 bursts/s of 20 | 10.0 | 0.1 | 0 | 30.0 s | 9.9 | 96 | 30.0 s |
+| 10 bursts/s of 1 to 40 | 25.7 | 1.2 | 0 | 30.8 s | 25.1 | 98 | 44.4 s |
+| 5 bursts/s of 40 | 72.4 | 0.9 | 0 | 59.9 s | 72.2 | 99 | 38.5 s |
+| a burst of 500 in 4 s | 70.0 | 8.1 | 0 | 15-21 marks | 68.0 | 99 | 29 marks |
+| 1 s on, 1 s off | 49.8 | 45.0 | 100 | 56.0 s | 47.4 | 100 | 276-300 marks |
+| periodic, then bursts | 25.0 | 4.1 | 0 | 30.0 s | 24.3 | 95 | 30.2 s |
+| periodic, then bursts over 40 ms | 25.0 | 11.7 | 10 | 30.0 s | 25.1 | 95 | 31.8 s |
+| periodic 2000/s, then 20/s | 25.0 | 24.1 | 15 | 30.8 s | 24.7 | 95 | 30.2 s |
+| bursts, then periodic | 25.0 | 22.6 | 9 | 30.0 s | 24.7 | 95 | 31.2 s |
+| 2 traces, periodic 10/s | 50.0 | 50.0 | 0 | 60.0 s | 50.0 | 100 | 60.0 s |
+| 4 traces, 10 bursts/s of 20 | 70.0 | 0.0 | 0 | 30.0 s | 69.9 | 93 | 30.0 s |
+| 500 traces, periodic 500/s | 20.0 | 20.0 | 96 | 59-61 marks | 20.0 | 98 | 60 marks |
+| 100 traces, 5 bursts/s of 40 | 72.5 | 72.4 | 95 | 116-127 marks | 72.5 | 94 | 120 marks |
+
+In the lab, one run each on a busy machine: 30 flows whose bursts overflow a queue all end `dropped`. Of 500 traces that share a flow of 50 packets a
+second with 20% loss, 194 end `dropped` and none `no_loss`.
+
+## What is not fair
+
+- **Loss that follows the number of packets in a slot.** A Poisson flow of 2 to 5 packets a slot through a short queue loses in its busy slots, and each slot gets one mark.
+  The sample shows half to two thirds of the loss. A uniform sample would need a rate so low that the limit never refuses a mark, by estimate about 50 s for the cap. The wait
+  was preferred, because the flow counters give the true rate. At 50 packets a slot the bias is within the interval.
+- **12 packets a second policed to 10.** Five of six packets are marked, and the sixth has the period of the loss. The mean is right, and single samples are off by up to half.
+- **Bursts of varying size** reach the cap in 44 s, not 31, because the small ones often get no mark.
+- The first packet is marked at once, so one mark of each sample is the head of a burst.
+
+## Wrong guesses
+
+- "An overestimate only slows the sample, so it is harmless." On a busy host the lab's senders pause and then send their backlog, and 12 bursts of 3 a second took 36 s. With simulated
+  pauses it was 37.7 s, against 32.0 s for ae698d2. A burst that the gap before it explains now counts as one of the usual size: 32.7 s.
+- The first version of that let the discounted sizes vote for the usual size, which then never changed: after a change from periodic traffic to bursts the sample showed 16% for 25%.
+- Uneven traffic first ended a burst at twice the mean gap. A steady flow with frequent pauses then became one burst an interval, and took 56 s where ae698d2 took 36. At 0.75 of the mean gap it takes 37 s.
+- With a memory of 8 to 16 s alone, a flow that fell from 2,000 to 20 packets a second took 36.4 s, and one whose bursts stopped 40.0 s. The model now forgets when the expected packets or bursts fail to come: 30.2 and 31.2 s.
+
+## Kernel datapaths
+
+With `Config.Offload` the agent sees no packet times. It reads the matched count once an interval, and offers a mark with a skip count below a count that an interval really had, which is a multiple of the size of regular bursts.
+
+| traffic | flow's loss | sample | covered | cap or window |
+|---|---|---|---|---|
+| periodic 12/s | 19.8 | 19.7 | 100 | 30.0 s |
+| periodic 20/s | 50.0 | 50.0 | 93 | 30.0 s |
+| periodic 1000/s | 25.0 | 25.0 | 93 | 30.0 s |
+| Poisson 50/s | 19.9 | 20.0 | 97 | 32.8 s |
+| Poisson 500/s, queue | 22.4 | 20.7 | 91 | 30.2 s |
+| 10 bursts/s of 20 | 70.0 | 69.6 | 96 | 30.0 s |
+| 15 bursts/s of 10 | 50.0 | 50.1 | 97 | 30.2 s |
+| 5 bursts/s of 40 | 72.4 | 72.3 | 92 | 42.0 s |
+| a burst of 500 in 4 s | 70.0 | 67.3 | 94 | 19-30 marks |
+
+It does not model bursts of varying size, whose heads it favors, and it reports no competing traces.
