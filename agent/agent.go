@@ -46,7 +46,7 @@ type Config struct {
 	// seconds to each wait; see journal/arming-ahead.md.
 	ArmPerTrace bool
 	// HooksAllPackets states that the datapath calls the hooks for every packet, marked or not and with or without a
-	// rule. The agent then keeps flow counters, which show loss that the sample misses, and needs no CountRule. It is
+	// rule, and sets Packet.TCPFlags. The agent then keeps flow counters, which show loss that the sample misses, and needs no CountRule. It is
 	// off by default because a datapath that leaves out packets would show false loss; see journal/flow-counters.md.
 	HooksAllPackets bool
 	// Offload is set for a datapath that marks and counts by itself. It overrides HooksAllPackets.
@@ -95,7 +95,7 @@ type Agent struct {
 
 	// The packet hooks read these without the mutex.
 	samplerTable        selectorTable[flow.Filter, samplerGroup]
-	counterTable        selectorTable[tunnelEnd, atomic.Uint64]
+	counterTable        selectorTable[counterQualifier, atomic.Uint64]
 	flowCounters        flowTable[flowCounter]
 	stalls              stallMonitor
 	demand              demandPoller

@@ -20,15 +20,21 @@ type tunnelEnd struct {
 	sent bool
 }
 
+// counterQualifier is what the flows of a counter have in common.
+type counterQualifier struct {
+	tunnelEnd
+	filter flow.Filter
+}
+
 // counter counts the packets of some flows on one tunnel, as pb.Counter specifies.
 type counter struct {
-	tunnelEnd
+	counterQualifier
 	id uint32
 	// installation stays in ruleAbsent with Config.HooksAllPackets.
 	installation installation
 	isLive       bool
 	liveSince    time.Duration
-	entries      []*selectorEntry[tunnelEnd, atomic.Uint64]
+	entries      []*selectorEntry[counterQualifier, atomic.Uint64]
 	// initialCount is the sum of entries when the counter went live.
 	initialCount uint64
 }
@@ -40,6 +46,8 @@ func (a *Agent) applyCounter(t *trace, request *pb.Counter) {
 		return
 	}
 	if a.config.HooksAllPackets {
+		// Only such a datapath is known to describe each packet in full. An invalid filter is ignored, which counts more.
+		c.filter, _ = flow.FilterFromProto(request.GetFilter())
 		a.startCounter(t, c)
 		return
 	}
@@ -53,7 +61,7 @@ func (a *Agent) applyCounter(t *trace, request *pb.Counter) {
 
 func (a *Agent) startCounter(t *trace, c *counter) {
 	for _, tuple := range c.installation.rule.Flows {
-		c.entries = append(c.entries, a.counterTable.acquire(tuple.Network, tuple.Selector(), c.tunnelEnd))
+		c.entries = append(c.entries, a.counterTable.acquire(tuple.Network, tuple.Selector(), c.counterQualifier))
 	}
 	c.isLive, c.initialCount = true, c.sumEntries()
 	c.liveSince = a.now()
@@ -77,7 +85,7 @@ func (t *trace) findOrCreateCounter(request *pb.Counter) *counter {
 	if len(t.counters) == maxCounterCount || len(request.GetFlows()) > maxCounterFlowCount {
 		return nil
 	}
-	c := &counter{id: request.GetCounterId(), tunnelEnd: end}
+	c := &counter{id: request.GetCounterId(), counterQualifier: counterQualifier{tunnelEnd: end}}
 	c.installation.rule = Rule{Kind: CountRule, FirstTag: t.tag, LastTag: t.tag, Peer: c.peer, Sent: c.sent}
 	for _, message := range request.GetFlows() {
 		tuple, err := flow.TupleFromProto(message)
@@ -105,7 +113,7 @@ func (a *Agent) readCounters(t *trace, watermark *pb.Watermark) {
 			continue
 		}
 		reading := &pb.CounterReading{
-			CounterId: c.id, Peer: c.peer, Sent: c.sent, ArmedSince: int64(c.liveSince),
+			CounterId: c.id, Peer: c.peer, Sent: c.sent, ArmedSince: int64(c.liveSince), IsFiltered: c.filter != flow.Filter{},
 			PacketCount: c.sumEntries() - c.initialCount, ReadTime: watermark.GetTime(),
 		}
 		if a.config.Offload != nil {
@@ -128,7 +136,9 @@ func (a *Agent) countRequested(end tunnelEnd, packet *Packet) {
 // come from a wall clock.
 func (a *Agent) countMatches(end tunnelEnd, packet *Packet) {
 	for entry := range a.counterTable.findEntries(packet.Flow.Network, &packet.Flow) {
-		if entry.qualifier == end {
+		// A fragment or a segment may be part of a packet that matched the filter at the first hop.
+		isPart := packet.FragmentOffset != 0 || packet.FragmentLength != 0 || packet.SegmentCount > 1
+		if entry.qualifier.tunnelEnd == end && (isPart || entry.qualifier.filter.Matches(packet.Flow.Protocol, packet.TCPFlags, packet.Size)) {
 			entry.value.Add(packet.getSegmentCount())
 		}
 	}

@@ -28,3 +28,24 @@ func TestCounterIgnoresReceiveDelay(t *testing.T) {
 		}
 	})
 }
+
+func TestCounterAppliesItsFilterOnlyIfTheHooksSeeAllPackets(t *testing.T) {
+	for hooksAllPackets, expectedCount := range map[bool]uint64{true: 2, false: 3} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, agent.Config{ArmPerTrace: true, HooksAllPackets: hooksAllPackets}, &fakeDatapath{})
+			f.session.Handle(&pb.CollectorMessage{Subscribes: []*pb.Subscribe{{
+				Tag: testTag, DriverId: 1, Lease: int64(time.Hour),
+				Counters: []*pb.Counter{{Peer: "peer", Flows: []*pb.NetworkFlow{testPacket.Flow.Proto()}, Filter: &pb.PacketFilter{MinSize: 1000}}},
+			}}})
+			for _, packet := range []agent.Packet{{Size: 999}, {Size: 1000}, {Size: 500, FragmentLength: 480}} {
+				packet.Flow = testPacket.Flow
+				f.ArriveFromTunnel("peer", pb.Link_geneve, nil, &packet)
+			}
+			f.fetch()
+			f.advance(0)
+			if reading := f.findWatermark().GetCounters()[0]; reading.GetPacketCount() != expectedCount || reading.GetIsFiltered() != hooksAllPackets {
+				t.Errorf("HooksAllPackets %t: reading = %v, expected %d packets", hooksAllPackets, reading, expectedCount)
+			}
+		})
+	}
+}

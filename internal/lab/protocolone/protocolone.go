@@ -14,6 +14,9 @@ func DowngradeRequest(request *pb.Subscribe) *pb.Subscribe {
 	for _, sampler := range request.GetSamplers() {
 		sampler.Filter = nil
 	}
+	for _, counter := range request.GetCounters() {
+		counter.Filter = nil
+	}
 	return request
 }
 

@@ -450,7 +450,10 @@ type Counter struct {
 	// An absent port matches any port.
 	Flows []*NetworkFlow `protobuf:"bytes,3,rep,name=flows,proto3" json:"flows,omitempty"`
 	// A hash of flows and their direction, opaque to the agent. It pairs the counters at the two ends of a link.
-	CounterId     uint32 `protobuf:"fixed32,4,opt,name=counter_id,json=counterId,proto3" json:"counter_id,omitempty"`
+	CounterId uint32 `protobuf:"fixed32,4,opt,name=counter_id,json=counterId,proto3" json:"counter_id,omitempty"`
+	// Leaves out the packets that fail it, but no fragment and no buffer of several segments. An agent may ignore it; see
+	// CounterReading.is_filtered.
+	Filter        *PacketFilter `protobuf:"bytes,5,opt,name=filter,proto3" json:"filter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +514,13 @@ func (x *Counter) GetCounterId() uint32 {
 		return x.CounterId
 	}
 	return 0
+}
+
+func (x *Counter) GetFilter() *PacketFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
 }
 
 // Fetch asks for the unsent records of a subscribed tag, and a new watermark.
@@ -1057,13 +1067,14 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\n" +
 	"rate_group\x18\r \x01(\rR\trateGroup\x121\n" +
 	"\x06filter\x18\x0e \x01(\v2\x19.hoptrace.v1.PacketFilterR\x06filterB\r\n" +
-	"\v_mark_limit\"\x80\x01\n" +
+	"\v_mark_limit\"\xb3\x01\n" +
 	"\aCounter\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\bR\x04sent\x12.\n" +
 	"\x05flows\x18\x03 \x03(\v2\x18.hoptrace.v1.NetworkFlowR\x05flows\x12\x1d\n" +
 	"\n" +
-	"counter_id\x18\x04 \x01(\aR\tcounterId\"e\n" +
+	"counter_id\x18\x04 \x01(\aR\tcounterId\x121\n" +
+	"\x06filter\x18\x05 \x01(\v2\x19.hoptrace.v1.PacketFilterR\x06filter\"e\n" +
 	"\x05Fetch\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12!\n" +
 	"\fresend_epoch\x18\x02 \x01(\x06R\vresendEpoch\x12'\n" +
@@ -1161,18 +1172,19 @@ var file_hoptrace_v1_agent_proto_depIdxs = []int32{
 	12, // 8: hoptrace.v1.Sampler.grants:type_name -> hoptrace.v1.Range
 	13, // 9: hoptrace.v1.Sampler.filter:type_name -> hoptrace.v1.PacketFilter
 	14, // 10: hoptrace.v1.Counter.flows:type_name -> hoptrace.v1.NetworkFlow
-	15, // 11: hoptrace.v1.HopStatus.state:type_name -> hoptrace.v1.ArmState
-	16, // 12: hoptrace.v1.HopStatus.samplers:type_name -> hoptrace.v1.SamplerStatus
-	9,  // 13: hoptrace.v1.HopStatus.ended_epochs:type_name -> hoptrace.v1.EndedEpoch
-	4,  // 14: hoptrace.v1.HopStatus.live_counters:type_name -> hoptrace.v1.Counter
-	8,  // 15: hoptrace.v1.HopStatus.deliveries:type_name -> hoptrace.v1.Departure
-	8,  // 16: hoptrace.v1.HopStatus.departures:type_name -> hoptrace.v1.Departure
-	14, // 17: hoptrace.v1.Departure.flow:type_name -> hoptrace.v1.NetworkFlow
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	13, // 11: hoptrace.v1.Counter.filter:type_name -> hoptrace.v1.PacketFilter
+	15, // 12: hoptrace.v1.HopStatus.state:type_name -> hoptrace.v1.ArmState
+	16, // 13: hoptrace.v1.HopStatus.samplers:type_name -> hoptrace.v1.SamplerStatus
+	9,  // 14: hoptrace.v1.HopStatus.ended_epochs:type_name -> hoptrace.v1.EndedEpoch
+	4,  // 15: hoptrace.v1.HopStatus.live_counters:type_name -> hoptrace.v1.Counter
+	8,  // 16: hoptrace.v1.HopStatus.deliveries:type_name -> hoptrace.v1.Departure
+	8,  // 17: hoptrace.v1.HopStatus.departures:type_name -> hoptrace.v1.Departure
+	14, // 18: hoptrace.v1.Departure.flow:type_name -> hoptrace.v1.NetworkFlow
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_agent_proto_init() }

@@ -1440,9 +1440,11 @@ type CounterReading struct {
 	Sent       bool                   `protobuf:"varint,2,opt,name=sent,proto3" json:"sent,omitempty"`
 	ArmedSince int64                  `protobuf:"varint,3,opt,name=armed_since,json=armedSince,proto3" json:"armed_since,omitempty"`
 	// A sent counter was read at this time. A receive counter includes every packet that had reached the hop by then.
-	ReadTime      int64  `protobuf:"varint,4,opt,name=read_time,json=readTime,proto3" json:"read_time,omitempty"`
-	PacketCount   uint64 `protobuf:"varint,5,opt,name=packet_count,json=packetCount,proto3" json:"packet_count,omitempty"`
-	CounterId     uint32 `protobuf:"fixed32,6,opt,name=counter_id,json=counterId,proto3" json:"counter_id,omitempty"`
+	ReadTime    int64  `protobuf:"varint,4,opt,name=read_time,json=readTime,proto3" json:"read_time,omitempty"`
+	PacketCount uint64 `protobuf:"varint,5,opt,name=packet_count,json=packetCount,proto3" json:"packet_count,omitempty"`
+	CounterId   uint32 `protobuf:"fixed32,6,opt,name=counter_id,json=counterId,proto3" json:"counter_id,omitempty"`
+	// The counter has a filter, and applies it.
+	IsFiltered    bool `protobuf:"varint,7,opt,name=is_filtered,json=isFiltered,proto3" json:"is_filtered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1517,6 +1519,13 @@ func (x *CounterReading) GetCounterId() uint32 {
 		return x.CounterId
 	}
 	return 0
+}
+
+func (x *CounterReading) GetIsFiltered() bool {
+	if x != nil {
+		return x.IsFiltered
+	}
+	return false
 }
 
 // Range is the numbers from first to first + count - 1.
@@ -1734,7 +1743,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\tflow_hash\x18\x01 \x01(\aR\bflowHash\x12\x1d\n" +
 	"\n" +
 	"first_time\x18\x02 \x01(\x03R\tfirstTime\x12\x1b\n" +
-	"\tlast_time\x18\x03 \x01(\x03R\blastTime\"\xb8\x01\n" +
+	"\tlast_time\x18\x03 \x01(\x03R\blastTime\"\xd9\x01\n" +
 	"\x0eCounterReading\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\bR\x04sent\x12\x1f\n" +
@@ -1743,7 +1752,9 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\tread_time\x18\x04 \x01(\x03R\breadTime\x12!\n" +
 	"\fpacket_count\x18\x05 \x01(\x04R\vpacketCount\x12\x1d\n" +
 	"\n" +
-	"counter_id\x18\x06 \x01(\aR\tcounterId\"3\n" +
+	"counter_id\x18\x06 \x01(\aR\tcounterId\x12\x1f\n" +
+	"\vis_filtered\x18\a \x01(\bR\n" +
+	"isFiltered\"3\n" +
 	"\x05Range\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\"2\n" +
