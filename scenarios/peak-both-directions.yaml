@@ -31,9 +31,9 @@ faults:
 
 flows:
   - name: reference
-    # A trace marks for 30 s, or for 7 s if it ends early on total loss. At this rate, 5,000 or more mark at once
+    # A trace marks for 30 s, or for about 7 s if it ends early on a loss. At this rate, 5,000 or more mark at once
     # from 40 s to 220 s.
-    arrivals: [{duration: 220s, per_second: 220}]
+    arrivals: [{duration: 220s, per_second: 310}]
     path_mix:
       - {weight: 25, path: [hypervisor, router, router, hypervisor]}
       - {weight: 10, path: [hypervisor, router, {role: router, branch_count: 2, link: vxlan_gpe}, router, hypervisor]}
