@@ -64,3 +64,41 @@ No gate catches `first-hop-restart` and `brief-outage-hides-denial`: the old ver
 ## Nine million traces
 
 `sustained` would need about 100 GB for the final reads alone, by estimate. `judged_share` keeps calls, evidence and ledger for a random share, and 32 bytes for each other trace.
+
+## `incident`: the starting point and the new core
+
+Scale 0.05 (2,032 switches, 4,840 traces), seed 1, one run each, on one machine with a load of 40 to 100 on 32 cores. Neither is a full-size
+figure. ae698d2 ran with its own agent, and its switches lagged by up to 8 s, which is part of its waits. The new core's lagged by 0.3 s.
+
+| | ae698d2 | facts and proofs | target |
+|---|---|---|---|
+| wrong verdicts | 48, most of them wording that omits the dead router or the leg | 0 | 0 |
+| conclusive | 99.98% | 99.94% | 99.9% |
+| all waits, p99 | 61.2 s | 34.7 s | 45 s |
+| excess, p99 | 26.8 s | 1.9 s | 2 s |
+| loss wait, p50 and p99 | 31.5 s, 58.1 s | 11.7 s, **26.9 s** | 12 s, 25 s |
+| dead switch notice | never | 2.7 s | 15 s |
+| dead switch wait, p99 | 299.9 s | **23.5 s** | 20 s |
+
+47 of the 60 slowest lossy traces cross the gateway in both directions. The forward loss thins the replies, and marking goes on until they have about 66 marks.
+Two earlier runs, at scales 0.1 and 0.03 with two switch processes, were worthless: the guests lagged by 80 s and 117 s.
+
+The arrival rates follow from scaled runs too. At 310 a second `peak` had 241 to 292 traces marking, or 4,800 to 5,800 at full size, with sampling noise of about 6%.
+At 440 a second `incident` had 255 to 325.
+
+## What the new core's first runs found
+
+In the product:
+
+- `restarts`: `no_loss` left out the restart of a middle hop, during which the flow lost 20 of 611 packets.
+- `starved-hosts`: `mark_lost` for a link that loses 20% while its delay ramps up.
+
+In the lab:
+
+- The headline had to name every restarted switch. Only those of a first or last hop change what `no_loss` covers.
+- `hop_stalled` at a first hop of replies counted as untrue when the machine had really starved that thread. The ledger now records stalls of each worker.
+- The reference answered with a `no_loss` that the new rules reject, after a stall of 70 s and on 2 packets of a flow that loses 20%. That gave 317 false misses.
+- Nine case clusters with three controllers each lost their quorums on two shared cores. With one controller each and four at a time, the cases take 146 s.
+
+Left as it is: in `restarts` and `reboots` the misses that were inspected are mostly restarts in a trace's first seconds. The reference is still waiting for its slowest hop then, and
+escapes the restart by luck, while the product already marks. Starting the reference earlier would raise both scenarios' shares without any change to the product.
