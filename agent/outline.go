@@ -20,8 +20,8 @@ const (
 type outline struct {
 	nextSwitchIDs, previousSwitchIDs []string
 	// hasNewPrevious is set from the first arrival from a switch until the next record, so that one status reports both.
-	hasNewPrevious             bool
-	hasDelivered, suspectsLoss bool
+	hasNewPrevious, hasDelivered bool
+	lossSignCount                int
 	// deliveries left for ports, and departures for tunnels.
 	deliveries, departures []departure
 	// The first two hop indexes that the switch has in the trace are followed: those of the flow and of its replies.
@@ -52,7 +52,9 @@ func (o *outline) addOutcome(logged *event, carried mark.Mark) bool {
 	isIrregular := o.checkOrder(logged.kind == pb.EventKind_arrive, carried)
 	switch {
 	case isIrregular || logged.kind == pb.EventKind_error || logged.markMissing:
-		return setFlag(&o.suspectsLoss)
+		// A status may be lost, and the collector would then not look for loss before the sample ends.
+		o.lossSignCount++
+		return o.lossSignCount == 1 || o.lossSignCount == 4 || o.lossSignCount == 16
 	case logged.isDelivery():
 		return setFlag(&o.hasDelivered)
 	}
@@ -90,7 +92,7 @@ func setFlag(flag *bool) bool {
 }
 
 func (o *outline) describe(status *pb.HopStatus) {
-	status.HasDelivered, status.SuspectsLoss = o.hasDelivered, o.suspectsLoss
+	status.HasDelivered, status.SuspectsLoss = o.hasDelivered, o.lossSignCount > 0
 	for _, switchID := range o.nextSwitchIDs {
 		status.NextSwitchIds = append(status.NextSwitchIds, sanitizeText(switchID))
 	}

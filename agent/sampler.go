@@ -183,6 +183,7 @@ func (a *Agent) applySampler(t *trace, request *pb.Sampler, port portLookup) {
 		}
 		s.isFinalGrant = s.isFinalGrant || request.GetIsFinalGrant()
 	}
+	s.window = max(s.window, time.Duration(request.GetWindow()))
 	if request.MarkLimit != nil && s.markLimit != request.GetMarkLimit() {
 		a.withdrawOffer(s)
 		s.markLimit = request.GetMarkLimit()

@@ -22,6 +22,9 @@ type discovery struct {
 	// grantTime is when packetCount IDs were granted, and useTime when the last was seen to be used.
 	grantTime, useTime time.Duration
 	packetCount        uint32
+	// windowUsed is what the rounds have taken of the window of the sampler in epoch. The sample gets it back.
+	windowUsed time.Duration
+	epoch      uint64
 }
 
 // planDiscovery returns how many discovery IDs o gets now, and whether its sample may begin.
@@ -48,7 +51,7 @@ func (t *Tracer) planDiscovery(o *origin) (packetCount uint32, isDone bool) {
 		return 0, false
 	}
 	if d.useTime == unset {
-		d.useTime = t.now
+		d.useTime, d.windowUsed, d.epoch = t.now, o.getWindowUsed(), o.epoch
 	}
 	settleTime, isDelivered := d.useTime+t.getTransitBound(), t.hasDelivery(o.GetDirection())
 	if isDelivered || t.hasSession(func(s *session) bool { return s.status.GetSuspectsLoss() }) {

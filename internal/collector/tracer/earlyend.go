@@ -14,9 +14,9 @@ import (
 const (
 	// minSparseLossCount packets suffice if one site has taken all of a sparse flow.
 	minSparseLossCount = 3
-	// Replies that need more than sparseLossTime for a full sample need only minSlowReplyCount marks, in which a site that
-	// takes 10% shows with 99% probability. Forward loss is what makes them slow.
-	minSlowReplyCount = 44
+	// Replies that have been watched for sparseLossTime need only minSlowReplyCount marks, in which a site that takes 10%
+	// shows with 95% probability. Forward loss is what makes them slow.
+	minSlowReplyCount = 29
 	// Marking goes on while the counters show more than unexplainedLossPercent missing at a site without a proven loss.
 	unexplainedLossPercent = 3
 )
@@ -150,8 +150,9 @@ func (t *Tracer) checkSampleSize(direction pb.Direction) bool {
 		}
 	}
 	missingCount := proof.MinSampleCount - min(proof.MinSampleCount, max(markedCount, t.review.sampleCounts[direction]))
-	if direction == pb.Direction_reply && len(active) > 0 && computeDuration(proof.MinSampleCount, rate) > timing.sparseLossTime {
-		missingCount -= min(missingCount, proof.MinSampleCount-minSlowReplyCount)
+	if direction == pb.Direction_reply && len(active) > 0 {
+		expectedCount := uint32(min(proof.MinSampleCount, rate*timing.sparseLossTime.Seconds()))
+		missingCount -= min(missingCount, proof.MinSampleCount-max(minSlowReplyCount, expectedCount))
 	}
 	if missingCount == 0 || len(active) == 0 {
 		return true

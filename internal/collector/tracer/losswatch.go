@@ -78,6 +78,9 @@ func (t *Tracer) watchForLoss() {
 		}
 		t.wakeAt(t.computeNextRoundTime())
 	}
+	if t.isStopUnconfirmed() && t.now >= w.roundTime+timing.minRoundInterval {
+		w.roundTime = t.now
+	}
 	if t.plan.GetWaitsForLoss() && t.now >= w.pollTime+timing.lossPollInterval {
 		w.pollTime = t.now
 	}

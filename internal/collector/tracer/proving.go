@@ -10,7 +10,9 @@ import (
 // requestEvidence states the watermarks that the trace needs.
 func (t *Tracer) requestEvidence() {
 	if t.phase == marking {
-		t.requestRound()
+		if t.requestRound(); t.isStopUnconfirmed() {
+			t.requestPremises()
+		}
 		return
 	}
 	t.requestLastRecords()
@@ -21,6 +23,17 @@ func (t *Tracer) requestEvidence() {
 		}
 		return
 	}
+	t.requestPremises()
+}
+
+// isStopUnconfirmed reports whether an origin has not answered the request to stop. The verdict may have to do without
+// its answer, and still needs those of the other hops.
+func (t *Tracer) isStopUnconfirmed() bool {
+	return t.phase == marking && t.ending.stopTime != unset && t.now >= t.ending.stopTime+timing.retryDelay
+}
+
+// requestPremises asks for the reports that the latest review lacks.
+func (t *Tracer) requestPremises() {
 	for _, premise := range t.review.pending {
 		if s := t.openSession(premise.switchID); premise.dueTime != unset && (s.isOnPath || premise.dueTime > t.review.hintDueTime) {
 			t.requestProof(s, premise.dueTime)

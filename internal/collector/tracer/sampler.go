@@ -47,6 +47,9 @@ func (t *Tracer) buildSampler(o *origin) *pb.Sampler {
 		Probe: t.plan.GetProbe(), Stop: o.isStopping, MarksPerSecond: o.sent.marksPerSecond, Lease: int64(t.deadline - t.now),
 		Window: int64(t.computeRemainingWindow(o)), GrantEpoch: o.sent.grantEpoch, IsFinalGrant: o.sent.isFinalGrant,
 	}
+	if o.discovery.epoch == o.epoch {
+		sampler.Window += int64(o.discovery.windowUsed)
+	}
 	if o.limit.needsRequest() {
 		sampler.MarkLimit = new(o.limit.desired)
 		if o.limit.sendTime == unset {

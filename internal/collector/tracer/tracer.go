@@ -208,7 +208,7 @@ func (t *Tracer) HandleStatus(now time.Duration, switchID string, status *pb.Hop
 		return err
 	}
 	// Otherwise a status adds only a clock sample.
-	t.review.isStale = t.review.isStale || s.status.GetEpoch() != status.GetEpoch() || (t.phase == proving && (t.review.needsSighting || t.review.isPending(switchID) || (t.review.needsHints && !s.isOnPath)))
+	t.review.isStale = t.review.isStale || s.status.GetEpoch() != status.GetEpoch() || ((t.phase == proving || t.isStopUnconfirmed()) && (t.review.needsSighting || t.review.isPending(switchID) || (t.review.needsHints && !s.isOnPath)))
 	s.acceptStatus(t.now, status, t.log.FindEpoch(switchID, status.GetEpoch()))
 	t.followStatus(s, status)
 	return nil
