@@ -120,15 +120,12 @@ func (s *Set) CheckSampling(sampling *Sampling) Result {
 	return h.Fail(nil)
 }
 
-// CheckUninterrupted checks that the matched count of the origin is that of all packets that its port offered.
+// CheckUninterrupted checks that no outage or restart has left packets out of the matched count of the origin.
 func (s *Set) CheckUninterrupted(sampling *Sampling) Result {
 	h := sampling.Hop
-	if cause := h.FindCause(Interval{sampling.Open.Start, sampling.Open.End}, Stalled); cause != nil {
-		return h.Fail(cause)
-	}
 	for _, outage := range s.outages {
-		// The engineer asked for traffic at the submission, and the sampler opened long after it.
-		if sampling.GetDirection() == pb.Direction_forward && outage.Valid.End.Precedes(sampling.Open.Start) {
+		// The engineer asked for traffic at the submission, and the sampler may have opened long after it.
+		if sampling.GetDirection() == pb.Direction_forward && (sampling.Open.Start == Always.Start || outage.Valid.End.Precedes(sampling.Open.Start)) {
 			return h.Fail(outage)
 		}
 	}

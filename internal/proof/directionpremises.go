@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/curiocloud/hoptrace/flow"
@@ -113,6 +114,21 @@ var thinSampleCounted = premise[directionQuestion]{"ThinSampleCounted", pb.Incon
 	return fact.Result{}
 }}
 
+// The origin of the replies is added when the last hop reports a delivery. Without it, they have no direction to speak for them.
+var repliesWatched = premise[directionQuestion]{"RepliesWatched", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
+	if q.IsReleasedFormat() || !q.Evidence.GetTraceReplies() || q.Evidence.GetPacketCap() < 2 ||
+		slices.ContainsFunc(q.Evidence.GetOrigins(), func(origin *pb.Origin) bool { return origin.GetDirection() == pb.Direction_reply }) {
+		return fact.Result{}
+	}
+	for _, group := range q.sample.Groups {
+		if group.State == pb.Fate_delivered {
+			lastHop := q.GetEpoch(group.Steps[len(group.Steps)-1]).Hop
+			return lastHop.Fail(cmp.Or(lastHop.FindCause(fact.Always, fact.Unreachable), q.FindOutage(fact.Always)))
+		}
+	}
+	return fact.Result{}
+}}
+
 // IsThinned reports whether competing traces took marks that the sample did not make up for.
 func (s *Sample) IsThinned() bool {
 	return !s.IsCapUsed && slices.ContainsFunc(s.Origins, func(origin fact.Sampling) bool {
@@ -161,6 +177,12 @@ func AddBalance(counts *pb.FlowCounts, balance *pb.CountBalance) {
 }
 
 var originsUninterrupted = premise[directionQuestion]{"OriginsUninterrupted", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
+	// Even an origin whose NIC has moved since may have missed packets in a stall.
+	for _, origin := range q.sample.Origins {
+		if stall := origin.Hop.FindCause(origin.Open, fact.Stalled); stall != nil {
+			return origin.Hop.Fail(stall)
+		}
+	}
 	return q.checkOrigins(q.CheckUninterrupted)
 }}
 

@@ -85,6 +85,10 @@ func (q *packetQuestion) explainMissingLeave(arrive *pb.Step) fact.Result {
 			}
 		}
 	}
+	// On a slow link they may also have reached previous later than that, so its records are awaited.
+	if result := q.ExplainMissingRecord(previous, q.GetInterval(arrive).End, wasArmed); !wasArmed && result.State == fact.Pending {
+		return result
+	}
 	return q.ExplainMissingRecord(previous, arrivalTime, wasArmed)
 }
 

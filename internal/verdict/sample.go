@@ -67,9 +67,14 @@ func findMarkInterval(analysis *proof.Analysis, steps []*pb.Step) fact.Interval 
 func findSampleInterval(analysis *proof.Analysis, sample *proof.Sample) fact.Interval {
 	marked, open := fact.Always, fact.Always
 	for _, group := range sample.Groups {
-		if group.Steps != nil && !fact.FindGrant(analysis.Evidence.GetGrants(), group.PacketIDs.First()).GetIsDiscovery() {
-			marked = extendInterval(marked, findMarkInterval(analysis, group.Steps))
+		if group.Steps == nil || group.State == pb.Fate_discovery {
+			continue
 		}
+		interval := findMarkInterval(analysis, group.Steps)
+		if _, isKnown := interval.Start.Estimate(); !isKnown {
+			interval.Start = fact.NewCollectorTime(analysis.Evidence.GetSubmitTime())
+		}
+		marked = extendInterval(marked, interval)
 	}
 	for _, origin := range sample.Origins {
 		if marked == fact.Always || origin.MatchedCount > 0 {

@@ -215,12 +215,22 @@ func (c *traceCheck) countUnmarkedProbes() (probeCount int) {
 }
 
 // countRerouted returns the delivered packets that a change of path may have sent to another exit than the last mark.
+// A change that keeps the exit excuses none.
 func (c *traceCheck) countRerouted(flows history.FlowLedger) int {
 	changeTime := c.findPathChange()
 	if changeTime > c.readableTime {
 		return 0
 	}
-	return flows.Sum(history.CoverPeriods(changeTime.Add(-countLeadTime), c.readableTime), ledger.Delivered, "", "")
+	span, exitIDs := history.CoverPeriods(changeTime.Add(-countLeadTime), c.readableTime), map[string]bool{}
+	for _, counts := range flows {
+		if counts.Action == ledger.Delivered && counts.SumWithin(span.Start, span.End) > 0 {
+			exitIDs[counts.SwitchID] = true
+		}
+	}
+	if len(exitIDs) < 2 {
+		return 0
+	}
+	return flows.Sum(span, ledger.Delivered, "", "")
 }
 
 func countMissingCopies(flows history.FlowLedger, span history.Span) int {

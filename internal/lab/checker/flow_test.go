@@ -101,6 +101,10 @@ func TestFlowCountsAreLowerBoundsAtTheRightPosition(t *testing.T) {
 			set(f.direction, &pb.FlowCounts{EnteredCount: enteredCount, MissingCount: missingCount})
 		}
 	}
+	reroute := func(f *fixture, switchIDs ...string) {
+		f.trace.Paths = append(f.trace.Paths, history.Path{Span: history.Span{Start: at(4)}, SwitchIDs: switchIDs})
+		f.addFlow(1, 4, 1, ledger.Delivered, switchIDs...)
+	}
 	onPath := func(direction *pb.DirectionResult, counts *pb.FlowCounts) { direction.FlowCounts = counts }
 	atA := func(direction *pb.DirectionResult, counts *pb.FlowCounts) { direction.Nodes[0].FlowCounts = counts }
 	atB := func(direction *pb.DirectionResult, counts *pb.FlowCounts) { direction.Nodes[1].FlowCounts = counts }
@@ -117,6 +121,8 @@ func TestFlowCountsAreLowerBoundsAtTheRightPosition(t *testing.T) {
 		{"healthy hop", delivered, claim(atA, 19, 1), "of a: missing_count is 1"},
 		{"link", delivered, claim(onLink, 19, 2), ""},
 		{"link, with the loss of its receiver", delivered, claim(onLink, 19, 3), "from a to b: missing_count is 3"},
+		{"path that changes and keeps its exit", delivered, func(f *fixture) { claim(onPath, 19, 10)(f); reroute(f, "a", "d", "c") }, "the path: missing_count is 10"},
+		{"path that changes its exit", delivered, func(f *fixture) { claim(onPath, 19, 10)(f); reroute(f, "a", "d") }, ""},
 		{"timeline", delivered, claim(inTimeline, 0, 9), "the timeline: missing_count is 10"},
 	})
 }

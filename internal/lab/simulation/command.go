@@ -48,7 +48,7 @@ func NewCommand() *cobra.Command {
 	flags.IntVar(&options.workerCount, "worker-count", runtime.GOMAXPROCS(0), "number of schedules that run at once")
 	flags.BoolVar(&options.FullSize, "full-size", false, "give every trace the default cap, window and deadline")
 	flags.BoolVar(&options.AttachmentFaults, "attachment-faults", false, "concentrate faults between a verdict and the end of its attachment period")
-	flags.StringVar(&options.Situation, "situation", "", "give every schedule this situation: "+strings.Join(situationNames, ", "))
+	flags.StringVar(&options.Situation, "situation", "", "give every schedule up to three situations (any), or this one: "+strings.Join(situationNames, ", "))
 	flags.StringVar(&options.outputDirectory, "output-directory", "", "write the scripts of shrunk schedules here, as failures are found")
 	flags.BoolVar(&options.shrinksMisses, "shrink-misses", true, "with --output-directory, also write one script for each kind of miss at the end")
 	flags.StringVar(&options.schedulePath, "schedule", "", "run the script in this file instead, and print its report")
@@ -59,6 +59,9 @@ func NewCommand() *cobra.Command {
 func (o *commandOptions) runSeeds(command *cobra.Command) error {
 	if o.scheduleCount < 1 || o.workerCount < 1 {
 		return fmt.Errorf("--schedule-count is %d and --worker-count is %d, expected at least 1", o.scheduleCount, o.workerCount)
+	}
+	if o.Situation != "" && o.Situation != anySituation && situations[o.Situation] == nil {
+		return fmt.Errorf("--situation is %q, expected %s or one of %s", o.Situation, anySituation, strings.Join(situationNames, ", "))
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(min(o.workerCount, runtime.GOMAXPROCS(0))+1) * heapBytesPerWorker))

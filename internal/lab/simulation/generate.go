@@ -33,7 +33,7 @@ type Series struct {
 	FullSize bool
 	// AttachmentFaults gives each schedule one flow, and adds faults between a verdict and the end of its attachment period.
 	AttachmentFaults bool
-	// Situation, if set, is one of situationNames that every schedule has, or anySituation.
+	// Situation, if set, is one of situationNames that every schedule has, or anySituation for up to three of them.
 	Situation string
 }
 
@@ -68,12 +68,12 @@ func (s Series) Generate(seed uint64) *Schedule {
 		g.addNodeFault(g.drawTime)
 	}
 	g.RecordLimit = choose[uint32](g, 0, 0, 0, 0, 10, 40)
-	if situations[s.Situation] != nil {
-		g.addSituation(s.Situation)
-	} else if s.Situation != "" {
+	if s.Situation == anySituation {
 		for range choose(g, 0, 1, 1, 1, 2, 3) {
 			g.addSituation(choose(g, situationNames...))
 		}
+	} else if s.Situation != "" {
+		g.addSituation(s.Situation)
 	}
 	g.removeConflictingFaults()
 	g.sortTraces()

@@ -121,13 +121,16 @@ func (g *generator) removeConflictingFaults() {
 			return injected.Fault.OnLink && injected.Fault.Delay > g.TransitBound && (hasOther(stripsOnLink) || hasOther(changesLinkCounts))
 		case vswitch.FaultTakeover:
 			// A standby learns of a flow only from its marks, and a hint that gives no evidence is not waited for.
-			return hasOther(stripsOnLink) || g.Baseline.ArmingDelay.P99 != 0 ||
+			return hasOther(stripsOnLink) || hasOther(func(other *vswitch.Fault) bool { return other.Kind == vswitch.FaultCorruptMark }) ||
+				g.Baseline.ArmingDelay.P99 != 0 ||
 				slices.ContainsFunc(g.TracerFaults, func(fault *faults.Fault) bool { return fault.CoversSwitch(injected.Fault.Receiver) })
 		default:
 			// Only flow counters tell a stripped mark from a lost packet, and only on a link that neither loses nor adds any.
-			// They do not cover a connection with one mark, an agent of protocol 1 or a restart.
+			// They do not cover a connection with one mark, an agent of protocol 1, a restart or lost records.
 			return isPartialStripping(injected) && (hasOther(changesLinkCounts) || f.SourcePortCount > 1 ||
-				slices.ContainsFunc(g.TracerFaults, func(fault *faults.Fault) bool { return fault.Kind == faults.UseProtocol1 || fault.StopsAgent() }))
+				slices.ContainsFunc(g.TracerFaults, func(fault *faults.Fault) bool {
+					return fault.Kind == faults.UseProtocol1 || fault.Kind == faults.LimitBuffers || fault.StopsAgent()
+				}))
 		}
 	})
 }

@@ -40,6 +40,8 @@ var situations = map[string]func(g *generator, f *Flow, trace *Trace){
 	"restore":           (*generator).addRestore,
 }
 
+const anySituation = "any"
+
 var situationNames = slices.Sorted(maps.Keys(situations))
 
 // addSituation applies the situation with name to one of the flows.
