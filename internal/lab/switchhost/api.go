@@ -24,8 +24,12 @@ type Config struct {
 	OutputDirectory string
 }
 
-// CaptureFileName is the name of the pcap file in Config.OutputDirectory.
-const CaptureFileName = "tunnels.pcap"
+// The names of the pcap files in Config.OutputDirectory.
+const (
+	CaptureFileName         = "tunnels.pcap"
+	SentCaptureFileName     = "guests-sent.pcap"
+	ReceivedCaptureFileName = "guests-received.pcap"
+)
 
 // Address is where a switch listens. Both addresses are IPv4.
 type Address struct {
@@ -52,7 +56,8 @@ type Setup struct {
 	PollInterval time.Duration `json:"poll_interval,omitzero"`
 	// ReceiveBufferBytes is the SO_RCVBUF of each tunnel socket; 0 means DefaultReceiveBufferBytes.
 	ReceiveBufferBytes int `json:"receive_buffer_bytes,omitzero"`
-	// Capture writes every tunnel datagram that the process sends to CaptureFileName.
+	// Capture writes every tunnel datagram that the process sends to CaptureFileName, and the frames that its guests send
+	// and receive to the other two pcap files.
 	Capture bool `json:"capture,omitzero"`
 	// TapPorts connect ports to real guests.
 	TapPorts []TapPort `json:"tap_ports,omitempty"`

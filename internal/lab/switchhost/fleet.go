@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -35,11 +34,12 @@ type fleet struct {
 	pollInterval time.Duration
 	addresses    map[string]Address
 	// peers maps the address of every tunnel socket to its switch.
-	peers       map[netip.AddrPort]string
-	switches    map[string]*hostedSwitch
-	workers     []*worker
-	capture     *capture
-	recordFiles []*recordfile.File
+	peers    map[netip.AddrPort]string
+	switches map[string]*hostedSwitch
+	workers  []*worker
+	// The captures are nil without Setup.Capture.
+	capture, sentCapture, receivedCapture *capture
+	recordFiles                           []*recordfile.File
 
 	// context ends when the process stops or a worker fails.
 	context       context.Context
@@ -122,11 +122,9 @@ func (s *Setup) indexPeers() (map[netip.AddrPort]string, error) {
 func (f *fleet) createSwitches(setup *Setup) error {
 	setup.ReceiveBufferBytes = cmp.Or(setup.ReceiveBufferBytes, DefaultReceiveBufferBytes)
 	if setup.Capture {
-		var err error
-		if f.capture, err = openCapture(filepath.Join(f.config.OutputDirectory, CaptureFileName)); err != nil {
+		if err := f.openCaptures(); err != nil {
 			return err
 		}
-		f.closers = append(f.closers, f.capture.close)
 	}
 	sharedWorkers, err := f.addWorkers(cmp.Or(setup.WorkerCount, (len(setup.Switches)+switchesPerWorker-1)/switchesPerWorker))
 	if err != nil {

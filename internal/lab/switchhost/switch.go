@@ -136,8 +136,15 @@ func (s *hostedSwitch) recordCounts() {
 
 var replyPool = sync.Pool{New: func() any { return new([]byte) }}
 
+// ReceiveFromPort takes a frame that the guest, or the outside, at portName sends.
+func (s *hostedSwitch) ReceiveFromPort(portName string, frame []byte) error {
+	s.worker.fleet.sentCapture.writeGuestFrame(frame)
+	return s.Switch.ReceiveFromPort(portName, frame)
+}
+
 // Deliver implements vswitch.PortOutput: it is the guest, or the outside, at portName.
 func (s *hostedSwitch) Deliver(portName string, frame *packet.Frame) {
+	s.worker.fleet.receivedCapture.writeGuestFrame(frame.Bytes)
 	if descriptor, found := s.tapDescriptors[portName]; found {
 		s.deliverToTap(descriptor, frame.Bytes)
 		return

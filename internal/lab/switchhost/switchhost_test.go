@@ -72,16 +72,29 @@ func TestPacketsCrossProcessesAndEncapsulations(t *testing.T) {
 		t.Errorf("ledger = %v, expected %v", counts, expectedCounts)
 	}
 	verifyCapture(lab, filepath.Join(first.config.OutputDirectory, CaptureFileName), int(stats.Guests.SentCount))
+	// The first process has the guest that sends the requests and receives the replies.
+	for _, name := range []string{SentCaptureFileName, ReceivedCaptureFileName} {
+		if frameCount := len(readCapture(lab, filepath.Join(first.config.OutputDirectory, name))); frameCount != int(stats.Guests.SentCount) {
+			t.Errorf("%s has %d frames, expected %d", name, frameCount, stats.Guests.SentCount)
+		}
+	}
 }
 
-// verifyCapture expects packetCount requests in each encapsulation, and replies in all but plain VXLAN.
-func verifyCapture(lab *testLab, path string, packetCount int) {
+func readCapture(lab *testLab, path string) (packets []gopacket.Packet) {
 	data, err := os.ReadFile(path)
 	lab.check(err)
 	reader, err := pcapgo.NewReader(bytes.NewReader(data))
 	lab.check(err)
-	counts := map[layers.UDPPort]int{}
 	for captured := range gopacket.NewPacketSource(reader, reader.LinkType()).Packets() {
+		packets = append(packets, captured)
+	}
+	return packets
+}
+
+// verifyCapture expects packetCount requests in each encapsulation, and replies in all but plain VXLAN.
+func verifyCapture(lab *testLab, path string, packetCount int) {
+	counts := map[layers.UDPPort]int{}
+	for _, captured := range readCapture(lab, path) {
 		counts[captured.Layer(layers.LayerTypeUDP).(*layers.UDP).DstPort]++
 	}
 	expectedCounts := map[layers.UDPPort]int{packet.GenevePort: 2 * packetCount, packet.VXLANGPEPort: 2 * packetCount, packet.VXLANPort: packetCount}
