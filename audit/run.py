@@ -9,17 +9,22 @@ import subprocess
 import sys
 import tempfile
 import traceback
+from typing import Any
 
-from hoptrace_audit.faultrun import (ALL_FAULTS_PLAN, BACKLOG_PLAN, LATE_RECORD_PLAN, PEAK_PLAN, PROBE_PLAN, PROCESS_PLAN, RESTART_PLAN,
-                                     SWITCH_CLOCK_PLAN, TICKET_PLAN, run_faults)
-from hoptrace_audit.operatorrun import run_operator_tasks, run_upgrade, run_wrong_clock
+from hoptrace_audit.archiverun import run_archive
+from hoptrace_audit.faultrun import (ALL_FAULTS_PLAN, BACKLOG_PLAN, HEALTH_PLAN, LATE_RECORD_PLAN, PEAK_PLAN, PROBE_PLAN, PROCESS_PLAN, RESTART_PLAN,
+                                     SWITCH_CLOCK_PLAN, TICKET_PLAN, TRAFFIC_PLAN, run_faults)
+from hoptrace_audit.operatorrun import run_operator_tasks, run_wrong_clock
 from hoptrace_audit.overloadrun import run_overload
 from hoptrace_audit.report import check_record
 from hoptrace_audit.soak import run_soak
+from hoptrace_audit.upgraderun import run_upgrade
 
 REPOSITORY = pathlib.Path(__file__).resolve().parent.parent
 MAX_PARALLEL_RUN_COUNT = 4
-RUNS = {
+RUNS: dict[str, tuple[Any, ...]] = {
+    "traffic-ahead": (run_faults, TRAFFIC_PLAN, "ahead"), "traffic-per-trace": (run_faults, TRAFFIC_PLAN, "per-trace"),
+    "health": (run_faults, HEALTH_PLAN, "ahead"), "archive": (run_archive,),
     "ahead": (run_faults, ALL_FAULTS_PLAN, "ahead"), "per-trace": (run_faults, ALL_FAULTS_PLAN, "per-trace"),
     "operator": (run_operator_tasks,), "wrong-clock": (run_wrong_clock,), "overload": (run_overload,),
     "processes": (run_faults, PROCESS_PLAN, "ahead"), "restarts-ahead": (run_faults, RESTART_PLAN, "ahead"),
@@ -30,13 +35,13 @@ RUNS = {
 }
 
 
-def parse_arguments():
+def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     modes = parser.add_subparsers(dest="mode", required=True)
     modes.add_parser("check", help="check the records in a directory again").add_argument("output_directory", type=pathlib.Path)
     full, soak = modes.add_parser("full", help="all runs, four at a time"), modes.add_parser("soak", help="a long run under random faults in each arming mode")
-    full.add_argument("--runs", nargs="+", choices=RUNS, default=list(RUNS))
-    full.add_argument("--earlier-binary", type=pathlib.Path, help="hoptrace of an earlier release; adds a run that upgrades from it")
+    full.add_argument("--runs", nargs="*", choices=RUNS, default=list(RUNS))
+    full.add_argument("--earlier-binary-directory", type=pathlib.Path, help="holds both programs of the last release; adds a run that upgrades from it")
     soak.add_argument("--duration", type=int, default=3600, help="seconds of load (default 3600)")
     for mode in (full, soak):
         mode.add_argument("--seed", type=int, default=random.randrange(2**31), help="fixes the flows and the requests (default: random)")
@@ -45,30 +50,31 @@ def parse_arguments():
     return parser.parse_args()
 
 
-def execute_runs(arguments, directory):
+def execute_runs(arguments: argparse.Namespace, directory: pathlib.Path) -> bool:
     """Returns whether every run came to its end."""
     print(f"seed {arguments.seed}, output in {directory}", flush=True)
     binary_directory = (arguments.binary_directory or directory / "bin").resolve()
     if not arguments.binary_directory:
         subprocess.run(["go", "build", "-o", f"{binary_directory}/", "./cmd/hoptrace", "./cmd/hoptrace-lab"], cwd=REPOSITORY, check=True)
+    runs: dict[str, tuple[Any, ...]]
     if arguments.mode == "soak":
         runs = {f"soak-{arming}": (run_soak, arguments.duration, arming) for arming in ("ahead", "per-trace")}
     else:
         runs = {name: RUNS[name] for name in arguments.runs}
-        if arguments.earlier_binary:
-            runs["upgrade"] = run_upgrade, arguments.earlier_binary
+        if arguments.earlier_binary_directory:
+            runs["upgrade"] = run_upgrade, arguments.earlier_binary_directory.resolve()
     with concurrent.futures.ProcessPoolExecutor(MAX_PARALLEL_RUN_COUNT) as executor:
         futures = []
         for index, (name, (function, *options)) in enumerate(runs.items()):
             (directory / name).mkdir(parents=True)
             futures.append(executor.submit(function, binary_directory, directory / name, arguments.seed + index, *options))
-    errors = [future.exception() for future in futures if future.exception()]
+    errors = [error for future in futures if (error := future.exception())]
     for error in errors:
         traceback.print_exception(error)
     return not errors
 
 
-def main():
+def main() -> int:
     arguments = parse_arguments()
     directory = (arguments.output_directory or pathlib.Path(tempfile.mkdtemp(prefix="audit-"))).resolve()
     results = [] if arguments.mode == "check" else [execute_runs(arguments, directory)]

@@ -2,7 +2,7 @@
 
 import unittest
 
-from hoptrace_audit.capture import GENEVE_PORT, compute_crc32c, decode_mark, decode_packet, decode_tunnel
+from hoptrace_audit.capture import ETHERNET_HEADER_SIZE, GENEVE_PORT, compute_crc32c, decode_mark, decode_packet, decode_packet_key, decode_tunnel
 
 # A Geneve datagram from a capture, cut after 8 bytes of its TCP payload.
 DATAGRAM = bytes.fromhex(
@@ -12,15 +12,18 @@ EXPECTED_MARK = 8681707231175143, 0, 2
 
 
 class CaptureTest(unittest.TestCase):
-    def test_checksum_has_the_standard_check_value(self):
+    def test_checksum_has_the_standard_check_value(self) -> None:
         self.assertEqual(compute_crc32c(b"123456789"), 0xE3069283)
 
-    def test_decodes_geneve(self):
-        mark, packet = decode_tunnel(GENEVE_PORT, DATAGRAM)
+    def test_decodes_geneve(self) -> None:
+        mark, frame = decode_tunnel(GENEVE_PORT, DATAGRAM)
+        assert mark
         self.assertEqual(decode_mark(mark), EXPECTED_MARK)
-        self.assertEqual(decode_packet(packet), (0xA9E3, DATAGRAM[-8:]))
+        self.assertEqual(decode_packet(frame[ETHERNET_HEADER_SIZE:]), (0xA9E3, DATAGRAM[-8:]))
+        self.assertEqual(decode_packet_key(frame), (13, DATAGRAM[-8:]))
 
-    def test_accepts_swapped_fields_and_refuses_a_changed_bit(self):
+    def test_accepts_swapped_fields_and_refuses_a_changed_bit(self) -> None:
         mark, _ = decode_tunnel(GENEVE_PORT, DATAGRAM)
+        assert mark
         self.assertEqual(decode_mark(mark[:2] + mark[2:4][::-1] + mark[4:12][::-1] + mark[12:]), EXPECTED_MARK)
         self.assertIsNone(decode_mark(mark[:3] + bytes([mark[3] ^ 1]) + mark[4:]))

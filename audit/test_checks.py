@@ -1,67 +1,16 @@
 """Each check accepts a small history that keeps its promise, and rejects one that breaks it. mutations.py does so on real records."""
 
-import base64
-import datetime
-import unittest
+from collections.abc import Callable, Iterable
+from typing import Any
 
+from histories import SECOND, CheckTestCase, build_call, build_fault, build_listing, build_site_verdict, build_trace, encode_bitmap, format_time
 from hoptrace_audit import checks_api, checks_explanation, checks_list, checks_sample, checks_time, checks_verdict
-from hoptrace_audit.history import History
-
-SECOND = 10**9
-FLOW = {"name": "flow", "path": [{"switch": "host-1"}, {"switches": ["router-1", "router-2"]}, {"switch": "router-3"}, {"switch": "host-2"}],
-        "faults": [{"kind": "link_drop", "hop": 2, "direction": "reply"}, {"kind": "link_drop", "hop": 0, "direction": "forward", "probability": 0.3}],
-        "traffic": {"pattern": "steady"}}
+from hoptrace_audit.record import Json
 
 
-def encode_bitmap(packet_ids):
-    return base64.b64encode(sum(1 << packet_id for packet_id in packet_ids).to_bytes(8, "little")).decode()
-
-
-def format_time(time):
-    return datetime.datetime.fromtimestamp(time, datetime.UTC).isoformat()
-
-
-def build_call(method, request, time, status=200, trace=None, **fields):
-    return {"kind": "call", "method": method, "server": "", "request": request, "start": time, "end": time + 0.1, "status": status,
-            "response": {"trace": trace} if trace else {}, **fields}
-
-
-def build_trace(verdict=None, verdict_time=5, name="a", **fields):
-    """Returns the calls that create a trace at time 0, read it running at time 2, and read its verdict a second after verdict_time."""
-    request = {"vm": "vm-1", "note": f"flow#{name}", "packet_cap": 30, "window": "10s", "deadline": "60s"}
-    running = {"id": name, "tag": name, "request": request}
-    decided = {**running, "verdict": {"outcome": "no_loss", "end_cause": "sample_complete", **(verdict or {})}, "summary": "",
-               "verdict_time": format_time(verdict_time + fields.pop("clock_offset", 0)), **fields}
-    return [build_call("CreateTrace", {"idempotency_key": request["note"]}, 0, trace=running), build_call("GetTrace", {}, 2, trace=running),
-            build_call("GetTrace", {}, verdict_time + 1, trace=decided)]
-
-
-def build_fault(definition, time):
-    return {"kind": "fault", "definition": definition, "start": time, "end": time}
-
-
-def build_site_verdict(kind, previous_switch_id, switch_id, direction="forward"):
-    site = {"kind": kind, "previous_switch_id": previous_switch_id, "switch_id": switch_id, "drop": {"reason": "unknown"},
-            "packet_count": 1, "packet_ids": encode_bitmap([0])}
-    return {"outcome": "dropped", "directions": [{"direction": direction, "loss_sites": [site]}]}
-
-
-def build_listing(filters, time, trace_ids):
-    return {"kind": "listing", "server": "", "filters": filters, "start": time, "end": time + 0.1, "ids": trace_ids}
-
-
-class ChecksTest(unittest.TestCase):
-    def assert_results(self, check, accepted, rejected):
-        """accepted and rejected map a case's name to the entries of its history."""
-        for cases, is_violation_expected in ((accepted, False), (rejected, True)):
-            for name, entries in cases.items():
-                with self.subTest(name):
-                    results = list(check(History([{"kind": "setup", "run": "faults", "flows": [FLOW]}, *entries])))
-                    self.assertTrue(results, "the check examined nothing")
-                    self.assertEqual(any(results), is_violation_expected, results)
-
-    def test_deadlines(self):
-        def build_entries(verdict_time, *faults, start_times=(15,), fault_time=10, **fields):
+class ChecksTest(CheckTestCase):
+    def test_deadlines(self) -> None:
+        def build_entries(verdict_time: float, *faults: str, start_times: Iterable[float] = (15,), fault_time: float = 10, **fields: Any) -> list[Json]:
             return [*build_trace({"end_cause": "deadline_reached"}, verdict_time, **fields), *(build_fault(fault, fault_time) for fault in faults),
                     {"kind": "collector_starts", "times": [format_time(time) for time in start_times]}]
 
@@ -70,6 +19,7 @@ class ChecksTest(unittest.TestCase):
             "on time": build_entries(59.5), "late after an outage": build_entries(70, kill), "20 s early after a step": build_entries(39.5, step, kill),
             "a start that a stepped clock logged": build_entries(39.5, step, kill, start_times=[615]),
             "written by a stepped clock": build_entries(59.5, step, clock_offset=600),
+            "after a long outage": build_entries(90, "pause collector=all duration=70s"),
         }, {
             "early": build_entries(50, kill), "30 s early after a step": build_entries(30, step, kill),
             "early after a step without a start": build_entries(50, step, start_times=[]),
@@ -77,18 +27,19 @@ class ChecksTest(unittest.TestCase):
             "submitted just after the start": build_entries(39.5, step, kill, start_times=[-0.01], fault_time=-5.1),
             "early, and written by a stepped clock": build_entries(30, step, kill, clock_offset=600), "late": build_entries(64),
             "late after a switch's fault": build_entries(64, "restart switch=all"), "later than the outage": build_entries(80, kill),
+            "long after a long outage": build_entries(96, "pause collector=all duration=70s"),
             "an impossible time": build_entries(59.5, clock_offset=600),
         })
 
-    def test_resources(self):
-        def build_samples(get_value):
+    def test_resources(self) -> None:
+        def build_samples(get_value: Callable[[int], int]) -> list[Json]:
             return [{"kind": "sample", "nodes": {"collector-1": {"goroutine_count": get_value(index)}}} for index in range(60)]
 
         self.assert_results(checks_time.check_resources, {"a plateau": build_samples(lambda index: min(100, 10 * index))},
                             {"a leak": build_samples(lambda index: 100 + 2 * index)})
 
-    def test_list_completeness(self):
-        def build_entries(filters, time, trace_ids, kind="before_hop"):
+    def test_list_completeness(self) -> None:
+        def build_entries(filters: Json, time: float, trace_ids: Iterable[str], kind: str = "before_hop") -> list[Json]:
             return [*build_trace(build_site_verdict(kind, "router-1", "router-3")), build_listing(filters, time, trace_ids)]
 
         self.assert_results(checks_list.check_list_completeness, {
@@ -101,17 +52,23 @@ class ChecksTest(unittest.TestCase):
             "repeated": build_entries({"vm": "vm-1"}, 1, ["a", "a"]),
         })
 
-    def test_incidents(self):
+    def test_incidents(self) -> None:
         verdict = build_site_verdict("at_hop", "router-1", "router-3")
 
-        def build_entries(incident_count):
+        def build_entries(incident_count: int) -> list[Json]:
             incidents = [{"site": verdict["directions"][0]["loss_sites"][0]}] * incident_count
             return [*build_trace(verdict), {"kind": "final_incidents", "server": "", "incidents": incidents}]
 
         self.assert_results(checks_list.check_incidents, {"equal": build_entries(1)}, {"missing": build_entries(0), "counted twice": build_entries(2)})
+        cause = {"reason": "hop_unreachable", "switch_id": "router-3", "packet_count": 9}
+        calls = build_trace({"directions": [{"uncertainties": [cause]}]})
+        self.assert_results(checks_list.check_incidents, {"a row": [*calls, {"kind": "final_incidents", "server": "", "incidents": [{"unproven": cause}]}]},
+                            {"no row": [*calls, {"kind": "final_incidents", "server": "", "incidents": []}]})
+        self.assert_results(checks_list.check_list_completeness, {"listed": [*calls, build_listing({"switch_id": "router-3"}, 9, ["a"])]},
+                            {"not listed": [*calls, build_listing({"switch_id": "router-3"}, 9, [])]})
 
-    def test_refusals(self):
-        def build_attempts(key, retry_after="1"):
+    def test_refusals(self) -> None:
+        def build_attempts(key: str, retry_after: str | None = "1") -> list[Json]:
             return [build_call("CreateTrace", {"idempotency_key": key}, 0, status=0),
                     build_call("CreateTrace", {"idempotency_key": key, "earlier_attempts": "some_unanswered"}, 1, status=429, retry_after=retry_after)]
 
@@ -119,7 +76,7 @@ class ChecksTest(unittest.TestCase):
         self.assert_results(checks_api.check_refusals, {"no trace": build_attempts("flow#b") + reads}, {
             "an unanswered attempt created the trace": build_attempts("flow#a") + reads, "no retry delay": build_attempts("flow#b", None)})
 
-    def test_named_sites_of_replies(self):
+    def test_named_sites_of_replies(self) -> None:
         self.assert_results(checks_verdict.check_named_sites, {
             "a branch": build_trace(build_site_verdict("before_hop", "router-3", "router-2", "reply")),
         }, {
@@ -127,8 +84,8 @@ class ChecksTest(unittest.TestCase):
             "the forward direction": build_trace(build_site_verdict("before_hop", "router-3", "router-2")),
         })
 
-    def test_packet_fates(self):
-        def build_entries(captured_ids, delivered_count=2, unproven_ids=(2,)):
+    def test_packet_fates(self) -> None:
+        def build_entries(captured_ids: Iterable[int], delivered_count: int = 2, unproven_ids: Iterable[int] = (2,)) -> list[Json]:
             groups = [{"fate": "delivered", "packet_ids": encode_bitmap([0, 1])}, {"fate": "unproven", "packet_ids": encode_bitmap(unproven_ids)}]
             direction = {"packet_groups": groups, "delivered_count": delivered_count, "unproven_count": 1}
             return [*build_trace({"directions": [direction]}), {"kind": "marks", "tag": "a", "datagrams": [[0, packet_id] for packet_id in captured_ids]}]
@@ -137,8 +94,9 @@ class ChecksTest(unittest.TestCase):
             "a used ID is taken for unused": build_entries([0, 1, 3]), "a wrong count": build_entries([0, 1], delivered_count=3),
             "two fates": build_entries([0, 1], unproven_ids=[1])})
 
-    def test_sample_size(self):
-        def build_entries(packet_ids, verdict_time=5, complete_epoch=None, state="sampler_cap_reached", grant_counts=(30,), **fields):
+    def test_sample_size(self) -> None:
+        def build_entries(packet_ids: range, verdict_time: float = 5, complete_epoch: int | None = None, state: str = "sampler_cap_reached",
+                          grant_counts: tuple[int, ...] = (30,), **fields: Any) -> list[Json]:
             """Origin i is at host-i in epoch i, and has one grant of grant_counts[i] IDs."""
             direction = {"outcome": "no_loss", "marked_count": len(packet_ids), "delivered_count": len(packet_ids), "excluded_loss_rate": 0.3,
                          "packet_groups": [{"packet_ids": encode_bitmap(packet_ids)}], **fields}
@@ -163,43 +121,67 @@ class ChecksTest(unittest.TestCase):
             "an overstated rate": build_entries(range(30), excluded_loss_rate=0.09), "too many discovery packets": build_entries(range(30), discovery_count=17),
         })
 
-    def test_grants(self):
-        def build_entries(*ranges, captured_id=0):
+    def test_sample_size_with_replies(self) -> None:
+        def build_entries(marked_count: int, state: str = "sampler_cap_reached") -> list[Json]:
+            direction = {"outcome": "no_loss", "marked_count": marked_count, "delivered_count": marked_count, "excluded_loss_rate": 0.3,
+                         "packet_groups": [{"packet_ids": encode_bitmap(range(marked_count))}]}
+            evidence = {"format_version": 3, "epochs": [], "hops": [{"switch_id": "host-1", "samplers": [{"state": state}]}],
+                        "origins": [{"switch_id": "host-1", "direction": "forward"}, {"switch_id": "host-2", "direction": "reply"}],
+                        "grants": [{"packet_ids": {"count": marked_count}}]}
+            return build_trace({"directions": [direction]}, evidence=evidence)
+
+        self.assert_results(checks_sample.check_sample_size, {"a third of the cap": build_entries(10)},
+                            {"less": build_entries(9), "stopped": build_entries(20, "sampler_stopped")})
+
+    def test_grants(self) -> None:
+        def build_entries(*ranges: tuple[int, int], captured_id: int = 0) -> list[Json]:
             grants = [{"packet_ids": {"first": first, "count": count}} for first, count in ranges]
             return [*build_trace(evidence={"grants": grants}), {"kind": "marks", "tag": "a", "datagrams": [[0, captured_id]]}]
 
         self.assert_results(checks_sample.check_grants, {"the cap": build_entries((0, 10), (10, 20))}, {
             "an overlap": build_entries((0, 10), (9, 10)), "above the cap": build_entries((0, 31)), "no grant": build_entries((0, 10), captured_id=10)})
 
-    def test_watches(self):
-        def build_entries(trailer, has_verdicts, progress_fields=()):
+    def test_watches(self) -> None:
+        def build_entries(trailer: Json | None, has_verdicts: list[bool], progress_fields: Iterable[str] = ()) -> list[Json]:
             return [{"kind": "watch", "trailer": trailer, "has_verdicts": has_verdicts, "progress_fields": progress_fields}]
 
         self.assert_results(checks_api.check_watches, {
-            "complete": build_entries({}, [False, True]), "abandoned": build_entries(None, [False]), "failed": build_entries({"error": {"code": "unavailable"}}, []),
+            "complete": build_entries({}, [False, True]), "abandoned": build_entries(None, [False]),
+            "failed": build_entries({"error": {"code": "unavailable"}}, []),
         }, {
             "no verdict": build_entries({}, [False]), "a message after the verdict": build_entries({}, [True, False]),
             "a lost trace": build_entries({"error": {"code": "not_found"}}, []), "a provisional site": build_entries({}, [False, True], ["loss_sites"]),
         })
 
-    def test_outcomes(self):
-        def build_entries(marked_count=66, **fields):
+    def test_outcomes(self) -> None:
+        def build_entries(unproven_count: int, **fields: str) -> list[Json]:
             verdict = build_site_verdict("at_hop", "router-1", "router-3")
-            verdict["directions"][0]["marked_count"] = marked_count
-            return build_trace({**verdict, "end_cause": "total_loss", **fields})
+            verdict["directions"][0]["uncertainties"] = [{"last_seen_switch_id": "router-3", "packet_count": unproven_count}]
+            return build_trace({**verdict, **fields})
 
-        self.assert_results(checks_explanation.check_outcomes, {"total loss": build_entries()},
-                            {"another outcome": build_entries(outcome="denied"), "too early": build_entries(65)})
+        inconclusive = {"outcome": "inconclusive", "reason": "hop_unreachable"}
+        accepted = {"a tenth": build_entries(10), "under a tenth": build_entries(11, **inconclusive)}
+        self.assert_results(checks_explanation.check_outcomes, accepted, {"another outcome": build_entries(0, outcome="denied")})
+        self.assert_results(checks_api.check_inconclusive_reasons, accepted,
+                            {"a tenth": build_entries(10, **inconclusive), "under a tenth": build_entries(11)})
 
-    def test_paths(self):
-        def build_entries(direction, hop_index):
+    def test_conclusiveness(self) -> None:
+        def build_entries(reason: str, direction: str = "forward", **fields: object) -> list[Json]:
+            return build_trace({"outcome": "inconclusive", "reason": reason, "direction": direction, "directions": [{"direction": direction, **fields}]})
+
+        thinned, competitor = build_entries("sample_incomplete", sample_limit="limited_by_competition"), build_trace(name="b")
+        self.assert_results(checks_verdict.check_conclusiveness, {"a lossy flow": build_entries("unsampled_loss"), "competition": thinned + competitor}, {
+            "total loss": build_entries("unsampled_loss", "reply"), "no competitor": thinned, "another reason": build_entries("hop_not_armed") + competitor})
+
+    def test_paths(self) -> None:
+        def build_entries(direction: str, hop_index: int) -> list[Json]:
             return build_trace({"directions": [{"direction": direction, "nodes": [{"switch_id": "router-2", "hop_index": hop_index}]}]})
 
         self.assert_results(checks_explanation.check_paths, {"forward": build_entries("forward", 1), "reply": build_entries("reply", 2)},
                             {"another hop index": build_entries("forward", 2)})
 
-    def test_true_reasons(self):
-        def build_entries(reason, packet_count=1, switch_id="router-1"):
+    def test_true_reasons(self) -> None:
+        def build_entries(reason: str, packet_count: int = 1, switch_id: str = "router-1") -> list[Json]:
             cause = {"reason": reason, "last_seen_switch_id": "host-1", "switch_id": switch_id, "packet_count": packet_count}
             return build_trace({"reason": reason, "directions": [{"direction": "forward", "cause": cause}]})
 
@@ -207,17 +189,19 @@ class ChecksTest(unittest.TestCase):
             "many packets": build_entries("mark_lost", 20), "a healthy link": build_entries("mark_lost", switch_id="router-3"),
             **{reason: build_entries(reason) for reason in ("no_traffic", "nic_not_found", "cancelled", "store_restored")}})
 
-    def test_attachment(self):
-        def build_entries(late_packet_id, kind="leave"):
-            evidence = {"events": [{"kind": "leave"}], "epochs": [{"switch_id": "host-1"}], "trails": [{"packet_ids": encode_bitmap([0]), "steps": [{"first_time": 0}]}]}
+    def test_attachment(self) -> None:
+        def build_entries(late_packet_id: int, kind: str = "leave") -> list[Json]:
+            evidence = {"events": [{"kind": "leave"}], "epochs": [{"switch_id": "host-1"}],
+                        "trails": [{"packet_ids": encode_bitmap([0]), "steps": [{"first_time": 0}]}]}
             late = {"switch_id": "host-1", "batch": {"packet_ids": [late_packet_id], "event_indexes": [0], "events": [{"kind": kind}]}}
             return [*build_trace(evidence=evidence, late_records=[late]),
                     {"kind": "marks", "tag": "a", "datagrams": [[0, packet_id, 1, "host-1", "router-1", None] for packet_id in (0, 1)]}]
 
-        self.assert_results(checks_verdict.check_attachment, {"attached": build_entries(1)}, {"missing": build_entries(2), "only the arrival": build_entries(1, "arrive")})
+        self.assert_results(checks_verdict.check_attachment, {"attached": build_entries(1)},
+                            {"missing": build_entries(2), "only the arrival": build_entries(1, "arrive")})
 
-    def test_switch_counters(self):
-        def build_entries(received_count=0, altered=0):
+    def test_switch_counters(self) -> None:
+        def build_entries(received_count: int = 0, altered: int = 0) -> list[Json]:
             unmarked = {"to_ports": 0, "altered": altered, "lost_to_errors": 0, "lost_to_queues": 0}
             return [{"kind": "marks", "tag": "a", "datagrams": []},
                     {"kind": "final_status", "status": {"switches": {"guests": {"received_count": received_count}, "unmarked": unmarked}}}]
@@ -225,16 +209,16 @@ class ChecksTest(unittest.TestCase):
         self.assert_results(checks_verdict.check_probes, {"withheld": build_entries()}, {"delivered": build_entries(received_count=1)})
         self.assert_results(checks_verdict.check_tenant_counters, {"intact": build_entries()}, {"altered": build_entries(altered=1)})
 
-    def test_sample_coverage(self):
-        def build_entries(*sample_times):
+    def test_sample_coverage(self) -> None:
+        def build_entries(*sample_times: float) -> list[Json]:
             last_call = build_call("CreateTrace", {"idempotency_key": "b"}, 100, trace={"id": "b"})
             return [*build_trace(), last_call, *({"kind": "sample", "time": time} for time in sample_times)]
 
         self.assert_results(checks_time.check_sample_coverage, {"covered": build_entries(10, 60)}, {"the sampler ended": build_entries(10)})
 
-    def test_link_counters(self):
-        def build_entries(**fields):
-            clock = {"clock_samples": [{}]}
+    def test_link_counters(self) -> None:
+        def build_entries(**fields: Any) -> list[Json]:
+            clock: Json = {"clock_samples": [{}]}
             reading = {"peer": "router-1", "armed_since": SECOND, "read_time": 4 * SECOND, **fields}
             evidence = {"transit_bound": SECOND, "events": [{"kind": "arrive"}, {"kind": "leave", "peer": "router-3"}],
                         "epochs": [{"switch_id": "router-1", **clock}, {"switch_id": "router-3", "counter_readings": [reading], **clock}],
@@ -245,8 +229,17 @@ class ChecksTest(unittest.TestCase):
             "armed late": build_entries(armed_since=2 * SECOND + 1), "read early": build_entries(read_time=4 * SECOND - 1),
             "unmarked arrivals": build_entries(packet_count="1"), "another link": build_entries(peer="router-2"), "a send counter": build_entries(sent=True)})
 
-    def test_restart_survival(self):
-        def build_entries(*reasons):
+        def build_checked_entries(mark_check: str) -> list[Json]:
+            entries = build_entries()
+            evidence = entries[-1]["response"]["trace"]["evidence"]
+            evidence["format_version"], evidence["trails"][0]["steps"][1]["mark_check"] = 3, mark_check
+            return entries
+
+        self.assert_results(checks_sample.check_link_counters, {"nothing arrived": build_checked_entries("nothing_arrived")},
+                            {"no counter": build_checked_entries("link_carries_marks")})
+
+    def test_restart_survival(self) -> None:
+        def build_entries(*reasons: str | None) -> list[Json]:
             verdicts = [{"directions": [{"nodes": [{"restarted": True}]}], "reason": reason} for reason in reasons]
             return [build_fault("restart switch=all loses_records=true", 50),
                     *(call for index, verdict in enumerate(verdicts) for call in build_trace(verdict, name=str(index)))]
@@ -254,6 +247,6 @@ class ChecksTest(unittest.TestCase):
         self.assert_results(checks_sample.check_restart_survival, {"seldom": build_entries("hop_restarted", None, None, None)},
                             {"often": build_entries("hop_restarted", None)})
 
-    def test_backlog(self):
+    def test_backlog(self) -> None:
         self.assert_results(checks_verdict.check_backlog, {"conclusive": build_trace()},
                             {"records are missing": build_trace({"outcome": "inconclusive", "reason": "records_incomplete"})})

@@ -4,38 +4,45 @@ import collections
 import contextlib
 import http.client
 import json
+import pathlib
 import random
 import ssl
 import struct
 import threading
 import time
+from collections.abc import Mapping
+from typing import Any
+
+from .record import Json, RecordWriter
 
 ENVELOPE, END_OF_STREAM_FLAG = struct.Struct(">BI"), 2
 RETRY_DELAY, IDLE_CONNECTION_TIMEOUT = 0.2, 5
 RETRYABLE_STATUSES = (0, 503)
-# A controller of stored format 1 fails every request with this message once a newer one has converted the store.
-OLD_FORMAT_MESSAGE = 'the store has version "2", expected "1"'
+# A controller of stored format 2 fails every request with this message once a newer one has converted the store.
+OLD_FORMAT_MESSAGE = 'the store has version "3", expected "2"'
 
 
-def is_retryable(status, response):
+def is_retryable(status: int, response: Json) -> bool:
     return status in RETRYABLE_STATUSES or is_from_old_controller(response)
 
 
-def is_from_old_controller(response):
+def is_from_old_controller(response: Json) -> bool:
     return OLD_FORMAT_MESSAGE in response.get("message", "")
 
 
 class Client:
     """A status of 0 stands for a call without a response, which may have taken effect."""
 
-    def __init__(self, servers, ca_file, token, record):
+    def __init__(self, servers: list[str], ca_file: pathlib.Path, token: str, record: RecordWriter) -> None:
         self.servers, self.token = servers, token
         self.tls_context = ssl.create_default_context(cafile=ca_file)
         self.record = record
         self._lock = threading.Lock()
-        self._idle_connections = collections.defaultdict(collections.deque)  # By server: the time of the last use, and the connection.
+        # By server: the time of the last use, and the connection.
+        self._idle_connections: dict[str, collections.deque[tuple[float, http.client.HTTPSConnection]]] = collections.defaultdict(collections.deque)
 
-    def call(self, server, method, request, timeout=3.0, service="TraceService", discard_response=False):
+    def call(self, server: str, method: str, request: Json, timeout: float = 3.0, service: str = "TraceService",
+             discard_response: bool = False) -> tuple[int, Json]:
         """Makes one attempt. With discard_response the caller sees status 0, and the record has the real response."""
         start = time.time()
         status, headers, body = self.post(server, f"/hoptrace.v1.{service}/{method}", json.dumps(request).encode(), timeout)
@@ -44,10 +51,11 @@ class Client:
         except ValueError:
             response = {"message": body.decode(errors="replace")}
         self.record.append("call", method=method, server=server, request=request, start=start, end=time.time(),
-                            status=status, response=response, retry_after=headers.get("Retry-After"))
+                           status=status, response=response, retry_after=headers.get("Retry-After"))
         return (0, {}) if discard_response else (status, response)
 
-    def call_with_retries(self, method, request, retry_timeout=120.0, response_loss_probability=0.0, **options):
+    def call_with_retries(self, method: str, request: Json, retry_timeout: float = 120.0, response_loss_probability: float = 0.0,
+                          **options: Any) -> tuple[int, Json]:
         """Repeats the same request on random controllers until one gives a definite response."""
         deadline = time.monotonic() + retry_timeout
         while True:
@@ -57,9 +65,10 @@ class Client:
                 return status, response
             time.sleep(RETRY_DELAY)
 
-    def watch_trace(self, server, trace_id, max_message_count, timeout=6.0):
+    def watch_trace(self, server: str, trace_id: str, max_message_count: int, timeout: float = 6.0) -> None:
         """Reads a WatchTrace stream of the Connect protocol, and abandons it after max_message_count messages."""
-        start, request, messages, trailer = time.time(), {"id": trace_id}, [], None
+        start, request, trailer = time.time(), {"id": trace_id}, None
+        messages: list[Json] = []
         body = json.dumps(request).encode()
         with contextlib.closing(http.client.HTTPSConnection(server, context=self.tls_context, timeout=timeout)) as connection:
             with contextlib.suppress(OSError, http.client.HTTPException):
@@ -80,7 +89,8 @@ class Client:
                            progress_fields=sorted({field for message in messages for direction in message.get("progress", {}).get("directions", [])
                                                    for field in direction}))
 
-    def post(self, server, path, body, timeout=10.0, headers=None):
+    def post(self, server: str, path: str, body: bytes, timeout: float = 10.0,
+             headers: Mapping[str, str | None] | None = None) -> tuple[int, Mapping[str, str], bytes]:
         """Returns the status, the headers and the body. A header whose value is None is not sent."""
         connection = self._take_connection(server)
         connection.timeout = timeout
@@ -90,7 +100,7 @@ class Client:
         try:
             connection.request("POST", path, body, {name: value for name, value in headers.items() if value is not None})
             response = connection.getresponse()
-            result = response.status, response.headers, response.read()
+            result = response.status, dict(response.headers), response.read()
         except (OSError, http.client.HTTPException) as error:
             connection.close()
             return 0, {}, repr(error).encode()
@@ -98,7 +108,7 @@ class Client:
             self._idle_connections[server].append((time.monotonic(), connection))
         return result
 
-    def _take_connection(self, server):
+    def _take_connection(self, server: str) -> http.client.HTTPSConnection:
         """Closes the connections that a burst left idle, which would count as a controller's own descriptors and goroutines."""
         with self._lock:
             idle = self._idle_connections[server]

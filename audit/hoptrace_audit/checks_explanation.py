@@ -1,30 +1,27 @@
 """Checks of what a verdict says besides its loss sites: the outcome, the path and the reason."""
 
+from .checks_api import has_leading_site
 from .checks_verdict import has_damaged_marks, has_traffic, list_true_sites
+from .history import History, Results
 from .network import list_path_switches
+from .record import Json
 
-TOTAL_LOSS_PACKET_COUNT = 66
 MIN_CHANCE_PROBABILITY = 1e-6
 
 
-def check_outcomes(history):
-    """The outcome is that of a largest site, and only a site at which 66 packets vanished ends a trace early."""
+def check_outcomes(history: History) -> Results:
+    """The outcome is that of a largest site, unless the proven losses are under a tenth of an unproven group."""
     for trace in history.list_decided_traces():
         verdict = trace["verdict"]
         directions = verdict.get("directions", [])
         sites = [site for direction in directions for site in direction.get("loss_sites", [])]
         largest_count = max((site["packet_count"] for site in sites), default=0)
         outcomes = {"denied" if site["drop"]["reason"] == "acl_deny" else "dropped" for site in sites if site["packet_count"] == largest_count}
-        if sites and verdict["outcome"] not in outcomes:
-            yield f"{trace['id']} is {verdict['outcome']}, and its largest site is {outcomes}"
-        elif verdict["end_cause"] == "total_loss" and not any(
-                "loss_sites" in direction and direction["marked_count"] >= TOTAL_LOSS_PACKET_COUNT for direction in directions):
-            yield f"{trace['id']} ended early for total_loss: {trace['summary']}"
-        else:
-            yield None
+        is_wrong = has_leading_site(verdict) and verdict["outcome"] not in outcomes
+        yield f"{trace['id']} is {verdict['outcome']}, and its largest site is {outcomes}" if is_wrong else None
 
 
-def check_paths(history):
+def check_paths(history: History) -> Results:
     """Each node is a switch of the flow's true path at its hop index, so no rewrite has split or mixed up packets."""
     for trace in history.list_decided_traces():
         for direction in trace["verdict"].get("directions", []):
@@ -34,7 +31,7 @@ def check_paths(history):
             yield f"{trace['id']} ({trace['request']['note']}) has the nodes {sorted(wrong_nodes)}, expected {hops}" if wrong_nodes else None
 
 
-def is_chance_loss(flow, verdict):
+def is_chance_loss(flow: Json, verdict: Json) -> bool:
     """Reports whether a link that loses a part of all packets may have lost every marked one, which counters cannot tell from lost marks."""
     return any(probability < 1 and probability ** cause["packet_count"] >= MIN_CHANCE_PROBABILITY
                for direction in verdict.get("directions", []) if (cause := direction.get("cause", {})).get("reason") == "mark_lost"
@@ -42,7 +39,7 @@ def is_chance_loss(flow, verdict):
                if site[:3] == ("before_hop", cause.get("last_seen_switch_id"), cause.get("switch_id")))
 
 
-def check_true_reasons(history):
+def check_true_reasons(history: History) -> Results:
     """A reason that states a fact about the flow or the trace is true."""
     for trace in history.list_decided_traces():
         flow, reason = history.get_flow(trace), trace["verdict"].get("reason")

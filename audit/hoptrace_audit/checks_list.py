@@ -3,27 +3,41 @@
 import bisect
 import collections
 import math
+from collections.abc import Iterable
+
+from .history import History, Results
+from .record import Json
+
+# A list by switch also has the traces with such a cause at that switch, or with unsampled_loss on a link from it.
+LISTED_REASONS = ("hop_unreachable", "hop_stalled", "unsampled_loss")
 
 
-def list_sites(trace):
+def list_sites(trace: Json) -> list[Json]:
     return [site for direction in trace.get("verdict", {}).get("directions", []) for site in direction.get("loss_sites", [])]
 
 
-def matches_filters(trace, filters):
+def list_causes(trace: Json) -> list[Json]:
+    return [cause for direction in trace.get("verdict", {}).get("directions", [])
+            for cause in [direction.get("cause"), *direction.get("uncertainties", [])] if cause]
+
+
+def matches_filters(trace: Json, filters: Json) -> bool:
     verdict = trace.get("verdict", {})
     named = {site["switch_id"] for site in list_sites(trace)} | {site["previous_switch_id"] for site in list_sites(trace) if site["kind"] == "before_hop"}
+    named |= {cause.get("switch_id") for cause in list_causes(trace) if cause["reason"] in LISTED_REASONS}
+    named |= {cause.get("last_seen_switch_id") for cause in list_causes(trace) if cause["reason"] == "unsampled_loss"}
     matches = {"running_only": not verdict, "outcome": verdict.get("outcome") == filters.get("outcome"),
                "vm": trace["request"]["vm"] == filters.get("vm"), "switch_id": filters.get("switch_id") in named}
     return all(matches.get(field, True) for field in filters)
 
 
-def check_list_filters(history):
+def check_list_filters(history: History) -> Results:
     """Every listed trace satisfies the filter."""
     for request, trace in history.listed_traces:
         yield None if matches_filters(trace, request) else f"{trace['id']} does not match {request}"
 
 
-def check_list_completeness(history):
+def check_list_completeness(history: History) -> Results:
     """The pages of a list hold, once each, every trace that matched throughout the call, and none that never did."""
     retention = history.setup.get("retention", math.inf)
     acknowledged = sorted((time, trace_id) for trace_id, time in history.acknowledgement_times.items())
@@ -46,16 +60,22 @@ def check_list_completeness(history):
                f"and repeats {repeat_count} IDs") if missing_ids or extra_ids or repeat_count else None
 
 
-def count_lost_packets(sites):
-    counts = collections.Counter()
+def count_lost_packets(sites: Iterable[Json]) -> collections.Counter[tuple[str, str]]:
+    counts: collections.Counter[tuple[str, str]] = collections.Counter()
     for site in sites:
-        counts[site["kind"], site["switch_id"]] += site["packet_count"]
-    return counts
+        counts[site["kind"], site["switch_id"]] += site.get("packet_count", 0)
+    return +counts
 
 
-def check_incidents(history):
-    """Once every trace has its verdict, each controller's incidents sum to the packets that the verdicts name at each switch."""
+def list_unreachable_causes(direction: Json) -> list[Json]:
+    return [cause for cause in direction.get("uncertainties", []) if cause["reason"] == "hop_unreachable"]
+
+
+def check_incidents(history: History) -> Results:
+    """In the end, each controller's incidents sum to the packets that the verdicts name at each switch, or send to an unreachable one."""
     expected = count_lost_packets(site for trace in history.traces.values() for site in list_sites(trace))
+    expected += count_lost_packets({"kind": "unproven", **cause} for trace in history.list_decided_traces()
+                                   for direction in trace["verdict"].get("directions", []) for cause in list_unreachable_causes(direction))
     for entry in history.entries["final_incidents"]:
-        actual = count_lost_packets(incident["site"] for incident in entry["incidents"])
+        actual = count_lost_packets(incident.get("site") or {"kind": "unproven", **incident["unproven"]} for incident in entry["incidents"])
         yield None if actual == expected else f"the incidents of {entry['server']} lack {expected - actual} and exceed by {actual - expected}"

@@ -3,7 +3,8 @@
 from .checks_api import expand_ranges
 from .checks_time import list_verdict_times
 from .checks_verdict import compute_offset_bounds, decode_bitmap, list_named_sites, list_steps
-from .history import parse_duration
+from .history import History, Results, parse_duration
+from .record import Json
 
 CONFIDENCE = 0.95
 MAX_DISCOVERY_COUNT, MAX_DISCOVERY_SHARE = 16, 1 / 5
@@ -12,7 +13,7 @@ MAX_VOID_GRANT_RATIO = 3
 MAX_RESTART_LOSS_SHARE = 0.25
 
 
-def check_packet_fates(history):
+def check_packet_fates(history: History) -> Results:
     """Each marked packet of the capture has exactly one fate in the verdict, and the counts are those of the bitmaps."""
     for trace in history.list_decided_traces():
         directions = trace["verdict"].get("directions", [])
@@ -29,7 +30,7 @@ def check_packet_fates(history):
         yield f"{trace['id']} has {problems}: {trace['summary']}" if problems else None
 
 
-def check_grants(history):
+def check_grants(history: History) -> Results:
     """The grants of a trace are disjoint, sum to at most its cap, and hold every ID of its verdict and of the capture."""
     for trace in history.list_decided_traces():
         if "evidence" in trace:
@@ -37,18 +38,19 @@ def check_grants(history):
             granted_ids = expand_ranges(ranges)
             used_ids = {datagram[1] for datagram in history.marks.get(trace["tag"], [])}.union(
                 *map(get_packet_ids, trace["verdict"].get("directions", [])))
-            is_valid = len(granted_ids) == sum(item["count"] for item in ranges) <= trace["request"]["packet_cap"] and used_ids <= granted_ids
+            is_valid = len(granted_ids) == sum(item.get("count", 0) for item in ranges) <= trace["request"]["packet_cap"] and used_ids <= granted_ids
             yield None if is_valid else f"{trace['id']} has the grants {ranges}, and used {sorted(used_ids - granted_ids)} without one"
 
 
-def get_packet_ids(direction):
+def get_packet_ids(direction: Json) -> set[int]:
     return {packet_id for group in direction.get("packet_groups", []) for packet_id in decode_bitmap(group["packet_ids"])}
 
 
-def is_origin_complete(trace, origin_index, marked_ids, duration):
+def is_origin_complete(trace: Json, origin_index: int, marked_ids: set[int], duration: float) -> bool:
     """Reports whether an origin marked nothing, lost its NIC, ran its window, or marked its share of a cap that was wholly granted.
 
-    That share is all its grants, or a third of them if it restarted.
+    That share is all its grants, or a third of them if it restarted. Replies are also stopped with the forward sample. IDs
+    that replies left unused leave the evidence's grants, so a third of the cap then stands for the whole.
     """
     evidence, request = trace["evidence"], trace["request"]
     grants = [grant for grant in evidence["grants"] if grant.get("origin_index", 0) == origin_index]
@@ -61,12 +63,18 @@ def is_origin_complete(trace, origin_index, marked_ids, duration):
         return True
     if "sampler_window_ended" in states and duration >= parse_duration(request["window"]):
         return True
+    is_reply = evidence["origins"][origin_index].get("direction") == "reply"
+    if is_reply and "sampler_stopped" in states:
+        return True
+    has_replies = evidence.get("format_version", 0) >= 3 and any(origin["direction"] == "reply" for origin in evidence["origins"])
+    if has_replies and "sampler_cap_reached" in states and granted_ids <= marked_ids:
+        return is_reply or len(granted_ids) >= int(request["packet_cap"]) // MAX_VOID_GRANT_RATIO
     has_restarted = any(epoch.get("is_complete") and epoch["epoch"] == grant["epoch"] for epoch in epochs for grant in grants)
-    return (sum(grant["packet_ids"]["count"] for grant in evidence["grants"]) == request["packet_cap"]
+    return (sum(grant["packet_ids"].get("count", 0) for grant in evidence["grants"]) == request["packet_cap"]
             and len(granted_ids & marked_ids) >= len(granted_ids) // (MAX_VOID_GRANT_RATIO if has_restarted else 1))
 
 
-def find_sample_problem(trace, duration):
+def find_sample_problem(trace: Json, duration: float) -> str | None:
     """Returns why trace, whose verdict came duration seconds after its submission, may not be no_loss, or None."""
     directions, request = trace["verdict"]["directions"], trace["request"]
     for direction in directions:
@@ -83,7 +91,7 @@ def find_sample_problem(trace, duration):
     return None
 
 
-def check_sample_size(history):
+def check_sample_size(history: History) -> Results:
     """no_loss needs the full cap or window, or a third of the grants after a restart, few discovery packets and a true excluded rate."""
     for trace, verdict_time in list_verdict_times(history):
         if trace["verdict"]["outcome"] == "no_loss" and "evidence" in trace and verdict_time:
@@ -91,9 +99,14 @@ def check_sample_size(history):
             yield problem and f"{trace['id']} is no_loss with {problem}"
 
 
-def has_zero_counter(evidence, steps, site):
-    """Reports whether a receive counter was live from before the sender's arrive, and 0 a transit bound after its leave."""
+def has_zero_counter(evidence: Json, steps: list[Json], site: Json) -> bool:
+    """Reports whether a receive counter was live from before the sender's arrive, and 0 a transit bound after its leave.
+
+    From version 3 on, evidence has only the result of that comparison. check_guest_fates tests it against the guests.
+    """
     sender_steps = [step for step in steps if step["epoch"]["switch_id"] == site["previous_switch_id"]]
+    if evidence.get("format_version", 0) >= 3:
+        return any(step["mark_check"] == "nothing_arrived" for step in sender_steps)
     sender_least, sender_greatest = compute_offset_bounds(sender_steps[0]["epoch"])
     start = min(step["first_time"] for step in sender_steps) - sender_greatest
     end = max(step["last_time"] for step in sender_steps) - sender_least + int(evidence["transit_bound"])
@@ -107,7 +120,7 @@ def has_zero_counter(evidence, steps, site):
     return False
 
 
-def check_link_counters(history):
+def check_link_counters(history: History) -> Results:
     """A packet is lost on a link that no marked packet crossed only if the receiver's counter covers it."""
     for trace, _, site in list_named_sites(history):
         if site["kind"] != "before_hop" or "evidence" not in trace:
@@ -120,7 +133,7 @@ def check_link_counters(history):
             yield None if is_covered else f"{trace['id']} blames the silent link to {site['switch_id']} without a counter of 0"
 
 
-def check_restart_survival(history):
+def check_restart_survival(history: History) -> Results:
     """Until the first fault that loses records, few of the traces that saw a switch restart are inconclusive because of it."""
     end_time = min(entry["start"] for entry in history.entries["fault"] if "loses_records" in entry["definition"])
     verdicts = [trace["verdict"] for trace, verdict_time in list_verdict_times(history) if verdict_time and verdict_time < end_time

@@ -3,8 +3,10 @@
 import itertools
 import math
 import statistics
+from collections.abc import Iterator
 
-from .history import parse_duration, parse_time
+from .history import History, Results, parse_duration, parse_time
+from .record import Json
 
 # All in seconds. MAX_OUTAGE is the longest time for which the injected faults stop the store or all collectors.
 MAX_OUTAGE = 15
@@ -28,7 +30,7 @@ COUNT_GROWTH_ALLOWANCE = 10
 UNCHECKED_SERIES = ("start_time", "anonymous_bytes")
 
 
-def list_verdict_times(history):
+def list_verdict_times(history: History) -> Iterator[tuple[Json, float | None]]:
     """Yields each acknowledged trace with the true time of its verdict, which a stepped clock may have written."""
     offsets = [0, *(fault.offset for fault in history.control_plane_faults if fault.kind == "step_clock")]
     for trace_id in history.acknowledgement_times:
@@ -39,18 +41,18 @@ def list_verdict_times(history):
             yield trace, next((time for time in times if earliest <= time <= latest), None)
 
 
-def list_verdict_delays(history):
+def list_verdict_delays(history: History) -> list[float]:
     return [time - history.acknowledgement_times[trace["id"]] for trace, time in list_verdict_times(history) if time]
 
 
-def list_collector_start_times(history):
+def list_collector_start_times(history: History) -> list[float]:
     """Returns the times at which collectors may have begun to drive traces. A stepped clock may have written a time of their logs."""
     times = [parse_time(text) for entry in history.entries["collector_starts"] for text in entry["times"]]
     return times + [time - fault.offset for time in times for fault in history.control_plane_faults
                     if fault.kind == "step_clock" and fault.start <= time - fault.offset <= fault.end]
 
 
-def check_deadlines(history):
+def check_deadlines(history: History) -> Results:
     """A verdict is late only by an outage, and deadline_reached is early only if a collector starts after a clock step."""
     start_times = list_collector_start_times(history)
     for trace, verdict_time in list_verdict_times(history):
@@ -63,13 +65,16 @@ def check_deadlines(history):
                    and any(max(fault.start, submission_time) <= time <= verdict_time for time in start_times)}
         has_outage = faults or history.setup["run"] == "recovery"
         earliest = submission_time + deadline - MARKING_STOP_MARGIN - MAX_CLOCK_STEP_ERROR * len(offsets)
-        latest = history.acknowledgement_times[trace["id"]] + deadline + (MAX_OUTAGE if has_outage else MAX_COMMIT_DELAY)
+        due_time = history.acknowledgement_times[trace["id"]] + deadline
+        # A longer outage than MAX_OUTAGE moves the deadline to its end.
+        outage_ends = [fault.end for fault in faults if fault.keys.get("collector") == "all" and fault.end - fault.start > MAX_OUTAGE]
+        latest = max([due_time, *outage_ends]) + (MAX_OUTAGE if has_outage else MAX_COMMIT_DELAY)
         is_early = trace["verdict"]["end_cause"] == "deadline_reached" and verdict_time < earliest
         yield (f"{trace['id']}, submitted at {submission_time:.1f}, ended after {verdict_time - submission_time:.1f} s with a deadline of {deadline} s "
                f"and the faults {[fault.kind for fault in faults]}: {trace['summary']}") if is_early or verdict_time > latest else None
 
 
-def check_peak(history):
+def check_peak(history: History) -> Results:
     """At some instant PEAK_TRACE_COUNT traces were acknowledged and had no verdict."""
     changes = sorted(change for trace, time in list_verdict_times(history) if time
                      for change in ((history.acknowledgement_times[trace["id"]], 1), (time, -1)))
@@ -77,7 +82,7 @@ def check_peak(history):
     yield None if peak_count >= PEAK_TRACE_COUNT else f"at most {peak_count} traces ran at once, expected {PEAK_TRACE_COUNT}"
 
 
-def list_series(samples):
+def list_series(samples: list[Json]) -> Iterator[tuple[str, str, list[float], list[float]]]:
     """Yields the node, the name, the values and the median of each of PART_COUNT parts, for each series that is not all 0."""
     for node, name in sorted({(node, name) for sample in samples for node, values in sample["nodes"].items() for name in values}):
         values = [sample["nodes"][node][name] for sample in samples if name in sample["nodes"].get(node, {})]
@@ -86,14 +91,14 @@ def list_series(samples):
             yield node, name, values, [statistics.median(values[start:end]) for start, end in zip(bounds, bounds[1:])]
 
 
-def check_sample_coverage(history):
+def check_sample_coverage(history: History) -> Results:
     """The samples of the resources cover the whole load."""
     start, end = min(history.acknowledgement_times.values()), max(history.acknowledgement_times.values())
     for earlier, later in itertools.pairwise(sorted([start, end, *(sample["time"] for sample in history.entries["sample"])])):
         yield f"no sample from {earlier:.0f} to {later:.0f}" if later - earlier > MAX_SAMPLE_GAP else None
 
 
-def check_resources(history):
+def check_resources(history: History) -> Results:
     """No series grows from the second part of the run, when the store is full, to the last."""
     for node, name, _, medians in list_series(history.entries["sample"]):
         if name not in UNCHECKED_SERIES:

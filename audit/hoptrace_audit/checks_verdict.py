@@ -3,15 +3,19 @@
 import base64
 import itertools
 import math
+from collections.abc import Iterator, Sequence
 
 from .checks_api import expand_ranges
-from .history import parse_duration, parse_time
+from .history import History, Results, parse_duration, parse_time
 from .network import list_hop_switches, list_path_switches
+from .record import Json
 
 # A capture is timestamped when the datagram is sent, which can be this many seconds after it was marked.
 MAX_SEND_DELAY = 0.25
 MARK_BURST = 2
+PARTIAL_LOSS_RATE = 0.2
 ARMING_ALLOWANCE = 10
+MIN_THINNED_SAMPLE_COUNT = 66
 MAX_UNMARKED_DELAY = 1.0
 # Seconds before and after a fault that stops forwarding in which unmarked packets are not judged.
 FORWARDING_FAULT_MARGIN = 1.0
@@ -20,12 +24,21 @@ LOGGED_REASONS = {"silent_drop": "unknown", "acl_deny": "acl_deny", "exhaust_que
 MARK_FAULTS = ("strip_mark", "corrupt_mark")
 
 
-def decode_bitmap(text):
+def decode_bitmap(text: str) -> set[int]:
     bits = int.from_bytes(base64.b64decode(text), "little")
     return {index for index in range(bits.bit_length()) if bits >> index & 1}
 
 
-def list_true_sites(flow, direction):
+def get_loss_rate(fault: Json) -> float:
+    """A fault that spares packets by time, count or queue length has a rate below 1, taken as PARTIAL_LOSS_RATE."""
+    return float(fault.get("probability", PARTIAL_LOSS_RATE if {"duration", "packet_interval", "capacity"} & set(fault) else 1))
+
+
+def list_packet_ids(direction: Json, fate: str) -> set[int]:
+    return {packet_id for group in direction.get("packet_groups", []) if group["fate"] == fate for packet_id in decode_bitmap(group["packet_ids"])}
+
+
+def list_true_sites(flow: Json, direction: str) -> dict[tuple[str | None, ...], float]:
     """Returns the loss sites of one direction as (kind, previous switch, switch, reason, rule), with their probabilities."""
     hops = list_path_switches(flow, direction)
     sites = {}
@@ -34,35 +47,36 @@ def list_true_sites(flow, direction):
             continue
         index = fault["hop"] if direction == "forward" else len(hops) - 1 - fault["hop"]
         senders = hops[index - 1] if index else []
+        parts: tuple[Sequence[str | None], ...]
         if fault["kind"] == "link_drop":
             parts = ["before_hop"], hops[index], hops[index + 1], ["unknown"], [None]
         elif fault.get("queue") == "receive":
             parts = ["before_hop"], senders, hops[index], ["unknown"], [None]
         elif reason := fault.get("reason", LOGGED_REASONS.get(fault["kind"])):
             # A site has no previous switch at the first hop, or when several switches sent its packets.
-            parts = ["at_hop"], senders + [None] * (len(senders) != 1), hops[index], [reason], [fault.get("rule_id")]
+            parts = ["at_hop"], [*senders, *[None] * (len(senders) != 1)], hops[index], [reason], [fault.get("rule_id")]
         else:
             continue
-        sites.update(dict.fromkeys(itertools.product(*parts), fault.get("probability", 1)))
+        sites.update(dict.fromkeys(itertools.product(*parts), get_loss_rate(fault)))
     return sites
 
 
-def has_damaged_marks(flow):
+def has_damaged_marks(flow: Json) -> bool:
     return any(fault["kind"] in MARK_FAULTS for fault in flow["faults"]) or any(hop.get("link") == "vxlan" for hop in flow["path"])
 
 
-def has_traffic(flow, trace):
-    return flow["traffic"]["pattern"] != "idle" or trace["request"].get("probe", False)
+def has_traffic(flow: Json, trace: Json) -> bool:
+    return bool(flow["traffic"]["pattern"] != "idle" or trace["request"].get("probe"))
 
 
-def list_named_sites(history):
+def list_named_sites(history: History) -> Iterator[tuple[Json, Json, Json]]:
     for trace in history.list_decided_traces():
         for direction in trace["verdict"].get("directions", []):
             for site in direction.get("loss_sites", []):
                 yield trace, direction, site
 
 
-def check_named_sites(history):
+def check_named_sites(history: History) -> Results:
     """Every named site is an injected fault of its direction, with its reason and rule."""
     for trace, direction, site in list_named_sites(history):
         named = site["kind"], site.get("previous_switch_id"), site["switch_id"], site["drop"]["reason"], site["drop"].get("rule_id")
@@ -70,7 +84,7 @@ def check_named_sites(history):
         yield None if named in true_sites else f"{trace['id']} ({trace['request']['note']}) names {named}, expected one of {list(true_sites)}"
 
 
-def check_site_packets(history):
+def check_site_packets(history: History) -> Results:
     """In the capture, each lost packet was sent to the hop that a site names, and that hop never sent it on."""
     for trace, _, site in list_named_sites(history):
         lost_ids, datagrams = decode_bitmap(site["packet_ids"]), history.marks.get(trace["tag"], [])
@@ -84,14 +98,13 @@ def check_site_packets(history):
             yield None
 
 
-def check_no_loss(history):
+def check_no_loss(history: History) -> Results:
     """no_loss has no lost or unproven packet, and each delivered packet is in the capture on its last link."""
     for trace in history.list_decided_traces():
         flow = history.get_flow(trace)
         for direction in trace["verdict"].get("directions", []):
             is_forward = direction["direction"] == "forward"
-            delivered_ids = {packet_id for group in direction.get("packet_groups", []) if group["fate"] == "delivered"
-                             for packet_id in decode_bitmap(group["packet_ids"])}
+            delivered_ids = list_packet_ids(direction, "delivered")
             last_hop = flow["path"][-1 if is_forward else 0]["switch"]
             captured_ids = {datagram[1] for datagram in history.marks.get(trace["tag"], []) if datagram[4] == last_hop}
             if history.marks and delivered_ids - captured_ids:
@@ -102,14 +115,14 @@ def check_no_loss(history):
                 yield f"{trace['id']} ({trace['request']['note']}) has a wrong no_loss" if is_wrong else None
 
 
-def compute_offset_bounds(epoch):
+def compute_offset_bounds(epoch: Json) -> tuple[float, float]:
     """Returns the least and the greatest value that the hop's clock minus the collector's can have."""
     samples = [{name: int(value) for name, value in sample.items()} for sample in epoch.get("clock_samples", [])]
     return (max((sample.get("reply_time", 0) - sample.get("response_time", 0) for sample in samples), default=-math.inf),
             min((sample.get("receive_time", 0) - sample.get("request_time", 0) for sample in samples), default=math.inf))
 
 
-def has_passed_watermark(epoch, time):
+def has_passed_watermark(epoch: Json, time: float) -> bool:
     """Reports whether epoch is confirmed, and holds every record or gap of a watermark of time or later."""
     watermark = epoch.get("watermark")
     gaps = [{"first": gap.get("first_sequence", 0), "count": gap["record_count"]} for gap in epoch.get("gaps", [])]
@@ -117,14 +130,15 @@ def has_passed_watermark(epoch, time):
                 and expand_ranges(epoch.get("sequences", []) + gaps) >= set(range(watermark.get("record_count", 0))))
 
 
-def list_steps(evidence, trail):
+def list_steps(evidence: Json, trail: Json) -> list[Json]:
     """Returns the events of trail, each with its epoch and its times."""
     return [{**evidence["events"][step.get("event_index", 0)], "epoch": evidence["epochs"][step.get("epoch_index", 0)],
-             "first_time": int(step["first_time"]), "last_time": int(step["first_time"]) + int(step.get("time_span", 0))}
+             "first_time": int(step["first_time"]), "last_time": int(step["first_time"]) + int(step.get("time_span", 0)),
+             "mark_check": step.get("mark_check")}
             for step in trail["steps"]]
 
 
-def find_missing_proof(evidence, trail, site):
+def find_missing_proof(evidence: Json, trail: Json, site: Json) -> str | None:
     """Returns what trail lacks to prove a loss at site, or None."""
     steps = list_steps(evidence, trail)
     at_site = [step for step in steps if step["epoch"]["switch_id"] == site["switch_id"]]
@@ -147,38 +161,51 @@ def find_missing_proof(evidence, trail, site):
     return "a receiver epoch that was armed before the leave, with a watermark a transit bound after it"
 
 
-def check_site_evidence(history):
+def check_site_evidence(history: History) -> Results:
     """For each lost packet, the evidence has the confirmed arming, the previous hop's leave and the watermark."""
     for trace, _, site in list_named_sites(history):
         evidence, lost_ids = trace.get("evidence", {}), decode_bitmap(site["packet_ids"])
         trails = [trail for trail in evidence.get("trails", []) if decode_bitmap(trail["packet_ids"]) & lost_ids]
-        missing = {find_missing_proof(evidence, trail, site) for trail in trails} - {None}
+        missing = {proof for trail in trails if (proof := find_missing_proof(evidence, trail, site))}
         if lost_ids.difference(*(decode_bitmap(trail["packet_ids"]) for trail in trails)):
             missing.add("the records of a lost packet")
         yield f"{trace['id']} names {site['switch_id']} without {sorted(missing)}" if missing else None
 
 
-def check_conclusiveness(history):
+def is_excused(history: History, trace: Json) -> bool:
+    verdict, flow = trace["verdict"], history.get_flow(trace)
+    direction: Json = next((item for item in verdict.get("directions", []) if item["direction"] == verdict.get("direction")), {})
+    if verdict["reason"] == "unsampled_loss":
+        return any(rate < 1 for rate in list_true_sites(flow, direction["direction"]).values())
+    return (verdict["reason"] == "sample_incomplete" and direction.get("sample_limit") == "limited_by_competition"
+            and direction.get("delivered_count", 0) < MIN_THINNED_SAMPLE_COUNT
+            and any(other is not trace and history.get_flow(other) is flow and other["submit_time"] < trace["verdict_time"]
+                    and trace["submit_time"] < other["verdict_time"] for other in history.list_decided_traces()))
+
+
+def check_conclusiveness(history: History) -> Results:
     """A trace of 20 packets or more that met no tracer fault and was not cancelled is conclusive, unless its marks are damaged.
 
-    Its deadline must leave ARMING_ALLOWANCE beyond its window.
+    Its deadline must leave ARMING_ALLOWANCE beyond its window. A flow that loses packets may be unsampled_loss, and a
+    sample of under MIN_THINNED_SAMPLE_COUNT packets may be sample_incomplete if other traces of the flow took the rest.
     """
     first_fault_time = min((entry["start"] for entry in history.entries["fault"]), default=math.inf)
     for trace in history.list_decided_traces():
         if (parse_time(trace["verdict_time"]) < first_fault_time and trace["id"] not in history.cancelled_ids and trace["request"]["packet_cap"] >= 20
                 and parse_duration(trace["request"]["deadline"]) >= parse_duration(trace["request"]["window"]) + ARMING_ALLOWANCE
                 and not has_damaged_marks(history.get_flow(trace)) and has_traffic(history.get_flow(trace), trace)):
-            yield f"{trace['id']} ({trace['request']['note']}): {trace['summary']}" if trace["verdict"]["outcome"] == "inconclusive" else None
+            is_miss = trace["verdict"]["outcome"] == "inconclusive" and not is_excused(history, trace)
+            yield f"{trace['id']} ({trace['request']['note']}): {trace['summary']}" if is_miss else None
 
 
-def check_backlog(history):
+def check_backlog(history: History) -> Results:
     """Held records, and collectors that fail long before the deadline, cost no verdict for lack of records."""
     for trace in history.list_decided_traces():
         if trace["id"] not in history.cancelled_ids:
             yield f"{trace['id']}: {trace['summary']}" if trace["verdict"].get("reason") in ("records_incomplete", "hop_unreachable") else None
 
 
-def check_packet_cap(history):
+def check_packet_cap(history: History) -> Results:
     """Each tag in the capture belongs to a trace, and marks at most packet_cap packets, each with an ID of its own."""
     traces = {trace["tag"]: trace for trace in history.traces.values()}
     for tag, datagrams in history.marks.items():
@@ -192,10 +219,10 @@ def check_packet_cap(history):
             yield None
 
 
-def check_mark_rate(history):
+def check_mark_rate(history: History) -> Results:
     """A first hop sends at most marks_per_second * t + MARK_BURST marks of a trace in any t seconds."""
     for trace in history.traces.values():
-        times_by_switch = {}
+        times_by_switch: dict[str, dict[int, float]] = {}
         for time, packet_id, hop_index, source, _, _ in history.marks.get(trace["tag"], []):
             if hop_index == 1:
                 times_by_switch.setdefault(source, {}).setdefault(packet_id, time)
@@ -208,7 +235,7 @@ def check_mark_rate(history):
             yield None if excess <= MARK_BURST + rate * MAX_SEND_DELAY else f"{trace['id']}: {switch_id} marked {excess:.1f} more than {rate} a second"
 
 
-def list_judged_unmarked_packets(history):
+def list_judged_unmarked_packets(history: History) -> Iterator[tuple[str, float, int, float]]:
     """Yields the unmarked packets of healthy flows, except while a fault stops forwarding on their path."""
     end_time = max((rows[0] for entry in history.entries["unmarked_packets"] for rows in entry["packets"]), default=0)
     for entry in history.entries["unmarked_packets"]:
@@ -224,21 +251,21 @@ def list_judged_unmarked_packets(history):
                 yield entry["flow"], time, len(hops) - 1 - link_count, delay
 
 
-def check_unmarked_packets(history):
+def check_unmarked_packets(history: History) -> Results:
     """Each unmarked packet of a healthy flow crosses every link once, with its payload intact, within MAX_UNMARKED_DELAY."""
     for flow, time, missing_link_count, delay in list_judged_unmarked_packets(history):
         is_harmed = missing_link_count or delay > MAX_UNMARKED_DELAY
         yield f"{flow}: the packet of {time:.3f} missed {missing_link_count} links and took {delay:.3f} s" if is_harmed else None
 
 
-def check_tenant_counters(history):
+def check_tenant_counters(history: History) -> Results:
     """No switch altered an unmarked packet, or lost one to an error or a full queue that no fault caused."""
     for entry in history.entries["final_status"]:
         counts = entry["status"]["switches"]["unmarked"]
         yield f"the counters of unmarked packets are {counts}" if counts["altered"] or counts["lost_to_errors"] or counts["lost_to_queues"] else None
 
 
-def check_attachment(history):
+def check_attachment(history: History) -> Results:
     """Each marked packet that a switch sent in the capture has its leave record in the evidence or among the late records."""
     for trace in history.list_decided_traces():
         evidence = trace["evidence"]
@@ -252,7 +279,7 @@ def check_attachment(history):
         yield f"{trace['id']} lacks {len(missing)} leave records of {sorted({source for _, source in missing})}: {trace['summary']}" if missing else None
 
 
-def check_probes(history):
+def check_probes(history: History) -> Results:
     """With idle flows only, probes were marked, and no packet reached a guest."""
     for entry in history.entries["final_status"]:
         switches = entry["status"]["switches"]

@@ -1,21 +1,28 @@
 """One cluster under load, with a schedule of faults of controllers, collectors and switches."""
 
-import collections.abc
 import concurrent.futures
 import dataclasses
 import json
+import pathlib
 import time
+from collections.abc import Callable, Sequence
+from typing import TypeAlias
 
 from . import network
-from .capture import SWITCH_CLOCK_STEP, record_captures
+from .capture import SWITCH_CLOCK_STEP
 from .lab import Lab
-from .record import RecordWriter
-from .workload import LARGE_MIX, PEAK_MIX, PROBE_MIX, SHORT_DEADLINE_MIX, SKEWED_MIX, UNIFORM_MIX, RequestMix, Workload, record_final_state
+from .record import Json, RecordWriter
+from .trafficflows import generate_traffic_flows
+from .tunnelcapture import record_captures
+from .workload import LARGE_MIX, PEAK_MIX, PROBE_MIX, SHORT_DEADLINE_MIX, SKEWED_MIX, SMALL_CAP_MIX, UNIFORM_MIX, RequestMix, Workload, record_final_state
 
 FLOW_COUNT, LARGE_PACKETS_PER_SECOND = 34, 200
 IDLE_DURATION, FAULT_FREE_DURATION, MIGRATION_INTERVAL = 5, 20, 9
 
-# Each list holds pairs of a fault and the seconds until the next one. The two lists run at the same time.
+# Pairs of a fault and the seconds until the next one.
+Schedule: TypeAlias = Sequence[tuple[str, float]]
+
+# The two lists run at the same time.
 CLUSTER_FAULTS = [
     ("kill collector=busiest duration=5s", 2), ("kill controller=leader duration=4s", 8),
     ("pause collector=busiest duration=18s", 2), ("pause controller=leader duration=15s", 19),
@@ -67,19 +74,34 @@ PROCESS_FAULTS = [("kill_process switch=router-1 duration=2s", 14), ("hold_recor
                   ("pause_process switch=random duration=2s", 6), ("kill collector=busiest duration=2s", 0), ("kill_process switch=all duration=1s", 14)] * 2
 # With five controllers, two fail at a time.
 TICKET_FAULTS = [
-    ("kill controller=leader duration=9s", 2), ("kill controller=leader collector=busiest duration=5s", 12), ("restart switch=random role=gateway", 3),
-    ("partition controller=random count=2 duration=7s", 3), ("restart switch=random role=hypervisor count=6", 8),
-    ("pause controller=leader duration=8s", 1), ("empty_disk controller=follower duration=1s", 4), ("hold_records switch=all delay={min:\t0s,max:\t2s} duration=6s", 10),
-    ("restart switch=all loses_records=true", 4), ("kill controller=all collector=all duration=2s", 10), ("stop_agent switch=random role=gateway duration=3s", 8),
+    ("kill controller=leader duration=9s", 2), ("kill controller=leader collector=busiest duration=5s", 12),
+    ("restart switch=random role=gateway", 3), ("partition controller=random count=2 duration=7s", 3),
+    ("restart switch=random role=hypervisor count=6", 8), ("pause controller=leader duration=8s", 1),
+    ("empty_disk controller=follower duration=1s", 4), ("hold_records switch=all delay={min:\t0s,max:\t2s} duration=6s", 10),
+    ("restart switch=all loses_records=true", 4), ("kill controller=all collector=all duration=2s", 10),
+    ("stop_agent switch=random role=gateway duration=3s", 8),
 ]
 PROBE_FAULTS = [("restart switch=random count=8", 4), ("kill collector=busiest controller=leader duration=3s", 6), ("hold_records switch=all duration=4s", 5),
                 ("restart switch=all loses_records=true", 4), ("replay_requests switch=all delay=3s duration=8s", 2), ("restart switch=all", 8)]
 # Each hold ends before the attachment period of any trace that it affects.
-LATE_RECORD_FAULTS = [("hold_records switch=all delay={min:\t0s,max:\t2s} duration=9s", 7), ("kill collector=busiest duration=2s", 9),
-                      ("hold_records switch=random count=12 duration=10s", 8), ("pause collector=busiest duration=3s", 2), ("kill controller=leader duration=2s", 8)] * 2
+LATE_RECORD_FAULTS = [
+    ("hold_records switch=all delay={min:\t0s,max:\t2s} duration=9s", 7), ("kill collector=busiest duration=2s", 9),
+    ("hold_records switch=random count=12 duration=10s", 8), ("pause collector=busiest duration=3s", 2), ("kill controller=leader duration=2s", 8),
+] * 2
 SWITCH_CLOCK_FAULTS = [(f"step_clock switch=all offset={offset} duration=7s", 9) for offset in ("1h", "3s", "-1h", "30s", "-2s")]
 PEAK_FAULTS = [("hold_records switch=all delay={min:\t0s,max:\t2s} start=45s duration=15s", 55), ("kill collector=busiest controller=leader duration=5s", 10),
                ("restart switch=random count=4", 5)]
+TRAFFIC_FAULTS = [
+    ("kill collector=busiest start=25s duration=3s", 32), ("kill controller=leader duration=3s", 6), ("restart switch=random role=router count=2", 8),
+    ("pause collector=all duration=6s", 10), ("restart switch=random role=hypervisor count=4", 6), ("hold_records switch=all duration=5s", 8),
+    ("restart switch=random count=4 loses_records=true", 6), ("stop_agent switch=random role=router duration=4s", 8), ("kill collector=all duration=8s", 14),
+]
+# A router dies for longer than --switch-down-after, and others only seem to.
+HEALTH_FAULTS = [
+    ("kill switch=router-2 duration=75s", 10), ("partition switch=router-5 peers=[collector-1] duration=40s", 30),
+    ("kill collector=busiest duration=3s", 20), ("partition switch=router-6 duration=35s", 20), ("pause collector=all duration=25s", 32),
+    ("stall_datapath switch=random role=hypervisor count=3 duration=15s", 20),
+]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -87,14 +109,16 @@ class FaultPlan:
     """run selects the checks. The schedules run at the same time."""
 
     run: str
-    schedules: tuple
+    schedules: tuple[Schedule, ...]
     mix: RequestMix
     traces_per_second: int
-    generate_flows: collections.abc.Callable = network.generate_flows
+    generate_flows: Callable[[int, int], list[Json]] = network.generate_flows
     has_capture: bool = False
-    packets_per_second: int = network.PACKETS_PER_SECOND
+    # It replaces the rate of every flow.
+    packets_per_second: int | None = None
     flow_count: int = FLOW_COUNT
     controller_count: int = 3
+    switch_down_after: int = 60
 
 
 ALL_FAULTS_PLAN = FaultPlan("faults", (CLUSTER_FAULTS, SWITCH_FAULTS), UNIFORM_MIX, 10, has_capture=True)
@@ -105,30 +129,33 @@ TICKET_PLAN = FaultPlan("tickets", (TICKET_FAULTS,), SKEWED_MIX, 10, network.gen
 PROBE_PLAN = FaultPlan("probes", (PROBE_FAULTS,), PROBE_MIX, 10, network.generate_idle_flows, has_capture=True)
 LATE_RECORD_PLAN = FaultPlan("late_records", (LATE_RECORD_FAULTS,), SHORT_DEADLINE_MIX, 8, has_capture=True)
 SWITCH_CLOCK_PLAN = FaultPlan("switch_clocks", (SWITCH_CLOCK_FAULTS,), UNIFORM_MIX, 10, network.generate_link_flows)
+TRAFFIC_PLAN = FaultPlan("traffic", (TRAFFIC_FAULTS,), SMALL_CAP_MIX, 12, generate_traffic_flows, has_capture=True, flow_count=54)
+HEALTH_PLAN = FaultPlan("health", (HEALTH_FAULTS,), SKEWED_MIX, 6, network.generate_varied_flows, has_capture=True, switch_down_after=20)
 PEAK_PLAN = FaultPlan("peak", (PEAK_FAULTS,), PEAK_MIX, 80, flow_count=204)
 
 
-def inject_faults(lab, schedule):
+def inject_faults(lab: Lab, schedule: Schedule) -> None:
     for definition, interval in schedule:
         lab.inject_fault(definition)
         time.sleep(interval)
 
 
-def list_migrations(flows):
+def list_migrations(flows: list[Json]) -> Schedule:
     """Returns a schedule that moves each migrating VM. Every second one leaves the inventory stale."""
     return [(f"migrate --flow={flow['name']} hop=first to={flow['later_first_hop']} stale_inventory={json.dumps(index % 2 == 1)}", MIGRATION_INTERVAL)
             for index, flow in enumerate(flow for flow in flows if "later_first_hop" in flow)]
 
 
-def run_faults(binary_directory, directory, seed, plan, arming):
+def run_faults(binary_directory: pathlib.Path, directory: pathlib.Path, seed: int, plan: FaultPlan, arming: str) -> None:
     flows = plan.generate_flows(seed, plan.flow_count)
     for flow in flows:
-        flow["traffic"]["packets_per_second"] = plan.packets_per_second
+        flow["traffic"]["packets_per_second"] = plan.packets_per_second or flow["traffic"].get("packets_per_second", network.PACKETS_PER_SECOND)
     record = RecordWriter(directory / "record.jsonl.gz")
-    scenario = network.build_scenario(flows, [f"--max-packet-cap={max(plan.mix.packet_caps)}"], plan.controller_count)
+    arguments = [f"--max-packet-cap={max(plan.mix.packet_caps)}", f"--switch-down-after={plan.switch_down_after}s"]
+    scenario = network.build_scenario(flows, arguments, plan.controller_count)
     with Lab(binary_directory, directory, scenario, record, ["--seed", str(seed), "--arming", arming, *["--capture"] * plan.has_capture]) as lab:
         status = lab.get_status()
-        record.append("setup", run=plan.run, flows=flows, status=status)
+        record.append("setup", run=plan.run, flows=flows, status=status, switch_down_after=plan.switch_down_after)
         time.sleep(IDLE_DURATION)
         with Workload(lab.client, status["requests"], plan.traces_per_second, seed, mix=plan.mix) as workload:
             time.sleep(FAULT_FREE_DURATION)

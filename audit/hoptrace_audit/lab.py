@@ -1,13 +1,17 @@
 """Runs `hoptrace-lab up` and injects faults through its command line."""
 
 import json
+import pathlib
 import re
 import signal
 import subprocess
 import time
 import urllib.request
+from collections.abc import Callable
+from typing import Self
 
 from .api import Client
+from .record import Json, RecordWriter
 
 START_TIMEOUT = 120
 COMMAND_TIMEOUT = 120
@@ -15,21 +19,19 @@ COMMAND_TIMEOUT = 120
 COLLECTOR_START = re.compile(r'"msg":"starting".*?"time":"([^"]+)","level":"INFO","msg":"live collectors changed"', re.S)
 
 
-def wait_until(get_result, timeout, description):
-    """Returns the first true result of get_result."""
+def wait_until(get_result: Callable[[], object], timeout: float, description: str) -> None:
     deadline = time.monotonic() + timeout
-    while not (result := get_result()):
+    while not get_result():
         if time.monotonic() > deadline:
             raise TimeoutError(f"{description} did not happen within {timeout} s")
         time.sleep(0.1)
-    return result
 
 
-def fetch_text(address, path):
+def fetch_text(address: str, path: str) -> str:
     """Returns the body of path on a metrics address, or "" unless the status is 200."""
     try:
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{address}{path}", timeout=2) as response:
-            return response.read().decode()
+            return str(response.read(), "utf-8")
     except OSError:
         return ""
 
@@ -37,7 +39,8 @@ def fetch_text(address, path):
 class Lab:
     """A context manager. The lab keeps its files in directory/lab."""
 
-    def __init__(self, binary_directory, directory, scenario, record, arguments):
+    def __init__(self, binary_directory: pathlib.Path, directory: pathlib.Path, scenario: Json, record: RecordWriter,
+                 arguments: list[str | pathlib.Path]) -> None:
         self.binary_directory, self.record = binary_directory, record
         self.directory = directory / "lab"
         scenario_path = directory / "scenario.yaml"
@@ -48,7 +51,7 @@ class Lab:
                 [binary_directory / "hoptrace-lab", "up", scenario_path, "--work-directory", self.directory, *arguments],
                 stdout=log, stderr=log)
 
-    def __enter__(self):
+    def __enter__(self) -> Self:
         try:
             wait_until(lambda: self.process.poll() is not None or "Ctrl-C" in self._log_path.read_text(), START_TIMEOUT, "the lab's start")
             if self.process.poll() is not None:
@@ -56,25 +59,26 @@ class Lab:
         except BaseException:
             self.process.kill()
             raise
-        servers = re.search(r"HOPTRACE_SERVER=(\S+)", self._log_path.read_text())[1].split(",")
+        servers = re.findall(r"HOPTRACE_SERVER=(\S+)", self._log_path.read_text())[0].split(",")
         self.client = Client(servers, self.directory / "authority/ca.pem", (self.directory / "token").read_text().strip(), self.record)
         return self
 
-    def __exit__(self, *_):
+    def __exit__(self, *_: object) -> None:
         self.process.send_signal(signal.SIGINT)
         self.record.append("lab_exit", exit_code=self.process.wait(COMMAND_TIMEOUT), log=self._log_path.read_text())
-        self.record.append("collector_starts", times=[text for path in self.directory.glob("logs/collector-*") for text in COLLECTOR_START.findall(path.read_text())])
+        logs = [path.read_text() for path in self.directory.glob("logs/collector-*")]
+        self.record.append("collector_starts", times=[text for log in logs for text in COLLECTOR_START.findall(log)])
 
-    def run_command(self, *arguments):
+    def run_command(self, *arguments: str | pathlib.Path) -> subprocess.CompletedProcess[str]:
         return subprocess.run([self.binary_directory / "hoptrace-lab", *arguments, "--work-directory", self.directory],
                               capture_output=True, text=True, timeout=COMMAND_TIMEOUT, check=False)
 
-    def get_status(self):
+    def get_status(self) -> Json:
         result = self.run_command("status")
         result.check_returncode()
-        return json.loads(result.stdout)
+        return dict(json.loads(result.stdout))
 
-    def inject_fault(self, definition):
+    def inject_fault(self, definition: str) -> None:
         """definition is a kind, followed by KEY=VALUE words."""
         start = time.time()
         result = self.run_command("fault", "inject", *definition.split(" "))

@@ -1,18 +1,25 @@
 """Shows that each check can fail: alters an excerpt of a real record in one way, and expects a new violation."""
 
 import json
+from collections.abc import Callable, Iterable
+from typing import Any, TypeAlias
 
 from . import checks_api, checks_list, checks_time, checks_verdict
-from .history import History
+from .history import Check, History, Results
+from .record import Json
 
 EXCERPT_CALL_COUNT, EXCERPT_PACKET_COUNT = 400, 100
+# A function that alters entries, and the check that must detect it.
+Mutation: TypeAlias = tuple[Callable[[list[Json]], None], Check]
 
 
-def build_excerpt(entries):
+def build_excerpt(entries: Iterable[Json]) -> list[Json]:
     """Keeps the calls that concern the first traces, and those with late records. Other entries are kept or shortened."""
     excerpt, trace_ids, list_count = [], set(), 0
     for entry in entries:
         trace = entry.get("response", {}).get("trace", {})
+        if entry["kind"].startswith("guest_"):
+            continue
         if entry["kind"] != "call":
             excerpt.append({**entry, "packets": entry["packets"][:EXCERPT_PACKET_COUNT]} if "packets" in entry else entry)
         elif trace.get("id") in trace_ids or entry["status"] == 429 or trace and (len(excerpt) < EXCERPT_CALL_COUNT or "late_records" in trace):
@@ -24,169 +31,171 @@ def build_excerpt(entries):
     return excerpt
 
 
-def find_entry(entries, kind, predicate=bool):
+def find_entry(entries: list[Json], kind: str, predicate: Callable[[Json], object] = bool) -> Json:
     return next(entry for entry in entries if entry["kind"] == kind and predicate(entry))
 
 
-def find_copies(entries, predicate):
+def find_copies(entries: list[Json], predicate: Callable[[Json], object]) -> list[Json]:
     """Returns every response's copy of the first finished and exported trace that satisfies predicate."""
     traces = [entry["response"]["trace"] for entry in entries if "trace" in entry.get("response", {})]
     trace_id = next(trace["id"] for trace in traces if "evidence" in trace and trace.get("attachment_finished") and predicate(trace))
     return [trace for trace in traces if trace["id"] == trace_id]
 
 
-def find_export(entries, predicate=bool):
+def find_export(entries: list[Json], predicate: Callable[[Json], object] = bool) -> Json:
     """Returns the copy of a trace that History keeps."""
     return next(trace for trace in find_copies(entries, predicate) if "evidence" in trace and trace.get("attachment_finished"))
 
 
-def get_site(trace):
-    return trace["verdict"].get("directions", [{}])[0].get("loss_sites", [{}])[0]
+def get_site(trace: Json) -> Json:
+    site: Json = trace["verdict"].get("directions", [{}])[0].get("loss_sites", [{}])[0]
+    return site
 
 
-def find_site_export(entries, kind):
+def find_site_export(entries: list[Json], kind: str) -> Json:
     return find_export(entries, lambda trace: get_site(trace).get("kind") == kind and "previous_switch_id" in get_site(trace))
 
 
-def find_healthy_export(entries):
+def find_healthy_export(entries: list[Json]) -> Json:
     return find_export(entries, lambda trace: trace["verdict"]["outcome"] == "no_loss" and trace["request"]["packet_cap"] >= 20)
 
 
-def find_datagrams(entries, trace):
-    return find_entry(entries, "marks", lambda entry: entry["tag"] == trace["tag"])["datagrams"]
+def find_datagrams(entries: list[Json], trace: Json) -> list[list[Any]]:
+    datagrams: list[list[Any]] = find_entry(entries, "marks", lambda entry: entry["tag"] == trace["tag"])["datagrams"]
+    return datagrams
 
 
-def append_read(entries, status, trace):
+def append_read(entries: list[Json], status: int, trace: Json) -> None:
     entries.append({"kind": "call", "method": "GetTrace", "server": "", "request": {"id": trace["id"]}, "status": status,
                     "response": {"trace": trace}, "start": 2.0**32, "end": 2.0**32})
 
 
-def remove_verdict(entries):
+def remove_verdict(entries: list[Json]) -> None:
     for trace in find_copies(entries, bool):
         trace.pop("verdict", None)
 
 
-def change_verdict(entries):
+def change_verdict(entries: list[Json]) -> None:
     append_read(entries, 200, {**find_export(entries), "summary": "another"})
 
 
-def change_evidence(entries):
+def change_evidence(entries: list[Json]) -> None:
     append_read(entries, 200, {**find_export(entries), "evidence": {}})
 
 
-def lose_trace(entries):
+def lose_trace(entries: list[Json]) -> None:
     append_read(entries, 404, find_export(entries))
 
 
-def duplicate_trace(entries):
+def duplicate_trace(entries: list[Json]) -> None:
     append_read(entries, 200, {**find_export(entries), "id": "another", "tag": "1"})
 
 
-def add_stale_read(entries):
+def add_stale_read(entries: list[Json]) -> None:
     append_read(entries, 200, {name: value for name, value in find_export(entries).items() if name != "verdict"})
 
 
-def shorten_deadline(entries):
+def shorten_deadline(entries: list[Json]) -> None:
     find_export(entries)["request"]["deadline"] = f"{-checks_time.MAX_OUTAGE}s"
 
 
-def add_internal_error(entries):
+def add_internal_error(entries: list[Json]) -> None:
     append_read(entries, 500, find_export(entries))
 
 
-def list_another_vm(entries):
+def list_another_vm(entries: list[Json]) -> None:
     find_entry(entries, "call", lambda entry: entry["method"] == "ListTraces")["request"]["vm"] = "another"
 
 
-def remove_reason(entries):
+def remove_reason(entries: list[Json]) -> None:
     find_healthy_export(entries)["verdict"]["outcome"] = "inconclusive"
 
 
-def make_all_inconclusive(entries):
+def make_all_inconclusive(entries: list[Json]) -> None:
     for entry in entries:
         entry.get("response", {}).get("trace", {}).get("verdict", {}).update(outcome="inconclusive", reason="hop_not_armed")
 
 
-def attach_record_twice(entries):
+def attach_record_twice(entries: list[Json]) -> None:
     trace = find_export(entries, lambda trace: any("sequence_deltas" in late["batch"] for late in trace.get("late_records", [])))
     trace["late_records"] *= 2
     trace["late_record_count"] *= 2
 
 
-def blame_previous_hop(entries):
+def blame_previous_hop(entries: list[Json]) -> None:
     site = get_site(find_site_export(entries, "at_hop"))
     site["switch_id"] = site["previous_switch_id"]
 
 
-def remove_confirmation(entries):
+def remove_confirmation(entries: list[Json]) -> None:
     for epoch in find_site_export(entries, "at_hop")["evidence"]["epochs"]:
         epoch.pop("confirmed", None)
 
 
-def remove_held_records(entries):
+def remove_held_records(entries: list[Json]) -> None:
     for epoch in find_site_export(entries, "at_hop")["evidence"]["epochs"]:
         epoch["sequences"] = []
 
 
-def remove_leave_records(entries):
+def remove_leave_records(entries: list[Json]) -> None:
     for event in find_site_export(entries, "before_hop")["evidence"]["events"]:
         event["kind"] = "arrive"
 
 
-def raise_transit_bound(entries):
+def raise_transit_bound(entries: list[Json]) -> None:
     find_site_export(entries, "before_hop")["evidence"]["transit_bound"] = str(10**12)
 
 
-def arm_late(entries):
+def arm_late(entries: list[Json]) -> None:
     for epoch in find_site_export(entries, "before_hop")["evidence"]["epochs"]:
         epoch["armed_since"] = epoch.get("watermark", {}).get("time", "0")
 
 
-def hide_loss(entries):
+def hide_loss(entries: list[Json]) -> None:
     find_site_export(entries, "at_hop")["verdict"]["directions"][0]["outcome"] = "no_loss"
 
 
-def remove_delivery(entries):
+def remove_delivery(entries: list[Json]) -> None:
     find_datagrams(entries, find_healthy_export(entries)).clear()
 
 
-def exceed_cap(entries):
+def exceed_cap(entries: list[Json]) -> None:
     trace = find_healthy_export(entries)
     datagrams = find_datagrams(entries, trace)
     datagrams += [[0, packet_id, 2, "", "", None] for packet_id in range(trace["request"]["packet_cap"] + 1)]
 
 
-def reuse_packet_id(entries):
+def reuse_packet_id(entries: list[Json]) -> None:
     find_datagrams(entries, find_healthy_export(entries)).extend([0, 0, 2, "", "", payload_checksum] for payload_checksum in (1, 2))
 
 
-def mark_in_burst(entries):
+def mark_in_burst(entries: list[Json]) -> None:
     for datagram in find_datagrams(entries, find_healthy_export(entries)):
         datagram[0] = 0
 
 
-def drop_unmarked_packet(entries):
+def drop_unmarked_packet(entries: list[Json]) -> None:
     min(find_entry(entries, "unmarked_packets")["packets"])[1] -= 1
 
 
-def delay_unmarked_packet(entries):
+def delay_unmarked_packet(entries: list[Json]) -> None:
     min(find_entry(entries, "unmarked_packets")["packets"])[2] = 2
 
 
-def leave_rule(entries):
+def leave_rule(entries: list[Json]) -> None:
     find_entry(entries, "final_status")["status"]["switches"]["agents"]["trace_rule_count"] = 1
 
 
-def create_refused_trace(entries):
+def create_refused_trace(entries: list[Json]) -> None:
     refused = find_entry(entries, "call", lambda entry: entry["status"] == 429)
     append_read(entries, 200, {"id": "another", "request": refused["request"]["request"]})
 
 
-def admit_viewer(entries):
+def admit_viewer(entries: list[Json]) -> None:
     find_entry(entries, "expectation", lambda entry: entry["expected"] == "permission_denied")["actual"] = "admitted"
 
 
-MUTATIONS_BY_RUN = {
+MUTATIONS_BY_RUN: dict[str, list[Mutation]] = {
     "faults": [
         (remove_verdict, checks_api.check_one_verdict), (change_verdict, checks_api.check_one_verdict),
         (change_evidence, checks_api.check_immutability), (lose_trace, checks_api.check_durability),
@@ -207,7 +216,7 @@ MUTATIONS_BY_RUN = {
 }
 
 
-def check_mutations(entries, mutations):
+def check_mutations(entries: Iterable[Json], mutations: list[Mutation]) -> Results:
     """Yields None for each mutation that its check detects."""
     text = json.dumps(build_excerpt(entries))
     original = History(json.loads(text))

@@ -1,6 +1,9 @@
 """Generates flows whose paths and faults are known, and the scenario that holds them."""
 
 import random
+from collections.abc import Iterable
+
+from .record import Json
 
 HOST_COUNT, ROUTER_COUNT, NAT_COUNT, LOAD_BALANCER_COUNT, BRANCH_COUNT, GATEWAY_COUNT = 24, 8, 2, 2, 3, 2
 COLLECTOR_COUNT = 3
@@ -8,7 +11,7 @@ PACKETS_PER_SECOND = 40
 ATTACHMENT_PERIOD = 15
 
 # Each flow takes the next entry. The last six lose no packet, and can look like loss.
-FAULT_TEMPLATES = [
+FAULT_TEMPLATES: list[list[Json]] = [
     [],
     [{"kind": "silent_drop"}],
     [{"kind": "link_drop"}],
@@ -31,7 +34,7 @@ LOSS_TEMPLATE_COUNT = 11
 TICKET_VARIANTS = ("from-outside", "to-outside", "inbound", "wildcard", "icmp", "small-mtu", "plain-vxlan", "migrating")
 
 
-def generate_path(generator):
+def generate_path(generator: random.Random) -> list[Json]:
     hosts = [{"switch": f"host-{number}", "role": "hypervisor"} for number in generator.sample(range(HOST_COUNT), 2)]
     middle = [{"switch": f"router-{number}", "role": "router"} for number in generator.sample(range(ROUTER_COUNT), generator.randint(2, 4))]
     if generator.random() < 0.4:
@@ -41,15 +44,16 @@ def generate_path(generator):
     return [hosts[0], *middle, hosts[1]]
 
 
-def generate_flows(seed, flow_count, templates=FAULT_TEMPLATES):
-    """Returns flow groups. A fault's hop is an index into the path, never the first or the last but for a denial."""
+def generate_flows(seed: int, flow_count: int, templates: list[list[Json]] = FAULT_TEMPLATES) -> list[Json]:
+    """Returns flow groups. A fault's hop is an index into the path, and is the first or the last only for a denial or by its template."""
     generator = random.Random(seed)
     flows = []
     for index in range(flow_count):
         path = generate_path(generator)
         template = templates[index % len(templates)]
         hop_indexes = generator.sample(range(1, len(path) - 1), len(template))
-        faults = [{"direction": "forward", **fault, "hop": generator.choice([0, len(path) - 1]) if fault["kind"] == "acl_deny" else hop_index}
+        faults = [{"direction": "forward", **fault,
+                   "hop": generator.choice([0, len(path) - 1]) if fault["kind"] == "acl_deny" else fault.get("hop", hop_index) % len(path)}
                   for fault, hop_index in zip(template, hop_indexes)]
         faults += [{"kind": "swap_ids", "hop": hop_index} for hop_index, hop in enumerate(path) if hop["role"] in ("nat", "load_balancer")]
         flows.append({
@@ -62,7 +66,7 @@ def generate_flows(seed, flow_count, templates=FAULT_TEMPLATES):
 
 
 # The templates of generate_varied_flows. A fault's direction defaults to forward.
-VARIED_FAULT_TEMPLATES = [
+VARIED_FAULT_TEMPLATES: list[list[Json]] = [
     [],
     [{"kind": "silent_drop", "probability": 0.02}],
     [{"kind": "silent_drop", "direction": "reply"}],
@@ -79,7 +83,7 @@ VARIED_FAULT_TEMPLATES = [
 ]
 
 
-def generate_varied_flows(seed, flow_count):
+def generate_varied_flows(seed: int, flow_count: int) -> list[Json]:
     """Returns flows with replies, rare losses, reply faults, bursts and, for a forward fault or none, two ECMP branches."""
     generator = random.Random(seed)
     flows = generate_flows(seed, flow_count, VARIED_FAULT_TEMPLATES)
@@ -93,20 +97,20 @@ def generate_varied_flows(seed, flow_count):
     return flows
 
 
-def generate_link_flows(seed, flow_count):
+def generate_link_flows(seed: int, flow_count: int) -> list[Json]:
     """Returns flows whose verdict rests on counters or on the transit time of a link."""
     return generate_flows(seed, flow_count, [[{"kind": "strip_mark", "on_link": True}], [{"kind": "link_drop"}], [{"kind": "strip_mark", "on_link": True}],
                                              [{"kind": "link_delay", "delay": "600ms", "probability": 0.5}], [{"kind": "link_drop", "probability": 0.3}]])
 
 
-def generate_idle_flows(seed, flow_count):
+def generate_idle_flows(seed: int, flow_count: int) -> list[Json]:
     flows = generate_flows(seed, flow_count)
     for flow in flows:
         flow.update(traffic={"pattern": "idle"}, trace={"probe": True})
     return flows
 
 
-def generate_ticket_flows(seed, flow_count):
+def generate_ticket_flows(seed: int, flow_count: int) -> list[Json]:
     """Returns flows from and to the outside, inbound traces, wildcards, ICMP, small MTUs, plain VXLAN and VMs that migrate."""
     generator = random.Random(seed)
     flows = generate_flows(seed, flow_count, FAULT_TEMPLATES[:LOSS_TEMPLATE_COUNT])
@@ -138,14 +142,14 @@ def generate_ticket_flows(seed, flow_count):
     return flows
 
 
-def build_flow_group(flow):
+def build_flow_group(flow: Json) -> Json:
     """Returns flow in the lab's format, which lists the outside in the path, and gives it no hop index."""
     outside = [{"role": "outside"}]
     before, after = (outside * (flow["path"][index]["role"] == "gateway") for index in (0, -1))
     return {**{key: value for key, value in flow.items() if key != "later_first_hop"}, "path": before + flow["path"] + after}
 
 
-def list_path_switches(flow, direction):
+def list_path_switches(flow: Json, direction: str) -> list[list[str]]:
     """Returns the switches that a packet may cross at each hop index of direction."""
     hops = [list_hop_switches(hop) for hop in flow["path"]]
     if "later_first_hop" in flow:
@@ -153,11 +157,11 @@ def list_path_switches(flow, direction):
     return hops if direction == "forward" else hops[::-1]
 
 
-def list_hop_switches(hop):
+def list_hop_switches(hop: Json) -> list[str]:
     return hop.get("switches") or [hop["switch"]]
 
 
-def build_scenario(flows, controller_arguments=(), controller_count=3):
+def build_scenario(flows: list[Json], controller_arguments: Iterable[str] = (), controller_count: int = 3) -> Json:
     return {
         "cluster": {"controller_count": controller_count, "collector_count": COLLECTOR_COUNT, "switch_process_count": 2,
                     "attachment_period": f"{ATTACHMENT_PERIOD}s", "controller_arguments": list(controller_arguments)},

@@ -1,24 +1,29 @@
-"""An operator's tasks under load: backup, restore into a new cluster, replacing controllers, and an upgrade."""
+"""An operator's tasks under load: backup, restore into a new cluster, and replacing controllers."""
 
 import json
+import pathlib
 import shutil
 import time
 
 from . import guards, network
+from .api import Client
+from .collectorguards import exercise_commits, exercise_store_access
 from .deployment import Deployment
 from .guards import record_expectation
 from .lab import Lab, wait_until
-from .record import RecordWriter
+from .record import Json, RecordWriter
+from .tenantguards import exercise_tenant_limits
 from .workload import Workload, list_all_traces, record_final_state
 
 FLOW_COUNT, GUARD_FLOW_COUNT, TRACES_PER_SECOND = 11, 5, 4
+SILENT_FLOW_INDEX = 1
 LOAD_DURATION, MAX_CLEANUP_INTERVAL = 15, 90
 EXPORT_COUNT, IMPORT_SWITCH_COUNT = 8, 20000
 EXIT_CODES = {"no_loss": 0, "denied": 3, "dropped": 4, "inconclusive": 5}
 CONTROLLERS, NEW_CONTROLLER, COLLECTORS = ["ctl-1", "ctl-2", "ctl-3"], "ctl-4", ["col-1", "col-2"]
 
 
-def take_backup(lab, deployment, requests, seed):
+def take_backup(lab: Lab, deployment: Deployment, requests: dict[str, Json], seed: int) -> tuple[list[Json], list[Json]]:
     """Backs up the lab's cluster under load. Returns the traces from before the backup, and all traces."""
     with Workload(lab.client, requests, TRACES_PER_SECOND, seed):
         time.sleep(LOAD_DURATION)
@@ -28,7 +33,7 @@ def take_backup(lab, deployment, requests, seed):
     return earlier_traces, list_all_traces(lab.client)
 
 
-def restore_backup(record, deployment, client, earlier_traces):
+def restore_backup(record: RecordWriter, deployment: Deployment, client: Client, earlier_traces: list[Json]) -> None:
     backup = deployment.directory / "backup"
     content, damaged = backup.read_bytes(), backup.with_name("damaged")
     middle = len(content) // 2
@@ -48,7 +53,7 @@ def restore_backup(record, deployment, client, earlier_traces):
     record_expectation(record, "running traces end with restored_from_backup", "restored_from_backup" in end_causes, True)
 
 
-def replace_controllers(record, deployment, client):
+def replace_controllers(record: RecordWriter, deployment: Deployment, client: Client) -> None:
     """Replaces the machine of ctl-2 at its address and ctl-1 by ctl-4 at another, then leaves those two as the quorum."""
     deployment.kill_node("ctl-2")
     shutil.rmtree(deployment.directory / "ctl-2.data")
@@ -66,7 +71,7 @@ def replace_controllers(record, deployment, client):
     deployment.wait_until_ready(NEW_CONTROLLER)
     client.servers[0] = deployment.get_address(NEW_CONTROLLER, "service")
 
-    def list_voters():
+    def list_voters() -> list[str]:
         listed = client.call_with_retries("ListMembers", {}, service="AdminService")[1]["members"]
         return sorted(member.get("name", "") for member in listed if not member.get("learner"))
 
@@ -78,7 +83,7 @@ def replace_controllers(record, deployment, client):
     deployment.kill_node("ctl-3")
 
 
-def exercise_command_line(record, deployment, client):
+def exercise_command_line(record: RecordWriter, deployment: Deployment, client: Client) -> None:
     """Checks the exit code and the export of recent traces, and that an invalid import changes nothing."""
     path = deployment.directory / "export.json"
     for outcome, exit_code in EXIT_CODES.items():
@@ -87,19 +92,19 @@ def exercise_command_line(record, deployment, client):
             path.write_text(deployment.run_command("get", trace["id"], "-o", "json", client=client).stdout)
             record_expectation(record, f"verify accepts {trace['id']}", deployment.run_command("verify", path).returncode, 0)
 
-    def get_inventory_counts():
+    def get_inventory_counts() -> list[str]:
         status = client.call_with_retries("GetStatus", {})[1]
         return [status["switch_count"], status["vm_count"]]
 
     earlier_counts, path = get_inventory_counts(), deployment.directory / "inventory.jsonl"
-    entries = [{"kind": "switch", "id": f"switch-{number}", "agent_address": "127.0.0.1:1"} for number in range(IMPORT_SWITCH_COUNT)]
+    entries: list[Json] = [{"kind": "switch", "id": f"switch-{number}", "agent_address": "127.0.0.1:1"} for number in range(IMPORT_SWITCH_COUNT)]
     entries.append({"kind": "nic", "vm": "vm", "name": "eth0", "switch_id": "absent", "network_id": "absent", "addresses": ["10.0.0.1"]})
     path.write_text("".join(json.dumps(entry) + "\n" for entry in entries))
     record_expectation(record, "an import with a dangling reference", deployment.run_command("inventory", "import", path, client=client).returncode, 2)
     record_expectation(record, "the inventory after a failed import", get_inventory_counts(), earlier_counts)
 
 
-def verify_altered_export(record, deployment, client):
+def verify_altered_export(record: RecordWriter, deployment: Deployment, client: Client) -> None:
     trace = client.call_with_retries("ListTraces", {"outcome": "dropped"})[1]["traces"][0]
     export = json.loads(deployment.run_command("get", trace["id"], "-o", "json", client=client).stdout)
     path = deployment.directory / "export.json"
@@ -110,7 +115,7 @@ def verify_altered_export(record, deployment, client):
     record_expectation(record, "verify refuses another hop", deployment.run_command("verify", path).returncode, 6)
 
 
-def run_wrong_clock(binary_directory, directory, seed):
+def run_wrong_clock(binary_directory: pathlib.Path, directory: pathlib.Path, seed: int) -> None:
     """Restarts a controller with its wall clock more than the retention ahead, and keeps it so for a cleanup pass."""
     flows = network.generate_flows(seed, FLOW_COUNT)
     record = RecordWriter(directory / "record.jsonl.gz")
@@ -127,26 +132,7 @@ def run_wrong_clock(binary_directory, directory, seed):
     record.close()
 
 
-def run_upgrade(binary_directory, directory, seed, earlier_binary):
-    """Starts the cluster from earlier_binary, and upgrades one node after another under load."""
-    flows = network.generate_flows(seed, FLOW_COUNT)
-    record = RecordWriter(directory / "record.jsonl.gz")
-    installed_binary = directory / "hoptrace"
-    shutil.copy(earlier_binary, installed_binary)
-    with Lab(binary_directory, directory, network.build_scenario(flows), record, ["--seed", str(seed), "--hoptrace-binary", installed_binary]) as lab:
-        status = lab.get_status()
-        record.append("setup", run="upgrade", flows=flows, status=status)
-        with Workload(lab.client, status["requests"], 2 * TRACES_PER_SECOND, seed) as workload:
-            time.sleep(2 * LOAD_DURATION)
-            installed_binary.unlink()
-            shutil.copy(binary_directory / "hoptrace", installed_binary)
-            lab.inject_fault("restart controller=all collector=all")
-            time.sleep(2 * LOAD_DURATION)
-        record_final_state(lab, lab.client, workload.trace_ids)
-    record.close()
-
-
-def run_operator_tasks(binary_directory, directory, seed):
+def run_operator_tasks(binary_directory: pathlib.Path, directory: pathlib.Path, seed: int) -> None:
     """Writes guards.jsonl.gz for the guards, and record.jsonl.gz for the restored cluster."""
     flows = network.generate_flows(seed, FLOW_COUNT + GUARD_FLOW_COUNT, network.FAULT_TEMPLATES[:FLOW_COUNT])
     original_record, guard_record, record = (RecordWriter(directory / f"{name}.jsonl.gz") for name in ("original", "guards", "record"))
@@ -177,6 +163,9 @@ def run_operator_tasks(binary_directory, directory, seed):
         guards.exercise_stalled_request(guard_record, admin)
         guards.exercise_invalid_requests(guard_record, admin, requests[-1][1])
         guards.exercise_admission(guard_record, admin, tracer, guard_requests)
+        exercise_tenant_limits(guard_record, deployment, admin, *list(guard_requests.items())[1:3])
+        exercise_store_access(guard_record, deployment, CONTROLLERS[0])
+        exercise_commits(guard_record, lab, deployment, CONTROLLERS[0], admin, *requests[SILENT_FLOW_INDEX])
         record.append("earlier_traces", ids=[trace["id"] for trace in list_all_traces(admin)])
 
         with Workload(client, load_requests, TRACES_PER_SECOND, seed + 1, key_prefix="restored-") as workload:

@@ -1,16 +1,16 @@
 """More submissions than the cluster admits, from clients that abandon slow attempts, while the store is slow or fails over."""
 
 import concurrent.futures
-import itertools
+import pathlib
 import random
 import threading
 import time
 
 from . import network
-from .api import is_retryable
+from .api import Client, is_retryable
 from .faultrun import inject_faults
 from .lab import Lab
-from .record import RecordWriter
+from .record import Json, RecordWriter
 from .workload import record_final_state
 
 FLOW_COUNT, SUBMITTER_COUNT, MAX_RUNNING_TRACE_COUNT = 34, 160, 250
@@ -23,7 +23,7 @@ FAULTS = [
 ]
 
 
-def submit_trace(client, key, request, generator):
+def submit_trace(client: Client, key: str, request: Json, generator: random.Random) -> str | None:
     """Follows the retry rules of docs/api.md until the trace is acknowledged or refused. Returns its ID or None."""
     body = {"idempotency_key": key, "request": request, "submission_id": str(generator.randrange(1, 2**63)), "earlier_attempts": "none_accepted"}
     while True:
@@ -36,19 +36,19 @@ def submit_trace(client, key, request, generator):
         time.sleep(generator.choice(ATTEMPT_TIMEOUTS[:2]))
 
 
-def run_submitter(client, requests, seed, stop):
+def run_submitter(client: Client, requests: dict[str, Json], seed: int, stop: threading.Event) -> list[str]:
     """Returns the IDs of the acknowledged traces."""
-    generator, trace_ids = random.Random(seed), []
-    for number in itertools.count():
-        if stop.wait(generator.uniform(0, MAX_SUBMISSION_INTERVAL)):
-            return [trace_id for trace_id in trace_ids if trace_id]
+    generator = random.Random(seed)
+    trace_ids: list[str | None] = []
+    while not stop.wait(generator.uniform(0, MAX_SUBMISSION_INTERVAL)):
         name = generator.choice(sorted(requests))
-        key = f"{name}#{seed}-{number}"
+        key = f"{name}#{seed}-{len(trace_ids)}"
         request = {**requests[name], "note": key, "packet_cap": 12, "marks_per_second": 3, "window": "10s", "deadline": "40s"}
         trace_ids.append(submit_trace(client, key, request, generator))
+    return [trace_id for trace_id in trace_ids if trace_id]
 
 
-def run_overload(binary_directory, directory, seed):
+def run_overload(binary_directory: pathlib.Path, directory: pathlib.Path, seed: int) -> None:
     flows = network.generate_flows(seed, FLOW_COUNT)
     record = RecordWriter(directory / "record.jsonl.gz")
     scenario = network.build_scenario(flows, [f"--max-running-traces={MAX_RUNNING_TRACE_COUNT}"])

@@ -9,7 +9,7 @@ import time
 
 from . import network
 from .lab import Lab, fetch_text
-from .record import RecordWriter
+from .record import Json, RecordWriter
 from .workload import SKEWED_MIX, Workload, export_final_traces, record_final_state
 
 FLOW_COUNT, VARIED_FLOW_COUNT, TRACES_PER_SECOND = 34, 26, 5
@@ -42,7 +42,7 @@ FAULTS = [
 ]
 
 
-def take_sample(lab):
+def take_sample(lab: Lab) -> Json:
     status = lab.get_status()
     nodes = {}
     for name, address in status["metrics_addresses"].items():
@@ -57,14 +57,14 @@ def take_sample(lab):
                 process = pathlib.Path("/proc", process_id)
                 if name := re.search(r"\0(switches-\d+)\0", (process / "cmdline").read_text()):
                     # VmRSS would include the lab's memory-mapped ledger, which grows with every marked packet.
-                    nodes[name[1]] = {"anonymous_bytes": 1024 * int(re.search(r"RssAnon:\s*(\d+)", (process / "status").read_text())[1]),
+                    nodes[name[1]] = {"anonymous_bytes": 1024 * int(re.findall(r"RssAnon:\s*(\d+)", (process / "status").read_text())[0]),
                                       "descriptor_count": len(list((process / "fd").iterdir()))}
         except OSError:  # The thread or the process has ended.
             continue
     return {"time": time.time(), "nodes": nodes}
 
 
-def run_soak(binary_directory, directory, seed, duration, arming):
+def run_soak(binary_directory: pathlib.Path, directory: pathlib.Path, seed: int, duration: float, arming: str) -> None:
     """Writes record.jsonl.gz to directory, and the samples also to samples.jsonl, which can be read during the run."""
     flows = network.generate_flows(seed, FLOW_COUNT)
     flows += [{**flow, "name": f"varied-{flow['name']}"} for flow in network.generate_varied_flows(seed + 1, VARIED_FLOW_COUNT)]
@@ -73,7 +73,7 @@ def run_soak(binary_directory, directory, seed, duration, arming):
     stop = threading.Event()
     generator = random.Random(seed)
 
-    def write_samples():
+    def write_samples() -> None:
         with (directory / "samples.jsonl").open("w") as file:
             while not stop.wait(SAMPLE_INTERVAL):
                 sample = take_sample(lab)

@@ -8,8 +8,13 @@ import json
 import random
 import threading
 import time
+from collections.abc import Iterable
+from typing import Self
 
+from .api import Client
+from .lab import Lab
 from .network import ROUTER_COUNT
+from .record import Json
 
 SUBMITTER_COUNT = 64
 READER_COUNT, WATCHER_COUNT = 4, 2
@@ -27,9 +32,9 @@ RESPONSE_LOSS_PROBABILITY, CANCEL_PROBABILITY, PARALLEL_SUBMIT_PROBABILITY = 0.1
 class RequestMix:
     """The values that a request draws from. skew is the Zipf exponent of the choice of flow."""
 
-    packet_caps: tuple
-    mark_rates: tuple
-    deadlines: tuple
+    packet_caps: tuple[int, ...]
+    mark_rates: tuple[int, ...]
+    deadlines: tuple[int, ...]
     skew: float
     window: int = 10
     probe_probability: float = 0
@@ -40,35 +45,47 @@ SKEWED_MIX = RequestMix(packet_caps=(2, 24, 45, 90, 150, 300), mark_rates=(4, 15
 LARGE_MIX = RequestMix(packet_caps=(1000, 16384, 16384), mark_rates=(1000,), deadlines=(180,), skew=0)
 PROBE_MIX = RequestMix(packet_caps=(5, 40, 120), mark_rates=(10, 50), deadlines=(25, 45), skew=0.5, probe_probability=0.85)
 SHORT_DEADLINE_MIX = RequestMix(packet_caps=(10, 40, 200), mark_rates=(10, 40), deadlines=(5, 7, 9), skew=0, window=4)
+SMALL_CAP_MIX = RequestMix(packet_caps=(2, 4, 9, 18, 40, 90, 300), mark_rates=(1, 3, 10, 30), deadlines=(25, 60), skew=0.4, window=12)
 PEAK_MIX = RequestMix(packet_caps=(300,), mark_rates=(1, 2), deadlines=(180,), skew=0.2, window=100)
+
+
+@dataclasses.dataclass(frozen=True)
+class Submission:
+    """An acknowledged CreateTrace request. time precedes its first attempt."""
+
+    time: float
+    body: Json
+    trace_id: str
 
 
 class Workload:
     """A context manager that submits traces_per_second traces of the flows in requests, and reads them."""
 
-    def __init__(self, client, requests, traces_per_second, seed, key_prefix="", mix=UNIFORM_MIX):
+    def __init__(self, client: Client, requests: dict[str, Json], traces_per_second: float, seed: int, key_prefix: str = "",
+                 mix: RequestMix = UNIFORM_MIX) -> None:
         self._key_prefix, self._mix = key_prefix, mix
-        self.trace_ids = collections.deque()
+        self.trace_ids: collections.deque[str] = collections.deque()
+        self.submissions: list[Submission] = []
         self._client, self._requests, self._traces_per_second = client, requests, traces_per_second
         self._generator = random.Random(seed)
-        self._recent_ids = collections.deque(maxlen=RECENT_TRACE_COUNT)
+        self._recent_ids: collections.deque[str] = collections.deque(maxlen=RECENT_TRACE_COUNT)
         self._stop = threading.Event()
-        self._executor = concurrent.futures.ThreadPoolExecutor(SUBMITTER_COUNT + READER_COUNT + WATCHER_COUNT + 2)
-        self._futures = []
+        self._executor = concurrent.futures.ThreadPoolExecutor(SUBMITTER_COUNT + READER_COUNT + WATCHER_COUNT + 3)
+        self._futures: list[concurrent.futures.Future[None]] = []
 
-    def __enter__(self):
-        loops = [self._run_arrivals, self._run_lister] + [self._run_reader] * READER_COUNT + [self._run_watcher] * WATCHER_COUNT
+    def __enter__(self) -> Self:
+        loops = [self._run_arrivals, self._run_lister, self._run_health_poller] + [self._run_reader] * READER_COUNT + [self._run_watcher] * WATCHER_COUNT
         self._futures += [self._executor.submit(loop) for loop in loops]
         return self
 
-    def __exit__(self, *_):
+    def __exit__(self, *_: object) -> None:
         self._stop.set()
         self._futures[0].result()
         self._executor.shutdown()
         for future in self._futures:
             future.result()
 
-    def _run_arrivals(self):
+    def _run_arrivals(self) -> None:
         generator, mix = self._generator, self._mix
         names = generator.sample(sorted(self._requests), len(self._requests))
         weights = [(rank + 1) ** -mix.skew for rank in range(len(names))]
@@ -87,20 +104,21 @@ class Workload:
             for _ in range(3 if generator.random() < PARALLEL_SUBMIT_PROBABILITY else 1):
                 self._futures.append(self._executor.submit(self._submit_trace, key, request, cancel_delay))
 
-    def _submit_trace(self, key, request, cancel_delay):
-        status, response = self._client.call_with_retries("CreateTrace", {"idempotency_key": key, "request": request},
-                                                          response_loss_probability=RESPONSE_LOSS_PROBABILITY)
+    def _submit_trace(self, key: str, request: Json, cancel_delay: float | None) -> None:
+        start, body = time.time(), {"idempotency_key": key, "request": request}
+        status, response = self._client.call_with_retries("CreateTrace", body, response_loss_probability=RESPONSE_LOSS_PROBABILITY)
         if status != 200:
             return
         trace_id = response["trace"]["id"]
         self.trace_ids.append(trace_id)
+        self.submissions.append(Submission(start, body, trace_id))
         self._recent_ids.append(trace_id)
         self._client.call(random.choice(self._client.servers), "GetTrace", {"id": trace_id})
         if cancel_delay is not None:
             time.sleep(cancel_delay)
             self._client.call_with_retries("CancelTrace", {"id": trace_id})
 
-    def _run_reader(self):
+    def _run_reader(self) -> None:
         """Reads one trace from every controller in a row, which exposes a controller that lags."""
         while not self._stop.wait(READ_INTERVAL * len(self._client.servers)):
             if self._recent_ids:
@@ -110,15 +128,22 @@ class Workload:
                 for server in random.sample(self._client.servers, len(self._client.servers)):
                     self._client.call(server, "GetTrace", request, timeout=2)
 
-    def _run_watcher(self):
+    def _run_watcher(self) -> None:
         while not self._stop.wait(0.5):
             if self._recent_ids:
                 self._client.watch_trace(random.choice(self._client.servers), self._recent_ids[-1], random.choice(WATCH_MESSAGE_COUNTS))
 
-    def _run_lister(self):
+    def _run_health_poller(self) -> None:
         while not self._stop.wait(1):
-            filters = random.choice([{}, {"running_only": True}, {"outcome": "dropped"}, {"switch_id": "router-1"},
-                                     {"vm": random.choice(list(self._requests.values()))["vm"]}])
+            start, server = time.time(), random.choice(self._client.servers)
+            status, response = self._client.call(server, random.choice(["GetStatus", "ListIncidents"]), {}, timeout=2)
+            if status == 200:
+                self._client.record.append("health", server=server, start=start, end=time.time(), switches=response.get("unreachable_switches", []))
+
+    def _run_lister(self) -> None:
+        while not self._stop.wait(1):
+            filters: Json = random.choice([{}, {"running_only": True}, {"outcome": "dropped"}, {"switch_id": "router-1"},
+                                           {"vm": random.choice(list(self._requests.values()))["vm"]}])
             self._client.call(random.choice(self._client.servers), "ListTraces", {"page_size": 10, **filters}, timeout=2)
             vm = random.choice(list(self._requests.values()))["vm"]
             record_listing(self._client, random.choice(self._client.servers), random.choice([
@@ -126,7 +151,7 @@ class Workload:
                 {"switch_id": f"router-{random.randrange(ROUTER_COUNT)}", "outcome": "dropped"}]))
 
 
-def record_listing(client, server, filters, timeout=2):
+def record_listing(client: Client, server: str, filters: Json, timeout: float = 2) -> None:
     """Reads every page of one list from server, and records only its IDs. It records nothing if a call fails."""
     start, trace_ids, page_token = time.time(), [], ""
     while True:
@@ -141,7 +166,7 @@ def record_listing(client, server, filters, timeout=2):
             return
 
 
-def export_final_traces(client, trace_ids):
+def export_final_traces(client: Client, trace_ids: Iterable[str]) -> None:
     """Reads each trace with its evidence until its attachment has finished, for at most FINISH_TIMEOUT in all."""
     deadline = time.monotonic() + FINISH_TIMEOUT
     for trace_id in dict.fromkeys(trace_ids):
@@ -153,18 +178,18 @@ def export_final_traces(client, trace_ids):
             time.sleep(1)
 
 
-def list_all_traces(client):
+def list_all_traces(client: Client) -> list[Json]:
     traces, page_token = [], ""
     while True:
         status, response = client.call_with_retries("ListTraces", {"page_size": 200, "page_token": page_token}, timeout=20)
         if status != 200:
             raise RuntimeError(f"ListTraces returned status {status}: {response}")
         traces += response.get("traces", [])
-        if not (page_token := response.get("next_page_token")):
+        if not (page_token := response.get("next_page_token", "")):
             return traces
 
 
-def record_final_state(lab, client, trace_ids):
+def record_final_state(lab: Lab, client: Client, trace_ids: Iterable[str]) -> None:
     """Waits for trace_ids to finish, then records the list of all traces and what is left at the switches."""
     export_final_traces(client, trace_ids)
     lab.record.append("final_list", traces=[[trace["id"], trace["request"].get("note")] for trace in list_all_traces(client)])

@@ -1,0 +1,148 @@
+"""Checks of verdicts against the packets that the guests sent and received."""
+
+import bisect
+import itertools
+from collections.abc import Iterable, Iterator
+
+from .checks_verdict import FORWARDING_FAULTS, decode_bitmap, list_packet_ids, list_true_sites
+from .history import History, Results, parse_duration, parse_time
+from .network import list_path_switches
+from .record import Json
+
+# All in seconds. A verdict's times come from two clocks, and may be wrong by CLOCK_TOLERANCE.
+CLOCK_TOLERANCE = 0.15
+# A counter is read up to this long after marking has ended.
+MAX_READING_DELAY = 2.5
+MIN_LOSS_RATE, MIN_LOST_COUNT = 0.01, 3
+MAX_MISS_PROBABILITY = 1e-4
+# Complete counts omit at most this share of the packets.
+MAX_UNCOUNTED_SHARE = 0.02
+
+
+def get_interval(trace: Json, period: Json) -> tuple[float, float]:
+    submit_time = parse_time(trace["submit_time"])
+    return submit_time + parse_duration(period.get("start", "0s")), submit_time + parse_duration(period.get("end", "0s"))
+
+
+def count_packets(history: History, trace: Json, direction: str, name: str, intervals: Iterable[tuple[float, float]]) -> int:
+    """name is that of a list of times in a guest_packets entry."""
+    times = history.guest_packets.get((history.get_flow(trace)["name"], direction), {}).get(name, [])
+    return sum(max(0, bisect.bisect(times, end) - bisect.bisect(times, start)) for start, end in intervals)
+
+
+def list_covered_intervals(trace: Json, direction: Json) -> list[tuple[float, float]]:
+    """Returns the times that certainly lie in the sample's period, and in no restart that the verdict discloses."""
+    start, end = get_interval(trace, direction.get("sample_period", {}))
+    intervals = []
+    for gap_start, gap_end in sorted(get_interval(trace, item.get("period", {})) for item in direction.get("interruptions", [])):
+        intervals.append((start + CLOCK_TOLERANCE, min(end, gap_start) - CLOCK_TOLERANCE))
+        start = max(start, gap_end)
+    return [*intervals, (start + CLOCK_TOLERANCE, end - CLOCK_TOLERANCE)]
+
+
+def get_counted_interval(trace: Json, direction: Json) -> tuple[float, float]:
+    """Returns an interval around every packet that the counters of direction may include. Discovery packets start them."""
+    return parse_time(trace["submit_time"]) - CLOCK_TOLERANCE, get_interval(trace, direction["sample_period"])[1] + MAX_READING_DELAY
+
+
+def list_directions(history: History) -> Iterator[tuple[Json, Json]]:
+    """Yields each trace of real packets with each of its directions that has a sample period."""
+    for trace in history.list_decided_traces():
+        if not trace["request"].get("probe"):
+            yield from ((trace, direction) for direction in trace["verdict"].get("directions", []) if "sample_period" in direction)
+
+
+def describe(trace: Json, direction: Json) -> str:
+    return f"{trace['id']} ({trace['request']['note']}, {direction['direction']})"
+
+
+def check_guest_loss(history: History) -> Results:
+    """With no_loss, the guests lost under 1% or under 3 packets. Where counts are not complete, the sample may have missed more by chance."""
+    for trace, direction in list_directions(history):
+        if direction["outcome"] == "no_loss":
+            sent_count, lost_count = (count_packets(history, trace, direction["direction"], name, list_covered_intervals(trace, direction))
+                                      for name in ("sent_times", "lost_times"))
+            coverage = direction.get("flow_counts", {}).get("coverage", "counts_absent")
+            is_wrong = lost_count >= max(MIN_LOST_COUNT, MIN_LOSS_RATE * sent_count) and (
+                coverage == "counts_complete" or (1 - lost_count / sent_count) ** direction["delivered_count"] < MAX_MISS_PROBABILITY)
+            yield f"{describe(trace, direction)} is no_loss with {coverage}, and the guests lost {lost_count} of {sent_count}" if is_wrong else None
+
+
+def check_guest_fates(history: History) -> Results:
+    """A guest received each packet that is called delivered, and none that is called lost. A fragmented packet can be both."""
+    for trace in history.list_decided_traces():
+        if trace["tag"] not in history.guest_marks or any(fault["kind"] == "fragment" for fault in history.get_flow(trace)["faults"]):
+            continue
+        marks = history.guest_marks[trace["tag"]]
+        wrong_ids = {"delivered": {packet_id for packet_id, _, is_received in marks if not is_received},
+                     "lost": {packet_id for packet_id, _, is_received in marks if is_received}}
+        problems = [(group["fate"], sorted(packet_ids)) for direction in trace["verdict"].get("directions", []) for group in direction.get("packet_groups", [])
+                    if (packet_ids := decode_bitmap(group["packet_ids"]) & wrong_ids.get(group["fate"], set()))]
+        yield f"{trace['id']} ({trace['request']['note']}): the guests contradict {problems}" if problems else None
+
+
+def check_sample_periods(history: History) -> Results:
+    """The period of a no_loss holds the send time of each delivered packet, so a verdict cannot evade check_guest_loss by a short one."""
+    for trace, direction in list_directions(history):
+        if direction["outcome"] == "no_loss":
+            start, end = get_interval(trace, direction["sample_period"])
+            delivered_ids = list_packet_ids(direction, "delivered")
+            outside_times = [time for packet_id, time, _ in history.guest_marks.get(trace["tag"], [])
+                             if packet_id in delivered_ids and not start - 2 * CLOCK_TOLERANCE <= time <= end + 2 * CLOCK_TOLERANCE]
+            yield f"{describe(trace, direction)} has the period {start:.2f} to {end:.2f}, and marks at {outside_times[:3]}" if outside_times else None
+
+
+def check_path_counts(history: History) -> Results:
+    """The counts from the first hop to the last exceed none of the guests'. Complete ones include the packets of the sample's period."""
+    for trace, direction in list_directions(history):
+        if not (counts := direction.get("flow_counts")):
+            continue
+        entered_count, missing_count = int(counts.get("entered_count", 0)), int(counts.get("missing_count", 0))
+        name = direction["direction"]
+        sent_count, lost_count = (count_packets(history, trace, name, times, [get_counted_interval(trace, direction)])
+                                  for times in ("all_sent_times", "all_lost_times"))
+        least_count = (1 - MAX_UNCOUNTED_SHARE) * count_packets(history, trace, name, "sent_times", list_covered_intervals(trace, direction)) - MIN_LOST_COUNT
+        if entered_count > sent_count or missing_count > lost_count:
+            yield f"{describe(trace, direction)} counts {missing_count} missing of {entered_count}, and the guests lost {lost_count} of {sent_count}"
+        elif direction["outcome"] == "no_loss" and counts.get("coverage") == "counts_complete" and entered_count < least_count:
+            yield f"{describe(trace, direction)} has complete counts of {entered_count} packets, expected at least {least_count:.0f}"
+        else:
+            yield None
+
+
+def list_lossy_places(history: History, trace: Json, direction: str) -> set[tuple[str | None, str | None]]:
+    """Returns the pairs of a sender and a receiver between which packets were lost. The sender is None for loss inside a switch."""
+    flow = history.get_flow(trace)
+    places = {(site[1] if site[0] == "before_hop" else None, site[2]) for site in list_true_sites(flow, direction)}
+    hops = list_path_switches(flow, direction)
+    for senders, receivers in itertools.pairwise([list[str](), *hops]):
+        for receiver in receivers:
+            if history.has_switch_fault(trace, receiver, FORWARDING_FAULTS):
+                places.update((sender, receiver) for sender in [None, *senders])
+    return places
+
+
+def check_site_counts(history: History) -> Results:
+    """Counts show missing packets only at a hop or link that loses some, and unsampled_loss points to one."""
+    for trace, direction in list_directions(history):
+        nodes = direction.get("nodes", [])
+        places: list[tuple[str | None, str | None]] = [(None, node["switch_id"]) for node in nodes if "missing_count" in node.get("flow_counts", {})]
+        places += [(nodes[edge.get("from_node_index", 0)]["switch_id"], nodes[edge.get("to_node_index", 0)]["switch_id"])
+                   for edge in direction.get("edges", []) if "missing_count" in edge.get("flow_counts", {})]
+        cause = direction.get("cause", {})
+        if cause.get("reason") == "unsampled_loss" and "switch_id" in cause and "detail" not in cause:
+            places.append((cause.get("last_seen_switch_id"), cause["switch_id"]))
+        healthy_places = set(places) - list_lossy_places(history, trace, direction["direction"])
+        yield f"{describe(trace, direction)} counts missing packets at the healthy {healthy_places}" if healthy_places else None
+
+
+def check_guest_reasons(history: History) -> Results:
+    """unsampled_loss needs 3 lost packets. No traffic, or no replies, needs a guest that sent none."""
+    for trace, direction in list_directions(history):
+        name, reason = direction["direction"], direction.get("cause", {}).get("reason")
+        if reason == "unsampled_loss":
+            lost_count = count_packets(history, trace, name, "all_lost_times", [get_counted_interval(trace, direction)])
+            yield f"{describe(trace, direction)} is unsampled_loss, and the guests lost {lost_count}" if lost_count < MIN_LOST_COUNT else None
+        elif reason == "no_traffic":
+            sent_count = count_packets(history, trace, name, "sent_times", list_covered_intervals(trace, direction))
+            yield f"{describe(trace, direction)} saw no traffic, and the guest sent {sent_count} packets" if sent_count else None

@@ -1,0 +1,102 @@
+"""Checks of what the cluster says about switches: provisional health, the reasons that accuse one, and early ends."""
+
+from .checks_list import list_causes
+from .checks_time import list_verdict_times
+from .checks_verdict import has_damaged_marks
+from .history import History, Results, parse_duration
+from .network import list_hop_switches
+from .record import Json
+
+# All in seconds. A collector finds a switch reachable again within its longest backoff and one report.
+MAX_RECOVERY_DELAY = 8
+MAX_NOTICE_DELAY = 15
+# A fault takes effect while the command that injects it runs, and reports are a second old.
+DURATION_TOLERANCE = 1.5
+DEFAULT_SWITCH_DOWN_AFTER = 60
+MIN_LOSS_DURATION, MIN_SPARSE_LOSS_DURATION = 5, 10
+MIN_MARKED_COUNT, MIN_SPARSE_MARKED_COUNT = 66, 3
+RESTART_FAULTS = ("restart", "stop_agent", "kill", "kill_process")
+CONNECTION_FAULTS = (*RESTART_FAULTS, "pause", "pause_process", "partition", "lose_requests", "lose_statuses", "lose_records", "hold_records")
+# The faults of a switch that make each reason true.
+FAULTS_BY_REASON = {"hop_restarted": RESTART_FAULTS, "hop_unreachable": CONNECTION_FAULTS, "hop_stalled": ("stall_datapath", "pause", "pause_process")}
+
+
+def check_switch_reasons(history: History) -> Results:
+    """A reason that says a switch restarted, stalled or did not answer needs such a fault of that switch during the trace."""
+    for trace in history.list_decided_traces():
+        for direction in trace["verdict"].get("directions", []):
+            for cause in [direction.get("cause", {}), *direction.get("uncertainties", []), *direction.get("interruptions", [])]:
+                if kinds := FAULTS_BY_REASON.get(cause.get("reason", "")):
+                    is_true = history.has_switch_fault(trace, cause["switch_id"], kinds)
+                    yield None if is_true else f"{trace['id']} ({trace['request']['note']}) has {cause}, and that switch had no such fault"
+
+
+def find_health_problem(history: History, poll: Json, switch: Json) -> str | None:
+    duration = parse_duration(switch.get("duration", "0s"))
+    faults = [fault for fault in history.faults if fault.kind in CONNECTION_FAULTS and fault.hits_switch(switch["switch_id"])
+              and fault.start <= poll["end"] and poll["start"] - duration - MAX_RECOVERY_DELAY <= fault.end]
+    # A collector that was stopped when the fault ended finds that out when it runs again.
+    end_times = [max([fault.end, *(other.end for other in history.control_plane_faults if other.start <= fault.end + MAX_RECOVERY_DELAY)]) for fault in faults]
+    if not any(poll["start"] <= end_time + MAX_RECOVERY_DELAY for end_time in end_times):
+        return "it has no fault"
+    if duration > poll["end"] - min(fault.start for fault in faults) + DURATION_TOLERANCE:
+        return "its fault began later"
+    if switch.get("is_down") and duration < history.setup.get("switch_down_after", DEFAULT_SWITCH_DOWN_AFTER):
+        return "is_down is early"
+    return None
+
+
+def check_switch_health(history: History) -> Results:
+    """A switch is listed as unreachable only under a fault, for no longer than it, and as down only after --switch-down-after."""
+    for poll in history.entries["health"]:
+        for switch in poll["switches"]:
+            problem = find_health_problem(history, poll, switch)
+            yield problem and f"{poll['server']} lists {switch} at {poll['end']:.1f}, but {problem}"
+
+
+def check_dead_switch_notices(history: History) -> Results:
+    """A killed switch is listed within MAX_NOTICE_DELAY of the first trace that needs it, for as long as such a trace runs."""
+    for fault in history.faults:
+        if fault.kind != "kill" or "switch" not in fault.keys:
+            continue
+        waits = [(history.acknowledgement_times[trace["id"]] + MAX_NOTICE_DELAY, verdict_time) for trace, verdict_time in list_verdict_times(history)
+                 if verdict_time and fault.start < history.get_submission_time(trace)
+                 and any(cause["reason"] == "hop_unreachable" and cause["switch_id"] == fault.keys["switch"] for cause in list_causes(trace))]
+        for poll in history.entries["health"]:
+            has_outage = any(other.start < poll["end"] and poll["start"] < other.end + MAX_NOTICE_DELAY for other in history.control_plane_faults)
+            if not has_outage and any(start < poll["start"] and poll["end"] < min(end, fault.end) - DURATION_TOLERANCE for start, end in waits):
+                is_listed = any(switch["switch_id"] == fault.keys["switch"] for switch in poll["switches"])
+                yield None if is_listed else f"{poll['server']} does not list {fault.keys['switch']} at {poll['end']:.1f}"
+
+
+def find_early_end_problem(history: History, trace: Json, duration: float) -> str | None:
+    verdict, flow = trace["verdict"], history.get_flow(trace)
+    directions = verdict.get("directions", [])
+    if verdict["end_cause"] not in ("total_loss", "lasting_loss", "path_unobservable"):
+        return None
+    if verdict["outcome"] == "no_loss" or verdict.get("reason") == "no_traffic":
+        return "an all-clear"
+    if verdict["end_cause"] == "path_unobservable":
+        down_after = history.setup.get("switch_down_after", DEFAULT_SWITCH_DOWN_AFTER)
+        end_time = history.get_submission_time(trace) + duration
+        is_down = any(fault.kind in CONNECTION_FAULTS and fault.hits_switch(switch_id)
+                      and min(fault.end + MAX_RECOVERY_DELAY, end_time) - fault.start >= down_after
+                      for fault in history.faults for hop in flow["path"] for switch_id in list_hop_switches(hop))
+        return None if is_down or has_damaged_marks(flow) else "an observable path"
+    marked_count = sum(direction.get("marked_count", 0) for direction in directions)
+    lossy_directions = [direction for direction in directions if "loss_sites" in direction]
+    is_sparse = duration >= MIN_SPARSE_LOSS_DURATION and any(
+        direction["marked_count"] >= MIN_SPARSE_MARKED_COUNT and "delivered_count" not in direction for direction in lossy_directions)
+    if not lossy_directions:
+        return "no proven loss"
+    if not is_sparse and not any(direction["marked_count"] >= MIN_MARKED_COUNT for direction in lossy_directions):
+        return f"{marked_count} marked packets"
+    return f"{duration:.1f} s of loss" if verdict["end_cause"] == "lasting_loss" and duration < MIN_LOSS_DURATION else None
+
+
+def check_early_ends(history: History) -> Results:
+    """A trace ends early for a proven loss with 66 marks, or 3 after 10 s of total loss, or for a switch that is down or a link without marks."""
+    for trace, verdict_time in list_verdict_times(history):
+        if verdict_time:
+            problem = find_early_end_problem(history, trace, verdict_time - history.get_submission_time(trace))
+            yield problem and f"{trace['id']} ({trace['request']['note']}) ended for {trace['verdict']['end_cause']} with {problem}: {trace['summary']}"

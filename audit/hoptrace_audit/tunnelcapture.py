@@ -1,0 +1,52 @@
+"""Turns the captures of a run into entries of its record."""
+
+import collections
+import ipaddress
+import operator
+import pathlib
+
+from .capture import (ETHERNET_HEADER_SIZE, NETWORK_ID_SLICE, OUTER_HEADER_SIZE, PacketKey, decode_mark, decode_packet, decode_packet_key,
+                      decode_tunnel, read_packets)
+from .guestcapture import read_guest_traffic, record_guest_traffic
+from .record import Json, RecordWriter
+
+# No packet has this source port, so the unmarked packets of a flow with several connections are not followed.
+ANY_PORT = -1
+
+
+def record_captures(record: RecordWriter, lab_directory: pathlib.Path, status: Json, flows: list[Json]) -> None:
+    """Appends every marked datagram by tag, the guests' packets, and the way of each unmarked packet of the flows that have no fault."""
+    switch_ids = {ipaddress.ip_address(address["tunnel"].split(":")[0]).packed: name for name, address in status["switch_addresses"].items()}
+    healthy_flows = {(flow["path"][0]["switch"], status["requests"][flow["name"]]["flow"].get("source_port", ANY_PORT)): flow["name"]
+                     for flow in flows if all(fault["kind"] == "swap_ids" for fault in flow["faults"])}
+    marks: dict[int, list[tuple[float, int, int, str, str, int | None]]] = collections.defaultdict(list)
+    marked_keys: dict[int, dict[int, PacketKey]] = collections.defaultdict(dict)
+    first_times: dict[int | None, tuple[str, float]] = {}
+    sightings: dict[int | None, list[float]] = collections.defaultdict(list)
+    for path in sorted(lab_directory.glob("data/switches-*/tunnels.pcap")):
+        for time, outer, _ in read_packets(path):
+            source, datagram = switch_ids[outer[12:16]], outer[OUTER_HEADER_SIZE:]
+            mark, frame = decode_tunnel(outer[22] << 8 | outer[23], datagram)
+            source_port, payload = decode_packet(frame[ETHERNET_HEADER_SIZE:])
+            # Two tenants can send equal payloads in the same instant.
+            payload_hash = hash((datagram[NETWORK_ID_SLICE], payload)) if payload else None
+            sightings[payload_hash].append(time)
+            if mark and (decoded := decode_mark(mark)):
+                tag, packet_id, hop_index = decoded
+                marks[tag].append((time, packet_id, hop_index, source, switch_ids[outer[16:20]], payload_hash))
+                if key := decode_packet_key(frame):
+                    marked_keys[tag][packet_id] = key
+            elif not mark and (name := healthy_flows.get((source, source_port))):
+                first_times[payload_hash] = name, time
+    guests = read_guest_traffic(lab_directory)
+    record_guest_traffic(record, guests, flows)
+    for tag, datagrams in marks.items():
+        record.append("marks", tag=str(tag), datagrams=sorted(datagrams, key=operator.itemgetter(0)))
+        # A probe has no sender, and a reply to a duplicate shares its identity with another.
+        record.append("guest_marks", tag=str(tag), packets=[[packet_id, guests.sent[key][0][0], key in guests.received_counts]
+                                                            for packet_id, key in marked_keys[tag].items() if len(guests.sent.get(key, [])) == 1])
+    packets = collections.defaultdict(list)
+    for payload_hash, (name, time) in first_times.items():
+        packets[name].append([time, len(sightings[payload_hash]), max(sightings[payload_hash]) - time])
+    for name, rows in packets.items():
+        record.append("unmarked_packets", flow=name, packets=rows)

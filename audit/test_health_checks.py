@@ -1,0 +1,71 @@
+"""The checks of switch health, early ends and retention."""
+
+from histories import CheckTestCase, build_call, build_fault, build_site_verdict, build_trace
+from hoptrace_audit import checks_api, checks_health
+from hoptrace_audit.record import Json
+
+KILL = "kill switch=router-3 duration=100s"
+UNREACHABLE = {"directions": [{"cause": {"reason": "hop_unreachable", "switch_id": "router-3"}}], "outcome": "inconclusive"}
+
+
+def build_poll(time: float, *switches: Json) -> Json:
+    return {"kind": "health", "server": "", "start": time, "end": time + 0.1, "switches": switches}
+
+
+class HealthChecksTest(CheckTestCase):
+    def test_switch_reasons(self) -> None:
+        def build_entries(*faults: Json) -> list[Json]:
+            return [*build_trace(UNREACHABLE), *faults]
+
+        self.assert_results(checks_health.check_switch_reasons, {
+            "killed": build_entries(build_fault(KILL, 1)),
+            "drawn": build_entries({**build_fault("kill switch=random duration=9s", 1), "output": "kill-1  host-1, router-3\n"}),
+        }, {
+            "another switch": build_entries({**build_fault("kill switch=random duration=9s", 1), "output": "kill-1  host-1\n"}),
+            "the tracer's outage": build_entries(build_fault("pause collector=all duration=9s", 1)), "a later fault": build_entries(build_fault(KILL, 30)),
+        })
+
+    def test_switch_health(self) -> None:
+        def build_entries(time: float, duration: str, switch_id: str = "router-3", is_down: bool = False) -> list[Json]:
+            return [build_fault(KILL, 10), build_poll(time, {"switch_id": switch_id, "duration": duration, "is_down": is_down})]
+
+        self.assert_results(checks_health.check_switch_health, {"unreachable": build_entries(20, "9s"), "down": build_entries(80, "65s", is_down=True)}, {
+            "a healthy switch": build_entries(20, "9s", "router-1"), "too long": build_entries(20, "15s"), "recovered": build_entries(130, "119s"),
+            "down too early": build_entries(60, "45s", is_down=True),
+        })
+
+    def test_dead_switch_notices(self) -> None:
+        entries = [build_fault(KILL, -1), *build_trace(UNREACHABLE, 60)]
+        self.assert_results(checks_health.check_dead_switch_notices, {"listed": [*entries, build_poll(10), build_poll(20, {"switch_id": "router-3"})]},
+                            {"not listed": [*entries, build_poll(20)]})
+
+    def test_early_ends(self) -> None:
+        def build_entries(end_cause: str, verdict_time: float, outcome: str = "dropped", **fields: int) -> list[Json]:
+            verdict = build_site_verdict("at_hop", "router-1", "router-3")
+            verdict["directions"][0].update(fields)
+            return build_trace({**verdict, "end_cause": end_cause, "outcome": outcome}, verdict_time)
+
+        self.assert_results(checks_health.check_early_ends, {
+            "total loss": build_entries("total_loss", 6, marked_count=66), "a sparse flow": build_entries("total_loss", 11, marked_count=3),
+            "a switch that is down": [*build_entries("path_unobservable", 65), build_fault(KILL, 1)],
+        }, {
+            "65 marks": build_entries("total_loss", 6, marked_count=65), "2 marks": build_entries("total_loss", 11, marked_count=2),
+            "few marks and a delivery": build_entries("lasting_loss", 11, marked_count=30, delivered_count=1),
+            "under 5 s": build_entries("lasting_loss", 4, marked_count=66), "no_loss": build_entries("lasting_loss", 6, "no_loss", marked_count=66),
+            "a switch that is not yet down": [*build_entries("path_unobservable", 50), build_fault(KILL, 1)],
+        })
+
+    def test_retention(self) -> None:
+        def build_entries(time: float, status: int) -> list[Json]:
+            calls = build_trace()
+            return [*calls, build_call("GetTrace", {"id": "a"}, time, status, calls[-1]["response"]["trace"] if status == 200 else None)]
+
+        self.assert_results(checks_api.check_retention, {"expired": build_entries(106, 404)},
+                            {"removed early": build_entries(104, 404), "never removed": build_entries(300, 200)}, retention=100)
+
+    def test_repeated_keys(self) -> None:
+        def build_entries(trace_id: str) -> list[Json]:
+            calls = build_trace(attachment_finished=True)
+            return [*calls, build_call("CreateTrace", {"idempotency_key": "flow#a"}, 30, trace={**calls[0]["response"]["trace"], "id": trace_id})]
+
+        self.assert_results(checks_api.check_repeated_keys, {"the same trace": build_entries("a")}, {"a new trace": build_entries("b")})
