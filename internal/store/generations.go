@@ -61,6 +61,7 @@ func (w *bulkWriter) flush() error {
 // ImportInventory writes buckets as a new generation, and then makes that the inventory in one write.
 // RemoveUnusedGenerations removes what it replaces or leaves unfinished.
 func (s *Store) ImportInventory(ctx context.Context, buckets *table.Buckets, counts table.Counts) error {
+	defer s.inventoryChangeCount.Add(1)
 	head := &pb.StoredInventory{Generation: rand.Uint64(), SwitchesId: rand.Uint64(), WriteId: rand.Uint64()}
 	addCounts(head, counts)
 	stateKey := layout.FormatGenerationKey(head.Generation)

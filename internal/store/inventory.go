@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -29,38 +30,67 @@ type Inventory struct {
 }
 
 // ReadInventory returns the current inventory. It includes every import and update that has returned.
-func (s *Store) ReadInventory(ctx context.Context) (*Inventory, error) { return s.readInventory(ctx) }
-
-// ReadRecentInventory skips the quorum round of ReadInventory while the endpoint is known to have a quorum. The result
-// lags by the endpoint's replication delay, and by at most maxLocalReadAge.
-func (s *Store) ReadRecentInventory(ctx context.Context) (*Inventory, error) {
-	if !s.HasRecentQuorum() {
-		return s.readInventory(ctx)
+func (s *Store) ReadInventory(ctx context.Context) (*Inventory, error) {
+	head, err := s.readHead(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return s.readInventory(ctx, clientv3.WithSerializable())
+	return s.openInventory(head), nil
 }
 
-func (s *Store) readInventory(ctx context.Context, options ...clientv3.OpOption) (*Inventory, error) {
+// ReadRecentInventory skips the quorum round of ReadInventory while the endpoint is known to have a quorum. The result
+// includes every import and update of s, and lags others by the endpoint's replication delay: by at most maxLocalReadAge.
+func (s *Store) ReadRecentInventory(ctx context.Context) (*Inventory, error) {
+	if !s.HasRecentQuorum() {
+		return s.ReadInventory(ctx)
+	}
+	changeCount, head := s.inventoryChangeCount.Load(), s.recentHead.Load()
+	if head == nil || head.changeCount != changeCount || time.Since(head.readTime) > maxRecentHeadAge {
+		var err error
+		if head, err = s.readHead(ctx, clientv3.WithSerializable()); err != nil {
+			return nil, err
+		}
+		head.changeCount, head.readTime = changeCount, time.Now()
+		s.recentHead.Store(head)
+	}
+	return s.openInventory(head), nil
+}
+
+// maxRecentHeadAge bounds the reuse of a head, whose revision must not have been compacted.
+const maxRecentHeadAge = 200 * time.Millisecond
+
+// inventoryHead is the value of layout.InventoryKey at revision.
+type inventoryHead struct {
+	stored                *pb.StoredInventory
+	modRevision, revision int64
+	// changeCount is Store.inventoryChangeCount before the read.
+	changeCount int64
+	readTime    time.Time
+}
+
+func (s *Store) readHead(ctx context.Context, options ...clientv3.OpOption) (*inventoryHead, error) {
 	response, err := s.Read(ctx, clientv3.OpGet(layout.InventoryKey, options...))
 	if err != nil {
 		return nil, fmt.Errorf("read the inventory: %w", err)
 	}
-	head, revision := &pb.StoredInventory{}, response.Header.Revision
-	if err := layout.DecodeMessage(kv.GetValue(response.Responses[0]), head); err != nil {
-		return nil, err
-	}
-	topology := s.topology.Load()
-	if topology == nil || topology.writeID != head.GetWriteId() {
-		topology = &topologyCache{writeID: head.GetWriteId(), tenantIndexSlot: make(chan struct{}, 1)}
+	entry := kv.GetKeyValue(response.Responses[0])
+	head := &inventoryHead{stored: &pb.StoredInventory{}, modRevision: entry.GetModRevision(), revision: response.Header.Revision}
+	return head, layout.DecodeMessage(entry.GetValue(), head.stored)
+}
+
+func (s *Store) openInventory(head *inventoryHead) *Inventory {
+	stored, topology := head.stored, s.topology.Load()
+	if topology == nil || topology.writeID != stored.GetWriteId() {
+		topology = &topologyCache{writeID: stored.GetWriteId(), tenantIndexSlot: make(chan struct{}, 1)}
 		s.topology.Store(topology)
 	}
-	source := &bucketSource{store: s, generation: head.GetGeneration(), revision: revision, topology: topology}
+	source := &bucketSource{store: s, generation: stored.GetGeneration(), revision: head.revision, topology: topology}
 	return &Inventory{
-		View: table.NewView(source), source: source, head: head, headModRevision: kv.GetKeyValue(response.Responses[0]).GetModRevision(),
+		View: table.NewView(source), source: source, head: stored, headModRevision: head.modRevision,
 		Counts: table.Counts{
-			SwitchCount: head.GetSwitchCount(), NetworkCount: head.GetNetworkCount(), VMCount: head.GetVmCount(), NICCount: head.GetNicCount(),
+			SwitchCount: stored.GetSwitchCount(), NetworkCount: stored.GetNetworkCount(), VMCount: stored.GetVmCount(), NICCount: stored.GetNicCount(),
 		},
-	}, nil
+	}
 }
 
 // GetNIC returns the current entry of a NIC, or ErrNotFound.
@@ -105,6 +135,7 @@ func (s *Store) UpdateInventory(ctx context.Context, put, remove *pb.InventoryEn
 
 // commitChange reports false if another import or update came after current.
 func (s *Store) commitChange(ctx context.Context, current *Inventory, change table.Change) (applied bool, err error) {
+	defer s.inventoryChangeCount.Add(1)
 	var values []layout.KeyValue
 	head := current.head
 	if current.headModRevision == 0 {
@@ -176,9 +207,13 @@ func (s *Store) followSwitches(ctx context.Context) {
 	}
 	// Follow returns only when the store is closed.
 	_ = s.Follow(ctx, kv.Follower{
-		Keys:    layout.KeyRange{Start: layout.InventoryKey, End: layout.InventoryKey + "\x00"},
-		Replace: func([]*mvccpb.KeyValue) { reload() },
+		Keys: layout.KeyRange{Start: layout.InventoryKey, End: layout.InventoryKey + "\x00"},
+		Replace: func([]*mvccpb.KeyValue) {
+			s.inventoryChangeCount.Add(1)
+			reload()
+		},
 		Apply: func(event *clientv3.Event) {
+			s.inventoryChangeCount.Add(1)
 			var head pb.StoredInventory
 			if layout.DecodeMessage(event.Kv.Value, &head) != nil || head.GetSwitchesId() != s.switches.switchesID {
 				reload()

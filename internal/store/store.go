@@ -47,6 +47,9 @@ type Store struct {
 	tags     tagAllocator
 	switches switchDirectory
 	topology atomic.Pointer[topologyCache]
+	// recentHead is valid until inventoryChangeCount grows, as it does with each change that s makes or sees.
+	recentHead           atomic.Pointer[inventoryHead]
+	inventoryChangeCount atomic.Int64
 	// updateSlot admits one inventory update at a time, because concurrent ones would conflict.
 	updateSlot chan struct{}
 	// evidenceSlot admits one write of evidence in parts at a time, so that each sees the usage after the last.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -68,18 +69,23 @@ func (s *Store) CreateTrace(ctx context.Context, reserved ReservedTag, submissio
 	if stored.IdempotencyHash != nil {
 		conflictKey = submission.Idempotency.formatKey()
 	}
-	conditions := []clientv3.Cmp{kv.CompareAbsent(conflictKey), kv.CompareValue(layout.TagSpaceKey, reserved.space)}
-	if submission.Fence != nil {
-		conditions = append(conditions, submission.Fence.compareRemoved(reserved))
-	}
+	conditions := []clientv3.Cmp{kv.CompareAbsent(conflictKey)}
 	if submission.Idempotency.SubmissionID != 0 {
 		closedKey := submission.Idempotency.formatClosedKey()
 		conditions, fallbacks = append(conditions, kv.CompareAbsent(closedKey)), append(fallbacks, clientv3.OpGet(closedKey))
 	}
+	guard, guardKey := []clientv3.Cmp{kv.CompareValue(layout.TagSpaceKey, reserved.space)}, reserved.space
+	if fence := submission.Fence; fence != nil {
+		guard, guardKey = append(guard, fence.compareRemoved(reserved)), guardKey+layout.EncodeUint64(fence.ArchiveID)+layout.EncodeUint64(fence.EndPosition)
+	}
 	response, err := s.Commit(ctx, kv.Write{
-		Txn:         clientv3.OpTxn(conditions, operations, fallbacks),
-		ConflictKey: conflictKey, ByteCount: byteCount,
+		Txn: clientv3.OpTxn(conditions, operations, nil), Guard: guard, GuardKey: guardKey, ConflictKey: conflictKey, ByteCount: byteCount,
 	})
+	if err == nil && !response.GetSucceeded() { // This is rare, so only a second attempt carries the reads that tell the cause.
+		response, err = s.Commit(ctx, kv.Write{
+			Txn: clientv3.OpTxn(slices.Concat(conditions, guard), operations, fallbacks), ConflictKey: conflictKey, ByteCount: byteCount,
+		})
+	}
 	if err != nil {
 		return nil, false, fmt.Errorf("create trace: %w", err)
 	}

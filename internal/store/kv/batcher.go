@@ -17,7 +17,7 @@ const (
 	maxBatchBytes = 512 << 10
 	// batchInterval is the time between the batches of one process, and so the most that it adds to an acknowledgement.
 	// See journal/controller-cpu.md.
-	batchInterval   = 50 * time.Millisecond
+	batchInterval   = 30 * time.Millisecond
 	batchBurstCount = 3
 	// The most batches in flight when another starts. Full ones keep up the throughput on a slow disk.
 	maxPartialBatchCount = 2
@@ -38,6 +38,10 @@ type Write struct {
 	ByteCount   int
 	// MaxDelay is how long the write may wait before it starts a batch by itself.
 	MaxDelay time.Duration
+	// Guard has further conditions, which are compared once for all writes of a batch with the same GuardKey. If they do
+	// not hold, the write's response is nil.
+	Guard    []clientv3.Cmp
+	GuardKey string
 }
 
 type queuedWrite struct {
@@ -196,22 +200,51 @@ func (b *batcher) takeBatchLocked() []*queuedWrite {
 	return batch
 }
 
+// groupByGuard returns one group for each GuardKey, and one for each write without a guard.
+func groupByGuard(batch []*queuedWrite) (groups [][]*queuedWrite) {
+	indexes := map[string]int{}
+	for _, queued := range batch {
+		if index, found := indexes[queued.GuardKey]; found && queued.Guard != nil {
+			groups[index] = append(groups[index], queued)
+			continue
+		}
+		if queued.Guard != nil {
+			indexes[queued.GuardKey] = len(groups)
+		}
+		groups = append(groups, []*queuedWrite{queued})
+	}
+	return groups
+}
+
 func (b *batcher) sendBatch(ctx context.Context, batch []*queuedWrite) {
-	txns := make([]clientv3.Op, len(batch))
-	for index, queued := range batch {
-		txns[index] = queued.Txn
+	groups := groupByGuard(batch)
+	txns := make([]clientv3.Op, len(groups))
+	for index, group := range groups {
+		if txns[index] = group[0].Txn; group[0].Guard != nil {
+			guarded := make([]clientv3.Op, len(group))
+			for memberIndex, queued := range group {
+				guarded[memberIndex] = queued.Txn
+			}
+			txns[index] = clientv3.OpTxn(group[0].Guard, guarded, nil)
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	response, err := b.db.Transact(ctx, InteractiveWrite, txns...)
-	for index, queued := range batch {
-		switch {
-		case errors.Is(err, context.DeadlineExceeded):
-			b.enqueue(queued)
-		case err != nil:
-			queued.handleResult(nil, err)
-		default:
-			queued.handleResult(response.Responses[index].GetResponseTxn(), nil)
+	for index, group := range groups {
+		for memberIndex, queued := range group {
+			switch {
+			case errors.Is(err, context.DeadlineExceeded):
+				b.enqueue(queued)
+			case err != nil:
+				queued.handleResult(nil, err)
+			case queued.Guard == nil:
+				queued.handleResult(response.Responses[index].GetResponseTxn(), nil)
+			case response.Responses[index].GetResponseTxn().GetSucceeded():
+				queued.handleResult(response.Responses[index].GetResponseTxn().Responses[memberIndex].GetResponseTxn(), nil)
+			default:
+				queued.handleResult(nil, nil)
+			}
 		}
 	}
 }

@@ -16,6 +16,11 @@ var (
 		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(4), zstd.WithWindowSize(256<<10), zstd.WithLowerEncoderMem(true))
 		return encoder
 	})
+	// getMessageEncoder is for the values of a trace, which leave etcd within seconds. Its tables fit a processor's cache.
+	getMessageEncoder = sync.OnceValue(func() *zstd.Encoder {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(4), zstd.WithWindowSize(256<<10), zstd.WithLowerEncoderMem(true))
+		return encoder
+	})
 	getDecoder = sync.OnceValue(func() *zstd.Decoder {
 		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxDecompressedBytes))
 		return decoder
@@ -58,7 +63,7 @@ func CompressMessage(message proto.Message) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Compress(encoded), nil
+	return getMessageEncoder().EncodeAll(encoded, make([]byte, 0, len(encoded)/2+64)), nil
 }
 
 // DecompressMessage is the inverse of CompressMessage.
