@@ -25,7 +25,8 @@ Heartbeats of each collector in etcd would be 64 proposals a second with 16 coll
 Letting each controller judge alone was rejected: in a partial partition they would disagree for as long as it lasts.
 
 Answering ticks from the event loop itself was the first idea, and was dropped unbuilt. Iterations of over a second occur in a backlog's drain, and moving an overloaded
-collector's traces overloads the next. The session's goroutine answers, unless the current iteration is 5 s old.
+collector's traces overloads the next. The session's goroutine answers, unless the current iteration has advanced no tracer for 5 s. The first version limited the whole
+iteration, but one that takes over thousands of traces, or decodes 128 MiB of batches, can be that long on a busy machine.
 
 A closed connection removes a collector from the next heartbeat, so a killed one is replaced after one interval instead of five.
 

@@ -48,7 +48,7 @@ type Collector struct {
 func New(config Config) *Collector {
 	c := &Collector{config: config, clockOrigin: time.Now(), loop: eventLoop{wake: make(chan struct{}, 1)}}
 	c.engine = engine.New(engine.Config{
-		Now: c.now, NewID: rand.Uint64, Dial: c.startDial, GetLateTime: c.findLateTime,
+		Now: c.now, NewID: rand.Uint64, Dial: c.startDial, GetLateTime: c.findLateTime, NoteProgress: c.noteProgress,
 		RecordLimit: engine.DefaultRecordLimit, ContainsPanics: true, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	return c

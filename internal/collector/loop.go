@@ -12,9 +12,9 @@ const (
 	tickInterval = 10 * time.Millisecond
 	// The loop is late when it has not read all readable connections for maxInputDelay.
 	maxInputDelay = 500 * time.Millisecond
-	// The loop is stuck when one iteration has run for maxIterationTime. A shorter limit would move the traces of an
-	// overloaded collector to the others, which then are overloaded too.
-	maxIterationTime = 5 * time.Second
+	// The loop is stuck when an iteration has advanced no tracer for maxStallTime. A limit on the whole iteration would
+	// move the traces of an overloaded collector to the others, which then are overloaded too.
+	maxStallTime = 5 * time.Second
 )
 
 // eventLoop runs the engine. Only post and isStuck may be called from another goroutine.
@@ -92,8 +92,10 @@ func (c *Collector) findLateTime() time.Duration {
 	return c.loop.lateTime
 }
 
+func (c *Collector) noteProgress() { c.loop.stuckTime.Store(int64(c.now() + maxStallTime)) }
+
 func (c *Collector) runIteration() (hasMoreWork bool, err error) {
-	c.loop.stuckTime.Store(int64(c.now() + maxIterationTime))
+	c.noteProgress()
 	defer c.loop.stuckTime.Store(0)
 	c.loop.runPostedTasks()
 	hasMoreInput, err := c.poller.poll(c.engine.HandleReadable)

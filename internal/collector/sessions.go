@@ -34,7 +34,7 @@ const (
 )
 
 var (
-	errStuckLoop         = fmt.Errorf("an iteration of the event loop has run for more than %s", maxIterationTime)
+	errStuckLoop         = fmt.Errorf("the event loop has made no progress for %s", maxStallTime)
 	errRevokedController = errors.New("the key of the controller is revoked")
 	errSessionReplaced   = errors.New("another controller supplies the assignments")
 )

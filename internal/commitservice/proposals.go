@@ -3,6 +3,9 @@ package commitservice
 import (
 	"context"
 	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -30,9 +33,7 @@ func (c *session) handleProposals(reports <-chan *pb.CollectorReport) error {
 				return err
 			}
 		}
-		for _, request := range report.GetCommits() {
-			c.startCommit(request)
-		}
+		c.startCommits(report.GetCommits())
 		for _, tag := range report.GetNicLookupTags() {
 			c.startLookup(mark.Tag(tag))
 		}
@@ -50,6 +51,26 @@ func (c *session) subscribe(request *pb.AssignmentRequest) error {
 	c.getMessageLocked().Outages = s.refreshOutagesLocked()
 	s.noteAllTracesLocked(c)
 	return nil
+}
+
+// commitsPerWorker is the number of commits that are worth waking another processor.
+const commitsPerWorker = 16
+
+// startCommits spreads a large report over several goroutines. Checking and compressing a verdict is the largest cost of
+// a commit, and one goroutine would limit a collector to a few thousand traces a second.
+func (c *session) startCommits(requests []*pb.Commit) {
+	var takenCount atomic.Int64
+	startRemaining := func() {
+		for count := takenCount.Add(1); count <= int64(len(requests)); count = takenCount.Add(1) {
+			c.startCommit(requests[count-1])
+		}
+	}
+	var workers sync.WaitGroup
+	for range min(len(requests)/commitsPerWorker, runtime.GOMAXPROCS(0)) - 1 {
+		workers.Go(startRemaining)
+	}
+	startRemaining()
+	workers.Wait()
 }
 
 // startCommit checks request and queues its write. The watch then carries the new version to the collector.

@@ -314,3 +314,23 @@ func TestOutageReachesOtherCollectorsAndIsListedOnlyWithWaitingTraces(t *testing
 		return len(outages) == 2 && !outages[0].GetIsDown() && outages[1].GetIsDown()
 	})
 }
+
+func TestEveryCommitOfALargeReportIsApplied(t *testing.T) {
+	t.Parallel()
+	controller := startController(t, storetest.Start(t), "c0", 0)
+	collector, report := controller.connectCollector("a", &pb.AssignmentRequest{}), &pb.CollectorReport{}
+	update, err := proto.Marshal(newGrantUpdate(1))
+	testrequire.NoError(t, err)
+	var creators sync.WaitGroup
+	for range 100 {
+		request := &pb.Commit{ExpectedVersion: 1, Update: update}
+		report.Commits = append(report.Commits, request)
+		creators.Go(func() { request.Tag = controller.createTrace(0).GetTag() })
+	}
+	creators.Wait()
+	collector.waitUntil("all traces are assigned", func() bool { return len(collector.assignments) == len(report.Commits) })
+	collector.send(report)
+	for _, request := range report.GetCommits() {
+		collector.waitForVersion(request.GetTag(), 2)
+	}
+}

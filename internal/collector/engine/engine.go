@@ -33,6 +33,8 @@ type Config struct {
 	Dial func(switchID, address string)
 	// GetLateTime, if set, returns the latest time at which the caller was late in calling HandleReadable.
 	GetLateTime func() time.Duration
+	// NoteProgress, if set, is called after each tracer has advanced. It must be safe for concurrent use.
+	NoteProgress func()
 	// RecordLimit, unless it is 0, bounds the records from each hop of a trace that has not been admitted.
 	RecordLimit uint32
 	// RecordBudget, unless it is 0, replaces defaultRecordBudget.

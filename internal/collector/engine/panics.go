@@ -17,7 +17,9 @@ func (e *Engine) advanceDriver(d *driver) {
 			}
 		}()
 	}
-	d.advance()
+	if d.advance(); e.config.NoteProgress != nil {
+		e.config.NoteProgress()
+	}
 }
 
 func (e *Engine) finishDriver(d *driver) {
