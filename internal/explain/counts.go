@@ -44,6 +44,9 @@ func summarizeFlowCounts(result *pb.DirectionResult) string {
 	switch counts := result.GetFlowCounts(); {
 	case !hasFlowCounts(result):
 		return ""
+	case counts.GetCoverage() == pb.CountCoverage_counts_absent && result.GetDeliveredCount() == 0:
+		// The path has no last hop to count at.
+		return ""
 	case counts.GetCoverage() == pb.CountCoverage_counts_complete:
 		return "flow counts show " + formatMissing(counts)
 	case counts.GetCoverage() == pb.CountCoverage_counts_partial && counts.GetMissingCount() > 0:
