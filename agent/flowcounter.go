@@ -25,7 +25,11 @@ type countingPoint struct {
 
 // computeKey tells apart the counters of one tuple. Two counters share a key with a probability of 2^-63.
 func (p countingPoint) computeKey(locator flowKey) flowKey {
-	return flowKey(mixBits(uint64(locator)+uint64(p.kind)<<32+uint64(p.port), maphash.String(peerSeed, p.peer))) | 1
+	var peerHash uint64
+	if p.peer != "" {
+		peerHash = maphash.String(peerSeed, p.peer)
+	}
+	return flowKey(mixBits(uint64(locator)+uint64(p.kind)<<32+uint64(p.port), peerHash)) | 1
 }
 
 // locateFlow gives all counters of tuple one locator, so that its arrival and its leave usually share a cache line.
@@ -62,8 +66,8 @@ type flowCount struct {
 	isProbe bool
 }
 
-// countFlow adds packetCount to the counter of tuple at point, if there is one. It takes no lock.
-func (a *Agent) countFlow(point countingPoint, tuple *flow.Tuple, packetCount uint64) (*flowCounter, uint64) {
+// findFlowSlot returns the slot and the key of the counter of tuple at point, or nil. It takes no lock.
+func (a *Agent) findFlowSlot(point *countingPoint, tuple *flow.Tuple) (*flowSlot[flowCounter], flowKey) {
 	locator := locateFlow(tuple)
 	filterBits := locator.getFilterBits()
 	for _, level := range a.flowCounters.getLevels() {
@@ -72,22 +76,41 @@ func (a *Agent) countFlow(point countingPoint, tuple *flow.Tuple, packetCount ui
 		}
 		key := point.computeKey(locator)
 		for slot := range level.listSlots(locator, key) {
-			counter := slot.entry.Load()
-			if value, hasKey := slot.addPackets(key, packetCount); hasKey {
-				return counter, value
-			}
+			return slot, key
 		}
 	}
 	return nil, 0
 }
 
-// countVisit counts a packet that may be marked. A probe is left to useFlowCounter, and a later fragment is not counted.
+// add counts packetCount packets in slot, which may be nil, if it still has key.
+func (c *flowCount) add(slot *flowSlot[flowCounter], key flowKey, packetCount uint64) {
+	if c.counter = nil; slot != nil {
+		counter := slot.entry.Load()
+		if value, hasKey := slot.addPackets(key, packetCount); hasKey {
+			c.counter, c.value = counter, value
+		}
+	}
+}
+
+// countFlow adds packetCount to the counter of tuple at counted.point, if there is one.
+func (a *Agent) countFlow(counted *flowCount, tuple *flow.Tuple, packetCount uint64) {
+	slot, key := a.findFlowSlot(&counted.point, tuple)
+	counted.add(slot, key, packetCount)
+}
+
+func (a *Agent) countUnmarked(kind pb.EventKind, peer string, packet *Packet) {
+	if slot, key := a.findFlowSlot(&countingPoint{kind: kind, peer: peer}, &packet.Flow); slot != nil && packet.FragmentOffset == 0 {
+		slot.addPackets(key, packet.getSegmentCount())
+	}
+}
+
+// countVisit counts a marked packet. A probe is left to useFlowCounter, and a later fragment is not counted.
 func (a *Agent) countVisit(visit Visit, point countingPoint, packet *Packet) (counted flowCount) {
 	if packet.FragmentOffset != 0 {
 		return flowCount{}
 	}
 	if counted.point, counted.isProbe = point, visit.fields&probeField != 0; !counted.isProbe && !a.flowCounters.isEmpty() {
-		counted.counter, counted.value = a.countFlow(point, &packet.Flow, packet.getSegmentCount())
+		a.countFlow(&counted, &packet.Flow, packet.getSegmentCount())
 	}
 	return counted
 }
@@ -138,7 +161,7 @@ func (a *Agent) ensureFlowCounter(counted *flowCount, packet *Packet, mayCreate 
 		packetCount = 0
 	}
 	// Another packet may have created the counter since this one looked for it.
-	if counted.counter, counted.value = a.countFlow(counted.point, &packet.Flow, packetCount); counted.counter != nil {
+	if a.countFlow(counted, &packet.Flow, packetCount); counted.counter != nil {
 		return true
 	}
 	if !mayCreate || a.flowCounters.entryCount >= a.config.MaxFlowCounterCount {
@@ -146,7 +169,7 @@ func (a *Agent) ensureFlowCounter(counted *flowCount, packet *Packet, mayCreate 
 	}
 	locator, created := locateFlow(&packet.Flow), &flowCounter{}
 	created.position = a.flowCounters.add(locator, counted.point.computeKey(locator), created)
-	counted.counter, counted.value = a.countFlow(counted.point, &packet.Flow, packetCount)
+	a.countFlow(counted, &packet.Flow, packetCount)
 	return true
 }
 

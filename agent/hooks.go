@@ -51,10 +51,18 @@ func (a *Agent) ArriveFromPort(port PortID, packet *Packet) Visit {
 		return Visit{}
 	}
 	counted := flowCount{point: countingPoint{kind: pb.EventKind_arrive, port: port}}
+	var slot *flowSlot[flowCounter]
+	var key flowKey
 	if !a.flowCounters.isEmpty() {
-		counted.counter, counted.value = a.countFlow(counted.point, &packet.Flow, packet.getSegmentCount())
+		slot, key = a.findFlowSlot(&counted.point, &packet.Flow)
 	}
-	return a.samplePacket(port, &counted, packet)
+	// The sampler's slot is loaded before the counter is written, so that the two cache misses overlap.
+	var matches groupMatches
+	a.matchGroups(&matches, port, packet)
+	if counted.add(slot, key, packet.getSegmentCount()); !matches.needsOffer {
+		return Visit{}
+	}
+	return a.offerToGroups(matches.groups[:min(matches.count, maxMatchedGroupCount)], matches.now, &counted, packet)
 }
 
 // ArriveAsProbe is called for the packet that the datapath built for probe. If the result is not marked, the
@@ -87,8 +95,8 @@ func (a *Agent) ArriveFromTunnel(peer string, link pb.Link, encodedMark []byte, 
 		return a.logTunnelArrival(peer, link, encodedMark, packet)
 	}
 	a.countRequested(tunnelEnd{peer: peer}, packet)
-	if !a.flowCounters.isEmpty() && packet.FragmentOffset == 0 {
-		a.countFlow(countingPoint{kind: pb.EventKind_arrive, peer: peer}, &packet.Flow, packet.getSegmentCount())
+	if !a.flowCounters.isEmpty() {
+		a.countUnmarked(pb.EventKind_arrive, peer, packet)
 	}
 	return Visit{}
 }
@@ -125,12 +133,14 @@ func (a *Agent) logTunnelArrival(peer string, link pb.Link, encodedMark []byte, 
 // that were sent, or nil.
 func (a *Agent) LeaveToTunnel(visit Visit, peer string, link pb.Link, sentMark []byte, packet *Packet) {
 	a.countRequested(tunnelEnd{peer: peer, sent: true}, packet)
-	if visit.trace != nil || !a.flowCounters.isEmpty() {
+	if visit.IsMarked() {
 		a.handleLeave(visit, peer, link, sentMark, packet)
+	} else if !a.flowCounters.isEmpty() {
+		a.countUnmarked(pb.EventKind_leave, peer, packet)
 	}
 }
 
-// handleLeave counts a leave to a tunnel or a port, and logs it if visit is logged.
+// handleLeave counts the leave of a marked packet to a tunnel or a port, and logs it if visit is logged.
 func (a *Agent) handleLeave(visit Visit, peer string, link pb.Link, sentMark []byte, packet *Packet) {
 	counted := a.countVisit(visit, countingPoint{kind: pb.EventKind_leave, peer: peer}, packet)
 	if visit.trace == nil {
@@ -147,8 +157,10 @@ func (a *Agent) handleLeave(visit Visit, peer string, link pb.Link, sentMark []b
 // LeaveToPort is called for each packet after it was handed, without its mark, to the port portName. link is pb.Link_vm_port
 // or pb.Link_external_port. A probe is logged here and then discarded.
 func (a *Agent) LeaveToPort(visit Visit, portName string, link pb.Link, packet *Packet) {
-	if visit.trace != nil || !a.flowCounters.isEmpty() {
+	if visit.IsMarked() {
 		a.handleLeave(visit, portName, link, nil, packet)
+	} else if !a.flowCounters.isEmpty() {
+		a.countUnmarked(pb.EventKind_leave, portName, packet)
 	}
 }
 

@@ -16,12 +16,17 @@ type groupMatch struct {
 	matchedCount uint64
 }
 
-// samplePacket counts packet for each group of port that matches it, and marks it if one of them chooses it.
-func (a *Agent) samplePacket(port PortID, counted *flowCount, packet *Packet) Visit {
-	var buffer [maxMatchedGroupCount]groupMatch
-	var groupCount uint64
-	var now time.Duration
-	isBypassed := true
+// groupMatches is the groups that have counted a packet, which arrived at now.
+type groupMatches struct {
+	groups [maxMatchedGroupCount]groupMatch
+	count  uint64
+	now    time.Duration
+	// needsOffer is set unless the packet bypasses every group.
+	needsOffer bool
+}
+
+// matchGroups counts packet for each group of port that matches it, and adds them to the empty matches.
+func (a *Agent) matchGroups(matches *groupMatches, port PortID, packet *Packet) {
 	for slot, key := range a.samplerTable.findSlots(uint32(port), &packet.Flow) {
 		// A group that can be bypassed matches every packet with its key, which two flows share with a probability of 2^-63.
 		limit := bypassLimit(slot.bypass.Load())
@@ -30,32 +35,27 @@ func (a *Agent) samplePacket(port PortID, counted *flowCount, packet *Packet) Vi
 				continue
 			}
 		}
-		if groupCount == 0 {
-			now = a.now()
+		if matches.count == 0 {
+			matches.now = a.now()
+			a.stalls.notePacket(matches.now)
 		}
 		matchedCount, hasKey := slot.addPackets(key, packet.getSegmentCount())
 		if !hasKey {
 			continue
 		}
-		isBypassed = isBypassed && limit.covers(now, matchedCount)
+		matches.needsOffer = matches.needsOffer || !limit.covers(matches.now, matchedCount)
 		// Reservoir sampling gives each of too many groups its share of the packets.
-		index := groupCount
-		if groupCount++; index >= maxMatchedGroupCount {
-			index = mixBits(matchedCount, index) % groupCount
+		index := matches.count
+		if matches.count++; index >= maxMatchedGroupCount {
+			index = mixBits(matchedCount, index) % matches.count
 		}
 		if index < maxMatchedGroupCount {
-			buffer[index] = groupMatch{slot, matchedCount}
+			matches.groups[index] = groupMatch{slot, matchedCount}
 		}
 	}
-	if groupCount > 0 {
-		a.stalls.notePacket(now)
-	}
-	if isBypassed {
-		return Visit{}
-	}
-	return a.offerToGroups(buffer[:min(groupCount, maxMatchedGroupCount)], now, counted, packet)
 }
 
+// offerToGroups marks packet if one of the groups chooses it.
 func (a *Agent) offerToGroups(matches []groupMatch, now time.Duration, counted *flowCount, packet *Packet) Visit {
 	var groups [maxMatchedGroupCount]*samplerGroup
 	var samplerCount uint32

@@ -292,6 +292,7 @@ type Sampler struct {
 	// From agent protocol 2 on, a later request may change it.
 	MarksPerSecond float64 `protobuf:"fixed64,4,opt,name=marks_per_second,json=marksPerSecond,proto3" json:"marks_per_second,omitempty"`
 	// The window runs only while the sampler is neither paused nor waiting for a grant.
+	// From agent protocol 2 on, a later request may lengthen it.
 	Window int64 `protobuf:"varint,5,opt,name=window,proto3" json:"window,omitempty"`
 	// The sampler stops this long after the request that created it.
 	Lease int64 `protobuf:"varint,6,opt,name=lease,proto3" json:"lease,omitempty"`
