@@ -11,6 +11,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/collector"
 	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/processors"
 )
 
 type collectorOptions struct {
@@ -62,7 +63,7 @@ func runCollector(ctx context.Context, node *node, options *collectorOptions) er
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return node.serveMonitoring(ctx) })
 	group.Go(func() error { return service.Run(ctx) })
-	group.Go(func() error { return followLoad(ctx, 1) })
+	group.Go(func() error { return processors.FollowLoad(ctx, 1) })
 	group.Go(func() error { return boundHeapGrowth(ctx) })
 	group.Go(func() error {
 		return node.serveHTTP(ctx, "listen-address", options.listenAddress, node.credentials.ServerConfig(pki.RoleController), service.Handler())

@@ -22,6 +22,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/controller"
 	"github.com/curiocloud/hoptrace/internal/etcdserver"
 	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/processors"
 	"github.com/curiocloud/hoptrace/internal/store"
 	"github.com/curiocloud/hoptrace/internal/version"
 	"github.com/curiocloud/hoptrace/internal/web"
@@ -108,7 +109,7 @@ func (p *controllerProcess) run(ctx context.Context) error {
 	defer stopMember()
 
 	group.Go(func() error { return p.serveMonitoring(ctx) })
-	group.Go(func() error { return followLoad(ctx, 1) })
+	group.Go(func() error { return processors.FollowLoad(ctx, 1) })
 	group.Go(func() error {
 		defer stopServices()
 		return p.serveHTTP(ctx, "api-address", p.options.apiAddress, p.credentials.APIServerConfig(), p.newAPIHandler())

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"math"
 	"os"
 	"sync"
@@ -24,17 +25,21 @@ const (
 	maxContextCount = 1 << 16
 )
 
+var hashSeed = maphash.MakeSeed()
+
 // Writer appends events to a memory-mapped file. An event is in the page cache when its call returns, so it survives
 // SIGKILL, and other processes can read it while this one is stopped. Writer is safe for concurrent use.
 type Writer struct {
-	mutex          sync.Mutex // Guards all fields.
-	file           *os.File
-	mapping        []byte
-	size           int
-	encoder        codec
-	contextIndexes map[vswitch.Event]uint32
+	mutex   sync.Mutex // Guards all fields.
+	file    *os.File
+	mapping []byte
+	size    int
+	encoder codec
+	// contextIndexes and points are keyed by a 64-bit hash. Comparing the values took ten cache misses for each event; a
+	// new entry shares its hash with one of a million others with a probability of 2^-44.
+	contextIndexes map[uint64]uint32
+	points         map[uint64]pointState
 	textIndexes    map[string]uint32
-	points         map[vswitch.FlowPoint]*pointState
 	err            error
 }
 
@@ -51,7 +56,7 @@ func NewWriter(directory string) (*Writer, error) {
 		return nil, fmt.Errorf("create event log: %w", err)
 	}
 	writer := &Writer{
-		file: file, size: headerSize, contextIndexes: map[vswitch.Event]uint32{}, textIndexes: map[string]uint32{}, points: map[vswitch.FlowPoint]*pointState{},
+		file: file, size: headerSize, contextIndexes: map[uint64]uint32{}, textIndexes: map[string]uint32{}, points: map[uint64]pointState{},
 	}
 	if err := writer.growFile(headerSize); err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -64,11 +69,12 @@ func NewWriter(directory string) (*Writer, error) {
 // Record appends a packet event.
 func (w *Writer) Record(event vswitch.Event) {
 	context := extractContext(event)
+	key := maphash.Comparable(hashSeed, context)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	index, found := w.contextIndexes[context]
+	index, found := w.contextIndexes[key]
 	if !found {
-		index = w.defineContext(context)
+		index = w.defineContext(key, context)
 	}
 	w.appendNumber(firstContextCode + index)
 	w.encoder.codePacket(&event)
@@ -77,14 +83,16 @@ func (w *Writer) Record(event vswitch.Event) {
 
 // CountPacket counts one packet of period at point.
 func (w *Writer) CountPacket(point vswitch.FlowPoint, period uint32) {
+	key := maphash.Comparable(hashSeed, point)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	state := w.points[point]
+	state, found := w.points[key]
 	switch {
 	case w.err != nil:
 		return
-	case state == nil:
-		state = w.definePoint(point)
+	case !found:
+		state.index = uint32(len(w.points))
+		w.definePoint(&point)
 	case state.period == period && w.mapping[state.countOffset] < math.MaxUint8:
 		w.mapping[state.countOffset]++
 		return
@@ -93,17 +101,14 @@ func (w *Writer) CountPacket(point vswitch.FlowPoint, period uint32) {
 		w.appendNumber(number)
 	}
 	w.commit()
-	state.period, state.countOffset = period, w.size-1
+	w.points[key] = pointState{index: state.index, period: period, countOffset: w.size - 1}
 }
 
-func (w *Writer) definePoint(point vswitch.FlowPoint) *pointState {
+func (w *Writer) definePoint(point *vswitch.FlowPoint) {
 	for _, number := range [...]uint32{pointCode, w.internText(point.Switch), w.internText(point.Peer)} {
 		w.appendNumber(number)
 	}
-	state := &pointState{index: uint32(len(w.points))}
-	w.points[point] = state
-	w.encoder.codePoint(&point)
-	return state
+	w.encoder.codePoint(point)
 }
 
 // RecordTracer appends a tracer event.
@@ -135,7 +140,7 @@ func (w *Writer) Close() error {
 
 func (w *Writer) appendNumber(number uint32) { codeNumber(&w.encoder, &number) }
 
-func (w *Writer) defineContext(context vswitch.Event) uint32 {
+func (w *Writer) defineContext(key uint64, context vswitch.Event) uint32 {
 	if len(w.contextIndexes) == maxContextCount {
 		clear(w.contextIndexes)
 		w.appendNumber(resetCode)
@@ -147,7 +152,7 @@ func (w *Writer) defineContext(context vswitch.Event) uint32 {
 	w.appendNumber(contextCode)
 	codeText(&w.encoder, new(string(encoded)))
 	index := uint32(len(w.contextIndexes))
-	w.contextIndexes[context] = index
+	w.contextIndexes[key] = index
 	return index
 }
 

@@ -62,7 +62,7 @@ func (r *Result) WriteSummary(writer io.Writer) error {
 	if r.GuestTotals != nil {
 		fmt.Fprintf(&text, "\ncaptures: %s\n", r.GuestTotals)
 	} else {
-		fmt.Fprintf(&text, "\nstand-in network: %d datagrams, %d lost in full sockets, %.0f s of CPU; guests lagged by at most %s\n",
+		fmt.Fprintf(&text, "\nstand-in network: %d datagrams, %d lost in full sockets, %.1f s of CPU; guests lagged by at most %s\n",
 			stats.SentDatagramCount, stats.ReceiveDropCount, stats.CPUTime.Seconds(), stats.MaxSendLag.Round(time.Millisecond))
 	}
 	hasPausedProcess := slices.ContainsFunc(r.History.NodeFaults, func(fault *history.NodeFault) bool { return fault.Effect == history.SwitchPause })

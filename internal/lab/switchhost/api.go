@@ -47,18 +47,22 @@ type Setup struct {
 	Switches []string `json:"switches"`
 	// Addresses holds, by ID, at least Switches and every switch that exchanges packets with them.
 	Addresses map[string]Address `json:"addresses"`
-	// WorkerCount is the number of forwarding threads; 0 means one for each 2,048 switches.
+	// WorkerCount is the number of forwarding threads; 0 means one for each 512 switches.
 	WorkerCount int `json:"worker_count,omitzero"`
 	// QueueCounts gives busy switches, by ID, that many receive queues, each with a thread that serves no other switch.
 	// IDs that are not in Switches are ignored.
 	QueueCounts map[string]int `json:"queue_counts,omitempty"`
-	// PollInterval is how long a worker collects packets before it forwards them; 0 means DefaultPollInterval.
+	// PollInterval is how long a worker collects packets before it forwards them; 0 means DefaultPollInterval, or
+	// 4 ms from 256 switches on.
 	PollInterval time.Duration `json:"poll_interval,omitzero"`
 	// ReceiveBufferBytes is the SO_RCVBUF of each tunnel socket; 0 means DefaultReceiveBufferBytes.
 	ReceiveBufferBytes int `json:"receive_buffer_bytes,omitzero"`
 	// Capture writes every tunnel datagram that the process sends to CaptureFileName, and the frames that its guests send
 	// and receive to the other two pcap files.
 	Capture bool `json:"capture,omitzero"`
+	// MeasureWorkers fills in Stats.WorkerCPUTime. It is for benchmarks: it costs two system calls a round, and two thread
+	// switches whenever a round is interrupted. See journal/lab-cpu.md.
+	MeasureWorkers bool `json:"measure_workers,omitzero"`
 	// TapPorts connect ports to real guests.
 	TapPorts []TapPort `json:"tap_ports,omitempty"`
 	// Initial is applied before the first agents start, so its faults configure them.

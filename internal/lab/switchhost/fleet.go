@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	switchesPerWorker = 2048
+	switchesPerWorker = 512
 	maxWorkerCount    = 256
 	recordFileSuffix  = ".records"
 )
@@ -32,7 +32,10 @@ type fleet struct {
 	clock        *ledger.Clock
 	seed         uint64
 	pollInterval time.Duration
-	addresses    map[string]Address
+	// maxProcessorCount is 0 unless GOMAXPROCS follows the load.
+	maxProcessorCount int
+	measuresWorkers   bool
+	addresses         map[string]Address
 	// peers maps the address of every tunnel socket to its switch.
 	peers    map[netip.AddrPort]string
 	switches map[string]*hostedSwitch
@@ -63,11 +66,17 @@ func startFleet(ctx context.Context, config Config, authority *pki.Authority, cl
 	}
 	f := &fleet{
 		config: config, authority: authority, clock: clock, seed: setup.Baseline.Seed, addresses: setup.Addresses, peers: peers,
-		pollInterval: cmp.Or(setup.PollInterval, DefaultPollInterval), errorLogLimit: rate.Sometimes{Interval: time.Second},
-		switches: make(map[string]*hostedSwitch, len(setup.Switches)), faultSwitches: map[string][]*hostedSwitch{},
+		pollInterval: cmp.Or(setup.PollInterval, DefaultPollInterval), measuresWorkers: setup.MeasureWorkers,
+		errorLogLimit: rate.Sometimes{Interval: time.Second},
+		switches:      make(map[string]*hostedSwitch, len(setup.Switches)), faultSwitches: map[string][]*hostedSwitch{},
 	}
 	ctx, f.cancel = context.WithCancel(ctx)
 	f.workerGroup, f.context = errgroup.WithContext(ctx)
+	isTuned := len(setup.Switches) >= minTunedSwitchCount
+	if isTuned {
+		f.pollInterval = cmp.Or(setup.PollInterval, tunedPollInterval)
+		requestHugePages(len(setup.Switches) * hugeHeapBytesPerSwitch)
+	}
 	if err = f.createSwitches(setup); err == nil {
 		_, err = f.applyUpdate(&setup.Initial)
 	}
@@ -79,6 +88,9 @@ func startFleet(ctx context.Context, config Config, authority *pki.Authority, cl
 			w.log.RecordTracer(&eventlog.TracerEvent{Kind: eventlog.ProcessStarted, Time: clock.Now(), Switch: s.id})
 			s.injector.Start(s.Switch)
 		}
+	}
+	if isTuned {
+		f.followLoad()
 	}
 	// No queue is read before its switch has an agent.
 	for _, w := range f.workers {

@@ -36,7 +36,7 @@ func startTenantPairs(lab *testLab, packetsPerSecond float64) (pairs []*tenantPa
 	for range tracingModes {
 		process := lab.spawn(lab.newProcess(), "switch")
 		pair := &tenantPair{testProcess: process, lab: lab, switchIDs: []string{process.config.Name + "-a", process.config.Name + "-b"}}
-		setup := Setup{Switches: pair.switchIDs, PollInterval: 1, ArmAhead: !*armPerTrace}
+		setup := Setup{Switches: pair.switchIDs, PollInterval: 1, MeasureWorkers: true, ArmAhead: !*armPerTrace}
 		for _, id := range pair.switchIDs {
 			lab.addSwitch(id, packet.GenevePort)
 		}

@@ -115,7 +115,8 @@ func (w *worker) wakeLocked() {
 
 // run serves the switches until stop is called or a system call fails.
 func (w *worker) run() error {
-	for previousTime := w.fleet.clock.Now(); w.err == nil; {
+	backlogStartTime := w.fleet.clock.Now()
+	for previousTime := backlogStartTime; w.err == nil; {
 		startTime := w.fleet.clock.Now()
 		if duration := startTime - previousTime; duration >= minStallDuration {
 			for _, queue := range w.queues {
@@ -129,9 +130,15 @@ func (w *worker) run() error {
 		case roundIdle:
 			w.fail(w.waitForWork())
 		case roundComplete:
-			time.Sleep(startTime + w.fleet.pollInterval - w.fleet.clock.Now())
+			// The rounds of all workers start together, so that they share a wake-up.
+			time.Sleep(startTime.Truncate(w.fleet.pollInterval) + w.fleet.pollInterval - w.fleet.clock.Now())
 		case roundBacklogged:
+			if w.fleet.clock.Now()-backlogStartTime >= maxBacklogDuration {
+				w.fleet.takeAllProcessors()
+			}
+			continue
 		}
+		backlogStartTime = w.fleet.clock.Now()
 	}
 	return w.err
 }
@@ -147,10 +154,12 @@ const (
 
 // runRound serves the readable sockets, the tasks and the guests once.
 func (w *worker) runRound() roundResult {
-	// The round stays on one thread, whose CPU clock measures it.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	defer func(startTime time.Duration) { w.cpuTime += readThreadTime() - startTime }(readThreadTime())
+	if w.fleet.measuresWorkers {
+		// The round stays on one thread, whose CPU clock measures it.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		defer func(startTime time.Duration) { w.cpuTime += readThreadTime() - startTime }(readThreadTime())
+	}
 	events, err := w.poller.poll()
 	w.fail(err)
 	hasBacklog := len(events) == maxEventCount

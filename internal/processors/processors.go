@@ -1,4 +1,5 @@
-package daemon
+// Package processors adapts GOMAXPROCS to the load of the process.
+package processors
 
 import (
 	"context"
@@ -38,10 +39,10 @@ func (p *processorPolicy) update(usedCores float64, runnableCount int) int {
 	return p.count
 }
 
-// followLoad keeps GOMAXPROCS near the cores in use, from minCount up to its initial value, until ctx ends. A node's work
+// FollowLoad keeps GOMAXPROCS near the cores in use, from minCount up to its initial value, until ctx ends. A node's work
 // comes as thousands of small messages a second, and the Go scheduler wakes an idle processor for each one. See
 // journal/collector-cost.md.
-func followLoad(ctx context.Context, minCount int) error {
+func FollowLoad(ctx context.Context, minCount int) error {
 	policy := processorPolicy{count: runtime.GOMAXPROCS(0), minCount: minCount, maxCount: runtime.GOMAXPROCS(0)}
 	ticker := time.NewTicker(processorCheckInterval)
 	defer ticker.Stop()

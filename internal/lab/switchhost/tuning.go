@@ -1,0 +1,44 @@
+package switchhost
+
+import (
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/curiocloud/hoptrace/internal/processors"
+)
+
+// The cost of a process with many switches is mostly cache misses, TLB misses and thread wake-ups. See journal/lab-cpu.md.
+const (
+	// A process with fewer than minTunedSwitchCount switches is not tuned. A machine can run thousands of those, and
+	// each would wake up to measure its load.
+	minTunedSwitchCount = 256
+	// hugeHeapBytesPerSwitch is about twice the peak heap at the reference load. Only the part in use takes memory.
+	hugeHeapBytesPerSwitch = 128 << 10
+	// tunedPollInterval adds 2 ms to a hop on average. It must stay well below the 20 ms from which agents report a delay.
+	tunedPollInterval = 4 * time.Millisecond
+	// A worker that has been backlogged for maxBacklogDuration takes all processors.
+	maxBacklogDuration = 100 * time.Millisecond
+)
+
+// requestHugePages makes the next size bytes of the heap use transparent huge pages, if the kernel offers them on request.
+// The runtime has no setting for that, but it reuses the lowest free addresses, and they keep the advice.
+func requestHugePages(size int) {
+	// The call fails only if the kernel has no huge pages. A large object starts at a page boundary.
+	_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE)
+	runtime.GC()
+}
+
+// followLoad runs the process on as few threads as its load needs, until f stops.
+func (f *fleet) followLoad() {
+	f.maxProcessorCount = runtime.GOMAXPROCS(0)
+	f.workerGroup.Go(func() error { return processors.FollowLoad(f.context, 1) })
+}
+
+// takeAllProcessors undoes followLoad for a while. On a busy machine, a backlog does not show in the CPU time.
+func (f *fleet) takeAllProcessors() {
+	if runtime.GOMAXPROCS(0) < f.maxProcessorCount {
+		runtime.GOMAXPROCS(f.maxProcessorCount)
+	}
+}
