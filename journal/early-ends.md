@@ -1,0 +1,51 @@
+# Ending a trace when its answer is known
+
+The released tracer always spent the cap: 32 s for a flow whose loss was plain after 2 s, 183 s for a sparse flow that was denied, and the whole deadline behind a dead router.
+
+## The rules
+
+| rule | marking ends when |
+|---|---|
+| Lasting loss | Loss at one site has lasted 5 s and goes on, each direction has 66 marks, and every site with 3% counted loss has a proven loss. 66 marks show a site that takes 10% with 99.9% probability. |
+| Slow replies | As above, but replies that would need over 10 s for 66 marks need only as many as come in 10 s, and at least 29 (95%). |
+| Sparse total loss | One site has taken every packet for 10 s, and at least 3. |
+| Unobservable path | As for lasting loss, but the packets end at a switch that is down or at a leg without marks. |
+
+None applies to `no_loss` or `no_traffic`.
+
+## What they cost
+
+The simulation at full size (`simulate --full-size`, seeds 1 to 1,500, 7,392 traces), built with one rule removed at a time. Counted: verdicts that omit a site with 10% of the reference's sample.
+
+| build | omitted sites | cost of the rule |
+|---|---|---|
+| All rules | 54 | |
+| Without slow replies | 54 | 0 |
+| Without sparse total loss | 41 | 13, 0.18% |
+| No early end | 15 | 39 in all, **0.53%** |
+
+**That misses the limit of 0.1%** on this workload. Its faults begin and end at random times, and most traces have several. Of the 20 omissions in seeds 1 to 450, about half were of a fault that began
+after marking had ended, which no rule can foresee; 3 were in traces that had not ended early.
+
+Where faults last, as in `incident` (scale 0.05, one run), one trace omitted a site, about 0.03%: it ended at 81 marks with 7 packets proven at a link, under the tenth that the score asks for.
+
+## What they gain
+
+`incident` at scale 0.05, one run each on a busy machine, before the last three changes below.
+
+| | released | with the rules |
+|---|---|---|
+| Loss wait, p50 and p99 | 31.5 s, 58.1 s | 11.7 s, 26.9 s |
+| Dead switch wait, p99 | 300 s | 23.5 s |
+| All waits, p99 | 61.2 s | 34.7 s |
+
+The gain of each rule by itself was not measured. Each serves other traces, so the rows above are nearly that.
+
+## The slowest traces, and what was tried
+
+- **47 of the 60 slowest lossy traces waited for replies.** With 60 to 75% forward loss, replies came at 3 a second. The first rule asked for 66 of them, the second for 44 (99%), and the present one for 29. The simulation shows no cost of that.
+- **One lost status cost the whole cap.** A hop reported its first sign of loss once, and the gateway's connection lost 5% of its messages. The agent now repeats it at the 4th and the 16th sign. Polling every hop instead would have cost each healthy trace messages.
+- **A silent origin kept the others from being asked.** The trace stayed in its marking phase until the deadline, and healthy hops got `records_incomplete`. They are now asked 0.5 s after the request to stop.
+- **A longer pause for a rebooting hop lost.** The pause of 10 s ended just as the lab's reboot did, and 13 packets met the hop before its rule was live. A pause of 20 s made 70 `hop_restarted` misses in 1,000 schedules instead of 65,
+  because it uses up short deadlines. Pausing until the hop is back or down, if no packet gets past it, made 62, but added 7 s to every trace through a router that had just died. The pause stays 10 s.
+- **Discovery used the sample's window.** A sparse flow's window could end with only discovery packets marked. The sample now gets that time back, which raised the simulation's conclusive share from 87.3 to 87.9%.
