@@ -34,6 +34,7 @@ var (
 	archivedCount  = flag.Int("archived-count", 200_000, "archived traces in BenchmarkReads")
 	archivedPeriod = flag.Duration("archived-period", 29*24*time.Hour, "the period in which they were submitted")
 	keptDirectory  = flag.String("archived-directory", "", "keeps the archive for further runs with the same count and period")
+	readCount      = flag.Int("read-count", 400, "reads of each kind of list")
 	arrivalRate    = flag.Float64("arrival-rate", 5000, "new traces a second during the reads")
 )
 
@@ -224,11 +225,11 @@ func BenchmarkReads(b *testing.B) {
 		}
 		return err
 	}
-	measure("get by ID with evidence", 2000, func(number int, _ store.NewTrace) error {
+	measure("get by ID with evidence", 5**readCount, func(number int, _ store.NewTrace) error {
 		trace, err := node.GetTrace(b.Context(), traces.getTag(number), true)
 		return checkTag(number, trace, err)
 	})
-	measure("get by idempotency key", 2000, func(number int, submission store.NewTrace) error {
+	measure("get by idempotency key", 5**readCount, func(number int, submission store.NewTrace) error {
 		trace, err := node.FindTrace(b.Context(), submission.Idempotency)
 		return checkTag(number, trace, err)
 	})
@@ -260,7 +261,7 @@ func BenchmarkReads(b *testing.B) {
 			return index.Query{Tenant: "tenant-0", Submitter: "user-0", SwitchID: "gateway-0", Outcome: pb.Outcome_no_loss}
 		}},
 	} {
-		measure("list: "+list.name, 400, func(number int, submission store.NewTrace) error {
+		measure("list: "+list.name, *readCount, func(number int, submission store.NewTrace) error {
 			page, _, err := node.ListTraces(b.Context(), archive.Query{Query: list.makeQuery(number, submission), Limit: 50})
 			if err == nil && list.hasTrace && !slices.ContainsFunc(page, func(trace *pb.Trace) bool { return mark.Tag(trace.GetTag()) == traces.getTag(number) }) {
 				return fmt.Errorf("list %q lacks trace %d", list.name, number)
@@ -275,9 +276,9 @@ func BenchmarkReads(b *testing.B) {
 		}
 		return err
 	}
-	measure("incidents: random period", 100, func(n int, _ store.NewTrace) error { return listIncidents(traces.getTime(n), nil) })
-	measure("incidents: whole archive", 20, func(int, store.NewTrace) error { return listIncidents(traces.getTime(-1), nil) })
-	measure("incidents: one tenant", 100, func(n int, s store.NewTrace) error { return listIncidents(traces.getTime(n), []string{s.Tenant}) })
+	measure("incidents: random period", *readCount/4, func(n int, _ store.NewTrace) error { return listIncidents(traces.getTime(n), nil) })
+	measure("incidents: whole archive", *readCount/20, func(int, store.NewTrace) error { return listIncidents(traces.getTime(-1), nil) })
+	measure("incidents: one tenant", *readCount/4, func(n int, s store.NewTrace) error { return listIncidents(traces.getTime(n), []string{s.Tenant}) })
 	printUsage("read", node, startTime)
 	tracesPerSecond, acknowledgements := stopArrivals()
 	fmt.Printf("%.0f traces a second were archived; acknowledgement %s\n", tracesPerSecond, formatLatency(acknowledgements))

@@ -3,19 +3,26 @@ package index
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"math/bits"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
+const maxStepCount = 8
+
 // cursor moves in descending order over the keys that end with a complemented number.
 type cursor struct {
 	iterator *pebble.Iterator
 	key      []byte // The last key that was sought.
 	isMoved  bool
+	// number is that of the current key, if isValid.
+	number  uint64
+	isValid bool
 }
 
 // cursorSet closes the cursors of one read.
@@ -46,19 +53,27 @@ func (s *cursorSet) close() error {
 
 // seek moves to the greatest number that is at most limit, which must not exceed an earlier one.
 func (c *cursor) seek(limit uint64) (number uint64, found bool) {
-	if c.iterator == nil {
-		return 0, false
+	if c.iterator == nil || c.isMoved && (!c.isValid || c.number <= limit) {
+		return c.number, c.isValid
 	}
-	getNumber := func() uint64 { return ^parseKey(c.iterator.Key(), len(c.key)/8-1) }
-	if !c.isMoved || c.iterator.Valid() && getNumber() > limit {
-		copy(c.key[len(c.key)-8:], formatKey(0, ^limit)[1:])
-		c.iterator.SeekGE(c.key)
-		c.isMoved = true
+	// A dense term has a key for most chunks, and a step costs a tenth of a search.
+	for range maxStepCount {
+		if !c.isMoved || c.number-limit > maxStepCount {
+			break
+		}
+		if c.update(c.iterator.Next()); !c.isValid || c.number <= limit {
+			return c.number, c.isValid
+		}
 	}
-	if !c.iterator.Valid() {
-		return 0, false
+	binary.BigEndian.PutUint64(c.key[len(c.key)-8:], ^limit)
+	c.update(c.iterator.SeekGE(c.key))
+	return c.number, c.isValid
+}
+
+func (c *cursor) update(isValid bool) {
+	if c.isMoved, c.isValid = true, isValid; isValid {
+		c.number = ^parseKey(c.iterator.Key(), len(c.key)/8-1)
 	}
-	return getNumber(), true
 }
 
 // get is seek for exactly number. It returns nil if that is absent.
@@ -120,11 +135,16 @@ func (l *listing) mayMatch(encodedBounds []byte) bool {
 
 // findChunk returns the greatest chunk up to limit that is within the time filters and has a term of every clause.
 func (l *listing) findChunk(limit uint64) (chunk uint64, found bool) {
-	for chunk = limit; ; {
-		for chunk, found = l.chunkBounds.seek(chunk); found && !l.mayMatch(l.chunkBounds.get(chunk)); chunk, found = l.chunkBounds.seek(chunk - 1) {
+	hasTimeFilter := !l.query.Since.IsZero() || !l.query.Until.IsZero() || !l.query.VerdictSince.IsZero()
+	for chunk, found = limit, true; ; {
+		for hasTimeFilter {
+			if chunk, found = l.chunkBounds.seek(chunk); !found || l.mayMatch(l.chunkBounds.get(chunk)) {
+				break
+			}
 			if chunk == 0 {
 				return 0, false
 			}
+			chunk--
 		}
 		start := chunk
 		for index := 0; found && chunk == start && index < len(l.clauses); index++ {
@@ -148,6 +168,9 @@ func seekAny(cursors []*cursor, limit uint64) (greatest uint64, found bool) {
 // intersectPostings sets candidates, and returns false if there are none.
 func (l *listing) intersectPostings(chunk uint64) bool {
 	for index, clause := range l.clauses {
+		if index > 0 && !slices.ContainsFunc(clause, func(current *cursor) bool { return l.candidates.overlaps(current.get(chunk)) }) {
+			return false
+		}
 		union := &l.clauseUnion
 		if index == 0 {
 			union = &l.candidates
@@ -156,8 +179,8 @@ func (l *listing) intersectPostings(chunk uint64) bool {
 		for _, current := range clause {
 			union.addPostings(current.get(chunk))
 		}
-		if index > 0 && !l.candidates.intersect(union) {
-			return false
+		if index > 0 {
+			l.candidates.intersect(union)
 		}
 	}
 	return true

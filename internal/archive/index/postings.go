@@ -35,15 +35,27 @@ func (b *bitmap) addPostings(postings []byte) {
 	}
 }
 
-// intersect returns false if b becomes empty.
-func (b *bitmap) intersect(other *bitmap) bool {
-	var union uint64
-	for index := range bitmapBytes / 8 {
-		word := b.getWord(index) & other.getWord(index)
-		b.setWord(index, word)
-		union |= word
+func (b *bitmap) overlaps(postings []byte) bool {
+	if len(postings) == bitmapBytes {
+		for index := range bitmapBytes / 8 {
+			if b.getWord(index)&(*bitmap)(postings).getWord(index) != 0 {
+				return true
+			}
+		}
+		return false
 	}
-	return union != 0
+	for ; len(postings) >= 2; postings = postings[2:] {
+		if offset := binary.BigEndian.Uint16(postings); b[offset/8]&(1<<(offset%8)) != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (b *bitmap) intersect(other *bitmap) {
+	for index := range bitmapBytes / 8 {
+		b.setWord(index, b.getWord(index)&other.getWord(index))
+	}
 }
 
 func mergePostings(owned, other []byte) []byte {
