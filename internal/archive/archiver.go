@@ -16,8 +16,13 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// tracesPerRemoval bounds the time for which one removal delays the other writes of etcd.
-const tracesPerRemoval = 128
+// A small removal delays the other writes of etcd little. Each waits for the last, so they grow when removalCount of them
+// would not clear what is due.
+const (
+	minTracesPerRemoval = 128
+	maxTracesPerRemoval = 768
+	removalCount        = 24
+)
 
 // listedTrace is a trace that the manifest lists, and that is still in etcd.
 type listedTrace struct {
@@ -29,7 +34,7 @@ type listedTrace struct {
 	removalTime time.Time
 }
 
-// archiver appends segments and removes their traces from etcd. It has no state that the store lacks.
+// archiver either appends segments or removes their traces from etcd. It has no state that the store lacks.
 type archiver struct {
 	*Archive
 	archiveID uint64
@@ -47,7 +52,7 @@ func (a *Archive) runArchiver(ctx context.Context) {
 			*worker = archiver{Archive: a}
 			return false, nil
 		}
-		if hasMore, err = worker.step(ctx, current); err != nil {
+		if hasMore, err = worker.appendSegment(ctx, current); err != nil {
 			a.archivingFailure.Store(&failure{err.Error(), time.Now()})
 		} else {
 			a.archivingFailure.Store(nil)
@@ -56,14 +61,23 @@ func (a *Archive) runArchiver(ctx context.Context) {
 	})
 }
 
-func (w *archiver) step(ctx context.Context, current *view) (hasMore bool, err error) {
-	if err := w.readListed(ctx, current); err != nil {
-		return false, err
-	}
-	if current, err = w.removeListed(ctx, current); err == nil {
-		err = w.readListed(ctx, current)
-	}
-	if err == nil && w.unlisted == nil {
+// runRemovals has a goroutine of its own: together with appending, its round trips took longer than the traces took to arrive.
+func (a *Archive) runRemovals(ctx context.Context) {
+	worker := &archiver{Archive: a}
+	a.repeat(ctx, "remove archived traces from etcd", a.config.Interval/4, stepTimeout, func(ctx context.Context, current *view) (bool, error) {
+		if !a.isArchiver(current) {
+			*worker = archiver{Archive: a}
+			return false, nil
+		}
+		if err := worker.readListed(ctx, current); err != nil {
+			return false, err
+		}
+		return false, worker.removeListed(ctx, current)
+	})
+}
+
+func (w *archiver) appendSegment(ctx context.Context, current *view) (hasMore bool, err error) {
+	if err = w.readListed(ctx, current); err == nil && w.unlisted == nil {
 		w.unlisted, hasMore, err = w.buildSegment(ctx, current)
 	}
 	if err != nil || w.unlisted == nil {
@@ -121,14 +135,15 @@ func (w *archiver) readListed(ctx context.Context, current *view) error {
 	})
 }
 
-// removeListed removes the traces that are due from etcd, and returns a view after that.
-func (w *archiver) removeListed(ctx context.Context, current *view) (*view, error) {
+// removeListed removes the traces that are due from etcd, and waits until the view shows that.
+func (w *archiver) removeListed(ctx context.Context, current *view) error {
 	dueCount := slices.IndexFunc(w.listed, func(trace listedTrace) bool { return time.Now().Before(trace.removalTime) })
 	if dueCount < 0 {
 		dueCount = len(w.listed)
 	}
 	revision := current.revision
-	for traces := range slices.Chunk(w.listed[:dueCount], tracesPerRemoval) {
+	removalSize := min(max(dueCount/removalCount, minTracesPerRemoval), maxTracesPerRemoval)
+	for traces := range slices.Chunk(w.listed[:min(dueCount, removalCount*removalSize)], removalSize) {
 		var removals []store.Removal
 		for _, trace := range traces {
 			if trace.tag != 0 {
@@ -140,11 +155,12 @@ func (w *archiver) removeListed(ctx context.Context, current *view) (*view, erro
 		operations := append(store.NewRemovals(removals), clientv3.OpPut(layout.RemovedPositionKey, layout.EncodeRemovedPosition(traces[len(traces)-1].position+1, w.archiveID)))
 		response, err := w.store.Transact(ctx, kv.BulkWrite, clientv3.OpTxn(conditions, kv.NestOperations(operations), nil))
 		if err != nil {
-			return nil, err
+			return err
 		}
 		revision = response.Header.Revision
 	}
-	return w.waitForRevision(ctx, revision)
+	_, err := w.waitForRevision(ctx, revision)
+	return err
 }
 
 // buildSegment returns the oldest finished traces that the manifest does not list, or nil if there are none.

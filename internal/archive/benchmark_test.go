@@ -196,6 +196,9 @@ func BenchmarkReads(b *testing.B) {
 	for node.CheckReady(b.Context()) != nil {
 		time.Sleep(100 * time.Millisecond)
 	}
+	for node.GetStatus().GetWaitingTraceCount() > 0 || node.countKeys(layout.VerdictPrefix) > 0 { // An earlier run has left them.
+		time.Sleep(time.Second)
+	}
 	printUsage("indexed", node, startTime)
 	traces.endTime = node.getTrace(traces.getTag(0)).GetSubmitTime().AsTime().Add(*archivedPeriod)
 	node.stop()

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
@@ -22,8 +23,11 @@ import (
 // ErrDamaged is returned for a trace whose stored form cannot be decoded, or has no intact copy.
 var ErrDamaged = errors.New("the stored data is damaged")
 
-// readsPerTrace is the number of operations in newTraceReads.
-const readsPerTrace = 4
+const (
+	// readsPerTrace is the number of operations in newTraceReads.
+	readsPerTrace     = 4
+	parallelReadCount = 4
+)
 
 // Record is a trace in the form in which it is archived. Making one never fails for a damaged value; decoding it does.
 type Record struct {
@@ -86,24 +90,34 @@ func newTraceReads(tag mark.Tag, options ...clientv3.OpOption) []clientv3.Op {
 func (s *Store) ScanRecords(ctx context.Context, tags []mark.Tag, includeEvidence bool, visit func(Record) bool) error {
 	var options []clientv3.OpOption
 	var revision int64
-	for group := range slices.Chunk(tags, kv.MaxReadOperationCount/readsPerTrace-1) {
-		var operations []clientv3.Op
-		for _, tag := range group {
-			operations = append(operations, newTraceReads(tag, options...)...)
+	// The first request fixes the revision. The others need no round to the leader, and several run at once.
+	groups := slices.Collect(slices.Chunk(tags, kv.MaxReadOperationCount/readsPerTrace-1))
+	for requestCount := 1; len(groups) > 0; groups, requestCount = groups[requestCount:], min(parallelReadCount, len(groups)-requestCount) {
+		responses := make([]*clientv3.TxnResponse, requestCount)
+		var requests errgroup.Group
+		for index := range responses {
+			requests.Go(func() (err error) {
+				var operations []clientv3.Op
+				for _, tag := range groups[index] {
+					operations = append(operations, newTraceReads(tag, options...)...)
+				}
+				responses[index], err = s.Transact(ctx, kv.BulkRead, operations...)
+				return err
+			})
 		}
-		response, err := s.Transact(ctx, kv.BulkRead, operations...)
-		if err != nil {
+		if err := requests.Wait(); err != nil {
 			return err
 		}
-		if revision == 0 { // The further groups need no round to the leader.
-			revision, options = response.Header.Revision, kv.AtRevision(response.Header.Revision)
+		if revision == 0 {
+			revision, options = responses[0].Header.Revision, kv.AtRevision(responses[0].Header.Revision)
 			defer s.PinRevision(revision)()
 		}
-		for index, tag := range group {
-			if record, err := s.buildRecord(ctx, tag, response.Responses[index*readsPerTrace:], revision, includeEvidence); errors.Is(err, ErrNotFound) {
-				continue
-			} else if err != nil || !visit(record) {
-				return err
+		for groupIndex, response := range responses {
+			for index, tag := range groups[groupIndex] {
+				record, err := s.buildRecord(ctx, tag, response.Responses[index*readsPerTrace:], revision, includeEvidence)
+				if !errors.Is(err, ErrNotFound) && (err != nil || !visit(record)) {
+					return err
+				}
 			}
 		}
 	}

@@ -283,6 +283,17 @@ func TestAddVerdict(t *testing.T) {
 	}
 }
 
+func TestUnprovenPacketsCountOnceWhateverTheOutcome(t *testing.T) {
+	group := &pb.Uncertainty{Reason: pb.InconclusiveReason_hop_unreachable, SwitchId: "router-2", PacketCount: 9}
+	summary := &pb.TraceSummary{}
+	AddVerdict(summary, testStartTime, &pb.Verdict{Outcome: pb.Outcome_dropped, Directions: []*pb.DirectionResult{
+		{Uncertainties: []*pb.Uncertainty{group}}, {Cause: group, Uncertainties: []*pb.Uncertainty{group}},
+	}})
+	if shares := summary.GetIncidents(); len(shares) != 1 || shares[0].GetPacketCount() != 18 || !slices.Equal(summary.GetSwitchIds(), []string{"router-2"}) {
+		t.Errorf("summary = %v, expected one share of 18 packets at router-2", summary)
+	}
+}
+
 func TestSplitWords(t *testing.T) {
 	for text, expected := range map[string][]string{
 		"INC-1234, inc again": {"1234", "again", "inc"}, "ΟΔΟΣ οδος": {"οδοσ"}, "障害 A": {"a", "害", "障"}, " #- ": nil,

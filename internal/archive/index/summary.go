@@ -53,21 +53,34 @@ func AddVerdict(summary *pb.TraceSummary, verdictTime time.Time, verdict *pb.Ver
 			summary.SwitchIds = append(summary.SwitchIds, site.GetSwitchId(), share.GetSite().GetPreviousSwitchId())
 			addShare(summary, share)
 		}
-		switch cause := direction.GetCause(); cause.GetReason() {
-		case pb.InconclusiveReason_hop_unreachable:
-			addShare(summary, &pb.IncidentShare{
-				Key: hashFields(unreachableTerm, cause.GetSwitchId()), PacketCount: cause.GetPacketCount(),
-				Unproven: &pb.Uncertainty{Reason: cause.GetReason(), SwitchId: cause.GetSwitchId()},
-			})
-			fallthrough
-		case pb.InconclusiveReason_hop_stalled:
-			summary.SwitchIds = append(summary.SwitchIds, cause.GetSwitchId())
-		case pb.InconclusiveReason_unsampled_loss: // On a link, it names both ends.
-			summary.SwitchIds = append(summary.SwitchIds, cause.GetSwitchId(), cause.GetLastSeenSwitchId())
+		for _, group := range direction.GetUncertainties() {
+			addUncertainty(summary, group)
+		}
+		// A cause with packets is normally one of the groups.
+		if cause := direction.GetCause(); !slices.ContainsFunc(direction.GetUncertainties(), func(group *pb.Uncertainty) bool {
+			return group.GetReason() == cause.GetReason() && group.GetSwitchId() == cause.GetSwitchId()
+		}) {
+			addUncertainty(summary, cause)
 		}
 	}
 	slices.Sort(summary.SwitchIds)
 	summary.SwitchIds = slices.DeleteFunc(slices.Compact(summary.SwitchIds), func(switchID string) bool { return switchID == "" })
+}
+
+// addUncertainty applies whatever the outcome: the packets at a dead switch may outnumber those of a proven site.
+func addUncertainty(summary *pb.TraceSummary, cause *pb.Uncertainty) {
+	switch cause.GetReason() {
+	case pb.InconclusiveReason_hop_unreachable:
+		addShare(summary, &pb.IncidentShare{
+			Key: hashFields(unreachableTerm, cause.GetSwitchId()), PacketCount: cause.GetPacketCount(),
+			Unproven: &pb.Uncertainty{Reason: cause.GetReason(), SwitchId: cause.GetSwitchId()},
+		})
+		fallthrough
+	case pb.InconclusiveReason_hop_stalled:
+		summary.SwitchIds = append(summary.SwitchIds, cause.GetSwitchId())
+	case pb.InconclusiveReason_unsampled_loss: // On a link, it names both ends.
+		summary.SwitchIds = append(summary.SwitchIds, cause.GetSwitchId(), cause.GetLastSeenSwitchId())
+	}
 }
 
 // newSiteShare groups by hop, reason and rule, or by link. All links into a NIC that discarded packets are one group.

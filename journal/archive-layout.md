@@ -1,0 +1,69 @@
+# Where finished traces go
+
+## The problem
+
+ae698d2 kept every trace in etcd. At the required load its quota held 75 to 100 minutes of verdicts, and it deleted the rest early. Each controller grew by
+8 KB a trace. Earlier prototypes had measured the options for storage: segments with a Pebble index took 28,000 traces/s at 1,382 B each, PostgreSQL the same
+rate at 2,117 B and is a server to run, and SQLite fell to 6,300/s. Replication, expiry and reads during ingest had not been tried. This entry is about those.
+
+## Decisions
+
+The alternatives in this table were rejected by reasoning, not built.
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| What does the index point to? | A position in a log, which no merge changes | Segment and offset: every merge would rewrite index entries on every controller, and "the index covers the manifest" would be a set, not one number |
+| What is a creation conditional on? | "The removed position is within my index" | The manifest's revision: it changes every second, so each creation in flight would fail, and wait while 5,000 traces are indexed. Removal lags listing by a second, so the condition nearly always holds |
+| Who archives? | The first live controller that has not failed, from reports in etcd | A lease: nothing needs it, because every step is a compare-and-swap. The etcd leader: an external etcd has none among the controllers |
+| When may a file be deleted? | When its name proves that no later manifest can list it: its first position is below the end, or its rewrite number is used | By age: a paused archiver may commit a file of any age |
+| Evidence with a shorter retention | A second stream in the same file, dropped by a rewrite | A second file: twice the syncs and requests for a setting that is off by default |
+| Checksums | One for each block, in a directory whose checksum is in the name | One for the file: a range read could not be verified, and two copies that are damaged in different blocks could not make a whole one |
+| Backup | Records, read by position through whatever segments exist | Copies of files: a merge during a backup of hours deletes them |
+| A segment without any copy | After a minute, a gap in the index, an alert and `data_loss` | Waiting for ever: one bad block would stop all submissions until it expires |
+
+The condition on creations has a second use that was not planned. A delayed copy of a creation without an idempotency key used to be stopped by the trace's key. Once
+that key is removed, the copy would bring the trace back as running, and it would get a second verdict. Its position is beyond the copy's fence, so it fails.
+
+A restore takes every trace from surviving segments, not only the verdicts of those that the backup has as running: the files are there, and they were acknowledged. It cannot recover a
+verdict that was only in the lost etcd.
+
+## What went wrong
+
+**The first run of `retention` refused 9,120 submissions without a fault** (8 MiB quota, on a machine with a load of 100). Two causes. History was compacted only above half of
+the quota, and admission counts history. And the old rule defragmented a member whenever its file was over half of the quota with a fifth free, which under churn was
+35 times in 6 minutes, moving the leadership each time. etcd reuses free pages, so only a file near the quota needs it. With 40% and 75% the unchanged scenario passed. The
+passing runs were on a quiet 8-core VM, so the two changes and the machine were not separated.
+
+**MinIO died in the middle of a run.** `Pdeathsig` fires when the *thread* that started a process ends. The accident was a useful test: finished traces stayed in etcd, new ones
+were refused at 85%, all 27,026 acknowledged ones got their verdicts, and `status` showed the error. It also showed that nothing compacted the heartbeats' history during a stall.
+
+**The final reads collapsed to 7 a second** on the overloaded machine. The first guess, a flood of watch progress requests, was wrong. The controller had one processor: it
+added more only when it used 80% of those it had, and no thread got that much. It now also adds them when goroutines queue. An archived read was also expensive: blocks of 32 KiB instead of 64,
+a pooled buffer and one quorum round instead of two took it from 255 to 56 KB of allocation and, on that noisy machine, from 1.4 to 0.3 ms. The three were not measured apart.
+
+**One goroutine could not keep up with 5,000 traces a second.** It read, packed, stored, listed and then removed 128 traces a transaction, each behind the other writes in etcd's queue: 3,850 a
+second, and 310,000 were waiting after six minutes. A run of 35 s had hidden it. Removal now has its own goroutine and grows its transactions when it is behind, and four reads run at once. Without other load that
+drains over 10,000 a second. Whether it keeps up for long at 5,000 was **not confirmed**: the runs with 20 million traces were ended before their last line, and their lists slowed down toward the end, as they do when traces wait.
+
+## Compaction sets the acknowledgement's tail
+
+5,000 traces/s through one member on 8 cores, 35 s, one run each:
+
+| compaction | acknowledgement p99 | read p99 | etcd |
+|---|---|---|---|
+| Every 6 s, keeping 6 s (chosen) | 260 ms | 18 ms | 87 MiB |
+| Every second, keeping 6 s | 258 ms | 37 ms | 90 MiB |
+| Every 1.5 s, keeping 2 s | 232 ms | 29 ms | 53 MiB |
+| None (another VM) | 77 ms | 12 ms | 247 MiB and growing |
+
+Stacks during the stalls show the apply loop waiting for the lock of etcd's key index, which the compaction takes once for each key. Fewer keys for each trace, or etcd's batch
+settings for the second phase, are what is left to try.
+
+## Tests
+
+| test | result |
+|---|---|
+| A crash at each of five steps, which has no effect, takes effect, or takes effect after the restart, with the archiver's disk then lost | Nothing lost, changed or archived twice |
+| Three controllers on separate VMs with 1,000 IOPS, 100 traces/s; 16 power losses of all and 31 of one, at random times in 6 minutes | 42,000 traces read again by ID, key and list; all gates zero. The step that each loss hit was not recorded |
+| `retention`, `retention-bucket`: 36,000 traces, 8 MiB | All gates zero, no refusal without a fault; 6.6 and 7.5 minutes |
+| `sustained` at scale 0.1 for 13 minutes, retention 5 minutes | Memory flat at 2.1 to 2.3 GiB for all nodes, etcd at 21 to 26 MiB. Acknowledgement p99 about 75 ms, but 0.5 to 1.1 s in three of 39 periods, unexplained. Half of a follower's heap is Raft entries |
