@@ -1,6 +1,7 @@
 package hooks
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -58,5 +59,10 @@ func BenchmarkClassifiers(b *testing.B) {
 	// The first packet takes the mark, and starts the flow's counter.
 	addSampler(tuple).OfferMark(mark.Mark{Tag: 1}, 0, 0, 0)
 	measure("traced-flow-port", portIngress, frame)
-	measure("counting-underlay", underlayIngress, tunnelFrame)
+	measure("other-network-underlay", underlayIngress, tunnelFrame)
+	tuple.Network = 7
+	if _, err := h.AddTunnelCounter([]netip.Addr{tuple.Source}, false, []flow.Tuple{tuple}); err != nil {
+		b.Fatal(err)
+	}
+	measure("traced-flow-underlay", underlayIngress, tunnelFrame)
 }

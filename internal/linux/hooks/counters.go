@@ -45,6 +45,7 @@ func (h *Hooks) DeleteFlowCounters(isUnused func(id uint64) bool) error {
 			return fmt.Errorf("delete a flow counter: %w", err)
 		}
 		atomic.AddUint64(&h.tables.shared.FlowCounterCount, ^uint64(0))
+		h.tables.shared.addScopeUse(point.getScope(), -1)
 	}
 	return entries.Err()
 }
@@ -91,6 +92,7 @@ func (c *TunnelCounter) addPoint(point Point) error {
 		}
 	}
 	t.userCounts[point]++
+	tables.shared.addScopeUse(point.getScope(), 1)
 	c.points = append(c.points, point)
 	atomic.StoreUint64(&tables.shared.TunnelCounterCount, uint64(len(t.userCounts)))
 	return nil
@@ -112,6 +114,7 @@ func (c *TunnelCounter) Close() (err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, point := range c.points {
+		tables.shared.addScopeUse(point.getScope(), -1)
 		if t.userCounts[point]--; t.userCounts[point] == 0 {
 			delete(t.userCounts, point)
 			err = errors.Join(err, tables.tunnelCounters.Delete(&point))

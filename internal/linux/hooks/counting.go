@@ -7,9 +7,14 @@ import (
 	"github.com/curiocloud/hoptrace/internal/linux/bpf"
 )
 
-// isCounting reports whether any counter exists. Without one, no program parses the tenant's part of an unmarked packet.
+// isCounting reports whether any counter exists.
 func (a assembler) isCounting() bpf.Condition {
 	return a.getGlobal("FlowCounterCount").Or(a.getGlobal("TunnelCounterCount")).IsNot(0)
+}
+
+// getScopeUseCount returns the number of samplers and counters that may concern scope, an interface index or a network.
+func (a assembler) getScopeUseCount(scope bpf.Operand) bpf.Memory {
+	return a.getGlobal("ScopeUseCounts").Element(scope)
 }
 
 // startFlowCounter creates the flow counter of event, unless it exists or the table is full.
@@ -21,10 +26,14 @@ func (a assembler) startFlowCounter(event bpf.Memory) {
 		counter := bpf.DeclareZero[flowCounter](a.Builder)
 		a.Set(counter.Field("ID"), a.FetchAndAdd(a.getGlobal("LastCounterID"), bpf.Constant(1)).Plus(1))
 		a.Set(counter.Field("UnreadableCount"), a.getGlobal("UnreadableCount"))
-		// The count rises first, so that no packet skips a table that has its counter.
-		a.AddAtomically(a.getGlobal("FlowCounterCount"), bpf.Constant(1))
+		addToCounts := func(change int) {
+			a.AddAtomically(a.getGlobal("FlowCounterCount"), bpf.Constant(change))
+			a.AddAtomically(a.getScopeUseCount(point.Field("PortIndex").Add(point.Field("Network"))), bpf.Constant(change))
+		}
+		// The counts rise first, so that no packet skips a table that has its counter.
+		addToCounts(1)
 		a.JumpIf(end, a.Call(asm.FnMapUpdateElem, bpf.Map(a.tables.flowCounters), point.Address(), counter.Address(), bpf.Constant(uint64(ebpf.UpdateNoExist))).Is(0))
-		a.AddAtomically(a.getGlobal("FlowCounterCount"), bpf.Constant(-1))
+		addToCounts(-1)
 	})
 }
 

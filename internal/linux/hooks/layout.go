@@ -2,6 +2,7 @@ package hooks
 
 import (
 	"net/netip"
+	"sync/atomic"
 
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/mark"
@@ -149,7 +150,17 @@ type globals struct {
 	VisitCount, LastCounterID uint64
 	_                         [6]uint64
 	ChecksumTable             [256]uint32
+	// ScopeUseCounts has the samplers and counters of each interface index or network, modulo its length. The packets of
+	// the other ports and networks are not parsed.
+	ScopeUseCounts [1 << 14]uint64
 }
+
+// addScopeUse adds change to the use count of scope, an interface index or a network.
+func (g *globals) addScopeUse(scope uint32, change int) {
+	atomic.AddUint64(&g.ScopeUseCounts[int(scope)%len(g.ScopeUseCounts)], uint64(change))
+}
+
+func (p *Point) getScope() uint32 { return p.PortIndex + p.Network }
 
 // flowCounter counts the packets at a Point, from its first marked one on.
 type flowCounter struct {

@@ -102,6 +102,7 @@ func (s *Sampler) publishLocked(indexes []uint32, change int) error {
 		t.buckets, t.shapes = map[bucketKey][]uint32{}, map[uint64]map[Tuple]shapeUse{}
 	}
 	atomic.AddUint64(&tables.shared.SamplerCount, uint64(change))
+	tables.shared.addScopeUse(uint32(s.key.PortIndex), change)
 	uses := t.shapes[s.key.PortIndex]
 	if uses == nil {
 		uses = map[Tuple]shapeUse{}

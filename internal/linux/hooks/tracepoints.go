@@ -55,12 +55,17 @@ func (a assembler) buildTransmitStart() {
 		a.JumpIf(done, bpf.All(bpf.Not(a.isFollowed(socketMark)), bpf.Not(a.isCounting())), bpf.Not(a.isInNamespace(device)))
 		interfaceIndex := bpf.At[uint32](device, a.kernel.deviceIndex)
 		role := bpf.LookupNumber[uint32](a.Builder, a.tables.interfaces, interfaceIndex, done)
+		isUntraced := func(scope bpf.Operand) bpf.Condition {
+			return bpf.All(bpf.Not(a.isFollowed(socketMark)), a.getScopeUseCount(scope).Is(0))
+		}
+		a.JumpIf(done, bpf.All(role.Is(int32(Port)), isUntraced(interfaceIndex)))
 		event, length := bpf.DeclareZero[Event](a.Builder), getBufferField[uint32](a.kernel.length)
 		p := a.newMemoryParser(a.readPointer(a.kernel.data).Value, length.Subtract(getBufferField[uint32](a.kernel.pagedLength)), done, func(endOffset bpf.Value) {
 			a.If(bpf.Not(endOffset.IsAbove(length)), func() { a.AddAtomically(a.getGlobal("UnreadableCount"), bpf.Constant(1)) })
 		})
 		a.IfElse(role.Is(int32(Underlay)), func() {
 			_, optionOffset := p.parseTunnel(event, "Destination")
+			a.JumpIf(done, isUntraced(event.Field("Network")))
 			a.If(optionOffset.IsNot(0), func() { p.read(event.Field("SentMark"), optionOffset.Plus(optionHeaderSize)) })
 		}, func() { a.Set(event.Field("PortIndex"), interfaceIndex) })
 		p.parseFrame(event)
