@@ -36,6 +36,8 @@ type datapath struct {
 	events *hooks.EventReader
 	tracer *agent.Agent
 	view   atomic.Pointer[hostView]
+	// hasMissedPort is set when a collector has asked for an unknown port, which OVN may have renamed.
+	hasMissedPort atomic.Bool
 	// nftables is nil without --nftables.
 	nftables *nftrace.Monitor
 	// wake starts a round.
@@ -92,7 +94,7 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 	if err := d.applyTopology(); errors.Is(err, ovn.ErrUnsupportedHost) || len(d.view.Load().underlays) == 0 {
 		return err
 	}
-	defer d.registerMetrics(process.Registry)()
+	d.registerMetrics(process.Registry)
 	return process.Serve(ctx, agent.Config{Datapath: d, Offload: d, Clock: d.clock}, func(ctx context.Context, tracer *agent.Agent) error {
 		d.tracer = tracer
 		group, ctx := errgroup.WithContext(ctx)
@@ -103,37 +105,19 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 	})
 }
 
-// registerMetrics returns the function that ends their reading of the kernel's memory.
-func (d *datapath) registerMetrics(registry *prometheus.Registry) (stop func()) {
-	var mutex sync.RWMutex // Guards isStopped.
-	isStopped := false
-	guard := func(read func() int) func() float64 {
-		return func() float64 {
-			mutex.RLock()
-			defer mutex.RUnlock()
-			if isStopped {
-				return 0
-			}
-			return float64(read())
-		}
-	}
+func (d *datapath) registerMetrics(registry *prometheus.Registry) {
 	factory := promauto.With(registry)
 	addGauge := func(name, help string, read func() int) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: agentprocess.MetricPrefix + name, Help: help}, guard(read))
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: agentprocess.MetricPrefix + name, Help: help}, func() float64 { return float64(read()) })
 	}
 	addGauge("ports", "Ports with hooks.", func() int { return len(d.view.Load().portIndexes) })
 	addGauge("peers", "Switches with which marks are exchanged.", func() int { return len(d.view.Load().peerAddresses) })
 	addGauge("flow_counters", "Flow counters in the kernel.", func() int { return int(d.hooks.CountFlowCounters()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: agentprocess.MetricPrefix + "lost_events_total", Help: "Events that found the kernel's buffer full."},
-		guard(func() int { return int(d.hooks.CountLostEvents()) }))
+		func() float64 { return float64(d.hooks.CountLostEvents()) })
 	d.unprovenCount = factory.NewCounter(prometheus.CounterOpts{
 		Name: agentprocess.MetricPrefix + "unproven_packets_total", Help: "Marked packets whose fate the kernel did not show.",
 	})
-	return func() {
-		mutex.Lock()
-		defer mutex.Unlock()
-		isStopped = true
-	}
 }
 
 // kernelClock is CLOCK_MONOTONIC, on which the programs date their events.

@@ -145,6 +145,24 @@ func TestFullRingBufferIsAGapAndLosesNoPacket(t *testing.T) {
 	}
 }
 
+func TestRulesAreNamedAfterTheRulesetIsReloaded(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, "--refresh-interval=100ms")
+	connectCollector(t, f.Dial)
+	requireSuccess(t, f.host.ApplyRules(`flush ruleset
+		table ip reloaded { chain acl { type filter hook forward priority 0; drop comment "all"; }; }`))
+	waitUntil(t, "the agent has restored its tables", func() bool {
+		tables, err := f.host.Run(nil, "nft", "list", "tables")
+		return err == nil && strings.Contains(tables, "hoptrace")
+	})
+	observed := conformance.Observe(t, f, 2, func() {
+		requireSuccess(t, f.SendFromTunnel(mark.Mark{Tag: 2, HopIndex: 1}.Append(nil), conformance.ToTunnel.BuildFrame(0)))
+	})
+	if actual, expected := describeEvents(observed), "acl_deny all ip reloaded acl drop"; actual != expected {
+		t.Errorf("the records are %q, expected %q", actual, expected)
+	}
+}
+
 func TestForwardingOutlivesTheAgent(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)

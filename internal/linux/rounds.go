@@ -121,7 +121,6 @@ func (d *datapath) finishDrains(completeTime time.Duration, earliestArrivals map
 	d.drainMutex.Lock()
 	d.drains = slices.DeleteFunc(d.drains, func(drain drainRequest) bool {
 		earliest, hasVisit := earliestArrivals[drain.tag]
-		// A packet that took an offer just before the request has a later time.
 		isFinished := drain.requestTime < completeTime && (!hasVisit || earliest > drain.requestTime)
 		if isFinished {
 			finished = append(finished, drain.done)

@@ -32,6 +32,9 @@ type requestedCounter struct {
 // LookupPort implements agent.Datapath.
 func (d *datapath) LookupPort(name string) (agent.PortID, bool) {
 	index, found := d.view.Load().portIndexes[name]
+	if !found {
+		d.hasMissedPort.Store(true)
+	}
 	return agent.PortID(index), found
 }
 

@@ -56,6 +56,9 @@ func (d *datapath) readTopology(ctx context.Context) (topology, error) {
 	if err != nil || !d.config.usesOVN {
 		return read, err
 	}
+	if d.hasMissedPort.Swap(false) {
+		d.ovnReader.Invalidate()
+	}
 	fromOVN, err := d.ovnReader.ReadTopology(ctx)
 	if err != nil {
 		return topology{}, err

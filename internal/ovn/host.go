@@ -88,6 +88,9 @@ type Reader struct {
 	topology *Topology
 }
 
+// Invalidate makes the next reading ask the southbound database.
+func (r *Reader) Invalidate() { r.version = "" }
+
 // ReadTopology asks the southbound database only after a port or a tunnel of the host has changed, so that the agents of
 // a fleet add no steady load to it.
 func (r *Reader) ReadTopology(ctx context.Context) (*Topology, error) {

@@ -131,7 +131,7 @@ func (h *Hooks) load(config Config) (err error) {
 
 func (h *Hooks) getSocketMarkShift() int { return bits.TrailingZeros32(h.socketMarkMask) }
 
-// Close releases the programs and the tables. No method may run during or after it. An Interface is closed separately.
+// Close releases the programs and the tables. An Interface is closed separately.
 func (h *Hooks) Close() (err error) {
 	for _, closer := range slices.Backward(h.closers) {
 		err = errors.Join(err, closer.Close())

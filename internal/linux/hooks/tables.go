@@ -3,6 +3,7 @@ package hooks
 import (
 	"hash/crc32"
 	"os"
+	"runtime"
 	"unsafe"
 
 	"github.com/cilium/ebpf"
@@ -82,11 +83,8 @@ func (h *Hooks) createTables(ringBytes uint32) (err error) {
 	return err
 }
 
-// mapping is a table's memory in this process. ebpf.Memory was rejected: it has no atomic operations.
-type mapping []byte
-
-func (m mapping) Close() error { return unix.Munmap(m) }
-
+// mapTable maps the memory of table for as long as h is reachable, so that a late call after Close cannot fault.
+// ebpf.Memory was rejected: it has no atomic operations.
 func mapTable[Value globals | sampler](h *Hooks, table *ebpf.Map) ([]Value, error) {
 	pageSize := os.Getpagesize()
 	size := (int(table.MaxEntries()*table.ValueSize()) + pageSize - 1) / pageSize * pageSize
@@ -94,6 +92,6 @@ func mapTable[Value globals | sampler](h *Hooks, table *ebpf.Map) ([]Value, erro
 	if err != nil {
 		return nil, err
 	}
-	h.closers = append(h.closers, mapping(memory))
+	runtime.AddCleanup(h, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
 	return unsafe.Slice((*Value)(unsafe.Pointer(&memory[0])), table.MaxEntries()), nil
 }

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/vishvananda/netlink/nl"
@@ -46,6 +47,8 @@ type Monitor struct {
 	buffer         []byte
 	// dropRules has the last drop of each value of the masked skb->mark.
 	dropRules map[uint32]Rule
+	// areTablesChecked is cleared when the ruleset changes.
+	areTablesChecked atomic.Bool
 	// descriptions is valid until the ruleset changes.
 	descriptions map[Rule]*agent.Drop
 }
@@ -82,12 +85,18 @@ func formatForEachFamily(format string) string {
 
 // InstallTables creates the tables unless they exist. "nft flush ruleset" deletes them.
 func (m *Monitor) InstallTables(ctx context.Context) error {
+	if m.areTablesChecked.Swap(true) {
+		return nil
+	}
 	rule := fmt.Sprintf("meta mark & 0x%08x != 0x00000000 meta nftrace set 1", m.socketMarkMask)
 	if listed, err := runNFT(ctx, formatForEachFamily("list table FAMILY hoptrace\n")); err == nil && strings.Count(listed, rule) == 2 {
 		return nil
 	}
 	_, err := runNFT(ctx, formatForEachFamily("add table FAMILY hoptrace\nflush table FAMILY hoptrace\n"+
 		"add chain FAMILY hoptrace marked { type filter hook prerouting priority -1000; }\nadd rule FAMILY hoptrace marked "+rule+"\n"))
+	if err != nil {
+		m.areTablesChecked.Store(false)
+	}
 	return err
 }
 
@@ -107,7 +116,7 @@ func (m *Monitor) ReadVerdicts() error {
 		case errors.Is(err, unix.ENOBUFS):
 			// A lost verdict must not be replaced by an older one with the same skb->mark.
 			clear(m.dropRules)
-			clear(m.descriptions)
+			m.noteChange()
 			continue
 		case err != nil:
 			return fmt.Errorf("read the trace of nftables: %w", err)
@@ -118,7 +127,7 @@ func (m *Monitor) ReadVerdicts() error {
 		}
 		for _, message := range messages {
 			if message.Header.Type != unix.NFNL_SUBSYS_NFTABLES<<8|unix.NFT_MSG_TRACE {
-				clear(m.descriptions)
+				m.noteChange()
 			} else if socketMark, rule, isDrop := parseTrace(message.Data); isDrop {
 				m.dropRules[socketMark&m.socketMarkMask] = rule
 			} else {
@@ -126,6 +135,11 @@ func (m *Monitor) ReadVerdicts() error {
 			}
 		}
 	}
+}
+
+func (m *Monitor) noteChange() {
+	clear(m.descriptions)
+	m.areTablesChecked.Store(false)
 }
 
 // parseTrace returns the skb->mark of a trace message, and its rule if that has dropped the packet.

@@ -9,14 +9,15 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
 	"github.com/gopacket/gopacket/pcapgo"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/curiocloud/hoptrace/internal/cli"
@@ -122,20 +123,24 @@ func traceAcrossOVN(t *testing.T) {
 	capture := c.start(c.hosts[1], "tcpdump", "tcpdump --interface eth0 --relinquish-privileges=root --packet-buffered -w DIR/underlay.pcap udp port 6081")
 	c.waitForOutput(c.hosts[1], "cat DIR/tcpdump.out", "listening on")
 
-	var traces sync.WaitGroup
+	var traces errgroup.Group
+	traces.SetLimit(runtime.NumCPU())
 	for name, traced := range tracedFlows {
-		traces.Go(func() { c.checkTrace(name, traced) })
+		traces.Go(func() error {
+			c.checkTrace(name, "vm1/eth0", traced)
+			return nil
+		})
 	}
-	traces.Wait()
+	requireSuccess(t, traces.Wait())
 	capture.Kill()
 	c.checkMarkedHeaders(c.hosts[1].getPath("underlay.pcap"))
 
 	// ovn-controller deletes all flows but its own when it starts. The agent has none.
 	c.controllers[1].Kill()
 	c.startController(1)
-	c.configureOVN("--wait=hv set logical_switch_port vm2 external_ids:hoptrace-port=database/ens3")
-	c.waitForOutput(central, "hoptrace inventory get database", "ens3")
-	c.checkTrace("denied after a restart of ovn-controller", tracedFlows["denied at the receiver"])
+	c.configureOVN("--wait=hv set logical_switch_port vm1 external_ids:hoptrace-port=client/ens3")
+	c.waitForOutput(central, "hoptrace inventory get client", "ens3")
+	c.checkTrace("denied after a restart of ovn-controller and a change of name", "client/ens3", tracedFlows["denied at the receiver"])
 }
 
 // startServers echoes TCP and UDP on port 7000 of vm2.
@@ -186,11 +191,11 @@ func (c *cloud) startClient(traced tracedFlow) {
 	}()
 }
 
-func (c *cloud) checkTrace(name string, traced tracedFlow) {
+func (c *cloud) checkTrace(name, portName string, traced tracedFlow) {
 	directions := map[bool]string{true: "both", false: "forward"}[traced.deniedAt == ""]
 	// The exit status tells the outcome, which the output has too.
-	output, runError := c.hosts[0].runCommand(fmt.Sprintf("hoptrace trace --vm vm1 --nic eth0 --direction %s --packet-cap 30 --rate 5 --window 40s --deadline 150s -o json --flow '%s %s -> %s'",
-		directions, traced.network, traced.source, traced.destination))
+	output, runError := c.hosts[0].runCommand(fmt.Sprintf("hoptrace trace --vm %s --direction %s --packet-cap 30 --rate 5 --window 40s --deadline 150s --retry-timeout 150s -o json --flow '%s %s -> %s'",
+		portName, directions, traced.network, traced.source, traced.destination))
 	trace := &pb.Trace{}
 	if err := protojson.Unmarshal([]byte(output), trace); err != nil || len(trace.GetVerdict().GetDirections()) == 0 {
 		c.Errorf("%s: the output is %.1000q: %v", name, output, errors.Join(runError, err))

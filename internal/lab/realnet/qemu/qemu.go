@@ -135,7 +135,8 @@ func (k Kernel) Run(ctx context.Context, directory string, modules []string, con
 	if err := k.buildInitialFiles(directory, modules, arguments); err != nil {
 		return err
 	}
-	command := exec.CommandContext(ctx, program, "-accel", "tcg", "-cpu", "max", "-smp", strconv.Itoa(min(runtime.NumCPU(), maxCPUCount)), "-m", "3072",
+	// A processor that waits for the host while it holds a lock stops the others. Without the privilege, nice only warns.
+	command := exec.CommandContext(ctx, "nice", "-n", "-10", program, "-accel", "tcg", "-cpu", "max", "-smp", strconv.Itoa(min(runtime.NumCPU(), maxCPUCount)), "-m", "3072",
 		"-nodefaults", "-display", "none", "-serial", "stdio", "-no-reboot",
 		"-kernel", filepath.Join(k.root, "boot", "vmlinuz-"+k.release), "-initrd", filepath.Join(directory, "initrd"),
 		"-append", "console=ttyS0 loglevel=3 rootfstype=tmpfs panic=-1 mitigations=off",

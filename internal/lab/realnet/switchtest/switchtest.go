@@ -12,6 +12,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -89,6 +90,8 @@ type Rig struct {
 	// Directory holds the agent's log and CertificateDirectory. Its path is short enough for a socket.
 	Directory, CertificateDirectory string
 	Agent                           *netns.Process
+	// Capabilities, unless it is empty, are the only ones of the agent, as setpriv(1) names them.
+	Capabilities []string
 	// Sender sends from PreviousAddress.
 	Sender *net.UDPConn
 
@@ -130,7 +133,11 @@ func NewRig(t testing.TB) *Rig {
 
 // StartAgent starts the test binary with arguments in the switch's namespace. See RunMain.
 func (r *Rig) StartAgent(arguments ...string) (err error) {
-	r.Agent, err = r.SwitchNamespace.StartLogged(filepath.Join(r.Directory, "agent.log"), nil, append([]string{os.Args[0]}, arguments...)...)
+	command := append([]string{os.Args[0]}, arguments...)
+	if len(r.Capabilities) > 0 {
+		command = append([]string{"setpriv", "--pdeathsig=keep", "--bounding-set=-all,+" + strings.Join(r.Capabilities, ",+")}, command...)
+	}
+	r.Agent, err = r.SwitchNamespace.StartLogged(filepath.Join(r.Directory, "agent.log"), nil, command...)
 	return err
 }
 
