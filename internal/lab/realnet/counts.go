@@ -1,11 +1,15 @@
 package realnet
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/lab/eventlog"
+	"github.com/curiocloud/hoptrace/internal/lab/ledger"
+	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/scenario"
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
 )
@@ -16,12 +20,26 @@ func (n *Network) canCount(t *tenant) bool {
 	return t.Program != scenario.Ping || t.FlowCount == 1 || !slices.ContainsFunc(n.hops, func(h *hop) bool { return h.Role == scenario.NAT })
 }
 
-// countFlows adds every packet of the traced flows of t to the ledger's counts, at each point where a capture shows it.
+// passage is one packet's way through a hop or a link.
+type passage struct {
+	startTime, endTime ledger.Time
+	period             uint32
+	isMarked           bool
+}
+
+// flowCounter counts packets at each point where a capture shows them.
+type flowCounter struct {
+	eventlog.Builder
+	// passages is indexed by the point at which a displaced packet is counted.
+	passages map[vswitch.FlowPoint][]passage
+}
+
+// countFlows adds every packet of the traced flows of t to the ledger's counts.
 func (b *truthBuilder) countFlows(t *tenant) {
 	if !b.canCount(t) {
 		return
 	}
-	var counts eventlog.Builder
+	counter := &flowCounter{passages: map[vswitch.FlowPoint][]passage{}}
 	// The replies of a flow have the reverse of the tuple with which it was delivered.
 	flows := map[flow.Tuple]*guestFlow{}
 	for _, f := range t.flows {
@@ -30,43 +48,85 @@ func (b *truthBuilder) countFlows(t *tenant) {
 		flows[tuple] = f
 	}
 	for _, isReply := range []bool{false, true} {
-		for key, sent := range b.guestFrames[t.getReceiver(!isReply)].sent {
+		switchIDs, captures := b.listCaptures(t, isReply)
+		for key, sent := range captures[0] {
 			if f := flows[sent.tuple]; f != nil && sent.time < b.stopTime {
-				if delivery, wasDelivered := b.countPacket(&counts, t, f, key, sent); wasDelivered && !isReply {
+				counter.countPacket(f.getID(isReply), key, switchIDs, captures)
+				if delivery, wasDelivered := captures[len(captures)-1][key]; wasDelivered && !isReply {
 					flows[delivery.tuple.Reverse()] = f
 				}
 			}
 		}
 	}
-	b.ledger.Flows = append(b.ledger.Flows, counts.Build().Flows...)
+	for point, passages := range counter.passages {
+		for _, displaced := range listDisplaced(passages) {
+			counter.CountPacket(point, displaced.period)
+		}
+	}
+	b.ledger.Flows = append(b.ledger.Flows, counter.Build().Flows...)
 }
 
-func (b *truthBuilder) countPacket(counts *eventlog.Builder, t *tenant, f *guestFlow, key packetKey, sent sighting) (delivery sighting, wasDelivered bool) {
-	count := func(switchID string, kind vswitch.EventKind, peer string) {
-		counts.CountPacket(vswitch.FlowPoint{FlowID: f.getID(key.isReply), Switch: switchID, Kind: kind, Peer: peer}, uint32(time.Duration(sent.time)/vswitch.CountPeriod))
+// listCaptures returns the switches of a direction, and for each the packets that entered it and those that left it.
+func (b *truthBuilder) listCaptures(t *tenant, isReply bool) (switchIDs []string, captures []map[packetKey]sighting) {
+	for _, h := range b.listHops(isReply) {
+		switchIDs, captures = append(switchIDs, h.ID), append(captures, b.hopPackets[h].received, b.hopPackets[h].sent)
 	}
-	var switchIDs []string
-	var captures []sightings
-	for _, h := range b.listHops(key.isReply) {
-		switchIDs, captures = append(switchIDs, h.ID), append(captures, b.hopPackets[h])
+	delivered := b.guestFrames[t.getReceiver(isReply)].received
+	if t.VXLANServer && !isReply {
+		switchIDs, captures = append(switchIDs, t.getVXLANPeerID()), append(captures, delivered, nil)
 	}
-	delivery, wasDelivered = b.guestFrames[t.getReceiver(key.isReply)].received[key]
-	if t.VXLANServer && !key.isReply {
-		switchIDs, captures = append(switchIDs, t.getVXLANPeerID()), append(captures, b.guestFrames[t.server])
-	}
-	count(switchIDs[0], vswitch.EventEntered, "")
-	lastIndex := len(switchIDs) - 1
-	for index, switchID := range switchIDs[:lastIndex] {
-		if _, wasSent := captures[index].sent[key]; !wasSent {
-			count(switchID, vswitch.EventLost, "")
-			return delivery, wasDelivered
+	captures[0], captures[len(captures)-1] = b.guestFrames[t.getReceiver(!isReply)].sent, delivered
+	return switchIDs, captures
+}
+
+func (c *flowCounter) countPacket(flowID packet.FlowID, key packetKey, switchIDs []string, captures []map[packetKey]sighting) {
+	previous := captures[0][key]
+	period, isMarked := uint32(time.Duration(previous.time)/vswitch.CountPeriod), captures[1][key].carried.Tag != 0
+	c.CountPacket(vswitch.FlowPoint{FlowID: flowID, Switch: switchIDs[0], Kind: vswitch.EventEntered}, period)
+	for index := 1; index < len(captures); index++ {
+		seen, wasSeen := captures[index][key]
+		point := vswitch.FlowPoint{FlowID: flowID, Switch: switchIDs[index/2]}
+		way := point
+		switch isArrival := index%2 == 0; {
+		case isArrival && !wasSeen:
+			return
+		case isArrival:
+			point.Kind, point.Peer, way.Peer = vswitch.EventArrived, switchIDs[index/2-1], switchIDs[index/2-1]
+		case !wasSeen:
+			point.Kind = vswitch.EventLost
+			c.CountPacket(point, period)
+			return
+		case index == len(captures)-1:
+			point.Kind = vswitch.EventDelivered
+		default:
+			point.Kind, point.Peer = vswitch.EventSent, switchIDs[index/2+1]
 		}
-		count(switchID, vswitch.EventSent, switchIDs[index+1])
-		if _, wasReceived := captures[index+1].received[key]; !wasReceived {
-			return delivery, wasDelivered
-		}
-		count(switchIDs[index+1], vswitch.EventArrived, switchID)
+		c.CountPacket(point, period)
+		way.Kind = vswitch.EventDisplaced
+		c.passages[way], previous = append(c.passages[way], passage{previous.time, seen.time, period, isMarked}), seen
 	}
-	count(switchIDs[lastIndex], map[bool]vswitch.EventKind{true: vswitch.EventDelivered, false: vswitch.EventLost}[wasDelivered], "")
-	return delivery, wasDelivered
+}
+
+// listDisplaced returns the passages that overtook a marked one or that a marked one overtook. A kernel reorders packets
+// that different CPUs process.
+func listDisplaced(passages []passage) (displaced []passage) {
+	slices.SortFunc(passages, func(left, right passage) int {
+		return cmp.Or(cmp.Compare(left.startTime, right.startTime), cmp.Compare(left.endTime, right.endTime))
+	})
+	isOvertaken, earliestMarkedEnd := make([]bool, len(passages)), ledger.Time(math.MaxInt64)
+	for index, current := range slices.Backward(passages) {
+		if isOvertaken[index] = earliestMarkedEnd < current.endTime; current.isMarked {
+			earliestMarkedEnd = min(earliestMarkedEnd, current.endTime)
+		}
+	}
+	var latestMarkedEnd ledger.Time
+	for index, current := range passages {
+		if isOvertaken[index] || current.endTime < latestMarkedEnd {
+			displaced = append(displaced, current)
+		}
+		if current.isMarked {
+			latestMarkedEnd = max(latestMarkedEnd, current.endTime)
+		}
+	}
+	return displaced
 }
