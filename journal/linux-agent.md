@@ -79,7 +79,8 @@ The check now loads the kind of program that the agent uses.
 | Another network while a flow is counted | 315 | 40 | 41 |
 | The traced flow at its port | 252 | 310 | 239 |
 
-Most of what remains is the kernel's hash of keys of 72 and 88 bytes. The kernel's own run-time statistics were useless here: they include the
+The last column was reverted (`experiments/ebpf-direct-reads.patch`). Each read then has two paths, and 6.1 and 6.12 had not verified the programs after 200 s under
+emulation, against 12 and 20 s without. The rest is the kernel's hash of keys of 72 and 88 bytes. The kernel's own run-time statistics were useless here: they include the
 packets of every other process at the tracepoints, and gave 2,500 to 4,500 ns for empty programs.
 
 ## A Geneve driver for the lab
@@ -87,3 +88,8 @@ packets of every other process at the tracepoints, and gave 2,500 to 4,500 ns fo
 The test machine's kernel has none. Decapsulating in a program leaves a segmentation buffer's tunnel flags set, so it could not be encapsulated
 again. The lab uses the VXLAN driver on Geneve's port, and converts the 8 bytes of header. At first its encoder ran after the agent's egress program, which then
 saw VXLAN, reported no packet as queued, and called a full transmit queue a receive queue. The checker rejected those two verdicts.
+
+## Real kernels reorder
+
+Two of the first seven runs with the new verdict core had a `missing_count` of 1 or 2 for a flow that lost nothing there. The likely cause is that packets sent back to back
+pass the hops on different CPUs; those runs kept no captures. The captures now give the ledger the packets that changed places with a marked one, hop by hop and link by link, as the stand-in switch does.
