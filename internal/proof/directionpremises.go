@@ -104,10 +104,34 @@ var noCountedLoss = premise[directionQuestion]{"NoCountedLoss", pb.InconclusiveR
 	return q.CheckNoCountedLoss(q.sample.Direction)
 }}
 
-// A few marks say little, so the counts must stand in for those that competing traces took. They begin with the first
+// Marking pauses while a hop is stalled, so the marks fit into its queue and only unmarked packets overflow it.
+var pathNotStalled = premise[directionQuestion]{"PathNotStalled", pb.InconclusiveReason_hop_stalled, func(q *directionQuestion) fact.Result {
+	if q.Evidence.GetMaxLinkLatency() <= q.Evidence.GetTransitBound() || q.SumCounts(q.sample).GetCoverage() == pb.CountCoverage_counts_complete {
+		return fact.Result{}
+	}
+	for _, group := range q.sample.Groups {
+		for index := 1; index < len(group.Steps); index++ {
+			epoch, leave, arrive := q.GetEpoch(group.Steps[index]), q.GetInterval(group.Steps[index-1]), q.GetInterval(group.Steps[index])
+			bound, watermark := q.Evidence.GetTransitBound(), epoch.GetWatermark()
+			hasWaited := leave.Start.Add(bound).Precedes(arrive.Start) || leave.End.Add(bound).Precedes(arrive.End)
+			if hasWaited && watermark.GetReceiveDropCount() > 0 && leave.Start.Precedes(epoch.NewTime(watermark.GetLastReceiveDropTime())) &&
+				epoch.Hop.FindLinkFact(fact.SlowLink, q.GetEpoch(group.Steps[index-1]).GetSwitchId()) == nil {
+				return epoch.Hop.Fail(nil)
+			}
+		}
+	}
+	return fact.Result{}
+}}
+
+// If competing traces took most marks of a small sample, the counts must stand in for them. They begin with the first
 // mark, which may have come late.
 var thinSampleCounted = premise[directionQuestion]{"ThinSampleCounted", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
-	if counts := q.sumBalances(q.sample); q.sample.IsThinned() && q.sample.CountPackets(pb.Fate_delivered) < MinSampleCount &&
+	offeredCount := q.sample.MarkedCount
+	for _, origin := range q.sample.Origins {
+		offeredCount += int(origin.DisplacedCount)
+	}
+	minCount := min(MinSampleCount, (min(offeredCount, int(q.Evidence.GetPacketCap()))+1)/2)
+	if counts := q.sumBalances(q.sample); q.sample.IsThinned() && q.sample.CountPackets(pb.Fate_delivered) < minCount &&
 		(counts.GetCoverage() != pb.CountCoverage_counts_complete || 2*counts.GetEnteredCount() < q.sample.MatchedCount) {
 		return q.sample.Origins[0].Hop.Fail(nil)
 	}

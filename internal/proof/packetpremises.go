@@ -210,7 +210,7 @@ var marginPassed = premise[packetQuestion]{"MarginPassed", pb.InconclusiveReason
 	} else if first, found := q.firstVanishTimes[q.getVanishKey()]; found && first.Latest() < start.Latest() {
 		start = first
 	}
-	return q.CheckProcessed(q.receiverEpoch, fact.Interval{Start: start, End: start.Add(q.Evidence.GetTransitBound() + int64(LateArrivalMargin))})
+	return q.CheckRecordsComplete(q.receiverEpoch, fact.Interval{Start: start, End: start.Add(q.Evidence.GetTransitBound() + int64(LateArrivalMargin))})
 }}
 
 // vanishKey identifies the packets that share a late-arrival margin. Those after which nothing arrived have their own:

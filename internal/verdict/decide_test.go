@@ -50,6 +50,19 @@ func fragment(s *script) (laterArrive *pb.Event) {
 	return arrive
 }
 
+// sendFirstFragment delivers a packet that reaches a as a first fragment.
+func sendFirstFragment(s *script) {
+	s.armAll()
+	packetID := s.mark()
+	for _, h := range []*scriptHop{s.a, s.b, s.c} {
+		for _, kind := range []pb.EventKind{pb.EventKind_arrive, pb.EventKind_leave} {
+			event := h.makeEvent(kind)
+			event.FragmentLength = 1000
+			h.logAt(h.computeTime(packetID), packetID, event)
+		}
+	}
+}
+
 var scriptTests = []struct {
 	name, expected string
 	write          func(s *script)
@@ -73,6 +86,10 @@ var scriptTests = []struct {
 	{"idle flow", "inconclusive no_traffic a", func(s *script) {
 		s.armAll()
 		s.a.issueWatermark(30 * second).Samplers[0].State = pb.SamplerState_sampler_window_ended
+	}},
+	{"an idle flow needs the first hop's watermark", "inconclusive records_incomplete a unproven=100", func(s *script) {
+		s.armAll()
+		s.a.evidence.Samplers = []*pb.SamplerStatus{{State: pb.SamplerState_sampler_window_ended}}
 	}},
 	{"an open sampler may have matched packets since its status", "inconclusive sample_incomplete a", func(s *script) {
 		s.armAll()
@@ -123,6 +140,56 @@ var scriptTests = []struct {
 		s.reports[1].status.State = pb.ArmState_arming
 		s.b.discard(s.mark(s.a), denial)
 		s.finish(s.a, s.b)
+	}},
+	{"a denial needs the hop's arrive", "inconclusive records_incomplete b unproven=1", func(s *script) {
+		s.armAll()
+		s.b.logAt(s.b.computeTime(0), s.mark(s.a), &pb.Event{Kind: pb.EventKind_error, Drop: denial})
+		s.finish(s.a, s.b)
+	}},
+	{"silence at a hop needs its confirmation", "inconclusive hop_not_armed b unproven=1", func(s *script) {
+		s.armAll()
+		s.reports[1].status.State = pb.ArmState_arming
+		s.b.arrive(s.mark(s.a))
+		s.finish(s.a, s.b)
+	}},
+	{"loss on a link needs the sender's confirmation", "inconclusive hop_not_armed b delivered=2 unproven=1", func(s *script) {
+		s.armAll()
+		s.reports[1].status.State = pb.ArmState_arming
+		s.mark(s.a, s.b, s.c)
+		s.mark(s.a, s.b)
+		s.mark(s.a, s.b, s.c)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"loss on a link needs the sender's arrive", "inconclusive records_incomplete b delivered=2 unproven=1", func(s *script) {
+		s.armAll()
+		s.mark(s.a, s.b, s.c)
+		s.b.logAt(s.b.computeTime(1), s.mark(s.a), s.b.makeEvent(pb.EventKind_leave))
+		s.mark(s.a, s.b, s.c)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"loss on a link needs the sender's clock", "inconclusive clock_uncertain b delivered=2 unproven=1", func(s *script) {
+		s.armAll()
+		s.reports[1].status.RequestTime = int64(time.Hour)
+		s.mark(s.a, s.b, s.c)
+		s.mark(s.a, s.b)
+		s.mark(s.a, s.b, s.c)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"the guest never sent the later fragment", "no_loss delivered=1", func(s *script) {
+		sendFirstFragment(s)
+		s.finish(s.a)
+	}},
+	{"a gap at the first hop may hold the later fragment", "inconclusive records_incomplete a unproven=1", func(s *script) {
+		sendFirstFragment(s)
+		s.a.overflow(0)
+		s.finish(s.a)
+	}},
+	{"discovery packets alone are no sample", "inconclusive sample_incomplete a discovery=1", func(s *script) {
+		s.discoveryCount = 1
+		s.a.arm(0, 0)
+		s.c.arm(0, 0)
+		s.mark(s.a, s.c)
+		s.finish(s.a)
 	}},
 	{"a denial needs the predecessor's leave", "inconclusive records_incomplete b unproven=1", func(s *script) {
 		s.armAll()

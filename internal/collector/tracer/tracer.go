@@ -131,7 +131,8 @@ func New(now time.Duration, config Config) *Tracer {
 	if len(config.State.GetGrants()) > 0 {
 		t.ending.dueTime = max(t.ending.dueTime, now+timing.takeoverTime)
 	}
-	if !t.isSecondDriver() {
+	// A first driver that had served the trace would have committed a verdict by the deadline.
+	if !t.isSecondDriver() || now > t.deadline {
 		t.noteOutage(config.SubmitTime + time.Duration(config.State.GetAge()))
 	}
 	t.adoptState(config.State, config.Version)
