@@ -8,8 +8,8 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// A first hop that stalls for less than maxStallDuration in all only delays packets, unless its NIC discards some.
-const maxStallDuration = int64(5 * time.Second)
+// MaxStallDuration is the time in all for which a stalled hop only delays packets, unless its NIC discards some.
+const MaxStallDuration = int64(5 * time.Second)
 
 // IsClosed reports whether a sampler in state never marks again in its epoch.
 func IsClosed(state pb.SamplerState) bool { return state >= pb.SamplerState_sampler_cap_reached }
@@ -152,7 +152,7 @@ func (s *Set) CheckNotStalled(sampling *Sampling) Result {
 		watermark := stall.Epoch.GetWatermark()
 		hasDiscarded = hasDiscarded || (watermark.GetReceiveDropCount() > 0 && stall.Valid.Start.Precedes(stall.Epoch.NewTime(watermark.GetLastReceiveDropTime())))
 	}
-	if totalDuration >= maxStallDuration || hasDiscarded {
+	if totalDuration >= MaxStallDuration || hasDiscarded {
 		return sampling.Hop.Fail(longest)
 	}
 	return Result{}

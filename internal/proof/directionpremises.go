@@ -106,7 +106,7 @@ var noCountedLoss = premise[directionQuestion]{"NoCountedLoss", pb.InconclusiveR
 
 // Marking pauses while a hop is stalled, so the marks fit into its queue and only unmarked packets overflow it.
 var pathNotStalled = premise[directionQuestion]{"PathNotStalled", pb.InconclusiveReason_hop_stalled, func(q *directionQuestion) fact.Result {
-	if q.Evidence.GetMaxLinkLatency() <= q.Evidence.GetTransitBound() || q.SumCounts(q.sample).GetCoverage() == pb.CountCoverage_counts_complete {
+	if q.Evidence.GetMaxLinkLatency() < fact.MaxStallDuration || q.SumCounts(q.sample).GetCoverage() == pb.CountCoverage_counts_complete {
 		return fact.Result{}
 	}
 	for _, group := range q.sample.Groups {

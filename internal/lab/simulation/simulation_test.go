@@ -18,7 +18,9 @@ func TestRandomSchedulesKeepEveryPromise(t *testing.T) {
 		series             Series
 		scheduleCount      int
 		minConclusiveShare float64
-	}{{Series{}, 2000, 0.88}, {Series{FullSize: true}, 100, 0.95}, {Series{AttachmentFaults: true}, 1000, 0.8}} {
+	}{
+		{Series{}, 2000, 0.88}, {Series{FullSize: true}, 100, 0.95}, {Series{AttachmentFaults: true}, 1000, 0.8}, {Series{Situation: anySituation}, 500, 0.75},
+	} {
 		summary := testCase.series.RunSeeds(t.Context(), 1, testCase.scheduleCount, runtime.GOMAXPROCS(0), func(uint64, *Outcome) {})
 		for _, problem := range summary.ListProblems() {
 			if problem.Kind != MissKind {
@@ -33,6 +35,25 @@ func TestRandomSchedulesKeepEveryPromise(t *testing.T) {
 			t.Errorf("%+v: outcomes = %v and the timer tracer has %d wrong verdicts, expected every outcome and some",
 				testCase.series, summary.OutcomeCounts, summary.TimerTracerWrongCount)
 		}
+	}
+}
+
+func TestEverySituationChangesAValidSchedule(t *testing.T) {
+	for _, name := range situationNames {
+		changedCount := 0
+		for seed := range uint64(20) {
+			script := Series{Situation: name}.Generate(seed).String()
+			if _, err := ReadSchedule(strings.NewReader(script)); err != nil {
+				t.Errorf("%s, seed %d: %v", name, seed, err)
+			}
+			changedCount += countIf(script != Series{}.Generate(seed).String())
+		}
+		if changedCount == 0 {
+			t.Errorf("%s changes no schedule of 20", name)
+		}
+	}
+	if _, err := runCommand(t, "--situation", "unknown"); err == nil {
+		t.Error("--situation unknown is accepted")
 	}
 }
 

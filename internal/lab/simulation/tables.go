@@ -94,6 +94,10 @@ func (r flowRoute) getNetwork(stageIndex int) uint32 {
 	if (stageIndex == 0 && r.FromOutside) || (stageIndex == len(r.stages) && r.ToOutside) {
 		return 0
 	}
+	if stageIndex == len(r.stages) {
+		// A port keeps its network when the route changes, and so its flow counter.
+		return uint32(r.ID)*100 + 99
+	}
 	return r.baseNetwork + uint32(stageIndex)
 }
 
@@ -191,6 +195,8 @@ func (w *world) attachServers(r, previous flowRoute) {
 	for index, switchID := range r.stages[len(r.stages)-1].SwitchIDs {
 		port := vswitch.Port{Name: r.getExitPort(index), Network: r.getNetwork(len(r.stages))}
 		w.attachPort(port, switchID, previous.stages[len(previous.stages)-1].SwitchIDs[index])
+		// Both routes of a flow have an entry for the replies in the network of port.
+		mustApply(w.getNode(switchID).vswitch.Apply(vswitch.Tables{Routes: r.buildTables(len(r.stages)-1, index).Routes}))
 		if standbyID := r.stages[len(r.stages)-1].StandbyID; standbyID != "" && index == 0 {
 			w.attachPort(port, standbyID, standbyID)
 		}
