@@ -42,11 +42,11 @@ func TestEverySituationChangesAValidSchedule(t *testing.T) {
 	for _, name := range situationNames {
 		changedCount := 0
 		for seed := range uint64(20) {
-			script := Series{Situation: name}.Generate(seed).String()
-			if _, err := ReadSchedule(strings.NewReader(script)); err != nil {
+			script := (&Script{Schedule: Series{Situation: name}.Generate(seed)}).String()
+			if _, err := ReadScript(strings.NewReader(script)); err != nil {
 				t.Errorf("%s, seed %d: %v", name, seed, err)
 			}
-			changedCount += countIf(script != Series{}.Generate(seed).String())
+			changedCount += countIf(script != (&Script{Schedule: Series{}.Generate(seed)}).String())
 		}
 		if changedCount == 0 {
 			t.Errorf("%s changes no schedule of 20", name)
