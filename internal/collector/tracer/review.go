@@ -108,16 +108,25 @@ func (t *Tracer) updateReview() (summary *pb.Evidence) {
 func (t *Tracer) computeReviewTime() time.Duration {
 	r := &t.review
 	switch {
-	case t.phase == marking && len(t.log.Events()) == 0 && !t.mayRegainIDs():
+	case t.phase == marking && (len(t.log.Events()) == 0 || t.looksHealthy()) && !t.mayRegainIDs():
 		return Never
 	case r.backlogEnd != 0 && t.hasSession(t.isBacklogIncomplete):
 		return t.limitBacklogWait(r.backlogStart, r.backlogEnd)
 	case t.hasSession(func(s *session) bool { return s.needs.isAwaited && s.state == pb.ArmState_armed }):
+		if t.looksHealthy() && r.time < t.ending.closeTime {
+			// The verdict waits that long for the last records anyway.
+			return t.ending.closeTime + timing.pathTimeout
+		}
 		return max(r.time, t.loss.roundTime, t.ending.closeTime) + timing.awaitedReviewInterval
 	case t.phase == marking && r.time >= t.loss.roundTime && !t.mayRegainIDs():
 		return r.time + timing.markingReviewInterval
 	}
 	return t.now
+}
+
+// looksHealthy reports whether packets are delivered, and nothing has called for evidence before the end of the sample.
+func (t *Tracer) looksHealthy() bool {
+	return t.loss.hasDelivery && t.loss.signTime == unset && t.loss.roundTime == unset && len(t.silentLinks) == 0 && !t.plan.GetWaitsForLoss()
 }
 
 func (t *Tracer) isBacklogIncomplete(s *session) bool {
