@@ -34,6 +34,7 @@ type countChange struct {
 
 // addBalances compares each flow counter with the next, and those of the first hops with those of the last.
 func (s *summarizer) addBalances() {
+	clear(s.surplusCounts[:])
 	for number := 1; number < len(s.passages); number++ {
 		scope := pb.CountScope_hop_scope
 		if s.log.counters.get(uint16(number)).key.kind == pb.EventKind_leave {
@@ -45,9 +46,16 @@ func (s *summarizer) addBalances() {
 	// Later fragments are not counted, and a mark without its first hop's count delimits nothing.
 	hasFragments := slices.ContainsFunc(s.log.events, func(event *pb.Event) bool { return event.GetFragmentLength() != 0 })
 	for _, balance := range s.evidence.GetBalances() {
+		// Duplicates at one point of a path take the places of the packets that another loses.
+		hidesLoss := isUncertain(s.surplusCounts[balance.GetDirection()], int64(balance.GetEnteredCount()), int64(balance.GetMissingCount()))
 		balance.IsPartial = balance.IsPartial || hasFragments ||
-			(balance.GetScope() == pb.CountScope_path_scope && slices.Contains(s.uncountedDirections, balance.GetDirection()))
+			(balance.GetScope() == pb.CountScope_path_scope && (hidesLoss || slices.Contains(s.uncountedDirections, balance.GetDirection())))
 	}
+}
+
+// isUncertain reports whether uncertainCount packets make a balance partial. They matter little beside a much larger loss.
+func isUncertain(uncertainCount, enteredCount, missingCount int64) bool {
+	return uncertainCount > max(enteredCount/maxUncertainDivisor, (missingCount-1)/2, fact.MinCountedLoss-1-missingCount)
 }
 
 func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
@@ -79,11 +87,12 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 			balance.OverdueCount, balance.DueTime = balance.OverdueCount+uint64(end.overdueCount-2*run.noise), max(balance.DueTime, end.dueTime)
 		}
 		omittedCount := subtractCounts(passages[len(passages)-1].from.flowCount, passages[0].from.flowCount) + 1 - anchoredCount
-		// What is uncertain matters little beside a much larger loss.
 		uncertainCount := omittedCount + max(2*run.noise, run.deficit-anchoredMissingCount) + end.uncertainCount
-		balance.IsPartial = balance.IsPartial || uncertainCount > max(enteredCount/maxUncertainDivisor, (missingCount-1)/2, fact.MinCountedLoss-1-missingCount)
+		balance.IsPartial = balance.IsPartial || isUncertain(uncertainCount, enteredCount, missingCount)
 		if scope == pb.CountScope_path_scope {
 			s.addCountChanges(run, anchoredMissingCount, end.enteredCount, missingCount-anchoredMissingCount)
+		} else {
+			s.surplusCounts[balance.GetDirection()] += max(0, -run.deficit)
 		}
 	}
 }

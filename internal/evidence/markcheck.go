@@ -40,15 +40,53 @@ func (s *summarizer) checkMarks(vanished []passage) {
 			}
 		}
 		s.checkRequestedCounters(link)
-		for _, mark := range link.vanished {
-			if !mark.from.isCompared && link.lastCrossedID >= 0 && (link.isBetweenCrossings(mark) || !link.hasCounts) {
-				mark.from.setMarkCheck(pb.MarkCheck_link_carries_marks)
-			}
-		}
+		s.checkUncountedMarks(link)
 		if link.isStripping {
 			s.evidence.StrippingLinks = addLink(s.evidence.StrippingLinks, link.senderID, link.receiverID, 0)
 		}
 	}
+}
+
+// checkUncountedMarks takes the marks that no counter covers for lost packets, if other marks crossed link and its
+// counts do not speak against that.
+func (s *summarizer) checkUncountedMarks(link *suspectLink) {
+	isUncounted := func(mark passage) bool {
+		return !mark.from.isCompared && (link.isBetweenCrossings(mark) || !link.hasCounts)
+	}
+	if link.lastCrossedID < 0 || !slices.ContainsFunc(link.vanished, isUncounted) || (link.hasCounts && !s.agreesWithLoss(link)) {
+		return
+	}
+	for _, mark := range link.vanished {
+		if isUncounted(mark) {
+			mark.from.setMarkCheck(pb.MarkCheck_link_carries_marks)
+		}
+	}
+}
+
+// agreesWithLoss reports whether the counts of all connections on link show that it loses packets, or are too few to
+// show it. Without any, as when each connection has one marked packet, only the marks speak.
+func (s *summarizer) agreesWithLoss(link *suspectLink) bool {
+	if slices.ContainsFunc(link.vanished, func(mark passage) bool {
+		return pb.MarkCheck(mark.from.markCheck) != pb.MarkCheck_marks_unchecked
+	}) {
+		return true
+	}
+	// All but markCount are of the packets between anchors.
+	var markCount, unmarkedCount, vanishedCount, missingCount int64
+	for _, passages := range s.passages {
+		if len(passages) == 0 || s.log.traits[passages[0].from.eventIndex].getKind() != pb.EventKind_leave || !s.isOnLink(passages[0].from, link) {
+			continue
+		}
+		markCount += int64(len(passages))
+		for _, run := range splitRuns(passages) {
+			unmarkedCount += subtractCounts(run.getLastAnchor().from.flowCount, run.passages[0].from.flowCount) - int64(run.lastIndex)
+			vanishedCount += countVanished(run.passages[:run.lastIndex])
+			missingCount += max(0, run.deficit-2*run.noise-s.countOvertaken(&run))
+		}
+	}
+	// Loss at the rate of the marks would have taken less than one of the unmarked packets.
+	isUninformative := vanishedCount == 0 && (link.isFiltered || unmarkedCount*int64(len(link.vanished)) < markCount)
+	return isUninformative || missingCount >= max(1, vanishedCount)
 }
 
 // isBetweenCrossings reports whether marks crossed l both before and after mark. The order of IDs stands in for that of

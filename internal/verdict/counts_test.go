@@ -35,6 +35,13 @@ func (s *script) loseMark() {
 	s.count(s.unmarkedCount, s.b, s.c)
 }
 
+// duplicate marks a packet that arrives at b twice. Only one copy goes on.
+func (s *script) duplicate() {
+	packetID := s.mark(s.a, s.b, s.c)
+	s.b.flowCounts[pb.EventKind_arrive] -= s.unmarkedCount
+	s.b.arrive(packetID)
+}
+
 // endWindow closes the sampler 5 s after the last mark, and returns the time.
 func (s *script) endWindow() (closeTime time.Duration, sampler *pb.SamplerStatus) {
 	closeTime = s.a.computeTime(s.packetCount) + 5*second
@@ -123,6 +130,23 @@ var countTests = []struct {
 		s.deliver(4)
 		s.loseMark()
 		s.deliver(4)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"a stripped mark on a link that duplicates", "inconclusive mark_unverified b delivered=5 unproven=1", 5, func(s *script) {
+		s.deliver(1)
+		s.duplicate()
+		s.deliver(1)
+		s.strip()
+		s.deliver(2)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"a lost mark on a link that duplicates and loses more", "dropped before_hop:b:unknown=1 delivered=5", 5, func(s *script) {
+		s.deliver(1)
+		s.duplicate()
+		s.deliver(1)
+		s.count(10, s.a)
+		s.loseMark()
+		s.deliver(2)
 		s.finish(s.a, s.b, s.c)
 	}},
 	{"a mark that vanished before the receiver counted", "inconclusive mark_unverified b delivered=2 unproven=1", 5, func(s *script) {
@@ -263,5 +287,18 @@ func TestLargeUnprovenGroupDecidesTheOutcome(t *testing.T) {
 		if result := verdict.Decide(s.buildEvidence(t, s.reports)); result.GetOutcome() != expected || len(result.GetDirections()[0].GetLossSites()) != 1 {
 			t.Errorf("1 denied and %d unproven packets give %v, expected %s and the site", unprovenCount, result, expected)
 		}
+	}
+}
+
+func TestDuplicatesThatHideLossMakeCountsPartial(t *testing.T) {
+	s := newCountedScript(20)
+	s.deliver(2)
+	// The link to b loses 5 packets, and the one to c duplicates 5.
+	s.count(5, s.a, s.c)
+	s.deliver(2)
+	s.finish(s.a, s.b, s.c)
+	counts := verdict.Decide(s.buildEvidence(t, s.reports)).GetDirections()[0].GetFlowCounts()
+	if counts.GetCoverage() != pb.CountCoverage_counts_partial {
+		t.Errorf("flow counts = %v, expected counts_partial", counts)
 	}
 }
