@@ -40,17 +40,20 @@ class HealthChecksTest(CheckTestCase):
                             {"not listed": [*entries, build_poll(20)]})
 
     def test_early_ends(self) -> None:
-        def build_entries(end_cause: str, verdict_time: float, outcome: str = "dropped", **fields: int) -> list[Json]:
+        def build_entries(end_cause: str, verdict_time: float, outcome: str = "dropped", **fields: object) -> list[Json]:
             verdict = build_site_verdict("at_hop", "router-1", "router-3")
             verdict["directions"][0].update(fields)
-            return build_trace({**verdict, "end_cause": end_cause, "outcome": outcome}, verdict_time)
+            calls = build_trace({**verdict, "end_cause": end_cause, "outcome": outcome}, verdict_time)
+            calls[0]["response"]["trace"]["request"]["packet_cap"] = 300
+            return calls
 
         self.assert_results(checks_health.check_early_ends, {
             "total loss": build_entries("total_loss", 6, marked_count=66), "a sparse flow": build_entries("total_loss", 11, marked_count=3),
+            "the window ended": build_entries("lasting_loss", 11, marked_count=20, delivered_count=1, sample_period={"end": "10.2s"}),
             "a switch that is down": [*build_entries("path_unobservable", 65), build_fault(KILL, 1)],
         }, {
             "65 marks": build_entries("total_loss", 6, marked_count=65), "2 marks": build_entries("total_loss", 11, marked_count=2),
-            "few marks and a delivery": build_entries("lasting_loss", 11, marked_count=30, delivered_count=1),
+            "few marks and a delivery": build_entries("lasting_loss", 11, marked_count=20, delivered_count=1, sample_period={"end": "9s"}),
             "under 5 s": build_entries("lasting_loss", 4, marked_count=66), "no_loss": build_entries("lasting_loss", 6, "no_loss", marked_count=66),
             "a switch that is not yet down": [*build_entries("path_unobservable", 50), build_fault(KILL, 1)],
         })

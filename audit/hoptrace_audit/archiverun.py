@@ -15,7 +15,7 @@ from .lab import Lab
 from .record import RecordWriter
 from .workload import SHORT_DEADLINE_MIX, Workload, export_final_traces, record_final_state
 
-FLOW_COUNT, TRACES_PER_SECOND, REVISITOR_COUNT = 11, 12, 3
+FLOW_COUNT, TRACES_PER_SECOND, REVISITOR_COUNT, EXPORTER_COUNT = 11, 12, 3, 12
 # All in seconds. A key is repeated only while its trace cannot expire before the last retry.
 RETENTION, KEY_MARGIN, EXPORT_AGE, REVISIT_INTERVAL = 120, 15, 40, 0.05
 FAULTS = [
@@ -38,9 +38,9 @@ def revisit_traces(client: Client, workload: Workload, stop: threading.Event) ->
                 client.call(random.choice(client.servers), "CreateTrace", submission.body)
 
 
-def export_traces_in_time(client: Client, workload: Workload, stop: threading.Event) -> None:
-    """Reads the final state of each trace before it can expire."""
-    for index in itertools.count():
+def export_traces_in_time(client: Client, workload: Workload, stop: threading.Event, first_index: int) -> None:
+    """Reads the final state of one in EXPORTER_COUNT traces before it can expire."""
+    for index in itertools.count(first_index, EXPORTER_COUNT):
         while index >= len(workload.submissions) or workload.submissions[index].time > time.time() - EXPORT_AGE:
             if stop.wait(REVISIT_INTERVAL):
                 return
@@ -53,10 +53,10 @@ def run_archive(binary_directory: pathlib.Path, directory: pathlib.Path, seed: i
     with Lab(binary_directory, directory, network.build_scenario(flows, [f"--retention={RETENTION}s"]), record, ["--seed", str(seed)]) as lab:
         status, stop = lab.get_status(), threading.Event()
         record.append("setup", run="archive", flows=flows, status=status, retention=RETENTION)
-        with concurrent.futures.ThreadPoolExecutor(REVISITOR_COUNT + 1) as executor:
+        with concurrent.futures.ThreadPoolExecutor(REVISITOR_COUNT + EXPORTER_COUNT) as executor:
             with Workload(lab.client, status["requests"], TRACES_PER_SECOND, seed, mix=SHORT_DEADLINE_MIX) as workload:
                 futures = [executor.submit(revisit_traces, lab.client, workload, stop) for _ in range(REVISITOR_COUNT)]
-                futures.append(executor.submit(export_traces_in_time, lab.client, workload, stop))
+                futures += [executor.submit(export_traces_in_time, lab.client, workload, stop, index) for index in range(EXPORTER_COUNT)]
                 try:
                     inject_faults(lab, FAULTS)
                 finally:

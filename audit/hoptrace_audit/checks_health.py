@@ -83,12 +83,17 @@ def find_early_end_problem(history: History, trace: Json, duration: float) -> st
                       and min(fault.end + MAX_RECOVERY_DELAY, end_time) - fault.start >= down_after
                       for fault in history.faults for hop in flow["path"] for switch_id in list_hop_switches(hop))
         return None if is_down or has_damaged_marks(flow) else "an observable path"
+    has_window_ended = any(parse_duration(period["end"]) >= parse_duration(trace["request"]["window"]) for direction in directions
+                           if (period := direction.get("sample_period")))
     marked_count = sum(direction.get("marked_count", 0) for direction in directions)
     lossy_directions = [direction for direction in directions if "loss_sites" in direction]
     is_sparse = duration >= MIN_SPARSE_LOSS_DURATION and any(
         direction["marked_count"] >= MIN_SPARSE_MARKED_COUNT and "delivered_count" not in direction for direction in lossy_directions)
     if not lossy_directions:
         return "no proven loss"
+    if has_window_ended or marked_count >= trace["request"]["packet_cap"] or trace["request"].get("wait_for_loss"):
+        # No more marks could come, or the trace waited for this loss and it is over.
+        return None
     if not is_sparse and not any(direction["marked_count"] >= MIN_MARKED_COUNT for direction in lossy_directions):
         return f"{marked_count} marked packets"
     return f"{duration:.1f} s of loss" if verdict["end_cause"] == "lasting_loss" and duration < MIN_LOSS_DURATION else None
