@@ -56,7 +56,7 @@ func (a *Agent) ArriveFromPort(port PortID, packet *Packet) Visit {
 	if !a.flowCounters.isEmpty() {
 		slot, key = a.findFlowSlot(&counted.point, &packet.Flow)
 	}
-	// The sampler's slot is loaded before the counter is written, so that the two cache misses overlap.
+	// The sampler's slot is loaded before the counter is written, so that the two cache misses can overlap.
 	var matches groupMatches
 	a.matchGroups(&matches, port, packet)
 	if counted.add(slot, key, packet.getSegmentCount()); !matches.needsOffer {

@@ -87,7 +87,7 @@ second with 20% loss, 194 end `dropped` and none `no_loss`.
 ## Wrong guesses
 
 - "An overestimate only slows the sample, so it is harmless." On a busy host the lab's senders pause and then send their backlog, and 12 bursts of 3 a second took 36 s. With simulated
-  pauses it was 37.7 s, against 32.0 s for ae698d2. A burst that the gap before it explains now counts as one of the usual size: 32.7 s.
+  pauses it was 37.7 s, against 32.0 s for ae698d2. A burst that the gap before it explains now counts as one of the usual size: 32.0 s.
 - The first version of that let the discounted sizes vote for the usual size, which then never changed: after a change from periodic traffic to bursts the sample showed 16% for 25%.
 - Uneven traffic first ended a burst at twice the mean gap. A steady flow with frequent pauses then became one burst an interval, and took 56 s where ae698d2 took 36. At 0.75 of the mean gap it takes 37 s.
 - With a memory of 8 to 16 s alone, a flow that fell from 2,000 to 20 packets a second took 36.4 s, and one whose bursts stopped 40.0 s. The model now forgets when the expected packets or bursts fail to come: 30.2 and 31.2 s.

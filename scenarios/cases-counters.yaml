@@ -48,3 +48,26 @@ flows:
     path: [host-14, router-10, router-11, host-15]
     faults: [{kind: use_protocol_1, hop: router-11}, {kind: link_drop, hop: router-10}]
     expect: {outcome: dropped, from: router-10, before: router-11}
+
+  - name: mtu-black-hole
+    description: a link loses every large packet and no small one, and the trace selects the large ones
+    path: [host-16, router-12, router-13, host-17]
+    traffic: {packets_per_second: 100, sizes: [128, 1400]}
+    trace: {filter: {min_size: 1000}}
+    faults: [{kind: link_drop, hop: router-12, min_size: 1000}]
+    expect: {outcome: dropped, from: router-12, before: router-13}
+
+  - name: link-loses-new-connections
+    path: [host-18, router-14, router-15, host-19]
+    traffic: {packets_per_second: 100, tcp_flags: [syn, ack, ack, ack, ack]}
+    trace: {filter: {tcp_flags: syn, excluded_tcp_flags: ack}}
+    faults: [{kind: link_drop, hop: router-14, tcp_flags: syn}]
+    expect: {outcome: dropped, from: router-14, before: router-15}
+
+  - name: selected-packets-lose-their-marks
+    description: the large packets are fragmented, and a later link delivers the fragments without their marks
+    path: [host-20, router-16, router-17, host-21]
+    traffic: {packets_per_second: 100, sizes: [128, 1400]}
+    trace: {filter: {min_size: 1000}}
+    faults: [{kind: fragment, hop: host-20, mtu: 800}, {kind: strip_mark, hop: router-16, on_link: true}]
+    expect: {outcome: inconclusive, reason: mark_lost}

@@ -259,8 +259,7 @@ func (s *summarizer) checkRequestedCounters(link *suspectLink) {
 		}
 		marksByCounter := map[uint32][]*record{}
 		for _, mark := range link.vanished {
-			// The receiver may not know the ports of a later fragment.
-			if s.log.traits[mark.from.eventIndex].fragmentOffset == 0 {
+			if s.wouldCount(receiver, mark) {
 				_, counterID := BuildCounter(s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID)), s.log.tuples[mark.from.flowIndex])
 				if marksByCounter[counterID] = append(marksByCounter[counterID], mark.from); !mark.from.isCompared && s.hasCountedNothing(receiver, link, counterID, mark) {
 					mark.from.setMarkCheck(pb.MarkCheck_nothing_arrived)
@@ -308,7 +307,7 @@ func (e *Epoch) listRequestedCounts(peer string, isSent bool, counterID uint32) 
 func (s *summarizer) compareRequestedCounters(receiver *Epoch, link *suspectLink, counterID uint32, marks []*record) bool {
 	sender, transitBound := s.log.epochs[marks[len(marks)-1].epochIndex], s.evidence.GetTransitBound()
 	sent, received := sender.listRequestedCounts(link.receiverID, true, counterID), receiver.listRequestedCounts(link.senderID, false, counterID)
-	if len(sent) == 0 || len(receiver.facts.GetGaps()) > 0 {
+	if len(sent) == 0 || sender.appliesCounterFilters() != receiver.appliesCounterFilters() || len(receiver.facts.GetGaps()) > 0 {
 		return false
 	}
 	// Packets that may have been sent before the link failed, or before the sender counted, are left out.

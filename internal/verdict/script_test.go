@@ -48,6 +48,7 @@ type script struct {
 	unmarkedCount uint64
 	hints         []*pb.HopEvidence
 	outages       []*pb.Interval
+	filter        *pb.PacketFilter
 }
 
 type scriptHop struct {
@@ -210,7 +211,7 @@ func (s *script) buildEvidence(t testing.TB, reports []report) *pb.Evidence {
 	}
 	summary := &pb.Evidence{
 		Tag: 1, PacketCap: 300, TransitBound: int64(second), EndCause: pb.EndCause_sample_complete,
-		Origins: []*pb.Origin{{Direction: pb.Direction_forward, SwitchId: "a", Port: "vm/eth0", Selector: testTuple.Selector().Proto()}},
+		Origins: []*pb.Origin{{Direction: pb.Direction_forward, SwitchId: "a", Port: "vm/eth0", Selector: testTuple.Selector().Proto(), Filter: s.filter}},
 		Hops:    append([]*pb.HopEvidence{s.a.evidence, s.b.evidence, s.c.evidence}, s.hints...), TracerOutages: s.outages,
 	}
 	if s.grantedCount > 0 {

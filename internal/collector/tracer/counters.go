@@ -91,8 +91,8 @@ func (t *Tracer) countNewFlows(sender, receiver *session) {
 			return !counter.GetSent() && counter.GetPeer() == sender.switchID && counter.GetCounterId() == counterID
 		}) {
 			flows := []*pb.NetworkFlow{tuple.Proto()}
-			sender.counters = append(sender.counters, &pb.Counter{CounterId: counterID, Peer: receiver.switchID, Sent: true, Flows: flows})
-			receiver.counters = append(receiver.counters, &pb.Counter{CounterId: counterID, Peer: sender.switchID, Flows: flows})
+			sender.counters = append(sender.counters, &pb.Counter{CounterId: counterID, Peer: receiver.switchID, Sent: true, Flows: flows, Filter: o.GetFilter()})
+			receiver.counters = append(receiver.counters, &pb.Counter{CounterId: counterID, Peer: sender.switchID, Flows: flows, Filter: o.GetFilter()})
 		}
 	}
 }
