@@ -220,7 +220,7 @@ func (s *Script) Run() Outcome {
 	return outcome
 }
 
-// DescribeVerdicts returns a line for each trace: its name, its outcome, the reason if it is inconclusive, and each site.
+// DescribeVerdicts returns a line for each trace: its name, its outcome, its reason and that of its replies, and each site.
 func (o *Outcome) DescribeVerdicts() []string {
 	if o.History == nil {
 		return nil
@@ -233,6 +233,9 @@ func (o *Outcome) DescribeVerdicts() []string {
 			words = append(words, fmt.Sprint("reason=", decided.GetReason()))
 		}
 		for _, direction := range decided.GetDirections() {
+			if cause := direction.GetCause(); direction.GetDirection() == pb.Direction_reply && cause != nil {
+				words = append(words, fmt.Sprint("reply_reason=", cause.GetReason()))
+			}
 			for _, site := range direction.GetLossSites() {
 				location := site.GetSwitchId()
 				if site.GetKind() == pb.SiteKind_before_hop {
