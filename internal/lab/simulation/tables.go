@@ -94,8 +94,11 @@ func (r flowRoute) getNetwork(stageIndex int) uint32 {
 	if (stageIndex == 0 && r.FromOutside) || (stageIndex == len(r.stages) && r.ToOutside) {
 		return 0
 	}
-	if stageIndex == len(r.stages) {
-		// A port keeps its network when the route changes, and so its flow counter.
+	// A port keeps its network when the route changes, and so its flow counters.
+	switch stageIndex {
+	case 0:
+		return uint32(r.ID) * 100
+	case len(r.stages):
 		return uint32(r.ID)*100 + 99
 	}
 	return r.baseNetwork + uint32(stageIndex)
@@ -187,6 +190,10 @@ func (w *world) attachClient(r, previous flowRoute) {
 	port := vswitch.Port{Name: r.getEntryPort(), Network: r.getNetwork(0), Flows: []vswitch.PortFlow{{Match: r.matchDestination(serverSide, 0), ID: r.ID}}}
 	for index, switchID := range r.stages[0].SwitchIDs {
 		w.attachPort(port, switchID, previous.stages[0].SwitchIDs[index])
+		// Both routes of a flow have entries in the network of port.
+		replaced := previous.buildTables(0, index)
+		w.getNode(previous.stages[0].SwitchIDs[index]).vswitch.Remove(vswitch.Tables{Translations: replaced.Translations, NetworkACLs: replaced.NetworkACLs})
+		mustApply(w.getNode(switchID).vswitch.Apply(r.buildTables(0, index)))
 	}
 }
 
