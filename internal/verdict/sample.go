@@ -71,7 +71,8 @@ func findSampleInterval(analysis *proof.Analysis, sample *proof.Sample) fact.Int
 			continue
 		}
 		interval := findMarkInterval(analysis, group.Steps)
-		if _, isKnown := interval.Start.Estimate(); !isKnown {
+		if !analysis.GetEpoch(group.Steps[0]).Clock.IsKnown() {
+			// A later hop may have logged the packets long after their marking.
 			interval.Start = fact.NewCollectorTime(analysis.Evidence.GetSubmitTime())
 		}
 		marked = extendInterval(marked, interval)
