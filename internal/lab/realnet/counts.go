@@ -25,6 +25,8 @@ type passage struct {
 	startTime, endTime ledger.Time
 	period             uint32
 	isMarked           bool
+	// previousWay is the point of the hop or link before, if there is one.
+	previousWay vswitch.FlowPoint
 }
 
 // flowCounter counts packets at each point where a capture shows them.
@@ -61,6 +63,10 @@ func (b *truthBuilder) countFlows(t *tenant) {
 	for point, passages := range counter.passages {
 		for _, displaced := range listDisplaced(passages) {
 			counter.CountPacket(point, displaced.period)
+			// A hook runs after the capture at its interface, so the change may have come before it, at the end of the previous way.
+			if displaced.previousWay.Switch != "" {
+				counter.CountPacket(displaced.previousWay, displaced.period)
+			}
 		}
 	}
 	b.ledger.Flows = append(b.ledger.Flows, counter.Build().Flows...)
@@ -80,7 +86,7 @@ func (b *truthBuilder) listCaptures(t *tenant, isReply bool) (switchIDs []string
 }
 
 func (c *flowCounter) countPacket(flowID packet.FlowID, key packetKey, switchIDs []string, captures []map[packetKey]sighting) {
-	previous := captures[0][key]
+	previous, previousWay := captures[0][key], vswitch.FlowPoint{}
 	period, isMarked := uint32(time.Duration(previous.time)/vswitch.CountPeriod), captures[1][key].carried.Tag != 0
 	c.CountPacket(vswitch.FlowPoint{FlowID: flowID, Switch: switchIDs[0], Kind: vswitch.EventEntered}, period)
 	for index := 1; index < len(captures); index++ {
@@ -103,7 +109,8 @@ func (c *flowCounter) countPacket(flowID packet.FlowID, key packetKey, switchIDs
 		}
 		c.CountPacket(point, period)
 		way.Kind = vswitch.EventDisplaced
-		c.passages[way], previous = append(c.passages[way], passage{previous.time, seen.time, period, isMarked}), seen
+		c.passages[way] = append(c.passages[way], passage{previous.time, seen.time, period, isMarked, previousWay})
+		previous, previousWay = seen, way
 	}
 }
 
