@@ -18,7 +18,7 @@ import (
 
 const (
 	// waitTimeout allows for emulated processors on a busy machine.
-	waitTimeout = 3 * time.Minute
+	waitTimeout = 5 * time.Minute
 	// Open vSwitch may start no handler thread before the kernel has been up for minUptime.
 	minUptime = 11 * time.Second
 )
