@@ -7,7 +7,7 @@ The released tracer always spent the cap: 32 s for a flow whose loss was plain a
 | rule | marking ends when |
 |---|---|
 | Lasting loss | Loss at one site has lasted 5 s and goes on, each direction has 66 marks, and every site with 3% counted loss has a proven loss. 66 marks show a site that takes 10% with 99.9% probability. |
-| Slow replies | As above, but replies that would need over 10 s for 66 marks need only as many as come in 10 s, and at least 29 (95%). |
+| Slow replies | As above, but slow replies need only as many marks as come in the time of a sample at the rate limit, and at least 29 (95%). The costs below were measured with 10 s for that time. |
 | Sparse total loss | One site has taken every packet for 10 s, and at least 3. |
 | Unobservable path | As for lasting loss, but the packets end at a switch that is down or at a leg without marks. |
 
@@ -31,7 +31,7 @@ Where faults last, as in `incident` (scale 0.05, one run), one trace omitted a s
 
 ## What they gain
 
-`incident` at scale 0.05, one run each on a busy machine, before the last three changes below.
+`incident` at scale 0.05, one run each on a busy machine, before the changes below.
 
 | | released | with the rules |
 |---|---|---|
@@ -48,4 +48,6 @@ The gain of each rule by itself was not measured. Each serves other traces, so t
 - **A silent origin kept the others from being asked.** The trace stayed in its marking phase until the deadline, and healthy hops got `records_incomplete`. They are now asked 0.5 s after the request to stop.
 - **A longer pause for a rebooting hop lost.** The pause of 10 s ended just as the lab's reboot did, and 13 packets met the hop before its rule was live. A pause of 20 s made 70 `hop_restarted` misses in 1,000 schedules instead of 65,
   because it uses up short deadlines. Pausing until the hop is back or down, if no packet gets past it, made 62, but added 7 s to every trace through a router that had just died. The pause stays 10 s.
+- **A long queue kept the loss from counting as recent.** Behind a receive queue of 2.4 s, proofs trail the latest mark by 7 s, and 43 of 78 lossy traces spent their cap. Recency is now measured against the latest
+  packet whose fate is known. Those 43 had waited 38.7 s at the median; in the next run of 100 traces, the lossy ones waited 20.8 s.
 - **Discovery used the sample's window.** A sparse flow's window could end with only discovery packets marked. The sample now gets that time back, which raised the simulation's conclusive share from 87.3 to 87.9%.

@@ -14,8 +14,8 @@ import (
 const (
 	// minSparseLossCount packets suffice if one site has taken all of a sparse flow.
 	minSparseLossCount = 3
-	// Replies that have been watched for sparseLossTime need only minSlowReplyCount marks, in which a site that takes 10%
-	// shows with 95% probability. Forward loss is what makes them slow.
+	// Replies that have been watched for as long as a sample at the rate limit takes need only minSlowReplyCount marks, in
+	// which a site that takes 10% shows with 95% probability. Forward loss is what makes them slow.
 	minSlowReplyCount = 29
 	// Marking goes on while the counters show more than unexplainedLossPercent missing at a site without a proven loss.
 	unexplainedLossPercent = 3
@@ -32,7 +32,8 @@ type pathEnd struct {
 // sampleEnds is how the packets of one direction have ended so far.
 type sampleEnds struct {
 	ends []pathEnd
-	// otherCount are delivered, or have been unproven for long. lastMarkTime is the time of the latest mark.
+	// otherCount are delivered, or have been unproven for long. lastMarkTime is the time of the latest mark whose
+	// fate is known. Behind a long queue that is seconds before the latest of all.
 	otherCount   int
 	lastMarkTime time.Duration
 }
@@ -46,13 +47,15 @@ func (t *Tracer) listPathEnds(analysis *proof.Analysis, sample *proof.Sample) sa
 		}
 		marked := analysis.GetInterval(group.Steps[0])
 		end := pathEnd{site: group.Site, packetCount: group.Count, firstTime: time.Duration(marked.Start.Latest()), lastTime: time.Duration(marked.End.Earliest())}
-		result.lastMarkTime = max(result.lastMarkTime, end.lastTime)
+		if !group.IsPending() {
+			result.lastMarkTime = max(result.lastMarkTime, end.lastTime)
+		}
 		switch {
 		case group.State == pb.Fate_lost || group.AwaitsOtherReceivers():
 			end.provenCount = group.Count
 		case group.Missing.GetReason() == pb.InconclusiveReason_mark_lost || (group.IsPending() && t.openSession(group.Missing.SwitchID).isDown):
 			end.unobservableCount = group.Count
-		case group.IsUnverified():
+		case group.IsUnverified() || group.HasVanished():
 		default:
 			if !group.IsPending() || end.firstTime < t.now-t.getTransitBound()-timing.recentLossTime {
 				result.otherCount += group.Count
@@ -151,7 +154,7 @@ func (t *Tracer) checkSampleSize(direction pb.Direction) bool {
 	}
 	missingCount := proof.MinSampleCount - min(proof.MinSampleCount, max(markedCount, t.review.sampleCounts[direction]))
 	if direction == pb.Direction_reply && len(active) > 0 {
-		expectedCount := uint32(min(proof.MinSampleCount, rate*timing.sparseLossTime.Seconds()))
+		expectedCount := uint32(min(proof.MinSampleCount, rate*max(t.computeMarkingTime(proof.MinSampleCount), timing.lastingLossTime).Seconds()))
 		missingCount -= min(missingCount, proof.MinSampleCount-max(minSlowReplyCount, expectedCount))
 	}
 	if missingCount == 0 || len(active) == 0 {
