@@ -44,6 +44,7 @@ a pooled buffer and one quorum round instead of two took it from 255 to 56 KB of
 **One goroutine could not keep up with 5,000 traces a second.** It read, packed, stored, listed and then removed 128 traces a transaction, each behind the other writes in etcd's queue: 3,850 a
 second, and 310,000 were waiting after six minutes. A run of 35 s had hidden it. Removal now has its own goroutine and grows its transactions when it is behind, and four reads run at once. Without other load that
 drains over 10,000 a second. Whether it keeps up for long at 5,000 was **not confirmed**: the runs with 20 million traces were ended before their last line, and their lists slowed down toward the end, as they do when traces wait.
+A profile then showed compression as 60% of the appender's own CPU time, so four blocks are now compressed at once. That gain was not measured.
 
 ## Compaction sets the acknowledgement's tail
 

@@ -72,6 +72,16 @@ func (o crashingObjects) Put(ctx context.Context, name string, content io.Reader
 	})
 }
 
+// standbyObjects stores nothing before the crash. On a busy machine the other controllers would take over, and reach the step first.
+type standbyObjects crashingObjects
+
+func (o standbyObjects) Put(ctx context.Context, name string, content io.ReaderAt, size int64) error {
+	if !o.point.isCrashed.Load() {
+		return objects.ErrUnavailable
+	}
+	return o.Store.Put(ctx, name, content, size)
+}
+
 type crashingKV struct {
 	clientv3.KV
 	point *crashPoint
@@ -131,6 +141,9 @@ func checkCrash(t *testing.T, point *crashPoint) {
 	client.KV = crashingKV{client.KV, point}
 	victim.store, victim.wrapObjects = storetest.Open(t, client), func(intact objects.Store) objects.Store { return crashingObjects{intact, point} }
 	for _, node := range cluster.nodes {
+		if node != victim {
+			node.wrapObjects = func(intact objects.Store) objects.Store { return standbyObjects{intact, point} }
+		}
 		node.start()
 	}
 	traces := writer.finishTraces(10)
@@ -147,8 +160,12 @@ func checkCrash(t *testing.T, point *crashPoint) {
 	traces = append(traces, writer.finishTraces(10)...)
 	writer.waitUntilArchived()
 
-	victim.store, victim.wrapObjects = intactStore, nil
-	victim.start()
+	cluster.restartAll(func() { // An archive repairs no copies through a wrapper.
+		victim.store = intactStore
+		for _, node := range cluster.nodes {
+			node.wrapObjects = nil
+		}
+	})
 	point.applyLate()
 	traces = append(traces, writer.finishTraces(10)...)
 	cluster.checkConverged(traces)

@@ -37,12 +37,14 @@ const (
 	// blockBytes is the uncompressed size at which a block ends. A read of one record decompresses that much.
 	blockBytes    = 32 << 10
 	maxBlockBytes = 1 << 30
+	// compressorCount blocks are compressed at once. In one goroutine that was 60% of the time to append a segment.
+	compressorCount = 4
 )
 
 // The constructors fail only on invalid options.
 var (
 	getEncoder = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(2), zstd.WithWindowSize(256<<10), zstd.WithEncoderCRC(false))
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(compressorCount), zstd.WithWindowSize(256<<10), zstd.WithEncoderCRC(false))
 		return encoder
 	})
 	getDecoder = sync.OnceValue(func() *zstd.Decoder {
@@ -60,6 +62,13 @@ type Writer struct {
 	// pending has pendingCount records of the last stream that are in no block yet.
 	pending      []byte
 	pendingCount uint32
+	// compressing has the blocks of the last stream that precede pending and are not written yet.
+	compressing []chan compressedBlock
+}
+
+type compressedBlock struct {
+	content                       []byte
+	recordCount, uncompressedSize uint32
 }
 
 // NewWriter returns a Writer that writes to output.
@@ -70,7 +79,7 @@ func (w *Writer) Append(stream Stream, record []byte) {
 	w.selectStream(stream)
 	w.pending = protowire.AppendBytes(w.pending, record)
 	if w.pendingCount++; len(w.pending) >= blockBytes {
-		w.flushPending()
+		w.endBlock(compressorCount - 1)
 	}
 }
 
@@ -84,10 +93,21 @@ func (w *Writer) selectStream(stream Stream) {
 	}
 }
 
-func (w *Writer) flushPending() {
+// flushPending writes every record that has been appended.
+func (w *Writer) flushPending() { w.endBlock(0) }
+
+// endBlock starts to compress pending, and writes blocks until at most maxCompressingCount are left.
+func (w *Writer) endBlock(maxCompressingCount int) {
 	if w.pendingCount > 0 {
-		w.writeBlock(getEncoder().EncodeAll(w.pending, nil), w.pendingCount, uint32(len(w.pending)))
-		w.pending, w.pendingCount = w.pending[:0], 0
+		records, recordCount, result := w.pending, w.pendingCount, make(chan compressedBlock, 1)
+		go func() {
+			result <- compressedBlock{getEncoder().EncodeAll(records, nil), recordCount, uint32(len(records))}
+		}()
+		w.compressing, w.pending, w.pendingCount = append(w.compressing, result), make([]byte, 0, blockBytes+blockBytes/4), 0
+	}
+	for ; len(w.compressing) > maxCompressingCount; w.compressing = w.compressing[1:] {
+		next := <-w.compressing[0]
+		w.writeBlock(next.content, next.recordCount, next.uncompressedSize)
 	}
 }
 
