@@ -43,6 +43,9 @@ const (
 	maxTxnOps            = 1024
 	// snapshotEntryCount bounds the log that a restart reads; see journal/disk-guard.md.
 	snapshotEntryCount = 1000
+	// catchUpEntryCount entries stay in memory for a slow member, which otherwise gets the database. An entry is a batch of up
+	// to 512 KiB, so etcd's 5,000 are half of a loaded controller's heap, and more than the database.
+	catchUpEntryCount = 1000
 )
 
 var memberNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
@@ -173,6 +176,7 @@ func (c Config) buildServerConfig(clusterToken string) config.ServerConfig {
 		BackendFreelistType:     bolt.FreelistMapType,
 		BackendBatchInterval:    backendBatchInterval,
 		SnapshotCount:           snapshotEntryCount,
+		SnapshotCatchUpEntries:  catchUpEntryCount,
 		MaxTxnOps:               maxTxnOps,
 		MaxConcurrentStreams:    math.MaxUint32,
 

@@ -57,6 +57,7 @@ type Engine struct {
 	traces       map[mark.Tag]*assignedTrace
 	driverCount  int
 	links        map[string]*link
+	closedLinks  recentSet
 	admission    admissionControl
 	reachability *reachability
 	// panics has the text of the panic of each *driver, until that is stopped in the same iteration.

@@ -200,3 +200,19 @@ func TestPanicOfATracerPausesOnlyItsTrace(t *testing.T) {
 	}
 	controller.waitForCommit(restartDelay + time.Minute)
 }
+
+func TestConnectionToARecurringSwitchStaysOpen(t *testing.T) {
+	for interval, expectedDialCount := range map[time.Duration]int{10 * time.Second: 2, time.Minute: 5} {
+		w := newTestWorld(t, "host-1")
+		controller := w.connectController()
+		for range 5 {
+			controller.assign(1, nil)
+			w.runFor(100 * time.Millisecond)
+			controller.send(&pb.ControllerMessage{Removals: []*pb.Removal{{Tag: testTag, IsReassigned: true}}})
+			w.runFor(interval)
+		}
+		if w.runFor(recurringTimeout); w.agents["host-1"].dialCount != expectedDialCount || !w.IsIdle() {
+			t.Errorf("a trace each %s: %d dials and idle = %t, expected %d and true", interval, w.agents["host-1"].dialCount, w.IsIdle(), expectedDialCount)
+		}
+	}
+}

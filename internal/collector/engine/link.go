@@ -28,8 +28,13 @@ const (
 	minAnswerTimeout, maxAnswerTimeout = 5 * time.Second, 20 * time.Second
 	// redialDelay keeps the retries of many traces from becoming a dial each.
 	redialDelay = 50 * time.Millisecond
-	// linkIdleTimeout is how long a connection stays open after its last trace.
-	linkIdleTimeout = 2 * time.Second
+	// linkIdleTimeout is how long a connection stays open after its last trace. That to a switch that was needed again within
+	// one to two recurringTimeout of its last connection stays for recurringTimeout. The more collectors share the traces,
+	// the rarer each needs a switch, so a fixed short timeout makes handshakes grow with their number.
+	linkIdleTimeout  = 2 * time.Second
+	recurringTimeout = 20 * time.Second
+	// Above maxRecurringLinkCount links, every connection has linkIdleTimeout.
+	maxRecurringLinkCount = 8192
 	// maxMergedSize bounds, in bytes, a message that joins the requests of several traces.
 	maxMergedSize = 256 << 10
 	// A read of backlogSize bytes shows that the agent is sending a backlog, behind which its replies wait.
@@ -77,7 +82,8 @@ type link struct {
 	queue                 []*pb.CollectorMessage
 	input                 Input
 	// failure is an error of the connection that the drivers have not been told yet.
-	failure error
+	failure     error
+	isRecurring bool
 	// isArmedAhead is set while the connection is up and its latest status showed a live standing rule.
 	isArmedAhead bool
 
@@ -132,6 +138,7 @@ func (e *Engine) openLink(switchID string) *link {
 			engine: e, switchID: switchID, drivers: map[mark.Tag]*driver{}, backlogTime: never, answerTime: never,
 			attemptTime: tracer.Never, answerDeadline: tracer.Never, answerTimeout: minAnswerTimeout, redialTime: never, idleDeadline: never,
 		}
+		l.isRecurring = e.closedLinks.contains(e.config.Now(), switchID)
 		l.timer = newTimer(func() { e.loop.readableLinks.add(l) })
 		e.links[switchID] = l
 	}
@@ -168,7 +175,11 @@ func (l *link) leave(d *driver) {
 		return
 	}
 	if delete(l.drivers, d.tag); len(l.drivers) == 0 {
-		l.idleDeadline = l.engine.config.Now() + linkIdleTimeout
+		timeout := linkIdleTimeout
+		if l.isRecurring && len(l.engine.links) <= maxRecurringLinkCount {
+			timeout = recurringTimeout
+		}
+		l.idleDeadline = l.engine.config.Now() + timeout
 		l.engine.loop.changedLinks.add(l)
 	}
 }
@@ -309,6 +320,7 @@ func (l *link) updateState() {
 		l.disconnect()
 		l.timer.stop()
 		delete(e.links, l.switchID)
+		e.closedLinks.add(now, l.switchID)
 		return
 	}
 	e.loop.setTimer(l.timer, wakeTime)
@@ -330,4 +342,29 @@ func (l *link) disconnect() {
 		l.connection = nil
 		l.engine.metrics.connections.Dec()
 	}
+}
+
+// recentSet keeps each member for one to two recurringTimeout. The zero value is empty.
+type recentSet struct {
+	current, previous map[string]bool
+	period            time.Duration
+}
+
+func (s *recentSet) advance(now time.Duration) {
+	if period := now / recurringTimeout; s.current == nil || period != s.period {
+		if s.previous = nil; period == s.period+1 {
+			s.previous = s.current
+		}
+		s.current, s.period = map[string]bool{}, period
+	}
+}
+
+func (s *recentSet) add(now time.Duration, member string) {
+	s.advance(now)
+	s.current[member] = true
+}
+
+func (s *recentSet) contains(now time.Duration, member string) bool {
+	s.advance(now)
+	return s.current[member] || s.previous[member]
 }
