@@ -45,7 +45,7 @@ A trace costs five puts (request, three states, verdict) and one for its idempot
 saves two puts, but the end of attachment would then write the evidence a second time, and every stored value would need a migration. The values of format 2 are unchanged instead.
 
 One comparison for each batch is safe only with a fence that every writer of a collector's traces increments, second drivers and cancellations included, and a stored
-list of owners. Writers through different controllers then conflict and need a fallback with one comparison for each trace. That was not built.
+list of owners. Writers through different controllers then conflict and need a fallback with one comparison for each trace. That was not built. Creations do share their comparisons; see [control-plane-cost.md](control-plane-cost.md).
 
 ## Corruption checks
 

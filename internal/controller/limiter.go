@@ -8,8 +8,8 @@ import (
 
 // See journal/overload.md.
 const (
-	minSubmissionCount = 32
-	maxSubmissionCount = 256
+	minSubmissionCount = 128
+	maxSubmissionCount = 1024
 	// targetSubmissionLatency is well below a client's failover delay, so that overload causes no further attempts.
 	targetSubmissionLatency = 250 * time.Millisecond
 	// The change of the limit for each submission that was slower, or not slower, than targetSubmissionLatency.

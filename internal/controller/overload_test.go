@@ -15,7 +15,7 @@ import (
 )
 
 func TestSubmissionsAreRefusedWhileTheStoreIsSlow(t *testing.T) {
-	const slotCount, extraCount = 256, 20
+	const slotCount, extraCount = 1024, 20
 	var writeMutex sync.RWMutex
 	_, client := storetest.StartServer(t, storetest.NewConfig(t))
 	var callReadCount atomic.Int64
@@ -41,7 +41,7 @@ func TestSubmissionsAreRefusedWhileTheStoreIsSlow(t *testing.T) {
 		}()
 	}
 	for range extraCount {
-		requireError(t, <-results, connect.CodeResourceExhausted, "256 earlier submissions are waiting for the store; retry in 1s")
+		requireError(t, <-results, connect.CodeResourceExhausted, "1024 earlier submissions are waiting for the store; retry in 1s")
 	}
 	if retried, err := server.createTrace(t.Context(), newValidRequest(), "first"); retried.GetId() != first.GetId() {
 		t.Errorf("the retry got %v and error %v, expected trace %s", retried, err, first.GetId())
