@@ -32,9 +32,15 @@ type countChange struct {
 	enteredCount, missingCount int64
 }
 
+// imbalance sums the deficits of the hops and links of one direction. hasSurplus is set if one of them gained packets.
+type imbalance struct {
+	deficit    int64
+	hasSurplus bool
+}
+
 // addBalances compares each flow counter with the next, and those of the first hops with those of the last.
 func (s *summarizer) addBalances() {
-	clear(s.surplusCounts[:])
+	clear(s.imbalances[:])
 	for number := 1; number < len(s.passages); number++ {
 		scope := pb.CountScope_hop_scope
 		if s.log.counters.get(uint16(number)).key.kind == pb.EventKind_leave {
@@ -47,7 +53,8 @@ func (s *summarizer) addBalances() {
 	hasFragments := slices.ContainsFunc(s.log.events, func(event *pb.Event) bool { return event.GetFragmentLength() != 0 })
 	for _, balance := range s.evidence.GetBalances() {
 		// Duplicates at one point of a path take the places of the packets that another loses.
-		hidesLoss := isUncertain(s.surplusCounts[balance.GetDirection()], int64(balance.GetEnteredCount()), int64(balance.GetMissingCount()))
+		sums := s.imbalances[balance.GetDirection()]
+		hidesLoss := sums.hasSurplus && isUncertain(sums.deficit-int64(balance.GetMissingCount()), int64(balance.GetEnteredCount()), int64(balance.GetMissingCount()))
 		balance.IsPartial = balance.IsPartial || hasFragments ||
 			(balance.GetScope() == pb.CountScope_path_scope && (hidesLoss || slices.Contains(s.uncountedDirections, balance.GetDirection())))
 	}
@@ -92,7 +99,8 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 		if scope == pb.CountScope_path_scope {
 			s.addCountChanges(run, anchoredMissingCount, end.enteredCount, missingCount-anchoredMissingCount)
 		} else {
-			s.surplusCounts[balance.GetDirection()] += max(0, -run.deficit)
+			sums := &s.imbalances[balance.GetDirection()]
+			sums.deficit, sums.hasSurplus = sums.deficit+max(0, run.deficit), sums.hasSurplus || run.deficit < 0
 		}
 	}
 }

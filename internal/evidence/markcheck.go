@@ -64,14 +64,14 @@ func (s *summarizer) checkUncountedMarks(link *suspectLink) {
 }
 
 // agreesWithLoss reports whether the counts of all connections on link show that it loses packets, or are too few to
-// show it. Without any, as when each connection has one marked packet, only the marks speak.
+// show it. If its connections have no other packets than the marked ones, only the marks speak.
 func (s *summarizer) agreesWithLoss(link *suspectLink) bool {
 	if slices.ContainsFunc(link.vanished, func(mark passage) bool {
 		return pb.MarkCheck(mark.from.markCheck) != pb.MarkCheck_marks_unchecked
 	}) {
 		return true
 	}
-	// All but markCount are of the packets between anchors.
+	// All but markCount are of the packets after a first anchor.
 	var markCount, unmarkedCount, vanishedCount, missingCount int64
 	for _, passages := range s.passages {
 		if len(passages) == 0 || s.log.traits[passages[0].from.eventIndex].getKind() != pb.EventKind_leave || !s.isOnLink(passages[0].from, link) {
@@ -81,12 +81,28 @@ func (s *summarizer) agreesWithLoss(link *suspectLink) bool {
 		for _, run := range splitRuns(passages) {
 			unmarkedCount += subtractCounts(run.getLastAnchor().from.flowCount, run.passages[0].from.flowCount) - int64(run.lastIndex)
 			vanishedCount += countVanished(run.passages[:run.lastIndex])
-			missingCount += max(0, run.deficit-2*run.noise-s.countOvertaken(&run))
+			laterSentCount, laterMissingCount := s.countAfterAnchor(run.getLastAnchor())
+			unmarkedCount += max(0, laterSentCount-int64(len(run.passages)-1-run.lastIndex))
+			missingCount += max(0, run.deficit+laterMissingCount-2*run.noise-s.countOvertaken(&run))
 		}
 	}
 	// Loss at the rate of the marks would have taken less than one of the unmarked packets.
 	isUninformative := vanishedCount == 0 && (link.isFiltered || unmarkedCount*int64(len(link.vanished)) < markCount)
 	return isUninformative || missingCount >= max(1, vanishedCount)
+}
+
+// countAfterAnchor returns how many packets left after anchor, and how many of them provably did not arrive in time.
+// Later packets hide a loss, so it shows mostly on a connection that has ended.
+func (s *summarizer) countAfterAnchor(anchor passage) (sentCount, missingCount int64) {
+	received := s.log.counters.get(anchor.to.counterNumber).readings
+	for _, sent := range s.log.counters.get(anchor.from.counterNumber).readings {
+		sentCount = max(sentCount, subtractCounts(sent.count, anchor.from.flowCount))
+		dueTime := s.getClock(anchor.from).Latest(sent.readTime) + s.evidence.GetTransitBound()
+		if last := len(received) - 1; last >= 0 && s.getClock(anchor.to).Earliest(received[last].time) >= dueTime {
+			missingCount = max(missingCount, sentCount-max(0, subtractCounts(received[last].count, anchor.to.flowCount)))
+		}
+	}
+	return sentCount, missingCount
 }
 
 // isBetweenCrossings reports whether marks crossed l both before and after mark. The order of IDs stands in for that of

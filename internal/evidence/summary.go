@@ -29,8 +29,7 @@ type summarizer struct {
 	countChanges []countChange
 	// uncountedDirections have a sampled packet without a count from its first hop.
 	uncountedDirections []pb.Direction
-	// surplusCounts has, by direction, how many more packets came out of hops and links than went in.
-	surplusCounts [pb.Direction_reply + 1]int64
+	imbalances          [pb.Direction_reply + 1]imbalance
 }
 
 // Summarize completes evidence with what the log holds. The fields that describe the plan, the grants and the hops must
