@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import Any
 
-from histories import CheckTestCase, build_fault, build_trace, encode_bitmap
+from histories import FLOW, CheckTestCase, build_fault, build_trace, encode_bitmap
 from hoptrace_audit import checks_guests
 from hoptrace_audit.record import Json
 
@@ -39,7 +39,7 @@ class GuestChecksTest(CheckTestCase):
                             {"not received": build_entries(marks=[(0, 2, False)]), "only the mark was lost": build_entries(packet_groups=lost)})
 
     def test_sample_periods(self) -> None:
-        self.assert_results(checks_guests.check_sample_periods, {"inside": build_entries()}, {"a later mark": build_entries(marks=[(0, 6, True)])})
+        self.assert_results(checks_guests.check_sample_periods, {"inside": build_entries()}, {"a later mark": build_entries(marks=[(0, 7, True)])})
 
     def test_path_counts(self) -> None:
         self.assert_results(checks_guests.check_path_counts, {"true": build_entries(LOST_TIMES, flow_counts={**COMPLETE, "missing_count": "20"})}, {
@@ -47,6 +47,13 @@ class GuestChecksTest(CheckTestCase):
             "too many entered": build_entries(flow_counts={**COMPLETE, "entered_count": "800"}),
             "complete without most packets": build_entries(flow_counts={**COMPLETE, "entered_count": "100"}),
         })
+
+    def test_overtaken_packets(self) -> None:
+        def build_counts(missing_count: int) -> list[Json]:
+            return build_entries(flow_counts={**COMPLETE, "missing_count": str(missing_count)})
+
+        flow = {**FLOW, "faults": [{"kind": "link_delay", "hop": 0, "direction": "forward", "delay": "95ms"}]}
+        self.assert_results(checks_guests.check_path_counts, {"those in flight": build_counts(10)}, {"more": build_counts(11)}, flows=[flow])
 
     def test_site_counts(self) -> None:
         missing = {"flow_counts": {"missing_count": "1"}}

@@ -25,6 +25,11 @@ class HealthChecksTest(CheckTestCase):
             "the tracer's outage": build_entries(build_fault("pause collector=all duration=9s", 1)), "a later fault": build_entries(build_fault(KILL, 30)),
         })
 
+    def test_stalls(self) -> None:
+        calls = build_trace({"directions": [{"interruptions": [{"reason": "hop_stalled", "switch_id": "host-1", "period": {"start": "1s", "end": "3s"}}]}]})
+        self.assert_results(checks_health.check_switch_reasons, {"starved": [*calls, {"kind": "starvation", "intervals": [[2, 4]]}]},
+                            {"starved later": [*calls, {"kind": "starvation", "intervals": [[4, 5]]}]})
+
     def test_switch_health(self) -> None:
         def build_entries(time: float, duration: str, switch_id: str = "router-3", is_down: bool = False) -> list[Json]:
             return [build_fault(KILL, 10), build_poll(time, {"switch_id": switch_id, "duration": duration, "is_down": is_down})]

@@ -11,6 +11,8 @@ from .record import Json
 
 # All in seconds. A verdict's times come from two clocks, and may be wrong by CLOCK_TOLERANCE.
 CLOCK_TOLERANCE = 0.15
+# After a restart of the first hop, a mark is dated by a later hop.
+PERIOD_TOLERANCE = 1.0
 # A counter is read up to this long after marking has ended.
 MAX_READING_DELAY = 2.5
 MIN_LOSS_RATE, MIN_LOST_COUNT = 0.01, 3
@@ -40,9 +42,20 @@ def list_covered_intervals(trace: Json, direction: Json) -> list[tuple[float, fl
     return [*intervals, (start + CLOCK_TOLERANCE, end - CLOCK_TOLERANCE)]
 
 
-def get_counted_interval(trace: Json, direction: Json) -> tuple[float, float]:
+def get_counted_interval(history: History, trace: Json, direction: Json) -> tuple[float, float]:
     """Returns an interval around every packet that the counters of direction may include. Discovery packets start them."""
-    return parse_time(trace["submit_time"]) - CLOCK_TOLERANCE, get_interval(trace, direction["sample_period"])[1] + MAX_READING_DELAY
+    start, end = parse_time(trace["submit_time"]) - CLOCK_TOLERANCE, get_interval(trace, direction["sample_period"])[1] + MAX_READING_DELAY
+    return start, history.get_first_verdict_read_time(trace["id"]) if history.was_starved(start, end) else end
+
+
+def count_overtaken(history: History, trace: Json, direction: Json) -> int:
+    """Returns the most packets that the flow's delay faults can hold at once. The last mark may overtake them, and they then count as missing."""
+    flow = history.get_flow(trace)
+    delay = sum(parse_duration(fault["delay"]["max"] if isinstance(fault["delay"], dict) else fault["delay"])
+                for fault in flow["faults"] if "delay" in fault and fault["direction"] == direction["direction"])
+    start, end = get_counted_interval(history, trace, direction)
+    times = history.guest_packets.get((flow["name"], direction["direction"]), {}).get("all_sent_times", [])
+    return max((bisect.bisect_left(times, times[index] + delay) - index for index in range(bisect.bisect(times, start), bisect.bisect(times, end))), default=0)
 
 
 def list_directions(history: History) -> Iterator[tuple[Json, Json]]:
@@ -88,21 +101,22 @@ def check_sample_periods(history: History) -> Results:
             start, end = get_interval(trace, direction["sample_period"])
             delivered_ids = list_packet_ids(direction, "delivered")
             outside_times = [time for packet_id, time, _ in history.guest_marks.get(trace["tag"], [])
-                             if packet_id in delivered_ids and not start - 2 * CLOCK_TOLERANCE <= time <= end + 2 * CLOCK_TOLERANCE]
+                             if packet_id in delivered_ids and not start - PERIOD_TOLERANCE <= time <= end + PERIOD_TOLERANCE
+                             and not history.was_starved(time, time)]
             yield f"{describe(trace, direction)} has the period {start:.2f} to {end:.2f}, and marks at {outside_times[:3]}" if outside_times else None
 
 
 def check_path_counts(history: History) -> Results:
-    """The counts from the first hop to the last exceed none of the guests'. Complete ones include the packets of the sample's period."""
+    """The counts from the first hop to the last exceed the guests' only by overtaken packets. Complete ones cover the sample's period."""
     for trace, direction in list_directions(history):
         if not (counts := direction.get("flow_counts")):
             continue
         entered_count, missing_count = int(counts.get("entered_count", 0)), int(counts.get("missing_count", 0))
         name = direction["direction"]
-        sent_count, lost_count = (count_packets(history, trace, name, times, [get_counted_interval(trace, direction)])
+        sent_count, lost_count = (count_packets(history, trace, name, times, [get_counted_interval(history, trace, direction)])
                                   for times in ("all_sent_times", "all_lost_times"))
         least_count = (1 - MAX_UNCOUNTED_SHARE) * count_packets(history, trace, name, "sent_times", list_covered_intervals(trace, direction)) - MIN_LOST_COUNT
-        if entered_count > sent_count or missing_count > lost_count:
+        if entered_count > sent_count or missing_count > lost_count and missing_count > lost_count + count_overtaken(history, trace, direction):
             yield f"{describe(trace, direction)} counts {missing_count} missing of {entered_count}, and the guests lost {lost_count} of {sent_count}"
         elif direction["outcome"] == "no_loss" and counts.get("coverage") == "counts_complete" and entered_count < least_count:
             yield f"{describe(trace, direction)} has complete counts of {entered_count} packets, expected at least {least_count:.0f}"
@@ -113,8 +127,10 @@ def check_path_counts(history: History) -> Results:
 def list_lossy_places(history: History, trace: Json, direction: str) -> set[tuple[str | None, str | None]]:
     """Returns the pairs of a sender and a receiver between which packets were lost. The sender is None for loss inside a switch."""
     flow = history.get_flow(trace)
-    places = {(site[1] if site[0] == "before_hop" else None, site[2]) for site in list_true_sites(flow, direction)}
-    hops = list_path_switches(flow, direction)
+    # Packets that a mark overtakes count as missing where they are delayed.
+    delays = [{**fault, "kind": "link_drop" if fault["kind"] == "link_delay" else "silent_drop"} for fault in flow["faults"] if "delay" in fault]
+    sites = list_true_sites({**flow, "faults": flow["faults"] + delays}, direction)
+    places, hops = {(site[1] if site[0] == "before_hop" else None, site[2]) for site in sites}, list_path_switches(flow, direction)
     for senders, receivers in itertools.pairwise([list[str](), *hops]):
         for receiver in receivers:
             if history.has_switch_fault(trace, receiver, FORWARDING_FAULTS):
@@ -123,7 +139,7 @@ def list_lossy_places(history: History, trace: Json, direction: str) -> set[tupl
 
 
 def check_site_counts(history: History) -> Results:
-    """Counts show missing packets only at a hop or link that loses some, and unsampled_loss points to one."""
+    """Counts show missing packets only at a hop or link that loses or reorders some, and unsampled_loss points to one."""
     for trace, direction in list_directions(history):
         nodes = direction.get("nodes", [])
         places: list[tuple[str | None, str | None]] = [(None, node["switch_id"]) for node in nodes if "missing_count" in node.get("flow_counts", {})]
@@ -141,7 +157,7 @@ def check_guest_reasons(history: History) -> Results:
     for trace, direction in list_directions(history):
         name, reason = direction["direction"], direction.get("cause", {}).get("reason")
         if reason == "unsampled_loss":
-            lost_count = count_packets(history, trace, name, "all_lost_times", [get_counted_interval(trace, direction)])
+            lost_count = count_packets(history, trace, name, "all_lost_times", [get_counted_interval(history, trace, direction)])
             yield f"{describe(trace, direction)} is unsampled_loss, and the guests lost {lost_count}" if lost_count < MIN_LOST_COUNT else None
         elif reason == "no_traffic":
             sent_count = count_packets(history, trace, name, "sent_times", list_covered_intervals(trace, direction))

@@ -1,5 +1,6 @@
 """Checks of what the cluster says about switches: provisional health, the reasons that accuse one, and early ends."""
 
+from .checks_guests import get_interval
 from .checks_list import list_causes
 from .checks_time import list_verdict_times
 from .checks_verdict import has_damaged_marks
@@ -22,12 +23,16 @@ FAULTS_BY_REASON = {"hop_restarted": RESTART_FAULTS, "hop_unreachable": CONNECTI
 
 
 def check_switch_reasons(history: History) -> Results:
-    """A reason that says a switch restarted, stalled or did not answer needs such a fault of that switch during the trace."""
+    """A reason that says a switch restarted, stalled or did not answer needs such a fault of that switch during the trace.
+
+    A stall is also true if the machine starved the switches at that time.
+    """
     for trace in history.list_decided_traces():
         for direction in trace["verdict"].get("directions", []):
             for cause in [direction.get("cause", {}), *direction.get("uncertainties", []), *direction.get("interruptions", [])]:
                 if kinds := FAULTS_BY_REASON.get(cause.get("reason", "")):
-                    is_true = history.has_switch_fault(trace, cause["switch_id"], kinds)
+                    is_true = history.has_switch_fault(trace, cause["switch_id"], kinds) or (
+                        cause["reason"] == "hop_stalled" and history.was_starved(*get_interval(trace, cause.get("period", {}))))
                     yield None if is_true else f"{trace['id']} ({trace['request']['note']}) has {cause}, and that switch had no such fault"
 
 

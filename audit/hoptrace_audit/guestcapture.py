@@ -8,24 +8,30 @@ from .capture import ETHERNET_HEADER_SIZE, PacketKey, decode_packet_key, read_pa
 from .record import Json, RecordWriter
 
 REPLY_BIT = 1 << 31
+# A stamp has the scheduled send time in microseconds, above 16 bits of sequence number and below one flag.
+STAMP_TIME_SHIFT, STAMP_TIME_MASK = 16, (1 << 47) - 1
+# The machine starves the switches if a packet that no fault delays is this many seconds behind its schedule.
+MIN_STARVATION_LAG = 0.5
 
 
 @dataclasses.dataclass
 class GuestTraffic:
-    """sent has the time and the IP packet's size of each sending, by the packet's identity."""
+    """sent has the time and the IP packet's size of each sending, by the packet's identity, and received each time of arrival."""
 
     sent: dict[PacketKey, list[tuple[float, int]]]
-    received_counts: collections.Counter[PacketKey]
+    received: dict[PacketKey, list[float]]
 
 
 def read_guest_traffic(lab_directory: pathlib.Path) -> GuestTraffic:
-    traffic = GuestTraffic(collections.defaultdict(list), collections.Counter())
+    traffic = GuestTraffic(collections.defaultdict(list), collections.defaultdict(list))
     for path in lab_directory.glob("data/switches-*/guests-sent.pcap"):
         for time, frame, size in read_packets(path):
             if key := decode_packet_key(frame):
                 traffic.sent[key].append((time, size - ETHERNET_HEADER_SIZE))
     for path in lab_directory.glob("data/switches-*/guests-received.pcap"):
-        traffic.received_counts.update(key for _, frame, _ in read_packets(path) if (key := decode_packet_key(frame)))
+        for time, frame, _ in read_packets(path):
+            if key := decode_packet_key(frame):
+                traffic.received[key].append(time)
     return traffic
 
 
@@ -39,10 +45,25 @@ def record_guest_traffic(record: RecordWriter, traffic: GuestTraffic, flows: lis
         flow_id = key[0]
         min_size = 0 if flow_id & REPLY_BIT else flows[flow_id - 1].get("trace", {}).get("filter", {}).get("min_size", 0)
         for index, (time, size) in enumerate(sendings):
-            for name in ["sent_times"] + ["lost_times"] * (index >= traffic.received_counts[key]):
+            for name in ["sent_times"] + ["lost_times"] * (index >= len(traffic.received.get(key, []))):
                 times[flow_id][f"all_{name}"].append(round(time, 4))
                 if size >= min_size:
                     times[flow_id][name].append(round(time, 4))
     for flow_id, lists in times.items():
         record.append("guest_packets", flow=flows[(flow_id & ~REPLY_BIT) - 1]["name"], direction="reply" if flow_id & REPLY_BIT else "forward",
                       **{name: sorted(values) for name, values in lists.items()})
+
+
+def list_starvation_intervals(traffic: GuestTraffic, flows: list[Json]) -> list[list[float]]:
+    """Returns the times in which the switches really stood still, as they do on an overloaded machine."""
+    prompt_ids = {index + 1 for index, flow in enumerate(flows) if not any("delay" in fault for fault in flow["faults"])}
+    arrivals = [((int.from_bytes(key[1], "big") >> STAMP_TIME_SHIFT & STAMP_TIME_MASK) / 1e6, times[0])
+                for key, times in traffic.received.items() if key[0] in prompt_ids]
+    origin = min((time - stamp for stamp, time in arrivals), default=0)
+    intervals: list[list[float]] = []
+    for start, end in sorted((origin + stamp, time) for stamp, time in arrivals if time - stamp - origin >= MIN_STARVATION_LAG):
+        if intervals and start <= intervals[-1][1]:
+            intervals[-1][1] = max(intervals[-1][1], end)
+        else:
+            intervals.append([start, end])
+    return intervals

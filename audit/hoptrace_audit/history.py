@@ -17,7 +17,7 @@ IMMUTABLE_FIELDS = ("request", "tag", "tenant", "submitter", "submit_time")
 VERDICT_FIELDS = ("verdict", "verdict_time")
 # These may differ between versions.
 WORDING_FIELDS = ("summary", "next_step")
-SECONDS_BY_UNIT = {"s": 1, "m": 60, "h": 3600}
+SECONDS_BY_UNIT = {"ms": 0.001, "s": 1, "m": 60, "h": 3600}
 # A switch can be taken for failed until this many seconds after its fault.
 FAULT_AFTERMATH = 8
 # For each item that a check examined, None or the violation.
@@ -34,7 +34,8 @@ def parse_time(text: str) -> float:
 
 
 def parse_duration(text: str) -> float:
-    return float(text[:-1]) * SECONDS_BY_UNIT[text[-1]]
+    number = text.rstrip("hms")
+    return float(number) * SECONDS_BY_UNIT[text[len(number):]]
 
 
 @dataclasses.dataclass(slots=True)
@@ -125,6 +126,10 @@ class History:
         """Reports whether switch_id had a fault of one of kinds while trace ran."""
         start, end = parse_time(trace["submit_time"]) - FAULT_AFTERMATH, self.get_first_verdict_read_time(trace["id"])
         return any(fault.kind in kinds and fault.hits_switch(switch_id) and start <= fault.end and fault.start <= end for fault in self.faults)
+
+    def was_starved(self, start: float, end: float) -> bool:
+        """Reports whether the guests' packets show that the switches stood still at some time from start to end."""
+        return any(first <= end and start <= last for entry in self.entries["starvation"] for first, last in entry["intervals"])
 
     def get_flow(self, trace: Json) -> Json:
         """A trace's note starts with the name of its flow."""

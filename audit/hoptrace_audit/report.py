@@ -61,6 +61,8 @@ def format_figures(history: History) -> Iterator[str]:
     yield "time to verdict: " + format_quantiles(checks_time.list_verdict_delays(history), "s")
     for entry in history.entries["final_status"]:
         yield f"switch sockets: {entry['status']['switches']['receive_drop_count']} datagrams discarded"
+    for entry in history.entries["starvation"]:
+        yield f"switches starved by the machine: {sum(end - start for start, end in entry['intervals']):.0f} s"
     if packets := list(checks_verdict.list_judged_unmarked_packets(history)):
         start_time = min(history.acknowledgement_times.values())
         yield "unmarked delay before any trace: " + format_quantiles([1000 * delay for _, time, _, delay in packets if time < start_time], "ms")

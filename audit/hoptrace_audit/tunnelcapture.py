@@ -7,7 +7,7 @@ import pathlib
 
 from .capture import (ETHERNET_HEADER_SIZE, NETWORK_ID_SLICE, OUTER_HEADER_SIZE, PacketKey, decode_mark, decode_packet, decode_packet_key,
                       decode_tunnel, read_packets)
-from .guestcapture import read_guest_traffic, record_guest_traffic
+from .guestcapture import list_starvation_intervals, read_guest_traffic, record_guest_traffic
 from .record import Json, RecordWriter
 
 # No packet has this source port, so the unmarked packets of a flow with several connections are not followed.
@@ -15,7 +15,10 @@ ANY_PORT = -1
 
 
 def record_captures(record: RecordWriter, lab_directory: pathlib.Path, status: Json, flows: list[Json]) -> None:
-    """Appends every marked datagram by tag, the guests' packets, and the way of each unmarked packet of the flows that have no fault."""
+    """Appends every marked datagram by tag, the guests' packets, and the way of each unmarked packet of the flows that have no fault.
+
+    It then removes the captures, which take gigabytes.
+    """
     switch_ids = {ipaddress.ip_address(address["tunnel"].split(":")[0]).packed: name for name, address in status["switch_addresses"].items()}
     healthy_flows = {(flow["path"][0]["switch"], status["requests"][flow["name"]]["flow"].get("source_port", ANY_PORT)): flow["name"]
                      for flow in flows if all(fault["kind"] == "swap_ids" for fault in flow["faults"])}
@@ -40,13 +43,16 @@ def record_captures(record: RecordWriter, lab_directory: pathlib.Path, status: J
                 first_times[payload_hash] = name, time
     guests = read_guest_traffic(lab_directory)
     record_guest_traffic(record, guests, flows)
+    record.append("starvation", intervals=list_starvation_intervals(guests, flows))
     for tag, datagrams in marks.items():
         record.append("marks", tag=str(tag), datagrams=sorted(datagrams, key=operator.itemgetter(0)))
         # A probe has no sender, and a reply to a duplicate shares its identity with another.
-        record.append("guest_marks", tag=str(tag), packets=[[packet_id, guests.sent[key][0][0], key in guests.received_counts]
+        record.append("guest_marks", tag=str(tag), packets=[[packet_id, guests.sent[key][0][0], key in guests.received]
                                                             for packet_id, key in marked_keys[tag].items() if len(guests.sent.get(key, [])) == 1])
     packets = collections.defaultdict(list)
     for payload_hash, (name, time) in first_times.items():
         packets[name].append([time, len(sightings[payload_hash]), max(sightings[payload_hash]) - time])
     for name, rows in packets.items():
         record.append("unmarked_packets", flow=name, packets=rows)
+    for path in lab_directory.glob("data/switches-*/*.pcap"):
+        path.unlink()
