@@ -122,7 +122,8 @@ func (c *traceCheck) isDeliverable(hop *hopTruth, epoch *epochTruth, sequence in
 		return false
 	}
 	if c.hasLeaseEnded(hop, recordTime) {
-		return false
+		// What could be fetched before the deadline stays due.
+		dueTime = min(dueTime, c.submitTime.Add(c.limits.Deadline))
 	}
 	fetchTime, recoveryTime := max(recordTime, c.readableTime), c.findRecoveryTime(hop, epoch, dueTime)
 	hasOpening := c.isFetchable(hop, fetchTime, min(dueTime, lossTime.Add(-attachmentMargin))) ||

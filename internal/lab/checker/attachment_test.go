@@ -203,6 +203,7 @@ func TestOutageOfEveryCollectorExcusesOnlyWhatItMakesUnfetchable(t *testing.T) {
 		{"throughout the period, but another collector runs", delivered, stopCollector(10, 50, 9, 2), notStored},
 		{"until before the due time", delivered, stopCollector(10, 33, 9, 1), notStored},
 		{"beyond the lease", delivered, stopCollector(5, 92, 100, 1), ""},
+		{"beyond the lease, but after the period", delivered, stopCollector(45, 92, 9, 1), notStored},
 		{"until just before the lease ends", delivered, stopCollector(5, 90, 100, 1), notStored},
 	})
 }
