@@ -1,0 +1,123 @@
+# Journal
+
+One file for each design decision, with the options, the measurements and the wrong guesses. An entry describes the code at the time it was written; [docs/](../README.md#manual)
+describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experiments) has the designs that lost, and the scripts that measured them.
+
+## Marks, samples and counts
+
+| entry | decision | result |
+|---|---|---|
+| [mark](mark.md) | A tunnel option with a CRC-32C, whose fields show their byte order | One identity across NAT and byte swaps; other damage withholds blame |
+| [fair-sample](fair-sample.md) | Sample every position of a burst, not the first packet after an interval | Before it, flows that lost 70% had samples that lost 0.1%. Bursty flows take longer to reach the cap |
+| [flow-counters](flow-counters.md) | Each hop counts all packets of a traced flow, if its datapath opts in | Shows loss that the sample misses. Both forwarding-rate targets were missed on a busy machine |
+| [arming-ahead](arming-ahead.md) | One standing rule for all tags is the default | Excess p99 of 0.15 s, against 3.4 s for a rule for each trace |
+| [both-directions](both-directions.md) | Divide grants by the measured rates of the two directions | Excess p99 from 6.7 to 1.8 s; the target of 1 s is missed |
+
+## Verdicts
+
+| entry | decision | result |
+|---|---|---|
+| [watermark](watermark.md) | Read the time, drain every queue, then read the record count | Silence proves something only after a watermark. Evidence is stored as trails |
+| [facts-and-proofs](facts-and-proofs.md) | Each claim is a list of premises over facts with intervals | Replaced four passes of special cases. 40,012 verdicts of 0.1.0 still verify |
+| [counts-in-verdicts](counts-in-verdicts.md) | Counts withhold a verdict, and never name a site | Tells lost packets from stripped marks. Reordering is inferred from the marks |
+| [silent-links](silent-links.md) | Blame a silent link only for packets that a live counter covers | Removed false blame of links that strip marks. Its limit on partial stripping is replaced by counts-in-verdicts |
+| [starved-hosts](starved-hosts.md) | Reproduce false blame with links that exceed the transit bound, and wait for late packets | Starvation alone caused none. Also found shared marks in Open vSwitch |
+| [early-ends](early-ends.md) | End marking once a loss has lasted 5 s and 66 packets are marked | Lossy traces no longer spend the cap. The rule for sparse flows omits a site in 0.18% of traces |
+| [restarts](restarts.md) | Pause marking while a hop is down, and keep records in a file that outlives the agent | Conclusive share from 93.4% to about 99% |
+| [attachment](attachment.md) | One invariant for late records, instead of special cases | A relaxed check was withdrawn; its replacement excuses no injected defect |
+| [verdict-wording](verdict-wording.md) | Headline, next step and lists render one list of groups, ordered by size | An unproven group can lead, and the three cannot disagree |
+
+## Agents
+
+| entry | decision | result |
+|---|---|---|
+| [pull-transport](pull-transport.md) | Collectors pull length-prefixed protobuf over TLS, with declarative requests | Half of gRPC's memory and CPU time. Its threading is replaced by the event loop of collector-cost |
+| [agent-waits](agent-waits.md) | One mutex, with every critical section bounded | No hook waits for a loop over all traces or for the record file. Probes are limited to 500 a second |
+| [tenant-traffic-cost](tenant-traffic-cost.md) | Alternate the modes in slices of 18 ms | Noise fell from 20% to 4%, still too much for a 2% target. Replaced by tenant-traffic |
+| [tenant-traffic](tenant-traffic.md) | Measure pinned processes side by side; keep counts in the table's slots | Resolves 2%, and traced flows miss that target. flow-counters has later figures |
+| [linux-agent](linux-agent.md) | eBPF programs take one offered mark at a time from package `agent` | Unmodified OVN can start a trace, and the sampler exists once |
+| [open-vswitch-evidence](open-vswitch-evidence.md) | Increment the hop index by the CRC's linearity; prove sends with a packet socket | 10 flows, and no change of the mark |
+
+## Collectors
+
+| entry | decision | result |
+|---|---|---|
+| [commit-service](commit-service.md) | Collectors propose, and controllers check and commit | Collectors have no access to etcd, and see only their own traces |
+| [takeover-age](takeover-age.md) | The median of the controllers' clocks stamps a trace, and a monotonic clock ages it | Replaced the collectors' estimate, which ended traces 38 s early under a wrong clock |
+| [switch-health](switch-health.md) | Controllers merge the collectors' reports of unreachable switches in memory | A trace no longer waits out its deadline behind a dead router |
+| [collector-cost](collector-cost.md) | Fewer messages, one event loop, and admission of whole traces | Cost follows the number of messages, not their size |
+| [backlog-drain](backlog-drain.md) | Fetch and judge a backlog once, behind new traces | Affected excess p99 from about 7 to 2 s at a third of the size; `late-records` became slower |
+
+## Store and archive
+
+| entry | decision | result |
+|---|---|---|
+| [store](store.md) | One key for each active trace, conditional writes and hedged requests | Verdicts are write-once, also across a restore. commit-service and archive-layout replace its membership and retention |
+| [disk-guard](disk-guard.md) | A member compares its disk with the others' before it votes | Plain etcd lost 100 of 200 acknowledged keys after a disk was rolled back; the guard prevents it |
+| [trace-tags](trace-tags.md) | Reserve blocks of 256 tags by a key's version, and jump at a restore | No conflicts between controllers, and no reliance on a clock |
+| [controller-cpu](controller-cpu.md) | Pace the batches, and read locally | 2.45 to 1.06 cores, for 22 ms of acknowledgement p99 |
+| [archive-layout](archive-layout.md) | Finished traces move to segments, indexed by their position in a log | Replaced early expiry. Nothing lost in 47 power losses |
+| [archive-index](archive-index.md) | Postings for each filter value in Pebble; incidents from stored aggregates | 4.2 GB for 20 million traces. Most reads miss their p99 target at 5,000 new traces a second |
+| [trace-listing](trace-listing.md) | Index keys in etcd, then an index in memory | It grew with the traces. Replaced by archive-index |
+| [inventory-layout](inventory-layout.md) | Hash tables of compressed buckets, switched by one head key | 3 million VMs in 24,832 keys, imported in 12 s |
+| [address-lookup](address-lookup.md) | A cached map from tenant to networks | 0.3 ms for a typical tenant, with no migration |
+
+## Admission and access
+
+| entry | decision | result |
+|---|---|---|
+| [overload](overload.md) | The client says what it knows of its earlier attempts | Refusals are true, and take about 1 ms at the median |
+| [fair-admission](fair-admission.md) | A caller leaves `sqrt(own count * limit) / 16` slots free | One caller gets 94%, and competing callers converge on equal shares |
+| [request-limits](request-limits.md) | Check the role before decoding, count elements, and share streams | Refused requests that took 1,273 MiB now take 40 |
+| [import-guards](import-guards.md) | Refuse a removal of over 10%, and a column that resembles a field | A truncated file no longer empties the inventory |
+| [tls-choices](tls-choices.md) | P-256 keys, X25519 to agents, and peers verified by role and name | About 1 ms a handshake. commit-service replaces its filter on collectors' writes |
+| [enrolment](enrolment.md) | A second, constrained root, and a join token for each switch | 40,600 switches enrolled in 138 s, with a controller killed halfway |
+| [oidc-keys](oidc-keys.md) | An own key cache, with a token bucket for fetches | Withdrawn keys expire in a minute, and a provider's outage is `unavailable` |
+
+## Interfaces
+
+| entry | decision | result |
+|---|---|---|
+| [client-failover](client-failover.md) | Hedged attempts, and one health check for all waiters | A failed controller costs a client 1.1 s |
+| [pasted-flows](pasted-flows.md) | Two general readers, not a grammar for each tool | Wrapped lines are read, and an ambiguous paste is refused |
+| [web-page](web-page.md) | Server-side templates and SVG, with the token in a cookie | One parser and one wording for the page and the command line |
+| [packaging](packaging.md) | Follow the manual in systemd containers | The units worked; several steps of the manual were corrected |
+
+## The lab
+
+| entry | decision | result |
+|---|---|---|
+| [stand-in-switch](stand-in-switch.md) | No sockets or goroutines in the switch; a trailer follows stripped marks | The lab and the simulation share the forwarding code |
+| [switch-host-sockets](switch-host-sockets.md) | One thread and epoll instance for about 2,000 switches | 40,600 switches on real sockets, with real overflows |
+| [lab-cpu](lab-cpu.md) | GOMAXPROCS follows the load, and the heap uses huge pages | 30% and 16% less CPU time for a datagram, in one run each |
+| [event-log](event-log.md) | Append events to a shared memory mapping | The ledger survives a killed switch, with no system call for an event |
+| [flow-ledger](flow-ledger.md) | Count each packet in its period of entry, which the frame carries | The checker judges verdicts against all packets of a flow |
+| [scoring](scoring.md) | Judge each claimed packet, and compare with a reference tracer | A verdict that is right by luck counts as wrong. flow-ledger extends it |
+| [scenario-schema](scenario-schema.md) | One flow group for written-out and generated flows; paths come from the switch code | A new workload needs no Go |
+| [sizing-the-scenarios](sizing-the-scenarios.md) | 220 traces a second; a hold ends at a record count | 5,000 traces mark at once. With early ends, `peak` needs 310 a second |
+| [tracer-fault-injection](tracer-fault-injection.md) | Wrap the agent's session, and draw each delay from a hash | The reference tracer pays the same delays |
+| [lab-process-faults](lab-process-faults.md) | Proxies, seccomp, resource limits and a patched vDSO | Process faults need no root, and no hook in the product |
+| [real-network-lab](real-network-lab.md) | Captures everywhere, judged by the lab's checker | Real traffic is scored by the same gates |
+| [simulation](simulation.md) | The agent, switch and tracer run unchanged on a virtual clock | 10 million traces without a failed schedule, after many fixes. Its model of the collector was replaced by the real engine |
+| [flaky-tests](flaky-tests.md) | Run the suite starved, stalled and with duplicate writes | Found faults in the product and in tests. starved-hosts continues it |
+
+## Measurements of 0.1.0
+
+| entry | question | result |
+|---|---|---|
+| [baseline](baseline.md) | What did the first full-size version cost? | Excess p99 of 3.5 to 13.4 s on 10 cores, with cap violations |
+| [comparisons](comparisons.md) | What does each choice gain against the version without it? | Flushes, pacing, early ends and record columns, each with its patch |
+| [separate-machines](separate-machines.md) | Do the promises hold under real power losses and partitions? | Found a slow backlog and a slow hot gateway, which have their own entries |
+| [headroom](headroom.md) | Where does the cluster stop keeping up? | Four faults of the product and three limits of the lab, on 100,000 switches |
+| [hot-gateway](hot-gateway.md) | Had 5,000 traces through one gateway regressed? | No: the product's share is under 0.5 s. The stand-in got several receive queues |
+
+## Reviews
+
+All were made by models.
+
+| entry | subject | result |
+|---|---|---|
+| [design-review](design-review.md) | The code, read by a model that did not write it | Defects and their fixes. archive-layout replaces its early expiry |
+| [checker-review](checker-review.md) | Every relaxation of a check or a test | Several were too lenient, and were tightened |
+| [independent-check](independent-check.md) | The promises, checked by `audit/`, which shares no code with the product | No violation in the final runs of 0.1.0 or in a one-hour soak |
+| [specification-check](specification-check.md) | The code against the RFCs and the libraries' source | Mismatches were corrected; it lists the texts that were not read |
