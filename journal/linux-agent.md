@@ -89,7 +89,13 @@ The test machine's kernel has none. Decapsulating in a program leaves a segmenta
 again. The lab uses the VXLAN driver on Geneve's port, and converts the 8 bytes of header. At first its encoder ran after the agent's egress program, which then
 saw VXLAN, reported no packet as queued, and called a full transmit queue a receive queue. The checker rejected those two verdicts.
 
-## Real kernels reorder
+## Counts that were too high
 
-Two of the first seven runs with the new verdict core had a `missing_count` of 1 or 2 for a flow that lost nothing there. The likely cause is that packets sent back to back
-pass the hops on different CPUs; those runs kept no captures. The captures now give the ledger the packets that changed places with a marked one, hop by hop and link by link, as the stand-in switch does.
+With the new verdict core, 2 of 7 runs and then 3 of 10 had a `missing_count` of 1 to 3 for a flow that lost nothing there. The captures showed two causes.
+
+- **Reordering.** Packets sent back to back pass the hops on different CPUs. The first marked packet takes 50 to 250 µs to create its counters, and others overtake it.
+  The captures now give the ledger the packets that changed places with a marked one. A hook runs after its capture, so such a packet counts for the previous hop or link too.
+- **Unexplained.** A counter of leaving packets misses one isolated packet, at one hop or at all six. It was seen in `curl` flows and behind a shaper, which both send from timers.
+  Two guesses were wrong, or at least not reproduced: 684,000 packets while another agent attached and detached, and 15,000 from a shaper's timer on a CPU
+  that was busy with map system calls, were counted exactly, with `recursion_misses` at 0. It failed 2 of the last 10 runs, at a load of up to 240.
+  The next step is to read `recursion_misses` in a failing run, and to count the packets that reach `net_dev_start_xmit` and never `net_dev_xmit`.
