@@ -31,7 +31,7 @@ confirmed for these two runs. The same stalls may account for the baseline's exc
 
 ## With 120 s of arrivals
 
-The commands are those of [performance.md](../docs/performance.md#the-reference-load).
+The commands are those of [performance.md](released-figures.md#the-reference-load).
 
 | seeds 1, 2, 3 | commit d040024 | tag `baseline` (per-trace arming) |
 |---|---|---|

@@ -58,7 +58,7 @@ At 520,000 records a second, that is 0.07, 0.18 and 0.64 cores for both ends. Co
 
 ## Tenant traffic
 
-The methods are in [tenant-traffic-cost.md](tenant-traffic-cost.md) and [tenant-traffic.md](tenant-traffic.md), and the results of the idle machine in [performance.md](../docs/performance.md#tenant-traffic). Two more series, on 7cd636d:
+The methods are in [tenant-traffic-cost.md](tenant-traffic-cost.md) and [tenant-traffic.md](tenant-traffic.md), and the results of the idle machine in [performance.md](released-figures.md#tenant-traffic). Two more series, on 7cd636d:
 
 - `internal/lab/switchhost` with `-benchtime 6x` marked no packet in its measured interval, which fell between two marks of each trace. The forwarding thread still lost 4.5 to 4.9%, so most of the
   cost for traced flows is the match and not the mark. Use `-benchtime 10x`.

@@ -1,0 +1,56 @@
+# Full-size runs after the rewrite
+
+The core, the commit path and the archive had been rewritten, and had run only at a twentieth of the reference load on a busy machine. These are all the full-size runs since, in order.
+docs/scaling.md describes the machines. Three clusters of disjoint machines ran side by side, on 760 cores. Every seed was fresh, arming was ahead, and no run was repeated to get a better figure.
+
+Builds: A is 9a45266, B is afe6946 and C is 834e798.
+
+| scenario | build | seed | gates | conclusive | wait p99 | excess p99 | affected p99, maximum; others | loss wait p50, p99 | acknowledgement p99 | lag |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `hot-gateway` | A | 4279764147 | 0 | 99.80% | 35.6 s | 0.28 s | | 10.4 s, 16.1 s | 114 ms | 0.06 s |
+| `peak` | A | 904847272 | 0 | 100% | 35.4 s | 0.26 s | | 10.1 s, 15.8 s | 71 ms | 0.31 s |
+| `incident` | A | 2103863325 | 0 | 99.97% | 34.8 s | 2.31 s | 2.63 s, infinite; 2.08 s | 12.3 s, 22.7 s | 196 ms | 0.21 s |
+| `sustained`, 3 minutes | A | | stopped | | | | | | | |
+| `hot-gateway-overflow` | A | 3889447904 | **2 wrong** | 14.6% | infinite | infinite | | infinite | 211 ms | 0.10 s |
+| `peak-failover` | B | 2786980319 | 0 | 100% | 35.6 s | 0.65 s | 1.02 s, 6.09 s; 0.29 s | 10.2 s, 16.2 s | 330 ms | 0.18 s |
+| `backlog` | B | 1201725015 | 0 | 1 miss | 59.6 s | 7.53 s | 8.50 s, 31.7 s; 0.31 s | 10.6 s, 41.7 s | 186 ms | 0.21 s |
+| `sustained`, 3 minutes, scale 0.4 | B | 250374802 | **76 missing, 11 changed** | 87.7% | infinite | infinite | | | 118 s | 0.03 s |
+| `hot-gateway` | C | 4029005319 | 0 | 100% | 34.5 s | 0.20 s | | 16.9 s, 22.1 s | 90 ms | 0.04 s |
+PENDING
+
+The timer tracer gave 738 wrong verdicts in `peak`, 4,170 in `incident` and 3,771 in `backlog`. A profile of 10 s was taken from all six nodes during `peak`, `incident` and each `sustained`.
+
+## Faults
+
+The power losses came within a second of the scenario's times. The leader and the collector with the most CPU time were read from `/metrics` 50 to 100 s beforehand. The lab's log confirms each outage.
+In `peak-failover` the paused collector was the second busiest at the start, and the paused controller was the one that led at that moment. `backlog.yaml` has no kill, so the busiest collector's power was cut by hand,
+8 s after the release of 18.9 million records, for 20 s.
+
+## `incident`
+
+3,900 verdicts were inconclusive, nearly all of them of traces that the reference cannot answer either, at the dead router and the leg without marks. The 25 misses: 13 `hop_restarted`, 10 `mark_lost`, 1 `mark_unverified`, and one verdict that
+omitted the gateway. By period of submission the excess p99 was 1.8, 1.9, 2.1, 2.3, 3.0, 3.9, 2.4, 2.1, 1.9, 1.9 and 1.7 s. The reboots came at 70 to 80 s and the collector's death at 100 s, so without them the target of 2 s would be met only just.
+The collectors took 2.5 times the cores of `peak` for 1.4 times the traces, and the two survivors' machines were at 94%. Larger machines were not tried.
+
+## `hot-gateway`
+
+The second run was made to get a history of the first one's ten `mark_unverified`, and had none. It is not a like-for-like repeat: its gateway's socket lost 83,210 datagrams instead of 8,036, so no trace was without loss.
+The cause of the ten is therefore not established. `incident` and `backlog` had one such miss each.
+
+## `hot-gateway-overflow`
+
+The stand-in gateway did not keep up with its own queue fault at 60,000 packets a second. Its process used 1.4 of 8 cores, its socket lost 10.6 of 39.4 million datagrams, and verdicts report delays of 6 to 114 s into it.
+The flows last until their verdicts, so the overload never ended: 674 traces had a verdict after 104 s, and 1,098 just before the deadline. The run says little about a gateway that merely overflows. It does show that the tracer waits for the whole deadline behind
+a hop that stays far behind. The two wrong verdicts (storm/2008 and storm/3075) each gave a link a `missing_count` of 4 where the checker allows 3.
+
+## `sustained`
+
+At 5,000 a second the clients' machine collapsed first. It used 5.9 of 8 cores and 8 GB, and 55% of that was the garbage collector scanning the stacks of waiting submissions. The controllers were at 2 to 2.6 of 8 cores each.
+First guess: the limit is only the lab's. Wrong: at 2,000 a second, with `GOGC=400` for the clients, which then used 2.8 cores, the controllers fell behind from the first seconds. They logged failed probes of the store, timeouts of
+the archive's tasks and late heartbeats of the leader, and refused with `32 earlier submissions are waiting for the store`. In their profile, API calls took 27%, etcd's apply loop 10% and the archive 8%. No machine was out of CPU.
+The retention of 90 s was chosen so that expiry runs within 3 minutes. Waits reached 168 s, so it may be what the two gates counted. No history was kept.
+
+## What the runs cost
+
+After the last verdict of a 220 s scenario, the final reads and the judging take 2 to 4 minutes on 8 cores. With `--history`, `incident` needed 23 GB of memory, and the file of `peak-failover` had 5.5 GB.
+The stand-in network spent 58 to 73 µs of CPU time on a datagram in the long runs.
