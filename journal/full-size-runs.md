@@ -1,7 +1,7 @@
 # Full-size runs after the rewrite
 
-The core, the commit path and the archive had been rewritten, and had run only at a twentieth of the reference load on a busy machine. These are all the full-size runs since, in order.
-docs/scaling.md describes the machines. Three clusters of disjoint machines ran side by side, on 760 cores. Every seed was fresh, arming was ahead, and no run was repeated to get a better figure.
+The core, the commit path and the archive had been rewritten, and had run only at a twentieth of the reference load on a busy machine. These are all the full-size runs since, and the scaled ones of `sustained`, in order.
+docs/scaling.md describes the machines. Three clusters of disjoint machines ran side by side, on 760 cores. Every seed was fresh, arming was ahead, and every run is listed.
 
 Builds: A is 9a45266, B is afe6946 and C is 834e798.
 
@@ -16,14 +16,14 @@ Builds: A is 9a45266, B is afe6946 and C is 834e798.
 | `backlog` | B | 1201725015 | 0 | 1 miss | 59.6 s | 7.53 s | 8.50 s, 31.7 s; 0.31 s | 10.6 s, 41.7 s | 186 ms | 0.21 s |
 | `sustained`, 3 minutes, scale 0.4 | B | 250374802 | **76 missing, 11 changed** | 87.7% | infinite | infinite | | | 118 s | 0.03 s |
 | `hot-gateway` | C | 4029005319 | 0 | 100% | 34.5 s | 0.20 s | | 16.9 s, 22.1 s | 90 ms | 0.04 s |
-PENDING
+| `sustained`, 3 minutes, scale 0.2 | C | 1394017060 | 0 | 100% | 1.9 s | 0.58 s | | 1.1 s, 2.1 s | 910 ms | 0.03 s |
 
 The timer tracer gave 738 wrong verdicts in `peak`, 4,170 in `incident` and 3,771 in `backlog`. A profile of 10 s was taken from all six nodes during `peak`, `incident` and each `sustained`.
 
 ## Faults
 
 The power losses came within a second of the scenario's times. The leader and the collector with the most CPU time were read from `/metrics` 50 to 100 s beforehand. The lab's log confirms each outage.
-In `peak-failover` the paused collector was the second busiest at the start, and the paused controller was the one that led at that moment. `backlog.yaml` has no kill, so the busiest collector's power was cut by hand,
+In `peak-failover` the paused collector was the second busiest at the start, and the paused controller was the one that led at that moment. `backlog.yaml` has no kill, so the busiest collector's power was cut as an extra fault,
 8 s after the release of 18.9 million records, for 20 s.
 
 ## `incident`
@@ -49,6 +49,8 @@ At 5,000 a second the clients' machine collapsed first. It used 5.9 of 8 cores a
 First guess: the limit is only the lab's. Wrong: at 2,000 a second, with `GOGC=400` for the clients, which then used 2.8 cores, the controllers fell behind from the first seconds. They logged failed probes of the store, timeouts of
 the archive's tasks and late heartbeats of the leader, and refused with `32 earlier submissions are waiting for the store`. In their profile, API calls took 27%, etcd's apply loop 10% and the archive 8%. No machine was out of CPU.
 The retention of 90 s was chosen so that expiry runs within 3 minutes. Waits reached 168 s, so it may be what the two gates counted. No history was kept.
+
+At 1,000 a second the run passed. One stall near 148 s, whose cause was not examined, sets its acknowledgement p99. The release held 1,650 longer traces a second for 40 s on such machines, without an archive or an audit log.
 
 ## What the runs cost
 
