@@ -58,7 +58,10 @@ func newHostedSwitch(workers []*worker, id string, setup *Setup) (*hostedSwitch,
 		SetReceiving: s.setReceiving,
 	})
 	w.fleet.recordFiles = append(w.fleet.recordFiles, records)
-	s.Switch = vswitch.New(vswitch.Config{ID: id, Seed: setup.Baseline.Seed, Clock: s.injector.DatapathClock(), LinkClock: w.fleet.clock, Underlay: s, Output: s, Ledger: w.log})
+	s.Switch = vswitch.New(vswitch.Config{
+		ID: id, Seed: setup.Baseline.Seed, Clock: s.injector.DatapathClock(), LinkClock: w.fleet.clock, Underlay: s, Output: s, Ledger: w.log,
+		ThreadCount: len(workers),
+	})
 	for _, reader := range workers {
 		queue, err := openReceiveQueue(s, reader, setup.ReceiveBufferBytes, len(workers) > 1)
 		if err != nil {

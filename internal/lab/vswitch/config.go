@@ -47,4 +47,7 @@ type Config struct {
 	Ledger Ledger
 	// MaxRuleCount bounds the agent's rules; 0 means DefaultMaxRuleCount.
 	MaxRuleCount int
+	// ThreadCount is the number of timer callbacks that may forward queued and delayed packets at once; 0 means 1. The
+	// packets of a flow stay in order.
+	ThreadCount int
 }

@@ -16,14 +16,14 @@ const (
 	classAny drainClass = 0
 	// classNone is a packet that has left.
 	classNone = drainClass(mark.MaxTag) + 1
-	// classUnmarked, with a hash of its addresses in the other bits, is an unmarked packet. It matters to a tag that
-	// counts its flow.
+	// classUnmarked, with a hash of its network and addresses in the other bits, is an unmarked packet. It matters to a
+	// tag that counts its flow.
 	classUnmarked drainClass = 1 << 63
 )
 
 func getUnmarkedClass(tuple flow.Tuple) drainClass {
 	tuple.SourcePort, tuple.DestinationPort = 0, 0
-	return classUnmarked | drainClass(hashTuple(0, &tuple))
+	return classUnmarked | drainClass(hashTuple(uint64(tuple.Network), &tuple))
 }
 
 // getDrainClass returns the class of j while it waits for next. It uses only what a real switch knows, not j.truth.

@@ -125,7 +125,7 @@ func (h *releaseHeap) Pop() any {
 	return j
 }
 
-// heldJobs holds the jobs that wait in a queue or in a delay, with one timer for the earliest.
+// heldJobs holds the jobs of some flows that wait in a queue or in a delay, with one timer for the earliest.
 type heldJobs struct {
 	jobs         releaseHeap
 	nextSequence uint64
@@ -163,39 +163,39 @@ func (s *Switch) hold(j *job, delay time.Duration, next stage) {
 		completeDrains(completed)
 		return
 	}
-	now := s.config.Clock.Now()
-	j.release = jobRelease{holdTime: now, time: now + delay, sequence: s.held.nextSequence, stage: next}
-	s.held.nextSequence++
-	if heap.Push(&s.held.jobs, j); s.held.jobs[0] == j && !s.held.isReleasing {
-		s.setReleaseTimerLocked(delay)
+	now, held := s.config.Clock.Now(), &s.held[int(j.frame.Label.FlowID)%len(s.held)]
+	j.release = jobRelease{holdTime: now, time: now + delay, sequence: held.nextSequence, stage: next}
+	held.nextSequence++
+	if heap.Push(&held.jobs, j); held.jobs[0] == j && !held.isReleasing {
+		s.setReleaseTimerLocked(held, delay)
 	}
 	s.mutex.Unlock()
 	completeDrains(completed)
 }
 
-func (s *Switch) setReleaseTimerLocked(delay time.Duration) {
-	if s.held.timer != nil {
-		s.held.timer.Stop()
+func (s *Switch) setReleaseTimerLocked(held *heldJobs, delay time.Duration) {
+	if held.timer != nil {
+		held.timer.Stop()
 	}
-	s.held.timer = s.config.Clock.AfterFunc(delay, s.releaseJobs)
+	held.timer = s.config.Clock.AfterFunc(delay, func() { s.releaseJobs(held) })
 }
 
-// releaseJobs resumes the jobs that are due.
-func (s *Switch) releaseJobs() {
+// releaseJobs resumes the jobs of held that are due.
+func (s *Switch) releaseJobs(held *heldJobs) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.held.isReleasing {
+	if held.isReleasing {
 		return
 	}
-	s.held.isReleasing = true
-	for len(s.held.jobs) > 0 {
-		j := s.held.jobs[0]
+	held.isReleasing = true
+	for len(held.jobs) > 0 {
+		j := held.jobs[0]
 		now := s.config.Clock.Now()
 		if now < j.release.time {
-			s.setReleaseTimerLocked(j.release.time - now)
+			s.setReleaseTimerLocked(held, j.release.time-now)
 			break
 		}
-		if heap.Pop(&s.held.jobs); !j.hasArrived {
+		if heap.Pop(&held.jobs); !j.hasArrived {
 			j.receiveDelay += now - j.release.holdTime
 			j.datapath = s.datapath // The agent may have restarted while j was in the receive queue.
 		}
@@ -203,5 +203,5 @@ func (s *Switch) releaseJobs() {
 		s.resume(j, j.release.stage)
 		s.mutex.Lock()
 	}
-	s.held.isReleasing = false
+	held.isReleasing = false
 }

@@ -43,7 +43,7 @@ type Switch struct {
 	faults        faultTable
 	receiveQueue  queue
 	transmitQueue queue
-	held          heldJobs
+	held          []heldJobs
 	tracker       jobTracker
 
 	receiveDropCount uint64
@@ -52,7 +52,7 @@ type Switch struct {
 // New returns a switch that forwards, with empty tables and no agent. Without an agent it calls no hooks and
 // forwards no marks.
 func New(config Config) *Switch {
-	s := &Switch{config: config, salt: hashString(config.Seed, config.ID), maxRuleCount: config.MaxRuleCount}
+	s := &Switch{config: config, salt: hashString(config.Seed, config.ID), maxRuleCount: config.MaxRuleCount, held: make([]heldJobs, max(config.ThreadCount, 1))}
 	if s.maxRuleCount == 0 {
 		s.maxRuleCount = DefaultMaxRuleCount
 	}
@@ -120,7 +120,9 @@ func (s *Switch) SetForwarding(isForwarding bool) {
 	s.isStopped = !isForwarding
 	var lostJobs []*job
 	if s.isStopped {
-		lostJobs = s.held.removeQueued()
+		for index := range s.held {
+			lostJobs = append(lostJobs, s.held[index].removeQueued()...)
+		}
 	}
 	s.mutex.Unlock()
 	for _, j := range lostJobs {
