@@ -40,7 +40,7 @@ touch different sockets and tables, so the cost is probably cache misses: 16 µs
 relay socket. Little is left to gain without giving up real sockets.
 
 The p99 of 26 to 39 ms comes from workers that are 80% busy; with twice as many it is 5.5 ms. The default of one worker
-for 2,048 switches gives the full fleet at least 20.
+for 2,048 switches gave the full fleet at least 20; [it is now one for 512](lab-cpu.md).
 
 Reading the statistics of all of a worker's switches in one task held up its packets. They are now read 128 at a time.
 
