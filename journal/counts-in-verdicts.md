@@ -33,3 +33,11 @@ A packet that no mark's delay betrays cannot be told from a lost one while the f
 
 Packets after the last mark are compared by readings. They count as missing only on a downstream reading that is the transit bound and the margin later. A healthy flow
 passes at the first reading, so only a real deficit waits.
+
+## A restart or stall that no count covers
+
+Marking pauses while a hop restarts, so the sample says nothing about that time. The first version gave `no_loss` and listed a middle hop's restart as not covered. The simulation found flows that lost 30 of 63 and
+627 of 742 packets that way, each after a second event had ended the counts. `PathUninterrupted` now withholds `no_loss`. Applied to all partial counts, it cost 41 of 6,129 answerable traces; applied only
+where the counts omit 3 packets and 1% of the flow, 24.
+
+Three shrunk schedules still give a false `no_loss`, each with a cap of 20 or less: two in which a middle hop is paused for 6 s or more while the first hop restarts, and one in which a hop delays packets by 6.7 s and its receive queue loses 4 of 137.

@@ -121,3 +121,18 @@ func (i Interval) Contains(other Interval) bool {
 func (i Interval) MayOverlap(other Interval) bool {
 	return (i.Start == Always.Start || !other.End.Precedes(i.Start)) && (i.End == Always.End || !i.End.Add(1).Precedes(other.Start))
 }
+
+// Extend returns the smallest interval around the known ends of i and added.
+func (i Interval) Extend(added Interval) Interval {
+	if start, isKnown := added.Start.Estimate(); isKnown {
+		if current, hasCurrent := i.Start.Estimate(); !hasCurrent || start < current {
+			i.Start = added.Start
+		}
+	}
+	if end, isKnown := added.End.Estimate(); isKnown {
+		if current, hasCurrent := i.End.Estimate(); !hasCurrent || end > current {
+			i.End = added.End
+		}
+	}
+	return i
+}

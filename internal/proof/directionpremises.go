@@ -123,6 +123,30 @@ var pathNotStalled = premise[directionQuestion]{"PathNotStalled", pb.Inconclusiv
 	return fact.Result{}
 }}
 
+// Marking pauses while a hop restarts or stalls, so only counts can show what the flow lost meanwhile. The restart of a
+// first or last hop ends the counts themselves, and the verdict leaves that time out.
+var pathUninterrupted = premise[directionQuestion]{"PathUninterrupted", pb.InconclusiveReason_hop_restarted, func(q *directionQuestion) fact.Result {
+	counts := q.SumCounts(q.sample)
+	uncountedCount := q.sample.MatchedCount - min(q.sample.MatchedCount, counts.GetEnteredCount())
+	if counts.GetCoverage() != pb.CountCoverage_counts_partial || uncountedCount < max(fact.MinCountedLoss, q.sample.MatchedCount/uncountedDivisor) {
+		return fact.Result{}
+	}
+	sampled := q.FindSampleInterval(q.sample)
+	for _, group := range q.sample.Groups {
+		for _, step := range group.Steps {
+			hop := q.GetEpoch(step).Hop
+			cause := hop.FindCause(sampled, fact.Stalled)
+			if cause == nil && hop != q.GetEpoch(group.Steps[0]).Hop && hop != q.GetEpoch(group.Steps[len(group.Steps)-1]).Hop {
+				cause = hop.FindCause(sampled, fact.Restarted)
+			}
+			if cause != nil && group.State == pb.Fate_delivered && sampled.Start.Precedes(cause.Valid.End) {
+				return hop.Fail(cause)
+			}
+		}
+	}
+	return fact.Result{}
+}}
+
 // If competing traces took most marks of a small sample, the counts must stand in for them. They begin with the first
 // mark, which may have come late.
 var thinSampleCounted = premise[directionQuestion]{"ThinSampleCounted", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {

@@ -14,7 +14,7 @@ import (
 
 // describeSample sets what the verdict says about the extent of a sample. The path of result must be set.
 func describeSample(analysis *proof.Analysis, result *pb.DirectionResult, sample *proof.Sample) {
-	interval := findSampleInterval(analysis, sample)
+	interval := analysis.FindSampleInterval(sample)
 	result.SamplePeriod, result.SampleLimit = newPeriod(analysis, interval), findSampleLimit(analysis, sample)
 	for _, origin := range sample.Origins {
 		result.CompetingTraceCount = max(result.CompetingTraceCount, origin.CompetingTraceCount)
@@ -38,54 +38,6 @@ func newPeriod(analysis *proof.Analysis, interval fact.Interval) *pb.Period {
 		return durationpb.New(time.Duration(max(0, collectorTime-analysis.Evidence.GetSubmitTime())).Round(time.Millisecond))
 	}
 	return &pb.Period{Start: convert(start), End: convert(max(start, end))}
-}
-
-// extendInterval returns the smallest interval around the known ends of interval and added.
-func extendInterval(interval, added fact.Interval) fact.Interval {
-	if start, isKnown := added.Start.Estimate(); isKnown {
-		if current, hasCurrent := interval.Start.Estimate(); !hasCurrent || start < current {
-			interval.Start = added.Start
-		}
-	}
-	if end, isKnown := added.End.Estimate(); isKnown {
-		if current, hasCurrent := interval.End.Estimate(); !hasCurrent || end > current {
-			interval.End = added.End
-		}
-	}
-	return interval
-}
-
-// findMarkInterval returns the times of the first of steps whose clock is known. A collector that takes over has no clock
-// for an epoch that had ended.
-func findMarkInterval(analysis *proof.Analysis, steps []*pb.Step) fact.Interval {
-	index := slices.IndexFunc(steps, func(step *pb.Step) bool { return analysis.GetEpoch(step).Clock.IsKnown() })
-	return analysis.GetInterval(steps[max(0, index)])
-}
-
-// findSampleInterval returns the time from the first mark of the sample until marking ended. Without a mark, it starts
-// when a sampler opened.
-func findSampleInterval(analysis *proof.Analysis, sample *proof.Sample) fact.Interval {
-	marked, open := fact.Always, fact.Always
-	for _, group := range sample.Groups {
-		if group.Steps == nil || group.State == pb.Fate_discovery {
-			continue
-		}
-		interval := findMarkInterval(analysis, group.Steps)
-		if !analysis.GetEpoch(group.Steps[0]).Clock.IsKnown() {
-			// A later hop may have logged the packets long after their marking.
-			interval.Start = fact.NewCollectorTime(analysis.Evidence.GetSubmitTime())
-		}
-		marked = extendInterval(marked, interval)
-	}
-	for _, origin := range sample.Origins {
-		if marked == fact.Always || origin.MatchedCount > 0 {
-			open = extendInterval(open, origin.Open)
-		}
-	}
-	if marked != fact.Always {
-		open.Start = marked.Start
-	}
-	return extendInterval(marked, open)
 }
 
 func findSampleLimit(analysis *proof.Analysis, sample *proof.Sample) pb.SampleLimit {
@@ -113,15 +65,15 @@ func findRestartInterval(analysis *proof.Analysis, restart *fact.Fact) fact.Inte
 	startTime := epoch.NewTime(epoch.GetAgentStartTime())
 	before := fact.Interval{Start: fact.Always.Start, End: fact.NewCollectorTime(analysis.Evidence.GetSubmitTime())}
 	for _, trail := range analysis.Evidence.GetTrails() {
-		logged := findMarkInterval(analysis, trail.GetSteps())
+		logged := analysis.FindMarkInterval(trail.GetSteps())
 		if !startTime.Precedes(logged.Start) && slices.ContainsFunc(trail.GetSteps(), func(step *pb.Step) bool {
 			return analysis.GetEpoch(step).Hop == epoch.Hop && analysis.GetEpoch(step) != epoch
 		}) {
-			before = extendInterval(before, logged)
+			before = before.Extend(logged)
 		}
 	}
 	interval := fact.Interval{Start: before.End, End: epoch.NewTime(max(epoch.GetAgentStartTime(), epoch.GetArmedSince(), epoch.GetFirstRecordTime()))}
-	return extendInterval(interval, fact.Interval{Start: startTime, End: startTime})
+	return interval.Extend(fact.Interval{Start: startTime, End: startTime})
 }
 
 // addInterruptions lists the restarts that the flow counts do not bridge, and the stalls of the first hops.
