@@ -180,9 +180,69 @@ On 3f225f8, from seed 90,000,000: 10,100,426 traces, and no failed schedule. The
 strict one, 1 schedule failed in a search of 1.7 million traces. The checks of verdicts are unchanged. The searches just before had found a new kind of untrue reason about every
 3 million traces, so a longer run may well find another.
 
+## Scripts, the real collector and situations
+
+The sections above describe the tracer before it was rewritten as facts and proofs, and a simulation with a model of the collector.
+
+Schedules were one line of JSON each, which nobody could review. All 70 were converted to scripts, and each was checked to give the same schedule. The simulation now runs
+`engine`, `ownership` and `commit.Check`. Its own copy had supplied the true age of a trace, which hid a bug. The four situations of CASES.md's second table are scripts:
+`damaged-marks-during-collector-outage`, `address-moves-to-connected-standby`, `link-recovers-as-sample-ends` and `restore-with-pending-write`. Each failed on the old
+tracer, the first two with the released age and hint logic overlaid.
+
+A trace costs about 8 ms of CPU on a busy machine. The profile is flat; the only saving was to verify a verdict once.
+
+### What the situations found
+
+The first 3,000 schedules of `--situation any` on the new tracer had 93 failures. They were of these kinds:
+
+| kind | fix |
+|---|---|
+| Reordering looked like counted loss, or hid it | Only the outer intervals of a run are doubted, unless anchors show reordering. A large deficit is never put down to overtaking. |
+| Counts were called complete after a migration, with wildcards, or without the first hop's count | They are partial. |
+| A filter or reordering looked like stripping | No statistical test with a filter; marks are ordered by their leave. |
+| A link was named although a standby may have received the packets, or late arrivals fell into a gap | `otherReceiversComplete` covers standbys that logged packets; `marginPassed` needs complete records. |
+| After a restore, a record was credited to a grant of another epoch | It must match the grant's epoch. |
+| `no_loss` although the replies were never watched, or a hop on the path stalled and overflowed | New premises `repliesWatched` and `pathNotStalled`. |
+| `no_traffic` after an outage with protocol 1, or after a stall of an origin that then moved | `originsUninterrupted` covers both. |
+| A switch was blamed for an outage that a second driver ended | A driver that starts after the deadline notes the outage. |
+| The sample period left out a restart | It starts at the submission if the first hop's clock is unknown. |
+| The simulation moved ports to another network on a reroute, which replaced their counters | Ports keep their networks. |
+
+The checker was wrong in some cases. The largest change: a packet that a later one overtook is `displaced` in the ledger, and may count as missing, because no counter can
+tell it from a lost one at the end of a sample. An `unsampled_loss` without a real loss is still a miss. Three combinations are no longer generated, because the product
+cannot decide them; [the document](../docs/simulation.md#situations) lists them as limits.
+
+Wrong guess: requiring 30 anchors before a link is called stripping removes an untrue `mark_lost` on links that lose and duplicate packets, but names links that do strip.
+
+### Old and new verdicts
+
+[`compare-verdicts.py`](experiments/compare-verdicts.py) ran the old tracer (with the new agent) and the new one (afe6946). The old one was judged only by the checks that its
+verdicts have data for. Of 110 traces in the saved scripts 83 have the same verdict, and the old tracer fails 3 of 89 scripts. In 600 fresh schedules, half of them with situations,
+about 2,600 of 3,100 verdicts are the same; the old tracer fails 2 schedules and the new one none. The two mark different packets, so a difference need not be a change of rule.
+The explanations come from the rules and from five traces that were read, not from each trace.
+
+| old → new | traces | explanation |
+|---|---|---|
+| `dropped` ↔ `no_loss`, other sites | 23, 22, 38 | Another sample of a random loss. |
+| `dropped` → `mark_unverified`, and back | 31, 4 | Marks on a link now need counts that balance. Samples with a cap of 1 to 30 often have too few anchors. |
+| `mark_lost` → `mark_unverified` | 10 | A link that recovers as the sample ends is no longer said to strip marks. |
+| any → `tracer_unavailable` | 79 | A new reason. The old verdicts blamed a switch, or ignored the outage. |
+| `no_loss`, `no_traffic`, `records_incomplete` → `hop_stalled`, and `no_loss` → `unsampled_loss` | 25, 8 | New reasons: the flow lost packets that were not marked. |
+| `hop_restarted`, `nic_not_found`, `hop_not_armed` → `no_loss` | 21, 10, 12 | Sampling goes on after a restart or a migration, and the verdict states the interruption. |
+| `no_loss` → `hop_not_armed`, `sample_incomplete`, `mark_unverified` | 14, 15, 11 | Only declared discovery packets are left out of the sample, and a sample that competing traces thinned needs counts. |
+| `dropped` → `records_incomplete`, `hop_restarted`, `sample_incomplete` | 14, 13, 8 | Not fully explained. The late-arrival margin needs 4 s more of records. In the `hop_restarted` trace that was read, the old tracer proved 5 drops and the new one none, which may be a regression. |
+| One reason → another | the rest | The first missing premise gives the reason, and the premises have another order than the old rules. |
+
+The conclusive share of the default series fell from 91.5% to 88.7%.
+
 ## Left open
 
-- In 6,000 schedules with those long outages, the checker reports 362 unattached epochs, because it knows no lease, and 4 untrue `no_traffic`. In the one that was analyzed, a collector
-  started long after the deadline and watched a flow that had ended; the packets that an earlier sampler had matched were forgotten with its lease.
-- Overall `no_loss` is given when the forward sample used the cap before the reply sampler opened. The reply direction
-  then says `sample_incomplete`.
+No run of ten million traces on the new tracer was made on this machine. These failures are known, each about once in 100,000 traces. Their scripts are in [`experiments/open-schedules`](experiments/open-schedules):
+
+- `no_loss` although unmarked packets were lost: while marking was paused for a switch that was paused too, and on replies whose tuple a reroute changed at a source NAT.
+- A hop's `missing_count` includes packets that a reroute sent to another peer after the last mark.
+- Untrue reasons: `mark_lost` on a link that loses and duplicates packets, or loses later fragments; `hop_stalled` for a slow queue that overflows; `records_incomplete` or `hop_not_armed`
+  for a healthy switch when the deadline ends a wait.
+- `unsampled_loss` that names the wrong switches after a restart between them.
+
+Also, the overall outcome is `no_loss` when the forward sample ended before any reply was marked. The reply direction then says `sample_incomplete`.
