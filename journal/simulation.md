@@ -214,6 +214,11 @@ cannot decide them; [the document](../docs/simulation.md#situations) lists them 
 
 Wrong guess: requiring 30 anchors before a link is called stripping removes an untrue `mark_lost` on links that lose and duplicate packets, but names links that do strip.
 
+### Mutations
+
+The first run over the premises left nine unnoticed: `arrivalLogged` twice, `hopArmed` twice, `clockRelated`, `firstHopSawNothingMore`, `sampleNotEmpty`, `requestsAnswerable`, and
+`everyPacketDelivered` of `noTraffic`. Each now has a test. All 32 premises were seen to be caught, in several partial runs.
+
 ### Old and new verdicts
 
 [`compare-verdicts.py`](experiments/compare-verdicts.py) ran the old tracer (with the new agent) and the new one (afe6946). The old one was judged only by the checks that its
@@ -237,11 +242,13 @@ The conclusive share of the default series fell from 91.5% to 88.7%.
 
 ## Left open
 
-No run of ten million traces on the new tracer was made on this machine. These failures are known, each about once in 100,000 traces. Their scripts are in [`experiments/open-schedules`](experiments/open-schedules):
+No run of ten million traces on the new tracer was made on this machine. On 834e798, 28 of 38,800 schedules (165,959 traces) fail. Scripts of the known kinds are in [`experiments/open-schedules`](experiments/open-schedules):
 
-- `no_loss` although unmarked packets were lost: while marking was paused for a switch that was paused too, and on replies whose tuple a reroute changed at a source NAT.
-- A hop's `missing_count` includes packets that a reroute sent to another peer after the last mark.
-- Untrue reasons: `mark_lost` on a link that loses and duplicates packets, or loses later fragments; `hop_stalled` for a slow queue that overflows; `records_incomplete` or `hop_not_armed`
+- `no_loss` although unmarked packets were lost: while marking was paused for a stalled or stopped switch and the counts were partial, and on replies whose tuple a reroute changed at a source NAT.
+- `missing_count` includes packets that a reroute sent to another peer, or translated to another tuple, after their connection's last mark. This also gives an untrue `unsampled_loss`, and
+  is the most frequent kind. It was hidden while the simulation changed the ports' networks.
+- After a restore, a packet ID that was granted again is reported in the wrong direction.
+- Untrue reasons: `mark_lost` on a link that loses and duplicates packets, or loses later fragments; `no_traffic` after a migration; `hop_stalled` for a slow queue that overflows; `records_incomplete` or `hop_not_armed`
   for a healthy switch when the deadline ends a wait.
 - `unsampled_loss` that names the wrong switches after a restart between them.
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/evidence"
+	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -372,6 +373,16 @@ func TestDecide(t *testing.T) {
 			test.write(s)
 			s.checkInAnyOrder(t, test.expected)
 		})
+	}
+}
+
+// The verdict words unproven IDs first, so only the analysis shows this premise.
+func TestNoTrafficNeedsEveryIDAccounted(t *testing.T) {
+	s := newScript()
+	s.armAll()
+	s.a.evidence.Samplers = []*pb.SamplerStatus{{State: pb.SamplerState_sampler_window_ended}}
+	if proof.Analyze(s.buildEvidence(t, s.reports)).Samples[0].HasNoTraffic {
+		t.Error("HasNoTraffic = true without the first hop's watermark")
 	}
 }
 
