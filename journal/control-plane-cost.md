@@ -38,3 +38,7 @@ On separate machines, with the first four changes, `peak` took 15.4 ms of CPU a 
 Nothing above closes that gap. It needs fewer reviews of the whole log, fewer than about 60 messages and 1.6 to 1.9 dials a trace, and fewer keys in etcd.
 
 A backlog's drain across a collector's death ran here only at a tenth of its size, with 3.9 million records. Every gate was zero, but the stand-in switches lagged by 39 s, so its waits say nothing.
+
+`sustained` on separate machines held 1,000 traces a second and collapsed at 2,000, before the limit on submissions was raised. One controller's metrics point at compaction: in about 120 s its
+2,046 batches held the database's lock for 49 s, 24 ms each, and no write is applied meanwhile. Each batch ends with a commit, and a commit took 9 ms on average. A larger `CompactionBatchLimit` and
+fewer revisions a trace are the next things to try. Neither was tried.
