@@ -51,6 +51,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The disk of {{ $labels.instance }} is nearly full; new traces are refused when half of the controllers' are."
+      - alert: HoptraceArchiveCopiesMissing
+        expr: hoptrace_archive_missing_segments > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks {{ $value }} segments of the archive; replace no other controller's disk until it has them."
       - alert: HoptraceArchiveSegmentLost
         expr: max(hoptrace_archive_lost_segments) > 0
         for: 5m

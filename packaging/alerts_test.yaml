@@ -16,6 +16,7 @@ tests:
       - {series: hoptrace_archive_free_bytes, values: 50x40}
       - {series: hoptrace_archive_min_free_bytes, values: 1x40}
       - {series: hoptrace_archive_lost_segments, values: 0x40}
+      - {series: hoptrace_archive_missing_segments, values: 0x40}
       - {series: hoptrace_controller_store_used_bytes, values: 10x40}
       - {series: hoptrace_controller_store_quota_bytes, values: 100x40}
       - {series: 'etcd_disk_wal_fsync_duration_seconds_bucket{job="hoptrace", le="0.008"}', values: 0+100x40}
@@ -42,6 +43,7 @@ tests:
       - {series: hoptrace_archive_free_bytes, values: 1x40}
       - {series: hoptrace_archive_min_free_bytes, values: 2x40}
       - {series: hoptrace_archive_lost_segments, values: 1x40}
+      - {series: hoptrace_archive_missing_segments, values: 1x40}
       - {series: hoptrace_controller_store_used_bytes, values: 84x40}
       - {series: hoptrace_controller_store_quota_bytes, values: 100x40}
       - {series: 'etcd_disk_wal_fsync_duration_seconds_bucket{job="hoptrace", le="0.512"}', values: 0+100x40}
@@ -52,4 +54,4 @@ tests:
       - {series: hoptrace_certificate_expiry_timestamp_seconds, values: 86400x40}
       - {series: hoptrace_controller_switch_certificate_expiry_timestamp_seconds, values: 86400x40}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 35m, exp_samples: [{labels: "{}", value: 19}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 35m, exp_samples: [{labels: "{}", value: 20}]}

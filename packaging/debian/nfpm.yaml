@@ -23,6 +23,8 @@ contents:
   - {src: scenarios, dst: /usr/share/hoptrace/scenarios, type: tree}
   - {src: README.md, dst: /usr/share/doc/hoptrace/README.md}
   - {src: docs, dst: /usr/share/doc/hoptrace/docs, type: tree}
+  - {src: journal, dst: /usr/share/doc/hoptrace/journal, type: tree}
+  - {src: proto, dst: /usr/share/doc/hoptrace/proto, type: tree}
 scripts:
   postinstall: debian/postinstall.sh
   preremove: debian/preremove.sh
