@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"slices"
+	"time"
 
 	"github.com/curiocloud/hoptrace/internal/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -9,6 +10,13 @@ import (
 
 // Silence cannot tell a lost packet from a lost mark, and counts can. This file sets the pb.MarkCheck of each mark that
 // vanished on a link, and finds the links that strip marks. Counters only withhold: no packet is named on their word.
+
+const (
+	// It takes minUncountedMarkCount marks to show that the connections on a link have no other packets.
+	minUncountedMarkCount = 20
+	// On a link where a mark takes longer than maxOrderedDelay, a deficit that overtaking can explain proves no loss.
+	maxOrderedDelay = int64(100 * time.Millisecond)
+)
 
 // suspectLink is a link on which marks of one direction vanished.
 type suspectLink struct {
@@ -87,7 +95,7 @@ func (s *summarizer) agreesWithLoss(link *suspectLink) bool {
 		}
 	}
 	// Loss at the rate of the marks would have taken less than one of the unmarked packets.
-	isUninformative := vanishedCount == 0 && (link.isFiltered || unmarkedCount*int64(len(link.vanished)) < markCount)
+	isUninformative := vanishedCount == 0 && markCount >= minUncountedMarkCount && (link.isFiltered || unmarkedCount*int64(len(link.vanished)) < markCount)
 	return isUninformative || missingCount >= max(1, vanishedCount)
 }
 
@@ -204,6 +212,7 @@ func (s *summarizer) checkBetweenAnchors(link *suspectLink, run *anchoredRun) {
 	balancesInTotal := run.showsReordering() && run.deficit > 2*run.noise+s.countOvertaken(run) && run.deficit+run.noise >= totalMarkCount
 	// Packets that take long may have changed places although no anchors have.
 	isOrdered := !run.showsReordering() && (s.measureLongestDelay(run) <= maxPromptDelay || 2*run.deficit+fact.MinCountedLoss <= totalMarkCount)
+	mayBeReordered := run.showsReordering() || (s.measureLongestDelay(run) > maxOrderedDelay && run.deficit <= s.countOvertaken(run))
 	if run.noise > 0 && run.deficit+2*run.noise < totalMarkCount {
 		link.isStripping = link.isStripping || s.isSilenceReal(run.getLastAnchor().to)
 	}
@@ -211,7 +220,7 @@ func (s *summarizer) checkBetweenAnchors(link *suspectLink, run *anchoredRun) {
 		check := pb.MarkCheck_counts_balance
 		if packetCount, markCount := measure(index-1, index); markCount == 0 {
 			continue
-		} else if (packetCount < markCount || run.showsReordering()) && !balancesInTotal {
+		} else if (packetCount < markCount || mayBeReordered) && !balancesInTotal {
 			// One packet that overtakes an anchor moves a loss to the next interval, so the neighbours are included.
 			widePacketCount, wideMarkCount := measure(index-2, index+1)
 			closing := run.passages[anchorIndexes[min(index+1, len(anchorIndexes)-1)]].to

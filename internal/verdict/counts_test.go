@@ -149,6 +149,17 @@ var countTests = []struct {
 		s.deliver(2)
 		s.finish(s.a, s.b, s.c)
 	}},
+	{"a stripped mark, and a packet that a slow mark overtook", "inconclusive mark_unverified b delivered=2 unproven=1", 5, func(s *script) {
+		s.deliver(1)
+		s.strip()
+		s.count(1, s.a)
+		packetID := s.mark(s.a)
+		for _, h := range []*scriptHop{s.b, s.c} {
+			h.logAt(h.computeTime(packetID)+300*millisecond, packetID, h.makeEvent(pb.EventKind_arrive))
+			h.logAt(h.computeTime(packetID)+300*millisecond, packetID, h.makeEvent(pb.EventKind_leave))
+		}
+		s.finish(s.a, s.b, s.c)
+	}},
 	{"a mark that vanished before the receiver counted", "inconclusive mark_unverified b delivered=2 unproven=1", 5, func(s *script) {
 		s.loseMark()
 		s.deliver(2)
