@@ -52,6 +52,15 @@ class ChecksTest(CheckTestCase):
             "repeated": build_entries({"vm": "vm-1"}, 1, ["a", "a"]),
         })
 
+    def test_list_filters(self) -> None:
+        def build_entries(fault: str, switch_id: str) -> list[Json]:
+            calls = build_trace()
+            page = {**build_call("ListTraces", {"switch_id": switch_id}, 2), "response": {"traces": [calls[0]["response"]["trace"]]}}
+            return [*calls, page, build_fault(fault, 1)]
+
+        self.assert_results(checks_list.check_list_filters, {"it waits": build_entries("kill switch=router-3", "router-3")}, {
+            "a healthy switch": build_entries("kill switch=router-3", "router-1"), "off its path": build_entries("kill switch=router-9", "router-9")})
+
     def test_incidents(self) -> None:
         verdict = build_site_verdict("at_hop", "router-1", "router-3")
 
@@ -169,6 +178,11 @@ class ChecksTest(CheckTestCase):
         def build_entries(reason: str, direction: str = "forward", **fields: object) -> list[Json]:
             return build_trace({"outcome": "inconclusive", "reason": reason, "direction": direction, "directions": [{"direction": direction, **fields}]})
 
+        def build_unverified(packet_count: int, switch_id: str = "router-1") -> list[Json]:
+            return build_entries("mark_unverified", cause={"last_seen_switch_id": "host-1", "switch_id": switch_id, "packet_count": packet_count})
+
+        self.assert_results(checks_verdict.check_conclusiveness, {"a few marks": build_unverified(4)},
+                            {"more": build_unverified(5), "a healthy link": build_unverified(1, "router-3"), "a stall": build_entries("hop_stalled")})
         thinned, competitor = build_entries("sample_incomplete", sample_limit="limited_by_competition"), build_trace(name="b")
         self.assert_results(checks_verdict.check_conclusiveness, {"a lossy flow": build_entries("unsampled_loss"), "competition": thinned + competitor}, {
             "total loss": build_entries("unsampled_loss", "reply"), "no competitor": thinned, "another reason": build_entries("hop_not_armed") + competitor})

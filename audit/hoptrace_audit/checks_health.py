@@ -4,7 +4,7 @@ from .checks_guests import get_interval
 from .checks_list import list_causes
 from .checks_time import list_verdict_times
 from .checks_verdict import has_damaged_marks
-from .history import History, Results, parse_duration
+from .history import AGENT_RESTART_FAULTS, CONNECTION_FAULTS, History, Results, parse_duration
 from .network import list_hop_switches
 from .record import Json
 
@@ -16,10 +16,8 @@ DURATION_TOLERANCE = 1.5
 DEFAULT_SWITCH_DOWN_AFTER = 60
 MIN_LOSS_DURATION, MIN_SPARSE_LOSS_DURATION = 5, 10
 MIN_MARKED_COUNT, MIN_SPARSE_MARKED_COUNT = 66, 3
-RESTART_FAULTS = ("restart", "stop_agent", "kill", "kill_process")
-CONNECTION_FAULTS = (*RESTART_FAULTS, "pause", "pause_process", "partition", "lose_requests", "lose_statuses", "lose_records", "hold_records")
 # The faults of a switch that make each reason true.
-FAULTS_BY_REASON = {"hop_restarted": RESTART_FAULTS, "hop_unreachable": CONNECTION_FAULTS, "hop_stalled": ("stall_datapath", "pause", "pause_process")}
+FAULTS_BY_REASON = {"hop_restarted": AGENT_RESTART_FAULTS, "hop_unreachable": CONNECTION_FAULTS, "hop_stalled": ("stall_datapath", "pause", "pause_process")}
 
 
 def check_switch_reasons(history: History) -> Results:
@@ -38,6 +36,8 @@ def check_switch_reasons(history: History) -> Results:
 
 def find_health_problem(history: History, poll: Json, switch: Json) -> str | None:
     duration = parse_duration(switch.get("duration", "0s"))
+    if history.was_starved(poll["start"] - duration, poll["end"]) and not switch.get("is_down"):
+        return None
     faults = [fault for fault in history.faults if fault.kind in CONNECTION_FAULTS and fault.hits_switch(switch["switch_id"])
               and fault.start <= poll["end"] and poll["start"] - duration - MAX_RECOVERY_DELAY <= fault.end]
     # A collector that was stopped when the fault ended finds that out when it runs again.
@@ -96,7 +96,9 @@ def find_early_end_problem(history: History, trace: Json, duration: float) -> st
         direction["marked_count"] >= MIN_SPARSE_MARKED_COUNT and "delivered_count" not in direction for direction in lossy_directions)
     if not lossy_directions:
         return "no proven loss"
-    if has_window_ended or marked_count >= trace["request"]["packet_cap"] or trace["request"].get("wait_for_loss"):
+    # Replies may hold up to two thirds of the cap.
+    has_used_cap = 3 * marked_count >= trace["request"]["packet_cap"] and all(item.get("sample_limit") == "limited_by_cap" for item in lossy_directions)
+    if has_window_ended or has_used_cap or trace["request"].get("wait_for_loss"):
         # No more marks could come, or the trace waited for this loss and it is over.
         return None
     if not is_sparse and not any(direction["marked_count"] >= MIN_MARKED_COUNT for direction in lossy_directions):

@@ -16,6 +16,8 @@ MARK_BURST = 2
 PARTIAL_LOSS_RATE = 0.2
 ARMING_ALLOWANCE = 10
 MIN_THINNED_SAMPLE_COUNT = 66
+# The marks that a lossy link may take before the first that crosses it, and after the last.
+MAX_UNVERIFIED_COUNT = 4
 MAX_UNMARKED_DELAY = 1.0
 # Seconds before and after a fault that stops forwarding in which unmarked packets are not judged.
 FORWARDING_FAULT_MARGIN = 1.0
@@ -175,6 +177,13 @@ def check_site_evidence(history: History) -> Results:
 def is_excused(history: History, trace: Json) -> bool:
     verdict, flow = trace["verdict"], history.get_flow(trace)
     direction: Json = next((item for item in verdict.get("directions", []) if item["direction"] == verdict.get("direction")), {})
+    cause = direction.get("cause", {})
+    if verdict["reason"] == "hop_stalled":
+        return history.was_starved(parse_time(trace["submit_time"]), parse_time(trace["verdict_time"]))
+    if verdict["reason"] == "mark_unverified":
+        link = "before_hop", cause.get("last_seen_switch_id"), cause.get("switch_id")
+        return int(cause["packet_count"]) <= MAX_UNVERIFIED_COUNT and any(
+            site[:3] == link and rate < 1 for site, rate in list_true_sites(flow, direction["direction"]).items())
     if verdict["reason"] == "unsampled_loss":
         return any(rate < 1 for rate in list_true_sites(flow, direction["direction"]).values())
     return (verdict["reason"] == "sample_incomplete" and direction.get("sample_limit") == "limited_by_competition"
@@ -186,8 +195,8 @@ def is_excused(history: History, trace: Json) -> bool:
 def check_conclusiveness(history: History) -> Results:
     """A trace of 20 packets or more that met no tracer fault and was not cancelled is conclusive, unless its marks are damaged.
 
-    Its deadline must leave ARMING_ALLOWANCE beyond its window. A flow that loses packets may be unsampled_loss, and a
-    sample of under MIN_THINNED_SAMPLE_COUNT packets may be sample_incomplete if other traces of the flow took the rest.
+    Its deadline must leave ARMING_ALLOWANCE beyond its window. A flow that loses packets may be unsampled_loss, or mark_unverified
+    for a few, and a sample of under MIN_THINNED_SAMPLE_COUNT packets may be sample_incomplete if other traces of the flow took the rest.
     """
     first_fault_time = min((entry["start"] for entry in history.entries["fault"]), default=math.inf)
     for trace in history.list_decided_traces():

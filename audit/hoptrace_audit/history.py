@@ -20,6 +20,8 @@ WORDING_FIELDS = ("summary", "next_step")
 SECONDS_BY_UNIT = {"ms": 0.001, "s": 1, "m": 60, "h": 3600}
 # A switch can be taken for failed until this many seconds after its fault.
 FAULT_AFTERMATH = 8
+AGENT_RESTART_FAULTS = ("restart", "stop_agent", "kill", "kill_process")
+CONNECTION_FAULTS = (*AGENT_RESTART_FAULTS, "pause", "pause_process", "partition", "lose_requests", "lose_statuses", "lose_records", "hold_records")
 # For each item that a check examined, None or the violation.
 Results: TypeAlias = Iterator[str | None]
 Check: TypeAlias = Callable[["History"], Results]

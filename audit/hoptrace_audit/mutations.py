@@ -15,15 +15,14 @@ Mutation: TypeAlias = tuple[Callable[[list[Json]], None], Check]
 
 def build_excerpt(entries: Iterable[Json]) -> list[Json]:
     """Keeps the calls that concern the first traces, and those with late records. Other entries are kept or shortened."""
-    excerpt, trace_ids, list_count = [], set(), 0
+    entries = [entry for entry in entries if not entry["kind"].startswith("guest_")]
+    traces = [entry["response"]["trace"] for entry in entries if "trace" in entry.get("response", {})]
+    trace_ids = {trace["id"] for index, trace in enumerate(traces) if index < EXCERPT_CALL_COUNT or "late_records" in trace}
+    excerpt, list_count = [], 0
     for entry in entries:
-        trace = entry.get("response", {}).get("trace", {})
-        if entry["kind"].startswith("guest_"):
-            continue
         if entry["kind"] != "call":
             excerpt.append({**entry, "packets": entry["packets"][:EXCERPT_PACKET_COUNT]} if "packets" in entry else entry)
-        elif trace.get("id") in trace_ids or entry["status"] == 429 or trace and (len(excerpt) < EXCERPT_CALL_COUNT or "late_records" in trace):
-            trace_ids.add(trace.get("id", ""))
+        elif entry["response"].get("trace", {}).get("id") in trace_ids or entry["status"] == 429:
             excerpt.append(entry)
         elif entry["method"] == "ListTraces" and "vm" in entry["request"] and "traces" in entry["response"] and not list_count:
             list_count += 1
