@@ -27,7 +27,7 @@ type Store interface {
 	Put(ctx context.Context, name string, content io.ReaderAt, size int64) error
 	// ReadRange returns size bytes at offset from the first copy for which verify returns nil. Its error wraps those of verify.
 	ReadRange(ctx context.Context, name string, offset, size int64, verify func([]byte) error) ([]byte, error)
-	// List returns every file that is reachable.
+	// List returns every file, or an error if some cannot be listed.
 	List(ctx context.Context) ([]Object, error)
 	// Sweep removes the files for which isGarbage is true, of those that this controller can remove.
 	Sweep(ctx context.Context, isGarbage func(name string) bool) error

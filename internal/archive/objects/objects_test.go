@@ -143,6 +143,18 @@ func TestAFileIsLostOnlyIfEveryControllerSaysSo(t *testing.T) {
 	}
 }
 
+func TestListFailsIfAControllerDoesNotAnswer(t *testing.T) {
+	cluster := startCluster(t, 0, 0, 0)
+	testrequire.NoError(t, os.WriteFile(filepath.Join(cluster.paths[2], "a"), []byte(content), 0o600))
+	if files, err := cluster.store.List(t.Context()); err != nil || !slices.Equal(files, []objects.Object{{Name: "a", Size: 10}}) {
+		t.Errorf("files = %v, error = %v, expected the file of the third controller", files, err)
+	}
+	cluster.servers[2].Close()
+	if files, err := cluster.store.List(t.Context()); !errors.Is(err, objects.ErrUnavailable) {
+		t.Errorf("files = %v, error = %v with a controller down, expected ErrUnavailable", files, err)
+	}
+}
+
 func TestNamesStayInsideTheDirectory(t *testing.T) {
 	cluster := startCluster(t, 0, 0, 0)
 	for _, name := range []string{"../a", "..%2Fa", ".a", ""} {

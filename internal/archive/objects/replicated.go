@@ -115,7 +115,8 @@ func (f *partialFailure) Is(target error) bool {
 	return !errors.Is(target, ErrLost) && errors.Is(f.all, target)
 }
 
-// List returns the files of every controller that answers. Copies that differ in size are listed separately.
+// List returns the files of every controller, or an error if one does not answer: it may have the only copy of a file.
+// Copies that differ in size are listed separately.
 func (r *Replicated) List(ctx context.Context) ([]Object, error) {
 	files, err := r.Local.List()
 	if err != nil {
@@ -124,8 +125,8 @@ func (r *Replicated) List(ctx context.Context) ([]Object, error) {
 	isListed := map[Object]bool{}
 	for _, baseURL := range r.ListPeers() {
 		remote, err := peer{r.Client, baseURL}.list(ctx)
-		if err != nil && ctx.Err() != nil {
-			return nil, err
+		if err != nil {
+			return nil, fmt.Errorf("list the segments of controller %s: %w", baseURL, err)
 		}
 		files = append(files, remote...)
 	}
