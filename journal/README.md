@@ -90,7 +90,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 |---|---|---|
 | [stand-in-switch](stand-in-switch.md) | No sockets or goroutines in the switch; a trailer follows stripped marks | The lab and the simulation share the forwarding code |
 | [switch-host-sockets](switch-host-sockets.md) | One thread and epoll instance for about 2,000 switches | 40,600 switches on real sockets, with real overflows |
-| [lab-cpu](lab-cpu.md) | GOMAXPROCS follows the load, and the heap uses huge pages | 30% and 16% less CPU time for a datagram, in one run each |
+| [lab-cpu](lab-cpu.md) | GOMAXPROCS follows the load, and the heap uses huge pages | 38 µs a datagram, about as in 0.1.0; the target of a third of that is missed |
 | [event-log](event-log.md) | Append events to a shared memory mapping | The ledger survives a killed switch, with no system call for an event |
 | [flow-ledger](flow-ledger.md) | Count each packet in its period of entry, which the frame carries | The checker judges verdicts against all packets of a flow |
 | [scoring](scoring.md) | Judge each claimed packet, and compare with a reference tracer | A verdict that is right by luck counts as wrong. flow-ledger extends it |
@@ -99,13 +99,17 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [tracer-fault-injection](tracer-fault-injection.md) | Wrap the agent's session, and draw each delay from a hash | The reference tracer pays the same delays |
 | [lab-process-faults](lab-process-faults.md) | Proxies, seccomp, resource limits and a patched vDSO | Process faults need no root, and no hook in the product |
 | [real-network-lab](real-network-lab.md) | Captures everywhere, judged by the lab's checker | Real traffic is scored by the same gates |
-| [simulation](simulation.md) | The agent, switch and tracer run unchanged on a virtual clock | 10 million traces without a failed schedule, after many fixes. Its model of the collector was replaced by the real engine |
+| [simulation](simulation.md) | The agent, switch and tracer run unchanged on a virtual clock | 0.1.0 ran 10 million traces without a failed schedule. With the real engine and checks of whole flows, 28 of 38,800 failed; it lists their kinds |
 | [flaky-tests](flaky-tests.md) | Run the suite starved, stalled and with duplicate writes | Found faults in the product and in tests. starved-hosts continues it |
 
-## Measurements of 0.1.0
+## Measurements
+
+All but the first are of 0.1.0 or earlier.
 
 | entry | question | result |
 |---|---|---|
+| [full-size-runs](full-size-runs.md) | How does 0.2.0 do at full size, on separate machines? | `peak`, `incident` and the failovers pass every gate. `hot-gateway-overflow` failed one, and `sustained` passed only at a fifth of its rate |
+| [released-figures](released-figures.md) | What did 0.1.0 measure? | Its performance and scaling pages, kept for their methods. Replaced by full-size-runs |
 | [baseline](baseline.md) | What did the first full-size version cost? | Excess p99 of 3.5 to 13.4 s on 10 cores, with cap violations |
 | [comparisons](comparisons.md) | What does each choice gain against the version without it? | Flushes, pacing, early ends and record columns, each with its patch |
 | [separate-machines](separate-machines.md) | Do the promises hold under real power losses and partitions? | Found a slow backlog and a slow hot gateway, which have their own entries |

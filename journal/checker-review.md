@@ -1,8 +1,196 @@
-# Review of two replaced checks of the lab
+# Review of every relaxation of the lab's checks
+
+## Problem
+
+The checker, the reference tracer, the simulation's generator and the scenarios were changed several times after a
+test had failed. A wrong test may only be replaced by one as strict. This review, by a model that wrote none of those
+changes, read their whole history and ruled on each one that accepts more than its predecessor.
+
+Each check that was tightened has a test with a history that the earlier checker accepted.
+
+## Gates
+
+| change | ruling |
+|---|---|
+| The mark rate is measured from before the first mark's hook (8ca0fae). | Justified. The mark is made between the two clock readings, and only the first mark of an interval gets the allowance. A thread that is preempted after the hook can still bunch marks on the wire by that time. |
+| A paused switch is exempt from the expiry of rules (6fa4dc5). | **Too lenient**: any pause disabled the check for good. The expiry now moves by the length of the pause. |
+| A fault of a collector or the store excuses reasons, unreleased rules and handed-over records (first version, extended in 6fa4dc5). | **Too lenient**: a fault at any time until the end of the run counted, and `failover.yaml` kills every node at 170 s. It now counts for a reason only before the verdict, and for the rest only until the attachment period ends. |
+| Two faults that cut off collectors exempt a hop's records (6fa4dc5). | **Too lenient**: they could be short and far apart. A record is now due if any interval between the faults allows a fetch. |
+| A restart until the end of the attachment period exempts all records not handed over (first version). | **Too lenient** since records wait at the hops (e636404). They are now due if they could be fetched between the verdict and 5 s before the restart. |
+| Records must be deliverable 10 s before the period ends (first version). | **Too lenient** for a period of 20 s. It is now 5 s. |
+| An epoch that began unseen after a later restart is exempt (8457517). | Justified: nothing tells a collector that it exists. |
+| A fetch from a hop that was cut off may start 5 s later (56e6771). | Justified by the connection timeout. |
+| A hop that no stored record names is exempt if it was cut off, its collector failed, or it got packets only without their mark (6fa4dc5, c9bbcd8, a4ebfd2). | Justified. The first hop is always due and each stored record makes its neighbor due, so the exemption needs a predecessor's records to be lost first. |
+| Overall `no_loss` needs only that no reply was marked (6fa4dc5). | Justified: no packet of the sample is lost or unproven, the reply direction's reason is still checked, and an omitted reply site is a miss. |
+| A livelock is counted per second of virtual time (56e6771). | Justified: a run has a fixed length, and a trace that never ends fails another gate. |
+| Judging in parts (5e59023). | No relaxation. The gate tests run in three parts. |
+
+Four failed schedules (seeds 2329551, 2649234, 2749304, 4016163) were errors of the checker, which expected an answer on
+a connection that had carried no request for more than 5 s, or relied on one message under random loss. The proposal was
+to require room for a retry everywhere, which would have added 5 s to every margin. `reference.CanFetch` exempts only those two cases.
+
+### Is the attachment gate empty?
+
+No. The late records were deleted from recorded histories, together with their handovers after the verdict, and the
+gate counted what it missed.
+
+| run | late records | counted before | counted now |
+|---|---|---|---|
+| `late-records.yaml --scale 0.15` | 29,376 | 28,776 | 28,776 |
+| `restarts.yaml` | 19,246 | 18,944 | 19,098 |
+| `failover.yaml --scale 0.15` | 4,382 | 836 | 3,182 |
+
+Wrong guess: that `held-past-deadline` attaches nothing, because a later hop clears the held one and the verdict comes
+early. Its traces attached 600 and 1,200 records. Records that a restart destroys before the verdict are not late records;
+leaving them at the hops can cost a miss, not a gate.
+
+## Inconclusive reasons
+
+| change | ruling |
+|---|---|
+| `hop_restarted` for an outage that began before the submission (6fa4dc5). | Justified. |
+| `hop_not_armed` for a restarted hop, an origin without a sampler, or a confirmation that a fault withheld (6fa4dc5, 2435977, 8457517). | Justified. The last reads the product's own evidence, but only after such a fault. |
+| `hop_not_armed` and `clock_uncertain` under any buffer limit (6fa4dc5, 658d23e). | **Too lenient**: only a limit in bytes can fill the trace table. |
+| `mark_lost` and `mark_unverified` for a silent link (6fa4dc5, 56e6771). | **Too lenient**: after a collector's fault every link counted as silent. A packet must now have been lost on the link, or have arrived without its mark. `mark_lost` for a link that lost the sample and then recovered is untrue but cannot be detected, and stays accepted. |
+| `no_traffic` of replies after any change of path (8457517). | **Too lenient**: replies before the change count again. |
+| `records_incomplete` if two collectors subscribed (786cedb). | **Too lenient.** The ledger now has each batch's collector and the evidence names its driver, so only what that driver was sent counts. |
+| A hop counts as cut off for 5 s after a fault (658d23e); a watermark must cover the end of a sampler that marked nothing (658d23e, 56e6771); an owner that failed before its first request (c9bbcd8). | Justified. |
+
+## The reference tracer and misses
+
+| change | ruling |
+|---|---|
+| A switch without an agent forwards no marks (7235d34). | Justified: only the agent writes the next hop's mark. |
+| Traces of one flow take turns (7235d34). | Right in kind, **too lenient** in amount: a slow or refused trace took a full share. The reference now gets all that the others leave, and at least an equal share. |
+| When arming ahead, the reference also waits for the standing rule (first version). | **Too lenient**: it paid the larger of two draws after a restart, and a refused standing rule made a trace unanswerable. It is now the same in both modes. |
+| Any tracer fault excuses a short `no_loss` sample (first version). | **Too lenient**: repeated messages and clock offsets no longer do. |
+
+On 6,000 schedules these moved the conclusive share from 91.41% to 91.16%. With the tighter checks, 120,000 schedules
+(576,033 traces; 40,000 on the final version) and runs of the smoke, cases, late-records, restarts, rewrites and failover
+scenarios, some scaled down, kept every gate at zero.
+
+### The timer tracer
+
+It gets the product's arrivals of records. Since e636404 those come in a few large batches, which a tracer built on a
+timer would not use, so its count is partly our doing. The report now also has the count for hops that send at once. That
+one omits reordered and lost messages, so the fair figure lies between the two.
+
+| run | traces | on the product's arrivals | on streamed records |
+|---|---|---|---|
+| `late-records.yaml --scale 0.3` | 195 | 52 | 3 |
+| `restarts.yaml` | 600 | 45 | 42 |
+| `failover.yaml --scale 0.3` | 270 | 8 | 0 |
+| `rewrites.yaml --scale 0.15` | 95 | 2 | 0 |
+
+## Workloads
+
+| change | ruling |
+|---|---|
+| The generator excludes a link that strips every mark and also loses packets (6fa4dc5). | **Not justified as a test repair: it hides wrong verdicts.** With stripping forced onto every lossy link, 4 of 3,000 schedules failed under partial loss and 53 under total loss. In the two that were shrunk, the link did lose packets, but the verdict also counted delivered ones. A count of zero over as few as two packets is taken as proof for the whole sample. The product is fixed and the exclusion is gone ([silent-links.md](silent-links.md)). |
+| No duplication or fragmentation inside a loop (6fa4dc5, 8457517). | Justified: the packet count grows exponentially. |
+| Half as many long traces, with smaller caps (2435977). | Acceptable: the `--full-size` series covers the default cap, and the test's minimum shares were raised later. |
+| `cases.yaml`: a deadline of 60 s, and three refusal cases instead of one (2c7b852). | Justified. More traces are answerable, and the old expectation was wrong for a hop that a later one clears. |
+| `open-vswitch.yaml`: `during-kill` has no expected outcome (98e2aad). | Justified: two outcomes are right, and the gate still rejects any blame. |
+| `backlog.yaml` ends its hold at a count (1a57870); late records in the smoke and demo scenarios (dce8188, 604c048). | Stricter. |
+| `headroom.yaml` has less skew and a shorter ramp, and its backlog is a separate scenario (37d3aee). | Easier, because of the stand-in switches' limits, and the file says so. Its figures do not hold for the reference load's skew, nor for a backlog during peak load. |
+
+The other scenario files match their specified sizes, delays and faults. At full size `peak-failover.yaml` had 5,134 to
+5,498 traces marking in each interval from 40 s to 220 s, and all its traces were answerable.
+
+## The report
+
+Every specified key is at the top level of `--report`, as a number, or as an object by outcome for `outcome_counts`.
+Infinite waits are `null`. `peak_late_record_count` also counts records that no collector has asked for yet.
+
+## A virtual-time limit
+
+The limit of "late records of a middle hop" in `tracer_test.go` went from 33 s to 34 s when the wait for such records became 2 s after the last mark.
+The test still fails a verdict that waits for the hop's 60 s, and the new wait is a stated constant, so the change is justified in kind. But it doubled the slack:
+the wait is 33.454 s. The limit is now 33.5 s.
+
+## Second review: the changes after 210f61b
+
+Again by a model that wrote none of them. `audit/`, the reference tracer and the existing scenario files have no change.
+
+### Restarts that keep the records
+
+**Ruling: a real fix of the system for the stated failure, and also an easier test. The old test still fails.**
+
+The failure is a hop that "restarted and lost its rules". The lab's `restart` still takes the rules, samplers, connections and epoch. A file that
+outlives the process is a mechanism of the product, and a fault that erased it would be another fault. But the test had failed, and it passes partly
+because its fault changed. The replacement is as strict only together with `reboots.yaml`, which differs from the old `restarts.yaml` in nothing but
+`loses_records` and its description. So the 99% target is met for the restart of a process and **missed for a restart that loses the records**, and
+neither figure may be quoted without the other. The switch faults of `cases`, `smoke` and `demo`, and half of the simulation's restarts, became easier in the same way.
+
+The checks had not followed the fault:
+
+| check | ruling |
+|---|---|
+| The attachment gate excused every record of a hop that restarted. | **Too lenient.** Kept records are now due 5 s after the restart, unless the agent has a buffer limit. With the collector's recovery disabled, the old gate failed 0 of 3,000 schedules and the new one 308. With recovery, 20,000 schedules and the runs below kept it at zero. |
+| The reference tracer gets nothing from the file. | **Too lenient**, and not yet changed: a trace that only the file makes answerable cannot be a miss. `experiments/reference-with-record-file.patch` gives it the deliveries and unused IDs of an ended epoch. The target holds under it too. The patch also lengthens the reference's wait for a middle hop, which would lower the excess, so it needs more work. |
+| Any restart excuses a short `no_loss` sample (unchanged). | It now hides something. After a restart of the first hop, the verdict accepts a third of the granted IDs as a full sample (`maxVoidGrantRatio`). The two runs of `restarts.yaml` had 10 and 18 `no_loss` verdicts on fewer than 240 of 300 packets, the smallest on 108; I did not trace each to its cause. Each states its sample, but that is not "the full cap or window". |
+
+Single runs of 600 traces, on four cores of a busy machine:
+
+| run | inconclusive | misses of answerable | with the patched reference |
+|---|---|---|---|
+| `restarts.yaml`, seed 9101, arming ahead | 15 | 1 of 543 (99.8%) | 2 of 554 (99.6%) |
+| `restarts.yaml`, seed 9102, per-trace | 6 | 2 of 547 (99.6%) | 2 of 565 (99.6%) |
+| `reboots.yaml`, seed 9101, arming ahead | 38 | 6 of 544 (98.9%) | |
+
+The lab's `restart` closes the agent between two records. Only `kill_process` and the test of `agent/recordfile` can end it inside one.
+
+### The other changes
+
+| change | ruling |
+|---|---|
+| A watermark must pass the start of the first hop's hook, not the ledger's time after it (`HookDuration`). | Justified. The packet had reached the switch when the hook began, the duration is rounded down, and the watermark must still count the packet's record. It applies only to the marking hop. It has no test of its own. |
+| A restart without a gap forwards marks through the closed agent until the next one runs. | Justified, and easier. The fault and the reference give that outage no length, so the instant without an agent was an artifact. `stop_agent` still strips marks for seconds. A real restart always takes time, so the gapless one is an ideal case. |
+| The generator's smallest buffer is 1,100 bytes instead of 600. | Justified. An empty trace grew from 512 to 1,024 bytes, and both limits admit one trace and no record. At 600 no trace would be armed, and no gap tested. |
+| Total loss on a link counts the ledger's 66 lost packets, not only the proven ones. | Justified. They passed the same earlier hops, so a second site would show as often. Each packet that the verdict blames is still checked. |
+| A gap of the Open vSwitch agent is judged at its declared time. | Justified, since that agent numbers gaps late. The checker trusts the declared time, but the captures still decide each packet's fate. Four new cases test both sides. |
+| The captures explain a reply that is dropped after the NAT lost its session. | Justified: it corrects the expected reason, not whether the packet was lost. |
+| The Open vSwitch test runs at a raised priority; the browser tests have longer timeouts. | Acceptable. They shield the test from other tests, and the scenario and assertions are the same. |
+| `TestSlowStoreGetsOneCopyOfEachWrite` counts only the copies within the injected latency. | Slightly more lenient, and justified: a later copy is right on a stalled machine, and the early copy that it guards against still fails it. |
+| A store test accepts a finishing write that was applied by its other copy. | Justified: it then reads and compares the stored verdict. |
+| 256 pending submissions instead of 128; 39 expired traces instead of 38; new GOGC values. | They follow constants and sizes of the product, and are exact as before. |
+| Two removed tests, of a refusal that hides an acknowledgement and of oversized evidence. | Replaced in `submission_test.go` and `evidenceparts_test.go`. |
+| `records_incomplete` is judged by the deciding driver; stripping links also lose packets; record limits in the simulation; more mutations; every bit of a mark is corrupted; lower virtual-time limits; total loss on a link needs a counter from before the packet. | Stricter. |
+
+### A bug that the review found
+
+A packet with more than 4,096 records gets no trail, and relied on the first hop's count to stay unproven. An ended epoch has no such count, so the
+ID passed for unused: a dropped packet gave `no_loss`. The simulation cannot find it, because it excludes duplication inside a loop. The summary now
+withholds the completeness of that epoch.
+
+## Third review: the remaining changes to existing tests
+
+By a model that wrote none of them, from the difference between 210f61b and e6824dd. No existing scenario file changed. None of these hides a failure.
+
+| change | was the old test wrong? | ruling |
+|---|---|---|
+| `endsOnTotalLoss` counts the ledger's lost packets on a link. | Yes, since packets lost before a counter is live stay unproven. | Justified. The count comes from the ledger, the one site must be that link, and a site that lost any packet of the sample is still a miss. It decides only misses, never a gate. **Neither branch has a test.** |
+| The counter cases of `TestDecide`. | Yes: it expected `dropped` from a counter that was armed 4 s after the packet. | Stricter. That history now must give `mark_unverified`, and there are cases for the arming time, the read time, the tuple and the direction. The removed case, arrivals after a reading of 0, has no successor with a counter that covers the packet. |
+| `records_incomplete` is judged by the deciding driver. | Yes: any second collector excused it. | Stricter, with two accepted and two rejected histories. |
+| `TestRefusalDoesNotHideAnAcknowledgement` moved from the client to the controller. | It tested the client's wait for an earlier attempt, which the controller's check replaced. | Stricter: real controllers, both orders, a lost reply, and a count of the stored traces. |
+| 256 pending submissions instead of 128. | No; the product's limit changed. | As strict: exactly 256 are accepted and 20 refused. It now also requires a refusal without a read. |
+| 39 and 78 expired traces instead of 38 and 76. | No; a stored trace became smaller. | As strict: the counts are exact, and the property, one removal for each excess, is unchanged. The number is taken from the product's output, as before. |
+| An oversized bucket may be refused by `Finish`. | No; the import became a pipeline. | As strict in what it refuses and in the message. It no longer requires the refusal before the end of the upload, which no document promises. |
+| `evidenceparts_test.go` replaces the test of oversized evidence. | Its expectation, evidence dropped above 1 MiB, was the defect. | Stricter: 3 MiB survive two concurrent drivers, a backup and a restore, and retention removes every part. The threshold of 70% is tested only from far above. |
+| `SamplerRefused` expects `sampler_unsupported`. | No; the contract changed. | As strict. An agent that reports `sampler_refused` for this case passed before and fails now. |
+| `TestReadsInFlightAreBounded` reserves its tag earlier, and blocks a second copy of the write. | Yes, on a stalled machine. | Slightly narrower, and justified. It no longer covers a write whose second copy answers first; that one does wait for a read. |
+| `TestWritesResumeAfterQuotaIsExhausted` keeps 5 s of history instead of 1 s. | Yes: etcd panics if a compaction is due before its start. | Justified; the assertions are the same. A stall of 5 s would still cause that panic. |
+| An NSH header of metadata type 1 is accepted. | Yes: its 8 bytes were invalid for another reason. | Justified. That header is still refused, and a complete one must give no mark. |
+| `scheduler_test.go` is deleted. | Its code is gone. | Justified; `loop_test.go` tests the replacement. |
+| The agent's TLS test, the flow table, the record list, the tracer's table and its network, the event log, seeded property tests, a virtual nanosecond between samplers. | | Stricter, or mechanical. |
+| The tenant benchmark runs its processes in alternating slices. | Yes: it charged a whole CPU's rule changes to a third of one. | Justified, and **its figures are not comparable with the earlier ones**. It also arms ahead by default and gives a pinned process one processor, which together are worth 3 to 4 points; [tenant-traffic.md](tenant-traffic.md) reports both. The check that no packet is lost or altered remains. |
+| `BenchmarkHooks` reuses 74 packets instead of copying one of 10,000. | It included a cache miss that a switch does not have. | Justified, and easier: some of the gain in nanoseconds is the benchmark's. |
+
+## Fourth review: two replaced checks of the lab
 
 The reviewer wrote neither check. Method: compare each with the one that it replaced, look for a history that breaks a promise and is accepted, and make it a test.
 
-## The attachment gate (`checker/attachment.go`, `attempts.go`)
+### The attachment gate (`checker/attachment.go`, `attempts.go`)
 
 **Is it as strict as that of ae698d2?** Not literally: it rejects a subset, as [attachment.md](attachment.md) says. The question is whether a defect of the product can hide in
 the difference. For the rule about attempts, none was found. For the rule about leases, one was, and it is fixed.
@@ -16,7 +204,7 @@ the difference. For the rule about attempts, none was found. For the rule about 
 | `isKnownOrigin` | Not in attachment.md. After a restore, a first hop that the verdict's own evidence omits is excused, so the product's output decides what is due. Narrow, and left. |
 | 2.5 s and 100 ms | They are the product's retry intervals, not a promise of the manual. A product that polls more slowly fails, which errs on the strict side. |
 
-## Flow counts under reordering (`vswitch/overtaking.go`, `checker/flow.go`)
+### Flow counts under reordering (`vswitch/overtaking.go`, `checker/flow.go`)
 
 The ledger counts a packet as *displaced* if it changes places with a marked one, and `missing_count` may include all of those. The reason is right: for a flow that
 goes on, no counter can tell a packet that the last mark overtook from a lost one. `no_loss` and loss sites are judged without this allowance, so it excuses no false all-clear and no blame.
