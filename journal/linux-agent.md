@@ -99,3 +99,9 @@ With the new verdict core, 2 of 7 runs and then 3 of 10 had a `missing_count` of
   Two guesses were wrong, or at least not reproduced: 684,000 packets while another agent attached and detached, and 15,000 from a shaper's timer on a CPU
   that was busy with map system calls, were counted exactly, with `recursion_misses` at 0. It failed 2 of the last 10 runs, at a load of up to 240.
   The next step is to read `recursion_misses` in a failing run, and to count the packets that reach `net_dev_start_xmit` and never `net_dev_xmit`.
+
+## Readings behind a queue
+
+A drain waits only for marked packets, so the agent at first withheld a counter's reading if its last marked packet had waited over 10 ms. On the slow
+emulated 6.1, two healthy traces then ended as `records_incomplete` with every packet delivered, most likely because they waited for that reading. The verdict
+core already allows for the delay of marked packets, so readings are now always given. The figures of the ten seeds are from before this change.

@@ -3,15 +3,11 @@ package linux
 import (
 	"maps"
 	"sync"
-	"time"
 
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/linux/hooks"
 	"github.com/curiocloud/hoptrace/mark"
 )
-
-// maxResidenceTime is far less than any transit bound.
-const maxResidenceTime = roundInterval
 
 // counterTable knows the kernel's flow counters that records have used, so that the others can be deleted.
 type counterTable struct {
@@ -23,16 +19,12 @@ type counterTable struct {
 
 type counterEntry struct {
 	point hooks.Point
-	// isBacklogged is set if the last marked packet had waited in the switch. A drain waits only for marked packets, so
-	// a reading would then lack unmarked ones that are still queued.
-	isBacklogged bool
 	// users has a visit of each trace that has a value of the counter.
 	users map[mark.Tag]agent.Visit
 }
 
-// keepCounter keeps the flow counter of event until the epoch of v ends.
-func (t *counterTable) keepCounter(event *hooks.Event, v *visit) {
-	logged := v.logged
+// keepCounter keeps the flow counter of event until the epoch of logged ends.
+func (t *counterTable) keepCounter(event *hooks.Event, logged agent.Visit) {
 	if event.CounterID == 0 || !logged.IsLogged() {
 		return
 	}
@@ -41,8 +33,7 @@ func (t *counterTable) keepCounter(event *hooks.Event, v *visit) {
 	if t.entries[event.CounterID] == nil {
 		t.entries[event.CounterID] = &counterEntry{point: event.Point, users: map[mark.Tag]agent.Visit{}}
 	}
-	entry := t.entries[event.CounterID]
-	entry.users[logged.Mark().Tag], entry.isBacklogged = logged, time.Duration(event.Time)-v.packet.Time > maxResidenceTime
+	t.entries[event.CounterID].users[logged.Mark().Tag] = logged
 }
 
 // ReadFlowCounter implements agent.Offload.
@@ -50,7 +41,7 @@ func (d *datapath) ReadFlowCounter(id uint64) (count uint64, found bool) {
 	d.counters.mutex.Lock()
 	defer d.counters.mutex.Unlock()
 	entry := d.counters.entries[id]
-	if entry == nil || entry.isBacklogged {
+	if entry == nil {
 		return 0, false
 	}
 	return d.hooks.ReadFlowCounter(&entry.point, id)

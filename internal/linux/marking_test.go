@@ -74,9 +74,8 @@ func TestBulkTCPIsCountedInSegmentsAndNoIDIsShared(t *testing.T) {
 			if len(recordCounts) != markCount || slices.Max(slices.Collect(maps.Values(recordCounts))) != 1 || c.gapCount > 0 {
 				t.Errorf("host %d has %d gaps and these %s records for each ID: %v; expected one for each of %d", index, c.gapCount, kind, recordCounts, markCount)
 			}
-			// A hop gives no reading behind a packet that has waited, as it may on a busy machine.
 			count, found := c.readCounter(kind)
-			if (found || kind == pb.EventKind_arrive) && (count > sentCount || count+resentCount < sentCount) {
+			if !found || count > sentCount || count+resentCount < sentCount {
 				t.Errorf("host %d counts %d for %s, expected the guest's %d segments, of which %d were resent", index, count, kind, sentCount, resentCount)
 			}
 		}
@@ -97,6 +96,8 @@ func TestFragmentsShareTheMarkOfTheirDatagram(t *testing.T) {
 		}
 	}
 	for index, c := range collectors {
+		// A counter that the agent learns of during a drain has its first reading in the next watermark.
+		c.fetch()
 		c.fetch()
 		ranges := map[[2]uint32]int{}
 		for _, logged := range c.records {

@@ -117,7 +117,7 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 		if v.lastEventTime = max(v.lastEventTime, packet.Time); event.Kind == hooks.Queued {
 			v.latest = packet
 		}
-		d.counters.keepCounter(event, v)
+		d.counters.keepCounter(event, v.logged)
 	}
 }
 
