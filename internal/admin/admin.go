@@ -133,6 +133,8 @@ func convertStoreError(err error) error {
 	switch {
 	case errors.Is(err, archive.ErrInvalidBackup):
 		return connect.NewError(connect.CodeInvalidArgument, err)
+	case errors.Is(err, archive.ErrIncompleteBackup):
+		return connect.NewError(connect.CodeDataLoss, err)
 	case errors.Is(err, archive.ErrNotEmpty), errors.Is(err, store.ErrRestoreIncomplete):
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	case errors.Is(err, store.ErrUnavailable):

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/klauspost/compress/zstd"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/curiocloud/hoptrace/internal/archive/segment"
+	"github.com/curiocloud/hoptrace/internal/contexttime"
 	"github.com/curiocloud/hoptrace/internal/store"
 	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
@@ -27,8 +29,13 @@ const (
 	firstBackupHeader = "hoptrace backup 1\n"
 )
 
-// Backup writes the traces and the inventory as they are at one revision, and leaves out only what has no intact copy.
-// After an error, output holds a backup that Restore rejects.
+// ErrIncompleteBackup is returned by Backup after it has written a valid backup that lacks damaged data.
+var ErrIncompleteBackup = errors.New("the backup is incomplete")
+
+var errLossUnconfirmed = errors.New("the loss of a block is not confirmed yet")
+
+// Backup writes the traces and the inventory as they are at one revision. If it has to omit what has no intact copy, it
+// writes the rest and returns ErrIncompleteBackup. After any other error, output holds a backup that Restore rejects.
 func (a *Archive) Backup(ctx context.Context, output io.Writer) error {
 	current, err := a.readView(ctx)
 	if err == nil {
@@ -55,13 +62,16 @@ func (a *Archive) Backup(ctx context.Context, output io.Writer) error {
 	if err = errors.Join(err, compressor.Close()); err != nil {
 		return fmt.Errorf("back up: %w", convertError(err))
 	}
-	return nil
+	return writer.checkComplete()
 }
 
 type backupWriter struct {
 	*Archive
 	view   *view
 	output io.Writer
+
+	omittedTraceCount, omittedEvidenceCount uint64
+	isInventoryOmitted                      bool
 }
 
 func (w *backupWriter) writeRecord(record *pb.BackupRecord) error {
@@ -99,6 +109,7 @@ func (w *backupWriter) writeInventory(ctx context.Context) error {
 	head := &pb.StoredInventory{}
 	if err := layout.DecodeMessage(kv.GetValue(response.Responses[0]), head); err != nil {
 		w.logger.Error("the inventory is damaged, and is left out of the backup", "error", err)
+		w.isInventoryOmitted = true
 		return nil
 	}
 	if err := w.writeRecord(&pb.BackupRecord{Content: &pb.BackupRecord_Inventory{Inventory: head}}); err != nil {
@@ -108,18 +119,59 @@ func (w *backupWriter) writeInventory(ctx context.Context) error {
 }
 
 // writeArchive writes the traces that writeStore did not find. Positions never change, so it needs no old revision.
+// It omits traces only after confirmLoss, because another controller may be uploading them.
 func (w *backupWriter) writeArchive(ctx context.Context) error {
 	nextPosition := w.view.head.GetStartPosition()
-	return w.scanPositions(ctx, w.view, nextPosition, w.view.removedPosition, func(reader *segment.Reader, first, end uint64) error {
+	writePart := func(reader *segment.Reader, first, end uint64) error {
 		return scanRecords(ctx, reader, first, end, func(position uint64, record store.Record) error {
 			if position < nextPosition { // The part is being repeated.
 				return nil
 			}
+			if record.Evidence == lostEvidence {
+				if w.confirmLoss() != nil {
+					return errLossUnconfirmed
+				}
+				w.omittedEvidenceCount++
+			}
 			nextPosition = position + 1
 			return w.writeRecord(&pb.BackupRecord{Content: &pb.BackupRecord_Archived{Archived: &pb.BackupArchivedTrace{Trace: record.Trace, Evidence: record.Evidence}}})
 		})
-	}, func(first, end uint64) error {
+	}
+	omitPart := func(first, end uint64) error {
+		if first = max(first, nextPosition); first >= end {
+			return nil
+		}
+		if w.confirmLoss() != nil {
+			return errLossUnconfirmed
+		}
 		w.logger.Error("traces without an intact copy are left out of the backup", "first_position", first, "trace_count", end-first)
+		w.omittedTraceCount, nextPosition = w.omittedTraceCount+end-first, end
 		return nil
-	})
+	}
+	for {
+		if err := w.scanPositions(ctx, w.view, nextPosition, w.view.removedPosition, writePart, omitPart); !errors.Is(err, errLossUnconfirmed) {
+			return err
+		}
+		if contexttime.Sleep(ctx, w.config.Interval); ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+}
+
+// checkComplete returns ErrIncompleteBackup with what was omitted, or nil.
+func (w *backupWriter) checkComplete() error {
+	var omissions []string
+	if w.omittedTraceCount > 0 {
+		omissions = append(omissions, fmt.Sprintf("%d traces", w.omittedTraceCount))
+	}
+	if w.omittedEvidenceCount > 0 {
+		omissions = append(omissions, fmt.Sprintf("the evidence of %d traces", w.omittedEvidenceCount))
+	}
+	if w.isInventoryOmitted {
+		omissions = append(omissions, "the inventory")
+	}
+	if len(omissions) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: it lacks %s, of which no intact copy was found", ErrIncompleteBackup, strings.Join(omissions, " and "))
 }

@@ -91,8 +91,11 @@ func (f *segmentFile) put(ctx context.Context, target objects.Store) error {
 	return target.Put(ctx, segment.FormatName(f.info), bytes.NewReader(f.content), f.info.GetSize())
 }
 
+// lostEvidence must not be modified. Its address tells it from evidence that was archived as damaged.
+var lostEvidence = &pb.ArchivedEvidence{IsDamaged: true}
+
 // scanRecords passes the records of the positions from first to end - 1 to visit, each once. Evidence is nil if it has
-// expired, and is marked as damaged if it has no intact copy.
+// expired, and is lostEvidence if it has no intact copy.
 func scanRecords(ctx context.Context, reader *segment.Reader, first, end uint64, visit func(position uint64, record store.Record) error) error {
 	traces, err := readTraces(ctx, reader, first, end)
 	next := first
@@ -115,7 +118,7 @@ func scanRecords(ctx context.Context, reader *segment.Reader, first, end uint64,
 		if errors.Is(err, segment.ErrCorrupt) && errors.Is(err, objects.ErrLost) {
 			err = nil
 			for blockEnd := min(end, reader.GetBlockEnd(segment.Evidence, next)); next < blockEnd && err == nil; {
-				err = visitNext(&pb.ArchivedEvidence{IsDamaged: true})
+				err = visitNext(lostEvidence)
 			}
 		}
 	}

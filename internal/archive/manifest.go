@@ -158,7 +158,11 @@ func (a *Archive) openSegment(ctx context.Context, name string, info *pb.Segment
 	if reader, isCached := a.readers.Get(name); isCached {
 		return reader, nil
 	}
-	reader, err := segment.Open(ctx, a.config.Objects, info)
+	var source segment.Source = a.config.Objects
+	if a.config.EarlierCopies != nil {
+		source = migrationSource{local: a.config.EarlierCopies, bucket: a.config.Objects}
+	}
+	reader, err := segment.Open(ctx, source, info)
 	if err == nil {
 		a.readers.Add(name, reader)
 	}

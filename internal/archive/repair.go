@@ -92,6 +92,25 @@ func (a *Archive) uploadEarlierCopies(ctx context.Context, current *view) error 
 	return errors.Join(err, local.Sweep(func(name string) bool { return isUploaded[name] || current.isGarbage(name) }))
 }
 
+// migrationSource also reads the segments that uploadEarlierCopies has not moved yet.
+type migrationSource struct{ local, bucket segment.Source }
+
+// ReadRange tries the local copy first: it is removed only after its upload, so one of the two reads finds the file.
+func (s migrationSource) ReadRange(ctx context.Context, name string, offset, size int64, verify func([]byte) error) ([]byte, error) {
+	content, localErr := s.local.ReadRange(ctx, name, offset, size, verify)
+	if localErr == nil {
+		return content, nil
+	}
+	content, err := s.bucket.ReadRange(ctx, name, offset, size, verify)
+	switch {
+	case !errors.Is(err, objects.ErrLost):
+		return content, err
+	case !errors.Is(localErr, objects.ErrLost):
+		return nil, localErr
+	}
+	return nil, errors.Join(err, localErr)
+}
+
 func copySegment(ctx context.Context, source segment.Source, info *pb.Segment, output io.Writer) error {
 	reader, err := segment.Open(ctx, source, info)
 	if err != nil {

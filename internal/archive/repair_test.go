@@ -174,7 +174,7 @@ func TestASegmentWithoutAnyCopyIsReportedAndBlocksNothing(t *testing.T) {
 		t.Errorf("error = %v, expected ErrDamaged", err)
 	}
 	s.checkTraces(traces)
-	restoreIntoNewCluster(t, s.createBackup()).checkTraces(traces)
+	restoreIntoNewCluster(t, s.createIncompleteBackup("lacks 1 traces")).checkTraces(traces)
 
 	testrequire.NoError(t, os.WriteFile(path, content, 0o600))
 	for _, node := range cluster.nodes {

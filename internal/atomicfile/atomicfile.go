@@ -21,16 +21,22 @@ func WriteBytes(path string, content []byte, mode os.FileMode) error {
 // WriteStream durably replaces the file at path with what produce writes. If produce returns an
 // error, the file at path is unchanged.
 func WriteStream(path string, mode os.FileMode, produce func(io.Writer) error) error {
+	return WriteStreamWithSuffix(path, mode, func(writer io.Writer) (string, error) { return "", produce(writer) })
+}
+
+// WriteStreamWithSuffix is WriteStream to path plus the suffix that produce returns.
+func WriteStreamWithSuffix(path string, mode os.FileMode, produce func(io.Writer) (suffix string, err error)) error {
 	directory := filepath.Dir(path)
 	temporary, err := os.CreateTemp(directory, "."+filepath.Base(path)+".*")
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	defer os.Remove(temporary.Name())
-	if err := errors.Join(temporary.Chmod(mode), produce(temporary), temporary.Sync(), temporary.Close()); err != nil {
+	suffix, err := produce(temporary)
+	if err := errors.Join(err, temporary.Chmod(mode), temporary.Sync(), temporary.Close()); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	if err := os.Rename(temporary.Name(), path); err != nil {
+	if err := os.Rename(temporary.Name(), path+suffix); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return SyncDirectory(directory)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -26,25 +27,33 @@ func newRestoreCommand() *cobra.Command {
 	}, restoreBackup)
 }
 
-// saveBackup replaces the file only by a complete backup.
+// saveBackup replaces the file only by a complete backup. An incomplete one gets a new file, because any earlier backup
+// may have the only copy of what it lacks.
 func saveBackup(command *cobra.Command, service adminClient, arguments []string) error {
 	stream, err := service.Backup(command.Context(), connect.NewRequest(&pb.BackupRequest{}))
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	byteCount := 0
-	err = atomicfile.WriteStream(arguments[0], 0o600, func(file io.Writer) error {
+	byteCount, suffix := 0, ""
+	err = atomicfile.WriteStreamWithSuffix(arguments[0], 0o600, func(file io.Writer) (string, error) {
 		for stream.Receive() {
 			byteCount += len(stream.Msg().GetChunk())
 			if _, err := file.Write(stream.Msg().GetChunk()); err != nil {
-				return err
+				return "", err
 			}
 		}
-		return stream.Err()
+		if connect.CodeOf(stream.Err()) != connect.CodeDataLoss {
+			return "", stream.Err()
+		}
+		suffix = ".incomplete-" + time.Now().UTC().Format("20060102T150405.000000Z")
+		return suffix, nil
 	})
 	if err != nil {
 		return err
+	}
+	if suffix != "" {
+		return fmt.Errorf("saved %d bytes to %s and did not write %s: %w", byteCount, arguments[0]+suffix, arguments[0], stream.Err())
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Saved %d bytes to %s.\n", byteCount, arguments[0])
 	return nil

@@ -53,7 +53,8 @@ type AdminServiceClient interface {
 	// AddMember adds a controller as a learner. It is promoted once it has started and caught up.
 	AddMember(context.Context, *connect.Request[v1.AddMemberRequest]) (*connect.Response[v1.AddMemberResponse], error)
 	RemoveMember(context.Context, *connect.Request[v1.RemoveMemberRequest]) (*connect.Response[v1.RemoveMemberResponse], error)
-	// Backup streams a consistent copy of the store and the archive.
+	// Backup streams a consistent copy of the store and the archive. It ends with DATA_LOSS only after it has sent
+	// all of a valid backup that lacks damaged data. The message says how much.
 	Backup(context.Context, *connect.Request[v1.BackupRequest]) (*connect.ServerStreamForClient[v1.BackupResponse], error)
 	// Restore loads a backup into a store that has no traces and no inventory.
 	Restore(context.Context) *connect.ClientStreamForClient[v1.RestoreRequest, v1.RestoreResponse]
@@ -143,7 +144,8 @@ type AdminServiceHandler interface {
 	// AddMember adds a controller as a learner. It is promoted once it has started and caught up.
 	AddMember(context.Context, *connect.Request[v1.AddMemberRequest]) (*connect.Response[v1.AddMemberResponse], error)
 	RemoveMember(context.Context, *connect.Request[v1.RemoveMemberRequest]) (*connect.Response[v1.RemoveMemberResponse], error)
-	// Backup streams a consistent copy of the store and the archive.
+	// Backup streams a consistent copy of the store and the archive. It ends with DATA_LOSS only after it has sent
+	// all of a valid backup that lacks damaged data. The message says how much.
 	Backup(context.Context, *connect.Request[v1.BackupRequest], *connect.ServerStream[v1.BackupResponse]) error
 	// Restore loads a backup into a store that has no traces and no inventory.
 	Restore(context.Context, *connect.ClientStream[v1.RestoreRequest]) (*connect.Response[v1.RestoreResponse], error)
