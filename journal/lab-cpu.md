@@ -38,7 +38,8 @@ A profile of `peak --scale 0.1` before the changes, on a machine with a load of 
 | Tables | 4% |
 | Garbage collection | 3% |
 
-No function in user space exceeded 2%. A flow sends a packet every 83 ms and 5,000 flows take turns, so I take it that every socket, route, counter and
+`incident --scale 0.03` has the same shape after the changes: UDP calls 27%, connections 20%, the scheduler 6%.
+No function in user space exceeded 3%. A flow sends a packet every 83 ms and 5,000 flows take turns, so I take it that every socket, route, counter and
 record list is out of the cache when its packet comes; cache misses were not counted. Over a third of the cost is the agents, which the lab is there to run.
 
 ## What each change gains
@@ -86,4 +87,10 @@ million datagrams. `hot-gateway`, with the same traffic and no queue, kept up. T
   surplus accumulates without bound. A switch now has as many callbacks as receive queues, and each flow keeps to one.
 - A drain scanned the waiting unmarked packets of every tenant with the same addresses, under the switch's lock. Their class now includes the network.
 
-Neither was confirmed by a profile: the busy machine could not offer the load. A test on virtual time shows the first.
+Those two fixes were not enough on a machine with a load of 40 to 90. With 5,000 flows from a hypervisor through the gateway to the outside, the old and the new code side by side
+had no verdict after 104 s, and each lost over 5 million datagrams in full sockets. The gateway's process grew to 2.1 GB and 1.4 GB. Drains were 4.5% and under 1% of its profile
+at 30 s, but 11% with the new code at 2 minutes: any lag made the queue longer, and the drains dearer.
+
+So a queue now also counts the packets that it really holds, and is full at twice its capacity plus 1,024, which it never reaches while it keeps its rate. The ledger
+has those drops as the fault's. With that, at a load of up to 310, the process had 0.35 GB and the first verdicts after 74 s. Its sockets still lost 2.6 million datagrams.
+**Whether the gateway keeps up on a machine of its own has not been measured.** Its threads share the locks of the switch, the agent and the event log.

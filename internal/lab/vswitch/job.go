@@ -28,6 +28,8 @@ type job struct {
 	// Guarded by Switch.mutex.
 	tracking jobTracking
 	release  jobRelease
+	// waitingQueue is the queue whose heldCount includes the job, or nil.
+	waitingQueue *queue
 }
 
 // packetState is the part of a job that its fragments and duplicates inherit.

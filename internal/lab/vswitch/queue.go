@@ -42,6 +42,30 @@ type queue struct {
 	idleTime time.Duration
 	// probeIdleTime is the same with its probes, which are served only while no tenant packet waits.
 	probeIdleTime time.Duration
+	heldCount     int
+}
+
+// maxOverdueCount bounds the packets that a queue holds beyond its capacity for tenant packets and for probes. It has
+// such packets only while the process cannot keep the queue's rate.
+const maxOverdueCount = 1024
+
+// admitJobLocked is admit, except that a queue with too many overdue packets is full too.
+func (q *queue) admitJobLocked(j *job, now time.Duration) (delay time.Duration, isAdmitted bool) {
+	if q.heldCount >= 2*q.limit.Capacity+maxOverdueCount {
+		return 0, false
+	}
+	if delay, isAdmitted = q.admit(now, j.frame.Label.Probe); delay > 0 {
+		j.waitingQueue = q
+		q.heldCount++
+	}
+	return delay, isAdmitted
+}
+
+func (j *job) leaveQueueLocked() {
+	if j.waitingQueue != nil {
+		j.waitingQueue.heldCount--
+		j.waitingQueue = nil
+	}
 }
 
 func (q *queue) getIfLimited() *queue {
@@ -84,9 +108,9 @@ func (s *Switch) enqueue(j *job, position pb.Queue, tableQueue *queue, next stag
 	now := s.config.Clock.Now()
 	if fault != nil {
 		cause.counter, cause.faultID = lostToFaults, fault.ID
-		delay, isAdmitted = fault.queue.admit(now, j.frame.Label.Probe)
+		delay, isAdmitted = fault.queue.admitJobLocked(j, now)
 	} else if tableQueue.getIfLimited() != nil { // Apply may have removed the limit since the lookup.
-		delay, isAdmitted = tableQueue.admit(now, j.frame.Label.Probe)
+		delay, isAdmitted = tableQueue.admitJobLocked(j, now)
 	}
 	s.mutex.Unlock()
 	switch {
@@ -140,6 +164,7 @@ func (h *heldJobs) removeQueued() []*job {
 	slices.SortFunc(h.jobs, compareReleases) // A sorted slice is a heap, and stays one after deletions.
 	h.jobs = slices.DeleteFunc(h.jobs, func(j *job) bool {
 		if j.release.stage != stageLink {
+			j.leaveQueueLocked()
 			queued = append(queued, j)
 		}
 		return j.release.stage != stageLink
@@ -151,6 +176,7 @@ func (s *Switch) hold(j *job, delay time.Duration, next stage) {
 	class := j.getDrainClass(next)
 	s.mutex.Lock()
 	if s.isStopped && next != stageLink {
+		j.leaveQueueLocked()
 		s.mutex.Unlock()
 		s.loseToStop(j)
 		return
@@ -195,6 +221,7 @@ func (s *Switch) releaseJobs(held *heldJobs) {
 			s.setReleaseTimerLocked(held, j.release.time-now)
 			break
 		}
+		j.leaveQueueLocked()
 		if heap.Pop(&held.jobs); !j.hasArrived {
 			j.receiveDelay += now - j.release.holdTime
 			j.datapath = s.datapath // The agent may have restarted while j was in the receive queue.

@@ -25,3 +25,22 @@ func TestProbesUseOnlyTheCapacityThatTenantPacketsLeave(t *testing.T) {
 		}
 	}
 }
+
+func TestQueueThatIsNotServedStaysBounded(t *testing.T) {
+	q := queue{limit: QueueLimit{Capacity: 4, PacketsPerSecond: 100}}
+	var heldJobs []*job
+	now := time.Duration(0)
+	for ; now < time.Minute; now += time.Millisecond {
+		j := &job{}
+		if delay, _ := q.admitJobLocked(j, now); delay > 0 {
+			heldJobs = append(heldJobs, j)
+		}
+	}
+	if expectedCount := 2*q.limit.Capacity + maxOverdueCount; len(heldJobs) != expectedCount {
+		t.Fatalf("the queue holds %d packets, expected %d", len(heldJobs), expectedCount)
+	}
+	heldJobs[0].leaveQueueLocked()
+	if _, isAdmitted := q.admitJobLocked(&job{}, now); !isAdmitted {
+		t.Error("the queue refuses a packet after one has left, expected it to be admitted")
+	}
+}
