@@ -70,7 +70,7 @@ func TestCheckTiesTheVerdictToItsEvidenceAndTrace(t *testing.T) {
 	newUpdate := func(change func(*pb.Evidence)) *pb.TraceUpdate {
 		evidence := &pb.Evidence{
 			FormatVersion: fact.FormatVersion, Tag: 7, PacketCap: 300, TransitBound: int64(time.Second),
-			EndCause: pb.EndCause_deadline_reached, Origins: testPlan.GetOrigins(), Grants: []*pb.Grant{newGrant(1, 0, 50)},
+			EndCause: pb.EndCause_deadline_reached, Origins: testPlan.GetOrigins(), Grants: []*pb.Grant{newGrant(1, 0, 100)},
 		}
 		change(evidence)
 		return &pb.TraceUpdate{Verdict: verdict.Decide(evidence), Evidence: evidence}
@@ -80,13 +80,14 @@ func TestCheckTiesTheVerdictToItsEvidenceAndTrace(t *testing.T) {
 		t.Fatalf("state = %v, error = %v, expected a decided state", next, err)
 	}
 	for expectedError, update := range map[string]*pb.TraceUpdate{
-		"does not support":    {Verdict: &pb.Verdict{Outcome: pb.Outcome_dropped}, Evidence: valid.GetEvidence()},
-		"has tag 0":           {Verdict: valid.GetVerdict()},
-		"has tag 8":           newUpdate(func(evidence *pb.Evidence) { evidence.Tag = 8 }),
-		"has packet_cap 301":  newUpdate(func(evidence *pb.Evidence) { evidence.PacketCap = 301 }),
-		"transit_bound 1ms":   newUpdate(func(evidence *pb.Evidence) { evidence.TransitBound = int64(time.Millisecond) }),
-		"has probe true":      newUpdate(func(evidence *pb.Evidence) { evidence.Probe = true }),
-		"that was not stored": newUpdate(func(evidence *pb.Evidence) { evidence.Grants[0].PacketIds.Count = 101 }),
+		"does not support":       {Verdict: &pb.Verdict{Outcome: pb.Outcome_dropped}, Evidence: valid.GetEvidence()},
+		"has tag 0":              {Verdict: valid.GetVerdict()},
+		"has tag 8":              newUpdate(func(evidence *pb.Evidence) { evidence.Tag = 8 }),
+		"has packet_cap 301":     newUpdate(func(evidence *pb.Evidence) { evidence.PacketCap = 301 }),
+		"transit_bound 1ms":      newUpdate(func(evidence *pb.Evidence) { evidence.TransitBound = int64(time.Millisecond) }),
+		"has probe true":         newUpdate(func(evidence *pb.Evidence) { evidence.Probe = true }),
+		"grants of the evidence": newUpdate(func(evidence *pb.Evidence) { evidence.Grants[0].PacketIds.Count = 101 }),
+		"differ from the stored": newUpdate(func(evidence *pb.Evidence) { evidence.Grants[0].PacketIds.Count = 50 }),
 	} {
 		if _, err := commit.Check(testPlan, previous, update); err == nil || !strings.Contains(err.Error(), expectedError) {
 			t.Errorf("error = %v, expected %q", err, expectedError)

@@ -1,9 +1,12 @@
 package commit
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/verdict"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -26,12 +29,9 @@ func CheckVerdict(plan *pb.TracePlan, previous *pb.TraceState, update *pb.TraceU
 	case evidence.GetProbe() != plan.GetProbe():
 		return fmt.Errorf("the evidence has probe %t, expected %t", evidence.GetProbe(), plan.GetProbe())
 	}
-	for _, grant := range evidence.GetGrants() {
-		if !slices.ContainsFunc(previous.GetGrants(), func(stored *pb.Grant) bool {
-			return hasSameHolder(stored, grant) && getFirstID(stored) <= getFirstID(grant) && getEndID(grant) <= getEndID(stored)
-		}) {
-			return fmt.Errorf("the evidence has a grant from packet ID %d that was not stored", getFirstID(grant))
-		}
+	// Without a grant, or with a part of one, the evidence would not have to account for the other packet IDs.
+	if !slices.EqualFunc(evidence.GetGrants(), previous.GetGrants(), func(left, right *pb.Grant) bool { return proto.Equal(left, right) }) {
+		return errors.New("the grants of the evidence differ from the stored ones")
 	}
 	// A collector repeats its commit at each controller in turn, so a panic here would stop all of them.
 	defer func() {

@@ -158,9 +158,9 @@ func newGrantUpdate(count uint32) *pb.TraceUpdate {
 	return &pb.TraceUpdate{State: &pb.TraceState{Grants: []*pb.Grant{{Epoch: 1, PacketIds: &pb.Range{Count: count}}}}}
 }
 
-func newVerdictUpdate(plan *pb.TracePlan, endCause pb.EndCause) *pb.TraceUpdate {
+func newVerdictUpdate(plan *pb.TracePlan, endCause pb.EndCause, grants ...*pb.Grant) *pb.TraceUpdate {
 	evidence := &pb.Evidence{
-		FormatVersion: fact.FormatVersion, Tag: plan.GetTag(), PacketCap: plan.GetPacketCap(), TransitBound: int64(time.Second), Origins: plan.GetOrigins(), EndCause: endCause,
+		FormatVersion: fact.FormatVersion, Tag: plan.GetTag(), PacketCap: plan.GetPacketCap(), TransitBound: int64(time.Second), Origins: plan.GetOrigins(), EndCause: endCause, Grants: grants,
 	}
 	return &pb.TraceUpdate{Verdict: verdict.Decide(evidence), Evidence: evidence}
 }
@@ -185,14 +185,15 @@ func TestControllerEnforcesTheCapTheEvidenceAndWriteOnce(t *testing.T) {
 	if assignment := collector.waitForVersion(tag, 2); assignment.GetWriteId() != 99 || len(assignment.GetState().GetGrants()) != 1 {
 		t.Errorf("assignment = %v, expected the grant with write ID 99", assignment)
 	}
-	unsupported := newVerdictUpdate(plan, pb.EndCause_deadline_reached)
+	grants := newGrantUpdate(300).GetState().GetGrants()
+	unsupported := newVerdictUpdate(plan, pb.EndCause_deadline_reached, grants...)
 	unsupported.Verdict = &pb.Verdict{Outcome: pb.Outcome_dropped}
 	collector.propose(tag, 2, unsupported)
 	collector.expectRefusal("does not support")
 	if writeCount := countVerdictWrites(); writeCount != 0 {
 		t.Errorf("the verdict was written %d times after a refusal", writeCount)
 	}
-	collector.propose(tag, 2, newVerdictUpdate(plan, pb.EndCause_deadline_reached))
+	collector.propose(tag, 2, newVerdictUpdate(plan, pb.EndCause_deadline_reached, grants...))
 	collector.waitForVersion(tag, 3)
 	unsupported.Finished = true
 	collector.propose(tag, 3, unsupported)
