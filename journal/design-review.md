@@ -120,11 +120,11 @@ the others rest. The findings come from reading, not from runs.
 
 | finding | where | outcome |
 |---|---|---|
-| A backup left out traces without an intact copy, and a damaged inventory, with only a line in the controller's log. The command reported success and replaced the earlier file, which might be the only copy. During a move into a bucket it left out intact traces too. | `archive/backup.go`, `daemon/backup.go` | Open. |
+| A backup left out traces without an intact copy, and a damaged inventory, with only a line in the controller's log. The command reported success and replaced the earlier file, which might be the only copy. During a move into a bucket it left out intact traces too. | `archive/backup.go`, `daemon/backup.go` | Fixed: an incomplete backup gets a file of its own, and the command fails. |
 | A restore skipped the segments of a controller that did not answer. Traces that had finished after the backup vanished, or got `store_restored` as a second verdict. | `archive/objects/replicated.go` | Fixed: the restore fails, and can be run again. |
 | A controller is ready once it has its index, while its copies may take hours more. Replacing three disks in turn, each until `/readyz`, loses the archive. | `archive/read.go` | Mitigated by a step in the manual and `HoptraceArchiveCopiesMissing`. Readiness is unchanged, because such a controller serves every request. |
 | Segments from before a restore are never garbage. They outlive `--retention`, and the disk holds two archives until an operator deletes one. | `archive/manifest.go` | Open. A second restore may need them, so they could expire only by their own retention time. |
-| A stored grant may shrink without proof that its IDs were unused, a verdict's evidence may omit stored grants, and agents take any collector's grants. The controller's checks therefore stop some faulty collectors, but no hostile one, from exceeding a cap. | `commit/grants.go`, `commit/verdict.go` | Open. The manual said that a stolen collector cannot exceed a cap, and is corrected. |
+| A stored grant may shrink without proof that its IDs were unused, a verdict's evidence may omit stored grants, and agents take any collector's grants. The controller's checks therefore stop some faulty collectors, but no hostile one, from exceeding a cap. | `commit/grants.go`, `commit/verdict.go` | Partly fixed: the evidence must now have exactly the stored grants. The manual said that a stolen collector cannot exceed a cap, and is corrected. |
 | A session queues 64 reports of up to 64 MiB, so the bound is 4 GiB, and a collector may open any number of sessions. | `commitservice/session.go` | Open. It needs a faulty collector, or thousands of traces with very large evidence. |
 | A controller that was removed keeps its vote on the cluster's clock until the observer restarts. | `ownership/clock.go` | Open. It matters only if the removed clocks were wrong. |
 
