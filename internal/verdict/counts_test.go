@@ -313,3 +313,21 @@ func TestDuplicatesThatHideLossMakeCountsPartial(t *testing.T) {
 		t.Errorf("flow counts = %v, expected counts_partial", counts)
 	}
 }
+
+func TestRestartBetweenEndedEpochsIsDisclosed(t *testing.T) {
+	s := newCountedScript(20)
+	s.deliver(5)
+	ended := []*pb.EndedEpoch{{Epoch: 1, RecordCount: s.a.nextSequence, IsComplete: true}}
+	// The collector never gets a status of the second epoch.
+	s.a.evidence.CurrentEpoch, s.a.nextSequence = 2, 0
+	s.grantedCount, s.laterGrants = 5, []*pb.Grant{{Epoch: 2, PacketIds: &pb.Range{First: 5, Count: 5}}}
+	s.deliver(5)
+	ended = append(ended, &pb.EndedEpoch{Epoch: 2, RecordCount: s.a.nextSequence, IsComplete: true})
+	s.a.arm(10*second, 11*second)
+	s.reports[len(s.reports)-1].status.EndedEpochs = ended
+	s.finish(s.b, s.c)
+	interruptions := verdict.Decide(s.buildEvidence(t, s.reports)).GetDirections()[0].GetInterruptions()
+	if !slices.ContainsFunc(interruptions, func(restart *pb.Interruption) bool { return restart.GetPeriod().GetStart().AsDuration() < 1500*millisecond }) {
+		t.Errorf("interruptions = %v, expected a restart of a after the mark of 1.4 s", interruptions)
+	}
+}

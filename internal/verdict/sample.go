@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -76,6 +77,32 @@ func findRestartInterval(analysis *proof.Analysis, restart *fact.Fact) fact.Inte
 	return interval.Extend(fact.Interval{Start: startTime, End: startTime})
 }
 
+// listEarlierRestarts returns the times between the marks of consecutive ended epochs of hop. A collector that was not
+// connected to those epochs has no fact about their starts.
+func listEarlierRestarts(analysis *proof.Analysis, hop *fact.Hop) (gaps []fact.Interval) {
+	var spans []fact.Interval
+	for _, epoch := range hop.Epochs {
+		span := fact.Always
+		for _, trail := range analysis.Evidence.GetTrails() {
+			if epoch.HasEnded() && slices.ContainsFunc(trail.GetSteps(), func(step *pb.Step) bool { return analysis.GetEpoch(step) == epoch }) {
+				span = span.Extend(analysis.FindMarkInterval(trail.GetSteps()))
+			}
+		}
+		if _, isKnown := span.Start.Estimate(); isKnown {
+			spans = append(spans, span)
+		}
+	}
+	slices.SortFunc(spans, func(left, right fact.Interval) int {
+		leftStart, _ := left.Start.Estimate()
+		rightStart, _ := right.Start.Estimate()
+		return cmp.Compare(leftStart, rightStart)
+	})
+	for index := 1; index < len(spans); index++ {
+		gaps = append(gaps, fact.Interval{Start: spans[index-1].End, End: spans[index].Start})
+	}
+	return gaps
+}
+
 // addInterruptions lists the restarts that the flow counts do not bridge, and the stalls of the first hops.
 func addInterruptions(analysis *proof.Analysis, result *pb.DirectionResult, sampleInterval fact.Interval) {
 	isBridged := result.GetFlowCounts().GetCoverage() == pb.CountCoverage_counts_complete
@@ -93,16 +120,18 @@ func addInterruptions(analysis *proof.Analysis, result *pb.DirectionResult, samp
 	}
 	listed = append(listed, middleRestarts...)
 	for index, cause := range listed {
-		reason, interval := pb.InconclusiveReason_hop_stalled, cause.Valid
+		reason, intervals := pb.InconclusiveReason_hop_stalled, []fact.Interval{cause.Valid}
 		if cause.Kind == fact.Restarted {
-			reason, interval = pb.InconclusiveReason_hop_restarted, findRestartInterval(analysis, cause)
+			reason, intervals = pb.InconclusiveReason_hop_restarted, append(listEarlierRestarts(analysis, cause.Epoch.Hop), findRestartInterval(analysis, cause))
 		}
-		if slices.Index(listed, cause) < index || !interval.MayOverlap(sampleInterval) {
-			continue
-		}
-		addInterruption(result, &pb.Interruption{Reason: reason, SwitchId: cause.SwitchID, Period: newPeriod(analysis, interval)})
-		if cause.Kind == fact.Restarted && isBridged {
-			result.FlowCounts.Coverage = pb.CountCoverage_counts_partial
+		for _, interval := range intervals {
+			if slices.Index(listed, cause) < index || !interval.MayOverlap(sampleInterval) {
+				continue
+			}
+			addInterruption(result, &pb.Interruption{Reason: reason, SwitchId: cause.SwitchID, Period: newPeriod(analysis, interval)})
+			if cause.Kind == fact.Restarted && isBridged {
+				result.FlowCounts.Coverage = pb.CountCoverage_counts_partial
+			}
 		}
 	}
 }

@@ -48,6 +48,8 @@ type script struct {
 	unmarkedCount uint64
 	hints         []*pb.HopEvidence
 	outages       []*pb.Interval
+	// laterGrants follow those of the first epoch.
+	laterGrants []*pb.Grant
 	filter        *pb.PacketFilter
 }
 
@@ -220,6 +222,7 @@ func (s *script) buildEvidence(t testing.TB, reports []report) *pb.Evidence {
 			{Epoch: 1, PacketIds: &pb.Range{First: s.discoveryCount, Count: s.grantedCount - s.discoveryCount}},
 		}
 	}
+	summary.Grants = append(summary.Grants, s.laterGrants...)
 	log.Summarize(summary)
 	return log.Seal(summary)
 }
