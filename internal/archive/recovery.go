@@ -40,12 +40,8 @@ func (s *tagSet) has(tag uint64) bool { return s.words[tag/64]&(1<<(tag%64)) != 
 
 // listSurvivors finds the segments that may have traces which finished after the backup, those of its own archive first.
 func (r *restoreSession) listSurvivors(ctx context.Context) error {
-	files, err := r.config.Objects.List(ctx)
-	if err != nil {
-		return err
-	}
 	r.archivedTags = tagSet{minTag: math.MaxUint64, words: map[uint64]uint64{}}
-	for _, file := range files {
+	for _, file := range r.files {
 		// Earlier lifetimes have lower IDs, and ended before the backup.
 		named, isValid := segment.ParseName(file.Name)
 		if !isValid || named.GetArchiveId() < r.sourceID || named.GetArchiveId() == r.sourceID && named.GetEndPosition() <= r.sourceEnd {

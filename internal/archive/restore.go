@@ -12,6 +12,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/curiocloud/hoptrace/internal/archive/objects"
 	"github.com/curiocloud/hoptrace/internal/store"
 	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
@@ -42,9 +43,14 @@ func (a *Archive) Restore(ctx context.Context, input io.Reader) (recoveredCount 
 	if len(ranges) == 0 {
 		return 0, fmt.Errorf("%w: its first record has no tag ranges", ErrInvalidBackup)
 	}
+	// This precedes the first write, so that a controller that does not answer leaves the store unchanged.
+	files, err := a.config.Objects.List(ctx)
+	if err != nil {
+		return 0, fmt.Errorf("look for surviving segments: %w", convertError(err))
+	}
 	session := &restoreSession{
 		Archive: a, format: layout.RestoringFormatPrefix + cryptorand.Text(), version: (1+rand.Int64N(1<<30))<<layout.RestoreVersionShift + 1,
-		sourceID: uint64(ranges.GetCurrent().Start), storedTraces: map[mark.Tag][]byte{},
+		sourceID: uint64(ranges.GetCurrent().Start), storedTraces: map[mark.Tag][]byte{}, files: files,
 	}
 	if err := session.begin(ctx, ranges); err != nil {
 		return 0, err
@@ -76,7 +82,9 @@ type restoreSession struct {
 	storedTraces map[mark.Tag][]byte
 	// archivedTags has those of the new archive that a surviving segment may have too.
 	archivedTags tagSet
-	survivors    []*survivor
+	// files is the content of Config.Objects before the restore.
+	files     []objects.Object
+	survivors []*survivor
 
 	// pending and batch are written when they are full.
 	pending      []clientv3.Op

@@ -277,3 +277,16 @@ func TestAlertRulesFire(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreNeedsEveryControllerUntilItIsRemoved(t *testing.T) {
+	t.Parallel()
+	original := startTestCluster(t, 1)
+	original.importInventory()
+	original.run("backup saved")
+	cluster := startTestCluster(t, 3)
+	cluster.controllers[2].terminate()
+	cluster.waitForOutput("restore "+original.getPath("saved"), "hoptrace member remove")
+	cluster.waitForOutput("member remove c2", "Removed")
+	cluster.waitForOutput("restore "+original.getPath("saved"), "Restored")
+	cluster.run("inventory get vm-1")
+}

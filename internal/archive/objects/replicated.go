@@ -126,7 +126,8 @@ func (r *Replicated) List(ctx context.Context) ([]Object, error) {
 	for _, baseURL := range r.ListPeers() {
 		remote, err := peer{r.Client, baseURL}.list(ctx)
 		if err != nil {
-			return nil, fmt.Errorf("list the segments of controller %s: %w", baseURL, err)
+			return nil, fmt.Errorf("list the segments of controller %s (start it, or if it is permanently lost, "+
+				"run hoptrace member remove or, with an external etcd, drop it from --initial-cluster): %w", baseURL, err)
 		}
 		files = append(files, remote...)
 	}
