@@ -68,3 +68,24 @@ settings for the second phase, are what is left to try.
 | Three controllers on separate VMs with 1,000 IOPS, 100 traces/s; 16 power losses of all and 31 of one, at random times in 6 minutes | 42,000 traces read again by ID, key and list; all gates zero. The step that each loss hit was not recorded |
 | `retention`, `retention-bucket`: 36,000 traces, 8 MiB | All gates zero, no refusal without a fault; 6.6 and 7.5 minutes |
 | `sustained` at scale 0.1 for 13 minutes, retention 5 minutes | Memory flat at 2.1 to 2.3 GiB for all nodes, etcd at 21 to 26 MiB. Acknowledgement p99 about 75 ms, but 0.5 to 1.1 s in three of 39 periods, unexplained. Half of a follower's heap is Raft entries |
+
+## Incomplete backups, and the segments of earlier archives
+
+A review by reading found three faults. Each was reproduced by a test before its fix.
+
+**A backup omitted lost traces in silence and replaced the previous file.** The test also found that it omitted lost evidence, and intact traces during a move into a bucket.
+
+| option | outcome |
+|---|---|
+| Fail the backup | One damaged block would stop all backups for the whole retention |
+| A count in the last message | A client that does not know the field still replaces the file |
+| End the complete stream with `DATA_LOSS` (chosen) | Any client fails safely. The command keeps the stream under a new name with a time, since an earlier incomplete backup may hold an only copy too |
+
+Waiting for `confirmLoss` alone does not cover a move: it lasts a minute, and an upload can take hours. Reads now try the local copy first and the bucket second; in the other order, an upload between
+the two would hide the file. The wait remains for a segment that only another controller has. Evidence that was archived as damaged is not counted, or every backup after a restore would be incomplete.
+
+**A restore ignored a controller that did not answer.** It now lists the files before its first write, so a refusal leaves the store serving. A flag to skip controllers was not needed: removing the member does that.
+
+**Segments from before a restore never expired.** Deleting them right after the restore was rejected: a restore of the wrong backup can be redone only while they exist. They expire by the time in their own directory,
+against the earlier of the retention clock and the wall clock. A store that has archived nothing deletes none, because its clock was just taken from a wall clock that may be wrong. Comparing archive IDs
+does not work: a failed restore can have a higher ID than the one that succeeds. Left open: their evidence is not removed at `--evidence-retention`, and `hoptrace status` does not count their size.

@@ -179,7 +179,7 @@ func (w *archiver) buildSegment(ctx context.Context, current *view) (file *segme
 	if len(tags) == 0 {
 		return nil, false, nil
 	}
-	now, err := w.store.ReadLatestTime(ctx)
+	_, now, err := w.store.ReadTimeBounds(ctx)
 	if err != nil {
 		return nil, false, err
 	}

@@ -85,7 +85,7 @@ func (v *view) compareHead() clientv3.Cmp {
 }
 
 // isGarbage reports whether name is a file of this archive that no manifest from v on can list. Files of other archives
-// are never garbage: a restore may need them.
+// are left to survivorExpirer: a restore may need them.
 func (v *view) isGarbage(name string) bool {
 	file, isValid := segment.ParseName(name)
 	if !isValid || file.GetArchiveId() != v.head.GetArchiveId() || v.hasSegment(file) {

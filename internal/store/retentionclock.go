@@ -35,15 +35,17 @@ func (s *Store) AdvanceRetentionClock(ctx context.Context, wallTime time.Time, e
 	return time.UnixMilli(min(milliseconds, wallTime.UnixMilli())), err
 }
 
-// ReadLatestTime returns the later of the stored clock and the wall clock. It is too early only if both are.
-func (s *Store) ReadLatestTime(ctx context.Context) (time.Time, error) {
+// ReadTimeBounds returns the stored clock and the wall clock in ascending order. The true time is between them unless
+// both are wrong. earliest is zero while no clock is stored.
+func (s *Store) ReadTimeBounds(ctx context.Context) (earliest, latest time.Time, err error) {
 	response, err := s.Read(ctx, clientv3.OpGet(layout.RetentionClockKey))
 	if err != nil {
-		return time.Time{}, err
+		return time.Time{}, time.Time{}, err
 	}
-	milliseconds := time.Now().UnixMilli()
-	if value := kv.GetValue(response.Responses[0]); len(value) == 8 {
-		milliseconds = max(milliseconds, int64(binary.BigEndian.Uint64(value)))
+	wall, value := time.Now().UnixMilli(), kv.GetValue(response.Responses[0])
+	if len(value) != 8 {
+		return time.Time{}, time.UnixMilli(wall), nil
 	}
-	return time.UnixMilli(milliseconds), nil
+	stored := int64(binary.BigEndian.Uint64(value))
+	return time.UnixMilli(min(wall, stored)), time.UnixMilli(max(wall, stored)), nil
 }
