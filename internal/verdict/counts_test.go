@@ -327,7 +327,9 @@ func TestRestartBetweenEndedEpochsIsDisclosed(t *testing.T) {
 	s.reports[len(s.reports)-1].status.EndedEpochs = ended
 	s.finish(s.b, s.c)
 	interruptions := verdict.Decide(s.buildEvidence(t, s.reports)).GetDirections()[0].GetInterruptions()
-	if !slices.ContainsFunc(interruptions, func(restart *pb.Interruption) bool { return restart.GetPeriod().GetStart().AsDuration() < 1500*millisecond }) {
+	if !slices.ContainsFunc(interruptions, func(restart *pb.Interruption) bool {
+		return restart.GetPeriod().GetStart().AsDuration() < 1500*millisecond
+	}) {
 		t.Errorf("interruptions = %v, expected a restart of a after the mark of 1.4 s", interruptions)
 	}
 }

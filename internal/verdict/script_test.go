@@ -50,7 +50,7 @@ type script struct {
 	outages       []*pb.Interval
 	// laterGrants follow those of the first epoch.
 	laterGrants []*pb.Grant
-	filter        *pb.PacketFilter
+	filter      *pb.PacketFilter
 }
 
 type scriptHop struct {
