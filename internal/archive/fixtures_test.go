@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -48,10 +49,12 @@ type testNode struct {
 	config archive.Config
 	// wrapObjects, if it is set, injects faults into the objects of the next start.
 	wrapObjects func(objects.Store) objects.Store
-	// handler is nil while the node is stopped.
-	handler     atomic.Pointer[http.Handler]
 	peerURL     string
 	stopArchive func()
+
+	handlerMutex sync.RWMutex // Guards handler. Each request holds the read lock until it has been served.
+	// handler is nil while the node is stopped.
+	handler http.Handler
 }
 
 // newCluster returns nodes that are not started.
@@ -62,8 +65,10 @@ func newCluster(t testing.TB, etcdConfig *embed.Config, nodeCount int, config ar
 		node := &testNode{testCluster: cluster, store: storetest.Open(t, cluster.client), config: config}
 		node.config.Name, node.config.Directory = fmt.Sprint("c", number), t.TempDir()
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if handler := node.handler.Load(); handler != nil {
-				(*handler).ServeHTTP(writer, request)
+			node.handlerMutex.RLock()
+			defer node.handlerMutex.RUnlock()
+			if node.handler != nil {
+				node.handler.ServeHTTP(writer, request)
 			} else {
 				http.Error(writer, "the controller is stopped", http.StatusBadGateway)
 			}
@@ -110,13 +115,20 @@ func (n *testNode) start() {
 	if n.wrapObjects != nil {
 		config.Objects = n.wrapObjects(config.Objects)
 	}
-	n.handler.Store(new(objects.NewHandler(local)))
+	n.setHandler(objects.NewHandler(local))
 	n.Archive, n.stopArchive = archivetest.Start(n.t, config)
-	n.t.Cleanup(func() { n.handler.Store(nil) })
+	n.t.Cleanup(func() { n.setHandler(nil) })
+}
+
+// setHandler waits for the requests in flight. A PUT writes to the node's directory even after its sender has cancelled it.
+func (n *testNode) setHandler(handler http.Handler) {
+	n.handlerMutex.Lock()
+	defer n.handlerMutex.Unlock()
+	n.handler = handler
 }
 
 func (n *testNode) stop() {
-	n.handler.Store(nil)
+	n.setHandler(nil)
 	n.stopArchive()
 }
 
