@@ -93,6 +93,8 @@ type Tracer struct {
 	writeTime time.Duration
 	// outages are the periods in which the trace was not served.
 	outages []*pb.Interval
+	// startDelay, unless it is nil, is shorter than timing.minOutage but has left too little of a short deadline for a sample.
+	startDelay *pb.Interval
 
 	log      evidence.Log
 	sessions []*session
@@ -128,7 +130,11 @@ func New(now time.Duration, config Config) *Tracer {
 	}
 	t.ending = ending{dueTime: t.deadline - min(timing.commitMargin, duration/10), closeTime: unset, stopTime: unset, drainTime: unset}
 	t.attachment = attachment{startTime: unset, writeTime: unset, leasedStartTime: t.deadline}
-	if len(config.State.GetGrants()) > 0 {
+	hasGrants := len(config.State.GetGrants()) > 0
+	if !hasGrants && now > t.computeLatestStart() && now-config.SubmitTime < timing.minOutage {
+		t.startDelay = &pb.Interval{Start: int64(config.SubmitTime), End: int64(now)}
+	}
+	if hasGrants || t.startDelay != nil {
 		t.ending.dueTime = max(t.ending.dueTime, now+timing.takeoverTime)
 	}
 	// A first driver that had served the trace would have committed a verdict by the deadline.
@@ -169,6 +175,14 @@ func (t *Tracer) noteOutage(startTime time.Duration) bool {
 	t.outages = append(t.outages[max(0, len(t.outages)+1-maxOutageCount):], &pb.Interval{Start: int64(startTime), End: int64(t.now)})
 	t.ending.dueTime, t.review.isStale = max(t.ending.dueTime, t.now+timing.takeoverTime), true
 	return true
+}
+
+// noteStartDelay records t.startDelay as the first outage once an origin has answered. If none does, an earlier start
+// would not have got a sample either.
+func (t *Tracer) noteStartDelay() {
+	if t.startDelay != nil && len(t.outages) == 0 && t.hasOrigin(func(o *origin) bool { return o.session.status != nil }) {
+		t.outages, t.review.isStale = []*pb.Interval{t.startDelay}, true
+	}
 }
 
 // HandleState reports the stored state, or nil if the trace is no longer active. An outdated version is ignored.
@@ -268,6 +282,7 @@ func (t *Tracer) Advance(now time.Duration) Actions {
 
 // drive takes the trace toward its verdict.
 func (t *Tracer) drive() {
+	t.noteStartDelay()
 	t.extendLeases()
 	t.lookForNIC()
 	t.stopOrigins()

@@ -138,3 +138,21 @@ func TestShortDeadlineAccountsForEveryID(t *testing.T) {
 		}
 	}
 }
+
+// An election in the store can delay the assignment by most of a short deadline, or by more than all of it.
+func TestLateStartBlamesOnlyAnUnreachableOrigin(t *testing.T) {
+	for startTime := 600 * time.Millisecond; startTime < 2*time.Second; startTime += 50 * time.Millisecond {
+		for isUnreachable, expected := range map[bool]string{true: "inconclusive hop_unreachable s0", false: "inconclusive tracer_unavailable"} {
+			n := newNetwork(t, true)
+			n.plan.Deadline, n.plan.Window = durationpb.New(time.Second), durationpb.New(500*time.Millisecond)
+			for _, s := range n.switches {
+				s.armingDelay, s.recordDelay = 10*time.Millisecond, 10*time.Millisecond
+			}
+			n.now, n.switches[0].isUnreachable = startTime, isUnreachable
+			n.run()
+			if actual, maxWait := describe(n.verdict), max(time.Second, startTime+100*time.Millisecond); actual != expected || n.verdictTime > maxWait {
+				t.Errorf("start at %s: verdict = %q after %s, expected %q within %s", startTime, actual, n.verdictTime, expected, maxWait)
+			}
+		}
+	}
+}
