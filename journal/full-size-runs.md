@@ -52,6 +52,17 @@ The retention of 90 s was chosen so that expiry runs within 3 minutes. Waits rea
 
 At 1,000 a second the run passed. One stall near 148 s, whose cause was not examined, sets its acknowledgement p99. The release held 1,650 longer traces a second for 40 s on such machines, without an archive or an audit log.
 
+## Against ae698d2
+
+93637b0 against ae698d2 on one 32-core VM; docs/performance.md has the table. The arrivals were cut to 65 s so that six runs fit into 15 minutes. Both used 93637b0's lab, so ae698d2's collectors talked to the new agents, and the
+new checker judged them. At the same arrival rate ae698d2 had 7,400 to 8,100 traces marking and the new code 5,300, because it ends them sooner.
+
+The host made the VM's processors wait for 551, 61 and 3 s in ae698d2's runs, and for 336, 5 and 57 s in the new code's. ae698d2's two wrong verdicts came in the starved run: `no_loss` for flows that lost 4 of about 367 packets,
+while full sockets lost 102,518 datagrams.
+
+The rewrite was meant to halve the CPU time of a trace, and did not: the median rose from 11.1 to 13.9 ms, and the ranges overlap only through the starved run. The collectors cost about the same or a little less, for a quarter fewer datagrams.
+The controllers cost 1.5 to 1.8 times as much. They now check every proposal, archive every trace and write an audit log; what each adds by itself was not measured.
+
 ## What the runs cost
 
 After the last verdict of a 220 s scenario, the final reads and the judging take 2 to 4 minutes on 8 cores. With `--history`, `incident` needed 23 GB of memory, and the file of `peak-failover` had 5.5 GB.
