@@ -104,8 +104,8 @@ func (s *Store) FindTrace(ctx context.Context, idempotency Idempotency) (*pb.Tra
 func (s *Store) CloseSubmission(ctx context.Context, idempotency Idempotency) (*pb.Trace, error) {
 	operations, byteCount := kv.NewPuts([]layout.KeyValue{{Key: idempotency.formatClosedKey(), Value: layout.EncodeUint64(uint64(time.Now().UnixMilli()))}})
 	response, err := s.Commit(ctx, kv.Write{
-		Txn:         clientv3.OpTxn([]clientv3.Cmp{kv.CompareAbsent(idempotency.formatKey())}, operations, nil),
-		ConflictKey: idempotency.formatKey(), ByteCount: byteCount,
+		Txn:          clientv3.OpTxn([]clientv3.Cmp{kv.CompareAbsent(idempotency.formatKey())}, operations, nil),
+		ConflictKeys: []string{idempotency.formatKey()}, ByteCount: byteCount,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("close the submission: %w", err)

@@ -2,8 +2,11 @@ package store_test
 
 import (
 	"errors"
+	"strconv"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/curiocloud/hoptrace/internal/store"
 	"github.com/curiocloud/hoptrace/internal/store/storetest"
@@ -26,4 +29,26 @@ func TestClosedSubmissionIsKeptForAnHour(t *testing.T) {
 	requireNoError(t, s.RemoveClosedSubmissions(t.Context(), time.Now().Add(70*time.Minute)))
 	_, err = submitTrace(t.Context(), s, submission)
 	requireNoError(t, err)
+}
+
+// A creation that timed out is sent again, while the collector of its trace already commits.
+func TestRepeatedCreationDoesNotFailTheBatchOfAnUpdate(t *testing.T) {
+	t.Parallel()
+	s := storetest.Start(t)
+	var writers errgroup.Group
+	for index := range 30 {
+		submission := newSubmission("vm-1")
+		var err error
+		submission.Idempotency, err = store.NewIdempotency("support", strconv.Itoa(index), submission.Request)
+		requireNoError(t, err)
+		reserved, err := s.ReserveTag(t.Context())
+		requireNoError(t, err)
+		writers.Go(func() error {
+			_, _, err := s.CreateTrace(t.Context(), reserved, submission)
+			writers.Go(func() error { return s.CancelTrace(t.Context(), reserved.Tag) })
+			_, _, repeatErr := s.CreateTrace(t.Context(), reserved, submission)
+			return errors.Join(err, repeatErr)
+		})
+	}
+	requireNoError(t, writers.Wait())
 }

@@ -69,6 +69,8 @@ func (s *Store) CreateTrace(ctx context.Context, reserved ReservedTag, submissio
 	if stored.IdempotencyHash != nil {
 		conflictKey = submission.Idempotency.formatKey()
 	}
+	// A creation that timed out is sent again although it may have been applied, so it can meet an update of its trace.
+	conflictKeys := []string{conflictKey, layout.FormatTagKey(layout.ActivePrefix, tag)}
 	conditions := []clientv3.Cmp{kv.CompareAbsent(conflictKey)}
 	if submission.Idempotency.SubmissionID != 0 {
 		closedKey := submission.Idempotency.formatClosedKey()
@@ -79,11 +81,11 @@ func (s *Store) CreateTrace(ctx context.Context, reserved ReservedTag, submissio
 		guard, guardKey = append(guard, fence.compareRemoved(reserved)), guardKey+layout.EncodeUint64(fence.ArchiveID)+layout.EncodeUint64(fence.EndPosition)
 	}
 	response, err := s.Commit(ctx, kv.Write{
-		Txn: clientv3.OpTxn(conditions, operations, nil), Guard: guard, GuardKey: guardKey, ConflictKey: conflictKey, ByteCount: byteCount,
+		Txn: clientv3.OpTxn(conditions, operations, nil), Guard: guard, GuardKey: guardKey, ConflictKeys: conflictKeys, ByteCount: byteCount,
 	})
 	if err == nil && !response.GetSucceeded() { // This is rare, so only a second attempt carries the reads that tell the cause.
 		response, err = s.Commit(ctx, kv.Write{
-			Txn: clientv3.OpTxn(slices.Concat(conditions, guard), operations, fallbacks), ConflictKey: conflictKey, ByteCount: byteCount,
+			Txn: clientv3.OpTxn(slices.Concat(conditions, guard), operations, fallbacks), ConflictKeys: conflictKeys, ByteCount: byteCount,
 		})
 	}
 	if err != nil {

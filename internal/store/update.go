@@ -169,8 +169,8 @@ func (s *Store) buildWrite(ctx context.Context, change *traceChange, fallbacks .
 		operations = append(operations, clientv3.OpDelete(key))
 	}
 	request := kv.Write{
-		Txn:         clientv3.OpTxn(previous.value.CompareUnchanged(key), operations, fallbacks),
-		ConflictKey: key, ByteCount: byteCount + min(len(previous.value), layout.MaxComparedValueBytes),
+		Txn:          clientv3.OpTxn(previous.value.CompareUnchanged(key), operations, fallbacks),
+		ConflictKeys: []string{key}, ByteCount: byteCount + min(len(previous.value), layout.MaxComparedValueBytes),
 	}
 	if previous.State.GetDecided() {
 		request.MaxDelay = kv.BackgroundWriteDelay

@@ -33,9 +33,9 @@ const (
 // Write is a transaction of at most MaxNestedOperationCount operations.
 type Write struct {
 	Txn clientv3.Op
-	// ConflictKey is equal for any two writes that change the same key. etcd rejects those in one request.
-	ConflictKey string
-	ByteCount   int
+	// Any two writes that change the same key share one of their ConflictKeys. etcd rejects those in one request.
+	ConflictKeys []string
+	ByteCount    int
 	// MaxDelay is how long the write may wait before it starts a batch by itself.
 	MaxDelay time.Duration
 	// Guard has further conditions, which are compared once for all writes of a batch with the same GuardKey. If they do
@@ -188,11 +188,13 @@ func (b *batcher) takeBatchLocked() []*queuedWrite {
 	for _, queued := range b.queue {
 		isFull := len(batch) == MaxNestedOperationCount || len(batch) > 0 && byteCount+queued.ByteCount > maxBatchBytes
 		switch {
-		case isFull || conflictKeys[queued.ConflictKey]:
+		case isFull || slices.ContainsFunc(queued.ConflictKeys, func(key string) bool { return conflictKeys[key] }):
 			remaining = append(remaining, queued)
 		case queued.ctx.Err() == nil:
 			batch = append(batch, queued)
-			conflictKeys[queued.ConflictKey] = true
+			for _, key := range queued.ConflictKeys {
+				conflictKeys[key] = true
+			}
 			byteCount += queued.ByteCount
 		}
 	}
