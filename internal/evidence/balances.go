@@ -55,8 +55,10 @@ func (s *summarizer) addBalances() {
 		// Duplicates at one point of a path take the places of the packets that another loses.
 		sums := s.imbalances[balance.GetDirection()]
 		hidesLoss := sums.hasSurplus && isUncertain(sums.deficit-int64(balance.GetMissingCount()), int64(balance.GetEnteredCount()), int64(balance.GetMissingCount()))
+		// Without the first hop's clock, the sample's period starts at the submission, before the counts.
+		isUndated := !s.log.epochs[balance.GetFromEpochIndex()].clock.IsKnown()
 		balance.IsPartial = balance.IsPartial || hasFragments ||
-			(balance.GetScope() == pb.CountScope_path_scope && (hidesLoss || slices.Contains(s.uncountedDirections, balance.GetDirection())))
+			(balance.GetScope() == pb.CountScope_path_scope && (hidesLoss || isUndated || slices.Contains(s.uncountedDirections, balance.GetDirection())))
 	}
 }
 
