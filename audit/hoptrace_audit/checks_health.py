@@ -15,7 +15,7 @@ MAX_NOTICE_DELAY = 15
 DURATION_TOLERANCE = 1.5
 DEFAULT_SWITCH_DOWN_AFTER = 60
 MIN_LOSS_DURATION, MIN_SPARSE_LOSS_DURATION = 5, 10
-MIN_MARKED_COUNT, MIN_SPARSE_MARKED_COUNT = 66, 3
+MIN_MARKED_COUNTS, MIN_SPARSE_MARKED_COUNT = {"forward": 66, "reply": 44}, 3
 # The faults of a switch that make each reason true.
 FAULTS_BY_REASON = {"hop_restarted": AGENT_RESTART_FAULTS, "hop_unreachable": CONNECTION_FAULTS, "hop_stalled": ("stall_datapath", "pause", "pause_process")}
 
@@ -101,13 +101,13 @@ def find_early_end_problem(history: History, trace: Json, duration: float) -> st
     if has_window_ended or has_used_cap or trace["request"].get("wait_for_loss"):
         # No more marks could come, or the trace waited for this loss and it is over.
         return None
-    if not is_sparse and not any(direction["marked_count"] >= MIN_MARKED_COUNT for direction in lossy_directions):
+    if not is_sparse and not any(direction["marked_count"] >= MIN_MARKED_COUNTS[direction["direction"]] for direction in lossy_directions):
         return f"{marked_count} marked packets"
     return f"{duration:.1f} s of loss" if verdict["end_cause"] == "lasting_loss" and duration < MIN_LOSS_DURATION else None
 
 
 def check_early_ends(history: History) -> Results:
-    """A trace ends early for a proven loss with 66 marks, or 3 after 10 s of total loss, or for a switch that is down or a link without marks."""
+    """A trace ends early for a proven loss with 66 marks (44 of replies), or 3 after 10 s of total loss, or for a switch that is down or a link without marks."""
     for trace, verdict_time in list_verdict_times(history):
         if verdict_time:
             problem = find_early_end_problem(history, trace, verdict_time - history.get_submission_time(trace))

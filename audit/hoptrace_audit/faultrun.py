@@ -133,7 +133,7 @@ SWITCH_CLOCK_PLAN = FaultPlan("switch_clocks", (SWITCH_CLOCK_FAULTS,), UNIFORM_M
 TRAFFIC_PLAN = FaultPlan("traffic", (TRAFFIC_FAULTS,), SMALL_CAP_MIX, 12, generate_traffic_flows, has_capture=True, flow_count=54,
                          switch_process_count=6)
 HEALTH_PLAN = FaultPlan("health", (HEALTH_FAULTS,), SKEWED_MIX, 6, network.generate_varied_flows, has_capture=True, switch_down_after=20)
-PEAK_PLAN = FaultPlan("peak", (PEAK_FAULTS,), PEAK_MIX, 80, flow_count=204)
+PEAK_PLAN = FaultPlan("peak", (PEAK_FAULTS,), PEAK_MIX, 130, flow_count=204)
 
 
 def inject_faults(lab: Lab, schedule: Schedule) -> None:
