@@ -1,8 +1,6 @@
 package fact
 
 import (
-	"slices"
-
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -42,14 +40,6 @@ func (s *Set) CheckNoCountedLoss(direction pb.Direction) Result {
 	return Result{}
 }
 
-// hasCounterpartAcrossRestart reports whether the upstream counter of balance was compared with two epochs of one switch.
-func (s *Set) hasCounterpartAcrossRestart(balance *pb.CountBalance) bool {
-	return slices.ContainsFunc(s.Evidence.GetBalances(), func(other *pb.CountBalance) bool {
-		return other.GetScope() == balance.GetScope() && other.GetFromEpochIndex() == balance.GetFromEpochIndex() &&
-			other.GetToEpochIndex() != balance.GetToEpochIndex() && s.Epochs[other.GetToEpochIndex()].Hop == s.Epochs[balance.GetToEpochIndex()].Hop
-	})
-}
-
 // locateCountedLoss returns a fact about the hop or link that misses most of missingCount packets. What no balance
 // accounts for was lost around a hop that restarted, if there is one.
 func (s *Set) locateCountedLoss(direction pb.Direction, missingCount uint64) *Fact {
@@ -69,7 +59,7 @@ func (s *Set) locateCountedLoss(direction pb.Direction, missingCount uint64) *Fa
 				cause.PeerID = from.GetSwitchId()
 			}
 		}
-		if from != to && s.hasCounterpartAcrossRestart(balance) && (bridge.PeerID == "" || balance.GetHopIndex() < firstIndex) {
+		if from != to && to.FindCause(Always, Restarted) != nil && (bridge.PeerID == "" || balance.GetHopIndex() < firstIndex) {
 			bridge.PeerID, bridge.Detail, firstIndex = from.GetSwitchId(), to.GetSwitchId()+" restarted, so the counters of its neighbours were compared", balance.GetHopIndex()
 		}
 		if from != to && from.FindCause(Always, Restarted) != nil && balance.GetHopIndex() >= lastIndex {

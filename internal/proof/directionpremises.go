@@ -128,7 +128,8 @@ var pathNotStalled = premise[directionQuestion]{"PathNotStalled", pb.Inconclusiv
 var pathUninterrupted = premise[directionQuestion]{"PathUninterrupted", pb.InconclusiveReason_hop_restarted, func(q *directionQuestion) fact.Result {
 	counts := q.SumCounts(q.sample)
 	uncountedCount := q.sample.MatchedCount - min(q.sample.MatchedCount, counts.GetEnteredCount())
-	if counts.GetCoverage() != pb.CountCoverage_counts_partial || uncountedCount < max(fact.MinCountedLoss, q.sample.MatchedCount/uncountedDivisor) {
+	if len(q.Evidence.GetBalances()) == 0 || counts.GetCoverage() == pb.CountCoverage_counts_complete ||
+		uncountedCount < max(fact.MinCountedLoss, q.sample.MatchedCount/uncountedDivisor) {
 		return fact.Result{}
 	}
 	sampled := q.FindSampleInterval(q.sample)

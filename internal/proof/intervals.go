@@ -7,11 +7,23 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// FindMarkInterval returns the times of the first of steps whose clock is known. A collector that takes over has no clock
-// for an epoch that had ended.
+// FindMarkInterval returns the times of the first of steps. A collector that takes over has no clock for an epoch that had
+// ended. The next known clock then dates them, by whichever of the first and the last packet was delayed less.
 func (a *Analysis) FindMarkInterval(steps []*pb.Step) fact.Interval {
 	index := slices.IndexFunc(steps, func(step *pb.Step) bool { return a.GetEpoch(step).Clock.IsKnown() })
-	return a.GetInterval(steps[max(0, index)])
+	interval := a.GetInterval(steps[max(0, index)])
+	if span := steps[0].GetTimeSpan(); index > 0 && steps[index].GetTimeSpan() >= span {
+		interval.End = interval.Start.Add(span)
+	} else if index > 0 {
+		interval.Start = interval.End.Add(-span)
+	}
+	return interval
+}
+
+// precedesRestart reports whether instant is provably before the current agent of hop started.
+func precedesRestart(hop *fact.Hop, instant fact.Time) bool {
+	current := hop.FindCurrentEpoch()
+	return current != nil && instant.Precedes(current.NewTime(current.GetAgentStartTime()))
 }
 
 // FindSampleInterval returns the time from the first mark of the sample until marking ended. Without a mark, it starts
@@ -23,8 +35,8 @@ func (a *Analysis) FindSampleInterval(sample *Sample) fact.Interval {
 			continue
 		}
 		interval := a.FindMarkInterval(group.Steps)
-		if !a.GetEpoch(group.Steps[0]).Clock.IsKnown() {
-			// A later hop may have logged the packets long after their marking.
+		if epoch := a.GetEpoch(group.Steps[0]); !epoch.Clock.IsKnown() && !precedesRestart(epoch.Hop, interval.End) {
+			// The next hop logged the packets long after their marking, or has no clock either.
 			interval.Start = fact.NewCollectorTime(a.Evidence.GetSubmitTime())
 		}
 		marked = marked.Extend(interval)

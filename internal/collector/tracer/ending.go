@@ -147,6 +147,10 @@ func (t *Tracer) isSettled() bool {
 	if r.needsSighting {
 		return e.drainTime != unset && (!t.isSecondDriver() || t.now >= e.drainTime+timing.secondDriverEndDelay)
 	}
+	// The flow counts, which can rule out no_loss, are in the first hop's records.
+	if !r.hasMissingPacket && t.hasOrigin(func(o *origin) bool { return o.sampler.GetMarkedCount() > 0 && t.awaitsLastMarks(o) }) {
+		return false
+	}
 	return t.now >= e.closeTime+timing.pathTimeout || !t.hasSession(func(s *session) bool {
 		return t.lacksLastRecords(s) || (s.state == pb.ArmState_armed && t.awaitsRecovery(s))
 	})
