@@ -159,6 +159,8 @@ func (s *summarizer) findCrossings(link *suspectLink) {
 				continue
 			}
 			link.firstCrossedID, link.lastCrossedID = min(link.firstCrossedID, packetID), max(link.lastCrossedID, packetID)
+			// The sender may not have been armed yet for the marks that crossed.
+			link.hasCounts = link.hasCounts || (records[index].counterNumber != 0 && link.vanished[0].from.counterNumber != 0)
 			if leaveIndex := s.findPreviousIndex(records, index); leaveIndex != index {
 				_, leaveCount, arriveCount := s.findNextRecord(records, leaveIndex)
 				leave := &records[leaveIndex]

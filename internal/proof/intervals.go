@@ -20,10 +20,11 @@ func (a *Analysis) FindMarkInterval(steps []*pb.Step) fact.Interval {
 	return interval
 }
 
-// precedesRestart reports whether instant is provably before the current agent of hop started.
-func precedesRestart(hop *fact.Hop, instant fact.Time) bool {
+// isImplausible reports whether markTime, of an ended epoch of hop, is unknown or after the current agent started.
+func isImplausible(hop *fact.Hop, markTime fact.Time) bool {
 	current := hop.FindCurrentEpoch()
-	return current != nil && instant.Precedes(current.NewTime(current.GetAgentStartTime()))
+	_, isKnown := markTime.Estimate()
+	return !isKnown || current == nil || current.NewTime(current.GetAgentStartTime()).Precedes(markTime)
 }
 
 // FindSampleInterval returns the time from the first mark of the sample until marking ended. Without a mark, it starts
@@ -35,7 +36,7 @@ func (a *Analysis) FindSampleInterval(sample *Sample) fact.Interval {
 			continue
 		}
 		interval := a.FindMarkInterval(group.Steps)
-		if epoch := a.GetEpoch(group.Steps[0]); !epoch.Clock.IsKnown() && !precedesRestart(epoch.Hop, interval.End) {
+		if epoch := a.GetEpoch(group.Steps[0]); !epoch.Clock.IsKnown() && isImplausible(epoch.Hop, interval.Start) {
 			// The next hop logged the packets long after their marking, or has no clock either.
 			interval.Start = fact.NewCollectorTime(a.Evidence.GetSubmitTime())
 		}

@@ -38,7 +38,7 @@ func (t *Tracer) planDiscovery(o *origin) (packetCount uint32, isDone bool) {
 	if armsPerTrace && proof.HasWildcard(o.GetSelector()) {
 		branchCount = packetCap / wildcardDiscoveryDivisor / uint32(len(t.origins))
 	}
-	canRepeat := grantedCount < min(branchCount+maxDiscoveryCount, packetCap/2) && t.now < t.computeLatestStart()
+	canRepeat := grantedCount < min(branchCount+maxDiscoveryCount, 2*packetCap/3) && t.now < t.computeLatestStart()
 	if grantedCount == 0 {
 		if t.hasSession(t.awaitsHint) && t.now < t.computeLatestStart() {
 			t.wakeAt(t.now + timing.statusPollInterval)

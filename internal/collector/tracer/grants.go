@@ -91,7 +91,12 @@ func (t *Tracer) writeProgress() {
 	for index, added := range t.newOrigins {
 		// The first reply is marked at once, and one that comes after the forward sample has taken the cap still is.
 		if s := t.openSession(added.GetSwitchId()); added.GetDirection() == pb.Direction_reply && s.state == pb.ArmState_armed {
-			grants = appendGrants(slices.Clip(grants), uint32(len(t.origins)+index), s.status.GetEpoch(), !s.status.GetArmsAhead(), 1, idRange{0, t.plan.GetPacketCap()})
+			allowed := idRange{0, 1}
+			if t.hasOrigin(func(o *origin) bool { return o.isReply() && o.hasMatched }) {
+				// Until then, each connection of a wildcard would take an ID from the forward sample for nothing.
+				allowed.end = t.plan.GetPacketCap()
+			}
+			grants = appendGrants(slices.Clip(grants), uint32(len(t.origins)+index), s.status.GetEpoch(), !s.status.GetArmsAhead(), 1, allowed)
 		}
 	}
 	needsSecondDriver := t.needsSecondDriver()
