@@ -156,8 +156,11 @@ var thinSampleCounted = premise[directionQuestion]{"ThinSampleCounted", pb.Incon
 		offeredCount += int(origin.DisplacedCount)
 	}
 	minCount := min(MinSampleCount, (min(offeredCount, int(q.Evidence.GetPacketCap()))+1)/2)
-	if counts := q.sumBalances(q.sample); q.sample.IsThinned() && q.sample.CountPackets(pb.Fate_delivered) < minCount &&
-		(counts.GetCoverage() != pb.CountCoverage_counts_complete || 2*counts.GetEnteredCount() < q.sample.MatchedCount) {
+	// The counts of a sparse flow are partial for its last few packets alone.
+	counts := q.sumBalances(q.sample)
+	isCounted := 10*counts.GetEnteredCount() >= 9*q.sample.MatchedCount ||
+		(counts.GetCoverage() == pb.CountCoverage_counts_complete && 2*counts.GetEnteredCount() >= q.sample.MatchedCount)
+	if q.sample.IsThinned() && q.sample.CountPackets(pb.Fate_delivered) < minCount && !isCounted {
 		return q.sample.Origins[0].Hop.Fail(nil)
 	}
 	return fact.Result{}
