@@ -43,6 +43,16 @@ The stand-in gateway did not keep up with its own queue fault at 60,000 packets 
 The flows last until their verdicts, so the overload never ended: 674 traces had a verdict after 104 s, and 1,098 just before the deadline. The run says little about a gateway that merely overflows. It does show that the tracer waits for the whole deadline behind
 a hop that stays far behind. The two wrong verdicts (storm/2008 and storm/3075) each gave a link a `missing_count` of 4 where the checker allows 3.
 
+After the stand-in gateway was fixed ([lab-cpu.md](lab-cpu.md)), d0ca284 ran it twice at full size on one 32-core machine with a load of 30 to 48. The second run was made for its history.
+
+| seed | gates | conclusive | all waits, p99 | lost in full sockets | lag |
+|---|---|---|---|---|---|
+| 2777735449 | 0 | 93.68%, 316 misses | 27.5 s | 1.9% | 0.7 s |
+| 1132789236 | 0 | 93.10%, 345 misses | 35.4 s | 2.7% | 1.2 s |
+
+Of the 220 misses that each summary lists, about 160 omit the link into the gateway and 60 are `mark_unverified` there. Five were inspected. In each, the rule for lasting loss had ended marking after 79 to 142 marks, the link's delay was 1.2 to 2.5 s and at most 4.6 s,
+and 25 to 110 packets on it stayed `mark_unverified`, although complete flow counts showed 67 to 88% missing. The wrong counts did not recur; their cause was not found.
+
 ## `sustained`
 
 At 5,000 a second the clients' machine collapsed first. It used 5.9 of 8 cores and 8 GB, and 55% of that was the garbage collector scanning the stacks of waiting submissions. The controllers were at 2 to 2.6 of 8 cores each.
