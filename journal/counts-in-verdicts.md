@@ -41,3 +41,19 @@ Marking pauses while a hop restarts, so the sample says nothing about that time.
 where the counts omit 3 packets and 1% of the flow, 24.
 
 Three shrunk schedules still give a false `no_loss`, each with a cap of 20 or less: two in which a middle hop is paused for 6 s or more while the first hop restarts, and one in which a hop delays packets by 6.7 s and its receive queue loses 4 of 137.
+
+## What 20 runs of `restarts` and `reboots` found
+
+On quiet machines, 6 of 20 runs had a wrong verdict, although the simulation's test seeds had none.
+
+| finding | cause | change |
+|---|---|---|
+| `no_loss`, 80 of 560 lost | The verdict stopped waiting for the first hop's records after 2 s, so it had no counts. | A trace without a missing packet waits for them. |
+| `no_loss`, twice | A second driver had no clock for the first hop's ended epoch. It dated the sample from the submission, and the restart by a stalled next hop. | The less delayed end of the next hop's times dates both. The first version fell back to the submission unless the last mark provably preceded the restart, and still failed 1 run of 15. |
+| `unsampled_loss` at the wrong hops, three times | With two restarts on a path, only one had two known epochs. | Any restart widens the range. 1 run of 15 `reboots` still had this; it was not examined. |
+
+The next 30 runs had none. A campaign of 10.6 million simulated traces then had 52 verdicts that named a link which only stripped marks. In most, the one mark that crossed was a discovery packet whose sender
+was not armed, so the link seemed to have no counters. With that fixed, 10 of 45 shrunk schedules still fail: 8 with duplicates, one with a delay and one with a stall.
+
+Each stricter premise cost conclusive verdicts, and the tests' limits of 88% and 95% were not lowered. Three changes made up for it: discovery may take two thirds of a small cap instead of half (87.98 to 88.21%); only
+the first origin of replies gets an ID before any reply is seen (87.89 to 87.98%); and partial counts of nine tenths of a flow stand in for a thin sample, which relaxes that premise. Not reserving an ID for replies under a cap of 5 gained nothing.

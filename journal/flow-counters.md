@@ -53,3 +53,17 @@ and a counter in each of two switches. The roofline is two, with the first hop's
 already cost that.
 
 Three of fourteen runs of the benchmark with the new agent, and none of eight with the old one, ended when a connection whose collector reads nothing was reset at both ends. In the one that was logged the agent had not closed it. The cause was not found.
+
+## The cost on a busy machine
+
+These figures were the first. On idle machines the losses are about half as large (docs/performance.md).
+
+Both switches, their agents and the garbage collector share one saturated CPU. These four runs had a load average of 90 to 170 on 32 cores, so that CPU forwarded 28,000 to 44,000 packets a second without
+traces, not 96,000, and each fixed cost and cache miss weighs two to three times as much as on an idle machine. No packet was lost or altered. The delays have not been measured with flow counters.
+
+| traces | change of the rate, % | of the forwarding thread alone, % | the thread with the previous release, in alternation, % |
+|---|---|---|---|
+| none, a second pair | +1.3, +0.4, -0.4, +0.2 | +1.3, +0.4, -0.5, -0.9 | +0.2, -0.1, -0.1, -0.5 |
+| they match no packet | -7.4, -6.4, -8.0, -12.4 | -3.3, -2.7, -3.0, -4.4 | -2.5, -2.6, -2.1, -0.3 |
+| the same, and no marks were granted | -9.0, -7.5, -8.0, -11.2 | -3.9, -3.9, -2.3, -2.1 | -1.1, -2.4, -2.3, -3.7 |
+| one for every flow, with flow counters; 2 to 7% of packets are marked | -20.8, -23.1, -22.5, -38.1 | -17.2, -18.2, -18.6, -28.6 | -7.6, -8.0, -8.5, -15.8 |
