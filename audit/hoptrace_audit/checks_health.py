@@ -107,7 +107,7 @@ def find_early_end_problem(history: History, trace: Json, duration: float) -> st
 
 
 def check_early_ends(history: History) -> Results:
-    """A trace ends early for a proven loss with 66 marks (44 of replies), or 3 after 10 s of total loss, or for a switch that is down or a link without marks."""
+    """A trace ends early for a proven loss with enough marks, or for a switch that is down or a link without marks."""
     for trace, verdict_time in list_verdict_times(history):
         if verdict_time:
             problem = find_early_end_problem(history, trace, verdict_time - history.get_submission_time(trace))

@@ -67,8 +67,9 @@ def is_origin_complete(trace: Json, origin_index: int, marked_ids: set[int], dur
     if is_reply and "sampler_stopped" in states:
         return True
     has_replies = evidence.get("format_version", 0) >= 3 and any(origin["direction"] == "reply" for origin in evidence["origins"])
-    if has_replies and "sampler_cap_reached" in states and granted_ids <= marked_ids:
-        return is_reply or len(granted_ids) >= int(request["packet_cap"]) // MAX_VOID_GRANT_RATIO
+    has_share = is_reply or len(granted_ids) >= request["packet_cap"] // MAX_VOID_GRANT_RATIO
+    if has_replies and "sampler_cap_reached" in states and granted_ids <= marked_ids and has_share:
+        return True
     has_restarted = any(epoch.get("is_complete") and epoch["epoch"] == grant["epoch"] for epoch in epochs for grant in grants)
     return (sum(grant["packet_ids"].get("count", 0) for grant in evidence["grants"]) == request["packet_cap"]
             and len(granted_ids & marked_ids) >= len(granted_ids) // (MAX_VOID_GRANT_RATIO if has_restarted else 1))
