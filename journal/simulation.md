@@ -242,7 +242,8 @@ The conclusive share of the default series fell from 91.5% to 88.7%.
 
 ## Left open
 
-No run of ten million traces on the new tracer was made on this machine. On 834e798, 28 of 38,800 schedules (165,959 traces) fail. Scripts of the known kinds are in [`experiments/open-schedules`](experiments/open-schedules):
+On 834e798, 28 of 38,800 schedules (165,959 traces) failed. Two campaigns of over ten million traces followed, on other seeds each: 1,755 of 2,100,000 schedules failed on 4ad4781, and 1,808 of 2,076,514
+after the fixes in counts-in-verdicts.md, one commit before 649e3cb. Wrong sites fell from 54 to 15, and false `no_loss` from 269 to 220; the total did not fall. Scripts of the known kinds are in [`experiments/open-schedules`](experiments/open-schedules):
 
 - `no_loss` although unmarked packets were lost: while marking was paused for a stalled or stopped switch and the counts were partial, and on replies whose tuple a reroute changed at a source NAT.
 - `missing_count` includes packets that a reroute sent to another peer, or translated to another tuple, after their connection's last mark. This also gives an untrue `unsampled_loss`, and
@@ -251,5 +252,7 @@ No run of ten million traces on the new tracer was made on this machine. On 834e
 - Untrue reasons: `mark_lost` on a link that loses and duplicates packets, or loses later fragments; `no_traffic` after a migration; `hop_stalled` for a slow queue that overflows; `records_incomplete` or `hop_not_armed`
   for a healthy switch when the deadline ends a wait.
 - `unsampled_loss` that names the wrong switches after a restart between them.
+- A link that strips some marks is named if packets are also duplicated or delayed, or a hop stalls.
+- A rule stays installed after all switches restart while a collector is isolated. The cause was not examined.
 
 Also, the overall outcome is `no_loss` when the forward sample ended before any reply was marked. The reply direction then says `sample_incomplete`.
