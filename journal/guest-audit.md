@@ -39,7 +39,7 @@ Wrong guesses: that the packets between anchors suffice to judge a link (a small
 
 - A link that strips some marks **and** reorders is still blamed in a small sample, if an overtaken packet takes the place of the stripped one. So is one that strips marks of one-packet connections.
 - `unsampled_loss` for a flow that only reorders: 2 of 1,359 traces.
-- One verdict in 2,130 (`per-trace`, seed 85601) counts IDs 94 to 99 in the wrong direction. Not traced; a grant that was returned and reissued is the suspect.
+- One verdict in 2,130 (`per-trace`, seed 85601) counts six forward packets as replies. After all switches restarted, the trace gained a second reply origin at the forward first hop. IDs 20 to 37 seem to have moved from the forward origin to the reply origin, so a delivered reply may have been taken for a request. Not fixed.
 - Under a wildcard, "no replies were seen" means none on the connections that were marked. With a cap of 4 and 40 connections, 474 replies flowed.
 - Reply origins of a wildcard hold IDs that they do not use: the forward direction got 32 of a cap of 150.
 - On a starved machine: one `mark_lost` for a link into a socket that overflowed; one `no_loss` with `path_unobservable`; one trace whose evidence was absent from its record; verdicts up to 8 s after the deadline without a fault of the cluster. None was traced.
