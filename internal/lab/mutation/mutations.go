@@ -53,5 +53,5 @@ var sourceMutations = []mutation{
 	replace("intact mark", "a counter proves the loss of packets that were sent before it was live", markCheckPath,
 		"receiver.clock.Latest(value.GetArmedSince()) <= from && ", "from != 0 && "),
 	replace("intact mark", "marks count as lost although fewer packets are missing", markCheckPath,
-		"(packetCount < markCount || run.showsReordering())", "(packetCount < 0 || run.showsReordering())"),
+		"(packetCount < markCount || mayBeReordered)", "(packetCount < 0 || mayBeReordered)"),
 }
