@@ -220,3 +220,25 @@ These were not changed. The audit covers them from outside: its allowance is the
 A narrower rule for the lab would keep the displaced packets by mark, and allow those of the first and the last mark of each run.
 
 `countRerouted` allows every delivered packet once a flow has had two exit switches, so no `missing_count` of a hop or path is checked for such a flow. The audit has no such flow.
+
+## Fifth review: two wider bounds on `missing_count`
+
+A model that wrote neither change reviewed both, by reading. It ran no scenario and changed no code. The question: is a verdict that is false of the tenant's packets now accepted, which was rejected before?
+**For both the answer is yes, in a narrow case, so neither is as strict as the check that it replaced.** The corrections below are open.
+
+### Lost marked packets as a link's bound (`checker/flow.go`, adca383)
+
+- **Sound:** each packet in `lostMarkCount` was sent on that link, lost there and never delivered. `max` counts none twice, and a link that lost nothing gets no allowance.
+- **Too lenient:** `CountLostOnLink` takes the packets of `getCountSpan`, which ends 250 ms after the verdict is readable. `lostMarkCount` has no time limit. If a first hop still marks after that, for example because a partition
+  kept the request to stop from it, later losses excuse an earlier overcount. With 3 packets lost before the verdict and 5 marked ones after it, a `missing_count` of 8 passes. The bound was 3.
+- **The cause is unproven**, although the code's comment states it as a fact. The failure had 334 sent, 331 arrived and 4 marked packets lost. Collecting the two ends at different times explains that only if a packet that entered within the span
+  was sent after the sender's counts were read. A fourth loss after the span gives the same numbers, and then the verdict overcounted. So does a lost later fragment, which the flow counts omit.
+- **Correction:** count only packets whose `mark.time` is at most `readableTime`, and check the failed run's ledger against that rule.
+
+### Displaced packets count for the previous hop or link (`realnet/counts.go`, 9eb4f68)
+
+- **Sound for one hop or link.** The agent counts at tc ingress and at `net_dev_start_xmit` and `net_dev_xmit`, which all run after the capture of their interface. The captures cannot tell on which side of the hook two packets were reordered,
+  so either position may be true. The allowance still needs an observed reordering with a marked packet. `no_loss` and loss sites do not use it.
+- **Too lenient for sums.** The packet is stored as `Displaced` twice, and `countMissingCopies` adds all positions. One reordering on a link now lets the path and the timeline report 2 missing packets where the bound was 1.
+  The unit test's captures, with 3 lost packets and 1 displaced, allow 5 instead of 4. `countFlowLossAt` doubles it too, for the whole path or a range that contains both positions. The stated reason does not cover this: the reordering happened at one position.
+- **Correction:** store the second count as a separate kind that only the bounds of a single hop or link read.
