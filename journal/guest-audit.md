@@ -61,3 +61,6 @@ Three allowances were added to the new checks after their first run: overtaken p
 `traffic` runs also went from 2 to 6 switch processes. Each allowance has a test that it rejects what lies beyond it, except the one for unreachable switches.
 
 The machine ran at a load average of 100 to 230 on 32 cores for most runs. Switches then stood still for seconds and overflowed their sockets, which fails `unmarked_packets` and `named_sites`, although the guests confirm those losses.
+
+The trace that counted forward packets as replies had gained an origin of replies at its own first hop. The inferred cause is a driver with an older state, which took a reply with a regranted ID for a forward packet.
+Such an origin is now refused. The case was not reproduced, so that guard has no test.

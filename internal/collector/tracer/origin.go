@@ -117,9 +117,15 @@ func (t *Tracer) proposeReplyOrigin(marker *origin, switchID string, delivery *p
 	if err != nil {
 		return
 	}
-	selector := tuple.Reverse().Selector()
+	forward, err := flow.SelectorFromProto(marker.GetSelector())
+	reversed := tuple.Reverse()
+	// A reply passes for a forward packet if its ID was granted again, and this driver has yet to learn of that.
+	if err != nil || (switchID == marker.GetSwitchId() && delivery.GetPeer() == marker.GetPort() && forward.Matches(&reversed) && !forward.Matches(&tuple)) {
+		return
+	}
+	selector := reversed.Selector()
 	// Behind a source NAT, a wildcard port would also match the flows of other VMs that share the address.
-	if forward, err := flow.SelectorFromProto(marker.GetSelector()); err == nil && forward.Source.Contains(tuple.Source) {
+	if forward.Source.Contains(tuple.Source) {
 		if forward.SourcePort == 0 {
 			selector.DestinationPort = 0
 		}
