@@ -242,3 +242,5 @@ A model that wrote neither change reviewed both, by reading. It ran no scenario 
 - **Too lenient for sums.** The packet is stored as `Displaced` twice, and `countMissingCopies` adds all positions. One reordering on a link now lets the path and the timeline report 2 missing packets where the bound was 1.
   The unit test's captures, with 3 lost packets and 1 displaced, allow 5 instead of 4. `countFlowLossAt` doubles it too, for the whole path or a range that contains both positions. The stated reason does not cover this: the reordering happened at one position.
 - **Correction:** store the second count as a separate kind that only the bounds of a single hop or link read.
+
+`lostMarkCount` has since been limited to packets that were marked before the verdict. In the run that failed, marking had ended 267 s before it. The second fix is open.

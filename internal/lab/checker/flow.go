@@ -142,7 +142,9 @@ func (c *traceCheck) checkFlowCounts(direction *pb.DirectionResult) error {
 			receiverID = "" // The sender counts the packets for the standby under the address that it took over.
 		}
 		// The two ends' counts are collected one after the other, so a packet that is still under way can hide a lost one.
-		lostMarkCount := c.countPackets(isReply(direction), func(p *packetTruth) bool { return p.isLostAt(toID, fromID) && !p.isEverDelivered() })
+		lostMarkCount := c.countPackets(isReply(direction), func(p *packetTruth) bool {
+			return p.mark.time <= c.readableTime && p.isLostAt(toID, fromID) && !p.isEverDelivered()
+		})
 		errs = append(errs, compareFlowCounts("the link from "+fromID+" to "+toID, edge.GetFlowCounts(),
 			flows.Sum(span, ledger.Sent, fromID, receiverID)+probeCount,
 			max(lostMarkCount, flows.CountLostOnLink(span, fromID, receiverID))+flows.CountDisplaced(span, fromID, toID)+probeCount))
