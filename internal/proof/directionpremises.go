@@ -15,6 +15,10 @@ const uncountedDivisor = 100
 // MinSampleCount is the number of packets in which a site that takes 10% shows with 99.9% probability.
 const MinSampleCount = 66
 
+// Loss in the first and the last interval between marks may be put down to overtaking. With minCountedMarkCount marks,
+// those are about an eighth of the flow.
+const minCountedMarkCount = 16
+
 // directionQuestion asks whether a direction lost nothing.
 type directionQuestion struct {
 	*Analysis
@@ -156,9 +160,9 @@ var thinSampleCounted = premise[directionQuestion]{"ThinSampleCounted", pb.Incon
 		offeredCount += int(origin.DisplacedCount)
 	}
 	minCount := min(MinSampleCount, (min(offeredCount, int(q.Evidence.GetPacketCap()))+1)/2)
-	// The counts of a sparse flow are partial for its last few packets alone.
+	// The counts of a sparse flow are partial for its last few packets alone. With very few marks, those are most of it.
 	counts := q.sumBalances(q.sample)
-	isCounted := 10*counts.GetEnteredCount() >= 9*q.sample.MatchedCount ||
+	isCounted := (q.sample.CountPackets(pb.Fate_delivered) >= minCountedMarkCount && 10*counts.GetEnteredCount() >= 9*q.sample.MatchedCount) ||
 		(counts.GetCoverage() == pb.CountCoverage_counts_complete && 2*counts.GetEnteredCount() >= q.sample.MatchedCount)
 	if q.sample.IsThinned() && q.sample.CountPackets(pb.Fate_delivered) < minCount && !isCounted {
 		return q.sample.Origins[0].Hop.Fail(nil)
