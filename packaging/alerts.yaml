@@ -56,7 +56,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} lacks {{ $value }} segments of the archive; replace no other controller's disk until it has them."
+          summary: "{{ $labels.instance }} lacks {{ $value }} segments of the archive, and has not been able to fetch them from the other controllers."
       - alert: HoptraceArchiveSegmentLost
         expr: max(hoptrace_archive_lost_segments) > 0
         for: 5m

@@ -91,8 +91,10 @@ type Archive struct {
 	incidentSlots chan struct{}
 	lostSegments  nameSet
 
-	report                          atomic.Pointer[pb.ArchiveNode]
-	missingSegmentCount             atomic.Int64
+	report atomic.Pointer[pb.ArchiveNode]
+	// copies is nil until the local files have been compared with the manifest, and always with a bucket.
+	copies                          atomic.Pointer[copyStatus]
+	isUploading                     atomic.Bool
 	archivingFailure, indexingError atomic.Pointer[failure]
 
 	lossMutex                   sync.Mutex // Guards the times of confirmLoss.
@@ -121,6 +123,7 @@ func Open(config Config) (*Archive, error) {
 		config: config, store: config.Store, logger: config.Logger, index: opened, readers: readers,
 		progressRequests: make(chan struct{}, 1), incidentSlots: make(chan struct{}, maxIncidentCallCount),
 	}
+	a.isUploading.Store(config.EarlierCopies != nil)
 	a.metrics = newMetrics(a)
 	return a, nil
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,13 +72,13 @@ func convertError(err error) error {
 	return err
 }
 
-// CheckReady returns nil if the store and the index can serve.
+// CheckReady returns nil if the store and the index can serve, and this controller has its copies of the segments.
 func (a *Archive) CheckReady(ctx context.Context) error {
 	current, err := a.readView(ctx)
 	if err == nil {
 		_, err = a.waitForIndex(ctx, current)
 	}
-	return err
+	return cmp.Or(err, a.checkCopies())
 }
 
 // GetTrace is store.Store.GetTrace for all traces.

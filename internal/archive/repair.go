@@ -1,9 +1,10 @@
 package archive
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/archive/objects"
 	"github.com/curiocloud/hoptrace/internal/archive/segment"
 	"github.com/curiocloud/hoptrace/internal/contexttime"
+	"github.com/curiocloud/hoptrace/internal/store/kv"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -27,88 +29,81 @@ const (
 	scrubPause          = 6 * time.Hour
 )
 
+// copyStatus is the result of comparing this controller's files with the manifest.
+type copyStatus struct {
+	missingCount int
+	// overdueCount leaves out the segments that are lost, and those that were listed after the previous comparison. The
+	// latter are on a majority of the other disks.
+	overdueCount int
+}
+
+// repairer is the only writer of Archive.copies.
+type repairer struct {
+	*Archive
+	replicated *objects.Replicated
+	// previous is the view of the last comparison, or nil.
+	previous *view
+	// salvagedNames has the segments with a lost block whose other blocks have been copied.
+	salvagedNames map[string]bool
+}
+
 // runRepairs removes the files that the manifest no longer lists, and fetches the copies that this controller lacks.
 func (a *Archive) runRepairs(ctx context.Context) {
-	replicated, isReplicated := a.config.Objects.(*objects.Replicated)
-	if !isReplicated {
-		a.repeat(ctx, "remove unused segments", bucketSweepIntervalCount*a.config.Interval, rewriteTimeout, func(ctx context.Context, current *view) (bool, error) {
-			if err := a.uploadEarlierCopies(ctx, current); err != nil || !a.isArchiver(current) {
-				return false, err
-			}
-			return false, a.config.Objects.Sweep(ctx, current.isGarbage)
-		})
-		return
+	if replicated, isReplicated := a.config.Objects.(*objects.Replicated); isReplicated {
+		worker := &repairer{Archive: a, replicated: replicated, salvagedNames: map[string]bool{}}
+		a.repeat(ctx, "repair segments", repairIntervalCount*a.config.Interval, rewriteTimeout, worker.repairSegments)
+	} else {
+		a.repeat(ctx, "remove unused segments", bucketSweepIntervalCount*a.config.Interval, rewriteTimeout, a.maintainBucket)
 	}
-	a.repeat(ctx, "repair segments", repairIntervalCount*a.config.Interval, rewriteTimeout, func(ctx context.Context, current *view) (bool, error) {
-		sweepErr := replicated.Sweep(ctx, current.isGarbage)
-		missing, err := listMissingSegments(replicated.Local, current)
-		if err != nil {
-			return false, err
-		}
-		a.missingSegmentCount.Store(int64(len(missing)))
-		// The newest go first: they are read most, and have the fewest copies.
-		for _, info := range slices.Backward(missing) {
-			if ctx.Err() != nil {
-				return true, nil
-			}
-			if repairErr := a.repairSegment(ctx, current, replicated.Local, info); repairErr == nil {
-				a.missingSegmentCount.Add(-1)
-			} else if err == nil && !errors.Is(repairErr, objects.ErrLost) { // useSegment logs a loss.
-				err = repairErr
-			}
-		}
-		return false, errors.Join(sweepErr, err)
-	})
 }
 
-// uploadEarlierCopies moves this controller's intact copies into the bucket, unless another controller has done so.
-func (a *Archive) uploadEarlierCopies(ctx context.Context, current *view) error {
-	local := a.config.EarlierCopies
-	if local == nil {
-		return nil
+func (w *repairer) repairSegments(ctx context.Context, current *view) (hasMore bool, err error) {
+	sweepErr := w.replicated.Sweep(ctx, current.isGarbage)
+	missing, err := w.listMissingSegments(current)
+	if err != nil {
+		w.copies.Store(nil)
+		return false, err
 	}
-	files, err := local.List()
-	isUploaded := map[string]bool{}
-	for index := 0; index < len(files) && err == nil; index++ {
-		name := files[index].Name
-		file, isValid := segment.ParseName(name)
-		if !isValid || !current.hasSegment(file) {
+	status, isOverdue := copyStatus{missingCount: len(missing)}, map[*pb.Segment]bool{}
+	isFirst := w.previous == nil || w.previous.head.GetArchiveId() != current.head.GetArchiveId()
+	for _, info := range missing {
+		if (isFirst || w.previous.hasSegment(info)) && !w.salvagedNames[segment.FormatName(info)] {
+			isOverdue[info] = true
+		}
+	}
+	w.previous, status.overdueCount = current, len(isOverdue)
+	w.copies.Store(new(status))
+	// The newest go first: they are read most, and have the fewest copies.
+	for _, info := range slices.Backward(missing) {
+		if ctx.Err() != nil {
+			return true, nil
+		}
+		repairErr := w.repairSegment(ctx, current, info)
+		if repairErr == nil {
+			status.missingCount--
+		} else if !errors.Is(repairErr, objects.ErrLost) { // useSegment logs a loss.
+			err = cmp.Or(err, repairErr)
 			continue
 		}
-		uploaded := &segmentFile{info: current.findSegment(file.GetFirstPosition())}
-		if _, err = segment.Open(ctx, a.config.Objects, uploaded.info); errors.Is(err, objects.ErrLost) {
-			var content bytes.Buffer
-			if err = copySegment(ctx, local, uploaded.info, &content); err == nil {
-				uploaded.content = content.Bytes()
-				err = uploaded.put(ctx, a.config.Objects)
-			}
-		}
-		if isUploaded[name] = err == nil; isUploaded[name] {
-			a.lostSegments.set(name, false)
-		} else if errors.Is(err, objects.ErrLost) {
-			err = nil
-		}
+		delete(isOverdue, info)
+		status.overdueCount = len(isOverdue)
+		w.copies.Store(new(status))
 	}
-	return errors.Join(err, local.Sweep(func(name string) bool { return isUploaded[name] || current.isGarbage(name) }))
+	return false, errors.Join(sweepErr, err)
 }
 
-// migrationSource also reads the segments that uploadEarlierCopies has not moved yet.
-type migrationSource struct{ local, bucket segment.Source }
-
-// ReadRange tries the local copy first: it is removed only after its upload, so one of the two reads finds the file.
-func (s migrationSource) ReadRange(ctx context.Context, name string, offset, size int64, verify func([]byte) error) ([]byte, error) {
-	content, localErr := s.local.ReadRange(ctx, name, offset, size, verify)
-	if localErr == nil {
-		return content, nil
+// checkCopies returns nil if replacing another controller's disk now would lose no segment.
+func (a *Archive) checkCopies() error {
+	if _, isReplicated := a.config.Objects.(*objects.Replicated); !isReplicated {
+		return nil
 	}
-	content, err := s.bucket.ReadRange(ctx, name, offset, size, verify)
-	switch {
-	case !errors.Is(err, objects.ErrLost):
-		return content, err
-	case !errors.Is(localErr, objects.ErrLost):
-		return nil, localErr
+	switch status := a.copies.Load(); {
+	case status == nil:
+		return fmt.Errorf("%w: controller %s has not compared its segments with the manifest yet", kv.ErrUnavailable, a.config.Name)
+	case status.overdueCount > 0:
+		return fmt.Errorf("%w: controller %s is fetching the archive, with %d segments to go", kv.ErrUnavailable, a.config.Name, status.overdueCount)
 	}
-	return nil, errors.Join(err, localErr)
+	return nil
 }
 
 func copySegment(ctx context.Context, source segment.Source, info *pb.Segment, output io.Writer) error {
@@ -116,17 +111,17 @@ func copySegment(ctx context.Context, source segment.Source, info *pb.Segment, o
 	if err != nil {
 		return err
 	}
-	return reader.Copy(ctx, output)
+	return reader.Copy(ctx, output, func(error) bool { return false })
 }
 
-func listMissingSegments(local *objects.Directory, current *view) (missing []*pb.Segment, err error) {
-	files, err := local.List()
+func (w *repairer) listMissingSegments(current *view) (missing []*pb.Segment, err error) {
+	files, err := w.replicated.Local.List()
 	sizes := make(map[string]int64, len(files))
 	for _, file := range files {
 		sizes[file.Name] = file.Size
 	}
 	current.segments.Scan(func(_ uint64, info *pb.Segment) bool {
-		if name := segment.FormatName(info); sizes[name] != info.GetSize() || local.IsDamaged(name) {
+		if name := segment.FormatName(info); sizes[name] != info.GetSize() || w.replicated.Local.IsDamaged(name) || w.salvagedNames[name] {
 			missing = append(missing, info)
 		}
 		return true
@@ -135,19 +130,32 @@ func listMissingSegments(local *objects.Directory, current *view) (missing []*pb
 }
 
 // repairSegment takes each block from any controller that has it intact. It returns nil if info has left the manifest.
-func (a *Archive) repairSegment(ctx context.Context, current *view, local *objects.Directory, info *pb.Segment) error {
+// If it returns objects.ErrLost, the local copy has every block that can still be read.
+func (w *repairer) repairSegment(ctx context.Context, current *view, info *pb.Segment) error {
 	name := segment.FormatName(info)
-	err := a.useSegment(ctx, current, info.GetFirstPosition(), func(reader *segment.Reader) error {
+	err := w.useSegment(ctx, current, info.GetFirstPosition(), func(reader *segment.Reader) error {
 		if reader.Info().GetChecksum() != info.GetChecksum() {
 			return errExpired
 		}
-		return local.Write(name, info.GetSize(), func(file io.Writer) error { return reader.Copy(ctx, file) })
+		var lossErr error
+		skipLost := func(err error) bool {
+			if !errors.Is(err, objects.ErrLost) || w.salvagedNames[name] {
+				return false
+			}
+			lossErr = err
+			return true
+		}
+		err := w.replicated.Local.Write(name, info.GetSize(), func(file io.Writer) error { return reader.Copy(ctx, file, skipLost) })
+		return cmp.Or(err, lossErr)
 	})
-	if err == nil {
-		a.lostSegments.set(name, false)
-		a.metrics.repairedSegments.Inc()
-	}
-	if errors.Is(err, errExpired) {
+	switch {
+	case err == nil:
+		delete(w.salvagedNames, name)
+		w.lostSegments.set(name, false)
+		w.metrics.repairedSegments.Inc()
+	case errors.Is(err, objects.ErrLost):
+		w.salvagedNames[name] = true
+	case errors.Is(err, errExpired):
 		return nil
 	}
 	return err

@@ -2,18 +2,24 @@ package archive_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"io"
 	"math"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/archive"
+	"github.com/curiocloud/hoptrace/internal/archive/archivetest"
 	"github.com/curiocloud/hoptrace/internal/archive/buckettest"
 	"github.com/curiocloud/hoptrace/internal/archive/index"
 	"github.com/curiocloud/hoptrace/internal/archive/objects"
@@ -107,6 +113,102 @@ func TestOneDamagedDiskIsRepaired(t *testing.T) {
 			cluster.checkConverged(traces)
 		})
 	}
+}
+
+// slowPeers delays every response of n to the other controllers.
+func (n *testNode) slowPeers(delay time.Duration) {
+	n.handlerMutex.Lock()
+	defer n.handlerMutex.Unlock()
+	handler := n.handler
+	n.handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		time.Sleep(delay)
+		handler.ServeHTTP(writer, request)
+	})
+}
+
+// replaceDisks empties the disk of each controller as soon as the previous one is ready.
+func (c *testCluster) replaceDisks() {
+	for _, node := range c.nodes {
+		node.slowPeers(100 * time.Millisecond)
+	}
+	for _, node := range c.nodes {
+		node.stop()
+		testrequire.NoError(c.t, os.RemoveAll(node.getSegmentDirectory()))
+		node.start()
+		node.slowPeers(100 * time.Millisecond)
+		node.waitUntil(node.config.Name+" is ready", func() bool { return node.CheckReady(c.t.Context()) == nil })
+	}
+}
+
+func TestRollingDiskReplacementLosesNothing(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, archive.Config{})
+	var traces []*pb.Trace
+	for range 4 {
+		traces = append(traces, cluster.nodes[0].finishTraces(10)...)
+		cluster.checkConverged(traces)
+	}
+	cluster.replaceDisks()
+	cluster.nodes[0].checkTraces(traces)
+	cluster.checkConverged(traces)
+}
+
+func TestRollingDiskReplacementKeepsTheIntactBlocksOfALostSegment(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, archive.Config{})
+	s := cluster.nodes[0]
+	traces := s.finishTraces(1)
+	cluster.checkConverged(traces)
+	cluster.restartAll(func() {
+		for _, node := range cluster.nodes {
+			changeFile(t, node.listSegmentFiles()[0], flipByteAt(2)) // In the evidence, which is most of the file.
+		}
+	})
+	cluster.replaceDisks()
+	if trace, err := s.GetTrace(t.Context(), mark.Tag(traces[0].GetTag()), false); !proto.Equal(trace.GetVerdict(), traces[0].GetVerdict()) {
+		t.Errorf("trace = %v with error %v, expected the verdict of %v", trace, err, traces[0])
+	}
+	s.waitUntil("the status shows the loss", func() bool { return s.GetStatus().GetLostSegmentCount() == 1 })
+}
+
+// blockedBucket stores nothing while isBlocked is set.
+type blockedBucket struct {
+	objects.Store
+	isBlocked *atomic.Bool
+}
+
+func (b blockedBucket) Put(ctx context.Context, name string, content io.ReaderAt, size int64) error {
+	if b.isBlocked.Load() {
+		return objects.ErrUnavailable
+	}
+	return b.Store.Put(ctx, name, content, size)
+}
+
+func TestAnEmptyDiskIsNotReadyUntilTheOthersHaveUploaded(t *testing.T) {
+	t.Parallel()
+	const interval = 10 * time.Millisecond
+	cluster := startCluster(t, 3, archive.Config{Interval: interval})
+	s := cluster.nodes[0]
+	traces := s.finishTraces(5)
+	cluster.checkConverged(traces)
+	bucket := blockedBucket{archivetest.GetObjects(t), &atomic.Bool{}}
+	bucket.isBlocked.Store(true)
+	cluster.restartAll(func() {
+		testrequire.NoError(t, os.RemoveAll(s.config.Directory))
+		for _, node := range cluster.nodes {
+			node.config.Objects = bucket
+		}
+	})
+	// The check waits for the index, and longer than a loss takes to be confirmed.
+	ctx, cancel := context.WithTimeout(t.Context(), 150*interval)
+	defer cancel()
+	if err := s.CheckReady(ctx); err == nil {
+		t.Error("the controller is ready, expected it to wait for the upload")
+	}
+	s.waitUntil("a controller that uploads cannot be removed", func() bool { return s.CheckRemoval("c1") != nil })
+	bucket.isBlocked.Store(false)
+	s.waitUntilArchived()
+	s.checkTraces(traces)
 }
 
 func TestFullDisks(t *testing.T) {

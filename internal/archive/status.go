@@ -42,7 +42,10 @@ func (a *Archive) runReports(ctx context.Context) {
 }
 
 func (a *Archive) buildReport() *pb.ArchiveNode {
-	report := &pb.ArchiveNode{MissingSegmentCount: uint64(a.missingSegmentCount.Load()), PinnedRevision: a.store.GetPinnedRevision()}
+	report := &pb.ArchiveNode{HasCopies: a.checkCopies() == nil, IsUploading: a.isUploading.Load(), PinnedRevision: a.store.GetPinnedRevision()}
+	if copies := a.copies.Load(); copies != nil {
+		report.MissingSegmentCount = uint64(copies.missingCount)
+	}
 	if last := a.archivingFailure.Load(); last != nil && time.Since(last.time) < failureIntervalCount*a.config.Interval {
 		report.ArchivingError = strings.ToValidUTF8(last.text, "?")
 	}
@@ -140,7 +143,7 @@ func (a *Archive) CheckSpace() error {
 	return nil
 }
 
-// CheckRemoval returns an error if the controller name has segments that the others are still fetching.
+// CheckRemoval returns an error if the running controller name may have segments that the others or the bucket lack.
 func (a *Archive) CheckRemoval(name string) error {
 	current, _ := a.view.get()
 	if current == nil {
@@ -150,10 +153,13 @@ func (a *Archive) CheckRemoval(name string) error {
 	if !slices.Contains(names, name) {
 		return nil
 	}
-	for _, other := range names {
-		if count := current.nodes[other].GetMissingSegmentCount(); count > current.nodes[name].GetMissingSegmentCount() {
-			return fmt.Errorf("controller %s is still fetching %d segments of the archive; wait until hoptrace status shows none missing", other, count)
-		}
+	if current.nodes[name].GetIsUploading() {
+		return fmt.Errorf("controller %s is still uploading its segments to %s", name, a.config.Objects.Location())
+	}
+	fetchingNames := slices.DeleteFunc(slices.Clone(names), func(other string) bool { return other == name || current.nodes[other].GetHasCopies() })
+	// A controller that lacks copies itself is of no use to the others while one has them all.
+	if len(fetchingNames) > 0 && (current.nodes[name].GetHasCopies() || len(fetchingNames) == len(names)-1) {
+		return fmt.Errorf("controller %s is still fetching the archive; wait until it is ready", fetchingNames[0])
 	}
 	return nil
 }

@@ -240,14 +240,25 @@ func (r *Reader) GetBlockEnd(stream Stream, position uint64) uint64 {
 	return blocks[0].firstPosition + uint64(blocks[0].recordCount)
 }
 
-// Copy writes the file to output, and verifies all of it.
-func (r *Reader) Copy(ctx context.Context, output io.Writer) error {
+// Copy writes the file to output, and verifies all of it. It writes zeros for a block whose error canSkip accepts.
+func (r *Reader) Copy(ctx context.Context, output io.Writer, canSkip func(error) bool) error {
 	for _, blocks := range r.streams {
-		if err := r.visitBlocks(ctx, blocks, func(_ block, content []byte) error {
+		writeBlock := func(_ block, content []byte) error {
 			_, err := output.Write(content)
+			blocks = blocks[1:]
 			return err
-		}); err != nil {
-			return err
+		}
+		for len(blocks) > 0 {
+			// A run of blocks fails as a whole where a copy is truncated, so the first is tried again alone.
+			err := r.visitBlocks(ctx, blocks, writeBlock)
+			if err != nil && canSkip(err) {
+				if err = r.visitRun(ctx, blocks[:1], writeBlock); err != nil && canSkip(err) {
+					err = writeBlock(blocks[0], make([]byte, blocks[0].size))
+				}
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
 	directory, err := r.readDirectory(ctx)

@@ -572,8 +572,12 @@ type ArchiveNode struct {
 	LostSegmentCount uint64 `protobuf:"varint,8,opt,name=lost_segment_count,json=lostSegmentCount,proto3" json:"lost_segment_count,omitempty"`
 	// The oldest revision of etcd that the controller is reading, or 0.
 	PinnedRevision int64 `protobuf:"varint,9,opt,name=pinned_revision,json=pinnedRevision,proto3" json:"pinned_revision,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It has a copy of every segment that any controller can supply, apart from the latest.
+	HasCopies bool `protobuf:"varint,10,opt,name=has_copies,json=hasCopies,proto3" json:"has_copies,omitempty"`
+	// It may have segments that are not in the bucket yet.
+	IsUploading   bool `protobuf:"varint,11,opt,name=is_uploading,json=isUploading,proto3" json:"is_uploading,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveNode) Reset() {
@@ -667,6 +671,20 @@ func (x *ArchiveNode) GetPinnedRevision() int64 {
 		return x.PinnedRevision
 	}
 	return 0
+}
+
+func (x *ArchiveNode) GetHasCopies() bool {
+	if x != nil {
+		return x.HasCopies
+	}
+	return false
+}
+
+func (x *ArchiveNode) GetIsUploading() bool {
+	if x != nil {
+		return x.IsUploading
+	}
+	return false
 }
 
 // TraceSummary is what lists and incidents need of one trace.
@@ -1005,7 +1023,7 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\x0fmin_expired_tag\x18\x06 \x01(\x06R\rminExpiredTag\x12&\n" +
 	"\x0fmax_expired_tag\x18\a \x01(\x06R\rmaxExpiredTag\x12!\n" +
 	"\fexpired_time\x18\b \x01(\x03R\vexpiredTime\x12&\n" +
-	"\x0fstart_tag_chain\x18\t \x01(\x06R\rstartTagChain\"\x9c\x03\n" +
+	"\x0fstart_tag_chain\x18\t \x01(\x06R\rstartTagChain\"\xde\x03\n" +
 	"\vArchiveNode\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x01 \x01(\x04R\tfreeBytes\x12\x1e\n" +
@@ -1016,7 +1034,11 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\x0farchiving_error\x18\x06 \x01(\tR\x0earchivingError\x12%\n" +
 	"\x0eindexing_error\x18\a \x01(\tR\rindexingError\x12,\n" +
 	"\x12lost_segment_count\x18\b \x01(\x04R\x10lostSegmentCount\x12'\n" +
-	"\x0fpinned_revision\x18\t \x01(\x03R\x0epinnedRevisionB\x12\n" +
+	"\x0fpinned_revision\x18\t \x01(\x03R\x0epinnedRevision\x12\x1d\n" +
+	"\n" +
+	"has_copies\x18\n" +
+	" \x01(\bR\thasCopies\x12!\n" +
+	"\fis_uploading\x18\v \x01(\bR\visUploadingB\x12\n" +
 	"\x10_days_until_full\"\xc1\x03\n" +
 	"\fTraceSummary\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x1a\n" +
