@@ -12,11 +12,11 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// Check applies every rule: it is Apply and CheckVerdict together.
+// Check applies every rule: it is Apply and CheckEvidence together.
 func Check(plan *pb.TracePlan, previous *pb.TraceState, update *pb.TraceUpdate) (*pb.TraceState, error) {
 	next, err := Apply(plan, previous, update)
 	if err == nil {
-		err = CheckVerdict(plan, previous, update)
+		err = CheckEvidence(plan, previous, update)
 	}
 	return next, err
 }

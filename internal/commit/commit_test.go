@@ -114,3 +114,35 @@ func FuzzCheck(f *testing.F) {
 		}
 	})
 }
+
+func TestGrantIsLoweredOnlyByWhatEvidenceProvesUnused(t *testing.T) {
+	previous := newState(newGrant(1, 0, 100))
+	newEvidence := func(samplerState pb.SamplerState) *pb.Evidence {
+		return &pb.Evidence{
+			FormatVersion: fact.FormatVersion, Tag: 7, PacketCap: 300, TransitBound: int64(time.Second), Origins: testPlan.GetOrigins(), Grants: previous.GetGrants(),
+			Hops: []*pb.HopEvidence{{SwitchId: "host-1", State: pb.ArmState_armed, CurrentEpoch: 1}},
+			Epochs: []*pb.EpochEvidence{{SwitchId: "host-1", Epoch: 1, Watermark: &pb.Watermark{
+				Samplers: []*pb.SamplerStatus{{State: samplerState, MarkedCount: 40}},
+			}}},
+		}
+	}
+	stopped := newEvidence(pb.SamplerState_sampler_stopped)
+	for _, test := range []struct {
+		name          string
+		keptCount     uint32
+		update        *pb.TraceUpdate
+		expectedError string
+	}{
+		{"the IDs after the last mark", 40, &pb.TraceUpdate{Evidence: stopped}, ""},
+		{"a marked ID", 39, &pb.TraceUpdate{Evidence: stopped}, "lowered by 61 packet IDs, expected at most the 60"},
+		{"an open sampler", 40, &pb.TraceUpdate{Evidence: newEvidence(pb.SamplerState_sampler_open)}, "expected at most the 0"},
+		{"no evidence", 40, &pb.TraceUpdate{}, "without evidence"},
+		{"with the verdict", 40, &pb.TraceUpdate{Evidence: stopped, Verdict: verdict.Decide(stopped)}, "with or after the verdict"},
+	} {
+		test.update.State = newState(newGrant(1, 0, test.keptCount), newGrant(2, test.keptCount, 300-test.keptCount))
+		_, err := commit.Check(testPlan, previous, test.update)
+		if (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
+			t.Errorf("%s: error = %v, expected %q", test.name, err, test.expectedError)
+		}
+	}
+}

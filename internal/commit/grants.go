@@ -29,6 +29,19 @@ func checkStoredGrants(stored, grants []*pb.Grant) error {
 	return nil
 }
 
+// countReturnedIDs returns by how much grants lowers each of stored, or nil if it lowers none.
+func countReturnedIDs(stored, grants []*pb.Grant) (counts []uint32) {
+	for index := range min(len(stored), len(grants)) {
+		if storedCount, count := stored[index].GetPacketIds().GetCount(), grants[index].GetPacketIds().GetCount(); count < storedCount {
+			if counts == nil {
+				counts = make([]uint32, len(stored))
+			}
+			counts[index] = storedCount - count
+		}
+	}
+	return counts
+}
+
 func checkGrantChange(previous *pb.TraceState, grants []*pb.Grant) error {
 	// After a restore, the IDs that look free may have been granted since the backup.
 	isClosed := previous.GetDecided() || previous.GetRequestedEnd() == pb.EndCause_restored_from_backup

@@ -67,6 +67,11 @@ func (s *Service) handleHeartbeat(heartbeat *pb.ControllerHeartbeat, isFromListi
 	if isFromListing {
 		return
 	}
+	var memberNames []string
+	if s.config.ListMemberNames != nil {
+		memberNames = s.config.ListMemberNames()
+	}
+	s.clock.RetainPeers(s.now(), memberNames)
 	s.updateCollectorsLocked()
 	hasJustSettled := !s.isClockSettled && s.settleClockLocked()
 	if hasJustSettled || (s.isClockSettled && heartbeat.GetRunId() == s.runID) {

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/curiocloud/hoptrace/internal/commit"
 	"github.com/curiocloud/hoptrace/internal/ownership"
 	"github.com/curiocloud/hoptrace/internal/store"
@@ -18,9 +16,9 @@ import (
 )
 
 // handleProposals takes the reports in order, until the session ends.
-func (c *session) handleProposals(reports <-chan *pb.CollectorReport) error {
+func (c *session) handleProposals(reports <-chan *receivedReport) error {
 	for isSubscribed := false; ; {
-		var report *pb.CollectorReport
+		var report *receivedReport
 		select {
 		case report = <-reports:
 		case <-c.ctx.Done():
@@ -33,7 +31,12 @@ func (c *session) handleProposals(reports <-chan *pb.CollectorReport) error {
 				return err
 			}
 		}
+		// Each update stays counted until its write has ended.
+		for _, request := range report.GetCommits() {
+			report.byteCount -= len(request.GetUpdate())
+		}
 		c.startCommits(report.GetCommits())
+		c.releaseBytes(report.byteCount)
 		for _, tag := range report.GetNicLookupTags() {
 			c.startLookup(mark.Tag(tag))
 		}
@@ -75,7 +78,7 @@ func (c *session) startCommits(requests []*pb.Commit) {
 
 // startCommit checks request and queues its write. The watch then carries the new version to the collector.
 func (c *session) startCommit(request *pb.Commit) {
-	s := c.service
+	s, byteCount := c.service, len(request.GetUpdate())
 	proposal := store.Proposal{Tag: mark.Tag(request.GetTag()), Update: &pb.TraceUpdate{}, WriteID: request.GetWriteId()}
 	s.mutex.Lock()
 	if c.subscription.BeginCommit(request, s.getTraceLocked(proposal.Tag)) {
@@ -84,18 +87,24 @@ func (c *session) startCommit(request *pb.Commit) {
 	s.mutex.Unlock()
 	if proposal.Previous == nil {
 		s.metrics.staleCommits.Inc()
+		c.releaseBytes(byteCount)
 		return
 	}
 	s.metrics.commits.Inc()
-	err := proto.Unmarshal(request.GetUpdate(), proposal.Update)
-	if request.Update = nil; err == nil { // The error handler keeps request until the write has ended.
-		err = commit.CheckVerdict(proposal.Previous.Plan, proposal.Previous.State, proposal.Update)
+	handleResult := func(err error) {
+		if c.releaseBytes(byteCount); err != nil {
+			c.failCommit(request, err)
+		}
+	}
+	err := decodeUpdate(request.GetUpdate(), proposal.Update)
+	if request.Update = nil; err == nil { // handleResult keeps request until the write has ended.
+		err = commit.CheckEvidence(proposal.Previous.Plan, proposal.Previous.State, proposal.Update)
 	}
 	if err != nil {
-		c.failCommit(request, err)
+		handleResult(err)
 		return
 	}
-	s.config.Store.SubmitUpdate(c.ctx, proposal, func(err error) { c.failCommit(request, err) })
+	s.config.Store.SubmitUpdate(c.ctx, proposal, handleResult)
 }
 
 func (c *session) failCommit(request *pb.Commit, cause error) {

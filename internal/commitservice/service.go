@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/curiocloud/hoptrace/internal/ownership"
 	"github.com/curiocloud/hoptrace/internal/store"
@@ -34,6 +35,8 @@ type Config struct {
 	Name, Address string
 	// SwitchDownAfter defaults to ownership.DefaultSwitchDownAfter.
 	SwitchDownAfter time.Duration
+	// ListMemberNames returns the controllers that belong to the cluster. It is nil with an external store.
+	ListMemberNames func() []string
 	// GetWallTime defaults to time.Now.
 	GetWallTime func() time.Time
 	Logger      *slog.Logger
@@ -70,6 +73,8 @@ type Service struct {
 	health    *ownership.SwitchHealth
 	notices   map[mark.Tag][]*pb.Uncertainty
 	sessions  []*session
+	// reportBudgets has the bytes that each collector with a session may still send, by its name.
+	reportBudgets map[string]*semaphore.Weighted
 }
 
 type activeTrace struct {
@@ -85,7 +90,7 @@ func New(config Config) *Service {
 	}
 	s := &Service{
 		config: config, clockOrigin: time.Now(), runID: rand.Uint64(), clockSettled: make(chan struct{}), progressRequests: make(chan struct{}, 1),
-		traces: map[mark.Tag]*activeTrace{}, table: ownership.NewTable(nil),
+		traces: map[mark.Tag]*activeTrace{}, reportBudgets: map[string]*semaphore.Weighted{}, table: ownership.NewTable(nil),
 		health: ownership.NewSwitchHealth(cmp.Or(config.SwitchDownAfter, ownership.DefaultSwitchDownAfter)),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())

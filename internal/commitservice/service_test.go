@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"net"
@@ -14,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -334,4 +336,41 @@ func TestEveryCommitOfALargeReportIsApplied(t *testing.T) {
 	for _, request := range report.GetCommits() {
 		collector.waitForVersion(request.GetTag(), 2)
 	}
+}
+
+func TestCollectorCannotQueueMoreThanItsBudget(t *testing.T) {
+	t.Parallel()
+	_, client := storetest.StartServer(t, storetest.NewConfig(t))
+	var outage sync.RWMutex
+	storetest.InterceptRequests(client, func(context.Context, bool) {
+		outage.RLock()
+		defer outage.RUnlock()
+	})
+	controller := startController(t, storetest.Open(t, client), "c0", 0)
+	controller.createTrace(0)
+	outage.Lock() // A subscription waits for the store, so the reports after it queue.
+	const sessionCount, reportCount, reportBytes, budgetBytes = 3, 20, 8 << 20, 128 << 20
+	report := &pb.CollectorReport{Commits: []*pb.Commit{{Update: make([]byte, reportBytes)}}}
+	var sentCount atomic.Int64
+	for range sessionCount {
+		near, far := net.Pipe()
+		t.Cleanup(func() { _ = near.Close() })
+		go controller.ServeCollector(far, "a")
+		go func() { _, _ = io.Copy(io.Discard, near) }() // It ends with the connection.
+		go func() {
+			_, err := protodelim.MarshalTo(near, &pb.CollectorReport{AssignmentRequest: &pb.AssignmentRequest{}})
+			for index := 0; index < reportCount && err == nil; index++ {
+				if _, err = protodelim.MarshalTo(near, report); err == nil {
+					sentCount.Add(1)
+				}
+			}
+		}()
+	}
+	storetest.WaitUntil(t, "the budget is used", func() bool { return sentCount.Load() >= budgetBytes/reportBytes-1 })
+	time.Sleep(4 * ownership.HeartbeatInterval)
+	if sentBytes := sentCount.Load() * reportBytes; sentBytes > budgetBytes {
+		t.Errorf("the controller has queued %d bytes, expected at most %d", sentBytes, budgetBytes)
+	}
+	outage.Unlock()
+	storetest.WaitUntil(t, "all reports are taken", func() bool { return sentCount.Load() == sessionCount*reportCount })
 }

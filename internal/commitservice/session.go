@@ -7,14 +7,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/encoding/protodelim"
 
-	"github.com/curiocloud/hoptrace/internal/commit"
 	"github.com/curiocloud/hoptrace/internal/ownership"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -25,6 +27,8 @@ const (
 	maxAssignmentBytes = 256 << 10
 	// maxQueuedReportCount bounds the reports that wait for their commits to be checked.
 	maxQueuedReportCount = 64
+	// maxSessionCount is for one collector, which may reach a controller at several addresses.
+	maxSessionCount = 8
 	// maxLookupCount bounds the NIC lookups of a session that are in flight. A collector repeats one that is dropped.
 	maxLookupCount = 256
 	lookupTimeout  = time.Second
@@ -43,6 +47,9 @@ type session struct {
 	goroutines  sync.WaitGroup
 	writerWake  chan struct{}
 	lookupSlots chan struct{}
+	// budget is shared by the sessions of one collector. This one has taken heldBytes of it.
+	budget    *semaphore.Weighted
+	heldBytes atomic.Int64
 
 	// Service.mutex guards the fields below.
 	status          *pb.CollectorStatus
@@ -66,12 +73,13 @@ func (s *Service) ServeCollector(connection net.Conn, name string) {
 	}
 	defer s.sessionGroup.Done()
 	context.AfterFunc(c.ctx, func() { _ = connection.Close() }) // It interrupts the reader and the writer.
-	proposals := make(chan *pb.CollectorReport, maxQueuedReportCount)
+	proposals := make(chan *receivedReport, maxQueuedReportCount)
 	c.goroutines.Go(func() { c.end(c.writeMessages(connection)) })
 	c.goroutines.Go(func() { c.end(c.handleProposals(proposals)) })
 	c.end(c.readReports(connection, proposals))
 	s.removeSession(c)
 	c.goroutines.Wait()
+	c.releaseBytes(math.MaxInt)
 	if cause := context.Cause(c.ctx); s.ctx.Err() == nil && !errors.Is(cause, io.EOF) {
 		s.config.Logger.Info("a session with a collector ended", "collector", name, "error", cause)
 	}
@@ -83,6 +91,13 @@ func (s *Service) addSession(c *session) (isAdded bool) {
 	if s.ctx.Err() != nil {
 		return false
 	}
+	if earlier := s.listSessionsLocked(c.name); len(earlier) >= maxSessionCount {
+		earlier[len(earlier)-maxSessionCount].end(fmt.Errorf("the collector has opened %d newer sessions", maxSessionCount))
+	}
+	if s.reportBudgets[c.name] == nil {
+		s.reportBudgets[c.name] = semaphore.NewWeighted(reportBudgetBytes)
+	}
+	c.budget = s.reportBudgets[c.name]
 	s.sessionGroup.Add(1)
 	s.sessions = append(s.sessions, c)
 	return true
@@ -92,14 +107,22 @@ func (s *Service) removeSession(c *session) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.sessions = slices.DeleteFunc(s.sessions, func(other *session) bool { return other == c })
+	if len(s.listSessionsLocked(c.name)) == 0 {
+		delete(s.reportBudgets, c.name)
+	}
+}
+
+// listSessionsLocked returns the sessions of the collector called name, the oldest first.
+func (s *Service) listSessionsLocked(name string) []*session {
+	return slices.DeleteFunc(slices.Clone(s.sessions), func(other *session) bool { return other.name != name })
 }
 
 // readReports takes the answers to ticks itself, so that they do not wait for the checks of commits.
-func (c *session) readReports(connection net.Conn, proposals chan<- *pb.CollectorReport) error {
+func (c *session) readReports(connection net.Conn, proposals chan<- *receivedReport) error {
 	s := c.service
 	for reader := bufio.NewReader(connection); ; {
-		report := &pb.CollectorReport{}
-		if err := (protodelim.UnmarshalOptions{MaxSize: commit.MaxMessageBytes}).UnmarshalFrom(reader, report); err != nil {
+		report, err := c.readReport(reader)
+		if err != nil {
 			return err
 		}
 		if size := len(report.GetStatus().GetAddress()); size > maxAddressBytes {
@@ -117,6 +140,8 @@ func (c *session) readReports(connection net.Conn, proposals chan<- *pb.Collecto
 			case <-c.ctx.Done():
 				return c.ctx.Err()
 			}
+		} else {
+			c.releaseBytes(report.byteCount)
 		}
 	}
 }

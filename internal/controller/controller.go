@@ -33,8 +33,9 @@ type Config struct {
 	Limits  Limits
 	// Name is this controller's, and StoreAddress the host:port at which collectors reach ServeCollector.
 	Name, StoreAddress string
-	// SwitchDownAfter is as in commitservice.Config.
+	// SwitchDownAfter and ListMemberNames are as in commitservice.Config.
 	SwitchDownAfter time.Duration
+	ListMemberNames func() []string
 	// Version is reported by GetStatus.
 	Version    string
 	Logger     *slog.Logger
@@ -89,7 +90,7 @@ func New(config Config) (*Controller, error) {
 	}
 	c.commits = commitservice.New(commitservice.Config{
 		Store: config.Store, Running: c.running, Name: config.Name, Address: config.StoreAddress, SwitchDownAfter: config.SwitchDownAfter,
-		Logger: config.Logger, Registerer: config.Registerer,
+		ListMemberNames: config.ListMemberNames, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	c.metrics = newMetrics(c)
 	return c, nil

@@ -201,6 +201,10 @@ func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Sto
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: dialTimeout, PingTimeout: dialTimeout},
 	}
 	defer collectorTransport.CloseIdleConnections()
+	var listMemberNames func() []string
+	if p.member != nil {
+		listMemberNames = p.member.ListMemberNames
+	}
 	service, err := controller.New(controller.Config{
 		Store:           opened,
 		Limits:          p.options.limits,
@@ -213,6 +217,7 @@ func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Sto
 		Name:            p.credentials.Identity().Name,
 		StoreAddress:    p.getAdvertisedStoreAddress(),
 		SwitchDownAfter: p.options.switchDownAfter,
+		ListMemberNames: listMemberNames,
 		ListControllers: administration.ListControllers,
 	})
 	if err != nil {

@@ -38,6 +38,14 @@ func listConfiguredMembers(etcd *etcdserver.EtcdServer) []Member {
 	return members
 }
 
+// ListMemberNames returns the names of all members, from memory. Ready must be closed.
+func (s *Server) ListMemberNames() (names []string) {
+	for _, member := range listConfiguredMembers(s.getRunning().etcd) {
+		names = append(names, member.Name)
+	}
+	return names
+}
+
 // ListOtherVoters returns the peer addresses of the other members that vote. Ready must be closed.
 func (s *Server) ListOtherVoters() (addresses []string) {
 	for _, member := range listConfiguredMembers(s.getRunning().etcd) {

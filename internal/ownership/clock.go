@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
@@ -10,6 +11,8 @@ const (
 	offsetWindow = 5 * time.Second
 	// Wall clocks within maxAgreedOffset of each other agree.
 	maxAgreedOffset = 2 * time.Second
+	// maxSilence is how long a stopped peer keeps its vote. It is what removes a controller of an external store, which has no members.
+	maxSilence = time.Hour
 )
 
 // RemoteClock follows another machine's clock from readings that arrive with any delay. A delay only makes a reading
@@ -40,7 +43,7 @@ func (c *RemoteClock) GetOffset() time.Duration { return max(c.previousOffset, c
 // clock changes no deadline. Monotonic clocks alone were rejected: they cannot measure an outage of all controllers.
 // The zero value has no peers.
 type ClusterClock struct {
-	// peers has nil for a controller that is known but has not been heard. One that has stopped keeps its vote.
+	// peers has nil for a controller that is known but has not been heard. One that has stopped keeps its vote; see RetainPeers.
 	peers map[string]*RemoteClock
 }
 
@@ -52,6 +55,13 @@ func (c *ClusterClock) ExpectPeer(name string) {
 	if _, isKnown := c.peers[name]; !isKnown {
 		c.peers[name] = nil
 	}
+}
+
+// RetainPeers forgets the peers that are not in memberNames, unless that is nil, and those that have been silent for maxSilence.
+func (c *ClusterClock) RetainPeers(now time.Duration, memberNames []string) {
+	maps.DeleteFunc(c.peers, func(name string, peer *RemoteClock) bool {
+		return memberNames != nil && !slices.Contains(memberNames, name) || peer != nil && now-peer.windowStart > maxSilence
+	})
 }
 
 // AddReading takes the wall time of the peer called name, which was received at the monotonic time now.

@@ -55,3 +55,26 @@ func TestClusterClockOutvotesOneWrongClock(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovedControllersLoseTheirVotes(t *testing.T) {
+	trueTime := time.Unix(1_800_000_000, 0)
+	for _, test := range []struct {
+		name          string
+		now           time.Duration
+		memberNames   []string
+		expectedError time.Duration
+	}{
+		{"stopped members", time.Minute, []string{"own", "old-1", "old-2"}, time.Hour},
+		{"removed members", time.Minute, []string{"own"}, 0},
+		{"stopped with an external store", time.Minute, nil, time.Hour},
+		{"long gone with an external store", 2 * time.Hour, nil, 0},
+	} {
+		var clock ClusterClock
+		clock.AddReading("old-1", 0, trueTime.Add(time.Hour-test.now))
+		clock.AddReading("old-2", 0, trueTime.Add(time.Hour-test.now))
+		clock.RetainPeers(test.now, test.memberNames)
+		if actual, _ := clock.GetTime(test.now, trueTime); actual.Sub(trueTime) != test.expectedError {
+			t.Errorf("%s: error = %s, expected %s", test.name, actual.Sub(trueTime), test.expectedError)
+		}
+	}
+}

@@ -12,6 +12,13 @@ const (
 	bytesPerValue   = 32
 )
 
+// EstimateDecodedBytes returns about how much memory a message of descriptor takes beyond its encoding, data, when it is decoded.
+func EstimateDecodedBytes(data []byte, descriptor protoreflect.MessageDescriptor) int {
+	var counts elementCounts
+	counts.addWire(data, descriptor, 0)
+	return counts.estimateBytes()
+}
+
 // elementCounts counts the elements of an encoded message without allocating. Counting stops at malformed input,
 // which the decoder then reports.
 type elementCounts struct{ messageCount, valueCount int }

@@ -34,25 +34,21 @@ type Proposal struct {
 }
 
 // SubmitUpdate applies proposal atomically if commit.Apply accepts it and the trace still has its previous version. It
-// does not wait, and retries until ctx ends. A watch shows the result; handleError, which must not block, receives any
-// failure other than a changed version. The caller has checked a verdict against its evidence.
-func (s *Store) SubmitUpdate(ctx context.Context, proposal Proposal, handleError func(error)) {
+// does not wait, and retries until ctx ends. A watch shows the result; handleResult, which must not block, receives nil, or any
+// failure other than a changed version, unless ctx ends first. The caller has checked a verdict against its evidence.
+func (s *Store) SubmitUpdate(ctx context.Context, proposal Proposal, handleResult func(error)) {
 	change, err := prepareChange(proposal)
 	if err != nil {
-		handleError(err)
+		handleResult(err)
 		return
 	}
 	submit := func() {
 		request, err := s.buildWrite(ctx, change)
 		if err != nil {
-			handleError(err)
+			handleResult(err)
 			return
 		}
-		s.Submit(ctx, request, func(_ *etcdserverpb.TxnResponse, err error) {
-			if err != nil {
-				handleError(err)
-			}
-		})
+		s.Submit(ctx, request, func(_ *etcdserverpb.TxnResponse, err error) { handleResult(err) })
 	}
 	if len(change.verdict.GetEvidence()) > maxEvidencePartBytes {
 		go submit() // It writes the parts first, and ends with ctx.

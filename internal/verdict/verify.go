@@ -50,6 +50,14 @@ func VerifyPremises(claimed *pb.Verdict, evidence *pb.Evidence) (unrecorded []pr
 	return nil, fmt.Errorf("%w: both give %s, but the counts, the path or other details differ", ErrUnsupported, describeOutcome(computed))
 }
 
+// CountUnusedIDs returns, for each grant of evidence, how many of its last IDs are proven unused.
+func CountUnusedIDs(evidence *pb.Evidence) ([]uint32, error) {
+	if err := validateEvidence(evidence); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformedEvidence, err)
+	}
+	return proof.Analyze(evidence).UnusedCounts, nil
+}
+
 func describeOutcome(result *pb.Verdict) string {
 	text := result.GetOutcome().String()
 	if result.GetOutcome() == pb.Outcome_inconclusive {

@@ -85,8 +85,10 @@ func (t *Tracer) writeProgress() {
 		return
 	}
 	grants := t.state.GetGrants()
+	var returnEvidence *pb.Evidence
 	if t.phase == marking && t.hasOrigin((*origin).isOpen) {
-		grants = t.grantIDs(t.returnUnusedIDs(slices.Clip(grants)))
+		grants, returnEvidence = t.returnUnusedIDs(slices.Clip(grants))
+		grants = t.grantIDs(grants)
 	}
 	for index, added := range t.newOrigins {
 		// The first reply is marked at once, and one that comes after the forward sample has taken the cap still is.
@@ -111,7 +113,7 @@ func (t *Tracer) writeProgress() {
 			state.WindowStartAges = append(state.WindowStartAges, int64(t.now-t.config.SubmitTime))
 		}
 	}
-	t.write(&pb.TraceUpdate{State: state})
+	t.write(&pb.TraceUpdate{State: state, Evidence: returnEvidence})
 }
 
 // needsSecondDriver reports whether a hop on the path is or was unreachable for secondDriverDelay, and may be reachable
@@ -122,16 +124,26 @@ func (t *Tracer) needsSecondDriver() bool {
 	})
 }
 
-// returnUnusedIDs returns grants without the IDs that the evidence proves unused.
-func (t *Tracer) returnUnusedIDs(grants []*pb.Grant) []*pb.Grant {
+// returnUnusedIDs returns grants without the IDs that are proven unused, and the evidence that a controller requires for that.
+func (t *Tracer) returnUnusedIDs(grants []*pb.Grant) (_ []*pb.Grant, evidence *pb.Evidence) {
+	var sealed *pb.Evidence
+	var unusedCounts []uint32
 	for index, grant := range grants {
-		if usedCount := t.review.getUsedCount(index, grant); usedCount < grant.GetPacketIds().GetCount() {
-			grants = slices.Clone(grants)
+		count := grant.GetPacketIds().GetCount()
+		if t.review.getUsedCount(index, grant) == count {
+			continue
+		}
+		if sealed == nil { // The review may be older than the stored grants.
+			sealed = t.log.Seal(t.summarize())
+			unusedCounts = proof.Analyze(sealed).UnusedCounts
+		}
+		if t.review.usedCounts[index] = count - unusedCounts[index]; unusedCounts[index] > 0 {
+			grants, evidence = slices.Clone(grants), sealed
 			grants[index] = proto.CloneOf(grant)
-			grants[index].PacketIds.Count = usedCount
+			grants[index].PacketIds.Count -= unusedCounts[index]
 		}
 	}
-	return grants
+	return grants, evidence
 }
 
 // isSoleOrigin reports whether o is the one place where forward packets can enter.

@@ -732,7 +732,8 @@ type TraceUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State *TraceState            `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// Stored, with evidence, only if the trace has no verdict.
-	Verdict     *Verdict       `protobuf:"bytes,2,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Verdict *Verdict `protobuf:"bytes,2,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// Without a verdict, it proves that the packet IDs which state takes out of stored grants are unused, and is not stored.
 	Evidence    *Evidence      `protobuf:"bytes,3,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	LateRecords []*LateRecords `protobuf:"bytes,4,rep,name=late_records,json=lateRecords,proto3" json:"late_records,omitempty"`
 	// Attachment has ended: the trace is no longer active.

@@ -12,11 +12,18 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// CheckVerdict returns an error unless the verdict of update follows from its evidence, and that evidence belongs to the
-// trace. A verdict for a trace that has one is not checked, because it is not stored.
-func CheckVerdict(plan *pb.TracePlan, previous *pb.TraceState, update *pb.TraceUpdate) (err error) {
-	if update.GetVerdict() == nil || previous.GetDecided() {
+// CheckEvidence returns an error unless the evidence of update belongs to the trace, gives its verdict, and proves that
+// the packet IDs which it takes out of stored grants are unused. A verdict for a trace that has one is not checked, because
+// it is not stored.
+func CheckEvidence(plan *pb.TracePlan, previous *pb.TraceState, update *pb.TraceUpdate) (err error) {
+	returnedCounts, isDeciding := countReturnedIDs(previous.GetGrants(), update.GetState().GetGrants()), update.GetVerdict() != nil && !previous.GetDecided()
+	switch {
+	case returnedCounts == nil && !isDeciding:
 		return nil
+	case returnedCounts != nil && (isDeciding || previous.GetDecided()):
+		return errors.New("a stored grant is lowered with or after the verdict")
+	case returnedCounts != nil && update.GetEvidence() == nil:
+		return errors.New("a stored grant is lowered without evidence that its last packet IDs are unused")
 	}
 	evidence := update.GetEvidence()
 	switch transitBound := plan.GetTransitBound().AsDuration(); {
@@ -39,5 +46,14 @@ func CheckVerdict(plan *pb.TracePlan, previous *pb.TraceState, update *pb.TraceU
 			err = fmt.Errorf("%w: its check panicked: %v", verdict.ErrMalformedEvidence, cause)
 		}
 	}()
-	return verdict.Verify(update.GetVerdict(), evidence)
+	if isDeciding {
+		return verdict.Verify(update.GetVerdict(), evidence)
+	}
+	unusedCounts, err := verdict.CountUnusedIDs(evidence)
+	for index, unusedCount := range unusedCounts {
+		if returnedCounts[index] > unusedCount {
+			return fmt.Errorf("the stored grant %d is lowered by %d packet IDs, expected at most the %d that the evidence proves unused", index, returnedCounts[index], unusedCount)
+		}
+	}
+	return err
 }
