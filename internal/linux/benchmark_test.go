@@ -3,7 +3,10 @@ package linux_test
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
+	"net"
 	"os"
+	"runtime"
 	"slices"
 	"syscall"
 	"testing"
@@ -12,6 +15,7 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/link"
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/linuxhost"
@@ -22,30 +26,39 @@ import (
 
 const (
 	iperfPort          = 5201
-	measuredRoundCount = 9
+	measuredRoundCount = 15
 )
 
-// cost is one measurement of the path from guest to guest.
-type cost struct{ gigabitsPerSecond, packetNanoseconds, p99Microseconds float64 }
+// The modes of BenchmarkPath. With otherFlowMode the agents trace another flow between the same guests.
+const (
+	offMode       = "off"
+	emptyMode     = "empty"
+	idleMode      = "idle"
+	otherFlowMode = "other-flow"
+	tracingMode   = "tracing"
+)
 
-// BenchmarkPath measures two hosts with the agents off, with empty programs at the same hooks, idle, and tracing the
-// measured flows. The modes alternate, and each figure is the median of its rounds. The programs of both hosts run on
-// one kernel, so each packet passes twice the tracepoint programs that two machines would run.
+// cost is one measurement of the path from guest to guest, by unit.
+type cost map[string]float64
+
+// BenchmarkPath measures two hosts in each mode. The modes alternate, and each figure is the median of its rounds. The
+// programs of both hosts run on one kernel and also see the guest's transmission, so a packet passes 16 tracepoint
+// programs where two machines would run 6.
 func BenchmarkPath(b *testing.B) {
-	requireLinuxHost(b, "iperf3")
+	requireLinuxHost(b, "iperf3", "ping")
 	hosts := startPair(b)
 	_, err := hosts[1].guest.StartLogged(os.DevNull, nil, "iperf3", "--server", "--port", fmt.Sprint(iperfPort))
 	requireSuccess(b, err)
 	client, server, tuple := connectGuests(b, hosts, flow.UDP)
-	payload := make([]byte, 64)
+	clientSocket, serverSocket, payload := detachSocket(b, client), detachSocket(b, server), make([]byte, 64)
 	// The whole path runs in the sender's system call, so the packet has arrived when that returns.
 	sendPacket := func() {
-		_, writeError := client.Write(payload)
-		if _, err := server.Read(payload); err != nil || writeError != nil {
+		_, writeError := unix.Write(clientSocket, payload)
+		if _, err := unix.Read(serverSocket, payload); err != nil || writeError != nil {
 			b.Fatal(writeError, err)
 		}
 	}
-	modes, costs := []string{"off", "empty", "idle", "tracing"}, map[string][]cost{}
+	modes, costs := []string{offMode, emptyMode, idleMode, otherFlowMode, tracingMode}, map[string][]cost{}
 	for range measuredRoundCount {
 		for _, mode := range modes {
 			stop := startMode(b, hosts, mode, tuple)
@@ -54,35 +67,55 @@ func BenchmarkPath(b *testing.B) {
 		}
 	}
 	for _, mode := range modes {
-		describe := func(unit string, get func(cost) float64) string {
-			var values []float64
-			for _, measured := range costs[mode] {
-				values = append(values, get(measured))
+		line := mode
+		for _, unit := range slices.Sorted(maps.Keys(costs[mode][0])) {
+			var values, changes []float64
+			for round, measured := range costs[mode] {
+				values, changes = append(values, measured[unit]), append(changes, 100*(measured[unit]/costs[offMode][round][unit]-1))
 			}
 			slices.Sort(values)
-			b.ReportMetric(values[len(values)/2], mode+"-"+unit)
-			return fmt.Sprintf("%.1f (%.1f to %.1f) %s", values[len(values)/2], values[0], values[len(values)-1], unit)
+			slices.Sort(changes)
+			line += fmt.Sprintf("; %.2f (%.2f to %.2f) %s, %+.1f%%", values[len(values)/2], values[0], values[len(values)-1], unit, changes[len(changes)/2])
 		}
-		b.Log(mode, describe("Gbit/s", func(c cost) float64 { return c.gigabitsPerSecond }), describe("ns/packet", func(c cost) float64 { return c.packetNanoseconds }),
-			describe("p99-µs", func(c cost) float64 { return c.p99Microseconds }))
+		b.Log(line)
 	}
+}
+
+// detachSocket replaces connection by a blocking socket, whose packets do not wake Go's poller.
+func detachSocket(b *testing.B, connection net.Conn) (descriptor int) {
+	socket, err := connection.(*net.UDPConn).SyscallConn()
+	requireSuccess(b, err)
+	requireSuccess(b, socket.Control(func(original uintptr) { descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) }))
+	requireSuccess(b, err, connection.Close(), unix.SetNonblock(descriptor, false))
+	b.Cleanup(func() { _ = unix.Close(descriptor) })
+	return descriptor
 }
 
 // startMode returns the function that ends the mode.
 func startMode(b *testing.B, hosts [2]*pairedHost, mode string, tuple flow.Tuple) (stop func()) {
 	var stops []func() error
-	for index, h := range hosts {
+	for _, h := range hosts {
 		switch mode {
-		case "off":
-		case "empty":
+		case offMode:
+		case emptyMode:
 			stops = append(stops, attachEmptyPrograms(b, h)...)
 		default:
 			h.startAgent(b, "--nftables=false")
 			stops = append(stops, func() error { return h.agent.SendSignal(syscall.SIGTERM) }, h.agent.Wait)
-			if connectCollector(b, h.Dial); mode == "tracing" && index == 0 {
-				openBenchmarkSamplers(b, h, tuple)
-			}
+			connectCollector(b, h.Dial)
 		}
+	}
+	other := tuple.Selector()
+	other.SourcePort = 0
+	switch mode {
+	case otherFlowMode:
+		other.Protocol, other.DestinationPort = flow.ICMP, 0
+		openBenchmarkSamplers(b, hosts[0], other)
+		_, err := hosts[0].guest.Run(nil, "ping", "-c", "1", guestAddresses[1].String())
+		requireSuccess(b, err)
+	case tracingMode:
+		other.Protocol, other.DestinationPort = flow.TCP, iperfPort
+		openBenchmarkSamplers(b, hosts[0], tuple.Selector(), other)
 	}
 	return func() {
 		for _, stop := range stops {
@@ -91,11 +124,9 @@ func startMode(b *testing.B, hosts [2]*pairedHost, mode string, tuple flow.Tuple
 	}
 }
 
-// openBenchmarkSamplers traces the flow of tuple and that of iperf3, at the default rate.
-func openBenchmarkSamplers(b *testing.B, h *pairedHost, tuple flow.Tuple) {
-	bulk := tuple.Selector()
-	bulk.Protocol, bulk.SourcePort, bulk.DestinationPort = flow.TCP, 0, iperfPort
-	for index, selector := range []flow.Selector{tuple.Selector(), bulk} {
+// openBenchmarkSamplers traces each of selectors at the default rate.
+func openBenchmarkSamplers(b *testing.B, h *pairedHost, selectors ...flow.Selector) {
+	for index, selector := range selectors {
 		c := connectCollector(b, h.Dial)
 		c.tag += uint64(index)
 		c.subscribe()
@@ -134,16 +165,21 @@ func attachEmptyPrograms(b *testing.B, h *pairedHost) (closers []func() error) {
 	return closers
 }
 
-func measureCost(b *testing.B, sender *pairedHost, sendPacket func()) (measured cost) {
-	const packetCount = 30000
-	delays := make([]time.Duration, packetCount)
-	for index := range delays {
-		start := time.Now()
+func measureCost(b *testing.B, sender *pairedHost, sendPacket func()) cost {
+	const warmUpCount, packetCount = 20000, 100000
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	for range warmUpCount {
 		sendPacket()
-		delays[index] = time.Since(start)
+	}
+	delays, start := make([]time.Duration, packetCount), time.Now()
+	var elapsed time.Duration
+	for index := range delays {
+		sendPacket()
+		delays[index] = time.Since(start) - elapsed
+		elapsed += delays[index]
 	}
 	slices.Sort(delays)
-	measured.packetNanoseconds, measured.p99Microseconds = float64(delays[packetCount/2]), float64(delays[packetCount*99/100])/1e3
 
 	output, err := sender.guest.Run(nil, "iperf3", "--client", guestAddresses[1].String(), "--port", fmt.Sprint(iperfPort), "--time", "1", "--json")
 	var report struct {
@@ -154,6 +190,8 @@ func measureCost(b *testing.B, sender *pairedHost, sendPacket func()) (measured 
 		}
 	}
 	requireSuccess(b, err, json.Unmarshal([]byte(output), &report))
-	measured.gigabitsPerSecond = report.End.Received.BitsPerSecond / 1e9
-	return measured
+	return cost{
+		"Gbit/s": report.End.Received.BitsPerSecond / 1e9, "kpackets/s": packetCount / elapsed.Seconds() / 1e3,
+		"p50-µs": float64(delays[packetCount/2]) / 1e3, "p99-µs": float64(delays[packetCount*99/100]) / 1e3,
+	}
 }

@@ -11,7 +11,7 @@ import (
 
 // counterTable knows the kernel's flow counters that records have used, so that the others can be deleted.
 type counterTable struct {
-	mutex sync.Mutex // Guards entries, which is indexed by counter ID.
+	mutex sync.Mutex // Guards entries, which is indexed by counter ID, and their content.
 	// lastReportedID is the last ID whose event had been read at the previous deletion. Only runRounds uses it.
 	lastReportedID uint64
 	entries        map[uint64]*counterEntry
@@ -21,7 +21,12 @@ type counterEntry struct {
 	point hooks.Point
 	// users has a visit of each trace that has a value of the counter.
 	users map[mark.Tag]agent.Visit
+	// dueCount is the highest count for which a drain has stopped waiting.
+	dueCount uint64
 }
+
+// awaitedCounts has the count that each counter of leaving packets must reach for a drain, by counter ID.
+type awaitedCounts map[uint64]uint64
 
 // keepCounter keeps the flow counter of event until the epoch of logged ends.
 func (t *counterTable) keepCounter(event *hooks.Event, logged agent.Visit) {
@@ -36,7 +41,12 @@ func (t *counterTable) keepCounter(event *hooks.Event, logged agent.Visit) {
 	t.entries[event.CounterID].users[logged.Mark().Tag] = logged
 }
 
-// ReadFlowCounter implements agent.Offload.
+// hasReached reports whether the counter has sent dueCount packets, or all that its qdisc has not dropped.
+func hasReached(reading hooks.FlowReading, dueCount uint64) bool {
+	return reading.Count >= min(dueCount, reading.DueCount)
+}
+
+// ReadFlowCounter implements agent.Offload. A counter that lacks a packet from before the drain has no value.
 func (d *datapath) ReadFlowCounter(id uint64) (count uint64, found bool) {
 	d.counters.mutex.Lock()
 	defer d.counters.mutex.Unlock()
@@ -44,7 +54,47 @@ func (d *datapath) ReadFlowCounter(id uint64) (count uint64, found bool) {
 	if entry == nil {
 		return 0, false
 	}
-	return d.hooks.ReadFlowCounter(&entry.point, id)
+	reading, found := d.hooks.ReadFlowCounter(&entry.point, id)
+	return reading.Count, found && hasReached(reading, entry.dueCount)
+}
+
+// listAwaitedCounts returns, for each of tags, the counts that the packets now in a qdisc will give to the counters of that
+// trace. It omits a counter that is still behind an earlier drain.
+func (d *datapath) listAwaitedCounts(tags map[mark.Tag]bool) map[mark.Tag]awaitedCounts {
+	d.counters.mutex.Lock()
+	defer d.counters.mutex.Unlock()
+	listed := map[mark.Tag]awaitedCounts{}
+	for id, entry := range d.counters.entries {
+		for tag := range entry.users {
+			if entry.point.IsLeaving == 0 || !tags[tag] {
+				continue
+			}
+			if reading, _ := d.hooks.ReadFlowCounter(&entry.point, id); reading.Count < reading.DueCount && hasReached(reading, entry.dueCount) {
+				if listed[tag] == nil {
+					listed[tag] = awaitedCounts{}
+				}
+				listed[tag][id] = reading.DueCount
+			}
+		}
+	}
+	return listed
+}
+
+// settleCounts reports whether the counters have reached awaited. With isOverdue it stops waiting for those that have not,
+// which then have no value until they do.
+func (d *datapath) settleCounts(awaited awaitedCounts, isOverdue bool) bool {
+	d.counters.mutex.Lock()
+	defer d.counters.mutex.Unlock()
+	for id, dueCount := range awaited {
+		if entry := d.counters.entries[id]; entry == nil {
+			continue
+		} else if isOverdue {
+			entry.dueCount = max(entry.dueCount, dueCount)
+		} else if reading, _ := d.hooks.ReadFlowCounter(&entry.point, id); !hasReached(reading, dueCount) {
+			return false
+		}
+	}
+	return true
 }
 
 // deleteUnusedCounters deletes the flow counters whose traces have ended. Without a counter the programs are idle.

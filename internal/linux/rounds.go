@@ -16,19 +16,24 @@ const (
 	idleInterval  = time.Second
 	// counterDeletionInterval separates two scans of the flow counters.
 	counterDeletionInterval = 2 * time.Second
+	// countTimeout bounds the wait of a drain for unmarked packets in a qdisc. Soundness does not depend on it.
+	countTimeout = time.Second
 )
 
 type drainRequest struct {
 	tag         mark.Tag
 	requestTime time.Duration
 	done        func()
+	// awaited is set by the first round after requestTime, when the earlier packets have reached their qdiscs.
+	awaited   awaitedCounts
+	isStarted bool
 }
 
 // Drain implements agent.Datapath.
 func (d *datapath) Drain(tag mark.Tag, done func()) {
 	d.drainMutex.Lock()
 	defer d.drainMutex.Unlock()
-	d.drains = append(d.drains, drainRequest{tag, d.clock.Now(), done})
+	d.drains = append(d.drains, drainRequest{tag: tag, requestTime: d.clock.Now(), done: done})
 	d.startRound()
 }
 
@@ -115,22 +120,33 @@ func (d *datapath) takeSettledVisits(completeTime time.Duration) (unsent []*visi
 	return unsent, earliestArrivals
 }
 
-// finishDrains finishes each drain from before completeTime that no remaining visit of its trace precedes.
+// finishDrains finishes each drain from before completeTime that no remaining visit or queued packet of its trace precedes.
 func (d *datapath) finishDrains(completeTime time.Duration, earliestArrivals map[mark.Tag]time.Duration) (hasUnfinished bool) {
-	var finished []func()
 	d.drainMutex.Lock()
-	d.drains = slices.DeleteFunc(d.drains, func(drain drainRequest) bool {
-		earliest, hasVisit := earliestArrivals[drain.tag]
-		isFinished := drain.requestTime < completeTime && (!hasVisit || earliest > drain.requestTime)
-		if isFinished {
-			finished = append(finished, drain.done)
-		}
-		return isFinished
-	})
-	hasUnfinished = len(d.drains) > 0
+	drains := d.drains
+	d.drains = nil
 	d.drainMutex.Unlock()
-	for _, done := range finished {
-		done()
+	startingTags := map[mark.Tag]bool{}
+	for _, drain := range drains {
+		if !drain.isStarted && drain.requestTime < completeTime {
+			startingTags[drain.tag] = true
+		}
 	}
-	return hasUnfinished
+	awaited := d.listAwaitedCounts(startingTags)
+	var unfinished []drainRequest
+	for _, drain := range drains {
+		if !drain.isStarted && drain.requestTime < completeTime {
+			drain.isStarted, drain.awaited = true, awaited[drain.tag]
+		}
+		earliest, hasVisit := earliestArrivals[drain.tag]
+		if drain.isStarted && (!hasVisit || earliest > drain.requestTime) && d.settleCounts(drain.awaited, completeTime-drain.requestTime > countTimeout) {
+			drain.done()
+		} else {
+			unfinished = append(unfinished, drain)
+		}
+	}
+	d.drainMutex.Lock()
+	defer d.drainMutex.Unlock()
+	d.drains = append(unfinished, d.drains...)
+	return len(d.drains) > 0
 }

@@ -70,7 +70,8 @@ func (m Memory) Field(name string) Memory {
 func (m Memory) Element(index Operand) Memory {
 	element := m.layout.Elem()
 	offset := index.getValue().Mask(uint32(m.layout.Len()-1)).applyImmediate(asm.Mul, int32(element.Size()))
-	return newMemory(m.pointer.Add(offset), m.offset, element)
+	// The offset of an access has 16 bits, and that of the array may need more.
+	return newMemory(m.Address().Add(offset), 0, element)
 }
 
 // BigEndian returns the number that m holds in network byte order.

@@ -95,6 +95,9 @@ func (v Value) Mask(mask uint32) Value {
 	return v.apply(func(register asm.Register) asm.Instruction { return asm.And.Imm32(register, int32(mask)) })
 }
 
+// Times returns a number whose low 32 bits are those of v * factor.
+func (v Value) Times(factor uint32) Value { return v.applyImmediate(asm.Mul, int32(factor)) }
+
 // ShiftLeft returns v << bitCount.
 func (v Value) ShiftLeft(bitCount int) Value { return v.applyImmediate(asm.LSh, int32(bitCount)) }
 

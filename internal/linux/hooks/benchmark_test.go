@@ -2,7 +2,6 @@ package hooks
 
 import (
 	"net/netip"
-	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/linux/bpf"
 	"github.com/curiocloud/hoptrace/mark"
-	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // BenchmarkClassifiers runs the tc programs on an unmarked packet, in the kernel's test harness and on no interface.
@@ -26,7 +24,7 @@ func BenchmarkClassifiers(b *testing.B) {
 	}
 	defer empty.Close()
 	frame := packet.Build(nil, &packet.Template{Flow: tuple, Size: 100})
-	tunnelFrame := slices.Concat(frame[:packet.EthernetHeaderSize+20+udpHeaderSize], packet.Tunnel{Link: pb.Link_geneve, Network: 7}.Append(nil), frame)
+	tunnelFrame := buildTunnelFrame(7, frame)
 	measure := func(name string, program *ebpf.Program, input []byte) {
 		least := time.Hour
 		for range 20 {
@@ -65,4 +63,8 @@ func BenchmarkClassifiers(b *testing.B) {
 		b.Fatal(err)
 	}
 	measure("traced-flow-underlay", underlayIngress, tunnelFrame)
+	tuple.SourcePort += samplerCount + 1
+	otherFrame := buildTunnelFrame(7, packet.Build(nil, &packet.Template{Flow: tuple, Size: 100}))
+	measure("other-flow-underlay", underlayIngress, otherFrame)
+	measure("other-flow-egress", h.programs[Underlay][bpf.Egress], otherFrame)
 }

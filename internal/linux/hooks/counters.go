@@ -12,13 +12,21 @@ import (
 	"github.com/curiocloud/hoptrace/flow"
 )
 
-// ReadFlowCounter returns the value of the flow counter at point, if that has id and has missed no packet.
-func (h *Hooks) ReadFlowCounter(point *Point, id uint64) (count uint64, found bool) {
+// FlowReading is the state of a flow counter.
+type FlowReading struct {
+	// DueCount is the Count that a counter of leaving packets has once its qdisc is empty, unless that drops a packet or
+	// the kernel does not show one. It is 0 for any other counter.
+	Count, DueCount uint64
+}
+
+// ReadFlowCounter reads the flow counter at point, if that has id.
+func (h *Hooks) ReadFlowCounter(point *Point, id uint64) (reading FlowReading, found bool) {
 	var counter flowCounter
 	if h.tables.flowCounters.Lookup(point, &counter) != nil || counter.ID != id {
-		return 0, false
+		return FlowReading{}, false
 	}
-	return counter.Count, point.IsLeaving == 0 || counter.UnreadableCount == atomic.LoadUint64(&h.tables.shared.UnreadableCount)
+	// The drop of a packet that preceded the counter can make the sum negative.
+	return FlowReading{counter.Count, uint64(max(0, int64(counter.QueuedCount+counter.QueuedOffset)))}, true
 }
 
 // GetLastCounterID returns the ID of the newest flow counter. IDs ascend from 1.
@@ -45,7 +53,7 @@ func (h *Hooks) DeleteFlowCounters(isUnused func(id uint64) bool) error {
 			return fmt.Errorf("delete a flow counter: %w", err)
 		}
 		atomic.AddUint64(&h.tables.shared.FlowCounterCount, ^uint64(0))
-		h.tables.shared.addScopeUse(point.getScope(), -1)
+		h.tables.shared.addUse(point.getScope(), &point.Tuple, -1)
 	}
 	return entries.Err()
 }
@@ -92,7 +100,7 @@ func (c *TunnelCounter) addPoint(point Point) error {
 		}
 	}
 	t.userCounts[point]++
-	tables.shared.addScopeUse(point.getScope(), 1)
+	tables.shared.addUse(point.getScope(), &point.Tuple, 1)
 	c.points = append(c.points, point)
 	atomic.StoreUint64(&tables.shared.TunnelCounterCount, uint64(len(t.userCounts)))
 	return nil
@@ -114,7 +122,7 @@ func (c *TunnelCounter) Close() (err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, point := range c.points {
-		tables.shared.addScopeUse(point.getScope(), -1)
+		tables.shared.addUse(point.getScope(), &point.Tuple, -1)
 		if t.userCounts[point]--; t.userCounts[point] == 0 {
 			delete(t.userCounts, point)
 			err = errors.Join(err, tables.tunnelCounters.Delete(&point))

@@ -12,11 +12,6 @@ func (a assembler) isCounting() bpf.Condition {
 	return a.getGlobal("FlowCounterCount").Or(a.getGlobal("TunnelCounterCount")).IsNot(0)
 }
 
-// getScopeUseCount returns the number of samplers and counters that may concern scope, an interface index or a network.
-func (a assembler) getScopeUseCount(scope bpf.Operand) bpf.Memory {
-	return a.getGlobal("ScopeUseCounts").Element(scope)
-}
-
 // startFlowCounter creates the flow counter of event, unless it exists or the table is full.
 func (a assembler) startFlowCounter(event bpf.Memory) {
 	a.Block(func(end bpf.Label) {
@@ -25,10 +20,10 @@ func (a assembler) startFlowCounter(event bpf.Memory) {
 		a.JumpIf(end, a.Call(asm.FnMapLookupElem, bpf.Map(a.tables.flowCounters), point.Address()).IsNot(0))
 		counter := bpf.DeclareZero[flowCounter](a.Builder)
 		a.Set(counter.Field("ID"), a.FetchAndAdd(a.getGlobal("LastCounterID"), bpf.Constant(1)).Plus(1))
-		a.Set(counter.Field("UnreadableCount"), a.getGlobal("UnreadableCount"))
 		addToCounts := func(change int) {
 			a.AddAtomically(a.getGlobal("FlowCounterCount"), bpf.Constant(change))
-			a.AddAtomically(a.getScopeUseCount(point.Field("PortIndex").Add(point.Field("Network"))), bpf.Constant(change))
+			a.AddAtomically(a.getScopeUseCount(getScope(point)), bpf.Constant(change))
+			a.AddAtomically(a.getPointUseCount(point), bpf.Constant(change))
 		}
 		// The counts rise first, so that no packet skips a table that has its counter.
 		addToCounts(1)
@@ -37,15 +32,55 @@ func (a assembler) startFlowCounter(event bpf.Memory) {
 	})
 }
 
-// countFlow adds the packet to its flow counter, if there is one, and copies the result to event. A datagram counts at
-// its first fragment.
+// findFlowCounter returns the flow counter that counts the packet of event, or jumps to missing. A datagram counts at its
+// first fragment.
+func (a assembler) findFlowCounter(event bpf.Memory, missing bpf.Label) bpf.Memory {
+	a.JumpIf(missing, a.getGlobal("FlowCounterCount").Is(0), event.Field("FragmentOffset").IsNot(0))
+	return bpf.Lookup[flowCounter](a.Builder, a.tables.flowCounters, event.Field("Point"), missing)
+}
+
+// addToCounter adds the packet to counter, and copies the result to event.
+func (a assembler) addToCounter(counter, event bpf.Memory) {
+	a.Set(event.Field("Count"), a.FetchAndAdd(counter.Field("Count"), event.Field("SegmentCount")).Add(event.Field("SegmentCount")))
+	a.Set(event.Field("CounterID"), counter.Field("ID"))
+}
+
+// countFlow adds the packet to its flow counter, if there is one.
 func (a assembler) countFlow(event bpf.Memory) {
+	a.Block(func(end bpf.Label) { a.addToCounter(a.findFlowCounter(event, end), event) })
+}
+
+// countQueued notes that the packet enters the qdisc, and sets the CounterID and the Count of event to what its flow
+// counter must reach when it is sent.
+func (a assembler) countQueued(event bpf.Memory) {
 	a.Block(func(end bpf.Label) {
-		a.JumpIf(end, a.getGlobal("FlowCounterCount").Is(0), event.Field("FragmentOffset").IsNot(0))
-		counter := bpf.Lookup[flowCounter](a.Builder, a.tables.flowCounters, event.Field("Point"), end)
-		a.JumpIf(end, bpf.All(event.Field("IsLeaving").IsNot(0), counter.Field("UnreadableCount").DiffersFrom(a.getGlobal("UnreadableCount"))))
-		a.Set(event.Field("Count"), a.FetchAndAdd(counter.Field("Count"), event.Field("SegmentCount")).Add(event.Field("SegmentCount")))
+		counter := a.findFlowCounter(event, end)
+		a.Set(event.Field("Count"), a.FetchAndAdd(counter.Field("QueuedCount"), event.Field("SegmentCount")).Add(event.Field("SegmentCount")))
 		a.Set(event.Field("CounterID"), counter.Field("ID"))
+	})
+}
+
+// countQueueDrop notes that the qdisc or the driver has dropped a packet that countQueued counted.
+func (a assembler) countQueueDrop(event bpf.Memory) {
+	a.Block(func(end bpf.Label) {
+		a.AddAtomically(a.findFlowCounter(event, end).Field("QueuedCount"), bpf.Constant(0).Subtract(event.Field("SegmentCount")))
+	})
+}
+
+// countMarkedSend is countFlow for a marked packet that was sent. The event gets no count unless each packet that entered
+// the qdisc before it is accounted for.
+func (a assembler) countMarkedSend(event bpf.Memory) {
+	a.Block(func(end bpf.Label) {
+		counter := a.findFlowCounter(event, end)
+		a.addToCounter(counter, event)
+		a.Block(func(unchecked bpf.Label) {
+			found := a.findSlot(event, event.Field("SocketMark").Value, unchecked)
+			a.JumpIf(unchecked, found.Field("CounterID").DiffersFrom(counter.Field("ID")))
+			offset := event.Field("Count").Subtract(found.Field("QueuedCount"))
+			a.If(a.Exchange(counter.Field("HasOffset"), bpf.Constant(1)).Is(0), func() { a.Set(counter.Field("QueuedOffset"), offset) })
+			a.JumpIf(end, bpf.Not(offset.Subtract(counter.Field("QueuedOffset")).IsNegative()))
+		})
+		a.Clear(event.Field("CounterID"))
 	})
 }
 
@@ -61,6 +96,7 @@ func (a assembler) countOnTunnel(event bpf.Memory) {
 					a.JumpIf(end, key.Field(name).Is(0))
 					a.Clear(key.Field(name))
 				}
+				a.JumpIf(end, a.getPointUseCount(key).Is(0))
 				a.AddAtomically(bpf.Lookup[uint64](a.Builder, a.tables.tunnelCounters, key, end), event.Field("SegmentCount"))
 			})
 		}

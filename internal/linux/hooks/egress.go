@@ -78,22 +78,43 @@ func (a assembler) writeTunnelKey(key, family, flags bpf.Memory, failure bpf.Lab
 	a.JumpIf(failure, a.Call(asm.FnSkbSetTunnelKey, bpf.Context(), key.Address(), bpf.Constant(key.Size()), helperFlags).IsNot(0))
 }
 
-// buildEgress is the program for packets on their way to a port or to the underlay. It reports that a marked packet
-// enters the qdisc, so that watermarks wait for it.
+// buildEgress is the program for packets on their way to a port or to the underlay. It counts the packets that enter the
+// qdisc, and reports a marked one, so that watermarks wait for it.
 func (a assembler) buildEgress(isUnderlay bool) {
 	a.Block(func(done bpf.Label) {
-		a.JumpIf(done, bpf.Not(a.isFollowed(bpf.SocketBuffer("Mark").Value)))
+		socketMark, interfaceIndex := bpf.SocketBuffer("Mark").Value, bpf.SocketBuffer("InterfaceIndex").Value
+		a.If(bpf.Not(a.isFollowed(socketMark)), func() {
+			a.JumpIf(done, a.getGlobal("FlowCounterCount").Is(0))
+			if isUnderlay {
+				a.skipUntracedTunnelPacket(a.peekInPlace, done)
+			} else {
+				a.skipUntracedFrame(a.peekInPlace, bpf.Constant(0), interfaceIndex, done)
+			}
+		})
 		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
-		found := a.findSlot(event, bpf.SocketBuffer("Mark").Value, done)
 		if isUnderlay {
 			headerOffset, optionOffset := p.parseTunnel(event, "Destination")
-			a.restoreCriticalBit(p, headerOffset, optionOffset)
+			a.If(a.isFollowed(socketMark), func() { a.restoreCriticalBit(p, headerOffset, optionOffset) })
+		} else {
+			a.Set(event.Field("PortIndex"), interfaceIndex)
 		}
 		p.parseFrame(event)
-		a.JumpIf(done, bpf.Not(hasFingerprint(event, found)))
-		a.Set(event.Field("InterfaceIndex"), bpf.SocketBuffer("InterfaceIndex"))
-		a.setTime(event)
-		a.reportEvent(event, Queued)
+		p.countSegments(event, bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))
+		a.Set(event.Field("IsLeaving"), bpf.Constant(1))
+		a.Block(func(unmarked bpf.Label) {
+			found := a.findOwnSlot(event, socketMark, unmarked)
+			a.startFlowCounter(event)
+			a.countQueued(event)
+			a.If(event.Field("CounterID").IsNot(0), func() {
+				a.Set(found.Field("CounterID"), event.Field("CounterID"))
+				a.Set(found.Field("QueuedCount"), event.Field("Count"))
+			})
+			a.Set(event.Field("InterfaceIndex"), interfaceIndex)
+			a.setTime(event)
+			a.reportEvent(event, Queued)
+			a.Jump(done)
+		})
+		a.countQueued(event)
 	})
 	a.Return(bpf.Continue)
 }

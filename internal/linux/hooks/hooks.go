@@ -181,7 +181,6 @@ func (i *Interface) Close() {
 // SetPeers replaces the tunnel addresses with which marks are exchanged. pathMTUs has the MTU toward each. It is not
 // safe for concurrent use with itself.
 func (h *Hooks) SetPeers(pathMTUs map[netip.Addr]int) (err error) {
-	const ipv4HeaderSize, ipv6HeaderSize = 20, 40
 	peers := map[Address]uint32{}
 	for address, mtu := range pathMTUs {
 		headerSize := ipv6HeaderSize

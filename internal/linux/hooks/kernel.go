@@ -3,6 +3,7 @@ package hooks
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/cilium/ebpf/btf"
@@ -77,6 +78,17 @@ func listEnumerators(types *btf.Spec, typeName, prefix string) map[uint32]string
 		}
 	}
 	return names
+}
+
+// listEgressReasons returns the reasons with which an egress filter or a qdisc drops a packet.
+func (k *kernelLayout) listEgressReasons() (reasons []uint32) {
+	for reason, name := range k.reasonNames {
+		if prefix, _, _ := strings.Cut(name, "_"); name == "TC_EGRESS" || slices.Contains([]string{"QDISC", "FQ", "CAKE"}, prefix) {
+			reasons = append(reasons, reason)
+		}
+	}
+	slices.Sort(reasons)
+	return reasons
 }
 
 // GetReasonName returns the kernel's name of Event.Reason, such as "QDISC_DROP". The reason of a subsystem is that

@@ -2,7 +2,6 @@ package hooks
 
 import (
 	"net/netip"
-	"sync/atomic"
 
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/mark"
@@ -137,36 +136,37 @@ type slot struct {
 	fingerprint
 	// NextMark is 0 if the hop index cannot be incremented.
 	Mark, NextMark [mark.Size]byte
+	// QueuedCount is that of the flowCounter with CounterID when the packet last entered a qdisc.
+	CounterID, QueuedCount uint64
 }
 
 // globals are the variables that the programs read without a lookup. While a count is 0, they skip its table.
 type globals struct {
 	SamplerCount, FlowCounterCount, TunnelCounterCount uint64
 	LostEventCount                                     uint64
-	// UnreadableCount counts the packets that left with headers outside the linear part of their buffer.
-	UnreadableCount uint64
-	_               [3]uint64
+	_                                                  [4]uint64
 	// These change with each marked packet, so they have a cache line of their own.
 	VisitCount, LastCounterID uint64
 	_                         [6]uint64
 	ChecksumTable             [256]uint32
-	// ScopeUseCounts has the samplers and counters of each interface index or network, modulo its length. The packets of
-	// the other ports and networks are not parsed.
-	ScopeUseCounts [1 << 14]uint64
+	// ScopeUseCounts has the samplers and counters of each interface index or network, modulo its length, and
+	// FlowUseCounts has them by the hash of their flow. See prefilter.go.
+	ScopeUseCounts [1 << 14]uint32
+	FlowUseCounts  [1 << flowHashBitCount]uint32
 }
-
-// addScopeUse adds change to the use count of scope, an interface index or a network.
-func (g *globals) addScopeUse(scope uint32, change int) {
-	atomic.AddUint64(&g.ScopeUseCounts[int(scope)%len(g.ScopeUseCounts)], uint64(change))
-}
-
-func (p *Point) getScope() uint32 { return p.PortIndex + p.Network }
 
 // flowCounter counts the packets at a Point, from its first marked one on.
+//
+// The kernel does not promise to run a tracepoint's program, so a counter of leaving packets is checked against the tc
+// program before the qdisc, which always runs. Once a packet has left the qdisc and no tracepoint has shown how, Count
+// stays behind QueuedCount + QueuedOffset.
 type flowCounter struct {
 	Count, ID uint64
-	// UnreadableCount is that of globals at the start. A counter of leaving packets is void once the two differ.
-	UnreadableCount uint64
+	// QueuedCount is the packets that have entered the qdisc, less those that were seen to be dropped after that.
+	QueuedCount uint64
+	// QueuedOffset is Count - QueuedCount for the first marked packet that was sent, at which HasOffset becomes 1. It
+	// covers the packets that were in the qdisc before the counter existed.
+	QueuedOffset, HasOffset uint64
 }
 
 // Limits on the samplers of one port.

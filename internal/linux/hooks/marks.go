@@ -75,6 +75,7 @@ func (a assembler) openSlot(event bpf.Memory) {
 		opened := bpf.LookupNumber[slot](a.Builder, a.tables.slots, index, end)
 		a.Copy(opened.Field("fingerprint"), event.Field("fingerprint"))
 		a.Copy(opened.Field("Mark"), event.Field("Mark"))
+		a.Clear(opened.Field("CounterID"))
 		next := bpf.DeclareZero[encodedMark](a.Builder)
 		a.If(bpf.As[encodedMark](event.Field("Mark"), 0).Field("HopIndex").IsNot(mark.MaxHopIndex), func() {
 			a.Copy(next, event.Field("Mark"))
@@ -94,6 +95,14 @@ func (a assembler) findSlot(event bpf.Memory, socketMark bpf.Value, missing bpf.
 	found := bpf.LookupNumber[slot](a.Builder, a.tables.slots, event.Field("SocketMark").ShiftRight(a.getSocketMarkShift()), missing)
 	a.JumpIf(missing, bpf.As[uint8](found.Field("Mark"), 0).Is(0))
 	a.Copy(event.Field("Mark"), found.Field("Mark"))
+	return found
+}
+
+// findOwnSlot is findSlot for a packet that event describes. It also jumps to unmarked if the slot is another packet's.
+func (a assembler) findOwnSlot(event bpf.Memory, socketMark bpf.Value, unmarked bpf.Label) bpf.Memory {
+	a.JumpIf(unmarked, bpf.Not(a.isFollowed(socketMark)))
+	found := a.findSlot(event, socketMark, unmarked)
+	a.JumpIf(unmarked, bpf.Not(hasFingerprint(event, found)))
 	return found
 }
 

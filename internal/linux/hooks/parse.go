@@ -24,6 +24,7 @@ const (
 	// markOptionHeader is the header of the mark's option, without optionReservedBits.
 	markOptionHeader   = mark.OptionClass<<16 | mark.OptionType<<8 | mark.Size/4
 	optionReservedBits = 0xE0
+	fragmentOffsetMask = 0x1FFF
 	// maxExtensionCount bounds the IPv6 extension headers of a packet that can be marked or counted.
 	maxExtensionCount = 4
 )
@@ -117,7 +118,7 @@ func (p *parser) parsePacket(event bpf.Memory, isIPv4 bpf.Condition) {
 }
 
 func (p *parser) parseIPv4(event bpf.Memory) {
-	const offsetMask, moreFragmentsFlag = 0x1FFF, 0x2000
+	const moreFragmentsFlag = 0x2000
 	header := readHeader[ipv4Header](p)
 	p.Set(event.Field("Version"), bpf.Constant(4))
 	for _, name := range []string{"Source", "Destination"} {
@@ -130,7 +131,7 @@ func (p *parser) parseIPv4(event bpf.Memory) {
 	p.Set(event.Field("HeaderSize"), header.Field("VersionAndSize").Mask(0x0F).ShiftLeft(2))
 	p.skip(event.Field("HeaderSize"))
 	fragment := header.Field("Fragment").BigEndian()
-	p.setFragment(event, fragment.Mask(offsetMask).ShiftLeft(3), fragment.Mask(moreFragmentsFlag).IsNot(0))
+	p.setFragment(event, fragment.Mask(fragmentOffsetMask).ShiftLeft(3), fragment.Mask(moreFragmentsFlag).IsNot(0))
 }
 
 // setMappedAddress stores an IPv4 address in network byte order in target, an Address that is 0.

@@ -21,7 +21,7 @@ const noTime = -1
 // buildPortIngress is the program for packets from a VM or from outside the cloud. It matches, marks and counts them.
 func (a assembler) buildPortIngress() {
 	a.Block(func(done bpf.Label) {
-		a.JumpIf(done, a.getScopeUseCount(bpf.SocketBuffer("InterfaceIndex")).Is(0))
+		a.skipUntracedFrame(a.peekInPlace, bpf.Constant(0), bpf.SocketBuffer("InterfaceIndex").Value, done)
 		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
 		p.parseFrame(event)
 		p.countSegments(event, bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))

@@ -102,7 +102,11 @@ func (s *Sampler) publishLocked(indexes []uint32, change int) error {
 		t.buckets, t.shapes = map[bucketKey][]uint32{}, map[uint64]map[Tuple]shapeUse{}
 	}
 	atomic.AddUint64(&tables.shared.SamplerCount, uint64(change))
-	tables.shared.addScopeUse(uint32(s.key.PortIndex), change)
+	hashed := &Tuple{}
+	if fullMask := makeAddressMask(netip.PrefixFrom(netip.IPv6Unspecified(), 128)); s.key.Mask.Source == fullMask && s.key.Mask.Destination == fullMask {
+		hashed = &s.key.Tuple
+	}
+	tables.shared.addUse(uint32(s.key.PortIndex), hashed, change)
 	uses := t.shapes[s.key.PortIndex]
 	if uses == nil {
 		uses = map[Tuple]shapeUse{}

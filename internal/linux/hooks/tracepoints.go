@@ -1,6 +1,8 @@
 package hooks
 
 import (
+	"math"
+
 	"github.com/cilium/ebpf/asm"
 
 	"github.com/curiocloud/hoptrace/internal/linux/bpf"
@@ -21,15 +23,11 @@ func (a assembler) isInNamespace(device bpf.Memory) bpf.Condition {
 	return bpf.At[uint64](namespace, a.kernel.namespaceCookie).Equals(bpf.Constant(a.namespaceCookie))
 }
 
-// newMemoryParser returns a parser for the size bytes of kernel memory at start. It runs onOverrun before it fails for
-// a header beyond them.
-func (a assembler) newMemoryParser(start, size bpf.Value, failure bpf.Label, onOverrun func(endOffset bpf.Value)) *parser {
+// newMemoryParser returns a parser for the size bytes of kernel memory at start.
+func (a assembler) newMemoryParser(start, size bpf.Value, failure bpf.Label) *parser {
 	savedStart, savedSize := a.Save(start), a.Save(size)
 	return &parser{Builder: a.Builder, offset: a.Save(bpf.Constant(0)), failure: failure, read: func(target bpf.Memory, offset bpf.Value) {
-		a.If(offset.Plus(target.Size()).IsAbove(savedSize), func() {
-			onOverrun(offset.Plus(target.Size()))
-			a.Jump(failure)
-		})
+		a.JumpIf(failure, offset.Plus(target.Size()).IsAbove(savedSize))
 		a.Run(asm.FnProbeReadKernel, target.Address(), bpf.Constant(target.Size()), savedStart.Add(offset))
 	}}
 }
@@ -47,34 +45,38 @@ func (a assembler) readSegmentationSize() bpf.Memory {
 	return size
 }
 
+// readLeavingPacket returns the event of the tracepoint's packet, which is on its way out of device. It jumps to untraced
+// unless device is a port or the underlay, and for most packets that are neither marked nor counted.
+func (a assembler) readLeavingPacket(device bpf.Memory, untraced bpf.Label) bpf.Memory {
+	a.JumpIf(untraced, bpf.Not(a.isInNamespace(device)))
+	interfaceIndex, length := bpf.At[uint32](device, a.kernel.deviceIndex), getBufferField[uint32](a.kernel.length)
+	isUnderlay := bpf.LookupNumber[uint32](a.Builder, a.tables.interfaces, interfaceIndex, untraced).Is(int32(Underlay))
+	data, linearSize := a.readPointer(a.kernel.data).Value, length.Subtract(getBufferField[uint32](a.kernel.pagedLength))
+	a.If(bpf.Not(a.isFollowed(getBufferField[uint32](a.kernel.socketMark).Value)), func() {
+		peek := a.newMemoryPeeker(data, linearSize)
+		a.IfElse(isUnderlay, func() { a.skipUntracedTunnelPacket(peek, untraced) }, func() { a.skipUntracedFrame(peek, bpf.Constant(0), interfaceIndex.Value, untraced) })
+	})
+	event, p := bpf.DeclareZero[Event](a.Builder), a.newMemoryParser(data, linearSize, untraced)
+	a.IfElse(isUnderlay, func() {
+		_, optionOffset := p.parseTunnel(event, "Destination")
+		a.If(optionOffset.IsNot(0), func() { p.read(event.Field("SentMark"), optionOffset.Plus(optionHeaderSize)) })
+	}, func() { a.Set(event.Field("PortIndex"), interfaceIndex) })
+	p.parseFrame(event)
+	p.countSegments(event, length, a.readSegmentationSize())
+	a.Set(event.Field("IsLeaving"), bpf.Constant(1))
+	a.Set(event.Field("InterfaceIndex"), interfaceIndex)
+	return event
+}
+
 // buildTransmitStart runs at net_dev_start_xmit, after the qdisc. It describes the packet for buildTransmitEnd, which
 // knows whether the driver has accepted it but can no longer read it.
 func (a assembler) buildTransmitStart() {
 	a.Block(func(done bpf.Label) {
-		socketMark, device := getBufferField[uint32](a.kernel.socketMark).Value, getArgument(1)
-		a.JumpIf(done, bpf.All(bpf.Not(a.isFollowed(socketMark)), bpf.Not(a.isCounting())), bpf.Not(a.isInNamespace(device)))
-		interfaceIndex := bpf.At[uint32](device, a.kernel.deviceIndex)
-		role := bpf.LookupNumber[uint32](a.Builder, a.tables.interfaces, interfaceIndex, done)
-		isUntraced := func(scope bpf.Operand) bpf.Condition {
-			return bpf.All(bpf.Not(a.isFollowed(socketMark)), a.getScopeUseCount(scope).Is(0))
-		}
-		a.JumpIf(done, bpf.All(role.Is(int32(Port)), isUntraced(interfaceIndex)))
-		event, length := bpf.DeclareZero[Event](a.Builder), getBufferField[uint32](a.kernel.length)
-		p := a.newMemoryParser(a.readPointer(a.kernel.data).Value, length.Subtract(getBufferField[uint32](a.kernel.pagedLength)), done, func(endOffset bpf.Value) {
-			a.If(bpf.Not(endOffset.IsAbove(length)), func() { a.AddAtomically(a.getGlobal("UnreadableCount"), bpf.Constant(1)) })
-		})
-		a.IfElse(role.Is(int32(Underlay)), func() {
-			_, optionOffset := p.parseTunnel(event, "Destination")
-			a.JumpIf(done, isUntraced(event.Field("Network")))
-			a.If(optionOffset.IsNot(0), func() { p.read(event.Field("SentMark"), optionOffset.Plus(optionHeaderSize)) })
-		}, func() { a.Set(event.Field("PortIndex"), interfaceIndex) })
-		p.parseFrame(event)
-		p.countSegments(event, length, a.readSegmentationSize())
-		a.Set(event.Field("IsLeaving"), bpf.Constant(1))
+		socketMark := getBufferField[uint32](a.kernel.socketMark).Value
+		a.JumpIf(done, bpf.All(bpf.Not(a.isFollowed(socketMark)), bpf.Not(a.isCounting())))
+		event := a.readLeavingPacket(getArgument(1), done)
 		a.Block(func(unmarked bpf.Label) {
-			a.JumpIf(unmarked, bpf.Not(a.isFollowed(socketMark)))
-			a.JumpIf(unmarked, bpf.Not(hasFingerprint(event, a.findSlot(event, socketMark, unmarked))))
-			a.Set(event.Field("InterfaceIndex"), interfaceIndex)
+			a.findOwnSlot(event, socketMark, unmarked)
 			a.setTime(event)
 		})
 		pending := bpf.LookupNumber[transmission](a.Builder, a.tables.transmissions, bpf.Constant(0), done)
@@ -96,20 +98,42 @@ func (a assembler) takeTransmission(missing bpf.Label) bpf.Memory {
 func (a assembler) buildTransmitEnd() {
 	a.Block(func(done bpf.Label) {
 		event := a.takeTransmission(done)
-		a.JumpIf(done, getArgument(1).Mask(^uint32(0)).IsNot(0))
-		isMarked := event.Field("Time").IsNot(0)
-		a.If(isMarked, func() { a.startFlowCounter(event) })
-		a.countFlow(event)
+		a.JumpIf(done, getArgument(1).Mask(math.MaxUint32).IsNot(0))
 		a.If(event.Field("PortIndex").Is(0), func() { a.countOnTunnel(event) })
-		a.If(isMarked, func() { a.reportEvent(event, Sent) })
+		a.IfElse(event.Field("Time").Is(0), func() { a.countFlow(event) }, func() {
+			a.countMarkedSend(event)
+			a.reportEvent(event, Sent)
+		})
 	})
 	a.Return(0)
 }
 
-// buildDrop runs at kfree_skb. It reports the drop of a marked packet, with its tuple if the IP header is the tenant's.
+// buildDrop runs at kfree_skb.
 func (a assembler) buildDrop() {
-	// A driver that drops a packet may still report success.
-	a.Block(func(end bpf.Label) { a.takeTransmission(end) })
+	a.countEgressDrop()
+	a.reportMarkedDrop()
+	a.Return(0)
+}
+
+// countEgressDrop counts a packet that was dropped after the egress program.
+func (a assembler) countEgressDrop() {
+	a.Block(func(done bpf.Label) {
+		// A driver that drops a packet may still report success.
+		a.Block(func(notInDriver bpf.Label) {
+			a.countQueueDrop(a.takeTransmission(notInDriver))
+			a.Jump(done)
+		})
+		var hasReason []bpf.Condition
+		for _, reason := range a.kernel.listEgressReasons() {
+			hasReason = append(hasReason, getArgument(2).Mask(math.MaxUint32).Equals(bpf.Constant(reason)))
+		}
+		a.JumpIf(done, a.getGlobal("FlowCounterCount").Is(0), bpf.Not(bpf.Any(hasReason...)))
+		a.countQueueDrop(a.readLeavingPacket(getBufferField[uint64](a.kernel.device), done))
+	})
+}
+
+// reportMarkedDrop reports the drop of a marked packet, with its tuple if the IP header is the tenant's.
+func (a assembler) reportMarkedDrop() {
 	a.Block(func(done bpf.Label) {
 		socketMark, device := getBufferField[uint32](a.kernel.socketMark).Value, getBufferField[uint64](a.kernel.device)
 		a.JumpIf(done, bpf.Not(a.isFollowed(socketMark)), bpf.Not(a.isInNamespace(device)))
@@ -118,7 +142,7 @@ func (a assembler) buildDrop() {
 		a.Block(func(parsed bpf.Label) {
 			a.Block(func(failure bpf.Label) {
 				offset := getBufferField[uint16](a.kernel.networkHeader)
-				p := a.newMemoryParser(a.readPointer(a.kernel.head).Add(offset), getBufferField[uint32](a.kernel.tail).Subtract(offset), failure, func(bpf.Value) {})
+				p := a.newMemoryParser(a.readPointer(a.kernel.head).Add(offset), getBufferField[uint32](a.kernel.tail).Subtract(offset), failure)
 				p.parsePacket(event, readHeader[uint8](p).ShiftRight(4).Is(4))
 				a.JumpIf(parsed, hasFingerprint(event, found))
 			})
@@ -133,5 +157,4 @@ func (a assembler) buildDrop() {
 		a.setTime(event)
 		a.reportEvent(event, Dropped)
 	})
-	a.Return(0)
 }
