@@ -26,6 +26,10 @@ const RootVariable = "HOPTRACE_KERNEL_ROOT"
 const (
 	program  = "qemu-system-x86_64"
 	exitText = "the program has exited with status "
+	// When one emulated processor patches the kernel's code, QEMU may let another execute the breakpoint after its removal.
+	// The kernel then panics with staleBreakpointText, and the machine is booted again, at most maxBootCount times in all.
+	staleBreakpointText = "int3: 0000 [#1]"
+	maxBootCount        = 3
 	// initScript is completed with the modules, the working directory and the command.
 	initScript = `#!/busybox sh
 for module in %s; do /busybox insmod /$module; done
@@ -131,10 +135,22 @@ func (k Kernel) buildInitialFiles(directory string, modules, arguments []string)
 
 // Run boots k with modules, runs arguments as root, and copies the console's output to console. directory must be empty.
 func (k Kernel) Run(ctx context.Context, directory string, modules []string, console io.Writer, arguments ...string) error {
-	const maxCPUCount = 4
 	if err := k.buildInitialFiles(directory, modules, arguments); err != nil {
 		return err
 	}
+	for bootCount := 1; ; bootCount++ {
+		switch output, err := k.boot(ctx, directory, console); {
+		case err != nil || strings.Contains(output, exitText+"0\r"):
+			return err
+		case !strings.Contains(output, staleBreakpointText) || bootCount == maxBootCount:
+			return errors.New("the program in the virtual machine has failed")
+		}
+	}
+}
+
+// boot runs the machine with the initramfs in directory until it stops, and returns the console's output.
+func (k Kernel) boot(ctx context.Context, directory string, console io.Writer) (string, error) {
+	const maxCPUCount = 4
 	// A processor that waits for the host while it holds a lock stops the others. Without the privilege, nice only warns.
 	command := exec.CommandContext(ctx, "nice", "-n", "-10", program, "-accel", "tcg", "-cpu", "max", "-smp", strconv.Itoa(min(runtime.NumCPU(), maxCPUCount)), "-m", "3072",
 		"-nodefaults", "-display", "none", "-serial", "stdio", "-no-reboot",
@@ -146,8 +162,5 @@ func (k Kernel) Run(ctx context.Context, directory string, modules []string, con
 	command.Stdout = io.MultiWriter(console, &output)
 	command.Stderr = command.Stdout
 	err := command.Run()
-	if err == nil && !strings.Contains(output.String(), exitText+"0\r") {
-		return errors.New("the program in the virtual machine has failed")
-	}
-	return err
+	return output.String(), err
 }
