@@ -1,6 +1,6 @@
 description: Switches reboot seconds after they held the evidence, which must have been saved by then.
 
-cluster: {controller_count: 1, switch_process_count: 1, attachment_period: 2s}
+cluster: {attachment_period: 2s}
 
 flows:
   - name: quiet-flow
@@ -15,10 +15,10 @@ flows:
     description: the collectors are killed with the proof in memory, and the router that drops then reboots
     arrivals: [{start: 20s}]
     path: [host-3, router-3, router-4, host-4]
-    trace: {packet_cap: 200, marks_per_second: 10, deadline: 120s}
+    trace: {packet_cap: 100, marks_per_second: 10, deadline: 120s}
     faults: [{kind: silent_drop, hop: router-3, probability: 0.5}]
     expect: {outcome: dropped, at: router-3}
 
 faults:
-  - {kind: kill, collector: all, start: 37s, duration: 6s}
-  - {kind: restart, switch: router-3, start: 40s, loses_records: true}
+  - {kind: kill, collector: all, start: 29s, duration: 6s}
+  - {kind: restart, switch: router-3, start: 32s, loses_records: true}

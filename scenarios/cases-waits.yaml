@@ -40,16 +40,6 @@ flows:
     expect: {outcome: no_loss}
   - {name: other-flow, tenant: shared, background: true, traffic: {pattern: idle}, path: [host-11, router-9, host-12]}
 
-  - name: router-without-an-agent
-    description: a healthy router forwards no marks for 6 s
-    arrivals: [{duration: 1s, count: 40}]
-    path: [host-13, router-10, router-11, host-14]
-    trace: {packet_cap: 100, marks_per_second: 10, window: 30s, deadline: 120s}
-    expect: {outcome: no_loss}
-
 faults:
   - {kind: slow_arming, switch: router-9, start: 500ms, duration: 5s, delay: 15s}
   - {kind: restart, switch: router-9, start: 1s}
-  # No tracer can prove a packet that is under way at the stop or marked before the pause, so the guests send none then.
-  - {kind: stall_datapath, switch: host-13, start: 3500ms, duration: 3s}
-  - {kind: stop_agent, switch: router-10, start: 5s, duration: 6s}

@@ -1,6 +1,5 @@
 description: >
-  The faults of restarts.yaml, but each restart also loses the record file, as a reboot does. A healthy path is then
-  inconclusive if its first or last hop restarts during the sample.
+  The faults of restarts.yaml, but each restart also loses the record file, as a reboot does.
 
 cluster:
   controller_count: 3

@@ -15,7 +15,8 @@ func getEndID(grant *pb.Grant) uint64 {
 }
 
 func hasSameHolder(a, b *pb.Grant) bool {
-	return a.GetOriginIndex() == b.GetOriginIndex() && a.GetEpoch() == b.GetEpoch() && a.GetIsDiscovery() == b.GetIsDiscovery()
+	return a.GetOriginIndex() == b.GetOriginIndex() && a.GetEpoch() == b.GetEpoch() && a.GetIsDiscovery() == b.GetIsDiscovery() &&
+		a.GetIsProvisional() == b.GetIsProvisional()
 }
 
 // checkStoredGrants requires that grants starts with stored, in which only counts may be lower.

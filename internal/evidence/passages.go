@@ -3,6 +3,7 @@ package evidence
 import (
 	"slices"
 
+	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -67,8 +68,11 @@ func (s *summarizer) collectPassages() (vanished []passage) {
 		}
 		switch first, direction := &records[0], s.getOrigin(grant).GetDirection(); {
 		case first.counterNumber != 0 && s.log.traits[first.eventIndex].rank == uint16(pb.EventKind_arrive):
-			s.deliveries[first.counterNumber] = append(s.deliveries[first.counterNumber], newPassage(first, delivery, deliveryCount == 1, packetID))
-		case !grant.GetIsDiscovery() && !slices.Contains(s.uncountedDirections, direction):
+			// The counts of the path need not begin before the sample does.
+			if delivery != nil || !fact.IsPathSearch(grant) || len(s.deliveries[first.counterNumber]) > 0 {
+				s.deliveries[first.counterNumber] = append(s.deliveries[first.counterNumber], newPassage(first, delivery, deliveryCount == 1, packetID))
+			}
+		case !fact.IsPathSearch(grant) && !slices.Contains(s.uncountedDirections, direction):
 			s.uncountedDirections = append(s.uncountedDirections, direction)
 		}
 	}

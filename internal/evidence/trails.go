@@ -3,6 +3,7 @@ package evidence
 import (
 	"slices"
 
+	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/packetset"
 	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -11,9 +12,9 @@ import (
 // groupPackets returns the packets, grouped by origin, by the kind of their grant and by the events of their records.
 func (s *summarizer) groupPackets() [][]int {
 	type groupKey struct {
-		originIndex uint32
-		isDiscovery bool
-		eventHash   uint64
+		originIndex  uint32
+		isPathSearch bool
+		eventHash    uint64
 	}
 	var groups [][]int
 	groupIndexes := map[groupKey][]int{}
@@ -21,7 +22,7 @@ func (s *summarizer) groupPackets() [][]int {
 	current := -1
 	for packetID, grant := range s.listPackets {
 		if grant != currentGrant || !s.haveSameEvents(groups[current][0], packetID) {
-			key := groupKey{grant.GetOriginIndex(), grant.GetIsDiscovery(), s.hashEvents(packetID)}
+			key := groupKey{grant.GetOriginIndex(), fact.IsPathSearch(grant), s.hashEvents(packetID)}
 			if match := slices.IndexFunc(groupIndexes[key], func(index int) bool { return s.haveSameEvents(groups[index][0], packetID) }); match >= 0 {
 				current = groupIndexes[key][match]
 			} else {

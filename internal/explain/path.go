@@ -161,7 +161,7 @@ func (w wording) describePath(result *pb.DirectionResult, isProbe bool) Path {
 	}
 	if result.GetDiscoveryCount() > 0 {
 		path.Remarks = append(path.Remarks, Remark{Tone: ToneMuted, Text: FormatCount(result.GetDiscoveryCount(), "discovery packet") +
-			", marked before the path was armed: counted against the cap, not part of the sample"})
+			", marked before the path was armed or around a restart: counted against the cap, not part of the sample"})
 	}
 	path.Hops = collapseLoop(hops, result.GetLoopSwitchIds())
 	return path

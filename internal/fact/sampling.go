@@ -34,6 +34,9 @@ func FindGrant(grants []*pb.Grant, packetID int) *pb.Grant {
 	return nil
 }
 
+// IsPathSearch reports whether the packets of grant search for unarmed hops, before the sample begins.
+func IsPathSearch(grant *pb.Grant) bool { return grant.GetIsDiscovery() && !grant.GetIsProvisional() }
+
 // Sampling is what the samplers of one origin did, over all epochs.
 type Sampling struct {
 	*pb.Origin

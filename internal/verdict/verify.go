@@ -129,7 +129,7 @@ func validateTrail(evidence *pb.Evidence, trail *pb.Trail, seen packetset.Set) e
 	first := fact.FindGrant(evidence.GetGrants(), packetIDs.First())
 	for packetID := range packetIDs.All() {
 		if grant := fact.FindGrant(evidence.GetGrants(), packetID); grant == nil || grant.GetOriginIndex() != first.GetOriginIndex() ||
-			grant.GetIsDiscovery() != first.GetIsDiscovery() || seen.Contains(packetID) {
+			fact.IsPathSearch(grant) != fact.IsPathSearch(first) || seen.Contains(packetID) {
 			return fmt.Errorf("packet %d is in another trail, or its grant differs in origin or kind from the trail's first", packetID)
 		}
 	}

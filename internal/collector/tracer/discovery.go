@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -30,7 +31,7 @@ type discovery struct {
 // planDiscovery returns how many discovery IDs o gets now, and whether its sample may begin.
 func (t *Tracer) planDiscovery(o *origin) (packetCount uint32, isDone bool) {
 	grants, d := t.state.GetGrants(), &o.discovery
-	if slices.ContainsFunc(grants, func(grant *pb.Grant) bool { return int(grant.GetOriginIndex()) == o.index && !grant.GetIsDiscovery() }) {
+	if slices.ContainsFunc(grants, func(grant *pb.Grant) bool { return int(grant.GetOriginIndex()) == o.index && !fact.IsPathSearch(grant) }) {
 		return 0, true
 	}
 	grantedCount, packetCap := t.countGranted(o, grants), t.plan.GetPacketCap()

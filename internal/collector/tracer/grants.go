@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -98,7 +99,7 @@ func (t *Tracer) writeProgress() {
 				// Until then, each connection of a wildcard would take an ID from the forward sample for nothing.
 				allowed.end = t.plan.GetPacketCap()
 			}
-			grants = appendGrants(slices.Clip(grants), uint32(len(t.origins)+index), s.status.GetEpoch(), !s.status.GetArmsAhead(), 1, allowed)
+			grants = appendGrants(slices.Clip(grants), uint32(len(t.origins)+index), s.status.GetEpoch(), !s.status.GetArmsAhead(), 1, allowed, countProvisionalIDs(t.plan.GetPacketCap()))
 		}
 	}
 	needsSecondDriver := t.needsSecondDriver()
@@ -109,7 +110,7 @@ func (t *Tracer) writeProgress() {
 	state.Grants, state.NeedsSecondDriver, state.AddedOrigins = grants, needsSecondDriver, append(state.AddedOrigins, t.newOrigins...)
 	origins := slices.Concat(t.plan.GetOrigins(), state.GetAddedOrigins())
 	for _, grant := range grants {
-		if !grant.GetIsDiscovery() && len(state.WindowStartAges) == int(origins[grant.GetOriginIndex()].GetDirection()-pb.Direction_forward) {
+		if !fact.IsPathSearch(grant) && len(state.WindowStartAges) == int(origins[grant.GetOriginIndex()].GetDirection()-pb.Direction_forward) {
 			state.WindowStartAges = append(state.WindowStartAges, int64(t.now-t.config.SubmitTime))
 		}
 	}
@@ -170,7 +171,7 @@ func (t *Tracer) grantIDs(grants []*pb.Grant) []*pb.Grant {
 			takers = append(takers, o)
 		} else if packetCount > 0 {
 			o.discovery = discovery{grantTime: t.now, useTime: unset, packetCount: packetCount}
-			grants = appendGrants(grants, uint32(o.index), o.epoch, true, packetCount, t.getAllowedIDs(o))
+			grants = appendGrants(grants, uint32(o.index), o.epoch, true, packetCount, t.getAllowedIDs(o), 0)
 		}
 	}
 	freeCount := countFreeIDs(grants, packetCap)
@@ -196,20 +197,20 @@ func (t *Tracer) grantIDs(grants []*pb.Grant) []*pb.Grant {
 	}
 	divideIDs(shares, roundSize, forwardBudget, t.computeMarkingTime(packetCap/sharedRoundDivisor/2).Seconds())
 	for index, o := range takers {
-		grants = appendGrants(grants, uint32(o.index), o.epoch, false, shares[index].addedCount, t.getAllowedIDs(o))
+		grants = appendGrants(grants, uint32(o.index), o.epoch, false, shares[index].addedCount, t.getAllowedIDs(o), countProvisionalIDs(packetCap))
 	}
 	return grants
 }
 
 // computeRoundSize returns how many of freeCount IDs the next round grants. A reboot of a first hop voids the IDs that
-// it holds, so a long sample keeps half back at first.
+// it holds, so a long sample keeps those back that must replace them.
 func (t *Tracer) computeRoundSize(freeCount uint32) uint32 {
 	packetCap := t.plan.GetPacketCap()
 	if lastCount := packetCap / lastRoundDivisor; t.isSharingCap() && freeCount > 2*lastCount {
 		return min(freeCount-lastCount, (packetCap+sharedRoundDivisor-1)/sharedRoundDivisor)
 	}
-	if !t.isSharingCap() && len(t.state.GetWindowStartAges()) == 0 && t.computeMarkingTime(packetCap) > timing.singleGrantTime {
-		return (freeCount + 1) / 2
+	if finalCount := packetCap - countProvisionalIDs(packetCap); !t.isSharingCap() && freeCount > finalCount && t.computeMarkingTime(packetCap) > timing.singleGrantTime {
+		return freeCount - finalCount
 	}
 	return freeCount
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -90,12 +91,25 @@ func findMinID(grants []*pb.Grant, originIndex uint32, epoch uint64) (minID uint
 	return minID
 }
 
-// appendGrants grants up to packetCount free IDs of allowed to one sampler.
-func appendGrants(grants []*pb.Grant, originIndex uint32, epoch uint64, isDiscovery bool, packetCount uint32, allowed idRange) []*pb.Grant {
+// countProvisionalIDs returns the lowest ID that is never provisional.
+func countProvisionalIDs(packetCap uint32) uint32 {
+	return packetCap - uint32(proof.CountFinalPackets(int(packetCap)))
+}
+
+// appendGrants grants up to packetCount free IDs of allowed to one sampler. Unless isPathSearch is set, those below
+// provisionalCount are provisional.
+func appendGrants(grants []*pb.Grant, originIndex uint32, epoch uint64, isPathSearch bool, packetCount uint32, allowed idRange, provisionalCount uint32) []*pb.Grant {
 	for _, free := range listFreeIDs(grants, max(allowed.first, findMinID(grants, originIndex, epoch)), allowed.end) {
-		if count := min(packetCount, free.end-free.first); count > 0 {
-			packetCount -= count
-			grants = append(grants, &pb.Grant{OriginIndex: originIndex, Epoch: epoch, IsDiscovery: isDiscovery, PacketIds: &pb.Range{First: free.first, Count: count}})
+		for packetCount > 0 && free.first < free.end {
+			count, isProvisional := min(packetCount, free.end-free.first), !isPathSearch && free.first < provisionalCount
+			if isProvisional {
+				count = min(count, provisionalCount-free.first)
+			}
+			grants = append(grants, &pb.Grant{
+				OriginIndex: originIndex, Epoch: epoch, PacketIds: &pb.Range{First: free.first, Count: count},
+				IsDiscovery: isPathSearch || isProvisional, IsProvisional: isProvisional,
+			})
+			packetCount, free.first = packetCount-count, free.first+count
 		}
 	}
 	return grants

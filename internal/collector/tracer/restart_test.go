@@ -31,30 +31,38 @@ func (s *chainSwitch) scheduleRestart(restartTime, outage time.Duration, config 
 }
 
 func TestRestartOnAHealthyPath(t *testing.T) {
+	// The sampler marks provisional packets at provisionalTime, and final ones at finalTime.
+	const provisionalTime, finalTime = 12 * time.Second, 29 * time.Second
 	for _, test := range []struct {
 		name, expected string
 		switchIndex    int
 		keepsRecords   bool
+		restartTime    time.Duration
 		config         agent.Config
 	}{
-		{"first hop", "no_loss", 0, true, agent.Config{}},
-		{"last hop", "no_loss", 5, true, agent.Config{}},
-		{"middle hop without its records", "no_loss", 2, false, agent.Config{}},
-		{"first hop without its records", "inconclusive hop_restarted s0", 0, false, agent.Config{}},
-		{"last hop without its records", "inconclusive hop_restarted s5", 5, false, agent.Config{}},
-		{"first hop after an overflow", "inconclusive hop_restarted s0", 0, true, agent.Config{MaxTraceRecordCount: 20}},
+		{"first hop", "no_loss", 0, true, provisionalTime, agent.Config{}},
+		{"last hop", "no_loss", 5, true, provisionalTime, agent.Config{}},
+		{"middle hop without its records", "no_loss", 2, false, provisionalTime, agent.Config{}},
+		{"first hop without its records", "no_loss", 0, false, provisionalTime, agent.Config{}},
+		{"last hop without its records", "no_loss", 5, false, provisionalTime, agent.Config{}},
+		{"first hop without its final records", "inconclusive hop_restarted s0", 0, false, finalTime, agent.Config{}},
+		{"last hop without its final records", "inconclusive hop_restarted s5", 5, false, finalTime, agent.Config{}},
+		{"first hop after an overflow", "inconclusive hop_restarted s0", 0, true, provisionalTime, agent.Config{MaxTraceRecordCount: 20}},
 	} {
 		for _, armAhead := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/ahead=%t", test.name, armAhead), func(t *testing.T) {
 				n := newNetwork(t, armAhead)
 				test.config.ArmPerTrace = !armAhead
-				n.switches[test.switchIndex].scheduleRestart(12*time.Second+flowInterval/2, 6*time.Second, test.config, test.keepsRecords)
+				n.switches[test.switchIndex].scheduleRestart(test.restartTime+flowInterval/2, 6*time.Second, test.config, test.keepsRecords)
 				n.run()
 				if actual := describe(n.verdict); actual != test.expected {
 					t.Errorf("verdict = %q, expected %q", actual, test.expected)
 				}
 				if forward := n.verdict.GetDirections()[0]; test.keepsRecords && int(forward.GetMarkedCount()) != n.markCount {
 					t.Errorf("marked_count = %d, expected %d", forward.GetMarkedCount(), n.markCount)
+				}
+				if forward := n.verdict.GetDirections()[0]; test.switchIndex != 2 && len(forward.GetInterruptions()) == 0 {
+					t.Errorf("interruptions is empty, expected the restart")
 				}
 			})
 		}
@@ -69,6 +77,30 @@ func TestLossBeforeARestartOfTheFirstHopIsNotHidden(t *testing.T) {
 	n.switches[0].scheduleRestart(12*time.Second, 2*time.Second, agent.Config{}, true)
 	n.run()
 	if actual, expected := describe(n.verdict), "dropped before_hop s1"; actual != expected {
+		t.Errorf("verdict = %q, expected %q", actual, expected)
+	}
+}
+
+// A gap in the IDs that later hops saw shows a loss, although the reboot has destroyed its proof.
+func TestUnprovenLossBeforeARebootOfTheFirstHopIsNotReplaced(t *testing.T) {
+	n := newNetwork(t, true)
+	n.AfterFunc(11500*time.Millisecond, func() { n.switches[0].losesOnLink = true })
+	n.AfterFunc(11800*time.Millisecond, func() { n.switches[0].losesOnLink = false })
+	n.switches[0].scheduleRestart(12*time.Second, 2*time.Second, agent.Config{}, false)
+	n.run()
+	if actual, expected := describe(n.verdict), "inconclusive hop_restarted s0"; actual != expected {
+		t.Errorf("verdict = %q, expected %q", actual, expected)
+	}
+}
+
+// Packets that vanish before a restarting hop in the middle are missing from the counts, so nothing replaces them.
+func TestLossAtARestartInTheMiddleIsNotReplaced(t *testing.T) {
+	n := newNetwork(t, true)
+	n.AfterFunc(11850*time.Millisecond, func() { n.switches[1].losesOnLink = true })
+	n.AfterFunc(12*time.Second, func() { n.switches[1].losesOnLink = false })
+	n.switches[2].scheduleRestart(12*time.Second, 2*time.Second, agent.Config{}, false)
+	n.run()
+	if actual, expected := describe(n.verdict), "inconclusive hop_restarted s2"; actual != expected {
 		t.Errorf("verdict = %q, expected %q", actual, expected)
 	}
 }

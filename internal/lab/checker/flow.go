@@ -47,7 +47,7 @@ func (c *traceCheck) convertPeriod(period *pb.Period, margin time.Duration) hist
 func (c *traceCheck) findSampleSpan(direction *pb.DirectionResult) history.Span {
 	span := history.Span{Start: never}
 	for packetID := range c.packets {
-		if packet := c.getPacket(packetID, isReply(direction)); packet != nil && !c.isDeclaredDiscovery(packetID) {
+		if packet := c.getPacket(packetID, isReply(direction)); packet != nil && !c.isOutsideSample(direction, packetID) {
 			span = history.Span{Start: min(span.Start, packet.mark.time), End: max(span.End, packet.mark.time)}
 		}
 	}

@@ -4,16 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/packetset"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
-
-// armingTolerance is how far the product may misjudge the order of a mark and the arming of another switch.
-const armingTolerance = 100 * time.Millisecond
 
 // An unproven group of more than dominanceFactor times the proven losses makes the outcome inconclusive.
 const dominanceFactor = 10
@@ -141,8 +137,8 @@ func (c *traceCheck) checkDirection(direction *pb.DirectionResult) error {
 		}
 	}
 	for packetID := range idsByFate[pb.Fate_discovery].All() {
-		if packet := c.getPacket(packetID, reply); !c.isDeclaredDiscovery(packetID) && !c.isUndeclaredDiscovery(packet) {
-			return fmt.Errorf("packet %d is reported as a discovery packet, but its grant did not declare it", packetID)
+		if err := c.checkDiscovery(direction, packetID); err != nil {
+			return fmt.Errorf("packet %d is reported as a discovery packet, but %w", packetID, err)
 		}
 	}
 	err := errors.Join(
@@ -207,41 +203,6 @@ func (c *traceCheck) checkNoLoss(direction *pb.DirectionResult, accountedIDs pac
 		}
 	}
 	return c.checkFlowHadNoLoss(direction, span)
-}
-
-// isDeclaredDiscovery reports whether packetID lies in a discovery grant, of the epoch that marked it if one did.
-func (c *traceCheck) isDeclaredDiscovery(packetID int) bool {
-	return slices.ContainsFunc(c.trace.Final.GetEvidence().GetGrants(), func(grant *pb.Grant) bool {
-		first, count := int(grant.GetPacketIds().GetFirst()), int(grant.GetPacketIds().GetCount())
-		return grant.GetIsDiscovery() && packetID >= first && packetID < first+count &&
-			(packetID >= len(c.packets) || c.packets[packetID].mark == nil || c.packets[packetID].mark.Epoch == grant.GetEpoch())
-	})
-}
-
-// isUndeclaredDiscovery reports whether evidence of version 2, whose grants declare nothing, may leave packet out of the
-// sample: it was delivered, and marked before its path was first armed.
-func (c *traceCheck) isUndeclaredDiscovery(packet *packetTruth) bool {
-	return c.trace.Final.GetEvidence().GetFormatVersion() == 2 && packet != nil && c.isDiscovery(packet) && packet.isEverDelivered()
-}
-
-// isDiscovery reports whether a hop on the real path of packet had not been armed at any time from the trace's first
-// mark until packet was marked.
-func (c *traceCheck) isDiscovery(packet *packetTruth) bool {
-	firstTime, lastTime := c.firstMarkTime.Add(armingTolerance), packet.mark.time.Add(-armingTolerance)
-	return packet.has(func(sent *event) bool {
-		if sent.Action != ledger.Sent && sent.Action != ledger.Withheld {
-			return false
-		}
-		receiver := c.getHop(sent.Peer)
-		if !slices.ContainsFunc(receiver.armedSpans, func(span history.Span) bool { return span.Overlaps(firstTime, lastTime) }) {
-			return true
-		}
-		// An agent whose trace table is full is not armed, although its standing rule is live.
-		return packet.has(func(e *event) bool {
-			return e.Action == ledger.Arrived && e.receives(sent) && e.Epoch == 0 && !e.MarkMissing && receiver.isArmed(c.firstMarkTime, e.time) &&
-				!slices.ContainsFunc(receiver.epochs, func(epoch *epochTruth) bool { return len(epoch.recordTimes) > 0 && epoch.recordTimes[0] < e.time })
-		})
-	})
 }
 
 // checkGraph compares the counts of the nodes and edges, and the loop, with the ledger.

@@ -114,6 +114,11 @@ func TestCheckRejectsFalseReassurance(t *testing.T) {
 	declareDiscovery := func(f *fixture, count uint32, epoch uint64) {
 		f.trace.Final.Evidence.Grants = []*pb.Grant{{Epoch: epoch, PacketIds: &pb.Range{Count: count}, IsDiscovery: true}}
 	}
+	declareProvisional := func(f *fixture) {
+		claimDiscovery(f)
+		declareDiscovery(f, 3, 1)
+		f.trace.Final.Evidence.Grants[0].IsProvisional = true
+	}
 	runGateCases(t, WrongVerdict, []gateCase{
 		{"lost packets", droppedAtB, func(f *fixture) { f.buildVerdict(delivered); f.trace.Final.Verdict = f.verdict }, "reported as delivered, but it was lost"},
 		{"later fragment missing", delivered, func(f *fixture) {
@@ -136,6 +141,8 @@ func TestCheckRejectsFalseReassurance(t *testing.T) {
 		{"declared discovery", delivered, func(f *fixture) { claimDiscovery(f); declareDiscovery(f, 3, 1) }, ""},
 		{"discovery beyond the grant", delivered, func(f *fixture) { claimDiscovery(f); declareDiscovery(f, 2, 1) }, "packet 2 is reported as a discovery packet"},
 		{"discovery by a grant of another epoch", delivered, func(f *fixture) { claimDiscovery(f); declareDiscovery(f, 3, 2) }, "did not declare it"},
+		{"provisional packets on an armed path", delivered, declareProvisional, "met no hop that restarted"},
+		{"provisional packets before the first arming", delivered, func(f *fixture) { declareProvisional(f); armLate(f) }, ""},
 		{"version 2, discovery before the first arming", delivered, func(f *fixture) { claimDiscovery(f); armLate(f); f.trace.Final.Evidence.FormatVersion = 2 }, ""},
 		{"version 2, discovery after a restart", delivered, func(f *fixture) {
 			claimDiscovery(f)

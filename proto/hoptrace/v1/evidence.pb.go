@@ -762,8 +762,12 @@ type Grant struct {
 	OriginIndex uint32                 `protobuf:"varint,1,opt,name=origin_index,json=originIndex,proto3" json:"origin_index,omitempty"`
 	Epoch       uint64                 `protobuf:"fixed64,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	PacketIds   *Range                 `protobuf:"bytes,3,opt,name=packet_ids,json=packetIds,proto3" json:"packet_ids,omitempty"`
-	// The IDs are for discovery packets, which find the hops that need arming and are not part of the sample.
-	IsDiscovery   bool `protobuf:"varint,4,opt,name=is_discovery,json=isDiscovery,proto3" json:"is_discovery,omitempty"`
+	// The IDs are for discovery packets, the only ones that may be left out of the sample. Unless is_provisional is set,
+	// they search for the hops that need arming.
+	IsDiscovery bool `protobuf:"varint,4,opt,name=is_discovery,json=isDiscovery,proto3" json:"is_discovery,omitempty"`
+	// Set only with is_discovery. The packets begin the sample, and leave it only if a restart or a late rule has left
+	// them unproven and later packets replace them.
+	IsProvisional bool `protobuf:"varint,5,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -822,6 +826,13 @@ func (x *Grant) GetPacketIds() *Range {
 func (x *Grant) GetIsDiscovery() bool {
 	if x != nil {
 		return x.IsDiscovery
+	}
+	return false
+}
+
+func (x *Grant) GetIsProvisional() bool {
+	if x != nil {
+		return x.IsProvisional
 	}
 	return false
 }
@@ -1534,13 +1545,14 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12\x12\n" +
 	"\x04port\x18\x03 \x01(\tR\x04port\x12-\n" +
 	"\bselector\x18\x04 \x01(\v2\x11.hoptrace.v1.FlowR\bselector\x121\n" +
-	"\x06filter\x18\x05 \x01(\v2\x19.hoptrace.v1.PacketFilterR\x06filter\"\x96\x01\n" +
+	"\x06filter\x18\x05 \x01(\v2\x19.hoptrace.v1.PacketFilterR\x06filter\"\xbd\x01\n" +
 	"\x05Grant\x12!\n" +
 	"\forigin_index\x18\x01 \x01(\rR\voriginIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x121\n" +
 	"\n" +
 	"packet_ids\x18\x03 \x01(\v2\x12.hoptrace.v1.RangeR\tpacketIds\x12!\n" +
-	"\fis_discovery\x18\x04 \x01(\bR\visDiscovery\"\xee\x02\n" +
+	"\fis_discovery\x18\x04 \x01(\bR\visDiscovery\x12%\n" +
+	"\x0eis_provisional\x18\x05 \x01(\bR\risProvisional\"\xee\x02\n" +
 	"\vHopEvidence\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +

@@ -1,0 +1,87 @@
+package checker
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/lab/history"
+	"github.com/curiocloud/hoptrace/internal/lab/ledger"
+	"github.com/curiocloud/hoptrace/internal/packetset"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// armingTolerance is how far the product may misjudge the order of a mark and the arming of another switch.
+const armingTolerance = 100 * time.Millisecond
+
+// findDiscoveryGrant returns the discovery grant of packetID, of the epoch that marked it if one did, or nil.
+func (c *traceCheck) findDiscoveryGrant(packetID int) *pb.Grant {
+	for _, grant := range c.trace.Final.GetEvidence().GetGrants() {
+		first, count := int(grant.GetPacketIds().GetFirst()), int(grant.GetPacketIds().GetCount())
+		if grant.GetIsDiscovery() && packetID >= first && packetID < first+count &&
+			(packetID >= len(c.packets) || c.packets[packetID].mark == nil || c.packets[packetID].mark.Epoch == grant.GetEpoch()) {
+			return grant
+		}
+	}
+	return nil
+}
+
+// isOutsideSample reports whether packetID searched for the path, or is provisional and direction leaves it out.
+func (c *traceCheck) isOutsideSample(direction *pb.DirectionResult, packetID int) bool {
+	grant := c.findDiscoveryGrant(packetID)
+	return grant != nil && (!grant.GetIsProvisional() || slices.ContainsFunc(direction.GetPacketGroups(), func(group *pb.PacketGroup) bool {
+		return group.GetFate() == pb.Fate_discovery && packetset.Set(group.GetPacketIds()).Contains(packetID)
+	}))
+}
+
+// checkDiscovery checks that direction may leave packetID out of its sample.
+func (c *traceCheck) checkDiscovery(direction *pb.DirectionResult, packetID int) error {
+	grant, packet := c.findDiscoveryGrant(packetID), c.getPacket(packetID, isReply(direction))
+	switch {
+	case grant == nil && !c.isUndeclaredDiscovery(packet):
+		return errors.New("its grant did not declare it")
+	case grant.GetIsProvisional() && packet != nil && !c.isDiscovery(packet) && !c.metRestart(packet):
+		return errors.New("it is provisional, and met no hop that restarted or was not armed yet")
+	}
+	return nil
+}
+
+// metRestart reports whether a hop that marked packet, or that it was sent to, restarted before the verdict or has
+// been unarmed since an earlier restart.
+func (c *traceCheck) metRestart(packet *packetTruth) bool {
+	return packet.has(func(e *event) bool {
+		hop := e.hop
+		if e.Action == ledger.Sent {
+			hop = c.getHop(e.getReceiver())
+		} else if e.Action != ledger.Marked {
+			return false
+		}
+		return hop.findRestart(e.time.Add(-armingTolerance)) <= c.readableTime || !hop.isArmed(e.time.Add(-armingTolerance), e.time)
+	})
+}
+
+// isUndeclaredDiscovery reports whether evidence of version 2, whose grants declare nothing, may leave packet out of the
+// sample: it was delivered, and marked before its path was first armed.
+func (c *traceCheck) isUndeclaredDiscovery(packet *packetTruth) bool {
+	return c.trace.Final.GetEvidence().GetFormatVersion() == 2 && packet != nil && c.isDiscovery(packet) && packet.isEverDelivered()
+}
+
+// isDiscovery reports whether a hop on the real path of packet had not been armed at any time from the trace's first
+// mark until packet was marked.
+func (c *traceCheck) isDiscovery(packet *packetTruth) bool {
+	firstTime, lastTime := c.firstMarkTime.Add(armingTolerance), packet.mark.time.Add(-armingTolerance)
+	return packet.has(func(sent *event) bool {
+		if sent.Action != ledger.Sent && sent.Action != ledger.Withheld {
+			return false
+		}
+		receiver := c.getHop(sent.Peer)
+		if !slices.ContainsFunc(receiver.armedSpans, func(span history.Span) bool { return span.Overlaps(firstTime, lastTime) }) {
+			return true
+		}
+		// An agent whose trace table is full is not armed, although its standing rule is live.
+		return packet.has(func(e *event) bool {
+			return e.Action == ledger.Arrived && e.receives(sent) && e.Epoch == 0 && !e.MarkMissing && receiver.isArmed(c.firstMarkTime, e.time) &&
+				!slices.ContainsFunc(receiver.epochs, func(epoch *epochTruth) bool { return len(epoch.recordTimes) > 0 && epoch.recordTimes[0] < e.time })
+		})
+	})
+}
