@@ -31,17 +31,15 @@ type Authenticator interface {
 func NewMiddleware(next http.Handler, authenticator Authenticator) http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		identity, err := authenticateRequest(request, authenticator)
+		ctx, err := authenticateRequest(request, authenticator)
 		if err == nil {
-			next.ServeHTTP(writer, request.WithContext(NewContext(request.Context(), identity)))
+			next.ServeHTTP(writer, request.WithContext(ctx))
 			return
 		}
-		code := connect.CodeUnavailable
-		if !errors.Is(err, ErrProviderUnavailable) {
-			code = connect.CodeUnauthenticated
+		if connect.CodeOf(err) == connect.CodeUnauthenticated {
 			writer.Header().Set("WWW-Authenticate", `Bearer realm="hoptrace"`)
 		}
-		_ = errorWriter.Write(writer, request, connect.NewError(code, err)) // Fails only if the caller has disconnected.
+		_ = errorWriter.Write(writer, request, err) // Fails only if the caller has disconnected.
 	})
 }
 
@@ -58,13 +56,13 @@ func RequireRole(next http.Handler, role Role, audit *AuditLog) http.Handler {
 	})
 }
 
-func authenticateRequest(request *http.Request, authenticator Authenticator) (Identity, error) {
+func authenticateRequest(request *http.Request, authenticator Authenticator) (context.Context, error) {
 	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	token = strings.TrimSpace(token)
 	if !strings.EqualFold(scheme, "Bearer") || token == "" {
-		return Identity{}, errors.New(`the request has no bearer token, expected the header "Authorization: Bearer TOKEN"`)
+		return nil, connect.NewError(connect.CodeUnauthenticated, errors.New(`the request has no bearer token, expected the header "Authorization: Bearer TOKEN"`))
 	}
-	return authenticator.Authenticate(request.Context(), token)
+	return Authenticate(request.Context(), authenticator, token)
 }
 
 // Chain is an Authenticator that asks each of its elements until one knows the token. An empty

@@ -237,7 +237,7 @@ func (s *session) waitForVerdict(id string) (trace *pb.Trace, err error) {
 		})
 		s.drawLive("")
 	}
-	if isOutcomeUnknown(err) {
+	if isOutcomeUnknown(err) || connect.CodeOf(err) == connect.CodeUnauthenticated {
 		return nil, fmt.Errorf("%w\nThe trace is not affected. Resume with: hoptrace watch %s", err, id)
 	}
 	return trace, err

@@ -19,6 +19,7 @@ import (
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/curiocloud/hoptrace/internal/archive"
 	"github.com/curiocloud/hoptrace/internal/archive/archivetest"
@@ -185,6 +186,41 @@ func TestStreamsShareTheirReadsAndAreLimited(t *testing.T) {
 	}
 	if callReadCount.Load() != 0 {
 		t.Errorf("the streams made %d reads of their own, expected 0", callReadCount.Load())
+	}
+}
+
+func TestOpenCallsEndWithTheirToken(t *testing.T) {
+	t.Parallel()
+	for expectedText, test := range map[string]struct {
+		change       identityChange
+		expectedCode connect.Code
+	}{
+		"the token expired": {func(*auth.Identity) error { return errors.New("the token expired") }, connect.CodeUnauthenticated},
+		"have changed":      {func(caller *auth.Identity) error { caller.Tenants = []string{"tenant-2"}; return nil }, connect.CodeUnavailable},
+	} {
+		server := startWithInventory(t, controller.Config{})
+		trace, err := server.createTrace(t.Context(), newValidRequest(), "")
+		requireNoError(t, err)
+		isWaiting, waitErrors := make(chan struct{}), make(chan error)
+		server.tokenChange.Store(new(identityChange(func(*auth.Identity) error { close(isWaiting); return nil })))
+		go func() {
+			_, err := server.traces.GetTrace(t.Context(), connect.NewRequest(&pb.GetTraceRequest{Id: trace.GetId(), Wait: durationpb.New(time.Minute)}))
+			waitErrors <- err
+		}()
+		<-isWaiting
+		server.tokenChange.Store(nil)
+		stream, err := server.startWatch(t.Context(), trace.GetId())
+		requireNoError(t, err)
+
+		server.tokenChange.Store(&test.change)
+		for deadline := time.Now().Add(storetest.Timeout); stream.Receive(); {
+			if time.Now().After(deadline) {
+				t.Fatalf("the stream is open after %s, expected %q", storetest.Timeout, expectedText)
+			}
+		}
+		requireError(t, stream.Err(), test.expectedCode, expectedText)
+		requireNoError(t, server.commitVerdict(t.Context(), trace))
+		requireError(t, <-waitErrors, test.expectedCode, expectedText)
 	}
 }
 

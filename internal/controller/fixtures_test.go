@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -51,6 +52,23 @@ type testServer struct {
 	traces    hoptracev1connect.TraceServiceClient
 	inventory hoptracev1connect.InventoryServiceClient
 	stop      func()
+	// tokenChange, unless it is nil, applies to every token.
+	tokenChange *atomic.Pointer[identityChange]
+}
+
+type identityChange func(*auth.Identity) error
+
+type testAuthenticator struct {
+	caller auth.Identity
+	change *atomic.Pointer[identityChange]
+}
+
+func (a testAuthenticator) Authenticate(context.Context, string) (identity auth.Identity, err error) {
+	identity = a.caller
+	if change := a.change.Load(); change != nil {
+		err = (*change)(&identity)
+	}
+	return identity, err
 }
 
 func requireNoError(t testing.TB, err error) {
@@ -83,16 +101,21 @@ func startController(t testing.TB, config controller.Config) *testServer {
 	}
 	c, err := controller.New(config)
 	requireNoError(t, err)
-	handler := c.Handler()
+	handler, tokenChange := c.Handler(), &atomic.Pointer[identityChange]{}
 	server := startTLSServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		caller := auth.Identity{Name: cmp.Or(request.Header.Get("Caller"), "support"), Role: auth.RoleAdmin, Tenants: request.Header.Values("Tenant")}
 		if name := request.Header.Get("Role"); name != "" {
 			caller.Role, _ = auth.ParseRole(name) // An unknown name gives the role that permits nothing.
 		}
-		handler.ServeHTTP(writer, request.WithContext(auth.NewContext(request.Context(), caller)))
+		ctx, err := auth.Authenticate(request.Context(), testAuthenticator{caller, tokenChange}, "")
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		handler.ServeHTTP(writer, request.WithContext(ctx))
 	}))
 	return &testServer{
-		Server: server, store: config.Store, archive: config.Archive, stop: startTask(t, c.Run),
+		Server: server, tokenChange: tokenChange, store: config.Store, archive: config.Archive, stop: startTask(t, c.Run),
 		traces:    hoptracev1connect.NewTraceServiceClient(server.Client(), server.URL, connect.WithGRPC()),
 		inventory: hoptracev1connect.NewInventoryServiceClient(server.Client(), server.URL, connect.WithGRPC()),
 	}

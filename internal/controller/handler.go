@@ -49,7 +49,9 @@ func (c *Controller) Handler() http.Handler {
 			rpclimit.NewHandlerOptions(limits.maxBytes, limits.maxDecodedBytes))
 	}
 	mux := http.NewServeMux()
-	mux.Handle(hoptracev1connect.NewTraceServiceHandler(c, newOptions(smallRequest)))
+	tracePath, traceHandler := hoptracev1connect.NewTraceServiceHandler(c, newOptions(smallRequest))
+	mux.Handle(tracePath, traceHandler)
+	mux.Handle(hoptracev1connect.TraceServiceWatchTraceProcedure, rpclimit.LimitWriteTime(traceHandler, rpclimit.StreamWriteTimeout))
 	mux.Handle(hoptracev1connect.NewInventoryServiceHandler(c, newOptions(smallRequest)))
 	_, updateHandler := hoptracev1connect.NewInventoryServiceHandler(c, newOptions(updateRequest))
 	mux.Handle(hoptracev1connect.InventoryServiceUpdateInventoryProcedure, limitConcurrency(updateHandler, maxDecodingUpdateCount))

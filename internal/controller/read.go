@@ -43,6 +43,9 @@ func (c *Controller) GetTrace(ctx context.Context, request *connect.Request[pb.G
 	if err != nil {
 		return nil, c.convertError(ctx, err)
 	}
+	if err := auth.Reauthenticate(ctx); err != nil {
+		return nil, err
+	}
 	c.auditTrace(ctx, auth.EventTraceRead, trace)
 	c.addNotices(trace)
 	return connect.NewResponse(&pb.GetTraceResponse{Trace: trace}), nil

@@ -26,7 +26,8 @@ func (c *Controller) WatchTrace(ctx context.Context, request *connect.Request[pb
 }
 
 // StreamTrace is WatchTrace for a caller in this process. It calls send sequentially. The streams of a trace share their
-// messages, so send must not modify one. A slow send skips progress, and delays no other stream.
+// messages, so send must not modify one. A slow send skips progress, and delays no other stream. The stream ends
+// when the caller's token is no longer valid.
 func (c *Controller) StreamTrace(ctx context.Context, id string, send func(*pb.WatchTraceResponse) error) error {
 	tag, err := authorizeTrace(ctx, auth.RoleViewer, id)
 	if err != nil {
@@ -48,6 +49,9 @@ func (c *Controller) StreamTrace(ctx context.Context, id string, send func(*pb.W
 		update := watch.latest.Load()
 		if update.err != nil {
 			return c.convertError(ctx, update.err)
+		}
+		if err := auth.Reauthenticate(ctx); err != nil {
+			return err
 		}
 		trace := update.response.GetTrace()
 		if isFirst {

@@ -1,4 +1,5 @@
-// Package rpclimit bounds the memory and the time that a Connect handler spends on decoding one request message.
+// Package rpclimit bounds the memory and the time that a Connect handler spends on decoding one request message,
+// and the time for which a stream waits for its client.
 package rpclimit
 
 import (

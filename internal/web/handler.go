@@ -15,6 +15,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/auth"
 	"github.com/curiocloud/hoptrace/internal/client"
 	"github.com/curiocloud/hoptrace/internal/explain"
+	"github.com/curiocloud/hoptrace/internal/rpclimit"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 	"github.com/curiocloud/hoptrace/proto/hoptrace/v1/hoptracev1connect"
 )
@@ -70,19 +71,19 @@ func NewHandler(service Service, authenticator auth.Authenticator, logger *slog.
 	mux.HandleFunc("POST /sign-in", s.signIn)
 	mux.HandleFunc("POST /sign-out", s.signOut)
 	for pattern, handle := range map[string]pageHandler{
-		"GET /{$}":                  s.showForm,
-		"POST /flow":                s.echoFlow,
-		"POST /traces":              s.createTrace,
-		"GET /traces":               s.showHistory,
-		"GET /traces/{id}":          s.showTrace,
-		"GET /traces/{id}/progress": s.streamProgress,
-		"GET /traces/{id}/export":   s.exportTrace,
-		"POST /traces/{id}/cancel":  s.cancelTrace,
-		"GET /incidents":            s.showIncidents,
-		"/":                         reportUnknownPage,
+		"GET /{$}":                 s.showForm,
+		"POST /flow":               s.echoFlow,
+		"POST /traces":             s.createTrace,
+		"GET /traces":              s.showHistory,
+		"GET /traces/{id}":         s.showTrace,
+		"GET /traces/{id}/export":  s.exportTrace,
+		"POST /traces/{id}/cancel": s.cancelTrace,
+		"GET /incidents":           s.showIncidents,
+		"/":                        reportUnknownPage,
 	} {
 		mux.Handle(pattern, s.requireSession(handle))
 	}
+	mux.Handle("GET /traces/{id}/progress", rpclimit.LimitWriteTime(s.requireSession(s.streamProgress), rpclimit.StreamWriteTimeout))
 	return protect(mux)
 }
 

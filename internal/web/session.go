@@ -1,7 +1,7 @@
 package web
 
 import (
-	"errors"
+	"context"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -44,13 +44,13 @@ func (s *server) requireSession(handle pageHandler) http.Handler {
 			return
 		}
 		token, _ := url.QueryUnescape(cookie.Value) // A malformed value gives the empty token, which is refused.
-		identity, err := s.authenticate(request, token)
+		ctx, err := s.authenticate(request, token)
 		if err != nil {
 			page.Draft = readDraft(request)
 			render(s, writer, request, page.fail(err), "sign-in", &page)
 			return
 		}
-		request = request.WithContext(auth.NewContext(request.Context(), identity))
+		request = request.WithContext(ctx)
 		if err = request.ParseForm(); err != nil {
 			err = markInvalid(fmt.Errorf("read the form, of at most %d bytes: %w", maxFormBytes, err))
 		} else {
@@ -63,19 +63,11 @@ func (s *server) requireSession(handle pageHandler) http.Handler {
 	})
 }
 
-func (s *server) authenticate(request *http.Request, token string) (auth.Identity, error) {
+func (s *server) authenticate(request *http.Request, token string) (context.Context, error) {
 	if size := len(url.QueryEscape(token)); size == 0 || size > maxCookieValueBytes {
-		return auth.Identity{}, connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("the token has %d bytes, expected 1 to %d", size, maxCookieValueBytes))
+		return nil, connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("the token has %d bytes, expected 1 to %d", size, maxCookieValueBytes))
 	}
-	identity, err := s.authenticator.Authenticate(request.Context(), token)
-	switch {
-	case err == nil:
-		return identity, nil
-	case errors.Is(err, auth.ErrProviderUnavailable):
-		return identity, connect.NewError(connect.CodeUnavailable, err)
-	default:
-		return identity, connect.NewError(connect.CodeUnauthenticated, err)
-	}
+	return auth.Authenticate(request.Context(), s.authenticator, token)
 }
 
 func (s *server) signIn(writer http.ResponseWriter, request *http.Request) {
@@ -85,14 +77,14 @@ func (s *server) signIn(writer http.ResponseWriter, request *http.Request) {
 		page.Next = "/"
 	}
 	token := strings.TrimSpace(request.PostFormValue("token"))
-	identity, err := s.authenticate(request, token)
+	ctx, err := s.authenticate(request, token)
 	if err != nil {
 		render(s, writer, request, page.fail(err), "sign-in", &page)
 		return
 	}
 	setSessionCookie(writer, url.QueryEscape(token), int(sessionDuration.Seconds()))
 	if page.Draft != nil {
-		request = request.WithContext(auth.NewContext(request.Context(), identity))
+		request = request.WithContext(ctx)
 		render(s, writer, request, http.StatusOK, "form", newFormPage(request, page.Draft))
 		return
 	}
