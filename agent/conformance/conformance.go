@@ -55,6 +55,8 @@ type Output struct {
 	IsPort bool
 	// Mark is the content of the mark's option, or nil.
 	Mark []byte
+	// TunnelHeader is the Geneve header with its options. Only Features.TunnelHeaders requires it.
+	TunnelHeader []byte
 	// Frame is the tenant's Ethernet frame. Only its UDP payload is compared.
 	Frame []byte
 }
@@ -95,6 +97,9 @@ type Features struct {
 	Translation, Fragments bool
 	// LossyLogs means that logs can be lost before they reach the agent.
 	LossyLogs bool
+	// TunnelHeaders means that the fixture sets Output.TunnelHeader. CriticalOption means that the route ToTunnel also
+	// adds a critical option of the switch's own, as OVN does. A switch that can send one should be tested with and without.
+	TunnelHeaders, CriticalOption bool
 }
 
 // Reporter is the part of testing.TB that a check uses.
@@ -144,6 +149,7 @@ func ListChecks(features Features) []Check {
 		{features.FlowCounters && features.Translation, Check{"TranslatedFlowCounts", checkTranslatedFlowCounts}},
 		{features.FlowCounters && features.Fragments, Check{"FragmentFlowCounts", checkFragmentFlowCounts}},
 		{!features.FlowCounters, Check{"NoFlowCounts", checkNoFlowCounts}},
+		{features.TunnelHeaders || features.CriticalOption, Check{"TunnelHeader", func(s *session) { checkTunnelHeader(s, features) }}},
 		{features.LossyLogs, Check{"LostLogs", checkLostLogs}},
 	} {
 		if optional.isRequired {

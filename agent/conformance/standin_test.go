@@ -7,6 +7,7 @@ import (
 	"net"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -17,10 +18,11 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/protocolone"
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
+	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-var standInFeatures = conformance.Features{Marking: true, Probes: true, Stalls: true, FlowCounters: true, Translation: true, Fragments: true}
+var standInFeatures = conformance.Features{Marking: true, Probes: true, Stalls: true, FlowCounters: true, Translation: true, Fragments: true, TunnelHeaders: true}
 
 // defect is a violation of the contract that a standIn has on purpose.
 type defect int
@@ -36,6 +38,10 @@ const (
 	// countsTwice passes each unmarked packet to a hook twice.
 	countsTwice
 	ignoresFilters
+	setsCriticalBit
+	// clearsCriticalBit does so at the first hop only, as Linux does when it replaces tunnel metadata.
+	clearsCriticalBit
+	setsReservedBit
 )
 
 // probelessDatapath accepts requests for probes, and sends none.
@@ -59,8 +65,10 @@ type standIn struct {
 	*vswitch.Switch
 	defect   defect
 	armAhead bool
-	agent    *agent.Agent
-	outputs  chan conformance.Output
+	// hasCriticalOption makes the switch add an option of its own.
+	hasCriticalOption bool
+	agent             *agent.Agent
+	outputs           chan conformance.Output
 
 	mutex    sync.Mutex // Guards isPaused and waiting.
 	isPaused bool
@@ -118,8 +126,25 @@ func (s *standIn) Send(peer string, _ pb.Link, datagram []byte) error {
 	if s.defect == resetsHopIndex && tunnel.Mark != nil {
 		tunnel.Mark[1] = 1
 	}
-	s.outputs <- conformance.Output{Mark: tunnel.Mark, Frame: frame}
+	s.outputs <- conformance.Output{Mark: tunnel.Mark, TunnelHeader: s.finishHeader(datagram[:len(datagram)-len(frame)], tunnel.Mark), Frame: frame}
 	return err
+}
+
+// finishHeader returns a copy of header with the critical option and the defect of s.
+func (s *standIn) finishHeader(header, encodedMark []byte) []byte {
+	const criticalBit, optionOffset = 0x40, 8
+	if header = slices.Clone(header); s.hasCriticalOption {
+		header = slices.Insert(header, optionOffset, 0x01, 0x02, 0x80, 0)
+		header[0], header[1] = header[0]+1, criticalBit
+	}
+	switch parsed, err := mark.Parse(encodedMark); {
+	case err != nil:
+	case s.defect == setsCriticalBit, s.defect == clearsCriticalBit && parsed.HopIndex == 1:
+		header[1] ^= criticalBit
+	case s.defect == setsReservedBit:
+		header[len(header)-mark.Size-1] |= criticalBit
+	}
+	return header
 }
 
 func (s *standIn) Deliver(_ string, frame *packet.Frame) {
@@ -216,6 +241,20 @@ func (r *failureRecorder) Fatalf(format string, arguments ...any) {
 	runtime.Goexit()
 }
 
+// runCheck returns the failure of the check with checkName, or "". In virtual time a check waits out its timeout at once.
+func runCheck(t *testing.T, checks []conformance.Check, checkName string, startSwitch func(t *testing.T) *standIn) string {
+	check, recorder := checks[slices.IndexFunc(checks, func(check conformance.Check) bool { return check.Name == checkName })], &failureRecorder{}
+	synctest.Test(t, func(t *testing.T) {
+		target := startSwitch(t)
+		var finished sync.WaitGroup
+		finished.Go(func() { check.Run(recorder, target) })
+		finished.Wait()
+		time.Sleep(time.Minute)
+	})
+	t.Logf("%s: %.150s", checkName, recorder.message)
+	return recorder.message
+}
+
 func TestChecksRejectDefects(t *testing.T) {
 	checks := slices.Concat(conformance.ListChecks(standInFeatures), conformance.ListChecks(conformance.Features{Marking: true}))
 	for checkName, builtIn := range map[string]defect{
@@ -223,17 +262,31 @@ func TestChecksRejectDefects(t *testing.T) {
 		"FlowCounts": countsTwice, "ProbeFlowCounts": countsTwice, "TranslatedFlowCounts": countsTwice, "FragmentFlowCounts": countsTwice, "FirstHopFlowCounts": hasNoFlowCounters,
 		"PausedWatermark": drainsEarly, "FailedSend": ignoresSendErrors, "Restart": reusesEpoch, "LeaseAndRelease": reusesEpoch, "Forwarding": resetsHopIndex,
 	} {
-		check := checks[slices.IndexFunc(checks, func(check conformance.Check) bool { return check.Name == checkName })]
-		// In virtual time a check waits out its timeout at once.
-		synctest.Test(t, func(t *testing.T) {
-			recorder, target := &failureRecorder{}, startStandIn(t, false, builtIn)
-			var finished sync.WaitGroup
-			finished.Go(func() { check.Run(recorder, target) })
-			if finished.Wait(); recorder.message == "" {
-				t.Errorf("check %s passed a switch with defect %d", checkName, builtIn)
-			}
-			t.Logf("%s: %.150s", checkName, recorder.message)
-			time.Sleep(time.Minute)
+		if runCheck(t, checks, checkName, func(t *testing.T) *standIn { return startStandIn(t, false, builtIn) }) == "" {
+			t.Errorf("check %s passed a switch with defect %d", checkName, builtIn)
+		}
+	}
+}
+
+func TestMarkingMustLeaveTheCriticalBitUnchanged(t *testing.T) {
+	for _, test := range []struct {
+		hasCriticalOption bool
+		builtIn           defect
+		expectedFailure   string
+	}{
+		{true, noDefect, ""},
+		{true, clearsCriticalBit, "has the C bit false, expected true"},
+		{false, setsCriticalBit, "has the C bit true, expected false"},
+		{true, setsReservedBit, "the header with a forwarded mark"},
+	} {
+		checks := conformance.ListChecks(conformance.Features{Marking: true, TunnelHeaders: true, CriticalOption: test.hasCriticalOption})
+		failure := runCheck(t, checks, "TunnelHeader", func(t *testing.T) *standIn {
+			target := startStandIn(t, false, test.builtIn)
+			target.hasCriticalOption = test.hasCriticalOption
+			return target
 		})
+		if (failure == "") != (test.expectedFailure == "") || !strings.Contains(failure, test.expectedFailure) {
+			t.Errorf("defect %d: failure = %q, expected %q", test.builtIn, failure, test.expectedFailure)
+		}
 	}
 }

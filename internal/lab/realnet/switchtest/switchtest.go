@@ -122,7 +122,7 @@ func NewRig(t testing.TB) *Rig {
 	r.Sender = r.Listen(t, PreviousAddress, 0)
 	go r.receiveOutputs(r.Listen(t, NextAddress, packet.GenevePort), func(datagram []byte) conformance.Output {
 		tunnel, frame, _ := packet.ParseTunnel(datagram)
-		return conformance.Output{Mark: tunnel.Mark, Frame: frame}
+		return conformance.Output{Mark: tunnel.Mark, TunnelHeader: datagram[:len(datagram)-len(frame)], Frame: frame}
 	})
 	go r.receiveOutputs(r.Listen(t, conformance.ToPort.GetFlow().Destination, uint16(conformance.ToPort)), func(payload []byte) conformance.Output {
 		const payloadOffset = packet.EthernetHeaderSize + 20 + 8
