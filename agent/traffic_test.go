@@ -2,12 +2,15 @@ package agent_test
 
 import (
 	"iter"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/curiocloud/hoptrace/agent"
-	"github.com/curiocloud/hoptrace/mark"
+	"github.com/curiocloud/hoptrace/agent/wire"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 const (
@@ -128,48 +131,78 @@ type sample struct {
 	lostCount int
 }
 
+// outcome is the result of runTraces. countedLossRate is what the flow counts of the first trace give, without an Offload.
+type outcome struct {
+	samples                       []sample
+	flowLossRate, countedLossRate float64
+}
+
 // runTraces starts traceCount traces of one flow, and sends it until all have reached the cap or the window ends.
-func runTraces(t *testing.T, seed uint64, pattern traffic, traceCount int, isOffloaded bool) (samples []sample, flowLossRate float64) {
+func runTraces(t *testing.T, seed uint64, pattern traffic, traceCount int, isOffloaded bool) outcome {
 	random, clock := rand.New(rand.NewPCG(seed, 0)), &manualClock{}
-	config, kernel := agent.Config{ArmPerTrace: true, Clock: clock, NewEpoch: func() uint64 { return random.Uint64() | 1 }}, newFakeKernel(clock)
+	config, kernel := agent.Config{ArmPerTrace: true, HooksAllPackets: !isOffloaded, Clock: clock, NewEpoch: func() uint64 { return random.Uint64() | 1 }}, newFakeKernel(clock)
 	if isOffloaded {
 		config.Offload = kernel
 	}
 	f := newFixture(t, config, &fakeDatapath{})
 	for index := range traceCount {
-		f.startSampler(uint64(index)+1, testPacket.Flow, sampleRate, sampleCap)
+		f.startSampler(testTag+uint64(index), testPacket.Flow, sampleRate, sampleCap)
 	}
-	samples = make([]sample, traceCount)
+	samples := make([]sample, traceCount)
 	var packetCount, lostCount, markCount int
 	for now, isLost := range pattern(random) {
 		if now >= sampleWindow || markCount == traceCount*sampleCap {
 			break
 		}
 		clock.advanceTo(now)
-		var tag mark.Tag
+		var visit agent.Visit
 		if isOffloaded {
-			tag = kernel.forward(f).Mark().Tag
-		} else {
-			tag = f.ArriveFromPort(testPort, &testPacket).Mark().Tag
+			visit = kernel.forward(f)
+		} else if visit = f.ArriveFromPort(testPort, &testPacket); !isLost {
+			f.LeaveToPort(visit, "vm-2/eth0", pb.Link_vm_port, &testPacket)
 		}
 		if packetCount++; isLost {
 			lostCount++
 		}
-		if tag == 0 {
+		if !visit.IsMarked() {
 			if packetCount == 1 {
 				t.Errorf("seed %d: the first packet is unmarked", seed)
 			}
 			continue
 		}
 		markCount++
-		if samples[tag-1].markTimes = append(samples[tag-1].markTimes, now); isLost {
-			samples[tag-1].lostCount++
+		taken := &samples[visit.Mark().Tag-testTag]
+		if taken.markTimes = append(taken.markTimes, now); isLost {
+			taken.lostCount++
 		}
 	}
 	for _, taken := range samples {
 		requireRate(t, taken.markTimes, sampleRate)
 	}
-	return samples, float64(lostCount) / float64(packetCount)
+	return outcome{samples, float64(lostCount) / float64(packetCount), f.computeCountedLossRate()}
+}
+
+// computeCountedLossRate compares the flow counts of the first and the last mark of testTag that left, as a verdict does.
+func (f *fixture) computeCountedLossRate() float64 {
+	f.fetch()
+	f.read()
+	var arrivedCounts, leftCounts []float64
+	var arrivedCount uint64
+	for _, batch := range f.batches {
+		for record := range wire.Records(batch) {
+			switch {
+			case batch.GetTag() != testTag:
+			case batch.GetEvents()[record.EventIndex].GetKind() == pb.EventKind_arrive:
+				arrivedCount = record.FlowCount
+			default:
+				arrivedCounts, leftCounts = append(arrivedCounts, float64(arrivedCount)), append(leftCounts, float64(record.FlowCount))
+			}
+		}
+	}
+	if len(leftCounts) < 2 {
+		return math.NaN()
+	}
+	return 1 - (slices.Max(leftCounts)-leftCounts[0])/(slices.Max(arrivedCounts)-arrivedCounts[0])
 }
 
 func requireRate(t *testing.T, markTimes []time.Duration, rate float64) {

@@ -84,6 +84,42 @@ second with 20% loss, 194 end `dropped` and none `no_loss`.
 - **Bursts of varying size** reach the cap in 44 s, not 31, because the small ones often get no mark.
 - The first packet is marked at once, so one mark of each sample is the head of a burst.
 
+## Can selection by index remove the bias?
+
+The second attempt looked for a sampler that is unbiased for every arrival pattern, within the rate limit and without a longer wait, and preferably simpler than `burstModel`.
+**No such sampler exists.** A loss can depend on anything, so every packet needs the same probability p. A span of t seconds with n packets then gets p × n marks on average, and
+p × n ≤ rate × t + 2 must hold for the most crowded span. `experiments/sample-frontier.go.txt` computes that p for 300 Poisson flows, and runs the other designs, which it tells the true rate.
+
+Each cell has the sample's loss, the share of intervals that hold the flow's 22%, and the mean time for the cap. The queue holds 4 packets and serves 80%.
+
+| sampler | 20 packets/s | 50 packets/s | 150 packets/s |
+|---|---|---|---|
+| Whenever the limit allows: the least time of any sampler | 7.4, 0%, 32.0 s | 7.0, 0%, 30.0 s | 7.3, 0%, 29.9 s |
+| `burstModel`, with its slowest time | 10.9, 0%, 34.3 s | 14.2, 1%, 31.8 s | |
+| Every n-th packet, at the full rate; a refused mark is dropped | 13.6, 2%, 36.5 s | 18.6, 67%, 33.1 s | 21.4, 93%, 31.2 s |
+| The same; a refused mark is made up later | 7.6, 0%, 32.2 s | 8.6, 0%, 30.5 s | 10.8, 4%, 30.2 s |
+| Every n-th packet, n 20% higher, dropped | 16.9, 44%, 40.0 s | 21.4, 95%, 36.7 s | 22.4, 95%, 35.9 s |
+| Every n-th packet, n 45% higher, dropped | 20.3, 95%, 45.1 s | 22.2, 98%, 43.3 s | 22.2, 95%, 43.3 s |
+| Marks that match the flow in recent density, by feedback | 16.4, 35%, 42.3 s | 16.9, 43%, 35.1 s | 21.4, 96%, 31.2 s |
+| **Any exactly uniform sample needs** | **50.8 s** | **38.0 s** | **32.1 s** |
+
+- The index is not what causes the bias; the refusals are. Making them up restores the time and the whole bias, because the first packet that the limit allows follows a gap.
+- The feedback looked promising on paper: Poisson arrivals see time averages, so only the choice within a slot seemed wrong. It costs nearly the time of the index, and shows 4% for 10% behind a queue of 16.
+- 12 packets a second policed to 10 have the same cause. Without losing time the skipped packet can be one of only two in each six, so it keeps its phase.
+
+The sampler stays. A uniform one would add 6 to 17 s to each healthy trace of such a flow, and by the same bound to any flow whose sender pauses, where the target for the excess is 0.5 s. It would buy a rate that the flow counts already give exactly.
+The verdict states only that rate, so the tests now require the confidence interval of it, in every run of all 31 patterns. Its largest error with 300 marks is 0.8 points. The three patterns above keep a lower bound on what their marks show, at 95, 45 and 60% of the loss
+where it was 40%. The time limits of eleven patterns were lowered to within 0.5 s of their results.
+
+On a cluster, against the ledger, with 30 traces each that ended early after about 70 marks (one run, on a busy machine):
+
+| traffic | ledger | verdict's flow counts | largest error | in the interval | marks | in the interval |
+|---|---|---|---|---|---|---|
+| Poisson 20/s, queue | 21.1 | 21.0 | 4.1 | 30 | 9.8 | 7 |
+| Poisson 50/s, queue | 22.4 | 22.5 | 2.2 | 30 | 13.7 | 18 |
+| periodic 12/s, every sixth lost | 16.0 | 16.1 | 0.5 | 30 | 18.5 | 30 |
+| 10 bursts/s of 20, queue | 70.0 | 69.7 | 1.1 | 30 | 68.3 | 30 |
+
 ## Wrong guesses
 
 - "An overestimate only slows the sample, so it is harmless." On a busy host the lab's senders pause and then send their backlog, and 12 bursts of 3 a second took 36 s. With simulated

@@ -29,6 +29,22 @@ flows:
     faults: [{kind: silent_drop, hop: router-3, packet_interval: 5}]
     expect: {outcome: dropped, at: router-3, max_lost_share: 0.5}
 
+  - name: every-sixth-packet
+    description: the rate limit leaves out every sixth packet too, so only the flow counts have the loss rate
+    arrivals: [{duration: 2s, count: 5}]
+    path: [host-16, router-12, host-17]
+    traffic: {packets_per_second: 36}
+    faults: [{kind: silent_drop, hop: router-12, packet_interval: 6}]
+    expect: {excluded_outcome: no_loss, min_missing_share: 0.14, max_missing_share: 0.18}
+
+  - name: poisson-through-a-short-queue
+    description: a queue serves 80% of a Poisson flow, and overflows when the rate limit refuses most marks
+    arrivals: [{duration: 2s, count: 5}]
+    path: [host-18, router-13, host-19]
+    traffic: {pattern: poisson, packets_per_second: 200}
+    faults: [{kind: exhaust_queue, hop: router-13, queue: transmit, capacity: 4, packets_per_second: 160}]
+    expect: {outcome: dropped, at: router-13, reason: queue_full, min_missing_share: 0.17}
+
   - name: periodic-outage
     description: a link is down for 30 ms of every 100 ms, and a mark is due every 100 ms
     arrivals: [{duration: 2s, count: 5}]

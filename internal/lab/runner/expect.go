@@ -59,8 +59,11 @@ func checkExpectation(expected *scenario.Expectation, trace *history.Trace, wait
 	require(expected.ExcludedOutcome != actual.Outcome, "outcome is the excluded %q", actual.Outcome)
 	require(expected.ExcludedReason == "" || expected.ExcludedReason != actual.Reason, "reason is the excluded %q", actual.Reason)
 	require(actual.MinMissingCount >= expected.MinMissingCount, "missing_count is %d, expected at least %d", actual.MinMissingCount, expected.MinMissingCount)
-	require(actual.MinLostShare >= expected.MinLostShare && actual.MaxLostShare <= cmp.Or(expected.MaxLostShare, 1),
-		"the lost share is %.3f, expected %g to %g", actual.MinLostShare, expected.MinLostShare, cmp.Or(expected.MaxLostShare, 1))
+	requireShare := func(name string, share, minShare, maxShare float64) {
+		require(share >= minShare && share <= maxShare, "the %s share is %.3f, expected %g to %g", name, share, minShare, maxShare)
+	}
+	requireShare("lost", actual.MinLostShare, expected.MinLostShare, cmp.Or(expected.MaxLostShare, 1))
+	requireShare("missing", actual.MinMissingShare, expected.MinMissingShare, cmp.Or(expected.MaxMissingShare, 1))
 	require(regexp.MustCompile(expected.Mentions).MatchString(trace.Final.GetSummary()+" "+trace.Final.GetNextStep()),
 		"the headline and the next step do not match %q", expected.Mentions)
 	require(expected.MaxWait == 0 || wait <= expected.MaxWait, "the wait is %s, expected at most %s", wait.Round(time.Millisecond), expected.MaxWait)
@@ -117,7 +120,7 @@ func describeVerdict(trace *pb.Trace) scenario.Expectation {
 func describeCounts(result *pb.DirectionResult, described *scenario.Expectation) {
 	described.Coverage = result.GetFlowCounts().GetCoverage().String()
 	described.MinLostShare = float64(result.GetLostCount()) / float64(max(1, result.GetMarkedCount()))
-	described.MaxLostShare = described.MinLostShare
+	described.MinMissingShare = float64(result.GetFlowCounts().GetMissingCount()) / float64(max(1, result.GetFlowCounts().GetEnteredCount()))
 	nodes := result.GetNodes()
 	for _, node := range nodes {
 		if missingCount := node.GetFlowCounts().GetMissingCount(); missingCount > described.MinMissingCount {

@@ -20,7 +20,7 @@ func TestEachExpectationCanFail(t *testing.T) {
 		Directions: []*pb.DirectionResult{
 			{Direction: pb.Direction_forward, Outcome: pb.Outcome_no_loss},
 			{
-				Direction: pb.Direction_reply, Outcome: pb.Outcome_dropped, MarkedCount: 10, LostCount: 5,
+				Direction: pb.Direction_reply, Outcome: pb.Outcome_dropped, MarkedCount: 10, LostCount: 5, FlowCounts: &pb.FlowCounts{EnteredCount: 28, MissingCount: 7},
 				Edges: []*pb.PathEdge{{ToNodeIndex: 2, FlowCounts: &pb.FlowCounts{MissingCount: 7}}},
 				Nodes: []*pb.PathNode{{SwitchId: "b"}, {SwitchId: "r2", HopIndex: 1}, {SwitchId: "r1", HopIndex: 1}},
 				LossSites: []*pb.LossSite{
@@ -32,7 +32,7 @@ func TestEachExpectationCanFail(t *testing.T) {
 	met := scenario.Expectation{
 		Outcome: "dropped", Reason: "unknown", Direction: "reply", Before: "r1", From: "b", RuleID: scenario.NoRule, SiteCount: 1,
 		Path: []string{"b", "r1", "r2"}, Forward: "no_loss", Reply: "dropped", ExcludedOutcome: "no_loss", Coverage: "counts_absent",
-		MissingBefore: "r1", MinMissingCount: 7, MinLostShare: 0.5, MaxLostShare: 0.5, MaxWait: time.Minute,
+		MissingBefore: "r1", MinMissingCount: 7, MinLostShare: 0.5, MaxLostShare: 0.5, MinMissingShare: 0.25, MaxMissingShare: 0.25, MaxWait: time.Minute,
 	}
 	if problems := checkExpectation(&met, trace, time.Minute); len(problems) > 0 {
 		t.Errorf("problems = %q, expected none", problems)
@@ -45,6 +45,7 @@ func TestEachExpectationCanFail(t *testing.T) {
 		"no late record": {LateRecords: true}, "outcome is the excluded": {ExcludedOutcome: "dropped"}, "reason is the excluded": {ExcludedReason: "unknown"},
 		"end_cause is": {EndCause: "total_loss"}, "coverage is": {Coverage: "counts_complete"}, "missing_at is": {MissingAt: "r1"},
 		"missing_before is": {MissingBefore: "r2"}, "missing_count is": {MinMissingCount: 8}, "expected 0.6 to 1": {MinLostShare: 0.6},
+		"expected 0.3 to 1": {MinMissingShare: 0.3}, "expected 0 to 0.2": {MaxMissingShare: 0.2},
 		"expected 0 to 0.4": {MaxLostShare: 0.4}, "do not match": {Mentions: "stall"}, "the wait is": {MaxWait: time.Second},
 	} {
 		if problems := checkExpectation(&unmet, trace, time.Minute); len(problems) != 1 || !strings.Contains(problems[0], key) {

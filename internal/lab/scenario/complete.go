@@ -275,6 +275,8 @@ func (v *validator) checkExpectation(key string, group *FlowGroup) {
 	}
 	checkRange(v, key+".min_lost_share", expect.MinLostShare, 0, 1)
 	checkRange(v, key+".max_lost_share", expect.MaxLostShare, 0, 1)
+	checkRange(v, key+".min_missing_share", expect.MinMissingShare, 0, 1)
+	checkRange(v, key+".max_missing_share", expect.MaxMissingShare, 0, 1)
 	checkRange(v, key+".max_wait", expect.MaxWait, 0, maxDuration)
 	if _, err := regexp.Compile(expect.Mentions); err != nil {
 		v.reportf(key+".mentions", "is %q, expected a regular expression: %v", expect.Mentions, err)

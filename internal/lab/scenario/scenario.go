@@ -248,6 +248,9 @@ type Expectation struct {
 	// MinLostShare and MaxLostShare bound the share of the marked packets that are proven lost.
 	MinLostShare float64 `yaml:"min_lost_share"`
 	MaxLostShare float64 `yaml:"max_lost_share"`
+	// MinMissingShare and MaxMissingShare bound the share of the flow that is missing from the first hop to the last.
+	MinMissingShare float64 `yaml:"min_missing_share"`
+	MaxMissingShare float64 `yaml:"max_missing_share"`
 	// Mentions is a regular expression that the headline or the next step must match.
 	Mentions string `yaml:"mentions"`
 	// MaxWait bounds the time from the submission to the verdict.
