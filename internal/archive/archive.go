@@ -132,7 +132,7 @@ func Open(config Config) (*Archive, error) {
 func (a *Archive) Run(ctx context.Context) {
 	defer a.index.Close()
 	var goroutines sync.WaitGroup
-	for _, run := range []func(context.Context){a.followStore, a.runReports, a.runIndexer, a.runArchiver, a.runRemovals, a.runRewrites, a.runCompactions, a.runRepairs, a.runScrubs, a.runSurvivorExpiry, a.removeObsoleteKeys} {
+	for _, run := range []func(context.Context){a.followStore, a.runReports, a.runIndexer, a.runIndexMerges, a.runArchiver, a.runRemovals, a.runRewrites, a.runCompactions, a.runRepairs, a.runScrubs, a.runSurvivorExpiry, a.removeObsoleteKeys} {
 		goroutines.Go(func() { run(ctx) })
 	}
 	goroutines.Wait()

@@ -14,21 +14,21 @@ func (a *Archive) CreateTrace(ctx context.Context, reserved store.ReservedTag, s
 	// The first view may be stale, which costs a second attempt: the creation is conditional on what the index had.
 	current, err := a.waitForRevision(ctx, 0)
 	for isRetry := false; err == nil; isRetry = true {
-		var own, known *pb.TraceSummary
+		var own, known *index.Entry
 		var state *pb.IndexState
-		if current, state, err = a.readIndex(ctx, current, func(indexed *index.View) (err error) {
+		if current, state, err = a.readIndex(ctx, current, func(indexed *index.View) error {
 			if isRetry { // A copy of the last attempt may have created the trace, which has been archived since.
-				own, err = indexed.GetSummary(uint64(reserved.Tag))
+				own = indexed.FindTag(uint64(reserved.Tag))
 			}
-			if known = own; known == nil && err == nil && submission.Idempotency.KeyHash() != nil {
-				known, err = indexed.FindIdempotencyKey(submission.Idempotency.KeyHash())
+			if known = own; known == nil && submission.Idempotency.KeyHash() != nil {
+				known = indexed.FindIdempotencyKey(submission.Idempotency.KeyHash())
 			}
-			return err
+			return nil
 		}); err != nil {
 			break
 		}
 		if known != nil {
-			if trace, err = a.readKnownTrace(ctx, current, known, submission.Idempotency); !errors.Is(err, store.ErrNotFound) {
+			if trace, err = a.readKnownTrace(ctx, current, *known, submission.Idempotency); !errors.Is(err, store.ErrNotFound) {
 				return trace, own != nil && err == nil, err
 			}
 		}
@@ -49,6 +49,11 @@ func (a *Archive) CreateTrace(ctx context.Context, reserved store.ReservedTag, s
 
 // FindTrace is store.Store.FindTrace for all traces.
 func (a *Archive) FindTrace(ctx context.Context, idempotency store.Idempotency) (*pb.Trace, error) {
+	if current := a.getRecentView(); current != nil {
+		if trace, err := a.findIndexedTrace(ctx, current, idempotency); err == nil {
+			return trace, nil
+		}
+	}
 	if trace, err := a.store.FindTrace(ctx, idempotency); !errors.Is(err, store.ErrNotFound) {
 		return trace, err
 	}
@@ -72,21 +77,26 @@ func (a *Archive) findArchivedTrace(ctx context.Context, idempotency store.Idemp
 	if err != nil {
 		return nil, err
 	}
-	var summary *pb.TraceSummary
-	if current, _, err = a.readIndex(ctx, current, func(indexed *index.View) (err error) {
-		summary, err = indexed.FindIdempotencyKey(idempotency.KeyHash())
-		return err
-	}); err != nil {
-		return nil, err
-	}
-	if summary == nil {
-		return nil, store.ErrNotFound
-	}
-	return a.readKnownTrace(ctx, current, summary, idempotency)
+	return a.findIndexedTrace(ctx, current, idempotency)
 }
 
-func (a *Archive) readKnownTrace(ctx context.Context, current *view, summary *pb.TraceSummary, idempotency store.Idempotency) (*pb.Trace, error) {
-	record, err := a.readRecord(ctx, current, summary, false)
+func (a *Archive) findIndexedTrace(ctx context.Context, current *view, idempotency store.Idempotency) (*pb.Trace, error) {
+	var entry *index.Entry
+	current, _, err := a.readIndex(ctx, current, func(indexed *index.View) error {
+		entry = indexed.FindIdempotencyKey(idempotency.KeyHash())
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if entry == nil {
+		return nil, store.ErrNotFound
+	}
+	return a.readKnownTrace(ctx, current, *entry, idempotency)
+}
+
+func (a *Archive) readKnownTrace(ctx context.Context, current *view, entry index.Entry, idempotency store.Idempotency) (*pb.Trace, error) {
+	record, err := a.readRecord(ctx, current, entry, false)
 	if errors.Is(err, errExpired) {
 		return nil, store.ErrNotFound
 	}

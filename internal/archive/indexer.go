@@ -16,17 +16,18 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// gapIntervalCount is the number of intervals between two attempts to read lost positions.
-const gapIntervalCount = 30
+const (
+	// gapIntervalCount is the number of intervals between two attempts to read lost positions.
+	gapIntervalCount  = 30
+	indexMergeTimeout = time.Hour
+)
 
 var errDiverged = errors.New("the index has other traces than the manifest, as after etcd was rolled back")
 
 // indexer is the only writer of the index.
 type indexer struct {
 	*Archive
-	// cleanedPosition is the start position up to which expired traces have been removed.
-	cleanedPosition uint64
-	gapRetryTime    time.Time
+	gapRetryTime time.Time
 }
 
 func (a *Archive) runIndexer(ctx context.Context) {
@@ -57,7 +58,11 @@ func (a *Archive) runIndexer(ctx context.Context) {
 
 func (w *indexer) step(ctx context.Context, current *view) (hasMore bool, err error) {
 	head, state := current.head, w.index.State()
-	if w.index.NeedsReset() || state.GetArchiveId() != head.GetArchiveId() || state.GetEndPosition() > head.GetEndPosition() {
+	if err := w.index.CheckIntact(); err != nil {
+		w.logger.Error("the archive's index is corrupt, and is rebuilt", "error", err)
+		return true, w.resetIndex(head)
+	}
+	if state.GetArchiveId() != head.GetArchiveId() || state.GetEndPosition() > head.GetEndPosition() {
 		return true, w.resetIndex(head)
 	}
 	if state.GetEndPosition() <= head.GetStartPosition() {
@@ -69,16 +74,12 @@ func (w *indexer) step(ctx context.Context, current *view) (hasMore bool, err er
 		w.logger.Warn("the archive's index is rebuilt", "reason", err)
 		return true, w.resetIndex(head)
 	}
-	// Removing goes first, because it frees space, and one chunk at a time, so that it does not delay new traces.
-	if w.cleanedPosition != head.GetStartPosition() {
-		if hasMore, err = w.index.RemoveExpired(head); err != nil {
-			return false, err
-		} else if !hasMore {
-			w.cleanedPosition = head.GetStartPosition()
-		}
+	// Removing goes first, because it frees space.
+	if err := w.index.RemoveExpired(head); err != nil {
+		return false, err
 	}
 	if state.GetEndPosition() == head.GetEndPosition() {
-		return hasMore, w.fillGaps(ctx, current)
+		return false, w.fillGaps(ctx, current)
 	}
 	if err := objects.CheckFreeBytes(w.config.Directory, 0, w.config.MinFreeBytes/4); err != nil {
 		return false, err
@@ -92,7 +93,6 @@ func (w *indexer) step(ctx context.Context, current *view) (hasMore bool, err er
 
 func (w *indexer) resetIndex(head *pb.ArchiveHead) error {
 	w.coverage.set(nil)
-	w.cleanedPosition = 0
 	if err := w.index.Reset(); err != nil {
 		return fmt.Errorf("empty the index: %w", err)
 	}
@@ -129,7 +129,7 @@ func (w *indexer) extendIndex(ctx context.Context, current *view, end uint64) er
 		if last := current.findSegment(partEnd - 1); last != nil && len(state.GetGaps()) > 0 && state.Gaps[len(state.Gaps)-1].GetEndPosition() >= last.GetFirstPosition() {
 			state.TagChain = last.GetTagChain()
 		}
-		return w.index.Add(summarizeTraces(first, traces), state)
+		return w.addSummaries(ctx, summarizeTraces(first, traces), state)
 	}
 	return w.scanPositions(ctx, current, w.index.State().GetEndPosition(), end, func(reader *segment.Reader, first, end uint64) error {
 		traces, err := readTraces(ctx, reader, first, end)
@@ -146,22 +146,42 @@ func (w *indexer) extendIndex(ctx context.Context, current *view, end uint64) er
 	})
 }
 
-// summarizeTraces indexes what it can decode of a damaged trace.
+// summarizeTrace indexes what it can decode of a damaged trace.
+func summarizeTrace(trace *pb.ArchivedTrace) *pb.TraceSummary {
+	var stored pb.StoredTrace
+	var verdict *pb.Verdict
+	if proto.Unmarshal(trace.GetTrace(), &stored) != nil {
+		stored.Reset()
+	} else if !trace.GetIsDamaged() {
+		verdict, _ = index.DecodeOutline(trace.GetVerdict()) // It is nil after an error.
+	}
+	summary := index.Summarize(trace.GetTag(), &stored)
+	index.AddVerdict(summary, trace.GetVerdictTime().AsTime(), verdict)
+	return summary
+}
+
 func summarizeTraces(firstPosition uint64, traces []*pb.ArchivedTrace) []*pb.TraceSummary {
 	summaries := make([]*pb.TraceSummary, len(traces))
 	for offset, trace := range traces {
-		var stored pb.StoredTrace
-		var verdict pb.Verdict
-		if proto.Unmarshal(trace.GetTrace(), &stored) != nil {
-			stored.Reset()
-		} else if trace.GetIsDamaged() || proto.Unmarshal(trace.GetVerdict(), &verdict) != nil {
-			verdict.Reset()
-		}
-		summaries[offset] = index.Summarize(trace.GetTag(), &stored)
+		summaries[offset] = summarizeTrace(trace)
 		summaries[offset].Position = firstPosition + uint64(offset)
-		index.AddVerdict(summaries[offset], trace.GetVerdictTime().AsTime(), &verdict)
 	}
 	return summaries
+}
+
+// addSummaries also merges the small runs, so that they do not accumulate during a long merge or a rebuild.
+func (w *indexer) addSummaries(ctx context.Context, summaries []*pb.TraceSummary, state *pb.IndexState) error {
+	if _, err := w.index.MergeRuns(ctx, 0, index.SmallMergeRowCount, 0); err != nil {
+		return err
+	}
+	return w.index.Add(summaries, state)
+}
+
+// runIndexMerges does the merges that would delay the indexer.
+func (a *Archive) runIndexMerges(ctx context.Context) {
+	a.repeat(ctx, "merge the index", a.config.Interval, indexMergeTimeout, func(ctx context.Context, _ *view) (bool, error) {
+		return a.index.MergeRuns(ctx, index.SmallMergeRowCount+1, index.MaxRunRowCount, a.config.MinFreeBytes)
+	})
 }
 
 // fillGaps indexes lost positions that have a copy again, and forgets those that have expired.
@@ -181,7 +201,7 @@ func (w *indexer) fillGaps(ctx context.Context, current *view) error {
 			}
 			return gap.GetFirstPosition() >= gap.GetEndPosition()
 		})
-		return w.index.Add(summaries, state)
+		return w.addSummaries(ctx, summaries, state)
 	}
 	for _, gap := range w.index.State().GetGaps() {
 		var err error

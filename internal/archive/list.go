@@ -36,33 +36,32 @@ func (a *Archive) ListTraces(ctx context.Context, query Query) (traces []*pb.Tra
 	if err != nil {
 		return nil, 0, err
 	}
-	stored := current.selectTraces(&query)
-	var archived []*pb.TraceSummary
+	page := current.selectTraces(&query)
+	isStored := make(map[uint64]bool, len(page))
+	for _, entry := range page {
+		isStored[entry.Tag] = true
+	}
 	if !query.RunningOnly {
-		if current, _, err = a.readIndex(ctx, current, func(indexed *index.View) (err error) {
-			archived, err = indexed.List(ctx, &query.Query, query.Limit+1)
+		if current, _, err = a.readIndex(ctx, current, func(indexed *index.View) error {
+			archived, err := indexed.List(ctx, &query.Query, query.Limit+1)
+			page = append(page, slices.DeleteFunc(archived, func(entry index.Entry) bool { return isStored[entry.Tag] })...)
 			return err
 		}); err != nil {
 			return nil, 0, err
 		}
 	}
-	isStored := make(map[uint64]bool, len(stored))
-	for _, summary := range stored {
-		isStored[summary.GetTag()] = true
-	}
-	page := append(slices.DeleteFunc(archived, func(summary *pb.TraceSummary) bool { return isStored[summary.GetTag()] }), stored...)
-	slices.SortFunc(page, func(a, b *pb.TraceSummary) int { return cmp.Compare(b.GetTag(), a.GetTag()) })
+	slices.SortFunc(page, func(a, b index.Entry) int { return cmp.Compare(b.Tag, a.Tag) })
 	if len(page) > query.Limit {
-		page, next = page[:query.Limit], mark.Tag(page[query.Limit].GetTag()+1)
+		page, next = page[:query.Limit], mark.Tag(page[query.Limit].Tag+1)
 	}
-	if traces, err = a.readPage(ctx, current, page, isStored); err != nil {
+	if traces, err = a.readPage(ctx, current, &query.Query, page, isStored); err != nil {
 		return nil, 0, err
 	}
 	return slices.DeleteFunc(traces, func(trace *pb.Trace) bool { return trace == nil || query.RunningOnly && trace.GetVerdict() != nil }), next, nil
 }
 
-// selectTraces returns the newest traces in etcd that match query, one more than its limit.
-func (v *view) selectTraces(query *Query) (summaries []*pb.TraceSummary) {
+// selectTraces returns the newest traces in etcd that match query, one more than its limit. They have no position.
+func (v *view) selectTraces(query *Query) (entries []index.Entry) {
 	isWaiting := make(map[uint64]bool, len(query.WaitingTags))
 	for _, tag := range query.WaitingTags {
 		isWaiting[uint64(tag)] = true
@@ -71,19 +70,19 @@ func (v *view) selectTraces(query *Query) (summaries []*pb.TraceSummary) {
 	anySwitch.SwitchID = ""
 	v.traces.Descend(query.BeforeTag-1, func(tag uint64, summary *pb.TraceSummary) bool {
 		if query.Matches(summary) || len(isWaiting) > 0 && isWaiting[tag] && summary.VerdictTime == nil && anySwitch.Matches(summary) {
-			summaries = append(summaries, summary)
+			entries = append(entries, index.Entry{Tag: tag})
 		}
-		return len(summaries) <= query.Limit
+		return len(entries) <= query.Limit
 	})
-	return summaries
+	return entries
 }
 
 // readPage returns a trace, or nil, for each of page.
-func (a *Archive) readPage(ctx context.Context, current *view, page []*pb.TraceSummary, isStored map[uint64]bool) ([]*pb.Trace, error) {
+func (a *Archive) readPage(ctx context.Context, current *view, query *index.Query, page []index.Entry, isStored map[uint64]bool) ([]*pb.Trace, error) {
 	var storedTags []mark.Tag
-	for _, summary := range page {
-		if isStored[summary.GetTag()] {
-			storedTags = append(storedTags, mark.Tag(summary.GetTag()))
+	for _, entry := range page {
+		if isStored[entry.Tag] {
+			storedTags = append(storedTags, mark.Tag(entry.Tag))
 		}
 	}
 	records := make(map[uint64]store.Record, len(storedTags))
@@ -93,14 +92,17 @@ func (a *Archive) readPage(ctx context.Context, current *view, page []*pb.TraceS
 	}); err != nil {
 		return nil, err
 	}
-	readTrace := func(ctx context.Context, summary *pb.TraceSummary) (*pb.Trace, error) {
-		record, found := records[summary.GetTag()]
+	readTrace := func(ctx context.Context, entry index.Entry) (*pb.Trace, error) {
+		record, found := records[entry.Tag]
 		var err error
-		if !found && isStored[summary.GetTag()] { // It has been removed from etcd since the view.
-			return a.getArchivedTrace(ctx, mark.Tag(summary.GetTag()), false)
+		if !found && isStored[entry.Tag] { // It has been removed from etcd since the view.
+			return a.getArchivedTrace(ctx, mark.Tag(entry.Tag), false)
 		} else if !found {
-			if record, err = a.readRecord(ctx, current, summary, false); err != nil {
+			if record, err = a.readRecord(ctx, current, entry, false); err != nil {
 				return nil, err
+			}
+			if !query.Matches(summarizeTrace(record.Trace)) { // The index compares only hashes.
+				return nil, nil
 			}
 		}
 		return record.Decode()
@@ -108,9 +110,9 @@ func (a *Archive) readPage(ctx context.Context, current *view, page []*pb.TraceS
 	traces := make([]*pb.Trace, len(page))
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(parallelReadCount)
-	for offset, summary := range page {
+	for offset, entry := range page {
 		group.Go(func() (err error) {
-			if traces[offset], err = readTrace(groupContext, summary); errors.Is(err, store.ErrDamaged) {
+			if traces[offset], err = readTrace(groupContext, entry); errors.Is(err, store.ErrDamaged) {
 				a.logger.Warn("a trace is left out of a list", "error", err)
 			} else if !errors.Is(err, store.ErrNotFound) && !errors.Is(err, errExpired) {
 				return err
@@ -133,7 +135,10 @@ func (a *Archive) ListIncidents(ctx context.Context, since time.Time, allowedTen
 	if err != nil {
 		return nil, err
 	}
-	query := index.IncidentQuery{Since: since, AllowedTenants: allowedTenants, Limit: limit, FormatID: func(tag uint64) string { return traceid.Format(mark.Tag(tag)) }}
+	query := index.IncidentQuery{
+		Since: since, AllowedTenants: allowedTenants, Limit: limit, RemovedPosition: current.removedPosition,
+		FormatID: func(tag uint64) string { return traceid.Format(mark.Tag(tag)) },
+	}
 	current.traces.Reverse(func(_ uint64, summary *pb.TraceSummary) bool {
 		if len(summary.GetIncidents()) > 0 {
 			query.Unarchived = append(query.Unarchived, summary)

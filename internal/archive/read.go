@@ -81,11 +81,21 @@ func (a *Archive) CheckReady(ctx context.Context) error {
 	return cmp.Or(err, a.checkCopies())
 }
 
+// getRecentView returns a view whose removed traces are all in the index, or nil, as when the quorum is lost. An archived
+// trace never changes, so a read that finds one there need not wait for etcd. Any other result proves nothing.
+func (a *Archive) getRecentView() *view {
+	current, _ := a.view.get()
+	state, _ := a.coverage.get()
+	if current == nil || current.head == nil || state == nil || !current.hasRemovedTraces(state) || !a.store.HasRecentQuorum() {
+		return nil
+	}
+	return current
+}
+
 // GetTrace is store.Store.GetTrace for all traces.
 func (a *Archive) GetTrace(ctx context.Context, tag mark.Tag, includeEvidence bool) (*pb.Trace, error) {
-	// An archived trace never changes, so one that is probably not in etcd is looked for there only second.
-	if current, _ := a.view.get(); current != nil && !current.mayHaveTrace(tag) {
-		if trace, err := a.getArchivedTrace(ctx, tag, includeEvidence); err == nil {
+	if current := a.getRecentView(); current != nil && !current.mayHaveTrace(tag) {
+		if trace, err := a.getIndexedTrace(ctx, current, tag, includeEvidence); err == nil {
 			return trace, nil
 		}
 	}
@@ -118,16 +128,20 @@ func (a *Archive) getArchivedTrace(ctx context.Context, tag mark.Tag, includeEvi
 	if err != nil {
 		return nil, err
 	}
-	var summary *pb.TraceSummary
-	current, state, err := a.readIndex(ctx, current, func(indexed *index.View) (err error) {
-		summary, err = indexed.GetSummary(uint64(tag))
-		return err
+	return a.getIndexedTrace(ctx, current, tag, includeEvidence)
+}
+
+func (a *Archive) getIndexedTrace(ctx context.Context, current *view, tag mark.Tag, includeEvidence bool) (*pb.Trace, error) {
+	var entry *index.Entry
+	current, state, err := a.readIndex(ctx, current, func(indexed *index.View) error {
+		entry = indexed.FindTag(uint64(tag))
+		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	if summary != nil {
-		if record, err := a.readRecord(ctx, current, summary, includeEvidence); err == nil {
+	if entry != nil {
+		if record, err := a.readRecord(ctx, current, *entry, includeEvidence); err == nil {
 			return record.Decode()
 		} else if !errors.Is(err, errExpired) {
 			return nil, err
@@ -137,7 +151,7 @@ func (a *Archive) getArchivedTrace(ctx context.Context, tag mark.Tag, includeEvi
 	switch {
 	case slices.ContainsFunc(state.GetGaps(), func(gap *pb.Segment) bool { return gap.GetMinTag() <= uint64(tag) && uint64(tag) <= gap.GetMaxTag() }):
 		return nil, fmt.Errorf("%w: trace %s may be in a segment of the archive that has no intact copy", store.ErrDamaged, id)
-	case summary != nil || current.head.GetMinExpiredTag() <= uint64(tag) && uint64(tag) <= current.head.GetMaxExpiredTag():
+	case entry != nil || current.head.GetMinExpiredTag() <= uint64(tag) && uint64(tag) <= current.head.GetMaxExpiredTag():
 		return nil, fmt.Errorf("trace %s has expired, because verdicts are kept for %s: %w", id, formatRetention(a.config.Retention), store.ErrNotFound)
 	}
 	return nil, fmt.Errorf("trace %s: %w", id, store.ErrNotFound)
@@ -152,8 +166,8 @@ func formatRetention(retention time.Duration) string {
 }
 
 // readRecord returns errExpired for a trace that has just expired.
-func (a *Archive) readRecord(ctx context.Context, current *view, summary *pb.TraceSummary, includeEvidence bool) (found store.Record, err error) {
-	position := summary.GetPosition()
+func (a *Archive) readRecord(ctx context.Context, current *view, entry index.Entry, includeEvidence bool) (found store.Record, err error) {
+	position := entry.Position
 	err = a.useSegment(ctx, current, position, func(reader *segment.Reader) error {
 		found.IsEvidenceExpired = !reader.Info().GetHasEvidence()
 		if includeEvidence && !found.IsEvidenceExpired {
@@ -168,11 +182,11 @@ func (a *Archive) readRecord(ctx context.Context, current *view, summary *pb.Tra
 		}
 		return err
 	})
-	if err == nil && found.Trace.GetTag() != summary.GetTag() {
+	if err == nil && found.Trace.GetTag() != entry.Tag {
 		err = fmt.Errorf("%w: position %d has tag %d", index.ErrStale, position, found.Trace.GetTag())
 	}
 	if err != nil {
-		return found, fmt.Errorf("trace %s: %w", traceid.Format(mark.Tag(summary.GetTag())), convertError(err))
+		return found, fmt.Errorf("trace %s: %w", traceid.Format(mark.Tag(entry.Tag)), convertError(err))
 	}
 	return found, nil
 }

@@ -188,12 +188,15 @@ func (f *follower) applyTrace(prefix string, tag uint64, value []byte, isDeleted
 			return nil
 		}
 		var stored pb.StoredVerdict
-		var verdict pb.Verdict
+		var encoded []byte
+		var verdict *pb.Verdict
 		if err = layout.DecodeMessage(value, &stored); err == nil {
-			err = layout.DecompressMessage(stored.GetVerdict(), &verdict)
+			if encoded, err = layout.Decompress(stored.GetVerdict()); err == nil {
+				verdict, err = index.DecodeOutline(encoded)
+			}
 		}
 		summary := proto.CloneOf(running)
-		index.AddVerdict(summary, stored.GetVerdictTime().AsTime(), &verdict)
+		index.AddVerdict(summary, stored.GetVerdictTime().AsTime(), verdict)
 		f.next.traces.Set(tag, summary)
 	default:
 		return nil

@@ -3,10 +3,10 @@ package index
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
-	"errors"
-	"maps"
+	"fmt"
+	"iter"
 	"math"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -18,7 +18,12 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-const incidentWorkerCount = 4
+const (
+	incidentWorkerCount = 4
+	// A shard is a range of incident keys with about shardRecordCount records. A worker holds the counts of one at a time.
+	shardRecordCount  = 1 << 16
+	exampleTraceCount = 5
+)
 
 // IncidentQuery selects the verdicts that are grouped.
 type IncidentQuery struct {
@@ -26,8 +31,9 @@ type IncidentQuery struct {
 	// AllowedTenants is as in Query.
 	AllowedTenants []string
 	Limit          int
-	// Unarchived has further traces with verdicts, in descending order of tag. Those that the index has count once.
-	Unarchived []*pb.TraceSummary
+	// Unarchived has further traces with verdicts. Those that the index has, which are at RemovedPosition or later, count once.
+	Unarchived      []*pb.TraceSummary
+	RemovedPosition uint64
 	// FormatID returns the ID of a trace.
 	FormatID func(tag uint64) string
 }
@@ -35,203 +41,259 @@ type IncidentQuery struct {
 type rank struct{ key, traceCount, lastTime uint64 }
 
 func compareRanks(a, b rank) int {
-	return cmp.Or(cmp.Compare(b.traceCount, a.traceCount), cmp.Compare(b.lastTime, a.lastTime), cmp.Compare(a.key, b.key))
+	if a.traceCount != b.traceCount {
+		return cmp.Compare(b.traceCount, a.traceCount)
+	}
+	return cmp.Or(cmp.Compare(b.lastTime, a.lastTime), cmp.Compare(a.key, b.key))
 }
 
-type bucket struct{ shift, number uint64 }
+// lossSource is losses that are sorted by key: those of a run, or of one tenant in it.
+type lossSource struct {
+	run    *run
+	losses array
+	order  lossOrder
+	// hasCounts is set if the counts of the run sum up exactly the losses that the query selects.
+	hasCounts bool
+}
 
-// grouping is the state of one ListIncidents. It first ranks all incidents by their counts, and then reads the tallies
-// of those that it returns. Single losses are read only for the start of the period, or for a query by tenant.
+// unarchivedLoss is a loss that the index lacks.
+type unarchivedLoss struct {
+	loss
+	share *pb.IncidentShare
+}
+
+// grouping is the state of one ListIncidents. It first ranks all incidents, and then sums up those that it returns.
 type grouping struct {
-	view  *View
-	query IncidentQuery
-	start uint64
-	// unarchived has the traces of the query that the index lacks.
-	unarchived map[uint64]*pb.TraceSummary
+	query   IncidentQuery
+	start   uint64
+	sources []lossSource
+	// unarchived is sorted by key.
+	unarchived []unarchivedLoss
 
-	mutex sync.Mutex // Guards the fields below.
-	// ranks has the best incidents so far, in order.
-	ranks   []rank
-	buckets map[bucket]bool
+	mutex sync.Mutex // Guards ranks, which has the best incidents so far, in order.
+	ranks []rank
 }
 
 // ListIncidents returns the incidents with the most traces, and among equals the latest.
 func (v *View) ListIncidents(ctx context.Context, query IncidentQuery) ([]*pb.Incident, error) {
-	g := &grouping{view: v, query: query, buckets: map[bucket]bool{}, unarchived: map[uint64]*pb.TraceSummary{}}
-	g.start = uint64(max(query.Since.UnixMilli(), v.head.GetExpiredTime()+1)) // Some earlier verdicts cannot be listed.
-	if err := g.selectUnarchived(); err != nil {
-		return nil, err
-	}
-	var shards [shardCount]map[uint64]rank
-	for index := range shards {
-		shards[index] = map[uint64]rank{}
-	}
-	if err := g.visitLosses(ctx, func(current loss) { addRank(shards[current.key>>shardShift], rank{current.key, 1, current.time}) }); err != nil {
-		return nil, err
-	}
-	if err := runParallel(ctx, shardCount, func(shard int) error {
-		ranks := shards[shard]
-		shards[shard] = nil
-		return g.rankShard(uint64(shard), ranks)
+	g := &grouping{query: query, start: uint64(max(query.Since.UnixMilli(), v.head.GetExpiredTime()+1))} // Some earlier verdicts cannot be listed.
+	g.selectUnarchived(v)
+	shardBitCount := bits.Len64(uint64(g.selectSources(v) / shardRecordCount))
+	if err := runParallel(ctx, 1<<shardBitCount, func(worker *incidentWorker, shard int) error {
+		first := uint64(shard) << (64 - shardBitCount)
+		g.rankShard(worker, first, first|math.MaxUint64>>shardBitCount)
+		return nil
 	}); err != nil {
 		return nil, err
 	}
-	losses := map[uint64][]loss{}
-	for _, current := range g.ranks {
-		losses[current.key] = nil
-	}
-	if err := g.visitLosses(ctx, func(current loss) {
-		if earlier, isRanked := losses[current.key]; isRanked {
-			losses[current.key] = append(earlier, current)
-		}
-	}); err != nil {
-		return nil, err
-	}
-	buckets := slices.SortedFunc(maps.Keys(g.buckets), func(a, b bucket) int { return cmp.Or(cmp.Compare(a.shift, b.shift), cmp.Compare(a.number, b.number)) })
 	incidents := make([]*pb.Incident, len(g.ranks))
-	err := runParallel(ctx, len(g.ranks), func(index int) (err error) {
-		key := g.ranks[index].key
-		incidents[index], err = g.buildIncident(key, losses[key], buckets)
+	return incidents, runParallel(ctx, len(g.ranks), func(worker *incidentWorker, index int) (err error) {
+		incidents[index], err = g.buildIncident(worker, g.ranks[index].key)
 		return err
 	})
-	return slices.DeleteFunc(incidents, func(incident *pb.Incident) bool { return incident == nil }), err
 }
 
-func runParallel(ctx context.Context, count int, run func(index int) error) error {
+// incidentWorker is the memory that one goroutine reuses.
+type incidentWorker struct {
+	reader  pageReader
+	ranks   map[uint64]rank
+	tenants map[uint64]struct{}
+}
+
+func runParallel(ctx context.Context, count int, run func(worker *incidentWorker, index int) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(incidentWorkerCount)
-	for index := 0; index < count && groupContext.Err() == nil; index++ {
-		group.Go(func() error { return run(index) })
+	for first := range incidentWorkerCount {
+		group.Go(func() (err error) {
+			worker := &incidentWorker{ranks: map[uint64]rank{}, tenants: map[uint64]struct{}{}}
+			for index := first; index < count && err == nil; index += incidentWorkerCount {
+				err = cmp.Or(groupContext.Err(), run(worker, index))
+			}
+			return err
+		})
 	}
-	return cmp.Or(group.Wait(), ctx.Err())
+	return group.Wait()
 }
 
-func (g *grouping) selectUnarchived() error {
-	cursors := &cursorSet{view: g.view}
-	rows := cursors.open(rowKind)
+func (g *grouping) selectUnarchived(v *View) {
+	isIndexed := map[uint64]bool{}
+	var rowReader pageReader
+	for _, r := range v.runs {
+		for group := int64(0); group < r.groups.count && r.bounds.maxPosition >= g.query.RemovedPosition && len(g.query.Unarchived) > 0; group++ {
+			if decodeBounds(r.groups.getSequentially(&v.reader, group)).maxPosition >= g.query.RemovedPosition {
+				for row := range r.rows.slice(group*groupRowCount, min((group+1)*groupRowCount, r.rows.count)).all(&rowReader) {
+					isIndexed[getField(row, tagField)] = true
+				}
+			}
+		}
+	}
 	filter := Query{AllowedTenants: g.query.AllowedTenants, VerdictSince: time.UnixMilli(int64(g.start))}
 	for _, summary := range g.query.Unarchived {
-		if filter.Matches(summary) && rows.get(summary.GetTag()) == nil {
-			g.unarchived[summary.GetTag()] = summary
-		}
-	}
-	return cursors.close()
-}
-
-func addRank(ranks map[uint64]rank, added rank) {
-	earlier := ranks[added.key]
-	ranks[added.key] = rank{added.key, earlier.traceCount + added.traceCount, max(earlier.lastTime, added.lastTime)}
-}
-
-// visitLosses passes the losses of the period that rankShard does not count to visit.
-func (g *grouping) visitLosses(ctx context.Context, visit func(loss)) error {
-	var losses []loss
-	for _, summary := range g.unarchived {
-		losses = appendLosses(losses[:0], summary)
-		for _, current := range losses {
-			visit(current)
-		}
-	}
-	visitValue := func(value []byte) error {
-		for ; len(value) > 0; value = value[lossSize:] {
-			if current := decodeLoss(value); current.time >= g.start {
-				visit(current)
-			}
-		}
-		return ctx.Err()
-	}
-	if g.query.AllowedTenants == nil {
-		return readValue(g.view.snapshot, formatKey(lossesKind, g.start>>fineShift), visitValue)
-	}
-	// The counts show which buckets exist, at less cost than the keys of all tenants.
-	numbers := map[uint64]bool{}
-	for shard := range uint64(shardCount) {
-		start, end := formatKey(countsKind, coarseShift, shard, g.start>>coarseShift), formatKey(countsKind, coarseShift, shard+1)
-		if err := scanKeys(g.view.snapshot, start, end, func(key, _ []byte) error {
-			numbers[parseKey(key, 2)] = true
-			return nil
-		}); err != nil {
-			return err
-		}
-	}
-	var err error
-	for _, tenant := range slices.Compact(slices.Sorted(slices.Values(g.query.AllowedTenants))) {
-		for coarse := range numbers {
-			for number := max(coarse<<(coarseShift-middleShift), g.start>>middleShift); number>>(coarseShift-middleShift) == coarse && err == nil; number++ {
-				err = readValue(g.view.snapshot, formatKey(tenantLossesKind, number, hashFields(tenantTerm, tenant)), visitValue)
+		if filter.Matches(summary) && !isIndexed[summary.GetTag()] {
+			for _, share := range summary.GetIncidents() {
+				g.unarchived = append(g.unarchived, unarchivedLoss{newLoss(summary, share), share})
 			}
 		}
 	}
-	return err
+	slices.SortFunc(g.unarchived, func(a, b unarchivedLoss) int { return cmp.Compare(a.key, b.key) })
 }
 
-// rankShard adds to ranks the counts of the buckets that follow the first fine one, and keeps the best incidents.
-func (g *grouping) rankShard(shard uint64, ranks map[uint64]rank) error {
-	var buckets []bucket
-	for level, shift := range bucketShifts {
-		if g.query.AllowedTenants != nil {
-			break
-		}
-		end := uint64(maxNumber)
-		if level+1 < len(bucketShifts) {
-			end = (g.start>>bucketShifts[level+1] + 1) << (bucketShifts[level+1] - shift)
-		}
-		if err := scanKeys(g.view.snapshot, formatKey(countsKind, shift, shard, g.start>>shift+1), formatKey(countsKind, shift, shard, end), func(key, value []byte) error {
-			number := parseKey(key, 2)
-			buckets = append(buckets, bucket{shift, number})
-			for order := binary.BigEndian; len(value) > 0; value = value[countSize:] {
-				addRank(ranks, rank{order.Uint64(value), uint64(order.Uint32(value[8:])), number<<shift + uint64(order.Uint32(value[12:]))})
+// selectSources returns the number of records that ranking reads.
+func (g *grouping) selectSources(v *View) (recordCount int64) {
+	tenants := slices.Compact(slices.Sorted(slices.Values(g.query.AllowedTenants)))
+	for _, r := range v.runs {
+		switch {
+		case r.bounds.maxVerdictTime < int64(g.start):
+		case g.query.AllowedTenants != nil:
+			for _, tenant := range tenants {
+				hash := hashFields(tenantTerm, tenant)
+				if losses := r.tenantLosses.selectRange(&v.reader, 0, hash, hash); losses.count > 0 {
+					g.sources, recordCount = append(g.sources, lossSource{r, losses, tenantFirst, false}), recordCount+losses.count
+				}
 			}
-			return nil
-		}); err != nil {
-			return err
+		case r.bounds.minVerdictTime >= int64(g.start):
+			g.sources, recordCount = append(g.sources, lossSource{r, r.losses, keyFirst, true}), recordCount+r.counts.count
+		default:
+			g.sources, recordCount = append(g.sources, lossSource{r, r.losses, keyFirst, false}), recordCount+r.losses.count
 		}
 	}
+	return recordCount
+}
+
+// readLosses yields the losses of source within the period whose keys are from first to last.
+func (g *grouping) readLosses(reader *pageReader, source lossSource, first, last uint64) iter.Seq[loss] {
+	keyField := 0
+	if source.order == tenantFirst {
+		keyField = 1
+	}
+	return func(yield func(loss) bool) {
+		for record := range source.losses.selectRange(reader, keyField, first, last).all(reader) {
+			if current := decodeLoss(record, source.order); current.time >= g.start && !yield(current) {
+				return
+			}
+		}
+	}
+}
+
+// getUnarchived returns the unarchived losses whose keys are from first to last.
+func (g *grouping) getUnarchived(first, last uint64) []unarchivedLoss {
+	start, _ := slices.BinarySearchFunc(g.unarchived, first, func(a unarchivedLoss, key uint64) int { return cmp.Compare(a.key, key) })
+	end := start
+	for end < len(g.unarchived) && g.unarchived[end].key <= last {
+		end++
+	}
+	return g.unarchived[start:end]
+}
+
+// rankShard keeps the best incidents whose keys are from first to last.
+func (g *grouping) rankShard(worker *incidentWorker, first, last uint64) {
+	clear(worker.ranks)
+	// pending sums up adjacent records of one key.
+	var pending rank
+	flush := func() {
+		if earlier := worker.ranks[pending.key]; pending.traceCount > 0 {
+			worker.ranks[pending.key] = rank{pending.key, earlier.traceCount + pending.traceCount, max(earlier.lastTime, pending.lastTime)}
+		}
+	}
+	add := func(key, traceCount, lastTime uint64) {
+		if key != pending.key {
+			flush()
+			pending = rank{key: key}
+		}
+		pending.traceCount, pending.lastTime = pending.traceCount+traceCount, max(pending.lastTime, lastTime)
+	}
+	for _, source := range g.sources {
+		if source.hasCounts {
+			for record := range source.run.counts.selectRange(&worker.reader, 0, first, last).all(&worker.reader) {
+				add(getField(record, 0), getField(record, 1), getField(record, 2))
+			}
+			continue
+		}
+		for current := range g.readLosses(&worker.reader, source, first, last) {
+			add(current.key, 1, current.time)
+		}
+	}
+	for _, current := range g.getUnarchived(first, last) {
+		add(current.key, 1, current.time)
+	}
+	flush()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	for _, current := range buckets {
-		g.buckets[current] = true
-	}
-	for _, current := range ranks {
+	for _, current := range worker.ranks {
 		if len(g.ranks) < g.query.Limit || compareRanks(current, g.ranks[len(g.ranks)-1]) < 0 {
 			index, _ := slices.BinarySearchFunc(g.ranks, current, compareRanks)
 			g.ranks = slices.Insert(g.ranks[:min(len(g.ranks), g.query.Limit-1)], index, current)
 		}
 	}
-	return nil
 }
 
-// buildIncident returns nil if the incident's latest trace has expired, as one with a verdict time in the future can.
-func (g *grouping) buildIncident(key uint64, losses []loss, buckets []bucket) (*pb.Incident, error) {
-	var sum tally
-	if len(losses) > 0 {
-		sum = newTally(losses)
+// tally sums up the losses of one incident.
+type tally struct {
+	traceCount, packetCount, firstTime uint64
+	// sender is 0 if the losses have different ones.
+	sender uint32
+	// examples has the latest losses, the last first.
+	examples   []loss
+	tenants    map[uint64]struct{}
+	lastTenant uint64
+}
+
+// add reports whether added is the latest loss so far.
+func (t *tally) add(added loss) bool {
+	if t.traceCount == 0 {
+		t.firstTime, t.sender = added.time, added.sender
+	} else if t.sender != added.sender {
+		t.sender = 0
 	}
-	var err error
-	for _, current := range buckets {
-		err = errors.Join(err, readValue(g.view.snapshot, formatKey(tallyKind, current.shift, current.number, key), func(value []byte) error {
-			sum.add(decodeTally(value))
-			return nil
-		}))
+	if t.traceCount == 0 || added.tenant != t.lastTenant {
+		t.tenants[added.tenant], t.lastTenant = struct{}{}, added.tenant
 	}
-	if err != nil {
-		return nil, err
+	t.traceCount, t.packetCount, t.firstTime = t.traceCount+1, t.packetCount+uint64(added.packetCount), min(t.firstTime, added.time)
+	index := len(t.examples)
+	for index > 0 && (added.time > t.examples[index-1].time || added.time == t.examples[index-1].time && added.tag > t.examples[index-1].tag) {
+		index--
 	}
-	latest := g.unarchived[sum.examples[0].tag]
-	if latest == nil {
-		if latest, err = g.view.GetSummary(sum.examples[0].tag); latest == nil {
+	if index < exampleTraceCount {
+		t.examples = slices.Insert(t.examples[:min(len(t.examples), exampleTraceCount-1)], index, added)
+	}
+	return index == 0
+}
+
+func (g *grouping) buildIncident(worker *incidentWorker, key uint64) (*pb.Incident, error) {
+	clear(worker.tenants)
+	sum := tally{tenants: worker.tenants}
+	var latestRun *run
+	var share *pb.IncidentShare
+	for _, source := range g.sources {
+		for current := range g.readLosses(&worker.reader, source, key, key) {
+			if sum.add(current) {
+				latestRun = source.run
+			}
+		}
+	}
+	for _, current := range g.getUnarchived(key, key) {
+		if sum.add(current.loss) {
+			share = current.share
+		}
+	}
+	if share = proto.CloneOf(share); share == nil && latestRun != nil {
+		share = &pb.IncidentShare{}
+		if err := proto.Unmarshal(latestRun.sites.get(&worker.reader, sum.examples[0].site), share); err != nil {
 			return nil, err
 		}
 	}
-	share, packetCount := proto.CloneOf(findShare(latest, key)), uint32(min(sum.packetCount, math.MaxUint32))
-	if share.GetSite() == nil {
+	switch packetCount := uint32(min(sum.packetCount, math.MaxUint32)); {
+	case share.GetUnproven() != nil:
 		share.Unproven.PacketCount = packetCount
-	} else if share.Site.PacketCount = packetCount; sum.sender == 0 {
-		share.Site.PreviousSwitchId = ""
+	case share.GetSite() == nil:
+		return nil, fmt.Errorf("the index lacks the site of incident %s", FormatIncidentKey(key))
+	default:
+		if share.Site.PacketCount = packetCount; sum.sender == 0 {
+			share.Site.PreviousSwitchId = ""
+		}
 	}
 	incident := &pb.Incident{
 		Key: FormatIncidentKey(key), Site: share.GetSite(), Unproven: share.GetUnproven(),
-		TraceCount: uint32(min(sum.traceCount, math.MaxUint32)), TenantCount: uint32(len(sum.tenants) / 8),
+		TraceCount: uint32(min(sum.traceCount, math.MaxUint32)), TenantCount: uint32(len(sum.tenants)),
 		FirstTime: timestamppb.New(time.UnixMilli(int64(sum.firstTime))), LastTime: timestamppb.New(time.UnixMilli(int64(sum.examples[0].time))),
 	}
 	for _, current := range sum.examples {

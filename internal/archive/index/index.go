@@ -1,335 +1,264 @@
 // Package index finds archived traces by tag, idempotency key and filters, and groups them into incidents. An index is
-// a Pebble database that is derived from the segments, and can be discarded at any time. See journal/archive-index.md.
+// derived from the segments, and can be discarded at any time.
+//
+// It is a list of runs: immutable files that each index some traces, and are merged as they accumulate. A run numbers
+// its traces densely in order of tag, so a filter is at most one bit for each. It keeps nothing in memory but its
+// description. See journal/archive-index.md.
 package index
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
-	"maps"
-	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/internal/atomicfile"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 const (
-	cacheBytes    = 24 << 20
-	memTableBytes = 16 << 20
-	// flushInterval bounds the operands that a read merges for one key.
-	flushInterval = 30 * time.Second
+	// An index with another layoutVersion is rebuilt, so change it with the layout, or with what Summarize or AddVerdict derive.
+	layoutVersion = 2
+	// The manifest is a checksum and a pb.IndexManifest.
+	manifestName = "manifest"
 )
 
 // ErrStale is returned by a read of an index that is corrupt, closed, or belongs to another archive.
 var ErrStale = errors.New("the index is being rebuilt")
 
-// Index allows concurrent reads, and one goroutine that calls the other methods.
+// Index allows concurrent reads and merges, and one goroutine that calls the other methods.
 type Index struct {
 	directory string
-	logger    *slog.Logger
-	isCorrupt atomic.Bool
-	flushTime time.Time
 	state     atomic.Pointer[pb.IndexState]
 
-	mutex    sync.RWMutex // Guards database, which is nil while the index is closed. Reads hold it throughout.
-	database *pebble.DB
+	// writeMutex is held from the start of a change of the manifest until runs shows it.
+	writeMutex sync.Mutex
+	mutex      sync.Mutex // Guards the fields below. Changing runs needs writeMutex too.
+	// runs is replaced, and never modified.
+	runs      []*run
+	isMerging map[*run]bool
 }
 
 // Open opens or creates the index in directory. One that cannot be opened is replaced by an empty one.
 func Open(directory string, logger *slog.Logger) (*Index, error) {
-	x := &Index{directory: directory, logger: logger}
-	if err := x.openDatabase(); err != nil {
+	x := &Index{directory: directory, isMerging: map[*run]bool{}}
+	err := x.load()
+	if err == nil {
+		return x, nil
+	}
+	if _, statErr := os.Stat(directory); !errors.Is(statErr, fs.ErrNotExist) {
 		logger.Warn("the archive's index is unusable, and is rebuilt", "directory", directory, "error", err)
-		return x, x.Reset()
 	}
-	return x, nil
+	return x, x.Reset()
 }
 
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.logger.Debug(fmt.Sprintf(format, arguments...), "component", "pebble")
-}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.logger.Error(fmt.Sprintf(format, arguments...), "component", "pebble")
-}
-
-func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic(fmt.Sprintf(format, arguments...))
-}
-
-func (x *Index) openDatabase() (err error) {
-	// There are no Bloom filters: those of a large index exceed any fixed cache, and one is far larger than a block.
-	options := &pebble.Options{
-		Merger: merger, Logger: pebbleLogger{x.logger}, CacheSize: cacheBytes, MemTableSize: memTableBytes,
-		FormatMajorVersion: pebble.FormatVirtualSSTables, MaxOpenFiles: 2000, L0StopWritesThreshold: 24,
-		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
-		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-			if !x.isCorrupt.Swap(true) {
-				x.logger.Error("the archive's index is corrupt, and is rebuilt", "path", info.Path, "error", info.Details)
-			}
-		}},
-	}
-	if x.database, err = pebble.Open(x.directory, options); err != nil {
-		return err
-	}
-	state := &pb.IndexState{}
-	err = readValue(x.database, formatKey(stateKind), func(value []byte) error { return proto.Unmarshal(value, state) })
-	x.state.Store(state)
-	return err
-}
-
-// readValue calls decode if key exists.
-func readValue(reader pebble.Reader, key []byte, decode func([]byte) error) error {
-	value, closer, err := reader.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
-	}
+// load also removes the files that the manifest does not list.
+func (x *Index) load() error {
+	encoded, err := os.ReadFile(filepath.Join(x.directory, manifestName))
 	if err != nil {
 		return err
 	}
-	defer closer.Close()
-	return decode(value)
-}
-
-// Close waits for the reads in progress.
-func (x *Index) Close() {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	x.closeLocked()
-}
-
-func (x *Index) closeLocked() {
-	if x.database != nil {
-		if err := x.database.Close(); err != nil {
-			x.logger.Warn("cannot close the archive's index", "error", err)
+	manifest := &pb.IndexManifest{}
+	if len(encoded) < fieldBytes || getField(encoded, 0) != xxhash.Sum64(encoded[fieldBytes:]) || proto.Unmarshal(encoded[fieldBytes:], manifest) != nil {
+		return errors.New("its manifest is corrupt")
+	}
+	if manifest.GetLayoutVersion() != layoutVersion {
+		return fmt.Errorf("its layout is version %d, expected %d", manifest.GetLayoutVersion(), layoutVersion)
+	}
+	isListed := map[string]bool{manifestName: true}
+	for _, info := range manifest.GetRuns() {
+		opened, err := openRun(x.directory, info)
+		if err != nil {
+			return err
 		}
-		x.database = nil
+		x.runs, isListed[formatRunName(info.GetId())] = append(x.runs, opened), true
 	}
-}
-
-// Reset empties the index. After an error NeedsReset is true.
-func (x *Index) Reset() error {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	x.closeLocked()
-	x.state.Store(&pb.IndexState{})
-	err := os.RemoveAll(x.directory)
-	if err == nil {
-		err = x.openDatabase()
+	x.state.Store(manifest.GetState())
+	entries, err := os.ReadDir(x.directory)
+	for _, entry := range entries {
+		if !isListed[entry.Name()] {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(x.directory, entry.Name())))
+		}
 	}
-	x.isCorrupt.Store(err != nil)
 	return err
 }
 
-// NeedsReset reports whether a read or a compaction has met corrupt data.
-func (x *Index) NeedsReset() bool { return x.isCorrupt.Load() }
+// Close lets the reads in progress finish.
+func (x *Index) Close() {
+	x.writeMutex.Lock()
+	defer x.writeMutex.Unlock()
+	defer releaseRuns(x.runs)
+	x.publish(nil, nil)
+}
 
-// State returns the state of the last Add, which must not be modified. Any goroutine may call it.
+func (x *Index) publish(runs []*run, state *pb.IndexState) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.runs = runs
+	x.state.Store(state)
+}
+
+// Reset empties the index. After an error CheckIntact fails.
+func (x *Index) Reset() error {
+	x.Close()
+	x.writeMutex.Lock()
+	defer x.writeMutex.Unlock()
+	if err := errors.Join(os.RemoveAll(x.directory), os.MkdirAll(x.directory, 0o700)); err != nil {
+		return err
+	}
+	return x.replaceRuns(0, 0, nil, &pb.IndexState{})
+}
+
+// CheckIntact returns an error if the index must be reset: a read or a merge has met corrupt data, or the directory is gone.
+func (x *Index) CheckIntact() error {
+	runs, state := x.acquireRuns()
+	defer releaseRuns(runs)
+	if state == nil {
+		return errors.New("the last reset has failed")
+	}
+	_, err := os.Stat(filepath.Join(x.directory, manifestName))
+	return errors.Join(err, checkRuns(runs))
+}
+
+// State returns the state of the last Add, which must not be modified. It is nil while the index is closed.
 func (x *Index) State() *pb.IndexState { return x.state.Load() }
 
 // GetDiskBytes returns the size of the index. Any goroutine may call it.
-func (x *Index) GetDiskBytes() int64 {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	if x.database == nil {
-		return 0
+func (x *Index) GetDiskBytes() (byteCount int64) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for _, r := range x.runs {
+		byteCount += r.info.GetSize()
 	}
-	return int64(x.database.Metrics().DiskSpaceUsage())
+	return byteCount
 }
 
-// operands has the merged values that a batch adds, by key.
-type operands map[string][]byte
-
-func (o operands) add(key, value []byte) {
-	if earlier, found := o[string(key)]; found {
-		o[string(key)] = mergeFunctions[key[0]](earlier, value)
-	} else {
-		o[string(key)] = value
+// acquireRuns returns runs that stay open until releaseRuns.
+func (x *Index) acquireRuns() ([]*run, *pb.IndexState) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for _, r := range x.runs {
+		r.userCount.Add(1)
 	}
+	return x.runs, x.State()
+}
+
+// replaceRuns durably stores state, and added, which may be nil, instead of the runs from start to end - 1. The caller
+// holds writeMutex.
+func (x *Index) replaceRuns(start, end int, added *run, state *pb.IndexState) error {
+	var addedRuns []*run
+	if added != nil {
+		addedRuns = []*run{added}
+	}
+	runs, unused := slices.Concat(x.runs[:start], addedRuns, x.runs[end:]), x.runs[start:end]
+	manifest := &pb.IndexManifest{LayoutVersion: layoutVersion, State: state}
+	for _, r := range runs {
+		manifest.Runs = append(manifest.Runs, r.info)
+	}
+	encoded, err := proto.Marshal(manifest)
+	if err == nil {
+		err = atomicfile.WriteBytes(filepath.Join(x.directory, manifestName), append(appendFields(nil, xxhash.Sum64(encoded)), encoded...), 0o600)
+	}
+	if err == nil {
+		x.publish(runs, state)
+	} else {
+		unused = addedRuns
+	}
+	for _, r := range unused {
+		_ = os.Remove(r.file.Name()) // The next Open removes what is left.
+	}
+	releaseRuns(unused)
+	return err
 }
 
 // Add atomically stores state and summaries, which have verdicts and are not in the index yet.
 func (x *Index) Add(summaries []*pb.TraceSummary, state *pb.IndexState) error {
-	batch := x.database.NewBatch()
-	defer batch.Close()
-	// Writes to a batch without an index cannot fail.
-	setMessage := func(key []byte, message proto.Message) error {
-		value, err := proto.Marshal(message)
-		_ = batch.Set(key, value, nil)
-		return err
-	}
-	merged := operands{}
-	var terms []uint64
-	var losses []loss
-	for _, summary := range summaries {
-		tag := summary.GetTag()
-		if err := setMessage(formatKey(rowKind, ^tag), summary); err != nil {
+	var added *run
+	if len(summaries) > 0 {
+		content, err := buildRunContent(slices.Clone(summaries))
+		if err == nil {
+			added, err = writeRun(x.directory, content)
+		}
+		if err != nil {
 			return err
 		}
-		if hash := summary.GetIdempotencyHash(); len(hash) > 0 {
-			_ = batch.Set(formatIdempotencyKey(hash), binary.BigEndian.AppendUint64(nil, tag), nil)
-		}
-		terms = appendTerms(terms[:0], summary)
-		for _, term := range terms {
-			merged.add(formatKey(postingsKind, term, ^(tag>>chunkShift)), binary.BigEndian.AppendUint16(nil, uint16(tag)))
-		}
-		for _, shift := range []uint64{chunkShift, groupShift} {
-			merged.add(formatKey(boundsKind, shift, ^(tag>>shift)), getBounds(summary).encode())
-		}
-		losses = appendLosses(losses, summary)
 	}
-	addLosses(merged, losses)
-	for _, key := range slices.Sorted(maps.Keys(merged)) { // Pebble inserts adjacent keys faster.
-		_ = batch.Merge([]byte(key), merged[key], nil)
+	x.writeMutex.Lock()
+	defer x.writeMutex.Unlock()
+	return x.replaceRuns(len(x.runs), len(x.runs), added, state)
+}
+
+// RemoveExpired frees the oldest runs whose traces have all expired by head. Reads ignore expired traces in any run.
+func (x *Index) RemoveExpired(head *pb.ArchiveHead) error {
+	x.writeMutex.Lock()
+	defer x.writeMutex.Unlock()
+	expiredCount := 0
+	for expiredCount < len(x.runs) && x.runs[expiredCount].bounds.maxPosition < head.GetStartPosition() {
+		expiredCount++
 	}
-	if err := setMessage(formatKey(stateKind), state); err != nil {
-		return err
-	}
-	// A crash may lose the last batches, each together with its state.
-	if err := batch.Commit(pebble.NoSync); err != nil {
-		return err
-	}
-	x.state.Store(state)
-	if time.Since(x.flushTime) < flushInterval {
+	if expiredCount == 0 {
 		return nil
 	}
-	x.flushTime = time.Now()
-	_, err := x.database.AsyncFlush()
-	return err
+	return x.replaceRuns(0, expiredCount, nil, x.State())
 }
 
-func formatIdempotencyKey(hash []byte) []byte { return append([]byte{idempotencyKind}, hash...) }
-
-// scanKeys passes the entries from start up to, and without, end to visit, which must not keep them.
-func scanKeys(reader pebble.Reader, start, end []byte, visit func(key, value []byte) error) error {
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
-	if err != nil {
-		return err
-	}
-	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
-		var value []byte
-		if value, err = iterator.ValueAndErr(); err == nil {
-			err = visit(iterator.Key(), value)
-		}
-	}
-	return errors.Join(err, iterator.Close())
-}
-
-// RemoveExpired frees the space of traces that have expired by head. Reads ignore them before that too. It removes at
-// most one chunk, and returns false when nothing is left to remove.
-func (x *Index) RemoveExpired(head *pb.ArchiveHead) (hasMore bool, err error) {
-	batch := x.database.NewBatch()
-	defer batch.Close()
-	var oldestChunk uint64
-	err = scanKeys(x.database, formatKey(boundsKind, chunkShift), formatKey(boundsKind, chunkShift+1), func(key, value []byte) error {
-		if decodeBounds(value).maxPosition < head.GetStartPosition() {
-			oldestChunk, hasMore = ^parseKey(key, 1), true
-		}
-		return nil
-	})
-	switch {
-	case err != nil:
-	case hasMore:
-		err = x.deleteChunk(batch, oldestChunk)
-	default:
-		err = x.deleteLosses(batch, head.GetExpiredTime())
-	}
-	if err != nil {
-		return false, err
-	}
-	return hasMore, batch.Commit(pebble.NoSync)
-}
-
-func (x *Index) deleteChunk(batch *pebble.Batch, chunk uint64) error {
-	firstTag := chunk << chunkShift
-	lastTag := firstTag + chunkSize - 1
-	formatRange := func(first, last []byte) (start, end []byte) { return first, append(last, 0) }
-	rowStart, rowEnd := formatRange(formatKey(rowKind, ^lastTag), formatKey(rowKind, ^firstTag))
-	terms := map[uint64]bool{}
-	if err := scanKeys(x.database, rowStart, rowEnd, func(_, value []byte) error {
-		summary := &pb.TraceSummary{}
-		if err := proto.Unmarshal(value, summary); err != nil {
-			return err
-		}
-		for _, term := range appendTerms(nil, summary) {
-			terms[term] = true
-		}
-		key := formatIdempotencyKey(summary.GetIdempotencyHash())
-		return readValue(x.database, key, func(value []byte) error {
-			if binary.BigEndian.Uint64(value) != summary.GetTag() { // A later trace has taken the key.
-				return nil
-			}
-			return batch.Delete(key, nil)
-		})
-	}); err != nil {
-		return err
-	}
-	for term := range terms {
-		_ = batch.Delete(formatKey(postingsKind, term, ^chunk), nil)
-	}
-	groupStart, groupEnd := formatRange(formatKey(boundsKind, groupShift, ^(lastTag>>groupShift)), formatKey(boundsKind, groupShift, ^(firstTag>>groupShift)))
-	return errors.Join(batch.DeleteRange(rowStart, rowEnd, nil), batch.DeleteRange(groupStart, groupEnd, nil),
-		batch.Delete(formatKey(boundsKind, chunkShift, ^chunk), nil))
-}
-
-// View is a consistent state of an index, without the traces that have expired.
+// View is a consistent state of an index, without the traces that have expired. It is not safe for concurrent use, and its
+// results are valid only if Read returns nil.
 type View struct {
-	snapshot *pebble.Snapshot
-	head     *pb.ArchiveHead
+	runs   []*run
+	head   *pb.ArchiveHead
+	reader pageReader
 }
 
 // Read calls use with a view, which is valid during the call, if the index has the positions before minEndPosition.
 func (x *Index) Read(head *pb.ArchiveHead, minEndPosition uint64, use func(*View) error) error {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	if state := x.State(); x.database == nil || x.NeedsReset() || state.GetArchiveId() != head.GetArchiveId() || state.GetEndPosition() < minEndPosition {
+	runs, state := x.acquireRuns()
+	defer releaseRuns(runs)
+	if state == nil || state.GetArchiveId() != head.GetArchiveId() || state.GetEndPosition() < minEndPosition {
 		return ErrStale
 	}
-	snapshot := x.database.NewSnapshot()
-	defer snapshot.Close()
-	err := use(&View{snapshot: snapshot, head: head})
-	if pebble.IsCorruptionError(err) {
-		x.isCorrupt.Store(true)
-		return fmt.Errorf("%w: %w", ErrStale, err)
+	err := use(&View{runs: runs, head: head})
+	if readErr := checkRuns(runs); readErr != nil {
+		return readErr
 	}
 	return err
 }
 
-// GetSummary returns nil if the index does not have the trace.
-func (v *View) GetSummary(tag uint64) (summary *pb.TraceSummary, err error) {
-	err = readValue(v.snapshot, formatKey(rowKind, ^tag), func(value []byte) error {
-		summary, err = v.decodeRow(value)
-		return err
-	})
-	return summary, err
-}
-
-func (v *View) decodeRow(value []byte) (*pb.TraceSummary, error) {
-	summary := &pb.TraceSummary{}
-	if err := proto.Unmarshal(value, summary); err != nil || summary.GetPosition() < v.head.GetStartPosition() {
-		return nil, err
+// FindTag returns nil if the index does not have the trace.
+func (v *View) FindTag(tag uint64) *Entry {
+	for _, r := range slices.Backward(v.runs) {
+		if tag < r.bounds.minTag || tag > r.bounds.maxTag {
+			continue
+		}
+		// A trace is archived a second time if its segment was lost while it was still in etcd. The last row is the latest.
+		if count := r.rows.countBelow(&v.reader, tagField, tag+1); count > 0 {
+			if entry := getEntry(r.rows.get(&v.reader, count-1)); entry.Tag == tag && entry.Position >= v.head.GetStartPosition() {
+				return &entry
+			}
+		}
 	}
-	return summary, nil
+	return nil
 }
 
-// FindIdempotencyKey returns the trace whose idempotency key has hash, or nil.
-func (v *View) FindIdempotencyKey(hash []byte) (summary *pb.TraceSummary, err error) {
-	err = readValue(v.snapshot, formatIdempotencyKey(hash), func(value []byte) error {
-		summary, err = v.GetSummary(binary.BigEndian.Uint64(value))
-		return err
-	})
-	return summary, err
+// FindIdempotencyKey returns the latest trace whose idempotency key has hash, or nil.
+func (v *View) FindIdempotencyKey(hash []byte) (found *Entry) {
+	term, check := hashFields(keyTerm, string(hash)), hashFields(keyCheckTerm, string(hash))
+	var rowReader pageReader
+	for _, r := range v.runs {
+		visitPostings(r.keys.get(&v.reader, term), getBitmapBytes(r.rows.count), func(ordinal uint32) {
+			row := r.rows.get(&rowReader, int64(ordinal))
+			if entry := getEntry(row); getField(row, keyCheckField) == check && entry.Position >= v.head.GetStartPosition() && (found == nil || entry.Position > found.Position) {
+				found = &entry
+			}
+		})
+	}
+	return found
 }
-
-// maxNumber ends a range of keys.
-const maxNumber = math.MaxUint64

@@ -2,6 +2,8 @@ package index
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -10,12 +12,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/curiocloud/hoptrace/internal/contexttime"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -71,8 +75,9 @@ func addSummaries(t testing.TB, x *Index, random *rand.Rand, summaries []*pb.Tra
 	for len(summaries) > 0 {
 		batch := summaries[:1+random.IntN(min(len(summaries), 1+random.IntN(1500)))]
 		testrequire.NoError(t, x.Add(batch, &pb.IndexState{EndPosition: batch[len(batch)-1].GetPosition() + 1}))
-		if summaries = summaries[len(batch):]; random.IntN(8) == 0 {
-			testrequire.NoError(t, x.database.Flush())
+		if summaries = summaries[len(batch):]; random.IntN(3) == 0 {
+			_, err := x.MergeRuns(t.Context(), 0, MaxRunRowCount, 0)
+			testrequire.NoError(t, err)
 		}
 	}
 }
@@ -115,11 +120,11 @@ func drawQuery(random *rand.Rand, summaries []*pb.TraceSummary) *Query {
 	return query
 }
 
-func listTags(summaries []*pb.TraceSummary) (tags []uint64) {
+func listEntries(summaries []*pb.TraceSummary) (entries []Entry) {
 	for _, summary := range summaries {
-		tags = append(tags, summary.GetTag())
+		entries = append(entries, Entry{summary.GetTag(), summary.GetPosition()})
 	}
-	return tags
+	return entries
 }
 
 func selectMatches(summaries []*pb.TraceSummary, query *Query) []*pb.TraceSummary {
@@ -170,20 +175,21 @@ func checkReads(t *testing.T, x *Index, random *rand.Rand, head *pb.ArchiveHead,
 			query, limit := drawQuery(random, summaries), []int{1, 50, 5000}[random.IntN(3)]
 			actual, err := view.List(t.Context(), query, limit)
 			expected := selectMatches(indexed, query)
-			if expected = expected[:min(limit, len(expected))]; err != nil || !slices.Equal(listTags(actual), listTags(expected)) {
+			if expected = expected[:min(limit, len(expected))]; err != nil || !slices.Equal(actual, listEntries(expected)) {
 				t.Fatalf("%+v lists %d traces with error %v, expected %d", query, len(actual), err, len(expected))
 			}
 			summary := summaries[random.IntN(len(summaries))]
-			found, err := view.FindIdempotencyKey(summary.GetIdempotencyHash())
-			if err != nil || slices.Contains(indexed, summary) != proto.Equal(found, summary) {
-				t.Fatalf("the key of position %d finds %v with error %v", summary.GetPosition(), found, err)
+			for _, found := range []*Entry{view.FindIdempotencyKey(summary.GetIdempotencyHash()), view.FindTag(summary.GetTag())} {
+				if slices.Contains(indexed, summary) != (found != nil) || found != nil && *found != (Entry{summary.GetTag(), summary.GetPosition()}) {
+					t.Fatalf("the key or the tag of position %d finds %v", summary.GetPosition(), found)
+				}
 			}
 		}
 		for range 12 {
 			query := IncidentQuery{
 				Since: time.UnixMilli(summaries[random.IntN(len(summaries))].GetVerdictTime()), Limit: []int{3, 1000}[random.IntN(2)], FormatID: formatTag,
 				AllowedTenants: [][]string{nil, nil, {"tenant-0", "tenant-7", "tenant-0"}}[random.IntN(3)],
-				Unarchived:     selectMatches(summaries[indexedCount-100:], &Query{}),
+				Unarchived:     summaries[indexedCount-100:], RemovedPosition: uint64(indexedCount - 100),
 			}
 			actual, err := view.ListIncidents(t.Context(), query)
 			testrequire.NoError(t, err)
@@ -194,13 +200,6 @@ func checkReads(t *testing.T, x *Index, random *rand.Rand, head *pb.ArchiveHead,
 		}
 		return nil
 	}))
-}
-
-func removeExpired(t *testing.T, x *Index, head *pb.ArchiveHead) {
-	for hasMore, err := true, error(nil); hasMore; {
-		hasMore, err = x.RemoveExpired(head)
-		testrequire.NoError(t, err)
-	}
 }
 
 func TestReadsEqualScans(t *testing.T) {
@@ -215,44 +214,121 @@ func TestReadsEqualScans(t *testing.T) {
 			x = openIndex(t, directory)
 			head := &pb.ArchiveHead{StartPosition: 13000, ExpiredTime: summaries[12999].GetVerdictTime()}
 			checkReads(t, x, random, head, summaries, 19000)
-			removeExpired(t, x, head)
+			testrequire.NoError(t, x.RemoveExpired(head))
 			checkReads(t, x, random, head, summaries, 19000)
 
-			removeExpired(t, x, &pb.ArchiveHead{StartPosition: 19000, ExpiredTime: testStartTime.AddDate(1, 0, 0).UnixMilli()})
-			testrequire.NoError(t, scanKeys(x.database, nil, nil, func(key, _ []byte) error {
-				if key[0] != stateKind {
-					return fmt.Errorf("key %q remains after every trace has expired", key)
-				}
-				return nil
-			}))
+			testrequire.NoError(t, x.RemoveExpired(&pb.ArchiveHead{StartPosition: 19000}))
+			if paths, _ := filepath.Glob(filepath.Join(directory, "*.run")); len(paths) > 0 {
+				t.Errorf("files %v remain after every trace has expired", paths)
+			}
 		})
 	}
 }
 
-func TestCorruptFilesAreNeverTakenForAnAnswer(t *testing.T) {
-	random, directory := rand.New(rand.NewPCG(1, 0)), t.TempDir()
-	summaries, x := generateSummaries(random, 2000), openIndex(t, directory)
-	addSummaries(t, x, random, summaries)
-	testrequire.NoError(t, x.database.Compact(t.Context(), []byte{0}, []byte{255}, false))
-	x.Close()
-	paths, _ := filepath.Glob(filepath.Join(directory, "*.sst"))
-	for _, path := range paths {
-		content, err := os.ReadFile(path)
-		testrequire.NoError(t, err)
-		clear(content[:len(content)*3/4])
-		testrequire.NoError(t, os.WriteFile(path, content, 0o600))
-	}
-	x = openIndex(t, directory)
-	err := x.Read(&pb.ArchiveHead{}, 2000, func(view *View) error {
-		_, err := view.List(t.Context(), &Query{}, 2000)
-		return err
+// The index is large enough for several shards of incidents, and is merged while traces are added.
+func TestConcurrentMergesKeepFewRuns(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(2, 0))
+	summaries, x := generateSummaries(random, 2*shardRecordCount), openIndex(t, t.TempDir())
+	ctx, cancel := context.WithCancel(t.Context())
+	var merger sync.WaitGroup
+	merger.Go(func() {
+		for contexttime.Sleep(ctx, time.Millisecond) {
+			if _, err := x.MergeRuns(ctx, 0, MaxRunRowCount, 0); err != nil && ctx.Err() == nil {
+				t.Error(err)
+			}
+		}
 	})
-	if err == nil || !x.NeedsReset() && x.State().GetEndPosition() > 0 {
-		t.Fatalf("error = %v and NeedsReset = %t after %d files were damaged", err, x.NeedsReset(), len(paths))
-	}
-	testrequire.NoError(t, x.Reset())
 	addSummaries(t, x, random, summaries)
-	checkReads(t, x, random, &pb.ArchiveHead{}, summaries, 2000)
+	cancel()
+	merger.Wait()
+	for hasMerged, err := true, error(nil); hasMerged; testrequire.NoError(t, err) {
+		hasMerged, err = x.MergeRuns(t.Context(), 0, MaxRunRowCount, 0)
+	}
+	if paths, _ := filepath.Glob(filepath.Join(x.directory, "*.run")); len(paths) != len(x.runs) || len(paths) > 25 {
+		t.Errorf("the index has %d runs and %d files, expected the same number of at most 25", len(x.runs), len(paths))
+	}
+	query := IncidentQuery{Since: time.UnixMilli(summaries[100].GetVerdictTime()), Limit: 200, FormatID: formatTag}
+	testrequire.NoError(t, x.Read(&pb.ArchiveHead{}, 0, func(view *View) error {
+		actual, err := view.ListIncidents(t.Context(), query)
+		if expected := groupByScan(summaries, query); !slices.EqualFunc(actual, expected, func(a, b *pb.Incident) bool { return proto.Equal(a, b) }) {
+			t.Errorf("%d incidents differ from the %d of a scan", len(actual), len(expected))
+		}
+		return err
+	}))
+}
+
+// Each page of a run is damaged in turn. A read or a merge either fails, or gives the answer of the intact index.
+func TestCorruptFilesAreNeverTakenForAnAnswer(t *testing.T) {
+	t.Parallel()
+	summaries, directory := generateSummaries(rand.New(rand.NewPCG(1, 0)), 400), t.TempDir()
+	x := openIndex(t, directory)
+	for batch := range slices.Chunk(summaries, 100) {
+		testrequire.NoError(t, x.Add(batch, &pb.IndexState{}))
+	}
+	readAll := func(x *Index) (answers string, err error) {
+		err = x.Read(&pb.ArchiveHead{}, 0, func(view *View) error {
+			random := rand.New(rand.NewPCG(1, 0))
+			for _, summary := range summaries[100:200] {
+				entries, _ := view.List(t.Context(), drawQuery(random, summaries), 400) // It fails only when the context ends.
+				answers += fmt.Sprint(len(entries), view.FindTag(summary.GetTag()), view.FindIdempotencyKey(summary.GetIdempotencyHash()))
+			}
+			incidents, err := view.ListIncidents(t.Context(), IncidentQuery{Limit: 20, FormatID: formatTag})
+			answers += fmt.Sprint(incidents)
+			return err
+		})
+		return answers, err
+	}
+	expected, err := readAll(x)
+	testrequire.NoError(t, err)
+	path := x.runs[1].file.Name()
+	intact, err := os.ReadFile(path)
+	testrequire.NoError(t, err)
+	for offset := 7; offset < len(intact); offset += pageBytes {
+		damaged := slices.Clone(intact)
+		damaged[offset] ^= 1
+		testrequire.NoError(t, os.WriteFile(path, damaged, 0o600))
+		x := openIndex(t, directory)
+		if actual, err := readAll(x); err == nil && actual != expected || err != nil && (!errors.Is(err, ErrStale) || x.CheckIntact() == nil) {
+			t.Fatalf("offset %d: error = %v, expected ErrStale or the answers of the intact index", offset, err)
+		}
+		// A merge derives the groups and the counts anew, and reads all other sections.
+		copied := filepath.Join(t.TempDir(), "index")
+		testrequire.NoError(t, os.CopyFS(copied, os.DirFS(directory)))
+		x = openIndex(t, copied)
+		if _, err := x.MergeRuns(t.Context(), 0, MaxRunRowCount, 0); err == nil {
+			if actual, err := readAll(x); err != nil || actual != expected {
+				t.Fatalf("offset %d: a merge has succeeded, and changed an answer or gives error %v", offset, err)
+			}
+		} else if x.CheckIntact() == nil {
+			t.Fatalf("offset %d: the index counts as intact after error %v", offset, err)
+		}
+	}
+}
+
+func FuzzDecodeOutline(f *testing.F) {
+	direction := &pb.DirectionResult{
+		Cause: &pb.Uncertainty{Reason: pb.InconclusiveReason_hop_stalled, SwitchId: "a"}, Nodes: []*pb.PathNode{{SwitchId: "b"}}, MarkedCount: 3,
+		LossSites: []*pb.LossSite{{SwitchId: "c", PacketCount: 2}}, Uncertainties: []*pb.Uncertainty{{Reason: pb.InconclusiveReason_hop_unreachable, SwitchId: "d"}},
+	}
+	encoded, err := proto.Marshal(&pb.Verdict{Outcome: pb.Outcome_dropped, Directions: []*pb.DirectionResult{direction, {}, direction}})
+	testrequire.NoError(f, err)
+	for size := range len(encoded) + 1 {
+		f.Add(encoded[:size])
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		outline, err := DecodeOutline(encoded)
+		var verdict pb.Verdict
+		if proto.Unmarshal(encoded, &verdict) != nil {
+			return
+		}
+		var actual, expected pb.TraceSummary
+		AddVerdict(&actual, testStartTime, outline)
+		AddVerdict(&expected, testStartTime, &verdict)
+		if err != nil || !proto.Equal(&actual, &expected) {
+			t.Errorf("summary = %v with error %v, expected %v", &actual, err, &expected)
+		}
+	})
 }
 
 func TestAddVerdict(t *testing.T) {

@@ -1,212 +1,91 @@
 package index
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"encoding/binary"
-	"errors"
-	"math/bits"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
-
-	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
-
-const maxStepCount = 8
-
-// cursor moves in descending order over the keys that end with a complemented number.
-type cursor struct {
-	iterator *pebble.Iterator
-	key      []byte // The last key that was sought.
-	isMoved  bool
-	// number is that of the current key, if isValid.
-	number  uint64
-	isValid bool
-}
-
-// cursorSet closes the cursors of one read.
-type cursorSet struct {
-	view    *View
-	cursors []*cursor
-	err     error
-}
-
-// open returns a cursor over the keys with kind and prefix. It is empty after an error, which close returns.
-func (s *cursorSet) open(kind byte, prefix ...uint64) *cursor {
-	key := formatKey(kind, append(prefix, maxNumber)...)
-	iterator, err := s.view.snapshot.NewIter(&pebble.IterOptions{LowerBound: formatKey(kind, prefix...), UpperBound: append(bytes.Clone(key), 0)})
-	if err != nil {
-		s.err = err
-		return &cursor{}
-	}
-	s.cursors = append(s.cursors, &cursor{iterator: iterator, key: key})
-	return s.cursors[len(s.cursors)-1]
-}
-
-func (s *cursorSet) close() error {
-	for _, current := range s.cursors {
-		s.err = errors.Join(s.err, current.iterator.Close())
-	}
-	return s.err
-}
-
-// seek moves to the greatest number that is at most limit, which must not exceed an earlier one.
-func (c *cursor) seek(limit uint64) (number uint64, found bool) {
-	if c.iterator == nil || c.isMoved && (!c.isValid || c.number <= limit) {
-		return c.number, c.isValid
-	}
-	// A dense term has a key for most chunks, and a step costs a tenth of a search.
-	for range maxStepCount {
-		if !c.isMoved || c.number-limit > maxStepCount {
-			break
-		}
-		if c.update(c.iterator.Next()); !c.isValid || c.number <= limit {
-			return c.number, c.isValid
-		}
-	}
-	binary.BigEndian.PutUint64(c.key[len(c.key)-8:], ^limit)
-	c.update(c.iterator.SeekGE(c.key))
-	return c.number, c.isValid
-}
-
-func (c *cursor) update(isValid bool) {
-	if c.isMoved, c.isValid = true, isValid; isValid {
-		c.number = ^parseKey(c.iterator.Key(), len(c.key)/8-1)
-	}
-}
-
-// get is seek for exactly number. It returns nil if that is absent.
-func (c *cursor) get(number uint64) []byte {
-	if current, found := c.seek(number); !found || current != number {
-		return nil
-	}
-	value, _ := c.iterator.ValueAndErr() // The iterator keeps the error for Close.
-	return value
-}
 
 // listing is the state of one List.
 type listing struct {
-	view  *View
-	query *Query
-	// clauses has the cursors of the terms of Query.listClauses.
-	clauses                        [][]*cursor
-	chunkBounds, groupBounds, rows *cursor
-	candidates, clauseUnion        bitmap
+	*View
+	query   *Query
+	clauses [][]uint64
+	// candidates and clauseUnion are reused for each run.
+	candidates, clauseUnion bitmap
+	groupReader             pageReader
 }
 
-// List returns up to limit traces that match query, in descending order of tag.
-func (v *View) List(ctx context.Context, query *Query, limit int) (summaries []*pb.TraceSummary, err error) {
+// List returns up to limit traces, in descending order of tag, that match query or whose terms have the same hashes.
+func (v *View) List(ctx context.Context, query *Query, limit int) (entries []Entry, err error) {
 	if query.RunningOnly {
 		return nil, nil
 	}
-	cursors := &cursorSet{view: v}
-	defer func() { err = errors.Join(err, cursors.close()) }()
-	l := &listing{
-		view: v, query: query, chunkBounds: cursors.open(boundsKind, chunkShift), groupBounds: cursors.open(boundsKind, groupShift), rows: cursors.open(rowKind),
-	}
-	for _, terms := range query.listClauses() {
-		var clause []*cursor
-		for _, term := range terms {
-			clause = append(clause, cursors.open(postingsKind, term))
-		}
-		l.clauses = append(l.clauses, clause)
-	}
-	maxTag := query.BeforeTag - 1 // Without a bound it wraps around to the maximum.
-	for chunk, found := l.findChunk(maxTag >> chunkShift); found; chunk, found = l.findChunk(chunk - 1) {
-		if l.intersectPostings(chunk) {
-			summaries, err = l.appendMatches(summaries, chunk, maxTag, limit)
-		}
-		if err = errors.Join(err, ctx.Err()); err != nil || len(summaries) == limit || chunk == 0 {
+	l := &listing{View: v, query: query, clauses: query.listClauses()}
+	runs := slices.SortedFunc(slices.Values(v.runs), func(a, b *run) int { return cmp.Compare(b.bounds.maxTag, a.bounds.maxTag) })
+	for _, r := range runs {
+		if ctx.Err() != nil || len(entries) == limit && entries[limit-1].Tag > r.bounds.maxTag {
 			break
 		}
+		if l.mayMatch(r.bounds) && l.selectCandidates(r) {
+			entries = l.appendMatches(entries, r, limit)
+			slices.SortFunc(entries, func(a, b Entry) int { return cmp.Or(cmp.Compare(b.Tag, a.Tag), cmp.Compare(b.Position, a.Position)) })
+			entries = slices.CompactFunc(entries, func(a, b Entry) bool { return a.Tag == b.Tag })
+			entries = entries[:min(len(entries), limit)]
+		}
 	}
-	return summaries, err
+	return entries, ctx.Err()
 }
 
-// mayMatch is true if a trace within the encoded bounds can match. Absent bounds have no trace.
-func (l *listing) mayMatch(encodedBounds []byte) bool {
-	if encodedBounds == nil {
-		return false
-	}
-	limits := decodeBounds(encodedBounds)
-	return limits.maxPosition >= l.view.head.GetStartPosition() && l.query.overlapsTimes(limits)
+// mayMatch is true if a trace within limits can match the filters that are not terms.
+func (l *listing) mayMatch(limits bounds) bool {
+	return limits.maxPosition >= l.head.GetStartPosition() && l.query.overlaps(limits)
 }
 
-// findChunk returns the greatest chunk up to limit that is within the time filters and has a term of every clause.
-func (l *listing) findChunk(limit uint64) (chunk uint64, found bool) {
-	hasTimeFilter := !l.query.Since.IsZero() || !l.query.Until.IsZero() || !l.query.VerdictSince.IsZero()
-	for chunk, found = limit, true; ; {
-		for hasTimeFilter {
-			if chunk, found = l.chunkBounds.seek(chunk); !found || l.mayMatch(l.chunkBounds.get(chunk)) {
-				break
+// selectCandidates sets candidates to the rows of r with a term of every clause, and returns false if there are none.
+func (l *listing) selectCandidates(r *run) bool {
+	for index, terms := range l.clauses {
+		l.clauseUnion = l.clauseUnion[:0]
+		for _, term := range terms {
+			if postings := r.terms.get(&l.reader, term); postings != nil {
+				if len(l.clauseUnion) == 0 {
+					l.clauseUnion = l.clauseUnion.reset(getBitmapBytes(r.rows.count))
+				}
+				l.clauseUnion.addPostings(postings)
 			}
-			if chunk == 0 {
-				return 0, false
-			}
-			chunk--
 		}
-		start := chunk
-		for index := 0; found && chunk == start && index < len(l.clauses); index++ {
-			chunk, found = seekAny(l.clauses[index], chunk)
-		}
-		if !found || chunk == start {
-			return chunk, found
-		}
-	}
-}
-
-func seekAny(cursors []*cursor, limit uint64) (greatest uint64, found bool) {
-	for _, current := range cursors {
-		if number, hasNumber := current.seek(limit); hasNumber {
-			greatest, found = max(greatest, number), true
-		}
-	}
-	return greatest, found
-}
-
-// intersectPostings sets candidates, and returns false if there are none.
-func (l *listing) intersectPostings(chunk uint64) bool {
-	for index, clause := range l.clauses {
-		if index > 0 && !slices.ContainsFunc(clause, func(current *cursor) bool { return l.candidates.overlaps(current.get(chunk)) }) {
+		if len(l.clauseUnion) == 0 || index > 0 && !l.clauseUnion.intersect(l.candidates) {
 			return false
 		}
-		union := &l.clauseUnion
-		if index == 0 {
-			union = &l.candidates
-		}
-		clear(union[:])
-		for _, current := range clause {
-			union.addPostings(current.get(chunk))
-		}
-		if index > 0 {
-			l.candidates.intersect(union)
-		}
+		l.candidates, l.clauseUnion = l.clauseUnion, l.candidates
 	}
 	return true
 }
 
-func (l *listing) appendMatches(summaries []*pb.TraceSummary, chunk, maxTag uint64, limit int) ([]*pb.TraceSummary, error) {
-	for wordIndex := bitmapBytes/8 - 1; wordIndex >= 0; wordIndex-- {
-		word, firstTag := l.candidates.getWord(wordIndex), chunk<<chunkShift+uint64(wordIndex)*64
-		if word == 0 || firstTag > maxTag || !l.mayMatch(l.groupBounds.get(firstTag>>groupShift)) {
-			continue
+// findCandidate returns the greatest ordinal of a candidate below end, or -1.
+func (l *listing) findCandidate(end int64) int64 {
+	if len(l.clauses) == 0 {
+		return end - 1
+	}
+	return l.candidates.findLast(end)
+}
+
+// appendMatches appends the last limit matches of r.
+func (l *listing) appendMatches(entries []Entry, r *run, limit int) []Entry {
+	end := r.rows.count
+	if before := l.query.BeforeTag; before != 0 && before <= r.bounds.maxTag {
+		end = r.rows.countBelow(&l.reader, tagField, before)
+	}
+	// lastTag is 0 at first, which is no tag.
+	for lastTag := uint64(0); limit > 0; {
+		if end = l.findCandidate(end); end < 0 {
+			break
 		}
-		for ; word != 0; word &^= 1 << (bits.Len64(word) - 1) {
-			value := l.rows.get(firstTag + uint64(bits.Len64(word)-1))
-			if value == nil {
-				continue
-			}
-			summary, err := l.view.decodeRow(value)
-			if err != nil {
-				return nil, err
-			}
-			if summary != nil && l.query.Matches(summary) {
-				if summaries = append(summaries, summary); len(summaries) == limit {
-					return summaries, nil
-				}
-			}
+		if group := end / groupRowCount; !l.mayMatch(decodeBounds(r.groups.get(&l.groupReader, group))) {
+			end = group * groupRowCount
+		} else if row := r.rows.get(&l.reader, end); getField(row, tagField) != lastTag && l.mayMatch(getRowBounds(row)) {
+			entries, lastTag, limit = append(entries, getEntry(row)), getField(row, tagField), limit-1
 		}
 	}
-	return summaries, nil
+	return entries
 }

@@ -2,98 +2,102 @@ package index
 
 import (
 	"encoding/binary"
-
-	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+	"math/bits"
+	"slices"
 )
 
-const (
-	// A chunk is the tags with the same tag >> chunkShift. Bounds are also kept for the smaller groups of groupShift.
-	chunkShift  = 16
-	groupShift  = 8
-	chunkSize   = 1 << chunkShift
-	bitmapBytes = chunkSize / 8
-)
+// Postings are the ordinals of the rows that have a term. They are a bitmap if they have the size of the run's bitmap,
+// and otherwise a shorter list of 4-byte ordinals in any order.
+const ordinalBytes = 4
 
-// bitmap has a bit for each tag of a chunk. Postings are a bitmap if they have bitmapBytes bytes, and otherwise the
-// 16-bit offsets of their tags in any order.
-type bitmap [bitmapBytes]byte
+// bitmap has a bit for each row of a run, in little-endian words.
+type bitmap []byte
 
-func (b *bitmap) getWord(index int) uint64 { return binary.LittleEndian.Uint64(b[8*index:]) }
+func getBitmapBytes(rowCount int64) int { return int((rowCount + 63) / 64 * 8) }
 
-func (b *bitmap) setWord(index int, word uint64) { binary.LittleEndian.PutUint64(b[8*index:], word) }
+// reset returns an empty bitmap of byteCount bytes that may share the memory of b.
+func (b bitmap) reset(byteCount int) bitmap {
+	b = slices.Grow(b[:0], byteCount)[:byteCount]
+	clear(b)
+	return b
+}
 
-func (b *bitmap) addPostings(postings []byte) {
-	if len(postings) == bitmapBytes {
-		for index := range bitmapBytes / 8 {
-			b.setWord(index, b.getWord(index)|(*bitmap)(postings).getWord(index))
+func (b bitmap) getWord(index int) uint64 { return binary.LittleEndian.Uint64(b[8*index:]) }
+
+func (b bitmap) setWord(index int, word uint64) { binary.LittleEndian.PutUint64(b[8*index:], word) }
+
+func (b bitmap) add(ordinal uint32) { b[ordinal/8] |= 1 << (ordinal % 8) }
+
+func (b bitmap) addPostings(postings []byte) {
+	if len(postings) != len(b) {
+		visitPostings(postings, len(b), b.add)
+		return
+	}
+	for index := range len(b) / 8 {
+		b.setWord(index, b.getWord(index)|bitmap(postings).getWord(index))
+	}
+}
+
+// intersect reports whether any row is left.
+func (b bitmap) intersect(other bitmap) bool {
+	var union uint64
+	for index := range len(b) / 8 {
+		word := b.getWord(index) & other.getWord(index)
+		b.setWord(index, word)
+		union |= word
+	}
+	return union != 0
+}
+
+// findLast returns the greatest ordinal in b that is below end, or -1.
+func (b bitmap) findLast(end int64) int64 {
+	for end > 0 {
+		last := uint64(end - 1)
+		if word := b.getWord(int(last/64)) << (63 - last%64); word != 0 {
+			return int64(last) - int64(bits.LeadingZeros64(word))
+		}
+		end = int64(last &^ 63)
+	}
+	return -1
+}
+
+func visitPostings(postings []byte, bitmapBytes int, visit func(ordinal uint32)) {
+	if len(postings) != bitmapBytes {
+		for ; len(postings) > 0; postings = postings[ordinalBytes:] {
+			visit(binary.LittleEndian.Uint32(postings))
 		}
 		return
 	}
-	for ; len(postings) >= 2; postings = postings[2:] {
-		offset := binary.BigEndian.Uint16(postings)
-		b[offset/8] |= 1 << (offset % 8)
-	}
-}
-
-func (b *bitmap) overlaps(postings []byte) bool {
-	if len(postings) == bitmapBytes {
-		for index := range bitmapBytes / 8 {
-			if b.getWord(index)&(*bitmap)(postings).getWord(index) != 0 {
-				return true
-			}
-		}
-		return false
-	}
-	for ; len(postings) >= 2; postings = postings[2:] {
-		if offset := binary.BigEndian.Uint16(postings); b[offset/8]&(1<<(offset%8)) != 0 {
-			return true
-		}
-	}
-	return false
-}
-
-func (b *bitmap) intersect(other *bitmap) {
 	for index := range bitmapBytes / 8 {
-		b.setWord(index, b.getWord(index)&other.getWord(index))
+		for word := bitmap(postings).getWord(index); word != 0; word &= word - 1 {
+			visit(uint32(64*index + bits.TrailingZeros64(word)))
+		}
 	}
 }
 
-func mergePostings(owned, other []byte) []byte {
-	if len(owned)+len(other) < bitmapBytes {
-		return append(owned, other...)
+// postingsBuilder encodes the postings of one term after another.
+type postingsBuilder struct {
+	bitmapBytes int
+	list        []byte
+	// dense is used once the list would be as long as a bitmap, and is empty until then.
+	dense bitmap
+}
+
+func (b *postingsBuilder) add(ordinal uint32) {
+	if len(b.dense) > 0 {
+		b.dense.add(ordinal)
+	} else if b.list = binary.LittleEndian.AppendUint32(b.list, ordinal); len(b.list) == b.bitmapBytes {
+		b.dense = b.dense.reset(b.bitmapBytes)
+		visitPostings(b.list, -1, b.dense.add)
 	}
-	if len(owned) != bitmapBytes {
-		converted := new(bitmap)
-		converted.addPostings(owned)
-		owned = converted[:]
+}
+
+// finish returns postings that are valid until the next add.
+func (b *postingsBuilder) finish() []byte {
+	postings := b.list
+	if len(b.dense) > 0 {
+		postings = b.dense
 	}
-	(*bitmap)(owned).addPostings(other)
-	return owned
-}
-
-// bounds describes the traces of a chunk or a group, in the units of pb.TraceSummary.
-type bounds struct {
-	minSubmitTime, maxSubmitTime, maxVerdictTime int64
-	maxPosition                                  uint64
-}
-
-func getBounds(summary *pb.TraceSummary) bounds {
-	return bounds{summary.SubmitTime, summary.SubmitTime, summary.GetVerdictTime(), summary.Position}
-}
-
-func (b bounds) encode() []byte {
-	return formatKey(0, uint64(b.minSubmitTime), uint64(b.maxSubmitTime), uint64(b.maxVerdictTime), b.maxPosition)[1:]
-}
-
-func decodeBounds(value []byte) bounds {
-	read := func(index int) uint64 { return binary.BigEndian.Uint64(value[8*index:]) }
-	return bounds{int64(read(0)), int64(read(1)), int64(read(2)), read(3)}
-}
-
-func mergeBounds(owned, other []byte) []byte {
-	left, right := decodeBounds(owned), decodeBounds(other)
-	return bounds{
-		min(left.minSubmitTime, right.minSubmitTime), max(left.maxSubmitTime, right.maxSubmitTime),
-		max(left.maxVerdictTime, right.maxVerdictTime), max(left.maxPosition, right.maxPosition),
-	}.encode()
+	b.list, b.dense = b.list[:0], b.dense[:0]
+	return postings
 }

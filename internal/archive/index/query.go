@@ -48,16 +48,16 @@ func (q *Query) Matches(summary *pb.TraceSummary) bool {
 		q.IncidentKey != 0 && findShare(summary, q.IncidentKey) == nil,
 		q.RunningOnly && summary.VerdictTime != nil,
 		!q.VerdictSince.IsZero() && summary.VerdictTime == nil,
-		q.BeforeTag != 0 && summary.Tag >= q.BeforeTag,
 		slices.ContainsFunc(q.NoteWords, func(word string) bool { return !slices.Contains(summary.NoteWords, word) }):
 		return false
 	}
-	return q.overlapsTimes(getBounds(summary))
+	return q.overlaps(bounds{minTag: summary.Tag, minSubmitTime: summary.SubmitTime, maxSubmitTime: summary.SubmitTime, maxVerdictTime: summary.GetVerdictTime()})
 }
 
-// overlapsTimes reports whether a trace within limits can match the time filters.
-func (q *Query) overlapsTimes(limits bounds) bool {
-	return (q.Since.IsZero() || limits.maxSubmitTime >= q.Since.UnixMicro()) &&
+// overlaps reports whether a trace within limits can match BeforeTag and the time filters.
+func (q *Query) overlaps(limits bounds) bool {
+	return (q.BeforeTag == 0 || limits.minTag < q.BeforeTag) &&
+		(q.Since.IsZero() || limits.maxSubmitTime >= q.Since.UnixMicro()) &&
 		(q.Until.IsZero() || limits.minSubmitTime < q.Until.UnixMicro()) &&
 		(q.VerdictSince.IsZero() || limits.maxVerdictTime >= q.VerdictSince.UnixMilli())
 }
@@ -72,13 +72,16 @@ func (q *Query) listClauses() [][]uint64 {
 	}
 	// The more selective come first, so that the others are read less often.
 	if q.VM != "" {
-		terms := []uint64{hashFields(vmTerm, q.VM)}
+		// Either the whole value is the VM, or a slash separates the VM from the NIC.
+		vmTerms, nicTerms := []uint64{hashFields(vmTerm, q.VM)}, []uint64{hashFields(vmTerm, q.VM)}
 		for index, character := range q.VM {
 			if character == '/' {
-				terms = append(terms, hashFields(vmTerm, q.VM[:index]))
+				vmTerms, nicTerms = append(vmTerms, hashFields(vmTerm, q.VM[:index])), append(nicTerms, hashFields(nicTerm, q.VM[index+1:]))
 			}
 		}
-		clauses = append(clauses, terms)
+		if clauses = append(clauses, vmTerms); len(nicTerms) > 1 {
+			clauses = append(clauses, nicTerms)
+		}
 	}
 	if q.IncidentKey != 0 {
 		clauses = append(clauses, []uint64{q.IncidentKey})
@@ -99,9 +102,6 @@ func (q *Query) listClauses() [][]uint64 {
 	addClause(nicTerm, q.NIC)
 	if q.Outcome != pb.Outcome_outcome_unspecified {
 		addClause(outcomeTerm, q.Outcome.String())
-	}
-	if len(clauses) == 0 {
-		return [][]uint64{{hashFields(everyTraceTerm)}}
 	}
 	return clauses
 }

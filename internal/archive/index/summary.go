@@ -44,7 +44,7 @@ func SplitWords(text string) []string {
 	return slices.Compact(words)
 }
 
-// AddVerdict completes summary.
+// AddVerdict completes summary. It reads only the fields of verdict that DecodeOutline keeps.
 func AddVerdict(summary *pb.TraceSummary, verdictTime time.Time, verdict *pb.Verdict) {
 	summary.VerdictTime, summary.Outcome = new(max(verdictTime.UnixMilli(), 0)), verdict.GetOutcome()
 	for _, direction := range verdict.GetDirections() {
@@ -127,7 +127,7 @@ func findShare(summary *pb.TraceSummary, key uint64) *pb.IncidentShare {
 type termKind byte
 
 const (
-	everyTraceTerm termKind = iota
+	keyTerm termKind = iota
 	tenantTerm
 	submitterTerm
 	vmTerm
@@ -139,6 +139,7 @@ const (
 	linkTerm
 	receiverTerm
 	unreachableTerm
+	keyCheckTerm
 )
 
 func hashFields(kind termKind, fields ...string) uint64 {
@@ -151,7 +152,7 @@ func hashFields(kind termKind, fields ...string) uint64 {
 
 // appendTerms appends the hash of every filter value that summary matches.
 func appendTerms(terms []uint64, summary *pb.TraceSummary) []uint64 {
-	terms = append(terms, hashFields(everyTraceTerm), hashFields(tenantTerm, summary.GetTenant()), hashFields(submitterTerm, summary.GetSubmitter()),
+	terms = append(terms, hashFields(tenantTerm, summary.GetTenant()), hashFields(submitterTerm, summary.GetSubmitter()),
 		hashFields(vmTerm, summary.GetVm()), hashFields(nicTerm, summary.GetNic()), hashFields(outcomeTerm, summary.GetOutcome().String()))
 	for _, word := range summary.GetNoteWords() {
 		terms = append(terms, hashFields(noteTerm, word))

@@ -970,6 +970,258 @@ func (x *IndexState) GetGaps() []*Segment {
 	return nil
 }
 
+// IndexManifest lists the files of an index.
+type IndexManifest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LayoutVersion uint32                 `protobuf:"varint,1,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
+	State         *IndexState            `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// In the order in which their traces were added.
+	Runs          []*IndexRun `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexManifest) Reset() {
+	*x = IndexManifest{}
+	mi := &file_hoptrace_v1_archive_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexManifest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexManifest) ProtoMessage() {}
+
+func (x *IndexManifest) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_archive_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexManifest.ProtoReflect.Descriptor instead.
+func (*IndexManifest) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_archive_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *IndexManifest) GetLayoutVersion() uint32 {
+	if x != nil {
+		return x.LayoutVersion
+	}
+	return 0
+}
+
+func (x *IndexManifest) GetState() *IndexState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *IndexManifest) GetRuns() []*IndexRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+// IndexRun describes an immutable file with the index of some traces. Package index defines its sections.
+type IndexRun struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random. It is the file's name, and part of each checksum.
+	Id   uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Size int64  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	// The encoded bounds of all rows.
+	Bounds        []byte        `protobuf:"bytes,3,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	Rows          *IndexSection `protobuf:"bytes,4,opt,name=rows,proto3" json:"rows,omitempty"`
+	Groups        *IndexSection `protobuf:"bytes,5,opt,name=groups,proto3" json:"groups,omitempty"`
+	Losses        *IndexSection `protobuf:"bytes,6,opt,name=losses,proto3" json:"losses,omitempty"`
+	Counts        *IndexSection `protobuf:"bytes,7,opt,name=counts,proto3" json:"counts,omitempty"`
+	TenantLosses  *IndexSection `protobuf:"bytes,8,opt,name=tenant_losses,json=tenantLosses,proto3" json:"tenant_losses,omitempty"`
+	Keys          *IndexSection `protobuf:"bytes,9,opt,name=keys,proto3" json:"keys,omitempty"`
+	Terms         *IndexSection `protobuf:"bytes,10,opt,name=terms,proto3" json:"terms,omitempty"`
+	Sites         *IndexSection `protobuf:"bytes,11,opt,name=sites,proto3" json:"sites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexRun) Reset() {
+	*x = IndexRun{}
+	mi := &file_hoptrace_v1_archive_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexRun) ProtoMessage() {}
+
+func (x *IndexRun) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_archive_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexRun.ProtoReflect.Descriptor instead.
+func (*IndexRun) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_archive_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *IndexRun) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *IndexRun) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *IndexRun) GetBounds() []byte {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+func (x *IndexRun) GetRows() *IndexSection {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *IndexRun) GetGroups() *IndexSection {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *IndexRun) GetLosses() *IndexSection {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+func (x *IndexRun) GetCounts() *IndexSection {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *IndexRun) GetTenantLosses() *IndexSection {
+	if x != nil {
+		return x.TenantLosses
+	}
+	return nil
+}
+
+func (x *IndexRun) GetKeys() *IndexSection {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *IndexRun) GetTerms() *IndexSection {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *IndexRun) GetSites() *IndexSection {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+// IndexSection is an array of records, or a table.
+type IndexSection struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Offset int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	// The records, or the keys of a table.
+	Count int64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// Only for a table.
+	BucketCount   int64 `protobuf:"varint,3,opt,name=bucket_count,json=bucketCount,proto3" json:"bucket_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexSection) Reset() {
+	*x = IndexSection{}
+	mi := &file_hoptrace_v1_archive_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexSection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexSection) ProtoMessage() {}
+
+func (x *IndexSection) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_archive_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexSection.ProtoReflect.Descriptor instead.
+func (*IndexSection) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_archive_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *IndexSection) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *IndexSection) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *IndexSection) GetBucketCount() int64 {
+	if x != nil {
+		return x.BucketCount
+	}
+	return 0
+}
+
 var File_hoptrace_v1_archive_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_archive_proto_rawDesc = "" +
@@ -1070,7 +1322,28 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"archive_id\x18\x01 \x01(\x06R\tarchiveId\x12!\n" +
 	"\fend_position\x18\x02 \x01(\x04R\vendPosition\x12\x1b\n" +
 	"\ttag_chain\x18\x03 \x01(\x06R\btagChain\x12(\n" +
-	"\x04gaps\x18\x04 \x03(\v2\x14.hoptrace.v1.SegmentR\x04gapsB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
+	"\x04gaps\x18\x04 \x03(\v2\x14.hoptrace.v1.SegmentR\x04gaps\"\x90\x01\n" +
+	"\rIndexManifest\x12%\n" +
+	"\x0elayout_version\x18\x01 \x01(\rR\rlayoutVersion\x12-\n" +
+	"\x05state\x18\x02 \x01(\v2\x17.hoptrace.v1.IndexStateR\x05state\x12)\n" +
+	"\x04runs\x18\x03 \x03(\v2\x15.hoptrace.v1.IndexRunR\x04runs\"\xdf\x03\n" +
+	"\bIndexRun\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
+	"\x06bounds\x18\x03 \x01(\fR\x06bounds\x12-\n" +
+	"\x04rows\x18\x04 \x01(\v2\x19.hoptrace.v1.IndexSectionR\x04rows\x121\n" +
+	"\x06groups\x18\x05 \x01(\v2\x19.hoptrace.v1.IndexSectionR\x06groups\x121\n" +
+	"\x06losses\x18\x06 \x01(\v2\x19.hoptrace.v1.IndexSectionR\x06losses\x121\n" +
+	"\x06counts\x18\a \x01(\v2\x19.hoptrace.v1.IndexSectionR\x06counts\x12>\n" +
+	"\rtenant_losses\x18\b \x01(\v2\x19.hoptrace.v1.IndexSectionR\ftenantLosses\x12-\n" +
+	"\x04keys\x18\t \x01(\v2\x19.hoptrace.v1.IndexSectionR\x04keys\x12/\n" +
+	"\x05terms\x18\n" +
+	" \x01(\v2\x19.hoptrace.v1.IndexSectionR\x05terms\x12/\n" +
+	"\x05sites\x18\v \x01(\v2\x19.hoptrace.v1.IndexSectionR\x05sites\"_\n" +
+	"\fIndexSection\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x03R\x05count\x12!\n" +
+	"\fbucket_count\x18\x03 \x01(\x03R\vbucketCountB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
 
 var (
 	file_hoptrace_v1_archive_proto_rawDescOnce sync.Once
@@ -1084,7 +1357,7 @@ func file_hoptrace_v1_archive_proto_rawDescGZIP() []byte {
 	return file_hoptrace_v1_archive_proto_rawDescData
 }
 
-var file_hoptrace_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_hoptrace_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_hoptrace_v1_archive_proto_goTypes = []any{
 	(*ArchivedTrace)(nil),         // 0: hoptrace.v1.ArchivedTrace
 	(*ArchivedEvidence)(nil),      // 1: hoptrace.v1.ArchivedEvidence
@@ -1096,25 +1369,38 @@ var file_hoptrace_v1_archive_proto_goTypes = []any{
 	(*TraceSummary)(nil),          // 7: hoptrace.v1.TraceSummary
 	(*IncidentShare)(nil),         // 8: hoptrace.v1.IncidentShare
 	(*IndexState)(nil),            // 9: hoptrace.v1.IndexState
-	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
-	(Outcome)(0),                  // 11: hoptrace.v1.Outcome
-	(*LossSite)(nil),              // 12: hoptrace.v1.LossSite
-	(*Uncertainty)(nil),           // 13: hoptrace.v1.Uncertainty
+	(*IndexManifest)(nil),         // 10: hoptrace.v1.IndexManifest
+	(*IndexRun)(nil),              // 11: hoptrace.v1.IndexRun
+	(*IndexSection)(nil),          // 12: hoptrace.v1.IndexSection
+	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
+	(Outcome)(0),                  // 14: hoptrace.v1.Outcome
+	(*LossSite)(nil),              // 15: hoptrace.v1.LossSite
+	(*Uncertainty)(nil),           // 16: hoptrace.v1.Uncertainty
 }
 var file_hoptrace_v1_archive_proto_depIdxs = []int32{
-	10, // 0: hoptrace.v1.ArchivedTrace.verdict_time:type_name -> google.protobuf.Timestamp
+	13, // 0: hoptrace.v1.ArchivedTrace.verdict_time:type_name -> google.protobuf.Timestamp
 	2,  // 1: hoptrace.v1.SegmentDirectory.segment:type_name -> hoptrace.v1.Segment
 	4,  // 2: hoptrace.v1.SegmentDirectory.streams:type_name -> hoptrace.v1.SegmentStream
-	11, // 3: hoptrace.v1.TraceSummary.outcome:type_name -> hoptrace.v1.Outcome
+	14, // 3: hoptrace.v1.TraceSummary.outcome:type_name -> hoptrace.v1.Outcome
 	8,  // 4: hoptrace.v1.TraceSummary.incidents:type_name -> hoptrace.v1.IncidentShare
-	12, // 5: hoptrace.v1.IncidentShare.site:type_name -> hoptrace.v1.LossSite
-	13, // 6: hoptrace.v1.IncidentShare.unproven:type_name -> hoptrace.v1.Uncertainty
+	15, // 5: hoptrace.v1.IncidentShare.site:type_name -> hoptrace.v1.LossSite
+	16, // 6: hoptrace.v1.IncidentShare.unproven:type_name -> hoptrace.v1.Uncertainty
 	2,  // 7: hoptrace.v1.IndexState.gaps:type_name -> hoptrace.v1.Segment
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	9,  // 8: hoptrace.v1.IndexManifest.state:type_name -> hoptrace.v1.IndexState
+	11, // 9: hoptrace.v1.IndexManifest.runs:type_name -> hoptrace.v1.IndexRun
+	12, // 10: hoptrace.v1.IndexRun.rows:type_name -> hoptrace.v1.IndexSection
+	12, // 11: hoptrace.v1.IndexRun.groups:type_name -> hoptrace.v1.IndexSection
+	12, // 12: hoptrace.v1.IndexRun.losses:type_name -> hoptrace.v1.IndexSection
+	12, // 13: hoptrace.v1.IndexRun.counts:type_name -> hoptrace.v1.IndexSection
+	12, // 14: hoptrace.v1.IndexRun.tenant_losses:type_name -> hoptrace.v1.IndexSection
+	12, // 15: hoptrace.v1.IndexRun.keys:type_name -> hoptrace.v1.IndexSection
+	12, // 16: hoptrace.v1.IndexRun.terms:type_name -> hoptrace.v1.IndexSection
+	12, // 17: hoptrace.v1.IndexRun.sites:type_name -> hoptrace.v1.IndexSection
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_archive_proto_init() }
@@ -1132,7 +1418,7 @@ func file_hoptrace_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_archive_proto_rawDesc), len(file_hoptrace_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
