@@ -22,7 +22,9 @@ import (
 func (n *testNode) finishTraceAt(submitTime, verdictTime time.Time) *pb.Trace {
 	tag := n.createTraceAt(submitTime)
 	proposal := store.Proposal{Tag: tag, Previous: n.waitForActiveTrace(tag), Update: newVerdictUpdate(true, 100, newHopSite("host-1")), Time: verdictTime}
-	n.store.SubmitUpdate(n.t.Context(), proposal, func(err error) { n.t.Error(err) })
+	results := make(chan error, 1)
+	n.store.SubmitUpdate(n.t.Context(), proposal, func(err error) { results <- err })
+	testrequire.NoError(n.t, <-results)
 	n.waitUntil("the trace is finished", func() bool { return n.getTrace(tag).GetAttachmentFinished() })
 	n.waitUntilArchived()
 	return n.getTrace(tag)

@@ -19,10 +19,11 @@ const (
 	maxMergeCount = 16
 	mergeGrowth   = 3
 	minRunWeight  = 256
-	// Up to SmallMergeRowCount rows are merged in about 0.1 s.
+	// SmallMergeRowCount rows are merged in about 0.1 s.
 	SmallMergeRowCount = 1 << 16
-	// A run expires whole, so a larger one has at most 1/expiryDivisor of all rows. MaxRunRowCount bounds a bitmap to 2 MiB.
-	expiryDivisor  = 4
+	// A run expires whole, so a larger one has at most 1/expiryDivisor of all rows.
+	expiryDivisor = 4
+	// MaxRunRowCount bounds a bitmap to 2 MiB.
 	MaxRunRowCount = 1 << 24
 )
 
