@@ -10,7 +10,6 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/archive/segment"
 	"github.com/curiocloud/hoptrace/internal/store"
-	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -144,20 +143,17 @@ func (w *archiver) removeListed(ctx context.Context, current *view) error {
 	revision := current.revision
 	removalSize := min(max(dueCount/removalCount, minTracesPerRemoval), maxTracesPerRemoval)
 	for traces := range slices.Chunk(w.listed[:min(dueCount, removalCount*removalSize)], removalSize) {
-		var removals []store.Removal
+		var tags []mark.Tag
 		for _, trace := range traces {
 			if trace.tag != 0 {
-				removals = append(removals, store.Removal{Tag: trace.tag, IdempotencyHash: trace.idempotencyHash})
+				tags = append(tags, trace.tag)
 			}
 		}
-		// The condition keeps a late copy from deleting a key that a new trace has taken, or a trace of a restored store.
-		conditions := []clientv3.Cmp{kv.CompareValue(layout.RemovedPositionKey, layout.EncodeRemovedPosition(traces[0].position, w.archiveID))}
-		operations := append(store.NewRemovals(removals), clientv3.OpPut(layout.RemovedPositionKey, layout.EncodeRemovedPosition(traces[len(traces)-1].position+1, w.archiveID)))
-		response, err := w.store.Transact(ctx, kv.BulkWrite, clientv3.OpTxn(conditions, kv.NestOperations(operations), nil))
-		if err != nil {
+		var err error
+		if revision, err = w.store.RemoveTraces(ctx, tags,
+			layout.EncodeRemovedPosition(traces[0].position, w.archiveID), layout.EncodeRemovedPosition(traces[len(traces)-1].position+1, w.archiveID)); err != nil {
 			return err
 		}
-		revision = response.Header.Revision
 	}
 	_, err := w.waitForRevision(ctx, revision)
 	return err

@@ -87,7 +87,11 @@ func (w *backupWriter) writeValue(entry *mvccpb.KeyValue) error {
 func (w *backupWriter) writeStore(ctx context.Context) error {
 	revision := w.view.revision
 	defer w.store.PinRevision(revision)()
-	ranges, err := readTagRanges(ctx, w.store.DB, revision)
+	snapshot, err := w.store.ReadSnapshot(ctx, revision)
+	if err != nil {
+		return err
+	}
+	ranges, err := snapshot.ReadTagRanges(ctx)
 	if err != nil {
 		return err
 	}
@@ -98,7 +102,7 @@ func (w *backupWriter) writeStore(ctx context.Context) error {
 	); err != nil {
 		return err
 	}
-	return scanTraceValues(ctx, w.store.DB, revision, []string{layout.VerdictPrefix, layout.ActivePrefix, layout.EvidencePrefix, layout.LatePrefix}, w.writeValue)
+	return snapshot.ScanValues(ctx, []string{layout.VerdictPrefix, layout.ActivePrefix, layout.EvidencePrefix, layout.LatePrefix}, w.writeValue)
 }
 
 func (w *backupWriter) writeInventory(ctx context.Context) error {

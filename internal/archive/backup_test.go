@@ -56,8 +56,9 @@ func TestRestoreKeepsVerdictsAndNeverReusesTagsOrGrants(t *testing.T) {
 		if _, _, applied, err := restored.store.UpdateTrace(t.Context(), running, 2, newVerdictUpdate(true, 0)); applied || err != nil {
 			t.Errorf("update at a version from before the restore: applied = %t, error = %v", applied, err)
 		}
-		active.State.Grants = grants
-		if _, _, _, err := restored.store.UpdateTrace(t.Context(), running, active.Version, &pb.TraceUpdate{State: active.State}); !errors.Is(err, store.ErrInvalidUpdate) {
+		granted := proto.CloneOf(active.State)
+		granted.Grants = grants
+		if _, _, _, err := restored.store.UpdateTrace(t.Context(), running, active.Version, &pb.TraceUpdate{State: granted}); !errors.Is(err, store.ErrInvalidUpdate) {
 			t.Errorf("grant after a restore: error = %v, expected ErrInvalidUpdate", err)
 		}
 		restored.keyCount.Store(1000)

@@ -111,7 +111,7 @@ func (k crashingKV) Do(ctx context.Context, operation clientv3.Op) (response cli
 		step = "list a merged segment"
 	case hasWrite("put " + layout.SegmentPrefix):
 		step = "list a segment"
-	case hasWrite("delete " + layout.TracePrefix):
+	case hasWrite("put " + layout.RemovedPositionKey):
 		step = "remove from etcd"
 	}
 	err = k.point.runStep(ctx, step, func(ctx context.Context) (err error) {

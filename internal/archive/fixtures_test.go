@@ -37,7 +37,9 @@ type testCluster struct {
 	t      testing.TB
 	etcd   *embed.Etcd
 	client *clientv3.Client
-	nodes  []*testNode
+	// observer is a store without faults.
+	observer *store.Store
+	nodes    []*testNode
 	// keyCount numbers the idempotency keys.
 	keyCount atomic.Int64
 }
@@ -61,6 +63,7 @@ type testNode struct {
 func newCluster(t testing.TB, etcdConfig *embed.Config, nodeCount int, config archive.Config) *testCluster {
 	cluster := &testCluster{t: t}
 	cluster.etcd, cluster.client = storetest.StartServer(t, etcdConfig)
+	cluster.observer = storetest.Open(t, cluster.client)
 	for number := range nodeCount {
 		node := &testNode{testCluster: cluster, store: storetest.Open(t, cluster.client), config: config}
 		node.config.Name, node.config.Directory = fmt.Sprint("c", number), t.TempDir()
@@ -137,7 +140,11 @@ func (n *testNode) waitUntil(description string, condition func() bool) {
 	storetest.WaitUntil(n.t, description, condition)
 }
 
+// countKeys includes the values of traces that are only in the log.
 func (c *testCluster) countKeys(prefix string) int64 {
+	if slices.Contains(layout.ListTagPrefixes(), prefix) {
+		return int64(len(storetest.ListValues(c.t, c.observer, prefix)))
+	}
 	response, err := c.client.Get(c.t.Context(), prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
 	testrequire.NoError(c.t, err)
 	return response.Count

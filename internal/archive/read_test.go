@@ -179,9 +179,9 @@ func TestEvidenceAndLateRecordsAreArchivedUnchanged(t *testing.T) {
 	s.waitUntilArchived()
 	s.checkTraces(expected)
 	restoreIntoNewCluster(t, s.createBackup()).checkTraces(expected)
-	if count := s.countKeys(layout.DataPrefix) - s.countKeys(layout.ArchivePrefix); count != 0 {
-		t.Errorf("%d keys of traces are left in etcd, expected 0", count)
-	}
+	s.waitUntil("no key of a trace and no entry of the log is left", func() bool {
+		return s.countKeys(layout.DataPrefix) == s.countKeys(layout.ArchivePrefix)+s.countKeys(layout.CheckpointKey)
+	})
 }
 
 // Each submission is repeated on every controller while its trace is created, finished, archived and removed.
@@ -270,11 +270,15 @@ func TestNoStoredValueBreaksAListOrABackup(t *testing.T) {
 		for _, prefix := range []string{layout.TracePrefix, layout.VerdictPrefix, layout.ActivePrefix, layout.LatePrefix, layout.EvidencePrefix} {
 			tag := s.createTrace()
 			damagedTags = append(damagedTags, tag)
+			testrequire.NoError(t, s.store.Checkpoint(t.Context()))
 			put(layout.FormatTagKey(prefix, tag), value)
 			put(layout.FormatTagKey(prefix, tag)+"x", value)
 			put(prefix+"x", value)
 		}
 	}
+	put(layout.LogPrefix+"junk", "\xff")
+	// A write of the format key makes every store load its keys again.
+	put(layout.FormatKey, layout.FormatVersion)
 	check := func(node *testNode) {
 		t.Helper()
 		node.checkTraces(intact)
@@ -288,6 +292,7 @@ func TestNoStoredValueBreaksAListOrABackup(t *testing.T) {
 		_, err := s.client.Delete(t.Context(), layout.FormatTagKey(layout.ActivePrefix, tag))
 		testrequire.NoError(t, err)
 	}
+	put(layout.FormatKey, layout.FormatVersion)
 	s.waitUntil("the damaged traces are archived", func() bool { return int(s.GetStatus().GetTraceCount()) == len(intact)+len(damagedTags) })
 	check(s)
 	check(restoreIntoNewCluster(t, s.createBackup()))

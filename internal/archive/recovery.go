@@ -8,8 +8,6 @@ import (
 	"math"
 	"slices"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-
 	"github.com/curiocloud/hoptrace/internal/archive/objects"
 	"github.com/curiocloud/hoptrace/internal/archive/segment"
 	"github.com/curiocloud/hoptrace/internal/store"
@@ -85,10 +83,9 @@ func (r *restoreSession) recoverTraces(ctx context.Context) (recoveredCount int,
 			blockEnd := reader.GetBlockEnd(segment.Traces, first)
 			if err := scanRecords(ctx, reader, first, blockEnd, func(_ uint64, record store.Record) error {
 				tag := mark.Tag(record.Trace.GetTag())
-				if hash, isStored := r.storedTraces[tag]; isStored {
+				if r.storedTraces[tag] {
 					delete(r.storedTraces, tag)
-					removals := append(store.NewRemovals([]store.Removal{{Tag: tag, IdempotencyHash: hash}}), clientv3.OpDelete(layout.FormatTagKey(layout.ActivePrefix, tag)))
-					if err := r.addOperations(ctx, 0, removals...); err != nil {
+					if err := r.addOperations(ctx, 0, layout.NewTraceDeletes([]mark.Tag{tag})...); err != nil {
 						return err
 					}
 				} else if !isOwn || r.archivedTags.has(uint64(tag)) {

@@ -50,7 +50,7 @@ func (a *Archive) Restore(ctx context.Context, input io.Reader) (recoveredCount 
 	}
 	session := &restoreSession{
 		Archive: a, format: layout.RestoringFormatPrefix + cryptorand.Text(), version: (1+rand.Int64N(1<<30))<<layout.RestoreVersionShift + 1,
-		sourceID: uint64(ranges.GetCurrent().Start), storedTraces: map[mark.Tag][]byte{}, files: files,
+		sourceID: uint64(ranges.GetCurrent().Start), storedTraces: map[mark.Tag]bool{}, files: files,
 	}
 	if err := session.begin(ctx, ranges); err != nil {
 		return 0, err
@@ -78,8 +78,8 @@ type restoreSession struct {
 	head     *pb.ArchiveHead
 	// The backup has the positions before sourceEnd of the archive sourceID.
 	sourceID, sourceEnd uint64
-	// storedTraces has the idempotency hash of each trace that the restore has put into etcd.
-	storedTraces map[mark.Tag][]byte
+	// storedTraces has each trace that the restore has put into etcd.
+	storedTraces map[mark.Tag]bool
 	// archivedTags has those of the new archive that a surviving segment may have too.
 	archivedTags tagSet
 	// files is the content of Config.Objects before the restore.
@@ -109,7 +109,8 @@ func (r *restoreSession) begin(ctx context.Context, ranges layout.TagRanges) err
 		if current.traces.Len() > 0 || current.segments.Len() > 0 {
 			return ErrNotEmpty
 		}
-		conditions = append(conditions, kv.CompareAbsent(layout.InventoryKey), kv.CompareAbsent(layout.TracePrefix).WithPrefix(), current.compareHead())
+		conditions = append(conditions, kv.CompareAbsent(layout.InventoryKey), kv.CompareAbsent(layout.TracePrefix).WithPrefix(), current.compareHead(),
+			clientv3.Compare(clientv3.ModRevision(layout.LogPrefix), "<", current.revision+1).WithPrefix())
 	} else if !errors.Is(err, kv.ErrRestoreIncomplete) {
 		return err
 	}
@@ -185,15 +186,11 @@ func (r *restoreSession) loadRecord(ctx context.Context, record *pb.BackupRecord
 
 // loadValue stores a damaged value as it is.
 func (r *restoreSession) loadValue(ctx context.Context, key string, value []byte) error {
-	values := []layout.KeyValue{{Key: key, Value: string(value)}}
 	switch hasPrefix := func(prefix string) bool { return strings.HasPrefix(key, prefix) && len(key) >= len(prefix)+8 }; {
 	case len(key)+len(value) > kv.MaxWriteBytes+kv.BulkWriteBytes:
 		return fmt.Errorf("%w: the value of key %.60q has %d bytes, which is more than etcd stores", ErrInvalidBackup, key, len(value))
 	case hasPrefix(layout.TracePrefix):
-		tag, stored := layout.ParseTagKey([]byte(key)), &pb.StoredTrace{}
-		if r.storedTraces[tag] = nil; layout.DecodeMessage(value, stored) == nil && len(key) == len(layout.TracePrefix)+8 {
-			values, r.storedTraces[tag] = layout.ListTraceValues(tag, stored), stored.GetIdempotencyHash()
-		}
+		r.storedTraces[layout.ParseTagKey([]byte(key))] = true
 	case hasPrefix(layout.ActivePrefix):
 		if active, err := layout.ActiveValue(value).Decode(); err == nil {
 			return r.loadActiveTrace(ctx, key, active)
@@ -201,7 +198,7 @@ func (r *restoreSession) loadValue(ctx context.Context, key string, value []byte
 	case !hasPrefix(layout.VerdictPrefix) && !hasPrefix(layout.EvidencePrefix) && !hasPrefix(layout.LatePrefix) && !hasPrefix(layout.BucketPrefix):
 		return fmt.Errorf("%w: it has the unexpected key %.60q", ErrInvalidBackup, key)
 	}
-	return r.putValues(ctx, values...)
+	return r.putValues(ctx, layout.KeyValue{Key: key, Value: string(value)})
 }
 
 func (r *restoreSession) loadActiveTrace(ctx context.Context, key string, active *pb.StoredActiveTrace) error {

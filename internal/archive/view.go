@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"strings"
@@ -14,9 +15,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/archive/index"
+	"github.com/curiocloud/hoptrace/internal/store"
 	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/internal/store/traceid"
+	"github.com/curiocloud/hoptrace/internal/store/tracelog"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -67,15 +70,15 @@ type follower struct {
 
 func (a *Archive) followStore(ctx context.Context) {
 	f := &follower{archive: a}
-	// Follow returns only when ctx ends or the store is closed.
-	_ = a.store.Follow(ctx, kv.Follower{
-		Keys: layout.NewPrefixRange(layout.DataPrefix), Load: f.load, Advance: f.publish, ProgressRequests: a.progressRequests,
-		Apply: func(event *clientv3.Event) { f.apply(event.Kv, event.Type == clientv3.EventTypeDelete) },
+	// Observe returns only when ctx ends or the store is closed.
+	_ = a.store.Observe(ctx, store.Observer{
+		Load: f.load, HandleChange: f.applyChange, Advance: f.publish, ProgressRequests: a.progressRequests,
+		HandleEvent: func(event *clientv3.Event) { f.apply(event.Kv, event.Type == clientv3.EventTypeDelete) },
 	})
 }
 
-func (f *follower) load(ctx context.Context, revision int64) error {
-	db := f.archive.store.DB
+func (f *follower) load(ctx context.Context, snapshot *store.Snapshot) error {
+	db, revision := f.archive.store.DB, snapshot.Revision
 	f.archive.view.set(nil) // After a restore, the revisions start again.
 	defer db.PinRevision(revision)()
 	f.next = view{
@@ -89,7 +92,7 @@ func (f *follower) load(ctx context.Context, revision int64) error {
 	if err := db.ScanRange(ctx, layout.NewPrefixRange(layout.ArchivePrefix), revision, apply); err != nil {
 		return err
 	}
-	if err := scanTraceValues(ctx, db, revision, []string{layout.VerdictPrefix, layout.ActivePrefix}, apply); err != nil {
+	if err := snapshot.ScanValues(ctx, []string{layout.VerdictPrefix, layout.ActivePrefix}, apply); err != nil {
 		return err
 	}
 	if f.next.head == nil {
@@ -121,11 +124,27 @@ func (f *follower) apply(entry *mvccpb.KeyValue, isDeleted bool) {
 	var err error
 	if strings.HasPrefix(key, layout.ArchivePrefix) {
 		f.isChanged, err = true, f.applyManifest(entry, isDeleted)
-	} else if len(key) > 8 {
-		err = f.applyTrace(key[:len(key)-8], uint64(layout.ParseTagKey(entry.Key)), entry.Value, isDeleted)
+	} else if prefix, tag := layout.SplitTagKey(entry.Key); prefix != "" {
+		err = f.applyTrace(prefix, uint64(tag), entry.Value, isDeleted)
 	}
 	if err != nil {
 		f.archive.logger.Error("a stored value is damaged", "key", fmt.Sprintf("%q", key), "error", err)
+	}
+}
+
+// applyChange takes change as the writes of the trace's keys that it stands for.
+func (f *follower) applyChange(change tracelog.Change) {
+	var err error
+	if tag := uint64(change.Tag); change.Request != nil || change.IsRemoved {
+		err = f.applyTrace(layout.TracePrefix, tag, change.Request, change.IsRemoved)
+	} else if change.Verdict != nil {
+		err = f.applyTrace(layout.VerdictPrefix, tag, change.Verdict, false)
+	}
+	if change.Request != nil || change.Active == nil && !change.IsRemoved {
+		err = errors.Join(err, f.applyTrace(layout.ActivePrefix, uint64(change.Tag), nil, change.Active == nil))
+	}
+	if err != nil {
+		f.archive.logger.Error("a stored value is damaged", "error", err)
 	}
 }
 
@@ -231,9 +250,9 @@ func (a *Archive) waitForRevision(ctx context.Context, revision int64) (*view, e
 
 // readView returns a view with every write that returned before the call.
 func (a *Archive) readView(ctx context.Context) (*view, error) {
-	response, err := a.store.Read(ctx)
+	revision, err := a.store.ReadRevision(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return a.waitForRevision(ctx, response.Header.Revision)
+	return a.waitForRevision(ctx, revision)
 }

@@ -174,6 +174,7 @@ func TestControllerEnforcesTheCapTheEvidenceAndWriteOnce(t *testing.T) {
 	collector, plan := controller.connectCollector("a", &pb.AssignmentRequest{}), controller.createTrace(0)
 	tag := plan.GetTag()
 	countVerdictWrites := func() int64 {
+		testrequire.NoError(t, controller.store.Checkpoint(t.Context()))
 		response, err := client.Get(t.Context(), layout.FormatTagKey(layout.VerdictPrefix, mark.Tag(tag)))
 		testrequire.NoError(t, err)
 		return append(response.Kvs, nil)[0].GetVersion()
@@ -197,6 +198,7 @@ func TestControllerEnforcesTheCapTheEvidenceAndWriteOnce(t *testing.T) {
 	}
 	collector.propose(tag, 2, newVerdictUpdate(plan, pb.EndCause_deadline_reached, grants...))
 	collector.waitForVersion(tag, 3)
+	countVerdictWrites() // A second verdict would now be a second write of the key.
 	unsupported.Finished = true
 	collector.propose(tag, 3, unsupported)
 	collector.waitForVersion(tag, 0)

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/internal/store/storetest"
 )
 
@@ -130,7 +131,7 @@ func TestWritesAndWatchesSurviveMemberFailures(t *testing.T) {
 	leaderIndex := slices.IndexFunc(servers, func(server *embed.Etcd) bool { return server.Server.Leader() == server.Server.MemberID() })
 	servers[max(leaderIndex, 0)].Server.HardStop()
 	writeAndWatch(t, writer, view, "leader stopped")
-	if count := countStoredTraces(t, writer); count != 14 {
+	if count := len(storetest.ListValues(t, writer, layout.TracePrefix)); count != 14 {
 		t.Errorf("%d traces, expected 14", count)
 	}
 }

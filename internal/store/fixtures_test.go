@@ -7,13 +7,11 @@ import (
 	"testing"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/curiocloud/hoptrace/internal/inventory/table"
 	"github.com/curiocloud/hoptrace/internal/store"
-	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/internal/store/storetest"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -106,13 +104,6 @@ func getTrace(t testing.TB, s *store.Store, tag mark.Tag) *pb.Trace {
 	trace, err := s.GetTrace(t.Context(), tag, true)
 	requireNoError(t, err)
 	return trace
-}
-
-func countStoredTraces(t testing.TB, s *store.Store) int64 {
-	t.Helper()
-	response, err := s.Read(t.Context(), layout.NewPrefixRange(layout.TracePrefix).NewGet(clientv3.WithCountOnly()))
-	requireNoError(t, err)
-	return response.Responses[0].GetResponseRange().GetCount()
 }
 
 // startTask runs task until the test ends or stop is called.

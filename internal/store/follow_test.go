@@ -119,7 +119,7 @@ func TestFailedWatchesLeaveNoStream(t *testing.T) {
 		storetest.WaitUntil(t, "10 streams have failed", func() bool { return observer.failureCount.Load() < 0 })
 		cancel()
 		follower.Wait()
-		storetest.WaitUntil(t, "only the store's own watch has a stream", func() bool { return observer.openCount.Load() <= 1 })
+		storetest.WaitUntil(t, "only the store's own watches have streams", func() bool { return observer.openCount.Load() <= 2 })
 	})
 }
 
@@ -127,8 +127,10 @@ func TestFailedWatchesLeaveNoStream(t *testing.T) {
 func TestWatchesShareNoStream(t *testing.T) {
 	t.Parallel()
 	runWithEachClient(t, func(t *testing.T, s *store.Store, observer *streamObserver) {
-		watchActiveTraces(t, s)
-		watchActiveTraces(t, s)
+		startTask(t, func(ctx context.Context) error {
+			store.FollowWithProgressRequests(ctx, s)
+			return nil
+		})
 		storetest.WaitUntil(t, "3 watches exist", func() bool { return observer.watchCount.Load() >= 3 })
 		if sharedCount := observer.sharedCount.Load(); sharedCount != 0 {
 			t.Errorf("%d watches joined the stream of another one, expected 0", sharedCount)

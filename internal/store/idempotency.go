@@ -2,20 +2,17 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
-	"github.com/curiocloud/hoptrace/internal/store/traceid"
+	"github.com/curiocloud/hoptrace/internal/store/tracelog"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -29,7 +26,7 @@ var (
 )
 
 const (
-	hashSize = 16
+	hashSize = tracelog.HashSize
 	// closedSubmissionRetention is far longer than a request can be in flight.
 	closedSubmissionRetention = time.Hour
 )
@@ -66,35 +63,19 @@ func (i Idempotency) DecodeMatching(record Record) (*pb.Trace, error) {
 	return trace, err
 }
 
-func (i Idempotency) formatKey() string { return layout.IdempotencyPrefix + string(i.keyHash) }
-
-func (i Idempotency) formatClosedKey() string {
-	return layout.ClosedPrefix + string(i.keyHash) + layout.EncodeUint64(i.SubmissionID)
-}
-
 // FindTrace returns the trace that was created with idempotency, or ErrNotFound.
 func (s *Store) FindTrace(ctx context.Context, idempotency Idempotency) (*pb.Trace, error) {
 	if idempotency.keyHash == nil {
 		return nil, ErrNotFound
 	}
-	response, err := s.Read(ctx, clientv3.OpGet(idempotency.formatKey()))
+	var tag mark.Tag
+	var found bool
+	if err := s.readCurrent(ctx, func(current *Snapshot) { tag, found = current.table.FindTag(idempotency.keyHash) }); err != nil || !found {
+		return nil, cmp.Or(err, ErrNotFound)
+	}
+	record, err := s.readRecord(ctx, version{}, tag, false)
 	if err != nil {
 		return nil, err
-	}
-	value := kv.GetValue(response.Responses[0])
-	if value == nil {
-		return nil, ErrNotFound
-	}
-	if len(value) != 8 {
-		return nil, fmt.Errorf("%w: the idempotency key has a value of %d bytes, expected 8", ErrDamaged, len(value))
-	}
-	tag := mark.Tag(binary.BigEndian.Uint64(value))
-	if response, err = s.Read(ctx, newTraceReads(tag, kv.AtRevision(response.Header.Revision)...)...); err != nil {
-		return nil, err
-	}
-	record, err := s.buildRecord(ctx, tag, response.Responses, 0, false)
-	if errors.Is(err, ErrNotFound) {
-		return nil, fmt.Errorf("%w: the idempotency key belongs to trace %s, which is missing", ErrDamaged, traceid.Format(tag))
 	}
 	return idempotency.DecodeMatching(record)
 }
@@ -102,45 +83,26 @@ func (s *Store) FindTrace(ctx context.Context, idempotency Idempotency) (*pb.Tra
 // CloseSubmission is FindTrace for a submission of which another attempt may be in flight. After it has returned
 // ErrNotFound, no attempt with the same SubmissionID creates a trace.
 func (s *Store) CloseSubmission(ctx context.Context, idempotency Idempotency) (*pb.Trace, error) {
-	operations, byteCount := kv.NewPuts([]layout.KeyValue{{Key: idempotency.formatClosedKey(), Value: layout.EncodeUint64(uint64(time.Now().UnixMilli()))}})
-	response, err := s.Commit(ctx, kv.Write{
-		Txn:          clientv3.OpTxn([]clientv3.Cmp{kv.CompareAbsent(idempotency.formatKey())}, operations, nil),
-		ConflictKeys: []string{idempotency.formatKey()}, ByteCount: byteCount,
-	})
-	if err != nil {
+	closure := &pb.StoredClosure{IdempotencyHash: idempotency.keyHash, SubmissionId: idempotency.SubmissionID, Time: uint64(time.Now().UnixMilli())}
+	if err := s.appendCommand(ctx, &pb.StoredCommand{Content: &pb.StoredCommand_Closure{Closure: closure}}); err != nil {
 		return nil, fmt.Errorf("close the submission: %w", err)
-	}
-	if response.GetSucceeded() {
-		return nil, ErrNotFound
 	}
 	return s.FindTrace(ctx, idempotency)
 }
 
-// RemoveClosedSubmissions removes the keys that CloseSubmission wrote more than closedSubmissionRetention before now.
+// RemoveClosedSubmissions ends the closures from more than closedSubmissionRetention before now.
 func (s *Store) RemoveClosedSubmissions(ctx context.Context, now time.Time) error {
-	response, err := s.Read(ctx)
-	if err != nil {
+	cutoff, hasExpired := uint64(max(now.Add(-closedSubmissionRetention).UnixMilli(), 0)), false
+	if err := s.readCurrent(ctx, func(current *Snapshot) { hasExpired = current.table.HasClosureBefore(cutoff) }); err != nil || !hasExpired {
 		return err
 	}
-	var deletes []clientv3.Op
-	flush := func() (err error) {
-		if len(deletes) > 0 {
-			_, err = s.Transact(ctx, kv.BulkWrite, deletes...)
-			deletes = nil
-		}
-		return err
+	return s.appendCommand(ctx, &pb.StoredCommand{Content: &pb.StoredCommand_ClosureExpiry{ClosureExpiry: cutoff}})
+}
+
+func (s *Store) appendCommand(ctx context.Context, command *pb.StoredCommand) error {
+	request, err := newWrite(command, creationPriority)
+	if err == nil {
+		_, err = s.batcher.commit(ctx, request)
 	}
-	cutoff := layout.EncodeUint64(uint64(max(now.Add(-closedSubmissionRetention).UnixMilli(), 0)))
-	if err := s.ScanRange(ctx, layout.NewPrefixRange(layout.ClosedPrefix), response.Header.Revision, func(entry *mvccpb.KeyValue) error {
-		if string(entry.Value) < cutoff {
-			deletes = append(deletes, clientv3.OpDelete(string(entry.Key)))
-		}
-		if len(deletes) == kv.MaxNestedOperationCount {
-			return flush()
-		}
-		return nil
-	}); err != nil {
-		return err
-	}
-	return flush()
+	return err
 }

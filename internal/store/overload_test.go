@@ -44,25 +44,23 @@ func TestReadsInFlightAreBounded(t *testing.T) {
 	t.Parallel()
 	const maxReadCount = 64
 	type readerKey struct{}
-	var startedCount, copyCount atomic.Int64
+	var startedCount atomic.Int64
 	released := make(chan struct{})
 	_, client := storetest.StartServer(t, storetest.NewConfig(t))
-	storetest.InterceptRequests(client, func(ctx context.Context, isWrite bool) {
+	storetest.InterceptRequests(client, func(ctx context.Context, _ bool) {
 		if ctx.Value(readerKey{}) != nil {
 			startedCount.Add(1)
 			<-released
-		} else if isWrite && startedCount.Load() > 0 && ctx.Err() == nil && copyCount.Add(1) > 1 {
-			<-ctx.Done() // After the reply to a second copy, CreateTrace would read the trace.
 		}
 	})
 	s := storetest.Open(t, client)
-	tag := createTrace(t, s)
+	createTrace(t, s)
 	reserved, err := s.ReserveTag(t.Context())
 	requireNoError(t, err)
 	var readers sync.WaitGroup
 	for range 4 * maxReadCount {
 		readers.Go(func() {
-			if _, err := s.GetTrace(context.WithValue(t.Context(), readerKey{}, true), tag, false); err != nil {
+			if _, err := s.Read(context.WithValue(t.Context(), readerKey{}, true)); err != nil {
 				t.Error(err)
 			}
 		})

@@ -6,7 +6,9 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -16,6 +18,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/internal/store/traceid"
+	"github.com/curiocloud/hoptrace/internal/store/tracelog"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -25,7 +28,7 @@ var ErrDamaged = errors.New("the stored data is damaged")
 
 const (
 	// readsPerTrace is the number of operations in newTraceReads.
-	readsPerTrace     = 4
+	readsPerTrace     = 3
 	parallelReadCount = 4
 )
 
@@ -76,50 +79,103 @@ func convertTrace(tag mark.Tag, stored *pb.StoredTrace) *pb.Trace {
 	}
 }
 
-func newTraceReads(tag mark.Tag, options ...clientv3.OpOption) []clientv3.Op {
-	options = slices.Clip(options)
+func newTraceReads(tag mark.Tag, revision int64) []clientv3.Op {
 	return []clientv3.Op{
-		clientv3.OpGet(layout.FormatTagKey(layout.TracePrefix, tag), options...),
-		clientv3.OpGet(layout.FormatTagKey(layout.VerdictPrefix, tag), options...),
-		clientv3.OpGet(layout.FormatTagKey(layout.ActivePrefix, tag), append(options, clientv3.WithCountOnly())...),
-		layout.NewPrefixRange(layout.FormatTagKey(layout.LatePrefix, tag)).NewGet(append(options, clientv3.WithKeysOnly())...),
+		clientv3.OpGet(layout.FormatTagKey(layout.TracePrefix, tag), kv.AtRevision(revision)...),
+		clientv3.OpGet(layout.FormatTagKey(layout.VerdictPrefix, tag), kv.AtRevision(revision)...),
+		layout.NewPrefixRange(layout.FormatTagKey(layout.LatePrefix, tag)).NewGet(kv.AtRevision(revision, clientv3.WithKeysOnly())...),
 	}
+}
+
+// recordSource is a trace at revision. If it has keys, responses answers newTraceReads.
+type recordSource struct {
+	tracelog.Trace
+	tag       mark.Tag
+	revision  int64
+	responses []*etcdserverpb.ResponseOp
+}
+
+// listSources returns those of tags that are in etcd, at minimum or later.
+func (s *Store) listSources(ctx context.Context, minimum version, tags []mark.Tag) (sources []recordSource, err error) {
+	sources = make([]recordSource, 0, len(tags))
+	err = s.replica.read(ctx, minimum, func(current *Snapshot) {
+		for _, tag := range tags {
+			if trace, found := current.table.GetTrace(tag); found {
+				sources = append(sources, recordSource{Trace: trace, tag: tag, revision: current.Revision})
+			}
+		}
+	})
+	return sources, err
+}
+
+// readKeys sets the responses of those of sources that have keys.
+func (s *Store) readKeys(ctx context.Context, kind kv.RequestKind, sources []recordSource) error {
+	var operations []clientv3.Op
+	for _, source := range sources {
+		if source.HasKeys {
+			operations = append(operations, newTraceReads(source.tag, source.revision)...)
+		}
+	}
+	if len(operations) == 0 {
+		return nil
+	}
+	response, err := s.Transact(ctx, kind, operations...)
+	if err != nil {
+		return err
+	}
+	for index, responses := 0, response.Responses; index < len(sources); index++ {
+		if sources[index].HasKeys {
+			sources[index].responses, responses = responses[:readsPerTrace], responses[readsPerTrace:]
+		}
+	}
+	return nil
+}
+
+func (s *Store) readRecord(ctx context.Context, minimum version, tag mark.Tag, includeEvidence bool) (Record, error) {
+	sources, err := s.listSources(ctx, minimum, []mark.Tag{tag})
+	if err == nil {
+		err = s.readKeys(ctx, kv.InteractiveRead, sources)
+	}
+	if err != nil {
+		return Record{}, err
+	}
+	if len(sources) == 0 {
+		return Record{}, fmt.Errorf("trace %s: %w", traceid.Format(tag), ErrNotFound)
+	}
+	return s.buildRecord(ctx, &sources[0], includeEvidence)
 }
 
 // ScanRecords passes those of tags that are in etcd to visit, in order, until it returns false. It is linearizable.
 func (s *Store) ScanRecords(ctx context.Context, tags []mark.Tag, includeEvidence bool, visit func(Record) bool) error {
-	var options []clientv3.OpOption
-	var revision int64
-	// The first request fixes the revision. The others need no round to the leader, and several run at once.
-	groups := slices.Collect(slices.Chunk(tags, kv.MaxReadOperationCount/readsPerTrace-1))
-	for requestCount := 1; len(groups) > 0; groups, requestCount = groups[requestCount:], min(parallelReadCount, len(groups)-requestCount) {
-		responses := make([]*clientv3.TxnResponse, requestCount)
+	if len(tags) == 0 {
+		return nil
+	}
+	current, err := s.readVersion(ctx)
+	if err != nil {
+		return err
+	}
+	sources, err := s.listSources(ctx, current, tags)
+	if err != nil || len(sources) == 0 {
+		return err
+	}
+	defer s.PinRevision(sources[0].revision)()
+	const groupSize = kv.MaxReadOperationCount/readsPerTrace - 1
+	for round := range slices.Chunk(sources, groupSize*parallelReadCount) {
 		var requests errgroup.Group
-		for index := range responses {
-			requests.Go(func() (err error) {
-				var operations []clientv3.Op
-				for _, tag := range groups[index] {
-					operations = append(operations, newTraceReads(tag, options...)...)
-				}
-				responses[index], err = s.Transact(ctx, kv.BulkRead, operations...)
-				return err
-			})
+		for group := range slices.Chunk(round, groupSize) {
+			if slices.ContainsFunc(group, func(source recordSource) bool { return source.HasKeys }) {
+				requests.Go(func() error { return s.readKeys(ctx, kv.BulkRead, group) })
+			}
 		}
 		if err := requests.Wait(); err != nil {
 			return err
 		}
-		if revision == 0 {
-			revision, options = responses[0].Header.Revision, kv.AtRevision(responses[0].Header.Revision)
-			defer s.PinRevision(revision)()
-		}
-		for groupIndex, response := range responses {
-			for index, tag := range groups[groupIndex] {
-				record, err := s.buildRecord(ctx, tag, response.Responses[index*readsPerTrace:], revision, includeEvidence)
-				if !errors.Is(err, ErrNotFound) && (err != nil || !visit(record)) {
-					return err
-				}
+		for index := range round {
+			if record, err := s.buildRecord(ctx, &round[index], includeEvidence); err != nil || !visit(record) {
+				return err
 			}
 		}
+		clear(round)
 	}
 	return nil
 }
@@ -134,44 +190,77 @@ func decompressValue(value []byte, isDamaged *bool) []byte {
 	return decompressed
 }
 
-// buildRecord takes the responses to newTraceReads at revision.
-func (s *Store) buildRecord(ctx context.Context, tag mark.Tag, responses []*etcdserverpb.ResponseOp, revision int64, includeEvidence bool) (Record, error) {
-	if kv.GetKeyValue(responses[0]) == nil {
-		return Record{}, fmt.Errorf("trace %s: %w", traceid.Format(tag), ErrNotFound)
+func (s *Store) buildRecord(ctx context.Context, source *recordSource, includeEvidence bool) (Record, error) {
+	trace := &pb.ArchivedTrace{Tag: uint64(source.tag)}
+	var encodedVerdict, lastLateKey []byte
+	if source.HasKeys {
+		trace.Trace, encodedVerdict = kv.GetValue(source.responses[0]), kv.GetValue(source.responses[1])
+		if lateKeys := kv.GetKeyValues(source.responses[2]); len(lateKeys) > 0 {
+			lastLateKey = lateKeys[len(lateKeys)-1].Key
+		}
 	}
-	trace, stored := &pb.ArchivedTrace{Tag: uint64(tag), Trace: kv.GetValue(responses[0])}, &pb.StoredVerdict{}
-	if value := kv.GetValue(responses[1]); layout.DecodeMessage(value, stored) != nil {
-		trace.Verdict, trace.IsDamaged, stored = value, true, nil
+	for _, value := range source.Values {
+		switch prefix, _ := layout.SplitTagKey(value.Key); {
+		case prefix == layout.TracePrefix:
+			trace.Trace = value.Value
+		case prefix == layout.VerdictPrefix:
+			encodedVerdict = value.Value
+		case prefix == layout.LatePrefix && bytes.Compare(value.Key, lastLateKey) > 0:
+			lastLateKey = value.Key
+		}
+	}
+	stored := &pb.StoredVerdict{}
+	if layout.DecodeMessage(encodedVerdict, stored) != nil {
+		trace.Verdict, trace.IsDamaged, stored = encodedVerdict, true, nil
 	} else {
 		trace.VerdictTime, trace.Verdict = stored.GetVerdictTime(), decompressValue(stored.GetVerdict(), &trace.IsDamaged)
 	}
-	lateKeys := kv.GetKeyValues(responses[3])
-	if len(lateKeys) > 0 {
-		trace.LateRecordCount = layout.ParseLateRecordCount(lateKeys[len(lateKeys)-1].Key)
+	if lastLateKey != nil {
+		trace.LateRecordCount = layout.ParseLateRecordCount(lastLateKey)
 	}
-	record := Record{Trace: trace, IsActive: responses[2].GetResponseRange().GetCount() > 0}
+	record := Record{Trace: trace, IsActive: source.Active != nil}
 	if !includeEvidence {
 		return record, nil
 	}
 	var err error
-	if record.Evidence, err = s.readEvidence(ctx, tag, stored, revision); err != nil || len(lateKeys) == 0 {
+	if record.Evidence, err = s.readEvidence(ctx, source, stored); err != nil || lastLateKey == nil {
 		return record, err
 	}
-	return record, s.ScanRange(ctx, layout.NewPrefixRange(layout.FormatTagKey(layout.LatePrefix, tag)), revision, func(entry *mvccpb.KeyValue) error {
-		record.Evidence.Attachments = append(record.Evidence.Attachments, decompressValue(entry.Value, &record.Evidence.IsDamaged))
-		return nil
-	})
+	attachments, err := s.readValues(ctx, source, layout.FormatTagKey(layout.LatePrefix, source.tag))
+	for _, attachment := range attachments {
+		record.Evidence.Attachments = append(record.Evidence.Attachments, decompressValue(attachment, &record.Evidence.IsDamaged))
+	}
+	return record, err
 }
 
-func (s *Store) readEvidence(ctx context.Context, tag mark.Tag, stored *pb.StoredVerdict, revision int64) (*pb.ArchivedEvidence, error) {
+// readValues returns the values of source under prefix, from its keys and from the log, in the order of their keys.
+func (s *Store) readValues(ctx context.Context, source *recordSource, prefix string) (values [][]byte, err error) {
+	valuesByKey := map[string][]byte{}
+	if source.HasKeys {
+		err = s.ScanRange(ctx, layout.NewPrefixRange(prefix), source.revision, func(entry *mvccpb.KeyValue) error {
+			valuesByKey[string(entry.Key)] = entry.Value
+			return nil
+		})
+	}
+	for _, value := range source.Values {
+		if key := string(value.Key); strings.HasPrefix(key, prefix) {
+			valuesByKey[key] = value.Value
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(valuesByKey)) {
+		values = append(values, valuesByKey[key])
+	}
+	return values, err
+}
+
+func (s *Store) readEvidence(ctx context.Context, source *recordSource, stored *pb.StoredVerdict) (*pb.ArchivedEvidence, error) {
 	evidence, compressed := &pb.ArchivedEvidence{}, stored.GetEvidence()
 	if expectedHash := stored.GetEvidenceHash(); expectedHash != nil {
-		if err := s.ScanRange(ctx, layout.NewPrefixRange(formatEvidencePartPrefix(tag, expectedHash)), revision, func(entry *mvccpb.KeyValue) error {
-			compressed = append(compressed, entry.Value...)
-			return nil
-		}); err != nil {
+		parts, err := s.readValues(ctx, source, formatEvidencePartPrefix(source.tag, expectedHash))
+		if err != nil {
 			return nil, err
 		}
+		compressed = slices.Concat(parts...)
 		hash := sha256.Sum256(compressed)
 		evidence.IsDamaged = !bytes.Equal(hash[:], expectedHash)
 	}

@@ -1,44 +1,37 @@
 package store
 
 import (
-	"cmp"
 	"context"
-	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // obsoleteKeysPerDelete bounds the time for which one removal delays the other writes of etcd.
 const obsoleteKeysPerDelete = 4096
 
-// Removal identifies the keys of a finished trace.
-type Removal struct {
-	Tag             mark.Tag
-	IdempotencyHash []byte
-}
-
-// NewRemovals returns the operations that delete the keys of finished traces. It sorts removals.
-func NewRemovals(removals []Removal) (operations []clientv3.Op) {
-	slices.SortFunc(removals, func(a, b Removal) int { return cmp.Compare(a.Tag, b.Tag) })
-	var run layout.TagRange
-	for index, removal := range removals {
-		if len(removal.IdempotencyHash) > 0 {
-			operations = append(operations, clientv3.OpDelete(layout.IdempotencyPrefix+string(removal.IdempotencyHash)))
-		}
-		if removal.Tag != run.End {
-			run.Start = removal.Tag
-		}
-		if run.End = removal.Tag + 1; index+1 == len(removals) || removals[index+1].Tag != run.End {
-			for _, prefix := range []string{layout.TracePrefix, layout.VerdictPrefix, layout.EvidencePrefix, layout.LatePrefix} {
-				operations = append(operations, layout.NewTagRange(prefix, run).NewDelete())
-			}
-		}
+// RemoveTraces removes tags, which the archive has, and changes the value of layout.RemovedPositionKey to nextPosition, if
+// that is position. The condition keeps a late copy from removing a trace of a restored store. It returns the revision after the attempt.
+func (s *Store) RemoveTraces(ctx context.Context, tags []mark.Tag, position, nextPosition string) (revision int64, err error) {
+	removal := &pb.StoredRemoval{Tags: make([]uint64, len(tags))}
+	for index, tag := range tags {
+		removal.Tags[index] = uint64(tag)
 	}
-	return operations
+	request, err := newWrite(&pb.StoredCommand{Content: &pb.StoredCommand_Removal{Removal: removal}}, backgroundPriority)
+	if err != nil {
+		return 0, err
+	}
+	_, put := newEntryPut(request.encoded)
+	response, err := s.Transact(ctx, kv.BulkWrite, clientv3.OpTxn(
+		[]clientv3.Cmp{kv.CompareValue(layout.RemovedPositionKey, position)}, []clientv3.Op{put, clientv3.OpPut(layout.RemovedPositionKey, nextPosition)}, nil))
+	if err != nil {
+		return 0, err
+	}
+	return response.Header.Revision, nil
 }
 
 // RemoveObsoleteKeys deletes some of the keys that format 2 kept for lists and incidents. It returns false when none is left.

@@ -1,4 +1,5 @@
-// Package store holds the inventory, and the traces until they are archived, in etcd. Package layout has its keys, and package kv its requests.
+// Package store holds the inventory, and the traces until they are archived, in etcd. Package layout has its keys,
+// package kv its requests, and package tracelog the state machine to which traces are written.
 package store
 
 import (
@@ -44,6 +45,9 @@ func ParseTraceID(id string) (tag mark.Tag, valid bool) { return traceid.Parse(i
 type Store struct {
 	*kv.DB
 	logger   *slog.Logger
+	replica  replica
+	batcher  batcher
+	barrier  barrier
 	tags     tagAllocator
 	switches switchDirectory
 	topology atomic.Pointer[topologyCache]
@@ -70,12 +74,16 @@ func Open(ctx context.Context, client *clientv3.Client, options Options) (*Store
 		DB: db, logger: cmp.Or(options.Logger, slog.Default()), cancel: cancel,
 		updateSlot: make(chan struct{}, 1), evidenceSlot: make(chan struct{}, 1),
 	}
-	s.tags.slot = make(chan struct{}, 1)
+	s.tags.slot, s.barrier.requested = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.batcher.db, s.batcher.changed = db, make(chan struct{}, 1)
+	s.replica.store, s.replica.progressRequests, s.replica.changed = s, make(chan struct{}, 1), make(chan struct{})
 	if err := s.loadSwitches(ctx); err != nil && !errors.Is(err, ErrRestoreIncomplete) {
 		s.Close()
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
-	s.goroutines.Go(func() { s.followSwitches(background) })
+	for _, run := range []func(context.Context){s.followSwitches, s.replica.run, s.batcher.run, s.runBarrier, s.runCheckpoints} {
+		s.goroutines.Go(func() { run(background) })
+	}
 	return s, nil
 }
 

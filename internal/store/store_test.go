@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/internal/store/storetest"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -69,7 +70,7 @@ func TestConcurrentRetriesCreateOneTrace(t *testing.T) {
 			t.Fatalf("tags = %v, expected one value", tags)
 		}
 	}
-	if count := countKeys(t, client, "hoptrace/1/active/"); count != 1 {
+	if count := len(storetest.ListValues(t, stores[0], layout.ActivePrefix)); count != 1 {
 		t.Errorf("%d active traces, expected 1", count)
 	}
 	if _, err := submit(stores[0], "support", "vm-2"); !errors.Is(err, store.ErrIdempotencyConflict) {
@@ -182,7 +183,7 @@ func TestVerdictWithManyLossSitesIsStored(t *testing.T) {
 	}
 	update := newVerdictUpdate(true, sites...)
 	update.LateRecords = newLateUpdate(1).GetLateRecords()
-	// Concurrent updates fill whole batches, which is where etcd's limit on operations is tightest.
+	// Concurrent updates fill whole batches, and the checkpoint comes closest to etcd's limit on operations.
 	var drivers sync.WaitGroup
 	for range 200 {
 		drivers.Go(func() {
@@ -196,7 +197,8 @@ func TestVerdictWithManyLossSitesIsStored(t *testing.T) {
 		})
 	}
 	drivers.Wait()
-	if count := countKeys(t, client, "hoptrace/1/verdict/"); count != 200 {
+	requireNoError(t, s.Checkpoint(t.Context()))
+	if count := countKeys(t, client, layout.VerdictPrefix); count != 200 {
 		t.Errorf("%d verdicts, expected 200", count)
 	}
 }
@@ -214,4 +216,42 @@ func FuzzParseTraceID(f *testing.F) {
 			t.Errorf("id %q has tag %d, whose ID parses as %d", id, tag, parsed)
 		}
 	})
+}
+
+func TestTraceIsReadAlikeFromTheLogAndFromItsKeys(t *testing.T) {
+	t.Parallel()
+	_, client := storetest.StartServer(t, storetest.NewConfig(t))
+	s, large := storetest.Open(t, client), newLargeVerdictUpdate(0, 2<<20)
+	large.Finished = false
+	updates := []*pb.TraceUpdate{newGrantUpdate(newGrant(0, 10)), large, newLateUpdate(3), newLateUpdate(4), {Finished: true}}
+	for checkpointIndex := range updates {
+		tag := createTrace(t, s)
+		for index, update := range updates {
+			applyUpdate(t, s, tag, int64(index)+1, update)
+			expected := getTrace(t, s, tag)
+			if index == checkpointIndex {
+				requireNoError(t, s.Checkpoint(t.Context()))
+			}
+			restarted := storetest.Open(t, client)
+			if !proto.Equal(getTrace(t, s, tag), expected) || !proto.Equal(getTrace(t, restarted, tag), expected) {
+				t.Fatalf("the trace changed after update %d, with a checkpoint after update %d", index, checkpointIndex)
+			}
+			restarted.Close()
+		}
+		if trace := getTrace(t, s, tag); !proto.Equal(trace.GetEvidence(), large.GetEvidence()) || len(trace.GetLateRecords()) != 2 || trace.GetLateRecordCount() != 7 {
+			t.Errorf("with a checkpoint after update %d, the trace lacks its evidence or its 7 late records", checkpointIndex)
+		}
+	}
+}
+
+func TestLogStaysWithinItsShareOfTheQuota(t *testing.T) {
+	t.Parallel()
+	config := storetest.NewConfig(t)
+	config.QuotaBackendBytes = 16 << 20
+	_, client := storetest.StartServer(t, config)
+	s := storetest.Open(t, client)
+	for seed := range byte(10) {
+		applyUpdates(t, s, createTrace(t, s), newLargeVerdictUpdate(seed, 300<<10))
+	}
+	storetest.WaitUntil(t, "the verdicts beyond 1 MiB have keys", func() bool { return countKeys(t, client, layout.VerdictPrefix) >= 7 })
 }

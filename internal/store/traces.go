@@ -1,16 +1,13 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"math/rand/v2"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
+	"github.com/curiocloud/hoptrace/internal/store/tracelog"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -22,14 +19,16 @@ var ErrFenced = errors.New("the archive has advanced")
 // Fence is the part of the archive in which the caller has looked for a trace and its idempotency key.
 type Fence struct{ ArchiveID, EndPosition uint64 }
 
-// compareRemoved holds while no trace beyond f has left etcd. It also keeps a late copy of a creation from bringing
+// newGuard holds while no trace beyond fence has left etcd. It also keeps a late copy of a creation from bringing
 // back a trace that has been archived.
-func (f *Fence) compareRemoved(reserved ReservedTag) clientv3.Cmp {
-	limit := f.EndPosition + 1
-	if f.ArchiveID != uint64(reserved.base) {
-		limit = 0
+func newGuard(reserved ReservedTag, fence *Fence) guard {
+	switch {
+	case fence == nil:
+		return guard{tagSpace: reserved.space}
+	case fence.ArchiveID != uint64(reserved.base):
+		return guard{reserved.space, layout.EncodeUint64(0)}
 	}
-	return clientv3.Compare(clientv3.Value(layout.RemovedPositionKey), "<", layout.EncodeUint64(limit))
+	return guard{reserved.space, layout.EncodeUint64(fence.EndPosition + 1)}
 }
 
 // NewTrace is a validated and resolved submission. Its strings are UTF-8.
@@ -59,80 +58,79 @@ func (s *Store) CreateTrace(ctx context.Context, reserved ReservedTag, submissio
 	tag := reserved.Tag
 	submission.Plan.Tag = uint64(tag)
 	stored := submission.BuildStored()
-	active, err := layout.EncodeActiveValue(1, &pb.StoredActiveTrace{Plan: []byte(layout.EncodeMessage(submission.Plan)), Tenant: submission.Tenant, Submitter: submission.Submitter})
+	creation := &pb.StoredCreation{
+		Tag: uint64(tag), Trace: []byte(layout.EncodeMessage(stored)), WriteId: rand.Uint64(),
+		Active:          &pb.StoredActiveTrace{Plan: []byte(layout.EncodeMessage(submission.Plan)), Tenant: submission.Tenant, Submitter: submission.Submitter},
+		IdempotencyHash: submission.Idempotency.keyHash, SubmissionId: submission.Idempotency.SubmissionID,
+	}
+	request, err := newWrite(&pb.StoredCommand{Content: &pb.StoredCommand_Creation{Creation: creation}}, creationPriority)
 	if err != nil {
 		return nil, false, fmt.Errorf("create trace: %w", err)
 	}
-	operations, byteCount := kv.NewPuts(append(layout.ListTraceValues(tag, stored), layout.KeyValue{Key: layout.FormatTagKey(layout.ActivePrefix, tag), Value: string(active)}))
-	traceKey := layout.FormatTagKey(layout.TracePrefix, tag)
-	conflictKey, fallbacks := traceKey, []clientv3.Op{clientv3.OpGet(traceKey), clientv3.OpGet(layout.TagSpaceKey)}
-	if stored.IdempotencyHash != nil {
-		conflictKey = submission.Idempotency.formatKey()
-	}
-	// A creation that timed out is sent again although it may have been applied, so it can meet an update of its trace.
-	conflictKeys := []string{conflictKey, layout.FormatTagKey(layout.ActivePrefix, tag)}
-	conditions := []clientv3.Cmp{kv.CompareAbsent(conflictKey)}
-	if submission.Idempotency.SubmissionID != 0 {
-		closedKey := submission.Idempotency.formatClosedKey()
-		conditions, fallbacks = append(conditions, kv.CompareAbsent(closedKey)), append(fallbacks, clientv3.OpGet(closedKey))
-	}
-	guard, guardKey := []clientv3.Cmp{kv.CompareValue(layout.TagSpaceKey, reserved.space)}, reserved.space
-	if fence := submission.Fence; fence != nil {
-		guard, guardKey = append(guard, fence.compareRemoved(reserved)), guardKey+layout.EncodeUint64(fence.ArchiveID)+layout.EncodeUint64(fence.EndPosition)
-	}
-	response, err := s.Commit(ctx, kv.Write{
-		Txn: clientv3.OpTxn(conditions, operations, nil), Guard: guard, GuardKey: guardKey, ConflictKeys: conflictKeys, ByteCount: byteCount,
-	})
-	if err == nil && !response.GetSucceeded() { // This is rare, so only a second attempt carries the reads that tell the cause.
-		response, err = s.Commit(ctx, kv.Write{
-			Txn: clientv3.OpTxn(slices.Concat(conditions, guard), operations, fallbacks), ConflictKeys: conflictKeys, ByteCount: byteCount,
-		})
-	}
-	if err != nil {
+	request.guard = newGuard(reserved, submission.Fence)
+	var own tracelog.Trace
+	if err := s.commitWrite(ctx, request, func(current *Snapshot) { own, created = current.table.GetTrace(tag) }); err != nil {
 		return nil, false, fmt.Errorf("create trace: %w", err)
 	}
-	if response.GetSucceeded() {
+	if created && own.WriteID == creation.GetWriteId() {
 		return convertTrace(tag, stored), true, nil
 	}
-	// The trace exists if another copy of this request was applied first. It may have a verdict by now.
-	created = bytes.Equal(kv.GetValue(response.Responses[0]), []byte(layout.EncodeMessage(stored)))
-	if created {
-		trace, err = s.GetTrace(ctx, tag, false)
-	} else {
-		trace, err = s.FindTrace(ctx, submission.Idempotency)
+	return s.explainCreation(ctx, reserved, submission.Idempotency)
+}
+
+// explainCreation follows a creation that was rejected, or whose trace has changed since.
+func (s *Store) explainCreation(ctx context.Context, reserved ReservedTag, idempotency Idempotency) (trace *pb.Trace, created bool, err error) {
+	if trace, err = s.GetTrace(ctx, reserved.Tag, false); !errors.Is(err, ErrNotFound) {
+		return trace, err == nil, err
 	}
+	if trace, err = s.FindTrace(ctx, idempotency); !errors.Is(err, ErrNotFound) {
+		return trace, false, err
+	}
+	var isRestored, isClosed bool
+	err = s.replica.read(ctx, version{}, func(current *Snapshot) {
+		isRestored, isClosed = current.tagSpace != reserved.space, current.table.IsClosed(idempotency.keyHash, idempotency.SubmissionID)
+	})
 	switch {
-	case !errors.Is(err, ErrNotFound):
-		return trace, created && err == nil, err
-	case string(kv.GetValue(response.Responses[1])) != reserved.space:
+	case err != nil:
+		return nil, false, err
+	case isRestored:
 		s.DiscardTagBlock(ctx)
 		return nil, false, fmt.Errorf("%w: it was restored while the trace was being created", ErrUnavailable)
-	case len(fallbacks) > 2 && kv.GetKeyValue(response.Responses[2]) != nil:
+	case isClosed:
 		return nil, false, ErrSubmissionClosed
 	}
 	return nil, false, ErrFenced
 }
 
+// commitWrite appends request to the log, and calls use as replica.read does, once that has been applied or its guard has failed.
+func (s *Store) commitWrite(ctx context.Context, request *write, use func(*Snapshot)) error {
+	revision, err := s.batcher.commit(ctx, request)
+	if err != nil {
+		return err
+	}
+	return s.replica.read(ctx, version{revision: revision}, use)
+}
+
 // GetTrace is a linearizable read of a trace that has not been archived. It leaves summary and next_step empty.
 func (s *Store) GetTrace(ctx context.Context, tag mark.Tag, includeEvidence bool) (*pb.Trace, error) {
-	return s.readTrace(ctx, tag, includeEvidence)
-}
-
-// GetDecidedTrace is GetTrace for a trace whose verdict the watch has just reported. A verdict never changes, so the
-// endpoint's own copy is returned if it has the verdict, without a quorum round.
-func (s *Store) GetDecidedTrace(ctx context.Context, tag mark.Tag, includeEvidence bool) (*pb.Trace, error) {
-	if trace, err := s.readTrace(ctx, tag, includeEvidence, clientv3.WithSerializable()); err == nil && trace.GetVerdict() != nil {
-		return trace, nil
-	}
-	return s.readTrace(ctx, tag, includeEvidence)
-}
-
-func (s *Store) readTrace(ctx context.Context, tag mark.Tag, includeEvidence bool, options ...clientv3.OpOption) (*pb.Trace, error) {
-	response, err := s.Read(ctx, newTraceReads(tag, options...)...)
+	current, err := s.readVersion(ctx)
 	if err != nil {
 		return nil, err
 	}
-	record, err := s.buildRecord(ctx, tag, response.Responses, response.Header.Revision, includeEvidence)
+	return s.readTrace(ctx, current, tag, includeEvidence)
+}
+
+// GetDecidedTrace is GetTrace for a trace whose verdict the watch has just reported. A verdict never changes, so this
+// controller's own copy is returned if it has the verdict, without a quorum round.
+func (s *Store) GetDecidedTrace(ctx context.Context, tag mark.Tag, includeEvidence bool) (*pb.Trace, error) {
+	if trace, err := s.readTrace(ctx, version{}, tag, includeEvidence); err == nil && trace.GetVerdict() != nil {
+		return trace, nil
+	}
+	return s.GetTrace(ctx, tag, includeEvidence)
+}
+
+func (s *Store) readTrace(ctx context.Context, minimum version, tag mark.Tag, includeEvidence bool) (*pb.Trace, error) {
+	record, err := s.readRecord(ctx, minimum, tag, includeEvidence)
 	if err != nil {
 		return nil, err
 	}

@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -16,6 +14,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/internal/store/traceid"
+	"github.com/curiocloud/hoptrace/internal/store/tracelog"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -48,7 +47,7 @@ func (s *Store) SubmitUpdate(ctx context.Context, proposal Proposal, handleResul
 			handleResult(err)
 			return
 		}
-		s.Submit(ctx, request, func(_ *etcdserverpb.TxnResponse, err error) { handleResult(err) })
+		s.batcher.submit(ctx, request, func(_ int64, err error) { handleResult(err) })
 	}
 	if len(change.verdict.GetEvidence()) > maxEvidencePartBytes {
 		go submit() // It writes the parts first, and ends with ctx.
@@ -57,8 +56,8 @@ func (s *Store) SubmitUpdate(ctx context.Context, proposal Proposal, handleResul
 	}
 }
 
-// UpdateTrace is SubmitUpdate for a caller that follows no watch and waits. It returns the resulting state, or with
-// applied false the current one, which is nil if the trace is not active.
+// UpdateTrace is SubmitUpdate for a caller that follows no watch and waits. It returns the state after the attempt,
+// which is nil if the trace is not active.
 func (s *Store) UpdateTrace(
 	ctx context.Context, tag mark.Tag, expectedVersion int64, update *pb.TraceUpdate,
 ) (state *pb.TraceState, version int64, applied bool, err error) {
@@ -73,7 +72,7 @@ func (s *Store) UpdateTrace(
 		return nil, 0, false, fmt.Errorf("update trace %s: %w", traceid.Format(tag), err)
 	}
 	if current == nil {
-		return nil, 0, false, nil
+		return nil, 0, applied, nil
 	}
 	return current.State, current.Version, applied, nil
 }
@@ -82,8 +81,8 @@ func (s *Store) UpdateTrace(
 func (s *Store) CancelTrace(ctx context.Context, tag mark.Tag) error {
 	current, err := s.readActiveTrace(ctx, tag)
 	for err == nil && current != nil && !current.State.GetDecided() && current.State.GetRequestedEnd() == pb.EndCause_end_cause_unspecified {
-		change := &traceChange{Proposal: Proposal{Tag: tag, Previous: current, WriteID: rand.Uint64()}, next: proto.CloneOf(current.Stored)}
-		change.next.State.RequestedEnd = pb.EndCause_cancel_requested
+		change := newTraceChange(Proposal{Tag: tag, Previous: current, WriteID: rand.Uint64()}, proto.CloneOf(current.State))
+		change.update.State.RequestedEnd = pb.EndCause_cancel_requested
 		current, _, err = s.commitTraceChange(ctx, change)
 	}
 	return err
@@ -91,20 +90,30 @@ func (s *Store) CancelTrace(ctx context.Context, tag mark.Tag) error {
 
 // readActiveTrace returns nil if the trace is not active.
 func (s *Store) readActiveTrace(ctx context.Context, tag mark.Tag) (*ActiveTrace, error) {
-	response, err := s.Read(ctx, clientv3.OpGet(layout.FormatTagKey(layout.ActivePrefix, tag)))
-	if err != nil || kv.GetKeyValue(response.Responses[0]) == nil {
-		return nil, err
-	}
-	return decodeActiveTrace(kv.GetValue(response.Responses[0]), nil)
+	var trace tracelog.Trace
+	err := s.readCurrent(ctx, func(current *Snapshot) { trace, _ = current.table.GetTrace(tag) })
+	return trace.Active, err
 }
 
 // traceChange is what a valid proposal stores.
 type traceChange struct {
-	Proposal
-	next *pb.StoredActiveTrace
+	tag      mark.Tag
+	previous *ActiveTrace
+	update   *pb.StoredUpdate
 	// verdict is nil unless the proposal decides the trace.
 	verdict *pb.StoredVerdict
-	values  []layout.KeyValue
+}
+
+func newTraceChange(proposal Proposal, state *pb.TraceState) *traceChange {
+	previous := proposal.Previous
+	return &traceChange{tag: proposal.Tag, previous: previous, update: &pb.StoredUpdate{
+		Tag: uint64(proposal.Tag), ExpectedVersion: previous.Version, ExpectedWriteId: previous.WriteID, WriteId: proposal.WriteID, State: state,
+		LateRecordCount: previous.Stored.GetLateRecordCount(), AttachmentCount: previous.Stored.GetAttachmentCount(),
+	}}
+}
+
+func (c *traceChange) addValue(key string, value []byte) {
+	c.update.Values = append(c.update.Values, &pb.BackupValue{Key: []byte(key), Value: value})
 }
 
 func prepareChange(proposal Proposal) (*traceChange, error) {
@@ -113,11 +122,10 @@ func prepareChange(proposal Proposal) (*traceChange, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidUpdate, err)
 	}
-	stored := previous.Stored
-	change := &traceChange{Proposal: proposal, next: &pb.StoredActiveTrace{
-		Plan: stored.GetPlan(), State: state, Tenant: stored.GetTenant(), Submitter: stored.GetSubmitter(),
-		LateRecordCount: stored.GetLateRecordCount(), AttachmentCount: stored.GetAttachmentCount(),
-	}}
+	change := newTraceChange(proposal, state)
+	if update.GetFinished() {
+		change.update.State, change.update.Finished = nil, true
+	}
 	if state.GetDecided() && !previous.State.GetDecided() {
 		verdict, verdictErr := layout.CompressMessage(update.GetVerdict())
 		evidence, evidenceErr := layout.CompressMessage(update.GetEvidence())
@@ -131,66 +139,49 @@ func prepareChange(proposal Proposal) (*traceChange, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%w: late_records: %w", ErrInvalidUpdate, err)
 		}
-		change.next.AttachmentCount++
+		change.update.AttachmentCount++
 		for _, late := range update.GetLateRecords() {
-			change.next.LateRecordCount += uint32(len(late.GetBatch().GetSequenceDeltas()))
+			change.update.LateRecordCount += uint32(len(late.GetBatch().GetSequenceDeltas()))
 		}
-		key := layout.FormatLateKey(proposal.Tag, change.next.AttachmentCount, change.next.LateRecordCount)
-		change.values = append(change.values, layout.KeyValue{Key: key, Value: string(compressed)})
+		change.addValue(layout.FormatLateKey(proposal.Tag, change.update.AttachmentCount, change.update.LateRecordCount), compressed)
 	}
 	return change, nil
 }
 
-// buildWrite returns the compare-and-swap of change. If it fails, it applies fallbacks.
-func (s *Store) buildWrite(ctx context.Context, change *traceChange, fallbacks ...clientv3.Op) (kv.Write, error) {
-	previous, values, key := change.Previous, change.values, layout.FormatTagKey(layout.ActivePrefix, change.Tag)
+func newUpdateWrite(update *pb.StoredUpdate, priority priority) (*write, error) {
+	return newWrite(&pb.StoredCommand{Content: &pb.StoredCommand_Update{Update: update}}, priority)
+}
+
+// buildWrite first stores the evidence of change, if that does not fit.
+func (s *Store) buildWrite(ctx context.Context, change *traceChange) (*write, error) {
 	if change.verdict != nil {
-		if err := s.storeEvidence(ctx, change.Tag, previous.value, change.verdict); err != nil {
-			return kv.Write{}, err
+		if err := s.storeEvidence(ctx, change.tag, change.previous, change.verdict); err != nil {
+			return nil, err
 		}
-		values = append(values, layout.KeyValue{Key: layout.FormatTagKey(layout.VerdictPrefix, change.Tag), Value: layout.EncodeMessage(change.verdict)})
+		change.addValue(layout.FormatTagKey(layout.VerdictPrefix, change.tag), []byte(layout.EncodeMessage(change.verdict)))
 	}
-	if !change.Update.GetFinished() {
-		next, err := layout.EncodeActiveValueWithID(previous.Version+1, change.WriteID, change.next)
-		if err != nil {
-			return kv.Write{}, fmt.Errorf("%w: state: %w", ErrInvalidUpdate, err)
-		}
-		values = append(values, layout.KeyValue{Key: key, Value: string(next)})
+	priority := updatePriority
+	if change.previous.State.GetDecided() {
+		priority = backgroundPriority
 	}
-	operations, byteCount := kv.NewPuts(values)
-	if byteCount > kv.MaxWriteBytes {
-		return kv.Write{}, fmt.Errorf("%w: it has %d bytes after compression, expected at most %d", ErrInvalidUpdate, byteCount, kv.MaxWriteBytes)
+	request, err := newUpdateWrite(change.update, priority)
+	if err != nil {
+		return nil, fmt.Errorf("%w: state: %w", ErrInvalidUpdate, err)
 	}
-	if change.Update.GetFinished() {
-		operations = append(operations, clientv3.OpDelete(key))
-	}
-	request := kv.Write{
-		Txn:          clientv3.OpTxn(previous.value.CompareUnchanged(key), operations, fallbacks),
-		ConflictKeys: []string{key}, ByteCount: byteCount + min(len(previous.value), layout.MaxComparedValueBytes),
-	}
-	if previous.State.GetDecided() {
-		request.MaxDelay = kv.BackgroundWriteDelay
+	// A checkpoint writes the state together with the plan.
+	if byteCount := len(request.encoded) + len(change.previous.Stored.GetPlan()); byteCount > kv.MaxWriteBytes {
+		return nil, fmt.Errorf("%w: it has %d bytes after compression, expected at most %d", ErrInvalidUpdate, byteCount, kv.MaxWriteBytes)
 	}
 	return request, nil
 }
 
-// commitTraceChange returns the trace after the attempt, which is nil if another write has finished it.
+// commitTraceChange returns the trace after the attempt, which is nil if it has finished. applied may be false if another
+// write has followed at once.
 func (s *Store) commitTraceChange(ctx context.Context, change *traceChange) (current *ActiveTrace, applied bool, err error) {
-	request, err := s.buildWrite(ctx, change, clientv3.OpGet(layout.FormatTagKey(layout.ActivePrefix, change.Tag)))
-	if err != nil {
-		return nil, false, err
+	var trace tracelog.Trace
+	request, err := s.buildWrite(ctx, change)
+	if err == nil {
+		err = s.commitWrite(ctx, request, func(snapshot *Snapshot) { trace, _ = snapshot.table.GetTrace(change.tag) })
 	}
-	response, err := s.Commit(ctx, request)
-	switch {
-	case err != nil:
-		return nil, false, err
-	case response.GetSucceeded():
-		return &ActiveTrace{State: change.next.GetState(), Version: change.Previous.Version + 1}, true, nil
-	case kv.GetKeyValue(response.Responses[0]) == nil:
-		return nil, false, nil
-	}
-	if current, err = decodeActiveTrace(kv.GetValue(response.Responses[0]), change.Previous); err != nil {
-		return nil, false, err
-	}
-	return current, current.WriteID == change.WriteID, nil // Equal if another copy of this request was applied first.
+	return trace.Active, err == nil && trace.WriteID == change.update.GetWriteId(), err
 }

@@ -11,7 +11,7 @@ import (
 func TestOnlyOneUpdateOfAVersionIsApplied(t *testing.T) {
 	t.Parallel()
 	s := storetest.Start(t)
-	for _, switchCount := range []int{1, 2000} { // A large value is compared by its header.
+	for _, switchCount := range []int{1, 2000} {
 		tag, state := createTrace(t, s), &pb.TraceState{SwitchIds: slices.Repeat([]string{"host-1"}, switchCount)}
 		applyUpdates(t, s, tag, &pb.TraceUpdate{State: state})
 		results := make(chan bool)

@@ -33,6 +33,8 @@ type Follower struct {
 	// asks for the current one.
 	Advance          func(revision int64)
 	ProgressRequests <-chan struct{}
+	// NeedsReload, if it is set, is asked after Advance whether to start again with the whole range.
+	NeedsReload func() bool
 }
 
 // Follow runs until ctx ends or the store is closed.
@@ -126,6 +128,9 @@ func (db *DB) sendChanges(ctx context.Context, route *route, target Follower, re
 		}
 		if target.Advance != nil {
 			target.Advance(revision)
+		}
+		if target.NeedsReload != nil && target.NeedsReload() {
+			return revision, false
 		}
 		stallTimer.Reset(watchStallTimeout)
 	}

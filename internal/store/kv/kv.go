@@ -1,4 +1,4 @@
-// Package kv sends the store's requests to etcd: hedged transactions, paced batches and watches that survive a failover.
+// Package kv sends the store's requests to etcd: hedged transactions, and watches that survive a failover.
 //
 // Every request may be sent more than once, and an abandoned copy may still be applied later. Each write is therefore
 // conditional on a state that it ends, or is harmless when repeated.
@@ -57,10 +57,9 @@ type Options struct {
 
 // DB is safe for concurrent use.
 type DB struct {
-	pins    revisionPins
-	logger  *slog.Logger
-	router  *router
-	batcher *batcher
+	pins   revisionPins
+	logger *slog.Logger
+	router *router
 	// readSlots has capacity maxReadCount.
 	readSlots chan struct{}
 
@@ -79,12 +78,10 @@ func Open(ctx context.Context, client *clientv3.Client, options Options) (*DB, e
 		return nil, err
 	}
 	db := &DB{logger: logger, router: router, readSlots: make(chan struct{}, maxReadCount), outage: make(chan struct{})}
-	db.batcher = &batcher{db: db, changed: make(chan struct{}, 1)}
 	if err := db.probe(ctx); err != nil {
 		db.Close()
 		return nil, err
 	}
-	db.goroutines.Go(func() { db.batcher.run(router.ctx) })
 	db.goroutines.Go(func() { db.runProbes(router.ctx) })
 	return db, nil
 }

@@ -5,17 +5,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 const (
 	activeHeaderSize = 16
-	// MaxComparedValueBytes is the size up to which sending a value again costs less than a second comparison.
-	MaxComparedValueBytes = 4 << 10
 	// RestoreVersionShift is the lowest of the bits of a version that a restore sets at random, so that no version from before the
 	// restore matches. etcd's revisions were rejected as versions: they start again in a restored store.
 	RestoreVersionShift = 32
@@ -59,29 +55,5 @@ func (v ActiveValue) Decode() (*pb.StoredActiveTrace, error) {
 	return trace, err
 }
 
-// CompareUnchanged holds while the value of key has the version and write ID of v. etcd reads and decodes the value
-// for each comparison.
-func (v ActiveValue) CompareUnchanged(key string) []clientv3.Cmp {
-	if len(v) <= MaxComparedValueBytes {
-		return []clientv3.Cmp{clientv3.Compare(clientv3.Value(key), "=", string(v))}
-	}
-	header := NewPrefixRange(string(v[:activeHeaderSize]))
-	return []clientv3.Cmp{
-		clientv3.Compare(clientv3.Value(key), ">", header.Start),
-		clientv3.Compare(clientv3.Value(key), "<", header.End),
-	}
-}
-
-// NewActiveRange returns the keys under heartbeatPrefix and ActivePrefix, which are adjacent so that one watch follows both.
-func NewActiveRange() KeyRange { return KeyRange{heartbeatPrefix, NewPrefixRange(ActivePrefix).End} }
-
-// ParseActiveKey returns the tag of key, if that is the key of an active trace.
-func ParseActiveKey(key []byte) (tag mark.Tag, isTrace bool) {
-	if len(key) != len(ActivePrefix)+8 || string(key[:len(ActivePrefix)]) != ActivePrefix {
-		return 0, false
-	}
-	return ParseTagKey(key), true
-}
-
 // FormatHeartbeatKey returns the key of one run of a controller.
-func FormatHeartbeatKey(runID uint64) string { return heartbeatPrefix + EncodeUint64(runID) }
+func FormatHeartbeatKey(runID uint64) string { return HeartbeatPrefix + EncodeUint64(runID) }

@@ -30,6 +30,11 @@ var (
 // Compress returns a Zstandard frame of data.
 func Compress(data []byte) []byte { return getEncoder().EncodeAll(data, nil) }
 
+// CompressBatch is Compress for an entry of the log, which leaves etcd within seconds.
+func CompressBatch(data []byte) []byte {
+	return getMessageEncoder().EncodeAll(data, make([]byte, 0, len(data)/2+64))
+}
+
 // Decompress is the inverse of Compress.
 func Decompress(data []byte) ([]byte, error) {
 	decompressed, err := getDecoder().DecodeAll(data, nil)
@@ -63,7 +68,7 @@ func CompressMessage(message proto.Message) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return getMessageEncoder().EncodeAll(encoded, make([]byte, 0, len(encoded)/2+64)), nil
+	return CompressBatch(encoded), nil
 }
 
 // DecompressMessage is the inverse of CompressMessage.

@@ -19,6 +19,8 @@ const (
 
 // The key layout. Numbers are big-endian. TAG is the complement of a tag, so that the newest trace sorts first.
 const (
+	// RootPrefix starts every key.
+	RootPrefix = "hoptrace/"
 	// FormatVersion, or RestoringFormatPrefix and a random ID.
 	FormatKey = "hoptrace/format"
 	// pb.StoredTagSpace.
@@ -30,6 +32,11 @@ const (
 
 	// A restore replaces everything under DataPrefix.
 	DataPrefix = "hoptrace/1/"
+	// + random ID: a compressed pb.StoredBatch. Entries are in the order of their revisions; see package tracelog.
+	LogPrefix = DataPrefix + "log/"
+	// pb.StoredCheckpoint.
+	CheckpointKey = DataPrefix + "checkpoint"
+	// The keys from here to ClosedPrefix exist only after a checkpoint or a restore, and the log may have later changes.
 	// + TAG: pb.StoredTrace.
 	TracePrefix = DataPrefix + "trace/"
 	// + TAG: pb.StoredVerdict.
@@ -40,8 +47,6 @@ const (
 	ActivePrefix = DataPrefix + "active/"
 	// + TAG + attachment count + late record count, both including this value: compressed pb.StoredLateRecords.
 	LatePrefix = DataPrefix + "late/"
-	// + hash: the tag.
-	IdempotencyPrefix = DataPrefix + "key/"
 	// + hash + submission ID: the Unix milliseconds at which the submission was closed; see CloseSubmission.
 	ClosedPrefix = DataPrefix + "closed/"
 	// The manifest and the reports of package archive are under ArchivePrefix.
@@ -55,7 +60,7 @@ const (
 	// + controller name: pb.ArchiveNode.
 	ArchiveNodePrefix = ArchivePrefix + "node/"
 	// + run ID: pb.ControllerHeartbeat.
-	heartbeatPrefix = DataPrefix + "active-controller/"
+	HeartbeatPrefix = DataPrefix + "active-controller/"
 	// pb.StoredInventory.
 	InventoryKey = DataPrefix + "inventory"
 	// + generation: generationStaging, generationComplete or generationAbandoned.
@@ -72,6 +77,27 @@ func FormatTagKey(prefix string, tag mark.Tag) string { return prefix + EncodeUi
 
 // ParseTagKey returns the tag of a key that ends with TAG.
 func ParseTagKey(key []byte) mark.Tag { return mark.Tag(^binary.BigEndian.Uint64(key[len(key)-8:])) }
+
+// ListTagPrefixes returns the prefixes of the keys of a trace, TracePrefix first.
+func ListTagPrefixes() []string {
+	return []string{TracePrefix, VerdictPrefix, ActivePrefix, EvidencePrefix, LatePrefix}
+}
+
+// SplitTagKey returns the one of ListTagPrefixes that key starts with, and the tag after it. prefix is empty for any other key.
+func SplitTagKey(key []byte) (prefix string, tag mark.Tag) {
+	for _, prefix := range ListTagPrefixes() {
+		end, mayHaveSuffix := len(prefix)+8, prefix == EvidencePrefix || prefix == LatePrefix
+		if (len(key) == end || len(key) > end && mayHaveSuffix) && string(key[:len(prefix)]) == prefix {
+			return prefix, ParseTagKey(key[:end])
+		}
+	}
+	return "", 0
+}
+
+// FormatClosedKey returns the key of a closed submission.
+func FormatClosedKey(idempotencyHash []byte, submissionID uint64) string {
+	return ClosedPrefix + string(idempotencyHash) + EncodeUint64(submissionID)
+}
 
 // FormatLateKey returns the key of one attachment; see LatePrefix.
 func FormatLateKey(tag mark.Tag, attachmentCount, recordCount uint32) string {
@@ -120,8 +146,24 @@ func (r KeyRange) NewDelete() clientv3.Op {
 	return clientv3.OpDelete(r.Start, clientv3.WithRange(r.End))
 }
 
+// NewTraceDeletes returns the operations that delete the keys of tags, which are in ascending order.
+func NewTraceDeletes(tags []mark.Tag) (operations []clientv3.Op) {
+	var run TagRange
+	for index, tag := range tags {
+		if tag != run.End {
+			run.Start = tag
+		}
+		if run.End = tag + 1; index+1 == len(tags) || tags[index+1] != run.End {
+			for _, prefix := range ListTagPrefixes() {
+				operations = append(operations, NewTagRange(prefix, run).NewDelete())
+			}
+		}
+	}
+	return operations
+}
+
 // NewUpgrade returns the write that converts a store whose FormatKey has the value format, if there is one. Format 3
-// has the values of format 2. Its number stops the controllers that let collectors write to the store.
+// has the values of format 2, and a log. Its number stops the controllers that let collectors write to the store.
 func NewUpgrade(format string) (upgrade clientv3.Op, found bool) {
 	return clientv3.OpTxn(
 		[]clientv3.Cmp{clientv3.Compare(clientv3.Value(FormatKey), "=", "2")},
@@ -131,5 +173,7 @@ func NewUpgrade(format string) (upgrade clientv3.Op, found bool) {
 
 // ListObsoleteRanges returns the keys of format 2 that nothing reads. There can be millions, so NewUpgrade leaves them.
 func ListObsoleteRanges() []KeyRange {
-	return []KeyRange{NewPrefixRange(DataPrefix + "trace-outcome/"), NewPrefixRange(DataPrefix + "loss/"), NewPrefixRange(DataPrefix + "early-expiry")}
+	return []KeyRange{
+		NewPrefixRange(DataPrefix + "trace-outcome/"), NewPrefixRange(DataPrefix + "loss/"), NewPrefixRange(DataPrefix + "early-expiry"), NewPrefixRange(DataPrefix + "key/"),
+	}
 }

@@ -5,10 +5,12 @@ import (
 	"context"
 	"log/slog"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
@@ -17,6 +19,8 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
+	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
 // Timeout bounds each wait of a test.
@@ -98,4 +102,20 @@ func WaitUntil(t testing.TB, description string, condition func() bool) {
 			t.Fatalf("timeout after %s waiting until %s", Timeout, description)
 		}
 	}
+}
+
+// ListValues returns the values of traces under prefix, one of layout.ListTagPrefixes, whether they have keys or are in the log.
+func ListValues(t testing.TB, s *store.Store, prefix string) (values [][]byte) {
+	t.Helper()
+	revision, err := s.ReadRevision(t.Context())
+	testrequire.NoError(t, err)
+	snapshot, err := s.ReadSnapshot(t.Context(), revision)
+	testrequire.NoError(t, err)
+	testrequire.NoError(t, snapshot.ScanValues(t.Context(), layout.ListTagPrefixes()[1:], func(stored *mvccpb.KeyValue) error {
+		if strings.HasPrefix(string(stored.Key), prefix) {
+			values = append(values, stored.Value)
+		}
+		return nil
+	}))
+	return values
 }

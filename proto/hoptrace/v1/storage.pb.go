@@ -434,6 +434,593 @@ func (x *StoredLateRecords) GetLateRecords() []*LateRecords {
 	return nil
 }
 
+// StoredBatch is one entry of the log of traces.
+type StoredBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Commands      []*StoredCommand       `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredBatch) Reset() {
+	*x = StoredBatch{}
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredBatch) ProtoMessage() {}
+
+func (x *StoredBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredBatch.ProtoReflect.Descriptor instead.
+func (*StoredBatch) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *StoredBatch) GetCommands() []*StoredCommand {
+	if x != nil {
+		return x.Commands
+	}
+	return nil
+}
+
+type StoredCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Content:
+	//
+	//	*StoredCommand_Creation
+	//	*StoredCommand_Update
+	//	*StoredCommand_Removal
+	//	*StoredCommand_Closure
+	//	*StoredCommand_ClosureExpiry
+	Content       isStoredCommand_Content `protobuf_oneof:"content"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredCommand) Reset() {
+	*x = StoredCommand{}
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredCommand) ProtoMessage() {}
+
+func (x *StoredCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredCommand.ProtoReflect.Descriptor instead.
+func (*StoredCommand) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *StoredCommand) GetContent() isStoredCommand_Content {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *StoredCommand) GetCreation() *StoredCreation {
+	if x != nil {
+		if x, ok := x.Content.(*StoredCommand_Creation); ok {
+			return x.Creation
+		}
+	}
+	return nil
+}
+
+func (x *StoredCommand) GetUpdate() *StoredUpdate {
+	if x != nil {
+		if x, ok := x.Content.(*StoredCommand_Update); ok {
+			return x.Update
+		}
+	}
+	return nil
+}
+
+func (x *StoredCommand) GetRemoval() *StoredRemoval {
+	if x != nil {
+		if x, ok := x.Content.(*StoredCommand_Removal); ok {
+			return x.Removal
+		}
+	}
+	return nil
+}
+
+func (x *StoredCommand) GetClosure() *StoredClosure {
+	if x != nil {
+		if x, ok := x.Content.(*StoredCommand_Closure); ok {
+			return x.Closure
+		}
+	}
+	return nil
+}
+
+func (x *StoredCommand) GetClosureExpiry() uint64 {
+	if x != nil {
+		if x, ok := x.Content.(*StoredCommand_ClosureExpiry); ok {
+			return x.ClosureExpiry
+		}
+	}
+	return 0
+}
+
+type isStoredCommand_Content interface {
+	isStoredCommand_Content()
+}
+
+type StoredCommand_Creation struct {
+	Creation *StoredCreation `protobuf:"bytes,1,opt,name=creation,proto3,oneof"`
+}
+
+type StoredCommand_Update struct {
+	Update *StoredUpdate `protobuf:"bytes,2,opt,name=update,proto3,oneof"`
+}
+
+type StoredCommand_Removal struct {
+	Removal *StoredRemoval `protobuf:"bytes,3,opt,name=removal,proto3,oneof"`
+}
+
+type StoredCommand_Closure struct {
+	Closure *StoredClosure `protobuf:"bytes,4,opt,name=closure,proto3,oneof"`
+}
+
+type StoredCommand_ClosureExpiry struct {
+	// Ends the closures from before this time, in Unix milliseconds.
+	ClosureExpiry uint64 `protobuf:"varint,5,opt,name=closure_expiry,json=closureExpiry,proto3,oneof"`
+}
+
+func (*StoredCommand_Creation) isStoredCommand_Content() {}
+
+func (*StoredCommand_Update) isStoredCommand_Content() {}
+
+func (*StoredCommand_Removal) isStoredCommand_Content() {}
+
+func (*StoredCommand_Closure) isStoredCommand_Content() {}
+
+func (*StoredCommand_ClosureExpiry) isStoredCommand_Content() {}
+
+// StoredCreation is rejected if its tag or its idempotency hash is taken, or its submission is closed.
+type StoredCreation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Tag   uint64                 `protobuf:"fixed64,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	// An encoded StoredTrace.
+	Trace           []byte             `protobuf:"bytes,2,opt,name=trace,proto3" json:"trace,omitempty"`
+	Active          *StoredActiveTrace `protobuf:"bytes,3,opt,name=active,proto3" json:"active,omitempty"`
+	WriteId         uint64             `protobuf:"fixed64,4,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	IdempotencyHash []byte             `protobuf:"bytes,5,opt,name=idempotency_hash,json=idempotencyHash,proto3" json:"idempotency_hash,omitempty"`
+	SubmissionId    uint64             `protobuf:"fixed64,6,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *StoredCreation) Reset() {
+	*x = StoredCreation{}
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredCreation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredCreation) ProtoMessage() {}
+
+func (x *StoredCreation) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredCreation.ProtoReflect.Descriptor instead.
+func (*StoredCreation) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StoredCreation) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *StoredCreation) GetTrace() []byte {
+	if x != nil {
+		return x.Trace
+	}
+	return nil
+}
+
+func (x *StoredCreation) GetActive() *StoredActiveTrace {
+	if x != nil {
+		return x.Active
+	}
+	return nil
+}
+
+func (x *StoredCreation) GetWriteId() uint64 {
+	if x != nil {
+		return x.WriteId
+	}
+	return 0
+}
+
+func (x *StoredCreation) GetIdempotencyHash() []byte {
+	if x != nil {
+		return x.IdempotencyHash
+	}
+	return nil
+}
+
+func (x *StoredCreation) GetSubmissionId() uint64 {
+	if x != nil {
+		return x.SubmissionId
+	}
+	return 0
+}
+
+// StoredUpdate is rejected unless the trace is active with expected_version and expected_write_id.
+type StoredUpdate struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Tag             uint64                 `protobuf:"fixed64,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	ExpectedVersion int64                  `protobuf:"varint,2,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	ExpectedWriteId uint64                 `protobuf:"fixed64,3,opt,name=expected_write_id,json=expectedWriteId,proto3" json:"expected_write_id,omitempty"`
+	WriteId         uint64                 `protobuf:"fixed64,4,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	// The next version. Without it and without finished, the update only adds values.
+	State           *TraceState `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	LateRecordCount uint32      `protobuf:"varint,6,opt,name=late_record_count,json=lateRecordCount,proto3" json:"late_record_count,omitempty"`
+	AttachmentCount uint32      `protobuf:"varint,7,opt,name=attachment_count,json=attachmentCount,proto3" json:"attachment_count,omitempty"`
+	Finished        bool        `protobuf:"varint,8,opt,name=finished,proto3" json:"finished,omitempty"`
+	// The verdict, late records and parts of evidence, with their keys. No key gets two different values.
+	Values        []*BackupValue `protobuf:"bytes,9,rep,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredUpdate) Reset() {
+	*x = StoredUpdate{}
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredUpdate) ProtoMessage() {}
+
+func (x *StoredUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredUpdate.ProtoReflect.Descriptor instead.
+func (*StoredUpdate) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StoredUpdate) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *StoredUpdate) GetExpectedVersion() int64 {
+	if x != nil {
+		return x.ExpectedVersion
+	}
+	return 0
+}
+
+func (x *StoredUpdate) GetExpectedWriteId() uint64 {
+	if x != nil {
+		return x.ExpectedWriteId
+	}
+	return 0
+}
+
+func (x *StoredUpdate) GetWriteId() uint64 {
+	if x != nil {
+		return x.WriteId
+	}
+	return 0
+}
+
+func (x *StoredUpdate) GetState() *TraceState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *StoredUpdate) GetLateRecordCount() uint32 {
+	if x != nil {
+		return x.LateRecordCount
+	}
+	return 0
+}
+
+func (x *StoredUpdate) GetAttachmentCount() uint32 {
+	if x != nil {
+		return x.AttachmentCount
+	}
+	return 0
+}
+
+func (x *StoredUpdate) GetFinished() bool {
+	if x != nil {
+		return x.Finished
+	}
+	return false
+}
+
+func (x *StoredUpdate) GetValues() []*BackupValue {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+// StoredRemoval removes traces that the archive has.
+type StoredRemoval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tags          []uint64               `protobuf:"fixed64,1,rep,packed,name=tags,proto3" json:"tags,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredRemoval) Reset() {
+	*x = StoredRemoval{}
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredRemoval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredRemoval) ProtoMessage() {}
+
+func (x *StoredRemoval) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredRemoval.ProtoReflect.Descriptor instead.
+func (*StoredRemoval) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StoredRemoval) GetTags() []uint64 {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+// StoredClosure rejects the later creations of one submission.
+type StoredClosure struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	IdempotencyHash []byte                 `protobuf:"bytes,1,opt,name=idempotency_hash,json=idempotencyHash,proto3" json:"idempotency_hash,omitempty"`
+	SubmissionId    uint64                 `protobuf:"fixed64,2,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
+	// Unix milliseconds.
+	Time          uint64 `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredClosure) Reset() {
+	*x = StoredClosure{}
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredClosure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredClosure) ProtoMessage() {}
+
+func (x *StoredClosure) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredClosure.ProtoReflect.Descriptor instead.
+func (*StoredClosure) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *StoredClosure) GetIdempotencyHash() []byte {
+	if x != nil {
+		return x.IdempotencyHash
+	}
+	return nil
+}
+
+func (x *StoredClosure) GetSubmissionId() uint64 {
+	if x != nil {
+		return x.SubmissionId
+	}
+	return 0
+}
+
+func (x *StoredClosure) GetTime() uint64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+// StoredCheckpoint says how to replay the log over the keys of the traces, which may have any of its changes up to revision.
+type StoredCheckpoint struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision int64                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The entries up to revision that have a rejected command.
+	Rejections    []*StoredRejections `protobuf:"bytes,2,rep,name=rejections,proto3" json:"rejections,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredCheckpoint) Reset() {
+	*x = StoredCheckpoint{}
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredCheckpoint) ProtoMessage() {}
+
+func (x *StoredCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredCheckpoint.ProtoReflect.Descriptor instead.
+func (*StoredCheckpoint) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *StoredCheckpoint) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *StoredCheckpoint) GetRejections() []*StoredRejections {
+	if x != nil {
+		return x.Rejections
+	}
+	return nil
+}
+
+type StoredRejections struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision int64                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Bit i % 8 of byte i / 8 is set if command i was rejected.
+	Bitmap        []byte `protobuf:"bytes,2,opt,name=bitmap,proto3" json:"bitmap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredRejections) Reset() {
+	*x = StoredRejections{}
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredRejections) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredRejections) ProtoMessage() {}
+
+func (x *StoredRejections) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredRejections.ProtoReflect.Descriptor instead.
+func (*StoredRejections) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *StoredRejections) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *StoredRejections) GetBitmap() []byte {
+	if x != nil {
+		return x.Bitmap
+	}
+	return nil
+}
+
 // StoredInventory describes the current generation of the inventory.
 type StoredInventory struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -453,7 +1040,7 @@ type StoredInventory struct {
 
 func (x *StoredInventory) Reset() {
 	*x = StoredInventory{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +1052,7 @@ func (x *StoredInventory) String() string {
 func (*StoredInventory) ProtoMessage() {}
 
 func (x *StoredInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +1065,7 @@ func (x *StoredInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredInventory.ProtoReflect.Descriptor instead.
 func (*StoredInventory) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{6}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoredInventory) GetSwitchCount() int64 {
@@ -549,7 +1136,7 @@ type BackupRecord struct {
 
 func (x *BackupRecord) Reset() {
 	*x = BackupRecord{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +1148,7 @@ func (x *BackupRecord) String() string {
 func (*BackupRecord) ProtoMessage() {}
 
 func (x *BackupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +1161,7 @@ func (x *BackupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
 func (*BackupRecord) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BackupRecord) GetContent() isBackupRecord_Content {
@@ -711,7 +1298,7 @@ type BackupTrace struct {
 
 func (x *BackupTrace) Reset() {
 	*x = BackupTrace{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +1310,7 @@ func (x *BackupTrace) String() string {
 func (*BackupTrace) ProtoMessage() {}
 
 func (x *BackupTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +1323,7 @@ func (x *BackupTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupTrace.ProtoReflect.Descriptor instead.
 func (*BackupTrace) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BackupTrace) GetTag() uint64 {
@@ -777,7 +1364,7 @@ type BackupValue struct {
 
 func (x *BackupValue) Reset() {
 	*x = BackupValue{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +1376,7 @@ func (x *BackupValue) String() string {
 func (*BackupValue) ProtoMessage() {}
 
 func (x *BackupValue) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +1389,7 @@ func (x *BackupValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupValue.ProtoReflect.Descriptor instead.
 func (*BackupValue) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BackupValue) GetKey() []byte {
@@ -830,7 +1417,7 @@ type BackupArchive struct {
 
 func (x *BackupArchive) Reset() {
 	*x = BackupArchive{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +1429,7 @@ func (x *BackupArchive) String() string {
 func (*BackupArchive) ProtoMessage() {}
 
 func (x *BackupArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +1442,7 @@ func (x *BackupArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupArchive.ProtoReflect.Descriptor instead.
 func (*BackupArchive) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BackupArchive) GetHead() *ArchiveHead {
@@ -883,7 +1470,7 @@ type BackupArchivedTrace struct {
 
 func (x *BackupArchivedTrace) Reset() {
 	*x = BackupArchivedTrace{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +1482,7 @@ func (x *BackupArchivedTrace) String() string {
 func (*BackupArchivedTrace) ProtoMessage() {}
 
 func (x *BackupArchivedTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1495,7 @@ func (x *BackupArchivedTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupArchivedTrace.ProtoReflect.Descriptor instead.
 func (*BackupArchivedTrace) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BackupArchivedTrace) GetTrace() *ArchivedTrace {
@@ -959,7 +1546,47 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\revidence_hash\x18\x04 \x01(\fR\fevidenceHash\x12.\n" +
 	"\x13evidence_part_bytes\x18\x05 \x01(\x04R\x11evidencePartBytes\"P\n" +
 	"\x11StoredLateRecords\x12;\n" +
-	"\flate_records\x18\x01 \x03(\v2\x18.hoptrace.v1.LateRecordsR\vlateRecords\"\xed\x01\n" +
+	"\flate_records\x18\x01 \x03(\v2\x18.hoptrace.v1.LateRecordsR\vlateRecords\"E\n" +
+	"\vStoredBatch\x126\n" +
+	"\bcommands\x18\x01 \x03(\v2\x1a.hoptrace.v1.StoredCommandR\bcommands\"\xa3\x02\n" +
+	"\rStoredCommand\x129\n" +
+	"\bcreation\x18\x01 \x01(\v2\x1b.hoptrace.v1.StoredCreationH\x00R\bcreation\x123\n" +
+	"\x06update\x18\x02 \x01(\v2\x19.hoptrace.v1.StoredUpdateH\x00R\x06update\x126\n" +
+	"\aremoval\x18\x03 \x01(\v2\x1a.hoptrace.v1.StoredRemovalH\x00R\aremoval\x126\n" +
+	"\aclosure\x18\x04 \x01(\v2\x1a.hoptrace.v1.StoredClosureH\x00R\aclosure\x12'\n" +
+	"\x0eclosure_expiry\x18\x05 \x01(\x04H\x00R\rclosureExpiryB\t\n" +
+	"\acontent\"\xdb\x01\n" +
+	"\x0eStoredCreation\x12\x10\n" +
+	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x14\n" +
+	"\x05trace\x18\x02 \x01(\fR\x05trace\x126\n" +
+	"\x06active\x18\x03 \x01(\v2\x1e.hoptrace.v1.StoredActiveTraceR\x06active\x12\x19\n" +
+	"\bwrite_id\x18\x04 \x01(\x06R\awriteId\x12)\n" +
+	"\x10idempotency_hash\x18\x05 \x01(\fR\x0fidempotencyHash\x12#\n" +
+	"\rsubmission_id\x18\x06 \x01(\x06R\fsubmissionId\"\xe6\x02\n" +
+	"\fStoredUpdate\x12\x10\n" +
+	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12)\n" +
+	"\x10expected_version\x18\x02 \x01(\x03R\x0fexpectedVersion\x12*\n" +
+	"\x11expected_write_id\x18\x03 \x01(\x06R\x0fexpectedWriteId\x12\x19\n" +
+	"\bwrite_id\x18\x04 \x01(\x06R\awriteId\x12-\n" +
+	"\x05state\x18\x05 \x01(\v2\x17.hoptrace.v1.TraceStateR\x05state\x12*\n" +
+	"\x11late_record_count\x18\x06 \x01(\rR\x0flateRecordCount\x12)\n" +
+	"\x10attachment_count\x18\a \x01(\rR\x0fattachmentCount\x12\x1a\n" +
+	"\bfinished\x18\b \x01(\bR\bfinished\x120\n" +
+	"\x06values\x18\t \x03(\v2\x18.hoptrace.v1.BackupValueR\x06values\"#\n" +
+	"\rStoredRemoval\x12\x12\n" +
+	"\x04tags\x18\x01 \x03(\x06R\x04tags\"s\n" +
+	"\rStoredClosure\x12)\n" +
+	"\x10idempotency_hash\x18\x01 \x01(\fR\x0fidempotencyHash\x12#\n" +
+	"\rsubmission_id\x18\x02 \x01(\x06R\fsubmissionId\x12\x12\n" +
+	"\x04time\x18\x03 \x01(\x04R\x04time\"m\n" +
+	"\x10StoredCheckpoint\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\x12=\n" +
+	"\n" +
+	"rejections\x18\x02 \x03(\v2\x1d.hoptrace.v1.StoredRejectionsR\n" +
+	"rejections\"F\n" +
+	"\x10StoredRejections\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x16\n" +
+	"\x06bitmap\x18\x02 \x01(\fR\x06bitmap\"\xed\x01\n" +
 	"\x0fStoredInventory\x12!\n" +
 	"\fswitch_count\x18\x01 \x01(\x03R\vswitchCount\x12#\n" +
 	"\rnetwork_count\x18\x02 \x01(\x03R\fnetworkCount\x12\x19\n" +
@@ -1007,7 +1634,7 @@ func file_hoptrace_v1_storage_proto_rawDescGZIP() []byte {
 	return file_hoptrace_v1_storage_proto_rawDescData
 }
 
-var file_hoptrace_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_hoptrace_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_hoptrace_v1_storage_proto_goTypes = []any{
 	(*StoredTagSpace)(nil),        // 0: hoptrace.v1.StoredTagSpace
 	(*StoredTagRange)(nil),        // 1: hoptrace.v1.StoredTagRange
@@ -1015,44 +1642,61 @@ var file_hoptrace_v1_storage_proto_goTypes = []any{
 	(*StoredActiveTrace)(nil),     // 3: hoptrace.v1.StoredActiveTrace
 	(*StoredVerdict)(nil),         // 4: hoptrace.v1.StoredVerdict
 	(*StoredLateRecords)(nil),     // 5: hoptrace.v1.StoredLateRecords
-	(*StoredInventory)(nil),       // 6: hoptrace.v1.StoredInventory
-	(*BackupRecord)(nil),          // 7: hoptrace.v1.BackupRecord
-	(*BackupTrace)(nil),           // 8: hoptrace.v1.BackupTrace
-	(*BackupValue)(nil),           // 9: hoptrace.v1.BackupValue
-	(*BackupArchive)(nil),         // 10: hoptrace.v1.BackupArchive
-	(*BackupArchivedTrace)(nil),   // 11: hoptrace.v1.BackupArchivedTrace
-	(*TraceRequest)(nil),          // 12: hoptrace.v1.TraceRequest
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
-	(*TraceState)(nil),            // 14: hoptrace.v1.TraceState
-	(*LateRecords)(nil),           // 15: hoptrace.v1.LateRecords
-	(*ArchiveHead)(nil),           // 16: hoptrace.v1.ArchiveHead
-	(*ArchivedTrace)(nil),         // 17: hoptrace.v1.ArchivedTrace
-	(*ArchivedEvidence)(nil),      // 18: hoptrace.v1.ArchivedEvidence
+	(*StoredBatch)(nil),           // 6: hoptrace.v1.StoredBatch
+	(*StoredCommand)(nil),         // 7: hoptrace.v1.StoredCommand
+	(*StoredCreation)(nil),        // 8: hoptrace.v1.StoredCreation
+	(*StoredUpdate)(nil),          // 9: hoptrace.v1.StoredUpdate
+	(*StoredRemoval)(nil),         // 10: hoptrace.v1.StoredRemoval
+	(*StoredClosure)(nil),         // 11: hoptrace.v1.StoredClosure
+	(*StoredCheckpoint)(nil),      // 12: hoptrace.v1.StoredCheckpoint
+	(*StoredRejections)(nil),      // 13: hoptrace.v1.StoredRejections
+	(*StoredInventory)(nil),       // 14: hoptrace.v1.StoredInventory
+	(*BackupRecord)(nil),          // 15: hoptrace.v1.BackupRecord
+	(*BackupTrace)(nil),           // 16: hoptrace.v1.BackupTrace
+	(*BackupValue)(nil),           // 17: hoptrace.v1.BackupValue
+	(*BackupArchive)(nil),         // 18: hoptrace.v1.BackupArchive
+	(*BackupArchivedTrace)(nil),   // 19: hoptrace.v1.BackupArchivedTrace
+	(*TraceRequest)(nil),          // 20: hoptrace.v1.TraceRequest
+	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
+	(*TraceState)(nil),            // 22: hoptrace.v1.TraceState
+	(*LateRecords)(nil),           // 23: hoptrace.v1.LateRecords
+	(*ArchiveHead)(nil),           // 24: hoptrace.v1.ArchiveHead
+	(*ArchivedTrace)(nil),         // 25: hoptrace.v1.ArchivedTrace
+	(*ArchivedEvidence)(nil),      // 26: hoptrace.v1.ArchivedEvidence
 }
 var file_hoptrace_v1_storage_proto_depIdxs = []int32{
 	1,  // 0: hoptrace.v1.StoredTagSpace.earlier_ranges:type_name -> hoptrace.v1.StoredTagRange
-	12, // 1: hoptrace.v1.StoredTrace.request:type_name -> hoptrace.v1.TraceRequest
-	13, // 2: hoptrace.v1.StoredTrace.submit_time:type_name -> google.protobuf.Timestamp
-	14, // 3: hoptrace.v1.StoredActiveTrace.state:type_name -> hoptrace.v1.TraceState
-	13, // 4: hoptrace.v1.StoredVerdict.verdict_time:type_name -> google.protobuf.Timestamp
-	15, // 5: hoptrace.v1.StoredLateRecords.late_records:type_name -> hoptrace.v1.LateRecords
-	0,  // 6: hoptrace.v1.BackupRecord.tag_space:type_name -> hoptrace.v1.StoredTagSpace
-	8,  // 7: hoptrace.v1.BackupRecord.trace:type_name -> hoptrace.v1.BackupTrace
-	9,  // 8: hoptrace.v1.BackupRecord.value:type_name -> hoptrace.v1.BackupValue
-	6,  // 9: hoptrace.v1.BackupRecord.inventory:type_name -> hoptrace.v1.StoredInventory
-	10, // 10: hoptrace.v1.BackupRecord.archive:type_name -> hoptrace.v1.BackupArchive
-	11, // 11: hoptrace.v1.BackupRecord.archived:type_name -> hoptrace.v1.BackupArchivedTrace
-	2,  // 12: hoptrace.v1.BackupTrace.trace:type_name -> hoptrace.v1.StoredTrace
-	4,  // 13: hoptrace.v1.BackupTrace.verdict:type_name -> hoptrace.v1.StoredVerdict
-	3,  // 14: hoptrace.v1.BackupTrace.active:type_name -> hoptrace.v1.StoredActiveTrace
-	16, // 15: hoptrace.v1.BackupArchive.head:type_name -> hoptrace.v1.ArchiveHead
-	17, // 16: hoptrace.v1.BackupArchivedTrace.trace:type_name -> hoptrace.v1.ArchivedTrace
-	18, // 17: hoptrace.v1.BackupArchivedTrace.evidence:type_name -> hoptrace.v1.ArchivedEvidence
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	20, // 1: hoptrace.v1.StoredTrace.request:type_name -> hoptrace.v1.TraceRequest
+	21, // 2: hoptrace.v1.StoredTrace.submit_time:type_name -> google.protobuf.Timestamp
+	22, // 3: hoptrace.v1.StoredActiveTrace.state:type_name -> hoptrace.v1.TraceState
+	21, // 4: hoptrace.v1.StoredVerdict.verdict_time:type_name -> google.protobuf.Timestamp
+	23, // 5: hoptrace.v1.StoredLateRecords.late_records:type_name -> hoptrace.v1.LateRecords
+	7,  // 6: hoptrace.v1.StoredBatch.commands:type_name -> hoptrace.v1.StoredCommand
+	8,  // 7: hoptrace.v1.StoredCommand.creation:type_name -> hoptrace.v1.StoredCreation
+	9,  // 8: hoptrace.v1.StoredCommand.update:type_name -> hoptrace.v1.StoredUpdate
+	10, // 9: hoptrace.v1.StoredCommand.removal:type_name -> hoptrace.v1.StoredRemoval
+	11, // 10: hoptrace.v1.StoredCommand.closure:type_name -> hoptrace.v1.StoredClosure
+	3,  // 11: hoptrace.v1.StoredCreation.active:type_name -> hoptrace.v1.StoredActiveTrace
+	22, // 12: hoptrace.v1.StoredUpdate.state:type_name -> hoptrace.v1.TraceState
+	17, // 13: hoptrace.v1.StoredUpdate.values:type_name -> hoptrace.v1.BackupValue
+	13, // 14: hoptrace.v1.StoredCheckpoint.rejections:type_name -> hoptrace.v1.StoredRejections
+	0,  // 15: hoptrace.v1.BackupRecord.tag_space:type_name -> hoptrace.v1.StoredTagSpace
+	16, // 16: hoptrace.v1.BackupRecord.trace:type_name -> hoptrace.v1.BackupTrace
+	17, // 17: hoptrace.v1.BackupRecord.value:type_name -> hoptrace.v1.BackupValue
+	14, // 18: hoptrace.v1.BackupRecord.inventory:type_name -> hoptrace.v1.StoredInventory
+	18, // 19: hoptrace.v1.BackupRecord.archive:type_name -> hoptrace.v1.BackupArchive
+	19, // 20: hoptrace.v1.BackupRecord.archived:type_name -> hoptrace.v1.BackupArchivedTrace
+	2,  // 21: hoptrace.v1.BackupTrace.trace:type_name -> hoptrace.v1.StoredTrace
+	4,  // 22: hoptrace.v1.BackupTrace.verdict:type_name -> hoptrace.v1.StoredVerdict
+	3,  // 23: hoptrace.v1.BackupTrace.active:type_name -> hoptrace.v1.StoredActiveTrace
+	24, // 24: hoptrace.v1.BackupArchive.head:type_name -> hoptrace.v1.ArchiveHead
+	25, // 25: hoptrace.v1.BackupArchivedTrace.trace:type_name -> hoptrace.v1.ArchivedTrace
+	26, // 26: hoptrace.v1.BackupArchivedTrace.evidence:type_name -> hoptrace.v1.ArchivedEvidence
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_storage_proto_init() }
@@ -1064,6 +1708,13 @@ func file_hoptrace_v1_storage_proto_init() {
 	file_hoptrace_v1_archive_proto_init()
 	file_hoptrace_v1_collector_proto_init()
 	file_hoptrace_v1_storage_proto_msgTypes[7].OneofWrappers = []any{
+		(*StoredCommand_Creation)(nil),
+		(*StoredCommand_Update)(nil),
+		(*StoredCommand_Removal)(nil),
+		(*StoredCommand_Closure)(nil),
+		(*StoredCommand_ClosureExpiry)(nil),
+	}
+	file_hoptrace_v1_storage_proto_msgTypes[15].OneofWrappers = []any{
 		(*BackupRecord_TagSpace)(nil),
 		(*BackupRecord_Trace)(nil),
 		(*BackupRecord_Value)(nil),
@@ -1078,7 +1729,7 @@ func file_hoptrace_v1_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_storage_proto_rawDesc), len(file_hoptrace_v1_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

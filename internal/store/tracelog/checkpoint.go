@@ -1,0 +1,136 @@
+package tracelog
+
+import (
+	"maps"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/curiocloud/hoptrace/internal/store/layout"
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// A checkpoint is small, so that it delays the other writes of etcd little.
+const (
+	maxCheckpointBytes = 256 << 10
+	maxOperationCount  = 512
+	// maxRemovedCount traces take up to five deletions each.
+	maxRemovedCount = 256
+)
+
+// Checkpoint is one transaction.
+type Checkpoint struct {
+	// ModRevision must still be that of layout.CheckpointKey. No checkpoint is then planned without the effects of an earlier one.
+	ModRevision int64
+	// Operations is empty if there is nothing to do.
+	Operations []clientv3.Op
+	// HasMore is set if the limits of a transaction have ended it.
+	HasMore bool
+
+	byteCount int
+	// isPlanned has the traces and isKeyPlanned the closures that Operations stores. etcd rejects two writes of one key.
+	isPlanned    map[mark.Tag]bool
+	isKeyPlanned map[string]bool
+}
+
+// reserve reports whether c has room for byteCount more. The first write always fits.
+func (c *Checkpoint) reserve(byteCount int) bool {
+	c.HasMore = c.HasMore || len(c.Operations) >= maxOperationCount || c.byteCount > 0 && c.byteCount+byteCount > maxCheckpointBytes
+	c.byteCount += byteCount
+	return !c.HasMore
+}
+
+// GetCheckpointModRevision returns the revision at which the last checkpoint was written.
+func (t *Table) GetCheckpointModRevision() int64 { return t.checkpointModRevision }
+
+// GetLogBytes returns the size of the log, as PlanCheckpoint counts it. While that is 0, no checkpoint has anything to do.
+func (t *Table) GetLogBytes() int { return t.logBytes }
+
+// PlanCheckpoint returns the next checkpoint for a Table that has every write up to revision. It deletes the oldest
+// entries of which nothing remains. While the log has more than maxLogBytes, it gives their traces keys for that.
+func (t *Table) PlanCheckpoint(revision int64, maxLogBytes int) *Checkpoint {
+	c := &Checkpoint{ModRevision: t.checkpointModRevision, isPlanned: map[mark.Tag]bool{}, isKeyPlanned: map[string]bool{}}
+	// No entry goes before the keys of what it has removed.
+	t.planDeletions(c)
+	deletedCount, logBytes := 0, t.logBytes
+	for _, oldest := range t.entries {
+		if !c.reserve(0) || !t.planKeys(c, oldest, logBytes > maxLogBytes) {
+			break
+		}
+		c.Operations = append(c.Operations, clientv3.OpDelete(oldest.key))
+		deletedCount, logBytes = deletedCount+1, logBytes-oldest.byteCount
+	}
+	if len(c.Operations) == 0 {
+		return c
+	}
+	stored := &pb.StoredCheckpoint{Revision: revision}
+	for _, kept := range t.entries[deletedCount:] {
+		if kept.rejections != nil {
+			stored.Rejections = append(stored.Rejections, &pb.StoredRejections{Revision: kept.revision, Bitmap: kept.rejections})
+		}
+	}
+	c.Operations = append(c.Operations, clientv3.OpPut(layout.CheckpointKey, layout.EncodeMessage(stored)))
+	return c
+}
+
+func (t *Table) planDeletions(c *Checkpoint) {
+	tags := slices.Sorted(maps.Keys(t.removedTags))
+	for key := range t.expiredKeys {
+		if c.reserve(0) {
+			c.Operations = append(c.Operations, clientv3.OpDelete(key))
+		}
+	}
+	c.Operations = append(c.Operations, layout.NewTraceDeletes(tags[:min(len(tags), maxRemovedCount)])...)
+	c.HasMore = c.HasMore || len(tags) > maxRemovedCount
+}
+
+// planKeys reports whether oldest can be deleted after c. It adds the keys of traces only if isDue is set.
+func (t *Table) planKeys(c *Checkpoint, oldest *entry, isDue bool) bool {
+	for _, tag := range oldest.tags {
+		if trace := t.traces[tag]; trace != nil && !c.isPlanned[tag] && trace.needsEntry(oldest.revision) && (!isDue || !c.planTrace(tag, trace)) {
+			return false
+		}
+	}
+	for _, key := range oldest.closedKeys {
+		if closed, isClosed := t.closures[key]; isClosed && !closed.isStored && !c.isKeyPlanned[key] {
+			if !c.reserve(len(key)) {
+				return false
+			}
+			c.Operations, c.isKeyPlanned[key] = append(c.Operations, clientv3.OpPut(key, layout.EncodeUint64(closed.time))), true
+		}
+	}
+	return true
+}
+
+// needsEntry reports whether a part of t is only in the entries up to revision.
+func (t *Trace) needsEntry(revision int64) bool {
+	return len(t.Values) > 0 && t.Values[0].revision <= revision || !t.isActiveStored() && t.activeRevision <= revision
+}
+
+// planTrace reports whether all of trace fits. Its first key and its active key go together, because the one without the
+// other is a finished trace.
+func (c *Checkpoint) planTrace(tag mark.Tag, trace *Trace) bool {
+	var operations []clientv3.Op
+	byteCount, values := 0, trace.Values
+	if !trace.HasKeys {
+		operations, byteCount, values = append(operations, clientv3.OpPut(string(values[0].Key), string(values[0].Value))), len(values[0].Value), values[1:]
+	}
+	if activeKey := layout.FormatTagKey(layout.ActivePrefix, tag); !trace.isActiveStored() && trace.Active == nil {
+		operations = append(operations, clientv3.OpDelete(activeKey))
+	} else if !trace.isActiveStored() {
+		value := trace.Active.Encode()
+		operations, byteCount = append(operations, clientv3.OpPut(activeKey, string(value))), byteCount+len(value)
+	}
+	if !c.reserve(byteCount) {
+		return false
+	}
+	c.Operations, c.isPlanned[tag] = append(c.Operations, operations...), true
+	for _, value := range values {
+		if !c.reserve(len(value.Value)) {
+			return false
+		}
+		c.Operations = append(c.Operations, clientv3.OpPut(string(value.Key), string(value.Value)))
+	}
+	return true
+}
