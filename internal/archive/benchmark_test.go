@@ -35,12 +35,18 @@ var (
 	archivedPeriod = flag.Duration("archived-period", 29*24*time.Hour, "the period in which they were submitted")
 	keptDirectory  = flag.String("archived-directory", "", "keeps the archive for further runs with the same count and period")
 	readCount      = flag.Int("read-count", 400, "reads of each kind of list")
+	readSeed       = flag.Uint64("read-seed", 1, "chooses the traces and the filters that are read")
 	arrivalRate    = flag.Float64("arrival-rate", 5000, "new traces a second during the reads")
 )
 
 const (
 	firstBenchmarkTag     = 1 << 32
 	benchmarkRecordsCount = 8192
+	// One archived trace in lateTraceSpacing has run for lateTraceDuration, so that the archive is not in order of tag.
+	lateTraceSpacing  = 50
+	lateTraceDuration = 10 * time.Minute
+	// arrivingTraceDuration is the time from the submission of a new trace to its verdict.
+	arrivingTraceDuration = 2 * time.Second
 )
 
 // drawSkewed returns a number below count with a probability that falls as 1/number.
@@ -54,7 +60,7 @@ func generateTrace(number int) (store.NewTrace, *pb.TraceUpdate) {
 	random := rand.New(rand.NewPCG(uint64(number), 0))
 	tenant := drawSkewed(random, 100_000)
 	vm := tenant*30 + random.IntN(30)
-	submission := newSubmission(fmt.Sprint("vm-", vm), fmt.Sprint("tenant-", tenant), fmt.Sprint("ticket ", number))
+	submission := newSubmission(fmt.Sprint("vm-", vm), fmt.Sprint("tenant-", tenant), fmt.Sprint("ticket ", number, " word", drawSkewed(random, 2000)))
 	submission.Submitter = fmt.Sprint("user-", drawSkewed(random, 300))
 	update := newVerdictUpdate(true, 300)
 	switch kind := random.IntN(10); {
@@ -88,19 +94,83 @@ func (a archivedTraces) getTime(number int) time.Time {
 	return a.endTime.Add(-time.Duration(float64(*archivedPeriod) * (1 - float64(number)/float64(*archivedCount))))
 }
 
+// generateRecord returns a trace that has its verdict when the trace verdictNumber is submitted.
+func (a archivedTraces) generateRecord(number, verdictNumber int) store.Record {
+	submission, update := generateTrace(number)
+	stored := submission.BuildStored()
+	stored.SubmitTime = timestamppb.New(a.getTime(number))
+	return store.Record{
+		Trace: &pb.ArchivedTrace{
+			Tag: uint64(a.getTag(number)), Trace: []byte(layout.EncodeMessage(stored)),
+			VerdictTime: timestamppb.New(a.getTime(verdictNumber)), Verdict: []byte(layout.EncodeMessage(update.GetVerdict())),
+		},
+		Evidence: &pb.ArchivedEvidence{Evidence: []byte(layout.EncodeMessage(update.GetEvidence()))},
+	}
+}
+
+// generateRecords returns the traces that finish while those from first to end - 1 are submitted.
 func (a archivedTraces) generateRecords(first, end int) (records []store.Record) {
+	delay := int(float64(*archivedCount)*lateTraceDuration.Seconds()/archivedPeriod.Seconds()) / lateTraceSpacing * lateTraceSpacing
 	for number := first; number < end; number++ {
-		submission, update := generateTrace(number)
-		stored := submission.BuildStored()
-		stored.SubmitTime = timestamppb.New(a.getTime(number))
-		records = append(records, store.Record{
-			Trace: &pb.ArchivedTrace{
-				Tag: uint64(a.getTag(number)), Trace: []byte(layout.EncodeMessage(stored)), VerdictTime: stored.GetSubmitTime(), Verdict: []byte(layout.EncodeMessage(update.GetVerdict())),
-			},
-			Evidence: &pb.ArchivedEvidence{Evidence: []byte(layout.EncodeMessage(update.GetEvidence()))},
-		})
+		isLate := number%lateTraceSpacing == 0
+		if isLate && number >= delay {
+			records = append(records, a.generateRecord(number-delay, number))
+		}
+		if !isLate || number+delay >= *archivedCount {
+			records = append(records, a.generateRecord(number, number))
+		}
 	}
 	return records
+}
+
+// drawQuery returns one to five filters. Each takes its value from the trace number, or with mixesTraces from a trace of its own.
+func (a archivedTraces) drawQuery(random *rand.Rand, number int, mixesTraces bool) (query index.Query) {
+	for range 1 + random.IntN(5) {
+		if mixesTraces {
+			number = random.IntN(*archivedCount)
+		}
+		submission, update := generateTrace(number)
+		summary := index.Summarize(0, submission.BuildStored())
+		index.AddVerdict(summary, a.getTime(number), update.GetVerdict())
+		// The distance to a bound is anything from one trace to the whole archive.
+		distance := 1 + drawSkewed(random, *archivedCount)
+		switch random.IntN(13) {
+		case 0:
+			query.VM = summary.GetVm() + []string{"", "/" + summary.GetNic()}[random.IntN(2)]
+		case 1:
+			query.NIC = summary.GetNic()
+		case 2:
+			query.NoteWords = append(query.NoteWords, summary.GetNoteWords()[random.IntN(len(summary.GetNoteWords()))])
+		case 3:
+			query.Tenant = summary.GetTenant()
+		case 4:
+			query.Submitter = summary.GetSubmitter()
+		case 5:
+			for _, switchID := range summary.GetSwitchIds() {
+				query.SwitchID = switchID
+			}
+		case 6:
+			query.AllowedTenants = []string{summary.GetTenant()}
+			for range drawSkewed(random, 100) {
+				query.AllowedTenants = append(query.AllowedTenants, fmt.Sprint("tenant-", drawSkewed(random, 100_000)))
+			}
+		case 7:
+			query.Outcome = summary.GetOutcome()
+		case 8:
+			for _, share := range summary.GetIncidents() {
+				query.IncidentKey = share.GetKey()
+			}
+		case 9:
+			query.Since = a.getTime(number - distance)
+		case 10:
+			query.Until = a.getTime(number + distance)
+		case 11:
+			query.VerdictSince = a.getTime(number - distance)
+		case 12:
+			query.BeforeTag = uint64(a.getTag(number + distance))
+		}
+	}
+	return query
 }
 
 func (a archivedTraces) fillArchive(b *testing.B, node *testNode) {
@@ -133,8 +203,10 @@ func startArrivals(b *testing.B, node *testNode) (stop func() (float64, []time.D
 				return
 			}
 			if update, found := updates.LoadAndDelete(trace.Plan.GetOriginVm()); found {
-				proposal := store.Proposal{Tag: tag, Previous: trace, Update: update.(*pb.TraceUpdate), Time: time.Now()}
-				go node.store.SubmitUpdate(ctx, proposal, func(error) {}) // A trace without a verdict is missing from the rate.
+				time.AfterFunc(arrivingTraceDuration, func() {
+					proposal := store.Proposal{Tag: tag, Previous: trace, Update: update.(*pb.TraceUpdate), Time: time.Now()}
+					node.store.SubmitUpdate(ctx, proposal, func(error) {}) // A trace without a verdict is missing from the rate.
+				})
 			}
 		}})
 	})
@@ -209,7 +281,7 @@ func BenchmarkReads(b *testing.B) {
 
 	stopArrivals := startArrivals(b, node)
 	time.Sleep(5 * time.Second)
-	random := rand.New(rand.NewPCG(1, 1))
+	random := rand.New(rand.NewPCG(*readSeed, 1))
 	measure := func(name string, count int, read func(number int, submission store.NewTrace) error) {
 		var durations []time.Duration
 		for range count {
@@ -220,7 +292,7 @@ func BenchmarkReads(b *testing.B) {
 			durations = append(durations, time.Since(startTime))
 			time.Sleep(5 * time.Millisecond)
 		}
-		fmt.Printf("%-36s %s\n", name, formatLatency(durations))
+		fmt.Printf("%-44s %s\n", name, formatLatency(durations))
 	}
 	checkTag := func(number int, trace *pb.Trace, err error) error {
 		if err == nil && mark.Tag(trace.GetTag()) != traces.getTag(number) {
@@ -268,6 +340,16 @@ func BenchmarkReads(b *testing.B) {
 			page, _, err := node.ListTraces(b.Context(), archive.Query{Query: list.makeQuery(number, submission), Limit: 50})
 			if err == nil && list.hasTrace && !slices.ContainsFunc(page, func(trace *pb.Trace) bool { return mark.Tag(trace.GetTag()) == traces.getTag(number) }) {
 				return fmt.Errorf("list %q lacks trace %d", list.name, number)
+			}
+			return err
+		})
+	}
+	for _, mixesTraces := range []bool{false, true} {
+		measure(fmt.Sprint("list: random filters, mixed ", mixesTraces), 5**readCount, func(number int, _ store.NewTrace) error {
+			query, tag := traces.drawQuery(random, number, mixesTraces), traces.getTag(number)
+			page, next, err := node.ListTraces(b.Context(), archive.Query{Query: query, Limit: 50})
+			if err == nil && !mixesTraces && tag >= next && !slices.ContainsFunc(page, func(trace *pb.Trace) bool { return mark.Tag(trace.GetTag()) == tag }) {
+				return fmt.Errorf("list %+v lacks trace %d", query, number)
 			}
 			return err
 		})

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"slices"
 	"time"
 
@@ -58,12 +59,12 @@ func (a *Archive) runRepairs(ctx context.Context) {
 }
 
 func (w *repairer) repairSegments(ctx context.Context, current *view) (hasMore bool, err error) {
-	sweepErr := w.replicated.Sweep(ctx, current.isGarbage)
-	missing, err := w.listMissingSegments(current)
+	missing, unlistedNames, err := w.compareFiles(current)
 	if err != nil {
 		w.copies.Store(nil)
 		return false, err
 	}
+	sweepErr := w.replicated.Local.Remove(slices.DeleteFunc(unlistedNames, func(name string) bool { return !current.isGarbage(name) }))
 	status, isOverdue := copyStatus{missingCount: len(missing)}, map[*pb.Segment]bool{}
 	isFirst := w.previous == nil || w.previous.head.GetArchiveId() != current.head.GetArchiveId()
 	for _, info := range missing {
@@ -114,19 +115,22 @@ func copySegment(ctx context.Context, source segment.Source, info *pb.Segment, o
 	return reader.Copy(ctx, output, func(error) bool { return false })
 }
 
-func (w *repairer) listMissingSegments(current *view) (missing []*pb.Segment, err error) {
+// compareFiles returns the segments that lack an intact local copy, and the names of the files that current does not list.
+func (w *repairer) compareFiles(current *view) (missing []*pb.Segment, unlistedNames []string, err error) {
 	files, err := w.replicated.Local.List()
 	sizes := make(map[string]int64, len(files))
 	for _, file := range files {
 		sizes[file.Name] = file.Size
 	}
 	current.segments.Scan(func(_ uint64, info *pb.Segment) bool {
-		if name := segment.FormatName(info); sizes[name] != info.GetSize() || w.replicated.Local.IsDamaged(name) || w.salvagedNames[name] {
+		name := segment.FormatName(info)
+		if sizes[name] != info.GetSize() || w.replicated.Local.IsDamaged(name) || w.salvagedNames[name] {
 			missing = append(missing, info)
 		}
+		delete(sizes, name)
 		return true
 	})
-	return missing, err
+	return missing, slices.Collect(maps.Keys(sizes)), err
 }
 
 // repairSegment takes each block from any controller that has it intact. It returns nil if info has left the manifest.

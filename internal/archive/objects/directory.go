@@ -179,11 +179,20 @@ func (d *Directory) List() ([]Object, error) {
 // Sweep removes the files for which isGarbage is true.
 func (d *Directory) Sweep(isGarbage func(name string) bool) error {
 	files, err := d.List()
+	var names []string
 	for _, file := range files {
 		if isGarbage(file.Name) {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(d.path, file.Name)))
-			d.setDamaged(file.Name, false)
+			names = append(names, file.Name)
 		}
+	}
+	return errors.Join(err, d.Remove(names))
+}
+
+// Remove takes names that List has returned.
+func (d *Directory) Remove(names []string) (err error) {
+	for _, name := range names {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(d.path, name)))
+		d.setDamaged(name, false)
 	}
 	return err
 }

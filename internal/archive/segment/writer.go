@@ -43,8 +43,9 @@ const (
 
 // The constructors fail only on invalid options.
 var (
+	// The default level takes almost twice the time for 4% fewer bytes.
 	getEncoder = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(compressorCount), zstd.WithWindowSize(256<<10), zstd.WithEncoderCRC(false))
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(compressorCount), zstd.WithWindowSize(256<<10), zstd.WithEncoderCRC(false))
 		return encoder
 	})
 	getDecoder = sync.OnceValue(func() *zstd.Decoder {
