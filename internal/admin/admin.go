@@ -110,7 +110,11 @@ func (s *Service) AddMember(ctx context.Context, request *connect.Request[pb.Add
 // RemoveMember implements AdminService.
 func (s *Service) RemoveMember(ctx context.Context, request *connect.Request[pb.RemoveMemberRequest]) (*connect.Response[pb.RemoveMemberResponse], error) {
 	return connect.NewResponse(&pb.RemoveMemberResponse{}), s.callMember(ctx, func(ctx context.Context) error {
-		if err := s.archive.CheckRemoval(request.Msg.GetName()); err != nil {
+		// The reports of a controller that has just failed still count as live, but no one can fetch its segments.
+		isReachable := slices.ContainsFunc(s.ListControllers(ctx), func(member *pb.ControllerStatus) bool {
+			return member.GetName() == request.Msg.GetName() && member.GetReachable()
+		})
+		if err := s.archive.CheckRemoval(request.Msg.GetName()); err != nil && isReachable {
 			return fmt.Errorf("%w: %w", etcdserver.ErrInvalidChange, err)
 		}
 		return s.member.RemoveMember(ctx, request.Msg.GetName())

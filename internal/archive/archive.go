@@ -93,7 +93,7 @@ type Archive struct {
 
 	report atomic.Pointer[pb.ArchiveNode]
 	// copies is nil until the local files have been compared with the manifest, and always with a bucket.
-	copies                          atomic.Pointer[copyStatus]
+	copies                          observable[copyStatus]
 	isUploading                     atomic.Bool
 	archivingFailure, indexingError atomic.Pointer[failure]
 

@@ -9,7 +9,7 @@ import (
 )
 
 // observable holds the latest of a series of immutable values, and lets callers wait for one.
-type observable[Value view | pb.IndexState] struct {
+type observable[Value view | pb.IndexState | copyStatus] struct {
 	mutex sync.Mutex // Guards the fields below.
 	value *Value
 	// changed is closed by the next set.

@@ -61,7 +61,7 @@ func (a *Archive) runRepairs(ctx context.Context) {
 func (w *repairer) repairSegments(ctx context.Context, current *view) (hasMore bool, err error) {
 	missing, unlistedNames, err := w.compareFiles(current)
 	if err != nil {
-		w.copies.Store(nil)
+		w.copies.set(nil)
 		return false, err
 	}
 	sweepErr := w.replicated.Local.Remove(slices.DeleteFunc(unlistedNames, func(name string) bool { return !current.isGarbage(name) }))
@@ -73,7 +73,7 @@ func (w *repairer) repairSegments(ctx context.Context, current *view) (hasMore b
 		}
 	}
 	w.previous, status.overdueCount = current, len(isOverdue)
-	w.copies.Store(new(status))
+	w.copies.set(new(status))
 	// The newest go first: they are read most, and have the fewest copies.
 	for _, info := range slices.Backward(missing) {
 		if ctx.Err() != nil {
@@ -88,7 +88,7 @@ func (w *repairer) repairSegments(ctx context.Context, current *view) (hasMore b
 		}
 		delete(isOverdue, info)
 		status.overdueCount = len(isOverdue)
-		w.copies.Store(new(status))
+		w.copies.set(new(status))
 	}
 	return false, errors.Join(sweepErr, err)
 }
@@ -98,7 +98,7 @@ func (a *Archive) checkCopies() error {
 	if _, isReplicated := a.config.Objects.(*objects.Replicated); !isReplicated {
 		return nil
 	}
-	switch status := a.copies.Load(); {
+	switch status, _ := a.copies.get(); {
 	case status == nil:
 		return fmt.Errorf("%w: controller %s has not compared its segments with the manifest yet", kv.ErrUnavailable, a.config.Name)
 	case status.overdueCount > 0:

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/curiocloud/hoptrace/internal/archive/objects"
-	"github.com/curiocloud/hoptrace/internal/contexttime"
 	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -37,13 +36,16 @@ func (a *Archive) runReports(ctx context.Context) {
 		// The store logs its own outages.
 		_, _ = a.store.Transact(writeContext, kv.BulkWrite, clientv3.OpPut(layout.ArchiveNodePrefix+a.config.Name, layout.EncodeMessage(report)))
 		cancel()
-		contexttime.Sleep(ctx, reportIntervalCount*a.config.Interval)
+		// Readiness must reach the others at once: an operator who has waited for it may remove a controller next.
+		sleepContext, cancel := context.WithTimeout(ctx, reportIntervalCount*a.config.Interval)
+		_, _ = a.copies.waitUntil(sleepContext, func(*copyStatus) bool { return (a.checkCopies() == nil) != report.GetHasCopies() }) // It fails at the timeout.
+		cancel()
 	}
 }
 
 func (a *Archive) buildReport() *pb.ArchiveNode {
 	report := &pb.ArchiveNode{HasCopies: a.checkCopies() == nil, IsUploading: a.isUploading.Load(), PinnedRevision: a.store.GetPinnedRevision()}
-	if copies := a.copies.Load(); copies != nil {
+	if copies, _ := a.copies.get(); copies != nil {
 		report.MissingSegmentCount = uint64(copies.missingCount)
 	}
 	if last := a.archivingFailure.Load(); last != nil && time.Since(last.time) < failureIntervalCount*a.config.Interval {
