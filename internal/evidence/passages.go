@@ -13,7 +13,9 @@ import (
 type passage struct {
 	from *record
 	// to is nil unless the passage is an anchor.
-	to       *record
+	to *record
+	// anyCopy is a record with a count at that point, however many copies there were.
+	anyCopy  *record
 	packetID int
 }
 
@@ -86,10 +88,13 @@ func (s *summarizer) collectPassages() (vanished []passage) {
 }
 
 func newPassage(from, to *record, isSingle bool, packetID int) passage {
-	if !isSingle || to.counterNumber == 0 {
-		to = nil
+	created := passage{from: from, packetID: packetID}
+	if to != nil && to.counterNumber != 0 {
+		if created.anyCopy = to; isSingle {
+			created.to = to
+		}
 	}
-	return passage{from, to, packetID}
+	return created
 }
 
 func comparePassages(left, right passage) int {

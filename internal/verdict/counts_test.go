@@ -118,13 +118,19 @@ var countTests = []struct {
 		s.deliver(2)
 		s.finish(s.a, s.b, s.c)
 	}},
-	{"a stripped mark between two that crossed", "inconclusive mark_lost b delivered=4 unproven=1", 5, func(s *script) {
+	{"a stripped mark between two that crossed", "inconclusive mark_lost b delivered=40 unproven=1", 5, func(s *script) {
+		s.deliver(20)
+		s.strip()
+		s.deliver(20)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"a stripped mark among too few packets to exclude a lost mark and a copy", "inconclusive mark_unverified b delivered=4 unproven=1", 5, func(s *script) {
 		s.deliver(2)
 		s.strip()
 		s.deliver(2)
 		s.finish(s.a, s.b, s.c)
 	}},
-	{"no packet is named on a link that strips marks", "inconclusive mark_lost b delivered=12 unproven=2", 5, func(s *script) {
+	{"no packet is named on a link that strips marks", "inconclusive mark_lost b delivered=12 unproven=2", 50, func(s *script) {
 		s.deliver(4)
 		s.strip()
 		s.deliver(4)

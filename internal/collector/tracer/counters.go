@@ -44,8 +44,24 @@ func (t *Tracer) countSilentLinks() {
 			link.sender.requestWatermark(t.now, dueTime, false)
 		}
 	}
+	t.countWildcardLinks()
 	for _, site := range t.review.unverifiedLinks {
 		t.countNewFlows(t.openSession(site.PreviousSwitchID), t.openSession(site.SwitchID))
+	}
+}
+
+// countWildcardLinks starts counters on every link of a wildcard's path at the first sign of loss. Its connections may
+// have one packet each, and a hop learns nothing from a packet that arrives without its mark.
+func (t *Tracer) countWildcardLinks() {
+	if t.loss.signTime == unset || t.phase != marking || !proof.HasWildcard(t.origins[0].GetSelector()) {
+		return
+	}
+	for _, sender := range t.sessions {
+		for _, receiverID := range sender.status.GetNextSwitchIds() {
+			if receiver := t.openSession(receiverID); receiver.state == pb.ArmState_armed {
+				t.countNewFlows(sender, receiver)
+			}
+		}
 	}
 }
 

@@ -118,19 +118,16 @@ func (g *generator) removeConflictingFaults() {
 			return hasOther(func(other *vswitch.Fault) bool { return other.Kind == vswitch.FaultLoop })
 		case vswitch.FaultDelay:
 			// The late-arrival margin runs from the first mark that vanished on a link, so it must not vanish for another cause.
-			return injected.Fault.OnLink && injected.Fault.Delay > g.TransitBound && (hasOther(stripsOnLink) || hasOther(changesLinkCounts))
+			return injected.Fault.OnLink && injected.Fault.Delay > g.TransitBound && (hasOther(stripsOnLink) || hasOther(losesOnLink))
 		case vswitch.FaultTakeover:
 			// A standby learns of a flow only from its marks, and a hint that gives no evidence is not waited for.
 			return hasOther(stripsOnLink) || hasOther(func(other *vswitch.Fault) bool { return other.Kind == vswitch.FaultCorruptMark }) ||
 				g.Baseline.ArmingDelay.P99 != 0 ||
 				slices.ContainsFunc(g.TracerFaults, func(fault *faults.Fault) bool { return fault.CoversSwitch(injected.Fault.Receiver) })
 		default:
-			// Only flow counters tell a stripped mark from a lost packet, and only on a link that neither loses nor adds any.
-			// They do not cover a connection with one mark, an agent of protocol 1, a restart or lost records.
-			return isPartialStripping(injected) && (hasOther(changesLinkCounts) || f.SourcePortCount > 1 ||
-				slices.ContainsFunc(g.TracerFaults, func(fault *faults.Fault) bool {
-					return fault.Kind == faults.UseProtocol1 || fault.Kind == faults.LimitBuffers || fault.StopsAgent()
-				}))
+			// Only flow counters tell a stripped mark from a lost packet, and only on a link that loses no others.
+			return isPartialStripping(injected) && (hasOther(losesOnLink) ||
+				slices.ContainsFunc(g.TracerFaults, func(fault *faults.Fault) bool { return fault.Kind == faults.UseProtocol1 }))
 		}
 	})
 }
@@ -144,9 +141,8 @@ func stripsOnLink(fault *vswitch.Fault) bool {
 	return fault.Kind == vswitch.FaultStripMark && fault.OnLink
 }
 
-func changesLinkCounts(fault *vswitch.Fault) bool {
-	return (fault.OnLink && slices.Contains([]vswitch.FaultKind{vswitch.FaultDrop, vswitch.FaultDuplicate, vswitch.FaultTakeover}, fault.Kind)) ||
-		fault.Queue == pb.Queue_receive
+func losesOnLink(fault *vswitch.Fault) bool {
+	return (fault.OnLink && (fault.Kind == vswitch.FaultDrop || fault.Kind == vswitch.FaultTakeover)) || fault.Queue == pb.Queue_receive
 }
 
 func (g *generator) drawLoggedDrop(fault *vswitch.Fault) {

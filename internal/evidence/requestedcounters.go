@@ -1,0 +1,163 @@
+package evidence
+
+import (
+	"slices"
+
+	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/fact"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// appliesCounterFilters reports whether a requested counter of e has left out the packets that fail its filter.
+func (e *Epoch) appliesCounterFilters() bool {
+	return slices.ContainsFunc(e.requestedReadings, requestedReading.GetIsFiltered)
+}
+
+// wouldCount reports whether a requested counter of receiver counts the packet of mark if it arrives without its mark.
+// The counter has the filter of the packet's origin, and a hop may have changed the size since, as NAT64 does.
+func (s *summarizer) wouldCount(receiver *Epoch, mark passage) bool {
+	if s.log.traits[mark.from.eventIndex].fragmentOffset != 0 {
+		// The receiver may not know the ports of a later fragment.
+		return false
+	}
+	filter := s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID)).GetFilter()
+	sizes, err := flow.FilterFromProto(&pb.PacketFilter{MinSize: filter.GetMinSize(), MaxSize: filter.GetMaxSize()})
+	return err == nil && sizes.Matches(0, 0, mark.from.size) || s.log.events[mark.from.eventIndex].GetFragmentLength() != 0 || !receiver.appliesCounterFilters()
+}
+
+// checkRequestedCounters uses the counters that the collector asked for. They need no mark to start.
+func (s *summarizer) checkRequestedCounters(link *suspectLink) {
+	for _, receiver := range s.log.epochs {
+		if receiver.facts.GetSwitchId() != link.receiverID || len(receiver.requestedReadings) == 0 {
+			continue
+		}
+		marksByCounter := map[uint32][]*record{}
+		for _, mark := range link.vanished {
+			if s.wouldCount(receiver, mark) {
+				_, counterID := BuildCounter(s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID)), s.log.tuples[mark.from.flowIndex])
+				if marksByCounter[counterID] = append(marksByCounter[counterID], mark.from); !mark.from.isCompared && s.hasCountedNothing(receiver, link, counterID, mark) {
+					mark.from.setMarkCheck(pb.MarkCheck_nothing_arrived)
+				}
+			}
+		}
+		for counterID, marks := range marksByCounter {
+			s.compareRequestedCounters(receiver, link, counterID, marks)
+			link.hasRequestedDeficit = link.hasRequestedDeficit || (link.lastCrossedID >= 0 && s.showsRequestedDeficit(receiver, link, counterID, marks))
+		}
+	}
+}
+
+// hasCountedNothing reports whether the counter of receiver was live before mark reached the sender, and still 0 the
+// transit bound after it left.
+func (s *summarizer) hasCountedNothing(receiver *Epoch, link *suspectLink, counterID uint32, mark passage) bool {
+	clock, firstTime := s.getClock(mark.from), mark.from.time
+	for _, held := range s.packets[mark.packetID] {
+		if held.epochIndex == mark.from.epochIndex && s.log.traits[held.eventIndex].getHopIndex() == s.log.traits[mark.from.eventIndex].getHopIndex() {
+			firstTime = min(firstTime, held.time)
+		}
+	}
+	from, until := clock.Earliest(firstTime), clock.Latest(mark.from.time)+s.evidence.GetTransitBound()
+	for _, value := range slices.Backward(receiver.requestedReadings) {
+		if value.GetPacketCount() == 0 && value.isOf(link.senderID, false, counterID) {
+			return receiver.clock.Latest(value.GetArmedSince()) <= from && receiver.clock.Earliest(value.GetReadTime()) >= until
+		}
+	}
+	return false
+}
+
+func (r requestedReading) isOf(peer string, isSent bool, counterID uint32) bool {
+	return r.GetCounterId() == counterID && r.GetSent() == isSent && r.GetPeer() == peer
+}
+
+func (e *Epoch) listRequestedCounts(peer string, isSent bool, counterID uint32) (points []countPoint) {
+	for _, value := range e.requestedReadings {
+		if value.isOf(peer, isSent, counterID) {
+			points = append(points, newCountPoint(e.clock, value.GetReadTime(), value.latestReadTime, int64(value.GetPacketCount())))
+		}
+	}
+	return points
+}
+
+// compareRequestedCounters checks whether the counters with counterID show that link strips marks.
+func (s *summarizer) compareRequestedCounters(receiver *Epoch, link *suspectLink, counterID uint32, marks []*record) {
+	sender, transitBound := s.log.epochs[marks[len(marks)-1].epochIndex], s.evidence.GetTransitBound()
+	sent, received := sender.listRequestedCounts(link.receiverID, true, counterID), receiver.listRequestedCounts(link.senderID, false, counterID)
+	if len(sent) == 0 || sender.appliesCounterFilters() != receiver.appliesCounterFilters() || len(receiver.facts.GetGaps()) > 0 {
+		return
+	}
+	// Packets that may have been sent before the link failed, or before the sender counted, are left out.
+	startTime := max(s.getClock(marks[0]).Latest(marks[0].time)+transitBound, sent[0].latest)
+	receivedIndex := slices.IndexFunc(received, func(point countPoint) bool { return point.earliest >= startTime })
+	if receivedIndex < 0 {
+		return
+	}
+	for len(sent) > 1 && sent[1].latest <= received[receivedIndex].earliest {
+		sent = sent[1:]
+	}
+	// These counters leave out marked arrivals, so a mark that crossed, or is still under way, counts as missing.
+	comparison := countComparison{sent: subtractFirst(sent), received: subtractFirst(received[receivedIndex:]), isFairSample: !link.isFiltered && link.lastCrossedID < 0}
+	for _, mark := range marks {
+		if clock := s.getClock(mark); clock.Earliest(mark.time) >= received[receivedIndex].latest {
+			comparison.vanishTimes = append(comparison.vanishTimes, clock.Latest(mark.time))
+		}
+	}
+	comparison.apply(link)
+}
+
+// showsRequestedDeficit reports whether the counters with counterID show that link loses packets about as often as it
+// loses marks, of which vanished are those that they cover. It serves connections that have too few marks for anchors.
+func (s *summarizer) showsRequestedDeficit(receiver *Epoch, link *suspectLink, counterID uint32, vanished []*record) bool {
+	sender := s.log.epochs[vanished[len(vanished)-1].epochIndex]
+	sent, received := sender.listRequestedCounts(link.receiverID, true, counterID), receiver.listRequestedCounts(link.senderID, false, counterID)
+	if len(sent) < 2 || sender.appliesCounterFilters() != receiver.appliesCounterFilters() {
+		return false
+	}
+	var markTimes, vanishTimes []int64
+	for _, passages := range s.passages {
+		for index := 0; index < len(passages) && passages[0].from.epochIndex == sender.index && s.isOnLink(passages[0].from, link); index++ {
+			mark := passages[index]
+			if _, markCounterID := BuildCounter(s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID)), s.log.tuples[mark.from.flowIndex]); markCounterID == counterID {
+				markTimes = append(markTimes, sender.clock.Latest(mark.from.time))
+			}
+		}
+	}
+	for _, mark := range vanished {
+		vanishTimes = append(vanishTimes, s.getClock(mark).Latest(mark.time))
+	}
+	slices.Sort(markTimes)
+	slices.Sort(vanishTimes)
+	// Each reading of the sender is paired with those of the receiver just before and just after it.
+	for firstIndex, first := range sent {
+		before := findLastPoint(received, first.getMiddle())
+		for _, last := range sent[firstIndex+1:] {
+			after := findLastPoint(received, last.getMiddle()) + 1
+			unmarkedCount := last.count - first.count - countBetween(markTimes, first.latest, last.latest)
+			if before < 0 || after == len(received) || unmarkedCount < 0 {
+				continue
+			}
+			surplus := received[after].count - received[before].count - unmarkedCount
+			// Stripping adds each vanished mark, and loss takes a like share of the other packets. The limit lies between the two.
+			limit := float64(countBetween(vanishTimes, first.latest, last.latest))/2 - float64(unmarkedCount*int64(len(vanished)))/float64(4*max(1, len(markTimes)))
+			if float64(surplus) < limit && (limit > 0 || surplus <= -fact.MinCountedLoss) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// findLastPoint returns the index of the last of points that is not after collectorTime, or -1.
+func findLastPoint(points []countPoint, collectorTime int64) int {
+	index := len(points) - 1
+	for index >= 0 && points[index].getMiddle() > collectorTime {
+		index--
+	}
+	return index
+}
+
+// countBetween returns how many of sortedTimes are after start and not after end.
+func countBetween(sortedTimes []int64, start, end int64) int64 {
+	startIndex, _ := slices.BinarySearch(sortedTimes, start+1)
+	endIndex, _ := slices.BinarySearch(sortedTimes, end+1)
+	return int64(endIndex - startIndex)
+}
