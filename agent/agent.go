@@ -95,7 +95,7 @@ type Agent struct {
 
 	// The packet hooks read these without the mutex.
 	samplerTable        selectorTable[flow.Filter, samplerGroup]
-	counterTable        selectorTable[counterQualifier, atomic.Uint64]
+	counterTable        selectorTable[counterQualifier, matchCounts]
 	flowCounters        flowTable[flowCounter]
 	stalls              stallMonitor
 	demand              demandPoller

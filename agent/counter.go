@@ -34,10 +34,13 @@ type counter struct {
 	installation installation
 	isLive       bool
 	liveSince    time.Duration
-	entries      []*selectorEntry[counterQualifier, atomic.Uint64]
-	// initialCount is the sum of entries when the counter went live.
-	initialCount uint64
+	entries      []*selectorEntry[counterQualifier, matchCounts]
+	// initialCount and initialMarkedCount are the sums of entries when the counter went live.
+	initialCount, initialMarkedCount uint64
 }
+
+// matchCounts counts the packets of one flow, and those of them that are marked.
+type matchCounts struct{ all, marked atomic.Uint64 }
 
 // applyCounter creates the counter that request describes. The flows of an existing counter do not change.
 func (a *Agent) applyCounter(t *trace, request *pb.Counter) {
@@ -63,16 +66,17 @@ func (a *Agent) startCounter(t *trace, c *counter) {
 	for _, tuple := range c.installation.rule.Flows {
 		c.entries = append(c.entries, a.counterTable.acquire(tuple.Network, tuple.Selector(), c.counterQualifier))
 	}
-	c.isLive, c.initialCount = true, c.sumEntries()
+	c.isLive = true
+	c.initialCount, c.initialMarkedCount = c.sumEntries()
 	c.liveSince = a.now()
 	a.requestWatermark(t)
 }
 
-func (c *counter) sumEntries() (sum uint64) {
+func (c *counter) sumEntries() (packetCount, markedCount uint64) {
 	for _, entry := range c.entries {
-		sum += entry.value.Load()
+		packetCount, markedCount = packetCount+entry.value.all.Load(), markedCount+entry.value.marked.Load()
 	}
-	return sum
+	return packetCount, markedCount
 }
 
 func (t *trace) findOrCreateCounter(request *pb.Counter) *counter {
@@ -112,12 +116,15 @@ func (a *Agent) readCounters(t *trace, watermark *pb.Watermark) {
 		if !c.isLive {
 			continue
 		}
+		packetCount, markedCount := c.sumEntries()
 		reading := &pb.CounterReading{
 			CounterId: c.id, Peer: c.peer, Sent: c.sent, ArmedSince: int64(c.liveSince), IsFiltered: c.filter != flow.Filter{},
-			PacketCount: c.sumEntries() - c.initialCount, ReadTime: watermark.GetTime(),
+			PacketCount: packetCount - c.initialCount, ReadTime: watermark.GetTime(),
 		}
 		if a.config.Offload != nil {
 			reading.PacketCount = a.config.Offload.CountMatches(c.installation.rule.ID)
+		} else if c.sent {
+			reading.MarkedCount = new(markedCount - c.initialMarkedCount)
 		}
 		if c.sent {
 			reading.ReadTime = int64(a.now())
@@ -126,20 +133,22 @@ func (a *Agent) readCounters(t *trace, watermark *pb.Watermark) {
 	}
 }
 
-func (a *Agent) countRequested(end tunnelEnd, packet *Packet) {
+func (a *Agent) countRequested(end tunnelEnd, packet *Packet, isMarked bool) {
 	if !a.counterTable.isEmpty() {
-		a.countMatches(end, packet)
+		a.countMatches(end, packet, isMarked)
 	}
 }
 
 // countMatches counts every match, however long it has waited: a count of 0 proves a loss, and Packet.ReceiveDelay may
 // come from a wall clock.
-func (a *Agent) countMatches(end tunnelEnd, packet *Packet) {
+func (a *Agent) countMatches(end tunnelEnd, packet *Packet, isMarked bool) {
 	for entry := range a.counterTable.findEntries(packet.Flow.Network, &packet.Flow) {
 		// A fragment or a segment may be part of a packet that matched the filter at the first hop.
 		isPart := packet.FragmentOffset != 0 || packet.FragmentLength != 0 || packet.SegmentCount > 1
 		if entry.qualifier.tunnelEnd == end && (isPart || entry.qualifier.filter.Matches(packet.Flow.Protocol, packet.TCPFlags, packet.Size)) {
-			entry.value.Add(packet.getSegmentCount())
+			if entry.value.all.Add(packet.getSegmentCount()); isMarked {
+				entry.value.marked.Add(1)
+			}
 		}
 	}
 }

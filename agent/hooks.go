@@ -94,7 +94,7 @@ func (a *Agent) ArriveFromTunnel(peer string, link pb.Link, encodedMark []byte, 
 	if encodedMark != nil {
 		return a.logTunnelArrival(peer, link, encodedMark, packet)
 	}
-	a.countRequested(tunnelEnd{peer: peer}, packet)
+	a.countRequested(tunnelEnd{peer: peer}, packet, false)
 	if !a.flowCounters.isEmpty() {
 		a.countUnmarked(pb.EventKind_arrive, peer, packet)
 	}
@@ -132,7 +132,7 @@ func (a *Agent) logTunnelArrival(peer string, link pb.Link, encodedMark []byte, 
 // LeaveToTunnel is called for each packet after it was sent to the switch peer. sentMark is the mark in the bytes
 // that were sent, or nil.
 func (a *Agent) LeaveToTunnel(visit Visit, peer string, link pb.Link, sentMark []byte, packet *Packet) {
-	a.countRequested(tunnelEnd{peer: peer, sent: true}, packet)
+	a.countRequested(tunnelEnd{peer: peer, sent: true}, packet, sentMark != nil)
 	if visit.IsMarked() {
 		a.handleLeave(visit, peer, link, sentMark, packet)
 	} else if !a.flowCounters.isEmpty() {

@@ -108,8 +108,7 @@ func (s *summarizer) compareRequestedCounters(receiver *Epoch, link *suspectLink
 // loses marks, of which vanished are those that they cover. It serves connections that have too few marks for anchors.
 func (s *summarizer) showsRequestedDeficit(receiver *Epoch, link *suspectLink, counterID uint32, vanished []*record) bool {
 	sender := s.log.epochs[vanished[len(vanished)-1].epochIndex]
-	sent, received := sender.listRequestedCounts(link.receiverID, true, counterID), receiver.listRequestedCounts(link.senderID, false, counterID)
-	if len(sent) < 2 || sender.appliesCounterFilters() != receiver.appliesCounterFilters() {
+	if sender.appliesCounterFilters() != receiver.appliesCounterFilters() {
 		return false
 	}
 	var markTimes, vanishTimes []int64
@@ -126,18 +125,19 @@ func (s *summarizer) showsRequestedDeficit(receiver *Epoch, link *suspectLink, c
 	}
 	slices.Sort(markTimes)
 	slices.Sort(vanishTimes)
-	// Each reading of the sender is paired with those of the receiver just before and just after it.
+	lossShare := float64(len(vanished)) / float64(max(1, len(markTimes)))
+	sent, received := sender.listUnmarkedCounts(link.receiverID, counterID, markTimes), receiver.listRequestedCounts(link.senderID, false, counterID)
+	// Two readings of the sender are compared with the receiver's last before them and its first after them.
 	for firstIndex, first := range sent {
-		before := findLastPoint(received, first.getMiddle())
+		before := slices.IndexFunc(received, func(point countPoint) bool { return point.latest > first.latest }) - 1
 		for _, last := range sent[firstIndex+1:] {
-			after := findLastPoint(received, last.getMiddle()) + 1
-			unmarkedCount := last.count - first.count - countBetween(markTimes, first.latest, last.latest)
-			if before < 0 || after == len(received) || unmarkedCount < 0 {
-				continue
+			after := slices.IndexFunc(received, func(point countPoint) bool { return point.earliest >= last.earliest })
+			if before < 0 || after < 0 {
+				break
 			}
-			surplus := received[after].count - received[before].count - unmarkedCount
+			surplus := received[after].count - received[before].count - (last.count - first.count)
 			// Stripping adds each vanished mark, and loss takes a like share of the other packets. The limit lies between the two.
-			limit := float64(countBetween(vanishTimes, first.latest, last.latest))/2 - float64(unmarkedCount*int64(len(vanished)))/float64(4*max(1, len(markTimes)))
+			limit := float64(countUntil(vanishTimes, last.latest)-countUntil(vanishTimes, first.latest))/2 - lossShare*float64(last.count-first.count)/4
 			if float64(surplus) < limit && (limit > 0 || surplus <= -fact.MinCountedLoss) {
 				return true
 			}
@@ -146,18 +146,17 @@ func (s *summarizer) showsRequestedDeficit(receiver *Epoch, link *suspectLink, c
 	return false
 }
 
-// findLastPoint returns the index of the last of points that is not after collectorTime, or -1.
-func findLastPoint(points []countPoint, collectorTime int64) int {
-	index := len(points) - 1
-	for index >= 0 && points[index].getMiddle() > collectorTime {
-		index--
+// listUnmarkedCounts returns the unmarked packets that e had sent to peer at each reading. An agent that does not count
+// marked packets is taken to have sent no others than those at markTimes.
+func (e *Epoch) listUnmarkedCounts(peer string, counterID uint32, markTimes []int64) (points []countPoint) {
+	for _, value := range e.requestedReadings {
+		if value.isOf(peer, true, counterID) {
+			point := newCountPoint(e.clock, value.GetReadTime(), value.latestReadTime, int64(value.GetPacketCount()-value.GetMarkedCount()))
+			if value.MarkedCount == nil {
+				point.count -= int64(countUntil(markTimes, point.latest))
+			}
+			points = append(points, point)
+		}
 	}
-	return index
-}
-
-// countBetween returns how many of sortedTimes are after start and not after end.
-func countBetween(sortedTimes []int64, start, end int64) int64 {
-	startIndex, _ := slices.BinarySearch(sortedTimes, start+1)
-	endIndex, _ := slices.BinarySearch(sortedTimes, end+1)
-	return int64(endIndex - startIndex)
+	return points
 }

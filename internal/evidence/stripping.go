@@ -22,8 +22,6 @@ func newCountPoint(clock fact.Clock, firstTime, lastTime, count int64) countPoin
 	return countPoint{clock.Earliest(firstTime), clock.Latest(lastTime), count}
 }
 
-func (p countPoint) getMiddle() int64 { return p.earliest/2 + p.latest/2 }
-
 // subtractFirst returns points with their counts since the first.
 func subtractFirst(points []countPoint) []countPoint {
 	points, base := slices.Clone(points), points[0].count
@@ -59,7 +57,7 @@ func (c *countComparison) apply(link *suspectLink) {
 			}
 		}
 		laterIndex := slices.IndexFunc(c.sent, func(sent countPoint) bool { return sent.earliest >= received.latest })
-		markCount := c.countMarksUntil(received.earliest - c.transitBound)
+		markCount := countUntil(c.vanishTimes, received.earliest - c.transitBound)
 		if laterIndex < 0 || markCount == 0 || received.count == 0 {
 			continue
 		}
@@ -76,7 +74,7 @@ func (c *countComparison) apply(link *suspectLink) {
 		for lastIndex := laterIndex - 1; lastIndex >= max(0, firstIndex) && c.isFairSample; lastIndex-- {
 			if last := c.sent[lastIndex]; last.latest <= c.vanishTimes[markCount-1] {
 				link.isStripping = link.isStripping ||
-					computeLossProbability(last.count-c.sent[max(0, firstIndex)].count, maxMissingCount, c.countMarksUntil(last.latest)) <= maxLossProbability
+					computeLossProbability(last.count-c.sent[max(0, firstIndex)].count, maxMissingCount, countUntil(c.vanishTimes, last.latest)) <= maxLossProbability
 				break
 			}
 		}
@@ -102,8 +100,8 @@ func (c *countComparison) showsNoArrival(point countPoint, gapDuration int64) bo
 	}))
 }
 
-func (c *countComparison) countMarksUntil(collectorTime int64) int {
-	count, _ := slices.BinarySearch(c.vanishTimes, collectorTime+1)
+func countUntil(sortedTimes []int64, endTime int64) int {
+	count, _ := slices.BinarySearch(sortedTimes, endTime+1)
 	return count
 }
 

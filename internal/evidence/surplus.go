@@ -67,7 +67,8 @@ func (s *summarizer) checkBetweenAnchors(link *suspectLink, run *anchoredRun) {
 	isReordered := run.hasInversion || slices.ContainsFunc(intervals, func(interval markInterval) bool { return interval.surplus > interval.vanishedCount })
 	losesPackets := sumSurplus(intervals) <= 0 && run.deficit > 2*run.noise+s.countOvertaken(run)
 	// A packet without its mark may still be under way, or may take the place of one that is.
-	mayHideSurplus := (isReordered || s.measureLongestDelay(run) > maxOrderedDelay) && !losesPackets && !s.hasOldVanishedMark(run)
+	mayHideSurplus := (isReordered || s.measureLongestDelay(run) > maxOrderedDelay) && !losesPackets &&
+		(!s.hasOldVanishedMark(run) || slices.ContainsFunc(intervals, func(interval markInterval) bool { return interval.surplus != 0 }))
 	for index, interval := range intervals {
 		check := pb.MarkCheck_counts_balance
 		if mayHideSurplus || (interval.surplus > 0 && !(isReordered && losesPackets)) {

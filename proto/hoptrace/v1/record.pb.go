@@ -1444,7 +1444,9 @@ type CounterReading struct {
 	PacketCount uint64 `protobuf:"varint,5,opt,name=packet_count,json=packetCount,proto3" json:"packet_count,omitempty"`
 	CounterId   uint32 `protobuf:"fixed32,6,opt,name=counter_id,json=counterId,proto3" json:"counter_id,omitempty"`
 	// The counter has a filter, and applies it.
-	IsFiltered    bool `protobuf:"varint,7,opt,name=is_filtered,json=isFiltered,proto3" json:"is_filtered,omitempty"`
+	IsFiltered bool `protobuf:"varint,7,opt,name=is_filtered,json=isFiltered,proto3" json:"is_filtered,omitempty"`
+	// On a sent counter: those of packet_count that had the mark of any trace. A receive counter leaves such packets out.
+	MarkedCount   *uint64 `protobuf:"varint,8,opt,name=marked_count,json=markedCount,proto3,oneof" json:"marked_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1526,6 +1528,13 @@ func (x *CounterReading) GetIsFiltered() bool {
 		return x.IsFiltered
 	}
 	return false
+}
+
+func (x *CounterReading) GetMarkedCount() uint64 {
+	if x != nil && x.MarkedCount != nil {
+		return *x.MarkedCount
+	}
+	return 0
 }
 
 // Range is the numbers from first to first + count - 1.
@@ -1743,7 +1752,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\tflow_hash\x18\x01 \x01(\aR\bflowHash\x12\x1d\n" +
 	"\n" +
 	"first_time\x18\x02 \x01(\x03R\tfirstTime\x12\x1b\n" +
-	"\tlast_time\x18\x03 \x01(\x03R\blastTime\"\xd9\x01\n" +
+	"\tlast_time\x18\x03 \x01(\x03R\blastTime\"\x92\x02\n" +
 	"\x0eCounterReading\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\bR\x04sent\x12\x1f\n" +
@@ -1754,7 +1763,9 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"counter_id\x18\x06 \x01(\aR\tcounterId\x12\x1f\n" +
 	"\vis_filtered\x18\a \x01(\bR\n" +
-	"isFiltered\"3\n" +
+	"isFiltered\x12&\n" +
+	"\fmarked_count\x18\b \x01(\x04H\x00R\vmarkedCount\x88\x01\x01B\x0f\n" +
+	"\r_marked_count\"3\n" +
 	"\x05Range\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\"2\n" +
@@ -1892,6 +1903,7 @@ func file_hoptrace_v1_record_proto_init() {
 	file_hoptrace_v1_record_proto_msgTypes[5].OneofWrappers = []any{}
 	file_hoptrace_v1_record_proto_msgTypes[7].OneofWrappers = []any{}
 	file_hoptrace_v1_record_proto_msgTypes[9].OneofWrappers = []any{}
+	file_hoptrace_v1_record_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
