@@ -57,7 +57,7 @@ func (c *countComparison) apply(link *suspectLink) {
 			}
 		}
 		laterIndex := slices.IndexFunc(c.sent, func(sent countPoint) bool { return sent.earliest >= received.latest })
-		markCount := countUntil(c.vanishTimes, received.earliest - c.transitBound)
+		markCount := countUntil(c.vanishTimes, received.earliest-c.transitBound)
 		if laterIndex < 0 || markCount == 0 || received.count == 0 {
 			continue
 		}

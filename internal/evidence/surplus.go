@@ -70,8 +70,8 @@ func (s *summarizer) checkBetweenAnchors(link *suspectLink, run *anchoredRun) {
 	mayHideSurplus := (isReordered || s.measureLongestDelay(run) > maxOrderedDelay) && !losesPackets &&
 		(!s.hasOldVanishedMark(run) || slices.ContainsFunc(intervals, func(interval markInterval) bool { return interval.surplus != 0 }))
 	for index, interval := range intervals {
-		check := pb.MarkCheck_counts_balance
-		if mayHideSurplus || (interval.surplus > 0 && !(isReordered && losesPackets)) {
+		check, hasSurplus := pb.MarkCheck_counts_balance, interval.surplus > 0 && (!isReordered || !losesPackets)
+		if mayHideSurplus || hasSurplus {
 			check = pb.MarkCheck_marks_unchecked
 		}
 		for _, mark := range interval.marks {
@@ -84,7 +84,7 @@ func (s *summarizer) checkBetweenAnchors(link *suspectLink, run *anchoredRun) {
 		}
 		link.balance.add(interval, s.measureDelay(interval.closing) <= maxOrderedDelay)
 		neighbours := intervals[max(0, index-neighbourCount):min(index+neighbourCount+1, len(intervals))]
-		link.mayStrip = link.mayStrip || (interval.surplus > 0 && sumSurplus(neighbours) > 0 && !(isReordered && losesPackets))
+		link.mayStrip = link.mayStrip || (hasSurplus && sumSurplus(neighbours) > 0)
 	}
 }
 
