@@ -10,10 +10,9 @@ type mutation struct {
 }
 
 const (
-	checkPath     = "internal/fact/check.go"
-	premisesPath  = "internal/proof/packetpremises.go"
-	markCheckPath = "internal/evidence/markcheck.go"
-	samplerPath   = "agent/sampler.go"
+	checkPath    = "internal/fact/check.go"
+	premisesPath = "internal/proof/packetpremises.go"
+	samplerPath  = "agent/sampler.go"
 )
 
 func replace(condition, description, path, original, replacement string) mutation {
@@ -50,8 +49,8 @@ var sourceMutations = []mutation{
 		"ended.log.records.isRecoverable()", "true"),
 	replace("intact mark", "a list of corrupt marks proves their absence before it began", checkPath,
 		"case e.covers(CorruptionListed, interval):", "case true:"),
-	replace("intact mark", "a counter proves the loss of packets that were sent before it was live", markCheckPath,
+	replace("intact mark", "a counter proves the loss of packets that were sent before it was live", "internal/evidence/requestedcounters.go",
 		"receiver.clock.Latest(value.GetArmedSince()) <= from && ", "from != 0 && "),
-	replace("intact mark", "marks count as lost although fewer packets are missing", markCheckPath,
-		"(packetCount < markCount || mayBeReordered)", "(packetCount < 0 || mayBeReordered)"),
+	replace("intact mark", "marks count as lost although fewer packets are missing", "internal/evidence/surplus.go",
+		"interval.surplus > 0 && (!isReordered || !losesPackets)", "false"),
 }
