@@ -133,7 +133,7 @@ func (c *traceCheck) checkFlowCounts(direction *pb.DirectionResult) error {
 	for _, node := range nodes {
 		switchID := node.GetSwitchId()
 		errs = append(errs, compareFlowCounts(switchID, node.GetFlowCounts(),
-			flows.CountReceived(span, switchID)+probeCount, countMissingAtHop(flows, span, switchID)+reroutedCount+probeCount))
+			flows.CountReceived(span, switchID)+probeCount, countMissingAtHop(flows, span, switchID)+flows.CountPossiblyDisplaced(span, switchID, "")+reroutedCount+probeCount))
 	}
 	for _, edge := range direction.GetEdges() {
 		fromID, toID := nodes[edge.GetFromNodeIndex()].GetSwitchId(), nodes[edge.GetToNodeIndex()].GetSwitchId()
@@ -147,7 +147,8 @@ func (c *traceCheck) checkFlowCounts(direction *pb.DirectionResult) error {
 		})
 		errs = append(errs, compareFlowCounts("the link from "+fromID+" to "+toID, edge.GetFlowCounts(),
 			flows.Sum(span, ledger.Sent, fromID, receiverID)+probeCount,
-			max(lostMarkCount, flows.CountLostOnLink(span, fromID, receiverID))+flows.CountDisplaced(span, fromID, toID)+probeCount))
+			max(lostMarkCount, flows.CountLostOnLink(span, fromID, receiverID))+flows.CountDisplaced(span, fromID, toID)+
+				flows.CountPossiblyDisplaced(span, fromID, toID)+probeCount))
 	}
 	return cmp.Or(errs...)
 }
@@ -174,11 +175,11 @@ func (c *traceCheck) countFlowLossAt(cause *pb.Uncertainty, reply bool) int {
 	case toID == "":
 		return countMissingCopies(flows, span) + c.countRerouted(flows)
 	case fromID == "":
-		return countMissingAtHop(flows, span, toID) + c.countRerouted(flows)
+		return countMissingAtHop(flows, span, toID) + flows.CountPossiblyDisplaced(span, toID, "") + c.countRerouted(flows)
 	}
-	lostCount := countMissingOnLink(flows, span, fromID, toID)
+	lostCount := countMissingOnLink(flows, span, fromID, toID) + flows.CountPossiblyDisplaced(span, fromID, toID)
 	if fromID == toID {
-		lostCount = countMissingAtHop(flows, span, toID)
+		lostCount = countMissingAtHop(flows, span, toID) + flows.CountPossiblyDisplaced(span, toID, "")
 	}
 	for _, path := range c.trace.Paths {
 		firstIndex, lastIndex := slices.Index(path.SwitchIDs, fromID), len(path.SwitchIDs)-1
@@ -193,6 +194,9 @@ func (c *traceCheck) countFlowLossAt(cause *pb.Uncertainty, reply bool) int {
 			if pathLostCount += countMissingOnLink(flows, span, path.SwitchIDs[index], path.SwitchIDs[index+1]); index > firstIndex {
 				pathLostCount += countMissingAtHop(flows, span, path.SwitchIDs[index])
 			}
+		}
+		if lastIndex > firstIndex {
+			pathLostCount += flows.CountPossiblyDisplaced(span, path.SwitchIDs[lastIndex-1], toID)
 		}
 		lostCount = max(lostCount, pathLostCount)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/traffic"
+	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -105,6 +106,17 @@ func TestFlowCountsAreLowerBoundsAtTheRightPosition(t *testing.T) {
 		f.trace.Paths = append(f.trace.Paths, history.Path{Span: history.Span{Start: at(4)}, SwitchIDs: switchIDs})
 		f.addFlow(1, 4, 1, ledger.Delivered, switchIDs...)
 	}
+	// A capture shows one reordering at b, which may have been on the link before it.
+	reorder := func(claimCounts func(*fixture)) func(*fixture) {
+		return func(f *fixture) {
+			for action, peer := range map[ledger.Action]string{ledger.Displaced: "", ledger.PossiblyDisplaced: "a"} {
+				counts := &ledger.FlowCounts{FlowPoint: ledger.FlowPoint{FlowID: 1, SwitchID: "b", Action: action, Peer: peer}, PeriodLength: vswitch.CountPeriod}
+				counts.Add(uint32(time.Duration(at(armSecond))/vswitch.CountPeriod), 1)
+				f.Ledger.Flows = append(f.Ledger.Flows, counts)
+			}
+			claimCounts(f)
+		}
+	}
 	onPath := func(direction *pb.DirectionResult, counts *pb.FlowCounts) { direction.FlowCounts = counts }
 	atA := func(direction *pb.DirectionResult, counts *pb.FlowCounts) { direction.Nodes[0].FlowCounts = counts }
 	atB := func(direction *pb.DirectionResult, counts *pb.FlowCounts) { direction.Nodes[1].FlowCounts = counts }
@@ -123,6 +135,11 @@ func TestFlowCountsAreLowerBoundsAtTheRightPosition(t *testing.T) {
 		{"link, with the loss of its receiver", delivered, claim(onLink, 19, 3), "from a to b: missing_count is 3"},
 		{"path that changes and keeps its exit", delivered, func(f *fixture) { claim(onPath, 19, 10)(f); reroute(f, "a", "d", "c") }, "the path: missing_count is 10"},
 		{"path that changes its exit", delivered, func(f *fixture) { claim(onPath, 19, 10)(f); reroute(f, "a", "d") }, ""},
+		{"one reordering excuses one packet at its hop", delivered, reorder(claim(atB, 17, 8)), ""},
+		{"or one on the link before it", delivered, reorder(claim(onLink, 19, 3)), ""},
+		{"and one on the path", delivered, reorder(claim(onPath, 19, 10)), ""},
+		{"but not two on the path", delivered, reorder(claim(onPath, 19, 11)), "the path: missing_count is 11"},
+		{"nor one at an earlier hop", delivered, reorder(claim(atA, 19, 1)), "of a: missing_count is 1"},
 		{"timeline", delivered, claim(inTimeline, 0, 9), "the timeline: missing_count is 10"},
 	})
 }

@@ -50,9 +50,19 @@ func (l FlowLedger) CountLostOnLink(span Span, senderID, receiverID string) int 
 
 // CountDisplaced returns the displaced packets inside switchID if peerID is empty, and otherwise on the link between the two.
 func (l FlowLedger) CountDisplaced(span Span, switchID, peerID string) int {
+	return l.sumAtPosition(span, ledger.Displaced, switchID, peerID)
+}
+
+// CountPossiblyDisplaced is CountDisplaced for ledger.PossiblyDisplaced. The next hop or link has the same packets as
+// displaced, so a sum over several positions may include it only for the last.
+func (l FlowLedger) CountPossiblyDisplaced(span Span, switchID, peerID string) int {
+	return l.sumAtPosition(span, ledger.PossiblyDisplaced, switchID, peerID)
+}
+
+func (l FlowLedger) sumAtPosition(span Span, action ledger.Action, switchID, peerID string) int {
 	total := 0
 	for _, counts := range l {
-		if counts.Action == ledger.Displaced && (counts.SwitchID == switchID && counts.Peer == peerID || counts.SwitchID == peerID && counts.Peer == switchID) {
+		if counts.Action == action && (counts.SwitchID == switchID && counts.Peer == peerID || counts.SwitchID == peerID && counts.Peer == switchID) {
 			total += counts.SumWithin(span.Start, span.End)
 		}
 	}

@@ -12,7 +12,8 @@ import (
 type FlowPoint struct {
 	FlowID   packet.FlowID `json:"flow_id"`
 	SwitchID string        `json:"switch_id"`
-	// Action is Entered, Arrived, Sent, Delivered, Displaced or Dropped. What was Sent and has not Arrived is lost on the link.
+	// Action is Entered, Arrived, Sent, Delivered, Displaced, PossiblyDisplaced or Dropped.
+	// What was Sent and has not Arrived is lost on the link.
 	Action Action `json:"action"`
 	// Peer is the switch at the other end of the link with Arrived and Sent.
 	Peer string `json:"peer,omitempty"`

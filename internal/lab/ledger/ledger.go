@@ -44,6 +44,9 @@ const (
 	// Displaced is a packet that changed places with a marked one, or that a loop or a takeover sent another way, inside
 	// the switch or on its link with Peer. Only FlowCounts have it.
 	Displaced Action = "displaced"
+	// PossiblyDisplaced is a packet that is Displaced at the next hop or link, but may have changed places at this one: the
+	// switch counts it a little later than a capture shows it. Only FlowCounts have it.
+	PossiblyDisplaced Action = "possibly_displaced"
 	// LateGap concerns no packet, and only stands for a sequence number in Epoch.GapTimes.
 	LateGap Action = "gap"
 )

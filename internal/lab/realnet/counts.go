@@ -60,16 +60,20 @@ func (b *truthBuilder) countFlows(t *tenant) {
 			}
 		}
 	}
+	var possible eventlog.Builder
 	for point, passages := range counter.passages {
 		for _, displaced := range listDisplaced(passages) {
 			counter.CountPacket(point, displaced.period)
 			// A hook runs after the capture at its interface, so the change may have come before it, at the end of the previous way.
 			if displaced.previousWay.Switch != "" {
-				counter.CountPacket(displaced.previousWay, displaced.period)
+				possible.CountPacket(displaced.previousWay, displaced.period)
 			}
 		}
 	}
 	b.ledger.Flows = append(b.ledger.Flows, counter.Build().Flows...)
+	for _, counts := range possible.Build().Flows {
+		counts.Action, b.ledger.Flows = ledger.PossiblyDisplaced, append(b.ledger.Flows, counts)
+	}
 }
 
 // listCaptures returns the switches of a direction, and for each the packets that entered it and those that left it.

@@ -39,7 +39,7 @@ func TestCapturesGiveCountsLossesAndDisplacedPackets(t *testing.T) {
 	for _, counted := range b.ledger.Flows {
 		counts[fmt.Sprint(counted.SwitchID, " ", counted.Action, " ", counted.Peer)] = counted.Counts[0]
 	}
-	expected := map[string]uint32{"a entered ": 7, "a dropped ": 1, "a sent b": 6, "b arrived a": 5, "b displaced a": 1, "a displaced ": 1, "b dropped ": 1, "b delivered ": 4}
+	expected := map[string]uint32{"a entered ": 7, "a dropped ": 1, "a sent b": 6, "b arrived a": 5, "b displaced a": 1, "a possibly_displaced ": 1, "b dropped ": 1, "b delivered ": 4}
 	if !maps.Equal(counts, expected) {
 		t.Errorf("the counts are %v, expected %v", counts, expected)
 	}
