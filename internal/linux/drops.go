@@ -115,6 +115,9 @@ func (d *datapath) explainByOVN(ctx context.Context, v *visit, explanations map[
 	switch {
 	case !explanation.IsDropped:
 		return nil
+	case explanation.Drop == nil && v.drop.ConnectionState == 0 && v.drop.WasReinjected != 0:
+		// The flows drop an invalid packet, but this one may have lost its connection in an upcall.
+		return nil
 	case explanation.Drop == nil:
 		return &agent.Drop{Reason: pb.DropReason_unknown}
 	case time.Since(explanation.Since) < d.clock.Now()-v.packet.Time:

@@ -9,7 +9,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/linux/hooks"
 )
 
-var errCannotProbe = fmt.Errorf("%w: the Linux datapath cannot send probes without creating connection state", errors.ErrUnsupported)
+var errCannotProbe = fmt.Errorf("%w: a Linux host cannot send probes, because its connection tracking and its reject rules would take them for the tenant's packets", errors.ErrUnsupported)
 
 // ruleTable has the kernel's part of each live rule, by rule ID. A log rule has none: the programs report every mark.
 type ruleTable struct {

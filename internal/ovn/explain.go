@@ -27,6 +27,8 @@ const (
 	maxRecirculationCount = 16
 	// maxCachedFlowCount bounds the logical flows that an Explainer remembers.
 	maxCachedFlowCount = 4096
+	// northd adds aclPriorityOffset to the priority of an ACL.
+	aclPriorityOffset = 1000
 	// portsOptionHeader is the class and the type of the Geneve option that has the logical input and output ports.
 	portsOptionHeader = 0x010280
 )
@@ -74,7 +76,7 @@ var (
 	durationPattern    = regexp.MustCompile(`duration=([0-9.]+s)`)
 )
 
-// Explain simulates packet with ofproto/trace. The cookie of the last flow leads to a logical flow, and that to its ACL.
+// Explain simulates packet with ofproto/trace. The cookie of a flow leads to a logical flow, and that to its ACL.
 func (e *Explainer) Explain(ctx context.Context, packet *Packet) (Explanation, error) {
 	state, err := e.readLocalState(ctx)
 	if err != nil {
@@ -88,16 +90,35 @@ func (e *Explainer) Explain(ctx context.Context, packet *Packet) (Explanation, e
 	if !isDropped || len(matched) == 0 {
 		return Explanation{IsDropped: isDropped}, nil
 	}
-	last, err := e.findLogicalFlow(ctx, state, matched[len(matched)-1])
+	deciding, cookie, err := findDecidingFlow(matched, func(matched matchedFlow) (logicalFlow, error) { return e.findLogicalFlow(ctx, state, matched) })
 	if err != nil {
 		return Explanation{}, err
 	}
-	drop := describeDrop(last)
+	drop := describeDrop(deciding)
 	if drop == nil {
 		return Explanation{IsDropped: true}, nil
 	}
-	since, err := e.readInstallTime(ctx, state, matched[len(matched)-1].cookie)
+	since, err := e.readInstallTime(ctx, state, cookie)
 	return Explanation{IsDropped: true, Drop: drop, Since: since}, err
+}
+
+// findDecidingFlow returns the logical flow that decided to drop a packet, and its cookie. That is the last of matched,
+// except that from OVN 23.06 on an ACL only sets a register in an "eval" stage. An "action" stage then drops the packet,
+// with a flow whose priority is below aclPriorityOffset if no ACL has decided, and a "sample" stage may lie between them.
+func findDecidingFlow(matched []matchedFlow, lookUp func(matchedFlow) (logicalFlow, error)) (deciding logicalFlow, cookie uint32, err error) {
+	last := matched[len(matched)-1]
+	if deciding, err = lookUp(last); err != nil || !strings.HasSuffix(deciding.getStage(), "_action") || last.priority < aclPriorityOffset {
+		return deciding, last.cookie, err
+	}
+	for _, earlier := range slices.Backward(matched[:len(matched)-1]) {
+		if earlier.priority < aclPriorityOffset {
+			continue
+		}
+		if deciding, err = lookUp(earlier); err != nil || !strings.HasSuffix(deciding.getStage(), "_sample") {
+			return deciding, earlier.cookie, err
+		}
+	}
+	return logicalFlow{}, 0, nil
 }
 
 // parseTrace returns the flows with a cookie that the packet matched, and whether its last pass has no action.
@@ -120,21 +141,20 @@ func parseTrace(trace string) (matched []matchedFlow, isDropped bool) {
 
 var commitPattern = regexp.MustCompile(`^ct\(commit,[^()]*(\([^()]*\)[^()]*)*\)(,drop)?$`)
 
-// describeDrop returns nil unless the stage of last, the flow that dropped a packet, is a reason.
-func describeDrop(last logicalFlow) *agent.Drop {
-	stage, hint := last.ExternalIDs["stage-name"], last.ExternalIDs["stage-hint"]
-	direction, isACL := map[string]string{"ls_in_acl": "from-lport", "ls_in_acl_after_lb": "from-lport", "ls_out_acl": "to-lport"}[stage]
+// describeDrop returns nil unless the stage of deciding, the flow that dropped a packet, is a reason.
+func describeDrop(deciding logicalFlow) *agent.Drop {
+	stage, hint := deciding.getStage(), deciding.ExternalIDs["stage-hint"]
+	direction, isACL := map[string]string{"ls_in_acl": "from-lport", "ls_in_acl_after_lb": "from-lport", "ls_out_acl": "to-lport"}[strings.TrimSuffix(stage, "_eval")]
 	switch {
 	case isACL && hint != "":
-		// northd adds 1,000 to the priority of an ACL, and conditions on its own registers to the match.
-		const priorityOffset = 1000
-		match := last.Match
+		// northd adds conditions on its own registers to the match of an ACL.
+		match := deciding.Match
 		if _, own, found := strings.Cut(match, " && ("); found && strings.HasPrefix(match, "reg") {
 			match = strings.TrimSuffix(own, ")")
 		}
 		return &agent.Drop{
 			Reason: pb.DropReason_acl_deny, RuleID: hint, RuleGroup: "OVN " + direction,
-			RuleText: fmt.Sprintf("%s %d (%s) drop", direction, last.Priority-priorityOffset, match),
+			RuleText: fmt.Sprintf("%s %d (%s) drop", direction, deciding.Priority-aclPriorityOffset, match),
 		}
 	case strings.HasSuffix(stage, "_port_sec"):
 		return &agent.Drop{Reason: pb.DropReason_spoof_check}

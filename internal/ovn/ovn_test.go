@@ -177,6 +177,36 @@ func TestParseTrace(t *testing.T) {
 	}
 }
 
+func TestDecidingFlowNamesTheACL(t *testing.T) {
+	makeFlow := func(stage string, priority int, hint string) logicalFlow {
+		return logicalFlow{Priority: priority, Match: "reg8[30..31] == 0 && reg0[9] == 1 && (udp)", ExternalIDs: stringMap{"stage-name": stage, "stage-hint": hint}}
+	}
+	acl, action := makeFlow("ls_out_acl_eval", 2001, "acl"), makeFlow("ls_out_acl_action", 1000, "")
+	const ruleText = "to-lport 1001 (udp) drop"
+	for name, test := range map[string]struct {
+		flows        []logicalFlow
+		expectedText string
+	}{
+		"OVN 23.03":          {[]logicalFlow{makeFlow("ls_out_acl", 2001, "acl")}, ruleText},
+		"OVN 23.06":          {[]logicalFlow{acl, action}, ruleText},
+		"not sampled":        {[]logicalFlow{acl, makeFlow("ls_out_acl_sample", 0, ""), action}, ruleText},
+		"sampled":            {[]logicalFlow{acl, makeFlow("ls_out_acl_sample", 1100, "acl"), action}, ruleText},
+		"the default action": {[]logicalFlow{acl, makeFlow("ls_out_acl_action", 0, "")}, ""},
+		"an invalid packet":  {[]logicalFlow{acl, makeFlow("ls_out_acl_eval", 65532, ""), action}, ""},
+		"no earlier flow":    {[]logicalFlow{action}, ""},
+	} {
+		var matched []matchedFlow
+		for index, listed := range test.flows {
+			matched = append(matched, matchedFlow{listed.Priority, uint32(index)})
+		}
+		deciding, cookie, err := findDecidingFlow(matched, func(matched matchedFlow) (logicalFlow, error) { return test.flows[matched.cookie], nil })
+		drop := describeDrop(deciding)
+		if err != nil || (drop == nil) != (test.expectedText == "") || drop != nil && (drop.RuleText != test.expectedText || cookie != 0) {
+			t.Errorf("%s: the drop is %+v by flow %d (error %v), expected %q by the first", name, drop, cookie, err, test.expectedText)
+		}
+	}
+}
+
 func TestFormatFlow(t *testing.T) {
 	packet := &Packet{
 		Peer: netip.MustParseAddr("192.0.2.1"), FirstOption: [8]byte{1, 2, 0x80, 1, 0, 1, 0, 2}, HardwareAddresses: [12]byte{5: 2, 11: 1}, Lifetime: 64, ICMPType: [2]byte{128},

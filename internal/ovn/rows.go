@@ -141,6 +141,8 @@ func (datapathBinding) getTable() string { return "Datapath_Binding" }
 func (portBinding) getTable() string     { return "Port_Binding" }
 func (logicalFlow) getTable() string     { return "Logical_Flow" }
 
+func (f logicalFlow) getStage() string { return f.ExternalIDs["stage-name"] }
+
 // getNIC returns the VM and the NIC of a logical port. The inventory and the agent must agree on them.
 func (b *portBinding) getNIC() (vm, nic string) {
 	if vm, nic, found := strings.Cut(b.ExternalIDs["hoptrace-port"], "/"); found {

@@ -13,7 +13,7 @@ import (
 // kernelLayout is what the programs need to know of the running kernel's types.
 type kernelLayout struct {
 	// These are offsets in struct sk_buff.
-	socketMark, device, length, pagedLength, head, data, tail, end, networkHeader, connection int
+	socketMark, device, length, pagedLength, head, data, tail, end, networkHeader, connection, inputIndex int
 	// These are offsets in struct skb_shared_info, net_device and net.
 	segmentationSize, deviceIndex, deviceState, deviceNamespace, namespaceCookie int
 	// reasonNames and subsystemNames are the enumerators of drop reasons without their prefixes. Their numbers change
@@ -42,8 +42,9 @@ func loadKernelLayout() (*kernelLayout, error) {
 		socketMark: findOffset("sk_buff", "mark"), device: findOffset("sk_buff", "dev"), length: findOffset("sk_buff", "len"),
 		pagedLength: findOffset("sk_buff", "data_len"), head: findOffset("sk_buff", "head"), data: findOffset("sk_buff", "data"),
 		tail: findOffset("sk_buff", "tail"), end: findOffset("sk_buff", "end"), networkHeader: findOffset("sk_buff", "network_header"),
-		connection: findOffset("sk_buff", "_nfct"), segmentationSize: findOffset("skb_shared_info", "gso_size"),
-		deviceIndex: findOffset("net_device", "ifindex"), deviceNamespace: findOffset("net_device", "nd_net"),
+		connection: findOffset("sk_buff", "_nfct"), inputIndex: findOffset("sk_buff", "skb_iif"),
+		segmentationSize: findOffset("skb_shared_info", "gso_size"),
+		deviceIndex:      findOffset("net_device", "ifindex"), deviceNamespace: findOffset("net_device", "nd_net"),
 		deviceState: findOffset("net_device", "state"), namespaceCookie: findOffset("net", "net_cookie"),
 		reasonNames:    listEnumerators(types, "skb_drop_reason", "SKB_DROP_REASON_"),
 		subsystemNames: listEnumerators(types, "skb_drop_reason_subsys", "SKB_DROP_REASON_SUBSYS_"),

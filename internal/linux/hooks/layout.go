@@ -128,7 +128,10 @@ type Event struct {
 	ConnectionState uint8
 	// HasNoCarrier is 1 if the link of the interface at which the packet was dropped is down.
 	HasNoCarrier uint8
-	_            [4]byte
+	// WasReinjected is 1 for a dropped packet that no interface has received. Open vSwitch builds one after an upcall,
+	// without the connection of the original.
+	WasReinjected uint8
+	_             [3]byte
 }
 
 // slot holds the mark of a packet while it is in the switch. The packet carries the slot's index in skb->mark.

@@ -150,6 +150,7 @@ func (a assembler) reportMarkedDrop() {
 		})
 		connection := getBufferField[uint64](a.kernel.connection)
 		a.If(connection.IsNot(0), func() { a.Set(event.Field("ConnectionState"), connection.Mask(7).Plus(1)) })
+		a.If(getBufferField[uint32](a.kernel.inputIndex).Is(0), func() { a.Set(event.Field("WasReinjected"), bpf.Constant(1)) })
 		a.Set(event.Field("InterfaceIndex"), bpf.At[uint32](device, a.kernel.deviceIndex))
 		const noCarrierBit = 2 // __LINK_STATE_NOCARRIER
 		a.Set(event.Field("HasNoCarrier"), bpf.At[uint64](device, a.kernel.deviceState).ShiftRight(noCarrierBit).Mask(1))

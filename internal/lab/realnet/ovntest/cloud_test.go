@@ -39,7 +39,7 @@ type cloud struct {
 	hosts  [2]*node
 	guests [2]*netns.Namespace
 	// controllers are the processes of ovn-controller.
-	controllers [2]*netns.Process
+	controllers, agents [2]*netns.Process
 }
 
 func (n *node) getPath(name string) string { return filepath.Join(n.directory, name) }
@@ -167,8 +167,32 @@ func (c *cloud) startHost(index int) {
 	c.startController(index)
 	c.configureOVN(fmt.Sprintf("--may-exist ls-add blue -- lsp-add blue vm%[1]d -- lsp-set-addresses vm%[1]d '%[2]s' -- lsp-set-port-security vm%[1]d '%[2]s'",
 		number, fmt.Sprintf("02:00:00:00:00:0%[1]d 10.0.0.%[1]d fd00::%[1]d", number)))
-	c.start(host, "agent", fmt.Sprintf("hoptrace agent linux --ovn --run-directory DIR --underlay-interface eth0 --switch-id %s --certificate-directory %s "+
-		"--listen-address 192.0.2.%d:7444", host.name, c.hosts[0].getPath("certificates-"+host.name), number))
+	c.startAgent(index)
+}
+
+func (c *cloud) startAgent(index int) {
+	host := c.hosts[index]
+	c.agents[index] = c.start(host, "agent", fmt.Sprintf("hoptrace agent linux --ovn --run-directory DIR --underlay-interface eth0 --switch-id %s "+
+		"--certificate-directory %s --listen-address :7444", host.name, c.hosts[0].getPath("certificates-"+host.name)))
+}
+
+// moveTunnelsToIPv6 gives host number N the tunnel address 2001:db8::N.
+func (c *cloud) moveTunnelsToIPv6() {
+	for index, host := range c.hosts {
+		requireSuccess(c, host.SetParameter("ipv6/conf/eth0/disable_ipv6", "0"), host.RunIP(fmt.Sprintf("address add 2001:db8::%d/64 dev eth0 nodad", index+1)))
+		c.run(host, fmt.Sprintf("ovs-vsctl --timeout=180 set open . external_ids:ovn-encap-ip=2001:db8::%d", index+1))
+	}
+	for index, host := range c.hosts {
+		c.waitForOutput(host, "ovs-vsctl show", fmt.Sprintf(`remote_ip="2001:db8::%d"`, 2-index))
+	}
+}
+
+func (c *cloud) waitForForwarding() {
+	c.Helper()
+	c.waitUntil("vm1 reaches vm2", func() error {
+		_, err := c.guests[0].Run(nil, "ping", "-c", "1", "-W", "1", "10.0.0.2")
+		return err
+	})
 }
 
 func (c *cloud) startHoptrace() {

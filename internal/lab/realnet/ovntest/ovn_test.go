@@ -91,6 +91,11 @@ var tracedFlows = map[string]tracedFlow{
 		network: "udp", source: "10.0.0.1:4006", destination: "10.0.9.9:53", deniedAt: "hv2", aclPriority: "1003", reason: pb.DropReason_acl_deny,
 		ruleText: `to-lport 1003 (ip4.dst == 10.0.0.2 && udp.dst == 7003) drop`,
 	},
+	// The match needs a conjunction of OpenFlow flows.
+	"denied by a port group": {
+		network: "udp", source: "10.0.0.1:4009", destination: "10.0.0.2:7005", deniedAt: "hv2", aclPriority: "1005", reason: pb.DropReason_acl_deny,
+		ruleText: `to-lport 1005 (outport == @servers && ip4.src == $clients && udp.dst == {7005, 7010}) drop`,
+	},
 	// The kernel gives the packet to ovn-controller, and reports no drop.
 	"denied and logged": {network: "udp", source: "10.0.0.1:4008", destination: "10.0.0.2:7004", deniedAt: "hv2"},
 	"spoofed":           {network: "udp", source: "10.0.0.77:4007", destination: "10.0.0.2:7000", deniedAt: "hv1", reason: pb.DropReason_spoof_check},
@@ -104,11 +109,10 @@ func traceAcrossOVN(t *testing.T) {
 		`-- acl-add blue to-lport 1001 'outport == "vm2" && udp.dst == 7001' drop ` +
 		"-- acl-add blue from-lport 1002 'ip6 && udp.dst == 7002' drop " +
 		"-- acl-add blue to-lport 1003 'ip4.dst == 10.0.0.2 && udp.dst == 7003' drop " +
+		"-- create address_set name=clients addresses=10.0.0.1,10.0.0.9 -- pg-add servers vm2 " +
+		"-- --type=port-group acl-add servers to-lport 1005 'outport == @servers && ip4.src == $clients && udp.dst == {7005, 7010}' drop " +
 		"-- --log acl-add blue to-lport 1004 'udp.dst == 7004' drop")
-	c.waitUntil("vm1 reaches vm2", func() error {
-		_, err := c.guests[0].Run(nil, "ping", "-c", "1", "-W", "1", "10.0.0.2")
-		return err
-	})
+	c.waitForForwarding()
 	c.configureOVN("--wait=hv sync")
 	requireSuccess(t, c.guests[0].RunIP("route add 10.0.9.9 via 10.0.0.2", "address add 10.0.0.77/24 dev eth0", "neighbor replace 10.0.0.2 lladdr 02:00:00:00:00:02 dev eth0"))
 	c.waitForOutput(central, "hoptrace inventory import-ovn unix:DIR/sb.sock", "2 switches, 1 network, 2 VMs")
@@ -132,6 +136,7 @@ func traceAcrossOVN(t *testing.T) {
 		})
 	}
 	requireSuccess(t, traces.Wait())
+	c.checkProbeRefusal()
 	capture.Kill()
 	c.checkMarkedHeaders(c.hosts[1].getPath("underlay.pcap"))
 
@@ -141,6 +146,30 @@ func traceAcrossOVN(t *testing.T) {
 	c.configureOVN("--wait=hv set logical_switch_port vm1 external_ids:hoptrace-port=client/ens3")
 	c.waitForOutput(central, "hoptrace inventory get client", "ens3")
 	c.checkTrace("denied after a restart of ovn-controller and a change of name", "client/ens3", tracedFlows["denied at the receiver"])
+
+	// Before Linux 6.6 the programs of a killed agent stay attached until the next one replaces them.
+	c.agents[1].Kill()
+	requireSuccess(t, os.Remove(c.hosts[1].getPath("agent.out")))
+	c.moveTunnelsToIPv6()
+	c.waitForForwarding()
+	c.startAgent(1)
+	c.waitForOutput(c.hosts[1], "cat DIR/agent.out", "serving collectors")
+	c.waitForOutput(central, "hoptrace inventory export", "[2001:db8::2]:7444")
+	for _, name := range []string{"healthy", "denied at the receiver"} {
+		traces.Go(func() error {
+			c.checkTrace(name+", with a new agent and an IPv6 underlay", "client/ens3", tracedFlows[name])
+			return nil
+		})
+	}
+	requireSuccess(t, traces.Wait())
+}
+
+func (c *cloud) checkProbeRefusal() {
+	// The exit status tells the outcome, which the output has too.
+	output, _ := c.hosts[0].runCommand("hoptrace trace --vm vm1/eth0 --probe --deadline 150s --retry-timeout 150s --flow 'udp 10.0.0.1:4100 -> 10.0.0.2:7000'")
+	if c.Logf("a trace with probes:\n%s", output); !strings.Contains(output, "cannot send probes") {
+		c.Error("expected a refusal that says why")
+	}
 }
 
 // startServers echoes TCP and UDP on port 7000 of vm2.
