@@ -80,6 +80,10 @@ func parseIdempotency(submitter string, request *pb.CreateTraceRequest) (store.I
 	return idempotency, err
 }
 
+func (c *Controller) refuseSubmission(caller auth.Identity, cause error, minRetryDelay time.Duration) error {
+	return newOverloadError(cause, c.retries.scheduleRetry(time.Now(), caller.Name, minRetryDelay))
+}
+
 // submitTrace returns a *connect.Error if it refuses the request.
 func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idempotency store.Idempotency, sent *pb.TraceRequest) (*pb.Trace, error) {
 	limits := c.config.Limits
@@ -88,17 +92,17 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	if err := c.checkQuota(0); err != nil {
-		return nil, err
+		return nil, c.refuseSubmission(caller, err, quotaRetryDelay)
 	}
 	if err := c.archive.CheckSpace(); err != nil {
 		return nil, newOverloadError(err, diskRetryDelay)
 	}
 	admissionLimits := store.AdmissionLimits{TotalCount: limits.MaxRunningTraces, TenantCount: limits.MaxRunningTracesPerTenant}
 	if err := c.running.CheckTotal(caller.Name, admissionLimits); err != nil {
-		return nil, newOverloadError(err, admissionRetryDelay)
+		return nil, c.refuseSubmission(caller, err, admissionRetryDelay)
 	}
 	if err := c.submissions.acquire(caller.Name); err != nil {
-		return nil, newOverloadError(err, submissionRetryDelay)
+		return nil, c.refuseSubmission(caller, err, submissionRetryDelay)
 	}
 	defer func(startTime time.Time) { c.submissions.release(caller.Name, time.Since(startTime)) }(time.Now())
 	resolve := func(readInventory func(context.Context) (*store.Inventory, error)) (store.NewTrace, error) {
@@ -127,7 +131,7 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 	}
 	err = c.running.Admit(ctx, reserved.Tag, store.TraceOwner{Tenant: submission.Tenant, Submitter: caller.Name}, admissionLimits)
 	if _, atLimit := errors.AsType[*store.AdmissionError](err); atLimit {
-		return nil, newOverloadError(err, admissionRetryDelay)
+		return nil, c.refuseSubmission(caller, err, admissionRetryDelay)
 	}
 	if err != nil {
 		return nil, err
@@ -136,6 +140,7 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 	trace, created, err := c.archive.CreateTrace(ctx, reserved, submission)
 	if created {
 		c.metrics.createdTraces.Inc()
+		c.retries.noteAcceptance(time.Now())
 	}
 	if !created || trace.GetVerdict() != nil {
 		c.running.Withdraw(reserved.Tag)

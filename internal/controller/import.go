@@ -75,7 +75,7 @@ func (c *Controller) importEntries(ctx context.Context, stream *connect.ClientSt
 		return nil, err
 	}
 	if err := c.checkQuota(buckets.TotalBytes() / compressionRatio); err != nil {
-		return nil, err
+		return nil, newOverloadError(err, quotaRetryDelay)
 	}
 	response, err := c.describeImport(ctx, buckets, counts)
 	if err != nil || isDryRun {

@@ -19,7 +19,7 @@ func (c *Controller) UpdateInventory(
 		return nil, err
 	}
 	if err := c.checkQuota(0); err != nil {
-		return nil, err
+		return nil, newOverloadError(err, quotaRetryDelay)
 	}
 	storeContext, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()

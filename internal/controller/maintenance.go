@@ -33,16 +33,16 @@ func (c *Controller) getUsage() store.Usage {
 	return usage
 }
 
-// checkQuota refuses a write of addedBytes unless the running traces would still have space to finish.
+// checkQuota returns an error for a write of addedBytes unless the running traces would still have space to finish.
 func (c *Controller) checkQuota(addedBytes int64) error {
 	usage := c.getUsage()
 	if usage.OutOfSpace {
-		return newOverloadError(errors.New("the store has exceeded its quota; see in hoptrace status whether the archive has stalled, or raise the quota"), quotaRetryDelay)
+		return errors.New("the store has exceeded its quota; see in hoptrace status whether the archive has stalled, or raise the quota")
 	}
 	neededBytes := addedBytes + int64(c.running.Count())*reservedBytesPerTrace
 	if usage.QuotaBytes > 0 && usage.UsedBytes+neededBytes > usage.QuotaBytes/100*quotaPercent {
-		return newOverloadError(fmt.Errorf("the store is near its quota of %d bytes, with %d used and %d needed; see in hoptrace status whether the archive has stalled, or raise the quota",
-			usage.QuotaBytes, usage.UsedBytes, neededBytes), quotaRetryDelay)
+		return fmt.Errorf("the store is near its quota of %d bytes, with %d used and %d needed; see in hoptrace status whether the archive has stalled, or raise the quota",
+			usage.QuotaBytes, usage.UsedBytes, neededBytes)
 	}
 	return nil
 }
