@@ -15,14 +15,29 @@ import (
 	"github.com/curiocloud/hoptrace/internal/store/layout"
 )
 
-// topologyCache has the decompressed switches and networks of one version of the inventory, as far as they were read.
-// Every submission needs one of each, and a fleet's take a few megabytes.
-type topologyCache struct {
-	writeID uint64
-	buckets [table.TopologyBucketCount]atomic.Pointer[[]byte]
+// maxCachedBytes bounds the cached buckets of VMs and addresses. Those of 100,000 VMs fit.
+const maxCachedBytes = 12 << 20
+
+// bucketCache has the decompressed buckets of one version of the inventory, as far as they were read. Those of switches and
+// networks stay: every submission needs one of each, and a fleet's take a few megabytes.
+type bucketCache struct {
+	writeID     uint64
+	buckets     [table.BucketCount]atomic.Pointer[[]byte]
+	cachedBytes atomic.Int64
 
 	tenantIndexSlot chan struct{} // Guards tenantIndex.
 	tenantIndex     table.TenantIndex
+}
+
+func (c *bucketCache) addBucket(id table.BucketID, bucket []byte) {
+	if id >= table.TopologyBucketCount && c.cachedBytes.Add(int64(cap(bucket))) > maxCachedBytes {
+		c.cachedBytes.Store(0)
+		for index := table.TopologyBucketCount; index < table.BucketCount; index++ {
+			c.buckets[index].Store(nil)
+		}
+		return
+	}
+	c.buckets[id].Store(&bucket)
 }
 
 // bucketSource reads the buckets of one generation at one revision.
@@ -30,7 +45,7 @@ type bucketSource struct {
 	store      *Store
 	generation uint64
 	revision   int64
-	topology   *topologyCache
+	cache      *bucketCache
 }
 
 // ReadBuckets implements table.BucketSource.
@@ -38,8 +53,8 @@ func (b *bucketSource) ReadBuckets(ctx context.Context, ids ...table.BucketID) (
 	buckets := make([][]byte, len(ids))
 	var uncachedIndexes []int
 	for index, id := range ids {
-		if id < table.TopologyBucketCount && b.topology.buckets[id].Load() != nil {
-			buckets[index] = *b.topology.buckets[id].Load()
+		if cached := b.cache.buckets[id].Load(); cached != nil {
+			buckets[index] = *cached
 		} else {
 			uncachedIndexes = append(uncachedIndexes, index)
 		}
@@ -58,9 +73,8 @@ func (b *bucketSource) ReadBuckets(ctx context.Context, ids ...table.BucketID) (
 			if err != nil {
 				return nil, err
 			}
-			if buckets[index] = bucket; ids[index] < table.TopologyBucketCount {
-				b.topology.buckets[ids[index]].Store(&bucket)
-			}
+			buckets[index] = bucket
+			b.cache.addBucket(ids[index], bucket)
 		}
 	}
 	return buckets, nil
@@ -68,19 +82,19 @@ func (b *bucketSource) ReadBuckets(ctx context.Context, ids ...table.BucketID) (
 
 // GetTenantIndex implements table.BucketSource.
 func (b *bucketSource) GetTenantIndex(ctx context.Context) (table.TenantIndex, error) {
-	release, err := kv.AcquireSlot(ctx, b.topology.tenantIndexSlot)
+	release, err := kv.AcquireSlot(ctx, b.cache.tenantIndexSlot)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	if b.topology.tenantIndex == nil {
+	if b.cache.tenantIndex == nil {
 		index, err := table.BuildTenantIndex(ctx, b)
 		if err != nil {
 			return nil, fmt.Errorf("read the networks: %w", err)
 		}
-		b.topology.tenantIndex = index
+		b.cache.tenantIndex = index
 	}
-	return b.topology.tenantIndex, nil
+	return b.cache.tenantIndex, nil
 }
 
 // ScanBuckets implements table.BucketSource.

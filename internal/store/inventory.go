@@ -79,12 +79,12 @@ func (s *Store) readHead(ctx context.Context, options ...clientv3.OpOption) (*in
 }
 
 func (s *Store) openInventory(head *inventoryHead) *Inventory {
-	stored, topology := head.stored, s.topology.Load()
-	if topology == nil || topology.writeID != stored.GetWriteId() {
-		topology = &topologyCache{writeID: stored.GetWriteId(), tenantIndexSlot: make(chan struct{}, 1)}
-		s.topology.Store(topology)
+	stored, cache := head.stored, s.buckets.Load()
+	if cache == nil || cache.writeID != stored.GetWriteId() {
+		cache = &bucketCache{writeID: stored.GetWriteId(), tenantIndexSlot: make(chan struct{}, 1)}
+		s.buckets.Store(cache)
 	}
-	source := &bucketSource{store: s, generation: stored.GetGeneration(), revision: head.revision, topology: topology}
+	source := &bucketSource{store: s, generation: stored.GetGeneration(), revision: head.revision, cache: cache}
 	return &Inventory{
 		View: table.NewView(source), source: source, head: stored, headModRevision: head.modRevision,
 		Counts: table.Counts{

@@ -50,7 +50,7 @@ type Store struct {
 	barrier  barrier
 	tags     tagAllocator
 	switches switchDirectory
-	topology atomic.Pointer[topologyCache]
+	buckets  atomic.Pointer[bucketCache]
 	// recentHead is valid until inventoryChangeCount grows, as it does with each change that s makes or sees.
 	recentHead           atomic.Pointer[inventoryHead]
 	inventoryChangeCount atomic.Int64
