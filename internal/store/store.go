@@ -74,14 +74,14 @@ func Open(ctx context.Context, client *clientv3.Client, options Options) (*Store
 		DB: db, logger: cmp.Or(options.Logger, slog.Default()), cancel: cancel,
 		updateSlot: make(chan struct{}, 1), evidenceSlot: make(chan struct{}, 1),
 	}
-	s.tags.slot, s.barrier.requested = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.tags.slot, s.tags.prefetchRequests, s.barrier.requested = make(chan struct{}, 1), make(chan mark.Tag, 1), make(chan struct{}, 1)
 	s.batcher.db, s.batcher.changed = db, make(chan struct{}, 1)
 	s.replica.store, s.replica.progressRequests, s.replica.changed = s, make(chan struct{}, 1), make(chan struct{})
 	if err := s.loadSwitches(ctx); err != nil && !errors.Is(err, ErrRestoreIncomplete) {
 		s.Close()
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
-	for _, run := range []func(context.Context){s.followSwitches, s.replica.run, s.batcher.run, s.runBarrier, s.runCheckpoints} {
+	for _, run := range []func(context.Context){s.followSwitches, s.replica.run, s.batcher.run, s.runBarrier, s.runCheckpoints, s.runTagPrefetches} {
 		s.goroutines.Go(func() { run(background) })
 	}
 	return s, nil

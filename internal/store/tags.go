@@ -12,8 +12,13 @@ import (
 	"github.com/curiocloud/hoptrace/mark"
 )
 
-// tagBlockLifetime bounds how far the order of tags differs from the order of submissions.
-const tagBlockLifetime = time.Second
+const (
+	// tagBlockLifetime bounds how far the order of tags differs from the order of submissions.
+	tagBlockLifetime = time.Second
+	// The next block is reserved in the background once 1/tagPrefetchDivisor of a block's tags or lifetime is left, so that
+	// under load no submission waits for a second commit.
+	tagPrefetchDivisor = 4
+)
 
 // ReservedTag is a tag that no other trace has had or will have.
 type ReservedTag struct {
@@ -24,13 +29,22 @@ type ReservedTag struct {
 	base mark.Tag
 }
 
-// tagAllocator hands out a block of tags.
-type tagAllocator struct {
-	slot       chan struct{} // Guards the fields below, also while a block is being reserved.
+// tagBlock is the unused tags of one reservation.
+type tagBlock struct {
 	free       layout.TagRange
 	space      string
 	base       mark.Tag
 	expiryTime time.Time
+}
+
+// tagAllocator hands out a block of tags.
+type tagAllocator struct {
+	// prefetchRequests has the end of a block that is about to run out. It has room for one.
+	prefetchRequests chan mark.Tag
+
+	slot          chan struct{} // Guards the fields below, also while a caller waits for a block.
+	block         tagBlock
+	isPrefetching bool
 }
 
 // ReserveTag returns a tag for CreateTrace.
@@ -40,33 +54,67 @@ func (s *Store) ReserveTag(ctx context.Context) (ReservedTag, error) {
 		return ReservedTag{}, err
 	}
 	defer release()
-	if s.tags.free.Start == s.tags.free.End || time.Now().After(s.tags.expiryTime) {
-		// The put increments the key's version. Unlike a compare-and-swap it cannot conflict, and a repeat only skips tags.
-		response, err := s.Transact(ctx, kv.InteractiveWrite, append([]clientv3.Op{clientv3.OpPut(layout.TagCounterKey, "")}, layout.NewTagRangeReads()...)...)
-		if err != nil {
-			return ReservedTag{}, fmt.Errorf("reserve tags: %w", err)
-		}
-		ranges, err := layout.DecodeTagRanges(response.Responses[1:])
-		if err != nil {
+	block := &s.tags.block
+	if block.free.Start == block.free.End || time.Now().After(block.expiryTime) {
+		if *block, err = s.reserveBlock(ctx); err != nil {
 			return ReservedTag{}, err
 		}
-		end := ranges.GetCurrent().End
-		if end > mark.MaxTag {
-			return ReservedTag{}, fmt.Errorf("the tag counter is %d, above the maximum %d", end, mark.MaxTag)
-		}
-		s.tags.free = layout.TagRange{Start: end - layout.TagBlockSize, End: end}
-		s.tags.space = string(kv.GetValue(response.Responses[1]))
-		s.tags.base = ranges.GetCurrent().Start
-		s.tags.expiryTime = time.Now().Add(tagBlockLifetime)
 	}
-	s.tags.free.Start++
-	return ReservedTag{Tag: s.tags.free.Start - 1, space: s.tags.space, base: s.tags.base}, nil
+	isEnding := block.free.End-block.free.Start <= layout.TagBlockSize/tagPrefetchDivisor || time.Until(block.expiryTime) < tagBlockLifetime/tagPrefetchDivisor
+	if isEnding && !s.tags.isPrefetching {
+		s.tags.isPrefetching = true
+		s.tags.prefetchRequests <- block.free.End
+	}
+	block.free.Start++
+	return ReservedTag{Tag: block.free.Start - 1, space: block.space, base: block.base}, nil
+}
+
+func (s *Store) runTagPrefetches(ctx context.Context) {
+	for {
+		var endingBlockEnd mark.Tag
+		select {
+		case endingBlockEnd = <-s.tags.prefetchRequests:
+		case <-ctx.Done():
+			return
+		}
+		reserveContext, cancel := context.WithTimeout(ctx, tagBlockLifetime)
+		next, reserveErr := s.reserveBlock(reserveContext)
+		cancel()
+		release, err := kv.AcquireSlot(ctx, s.tags.slot)
+		if err != nil {
+			return
+		}
+		if s.tags.isPrefetching = false; reserveErr == nil && s.tags.block.free.End == endingBlockEnd {
+			s.tags.block = next
+		}
+		release()
+	}
+}
+
+func (s *Store) reserveBlock(ctx context.Context) (tagBlock, error) {
+	// The put increments the key's version. Unlike a compare-and-swap it cannot conflict, and a repeat only skips tags.
+	response, err := s.Transact(ctx, kv.InteractiveWrite, append([]clientv3.Op{clientv3.OpPut(layout.TagCounterKey, "")}, layout.NewTagRangeReads()...)...)
+	if err != nil {
+		return tagBlock{}, fmt.Errorf("reserve tags: %w", err)
+	}
+	ranges, err := layout.DecodeTagRanges(response.Responses[1:])
+	if err != nil {
+		return tagBlock{}, err
+	}
+	used := ranges.GetCurrent()
+	if used.End > mark.MaxTag {
+		return tagBlock{}, fmt.Errorf("the tag counter is %d, above the maximum %d", used.End, mark.MaxTag)
+	}
+	return tagBlock{
+		free: layout.TagRange{Start: used.End - layout.TagBlockSize, End: used.End}, space: string(kv.GetValue(response.Responses[1])),
+		base: used.Start, expiryTime: time.Now().Add(tagBlockLifetime),
+	}, nil
 }
 
 // DiscardTagBlock makes the next ReserveTag reserve a new block.
 func (s *Store) DiscardTagBlock(ctx context.Context) {
 	if release, err := kv.AcquireSlot(ctx, s.tags.slot); err == nil {
-		s.tags.free = layout.TagRange{}
+		s.tags.block = tagBlock{}
 		release()
 	}
 }
