@@ -8,7 +8,11 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-const maxDecompressedBytes = 256 << 20
+const (
+	maxDecompressedBytes = 256 << 20
+	// A message of up to maxUncompressedBytes is compressed only with its batch, which is faster and smaller. See journal/trace-log.md.
+	maxUncompressedBytes = 8 << 10
+)
 
 // The constructors fail only on invalid options.
 var (
@@ -62,13 +66,21 @@ func DecodeMessage(data []byte, message proto.Message) error {
 	return nil
 }
 
-// CompressMessage encodes and compresses message.
+// CompressMessage returns a Zstandard frame of the encoding of message.
 func CompressMessage(message proto.Message) ([]byte, error) {
 	encoded, err := proto.Marshal(message)
 	if err != nil {
 		return nil, err
 	}
-	return CompressBatch(encoded), nil
+	if len(encoded) > maxUncompressedBytes {
+		return CompressBatch(encoded), nil
+	}
+	// A frame of one raw block; see RFC 8878, 3.1.1.2.
+	header := zstd.Header{SingleSegment: true, HasFCS: true, FrameContentSize: uint64(len(encoded))}
+	frame, err := header.AppendTo(make([]byte, 0, zstd.HeaderMaxSize+len(encoded)))
+	const lastBlockFlag = 1
+	blockHeader := len(encoded)<<3 | lastBlockFlag
+	return append(append(frame, byte(blockHeader), byte(blockHeader>>8), byte(blockHeader>>16)), encoded...), err
 }
 
 // DecompressMessage is the inverse of CompressMessage.
