@@ -82,7 +82,7 @@ func newEntryPut(encodedBatch []byte) (string, clientv3.Op) {
 // batcher is a paced group commit. A proposal costs each member a disk synchronization and several wake-ups, whatever
 // its size, so under load a process starts one batch each interval. When idle it sends a write at once.
 type batcher struct {
-	db *kv.DB
+	store *Store
 	// changed wakes run when a batch may be due earlier than it has planned.
 	changed chan struct{}
 
@@ -115,7 +115,7 @@ func (b *batcher) commit(ctx context.Context, request *write) (revision int64, e
 		return result.revision, result.err
 	case <-ctx.Done():
 		return 0, kv.WrapContextError(ctx)
-	case <-b.db.Closed():
+	case <-b.store.Closed():
 		return 0, kv.ErrClosed
 	}
 }
@@ -236,12 +236,14 @@ func (b *batcher) sendBatch(ctx context.Context, batch []*write, byteCount int) 
 	key, put := newEntryPut(encoded)
 	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
 	defer cancel()
-	response, err := b.db.Transact(ctx, kv.InteractiveWrite,
+	response, err := b.store.Transact(ctx, kv.InteractiveWrite,
 		clientv3.OpTxn(append(listGuards(batch), kv.CompareAbsent(key)), []clientv3.Op{put}, []clientv3.Op{clientv3.OpGet(key, clientv3.WithCountOnly())}))
 	isStored := false
 	if err == nil {
 		result := response.Responses[0].GetResponseTxn()
 		isStored = result.GetSucceeded() || result.Responses[0].GetResponseRange().GetCount() > 0
+		// Waiting here wakes each caller once, and slows the batches down if this controller falls behind the log.
+		_ = b.store.replica.read(ctx, version{revision: response.Header.Revision}, func(*Snapshot) {}) // The callers wait for it too.
 	}
 	for _, request := range batch {
 		switch {

@@ -75,7 +75,7 @@ func Open(ctx context.Context, client *clientv3.Client, options Options) (*Store
 		updateSlot: make(chan struct{}, 1), evidenceSlot: make(chan struct{}, 1),
 	}
 	s.tags.slot, s.tags.prefetchRequests, s.barrier.requested = make(chan struct{}, 1), make(chan mark.Tag, 1), make(chan struct{}, 1)
-	s.batcher.db, s.batcher.changed = db, make(chan struct{}, 1)
+	s.batcher.store, s.batcher.changed = s, make(chan struct{}, 1)
 	s.replica.store, s.replica.progressRequests, s.replica.changed = s, make(chan struct{}, 1), make(chan struct{})
 	if err := s.loadSwitches(ctx); err != nil && !errors.Is(err, ErrRestoreIncomplete) {
 		s.Close()
