@@ -20,6 +20,8 @@ const (
 	maxSamplerCount = 64
 	// switchMarkBurst is how far the switch's total mark rate may run ahead of Config.MaxMarksPerSecond.
 	switchMarkBurst = 100 * time.Millisecond
+	// A sampler that is stopped before it opens blames the switch only if it has waited for minInstallationWait.
+	minInstallationWait = 3 * time.Second
 )
 
 // sampler marks the packets of one flow at one port.
@@ -56,8 +58,8 @@ type sampler struct {
 	windowStart   time.Duration
 	windowRunning bool
 
-	hasOpened           bool
-	openTime, closeTime time.Duration
+	hasOpened                       bool
+	createTime, openTime, closeTime time.Duration
 	// matchedCount and competingCount are exact for a closed sampler, and matchedCount also for one of probes.
 	matchedCount   uint64
 	competingCount uint32
@@ -229,7 +231,7 @@ func (a *Agent) findOrCreateSampler(t *trace, request *pb.Sampler) *sampler {
 	s := &sampler{
 		id: request.GetSamplerId(), trace: t, portName: request.GetPort(), probe: request.GetProbe(), rateGroup: request.GetRateGroup(),
 		state: pb.SamplerState_sampler_installing, window: time.Duration(request.GetWindow()),
-		leaseEnd: now + clampLease(request.GetLease()), slotTime: now, nextProbeTime: now,
+		createTime: now, leaseEnd: now + clampLease(request.GetLease()), slotTime: now, nextProbeTime: now,
 	}
 	for _, other := range t.samplers {
 		if other.rateGroup == s.rateGroup {
@@ -387,7 +389,7 @@ func (a *Agent) closeSampler(s *sampler, state pb.SamplerState) {
 		// The final state must still say why the sampler never opened.
 		state = pb.SamplerState_sampler_port_removed
 	}
-	if s.state == pb.SamplerState_sampler_installing && state == pb.SamplerState_sampler_stopped {
+	if s.state == pb.SamplerState_sampler_installing && state == pb.SamplerState_sampler_stopped && now-s.createTime >= minInstallationWait {
 		s.errorText = "marking ended before the switch had installed its rules"
 	}
 	s.state = state

@@ -97,6 +97,7 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 		}
 		omittedCount := subtractCounts(passages[len(passages)-1].from.flowCount, passages[0].from.flowCount) + 1 - anchoredCount
 		uncertainCount := omittedCount + max(2*run.noise, run.deficit-anchoredMissingCount) + end.uncertainCount
+		balance.UncertainCount += uint64(max(0, uncertainCount-omittedCount))
 		balance.IsPartial = balance.IsPartial || isUncertain(uncertainCount, enteredCount, missingCount)
 		if scope == pb.CountScope_path_scope {
 			s.addCountChanges(run, anchoredMissingCount, end.enteredCount, missingCount-anchoredMissingCount)

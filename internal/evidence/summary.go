@@ -62,11 +62,15 @@ func (s *summarizer) listPackets(yield func(int, *pb.Grant) bool) {
 	}
 }
 
-// isMarkedUnder reports whether the first hop's record of packetID, if it is held, is of the epoch of grant. A restore can
-// bring back a grant whose IDs had gone to another since the backup.
+// isMarkedUnder reports whether the sampler of grant marked packetID. A restore can bring back a grant whose IDs had gone
+// to another since the backup, and only the first hop's record then tells.
 func (s *summarizer) isMarkedUnder(packetID int, grant *pb.Grant) bool {
 	first := &s.packets[packetID][0]
-	return s.log.traits[first.eventIndex].getHopIndex() != 0 || s.log.epochs[first.epochIndex].ID() == grant.GetEpoch()
+	event, isRestored := s.log.events[first.eventIndex], s.evidence.GetEndCause() == pb.EndCause_restored_from_backup
+	if event.GetHopIndex() != 0 {
+		return !isRestored
+	}
+	return s.log.epochs[first.epochIndex].ID() == grant.GetEpoch() && (!isRestored || event.GetPeer() == s.getOrigin(grant).GetPort())
 }
 
 func (s *summarizer) getOrigin(grant *pb.Grant) *pb.Origin {
@@ -86,14 +90,15 @@ func (l *Log) Seal(evidence *pb.Evidence) *pb.Evidence {
 			usedHashes[step.GetCorruptFlowHash()] = true
 		}
 	}
-	// A hint matters only if packets vanished on a link, or if it logged any.
+	// A hint matters only if packets vanished on a link, or if it logged or sent any.
 	hasVanished := slices.ContainsFunc(sealed.GetTrails(), func(trail *pb.Trail) bool {
 		return slices.ContainsFunc(trail.GetSteps(), func(step *pb.Step) bool { return l.traits[step.GetEventIndex()].carriesMark }) &&
 			(!l.traits[trail.Steps[len(trail.Steps)-1].GetEventIndex()].isDelivery ||
 				slices.ContainsFunc(l.events, func(event *pb.Event) bool { return event.GetFragmentLength() != 0 }))
 	})
 	sealed.Hops = slices.DeleteFunc(sealed.Hops, func(hop *pb.HopEvidence) bool {
-		return hop.GetIsHint() && !hasVanished && !slices.ContainsFunc(l.epochs, func(epoch *Epoch) bool {
+		isSender := slices.ContainsFunc(l.events, func(event *pb.Event) bool { return event.GetPeer() == hop.GetSwitchId() })
+		return hop.GetIsHint() && !hasVanished && !isSender && !slices.ContainsFunc(l.epochs, func(epoch *Epoch) bool {
 			return epoch.facts.GetSwitchId() == hop.GetSwitchId() && len(epoch.held) > 0
 		})
 	})

@@ -26,7 +26,9 @@ type packetGroup struct {
 	// unverifiedCount packets vanished on the link of site before its counters were live. Without them, a link that
 	// loses every packet would read as one that loses most.
 	unverifiedCount uint32
-	isMajor         bool
+	// grantedCount IDs of packetCount were granted, and may never have been used.
+	grantedCount uint32
+	isMajor      bool
 }
 
 // listAllGroups returns the groups of result, largest first. Unproven packets with one reason and one switch form
@@ -53,6 +55,8 @@ func listAllGroups(result *pb.DirectionResult) []packetGroup {
 		}
 		if sender := cause.GetLastSeenSwitchId(); sender != "" {
 			sendersByIndex[index] = append(sendersByIndex[index], sender)
+		} else {
+			group.grantedCount += cause.GetPacketCount()
 		}
 		group.cause.PacketCount, group.cause.LastSeenSwitchId = group.packetCount, listNames(sendersByIndex[index], "switch")
 	}
@@ -60,13 +64,8 @@ func listAllGroups(result *pb.DirectionResult) []packetGroup {
 	return groups
 }
 
-// getSeenCount returns the packets of g that a hop logged. Other IDs were granted, and may never have been used.
-func (g packetGroup) getSeenCount() uint32 {
-	if g.site == nil && g.cause.GetLastSeenSwitchId() == "" {
-		return 0
-	}
-	return g.packetCount
-}
+// getSeenCount returns the packets of g that are known to have been marked.
+func (g packetGroup) getSeenCount() uint32 { return g.packetCount - g.grantedCount }
 
 // compareGroups orders the larger group first, and packets that were seen before IDs that may be unused.
 func compareGroups(left, right packetGroup) int {

@@ -80,6 +80,9 @@ func (w wording) describeReason(cause *pb.Uncertainty) string {
 	case pb.InconclusiveReason_nic_not_found:
 		return hop + " did not have the NIC for the whole sample"
 	case pb.InconclusiveReason_sample_incomplete:
+		if cause.GetDetail() != "" {
+			return "the sample" + prefixIfSet(" from ", cause.GetSwitchId()) + " is incomplete"
+		}
 		return "marking" + prefixIfSet(" at ", cause.GetSwitchId()) + " ended before the sample was complete"
 	case pb.InconclusiveReason_clock_uncertain:
 		return "the clock of " + hop + " could not be related closely enough to its predecessor's"

@@ -10,6 +10,9 @@ import (
 // A watermark that may lie more than watermarkTolerance past the awaited time falls short because of the clocks.
 const watermarkTolerance = int64(100 * time.Millisecond)
 
+// A switch is to blame for a missing report only if it has had minReportWait to send it.
+const minReportWait = int64(6 * time.Second)
+
 // clockUncertain is a fact about the premise that was checked, so all switches share it.
 var clockUncertain = &Fact{Kind: ClockUncertain, Valid: Always}
 
@@ -26,6 +29,22 @@ func (e *Epoch) covers(kind Kind, interval Interval) bool {
 // await returns the result of a premise that a report of h from dueTime on may prove.
 func (h *Hop) await(dueTime int64) Result {
 	return Result{State: Pending, SwitchID: h.GetSwitchId(), DueTime: dueTime, Cause: h.FindCause(Always, Unreachable)}
+}
+
+// ExplainShortWait returns the outage that left the switch of pending too little time for its report, or nil.
+func (s *Set) ExplainShortWait(pending Result) *Fact {
+	outage := s.FindOutage(Always)
+	if outage == nil {
+		return nil
+	}
+	waitStart := outage.Valid.End.Latest()
+	if pending.DueTime < DistantFuture/2 {
+		waitStart = max(waitStart, pending.DueTime)
+	}
+	if s.Evidence.GetCloseTime()-waitStart >= minReportWait {
+		return nil
+	}
+	return outage
 }
 
 // explainEnd returns the result of a premise that needs more of e, which has ended.

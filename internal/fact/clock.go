@@ -1,7 +1,9 @@
 package fact
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -135,4 +137,35 @@ func (i Interval) Extend(added Interval) Interval {
 		}
 	}
 	return i
+}
+
+// EstimateDuration returns the length of i, or 0 if an end is unknown.
+func (i Interval) EstimateDuration() int64 {
+	start, hasStart := i.Start.Estimate()
+	end, hasEnd := i.End.Estimate()
+	if !hasStart || !hasEnd {
+		return 0
+	}
+	return max(0, end-start)
+}
+
+// EstimateOverlap returns how much of i lies in at least one of others.
+func (i Interval) EstimateOverlap(others []Interval) (overlap int64) {
+	start, _ := i.Start.Estimate()
+	end := start + i.EstimateDuration()
+	for _, other := range slices.SortedFunc(slices.Values(others), CompareStarts) {
+		if duration := other.EstimateDuration(); duration > 0 {
+			otherStart, _ := other.Start.Estimate()
+			overlap += max(0, min(end, otherStart+duration)-max(start, otherStart))
+			start = max(start, otherStart+duration)
+		}
+	}
+	return overlap
+}
+
+// CompareStarts orders intervals by the estimates of their starts.
+func CompareStarts(left, right Interval) int {
+	leftStart, _ := left.Start.Estimate()
+	rightStart, _ := right.Start.Estimate()
+	return cmp.Compare(leftStart, rightStart)
 }

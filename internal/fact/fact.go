@@ -60,6 +60,8 @@ const (
 	PortMissing
 	// CannotMark: the switch only logs packets.
 	CannotMark
+	// MarkingPaused: the origin could mark no packet for much of the sample's period.
+	MarkingPaused
 	// TracerDown: no collector served the trace. It has no switch.
 	TracerDown
 )

@@ -11,6 +11,9 @@ import (
 // MaxStallDuration is the time in all for which a stalled hop only delays packets, unless its NIC discards some.
 const MaxStallDuration = int64(5 * time.Second)
 
+// MinStallDuration is the shortest stall that an agent reports.
+const MinStallDuration = int64(time.Second)
+
 // IsClosed reports whether a sampler in state never marks again in its epoch.
 func IsClosed(state pb.SamplerState) bool { return state >= pb.SamplerState_sampler_cap_reached }
 
@@ -45,6 +48,13 @@ type Sampling struct {
 	Final                               *pb.SamplerStatus
 	MatchedCount                        uint64
 	DisplacedCount, CompetingTraceCount uint32
+	// WindowUsed is the time in which the samplers could mark, and ReportedMarkCount the marks that they made in it.
+	WindowUsed        int64
+	ReportedMarkCount uint32
+	// PacketRate is the packets that matched in a nanosecond, in the epochs whose times are known. It is 0 without one.
+	PacketRate float64
+	// HasFinalWatermark is set if a watermark follows the end of marking.
+	HasFinalWatermark bool
 	// Open is from the first time at which a sampler saw the port's packets until the last. Unknown ends are distant.
 	Open Interval
 }
@@ -54,8 +64,15 @@ func (s *Set) GetSampling(originIndex int) Sampling {
 	origin := s.Evidence.Origins[originIndex]
 	sampling := Sampling{Origin: origin, Hop: s.GetHop(origin.GetSwitchId()), Open: Always}
 	var completed *pb.SamplerStatus
+	var timedCount uint64
+	var timedDuration int64
 	for _, epoch := range sampling.Hop.Epochs {
 		sampler := FindSampler(epoch.GetWatermark().GetSamplers(), originIndex)
+		sampling.HasFinalWatermark = sampling.HasFinalWatermark || IsClosed(sampler.GetState())
+		if sampler != nil && sampler.OpenTime != nil {
+			timedCount += sampler.GetMatchedCount()
+			timedDuration += cmp.Or(sampler.GetCloseTime(), epoch.Watermark.GetTime()) - sampler.GetOpenTime()
+		}
 		if !epoch.HasEnded() {
 			if latest := FindSampler(epoch.Hop.GetSamplers(), originIndex); latest != nil && !IsClosed(sampler.GetState()) {
 				sampler = latest
@@ -69,6 +86,8 @@ func (s *Set) GetSampling(originIndex int) Sampling {
 			completed = sampler
 		}
 		sampling.MatchedCount += sampler.GetMatchedCount()
+		sampling.WindowUsed += sampler.GetWindowUsed()
+		sampling.ReportedMarkCount += sampler.GetMarkedCount()
 		sampling.DisplacedCount += sampler.GetDisplacedCount()
 		sampling.CompetingTraceCount = max(sampling.CompetingTraceCount, sampler.GetCompetingTraceCount())
 		if start := epoch.NewTime(sampler.GetOpenTime()); sampler.OpenTime != nil && (sampling.Open.Start == Always.Start || start.Precedes(sampling.Open.Start)) {
@@ -79,7 +98,7 @@ func (s *Set) GetSampling(originIndex int) Sampling {
 			sampling.Open.End = end
 		}
 	}
-	sampling.Final = cmp.Or(completed, sampling.Final)
+	sampling.Final, sampling.PacketRate = cmp.Or(completed, sampling.Final), float64(timedCount)/float64(max(1, timedDuration))
 	return sampling
 }
 
@@ -117,10 +136,20 @@ func (s *Set) CheckSampling(sampling *Sampling) Result {
 	if cause := cmp.Or(s.FindOutage(Always), h.FindCause(Always, Stalled, Restarted)); cause != nil || sampling.HasOpened() {
 		return h.Fail(cause)
 	}
-	if final.GetState() == pb.SamplerState_sampler_installing || final.GetError() != "" || h.GetState() == pb.ArmState_arming {
+	if final.GetState() == pb.SamplerState_sampler_installing || final.GetError() != "" || (final == nil && h.GetState() == pb.ArmState_arming) {
 		return h.Fail(&Fact{Kind: Unarmed, SwitchID: h.GetSwitchId(), Valid: Always, Detail: final.GetError()})
 	}
 	return h.Fail(nil)
+}
+
+// CheckSamplerReported checks that the switch has reported the end of the origin's sampler.
+func (s *Set) CheckSamplerReported(sampling *Sampling) Result {
+	if IsClosed(sampling.Final.GetState()) {
+		return Result{}
+	}
+	result := sampling.Hop.await(DistantPast)
+	result.Cause = cmp.Or(result.Cause, sampling.Hop.FindCause(Always, Restarted))
+	return result
 }
 
 // CheckUninterrupted checks that no outage or restart has left packets out of the matched count of the origin.
@@ -139,6 +168,11 @@ func (s *Set) CheckUninterrupted(sampling *Sampling) Result {
 	}
 	if restart := h.FindCause(Always, Restarted); restart != nil && len(h.Epochs) == 1 {
 		return h.Fail(restart)
+	}
+	// The reports of an earlier agent, which may have matched packets, may all have been lost.
+	if current := h.FindCurrentEpoch(); sampling.GetDirection() == pb.Direction_forward && len(h.Epochs) == 1 && current != nil && !s.IsReleasedFormat() &&
+		current.Clock.Earliest(current.GetAgentStartTime()) > s.Evidence.GetSubmitTime() {
+		return h.Fail(&Fact{Kind: Restarted, SwitchID: h.GetSwitchId(), Epoch: current, Valid: Interval{Always.Start, current.NewTime(current.GetArmedSince())}})
 	}
 	return Result{}
 }

@@ -94,6 +94,9 @@ func (s *Set) addGrantedEpoch(grant *pb.Grant) {
 // IsReleasedFormat reports whether the evidence lacks the premises that FormatVersion added.
 func (s *Set) IsReleasedFormat() bool { return s.Evidence.GetFormatVersion() == ReleasedFormatVersion }
 
+// IsRestored reports whether the grants are those of a backup. Their IDs may have gone to other samplers since.
+func (s *Set) IsRestored() bool { return s.Evidence.GetEndCause() == pb.EndCause_restored_from_backup }
+
 // FindOutage returns the last TracerDown fact that may overlap interval, or nil.
 func (s *Set) FindOutage(interval Interval) *Fact {
 	for _, outage := range slices.Backward(s.outages) {

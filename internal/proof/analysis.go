@@ -65,8 +65,12 @@ func Analyze(evidence *pb.Evidence) *Analysis {
 		if len(sample.Origins) > 0 {
 			a.addGroups(&sample)
 			a.Samples = append(a.Samples, sample)
-			a.replaceProvisionalPackets(&a.Samples[len(a.Samples)-1])
-			a.concludeDirection(&a.Samples[len(a.Samples)-1])
+			added := &a.Samples[len(a.Samples)-1]
+			if !a.IsRestored() {
+				a.replaceProvisionalPackets(added)
+				a.startSampleAtArming(added)
+			}
+			a.concludeDirection(added)
 		}
 	}
 	return a
@@ -92,7 +96,7 @@ func (a *Analysis) addGroups(sample *Sample) {
 	a.addUnrecordedIDs(sample, recorded)
 	for index := range sample.Groups {
 		group := &sample.Groups[index]
-		if fact.IsPathSearch(fact.FindGrant(a.Evidence.GetGrants(), group.PacketIDs.First())) && a.mayHaveMetUnarmedHop(group) {
+		if fact.IsPathSearch(fact.FindGrant(a.Evidence.GetGrants(), group.PacketIDs.First())) && a.mayHaveMetUnarmedHop(group) && !a.IsRestored() {
 			group.State = pb.Fate_discovery
 		}
 		if !group.MayBeUnused {

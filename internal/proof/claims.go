@@ -27,8 +27,8 @@ var (
 var (
 	// noLoss: the flow lost nothing in the period of the sample.
 	noLoss = []premise[directionQuestion]{
-		everyPacketDelivered, samplingComplete, originsNotStalled, sampleNotEmpty, noCountedLoss, pathNotStalled,
-		pathUninterrupted, thinSampleCounted, repliesWatched,
+		everyPacketDelivered, samplingComplete, originsNotStalled, sampleNotEmpty, noCountedLoss,
+		sampleRepresentative, thinSampleCounted, repliesWatched,
 	}
 
 	// noTraffic: no packet of the flow was sent in the window.

@@ -53,6 +53,7 @@ var reasonsByCause = map[fact.Kind]pb.InconclusiveReason{
 	fact.CountedLoss:    pb.InconclusiveReason_unsampled_loss,
 	fact.PortMissing:    pb.InconclusiveReason_nic_not_found,
 	fact.CannotMark:     pb.InconclusiveReason_sample_incomplete,
+	fact.MarkingPaused:  pb.InconclusiveReason_sample_incomplete,
 	fact.TracerDown:     pb.InconclusiveReason_tracer_unavailable,
 }
 

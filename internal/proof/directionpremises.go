@@ -3,21 +3,18 @@ package proof
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// Counts cover a sample if they include all but one in uncountedDivisor of the packets that matched.
-const uncountedDivisor = 100
+// MinReplyWatchDuration is for how long the first hop of the replies must watch for them.
+const MinReplyWatchDuration = time.Second
 
-// MinSampleCount is the number of packets in which a site that takes 10% shows with 99.9% probability.
-const MinSampleCount = 66
-
-// Loss in the first and the last interval between marks may be put down to overtaking. With minCountedMarkCount marks,
-// those are about an eighth of the flow.
-const minCountedMarkCount = 16
+// windowTolerance is by how much the windows of a NIC's switches may fall short of the trace's in sum.
+const windowTolerance = int64(100 * time.Millisecond)
 
 // directionQuestion asks whether a direction lost nothing.
 type directionQuestion struct {
@@ -93,8 +90,16 @@ func HasWildcard(selector *pb.Flow) bool {
 	return err != nil || !parsed.IsExact()
 }
 
-var originsNotStalled = premise[directionQuestion]{"OriginsNotStalled", pb.InconclusiveReason_hop_stalled, func(q *directionQuestion) fact.Result {
-	return q.checkOrigins(q.CheckNotStalled)
+var originsNotStalled = premise[directionQuestion]{"OriginsNotStalled", pb.InconclusiveReason_records_incomplete, func(q *directionQuestion) fact.Result {
+	return q.checkOrigins(func(origin *fact.Sampling) fact.Result {
+		result := q.CheckNotStalled(origin)
+		// An origin that has not reported the end of its sampler may have stalled since, if its marks leave time for that.
+		if result.State == fact.Holds && origin.HasOpened() && !fact.IsClosed(origin.Final.GetState()) && !q.IsReleasedFormat() &&
+			q.measurePauses(q.sample).pausedDuration >= fact.MinStallDuration {
+			return q.CheckSamplerReported(origin)
+		}
+		return result
+	})
 }}
 
 var sampleNotEmpty = premise[directionQuestion]{"SampleNotEmpty", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
@@ -106,68 +111,6 @@ var sampleNotEmpty = premise[directionQuestion]{"SampleNotEmpty", pb.Inconclusiv
 
 var noCountedLoss = premise[directionQuestion]{"NoCountedLoss", pb.InconclusiveReason_records_incomplete, func(q *directionQuestion) fact.Result {
 	return q.CheckNoCountedLoss(q.sample.Direction)
-}}
-
-// Marking pauses while a hop is stalled, so the marks fit into its queue and only unmarked packets overflow it.
-var pathNotStalled = premise[directionQuestion]{"PathNotStalled", pb.InconclusiveReason_hop_stalled, func(q *directionQuestion) fact.Result {
-	if q.Evidence.GetMaxLinkLatency() < fact.MaxStallDuration || q.SumCounts(q.sample).GetCoverage() == pb.CountCoverage_counts_complete {
-		return fact.Result{}
-	}
-	for _, group := range q.sample.Groups {
-		for index := 1; index < len(group.Steps); index++ {
-			epoch, leave, arrive := q.GetEpoch(group.Steps[index]), q.GetInterval(group.Steps[index-1]), q.GetInterval(group.Steps[index])
-			bound, watermark := q.Evidence.GetTransitBound(), epoch.GetWatermark()
-			hasWaited := leave.Start.Add(bound).Precedes(arrive.Start) || leave.End.Add(bound).Precedes(arrive.End)
-			if hasWaited && watermark.GetReceiveDropCount() > 0 && leave.Start.Precedes(epoch.NewTime(watermark.GetLastReceiveDropTime())) &&
-				epoch.Hop.FindLinkFact(fact.SlowLink, q.GetEpoch(group.Steps[index-1]).GetSwitchId()) == nil {
-				return epoch.Hop.Fail(nil)
-			}
-		}
-	}
-	return fact.Result{}
-}}
-
-// Marking pauses while a hop restarts or stalls, so only counts can show what the flow lost meanwhile. The restart of a
-// first or last hop ends the counts themselves, and the verdict leaves that time out.
-var pathUninterrupted = premise[directionQuestion]{"PathUninterrupted", pb.InconclusiveReason_hop_restarted, func(q *directionQuestion) fact.Result {
-	counts := q.SumCounts(q.sample)
-	uncountedCount := q.sample.MatchedCount - min(q.sample.MatchedCount, counts.GetEnteredCount())
-	if len(q.Evidence.GetBalances()) == 0 || counts.GetCoverage() == pb.CountCoverage_counts_complete ||
-		uncountedCount < max(fact.MinCountedLoss, q.sample.MatchedCount/uncountedDivisor) {
-		return fact.Result{}
-	}
-	sampled := q.FindSampleInterval(q.sample)
-	for _, group := range q.sample.Groups {
-		for _, step := range group.Steps {
-			hop := q.GetEpoch(step).Hop
-			cause := hop.FindCause(sampled, fact.Stalled)
-			if cause == nil && hop != q.GetEpoch(group.Steps[0]).Hop && hop != q.GetEpoch(group.Steps[len(group.Steps)-1]).Hop {
-				cause = hop.FindCause(sampled, fact.Restarted)
-			}
-			if cause != nil && group.State == pb.Fate_delivered && sampled.Start.Precedes(cause.Valid.End) {
-				return hop.Fail(cause)
-			}
-		}
-	}
-	return fact.Result{}
-}}
-
-// If competing traces took most marks of a small sample, the counts must stand in for them. They begin with the first
-// mark, which may have come late.
-var thinSampleCounted = premise[directionQuestion]{"ThinSampleCounted", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
-	offeredCount := q.sample.MarkedCount
-	for _, origin := range q.sample.Origins {
-		offeredCount += int(origin.DisplacedCount)
-	}
-	minCount := min(MinSampleCount, (min(offeredCount, int(q.Evidence.GetPacketCap()))+1)/2)
-	// The counts of a sparse flow are partial for its last few packets alone. With very few marks, those are most of it.
-	counts := q.sumBalances(q.sample)
-	isCounted := (q.sample.CountPackets(pb.Fate_delivered) >= minCountedMarkCount && 10*counts.GetEnteredCount() >= 9*q.sample.MatchedCount) ||
-		(counts.GetCoverage() == pb.CountCoverage_counts_complete && 2*counts.GetEnteredCount() >= q.sample.MatchedCount)
-	if q.sample.IsThinned() && q.sample.CountPackets(pb.Fate_delivered) < minCount && !isCounted {
-		return q.sample.Origins[0].Hop.Fail(nil)
-	}
-	return fact.Result{}
 }}
 
 // The origin of the replies is added when the last hop reports a delivery. Without it, they have no direction to speak for them.
@@ -185,70 +128,42 @@ var repliesWatched = premise[directionQuestion]{"RepliesWatched", pb.Inconclusiv
 	return fact.Result{}
 }}
 
-// IsThinned reports whether competing traces took marks that the sample did not make up for.
-func (s *Sample) IsThinned() bool {
-	return !s.IsCapUsed && slices.ContainsFunc(s.Origins, func(origin fact.Sampling) bool {
-		return origin.DisplacedCount > 0 && origin.Final.GetState() != pb.SamplerState_sampler_cap_reached
-	})
-}
-
-func (a *Analysis) sumBalances(sample *Sample) *pb.FlowCounts {
-	counts := &pb.FlowCounts{}
-	for _, balance := range a.Evidence.GetBalances() {
-		if balance.GetDirection() == sample.Direction && balance.GetScope() == pb.CountScope_path_scope {
-			AddBalance(counts, balance)
-		}
-	}
-	return counts
-}
-
-// SumCounts returns the flow counts of sample from its first hops to its last.
-func (a *Analysis) SumCounts(sample *Sample) *pb.FlowCounts {
-	counts := a.sumBalances(sample)
-	// After a migration, nothing counts the packets until the NIC's new switch marks one.
-	hasMigrated := slices.ContainsFunc(sample.Origins, func(origin fact.Sampling) bool { return origin.LacksPort() && origin.MatchedCount > 0 })
-	if counts.Coverage == pb.CountCoverage_counts_complete && (hasMigrated || a.OmitsConnections(sample)) {
-		counts.Coverage = pb.CountCoverage_counts_partial
-	}
-	return counts
-}
-
-// OmitsConnections reports whether connections of sample were never marked, and so have no counters.
-func (a *Analysis) OmitsConnections(sample *Sample) bool {
-	// The replies of a connection are watched only from its first marked delivery on.
-	return slices.ContainsFunc(a.Samples[0].Origins, func(origin fact.Sampling) bool { return HasWildcard(origin.GetSelector()) }) &&
-		(sample.Direction == pb.Direction_reply || a.sumBalances(sample).GetEnteredCount() < sample.MatchedCount-sample.MatchedCount/uncountedDivisor)
-}
-
-// AddBalance adds balance to counts.
-func AddBalance(counts *pb.FlowCounts, balance *pb.CountBalance) {
-	if counts.Coverage == pb.CountCoverage_counts_absent {
-		counts.Coverage = pb.CountCoverage_counts_complete
-	}
-	if balance.GetIsPartial() {
-		counts.Coverage = pb.CountCoverage_counts_partial
-	}
-	counts.EnteredCount += balance.GetEnteredCount()
-	counts.MissingCount += balance.GetMissingCount()
-}
-
+// Even an origin whose NIC has moved since may have missed packets.
 var originsUninterrupted = premise[directionQuestion]{"OriginsUninterrupted", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
-	// Even an origin whose NIC has moved since may have missed packets in a stall.
-	for _, origin := range q.sample.Origins {
+	for index := range q.sample.Origins {
+		origin := &q.sample.Origins[index]
 		if stall := origin.Hop.FindCause(origin.Open, fact.Stalled); stall != nil {
 			return origin.Hop.Fail(stall)
 		}
+		if result := q.CheckUninterrupted(origin); result.State != fact.Holds {
+			return result
+		}
 	}
-	return q.checkOrigins(q.CheckUninterrupted)
+	return fact.Result{}
 }}
 
 var windowWatched = premise[directionQuestion]{"WindowWatched", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
 	return q.checkOrigins(func(origin *fact.Sampling) fact.Result {
-		if origin.Final.GetState() == pb.SamplerState_sampler_cap_reached {
-			// Other origins used the cap before the window ended.
-			return origin.Hop.Fail(nil)
+		if result := q.checkWatched(origin); result.State != fact.Holds || q.IsReleasedFormat() {
+			return result
 		}
-		return q.checkWatched(origin)
+		if q.sample.Direction == pb.Direction_reply {
+			if origin.WindowUsed < int64(MinReplyWatchDuration) && origin.Open.EstimateDuration() < int64(MinReplyWatchDuration) {
+				return origin.Hop.Fail(q.FindOutage(fact.Always))
+			}
+			return fact.Result{}
+		}
+		// The switches between which a NIC migrates share the window.
+		var watchedDuration int64
+		for _, other := range q.sample.Origins {
+			if other.Origin == origin.Origin || (other.LacksPort() && other.GetPort() == origin.GetPort()) {
+				watchedDuration += other.WindowUsed
+			}
+		}
+		if watchedDuration < q.Evidence.GetWindow()-windowTolerance {
+			return origin.Hop.Fail(q.FindOutage(fact.Always))
+		}
+		return fact.Result{}
 	})
 }}
 
@@ -259,10 +174,18 @@ var requestsAnswerable = premise[directionQuestion]{"RequestsAnswerable", pb.Inc
 	}
 	for _, group := range q.Samples[0].Groups {
 		if group.State == pb.Fate_delivered && slices.ContainsFunc(q.sample.Origins, func(origin fact.Sampling) bool {
-			return origin.Open.Start == fact.Always.Start || origin.Open.Start.Precedes(q.GetInterval(group.Steps[len(group.Steps)-1]).End)
+			delivered := q.GetInterval(group.Steps[len(group.Steps)-1])
+			return (origin.Open.Start == fact.Always.Start || origin.Open.Start.Precedes(delivered.End)) && origin.Open.MayOverlap(delivered)
 		}) {
 			return fact.Result{}
 		}
 	}
 	return q.sample.Origins[0].Hop.Fail(nil)
 }}
+
+// LeavesOutcomeToForward reports whether replies were watched for and did not come, or cannot be marked: by their first
+// hop, or because the cap has no ID for them.
+func (a *Analysis) LeavesOutcomeToForward(replies *Sample) bool {
+	return replies.MarkedCount == 0 && (a.Evidence.GetPacketCap() < 2 || replies.HasNoTraffic ||
+		replies.Missing.Premise == requestsAnswerable.name || replies.Missing.HasCause(fact.CannotMark))
+}

@@ -30,7 +30,37 @@ func isImplausible(hop *fact.Hop, markTime fact.Time) bool {
 // FindSampleInterval returns the time from the first mark of the sample until marking ended. Without a mark, it starts
 // when a sampler opened.
 func (a *Analysis) FindSampleInterval(sample *Sample) fact.Interval {
-	marked, open := fact.Always, fact.Always
+	marked, open := a.findMarkedInterval(sample), sample.findOpenInterval()
+	if marked == fact.Always {
+		return open
+	}
+	hasUsedIDs, isClosed := true, true
+	for _, origin := range sample.Origins {
+		if origin.MatchedCount > 0 {
+			hasUsedIDs = hasUsedIDs && origin.Final.GetState() == pb.SamplerState_sampler_cap_reached
+			isClosed = isClosed && origin.Final.GetCloseTime() != 0
+		}
+	}
+	// A sampler may learn long after its last mark that it gets no further ID.
+	if !hasUsedIDs && !sample.IsCapUsed {
+		marked = marked.Extend(fact.Interval{Start: marked.Start, End: open.End})
+	}
+	// A mark that only a later hop dates may have waited on its way.
+	if isClosed && open.End.Precedes(marked.End) {
+		marked.End = open.End
+	}
+	if sample.Direction == pb.Direction_reply {
+		// Only a marked packet shows that the replies still have the tuple that their origin watches.
+		if last := a.findMarkedInterval(sample).Extend(a.findRequestInterval(sample)).End; last.Precedes(marked.End) {
+			marked.End = last
+		}
+	}
+	return marked
+}
+
+// findMarkedInterval leaves out the packets that searched for the path, unless sample has no others.
+func (a *Analysis) findMarkedInterval(sample *Sample) fact.Interval {
+	marked, searched := fact.Always, fact.Always
 	for _, group := range sample.Groups {
 		if group.Steps == nil || group.State == pb.Fate_discovery {
 			continue
@@ -40,15 +70,90 @@ func (a *Analysis) FindSampleInterval(sample *Sample) fact.Interval {
 			// The next hop logged the packets long after their marking, or has no clock either.
 			interval.Start = fact.NewCollectorTime(a.Evidence.GetSubmitTime())
 		}
-		marked = marked.Extend(interval)
+		if fact.IsPathSearch(fact.FindGrant(a.Evidence.GetGrants(), group.PacketIDs.First())) {
+			searched = searched.Extend(interval)
+		} else {
+			marked = marked.Extend(interval)
+		}
 	}
-	for _, origin := range sample.Origins {
-		if marked == fact.Always || origin.MatchedCount > 0 {
+	if marked == fact.Always {
+		return searched
+	}
+	return marked
+}
+
+// findRequestInterval returns when forward packets were delivered at the first hops of replies.
+func (a *Analysis) findRequestInterval(replies *Sample) fact.Interval {
+	delivered := fact.Always
+	for _, group := range a.Samples[0].Groups {
+		if group.State != pb.Fate_delivered {
+			continue
+		}
+		if last := group.Steps[len(group.Steps)-1]; slices.ContainsFunc(replies.Origins, func(origin fact.Sampling) bool { return origin.Hop == a.GetEpoch(last).Hop }) {
+			delivered = delivered.Extend(a.GetInterval(last))
+		}
+	}
+	return delivered
+}
+
+// findOpenInterval returns when the samplers that matched packets were open, or all if none did.
+func (s *Sample) findOpenInterval() fact.Interval {
+	open := fact.Always
+	for _, origin := range s.Origins {
+		if s.MatchedCount == 0 || origin.MatchedCount > 0 {
 			open = open.Extend(origin.Open)
 		}
 	}
-	if marked != fact.Always {
-		open.Start = marked.Start
+	return open
+}
+
+// FindRestartInterval returns the time from the last record of a switch before restart until its first after it. Without
+// such records, the submission and the agent's arming stand for them.
+func (a *Analysis) FindRestartInterval(restart *fact.Fact) fact.Interval {
+	epoch := restart.Epoch
+	startTime := epoch.NewTime(epoch.GetAgentStartTime())
+	before := fact.Interval{Start: fact.Always.Start, End: fact.NewCollectorTime(a.Evidence.GetSubmitTime())}
+	for _, records := range a.Evidence.GetTrails() {
+		logged := a.FindMarkInterval(records.GetSteps())
+		if !startTime.Precedes(logged.Start) && slices.ContainsFunc(records.GetSteps(), func(step *pb.Step) bool {
+			return a.GetEpoch(step).Hop == epoch.Hop && a.GetEpoch(step) != epoch
+		}) {
+			before = before.Extend(logged)
+		}
 	}
-	return marked.Extend(open)
+	interval := fact.Interval{Start: before.End, End: epoch.NewTime(max(epoch.GetAgentStartTime(), epoch.GetArmedSince(), epoch.GetFirstRecordTime()))}
+	return interval.Extend(fact.Interval{Start: startTime, End: startTime})
+}
+
+// ListRestartIntervals returns the times around the restarts of hop. They may overlap.
+func (a *Analysis) ListRestartIntervals(hop *fact.Hop) (intervals []fact.Interval) {
+	for restart := range hop.ListFacts(fact.Restarted) {
+		intervals = append(intervals, a.FindRestartInterval(restart))
+	}
+	if intervals == nil {
+		return nil
+	}
+	return append(a.listEarlierRestarts(hop), intervals...)
+}
+
+// listEarlierRestarts returns the times between the marks of consecutive ended epochs of hop. A collector that was not
+// connected to those epochs has no fact about their starts.
+func (a *Analysis) listEarlierRestarts(hop *fact.Hop) (gaps []fact.Interval) {
+	var spans []fact.Interval
+	for _, epoch := range hop.Epochs {
+		span := fact.Always
+		for _, records := range a.Evidence.GetTrails() {
+			if epoch.HasEnded() && slices.ContainsFunc(records.GetSteps(), func(step *pb.Step) bool { return a.GetEpoch(step) == epoch }) {
+				span = span.Extend(a.FindMarkInterval(records.GetSteps()))
+			}
+		}
+		if _, isKnown := span.Start.Estimate(); isKnown {
+			spans = append(spans, span)
+		}
+	}
+	slices.SortFunc(spans, fact.CompareStarts)
+	for index := 1; index < len(spans); index++ {
+		gaps = append(gaps, fact.Interval{Start: spans[index-1].End, End: spans[index].Start})
+	}
+	return gaps
 }

@@ -36,9 +36,10 @@ func Build(analysis *proof.Analysis) *pb.Verdict {
 	for index := range analysis.Samples {
 		result.Directions = append(result.Directions, buildDirection(analysis, &analysis.Samples[index]))
 	}
-	deciding := slices.MaxFunc(result.Directions, func(left, right *pb.DirectionResult) int {
-		return cmp.Compare(rankDirection(left), rankDirection(right))
-	})
+	deciding := result.Directions[0]
+	if replies := result.Directions[len(result.Directions)-1]; rankDirection(replies) > rankDirection(deciding) && !analysis.LeavesOutcomeToForward(&analysis.Samples[1]) {
+		deciding = replies
+	}
 	result.Outcome, result.Reason, result.Direction = deciding.GetOutcome(), deciding.GetCause().GetReason(), deciding.GetDirection()
 	if len(deciding.GetLossSites()) == 0 {
 		return result
@@ -58,17 +59,13 @@ func Build(analysis *proof.Analysis) *pb.Verdict {
 }
 
 // rankDirection orders directions by how much they decide the outcome: the largest loss, then unproven packets or a
-// missing sample, then no loss. Replies that were not seen, or that cannot be marked, decide nothing.
+// missing sample, then no loss.
 func rankDirection(direction *pb.DirectionResult) int {
-	reason := direction.GetCause().GetReason()
 	switch {
 	case len(direction.GetLossSites()) > 0:
 		return math.MaxUint16 + int(countLargestSite(direction))
 	case direction.GetOutcome() == pb.Outcome_no_loss:
 		return 1
-	case direction.GetDirection() == pb.Direction_reply && direction.GetMatchedCount()+uint64(direction.GetUnprovenCount()) == 0 &&
-		(reason == pb.InconclusiveReason_no_traffic || reason == pb.InconclusiveReason_sample_incomplete):
-		return 0
 	}
 	return 2 + int(direction.GetCause().GetPacketCount())
 }
@@ -154,7 +151,7 @@ func decideOutcome(analysis *proof.Analysis, result *pb.DirectionResult, sample 
 	case sample.HasNoTraffic:
 		result.Cause = &pb.Uncertainty{Reason: pb.InconclusiveReason_no_traffic, SwitchId: sample.Origins[len(sample.Origins)-1].GetSwitchId()}
 	default:
-		result.Cause = describeMissing(analysis, &sample.Missing)
+		result.Cause = describeMissing(analysis, sample.Missing)
 	}
 }
 
@@ -201,10 +198,13 @@ func hasReceiverNICDropped(analysis *proof.Analysis, group *proof.Group) bool {
 }
 
 func addUncertainty(analysis *proof.Analysis, result *pb.DirectionResult, group *proof.Group) *pb.Uncertainty {
-	added := describeMissing(analysis, &group.Missing)
+	added := describeMissing(analysis, group.Missing)
 	added.LastSeenSwitchId = group.GetLastSeenSwitchID()
 	if group.MayBeUnused {
 		added.Detail = cmp.Or(added.Detail, "it has not reported which of its granted packet IDs it used")
+	} else if group.Steps == nil {
+		// The first hop has reported that it marked them.
+		added.LastSeenSwitchId = analysis.Evidence.Origins[group.OriginIndex].GetSwitchId()
 	}
 	index := slices.IndexFunc(result.Uncertainties, func(other *pb.Uncertainty) bool {
 		return other.Reason == added.Reason && other.SwitchId == added.SwitchId && other.LastSeenSwitchId == added.LastSeenSwitchId && other.Detail == added.Detail
@@ -217,16 +217,19 @@ func addUncertainty(analysis *proof.Analysis, result *pb.DirectionResult, group 
 }
 
 // describeMissing returns the reason for missing, without a packet count.
-func describeMissing(analysis *proof.Analysis, missing *proof.Missing) *pb.Uncertainty {
-	uncertainty := &pb.Uncertainty{Reason: missing.GetReason(), SwitchId: missing.SwitchID}
-	cause := missing.Cause
-	if cause == nil {
+func describeMissing(analysis *proof.Analysis, missing proof.Missing) *pb.Uncertainty {
+	switch endCause := analysis.Evidence.GetEndCause(); {
+	case missing.Cause != nil:
+	case missing.State == fact.Pending && endCause == pb.EndCause_cancel_requested:
 		// A request to end the trace is why a report was not waited for.
-		if endCause := analysis.Evidence.GetEndCause(); missing.State == fact.Pending && endCause == pb.EndCause_cancel_requested {
-			uncertainty.Reason = pb.InconclusiveReason_cancelled
-		} else if endCause == pb.EndCause_restored_from_backup {
-			uncertainty.Reason = pb.InconclusiveReason_store_restored
-		}
+		return &pb.Uncertainty{Reason: pb.InconclusiveReason_cancelled, SwitchId: missing.SwitchID}
+	case endCause == pb.EndCause_restored_from_backup:
+		return &pb.Uncertainty{Reason: pb.InconclusiveReason_store_restored, SwitchId: missing.SwitchID}
+	case missing.State == fact.Pending:
+		missing.Cause = analysis.ExplainShortWait(missing.Result)
+	}
+	uncertainty, cause := &pb.Uncertainty{Reason: missing.GetReason(), SwitchId: missing.SwitchID}, missing.Cause
+	if cause == nil {
 		return uncertainty
 	}
 	uncertainty.Detail = cause.Detail
@@ -236,7 +239,7 @@ func describeMissing(analysis *proof.Analysis, missing *proof.Missing) *pb.Uncer
 	case fact.CountedLoss:
 		uncertainty.LastSeenSwitchId = cause.PeerID
 	case fact.Restarted:
-		uncertainty.Period = newPeriod(analysis, findRestartInterval(analysis, cause))
+		uncertainty.Period = newPeriod(analysis, analysis.FindRestartInterval(cause))
 	case fact.Stalled:
 		uncertainty.Period = newPeriod(analysis, cause.Valid)
 	case fact.TracerDown:

@@ -1,7 +1,6 @@
 package verdict
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -13,10 +12,13 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
+// periodTolerance is how far the period of a sample may extend beyond the times that it provably covers.
+const periodTolerance = int64(200 * time.Millisecond)
+
 // describeSample sets what the verdict says about the extent of a sample. The path of result must be set.
 func describeSample(analysis *proof.Analysis, result *pb.DirectionResult, sample *proof.Sample) {
 	interval := analysis.FindSampleInterval(sample)
-	result.SamplePeriod, result.SampleLimit = newPeriod(analysis, interval), findSampleLimit(analysis, sample)
+	result.SamplePeriod, result.SampleLimit = newCoveredPeriod(analysis, interval), findSampleLimit(analysis, sample)
 	for _, origin := range sample.Origins {
 		result.CompetingTraceCount = max(result.CompetingTraceCount, origin.CompetingTraceCount)
 	}
@@ -24,7 +26,7 @@ func describeSample(analysis *proof.Analysis, result *pb.DirectionResult, sample
 	if analysis.OmitsConnections(sample) {
 		markCountsPartial(result)
 	}
-	addInterruptions(analysis, result, interval)
+	addInterruptions(analysis, result, sample, interval)
 	addTimeline(analysis, result)
 }
 
@@ -39,6 +41,17 @@ func newPeriod(analysis *proof.Analysis, interval fact.Interval) *pb.Period {
 		return durationpb.New(time.Duration(max(0, collectorTime-analysis.Evidence.GetSubmitTime())).Round(time.Millisecond))
 	}
 	return &pb.Period{Start: convert(start), End: convert(max(start, end))}
+}
+
+// newCoveredPeriod is newPeriod without the times that uncertain clocks may have put outside interval. It is nil if none is left.
+func newCoveredPeriod(analysis *proof.Analysis, interval fact.Interval) *pb.Period {
+	start, _ := interval.Start.Estimate()
+	end, _ := interval.End.Estimate()
+	coveredStart, coveredEnd := max(start, interval.Start.Latest()-periodTolerance), min(max(start, end), interval.End.Earliest()+periodTolerance)
+	if coveredStart > coveredEnd+periodTolerance || newPeriod(analysis, interval) == nil {
+		return nil
+	}
+	return newPeriod(analysis, fact.Interval{Start: fact.NewCollectorTime(coveredStart), End: fact.NewCollectorTime(coveredEnd)})
 }
 
 func findSampleLimit(analysis *proof.Analysis, sample *proof.Sample) pb.SampleLimit {
@@ -59,59 +72,15 @@ func findSampleLimit(analysis *proof.Analysis, sample *proof.Sample) pb.SampleLi
 	return pb.SampleLimit_limited_by_early_end
 }
 
-// findRestartInterval returns the time from the last record of a switch before restart until its first after it. Without
-// such records, the submission and the agent's arming stand for them.
-func findRestartInterval(analysis *proof.Analysis, restart *fact.Fact) fact.Interval {
-	epoch := restart.Epoch
-	startTime := epoch.NewTime(epoch.GetAgentStartTime())
-	before := fact.Interval{Start: fact.Always.Start, End: fact.NewCollectorTime(analysis.Evidence.GetSubmitTime())}
-	for _, trail := range analysis.Evidence.GetTrails() {
-		logged := analysis.FindMarkInterval(trail.GetSteps())
-		if !startTime.Precedes(logged.Start) && slices.ContainsFunc(trail.GetSteps(), func(step *pb.Step) bool {
-			return analysis.GetEpoch(step).Hop == epoch.Hop && analysis.GetEpoch(step) != epoch
-		}) {
-			before = before.Extend(logged)
-		}
-	}
-	interval := fact.Interval{Start: before.End, End: epoch.NewTime(max(epoch.GetAgentStartTime(), epoch.GetArmedSince(), epoch.GetFirstRecordTime()))}
-	return interval.Extend(fact.Interval{Start: startTime, End: startTime})
-}
-
-// listEarlierRestarts returns the times between the marks of consecutive ended epochs of hop. A collector that was not
-// connected to those epochs has no fact about their starts.
-func listEarlierRestarts(analysis *proof.Analysis, hop *fact.Hop) (gaps []fact.Interval) {
-	var spans []fact.Interval
-	for _, epoch := range hop.Epochs {
-		span := fact.Always
-		for _, trail := range analysis.Evidence.GetTrails() {
-			if epoch.HasEnded() && slices.ContainsFunc(trail.GetSteps(), func(step *pb.Step) bool { return analysis.GetEpoch(step) == epoch }) {
-				span = span.Extend(analysis.FindMarkInterval(trail.GetSteps()))
-			}
-		}
-		if _, isKnown := span.Start.Estimate(); isKnown {
-			spans = append(spans, span)
-		}
-	}
-	slices.SortFunc(spans, func(left, right fact.Interval) int {
-		leftStart, _ := left.Start.Estimate()
-		rightStart, _ := right.Start.Estimate()
-		return cmp.Compare(leftStart, rightStart)
-	})
-	for index := 1; index < len(spans); index++ {
-		gaps = append(gaps, fact.Interval{Start: spans[index-1].End, End: spans[index].Start})
-	}
-	return gaps
-}
-
 // addInterruptions lists the restarts that the flow counts do not bridge, and the stalls of the first hops.
-func addInterruptions(analysis *proof.Analysis, result *pb.DirectionResult, sampleInterval fact.Interval) {
+func addInterruptions(analysis *proof.Analysis, result *pb.DirectionResult, sample *proof.Sample, sampleInterval fact.Interval) {
 	isBridged := result.GetFlowCounts().GetCoverage() == pb.CountCoverage_counts_complete
 	var listed, middleRestarts []*fact.Fact
+	for _, origin := range sample.Origins {
+		listed = append(listed, slices.Collect(origin.Hop.ListFacts(fact.Stalled))...)
+	}
 	for _, node := range result.GetNodes() {
 		hop := analysis.GetHop(node.GetSwitchId())
-		if node.GetHopIndex() == 0 {
-			listed = append(listed, slices.Collect(hop.ListFacts(fact.Stalled))...)
-		}
 		if restarts := slices.Collect(hop.ListFacts(fact.Restarted)); node.GetHopIndex() == 0 || node.GetExitPort() != "" {
 			listed = append(listed, restarts...)
 		} else if !isBridged {
@@ -122,16 +91,13 @@ func addInterruptions(analysis *proof.Analysis, result *pb.DirectionResult, samp
 	for index, cause := range listed {
 		reason, intervals := pb.InconclusiveReason_hop_stalled, []fact.Interval{cause.Valid}
 		if cause.Kind == fact.Restarted {
-			reason, intervals = pb.InconclusiveReason_hop_restarted, append(listEarlierRestarts(analysis, cause.Epoch.Hop), findRestartInterval(analysis, cause))
+			reason, intervals = pb.InconclusiveReason_hop_restarted, analysis.ListRestartIntervals(cause.Epoch.Hop)
 		}
 		for _, interval := range intervals {
 			if slices.Index(listed, cause) < index || !interval.MayOverlap(sampleInterval) {
 				continue
 			}
 			addInterruption(result, &pb.Interruption{Reason: reason, SwitchId: cause.SwitchID, Period: newPeriod(analysis, interval)})
-			if cause.Kind == fact.Restarted && isBridged {
-				result.FlowCounts.Coverage = pb.CountCoverage_counts_partial
-			}
 		}
 	}
 }

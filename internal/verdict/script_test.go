@@ -212,7 +212,7 @@ func (s *script) buildEvidence(t testing.TB, reports []report) *pb.Evidence {
 		}
 	}
 	summary := &pb.Evidence{
-		Tag: 1, PacketCap: 300, TransitBound: int64(second), EndCause: pb.EndCause_sample_complete,
+		Tag: 1, PacketCap: 300, TransitBound: int64(second), EndCause: pb.EndCause_sample_complete, MarksPerSecond: 10, CloseTime: int64(time.Minute),
 		Origins: []*pb.Origin{{Direction: pb.Direction_forward, SwitchId: "a", Port: "vm/eth0", Selector: testTuple.Selector().Proto(), Filter: s.filter}},
 		Hops:    append([]*pb.HopEvidence{s.a.evidence, s.b.evidence, s.c.evidence}, s.hints...), TracerOutages: s.outages,
 	}

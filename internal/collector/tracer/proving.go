@@ -65,12 +65,22 @@ func (t *Tracer) awaitsLateArrivals() bool {
 // requestProof asks s for a watermark that is provably from dueTime or later. A status does for a switch that has
 // logged nothing or is not armed.
 func (t *Tracer) requestProof(s *session, dueTime time.Duration) {
+	// Earlier premises of s are still proven if the verdict is due before dueTime.
+	dueTime = min(dueTime, t.computeLastRequestTime(s))
 	if !s.isOnPath || s.status.GetState() != pb.ArmState_armed {
 		s.requestStatus(dueTime + timing.driftMargin)
 		s.needs.isAwaited = s.needs.isAwaited || (dueTime < t.now && !s.hasAnswered(dueTime))
 	} else if !s.hasWatermark(dueTime) {
 		s.requestWatermark(t.now, dueTime+timing.driftMargin, true)
 	}
+}
+
+// computeLastRequestTime returns when s is asked for a watermark that is still to arrive before the verdict is due.
+func (t *Tracer) computeLastRequestTime(s *session) time.Duration {
+	if lastTime := t.computeDueTime() - timing.lastRequestMargin; !s.hasWatermark(lastTime) {
+		return lastTime
+	}
+	return Never
 }
 
 // requestLastRecords gets the last records of each hop. A closed sampler reports unasked, and its last packet makes each

@@ -76,6 +76,11 @@ func (t *Tracer) summarize() *pb.Evidence {
 		Tag: t.plan.GetTag(), PacketCap: t.plan.GetPacketCap(), TransitBound: int64(t.getTransitBound()),
 		Probe: t.plan.GetProbe(), TraceReplies: t.plan.GetTraceReplies(), Grants: t.state.GetGrants(), DriverId: t.config.DriverID,
 		SubmitTime: int64(t.config.SubmitTime), TracerOutages: t.outages, Hops: t.describeHops(),
+		Window: int64(t.plan.GetWindow().AsDuration()), MarksPerSecond: t.plan.GetMarksPerSecond(), CloseTime: int64(t.now),
+	}
+	if t.state.GetRequestedEnd() == pb.EndCause_restored_from_backup {
+		// It decides which records belong to a grant.
+		summary.EndCause = pb.EndCause_restored_from_backup
 	}
 	for _, o := range t.origins {
 		summary.Origins = append(summary.Origins, o.Origin)

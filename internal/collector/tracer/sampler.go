@@ -27,8 +27,9 @@ func (t *Tracer) getDesiredSettings(o *origin) samplerSettings {
 			desired.grantCount++
 		}
 	}
-	// An origin that has not opened learns that it gets no IDs only once it has watched its flow.
-	desired.isFinalGrant = (desired.grantCount > 0 || o.isOpen()) && t.hasFinalGrant(o)
+	// An origin learns that it gets no IDs only once it has watched its flow.
+	hasWatched := o.isOpen() && (!o.isReply() || o.hasMatched || o.getWindowUsed() >= timing.idleReplyTime)
+	desired.isFinalGrant = (desired.grantCount > 0 || hasWatched) && t.hasFinalGrant(o)
 	if desired.grantCount > 0 || desired.isFinalGrant {
 		desired.grantEpoch = o.epoch
 	}
@@ -65,9 +66,15 @@ func (t *Tracer) buildSampler(o *origin) *pb.Sampler {
 }
 
 // computeRemainingWindow returns the window of a sampler that is created now. A direction has one window, whatever
-// restarts or migrates; the time without an agent does not count.
+// restarts or migrates; the time without an agent does not count, nor that between two switches if nothing has matched.
 func (t *Tracer) computeRemainingWindow(o *origin) time.Duration {
 	window, startAges := t.plan.GetWindow().AsDuration(), t.state.GetWindowStartAges()
+	if !o.isReply() && !t.hasOrigin(func(other *origin) bool { return other.hasMatched }) && o.index >= len(t.plan.GetOrigins()) {
+		for _, earlier := range t.origins[:o.index] {
+			window -= earlier.getWindowUsed()
+		}
+		return max(window, min(t.plan.GetWindow().AsDuration(), timing.idleReplyTime))
+	}
 	if index := int(o.GetDirection() - pb.Direction_forward); index < len(startAges) {
 		endTime := t.now
 		if o.session.unansweredSince != unset {

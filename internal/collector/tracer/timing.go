@@ -73,6 +73,8 @@ var timing = struct {
 	// The verdict is written commitMargin before the deadline. Marking stops stopMargin, the late-arrival margin and the
 	// transit bound before it. Nothing holds up a sample that would then leave less than proofTime.
 	commitMargin, stopMargin, proofTime time.Duration
+	// A watermark that is due too late for the verdict is asked for lastRequestMargin before it, for the premises that it can prove.
+	lastRequestMargin time.Duration
 	// A trace that was not served for minOutage says so, and gets takeoverTime to fetch its records, even beyond the deadline.
 	minOutage, takeoverTime time.Duration
 
@@ -113,7 +115,7 @@ var timing = struct {
 	pathTimeout: 2 * time.Second, secondDriverEndDelay: 3 * time.Second,
 	cancelTimeout: 1500 * time.Millisecond, linkCancelTimeout: 15 * time.Second,
 
-	commitMargin: 500 * time.Millisecond, stopMargin: time.Second, proofTime: 10 * time.Second,
+	commitMargin: 500 * time.Millisecond, stopMargin: time.Second, proofTime: 10 * time.Second, lastRequestMargin: 300 * time.Millisecond,
 	minOutage: 2 * time.Second, takeoverTime: 5 * time.Second,
 
 	minPollInterval: time.Second, attachInterval: time.Second, unreachableReleaseDelay: 3 * time.Second, releaseTimeout: 2 * time.Second,

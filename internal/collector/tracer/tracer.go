@@ -159,7 +159,12 @@ func (t *Tracer) isSecondDriver() bool { return t.config.State.GetNeedsSecondDri
 
 // setTime begins every call. A call that comes long after the wake time shows that the collector did not run.
 func (t *Tracer) setTime(now time.Duration) {
-	if t.now = max(t.now, now); t.noteOutage(t.actions.WakeTime) {
+	startTime := t.actions.WakeTime
+	if t.now = max(t.now, now); t.now-startTime >= timing.tick && t.now > t.deadline-timing.takeoverTime && t.phase < attaching {
+		// The collector may have stopped up to a tick before, and this close to the deadline the verdict would lack evidence for that.
+		startTime -= timing.tick
+	}
+	if t.noteOutage(startTime) {
 		t.actions.WakeTime = t.now
 		for _, s := range t.sessions {
 			s.backlogTime = t.now
@@ -222,8 +227,8 @@ func (t *Tracer) HandleStatus(now time.Duration, switchID string, status *pb.Hop
 	if err := t.log.AddStatus(switchID, status, now, t.computeTraceAge(time.Duration(status.GetRequestTime()))); err != nil {
 		return err
 	}
-	// Otherwise a status adds only a clock sample.
-	t.review.isStale = t.review.isStale || s.status.GetEpoch() != status.GetEpoch() || ((t.phase == proving || t.isStopUnconfirmed()) && (t.review.needsSighting || t.review.isPending(switchID) || (t.review.needsHints && !s.isOnPath)))
+	// Otherwise a status adds only a clock sample, which may displace one that a premise rested on.
+	t.review.isStale = t.review.isStale || s.status.GetEpoch() != status.GetEpoch() || ((t.phase == proving || t.isStopUnconfirmed()) && (t.review.needsSighting || len(t.review.pending) > 0 || (t.review.needsHints && !s.isOnPath)))
 	s.acceptStatus(t.now, status, t.log.FindEpoch(switchID, status.GetEpoch()))
 	t.followStatus(s, status)
 	return nil

@@ -16,6 +16,8 @@ import (
 const (
 	// commitAllowance is how long before a verdict is readable its evidence may have been closed.
 	commitAllowance = 2 * time.Second
+	// commitMargin is how long before the deadline a collector closes the evidence.
+	commitMargin = 500 * time.Millisecond
 	// A fault of the tracer that lasts up to minOutageDuration delays evidence no more than a slow switch does.
 	minOutageDuration = 3 * time.Second
 	// dialTimeout is how long a collector waits for a connection.
@@ -57,10 +59,21 @@ func (c *traceCheck) checkUncertainties(direction *pb.DirectionResult) error {
 	return nil
 }
 
+// getCloseTime returns the earliest time at which the evidence may have been closed. That is at the deadline at the latest
+// if a fault of the store, or of a collector's connection to it, can have held up the verdict.
+func (c *traceCheck) getCloseTime() ledger.Time {
+	closeTime := c.readableTime.Add(-commitAllowance)
+	if !c.hasControlFault {
+		return closeTime
+	}
+	return min(closeTime, c.submitTime.Add(c.limits.Deadline-commitMargin))
+}
+
 // blamesOutageOnSwitch reports whether reason accuses hop of lacking evidence when nothing was wrong with it, and a
 // fault of a collector or the store had lasted until the evidence was closed.
 func (c *traceCheck) blamesOutageOnSwitch(reason pb.InconclusiveReason, hop *hopTruth) bool {
 	closeTime := c.readableTime.Add(-commitAllowance)
+	dueTime := c.getCloseTime()
 	if !c.hasControlFault || c.isCutOff(hop.SwitchID, c.readableTime) || c.hasSwitchFault(hop.SwitchID, c.readableTime) ||
 		!slices.ContainsFunc(c.index.ControlFaults, func(fault *history.NodeFault) bool {
 			return fault.Overlaps(closeTime, c.readableTime) && convertEnd(fault.End).Sub(fault.Start) > minOutageDuration &&
@@ -71,13 +84,25 @@ func (c *traceCheck) blamesOutageOnSwitch(reason pb.InconclusiveReason, hop *hop
 	switch reason {
 	case pb.InconclusiveReason_hop_not_armed:
 		return !c.hasTracerFault(hop.SwitchID, c.readableTime, faults.SlowArming, faults.RefuseArming, faults.LimitBuffers) &&
-			!hop.hadPendingRule(closeTime) && !c.missedPacket(hop)
+			!hop.hadPendingRule(dueTime) && !hop.wasStoppedUnarmed() && (!c.run.ArmAhead || hop.isArmed(dueTime, dueTime)) && !c.missedPacket(hop)
 	case pb.InconclusiveReason_records_incomplete:
-		return c.findDueWatermarkTime(hop) < closeTime && !c.hasTracerFault(hop.SwitchID, c.readableTime, faults.DelayRecords, faults.HoldRecords, faults.ReorderRecords, faults.LoseRecords) &&
-			!slices.ContainsFunc(hop.epochs, func(epoch *epochTruth) bool { return epoch.hasGapBetween(0, never) }) && !c.heldPacket(hop, closeTime)
+		return c.findDueWatermarkTime(hop) < dueTime && !c.hadDelayedReport(hop, dueTime) && !c.hasTracerFault(hop.SwitchID, c.readableTime, faults.DelayRecords, faults.HoldRecords, faults.ReorderRecords, faults.LoseRecords) &&
+			!slices.ContainsFunc(hop.epochs, func(epoch *epochTruth) bool { return epoch.hasGapBetween(0, never) }) && !c.heldPacket(hop, dueTime)
 	default:
 		return false
 	}
+}
+
+// hadDelayedReport reports whether hop had issued a watermark for the driver that decided by closeTime, and handed it
+// or one of its records over only later. No fault of a collector or the store causes that.
+func (c *traceCheck) hadDelayedReport(hop *hopTruth, closeTime ledger.Time) bool {
+	index := slices.IndexFunc(hop.Drivers, func(driver ledger.Driver) bool { return driver.ID == c.trace.Final.GetEvidence().GetDriverId() })
+	return index >= 0 && slices.ContainsFunc(hop.epochs, func(epoch *epochTruth) bool {
+		return slices.ContainsFunc(epoch.Handovers, func(handover ledger.Handover) bool {
+			return handover.Collector == hop.Drivers[index].Collector && handover.WatermarkTime >= hop.Drivers[index].StartTime && handover.WatermarkTime <= closeTime &&
+				epoch.findPassedWatermark(handover.WatermarkTime, 0, closeTime) == nil
+		})
+	})
 }
 
 // wasDecidedWithout reports whether another collector than name gave the verdict, and had driven the trace since well
@@ -124,7 +149,7 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 	case pb.InconclusiveReason_nic_not_found:
 		return c.trace.StaleInventory || c.hasSwitchFault(hop.SwitchID, c.readableTime, history.Migration)
 	case pb.InconclusiveReason_sample_incomplete:
-		return c.countMarks(reply) < c.limits.PacketCap || c.findDirection(reply).GetDiscoveryCount() > 0 && c.findDirection(reply).GetDeliveredCount() == 0
+		return c.countMarks(reply) < c.limits.PacketCap || c.hadMarkingPause(reply) || c.findDirection(reply).GetDiscoveryCount() > 0 && c.findDirection(reply).GetDeliveredCount() == 0
 	case pb.InconclusiveReason_clock_uncertain:
 		return c.hasControlFault || slices.ContainsFunc(c.trace.Final.GetEvidence().GetEpochs(), hasSlowClockSamples) || c.wasNotArmed(hop)
 	case pb.InconclusiveReason_store_restored:
@@ -163,7 +188,7 @@ func (c *traceCheck) wasNotArmed(hop *hopTruth) bool {
 	}) && c.hasTracerFault(hop.SwitchID, c.readableTime, faults.LimitBuffers) {
 		return true
 	}
-	closeTime := c.readableTime.Add(-commitAllowance)
+	closeTime := c.getCloseTime()
 	return len(hop.epochs) == 0 || slices.ContainsFunc(hop.epochs, func(epoch *epochTruth) bool { return !epoch.isConfirmed(closeTime) }) ||
 		slices.ContainsFunc(hop.Rules, func(rule ledger.Rule) bool { return rule.LiveTime == 0 || rule.LiveTime > closeTime }) ||
 		!hop.isArmed(closeTime, closeTime) || hop.findRestart(c.submitTime) <= c.readableTime || c.missedPacket(hop)
@@ -173,6 +198,16 @@ func (c *traceCheck) wasNotArmed(hop *hopTruth) bool {
 func (h *hopTruth) hadPendingRule(closeTime ledger.Time) bool {
 	return slices.ContainsFunc(h.Rules, func(rule ledger.Rule) bool {
 		return rule.RequestTime <= closeTime && (rule.LiveTime == 0 || rule.LiveTime > closeTime)
+	})
+}
+
+// wasStoppedUnarmed reports whether a sampler of h ended without having sampled, and a rule took minOutageDuration or more
+// to become live.
+func (h *hopTruth) wasStoppedUnarmed() bool {
+	return slices.ContainsFunc(h.Rules, func(rule ledger.Rule) bool {
+		return !rule.IsLogRule && !rule.IsCountRule && rule.EndTime != 0 && (rule.LiveTime == rule.EndTime || !h.isArmed(rule.EndTime, rule.EndTime))
+	}) && slices.ContainsFunc(h.Rules, func(rule ledger.Rule) bool {
+		return convertEnd(rule.LiveTime).Sub(rule.RequestTime) >= minOutageDuration
 	})
 }
 
@@ -211,7 +246,7 @@ func (c *traceCheck) hasOriginWithoutSampler(hop *hopTruth, reply bool) bool {
 			missingCount, isOrigin = missingCount+1, isOrigin || (origin.GetDirection() == pb.Direction_reply) == reply
 		}
 	}
-	return isOrigin && missingCount > len(hop.listSampledSpans(c.readableTime.Add(-commitAllowance)))
+	return isOrigin && missingCount > len(hop.listSampledSpans(c.getCloseTime()))
 }
 
 // findDueWatermarkTime returns the time that a watermark of hop must pass to cover every packet that could reach it.
@@ -246,9 +281,9 @@ func (c *traceCheck) findDueWatermarkTime(hop *hopTruth) ledger.Time {
 }
 
 // findLastPacketDueTime returns when an unmarked packet that entered as the last sampler ended can be called missing.
-// The late-arrival margin applies only if the flow lost or displaced any.
+// It may take as long as any marked packet did. The late-arrival margin applies only if the flow lost or displaced any.
 func (c *traceCheck) findLastPacketDueTime() (dueTime ledger.Time) {
-	transitTime := c.run.TransitBound
+	transitTime := c.run.TransitBound + c.measureLongestDelay()
 	if countMissingCopies(slices.Concat(c.index.ListFlowCounts(c.trace, false), c.index.ListFlowCounts(c.trace, true)), c.getCountSpan()) > 0 {
 		transitTime += lateArrivalMargin
 	}
@@ -260,6 +295,17 @@ func (c *traceCheck) findLastPacketDueTime() (dueTime ledger.Time) {
 	return dueTime
 }
 
+// measureLongestDelay returns the longest time from the marking of a packet to its delivery.
+func (t *truth) measureLongestDelay() (longest time.Duration) {
+	for packetID := range t.packets {
+		p := &t.packets[packetID]
+		if delivery := p.find(func(e *event) bool { return e.Action == ledger.Delivered }); delivery != nil && p.mark != nil {
+			longest = max(longest, delivery.time.Sub(p.mark.time))
+		}
+	}
+	return longest
+}
+
 // hadIncompleteRecords reports whether hop had declared a gap, or had not handed the driver that decided a watermark
 // past every packet that could reach it.
 func (c *traceCheck) hadIncompleteRecords(hop *hopTruth) bool {
@@ -269,7 +315,7 @@ func (c *traceCheck) hadIncompleteRecords(hop *hopTruth) bool {
 		if len(hop.Drivers) > 1 {
 			received = epoch.filterHandovers(hop.Drivers, c.trace.Final.GetEvidence().GetDriverId())
 		}
-		return epoch.hasGapBetween(0, never) || received.findPassedWatermark(lastTime, len(epoch.recordTimes), c.readableTime.Add(-commitAllowance)) == nil
+		return epoch.hasGapBetween(0, never) || received.findPassedWatermark(lastTime, len(epoch.recordTimes), c.getCloseTime()) == nil
 	})
 }
 

@@ -15,6 +15,8 @@ const (
 	minStallDuration = 2 * time.Second
 	// minReplyWatchDuration is the shortest time in which no reply must have flowed for a claim that none was seen.
 	minReplyWatchDuration = time.Second
+	// A sampler that can mark leaves fewer than pauseIntervalCount intervals of its rate limit between two marks.
+	pauseIntervalCount = 4
 )
 
 // hadNoTraffic reports whether the first hops of the direction watched for packets, were not stalled, and had none.
@@ -78,6 +80,25 @@ func (c *traceCheck) listWatchedSpans(hop *hopTruth) []history.Span {
 func (c *traceCheck) hasEntered(reply bool, switchID string, span history.Span) bool {
 	inner := history.Span{Start: span.Start.Add(armingTolerance), End: span.End.Add(-armingTolerance)}
 	return c.isFlowCounted() && c.index.ListFlowCounts(c.trace, reply).ExcludeFiltered().Sum(inner, ledger.Entered, switchID, "") > 0
+}
+
+// hadMarkingPause reports whether packets of the direction kept entering unmarked for pauseIntervalCount times the
+// interval of the rate limit, between two marks.
+func (c *traceCheck) hadMarkingPause(reply bool) bool {
+	var markTimes []ledger.Time
+	for packetID := range c.packets {
+		if packet := c.getPacket(packetID, reply); packet != nil {
+			markTimes = append(markTimes, packet.mark.time)
+		}
+	}
+	slices.Sort(markTimes)
+	for index := 1; index < len(markTimes); index++ {
+		gap := history.Span{Start: markTimes[index-1], End: markTimes[index]}
+		if gap.End.Sub(gap.Start).Seconds()*c.limits.MarksPerSecond >= pauseIntervalCount && (!c.isFlowCounted() || c.hasEntered(reply, "", gap)) {
+			return true
+		}
+	}
+	return false
 }
 
 // hadForwardPackets reports whether a packet entered while its first hop watched, or at any time of a trace whose first

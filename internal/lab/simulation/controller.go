@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// The controller runs from startupTime before the first submission until lingerTime after the last trace has finished.
+	// The controller runs from startupTime before the first submission until lingerTime after the last trace and the last fault of a collector have ended.
 	startupTime, lingerTime = time.Second, 2 * time.Second
 	// The list of outages accompanies every outageTickCount-th tick.
 	outageTickCount = 2
@@ -65,7 +65,9 @@ func (w *world) startController() {
 // runHeartbeat stores a heartbeat and sends the ticks, unless the store is down.
 func (c *controller) runHeartbeat() {
 	w := c.world
-	if w.finishedCount < len(w.history.Traces) {
+	// A collector that returns from a fault must still learn that its traces have finished.
+	if w.finishedCount < len(w.history.Traces) ||
+		slices.ContainsFunc(w.schedule.NodeFaults, func(fault NodeFault) bool { return fault.Kind != FillRuleTable && w.clock.now < fault.End }) {
 		c.busyTime = w.clock.now
 	}
 	if w.clock.now-c.busyTime < lingerTime {

@@ -282,8 +282,13 @@ type Evidence struct {
 	StrippingLinks []*SlowLink     `protobuf:"bytes,21,rep,name=stripping_links,json=strippingLinks,proto3" json:"stripping_links,omitempty"`
 	Balances       []*CountBalance `protobuf:"bytes,22,rep,name=balances,proto3" json:"balances,omitempty"`
 	MarkPeriods    []*MarkPeriod   `protobuf:"bytes,23,rep,name=mark_periods,json=markPeriods,proto3" json:"mark_periods,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The trace's window, and its limit on the rate of marks.
+	Window         int64   `protobuf:"varint,24,opt,name=window,proto3" json:"window,omitempty"`
+	MarksPerSecond float64 `protobuf:"fixed64,25,opt,name=marks_per_second,json=marksPerSecond,proto3" json:"marks_per_second,omitempty"`
+	// When this evidence was closed, on the collector's clock.
+	CloseTime     int64 `protobuf:"varint,26,opt,name=close_time,json=closeTime,proto3" json:"close_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Evidence) Reset() {
@@ -477,6 +482,27 @@ func (x *Evidence) GetMarkPeriods() []*MarkPeriod {
 	return nil
 }
 
+func (x *Evidence) GetWindow() int64 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
+func (x *Evidence) GetMarksPerSecond() float64 {
+	if x != nil {
+		return x.MarksPerSecond
+	}
+	return 0
+}
+
+func (x *Evidence) GetCloseTime() int64 {
+	if x != nil {
+		return x.CloseTime
+	}
+	return 0
+}
+
 // CountBalance compares the flow counters at two points, between marked packets that both logged.
 type CountBalance struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -493,10 +519,12 @@ type CountBalance struct {
 	IsPartial bool `protobuf:"varint,8,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	// Further packets that had not reached the downstream point when it was last read. A reading from due_time on, on the
 	// collector's clock, shows whether they are missing.
-	OverdueCount  uint64 `protobuf:"varint,9,opt,name=overdue_count,json=overdueCount,proto3" json:"overdue_count,omitempty"`
-	DueTime       int64  `protobuf:"varint,10,opt,name=due_time,json=dueTime,proto3" json:"due_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OverdueCount uint64 `protobuf:"varint,9,opt,name=overdue_count,json=overdueCount,proto3" json:"overdue_count,omitempty"`
+	DueTime      int64  `protobuf:"varint,10,opt,name=due_time,json=dueTime,proto3" json:"due_time,omitempty"`
+	// An upper bound on the further packets of entered_count that may be lost unnoticed.
+	UncertainCount uint64 `protobuf:"varint,11,opt,name=uncertain_count,json=uncertainCount,proto3" json:"uncertain_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CountBalance) Reset() {
@@ -595,6 +623,13 @@ func (x *CountBalance) GetOverdueCount() uint64 {
 func (x *CountBalance) GetDueTime() int64 {
 	if x != nil {
 		return x.DueTime
+	}
+	return 0
+}
+
+func (x *CountBalance) GetUncertainCount() uint64 {
+	if x != nil {
+		return x.UncertainCount
 	}
 	return 0
 }
@@ -1490,7 +1525,7 @@ var File_hoptrace_v1_evidence_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\xf2\a\n" +
+	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\xd3\b\n" +
 	"\bEvidence\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x1d\n" +
@@ -1518,7 +1553,11 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x10max_link_latency\x18\x14 \x01(\x03R\x0emaxLinkLatency\x12>\n" +
 	"\x0fstripping_links\x18\x15 \x03(\v2\x15.hoptrace.v1.SlowLinkR\x0estrippingLinks\x125\n" +
 	"\bbalances\x18\x16 \x03(\v2\x19.hoptrace.v1.CountBalanceR\bbalances\x12:\n" +
-	"\fmark_periods\x18\x17 \x03(\v2\x17.hoptrace.v1.MarkPeriodR\vmarkPeriods\"\x89\x03\n" +
+	"\fmark_periods\x18\x17 \x03(\v2\x17.hoptrace.v1.MarkPeriodR\vmarkPeriods\x12\x16\n" +
+	"\x06window\x18\x18 \x01(\x03R\x06window\x12(\n" +
+	"\x10marks_per_second\x18\x19 \x01(\x01R\x0emarksPerSecond\x12\x1d\n" +
+	"\n" +
+	"close_time\x18\x1a \x01(\x03R\tcloseTime\"\xb2\x03\n" +
 	"\fCountBalance\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12-\n" +
 	"\x05scope\x18\x02 \x01(\x0e2\x17.hoptrace.v1.CountScopeR\x05scope\x12\x1b\n" +
@@ -1531,7 +1570,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"is_partial\x18\b \x01(\bR\tisPartial\x12#\n" +
 	"\roverdue_count\x18\t \x01(\x04R\foverdueCount\x12\x19\n" +
 	"\bdue_time\x18\n" +
-	" \x01(\x03R\adueTime\"\xf2\x01\n" +
+	" \x01(\x03R\adueTime\x12'\n" +
+	"\x0funcertain_count\x18\v \x01(\x04R\x0euncertainCount\"\xf2\x01\n" +
 	"\n" +
 	"MarkPeriod\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x121\n" +
