@@ -150,6 +150,18 @@ func TestWaitersLeaveFailedControllers(t *testing.T) {
 	}
 }
 
+func TestLongPollEndsWhenItsTokenExpires(t *testing.T) {
+	cluster := startCluster(t)
+	cluster.config.Servers = cluster.config.Servers[:1]
+	cluster.setBehavior(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		cluster.setBehavior(refuseWith(connect.CodeUnauthenticated, ""), 0)
+		faults["paused"](writer, request, next)
+	}, 0)
+	if _, err := cluster.connect(t).WaitForVerdict(newContext(t), "denied", false); connect.CodeOf(err) != connect.CodeUnauthenticated {
+		t.Errorf("error = %v, expected unauthenticated", err)
+	}
+}
+
 func TestRetryTimeoutNamesEveryController(t *testing.T) {
 	cluster := startCluster(t)
 	cluster.config.RetryTimeout = time.Second

@@ -123,8 +123,8 @@ func (e *endpoint) removeWaiter(removed *waiter) {
 // store. One check serves all waiters; short polls would cost one read a second for each.
 func (c *Client) monitor(ctx context.Context, target *endpoint) {
 	for contexttime.Sleep(ctx, c.config.FailoverDelay/2) {
-		healthy, _ := c.findHealthyEndpoint(ctx, target, target.pickWaitingTraceID())
-		if healthy != target {
+		// A long poll would report an expired token only at its end, while each check counts as a failed sign-in.
+		if healthy, err := c.findHealthyEndpoint(ctx, target, target.pickWaitingTraceID()); healthy != target || connect.CodeOf(err) == connect.CodeUnauthenticated {
 			target.cancelWaiters(ctx)
 		}
 	}
