@@ -120,6 +120,8 @@ On a cluster, against the ledger, with 30 traces each that ended early after abo
 | periodic 12/s, every sixth lost | 16.0 | 16.1 | 0.5 | 30 | 18.5 | 30 |
 | 10 bursts/s of 20, queue | 70.0 | 69.7 | 1.1 | 30 | 68.3 | 30 |
 
+Partial counts do not replace the sample. With 64 connections and a link that lost half of its share, they showed "at least 3%" where 14 of 205 marks were lost.
+
 ## Wrong guesses
 
 - "An overestimate only slows the sample, so it is harmless." On a busy host the lab's senders pause and then send their backlog, and 12 bursts of 3 a second took 36 s. With simulated
