@@ -6,7 +6,6 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/archive/segment"
 	"github.com/curiocloud/hoptrace/internal/store"
@@ -15,20 +14,14 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// A small removal delays the other writes of etcd little. Each waits for the last, so they grow when removalCount of them
-// would not clear what is due.
-const (
-	minTracesPerRemoval = 128
-	maxTracesPerRemoval = 768
-	removalCount        = 24
-)
+// maxRemovalCount bounds the size of one write to etcd, which has 8 bytes for each trace.
+const maxRemovalCount = 16384
 
 // listedTrace is a trace that the manifest lists, and that is still in etcd.
 type listedTrace struct {
 	position uint64
 	// tag is 0 if the segment is lost. The trace then stays in etcd, and is archived again.
-	tag             mark.Tag
-	idempotencyHash []byte
+	tag mark.Tag
 	// removalTime leaves the controllers time to index the trace, so that no request has to wait for that.
 	removalTime time.Time
 }
@@ -60,7 +53,7 @@ func (a *Archive) runArchiver(ctx context.Context) {
 	})
 }
 
-// runRemovals has a goroutine of its own: together with appending, its round trips took longer than the traces took to arrive.
+// runRemovals has a goroutine of its own, so that it continues while no segment can be stored.
 func (a *Archive) runRemovals(ctx context.Context) {
 	worker := &archiver{Archive: a}
 	a.repeat(ctx, "remove archived traces from etcd", a.config.Interval/4, stepTimeout, func(ctx context.Context, current *view) (bool, error) {
@@ -71,7 +64,7 @@ func (a *Archive) runRemovals(ctx context.Context) {
 		if err := worker.readListed(ctx, current); err != nil {
 			return false, err
 		}
-		return false, worker.removeListed(ctx, current)
+		return worker.removeListed(ctx, current)
 	})
 }
 
@@ -109,8 +102,8 @@ func (w *archiver) readListed(ctx context.Context, current *view) error {
 	w.listed = slices.DeleteFunc(w.listed, func(trace listedTrace) bool { return trace.position < current.removedPosition })
 	w.listedEnd = max(w.listedEnd, current.removedPosition)
 	removalTime := time.Now().Add(w.config.Interval)
-	addTrace := func(tag uint64, idempotencyHash []byte) {
-		w.listed = append(w.listed, listedTrace{w.listedEnd, mark.Tag(tag), idempotencyHash, removalTime})
+	addTrace := func(tag uint64) {
+		w.listed = append(w.listed, listedTrace{w.listedEnd, mark.Tag(tag), removalTime})
 		w.listedEnd++
 	}
 	return w.scanPositions(ctx, current, w.listedEnd, current.head.GetEndPosition(), func(reader *segment.Reader, first, end uint64) error {
@@ -120,43 +113,39 @@ func (w *archiver) readListed(ctx context.Context, current *view) error {
 		}
 		w.listedEnd = first
 		for _, trace := range traces {
-			var stored pb.StoredTrace
-			_ = proto.Unmarshal(trace.GetTrace(), &stored) // The key of a damaged trace stays taken.
-			addTrace(trace.GetTag(), stored.GetIdempotencyHash())
+			addTrace(trace.GetTag())
 		}
 		return nil
 	}, func(first, end uint64) error {
 		err := w.confirmLoss()
 		for w.listedEnd = first; w.listedEnd < end && err == nil; {
-			addTrace(0, nil)
+			addTrace(0)
 		}
 		return err
 	})
 }
 
 // removeListed removes the traces that are due from etcd, and waits until the view shows that.
-func (w *archiver) removeListed(ctx context.Context, current *view) error {
-	dueCount := slices.IndexFunc(w.listed, func(trace listedTrace) bool { return time.Now().Before(trace.removalTime) })
-	if dueCount < 0 {
-		dueCount = len(w.listed)
+func (w *archiver) removeListed(ctx context.Context, current *view) (hasMore bool, err error) {
+	due, now := w.listed[:min(len(w.listed), maxRemovalCount)], time.Now()
+	if count := slices.IndexFunc(due, func(trace listedTrace) bool { return now.Before(trace.removalTime) }); count >= 0 {
+		due = due[:count]
 	}
-	revision := current.revision
-	removalSize := min(max(dueCount/removalCount, minTracesPerRemoval), maxTracesPerRemoval)
-	for traces := range slices.Chunk(w.listed[:min(dueCount, removalCount*removalSize)], removalSize) {
-		var tags []mark.Tag
-		for _, trace := range traces {
-			if trace.tag != 0 {
-				tags = append(tags, trace.tag)
-			}
-		}
-		var err error
-		if revision, err = w.store.RemoveTraces(ctx, tags,
-			layout.EncodeRemovedPosition(traces[0].position, w.archiveID), layout.EncodeRemovedPosition(traces[len(traces)-1].position+1, w.archiveID)); err != nil {
-			return err
+	if len(due) == 0 {
+		return false, nil
+	}
+	var tags []mark.Tag
+	for _, trace := range due {
+		if trace.tag != 0 {
+			tags = append(tags, trace.tag)
 		}
 	}
-	_, err := w.waitForRevision(ctx, revision)
-	return err
+	revision, err := w.store.RemoveTraces(ctx, tags,
+		layout.EncodeRemovedPosition(due[0].position, w.archiveID), layout.EncodeRemovedPosition(due[len(due)-1].position+1, w.archiveID))
+	if err == nil {
+		_, err = w.waitForRevision(ctx, revision)
+	}
+	return len(due) == maxRemovalCount, err
 }
 
 // buildSegment returns the oldest finished traces that the manifest does not list, or nil if there are none.
