@@ -64,7 +64,7 @@ func (a *Archive) runRemovals(ctx context.Context) {
 		if err := worker.readListed(ctx, current); err != nil {
 			return false, err
 		}
-		return worker.removeListed(ctx, current)
+		return worker.removeListed(ctx)
 	})
 }
 
@@ -126,7 +126,7 @@ func (w *archiver) readListed(ctx context.Context, current *view) error {
 }
 
 // removeListed removes the traces that are due from etcd, and waits until the view shows that.
-func (w *archiver) removeListed(ctx context.Context, current *view) (hasMore bool, err error) {
+func (w *archiver) removeListed(ctx context.Context) (hasMore bool, err error) {
 	due, now := w.listed[:min(len(w.listed), maxRemovalCount)], time.Now()
 	if count := slices.IndexFunc(due, func(trace listedTrace) bool { return now.Before(trace.removalTime) }); count >= 0 {
 		due = due[:count]

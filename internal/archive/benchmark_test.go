@@ -136,28 +136,28 @@ func (a archivedTraces) drawQuery(random *rand.Rand, number int, mixesTraces boo
 		distance := 1 + drawSkewed(random, *archivedCount)
 		switch random.IntN(13) {
 		case 0:
-			query.VM = summary.GetVm() + []string{"", "/" + summary.GetNic()}[random.IntN(2)]
+			query.VM = summary.VM + []string{"", "/" + summary.NIC}[random.IntN(2)]
 		case 1:
-			query.NIC = summary.GetNic()
+			query.NIC = summary.NIC
 		case 2:
-			query.NoteWords = append(query.NoteWords, summary.GetNoteWords()[random.IntN(len(summary.GetNoteWords()))])
+			query.NoteWords = append(query.NoteWords, summary.NoteWords[random.IntN(len(summary.NoteWords))])
 		case 3:
-			query.Tenant = summary.GetTenant()
+			query.Tenant = summary.Tenant
 		case 4:
-			query.Submitter = summary.GetSubmitter()
+			query.Submitter = summary.Submitter
 		case 5:
-			for _, switchID := range summary.GetSwitchIds() {
+			for _, switchID := range summary.SwitchIDs {
 				query.SwitchID = switchID
 			}
 		case 6:
-			query.AllowedTenants = []string{summary.GetTenant()}
+			query.AllowedTenants = []string{summary.Tenant}
 			for range drawSkewed(random, 100) {
 				query.AllowedTenants = append(query.AllowedTenants, fmt.Sprint("tenant-", drawSkewed(random, 100_000)))
 			}
 		case 7:
-			query.Outcome = summary.GetOutcome()
+			query.Outcome = summary.Outcome
 		case 8:
-			for _, share := range summary.GetIncidents() {
+			for _, share := range summary.Incidents {
 				query.IncidentKey = share.GetKey()
 			}
 		case 9:

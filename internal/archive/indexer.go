@@ -129,7 +129,7 @@ func (w *indexer) extendIndex(ctx context.Context, current *view, end uint64) er
 		if last := current.findSegment(partEnd - 1); last != nil && len(state.GetGaps()) > 0 && state.Gaps[len(state.Gaps)-1].GetEndPosition() >= last.GetFirstPosition() {
 			state.TagChain = last.GetTagChain()
 		}
-		return w.addSummaries(ctx, summarizeTraces(first, traces), state)
+		return w.addSummaries(ctx, current.summarizeTraces(first, traces), state)
 	}
 	return w.scanPositions(ctx, current, w.index.State().GetEndPosition(), end, func(reader *segment.Reader, first, end uint64) error {
 		traces, err := readTraces(ctx, reader, first, end)
@@ -147,7 +147,7 @@ func (w *indexer) extendIndex(ctx context.Context, current *view, end uint64) er
 }
 
 // summarizeTrace indexes what it can decode of a damaged trace.
-func summarizeTrace(trace *pb.ArchivedTrace) *pb.TraceSummary {
+func summarizeTrace(trace *pb.ArchivedTrace) *index.Summary {
 	var stored pb.StoredTrace
 	var verdict *pb.Verdict
 	if proto.Unmarshal(trace.GetTrace(), &stored) != nil {
@@ -160,17 +160,22 @@ func summarizeTrace(trace *pb.ArchivedTrace) *pb.TraceSummary {
 	return summary
 }
 
-func summarizeTraces(firstPosition uint64, traces []*pb.ArchivedTrace) []*pb.TraceSummary {
-	summaries := make([]*pb.TraceSummary, len(traces))
+// summarizeTraces decodes only the traces that have left etcd.
+func (v *view) summarizeTraces(firstPosition uint64, traces []*pb.ArchivedTrace) []*index.Summary {
+	summaries := make([]*index.Summary, len(traces))
 	for offset, trace := range traces {
-		summaries[offset] = summarizeTrace(trace)
+		if known, found := v.traces.Get(trace.GetTag()); found && known.HasVerdict {
+			summaries[offset] = new(*known)
+		} else {
+			summaries[offset] = summarizeTrace(trace)
+		}
 		summaries[offset].Position = firstPosition + uint64(offset)
 	}
 	return summaries
 }
 
 // addSummaries also merges the small runs, so that they do not accumulate during a long merge or a rebuild.
-func (w *indexer) addSummaries(ctx context.Context, summaries []*pb.TraceSummary, state *pb.IndexState) error {
+func (w *indexer) addSummaries(ctx context.Context, summaries []*index.Summary, state *pb.IndexState) error {
 	if _, err := w.index.MergeRuns(ctx, 0, index.SmallMergeRowCount, 0); err != nil {
 		return err
 	}
@@ -193,7 +198,7 @@ func (w *indexer) fillGaps(ctx context.Context, current *view) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	// narrowGap stores that the gap which ends at gapEnd now starts at first.
-	narrowGap := func(gapEnd, first uint64, summaries []*pb.TraceSummary) error {
+	narrowGap := func(gapEnd, first uint64, summaries []*index.Summary) error {
 		state := proto.CloneOf(w.index.State())
 		state.Gaps = slices.DeleteFunc(state.Gaps, func(gap *pb.Segment) bool {
 			if gap.GetEndPosition() == gapEnd {
@@ -214,7 +219,7 @@ func (w *indexer) fillGaps(ctx context.Context, current *view) error {
 					return err
 				}
 				w.lostSegments.set(segment.FormatName(reader.Info()), false)
-				return narrowGap(gap.GetEndPosition(), end, summarizeTraces(first, traces))
+				return narrowGap(gap.GetEndPosition(), end, current.summarizeTraces(first, traces))
 			}, func(_, _ uint64) error { return objects.ErrLost })
 		}
 		if err != nil && !errors.Is(err, objects.ErrLost) && !errors.Is(err, objects.ErrUnavailable) {

@@ -68,8 +68,8 @@ func (v *view) selectTraces(query *Query) (entries []index.Entry) {
 	}
 	anySwitch := query.Query
 	anySwitch.SwitchID = ""
-	v.traces.Descend(query.BeforeTag-1, func(tag uint64, summary *pb.TraceSummary) bool {
-		if query.Matches(summary) || len(isWaiting) > 0 && isWaiting[tag] && summary.VerdictTime == nil && anySwitch.Matches(summary) {
+	v.traces.Descend(query.BeforeTag-1, func(tag uint64, summary *index.Summary) bool {
+		if query.Matches(summary) || len(isWaiting) > 0 && isWaiting[tag] && !summary.HasVerdict && anySwitch.Matches(summary) {
 			entries = append(entries, index.Entry{Tag: tag})
 		}
 		return len(entries) <= query.Limit
@@ -139,8 +139,8 @@ func (a *Archive) ListIncidents(ctx context.Context, since time.Time, allowedTen
 		Since: since, AllowedTenants: allowedTenants, Limit: limit, RemovedPosition: current.removedPosition,
 		FormatID: func(tag uint64) string { return traceid.Format(mark.Tag(tag)) },
 	}
-	current.traces.Reverse(func(_ uint64, summary *pb.TraceSummary) bool {
-		if len(summary.GetIncidents()) > 0 {
+	current.traces.Reverse(func(_ uint64, summary *index.Summary) bool {
+		if len(summary.Incidents) > 0 {
 			query.Unarchived = append(query.Unarchived, summary)
 		}
 		return true

@@ -12,7 +12,6 @@ import (
 	"github.com/tidwall/btree"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/archive/index"
 	"github.com/curiocloud/hoptrace/internal/store"
@@ -36,7 +35,7 @@ type view struct {
 	removedPosition uint64
 	// segments is keyed by first position, and traces by tag.
 	segments *btree.Map[uint64, *pb.Segment]
-	traces   *btree.Map[uint64, *pb.TraceSummary]
+	traces   *btree.Map[uint64, *index.Summary]
 	// finishedTags has the tags of traces that are not active.
 	finishedTags *btree.Map[uint64, struct{}]
 	nodes        map[string]nodeReport
@@ -82,7 +81,7 @@ func (f *follower) load(ctx context.Context, snapshot *store.Snapshot) error {
 	f.archive.view.set(nil) // After a restore, the revisions start again.
 	defer db.PinRevision(revision)()
 	f.next = view{
-		segments: &btree.Map[uint64, *pb.Segment]{}, traces: &btree.Map[uint64, *pb.TraceSummary]{}, finishedTags: &btree.Map[uint64, struct{}]{},
+		segments: &btree.Map[uint64, *pb.Segment]{}, traces: &btree.Map[uint64, *index.Summary]{}, finishedTags: &btree.Map[uint64, struct{}]{},
 		nodes: map[string]nodeReport{},
 	}
 	apply := func(entry *mvccpb.KeyValue) error {
@@ -203,7 +202,7 @@ func (f *follower) applyTrace(prefix string, tag uint64, value []byte, isDeleted
 		f.next.finishedTags.Delete(tag)
 	case prefix == layout.VerdictPrefix && !isDeleted:
 		running, isKnown := f.next.traces.Get(tag)
-		if !isKnown || running.VerdictTime != nil {
+		if !isKnown || running.HasVerdict {
 			return nil
 		}
 		var stored pb.StoredVerdict
@@ -214,7 +213,7 @@ func (f *follower) applyTrace(prefix string, tag uint64, value []byte, isDeleted
 				verdict, err = index.DecodeOutline(encoded)
 			}
 		}
-		summary := proto.CloneOf(running)
+		summary := new(*running)
 		index.AddVerdict(summary, stored.GetVerdictTime().AsTime(), verdict)
 		f.next.traces.Set(tag, summary)
 	default:

@@ -32,7 +32,7 @@ type IncidentQuery struct {
 	AllowedTenants []string
 	Limit          int
 	// Unarchived has further traces with verdicts. Those that the index has, which are at RemovedPosition or later, count once.
-	Unarchived      []*pb.TraceSummary
+	Unarchived      []*Summary
 	RemovedPosition uint64
 	// FormatID returns the ID of a trace.
 	FormatID func(tag uint64) string
@@ -128,8 +128,8 @@ func (g *grouping) selectUnarchived(v *View) {
 	}
 	filter := Query{AllowedTenants: g.query.AllowedTenants, VerdictSince: time.UnixMilli(int64(g.start))}
 	for _, summary := range g.query.Unarchived {
-		if filter.Matches(summary) && !isIndexed[summary.GetTag()] {
-			for _, share := range summary.GetIncidents() {
+		if filter.Matches(summary) && !isIndexed[summary.Tag] {
+			for _, share := range summary.Incidents {
 				g.unarchived = append(g.unarchived, unarchivedLoss{newLoss(summary, share), share})
 			}
 		}

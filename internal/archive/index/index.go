@@ -2,8 +2,8 @@
 // derived from the segments, and can be discarded at any time.
 //
 // It is a list of runs: immutable files that each index some traces, and are merged as they accumulate. A run numbers
-// its traces densely in order of tag, so a filter is at most one bit for each. It keeps nothing in memory but its
-// description. See journal/archive-index.md.
+// its traces densely in order of tag, so a filter is at most one bit for each. Only its description is kept in
+// memory, and the filter of idempotency keys if that is small. See journal/archive-index.md.
 package index
 
 import (
@@ -180,7 +180,7 @@ func (x *Index) replaceRuns(start, end int, added *run, state *pb.IndexState) er
 }
 
 // Add atomically stores state and summaries, which have verdicts and are not in the index yet.
-func (x *Index) Add(summaries []*pb.TraceSummary, state *pb.IndexState) error {
+func (x *Index) Add(summaries []*Summary, state *pb.IndexState) error {
 	var added *run
 	if len(summaries) > 0 {
 		content, err := buildRunContent(slices.Clone(summaries))

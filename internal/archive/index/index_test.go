@@ -31,7 +31,7 @@ func drawName(random *rand.Rand, prefix string, count int) string {
 }
 
 // generateSummaries returns skewed traces in the order of their positions, with both dense and sparse tags.
-func generateSummaries(random *rand.Rand, count int) (summaries []*pb.TraceSummary) {
+func generateSummaries(random *rand.Rand, count int) (summaries []*Summary) {
 	tag, submitTime := uint64(1<<40), testStartTime
 	for index := range count {
 		tag, submitTime = tag+1, submitTime.Add(time.Millisecond)
@@ -57,7 +57,7 @@ func generateSummaries(random *rand.Rand, count int) (summaries []*pb.TraceSumma
 		AddVerdict(summary, submitTime.Add(time.Duration(random.Int64N(int64(3*time.Minute)))), verdict)
 		summaries = append(summaries, summary)
 	}
-	slices.SortFunc(summaries, func(a, b *pb.TraceSummary) int { return cmp.Compare(a.GetVerdictTime(), b.GetVerdictTime()) })
+	slices.SortFunc(summaries, func(a, b *Summary) int { return cmp.Compare(a.VerdictTime, b.VerdictTime) })
 	for position, summary := range summaries {
 		summary.Position = uint64(position)
 	}
@@ -71,10 +71,10 @@ func openIndex(t testing.TB, directory string) *Index {
 	return x
 }
 
-func addSummaries(t testing.TB, x *Index, random *rand.Rand, summaries []*pb.TraceSummary) {
+func addSummaries(t testing.TB, x *Index, random *rand.Rand, summaries []*Summary) {
 	for len(summaries) > 0 {
 		batch := summaries[:1+random.IntN(min(len(summaries), 1+random.IntN(1500)))]
-		testrequire.NoError(t, x.Add(batch, &pb.IndexState{EndPosition: batch[len(batch)-1].GetPosition() + 1}))
+		testrequire.NoError(t, x.Add(batch, &pb.IndexState{EndPosition: batch[len(batch)-1].Position + 1}))
 		if summaries = summaries[len(batch):]; random.IntN(3) == 0 {
 			_, err := x.MergeRuns(t.Context(), 0, MaxRunRowCount, 0)
 			testrequire.NoError(t, err)
@@ -82,76 +82,76 @@ func addSummaries(t testing.TB, x *Index, random *rand.Rand, summaries []*pb.Tra
 	}
 }
 
-func drawQuery(random *rand.Rand, summaries []*pb.TraceSummary) *Query {
-	drawSummary := func() *pb.TraceSummary { return summaries[random.IntN(len(summaries))] }
+func drawQuery(random *rand.Rand, summaries []*Summary) *Query {
+	drawSummary := func() *Summary { return summaries[random.IntN(len(summaries))] }
 	query := &Query{}
 	for range random.IntN(4) {
 		switch summary := drawSummary(); random.IntN(13) {
 		case 0:
-			query.VM = summary.GetVm() + []string{"", "/" + summary.GetNic()}[random.IntN(2)]
+			query.VM = summary.VM + []string{"", "/" + summary.NIC}[random.IntN(2)]
 		case 1:
-			query.NIC = summary.GetNic()
+			query.NIC = summary.NIC
 		case 2:
-			query.NoteWords = summary.GetNoteWords()
+			query.NoteWords = summary.NoteWords
 		case 3:
-			query.Tenant = summary.GetTenant()
+			query.Tenant = summary.Tenant
 		case 4:
-			query.Submitter = summary.GetSubmitter()
+			query.Submitter = summary.Submitter
 		case 5:
 			query.SwitchID = drawName(random, "switch-", 40)
 		case 6:
-			query.AllowedTenants = []string{summary.GetTenant(), drawSummary().GetTenant(), "absent"}[random.IntN(4):]
+			query.AllowedTenants = []string{summary.Tenant, drawSummary().Tenant, "absent"}[random.IntN(4):]
 		case 7:
-			query.Outcome = summary.GetOutcome()
+			query.Outcome = summary.Outcome
 		case 8:
-			for _, share := range summary.GetIncidents() {
+			for _, share := range summary.Incidents {
 				query.IncidentKey = share.GetKey()
 			}
 		case 9:
-			query.Since = time.UnixMicro(summary.GetSubmitTime())
+			query.Since = time.UnixMicro(summary.SubmitTime)
 		case 10:
-			query.Until = time.UnixMicro(summary.GetSubmitTime())
+			query.Until = time.UnixMicro(summary.SubmitTime)
 		case 11:
-			query.VerdictSince = time.UnixMilli(summary.GetVerdictTime())
+			query.VerdictSince = time.UnixMilli(summary.VerdictTime)
 		case 12:
-			query.BeforeTag = summary.GetTag()
+			query.BeforeTag = summary.Tag
 		}
 	}
 	return query
 }
 
-func listEntries(summaries []*pb.TraceSummary) (entries []Entry) {
+func listEntries(summaries []*Summary) (entries []Entry) {
 	for _, summary := range summaries {
-		entries = append(entries, Entry{summary.GetTag(), summary.GetPosition()})
+		entries = append(entries, Entry{summary.Tag, summary.Position})
 	}
 	return entries
 }
 
-func selectMatches(summaries []*pb.TraceSummary, query *Query) []*pb.TraceSummary {
-	matches := slices.DeleteFunc(slices.Clone(summaries), func(summary *pb.TraceSummary) bool { return !query.Matches(summary) })
-	slices.SortFunc(matches, func(a, b *pb.TraceSummary) int { return cmp.Compare(b.GetTag(), a.GetTag()) })
+func selectMatches(summaries []*Summary, query *Query) []*Summary {
+	matches := slices.DeleteFunc(slices.Clone(summaries), func(summary *Summary) bool { return !query.Matches(summary) })
+	slices.SortFunc(matches, func(a, b *Summary) int { return cmp.Compare(b.Tag, a.Tag) })
 	return matches
 }
 
 func formatTag(tag uint64) string { return strconv.FormatUint(tag, 10) }
 
 // groupByScan is ListIncidents without an index.
-func groupByScan(summaries []*pb.TraceSummary, query IncidentQuery) []*pb.Incident {
+func groupByScan(summaries []*Summary, query IncidentQuery) []*pb.Incident {
 	matches := selectMatches(summaries, &Query{VerdictSince: query.Since, AllowedTenants: query.AllowedTenants})
-	slices.SortStableFunc(matches, func(a, b *pb.TraceSummary) int { return cmp.Compare(b.GetVerdictTime(), a.GetVerdictTime()) })
+	slices.SortStableFunc(matches, func(a, b *Summary) int { return cmp.Compare(b.VerdictTime, a.VerdictTime) })
 	incidents, seenTenants := map[uint64]*pb.Incident{}, map[string]bool{}
 	for _, summary := range matches {
-		for _, share := range summary.GetIncidents() {
-			incident, verdictTime := incidents[share.GetKey()], timestamppb.New(time.UnixMilli(summary.GetVerdictTime()))
+		for _, share := range summary.Incidents {
+			incident, verdictTime := incidents[share.GetKey()], timestamppb.New(time.UnixMilli(summary.VerdictTime))
 			if incident == nil {
 				incident = &pb.Incident{Key: FormatIncidentKey(share.GetKey()), LastTime: verdictTime, Site: proto.CloneOf(share.GetSite()), Unproven: proto.CloneOf(share.GetUnproven())}
 				incidents[share.GetKey()] = incident
 			}
 			if incident.TraceCount++; incident.TraceCount <= 5 {
-				incident.ExampleTraceIds = append(incident.ExampleTraceIds, formatTag(summary.GetTag()))
+				incident.ExampleTraceIds = append(incident.ExampleTraceIds, formatTag(summary.Tag))
 			}
-			if incident.FirstTime = verdictTime; !seenTenants[incident.Key+summary.GetTenant()] {
-				seenTenants[incident.Key+summary.GetTenant()] = true
+			if incident.FirstTime = verdictTime; !seenTenants[incident.Key+summary.Tenant] {
+				seenTenants[incident.Key+summary.Tenant] = true
 				incident.TenantCount++
 			}
 			if incident.Site == nil {
@@ -168,7 +168,7 @@ func groupByScan(summaries []*pb.TraceSummary, query IncidentQuery) []*pb.Incide
 }
 
 // checkReads compares the reads of x, which has the traces before indexedCount, with scans of all unexpired ones.
-func checkReads(t *testing.T, x *Index, random *rand.Rand, head *pb.ArchiveHead, summaries []*pb.TraceSummary, indexedCount int) {
+func checkReads(t *testing.T, x *Index, random *rand.Rand, head *pb.ArchiveHead, summaries []*Summary, indexedCount int) {
 	indexed := summaries[head.GetStartPosition():indexedCount]
 	testrequire.NoError(t, x.Read(head, 0, func(view *View) error {
 		for range 100 {
@@ -179,15 +179,15 @@ func checkReads(t *testing.T, x *Index, random *rand.Rand, head *pb.ArchiveHead,
 				t.Fatalf("%+v lists %d traces with error %v, expected %d", query, len(actual), err, len(expected))
 			}
 			summary := summaries[random.IntN(len(summaries))]
-			for _, found := range []*Entry{view.FindIdempotencyKey(summary.GetIdempotencyHash()), view.FindTag(summary.GetTag())} {
-				if slices.Contains(indexed, summary) != (found != nil) || found != nil && *found != (Entry{summary.GetTag(), summary.GetPosition()}) {
-					t.Fatalf("the key or the tag of position %d finds %v", summary.GetPosition(), found)
+			for _, found := range []*Entry{view.FindIdempotencyKey(summary.IdempotencyHash), view.FindTag(summary.Tag)} {
+				if slices.Contains(indexed, summary) != (found != nil) || found != nil && *found != (Entry{summary.Tag, summary.Position}) {
+					t.Fatalf("the key or the tag of position %d finds %v", summary.Position, found)
 				}
 			}
 		}
 		for range 12 {
 			query := IncidentQuery{
-				Since: time.UnixMilli(summaries[random.IntN(len(summaries))].GetVerdictTime()), Limit: []int{3, 1000}[random.IntN(2)], FormatID: formatTag,
+				Since: time.UnixMilli(summaries[random.IntN(len(summaries))].VerdictTime), Limit: []int{3, 1000}[random.IntN(2)], FormatID: formatTag,
 				AllowedTenants: [][]string{nil, nil, {"tenant-0", "tenant-7", "tenant-0"}}[random.IntN(3)],
 				Unarchived:     summaries[indexedCount-100:], RemovedPosition: uint64(indexedCount - 100),
 			}
@@ -212,7 +212,7 @@ func TestReadsEqualScans(t *testing.T) {
 			checkReads(t, x, random, &pb.ArchiveHead{}, summaries, 19000)
 			x.Close()
 			x = openIndex(t, directory)
-			head := &pb.ArchiveHead{StartPosition: 13000, ExpiredTime: summaries[12999].GetVerdictTime()}
+			head := &pb.ArchiveHead{StartPosition: 13000, ExpiredTime: summaries[12999].VerdictTime}
 			checkReads(t, x, random, head, summaries, 19000)
 			testrequire.NoError(t, x.RemoveExpired(head))
 			checkReads(t, x, random, head, summaries, 19000)
@@ -248,7 +248,7 @@ func TestConcurrentMergesKeepFewRuns(t *testing.T) {
 	if paths, _ := filepath.Glob(filepath.Join(x.directory, "*.run")); len(paths) != len(x.runs) || len(paths) > 25 {
 		t.Errorf("the index has %d runs and %d files, expected the same number of at most 25", len(x.runs), len(paths))
 	}
-	query := IncidentQuery{Since: time.UnixMilli(summaries[100].GetVerdictTime()), Limit: 200, FormatID: formatTag}
+	query := IncidentQuery{Since: time.UnixMilli(summaries[100].VerdictTime), Limit: 200, FormatID: formatTag}
 	testrequire.NoError(t, x.Read(&pb.ArchiveHead{}, 0, func(view *View) error {
 		actual, err := view.ListIncidents(t.Context(), query)
 		if expected := groupByScan(summaries, query); !slices.EqualFunc(actual, expected, func(a, b *pb.Incident) bool { return proto.Equal(a, b) }) {
@@ -271,7 +271,7 @@ func TestCorruptFilesAreNeverTakenForAnAnswer(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 0))
 			for _, summary := range summaries[100:200] {
 				entries, _ := view.List(t.Context(), drawQuery(random, summaries), 400) // It fails only when the context ends.
-				answers += fmt.Sprint(len(entries), view.FindTag(summary.GetTag()), view.FindIdempotencyKey(summary.GetIdempotencyHash()))
+				answers += fmt.Sprint(len(entries), view.FindTag(summary.Tag), view.FindIdempotencyKey(summary.IdempotencyHash))
 			}
 			incidents, err := view.ListIncidents(t.Context(), IncidentQuery{Limit: 20, FormatID: formatTag})
 			answers += fmt.Sprint(incidents)
@@ -322,10 +322,11 @@ func FuzzDecodeOutline(f *testing.F) {
 		if proto.Unmarshal(encoded, &verdict) != nil {
 			return
 		}
-		var actual, expected pb.TraceSummary
+		var actual, expected Summary
 		AddVerdict(&actual, testStartTime, outline)
 		AddVerdict(&expected, testStartTime, &verdict)
-		if err != nil || !proto.Equal(&actual, &expected) {
+		if err != nil || actual.Outcome != expected.Outcome || !slices.Equal(actual.SwitchIDs, expected.SwitchIDs) ||
+			!slices.EqualFunc(actual.Incidents, expected.Incidents, func(a, b *pb.IncidentShare) bool { return proto.Equal(a, b) }) {
 			t.Errorf("summary = %v with error %v, expected %v", &actual, err, &expected)
 		}
 	})
@@ -351,9 +352,9 @@ func TestAddVerdict(t *testing.T) {
 		"unsampled loss": {newCause(pb.InconclusiveReason_unsampled_loss), []string{"a", "b"}, 0},
 		"restarted":      {newCause(pb.InconclusiveReason_hop_restarted), nil, 0},
 	} {
-		summary := &pb.TraceSummary{}
+		summary := &Summary{}
 		AddVerdict(summary, testStartTime, &pb.Verdict{Directions: []*pb.DirectionResult{test.direction, test.direction}})
-		if !slices.Equal(summary.GetSwitchIds(), test.expectedSwitchIDs) || len(summary.GetIncidents()) != test.expectedIncidentCount {
+		if !slices.Equal(summary.SwitchIDs, test.expectedSwitchIDs) || len(summary.Incidents) != test.expectedIncidentCount {
 			t.Errorf("%s: summary = %v, expected switches %v and %d incidents", name, summary, test.expectedSwitchIDs, test.expectedIncidentCount)
 		}
 	}
@@ -361,11 +362,11 @@ func TestAddVerdict(t *testing.T) {
 
 func TestUnprovenPacketsCountOnceWhateverTheOutcome(t *testing.T) {
 	group := &pb.Uncertainty{Reason: pb.InconclusiveReason_hop_unreachable, SwitchId: "router-2", PacketCount: 9}
-	summary := &pb.TraceSummary{}
+	summary := &Summary{}
 	AddVerdict(summary, testStartTime, &pb.Verdict{Outcome: pb.Outcome_dropped, Directions: []*pb.DirectionResult{
 		{Uncertainties: []*pb.Uncertainty{group}}, {Cause: group, Uncertainties: []*pb.Uncertainty{group}},
 	}})
-	if shares := summary.GetIncidents(); len(shares) != 1 || shares[0].GetPacketCount() != 18 || !slices.Equal(summary.GetSwitchIds(), []string{"router-2"}) {
+	if shares := summary.Incidents; len(shares) != 1 || shares[0].GetPacketCount() != 18 || !slices.Equal(summary.SwitchIDs, []string{"router-2"}) {
 		t.Errorf("summary = %v, expected one share of 18 packets at router-2", summary)
 	}
 }

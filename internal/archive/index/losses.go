@@ -23,9 +23,9 @@ const (
 )
 
 // newLoss leaves site unset.
-func newLoss(summary *pb.TraceSummary, share *pb.IncidentShare) loss {
+func newLoss(summary *Summary, share *pb.IncidentShare) loss {
 	return loss{
-		key: share.GetKey(), tenant: hashFields(tenantTerm, summary.GetTenant()), time: uint64(summary.GetVerdictTime()), tag: summary.GetTag(),
+		key: share.GetKey(), tenant: hashFields(tenantTerm, summary.Tenant), time: uint64(summary.VerdictTime), tag: summary.Tag,
 		packetCount: share.GetPacketCount(), sender: uint32(hashFields(switchTerm, share.GetSite().GetPreviousSwitchId())) | 1,
 	}
 }

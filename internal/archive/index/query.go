@@ -36,22 +36,22 @@ func ParseIncidentKey(text string) (key uint64, isValid bool) {
 }
 
 // Matches defines the filters. The postings of an index only narrow down the traces that it is called for.
-func (q *Query) Matches(summary *pb.TraceSummary) bool {
+func (q *Query) Matches(summary *Summary) bool {
 	switch {
-	case q.VM != "" && summary.Vm != q.VM && (len(q.VM) != len(summary.Vm)+1+len(summary.Nic) || q.VM != summary.Vm+"/"+summary.Nic),
-		q.NIC != "" && summary.Nic != q.NIC,
+	case q.VM != "" && summary.VM != q.VM && (len(q.VM) != len(summary.VM)+1+len(summary.NIC) || q.VM != summary.VM+"/"+summary.NIC),
+		q.NIC != "" && summary.NIC != q.NIC,
 		q.Tenant != "" && summary.Tenant != q.Tenant,
 		q.Submitter != "" && summary.Submitter != q.Submitter,
-		q.SwitchID != "" && !slices.Contains(summary.SwitchIds, q.SwitchID),
+		q.SwitchID != "" && !slices.Contains(summary.SwitchIDs, q.SwitchID),
 		q.AllowedTenants != nil && !slices.Contains(q.AllowedTenants, summary.Tenant),
 		q.Outcome != pb.Outcome_outcome_unspecified && summary.Outcome != q.Outcome,
 		q.IncidentKey != 0 && findShare(summary, q.IncidentKey) == nil,
-		q.RunningOnly && summary.VerdictTime != nil,
-		!q.VerdictSince.IsZero() && summary.VerdictTime == nil,
+		q.RunningOnly && summary.HasVerdict,
+		!q.VerdictSince.IsZero() && !summary.HasVerdict,
 		slices.ContainsFunc(q.NoteWords, func(word string) bool { return !slices.Contains(summary.NoteWords, word) }):
 		return false
 	}
-	return q.overlaps(bounds{minTag: summary.Tag, minSubmitTime: summary.SubmitTime, maxSubmitTime: summary.SubmitTime, maxVerdictTime: summary.GetVerdictTime()})
+	return q.overlaps(bounds{minTag: summary.Tag, minSubmitTime: summary.SubmitTime, maxSubmitTime: summary.SubmitTime, maxVerdictTime: summary.VerdictTime})
 }
 
 // overlaps reports whether a trace within limits can match BeforeTag and the time filters.

@@ -1,12 +1,8 @@
 package index
 
-import (
-	"math"
+import "math"
 
-	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
-)
-
-// The fields of a row, which describes one trace. The times are in the units of pb.TraceSummary.
+// The fields of a row, which describes one trace. The times are in the units of Summary.
 const (
 	tagField = iota
 	positionField
@@ -25,9 +21,9 @@ type Entry struct{ Tag, Position uint64 }
 
 func getEntry(row []byte) Entry { return Entry{getField(row, tagField), getField(row, positionField)} }
 
-func appendRow(row []byte, summary *pb.TraceSummary) []byte {
-	return appendFields(row, summary.GetTag(), summary.GetPosition(), uint64(summary.GetSubmitTime()), uint64(summary.GetVerdictTime()),
-		hashFields(keyCheckTerm, string(summary.GetIdempotencyHash())))
+func appendRow(row []byte, summary *Summary) []byte {
+	return appendFields(row, summary.Tag, summary.Position, uint64(summary.SubmitTime), uint64(summary.VerdictTime),
+		hashFields(keyCheckTerm, string(summary.IdempotencyHash)))
 }
 
 // bounds has the least and greatest values of some rows.

@@ -17,6 +17,9 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
+// maxCachedDirectoryBytes is the size for 250,000 idempotency keys. Every creation looks into every run, and most runs are small.
+const maxCachedDirectoryBytes = 512 << 10
+
 // run is an immutable file with the index of some traces.
 type run struct {
 	*pagedFile
@@ -42,6 +45,7 @@ func newRun(file *pagedFile, info *pb.IndexRun) *run {
 		losses: newArray(file, info.GetLosses(), lossBytes), counts: newArray(file, info.GetCounts(), countBytes), tenantLosses: newArray(file, info.GetTenantLosses(), lossBytes),
 		keys: newTable(file, info.GetKeys(), size), terms: newTable(file, info.GetTerms(), size), sites: newTable(file, info.GetSites(), size),
 	}
+	r.keys.cacheDirectory(maxCachedDirectoryBytes)
 	r.userCount.Store(1)
 	return r
 }
@@ -159,21 +163,21 @@ type posting struct {
 }
 
 // buildRunContent reorders summaries.
-func buildRunContent(summaries []*pb.TraceSummary) (runContent, error) {
-	slices.SortFunc(summaries, func(a, b *pb.TraceSummary) int { return cmp.Compare(a.Tag, b.Tag) })
+func buildRunContent(summaries []*Summary) (runContent, error) {
+	slices.SortFunc(summaries, func(a, b *Summary) int { return cmp.Compare(a.Tag, b.Tag) })
 	keys, terms := make([]posting, 0, len(summaries)), make([]posting, 0, 10*len(summaries))
 	var losses []loss
 	var summaryTerms []uint64
 	sites := map[uint64][]byte{}
 	for ordinal, summary := range summaries {
-		if hash := summary.GetIdempotencyHash(); len(hash) > 0 {
+		if hash := summary.IdempotencyHash; len(hash) > 0 {
 			keys = append(keys, posting{hashFields(keyTerm, string(hash)), uint32(ordinal)})
 		}
 		summaryTerms = appendTerms(summaryTerms[:0], summary)
 		for _, term := range summaryTerms {
 			terms = append(terms, posting{term, uint32(ordinal)})
 		}
-		for _, share := range summary.GetIncidents() {
+		for _, share := range summary.Incidents {
 			site, err := encodeSite(share)
 			if err != nil {
 				return runContent{}, err
@@ -197,7 +201,7 @@ func buildRunContent(summaries []*pb.TraceSummary) (runContent, error) {
 	}, nil
 }
 
-func encodeRecords[Value *pb.TraceSummary | loss](values []Value, appendRecord func([]byte, Value) []byte) iter.Seq[[]byte] {
+func encodeRecords[Value *Summary | loss](values []Value, appendRecord func([]byte, Value) []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		var record []byte
 		for _, value := range values {

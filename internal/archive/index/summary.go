@@ -12,12 +12,28 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
+// Summary is what lists and incidents need of one trace.
+type Summary struct {
+	Tag, Position uint64
+	// SubmitTime is in Unix microseconds, and VerdictTime in milliseconds.
+	SubmitTime, VerdictTime int64
+	Tenant, Submitter       string
+	// VM and NIC are as FoldCase gives them, and NoteWords as SplitWords does.
+	VM, NIC         string
+	NoteWords       []string
+	IdempotencyHash []byte
+	HasVerdict      bool
+	Outcome         pb.Outcome
+	SwitchIDs       []string
+	Incidents       []*pb.IncidentShare
+}
+
 // Summarize returns the summary of a trace without its verdict.
-func Summarize(tag uint64, trace *pb.StoredTrace) *pb.TraceSummary {
+func Summarize(tag uint64, trace *pb.StoredTrace) *Summary {
 	request := trace.GetRequest()
-	return &pb.TraceSummary{
+	return &Summary{
 		Tag: tag, SubmitTime: trace.GetSubmitTime().AsTime().UnixMicro(), Tenant: trace.GetTenant(), Submitter: trace.GetSubmitter(),
-		Vm: FoldCase(request.GetVm()), Nic: FoldCase(request.GetNic()), NoteWords: SplitWords(request.GetNote()),
+		VM: FoldCase(request.GetVm()), NIC: FoldCase(request.GetNic()), NoteWords: SplitWords(request.GetNote()),
 		IdempotencyHash: trace.GetIdempotencyHash(),
 	}
 }
@@ -45,12 +61,12 @@ func SplitWords(text string) []string {
 }
 
 // AddVerdict completes summary. It reads only the fields of verdict that DecodeOutline keeps.
-func AddVerdict(summary *pb.TraceSummary, verdictTime time.Time, verdict *pb.Verdict) {
-	summary.VerdictTime, summary.Outcome = new(max(verdictTime.UnixMilli(), 0)), verdict.GetOutcome()
+func AddVerdict(summary *Summary, verdictTime time.Time, verdict *pb.Verdict) {
+	summary.HasVerdict, summary.VerdictTime, summary.Outcome = true, max(verdictTime.UnixMilli(), 0), verdict.GetOutcome()
 	for _, direction := range verdict.GetDirections() {
 		for _, site := range direction.GetLossSites() {
 			share := newSiteShare(site)
-			summary.SwitchIds = append(summary.SwitchIds, site.GetSwitchId(), share.GetSite().GetPreviousSwitchId())
+			summary.SwitchIDs = append(summary.SwitchIDs, site.GetSwitchId(), share.GetSite().GetPreviousSwitchId())
 			addShare(summary, share)
 		}
 		for _, group := range direction.GetUncertainties() {
@@ -63,12 +79,12 @@ func AddVerdict(summary *pb.TraceSummary, verdictTime time.Time, verdict *pb.Ver
 			addUncertainty(summary, cause)
 		}
 	}
-	slices.Sort(summary.SwitchIds)
-	summary.SwitchIds = slices.DeleteFunc(slices.Compact(summary.SwitchIds), func(switchID string) bool { return switchID == "" })
+	slices.Sort(summary.SwitchIDs)
+	summary.SwitchIDs = slices.DeleteFunc(slices.Compact(summary.SwitchIDs), func(switchID string) bool { return switchID == "" })
 }
 
 // addUncertainty applies whatever the outcome: the packets at a dead switch may outnumber those of a proven site.
-func addUncertainty(summary *pb.TraceSummary, cause *pb.Uncertainty) {
+func addUncertainty(summary *Summary, cause *pb.Uncertainty) {
 	switch cause.GetReason() {
 	case pb.InconclusiveReason_hop_unreachable:
 		addShare(summary, &pb.IncidentShare{
@@ -77,9 +93,9 @@ func addUncertainty(summary *pb.TraceSummary, cause *pb.Uncertainty) {
 		})
 		fallthrough
 	case pb.InconclusiveReason_hop_stalled:
-		summary.SwitchIds = append(summary.SwitchIds, cause.GetSwitchId())
+		summary.SwitchIDs = append(summary.SwitchIDs, cause.GetSwitchId())
 	case pb.InconclusiveReason_unsampled_loss: // On a link, it names both ends.
-		summary.SwitchIds = append(summary.SwitchIds, cause.GetSwitchId(), cause.GetLastSeenSwitchId())
+		summary.SwitchIDs = append(summary.SwitchIDs, cause.GetSwitchId(), cause.GetLastSeenSwitchId())
 	}
 }
 
@@ -102,7 +118,7 @@ func newSiteShare(site *pb.LossSite) *pb.IncidentShare {
 }
 
 // addShare joins the shares of one incident, as from both directions, so that the trace counts once.
-func addShare(summary *pb.TraceSummary, share *pb.IncidentShare) {
+func addShare(summary *Summary, share *pb.IncidentShare) {
 	earlier := findShare(summary, share.GetKey())
 	if earlier == nil {
 		summary.Incidents = append(summary.Incidents, share)
@@ -114,8 +130,8 @@ func addShare(summary *pb.TraceSummary, share *pb.IncidentShare) {
 	}
 }
 
-func findShare(summary *pb.TraceSummary, key uint64) *pb.IncidentShare {
-	for _, share := range summary.GetIncidents() {
+func findShare(summary *Summary, key uint64) *pb.IncidentShare {
+	for _, share := range summary.Incidents {
 		if share.GetKey() == key {
 			return share
 		}
@@ -151,16 +167,16 @@ func hashFields(kind termKind, fields ...string) uint64 {
 }
 
 // appendTerms appends the hash of every filter value that summary matches.
-func appendTerms(terms []uint64, summary *pb.TraceSummary) []uint64 {
-	terms = append(terms, hashFields(tenantTerm, summary.GetTenant()), hashFields(submitterTerm, summary.GetSubmitter()),
-		hashFields(vmTerm, summary.GetVm()), hashFields(nicTerm, summary.GetNic()), hashFields(outcomeTerm, summary.GetOutcome().String()))
-	for _, word := range summary.GetNoteWords() {
+func appendTerms(terms []uint64, summary *Summary) []uint64 {
+	terms = append(terms, hashFields(tenantTerm, summary.Tenant), hashFields(submitterTerm, summary.Submitter),
+		hashFields(vmTerm, summary.VM), hashFields(nicTerm, summary.NIC), hashFields(outcomeTerm, summary.Outcome.String()))
+	for _, word := range summary.NoteWords {
 		terms = append(terms, hashFields(noteTerm, word))
 	}
-	for _, switchID := range summary.GetSwitchIds() {
+	for _, switchID := range summary.SwitchIDs {
 		terms = append(terms, hashFields(switchTerm, switchID))
 	}
-	for _, share := range summary.GetIncidents() {
+	for _, share := range summary.Incidents {
 		terms = append(terms, share.GetKey())
 	}
 	return terms

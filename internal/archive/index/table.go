@@ -26,10 +26,26 @@ type table struct {
 	keyCount int64
 	// end is not before the end of the table.
 	end int64
+	// directory is a copy of slots, or nil.
+	directory []byte
 }
 
 func newTable(file *pagedFile, section *pb.IndexSection, fileSize int64) table {
-	return table{array{file, section.GetOffset(), section.GetBucketCount(), slotBytes}, section.GetCount(), fileSize / pageBytes * payloadBytes}
+	return table{array{file, section.GetOffset(), section.GetBucketCount(), slotBytes}, section.GetCount(), fileSize / pageBytes * payloadBytes, nil}
+}
+
+// cacheDirectory keeps the directory in memory if it has at most maxBytes.
+func (t *table) cacheDirectory(maxBytes int64) {
+	if byteCount := t.slots.count * slotBytes; byteCount <= maxBytes {
+		t.directory = new(pageReader).read(t.slots.file, t.slots.offset, byteCount, 0)
+	}
+}
+
+func (t table) getSlot(reader *pageReader, index int64) []byte {
+	if t.directory != nil {
+		return t.directory[index*slotBytes:][:slotBytes]
+	}
+	return t.slots.get(reader, index)
 }
 
 func getBucketIndex(key uint64, bucketCount int64) int64 {
@@ -76,7 +92,7 @@ func (t table) readValue(reader *pageReader, entry tableEntry, readAheadEnd int6
 
 // get returns nil if key is absent. The value is valid until the next use of reader.
 func (t table) get(reader *pageReader, key uint64) []byte {
-	slot := t.slots.get(reader, getBucketIndex(key, t.slots.count))
+	slot := t.getSlot(reader, getBucketIndex(key, t.slots.count))
 	for probe := range filterProbeCount {
 		if offset, mask := getFilterBit(key, probe); slot[offset]&mask == 0 {
 			return nil

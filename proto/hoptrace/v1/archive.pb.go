@@ -687,149 +687,6 @@ func (x *ArchiveNode) GetIsUploading() bool {
 	return false
 }
 
-// TraceSummary is what lists and incidents need of one trace.
-type TraceSummary struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Tag      uint64                 `protobuf:"fixed64,1,opt,name=tag,proto3" json:"tag,omitempty"`
-	Position uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	// Unix microseconds.
-	SubmitTime  int64  `protobuf:"varint,3,opt,name=submit_time,json=submitTime,proto3" json:"submit_time,omitempty"`
-	VerdictTime *int64 `protobuf:"varint,4,opt,name=verdict_time,json=verdictTime,proto3,oneof" json:"verdict_time,omitempty"`
-	Tenant      string `protobuf:"bytes,5,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Submitter   string `protobuf:"bytes,6,opt,name=submitter,proto3" json:"submitter,omitempty"`
-	// In lower case, like nic and note_words.
-	Vm              string           `protobuf:"bytes,7,opt,name=vm,proto3" json:"vm,omitempty"`
-	Nic             string           `protobuf:"bytes,8,opt,name=nic,proto3" json:"nic,omitempty"`
-	NoteWords       []string         `protobuf:"bytes,9,rep,name=note_words,json=noteWords,proto3" json:"note_words,omitempty"`
-	Outcome         Outcome          `protobuf:"varint,10,opt,name=outcome,proto3,enum=hoptrace.v1.Outcome" json:"outcome,omitempty"`
-	SwitchIds       []string         `protobuf:"bytes,11,rep,name=switch_ids,json=switchIds,proto3" json:"switch_ids,omitempty"`
-	Incidents       []*IncidentShare `protobuf:"bytes,12,rep,name=incidents,proto3" json:"incidents,omitempty"`
-	IdempotencyHash []byte           `protobuf:"bytes,13,opt,name=idempotency_hash,json=idempotencyHash,proto3" json:"idempotency_hash,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *TraceSummary) Reset() {
-	*x = TraceSummary{}
-	mi := &file_hoptrace_v1_archive_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TraceSummary) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TraceSummary) ProtoMessage() {}
-
-func (x *TraceSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_archive_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TraceSummary.ProtoReflect.Descriptor instead.
-func (*TraceSummary) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_archive_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *TraceSummary) GetTag() uint64 {
-	if x != nil {
-		return x.Tag
-	}
-	return 0
-}
-
-func (x *TraceSummary) GetPosition() uint64 {
-	if x != nil {
-		return x.Position
-	}
-	return 0
-}
-
-func (x *TraceSummary) GetSubmitTime() int64 {
-	if x != nil {
-		return x.SubmitTime
-	}
-	return 0
-}
-
-func (x *TraceSummary) GetVerdictTime() int64 {
-	if x != nil && x.VerdictTime != nil {
-		return *x.VerdictTime
-	}
-	return 0
-}
-
-func (x *TraceSummary) GetTenant() string {
-	if x != nil {
-		return x.Tenant
-	}
-	return ""
-}
-
-func (x *TraceSummary) GetSubmitter() string {
-	if x != nil {
-		return x.Submitter
-	}
-	return ""
-}
-
-func (x *TraceSummary) GetVm() string {
-	if x != nil {
-		return x.Vm
-	}
-	return ""
-}
-
-func (x *TraceSummary) GetNic() string {
-	if x != nil {
-		return x.Nic
-	}
-	return ""
-}
-
-func (x *TraceSummary) GetNoteWords() []string {
-	if x != nil {
-		return x.NoteWords
-	}
-	return nil
-}
-
-func (x *TraceSummary) GetOutcome() Outcome {
-	if x != nil {
-		return x.Outcome
-	}
-	return Outcome_outcome_unspecified
-}
-
-func (x *TraceSummary) GetSwitchIds() []string {
-	if x != nil {
-		return x.SwitchIds
-	}
-	return nil
-}
-
-func (x *TraceSummary) GetIncidents() []*IncidentShare {
-	if x != nil {
-		return x.Incidents
-	}
-	return nil
-}
-
-func (x *TraceSummary) GetIdempotencyHash() []byte {
-	if x != nil {
-		return x.IdempotencyHash
-	}
-	return nil
-}
-
 // IncidentShare is the part that one verdict has in one incident. Either site or unproven is set.
 type IncidentShare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -843,7 +700,7 @@ type IncidentShare struct {
 
 func (x *IncidentShare) Reset() {
 	*x = IncidentShare{}
-	mi := &file_hoptrace_v1_archive_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +712,7 @@ func (x *IncidentShare) String() string {
 func (*IncidentShare) ProtoMessage() {}
 
 func (x *IncidentShare) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_archive_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +725,7 @@ func (x *IncidentShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncidentShare.ProtoReflect.Descriptor instead.
 func (*IncidentShare) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_archive_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IncidentShare) GetKey() uint64 {
@@ -914,7 +771,7 @@ type IndexState struct {
 
 func (x *IndexState) Reset() {
 	*x = IndexState{}
-	mi := &file_hoptrace_v1_archive_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_archive_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +783,7 @@ func (x *IndexState) String() string {
 func (*IndexState) ProtoMessage() {}
 
 func (x *IndexState) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_archive_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_archive_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +796,7 @@ func (x *IndexState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexState.ProtoReflect.Descriptor instead.
 func (*IndexState) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_archive_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_archive_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IndexState) GetArchiveId() uint64 {
@@ -983,7 +840,7 @@ type IndexManifest struct {
 
 func (x *IndexManifest) Reset() {
 	*x = IndexManifest{}
-	mi := &file_hoptrace_v1_archive_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_archive_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +852,7 @@ func (x *IndexManifest) String() string {
 func (*IndexManifest) ProtoMessage() {}
 
 func (x *IndexManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_archive_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_archive_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +865,7 @@ func (x *IndexManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexManifest.ProtoReflect.Descriptor instead.
 func (*IndexManifest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_archive_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_archive_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IndexManifest) GetLayoutVersion() uint32 {
@@ -1054,7 +911,7 @@ type IndexRun struct {
 
 func (x *IndexRun) Reset() {
 	*x = IndexRun{}
-	mi := &file_hoptrace_v1_archive_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_archive_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +923,7 @@ func (x *IndexRun) String() string {
 func (*IndexRun) ProtoMessage() {}
 
 func (x *IndexRun) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_archive_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_archive_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +936,7 @@ func (x *IndexRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRun.ProtoReflect.Descriptor instead.
 func (*IndexRun) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_archive_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_archive_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IndexRun) GetId() uint64 {
@@ -1173,7 +1030,7 @@ type IndexSection struct {
 
 func (x *IndexSection) Reset() {
 	*x = IndexSection{}
-	mi := &file_hoptrace_v1_archive_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_archive_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1042,7 @@ func (x *IndexSection) String() string {
 func (*IndexSection) ProtoMessage() {}
 
 func (x *IndexSection) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_archive_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_archive_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1055,7 @@ func (x *IndexSection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexSection.ProtoReflect.Descriptor instead.
 func (*IndexSection) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_archive_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_archive_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IndexSection) GetOffset() int64 {
@@ -1291,26 +1148,7 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"has_copies\x18\n" +
 	" \x01(\bR\thasCopies\x12!\n" +
 	"\fis_uploading\x18\v \x01(\bR\visUploadingB\x12\n" +
-	"\x10_days_until_full\"\xc1\x03\n" +
-	"\fTraceSummary\x12\x10\n" +
-	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1f\n" +
-	"\vsubmit_time\x18\x03 \x01(\x03R\n" +
-	"submitTime\x12&\n" +
-	"\fverdict_time\x18\x04 \x01(\x03H\x00R\vverdictTime\x88\x01\x01\x12\x16\n" +
-	"\x06tenant\x18\x05 \x01(\tR\x06tenant\x12\x1c\n" +
-	"\tsubmitter\x18\x06 \x01(\tR\tsubmitter\x12\x0e\n" +
-	"\x02vm\x18\a \x01(\tR\x02vm\x12\x10\n" +
-	"\x03nic\x18\b \x01(\tR\x03nic\x12\x1d\n" +
-	"\n" +
-	"note_words\x18\t \x03(\tR\tnoteWords\x12.\n" +
-	"\aoutcome\x18\n" +
-	" \x01(\x0e2\x14.hoptrace.v1.OutcomeR\aoutcome\x12\x1d\n" +
-	"\n" +
-	"switch_ids\x18\v \x03(\tR\tswitchIds\x128\n" +
-	"\tincidents\x18\f \x03(\v2\x1a.hoptrace.v1.IncidentShareR\tincidents\x12)\n" +
-	"\x10idempotency_hash\x18\r \x01(\fR\x0fidempotencyHashB\x0f\n" +
-	"\r_verdict_time\"\xa5\x01\n" +
+	"\x10_days_until_full\"\xa5\x01\n" +
 	"\rIncidentShare\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12!\n" +
 	"\fpacket_count\x18\x02 \x01(\rR\vpacketCount\x12)\n" +
@@ -1357,7 +1195,7 @@ func file_hoptrace_v1_archive_proto_rawDescGZIP() []byte {
 	return file_hoptrace_v1_archive_proto_rawDescData
 }
 
-var file_hoptrace_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_hoptrace_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_hoptrace_v1_archive_proto_goTypes = []any{
 	(*ArchivedTrace)(nil),         // 0: hoptrace.v1.ArchivedTrace
 	(*ArchivedEvidence)(nil),      // 1: hoptrace.v1.ArchivedEvidence
@@ -1366,41 +1204,37 @@ var file_hoptrace_v1_archive_proto_goTypes = []any{
 	(*SegmentStream)(nil),         // 4: hoptrace.v1.SegmentStream
 	(*ArchiveHead)(nil),           // 5: hoptrace.v1.ArchiveHead
 	(*ArchiveNode)(nil),           // 6: hoptrace.v1.ArchiveNode
-	(*TraceSummary)(nil),          // 7: hoptrace.v1.TraceSummary
-	(*IncidentShare)(nil),         // 8: hoptrace.v1.IncidentShare
-	(*IndexState)(nil),            // 9: hoptrace.v1.IndexState
-	(*IndexManifest)(nil),         // 10: hoptrace.v1.IndexManifest
-	(*IndexRun)(nil),              // 11: hoptrace.v1.IndexRun
-	(*IndexSection)(nil),          // 12: hoptrace.v1.IndexSection
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
-	(Outcome)(0),                  // 14: hoptrace.v1.Outcome
-	(*LossSite)(nil),              // 15: hoptrace.v1.LossSite
-	(*Uncertainty)(nil),           // 16: hoptrace.v1.Uncertainty
+	(*IncidentShare)(nil),         // 7: hoptrace.v1.IncidentShare
+	(*IndexState)(nil),            // 8: hoptrace.v1.IndexState
+	(*IndexManifest)(nil),         // 9: hoptrace.v1.IndexManifest
+	(*IndexRun)(nil),              // 10: hoptrace.v1.IndexRun
+	(*IndexSection)(nil),          // 11: hoptrace.v1.IndexSection
+	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
+	(*LossSite)(nil),              // 13: hoptrace.v1.LossSite
+	(*Uncertainty)(nil),           // 14: hoptrace.v1.Uncertainty
 }
 var file_hoptrace_v1_archive_proto_depIdxs = []int32{
-	13, // 0: hoptrace.v1.ArchivedTrace.verdict_time:type_name -> google.protobuf.Timestamp
+	12, // 0: hoptrace.v1.ArchivedTrace.verdict_time:type_name -> google.protobuf.Timestamp
 	2,  // 1: hoptrace.v1.SegmentDirectory.segment:type_name -> hoptrace.v1.Segment
 	4,  // 2: hoptrace.v1.SegmentDirectory.streams:type_name -> hoptrace.v1.SegmentStream
-	14, // 3: hoptrace.v1.TraceSummary.outcome:type_name -> hoptrace.v1.Outcome
-	8,  // 4: hoptrace.v1.TraceSummary.incidents:type_name -> hoptrace.v1.IncidentShare
-	15, // 5: hoptrace.v1.IncidentShare.site:type_name -> hoptrace.v1.LossSite
-	16, // 6: hoptrace.v1.IncidentShare.unproven:type_name -> hoptrace.v1.Uncertainty
-	2,  // 7: hoptrace.v1.IndexState.gaps:type_name -> hoptrace.v1.Segment
-	9,  // 8: hoptrace.v1.IndexManifest.state:type_name -> hoptrace.v1.IndexState
-	11, // 9: hoptrace.v1.IndexManifest.runs:type_name -> hoptrace.v1.IndexRun
-	12, // 10: hoptrace.v1.IndexRun.rows:type_name -> hoptrace.v1.IndexSection
-	12, // 11: hoptrace.v1.IndexRun.groups:type_name -> hoptrace.v1.IndexSection
-	12, // 12: hoptrace.v1.IndexRun.losses:type_name -> hoptrace.v1.IndexSection
-	12, // 13: hoptrace.v1.IndexRun.counts:type_name -> hoptrace.v1.IndexSection
-	12, // 14: hoptrace.v1.IndexRun.tenant_losses:type_name -> hoptrace.v1.IndexSection
-	12, // 15: hoptrace.v1.IndexRun.keys:type_name -> hoptrace.v1.IndexSection
-	12, // 16: hoptrace.v1.IndexRun.terms:type_name -> hoptrace.v1.IndexSection
-	12, // 17: hoptrace.v1.IndexRun.sites:type_name -> hoptrace.v1.IndexSection
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	13, // 3: hoptrace.v1.IncidentShare.site:type_name -> hoptrace.v1.LossSite
+	14, // 4: hoptrace.v1.IncidentShare.unproven:type_name -> hoptrace.v1.Uncertainty
+	2,  // 5: hoptrace.v1.IndexState.gaps:type_name -> hoptrace.v1.Segment
+	8,  // 6: hoptrace.v1.IndexManifest.state:type_name -> hoptrace.v1.IndexState
+	10, // 7: hoptrace.v1.IndexManifest.runs:type_name -> hoptrace.v1.IndexRun
+	11, // 8: hoptrace.v1.IndexRun.rows:type_name -> hoptrace.v1.IndexSection
+	11, // 9: hoptrace.v1.IndexRun.groups:type_name -> hoptrace.v1.IndexSection
+	11, // 10: hoptrace.v1.IndexRun.losses:type_name -> hoptrace.v1.IndexSection
+	11, // 11: hoptrace.v1.IndexRun.counts:type_name -> hoptrace.v1.IndexSection
+	11, // 12: hoptrace.v1.IndexRun.tenant_losses:type_name -> hoptrace.v1.IndexSection
+	11, // 13: hoptrace.v1.IndexRun.keys:type_name -> hoptrace.v1.IndexSection
+	11, // 14: hoptrace.v1.IndexRun.terms:type_name -> hoptrace.v1.IndexSection
+	11, // 15: hoptrace.v1.IndexRun.sites:type_name -> hoptrace.v1.IndexSection
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_archive_proto_init() }
@@ -1411,14 +1245,13 @@ func file_hoptrace_v1_archive_proto_init() {
 	file_hoptrace_v1_verdict_proto_init()
 	file_hoptrace_v1_archive_proto_msgTypes[1].OneofWrappers = []any{}
 	file_hoptrace_v1_archive_proto_msgTypes[6].OneofWrappers = []any{}
-	file_hoptrace_v1_archive_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_archive_proto_rawDesc), len(file_hoptrace_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
