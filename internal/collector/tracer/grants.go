@@ -179,6 +179,10 @@ func (t *Tracer) grantIDs(grants []*pb.Grant) []*pb.Grant {
 		return grants
 	}
 	forwardBudget, roundSize := freeCount-min(freeCount, t.computeReplyReserve(grants)), t.computeRoundSize(freeCount)
+	if len(t.state.GetWindowStartAges()) == 0 {
+		// No reply comes before a forward packet is delivered, even if discovery has left only the reserve.
+		forwardBudget = max(1, forwardBudget)
+	}
 	leadTime, isDue := min(timing.grantLeadTime, t.computeMarkingTime(roundSize)/2), false
 	shares := make([]share, len(takers))
 	for index, o := range takers {
@@ -191,7 +195,9 @@ func (t *Tracer) grantIDs(grants []*pb.Grant) []*pb.Grant {
 		return grants
 	}
 	// A sampler's first few IDs only measure its rate, which the others' shares depend on.
-	if index := slices.IndexFunc(takers, func(o *origin) bool { return t.countUnused(o) == 0 && o.sampler.GetMarkedCount() < minSteadyCount }); index >= 0 && len(takers) > 1 {
+	if index := slices.IndexFunc(takers, func(o *origin) bool {
+		return (o.isReply() || forwardBudget > 0) && t.countUnused(o) == 0 && o.sampler.GetMarkedCount() < minSteadyCount
+	}); index >= 0 && len(takers) > 1 {
 		takers, shares = takers[index:index+1], shares[index:index+1]
 		roundSize = min(roundSize, max(1, freeCount/2))
 	}
