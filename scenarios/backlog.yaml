@@ -1,5 +1,6 @@
 description: >
   The reference load. Every switch holds its records until about 18 million wait, and then releases them out of order.
+  The busiest collector is killed 8 s into the drain.
 
 cluster:
   controller_count: 3
@@ -29,6 +30,7 @@ defaults:
 faults:
   - {kind: swap_ids, switch: all, role: nat}
   - {kind: hold_records, switch: all, start: 60s, duration: 140s, until_record_count: 18000000, delay: {min: 0s, max: 3s}}
+  - {kind: kill, collector: busiest, after_backlog: true, start: 8s, duration: 20s}
 
 flows:
   - name: reference

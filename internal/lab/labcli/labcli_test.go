@@ -155,6 +155,22 @@ func TestUnmetExpectationFailsTheRun(t *testing.T) {
 	runCommand(t, newLabCommand(directory, "run", path), exitFailedRun, `at is "router-2", expected "router-1"`, "the logs are in "+directory)
 }
 
+func TestKillAfterABacklogCountsFromItsRelease(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	path := writeTestFile(t, directory, "backlog.yaml", `
+cluster: {controller_count: 1, attachment_period: 1s}
+flows: [{name: healthy, path: [host-1, host-2], trace: {packet_cap: 150, marks_per_second: 10}}]
+faults:
+  - {kind: hold_records, switch: all, start: 2s, duration: 60s, until_record_count: 10}
+  - {kind: kill, collector: busiest, after_backlog: true, start: 1s, duration: 1s}
+`)
+	output := runCommand(t, newLabCommand(directory, "run", path), exitSuccess, "records held", "kill-2: collector")
+	if strings.Index(output, "kill-2: collector") < strings.Index(output, "records held") {
+		t.Errorf("the kill precedes the release of the records:\n%s", output)
+	}
+}
+
 func TestBadInputIsRefusedBeforeAnythingStarts(t *testing.T) {
 	t.Parallel()
 	directory, inputDirectory := t.TempDir(), t.TempDir()

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/explain"
@@ -94,20 +95,29 @@ func (l *Lab) injectFaults(compiled *topology.Faults, batch *updateBatch) error 
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	var holds sync.WaitGroup
+	for _, backlog := range compiled.Backlogs {
+		holds.Add(1)
+		l.background.Go(func() {
+			defer holds.Done()
+			l.reportFaultError(backlog.Hold.ID, l.limitBacklog(backlog))
+		})
+	}
 	for _, action := range compiled.Actions {
 		ctx, cancel := context.WithCancel(l.ctx)
 		injected = append(injected, &injectedFault{id: action.ID, target: describeTarget(action), start: action.Start, end: action.End, cancel: cancel})
 		random := rand.New(rand.NewPCG(l.random.Uint64(), 0))
 		l.startFaultLocked(action.ID, action.Start, func() error {
 			defer cancel()
+			if action.Fault.AfterBacklog {
+				holds.Wait()
+				return l.performAction(ctx, action.Delay(compiled.Backlogs[0].Hold.End-l.startTime), random)
+			}
 			return l.performAction(ctx, action, random)
 		})
 	}
 	for _, migration := range compiled.Migrations {
 		l.startFaultLocked(migration.ID, migration.Time, func() error { return l.performMigration(migration) })
-	}
-	for _, backlog := range compiled.Backlogs {
-		l.background.Go(func() { l.reportFaultError(backlog.Hold.ID, l.limitBacklog(backlog)) })
 	}
 	l.faults = append(l.faults, injected...)
 	return nil

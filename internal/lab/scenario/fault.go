@@ -110,6 +110,8 @@ type Fault struct {
 	// Start and Duration are drawn once for each occurrence. Without Start, a fault is active before traffic starts.
 	Start    Delay `yaml:"start"`
 	Duration Delay `yaml:"duration"`
+	// AfterBacklog makes Start count from the end of the scenario's hold of records with UntilRecordCount.
+	AfterBacklog bool `yaml:"after_backlog"`
 	// The fault occurs RepeatCount times, RepeatInterval apart.
 	RepeatCount    int           `yaml:"repeat_count"`
 	RepeatInterval time.Duration `yaml:"repeat_interval"`
@@ -207,7 +209,7 @@ func buildKindRules() map[Kind]kindRule {
 	rules := map[Kind]kindRule{
 		Migrate:         {isNetwork: true, targets: hopTarget, keys: "to stale_routes stale_inventory"},
 		Takeover:        {isNetwork: true, targets: hopTarget, keys: "duration direction to!"},
-		Kill:            {targets: switchTargets | controlPlaneTargets, keys: "duration loses_records"},
+		Kill:            {targets: switchTargets | controlPlaneTargets, keys: "duration loses_records after_backlog"},
 		Pause:           {targets: switchTargets | controlPlaneTargets, keys: "duration"},
 		Restart:         {targets: switchTargets | controlPlaneTargets, keys: "forwarding_gap loses_records"},
 		KillProcess:     {targets: switchTargets, keys: "duration!"},

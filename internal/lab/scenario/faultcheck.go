@@ -49,8 +49,17 @@ func (v *validator) completeGroupFaults(key string, group *FlowGroup) {
 
 // completeFaults completes the faults of group, or of the scenario if group is nil.
 func (v *validator) completeFaults(key string, list []Fault, group *FlowGroup) {
+	backlogCount := 0
+	for _, fault := range list {
+		if fault.UntilRecordCount > 0 {
+			backlogCount += max(1, fault.RepeatCount)
+		}
+	}
 	for index := range list {
-		v.completeFault(fmt.Sprintf("%s[%d]", key, index), &list[index], group)
+		faultKey, fault := fmt.Sprintf("%s[%d]", key, index), &list[index]
+		if v.completeFault(faultKey, fault, group); fault.AfterBacklog && (backlogCount != 1 || !fault.IsControlPlaneFault()) {
+			v.reportf(faultKey+".after_backlog", "needs a controller or collector as its target, and one hold_records with until_record_count; there are %d", backlogCount)
+		}
 	}
 }
 

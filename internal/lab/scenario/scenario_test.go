@@ -91,6 +91,7 @@ func TestParseNamesLineKeyAndValue(t *testing.T) {
 		{group + "    faults: [{kind: silent_drop, hop: 1, direction: reply}]\n", "traffic.replies is not true"},
 		{group + "    faults: [{kind: empty_disk, controller: leader}]\n", "belongs in the faults of the scenario"},
 		{group + "faults:\n  - {kind: kill, controller: controller-4}\n", `test.yaml:5: faults[0].controller is "controller-4"`},
+		{group + "faults: [{kind: kill, collector: all, after_backlog: true}]\n", "one hold_records with until_record_count; there are 0"},
 		{group + "faults: [{kind: slow_arming, switch: all}]\n", "needs the key delay"},
 		{group + "    expect: {outcome: lost}\n", `expect.outcome is "lost", expected one of: denied,`},
 		{group + "  - name: a\n    path: [h1]\n", `test.yaml:4: flows[1].name is "a", which an earlier group has too`},

@@ -48,6 +48,15 @@ type Action struct {
 	SwitchIDs  []string
 }
 
+// Delay returns a copy of a that starts and ends later by offset.
+func (a *Action) Delay(offset time.Duration) *Action {
+	delayed := *a
+	if delayed.Start += offset; a.End != 0 {
+		delayed.End += offset
+	}
+	return &delayed
+}
+
 func (f *Faults) append(other *Faults) {
 	f.Network = append(f.Network, other.Network...)
 	f.Tracer = append(f.Tracer, other.Tracer...)
