@@ -17,7 +17,7 @@ const (
 	// Replies that have been watched for as long as a sample at the rate limit takes need only minSlowReplyCount marks, in
 	// which a site that takes 10% shows with 95% probability. Forward loss is what makes them slow.
 	minSlowReplyCount = 29
-	// Marking goes on while the counters show more than unexplainedLossPercent missing at a site without a proven loss.
+	// Marking goes on while counters or marks show unexplainedLossPercent or more missing at a site without a proven loss.
 	unexplainedLossPercent = 3
 )
 
@@ -25,8 +25,9 @@ const (
 type pathEnd struct {
 	site proof.Site
 	// provenCount are lost there, and unobservableCount went on without marks or to a switch that is down.
-	provenCount, unobservableCount, packetCount int
-	firstTime, lastTime                         time.Duration
+	// uncheckedCount vanished on a link whose counts do not yet tell lost packets from lost marks.
+	provenCount, unobservableCount, uncheckedCount, packetCount int
+	firstTime, lastTime                                         time.Duration
 }
 
 // sampleEnds is how the packets of one direction have ended so far.
@@ -55,7 +56,10 @@ func (t *Tracer) listPathEnds(analysis *proof.Analysis, sample *proof.Sample) sa
 			end.provenCount = group.Count
 		case group.Missing.GetReason() == pb.InconclusiveReason_mark_lost || (group.IsPending() && t.openSession(group.Missing.SwitchID).isDown):
 			end.unobservableCount = group.Count
-		case group.IsUnverified() || group.HasVanished():
+		case group.HasVanished():
+			if group.Steps[len(group.Steps)-1].GetMarkCheck() == pb.MarkCheck_marks_unchecked {
+				end.uncheckedCount = group.Count
+			}
 		default:
 			if !group.IsPending() || end.firstTime < t.now-t.getTransitBound()-timing.recentLossTime {
 				result.otherCount += group.Count
@@ -75,6 +79,7 @@ func (e *sampleEnds) add(added pathEnd) {
 	}
 	end := &e.ends[index]
 	end.provenCount, end.unobservableCount = end.provenCount+added.provenCount, end.unobservableCount+added.unobservableCount
+	end.uncheckedCount += added.uncheckedCount
 	end.packetCount, end.firstTime, end.lastTime = end.packetCount+added.packetCount, min(end.firstTime, added.firstTime), max(end.lastTime, added.lastTime)
 }
 
@@ -100,6 +105,7 @@ func (t *Tracer) findEarlyEnd(analysis *proof.Analysis) (found earlyEnd) {
 			cause, isTotal := pb.EndCause_lasting_loss, len(ends.ends) == 1 && ends.otherCount == 0 && !t.hasDelivery(sample.Direction)
 			switch {
 			case end.provenCount+end.unobservableCount == 0:
+				isLossExplained = isLossExplained && (end.uncheckedCount < end.packetCount || 100*end.uncheckedCount < unexplainedLossPercent*sample.MarkedCount)
 				continue
 			case end.provenCount == 0:
 				cause = pb.EndCause_path_unobservable
