@@ -58,7 +58,7 @@ func (w wording) describeReason(cause *pb.Uncertainty) string {
 	case pb.InconclusiveReason_hop_restarted:
 		return hop + " restarted or lost its trace rule" + cmp.Or(times, " during the trace")
 	case pb.InconclusiveReason_hop_stalled:
-		return hop + " stalled and processed no packets" + cmp.Or(times, " for a time")
+		return hop + " stalled and processed no packets of the flow" + cmp.Or(times, " for a time")
 	case pb.InconclusiveReason_tracer_unavailable:
 		return "hoptrace itself had no collector for the trace" + times + ", so no switch is suspected"
 	case pb.InconclusiveReason_hop_unreachable:
@@ -106,11 +106,14 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 	case pb.InconclusiveReason_no_traffic:
 		return w.suggestForNoTraffic()
 	case pb.InconclusiveReason_hop_not_armed:
+		if w.trace.GetRequest().GetProbe() && result.GetMarkedCount() == 0 {
+			return "Rerun without " + names.probe + " while the flow is active, or check that the agent of " + hop + " can send probes."
+		}
 		return "Check that the agent of " + hop + " accepts trace rules, then rerun the trace."
 	case pb.InconclusiveReason_hop_restarted:
 		return "Rerun the trace once " + hop + " stays up."
 	case pb.InconclusiveReason_hop_stalled:
-		return "Check why " + hop + " processed no packets: a paused or overloaded host delays or loses the tenant's traffic."
+		return "Check why " + hop + " stalled: a paused or overloaded host delays or loses the tenant's traffic."
 	case pb.InconclusiveReason_tracer_unavailable:
 		return "Check that hoptrace's collectors are running, then rerun the trace."
 	case pb.InconclusiveReason_hop_unreachable:

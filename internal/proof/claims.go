@@ -32,7 +32,7 @@ var (
 	}
 
 	// noTraffic: no packet of the flow was sent in the window.
-	noTraffic = []premise[directionQuestion]{everyPacketDelivered, originsUninterrupted, windowWatched, requestsAnswerable}
+	noTraffic = []premise[directionQuestion]{everyPacketDelivered, originsUninterrupted, windowWatched, requestsAnswerable, connectionsWatched}
 )
 
 // UnrecordedNoLossPremises are those of noLoss on which evidence of the released format has no data.

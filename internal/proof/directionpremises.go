@@ -183,9 +183,19 @@ var requestsAnswerable = premise[directionQuestion]{"RequestsAnswerable", pb.Inc
 	return q.sample.Origins[0].Hop.Fail(nil)
 }}
 
+// Behind a source NAT, an origin watches the replies of only one connection of a wildcard.
+var connectionsWatched = premise[directionQuestion]{"ConnectionsWatched", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
+	for _, origin := range q.sample.Origins {
+		if q.hasWildcard() && !HasWildcard(origin.GetSelector()) && !q.IsReleasedFormat() {
+			return origin.Hop.Fail(nil)
+		}
+	}
+	return fact.Result{}
+}}
+
 // LeavesOutcomeToForward reports whether replies were watched for and did not come, or cannot be marked: by their first
 // hop, or because the cap has no ID for them.
 func (a *Analysis) LeavesOutcomeToForward(replies *Sample) bool {
 	return replies.MarkedCount == 0 && (a.Evidence.GetPacketCap() < 2 || replies.HasNoTraffic ||
-		replies.Missing.Premise == requestsAnswerable.name || replies.Missing.HasCause(fact.CannotMark))
+		replies.Missing.Premise == requestsAnswerable.name || replies.Missing.Premise == connectionsWatched.name || replies.Missing.HasCause(fact.CannotMark))
 }

@@ -48,7 +48,14 @@ func (t *Tracer) adoptOrigins() {
 		o.discovery = discovery{grantTime: t.now, useTime: unset}
 		t.origins = append(t.origins, o)
 	}
-	t.newOrigins = slices.DeleteFunc(t.newOrigins, t.isKnownOrigin)
+	// Under older grants, a reply whose ID was granted again passed for a forward packet. A write is conditional on the
+	// state, so origins of replies are proposed anew from each.
+	t.newOrigins = slices.DeleteFunc(t.newOrigins, func(proposed *pb.Origin) bool {
+		return proposed.GetDirection() == pb.Direction_reply || t.isKnownOrigin(proposed)
+	})
+	for _, s := range t.sessions {
+		t.followDeliveries(s, s.status.GetDeliveries())
+	}
 	if len(t.origins)+len(t.newOrigins) > len(planned)+maxAddedOriginCount {
 		t.newOrigins = nil
 	}
@@ -118,12 +125,10 @@ func (t *Tracer) proposeReplyOrigin(marker *origin, switchID string, delivery *p
 		return
 	}
 	forward, err := flow.SelectorFromProto(marker.GetSelector())
-	reversed := tuple.Reverse()
-	// A reply passes for a forward packet if its ID was granted again, and this driver has yet to learn of that.
-	if err != nil || (switchID == marker.GetSwitchId() && delivery.GetPeer() == marker.GetPort() && forward.Matches(&reversed) && !forward.Matches(&tuple)) {
+	if err != nil {
 		return
 	}
-	selector := reversed.Selector()
+	selector := tuple.Reverse().Selector()
 	// Behind a source NAT, a wildcard port would also match the flows of other VMs that share the address.
 	if forward.Source.Contains(tuple.Source) {
 		if forward.SourcePort == 0 {

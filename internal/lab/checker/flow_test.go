@@ -203,6 +203,10 @@ func TestNoTrafficMustHoldForTheFlow(t *testing.T) {
 		{"a reply before its first hop watched", delivered, watchReplies(3, 6, 2.25), ""},
 		{"a reply just after a short watch", delivered, watchReplies(3, 3.1, 3.5), "is untrue"},
 		{"a reply just before a watch that the verdict cut short", delivered, watchReplies(verdictSecond-0.1, verdictSecond, verdictSecond-0.5), "is untrue"},
+		{"a reply of another connection of a wildcard", delivered, func(f *fixture) {
+			watchReplies(3, 6, 5)(f)
+			f.trace.Flows[0].SourcePortCount = 40
+		}, "is untrue"},
 		{"replies that no hop watched for", delivered, watchReplies(0, 6, 2.25), "is untrue"},
 	})
 }

@@ -157,7 +157,7 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 			return fault.Effect == history.StoreFault && fault.Overlaps(c.submitTime, c.readableTime)
 		})
 	case pb.InconclusiveReason_hop_stalled:
-		return c.hasSwitchFault(hop.SwitchID, c.readableTime, history.DatapathStall, history.SwitchPause) || c.wasStarved(hop.SwitchID)
+		return c.hasSwitchFault(hop.SwitchID, c.readableTime, history.DatapathStall, history.SwitchPause) || c.wasStarved(hop.SwitchID) || c.hadStandingQueue(hop.SwitchID)
 	case pb.InconclusiveReason_tracer_unavailable:
 		return c.hasAnyControlFault()
 	case pb.InconclusiveReason_unsampled_loss:

@@ -8,6 +8,8 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/lab/traffic"
+	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 const (
@@ -94,7 +96,8 @@ func (c *traceCheck) hadMarkingPause(reply bool) bool {
 	slices.Sort(markTimes)
 	for index := 1; index < len(markTimes); index++ {
 		gap := history.Span{Start: markTimes[index-1], End: markTimes[index]}
-		if gap.End.Sub(gap.Start).Seconds()*c.limits.MarksPerSecond >= pauseIntervalCount && (!c.isFlowCounted() || c.hasEntered(reply, "", gap)) {
+		if gap.End.Sub(gap.Start).Seconds()*c.limits.MarksPerSecond >= pauseIntervalCount && (!c.isFlowCounted() ||
+			c.index.ListFlowCounts(c.trace, reply).Sum(history.CoverPeriods(gap.Start, gap.End), ledger.Entered, "", "") > 2) {
 			return true
 		}
 	}
@@ -142,8 +145,8 @@ func (c *traceCheck) hadReplies() bool {
 	if len(spans) == 0 {
 		return c.hasEntered(true, "", history.Span{Start: c.firstMarkTime, End: c.readableTime})
 	}
-	// A sampler sees the replies to one tuple on one path.
-	if len(c.trace.Flows) != 1 || c.trace.Flows[0].SourcePortCount > 1 {
+	// After a migration, the replies may have another tuple.
+	if len(c.trace.Flows) != 1 {
 		return false
 	}
 	start := min(spans[0].Start, c.readableTime.Add(-minReplyWatchDuration))
@@ -183,6 +186,15 @@ func (c *traceCheck) isScheduledDuring(switchID string, span history.Span) bool 
 func (c *traceCheck) wasStarved(switchID string) bool {
 	return slices.ContainsFunc(c.index.GetSwitch(switchID).Stalls, func(stall ledger.Stall) bool {
 		return stall.Start < c.readableTime && stall.End > c.submitTime
+	})
+}
+
+// hadStandingQueue reports whether a fault let the receive queue of switchID hold packets for a second or more during the trace.
+func (c *traceCheck) hadStandingQueue(switchID string) bool {
+	return slices.ContainsFunc(slices.Concat(c.listNetworkFaults(switchID, false), c.listNetworkFaults(switchID, true)), func(fault *history.NetworkFault) bool {
+		limit := fault.Fault.QueueLimit
+		return fault.Fault.Kind == vswitch.FaultExhaustQueue && fault.Fault.Queue == pb.Queue_receive && fault.Overlaps(c.submitTime, c.readableTime) &&
+			float64(limit.Capacity) >= limit.PacketsPerSecond
 	})
 }
 
