@@ -26,6 +26,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [restarts](restarts.md) | Pause marking while a hop is down, and keep records in a file that outlives the agent | Conclusive share from 93.4% to about 99% |
 | [attachment](attachment.md) | One invariant for late records, instead of special cases | A relaxed check was withdrawn; its replacement excuses no injected defect |
 | [verdict-wording](verdict-wording.md) | Headline, next step and lists render one list of groups, ordered by size | An unproven group can lead, and the three cannot disagree |
+| [untrue-reasons](untrue-reasons.md) | Measure what a sample leaves out, and bound it by the probability of missing a loss | `no_loss` no longer covers pauses of marking, and no reason accuses a switch that had no time to answer |
 
 ## Agents
 
