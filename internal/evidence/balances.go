@@ -6,15 +6,10 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/packetset"
-	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 const (
-	// A sampler that closes within minTailDuration of its last mark leaves no packets after it to count.
-	minTailDuration = int64(50 * time.Millisecond)
-	// A reading more than maxReadingDelay after the end of marking includes packets that are not the trace's concern.
-	maxReadingDelay = int64(2 * time.Second)
 	// A balance is partial if it omits, or could hide the loss of, more than one in maxUncertainDivisor packets.
 	maxUncertainDivisor = 400
 	// A deficit is not put down to overtaking if loss at its rate would take maxDoubtedMarkCount marks on average. Such a
@@ -36,6 +31,8 @@ type countChange struct {
 type imbalance struct {
 	deficit    int64
 	hasSurplus bool
+	// linkTailCount is the packets that links lost after their last anchors, and that no path has counted yet.
+	linkTailCount int64
 }
 
 // addBalances compares each flow counter with the next, and those of the first hops with those of the last.
@@ -47,7 +44,9 @@ func (s *summarizer) addBalances() {
 			scope = pb.CountScope_link_scope
 		}
 		s.compareCounters(s.passages[number], scope)
-		s.compareCounters(s.deliveries[number], pb.CountScope_path_scope)
+	}
+	for _, deliveries := range s.deliveries {
+		s.compareCounters(deliveries, pb.CountScope_path_scope)
 	}
 	// Later fragments are not counted, and a mark without its first hop's count delimits nothing.
 	hasFragments := slices.ContainsFunc(s.log.events, func(event *pb.Event) bool { return event.GetFragmentLength() != 0 })
@@ -88,8 +87,23 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 			allowance = 2 * run.noise
 		}
 		anchoredMissingCount := max(0, deficit-allowance)
-		enteredCount, missingCount := anchoredCount+end.enteredCount, anchoredMissingCount+max(0, end.missingCount-2*run.noise)
 		balance := s.openBalance(first, scope)
+		sums, tailDeficit := &s.imbalances[balance.GetDirection()], max(0, end.missingCount-2*run.noise)
+		// After the last mark, a hop may have sent packets another way. Only those that a link was given are known to be lost.
+		tailMissingCount := tailDeficit
+		switch scope {
+		case pb.CountScope_link_scope:
+			sums.linkTailCount += tailDeficit
+		case pb.CountScope_path_scope:
+			tailMissingCount = min(tailDeficit, sums.linkTailCount)
+			sums.linkTailCount -= tailMissingCount
+		default:
+			if tailMissingCount = 0; tailDeficit > 0 && !s.hasNewExit(last) {
+				balance.UnaccountedCount += uint64(tailDeficit)
+			}
+		}
+		end.uncertainCount += tailDeficit - tailMissingCount
+		enteredCount, missingCount := anchoredCount+end.enteredCount, anchoredMissingCount+tailMissingCount
 		balance.EnteredCount += uint64(enteredCount)
 		balance.MissingCount += uint64(min(missingCount, enteredCount))
 		if end.overdueCount > 2*run.noise {
@@ -100,11 +114,35 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 		balance.UncertainCount += uint64(max(0, uncertainCount-omittedCount))
 		balance.IsPartial = balance.IsPartial || isUncertain(uncertainCount, enteredCount, missingCount)
 		if scope == pb.CountScope_path_scope {
-			s.addCountChanges(run, anchoredMissingCount, end.enteredCount, missingCount-anchoredMissingCount)
+			s.addCountChanges(run, anchoredMissingCount, end.enteredCount, tailMissingCount)
+			s.addSpanBalances(run, anchoredMissingCount)
 		} else {
-			sums := &s.imbalances[balance.GetDirection()]
 			sums.deficit, sums.hasSurplus = sums.deficit+max(0, run.deficit), sums.hasSurplus || run.deficit < 0
 		}
+	}
+}
+
+// addSpanBalances looks for the missingCount packets of run, which has path scope, where its first and last anchors met
+// different counters. It compares the nearest ones that both met.
+func (s *summarizer) addSpanBalances(run *anchoredRun, missingCount int64) {
+	firstRecords, lastRecords := s.packets[run.passages[0].packetID], s.packets[run.getLastAnchor().packetID]
+	var firstFrom, lastFrom *record
+	for index := 0; index < len(firstRecords) && missingCount > 0; index++ {
+		firstTo := &firstRecords[index]
+		lastIndex := slices.IndexFunc(lastRecords, func(held record) bool { return held.counterNumber == firstTo.counterNumber })
+		if firstTo.counterNumber == 0 || lastIndex < 0 {
+			continue
+		}
+		lastTo := &lastRecords[lastIndex]
+		if firstFrom != nil {
+			from, to := s.log.traits[firstFrom.eventIndex], s.log.traits[firstTo.eventIndex]
+			deficit := computeDeficit(passage{from: firstFrom, to: firstTo}, passage{from: lastFrom, to: lastTo})
+			if deficit > 0 && from.getKind() == pb.EventKind_leave && to.getKind() == pb.EventKind_arrive && to.getHopIndex() > from.getHopIndex()+1 {
+				span := passage{from: firstFrom, to: firstTo, packetID: run.passages[0].packetID}
+				s.openBalance(span, pb.CountScope_span_scope).MissingCount += uint64(min(deficit, missingCount))
+			}
+		}
+		firstFrom, lastFrom = firstTo, lastTo
 	}
 }
 
@@ -163,7 +201,7 @@ func (s *summarizer) measureDelay(anchor passage) int64 {
 }
 
 func (s *summarizer) openBalance(anchor passage, scope pb.CountScope) *pb.CountBalance {
-	direction := s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), anchor.packetID)).GetDirection()
+	direction := s.getDirection(anchor.packetID)
 	hopIndex, fromIndex, toIndex := s.log.traits[anchor.from.eventIndex].getHopIndex(), uint32(anchor.from.epochIndex), uint32(anchor.to.epochIndex)
 	for _, other := range s.evidence.GetBalances() {
 		if other.Direction == direction && other.Scope == scope && other.HopIndex == hopIndex && other.FromEpochIndex == fromIndex && other.ToEpochIndex == toIndex {
@@ -173,86 +211,6 @@ func (s *summarizer) openBalance(anchor passage, scope pb.CountScope) *pb.CountB
 	balance := &pb.CountBalance{Direction: direction, Scope: scope, HopIndex: hopIndex, FromEpochIndex: fromIndex, ToEpochIndex: toIndex}
 	s.evidence.Balances = append(s.evidence.Balances, balance)
 	return balance
-}
-
-// tail is the packets from the last anchor until the end of marking.
-type tail struct {
-	enteredCount, missingCount int64
-	// overdueCount and dueTime are those of a pb.CountBalance.
-	overdueCount, dueTime int64
-	// uncertainCount bounds the packets whose loss would not show.
-	uncertainCount int64
-}
-
-// measureTail compares the readings of the two counters of run. A deficit needs a downstream reading that is the transit
-// bound and the late-arrival margin later than the upstream one, because packets may be under way.
-func (s *summarizer) measureTail(run *anchoredRun) tail {
-	anchor := run.getLastAnchor()
-	upstream, downstream := s.log.counters.get(anchor.from.counterNumber).readings, s.log.counters.get(anchor.to.counterNumber).readings
-	fromClock, toClock := s.getClock(anchor.from), s.getClock(anchor.to)
-	closeTime, tailDuration, isClosed := s.findCloseTime(anchor.packetID)
-	index := len(upstream) - 1
-	if isClosed {
-		index = slices.IndexFunc(upstream, func(value reading) bool { return fromClock.Latest(value.time) >= closeTime })
-	}
-	if index < 0 || (isClosed && tailDuration < minTailDuration) {
-		return tail{}
-	}
-	sent := upstream[index]
-	sentCount := subtractCounts(sent.count, anchor.from.flowCount)
-	if sentCount <= 0 {
-		return tail{}
-	}
-	if isClosed && fromClock.Earliest(sent.time) > closeTime+maxReadingDelay {
-		return tail{uncertainCount: sentCount * tailDuration / max(tailDuration, sent.time-anchor.from.time)}
-	}
-	end := tail{overdueCount: sentCount, dueTime: fromClock.Latest(sent.readTime) + s.evidence.GetTransitBound() + s.measureLongestDelay(run)}
-	receiveTime, finalTime := toClock.Earliest(anchor.to.time), end.dueTime+int64(proof.LateArrivalMargin)
-	for _, received := range downstream {
-		receivedCount := max(0, subtractCounts(received.count, anchor.to.flowCount))
-		end.overdueCount, receiveTime = max(0, sentCount-receivedCount), max(receiveTime, toClock.Earliest(received.time))
-		// Packets that were sent between the two readings take the places of lost ones.
-		laterCount := sentCount * max(0, toClock.Latest(received.readTime)-fromClock.Earliest(sent.time)) / max(1, sent.time-anchor.from.time)
-		end.uncertainCount = min(sentCount, max(laterCount, receivedCount-sentCount)+fact.MinCountedLoss)
-		if isClosed && receiveTime >= finalTime {
-			end.missingCount, end.overdueCount = end.overdueCount, 0
-		} else if isClosed && receiveTime >= end.dueTime {
-			end.dueTime = finalTime
-		}
-		if isClosed && end.overdueCount == 0 {
-			break
-		}
-	}
-	if isClosed {
-		end.enteredCount = sentCount
-		return end
-	}
-	// While marking goes on, those that were sent after the downstream reading are not overdue.
-	lag := max(0, end.dueTime-s.evidence.GetTransitBound()-receiveTime) + minTailDuration
-	return tail{overdueCount: end.overdueCount - 1 - sentCount*lag/max(lag, sent.time-anchor.from.time), dueTime: end.dueTime}
-}
-
-// measureLongestDelay returns the longest time that one of the last anchors of run provably took.
-func (s *summarizer) measureLongestDelay(run *anchoredRun) (longest int64) {
-	const anchorCount = 32
-	for _, anchor := range run.passages[max(0, run.lastIndex-anchorCount) : run.lastIndex+1] {
-		if anchor.to != nil {
-			longest = max(longest, s.measureDelay(anchor))
-		}
-	}
-	return longest
-}
-
-// findCloseTime returns the earliest time, on the collector's clock, at which the sampler of packetID may have closed,
-// and how long that was after the mark.
-func (s *summarizer) findCloseTime(packetID int) (closeTime, sinceMark int64, isClosed bool) {
-	first := s.packets[packetID][0]
-	epoch := s.log.epochs[first.epochIndex]
-	sampler := fact.FindSampler(epoch.Watermark().GetSamplers(), int(fact.FindGrant(s.evidence.GetGrants(), packetID).GetOriginIndex()))
-	if sampler == nil || sampler.CloseTime == nil {
-		return 0, 0, false
-	}
-	return epoch.clock.Earliest(sampler.GetCloseTime()), sampler.GetCloseTime() - first.time, true
 }
 
 // addCountChanges dates the missingCount packets between the anchors of run, and those of its tail.

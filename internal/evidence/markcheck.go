@@ -48,12 +48,16 @@ func (s *summarizer) checkMarks(vanished []passage) {
 		s.checkRequestedCounters(link)
 		s.checkUncountedMarks(link)
 		if link.isStripping || link.balance.showsStripping() {
-			s.evidence.StrippingLinks = addLink(s.evidence.StrippingLinks, link.senderID, link.receiverID, 0)
+			link.setMarkChecks(pb.MarkCheck_marks_stripped)
 		} else if link.mayStrip {
-			for _, mark := range link.vanished {
-				mark.from.setMarkCheck(pb.MarkCheck_marks_unchecked)
-			}
+			link.setMarkChecks(pb.MarkCheck_marks_unchecked)
 		}
+	}
+}
+
+func (l *suspectLink) setMarkChecks(check pb.MarkCheck) {
+	for _, mark := range l.vanished {
+		mark.from.setMarkCheck(check)
 	}
 }
 

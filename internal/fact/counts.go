@@ -1,6 +1,8 @@
 package fact
 
 import (
+	"fmt"
+
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -15,59 +17,68 @@ func IsCountedLoss(missingCount, enteredCount uint64) bool {
 	return missingCount >= MinCountedLoss && missingCount*countedLossDivisor >= enteredCount
 }
 
-// CheckNoCountedLoss checks that the flow counters of the first and last hops of direction show no loss. Counters that
-// are absent show none.
+// CheckNoCountedLoss checks that the flow counters of direction show no loss from the first hops to the last, or, where
+// those counts are partial, in any hop or link. Counters that are absent show none.
 func (s *Set) CheckNoCountedLoss(direction pb.Direction) Result {
-	var enteredCount, missingCount, overdueCount uint64
-	var awaited *pb.CountBalance
+	var enteredCount, missingCount, overdueCount, uncertainCount, unaccountedCount uint64
+	var awaited, mostUnaccounted *pb.CountBalance
+	isPartial := false
 	for _, balance := range s.Evidence.GetBalances() {
-		if balance.GetDirection() != direction || balance.GetScope() != pb.CountScope_path_scope {
+		if balance.GetDirection() != direction {
+			continue
+		}
+		if unaccountedCount += balance.GetUnaccountedCount(); balance.GetUnaccountedCount() > mostUnaccounted.GetUnaccountedCount() {
+			mostUnaccounted = balance
+		}
+		if balance.GetScope() != pb.CountScope_path_scope {
 			continue
 		}
 		enteredCount, missingCount = enteredCount+balance.GetEnteredCount(), missingCount+balance.GetMissingCount()
+		uncertainCount, isPartial = uncertainCount+balance.GetUncertainCount(), isPartial || balance.GetIsPartial()
 		// The verdict discloses the restart of a last hop, whose counter is never read again.
 		if balance.GetOverdueCount() > 0 && !s.Epochs[balance.GetToEpochIndex()].HasEnded() {
 			overdueCount, awaited = overdueCount+balance.GetOverdueCount(), balance
 		}
 	}
-	if IsCountedLoss(missingCount, enteredCount) && missingCount >= overdueCount {
-		cause := s.locateCountedLoss(direction, missingCount)
-		return Result{State: Fails, SwitchID: cause.SwitchID, Cause: cause}
+	cause, locatedCount := s.locateCountedLoss(direction)
+	if isPartial {
+		missingCount = max(missingCount, locatedCount)
 	}
-	if IsCountedLoss(missingCount+overdueCount, enteredCount) {
+	unaccountedCount = min(unaccountedCount, uncertainCount)
+	switch {
+	case IsCountedLoss(missingCount, enteredCount) && missingCount >= overdueCount:
+		return Result{State: Fails, SwitchID: cause.SwitchID, Cause: cause}
+	case IsCountedLoss(missingCount+overdueCount, enteredCount):
 		return s.Epochs[awaited.GetToEpochIndex()].Hop.await(awaited.GetDueTime())
+	case IsCountedLoss(missingCount+unaccountedCount, enteredCount):
+		hop := s.Epochs[mostUnaccounted.GetFromEpochIndex()].Hop
+		return hop.Fail(&Fact{Kind: Unaccounted, SwitchID: hop.GetSwitchId(), Valid: Always, Detail: fmt.Sprintf(
+			"it dropped or rerouted packets that came after the last mark (%d)", mostUnaccounted.GetUnaccountedCount())})
 	}
 	return Result{}
 }
 
-// locateCountedLoss returns a fact about the hop or link that misses most of missingCount packets. What no balance
-// accounts for was lost around a hop that restarted, if there is one.
-func (s *Set) locateCountedLoss(direction pb.Direction, missingCount uint64) *Fact {
-	cause := &Fact{Kind: CountedLoss, Valid: Always}
-	var largestCount uint64
-	var firstIndex, lastIndex uint32
-	// The neighbours of a restarted hop are compared.
-	bridge := Fact{Kind: CountedLoss, Valid: Always}
+// locateCountedLoss returns a fact about the hop or link that misses most packets, and their number. A longer span
+// takes its place if that misses more than twice as many.
+func (s *Set) locateCountedLoss(direction pb.Direction) (cause *Fact, missingCount uint64) {
+	cause = &Fact{Kind: CountedLoss, Valid: Always}
+	var largestWeight uint64
 	for _, balance := range s.Evidence.GetBalances() {
-		if balance.GetDirection() != direction || balance.GetScope() == pb.CountScope_path_scope {
+		weight := 2 * balance.GetMissingCount()
+		if balance.GetScope() == pb.CountScope_span_scope {
+			weight = max(1, balance.GetMissingCount()) - 1
+		}
+		if balance.GetDirection() != direction || balance.GetScope() == pb.CountScope_path_scope || weight <= largestWeight {
 			continue
 		}
-		from, to := s.Epochs[balance.GetFromEpochIndex()].Hop, s.Epochs[balance.GetToEpochIndex()].Hop
-		if missingCount -= min(missingCount, balance.GetMissingCount()); balance.GetMissingCount() > largestCount {
-			largestCount, cause.SwitchID, cause.PeerID = balance.GetMissingCount(), to.GetSwitchId(), ""
-			if balance.GetScope() == pb.CountScope_link_scope {
-				cause.PeerID = from.GetSwitchId()
-			}
+		largestWeight, missingCount = weight, balance.GetMissingCount()
+		cause.SwitchID, cause.PeerID, cause.Detail = s.Epochs[balance.GetToEpochIndex()].GetSwitchId(), "", ""
+		if balance.GetScope() != pb.CountScope_hop_scope {
+			cause.PeerID = s.Epochs[balance.GetFromEpochIndex()].GetSwitchId()
 		}
-		if from != to && to.FindCause(Always, Restarted) != nil && (bridge.PeerID == "" || balance.GetHopIndex() < firstIndex) {
-			bridge.PeerID, bridge.Detail, firstIndex = from.GetSwitchId(), to.GetSwitchId()+" restarted, so the counters of its neighbours were compared", balance.GetHopIndex()
-		}
-		if from != to && from.FindCause(Always, Restarted) != nil && balance.GetHopIndex() >= lastIndex {
-			bridge.SwitchID, lastIndex = to.GetSwitchId(), balance.GetHopIndex()
+		if balance.GetScope() == pb.CountScope_span_scope {
+			cause.Detail = "the counters between them were interrupted, as by a restart"
 		}
 	}
-	if bridge.PeerID != "" && bridge.SwitchID != "" && firstIndex < lastIndex && missingCount > largestCount {
-		return &bridge
-	}
-	return cause
+	return cause, missingCount
 }

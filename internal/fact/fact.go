@@ -56,6 +56,8 @@ const (
 	SlowLink
 	// CountedLoss: the flow counters show loss.
 	CountedLoss
+	// Unaccounted: packets entered the hop after the last mark, and did not leave it as that did.
+	Unaccounted
 	// PortMissing: the switch does not have the origin's port.
 	PortMissing
 	// CannotMark: the switch only logs packets.

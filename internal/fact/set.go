@@ -55,11 +55,6 @@ func NewSet(evidence *pb.Evidence) *Set {
 	for _, link := range evidence.GetSlowLinks() {
 		s.GetHop(link.GetToSwitchId()).add(Fact{Kind: SlowLink, PeerID: link.GetFromSwitchId(), Valid: Always, Duration: link.GetTransitTime()})
 	}
-	for _, link := range evidence.GetStrippingLinks() {
-		s.GetHop(link.GetToSwitchId()).add(Fact{
-			Kind: MarksStripped, PeerID: link.GetFromSwitchId(), Valid: Always, Detail: "the flow's packets arrive without their marks",
-		})
-	}
 	return s
 }
 

@@ -54,6 +54,7 @@ var reasonsByCause = map[fact.Kind]pb.InconclusiveReason{
 	fact.PortMissing:    pb.InconclusiveReason_nic_not_found,
 	fact.CannotMark:     pb.InconclusiveReason_sample_incomplete,
 	fact.MarkingPaused:  pb.InconclusiveReason_sample_incomplete,
+	fact.Unaccounted:    pb.InconclusiveReason_sample_incomplete,
 	fact.TracerDown:     pb.InconclusiveReason_tracer_unavailable,
 }
 

@@ -96,7 +96,7 @@ var sentWithMark = premise[packetQuestion]{"SentWithMark", pb.InconclusiveReason
 	if !q.GetEvent(q.last).GetMarkMissing() {
 		return fact.Result{}
 	}
-	return q.epoch.Hop.Fail(q.getRemovalFact(q.epoch.Hop, q.receiver))
+	return q.epoch.Hop.Fail(q.getLinkFact(fact.MarkRemoved, q.epoch.Hop, q.receiver))
 }}
 
 var clockRelated = premise[packetQuestion]{"ClockRelated", pb.InconclusiveReason_clock_uncertain, func(q *packetQuestion) fact.Result {
@@ -226,11 +226,13 @@ func (q *packetQuestion) getVanishKey() vanishKey {
 }
 
 var notStripped = premise[packetQuestion]{"NotStripped", pb.InconclusiveReason_mark_unverified, func(q *packetQuestion) fact.Result {
-	switch stripping := q.receiver.FindLinkFact(fact.MarksStripped, q.epoch.GetSwitchId()); {
+	switch check := q.last.GetMarkCheck(); {
 	case q.IsReleasedFormat():
 		return fact.Result{State: fact.NotRecorded}
-	case stripping != nil || q.last.GetMarkCheck() == pb.MarkCheck_marks_unchecked:
-		return q.receiver.Fail(stripping)
+	case check == pb.MarkCheck_marks_stripped:
+		return q.receiver.Fail(q.getLinkFact(fact.MarksStripped, q.epoch.Hop, q.receiver))
+	case check == pb.MarkCheck_marks_unchecked:
+		return q.receiver.Fail(nil)
 	}
 	return fact.Result{}
 }}

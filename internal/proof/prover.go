@@ -15,7 +15,7 @@ type Prover struct {
 	UnrecordedPremises []PremiseName
 	// firstVanishTimes has when the first packet that vanished on each link had left. Analyze fills it.
 	firstVanishTimes map[vanishKey]fact.Time
-	removalFacts     map[[2]*fact.Hop]*fact.Fact
+	linkFacts        map[linkFactKey]*fact.Fact
 }
 
 // NewProver returns a Prover for evidence, which must not change afterwards, apart from its trails and flows.
@@ -54,19 +54,26 @@ func (p *Prover) getTransitTime(sender, receiver *fact.Hop) int64 {
 	return p.Evidence.GetTransitBound()
 }
 
-// getRemovalFact returns one fact for all packets that left sender for receiver without their mark.
-func (p *Prover) getRemovalFact(sender, receiver *fact.Hop) *fact.Fact {
-	link := [2]*fact.Hop{sender, receiver}
-	if p.removalFacts[link] == nil {
-		if p.removalFacts == nil {
-			p.removalFacts = map[[2]*fact.Hop]*fact.Fact{}
-		}
-		p.removalFacts[link] = &fact.Fact{
-			Kind: fact.MarkRemoved, SwitchID: sender.GetSwitchId(), Valid: fact.Always,
-			Detail: "the packets left for " + receiver.GetSwitchId() + " without their mark",
-		}
+type linkFactKey struct {
+	kind             fact.Kind
+	sender, receiver *fact.Hop
+}
+
+// getLinkFact returns one fact for all packets that lost their mark from sender to receiver. kind is fact.MarkRemoved or
+// fact.MarksStripped.
+func (p *Prover) getLinkFact(kind fact.Kind, sender, receiver *fact.Hop) *fact.Fact {
+	key := linkFactKey{kind, sender, receiver}
+	if p.linkFacts[key] != nil {
+		return p.linkFacts[key]
 	}
-	return p.removalFacts[link]
+	if p.linkFacts == nil {
+		p.linkFacts = map[linkFactKey]*fact.Fact{}
+	}
+	p.linkFacts[key] = &fact.Fact{Kind: kind, SwitchID: receiver.GetSwitchId(), PeerID: sender.GetSwitchId(), Valid: fact.Always, Detail: "the flow's packets arrive without their marks"}
+	if kind == fact.MarkRemoved {
+		p.linkFacts[key] = &fact.Fact{Kind: kind, SwitchID: sender.GetSwitchId(), Valid: fact.Always, Detail: "the packets left for " + receiver.GetSwitchId() + " without their mark"}
+	}
+	return p.linkFacts[key]
 }
 
 func (p *Prover) noteUnrecorded(name PremiseName) {

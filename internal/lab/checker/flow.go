@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/lab/history"
@@ -251,4 +252,11 @@ func countMissingAtHop(flows history.FlowLedger, span history.Span, switchID str
 
 func countMissingOnLink(flows history.FlowLedger, span history.Span, senderID, receiverID string) int {
 	return max(0, flows.CountLostOnLink(span, senderID, receiverID)) + flows.CountDisplaced(span, senderID, receiverID)
+}
+
+// hadUnaccountedPackets reports whether cause says that its switch dropped or rerouted packets after the last mark, and
+// the switch dropped some or the path changed.
+func (c *traceCheck) hadUnaccountedPackets(cause *pb.Uncertainty, reply bool) bool {
+	return strings.Contains(cause.GetDetail(), "dropped or rerouted") &&
+		(countMissingAtHop(c.index.ListFlowCounts(c.trace, reply), c.getCountSpan(), cause.GetSwitchId()) > 0 || c.findPathChange() != never)
 }

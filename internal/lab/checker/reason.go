@@ -149,7 +149,8 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 	case pb.InconclusiveReason_nic_not_found:
 		return c.trace.StaleInventory || c.hasSwitchFault(hop.SwitchID, c.readableTime, history.Migration)
 	case pb.InconclusiveReason_sample_incomplete:
-		return c.countMarks(reply) < c.limits.PacketCap || c.hadMarkingPause(reply) || c.findDirection(reply).GetDiscoveryCount() > 0 && c.findDirection(reply).GetDeliveredCount() == 0
+		return c.countMarks(reply) < c.limits.PacketCap || c.hadMarkingPause(reply) || c.hadUnaccountedPackets(uncertainty, reply) ||
+			c.findDirection(reply).GetDiscoveryCount() > 0 && c.findDirection(reply).GetDeliveredCount() == 0
 	case pb.InconclusiveReason_clock_uncertain:
 		return c.hasControlFault || slices.ContainsFunc(c.trace.Final.GetEvidence().GetEpochs(), hasSlowClockSamples) || c.wasNotArmed(hop)
 	case pb.InconclusiveReason_store_restored:

@@ -29,6 +29,8 @@ const (
 	CountScope_link_scope              CountScope = 2
 	// From a first hop to a last hop.
 	CountScope_path_scope CountScope = 3
+	// From a leave to a later hop's arrive, across counters that changed in between, as in a restart.
+	CountScope_span_scope CountScope = 4
 )
 
 // Enum value maps for CountScope.
@@ -38,12 +40,14 @@ var (
 		1: "hop_scope",
 		2: "link_scope",
 		3: "path_scope",
+		4: "span_scope",
 	}
 	CountScope_value = map[string]int32{
 		"count_scope_unspecified": 0,
 		"hop_scope":               1,
 		"link_scope":              2,
 		"path_scope":              3,
+		"span_scope":              4,
 	}
 )
 
@@ -86,6 +90,8 @@ const (
 	MarkCheck_nothing_arrived MarkCheck = 2
 	// No counter covers them, and other marked packets crossed the link: before and after them if it has counters.
 	MarkCheck_link_carries_marks MarkCheck = 3
+	// More marks than packets of their direction went missing on the link, and only stripping explains that.
+	MarkCheck_marks_stripped MarkCheck = 4
 )
 
 // Enum value maps for MarkCheck.
@@ -95,12 +101,14 @@ var (
 		1: "counts_balance",
 		2: "nothing_arrived",
 		3: "link_carries_marks",
+		4: "marks_stripped",
 	}
 	MarkCheck_value = map[string]int32{
 		"marks_unchecked":    0,
 		"counts_balance":     1,
 		"nothing_arrived":    2,
 		"link_carries_marks": 3,
+		"marks_stripped":     4,
 	}
 )
 
@@ -277,9 +285,7 @@ type Evidence struct {
 	// On the collector's clock: periods in which this collector, or the store, did not serve the trace.
 	TracerOutages []*Interval `protobuf:"bytes,19,rep,name=tracer_outages,json=tracerOutages,proto3" json:"tracer_outages,omitempty"`
 	// The longest time that a packet provably took from a leave to the next arrive, with its wait in the receiver.
-	MaxLinkLatency int64 `protobuf:"varint,20,opt,name=max_link_latency,json=maxLinkLatency,proto3" json:"max_link_latency,omitempty"`
-	// Links on which more marks than packets went missing. Their transit_time is unset.
-	StrippingLinks []*SlowLink     `protobuf:"bytes,21,rep,name=stripping_links,json=strippingLinks,proto3" json:"stripping_links,omitempty"`
+	MaxLinkLatency int64           `protobuf:"varint,20,opt,name=max_link_latency,json=maxLinkLatency,proto3" json:"max_link_latency,omitempty"`
 	Balances       []*CountBalance `protobuf:"bytes,22,rep,name=balances,proto3" json:"balances,omitempty"`
 	MarkPeriods    []*MarkPeriod   `protobuf:"bytes,23,rep,name=mark_periods,json=markPeriods,proto3" json:"mark_periods,omitempty"`
 	// The trace's window, and its limit on the rate of marks.
@@ -461,13 +467,6 @@ func (x *Evidence) GetMaxLinkLatency() int64 {
 	return 0
 }
 
-func (x *Evidence) GetStrippingLinks() []*SlowLink {
-	if x != nil {
-		return x.StrippingLinks
-	}
-	return nil
-}
-
 func (x *Evidence) GetBalances() []*CountBalance {
 	if x != nil {
 		return x.Balances
@@ -523,8 +522,10 @@ type CountBalance struct {
 	DueTime      int64  `protobuf:"varint,10,opt,name=due_time,json=dueTime,proto3" json:"due_time,omitempty"`
 	// An upper bound on the further packets of entered_count that may be lost unnoticed.
 	UncertainCount uint64 `protobuf:"varint,11,opt,name=uncertain_count,json=uncertainCount,proto3" json:"uncertain_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In a hop: packets that entered after the last mark and did not leave as it did. They were dropped, or took a new route.
+	UnaccountedCount uint64 `protobuf:"varint,12,opt,name=unaccounted_count,json=unaccountedCount,proto3" json:"unaccounted_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CountBalance) Reset() {
@@ -630,6 +631,13 @@ func (x *CountBalance) GetDueTime() int64 {
 func (x *CountBalance) GetUncertainCount() uint64 {
 	if x != nil {
 		return x.UncertainCount
+	}
+	return 0
+}
+
+func (x *CountBalance) GetUnaccountedCount() uint64 {
+	if x != nil {
+		return x.UnaccountedCount
 	}
 	return 0
 }
@@ -1525,7 +1533,7 @@ var File_hoptrace_v1_evidence_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\xd3\b\n" +
+	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\x99\b\n" +
 	"\bEvidence\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x1d\n" +
@@ -1550,14 +1558,13 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\vsubmit_time\x18\x12 \x01(\x03R\n" +
 	"submitTime\x12<\n" +
 	"\x0etracer_outages\x18\x13 \x03(\v2\x15.hoptrace.v1.IntervalR\rtracerOutages\x12(\n" +
-	"\x10max_link_latency\x18\x14 \x01(\x03R\x0emaxLinkLatency\x12>\n" +
-	"\x0fstripping_links\x18\x15 \x03(\v2\x15.hoptrace.v1.SlowLinkR\x0estrippingLinks\x125\n" +
+	"\x10max_link_latency\x18\x14 \x01(\x03R\x0emaxLinkLatency\x125\n" +
 	"\bbalances\x18\x16 \x03(\v2\x19.hoptrace.v1.CountBalanceR\bbalances\x12:\n" +
 	"\fmark_periods\x18\x17 \x03(\v2\x17.hoptrace.v1.MarkPeriodR\vmarkPeriods\x12\x16\n" +
 	"\x06window\x18\x18 \x01(\x03R\x06window\x12(\n" +
 	"\x10marks_per_second\x18\x19 \x01(\x01R\x0emarksPerSecond\x12\x1d\n" +
 	"\n" +
-	"close_time\x18\x1a \x01(\x03R\tcloseTime\"\xb2\x03\n" +
+	"close_time\x18\x1a \x01(\x03R\tcloseTimeJ\x04\b\x15\x10\x16\"\xdf\x03\n" +
 	"\fCountBalance\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12-\n" +
 	"\x05scope\x18\x02 \x01(\x0e2\x17.hoptrace.v1.CountScopeR\x05scope\x12\x1b\n" +
@@ -1571,7 +1578,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\roverdue_count\x18\t \x01(\x04R\foverdueCount\x12\x19\n" +
 	"\bdue_time\x18\n" +
 	" \x01(\x03R\adueTime\x12'\n" +
-	"\x0funcertain_count\x18\v \x01(\x04R\x0euncertainCount\"\xf2\x01\n" +
+	"\x0funcertain_count\x18\v \x01(\x04R\x0euncertainCount\x12+\n" +
+	"\x11unaccounted_count\x18\f \x01(\x04R\x10unaccountedCount\"\xf2\x01\n" +
 	"\n" +
 	"MarkPeriod\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x121\n" +
@@ -1667,7 +1675,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x0efrom_switch_id\x18\x01 \x01(\tR\ffromSwitchId\x12 \n" +
 	"\fto_switch_id\x18\x02 \x01(\tR\n" +
 	"toSwitchId\x12!\n" +
-	"\ftransit_time\x18\x03 \x01(\x03R\vtransitTime*X\n" +
+	"\ftransit_time\x18\x03 \x01(\x03R\vtransitTime*h\n" +
 	"\n" +
 	"CountScope\x12\x1b\n" +
 	"\x17count_scope_unspecified\x10\x00\x12\r\n" +
@@ -1675,12 +1683,15 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
 	"link_scope\x10\x02\x12\x0e\n" +
 	"\n" +
-	"path_scope\x10\x03*a\n" +
+	"path_scope\x10\x03\x12\x0e\n" +
+	"\n" +
+	"span_scope\x10\x04*u\n" +
 	"\tMarkCheck\x12\x13\n" +
 	"\x0fmarks_unchecked\x10\x00\x12\x12\n" +
 	"\x0ecounts_balance\x10\x01\x12\x13\n" +
 	"\x0fnothing_arrived\x10\x02\x12\x16\n" +
-	"\x12link_carries_marks\x10\x03*\xb9\x01\n" +
+	"\x12link_carries_marks\x10\x03\x12\x12\n" +
+	"\x0emarks_stripped\x10\x04*\xb9\x01\n" +
 	"\bEndCause\x12\x19\n" +
 	"\x15end_cause_unspecified\x10\x00\x12\x13\n" +
 	"\x0fsample_complete\x10\x01\x12\x0e\n" +
@@ -1749,32 +1760,31 @@ var file_hoptrace_v1_evidence_proto_depIdxs = []int32{
 	12, // 7: hoptrace.v1.Evidence.trails:type_name -> hoptrace.v1.Trail
 	14, // 8: hoptrace.v1.Evidence.slow_links:type_name -> hoptrace.v1.SlowLink
 	17, // 9: hoptrace.v1.Evidence.tracer_outages:type_name -> hoptrace.v1.Interval
-	14, // 10: hoptrace.v1.Evidence.stripping_links:type_name -> hoptrace.v1.SlowLink
-	5,  // 11: hoptrace.v1.Evidence.balances:type_name -> hoptrace.v1.CountBalance
-	6,  // 12: hoptrace.v1.Evidence.mark_periods:type_name -> hoptrace.v1.MarkPeriod
-	3,  // 13: hoptrace.v1.CountBalance.direction:type_name -> hoptrace.v1.Direction
-	0,  // 14: hoptrace.v1.CountBalance.scope:type_name -> hoptrace.v1.CountScope
-	3,  // 15: hoptrace.v1.MarkPeriod.direction:type_name -> hoptrace.v1.Direction
-	17, // 16: hoptrace.v1.MarkPeriod.interval:type_name -> hoptrace.v1.Interval
-	18, // 17: hoptrace.v1.MarkPeriod.packet_ids:type_name -> hoptrace.v1.Range
-	3,  // 18: hoptrace.v1.Origin.direction:type_name -> hoptrace.v1.Direction
-	19, // 19: hoptrace.v1.Origin.selector:type_name -> hoptrace.v1.Flow
-	20, // 20: hoptrace.v1.Origin.filter:type_name -> hoptrace.v1.PacketFilter
-	18, // 21: hoptrace.v1.Grant.packet_ids:type_name -> hoptrace.v1.Range
-	21, // 22: hoptrace.v1.HopEvidence.state:type_name -> hoptrace.v1.ArmState
-	22, // 23: hoptrace.v1.HopEvidence.samplers:type_name -> hoptrace.v1.SamplerStatus
-	11, // 24: hoptrace.v1.EpochEvidence.clock_samples:type_name -> hoptrace.v1.ClockSample
-	23, // 25: hoptrace.v1.EpochEvidence.watermark:type_name -> hoptrace.v1.Watermark
-	24, // 26: hoptrace.v1.EpochEvidence.gaps:type_name -> hoptrace.v1.Gap
-	18, // 27: hoptrace.v1.EpochEvidence.sequences:type_name -> hoptrace.v1.Range
-	25, // 28: hoptrace.v1.EpochEvidence.counter_readings:type_name -> hoptrace.v1.CounterReading
-	13, // 29: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
-	1,  // 30: hoptrace.v1.Step.mark_check:type_name -> hoptrace.v1.MarkCheck
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	5,  // 10: hoptrace.v1.Evidence.balances:type_name -> hoptrace.v1.CountBalance
+	6,  // 11: hoptrace.v1.Evidence.mark_periods:type_name -> hoptrace.v1.MarkPeriod
+	3,  // 12: hoptrace.v1.CountBalance.direction:type_name -> hoptrace.v1.Direction
+	0,  // 13: hoptrace.v1.CountBalance.scope:type_name -> hoptrace.v1.CountScope
+	3,  // 14: hoptrace.v1.MarkPeriod.direction:type_name -> hoptrace.v1.Direction
+	17, // 15: hoptrace.v1.MarkPeriod.interval:type_name -> hoptrace.v1.Interval
+	18, // 16: hoptrace.v1.MarkPeriod.packet_ids:type_name -> hoptrace.v1.Range
+	3,  // 17: hoptrace.v1.Origin.direction:type_name -> hoptrace.v1.Direction
+	19, // 18: hoptrace.v1.Origin.selector:type_name -> hoptrace.v1.Flow
+	20, // 19: hoptrace.v1.Origin.filter:type_name -> hoptrace.v1.PacketFilter
+	18, // 20: hoptrace.v1.Grant.packet_ids:type_name -> hoptrace.v1.Range
+	21, // 21: hoptrace.v1.HopEvidence.state:type_name -> hoptrace.v1.ArmState
+	22, // 22: hoptrace.v1.HopEvidence.samplers:type_name -> hoptrace.v1.SamplerStatus
+	11, // 23: hoptrace.v1.EpochEvidence.clock_samples:type_name -> hoptrace.v1.ClockSample
+	23, // 24: hoptrace.v1.EpochEvidence.watermark:type_name -> hoptrace.v1.Watermark
+	24, // 25: hoptrace.v1.EpochEvidence.gaps:type_name -> hoptrace.v1.Gap
+	18, // 26: hoptrace.v1.EpochEvidence.sequences:type_name -> hoptrace.v1.Range
+	25, // 27: hoptrace.v1.EpochEvidence.counter_readings:type_name -> hoptrace.v1.CounterReading
+	13, // 28: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
+	1,  // 29: hoptrace.v1.Step.mark_check:type_name -> hoptrace.v1.MarkCheck
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_evidence_proto_init() }

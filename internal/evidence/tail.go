@@ -1,0 +1,120 @@
+package evidence
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/fact"
+	"github.com/curiocloud/hoptrace/internal/proof"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+const (
+	// A sampler that closes within minTailDuration of its last mark leaves no packets after it to count.
+	minTailDuration = int64(50 * time.Millisecond)
+	// A reading more than maxReadingDelay after the end of marking includes packets that are not the trace's concern.
+	maxReadingDelay = int64(2 * time.Second)
+)
+
+// tail is the packets from the last anchor until the end of marking.
+type tail struct {
+	enteredCount, missingCount int64
+	// overdueCount and dueTime are those of a pb.CountBalance.
+	overdueCount, dueTime int64
+	// uncertainCount bounds the packets whose loss would not show.
+	uncertainCount int64
+}
+
+// measureTail compares the readings of the two counters of run. A deficit needs a downstream reading that is the transit
+// bound and the late-arrival margin later than the upstream one, because packets may be under way.
+func (s *summarizer) measureTail(run *anchoredRun) tail {
+	anchor := run.getLastAnchor()
+	upstream, downstream := s.log.counters.get(anchor.from.counterNumber).readings, s.log.counters.get(anchor.to.counterNumber).readings
+	fromClock, toClock := s.getClock(anchor.from), s.getClock(anchor.to)
+	closeTime, tailDuration, isClosed := s.findCloseTime(anchor.packetID)
+	index := len(upstream) - 1
+	if isClosed {
+		index = slices.IndexFunc(upstream, func(value reading) bool { return fromClock.Latest(value.time) >= closeTime })
+	}
+	if index < 0 || (isClosed && tailDuration < minTailDuration) {
+		return tail{}
+	}
+	sent := upstream[index]
+	sentCount := subtractCounts(sent.count, anchor.from.flowCount)
+	if sentCount <= 0 {
+		return tail{}
+	}
+	if isClosed && fromClock.Earliest(sent.time) > closeTime+maxReadingDelay {
+		return tail{uncertainCount: sentCount * tailDuration / max(tailDuration, sent.time-anchor.from.time)}
+	}
+	end := tail{overdueCount: sentCount, dueTime: fromClock.Latest(sent.readTime) + s.evidence.GetTransitBound() + s.measureLongestDelay(run)}
+	receiveTime, finalTime := toClock.Earliest(anchor.to.time), end.dueTime+int64(proof.LateArrivalMargin)
+	for _, received := range downstream {
+		receivedCount := max(0, subtractCounts(received.count, anchor.to.flowCount))
+		end.overdueCount, receiveTime = max(0, sentCount-receivedCount), max(receiveTime, toClock.Earliest(received.time))
+		// Packets that were sent between the two readings take the places of lost ones.
+		laterCount := sentCount * max(0, toClock.Latest(received.readTime)-fromClock.Earliest(sent.time)) / max(1, sent.time-anchor.from.time)
+		end.uncertainCount = min(sentCount, max(laterCount, receivedCount-sentCount)+fact.MinCountedLoss)
+		if isClosed && receiveTime >= finalTime {
+			end.missingCount, end.overdueCount = end.overdueCount, 0
+		} else if isClosed && receiveTime >= end.dueTime {
+			end.dueTime = finalTime
+		}
+		if isClosed && end.overdueCount == 0 {
+			break
+		}
+	}
+	// A datapath may have evicted the counter. What is not counted is unknown, and no reading is waited for.
+	if watermark := s.log.epochs[anchor.to.epochIndex].Watermark(); end.overdueCount > 0 && watermark.GetTime() > anchor.to.time &&
+		toClock.Earliest(watermark.GetTime()) >= end.dueTime && (len(downstream) == 0 || downstream[len(downstream)-1].time < watermark.GetTime()) {
+		end.uncertainCount, end.overdueCount = sentCount, 0
+	}
+	if isClosed {
+		end.enteredCount = sentCount
+		return end
+	}
+	// While marking goes on, those that were sent after the downstream reading are not overdue.
+	lag := max(0, end.dueTime-s.evidence.GetTransitBound()-receiveTime) + minTailDuration
+	return tail{overdueCount: end.overdueCount - 1 - sentCount*lag/max(lag, sent.time-anchor.from.time), dueTime: end.dueTime}
+}
+
+// measureLongestDelay returns the longest time that one of the last anchors of run provably took.
+func (s *summarizer) measureLongestDelay(run *anchoredRun) (longest int64) {
+	const anchorCount = 32
+	for _, anchor := range run.passages[max(0, run.lastIndex-anchorCount) : run.lastIndex+1] {
+		if anchor.to != nil {
+			longest = max(longest, s.measureDelay(anchor))
+		}
+	}
+	return longest
+}
+
+// findCloseTime returns the earliest time, on the collector's clock, at which the sampler of packetID may have closed,
+// and how long that was after the mark.
+func (s *summarizer) findCloseTime(packetID int) (closeTime, sinceMark int64, isClosed bool) {
+	first := s.packets[packetID][0]
+	epoch := s.log.epochs[first.epochIndex]
+	sampler := fact.FindSampler(epoch.Watermark().GetSamplers(), int(fact.FindGrant(s.evidence.GetGrants(), packetID).GetOriginIndex()))
+	if sampler == nil || sampler.CloseTime == nil {
+		return 0, 0, false
+	}
+	return epoch.clock.Earliest(sampler.GetCloseTime()), sampler.GetCloseTime() - first.time, true
+}
+
+// hasNewExit reports whether, after anchor, marks of its direction left its hop for a peer that none had gone to before.
+func (s *summarizer) hasNewExit(anchor passage) bool {
+	firstTimes := map[string]int64{}
+	for packetID := range s.listPackets {
+		for _, held := range s.packets[packetID] {
+			event := s.log.events[held.eventIndex]
+			if held.epochIndex != anchor.to.epochIndex || event.GetKind() != pb.EventKind_leave || s.getDirection(packetID) != s.getDirection(anchor.packetID) {
+				continue
+			}
+			if firstTime, found := firstTimes[event.GetPeer()]; !found || held.time < firstTime {
+				firstTimes[event.GetPeer()] = held.time
+			}
+		}
+	}
+	return slices.Max(slices.Collect(maps.Values(firstTimes))) > anchor.to.time
+}
