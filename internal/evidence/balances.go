@@ -46,6 +46,7 @@ func (s *summarizer) addBalances() {
 		s.compareCounters(s.passages[number], scope)
 	}
 	for _, deliveries := range s.deliveries {
+		s.numberRoutes(deliveries)
 		s.compareCounters(deliveries, pb.CountScope_path_scope)
 	}
 	// Later fragments are not counted, and a mark without its first hop's count delimits nothing.

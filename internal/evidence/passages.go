@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"math"
 	"slices"
 
 	"github.com/curiocloud/hoptrace/internal/fact"
@@ -17,6 +18,8 @@ type passage struct {
 	// anyCopy is a record with a count at that point, however many copies there were.
 	anyCopy  *record
 	packetID int
+	// routeNumber rises with each change of the switches between the two points.
+	routeNumber int
 }
 
 // anchoredRun is consecutive passages whose anchors all reach one counter. It starts with an anchor.
@@ -144,6 +147,32 @@ func (s *summarizer) hasLaterSighting(records []record, index int) bool {
 	})
 }
 
+func (p passage) hasSameRoute(other passage) bool {
+	return p.to.counterNumber == other.to.counterNumber && p.routeNumber == other.routeNumber
+}
+
+// numberRoutes sets the routeNumber of deliveries. A mark on a new route overtakes any packets that the old one holds.
+func (s *summarizer) numberRoutes(deliveries []passage) {
+	// leaves has the event of each hop's leave on the current route, plus 1.
+	var leaves [math.MaxUint8 + 1]uint16
+	routeNumber := 0
+	for index := range deliveries {
+		for _, held := range s.packets[deliveries[index].packetID] {
+			traits := s.log.traits[held.eventIndex]
+			known := &leaves[uint8(traits.getHopIndex())]
+			if traits.getKind() != pb.EventKind_leave || *known == held.eventIndex+1 {
+				continue
+			}
+			if *known != 0 && s.log.events[*known-1].GetPeer() != s.log.events[held.eventIndex].GetPeer() {
+				routeNumber++
+				clear(leaves[uint8(traits.getHopIndex()):])
+			}
+			*known = held.eventIndex + 1
+		}
+		deliveries[index].routeNumber = routeNumber
+	}
+}
+
 // splitRuns divides passages where their anchors change to another counter, as after a restart or a change of path.
 // It returns nil if they return to an earlier one: the packets between the marks may then have taken either way.
 func splitRuns(passages []passage) []anchoredRun {
@@ -154,10 +183,8 @@ func splitRuns(passages []passage) []anchoredRun {
 		if current.to == nil {
 			continue
 		}
-		if len(runs) == 0 || runs[len(runs)-1].passages[0].to.counterNumber != current.to.counterNumber {
-			if slices.ContainsFunc(runs, func(earlier anchoredRun) bool {
-				return earlier.passages[0].to.counterNumber == current.to.counterNumber
-			}) {
+		if len(runs) == 0 || !runs[len(runs)-1].passages[0].hasSameRoute(current) {
+			if slices.ContainsFunc(runs, func(earlier anchoredRun) bool { return earlier.passages[0].hasSameRoute(current) }) {
 				return nil
 			}
 			if len(runs) > 0 {

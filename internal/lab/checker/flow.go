@@ -182,7 +182,7 @@ func (c *traceCheck) countFlowLossAt(cause *pb.Uncertainty, reply bool) int {
 	if fromID == toID {
 		lostCount = countMissingAtHop(flows, span, toID) + flows.CountPossiblyDisplaced(span, toID, "")
 	}
-	for _, path := range c.trace.Paths {
+	for _, path := range c.listPathsWithStandbys(reply) {
 		firstIndex, lastIndex := slices.Index(path.SwitchIDs, fromID), len(path.SwitchIDs)-1
 		if path.Reply != reply || firstIndex < 0 {
 			continue
@@ -202,6 +202,24 @@ func (c *traceCheck) countFlowLossAt(cause *pb.Uncertainty, reply bool) int {
 		lostCount = max(lostCount, pathLostCount)
 	}
 	return lostCount + c.countRerouted(flows)
+}
+
+// listPathsWithStandbys returns the paths of the trace, and those on which a standby has taken the place of a switch.
+func (c *traceCheck) listPathsWithStandbys(reply bool) []history.Path {
+	paths := slices.Clone(c.trace.Paths)
+	for pathIndex := 0; pathIndex < len(paths); pathIndex++ {
+		for index := 1; index < len(paths[pathIndex].SwitchIDs); index++ {
+			path := paths[pathIndex]
+			for _, injected := range c.listNetworkFaults(path.SwitchIDs[index-1], reply) {
+				if injected.Fault.Kind == vswitch.FaultTakeover && injected.Fault.NextHop == paths[pathIndex].SwitchIDs[index] {
+					path.SwitchIDs = slices.Clone(path.SwitchIDs)
+					path.SwitchIDs[index] = injected.Fault.Receiver
+					paths = append(paths, path)
+				}
+			}
+		}
+	}
+	return paths
 }
 
 // countUnmarkedProbes returns the most probes of the flow's traces that one switch got without their marks. Its counters
