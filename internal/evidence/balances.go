@@ -33,6 +33,8 @@ type imbalance struct {
 	hasSurplus bool
 	// linkTailCount is the packets that links lost after their last anchors, and that no path has counted yet.
 	linkTailCount int64
+	// reroutedCount is likewise the packets that are overdue in hops whose marks have taken a new exit.
+	reroutedCount int64
 }
 
 // addBalances compares each flow counter with the next, and those of the first hops with those of the last.
@@ -90,19 +92,7 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 		anchoredMissingCount := max(0, deficit-allowance)
 		balance := s.openBalance(first, scope)
 		sums, tailDeficit := &s.imbalances[balance.GetDirection()], max(0, end.missingCount-2*run.noise)
-		// After the last mark, a hop may have sent packets another way. Only those that a link was given are known to be lost.
-		tailMissingCount := tailDeficit
-		switch scope {
-		case pb.CountScope_link_scope:
-			sums.linkTailCount += tailDeficit
-		case pb.CountScope_path_scope:
-			tailMissingCount = min(tailDeficit, sums.linkTailCount)
-			sums.linkTailCount -= tailMissingCount
-		default:
-			if tailMissingCount = 0; tailDeficit > 0 && !s.hasNewExit(last) {
-				balance.UnaccountedCount += uint64(tailDeficit)
-			}
-		}
+		tailMissingCount := s.attributeTail(balance, last, &end, tailDeficit)
 		end.uncertainCount += tailDeficit - tailMissingCount
 		enteredCount, missingCount := anchoredCount+end.enteredCount, anchoredMissingCount+tailMissingCount
 		balance.EnteredCount += uint64(enteredCount)

@@ -47,7 +47,7 @@ func (s *summarizer) checkMarks(vanished []passage) {
 		}
 		s.checkRequestedCounters(link)
 		s.checkUncountedMarks(link)
-		if link.isStripping || link.balance.showsStripping() {
+		if link.isStripping || (!link.hasDuplicates && link.balance.showsStripping()) {
 			link.setMarkChecks(pb.MarkCheck_marks_stripped)
 		} else if link.mayStrip {
 			link.setMarkChecks(pb.MarkCheck_marks_unchecked)

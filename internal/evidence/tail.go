@@ -102,6 +102,28 @@ func (s *summarizer) findCloseTime(packetID int) (closeTime, sinceMark int64, is
 	return epoch.clock.Earliest(sampler.GetCloseTime()), sampler.GetCloseTime() - first.time, true
 }
 
+// attributeTail returns how many of the deficit packets of end, which follows anchor, are lost. After the last mark a hop
+// may have sent packets another way, so only those that a link was given are. Hops and links must precede paths.
+func (s *summarizer) attributeTail(balance *pb.CountBalance, anchor passage, end *tail, deficit int64) (missingCount int64) {
+	sums := &s.imbalances[balance.GetDirection()]
+	switch {
+	case balance.GetScope() == pb.CountScope_link_scope:
+		sums.linkTailCount += deficit
+		return deficit
+	case balance.GetScope() == pb.CountScope_path_scope:
+		missingCount = min(deficit, sums.linkTailCount)
+		reroutedCount := max(0, min(end.overdueCount, sums.reroutedCount))
+		sums.linkTailCount, sums.reroutedCount = sums.linkTailCount-missingCount, sums.reroutedCount-reroutedCount
+		end.overdueCount, end.uncertainCount = end.overdueCount-reroutedCount, end.uncertainCount+reroutedCount
+		return missingCount
+	case deficit+end.overdueCount > 0 && s.hasNewExit(anchor):
+		sums.reroutedCount += deficit + end.overdueCount
+	default:
+		balance.UnaccountedCount += uint64(deficit)
+	}
+	return 0
+}
+
 // hasNewExit reports whether, after anchor, marks of its direction left its hop for a peer that none had gone to before.
 func (s *summarizer) hasNewExit(anchor passage) bool {
 	firstTimes := map[string]int64{}

@@ -100,6 +100,14 @@ var countTests = []struct {
 		s.endWindow()
 		s.finish(s.b, s.c)
 	}},
+	{"the rest of a burst, dropped or rerouted in a hop", "inconclusive sample_incomplete b delivered=2", 0, func(s *script) {
+		s.deliver(2)
+		s.count(100, s.a)
+		s.b.flowCounts[pb.EventKind_arrive] += 100
+		closeTime, _ := s.endWindow()
+		s.b.issueWatermark(closeTime + 20*millisecond)
+		s.finish(s.b, s.c)
+	}},
 	{"the rest of a burst may be under way", "inconclusive records_incomplete c delivered=2", 0, func(s *script) {
 		s.deliver(2)
 		s.count(100, s.a)
