@@ -94,7 +94,11 @@ func (s *summarizer) compareRequestedCounters(receiver *Epoch, link *suspectLink
 	for len(sent) > 1 && sent[1].latest <= received[receivedIndex].earliest {
 		sent = sent[1:]
 	}
-	// These counters leave out marked arrivals, so a mark that crossed, or is still under way, counts as missing.
+	// The receiver leaves out marked arrivals. A mark that is still under way, or is another trace's, counts as missing.
+	markTimes, vanishTimes := s.listLeaveTimes(sender, link, counterID)
+	for index, point := range sent {
+		sent[index].count -= int64(countUntil(markTimes, point.latest) - countUntil(vanishTimes, point.latest))
+	}
 	comparison := countComparison{sent: subtractFirst(sent), received: subtractFirst(received[receivedIndex:]), isFairSample: !link.isFiltered && link.lastCrossedID < 0}
 	for _, mark := range marks {
 		if clock := s.getClock(mark); clock.Earliest(mark.time) >= received[receivedIndex].latest {
@@ -111,21 +115,8 @@ func (s *summarizer) showsRequestedDeficit(receiver *Epoch, link *suspectLink, c
 	if sender.appliesCounterFilters() != receiver.appliesCounterFilters() {
 		return false
 	}
-	var markTimes, vanishTimes []int64
-	for _, passages := range s.passages {
-		for index := 0; index < len(passages) && passages[0].from.epochIndex == sender.index && s.isOnLink(passages[0].from, link); index++ {
-			mark := passages[index]
-			if _, markCounterID := BuildCounter(s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID)), s.log.tuples[mark.from.flowIndex]); markCounterID == counterID {
-				markTimes = append(markTimes, sender.clock.Latest(mark.from.time))
-			}
-		}
-	}
-	for _, mark := range vanished {
-		vanishTimes = append(vanishTimes, s.getClock(mark).Latest(mark.time))
-	}
-	slices.Sort(markTimes)
-	slices.Sort(vanishTimes)
-	lossShare := float64(len(vanished)) / float64(max(1, len(markTimes)))
+	markTimes, vanishTimes := s.listLeaveTimes(sender, link, counterID)
+	lossShare := float64(len(vanishTimes)) / float64(max(1, len(markTimes)))
 	sent, received := sender.listUnmarkedCounts(link.receiverID, counterID, markTimes), receiver.listRequestedCounts(link.senderID, false, counterID)
 	// Two readings of the sender are compared with the receiver's last before them and its first after them.
 	for firstIndex, first := range sent {
@@ -159,4 +150,24 @@ func (e *Epoch) listUnmarkedCounts(peer string, counterID uint32, markTimes []in
 		}
 	}
 	return points
+}
+
+// listLeaveTimes returns, in order, by when sender had sent the marks that counterID covers on link, and those that vanished.
+func (s *summarizer) listLeaveTimes(sender *Epoch, link *suspectLink, counterID uint32) (markTimes, vanishTimes []int64) {
+	for _, passages := range s.passages {
+		if len(passages) == 0 || passages[0].from.epochIndex != sender.index || !s.isOnLink(passages[0].from, link) {
+			continue
+		}
+		for _, mark := range passages {
+			if _, markCounterID := BuildCounter(s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID)), s.log.tuples[mark.from.flowIndex]); markCounterID != counterID {
+				continue
+			}
+			if markTimes = append(markTimes, sender.clock.Latest(mark.from.time)); mark.from.hasVanished {
+				vanishTimes = append(vanishTimes, sender.clock.Latest(mark.from.time))
+			}
+		}
+	}
+	slices.Sort(markTimes)
+	slices.Sort(vanishTimes)
+	return markTimes, vanishTimes
 }
