@@ -1,21 +1,26 @@
 package etcdserver
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -79,6 +84,10 @@ func readDisk(dataDirectory string) (disk, error) {
 		return disk{}, fmt.Errorf("the write-ahead log ends at %s with commit index %d, and does not continue the database at %s",
 			tail.last, tail.hardState.GetCommit(), result.applied)
 	}
+	// etcd also reads the files before the tail.
+	if _, err := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(dataDirectory)); err != nil {
+		return disk{}, fmt.Errorf("read the write-ahead log: %w", err)
+	}
 	state, err := buildDiskState(result.members, tail)
 	if err == nil && len(state.Members) == 0 {
 		err = errors.New("the database and the write-ahead log name no member")
@@ -114,6 +123,9 @@ func readDatabase(path string) (database, error) {
 		if info.Size() < transaction.Size() {
 			return fmt.Errorf("the file has %d bytes, expected at least %d", info.Size(), transaction.Size())
 		}
+		if err := checkBuckets(transaction); err != nil {
+			return err
+		}
 		if meta := transaction.Bucket(schema.Meta.Name()); meta != nil {
 			result.applied = logPosition{Term: decodeUint64(meta.Get(schema.MetaTermKeyName)), Index: decodeUint64(meta.Get(schema.MetaConsistentIndexKeyName))}
 		}
@@ -132,6 +144,31 @@ func readDatabase(path string) (database, error) {
 		return database{}, fmt.Errorf("read database %s: %w", path, err)
 	}
 	return result, nil
+}
+
+// checkBuckets reads every key and value. bbolt has no checksums, and etcd ends the process at a corrupt page. So does
+// bolt.Tx.Check, whose goroutines no caller can recover.
+func checkBuckets(transaction *bolt.Tx) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("a page is corrupt: %v", cause)
+		}
+	}()
+	return transaction.ForEach(func(name []byte, bucket *bolt.Bucket) error {
+		var previous []byte
+		var entry mvccpb.KeyValue
+		cursor := bucket.Cursor()
+		for key, value := cursor.First(); key != nil; key, value = cursor.Next() {
+			if bytes.Compare(key, previous) <= 0 || !bytes.Equal(bucket.Get(key), value) {
+				return fmt.Errorf("key %.40x of bucket %.40q is out of order", key, name)
+			}
+			if previous = key; bytes.Equal(name, schema.Key.Name()) && proto.Unmarshal(value, &entry) != nil {
+				return fmt.Errorf("the value of revision %.40x is corrupt", key)
+			}
+		}
+		return nil
+	})
 }
 
 // decodeUint64 returns 0 for a key that etcd has not written yet.
