@@ -74,6 +74,10 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 		// In a loop, the packets of one counter go on to several others.
 		return
 	}
+	// The sample's period begins after the packets that searched for the path.
+	passages = passages[max(0, slices.IndexFunc(passages, func(mark passage) bool {
+		return !fact.IsPathSearch(fact.FindGrant(s.evidence.GetGrants(), mark.packetID))
+	})):]
 	runs := splitRuns(passages)
 	for index := range runs {
 		run := &runs[index]
