@@ -43,6 +43,10 @@ func TestRestoreKeepsVerdictsAndNeverReusesTagsOrGrants(t *testing.T) {
 	}
 	for range 2 {
 		restored := restoreIntoNewCluster(t, backup)
+		restored.waitForActiveTrace(running)
+		if addresses := *restored.store.GetAgentAddresses(); addresses["host-1"] == "" {
+			t.Errorf("agent addresses = %v while a restored trace is active, expected that of host-1", addresses)
+		}
 		restored.checkTraces(archived)
 		if actual, expected := restored.getTrace(decided), original.getTrace(decided); !proto.Equal(actual, expected) {
 			t.Errorf("the restored trace has %d bytes, expected %d", proto.Size(actual), proto.Size(expected))

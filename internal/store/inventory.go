@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -185,10 +186,12 @@ func addCounts(head *pb.StoredInventory, counts table.Counts) {
 	head.NicCount += counts.NICCount
 }
 
-// switchDirectory holds every switch's agent address. Only one goroutine at a time loads it.
+// switchDirectory holds every switch's agent address.
 type switchDirectory struct {
+	// loadMutex is held during a load, so that an earlier one cannot replace a later one.
+	loadMutex  sync.Mutex
 	addresses  atomic.Pointer[map[string]string]
-	switchesID uint64
+	switchesID atomic.Uint64
 }
 
 // GetAgentAddresses returns the host:port of every switch's agent from memory. It may lag
@@ -215,7 +218,7 @@ func (s *Store) followSwitches(ctx context.Context) {
 		Apply: func(event *clientv3.Event) {
 			s.inventoryChangeCount.Add(1)
 			var head pb.StoredInventory
-			if layout.DecodeMessage(event.Kv.Value, &head) != nil || head.GetSwitchesId() != s.switches.switchesID {
+			if layout.DecodeMessage(event.Kv.Value, &head) != nil || head.GetSwitchesId() != s.switches.switchesID.Load() {
 				reload()
 			}
 		},
@@ -223,8 +226,10 @@ func (s *Store) followSwitches(ctx context.Context) {
 }
 
 func (s *Store) loadSwitches(ctx context.Context) error {
+	s.switches.loadMutex.Lock()
+	defer s.switches.loadMutex.Unlock()
 	current, err := s.ReadInventory(ctx)
-	if err != nil || current.head.GetSwitchesId() == s.switches.switchesID {
+	if err != nil || current.head.GetSwitchesId() == s.switches.switchesID.Load() {
 		return err
 	}
 	switches, err := current.ListSwitches(ctx)
@@ -236,6 +241,6 @@ func (s *Store) loadSwitches(ctx context.Context) error {
 		addresses[member.GetId()] = member.GetAgentAddress()
 	}
 	s.switches.addresses.Store(&addresses)
-	s.switches.switchesID = current.head.GetSwitchesId()
+	s.switches.switchesID.Store(current.head.GetSwitchesId())
 	return nil
 }

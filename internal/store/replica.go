@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -74,6 +75,11 @@ func (r *replica) load(ctx context.Context, revision int64) error {
 	r.observerMutex.Lock()
 	defer r.observerMutex.Unlock()
 	r.change(func() { r.current = nil })
+	// A restored trace that reached a collector before its switches would find them unreachable. Any other error is that of a
+	// damaged inventory, which followSwitches reports.
+	if err := r.store.loadSwitches(ctx); errors.Is(err, ErrUnavailable) || errors.Is(err, ErrRestoreIncomplete) {
+		return err
+	}
 	snapshot, err := r.store.ReadSnapshot(ctx, revision)
 	for index := 0; index < len(r.observers) && err == nil; index++ {
 		err = r.observers[index].Load(ctx, snapshot)
