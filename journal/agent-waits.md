@@ -42,6 +42,21 @@ A switch sends at most 500 probes a second for all traces together, in turn and 
 50 traces at the default rate. Probes that the limit delays count as displaced marks. In the lab's queues a probe waits behind all packets and uses up capacity, but
 only the capacity that tenant packets leave. A first-in, first-out queue was rejected: any probe in it delays the next tenant packet.
 
+`experiments/probe-delay.py` starts 500 probe traces at 1,000 marks a second, beside another tenant's 2,000 packets a second on the same three switches. The whole lab shares one VM. Each cell has the
+other tenant's p99 delay in ms, in three runs in alternation.
+
+| VM | ae698d2, before | probing | now, before | probing | 500 tenant packets a second in place of the probes |
+|---|---|---|---|---|---|
+| 3 cores | 3.1, 3.0, 2.9 | 50, 70, 65 | 3.1, 2.9, 2.9 | 3.7, 3.3, 3.3 | 3.2, 3.1, 3.1 |
+| 3 cores, a noisy host | 3.1, 11.3, 7.8 | 82, 147, 176 | 13.3, 13.1, 4.6 | 15.9, 15.6, 5.4 | 12.0, 12.8, 5.6 |
+| 8 cores | 3.1, 2.9, 3.1 | 33, 18, 24 | 2.9, 3.0, 2.9 | 3.1, 3.3, 3.3 | 2.9, 3.1, 3.1 |
+
+No packet was lost now. In ae698d2's worst run the sockets overflowed: about 19 tenant packets were missing at the end, and 178 of the probe traces ended `dropped`.
+The first version of the script submitted the traces one at a time, which took 25 s, so that ae698d2 never ran many at once and showed only 4 to 9 ms.
+
+The median also rises, by 0.25 ms. That is the stand-in's poll interval of 1 ms, which a busier switch sleeps through more often: built without it, the median is 0.75 to 0.83 ms before and 0.72 to 0.77 ms with probes. That build shows more
+of the tail on 3 cores, 1.6 to 2.4 ms before and 3.0 to 4.6 ms with probes.
+
 ## Stalls
 
 A first hop that forwards nothing looked like an idle flow. A drain for each idle sampler would be 5,000 drains a second. One timer for the agent runs every 500 ms while any sampler is open, and

@@ -22,6 +22,12 @@ library reopened that hole through an embedded `WriteTo` method; the test caught
 
 In the last row the other caller is no better off; the reader shared its process with the 10,000 streams, and the cause was not examined.
 
+A controller now serves 3,000 streams in all, and a caller must leave as many free as it has. With 100 tokens, 2,980 were served and 7,020 refused, and the other caller had 5 ms and 46 ms, at a load average of 60.
+
+A stream checks its token again before a message, at most once a second, and a wait before its reply. A timer for each call was rejected: 5,000 waits would wake 5,000 times a second for nothing. So was a check in the
+middleware for every method, which would abort a backup when a short OIDC token expires. A client that reads nothing never reaches the next check, so a write fails after 30 s. On a cluster, `hoptrace watch` ended in the second
+of the expiry, and the web page showed its sign-in form 3.6 s after a revocation. Without a terminal the command at first went on waiting in a long poll, while its health checks were logged as failed sign-ins.
+
 A limit of a few hundred waiting `GetTrace` calls for each caller would break batches, which wait for every trace. The limit is that of running traces, and 100 for one trace, which bounds the
 reads that one verdict causes.
 

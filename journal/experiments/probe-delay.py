@@ -1,8 +1,9 @@
 """Measures one tenant's delay and loss while another runs 500 probe traces at 1,000 marks a second on the same switches.
 
-Usage: probe-delay.py HOPTRACE_LAB [control]
+Usage: probe-delay.py HOPTRACE_LAB [control] [isolate]
 
 A control run has no traces. A third tenant sends 500 packets a second in their place.
+With isolate, the switches get three cores that the controller, the collector and the clients do not use.
 """
 
 import collections
@@ -25,7 +26,7 @@ flows:
   - {name: probed, path: [host-1, router-1, host-2], traffic: {pattern: idle}}
 """
 CONTROL_FLOW = "  - {name: control, path: [host-1, router-1, host-2], traffic: {packets_per_second: 500}}\n"
-IS_CONTROL = sys.argv[2:] == ["control"]
+IS_CONTROL = "control" in sys.argv[2:]
 TRACE_COUNT = 500
 CLIENT_COUNT = 50
 PHASE_SECONDS = 10
@@ -97,6 +98,15 @@ def measure(binary: str, directory: Path) -> None:
     print(dict(collections.Counter(f"{verdict.get('outcome')} {verdict.get('reason', '')}".strip() for verdict in verdicts)))
 
 
+def isolate_switches(lab_id: int) -> None:
+    cores = sorted(os.sched_getaffinity(0))
+    child_ids = [int(child) for path in Path(f"/proc/{lab_id}/task").glob("*/children") for child in path.read_text().split()]
+    for process_id in [os.getpid(), lab_id, *child_ids]:
+        is_switch = Path(f"/proc/{process_id}/cmdline").read_text().split("\0")[1] == "switch"
+        for thread in Path(f"/proc/{process_id}/task").iterdir():
+            os.sched_setaffinity(int(thread.name), cores[-3:] if is_switch else cores[:-3])
+
+
 def main() -> None:
     with tempfile.TemporaryDirectory() as name:
         scenario, directory = Path(name) / "probes.yaml", Path(name) / "work"
@@ -105,6 +115,8 @@ def main() -> None:
             try:
                 while not (directory / "env.sh").exists() and lab.poll() is None:
                     time.sleep(0.5)
+                if "isolate" in sys.argv[2:]:
+                    isolate_switches(lab.pid)
                 time.sleep(3)
                 measure(sys.argv[1], directory)
             finally:
