@@ -92,6 +92,16 @@ func (s *Set) IsReleasedFormat() bool { return s.Evidence.GetFormatVersion() == 
 // IsRestored reports whether the grants are those of a backup. Their IDs may have gone to other samplers since.
 func (s *Set) IsRestored() bool { return s.Evidence.GetEndCause() == pb.EndCause_restored_from_backup }
 
+// FindCause returns a fact of kind about any switch that has an epoch, or nil.
+func (s *Set) FindCause(kind Kind) *Fact {
+	for index := range s.Epochs {
+		if cause := s.Epochs[index].Hop.FindCause(Always, kind); cause != nil {
+			return cause
+		}
+	}
+	return nil
+}
+
 // FindOutage returns the last TracerDown fact that may overlap interval, or nil.
 func (s *Set) FindOutage(interval Interval) *Fact {
 	for _, outage := range slices.Backward(s.outages) {

@@ -198,6 +198,14 @@ func (a *Analysis) findPauseCause(sample *Sample) *fact.Fact {
 			}
 		}
 	}
+	// Without the reports of its sampler, a flow that is slower than the rate limit seems to have paused.
+	for _, origin := range sample.Origins {
+		if origin.ReportedMarkCount == 0 && slices.Contains(endHops, origin.Hop) {
+			if cause := origin.Hop.FindCause(fact.Always, fact.Restarted, fact.Unreachable); cause != nil {
+				return cause
+			}
+		}
+	}
 	return a.FindOutage(period)
 }
 
@@ -295,7 +303,8 @@ func (a *Analysis) SumCounts(sample *Sample) *pb.FlowCounts {
 
 // mayHideCountedLoss reports whether counts show too few missing packets to withhold no_loss, although there may be enough.
 func (a *Analysis) mayHideCountedLoss(sample *Sample, counts *pb.FlowCounts, uncertainCount uint64) bool {
-	lossCount := counts.GetMissingCount() + uncertainCount
+	// A deficit that is put down to overtaking may be short by a packet that overtook the last mark.
+	lossCount := counts.GetMissingCount() + uncertainCount + min(1, uncertainCount)
 	if slices.ContainsFunc(a.Evidence.GetBalances(), func(balance *pb.CountBalance) bool {
 		return balance.GetDirection() == sample.Direction && balance.GetMissingCount() > 0
 	}) {

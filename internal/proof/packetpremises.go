@@ -57,13 +57,14 @@ var arrivalLogged = premise[packetQuestion]{"ArrivalLogged", pb.InconclusiveReas
 	return q.epoch.Hop.Fail(nil)
 }}
 
-// At the first hop, its own record of the arrival from a port stands for the predecessor.
+// At the first hop, its own record of the arrival from a port stands for the predecessor. The leave may name a switch whose
+// address the hop has taken over.
 var predecessorSent = premise[packetQuestion]{"PredecessorSent", pb.InconclusiveReason_records_incomplete, func(q *packetQuestion) fact.Result {
 	arrival := q.GetEvent(q.arrive)
 	if !IsTunnel(arrival.GetLink()) || slices.ContainsFunc(q.steps, func(step *pb.Step) bool {
 		event := q.GetEvent(step)
 		return event.GetKind() == pb.EventKind_leave && event.GetHopIndex()+1 == arrival.GetHopIndex() &&
-			q.GetEpoch(step).GetSwitchId() == arrival.GetPeer() && event.GetPeer() == q.epoch.GetSwitchId()
+			q.GetEpoch(step).GetSwitchId() == arrival.GetPeer()
 	}) {
 		return fact.Result{}
 	}
@@ -145,6 +146,10 @@ var otherReceiversComplete = premise[packetQuestion]{"OtherReceiversComplete", p
 	}
 	for _, standby := range q.listStandbys() {
 		if result := q.checkSawNothing(standby); result.State != fact.Holds {
+			// The switch may be an ordinary hop whose predecessor discarded its records.
+			if gap := q.FindCause(fact.Overflowed); gap != nil && result.State == fact.Fails {
+				return q.GetHop(gap.SwitchID).Fail(gap)
+			}
 			return result
 		}
 	}
@@ -167,14 +172,18 @@ func (q *packetQuestion) checkSawNothing(hop *fact.Hop) fact.Result {
 	return result
 }
 
-// listStandbys returns the switches that have logged packets although none was sent to them, and that are no origin.
+// listStandbys returns the switches that have logged or delivered packets although none was sent to them, and at which the
+// flow does not enter. An origin of replies is known from a status, which overtakes the records.
 func (q *packetQuestion) listStandbys() (hops []*fact.Hop) {
+	isOrigin := func(hop *fact.Hop, direction pb.Direction) bool {
+		return slices.ContainsFunc(q.Evidence.GetOrigins(), func(origin *pb.Origin) bool {
+			return origin.GetDirection() == direction && origin.GetSwitchId() == hop.GetSwitchId()
+		})
+	}
 	for index := range q.Epochs {
 		hop := q.Epochs[index].Hop
-		if q.Epochs[index].FirstRecordTime != nil && hop != q.epoch.Hop && !slices.Contains(hops, hop) &&
-			!slices.ContainsFunc(q.Evidence.GetOrigins(), func(origin *pb.Origin) bool {
-				return origin.GetDirection() == pb.Direction_forward && origin.GetSwitchId() == hop.GetSwitchId()
-			}) &&
+		if (q.Epochs[index].FirstRecordTime != nil || isOrigin(hop, pb.Direction_reply)) && hop != q.epoch.Hop && !slices.Contains(hops, hop) &&
+			!isOrigin(hop, pb.Direction_forward) &&
 			!slices.ContainsFunc(q.Evidence.GetEvents(), func(event *pb.Event) bool {
 				return event.GetKind() == pb.EventKind_leave && event.GetPeer() == hop.GetSwitchId()
 			}) {
