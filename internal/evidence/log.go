@@ -48,7 +48,7 @@ type eventTraits struct {
 	// rank orders the records of a packet by hop index and kind.
 	rank uint16
 	// promptIndex is that of the event without receive_delayed. That flag concerns only the search for slow links, and
-	// would split a trail in two at each busy hop.
+	// would split a step group in two at each busy hop.
 	promptIndex    uint16
 	fragmentOffset uint16
 	// carriesMark is set on a leave to a tunnel with a mark.

@@ -46,7 +46,7 @@ func (l *Log) Summarize(evidence *pb.Evidence) {
 	s.addMarkPeriods()
 	s.prover = proof.NewProver(evidence)
 	for _, packetIDs := range s.groupPackets() {
-		s.addTrails(packetIDs)
+		s.addStepGroups(packetIDs)
 	}
 }
 
@@ -85,15 +85,15 @@ func (l *Log) Seal(evidence *pb.Evidence) *pb.Evidence {
 	sealed := proto.CloneOf(evidence)
 	usedHashes := map[uint32]bool{0: true}
 	newIndexes := map[uint32]uint32{}
-	for _, trail := range sealed.GetTrails() {
-		for _, step := range trail.GetSteps() {
+	for _, stepGroup := range sealed.GetTrails() {
+		for _, step := range stepGroup.GetSteps() {
 			usedHashes[step.GetCorruptFlowHash()] = true
 		}
 	}
 	// A hint matters only if packets vanished on a link, or if it logged or sent any.
-	hasVanished := slices.ContainsFunc(sealed.GetTrails(), func(trail *pb.Trail) bool {
-		return slices.ContainsFunc(trail.GetSteps(), func(step *pb.Step) bool { return l.traits[step.GetEventIndex()].carriesMark }) &&
-			(!l.traits[trail.Steps[len(trail.Steps)-1].GetEventIndex()].isDelivery ||
+	hasVanished := slices.ContainsFunc(sealed.GetTrails(), func(stepGroup *pb.Trail) bool {
+		return slices.ContainsFunc(stepGroup.GetSteps(), func(step *pb.Step) bool { return l.traits[step.GetEventIndex()].carriesMark }) &&
+			(!l.traits[stepGroup.Steps[len(stepGroup.Steps)-1].GetEventIndex()].isDelivery ||
 				slices.ContainsFunc(l.events, func(event *pb.Event) bool { return event.GetFragmentLength() != 0 }))
 	})
 	sealed.Hops = slices.DeleteFunc(sealed.Hops, func(hop *pb.HopEvidence) bool {
@@ -117,8 +117,8 @@ func (l *Log) Seal(evidence *pb.Evidence) *pb.Evidence {
 		newIndexes[uint32(index)] = uint32(len(sealed.Epochs))
 		sealed.Epochs = append(sealed.Epochs, facts)
 	}
-	for _, trail := range sealed.GetTrails() {
-		for _, step := range trail.GetSteps() {
+	for _, stepGroup := range sealed.GetTrails() {
+		for _, step := range stepGroup.GetSteps() {
 			step.EpochIndex = newIndexes[step.GetEpochIndex()]
 		}
 	}
@@ -151,7 +151,7 @@ func (s *summarizer) addEpochs() {
 	}
 }
 
-// withholdCompleteness clears IsComplete in the first epoch of each packet that has too many records for a trail.
+// withholdCompleteness clears IsComplete in the first epoch of each packet that has too many records for a step group.
 // Its ID would otherwise count as unused.
 func (s *summarizer) withholdCompleteness() {
 	for _, records := range s.packets {

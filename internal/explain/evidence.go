@@ -125,11 +125,11 @@ func tabulateMarkChecks(evidence *pb.Evidence) Table {
 	}
 	var keys []rowKey
 	packets := map[rowKey]packetset.Set{}
-	for _, trail := range evidence.GetTrails() {
-		if len(trail.GetSteps()) == 0 {
+	for _, stepGroup := range evidence.GetTrails() {
+		if len(stepGroup.GetSteps()) == 0 {
 			continue
 		}
-		step := trail.GetSteps()[len(trail.GetSteps())-1]
+		step := stepGroup.GetSteps()[len(stepGroup.GetSteps())-1]
 		if int(step.GetEventIndex()) >= len(evidence.GetEvents()) || int(step.GetEpochIndex()) >= len(evidence.GetEpochs()) {
 			continue
 		}
@@ -141,7 +141,7 @@ func tabulateMarkChecks(evidence *pb.Evidence) Table {
 		if _, exists := packets[key]; !exists {
 			keys = append(keys, key)
 		}
-		packets[key] = packets[key].Union(trail.GetPacketIds())
+		packets[key] = packets[key].Union(stepGroup.GetPacketIds())
 	}
 	for _, key := range keys {
 		table.addRow(key.from, key.to, fmt.Sprint(packets[key].Count()), markCheckWording[key.check], FormatPacketIDs(packets[key]))

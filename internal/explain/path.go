@@ -75,7 +75,7 @@ type Path struct {
 	Result *pb.DirectionResult
 	// Title is "Forward" or "Reply".
 	Title string
-	// Counts gives the fates of the marked packets.
+	// Counts gives the states of the marked packets.
 	Counts string
 	Hops   []Hop
 	// Remarks concern the direction as a whole.

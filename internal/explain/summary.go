@@ -191,7 +191,7 @@ func describeCompetition(result *pb.DirectionResult) string {
 	return FormatCount(result.GetCompetingTraceCount(), "competing trace") + " shared the flow's packets"
 }
 
-// describeUnproven tells the marked packets without a proven fate from the granted IDs that may never have been used.
+// describeUnproven tells the marked packets without a proven state from the granted IDs that may never have been used.
 // unproven_count includes both. It leaves out describedCount of them, the marked ones first.
 func describeUnproven(result *pb.DirectionResult, describedCount uint32) string {
 	settledCount := result.GetDeliveredCount() + result.GetLostCount() + result.GetDiscoveryCount()

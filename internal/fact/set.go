@@ -6,7 +6,7 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// Set is the facts of one trace. It reads every field of an Evidence except the trails and flows.
+// Set is the facts of one trace. It reads every field of an Evidence except the step groups and flows.
 type Set struct {
 	Evidence *pb.Evidence
 	// Epochs has the order of Evidence.Epochs.
@@ -17,7 +17,7 @@ type Set struct {
 	outages []*Fact
 }
 
-// NewSet derives the facts of evidence, which must not change afterwards, apart from its trails and flows.
+// NewSet derives the facts of evidence, which must not change afterwards, apart from its step groups and flows.
 func NewSet(evidence *pb.Evidence) *Set {
 	s := &Set{Evidence: evidence, Epochs: make([]Epoch, len(evidence.GetEpochs())), hops: make(map[string]*Hop, len(evidence.GetHops()))}
 	for _, reported := range evidence.GetHops() {

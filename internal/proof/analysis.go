@@ -46,13 +46,13 @@ type Analysis struct {
 	UnusedCounts []uint32
 }
 
-// Analyze concludes about every trail and grant of evidence, which must be well formed.
+// Analyze concludes about every step group and grant of evidence, which must be well formed.
 func Analyze(evidence *pb.Evidence) *Analysis {
 	a := &Analysis{Prover: NewProver(evidence), UnusedCounts: make([]uint32, len(evidence.GetGrants()))}
 	a.firstVanishTimes = map[vanishKey]fact.Time{}
 	recordedCount := 0
-	for _, trail := range evidence.GetTrails() {
-		recordedCount += packetset.Set(trail.GetPacketIds()).Count()
+	for _, stepGroup := range evidence.GetTrails() {
+		recordedCount += packetset.Set(stepGroup.GetPacketIds()).Count()
 	}
 	for _, direction := range []pb.Direction{pb.Direction_forward, pb.Direction_reply} {
 		sample := Sample{Direction: direction, IsCapUsed: recordedCount == int(evidence.GetPacketCap())}
@@ -78,12 +78,12 @@ func Analyze(evidence *pb.Evidence) *Analysis {
 
 func (a *Analysis) addGroups(sample *Sample) {
 	var recorded packetset.Set
-	for _, trail := range a.Evidence.GetTrails() {
-		packetIDs := packetset.Set(trail.GetPacketIds())
+	for _, stepGroup := range a.Evidence.GetTrails() {
+		packetIDs := packetset.Set(stepGroup.GetPacketIds())
 		if grant := fact.FindGrant(a.Evidence.GetGrants(), packetIDs.First()); a.Evidence.Origins[grant.GetOriginIndex()].GetDirection() == sample.Direction {
 			recorded = recorded.Union(packetIDs)
 			sample.Groups = append(sample.Groups, Group{
-				PacketIDs: packetIDs, Count: packetIDs.Count(), Steps: trail.GetSteps(), OriginIndex: int(grant.GetOriginIndex()), Conclusion: a.Conclude(trail.GetSteps()),
+				PacketIDs: packetIDs, Count: packetIDs.Count(), Steps: stepGroup.GetSteps(), OriginIndex: int(grant.GetOriginIndex()), Conclusion: a.Conclude(stepGroup.GetSteps()),
 			})
 		}
 	}

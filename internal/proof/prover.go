@@ -18,7 +18,7 @@ type Prover struct {
 	linkFacts        map[linkFactKey]*fact.Fact
 }
 
-// NewProver returns a Prover for evidence, which must not change afterwards, apart from its trails and flows.
+// NewProver returns a Prover for evidence, which must not change afterwards, apart from its step groups and flows.
 func NewProver(evidence *pb.Evidence) *Prover { return &Prover{Set: fact.NewSet(evidence)} }
 
 // IsTunnel reports whether link connects two switches.

@@ -26,7 +26,7 @@ func (s delaySum) add(delay int64, packetCount int) delaySum {
 	return delaySum{s.sum + delay*int64(packetCount), s.count + int64(packetCount)}
 }
 
-// pathBuilder draws the trails of one direction as a graph.
+// pathBuilder draws the step groups of one direction as a graph.
 type pathBuilder struct {
 	*proof.Analysis
 	result      *pb.DirectionResult

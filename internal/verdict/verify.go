@@ -112,29 +112,29 @@ func validateEvidence(evidence *pb.Evidence) error {
 		}
 	}
 	var seen packetset.Set
-	for index, trail := range evidence.GetTrails() {
-		if err := validateTrail(evidence, trail, seen); err != nil {
-			return fmt.Errorf("trail %d: %w", index, err)
+	for index, stepGroup := range evidence.GetTrails() {
+		if err := validateStepGroup(evidence, stepGroup, seen); err != nil {
+			return fmt.Errorf("step group %d: %w", index, err)
 		}
-		seen = seen.Union(trail.GetPacketIds())
+		seen = seen.Union(stepGroup.GetPacketIds())
 	}
 	return nil
 }
 
-func validateTrail(evidence *pb.Evidence, trail *pb.Trail, seen packetset.Set) error {
-	packetIDs := packetset.Set(trail.GetPacketIds())
-	if packetIDs.First() < 0 || len(trail.GetSteps()) == 0 {
+func validateStepGroup(evidence *pb.Evidence, stepGroup *pb.Trail, seen packetset.Set) error {
+	packetIDs := packetset.Set(stepGroup.GetPacketIds())
+	if packetIDs.First() < 0 || len(stepGroup.GetSteps()) == 0 {
 		return errors.New("it has no packets or no steps")
 	}
 	first := fact.FindGrant(evidence.GetGrants(), packetIDs.First())
 	for packetID := range packetIDs.All() {
 		if grant := fact.FindGrant(evidence.GetGrants(), packetID); grant == nil || grant.GetOriginIndex() != first.GetOriginIndex() ||
 			fact.IsPathSearch(grant) != fact.IsPathSearch(first) || seen.Contains(packetID) {
-			return fmt.Errorf("packet %d is in another trail, or its grant differs in origin or kind from the trail's first", packetID)
+			return fmt.Errorf("packet %d is in another step group, or its grant differs in origin or kind from the step group's first", packetID)
 		}
 	}
 	hopIndex := uint32(0)
-	for index, step := range trail.GetSteps() {
+	for index, step := range stepGroup.GetSteps() {
 		if int(step.GetEpochIndex()) >= len(evidence.GetEpochs()) || int(step.GetEventIndex()) >= len(evidence.GetEvents()) ||
 			int(step.GetFlowIndex()) >= len(evidence.GetFlows()) || step.GetTimeSpan() < 0 ||
 			evidence.Events[step.GetEventIndex()].GetHopIndex() < hopIndex {

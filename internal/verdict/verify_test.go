@@ -31,7 +31,7 @@ func TestVerifyRejectsWhatTheEvidenceDoesNotSupport(t *testing.T) {
 		"no clock samples": {func(_ *pb.Verdict, e *pb.Evidence) { e.Epochs[1].ClockSamples = nil }, verdict.ErrUnsupported},
 		"newer format":     {func(_ *pb.Verdict, e *pb.Evidence) { e.FormatVersion++ }, verdict.ErrMalformedEvidence},
 		"over the cap":     {func(_ *pb.Verdict, e *pb.Evidence) { e.PacketCap = 99 }, verdict.ErrMalformedEvidence},
-		"repeated trail":   {func(_ *pb.Verdict, e *pb.Evidence) { e.Trails = append(e.Trails, e.Trails[1]) }, verdict.ErrMalformedEvidence},
+		"repeated step group":   {func(_ *pb.Verdict, e *pb.Evidence) { e.Trails = append(e.Trails, e.Trails[1]) }, verdict.ErrMalformedEvidence},
 		"unknown event":    {func(_ *pb.Verdict, e *pb.Evidence) { e.Trails[0].Steps[0].EventIndex = 99 }, verdict.ErrMalformedEvidence},
 	} {
 		s := newLinkLossScript()

@@ -122,30 +122,30 @@ func (c *traceCheck) checkDirection(direction *pb.DirectionResult) error {
 		}
 		lostIDs = lostIDs.Union(site.GetPacketIds())
 	}
-	idsByFate := map[pb.Fate]packetset.Set{}
+	idsByState := map[pb.Fate]packetset.Set{}
 	for _, group := range direction.GetPacketGroups() {
-		idsByFate[group.GetFate()] = idsByFate[group.GetFate()].Union(group.GetPacketIds())
+		idsByState[group.GetFate()] = idsByState[group.GetFate()].Union(group.GetPacketIds())
 	}
-	for packetID := range idsByFate[pb.Fate_lost].All() {
+	for packetID := range idsByState[pb.Fate_lost].All() {
 		if !lostIDs.Contains(packetID) {
-			return fmt.Errorf("packet %d has the fate lost and is in no loss site", packetID)
+			return fmt.Errorf("packet %d has the state lost and is in no loss site", packetID)
 		}
 	}
-	for packetID := range idsByFate[pb.Fate_delivered].All() {
+	for packetID := range idsByState[pb.Fate_delivered].All() {
 		if err := c.checkDelivered(packetID, reply); err != nil {
 			return fmt.Errorf("packet %d is reported as delivered, but %w", packetID, err)
 		}
 	}
-	for packetID := range idsByFate[pb.Fate_discovery].All() {
+	for packetID := range idsByState[pb.Fate_discovery].All() {
 		if err := c.checkDiscovery(direction, packetID); err != nil {
 			return fmt.Errorf("packet %d is reported as a discovery packet, but %w", packetID, err)
 		}
 	}
 	err := errors.Join(
 		checkCount("marked_count", direction.GetMarkedCount(), c.countMarks(reply)),
-		checkCount("delivered_count", direction.GetDeliveredCount(), idsByFate[pb.Fate_delivered].Count()),
+		checkCount("delivered_count", direction.GetDeliveredCount(), idsByState[pb.Fate_delivered].Count()),
 		checkCount("lost_count", direction.GetLostCount(), lostIDs.Count()),
-		checkCount("discovery_count", direction.GetDiscoveryCount(), idsByFate[pb.Fate_discovery].Count()),
+		checkCount("discovery_count", direction.GetDiscoveryCount(), idsByState[pb.Fate_discovery].Count()),
 		c.checkGraph(direction), c.checkUncertainties(direction))
 	if err == nil {
 		err = c.checkFlowCounts(direction)
@@ -156,7 +156,7 @@ func (c *traceCheck) checkDirection(direction *pb.DirectionResult) error {
 	case len(direction.GetLossSites()) > 0 || outcome == pb.Outcome_denied || outcome == pb.Outcome_dropped:
 		return checkLossOutcome(outcome, direction.GetLossSites(), listUnprovenGroups(direction))
 	case outcome == pb.Outcome_no_loss:
-		return c.checkNoLoss(direction, idsByFate[pb.Fate_delivered].Union(idsByFate[pb.Fate_discovery]))
+		return c.checkNoLoss(direction, idsByState[pb.Fate_delivered].Union(idsByState[pb.Fate_discovery]))
 	}
 	return nil
 }

@@ -51,16 +51,16 @@ func (s *summarizer) hashEvents(packetID int) uint64 {
 	return hash
 }
 
-// addTrails adds packets with the same events as few trails. A trail keeps only the interval of each step's times,
+// addStepGroups adds packets with the same events as few step groups, which the released format names Trail. A step group keeps only the interval of each step's times,
 // so it is split until the intervals give the conclusion that each packet has by its own times.
-func (s *summarizer) addTrails(packetIDs []int) {
+func (s *summarizer) addStepGroups(packetIDs []int) {
 	steps := s.buildSteps(packetIDs, nil)
 	whole := s.prover.Conclude(steps)
 	// What holds for the intervals holds for each packet. So does what holds for the first and the last, if they wait
 	// for the same evidence.
 	if len(packetIDs) == 1 || whole.State != pb.Fate_unproven || whole.IsUnverified() ||
 		(whole.IsPending() && whole.Equal(s.concludePacket(packetIDs[0])) && whole.Equal(s.concludePacket(packetIDs[len(packetIDs)-1]))) {
-		s.appendTrail(packetIDs, steps)
+		s.appendStepGroup(packetIDs, steps)
 		return
 	}
 	start, expected := 0, s.concludePacket(packetIDs[0])
@@ -76,7 +76,7 @@ func (s *summarizer) addTrails(packetIDs []int) {
 // addRun adds packets that each have the conclusion expected.
 func (s *summarizer) addRun(packetIDs []int, expected proof.Conclusion) {
 	if steps := s.buildSteps(packetIDs, nil); len(packetIDs) == 1 || s.prover.Conclude(steps).Equal(expected) {
-		s.appendTrail(packetIDs, steps)
+		s.appendStepGroup(packetIDs, steps)
 		return
 	}
 	s.addRun(packetIDs[:len(packetIDs)/2], expected)
@@ -158,11 +158,11 @@ func (s *summarizer) setDelays(step *pb.Step, previous, example *record, meanOff
 	}
 	delay := receiver.Estimate(example.time) - sender.Estimate(previous.time)
 	step.MeanTransit, step.MaxTransit = max(1, delay+meanOffset), max(1, delay+maxOffset)
-	// The clocks may drift apart while the trail lasts.
+	// The clocks may drift apart while the step group lasts.
 	step.TransitUncertainty = receiver.Latest(example.time) - sender.Earliest(previous.time) - delay + step.GetTimeSpan()/1e6*ClockErrorPPM
 }
 
-func (s *summarizer) appendTrail(packetIDs []int, steps []*pb.Step) {
+func (s *summarizer) appendStepGroup(packetIDs []int, steps []*pb.Step) {
 	set := make(packetset.Set, slices.Max(packetIDs)/8+1)
 	for _, packetID := range packetIDs {
 		set = set.Add(packetID)
