@@ -31,7 +31,7 @@ func (a *Analysis) replaceProvisionalPackets(sample *Sample) {
 			replaced = replaced.Union(group.PacketIDs)
 		}
 	}
-	if countAbove(delivered, findLastID(replaced)) < CountFinalPackets(sample.MarkedCount) {
+	if countAbove(delivered, findLastID(replaced)) < max(1, CountFinalPackets(sample.MarkedCount)) {
 		return
 	}
 	for index := range sample.Groups {
@@ -55,7 +55,10 @@ func (a *Analysis) isReplaceable(sample *Sample, group *Group, delivered packets
 		return false
 	case group.MayBeUnused:
 		// A sampler uses its IDs in order, so one below a logged ID was marked and went missing.
-		return hasRestarted && a.findLastLoggedID(sample, hop) < group.PacketIDs.First()
+		return hasRestarted && findLastMatch(sample, func(other *Group) bool {
+			epoch := a.GetGrantedEpoch(fact.FindGrant(a.Evidence.GetGrants(), other.PacketIDs.First()))
+			return epoch.Hop == hop && epoch.HasEnded()
+		}) < group.PacketIDs.First()
 	case !group.IsOnLink() || group.Site.SwitchID != hop.GetSwitchId():
 		return false
 	case group.Missing.Premise == receiverArmed.name && delivered.First() > findLastID(group.PacketIDs):
@@ -63,34 +66,55 @@ func (a *Analysis) isReplaceable(sample *Sample, group *Group, delivered packets
 		return true
 	case !hasRestarted:
 		return false
-	case a.hasDelivered(sample, hop):
-		// The verdict leaves out the time from the last record before the restart of a last hop.
-		return a.findLastLoggedID(sample, hop) < group.PacketIDs.First()
+	case a.isInLastHopRestart(sample, group, hop):
+		return true
 	}
 	// A hop in the middle forwarded them without their marks if the counts of the whole path balance.
 	counts := a.SumCounts(sample)
 	return counts.GetCoverage() == pb.CountCoverage_counts_complete && counts.GetMissingCount() == 0
 }
 
-// findLastLoggedID returns the highest ID with a record among those that an ended epoch of hop marked or logged, or -1.
-func (a *Analysis) findLastLoggedID(sample *Sample, hop *fact.Hop) int {
-	isEnded := func(epoch *fact.Epoch) bool { return epoch.Hop == hop && epoch.HasEnded() }
+// isInLastHopRestart reports whether group, last sent to receiver, lies between the last record of its last hop before a
+// restart and the first delivery after it. The verdict leaves that time out.
+func (a *Analysis) isInLastHopRestart(sample *Sample, group *Group, receiver *fact.Hop) bool {
+	var lastHops []*fact.Hop
+	for _, other := range sample.Groups {
+		if other.State == pb.Fate_delivered {
+			if hop := a.GetEpoch(other.Steps[len(other.Steps)-1]).Hop; !slices.Contains(lastHops, hop) {
+				lastHops = append(lastHops, hop)
+			}
+		}
+	}
+	lastHop := receiver
+	if len(lastHops) == 1 {
+		lastHop = lastHops[0]
+	}
+	isEnded := func(step *pb.Step) bool {
+		epoch := a.GetEpoch(step)
+		return epoch.Hop == lastHop && epoch.HasEnded() && a.GetEvent(step).GetHopIndex() > 0
+	}
+	lastID := findLastID(group.PacketIDs)
+	return slices.Contains(lastHops, lastHop) && lastHop.FindCause(fact.Always, fact.Restarted) != nil &&
+		findLastMatch(sample, func(other *Group) bool { return slices.ContainsFunc(other.Steps, isEnded) }) < group.PacketIDs.First() &&
+		!slices.ContainsFunc(sample.Groups, func(other Group) bool {
+			return other.State == pb.Fate_delivered && other.PacketIDs.First() < lastID && a.GetEpoch(other.Steps[len(other.Steps)-1]) == lastHop.FindCurrentEpoch()
+		})
+}
+
+// IsReplaced reports whether group has left the sample although it is not known to be delivered.
+func (a *Analysis) IsReplaced(group *Group) bool {
+	return group.State == pb.Fate_discovery && group.Missing.Premise != "" && fact.FindGrant(a.Evidence.GetGrants(), group.PacketIDs.First()).GetIsProvisional()
+}
+
+// findLastMatch returns the highest ID of the groups of sample that have records and satisfy isMatch, or -1.
+func findLastMatch(sample *Sample, isMatch func(*Group) bool) int {
 	lastID := -1
 	for index := range sample.Groups {
-		group := &sample.Groups[index]
-		if group.Steps != nil && (isEnded(a.GetGrantedEpoch(fact.FindGrant(a.Evidence.GetGrants(), group.PacketIDs.First()))) ||
-			slices.ContainsFunc(group.Steps, func(step *pb.Step) bool { return isEnded(a.GetEpoch(step)) })) {
+		if group := &sample.Groups[index]; group.Steps != nil && isMatch(group) {
 			lastID = max(lastID, findLastID(group.PacketIDs))
 		}
 	}
 	return lastID
-}
-
-// hasDelivered reports whether hop is a last hop of sample.
-func (a *Analysis) hasDelivered(sample *Sample, hop *fact.Hop) bool {
-	return slices.ContainsFunc(sample.Groups, func(group Group) bool {
-		return group.State == pb.Fate_delivered && a.GetEpoch(group.Steps[len(group.Steps)-1]).Hop == hop
-	})
 }
 
 func findLastID(packetIDs packetset.Set) int {

@@ -81,6 +81,12 @@ func (t *Tracer) watchForLoss() {
 	if t.isStopUnconfirmed() && t.now >= w.roundTime+timing.minRoundInterval {
 		w.roundTime = t.now
 	}
+	// No hop gives a sign if every packet vanishes at one that is not armed.
+	if t.hasSession(func(s *session) bool {
+		return t.isRearming(s) && w.signTime == unset && t.now >= max(s.stateTime, w.roundTime)+timing.minRoundInterval
+	}) {
+		w.roundTime = t.now
+	}
 	if t.plan.GetWaitsForLoss() && t.now >= w.pollTime+timing.lossPollInterval {
 		w.pollTime = t.now
 	}

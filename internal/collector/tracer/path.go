@@ -47,6 +47,7 @@ func (t *Tracer) followStatus(s *session, status *pb.HopStatus) {
 	for _, switchID := range status.GetPreviousSwitchIds() {
 		t.addToPath(switchID, false)
 	}
+	s.hasForwarded, s.hasDelivered = s.hasForwarded || len(status.GetNextSwitchIds()) > 0, s.hasDelivered || status.GetHasDelivered()
 	t.loss.hasDelivery = t.loss.hasDelivery || status.GetHasDelivered()
 	t.followDeliveries(s, status.GetDeliveries())
 	if status.GetSuspectsLoss() && !t.hasSkippedIDs() {

@@ -217,7 +217,8 @@ func (t *Tracer) reviewGroup(analysis *proof.Analysis, sample *proof.Sample, gro
 	}
 	r.hasMissingPacket = r.hasMissingPacket || isMissing || (group.State == pb.Fate_unproven && group.Steps != nil &&
 		time.Duration(analysis.GetInterval(group.Steps[0]).Start.Earliest()) < t.loss.roundTime-t.getTransitBound())
-	if group.State != pb.Fate_unproven {
+	// Records that are still at the hops may show replaced packets to be lost.
+	if group.State != pb.Fate_unproven && !analysis.IsReplaced(group) {
 		return isMissing
 	}
 	if group.IsOnLink() && !isMarkLost {

@@ -159,7 +159,7 @@ func (t *Tracer) chooseLimit(o *origin) uint32 {
 // only does not answer probably logs, and keeps its records for later.
 func (t *Tracer) isPathBlocked(o *origin) bool {
 	return t.hasSession(func(s *session) bool {
-		if !s.isOnPath || s == o.session || s.state == pb.ArmState_armed ||
+		if !s.isOnPath || s == o.session || s.state == pb.ArmState_armed || t.mayPassUnarmed(s) ||
 			t.hasOrigin(func(other *origin) bool { return other.session == s && !other.isReply() && !other.hasMatched }) {
 			return false
 		}
@@ -172,6 +172,17 @@ func (t *Tracer) isPathBlocked(o *origin) bool {
 		}
 		return t.isRestarting(s)
 	})
+}
+
+// isRearming reports whether s, a hop in the middle of the sample's path, has an agent again but no rule. It forwards marks.
+func (t *Tracer) isRearming(s *session) bool {
+	return (s.state == pb.ArmState_arming || s.state == pb.ArmState_refused) && s.hasForwarded && !s.hasDelivered && len(t.state.GetWindowStartAges()) > 0
+}
+
+// mayPassUnarmed reports whether marking goes on while s arms again. Deliveries need no record of s, and a pause would
+// expose the trace to further faults for longer.
+func (t *Tracer) mayPassUnarmed(s *session) bool {
+	return t.isRearming(s) && t.loss.hasDelivery && t.loss.signTime == unset && !t.review.hasMissingPacket
 }
 
 // isRestarting reports whether s has lost its agent, and can be expected to have one again soon.

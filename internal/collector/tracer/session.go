@@ -16,6 +16,8 @@ type session struct {
 	// isOnPath is set on an origin, and on a switch that has logged packets or that a neighbour names. isAddressed is set
 	// only on an origin and on a switch that packets were sent to.
 	isOnPath, isAddressed bool
+	// hasForwarded and hasDelivered are set once a status of any epoch has told of marks that left for a tunnel or a port.
+	hasForwarded, hasDelivered bool
 
 	// status is the latest one, received at statusTime; epoch is its epoch in the log.
 	status      *pb.HopStatus
@@ -36,8 +38,8 @@ type session struct {
 	backlogTime time.Duration
 	failure     string
 	// agentEndTime is since when connections have failed without a timeout: the host answers, and its agent does not run.
-	// An agent that keeps crashing before it is armed does not renew it.
-	agentEndTime time.Duration
+	// An agent that keeps crashing before it is armed renews it only until timing.refusalTimeout after firstAgentEndTime.
+	agentEndTime, firstAgentEndTime time.Duration
 	// isDown is set while the switch is unreachable and all collectors have given it up.
 	isDown     bool
 	retryCount int
@@ -187,6 +189,8 @@ func (s *session) acceptFailure(now time.Duration, cause error) {
 		// The timeout has been the backoff, so the lost request is repeated at once.
 		s.subscribeTime = unset
 	} else if s.agentEndTime == unset {
+		s.agentEndTime, s.firstAgentEndTime = now, now
+	} else if s.failure == "" && now < s.firstAgentEndTime+timing.refusalTimeout {
 		s.agentEndTime = now
 	}
 	// The text goes into the evidence, and protobuf refuses invalid UTF-8.

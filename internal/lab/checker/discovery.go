@@ -2,6 +2,7 @@ package checker
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -40,10 +41,40 @@ func (c *traceCheck) checkDiscovery(direction *pb.DirectionResult, packetID int)
 	switch {
 	case grant == nil && !c.isUndeclaredDiscovery(packet):
 		return errors.New("its grant did not declare it")
-	case grant.GetIsProvisional() && packet != nil && !c.isDiscovery(packet) && !c.metRestart(packet):
+	case !grant.GetIsProvisional():
+		return nil
+	case packet != nil && !c.isDiscovery(packet) && !c.metRestart(packet):
 		return errors.New("it is provisional, and met no hop that restarted or was not armed yet")
+	case packet != nil && packet.isEverDelivered():
+		return nil
+	case packet != nil && c.coversMark(direction, packet):
+		return errors.New("it was lost in the sample's period, outside every interruption")
+	}
+	if laterCount, minCount := countLaterDeliveries(direction, packetID), min(earlyEndPacketCount, max(1, int(direction.GetMarkedCount())/3)); laterCount < minCount {
+		return fmt.Errorf("%d later packets were delivered, expected at least %d", laterCount, minCount)
 	}
 	return nil
+}
+
+// coversMark reports whether packet was marked in the period that direction states, and in none of its interruptions.
+func (c *traceCheck) coversMark(direction *pb.DirectionResult, packet *packetTruth) bool {
+	contains := func(period *pb.Period, margin time.Duration) bool {
+		span := c.convertPeriod(period, margin)
+		return span.Start <= packet.mark.time && packet.mark.time <= span.End
+	}
+	return !c.hasAnyControlFault() && contains(direction.GetSamplePeriod(), -periodTolerance) &&
+		!slices.ContainsFunc(direction.GetInterruptions(), func(interruption *pb.Interruption) bool { return contains(interruption.GetPeriod(), periodTolerance) })
+}
+
+func countLaterDeliveries(direction *pb.DirectionResult, packetID int) (count int) {
+	for _, group := range direction.GetPacketGroups() {
+		for otherID := range packetset.Set(group.GetPacketIds()).All() {
+			if group.GetFate() == pb.Fate_delivered && otherID > packetID {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // metRestart reports whether a hop that marked packet, or that it was sent to, restarted before the verdict or has

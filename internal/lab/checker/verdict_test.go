@@ -2,6 +2,9 @@ package checker
 
 import (
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/curiocloud/hoptrace/internal/lab/faults"
 	"github.com/curiocloud/hoptrace/internal/lab/history"
@@ -119,6 +122,12 @@ func TestCheckRejectsFalseReassurance(t *testing.T) {
 		declareDiscovery(f, 3, 1)
 		f.trace.Final.Evidence.Grants[0].IsProvisional = true
 	}
+	omitLostPackets := func(f *fixture) {
+		f.buildVerdict(delivered)
+		f.trace.Final.Verdict = f.verdict
+		declareProvisional(f)
+		f.hops["b"].Rules[0].LiveTime, f.direction.PacketGroups = at(markSecond+0.25), f.direction.PacketGroups[:1]
+	}
 	runGateCases(t, WrongVerdict, []gateCase{
 		{"lost packets", droppedAtB, func(f *fixture) { f.buildVerdict(delivered); f.trace.Final.Verdict = f.verdict }, "reported as delivered, but it was lost"},
 		{"later fragment missing", delivered, func(f *fixture) {
@@ -143,6 +152,11 @@ func TestCheckRejectsFalseReassurance(t *testing.T) {
 		{"discovery by a grant of another epoch", delivered, func(f *fixture) { claimDiscovery(f); declareDiscovery(f, 3, 2) }, "did not declare it"},
 		{"provisional packets on an armed path", delivered, declareProvisional, "met no hop that restarted"},
 		{"provisional packets before the first arming", delivered, func(f *fixture) { declareProvisional(f); armLate(f) }, ""},
+		{"provisional packets lost in the sample's period", droppedAtB, func(f *fixture) {
+			omitLostPackets(f)
+			f.direction.SamplePeriod = &pb.Period{Start: durationpb.New(0), End: durationpb.New(3 * time.Second)}
+		}, "lost in the sample's period"},
+		{"provisional packets that nothing replaces", droppedAtB, omitLostPackets, "0 later packets were delivered"},
 		{"version 2, discovery before the first arming", delivered, func(f *fixture) { claimDiscovery(f); armLate(f); f.trace.Final.Evidence.FormatVersion = 2 }, ""},
 		{"version 2, discovery after a restart", delivered, func(f *fixture) {
 			claimDiscovery(f)
