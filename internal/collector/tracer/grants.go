@@ -22,6 +22,10 @@ const (
 	minSteadyCount  = 5
 	// A sampler holds at most maxGrantGrowth unused IDs for each that it has used, because a few marks say little about its rate.
 	maxGrantGrowth = 6
+	// For the replies of one of a wildcard's connections that is maxConnectionGrowth, and the first grant has at most one
+	// in connectionGrantDivisor IDs of the cap.
+	maxConnectionGrowth    = 2
+	connectionGrantDivisor = 32
 )
 
 // holds reports whether grant is for o in its hop's current epoch.
@@ -196,7 +200,7 @@ func (t *Tracer) grantIDs(grants []*pb.Grant) []*pb.Grant {
 	}
 	// A sampler's first few IDs only measure its rate, which the others' shares depend on.
 	if index := slices.IndexFunc(takers, func(o *origin) bool {
-		return (o.isReply() || forwardBudget > 0) && t.countUnused(o) == 0 && o.sampler.GetMarkedCount() < minSteadyCount
+		return (o.isReply() || forwardBudget > 0) && t.countUnused(o) == 0 && o.sampler.GetMarkedCount() < minSteadyCount && !t.isOneOfManyConnections(o)
 	}); index >= 0 && len(takers) > 1 {
 		takers, shares = takers[index:index+1], shares[index:index+1]
 		roundSize = min(roundSize, max(1, freeCount/2))
@@ -254,6 +258,10 @@ func (t *Tracer) estimateShare(o *origin) (estimate share, endTime time.Duration
 	if t.isSharingCap() && !(t.isSoleOrigin(o) && t.estimateRate(o) == t.getMarkRate()) {
 		// The first grant lasts a sampler of unknown rate until its next.
 		estimate.maxUnusedCount = max(math.Ceil(2*timing.grantLeadTime.Seconds()*t.plan.GetMarksPerSecond()), maxGrantGrowth*usedCount)
+		if t.isOneOfManyConnections(o) {
+			// Connections that are yet to be found will share the rate, and IDs that it leaves unused are lost to them.
+			estimate.maxUnusedCount, estimate.keepsShare = max(1, float64(t.plan.GetPacketCap()/connectionGrantDivisor), maxConnectionGrowth*usedCount), true
+		}
 	}
 	return estimate, endTime
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/fact"
+	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -215,17 +216,41 @@ func (t *Tracer) getMarkRate() float64 {
 	return min(rate, alignmentRate)
 }
 
-// estimateRate returns the marks that o makes in a second.
-func (t *Tracer) estimateRate(o *origin) float64 {
+// measureRate returns the marks that o has made in a second, or the rate limit before it has run.
+func (t *Tracer) measureRate(o *origin) float64 {
 	if windowUsed := o.getWindowUsed(); windowUsed > 0 && !t.plan.GetWaitsForLoss() {
 		return min(t.getMarkRate(), float64(o.sampler.GetMarkedCount()+1)/windowUsed.Seconds())
 	}
 	return t.getMarkRate()
 }
 
-// isSlow reports whether o has watched its flow for idleReplyTime, and marks at under half of the rate limit.
+// measureGroupRate sums the rates of o and of the origins that share its rate limit, such as the replies of a wildcard's
+// connections behind a source NAT.
+func (t *Tracer) measureGroupRate(o *origin) (rate float64) {
+	for _, other := range t.origins {
+		if other == o || (other.session == o.session && other.GetDirection() == o.GetDirection() && other.hasMatched && other.isOpen()) {
+			rate += t.measureRate(other)
+		}
+	}
+	return rate
+}
+
+// estimateRate returns the marks that o makes in a second.
+func (t *Tracer) estimateRate(o *origin) float64 {
+	if groupRate := t.measureGroupRate(o); groupRate > t.getMarkRate() {
+		return t.measureRate(o) * t.getMarkRate() / groupRate
+	}
+	return t.measureRate(o)
+}
+
+// isSlow reports whether o has watched its flow for idleReplyTime, and its group marks at under half of the rate limit.
 func (t *Tracer) isSlow(o *origin) bool {
-	return o.getWindowUsed() >= timing.idleReplyTime && (!o.hasMatched || t.estimateRate(o) < t.getMarkRate()/2)
+	return o.getWindowUsed() >= timing.idleReplyTime && (!o.hasMatched || t.measureGroupRate(o) < t.getMarkRate()/2)
+}
+
+// isOneOfManyConnections reports whether o marks the replies of one connection of a wildcard.
+func (t *Tracer) isOneOfManyConnections(o *origin) bool {
+	return o.isReply() && proof.HasWildcard(t.origins[0].GetSelector()) && !proof.HasWildcard(o.GetSelector())
 }
 
 // isSparse reports whether o marks forward packets, but few.

@@ -2,6 +2,7 @@ package tracer
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/curiocloud/hoptrace/internal/proof"
@@ -13,6 +14,8 @@ import (
 // share is the estimated state of one sampler.
 type share struct {
 	isReply bool
+	// With keepsShare, the IDs beyond maxUnusedCount stay free instead of going to the other samplers.
+	keepsShare bool
 	// rate is in marks a second. The sampler holds unusedCount IDs, and gets none beyond maxUnusedCount.
 	rate, unusedCount, maxUnusedCount float64
 	addedCount                        uint32
@@ -32,16 +35,21 @@ func divideIDs(shares []share, packetCount, forwardBudget uint32, reserveSeconds
 		for index := range shares {
 			candidate := &shares[index]
 			heldCount := candidate.unusedCount + float64(candidate.addedCount)
-			if heldCount < candidate.maxUnusedCount && (forwardBudget > 0 || (candidate.isReply && heldCount <= candidate.rate*reserveSeconds)) &&
+			if (heldCount < candidate.maxUnusedCount || candidate.keepsShare) && (forwardBudget > 0 || (candidate.isReply && heldCount <= candidate.rate*reserveSeconds)) &&
 				(next == nil || candidate.computeNextUse() < next.computeNextUse()) {
 				next = candidate
 			}
 		}
 		if next == nil {
-			return
+			break
 		}
 		if next.addedCount++; !next.isReply {
 			forwardBudget--
+		}
+	}
+	for index := range shares {
+		if s := &shares[index]; s.keepsShare {
+			s.addedCount = min(s.addedCount, uint32(max(0, math.Ceil(s.maxUnusedCount-s.unusedCount))))
 		}
 	}
 }

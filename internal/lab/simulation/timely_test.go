@@ -1,0 +1,39 @@
+package simulation
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// TestHealthyFlowsGetATimelyAnswer runs the scripts that once were needlessly inconclusive, short of marks or slow.
+func TestHealthyFlowsGetATimelyAnswer(t *testing.T) {
+	const maxWait = 13 * time.Second
+	paths, err := filepath.Glob("testdata/timely/*.txt")
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("testdata/timely has %d schedules, error %v", len(paths), err)
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			file, err := os.Open(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer file.Close()
+			script, err := ReadScript(file)
+			if err != nil {
+				t.Fatal(err)
+			}
+			outcome := Run(script.Schedule)
+			if problems := outcome.ListProblems(); len(problems) > 0 {
+				t.Fatalf("problems = %v, expected none", problems)
+			}
+			if trace := outcome.Result.Traces[0]; trace.Outcome != pb.Outcome_no_loss || trace.VerdictDelay > maxWait {
+				t.Errorf("outcome = %s after %s, expected no_loss within %s", trace.Outcome, trace.VerdictDelay, maxWait)
+			}
+		})
+	}
+}
