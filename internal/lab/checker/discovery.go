@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/lab/faults"
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/packetset"
@@ -77,8 +78,8 @@ func countLaterDeliveries(direction *pb.DirectionResult, packetID int) (count in
 	return count
 }
 
-// metRestart reports whether a hop that marked packet, or that it was sent to, restarted before the verdict or has
-// been unarmed since an earlier restart.
+// metRestart reports whether a hop that marked packet, or that it was sent to, restarted before the verdict has been
+// unarmed since an earlier restart, or may have had no buffer for the trace yet.
 func (c *traceCheck) metRestart(packet *packetTruth) bool {
 	return packet.has(func(e *event) bool {
 		hop := e.hop
@@ -87,8 +88,13 @@ func (c *traceCheck) metRestart(packet *packetTruth) bool {
 		} else if e.Action != ledger.Marked {
 			return false
 		}
-		return hop.findRestart(e.time.Add(-armingTolerance)) <= c.readableTime || !hop.isArmed(e.time.Add(-armingTolerance), e.time)
+		return hop.findRestart(e.time.Add(-armingTolerance)) <= c.readableTime || !hop.isArmed(e.time.Add(-armingTolerance), e.time) ||
+			(c.isHitByFault(faults.LimitBuffers) && !hop.hasRecordBefore(e.time))
 	})
+}
+
+func (h *hopTruth) hasRecordBefore(endTime ledger.Time) bool {
+	return slices.ContainsFunc(h.epochs, func(epoch *epochTruth) bool { return len(epoch.recordTimes) > 0 && epoch.recordTimes[0] < endTime })
 }
 
 // isUndeclaredDiscovery reports whether evidence of version 2, whose grants declare nothing, may leave packet out of the
@@ -112,7 +118,7 @@ func (c *traceCheck) isDiscovery(packet *packetTruth) bool {
 		// An agent whose trace table is full is not armed, although its standing rule is live.
 		return packet.has(func(e *event) bool {
 			return e.Action == ledger.Arrived && e.receives(sent) && e.Epoch == 0 && !e.MarkMissing && receiver.isArmed(c.firstMarkTime, e.time) &&
-				!slices.ContainsFunc(receiver.epochs, func(epoch *epochTruth) bool { return len(epoch.recordTimes) > 0 && epoch.recordTimes[0] < e.time })
+				!receiver.hasRecordBefore(e.time)
 		})
 	})
 }

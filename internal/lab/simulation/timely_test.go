@@ -28,8 +28,15 @@ func TestHealthyFlowsGetATimelyAnswer(t *testing.T) {
 				t.Fatal(err)
 			}
 			outcome := Run(script.Schedule)
-			if problems := outcome.ListProblems(); len(problems) > 0 {
-				t.Fatalf("problems = %v, expected none", problems)
+			if len(outcome.Failures) > 0 {
+				t.Fatalf("failures = %v, expected none", outcome.Failures)
+			}
+			var markedCount uint32
+			for _, direction := range outcome.History.Traces[0].Final.GetVerdict().GetDirections() {
+				markedCount += direction.GetMarkedCount()
+			}
+			if packetCap := script.Schedule.Traces[0].PacketCap; 5*markedCount < 4*packetCap {
+				t.Errorf("marked_count = %d, expected 80%% of packet_cap %d", markedCount, packetCap)
 			}
 			if trace := outcome.Result.Traces[0]; trace.Outcome != pb.Outcome_no_loss || trace.VerdictDelay > maxWait {
 				t.Errorf("outcome = %s after %s, expected no_loss within %s", trace.Outcome, trace.VerdictDelay, maxWait)
