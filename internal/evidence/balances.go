@@ -101,6 +101,7 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 		enteredCount, missingCount := anchoredCount+end.enteredCount, anchoredMissingCount+tailMissingCount
 		balance.EnteredCount += uint64(enteredCount)
 		balance.MissingCount += uint64(min(missingCount, enteredCount))
+		balance.RecentCount += uint64(max(0, anchoredMissingCount-max(0, s.findLastingDeficit(run)-allowance)))
 		if end.overdueCount > 2*run.noise {
 			balance.OverdueCount, balance.DueTime = balance.OverdueCount+uint64(end.overdueCount-2*run.noise), max(balance.DueTime, end.dueTime)
 		}
@@ -185,6 +186,30 @@ func (s *summarizer) countOvertaken(run *anchoredRun) int64 {
 		return run.deficit - computeDeficit(anchors[min(startIndex, endIndex)], anchors[endIndex])
 	}
 	return subtractCounts(anchors[startIndex].from.flowCount, first.from.flowCount) + subtractCounts(last.from.flowCount, anchors[endIndex].from.flowCount)
+}
+
+// findLastingDeficit returns the least deficit of run in the time before its last anchor for which a packet can be under
+// way: the transit bound, or longer if an anchor or a hop's drain has taken longer.
+func (s *summarizer) findLastingDeficit(run *anchoredRun) int64 {
+	if run.deficit <= 0 {
+		return run.deficit
+	}
+	longestDelay := s.measureLongestDelay(run)
+	for _, counter := range s.log.counters.list {
+		for _, value := range counter.readings {
+			longestDelay = max(longestDelay, value.readTime-value.time)
+		}
+	}
+	deficit, startTime := run.deficit, run.getLastAnchor().from.time-s.evidence.GetTransitBound()-longestDelay
+	for _, anchor := range slices.Backward(run.passages[:run.lastIndex]) {
+		if anchor.to == nil {
+			continue
+		}
+		if deficit = min(deficit, computeDeficit(run.passages[0], anchor)); anchor.from.time <= startTime {
+			break
+		}
+	}
+	return deficit
 }
 
 // measureDelay returns the time that anchor provably took between its two counters.

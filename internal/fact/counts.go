@@ -20,7 +20,7 @@ func IsCountedLoss(missingCount, enteredCount uint64) bool {
 // CheckNoCountedLoss checks that the flow counters of direction show no loss from the first hops to the last, or, where
 // those counts are partial, in any hop or link. Counters that are absent show none.
 func (s *Set) CheckNoCountedLoss(direction pb.Direction) Result {
-	var enteredCount, missingCount, overdueCount, uncertainCount, unaccountedCount uint64
+	var enteredCount, missingCount, overdueCount, uncertainCount, unaccountedCount, recentCount uint64
 	var awaited, mostUnaccounted *pb.CountBalance
 	isPartial := false
 	for _, balance := range s.Evidence.GetBalances() {
@@ -34,6 +34,7 @@ func (s *Set) CheckNoCountedLoss(direction pb.Direction) Result {
 			continue
 		}
 		enteredCount, missingCount = enteredCount+balance.GetEnteredCount(), missingCount+balance.GetMissingCount()
+		recentCount += balance.GetRecentCount()
 		uncertainCount, isPartial = uncertainCount+balance.GetUncertainCount(), isPartial || balance.GetIsPartial()
 		// The verdict discloses the restart of a last hop, whose counter is never read again.
 		if balance.GetOverdueCount() > 0 && !s.Epochs[balance.GetToEpochIndex()].HasEnded() {
@@ -41,15 +42,19 @@ func (s *Set) CheckNoCountedLoss(direction pb.Direction) Result {
 		}
 	}
 	cause, locatedCount := s.locateCountedLoss(direction)
+	lostCount := missingCount - min(missingCount, recentCount)
 	if isPartial {
-		missingCount = max(missingCount, locatedCount)
+		missingCount, lostCount = max(missingCount, locatedCount), max(lostCount, locatedCount)
 	}
 	unaccountedCount = min(unaccountedCount, uncertainCount)
 	switch {
-	case IsCountedLoss(missingCount, enteredCount) && missingCount >= overdueCount:
+	case IsCountedLoss(lostCount, enteredCount) && missingCount >= overdueCount:
 		return Result{State: Fails, SwitchID: cause.SwitchID, Cause: cause}
-	case IsCountedLoss(missingCount+overdueCount, enteredCount):
+	case overdueCount > 0 && IsCountedLoss(missingCount+overdueCount, enteredCount):
 		return s.Epochs[awaited.GetToEpochIndex()].Hop.await(awaited.GetDueTime())
+	case IsCountedLoss(missingCount, enteredCount):
+		return Result{State: Fails, Cause: &Fact{Kind: Unaccounted, Valid: Always, Detail: fmt.Sprintf(
+			"%d of its flow's packets were lost or late when it ended", missingCount)}}
 	case IsCountedLoss(missingCount+unaccountedCount, enteredCount):
 		hop := s.Epochs[mostUnaccounted.GetFromEpochIndex()].Hop
 		return hop.Fail(&Fact{Kind: Unaccounted, SwitchID: hop.GetSwitchId(), Valid: Always, Detail: fmt.Sprintf(
@@ -58,20 +63,21 @@ func (s *Set) CheckNoCountedLoss(direction pb.Direction) Result {
 	return Result{}
 }
 
-// locateCountedLoss returns a fact about the hop or link that misses most packets, and their number. A longer span
-// takes its place if that misses more than twice as many.
+// locateCountedLoss returns a fact about the hop or link that lost most packets, and their number. A longer span
+// takes its place if that lost more than twice as many.
 func (s *Set) locateCountedLoss(direction pb.Direction) (cause *Fact, missingCount uint64) {
 	cause = &Fact{Kind: CountedLoss, Valid: Always}
 	var largestWeight uint64
 	for _, balance := range s.Evidence.GetBalances() {
-		weight := 2 * balance.GetMissingCount()
+		lostCount := balance.GetMissingCount() - min(balance.GetMissingCount(), balance.GetRecentCount())
+		weight := 2 * lostCount
 		if balance.GetScope() == pb.CountScope_span_scope {
-			weight = max(1, balance.GetMissingCount()) - 1
+			weight = max(1, lostCount) - 1
 		}
 		if balance.GetDirection() != direction || balance.GetScope() == pb.CountScope_path_scope || weight <= largestWeight {
 			continue
 		}
-		largestWeight, missingCount = weight, balance.GetMissingCount()
+		largestWeight, missingCount = weight, lostCount
 		cause.SwitchID, cause.PeerID, cause.Detail = s.Epochs[balance.GetToEpochIndex()].GetSwitchId(), "", ""
 		if balance.GetScope() != pb.CountScope_hop_scope {
 			cause.PeerID = s.Epochs[balance.GetFromEpochIndex()].GetSwitchId()

@@ -56,7 +56,7 @@ const (
 	SlowLink
 	// CountedLoss: the flow counters show loss.
 	CountedLoss
-	// Unaccounted: packets entered the hop after the last mark, and did not leave it as that did.
+	// Unaccounted: counted packets were missing when the sample ended. They may be late, or have taken another route.
 	Unaccounted
 	// PortMissing: the switch does not have the origin's port.
 	PortMissing

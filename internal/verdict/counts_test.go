@@ -94,6 +94,12 @@ var countTests = []struct {
 		s.deliver(1)
 		s.finish(s.a, s.b, s.c)
 	}},
+	{"packets that the last mark may have overtaken", "inconclusive sample_incomplete delivered=41", 10, func(s *script) {
+		s.deliver(40)
+		s.count(4, s.a)
+		s.deliver(1)
+		s.finish(s.a, s.b, s.c)
+	}},
 	{"the rest of a burst, lost after the last mark", "inconclusive unsampled_loss b delivered=2", 0, func(s *script) {
 		s.deliver(2)
 		s.count(100, s.a)

@@ -122,8 +122,8 @@ func (c *traceCheck) checkFlowCounts(direction *pb.DirectionResult) error {
 		return nil
 	}
 	flows, span, nodes := c.index.ListFlowCounts(c.trace, isReply(direction)), c.getCountSpan(), direction.GetNodes()
-	reroutedCount, probeCount := c.countRerouted(flows), c.countUnmarkedProbes()
-	enteredCount, lostCount := flows.Sum(span, ledger.Entered, "", ""), countMissingCopies(flows, span)+reroutedCount
+	probeCount := c.countUnmarkedProbes()
+	enteredCount, lostCount := flows.Sum(span, ledger.Entered, "", ""), countMissingCopies(flows, span)
 	errs := []error{compareFlowCounts("the path", direction.GetFlowCounts(), enteredCount, lostCount)}
 	timeline := &pb.FlowCounts{}
 	for _, period := range direction.GetTimeline() {
@@ -134,7 +134,7 @@ func (c *traceCheck) checkFlowCounts(direction *pb.DirectionResult) error {
 	for _, node := range nodes {
 		switchID := node.GetSwitchId()
 		errs = append(errs, compareFlowCounts(switchID, node.GetFlowCounts(),
-			flows.CountReceived(span, switchID)+probeCount, countMissingAtHop(flows, span, switchID)+flows.CountPossiblyDisplaced(span, switchID, "")+reroutedCount+probeCount))
+			flows.CountReceived(span, switchID)+probeCount, countMissingAtHop(flows, span, switchID)+flows.CountPossiblyDisplaced(span, switchID, "")+probeCount))
 	}
 	for _, edge := range direction.GetEdges() {
 		fromID, toID := nodes[edge.GetFromNodeIndex()].GetSwitchId(), nodes[edge.GetToNodeIndex()].GetSwitchId()
@@ -167,20 +167,21 @@ func compareFlowCounts(position string, counts *pb.FlowCounts, enteredCount, los
 	return nil
 }
 
-// countFlowLossAt returns the copies of the flow's packets that were lost or displaced at the position of cause: in its switch, or
+// countFlowLossAt returns the copies of the flow's packets that were lost at the position of cause: in its switch, or
 // between its two switches, which need not be neighbors.
 func (c *traceCheck) countFlowLossAt(cause *pb.Uncertainty, reply bool) int {
 	flows, span := c.index.ListFlowCounts(c.trace, reply), c.getCountSpan()
 	fromID, toID := cause.GetLastSeenSwitchId(), cause.GetSwitchId()
-	switch {
-	case toID == "":
-		return countMissingCopies(flows, span) + c.countRerouted(flows)
-	case fromID == "":
-		return countMissingAtHop(flows, span, toID) + flows.CountPossiblyDisplaced(span, toID, "") + c.countRerouted(flows)
+	if toID == "" {
+		return flows.CountLostCopies(span)
 	}
-	lostCount := countMissingOnLink(flows, span, fromID, toID) + flows.CountPossiblyDisplaced(span, fromID, toID)
-	if fromID == toID {
-		lostCount = countMissingAtHop(flows, span, toID) + flows.CountPossiblyDisplaced(span, toID, "")
+	lostCount := max(0, flows.CountLostOnLink(span, fromID, toID))
+	if fromID == "" || fromID == toID {
+		lostCount = flows.CountLostAtHop(span, toID)
+		// The packets that a hop sends into a loop expire at either switch of the loop.
+		if slices.ContainsFunc(c.listNetworkFaults(toID, reply), func(fault *history.NetworkFault) bool { return fault.Fault.Kind == vswitch.FaultLoop }) {
+			lostCount = flows.CountLostAtHop(span, "")
+		}
 	}
 	for _, path := range c.listPathsWithStandbys(reply) {
 		firstIndex, lastIndex := slices.Index(path.SwitchIDs, fromID), len(path.SwitchIDs)-1
@@ -192,16 +193,13 @@ func (c *traceCheck) countFlowLossAt(cause *pb.Uncertainty, reply bool) int {
 		}
 		pathLostCount := 0
 		for index := firstIndex; index < lastIndex; index++ {
-			if pathLostCount += countMissingOnLink(flows, span, path.SwitchIDs[index], path.SwitchIDs[index+1]); index > firstIndex {
-				pathLostCount += countMissingAtHop(flows, span, path.SwitchIDs[index])
+			if pathLostCount += max(0, flows.CountLostOnLink(span, path.SwitchIDs[index], path.SwitchIDs[index+1])); index > firstIndex {
+				pathLostCount += flows.CountLostAtHop(span, path.SwitchIDs[index])
 			}
-		}
-		if lastIndex > firstIndex {
-			pathLostCount += flows.CountPossiblyDisplaced(span, path.SwitchIDs[lastIndex-1], toID)
 		}
 		lostCount = max(lostCount, pathLostCount)
 	}
-	return lostCount + c.countRerouted(flows)
+	return lostCount
 }
 
 // listPathsWithStandbys returns the paths of the trace, and those on which a standby has taken the place of a switch.
@@ -241,25 +239,6 @@ func (c *traceCheck) countUnmarkedProbes() (probeCount int) {
 	return probeCount
 }
 
-// countRerouted returns the delivered packets that a change of path may have sent to another exit than the last mark.
-// A change that keeps the exit excuses none.
-func (c *traceCheck) countRerouted(flows history.FlowLedger) int {
-	changeTime := c.findPathChange()
-	if changeTime > c.readableTime {
-		return 0
-	}
-	span, exitIDs := history.CoverPeriods(changeTime.Add(-countLeadTime), c.readableTime), map[string]bool{}
-	for _, counts := range flows {
-		if counts.Action == ledger.Delivered && counts.SumWithin(span.Start, span.End) > 0 {
-			exitIDs[counts.SwitchID] = true
-		}
-	}
-	if len(exitIDs) < 2 {
-		return 0
-	}
-	return flows.Sum(span, ledger.Delivered, "", "")
-}
-
 func countMissingCopies(flows history.FlowLedger, span history.Span) int {
 	return max(0, flows.CountLostCopies(span)) + flows.Sum(span, ledger.Displaced, "", "")
 }
@@ -268,13 +247,11 @@ func countMissingAtHop(flows history.FlowLedger, span history.Span, switchID str
 	return flows.CountLostAtHop(span, switchID) + flows.CountDisplaced(span, switchID, "")
 }
 
-func countMissingOnLink(flows history.FlowLedger, span history.Span, senderID, receiverID string) int {
-	return max(0, flows.CountLostOnLink(span, senderID, receiverID)) + flows.CountDisplaced(span, senderID, receiverID)
-}
-
-// hadUnaccountedPackets reports whether cause says that its switch dropped or rerouted packets after the last mark, and
-// the switch dropped some or the path changed.
+// hadUnaccountedPackets reports whether cause says that counted packets were lost, late or rerouted, and some were.
 func (c *traceCheck) hadUnaccountedPackets(cause *pb.Uncertainty, reply bool) bool {
-	return strings.Contains(cause.GetDetail(), "dropped or rerouted") &&
-		(countMissingAtHop(c.index.ListFlowCounts(c.trace, reply), c.getCountSpan(), cause.GetSwitchId()) > 0 || c.findPathChange() != never)
+	flows, span := c.index.ListFlowCounts(c.trace, reply), c.getCountSpan()
+	if strings.Contains(cause.GetDetail(), "lost or late") {
+		return countMissingCopies(flows, span) > 0
+	}
+	return strings.Contains(cause.GetDetail(), "dropped or rerouted") && (countMissingAtHop(flows, span, cause.GetSwitchId()) > 0 || c.findPathChange() != never)
 }

@@ -134,7 +134,7 @@ func TestFlowCountsAreLowerBoundsAtTheRightPosition(t *testing.T) {
 		{"link", delivered, claim(onLink, 19, 2), ""},
 		{"link, with the loss of its receiver", delivered, claim(onLink, 19, 3), "from a to b: missing_count is 3"},
 		{"path that changes and keeps its exit", delivered, func(f *fixture) { claim(onPath, 19, 10)(f); reroute(f, "a", "d", "c") }, "the path: missing_count is 10"},
-		{"path that changes its exit", delivered, func(f *fixture) { claim(onPath, 19, 10)(f); reroute(f, "a", "d") }, ""},
+		{"path that changes its exit", delivered, func(f *fixture) { claim(onPath, 19, 10)(f); reroute(f, "a", "d") }, "the path: missing_count is 10"},
 		{"one reordering excuses one packet at its hop", delivered, reorder(claim(atB, 17, 8)), ""},
 		{"or one on the link before it", delivered, reorder(claim(onLink, 19, 3)), ""},
 		{"and one on the path", delivered, reorder(claim(onPath, 19, 10)), ""},

@@ -524,8 +524,10 @@ type CountBalance struct {
 	UncertainCount uint64 `protobuf:"varint,11,opt,name=uncertain_count,json=uncertainCount,proto3" json:"uncertain_count,omitempty"`
 	// In a hop: packets that entered after the last mark and did not leave as it did. They were dropped, or took a new route.
 	UnaccountedCount uint64 `protobuf:"varint,12,opt,name=unaccounted_count,json=unaccountedCount,proto3" json:"unaccounted_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Those of missing_count that went missing so shortly before the last mark that they may only be late.
+	RecentCount   uint64 `protobuf:"varint,13,opt,name=recent_count,json=recentCount,proto3" json:"recent_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CountBalance) Reset() {
@@ -638,6 +640,13 @@ func (x *CountBalance) GetUncertainCount() uint64 {
 func (x *CountBalance) GetUnaccountedCount() uint64 {
 	if x != nil {
 		return x.UnaccountedCount
+	}
+	return 0
+}
+
+func (x *CountBalance) GetRecentCount() uint64 {
+	if x != nil {
+		return x.RecentCount
 	}
 	return 0
 }
@@ -1564,7 +1573,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x06window\x18\x18 \x01(\x03R\x06window\x12(\n" +
 	"\x10marks_per_second\x18\x19 \x01(\x01R\x0emarksPerSecond\x12\x1d\n" +
 	"\n" +
-	"close_time\x18\x1a \x01(\x03R\tcloseTimeJ\x04\b\x15\x10\x16\"\xdf\x03\n" +
+	"close_time\x18\x1a \x01(\x03R\tcloseTimeJ\x04\b\x15\x10\x16\"\x82\x04\n" +
 	"\fCountBalance\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12-\n" +
 	"\x05scope\x18\x02 \x01(\x0e2\x17.hoptrace.v1.CountScopeR\x05scope\x12\x1b\n" +
@@ -1579,7 +1588,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\bdue_time\x18\n" +
 	" \x01(\x03R\adueTime\x12'\n" +
 	"\x0funcertain_count\x18\v \x01(\x04R\x0euncertainCount\x12+\n" +
-	"\x11unaccounted_count\x18\f \x01(\x04R\x10unaccountedCount\"\xf2\x01\n" +
+	"\x11unaccounted_count\x18\f \x01(\x04R\x10unaccountedCount\x12!\n" +
+	"\frecent_count\x18\r \x01(\x04R\vrecentCount\"\xf2\x01\n" +
 	"\n" +
 	"MarkPeriod\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x121\n" +
