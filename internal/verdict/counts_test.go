@@ -94,7 +94,7 @@ var countTests = []struct {
 		s.deliver(1)
 		s.finish(s.a, s.b, s.c)
 	}},
-	{"packets that the last mark may have overtaken", "inconclusive sample_incomplete delivered=41", 10, func(s *script) {
+	{"packets that the last mark may have overtaken", "inconclusive sample_incomplete  delivered=41", 10, func(s *script) {
 		s.deliver(40)
 		s.count(4, s.a)
 		s.deliver(1)
