@@ -108,7 +108,7 @@ class ChecksTest(CheckTestCase):
                           grant_counts: tuple[int, ...] = (30,), **fields: Any) -> list[Json]:
             """Origin i is at host-i in epoch i, and has one grant of grant_counts[i] IDs."""
             direction = {"outcome": "no_loss", "marked_count": len(packet_ids), "delivered_count": len(packet_ids), "excluded_loss_rate": 0.3,
-                         "packet_groups": [{"packet_ids": encode_bitmap(packet_ids)}], **fields}
+                         "packet_groups": [{"fate": "delivered", "packet_ids": encode_bitmap(packet_ids)}], **fields}
             evidence = {"epochs": [{"switch_id": f"host-{index}", "epoch": index, "is_complete": index == complete_epoch} for index in range(2)],
                         "hops": [{"switch_id": "host-0", "samplers": [{"state": state}]}],
                         "origins": [{"switch_id": f"host-{index}"} for index in range(len(grant_counts))],
@@ -131,16 +131,31 @@ class ChecksTest(CheckTestCase):
         })
 
     def test_sample_size_with_replies(self) -> None:
-        def build_entries(marked_count: int, state: str = "sampler_cap_reached") -> list[Json]:
+        def build_entries(marked_count: int, reply_count: int, state: str = "sampler_cap_reached", grant_count: int = 0) -> list[Json]:
             direction = {"outcome": "no_loss", "marked_count": marked_count, "delivered_count": marked_count, "excluded_loss_rate": 0.3,
-                         "packet_groups": [{"packet_ids": encode_bitmap(range(marked_count))}]}
+                         "packet_groups": [{"fate": "delivered", "packet_ids": encode_bitmap(range(marked_count))}]}
             evidence = {"format_version": 3, "epochs": [], "hops": [{"switch_id": "host-1", "samplers": [{"state": state}]}],
                         "origins": [{"switch_id": "host-1", "direction": "forward"}, {"switch_id": "host-2", "direction": "reply"}],
-                        "grants": [{"packet_ids": {"count": marked_count}}]}
-            return build_trace({"directions": [direction]}, evidence=evidence)
+                        "grants": [{"packet_ids": {"count": grant_count or marked_count}}]}
+            return build_trace({"directions": [direction, {"outcome": "inconclusive", "marked_count": reply_count}]}, evidence=evidence)
 
-        self.assert_results(checks_sample.check_sample_size, {"a third of the cap": build_entries(10)},
-                            {"less": build_entries(9), "stopped": build_entries(20, "sampler_stopped")})
+        self.assert_results(checks_sample.check_sample_size, {"a third, and replies": build_entries(10, 14), "no replies": build_entries(24, 0)}, {
+            "under a third": build_entries(9, 21), "replies left their IDs unused": build_entries(10, 13),
+            "stopped": build_entries(20, 9, "sampler_stopped", grant_count=21)})
+
+    def test_sample_size_with_replaced_packets(self) -> None:
+        def build_entries(replaced_ids: range, is_provisional: bool = True) -> list[Json]:
+            groups = [{"fate": "discovery", "packet_ids": encode_bitmap(replaced_ids)},
+                      {"fate": "delivered", "packet_ids": encode_bitmap(set(range(30)).difference(replaced_ids))}]
+            direction = {"outcome": "no_loss", "marked_count": 30, "delivered_count": 30 - len(replaced_ids), "discovery_count": len(replaced_ids),
+                         "excluded_loss_rate": 0.3, "packet_groups": groups}
+            return build_trace({"directions": [direction]}, evidence={
+                "epochs": [], "hops": [], "origins": [{"switch_id": "host-1"}], "grants": [{"packet_ids": {"count": 30}, "is_provisional": is_provisional}]})
+
+        restart = build_fault("restart switch=router-3", 2)
+        self.assert_results(checks_sample.check_sample_size, {"a restart": [*build_entries(range(20)), restart]}, {
+            "no restart": build_entries(range(20)), "a restart elsewhere": [*build_entries(range(20)), build_fault("restart switch=router-9", 2)],
+            "not provisional": [*build_entries(range(20), False), restart], "too few later packets": [*build_entries(range(19, 21)), restart]})
 
     def test_grants(self) -> None:
         def build_entries(*ranges: tuple[int, int], captured_id: int = 0) -> list[Json]:

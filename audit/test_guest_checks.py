@@ -39,7 +39,7 @@ class GuestChecksTest(CheckTestCase):
                             {"not received": build_entries(marks=[(0, 2, False)]), "only the mark was lost": build_entries(packet_groups=lost)})
 
     def test_sample_periods(self) -> None:
-        self.assert_results(checks_guests.check_sample_periods, {"inside": build_entries()}, {"a later mark": build_entries(marks=[(0, 7, True)])})
+        self.assert_results(checks_guests.check_sample_periods, {"inside": build_entries()}, {"a later mark": build_entries(marks=[(0, 5.4, True)])})
 
     def test_path_counts(self) -> None:
         self.assert_results(checks_guests.check_path_counts, {"true": build_entries(LOST_TIMES, flow_counts={**COMPLETE, "missing_count": "20"})}, {
@@ -49,11 +49,20 @@ class GuestChecksTest(CheckTestCase):
         })
 
     def test_overtaken_packets(self) -> None:
-        def build_counts(missing_count: int) -> list[Json]:
-            return build_entries(flow_counts={**COMPLETE, "missing_count": str(missing_count)})
-
         flow = {**FLOW, "faults": [{"kind": "link_delay", "hop": 0, "direction": "forward", "delay": "95ms"}]}
-        self.assert_results(checks_guests.check_path_counts, {"those in flight": build_counts(10)}, {"more": build_counts(11)}, flows=[flow])
+        self.assert_results(checks_guests.check_path_counts, {"none missing": build_entries()},
+                            {"one in flight": build_entries(flow_counts={**COMPLETE, "missing_count": "1"})}, flows=[flow])
+
+    def test_replaced_packets(self) -> None:
+        def build_replacement(time: float, is_received: bool, **fields: Any) -> list[Json]:
+            entries = build_entries(marks=[(0, time, is_received)], packet_groups=[{"fate": "discovery", "packet_ids": encode_bitmap([0])}], **fields)
+            entries[2]["response"]["trace"]["evidence"] = {"grants": [{"packet_ids": {"count": 1}, "is_discovery": True, "is_provisional": True}]}
+            return entries
+
+        self.assert_results(checks_guests.check_replaced_packets, {
+            "received": build_replacement(2, True), "lost before the period": build_replacement(0.5, False),
+            "lost in a disclosed restart": build_replacement(2, False, interruptions=[{"period": {"start": "1.9s", "end": "2.1s"}}]),
+        }, {"lost in the period": build_replacement(2, False)})
 
     def test_site_counts(self) -> None:
         missing = {"flow_counts": {"missing_count": "1"}}

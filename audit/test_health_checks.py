@@ -12,6 +12,10 @@ def build_poll(time: float, *switches: Json) -> Json:
     return {"kind": "health", "server": "", "start": time, "end": time + 0.1, "switches": switches}
 
 
+def build_late_packets(start: float, end: float) -> Json:
+    return {"kind": "late_packets", "flow": "flow", "intervals": [[start, end]]}
+
+
 class HealthChecksTest(CheckTestCase):
     def test_switch_reasons(self) -> None:
         def build_entries(*faults: Json) -> list[Json]:
@@ -27,8 +31,17 @@ class HealthChecksTest(CheckTestCase):
 
     def test_stalls(self) -> None:
         calls = build_trace({"directions": [{"interruptions": [{"reason": "hop_stalled", "switch_id": "host-1", "period": {"start": "1s", "end": "3s"}}]}]})
-        self.assert_results(checks_health.check_switch_reasons, {"starved": [*calls, {"kind": "starvation", "intervals": [[2, 4]]}]},
-                            {"starved later": [*calls, {"kind": "starvation", "intervals": [[4, 5]]}]})
+        self.assert_results(checks_health.check_switch_reasons, {"starved": [*calls, build_late_packets(2, 4)]}, {
+            "starved later": [*calls, build_late_packets(4, 5)],
+            "another switch stalled": [*calls, build_late_packets(2, 4), build_fault("stall_datapath switch=router-3 duration=2s", 2)],
+        })
+
+    def test_starved_switches(self) -> None:
+        poll = build_poll(4, {"switch_id": "host-1", "duration": "2s"})
+        self.assert_results(checks_health.check_switch_health, {"starved": [poll, build_late_packets(2, 4)]}, {
+            "starved earlier": [poll, build_late_packets(0, 1)],
+            "another switch paused": [poll, build_late_packets(2, 4), build_fault("pause switch=router-3 duration=2s", 2)],
+        })
 
     def test_switch_health(self) -> None:
         def build_entries(time: float, duration: str, switch_id: str = "router-3", is_down: bool = False) -> list[Json]:

@@ -4,6 +4,7 @@ import bisect
 import itertools
 from collections.abc import Iterable, Iterator
 
+from .checks_sample import list_replaced_ids
 from .checks_verdict import FORWARDING_FAULTS, decode_bitmap, list_packet_ids, list_true_sites
 from .history import History, Results, parse_duration, parse_time
 from .network import list_path_switches
@@ -11,8 +12,7 @@ from .record import Json
 
 # All in seconds. A verdict's times come from two clocks, and may be wrong by CLOCK_TOLERANCE.
 CLOCK_TOLERANCE = 0.15
-# After a restart of the first hop, a mark is dated by a later hop.
-PERIOD_TOLERANCE = 1.0
+PERIOD_TOLERANCE = 2 * CLOCK_TOLERANCE
 # A counter is read up to this long after marking has ended.
 MAX_READING_DELAY = 2.5
 MIN_LOSS_RATE, MIN_LOST_COUNT = 0.01, 3
@@ -48,16 +48,6 @@ def get_counted_interval(history: History, trace: Json, direction: Json) -> tupl
     return start, history.get_first_verdict_read_time(trace["id"]) if history.was_starved(start, end) else end
 
 
-def count_overtaken(history: History, trace: Json, direction: Json) -> int:
-    """Returns the most packets that the flow's delay faults can hold at once. The last mark may overtake them, and they then count as missing."""
-    flow = history.get_flow(trace)
-    delay = sum(parse_duration(fault["delay"]["max"] if isinstance(fault["delay"], dict) else fault["delay"])
-                for fault in flow["faults"] if "delay" in fault and fault["direction"] == direction["direction"])
-    start, end = get_counted_interval(history, trace, direction)
-    times = history.guest_packets.get((flow["name"], direction["direction"]), {}).get("all_sent_times", [])
-    return max((bisect.bisect_left(times, times[index] + delay) - index for index in range(bisect.bisect(times, start), bisect.bisect(times, end))), default=0)
-
-
 def list_directions(history: History) -> Iterator[tuple[Json, Json]]:
     """Yields each trace of real packets with each of its directions that has a sample period."""
     for trace in history.list_decided_traces():
@@ -79,6 +69,16 @@ def check_guest_loss(history: History) -> Results:
             is_wrong = lost_count >= max(MIN_LOST_COUNT, MIN_LOSS_RATE * sent_count) and (
                 coverage == "counts_complete" or (1 - lost_count / sent_count) ** direction["delivered_count"] < MAX_MISS_PROBABILITY)
             yield f"{describe(trace, direction)} is no_loss with {coverage}, and the guests lost {lost_count} of {sent_count}" if is_wrong else None
+
+
+def check_replaced_packets(history: History) -> Results:
+    """no_loss leaves out no provisional packet that was lost in the time that it covers."""
+    for trace, direction in list_directions(history):
+        if direction["outcome"] == "no_loss":
+            replaced_ids, intervals = list_replaced_ids(trace, direction), list_covered_intervals(trace, direction)
+            lost_ids = [packet_id for packet_id, time, is_received in history.guest_marks.get(trace["tag"], [])
+                        if packet_id in replaced_ids and not is_received and any(start <= time <= end for start, end in intervals)]
+            yield f"{describe(trace, direction)} is no_loss without the lost packets {lost_ids}" if lost_ids else None
 
 
 def check_guest_fates(history: History) -> Results:
@@ -107,7 +107,7 @@ def check_sample_periods(history: History) -> Results:
 
 
 def check_path_counts(history: History) -> Results:
-    """The counts from the first hop to the last exceed the guests' only by overtaken packets. Complete ones cover the sample's period."""
+    """The counts from the first hop to the last exceed none of the guests'. Complete ones cover the sample's period."""
     for trace, direction in list_directions(history):
         if not (counts := direction.get("flow_counts")):
             continue
@@ -116,7 +116,7 @@ def check_path_counts(history: History) -> Results:
         sent_count, lost_count = (count_packets(history, trace, name, times, [get_counted_interval(history, trace, direction)])
                                   for times in ("all_sent_times", "all_lost_times"))
         least_count = (1 - MAX_UNCOUNTED_SHARE) * count_packets(history, trace, name, "sent_times", list_covered_intervals(trace, direction)) - MIN_LOST_COUNT
-        if entered_count > sent_count or missing_count > lost_count and missing_count > lost_count + count_overtaken(history, trace, direction):
+        if entered_count > sent_count or missing_count > lost_count:
             yield f"{describe(trace, direction)} counts {missing_count} missing of {entered_count}, and the guests lost {lost_count} of {sent_count}"
         elif direction["outcome"] == "no_loss" and counts.get("coverage") == "counts_complete" and entered_count < least_count:
             yield f"{describe(trace, direction)} has complete counts of {entered_count} packets, expected at least {least_count:.0f}"
@@ -127,10 +127,8 @@ def check_path_counts(history: History) -> Results:
 def list_lossy_places(history: History, trace: Json, direction: str) -> set[tuple[str | None, str | None]]:
     """Returns the pairs of a sender and a receiver between which packets were lost. The sender is None for loss inside a switch."""
     flow = history.get_flow(trace)
-    # Packets that a mark overtakes count as missing where they are delayed.
-    delays = [{**fault, "kind": "link_drop" if fault["kind"] == "link_delay" else "silent_drop"} for fault in flow["faults"] if "delay" in fault]
-    sites = list_true_sites({**flow, "faults": flow["faults"] + delays}, direction)
-    places, hops = {(site[1] if site[0] == "before_hop" else None, site[2]) for site in sites}, list_path_switches(flow, direction)
+    places = {(site[1] if site[0] == "before_hop" else None, site[2]) for site in list_true_sites(flow, direction)}
+    hops = list_path_switches(flow, direction)
     for senders, receivers in itertools.pairwise([list[str](), *hops]):
         for receiver in receivers:
             if history.has_switch_fault(trace, receiver, FORWARDING_FAULTS):
@@ -139,7 +137,7 @@ def list_lossy_places(history: History, trace: Json, direction: str) -> set[tupl
 
 
 def check_site_counts(history: History) -> Results:
-    """Counts show missing packets only at a hop or link that loses or reorders some, and unsampled_loss points to one."""
+    """Counts show missing packets only at a hop or link that loses some, and unsampled_loss points to one."""
     for trace, direction in list_directions(history):
         nodes = direction.get("nodes", [])
         places: list[tuple[str | None, str | None]] = [(None, node["switch_id"]) for node in nodes if "missing_count" in node.get("flow_counts", {})]

@@ -2,9 +2,10 @@
 
 from .checks_guests import get_interval
 from .checks_list import list_causes
+from .checks_sample import MAX_VOID_GRANT_RATIO, has_restarted, has_used_cap
 from .checks_time import list_verdict_times
 from .checks_verdict import has_damaged_marks
-from .history import AGENT_RESTART_FAULTS, CONNECTION_FAULTS, History, Results, parse_duration
+from .history import AGENT_RESTART_FAULTS, CONNECTION_FAULTS, STALL_FAULTS, History, Results, parse_duration
 from .network import list_hop_switches
 from .record import Json
 
@@ -17,7 +18,7 @@ DEFAULT_SWITCH_DOWN_AFTER = 60
 MIN_LOSS_DURATION, MIN_SPARSE_LOSS_DURATION = 5, 10
 MIN_MARKED_COUNTS, MIN_SPARSE_MARKED_COUNT = {"forward": 66, "reply": 44}, 3
 # The faults of a switch that make each reason true.
-FAULTS_BY_REASON = {"hop_restarted": AGENT_RESTART_FAULTS, "hop_unreachable": CONNECTION_FAULTS, "hop_stalled": ("stall_datapath", "pause", "pause_process")}
+FAULTS_BY_REASON = {"hop_restarted": AGENT_RESTART_FAULTS, "hop_unreachable": CONNECTION_FAULTS, "hop_stalled": STALL_FAULTS}
 
 
 def check_switch_reasons(history: History) -> Results:
@@ -96,9 +97,10 @@ def find_early_end_problem(history: History, trace: Json, duration: float) -> st
         direction["marked_count"] >= MIN_SPARSE_MARKED_COUNT and "delivered_count" not in direction for direction in lossy_directions)
     if not lossy_directions:
         return "no proven loss"
-    # Replies may hold up to two thirds of the cap.
-    has_used_cap = 3 * marked_count >= trace["request"]["packet_cap"] and all(item.get("sample_limit") == "limited_by_cap" for item in lossy_directions)
-    if has_window_ended or has_used_cap or trace["request"].get("wait_for_loss"):
+    evidence = trace.get("evidence", {"epochs": []})
+    is_at_cap = all(item.get("sample_limit") == "limited_by_cap" for item in lossy_directions) and (
+        has_used_cap(trace) or has_restarted(evidence, evidence.get("grants", [])) and MAX_VOID_GRANT_RATIO * marked_count >= trace["request"]["packet_cap"])
+    if has_window_ended or is_at_cap or trace["request"].get("wait_for_loss"):
         # No more marks could come, or the trace waited for this loss and it is over.
         return None
     if not is_sparse and not any(direction["marked_count"] >= MIN_MARKED_COUNTS[direction["direction"]] for direction in lossy_directions):

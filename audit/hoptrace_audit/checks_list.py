@@ -33,14 +33,14 @@ def matches_filters(trace: Json, filters: Json) -> bool:
 
 
 def may_wait_for(history: History, trace: Json, switch_id: str) -> bool:
-    return "verdict" not in trace and history.has_switch_fault(trace, switch_id, CONNECTION_FAULTS) and any(
+    return history.has_switch_fault(trace, switch_id, CONNECTION_FAULTS) and any(
         switch_id in list_hop_switches(hop) for hop in history.get_flow(trace)["path"])
 
 
 def check_list_filters(history: History) -> Results:
     """Every listed trace satisfies the filter. A running one matches a switch that it waits for."""
     for request, trace in history.listed_traces:
-        filters = {name: value for name, value in request.items() if name != "switch_id" or not may_wait_for(history, trace, value)}
+        filters = {name: value for name, value in request.items() if name != "switch_id" or "verdict" in trace or not may_wait_for(history, trace, value)}
         yield None if matches_filters(trace, filters) else f"{trace['id']} does not match {request}"
 
 
@@ -57,7 +57,8 @@ def check_list_completeness(history: History) -> Results:
         candidate_ids = [trace_id for _, trace_id in acknowledged[bisect.bisect(acknowledged, (end - retention,)):bisect.bisect(acknowledged, (start,))]
                          if trace_id not in listed_ids and matches_filters(history.traces[trace_id], filters)]
         extra_ids = [trace_id for trace_id in listed_ids if trace_id in history.traces and not matches_filters(history.traces[trace_id], filters)
-                     and not (set(filters) == {"switch_id"} and decided_times[trace_id] > start)]
+                     and not (set(filters) == {"switch_id"} and decided_times[trace_id] > start
+                              and may_wait_for(history, history.traces[trace_id], filters["switch_id"]))]
         if "running_only" in listing["filters"]:
             missing_ids = [trace_id for trace_id in candidate_ids if running_times[trace_id] > end]
             extra_ids += [trace_id for trace_id in listed_ids if decided_times.get(trace_id, math.inf) < start]

@@ -2,13 +2,17 @@
 
 from .checks_api import expand_ranges
 from .checks_time import list_verdict_times
-from .checks_verdict import compute_offset_bounds, decode_bitmap, list_named_sites, list_steps
-from .history import History, Results, parse_duration
+from .checks_verdict import compute_offset_bounds, decode_bitmap, list_named_sites, list_packet_ids, list_steps
+from .history import AGENT_RESTART_FAULTS, History, Results, parse_duration
+from .network import list_path_switches
 from .record import Json
 
 CONFIDENCE = 0.95
 MAX_DISCOVERY_COUNT, MAX_DISCOVERY_SHARE = 16, 1 / 5
 MAX_VOID_GRANT_RATIO = 3
+# Replies stop with the forward sample, and may leave the rest of the cap unused.
+MIN_USED_CAP_SHARE = 0.8
+MIN_REPLACEMENT_COUNT = 66
 # The documents say that a restart without a loss of records "seldom" costs the verdict.
 MAX_RESTART_LOSS_SHARE = 0.25
 
@@ -46,11 +50,22 @@ def get_packet_ids(direction: Json) -> set[int]:
     return {packet_id for group in direction.get("packet_groups", []) for packet_id in decode_bitmap(group["packet_ids"])}
 
 
-def is_origin_complete(trace: Json, origin_index: int, marked_ids: set[int], duration: float) -> bool:
-    """Reports whether an origin marked nothing, lost its NIC, ran its window, or marked its share of a cap that was wholly granted.
+def has_restarted(evidence: Json, grants: list[Json]) -> bool:
+    """Reports whether an epoch that held one of grants has ended."""
+    return any(epoch.get("is_complete") and epoch["epoch"] == grant["epoch"] for epoch in evidence["epochs"] for grant in grants)
 
-    That share is all its grants, or a third of them if it restarted. Replies are also stopped with the forward sample. IDs
-    that replies left unused leave the evidence's grants, so a third of the cap then stands for the whole.
+
+def has_used_cap(trace: Json) -> bool:
+    """Reports whether both directions together marked MIN_USED_CAP_SHARE of the cap. One ID is kept for the first reply."""
+    marked_count = sum(direction.get("marked_count", 0) for direction in trace["verdict"]["directions"])
+    return bool(marked_count >= min(trace["request"]["packet_cap"] - 1, int(MIN_USED_CAP_SHARE * trace["request"]["packet_cap"])))
+
+
+def is_origin_complete(trace: Json, origin_index: int, marked_ids: set[int], duration: float) -> bool:
+    """Reports whether an origin marked nothing, lost its NIC, ran its window, or marked its share of the cap.
+
+    That share is all its grants, or a third of them if it restarted, and the cap must be wholly granted. With replies, it must be used instead,
+    because IDs that replies leave unused are taken out of the grants. The forward origin then needs a third of it.
     """
     evidence, request = trace["evidence"], trace["request"]
     grants = [grant for grant in evidence["grants"] if grant.get("origin_index", 0) == origin_index]
@@ -66,29 +81,47 @@ def is_origin_complete(trace: Json, origin_index: int, marked_ids: set[int], dur
     is_reply = evidence["origins"][origin_index].get("direction") == "reply"
     if is_reply and "sampler_stopped" in states:
         return True
-    has_replies = evidence.get("format_version", 0) >= 3 and any(origin["direction"] == "reply" for origin in evidence["origins"])
-    has_share = is_reply or len(granted_ids) >= request["packet_cap"] // MAX_VOID_GRANT_RATIO
-    if has_replies and "sampler_cap_reached" in states and granted_ids <= marked_ids and has_share:
-        return True
-    has_restarted = any(epoch.get("is_complete") and epoch["epoch"] == grant["epoch"] for epoch in epochs for grant in grants)
-    return (sum(grant["packet_ids"].get("count", 0) for grant in evidence["grants"]) == request["packet_cap"]
-            and len(granted_ids & marked_ids) >= len(granted_ids) // (MAX_VOID_GRANT_RATIO if has_restarted else 1))
+    if len(granted_ids & marked_ids) < len(granted_ids) // (MAX_VOID_GRANT_RATIO if has_restarted(evidence, grants) else 1):
+        return False
+    is_cap_granted = sum(grant["packet_ids"].get("count", 0) for grant in evidence["grants"]) == request["packet_cap"]
+    if not any(origin.get("direction") == "reply" for origin in evidence["origins"]):
+        return bool(is_cap_granted)
+    return is_reply or (len(granted_ids) >= request["packet_cap"] // MAX_VOID_GRANT_RATIO
+                        and (has_used_cap(trace) or is_cap_granted and has_restarted(evidence, evidence["grants"])))
 
 
-def find_sample_problem(trace: Json, duration: float) -> str | None:
+def list_replaced_ids(trace: Json, direction: Json) -> set[int]:
+    """Returns the provisional packets that direction leaves out of its sample."""
+    grants = trace.get("evidence", {}).get("grants", [])
+    return list_packet_ids(direction, "discovery") & expand_ranges(grant["packet_ids"] for grant in grants if grant.get("is_provisional"))
+
+
+def find_discovery_problem(history: History, trace: Json, direction: Json) -> str | None:
+    """Only a restart on the path excuses more than a few discovery packets. Those must be provisional, and a sample must follow them."""
+    marked_count, discovery_count, replaced_ids = direction["marked_count"], direction.get("discovery_count", 0), list_replaced_ids(trace, direction)
+    if replaced_ids:
+        later_count = sum(packet_id > max(replaced_ids) for packet_id in list_packet_ids(direction, "delivered"))
+        if later_count < min(MIN_REPLACEMENT_COUNT, marked_count // MAX_VOID_GRANT_RATIO):
+            return f"{later_count} of {marked_count} packets after those that it leaves out"
+        hops = list_path_switches(history.get_flow(trace), "forward")
+        if any(history.has_switch_fault(trace, switch_id, AGENT_RESTART_FAULTS) for hop in hops for switch_id in hop):
+            discovery_count -= len(replaced_ids)
+    return f"{discovery_count} discovery packets of {marked_count}" if discovery_count > max(MAX_DISCOVERY_COUNT, MAX_DISCOVERY_SHARE * marked_count) else None
+
+
+def find_sample_problem(history: History, trace: Json, duration: float) -> str | None:
     """Returns why trace, whose verdict came duration seconds after its submission, may not be no_loss, or None."""
     directions, request = trace["verdict"]["directions"], trace["request"]
     for direction in directions:
         if direction["outcome"] == "no_loss":
-            discovery_count = direction.get("discovery_count", 0)
             if direction["excluded_loss_rate"] < 1 - (1 - CONFIDENCE) ** (1 / direction["delivered_count"]) - 1e-9:
                 return f"an excluded_loss_rate of {direction['excluded_loss_rate']} from {direction['delivered_count']} packets"
-            if discovery_count > max(MAX_DISCOVERY_COUNT, MAX_DISCOVERY_SHARE * direction["marked_count"]):
-                return f"{discovery_count} discovery packets of {direction['marked_count']}"
+            if problem := find_discovery_problem(history, trace, direction):
+                return problem
             for origin_index in range(len(trace["evidence"]["origins"])):
                 if not is_origin_complete(trace, origin_index, get_packet_ids(direction), duration):
-                    return (f"an incomplete sample of origin {origin_index}: {direction['marked_count']} marked packets after {duration:.1f} s, "
-                            f"with a packet_cap of {request['packet_cap']} and a window of {request['window']}")
+                    return (f"an incomplete sample of origin {origin_index}: {[item.get('marked_count', 0) for item in directions]} marked packets "
+                            f"after {duration:.1f} s, with a packet_cap of {request['packet_cap']} and a window of {request['window']}")
     return None
 
 
@@ -96,7 +129,7 @@ def check_sample_size(history: History) -> Results:
     """no_loss needs the full cap or window, or a third of the grants after a restart, few discovery packets and a true excluded rate."""
     for trace, verdict_time in list_verdict_times(history):
         if trace["verdict"]["outcome"] == "no_loss" and "evidence" in trace and verdict_time:
-            problem = find_sample_problem(trace, verdict_time - history.get_submission_time(trace))
+            problem = find_sample_problem(history, trace, verdict_time - history.get_submission_time(trace))
             yield problem and f"{trace['id']} is no_loss with {problem}"
 
 

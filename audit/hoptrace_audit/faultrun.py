@@ -118,7 +118,6 @@ class FaultPlan:
     packets_per_second: int | None = None
     flow_count: int = FLOW_COUNT
     controller_count: int = 3
-    switch_process_count: int = 2
     switch_down_after: int = 60
 
 
@@ -130,8 +129,7 @@ TICKET_PLAN = FaultPlan("tickets", (TICKET_FAULTS,), SKEWED_MIX, 10, network.gen
 PROBE_PLAN = FaultPlan("probes", (PROBE_FAULTS,), PROBE_MIX, 10, network.generate_idle_flows, has_capture=True)
 LATE_RECORD_PLAN = FaultPlan("late_records", (LATE_RECORD_FAULTS,), SHORT_DEADLINE_MIX, 8, has_capture=True)
 SWITCH_CLOCK_PLAN = FaultPlan("switch_clocks", (SWITCH_CLOCK_FAULTS,), UNIFORM_MIX, 10, network.generate_link_flows)
-TRAFFIC_PLAN = FaultPlan("traffic", (TRAFFIC_FAULTS,), SMALL_CAP_MIX, 12, generate_traffic_flows, has_capture=True, flow_count=54,
-                         switch_process_count=6)
+TRAFFIC_PLAN = FaultPlan("traffic", (TRAFFIC_FAULTS,), SMALL_CAP_MIX, 12, generate_traffic_flows, has_capture=True, flow_count=54)
 HEALTH_PLAN = FaultPlan("health", (HEALTH_FAULTS,), SKEWED_MIX, 6, network.generate_varied_flows, has_capture=True, switch_down_after=20)
 PEAK_PLAN = FaultPlan("peak", (PEAK_FAULTS,), PEAK_MIX, 130, flow_count=204)
 
@@ -154,7 +152,7 @@ def run_faults(binary_directory: pathlib.Path, directory: pathlib.Path, seed: in
         flow["traffic"]["packets_per_second"] = plan.packets_per_second or flow["traffic"].get("packets_per_second", network.PACKETS_PER_SECOND)
     record = RecordWriter(directory / "record.jsonl.gz")
     arguments = [f"--max-packet-cap={max(plan.mix.packet_caps)}", f"--switch-down-after={plan.switch_down_after}s"]
-    scenario = network.build_scenario(flows, arguments, plan.controller_count, plan.switch_process_count)
+    scenario = network.build_scenario(flows, arguments, plan.controller_count)
     with Lab(binary_directory, directory, scenario, record, ["--seed", str(seed), "--arming", arming, *["--capture"] * plan.has_capture]) as lab:
         status = lab.get_status()
         record.append("setup", run=plan.run, flows=flows, status=status, switch_down_after=plan.switch_down_after)

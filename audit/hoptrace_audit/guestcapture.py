@@ -3,6 +3,7 @@
 import collections
 import dataclasses
 import pathlib
+from collections.abc import Iterable
 
 from .capture import ETHERNET_HEADER_SIZE, PacketKey, decode_packet_key, read_packets
 from .record import Json, RecordWriter
@@ -54,16 +55,25 @@ def record_guest_traffic(record: RecordWriter, traffic: GuestTraffic, flows: lis
                       **{name: sorted(values) for name, values in lists.items()})
 
 
-def list_starvation_intervals(traffic: GuestTraffic, flows: list[Json]) -> list[list[float]]:
-    """Returns the times in which the switches really stood still, as they do on an overloaded machine."""
-    prompt_ids = {index + 1 for index, flow in enumerate(flows) if not any("delay" in fault for fault in flow["faults"])}
-    arrivals = [((int.from_bytes(key[1], "big") >> STAMP_TIME_SHIFT & STAMP_TIME_MASK) / 1e6, times[0])
-                for key, times in traffic.received.items() if key[0] in prompt_ids]
-    origin = min((time - stamp for stamp, time in arrivals), default=0)
-    intervals: list[list[float]] = []
-    for start, end in sorted((origin + stamp, time) for stamp, time in arrivals if time - stamp - origin >= MIN_STARVATION_LAG):
-        if intervals and start <= intervals[-1][1]:
-            intervals[-1][1] = max(intervals[-1][1], end)
+def merge_intervals(intervals: Iterable[tuple[float, float]]) -> list[tuple[float, float]]:
+    merged: list[tuple[float, float]] = []
+    for start, end in sorted(intervals):
+        if merged and start <= merged[-1][1]:
+            merged[-1] = merged[-1][0], max(merged[-1][1], end)
         else:
-            intervals.append([start, end])
-    return intervals
+            merged.append((start, end))
+    return merged
+
+
+def record_late_packets(record: RecordWriter, traffic: GuestTraffic, flows: list[Json]) -> None:
+    """Appends the times in which packets were MIN_STARVATION_LAG late, for each flow without a delay fault."""
+    arrivals = [(key[0], (int.from_bytes(key[1], "big") >> STAMP_TIME_SHIFT & STAMP_TIME_MASK) / 1e6, times[0])
+                for key, times in traffic.received.items() if not key[0] & REPLY_BIT]
+    origin = min((time - stamp for _, stamp, time in arrivals), default=0)
+    intervals = collections.defaultdict(list)
+    for flow_id, stamp, time in arrivals:
+        if time - stamp - origin >= MIN_STARVATION_LAG:
+            intervals[flow_id].append((origin + stamp, time))
+    for flow_id, flow_intervals in intervals.items():
+        if not any("delay" in fault for fault in flows[flow_id - 1]["faults"]):
+            record.append("late_packets", flow=flows[flow_id - 1]["name"], intervals=merge_intervals(flow_intervals))

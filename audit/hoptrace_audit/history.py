@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import TypeAlias
 
 from .api import is_from_old_controller
+from .network import list_path_switches
 from .record import Json
 
 IMMUTABLE_FIELDS = ("request", "tag", "tenant", "submitter", "submit_time")
@@ -21,6 +22,7 @@ SECONDS_BY_UNIT = {"ms": 0.001, "s": 1, "m": 60, "h": 3600}
 # A switch can be taken for failed until this many seconds after its fault.
 FAULT_AFTERMATH = 8
 AGENT_RESTART_FAULTS = ("restart", "stop_agent", "kill", "kill_process")
+STALL_FAULTS = ("stall_datapath", "pause", "pause_process")
 CONNECTION_FAULTS = (*AGENT_RESTART_FAULTS, "pause", "pause_process", "partition", "lose_requests", "lose_statuses", "lose_records", "hold_records")
 # For each item that a check examined, None or the violation.
 Results: TypeAlias = Iterator[str | None]
@@ -116,6 +118,8 @@ class History:
         self.guest_packets = {(entry["flow"], entry["direction"]): entry for entry in self.entries["guest_packets"]}
         self.faults = [parse_fault(entry) for entry in self.entries["fault"]]
         self.control_plane_faults = [fault for fault in self.faults if not {"switch", "--flow"} & set(fault.keys)]
+        self.starvation_intervals = [(start, end) for entry in self.entries["late_packets"] for start, end in entry["intervals"]
+                                     if not self._has_injected_stall(self.flows[entry["flow"]], start, end)]
 
     def get_submission_time(self, trace: Json) -> float:
         """Returns the start of the first attempt to create trace, whose note is its idempotency key."""
@@ -130,8 +134,8 @@ class History:
         return any(fault.kind in kinds and fault.hits_switch(switch_id) and start <= fault.end and fault.start <= end for fault in self.faults)
 
     def was_starved(self, start: float, end: float) -> bool:
-        """Reports whether the guests' packets show that the switches stood still at some time from start to end."""
-        return any(first <= end and start <= last for entry in self.entries["starvation"] for first, last in entry["intervals"])
+        """Reports whether the guests' packets were late at some time from start to end, and no injected fault is the cause."""
+        return any(first <= end and start <= last for first, last in self.starvation_intervals)
 
     def get_flow(self, trace: Json) -> Json:
         """A trace's note starts with the name of its flow."""
@@ -139,6 +143,10 @@ class History:
 
     def list_decided_traces(self) -> list[Json]:
         return [trace for trace in self.traces.values() if "verdict" in trace]
+
+    def _has_injected_stall(self, flow: Json, start: float, end: float) -> bool:
+        return any(fault.kind in STALL_FAULTS and fault.start <= end and start <= fault.end and fault.hits_switch(switch_id)
+                   for fault in self.faults for hop in list_path_switches(flow, "forward") for switch_id in hop)
 
     def _add_call(self, call: Json) -> None:
         method, request, response, status = call["method"], call["request"], call["response"], call["status"]

@@ -161,9 +161,9 @@ def list_hop_switches(hop: Json) -> list[str]:
     return hop.get("switches") or [hop["switch"]]
 
 
-def build_scenario(flows: list[Json], controller_arguments: Iterable[str] = (), controller_count: int = 3, switch_process_count: int = 2) -> Json:
+def build_scenario(flows: list[Json], controller_arguments: Iterable[str] = (), controller_count: int = 3) -> Json:
     return {
-        "cluster": {"controller_count": controller_count, "collector_count": COLLECTOR_COUNT, "switch_process_count": switch_process_count,
+        "cluster": {"controller_count": controller_count, "collector_count": COLLECTOR_COUNT, "switch_process_count": 2,
                     "attachment_period": f"{ATTACHMENT_PERIOD}s", "controller_arguments": list(controller_arguments)},
         "switches": {"arming_delay": {"p50": "400ms", "p99": "3s"}, "record_delay": {"p50": "100ms", "p99": "1500ms"}},
         "flows": [build_flow_group(flow) for flow in flows],

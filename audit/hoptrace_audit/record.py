@@ -7,7 +7,7 @@ import threading
 from collections.abc import Iterator
 from typing import Any, TypeAlias
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 # A JSON object: a message of the API, a part of a scenario, or an entry.
 Json: TypeAlias = dict[str, Any]
 

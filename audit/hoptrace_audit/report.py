@@ -5,6 +5,7 @@ import pathlib
 from collections.abc import Iterator
 
 from . import checks_api, checks_explanation, checks_guests, checks_health, checks_list, checks_sample, checks_time, checks_verdict
+from .guestcapture import merge_intervals
 from .history import Check, History
 from .mutations import MUTATIONS_BY_RUN, check_mutations
 from .record import read_entries
@@ -23,7 +24,7 @@ WORKLOAD_CHECKS = [*COMMON_CHECKS, checks_list.check_list_filters, checks_api.ch
 FAULT_CHECKS = [*WORKLOAD_CHECKS, checks_list.check_incidents, checks_sample.check_link_counters, checks_verdict.check_conclusiveness]
 MARK_CHECKS = [checks_verdict.check_site_packets, checks_verdict.check_packet_cap, checks_verdict.check_mark_rate]
 GUEST_CHECKS = [checks_guests.check_guest_loss, checks_guests.check_guest_fates, checks_guests.check_sample_periods, checks_guests.check_path_counts,
-                checks_guests.check_site_counts, checks_guests.check_guest_reasons]
+                checks_guests.check_site_counts, checks_guests.check_guest_reasons, checks_guests.check_replaced_packets]
 HEALTH_CHECKS = [checks_health.check_switch_reasons, checks_health.check_switch_health]
 CAPTURE_CHECKS = [*FAULT_CHECKS, *MARK_CHECKS, *GUEST_CHECKS, *HEALTH_CHECKS, checks_api.check_late_records, checks_verdict.check_unmarked_packets]
 CHECKS_BY_RUN: dict[str, list[Check]] = {
@@ -61,8 +62,8 @@ def format_figures(history: History) -> Iterator[str]:
     yield "time to verdict: " + format_quantiles(checks_time.list_verdict_delays(history), "s")
     for entry in history.entries["final_status"]:
         yield f"switch sockets: {entry['status']['switches']['receive_drop_count']} datagrams discarded"
-    for entry in history.entries["starvation"]:
-        yield f"switches starved by the machine: {sum(end - start for start, end in entry['intervals']):.0f} s"
+    if history.guest_packets:
+        yield f"switches starved by the machine: {sum(end - start for start, end in merge_intervals(history.starvation_intervals)):.0f} s"
     if packets := list(checks_verdict.list_judged_unmarked_packets(history)):
         start_time = min(history.acknowledgement_times.values())
         yield "unmarked delay before any trace: " + format_quantiles([1000 * delay for _, time, _, delay in packets if time < start_time], "ms")

@@ -7,7 +7,7 @@ import pathlib
 
 from .capture import (ETHERNET_HEADER_SIZE, NETWORK_ID_SLICE, OUTER_HEADER_SIZE, PacketKey, decode_mark, decode_packet, decode_packet_key,
                       decode_tunnel, read_packets)
-from .guestcapture import list_starvation_intervals, read_guest_traffic, record_guest_traffic
+from .guestcapture import read_guest_traffic, record_guest_traffic, record_late_packets
 from .record import Json, RecordWriter
 
 # No packet has this source port, so the unmarked packets of a flow with several connections are not followed.
@@ -43,7 +43,7 @@ def record_captures(record: RecordWriter, lab_directory: pathlib.Path, status: J
                 first_times[payload_hash] = name, time
     guests = read_guest_traffic(lab_directory)
     record_guest_traffic(record, guests, flows)
-    record.append("starvation", intervals=list_starvation_intervals(guests, flows))
+    record_late_packets(record, guests, flows)
     for tag, datagrams in marks.items():
         record.append("marks", tag=str(tag), datagrams=sorted(datagrams, key=operator.itemgetter(0)))
         # A probe has no sender, and a reply to a duplicate shares its identity with another.
