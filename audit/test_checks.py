@@ -126,7 +126,8 @@ class ChecksTest(CheckTestCase):
             "a sampler that was stopped": build_entries(range(20), 11, state="sampler_stopped"),
             "a restart of another hop": build_entries(range(10), complete_epoch=1),
             "only one origin is complete": build_entries(range(19), complete_epoch=1, grant_counts=(15, 15)),
-            "a part of the cap was not granted": build_entries(range(10), complete_epoch=0, grant_counts=(20,)),
+            "a part of the cap was not granted": build_entries(range(29), grant_counts=(29,)),
+            "a third of a part of the cap": build_entries(range(9), complete_epoch=0, grant_counts=(20,)),
             "an overstated rate": build_entries(range(30), excluded_loss_rate=0.09), "too many discovery packets": build_entries(range(30), discovery_count=17),
         })
 

@@ -44,14 +44,17 @@ class GuestChecksTest(CheckTestCase):
     def test_path_counts(self) -> None:
         self.assert_results(checks_guests.check_path_counts, {"true": build_entries(LOST_TIMES, flow_counts={**COMPLETE, "missing_count": "20"})}, {
             "too many missing": build_entries(LOST_TIMES, flow_counts={**COMPLETE, "missing_count": "21"}),
+            "too many entered before an outage": [*build_entries(flow_counts={**COMPLETE, "entered_count": "800"}), build_fault("kill collector=all", 8)],
             "too many entered": build_entries(flow_counts={**COMPLETE, "entered_count": "800"}),
             "complete without most packets": build_entries(flow_counts={**COMPLETE, "entered_count": "100"}),
         })
 
     def test_overtaken_packets(self) -> None:
+        def build_counts(missing_count: int) -> list[Json]:
+            return build_entries(flow_counts={**COMPLETE, "missing_count": str(missing_count)})
+
         flow = {**FLOW, "faults": [{"kind": "link_delay", "hop": 0, "direction": "forward", "delay": "95ms"}]}
-        self.assert_results(checks_guests.check_path_counts, {"none missing": build_entries()},
-                            {"one in flight": build_entries(flow_counts={**COMPLETE, "missing_count": "1"})}, flows=[flow])
+        self.assert_results(checks_guests.check_path_counts, {"those in flight": build_counts(10)}, {"more": build_counts(11)}, flows=[flow])
 
     def test_replaced_packets(self) -> None:
         def build_replacement(time: float, is_received: bool, **fields: Any) -> list[Json]:

@@ -149,11 +149,17 @@ def check_watches(history: History) -> Results:
 
 
 def has_leading_site(verdict: Json) -> bool:
-    """Reports whether verdict has proven losses, and they are at least a tenth of every unproven group of packets that a switch has seen."""
+    """Reports whether verdict has proven losses, and they are at least a tenth of every unproven group of packets that a switch has seen.
+
+    Unverified marks on a link with a proven loss are no group of their own.
+    """
     directions = verdict.get("directions", [])
     lost_count = sum(site["packet_count"] for direction in directions for site in direction.get("loss_sites", []))
     unproven_counts = [cause.get("packet_count", 0) for direction in directions for cause in direction.get("uncertainties", [])
-                       if "last_seen_switch_id" in cause]
+                       if "last_seen_switch_id" in cause and not any(
+                           (cause.get("reason"), site["kind"], site["switch_id"], site.get("previous_switch_id"))
+                           == ("mark_unverified", "before_hop", cause.get("switch_id"), cause["last_seen_switch_id"])
+                           for site in direction.get("loss_sites", []))]
     return bool(lost_count and 10 * lost_count >= max(unproven_counts, default=0))
 
 

@@ -4,6 +4,7 @@ import bisect
 import itertools
 from collections.abc import Iterable, Iterator
 
+from .checks_api import expand_ranges
 from .checks_sample import list_replaced_ids
 from .checks_verdict import FORWARDING_FAULTS, decode_bitmap, list_packet_ids, list_true_sites
 from .history import History, Results, parse_duration, parse_time
@@ -42,10 +43,27 @@ def list_covered_intervals(trace: Json, direction: Json) -> list[tuple[float, fl
     return [*intervals, (start + CLOCK_TOLERANCE, end - CLOCK_TOLERANCE)]
 
 
-def get_counted_interval(history: History, trace: Json, direction: Json) -> tuple[float, float]:
-    """Returns an interval around every packet that the counters of direction may include. Discovery packets start them."""
-    start, end = parse_time(trace["submit_time"]) - CLOCK_TOLERANCE, get_interval(trace, direction["sample_period"])[1] + MAX_READING_DELAY
-    return start, history.get_first_verdict_read_time(trace["id"]) if history.was_starved(start, end) else end
+def get_counted_interval(history: History, trace: Json) -> tuple[float, float]:
+    """Returns an interval around every packet that the counters may include.
+
+    Discovery packets start them. They run while either direction marks, and until a collector is there to stop them.
+    """
+    start, read_time = parse_time(trace["submit_time"]) - CLOCK_TOLERANCE, history.get_first_verdict_read_time(trace["id"])
+    end = max(get_interval(trace, direction.get("sample_period", {}))[1] for direction in trace["verdict"]["directions"])
+    for fault in sorted(history.control_plane_faults, key=lambda fault: fault.start):
+        if fault.start <= end + MAX_READING_DELAY and trace["request"].get("directions") != "forward_only":
+            end = max(end, min(fault.end, read_time))
+    return start, read_time if history.was_starved(start, end + MAX_READING_DELAY) else end + MAX_READING_DELAY
+
+
+def count_overtaken(history: History, trace: Json, direction: Json) -> int:
+    """Returns the most packets that the flow's delay faults can hold at once. The last mark may overtake them, and they then count as missing."""
+    flow = history.get_flow(trace)
+    delay = sum(parse_duration(fault["delay"]["max"] if isinstance(fault["delay"], dict) else fault["delay"])
+                for fault in flow["faults"] if "delay" in fault and fault["direction"] == direction["direction"])
+    start, end = get_counted_interval(history, trace)
+    times = history.guest_packets.get((flow["name"], direction["direction"]), {}).get("all_sent_times", [])
+    return max((bisect.bisect_left(times, times[index] + delay) - index for index in range(bisect.bisect(times, start), bisect.bisect(times, end))), default=0)
 
 
 def list_directions(history: History) -> Iterator[tuple[Json, Json]]:
@@ -95,28 +113,31 @@ def check_guest_fates(history: History) -> Results:
 
 
 def check_sample_periods(history: History) -> Results:
-    """The period of a no_loss holds the send time of each delivered packet, so a verdict cannot evade check_guest_loss by a short one."""
+    """The period of a no_loss holds each delivered packet but those that searched for the path, so a short one cannot evade check_guest_loss."""
     for trace, direction in list_directions(history):
         if direction["outcome"] == "no_loss":
             start, end = get_interval(trace, direction["sample_period"])
             delivered_ids = list_packet_ids(direction, "delivered")
+            search_ids = expand_ranges(grant["packet_ids"] for grant in trace.get("evidence", {}).get("grants", [])
+                                       if grant.get("is_discovery") and not grant.get("is_provisional"))
+            sample_ids = delivered_ids - search_ids or delivered_ids
             outside_times = [time for packet_id, time, _ in history.guest_marks.get(trace["tag"], [])
-                             if packet_id in delivered_ids and not start - PERIOD_TOLERANCE <= time <= end + PERIOD_TOLERANCE
+                             if packet_id in sample_ids and not start - PERIOD_TOLERANCE <= time <= end + PERIOD_TOLERANCE
                              and not history.was_starved(time, time)]
             yield f"{describe(trace, direction)} has the period {start:.2f} to {end:.2f}, and marks at {outside_times[:3]}" if outside_times else None
 
 
 def check_path_counts(history: History) -> Results:
-    """The counts from the first hop to the last exceed none of the guests'. Complete ones cover the sample's period."""
+    """The counts from the first hop to the last exceed the guests' only by overtaken packets. Complete ones cover the sample's period."""
     for trace, direction in list_directions(history):
         if not (counts := direction.get("flow_counts")):
             continue
         entered_count, missing_count = int(counts.get("entered_count", 0)), int(counts.get("missing_count", 0))
         name = direction["direction"]
-        sent_count, lost_count = (count_packets(history, trace, name, times, [get_counted_interval(history, trace, direction)])
+        sent_count, lost_count = (count_packets(history, trace, name, times, [get_counted_interval(history, trace)])
                                   for times in ("all_sent_times", "all_lost_times"))
         least_count = (1 - MAX_UNCOUNTED_SHARE) * count_packets(history, trace, name, "sent_times", list_covered_intervals(trace, direction)) - MIN_LOST_COUNT
-        if entered_count > sent_count or missing_count > lost_count:
+        if entered_count > sent_count or missing_count > lost_count and missing_count > lost_count + count_overtaken(history, trace, direction):
             yield f"{describe(trace, direction)} counts {missing_count} missing of {entered_count}, and the guests lost {lost_count} of {sent_count}"
         elif direction["outcome"] == "no_loss" and counts.get("coverage") == "counts_complete" and entered_count < least_count:
             yield f"{describe(trace, direction)} has complete counts of {entered_count} packets, expected at least {least_count:.0f}"
@@ -127,8 +148,10 @@ def check_path_counts(history: History) -> Results:
 def list_lossy_places(history: History, trace: Json, direction: str) -> set[tuple[str | None, str | None]]:
     """Returns the pairs of a sender and a receiver between which packets were lost. The sender is None for loss inside a switch."""
     flow = history.get_flow(trace)
-    places = {(site[1] if site[0] == "before_hop" else None, site[2]) for site in list_true_sites(flow, direction)}
-    hops = list_path_switches(flow, direction)
+    # Packets that a mark overtakes count as missing where they are delayed.
+    delays = [{**fault, "kind": "link_drop" if fault["kind"] == "link_delay" else "silent_drop"} for fault in flow["faults"] if "delay" in fault]
+    sites = list_true_sites({**flow, "faults": flow["faults"] + delays}, direction)
+    places, hops = {(site[1] if site[0] == "before_hop" else None, site[2]) for site in sites}, list_path_switches(flow, direction)
     for senders, receivers in itertools.pairwise([list[str](), *hops]):
         for receiver in receivers:
             if history.has_switch_fault(trace, receiver, FORWARDING_FAULTS):
@@ -137,7 +160,7 @@ def list_lossy_places(history: History, trace: Json, direction: str) -> set[tupl
 
 
 def check_site_counts(history: History) -> Results:
-    """Counts show missing packets only at a hop or link that loses some, and unsampled_loss points to one."""
+    """Counts show missing packets only at a hop or link that loses or reorders some, and unsampled_loss points to one."""
     for trace, direction in list_directions(history):
         nodes = direction.get("nodes", [])
         places: list[tuple[str | None, str | None]] = [(None, node["switch_id"]) for node in nodes if "missing_count" in node.get("flow_counts", {})]
@@ -155,7 +178,7 @@ def check_guest_reasons(history: History) -> Results:
     for trace, direction in list_directions(history):
         name, reason = direction["direction"], direction.get("cause", {}).get("reason")
         if reason == "unsampled_loss":
-            lost_count = count_packets(history, trace, name, "all_lost_times", [get_counted_interval(history, trace, direction)])
+            lost_count = count_packets(history, trace, name, "all_lost_times", [get_counted_interval(history, trace)])
             yield f"{describe(trace, direction)} is unsampled_loss, and the guests lost {lost_count}" if lost_count < MIN_LOST_COUNT else None
         elif reason == "no_traffic":
             sent_count = count_packets(history, trace, name, "sent_times", list_covered_intervals(trace, direction))

@@ -1,8 +1,8 @@
 """Checks of what the cluster says about switches: provisional health, the reasons that accuse one, and early ends."""
 
-from .checks_guests import get_interval
+from .checks_guests import CLOCK_TOLERANCE, get_interval
 from .checks_list import list_causes
-from .checks_sample import MAX_VOID_GRANT_RATIO, has_restarted, has_used_cap
+from .checks_sample import has_used_cap
 from .checks_time import list_verdict_times
 from .checks_verdict import has_damaged_marks
 from .history import AGENT_RESTART_FAULTS, CONNECTION_FAULTS, STALL_FAULTS, History, Results, parse_duration
@@ -89,17 +89,15 @@ def find_early_end_problem(history: History, trace: Json, duration: float) -> st
                       and min(fault.end + MAX_RECOVERY_DELAY, end_time) - fault.start >= down_after
                       for fault in history.faults for hop in flow["path"] for switch_id in list_hop_switches(hop))
         return None if is_down or has_damaged_marks(flow) else "an observable path"
-    has_window_ended = any(parse_duration(period["end"]) >= parse_duration(trace["request"]["window"]) for direction in directions
-                           if (period := direction.get("sample_period")))
+    has_window_ended = any(parse_duration(period["end"]) >= parse_duration(trace["request"]["window"]) - CLOCK_TOLERANCE
+                           for direction in directions if (period := direction.get("sample_period")))
     marked_count = sum(direction.get("marked_count", 0) for direction in directions)
     lossy_directions = [direction for direction in directions if "loss_sites" in direction]
     is_sparse = duration >= MIN_SPARSE_LOSS_DURATION and any(
         direction["marked_count"] >= MIN_SPARSE_MARKED_COUNT and "delivered_count" not in direction for direction in lossy_directions)
     if not lossy_directions:
         return "no proven loss"
-    evidence = trace.get("evidence", {"epochs": []})
-    is_at_cap = all(item.get("sample_limit") == "limited_by_cap" for item in lossy_directions) and (
-        has_used_cap(trace) or has_restarted(evidence, evidence.get("grants", [])) and MAX_VOID_GRANT_RATIO * marked_count >= trace["request"]["packet_cap"])
+    is_at_cap = has_used_cap(trace) and all(item.get("sample_limit") == "limited_by_cap" for item in lossy_directions)
     if has_window_ended or is_at_cap or trace["request"].get("wait_for_loss"):
         # No more marks could come, or the trace waited for this loss and it is over.
         return None

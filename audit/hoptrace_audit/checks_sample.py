@@ -3,7 +3,7 @@
 from .checks_api import expand_ranges
 from .checks_time import list_verdict_times
 from .checks_verdict import compute_offset_bounds, decode_bitmap, list_named_sites, list_packet_ids, list_steps
-from .history import AGENT_RESTART_FAULTS, History, Results, parse_duration
+from .history import CONNECTION_FAULTS, History, Results, parse_duration
 from .network import list_path_switches
 from .record import Json
 
@@ -13,6 +13,7 @@ MAX_VOID_GRANT_RATIO = 3
 # Replies stop with the forward sample, and may leave the rest of the cap unused.
 MIN_USED_CAP_SHARE = 0.8
 MIN_REPLACEMENT_COUNT = 66
+ARMING_FAULTS = (*CONNECTION_FAULTS, "slow_arming", "refuse_arming", "fill_rule_table")
 # The documents say that a restart without a loss of records "seldom" costs the verdict.
 MAX_RESTART_LOSS_SHARE = 0.25
 
@@ -56,16 +57,19 @@ def has_restarted(evidence: Json, grants: list[Json]) -> bool:
 
 
 def has_used_cap(trace: Json) -> bool:
-    """Reports whether both directions together marked MIN_USED_CAP_SHARE of the cap. One ID is kept for the first reply."""
+    """Reports whether both directions together marked MIN_USED_CAP_SHARE of the cap, or a third after a restart. One ID is kept for the first reply."""
     marked_count = sum(direction.get("marked_count", 0) for direction in trace["verdict"]["directions"])
-    return bool(marked_count >= min(trace["request"]["packet_cap"] - 1, int(MIN_USED_CAP_SHARE * trace["request"]["packet_cap"])))
+    packet_cap, evidence = int(trace["request"]["packet_cap"]), trace.get("evidence")
+    if evidence and has_restarted(evidence, evidence["grants"]):
+        return bool(marked_count >= packet_cap // MAX_VOID_GRANT_RATIO)
+    return bool(marked_count >= min(packet_cap - 1, int(MIN_USED_CAP_SHARE * packet_cap)))
 
 
 def is_origin_complete(trace: Json, origin_index: int, marked_ids: set[int], duration: float) -> bool:
     """Reports whether an origin marked nothing, lost its NIC, ran its window, or marked its share of the cap.
 
-    That share is all its grants, or a third of them if it restarted, and the cap must be wholly granted. With replies, it must be used instead,
-    because IDs that replies leave unused are taken out of the grants. The forward origin then needs a third of it.
+    That share is all its grants, and a third of the cap beside replies; a restart may void two thirds of either. IDs that replies or a restart
+    leave unused are taken out of the grants, so has_used_cap then stands for a cap that was wholly granted.
     """
     evidence, request = trace["evidence"], trace["request"]
     grants = [grant for grant in evidence["grants"] if grant.get("origin_index", 0) == origin_index]
@@ -81,13 +85,13 @@ def is_origin_complete(trace: Json, origin_index: int, marked_ids: set[int], dur
     is_reply = evidence["origins"][origin_index].get("direction") == "reply"
     if is_reply and "sampler_stopped" in states:
         return True
-    if len(granted_ids & marked_ids) < len(granted_ids) // (MAX_VOID_GRANT_RATIO if has_restarted(evidence, grants) else 1):
+    void_ratio = MAX_VOID_GRANT_RATIO if has_restarted(evidence, grants) else 1
+    if len(granted_ids & marked_ids) < len(granted_ids) // void_ratio:
         return False
+    if any(origin.get("direction") == "reply" for origin in evidence["origins"]):
+        return is_reply or len(granted_ids & marked_ids) >= request["packet_cap"] // MAX_VOID_GRANT_RATIO // void_ratio and has_used_cap(trace)
     is_cap_granted = sum(grant["packet_ids"].get("count", 0) for grant in evidence["grants"]) == request["packet_cap"]
-    if not any(origin.get("direction") == "reply" for origin in evidence["origins"]):
-        return bool(is_cap_granted)
-    return is_reply or (len(granted_ids) >= request["packet_cap"] // MAX_VOID_GRANT_RATIO
-                        and (has_used_cap(trace) or is_cap_granted and has_restarted(evidence, evidence["grants"])))
+    return is_cap_granted or has_restarted(evidence, evidence["grants"]) and has_used_cap(trace)
 
 
 def list_replaced_ids(trace: Json, direction: Json) -> set[int]:
@@ -97,14 +101,14 @@ def list_replaced_ids(trace: Json, direction: Json) -> set[int]:
 
 
 def find_discovery_problem(history: History, trace: Json, direction: Json) -> str | None:
-    """Only a restart on the path excuses more than a few discovery packets. Those must be provisional, and a sample must follow them."""
+    """Only a fault that leaves a hop unarmed excuses more than a few discovery packets. Those must be provisional, and a sample must follow them."""
     marked_count, discovery_count, replaced_ids = direction["marked_count"], direction.get("discovery_count", 0), list_replaced_ids(trace, direction)
     if replaced_ids:
         later_count = sum(packet_id > max(replaced_ids) for packet_id in list_packet_ids(direction, "delivered"))
         if later_count < min(MIN_REPLACEMENT_COUNT, marked_count // MAX_VOID_GRANT_RATIO):
             return f"{later_count} of {marked_count} packets after those that it leaves out"
         hops = list_path_switches(history.get_flow(trace), "forward")
-        if any(history.has_switch_fault(trace, switch_id, AGENT_RESTART_FAULTS) for hop in hops for switch_id in hop):
+        if any(history.has_switch_fault(trace, switch_id, ARMING_FAULTS) for hop in hops for switch_id in hop):
             discovery_count -= len(replaced_ids)
     return f"{discovery_count} discovery packets of {marked_count}" if discovery_count > max(MAX_DISCOVERY_COUNT, MAX_DISCOVERY_SHARE * marked_count) else None
 
