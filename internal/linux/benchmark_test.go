@@ -24,10 +24,7 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-const (
-	iperfPort          = 5201
-	measuredRoundCount = 15
-)
+const iperfPort = 5201
 
 // The modes of BenchmarkPath. With otherFlowMode the agents trace another flow between the same guests.
 const (
@@ -41,9 +38,10 @@ const (
 // cost is one measurement of the path from guest to guest, by unit.
 type cost map[string]float64
 
-// BenchmarkPath measures two hosts in each mode. The modes alternate, and each figure is the median of its rounds. The
-// programs of both hosts run on one kernel and also see the guest's transmission, so a packet passes 16 tracepoint
-// programs where two machines would run 6.
+// BenchmarkPath measures two hosts in each mode. An iteration is one round of all modes; use -benchtime=15x. Each figure
+// is the median of the rounds, and the percentage that of the change from offMode in the same round. The programs of both
+// hosts run on one kernel and also see the guest's transmission, so a packet passes 16 tracepoint programs where two
+// machines would run 6.
 func BenchmarkPath(b *testing.B) {
 	requireLinuxHost(b, "iperf3", "ping")
 	hosts := startPair(b)
@@ -59,7 +57,7 @@ func BenchmarkPath(b *testing.B) {
 		}
 	}
 	modes, costs := []string{offMode, emptyMode, idleMode, otherFlowMode, tracingMode}, map[string][]cost{}
-	for range measuredRoundCount {
+	for b.Loop() {
 		for _, mode := range modes {
 			stop := startMode(b, hosts, mode, tuple)
 			costs[mode] = append(costs[mode], measureCost(b, hosts[0], sendPacket))
@@ -166,7 +164,7 @@ func attachEmptyPrograms(b *testing.B, h *pairedHost) (closers []func() error) {
 }
 
 func measureCost(b *testing.B, sender *pairedHost, sendPacket func()) cost {
-	const warmUpCount, packetCount = 20000, 100000
+	const warmUpCount, packetCount = 5000, 50000
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	for range warmUpCount {
