@@ -26,11 +26,13 @@ import (
 
 const iperfPort = 5201
 
-// The modes of BenchmarkPath. With otherFlowMode the agents trace another flow between the same guests.
+// The modes of BenchmarkPath. With unarmedMode the agents have --arm-ahead=false, and with otherFlowMode they
+// trace another flow between the same guests.
 const (
 	offMode       = "off"
 	emptyMode     = "empty"
 	idleMode      = "idle"
+	unarmedMode   = "idle-unarmed"
 	otherFlowMode = "other-flow"
 	tracingMode   = "tracing"
 )
@@ -56,7 +58,7 @@ func BenchmarkPath(b *testing.B) {
 			b.Fatal(writeError, err)
 		}
 	}
-	modes, costs := []string{offMode, emptyMode, idleMode, otherFlowMode, tracingMode}, map[string][]cost{}
+	modes, costs := []string{offMode, emptyMode, idleMode, unarmedMode, otherFlowMode, tracingMode}, map[string][]cost{}
 	for b.Loop() {
 		for _, mode := range modes {
 			stop := startMode(b, hosts, mode, tuple)
@@ -98,14 +100,19 @@ func startMode(b *testing.B, hosts [2]*pairedHost, mode string, tuple flow.Tuple
 		case emptyMode:
 			stops = append(stops, attachEmptyPrograms(b, h)...)
 		default:
-			h.startAgent(b, "--nftables=false")
+			h.startAgent(b, "--nftables=false", fmt.Sprint("--arm-ahead=", mode != unarmedMode))
 			stops = append(stops, func() error { return h.agent.SendSignal(syscall.SIGTERM) }, h.agent.Wait)
-			connectCollector(b, h.Dial)
+			if c := connectCollector(b, h.Dial); mode == unarmedMode {
+				requireSuccess(b, c.connection.Send(&pb.CollectorMessage{Releases: []*pb.Release{{Tag: c.tag}}}))
+			}
 		}
 	}
 	other := tuple.Selector()
 	other.SourcePort = 0
 	switch mode {
+	case unarmedMode:
+		// The agents detach their tracepoints within 3 s of the release.
+		time.Sleep(3500 * time.Millisecond)
 	case otherFlowMode:
 		other.Protocol, other.DestinationPort = flow.ICMP, 0
 		openBenchmarkSamplers(b, hosts[0], other)

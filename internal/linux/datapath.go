@@ -45,8 +45,9 @@ type datapath struct {
 	unprovenCount prometheus.Counter
 
 	// These have mutexes of their own, which are never held during a call of the agent.
-	rules    ruleTable
-	counters counterTable
+	rules       ruleTable
+	counters    counterTable
+	tracepoints tracepointUse
 
 	drainMutex sync.Mutex // Guards drains.
 	drains     []drainRequest
@@ -113,6 +114,7 @@ func (d *datapath) registerMetrics(registry *prometheus.Registry) {
 	addGauge("ports", "Ports with hooks.", func() int { return len(d.view.Load().portIndexes) })
 	addGauge("peers", "Switches with which marks are exchanged.", func() int { return len(d.view.Load().peerAddresses) })
 	addGauge("flow_counters", "Flow counters in the kernel.", func() int { return int(d.hooks.CountFlowCounters()) })
+	addGauge("tracepoints_attached", "1 while the programs of the tracepoints run.", func() int { return map[bool]int{true: 1}[d.isObserving()] })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: agentprocess.MetricPrefix + "lost_events_total", Help: "Events that found the kernel's buffer full."},
 		func() float64 { return float64(d.hooks.CountLostEvents()) })
 	d.unprovenCount = factory.NewCounter(prometheus.CounterOpts{

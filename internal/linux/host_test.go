@@ -16,6 +16,7 @@ import (
 	"github.com/curiocloud/hoptrace/agent/conformance"
 	"github.com/curiocloud/hoptrace/internal/linux"
 	"github.com/curiocloud/hoptrace/internal/linux/bpf"
+	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -95,25 +96,51 @@ func (f *fixture) readMetrics(t *testing.T) string {
 	return string(content)
 }
 
+func (f *fixture) waitForMetrics(t *testing.T, lines ...string) {
+	t.Helper()
+	for _, line := range lines {
+		waitUntil(t, "the metrics have "+line, func() bool { return strings.Contains(f.readMetrics(t), "\nhoptrace_agent_"+line+"\n") })
+	}
+}
+
+func TestTracepointsRunOnlyWhileARuleIsInstalled(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, "--arm-ahead=false", "--metrics-address=127.0.0.1:7482")
+	c := connectCollector(t, f.Dial)
+	for round := range 2 {
+		f.waitForMetrics(t, "tracepoints_attached 1")
+		requireSuccess(t, f.SendFromTunnel(mark.Mark{Tag: mark.Tag(c.tag), PacketID: 1, HopIndex: 1}.Append(nil), conformance.ToPort.BuildFrame(0)))
+		<-f.Outputs()
+		if c.fetch(); len(c.records) != 2 || c.gapCount > 0 || c.getLeaveCount(1) == 0 {
+			t.Errorf("round %d has %d records and %d gaps, expected an arrival and a counted leave", round, len(c.records), c.gapCount)
+		}
+		requireSuccess(t, c.connection.Send(&pb.CollectorMessage{Releases: []*pb.Release{{Tag: c.tag}}}))
+		f.waitForMetrics(t, "tracepoints_attached 0")
+
+		// The fate of this packet is never shown, and the next round's watermark must not wait for it.
+		c.tag, c.records, c.watermark = c.tag+1, map[uint32]record{}, nil
+		requireSuccess(t, f.SendFromTunnel(mark.Mark{Tag: mark.Tag(c.tag), HopIndex: 1}.Append(nil), conformance.ToTunnel.BuildFrame(0)))
+		if output := <-f.Outputs(); output.Mark == nil {
+			t.Error("without the tracepoints a packet left without its mark")
+		}
+		c.subscribe()
+		c.receiveUntil(func() bool { return c.status.GetState() == pb.ArmState_armed })
+	}
+}
+
 func TestPortsAndCountersEndAndMetricsShowIt(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, "--refresh-interval=100ms", "--metrics-address=127.0.0.1:7482")
-	waitForMetrics := func(lines ...string) {
-		t.Helper()
-		for _, line := range lines {
-			waitUntil(t, "the metrics have "+line, func() bool { return strings.Contains(f.readMetrics(t), "\nhoptrace_agent_"+line+"\n") })
-		}
-	}
 	c := connectCollector(t, f.Dial)
 	c.openSampler(conformance.ToTunnel.GetFlow().Selector(), 9, 0.01)
 	requireSuccess(t, f.SendFromPort(conformance.ToTunnel.BuildFrame(0)))
-	waitForMetrics("serving 1", "ports 3", "peers 2", "marked_packets_total 1", "records_total 2", "flow_counters 2", "unproven_packets_total 0")
+	f.waitForMetrics(t, "serving 1", "ports 3", "peers 2", "marked_packets_total 1", "records_total 2", "flow_counters 2", "unproven_packets_total 0")
 
 	requireSuccess(t, f.host.RunIP("link delete vm1"))
 	c.receiveUntil(func() bool { return c.getSampler().GetState() == pb.SamplerState_sampler_port_removed })
 	requireSuccess(t, c.connection.Send(&pb.CollectorMessage{Releases: []*pb.Release{{Tag: c.tag}}}))
-	waitForMetrics("ports 2", "traces 0", "flow_counters 0")
+	f.waitForMetrics(t, "ports 2", "traces 0", "flow_counters 0")
 
 	requireSuccess(t, f.host.Connect("vm1", f.Peers, "guest1", 1500))
-	waitForMetrics("ports 3")
+	f.waitForMetrics(t, "ports 3")
 }

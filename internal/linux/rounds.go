@@ -3,6 +3,7 @@ package linux
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -51,7 +52,7 @@ func (d *datapath) runRounds(ctx context.Context) error {
 		startTime := d.clock.Now()
 		hasWork, err := d.runRound(ctx, previousTime, startTime)
 		if previousTime = startTime; err == nil && startTime >= deletionTime {
-			err, deletionTime = d.deleteUnusedCounters(), startTime+counterDeletionInterval
+			err, deletionTime = errors.Join(d.deleteUnusedCounters(), d.detachUnusedTracepoints()), startTime+counterDeletionInterval
 		}
 		if err != nil {
 			return err
@@ -104,16 +105,19 @@ func (d *datapath) findEarliestArrival() time.Duration {
 }
 
 // takeSettledVisits removes the settled visits, and returns the logged ones that have not left, in order of arrival. It
-// also returns the earliest arrival of each trace's remaining visits.
+// also returns the earliest arrival of each trace's remaining logged visits.
 func (d *datapath) takeSettledVisits(completeTime time.Duration) (unsent []*visit, earliestArrivals map[mark.Tag]time.Duration) {
 	d.visitMutex.Lock()
 	defer d.visitMutex.Unlock()
 	earliestArrivals = map[mark.Tag]time.Duration{}
 	for key, v := range d.visits {
-		if tag := v.logged.Mark().Tag; !v.isSettled(completeTime) {
+		switch tag := v.logged.Mark().Tag; {
+		case v.isSettled(completeTime):
+			if delete(d.visits, key); v.logged.IsLogged() && !v.hasLeft() {
+				unsent = append(unsent, v)
+			}
+		case v.logged.IsLogged():
 			earliestArrivals[tag] = min(cmp.Or(earliestArrivals[tag], v.packet.Time), v.packet.Time)
-		} else if delete(d.visits, key); v.logged.IsLogged() && !v.hasLeft() {
-			unsent = append(unsent, v)
 		}
 	}
 	slices.SortFunc(unsent, func(left, right *visit) int { return cmp.Compare(left.packet.Time, right.packet.Time) })

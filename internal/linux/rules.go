@@ -43,6 +43,21 @@ func (d *datapath) SendProbe(agent.Probe) {}
 
 // InstallRule implements agent.Datapath.
 func (d *datapath) InstallRule(rule agent.Rule, done func(error)) {
+	d.acquireTracepoints(func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		d.installRule(rule, func(err error) {
+			if err != nil {
+				d.releaseTracepoints()
+			}
+			done(err)
+		})
+	})
+}
+
+func (d *datapath) installRule(rule agent.Rule, done func(error)) {
 	switch {
 	case rule.Kind == agent.CountRule:
 		d.installCounter(rule, done)
@@ -90,6 +105,7 @@ func (d *datapath) installCounter(rule agent.Rule, done func(error)) {
 
 // RemoveRule implements agent.Datapath.
 func (d *datapath) RemoveRule(rule agent.Rule) {
+	defer d.releaseTracepoints()
 	var sampler *hooks.Sampler
 	var counter *requestedCounter
 	d.rules.update(func() {

@@ -64,6 +64,9 @@ type Hooks struct {
 	tables          tables
 	// programs are those of each role.
 	programs map[Role]map[bpf.Direction]*ebpf.Program
+	// tracepointPrograms are in the order of their attachment, and tracepointLinks has those that are attached.
+	tracepointPrograms []*ebpf.Program
+	tracepointLinks    []link.Link
 	// closers release the resources, in reverse order.
 	closers []io.Closer
 
@@ -73,7 +76,7 @@ type Hooks struct {
 	peers map[Address]uint32
 }
 
-// Load loads the programs for the calling thread's network namespace, and attaches those of the tracepoints.
+// Load loads the programs for the calling thread's network namespace. It attaches none.
 func Load(config Config) (*Hooks, error) {
 	h := &Hooks{socketMarkMask: config.SocketMarkMask}
 	if err := h.load(config); err != nil {
@@ -103,14 +106,8 @@ func (h *Hooks) load(config Config) (err error) {
 	loadClassifier := func(name string, build func(assembler)) *ebpf.Program {
 		return loadProgram(ebpf.ProgramSpec{Name: name, Type: ebpf.SchedCLS}, build)
 	}
-	attachTracepoint := func(name, tracepoint string, build func(assembler)) {
-		program := loadProgram(ebpf.ProgramSpec{Name: name, Type: ebpf.Tracing, AttachType: ebpf.AttachTraceRawTp, AttachTo: tracepoint}, build)
-		if err == nil {
-			var attached link.Link
-			if attached, err = link.AttachTracing(link.TracingOptions{Program: program}); err == nil {
-				h.closers = append(h.closers, attached)
-			}
-		}
+	loadTracepoint := func(name, tracepoint string, build func(assembler)) *ebpf.Program {
+		return loadProgram(ebpf.ProgramSpec{Name: name, Type: ebpf.Tracing, AttachType: ebpf.AttachTraceRawTp, AttachTo: tracepoint}, build)
 	}
 	h.programs = map[Role]map[bpf.Direction]*ebpf.Program{
 		Port: {
@@ -123,16 +120,42 @@ func (h *Hooks) load(config Config) (err error) {
 		},
 		Tunnel: {bpf.Egress: loadClassifier("ht_tunnel_out", assembler.buildTunnelEgress)},
 	}
-	attachTracepoint("ht_drop", "kfree_skb", assembler.buildDrop)
-	attachTracepoint("ht_xmit_end", "net_dev_xmit", assembler.buildTransmitEnd)
-	attachTracepoint("ht_xmit_start", "net_dev_start_xmit", assembler.buildTransmitStart)
+	// The last program leaves a transmission for the others, so it must never run without them.
+	h.tracepointPrograms = []*ebpf.Program{
+		loadTracepoint("ht_drop", "kfree_skb", assembler.buildDrop),
+		loadTracepoint("ht_xmit_end", "net_dev_xmit", assembler.buildTransmitEnd),
+		loadTracepoint("ht_xmit_start", "net_dev_start_xmit", assembler.buildTransmitStart),
+	}
+	return err
+}
+
+// AttachTracepoints starts the events Sent and Dropped, and the counts of leaving packets, unless they have started. It is
+// not safe for concurrent use with itself or DetachTracepoints.
+func (h *Hooks) AttachTracepoints() error {
+	for _, program := range h.tracepointPrograms[len(h.tracepointLinks):] {
+		attached, err := link.AttachTracing(link.TracingOptions{Program: program})
+		if err != nil {
+			return fmt.Errorf("attach %s to its tracepoint: %w", program, err)
+		}
+		h.tracepointLinks = append(h.tracepointLinks, attached)
+	}
+	return nil
+}
+
+// DetachTracepoints undoes AttachTracepoints. Marks are still passed on.
+func (h *Hooks) DetachTracepoints() (err error) {
+	for _, attached := range slices.Backward(h.tracepointLinks) {
+		err = errors.Join(err, attached.Close(), h.WaitForPrograms())
+	}
+	h.tracepointLinks = nil
 	return err
 }
 
 func (h *Hooks) getSocketMarkShift() int { return bits.TrailingZeros32(h.socketMarkMask) }
 
 // Close releases the programs and the tables. An Interface is closed separately.
-func (h *Hooks) Close() (err error) {
+func (h *Hooks) Close() error {
+	err := h.DetachTracepoints()
 	for _, closer := range slices.Backward(h.closers) {
 		err = errors.Join(err, closer.Close())
 	}
