@@ -2,11 +2,14 @@ package linux_test
 
 import (
 	"net"
+	"slices"
 	"testing"
 
 	"github.com/cilium/ebpf"
 
 	"github.com/curiocloud/hoptrace/agent/conformance"
+	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/linux/bpf"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -39,6 +42,27 @@ func (c *collector) getLeaveCount(packetID mark.PacketID) uint64 {
 	}
 	c.Fatalf("packet %d has no leave record", packetID)
 	return 0
+}
+
+func TestPingsWithOneTupleAreCountedApart(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	c := connectCollector(t, f.Dial)
+	tuple := conformance.ToTunnel.GetFlow()
+	tuple.Protocol, tuple.SourcePort, tuple.DestinationPort = flow.ICMP, 0, 0
+	own := buildFrame(packet.Template{Flow: tuple})
+	other := slices.Clone(own)
+	const identifierOffset = packet.EthernetHeaderSize + 20 + 4
+	other[identifierOffset]++
+	for packetID := range mark.PacketID(2) {
+		requireSuccess(t, f.SendFromTunnel(mark.Mark{Tag: 1, PacketID: packetID, HopIndex: 1}.Append(nil), own))
+		c.fetch()
+		requireSuccess(t, f.SendFromTunnel(nil, other), f.SendFromTunnel(nil, other), f.SendFromTunnel(nil, own))
+		c.fetch()
+	}
+	if arrivedCount, _ := c.readCounter(pb.EventKind_arrive); arrivedCount != 4 || c.getLeaveCount(1) != 3 {
+		t.Errorf("%d packets have arrived and the second mark left as packet %d, expected 4 and 3", arrivedCount, c.getLeaveCount(1))
+	}
 }
 
 func TestLeaveCounterIsWithheldOnceItLacksAPacket(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 )
 
 // canCount reports whether each flow of t has a tuple of its own at every hop. Behind a NAT, pings differ only in their
-// identifiers, so a switch rightly counts them together.
+// identifiers, so the sampler of one's replies also marks those of the others.
 func (n *Network) canCount(t *tenant) bool {
 	return t.Program != scenario.Ping || t.FlowCount == 1 || !slices.ContainsFunc(n.hops, func(h *hop) bool { return h.Role == scenario.NAT })
 }

@@ -92,6 +92,7 @@ func (a assembler) countOnTunnel(event bpf.Memory) {
 			a.Block(func(end bpf.Label) {
 				key := bpf.Declare[Point](a.Builder)
 				a.Copy(key, event.Field("Point"))
+				a.Clear(key.Field("EchoIdentifier"))
 				for _, name := range omittedFields {
 					a.JumpIf(end, key.Field(name).Is(0))
 					a.Clear(key.Field(name))

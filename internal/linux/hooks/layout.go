@@ -22,7 +22,9 @@ type Tuple struct {
 	Protocol                    flow.Protocol
 	// Version is 4 or 6, or 0 if the packet was not parsed.
 	Version uint8
-	_       [2]byte
+	// EchoIdentifier is that of an ICMP echo request or reply, and is 0 in a selector and in a requested counter. Behind a
+	// NAT only it separates the pings of several clients, which a load balancer may then send different ways.
+	EchoIdentifier uint16
 }
 
 func makeTuple(tuple flow.Tuple) Tuple {
