@@ -133,7 +133,7 @@ func (t *Tracer) endEarly() {
 	if t.review.earlyEnd.cause == pb.EndCause_end_cause_unspecified {
 		return
 	}
-	isSufficient := len(t.newOrigins) == 0
+	isSufficient := len(t.newOrigins) == 0 && !t.isLookingForNIC()
 	for _, direction := range []pb.Direction{pb.Direction_forward, pb.Direction_reply} {
 		isSufficient = t.checkSampleSize(direction) && isSufficient
 	}

@@ -77,11 +77,17 @@ func (t *Tracer) mayRegainIDs() bool {
 		o := t.origins[grant.GetOriginIndex()]
 		hasEnded := (o.epoch != 0 && !o.holds(grant)) || (o.isClosed && o.closeState != pb.SamplerState_sampler_cap_reached)
 		if hasEnded && (t.review.time < o.stateTime || t.review.getUsedCount(index, grant) < grant.GetPacketIds().GetCount() ||
-			(t.now < o.stateTime+timing.answerTimeout && (t.review.isStale || t.awaitsRecovery(o.session) || t.awaitsLastMarks(o)))) {
+			t.awaitsEndedEpoch(o) || (t.now < o.stateTime+timing.answerTimeout && (t.review.isStale || t.awaitsLastMarks(o)))) {
 			return true
 		}
 	}
 	return false
+}
+
+// awaitsEndedEpoch reports whether records that outlived a restart of o are still to be fetched or analyzed.
+func (t *Tracer) awaitsEndedEpoch(o *origin) bool {
+	return len(o.session.status.GetEndedEpochs()) > 0 && (t.review.isStale || t.awaitsRecovery(o.session)) &&
+		t.now < min(o.stateTime+timing.maxBacklogWait, t.computeLatestStart())
 }
 
 // writeProgress stores new grants and origins, and the request for a second driver.
@@ -168,7 +174,7 @@ func (t *Tracer) grantIDs(grants []*pb.Grant) []*pb.Grant {
 		t.pollSampler(o)
 		// An origin that may be idle gets no IDs before a packet matches. After a restart, it waits for the lower ones.
 		if (!t.isSoleOrigin(o) && !o.hasMatched && !t.plan.GetProbe()) || t.awaitsSiblings(o) ||
-			(!slices.ContainsFunc(grants, o.holds) && t.mayRegainIDs() && t.now < o.stateTime+timing.retryDelay) {
+			(!slices.ContainsFunc(grants, o.holds) && t.mayRegainIDs() && (t.now < o.stateTime+timing.retryDelay || t.awaitsEndedEpoch(o))) {
 			continue
 		}
 		if packetCount, isDone := t.planDiscovery(o); isDone {
