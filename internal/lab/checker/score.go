@@ -64,7 +64,7 @@ func (c *traceCheck) findMiss() string {
 		return cmp.Or(cmp.Compare(left.SwitchID, right.SwitchID), cmp.Compare(left.PreviousSwitchID, right.PreviousSwitchID))
 	}) {
 		if c.omitsSite(site) {
-			return fmt.Sprintf("the verdict omits the site %+v, which took %.0f packets of the reference's sample", site, expected.LostCounts[site])
+			return fmt.Sprintf("the verdict omits the site %+v, which took %.0f packets of the reference's sample%s", site, expected.LostCounts[site], c.describeLateSite(site))
 		}
 	}
 	sampleCount := int(c.findDirection(false).GetDeliveredCount() + c.findDirection(true).GetDeliveredCount())
@@ -74,6 +74,19 @@ func (c *traceCheck) findMiss() string {
 		return fmt.Sprintf("no_loss on %d packets, where the reference has %d", sampleCount, expectedCount)
 	}
 	return ""
+}
+
+// describeLateSite returns a clause if no sample that ended with the trace's could have shown site, and otherwise "".
+func (c *traceCheck) describeLateSite(site reference.Site) string {
+	flows, span := c.index.ListFlowCounts(c.trace, site.Reply), history.CoverPeriods(c.firstMarkTime, c.lastMarkTime)
+	lostCount := flows.CountLostAtHop(span, site.SwitchID)
+	if site.PreviousSwitchID != "" {
+		lostCount = flows.CountLostOnLink(span, site.PreviousSwitchID, site.SwitchID)
+	}
+	if lostCount > 0 || c.countPackets(site.Reply, func(p *packetTruth) bool { return p.isLostAt(site.SwitchID, site.PreviousSwitchID) }) > 0 {
+		return ""
+	}
+	return ", and none of the flow until marking ended"
 }
 
 // locatesSmallLoss reports whether the verdict is unsampled_loss at a position that lost packets, for a flow that lost
