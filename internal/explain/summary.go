@@ -87,7 +87,11 @@ func (w wording) summarizeDirection(direction directionGroups) string {
 	if w.trace.GetVerdict().GetProbe() {
 		counts = ""
 	}
-	return outcomePrefixes[pb.Outcome_no_loss] + joinClauses(w.summarizeDelivery(result), w.describeInterruptions(direction), describeCompetition(result), counts)
+	interruptions := w.describeInterruptions(direction)
+	if count := result.GetDiscoveryCount(); interruptions != "" && count > 0 {
+		interruptions += " (up to " + FormatCount(count, "marked packet") + " left out)"
+	}
+	return outcomePrefixes[pb.Outcome_no_loss] + joinClauses(w.summarizeDelivery(result), interruptions, describeCompetition(result), counts)
 }
 
 // summarizeGroups has a clause for each group of direction, and accounts for the other packets.

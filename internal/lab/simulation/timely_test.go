@@ -3,6 +3,7 @@ package simulation
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,6 +38,10 @@ func TestHealthyFlowsGetATimelyAnswer(t *testing.T) {
 			}
 			if packetCap := script.Schedule.Traces[0].PacketCap; 5*markedCount < 4*packetCap {
 				t.Errorf("marked_count = %d, expected 80%% of packet_cap %d", markedCount, packetCap)
+			}
+			final := outcome.History.Traces[0].Final
+			if forward := final.GetVerdict().GetDirections()[0]; len(forward.GetInterruptions()) > 0 && forward.GetDiscoveryCount() > 0 && !strings.Contains(final.GetSummary(), "left out") {
+				t.Errorf("summary = %q, expected the number of packets that were left out", final.GetSummary())
 			}
 			if trace := outcome.Result.Traces[0]; trace.Outcome != pb.Outcome_no_loss || trace.VerdictDelay > maxWait {
 				t.Errorf("outcome = %s after %s, expected no_loss within %s", trace.Outcome, trace.VerdictDelay, maxWait)
