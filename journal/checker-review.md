@@ -244,3 +244,46 @@ A model that wrote neither change reviewed both, by reading. It ran no scenario 
 - **Correction:** store the second count as a separate kind that only the bounds of a single hop or link read.
 
 `lostMarkCount` has since been limited to packets that were marked before the verdict. In the run that failed, marking had ended 267 s before it. The second fix is open.
+
+## Sixth review: the audit's own changes since ae698d2
+
+By a model that wrote neither the audit nor the product. Each allowance was removed, and 14 runs on idle 4-core VMs showed which of them a right product needs.
+
+| change | ruling |
+|---|---|
+| `sample_size` accepts any sample with replies if the forward direction has a third of the cap. | **Too lenient, and it hid a defect:** the reply origins of a wildcard held IDs that they never used. Both directions together must now mark 80% of the cap, the lab's limit for a miss. That rejected 24 of 723 `no_loss` in one run. The old rule cannot return literally, because unused IDs now leave the grants. After a restart the old third applies, now of the cap itself. |
+| An early end is excused by a third of the cap. | **Too lenient.** It uses the same rule. |
+| Late guest packets excuse `hop_stalled`, an unreachable switch, and marks outside the period. | Right in kind: a starved switch does stall. **Too lenient**, because an injected pause of one switch made its flows late and so excused every accusation of any other. Lateness on a path with an injected stall no longer counts. No run on an idle VM used the allowance. |
+| A mark may lie 1 s outside the sample's period. | **Not justified.** It is 0.3 s again. |
+| Packets that the last mark overtook may count as missing. | Justified. Without it 3 to 15 of 2,000 directions failed in each `traffic` run, all on reordering flows, and no counter can tell those packets from lost ones. Sites, `unsampled_loss` and `no_loss` are judged without it. |
+| Up to 4 unverified marks on a lossy link are no miss. | Weaker than ae698d2, and justified: naming that link is what blamed links that strip marks. |
+| Any running trace may be listed under any switch. | **Too lenient.** The switch must be on its path and have a fault. |
+| `peak` submits 130 traces a second instead of 80. | Stricter: the same 5,000 at once, with more writes. |
+| The `traffic` runs have 6 switch processes instead of 2. | Not needed on an idle machine. They have 2 again. |
+
+Five checks then followed deliberate changes of the product:
+
+| change | what still holds |
+|---|---|
+| Provisional packets may leave the sample beyond the limit on discovery packets. | A switch of the path had a fault that unarms it, and 66 or a third of the marks follow. The new `replaced_packets` rejects one that the guests lost in the covered time. |
+| Packets that searched for the path may precede the period. | Every other delivered packet lies in it. |
+| Counts run while either direction marks, and until a collector can stop them. | Only for traces with replies, and only until the end of a fault that began by then. The verdict then counts a longer time than it states. |
+| Unverified marks on a link with a proven loss do not make the outcome inconclusive. | Any other group does. |
+| A window has ended 0.15 s before its length. | That is the tolerance of all other times. |
+
+## Seventh review: the lab's checks after 0f5683d
+
+The same reviewer read every change to the checker, the reference tracer, the generator and the scenarios as it landed.
+
+| change | ruling |
+|---|---|
+| Provisional packets may be left out if a hop on their way restarted (8bf66f0). | **Too lenient** at first: any restart until the verdict excused a packet that another fault had lost. Corrected: it must lie outside the stated period or in an interruption, and a sample must follow. The first condition is off after a control fault; the audit checks it there too. |
+| The same for a hop whose buffer is full (aff4b04). | Justified: its agent refuses the trace, so it is not armed. |
+| The cases of an agent outage and of reboots have their original timing (8bf66f0); `backlog` kills a collector (bb3c1bd); two more sampling cases (4ceeaa7). | Stricter. |
+| The generator combines stripping with duplicates, wildcards and restarts (42af418). | Stricter. |
+| Reordered and rerouted packets no longer excuse `unsampled_loss`, nor rerouted ones a count (231dde7); one reordering on a real network excuses one packet (34d98cf). | Stricter. They close the open points of the fourth and fifth reviews. A loop's drops count for either of its switches, which is right. |
+| Paths with a standby; `sample_incomplete` for packets that were dropped, late or rerouted after the last mark. | Justified: each needs the fault or the packets in the ledger. |
+| Evidence is closed at the deadline after a control fault (e1a357a). | **Too lenient** as written: it also applied to a collector that was stopped through the deadline. |
+| `sample_incomplete` is true after a gap of 4 intervals (e1a357a). | **Too lenient** as written: the packets beside the two marks counted, so every bursty flow had a gap. |
+| A late watermark, a slow or missing rule, the slowest mark's delay, a gateway's stall after its sampler, a receive queue of 1 s (e1a357a). | Justified, each with a rejecting test. The last reads the fault, not whether the queue was full. |
+| The simulated controller runs until the last fault has ended. | Justified: a real one never stops. |
