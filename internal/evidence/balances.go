@@ -27,10 +27,11 @@ type countChange struct {
 	enteredCount, missingCount int64
 }
 
-// imbalance sums the deficits of the hops and links of one direction. hasSurplus is set if one of them gained packets.
+// imbalance sums the deficits of the hops and links of one direction. hasSurplus is set if one of them gained packets, and
+// isPartial if the counts of one are partial.
 type imbalance struct {
-	deficit    int64
-	hasSurplus bool
+	deficit               int64
+	hasSurplus, isPartial bool
 	// linkTailCount is the packets that links lost after their last anchors, and that no path has counted yet.
 	linkTailCount int64
 	// reroutedCount is likewise the packets that are overdue in hops whose marks have taken a new exit.
@@ -39,7 +40,6 @@ type imbalance struct {
 
 // addBalances compares each flow counter with the next, and those of the first hops with those of the last.
 func (s *summarizer) addBalances() {
-	clear(s.imbalances[:])
 	for number := 1; number < len(s.passages); number++ {
 		scope := pb.CountScope_hop_scope
 		if s.log.counters.get(uint16(number)).key.kind == pb.EventKind_leave {
@@ -56,7 +56,8 @@ func (s *summarizer) addBalances() {
 	for _, balance := range s.evidence.GetBalances() {
 		// Duplicates at one point of a path take the places of the packets that another loses.
 		sums := s.imbalances[balance.GetDirection()]
-		hidesLoss := sums.hasSurplus && isUncertain(sums.deficit-int64(balance.GetMissingCount()), int64(balance.GetEnteredCount()), int64(balance.GetMissingCount()))
+		hidesLoss := sums.hasSurplus && (sums.isPartial ||
+			isUncertain(sums.deficit-int64(balance.GetMissingCount()), int64(balance.GetEnteredCount()), int64(balance.GetMissingCount())))
 		// Without the first hop's clock, the sample's period starts at the submission, before the counts.
 		isUndated := !s.log.epochs[balance.GetFromEpochIndex()].clock.IsKnown()
 		balance.IsPartial = balance.IsPartial || hasFragments ||
@@ -101,7 +102,8 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 		enteredCount, missingCount := anchoredCount+end.enteredCount, anchoredMissingCount+tailMissingCount
 		balance.EnteredCount += uint64(enteredCount)
 		balance.MissingCount += uint64(min(missingCount, enteredCount))
-		balance.RecentCount += uint64(max(0, anchoredMissingCount-max(0, s.findLastingDeficit(run)-allowance)))
+		recentCount := max(0, anchoredMissingCount-max(0, s.findLastingDeficit(run)-allowance))
+		balance.RecentCount += uint64(recentCount)
 		if end.overdueCount > 2*run.noise {
 			balance.OverdueCount, balance.DueTime = balance.OverdueCount+uint64(end.overdueCount-2*run.noise), max(balance.DueTime, end.dueTime)
 		}
@@ -111,9 +113,10 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 		balance.IsPartial = balance.IsPartial || isUncertain(uncertainCount, enteredCount, missingCount)
 		if scope == pb.CountScope_path_scope {
 			s.addCountChanges(run, anchoredMissingCount, end.enteredCount, tailMissingCount)
-			s.addSpanBalances(run, anchoredMissingCount)
+			s.addSpanBalances(run, anchoredMissingCount-recentCount)
 		} else {
 			sums.deficit, sums.hasSurplus = sums.deficit+max(0, run.deficit), sums.hasSurplus || run.deficit < 0
+			sums.isPartial = sums.isPartial || balance.GetIsPartial()
 		}
 	}
 }

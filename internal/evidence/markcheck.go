@@ -15,8 +15,6 @@ type suspectLink struct {
 	direction            pb.Direction
 	senderID, receiverID string
 	vanished             []passage
-	// runs are those of all its connections.
-	runs []anchoredRun
 	// The marks that crossed have IDs from firstCrossedID to lastCrossedID, which is -1 if none did.
 	firstCrossedID, lastCrossedID int
 	// firstLeave and lastLeave are the sender's first and last records of such marks, or nil.
@@ -37,22 +35,28 @@ func (s *summarizer) checkMarks(vanished []passage) {
 		s.findCrossings(link)
 		for number, passages := range s.passages {
 			if len(passages) > 0 && s.isOnLink(passages[0].from, link) && s.getDirection(passages[0].packetID) == link.direction {
-				runs := s.listCopyRuns(uint16(number))
-				for index := range runs {
-					s.checkBetweenAnchors(link, &runs[index])
-					s.checkAfterAnchors(link, &runs[index])
+				for _, run := range s.listCopyRuns(uint16(number)) {
+					s.checkBetweenAnchors(link, &run)
+					s.checkAfterAnchors(link, &run)
 				}
-				link.runs = append(link.runs, runs...)
 			}
 		}
 		s.checkRequestedCounters(link)
-		s.checkUncountedMarks(link)
-		if link.isStripping || (!link.hasDuplicates && link.balance.showsStripping()) {
+		switch {
+		case link.isStripping || (!link.hasDuplicates && link.balance.showsStripping()):
 			link.setMarkChecks(pb.MarkCheck_marks_stripped)
-		} else if link.mayStrip {
+		case link.mayStrip || (link.hasCounts && !link.showsLoss()):
 			link.setMarkChecks(pb.MarkCheck_marks_unchecked)
+		default:
+			link.checkUncountedMarks()
 		}
 	}
+}
+
+// showsLoss reports whether any counters show that l loses packets.
+func (l *suspectLink) showsLoss() bool {
+	return l.balance.showsLoss() || l.hasRequestedDeficit ||
+		slices.ContainsFunc(l.vanished, func(mark passage) bool { return pb.MarkCheck(mark.from.markCheck) == pb.MarkCheck_nothing_arrived })
 }
 
 func (l *suspectLink) setMarkChecks(check pb.MarkCheck) {
@@ -61,58 +65,28 @@ func (l *suspectLink) setMarkChecks(check pb.MarkCheck) {
 	}
 }
 
-// checkUncountedMarks takes the marks that no counter covers for lost packets, if other marks crossed link and its
-// counts do not speak against that.
-func (s *summarizer) checkUncountedMarks(link *suspectLink) {
+// checkUncountedMarks takes the marks that no counter covers for lost packets, if other marks crossed l.
+func (l *suspectLink) checkUncountedMarks() {
 	isUncounted := func(mark passage) bool {
-		return !mark.from.isCompared && (link.isBetweenCrossings(mark) || !link.hasCounts)
+		return !mark.from.isCompared && (l.isBetweenCrossings(mark) || !l.hasCounts)
 	}
 	// The marks from before the first crossing and after the last are most of those that a link strips.
 	var uncountedCount, uncheckedCount int
-	for _, mark := range link.vanished {
+	for _, mark := range l.vanished {
 		if isUncounted(mark) {
 			uncountedCount++
 		} else if pb.MarkCheck(mark.from.markCheck) == pb.MarkCheck_marks_unchecked {
 			uncheckedCount++
 		}
 	}
-	if link.lastCrossedID < 0 || uncountedCount <= uncheckedCount/2 || (link.hasCounts && !s.agreesWithLoss(link)) {
+	if l.lastCrossedID < 0 || uncountedCount <= uncheckedCount/2 {
 		return
 	}
-	for _, mark := range link.vanished {
+	for _, mark := range l.vanished {
 		if isUncounted(mark) {
 			mark.from.setMarkCheck(pb.MarkCheck_link_carries_marks)
 		}
 	}
-}
-
-// agreesWithLoss reports whether the counts of link show that it loses packets.
-func (s *summarizer) agreesWithLoss(link *suspectLink) bool {
-	if link.hasRequestedDeficit || slices.ContainsFunc(link.vanished, func(mark passage) bool {
-		return pb.MarkCheck(mark.from.markCheck) != pb.MarkCheck_marks_unchecked
-	}) {
-		return true
-	}
-	var vanishedCount, missingCount int64
-	for _, run := range link.runs {
-		vanishedCount += countVanished(run.passages[:run.lastIndex])
-		missingCount += max(0, run.deficit+s.countMissingAfter(run.getLastAnchor())-2*run.noise-s.countOvertaken(&run))
-	}
-	return missingCount >= max(1, vanishedCount)
-}
-
-// countMissingAfter returns how many of the packets that left after anchor provably did not arrive in time.
-// Later packets hide a loss, so it shows mostly on a connection that has ended.
-func (s *summarizer) countMissingAfter(anchor passage) (missingCount int64) {
-	received := s.log.counters.get(anchor.to.counterNumber).readings
-	for _, sent := range s.log.counters.get(anchor.from.counterNumber).readings {
-		sentCount := subtractCounts(sent.count, anchor.from.flowCount)
-		dueTime := s.getClock(anchor.from).Latest(sent.readTime) + s.evidence.GetTransitBound()
-		if last := len(received) - 1; last >= 0 && s.getClock(anchor.to).Earliest(received[last].time) >= dueTime {
-			missingCount = max(missingCount, sentCount-max(0, subtractCounts(received[last].count, anchor.to.flowCount)))
-		}
-	}
-	return missingCount
 }
 
 // isBetweenCrossings reports whether marks crossed l both before and after mark. The order of IDs stands in for that of

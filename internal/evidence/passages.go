@@ -67,6 +67,9 @@ func (s *summarizer) collectPassages() (vanished []passage) {
 			if from.hasVanished = traits.carriesMark && toCount == 0 && !s.hasLaterSighting(records, index); from.hasVanished {
 				vanished = append(vanished, passage{from: from, packetID: packetID})
 			}
+			if toCount > fromCount {
+				s.imbalances[s.getOrigin(grant).GetDirection()].hasSurplus = true
+			}
 			if from.counterNumber != 0 {
 				s.passages[from.counterNumber] = append(s.passages[from.counterNumber], newPassage(from, to, fromCount == 1 && toCount == 1, packetID))
 			}

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"math"
 	"slices"
 
 	"github.com/curiocloud/hoptrace/flow"
@@ -126,10 +127,12 @@ func (s *summarizer) showsRequestedDeficit(receiver *Epoch, link *suspectLink, c
 			if before < 0 || after < 0 {
 				break
 			}
-			surplus := received[after].count - received[before].count - (last.count - first.count)
-			// Stripping adds each vanished mark, and loss takes a like share of the other packets. The limit lies between the two.
-			limit := float64(countUntil(vanishTimes, last.latest)-countUntil(vanishTimes, first.latest))/2 - lossShare*float64(last.count-first.count)/4
-			if float64(surplus) < limit && (limit > 0 || surplus <= -fact.MinCountedLoss) {
+			unmarkedCount, vanishedCount := float64(last.count-first.count), float64(countUntil(vanishTimes, last.latest)-countUntil(vanishTimes, first.latest))
+			missingCount := vanishedCount + unmarkedCount - float64(received[after].count-received[before].count)
+			// Loss takes the vanished marks and a like share of the other packets. Some of those may only be under way,
+			// and a delay that has just begun makes up for none.
+			isInitial := link.firstLeave != nil && first.latest < s.getClock(link.firstLeave).Latest(link.firstLeave.time)+s.evidence.GetTransitBound()
+			if (!isInitial || unmarkedCount == 0) && missingCount >= max(vanishedCount/2+lossShare*unmarkedCount/4, 1+math.Sqrt(max(0, unmarkedCount))) {
 				return true
 			}
 		}

@@ -13,8 +13,10 @@ import (
 const (
 	// On a link where a mark takes longer than maxOrderedDelay, packets may have changed places although no anchors have.
 	maxOrderedDelay = int64(100 * time.Millisecond)
-	// neighbourCount intervals on either side absorb an unmarked packet that changed places with an anchor.
-	neighbourCount = 1
+	// Missing packets are lost, whatever their age, if they are minDeviationCount standard deviations of a balanced link.
+	minDeviationCount = 3
+	// minAnchorCount anchors are many.
+	minAnchorCount = 20
 )
 
 // markInterval is the marks from one anchor until the next.
@@ -53,25 +55,15 @@ func (s *summarizer) listIntervals(run *anchoredRun) (intervals []markInterval) 
 	return intervals
 }
 
-func sumSurplus(intervals []markInterval) (surplus int64) {
-	for _, interval := range intervals {
-		surplus += interval.surplus
-	}
-	return surplus
-}
-
-// checkBetweenAnchors takes the marks that vanished between two anchors of run for lost packets, unless there is a surplus.
+// checkBetweenAnchors adds run to the balance of link. Its vanished marks count as lost packets if their interval has no
+// surplus, provided that the whole balance shows loss.
 func (s *summarizer) checkBetweenAnchors(link *suspectLink, run *anchoredRun) {
-	intervals := s.listIntervals(run)
-	// With reordering, the surplus of one interval says little, and that of all decides.
-	isReordered := run.hasInversion || slices.ContainsFunc(intervals, func(interval markInterval) bool { return interval.surplus > interval.vanishedCount })
-	losesPackets := sumSurplus(intervals) <= 0 && run.deficit > 2*run.noise+s.countOvertaken(run)
-	// A packet without its mark may still be under way, or may take the place of one that is.
-	mayHideSurplus := (isReordered || s.measureLongestDelay(run) > maxOrderedDelay) && !losesPackets &&
-		(!s.hasOldVanishedMark(run) || slices.ContainsFunc(intervals, func(interval markInterval) bool { return interval.surplus != 0 }))
-	for index, interval := range intervals {
-		check, hasSurplus := pb.MarkCheck_counts_balance, interval.surplus > 0 && (!isReordered || !losesPackets)
-		if mayHideSurplus || hasSurplus {
+	b := &link.balance
+	b.anchorCount, b.overtakenCount = b.anchorCount+run.anchorCount, b.overtakenCount+s.countOvertaken(run)
+	b.mayBeReordered = b.mayBeReordered || run.hasInversion || s.measureLongestDelay(run) > maxOrderedDelay
+	for _, interval := range s.listIntervals(run) {
+		check := pb.MarkCheck_counts_balance
+		if interval.surplus > 0 {
 			check = pb.MarkCheck_marks_unchecked
 		}
 		for _, mark := range interval.marks {
@@ -79,37 +71,67 @@ func (s *summarizer) checkBetweenAnchors(link *suspectLink, run *anchoredRun) {
 				mark.from.setMarkCheck(check)
 			}
 		}
-		if !s.isSilenceReal(interval.closing.to) {
-			continue
+		missingCount := interval.vanishedCount - interval.surplus
+		b.sentCount, b.vanishedCount, b.irregularCount = b.sentCount+interval.sentCount, b.vanishedCount+interval.vanishedCount, b.irregularCount+max(missingCount, -missingCount)
+		b.gainedCount, b.shortCount = b.gainedCount+max(0, interval.surplus), b.shortCount+max(0, -interval.surplus)
+		b.hasOldLoss = b.hasOldLoss || (missingCount > 0 && interval.closing.from.time+s.evidence.GetTransitBound() <= run.getLastAnchor().from.time)
+		if first, opening := link.firstLeave, interval.marks[0].from; first != nil && first.epochIndex == opening.epochIndex {
+			startTime, endTime := opening.time, interval.closing.from.time
+			initialDuration := max(0, min(endTime, first.time+s.evidence.GetTransitBound())-startTime)
+			b.initialCount += (max(0, missingCount)*initialDuration + max(0, endTime-startTime-1)) / max(1, endTime-startTime)
 		}
-		link.balance.add(interval, s.measureDelay(interval.closing) <= maxOrderedDelay)
-		neighbours := intervals[max(0, index-neighbourCount):min(index+neighbourCount+1, len(intervals))]
-		link.mayStrip = link.mayStrip || (hasSurplus && sumSurplus(neighbours) > 0)
+		// Behind a delayed anchor, a surplus may be packets that overtook it.
+		if s.isSilenceReal(interval.closing.to) && s.measureDelay(interval.closing) <= maxOrderedDelay {
+			b.replacedCount += max(0, min(interval.surplus, interval.vanishedCount))
+		}
 	}
+	b.hasOldLoss = b.hasOldLoss || s.countMissingAfter(run.getLastAnchor()) > max(0, -run.deficit)
 }
 
-// hasOldVanishedMark reports whether a mark of run vanished the transit bound or more before its last anchor left.
-func (s *summarizer) hasOldVanishedMark(run *anchoredRun) bool {
-	index := slices.IndexFunc(run.passages, func(mark passage) bool { return mark.from.hasVanished })
-	return index >= 0 && run.passages[index].from.time+s.evidence.GetTransitBound() < run.getLastAnchor().from.time
+// countMissingAfter returns how many of the packets that left after anchor provably did not arrive in time.
+// Later packets hide a loss, so it shows mostly on a connection that has ended.
+func (s *summarizer) countMissingAfter(anchor passage) (missingCount int64) {
+	received := s.log.counters.get(anchor.to.counterNumber).readings
+	for _, sent := range s.log.counters.get(anchor.from.counterNumber).readings {
+		sentCount := subtractCounts(sent.count, anchor.from.flowCount)
+		dueTime := s.getClock(anchor.from).Latest(sent.readTime) + s.evidence.GetTransitBound()
+		if last := len(received) - 1; last >= 0 && s.getClock(anchor.to).Earliest(received[last].time) >= dueTime {
+			missingCount = max(missingCount, sentCount-max(0, subtractCounts(received[last].count, anchor.to.flowCount)))
+		}
+	}
+	return missingCount
 }
 
-// linkBalance sums the intervals of a link.
+// linkBalance sums the intervals of all connections on a link.
 type linkBalance struct {
-	sentCount int64
+	sentCount, vanishedCount, anchorCount int64
+	// initialCount is the packets that went missing in the first transit bound after a mark crossed the link.
+	initialCount int64
+	// gainedCount sums the surpluses, and shortCount the negative ones.
+	gainedCount, shortCount int64
 	// replacedCount counts the vanished marks for which an unmarked packet arrived, and irregularCount the packets by
-	// which the two ends differ otherwise.
+	// which the two ends differ.
 	replacedCount, irregularCount int64
+	// overtakenCount bounds the packets that changed places with a first or last anchor.
+	overtakenCount int64
+	// hasOldLoss is set if a packet went missing the transit bound or more before its connection was last compared.
+	hasOldLoss, mayBeReordered bool
 }
 
-// add adds interval. Unless its closing anchor isPrompt, a surplus may be packets that overtook it.
-func (b *linkBalance) add(interval markInterval, isPrompt bool) {
-	missingCount := interval.vanishedCount - interval.surplus
-	b.sentCount += interval.sentCount
-	if isPrompt {
-		b.replacedCount += max(0, min(interval.surplus, interval.vanishedCount))
+// showsLoss reports whether the link loses packets. One that only strips marks and delays packets is short of some while
+// they are under way, but gains as many when they arrive. It takes many anchors to be sure of seeing that, unless there
+// are few unmarked packets to delay.
+func (b *linkBalance) showsLoss() bool {
+	missingCount := b.vanishedCount + b.shortCount - b.gainedCount
+	hasManyAnchors, netCount := b.anchorCount >= minAnchorCount, missingCount-b.overtakenCount
+	if !hasManyAnchors {
+		netCount -= b.initialCount
 	}
-	b.irregularCount += max(missingCount, -missingCount)
+	if netCount > 0 && netCount*netCount >= minDeviationCount*minDeviationCount*max(netCount, b.shortCount+b.gainedCount) {
+		return 10*missingCount >= 9*b.vanishedCount
+	}
+	return b.gainedCount == 0 && (hasManyAnchors || b.sentCount < 2*(b.anchorCount+b.vanishedCount-1)) &&
+		(b.hasOldLoss || (b.shortCount < b.vanishedCount && !b.mayBeReordered))
 }
 
 // showsStripping reports whether the link is too regular to have lost those marks, and copied or reordered a packet for each.

@@ -126,7 +126,13 @@ var countTests = []struct {
 		closeTime, _ := s.endWindow()
 		s.c.issueWatermark(closeTime + 20*millisecond)
 	}},
-	{"a lost mark between two that crossed", "dropped before_hop:b:unknown=1 delivered=4", 5, func(s *script) {
+	{"a lost mark between two that crossed", "dropped before_hop:b:unknown=1 delivered=20", 5, func(s *script) {
+		s.deliver(10)
+		s.loseMark()
+		s.deliver(10)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"a lost mark among too few to exclude a stripped mark and a late packet", "inconclusive mark_unverified b delivered=4 unproven=1", 5, func(s *script) {
 		s.deliver(2)
 		s.loseMark()
 		s.deliver(2)
@@ -160,8 +166,8 @@ var countTests = []struct {
 		s.deliver(2)
 		s.finish(s.a, s.b, s.c)
 	}},
-	{"a lost mark on a link that duplicates and loses more", "dropped before_hop:b:unknown=1 delivered=5", 5, func(s *script) {
-		s.deliver(1)
+	{"a lost mark on a link that duplicates and loses more", "dropped before_hop:b:unknown=1 delivered=20", 5, func(s *script) {
+		s.deliver(16)
 		s.duplicate()
 		s.deliver(1)
 		s.count(10, s.a)
@@ -232,12 +238,12 @@ var countTests = []struct {
 	{"a short stall of the first hop", "no_loss delivered=3", 0, func(s *script) { stallFirstHop(s, 3, 2*second) }},
 	{"a long stall of the first hop", "inconclusive hop_stalled a delivered=3", 0, func(s *script) { stallFirstHop(s, 3, 5*second) }},
 	{"a stalled first hop says nothing about traffic", "inconclusive hop_stalled a", 0, func(s *script) { stallFirstHop(s, 0, 2*second) }},
-	{"a hint may have got the packets", "inconclusive records_incomplete standby delivered=2 unproven=1", 5, func(s *script) { loseBesideHint(s, second) }},
-	{"a hint that has been idle has not", "dropped before_hop:b:unknown=1 delivered=2", 5, func(s *script) { loseBesideHint(s, 3*second) }},
-	{"a dead hint is not waited for", "dropped before_hop:b:unknown=1 delivered=2", 5, func(s *script) {
+	{"a hint may have got the packets", "inconclusive records_incomplete standby delivered=2 unproven=1", 0, func(s *script) { loseBesideHint(s, second) }},
+	{"a hint that has been idle has not", "dropped before_hop:b:unknown=1 delivered=2", 0, func(s *script) { loseBesideHint(s, 3*second) }},
+	{"a dead hint is not waited for", "dropped before_hop:b:unknown=1 delivered=2", 0, func(s *script) {
 		loseBesideHint(s, second).State = pb.ArmState_unreachable
 	}},
-	{"corrupt marks that the watermark may omit", "inconclusive mark_unverified b delivered=2 unproven=1", 5, func(s *script) {
+	{"corrupt marks that the watermark may omit", "inconclusive mark_unverified b delivered=2 unproven=1", 0, func(s *script) {
 		s.deliver(1)
 		s.loseMark()
 		s.deliver(1)

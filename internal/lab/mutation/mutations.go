@@ -51,6 +51,6 @@ var sourceMutations = []mutation{
 		"case e.covers(CorruptionListed, interval):", "case true:"),
 	replace("intact mark", "a counter proves the loss of packets that were sent before it was live", "internal/evidence/requestedcounters.go",
 		"receiver.clock.Latest(value.GetArmedSince()) <= from && ", "from != 0 && "),
-	replace("intact mark", "marks count as lost although fewer packets are missing", "internal/evidence/surplus.go",
-		"interval.surplus > 0 && (!isReordered || !losesPackets)", "false"),
+	replace("intact mark", "marks count as lost although the counts show no loss", "internal/evidence/markcheck.go",
+		"link.hasCounts && !link.showsLoss()", "false"),
 }

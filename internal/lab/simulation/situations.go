@@ -28,6 +28,7 @@ var situations = map[string]func(g *generator, f *Flow, trace *Trace){
 	"first_hop_stall":   (*generator).addFirstHopStall,
 	"first_hop_restart": (*generator).addFirstHopRestart,
 	"partial_stripping": (*generator).addPartialStripping,
+	"stragglers":        (*generator).addStragglers,
 	"damaged_marks":     (*generator).addDamagedMarks,
 	"slow_link":         (*generator).addSlowLink,
 	"recovering_link":   (*generator).addRecoveringLink,
@@ -194,6 +195,23 @@ func (g *generator) addPartialStripping(f *Flow, trace *Trace) {
 		added.Start = ledger.Time(g.drawTime(trace))
 	default:
 		added.Fault.MarkCount = choose(g, 1, 3, 5)
+	}
+}
+
+// addStragglers makes a link delay a few packets of a fast flow by up to the transit bound. It may also strip some marks, or lose packets.
+func (g *generator) addStragglers(f *Flow, _ *Trace) {
+	senderID, delay := g.drawSenderID(f), g.TransitBound-2*g.LinkDelay
+	g.NetworkFaults = slices.DeleteFunc(g.NetworkFaults, func(other *history.NetworkFault) bool {
+		return other.SwitchID == senderID && other.Fault.OnLink && other.Fault.Kind == vswitch.FaultDelay
+	})
+	f.Pattern, f.PacketsPerSecond = choose(g, traffic.Steady, traffic.Poisson), choose[float64](g, 40, 100)
+	fault := vswitch.Fault{Kind: vswitch.FaultDelay, OnLink: true, Probability: choose(g, 0.02, 0.05, 0.2), Delay: delay * 7 / 10}
+	if g.drawChance(0.3) {
+		fault.Probability, fault.Delay, fault.Jitter = 1, 0, delay*3/10
+	}
+	g.injectIntoFlow(f, senderID, fault)
+	if g.drawChance(0.8) {
+		g.injectIntoFlow(f, senderID, vswitch.Fault{Kind: choose(g, vswitch.FaultStripMark, vswitch.FaultStripMark, vswitch.FaultDrop), OnLink: true, Probability: choose(g, 0.1, 0.3)})
 	}
 }
 
