@@ -36,6 +36,9 @@ type imbalance struct {
 	linkTailCount int64
 	// reroutedCount is likewise the packets that are overdue in hops whose marks have taken a new exit.
 	reroutedCount int64
+	// hasMerge is set if a hop changed the tuple and sent on more packets than it got, first at mergeHopIndex.
+	hasMerge      bool
+	mergeHopIndex uint32
 }
 
 // addBalances compares each flow counter with the next, and those of the first hops with those of the last.
@@ -54,6 +57,10 @@ func (s *summarizer) addBalances() {
 	// Later fragments are not counted, and a mark without its first hop's count delimits nothing.
 	hasFragments := slices.ContainsFunc(s.log.events, func(event *pb.Event) bool { return event.GetFragmentLength() != 0 })
 	for _, balance := range s.evidence.GetBalances() {
+		if sums := s.imbalances[balance.GetDirection()]; sums.hasMerge && balance.GetScope() == pb.CountScope_hop_scope && balance.GetHopIndex() > sums.mergeHopIndex {
+			// This hop may divide the flows again, as a load balancer does with pings that a NAT gave one tuple.
+			balance.IsPartial, balance.MissingCount, balance.RecentCount = balance.GetIsPartial() || balance.GetMissingCount() > 0, 0, 0
+		}
 		// Duplicates at one point of a path take the places of the packets that another loses.
 		sums := s.imbalances[balance.GetDirection()]
 		hidesLoss := sums.hasSurplus && (sums.isPartial ||
@@ -116,6 +123,9 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 			s.addSpanBalances(run, anchoredMissingCount-recentCount)
 		} else {
 			sums.deficit, sums.hasSurplus = sums.deficit+max(0, run.deficit), sums.hasSurplus || run.deficit < 0
+			if -run.deficit > 2*run.noise && first.from.flowIndex != first.to.flowIndex && (!sums.hasMerge || balance.GetHopIndex() < sums.mergeHopIndex) {
+				sums.hasMerge, sums.mergeHopIndex = true, balance.GetHopIndex()
+			}
 			sums.isPartial = sums.isPartial || balance.GetIsPartial()
 		}
 	}

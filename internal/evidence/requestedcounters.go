@@ -128,7 +128,7 @@ func (s *summarizer) showsRequestedDeficit(receiver *Epoch, link *suspectLink, c
 				break
 			}
 			unmarkedCount, vanishedCount := float64(last.count-first.count), float64(countUntil(vanishTimes, last.latest)-countUntil(vanishTimes, first.latest))
-			missingCount := vanishedCount + unmarkedCount - float64(received[after].count-received[before].count)
+			missingCount := vanishedCount + unmarkedCount - float64(received[after].count-received[before].count+link.balance.overtakenCount)
 			// Loss takes the vanished marks and a like share of the other packets. Some of those may only be under way,
 			// and a delay that has just begun makes up for none.
 			isInitial := link.firstLeave != nil && first.latest < s.getClock(link.firstLeave).Latest(link.firstLeave.time)+s.evidence.GetTransitBound()

@@ -73,6 +73,7 @@ func (s *summarizer) checkBetweenAnchors(link *suspectLink, run *anchoredRun) {
 		}
 		missingCount := interval.vanishedCount - interval.surplus
 		b.sentCount, b.vanishedCount, b.irregularCount = b.sentCount+interval.sentCount, b.vanishedCount+interval.vanishedCount, b.irregularCount+max(missingCount, -missingCount)
+		b.markCount += int64(len(interval.marks))
 		b.gainedCount, b.shortCount = b.gainedCount+max(0, interval.surplus), b.shortCount+max(0, -interval.surplus)
 		b.hasOldLoss = b.hasOldLoss || (missingCount > 0 && interval.closing.from.time+s.evidence.GetTransitBound() <= run.getLastAnchor().from.time)
 		if first, opening := link.firstLeave, interval.marks[0].from; first != nil && first.epochIndex == opening.epochIndex {
@@ -104,7 +105,7 @@ func (s *summarizer) countMissingAfter(anchor passage) (missingCount int64) {
 
 // linkBalance sums the intervals of all connections on a link.
 type linkBalance struct {
-	sentCount, vanishedCount, anchorCount int64
+	sentCount, markCount, vanishedCount, anchorCount int64
 	// initialCount is the packets that went missing in the first transit bound after a mark crossed the link.
 	initialCount int64
 	// gainedCount sums the surpluses, and shortCount the negative ones.
@@ -128,9 +129,10 @@ func (b *linkBalance) showsLoss() bool {
 		netCount -= b.initialCount
 	}
 	if netCount > 0 && netCount*netCount >= minDeviationCount*minDeviationCount*max(netCount, b.shortCount+b.gainedCount) {
-		return 10*missingCount >= 9*b.vanishedCount
+		// It may strip marks too, if its gains come mostly where marks vanished.
+		return 10*missingCount >= 9*b.vanishedCount && 2*b.replacedCount <= b.gainedCount+b.vanishedCount/5
 	}
-	return b.gainedCount == 0 && (hasManyAnchors || b.sentCount < 2*(b.anchorCount+b.vanishedCount-1)) &&
+	return b.gainedCount == 0 && (hasManyAnchors || b.sentCount < 2*b.markCount) &&
 		(b.hasOldLoss || (b.shortCount < b.vanishedCount && !b.mayBeReordered))
 }
 
