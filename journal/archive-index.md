@@ -5,6 +5,8 @@
 Lists with any filters at p99 under 50 ms, and incidents over any period under 1 s, with 20 million skewed traces and memory that does not grow. The index in
 memory (trace-listing.md) grew with the traces. A prototype with one Pebble key for each trace and filter took 22 ms for one filter and 98 ms for two.
 
+The first design, on Pebble, is described first. It missed the targets, and [runs](#runs-replace-pebble) replaced it. Its code is `internal/archive/index` at 1597899.
+
 ## Lists
 
 | option | result |
@@ -33,6 +35,57 @@ lacked. Unproven groups now count whatever the outcome.
 
 ## Measurements
 
-docs/archive.md has the table. The index of 20 million traces takes 4.2 GB and 11 minutes to build beside the writer. Most reads miss the p99 target while 5,000 traces a second arrive in the same process;
+With Pebble, p99 at 20 million traces was up to 83 ms for a get, 333 ms for a list and 987 ms for incidents. The index of 20 million traces takes 4.2 GB and 11 minutes to build beside the writer. Most reads miss the p99 target while 5,000 traces a second arrive in the same process;
 incidents just meet theirs. The first measurement, with a p99 of 1 s for a get, was the benchmark's fault: its load read each trace before deciding it, which a controller does not, and filled the 64 slots for reads.
 A creation costs the controller 190 µs of CPU at this size, against 100 µs with an empty index; the lookup of its idempotency key probably misses the 24 MiB cache.
+
+## Runs replace Pebble
+
+### The roofline
+
+| work | least cost at 20 million traces | with Pebble |
+|---|---|---|
+| A get | Two small reads of the index and one block of 32 KiB: 0.1 ms | 2 to 5 ms, and etcd's stalls, because it made a quorum round first |
+| A dense filter | One bit a trace, 2.5 MB: 1 ms to read and verify | 16 MB in 26,000 values, because tags are sparse |
+| A page of 50 | 50 blocks: 3 ms of CPU | The same |
+| Indexing a trace | 200 bytes, written about 8 times: 10 µs | 162 µs: 67 in the indexer, 95 in flushes and compactions |
+| An absent idempotency key | One filter probe for each file: 2 µs each | 265 µs |
+
+The Pebble costs are from one profile of 2.1 million traces on a machine with a load of 50 to 75, which about doubles them. On that machine runs cost 22 µs in the indexer, small merges included.
+Pebble's cost is that of a dozen random keys for each trace, each compared, copied and compressed at every level. No option changes that.
+
+### Options
+
+| option | outcome |
+|---|---|
+| Pebble, with postings numbered by position | Not built. It cures the dense filters, and leaves 7 of 10 keys a trace |
+| Runs in order of position, merged by concatenation | Not built. With traces that run for 10 minutes at 5,000/s, a deep page would examine 3 million rows whose bounds overlap it |
+| Runs with postings of tags, as varint deltas | Not built. A dense filter is 8 million entries to decode, about 25 ms |
+| Runs in order of tag, renumbered by each merge (chosen) | The map from old to new numbers has a piece only where runs overlap, so it does not grow with the run |
+| Runs that are never merged | Rejected: every creation would probe 8,700 files at 30 days of the required load |
+| `mmap` | Rejected: mapped pages count as the process's memory, and an I/O error is a signal |
+| Summaries of the traces in etcd, decoded only for a list | Rejected: lists are rare, so each would decode 25,000 traces, about 0.4 s. They are decoded once, without paths, and the indexer reuses them |
+| Zstandard's fastest level for segments (chosen) | On 527 traces of `peak`: 1,734 B and 104 µs against 1,671 B and 172 µs, on the busy machine. Blocks of 16 KiB are 4% larger |
+
+No library was found that fits: a search engine's segments lack the order by tag and the counts, and an embedded store is what was replaced. The index is about 2,050 lines, against 1,470 around Pebble, and Pebble and
+18 indirect modules are gone. The test that compares every read with a scan stayed, and found the one wrong guess: `vm/nic` had relied on the stored summary, which runs do not have. Postings are of hashes, so a
+list checks each trace that it reads from a segment against the query again.
+
+### Measurements
+
+docs/archive.md has 20 million traces. These are p99 in ms at 2 million, for three alternating runs on 8 cores of an otherwise idle machine, where another 8 ran the large benchmark. The second build also has
+the log of batches, which removed etcd's compaction stalls; **the two gains were not measured apart**.
+
+| read | Pebble | runs |
+|---|---|---|
+| By ID | 34, 43, 55 | 0.7, 0.5, 0.8 |
+| One to five random filters of one trace | 100, 69, 90 | 15, 13, 16 |
+| Four dense filters | 40, 125, 47 | 11, 11, 14 |
+| Incidents of a random period | 230, 285, 466 | 50, 41, 72 |
+| Incidents of one tenant | 218, 197, 248 | 7, 12, 9 |
+| Cores of the whole process | 3.6, 3.7, 4.1 | 1.2, 1.1, 1.2 |
+
+The random filters and the 2% of late traces were added to the benchmark after the design, and nothing was tuned to them. The slowest single list at 20 million took 67 ms.
+
+What is left of the archive's 0.29 ms a trace on three controllers: summaries 0.08, indexing 0.07, writing and sending segments 0.06, compression 0.04. Evidence is decompressed from etcd and compressed again; storing its
+frames as they are would save most of the compression, for an estimated 14% more disk. A whole retention of the required load is 570 million traces, 28 times what was measured: incidents over all of it would take seconds.

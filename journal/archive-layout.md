@@ -89,3 +89,25 @@ the two would hide the file. The wait remains for a segment that only another co
 **Segments from before a restore never expired.** Deleting them right after the restore was rejected: a restore of the wrong backup can be redone only while they exist. They expire by the time in their own directory,
 against the earlier of the retention clock and the wall clock. A store that has archived nothing deletes none, because its clock was just taken from a wall clock that may be wrong. Comparing archive IDs
 does not work: a failed restore can have a higher ID than the one that succeeds. Left open: their evidence is not removed at `--evidence-retention`, and `hoptrace status` does not count their size.
+
+## Readiness includes the copies
+
+`/readyz` passed once the index was current, and only an alert and the manual kept an operator from replacing the next disk. A test that empties three disks in turn, each until it is ready, lost every segment.
+
+| option | outcome |
+|---|---|
+| A second endpoint for "safe to replace the next" | Rejected: every rollout tool would have to know of it |
+| Not ready while any segment is missing | Rejected: a controller that a write left behind by a second would flap |
+| Not ready while a segment is missing that was listed at the start, or at the previous comparison (chosen) | A newer one is on both other disks. A segment that no controller has does not count, or all would be unready for the whole retention |
+
+The price is that a controller with a new disk is out of a load balancer while it fetches, although it could answer. Three more ways to the same loss turned up. One lost block kept the other blocks of its segment from
+being copied; they are now copied, with zeros for the lost one. During a move into a bucket, a controller with a new disk took a segment for lost after a minute, and became ready; no loss is now confirmed while
+a controller uploads. And `member remove` compared counts of missing segments, which are 0 until the first comparison.
+
+## Faults found by going through the commands
+
+**Restored traces blamed healthy switches.** Those that were running in the backup ended as `hop_unreachable`, "the inventory has no such switch", and made incidents. The load of the switches had failed during the
+restore and slept for a second, while the traces were assigned at once. The store now loads the switches before the traces.
+
+**A corrupt page in etcd's database stopped its controller at every start**, until someone emptied the directory. `bolt.Tx.Check` panics in goroutines of its own, so the disk guard walks the buckets itself, and reads
+all files of the log. It does not see a changed byte in a page's overflow count or first branch key. A value that changed and still decodes is left to etcd's hash check.
