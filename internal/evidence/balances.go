@@ -2,7 +2,6 @@ package evidence
 
 import (
 	"slices"
-	"time"
 
 	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/packetset"
@@ -15,10 +14,6 @@ const (
 	// A deficit is not put down to overtaking if loss at its rate would take maxDoubtedMarkCount marks on average. Such a
 	// loss was in a pause of marking, and no_loss would be far from true.
 	maxDoubtedMarkCount = 6
-	// A deficit that never falls over minOrderedAnchorCount anchors shows that packets keep their order. A packet that
-	// takes up to maxPromptDelay longer than others is taken to keep it too.
-	minOrderedAnchorCount = 30
-	maxPromptDelay        = int64(2 * time.Millisecond)
 )
 
 // countChange is what a balance gained up to the packet with packetID.
@@ -109,8 +104,11 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 		enteredCount, missingCount := anchoredCount+end.enteredCount, anchoredMissingCount+tailMissingCount
 		balance.EnteredCount += uint64(enteredCount)
 		balance.MissingCount += uint64(min(missingCount, enteredCount))
-		recentCount := max(0, anchoredMissingCount-max(0, s.findLastingDeficit(run)-allowance))
-		balance.RecentCount += uint64(recentCount)
+		recentCount := max(0, anchoredMissingCount-s.countLost(run, scope))
+		if balance.RecentCount += uint64(recentCount); tailMissingCount > 0 && s.measureDelay(last) > maxOrderedDelay {
+			// They may have overtaken the last anchor.
+			balance.RecentCount += uint64(tailMissingCount)
+		}
 		if end.overdueCount > 2*run.noise {
 			balance.OverdueCount, balance.DueTime = balance.OverdueCount+uint64(end.overdueCount-2*run.noise), max(balance.DueTime, end.dueTime)
 		}
@@ -167,70 +165,6 @@ func hasRevisit(passages []passage) bool {
 		seen = seen.Add(current.packetID)
 	}
 	return false
-}
-
-// countOvertaken returns how much of the deficit of run may be packets that overtook its first anchor, or that its last
-// anchor overtook. Only a delayed packet is overtaken, so the delays of the anchors bound that.
-func (s *summarizer) countOvertaken(run *anchoredRun) int64 {
-	if run.deficit <= 0 {
-		return 0
-	}
-	anchors := slices.DeleteFunc(slices.Clone(run.passages), func(mark passage) bool { return mark.to == nil })
-	first, last := anchors[0], anchors[len(anchors)-1]
-	minDelay, maxDelay := fact.DistantFuture, int64(0)
-	for _, anchor := range anchors {
-		delay := s.measureDelay(anchor)
-		minDelay, maxDelay = min(minDelay, delay), max(maxDelay, delay)
-	}
-	if len(anchors) < minOrderedAnchorCount || run.showsReordering() {
-		// So few anchors may all have been delayed, and other packets by more.
-		minDelay, maxDelay = 0, 2*maxDelay
-	}
-	startIndex, endIndex := 0, len(anchors)-1
-	for exposure := s.measureDelay(first) - minDelay; exposure > maxPromptDelay && startIndex < endIndex && anchors[startIndex].from.time < first.from.time+exposure; {
-		startIndex++
-	}
-	for exposure := maxDelay - s.measureDelay(last); exposure > maxPromptDelay && startIndex < endIndex && anchors[endIndex].from.time > last.from.time-exposure; {
-		endIndex--
-	}
-	if !run.showsReordering() {
-		// A queue delays packets in order. Had an end been overtaken by more than its neighbour, the two would have changed places.
-		startIndex, endIndex = min(startIndex, 1), max(endIndex, len(anchors)-2)
-		return run.deficit - computeDeficit(anchors[min(startIndex, endIndex)], anchors[endIndex])
-	}
-	return subtractCounts(anchors[startIndex].from.flowCount, first.from.flowCount) + subtractCounts(last.from.flowCount, anchors[endIndex].from.flowCount)
-}
-
-// findLastingDeficit returns the least deficit of run in the time before its last anchor for which a packet can be under
-// way: the transit bound, or longer if an anchor or a hop's drain has taken longer.
-func (s *summarizer) findLastingDeficit(run *anchoredRun) int64 {
-	if run.deficit <= 0 {
-		return run.deficit
-	}
-	longestDelay := s.measureLongestDelay(run)
-	for _, counter := range s.log.counters.list {
-		for _, value := range counter.readings {
-			longestDelay = max(longestDelay, value.readTime-value.time)
-		}
-	}
-	deficit, startTime := run.deficit, run.getLastAnchor().from.time-s.evidence.GetTransitBound()-longestDelay
-	for _, anchor := range slices.Backward(run.passages[:run.lastIndex]) {
-		if anchor.to == nil {
-			continue
-		}
-		if deficit = min(deficit, computeDeficit(run.passages[0], anchor)); anchor.from.time <= startTime {
-			break
-		}
-	}
-	return deficit
-}
-
-// measureDelay returns the time that anchor provably took between its two counters.
-func (s *summarizer) measureDelay(anchor passage) int64 {
-	if anchor.from.epochIndex == anchor.to.epochIndex {
-		return anchor.to.time - anchor.from.time
-	}
-	return max(0, s.getClock(anchor.to).Earliest(anchor.to.time)-s.getClock(anchor.from).Latest(anchor.from.time))
 }
 
 func (s *summarizer) openBalance(anchor passage, scope pb.CountScope) *pb.CountBalance {

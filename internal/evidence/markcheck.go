@@ -43,7 +43,7 @@ func (s *summarizer) checkMarks(vanished []passage) {
 		}
 		s.checkRequestedCounters(link)
 		switch {
-		case link.isStripping || (!link.hasDuplicates && link.balance.showsStripping()):
+		case !link.hasDuplicates && (link.isStripping || link.balance.showsStripping()):
 			link.setMarkChecks(pb.MarkCheck_marks_stripped)
 		case link.mayStrip || (link.hasCounts && !link.showsLoss()):
 			link.setMarkChecks(pb.MarkCheck_marks_unchecked)
@@ -193,7 +193,7 @@ func (s *summarizer) checkAfterAnchors(link *suspectLink, run *anchoredRun) {
 		}
 		comparison.vanishTimes = append(comparison.vanishTimes, point.latest)
 		// A mark that left while the anchor was under way may have overtaken it.
-		if mark.from.time >= anchor.from.time+s.measureDelay(anchor) && comparison.showsNoArrival(point, later[0].from.time-anchor.from.time) {
+		if mark.from.time >= anchor.from.time+s.measureDelay(anchor) && comparison.showsNoArrival(point, later[0].from.time-anchor.from.time, s.measureDelay(anchor) <= maxOrderedDelay) {
 			mark.from.setMarkCheck(pb.MarkCheck_nothing_arrived)
 		}
 	}

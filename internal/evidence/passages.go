@@ -15,7 +15,7 @@ type passage struct {
 	from *record
 	// to is nil unless the passage is an anchor.
 	to *record
-	// anyCopy is a record with a count at that point, however many copies there were.
+	// anyCopy is a record with a count at that point, if no copy is missing there.
 	anyCopy  *record
 	packetID int
 	// routeNumber rises with each change of the switches between the two points.
@@ -71,14 +71,14 @@ func (s *summarizer) collectPassages() (vanished []passage) {
 				s.imbalances[s.getOrigin(grant).GetDirection()].hasSurplus = true
 			}
 			if from.counterNumber != 0 {
-				s.passages[from.counterNumber] = append(s.passages[from.counterNumber], newPassage(from, to, fromCount == 1 && toCount == 1, packetID))
+				s.passages[from.counterNumber] = append(s.passages[from.counterNumber], newPassage(from, to, fromCount, toCount, packetID))
 			}
 		}
 		switch first, direction := &records[0], s.getOrigin(grant).GetDirection(); {
 		case first.counterNumber != 0 && s.log.traits[first.eventIndex].rank == uint16(pb.EventKind_arrive):
 			// The counts of the path need not begin before the sample does.
 			if delivery != nil || !fact.IsPathSearch(grant) || len(s.deliveries[first.counterNumber]) > 0 {
-				s.deliveries[first.counterNumber] = append(s.deliveries[first.counterNumber], newPassage(first, delivery, deliveryCount == 1, packetID))
+				s.deliveries[first.counterNumber] = append(s.deliveries[first.counterNumber], newPassage(first, delivery, 1, deliveryCount, packetID))
 			}
 		case !fact.IsPathSearch(grant) && !slices.Contains(s.uncountedDirections, direction):
 			s.uncountedDirections = append(s.uncountedDirections, direction)
@@ -93,10 +93,10 @@ func (s *summarizer) collectPassages() (vanished []passage) {
 	return vanished
 }
 
-func newPassage(from, to *record, isSingle bool, packetID int) passage {
+func newPassage(from, to *record, fromCount, toCount, packetID int) passage {
 	created := passage{from: from, packetID: packetID}
-	if to != nil && to.counterNumber != 0 {
-		if created.anyCopy = to; isSingle {
+	if toCount >= fromCount && to.counterNumber != 0 {
+		if created.anyCopy = to; toCount == 1 {
 			created.to = to
 		}
 	}

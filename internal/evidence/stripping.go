@@ -13,6 +13,8 @@ const (
 	// It does too if marks that no missing packet explains would be lost with at most maxCoincidenceProbability. Each of
 	// them would also need a copy or a reordered packet in its place, which is about as unlikely.
 	maxCoincidenceProbability = 5e-3
+	// Losses are taken to be independent up to one packet in independentLossDivisor.
+	independentLossDivisor = 4
 )
 
 // countPoint is the value of a counter at a time between the collector's times earliest and latest.
@@ -83,7 +85,7 @@ func (c *countComparison) apply(link *suspectLink) {
 
 // showsNoArrival reports whether the receiver counted nothing from when a mark left at point until the transit bound
 // later. The first of c.sent is the first mark since the start, and left gapDuration after it.
-func (c *countComparison) showsNoArrival(point countPoint, gapDuration int64) bool {
+func (c *countComparison) showsNoArrival(point countPoint, gapDuration int64, isStartPrompt bool) bool {
 	index := slices.IndexFunc(c.received, func(received countPoint) bool { return received.earliest >= point.latest+c.transitBound })
 	if index < 0 {
 		return false
@@ -93,9 +95,9 @@ func (c *countComparison) showsNoArrival(point countPoint, gapDuration int64) bo
 		return true
 	}
 	// The packets before the first mark may have arrived. After a long gap, later ones may have replaced lost ones among
-	// those, unless the count has stopped.
+	// those, unless the count has stopped. If the anchor at the start was late, they may have been counted before it.
 	last := c.received[len(c.received)-1]
-	return count < c.sent[0].count && (gapDuration <= c.transitBound || slices.ContainsFunc(c.received, func(earlier countPoint) bool {
+	return isStartPrompt && count < c.sent[0].count && (gapDuration <= c.transitBound || slices.ContainsFunc(c.received, func(earlier countPoint) bool {
 		return earlier.count == last.count && earlier.latest+c.transitBound/2 <= last.earliest
 	}))
 }
@@ -106,8 +108,11 @@ func countUntil(sortedTimes []int64, endTime int64) int {
 }
 
 // computeLossProbability returns the probability that a link which lost missingCount of sentCount packets loses
-// packetCount others, if any loss rate was equally likely before.
+// packetCount others, if any loss rate was equally likely before. A queue that loses many may lose just every marked one.
 func computeLossProbability(sentCount, missingCount int64, packetCount int) float64 {
+	if missingCount*independentLossDivisor > sentCount {
+		return 1
+	}
 	probability := 1.0
 	for index := range int64(packetCount) {
 		probability *= min(1, float64(missingCount+1+index)/float64(sentCount+2+index))

@@ -27,7 +27,7 @@ type markInterval struct {
 	sentCount, vanishedCount, surplus int64
 }
 
-// listCopyRuns divides the marks that left at one counter into runs. Any copy of a mark that arrived is an anchor.
+// listCopyRuns divides the marks that left at one counter into runs. A mark of which no copy is missing is an anchor.
 func (s *summarizer) listCopyRuns(counterNumber uint16) []anchoredRun {
 	passages := slices.Clone(s.passages[counterNumber])
 	for index := range passages {
@@ -138,5 +138,5 @@ func (b *linkBalance) showsLoss() bool {
 
 // showsStripping reports whether the link is too regular to have lost those marks, and copied or reordered a packet for each.
 func (b *linkBalance) showsStripping() bool {
-	return computeLossProbability(b.sentCount, b.irregularCount, int(b.replacedCount)) <= maxCoincidenceProbability
+	return !b.mayBeReordered && computeLossProbability(b.sentCount, b.irregularCount, int(b.replacedCount)) <= maxCoincidenceProbability
 }

@@ -107,6 +107,8 @@ func (s *summarizer) findCloseTime(packetID int) (closeTime, sinceMark int64, is
 func (s *summarizer) attributeTail(balance *pb.CountBalance, anchor passage, end *tail, deficit int64) (missingCount int64) {
 	sums := &s.imbalances[balance.GetDirection()]
 	switch {
+	case balance.GetScope() == pb.CountScope_link_scope && deficit+end.overdueCount > 0 && s.hasOtherReceiver(anchor):
+		sums.reroutedCount += deficit + end.overdueCount
 	case balance.GetScope() == pb.CountScope_link_scope:
 		sums.linkTailCount += deficit
 		return deficit
@@ -122,6 +124,18 @@ func (s *summarizer) attributeTail(balance *pb.CountBalance, anchor passage, end
 		balance.UnaccountedCount += uint64(deficit)
 	}
 	return 0
+}
+
+// hasOtherReceiver reports whether marks that left for the peer of anchor arrived at another switch, as at a standby.
+func (s *summarizer) hasOtherReceiver(anchor passage) bool {
+	key, receiverID := s.log.counters.get(anchor.from.counterNumber).key, s.log.epochs[anchor.to.epochIndex].facts.GetSwitchId()
+	return slices.ContainsFunc(s.passages, func(passages []passage) bool {
+		return slices.ContainsFunc(passages, func(mark passage) bool {
+			other := s.log.counters.get(mark.from.counterNumber).key
+			return mark.to != nil && other.epochIndex == key.epochIndex && other.kind == key.kind && other.peer == key.peer &&
+				s.log.epochs[mark.to.epochIndex].facts.GetSwitchId() != receiverID
+		})
+	})
 }
 
 // hasNewExit reports whether, after anchor, marks of its direction left its hop for a peer that none had gone to before.

@@ -178,9 +178,11 @@ func (c *traceCheck) countFlowLossAt(cause *pb.Uncertainty, reply bool) int {
 	lostCount := max(0, flows.CountLostOnLink(span, fromID, toID))
 	if fromID == "" || fromID == toID {
 		lostCount = flows.CountLostAtHop(span, toID)
-		// The packets that a hop sends into a loop expire at either switch of the loop.
-		if slices.ContainsFunc(c.listNetworkFaults(toID, reply), func(fault *history.NetworkFault) bool { return fault.Fault.Kind == vswitch.FaultLoop }) {
-			lostCount = flows.CountLostAtHop(span, "")
+		// The packets that a hop sends into a loop are lost anywhere in it.
+		if flows.CountDisplaced(span, toID, "") > 0 && slices.ContainsFunc(c.trace.ListSwitchIDs(), func(switchID string) bool {
+			return slices.ContainsFunc(c.listNetworkFaults(switchID, reply), func(fault *history.NetworkFault) bool { return fault.Fault.Kind == vswitch.FaultLoop })
+		}) {
+			lostCount = flows.CountLostCopies(span)
 		}
 	}
 	for _, path := range c.listPathsWithStandbys(reply) {

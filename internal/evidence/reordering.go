@@ -1,0 +1,98 @@
+package evidence
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/fact"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// A packet that a mark overtakes is missing when the mark arrives. This file bounds how much of a deficit may be such packets.
+
+const (
+	// A deficit that never falls over minOrderedAnchorCount anchors shows that packets keep their order. A packet that
+	// takes up to maxPromptDelay longer than others is taken to keep it too.
+	minOrderedAnchorCount = 30
+	maxPromptDelay        = int64(2 * time.Millisecond)
+)
+
+// countOvertaken returns how much of the deficit of run may be packets that overtook its first anchor, or that its last
+// anchor overtook. Only a delayed packet is overtaken, so the delays of the anchors bound that.
+func (s *summarizer) countOvertaken(run *anchoredRun) int64 {
+	if run.deficit <= 0 {
+		return 0
+	}
+	anchors := slices.DeleteFunc(slices.Clone(run.passages), func(mark passage) bool { return mark.to == nil })
+	first, last := anchors[0], anchors[len(anchors)-1]
+	minDelay, maxDelay := fact.DistantFuture, int64(0)
+	for _, anchor := range anchors {
+		delay := s.measureDelay(anchor)
+		minDelay, maxDelay = min(minDelay, delay), max(maxDelay, delay)
+	}
+	if len(anchors) < minOrderedAnchorCount || run.showsReordering() {
+		// So few anchors may all have been delayed, and other packets by more.
+		minDelay, maxDelay = 0, 2*maxDelay
+	}
+	startIndex, endIndex := 0, len(anchors)-1
+	for exposure := s.measureDelay(first) - minDelay; exposure > maxPromptDelay && startIndex < endIndex && anchors[startIndex].from.time < first.from.time+exposure; {
+		startIndex++
+	}
+	for exposure := maxDelay - s.measureDelay(last); exposure > maxPromptDelay && startIndex < endIndex && anchors[endIndex].from.time > last.from.time-exposure; {
+		endIndex--
+	}
+	if !run.showsReordering() {
+		// A queue delays packets in order. Had an end been overtaken by more than its neighbour, the two would have changed places.
+		startIndex, endIndex = min(startIndex, 1), max(endIndex, len(anchors)-2)
+		return run.deficit - computeDeficit(anchors[min(startIndex, endIndex)], anchors[endIndex])
+	}
+	return subtractCounts(anchors[startIndex].from.flowCount, first.from.flowCount) + subtractCounts(last.from.flowCount, anchors[endIndex].from.flowCount)
+}
+
+// measureDelay returns the time that anchor provably took between its two counters.
+func (s *summarizer) measureDelay(anchor passage) int64 {
+	if anchor.from.epochIndex == anchor.to.epochIndex {
+		return anchor.to.time - anchor.from.time
+	}
+	return max(0, s.getClock(anchor.to).Earliest(anchor.to.time)-s.getClock(anchor.from).Latest(anchor.from.time))
+}
+
+// countLost returns how many packets of the deficit of run cannot be late ones: they have been missing at every anchor
+// for as long as a packet can be under way. Few anchors show that only of many packets.
+func (s *summarizer) countLost(run *anchoredRun, scope pb.CountScope) int64 {
+	if run.deficit <= 0 {
+		return 0
+	}
+	longestDelay := s.measureLongestDelay(run)
+	if scope != pb.CountScope_link_scope && s.mayHoldPackets(run, scope, longestDelay+maxOrderedDelay) {
+		return 0
+	}
+	deficit, startTime := run.deficit, run.getLastAnchor().from.time-s.evidence.GetTransitBound()-longestDelay
+	for _, anchor := range slices.Backward(run.passages[:run.lastIndex]) {
+		if anchor.to == nil {
+			continue
+		}
+		if deficit = min(deficit, computeDeficit(run.passages[0], anchor)); anchor.from.time <= startTime {
+			break
+		}
+	}
+	lostCount := deficit - 2*run.noise - s.countOvertaken(run)
+	if lostCount < 0 || (run.anchorCount < minAnchorCount && lostCount < minDeviationCount*minDeviationCount) {
+		return 0
+	}
+	return lostCount
+}
+
+// mayHoldPackets reports whether the hop of run, or any of its path, has no watermark since its last anchor, or took
+// longer than maxDrainDuration to issue one. No bound applies to the time for which it holds packets.
+func (s *summarizer) mayHoldPackets(run *anchoredRun, scope pb.CountScope, maxDrainDuration int64) bool {
+	last := run.getLastAnchor()
+	return slices.ContainsFunc(s.packets[last.packetID], func(held record) bool {
+		if (scope != pb.CountScope_path_scope && held.epochIndex != last.from.epochIndex) || s.log.traits[held.eventIndex].getKind() != pb.EventKind_arrive || held.counterNumber == 0 {
+			return false
+		}
+		readings := s.log.counters.get(held.counterNumber).readings
+		index := slices.IndexFunc(readings, func(value reading) bool { return value.time >= held.time })
+		return index < 0 || readings[index].readTime-readings[index].time > maxDrainDuration
+	})
+}
