@@ -24,15 +24,15 @@ func TestVerifyRejectsWhatTheEvidenceDoesNotSupport(t *testing.T) {
 		change        func(*pb.Verdict, *pb.Evidence)
 		expectedError error
 	}{
-		"another hop":      {func(v *pb.Verdict, _ *pb.Evidence) { v.Directions[0].LossSites[0].SwitchId = "c" }, verdict.ErrUnsupported},
-		"another count":    {func(v *pb.Verdict, _ *pb.Evidence) { v.Directions[0].DeliveredCount++ }, verdict.ErrUnsupported},
-		"no watermark":     {func(_ *pb.Verdict, e *pb.Evidence) { e.Epochs[1].Watermark = nil }, verdict.ErrUnsupported},
-		"not confirmed":    {func(_ *pb.Verdict, e *pb.Evidence) { e.Epochs[1].Confirmed = false }, verdict.ErrUnsupported},
-		"no clock samples": {func(_ *pb.Verdict, e *pb.Evidence) { e.Epochs[1].ClockSamples = nil }, verdict.ErrUnsupported},
-		"newer format":     {func(_ *pb.Verdict, e *pb.Evidence) { e.FormatVersion++ }, verdict.ErrMalformedEvidence},
-		"over the cap":     {func(_ *pb.Verdict, e *pb.Evidence) { e.PacketCap = 99 }, verdict.ErrMalformedEvidence},
-		"repeated step group":   {func(_ *pb.Verdict, e *pb.Evidence) { e.Trails = append(e.Trails, e.Trails[1]) }, verdict.ErrMalformedEvidence},
-		"unknown event":    {func(_ *pb.Verdict, e *pb.Evidence) { e.Trails[0].Steps[0].EventIndex = 99 }, verdict.ErrMalformedEvidence},
+		"another hop":         {func(v *pb.Verdict, _ *pb.Evidence) { v.Directions[0].LossSites[0].SwitchId = "c" }, verdict.ErrUnsupported},
+		"another count":       {func(v *pb.Verdict, _ *pb.Evidence) { v.Directions[0].DeliveredCount++ }, verdict.ErrUnsupported},
+		"no watermark":        {func(_ *pb.Verdict, e *pb.Evidence) { e.Epochs[1].Watermark = nil }, verdict.ErrUnsupported},
+		"not confirmed":       {func(_ *pb.Verdict, e *pb.Evidence) { e.Epochs[1].Confirmed = false }, verdict.ErrUnsupported},
+		"no clock samples":    {func(_ *pb.Verdict, e *pb.Evidence) { e.Epochs[1].ClockSamples = nil }, verdict.ErrUnsupported},
+		"newer format":        {func(_ *pb.Verdict, e *pb.Evidence) { e.FormatVersion++ }, verdict.ErrMalformedEvidence},
+		"over the cap":        {func(_ *pb.Verdict, e *pb.Evidence) { e.PacketCap = 99 }, verdict.ErrMalformedEvidence},
+		"repeated step group": {func(_ *pb.Verdict, e *pb.Evidence) { e.Trails = append(e.Trails, e.Trails[1]) }, verdict.ErrMalformedEvidence},
+		"unknown event":       {func(_ *pb.Verdict, e *pb.Evidence) { e.Trails[0].Steps[0].EventIndex = 99 }, verdict.ErrMalformedEvidence},
 	} {
 		s := newLinkLossScript()
 		stored := s.buildEvidence(t, s.reports)

@@ -52,18 +52,18 @@ func TestAHeldVerdictIsJudgedAtItsDeadline(t *testing.T) {
 
 func TestAFullSampleIsIncompleteOnlyWithAPause(t *testing.T) {
 	// The last packet is marked delaySeconds late.
-	delayLastMark := func(delaySeconds float64, unmarkedCount uint32) func(*fixture) {
+	delayLastMark := func(delaySeconds, flowSecond float64) func(*fixture) {
 		return func(f *fixture) {
 			f.makeInconclusive(pb.InconclusiveReason_sample_incomplete, "a")
 			f.hops["a"].Events[2*(packetCount-1)].Time += at(delaySeconds)
 			f.Ledger.Flows = nil
-			f.addFlow(1, 3, unmarkedCount, ledger.Delivered, pathSwitchIDs...)
+			f.addFlow(1, flowSecond, 10, ledger.Delivered, pathSwitchIDs...)
 		}
 	}
 	runGateCases(t, WrongVerdict, []gateCase{
-		{"a pause in which packets flowed", delivered, delayLastMark(1, 10), ""},
-		{"a gap in the flow", delivered, delayLastMark(1, 1), "is untrue"},
-		{"a late mark", delivered, delayLastMark(0.2, 10), "is untrue"},
+		{"a pause in which packets flowed", delivered, delayLastMark(1, 3.25), ""},
+		{"a gap between two bursts", delivered, delayLastMark(1, 2.75), "is untrue"},
+		{"a late mark", delivered, delayLastMark(0.2, 2.75), "is untrue"},
 	})
 }
 

@@ -96,8 +96,13 @@ func (c *traceCheck) hadMarkingPause(reply bool) bool {
 	slices.Sort(markTimes)
 	for index := 1; index < len(markTimes); index++ {
 		gap := history.Span{Start: markTimes[index-1], End: markTimes[index]}
-		if gap.End.Sub(gap.Start).Seconds()*c.limits.MarksPerSecond >= pauseIntervalCount && (!c.isFlowCounted() ||
-			c.index.ListFlowCounts(c.trace, reply).Sum(history.CoverPeriods(gap.Start, gap.End), ledger.Entered, "", "") > 2) {
+		duration, counted, markCount := gap.End.Sub(gap.Start), gap, 0
+		if duration < 2*vswitch.CountPeriod {
+			// No period of the ledger need lie inside the gap.
+			counted, markCount = history.CoverPeriods(gap.Start, gap.End), 2
+		}
+		if duration.Seconds()*c.limits.MarksPerSecond >= pauseIntervalCount &&
+			(!c.isFlowCounted() || c.index.ListFlowCounts(c.trace, reply).Sum(counted, ledger.Entered, "", "") > markCount) {
 			return true
 		}
 	}
