@@ -55,7 +55,7 @@ func (a *Agent) watchForStalls(s *sampler, now time.Duration) {
 	m := &a.stalls
 	a.updateStalls(now)
 	s.stallCursor = m.latest
-	if m.openSamplerCount++; m.timer == nil && !m.isDraining {
+	if m.openSamplerCount++; m.timer == nil {
 		a.scheduleStallCheck(now)
 	}
 }

@@ -125,3 +125,18 @@ func TestIdleSamplersShareTheirDrains(t *testing.T) {
 		t.Errorf("%d drains while packets flow, expected 0", f.drainCount-20)
 	}
 }
+
+func TestStallsAreWatchedAfterASamplerOpensDuringADrain(t *testing.T) {
+	f := newStallFixture(t)
+	f.resumeTime = 900 * millisecond
+	f.advanceTo(600 * millisecond)
+	stopped := makeSampler(testPacket.Flow, 1)
+	stopped.Stop = true
+	f.subscribe(testTag, stopped)
+	f.startSampler(testTag+1, testPacket.Flow, 1, 300)
+	f.stallBetween(5*time.Second, 9*time.Second)
+	f.subscribe(testTag + 1)
+	if stalls := f.status.GetSamplers()[0].GetStalls(); len(stalls) != 1 || stalls[0].GetEnd() != int64(9*time.Second) {
+		t.Errorf("stalls = %v, expected one until 9s", stalls)
+	}
+}

@@ -68,3 +68,27 @@ but the proposal outlived it and went out with the next. `TestRegrantedReplyOpen
 | A gateway need not report a stall after its sampler has ended, if another marked later. | It no longer watched. | The same for the last sampler |
 | A receive queue that holds packets for 1 s is a stall. The wording is now "no packets of the flow". | The agent cannot tell it from a stalled queue of the VM, and must report that. | A queue of 0.5 s |
 | Stricter: "no replies were seen" is checked under wildcards too. | | |
+
+## The second campaign
+
+10.6 million traces in 2,216,734 schedules of all four series, with the changes above and the new arithmetic of counts: 304 schedules failed, where 1,808 of 2.08 million had. 206 concern counts, and 25 provisional packets.
+
+| finding | schedules | root cause | change |
+|---|---|---|---|
+| "No replies were seen" | 29 | The stricter check of wildcards found these. A delivery at one backend stood for the origin at another, and any time between a group's first and last delivery stood for a packet. | Each origin needs a delivery at its own port, at a known time while it was open. |
+| `no_loss` | 15 | Marks that only a stalled next hop dated made the period too short. A flow that ended in a pause let the idle window count as marking. Search packets, and the mean interval of another epoch, counted as marking time. Replies of a wildcard whose requests were unproven had no origin. | The premise takes the earliest possible start, leaves the idle time out, and estimates each epoch by itself. Unproven requests count as unwatched replies. |
+| A stall that is not disclosed | 10 | **A bug in the agent:** a sampler that opened during a drain, after the last one had closed, started no timer, and no stall was ever noticed again. Stalls in an epoch that ended before its watermark are unknown. | The timer starts. The evidence has the longest gap between marks that no watermark covers. |
+| A healthy link named | 1, in a local run | A standby stopped being a hint when it became an origin of replies, and its records were late. | An origin of replies that no packet was sent to is a standby. |
+| `sample_incomplete`, `records_incomplete`, others | 19 | Mostly the checker; see below. | |
+
+Wrong guess: two false `no_loss` lay just beyond the bound, so I raised the margin from 10 to 100. That cost 0.3 points of the conclusive share and fixed only one. Both were errors in the marking time
+(n marks span n - 1 intervals), and the margin is 10 again.
+
+A review found two of the new allowances wider than their reasons. The close time now moves to the deadline only if the evidence says so and the fault spans the deadline, and a pause needs packets strictly inside the gap.
+
+| check | why the verdict was true |
+|---|---|
+| `sample_incomplete` is true of a gateway whose sampler never ran. | The flows that enter there are not in the sample, whatever the others marked. |
+| A route that ended before the submission has no first hop, and a switch without an origin of replies is no first hop of theirs. | Their stalls do not concern the direction. |
+| The counts are due after the first reading that was handed over, and with the late-arrival margin after a reroute or a long delay. | No collector can have them sooner. |
+| The delivered marks are part of the flow. | The check took a flow whose one mark arrived to have lost 10 of 10. |

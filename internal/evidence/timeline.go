@@ -18,6 +18,7 @@ const (
 
 // addMarkPeriods dates the packets of each direction by their first records on a known clock.
 func (s *summarizer) addMarkPeriods() {
+	s.addUnreportedMarkGaps()
 	offsets := make([]int64, len(s.log.epochs))
 	for index, epoch := range s.log.epochs {
 		offsets[index] = epoch.clock.Estimate(epoch.facts.GetFirstRecordTime()) - epoch.facts.GetFirstRecordTime()
@@ -60,6 +61,27 @@ func (s *summarizer) addMarkPeriods() {
 		if period := periods[change.packetID]; period != nil {
 			period.EnteredCount, period.MissingCount = period.EnteredCount+uint64(change.enteredCount), period.MissingCount+uint64(change.missingCount)
 		}
+	}
+}
+
+// addUnreportedMarkGaps measures the gaps in which a first hop may have stalled without reporting it.
+func (s *summarizer) addUnreportedMarkGaps() {
+	gaps := make([]int64, len(s.evidence.GetOrigins()))
+	previous := make([]*record, len(gaps))
+	for packetID, grant := range s.listPackets {
+		first, index := &s.packets[packetID][0], grant.GetOriginIndex()
+		if fact.IsPathSearch(grant) {
+			continue
+		}
+		watermark := s.log.epochs[first.epochIndex].Watermark()
+		isReported := s.log.traits[first.eventIndex].getHopIndex() == 0 && watermark != nil && first.time <= watermark.GetTime()
+		if earlier := previous[index]; earlier != nil && earlier.epochIndex == first.epochIndex && !isReported {
+			gaps[index] = max(gaps[index], first.time-earlier.time)
+		}
+		previous[index] = first
+	}
+	if slices.Max(gaps) > 0 {
+		s.evidence.UnreportedMarkGaps = gaps
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 // MaxStallDuration is the time in all for which a stalled hop only delays packets, unless its NIC discards some.
 const MaxStallDuration = int64(5 * time.Second)
 
-// MinStallDuration is the shortest stall that an agent reports.
-const MinStallDuration = int64(time.Second)
+// A gap of minDisclosedStall between two marks may be a stall that a verdict must disclose.
+const minDisclosedStall = int64(1900 * time.Millisecond)
 
 // IsClosed reports whether a sampler in state never marks again in its epoch.
 func IsClosed(state pb.SamplerState) bool { return state >= pb.SamplerState_sampler_cap_reached }
@@ -57,6 +57,8 @@ type Sampling struct {
 	HasFinalWatermark bool
 	// Open is from the first time at which a sampler saw the port's packets until the last. Unknown ends are distant.
 	Open Interval
+	// OpenBy is set instead with an agent of protocol 1. It is a time by which a sampler had opened.
+	OpenBy *Time
 }
 
 // GetSampling returns what the origin with originIndex did.
@@ -90,6 +92,10 @@ func (s *Set) GetSampling(originIndex int) Sampling {
 		sampling.ReportedMarkCount += sampler.GetMarkedCount()
 		sampling.DisplacedCount += sampler.GetDisplacedCount()
 		sampling.CompetingTraceCount = max(sampling.CompetingTraceCount, sampler.GetCompetingTraceCount())
+		if reported := FindSampler(epoch.GetWatermark().GetSamplers(), originIndex); reported.GetWindowUsed() > 0 && reported.OpenTime == nil {
+			// Protocol 1 reports no times, but its window ran before the watermark.
+			sampling.OpenBy = new(epoch.NewTime(epoch.Watermark.GetTime() - reported.GetWindowUsed()))
+		}
 		if start := epoch.NewTime(sampler.GetOpenTime()); sampler.OpenTime != nil && (sampling.Open.Start == Always.Start || start.Precedes(sampling.Open.Start)) {
 			sampling.Open.Start = start
 		}
@@ -142,14 +148,21 @@ func (s *Set) CheckSampling(sampling *Sampling) Result {
 	return h.Fail(nil)
 }
 
-// CheckSamplerReported checks that the switch has reported the end of the origin's sampler.
-func (s *Set) CheckSamplerReported(sampling *Sampling) Result {
+// checkStallsReported checks that the switch has reported on each gap between the origin's marks that is long enough for a stall.
+func (s *Set) checkStallsReported(sampling *Sampling) Result {
+	index, gaps := slices.Index(s.Evidence.Origins, sampling.Origin), s.Evidence.GetUnreportedMarkGaps()
+	if index >= len(gaps) || gaps[index] < minDisclosedStall {
+		return Result{}
+	}
+	for _, epoch := range sampling.Hop.Epochs {
+		if epoch.HasEnded() && !IsClosed(FindSampler(epoch.GetWatermark().GetSamplers(), index).GetState()) {
+			return s.explainEnd(epoch)
+		}
+	}
 	if IsClosed(sampling.Final.GetState()) {
 		return Result{}
 	}
-	result := sampling.Hop.await(DistantPast)
-	result.Cause = cmp.Or(result.Cause, sampling.Hop.FindCause(Always, Restarted))
-	return result
+	return sampling.Hop.await(DistantPast)
 }
 
 // CheckUninterrupted checks that no outage or restart has left packets out of the matched count of the origin.
@@ -168,6 +181,9 @@ func (s *Set) CheckUninterrupted(sampling *Sampling) Result {
 	}
 	if restart := h.FindCause(Always, Restarted); restart != nil && len(h.Epochs) == 1 {
 		return h.Fail(restart)
+	}
+	if current := h.FindCurrentEpoch(); sampling.Final != nil && (current == nil || !current.Clock.IsKnown()) {
+		return h.Fail(clockUncertain)
 	}
 	// The reports of an earlier agent, which may have matched packets, may all have been lost.
 	if current := h.FindCurrentEpoch(); sampling.GetDirection() == pb.Direction_forward && len(h.Epochs) == 1 && current != nil && !s.IsReleasedFormat() &&
@@ -192,5 +208,5 @@ func (s *Set) CheckNotStalled(sampling *Sampling) Result {
 	if totalDuration >= MaxStallDuration || hasDiscarded {
 		return sampling.Hop.Fail(longest)
 	}
-	return Result{}
+	return s.checkStallsReported(sampling)
 }

@@ -67,8 +67,8 @@ func Analyze(evidence *pb.Evidence) *Analysis {
 			a.Samples = append(a.Samples, sample)
 			added := &a.Samples[len(a.Samples)-1]
 			if !a.IsRestored() {
-				a.replaceProvisionalPackets(added)
 				a.startSampleAtArming(added)
+				a.replaceProvisionalPackets(added)
 			}
 			a.concludeDirection(added)
 		}

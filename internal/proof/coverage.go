@@ -1,7 +1,6 @@
 package proof
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -35,9 +34,14 @@ var sampleRepresentative = premise[directionQuestion]{"SampleRepresentative", pb
 	if q.IsReleasedFormat() {
 		return fact.Result{State: fact.NotRecorded}
 	}
-	sampleCount, pauses := q.sample.CountPackets(pb.Fate_delivered), q.measurePauses(q.sample)
-	if q.Evidence.GetProbe() || q.SumCounts(q.sample).GetCoverage() == pb.CountCoverage_counts_complete ||
-		mayBeMissed(min(pauses.getShare(), q.boundLossShare(q.sample)), sampleCount) {
+	if q.Evidence.GetProbe() || q.SumCounts(q.sample).GetCoverage() == pb.CountCoverage_counts_complete {
+		return fact.Result{}
+	}
+	sampleCount, pausedShare := q.sample.CountPackets(pb.Fate_delivered), q.estimatePausedShare(q.sample)
+	if mayBeMissed(min(pausedShare, q.boundLossShare(q.sample)), sampleCount) {
+		if !mayBeMissed(q.estimateUnwatchedShare(q.sample), sampleCount) {
+			return q.sample.findMarker().Hop.Fail(nil)
+		}
 		return fact.Result{}
 	}
 	if cause := q.findPauseCause(q.sample); cause != nil {
@@ -46,7 +50,7 @@ var sampleRepresentative = premise[directionQuestion]{"SampleRepresentative", pb
 	hop := q.sample.findMarker().Hop
 	return hop.Fail(&fact.Fact{
 		Kind: fact.MarkingPaused, SwitchID: hop.GetSwitchId(), Valid: fact.Always,
-		Detail: fmt.Sprintf("no packet could be marked for %.0f%% of its period, and the flow counts do not cover that", 100*pauses.getShare()),
+		Detail: fmt.Sprintf("no packet could be marked for %.0f%% of its period, and the flow counts do not cover that", 100*pausedShare),
 	})
 }}
 
@@ -119,15 +123,8 @@ func (a *Analysis) hasPassedUnarmedHop(group *Group) bool {
 	})
 }
 
-// pauses is how much of the period of a sample its marks do not stand for.
-type pauses struct{ pausedDuration, periodDuration int64 }
-
-func (p pauses) getShare() float64 {
-	return float64(p.pausedDuration) / float64(max(1, p.periodDuration))
-}
-
-func (a *Analysis) measurePauses(sample *Sample) pauses {
-	duration := a.estimateCoveredDuration(sample)
+// estimatePausedShare returns the share of the flow that passed while no packet of sample could be marked.
+func (a *Analysis) estimatePausedShare(sample *Sample) float64 {
 	var markingDuration int64
 	for index := range sample.Origins {
 		// The connections of a wildcard are sampled at the same time, and the origins of one connection in turn.
@@ -137,26 +134,49 @@ func (a *Analysis) measurePauses(sample *Sample) pauses {
 			markingDuration += own
 		}
 	}
-	return pauses{max(0, duration-markingDuration), duration}
+	pausedDuration := max(0, a.estimateCoveredDuration(sample)-markingDuration)
+	// The flow may have ended in a pause, and the window then ran on without packets.
+	busyDuration := min(markingDuration, a.findMarkedInterval(sample).EstimateDuration()+a.getRateInterval())
+	return float64(pausedDuration) / float64(max(1, pausedDuration+busyDuration))
+}
+
+// estimateUnwatchedShare returns the share of a wildcard's replies whose origin may be unknown, because no delivery of
+// their requests was reported.
+func (a *Analysis) estimateUnwatchedShare(sample *Sample) float64 {
+	if sample.Direction == pb.Direction_forward || !a.hasWildcard() {
+		return 0
+	}
+	unprovenCount := a.Samples[0].CountPackets(pb.Fate_unproven)
+	return float64(unprovenCount) / float64(max(1, unprovenCount+a.Samples[0].CountPackets(pb.Fate_delivered)))
+}
+
+func (a *Analysis) getRateInterval() int64 {
+	return int64(float64(time.Second) / a.Evidence.GetMarksPerSecond())
 }
 
 // estimateMarkingDuration returns for how long origin could mark while it made its part of sample. A sampler's window
 // runs only then, and the reports of an ended epoch or an unreachable switch may cover only its first marks.
-func (a *Analysis) estimateMarkingDuration(sample *Sample, origin *fact.Sampling) int64 {
-	markCount, marked := 0, fact.Always
-	for _, group := range sample.Groups {
-		if group.State == pb.Fate_delivered && a.Evidence.Origins[group.OriginIndex] == origin.Origin {
-			markCount, marked = markCount+group.Count, marked.Extend(a.FindMarkInterval(group.Steps))
+func (a *Analysis) estimateMarkingDuration(sample *Sample, origin *fact.Sampling) (duration int64) {
+	meanInterval := max(a.getRateInterval(), origin.WindowUsed/int64(max(1, origin.ReportedMarkCount)))
+	for _, epoch := range origin.Hop.Epochs {
+		markCount, marked := 0, fact.Always
+		for _, group := range sample.Groups {
+			if grant := fact.FindGrant(a.Evidence.GetGrants(), group.PacketIDs.First()); group.State == pb.Fate_delivered &&
+				a.Evidence.Origins[group.OriginIndex] == origin.Origin && grant.GetEpoch() == epoch.GetEpoch() && !fact.IsPathSearch(grant) {
+				markCount, marked = markCount+group.Count, marked.Extend(a.FindMarkInterval(group.Steps))
+			}
 		}
-	}
-	rateInterval := int64(float64(time.Second) / a.Evidence.GetMarksPerSecond())
-	duration := int64(markCount) * rateInterval
-	if origin.ReportedMarkCount > 0 {
-		duration = max(duration, int64(float64(origin.WindowUsed)*float64(markCount)/float64(origin.ReportedMarkCount)))
-	}
-	if sample.Direction == pb.Direction_reply && a.hasChangedReplies() {
-		// The window of an origin runs on after the replies have left it.
-		return min(duration, marked.EstimateDuration()+rateInterval)
+		own := int64(markCount) * meanInterval
+		switch {
+		case markCount == 0:
+		case epoch.HasEnded() || (sample.Direction == pb.Direction_reply && a.hasChangedReplies()):
+			// The mean is that of another epoch, or of a window that ran on after the replies had left their origin.
+			own = min(own, max(int64(markCount)*a.getRateInterval(), marked.EstimateDuration()))
+		case origin.Final.GetState() == pb.SamplerState_sampler_cap_reached:
+			// The wait for the first mark lies before the period.
+			own -= meanInterval
+		}
+		duration += own
 	}
 	return duration
 }
@@ -198,10 +218,10 @@ func (a *Analysis) findPauseCause(sample *Sample) *fact.Fact {
 			}
 		}
 	}
-	// Without the reports of its sampler, a flow that is slower than the rate limit seems to have paused.
+	// Without the reports and records of its origin, a flow that is slower than the rate limit seems to have paused.
 	for _, origin := range sample.Origins {
-		if origin.ReportedMarkCount == 0 && slices.Contains(endHops, origin.Hop) {
-			if cause := origin.Hop.FindCause(fact.Always, fact.Restarted, fact.Unreachable); cause != nil {
+		if (origin.ReportedMarkCount == 0 || !origin.HasFinalWatermark || origin.Hop.FindCause(fact.Always, fact.Overflowed) != nil) && slices.Contains(endHops, origin.Hop) {
+			if cause := origin.Hop.FindCause(fact.Always, fact.Restarted, fact.Unreachable, fact.Overflowed); cause != nil {
 				return cause
 			}
 		}
@@ -230,15 +250,19 @@ func (a *Analysis) boundLossShare(sample *Sample) float64 {
 func (a *Analysis) estimatePacketCount(sample *Sample) (packetCount float64) {
 	duration := a.estimateCoveredDuration(sample)
 	for _, origin := range sample.Origins {
-		// The origins of a wildcard's replies open one by one.
-		packetCount += origin.PacketRate * float64(min(duration, cmp.Or(origin.Open.EstimateDuration(), duration)))
+		if openDuration := origin.Open.EstimateDuration(); len(origin.Hop.Epochs) == 1 && openDuration > 0 {
+			// The origins of a wildcard's replies open one by one.
+			packetCount += origin.PacketRate * float64(min(duration, openDuration))
+		} else {
+			packetCount += origin.PacketRate * float64(duration)
+		}
 	}
 	return packetCount
 }
 
 // estimateCoveredDuration returns the period of sample without the restarts of its first and last hops, which the verdict discloses.
 func (a *Analysis) estimateCoveredDuration(sample *Sample) int64 {
-	period := a.FindSampleInterval(sample)
+	period := a.findLongestInterval(sample)
 	return period.EstimateDuration() - period.EstimateOverlap(a.listEndRestarts(sample))
 }
 

@@ -91,15 +91,7 @@ func HasWildcard(selector *pb.Flow) bool {
 }
 
 var originsNotStalled = premise[directionQuestion]{"OriginsNotStalled", pb.InconclusiveReason_records_incomplete, func(q *directionQuestion) fact.Result {
-	return q.checkOrigins(func(origin *fact.Sampling) fact.Result {
-		result := q.CheckNotStalled(origin)
-		// An origin that has not reported the end of its sampler may have stalled since, if its marks leave time for that.
-		if result.State == fact.Holds && origin.HasOpened() && !fact.IsClosed(origin.Final.GetState()) && !q.IsReleasedFormat() &&
-			q.measurePauses(q.sample).pausedDuration >= fact.MinStallDuration {
-			return q.CheckSamplerReported(origin)
-		}
-		return result
-	})
+	return q.checkOrigins(q.CheckNotStalled)
 }}
 
 var sampleNotEmpty = premise[directionQuestion]{"SampleNotEmpty", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
@@ -167,20 +159,30 @@ var windowWatched = premise[directionQuestion]{"WindowWatched", pb.InconclusiveR
 	})
 }}
 
-// The first hop of the replies opens only after a delivery, so it has missed the reply to that packet.
+// The first hop of the replies opens only after a delivery, so it has missed the reply to that packet. Each must
+// have watched while another was delivered at its port.
 var requestsAnswerable = premise[directionQuestion]{"RequestsAnswerable", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
-	if q.sample.Direction == pb.Direction_forward {
+	if q.sample.Direction == pb.Direction_forward || q.IsReleasedFormat() {
 		return fact.Result{}
 	}
-	for _, group := range q.Samples[0].Groups {
-		if group.State == pb.Fate_delivered && slices.ContainsFunc(q.sample.Origins, func(origin fact.Sampling) bool {
-			delivered := q.GetInterval(group.Steps[len(group.Steps)-1])
-			return (origin.Open.Start == fact.Always.Start || origin.Open.Start.Precedes(delivered.End)) && origin.Open.MayOverlap(delivered)
-		}) {
-			return fact.Result{}
+	return q.checkOrigins(func(origin *fact.Sampling) fact.Result {
+		watched := origin.Open
+		if origin.OpenBy != nil {
+			watched.Start = *origin.OpenBy
 		}
-	}
-	return q.sample.Origins[0].Hop.Fail(nil)
+		for _, group := range q.Samples[0].Groups {
+			if group.State != pb.Fate_delivered {
+				continue
+			}
+			last := group.Steps[len(group.Steps)-1]
+			// Only the first and the last time of a step are known to be those of packets.
+			if delivered := q.GetInterval(last); q.GetEpoch(last).Hop == origin.Hop && q.GetEvent(last).GetPeer() == origin.GetPort() &&
+				(watched.Contains(fact.Interval{Start: delivered.Start, End: delivered.Start}) || watched.Contains(fact.Interval{Start: delivered.End, End: delivered.End})) {
+				return fact.Result{}
+			}
+		}
+		return origin.Hop.Fail(nil)
+	})
 }}
 
 // Behind a source NAT, an origin watches the replies of only one connection of a wildcard.

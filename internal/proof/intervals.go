@@ -47,7 +47,9 @@ func (a *Analysis) FindSampleInterval(sample *Sample) fact.Interval {
 	}
 	// A mark that only a later hop dates may have waited on its way.
 	if isClosed && open.End.Precedes(marked.End) {
-		marked.End = open.End
+		if marked.End = open.End; open.End.Precedes(marked.Start) {
+			marked.Start = open.End
+		}
 	}
 	if sample.Direction == pb.Direction_reply {
 		// Only a marked packet shows that the replies still have the tuple that their origin watches.
@@ -80,6 +82,33 @@ func (a *Analysis) findMarkedInterval(sample *Sample) fact.Interval {
 		return searched
 	}
 	return marked
+}
+
+// findLongestInterval is FindSampleInterval from the earliest time at which the sample may have begun. Marks that only a
+// later hop dates may have waited for any time, unless that hop logged them at the pace at which they were marked.
+func (a *Analysis) findLongestInterval(sample *Sample) fact.Interval {
+	period := a.FindSampleInterval(sample)
+	for _, group := range sample.Groups {
+		if group.State != pb.Fate_delivered {
+			continue
+		}
+		first, index := group.Steps[0], slices.IndexFunc(group.Steps, func(step *pb.Step) bool { return a.GetEpoch(step).Clock.IsKnown() })
+		isOwnRecord := a.GetEvent(first).GetHopIndex() == 0
+		if isOwnRecord && (index == 0 || index > 0 && first.GetTimeSpan() > 0 && group.Steps[index].GetTimeSpan() >= first.GetTimeSpan()/2) {
+			continue
+		}
+		start := fact.NewCollectorTime(a.Evidence.GetSubmitTime())
+		if origin := a.GetSampling(group.OriginIndex); len(origin.Hop.Epochs) == 1 && origin.Open.Start != fact.Always.Start {
+			start = origin.Open.Start
+		}
+		// Only the first group of an origin can begin the sample.
+		if !slices.ContainsFunc(sample.Groups, func(other Group) bool {
+			return other.State == pb.Fate_delivered && other.OriginIndex == group.OriginIndex && other.PacketIDs.First() < group.PacketIDs.First()
+		}) {
+			period = period.Extend(fact.Interval{Start: start, End: start})
+		}
+	}
+	return period
 }
 
 // findRequestInterval returns when forward packets were delivered at the first hops of replies.

@@ -48,7 +48,7 @@ func newCoveredPeriod(analysis *proof.Analysis, interval fact.Interval) *pb.Peri
 	start, _ := interval.Start.Estimate()
 	end, _ := interval.End.Estimate()
 	coveredStart, coveredEnd := max(start, interval.Start.Latest()-periodTolerance), min(max(start, end), interval.End.Earliest()+periodTolerance)
-	if coveredStart > coveredEnd+periodTolerance || newPeriod(analysis, interval) == nil {
+	if coveredStart > coveredEnd+3*periodTolerance || newPeriod(analysis, interval) == nil {
 		return nil
 	}
 	return newPeriod(analysis, fact.Interval{Start: fact.NewCollectorTime(coveredStart), End: fact.NewCollectorTime(coveredEnd)})
@@ -77,7 +77,7 @@ func addInterruptions(analysis *proof.Analysis, result *pb.DirectionResult, samp
 	isBridged := result.GetFlowCounts().GetCoverage() == pb.CountCoverage_counts_complete
 	var listed, middleRestarts []*fact.Fact
 	for _, origin := range sample.Origins {
-		listed = append(listed, slices.Collect(origin.Hop.ListFacts(fact.Stalled))...)
+		listed = slices.Concat(listed, slices.Collect(origin.Hop.ListFacts(fact.Stalled)), slices.Collect(origin.Hop.ListFacts(fact.Restarted)))
 	}
 	for _, node := range result.GetNodes() {
 		hop := analysis.GetHop(node.GetSwitchId())

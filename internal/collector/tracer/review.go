@@ -197,7 +197,9 @@ func (t *Tracer) awaitSilentLinks(analysis *proof.Analysis) {
 	}
 	for _, receiverID := range silentIDs {
 		dueTime := firstTimes[receiverID] + t.getTransitBound() + timing.silentLinkTimeout
-		if s := t.openSession(receiverID); s.state == pb.ArmState_armed && !s.hasWatermark(dueTime) {
+		if s := t.openSession(receiverID); s.state == pb.ArmState_armed && !s.hasWatermark(dueTime) &&
+			// The premises must not wait for a watermark that may come too late for the verdict.
+			(dueTime < t.computeDueTime()-timing.answerTimeout || !t.review.isPending(receiverID)) {
 			t.review.addPending(&proof.Missing{Result: fact.Result{SwitchID: receiverID, DueTime: int64(dueTime)}}, true)
 		}
 	}

@@ -98,6 +98,8 @@ func (c *traceCheck) measureFlowLoss(reply bool, spans []history.Span) (lostCoun
 // checkFlowHadNoLoss checks a claim of no_loss in span against all packets of the flow in direction.
 func (c *traceCheck) checkFlowHadNoLoss(direction *pb.DirectionResult, span history.Span) error {
 	lostCount, enteredCount := c.measureFlowLoss(isReply(direction), c.listCoveredSpans(direction, span))
+	// The delivered sample is part of the flow, even if it was marked just outside span.
+	enteredCount = max(enteredCount, lostCount+int(direction.GetDeliveredCount()))
 	lostShare := float64(lostCount) / float64(max(1, enteredCount))
 	if !c.isFlowCounted() || lostCount < minLossCount || lostShare < maxCleanLossShare {
 		return nil

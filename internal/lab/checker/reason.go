@@ -59,14 +59,16 @@ func (c *traceCheck) checkUncertainties(direction *pb.DirectionResult) error {
 	return nil
 }
 
-// getCloseTime returns the earliest time at which the evidence may have been closed. That is at the deadline at the latest
-// if a fault of the store, or of a collector's connection to it, can have held up the verdict.
+// getCloseTime returns the earliest time at which the evidence may have been closed. That is at the deadline if the evidence
+// says so, and a fault of the store or of a collector's connection to it can have held the verdict up since.
 func (c *traceCheck) getCloseTime() ledger.Time {
-	closeTime := c.readableTime.Add(-commitAllowance)
-	if !c.hasControlFault {
+	closeTime, deadline, evidence := c.readableTime.Add(-commitAllowance), c.submitTime.Add(c.limits.Deadline), c.trace.Final.GetEvidence()
+	if time.Duration(evidence.GetCloseTime()-evidence.GetSubmitTime()) > c.limits.Deadline || !slices.ContainsFunc(c.index.ControlFaults, func(fault *history.NodeFault) bool {
+		return fault.Effect != history.ControllerFault && fault.Start < deadline && convertEnd(fault.End) >= closeTime
+	}) || evidence.GetCloseTime() == 0 {
 		return closeTime
 	}
-	return min(closeTime, c.submitTime.Add(c.limits.Deadline-commitMargin))
+	return min(closeTime, deadline.Add(-commitMargin))
 }
 
 // blamesOutageOnSwitch reports whether reason accuses hop of lacking evidence when nothing was wrong with it, and a
@@ -149,7 +151,8 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 	case pb.InconclusiveReason_nic_not_found:
 		return c.trace.StaleInventory || c.hasSwitchFault(hop.SwitchID, c.readableTime, history.Migration)
 	case pb.InconclusiveReason_sample_incomplete:
-		return c.countMarks(reply) < c.limits.PacketCap || c.hadMarkingPause(reply) || c.hadUnaccountedPackets(uncertainty, reply) ||
+		return c.countMarks(reply) < c.limits.PacketCap || c.hadMarkingPause(reply) || c.hasOriginWithoutSampler(hop, reply) ||
+			c.hadUnaccountedPackets(uncertainty, reply) ||
 			c.findDirection(reply).GetDiscoveryCount() > 0 && c.findDirection(reply).GetDeliveredCount() == 0
 	case pb.InconclusiveReason_clock_uncertain:
 		return c.hasControlFault || slices.ContainsFunc(c.trace.Final.GetEvidence().GetEpochs(), hasSlowClockSamples) || c.wasNotArmed(hop)
@@ -282,15 +285,23 @@ func (c *traceCheck) findDueWatermarkTime(hop *hopTruth) ledger.Time {
 }
 
 // findLastPacketDueTime returns when an unmarked packet that entered as the last sampler ended can be called missing.
-// It may take as long as any marked packet did. The late-arrival margin applies only if the flow lost or displaced any.
+// It may take as long as any marked packet did. The late-arrival margin applies only if the flow lost, displaced, rerouted or
+// delayed any. The counts end with the first reading that the sampler's switch handed over afterwards.
 func (c *traceCheck) findLastPacketDueTime() (dueTime ledger.Time) {
 	transitTime := c.run.TransitBound + c.measureLongestDelay()
-	if countMissingCopies(slices.Concat(c.index.ListFlowCounts(c.trace, false), c.index.ListFlowCounts(c.trace, true)), c.getCountSpan()) > 0 {
+	if countMissingCopies(slices.Concat(c.index.ListFlowCounts(c.trace, false), c.index.ListFlowCounts(c.trace, true)), c.getCountSpan()) > 0 ||
+		c.findPathChange() != never || c.measureLongestDelay() > c.run.TransitBound {
 		transitTime += lateArrivalMargin
 	}
 	for _, hop := range c.hops {
 		for _, span := range hop.listSampledSpans(c.readableTime) {
-			dueTime = max(dueTime, span.End.Add(transitTime))
+			readTime := span.End
+			for _, epoch := range hop.epochs {
+				if watermark := epoch.findPassedWatermark(span.End, 0, c.readableTime); watermark != nil {
+					readTime = max(readTime, watermark.WatermarkTime)
+				}
+			}
+			dueTime = max(dueTime, readTime.Add(transitTime))
 		}
 	}
 	return dueTime

@@ -17,6 +17,7 @@ import (
 func (f *fixture) holdVerdict(deadlineSecond float64) {
 	f.NodeFaults = append(f.NodeFaults, &history.NodeFault{Effect: history.StoreFault, Span: history.Span{Start: at(4), End: at(30)}})
 	f.trace.Calls[1].CallTime, f.trace.Calls[1].ReturnTime = at(30), at(30)
+	f.trace.Final.Evidence.CloseTime = int64(at(deadlineSecond - submitSecond))
 	f.trace.Request.Deadline = durationpb.New(at(deadlineSecond).Sub(at(submitSecond)))
 }
 
@@ -43,6 +44,10 @@ func TestAHeldVerdictIsJudgedAtItsDeadline(t *testing.T) {
 	}
 	runGateCases(t, WrongVerdict, []gateCase{
 		{"a watermark that was not due by the deadline", lostBeforeB, awaitWatermark(7, 29), ""},
+		{"evidence that was closed after a pause through the deadline", lostBeforeB, func(f *fixture) {
+			awaitWatermark(7, 29)(f)
+			f.trace.Final.Evidence.CloseTime = int64(at(28))
+		}, "is untrue"},
 		{"a watermark that was due and not asked for", lostBeforeB, awaitWatermark(20, 29), "is untrue"},
 		{"a watermark that was issued in time and delayed", lostBeforeB, awaitWatermark(20, 9), ""},
 		{"a sample rule that took 4 s", delivered, stopSampler(2), ""},

@@ -29,7 +29,7 @@ func (c *traceCheck) hadNoTraffic(reply bool) bool {
 	case slices.ContainsFunc(c.listFirstHopIDs(reply), func(switchID string) bool {
 		return slices.ContainsFunc(c.listWatchedSpans(c.getHop(switchID)), func(span history.Span) bool {
 			// A sampler from before the first mark is that of the forward direction.
-			return c.wasStalled(switchID, span) && (!reply || span.Start > c.firstMarkTime)
+			return c.wasStalled(switchID, span) && (!reply || span.Start > c.firstMarkTime && !c.samplesOnlyForward(switchID))
 		})
 	}):
 		return false
@@ -44,12 +44,18 @@ func (c *traceCheck) hadNoTraffic(reply bool) bool {
 	}
 }
 
+// samplesOnlyForward reports whether switchID is an origin of the trace, but none of replies.
+func (c *traceCheck) samplesOnlyForward(switchID string) bool {
+	origins := slices.DeleteFunc(slices.Clone(c.trace.Final.GetEvidence().GetOrigins()), func(origin *pb.Origin) bool { return origin.GetSwitchId() != switchID })
+	return len(origins) > 0 && !slices.ContainsFunc(origins, func(origin *pb.Origin) bool { return origin.GetDirection() == pb.Direction_reply })
+}
+
 // listFirstHopIDs returns the switches at which packets of the direction enter, or would enter.
 func (c *traceCheck) listFirstHopIDs(reply bool) []string {
 	var switchIDs []string
 	for _, path := range c.trace.Paths {
 		switch {
-		case path.Reply || len(path.SwitchIDs) == 0:
+		case path.Reply || len(path.SwitchIDs) == 0 || convertEnd(path.End) < c.submitTime:
 		case !reply:
 			switchIDs = append(switchIDs, path.SwitchIDs[0])
 		case !path.EndsInDrop:
@@ -196,9 +202,9 @@ func (c *traceCheck) wasStarved(switchID string) bool {
 
 // hadStandingQueue reports whether a fault let the receive queue of switchID hold packets for a second or more during the trace.
 func (c *traceCheck) hadStandingQueue(switchID string) bool {
-	return slices.ContainsFunc(slices.Concat(c.listNetworkFaults(switchID, false), c.listNetworkFaults(switchID, true)), func(fault *history.NetworkFault) bool {
+	return slices.ContainsFunc(c.index.NetworkFaults, func(fault *history.NetworkFault) bool {
 		limit := fault.Fault.QueueLimit
-		return fault.Fault.Kind == vswitch.FaultExhaustQueue && fault.Fault.Queue == pb.Queue_receive && fault.Overlaps(c.submitTime, c.readableTime) &&
+		return fault.SwitchID == switchID && fault.Fault.Kind == vswitch.FaultExhaustQueue && fault.Fault.Queue == pb.Queue_receive && fault.Overlaps(c.submitTime, c.readableTime) &&
 			float64(limit.Capacity) >= limit.PacketsPerSecond
 	})
 }

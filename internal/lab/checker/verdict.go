@@ -196,7 +196,8 @@ func (c *traceCheck) checkNoLoss(direction *pb.DirectionResult, accountedIDs pac
 		// A switch stops being a first hop when its VM moves away, and can notice a stall only while its sampler is live.
 		if slices.ContainsFunc(c.getHop(switchID).listSampledSpans(c.readableTime), func(sampled history.Span) bool {
 			end := min(span.End, c.getHop(switchID).findRestart(sampled.Start), c.findMigration(switchID))
-			if c.lastMarkTime > sampled.End { // Another gateway has marked for longer.
+			// The sample went on at another gateway, or with a later sampler.
+			if c.lastMarkTime > sampled.End || slices.ContainsFunc(c.getHop(switchID).listSampledSpans(c.readableTime), func(later history.Span) bool { return later.Start > sampled.End }) {
 				end = min(end, sampled.End)
 			}
 			return c.wasStalled(switchID, history.Span{Start: max(span.Start, sampled.Start), End: end})

@@ -292,9 +292,11 @@ type Evidence struct {
 	Window         int64   `protobuf:"varint,24,opt,name=window,proto3" json:"window,omitempty"`
 	MarksPerSecond float64 `protobuf:"fixed64,25,opt,name=marks_per_second,json=marksPerSecond,proto3" json:"marks_per_second,omitempty"`
 	// When this evidence was closed, on the collector's clock.
-	CloseTime     int64 `protobuf:"varint,26,opt,name=close_time,json=closeTime,proto3" json:"close_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CloseTime int64 `protobuf:"varint,26,opt,name=close_time,json=closeTime,proto3" json:"close_time,omitempty"`
+	// For each origin: the longest time between two consecutive marks of one epoch that no watermark of that epoch follows.
+	UnreportedMarkGaps []int64 `protobuf:"varint,27,rep,packed,name=unreported_mark_gaps,json=unreportedMarkGaps,proto3" json:"unreported_mark_gaps,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Evidence) Reset() {
@@ -500,6 +502,13 @@ func (x *Evidence) GetCloseTime() int64 {
 		return x.CloseTime
 	}
 	return 0
+}
+
+func (x *Evidence) GetUnreportedMarkGaps() []int64 {
+	if x != nil {
+		return x.UnreportedMarkGaps
+	}
+	return nil
 }
 
 // CountBalance compares the flow counters at two points, between marked packets that both logged.
@@ -1542,7 +1551,7 @@ var File_hoptrace_v1_evidence_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\x99\b\n" +
+	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\xcb\b\n" +
 	"\bEvidence\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x1d\n" +
@@ -1573,7 +1582,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x06window\x18\x18 \x01(\x03R\x06window\x12(\n" +
 	"\x10marks_per_second\x18\x19 \x01(\x01R\x0emarksPerSecond\x12\x1d\n" +
 	"\n" +
-	"close_time\x18\x1a \x01(\x03R\tcloseTimeJ\x04\b\x15\x10\x16\"\x82\x04\n" +
+	"close_time\x18\x1a \x01(\x03R\tcloseTime\x120\n" +
+	"\x14unreported_mark_gaps\x18\x1b \x03(\x03R\x12unreportedMarkGapsJ\x04\b\x15\x10\x16\"\x82\x04\n" +
 	"\fCountBalance\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12-\n" +
 	"\x05scope\x18\x02 \x01(\x0e2\x17.hoptrace.v1.CountScopeR\x05scope\x12\x1b\n" +

@@ -1,0 +1,50 @@
+package verdict_test
+
+import (
+	"testing"
+	"time"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// The hops have no flow counters, so only the marks speak for the flow.
+func TestNoLossNeedsASampleThatStandsForItsPeriod(t *testing.T) {
+	for _, test := range []struct {
+		name, expected string
+		markCount      int
+		// pausedIDCount is the length of the pause in the middle of the sample, in intervals of the rate limit.
+		pausedIDCount  int
+		displacedCount uint32
+	}{
+		{"no pause", "no_loss delivered=40", 40, 0, 0},
+		{"a pause whose loss 40 marks could miss", "no_loss delivered=40", 40, 6, 0},
+		{"a pause whose loss they could not", "inconclusive sample_incomplete a delivered=40", 40, 10, 0},
+		{"the short pause among 10 marks", "no_loss delivered=10", 10, 6, 0},
+		{"half of the marks displaced", "no_loss delivered=40", 40, 0, 40},
+		{"most marks displaced", "inconclusive sample_incomplete a delivered=40", 40, 0, 60},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			s := newScript()
+			s.armAll()
+			s.grantedCount = uint32(test.markCount)
+			for packetID := range test.markCount {
+				markTime := s.a.computeTime(packetID)
+				if packetID >= test.markCount/2 {
+					markTime = s.a.computeTime(packetID + test.pausedIDCount)
+				}
+				for _, h := range []*scriptHop{s.a, s.b, s.c} {
+					h.logAt(markTime, packetID, h.makeEvent(pb.EventKind_arrive))
+					h.logAt(markTime, packetID, h.makeEvent(pb.EventKind_leave))
+				}
+			}
+			s.packetCount = test.markCount
+			sampler := s.a.issueWatermark(30 * second).Samplers[0]
+			sampler.WindowUsed, sampler.DisplacedCount = int64(time.Duration(test.markCount)*100*millisecond), test.displacedCount
+			if test.displacedCount > 0 {
+				sampler.State = pb.SamplerState_sampler_window_ended
+			}
+			s.finish(s.b, s.c)
+			s.checkInAnyOrder(t, test.expected)
+		})
+	}
+}
