@@ -2,11 +2,15 @@ package proof
 
 import (
 	"slices"
+	"time"
 
 	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/packetset"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
+
+// A packet that was marked more than maxPathDelay before the disclosed time of a restart is not put down to it.
+const maxPathDelay = int64(250 * time.Millisecond)
 
 // CountFinalPackets returns how many of the last of packetCount packets are never provisional.
 func CountFinalPackets(packetCount int) int { return min(MinSampleCount, (packetCount+2)/3) }
@@ -93,8 +97,9 @@ func (a *Analysis) isInLastHopRestart(sample *Sample, group *Group, receiver *fa
 		epoch := a.GetEpoch(step)
 		return epoch.Hop == lastHop && epoch.HasEnded() && a.GetEvent(step).GetHopIndex() > 0
 	}
-	lastID := findLastID(group.PacketIDs)
-	return slices.Contains(lastHops, lastHop) && lastHop.FindCause(fact.Always, fact.Restarted) != nil &&
+	lastID, markTime := findLastID(group.PacketIDs), a.FindMarkInterval(group.Steps).Start.Add(maxPathDelay)
+	return slices.Contains(lastHops, lastHop) &&
+		slices.ContainsFunc(a.ListRestartIntervals(lastHop), func(restart fact.Interval) bool { return !markTime.Precedes(restart.Start) }) &&
 		findLastMatch(sample, func(other *Group) bool { return slices.ContainsFunc(other.Steps, isEnded) }) < group.PacketIDs.First() &&
 		!slices.ContainsFunc(sample.Groups, func(other Group) bool {
 			return other.State == pb.Fate_delivered && other.PacketIDs.First() < lastID && a.GetEpoch(other.Steps[len(other.Steps)-1]) == lastHop.FindCurrentEpoch()

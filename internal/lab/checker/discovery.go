@@ -78,7 +78,7 @@ func countLaterDeliveries(direction *pb.DirectionResult, packetID int) (count in
 	return count
 }
 
-// metRestart reports whether a hop that marked packet, or that it was sent to, restarted before the verdict has been
+// metRestart reports whether a hop that marked packet, or that it was sent to, restarted from then until the verdict, has been
 // unarmed since an earlier restart, or may have had no buffer for the trace yet.
 func (c *traceCheck) metRestart(packet *packetTruth) bool {
 	return packet.has(func(e *event) bool {
@@ -88,13 +88,26 @@ func (c *traceCheck) metRestart(packet *packetTruth) bool {
 		} else if e.Action != ledger.Marked {
 			return false
 		}
-		return hop.findRestart(e.time.Add(-armingTolerance)) <= c.readableTime || !hop.isArmed(e.time.Add(-armingTolerance), e.time) ||
-			(c.isHitByFault(faults.LimitBuffers) && !hop.hasRecordBefore(e.time))
+		return hop.findRestart(packet.mark.time.Add(-armingTolerance)) <= c.readableTime || !hop.isArmed(e.time.Add(-armingTolerance), e.time) ||
+			(c.isHitByFault(faults.LimitBuffers) && !hop.hasRecordIn(hop.findLastRestart(e.time), e.time))
 	})
 }
 
-func (h *hopTruth) hasRecordBefore(endTime ledger.Time) bool {
-	return slices.ContainsFunc(h.epochs, func(epoch *epochTruth) bool { return len(epoch.recordTimes) > 0 && epoch.recordTimes[0] < endTime })
+// hasRecordIn reports whether an epoch of h made its first record from startTime until before endTime.
+func (h *hopTruth) hasRecordIn(startTime, endTime ledger.Time) bool {
+	return slices.ContainsFunc(h.epochs, func(epoch *epochTruth) bool {
+		return len(epoch.recordTimes) > 0 && startTime <= epoch.recordTimes[0] && epoch.recordTimes[0] < endTime
+	})
+}
+
+// findLastRestart returns the latest restart of h before endTime, or 0.
+func (h *hopTruth) findLastRestart(endTime ledger.Time) (lastTime ledger.Time) {
+	for _, restartTime := range h.restartTimes {
+		if restartTime < endTime {
+			lastTime = max(lastTime, restartTime)
+		}
+	}
+	return lastTime
 }
 
 // isUndeclaredDiscovery reports whether evidence of version 2, whose grants declare nothing, may leave packet out of the
@@ -118,7 +131,7 @@ func (c *traceCheck) isDiscovery(packet *packetTruth) bool {
 		// An agent whose trace table is full is not armed, although its standing rule is live.
 		return packet.has(func(e *event) bool {
 			return e.Action == ledger.Arrived && e.receives(sent) && e.Epoch == 0 && !e.MarkMissing && receiver.isArmed(c.firstMarkTime, e.time) &&
-				!receiver.hasRecordBefore(e.time)
+				!receiver.hasRecordIn(0, e.time)
 		})
 	})
 }
