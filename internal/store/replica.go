@@ -1,10 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -105,9 +105,12 @@ func (r *replica) advance(revision int64) {
 	// Each of otherEvents follows the changes up to its element of changeCounts.
 	var otherEvents []*clientv3.Event
 	var changeCounts []int
+	entries := r.decodeEntries()
 	r.change(func() {
-		for _, event := range r.events {
-			if !r.applyEventLocked(event) {
+		for index, event := range r.events {
+			if isNewEntry(event) {
+				r.changes = r.current.table.ApplyEntry(r.changes, entries[index])
+			} else if !r.current.table.NoteCheckpointWrite(event.Kv, event.Type == clientv3.EventTypeDelete) {
 				otherEvents, changeCounts = append(otherEvents, event), append(changeCounts, len(r.changes))
 			}
 		}
@@ -126,17 +129,19 @@ func (r *replica) advance(revision int64) {
 	}
 }
 
-// applyEventLocked reports whether event belongs to the log or its checkpoint.
-func (r *replica) applyEventLocked(event *clientv3.Event) bool {
-	isDeleted := event.Type == clientv3.EventTypeDelete
-	if isDeleted || !strings.HasPrefix(string(event.Kv.Key), layout.LogPrefix) {
-		return r.current.table.NoteCheckpointWrite(event.Kv, isDeleted)
+func isNewEntry(event *clientv3.Event) bool {
+	return event.Type == clientv3.EventTypePut && bytes.HasPrefix(event.Kv.Key, []byte(layout.LogPrefix))
+}
+
+// decodeEntries returns an element for each of events. Decoding is most of the work on an entry, and needs no lock.
+func (r *replica) decodeEntries() []tracelog.Entry {
+	entries := make([]tracelog.Entry, len(r.events))
+	for index, event := range r.events {
+		if isNewEntry(event) {
+			entries[index] = r.store.decodeEntry(event.Kv)
+		}
 	}
-	var err error
-	if r.changes, err = r.current.table.ApplyEntry(r.changes, event.Kv.Key, event.Kv.Value, event.Kv.ModRevision); err != nil {
-		r.store.logger.Error("a stored value is damaged", "error", err)
-	}
-	return true
+	return entries
 }
 
 // Observe calls observer until ctx ends or s is closed, and not after it returns.

@@ -65,11 +65,18 @@ func (s *Store) ReadSnapshot(ctx context.Context, revision int64) (*Snapshot, er
 	slices.SortFunc(entries, func(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) })
 	var changes []tracelog.Change
 	for _, entry := range entries {
-		if changes, err = snapshot.table.ApplyEntry(changes[:0], entry.Key, entry.Value, entry.ModRevision); err != nil {
-			s.logger.Error("a stored value is damaged", "error", err)
-		}
+		changes = snapshot.table.ApplyEntry(changes[:0], s.decodeEntry(entry))
 	}
 	return snapshot, nil
+}
+
+// decodeEntry logs a damaged entry, whose commands no controller applies.
+func (s *Store) decodeEntry(stored *mvccpb.KeyValue) tracelog.Entry {
+	entry, err := tracelog.DecodeEntry(stored)
+	if err != nil {
+		s.logger.Error("a stored value is damaged", "error", err)
+	}
+	return entry
 }
 
 // ReadTagRanges returns the tags that the traces of s can have.

@@ -108,6 +108,7 @@ func (l *Lab) runWorkload(result *Result, onVerdict func(*topology.Trace, *pb.Tr
 	if l.options.Scenario.Clients.RefusalsNeedFault {
 		l.reportRefusalsWithoutFault()
 	}
+	clients.waitForUnacknowledgedTraces()
 	if l.history.Listed, err = clients.listTraces(); err != nil {
 		return err
 	}

@@ -317,6 +317,24 @@ func (w *workload) forEachTrace(read func(ctx context.Context, record *history.T
 	_ = group.Wait() // No goroutine fails.
 }
 
+// waitForUnacknowledgedTraces gives a trace that was stored just as its client timed out the time that an acknowledged one has.
+func (w *workload) waitForUnacknowledgedTraces() {
+	var deadline time.Duration
+	for index, planned := range w.judgedTraces {
+		if w.traceIDs[index] == "" && !w.history.Traces[index].IsRefused() {
+			deadline = max(deadline, planned.Flow.Group.Trace.Deadline)
+		}
+	}
+	for endTime := w.clock.Now() + w.computeTimeout(deadline); deadline > 0 && w.clock.Now() < endTime; {
+		ctx, cancel := context.WithTimeout(w.ctx, gracePeriod)
+		status, err := w.api.GetStatus(ctx)
+		cancel()
+		if err == nil && status.GetRunningTraceCount() == 0 || !w.sleepUntil(w.ctx, w.clock.Now()+pollInterval) {
+			return
+		}
+	}
+}
+
 // listTraces returns every stored trace.
 func (w *workload) listTraces() ([]history.ListedTrace, error) {
 	const pageSize = 1000

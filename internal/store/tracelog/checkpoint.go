@@ -86,7 +86,7 @@ func (t *Table) planDeletions(c *Checkpoint) {
 }
 
 // planKeys reports whether oldest can be deleted after c. It adds the keys of traces only if isDue is set.
-func (t *Table) planKeys(c *Checkpoint, oldest *entry, isDue bool) bool {
+func (t *Table) planKeys(c *Checkpoint, oldest *appliedEntry, isDue bool) bool {
 	for _, tag := range oldest.tags {
 		if trace := t.traces[tag]; trace != nil && !c.isPlanned[tag] && trace.needsEntry(oldest.revision) && (!isDue || !c.planTrace(tag, trace)) {
 			return false

@@ -18,6 +18,8 @@ import (
 	"maps"
 	"slices"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
 	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -109,8 +111,8 @@ type closure struct {
 	hasKey, isStored bool
 }
 
-// entry is what a checkpoint needs to know of a batch.
-type entry struct {
+// appliedEntry is what a checkpoint needs to know of a batch.
+type appliedEntry struct {
 	key       string
 	revision  int64
 	byteCount int
@@ -130,7 +132,7 @@ type Table struct {
 	removedTags map[mark.Tag]bool
 	expiredKeys map[string]bool
 	// entries is in the order of revisions.
-	entries  []*entry
+	entries  []*appliedEntry
 	logBytes int
 	// checkpointModRevision is that of layout.CheckpointKey. The entries up to replayRevision take their outcomes from replayRejections.
 	checkpointModRevision, replayRevision int64
@@ -183,22 +185,37 @@ func (t *Table) HasClosureBefore(time uint64) bool {
 	return false
 }
 
-// ApplyEntry applies the next entry, and appends its effects to changes. It rejects all of a damaged one, and returns the error.
-func (t *Table) ApplyEntry(changes []Change, key, value []byte, revision int64) ([]Change, error) {
-	batch := &pb.StoredBatch{}
-	encoded, err := layout.Decompress(value)
+// Entry is a decoded key under layout.LogPrefix.
+type Entry struct {
+	key       string
+	revision  int64
+	byteCount int
+	commands  []*pb.StoredCommand
+}
+
+// DecodeEntry returns an Entry without commands, and the error, if stored is damaged.
+func DecodeEntry(stored *mvccpb.KeyValue) (Entry, error) {
+	var batch pb.StoredBatch
+	encoded, err := layout.Decompress(stored.Value)
 	if err == nil {
-		err = layout.DecodeMessage(encoded, batch)
+		err = layout.DecodeMessage(encoded, &batch)
 	}
 	// The entry counts by what it takes in etcd, or by a share of what its traces take in memory.
 	const maxCompressionRatio = 4
-	applied := &entry{key: string(key), revision: revision, byteCount: len(key) + max(len(value), len(encoded)/maxCompressionRatio)}
-	t.entries, t.logBytes = append(t.entries, applied), t.logBytes+applied.byteCount
+	decoded := Entry{key: string(stored.Key), revision: stored.ModRevision, byteCount: len(stored.Key) + max(len(stored.Value), len(encoded)/maxCompressionRatio)}
 	if err != nil {
-		return changes, fmt.Errorf("the log's entry at revision %d: %w", revision, err)
+		return decoded, fmt.Errorf("the log's entry at revision %d: %w", stored.ModRevision, err)
 	}
+	decoded.commands = batch.GetCommands()
+	return decoded, nil
+}
+
+// ApplyEntry applies the next entry, and appends its effects to changes.
+func (t *Table) ApplyEntry(changes []Change, next Entry) []Change {
+	applied, revision := &appliedEntry{key: next.key, revision: next.revision, byteCount: next.byteCount}, next.revision
+	t.entries, t.logBytes = append(t.entries, applied), t.logBytes+applied.byteCount
 	isReplay, rejections := revision <= t.replayRevision, t.replayRejections[revision]
-	for index, command := range batch.GetCommands() {
+	for index, command := range next.commands {
 		if isReplay && index/8 < len(rejections) && rejections[index/8]&(1<<(index%8)) != 0 || !isReplay && !t.accepts(command) {
 			applied.rejections = append(applied.rejections, make([]byte, index/8+1-len(applied.rejections))...)
 			applied.rejections[index/8] |= 1 << (index % 8)
@@ -220,7 +237,7 @@ func (t *Table) ApplyEntry(changes []Change, key, value []byte, revision int64) 
 			t.expireClosures(content.ClosureExpiry)
 		}
 	}
-	return changes, nil
+	return changes
 }
 
 // accepts is the condition of command.
@@ -245,7 +262,7 @@ func (t *Table) setHash(tag mark.Tag, trace *Trace, hash []byte) {
 }
 
 // applyCreation finds the trace only in a replay, when its keys are ahead.
-func (t *Table) applyCreation(changes []Change, applied *entry, creation *pb.StoredCreation) []Change {
+func (t *Table) applyCreation(changes []Change, applied *appliedEntry, creation *pb.StoredCreation) []Change {
 	tag := mark.Tag(creation.GetTag())
 	if t.traces[tag] == nil {
 		active, _ := newActiveTrace(creation.GetActive(), 1, creation.GetWriteId()) // Without a valid plan, it is archived as damaged.
@@ -260,7 +277,7 @@ func (t *Table) applyCreation(changes []Change, applied *entry, creation *pb.Sto
 }
 
 // applyUpdate may find the trace removed, or with any other version, in a replay.
-func (t *Table) applyUpdate(changes []Change, applied *entry, update *pb.StoredUpdate) []Change {
+func (t *Table) applyUpdate(changes []Change, applied *appliedEntry, update *pb.StoredUpdate) []Change {
 	change := Change{Tag: mark.Tag(update.GetTag())}
 	trace := t.traces[change.Tag]
 	if trace == nil {

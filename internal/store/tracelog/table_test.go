@@ -71,9 +71,14 @@ func (s *testStore) sendEvent(stored *mvccpb.KeyValue, isDeleted bool) {
 		return
 	}
 	for _, table := range append(slices.Clip(s.tables), s.reference) {
-		_, err := table.ApplyEntry(nil, stored.Key, stored.Value, stored.ModRevision)
-		testrequire.NoError(s.t, err)
+		s.applyEntry(table, stored)
 	}
+}
+
+func (s *testStore) applyEntry(table *tracelog.Table, stored *mvccpb.KeyValue) {
+	entry, err := tracelog.DecodeEntry(stored)
+	testrequire.NoError(s.t, err)
+	table.ApplyEntry(nil, entry)
 }
 
 func (s *testStore) listKeys(prefix string) (listed []*mvccpb.KeyValue) {
@@ -98,8 +103,7 @@ func (s *testStore) loadTable() *tracelog.Table {
 		}
 	}
 	for _, stored := range s.listKeys(layout.LogPrefix) {
-		_, err := table.ApplyEntry(nil, stored.Key, stored.Value, stored.ModRevision)
-		testrequire.NoError(s.t, err)
+		s.applyEntry(table, stored)
 	}
 	return table
 }
@@ -256,7 +260,8 @@ func FuzzApplyEntry(f *testing.F) {
 	f.Add([]byte(layout.EncodeMessage(&pb.StoredBatch{Commands: []*pb.StoredCommand{s.drawCreation()}})))
 	f.Fuzz(func(t *testing.T, batch []byte) {
 		table := tracelog.NewTable()
-		_, _ = table.ApplyEntry(nil, []byte(layout.LogPrefix), layout.CompressBatch(batch), 1) // A damaged entry must only not panic.
+		entry, _ := tracelog.DecodeEntry(&mvccpb.KeyValue{Key: []byte(layout.LogPrefix), Value: layout.CompressBatch(batch), ModRevision: 1}) // A damaged one is applied too.
+		table.ApplyEntry(nil, entry)
 		if checkpoint := table.PlanCheckpoint(1, -1); len(checkpoint.Operations) == 0 {
 			t.Error("the checkpoint is empty, expected it to delete the entry")
 		}
