@@ -20,6 +20,9 @@ const (
 	checkpointInterval = 500 * time.Millisecond
 	checkpointTimeout  = 10 * time.Second
 	quotaInterval      = time.Minute
+	// A controller that has loaded a damaged key leaves the checkpoints to the others for damageDelay, in which the
+	// corruption check replaces its database if only that has the damage.
+	damageDelay = 10 * time.Minute
 	// maxLogBytes bounds the replay at a start, and the verdicts in memory. Above minLogBytes, the log also takes at most
 	// 1/logQuotaDivisor of the quota.
 	minLogBytes     = 64 << 10
@@ -51,10 +54,11 @@ func (s *Store) runCheckpoints(ctx context.Context) {
 }
 
 func (c *checkpointer) takeTurn(ctx context.Context) error {
-	previousRevision, usedBytes := c.seenRevision, 0
+	previousRevision, usedBytes, isSuspect := c.seenRevision, 0, false
 	if err := c.replica.read(ctx, version{}, func(current *Snapshot) {
 		c.seenRevision, usedBytes = current.table.GetCheckpointModRevision(), current.table.GetLogBytes()
-	}); err != nil || c.seenRevision != previousRevision || usedBytes == 0 {
+		isSuspect = time.Since(current.damageTime) < damageDelay
+	}); err != nil || c.seenRevision != previousRevision || usedBytes == 0 || isSuspect {
 		return err
 	}
 	if usedBytes > minLogBytes && time.Since(c.quotaTime) > quotaInterval {

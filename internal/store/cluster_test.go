@@ -3,6 +3,7 @@ package store_test
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/url"
 	"slices"
@@ -69,7 +70,8 @@ func startCluster(t *testing.T) (servers []*embed.Etcd, addresses []string) {
 	var configs []*embed.Config
 	var peers []string
 	for index := range 3 {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		// On 127.0.0.1, another process may take the port before the member listens, and closing the others would then hang.
+		listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(250), rand.IntN(250), 1+rand.IntN(250)))
 		requireNoError(t, err)
 		config := storetest.NewConfig(t)
 		config.Name = fmt.Sprint("member-", index)

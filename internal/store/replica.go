@@ -97,15 +97,15 @@ func (r *replica) advance(revision int64) {
 	defer func() {
 		r.events, r.changes = slices.Delete(r.events, 0, len(r.events)), slices.Delete(r.changes, 0, len(r.changes))
 	}()
-	// A restore changes the format key first and last, and writes keys that no checkpoint would.
-	if slices.ContainsFunc(r.events, func(event *clientv3.Event) bool { return string(event.Kv.Key) == layout.FormatKey }) {
+	// A restore changes the format key first and last, and writes keys that no checkpoint would. The next load reports err.
+	entries, err := r.decodeEntries()
+	if err != nil || slices.ContainsFunc(r.events, func(event *clientv3.Event) bool { return string(event.Kv.Key) == layout.FormatKey }) {
 		r.change(func() { r.current = nil })
 		return
 	}
 	// Each of otherEvents follows the changes up to its element of changeCounts.
 	var otherEvents []*clientv3.Event
 	var changeCounts []int
-	entries := r.decodeEntries()
 	r.change(func() {
 		for index, event := range r.events {
 			if isNewEntry(event) {
@@ -134,14 +134,14 @@ func isNewEntry(event *clientv3.Event) bool {
 }
 
 // decodeEntries returns an element for each of events. Decoding is most of the work on an entry, and needs no lock.
-func (r *replica) decodeEntries() []tracelog.Entry {
-	entries := make([]tracelog.Entry, len(r.events))
-	for index, event := range r.events {
-		if isNewEntry(event) {
-			entries[index] = r.store.decodeEntry(event.Kv)
+func (r *replica) decodeEntries() (entries []tracelog.Entry, err error) {
+	entries = make([]tracelog.Entry, len(r.events))
+	for index := 0; index < len(entries) && err == nil; index++ {
+		if isNewEntry(r.events[index]) {
+			entries[index], err = r.store.decodeEntry(r.events[index].Kv)
 		}
 	}
-	return entries
+	return entries, err
 }
 
 // Observe calls observer until ctx ends or s is closed, and not after it returns.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -30,6 +31,8 @@ type Snapshot struct {
 	table *tracelog.Table
 	// tagSpace is the value of layout.TagSpaceKey.
 	tagSpace string
+	// damageTime is when the table was loaded with a damaged key. It is zero without one.
+	damageTime time.Time
 }
 
 // ReadSnapshot replays the log as it was at revision.
@@ -43,6 +46,7 @@ func (s *Store) ReadSnapshot(ctx context.Context, revision int64) (*Snapshot, er
 	loadKey := func(stored *mvccpb.KeyValue) error {
 		if err := snapshot.table.LoadKey(stored); err != nil {
 			s.logger.Error("a stored value is damaged", "key", fmt.Sprintf("%q", stored.Key), "error", err)
+			snapshot.damageTime = time.Now()
 		}
 		return nil
 	}
@@ -64,19 +68,27 @@ func (s *Store) ReadSnapshot(ctx context.Context, revision int64) (*Snapshot, er
 	}
 	slices.SortFunc(entries, func(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) })
 	var changes []tracelog.Change
-	for _, entry := range entries {
-		changes = snapshot.table.ApplyEntry(changes[:0], s.decodeEntry(entry))
+	for _, stored := range entries {
+		entry, err := s.decodeEntry(stored)
+		if err != nil {
+			return nil, err
+		}
+		changes = snapshot.table.ApplyEntry(changes[:0], entry)
 	}
 	return snapshot, nil
 }
 
-// decodeEntry logs a damaged entry, whose commands no controller applies.
-func (s *Store) decodeEntry(stored *mvccpb.KeyValue) tracelog.Entry {
+// decodeEntry returns ErrDamaged for an entry that a controller wrote, and so this member's disk has changed. Without it, this
+// controller would contradict the others; it can serve again when they have deleted the entry. Any other value under
+// layout.LogPrefix is the same on all members, and is an entry without commands.
+func (s *Store) decodeEntry(stored *mvccpb.KeyValue) (tracelog.Entry, error) {
 	entry, err := tracelog.DecodeEntry(stored)
-	if err != nil {
-		s.logger.Error("a stored value is damaged", "error", err)
+	if err != nil && stored.Version == 1 && len(stored.Key) == len(layout.LogPrefix)+8 {
+		return entry, fmt.Errorf("%w: key %q: %w", ErrDamaged, stored.Key, err)
+	} else if err != nil {
+		s.logger.Error("a stored value is damaged", "key", fmt.Sprintf("%q", stored.Key), "error", err)
 	}
-	return entry
+	return entry, nil
 }
 
 // ReadTagRanges returns the tags that the traces of s can have.

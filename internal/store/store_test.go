@@ -1,10 +1,13 @@
 package store_test
 
 import (
+	"context"
 	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
@@ -254,4 +257,38 @@ func TestLogStaysWithinItsShareOfTheQuota(t *testing.T) {
 		applyUpdates(t, s, createTrace(t, s), newLargeVerdictUpdate(seed, 300<<10))
 	}
 	storetest.WaitUntil(t, "the verdicts beyond 1 MiB have keys", func() bool { return countKeys(t, client, layout.VerdictPrefix) >= 7 })
+}
+
+// damagingKV changes the entries of the log that are read from the disk.
+type damagingKV struct{ clientv3.KV }
+
+func (k damagingKV) Do(ctx context.Context, operation clientv3.Op) (clientv3.OpResponse, error) {
+	response, err := k.KV.Do(ctx, operation)
+	if err == nil && operation.IsTxn() {
+		for _, result := range response.Txn().Responses {
+			for _, stored := range result.GetResponseRange().GetKvs() {
+				if strings.HasPrefix(string(stored.Key), layout.LogPrefix) {
+					stored.Value[len(stored.Value)-1] ^= 1
+				}
+			}
+		}
+	}
+	return response, err
+}
+
+func TestControllerWithADamagedEntryNeitherAnswersNorDeletesIt(t *testing.T) {
+	t.Parallel()
+	server, client := storetest.StartServer(t, storetest.NewConfig(t))
+	intact := storetest.Open(t, client)
+	tag, damagedClient := createTrace(t, intact), storetest.NewClient(t, server)
+	damagedClient.KV = damagingKV{damagedClient.KV}
+	damaged := storetest.Open(t, damagedClient)
+	if _, err := damaged.GetTrace(newTimeoutContext(t, 2*time.Second), tag, false); !errors.Is(err, store.ErrUnavailable) {
+		t.Errorf("error = %v, expected ErrUnavailable", err)
+	}
+	expected := getTrace(t, storetest.Open(t, client), tag)
+	requireNoError(t, intact.Checkpoint(t.Context()))
+	if actual := getTrace(t, damaged, tag); !proto.Equal(actual, expected) {
+		t.Errorf("after the entry is deleted, trace = %v, expected %v", actual, expected)
+	}
 }

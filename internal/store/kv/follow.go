@@ -44,6 +44,7 @@ func (db *DB) Follow(ctx context.Context, target Follower) error {
 		revision, err := db.sendSnapshot(ctx, target)
 		if err != nil && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrRestoreIncomplete) {
 			db.logger.Warn("store listing failed", "prefix", target.Keys.Start, "error", err)
+			contexttime.Sleep(ctx, SlowHedgeDelay)
 		}
 		for resumable := err == nil; resumable; {
 			route := db.router.getRoute()

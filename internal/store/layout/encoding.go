@@ -83,6 +83,19 @@ func CompressMessage(message proto.Message) ([]byte, error) {
 	return append(append(frame, byte(blockHeader), byte(blockHeader>>8), byte(blockHeader>>16)), encoded...), err
 }
 
+// CompressRawFrame compresses a result of CompressMessage that is not compressed, and returns any other frame unchanged.
+func CompressRawFrame(frame []byte) []byte {
+	var header zstd.Header
+	if header.Decode(frame) != nil || !header.FirstBlock.Last || header.FirstBlock.Compressed {
+		return frame
+	}
+	content, err := Decompress(frame)
+	if err != nil || len(content) == 0 {
+		return frame
+	}
+	return CompressBatch(content)
+}
+
 // DecompressMessage is the inverse of CompressMessage.
 func DecompressMessage(data []byte, message proto.Message) error {
 	decompressed, err := Decompress(data)

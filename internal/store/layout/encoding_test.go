@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"errors"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -12,8 +13,12 @@ func TestMessagesOfEverySizeAreDecompressedUnchanged(t *testing.T) {
 	for size := range maxUncompressedBytes + 10 {
 		expected, actual := &pb.BackupValue{Value: make([]byte, size)}, &pb.BackupValue{}
 		frame, err := CompressMessage(expected)
+		compressed := CompressRawFrame(frame)
+		if size > 100 && len(compressed) > 100 {
+			t.Fatalf("%d zeros have %d bytes when compressed, expected at most 100", size, len(compressed))
+		}
 		if err == nil {
-			err = DecompressMessage(frame, actual)
+			err = errors.Join(DecompressMessage(frame, &pb.BackupValue{}), DecompressMessage(compressed, actual))
 		}
 		if err != nil || !proto.Equal(actual, expected) {
 			t.Fatalf("a value of %d bytes has %d afterwards, with error %v", size, len(actual.GetValue()), err)

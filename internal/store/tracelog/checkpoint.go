@@ -130,7 +130,20 @@ func (c *Checkpoint) planTrace(tag mark.Tag, trace *Trace) bool {
 		if !c.reserve(len(value.Value)) {
 			return false
 		}
-		c.Operations = append(c.Operations, clientv3.OpPut(string(value.Key), string(value.Value)))
+		c.Operations = append(c.Operations, clientv3.OpPut(string(value.Key), compressValue(value)))
 	}
 	return true
+}
+
+// compressValue compresses what layout.CompressMessage has left to the batch, so that etcd holds more traces while the archive stalls.
+func compressValue(value Value) string {
+	var stored pb.StoredVerdict
+	switch prefix, _ := layout.SplitTagKey(value.Key); {
+	case prefix == layout.LatePrefix:
+		return string(layout.CompressRawFrame(value.Value))
+	case prefix == layout.VerdictPrefix && layout.DecodeMessage(value.Value, &stored) == nil:
+		stored.Verdict, stored.Evidence = layout.CompressRawFrame(stored.GetVerdict()), layout.CompressRawFrame(stored.GetEvidence())
+		return layout.EncodeMessage(&stored)
+	}
+	return string(value.Value)
 }

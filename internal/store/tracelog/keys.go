@@ -12,7 +12,7 @@ import (
 )
 
 // LoadKey takes layout.CheckpointKey and the keys under layout.ClosedPrefix, layout.TracePrefix and layout.ActivePrefix, those of
-// a trace in this order. After an error, a trace has no idempotency key or counts as finished, and a checkpoint is unusable.
+// a trace in this order. After an error, the Table may differ from those of other controllers.
 func (t *Table) LoadKey(stored *mvccpb.KeyValue) (err error) {
 	switch prefix, tag := layout.SplitTagKey(stored.Key); {
 	case prefix == layout.TracePrefix:
@@ -23,9 +23,12 @@ func (t *Table) LoadKey(stored *mvccpb.KeyValue) (err error) {
 		trace, value := t.traces[tag], layout.ActiveValue(stored.Value)
 		var active *pb.StoredActiveTrace
 		if active, err = value.Decode(); err == nil {
-			trace.storedVersion, trace.WriteID = value.GetVersion(), value.GetWriteID()
-			trace.Active, err = newActiveTrace(active, trace.storedVersion, trace.WriteID)
+			trace.Active, err = newActiveTrace(active, value.GetVersion(), value.GetWriteID())
 		}
+		if err != nil { // Other members may have it intact, so it must not count as finished.
+			trace.Active, _ = newActiveTrace(&pb.StoredActiveTrace{}, value.GetVersion(), 0)
+		}
+		trace.storedVersion, trace.WriteID = trace.Active.Version, trace.Active.WriteID
 	case string(stored.Key) == layout.CheckpointKey:
 		var checkpoint pb.StoredCheckpoint
 		err, t.checkpointModRevision = layout.DecodeMessage(stored.Value, &checkpoint), stored.ModRevision
