@@ -21,6 +21,8 @@ traces, each on a link that stripped 10 to 15% of the marks and delayed some pac
 | One decision for the whole link, from the sums over its connections: no gain at all, or a deficit of 3 standard deviations | 9 in 3,000 |
 | "No gain" needs 20 anchors or a flow that is mostly marked; with fewer anchors the first transit bound does not count toward the deficit | 3 in 6,000. The conclusive share of the default series fell from 89.4 to 88.9% |
 | Gains that come mostly where marks vanished withhold the link even if it loses packets | 0 in 10,000 |
+| Admit stripping to links that are slower than the transit bound | 81 of 4,000 schedules named such a link: its first seconds are silent, and no mark shows the delay |
+| A silence must last for the late-arrival margin too, unless a mark crosses afterwards | 0 in 4,000. The default series fell to 88.5%, because a short sample that ends in a brief outage now stays unverified |
 
 A rigorous rule was rejected again. It must subtract everything that can be under way, one transit bound of traffic, and so never names a link that loses 1%.
 Paired readings during the late-arrival margin were considered and not built: a steady share of late packets looks the same at every reading.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/curiocloud/hoptrace/internal/fact"
+	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -26,6 +27,7 @@ type suspectLink struct {
 	balance               linkBalance
 	// hasRequestedDeficit is set if requested counters show that it loses packets.
 	hasRequestedDeficit bool
+	silence             silence
 	// isFiltered is set if only some of the flow's packets are marked.
 	isFiltered bool
 }
@@ -42,6 +44,7 @@ func (s *summarizer) checkMarks(vanished []passage) {
 			}
 		}
 		s.checkRequestedCounters(link)
+		link.doubtBriefSilence(s.evidence.GetTransitBound() + int64(proof.LateArrivalMargin))
 		switch {
 		case !link.hasDuplicates && (link.isStripping || link.balance.showsStripping()):
 			link.setMarkChecks(pb.MarkCheck_marks_stripped)
@@ -49,6 +52,43 @@ func (s *summarizer) checkMarks(vanished []passage) {
 			link.setMarkChecks(pb.MarkCheck_marks_unchecked)
 		default:
 			link.checkUncountedMarks()
+		}
+	}
+}
+
+// silence is a time in which the receiver of a link counted nothing, from when the mark with firstID left.
+type silence struct {
+	firstID int
+	// duration is the longest that one of its counters was seen to stay unchanged after that.
+	duration           int64
+	hasBegun, hasEnded bool
+}
+
+// noteSilence notes that the receiver, whose readings are received, counted nothing for transitBound after mark left at leaveTime.
+func (l *suspectLink) noteSilence(mark passage, leaveTime int64, received []countPoint, transitBound int64) {
+	mark.from.setMarkCheck(pb.MarkCheck_nothing_arrived)
+	if !l.silence.hasBegun {
+		l.silence = silence{firstID: mark.packetID, hasBegun: true}
+	}
+	received = slices.DeleteFunc(slices.Clone(received), func(point countPoint) bool { return point.earliest < leaveTime+transitBound })
+	for _, point := range received {
+		if point.count > received[0].count {
+			l.silence.hasEnded = true
+			return
+		}
+		l.silence.duration = max(l.silence.duration, point.earliest-leaveTime)
+	}
+}
+
+// doubtBriefSilence withdraws the proof of a silence that ended before maxDelay, unless a mark has crossed l since. The
+// link may be slow and strip marks, and then none would show its delay.
+func (l *suspectLink) doubtBriefSilence(maxDelay int64) {
+	if !l.silence.hasEnded || l.silence.duration >= maxDelay || l.lastCrossedID > l.silence.firstID {
+		return
+	}
+	for _, mark := range l.vanished {
+		if pb.MarkCheck(mark.from.markCheck) == pb.MarkCheck_nothing_arrived {
+			mark.from.setMarkCheck(pb.MarkCheck_marks_unchecked)
 		}
 	}
 }
@@ -194,7 +234,7 @@ func (s *summarizer) checkAfterAnchors(link *suspectLink, run *anchoredRun) {
 		comparison.vanishTimes = append(comparison.vanishTimes, point.latest)
 		// A mark that left while the anchor was under way may have overtaken it.
 		if mark.from.time >= anchor.from.time+s.measureDelay(anchor) && comparison.showsNoArrival(point, later[0].from.time-anchor.from.time, s.measureDelay(anchor) <= maxOrderedDelay) {
-			mark.from.setMarkCheck(pb.MarkCheck_nothing_arrived)
+			link.noteSilence(mark, point.latest, comparison.received, comparison.transitBound)
 		}
 	}
 	for _, value := range s.log.counters.get(anchor.from.counterNumber).readings {

@@ -37,7 +37,7 @@ func (s *summarizer) checkRequestedCounters(link *suspectLink) {
 			if s.wouldCount(receiver, mark) {
 				_, counterID := BuildCounter(s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID)), s.log.tuples[mark.from.flowIndex])
 				if marksByCounter[counterID] = append(marksByCounter[counterID], mark.from); !mark.from.isCompared && s.hasCountedNothing(receiver, link, counterID, mark) {
-					mark.from.setMarkCheck(pb.MarkCheck_nothing_arrived)
+					link.noteSilence(mark, s.getClock(mark.from).Latest(mark.from.time), receiver.listRequestedCounts(link.senderID, false, counterID), s.evidence.GetTransitBound())
 				}
 			}
 		}

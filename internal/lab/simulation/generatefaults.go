@@ -118,7 +118,7 @@ func (g *generator) removeConflictingFaults() {
 			return hasOther(func(other *vswitch.Fault) bool { return other.Kind == vswitch.FaultLoop })
 		case vswitch.FaultDelay:
 			// The late-arrival margin runs from the first mark that vanished on a link, so it must not vanish for another cause.
-			return injected.Fault.OnLink && injected.Fault.Delay > g.TransitBound && (hasOther(stripsOnLink) || hasOther(losesOnLink))
+			return injected.Fault.OnLink && injected.Fault.Delay > g.TransitBound && hasOther(losesOnLink)
 		case vswitch.FaultTakeover:
 			// A standby learns of a flow only from its marks, and a hint that gives no evidence is not waited for.
 			return hasOther(stripsOnLink) || hasOther(func(other *vswitch.Fault) bool { return other.Kind == vswitch.FaultCorruptMark }) ||

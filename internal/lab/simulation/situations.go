@@ -226,7 +226,7 @@ func (g *generator) addDamagedMarks(f *Flow, trace *Trace) {
 	}
 }
 
-// addSlowLink makes a link deliver after the transit bound, but within the margin.
+// addSlowLink makes a link deliver after the transit bound, but within the margin. It may also strip marks.
 func (g *generator) addSlowLink(f *Flow, trace *Trace) {
 	senderID := g.drawSenderID(f)
 	g.NetworkFaults = slices.DeleteFunc(g.NetworkFaults, func(other *history.NetworkFault) bool {
@@ -236,6 +236,9 @@ func (g *generator) addSlowLink(f *Flow, trace *Trace) {
 	fault := vswitch.Fault{Kind: vswitch.FaultDelay, OnLink: true, Probability: 1, Delay: delay}
 	if added := g.injectIntoFlow(f, senderID, fault); g.drawChance(0.6) {
 		added.Start = ledger.Time(g.drawTime(trace))
+	}
+	if g.drawChance(0.3) {
+		g.injectIntoFlow(f, senderID, vswitch.Fault{Kind: vswitch.FaultStripMark, OnLink: true, Probability: choose(g, 0.1, 0.3, 1)})
 	}
 }
 
