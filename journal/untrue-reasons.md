@@ -92,3 +92,4 @@ A review found two of the new allowances wider than their reasons. The close tim
 | A route that ended before the submission has no first hop, and a switch without an origin of replies is no first hop of theirs. | Their stalls do not concern the direction. |
 | The counts are due after the first reading that was handed over, and with the late-arrival margin after a reroute or a long delay. | No collector can have them sooner. |
 | The delivered marks are part of the flow. | The check took a flow whose one mark arrived to have lost 10 of 10. |
+| A stopped agent answers no request, so it cannot name its neighbour until it is back. | The attachment check asked for the records of a hop that nobody could know of before it was paused. |

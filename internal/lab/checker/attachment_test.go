@@ -179,7 +179,13 @@ func TestHopIsDueOnceANeighborCanNameIt(t *testing.T) {
 		}
 	}
 	keep := func(*fixture) {}
+	stopAgents := func(f *fixture) {
+		stop := f.TracerFaults[len(f.TracerFaults)-1]
+		stop.Kind, stop.KeepsRecords = faults.StopAgent, true
+	}
 	runGateCases(t, UnattachedRecord, []gateCase{
+		{"named by a restarted agent before the hold", delivered, cutOffNeighbors(19, stopAgents), notStored},
+		{"named by a restarted agent during the hold", delivered, cutOffNeighbors(21, stopAgents), ""},
 		{"named before the hold", delivered, cutOffNeighbors(19, keep), notStored},
 		{"named during the hold", delivered, cutOffNeighbors(21, keep), ""},
 		{"asked before the hold", delivered, cutOffNeighbors(21, func(f *fixture) { f.hops["b"].RequestTimes = []ledger.Time{at(3)} }), notStored},

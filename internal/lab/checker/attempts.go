@@ -123,6 +123,9 @@ func (l *attemptLog) computeDelivery(class faults.Class, sendTime time.Duration)
 		return faults.Forever
 	}
 	for _, fault := range l.plan.Faults {
+		if (fault.Kind == faults.StopAgent || fault.Kind == faults.StopSwitch) && fault.IsActive(releaseTime) {
+			return faults.Forever
+		}
 		if fault.Kind == class.GetLossKind() && fault.IsActive(releaseTime) && len(fault.Collectors) == 0 &&
 			(cmp.Or(fault.Probability, 1) == 1 || (class != faults.Statuses && l.hasLossNear(releaseTime))) {
 			return faults.Forever

@@ -28,11 +28,11 @@ var pathSwitchIDs = []string{"a", "b", "c"}
 
 func at(seconds float64) ledger.Time { return ledger.Time(seconds * float64(time.Second)) }
 
-// fate is what happens to every packet of a fixture.
-type fate int
+// state is what happens to every packet of a fixture.
+type packetState int
 
 const (
-	delivered fate = iota
+	delivered packetState = iota
 	deniedAtB
 	droppedAtB
 	lostBeforeB
@@ -55,10 +55,10 @@ func makeIDs(first, count int) []byte {
 	return packetIDs
 }
 
-func newFixture(packetFate fate) *fixture {
+func newFixture(state packetState) *fixture {
 	f := &fixture{hops: map[string]*ledger.Hop{}}
 	f.Run = history.Run{TransitBound: time.Second, AttachmentPeriod: 30 * time.Second, EndTime: at(endSecond)}
-	f.buildVerdict(packetFate)
+	f.buildVerdict(state)
 	f.trace = &history.Trace{
 		Name: "trace", Request: &pb.TraceRequest{PacketCap: packetCount, MarksPerSecond: 10, Deadline: durationpb.New(time.Minute), Directions: pb.Directions_forward_only},
 		Flows: []traffic.Flow{{ID: 1, Switch: "a", Pattern: traffic.Steady, PacketsPerSecond: 10, IsCounted: true}},
@@ -80,11 +80,11 @@ func newFixture(packetFate fate) *fixture {
 	}
 	f.hops["a"].Rules = append(f.hops["a"].Rules, ledger.Rule{LiveTime: at(armSecond), EndTime: at(markSecond + 1)})
 	for packetID := range packetCount {
-		f.sendPacket(packetID, at(markSecond+float64(packetID)/10), packetFate)
+		f.sendPacket(packetID, at(markSecond+float64(packetID)/10), state)
 	}
-	if packetFate != delivered {
+	if state != delivered {
 		fault := &history.NetworkFault{SwitchID: "b", Fault: vswitch.Fault{Kind: vswitch.FaultDrop, Probability: 1, Flows: []packet.FlowID{1}}}
-		if packetFate == lostBeforeB {
+		if state == lostBeforeB {
 			fault.SwitchID, fault.Fault.OnLink = "a", true
 		}
 		f.NetworkFaults = append(f.NetworkFaults, fault)
@@ -94,7 +94,7 @@ func newFixture(packetFate fate) *fixture {
 	return f
 }
 
-func (f *fixture) buildVerdict(packetFate fate) {
+func (f *fixture) buildVerdict(state packetState) {
 	allIDs := makeIDs(0, packetCount)
 	f.direction = &pb.DirectionResult{
 		Direction: pb.Direction_forward, Outcome: pb.Outcome_no_loss, MarkedCount: packetCount, DeliveredCount: packetCount,
@@ -102,13 +102,13 @@ func (f *fixture) buildVerdict(packetFate fate) {
 		Nodes:        []*pb.PathNode{{SwitchId: "a", ArrivedCount: packetCount, LeftCount: packetCount}, {SwitchId: "b", HopIndex: 1}},
 		Edges:        []*pb.PathEdge{{ToNodeIndex: 1, SentCount: packetCount}},
 	}
-	if packetFate != delivered {
+	if state != delivered {
 		site := &pb.LossSite{
 			Kind: pb.SiteKind_at_hop, SwitchId: "b", PreviousSwitchId: "a", Drop: &pb.Drop{Reason: pb.DropReason_unknown}, PacketCount: packetCount, PacketIds: allIDs,
 		}
 		f.direction.Outcome, f.direction.DeliveredCount, f.direction.LostCount = pb.Outcome_dropped, 0, packetCount
 		f.direction.PacketGroups[0].Fate, f.direction.LossSites = pb.Fate_lost, []*pb.LossSite{site}
-		switch packetFate {
+		switch state {
 		case deniedAtB:
 			f.direction.Outcome, site.Drop = pb.Outcome_denied, &pb.Drop{Reason: pb.DropReason_acl_deny, RuleId: "rule-1"}
 		case lostBeforeB:
@@ -118,14 +118,14 @@ func (f *fixture) buildVerdict(packetFate fate) {
 	f.verdict = &pb.Verdict{Outcome: f.direction.GetOutcome(), Directions: []*pb.DirectionResult{f.direction}}
 }
 
-func (f *fixture) sendPacket(packetID int, markTime ledger.Time, packetFate fate) {
+func (f *fixture) sendPacket(packetID int, markTime ledger.Time, state packetState) {
 	f.addEvent("a", packetID, markTime, ledger.Detail{Action: ledger.Marked, Peer: "vm/eth0", Epoch: 1})
 	f.addEvent("a", packetID, markTime+1, ledger.Detail{Action: ledger.Sent, Peer: "b", Epoch: 1})
-	if packetFate == lostBeforeB {
+	if state == lostBeforeB {
 		return
 	}
 	f.addEvent("b", packetID, markTime+2, ledger.Detail{Action: ledger.Arrived, HopIndex: 1, Peer: "a", Epoch: 1})
-	switch packetFate {
+	switch state {
 	case deniedAtB:
 		f.addEvent("b", packetID, markTime+3, ledger.Detail{Action: ledger.Dropped, HopIndex: 1, Reason: pb.DropReason_acl_deny, RuleID: "rule-1", Epoch: 1})
 	case droppedAtB:
@@ -238,7 +238,7 @@ func (f *fixture) check() (*TraceResult, []Finding) {
 // gateCase is a change to a fixture. expectedCause is a part of the cause of the finding, or "" if the gate must hold.
 type gateCase struct {
 	name          string
-	fate          fate
+	packetState   packetState
 	change        func(*fixture)
 	expectedCause string
 }
@@ -247,7 +247,7 @@ func runGateCases(t *testing.T, gate Gate, cases []gateCase) {
 	t.Helper()
 	for _, testCase := range cases {
 		t.Run(testCase.name, func(t *testing.T) {
-			f := newFixture(testCase.fate)
+			f := newFixture(testCase.packetState)
 			testCase.change(f)
 			_, findings := f.check()
 			findings = slices.DeleteFunc(findings, func(finding Finding) bool { return finding.Gate != gate })

@@ -114,7 +114,7 @@ func TestCheckFindsMisses(t *testing.T) {
 			f.trace.Request.PacketCap, f.TracerFaults = 13, []*faults.Fault{{Kind: faults.DuplicateRecords}, {Kind: faults.SkewClock}}
 		}, "no_loss on 10 packets"},
 	} {
-		f := newFixture(testCase.fate)
+		f := newFixture(testCase.packetState)
 		testCase.change(f)
 		result, _ := f.check()
 		isMiss := testCase.expectedCause != ""
@@ -160,11 +160,11 @@ func TestCheckFindsAffectedTraces(t *testing.T) {
 
 func TestTimerTracerBlamesLateRecords(t *testing.T) {
 	for _, testCase := range []struct {
-		fate           fate
+		packetState    packetState
 		lateSwitchID   string
 		isWrongVerdict bool
 	}{{delivered, "", false}, {lostBeforeB, "", false}, {delivered, "b", false}, {delivered, "c", true}} {
-		f := newFixture(testCase.fate)
+		f := newFixture(testCase.packetState)
 		if testCase.lateSwitchID != "" {
 			f.getEpoch(testCase.lateSwitchID).Handovers[0].Time = at(handoverSecond + 1.1)
 		}

@@ -8,7 +8,7 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// denyAtFirstHop turns a fixture with the fate lostBeforeB into one in which a denies every packet.
+// denyAtFirstHop turns a fixture with the state lostBeforeB into one in which a denies every packet.
 func (f *fixture) denyAtFirstHop() {
 	f.editDetails("a", ledger.Sent, func(detail *ledger.Detail) {
 		*detail = ledger.Detail{Action: ledger.Dropped, Reason: pb.DropReason_acl_deny, RuleID: "rule-1", Epoch: 1}

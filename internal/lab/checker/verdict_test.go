@@ -14,9 +14,9 @@ import (
 )
 
 func TestCheckAcceptsCorrectHistories(t *testing.T) {
-	for _, packetFate := range []fate{delivered, deniedAtB, droppedAtB, lostBeforeB} {
-		if result, findings := newFixture(packetFate).check(); len(findings) > 0 || !result.Answerable || result.Miss != "" || result.Affected {
-			t.Errorf("fate %d: findings = %v and result = %+v, expected an unaffected, answered trace without findings", packetFate, findings, result)
+	for _, state := range []packetState{delivered, deniedAtB, droppedAtB, lostBeforeB} {
+		if result, findings := newFixture(state).check(); len(findings) > 0 || !result.Answerable || result.Miss != "" || result.Affected {
+			t.Errorf("state %d: findings = %v and result = %+v, expected an unaffected, answered trace without findings", state, findings, result)
 		}
 	}
 }
@@ -62,14 +62,14 @@ func TestCheckRejectsUntrueClaims(t *testing.T) {
 
 func TestCheckRejectsBlameWithoutEvidence(t *testing.T) {
 	var cases []gateCase
-	for name, packetFate := range map[string]fate{"denial": deniedAtB, "silent drop": droppedAtB, "link": lostBeforeB} {
+	for name, state := range map[string]packetState{"denial": deniedAtB, "silent drop": droppedAtB, "link": lostBeforeB} {
 		cases = append(cases,
-			gateCase{name + " not armed", packetFate, func(f *fixture) { f.hops["b"].Rules[0].LiveTime = at(markSecond + 0.05) }, "not armed"},
-			gateCase{name + " not confirmed", packetFate, func(f *fixture) { f.getEpoch("b").ConfirmTime = at(verdictSecond + 1) }, "not confirmed"},
-			gateCase{name + " without the leave", packetFate, func(f *fixture) { f.delayRecord("a", 1) }, "predecessor had not handed over"},
-			gateCase{name + " without a watermark", packetFate, func(f *fixture) { f.getEpoch("b").Handovers[0].WatermarkTime = 0 }, "watermark had not passed"},
-			gateCase{name + " with an early watermark", packetFate, func(f *fixture) { f.getEpoch("b").Handovers[0].WatermarkTime = at(markSecond + 0.5) }, "watermark had not passed"},
-			gateCase{name + " with a record outstanding", packetFate, func(f *fixture) { f.getEpoch("b").Handovers[0].WatermarkRecordCount++ }, "watermark had not passed"},
+			gateCase{name + " not armed", state, func(f *fixture) { f.hops["b"].Rules[0].LiveTime = at(markSecond + 0.05) }, "not armed"},
+			gateCase{name + " not confirmed", state, func(f *fixture) { f.getEpoch("b").ConfirmTime = at(verdictSecond + 1) }, "not confirmed"},
+			gateCase{name + " without the leave", state, func(f *fixture) { f.delayRecord("a", 1) }, "predecessor had not handed over"},
+			gateCase{name + " without a watermark", state, func(f *fixture) { f.getEpoch("b").Handovers[0].WatermarkTime = 0 }, "watermark had not passed"},
+			gateCase{name + " with an early watermark", state, func(f *fixture) { f.getEpoch("b").Handovers[0].WatermarkTime = at(markSecond + 0.5) }, "watermark had not passed"},
+			gateCase{name + " with a record outstanding", state, func(f *fixture) { f.getEpoch("b").Handovers[0].WatermarkRecordCount++ }, "watermark had not passed"},
 		)
 	}
 	addGap := func(f *fixture) {
