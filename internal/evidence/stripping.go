@@ -67,7 +67,8 @@ func (c *countComparison) apply(link *suspectLink) {
 		deficit := c.sent[laterIndex].count - received.count
 		maxMissingCount := max(deficit, -deficit, lostCount) + c.allowance
 		link.mayStrip = link.mayStrip || int64(markCount) > deficit+c.allowance
-		if replacedCount := markCount - int(maxMissingCount); replacedCount > 0 {
+		// Long after the last mark, copies of later packets may have made up for lost ones.
+		if replacedCount := markCount - int(maxMissingCount); replacedCount > 0 && received.earliest <= c.vanishTimes[len(c.vanishTimes)-1]+c.transitBound+maxReadingDelay {
 			link.isStripping = link.isStripping || computeLossProbability(c.sent[laterIndex].count, maxMissingCount, replacedCount) <= maxCoincidenceProbability
 		}
 		// On a fast flow the two readings are too far apart for that. The loss rate is bounded only while marks were sent:
