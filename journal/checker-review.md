@@ -287,3 +287,7 @@ The same reviewer read every change to the checker, the reference tracer, the ge
 | `sample_incomplete` is true after a gap of 4 intervals (e1a357a). | **Too lenient** as written: the packets beside the two marks counted, so every bursty flow had a gap. |
 | A late watermark, a slow or missing rule, the slowest mark's delay, a gateway's stall after its sampler, a receive queue of 1 s (e1a357a). | Justified, each with a rejecting test. The last reads the fault, not whether the queue was full. |
 | The simulated controller runs until the last fault has ended. | Justified: a real one never stops. |
+| Both corrections (f190747, 1a07aca): the close time needs a fault across the deadline and the evidence's own time; a pause needs packets inside the gap. | Right. |
+| Counts are due after the first reading that was handed over (1a07aca). | **Too lenient** as written: a collector's outage delays that reading, and so excused `records_incomplete`. |
+| The delivered marks count as entered packets; a gateway without a sampler makes `sample_incomplete` true; stalls of a switch that is no first hop of the direction, or between two samplers, need no disclosure (1a07aca). | Justified. The first lowers the loss share only by marks at the edges of the period. |
+| The situation `stragglers` (0c6973b); a miss says whether its site lost anything in time (cac3a78). | Stricter; wording only. |
