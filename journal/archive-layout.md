@@ -112,5 +112,5 @@ restore and slept for a second, while the traces were assigned at once. The stor
 **A corrupt page in etcd's database stopped its controller at every start**, until someone emptied the directory. `bolt.Tx.Check` panics in goroutines of its own, so the disk guard walks the buckets itself, and reads
 all files of the log. It does not see a changed byte in a page's overflow count or first branch key. A value that changed and still decodes is left to etcd's hash check.
 
-With the index of runs and the log of batches, `retention` and `retention-bucket` passed again, and so did 21,000 traces under 38 real power losses at random times. No index had to be rebuilt after one. Which step
+With the index of runs and the log of batches, `retention` and `retention-bucket` passed again, and so did 21,000 traces under 37 real power losses at random times. No index had to be rebuilt after one. Which step
 each loss hit was not recorded; `TestNoCrashLosesOrChangesATrace` stops at each. The appender now keeps up with 5,000 traces a second: 754 were waiting after 258 s and 1.28 million traces.

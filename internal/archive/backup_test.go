@@ -122,6 +122,7 @@ func TestUnfinishedRestoreNeverServes(t *testing.T) {
 	tag := original.createTrace()
 	backup := original.createBackup()
 	s := startNode(t)
+	s.waitUntilArchived()
 	for _, text := range []string{"", "hoptrace backup 3\n", backupHeader} {
 		if _, err := s.Restore(t.Context(), strings.NewReader(text)); !errors.Is(err, archive.ErrInvalidBackup) {
 			t.Errorf("backup %q: error = %v, expected ErrInvalidBackup", text, err)
