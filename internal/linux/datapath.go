@@ -75,6 +75,11 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 		ovnReader: ovn.Reader{Host: c.ovnHost, SwitchID: process.GetSwitchID()}, explainer: ovn.Explainer{Host: c.ovnHost},
 	}
 	d.view.Store(&hostView{})
+	lock, err := lockNamespace()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	if d.topology, err = d.readTopology(ctx); err != nil {
 		return err
 	}

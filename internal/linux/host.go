@@ -2,6 +2,8 @@ package linux
 
 import (
 	"fmt"
+	"io"
+	"net"
 	"net/netip"
 	"slices"
 
@@ -14,6 +16,16 @@ import (
 
 func refuseHost(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ovn.ErrUnsupportedHost, fmt.Sprintf(format, arguments...))
+}
+
+// lockNamespace fails while another agent runs in this network namespace. Each would take the other's slot numbers in
+// skb->mark for its own. The name of an abstract socket belongs to the namespace, and is free once its process has ended.
+func lockNamespace() (io.Closer, error) {
+	lock, err := net.ListenPacket("unixgram", "@hoptrace-agent-linux")
+	if err != nil {
+		return nil, fmt.Errorf("another Linux agent may be running in this network namespace; stop it first: %w", err)
+	}
+	return lock, nil
 }
 
 // assignRoles returns the role of each link that has one, or why the hooks would miss packets of this host.

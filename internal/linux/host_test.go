@@ -86,6 +86,21 @@ func TestAgentRefusesAHostThatBypassesItsHooks(t *testing.T) {
 	}
 }
 
+func TestSecondAgentIsRefusedAndDisturbsNothing(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	observed := conformance.Observe(t, f, 1, func() {
+		requireSuccess(t, f.StartAgent(append(f.agentArguments, "--listen-address=127.0.0.1:7445")...))
+		if err := f.Agent.Wait(); err == nil || !strings.Contains(f.ReadAgentLog(), "another Linux agent") {
+			t.Errorf("the second agent ended with %v, expected a refusal", err)
+		}
+		requireSuccess(t, f.SendFromTunnel(mark.Mark{Tag: 1, HopIndex: 1}.Append(nil), conformance.Denied.BuildFrame(0)))
+	})
+	if actual := describeEvents(observed); !strings.HasPrefix(actual, "acl_deny "+conformance.DenyRuleID) {
+		t.Errorf("the first agent's records are %q, expected the named denial", actual)
+	}
+}
+
 func (f *fixture) readMetrics(t *testing.T) string {
 	transport := &http.Transport{DialContext: func(_ context.Context, _, address string) (net.Conn, error) { return f.host.DialTCP(address) }, DisableKeepAlives: true}
 	response, err := (&http.Client{Transport: transport}).Get("http://127.0.0.1:7482/metrics")

@@ -2,7 +2,9 @@ package linux_test
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"net"
@@ -14,7 +16,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/curiocloud/hoptrace/agent/conformance"
 	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/lab/realnet/switchtest"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -145,6 +149,28 @@ func TestSamplersMatchPrefixesAndWildcardsTogether(t *testing.T) {
 	for c, expectedCount := range matchedCounts {
 		if c.fetch(); c.watermark.GetSamplers()[0].GetMatchedCount() != expectedCount || (len(c.records) > 0) != (expectedCount > 0) {
 			t.Errorf("trace %d has %d records and the sampler {%v}, expected %d matches and a mark for any", c.tag, len(c.records), c.watermark.GetSamplers()[0], expectedCount)
+		}
+	}
+}
+
+func TestBridgeDeliversAndNamesItsRule(t *testing.T) {
+	t.Parallel()
+	f := startSwitch(t)
+	requireSuccess(t, f.host.RunIP("link add br0 address 02:00:00:00:00:77 up type bridge", "link set vm1 address 02:00:00:00:00:71 master br0", "link set vm2 address 02:00:00:00:00:72 master br0"),
+		f.host.ApplyRules(fmt.Sprintf(`table bridge lab { chain acl { type filter hook forward priority 0; udp dport %d drop comment "bridged"; }; }`, conformance.Denied)))
+	f.startAgent(t)
+	for route, expected := range map[conformance.Route]string{conformance.ToPort: "leave", conformance.Denied: "bridged"} {
+		c := connectCollector(t, f.Dial)
+		c.tag = uint64(route)
+		c.subscribe()
+		c.openSampler(route.GetFlow().Selector(), 1, 10)
+		// A bridge does not forward a frame to its own source.
+		frame := route.BuildFrame(0)
+		copy(frame[6:], switchtest.PeerHardwareAddress)
+		requireSuccess(t, f.SendFromPort(frame))
+		c.fetch()
+		if last := c.records[1]; len(c.records) != 2 || c.gapCount > 0 || cmp.Or(last.GetDrop().GetRuleId(), last.GetKind().String()) != expected {
+			t.Errorf("there are %d gaps and the records %v, expected an arrival and %q", c.gapCount, c.records, expected)
 		}
 	}
 }
