@@ -48,7 +48,8 @@ func (n *node) listEnvironment() (environment []string) {
 	for _, name := range []string{"OVS_RUNDIR", "OVS_LOGDIR", "OVS_DBDIR", "OVS_SYSCONFDIR", "OVN_RUNDIR", "OVN_LOGDIR"} {
 		environment = append(environment, name+"="+n.directory)
 	}
-	return append(environment, "HOPTRACE_SERVER=127.0.0.1:7443", "HOPTRACE_CA_FILE="+n.getPath("ca/ca.pem"), "HOPTRACE_TOKEN="+n.token)
+	// The idle threads of Go programs would spin on the emulated processors.
+	return append(environment, "GOMAXPROCS=1", "HOPTRACE_SERVER=127.0.0.1:7443", "HOPTRACE_CA_FILE="+n.getPath("ca/ca.pem"), "HOPTRACE_TOKEN="+n.token)
 }
 
 // splitCommand splits at spaces outside single quotes. The word hoptrace is the test binary, and DIR is the directory.
@@ -66,8 +67,9 @@ func (n *node) splitCommand(command string) (arguments []string) {
 	return arguments
 }
 
+// runCommand yields to the services: a command takes seconds to start under emulation, and would stall the controller.
 func (n *node) runCommand(command string) (string, error) {
-	return n.Run(nil, slices.Concat([]string{"env"}, n.listEnvironment(), n.splitCommand(command))...)
+	return n.Run(nil, slices.Concat([]string{"nice", "-n", "19", "env"}, n.listEnvironment(), n.splitCommand(command))...)
 }
 
 func (c *cloud) run(n *node, command string) string {
@@ -168,6 +170,21 @@ func (c *cloud) startHost(index int) {
 	c.configureOVN(fmt.Sprintf("--may-exist ls-add blue -- lsp-add blue vm%[1]d -- lsp-set-addresses vm%[1]d '%[2]s' -- lsp-set-port-security vm%[1]d '%[2]s'",
 		number, fmt.Sprintf("02:00:00:00:00:0%[1]d 10.0.0.%[1]d fd00::%[1]d", number)))
 	c.startAgent(index)
+}
+
+// startRoutedGuest adds vm3 to hv2, with the address 10.1.0.3 in the network red. A logical router joins that to blue.
+func (c *cloud) startRoutedGuest() *netns.Namespace {
+	host, guest := c.hosts[1], switchtest.CreateNamespace(c)
+	requireSuccess(c, host.ConnectWithOffloads("tap1", guest, "eth0", 1500), c.guests[0].RunIP("route add 10.1.0.0/24 via 10.0.0.254"),
+		guest.RunIP("link set eth0 address 02:00:00:00:00:03", "address add 10.1.0.3/24 dev eth0", "route add default via 10.1.0.254"))
+	c.run(host, "ovs-vsctl --timeout=180 add-port br-int tap1 -- set interface tap1 external_ids:iface-id=vm3")
+	arguments := "lr-add router -- ls-add red -- lsp-add red vm3 -- lsp-set-addresses vm3 '02:00:00:00:00:03 10.1.0.3'"
+	for index, network := range []string{"blue", "red"} {
+		arguments += fmt.Sprintf(" -- lrp-add router to-%[1]s 02:00:00:00:01:0%[2]d 10.%[2]d.0.254/24 -- lsp-add %[1]s from-%[1]s -- lsp-set-type from-%[1]s router "+
+			"-- lsp-set-addresses from-%[1]s router -- lsp-set-options from-%[1]s router-port=to-%[1]s", network, index)
+	}
+	c.configureOVN(arguments)
+	return guest
 }
 
 func (c *cloud) startAgent(index int) {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/curiocloud/hoptrace/internal/cli"
+	"github.com/curiocloud/hoptrace/internal/lab/realnet/netns"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/qemu"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -91,6 +93,11 @@ var tracedFlows = map[string]tracedFlow{
 		network: "udp", source: "10.0.0.1:4006", destination: "10.0.9.9:53", deniedAt: "hv2", aclPriority: "1003", reason: pb.DropReason_acl_deny,
 		ruleText: `to-lport 1003 (ip4.dst == 10.0.0.2 && udp.dst == 7003) drop`,
 	},
+	"routed": {network: "udp", source: "10.0.0.1:4010", destination: "10.1.0.3:7000"},
+	"denied behind the router": {
+		network: "udp", source: "10.0.0.1:4011", destination: "10.1.0.3:7006", deniedAt: "hv2", aclPriority: "1006", reason: pb.DropReason_acl_deny,
+		ruleText: `to-lport 1006 (udp.dst == 7006) drop`,
+	},
 	// The match needs a conjunction of OpenFlow flows.
 	"denied by a port group": {
 		network: "udp", source: "10.0.0.1:4009", destination: "10.0.0.2:7005", deniedAt: "hv2", aclPriority: "1005", reason: pb.DropReason_acl_deny,
@@ -104,6 +111,8 @@ var tracedFlows = map[string]tracedFlow{
 func traceAcrossOVN(t *testing.T) {
 	c := startCloud(t)
 	central := c.hosts[0]
+	c.startServers(c.guests[1])
+	c.startServers(c.startRoutedGuest())
 	c.configureOVN("lb-add web 10.0.9.9:80 10.0.0.2:7000 tcp -- ls-lb-add blue web -- lb-add dns 10.0.9.9:53 10.0.0.2:7003 udp -- ls-lb-add blue dns " +
 		"-- lsp-set-addresses vm1 '02:00:00:00:00:01 10.0.0.1 10.0.0.77 fd00::1' -- acl-add blue from-lport 1 ip allow-related " +
 		`-- acl-add blue to-lport 1001 'outport == "vm2" && udp.dst == 7001' drop ` +
@@ -111,13 +120,12 @@ func traceAcrossOVN(t *testing.T) {
 		"-- acl-add blue to-lport 1003 'ip4.dst == 10.0.0.2 && udp.dst == 7003' drop " +
 		"-- create address_set name=clients addresses=10.0.0.1,10.0.0.9 -- pg-add servers vm2 " +
 		"-- --type=port-group acl-add servers to-lport 1005 'outport == @servers && ip4.src == $clients && udp.dst == {7005, 7010}' drop " +
-		"-- --log acl-add blue to-lport 1004 'udp.dst == 7004' drop")
+		"-- acl-add red to-lport 1006 'udp.dst == 7006' drop -- --log acl-add blue to-lport 1004 'udp.dst == 7004' drop")
 	c.waitForForwarding()
 	c.configureOVN("--wait=hv sync")
 	requireSuccess(t, c.guests[0].RunIP("route add 10.0.9.9 via 10.0.0.2", "address add 10.0.0.77/24 dev eth0", "neighbor replace 10.0.0.2 lladdr 02:00:00:00:00:02 dev eth0"))
-	c.waitForOutput(central, "hoptrace inventory import-ovn unix:DIR/sb.sock", "2 switches, 1 network, 2 VMs")
+	c.waitForOutput(central, "hoptrace inventory import-ovn unix:DIR/sb.sock", "2 switches, 2 networks, 3 VMs")
 	c.start(central, "follower", "hoptrace inventory import-ovn unix:DIR/sb.sock --follow")
-	c.startServers()
 	for _, traced := range tracedFlows {
 		c.startClient(traced)
 	}
@@ -172,9 +180,9 @@ func (c *cloud) checkProbeRefusal() {
 	}
 }
 
-// startServers echoes TCP and UDP on port 7000 of vm2.
-func (c *cloud) startServers() {
-	requireSuccess(c, c.guests[1].Do(func() error {
+// startServers echoes TCP and UDP on port 7000 of guest.
+func (c *cloud) startServers(guest *netns.Namespace) {
+	requireSuccess(c, guest.Do(func() error {
 		listener, listenError := net.Listen("tcp", "[::]:7000")
 		socket, err := net.ListenPacket("udp", "[::]:7000")
 		if err := errors.Join(listenError, err); err != nil {
@@ -220,17 +228,40 @@ func (c *cloud) startClient(traced tracedFlow) {
 	}()
 }
 
-func (c *cloud) checkTrace(name, portName string, traced tracedFlow) {
+// isStarved reports whether verdict is inconclusive only because hoptrace's own processes did not run, which a busy host
+// does to an emulated machine.
+func isStarved(verdict *pb.Verdict) bool {
+	reasons := []pb.InconclusiveReason{pb.InconclusiveReason_tracer_unavailable, pb.InconclusiveReason_hop_stalled, pb.InconclusiveReason_sample_incomplete}
+	return slices.Contains(reasons, verdict.GetReason()) && !slices.ContainsFunc(verdict.GetDirections(), func(direction *pb.DirectionResult) bool {
+		return direction.GetDeliveredCount() != direction.GetMarkedCount()
+	})
+}
+
+// runTrace repeats a starved trace, as its verdict advises, up to maxAttemptCount times in all.
+func (c *cloud) runTrace(name, portName string, traced tracedFlow) (*pb.Verdict, error) {
+	const maxAttemptCount = 3
 	directions := map[bool]string{true: "both", false: "forward"}[traced.deniedAt == ""]
-	// The exit status tells the outcome, which the output has too.
-	output, runError := c.hosts[0].runCommand(fmt.Sprintf("hoptrace trace --vm %s --direction %s --packet-cap 30 --rate 5 --window 40s --deadline 150s --retry-timeout 150s -o json --flow '%s %s -> %s'",
-		portName, directions, traced.network, traced.source, traced.destination))
-	trace := &pb.Trace{}
-	if err := protojson.Unmarshal([]byte(output), trace); err != nil || len(trace.GetVerdict().GetDirections()) == 0 {
-		c.Errorf("%s: the output is %.1000q: %v", name, output, errors.Join(runError, err))
+	for attemptCount := 1; ; attemptCount++ {
+		// The exit status tells the outcome, which the output has too.
+		output, runError := c.hosts[0].runCommand(fmt.Sprintf("hoptrace trace --vm %s --direction %s --packet-cap 30 --rate 5 --window 40s --deadline 150s --retry-timeout 150s -o json --flow '%s %s -> %s'",
+			portName, directions, traced.network, traced.source, traced.destination))
+		trace := &pb.Trace{}
+		if err := protojson.Unmarshal([]byte(output), trace); err != nil || len(trace.GetVerdict().GetDirections()) == 0 {
+			return nil, errors.Join(fmt.Errorf("the output is %.1000q", output), runError, err)
+		}
+		if !isStarved(trace.GetVerdict()) || attemptCount == maxAttemptCount {
+			return trace.GetVerdict(), nil
+		}
+		c.Logf("%s is repeated: %s", name, trace.GetSummary())
+	}
+}
+
+func (c *cloud) checkTrace(name, portName string, traced tracedFlow) {
+	verdict, err := c.runTrace(name, portName, traced)
+	if err != nil {
+		c.Errorf("%s: %v", name, err)
 		return
 	}
-	verdict := trace.GetVerdict()
 	forward := verdict.GetDirections()[0]
 	c.Logf("%s: %s %s, %d delivered, %d lost, %d unproven, sites %v, counts {%v}", name, verdict.GetOutcome(), verdict.GetReason(),
 		forward.GetDeliveredCount(), forward.GetLostCount(), forward.GetUnprovenCount(), forward.GetLossSites(), forward.GetFlowCounts())

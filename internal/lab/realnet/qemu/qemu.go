@@ -24,8 +24,10 @@ import (
 const RootVariable = "HOPTRACE_KERNEL_ROOT"
 
 const (
-	program  = "qemu-system-x86_64"
-	exitText = "the program has exited with status "
+	program = "qemu-system-x86_64"
+	// Emulation is slow for copies by byte, which the kernel chooses with erms or fsrm, and for five levels of page tables.
+	processorModel = "max,erms=off,fsrm=off,la57=off"
+	exitText       = "the program has exited with status "
 	// When one emulated processor patches the kernel's code, QEMU may let another execute the breakpoint after its removal.
 	// The kernel then panics with staleBreakpointText, and the machine is booted again, at most maxBootCount times in all.
 	staleBreakpointText = "int3: 0000 [#1]"
@@ -152,10 +154,10 @@ func (k Kernel) Run(ctx context.Context, directory string, modules []string, con
 func (k Kernel) boot(ctx context.Context, directory string, console io.Writer) (string, error) {
 	const maxCPUCount = 4
 	// A processor that waits for the host while it holds a lock stops the others. Without the privilege, nice only warns.
-	command := exec.CommandContext(ctx, "nice", "-n", "-10", program, "-accel", "tcg", "-cpu", "max", "-smp", strconv.Itoa(min(runtime.NumCPU(), maxCPUCount)), "-m", "3072",
+	command := exec.CommandContext(ctx, "nice", "-n", "-10", program, "-accel", "tcg", "-cpu", processorModel, "-smp", strconv.Itoa(min(runtime.NumCPU(), maxCPUCount)), "-m", "3072",
 		"-nodefaults", "-display", "none", "-serial", "stdio", "-no-reboot",
 		"-kernel", filepath.Join(k.root, "boot", "vmlinuz-"+k.release), "-initrd", filepath.Join(directory, "initrd"),
-		"-append", "console=ttyS0 loglevel=3 rootfstype=tmpfs panic=-1 mitigations=off",
+		"-append", "console=ttyS0 loglevel=3 rootfstype=tmpfs panic=-1 mitigations=off init_on_alloc=0 tsc=reliable",
 		"-virtfs", "local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap")
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	var output strings.Builder
