@@ -243,7 +243,8 @@ A model that wrote neither change reviewed both, by reading. It ran no scenario 
   The unit test's captures, with 3 lost packets and 1 displaced, allow 5 instead of 4. `countFlowLossAt` doubles it too, for the whole path or a range that contains both positions. The stated reason does not cover this: the reordering happened at one position.
 - **Correction:** store the second count as a separate kind that only the bounds of a single hop or link read.
 
-`lostMarkCount` has since been limited to packets that were marked before the verdict. In the run that failed, marking had ended 267 s before it. The second fix is open.
+`lostMarkCount` has since been limited to packets that were marked before the verdict. In the run that failed, marking had ended 267 s before it. The second correction is made too: the earlier
+position has the action `possibly_displaced`, which a sum includes only for its last position.
 
 ## Sixth review: the audit's own changes since ae698d2
 

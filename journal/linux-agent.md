@@ -98,10 +98,104 @@ With the new verdict core, 2 of 7 runs and then 3 of 10 had a `missing_count` of
 - **Unexplained.** A counter of leaving packets misses one isolated packet, at one hop or at all six. It was seen in `curl` flows and behind a shaper, which both send from timers.
   Two guesses were wrong, or at least not reproduced: 684,000 packets while another agent attached and detached, and 15,000 from a shaper's timer on a CPU
   that was busy with map system calls, were counted exactly, with `recursion_misses` at 0. It failed 2 of the last 10 runs, at a load of up to 240.
-  The next step is to read `recursion_misses` in a failing run, and to count the packets that reach `net_dev_start_xmit` and never `net_dev_xmit`.
+  The next section has the cause.
+
+## The missed packet: the kernel skips tracepoints
+
+The failing runs had a clue that had been read as two faults. The trace whose hop `hv-a` missed one packet also had one *marked* packet with no outcome at
+the last hop, or with no drop event at the firewall. So one packet was missed by every tracepoint program of six agents, and by no tc program.
+
+`experiments/skipped-tracepoints.go.txt` sends packets from the timers of 16 shapers, and counts them at `net_dev_start_xmit` and at the peer's tc ingress, by the
+process that the interrupt happened to hit.
+
+| run | received | seen by the tracepoint | `recursion_misses` |
+|---|---|---|---|
+| 1 | 366,400 | 365,740 | 0 |
+| 2 | 432,000 | 431,372 | 0 |
+
+In the second run, 607 of the 628 were received while one of 499 interrupted processes was current, and the tracepoint never ran in that one. The test machine's
+kernel evidently runs no tracing program in that process; which it is and why was not examined. The earlier experiment probably missed it because its CPU was kept busy by one process.
+The miss was not seen on another kernel, but any kernel skips a program that interrupts itself, which `kfree_skb` can. The agent had assumed that a tracepoint always runs.
+
+| option | why not |
+|---|---|
+| Void the counters when `recursion_misses` rises | It stayed 0. |
+| Count at tc egress, less the drops that are seen | A skipped drop would then be blamed on the link. A packet without an event may have been sent or dropped. |
+| Compare totals for each interface | Needs no parser, but one packet of any flow voids all counters, and several transmit queues break the order. |
+| Prove the send from the interface's and the qdisc's drop statistics | It would also save the marked packet. But a filter that redirects a packet counts no drop, and the time of the send stays unknown. Not built. |
+| **Count each flow at tc egress too, and give a count only if the two agree** | Chosen. It replaced the host-wide count of unreadable packets. The cost is a second parse of each packet of a traced flow. |
+
+A marked packet stores the number of packets that entered the qdisc up to it, less the drops. When it is sent, the counter must have reached that number. Drops while it waits
+are ignored, so a head drop withholds one record's count and never hides a miss. The first marked send fixes the offset for packets that were queued before the counter
+existed. If another CPU overtakes that packet, the counter is withheld for no reason. A marked packet that the kernel hides is still a gap after 30 s, which
+is true but makes a healthy trace inconclusive.
+
+With this fix, two sets of 10 fresh seeds had zero gates and were 100% conclusive. A third, after `no_loss` began to require that pauses of marking are covered, had zero gates; two simultaneous runs lost 3 and 5
+healthy traces to `sample_incomplete` while two emulated machines booted. Seven of the eight were pings, whose replies never have complete counts here.
+
+## Pings behind a NAT
+
+Once verdicts read the deficits of single hops, the four healthy pings ended as `unsampled_loss`, with half of the packets missing at the load balancer. Behind the NAT they share a
+tuple, and the balancer sent two to each backend. The counts had always been wrong there; the lab does not check those of pings. The counter's key now has the echo identifier.
+
+## The prefilter
+
+Other flows of a traced port or network paid for the parser and three hash tables. Now a linear hash of the headers, read in place, indexes an array of use counts. There are
+five probes: the scope alone for prefixes, and the four combinations of wildcard ports. Unlike the reverted direct reads it only chooses between skipping and the
+unchanged parser, so 6.1 and 6.12 verify the programs in the same 20 s. The first hash omitted the protocol, so a traced ping would have sent all traffic between its two addresses to the parser.
+
+On an idle machine, old and new code alternately, three runs each. The path figures are the p50 of a 64-byte packet across two hosts on one kernel, as the median of five rounds in each run.
+
+| | before | with the prefilter and the second count |
+|---|---|---|
+| Another flow at a port with 5,000 samplers, ns; an empty program takes 30 | 202 to 204 | 39 to 40 |
+| The traced flow at its port; on the underlay, ns | 284 to 285; 430 to 439 | 285 to 286; 348 to 356 |
+| Path: off; empty programs, µs | 12.64 to 12.66; 14.11 to 14.22 | 12.61 to 12.64; 14.05 to 14.10 |
+| Path: idle | 14.25 to 14.50 | 14.25 to 14.41 |
+| Path: another flow is traced | 15.81 to 15.87 | 14.74, 14.76, and 18.57 in a run whose CPUs waited 4.8 s for the host |
+| Path: this flow is traced | 16.00 to 16.11 | 16.78, 16.80, and 23.18 in that run |
+
+The two changes were not measured apart, but they touch different rows: the prefilter saves other flows 1.1 µs, and the second count costs the traced flow 0.7 µs. On the underlay the use counts
+also spare three of the four lookups of requested counters. The traced flow misses the aim of 100 ns over an empty program by 150 ns at each hook. Reading in place gained 70 ns earlier; the rest would need tables without the kernel's hash.
+
+## The idle cost is the hooks
+
+The gap of 6 points between idle agents and empty programs was the busy machine's noise. On an idle one it is 0.18 µs over 21 runs of programs, or 1.4 points, while the empty programs take 1.44 µs. The mean rate
+is still noisy there, so the benchmark now has a p50, sockets that do not wake Go's poller, and changes paired by round. Three 4-core VMs were tried first and did not finish 15 rounds in 300 s.
+
+Only fewer hooks can lower that cost.
+
+| option | result |
+|---|---|
+| Attach the tracepoints at a host's first marked packet | Not built. That packet would have no outcome, so nearly every healthy trace to an idle host would be inconclusive. |
+| Do without `net_dev_xmit`, and take the absence of a drop as the send | Not built. A skipped drop would blame the link. |
+| **Attach them while the agent has a rule** | Built. With `--arm-ahead=false` the idle p50 is 12.94, 12.96 and 13.51 µs against 12.64, or 2.5%. The default has a standing rule, and stays at 13%. |
+
+Arming ahead stays the default: the wait for a verdict is the main figure, bulk throughput does not change measurably, and two real hosts run 6 of the benchmark's 16 tracepoint programs. One run of `linux` in each mode gave a
+wait p50 of 4.8 s with arming ahead and 5.8 s without, on a busy machine.
+
+## Newer OVN, and the QEMU test
+
+Linux 6.1 passed the test on its first run after readings were always given. OVN 25.03 was tried from a Debian 13 root under 6.12. Its ACLs set a register and a later stage drops, so
+the agent walks back to the `eval` stage. Open vSwitch 3.5 also executes the drop of an upcalled packet in the kernel. That packet has no connection, was explained as invalid, and
+became a second loss site with the reason `unknown`. It is now unproven, as on 3.1.
+
+A second agent in one namespace would have read the first one's slot numbers in its own table, so an abstract socket now locks the namespace.
+
+Three of about fifteen boots of 6.12 panicked with `Oops: int3` in their first 5 s, before the test had started. The instruction at the fault was already a no-op, so one emulated
+processor had run stale code while another patched it. Emulating on one thread should avoid that at several times the duration; the machine is booted again instead, and only after that panic.
+
+With the router and the stricter premises of `no_loss`, three runs at a host load of 60 to 150 failed on healthy flows, as `tracer_unavailable` or `hop_stalled` with every packet delivered. The emulated machine had really
+stalled for over 2 s. The test now lowers the priority of one-shot commands, emulates a cheaper processor, and repeats such a trace up to twice. The gain of the first two was not measured, because the load changed more than they could.
+
+## Probes
+
+Not built. The agent could inject a frame at a port, but the datapath is unmodified. Connection tracking would commit the probe, which opens a stateful ACL for replies. A rule that
+rejects it sends the guest a reset for what may be a live connection. A hop whose agent has just died would deliver it. None of these can be excluded from outside the datapath.
 
 ## Readings behind a queue
 
 A drain waits only for marked packets, so the agent at first withheld a counter's reading if its last marked packet had waited over 10 ms. On the slow
 emulated 6.1, two healthy traces then ended as `records_incomplete` with every packet delivered, most likely because they waited for that reading. The verdict
-core already allows for the delay of marked packets, so readings are now always given. The figures of the ten seeds are from before this change.
+core already allows for the delay of marked packets, so readings are now always given. Later the drain began to wait up to 1 s for the unmarked packets in a qdisc, and the verdict
+stopped waiting for a counter that has no reading, so a reading is withheld only if it lacks a packet.
