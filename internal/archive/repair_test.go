@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"net/http"
@@ -186,26 +187,31 @@ func (b blockedBucket) Put(ctx context.Context, name string, content io.ReaderAt
 
 func TestAnEmptyDiskIsNotReadyUntilTheOthersHaveUploaded(t *testing.T) {
 	t.Parallel()
-	const interval = 10 * time.Millisecond
-	cluster := startCluster(t, 3, archive.Config{Interval: interval})
+	cluster := startCluster(t, 3, archive.Config{})
 	s := cluster.nodes[0]
 	traces := s.finishTraces(5)
 	cluster.checkConverged(traces)
 	bucket := blockedBucket{archivetest.GetObjects(t), &atomic.Bool{}}
 	bucket.isBlocked.Store(true)
 	cluster.restartAll(func() {
-		testrequire.NoError(t, os.RemoveAll(s.config.Directory))
 		for _, node := range cluster.nodes {
 			node.config.Objects = bucket
 		}
 	})
-	// The check waits for the index, and longer than a loss takes to be confirmed.
-	ctx, cancel := context.WithTimeout(t.Context(), 150*interval)
+	s.waitUntil("a controller that uploads cannot be removed", func() bool {
+		return strings.Contains(fmt.Sprint(s.CheckRemoval("c1")), "uploading")
+	})
+	s.stop()
+	testrequire.NoError(t, os.RemoveAll(s.config.Directory))
+	s.start()
+	// A loss would be confirmed after 60 intervals.
+	ctx, cancel := context.WithTimeout(t.Context(), 100*archivetest.Interval)
 	defer cancel()
-	if err := s.CheckReady(ctx); err == nil {
-		t.Error("the controller is ready, expected it to wait for the upload")
+	for ctx.Err() == nil {
+		if s.CheckReady(ctx) == nil {
+			t.Fatal("the controller is ready, expected it to wait for the upload")
+		}
 	}
-	s.waitUntil("a controller that uploads cannot be removed", func() bool { return s.CheckRemoval("c1") != nil })
 	bucket.isBlocked.Store(false)
 	s.waitUntilArchived()
 	s.checkTraces(traces)
