@@ -38,7 +38,7 @@ type record struct {
 	hasVanished, isCompared bool
 }
 
-// packetTable has the records of each packet, ordered by hop index and kind.
+// packetTable has the records of each packet, ordered by hop index and kind, and the other memory that summaries reuse.
 type packetTable struct {
 	// packets is indexed by packet ID, and refers to storage.
 	packets [][]record
@@ -46,6 +46,11 @@ type packetTable struct {
 	counts  []int
 	// passages and deliveries are indexed by counter number.
 	passages, deliveries [][]passage
+	// countChanges are the parts of the balances with path scope, for the timeline.
+	countChanges []countChange
+	// These hold the latest results of listCopyRuns, listAnchors and groupPackets.
+	copyPassages, anchors []passage
+	packetGroups          [][]int
 }
 
 var packetTables = sync.Pool{New: func() any { return new(packetTable) }}
@@ -53,7 +58,7 @@ var packetTables = sync.Pool{New: func() any { return new(packetTable) }}
 // sortByPacket returns a table that the caller must put back into packetTables.
 func (l *Log) sortByPacket() *packetTable {
 	table := packetTables.Get().(*packetTable)
-	table.counts, table.packets = table.counts[:0], table.packets[:0]
+	table.counts, table.packets, table.countChanges = table.counts[:0], table.packets[:0], table.countChanges[:0]
 	for _, run := range l.runs {
 		for index := range run.records {
 			for len(table.counts) <= int(run.records[index].packetID) {

@@ -23,7 +23,7 @@ func (s *summarizer) countOvertaken(run *anchoredRun) int64 {
 	if run.deficit <= 0 {
 		return 0
 	}
-	anchors := slices.DeleteFunc(slices.Clone(run.passages), func(mark passage) bool { return mark.to == nil })
+	anchors := s.listAnchors(run)
 	first, last := anchors[0], anchors[len(anchors)-1]
 	minDelay, maxDelay := fact.DistantFuture, int64(0)
 	for _, anchor := range anchors {
@@ -47,6 +47,17 @@ func (s *summarizer) countOvertaken(run *anchoredRun) int64 {
 		return run.deficit - computeDeficit(anchors[min(startIndex, endIndex)], anchors[endIndex])
 	}
 	return subtractCounts(anchors[startIndex].from.flowCount, first.from.flowCount) + subtractCounts(last.from.flowCount, anchors[endIndex].from.flowCount)
+}
+
+// listAnchors returns a list that is valid until the next call.
+func (s *summarizer) listAnchors(run *anchoredRun) []passage {
+	s.anchors = s.anchors[:0]
+	for _, mark := range run.passages {
+		if mark.to != nil {
+			s.anchors = append(s.anchors, mark)
+		}
+	}
+	return s.anchors
 }
 
 // measureDelay returns the time that anchor provably took between its two counters.

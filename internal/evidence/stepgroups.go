@@ -16,7 +16,7 @@ func (s *summarizer) groupPackets() [][]int {
 		isPathSearch bool
 		eventHash    uint64
 	}
-	var groups [][]int
+	groups := s.packetGroups[:0]
 	groupIndexes := map[groupKey][]int{}
 	var currentGrant *pb.Grant
 	current := -1
@@ -26,13 +26,15 @@ func (s *summarizer) groupPackets() [][]int {
 			if match := slices.IndexFunc(groupIndexes[key], func(index int) bool { return s.haveSameEvents(groups[index][0], packetID) }); match >= 0 {
 				current = groupIndexes[key][match]
 			} else {
-				current, groups = len(groups), append(groups, nil)
+				current, groups = len(groups), slices.Grow(groups, 1)[:len(groups)+1]
+				groups[current] = groups[current][:0]
 				groupIndexes[key] = append(groupIndexes[key], current)
 			}
 			currentGrant = grant
 		}
 		groups[current] = append(groups[current], packetID)
 	}
+	s.packetGroups = groups
 	return groups
 }
 

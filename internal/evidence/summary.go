@@ -25,8 +25,6 @@ type summarizer struct {
 	// flowIndexes maps the log's flows to those of evidence, which has only the ones that a step names.
 	flowIndexes map[uint16]uint32
 	scratch     []*pb.Step
-	// countChanges are the parts of the balances with path scope, for the timeline.
-	countChanges []countChange
 	// uncountedDirections have a sampled packet without a count from its first hop.
 	uncountedDirections []pb.Direction
 	imbalances          [pb.Direction_reply + 1]imbalance

@@ -30,6 +30,8 @@ type driver struct {
 	// batchBytes is the size of the encoded batches in events.
 	batchBytes int
 	actions    tracer.Actions
+	// panicText is set from a panic in advance until the driver is stopped in the same iteration.
+	panicText string
 	// pending is the tracer's write, until its result is passed to the tracer.
 	pending   *pendingCommit
 	timer     *timer

@@ -8,7 +8,6 @@ package engine
 import (
 	"cmp"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -60,8 +59,6 @@ type Engine struct {
 	closedLinks  recentSet
 	admission    admissionControl
 	reachability *reachability
-	// panics has the text of the panic of each *driver, until that is stopped in the same iteration.
-	panics sync.Map
 }
 
 // New returns an Engine without sessions and traces.

@@ -13,7 +13,7 @@ func (e *Engine) advanceDriver(d *driver) {
 	if e.config.ContainsPanics {
 		defer func() {
 			if cause := recover(); cause != nil {
-				e.panics.Store(d, fmt.Sprintf("%v\n%s", cause, debug.Stack()))
+				d.panicText = fmt.Sprintf("%v\n%s", cause, debug.Stack())
 			}
 		}()
 	}
@@ -23,12 +23,12 @@ func (e *Engine) advanceDriver(d *driver) {
 }
 
 func (e *Engine) finishDriver(d *driver) {
-	cause, hasPanicked := e.panics.LoadAndDelete(d)
-	if !hasPanicked {
+	if d.panicText == "" {
 		d.performActions()
 		return
 	}
 	e.metrics.panics.Inc()
-	e.config.Logger.Error("a tracer panicked", "trace", traceid.Format(d.tag), "error", cause)
+	e.config.Logger.Error("a tracer panicked", "trace", traceid.Format(d.tag), "error", d.panicText)
+	d.panicText = ""
 	e.giveUp(d.trace)
 }

@@ -22,6 +22,7 @@ const (
 	sizesField          protowire.Number = 6
 	eventIndexesField   protowire.Number = 7
 	flowIndexesField    protowire.Number = 8
+	flowCountsField     protowire.Number = 13
 )
 
 // Reports is a pb.AgentMessage whose batches stay encoded until their traces are advanced. Reading a backlog then
@@ -95,8 +96,12 @@ func findTag(encoded []byte) (mark.Tag, error) {
 	return mark.Tag(tag), err
 }
 
-// batchDecoder reuses the columns of a batch, for which proto.Unmarshal would allocate 28 bytes a record.
-type batchDecoder struct{ batch pb.RecordBatch }
+// batchDecoder reuses the columns of a batch, for which proto.Unmarshal would allocate 36 bytes a record.
+type batchDecoder struct {
+	batch pb.RecordBatch
+	// otherFields are the encoded fields that are not packed columns. One call decodes them all.
+	otherFields []byte
+}
 
 var batchDecoderPool = sync.Pool{New: func() any { return new(batchDecoder) }}
 
@@ -105,9 +110,10 @@ func (d *batchDecoder) decode(encoded []byte) (*pb.RecordBatch, error) {
 	batch := &d.batch
 	*batch = pb.RecordBatch{
 		SequenceDeltas: batch.SequenceDeltas[:0], TimeDeltas: batch.TimeDeltas[:0], PacketIds: batch.PacketIds[:0],
-		Sizes: batch.Sizes[:0], EventIndexes: batch.EventIndexes[:0], FlowIndexes: batch.FlowIndexes[:0],
+		Sizes: batch.Sizes[:0], EventIndexes: batch.EventIndexes[:0], FlowIndexes: batch.FlowIndexes[:0], FlowCounts: batch.FlowCounts[:0],
 	}
-	return batch, visitFields(encoded, func(f field) error {
+	d.otherFields = d.otherFields[:0]
+	err := visitFields(encoded, func(f field) error {
 		if f.wireType == protowire.BytesType {
 			switch f.number {
 			case sequenceDeltasField:
@@ -122,14 +128,24 @@ func (d *batchDecoder) decode(encoded []byte) (*pb.RecordBatch, error) {
 				return appendColumn(&batch.EventIndexes, f.value, false)
 			case flowIndexesField:
 				return appendColumn(&batch.FlowIndexes, f.value, false)
+			case flowCountsField:
+				return appendColumn(&batch.FlowCounts, f.value, false)
 			}
+		} else if isColumn := f.number >= sequenceDeltasField && f.number <= flowIndexesField || f.number == flowCountsField; isColumn {
+			// An unpacked value keeps its position in its column.
+			return f.mergeInto(batch)
 		}
-		return f.mergeInto(batch)
+		d.otherFields = append(d.otherFields, f.encoded...)
+		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	return batch, proto.UnmarshalOptions{Merge: true}.Unmarshal(d.otherFields, batch)
 }
 
 // appendColumn appends the varints in packed to column.
-func appendColumn[Value uint32 | int64](column *[]Value, packed []byte, isZigZag bool) error {
+func appendColumn[Value uint32 | uint64 | int64](column *[]Value, packed []byte, isZigZag bool) error {
 	values := *column
 	for len(packed) > 0 {
 		value, size := uint64(packed[0]), 1

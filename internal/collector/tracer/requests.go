@@ -56,18 +56,19 @@ func (t *Tracer) sendRequests(s *session) {
 		return
 	}
 	fetch := t.buildFetch(s)
-	message := &pb.CollectorMessage{}
+	var subscribes []*pb.Subscribe
+	var fetches []*pb.Fetch
 	if dueTime := t.computeSubscribeTime(s); dueTime <= t.now || (fetch != nil && s.needs.needsClockSample) {
-		message.Subscribes = []*pb.Subscribe{t.buildSubscribe(s)}
+		subscribes = []*pb.Subscribe{t.buildSubscribe(s)}
 		t.noteRequest(s)
 	} else if t.wakeAt(dueTime); fetch == nil {
 		return
 	}
 	if fetch != nil && s.status.GetState() == pb.ArmState_armed {
-		message.Fetches = []*pb.Fetch{fetch}
+		fetches = []*pb.Fetch{fetch}
 	}
-	if len(message.Subscribes)+len(message.Fetches) > 0 {
-		t.send(s, message)
+	if len(subscribes)+len(fetches) > 0 {
+		t.send(s, &pb.CollectorMessage{Subscribes: subscribes, Fetches: fetches})
 	}
 }
 
