@@ -51,3 +51,29 @@ The gain of each rule by itself was not measured. Each serves other traces, so t
 - **A long queue kept the loss from counting as recent.** Behind a receive queue of 2.4 s, proofs trail the latest mark by 7 s, and 43 of 78 lossy traces spent their cap. Recency is now measured against the latest
   packet whose fate is known. Those 43 had waited 38.7 s at the median; in the next run of 100 traces, the lossy ones waited 20.8 s.
 - **Discovery used the sample's window.** A sparse flow's window could end with only discovery packets marked. The sample now gets that time back, which raised the simulation's conclusive share from 87.3 to 87.9%.
+
+## What each rule costs, and why the limit stays missed
+
+The same 7,392 traces, on later rules. The miss now says whether the omitted site lost any packet of the flow before marking ended, so the two causes can be counted apart.
+Each row removes one rule from the full build. The wait is the mean over answered traces that lose 10% or more, in virtual time.
+
+| build | omitted sites | of which had lost nothing yet | the rule's cost | loss wait, s |
+|---|---|---|---|---|
+| All rules | 61 | 47 | | 18.3 |
+| Without lasting loss, which includes slow replies | 30 | 15 | 31, 0.42% | 30.9 |
+| Without sparse total loss | 50 | 37 | 11, 0.15% | 21.1 |
+| Without slow replies | 58 | 44 | 3, 0.04% | 18.8 |
+| Without the unobservable path | 61 | 47 | 0 | 18.3 |
+| No early end | 17 | 3 | 44, **0.60%** in all | 43.5 |
+
+Sites that were already losing packets are omitted 14 times with early ends and 14 times without. So the whole cost is in sites that had lost nothing when marking ended. I shrank 17 of the schedules and listed the faults' times for all:
+
+- In most, the fault or a change of route began 0.6 to 18 s after the last mark. The generator starts 30% of its faults at a random time in the first 30 s.
+- In a few, an earlier site took every packet until its own fault ended.
+- In about ten, the reference expects a loss that the network never applies: a full `vm_nic` queue on a hop that exits to the outside, a loop, or later fragments. They count only when the sample is under 80% of the reference's.
+
+Up to its last mark, such a trace has seen exactly what it would see without the second fault. No rule can tell the two apart, and the only remedy is to mark for longer. Dropping the rule for lasting loss would still leave 0.18%, and give up
+half of the gain, which `peak` needs for its loss wait of 12 s. The rules stay, and the limit is reported as missed on this workload.
+
+Wrong guess: I expected the omissions behind an overflowing queue to be early ends too. Marking now goes on while 3% of the marks have vanished on a link that no count has verified. In the simulation that changed
+two traces from `lasting_loss` to `sample_complete`, and both still omit the link, because its queue reorders packets. It is kept for queues that keep their order, whose proof needs 30 marks that cross.
