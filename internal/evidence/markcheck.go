@@ -19,7 +19,9 @@ type suspectLink struct {
 	// The marks that crossed have IDs from firstCrossedID to lastCrossedID, which is -1 if none did.
 	firstCrossedID, lastCrossedID int
 	// firstLeave and lastLeave are the sender's first and last records of such marks, or nil.
-	firstLeave, lastLeave *record
+	// lastArrive is the receiver's record of the last.
+	firstLeave, lastLeave, lastArrive *record
+	overflow                          overflow
 	// hasCounts is set if both ends counted such a mark, and hasDuplicates if more copies arrived than left.
 	hasCounts, hasDuplicates bool
 	// mayStrip is set if more marks than packets went missing, and isStripping if only stripping explains that.
@@ -45,14 +47,17 @@ func (s *summarizer) checkMarks(vanished []passage) {
 		}
 		s.checkRequestedCounters(link)
 		link.doubtBriefSilence(s.evidence.GetTransitBound() + int64(proof.LateArrivalMargin))
+		link.overflow = s.findOverflow(link)
 		switch {
 		case !link.hasDuplicates && (link.isStripping || link.balance.showsStripping()):
 			link.setMarkChecks(pb.MarkCheck_marks_stripped)
-		case link.mayStrip || (link.hasCounts && !link.showsLoss()):
+			continue
+		case (link.mayStrip || (link.hasCounts && !link.showsLoss())) && !s.showsOverflowLoss(link):
 			link.setMarkChecks(pb.MarkCheck_marks_unchecked)
 		default:
 			link.checkUncountedMarks()
 		}
+		s.checkOverflowedEnds(link)
 	}
 }
 
@@ -189,7 +194,7 @@ func (s *summarizer) findCrossings(link *suspectLink) {
 					link.firstLeave = leave
 				}
 				if !leave.precedes(link.lastLeave) {
-					link.lastLeave = leave
+					link.lastLeave, link.lastArrive = leave, &records[index]
 				}
 				link.hasCounts = link.hasCounts || (records[leaveIndex].counterNumber != 0 && records[index].counterNumber != 0)
 				link.hasDuplicates = link.hasDuplicates || arriveCount > leaveCount

@@ -107,10 +107,11 @@ func continuesGrant(next, previous *pb.Grant) bool {
 }
 
 var markCheckWording = map[pb.MarkCheck]string{
-	pb.MarkCheck_marks_unchecked:    "nothing: they may have arrived without their marks",
-	pb.MarkCheck_counts_balance:     "at least as many packets as marks went missing",
-	pb.MarkCheck_nothing_arrived:    "the receiver counted no packet of the flow",
-	pb.MarkCheck_link_carries_marks: "nothing, but other marked packets crossed the link",
+	pb.MarkCheck_marks_unchecked:     "nothing: they may have arrived without their marks",
+	pb.MarkCheck_counts_balance:      "at least as many packets as marks went missing",
+	pb.MarkCheck_nothing_arrived:     "the receiver counted no packet of the flow",
+	pb.MarkCheck_receiver_overflowed: "nothing, but the receiver's NIC discarded packets just then",
+	pb.MarkCheck_link_carries_marks:  "nothing, but other marked packets crossed the link",
 }
 
 // tabulateMarkChecks has one row for each link and result of a check. Evidence of version 2 has no such results.

@@ -92,6 +92,8 @@ const (
 	MarkCheck_link_carries_marks MarkCheck = 3
 	// More marks than packets of their direction went missing on the link, and only stripping explains that.
 	MarkCheck_marks_stripped MarkCheck = 4
+	// They left before the first mark that crossed or after the last, while the receiver's NIC discarded packets.
+	MarkCheck_receiver_overflowed MarkCheck = 5
 )
 
 // Enum value maps for MarkCheck.
@@ -102,13 +104,15 @@ var (
 		2: "nothing_arrived",
 		3: "link_carries_marks",
 		4: "marks_stripped",
+		5: "receiver_overflowed",
 	}
 	MarkCheck_value = map[string]int32{
-		"marks_unchecked":    0,
-		"counts_balance":     1,
-		"nothing_arrived":    2,
-		"link_carries_marks": 3,
-		"marks_stripped":     4,
+		"marks_unchecked":     0,
+		"counts_balance":      1,
+		"nothing_arrived":     2,
+		"link_carries_marks":  3,
+		"marks_stripped":      4,
+		"receiver_overflowed": 5,
 	}
 )
 
@@ -1705,13 +1709,14 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
 	"path_scope\x10\x03\x12\x0e\n" +
 	"\n" +
-	"span_scope\x10\x04*u\n" +
+	"span_scope\x10\x04*\x8e\x01\n" +
 	"\tMarkCheck\x12\x13\n" +
 	"\x0fmarks_unchecked\x10\x00\x12\x12\n" +
 	"\x0ecounts_balance\x10\x01\x12\x13\n" +
 	"\x0fnothing_arrived\x10\x02\x12\x16\n" +
 	"\x12link_carries_marks\x10\x03\x12\x12\n" +
-	"\x0emarks_stripped\x10\x04*\xb9\x01\n" +
+	"\x0emarks_stripped\x10\x04\x12\x17\n" +
+	"\x13receiver_overflowed\x10\x05*\xb9\x01\n" +
 	"\bEndCause\x12\x19\n" +
 	"\x15end_cause_unspecified\x10\x00\x12\x13\n" +
 	"\x0fsample_complete\x10\x01\x12\x0e\n" +
