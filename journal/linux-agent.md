@@ -131,7 +131,8 @@ existed. If another CPU overtakes that packet, the counter is withheld for no re
 is true but makes a healthy trace inconclusive.
 
 With this fix, two sets of 10 fresh seeds had zero gates and were 100% conclusive. A third, after `no_loss` began to require that pauses of marking are covered, had zero gates; two simultaneous runs lost 3 and 5
-healthy traces to `sample_incomplete` while two emulated machines booted. Seven of the eight were pings, whose replies never have complete counts here.
+healthy traces to `sample_incomplete` while two emulated machines booted. Seven of the eight were pings, whose replies never have complete counts here. A fourth set had zero gates and one such ping.
+The remedy would be a reply selector with the echo identifier, which the protocol lacks.
 
 ## Pings behind a NAT
 
