@@ -93,3 +93,24 @@ A review found two of the new allowances wider than their reasons. The close tim
 | The counts are due after the first reading that was handed over, and with the late-arrival margin after a reroute or a long delay. | No collector can have them sooner. |
 | The delivered marks are part of the flow. | The check took a flow whose one mark arrived to have lost 10 of 10. |
 | A stopped agent answers no request, so it cannot name its neighbour until it is back. | The attachment check asked for the records of a hop that nobody could know of before it was paused. |
+
+## The third campaign
+
+11.6 million traces in 2,474,697 schedules: 382 failed. **308 of them were my own doing.** Taking the earliest possible start for every sample without its first hop's records made up pauses, and said
+`sample_incomplete` of samples that had none. That doubt is now a premise of its own, `SampleDated`, whose reason is the missing records, and for which the tracer waits. 44 concern counts and 3 provisional packets.
+
+| finding | root cause | change |
+|---|---|---|
+| `no_loss`, 4 | Counts that ran on after the period hid uncounted packets in it. A slow link delayed undated marks evenly. Replies to packets from before a migration had another tuple. | These are fixed. A fourth remains: 35 of 41 lost, where the counts allowed 27. |
+| A pause that was none, 15 | Search packets inside the period were not counted as marking, or those before it lowered the mean interval. The first hop had no clock. | The window minus the time outside the period is a lower bound. A first hop that restarted, overflowed or does not answer is the cause. |
+| `hop_not_armed` at a false standby, "no replies" with protocol 1 | The predecessor had restarted. The origin had no known time. | Both fixed |
+
+| check | why the verdict was true |
+|---|---|
+| A stall, pause or migration of the first hop between two marks is a pause of marking. | Its packets wait, and do not count as entered. |
+| Unverified packets on a named link count toward that site in the headline. | They are what the headline says: 28 packets, not 1. A headline that omits them is now rejected. |
+| A stall inside a disclosed restart need not be disclosed too. | The verdict does not cover that time. |
+| The reading after a sampler's end counts from its handover, but never from later than the start of a collector's fault. | A drain waits for delayed packets. The limit comes from a review. |
+| A standing rule that was refused at any time of the trace excuses `hop_not_armed` in an outage. | No collector causes that. |
+
+One failure of attachment was not examined: a switch that was paused until 6 s before the period ended, with delayed records (`experiments/open-schedules/attachment-after-long-pause.txt`).

@@ -35,6 +35,8 @@ type Sample struct {
 	HasNoTraffic bool
 	// Missing is the first missing premise of noLoss, or of noTraffic if no packet matched.
 	Missing Missing
+	// earlierStart, unless it is nil, is taken for the start of the period when its coverage is estimated.
+	earlierStart *fact.Time
 }
 
 // Analysis is the conclusions about every granted packet ID and both directions.

@@ -28,7 +28,7 @@ var (
 	// noLoss: the flow lost nothing in the period of the sample.
 	noLoss = []premise[directionQuestion]{
 		everyPacketDelivered, samplingComplete, originsNotStalled, sampleNotEmpty, noCountedLoss,
-		sampleRepresentative, thinSampleCounted, repliesWatched,
+		sampleRepresentative, sampleDated, thinSampleCounted, repliesWatched,
 	}
 
 	// noTraffic: no packet of the flow was sent in the window.

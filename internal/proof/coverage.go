@@ -34,12 +34,8 @@ var sampleRepresentative = premise[directionQuestion]{"SampleRepresentative", pb
 	if q.IsReleasedFormat() {
 		return fact.Result{State: fact.NotRecorded}
 	}
-	if q.Evidence.GetProbe() || q.SumCounts(q.sample).GetCoverage() == pb.CountCoverage_counts_complete {
-		return fact.Result{}
-	}
-	sampleCount, pausedShare := q.sample.CountPackets(pb.Fate_delivered), q.estimatePausedShare(q.sample)
-	if mayBeMissed(min(pausedShare, q.boundLossShare(q.sample)), sampleCount) {
-		if !mayBeMissed(q.estimateUnwatchedShare(q.sample), sampleCount) {
+	if q.isRepresentative(q.sample) {
+		if !q.Evidence.GetProbe() && !mayBeMissed(q.estimateUnwatchedShare(q.sample), q.sample.CountPackets(pb.Fate_delivered)) {
 			return q.sample.findMarker().Hop.Fail(nil)
 		}
 		return fact.Result{}
@@ -50,8 +46,30 @@ var sampleRepresentative = premise[directionQuestion]{"SampleRepresentative", pb
 	hop := q.sample.findMarker().Hop
 	return hop.Fail(&fact.Fact{
 		Kind: fact.MarkingPaused, SwitchID: hop.GetSwitchId(), Valid: fact.Always,
-		Detail: fmt.Sprintf("no packet could be marked for %.0f%% of its period, and the flow counts do not cover that", 100*pausedShare),
+		Detail: fmt.Sprintf("no packet could be marked for %.0f%% of its period, and the flow counts do not cover that", 100*q.estimatePausedShare(q.sample)),
 	})
+}}
+
+func (a *Analysis) isRepresentative(sample *Sample) bool {
+	return a.Evidence.GetProbe() || a.SumCounts(sample).GetCoverage() == pb.CountCoverage_counts_complete ||
+		mayBeMissed(min(a.estimatePausedShare(sample), a.boundLossShare(sample)), sample.CountPackets(pb.Fate_delivered))
+}
+
+// Without the first hop's times, a stall further on can hide a pause: the sample seems to begin when the stall ends.
+var sampleDated = premise[directionQuestion]{"SampleDated", pb.InconclusiveReason_records_incomplete, func(q *directionQuestion) fact.Result {
+	group, start := q.findUndatedStart(q.sample)
+	if group == nil || q.IsReleasedFormat() || q.sample.CountPackets(pb.Fate_delivered) == 1 {
+		return fact.Result{}
+	}
+	longest := *q.sample
+	if longest.earlierStart = &start; q.isRepresentative(&longest) {
+		return fact.Result{}
+	}
+	hop := q.GetHop(q.Evidence.Origins[group.OriginIndex].GetSwitchId())
+	if cause := hop.FindCause(fact.Always, fact.Overflowed, fact.Restarted); cause != nil {
+		return hop.Fail(cause)
+	}
+	return q.ExplainMissingRecord(hop, q.FindMarkInterval(group.Steps).Start, true)
 }}
 
 // If competing traces took most marks of a small sample, the counts must exclude each loss that the full sample would
@@ -157,12 +175,14 @@ func (a *Analysis) getRateInterval() int64 {
 // estimateMarkingDuration returns for how long origin could mark while it made its part of sample. A sampler's window
 // runs only then, and the reports of an ended epoch or an unreachable switch may cover only its first marks.
 func (a *Analysis) estimateMarkingDuration(sample *Sample, origin *fact.Sampling) (duration int64) {
+	period := a.FindSampleInterval(sample)
 	meanInterval := max(a.getRateInterval(), origin.WindowUsed/int64(max(1, origin.ReportedMarkCount)))
 	for _, epoch := range origin.Hop.Epochs {
 		markCount, marked := 0, fact.Always
 		for _, group := range sample.Groups {
 			if grant := fact.FindGrant(a.Evidence.GetGrants(), group.PacketIDs.First()); group.State == pb.Fate_delivered &&
-				a.Evidence.Origins[group.OriginIndex] == origin.Origin && grant.GetEpoch() == epoch.GetEpoch() && !fact.IsPathSearch(grant) {
+				a.Evidence.Origins[group.OriginIndex] == origin.Origin && grant.GetEpoch() == epoch.GetEpoch() &&
+				(!fact.IsPathSearch(grant) || period.Start.Precedes(a.FindMarkInterval(group.Steps).Start)) {
 				markCount, marked = markCount+group.Count, marked.Extend(a.FindMarkInterval(group.Steps))
 			}
 		}
@@ -175,6 +195,10 @@ func (a *Analysis) estimateMarkingDuration(sample *Sample, origin *fact.Sampling
 		case origin.Final.GetState() == pb.SamplerState_sampler_cap_reached:
 			// The wait for the first mark lies before the period.
 			own -= meanInterval
+		}
+		if open := origin.Open.EstimateDuration(); markCount > 0 && len(origin.Hop.Epochs) == 1 && open > 0 && (sample.Direction == pb.Direction_forward || !a.hasChangedReplies()) {
+			// The marks outside the period may have come faster, but the window cannot have run for longer than that time.
+			own = max(own, origin.WindowUsed-(open-origin.Open.EstimateOverlap([]fact.Interval{period})))
 		}
 		duration += own
 	}
@@ -220,7 +244,7 @@ func (a *Analysis) findPauseCause(sample *Sample) *fact.Fact {
 	}
 	// Without the reports and records of its origin, a flow that is slower than the rate limit seems to have paused.
 	for _, origin := range sample.Origins {
-		if (origin.ReportedMarkCount == 0 || !origin.HasFinalWatermark || origin.Hop.FindCause(fact.Always, fact.Overflowed) != nil) && slices.Contains(endHops, origin.Hop) {
+		if slices.Contains(endHops, origin.Hop) {
 			if cause := origin.Hop.FindCause(fact.Always, fact.Restarted, fact.Unreachable, fact.Overflowed); cause != nil {
 				return cause
 			}
@@ -238,12 +262,17 @@ func (a *Analysis) boundLossShare(sample *Sample) float64 {
 	counts, uncertainCount := a.sumBalances(sample)
 	packetCount := a.estimatePacketCount(sample)
 	if a.SumCounts(sample).GetCoverage() == pb.CountCoverage_counts_complete {
-		packetCount = float64(counts.GetEnteredCount())
+		return float64(counts.GetMissingCount()+uncertainCount) / float64(max(1, counts.GetEnteredCount()))
 	}
 	if packetCount == 0 {
 		return 1
 	}
-	return (max(0, packetCount-float64(counts.GetEnteredCount())) + float64(counts.GetMissingCount()+uncertainCount)) / packetCount
+	// The counts go on until the sampler closes, which may be after the period.
+	var laterCount float64
+	for _, origin := range sample.Origins {
+		laterCount += origin.PacketRate * float64(fact.Interval{Start: a.FindSampleInterval(sample).End, End: origin.Open.End}.EstimateDuration())
+	}
+	return (max(0, packetCount+laterCount-float64(counts.GetEnteredCount())) + float64(counts.GetMissingCount()+uncertainCount)) / packetCount
 }
 
 // estimatePacketCount returns how many packets entered in the time that sample covers.
@@ -262,7 +291,10 @@ func (a *Analysis) estimatePacketCount(sample *Sample) (packetCount float64) {
 
 // estimateCoveredDuration returns the period of sample without the restarts of its first and last hops, which the verdict discloses.
 func (a *Analysis) estimateCoveredDuration(sample *Sample) int64 {
-	period := a.findLongestInterval(sample)
+	period := a.FindSampleInterval(sample)
+	if start := sample.earlierStart; start != nil {
+		period = period.Extend(fact.Interval{Start: *start, End: *start})
+	}
 	return period.EstimateDuration() - period.EstimateOverlap(a.listEndRestarts(sample))
 }
 
@@ -277,7 +309,8 @@ func (a *Analysis) hasMigrated(sample *Sample) bool {
 // flow takes another NAT. Nothing watches them from then until after the next marked delivery.
 func (a *Analysis) hasChangedReplies() bool {
 	forward := &a.Samples[0]
-	if a.hasMigrated(forward) {
+	// Replies to packets from the NIC's earlier switch may still be under way.
+	if slices.ContainsFunc(forward.Origins, func(origin fact.Sampling) bool { return origin.LacksPort() }) {
 		return true
 	}
 	type exit struct {

@@ -169,6 +169,8 @@ var requestsAnswerable = premise[directionQuestion]{"RequestsAnswerable", pb.Inc
 		watched := origin.Open
 		if origin.OpenBy != nil {
 			watched.Start = *origin.OpenBy
+		} else if watched.Start == fact.Always.Start {
+			return origin.Hop.Fail(nil)
 		}
 		for _, group := range q.Samples[0].Groups {
 			if group.State != pb.Fate_delivered {

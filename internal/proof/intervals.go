@@ -84,31 +84,36 @@ func (a *Analysis) findMarkedInterval(sample *Sample) fact.Interval {
 	return marked
 }
 
-// findLongestInterval is FindSampleInterval from the earliest time at which the sample may have begun. Marks that only a
-// later hop dates may have waited for any time, unless that hop logged them at the pace at which they were marked.
-func (a *Analysis) findLongestInterval(sample *Sample) fact.Interval {
+// FindLongestInterval is FindSampleInterval from the earliest time at which the sample may have begun.
+func (a *Analysis) FindLongestInterval(sample *Sample) fact.Interval {
 	period := a.FindSampleInterval(sample)
-	for _, group := range sample.Groups {
-		if group.State != pb.Fate_delivered {
+	if group, start := a.findUndatedStart(sample); group != nil {
+		return period.Extend(fact.Interval{Start: start, End: start})
+	}
+	return period
+}
+
+// findUndatedStart returns the first group of an origin if only a later hop dates it, and the earliest time of its marks.
+// They may have waited for any time, unless that hop logged them at the pace at which they were marked and no link was slow.
+func (a *Analysis) findUndatedStart(sample *Sample) (*Group, fact.Time) {
+	for groupIndex := range sample.Groups {
+		group := &sample.Groups[groupIndex]
+		if group.State != pb.Fate_delivered || slices.ContainsFunc(sample.Groups, func(other Group) bool {
+			return other.State == pb.Fate_delivered && other.OriginIndex == group.OriginIndex && other.PacketIDs.First() < group.PacketIDs.First()
+		}) {
 			continue
 		}
 		first, index := group.Steps[0], slices.IndexFunc(group.Steps, func(step *pb.Step) bool { return a.GetEpoch(step).Clock.IsKnown() })
-		isOwnRecord := a.GetEvent(first).GetHopIndex() == 0
-		if isOwnRecord && (index == 0 || index > 0 && first.GetTimeSpan() > 0 && group.Steps[index].GetTimeSpan() >= first.GetTimeSpan()/2) {
+		if a.GetEvent(first).GetHopIndex() == 0 && (index == 0 || index > 0 && first.GetTimeSpan() > 0 &&
+			group.Steps[index].GetTimeSpan() >= first.GetTimeSpan()/2 && a.Evidence.GetMaxLinkLatency() < a.Evidence.GetTransitBound()/2) {
 			continue
 		}
-		start := fact.NewCollectorTime(a.Evidence.GetSubmitTime())
 		if origin := a.GetSampling(group.OriginIndex); len(origin.Hop.Epochs) == 1 && origin.Open.Start != fact.Always.Start {
-			start = origin.Open.Start
+			return group, origin.Open.Start
 		}
-		// Only the first group of an origin can begin the sample.
-		if !slices.ContainsFunc(sample.Groups, func(other Group) bool {
-			return other.State == pb.Fate_delivered && other.OriginIndex == group.OriginIndex && other.PacketIDs.First() < group.PacketIDs.First()
-		}) {
-			period = period.Extend(fact.Interval{Start: start, End: start})
-		}
+		return group, fact.NewCollectorTime(a.Evidence.GetSubmitTime())
 	}
-	return period
+	return nil, fact.Time{}
 }
 
 // findRequestInterval returns when forward packets were delivered at the first hops of replies.

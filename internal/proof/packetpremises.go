@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -146,8 +147,8 @@ var otherReceiversComplete = premise[packetQuestion]{"OtherReceiversComplete", p
 	}
 	for _, standby := range q.listStandbys() {
 		if result := q.checkSawNothing(standby); result.State != fact.Holds {
-			// The switch may be an ordinary hop whose predecessor discarded its records.
-			if gap := q.FindCause(fact.Overflowed); gap != nil && result.State == fact.Fails {
+			// The switch may be an ordinary hop whose predecessor discarded or lost its records.
+			if gap := cmp.Or(q.FindCause(fact.Overflowed), q.FindCause(fact.Restarted)); gap != nil && result.State == fact.Fails {
 				return q.GetHop(gap.SwitchID).Fail(gap)
 			}
 			return result

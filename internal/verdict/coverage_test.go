@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/verdict"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -46,5 +47,31 @@ func TestNoLossNeedsASampleThatStandsForItsPeriod(t *testing.T) {
 			s.finish(s.b, s.c)
 			s.checkInAnyOrder(t, test.expected)
 		})
+	}
+}
+
+func TestNoRepliesAreClaimedOnlyOfAWildcardThatIsWatchedWhole(t *testing.T) {
+	for destinationPort, expected := range map[uint16]pb.InconclusiveReason{
+		0: pb.InconclusiveReason_no_traffic, testTuple.SourcePort: pb.InconclusiveReason_sample_incomplete,
+	} {
+		s := newScript()
+		s.armAll()
+		s.grantedCount = 10
+		for range s.grantedCount {
+			s.mark(s.a, s.b, s.c)
+		}
+		s.finish(s.a, s.b)
+		s.c.issueWatermark(30 * second).Samplers = []*pb.SamplerStatus{{
+			SamplerId: 1, State: pb.SamplerState_sampler_window_ended, WindowUsed: int64(5 * second),
+			OpenTime: new(s.c.toHopTime(1050 * millisecond)), CloseTime: new(s.c.toHopTime(6050 * millisecond)),
+		}}
+		stored := s.buildEvidence(t, s.reports)
+		requests, replies := testTuple.Selector(), testTuple.Reverse().Selector()
+		requests.SourcePort, replies.DestinationPort = 0, destinationPort
+		stored.Origins[0].Selector = requests.Proto()
+		stored.Origins = append(stored.Origins, &pb.Origin{Direction: pb.Direction_reply, SwitchId: "c", Port: "vm/eth0", Selector: replies.Proto()})
+		if actual := verdict.Decide(stored).GetDirections()[1].GetCause().GetReason(); actual != expected {
+			t.Errorf("with destination port %d the replies have the reason %s, expected %s", destinationPort, actual, expected)
+		}
 	}
 }

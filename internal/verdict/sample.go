@@ -26,7 +26,7 @@ func describeSample(analysis *proof.Analysis, result *pb.DirectionResult, sample
 	if analysis.OmitsConnections(sample) {
 		markCountsPartial(result)
 	}
-	addInterruptions(analysis, result, sample, interval)
+	addInterruptions(analysis, result, sample, analysis.FindLongestInterval(sample))
 	addTimeline(analysis, result)
 }
 

@@ -86,7 +86,7 @@ func (c *traceCheck) blamesOutageOnSwitch(reason pb.InconclusiveReason, hop *hop
 	switch reason {
 	case pb.InconclusiveReason_hop_not_armed:
 		return !c.hasTracerFault(hop.SwitchID, c.readableTime, faults.SlowArming, faults.RefuseArming, faults.LimitBuffers) &&
-			!hop.hadPendingRule(dueTime) && !hop.wasStoppedUnarmed() && (!c.run.ArmAhead || hop.isArmed(dueTime, dueTime)) && !c.missedPacket(hop)
+			!hop.hadPendingRule(dueTime) && !hop.wasStoppedUnarmed() && (!c.run.ArmAhead || hop.isArmed(c.submitTime, dueTime)) && !c.missedPacket(hop)
 	case pb.InconclusiveReason_records_incomplete:
 		return c.findDueWatermarkTime(hop) < dueTime && !c.hadDelayedReport(hop, dueTime) && !c.hasTracerFault(hop.SwitchID, c.readableTime, faults.DelayRecords, faults.HoldRecords, faults.ReorderRecords, faults.LoseRecords) &&
 			!slices.ContainsFunc(hop.epochs, func(epoch *epochTruth) bool { return epoch.hasGapBetween(0, never) }) && !c.heldPacket(hop, dueTime)
@@ -298,7 +298,13 @@ func (c *traceCheck) findLastPacketDueTime() (dueTime ledger.Time) {
 			readTime := span.End
 			for _, epoch := range hop.epochs {
 				if watermark := epoch.findPassedWatermark(span.End, 0, c.readableTime); watermark != nil {
-					readTime = max(readTime, watermark.WatermarkTime)
+					readTime = max(readTime, watermark.Time)
+				}
+			}
+			// A reading that an outage of the tracer put off excuses nothing.
+			for _, fault := range c.index.ControlFaults {
+				if fault.Effect == history.CollectorFault && fault.Overlaps(span.End, readTime) {
+					readTime = max(span.End, fault.Start)
 				}
 			}
 			dueTime = max(dueTime, readTime.Add(transitTime))

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/curiocloud/hoptrace/internal/lab/faults"
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
@@ -65,9 +66,16 @@ func TestAFullSampleIsIncompleteOnlyWithAPause(t *testing.T) {
 			f.addFlow(1, flowSecond, 10, ledger.Delivered, pathSwitchIDs...)
 		}
 	}
+	migrate := func(f *fixture, second float64) {
+		f.NodeFaults = []*history.NodeFault{{Effect: history.Migration, Node: "a", Span: history.Span{Start: at(second)}}}
+	}
 	runGateCases(t, WrongVerdict, []gateCase{
 		{"a pause in which packets flowed", delivered, delayLastMark(1, 3.25), ""},
 		{"a gap between two bursts", delivered, delayLastMark(1, 2.75), "is untrue"},
+		{"a stall of the first hop", delivered, func(f *fixture) { delayLastMark(1, 2.75)(f); f.addStall("a", 3*time.Second, 3800*time.Millisecond) }, ""},
+		{"a stall of another hop", delivered, func(f *fixture) { delayLastMark(1, 2.75)(f); f.addStall("b", 3*time.Second, 3800*time.Millisecond) }, "is untrue"},
+		{"a migration between two marks", delivered, func(f *fixture) { delayLastMark(0, 2.75)(f); migrate(f, 2.45) }, ""},
+		{"a migration after the last mark", delivered, func(f *fixture) { delayLastMark(0, 2.75)(f); migrate(f, 4) }, "is untrue"},
 		{"a late mark", delivered, delayLastMark(0.2, 2.75), "is untrue"},
 	})
 }
@@ -95,4 +103,19 @@ func TestAStallIsUnnoticedOnlyAfterASamplerThatAnotherOutlasted(t *testing.T) {
 		}
 	}
 	runGateCases(t, WrongVerdict, []gateCase{{"outlasted", delivered, stall(4), ""}, {"last sampler", delivered, stall(2.9), "was stalled"}})
+}
+
+func TestUnverifiedPacketsCountTowardTheirSite(t *testing.T) {
+	// The link to b has 10 proven losses and 5 unverified ones, and 12 packets are unproven at c.
+	word := func(text string) func(*fixture) {
+		return func(f *fixture) {
+			f.TracerFaults = []*faults.Fault{{Kind: faults.Partition, Switches: []string{"c"}}}
+			f.direction.Uncertainties = []*pb.Uncertainty{
+				{Reason: pb.InconclusiveReason_mark_unverified, SwitchId: "b", LastSeenSwitchId: "a", PacketCount: 5},
+				{Reason: pb.InconclusiveReason_hop_unreachable, SwitchId: "c", LastSeenSwitchId: "b", PacketCount: 12},
+			}
+			f.trace.Final.Summary, f.trace.Final.NextStep = text, text
+		}
+	}
+	runGateCases(t, WrongVerdict, []gateCase{{"the site", lostBeforeB, word("Check b."), ""}, {"the other group", lostBeforeB, word("Check c."), "omits the largest group, 15"}})
 }

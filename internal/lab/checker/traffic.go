@@ -107,12 +107,24 @@ func (c *traceCheck) hadMarkingPause(reply bool) bool {
 			// No period of the ledger need lie inside the gap.
 			counted, markCount = history.CoverPeriods(gap.Start, gap.End), 2
 		}
-		if duration.Seconds()*c.limits.MarksPerSecond >= pauseIntervalCount &&
-			(!c.isFlowCounted() || c.index.ListFlowCounts(c.trace, reply).Sum(counted, ledger.Entered, "", "") > markCount) {
+		// Nothing marks from a migration until the NIC's new switch does.
+		if slices.ContainsFunc(c.listFirstHopIDs(reply), func(switchID string) bool {
+			return gap.Start <= c.findMigration(switchID) && c.findMigration(switchID) <= gap.End
+		}) || duration.Seconds()*c.limits.MarksPerSecond >= pauseIntervalCount &&
+			(!c.isFlowCounted() || c.wasFirstHopStopped(reply, gap) || c.index.ListFlowCounts(c.trace, reply).Sum(counted, ledger.Entered, "", "") > markCount) {
 			return true
 		}
 	}
 	return false
+}
+
+// wasFirstHopStopped reports whether a first hop of the direction was paused or stalled in span. Packets then wait, and do not enter.
+func (c *traceCheck) wasFirstHopStopped(reply bool, span history.Span) bool {
+	return slices.ContainsFunc(c.listFirstHopIDs(reply), func(switchID string) bool {
+		return slices.ContainsFunc(c.index.ListSwitchFaults(switchID), func(fault *history.NodeFault) bool {
+			return (fault.Effect == history.DatapathStall || fault.Effect == history.SwitchPause) && fault.Overlaps(span.Start, span.End)
+		})
+	})
 }
 
 // hadForwardPackets reports whether a packet entered while its first hop watched, or at any time of a trace whose first

@@ -77,12 +77,15 @@ func (c *traceCheck) checkOverallOutcome() error {
 // vanish on a link that is a loss site anyway. The IDs of the others may be unused.
 func listUnprovenGroups(direction *pb.DirectionResult) []*pb.Uncertainty {
 	return slices.DeleteFunc(slices.Clone(direction.GetUncertainties()), func(uncertainty *pb.Uncertainty) bool {
-		return uncertainty.GetLastSeenSwitchId() == "" || uncertainty.GetReason() == pb.InconclusiveReason_mark_unverified &&
-			slices.ContainsFunc(direction.GetLossSites(), func(site *pb.LossSite) bool {
-				return site.GetKind() == pb.SiteKind_before_hop && site.GetSwitchId() == uncertainty.GetSwitchId() &&
-					site.GetPreviousSwitchId() == uncertainty.GetLastSeenSwitchId()
-			})
+		return uncertainty.GetLastSeenSwitchId() == "" ||
+			slices.ContainsFunc(direction.GetLossSites(), func(site *pb.LossSite) bool { return isUnverifiedAt(uncertainty, site) })
 	})
+}
+
+// isUnverifiedAt reports whether the packets of uncertainty vanished on the link of site.
+func isUnverifiedAt(uncertainty *pb.Uncertainty, site *pb.LossSite) bool {
+	return uncertainty.GetReason() == pb.InconclusiveReason_mark_unverified && site.GetKind() == pb.SiteKind_before_hop &&
+		site.GetSwitchId() == uncertainty.GetSwitchId() && site.GetPreviousSwitchId() == uncertainty.GetLastSeenSwitchId()
 }
 
 // checkLossOutcome checks that outcome is that of a largest of sites, or inconclusive if all of them together are under
@@ -200,7 +203,9 @@ func (c *traceCheck) checkNoLoss(direction *pb.DirectionResult, accountedIDs pac
 			if c.lastMarkTime > sampled.End || slices.ContainsFunc(c.getHop(switchID).listSampledSpans(c.readableTime), func(later history.Span) bool { return later.Start > sampled.End }) {
 				end = min(end, sampled.End)
 			}
-			return c.wasStalled(switchID, history.Span{Start: max(span.Start, sampled.Start), End: end})
+			return slices.ContainsFunc(c.listCoveredSpans(direction, history.Span{Start: max(span.Start, sampled.Start), End: end}), func(covered history.Span) bool {
+				return c.wasStalled(switchID, covered)
+			})
 		}) &&
 			!slices.ContainsFunc(direction.GetInterruptions(), func(interruption *pb.Interruption) bool { return interruption.GetSwitchId() == switchID }) {
 			return fmt.Errorf("no_loss omits that the first hop %s was stalled", switchID)

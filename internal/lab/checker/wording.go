@@ -50,7 +50,14 @@ func (c *traceCheck) checkWording() error {
 func listPacketGroups(direction *pb.DirectionResult) []packetGroup {
 	var groups []packetGroup
 	for _, site := range direction.GetLossSites() {
-		groups = append(groups, packetGroup{site.GetPacketCount(), []string{site.GetSwitchId(), site.GetDrop().GetRuleId(), site.GetDrop().GetRuleGroup()}})
+		// Packets that vanished on the same link before a counter covered them belong to the site.
+		packetCount := site.GetPacketCount()
+		for _, other := range direction.GetUncertainties() {
+			if isUnverifiedAt(other, site) {
+				packetCount += other.GetPacketCount()
+			}
+		}
+		groups = append(groups, packetGroup{packetCount, []string{site.GetSwitchId(), site.GetDrop().GetRuleId(), site.GetDrop().GetRuleGroup()}})
 	}
 	uncertainties := listUnprovenGroups(direction)
 	for _, uncertainty := range uncertainties {
