@@ -100,8 +100,14 @@ func (l *suspectLink) doubtBriefSilence(maxDelay int64) {
 
 // showsLoss reports whether any counters show that l loses packets.
 func (l *suspectLink) showsLoss() bool {
-	return l.balance.showsLoss() || l.hasRequestedDeficit ||
-		slices.ContainsFunc(l.vanished, func(mark passage) bool { return pb.MarkCheck(mark.from.markCheck) == pb.MarkCheck_nothing_arrived })
+	silentCount := 0
+	for _, mark := range l.vanished {
+		if pb.MarkCheck(mark.from.markCheck) == pb.MarkCheck_nothing_arrived {
+			silentCount++
+		}
+	}
+	b := &l.balance
+	return b.showsLoss() || silentCount >= fact.MinCountedLoss || (b.gainedCount == 0 && (silentCount > 0 || (l.hasRequestedDeficit && !b.mayBeReordered)))
 }
 
 func (l *suspectLink) setMarkChecks(check pb.MarkCheck) {

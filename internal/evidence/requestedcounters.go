@@ -124,7 +124,8 @@ func (s *summarizer) showsRequestedDeficit(receiver *Epoch, link *suspectLink, c
 		before := slices.IndexFunc(received, func(point countPoint) bool { return point.latest > first.latest }) - 1
 		for _, last := range sent[firstIndex+1:] {
 			after := slices.IndexFunc(received, func(point countPoint) bool { return point.earliest >= last.earliest })
-			if before < 0 || after < 0 {
+			// Only a mark that crossed about then shows that the link has not become slow.
+			if before < 0 || after < 0 || link.lastLeave == nil || last.earliest > s.getClock(link.lastLeave).Latest(link.lastLeave.time)+maxOrderedDelay {
 				break
 			}
 			unmarkedCount, vanishedCount := float64(last.count-first.count), float64(countUntil(vanishTimes, last.latest)-countUntil(vanishTimes, first.latest))

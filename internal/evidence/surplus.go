@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -13,6 +14,8 @@ import (
 const (
 	// On a link where a mark takes longer than maxOrderedDelay, packets may have changed places although no anchors have.
 	maxOrderedDelay = int64(100 * time.Millisecond)
+	// Up to maxEvidentDelay, the next mark does not overtake one that was stripped.
+	maxEvidentDelay = int64(20 * time.Millisecond)
 	// Missing packets are lost, whatever their age, if they are minDeviationCount standard deviations of a balanced link.
 	minDeviationCount = 3
 	// minAnchorCount anchors are many.
@@ -59,8 +62,9 @@ func (s *summarizer) listIntervals(run *anchoredRun) (intervals []markInterval) 
 // surplus, provided that the whole balance shows loss.
 func (s *summarizer) checkBetweenAnchors(link *suspectLink, run *anchoredRun) {
 	b := &link.balance
-	b.anchorCount, b.overtakenCount = b.anchorCount+run.anchorCount, b.overtakenCount+s.countOvertaken(run)
-	b.mayBeReordered = b.mayBeReordered || run.hasInversion || s.measureLongestDelay(run) > maxOrderedDelay
+	b.anchorCount, b.overtakenCount = b.anchorCount+1, b.overtakenCount+s.countOvertaken(run)
+	longestDelay := s.measureLongestDelay(run)
+	b.mayBeReordered = b.mayBeReordered || run.hasInversion || longestDelay > maxOrderedDelay
 	for _, interval := range s.listIntervals(run) {
 		check := pb.MarkCheck_counts_balance
 		if interval.surplus > 0 {
@@ -74,6 +78,11 @@ func (s *summarizer) checkBetweenAnchors(link *suspectLink, run *anchoredRun) {
 		missingCount := interval.vanishedCount - interval.surplus
 		b.sentCount, b.vanishedCount, b.irregularCount = b.sentCount+interval.sentCount, b.vanishedCount+interval.vanishedCount, b.irregularCount+max(missingCount, -missingCount)
 		b.markCount += int64(len(interval.marks))
+		b.hasEvidentLoss = b.hasEvidentLoss || (interval.vanishedCount > 0 && interval.sentCount == int64(len(interval.marks)) && longestDelay <= maxEvidentDelay)
+		// In a loop, or as copies, one packet makes many anchors.
+		if interval.closing.packetID != interval.marks[0].packetID {
+			b.anchorCount++
+		}
 		b.gainedCount, b.shortCount = b.gainedCount+max(0, interval.surplus), b.shortCount+max(0, -interval.surplus)
 		b.hasOldLoss = b.hasOldLoss || (missingCount > 0 && interval.closing.from.time+s.evidence.GetTransitBound() <= run.getLastAnchor().from.time)
 		if first, opening := link.firstLeave, interval.marks[0].from; first != nil && first.epochIndex == opening.epochIndex {
@@ -95,7 +104,7 @@ func (s *summarizer) countMissingAfter(anchor passage) (missingCount int64) {
 	received := s.log.counters.get(anchor.to.counterNumber).readings
 	for _, sent := range s.log.counters.get(anchor.from.counterNumber).readings {
 		sentCount := subtractCounts(sent.count, anchor.from.flowCount)
-		dueTime := s.getClock(anchor.from).Latest(sent.readTime) + s.evidence.GetTransitBound()
+		dueTime := s.getClock(anchor.from).Latest(sent.readTime) + s.evidence.GetTransitBound() + int64(proof.LateArrivalMargin)
 		if last := len(received) - 1; last >= 0 && s.getClock(anchor.to).Earliest(received[last].time) >= dueTime {
 			missingCount = max(missingCount, sentCount-max(0, subtractCounts(received[last].count, anchor.to.flowCount)))
 		}
@@ -116,7 +125,8 @@ type linkBalance struct {
 	// overtakenCount bounds the packets that changed places with a first or last anchor.
 	overtakenCount int64
 	// hasOldLoss is set if a packet went missing the transit bound or more before its connection was last compared.
-	hasOldLoss, mayBeReordered bool
+	// hasEvidentLoss is set if a mark vanished between prompt anchors that no unmarked packet was sent between.
+	hasOldLoss, hasEvidentLoss, mayBeReordered bool
 }
 
 // showsLoss reports whether the link loses packets. One that only strips marks and delays packets is short of some while
@@ -128,12 +138,12 @@ func (b *linkBalance) showsLoss() bool {
 	if !hasManyAnchors {
 		netCount -= b.initialCount
 	}
-	if netCount > 0 && netCount*netCount >= minDeviationCount*minDeviationCount*max(netCount, b.shortCount+b.gainedCount) {
+	if netCount > 0 && (hasManyAnchors || b.gainedCount == 0) && netCount*netCount >= minDeviationCount*minDeviationCount*max(netCount, b.shortCount+b.gainedCount) {
 		// It may strip marks too, if its gains come mostly where marks vanished.
 		return 10*missingCount >= 9*b.vanishedCount && 2*b.replacedCount <= b.gainedCount+b.vanishedCount/5
 	}
 	return b.gainedCount == 0 && (hasManyAnchors || b.sentCount < 2*b.markCount) &&
-		(b.hasOldLoss || (b.shortCount < b.vanishedCount && !b.mayBeReordered))
+		((b.hasOldLoss && (hasManyAnchors || b.shortCount == 0 || !b.mayBeReordered)) || b.hasEvidentLoss || (hasManyAnchors && b.vanishedCount > 0 && !b.mayBeReordered))
 }
 
 // showsStripping reports whether the link is too regular to have lost those marks, and copied or reordered a packet for each.
