@@ -23,6 +23,11 @@ traces, each on a link that stripped 10 to 15% of the marks and delayed some pac
 | Gains that come mostly where marks vanished withhold the link even if it loses packets | 0 in 10,000 |
 | Admit stripping to links that are slower than the transit bound | 81 of 4,000 schedules named such a link: its first seconds are silent, and no mark shows the delay |
 | A silence must last for the late-arrival margin too, unless a mark crosses afterwards | 0 in 4,000. The default series fell to 88.5%, because a short sample that ends in a brief outage now stays unverified |
+| Over 10 million traces with these situations | 29 links named for stripped marks, nearly all with caps of 30 or less. The weak proofs were the cause: one recent packet among unmarked ones, a requested deficit on a link that also gained packets, and a tail read before the margin |
+| Each of those needs more | 3 of the 29 are left. In two the receiver's NIC also overflowed, and in one the stripped packet was itself late. The share fell to 87.9% |
+| More missing packets than unmarked ones between two anchors prove a loss; so does the loss of later fragments alone | 88.4%. The second had been a regression: no counter covers later fragments |
+
+Holding back the last mark of a short sample until a silent link recovers gained nothing (87.85%).
 
 A rigorous rule was rejected again. It must subtract everything that can be under way, one transit bound of traffic, and so never names a link that loses 1%.
 Paired readings during the late-arrival margin were considered and not built: a steady share of late packets looks the same at every reading.

@@ -18,6 +18,8 @@ type suspectLink struct {
 	vanished             []passage
 	// The marks that crossed have IDs from firstCrossedID to lastCrossedID, which is -1 if none did.
 	firstCrossedID, lastCrossedID int
+	// crossedCount counts the marks that crossed, and crossedFragmentCount those of them on later fragments.
+	crossedCount, crossedFragmentCount int
 	// firstLeave and lastLeave are the sender's first and last records of such marks, or nil.
 	// lastArrive is the receiver's record of the last.
 	firstLeave, lastLeave, lastArrive *record
@@ -52,7 +54,7 @@ func (s *summarizer) checkMarks(vanished []passage) {
 		case !link.hasDuplicates && (link.isStripping || link.balance.showsStripping()):
 			link.setMarkChecks(pb.MarkCheck_marks_stripped)
 			continue
-		case (link.mayStrip || (link.hasCounts && !link.showsLoss())) && !s.showsOverflowLoss(link):
+		case (link.mayStrip || (link.hasCounts && !link.showsLoss() && !s.losesOnlyFragments(link))) && !s.showsOverflowLoss(link):
 			link.setMarkChecks(pb.MarkCheck_marks_unchecked)
 		default:
 			link.checkUncountedMarks()
@@ -108,6 +110,19 @@ func (l *suspectLink) showsLoss() bool {
 	}
 	b := &l.balance
 	return b.showsLoss() || silentCount >= fact.MinCountedLoss || (b.gainedCount == 0 && (silentCount > 0 || (l.hasRequestedDeficit && !b.mayBeReordered)))
+}
+
+// losesOnlyFragments reports whether only later fragments vanished on link, and too many for stripping to have spared all
+// other packets. No counter covers them.
+func (s *summarizer) losesOnlyFragments(link *suspectLink) bool {
+	probability := 1.0
+	for index, mark := range link.vanished {
+		if s.log.traits[mark.from.eventIndex].fragmentOffset == 0 {
+			return false
+		}
+		probability *= float64(link.crossedFragmentCount+index+1) / float64(link.crossedCount+index+1)
+	}
+	return probability <= maxCoincidenceProbability
 }
 
 func (l *suspectLink) setMarkChecks(check pb.MarkCheck) {
@@ -186,8 +201,12 @@ func (s *summarizer) findCrossings(link *suspectLink) {
 		records := s.packets[packetID]
 		for index := 0; index < len(records) && s.getOrigin(grant).GetDirection() == link.direction; index++ {
 			traits := s.log.traits[records[index].eventIndex]
-			if traits.getKind() != pb.EventKind_arrive || traits.fragmentOffset != 0 || s.log.events[records[index].eventIndex].GetPeer() != link.senderID ||
+			if traits.getKind() != pb.EventKind_arrive || s.log.events[records[index].eventIndex].GetPeer() != link.senderID ||
 				s.log.epochs[records[index].epochIndex].facts.GetSwitchId() != link.receiverID {
+				continue
+			}
+			if link.crossedCount++; traits.fragmentOffset != 0 {
+				link.crossedFragmentCount++
 				continue
 			}
 			link.firstCrossedID, link.lastCrossedID = min(link.firstCrossedID, packetID), max(link.lastCrossedID, packetID)

@@ -42,7 +42,10 @@ func (s *summarizer) checkRequestedCounters(link *suspectLink) {
 			}
 		}
 		for counterID, marks := range marksByCounter {
-			s.compareRequestedCounters(receiver, link, counterID, marks)
+			// Anchors compare the two ends more exactly than readings do.
+			if !link.balance.showsLoss() {
+				s.compareRequestedCounters(receiver, link, counterID, marks)
+			}
 			link.hasRequestedDeficit = link.hasRequestedDeficit || (link.lastCrossedID >= 0 && s.showsRequestedDeficit(receiver, link, counterID, marks))
 		}
 	}

@@ -78,7 +78,7 @@ func (s *summarizer) checkBetweenAnchors(link *suspectLink, run *anchoredRun) {
 		missingCount := interval.vanishedCount - interval.surplus
 		b.sentCount, b.vanishedCount, b.irregularCount = b.sentCount+interval.sentCount, b.vanishedCount+interval.vanishedCount, b.irregularCount+max(missingCount, -missingCount)
 		b.markCount += int64(len(interval.marks))
-		b.hasEvidentLoss = b.hasEvidentLoss || (interval.vanishedCount > 0 && interval.sentCount == int64(len(interval.marks)) && longestDelay <= maxEvidentDelay)
+		b.hasEvidentLoss = b.hasEvidentLoss || (interval.vanishedCount-interval.surplus > interval.sentCount-int64(len(interval.marks)) && longestDelay <= maxEvidentDelay)
 		// In a loop, or as copies, one packet makes many anchors.
 		if interval.closing.packetID != interval.marks[0].packetID {
 			b.anchorCount++
@@ -125,7 +125,7 @@ type linkBalance struct {
 	// overtakenCount bounds the packets that changed places with a first or last anchor.
 	overtakenCount int64
 	// hasOldLoss is set if a packet went missing the transit bound or more before its connection was last compared.
-	// hasEvidentLoss is set if a mark vanished between prompt anchors that no unmarked packet was sent between.
+	// hasEvidentLoss is set if more packets went missing between two prompt anchors than unmarked ones were sent.
 	hasOldLoss, hasEvidentLoss, mayBeReordered bool
 }
 
@@ -148,5 +148,10 @@ func (b *linkBalance) showsLoss() bool {
 
 // showsStripping reports whether the link is too regular to have lost those marks, and copied or reordered a packet for each.
 func (b *linkBalance) showsStripping() bool {
-	return !b.mayBeReordered && computeLossProbability(b.sentCount, b.irregularCount, int(b.replacedCount)) <= maxCoincidenceProbability
+	limit := maxCoincidenceProbability
+	if b.anchorCount < minAnchorCount {
+		// So few may all have escaped a link's copies and delays.
+		limit *= maxCoincidenceProbability
+	}
+	return !b.mayBeReordered && computeLossProbability(b.sentCount, b.irregularCount, int(b.replacedCount)) <= limit
 }

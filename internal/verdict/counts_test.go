@@ -150,8 +150,8 @@ var countTests = []struct {
 		s.deliver(2)
 		s.finish(s.a, s.b, s.c)
 	}},
-	{"no packet is named on a link that strips marks", "inconclusive mark_lost b delivered=12 unproven=2", 50, func(s *script) {
-		s.deliver(4)
+	{"no packet is named on a link that strips marks", "inconclusive mark_lost b delivered=20 unproven=2", 50, func(s *script) {
+		s.deliver(12)
 		s.strip()
 		s.deliver(4)
 		s.loseMark()
