@@ -158,7 +158,8 @@ func (t *Tracer) checkSampleSize(direction pb.Direction) bool {
 			rate, active = rate+t.estimateRate(o), append(active, o)
 		}
 	}
-	missingCount := proof.MinSampleCount - min(proof.MinSampleCount, max(markedCount, t.review.sampleCounts[direction]))
+	markedCount = max(markedCount, t.review.sampleCounts[direction])
+	missingCount := proof.MinSampleCount - min(proof.MinSampleCount, markedCount-min(markedCount, t.review.voidCounts[direction]))
 	if direction == pb.Direction_reply && len(active) > 0 {
 		expectedCount := uint32(min(proof.MinSampleCount, rate*max(t.computeMarkingTime(proof.MinSampleCount), timing.lastingLossTime).Seconds()))
 		missingCount -= min(missingCount, proof.MinSampleCount-max(minSlowReplyCount, expectedCount))

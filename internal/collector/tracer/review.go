@@ -18,8 +18,9 @@ type review struct {
 	// usedCounts has, for each grant, how many of its first IDs may have been used.
 	usedCounts []uint32
 	earlyEnd   earlyEnd
-	// sampleCounts has the marks of each direction, without discovery packets.
-	sampleCounts [pb.Direction_reply + 1]uint32
+	// sampleCounts has the marks of each direction, without discovery packets. voidCounts has those of them that can prove
+	// nothing, as when a reboot has destroyed their records.
+	sampleCounts, voidCounts [pb.Direction_reply + 1]uint32
 	// lossyReceiverIDs are those of the links on which packets have vanished.
 	lossyReceiverIDs []string
 	// unverifiedLinks lost marks that no counter covers, and have no proven loss.
@@ -235,6 +236,9 @@ func (t *Tracer) reviewGroup(analysis *proof.Analysis, sample *proof.Sample, gro
 	}):
 	case !isMarkLost:
 		r.needsSighting, r.needsHints = true, true
+		if group.Steps != nil && group.Missing.HasCause(fact.Restarted) {
+			r.voidCounts[sample.Direction] += uint32(group.Count)
+		}
 		if group.IsUnverified() && !slices.Contains(r.unverifiedLinks, group.Site) {
 			r.unverifiedLinks = append(r.unverifiedLinks, group.Site)
 		}

@@ -170,7 +170,8 @@ func (t *Tracer) isPathBlocked(o *origin) bool {
 		case pb.ArmState_refused:
 			return t.now < s.stateTime+timing.refusalTimeout
 		}
-		return t.isRestarting(s)
+		// If the first hop arms for each trace, one that has never answered has no rule.
+		return t.isRestarting(s) || (s.status == nil && !s.isDown && o.sampler != nil && !o.session.status.GetArmsAhead() && !s.isSilentFor(t.now, timing.restartTimeout))
 	})
 }
 
