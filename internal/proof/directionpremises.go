@@ -200,6 +200,14 @@ var connectionsWatched = premise[directionQuestion]{"ConnectionsWatched", pb.Inc
 // LeavesOutcomeToForward reports whether replies were watched for and did not come, or cannot be marked: by their first
 // hop, or because the cap has no ID for them.
 func (a *Analysis) LeavesOutcomeToForward(replies *Sample) bool {
-	return replies.MarkedCount == 0 && (a.Evidence.GetPacketCap() < 2 || replies.HasNoTraffic ||
+	return replies.MarkedCount == 0 && (a.Evidence.GetPacketCap() < 2 || replies.HasNoTraffic || a.isIdleSinceRestart(replies) ||
 		replies.Missing.Premise == requestsAnswerable.name || replies.Missing.Premise == connectionsWatched.name || replies.Missing.HasCause(fact.CannotMark))
+}
+
+// isIdleSinceRestart reports whether replies lack only the time of a restart of their first hop, which watched for them afterwards.
+func (a *Analysis) isIdleSinceRestart(replies *Sample) bool {
+	question := &directionQuestion{a, replies}
+	return replies.MatchedCount == 0 && replies.Missing.Premise == originsUninterrupted.name && replies.Missing.HasCause(fact.Restarted) &&
+		windowWatched.check(question).State == fact.Holds &&
+		!slices.ContainsFunc(replies.Origins, func(origin fact.Sampling) bool { return origin.Final.GetWindowUsed() < int64(MinReplyWatchDuration) })
 }

@@ -66,16 +66,21 @@ func (a *Analysis) isReplaceable(sample *Sample, group *Group, delivered packets
 	case !group.IsOnLink() || group.Site.SwitchID != hop.GetSwitchId():
 		return false
 	case group.Missing.Premise == receiverArmed.name && delivered.First() > findLastID(group.PacketIDs):
-		// The sample had not begun.
-		return true
+		// The sample had not begun, unless packets without a date make its period start at the submission.
+		rest := Sample{Groups: slices.DeleteFunc(slices.Clone(sample.Groups), func(other Group) bool { return other.State != pb.Fate_delivered })}
+		return a.GetEpoch(group.Steps[0]).Clock.IsKnown() && !a.findMarkedInterval(&rest).Start.Precedes(a.GetInterval(group.Steps[0]).End)
 	case !hasRestarted:
 		return false
 	case a.isInLastHopRestart(sample, group, hop):
 		return true
 	}
-	// A hop in the middle forwarded them without their marks if the counts of the whole path balance.
-	counts := a.SumCounts(sample)
-	return counts.GetCoverage() == pb.CountCoverage_counts_complete && counts.GetMissingCount() == 0
+	// A hop in the middle forwarded them without their marks if the counts of the whole path began earlier, and balance exactly.
+	counts, uncertainCount := a.sumBalances(sample)
+	return a.SumCounts(sample).GetCoverage() == pb.CountCoverage_counts_complete && counts.GetMissingCount()+uncertainCount == 0 &&
+		slices.ContainsFunc(sample.Groups, func(other Group) bool {
+			firstID := other.PacketIDs.First()
+			return other.State == pb.Fate_delivered && firstID < group.PacketIDs.First() && !fact.IsPathSearch(fact.FindGrant(a.Evidence.GetGrants(), firstID))
+		})
 }
 
 // isInLastHopRestart reports whether group, last sent to receiver, lies between the last record of its last hop before a

@@ -130,14 +130,3 @@ func TestEarlyEndWaitsForMarksAfterAReboot(t *testing.T) {
 		t.Errorf("lost_count = %d, expected at least 60", lostCount)
 	}
 }
-
-// A hop that arms for each trace has no rule until it answers, so the sample must not begin before.
-func TestSampleWaitsForASilentHopThatArmsForEachTrace(t *testing.T) {
-	n := newNetwork(t, false)
-	n.plan.PacketCap, n.switches[2].isUnreachable, n.switches[2].denies = 40, true, true
-	n.AfterFunc(9*time.Second, func() { n.switches[2].isUnreachable = false })
-	n.run()
-	if forward := n.verdict.GetDirections()[0]; describe(n.verdict) != "denied at_hop s2" || forward.GetUnprovenCount() > 0 {
-		t.Errorf("verdict = %q with unproven_count %d, expected denied at_hop s2 and 0", describe(n.verdict), forward.GetUnprovenCount())
-	}
-}

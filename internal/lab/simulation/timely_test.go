@@ -32,12 +32,12 @@ func TestHealthyFlowsGetATimelyAnswer(t *testing.T) {
 			if len(outcome.Failures) > 0 {
 				t.Fatalf("failures = %v, expected none", outcome.Failures)
 			}
-			var markedCount uint32
+			var markedCount, discoveryCount uint32
 			for _, direction := range outcome.History.Traces[0].Final.GetVerdict().GetDirections() {
-				markedCount += direction.GetMarkedCount()
+				markedCount, discoveryCount = markedCount+direction.GetMarkedCount(), discoveryCount+direction.GetDiscoveryCount()
 			}
-			if packetCap := script.Schedule.Traces[0].PacketCap; 5*markedCount < 4*packetCap {
-				t.Errorf("marked_count = %d, expected 80%% of packet_cap %d", markedCount, packetCap)
+			if packetCap := script.Schedule.Traces[0].PacketCap; 5*markedCount < 4*packetCap || discoveryCount > max(5, packetCap/4) {
+				t.Errorf("marked_count = %d and discovery_count = %d, expected at least 80%% and at most 25%% of packet_cap %d", markedCount, discoveryCount, packetCap)
 			}
 			final := outcome.History.Traces[0].Final
 			if forward := final.GetVerdict().GetDirections()[0]; len(forward.GetInterruptions()) > 0 && forward.GetDiscoveryCount() > 0 && !strings.Contains(final.GetSummary(), "left out") {
