@@ -64,7 +64,7 @@ func runCollector(ctx context.Context, node *node, options *collectorOptions) er
 	group.Go(func() error { return node.serveMonitoring(ctx) })
 	group.Go(func() error { return service.Run(ctx) })
 	group.Go(func() error { return processors.FollowLoad(ctx, 1) })
-	group.Go(func() error { return boundHeapGrowth(ctx) })
+	group.Go(func() error { return adaptGCPercent(ctx, chooseCollectorGCPercent) })
 	group.Go(func() error {
 		return node.serveHTTP(ctx, "listen-address", options.listenAddress, node.credentials.ServerConfig(pki.RoleController), service.Handler())
 	})

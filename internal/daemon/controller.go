@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
-	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,9 +26,6 @@ import (
 	"github.com/curiocloud/hoptrace/internal/web"
 	"github.com/curiocloud/hoptrace/proto/hoptrace/v1/hoptracev1connect"
 )
-
-// controllerGCPercent halves the collections of etcd's index, which is most of the heap and of the time to mark it.
-const controllerGCPercent = 200
 
 // maxRequestBodyBytes exceeds the limit of every message. Connect reads an oversized body to its end before it refuses it.
 const maxRequestBodyBytes = 16 << 20
@@ -99,9 +94,6 @@ func newControllerProcess(options *controllerOptions, command *cobra.Command) (*
 // run stops the API first, then the services, then the store member, so that requests in progress
 // can finish.
 func (p *controllerProcess) run(ctx context.Context) error {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(controllerGCPercent)
-	}
 	group, ctx := errgroup.WithContext(ctx)
 	servicesContext, stopServices := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServices()
@@ -109,7 +101,8 @@ func (p *controllerProcess) run(ctx context.Context) error {
 	defer stopMember()
 
 	group.Go(func() error { return p.serveMonitoring(ctx) })
-	group.Go(func() error { return processors.FollowLoad(ctx, 1) })
+	group.Go(func() error { return processors.FollowLoadWithHeadroom(ctx) })
+	group.Go(func() error { return adaptGCPercent(ctx, chooseControllerGCPercent) })
 	group.Go(func() error {
 		defer stopServices()
 		return p.serveHTTP(ctx, "api-address", p.options.apiAddress, p.credentials.APIServerConfig(), p.newAPIHandler())

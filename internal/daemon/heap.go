@@ -16,20 +16,31 @@ const (
 	heapCheckInterval = 200 * time.Millisecond
 )
 
-// chooseGCPercent returns the GOGC for a live heap of liveBytes, in steps of 10.
-func chooseGCPercent(liveBytes uint64) int {
+// chooseCollectorGCPercent returns the GOGC for a live heap of liveBytes, in steps of 10. A released backlog triples a
+// collector's live heap for some seconds, and the default would double that again.
+func chooseCollectorGCPercent(liveBytes, _ uint64) int {
 	return min(max(int(10*heapGoalBytes/max(liveBytes, 1))*10-100, minGCPercent), maxGCPercent)
 }
 
-// boundHeapGrowth sets GOGC from the live heap until ctx ends, unless the environment sets it. A released backlog
-// triples a collector's live heap for some seconds, and the default would double that again.
-func boundHeapGrowth(ctx context.Context) error {
+// chooseControllerGCPercent spends memory on fewer collections only if the default would collect about once a second.
+// See journal/trace-log.md.
+func chooseControllerGCPercent(liveBytes, allocatedBytesPerSecond uint64) int {
+	if allocatedBytesPerSecond > liveBytes*2/3 {
+		return 200
+	}
+	return 100
+}
+
+// adaptGCPercent sets GOGC until ctx ends, unless the environment sets it.
+func adaptGCPercent(ctx context.Context, choosePercent func(liveBytes, allocatedBytesPerSecond uint64) int) error {
 	if os.Getenv("GOGC") != "" {
 		return nil
 	}
 	ticker := time.NewTicker(heapCheckInterval)
 	defer ticker.Stop()
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	// recentBytes is a moving sum of the allocations of about a second.
+	var allocatedBytes, recentBytes uint64
 	for currentPercent := 0; ; {
 		select {
 		case <-ctx.Done():
@@ -37,7 +48,9 @@ func boundHeapGrowth(ctx context.Context) error {
 		case <-ticker.C:
 		}
 		metrics.Read(samples)
-		if percent := chooseGCPercent(samples[0].Value.Uint64()); percent != currentPercent {
+		recentBytes += samples[1].Value.Uint64() - allocatedBytes - recentBytes/uint64(time.Second/heapCheckInterval)
+		allocatedBytes = samples[1].Value.Uint64()
+		if percent := choosePercent(samples[0].Value.Uint64(), recentBytes); percent != currentPercent {
 			currentPercent = percent
 			debug.SetGCPercent(percent)
 		}

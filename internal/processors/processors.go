@@ -3,6 +3,7 @@ package processors
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"runtime/metrics"
 	"syscall"
@@ -18,11 +19,17 @@ const (
 	idleCheckCount = 10
 	// It also doubles above maxRunnableCount waiting goroutines for each processor: on a busy machine, no thread gets busyShare.
 	maxRunnableCount = 32
+	// With headroom, a process whose mean over about meanCheckCount checks exceeds heavyCores keeps headroomFactor processors for each core.
+	heavyCores     = 1.5
+	headroomFactor = 3
+	meanCheckCount = 10
 )
 
 // processorPolicy chooses GOMAXPROCS from the load.
 type processorPolicy struct {
 	count, minCount, maxCount, idleCount int
+	hasHeadroom                          bool
+	meanCores                            float64
 }
 
 // update returns the count for a process that has just used usedCores, and has runnableCount goroutines waiting.
@@ -36,6 +43,9 @@ func (p *processorPolicy) update(usedCores float64, runnableCount int) int {
 	case p.idleCount == idleCheckCount:
 		p.count, p.idleCount = max(p.count*3/4, min(p.minCount, p.maxCount)), 0
 	}
+	if p.meanCores += (usedCores - p.meanCores) / meanCheckCount; p.hasHeadroom && p.meanCores > heavyCores {
+		p.count = max(p.count, min(int(math.Ceil(headroomFactor*p.meanCores)), p.maxCount))
+	}
 	return p.count
 }
 
@@ -43,7 +53,17 @@ func (p *processorPolicy) update(usedCores float64, runnableCount int) int {
 // comes as thousands of small messages a second, and the Go scheduler wakes an idle processor for each one. See
 // journal/collector-cost.md.
 func FollowLoad(ctx context.Context, minCount int) error {
-	policy := processorPolicy{count: runtime.GOMAXPROCS(0), minCount: minCount, maxCount: runtime.GOMAXPROCS(0)}
+	return followPolicy(ctx, processorPolicy{minCount: minCount})
+}
+
+// FollowLoadWithHeadroom is FollowLoad for a process whose callers wait for bursts of work. Under a heavy load it spends
+// about a tenth more CPU time on idle processors, which shorten those waits. See journal/trace-log.md.
+func FollowLoadWithHeadroom(ctx context.Context) error {
+	return followPolicy(ctx, processorPolicy{minCount: 1, hasHeadroom: true})
+}
+
+func followPolicy(ctx context.Context, policy processorPolicy) error {
+	policy.maxCount = runtime.GOMAXPROCS(0)
 	ticker := time.NewTicker(processorCheckInterval)
 	defer ticker.Stop()
 	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}

@@ -25,3 +25,18 @@ func TestProcessorCountFollowsTheLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestHeadroomIsKeptOnlyUnderAHeavyLoad(t *testing.T) {
+	policy := processorPolicy{count: 16, minCount: 1, maxCount: 16, hasHeadroom: true}
+	for _, phase := range []struct {
+		demandCores   float64
+		expectedCount int
+	}{{0.9, 2}, {2.9, 9}, {8, 16}, {0.9, 2}} {
+		for range 200 {
+			policy.update(min(phase.demandCores, float64(policy.count)), 0)
+		}
+		if policy.count != phase.expectedCount {
+			t.Errorf("count = %d at %g cores, expected %d", policy.count, phase.demandCores, phase.expectedCount)
+		}
+	}
+}

@@ -24,11 +24,8 @@ const (
 	// See journal/trace-log.md.
 	batchInterval   = 25 * time.Millisecond
 	batchBurstCount = 3
-	// A batch of earlyBatchBytes is worth its proposal, and does not wait for the interval. Under a heavy load, its callers
-	// and every controller's work on it then come in smaller bursts.
-	earlyBatchBytes = 48 << 10
 	// maxPartialBatchCount is the most batches in flight when another that is not full starts.
-	maxPartialBatchCount = 3
+	maxPartialBatchCount = 2
 	// No batch starts while those in flight have maxInFlightBytes. More would only queue in etcd, ahead of every other
 	// request, until they are sent again for being slow.
 	maxInFlightBytes = maxBatchBytes
@@ -127,8 +124,7 @@ func (b *batcher) enqueue(request *write) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.queues[request.priority], b.queuedBytes = append(b.queues[request.priority], request), b.queuedBytes+len(request.encoded)
-	hasReached := func(size int) bool { return b.queuedBytes >= size && b.queuedBytes-len(request.encoded) < size }
-	if len(b.queues[request.priority]) == 1 || hasReached(earlyBatchBytes) || hasReached(maxBatchBytes) {
+	if len(b.queues[request.priority]) == 1 || b.queuedBytes >= maxBatchBytes {
 		signal(b.changed)
 	}
 }
@@ -183,7 +179,7 @@ func (b *batcher) takeDueBatch(now time.Time) (batch []*write, byteCount int, de
 			delay = min(delay, queue[0].dueTime.Sub(now))
 		}
 	}
-	if delay = max(delay, b.nextStartTime.Sub(now)); b.queuedBytes < earlyBatchBytes && delay > 0 {
+	if delay = max(delay, b.nextStartTime.Sub(now)); !isFull && delay > 0 {
 		return nil, 0, delay
 	}
 	if batch, byteCount = b.takeBatchLocked(); len(batch) > 0 {
