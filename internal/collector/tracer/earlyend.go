@@ -60,6 +60,8 @@ func (t *Tracer) listPathEnds(analysis *proof.Analysis, sample *proof.Sample) sa
 			if group.Steps[len(group.Steps)-1].GetMarkCheck() == pb.MarkCheck_marks_unchecked {
 				end.uncheckedCount = group.Count
 			}
+		case group.IsOnLink() && group.Steps[len(group.Steps)-1].GetMarkCheck() == pb.MarkCheck_counts_balance:
+			// A later mark has crossed the link. That shows that the loss goes on, a transit bound before it is proven.
 		default:
 			if !group.IsPending() || end.firstTime < t.now-t.getTransitBound()-timing.recentLossTime {
 				result.otherCount += group.Count

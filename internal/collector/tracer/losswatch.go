@@ -104,11 +104,7 @@ func (t *Tracer) computeNextRoundTime() time.Duration {
 		// The sign was false, as when packets overtake one another. A hop gives it only once.
 		return w.roundTime + max(timing.sparseLossTime, w.roundTime-w.signTime)
 	}
-	// The first loss may have come late, and one on a link shows only after the transit bound.
-	endTime := firstTime + timing.lastingLossTime
-	if len(t.review.lossyReceiverIDs) > 0 && w.hasDelivery {
-		endTime += timing.retryDelay
-	}
+	endTime := w.signTime + timing.lastingLossTime + timing.lossGapTime
 	if t.hasOrigin(t.isSparse) {
 		endTime = firstTime + timing.sparseLossTime
 	} else if t.review.earlyEnd.cause != pb.EndCause_end_cause_unspecified {

@@ -51,6 +51,8 @@ var timing = struct {
 	// Early ends. A loss must have lasted for lastingLossTime, and gone on within recentLossTime of the latest mark that
 	// can be proven lost. A sparse flow must have lost every packet for sparseLossTime.
 	lastingLossTime, recentLossTime, sparseLossTime time.Duration
+	// The round that can end a trace allows lossGapTime for a further loss after lastingLossTime.
+	lossGapTime time.Duration
 	// While packets are lost, all hops are asked for watermarks at intervals of minRoundInterval or more.
 	minRoundInterval time.Duration
 	// A trace that waits for loss reads its counters every lossPollInterval.
@@ -107,7 +109,7 @@ var timing = struct {
 	silentLinkDelay: 300 * time.Millisecond, counterReadInterval: 300 * time.Millisecond, shortSampleTime: 2 * time.Second,
 	silentLinkTimeout: 6 * time.Second,
 
-	lastingLossTime: 5 * time.Second, recentLossTime: 3 * time.Second, sparseLossTime: 10 * time.Second,
+	lastingLossTime: 5 * time.Second, recentLossTime: 3 * time.Second, sparseLossTime: 10 * time.Second, lossGapTime: 700 * time.Millisecond,
 	minRoundInterval: 1500 * time.Millisecond, lossPollInterval: time.Second,
 
 	markingReviewInterval: 500 * time.Millisecond, awaitedReviewInterval: 900 * time.Millisecond,
