@@ -77,3 +77,17 @@ half of the gain, which `peak` needs for its loss wait of 12 s. The rules stay, 
 
 Wrong guess: I expected the omissions behind an overflowing queue to be early ends too. Marking now goes on while 3% of the marks have vanished on a link that no count has verified. In the simulation that changed
 two traces from `lasting_loss` to `sample_complete`, and both still omit the link, because its queue reorders packets. It is kept for queues that keep their order, whose proof needs 30 marks that cross.
+
+## An earlier second round
+
+Measured on virtual time, with 4,800 traces each of the mixes of `peak` and `incident` (scripts like those of `experiments/wait-scripts.py`). A partial loss marked for 8.2 s where 66 marks take 6.6 s, because the round that can end
+a trace came 6.65 s after the first sign of loss: a loss on a link showed only a transit bound later. A later mark that has crossed shows it at once, which suffices for deciding when to stop.
+
+| change | loss wait p50, `peak` | `incident` | watermarks a trace |
+|---|---|---|---|
+| None | 9.95 s | 11.08 s | 12.5 and 17.1 |
+| That round 5.7 s after the sign | 9.61 s | 10.81 s | 12.9 and 17.7 |
+| Retry delays that vary between 1 and 2 s, alone | | 11.08 s | |
+
+The second change was a wrong guess, and is not kept. The slowest traces had not reached the gateway for 20 s, which looked like retries that kept meeting its stalls, every 2 s.
+What is left of the wait is the first hop's arming (1.5 s), the marks (6.6 s), and the last mark's transit bound and records (1.5 s). Replies add their own first hop's arming, which is most of the excess of 1.4 s at p99.
