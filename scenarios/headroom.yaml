@@ -1,13 +1,14 @@
 description: >
-  The load rises in steps toward 50,000 traces marking at once on 100,000 switches. It is meant for several machines
-  (see docs/scaling.md). The cluster may refuse traces, and must finish those that it acknowledges.
+  50,000 traces mark at once on 100,000 switches for 10 minutes, across the loss of a collector and of the leader. It is
+  meant for several machines (see docs/scaling.md). In the overload at the end, the cluster may refuse traces, and must
+  finish those that it acknowledges.
 
 cluster:
   controller_count: 3
-  collector_count: 8
+  collector_count: 12
   switch_process_count: 208
   attachment_period: 30s
-  controller_arguments: [--max-running-traces=50000, --max-running-traces-per-tenant=50000, --store-quota-bytes=8589934592]
+  controller_arguments: [--max-running-traces=70000, --max-running-traces-per-tenant=70000, --store-quota-bytes=8589934592]
 
 fleet:
   hypervisor_count: 98500
@@ -27,6 +28,7 @@ switches:
 
 clients:
   allow_refusals: true
+  judged_share: 0.05
 
 defaults:
   traffic: {pattern: steady, packets_per_second: 12, sizes: [128, 512, 1400]}
@@ -34,14 +36,14 @@ defaults:
 
 faults:
   - {kind: swap_ids, switch: all, role: nat}
+  - {kind: kill, collector: busiest, start: 240s, duration: 20s}
+  - {kind: kill, controller: leader, start: 420s, duration: 20s}
 
 flows:
-  - name: ramp
+  - name: reference
     arrivals:
-      - {duration: 40s, per_second: 880} # 20,000 marking at once.
-      - {duration: 40s, per_second: 1320}
-      - {duration: 40s, per_second: 1760} # 47,000 without a verdict.
-      - {duration: 10s, per_second: 4000} # Overload.
+      - {duration: 640s, per_second: 3100}
+      - {duration: 10s, per_second: 8000} # Overload.
     path_mix:
       - {weight: 25, path: [hypervisor, router, router, hypervisor]}
       - {weight: 10, path: [hypervisor, router, {role: router, branch_count: 2, link: vxlan_gpe}, router, hypervisor]}
