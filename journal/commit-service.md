@@ -59,3 +59,23 @@ and the disk guard copies the database at the next start. `TestMemberWithACorrup
 
 The new restore test hung once in about 60 runs: the controller ignored SIGTERM. Its sessions end first, the collector redials at once, and the test paused it in the middle of that
 handshake. gRPC's `Stop` waits up to two minutes for handshakes. They now end with the member's context.
+
+## What a faulty collector could still do
+
+| gap | change |
+|---|---|
+| It could lower a stored grant, and grant the same IDs again | The commit must carry evidence, which the controller analyzes as it does a verdict's. The tracer analyzes it again when it writes, because its last review may lack newer grants. |
+| One session could queue 64 reports of 64 MiB, and any number of sessions could be open | One budget of 128 MiB for each collector's name, held until a write ends; 8 sessions; and a bound on how much a message may grow when decoded. |
+| A removed controller kept its vote on the clock | Votes follow etcd's members. An external etcd has none, so a vote also ends after an hour of silence. |
+
+**Agents still take a grant from any collector.** Grants signed by a controller were considered, and not built, because they would not bound the cap:
+
+- An agent of protocol 1 ignores a signature, so nothing changes on a switch until it is upgraded.
+- A grant is lowered on the evidence that a sampler has closed, and agents sign nothing. A hostile collector forges that evidence, gets the IDs signed for another origin or epoch, and uses both grants.
+  Closing that needs signed watermarks from every first hop, or no return of IDs, which loses the sample after a restart.
+- The same collector can forge the evidence of any verdict of its own, so it is trusted for more than the cap anyway.
+
+Against a defect, a signature adds nothing: the tracer copies a sampler's grants from the state that the controller assigned, and has no other source. What bounds a hostile collector is each agent's own
+limit on marks and probes a second, and the revocation of its key.
+
+[trace-log.md](trace-log.md) replaces the writes of a trace that are described above.

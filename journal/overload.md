@@ -61,3 +61,20 @@ With cores to spare and `--max-running-traces 2000` as the limit, at a load aver
 | 1,200 | 286 to 291 | 79 to 90 ms | 1.6 to 1.7 ms | 15 to 23 ms |
 
 Gates were zero and no outcome was unknown. A store whose apply loop is saturated while other cores are free was not tested.
+
+## Retries that grow without bound
+
+`sustained` at twice its knee had failed with 76 missing and 11 changed verdicts. To reproduce that, three controllers shared two cores of a busy machine, and 1,000 traces a second were offered for 150 s.
+
+| version | retention | acknowledged | gates | the judged traces |
+|---|---|---|---|---|
+| 0f5683d | 90 s | 13,389 of 150,000 | 5,529 missing, 124 changed | The last read of each of the 404 that failed had timed out. No trace was ever read with two verdicts |
+| 0f5683d | 1 h | 3,807 of 150,000 | 1,423 missing | All 182 had their verdicts at the end. The missing ones are unjudged traces whose clients had timed out |
+
+So no data was lost or changed. The lab does not read a trace that may have expired, and then counts a verdict that it read before, but not finally, as changed. The collapse was real: down to 0 to 10 verdicts a second.
+
+The tests above had not seen it, because their clients gave up at a refusal. A real client repeats it after `Retry-After`, which was always 1 s. Each second of overload thus added its excess to the rate of requests
+for two minutes, until refusing took all the CPU time. `Retry-After` now gives each refused submission the next free time in a schedule that advances at the rate of acceptance, up to 60 s.
+
+With that and [the log](trace-log.md), the same machine acknowledged 330 to 600 a second throughout, and their verdicts followed. One trace was stored just as its client timed out, as far as the times show, and the
+lab listed it before it could end; the lab now waits for such traces.
