@@ -56,6 +56,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [store](store.md) | One key for each active trace, conditional writes and hedged requests | Verdicts are write-once, also across a restore. commit-service and archive-layout replace its membership and retention |
 | [disk-guard](disk-guard.md) | A member compares its disk with the others' before it votes | Plain etcd lost 100 of 200 acknowledged keys after a disk was rolled back; the guard prevents it |
 | [trace-tags](trace-tags.md) | Reserve blocks of 256 tags by a key's version, and jump at a restore | No conflicts between controllers, and no reliance on a clock |
+| [trace-log](trace-log.md) | A batch is one key, which every controller replays into a table | 5,000 traces a second instead of under 2,000, at half the CPU time |
 | [controller-cpu](controller-cpu.md) | Pace the batches, and read locally | 2.45 to 1.06 cores, for 22 ms of acknowledgement p99. control-plane-cost shortens the interval |
 | [control-plane-cost](control-plane-cost.md) | Batches every 30 ms, up to 1,024 waiting submissions, and reused connections | More throughput while the store is slow. `peak` misses its targets for CPU time, memory and acknowledgement p99 |
 | [archive-layout](archive-layout.md) | Finished traces move to segments, indexed by their position in a log | Replaced early expiry. Nothing lost in 47 power losses |

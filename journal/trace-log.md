@@ -13,11 +13,11 @@ By the profile at 1,000 a second, that serial part took 0.28 ms a trace on each 
 | API | 2 calls: the submission and the wait | 0.14 ms, at 70 µs a call |
 | Collector | 3 commits and 3 assignments, in shared messages | 0.01 ms |
 | Check of the verdict | One decoding and one analysis | 0.1 ms |
-| Replication | 4 commands, about 6 KB before compression, decoded three times | 0.1 ms |
+| Replication | 4 commands, which are 0.86 KB when compressed, decoded three times | 0.1 ms |
 | etcd | No key of its own | 0.05 ms, as its share of 150 proposals a second |
 | Archive | One encoding, and three index entries | 0.1 ms |
 
-That is 0.5 ms. `sustained` now takes 1.6 to 1.9 ms.
+That is 0.5 ms. `sustained` now takes 1.6 to 2.0 ms, with 1,450 allocations of 160 KB in all.
 
 ## Options
 
@@ -90,5 +90,5 @@ It stays only for a heavy load.
 At 5,000 a second the profile is flat: the API's handlers 30%, HTTP/2 outside them 18%, applying the log and its observers 11%, checking commits 10%, garbage collection 6%, etcd about 7%, the archive 4%.
 Two calls for each trace are half of the cost, and only an API for many traces in one call would remove that.
 
-`peak` gains little CPU time. At 310 traces a second a batch has about ten commands, so the cost is that of 115 to 150 proposals a second, and of caches that are cold at every wake-up.
+`peak` gains little CPU time. At 310 traces a second a batch has about ten commands, so the cost is that of about 115 proposals a second, and of caches that are cold at every wake-up.
 Reading the lab's metrics twice a second is 4% of it.

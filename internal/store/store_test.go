@@ -10,6 +10,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/store"
@@ -290,5 +291,28 @@ func TestControllerWithADamagedEntryNeitherAnswersNorDeletesIt(t *testing.T) {
 	requireNoError(t, intact.Checkpoint(t.Context()))
 	if actual := getTrace(t, damaged, tag); !proto.Equal(actual, expected) {
 		t.Errorf("after the entry is deleted, trace = %v, expected %v", actual, expected)
+	}
+}
+
+func TestKeysOfManyRemovedTracesAreDeleted(t *testing.T) {
+	t.Parallel()
+	_, client := storetest.StartServer(t, storetest.NewConfig(t))
+	s, tags := storetest.Open(t, client), make([]mark.Tag, 1200)
+	var writers errgroup.Group
+	for index := range tags {
+		writers.Go(func() (err error) {
+			if tags[index], err = submitTrace(t.Context(), s, newSubmission("vm-1")); err == nil {
+				_, _, _, err = s.UpdateTrace(t.Context(), tags[index], 1, newVerdictUpdate(true))
+			}
+			return err
+		})
+	}
+	requireNoError(t, errors.Join(writers.Wait(), s.Checkpoint(t.Context())))
+	_, err := client.Put(t.Context(), layout.RemovedPositionKey, "before")
+	requireNoError(t, err)
+	_, err = s.RemoveTraces(t.Context(), tags[1:], "before", "after")
+	requireNoError(t, errors.Join(err, s.Checkpoint(t.Context())))
+	if traceCount, verdictCount := countKeys(t, client, layout.TracePrefix), countKeys(t, client, layout.VerdictPrefix); traceCount != 1 || verdictCount != 1 {
+		t.Errorf("%d traces and %d verdicts have keys, expected 1 of each", traceCount, verdictCount)
 	}
 }

@@ -1,7 +1,6 @@
 package tracelog
 
 import (
-	"maps"
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -75,14 +74,20 @@ func (t *Table) PlanCheckpoint(revision int64, maxLogBytes int) *Checkpoint {
 }
 
 func (t *Table) planDeletions(c *Checkpoint) {
-	tags := slices.Sorted(maps.Keys(t.removedTags))
+	var tags []mark.Tag
+	for tag := range t.removedTags { // There are millions after an upgrade, so only those that fit are sorted.
+		if tags = append(tags, tag); len(tags) == maxRemovedCount {
+			break
+		}
+	}
+	slices.Sort(tags)
 	for key := range t.expiredKeys {
 		if c.reserve(0) {
 			c.Operations = append(c.Operations, clientv3.OpDelete(key))
 		}
 	}
-	c.Operations = append(c.Operations, layout.NewTraceDeletes(tags[:min(len(tags), maxRemovedCount)])...)
-	c.HasMore = c.HasMore || len(tags) > maxRemovedCount
+	c.Operations = append(c.Operations, layout.NewTraceDeletes(tags)...)
+	c.HasMore = c.HasMore || len(t.removedTags) > len(tags)
 }
 
 // planKeys reports whether oldest can be deleted after c. It adds the keys of traces only if isDue is set.
