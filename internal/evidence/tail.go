@@ -53,8 +53,8 @@ func (s *summarizer) measureTail(run *anchoredRun) tail {
 	for _, received := range downstream {
 		receivedCount := max(0, subtractCounts(received.count, anchor.to.flowCount))
 		end.overdueCount, receiveTime = max(0, sentCount-receivedCount), max(receiveTime, toClock.Earliest(received.time))
-		// Packets that were sent between the two readings take the places of lost ones.
-		laterCount := sentCount * max(0, toClock.Latest(received.readTime)-fromClock.Earliest(sent.time)) / max(1, sent.time-anchor.from.time)
+		// Packets that were sent between the two readings take the places of lost ones. The flow may have doubled its rate.
+		laterCount := 2 * sentCount * max(0, toClock.Latest(received.readTime)-fromClock.Earliest(sent.time)) / max(1, sent.time-anchor.from.time)
 		end.uncertainCount = min(sentCount, max(laterCount, receivedCount-sentCount)+fact.MinCountedLoss)
 		if isClosed && receiveTime >= finalTime {
 			end.missingCount, end.overdueCount = end.overdueCount, 0
