@@ -23,7 +23,7 @@ const (
 // ReservedTag is a tag that no other trace has had or will have.
 type ReservedTag struct {
 	Tag mark.Tag
-	// space is the value of tagSpaceKey under which Tag was reserved.
+	// space is the value of layout.TagSpaceKey under which Tag was reserved.
 	space string
 	// base is the first tag of that space.
 	base mark.Tag

@@ -25,11 +25,11 @@ type Follower struct {
 	Keys layout.KeyRange
 	// Replace receives the whole range: first, and again whenever changes were missed.
 	Replace func(snapshot []*mvccpb.KeyValue)
-	// Load is called instead of replace, if it is set, to read the state at revision by itself.
+	// Load is called instead of Replace, if it is set, to read the state at revision by itself.
 	Load func(ctx context.Context, revision int64) error
 	// Apply receives each later change, in the order of revisions.
 	Apply func(event *clientv3.Event)
-	// advance, if it is set, receives a revision up to which apply has had every change. A value in progressRequests
+	// Advance, if it is set, receives a revision up to which Apply has had every change. A value in ProgressRequests
 	// asks for the current one.
 	Advance          func(revision int64)
 	ProgressRequests <-chan struct{}

@@ -95,12 +95,3 @@ func CompressRawFrame(frame []byte) []byte {
 	}
 	return CompressBatch(content)
 }
-
-// DecompressMessage is the inverse of CompressMessage.
-func DecompressMessage(data []byte, message proto.Message) error {
-	decompressed, err := Decompress(data)
-	if err != nil {
-		return err
-	}
-	return DecodeMessage(decompressed, message)
-}

@@ -29,6 +29,8 @@ const (
 	TagCounterKey = "hoptrace/tag-counter"
 	// Unix milliseconds; see AdvanceRetentionClock.
 	RetentionClockKey = "hoptrace/retention-clock"
+	// + switch ID: pb.Enrolment. It is not in a backup: the next check-in of each switch writes it again.
+	EnrolmentPrefix = "hoptrace/enrolment/"
 
 	// A restore replaces everything under DataPrefix.
 	DataPrefix = "hoptrace/1/"
@@ -68,6 +70,9 @@ const (
 	// + generation + bucket ID: a compressed bucket.
 	BucketPrefix = DataPrefix + "bucket/"
 )
+
+// KeyValue is one entry of the store.
+type KeyValue struct{ Key, Value string }
 
 // EncodeUint64 returns value in big-endian order.
 func EncodeUint64(value uint64) string { return string(binary.BigEndian.AppendUint64(nil, value)) }
@@ -123,7 +128,7 @@ func FormatBucketKey(generation uint64, id table.BucketID) string {
 	return BucketPrefix + EncodeUint64(generation) + string(binary.BigEndian.AppendUint16(nil, uint16(id)))
 }
 
-// KeyRange is the keys from start up to, and without, end.
+// KeyRange is the keys from Start up to, and without, End.
 type KeyRange struct{ Start, End string }
 
 // NewPrefixRange returns the keys that start with prefix.

@@ -1,8 +1,6 @@
 package tracelog
 
 import (
-	"slices"
-
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/curiocloud/hoptrace/internal/store/layout"
@@ -75,19 +73,17 @@ func (t *Table) PlanCheckpoint(revision int64, maxLogBytes int) *Checkpoint {
 
 func (t *Table) planDeletions(c *Checkpoint) {
 	var tags []mark.Tag
-	for tag := range t.removedTags { // There are millions after an upgrade, so only those that fit are sorted.
-		if tags = append(tags, tag); len(tags) == maxRemovedCount {
-			break
-		}
-	}
-	slices.Sort(tags)
+	t.removedTags.Scan(func(tag mark.Tag) bool {
+		tags = append(tags, tag)
+		return len(tags) < maxRemovedCount
+	})
 	for key := range t.expiredKeys {
 		if c.reserve(0) {
 			c.Operations = append(c.Operations, clientv3.OpDelete(key))
 		}
 	}
 	c.Operations = append(c.Operations, layout.NewTraceDeletes(tags)...)
-	c.HasMore = c.HasMore || len(t.removedTags) > len(tags)
+	c.HasMore = c.HasMore || t.removedTags.Len() > len(tags)
 }
 
 // planKeys reports whether oldest can be deleted after c. It adds the keys of traces only if isDue is set.

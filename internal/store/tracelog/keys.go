@@ -50,9 +50,9 @@ func (t *Table) NoteCheckpointWrite(stored *mvccpb.KeyValue, isDeleted bool) boo
 		return t.noteOtherWrite(stored, isDeleted)
 	case trace == nil: // It may have been removed while the checkpoint was on its way.
 		if prefix == layout.TracePrefix && isDeleted {
-			delete(t.removedTags, tag)
+			t.removedTags.Delete(tag)
 		} else if prefix == layout.TracePrefix {
-			t.removedTags[tag] = true
+			t.removedTags.Insert(tag)
 		}
 	case prefix == layout.ActivePrefix:
 		trace.storedVersion = layout.ActiveValue(stored.Value).GetVersion()

@@ -18,6 +18,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tidwall/btree"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/curiocloud/hoptrace/internal/store/layout"
@@ -128,8 +129,8 @@ type Table struct {
 	traces     map[mark.Tag]*Trace
 	tagsByHash map[[HashSize]byte]mark.Tag
 	closures   map[string]closure
-	// The keys of removedTags and expiredKeys are still in etcd.
-	removedTags map[mark.Tag]bool
+	// The keys of removedTags and expiredKeys are still in etcd. removedTags is ordered, so that a checkpoint reads only the first of millions.
+	removedTags btree.Set[mark.Tag]
 	expiredKeys map[string]bool
 	// entries is in the order of revisions.
 	entries  []*appliedEntry
@@ -143,7 +144,7 @@ type Table struct {
 func NewTable() *Table {
 	return &Table{
 		traces: map[mark.Tag]*Trace{}, tagsByHash: map[[HashSize]byte]mark.Tag{}, closures: map[string]closure{},
-		removedTags: map[mark.Tag]bool{}, expiredKeys: map[string]bool{}, replayRejections: map[int64][]byte{},
+		expiredKeys: map[string]bool{}, replayRejections: map[int64][]byte{},
 	}
 }
 
@@ -320,7 +321,7 @@ func (t *Table) applyRemoval(changes []Change, removal *pb.StoredRemoval) []Chan
 			delete(t.tagsByHash, trace.hash)
 		}
 		if trace.HasKeys {
-			t.removedTags[tag] = true
+			t.removedTags.Insert(tag)
 		}
 		changes = append(changes, Change{Tag: tag, IsRemoved: true})
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -266,4 +267,28 @@ func FuzzApplyEntry(f *testing.F) {
 			t.Error("the checkpoint is empty, expected it to delete the entry")
 		}
 	})
+}
+
+// After an upgrade or a stall of the archive, a million removed traces can have keys. Each checkpoint deletes a few hundred,
+// and is planned under the table's lock. The test is not parallel, because it counts the allocations of the process.
+func TestCostOfACheckpointDoesNotGrowWithTheRemovedTraces(t *testing.T) {
+	const traceCount, maxAllocatedBytes = 200_000, 200_000
+	s := &testStore{t: t, keys: map[string]*mvccpb.KeyValue{}, reference: tracelog.NewTable()}
+	removal := &pb.StoredRemoval{}
+	for tag := mark.Tag(1); tag <= traceCount; tag++ {
+		testrequire.NoError(t, s.reference.LoadKey(&mvccpb.KeyValue{Key: []byte(layout.FormatTagKey(layout.TracePrefix, tag))}))
+		removal.Tags = append(removal.Tags, uint64(tag))
+	}
+	batch := layout.EncodeMessage(&pb.StoredBatch{Commands: []*pb.StoredCommand{{Content: &pb.StoredCommand_Removal{Removal: removal}}}})
+	s.write(clientv3.OpPut(layout.LogPrefix+layout.EncodeUint64(1), string(layout.CompressBatch([]byte(batch)))))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	checkpoint := s.reference.PlanCheckpoint(s.revision, -1)
+	runtime.ReadMemStats(&after)
+	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes > maxAllocatedBytes || !checkpoint.HasMore {
+		t.Errorf("planning allocated %d bytes and HasMore is %t, expected at most %d and true", allocatedBytes, checkpoint.HasMore, maxAllocatedBytes)
+	}
+	if count, expectedCount := len(checkpoint.Operations), len(layout.ListTagPrefixes())+1; count != expectedCount {
+		t.Errorf("the checkpoint has %d operations, expected %d: one range of adjacent tags under each prefix, and its own key", count, expectedCount)
+	}
 }

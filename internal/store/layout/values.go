@@ -1,4 +1,0 @@
-package layout
-
-// KeyValue is one entry of the store.
-type KeyValue struct{ Key, Value string }
