@@ -1,4 +1,4 @@
-// Package architecture_test checks the imports of every package against the table in docs/architecture.md.
+// Package architecture_test checks the imports of every package against the table in docs/architecture.md, and the links of the manual.
 package architecture_test
 
 import (
