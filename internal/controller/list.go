@@ -15,7 +15,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/archive"
 	"github.com/curiocloud/hoptrace/internal/archive/index"
 	"github.com/curiocloud/hoptrace/internal/auth"
-	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/store/traceid"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -59,7 +59,7 @@ func (c *Controller) ListTraces(ctx context.Context, request *connect.Request[pb
 	}
 	c.auditList(ctx, traces)
 	c.addNotices(traces...)
-	return connect.NewResponse(&pb.ListTracesResponse{Traces: traces, NextPageToken: store.FormatTraceID(next)}), nil
+	return connect.NewResponse(&pb.ListTracesResponse{Traces: traces, NextPageToken: traceid.Format(next)}), nil
 }
 
 func parseQuery(request *pb.ListTracesRequest) (archive.Query, error) {
@@ -88,7 +88,7 @@ func parseQuery(request *pb.ListTracesRequest) (archive.Query, error) {
 		}
 	}
 	if token := request.GetPageToken(); token != "" {
-		tag, valid := store.ParseTraceID(token)
+		tag, valid := traceid.Parse(token)
 		if query.BeforeTag = uint64(tag); !valid {
 			return query, fmt.Errorf("page_token is %.40q, expected the next_page_token of an earlier reply", token)
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/controller"
 	"github.com/curiocloud/hoptrace/internal/store"
 	"github.com/curiocloud/hoptrace/internal/store/storetest"
+	"github.com/curiocloud/hoptrace/internal/store/traceid"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -65,12 +66,12 @@ func TestFiltersAndTenantLimitsApplyBeforeAndAfterArchiving(t *testing.T) {
 			requireListed(tenant, &pb.ListTracesRequest{SwitchId: "router-1"}, expectedIDs...)
 		}
 		for _, id := range ids {
-			tag, _ := store.ParseTraceID(id)
+			tag, _ := traceid.Parse(id)
 			_, _, _, err := server.store.UpdateTrace(t.Context(), tag, 2, &pb.TraceUpdate{Finished: true})
 			requireNoError(t, err)
 		}
 		storetest.WaitUntil(t, "the traces have left etcd", func() bool {
-			tag, _ := store.ParseTraceID(ids[0])
+			tag, _ := traceid.Parse(ids[0])
 			_, err := server.store.GetTrace(t.Context(), tag, false)
 			return errors.Is(err, store.ErrNotFound)
 		})

@@ -13,6 +13,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/auth"
 	"github.com/curiocloud/hoptrace/internal/explain"
 	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/store/traceid"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -118,7 +119,7 @@ func (c *Controller) CancelTrace(ctx context.Context, request *connect.Request[p
 		return nil, c.convertError(ctx, err)
 	}
 	trace, err := c.readTrace(ctx, c.archive.GetTrace, tag, false)
-	c.config.Audit.RecordTrace(ctx, auth.EventTraceCancelled, store.FormatTraceID(tag), trace.GetTenant()) // Also if the read failed.
+	c.config.Audit.RecordTrace(ctx, auth.EventTraceCancelled, traceid.Format(tag), trace.GetTenant()) // Also if the read failed.
 	if err != nil {
 		return nil, c.convertError(ctx, err)
 	}
@@ -162,7 +163,7 @@ func authorizeTrace(ctx context.Context, role auth.Role, id string) (mark.Tag, e
 	if id == "" {
 		return 0, newInvalidArgument("id is empty, expected the ID of a trace")
 	}
-	tag, valid := store.ParseTraceID(strings.TrimSpace(id))
+	tag, valid := traceid.Parse(strings.TrimSpace(id))
 	if !valid {
 		return 0, newError(connect.CodeNotFound, "trace %.40q: %w", id, store.ErrNotFound)
 	}

@@ -14,7 +14,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/curiocloud/hoptrace/internal/store/kv"
-	"github.com/curiocloud/hoptrace/internal/store/traceid"
 	"github.com/curiocloud/hoptrace/mark"
 )
 
@@ -34,12 +33,6 @@ type (
 	// Usage is the size of the database of one etcd member.
 	Usage = kv.Usage
 )
-
-// FormatTraceID is traceid.Format.
-func FormatTraceID(tag mark.Tag) string { return traceid.Format(tag) }
-
-// ParseTraceID is traceid.Parse.
-func ParseTraceID(id string) (tag mark.Tag, valid bool) { return traceid.Parse(id) }
 
 // Store is safe for concurrent use.
 type Store struct {

@@ -16,6 +16,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/store"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/internal/store/storetest"
+	"github.com/curiocloud/hoptrace/internal/store/traceid"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -122,7 +123,7 @@ func TestOneOfConcurrentVerdictsIsStored(t *testing.T) {
 	var drivers sync.WaitGroup
 	for index := range 20 {
 		drivers.Go(func() {
-			update := newVerdictUpdate(false, newHopSite(store.FormatTraceID(mark.Tag(index+1))))
+			update := newVerdictUpdate(false, newHopSite(traceid.Format(mark.Tag(index+1))))
 			state, version, applied, err := stores[index%2].UpdateTrace(t.Context(), tag, 1, update)
 			if err != nil || version != 2 || !state.GetDecided() {
 				t.Errorf("state = %v, version = %d, error = %v, expected decided at version 2", state, version, err)
@@ -183,7 +184,7 @@ func TestVerdictWithManyLossSitesIsStored(t *testing.T) {
 	s := storetest.Open(t, client)
 	var sites []*pb.LossSite
 	for index := range 300 {
-		sites = append(sites, newHopSite(store.FormatTraceID(mark.Tag(index+1))))
+		sites = append(sites, newHopSite(traceid.Format(mark.Tag(index+1))))
 	}
 	update := newVerdictUpdate(true, sites...)
 	update.LateRecords = newLateUpdate(1).GetLateRecords()
@@ -208,15 +209,15 @@ func TestVerdictWithManyLossSitesIsStored(t *testing.T) {
 }
 
 func FuzzParseTraceID(f *testing.F) {
-	for _, id := range []string{"", "1", "0", "3ZZZZZZZZZZZZ", "4000000000000", "u", store.FormatTraceID(mark.MaxTag)} {
+	for _, id := range []string{"", "1", "0", "3ZZZZZZZZZZZZ", "4000000000000", "u", traceid.Format(mark.MaxTag)} {
 		f.Add(id)
 	}
 	f.Fuzz(func(t *testing.T, id string) {
-		tag, valid := store.ParseTraceID(id)
+		tag, valid := traceid.Parse(id)
 		if !valid {
 			return
 		}
-		if parsed, _ := store.ParseTraceID(store.FormatTraceID(tag)); parsed != tag || tag == 0 || tag > mark.MaxTag {
+		if parsed, _ := traceid.Parse(traceid.Format(tag)); parsed != tag || tag == 0 || tag > mark.MaxTag {
 			t.Errorf("id %q has tag %d, whose ID parses as %d", id, tag, parsed)
 		}
 	})
