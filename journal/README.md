@@ -17,12 +17,13 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 
 | entry | decision | result |
 |---|---|---|
-| [watermark](watermark.md) | Read the time, drain every queue, then read the record count | Silence proves something only after a watermark. Evidence is stored as trails |
+| [watermark](watermark.md) | Read the time, drain every queue, then read the record count | Silence proves something only after a watermark. Evidence groups the packets that have the same records |
 | [facts-and-proofs](facts-and-proofs.md) | Each claim is a list of premises over facts with intervals | Replaced four passes of special cases. 40,012 verdicts of 0.1.0 still verify |
-| [counts-in-verdicts](counts-in-verdicts.md) | Counts withhold a verdict, and never name a site | Tells lost packets from stripped marks. Reordering is inferred from the marks |
+| [counts-in-verdicts](counts-in-verdicts.md) | Counts withhold a verdict, and never name a site | Tells lost packets from stripped marks. surplus replaces its rules for links and for packets after the last mark |
+| [surplus](surplus.md) | Compare only unmarked packets, of which a stripped mark adds one and a lost mark none | Of 29 links that 10 million traces named for stripped marks, 3 are left. The conclusive share fell from 89.4 to 88.4% |
 | [silent-links](silent-links.md) | Blame a silent link only for packets that a live counter covers | Removed false blame of links that strip marks. Its limit on partial stripping is replaced by counts-in-verdicts |
 | [starved-hosts](starved-hosts.md) | Reproduce false blame with links that exceed the transit bound, and wait for late packets | Starvation alone caused none. Also found shared marks in Open vSwitch |
-| [early-ends](early-ends.md) | End marking once a loss has lasted 5 s and 66 packets are marked | Lossy traces no longer spend the cap. The rule for sparse flows omits a site in 0.18% of traces |
+| [early-ends](early-ends.md) | End marking once a loss has lasted 5 s and 66 packets are marked | Lossy traces wait 18 s instead of 44 in the simulation. 0.6% of its traces omit a site that began to lose packets later |
 | [restarts](restarts.md) | Pause marking while a hop is down, and keep records in a file that outlives the agent | Conclusive share from 93.4% to about 99% |
 | [attachment](attachment.md) | One invariant for late records, instead of special cases | A relaxed check was withdrawn; its replacement excuses no injected defect |
 | [verdict-wording](verdict-wording.md) | Headline, next step and lists render one list of groups, ordered by size | An unproven group can lead, and the three cannot disagree |
@@ -53,11 +54,11 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 
 | entry | decision | result |
 |---|---|---|
-| [store](store.md) | One key for each active trace, conditional writes and hedged requests | Verdicts are write-once, also across a restore. commit-service and archive-layout replace its membership and retention |
+| [store](store.md) | One key for each active trace, conditional writes and hedged requests | Verdicts are write-once, also across a restore. commit-service, archive-layout and trace-log replace its membership, retention and keys |
 | [disk-guard](disk-guard.md) | A member compares its disk with the others' before it votes | Plain etcd lost 100 of 200 acknowledged keys after a disk was rolled back; the guard prevents it |
 | [trace-tags](trace-tags.md) | Reserve blocks of 256 tags by a key's version, and jump at a restore | No conflicts between controllers, and no reliance on a clock |
 | [trace-log](trace-log.md) | A batch is one key, which every controller replays into a table | 5,000 traces a second instead of under 2,000, at half the CPU time |
-| [controller-cpu](controller-cpu.md) | Pace the batches, and read locally | 2.45 to 1.06 cores, for 22 ms of acknowledgement p99. control-plane-cost shortens the interval |
+| [controller-cpu](controller-cpu.md) | Pace the batches, and read locally | 2.45 to 1.06 cores, for 22 ms of acknowledgement p99. control-plane-cost and trace-log shorten the interval |
 | [control-plane-cost](control-plane-cost.md) | Batches every 30 ms, up to 1,024 waiting submissions, and reused connections | More throughput while the store is slow. `peak` misses its targets for CPU time, memory and acknowledgement p99 |
 | [archive-layout](archive-layout.md) | Finished traces move to segments, indexed by their position in a log | Replaced early expiry. Nothing lost in 47 power losses |
 | [archive-index](archive-index.md) | Immutable runs with a bitmap for each filter value, instead of Pebble | List p99 at most 28 ms and incidents 0.3 s, with 20 million traces and 5,000 new ones a second |
@@ -69,7 +70,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 
 | entry | decision | result |
 |---|---|---|
-| [overload](overload.md) | The client says what it knows of its earlier attempts | Refusals are true, and take about 1 ms at the median |
+| [overload](overload.md) | The client says what it knows of its earlier attempts | Refusals are true, and take about 1 ms at the median. Retries are spread, after a collapse |
 | [fair-admission](fair-admission.md) | A caller leaves `sqrt(own count * limit) / 16` slots free | One caller gets 94%, and competing callers converge on equal shares |
 | [request-limits](request-limits.md) | Check the role before decoding, count elements, and share streams | Refused requests that took 1,273 MiB now take 40 |
 | [import-guards](import-guards.md) | Refuse a removal of over 10%, and a column that resembles a field | A truncated file no longer empties the inventory |
@@ -124,7 +125,7 @@ All were made by models.
 
 | entry | subject | result |
 |---|---|---|
-| [design-review](design-review.md) | The code, read by a model that did not write it | Defects and their fixes. archive-layout replaces its early expiry |
+| [design-review](design-review.md) | The code, read by a model that did not write it | Five readings, with their defects and fixes. archive-layout replaces its early expiry |
 | [checker-review](checker-review.md) | Every relaxation of a check or a test | Several were too lenient, and were tightened |
 | [independent-check](independent-check.md) | The promises, checked by `audit/`, which shares no code with the product | No violation in the final runs of 0.1.0 or in a one-hour soak |
 | [guest-audit](guest-audit.md) | `audit/` judges verdicts by the packets that guests sent and received | Seven defects found and fixed; a link that strips marks and reorders can still be blamed |

@@ -64,3 +64,23 @@ bytes, with the same encoding, and is decoded once, and again only to check a ne
 The API's handlers are 26% of the profile, applying writes 23%, system calls 15% and Raft's loops 16%. No function of ours is above 2%.
 A trace still takes 6 transactions: its creation, three grants, the verdict and the end of attachment. The grants protect the
 cap from a restart of the first hop. Profile-guided optimization was not tried.
+
+## Response times with batches of 50 ms
+
+Medians of 7 calls, in milliseconds, against `hoptrace-lab up` on loopback with one controller, a million VMs in 10,000 networks and 19,000 archived traces. The
+machine was a shared 32-core AMD EPYC VM at a load average of 70 to 80. Each call starts a process and opens a TLS connection. The API and the page were timed with `curl`.
+The slowest call took 65 ms. Submissions that follow one another wait for the controller's [commit interval](../docs/api.md#performance), which was 50 ms in this measurement.
+
+| operation | command line | API (JSON) | page |
+|---|---|---|---|
+| Submit by VM | 55 | 33 | 41 |
+| Submit by a public address, by a private one with a tenant or a network, with a filter, or waiting for loss | 48 to 50 | 50 to 51 | 50 to 51 |
+| Submit with 8 KiB of pasted conditions | 49 | | 50 |
+| Get a trace with evidence: 10 packets | 34 | 19 | 18 |
+| The same: 6,011 packets over a full mesh of 8 and 8 branches | 40 | 23 | 27 |
+| List 50 traces | 35 | 20 | 20 |
+| Search by note: few, all or none of the traces match | 33 to 37 | 18 to 22 | 18 to 21 |
+| Search by `vm/nic`; by time | 36; 34 | 19; 17 | 20; 18 |
+| Incidents of 7 days | 33 | 19 | 19 |
+| Status | 31 | 18 | |
+| `batch --no-wait`, 2,000 rows, three runs: by VM; by tenant and address | 470 to 1,480; 1,030 to 1,590 | | |

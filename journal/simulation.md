@@ -185,7 +185,7 @@ strict one, 1 schedule failed in a search of 1.7 million traces. The checks of v
 The sections above describe the tracer before it was rewritten as facts and proofs, and a simulation with a model of the collector.
 
 Schedules were one line of JSON each, which nobody could review. All 70 were converted to scripts, and each was checked to give the same schedule. The simulation now runs
-`engine`, `ownership` and `commit.Check`. Its own copy had supplied the true age of a trace, which hid a bug. The four situations of CASES.md's second table are scripts:
+`engine`, `ownership` and `commit.Check`. Its own copy had supplied the true age of a trace, which hid a bug. Four required situations are scripts:
 `damaged-marks-during-collector-outage`, `address-moves-to-connected-standby`, `link-recovers-as-sample-ends` and `restore-with-pending-write`. Each failed on the old
 tracer, the first two with the released age and hint logic overlaid.
 
