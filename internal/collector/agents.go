@@ -29,7 +29,7 @@ func (c *Collector) startDial(switchID, address string) {
 		growStack()
 		ctx, cancel := context.WithTimeout(c.ctx, engine.DialTimeout)
 		defer cancel()
-		dialled, err := dialConnection(ctx, c.config.Dialer, address, c.config.Credentials.AgentClientConfig(switchID))
+		dialled, err := dialConnection(ctx, c.config.Dialer, address, c.config.Credentials.ResumingAgentClientConfig(switchID))
 		c.loop.post(func() {
 			if err != nil {
 				c.engine.HandleDial(switchID, nil, err)

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -21,6 +22,12 @@ const reloadInterval = time.Second
 type keyMaterial struct {
 	pair    *tls.Certificate
 	trusted *trustBundle
+	// agentSessions were authenticated with this version. They are its only part that changes.
+	agentSessions agentSessions
+}
+
+func (m *keyMaterial) hasSameFiles(other *keyMaterial) bool {
+	return bytes.Equal(m.trusted.encoded, other.trusted.encoded) && slices.EqualFunc(m.pair.Certificate, other.pair.Certificate, bytes.Equal)
 }
 
 // Credentials are the certificate, key and trusted authorities of one node. They are safe for
@@ -110,8 +117,9 @@ func (c *Credentials) reloadIfDueLocked() {
 		err = fmt.Errorf("the certificate is for %s, expected %s", identity, c.identity)
 	}
 	if err == nil {
-		c.loadError = ""
-		c.current.Store(material)
+		if c.loadError = ""; !material.hasSameFiles(c.current.Load()) {
+			c.current.Store(material)
+		}
 	} else if err.Error() != c.loadError {
 		c.loadError = err.Error()
 		slog.Error("cannot reload the certificate; the previous one stays in use", "directory", c.directory, "error", err)

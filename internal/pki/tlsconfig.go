@@ -52,6 +52,8 @@ func (c *Credentials) ClientConfig(expected Identity) *tls.Config {
 func (c *Credentials) AgentServerConfig() *tls.Config {
 	config := c.ServerConfig(RoleCollector)
 	config.NextProtos = []string{wire.ProtocolName}
+	// VerifyConnection checks the certificate of a resumed session too. The clones of config must share its ticket keys.
+	config.SessionTicketsDisabled, config.WrapSession, config.UnwrapSession = false, config.EncryptTicket, config.DecryptTicket
 	return config
 }
 
