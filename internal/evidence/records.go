@@ -48,8 +48,9 @@ type packetTable struct {
 	passages, deliveries [][]passage
 	// countChanges are the parts of the balances with path scope, for the timeline.
 	countChanges []countChange
-	// These hold the latest results of listCopyRuns, listAnchors and groupPackets.
+	// These hold the latest results of listCopyRuns, listAnchors, listIntervals and groupPackets.
 	copyPassages, anchors []passage
+	intervals             []markInterval
 	packetGroups          [][]int
 }
 

@@ -31,8 +31,9 @@ type summarizer struct {
 }
 
 // Summarize completes evidence with what the log holds. The fields that describe the plan, the grants and the hops must
-// be set. The result shares messages with the log, so it must be cloned before the log changes.
-func (l *Log) Summarize(evidence *pb.Evidence) {
+// be set. The result shares messages with the log, so it must be cloned before the log changes. It returns
+// a Prover for evidence.
+func (l *Log) Summarize(evidence *pb.Evidence) *proof.Prover {
 	evidence.FormatVersion, evidence.ClockErrorPpm, evidence.Events = fact.FormatVersion, ClockErrorPPM, l.events
 	s := summarizer{log: l, packetTable: l.sortByPacket(), evidence: evidence, flowIndexes: map[uint16]uint32{}}
 	defer packetTables.Put(s.packetTable)
@@ -46,6 +47,7 @@ func (l *Log) Summarize(evidence *pb.Evidence) {
 	for _, packetIDs := range s.groupPackets() {
 		s.addStepGroups(packetIDs)
 	}
+	return s.prover
 }
 
 // listPackets yields the ID of each granted packet that has records, but not too many, and its grant.

@@ -31,8 +31,10 @@ type markInterval struct {
 }
 
 // listCopyRuns divides the marks that left at one counter into runs. A mark of which no copy is missing is an anchor.
+// The runs are valid until the next call.
 func (s *summarizer) listCopyRuns(counterNumber uint16) []anchoredRun {
-	passages := slices.Clone(s.passages[counterNumber])
+	s.copyPassages = append(s.copyPassages[:0], s.passages[counterNumber]...)
+	passages := s.copyPassages
 	for index := range passages {
 		passages[index].to = passages[index].anyCopy
 	}
@@ -45,7 +47,9 @@ func (s *summarizer) countUnmarkedArrivals(arrive *record) uint32 {
 	return arrive.flowCount - uint32(markCount)
 }
 
-func (s *summarizer) listIntervals(run *anchoredRun) (intervals []markInterval) {
+// listIntervals returns a list that is valid until the next call.
+func (s *summarizer) listIntervals(run *anchoredRun) []markInterval {
+	intervals := s.intervals[:0]
 	startIndex := 0
 	for index := 1; index <= run.lastIndex; index++ {
 		if opening, closing := run.passages[startIndex], run.passages[index]; closing.to != nil {
@@ -55,6 +59,7 @@ func (s *summarizer) listIntervals(run *anchoredRun) (intervals []markInterval) 
 			startIndex = index
 		}
 	}
+	s.intervals = intervals
 	return intervals
 }
 

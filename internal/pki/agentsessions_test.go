@@ -85,7 +85,7 @@ func TestResumedSessionsAreAsStrictAsNewOnes(t *testing.T) {
 					issued, err := f.authority.Issue(request)
 					testrequire.NoError(t, err)
 					testrequire.NoError(t, issued.WriteDirectory(directory))
-					loaded, err := LoadCredentials(directory, request.Identity.Role)
+					loaded, err := LoadCredentials(directory, request.Role)
 					testrequire.NoError(t, err)
 					return loaded
 				}

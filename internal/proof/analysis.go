@@ -49,8 +49,12 @@ type Analysis struct {
 }
 
 // Analyze concludes about every step group and grant of evidence, which must be well formed.
-func Analyze(evidence *pb.Evidence) *Analysis {
-	a := &Analysis{Prover: NewProver(evidence), UnusedCounts: make([]uint32, len(evidence.GetGrants()))}
+func Analyze(evidence *pb.Evidence) *Analysis { return NewProver(evidence).Analyze() }
+
+// Analyze is the function Analyze for the evidence of p, whose facts it does not derive again.
+func (p *Prover) Analyze() *Analysis {
+	evidence := p.Evidence
+	a := &Analysis{Prover: p, UnusedCounts: make([]uint32, len(evidence.GetGrants()))}
 	a.firstVanishTimes = map[vanishKey]fact.Time{}
 	recordedCount := 0
 	for _, stepGroup := range evidence.GetTrails() {

@@ -88,7 +88,7 @@ func (t *Tracer) computeDueTime() time.Duration {
 
 // conclude writes the verdict if no further evidence is to be waited for, and reports whether it did. summary is the
 // evidence if this Advance has analyzed it.
-func (t *Tracer) conclude(summary *pb.Evidence) bool {
+func (t *Tracer) conclude(summary *proof.Prover) bool {
 	t.updateDrainTime()
 	if t.now >= t.computeDueTime() && t.review.isStale && !t.isWriting() {
 		// The newest evidence may put the due time off.
@@ -113,8 +113,8 @@ func (t *Tracer) conclude(summary *pb.Evidence) bool {
 	if summary == nil {
 		summary = t.summarize()
 	}
-	summary.EndCause = cause
-	sealed, storedRecords := t.sealEvidence(summary)
+	summary.Evidence.EndCause = cause
+	sealed, storedRecords := t.sealEvidence(summary.Evidence)
 	state := proto.CloneOf(t.state)
 	state.Decided, state.StoredRecords = true, storedRecords
 	t.attachment.expectsNoRecords = isSettled

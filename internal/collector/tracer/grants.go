@@ -145,7 +145,7 @@ func (t *Tracer) returnUnusedIDs(grants []*pb.Grant) (_ []*pb.Grant, evidence *p
 			continue
 		}
 		if sealed == nil { // The review may be older than the stored grants.
-			sealed = t.log.Seal(t.summarize())
+			sealed = t.log.Seal(t.summarize().Evidence)
 			unusedCounts = proof.Analyze(sealed).UnusedCounts
 		}
 		if t.review.usedCounts[index] = count - unusedCounts[index]; unusedCounts[index] > 0 {

@@ -22,7 +22,7 @@ func (t *Tracer) Progress(now time.Duration) *pb.Progress {
 	case t.hasOrigin(func(o *origin) bool { return o.isOpen() && o.limit.desired > 0 }):
 		progress.Phase = pb.Phase_marking_packets
 	}
-	directions := verdict.Decide(t.summarize()).GetDirections()
+	directions := verdict.Decide(t.summarize().Evidence).GetDirections()
 	progress.Notices = t.listNotices(directions)
 	for _, direction := range directions {
 		for _, node := range direction.GetNodes() {

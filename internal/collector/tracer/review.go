@@ -71,8 +71,8 @@ func (r *review) addPending(missing *proof.Missing, hasVanished bool) {
 	}
 }
 
-// summarize returns the evidence so far. It shares messages with the tracer.
-func (t *Tracer) summarize() *pb.Evidence {
+// summarize returns a Prover with the evidence so far, which shares messages with the tracer.
+func (t *Tracer) summarize() *proof.Prover {
 	summary := &pb.Evidence{
 		Tag: t.plan.GetTag(), PacketCap: t.plan.GetPacketCap(), TransitBound: int64(t.getTransitBound()),
 		Probe: t.plan.GetProbe(), TraceReplies: t.plan.GetTraceReplies(), Grants: t.state.GetGrants(), DriverId: t.config.DriverID,
@@ -86,13 +86,12 @@ func (t *Tracer) summarize() *pb.Evidence {
 	for _, o := range t.origins {
 		summary.Origins = append(summary.Origins, o.Origin)
 	}
-	t.log.Summarize(summary)
-	return summary
+	return t.log.Summarize(summary)
 }
 
 // updateReview asks for the evidence that the trace needs, and analyzes it if it has changed and no more is about to
 // come. It returns the evidence if it did.
-func (t *Tracer) updateReview() (summary *pb.Evidence) {
+func (t *Tracer) updateReview() (summary *proof.Prover) {
 	if t.requestEvidence(); !t.review.isStale {
 		return nil
 	}
@@ -144,11 +143,11 @@ func (t *Tracer) isBacklogIncomplete(s *session) bool {
 }
 
 // analyze replaces the review, and stops marking if the answer is known.
-func (t *Tracer) analyze(summary *pb.Evidence) {
-	analysis := proof.Analyze(summary)
+func (t *Tracer) analyze(summary *proof.Prover) {
+	analysis := summary.Analyze()
 	t.review = review{time: t.now, needsHints: t.review.needsHints, hintDueTime: unset}
 	r := &t.review
-	for index, grant := range summary.GetGrants() {
+	for index, grant := range summary.Evidence.GetGrants() {
 		r.usedCounts = append(r.usedCounts, grant.GetPacketIds().GetCount()-analysis.UnusedCounts[index])
 	}
 	var missingCount uint64
@@ -164,7 +163,7 @@ func (t *Tracer) analyze(summary *pb.Evidence) {
 		}
 	}
 	t.awaitSilentLinks(analysis)
-	for _, balance := range summary.GetBalances() {
+	for _, balance := range summary.Evidence.GetBalances() {
 		if balance.GetScope() == pb.CountScope_path_scope {
 			missingCount += balance.GetMissingCount() + balance.GetOverdueCount()
 		}
