@@ -103,3 +103,59 @@ Seeds 32001 to 32004 had 9, 9, 12 and 9 misses on 2ddf594, and 17, 11, 15 and 10
 cannot tell a regression from noise. It has not been analyzed.
 
 `restarts` itself had 99.06 to 100% on seeds 31001 to 31010 of 3f225f8, and 98.72 to 100% on seeds 36001 to 36010. Seed 36010, arming ahead, is the one below 99%; it has not been analyzed.
+
+## Replacing provisional packets
+
+With flow counts and the stricter checker, `restarts` was 96.9 to 99.6% conclusive and `reboots` 94.8 to 98.3%. The original `agent-outage` case failed, and its copy in the tests had been made to pass by pausing the traffic.
+The 22 misses of `reboots` with seed 101:
+
+| misses | cause |
+|---|---|
+| 7 | The first hop rebooted, and could not say which of its IDs it had used. |
+| 7 | The last hop rebooted, with the records of up to 300 deliveries. |
+| 3 | One or two marks met a router without an agent in the 10 ms before the pause. |
+| 2 | A search packet had begun the counts, so they were partial and could not bridge a later restart. |
+| 3 | A hop in the middle stopped forwarding for 2 s. |
+
+| option | why or why not |
+|---|---|
+| Flush the last hop's records at once | Records take 0.2 s at the median and 2 s at worst, so at 30 marks a second a reboot always takes some. One unproven packet rules out `no_loss`. Not built. |
+| Small rolling grants | The last one is still void, and each costs a write. Not built. |
+| A faster pause | 4 of 40 traces failed at 10 ms. At 1 ms a third of the case's runs would still fail, by calculation. Not built. |
+| Call a stripped mark delivered if the counts balance | It helps only the third row, and a delivery would no longer need a record. |
+| **Declare the first IDs provisional, and let later packets replace them** | It is the rerun that the verdict would ask for, made within the same cap. |
+
+The first table of this entry rejected that: "a packet that a restarting hop really dropped would vanish". Three things have changed. Grants declare the packets beforehand, the headline discloses the restart of a first or last hop,
+and counts show what a hop in the middle lost. So packets are replaced only where the disclosed time or exact counts account for them ([verdicts.md](../docs/verdicts.md#replaced-packets)). The last 66 IDs are never provisional, so a fault that lasts still shows.
+They also replace "half of the cap" as the second grant, so a trace makes as many writes as before. The cost is that a reboot of the first hop may void 234 IDs instead of 150.
+
+The checker had accepted any declared packet. It now requires of a provisional one a real restart or unarmed hop, a mark outside the covered time unless it was delivered, and enough later deliveries.
+
+What went wrong on the way:
+
+- With no packet logged, "a third of the marks" was 0. A second driver replaced all 234 void IDs and ended at once, without fetching a record. Replaced packets now wait for the hops like unproven ones.
+- 28 of 4.7 million simulated schedules replaced a packet that they should not have, or that the checker could not justify. The packet was delayed for seconds before the last hop restarted, lay before the first anchor, was hidden by the allowance for reordering, or was
+  dated at the submission for lack of a clock. Each is now a condition and a script.
+
+## Each change by itself
+
+Each row adds to those above. "Simulation" is the conclusive share of the first 2,000 schedules, whose caps are mostly under 30. Stricter premises landed between the rows and cost about as much as these gained, so each row gives its own before and after.
+
+| change | simulation, % | elsewhere |
+|---|---|---|
+| Provisional packets | 88.21 to 88.81 | `agent-outage`: 4 of 40 traces inconclusive, to 0 in 3 runs. `reboots`, seed 101: 22 misses to 8, apart from 2 that a crash of my own caused. |
+| Grants when only the replies' reserve is left | 88.81 to 88.87 | Two traces that paused until their deadline was near now end in 1 and 5 s. |
+| One fewer search packet where the reply has an ID | 88.81 to 88.81: no gain, removed | |
+| No pause while a healthy hop in the middle arms again, and a longer one for an agent that ends twice | 89.28 to 89.22, in 3,000 schedules | No gain in the share that 40 runs could show. It is kept for the wait: behind a rule that takes 9 s, the verdict comes after 12 s. |
+| Shares for the connections of a wildcard behind a NAT | not measured | 83 to 146 marks of a cap of 150, for 38 grants instead of 12. |
+| A restarted first hop waits for its unused IDs | not measured | 95 to 200 marks of 200, with its records held for 3 s. |
+| The receiver's own drop count verifies marks | 87.77 to 88.02, in 5,000 schedules with stripping links | 5 misses to 0 in 40 scripts with a reordering queue. See below. |
+| Destroyed marks do not count toward an early end; the sample waits for a silent hop that arms per trace | 88.30 to 88.42 | 24 proven packets to over 60; 91 packets left out to under 38. |
+| The forward sample decides if no replies flow after a restart | 88.42 to 88.74 | |
+
+Of the simulation's remaining misses, 97 (1.6 points) have a cap of 1 under per-trace arming, whose one packet must find the path. 100 more are `no_loss` on a small sample, mostly because search packets took part of the cap.
+The reference knows the path for free. Counting delivered search packets as part of the sample would gain up to a point, but the lost ones are left out, so it would overstate the confidence.
+
+Wrong guess: I expected the replacement to be enough. 40 runs after it had a mean of 98.7%, and 40 after the next five changes 98.5%, because the rules for links had become stricter meanwhile. Then two fifths of the misses were a stalled or paused router
+whose queue overflowed at the very start or end of a sample. No anchor lies on the far side of those marks, and the counts at the two ends cannot tell them from stripped ones. `hot-gateway-overflow` had the same reason for 184 of 5,000 traces: reordering
+explained away the 10 to 20 packets that a sample of 80 missed. The receiver knows that its NIC discarded packets, and when. That now verifies the marks, under one more assumption: a link does not strip just those marks at just that time.
