@@ -159,3 +159,6 @@ The reference knows the path for free. Counting delivered search packets as part
 Wrong guess: I expected the replacement to be enough. 40 runs after it had a mean of 98.7%, and 40 after the next five changes 98.5%, because the rules for links had become stricter meanwhile. Then two fifths of the misses were a stalled or paused router
 whose queue overflowed at the very start or end of a sample. No anchor lies on the far side of those marks, and the counts at the two ends cannot tell them from stripped ones. `hot-gateway-overflow` had the same reason for 184 of 5,000 traces: reordering
 explained away the 10 to 20 packets that a sample of 80 missed. The receiver knows that its NIC discarded packets, and when. That now verifies the marks, under one more assumption: a link does not strip just those marks at just that time.
+
+The first version of that rule verified every mark before the receiver's last discard, and 2 of 26,000 schedules then counted stripped marks as lost: the link stripped marks while the stalled queue was still filling, or after it had drained.
+The agent does not say when an overflow began, so the rule for the ends now covers only the last transit bound of it.

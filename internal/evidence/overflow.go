@@ -1,6 +1,10 @@
 package evidence
 
-import pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+import (
+	"slices"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
 
 // A receive queue that overflows loses packets in runs and delays the others, which defeats the counts at both ends of a
 // short sample. The receiver's own count of discarded packets then tells loss from stripping: marks would have to be
@@ -37,15 +41,16 @@ func (s *summarizer) isDuringOverflow(link *suspectLink, mark passage) bool {
 }
 
 // showsOverflowLoss reports whether the counts of link miss about a packet for each mark that vanished between its anchors,
-// and its receiver discarded packets meanwhile.
+// and none vanished after its receiver last discarded a packet.
 func (s *summarizer) showsOverflowLoss(link *suspectLink) bool {
 	b := &link.balance
 	return b.vanishedCount >= minOverflowMarkCount && b.hasOldLoss && 5*(b.gainedCount-b.shortCount) <= b.vanishedCount && 2*b.replacedCount <= b.vanishedCount &&
-		s.isDuringOverflow(link, link.vanished[len(link.vanished)/2])
+		!slices.ContainsFunc(link.vanished, func(mark passage) bool { return !s.isDuringOverflow(link, mark) })
 }
 
 // checkOverflowedEnds takes the marks before the first crossing for lost packets if the overflow ended when marks began
-// to cross, and those after the last if that one waited in the queue.
+// to cross, and those after the last if that one waited in the queue. The start of an overflow is unknown, so that holds
+// only for marks that left within the transit bound before its end.
 func (s *summarizer) checkOverflowedEnds(link *suspectLink) {
 	if link.overflow.dropCount == 0 || link.firstLeave == nil || link.mayStrip || link.balance.gainedCount > 0 {
 		return
@@ -54,6 +59,7 @@ func (s *summarizer) checkOverflowedEnds(link *suspectLink) {
 	hasLastWaited := s.measureDelay(passage{from: link.lastLeave, to: link.lastArrive}) > maxOrderedDelay
 	for _, mark := range link.vanished {
 		if pb.MarkCheck(mark.from.markCheck) == pb.MarkCheck_marks_unchecked && s.isDuringOverflow(link, mark) &&
+			s.getClock(mark.from).Earliest(mark.from.time)+s.evidence.GetTransitBound() >= link.overflow.latest &&
 			((hasEndedAtFirst && mark.from.precedes(link.firstLeave)) || (hasLastWaited && link.lastLeave.precedes(mark.from))) {
 			mark.from.setMarkCheck(pb.MarkCheck_receiver_overflowed)
 		}
