@@ -113,10 +113,15 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 			balance.OverdueCount, balance.DueTime = balance.OverdueCount+uint64(end.overdueCount-2*run.noise), max(balance.DueTime, end.dueTime)
 		}
 		omittedCount := subtractCounts(passages[len(passages)-1].from.flowCount, passages[0].from.flowCount) + 1 - anchoredCount
-		uncertainCount := omittedCount + max(2*run.noise, run.deficit-anchoredMissingCount) + end.uncertainCount
+		anchoredUncertainCount := max(2*run.noise, run.deficit-anchoredMissingCount)
+		uncertainCount := omittedCount + anchoredUncertainCount + end.uncertainCount
 		balance.UncertainCount += uint64(max(0, uncertainCount-omittedCount))
 		balance.IsPartial = balance.IsPartial || isUncertain(uncertainCount, enteredCount, missingCount)
 		if scope == pb.CountScope_path_scope {
+			if omittedCount == 0 && !slices.Contains(s.uncountedDirections, balance.GetDirection()) {
+				balance.AnchoredCount += uint64(anchoredCount)
+				balance.AnchoredUncertainCount += uint64(anchoredUncertainCount)
+			}
 			s.addCountChanges(run, anchoredMissingCount, end.enteredCount, tailMissingCount)
 			s.addSpanBalances(run, anchoredMissingCount-recentCount)
 		} else {

@@ -272,7 +272,23 @@ func (a *Analysis) boundLossShare(sample *Sample) float64 {
 	for _, origin := range sample.Origins {
 		laterCount += origin.PacketRate * float64(fact.Interval{Start: a.FindSampleInterval(sample).End, End: origin.Open.End}.EstimateDuration())
 	}
-	return (max(0, packetCount+laterCount-float64(counts.GetEnteredCount())) + float64(counts.GetMissingCount()+uncertainCount)) / packetCount
+	unverifiedCount := max(0, packetCount+laterCount-float64(counts.GetEnteredCount())) + float64(uncertainCount)
+	return (min(unverifiedCount, a.countUnverifiedByMarks(sample, packetCount)) + float64(counts.GetMissingCount())) / packetCount
+}
+
+// countUnverifiedByMarks returns how many of the packetCount packets in the period of sample may be lost unnoticed by the
+// counts between its marks. A late close of the sampler does not raise it. It is +Inf unless they cover the whole period.
+func (a *Analysis) countUnverifiedByMarks(sample *Sample, packetCount float64) float64 {
+	var anchoredCount, uncertainCount uint64
+	for _, balance := range a.Evidence.GetBalances() {
+		if balance.GetDirection() == sample.Direction {
+			anchoredCount, uncertainCount = anchoredCount+balance.GetAnchoredCount(), uncertainCount+balance.GetAnchoredUncertainCount()
+		}
+	}
+	if anchoredCount == 0 || a.OmitsConnections(sample) || len(a.listEndRestarts(sample)) > 0 || a.FindSampleInterval(sample).End != a.findMarkedInterval(sample).End {
+		return math.Inf(1)
+	}
+	return max(0, packetCount-float64(anchoredCount)) + float64(uncertainCount)
 }
 
 // estimatePacketCount returns how many packets entered in the time that sample covers.
@@ -298,7 +314,19 @@ func (a *Analysis) estimateCoveredDuration(sample *Sample) int64 {
 	return period.EstimateDuration() - period.EstimateOverlap(a.listEndRestarts(sample))
 }
 
-func (a *Analysis) hasWildcard() bool { return HasWildcard(a.Evidence.Origins[0].GetSelector()) }
+// hasWildcard reports whether the flow has several connections. Behind a source NAT, each echo identifier is one.
+func (a *Analysis) hasWildcard() bool {
+	var echoIdentifier uint32
+	for _, origin := range a.Evidence.Origins {
+		if own := origin.GetEchoIdentifier(); own != 0 {
+			if echoIdentifier != 0 && echoIdentifier != own {
+				return true
+			}
+			echoIdentifier = own
+		}
+	}
+	return HasWildcard(a.Evidence.Origins[0].GetSelector())
+}
 
 // hasMigrated reports whether a NIC left its switch during sample. Nothing counts its packets until the new switch marks one.
 func (a *Analysis) hasMigrated(sample *Sample) bool {

@@ -129,9 +129,10 @@ func (t *Tracer) proposeReplyOrigin(marker *origin, switchID string, delivery *p
 	if err != nil {
 		return
 	}
-	selector := tuple.Reverse().Selector()
-	// Behind a source NAT, a wildcard port would also match the flows of other VMs that share the address.
+	selector, echoIdentifier := tuple.Reverse().Selector(), delivery.GetEchoIdentifier()
+	// Behind a source NAT, a wildcard port or echo identifier would also match the flows of other VMs that share the address.
 	if forward.Source.Contains(tuple.Source) {
+		echoIdentifier = 0
 		if forward.SourcePort == 0 {
 			selector.DestinationPort = 0
 		}
@@ -139,7 +140,7 @@ func (t *Tracer) proposeReplyOrigin(marker *origin, switchID string, delivery *p
 			selector.SourcePort = 0
 		}
 	}
-	t.proposeOrigin(&pb.Origin{Direction: pb.Direction_reply, SwitchId: switchID, Port: delivery.GetPeer(), Selector: selector.Proto()})
+	t.proposeOrigin(&pb.Origin{Direction: pb.Direction_reply, SwitchId: switchID, Port: delivery.GetPeer(), Selector: selector.Proto(), EchoIdentifier: echoIdentifier})
 }
 
 // HandleNICLocation reports the switch that the inventory has for the plan's origin NIC.

@@ -46,7 +46,7 @@ func (t *Tracer) buildSampler(o *origin) *pb.Sampler {
 	sampler := &pb.Sampler{
 		SamplerId: uint64(o.index), RateGroup: uint32(o.GetDirection()), Port: o.GetPort(), Selector: o.GetSelector(), Filter: o.GetFilter(),
 		Probe: t.plan.GetProbe(), Stop: o.isStopping, MarksPerSecond: o.sent.marksPerSecond, Lease: int64(t.deadline - t.now),
-		Window: int64(t.computeRemainingWindow(o)), GrantEpoch: o.sent.grantEpoch, IsFinalGrant: o.sent.isFinalGrant,
+		Window: int64(t.computeRemainingWindow(o)), GrantEpoch: o.sent.grantEpoch, IsFinalGrant: o.sent.isFinalGrant, EchoIdentifier: o.GetEchoIdentifier(),
 	}
 	if o.discovery.epoch == o.epoch {
 		sampler.Window += int64(o.discovery.windowUsed)

@@ -309,9 +309,12 @@ type Sampler struct {
 	// The samplers of one trace that have the same rate_group share marks_per_second.
 	RateGroup uint32 `protobuf:"varint,13,opt,name=rate_group,json=rateGroup,proto3" json:"rate_group,omitempty"`
 	// Agent protocol 1 ignores it. Packets that fail it are neither marked nor counted as matched.
-	Filter        *PacketFilter `protobuf:"bytes,14,opt,name=filter,proto3" json:"filter,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Filter *PacketFilter `protobuf:"bytes,14,opt,name=filter,proto3" json:"filter,omitempty"`
+	// Unless it is 0, only ICMP echo messages with this identifier match. It is set only for an agent that has reported it
+	// in a Departure.
+	EchoIdentifier uint32 `protobuf:"varint,15,opt,name=echo_identifier,json=echoIdentifier,proto3" json:"echo_identifier,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Sampler) Reset() {
@@ -440,6 +443,13 @@ func (x *Sampler) GetFilter() *PacketFilter {
 		return x.Filter
 	}
 	return nil
+}
+
+func (x *Sampler) GetEchoIdentifier() uint32 {
+	if x != nil {
+		return x.EchoIdentifier
+	}
+	return 0
 }
 
 // Counter counts packets of flows on the tunnel to or from peer: all that are sent if sent is set, otherwise
@@ -898,11 +908,13 @@ func (x *HopStatus) GetDepartures() []*Departure {
 type Departure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The port's name, or the next switch.
-	Peer          string       `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
-	Flow          *NetworkFlow `protobuf:"bytes,2,opt,name=flow,proto3" json:"flow,omitempty"`
-	PacketId      uint32       `protobuf:"varint,3,opt,name=packet_id,json=packetId,proto3" json:"packet_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Peer     string       `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	Flow     *NetworkFlow `protobuf:"bytes,2,opt,name=flow,proto3" json:"flow,omitempty"`
+	PacketId uint32       `protobuf:"varint,3,opt,name=packet_id,json=packetId,proto3" json:"packet_id,omitempty"`
+	// In a delivery: that of an ICMP echo message, or 0. Each identifier of a tuple has a delivery of its own.
+	EchoIdentifier uint32 `protobuf:"varint,4,opt,name=echo_identifier,json=echoIdentifier,proto3" json:"echo_identifier,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Departure) Reset() {
@@ -952,6 +964,13 @@ func (x *Departure) GetFlow() *NetworkFlow {
 func (x *Departure) GetPacketId() uint32 {
 	if x != nil {
 		return x.PacketId
+	}
+	return 0
+}
+
+func (x *Departure) GetEchoIdentifier() uint32 {
+	if x != nil {
+		return x.EchoIdentifier
 	}
 	return 0
 }
@@ -1047,7 +1066,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	" \x03(\v2\x14.hoptrace.v1.CounterR\bcounters\x12-\n" +
 	"\x12reports_deliveries\x18\v \x01(\bR\x11reportsDeliveries\x12-\n" +
 	"\x12reports_departures\x18\r \x01(\bR\x11reportsDepartures\x12!\n" +
-	"\frecord_limit\x18\f \x01(\rR\vrecordLimit\"\xe5\x03\n" +
+	"\frecord_limit\x18\f \x01(\rR\vrecordLimit\"\x8e\x04\n" +
 	"\aSampler\x12\x1d\n" +
 	"\n" +
 	"sampler_id\x18\x01 \x01(\x06R\tsamplerId\x12\x12\n" +
@@ -1067,7 +1086,8 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x04stop\x18\f \x01(\bR\x04stop\x12\x1d\n" +
 	"\n" +
 	"rate_group\x18\r \x01(\rR\trateGroup\x121\n" +
-	"\x06filter\x18\x0e \x01(\v2\x19.hoptrace.v1.PacketFilterR\x06filterB\r\n" +
+	"\x06filter\x18\x0e \x01(\v2\x19.hoptrace.v1.PacketFilterR\x06filter\x12'\n" +
+	"\x0fecho_identifier\x18\x0f \x01(\rR\x0eechoIdentifierB\r\n" +
 	"\v_mark_limit\"\xb3\x01\n" +
 	"\aCounter\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x12\n" +
@@ -1117,11 +1137,12 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"deliveries\x126\n" +
 	"\n" +
 	"departures\x18\x17 \x03(\v2\x16.hoptrace.v1.DepartureR\n" +
-	"departures\"j\n" +
+	"departures\"\x93\x01\n" +
 	"\tDeparture\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12,\n" +
 	"\x04flow\x18\x02 \x01(\v2\x18.hoptrace.v1.NetworkFlowR\x04flow\x12\x1b\n" +
-	"\tpacket_id\x18\x03 \x01(\rR\bpacketId\"f\n" +
+	"\tpacket_id\x18\x03 \x01(\rR\bpacketId\x12'\n" +
+	"\x0fecho_identifier\x18\x04 \x01(\rR\x0eechoIdentifier\"f\n" +
 	"\n" +
 	"EndedEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12!\n" +

@@ -538,9 +538,13 @@ type CountBalance struct {
 	// In a hop: packets that entered after the last mark and did not leave as it did. They were dropped, or took a new route.
 	UnaccountedCount uint64 `protobuf:"varint,12,opt,name=unaccounted_count,json=unaccountedCount,proto3" json:"unaccounted_count,omitempty"`
 	// Those of missing_count that went missing so shortly before the last mark that they may only be late.
-	RecentCount   uint64 `protobuf:"varint,13,opt,name=recent_count,json=recentCount,proto3" json:"recent_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecentCount uint64 `protobuf:"varint,13,opt,name=recent_count,json=recentCount,proto3" json:"recent_count,omitempty"`
+	// With path_scope: the parts of entered_count and uncertain_count from the first mark to the last, if one pair of
+	// counters covers all of that. Later packets are compared by readings of different times, which are less exact.
+	AnchoredCount          uint64 `protobuf:"varint,14,opt,name=anchored_count,json=anchoredCount,proto3" json:"anchored_count,omitempty"`
+	AnchoredUncertainCount uint64 `protobuf:"varint,15,opt,name=anchored_uncertain_count,json=anchoredUncertainCount,proto3" json:"anchored_uncertain_count,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *CountBalance) Reset() {
@@ -664,6 +668,20 @@ func (x *CountBalance) GetRecentCount() uint64 {
 	return 0
 }
 
+func (x *CountBalance) GetAnchoredCount() uint64 {
+	if x != nil {
+		return x.AnchoredCount
+	}
+	return 0
+}
+
+func (x *CountBalance) GetAnchoredUncertainCount() uint64 {
+	if x != nil {
+		return x.AnchoredUncertainCount
+	}
+	return 0
+}
+
 // MarkPeriod is the packets of a direction that were marked in one period.
 type MarkPeriod struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -745,14 +763,17 @@ func (x *MarkPeriod) GetMissingCount() uint64 {
 
 // Origin is a port at which packets are marked.
 type Origin struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Direction     Direction              `protobuf:"varint,1,opt,name=direction,proto3,enum=hoptrace.v1.Direction" json:"direction,omitempty"`
-	SwitchId      string                 `protobuf:"bytes,2,opt,name=switch_id,json=switchId,proto3" json:"switch_id,omitempty"`
-	Port          string                 `protobuf:"bytes,3,opt,name=port,proto3" json:"port,omitempty"`
-	Selector      *Flow                  `protobuf:"bytes,4,opt,name=selector,proto3" json:"selector,omitempty"`
-	Filter        *PacketFilter          `protobuf:"bytes,5,opt,name=filter,proto3" json:"filter,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Direction Direction              `protobuf:"varint,1,opt,name=direction,proto3,enum=hoptrace.v1.Direction" json:"direction,omitempty"`
+	SwitchId  string                 `protobuf:"bytes,2,opt,name=switch_id,json=switchId,proto3" json:"switch_id,omitempty"`
+	Port      string                 `protobuf:"bytes,3,opt,name=port,proto3" json:"port,omitempty"`
+	Selector  *Flow                  `protobuf:"bytes,4,opt,name=selector,proto3" json:"selector,omitempty"`
+	Filter    *PacketFilter          `protobuf:"bytes,5,opt,name=filter,proto3" json:"filter,omitempty"`
+	// Unless it is 0, only ICMP echo messages with this identifier match. Behind a source NAT, it alone separates the
+	// replies to a ping from those to other clients.
+	EchoIdentifier uint32 `protobuf:"varint,6,opt,name=echo_identifier,json=echoIdentifier,proto3" json:"echo_identifier,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Origin) Reset() {
@@ -818,6 +839,13 @@ func (x *Origin) GetFilter() *PacketFilter {
 		return x.Filter
 	}
 	return nil
+}
+
+func (x *Origin) GetEchoIdentifier() uint32 {
+	if x != nil {
+		return x.EchoIdentifier
+	}
+	return 0
 }
 
 // Grant is a range of packet IDs, bound to one origin in one epoch of its switch. The ranges of a trace are disjoint and
@@ -1587,7 +1615,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x10marks_per_second\x18\x19 \x01(\x01R\x0emarksPerSecond\x12\x1d\n" +
 	"\n" +
 	"close_time\x18\x1a \x01(\x03R\tcloseTime\x120\n" +
-	"\x14unreported_mark_gaps\x18\x1b \x03(\x03R\x12unreportedMarkGapsJ\x04\b\x15\x10\x16\"\x82\x04\n" +
+	"\x14unreported_mark_gaps\x18\x1b \x03(\x03R\x12unreportedMarkGapsJ\x04\b\x15\x10\x16\"\xe3\x04\n" +
 	"\fCountBalance\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12-\n" +
 	"\x05scope\x18\x02 \x01(\x0e2\x17.hoptrace.v1.CountScopeR\x05scope\x12\x1b\n" +
@@ -1603,7 +1631,9 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	" \x01(\x03R\adueTime\x12'\n" +
 	"\x0funcertain_count\x18\v \x01(\x04R\x0euncertainCount\x12+\n" +
 	"\x11unaccounted_count\x18\f \x01(\x04R\x10unaccountedCount\x12!\n" +
-	"\frecent_count\x18\r \x01(\x04R\vrecentCount\"\xf2\x01\n" +
+	"\frecent_count\x18\r \x01(\x04R\vrecentCount\x12%\n" +
+	"\x0eanchored_count\x18\x0e \x01(\x04R\ranchoredCount\x128\n" +
+	"\x18anchored_uncertain_count\x18\x0f \x01(\x04R\x16anchoredUncertainCount\"\xf2\x01\n" +
 	"\n" +
 	"MarkPeriod\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x121\n" +
@@ -1611,13 +1641,14 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
 	"packet_ids\x18\x03 \x03(\v2\x12.hoptrace.v1.RangeR\tpacketIds\x12#\n" +
 	"\rentered_count\x18\x04 \x01(\x04R\fenteredCount\x12#\n" +
-	"\rmissing_count\x18\x05 \x01(\x04R\fmissingCount\"\xd1\x01\n" +
+	"\rmissing_count\x18\x05 \x01(\x04R\fmissingCount\"\xfa\x01\n" +
 	"\x06Origin\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12\x1b\n" +
 	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12\x12\n" +
 	"\x04port\x18\x03 \x01(\tR\x04port\x12-\n" +
 	"\bselector\x18\x04 \x01(\v2\x11.hoptrace.v1.FlowR\bselector\x121\n" +
-	"\x06filter\x18\x05 \x01(\v2\x19.hoptrace.v1.PacketFilterR\x06filter\"\xbd\x01\n" +
+	"\x06filter\x18\x05 \x01(\v2\x19.hoptrace.v1.PacketFilterR\x06filter\x12'\n" +
+	"\x0fecho_identifier\x18\x06 \x01(\rR\x0eechoIdentifier\"\xbd\x01\n" +
 	"\x05Grant\x12!\n" +
 	"\forigin_index\x18\x01 \x01(\rR\voriginIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x121\n" +

@@ -927,6 +927,7 @@ type RecordBatch struct {
 	// agent protocol 1. A flow counter counts the packets, marked or not, that have one event kind, peer and NetworkFlow.
 	// It counts wire segments, and a fragmented datagram once, at its first fragment. Within an epoch, all values for one
 	// kind, peer and NetworkFlow come from one unbroken counter, which need not start at 1.
+	// An agent may count ICMP echo messages by their identifier too. Only the first identifier that a trace meets then has values.
 	// A probe with a valid mark counts only in the values of its own trace.
 	FlowCounts    []uint64 `protobuf:"varint,13,rep,packed,name=flow_counts,json=flowCounts,proto3" json:"flow_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
