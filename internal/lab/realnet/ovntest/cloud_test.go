@@ -40,6 +40,7 @@ type cloud struct {
 	guests [2]*netns.Namespace
 	// controllers are the processes of ovn-controller.
 	controllers, agents [2]*netns.Process
+	stalls              *stallMonitor
 }
 
 func (n *node) getPath(name string) string { return filepath.Join(n.directory, name) }
@@ -124,7 +125,7 @@ func (c *cloud) printLogs() {
 }
 
 func startCloud(t *testing.T) *cloud {
-	c := &cloud{T: t}
+	c := &cloud{T: t, stalls: startStallMonitor(t)}
 	for index := range c.hosts {
 		name := fmt.Sprint("hv", index+1)
 		c.hosts[index], c.guests[index] = &node{Namespace: switchtest.CreateNamespace(t), name: name, directory: filepath.Join(os.TempDir(), name)}, switchtest.CreateNamespace(t)

@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -228,50 +227,49 @@ func (c *cloud) startClient(traced tracedFlow) {
 	}()
 }
 
-// isStarved reports whether verdict is inconclusive only because hoptrace's own processes did not run, which a busy host
-// does to an emulated machine.
-func isStarved(verdict *pb.Verdict) bool {
-	reasons := []pb.InconclusiveReason{pb.InconclusiveReason_tracer_unavailable, pb.InconclusiveReason_hop_stalled, pb.InconclusiveReason_sample_incomplete}
-	return slices.Contains(reasons, verdict.GetReason()) && !slices.ContainsFunc(verdict.GetDirections(), func(direction *pb.DirectionResult) bool {
-		return direction.GetDeliveredCount() != direction.GetMarkedCount()
-	})
+func (c *cloud) runTrace(portName string, traced tracedFlow) (*pb.Trace, error) {
+	directions := map[bool]string{true: "both", false: "forward"}[traced.deniedAt == ""]
+	// The exit status tells the outcome, which the output has too.
+	output, runError := c.hosts[0].runCommand(fmt.Sprintf("hoptrace trace --vm %s --direction %s --packet-cap 30 --rate %d --window 40s --deadline 150s --retry-timeout 150s -o json --flow '%s %s -> %s'",
+		portName, directions, marksPerSecond, traced.network, traced.source, traced.destination))
+	trace := &pb.Trace{}
+	if err := protojson.Unmarshal([]byte(output), trace); err != nil || len(trace.GetVerdict().GetDirections()) == 0 {
+		return nil, errors.Join(fmt.Errorf("the output is %.1000q", output), runError, err)
+	}
+	return trace, nil
 }
 
-// runTrace repeats a starved trace, as its verdict advises, up to maxAttemptCount times in all.
-func (c *cloud) runTrace(name, portName string, traced tracedFlow) (*pb.Verdict, error) {
-	const maxAttemptCount = 3
-	directions := map[bool]string{true: "both", false: "forward"}[traced.deniedAt == ""]
-	for attemptCount := 1; ; attemptCount++ {
-		// The exit status tells the outcome, which the output has too.
-		output, runError := c.hosts[0].runCommand(fmt.Sprintf("hoptrace trace --vm %s --direction %s --packet-cap 30 --rate 5 --window 40s --deadline 150s --retry-timeout 150s -o json --flow '%s %s -> %s'",
-			portName, directions, traced.network, traced.source, traced.destination))
-		trace := &pb.Trace{}
-		if err := protojson.Unmarshal([]byte(output), trace); err != nil || len(trace.GetVerdict().GetDirections()) == 0 {
-			return nil, errors.Join(fmt.Errorf("the output is %.1000q", output), runError, err)
+// checkHealthyTrace requires that every marked packet of both directions was delivered across both hosts. A direction
+// may be inconclusive only because of a stall that the heartbeats have measured.
+func (c *cloud) checkHealthyTrace(name string, trace *pb.Trace) {
+	verdict := trace.GetVerdict()
+	for _, direction := range verdict.GetDirections() {
+		if len(verdict.GetDirections()) != 2 || len(direction.GetNodes()) != 2 || direction.GetDeliveredCount() != direction.GetMarkedCount() {
+			c.Errorf("%s: the verdict is {%v}, expected the delivery of all packets across both hosts in both directions", name, verdict)
+		} else if direction.GetOutcome() == pb.Outcome_no_loss {
+			continue
+		} else if err := c.stalls.checkCause(trace.GetSubmitTime().AsTime(), direction); err != nil {
+			c.Errorf("%s: the verdict is {%v}, expected no_loss: %v", name, verdict, err)
+		} else {
+			c.Logf("%s: a measured stall confirms the cause {%v}", name, direction.GetCause())
 		}
-		if !isStarved(trace.GetVerdict()) || attemptCount == maxAttemptCount {
-			return trace.GetVerdict(), nil
-		}
-		c.Logf("%s is repeated: %s", name, trace.GetSummary())
 	}
 }
 
 func (c *cloud) checkTrace(name, portName string, traced tracedFlow) {
-	verdict, err := c.runTrace(name, portName, traced)
+	trace, err := c.runTrace(portName, traced)
 	if err != nil {
 		c.Errorf("%s: %v", name, err)
 		return
 	}
+	verdict, period := trace.GetVerdict(), interval{trace.GetSubmitTime().AsTime(), trace.GetVerdictTime().AsTime()}
+	c.Logf("%s: the machine stalled for %v of the trace's %v", name, c.stalls.measureStall(period), period.end.Sub(period.start))
 	forward := verdict.GetDirections()[0]
 	c.Logf("%s: %s %s, %d delivered, %d lost, %d unproven, sites %v, counts {%v}", name, verdict.GetOutcome(), verdict.GetReason(),
 		forward.GetDeliveredCount(), forward.GetLostCount(), forward.GetUnprovenCount(), forward.GetLossSites(), forward.GetFlowCounts())
 	switch sites := forward.GetLossSites(); {
 	case traced.deniedAt == "":
-		for _, direction := range verdict.GetDirections() {
-			if direction.GetOutcome() != pb.Outcome_no_loss || len(direction.GetNodes()) != 2 || len(verdict.GetDirections()) != 2 {
-				c.Errorf("%s: the verdict is {%v}, expected no_loss across both hosts in both directions", name, verdict)
-			}
-		}
+		c.checkHealthyTrace(name, trace)
 	case !*reportsDrops || traced.reason == pb.DropReason_drop_reason_unspecified:
 		if verdict.GetOutcome() != pb.Outcome_inconclusive || verdict.GetReason() != pb.InconclusiveReason_records_incomplete || len(sites) > 0 {
 			c.Errorf("%s: the verdict is {%v}, expected records_incomplete, because the kernel does not show the drop", name, verdict)
