@@ -110,7 +110,9 @@ def find_discovery_problem(history: History, trace: Json, direction: Json) -> st
         hops = list_path_switches(history.get_flow(trace), "forward")
         if any(history.has_switch_fault(trace, switch_id, ARMING_FAULTS) for hop in hops for switch_id in hop):
             discovery_count -= len(replaced_ids)
-    return f"{discovery_count} discovery packets of {marked_count}" if discovery_count > max(MAX_DISCOVERY_COUNT, MAX_DISCOVERY_SHARE * marked_count) else None
+    # marked_count lacks the IDs whose use a restart left unknown.
+    id_count = max(marked_count, len(get_packet_ids(direction)))
+    return f"{discovery_count} discovery packets of {id_count}" if discovery_count > max(MAX_DISCOVERY_COUNT, MAX_DISCOVERY_SHARE * id_count) else None
 
 
 def find_sample_problem(history: History, trace: Json, duration: float) -> str | None:
