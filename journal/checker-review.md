@@ -292,3 +292,6 @@ The same reviewer read every change to the checker, the reference tracer, the ge
 | Counts are due after the first reading that was handed over (1a07aca). | **Too lenient** as written: a collector's outage delays that reading, and so excused `records_incomplete`. |
 | The delivered marks count as entered packets; a gateway without a sampler makes `sample_incomplete` true; stalls of a switch that is no first hop of the direction, or between two samplers, need no disclosure (1a07aca). | Justified. The first lowers the loss share only by marks at the edges of the period. |
 | The situation `stragglers` (0c6973b); a miss says whether its site lost anything in time (cac3a78). | Stricter; wording only. |
+| That reading is capped at the start of a collector's fault (6b52c0b). | Right. |
+| A migration or a stopped first hop is a pause of marking; a stall inside a disclosed interruption needs no second one; a standing rule that was missing at any time of the trace excuses `hop_not_armed`; a site's unverified marks count toward the headline's largest group (6b52c0b). A stopped agent owes no answer (7b7570a). | Justified: each needs the fault in the history. |
+| The generator combines slow links with stripping (facfaa9). | Stricter. It still leaves out a slow link that also loses packets, and partial stripping on a lossy link or with protocol 1. |
