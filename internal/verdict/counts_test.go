@@ -359,3 +359,20 @@ func TestRestartBetweenEndedEpochsIsDisclosed(t *testing.T) {
 		t.Errorf("interruptions = %v, expected a restart of a after the mark of 1.4 s", interruptions)
 	}
 }
+
+func TestCountsArePartialIfTheEpochThatMarkedHasNoLastReading(t *testing.T) {
+	s := newCountedScript(20)
+	s.deliver(5)
+	s.grantedCount = 5
+	ended := []*pb.EndedEpoch{{Epoch: 1, RecordCount: s.a.nextSequence, IsComplete: true}}
+	s.a.arm(10*second, 11*second)
+	s.reports[len(s.reports)-1].status.EndedEpochs = ended
+	s.finish(s.b, s.c)
+	// The second epoch gets no ID.
+	watermark := s.a.issueWatermark(30 * second)
+	watermark.FlowReadings, watermark.Samplers[0].MarkedCount = nil, 0
+	counts := verdict.Decide(s.buildEvidence(t, s.reports)).GetDirections()[0].GetFlowCounts()
+	if counts.GetCoverage() != pb.CountCoverage_counts_partial {
+		t.Errorf("flow counts = %v, expected counts_partial", counts)
+	}
+}
