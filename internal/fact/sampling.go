@@ -53,8 +53,8 @@ type Sampling struct {
 	ReportedMarkCount uint32
 	// PacketRate is the packets that matched in a nanosecond, in the epochs whose times are known. It is 0 without one.
 	PacketRate float64
-	// HasFinalWatermark is set if a watermark follows the end of marking.
-	HasFinalWatermark bool
+	// LacksFinalWatermark is set if packets matched and no watermark follows the end of marking, or an epoch that held IDs ended without one.
+	LacksFinalWatermark bool
 	// Open is from the first time at which a sampler saw the port's packets until the last. Unknown ends are distant.
 	Open Interval
 	// OpenBy is set instead with an agent of protocol 1. It is a time by which a sampler had opened.
@@ -68,9 +68,16 @@ func (s *Set) GetSampling(originIndex int) Sampling {
 	var completed *pb.SamplerStatus
 	var timedCount uint64
 	var timedDuration int64
+	var hasFinalWatermark bool
 	for _, epoch := range sampling.Hop.Epochs {
 		sampler := FindSampler(epoch.GetWatermark().GetSamplers(), originIndex)
-		sampling.HasFinalWatermark = sampling.HasFinalWatermark || IsClosed(sampler.GetState())
+		if IsClosed(sampler.GetState()) {
+			hasFinalWatermark = true
+		} else if epoch.HasEnded() && slices.ContainsFunc(s.Evidence.GetGrants(), func(grant *pb.Grant) bool {
+			return int(grant.GetOriginIndex()) == originIndex && grant.GetEpoch() == epoch.GetEpoch() && grant.GetPacketIds().GetCount() > 0
+		}) {
+			sampling.LacksFinalWatermark = true
+		}
 		if sampler != nil && sampler.OpenTime != nil {
 			timedCount += sampler.GetMatchedCount()
 			timedDuration += cmp.Or(sampler.GetCloseTime(), epoch.Watermark.GetTime()) - sampler.GetOpenTime()
@@ -104,6 +111,7 @@ func (s *Set) GetSampling(originIndex int) Sampling {
 			sampling.Open.End = end
 		}
 	}
+	sampling.LacksFinalWatermark = sampling.LacksFinalWatermark || (sampling.MatchedCount > 0 && !hasFinalWatermark)
 	sampling.Final, sampling.PacketRate = cmp.Or(completed, sampling.Final), float64(timedCount)/float64(max(1, timedDuration))
 	return sampling
 }

@@ -405,7 +405,7 @@ func (a *Analysis) omitsPackets(sample *Sample, counts *pb.FlowCounts) bool {
 	period := a.FindSampleInterval(sample)
 	return a.hasMigrated(sample) || a.OmitsConnections(sample) || (sample.Direction == pb.Direction_reply && a.hasChangedReplies()) ||
 		2*float64(counts.GetEnteredCount()+fact.MinCountedLoss) < a.estimatePacketCount(sample) ||
-		slices.ContainsFunc(sample.Origins, func(origin fact.Sampling) bool { return origin.MatchedCount > 0 && !origin.HasFinalWatermark }) ||
+		slices.ContainsFunc(sample.Origins, func(origin fact.Sampling) bool { return origin.LacksFinalWatermark }) ||
 		slices.ContainsFunc(a.listEndRestarts(sample), func(restart fact.Interval) bool { return restart.MayOverlap(period) })
 }
 
