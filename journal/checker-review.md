@@ -295,3 +295,5 @@ The same reviewer read every change to the checker, the reference tracer, the ge
 | That reading is capped at the start of a collector's fault (6b52c0b). | Right. |
 | A migration or a stopped first hop is a pause of marking; a stall inside a disclosed interruption needs no second one; a standing rule that was missing at any time of the trace excuses `hop_not_armed`; a site's unverified marks count toward the headline's largest group (6b52c0b). A stopped agent owes no answer (7b7570a). | Justified: each needs the fault in the history. |
 | The generator combines slow links with stripping (facfaa9). | Stricter. It still leaves out a slow link that also loses packets, and partial stripping on a lossy link or with protocol 1. |
+| `headroom` has its full load and two failures, and judges 5% of its traces (05571cb); `peak-outage` is new. | A harder load. Its gates speak for that share only. |
+| `TestOVN` no longer repeats a trace, and accepts an inconclusive one in a measured stall (239401e). | Stricter than the retry: the stall is measured outside the product, and excuses no loss or blame. |
