@@ -33,7 +33,7 @@ const (
 // checkpointer keeps the log short. Every controller has one, but none acts while another has just done so.
 type checkpointer struct {
 	*Store
-	// seenRevision is that of the last checkpoint, as of the last turn.
+	// seenRevision is that of the last checkpoint, as of the last attempt.
 	seenRevision int64
 	// logBytes is the limit that the quota gave at quotaTime.
 	logBytes  int
@@ -43,8 +43,8 @@ type checkpointer struct {
 func (s *Store) runCheckpoints(ctx context.Context) {
 	c := &checkpointer{Store: s, logBytes: maxLogBytes}
 	for isFailing := false; contexttime.Sleep(ctx, checkpointInterval+rand.N(checkpointInterval/4)); {
-		turnContext, cancel := context.WithTimeout(ctx, checkpointTimeout)
-		err := c.takeTurn(turnContext)
+		attemptContext, cancel := context.WithTimeout(ctx, checkpointTimeout)
+		err := c.writeDueCheckpoints(attemptContext)
 		cancel()
 		if err != nil && !isFailing && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrRestoreIncomplete) {
 			s.logger.Warn("a checkpoint failed, and is retried", "error", err)
@@ -53,12 +53,12 @@ func (s *Store) runCheckpoints(ctx context.Context) {
 	}
 }
 
-func (c *checkpointer) takeTurn(ctx context.Context) error {
-	previousRevision, usedBytes, isSuspect := c.seenRevision, 0, false
+func (c *checkpointer) writeDueCheckpoints(ctx context.Context) error {
+	previousRevision, usedBytes, mayBeDamaged := c.seenRevision, 0, false
 	if err := c.replica.read(ctx, version{}, func(current *Snapshot) {
 		c.seenRevision, usedBytes = current.table.GetCheckpointModRevision(), current.table.GetLogBytes()
-		isSuspect = time.Since(current.damageTime) < damageDelay
-	}); err != nil || c.seenRevision != previousRevision || usedBytes == 0 || isSuspect {
+		mayBeDamaged = time.Since(current.damageTime) < damageDelay
+	}); err != nil || c.seenRevision != previousRevision || usedBytes == 0 || mayBeDamaged {
 		return err
 	}
 	if usedBytes > minLogBytes && time.Since(c.quotaTime) > quotaInterval {
