@@ -136,6 +136,39 @@ Suspected, and found sound:
 - A collector cannot commit evidence of format 2 to skip the newer premises: `verdict.Verify` refuses it.
 - A gap that hides a `leave` always overlaps the packet's arrival, so it cannot become a silent drop.
 
+## Fifth reading: the log of traces and the index of runs
+
+A model that wrote none of it read `internal/store` with `tracelog`, the archive's index, its archiver, backup and restore, and most of the changes since 0f5683d to commits, access, the tracer, the facts and the
+Linux agent. Of `internal/evidence` and `internal/proof` it read only most of the new files, and of the lab nothing. It found no way to lose or change a trace.
+
+| finding | evidence | change |
+|---|---|---|
+| Each checkpoint sorted the tags of all removed traces that still had keys, under the table's lock, to delete 256. An upgrade or a stalled archive leaves a million, and no entry is deleted meanwhile. | 99 to 108 ms a checkpoint with a million tags | The author found it at the same time, and took any 256 tags from the map. Those are not adjacent, so each needs five deletions of its own. They are now in a B-tree: 0.02 to 0.04 ms, and five deletions for 256 adjacent tags. |
+| No test on etcd let a copy of a write arrive after a checkpoint had deleted its entry, with two drivers for each trace. | `TestCopiesOfDeletedEntriesChangeNoTrace` passed 25 runs with the race detector, and fails without the comparison of versions. | The test is kept. |
+| `verdicts.md` linked to a section that no longer existed. | | A test checks every link and anchor against the contents of the Debian package. |
+| The manual gave the former batch interval, response times measured with an older one, and a scenario that had moved. The index of this journal lacked an entry. | | Corrected. The times moved to [controller-cpu](controller-cpu.md#response-times-with-batches-of-50-ms). |
+| `layout.DecompressMessage` had no caller but a test. `store.FormatTraceID` and `ParseTraceID` only forwarded. Two files had one declaration each, and three comments named fields that had been renamed. | `deadcode`, and a script that looks up the identifiers in comments | Removed, merged or corrected. |
+
+Suspected, and found sound:
+
+- A checkpoint that is planned before a removal and lands after it: the removal's entry stays until the keys are gone, and a later checkpoint fails its comparison unless it has seen them.
+- A replay against keys that are ahead of the log: every command up to the checkpoint's revision takes its stored outcome.
+- A late copy of a creation, after its trace or the holder of its idempotency key was archived: the batch's guard on the removed position fails.
+- A restore that races a submission: the trace is then in an entry, has a key, or has changed the manifest, and the restore compares all three.
+- The upgrade: layout 2 has the same active values and closed submissions, and its traces hold their idempotency hashes, from which the table is built.
+- A merge of runs that meets a corrupt page, an expiry or a reset: it reads zeros, and its result is discarded before the manifest changes.
+
+Open, and from reading alone:
+
+- Above 65% of the quota, compaction ignores pins. A controller that starts then may not finish loading a million traces before their revision is compacted, and retries until the store has shrunk. The others serve meanwhile.
+- A controller whose entry is damaged serves nothing until the others delete it. A cluster of one has no others, and needs a restore.
+- `Store.UpdateTrace` and `Store.Checkpoint` are called only by tests, of four packages. They need the store's private table.
+
+The packages of under 50 lines stay: `contexttime`, `traceid`, `version`, `draw`, `propertyseed`, `testrequire` and `protocolone` each have two or more users, and `scenarios` embeds its directory.
+Without generated code, the 70 longest repeated passages are import lists, struct tags, test tables and fixtures, and ten lines that begin two read handlers.
+
+Four open findings of the fourth reading have been fixed since: readiness waits for the copies, old segments expire, a collector's reports have a budget, and a removed controller loses its vote on the clock.
+
 ## Left as it is
 
 - `history.Read` is called only by tests. It stays as the reader of a documented format.
