@@ -101,7 +101,7 @@ A review found two of the new allowances wider than their reasons. The close tim
 
 | finding | root cause | change |
 |---|---|---|
-| `no_loss`, 4 | Counts that ran on after the period hid uncounted packets in it. A slow link delayed undated marks evenly. Replies to packets from before a migration had another tuple. | These are fixed. A fourth remains: 35 of 41 lost, where the counts allowed 27. |
+| `no_loss`, 4 | Counts that ran on after the period hid uncounted packets in it. A slow link delayed undated marks evenly. Replies to packets from before a migration had another tuple. | These are fixed. A fourth, 35 of 41 lost where the counts allowed 27, passes after later changes to the counts. |
 | A pause that was none, 15 | Search packets inside the period were not counted as marking, or those before it lowered the mean interval. The first hop had no clock. | The window minus the time outside the period is a lower bound. A first hop that restarted, overflowed or does not answer is the cause. |
 | `hop_not_armed` at a false standby, "no replies" with protocol 1 | The predecessor had restarted. The origin had no known time. | Both fixed |
 
@@ -112,5 +112,8 @@ A review found two of the new allowances wider than their reasons. The close tim
 | A stall inside a disclosed restart need not be disclosed too. | The verdict does not cover that time. |
 | The reading after a sampler's end counts from its handover, but never from later than the start of a collector's fault. | A drain waits for delayed packets. The limit comes from a review. |
 | A standing rule that was refused at any time of the trace excuses `hop_not_armed` in an outage. | No collector causes that. |
+
+91,435 further schedules with `--situation any` had two false `no_loss`. Counts of 1 packet were called complete where about 7 had entered; they are now partial if they omit half of the estimate and more than 3.
+And the time between two origins of replies counted as having no packets. No campaign has run since those two fixes.
 
 One failure of attachment was not examined: a switch that was paused until 6 s before the period ended, with delayed records (`experiments/open-schedules/attachment-after-long-pause.txt`).

@@ -294,13 +294,20 @@ func (a *Analysis) countUnverifiedByMarks(sample *Sample, packetCount float64) f
 // estimatePacketCount returns how many packets entered in the time that sample covers.
 func (a *Analysis) estimatePacketCount(sample *Sample) (packetCount float64) {
 	duration := a.estimateCoveredDuration(sample)
+	var maxRate float64
+	var watched []fact.Interval
 	for _, origin := range sample.Origins {
+		maxRate, watched = max(maxRate, origin.PacketRate), append(watched, origin.Open)
 		if openDuration := origin.Open.EstimateDuration(); len(origin.Hop.Epochs) == 1 && openDuration > 0 {
 			// The origins of a wildcard's replies open one by one.
 			packetCount += origin.PacketRate * float64(min(duration, openDuration))
 		} else {
 			packetCount += origin.PacketRate * float64(duration)
 		}
+	}
+	if period := a.FindSampleInterval(sample); sample.Direction == pb.Direction_reply && len(sample.Origins) > 1 {
+		// Replies flow on between the end of one origin and the start of the next.
+		packetCount += maxRate * float64(max(0, duration-period.EstimateOverlap(watched)))
 	}
 	return packetCount
 }
@@ -404,7 +411,7 @@ func (a *Analysis) mayHideCountedLoss(sample *Sample, counts *pb.FlowCounts, unc
 func (a *Analysis) omitsPackets(sample *Sample, counts *pb.FlowCounts) bool {
 	period := a.FindSampleInterval(sample)
 	return a.hasMigrated(sample) || a.OmitsConnections(sample) || (sample.Direction == pb.Direction_reply && a.hasChangedReplies()) ||
-		2*float64(counts.GetEnteredCount()+fact.MinCountedLoss) < a.estimatePacketCount(sample) ||
+		float64(counts.GetEnteredCount()+max(counts.GetEnteredCount(), fact.MinCountedLoss)) < a.estimatePacketCount(sample) ||
 		slices.ContainsFunc(sample.Origins, func(origin fact.Sampling) bool { return origin.LacksFinalWatermark }) ||
 		slices.ContainsFunc(a.listEndRestarts(sample), func(restart fact.Interval) bool { return restart.MayOverlap(period) })
 }
