@@ -147,6 +147,7 @@ Linux agent. Of `internal/evidence` and `internal/proof` it read only most of th
 | No test on etcd let a copy of a write arrive after a checkpoint had deleted its entry, with two drivers for each trace. | `TestCopiesOfDeletedEntriesChangeNoTrace` passed 25 runs with the race detector, and fails without the comparison of versions. | The test is kept. |
 | `verdicts.md` linked to a section that no longer existed. | | A test checks every link and anchor against the contents of the Debian package. |
 | The manual gave the former batch interval, response times measured with an older one, and a scenario that had moved. The index of this journal lacked an entry. | | Corrected. The times moved to [controller-cpu](controller-cpu.md#response-times-with-batches-of-50-ms). |
+| `proof/coverage.go` had three premises, the estimates of pauses, the sums of flow counts and a rule for provisional packets, in 430 lines. | | Split, without a change of code. |
 | `layout.DecompressMessage` had no caller but a test. `store.FormatTraceID` and `ParseTraceID` only forwarded. Two files had one declaration each, and three comments named fields that had been renamed. | `deadcode`, and a script that looks up the identifiers in comments | Removed, merged or corrected. |
 
 Suspected, and found sound:

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/curiocloud/hoptrace/internal/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -19,8 +18,6 @@ const (
 	// Shares of the flow are estimated from times, so they must satisfy a bound that is estimateMargin times as high.
 	// That allows for an underestimate of a quarter.
 	estimateMargin = 10
-	// Counts are complete only if they could hide the loss of under one in uncountedDivisor packets.
-	uncountedDivisor = 100
 )
 
 // mayBeMissed reports whether sampleCount uniform marks could miss the estimated lossShare of a flow.
@@ -105,59 +102,6 @@ func (s *Sample) findMarker() *fact.Sampling {
 	return marker
 }
 
-// startSampleAtArming leaves out the provisional packets that were delivered past unarmed hops before any other was, unless
-// counts cover the pause in which those hops armed.
-func (a *Analysis) startSampleAtArming(sample *Sample) {
-	firstID := math.MaxInt
-	for index := range sample.Groups {
-		if group := &sample.Groups[index]; group.State == pb.Fate_delivered && !a.mayHaveMetUnarmedHop(group) {
-			firstID = min(firstID, group.PacketIDs.First())
-		}
-	}
-	if counts, _ := a.sumBalances(sample); firstID == math.MaxInt || counts.GetCoverage() == pb.CountCoverage_counts_complete {
-		return
-	}
-	for index := range sample.Groups {
-		group := &sample.Groups[index]
-		if lastID := findLastID(group.PacketIDs); group.State == pb.Fate_delivered && lastID < firstID &&
-			fact.FindGrant(a.Evidence.GetGrants(), lastID).GetIsProvisional() && a.hasPassedUnarmedHop(group) {
-			group.State = pb.Fate_discovery
-		}
-	}
-}
-
-// hasPassedUnarmedHop reports whether the packets of the delivered group were sent to a hop before it was armed.
-func (a *Analysis) hasPassedUnarmedHop(group *Group) bool {
-	deliveryTime := a.GetInterval(group.Steps[len(group.Steps)-1]).End
-	return slices.ContainsFunc(group.Steps, func(step *pb.Step) bool {
-		if event := a.GetEvent(step); event.GetKind() == pb.EventKind_leave && IsTunnel(event.GetLink()) {
-			for unarmed := range a.GetHop(event.GetPeer()).ListFacts(fact.Unarmed) {
-				if len(unarmed.Epoch.Hop.Epochs) == 1 && deliveryTime.Precedes(unarmed.Valid.End) {
-					return true
-				}
-			}
-		}
-		return false
-	})
-}
-
-// estimatePausedShare returns the share of the flow that passed while no packet of sample could be marked.
-func (a *Analysis) estimatePausedShare(sample *Sample) float64 {
-	var markingDuration int64
-	for index := range sample.Origins {
-		// The connections of a wildcard are sampled at the same time, and the origins of one connection in turn.
-		if own := a.estimateMarkingDuration(sample, &sample.Origins[index]); a.hasWildcard() && !a.hasMigrated(sample) {
-			markingDuration = max(markingDuration, own)
-		} else {
-			markingDuration += own
-		}
-	}
-	pausedDuration := max(0, a.estimateCoveredDuration(sample)-markingDuration)
-	// The flow may have ended in a pause, and the window then ran on without packets.
-	busyDuration := min(markingDuration, a.findMarkedInterval(sample).EstimateDuration()+a.getRateInterval())
-	return float64(pausedDuration) / float64(max(1, pausedDuration+busyDuration))
-}
-
 // estimateUnwatchedShare returns the share of a wildcard's replies whose origin may be unknown, because no delivery of
 // their requests was reported.
 func (a *Analysis) estimateUnwatchedShare(sample *Sample) float64 {
@@ -166,159 +110,6 @@ func (a *Analysis) estimateUnwatchedShare(sample *Sample) float64 {
 	}
 	unprovenCount := a.Samples[0].CountPackets(pb.Fate_unproven)
 	return float64(unprovenCount) / float64(max(1, unprovenCount+a.Samples[0].CountPackets(pb.Fate_delivered)))
-}
-
-func (a *Analysis) getRateInterval() int64 {
-	return int64(float64(time.Second) / a.Evidence.GetMarksPerSecond())
-}
-
-// estimateMarkingDuration returns for how long origin could mark while it made its part of sample. A sampler's window
-// runs only then, and the reports of an ended epoch or an unreachable switch may cover only its first marks.
-func (a *Analysis) estimateMarkingDuration(sample *Sample, origin *fact.Sampling) (duration int64) {
-	period := a.FindSampleInterval(sample)
-	meanInterval := max(a.getRateInterval(), origin.WindowUsed/int64(max(1, origin.ReportedMarkCount)))
-	for _, epoch := range origin.Hop.Epochs {
-		markCount, marked := 0, fact.Always
-		for _, group := range sample.Groups {
-			if grant := fact.FindGrant(a.Evidence.GetGrants(), group.PacketIDs.First()); group.State == pb.Fate_delivered &&
-				a.Evidence.Origins[group.OriginIndex] == origin.Origin && grant.GetEpoch() == epoch.GetEpoch() &&
-				(!fact.IsPathSearch(grant) || period.Start.Precedes(a.FindMarkInterval(group.Steps).Start)) {
-				markCount, marked = markCount+group.Count, marked.Extend(a.FindMarkInterval(group.Steps))
-			}
-		}
-		own := int64(markCount) * meanInterval
-		switch {
-		case markCount == 0:
-		case epoch.HasEnded() || (sample.Direction == pb.Direction_reply && a.hasChangedReplies()):
-			// The mean is that of another epoch, or of a window that ran on after the replies had left their origin.
-			own = min(own, max(int64(markCount)*a.getRateInterval(), marked.EstimateDuration()))
-		case origin.Final.GetState() == pb.SamplerState_sampler_cap_reached:
-			// The wait for the first mark lies before the period.
-			own -= meanInterval
-		}
-		if open := origin.Open.EstimateDuration(); markCount > 0 && len(origin.Hop.Epochs) == 1 && open > 0 && (sample.Direction == pb.Direction_forward || !a.hasChangedReplies()) {
-			// The marks outside the period may have come faster, but the window cannot have run for longer than that time.
-			own = max(own, origin.WindowUsed-(open-origin.Open.EstimateOverlap([]fact.Interval{period})))
-		}
-		duration += own
-	}
-	return duration
-}
-
-// listEndHops returns the switches at which the packets of sample entered or were delivered.
-func (a *Analysis) listEndHops(sample *Sample) (hops []*fact.Hop) {
-	for _, group := range sample.Groups {
-		if group.State != pb.Fate_delivered {
-			continue
-		}
-		for _, hop := range []*fact.Hop{a.GetHop(a.Evidence.Origins[group.OriginIndex].GetSwitchId()), a.GetEpoch(group.Steps[len(group.Steps)-1]).Hop} {
-			if !slices.Contains(hops, hop) {
-				hops = append(hops, hop)
-			}
-		}
-	}
-	return hops
-}
-
-func (a *Analysis) listEndRestarts(sample *Sample) (restarts []fact.Interval) {
-	for _, hop := range a.listEndHops(sample) {
-		restarts = append(restarts, a.ListRestartIntervals(hop)...)
-	}
-	return restarts
-}
-
-// findPauseCause returns a stall, a restart in the middle of the path or an outage in the period of sample, or nil.
-func (a *Analysis) findPauseCause(sample *Sample) *fact.Fact {
-	period, endHops := a.FindSampleInterval(sample), a.listEndHops(sample)
-	for _, group := range sample.Groups {
-		for _, step := range group.Steps {
-			hop := a.GetEpoch(step).Hop
-			cause := hop.FindCause(period, fact.Stalled)
-			if cause == nil && !slices.Contains(endHops, hop) {
-				cause = hop.FindCause(period, fact.Restarted)
-			}
-			if cause != nil && period.Start.Precedes(cause.Valid.End) {
-				return cause
-			}
-		}
-	}
-	// Without the reports and records of its origin, a flow that is slower than the rate limit seems to have paused.
-	for _, origin := range sample.Origins {
-		if slices.Contains(endHops, origin.Hop) {
-			if cause := origin.Hop.FindCause(fact.Always, fact.Restarted, fact.Unreachable, fact.Overflowed); cause != nil {
-				return cause
-			}
-		}
-	}
-	return a.FindOutage(period)
-}
-
-// boundLossShare returns the largest share of its packets that the counts allow the flow to have lost in the period of sample.
-func (a *Analysis) boundLossShare(sample *Sample) float64 {
-	if a.hasMigrated(sample) || (sample.Direction == pb.Direction_reply && a.hasChangedReplies()) ||
-		slices.ContainsFunc(sample.Origins, func(origin fact.Sampling) bool { return origin.MatchedCount > 0 && origin.PacketRate == 0 }) {
-		return 1
-	}
-	counts, uncertainCount := a.sumBalances(sample)
-	packetCount := a.estimatePacketCount(sample)
-	if a.SumCounts(sample).GetCoverage() == pb.CountCoverage_counts_complete {
-		return float64(counts.GetMissingCount()+uncertainCount) / float64(max(1, counts.GetEnteredCount()))
-	}
-	if packetCount == 0 {
-		return 1
-	}
-	// The counts go on until the sampler closes, which may be after the period.
-	var laterCount float64
-	for _, origin := range sample.Origins {
-		laterCount += origin.PacketRate * float64(fact.Interval{Start: a.FindSampleInterval(sample).End, End: origin.Open.End}.EstimateDuration())
-	}
-	unverifiedCount := max(0, packetCount+laterCount-float64(counts.GetEnteredCount())) + float64(uncertainCount)
-	return (min(unverifiedCount, a.countUnverifiedByMarks(sample, packetCount)) + float64(counts.GetMissingCount())) / packetCount
-}
-
-// countUnverifiedByMarks returns how many of the packetCount packets in the period of sample may be lost unnoticed by the
-// counts between its marks. A late close of the sampler does not raise it. It is +Inf unless they cover the whole period.
-func (a *Analysis) countUnverifiedByMarks(sample *Sample, packetCount float64) float64 {
-	var anchoredCount, uncertainCount uint64
-	for _, balance := range a.Evidence.GetBalances() {
-		if balance.GetDirection() == sample.Direction {
-			anchoredCount, uncertainCount = anchoredCount+balance.GetAnchoredCount(), uncertainCount+balance.GetAnchoredUncertainCount()
-		}
-	}
-	if anchoredCount == 0 || a.OmitsConnections(sample) || len(a.listEndRestarts(sample)) > 0 || a.FindSampleInterval(sample).End != a.findMarkedInterval(sample).End {
-		return math.Inf(1)
-	}
-	return max(0, packetCount-float64(anchoredCount)) + float64(uncertainCount)
-}
-
-// estimatePacketCount returns how many packets entered in the time that sample covers.
-func (a *Analysis) estimatePacketCount(sample *Sample) (packetCount float64) {
-	duration := a.estimateCoveredDuration(sample)
-	var maxRate float64
-	var watched []fact.Interval
-	for _, origin := range sample.Origins {
-		maxRate, watched = max(maxRate, origin.PacketRate), append(watched, origin.Open)
-		if openDuration := origin.Open.EstimateDuration(); len(origin.Hop.Epochs) == 1 && openDuration > 0 {
-			// The origins of a wildcard's replies open one by one.
-			packetCount += origin.PacketRate * float64(min(duration, openDuration))
-		} else {
-			packetCount += origin.PacketRate * float64(duration)
-		}
-	}
-	if period := a.FindSampleInterval(sample); sample.Direction == pb.Direction_reply && len(sample.Origins) > 1 {
-		// Replies flow on between the end of one origin and the start of the next.
-		packetCount += maxRate * float64(max(0, duration-period.EstimateOverlap(watched)))
-	}
-	return packetCount
-}
-
-// estimateCoveredDuration returns the period of sample without the restarts of its first and last hops, which the verdict discloses.
-func (a *Analysis) estimateCoveredDuration(sample *Sample) int64 {
-	period := a.FindSampleInterval(sample)
-	if start := sample.earlierStart; start != nil {
-		period = period.Extend(fact.Interval{Start: *start, End: *start})
-	}
-	return period.EstimateDuration() - period.EstimateOverlap(a.listEndRestarts(sample))
 }
 
 // hasWildcard reports whether the flow has several connections. Behind a source NAT, each echo identifier is one.
@@ -367,70 +158,4 @@ func (a *Analysis) hasChangedReplies() bool {
 		exits[exit{a.GetEpoch(last).Hop, last.GetFlowIndex()}], entries[first.GetFlowIndex()] = true, true
 	}
 	return len(exits) > 1 && (!a.hasWildcard() || len(exits) > len(entries))
-}
-
-// sumBalances also returns how many more of the entered packets may have been lost.
-func (a *Analysis) sumBalances(sample *Sample) (counts *pb.FlowCounts, uncertainCount uint64) {
-	counts = &pb.FlowCounts{}
-	for _, balance := range a.Evidence.GetBalances() {
-		if balance.GetDirection() == sample.Direction && balance.GetScope() == pb.CountScope_path_scope {
-			AddBalance(counts, balance)
-			uncertainCount += balance.GetUncertainCount() + balance.GetOverdueCount()
-		}
-	}
-	return counts, uncertainCount
-}
-
-// SumCounts returns the flow counts of sample from its first hops to its last.
-func (a *Analysis) SumCounts(sample *Sample) *pb.FlowCounts {
-	counts, uncertainCount := a.sumBalances(sample)
-	if counts.Coverage != pb.CountCoverage_counts_complete {
-		return counts
-	}
-	if a.mayHideCountedLoss(sample, counts, uncertainCount) || a.omitsPackets(sample, counts) {
-		counts.Coverage = pb.CountCoverage_counts_partial
-	}
-	return counts
-}
-
-// mayHideCountedLoss reports whether counts show too few missing packets to withhold no_loss, although there may be enough.
-func (a *Analysis) mayHideCountedLoss(sample *Sample, counts *pb.FlowCounts, uncertainCount uint64) bool {
-	// A deficit that is put down to overtaking may be short by a packet that overtook the last mark.
-	lossCount := counts.GetMissingCount() + uncertainCount + min(1, uncertainCount)
-	if slices.ContainsFunc(a.Evidence.GetBalances(), func(balance *pb.CountBalance) bool {
-		return balance.GetDirection() == sample.Direction && balance.GetMissingCount() > 0
-	}) {
-		// Packets that are reordered across the first or the last mark may hide a few more.
-		lossCount += fact.MinCountedLoss
-	}
-	return !fact.IsCountedLoss(counts.GetMissingCount(), counts.GetEnteredCount()) && lossCount >= fact.MinCountedLoss &&
-		lossCount*uncountedDivisor >= counts.GetEnteredCount()
-}
-
-// omitsPackets reports whether packets of the period of sample passed no counter that counts includes.
-func (a *Analysis) omitsPackets(sample *Sample, counts *pb.FlowCounts) bool {
-	period := a.FindSampleInterval(sample)
-	return a.hasMigrated(sample) || a.OmitsConnections(sample) || (sample.Direction == pb.Direction_reply && a.hasChangedReplies()) ||
-		float64(counts.GetEnteredCount()+max(counts.GetEnteredCount(), fact.MinCountedLoss)) < a.estimatePacketCount(sample) ||
-		slices.ContainsFunc(sample.Origins, func(origin fact.Sampling) bool { return origin.LacksFinalWatermark }) ||
-		slices.ContainsFunc(a.listEndRestarts(sample), func(restart fact.Interval) bool { return restart.MayOverlap(period) })
-}
-
-// OmitsConnections reports whether connections of sample were never marked, and so have no counters.
-func (a *Analysis) OmitsConnections(sample *Sample) bool {
-	counts, _ := a.sumBalances(sample)
-	// The replies of a connection are watched only from its first marked delivery on.
-	return a.hasWildcard() && (sample.Direction == pb.Direction_reply || counts.GetEnteredCount() < sample.MatchedCount-sample.MatchedCount/uncountedDivisor)
-}
-
-// AddBalance adds balance to counts.
-func AddBalance(counts *pb.FlowCounts, balance *pb.CountBalance) {
-	if counts.Coverage == pb.CountCoverage_counts_absent {
-		counts.Coverage = pb.CountCoverage_counts_complete
-	}
-	if balance.GetIsPartial() {
-		counts.Coverage = pb.CountCoverage_counts_partial
-	}
-	counts.EnteredCount += balance.GetEnteredCount()
-	counts.MissingCount += balance.GetMissingCount()
 }

@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -142,4 +143,40 @@ func countAbove(packetIDs packetset.Set, minID int) (count int) {
 		}
 	}
 	return count
+}
+
+// startSampleAtArming leaves out the provisional packets that were delivered past unarmed hops before any other was, unless
+// counts cover the pause in which those hops armed.
+func (a *Analysis) startSampleAtArming(sample *Sample) {
+	firstID := math.MaxInt
+	for index := range sample.Groups {
+		if group := &sample.Groups[index]; group.State == pb.Fate_delivered && !a.mayHaveMetUnarmedHop(group) {
+			firstID = min(firstID, group.PacketIDs.First())
+		}
+	}
+	if counts, _ := a.sumBalances(sample); firstID == math.MaxInt || counts.GetCoverage() == pb.CountCoverage_counts_complete {
+		return
+	}
+	for index := range sample.Groups {
+		group := &sample.Groups[index]
+		if lastID := findLastID(group.PacketIDs); group.State == pb.Fate_delivered && lastID < firstID &&
+			fact.FindGrant(a.Evidence.GetGrants(), lastID).GetIsProvisional() && a.hasPassedUnarmedHop(group) {
+			group.State = pb.Fate_discovery
+		}
+	}
+}
+
+// hasPassedUnarmedHop reports whether the packets of the delivered group were sent to a hop before it was armed.
+func (a *Analysis) hasPassedUnarmedHop(group *Group) bool {
+	deliveryTime := a.GetInterval(group.Steps[len(group.Steps)-1]).End
+	return slices.ContainsFunc(group.Steps, func(step *pb.Step) bool {
+		if event := a.GetEvent(step); event.GetKind() == pb.EventKind_leave && IsTunnel(event.GetLink()) {
+			for unarmed := range a.GetHop(event.GetPeer()).ListFacts(fact.Unarmed) {
+				if len(unarmed.Epoch.Hop.Epochs) == 1 && deliveryTime.Precedes(unarmed.Valid.End) {
+					return true
+				}
+			}
+		}
+		return false
+	})
 }
