@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/prefetch"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -102,6 +103,7 @@ func (a *Agent) ArriveFromTunnel(peer string, link pb.Link, encodedMark []byte, 
 }
 
 func (a *Agent) logTunnelArrival(peer string, link pb.Link, encodedMark []byte, packet *Packet) Visit {
+	prefetch.Value(a)
 	parsed, err := mark.Parse(encodedMark)
 	if err != nil || parsed.Tag == 0 {
 		a.noteCorruptMark(&packet.Flow)
@@ -118,7 +120,10 @@ func (a *Agent) logTunnelArrival(peer string, link pb.Link, encodedMark []byte, 
 	if t == nil && a.standingRule.state == ruleLive {
 		t = a.createTrace(parsed.Tag, a.config.Retention)
 	}
-	if t == nil || !t.isArmed() || a.closed {
+	if t == nil {
+		return newVisit(nil, parsed)
+	}
+	if t.prefetchForRecord(); !t.isArmed() || a.closed {
 		return newVisit(nil, parsed)
 	}
 	visit := newVisit(t, parsed)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/prefetch"
 	"github.com/curiocloud/hoptrace/mark"
 )
 
@@ -31,7 +32,8 @@ func (a *Agent) matchGroups(matches *groupMatches, port PortID, packet *Packet) 
 		// A group that can be bypassed matches every packet with its key, which two flows share with a probability of 2^-63.
 		limit := bypassLimit(slot.bypass.Load())
 		if limit == 0 {
-			if entry := slot.entry.Load(); !entry.matches(uint32(port), &packet.Flow) || !entry.qualifier.Matches(packet.Flow.Protocol, packet.TCPFlags, packet.Size) {
+			entry := slot.entry.Load()
+			if prefetch.Value(entry); !entry.matches(uint32(port), &packet.Flow) || !entry.qualifier.Matches(packet.Flow.Protocol, packet.TCPFlags, packet.Size) {
 				continue
 			}
 		}
@@ -61,6 +63,7 @@ func (a *Agent) offerToGroups(matches []groupMatch, now time.Duration, counted *
 	var samplerCount uint32
 	for index, match := range matches {
 		if entry := match.slot.entry.Load(); entry != nil {
+			prefetch.Value(entry)
 			groups[index] = &entry.value
 			samplerCount += entry.value.memberCount.Load()
 		}
@@ -96,7 +99,8 @@ func (a *Agent) offerToGroups(matches []groupMatch, now time.Duration, counted *
 	a.lockForHook()
 	defer a.unlock()
 	// The slot of chosen may have been that of another flow when it counted the packet.
-	if s := chosen.takeTurn(); s != nil && s.entry.matches(uint32(counted.point.port), &packet.Flow) && s.filter.Matches(packet.Flow.Protocol, packet.TCPFlags, packet.Size) {
+	s := chosen.takeTurn()
+	if prefetch.Value(s); s != nil && s.entry.matches(uint32(counted.point.port), &packet.Flow) && s.filter.Matches(packet.Flow.Protocol, packet.TCPFlags, packet.Size) {
 		return a.markPacket(s, *counted, packet)
 	}
 	return Visit{}
@@ -104,6 +108,7 @@ func (a *Agent) offerToGroups(matches []groupMatch, now time.Duration, counted *
 
 // markPacket gives packet the next ID of s and logs its arrival, if s and the switch may mark now.
 func (a *Agent) markPacket(s *sampler, counted flowCount, packet *Packet) Visit {
+	s.trace.prefetchForRecord()
 	now := a.now()
 	if a.closed || !s.canMark() || now < max(s.slotTime, time.Duration(a.nextMarkTime.Load())) {
 		return Visit{}

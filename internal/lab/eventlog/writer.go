@@ -35,18 +35,12 @@ type Writer struct {
 	mapping []byte
 	size    int
 	encoder codec
-	// contextIndexes and points are keyed by a 64-bit hash. Comparing the values took ten cache misses for each event; a
-	// new entry shares its hash with one of a million others with a probability of 2^-44.
-	contextIndexes map[uint64]uint32
-	points         map[uint64]pointState
-	textIndexes    map[string]uint32
-	err            error
-}
-
-// pointState is the index of a flow point, and the period and the offset in the file of its latest count.
-type pointState struct {
-	index, period uint32
-	countOffset   int
+	// contextIndexes and pointIndexes are keyed by a 63-bit hash. Comparing the values took ten cache misses for each event; a
+	// new entry shares its hash with one of a million others with a probability of 2^-43.
+	contextIndexes, pointIndexes map[uint64]uint32
+	recent                       *[recentVisitCount]recentVisit
+	textIndexes                  map[string]uint32
+	err                          error
 }
 
 // NewWriter creates a file in directory, with a name that sorts after those of earlier files.
@@ -56,7 +50,8 @@ func NewWriter(directory string) (*Writer, error) {
 		return nil, fmt.Errorf("create event log: %w", err)
 	}
 	writer := &Writer{
-		file: file, size: headerSize, contextIndexes: map[uint64]uint32{}, textIndexes: map[string]uint32{}, points: map[uint64]pointState{},
+		file: file, size: headerSize, contextIndexes: map[uint64]uint32{}, textIndexes: map[string]uint32{}, pointIndexes: map[uint64]uint32{},
+		recent: new([recentVisitCount]recentVisit),
 	}
 	if err := writer.growFile(headerSize); err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -69,39 +64,46 @@ func NewWriter(directory string) (*Writer, error) {
 // Record appends a packet event.
 func (w *Writer) Record(event vswitch.Event) {
 	context := extractContext(event)
-	key := maphash.Comparable(hashSeed, context)
+	key, recent := maphash.Comparable(hashSeed, context)|1, w.findRecentVisit(event.FlowID, event.Switch).getEntries(event.Kind)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	index, found := w.contextIndexes[key]
-	if !found {
-		index = w.defineContext(key, context)
+	if recent.contextKey != key {
+		index, found := w.contextIndexes[key]
+		if !found {
+			index = w.defineContext(key, context)
+		}
+		recent.contextKey, recent.contextIndex = key, index
 	}
-	w.appendNumber(firstContextCode + index)
+	w.appendNumber(firstContextCode + recent.contextIndex)
 	w.encoder.codePacket(&event)
 	w.commit()
 }
 
 // CountPacket counts one packet of period at point.
 func (w *Writer) CountPacket(point vswitch.FlowPoint, period uint32) {
-	key := maphash.Comparable(hashSeed, point)
+	key, recent := maphash.Comparable(hashSeed, point)|1, w.findRecentVisit(point.FlowID, point.Switch).getEntries(point.Kind)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	state, found := w.points[key]
 	switch {
 	case w.err != nil:
 		return
-	case !found:
-		state.index = uint32(len(w.points))
-		w.definePoint(&point)
-	case state.period == period && w.mapping[state.countOffset] < math.MaxUint8:
-		w.mapping[state.countOffset]++
+	case recent.pointKey != key:
+		index, found := w.pointIndexes[key]
+		if !found {
+			index = uint32(len(w.pointIndexes))
+			w.pointIndexes[key] = index
+			w.definePoint(&point)
+		}
+		recent.pointKey, recent.pointIndex = key, index
+	case recent.period == period && w.size <= math.MaxUint32 && w.mapping[recent.countOffset] < math.MaxUint8:
+		w.mapping[recent.countOffset]++
 		return
 	}
-	for _, number := range [...]uint32{countCode, state.index, period, 1} {
+	for _, number := range [...]uint32{countCode, recent.pointIndex, period, 1} {
 		w.appendNumber(number)
 	}
 	w.commit()
-	w.points[key] = pointState{index: state.index, period: period, countOffset: w.size - 1}
+	recent.period, recent.countOffset = period, uint32(w.size-1)
 }
 
 func (w *Writer) definePoint(point *vswitch.FlowPoint) {
@@ -143,6 +145,7 @@ func (w *Writer) appendNumber(number uint32) { codeNumber(&w.encoder, &number) }
 func (w *Writer) defineContext(key uint64, context vswitch.Event) uint32 {
 	if len(w.contextIndexes) == maxContextCount {
 		clear(w.contextIndexes)
+		clear(w.recent[:])
 		w.appendNumber(resetCode)
 	}
 	encoded, err := json.Marshal(context)

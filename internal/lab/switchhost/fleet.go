@@ -152,7 +152,7 @@ func (f *fleet) createSwitches(setup *Setup) error {
 				return err
 			}
 		}
-		s, err := newHostedSwitch(workers, id, setup)
+		s, err := newHostedSwitch(workers, f.internID(id), setup)
 		if err != nil {
 			return fmt.Errorf("start switch %q: %w", id, err)
 		}

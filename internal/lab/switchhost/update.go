@@ -65,6 +65,7 @@ func (f *fleet) applyUpdate(update *Update) (time.Duration, error) {
 	}
 	var err error
 	for _, entry := range update.ApplyTables {
+		f.internPeers(&entry.Tables)
 		err = errors.Join(err, f.switches[entry.Switch].Apply(entry.Tables))
 	}
 	for _, limit := range update.RuleLimits {
