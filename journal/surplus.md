@@ -58,5 +58,6 @@ The checker had accepted `unsampled_loss` for a flow that only reorders, and any
 | Also for the longest drain of a hop | No help for a hop that holds packets for seconds: a drain gives the time that remains, not the age |
 | A hop's deficit needs its watermark, and the full allowance for overtaking | 42 |
 | That watermark must have drained promptly, and under 20 anchors need 9 packets | 3, of which one was a takeover, since fixed |
+| Let a hop that drained within 0.1 s of its last anchor do with 3 packets, because small samples of a real loss of 2% now end `sample_incomplete` | 13 again; not kept. That reason gives the position instead |
 
 What is left is chance: a dozen prompt marks among packets of which 30% are late.

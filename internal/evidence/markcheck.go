@@ -109,7 +109,7 @@ func (l *suspectLink) showsLoss() bool {
 		}
 	}
 	b := &l.balance
-	return b.showsLoss() || silentCount >= fact.MinCountedLoss || (b.gainedCount == 0 && (silentCount > 0 || (l.hasRequestedDeficit && !b.mayBeReordered)))
+	return b.showsLoss() || silentCount >= fact.MinCountedLoss || (b.gainedCount == 0 && (silentCount > 0 || (l.hasRequestedDeficit && !b.mayBeReordered && len(l.vanished) >= fact.MinCountedLoss)))
 }
 
 // losesOnlyFragments reports whether only later fragments vanished on link, and too many for stripping to have spared all

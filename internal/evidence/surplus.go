@@ -83,7 +83,7 @@ func (s *summarizer) checkBetweenAnchors(link *suspectLink, run *anchoredRun) {
 		missingCount := interval.vanishedCount - interval.surplus
 		b.sentCount, b.vanishedCount, b.irregularCount = b.sentCount+interval.sentCount, b.vanishedCount+interval.vanishedCount, b.irregularCount+max(missingCount, -missingCount)
 		b.markCount += int64(len(interval.marks))
-		b.hasEvidentLoss = b.hasEvidentLoss || (interval.vanishedCount-interval.surplus > interval.sentCount-int64(len(interval.marks)) && longestDelay <= maxEvidentDelay)
+		b.hasEvidentLoss = b.hasEvidentLoss || (interval.vanishedCount > interval.sentCount-int64(len(interval.marks)) && longestDelay <= maxEvidentDelay)
 		// In a loop, or as copies, one packet makes many anchors.
 		if interval.closing.packetID != interval.marks[0].packetID {
 			b.anchorCount++
@@ -130,7 +130,7 @@ type linkBalance struct {
 	// overtakenCount bounds the packets that changed places with a first or last anchor.
 	overtakenCount int64
 	// hasOldLoss is set if a packet went missing the transit bound or more before its connection was last compared.
-	// hasEvidentLoss is set if more packets went missing between two prompt anchors than unmarked ones were sent.
+	// hasEvidentLoss is set if more marks vanished between two prompt anchors than unmarked packets were sent.
 	hasOldLoss, hasEvidentLoss, mayBeReordered bool
 }
 

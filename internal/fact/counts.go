@@ -21,7 +21,7 @@ func IsCountedLoss(missingCount, enteredCount uint64) bool {
 // those counts are partial, in any hop or link. Counters that are absent show none.
 func (s *Set) CheckNoCountedLoss(direction pb.Direction) Result {
 	var enteredCount, missingCount, overdueCount, uncertainCount, unaccountedCount, recentCount uint64
-	var awaited, mostUnaccounted *pb.CountBalance
+	var awaited, mostUnaccounted, mostMissing *pb.CountBalance
 	isPartial := false
 	for _, balance := range s.Evidence.GetBalances() {
 		if balance.GetDirection() != direction {
@@ -31,6 +31,9 @@ func (s *Set) CheckNoCountedLoss(direction pb.Direction) Result {
 			mostUnaccounted = balance
 		}
 		if balance.GetScope() != pb.CountScope_path_scope {
+			if balance.GetMissingCount() > mostMissing.GetMissingCount() {
+				mostMissing = balance
+			}
 			continue
 		}
 		enteredCount, missingCount = enteredCount+balance.GetEnteredCount(), missingCount+balance.GetMissingCount()
@@ -41,11 +44,12 @@ func (s *Set) CheckNoCountedLoss(direction pb.Direction) Result {
 			overdueCount, awaited = overdueCount+balance.GetOverdueCount(), balance
 		}
 	}
+	pathLostCount := missingCount - min(missingCount, recentCount)
 	cause, locatedCount := s.locateCountedLoss(direction)
-	lostCount := missingCount - min(missingCount, recentCount)
 	if isPartial {
-		missingCount, lostCount = max(missingCount, locatedCount), max(lostCount, locatedCount)
+		missingCount = max(missingCount, locatedCount)
 	}
+	lostCount := max(pathLostCount, min(missingCount, locatedCount))
 	unaccountedCount = min(unaccountedCount, uncertainCount)
 	switch {
 	case IsCountedLoss(lostCount, enteredCount) && missingCount >= overdueCount:
@@ -54,13 +58,25 @@ func (s *Set) CheckNoCountedLoss(direction pb.Direction) Result {
 		return s.Epochs[awaited.GetToEpochIndex()].Hop.await(awaited.GetDueTime())
 	case IsCountedLoss(missingCount, enteredCount):
 		return Result{State: Fails, Cause: &Fact{Kind: Unaccounted, Valid: Always, Detail: fmt.Sprintf(
-			"%d of its flow's packets were lost or late when it ended", missingCount)}}
+			"%d of its flow's packets were lost or late when it ended%s", missingCount, s.describePosition(mostMissing))}}
 	case IsCountedLoss(missingCount+unaccountedCount, enteredCount):
 		hop := s.Epochs[mostUnaccounted.GetFromEpochIndex()].Hop
 		return hop.Fail(&Fact{Kind: Unaccounted, SwitchID: hop.GetSwitchId(), Valid: Always, Detail: fmt.Sprintf(
 			"it dropped or rerouted packets that came after the last mark (%d)", mostUnaccounted.GetUnaccountedCount())})
 	}
 	return Result{}
+}
+
+// describePosition returns where balance, which may be nil, misses packets.
+func (s *Set) describePosition(balance *pb.CountBalance) string {
+	if balance == nil {
+		return ""
+	}
+	fromID, toID := s.Epochs[balance.GetFromEpochIndex()].GetSwitchId(), s.Epochs[balance.GetToEpochIndex()].GetSwitchId()
+	if balance.GetScope() == pb.CountScope_hop_scope {
+		return ", most at " + toID
+	}
+	return ", most between " + fromID + " and " + toID
 }
 
 // locateCountedLoss returns a fact about the hop or link that lost most packets, and their number. A longer span
