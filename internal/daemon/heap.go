@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// heapGoalBytes is the size of the heap at which a collection starts, as far as the percentages allow.
-	heapGoalBytes     = 384 << 20
+	// A collector's heap goal leaves room for the allocations of headroomSeconds, within these bounds and the percentages.
+	minHeapGoalBytes  = 256 << 20
+	maxHeapGoalBytes  = 384 << 20
+	headroomSeconds   = 2
 	minGCPercent      = 40
 	maxGCPercent      = 300
 	heapCheckInterval = 200 * time.Millisecond
@@ -18,8 +20,9 @@ const (
 
 // chooseCollectorGCPercent returns the GOGC for a live heap of liveBytes, in steps of 10. A released backlog triples a
 // collector's live heap for some seconds, and the default would double that again.
-func chooseCollectorGCPercent(liveBytes, _ uint64) int {
-	return min(max(int(10*heapGoalBytes/max(liveBytes, 1))*10-100, minGCPercent), maxGCPercent)
+func chooseCollectorGCPercent(liveBytes, allocatedBytesPerSecond uint64) int {
+	goalBytes := min(max(liveBytes+headroomSeconds*allocatedBytesPerSecond, minHeapGoalBytes), maxHeapGoalBytes)
+	return min(max(int(10*goalBytes/max(liveBytes, 1))*10-100, minGCPercent), maxGCPercent)
 }
 
 // chooseControllerGCPercent spends memory on fewer collections only if the default would collect about once a second.
