@@ -78,3 +78,13 @@ for two minutes, until refusing took all the CPU time. `Retry-After` now gives e
 
 With that and [the log](trace-log.md), the same machine acknowledged 330 to 600 a second throughout, and their verdicts followed. One trace was stored just as its client timed out, as far as the times show, and the
 lab listed it before it could end; the lab now waits for such traces.
+
+On idle VMs, with 1,500 offered a second for 90 s, one run each:
+
+| version | controllers' cores | acknowledged of 135,000 | fewest verdicts a second | gates |
+|---|---|---|---|---|
+| 0f5683d | 2 | 35,027 | 98 | 4,106 missing |
+| Now | 2 | All | 1,477 | Zero |
+| Now | 1 | 88,735 | 430 | Zero |
+
+The schedule was not measured without the log.

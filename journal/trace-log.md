@@ -85,6 +85,17 @@ CPU time and the tail grew. With them, a run of 7 minutes held 5,000 a second wi
 With `GOGC` 100 in place of 200, `peak` took 1,244 MiB and 3.11 cores in the controllers, against 1,652 MiB and 2.92 on other machines. The reason for 200 was etcd's index, which is now small.
 It stays only for a heavy load.
 
+Profile-guided optimization gained nothing: 2.11 to 2.24 cores against 2.12 to 2.25, in five alternating rounds at 600 a second.
+
+## The final runs
+
+[scaling.md](../docs/scaling.md#the-knee) has them. `retention` and `failover` passed twice each on idle VMs of 8 cores. On a machine with a load average near 100, `retention` had its gates at zero but failed:
+the stand-in switches lagged by 13 s, so that running traces filled their share of the quota of 8 MiB, and 2,338 submissions were refused.
+
+After power losses of all controllers at 5,000 a second, the verdicts stopped for most of a minute. In a second such run the controllers were ready and nearly idle, while the clients' process used 7 cores, half of that in the runtime's
+`timers.adjust`. The client's failover now makes a new timer in place of `Timer.Reset`. In a test with 30,000 failing calls that took `timers.adjust` from 12% of the profile to below its top 100 functions,
+though the CPU time of an attempt did not change beyond the noise. The run on separate machines was not repeated, so the stall may remain.
+
 ## What remains
 
 At 5,000 a second the profile is flat: the API's handlers 30%, HTTP/2 outside them 18%, applying the log and its observers 11%, checking commits 10%, garbage collection 6%, etcd about 7%, the archive 4%.

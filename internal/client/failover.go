@@ -143,14 +143,19 @@ func raceAttempts[Value any](
 	}
 	startAttempt(target)
 	timer := time.NewTimer(c.config.FailoverDelay)
-	defer timer.Stop()
+	defer func() { timer.Stop() }()
+	// After a Reset the runtime scans all its timers, which is quadratic in the calls that wait through an outage.
+	restartTimer := func(delay time.Duration) {
+		timer.Stop()
+		timer = time.NewTimer(delay)
+	}
 	for failureCount := 0; ; {
 		select {
 		case <-ctx.Done():
 			return none, c.describeFailures(ctx.Err(), failures)
 		case <-timer.C:
 			if busy[target] && c.isOverloaded() && time.Since(startTime) < overloadDelayFactor*c.config.FailoverDelay {
-				timer.Reset(c.config.FailoverDelay)
+				restartTimer(c.config.FailoverDelay)
 				continue
 			}
 			target.markSuspected()
@@ -158,7 +163,7 @@ func raceAttempts[Value any](
 				target = next
 				startAttempt(target)
 			}
-			timer.Reset(c.config.FailoverDelay)
+			restartTimer(c.config.FailoverDelay)
 		case result := <-results:
 			delete(busy, result.target)
 			if isAnswer(result.err) {
@@ -180,7 +185,7 @@ func raceAttempts[Value any](
 				return none, result.err
 			}
 			failureCount++
-			timer.Reset(computeBackoff(failureCount / len(c.endpoints)))
+			restartTimer(computeBackoff(failureCount / len(c.endpoints)))
 		}
 	}
 }
