@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/mark"
 )
 
@@ -94,7 +93,7 @@ type Agent struct {
 	startTime   time.Duration
 
 	// The packet hooks read these without the mutex.
-	samplerTable        selectorTable[flow.Filter, samplerGroup]
+	samplerTable        selectorTable[samplerFilter, samplerGroup]
 	counterTable        selectorTable[counterQualifier, matchCounts]
 	flowCounters        flowTable[flowCounter]
 	stalls              stallMonitor

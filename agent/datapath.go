@@ -42,7 +42,8 @@ type RuleKind uint8
 const (
 	// LogRule logs marked packets whose tag lies in FirstTag..LastTag.
 	LogRule RuleKind = iota + 1
-	// SampleRule marks packets that arrive at Port and match Selector and Filter, or the probes for them if Probe is set.
+	// SampleRule marks packets that arrive at Port and match Selector, Filter and EchoIdentifier, or
+	// the probes for them if Probe is set.
 	SampleRule
 	// CountRule counts the packets of Flows on the tunnel to or from Peer. Config.HooksAllPackets replaces it.
 	CountRule
@@ -61,6 +62,8 @@ type Rule struct {
 	Peer              string
 	Sent              bool
 	Flows             []flow.Tuple
+	// EchoIdentifier, unless it is 0, is the only Packet.EchoIdentifier that matches.
+	EchoIdentifier uint16
 }
 
 // IsStanding reports whether r is the log rule for all tags, which belongs to no trace.

@@ -37,6 +37,13 @@ func locateFlow(tuple *flow.Tuple) flowKey {
 	return exactShape.computeKey(makeKeyInput(tuple.Network, tuple))
 }
 
+// locatePacketFlow is locateFlow with the echo identifier in the bits of the source port, which ICMP does not use.
+func locatePacketFlow(packet *Packet) flowKey {
+	input := makeKeyInput(packet.Flow.Network, &packet.Flow)
+	input.ports |= uint64(packet.EchoIdentifier)
+	return exactShape.computeKey(input)
+}
+
 // flowCounter is a counter that was learned from a marked packet. Its value is the packet count of its slot. It lasts
 // as long as any trace that has one of its values in a record.
 type flowCounter struct {
@@ -46,7 +53,8 @@ type flowCounter struct {
 
 // counterUse is the use of one flow counter by one trace.
 type counterUse struct {
-	// name is the key for the kind, the peer and the tuple of the records. It differs from that of counter at a port.
+	// name is the key for the kind, the peer and the tuple of the records. It differs from that of counter at a port
+	// and for a ping.
 	name flowKey
 	// With Config.Offload, offloadID replaces counter.
 	counter   *flowCounter
@@ -66,9 +74,9 @@ type flowCount struct {
 	isProbe bool
 }
 
-// findFlowSlot returns the slot and the key of the counter of tuple at point, or nil. It takes no lock.
-func (a *Agent) findFlowSlot(point *countingPoint, tuple *flow.Tuple) (*flowSlot[flowCounter], flowKey) {
-	locator := locateFlow(tuple)
+// findFlowSlot returns the slot and the key of the counter of the flow of packet at point, or nil. It takes no lock.
+func (a *Agent) findFlowSlot(point *countingPoint, packet *Packet) (*flowSlot[flowCounter], flowKey) {
+	locator := locatePacketFlow(packet)
 	filterBits := locator.getFilterBits()
 	for _, level := range a.flowCounters.getLevels() {
 		if !level.mayContain(locator, filterBits) {
@@ -92,14 +100,14 @@ func (c *flowCount) add(slot *flowSlot[flowCounter], key flowKey, packetCount ui
 	}
 }
 
-// countFlow adds packetCount to the counter of tuple at counted.point, if there is one.
-func (a *Agent) countFlow(counted *flowCount, tuple *flow.Tuple, packetCount uint64) {
-	slot, key := a.findFlowSlot(&counted.point, tuple)
+// countFlow adds packetCount to the counter of the flow of packet at counted.point, if there is one.
+func (a *Agent) countFlow(counted *flowCount, packet *Packet, packetCount uint64) {
+	slot, key := a.findFlowSlot(&counted.point, packet)
 	counted.add(slot, key, packetCount)
 }
 
 func (a *Agent) countUnmarked(kind pb.EventKind, peer string, packet *Packet) {
-	if slot, key := a.findFlowSlot(&countingPoint{kind: kind, peer: peer}, &packet.Flow); slot != nil && packet.FragmentOffset == 0 {
+	if slot, key := a.findFlowSlot(&countingPoint{kind: kind, peer: peer}, packet); slot != nil && packet.FragmentOffset == 0 {
 		slot.addPackets(key, packet.getSegmentCount())
 	}
 }
@@ -110,7 +118,7 @@ func (a *Agent) countVisit(visit Visit, point countingPoint, packet *Packet) (co
 		return flowCount{}
 	}
 	if counted.point, counted.isProbe = point, visit.fields&probeField != 0; !counted.isProbe && !a.flowCounters.isEmpty() {
-		a.countFlow(&counted, &packet.Flow, packet.getSegmentCount())
+		a.countFlow(&counted, packet, packet.getSegmentCount())
 	}
 	return counted
 }
@@ -142,7 +150,7 @@ func (a *Agent) useFlowCounter(t *trace, counted flowCount, peer string, packet 
 	}
 	use := &t.counterUses[useIndex]
 	if use.counter != counted.counter || use.offloadID != offloadID {
-		// The port has returned under another PortID, or the datapath has evicted the counter.
+		// The port has returned under another PortID, the datapath has evicted the counter, or packet is of another ping.
 		return 0
 	}
 	if counted.isProbe {
@@ -161,15 +169,15 @@ func (a *Agent) ensureFlowCounter(counted *flowCount, packet *Packet, mayCreate 
 		packetCount = 0
 	}
 	// Another packet may have created the counter since this one looked for it.
-	if a.countFlow(counted, &packet.Flow, packetCount); counted.counter != nil {
+	if a.countFlow(counted, packet, packetCount); counted.counter != nil {
 		return true
 	}
 	if !mayCreate || a.flowCounters.entryCount >= a.config.MaxFlowCounterCount {
 		return false
 	}
-	locator, created := locateFlow(&packet.Flow), &flowCounter{}
+	locator, created := locatePacketFlow(packet), &flowCounter{}
 	created.position = a.flowCounters.add(locator, counted.point.computeKey(locator), created)
-	a.countFlow(counted, &packet.Flow, packetCount)
+	a.countFlow(counted, packet, packetCount)
 	return true
 }
 

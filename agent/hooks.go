@@ -23,6 +23,9 @@ type Packet struct {
 	FragmentOffset, FragmentLength uint16
 	// TCPFlags is the flags byte of a TCP header. Bit 0 is FIN.
 	TCPFlags uint8
+	// EchoIdentifier is that of an ICMP or ICMPv6 echo request or reply, and 0 for any other packet. Behind a source NAT,
+	// it alone separates the pings of several clients.
+	EchoIdentifier uint16
 	// SegmentCount is the number of packets on the wire that a buffer with segmentation offload stands for, and 0 for
 	// any other packet. Size is that of one segment. A mark belongs to the last segment only.
 	SegmentCount uint16
@@ -55,7 +58,7 @@ func (a *Agent) ArriveFromPort(port PortID, packet *Packet) Visit {
 	var slot *flowSlot[flowCounter]
 	var key flowKey
 	if !a.flowCounters.isEmpty() {
-		slot, key = a.findFlowSlot(&counted.point, &packet.Flow)
+		slot, key = a.findFlowSlot(&counted.point, packet)
 	}
 	// The sampler's slot is loaded before the counter is written, so that the two cache misses can overlap.
 	var matches groupMatches

@@ -33,7 +33,7 @@ func (a *Agent) matchGroups(matches *groupMatches, port PortID, packet *Packet) 
 		limit := bypassLimit(slot.bypass.Load())
 		if limit == 0 {
 			entry := slot.entry.Load()
-			if prefetch.Value(entry); !entry.matches(uint32(port), &packet.Flow) || !entry.qualifier.Matches(packet.Flow.Protocol, packet.TCPFlags, packet.Size) {
+			if prefetch.Value(entry); !entry.matches(uint32(port), &packet.Flow) || !entry.qualifier.matches(packet) {
 				continue
 			}
 		}
@@ -100,7 +100,7 @@ func (a *Agent) offerToGroups(matches []groupMatch, now time.Duration, counted *
 	defer a.unlock()
 	// The slot of chosen may have been that of another flow when it counted the packet.
 	s := chosen.takeTurn()
-	if prefetch.Value(s); s != nil && s.entry.matches(uint32(counted.point.port), &packet.Flow) && s.filter.Matches(packet.Flow.Protocol, packet.TCPFlags, packet.Size) {
+	if prefetch.Value(s); s != nil && s.entry.matches(uint32(counted.point.port), &packet.Flow) && s.filter.matches(packet) {
 		return a.markPacket(s, *counted, packet)
 	}
 	return Visit{}

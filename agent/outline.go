@@ -32,6 +32,7 @@ type outline struct {
 type departure struct {
 	eventIndex, flowIndex uint32
 	packetID              mark.PacketID
+	echoIdentifier        uint16
 }
 
 // packetSeries is the latest record at one hop index.
@@ -101,14 +102,17 @@ func (o *outline) describe(status *pb.HopStatus) {
 	}
 }
 
-// addDeparture lists added if it is the first leave with its event and tuple, and reports whether it did.
+// addDeparture lists added if it is the first leave with its event, tuple and echo identifier, and reports whether it did.
 func (o *outline) addDeparture(log *recordLog, added departure) bool {
 	logged, listed := &log.events[added.eventIndex], &o.departures
 	if logged.isAtPort() {
 		listed = &o.deliveries
+	} else {
+		added.echoIdentifier = 0
 	}
 	if logged.kind != pb.EventKind_leave || logged.fragmentOffset != 0 || len(*listed) == maxDepartureCount || slices.ContainsFunc(*listed, func(other departure) bool {
-		return other.eventIndex == added.eventIndex && (other.flowIndex == added.flowIndex || log.flows[other.flowIndex] == log.flows[added.flowIndex])
+		return other.eventIndex == added.eventIndex && other.echoIdentifier == added.echoIdentifier &&
+			(other.flowIndex == added.flowIndex || log.flows[other.flowIndex] == log.flows[added.flowIndex])
 	}) {
 		return false
 	}
@@ -121,6 +125,7 @@ func (l *recordLog) describeDepartures(departures []departure) []*pb.Departure {
 	for _, listed := range departures {
 		described = append(described, &pb.Departure{
 			Peer: sanitizeText(l.events[listed.eventIndex].peer), Flow: l.flows[listed.flowIndex].Proto(), PacketId: uint32(listed.packetID),
+			EchoIdentifier: uint32(listed.echoIdentifier),
 		})
 	}
 	return described

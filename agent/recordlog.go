@@ -69,7 +69,7 @@ func (a *Agent) appendRecord(visit Visit, logged event, counted flowCount, packe
 			Time: cmp.Or(packet.Time, now), PacketID: visit.Mark().PacketID, Size: packet.Size, EventIndex: uint32(eventIndex), FlowIndex: uint32(flowIndex),
 			FlowCount: value,
 		})
-		isNewDeparture = t.outline.addDeparture(log, departure{uint32(eventIndex), uint32(flowIndex), visit.Mark().PacketID})
+		isNewDeparture = t.outline.addDeparture(log, departure{uint32(eventIndex), uint32(flowIndex), visit.Mark().PacketID, packet.EchoIdentifier})
 	} else {
 		a.stats.DiscardedRecordCount++
 		log.extendGap(now, now)

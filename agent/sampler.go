@@ -33,7 +33,7 @@ type sampler struct {
 	portName     string
 	port         PortID
 	selector     flow.Selector
-	filter       flow.Filter
+	filter       samplerFilter
 	installation installation
 	state        pb.SamplerState
 	errorText    string
@@ -244,7 +244,7 @@ func (a *Agent) findOrCreateSampler(t *trace, request *pb.Sampler) *sampler {
 
 func (a *Agent) installSampler(s *sampler, request *pb.Sampler, port portLookup) {
 	selector, selectorErr := flow.SelectorFromProto(request.GetSelector())
-	filter, filterErr := flow.FilterFromProto(request.GetFilter())
+	filter, filterErr := parseSamplerFilter(request)
 	interval, rateErr := computeInterval(request.GetMarksPerSecond())
 	switch err := cmp.Or(selectorErr, filterErr, rateErr); {
 	case err != nil:
@@ -253,7 +253,10 @@ func (a *Agent) installSampler(s *sampler, request *pb.Sampler, port portLookup)
 		s.state, s.errorText = pb.SamplerState_sampler_port_not_found, sanitizeText(fmt.Sprintf("the switch has no port %q", s.portName))
 	default:
 		s.selector, s.filter, s.port, s.interval = selector, filter, port.id, interval
-		s.installation.rule = Rule{Kind: SampleRule, FirstTag: s.trace.tag, LastTag: s.trace.tag, Port: port.id, Selector: selector, Filter: filter, Probe: s.probe}
+		s.installation.rule = Rule{
+			Kind: SampleRule, FirstTag: s.trace.tag, LastTag: s.trace.tag, Port: port.id, Selector: selector, Filter: filter.Filter,
+			EchoIdentifier: filter.echoIdentifier, Probe: s.probe,
+		}
 		if s.state == pb.SamplerState_sampler_port_not_found {
 			s.state, s.errorText = pb.SamplerState_sampler_installing, ""
 		}

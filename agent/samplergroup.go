@@ -7,8 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/curiocloud/hoptrace/flow"
 )
 
 // maxBurstMarkCount bounds the marks of one group in one burst, and with them the work of one packet.
@@ -18,7 +16,7 @@ const maxBurstMarkCount = 64
 const maxUnmetCount = 8
 
 // groupEntry is a samplerGroup in the agent's table.
-type groupEntry = selectorEntry[flow.Filter, samplerGroup]
+type groupEntry = selectorEntry[samplerFilter, samplerGroup]
 
 // samplerGroup chooses the packets for the open samplers that have one port, selector and filter.
 //
@@ -274,7 +272,7 @@ func (g *samplerGroup) addMember(s *sampler) uint64 {
 	defer g.mutex.Unlock()
 	if g.memberCount.Load() == 0 {
 		g.interval, g.slot = s.interval, s.entry.position.getSlot()
-		g.canBeBypassed = s.filter == flow.Filter{} && s.selector.Source.IsSingleIP() && s.selector.Destination.IsSingleIP()
+		g.canBeBypassed = s.filter == samplerFilter{} && s.selector.Source.IsSingleIP() && s.selector.Destination.IsSingleIP()
 		g.random.Seed(s.trace.epoch, s.id)
 	}
 	defer g.memberCount.Add(1)

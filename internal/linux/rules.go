@@ -64,7 +64,7 @@ func (d *datapath) installRule(rule agent.Rule, done func(error)) {
 	case rule.Kind == agent.SampleRule && rule.Probe:
 		done(errCannotProbe)
 	case rule.Kind == agent.SampleRule:
-		sampler, err := d.hooks.AddSampler(int(rule.Port), rule.Selector, rule.Filter, rule.FirstTag)
+		sampler, err := d.hooks.AddSampler(int(rule.Port), rule.Selector, rule.Filter, rule.EchoIdentifier, rule.FirstTag)
 		if err == nil {
 			d.rules.update(func() { d.rules.samplers[rule.ID] = sampler })
 		}

@@ -100,6 +100,7 @@ func (j *job) getHookPacket() *agent.Packet {
 		FragmentOffset: j.frame.FragmentOffset,
 		FragmentLength: j.frame.FragmentLength(),
 		TCPFlags:       j.frame.TCPFlags(),
+		EchoIdentifier: j.frame.EchoID(),
 		ReceiveDelay:   j.receiveDelay,
 	}
 	return &j.hookPacket

@@ -214,9 +214,10 @@ type sampler struct {
 	Offer uint32
 	// A matching packet has TCPFlags under TCPFlagMask, and a size from MinSize to MaxSize.
 	TCPFlagMask, TCPFlags uint8
-	_                     [2]byte
-	TagField              [mark.TagSize]byte
-	MatchedCount          uint64
+	// EchoIdentifier, unless it is 0, is that of a matching packet.
+	EchoIdentifier uint16
+	TagField       [mark.TagSize]byte
+	MatchedCount   uint64
 	// From StartTime to SkipEndTime, packets are passed over until SkippedCount reaches SkipCount.
 	StartTime, SkipEndTime  uint64
 	SkipCount, SkippedCount uint64

@@ -92,7 +92,9 @@ func (a assembler) listMatches(event bpf.Memory, none bpf.Label) bpf.Memory {
 func passesFilter(event, matched bpf.Memory) bpf.Condition {
 	flagMask, size := matched.Field("TCPFlagMask"), event.Field("Size")
 	hasFlags := bpf.All(event.Field("Protocol").Is(unix.IPPROTO_TCP), event.Field("TCPFlags").And(flagMask).Equals(matched.Field("TCPFlags")))
-	return bpf.All(bpf.Any(flagMask.Is(0), hasFlags), bpf.Not(size.IsBelow(matched.Field("MinSize"))), bpf.Not(size.IsAbove(matched.Field("MaxSize"))))
+	echoIdentifier := matched.Field("EchoIdentifier")
+	hasIdentifier := bpf.Any(echoIdentifier.Is(0), event.Field("EchoIdentifier").Equals(echoIdentifier))
+	return bpf.All(bpf.Any(flagMask.Is(0), hasFlags), hasIdentifier, bpf.Not(size.IsBelow(matched.Field("MinSize"))), bpf.Not(size.IsAbove(matched.Field("MaxSize"))))
 }
 
 // requireDueOffer jumps to notDue unless matched has an offer for this packet.

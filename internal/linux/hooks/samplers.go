@@ -60,8 +60,8 @@ func makeBucketKey(portIndex int, selector flow.Selector) bucketKey {
 	return key
 }
 
-// AddSampler starts to match the packets from the interface portIndex. Its marks have tag.
-func (h *Hooks) AddSampler(portIndex int, selector flow.Selector, filter flow.Filter, tag mark.Tag) (*Sampler, error) {
+// AddSampler starts to match the packets from the interface portIndex. An echoIdentifier of 0 matches any. Its marks have tag.
+func (h *Hooks) AddSampler(portIndex int, selector flow.Selector, filter flow.Filter, echoIdentifier uint16, tag mark.Tag) (*Sampler, error) {
 	t, s := &h.samplers, &Sampler{hooks: h, key: makeBucketKey(portIndex, selector)}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -86,7 +86,7 @@ func (h *Hooks) AddSampler(portIndex int, selector flow.Selector, filter flow.Fi
 	}
 	s.shared = &h.tables.sharedSamplers[s.index]
 	*s.shared = sampler{
-		TagField:    [mark.TagSize]byte(mark.Mark{Tag: tag}.Append(nil)[mark.TagOffset:]),
+		TagField: [mark.TagSize]byte(mark.Mark{Tag: tag}.Append(nil)[mark.TagOffset:]), EchoIdentifier: echoIdentifier,
 		TCPFlagMask: filter.TCPFlagMask, TCPFlags: filter.TCPFlags, MinSize: uint32(filter.MinSize), MaxSize: uint32(cmp.Or(filter.MaxSize, math.MaxUint16)),
 	}
 	if err := s.publishLocked(append(t.buckets[s.key], s.index), 1); err != nil {
