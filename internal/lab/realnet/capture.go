@@ -47,7 +47,9 @@ type packetKey struct {
 
 // sighting is one captured packet.
 type sighting struct {
-	time ledger.Time
+	// echoID is the identifier of a ping, or 0.
+	echoID uint16
+	time   ledger.Time
 	// carried has the tag 0 unless the packet had a valid mark.
 	carried mark.Mark
 	// hasTrailer is set if the frame has bytes after the IP packet.
@@ -125,7 +127,7 @@ func identifyPacket(network uint32, frame []byte) (key packetKey, seen sighting,
 		return packetKey{}, sighting{}, false // Translation rewrites the payload of an ICMP error.
 	}
 	key = packetKey{network, clientSide.Contains(parsed.Flow.Destination), parsed.Identification, parsed.Size(), parsed.Flow.Protocol, contentHash}
-	return key, sighting{hasTrailer: len(frame) > len(parsed.Bytes), tuple: parsed.Flow}, true
+	return key, sighting{hasTrailer: len(frame) > len(parsed.Bytes), tuple: parsed.Flow, echoID: parsed.EchoID()}, true
 }
 
 func newSightings() sightings {

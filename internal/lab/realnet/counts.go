@@ -10,14 +10,13 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/eventlog"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
-	"github.com/curiocloud/hoptrace/internal/lab/scenario"
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
 )
 
-// canCount reports whether each flow of t has a tuple of its own at every hop. Behind a NAT, pings differ only in their
-// identifiers, so the sampler of one's replies also marks those of the others.
-func (n *Network) canCount(t *tenant) bool {
-	return t.Program != scenario.Ping || t.FlowCount == 1 || !slices.ContainsFunc(n.hops, func(h *hop) bool { return h.Role == scenario.NAT })
+// flowKey identifies a flow at its sender. Only the replies to a ping have an echoID, because a NAT gives several one tuple.
+type flowKey struct {
+	tuple  flow.Tuple
+	echoID uint16
 }
 
 // passage is one packet's way through a hop or a link.
@@ -38,24 +37,21 @@ type flowCounter struct {
 
 // countFlows adds every packet of the traced flows of t to the ledger's counts.
 func (b *truthBuilder) countFlows(t *tenant) {
-	if !b.canCount(t) {
-		return
-	}
 	counter := &flowCounter{passages: map[vswitch.FlowPoint][]passage{}}
 	// The replies of a flow have the reverse of the tuple with which it was delivered.
-	flows := map[flow.Tuple]*guestFlow{}
+	flows := map[flowKey]*guestFlow{}
 	for _, f := range t.flows {
 		tuple := f.tuple
 		tuple.Network = 0
-		flows[tuple] = f
+		flows[flowKey{tuple: tuple}] = f
 	}
 	for _, isReply := range []bool{false, true} {
 		switchIDs, captures := b.listCaptures(t, isReply)
 		for key, sent := range captures[0] {
-			if f := flows[sent.tuple]; f != nil && sent.time < b.stopTime {
+			if f := cmp.Or(flows[flowKey{tuple: sent.tuple}], flows[flowKey{sent.tuple, sent.echoID}]); f != nil && sent.time < b.stopTime {
 				counter.countPacket(f.getID(isReply), key, switchIDs, captures)
 				if delivery, wasDelivered := captures[len(captures)-1][key]; wasDelivered && !isReply {
-					flows[delivery.tuple.Reverse()] = f
+					flows[flowKey{delivery.tuple.Reverse(), delivery.echoID}] = f
 				}
 			}
 		}

@@ -59,7 +59,7 @@ func (n *Network) ListTraces(startTime time.Duration) []*topology.Trace {
 				request.Directions = pb.Directions_both_directions
 			}
 			nominal := traffic.Flow{
-				ID: f.id, IsCounted: n.canCount(t), Switch: t.client.hop.ID, Port: t.client.getPortName(), Tuple: f.tuple,
+				ID: f.id, IsCounted: true, Switch: t.client.hop.ID, Port: t.client.getPortName(), Tuple: f.tuple,
 				Pattern: traffic.Steady, PacketsPerSecond: packetsPerSecond, Reply: t.Program != scenario.Iperf3UDP,
 			}
 			traces = append(traces, &topology.Trace{
