@@ -75,3 +75,32 @@ func TestNoRepliesAreClaimedOnlyOfAWildcardThatIsWatchedWhole(t *testing.T) {
 		}
 	}
 }
+
+// Each run of a repeated ping has a new identifier, and has ended before the origin of its replies opens.
+func TestNoRepliesAreClaimedOnlyOfAPingWithOneIdentifier(t *testing.T) {
+	for originCount, expected := range map[uint32]pb.InconclusiveReason{1: pb.InconclusiveReason_no_traffic, 2: pb.InconclusiveReason_sample_incomplete} {
+		s := newScript()
+		s.armAll()
+		s.grantedCount = 10
+		for range s.grantedCount {
+			s.mark(s.a, s.b, s.c)
+		}
+		s.finish(s.a, s.b)
+		watermark := s.c.issueWatermark(30 * second)
+		for index := range originCount {
+			watermark.Samplers = append(watermark.Samplers, &pb.SamplerStatus{
+				SamplerId: uint64(index + 1), State: pb.SamplerState_sampler_window_ended, WindowUsed: int64(5 * second),
+				OpenTime: new(s.c.toHopTime(1050 * millisecond)), CloseTime: new(s.c.toHopTime(6050 * millisecond)),
+			})
+		}
+		stored := s.buildEvidence(t, s.reports)
+		for index := range originCount {
+			stored.Origins = append(stored.Origins, &pb.Origin{
+				Direction: pb.Direction_reply, SwitchId: "c", Port: "vm/eth0", Selector: testTuple.Reverse().Selector().Proto(), EchoIdentifier: index + 1,
+			})
+		}
+		if actual := verdict.Decide(stored).GetDirections()[1].GetCause().GetReason(); actual != expected {
+			t.Errorf("with %d echo identifiers the replies have the reason %s, expected %s", originCount, actual, expected)
+		}
+	}
+}
