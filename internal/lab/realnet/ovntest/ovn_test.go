@@ -59,7 +59,10 @@ func TestOVN(t *testing.T) {
 	requireSuccess(t, err)
 	for _, kernel := range kernels {
 		t.Run(kernel.String(), func(t *testing.T) {
-			t.Parallel()
+			// Emulated CPUs that share a core wait for each other's locks, and take many times as long.
+			if runtime.NumCPU() >= len(kernels)*qemu.MaxCPUCount {
+				t.Parallel()
+			}
 			modules := []string{"veth", "vport-geneve", "sch_ingress", "cls_bpf", "crc32c"}
 			requireSuccess(t, kernel.Run(t.Context(), t.TempDir(), modules, t.Output(), binary, "-test.run=^TestOVN$", "-test.v", "-in-machine",
 				fmt.Sprint("-reports-drops=", kernel.Major > 6 || kernel.Minor >= 6)))

@@ -23,6 +23,9 @@ import (
 // RootVariable names the directory whose boot and lib/modules hold the kernels. It defaults to the root directory.
 const RootVariable = "HOPTRACE_KERNEL_ROOT"
 
+// MaxCPUCount is the number of CPUs of a virtual machine, if the host has as many.
+const MaxCPUCount = 4
+
 const (
 	program = "qemu-system-x86_64"
 	// Emulation is slow for copies by byte, which the kernel chooses with erms or fsrm, and for five levels of page tables.
@@ -152,9 +155,8 @@ func (k Kernel) Run(ctx context.Context, directory string, modules []string, con
 
 // boot runs the machine with the initramfs in directory until it stops, and returns the console's output.
 func (k Kernel) boot(ctx context.Context, directory string, console io.Writer) (string, error) {
-	const maxCPUCount = 4
 	// A processor that waits for the host while it holds a lock stops the others. Without the privilege, nice only warns.
-	command := exec.CommandContext(ctx, "nice", "-n", "-10", program, "-accel", "tcg", "-cpu", processorModel, "-smp", strconv.Itoa(min(runtime.NumCPU(), maxCPUCount)), "-m", "3072",
+	command := exec.CommandContext(ctx, "nice", "-n", "-10", program, "-accel", "tcg", "-cpu", processorModel, "-smp", strconv.Itoa(min(runtime.NumCPU(), MaxCPUCount)), "-m", "3072",
 		"-nodefaults", "-display", "none", "-serial", "stdio", "-no-reboot",
 		"-kernel", filepath.Join(k.root, "boot", "vmlinuz-"+k.release), "-initrd", filepath.Join(directory, "initrd"),
 		"-append", "console=ttyS0 loglevel=3 rootfstype=tmpfs panic=-1 mitigations=off init_on_alloc=0 tsc=reliable",
