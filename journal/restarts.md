@@ -162,3 +162,17 @@ explained away the 10 to 20 packets that a sample of 80 missed. The receiver kno
 
 The first version of that rule verified every mark before the receiver's last discard, and 2 of 26,000 schedules then counted stripped marks as lost: the link stripped marks while the stalled queue was still filling, or after it had drained.
 The agent does not say when an overflow began, so the rule for the ends now covers only the last transit bound of it.
+
+## Where it ended
+
+| series, 10 seeds in both modes | `restarts`, % | `reboots`, % | wrong verdicts | `hot-gateway-overflow`, % |
+|---|---|---|---|---|
+| Provisional packets (seeds 200 to 209) | 97.9 to 99.6 | 97.7 to 99.6 | 3, each `unsampled_loss` at the wrong hop after two faults | |
+| Five more changes, and stricter rules for links (300 to 309) | 96.5 to 99.6 | 96.2 to 99.4 | 0 | 96.32 |
+| All changes (7100 to 7109) | 95.9 to 100 | 95.4 to 100 | 0 | 99.96, 99.94 |
+
+The seeds differ between the rows, and one fault at a busy router makes 10 to 20 misses, so the rows cannot rank the changes. The target of 99% in every seed is missed.
+Stalled and paused hops are still half of the misses. The rule for an overflow's ends was narrowed before this series, and I did not measure how much of its gain that gave back. An agent that reported when an overflow began would allow the wider rule.
+A third of the misses are real loss at a hop in the middle that stops forwarding before the reference begins to mark. `no_loss` would be wrong, and no hop can be named, so only a later start would avoid them.
+
+Open, from runs of the independent check: replies can take the forward direction's IDs while it searches for the path (1 forward mark beside 14 replies), and 40 connections behind a NAT still leave a third of a small cap unused.
