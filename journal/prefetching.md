@@ -33,7 +33,7 @@ scheduler 6% (on a busy machine). A third of today's cost is therefore less than
 
 ## The lab: each change by itself
 
-Each row adds to the one above, except the last two, which add to the row before them only as they say.
+Each row adds to the one above. The figure of 36 is computed from the CPU time, because the rest of its output was cut off.
 
 | µs a datagram | run 1 | run 2 | run 3 |
 |---|---|---|---|
@@ -42,14 +42,28 @@ Each row adds to the one above, except the last two, which add to the row before
 | the event log's entries of a flow at a switch in one cache line | 43.4 | 38.1 | 41.1 |
 | the prefetches of a burst issued together | 43.2 | 38.1 | 41.5 |
 | one copy of each switch ID, and fixed indexes for the prefetcher's stores ([all of these](experiments/burst-prefetcher.patch), against 7b7570a) | 43.3 | 38.7 | 39.5 |
-| the previous row with one worker for a process | 42.5 | 36 | 38.1 |
-| that with [one socket for a process](experiments/shared-socket.patch) and trains of datagrams | 29.5 | 26.4 | 27.4 |
+| one worker for a process | 42.5 | 36 | 38.1 |
+| [one socket for a process](experiments/shared-socket.patch) and trains of datagrams | 29.4 | 26.4 | 27.4 |
 
 The last row divides by the datagrams of the row above, because the kernel counts trains. A train held 3.2 to 3.4 datagrams, as it would among 20 processes.
 
 **The shared socket is the largest gain, a factor of 1.4, and was not kept.** The patch logs a `leave` before the send, so a killed or paused process
 would look like a lossy link. A stalled switch has no kernel queue of its own in it, and an overflow belongs to no switch. Mending those adds cost, and
 all changes together give a factor of 1.6, not 3. Segmentation offload does not apply to such trains: it needs segments of one size.
+
+### What was kept
+
+The bursts were then taken out again. A trace's state and a switch's own structures are prefetched, the event log has its cache, and IDs are shared.
+
+| µs a datagram | two clusters at `--scale 0.1`, side by side | full size, one run each |
+|---|---|---|
+| before | 42.7, 44.3 | 36.5 |
+| the event log's cache alone | 43.8, 41.9 | |
+| **kept** | 40.7, 41.9 | 35.1 |
+| with the bursts | 42.0, 42.0 | |
+
+That is a gain of 4 to 5%, from few runs and near their spread. On a busy machine, one profile before and one after had `appendRecord` at 10% and, with its prefetches, 5.3%;
+`Record` and `CountPacket` fell from 7.8% to 4.6%. Those profiles had the bursts. The shared IDs were not measured alone.
 
 ## Tenant traffic: each change by itself
 
@@ -62,6 +76,24 @@ all changes together give a factor of 1.6, not 3. Segmentation offload does not 
 | with fixed indexes for the prefetcher's stores | -2.1, -3.7, -2.6, -2.8 | -9.2, -10.6, -8.7, -9.0 |
 
 The burst needs a new public type, `agent.Prefetcher`, and splits the stand-in switch's input into two calls. It gains less than the noise, so it was not kept.
+
+Sixteen further runs side by side, at 95,000 to 100,000 packets a second without traces:
+
+| change of the rate, % | no trace matches | every flow traced |
+|---|---|---|
+| before | -2.3, -2.3, -2.4, -2.5 | -9.4, -9.3, -10.3, -8.6 |
+| **kept** | -1.9, -2.3, -2.8, -3.2 | -9.7, -9.6, -9.4, -9.7 |
+| also [levels that grow 32-fold](experiments/level-growth-32.patch), so three in place of four | -2.0, -2.4, -2.4, -2.7 | -9.1, -8.5, -9.4, -9.2 |
+| also [no search for a counter at the first hop or at an unmarked leave](experiments/one-line-bound.patch) | -1.6, -2.4, -2.5, -2.6 | -7.7, -7.4, -8.2, -7.1 |
+
+- **What was kept does nothing for tenant traffic.** The lower figures against the earlier 10.7 to 11.7% come from a faster VM.
+- Larger levels gain about 0.5 points, which is within the spread of the first row. A table of 352 entries would take 1.5 MiB in place of 0.4, so they were not kept.
+- The last row miscounts on purpose. It does less work than a design with a flow's sampler and both counters in one cache line, which the `Visit` carries to the leave,
+  and so bounds that design's gain: **1.5 points, to 7.6%.** It was not built, because it cannot reach 5%, and an unmarked packet's `Visit` would no longer be zero.
+- For untraced flows, 1.1 to 1.4 of the 2.5 points are outside the forwarding thread, in the rule changes. No change was tried there. Allocation is about a sixth of that work, and at most
+  one garbage collection fell into a mode's 20 s in the runs of the old code that were profiled.
+
+One run of the old code on a busy machine ended with the reset connection of [flow-counters](flow-counters.md). None of the 27 runs on the idle VM, in namespaces of their own, did, so the cause may lie outside the process.
 
 Wrong guesses:
 
