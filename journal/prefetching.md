@@ -90,8 +90,8 @@ Sixteen further runs side by side, at 95,000 to 100,000 packets a second without
 - Larger levels gain about 0.5 points, which is within the spread of the first row. A table of 352 entries would take 1.5 MiB in place of 0.4, so they were not kept.
 - The last row miscounts on purpose. It does less work than a design with a flow's sampler and both counters in one cache line, which the `Visit` carries to the leave,
   and so bounds that design's gain: **1.5 points, to 7.6%.** It was not built, because it cannot reach 5%, and an unmarked packet's `Visit` would no longer be zero.
-- For untraced flows, 1.1 to 1.4 of the 2.5 points are outside the forwarding thread, in the rule changes. No change was tried there. Allocation is about a sixth of that work, and at most
-  one garbage collection fell into a mode's 20 s in the runs of the old code that were profiled.
+- For untraced flows, 1.0 to 1.4 of the 2.5 points are outside the forwarding thread, in the rule changes. No change was tried there. Allocation is about a sixth of that work, and at most
+  one garbage collection fell into a mode's 20 s in the profiled run of the old code.
 
 One run of the old code on a busy machine ended with the reset connection of [flow-counters](flow-counters.md). None of the 27 runs on the idle VM, in namespaces of their own, did, so the cause may lie outside the process.
 
