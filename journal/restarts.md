@@ -172,7 +172,8 @@ The agent does not say when an overflow began, so the rule for the ends now cove
 | All changes (7100 to 7109) | 95.9 to 100 | 95.4 to 100 | 0 | 99.96, 99.94 |
 
 The seeds differ between the rows, and one fault at a busy router makes 10 to 20 misses, so the rows cannot rank the changes. The target of 99% in every seed is missed.
-Stalled and paused hops are still half of the misses. The rule for an overflow's ends was narrowed before this series, and I did not measure how much of its gain that gave back. An agent that reported when an overflow began would allow the wider rule.
+Stalled and paused hops are still half of the misses, but no longer as `mark_unverified`. In 117 the hop restarted after its queue had overflowed. Two seeds restart the busiest router 2 s after its stall, before the late-arrival margin has passed,
+and an ended epoch gets no watermark. The reference does not model that overflow, and calls those traces answerable.
 A third of the misses are real loss at a hop in the middle that stops forwarding before the reference begins to mark. `no_loss` would be wrong, and no hop can be named, so only a later start would avoid them.
 
 Open, from runs of the independent check: replies can take the forward direction's IDs while it searches for the path (1 forward mark beside 14 replies), and 40 connections behind a NAT still leave a third of a small cap unused.
