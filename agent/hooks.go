@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/flow"
-	"github.com/curiocloud/hoptrace/internal/prefetch"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -106,7 +105,6 @@ func (a *Agent) ArriveFromTunnel(peer string, link pb.Link, encodedMark []byte, 
 }
 
 func (a *Agent) logTunnelArrival(peer string, link pb.Link, encodedMark []byte, packet *Packet) Visit {
-	prefetch.Value(a)
 	parsed, err := mark.Parse(encodedMark)
 	if err != nil || parsed.Tag == 0 {
 		a.noteCorruptMark(&packet.Flow)
@@ -123,10 +121,7 @@ func (a *Agent) logTunnelArrival(peer string, link pb.Link, encodedMark []byte, 
 	if t == nil && a.standingRule.state == ruleLive {
 		t = a.createTrace(parsed.Tag, a.config.Retention)
 	}
-	if t == nil {
-		return newVisit(nil, parsed)
-	}
-	if t.prefetchForRecord(); !t.isArmed() || a.closed {
+	if t == nil || !t.isArmed() || a.closed {
 		return newVisit(nil, parsed)
 	}
 	visit := newVisit(t, parsed)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/prefetch"
 	"github.com/curiocloud/hoptrace/mark"
 )
 
@@ -33,7 +32,7 @@ func (a *Agent) matchGroups(matches *groupMatches, port PortID, packet *Packet) 
 		limit := bypassLimit(slot.bypass.Load())
 		if limit == 0 {
 			entry := slot.entry.Load()
-			if prefetch.Value(entry); !entry.matches(uint32(port), &packet.Flow) || !entry.qualifier.matches(packet) {
+			if !entry.matches(uint32(port), &packet.Flow) || !entry.qualifier.matches(packet) {
 				continue
 			}
 		}
@@ -63,7 +62,6 @@ func (a *Agent) offerToGroups(matches []groupMatch, now time.Duration, counted *
 	var samplerCount uint32
 	for index, match := range matches {
 		if entry := match.slot.entry.Load(); entry != nil {
-			prefetch.Value(entry)
 			groups[index] = &entry.value
 			samplerCount += entry.value.memberCount.Load()
 		}
@@ -100,7 +98,7 @@ func (a *Agent) offerToGroups(matches []groupMatch, now time.Duration, counted *
 	defer a.unlock()
 	// The slot of chosen may have been that of another flow when it counted the packet.
 	s := chosen.takeTurn()
-	if prefetch.Value(s); s != nil && s.entry.matches(uint32(counted.point.port), &packet.Flow) && s.filter.matches(packet) {
+	if s != nil && s.entry.matches(uint32(counted.point.port), &packet.Flow) && s.filter.matches(packet) {
 		return a.markPacket(s, *counted, packet)
 	}
 	return Visit{}
@@ -108,7 +106,6 @@ func (a *Agent) offerToGroups(matches []groupMatch, now time.Duration, counted *
 
 // markPacket gives packet the next ID of s and logs its arrival, if s and the switch may mark now.
 func (a *Agent) markPacket(s *sampler, counted flowCount, packet *Packet) Visit {
-	s.trace.prefetchForRecord()
 	now := a.now()
 	if a.closed || !s.canMark() || now < max(s.slotTime, time.Duration(a.nextMarkTime.Load())) {
 		return Visit{}

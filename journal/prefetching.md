@@ -101,3 +101,8 @@ Wrong guesses:
   instruction; there were no hardware counters. Issued together they had 0.9%.
 - **That the misses are nearly all of the hooks' cost.** With every slot prefetched, the four searches for flow counters still took 1.5% and the sampler's 1.2%,
   and the prefetcher itself 1.5%. A system call runs between any two packets, so code, branch history and the tables' levels probably start cold too.
+
+## Removed again
+
+The rows marked "kept" include prefetches of a marked packet's state, in assembly for two architectures. They gained nothing for tenant traffic, and with the other two changes 4% for the lab, which is about the spread
+between runs. That does not pay for assembly, so they were taken out ([patch](experiments/marked-prefetch.patch)). The cache of the event log and the shared switch IDs stay; the lab's cost was not measured again.

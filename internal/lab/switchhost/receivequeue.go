@@ -5,7 +5,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/curiocloud/hoptrace/internal/prefetch"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -105,9 +104,6 @@ func (q *receiveQueue) completeDrains() {
 // receiveDatagrams forwards datagrams until socket is empty, or until at least maxCount, and reports the latter.
 func (q *receiveQueue) receiveDatagrams(socket *tunnelSocket, maxCount int) (hasBacklog bool) {
 	w := q.worker
-	// The system call hides these cache misses.
-	prefetch.Value(q.owner)
-	prefetch.Value(q.owner.Switch)
 	for totalCount := 0; totalCount < maxCount; totalCount += receiveBatchSize {
 		count, err := w.batch.receive(socket.descriptor)
 		w.fail(err)

@@ -9,7 +9,6 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/eventlog"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/traffic"
-	"github.com/curiocloud/hoptrace/internal/prefetch"
 	"github.com/curiocloud/hoptrace/internal/timequeue"
 )
 
@@ -232,12 +231,9 @@ func (w *worker) scheduleFlow(running *runningFlow) {
 func (w *worker) emitPackets() (emissionCount int) {
 	for now := w.fleet.clock.Now(); w.schedule.PeekTime() <= now && emissionCount < maxEmissionCount; emissionCount++ {
 		running := w.schedule.Pop()
-		prefetch.Value(running)
 		if w.flows[running.ID] != running {
 			continue
 		}
-		prefetch.Value(running.source)
-		prefetch.Value(running.source.Switch)
 		emission, _ := running.schedule.Next()
 		w.scheduleFlow(running)
 		if running.source.isStalled() {
