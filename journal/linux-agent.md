@@ -200,3 +200,46 @@ A drain waits only for marked packets, so the agent at first withheld a counter'
 emulated 6.1, two healthy traces then ended as `records_incomplete` with every packet delivered, most likely because they waited for that reading. The verdict
 core already allows for the delay of marked packets, so readings are now always given. Later the drain began to wait up to 1 s for the unmarked packets in a qdisc, and the verdict
 stopped waiting for a counter that has no reading, so a reading is withheld only if it lacks a packet.
+
+## Healthy traces that ended as `sample_incomplete`
+
+3 of 20 runs on a loaded machine had such traces, and the reply selector got the blame. That was one of two causes. Both need a pause of marking, which a slow store
+gives: the grants are late. Six runs at a load of 60 had no miss, and two runs that shared two cores were so slow that the kill fell into every sample. Pausing the three
+controllers for 0.5 to 0.8 s, 12 times during the first samples, reproduced it at once.
+
+| build | runs with those pauses | runs on 3 or 4 shared cores |
+|---|---|---|
+| Before | 2 of 2 lost all four healthy pings, in the reply direction | |
+| With echo identifiers | | 2 of 6 lost one or two healthy traces, `curl` too, in the **forward** direction |
+| With both changes | 0 of 7 lost any | |
+
+**The replies of four pings.** The reply sampler matched all clients behind the NAT, while a trace has the counters of one identifier, so its counts were always partial. It
+could also have blamed a drop of another client's replies.
+
+| option | why not |
+|---|---|
+| The identifier as a port of the tuple | It changes `Tuple.Hash`, which is part of the protocol, and every stored flow. |
+| A field of `PacketFilter` | The filter also goes to the requested counters of each link. A NAT may rewrite the identifier, and a counter that sees nothing blames a link. |
+| **A field of the delivery, the origin and the sampler** | Chosen. An agent that reports none is asked for none. |
+
+It is used only behind a source NAT, like an exact port. Several identifiers make the flow a wildcard, or a repeated `ping -c 1` would get "no replies". Its replies
+are no longer sampled there; before, they were sampled together with other clients'. Package `agent` now counts by identifier, as the kernel's table did, so several pings of one VM
+have partial counts. The lab now checks the counts of pings behind a NAT against the captures.
+
+**The tail.** A forward sampler that has used its IDs stays open until it learns that no more will come, which took 1 s. The packets of that second lie outside the sample's period. They are compared
+by readings of different times, so 33 to 53 of about 130 packets were uncertain, and the bound on the loss in a pause of 16 to 18% charged all of them to the period. Between the marks the counts were exact.
+The simulator shows it with Poisson traffic and a store delay of 0.3 to 1.3 s: 15 of 120 traces before, and none after.
+
+The balance now has the counts between the marks apart. The first version used them for any sample, and the regression `idle-window-after-a-restart` gave a wrong `no_loss`: its period
+went on after the last mark. They now count only if the period ends at the last mark, one pair of counters covers it, and no end has restarted. On 6,000 random schedules
+neither build failed, and 3 more of 28,819 traces were `no_loss`. Dropping the tail from the evidence was rejected, because it shows a loss that begins after the last mark.
+
+Left alone: with a store delay of 1.2 s, a simulated reply sample of 40 packets took 25 s, because its grants stay small.
+
+## The OVN test without repetition
+
+Repeating an inconclusive trace could hide a fault. A thread with real-time priority on each emulated CPU now measures when the host did not run it. With the emulator
+stopped for 3 s of every 7, it measured 44 to 47% of each trace's time, and healthy traces ended as `hop_stalled` with periods that those stalls covered. Without that it measured at most 1.4 s in a trace.
+The measurement cannot tell the two hosts apart, because they share the machine.
+
+Two kernels at once on two cores took 9 minutes to reach the first trace, where one alone passed in 95 s and, in a busier period, in 500 s, so a small machine now boots them in turn.
