@@ -234,6 +234,10 @@ The balance now has the counts between the marks apart. The first version used t
 went on after the last mark. They now count only if the period ends at the last mark, one pair of counters covers it, and no end has restarted. On 6,000 random schedules
 neither build failed, and 3 more of 28,819 traces were `no_loss`. Dropping the tail from the evidence was rejected, because it shows a loss that begins after the last mark.
 
+`TestLinuxScenario` then passed 10 consecutive runs at a load of 45 to 100, and 9 of 10 on the merged code. No healthy trace was inconclusive in either set. In the failure (seed 362081740),
+a TCP flow on a link with 25% loss ended as `mark_unverified`, with 19 packets unproven and 60 delivered. The test keeps no history, so the cause is unknown. A guess is that the sender
+withheld its leave counter early, after a skipped tracepoint, and the few remaining counts showed no loss.
+
 Left alone: with a store delay of 1.2 s, a simulated reply sample of 40 packets took 25 s, because its grants stay small.
 
 ## The OVN test without repetition
