@@ -74,7 +74,7 @@ Each run had a VM of its own, and none starved its switches. The five failed see
 | A link that strips some marks and delays some packets is named | 5 of 5,590 `traffic` traces | One straggler made the counts show loss, which then verified up to 6 vanished marks | 0 of 8,444 |
 | `no_loss` with complete counts, and the guests lost 17 of 432 | 1 | Duplicates on one link balanced a later hop's loss; the inner balances were partial, and the path's was not | 0 |
 | `unsampled_loss` for a flow that only reorders | 2 | Overtaken packets counted as lost before they could be late | 0 |
-| "No replies were seen" under a wildcard | 7 | Only the marked connections were watched | 0 |
+| "No replies were seen" under a wildcard | At least 6 | Only the marked connections were watched | 0 |
 | `no_loss` on a small part of the cap | 24 of 723 in the worst run | Behind a source NAT each connection's reply origin got a full share of IDs and left it unused. After a restart, the new epoch got the high IDs before the low ones returned | 19 in all. Replies also take the forward direction's IDs |
 | Complete counts with 205 of 320 packets | 0 | The first hop restarted after its last mark, and the final watermark of its next epoch stood for the missing last reading | 2. Fixed, with a test |
 | A trace rule is left 20 s after the last trace | 2 rules in `tickets` | Not traced. Probably a hop that a killed collector armed; the lease ends it | 1 |
