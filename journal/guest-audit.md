@@ -67,7 +67,7 @@ Such an origin is now refused. The case was not reproduced, so that guard has no
 
 ## The second pass, on idle machines
 
-Each run had a VM of its own, and none starved its switches. The five failed seeds ran again beside new ones, after the checks were [made strict again](checker-review.md).
+Each run had a VM of its own, and of those examined only one starved its switches, for 1 s. The five failed seeds ran again beside new ones, after the checks were [made strict again](checker-review.md).
 
 | finding | first 14 runs | cause | next 21 runs |
 |---|---|---|---|
