@@ -82,3 +82,9 @@ Each run had a VM of its own, and of those examined only one starved its switche
 | One packet is missing on the link after a hop that delays packets | 1 | Inferred: the lab forwards a delayed packet from a timer, and so swaps it with a marked one between the hook and the socket. The check was left as it is | 2 |
 
 Wrong guess: the small samples of the `restarts` runs were taken for an effect of restarts. Most had none.
+
+The last 24 runs, on 80a2679, are in docs/promises.md. They had no wrong site and no false `no_loss`, and two new findings that were not traced:
+
+- `late-records`, seed 93016: one hop's first 40 records were attached and its other 38 were not. Records were held until 12.5 s, a collector was killed at 10.5 s, 12 random switches
+  were held again from 19.6 s, and the period ended at 21.5 s. The other six hops are complete. A draw from the tail of the baseline record delay would explain it, and so would a missed poll.
+- `ahead`, seed 93005: a period ends at 10.2 s, and marks went on until 11.2 s. The first hop was cut off from a collector, and a collector's wall clock had stepped.
