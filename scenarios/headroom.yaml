@@ -42,8 +42,8 @@ faults:
 flows:
   - name: reference
     arrivals:
-      - {duration: 640s, per_second: 3100}
-      - {duration: 10s, per_second: 8000} # Overload.
+      - {duration: 630s, per_second: 3100}
+      - {duration: 5s, per_second: 8000} # Overload.
     path_mix:
       - {weight: 25, path: [hypervisor, router, router, hypervisor]}
       - {weight: 10, path: [hypervisor, router, {role: router, branch_count: 2, link: vxlan_gpe}, router, hypervisor]}
