@@ -48,6 +48,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [takeover-age](takeover-age.md) | The median of the controllers' clocks stamps a trace, and a monotonic clock ages it | Replaced the collectors' estimate, which ended traces 38 s early under a wrong clock |
 | [switch-health](switch-health.md) | Controllers merge the collectors' reports of unreachable switches in memory | A trace no longer waits out its deadline behind a dead router |
 | [collector-cost](collector-cost.md) | Fewer messages, one event loop, and admission of whole traces | Cost follows the number of messages, not their size |
+| [collector-variants](collector-variants.md) | Reused memory, resumed TLS sessions and a smaller heap goal | 7 to 10% less CPU time, part of it spent on a quarter less memory. About 7 ms a trace remain, against a goal of 2.5 |
 | [backlog-drain](backlog-drain.md) | Fetch and judge a backlog once, behind new traces | Affected excess p99 from about 7 to 2 s at a third of the size; `late-records` became slower |
 
 ## Store and archive

@@ -22,7 +22,7 @@ Issuing one P-256 identity takes 0.21-0.22 ms, so 40,600 take 9 CPU seconds, in 
   handshakes a second. Browsers do not accept it, so it would mean a second key type.
 - **X25519 between collectors and agents.** The hybrid exchange costs about 25% more and sends 1.2 KB more from the client. What it
   would protect, packet headers without payload, loses its value quickly. The API, store and peer connections are few and keep Go's default.
-- **No session tickets between nodes.** They would have to be cached for 40,600 switches. Not measured.
+- **No session tickets between nodes.** They would have to be cached for 40,600 switches. Collectors now [resume](collector-variants.md#resumed-sessions) their sessions with agents.
 
 ## Where the role goes
 
