@@ -293,3 +293,35 @@ The 900 traces of `failover` ran four times under real faults (0b8e6c9, 82b11ec,
 clock steps of 10 minutes, a slow disk, a full disk, an emptied disk and a replaced machine. Every gate was zero and every trace
 conclusive; the largest excess was 8.4 s. Two of the clusters were installed from the Debian package as in
 [operations.md](../docs/operations.md), but started without systemd.
+
+## An earlier comparison with the rewrite
+
+This section is not from ae698d2. It was in docs/performance.md until [the comparison at b836baf](../docs/performance.md#against-the-previous-release) replaced it, and "today" in it is an earlier commit of the rewrite.
+The later comparison has 45 s of arrivals instead of 65 s, so a difference between the two tables may come from the length of the run as well as from the code.
+That includes the loss wait p99, which is worse in the later undisturbed runs: 17.5 and 18.1 s, against 15.7 to 15.8 s here. Its cause was not isolated.
+
+`peak` with its arrivals shortened from 220 s to 65 s (20,150 traces), on the full fleet. All nodes and switches share one otherwise idle 32-core AMD EPYC VM. Both versions run under today's lab, agents and checker, in alternation.
+
+```sh
+sed 's/duration: 220s/duration: 65s/' scenarios/peak.yaml > short.yaml
+hoptrace-lab run short.yaml --seed 9101 --hoptrace-binary PATH/hoptrace
+```
+
+| seeds 9101, 9102, 9103 | today | previous release |
+|---|---|---|
+| wrong verdicts | 0, 0, 0 | 2, 0, 0 |
+| misses | 1, 0, 0 | 0, 0, 0 |
+| wait p50, s | 12.3, 12.1, 12.2 | 33.2, 32.2, 32.2 |
+| wait p99, s | 35.3, 35.2, 35.3 | 41.6, 36.3, 36.2 |
+| loss wait p50, s | 10.1, 10.0, 10.0 | 32.4, 31.6, 31.6 |
+| loss wait p99, s | 15.8, 15.7, 15.8 | 41.8, 36.2, 36.1 |
+| excess p99, s | 0.24, 0.15, 0.15 | 7.48, 0.32, 0.32 |
+| acknowledgement p99, ms | 103, 48, 50 | 1,652, 66, 67 |
+| CPU time a trace, ms | 14.4, 12.2, 13.9 | 14.6, 11.1, 11.1 |
+| collectors, cores | 2.06, 1.66, 1.91 | 2.66, 1.95, 1.97 |
+| controllers, cores | 2.23, 1.96, 2.20 | 1.50, 1.27, 1.24 |
+| collectors, MiB | 1,389, 1,375, 1,366 | 1,410, 1,376, 1,357 |
+| controllers, MiB | 1,834, 1,907, 1,781 | 2,924, 2,669, 2,869 |
+
+The host withheld CPU time during both runs of the first seed, and the stand-in switches lagged by 4.5 s in the previous release's. In the other runs they lagged by under 0.2 s.
+A lossy flow has its verdict three times as soon, and the controllers need a third less memory. **A trace costs more CPU time:** 9% and 25% more in the two undisturbed pairs, all of it in the controllers.
