@@ -77,3 +77,25 @@ The controllers cost 1.5 to 1.8 times as much. They now check every proposal, ar
 
 After the last verdict of a 220 s scenario, the final reads and the judging take 2 to 4 minutes on 8 cores. With `--history`, `incident` needed 23 GB of memory, and the file of `peak-failover` had 5.5 GB.
 The stand-in network spent 58 to 73 µs of CPU time on a datagram in the long runs.
+
+## After the log of batches and the new rules for links
+
+Build c0e18f4, seven clusters side by side on 1,184 cores at MTU 1500, with fewer machines for the switches than above. docs/performance.md has the figures.
+
+| scenario | seed | gates | misses |
+|---|---|---|---|
+| `peak` | 625886895 | 0 | 0 |
+| `peak`, per-trace arming | 1404555527 | 0 | 0 |
+| `peak-failover` | 3792755141 | 0 | 2 |
+| `incident` | 1760623117 | 0 | 18: 8 `mark_lost`, 5 `hop_restarted`, 2 `mark_unverified`, 2 omitted sites, 1 `sample_incomplete` |
+| `hot-gateway`; `hot-gateway-overflow` | 3145277976; 1591970570 | 0 | 0 |
+| `backlog` | 56946772 | 0 | 225 |
+| `peak-outage` | 2326909947 | **4 wrong, 106 records not attached** | 7,557 |
+| `headroom`, 150 s of arrivals | | stopped | |
+
+- **Too few machines was a mistake.** The lab's CPU time fitted easily, but the machines' tunnels probably did not. `backlog` and `peak-outage` had packets later than the transit bound, so they do not separate the product from the network.
+- **`peak-outage` reproduces the failed attachment gate.** One trace, marked at about the start of the outage, stored none of its 106 records at router-1. Its attachment period of 30 s is shorter than the outage. That is a guess at the cause.
+- Its three named links each missed about 180 packets, 15 s of the flow. The ledger shows their packets 241 or 242 arriving 11 s after they left.
+- **`headroom`** acknowledged 66,897 traces in its first 22 s, 248,049 by 97 s and 365,165 by 232 s. It should have had the larger MTU. The scenario's overload was cut from 10 s to 5 s, and its main period from 640 s to 630 s, to stay within the
+  lab's limit of 2 million flows. It judges 5% of its traces against the ledger.
+- On 10 machines at MTU 60,000 and slightly earlier builds, `hot-gateway` had been 100% conclusive twice, and `hot-gateway-overflow` 99.96% and 99.94%.

@@ -256,3 +256,6 @@ after the fixes in counts-in-verdicts.md, one commit before 649e3cb. Wrong sites
 - A rule stays installed after all switches restart while a collector is isolated. The cause was not examined.
 
 Also, the overall outcome is `no_loss` when the forward sample ended before any reply was marked. The reply direction then says `sample_incomplete`.
+
+Those kinds were then fixed; see [surplus](surplus.md) and [untrue-reasons](untrue-reasons.md). On c0e18f4, with a harder generator and a stricter check of counts, 62 of 2,586,100 schedules failed (12.4 million traces).
+`experiments/open-schedules` now has shrunk scripts of those. Two of the false `no_loss` are at the default cap: a flow ends while its switches or their agents are stopped, so that no later mark or count shows the loss.
