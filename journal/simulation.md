@@ -259,3 +259,12 @@ Also, the overall outcome is `no_loss` when the forward sample ended before any 
 
 Those kinds were then fixed; see [surplus](surplus.md) and [untrue-reasons](untrue-reasons.md). On c0e18f4, with a harder generator and a stricter check of counts, 62 of 2,586,100 schedules failed (12.4 million traces).
 `experiments/open-schedules` now has shrunk scripts of those. Two of the false `no_loss` are at the default cap: a flow ends while its switches or their agents are stopped, so that no later mark or count shows the loss.
+
+### A sample whose end has no date
+
+If the first hop's epoch ended before the collector had a clock for it, and no later hop dated the last mark, the sample's period had no end. `EstimateDuration` returns 0 for such an interval, so the paused
+share was 0 and `SampleDated` held. It now assumes that marking paused throughout, so that only the counts can support `no_loss`.
+
+- The first attempt bounded the loss over the sample's own period instead of its longest one. `undated-marks-on-a-slow-link` failed at once.
+- Six of the eight saved scripts of a false or incomplete `no_loss` pass, and are now the regressions `undated-end-*`. `no-loss-3` and `no-loss-6` have dated periods and still fail.
+- On the same 40,000 schedules (`--situation any`, from seed 411000000), failures went from 2 to 1, and the conclusive share from 82.396% to 82.394%. The large campaign was not repeated.

@@ -48,8 +48,13 @@ var sampleRepresentative = premise[directionQuestion]{"SampleRepresentative", pb
 }}
 
 func (a *Analysis) isRepresentative(sample *Sample) bool {
+	return a.isRepresentativeWithPause(sample, a.estimatePausedShare(sample))
+}
+
+// isRepresentativeWithPause reports whether sample stands for the flow if pausedShare of the flow could not be marked.
+func (a *Analysis) isRepresentativeWithPause(sample *Sample, pausedShare float64) bool {
 	return a.Evidence.GetProbe() || a.SumCounts(sample).GetCoverage() == pb.CountCoverage_counts_complete ||
-		mayBeMissed(min(a.estimatePausedShare(sample), a.boundLossShare(sample)), sample.CountPackets(pb.Fate_delivered))
+		mayBeMissed(min(pausedShare, a.boundLossShare(sample)), sample.CountPackets(pb.Fate_delivered))
 }
 
 // Without the first hop's times, a stall further on can hide a pause: the sample seems to begin when the stall ends.
@@ -59,7 +64,10 @@ var sampleDated = premise[directionQuestion]{"SampleDated", pb.InconclusiveReaso
 		return fact.Result{}
 	}
 	longest := *q.sample
-	if longest.earlierStart = &start; q.isRepresentative(&longest) {
+	longest.earlierStart = &start
+	// If no hop dates the last mark, the period has no known length, and marking may have paused for most of it.
+	_, hasEnd := q.FindSampleInterval(q.sample).End.Estimate()
+	if hasEnd && q.isRepresentative(&longest) || q.isRepresentativeWithPause(&longest, 1) {
 		return fact.Result{}
 	}
 	hop := q.GetHop(q.Evidence.Origins[group.OriginIndex].GetSwitchId())
