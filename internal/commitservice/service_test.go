@@ -246,15 +246,21 @@ func TestCollectorsGetOnlyTheirOwnTracesAndThoseOfASilentOne(t *testing.T) {
 	controllers[0].waitForCollectors("a")
 }
 
-func TestOutageOfTheStoreMovesNoTrace(t *testing.T) {
-	t.Parallel()
+// openBlockableStore starts a store whose requests wait while outage is locked.
+func openBlockableStore(t *testing.T, outage *sync.RWMutex) *store.Store {
+	t.Helper()
 	_, client := storetest.StartServer(t, storetest.NewConfig(t))
-	var outage sync.RWMutex
 	storetest.InterceptRequests(client, func(context.Context, bool) {
 		outage.RLock()
 		defer outage.RUnlock()
 	})
-	controller := startController(t, storetest.Open(t, client), "c0", 0)
+	return storetest.Open(t, client)
+}
+
+func TestOutageOfTheStoreMovesNoTrace(t *testing.T) {
+	t.Parallel()
+	var outage sync.RWMutex
+	controller := startController(t, openBlockableStore(t, &outage), "c0", 0)
 	controller.connectCollector("a", nil)
 	controller.connectCollector("b", nil)
 	controller.waitForCollectors("a", "b")
@@ -342,13 +348,8 @@ func TestEveryCommitOfALargeReportIsApplied(t *testing.T) {
 
 func TestCollectorCannotQueueMoreThanItsBudget(t *testing.T) {
 	t.Parallel()
-	_, client := storetest.StartServer(t, storetest.NewConfig(t))
 	var outage sync.RWMutex
-	storetest.InterceptRequests(client, func(context.Context, bool) {
-		outage.RLock()
-		defer outage.RUnlock()
-	})
-	controller := startController(t, storetest.Open(t, client), "c0", 0)
+	controller := startController(t, openBlockableStore(t, &outage), "c0", 0)
 	controller.createTrace(0)
 	outage.Lock() // A subscription waits for the store, so the reports after it queue.
 	const sessionCount, reportCount, reportBytes, budgetBytes = 3, 20, 8 << 20, 128 << 20
