@@ -1,0 +1,1 @@
+../../storage/lib/storage_cluster.py

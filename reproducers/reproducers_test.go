@@ -1,0 +1,138 @@
+//go:build reproducers
+
+// Package reproducers_test runs each GROUP/NAME/reproduce script on the programs of this checkout. See README.md.
+package reproducers_test
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"flag"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/curiocloud/hoptrace/internal/expectedfailure"
+	"github.com/curiocloud/hoptrace/internal/testrequire"
+)
+
+const (
+	scriptTimeout = 15 * time.Minute
+	// bugExitCode is the exit code of a script that shows its bug. Any other but 0 is an error of the harness.
+	bugExitCode = 1
+	// Some bugs show by chance, so an open one counts as gone only if maxAttemptCount runs miss it. A fixed one runs once.
+	maxAttemptCount = 5
+)
+
+var cpusPerScript = flag.Int("cpus-per-script", 3, "CPUs that each script has to itself; a starved stand-in switch loses packets")
+
+// readLines returns the lines of an optional file.
+func readLines(t *testing.T, directory, name string) []string {
+	content, err := os.ReadFile(filepath.Join(directory, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	testrequire.NoError(t, err)
+	return strings.Split(strings.TrimSpace(string(content)), "\n")
+}
+
+// partitionCPUs returns disjoint CPU lists in the syntax of taskset.
+func partitionCPUs(t *testing.T) chan string {
+	var allowed unix.CPUSet
+	testrequire.NoError(t, unix.SchedGetaffinity(0, &allowed))
+	partitions := make([][]string, max(1, runtime.NumCPU() / *cpusPerScript))
+	for cpu, count := 0, 0; count < allowed.Count(); cpu++ {
+		if allowed.IsSet(cpu) {
+			partitions[count%len(partitions)] = append(partitions[count%len(partitions)], strconv.Itoa(cpu))
+			count++
+		}
+	}
+	cpuLists := make(chan string, len(partitions))
+	for _, cpus := range partitions {
+		cpuLists <- strings.Join(cpus, ",")
+	}
+	return cpuLists
+}
+
+// script is one command line of a reproducer.
+type script struct {
+	directory, arguments, programDirectory, cpuList string
+}
+
+// run returns the exit code and the output. The namespaces keep the script's ports apart, and end all its processes.
+func (s script) run(t *testing.T) (int, []byte) {
+	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
+	defer cancel()
+	path, err := filepath.Abs(filepath.Join(s.directory, "reproduce"))
+	testrequire.NoError(t, err)
+	command := exec.CommandContext(ctx, "taskset", slices.Concat([]string{
+		"--cpu-list", s.cpuList, "unshare", "--net", "--pid", "--fork", "--mount-proc", "--kill-child",
+		"sh", "-c", `ip link set lo up || exit 2; "$@"; exit`, "sh", path,
+	}, strings.Fields(s.arguments))...)
+	command.Env = append(os.Environ(), "HOPTRACE_BIN="+s.programDirectory, "PYTHONDONTWRITEBYTECODE=1")
+	for _, version := range readLines(t, s.directory, "etcd-version") {
+		command.Env = append(command.Env, "PATH="+filepath.Join(os.Getenv("HOPTRACE_ETCD_ROOT"), "etcd-"+version, "bin")+":"+os.Getenv("PATH"))
+	}
+	output, err := command.CombinedOutput()
+	if exitError := new(exec.ExitError); err != nil && !errors.As(err, &exitError) {
+		t.Fatal(err)
+	}
+	return command.ProcessState.ExitCode(), bytes.TrimSpace(output)
+}
+
+func (s script) check(t *testing.T) {
+	description := readLines(t, s.directory, "expected-failure")
+	if description == nil {
+		if exitCode, output := s.run(t); exitCode != 0 {
+			t.Errorf("exit code is %d, expected 0:\n%s", exitCode, output)
+		}
+		return
+	}
+	expectedfailure.Run(t, description[0], func(recorder testing.TB) {
+		for attempt := 1; attempt <= maxAttemptCount && !recorder.Failed(); attempt++ {
+			if exitCode, output := s.run(t); exitCode == bugExitCode {
+				recorder.Errorf("%s", output[bytes.LastIndexByte(output, '\n')+1:])
+			} else {
+				t.Logf("attempt %d has exit code %d, expected %d:\n%s", attempt, exitCode, bugExitCode, output)
+			}
+		}
+	})
+}
+
+func TestReproducers(t *testing.T) {
+	programDirectory := os.Getenv("HOPTRACE_BIN")
+	if programDirectory == "" {
+		programDirectory = t.TempDir()
+		if output, err := exec.Command("go", "build", "-o", programDirectory+"/", "../cmd/...").CombinedOutput(); err != nil {
+			t.Fatalf("go build: %v\n%s", err, output)
+		}
+	}
+	paths, err := filepath.Glob("*/*/reproduce")
+	if len(paths) == 0 {
+		t.Fatalf("found no reproducer: %v", err)
+	}
+	cpuLists := partitionCPUs(t)
+	var group sync.WaitGroup
+	for _, path := range paths {
+		directory := filepath.Dir(path)
+		for _, arguments := range append([]string{""}, readLines(t, directory, "variants")...) {
+			cpuList := <-cpuLists
+			group.Go(func() {
+				defer func() { cpuLists <- cpuList }()
+				t.Run(directory+"/"+cmp.Or(arguments, "default"), script{directory, arguments, programDirectory, cpuList}.check)
+			})
+		}
+	}
+	group.Wait()
+}
