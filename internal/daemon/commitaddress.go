@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/commit"
@@ -28,7 +29,7 @@ func (p *controllerProcess) serveCollector(connection *tls.Conn) {
 	}
 	state := connection.ConnectionState()
 	identity, _ := pki.ParseIdentity(state.PeerCertificates[0]) // The handshake has parsed it.
-	if state.NegotiatedProtocol != commit.ProtocolName {
+	if !slices.Contains(commit.ListAcceptedProtocols(), state.NegotiatedProtocol) {
 		p.logger.Warn("refused a collector that asks for direct access to the store; upgrade it",
 			"collector", identity.Name, "protocol", state.NegotiatedProtocol, "expected_protocol", commit.ProtocolName)
 	} else if service := p.controller.Load(); service != nil {
@@ -43,7 +44,7 @@ func (p *controllerProcess) serveStoreAddress(ctx context.Context) error {
 		return fmt.Errorf("--store-address is %q: %w", p.options.storeAddress, err)
 	}
 	config := p.credentials.ServerConfig(pki.RoleCollector)
-	config.NextProtos = []string{commit.ProtocolName}
+	config.NextProtos = commit.ListAcceptedProtocols()
 	context.AfterFunc(ctx, func() { _ = listener.Close() }) // It interrupts Accept.
 	for {
 		connection, err := listener.Accept()

@@ -24,7 +24,7 @@ type clientDispatcher struct {
 
 func (d clientDispatcher) ServerHandshake(rawConnection net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	config := d.config.Credentials.ServerConfig(pki.RoleController, pki.RoleCollector)
-	config.NextProtos = []string{"h2", commit.ProtocolName}
+	config.NextProtos = append([]string{"h2"}, commit.ListAcceptedProtocols()...)
 	connection := d.config.Credentials.NewServerConnection(rawConnection, config)
 	if err := connection.HandshakeContext(d.ctx); err != nil { // gRPC sets a deadline.
 		_ = connection.Close()                             // The connection is being discarded.

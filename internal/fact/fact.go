@@ -9,9 +9,13 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// FormatVersion identifies the premises that evidence records. ReleasedFormatVersion lacks some; see NotRecorded.
+// The format of evidence selects the rules that give its verdict.
 const (
-	FormatVersion         = 3
+	// FormatVersion is that of new evidence.
+	FormatVersion = 4
+	// MinExactFormatVersion is the first whose verdicts are recomputed exactly.
+	MinExactFormatVersion = 3
+	// ReleasedFormatVersion lacks some premises; see NotRecorded.
 	ReleasedFormatVersion = 2
 )
 

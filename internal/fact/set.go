@@ -86,8 +86,12 @@ func (s *Set) addGrantedEpoch(grant *pb.Grant) {
 	}
 }
 
-// IsReleasedFormat reports whether the evidence lacks the premises that FormatVersion added.
+// IsReleasedFormat reports whether the evidence lacks the premises that MinExactFormatVersion added.
 func (s *Set) IsReleasedFormat() bool { return s.Evidence.GetFormatVersion() == ReleasedFormatVersion }
+
+// UsesFormat4Rules guards each rule that evidence of format 3 was decided without, because a stored verdict must stay
+// equal to the recomputed one.
+func (s *Set) UsesFormat4Rules() bool { return s.Evidence.GetFormatVersion() >= 4 }
 
 // IsRestored reports whether the grants are those of a backup. Their IDs may have gone to other samplers since.
 func (s *Set) IsRestored() bool { return s.Evidence.GetEndCause() == pb.EndCause_restored_from_backup }

@@ -23,7 +23,11 @@ func readReleasedTraces(t *testing.T) (traces []*pb.Trace) {
 		t.Fatal(err)
 	}
 	defer file.Close()
-	for reader := bufio.NewReader(file); ; {
+	return readTraces(t, file)
+}
+
+func readTraces(t *testing.T, input io.Reader) (traces []*pb.Trace) {
+	for reader := bufio.NewReader(input); ; {
 		trace := &pb.Trace{}
 		if err := protodelim.UnmarshalFrom(reader, trace); errors.Is(err, io.EOF) && len(traces) > 0 {
 			return traces

@@ -21,10 +21,10 @@ var (
 	ErrUnsupported       = errors.New("the evidence does not support the verdict")
 )
 
-// Verify returns nil if evidence has the current format and gives exactly claimed.
+// Verify returns nil if evidence gives exactly claimed, by the rules of its format.
 func Verify(claimed *pb.Verdict, evidence *pb.Evidence) error {
-	if version := evidence.GetFormatVersion(); version != fact.FormatVersion {
-		return fmt.Errorf("%w: format_version is %d, expected %d", ErrMalformedEvidence, version, fact.FormatVersion)
+	if version := evidence.GetFormatVersion(); version < fact.MinExactFormatVersion {
+		return fmt.Errorf("%w: format_version is %d, expected %d to %d", ErrMalformedEvidence, version, fact.MinExactFormatVersion, fact.FormatVersion)
 	}
 	_, err := VerifyPremises(claimed, evidence)
 	return err
