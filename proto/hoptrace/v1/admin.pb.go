@@ -406,8 +406,10 @@ type RestoreResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Traces that finished after the backup, and were taken from surviving segments of the archive.
 	RecoveredTraceCount uint64 `protobuf:"varint,1,opt,name=recovered_trace_count,json=recoveredTraceCount,proto3" json:"recovered_trace_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Each names surviving segments that could not be read, and whose traces may be missing.
+	Warnings      []string `protobuf:"bytes,2,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreResponse) Reset() {
@@ -447,6 +449,13 @@ func (x *RestoreResponse) GetRecoveredTraceCount() uint64 {
 	return 0
 }
 
+func (x *RestoreResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 var File_hoptrace_v1_admin_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_admin_proto_rawDesc = "" +
@@ -467,9 +476,10 @@ const file_hoptrace_v1_admin_proto_rawDesc = "" +
 	"\x0eBackupResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"&\n" +
 	"\x0eRestoreRequest\x12\x14\n" +
-	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"E\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"a\n" +
 	"\x0fRestoreResponse\x122\n" +
-	"\x15recovered_trace_count\x18\x01 \x01(\x04R\x13recoveredTraceCount2\x8e\x03\n" +
+	"\x15recovered_trace_count\x18\x01 \x01(\x04R\x13recoveredTraceCount\x12\x1a\n" +
+	"\bwarnings\x18\x02 \x03(\tR\bwarnings2\x8e\x03\n" +
 	"\fAdminService\x12P\n" +
 	"\vListMembers\x12\x1f.hoptrace.v1.ListMembersRequest\x1a .hoptrace.v1.ListMembersResponse\x12J\n" +
 	"\tAddMember\x12\x1d.hoptrace.v1.AddMemberRequest\x1a\x1e.hoptrace.v1.AddMemberResponse\x12S\n" +

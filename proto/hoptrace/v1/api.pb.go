@@ -852,8 +852,10 @@ type ListTracesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Traces        []*Trace               `protobuf:"bytes,1,rep,name=traces,proto3" json:"traces,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If it is not 0, the page is incomplete: up to this many traces that may match have no intact copy.
+	OmittedTraceCount uint64 `protobuf:"varint,3,opt,name=omitted_trace_count,json=omittedTraceCount,proto3" json:"omitted_trace_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListTracesResponse) Reset() {
@@ -898,6 +900,13 @@ func (x *ListTracesResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *ListTracesResponse) GetOmittedTraceCount() uint64 {
+	if x != nil {
+		return x.OmittedTraceCount
+	}
+	return 0
 }
 
 type WatchTraceRequest struct {
@@ -1143,8 +1152,10 @@ type ListIncidentsResponse struct {
 	Incidents []*Incident `protobuf:"bytes,1,rep,name=incidents,proto3" json:"incidents,omitempty"`
 	// Provisional: the switches that running traces wait for now, most traces first. A hint off the path is not listed.
 	UnreachableSwitches []*UnreachableSwitch `protobuf:"bytes,2,rep,name=unreachable_switches,json=unreachableSwitches,proto3" json:"unreachable_switches,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// If it is not 0, the incidents are incomplete: up to this many traces have no intact copy, and are not counted.
+	OmittedTraceCount uint64 `protobuf:"varint,3,opt,name=omitted_trace_count,json=omittedTraceCount,proto3" json:"omitted_trace_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListIncidentsResponse) Reset() {
@@ -1189,6 +1200,13 @@ func (x *ListIncidentsResponse) GetUnreachableSwitches() []*UnreachableSwitch {
 		return x.UnreachableSwitches
 	}
 	return nil
+}
+
+func (x *ListIncidentsResponse) GetOmittedTraceCount() uint64 {
+	if x != nil {
+		return x.OmittedTraceCount
+	}
+	return 0
 }
 
 type Incident struct {
@@ -1486,8 +1504,10 @@ type ArchiveStatus struct {
 	Retention         *durationpb.Duration `protobuf:"bytes,7,opt,name=retention,proto3" json:"retention,omitempty"`
 	EvidenceRetention *durationpb.Duration `protobuf:"bytes,8,opt,name=evidence_retention,json=evidenceRetention,proto3" json:"evidence_retention,omitempty"`
 	Nodes             []*ArchiveNodeStatus `protobuf:"bytes,9,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The size of the segments that size_bytes leaves out, such as those from before a restore, where there are most.
+	UnlistedBytes uint64 `protobuf:"varint,10,opt,name=unlisted_bytes,json=unlistedBytes,proto3" json:"unlisted_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveStatus) Reset() {
@@ -1581,6 +1601,13 @@ func (x *ArchiveStatus) GetNodes() []*ArchiveNodeStatus {
 		return x.Nodes
 	}
 	return nil
+}
+
+func (x *ArchiveStatus) GetUnlistedBytes() uint64 {
+	if x != nil {
+		return x.UnlistedBytes
+	}
+	return 0
 }
 
 // ArchiveNodeStatus describes one controller's copy and index of the archive.
@@ -1879,10 +1906,11 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\x04note\x18\v \x01(\tR\x04note\x12\x10\n" +
 	"\x03nic\x18\f \x01(\tR\x03nic\x12!\n" +
 	"\fincident_key\x18\r \x01(\tR\vincidentKey\x12?\n" +
-	"\rverdict_since\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\fverdictSince\"h\n" +
+	"\rverdict_since\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\fverdictSince\"\x98\x01\n" +
 	"\x12ListTracesResponse\x12*\n" +
 	"\x06traces\x18\x01 \x03(\v2\x12.hoptrace.v1.TraceR\x06traces\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"#\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12.\n" +
+	"\x13omitted_trace_count\x18\x03 \x01(\x04R\x11omittedTraceCount\"#\n" +
 	"\x11WatchTraceRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"q\n" +
 	"\x12WatchTraceResponse\x12(\n" +
@@ -1894,10 +1922,11 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\x05trace\x18\x01 \x01(\v2\x12.hoptrace.v1.TraceR\x05trace\"_\n" +
 	"\x14ListIncidentsRequest\x121\n" +
 	"\x06period\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06period\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x9f\x01\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xcf\x01\n" +
 	"\x15ListIncidentsResponse\x123\n" +
 	"\tincidents\x18\x01 \x03(\v2\x15.hoptrace.v1.IncidentR\tincidents\x12Q\n" +
-	"\x14unreachable_switches\x18\x02 \x03(\v2\x1e.hoptrace.v1.UnreachableSwitchR\x13unreachableSwitches\"\xe1\x02\n" +
+	"\x14unreachable_switches\x18\x02 \x03(\v2\x1e.hoptrace.v1.UnreachableSwitchR\x13unreachableSwitches\x12.\n" +
+	"\x13omitted_trace_count\x18\x03 \x01(\x04R\x11omittedTraceCount\"\xe1\x02\n" +
 	"\bIncident\x12)\n" +
 	"\x04site\x18\x01 \x01(\v2\x15.hoptrace.v1.LossSiteR\x04site\x12\x1f\n" +
 	"\vtrace_count\x18\x02 \x01(\rR\n" +
@@ -1928,7 +1957,7 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"callerRole\x124\n" +
 	"\aarchive\x18\v \x01(\v2\x1a.hoptrace.v1.ArchiveStatusR\aarchive\x12Q\n" +
 	"\x14unreachable_switches\x18\f \x03(\v2\x1e.hoptrace.v1.UnreachableSwitchR\x13unreachableSwitches\x12.\n" +
-	"\x13overdue_trace_count\x18\r \x01(\x04R\x11overdueTraceCount\"\xa7\x03\n" +
+	"\x13overdue_trace_count\x18\r \x01(\x04R\x11overdueTraceCount\"\xce\x03\n" +
 	"\rArchiveStatus\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\tR\blocation\x12\x1f\n" +
 	"\vtrace_count\x18\x02 \x01(\x04R\n" +
@@ -1940,7 +1969,9 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\x12lost_segment_count\x18\x06 \x01(\x04R\x10lostSegmentCount\x127\n" +
 	"\tretention\x18\a \x01(\v2\x19.google.protobuf.DurationR\tretention\x12H\n" +
 	"\x12evidence_retention\x18\b \x01(\v2\x19.google.protobuf.DurationR\x11evidenceRetention\x124\n" +
-	"\x05nodes\x18\t \x03(\v2\x1e.hoptrace.v1.ArchiveNodeStatusR\x05nodes\"\x85\x02\n" +
+	"\x05nodes\x18\t \x03(\v2\x1e.hoptrace.v1.ArchiveNodeStatusR\x05nodes\x12%\n" +
+	"\x0eunlisted_bytes\x18\n" +
+	" \x01(\x04R\runlistedBytes\"\x85\x02\n" +
 	"\x11ArchiveNodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

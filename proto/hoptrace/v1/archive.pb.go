@@ -195,6 +195,10 @@ type Segment struct {
 	Size          int64  `protobuf:"varint,11,opt,name=size,proto3" json:"size,omitempty"`
 	DirectorySize int64  `protobuf:"varint,12,opt,name=directory_size,json=directorySize,proto3" json:"directory_size,omitempty"`
 	Checksum      uint64 `protobuf:"fixed64,13,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// As in ArchiveHead.
+	SourceArchiveId uint64 `protobuf:"fixed64,14,opt,name=source_archive_id,json=sourceArchiveId,proto3" json:"source_archive_id,omitempty"`
+	// A restore wrote it before it had verified the checksum of the backup.
+	IsUnverified  bool `protobuf:"varint,15,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,6 +322,20 @@ func (x *Segment) GetChecksum() uint64 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *Segment) GetSourceArchiveId() uint64 {
+	if x != nil {
+		return x.SourceArchiveId
+	}
+	return 0
+}
+
+func (x *Segment) GetIsUnverified() bool {
+	if x != nil {
+		return x.IsUnverified
+	}
+	return false
 }
 
 // SegmentDirectory follows the blocks of a segment.
@@ -459,6 +477,10 @@ type ArchiveHead struct {
 	ExpiredTime   int64  `protobuf:"varint,8,opt,name=expired_time,json=expiredTime,proto3" json:"expired_time,omitempty"`
 	// The tag_chain before start_position.
 	StartTagChain uint64 `protobuf:"fixed64,9,opt,name=start_tag_chain,json=startTagChain,proto3" json:"start_tag_chain,omitempty"`
+	// The archive whose backup was restored into this one. It is 0 if there is none, or it is unknown.
+	SourceArchiveId uint64 `protobuf:"fixed64,10,opt,name=source_archive_id,json=sourceArchiveId,proto3" json:"source_archive_id,omitempty"`
+	// The buckets that may have the only copy of a segment.
+	BucketUrls    []string `protobuf:"bytes,11,rep,name=bucket_urls,json=bucketUrls,proto3" json:"bucket_urls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,6 +578,20 @@ func (x *ArchiveHead) GetStartTagChain() uint64 {
 	return 0
 }
 
+func (x *ArchiveHead) GetSourceArchiveId() uint64 {
+	if x != nil {
+		return x.SourceArchiveId
+	}
+	return 0
+}
+
+func (x *ArchiveHead) GetBucketUrls() []string {
+	if x != nil {
+		return x.BucketUrls
+	}
+	return nil
+}
+
 // ArchiveNode is what a controller reports to the others, every few seconds.
 type ArchiveNode struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -575,7 +611,11 @@ type ArchiveNode struct {
 	// It has a copy of every segment that any controller can supply, apart from the latest.
 	HasCopies bool `protobuf:"varint,10,opt,name=has_copies,json=hasCopies,proto3" json:"has_copies,omitempty"`
 	// It may have segments that are not in the bucket yet.
-	IsUploading   bool `protobuf:"varint,11,opt,name=is_uploading,json=isUploading,proto3" json:"is_uploading,omitempty"`
+	IsUploading bool `protobuf:"varint,11,opt,name=is_uploading,json=isUploading,proto3" json:"is_uploading,omitempty"`
+	// It keeps segments on its disk, of this archive or another.
+	HasLocalSegments bool `protobuf:"varint,12,opt,name=has_local_segments,json=hasLocalSegments,proto3" json:"has_local_segments,omitempty"`
+	// The size of the segments that it has found and the manifest does not list, such as those from before a restore.
+	UnlistedBytes uint64 `protobuf:"varint,13,opt,name=unlisted_bytes,json=unlistedBytes,proto3" json:"unlisted_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +725,20 @@ func (x *ArchiveNode) GetIsUploading() bool {
 		return x.IsUploading
 	}
 	return false
+}
+
+func (x *ArchiveNode) GetHasLocalSegments() bool {
+	if x != nil {
+		return x.HasLocalSegments
+	}
+	return false
+}
+
+func (x *ArchiveNode) GetUnlistedBytes() uint64 {
+	if x != nil {
+		return x.UnlistedBytes
+	}
+	return 0
 }
 
 // IncidentShare is the part that one verdict has in one incident. Either site or unproven is set.
@@ -1097,7 +1151,7 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\vattachments\x18\x02 \x03(\fR\vattachments\x12\x1d\n" +
 	"\n" +
 	"is_damaged\x18\x03 \x01(\bR\tisDamagedB\v\n" +
-	"\t_evidence\"\xbf\x03\n" +
+	"\t_evidence\"\x90\x04\n" +
 	"\aSegment\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\x06R\tarchiveId\x12%\n" +
@@ -1113,7 +1167,9 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	" \x01(\x06R\btagChain\x12\x12\n" +
 	"\x04size\x18\v \x01(\x03R\x04size\x12%\n" +
 	"\x0edirectory_size\x18\f \x01(\x03R\rdirectorySize\x12\x1a\n" +
-	"\bchecksum\x18\r \x01(\x06R\bchecksum\"x\n" +
+	"\bchecksum\x18\r \x01(\x06R\bchecksum\x12*\n" +
+	"\x11source_archive_id\x18\x0e \x01(\x06R\x0fsourceArchiveId\x12#\n" +
+	"\ris_unverified\x18\x0f \x01(\bR\fisUnverified\"x\n" +
 	"\x10SegmentDirectory\x12.\n" +
 	"\asegment\x18\x01 \x01(\v2\x14.hoptrace.v1.SegmentR\asegment\x124\n" +
 	"\astreams\x18\x02 \x03(\v2\x1a.hoptrace.v1.SegmentStreamR\astreams\"\x97\x01\n" +
@@ -1121,7 +1177,7 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\rrecord_counts\x18\x01 \x03(\rR\frecordCounts\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\rR\x05sizes\x12-\n" +
 	"\x12uncompressed_sizes\x18\x03 \x03(\rR\x11uncompressedSizes\x12\x1c\n" +
-	"\tchecksums\x18\x04 \x03(\x06R\tchecksums\"\xd3\x02\n" +
+	"\tchecksums\x18\x04 \x03(\x06R\tchecksums\"\xa0\x03\n" +
 	"\vArchiveHead\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\x06R\tarchiveId\x12%\n" +
@@ -1132,7 +1188,11 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\x0fmin_expired_tag\x18\x06 \x01(\x06R\rminExpiredTag\x12&\n" +
 	"\x0fmax_expired_tag\x18\a \x01(\x06R\rmaxExpiredTag\x12!\n" +
 	"\fexpired_time\x18\b \x01(\x03R\vexpiredTime\x12&\n" +
-	"\x0fstart_tag_chain\x18\t \x01(\x06R\rstartTagChain\"\xde\x03\n" +
+	"\x0fstart_tag_chain\x18\t \x01(\x06R\rstartTagChain\x12*\n" +
+	"\x11source_archive_id\x18\n" +
+	" \x01(\x06R\x0fsourceArchiveId\x12\x1f\n" +
+	"\vbucket_urls\x18\v \x03(\tR\n" +
+	"bucketUrls\"\xb3\x04\n" +
 	"\vArchiveNode\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x01 \x01(\x04R\tfreeBytes\x12\x1e\n" +
@@ -1147,7 +1207,9 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"has_copies\x18\n" +
 	" \x01(\bR\thasCopies\x12!\n" +
-	"\fis_uploading\x18\v \x01(\bR\visUploadingB\x12\n" +
+	"\fis_uploading\x18\v \x01(\bR\visUploading\x12,\n" +
+	"\x12has_local_segments\x18\f \x01(\bR\x10hasLocalSegments\x12%\n" +
+	"\x0eunlisted_bytes\x18\r \x01(\x04R\runlistedBytesB\x12\n" +
 	"\x10_days_until_full\"\xa5\x01\n" +
 	"\rIncidentShare\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12!\n" +
