@@ -339,9 +339,11 @@ type TracePlan struct {
 	TraceReplies     bool                 `protobuf:"varint,13,opt,name=trace_replies,json=traceReplies,proto3" json:"trace_replies,omitempty"`
 	Probe            bool                 `protobuf:"varint,14,opt,name=probe,proto3" json:"probe,omitempty"`
 	// Marks slowly, at a third of packet_cap in window, and at marks_per_second only while the flow counters show loss.
-	WaitsForLoss  bool `protobuf:"varint,15,opt,name=waits_for_loss,json=waitsForLoss,proto3" json:"waits_for_loss,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WaitsForLoss bool `protobuf:"varint,15,opt,name=waits_for_loss,json=waitsForLoss,proto3" json:"waits_for_loss,omitempty"`
+	// The network's routers, its gateways, and the switches of the NICs that have the destination address.
+	FailoverGroups []*FailoverGroup `protobuf:"bytes,30,rep,name=failover_groups,json=failoverGroups,proto3" json:"failover_groups,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TracePlan) Reset() {
@@ -479,6 +481,58 @@ func (x *TracePlan) GetWaitsForLoss() bool {
 	return false
 }
 
+func (x *TracePlan) GetFailoverGroups() []*FailoverGroup {
+	if x != nil {
+		return x.FailoverGroups
+	}
+	return nil
+}
+
+// FailoverGroup has switches of which each may take over the underlay address of another.
+type FailoverGroup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SwitchIds     []string               `protobuf:"bytes,1,rep,name=switch_ids,json=switchIds,proto3" json:"switch_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailoverGroup) Reset() {
+	*x = FailoverGroup{}
+	mi := &file_hoptrace_v1_collector_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailoverGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailoverGroup) ProtoMessage() {}
+
+func (x *FailoverGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_collector_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailoverGroup.ProtoReflect.Descriptor instead.
+func (*FailoverGroup) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_collector_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FailoverGroup) GetSwitchIds() []string {
+	if x != nil {
+		return x.SwitchIds
+	}
+	return nil
+}
+
 // TraceState is the mutable part of an active trace. Every change is a compare-and-swap on the whole.
 type TraceState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -503,13 +557,15 @@ type TraceState struct {
 	WriterSubmitTime *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=writer_submit_time,json=writerSubmitTime,proto3" json:"writer_submit_time,omitempty"`
 	// The age at which each direction's window began, forward first. A trace has one window, whatever restarts.
 	WindowStartAges []int64 `protobuf:"varint,11,rep,packed,name=window_start_ages,json=windowStartAges,proto3" json:"window_start_ages,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Further collectors that drive the trace, because they reach a switch that a driver cannot.
+	AddedDriverNames []string `protobuf:"bytes,30,rep,name=added_driver_names,json=addedDriverNames,proto3" json:"added_driver_names,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TraceState) Reset() {
 	*x = TraceState{}
-	mi := &file_hoptrace_v1_collector_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_collector_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +577,7 @@ func (x *TraceState) String() string {
 func (*TraceState) ProtoMessage() {}
 
 func (x *TraceState) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_collector_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_collector_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +590,7 @@ func (x *TraceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceState.ProtoReflect.Descriptor instead.
 func (*TraceState) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_collector_proto_rawDescGZIP(), []int{5}
+	return file_hoptrace_v1_collector_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TraceState) GetAddedOrigins() []*Origin {
@@ -614,6 +670,13 @@ func (x *TraceState) GetWindowStartAges() []int64 {
 	return nil
 }
 
+func (x *TraceState) GetAddedDriverNames() []string {
+	if x != nil {
+		return x.AddedDriverNames
+	}
+	return nil
+}
+
 type StoredRecords struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SwitchId      string                 `protobuf:"bytes,1,opt,name=switch_id,json=switchId,proto3" json:"switch_id,omitempty"`
@@ -625,7 +688,7 @@ type StoredRecords struct {
 
 func (x *StoredRecords) Reset() {
 	*x = StoredRecords{}
-	mi := &file_hoptrace_v1_collector_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_collector_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +700,7 @@ func (x *StoredRecords) String() string {
 func (*StoredRecords) ProtoMessage() {}
 
 func (x *StoredRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_collector_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_collector_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +713,7 @@ func (x *StoredRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRecords.ProtoReflect.Descriptor instead.
 func (*StoredRecords) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_collector_proto_rawDescGZIP(), []int{6}
+	return file_hoptrace_v1_collector_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredRecords) GetSwitchId() string {
@@ -685,7 +748,7 @@ type LateRecords struct {
 
 func (x *LateRecords) Reset() {
 	*x = LateRecords{}
-	mi := &file_hoptrace_v1_collector_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_collector_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +760,7 @@ func (x *LateRecords) String() string {
 func (*LateRecords) ProtoMessage() {}
 
 func (x *LateRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_collector_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_collector_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +773,7 @@ func (x *LateRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateRecords.ProtoReflect.Descriptor instead.
 func (*LateRecords) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_collector_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_collector_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LateRecords) GetSwitchId() string {
@@ -744,7 +807,7 @@ type TraceUpdate struct {
 
 func (x *TraceUpdate) Reset() {
 	*x = TraceUpdate{}
-	mi := &file_hoptrace_v1_collector_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_collector_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +819,7 @@ func (x *TraceUpdate) String() string {
 func (*TraceUpdate) ProtoMessage() {}
 
 func (x *TraceUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_collector_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_collector_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +832,7 @@ func (x *TraceUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceUpdate.ProtoReflect.Descriptor instead.
 func (*TraceUpdate) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_collector_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_collector_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TraceUpdate) GetState() *TraceState {
@@ -828,7 +891,7 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\ais_down\x18\x03 \x01(\bR\x06isDown\x12.\n" +
 	"\x13running_trace_count\x18\x04 \x01(\rR\x11runningTraceCount\x12!\n" +
 	"\ftenant_count\x18\x05 \x01(\rR\vtenantCount\x12*\n" +
-	"\x11example_trace_ids\x18\x06 \x03(\tR\x0fexampleTraceIds\"\x89\x05\n" +
+	"\x11example_trace_ids\x18\x06 \x03(\tR\x0fexampleTraceIds\"\xce\x05\n" +
 	"\tTracePlan\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12;\n" +
 	"\vsubmit_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -848,7 +911,11 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\x11attachment_period\x18\f \x01(\v2\x19.google.protobuf.DurationR\x10attachmentPeriod\x12#\n" +
 	"\rtrace_replies\x18\r \x01(\bR\ftraceReplies\x12\x14\n" +
 	"\x05probe\x18\x0e \x01(\bR\x05probe\x12$\n" +
-	"\x0ewaits_for_loss\x18\x0f \x01(\bR\fwaitsForLoss\"\x8a\x04\n" +
+	"\x0ewaits_for_loss\x18\x0f \x01(\bR\fwaitsForLoss\x12C\n" +
+	"\x0ffailover_groups\x18\x1e \x03(\v2\x1a.hoptrace.v1.FailoverGroupR\x0efailoverGroups\".\n" +
+	"\rFailoverGroup\x12\x1d\n" +
+	"\n" +
+	"switch_ids\x18\x01 \x03(\tR\tswitchIds\"\xb8\x04\n" +
 	"\n" +
 	"TraceState\x128\n" +
 	"\radded_origins\x18\x01 \x03(\v2\x13.hoptrace.v1.OriginR\faddedOrigins\x12*\n" +
@@ -863,7 +930,8 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\x03age\x18\t \x01(\x03R\x03age\x12H\n" +
 	"\x12writer_submit_time\x18\n" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\x10writerSubmitTime\x12*\n" +
-	"\x11window_start_ages\x18\v \x03(\x03R\x0fwindowStartAges\"t\n" +
+	"\x11window_start_ages\x18\v \x03(\x03R\x0fwindowStartAges\x12,\n" +
+	"\x12added_driver_names\x18\x1e \x03(\tR\x10addedDriverNames\"t\n" +
 	"\rStoredRecords\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x120\n" +
@@ -898,7 +966,7 @@ func file_hoptrace_v1_collector_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_collector_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hoptrace_v1_collector_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_hoptrace_v1_collector_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_hoptrace_v1_collector_proto_goTypes = []any{
 	(Phase)(0),                    // 0: hoptrace.v1.Phase
 	(*GetProgressRequest)(nil),    // 1: hoptrace.v1.GetProgressRequest
@@ -906,52 +974,54 @@ var file_hoptrace_v1_collector_proto_goTypes = []any{
 	(*Progress)(nil),              // 3: hoptrace.v1.Progress
 	(*UnreachableSwitch)(nil),     // 4: hoptrace.v1.UnreachableSwitch
 	(*TracePlan)(nil),             // 5: hoptrace.v1.TracePlan
-	(*TraceState)(nil),            // 6: hoptrace.v1.TraceState
-	(*StoredRecords)(nil),         // 7: hoptrace.v1.StoredRecords
-	(*LateRecords)(nil),           // 8: hoptrace.v1.LateRecords
-	(*TraceUpdate)(nil),           // 9: hoptrace.v1.TraceUpdate
-	(*DirectionResult)(nil),       // 10: hoptrace.v1.DirectionResult
-	(*Uncertainty)(nil),           // 11: hoptrace.v1.Uncertainty
-	(*durationpb.Duration)(nil),   // 12: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
-	(*Origin)(nil),                // 14: hoptrace.v1.Origin
-	(*Grant)(nil),                 // 15: hoptrace.v1.Grant
-	(EndCause)(0),                 // 16: hoptrace.v1.EndCause
-	(*Range)(nil),                 // 17: hoptrace.v1.Range
-	(*RecordBatch)(nil),           // 18: hoptrace.v1.RecordBatch
-	(*Verdict)(nil),               // 19: hoptrace.v1.Verdict
-	(*Evidence)(nil),              // 20: hoptrace.v1.Evidence
+	(*FailoverGroup)(nil),         // 6: hoptrace.v1.FailoverGroup
+	(*TraceState)(nil),            // 7: hoptrace.v1.TraceState
+	(*StoredRecords)(nil),         // 8: hoptrace.v1.StoredRecords
+	(*LateRecords)(nil),           // 9: hoptrace.v1.LateRecords
+	(*TraceUpdate)(nil),           // 10: hoptrace.v1.TraceUpdate
+	(*DirectionResult)(nil),       // 11: hoptrace.v1.DirectionResult
+	(*Uncertainty)(nil),           // 12: hoptrace.v1.Uncertainty
+	(*durationpb.Duration)(nil),   // 13: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
+	(*Origin)(nil),                // 15: hoptrace.v1.Origin
+	(*Grant)(nil),                 // 16: hoptrace.v1.Grant
+	(EndCause)(0),                 // 17: hoptrace.v1.EndCause
+	(*Range)(nil),                 // 18: hoptrace.v1.Range
+	(*RecordBatch)(nil),           // 19: hoptrace.v1.RecordBatch
+	(*Verdict)(nil),               // 20: hoptrace.v1.Verdict
+	(*Evidence)(nil),              // 21: hoptrace.v1.Evidence
 }
 var file_hoptrace_v1_collector_proto_depIdxs = []int32{
 	3,  // 0: hoptrace.v1.GetProgressResponse.progress:type_name -> hoptrace.v1.Progress
 	0,  // 1: hoptrace.v1.Progress.phase:type_name -> hoptrace.v1.Phase
-	10, // 2: hoptrace.v1.Progress.directions:type_name -> hoptrace.v1.DirectionResult
-	11, // 3: hoptrace.v1.Progress.notices:type_name -> hoptrace.v1.Uncertainty
-	12, // 4: hoptrace.v1.UnreachableSwitch.duration:type_name -> google.protobuf.Duration
-	13, // 5: hoptrace.v1.TracePlan.submit_time:type_name -> google.protobuf.Timestamp
-	14, // 6: hoptrace.v1.TracePlan.origins:type_name -> hoptrace.v1.Origin
-	12, // 7: hoptrace.v1.TracePlan.window:type_name -> google.protobuf.Duration
-	12, // 8: hoptrace.v1.TracePlan.deadline:type_name -> google.protobuf.Duration
-	12, // 9: hoptrace.v1.TracePlan.transit_bound:type_name -> google.protobuf.Duration
-	12, // 10: hoptrace.v1.TracePlan.attachment_period:type_name -> google.protobuf.Duration
-	14, // 11: hoptrace.v1.TraceState.added_origins:type_name -> hoptrace.v1.Origin
-	15, // 12: hoptrace.v1.TraceState.grants:type_name -> hoptrace.v1.Grant
-	16, // 13: hoptrace.v1.TraceState.requested_end:type_name -> hoptrace.v1.EndCause
-	7,  // 14: hoptrace.v1.TraceState.stored_records:type_name -> hoptrace.v1.StoredRecords
-	13, // 15: hoptrace.v1.TraceState.writer_submit_time:type_name -> google.protobuf.Timestamp
-	17, // 16: hoptrace.v1.StoredRecords.sequences:type_name -> hoptrace.v1.Range
-	18, // 17: hoptrace.v1.LateRecords.batch:type_name -> hoptrace.v1.RecordBatch
-	6,  // 18: hoptrace.v1.TraceUpdate.state:type_name -> hoptrace.v1.TraceState
-	19, // 19: hoptrace.v1.TraceUpdate.verdict:type_name -> hoptrace.v1.Verdict
-	20, // 20: hoptrace.v1.TraceUpdate.evidence:type_name -> hoptrace.v1.Evidence
-	8,  // 21: hoptrace.v1.TraceUpdate.late_records:type_name -> hoptrace.v1.LateRecords
-	1,  // 22: hoptrace.v1.CollectorService.GetProgress:input_type -> hoptrace.v1.GetProgressRequest
-	2,  // 23: hoptrace.v1.CollectorService.GetProgress:output_type -> hoptrace.v1.GetProgressResponse
-	23, // [23:24] is the sub-list for method output_type
-	22, // [22:23] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	11, // 2: hoptrace.v1.Progress.directions:type_name -> hoptrace.v1.DirectionResult
+	12, // 3: hoptrace.v1.Progress.notices:type_name -> hoptrace.v1.Uncertainty
+	13, // 4: hoptrace.v1.UnreachableSwitch.duration:type_name -> google.protobuf.Duration
+	14, // 5: hoptrace.v1.TracePlan.submit_time:type_name -> google.protobuf.Timestamp
+	15, // 6: hoptrace.v1.TracePlan.origins:type_name -> hoptrace.v1.Origin
+	13, // 7: hoptrace.v1.TracePlan.window:type_name -> google.protobuf.Duration
+	13, // 8: hoptrace.v1.TracePlan.deadline:type_name -> google.protobuf.Duration
+	13, // 9: hoptrace.v1.TracePlan.transit_bound:type_name -> google.protobuf.Duration
+	13, // 10: hoptrace.v1.TracePlan.attachment_period:type_name -> google.protobuf.Duration
+	6,  // 11: hoptrace.v1.TracePlan.failover_groups:type_name -> hoptrace.v1.FailoverGroup
+	15, // 12: hoptrace.v1.TraceState.added_origins:type_name -> hoptrace.v1.Origin
+	16, // 13: hoptrace.v1.TraceState.grants:type_name -> hoptrace.v1.Grant
+	17, // 14: hoptrace.v1.TraceState.requested_end:type_name -> hoptrace.v1.EndCause
+	8,  // 15: hoptrace.v1.TraceState.stored_records:type_name -> hoptrace.v1.StoredRecords
+	14, // 16: hoptrace.v1.TraceState.writer_submit_time:type_name -> google.protobuf.Timestamp
+	18, // 17: hoptrace.v1.StoredRecords.sequences:type_name -> hoptrace.v1.Range
+	19, // 18: hoptrace.v1.LateRecords.batch:type_name -> hoptrace.v1.RecordBatch
+	7,  // 19: hoptrace.v1.TraceUpdate.state:type_name -> hoptrace.v1.TraceState
+	20, // 20: hoptrace.v1.TraceUpdate.verdict:type_name -> hoptrace.v1.Verdict
+	21, // 21: hoptrace.v1.TraceUpdate.evidence:type_name -> hoptrace.v1.Evidence
+	9,  // 22: hoptrace.v1.TraceUpdate.late_records:type_name -> hoptrace.v1.LateRecords
+	1,  // 23: hoptrace.v1.CollectorService.GetProgress:input_type -> hoptrace.v1.GetProgressRequest
+	2,  // 24: hoptrace.v1.CollectorService.GetProgress:output_type -> hoptrace.v1.GetProgressResponse
+	24, // [24:25] is the sub-list for method output_type
+	23, // [23:24] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_collector_proto_init() }
@@ -968,7 +1038,7 @@ func file_hoptrace_v1_collector_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_collector_proto_rawDesc), len(file_hoptrace_v1_collector_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -984,10 +984,12 @@ type SwitchOutage struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	SwitchId string                 `protobuf:"bytes,1,opt,name=switch_id,json=switchId,proto3" json:"switch_id,omitempty"`
 	// For how long no collector has reached the switch. It is 0 if one has since the last failure.
-	Duration      int64 `protobuf:"varint,2,opt,name=duration,proto3" json:"duration,omitempty"`
-	IsDown        bool  `protobuf:"varint,3,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Duration int64 `protobuf:"varint,2,opt,name=duration,proto3" json:"duration,omitempty"`
+	IsDown   bool  `protobuf:"varint,3,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
+	// The collectors that the switch has answered lately, in order.
+	ReachingCollectorNames []string `protobuf:"bytes,4,rep,name=reaching_collector_names,json=reachingCollectorNames,proto3" json:"reaching_collector_names,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *SwitchOutage) Reset() {
@@ -1039,6 +1041,13 @@ func (x *SwitchOutage) GetIsDown() bool {
 		return x.IsDown
 	}
 	return false
+}
+
+func (x *SwitchOutage) GetReachingCollectorNames() []string {
+	if x != nil {
+		return x.ReachingCollectorNames
+	}
+	return nil
 }
 
 // ControllerHeartbeat is stored by each run of a controller.
@@ -1209,11 +1218,12 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"answer_age\x18\x02 \x01(\x03R\tanswerAge\"A\n" +
 	"\n" +
 	"OutageList\x123\n" +
-	"\aoutages\x18\x01 \x03(\v2\x19.hoptrace.v1.SwitchOutageR\aoutages\"`\n" +
+	"\aoutages\x18\x01 \x03(\v2\x19.hoptrace.v1.SwitchOutageR\aoutages\"\x9a\x01\n" +
 	"\fSwitchOutage\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x1a\n" +
 	"\bduration\x18\x02 \x01(\x03R\bduration\x12\x17\n" +
-	"\ais_down\x18\x03 \x01(\bR\x06isDown\"\xd1\x01\n" +
+	"\ais_down\x18\x03 \x01(\bR\x06isDown\x128\n" +
+	"\x18reaching_collector_names\x18\x04 \x03(\tR\x16reachingCollectorNames\"\xd1\x01\n" +
 	"\x13ControllerHeartbeat\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +

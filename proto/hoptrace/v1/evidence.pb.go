@@ -946,9 +946,11 @@ type HopEvidence struct {
 	// The inventory named the switch, and no packet is known to have been sent to it.
 	IsHint bool `protobuf:"varint,8,opt,name=is_hint,json=isHint,proto3" json:"is_hint,omitempty"`
 	// On a hint: a time on the collector's clock by which it had logged no packet of the trace in its current epoch.
-	IdleUntil     *int64 `protobuf:"varint,9,opt,name=idle_until,json=idleUntil,proto3,oneof" json:"idle_until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IdleUntil *int64 `protobuf:"varint,9,opt,name=idle_until,json=idleUntil,proto3,oneof" json:"idle_until,omitempty"`
+	// Bit i is set if the switch is in TracePlan.failover_groups[i].
+	FailoverGroupMask uint32 `protobuf:"varint,15,opt,name=failover_group_mask,json=failoverGroupMask,proto3" json:"failover_group_mask,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HopEvidence) Reset() {
@@ -1040,6 +1042,13 @@ func (x *HopEvidence) GetIsHint() bool {
 func (x *HopEvidence) GetIdleUntil() int64 {
 	if x != nil && x.IdleUntil != nil {
 		return *x.IdleUntil
+	}
+	return 0
+}
+
+func (x *HopEvidence) GetFailoverGroupMask() uint32 {
+	if x != nil {
+		return x.FailoverGroupMask
 	}
 	return 0
 }
@@ -1655,7 +1664,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
 	"packet_ids\x18\x03 \x01(\v2\x12.hoptrace.v1.RangeR\tpacketIds\x12!\n" +
 	"\fis_discovery\x18\x04 \x01(\bR\visDiscovery\x12%\n" +
-	"\x0eis_provisional\x18\x05 \x01(\bR\risProvisional\"\xee\x02\n" +
+	"\x0eis_provisional\x18\x05 \x01(\bR\risProvisional\"\x9e\x03\n" +
 	"\vHopEvidence\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +
@@ -1666,7 +1675,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\bsamplers\x18\a \x03(\v2\x1a.hoptrace.v1.SamplerStatusR\bsamplers\x12\x17\n" +
 	"\ais_hint\x18\b \x01(\bR\x06isHint\x12\"\n" +
 	"\n" +
-	"idle_until\x18\t \x01(\x03H\x00R\tidleUntil\x88\x01\x01B\r\n" +
+	"idle_until\x18\t \x01(\x03H\x00R\tidleUntil\x88\x01\x01\x12.\n" +
+	"\x13failover_group_mask\x18\x0f \x01(\rR\x11failoverGroupMaskB\r\n" +
 	"\v_idle_until\"\x86\x06\n" +
 	"\rEpochEvidence\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x14\n" +

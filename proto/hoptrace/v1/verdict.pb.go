@@ -1104,9 +1104,11 @@ type Uncertainty struct {
 	// With hop_unreachable: for how long the switch had not answered.
 	UnreachableDuration *durationpb.Duration `protobuf:"bytes,6,opt,name=unreachable_duration,json=unreachableDuration,proto3" json:"unreachable_duration,omitempty"`
 	// With hop_restarted, hop_stalled or tracer_unavailable: when it happened, counted from the trace's submission.
-	Period        *Period `protobuf:"bytes,7,opt,name=period,proto3" json:"period,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Period *Period `protobuf:"bytes,7,opt,name=period,proto3" json:"period,omitempty"`
+	// If set, the packets were sent to this switch and did not arrive. switch_id may have taken over its address, and gave no evidence.
+	AddressedSwitchId string `protobuf:"bytes,15,opt,name=addressed_switch_id,json=addressedSwitchId,proto3" json:"addressed_switch_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Uncertainty) Reset() {
@@ -1186,6 +1188,13 @@ func (x *Uncertainty) GetPeriod() *Period {
 		return x.Period
 	}
 	return nil
+}
+
+func (x *Uncertainty) GetAddressedSwitchId() string {
+	if x != nil {
+		return x.AddressedSwitchId
+	}
+	return ""
 }
 
 type SizeRange struct {
@@ -1682,7 +1691,7 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\n" +
 	"packet_ids\x18\x06 \x01(\fR\tpacketIds\x12,\n" +
 	"\x05sizes\x18\a \x01(\v2\x16.hoptrace.v1.SizeRangeR\x05sizes\x120\n" +
-	"\x14receiver_nic_dropped\x18\b \x01(\bR\x12receiverNicDropped\"\xc8\x02\n" +
+	"\x14receiver_nic_dropped\x18\b \x01(\bR\x12receiverNicDropped\"\xf8\x02\n" +
 	"\vUncertainty\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.hoptrace.v1.InconclusiveReasonR\x06reason\x12\x1b\n" +
 	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12-\n" +
@@ -1690,7 +1699,8 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\fpacket_count\x18\x04 \x01(\rR\vpacketCount\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12L\n" +
 	"\x14unreachable_duration\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x13unreachableDuration\x12+\n" +
-	"\x06period\x18\a \x01(\v2\x13.hoptrace.v1.PeriodR\x06period\"E\n" +
+	"\x06period\x18\a \x01(\v2\x13.hoptrace.v1.PeriodR\x06period\x12.\n" +
+	"\x13addressed_switch_id\x18\x0f \x01(\tR\x11addressedSwitchId\"E\n" +
 	"\tSizeRange\x12\x1b\n" +
 	"\tmin_bytes\x18\x01 \x01(\rR\bminBytes\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\"\xc7\x05\n" +
