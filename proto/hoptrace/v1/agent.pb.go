@@ -313,8 +313,11 @@ type Sampler struct {
 	// Unless it is 0, only ICMP echo messages with this identifier match. It is set only for an agent that has reported it
 	// in a Departure.
 	EchoIdentifier uint32 `protobuf:"varint,15,opt,name=echo_identifier,json=echoIdentifier,proto3" json:"echo_identifier,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The sampler matches only replies on the connections of the trace's marked packets that have left for port. selector is
+	// the traced flow reversed, before any translation. It is set only for an agent with HopStatus.follows_deliveries.
+	FollowsDeliveries bool `protobuf:"varint,20,opt,name=follows_deliveries,json=followsDeliveries,proto3" json:"follows_deliveries,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Sampler) Reset() {
@@ -450,6 +453,13 @@ func (x *Sampler) GetEchoIdentifier() uint32 {
 		return x.EchoIdentifier
 	}
 	return 0
+}
+
+func (x *Sampler) GetFollowsDeliveries() bool {
+	if x != nil {
+		return x.FollowsDeliveries
+	}
+	return false
 }
 
 // Counter counts packets of flows on the tunnel to or from peer: all that are sent if sent is set, otherwise
@@ -690,6 +700,8 @@ type HopStatus struct {
 	EndedEpochs []*EndedEpoch `protobuf:"bytes,21,rep,name=ended_epochs,json=endedEpochs,proto3" json:"ended_epochs,omitempty"`
 	// The version of the agent protocol. 0 stands for 1.
 	ProtocolVersion uint32 `protobuf:"varint,24,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	// The agent supports Sampler.follows_deliveries.
+	FollowsDeliveries bool `protobuf:"varint,30,opt,name=follows_deliveries,json=followsDeliveries,proto3" json:"follows_deliveries,omitempty"`
 	// The switches that marked packets have left for.
 	NextSwitchIds []string `protobuf:"bytes,16,rep,name=next_switch_ids,json=nextSwitchIds,proto3" json:"next_switch_ids,omitempty"`
 	// A marked packet has left for a port.
@@ -700,7 +712,8 @@ type HopStatus struct {
 	PreviousSwitchIds []string `protobuf:"bytes,19,rep,name=previous_switch_ids,json=previousSwitchIds,proto3" json:"previous_switch_ids,omitempty"`
 	// The receive counters that are live, without their flows.
 	LiveCounters []*Counter `protobuf:"bytes,20,rep,name=live_counters,json=liveCounters,proto3" json:"live_counters,omitempty"`
-	// On request: the first marked packet of each tuple that has left for a port, and for a tunnel.
+	// On request: the first marked packet of each tuple that has left for a port, and for a tunnel. Beyond 32 tuples, a list
+	// has only the first packet for each port, and for each next switch and pair of addresses.
 	Deliveries    []*Departure `protobuf:"bytes,22,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
 	Departures    []*Departure `protobuf:"bytes,23,rep,name=departures,proto3" json:"departures,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -854,6 +867,13 @@ func (x *HopStatus) GetProtocolVersion() uint32 {
 		return x.ProtocolVersion
 	}
 	return 0
+}
+
+func (x *HopStatus) GetFollowsDeliveries() bool {
+	if x != nil {
+		return x.FollowsDeliveries
+	}
+	return false
 }
 
 func (x *HopStatus) GetNextSwitchIds() []string {
@@ -1066,7 +1086,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	" \x03(\v2\x14.hoptrace.v1.CounterR\bcounters\x12-\n" +
 	"\x12reports_deliveries\x18\v \x01(\bR\x11reportsDeliveries\x12-\n" +
 	"\x12reports_departures\x18\r \x01(\bR\x11reportsDepartures\x12!\n" +
-	"\frecord_limit\x18\f \x01(\rR\vrecordLimit\"\x8e\x04\n" +
+	"\frecord_limit\x18\f \x01(\rR\vrecordLimit\"\xbd\x04\n" +
 	"\aSampler\x12\x1d\n" +
 	"\n" +
 	"sampler_id\x18\x01 \x01(\x06R\tsamplerId\x12\x12\n" +
@@ -1087,7 +1107,8 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\n" +
 	"rate_group\x18\r \x01(\rR\trateGroup\x121\n" +
 	"\x06filter\x18\x0e \x01(\v2\x19.hoptrace.v1.PacketFilterR\x06filter\x12'\n" +
-	"\x0fecho_identifier\x18\x0f \x01(\rR\x0eechoIdentifierB\r\n" +
+	"\x0fecho_identifier\x18\x0f \x01(\rR\x0eechoIdentifier\x12-\n" +
+	"\x12follows_deliveries\x18\x14 \x01(\bR\x11followsDeliveriesB\r\n" +
 	"\v_mark_limit\"\xb3\x01\n" +
 	"\aCounter\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x12\n" +
@@ -1104,7 +1125,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x123\n" +
 	"\x13stored_record_count\x18\x02 \x01(\rH\x00R\x11storedRecordCount\x88\x01\x01\x12!\n" +
 	"\fstored_epoch\x18\x03 \x01(\x06R\vstoredEpochB\x16\n" +
-	"\x14_stored_record_count\"\xc3\a\n" +
+	"\x14_stored_record_count\"\xf2\a\n" +
 	"\tHopStatus\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +
@@ -1126,7 +1147,8 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x10agent_start_time\x18\x0e \x01(\x03R\x0eagentStartTime\x12)\n" +
 	"\x10release_declined\x18\x0f \x01(\bR\x0freleaseDeclined\x12:\n" +
 	"\fended_epochs\x18\x15 \x03(\v2\x17.hoptrace.v1.EndedEpochR\vendedEpochs\x12)\n" +
-	"\x10protocol_version\x18\x18 \x01(\rR\x0fprotocolVersion\x12&\n" +
+	"\x10protocol_version\x18\x18 \x01(\rR\x0fprotocolVersion\x12-\n" +
+	"\x12follows_deliveries\x18\x1e \x01(\bR\x11followsDeliveries\x12&\n" +
 	"\x0fnext_switch_ids\x18\x10 \x03(\tR\rnextSwitchIds\x12#\n" +
 	"\rhas_delivered\x18\x11 \x01(\bR\fhasDelivered\x12#\n" +
 	"\rsuspects_loss\x18\x12 \x01(\bR\fsuspectsLoss\x12.\n" +

@@ -342,8 +342,10 @@ type TracePlan struct {
 	WaitsForLoss bool `protobuf:"varint,15,opt,name=waits_for_loss,json=waitsForLoss,proto3" json:"waits_for_loss,omitempty"`
 	// The network's routers, its gateways, and the switches of the NICs that have the destination address.
 	FailoverGroups []*FailoverGroup `protobuf:"bytes,30,rep,name=failover_groups,json=failoverGroups,proto3" json:"failover_groups,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The ports at which the flow is probably delivered, as origins of replies without a selector.
+	PredictedReplyOrigins []*Origin `protobuf:"bytes,20,rep,name=predicted_reply_origins,json=predictedReplyOrigins,proto3" json:"predicted_reply_origins,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *TracePlan) Reset() {
@@ -484,6 +486,13 @@ func (x *TracePlan) GetWaitsForLoss() bool {
 func (x *TracePlan) GetFailoverGroups() []*FailoverGroup {
 	if x != nil {
 		return x.FailoverGroups
+	}
+	return nil
+}
+
+func (x *TracePlan) GetPredictedReplyOrigins() []*Origin {
+	if x != nil {
+		return x.PredictedReplyOrigins
 	}
 	return nil
 }
@@ -891,7 +900,7 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\ais_down\x18\x03 \x01(\bR\x06isDown\x12.\n" +
 	"\x13running_trace_count\x18\x04 \x01(\rR\x11runningTraceCount\x12!\n" +
 	"\ftenant_count\x18\x05 \x01(\rR\vtenantCount\x12*\n" +
-	"\x11example_trace_ids\x18\x06 \x03(\tR\x0fexampleTraceIds\"\xce\x05\n" +
+	"\x11example_trace_ids\x18\x06 \x03(\tR\x0fexampleTraceIds\"\x9b\x06\n" +
 	"\tTracePlan\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12;\n" +
 	"\vsubmit_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -912,7 +921,8 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\rtrace_replies\x18\r \x01(\bR\ftraceReplies\x12\x14\n" +
 	"\x05probe\x18\x0e \x01(\bR\x05probe\x12$\n" +
 	"\x0ewaits_for_loss\x18\x0f \x01(\bR\fwaitsForLoss\x12C\n" +
-	"\x0ffailover_groups\x18\x1e \x03(\v2\x1a.hoptrace.v1.FailoverGroupR\x0efailoverGroups\".\n" +
+	"\x0ffailover_groups\x18\x1e \x03(\v2\x1a.hoptrace.v1.FailoverGroupR\x0efailoverGroups\x12K\n" +
+	"\x17predicted_reply_origins\x18\x14 \x03(\v2\x13.hoptrace.v1.OriginR\x15predictedReplyOrigins\".\n" +
 	"\rFailoverGroup\x12\x1d\n" +
 	"\n" +
 	"switch_ids\x18\x01 \x03(\tR\tswitchIds\"\xb8\x04\n" +
@@ -1004,24 +1014,25 @@ var file_hoptrace_v1_collector_proto_depIdxs = []int32{
 	13, // 9: hoptrace.v1.TracePlan.transit_bound:type_name -> google.protobuf.Duration
 	13, // 10: hoptrace.v1.TracePlan.attachment_period:type_name -> google.protobuf.Duration
 	6,  // 11: hoptrace.v1.TracePlan.failover_groups:type_name -> hoptrace.v1.FailoverGroup
-	15, // 12: hoptrace.v1.TraceState.added_origins:type_name -> hoptrace.v1.Origin
-	16, // 13: hoptrace.v1.TraceState.grants:type_name -> hoptrace.v1.Grant
-	17, // 14: hoptrace.v1.TraceState.requested_end:type_name -> hoptrace.v1.EndCause
-	8,  // 15: hoptrace.v1.TraceState.stored_records:type_name -> hoptrace.v1.StoredRecords
-	14, // 16: hoptrace.v1.TraceState.writer_submit_time:type_name -> google.protobuf.Timestamp
-	18, // 17: hoptrace.v1.StoredRecords.sequences:type_name -> hoptrace.v1.Range
-	19, // 18: hoptrace.v1.LateRecords.batch:type_name -> hoptrace.v1.RecordBatch
-	7,  // 19: hoptrace.v1.TraceUpdate.state:type_name -> hoptrace.v1.TraceState
-	20, // 20: hoptrace.v1.TraceUpdate.verdict:type_name -> hoptrace.v1.Verdict
-	21, // 21: hoptrace.v1.TraceUpdate.evidence:type_name -> hoptrace.v1.Evidence
-	9,  // 22: hoptrace.v1.TraceUpdate.late_records:type_name -> hoptrace.v1.LateRecords
-	1,  // 23: hoptrace.v1.CollectorService.GetProgress:input_type -> hoptrace.v1.GetProgressRequest
-	2,  // 24: hoptrace.v1.CollectorService.GetProgress:output_type -> hoptrace.v1.GetProgressResponse
-	24, // [24:25] is the sub-list for method output_type
-	23, // [23:24] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	15, // 12: hoptrace.v1.TracePlan.predicted_reply_origins:type_name -> hoptrace.v1.Origin
+	15, // 13: hoptrace.v1.TraceState.added_origins:type_name -> hoptrace.v1.Origin
+	16, // 14: hoptrace.v1.TraceState.grants:type_name -> hoptrace.v1.Grant
+	17, // 15: hoptrace.v1.TraceState.requested_end:type_name -> hoptrace.v1.EndCause
+	8,  // 16: hoptrace.v1.TraceState.stored_records:type_name -> hoptrace.v1.StoredRecords
+	14, // 17: hoptrace.v1.TraceState.writer_submit_time:type_name -> google.protobuf.Timestamp
+	18, // 18: hoptrace.v1.StoredRecords.sequences:type_name -> hoptrace.v1.Range
+	19, // 19: hoptrace.v1.LateRecords.batch:type_name -> hoptrace.v1.RecordBatch
+	7,  // 20: hoptrace.v1.TraceUpdate.state:type_name -> hoptrace.v1.TraceState
+	20, // 21: hoptrace.v1.TraceUpdate.verdict:type_name -> hoptrace.v1.Verdict
+	21, // 22: hoptrace.v1.TraceUpdate.evidence:type_name -> hoptrace.v1.Evidence
+	9,  // 23: hoptrace.v1.TraceUpdate.late_records:type_name -> hoptrace.v1.LateRecords
+	1,  // 24: hoptrace.v1.CollectorService.GetProgress:input_type -> hoptrace.v1.GetProgressRequest
+	2,  // 25: hoptrace.v1.CollectorService.GetProgress:output_type -> hoptrace.v1.GetProgressResponse
+	25, // [25:26] is the sub-list for method output_type
+	24, // [24:25] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_collector_proto_init() }

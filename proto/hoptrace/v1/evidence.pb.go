@@ -299,8 +299,10 @@ type Evidence struct {
 	CloseTime int64 `protobuf:"varint,26,opt,name=close_time,json=closeTime,proto3" json:"close_time,omitempty"`
 	// For each origin: the longest time between two consecutive marks of one epoch that no watermark of that epoch follows.
 	UnreportedMarkGaps []int64 `protobuf:"varint,27,rep,packed,name=unreported_mark_gaps,json=unreportedMarkGaps,proto3" json:"unreported_mark_gaps,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set from format_version 4 on, with trace_replies.
+	ReplyCoverage *ReplyCoverage `protobuf:"bytes,40,opt,name=reply_coverage,json=replyCoverage,proto3" json:"reply_coverage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Evidence) Reset() {
@@ -515,6 +517,86 @@ func (x *Evidence) GetUnreportedMarkGaps() []int64 {
 	return nil
 }
 
+func (x *Evidence) GetReplyCoverage() *ReplyCoverage {
+	if x != nil {
+		return x.ReplyCoverage
+	}
+	return nil
+}
+
+// ReplyCoverage relates the origins of replies to the marked forward packets that were delivered.
+type ReplyCoverage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each origin: the deliveries on the connections whose replies it watched.
+	WatchedDeliveryCounts []uint32 `protobuf:"varint,1,rep,packed,name=watched_delivery_counts,json=watchedDeliveryCounts,proto3" json:"watched_delivery_counts,omitempty"`
+	// The deliveries on connections whose replies no origin watched.
+	UnwatchedDeliveryCount uint32 `protobuf:"varint,2,opt,name=unwatched_delivery_count,json=unwatchedDeliveryCount,proto3" json:"unwatched_delivery_count,omitempty"`
+	// A delivery called for an origin beyond the collector's limit.
+	HasOmittedOrigins bool `protobuf:"varint,3,opt,name=has_omitted_origins,json=hasOmittedOrigins,proto3" json:"has_omitted_origins,omitempty"`
+	// The marked replies whose records show them to be of another flow, as in Trail.packet_ids. No trail has them.
+	ForeignPacketIds []byte `protobuf:"bytes,4,opt,name=foreign_packet_ids,json=foreignPacketIds,proto3" json:"foreign_packet_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ReplyCoverage) Reset() {
+	*x = ReplyCoverage{}
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplyCoverage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplyCoverage) ProtoMessage() {}
+
+func (x *ReplyCoverage) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplyCoverage.ProtoReflect.Descriptor instead.
+func (*ReplyCoverage) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ReplyCoverage) GetWatchedDeliveryCounts() []uint32 {
+	if x != nil {
+		return x.WatchedDeliveryCounts
+	}
+	return nil
+}
+
+func (x *ReplyCoverage) GetUnwatchedDeliveryCount() uint32 {
+	if x != nil {
+		return x.UnwatchedDeliveryCount
+	}
+	return 0
+}
+
+func (x *ReplyCoverage) GetHasOmittedOrigins() bool {
+	if x != nil {
+		return x.HasOmittedOrigins
+	}
+	return false
+}
+
+func (x *ReplyCoverage) GetForeignPacketIds() []byte {
+	if x != nil {
+		return x.ForeignPacketIds
+	}
+	return nil
+}
+
 // CountBalance compares the flow counters at two points, between marked packets that both logged.
 type CountBalance struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -549,7 +631,7 @@ type CountBalance struct {
 
 func (x *CountBalance) Reset() {
 	*x = CountBalance{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +643,7 @@ func (x *CountBalance) String() string {
 func (*CountBalance) ProtoMessage() {}
 
 func (x *CountBalance) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +656,7 @@ func (x *CountBalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountBalance.ProtoReflect.Descriptor instead.
 func (*CountBalance) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{1}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CountBalance) GetDirection() Direction {
@@ -698,7 +780,7 @@ type MarkPeriod struct {
 
 func (x *MarkPeriod) Reset() {
 	*x = MarkPeriod{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +792,7 @@ func (x *MarkPeriod) String() string {
 func (*MarkPeriod) ProtoMessage() {}
 
 func (x *MarkPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +805,7 @@ func (x *MarkPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkPeriod.ProtoReflect.Descriptor instead.
 func (*MarkPeriod) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{2}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *MarkPeriod) GetDirection() Direction {
@@ -772,13 +854,17 @@ type Origin struct {
 	// Unless it is 0, only ICMP echo messages with this identifier match. Behind a source NAT, it alone separates the
 	// replies to a ping from those to other clients.
 	EchoIdentifier uint32 `protobuf:"varint,6,opt,name=echo_identifier,json=echoIdentifier,proto3" json:"echo_identifier,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// See Sampler.follows_deliveries.
+	FollowsDeliveries bool `protobuf:"varint,20,opt,name=follows_deliveries,json=followsDeliveries,proto3" json:"follows_deliveries,omitempty"`
+	// The origin of replies was opened before a packet was delivered at its port. Unless one is, it is no part of the sample.
+	IsPredicted   bool `protobuf:"varint,21,opt,name=is_predicted,json=isPredicted,proto3" json:"is_predicted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +876,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +889,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{3}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Origin) GetDirection() Direction {
@@ -848,6 +934,20 @@ func (x *Origin) GetEchoIdentifier() uint32 {
 	return 0
 }
 
+func (x *Origin) GetFollowsDeliveries() bool {
+	if x != nil {
+		return x.FollowsDeliveries
+	}
+	return false
+}
+
+func (x *Origin) GetIsPredicted() bool {
+	if x != nil {
+		return x.IsPredicted
+	}
+	return false
+}
+
 // Grant is a range of packet IDs, bound to one origin in one epoch of its switch. The ranges of a trace are disjoint and
 // lie below its cap. A later state may append grants, and may lower the count of one whose last IDs are proven unused.
 type Grant struct {
@@ -867,7 +967,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +979,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +992,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{4}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Grant) GetOriginIndex() uint32 {
@@ -955,7 +1055,7 @@ type HopEvidence struct {
 
 func (x *HopEvidence) Reset() {
 	*x = HopEvidence{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1067,7 @@ func (x *HopEvidence) String() string {
 func (*HopEvidence) ProtoMessage() {}
 
 func (x *HopEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1080,7 @@ func (x *HopEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopEvidence.ProtoReflect.Descriptor instead.
 func (*HopEvidence) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{5}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HopEvidence) GetSwitchId() string {
@@ -1088,7 +1188,7 @@ type EpochEvidence struct {
 
 func (x *EpochEvidence) Reset() {
 	*x = EpochEvidence{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1200,7 @@ func (x *EpochEvidence) String() string {
 func (*EpochEvidence) ProtoMessage() {}
 
 func (x *EpochEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1213,7 @@ func (x *EpochEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochEvidence.ProtoReflect.Descriptor instead.
 func (*EpochEvidence) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{6}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EpochEvidence) GetSwitchId() string {
@@ -1244,7 +1344,7 @@ type ClockSample struct {
 
 func (x *ClockSample) Reset() {
 	*x = ClockSample{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1356,7 @@ func (x *ClockSample) String() string {
 func (*ClockSample) ProtoMessage() {}
 
 func (x *ClockSample) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1369,7 @@ func (x *ClockSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockSample.ProtoReflect.Descriptor instead.
 func (*ClockSample) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClockSample) GetRequestTime() int64 {
@@ -1313,7 +1413,7 @@ type Trail struct {
 
 func (x *Trail) Reset() {
 	*x = Trail{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1425,7 @@ func (x *Trail) String() string {
 func (*Trail) ProtoMessage() {}
 
 func (x *Trail) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1438,7 @@ func (x *Trail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trail.ProtoReflect.Descriptor instead.
 func (*Trail) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Trail) GetPacketIds() []byte {
@@ -1388,7 +1488,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1500,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1513,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Step) GetEpochIndex() uint32 {
@@ -1539,7 +1639,7 @@ type SlowLink struct {
 
 func (x *SlowLink) Reset() {
 	*x = SlowLink{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1651,7 @@ func (x *SlowLink) String() string {
 func (*SlowLink) ProtoMessage() {}
 
 func (x *SlowLink) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1664,7 @@ func (x *SlowLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowLink.ProtoReflect.Descriptor instead.
 func (*SlowLink) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SlowLink) GetFromSwitchId() string {
@@ -1592,7 +1692,7 @@ var File_hoptrace_v1_evidence_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\xcb\b\n" +
+	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\x8e\t\n" +
 	"\bEvidence\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x1d\n" +
@@ -1624,7 +1724,13 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x10marks_per_second\x18\x19 \x01(\x01R\x0emarksPerSecond\x12\x1d\n" +
 	"\n" +
 	"close_time\x18\x1a \x01(\x03R\tcloseTime\x120\n" +
-	"\x14unreported_mark_gaps\x18\x1b \x03(\x03R\x12unreportedMarkGapsJ\x04\b\x15\x10\x16\"\xe3\x04\n" +
+	"\x14unreported_mark_gaps\x18\x1b \x03(\x03R\x12unreportedMarkGaps\x12A\n" +
+	"\x0ereply_coverage\x18( \x01(\v2\x1a.hoptrace.v1.ReplyCoverageR\rreplyCoverageJ\x04\b\x15\x10\x16\"\xdf\x01\n" +
+	"\rReplyCoverage\x126\n" +
+	"\x17watched_delivery_counts\x18\x01 \x03(\rR\x15watchedDeliveryCounts\x128\n" +
+	"\x18unwatched_delivery_count\x18\x02 \x01(\rR\x16unwatchedDeliveryCount\x12.\n" +
+	"\x13has_omitted_origins\x18\x03 \x01(\bR\x11hasOmittedOrigins\x12,\n" +
+	"\x12foreign_packet_ids\x18\x04 \x01(\fR\x10foreignPacketIds\"\xe3\x04\n" +
 	"\fCountBalance\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12-\n" +
 	"\x05scope\x18\x02 \x01(\x0e2\x17.hoptrace.v1.CountScopeR\x05scope\x12\x1b\n" +
@@ -1650,14 +1756,16 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
 	"packet_ids\x18\x03 \x03(\v2\x12.hoptrace.v1.RangeR\tpacketIds\x12#\n" +
 	"\rentered_count\x18\x04 \x01(\x04R\fenteredCount\x12#\n" +
-	"\rmissing_count\x18\x05 \x01(\x04R\fmissingCount\"\xfa\x01\n" +
+	"\rmissing_count\x18\x05 \x01(\x04R\fmissingCount\"\xcc\x02\n" +
 	"\x06Origin\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12\x1b\n" +
 	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12\x12\n" +
 	"\x04port\x18\x03 \x01(\tR\x04port\x12-\n" +
 	"\bselector\x18\x04 \x01(\v2\x11.hoptrace.v1.FlowR\bselector\x121\n" +
 	"\x06filter\x18\x05 \x01(\v2\x19.hoptrace.v1.PacketFilterR\x06filter\x12'\n" +
-	"\x0fecho_identifier\x18\x06 \x01(\rR\x0eechoIdentifier\"\xbd\x01\n" +
+	"\x0fecho_identifier\x18\x06 \x01(\rR\x0eechoIdentifier\x12-\n" +
+	"\x12follows_deliveries\x18\x14 \x01(\bR\x11followsDeliveries\x12!\n" +
+	"\fis_predicted\x18\x15 \x01(\bR\visPredicted\"\xbd\x01\n" +
 	"\x05Grant\x12!\n" +
 	"\forigin_index\x18\x01 \x01(\rR\voriginIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x121\n" +
@@ -1786,71 +1894,73 @@ func file_hoptrace_v1_evidence_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_evidence_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_hoptrace_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_hoptrace_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_hoptrace_v1_evidence_proto_goTypes = []any{
 	(CountScope)(0),        // 0: hoptrace.v1.CountScope
 	(MarkCheck)(0),         // 1: hoptrace.v1.MarkCheck
 	(EndCause)(0),          // 2: hoptrace.v1.EndCause
 	(Direction)(0),         // 3: hoptrace.v1.Direction
 	(*Evidence)(nil),       // 4: hoptrace.v1.Evidence
-	(*CountBalance)(nil),   // 5: hoptrace.v1.CountBalance
-	(*MarkPeriod)(nil),     // 6: hoptrace.v1.MarkPeriod
-	(*Origin)(nil),         // 7: hoptrace.v1.Origin
-	(*Grant)(nil),          // 8: hoptrace.v1.Grant
-	(*HopEvidence)(nil),    // 9: hoptrace.v1.HopEvidence
-	(*EpochEvidence)(nil),  // 10: hoptrace.v1.EpochEvidence
-	(*ClockSample)(nil),    // 11: hoptrace.v1.ClockSample
-	(*Trail)(nil),          // 12: hoptrace.v1.Trail
-	(*Step)(nil),           // 13: hoptrace.v1.Step
-	(*SlowLink)(nil),       // 14: hoptrace.v1.SlowLink
-	(*Event)(nil),          // 15: hoptrace.v1.Event
-	(*NetworkFlow)(nil),    // 16: hoptrace.v1.NetworkFlow
-	(*Interval)(nil),       // 17: hoptrace.v1.Interval
-	(*Range)(nil),          // 18: hoptrace.v1.Range
-	(*Flow)(nil),           // 19: hoptrace.v1.Flow
-	(*PacketFilter)(nil),   // 20: hoptrace.v1.PacketFilter
-	(ArmState)(0),          // 21: hoptrace.v1.ArmState
-	(*SamplerStatus)(nil),  // 22: hoptrace.v1.SamplerStatus
-	(*Watermark)(nil),      // 23: hoptrace.v1.Watermark
-	(*Gap)(nil),            // 24: hoptrace.v1.Gap
-	(*CounterReading)(nil), // 25: hoptrace.v1.CounterReading
+	(*ReplyCoverage)(nil),  // 5: hoptrace.v1.ReplyCoverage
+	(*CountBalance)(nil),   // 6: hoptrace.v1.CountBalance
+	(*MarkPeriod)(nil),     // 7: hoptrace.v1.MarkPeriod
+	(*Origin)(nil),         // 8: hoptrace.v1.Origin
+	(*Grant)(nil),          // 9: hoptrace.v1.Grant
+	(*HopEvidence)(nil),    // 10: hoptrace.v1.HopEvidence
+	(*EpochEvidence)(nil),  // 11: hoptrace.v1.EpochEvidence
+	(*ClockSample)(nil),    // 12: hoptrace.v1.ClockSample
+	(*Trail)(nil),          // 13: hoptrace.v1.Trail
+	(*Step)(nil),           // 14: hoptrace.v1.Step
+	(*SlowLink)(nil),       // 15: hoptrace.v1.SlowLink
+	(*Event)(nil),          // 16: hoptrace.v1.Event
+	(*NetworkFlow)(nil),    // 17: hoptrace.v1.NetworkFlow
+	(*Interval)(nil),       // 18: hoptrace.v1.Interval
+	(*Range)(nil),          // 19: hoptrace.v1.Range
+	(*Flow)(nil),           // 20: hoptrace.v1.Flow
+	(*PacketFilter)(nil),   // 21: hoptrace.v1.PacketFilter
+	(ArmState)(0),          // 22: hoptrace.v1.ArmState
+	(*SamplerStatus)(nil),  // 23: hoptrace.v1.SamplerStatus
+	(*Watermark)(nil),      // 24: hoptrace.v1.Watermark
+	(*Gap)(nil),            // 25: hoptrace.v1.Gap
+	(*CounterReading)(nil), // 26: hoptrace.v1.CounterReading
 }
 var file_hoptrace_v1_evidence_proto_depIdxs = []int32{
 	2,  // 0: hoptrace.v1.Evidence.end_cause:type_name -> hoptrace.v1.EndCause
-	7,  // 1: hoptrace.v1.Evidence.origins:type_name -> hoptrace.v1.Origin
-	8,  // 2: hoptrace.v1.Evidence.grants:type_name -> hoptrace.v1.Grant
-	9,  // 3: hoptrace.v1.Evidence.hops:type_name -> hoptrace.v1.HopEvidence
-	10, // 4: hoptrace.v1.Evidence.epochs:type_name -> hoptrace.v1.EpochEvidence
-	15, // 5: hoptrace.v1.Evidence.events:type_name -> hoptrace.v1.Event
-	16, // 6: hoptrace.v1.Evidence.flows:type_name -> hoptrace.v1.NetworkFlow
-	12, // 7: hoptrace.v1.Evidence.trails:type_name -> hoptrace.v1.Trail
-	14, // 8: hoptrace.v1.Evidence.slow_links:type_name -> hoptrace.v1.SlowLink
-	17, // 9: hoptrace.v1.Evidence.tracer_outages:type_name -> hoptrace.v1.Interval
-	5,  // 10: hoptrace.v1.Evidence.balances:type_name -> hoptrace.v1.CountBalance
-	6,  // 11: hoptrace.v1.Evidence.mark_periods:type_name -> hoptrace.v1.MarkPeriod
-	3,  // 12: hoptrace.v1.CountBalance.direction:type_name -> hoptrace.v1.Direction
-	0,  // 13: hoptrace.v1.CountBalance.scope:type_name -> hoptrace.v1.CountScope
-	3,  // 14: hoptrace.v1.MarkPeriod.direction:type_name -> hoptrace.v1.Direction
-	17, // 15: hoptrace.v1.MarkPeriod.interval:type_name -> hoptrace.v1.Interval
-	18, // 16: hoptrace.v1.MarkPeriod.packet_ids:type_name -> hoptrace.v1.Range
-	3,  // 17: hoptrace.v1.Origin.direction:type_name -> hoptrace.v1.Direction
-	19, // 18: hoptrace.v1.Origin.selector:type_name -> hoptrace.v1.Flow
-	20, // 19: hoptrace.v1.Origin.filter:type_name -> hoptrace.v1.PacketFilter
-	18, // 20: hoptrace.v1.Grant.packet_ids:type_name -> hoptrace.v1.Range
-	21, // 21: hoptrace.v1.HopEvidence.state:type_name -> hoptrace.v1.ArmState
-	22, // 22: hoptrace.v1.HopEvidence.samplers:type_name -> hoptrace.v1.SamplerStatus
-	11, // 23: hoptrace.v1.EpochEvidence.clock_samples:type_name -> hoptrace.v1.ClockSample
-	23, // 24: hoptrace.v1.EpochEvidence.watermark:type_name -> hoptrace.v1.Watermark
-	24, // 25: hoptrace.v1.EpochEvidence.gaps:type_name -> hoptrace.v1.Gap
-	18, // 26: hoptrace.v1.EpochEvidence.sequences:type_name -> hoptrace.v1.Range
-	25, // 27: hoptrace.v1.EpochEvidence.counter_readings:type_name -> hoptrace.v1.CounterReading
-	13, // 28: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
-	1,  // 29: hoptrace.v1.Step.mark_check:type_name -> hoptrace.v1.MarkCheck
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	8,  // 1: hoptrace.v1.Evidence.origins:type_name -> hoptrace.v1.Origin
+	9,  // 2: hoptrace.v1.Evidence.grants:type_name -> hoptrace.v1.Grant
+	10, // 3: hoptrace.v1.Evidence.hops:type_name -> hoptrace.v1.HopEvidence
+	11, // 4: hoptrace.v1.Evidence.epochs:type_name -> hoptrace.v1.EpochEvidence
+	16, // 5: hoptrace.v1.Evidence.events:type_name -> hoptrace.v1.Event
+	17, // 6: hoptrace.v1.Evidence.flows:type_name -> hoptrace.v1.NetworkFlow
+	13, // 7: hoptrace.v1.Evidence.trails:type_name -> hoptrace.v1.Trail
+	15, // 8: hoptrace.v1.Evidence.slow_links:type_name -> hoptrace.v1.SlowLink
+	18, // 9: hoptrace.v1.Evidence.tracer_outages:type_name -> hoptrace.v1.Interval
+	6,  // 10: hoptrace.v1.Evidence.balances:type_name -> hoptrace.v1.CountBalance
+	7,  // 11: hoptrace.v1.Evidence.mark_periods:type_name -> hoptrace.v1.MarkPeriod
+	5,  // 12: hoptrace.v1.Evidence.reply_coverage:type_name -> hoptrace.v1.ReplyCoverage
+	3,  // 13: hoptrace.v1.CountBalance.direction:type_name -> hoptrace.v1.Direction
+	0,  // 14: hoptrace.v1.CountBalance.scope:type_name -> hoptrace.v1.CountScope
+	3,  // 15: hoptrace.v1.MarkPeriod.direction:type_name -> hoptrace.v1.Direction
+	18, // 16: hoptrace.v1.MarkPeriod.interval:type_name -> hoptrace.v1.Interval
+	19, // 17: hoptrace.v1.MarkPeriod.packet_ids:type_name -> hoptrace.v1.Range
+	3,  // 18: hoptrace.v1.Origin.direction:type_name -> hoptrace.v1.Direction
+	20, // 19: hoptrace.v1.Origin.selector:type_name -> hoptrace.v1.Flow
+	21, // 20: hoptrace.v1.Origin.filter:type_name -> hoptrace.v1.PacketFilter
+	19, // 21: hoptrace.v1.Grant.packet_ids:type_name -> hoptrace.v1.Range
+	22, // 22: hoptrace.v1.HopEvidence.state:type_name -> hoptrace.v1.ArmState
+	23, // 23: hoptrace.v1.HopEvidence.samplers:type_name -> hoptrace.v1.SamplerStatus
+	12, // 24: hoptrace.v1.EpochEvidence.clock_samples:type_name -> hoptrace.v1.ClockSample
+	24, // 25: hoptrace.v1.EpochEvidence.watermark:type_name -> hoptrace.v1.Watermark
+	25, // 26: hoptrace.v1.EpochEvidence.gaps:type_name -> hoptrace.v1.Gap
+	19, // 27: hoptrace.v1.EpochEvidence.sequences:type_name -> hoptrace.v1.Range
+	26, // 28: hoptrace.v1.EpochEvidence.counter_readings:type_name -> hoptrace.v1.CounterReading
+	14, // 29: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
+	1,  // 30: hoptrace.v1.Step.mark_check:type_name -> hoptrace.v1.MarkCheck
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_evidence_proto_init() }
@@ -1859,15 +1969,15 @@ func file_hoptrace_v1_evidence_proto_init() {
 		return
 	}
 	file_hoptrace_v1_record_proto_init()
-	file_hoptrace_v1_evidence_proto_msgTypes[5].OneofWrappers = []any{}
 	file_hoptrace_v1_evidence_proto_msgTypes[6].OneofWrappers = []any{}
+	file_hoptrace_v1_evidence_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_evidence_proto_rawDesc), len(file_hoptrace_v1_evidence_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

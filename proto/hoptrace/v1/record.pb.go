@@ -1253,9 +1253,13 @@ type SamplerStatus struct {
 	DisplacedCount uint32 `protobuf:"varint,11,opt,name=displaced_count,json=displacedCount,proto3" json:"displaced_count,omitempty"`
 	// The periods of 1 s or more in which the sampler was open and the datapath processed nothing, in ascending order.
 	// The last one grows while it lasts. Beyond 8, neighbours are merged.
-	Stalls        []*Interval `protobuf:"bytes,12,rep,name=stalls,proto3" json:"stalls,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stalls []*Interval `protobuf:"bytes,12,rep,name=stalls,proto3" json:"stalls,omitempty"`
+	// With Sampler.follows_deliveries: the marked packets of this epoch that have left for the port, also before the sampler opened.
+	DeliveryCount uint32 `protobuf:"varint,20,opt,name=delivery_count,json=deliveryCount,proto3" json:"delivery_count,omitempty"`
+	// With Sampler.follows_deliveries: a reply to one of them may have entered while the sampler could not match it.
+	HasMissedReplies bool `protobuf:"varint,21,opt,name=has_missed_replies,json=hasMissedReplies,proto3" json:"has_missed_replies,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SamplerStatus) Reset() {
@@ -1370,6 +1374,20 @@ func (x *SamplerStatus) GetStalls() []*Interval {
 		return x.Stalls
 	}
 	return nil
+}
+
+func (x *SamplerStatus) GetDeliveryCount() uint32 {
+	if x != nil {
+		return x.DeliveryCount
+	}
+	return 0
+}
+
+func (x *SamplerStatus) GetHasMissedReplies() bool {
+	if x != nil {
+		return x.HasMissedReplies
+	}
+	return false
 }
 
 // CorruptMarks is a time span in which packets of one flow arrived with a mark that failed its checksum.
@@ -1727,7 +1745,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x14_corrupt_marks_since\"L\n" +
 	"\vFlowReading\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\rR\bsequence\x12!\n" +
-	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\"\xec\x03\n" +
+	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\"\xc1\x04\n" +
 	"\rSamplerStatus\x12\x1d\n" +
 	"\n" +
 	"sampler_id\x18\x01 \x01(\x06R\tsamplerId\x12/\n" +
@@ -1745,7 +1763,9 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x15competing_trace_count\x18\n" +
 	" \x01(\rR\x13competingTraceCount\x12'\n" +
 	"\x0fdisplaced_count\x18\v \x01(\rR\x0edisplacedCount\x12-\n" +
-	"\x06stalls\x18\f \x03(\v2\x15.hoptrace.v1.IntervalR\x06stallsB\f\n" +
+	"\x06stalls\x18\f \x03(\v2\x15.hoptrace.v1.IntervalR\x06stalls\x12%\n" +
+	"\x0edelivery_count\x18\x14 \x01(\rR\rdeliveryCount\x12,\n" +
+	"\x12has_missed_replies\x18\x15 \x01(\bR\x10hasMissedRepliesB\f\n" +
 	"\n" +
 	"_open_timeB\r\n" +
 	"\v_close_time\"g\n" +
