@@ -48,6 +48,10 @@ type Config struct {
 	// rule, and sets Packet.TCPFlags. The agent then keeps flow counters, which show loss that the sample misses, and needs no CountRule. It is
 	// off by default because a datapath that leaves out packets would show false loss; see journal/flow-counters.md.
 	HooksAllPackets bool
+	// ReportsDeliveriesFirst states that LeaveToPort returns before the answer to its packet can reach ArriveFromPort. With
+	// HooksAllPackets, the agent then finds the replies of a traced flow by itself. Otherwise a collector asks for one
+	// tuple at a time, which misses the first replies and most connections behind a NAT or a load balancer.
+	ReportsDeliveriesFirst bool
 	// Offload is set for a datapath that marks and counts by itself. It overrides HooksAllPackets.
 	Offload Offload
 	// NewEpoch returns a nonzero value that this switch has never used, in earlier runs too. It defaults to 64
@@ -66,7 +70,8 @@ type Config struct {
 	MaxMarksPerSecond float64
 	// MaxProbesPerSecond bounds the probes of all samplers together.
 	MaxProbesPerSecond float64
-	// MaxFlowCounterCount bounds the flow counters of all traces together. Further flows get none.
+	// MaxFlowCounterCount bounds the flow counters of all traces together. Further flows get none. It also bounds the
+	// connections whose replies are watched, each of which counts twice.
 	MaxFlowCounterCount int
 	// Retention is how long records of the standing rule wait for a collector to subscribe.
 	Retention time.Duration
@@ -96,6 +101,7 @@ type Agent struct {
 	samplerTable        selectorTable[samplerFilter, samplerGroup]
 	counterTable        selectorTable[counterQualifier, matchCounts]
 	flowCounters        flowTable[flowCounter]
+	connections         flowTable[connection]
 	stalls              stallMonitor
 	demand              demandPoller
 	nextMarkTime        atomic.Int64
@@ -143,6 +149,7 @@ func New(config Config) *Agent {
 	config.MaxProbesPerSecond = cmp.Or(config.MaxProbesPerSecond, DefaultMaxProbesPerSecond)
 	config.MaxFlowCounterCount = cmp.Or(config.MaxFlowCounterCount, DefaultMaxFlowCounterCount)
 	config.HooksAllPackets = config.HooksAllPackets && config.Offload == nil
+	config.ReportsDeliveriesFirst = config.ReportsDeliveriesFirst && config.HooksAllPackets
 	config.Retention = cmp.Or(config.Retention, DefaultRetention)
 	a := &Agent{config: config, flushOffset: config.NewEpoch() * 0x9E3779B97F4A7C15 >> 8, traces: map[mark.Tag]*trace{}}
 	a.endedEpochs, a.chunks.memory = map[mark.Tag][]*endedEpoch{}, config.RecordMemory

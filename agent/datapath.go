@@ -64,6 +64,8 @@ type Rule struct {
 	Flows             []flow.Tuple
 	// EchoIdentifier, unless it is 0, is the only Packet.EchoIdentifier that matches.
 	EchoIdentifier uint16
+	// FollowsDeliveries is set, only with Config.ReportsDeliveriesFirst, on a SampleRule that may mark any packet at Port.
+	FollowsDeliveries bool
 }
 
 // IsStanding reports whether r is the log rule for all tags, which belongs to no trace.

@@ -50,8 +50,11 @@ type Drop struct {
 
 // ArriveFromPort is called for each packet from a VM or from outside the cloud, before any ACL. It may mark the packet.
 func (a *Agent) ArriveFromPort(port PortID, packet *Packet) Visit {
-	if a.flowCounters.isEmpty() && a.samplerTable.isEmpty() || packet.FragmentOffset != 0 {
+	if a.flowCounters.isEmpty() && a.samplerTable.isEmpty() && a.connections.isEmpty() || packet.FragmentOffset != 0 {
 		return Visit{}
+	}
+	if !a.connections.isEmpty() {
+		a.noteReply(port, packet)
 	}
 	counted := flowCount{point: countingPoint{kind: pb.EventKind_arrive, port: port}}
 	var slot *flowSlot[flowCounter]
@@ -157,9 +160,16 @@ func (a *Agent) handleLeave(visit Visit, peer string, link pb.Link, sentMark []b
 	a.logEvent(visit, departure, counted, packet)
 }
 
-// LeaveToPort is called for each packet after it was handed, without its mark, to the port portName. link is pb.Link_vm_port
+// LeaveToPort is called for each packet that the port portName has accepted, without its mark. link is pb.Link_vm_port
 // or pb.Link_external_port. A probe is logged here and then discarded.
 func (a *Agent) LeaveToPort(visit Visit, portName string, link pb.Link, packet *Packet) {
+	switch {
+	case packet.FragmentOffset != 0 || visit.fields&probeField != 0:
+	case visit.IsLogged() && a.config.ReportsDeliveriesFirst:
+		a.followDelivery(visit.trace, portName, packet)
+	case !a.connections.isEmpty():
+		a.noteRequest(portName, packet)
+	}
 	if visit.IsMarked() {
 		a.handleLeave(visit, portName, link, nil, packet)
 	} else if !a.flowCounters.isEmpty() {

@@ -96,12 +96,22 @@ func (a *Agent) offerToGroups(matches []groupMatch, now time.Duration, counted *
 	}
 	a.lockForHook()
 	defer a.unlock()
-	// The slot of chosen may have been that of another flow when it counted the packet.
-	s := chosen.takeTurn()
-	if s != nil && s.entry.matches(uint32(counted.point.port), &packet.Flow) && s.filter.matches(packet) {
-		return a.markPacket(s, *counted, packet)
+	c := chosen.takeTurn()
+	if c == nil {
+		return Visit{}
 	}
-	return Visit{}
+	entry := c.sampler.entry
+	if c.watch != nil {
+		entry = c.watch.entry
+	}
+	switch {
+	case !entry.matches(uint32(counted.point.port), &packet.Flow) || !entry.qualifier.matches(packet):
+		// The slot of chosen was that of another flow when it counted the packet.
+		return Visit{}
+	case c.watch != nil:
+		return a.markReply(c.sampler, c.watch, *counted, packet)
+	}
+	return a.markPacket(c.sampler, *counted, packet)
 }
 
 // markPacket gives packet the next ID of s and logs its arrival, if s and the switch may mark now.
@@ -144,9 +154,7 @@ func (a *Agent) countMark(s *sampler, markTime time.Duration) {
 	for _, other := range s.trace.samplers {
 		if other.rateGroup == s.rateGroup {
 			other.slotTime = max(other.slotTime, s.slotTime)
-			if other.entry != nil {
-				other.entry.value.updateContender(other, markTime)
-			}
+			other.updateContenders(markTime)
 		}
 	}
 	if !s.canMark() {
@@ -160,6 +168,10 @@ func (a *Agent) countMark(s *sampler, markTime time.Duration) {
 func (s *sampler) countTaken() uint64 {
 	if s.entry != nil {
 		return s.entry.value.takenCount.Load()
+	}
+	if s.follower != nil {
+		_, takenCount := s.sumWatches()
+		return takenCount
 	}
 	return 0
 }

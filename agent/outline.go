@@ -10,8 +10,9 @@ import (
 const (
 	// maxNeighborCount bounds each list of switches in a status. Records name the others.
 	maxNeighborCount = 32
-	// maxDepartureCount bounds each list of departures in a status.
-	maxDepartureCount = 32
+	// A list of departures in a status gets an entry for each tuple until it has maxTupleCount, for each next switch and
+	// pair of addresses until it has maxAddressPairCount, and for each port or next switch until it has maxDepartureCount.
+	maxTupleCount, maxAddressPairCount, maxDepartureCount = 32, 96, 128
 	// The IDs of one direction jump forward to each new grant, by more than maxSkippedIDCount.
 	maxSkippedIDCount = 16
 )
@@ -102,7 +103,7 @@ func (o *outline) describe(status *pb.HopStatus) {
 	}
 }
 
-// addDeparture lists added if it is the first leave with its event, tuple and echo identifier, and reports whether it did.
+// addDeparture lists added unless an earlier leave stands for it, and reports whether it did.
 func (o *outline) addDeparture(log *recordLog, added departure) bool {
 	logged, listed := &log.events[added.eventIndex], &o.departures
 	if logged.isAtPort() {
@@ -111,8 +112,15 @@ func (o *outline) addDeparture(log *recordLog, added departure) bool {
 		added.echoIdentifier = 0
 	}
 	if logged.kind != pb.EventKind_leave || logged.fragmentOffset != 0 || len(*listed) == maxDepartureCount || slices.ContainsFunc(*listed, func(other departure) bool {
-		return other.eventIndex == added.eventIndex && other.echoIdentifier == added.echoIdentifier &&
-			(other.flowIndex == added.flowIndex || log.flows[other.flowIndex] == log.flows[added.flowIndex])
+		if other.eventIndex != added.eventIndex && log.events[other.eventIndex] != *logged {
+			return false
+		}
+		earlier, later := &log.flows[other.flowIndex], &log.flows[added.flowIndex]
+		if len(*listed) < maxTupleCount {
+			return other.echoIdentifier == added.echoIdentifier && *earlier == *later
+		}
+		return logged.isAtPort() || len(*listed) >= maxAddressPairCount ||
+			earlier.Network == later.Network && earlier.Source == later.Source && earlier.Destination == later.Destination
 	}) {
 		return false
 	}

@@ -80,6 +80,8 @@ type sampler struct {
 	initialCount uint64
 	contender    contender
 	demandNumber int
+	// follower is set if the sampler follows deliveries. It then has no entry.
+	follower *follower
 
 	nextProbeTime time.Duration
 	// isProbeDelayed is set if the latest probe had to wait for the switch's limit.
@@ -109,9 +111,12 @@ func (a *Agent) isOffloaded(s *sampler) bool {
 }
 
 func (a *Agent) countMatchedPackets(s *sampler) uint64 {
-	if s.entry != nil {
+	switch {
+	case s.entry != nil:
 		s.matchedCount = s.entry.position.getSlot().getPacketCount() - s.initialCount
-	} else if a.isOffloaded(s) {
+	case s.follower != nil:
+		s.matchedCount, _ = s.sumWatches()
+	case a.isOffloaded(s):
 		s.matchedCount = max(s.matchedCount, a.config.Offload.CountMatches(s.installation.rule.ID))
 	}
 	return s.matchedCount
@@ -128,6 +133,9 @@ func (s *sampler) countCompetitors() uint32 {
 		}
 		s.competingCount = max(s.competingCount, count)
 	}
+	for _, w := range s.listWatches() {
+		s.competingCount = max(s.competingCount, w.countCompetitors())
+	}
 	return s.competingCount
 }
 
@@ -137,6 +145,9 @@ func (a *Agent) describeSampler(s *sampler, now time.Duration) *pb.SamplerStatus
 		SamplerId: s.id, State: s.state, Error: s.errorText, MarkedCount: s.markedCount, MarkLimit: s.markLimit,
 		MatchedCount: a.countMatchedPackets(s), WindowUsed: int64(s.computeWindowUsed(now)),
 		CompetingTraceCount: s.countCompetitors(), DisplacedCount: s.displacedCount + s.countDisplaced(now, 0), Stalls: encodeStalls(s.stalls),
+	}
+	if s.follower != nil {
+		status.DeliveryCount, status.HasMissedReplies = s.describeDeliveries()
 	}
 	if s.hasOpened {
 		status.OpenTime = new(int64(s.openTime))
@@ -233,6 +244,9 @@ func (a *Agent) findOrCreateSampler(t *trace, request *pb.Sampler) *sampler {
 		state: pb.SamplerState_sampler_installing, window: time.Duration(request.GetWindow()),
 		createTime: now, leaseEnd: now + clampLease(request.GetLease()), slotTime: now, nextProbeTime: now,
 	}
+	if request.GetFollowsDeliveries() {
+		s.follower = &follower{}
+	}
 	for _, other := range t.samplers {
 		if other.rateGroup == s.rateGroup {
 			s.slotTime = max(s.slotTime, other.slotTime)
@@ -249,13 +263,16 @@ func (a *Agent) installSampler(s *sampler, request *pb.Sampler, port portLookup)
 	switch err := cmp.Or(selectorErr, filterErr, rateErr); {
 	case err != nil:
 		s.state, s.errorText = pb.SamplerState_sampler_refused, sanitizeText(err.Error())
+	case s.follower != nil && (s.probe || !a.config.ReportsDeliveriesFirst):
+		s.errorText = "follows_deliveries is set, but the switch does not support it for this sampler"
+		a.closeSampler(s, pb.SamplerState_sampler_stopped)
 	case !port.found:
 		s.state, s.errorText = pb.SamplerState_sampler_port_not_found, sanitizeText(fmt.Sprintf("the switch has no port %q", s.portName))
 	default:
 		s.selector, s.filter, s.port, s.interval = selector, filter, port.id, interval
 		s.installation.rule = Rule{
 			Kind: SampleRule, FirstTag: s.trace.tag, LastTag: s.trace.tag, Port: port.id, Selector: selector, Filter: filter.Filter,
-			EchoIdentifier: filter.echoIdentifier, Probe: s.probe,
+			EchoIdentifier: filter.echoIdentifier, Probe: s.probe, FollowsDeliveries: s.follower != nil,
 		}
 		if s.state == pb.SamplerState_sampler_port_not_found {
 			s.state, s.errorText = pb.SamplerState_sampler_installing, ""
@@ -323,12 +340,15 @@ func (a *Agent) openSampler(s *sampler, now time.Duration) {
 	s.state, s.slotTime, s.hasOpened, s.openTime = pb.SamplerState_sampler_open, max(s.slotTime, now), true, now
 	s.offer.pollTime = now
 	a.watchForStalls(s, now)
-	if a.isOffloaded(s) {
+	switch {
+	case a.isOffloaded(s):
 		s.trace.log.records.mayLagMarks = true
 		s.trace.log.records.commit()
-	} else if !s.probe {
+	case s.follower != nil:
+		a.openFollower(s, now)
+	case !s.probe:
 		s.entry = a.samplerTable.acquire(uint32(s.port), s.selector, s.filter)
-		s.initialCount = s.entry.value.addMember(s)
+		s.initialCount = s.entry.value.addMember(s, s.entry)
 	}
 }
 
@@ -339,8 +359,15 @@ func (s *sampler) updateWait(now time.Duration) {
 		s.isWaiting = s.canMark()
 		s.restartWait(now)
 	}
+	s.updateContenders(now)
+}
+
+func (s *sampler) updateContenders(now time.Duration) {
 	if s.entry != nil {
-		s.entry.value.updateContender(s, now)
+		s.entry.value.updateContender(&s.contender, s, s.canMark(), s.markedCount == 0, now)
+	}
+	for _, w := range s.listWatches() {
+		s.updateWatch(w, now)
 	}
 }
 
@@ -351,6 +378,10 @@ func (a *Agent) scheduleSampler(s *sampler, now time.Duration, awaitsDemand bool
 	}
 	if s.entry != nil {
 		a.setAwaitingDemand(s, awaitsDemand)
+	}
+	if len(s.listWatches()) > 0 {
+		a.removeWatches(s.follower.port, func(_ int, w *watch) bool { return w.hasExpired(s, now) })
+		timerTime = min(timerTime, now+s.computeReviewDelay())
 	}
 	s.updateWait(now)
 	switch {
@@ -405,6 +436,9 @@ func (a *Agent) closeSampler(s *sampler, state pb.SamplerState) {
 		s.entry.value.removeMember()
 		a.samplerTable.release(s.entry)
 		s.entry = nil
+	}
+	if s.follower != nil {
+		a.closeFollower(s)
 	}
 	stopTimer(&s.timer)
 	a.uninstallRule(&s.installation)

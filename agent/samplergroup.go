@@ -70,9 +70,11 @@ type contentionPeak struct {
 	samplerCount uint32
 }
 
-// contender is a sampler's part of its group.
+// contender is a sampler's part of a group.
 type contender struct {
 	sampler *sampler
+	// watch is set if the sampler follows deliveries. It then has a contender for each connection.
+	watch *watch
 	// queue is nil while the sampler cannot mark. priority is its slot time in sleeping, and its turn in ready.
 	queue    *contenderHeap
 	index    int
@@ -226,8 +228,8 @@ func (g *samplerGroup) drawBelow(limit uint32) uint32 {
 	return uint32(g.random.Uint64() >> 32 * uint64(limit) >> 32)
 }
 
-// takeTurn returns the sampler whose turn it is, or nil.
-func (g *samplerGroup) takeTurn() *sampler {
+// takeTurn returns the contender whose turn it is, or nil.
+func (g *samplerGroup) takeTurn() *contender {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if len(g.ready) == 0 {
@@ -236,22 +238,21 @@ func (g *samplerGroup) takeTurn() *sampler {
 	chosen := g.ready[0]
 	g.turn = max(g.turn, chosen.priority)
 	chosen.turn = g.turn + 1<<32
-	return chosen.sampler
+	return chosen
 }
 
-// updateContender puts s into the queue that its slot time calls for at now, or into none if it cannot mark.
-func (g *samplerGroup) updateContender(s *sampler, now time.Duration) {
+// updateContender puts c into the queue that the slot time of s calls for at now, or into none unless canMark is set.
+func (g *samplerGroup) updateContender(c *contender, s *sampler, canMark, isFirst bool, now time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.slot.bypass.Store(0)
-	c := &s.contender
 	if c.queue != nil {
 		heap.Remove(c.queue, c.index)
 	}
-	c.sampler, c.slotTime, c.interval, c.isFirst = s, s.slotTime, s.interval, s.markedCount == 0
+	c.sampler, c.slotTime, c.interval, c.isFirst = s, s.slotTime, s.interval, isFirst
 	g.interval = min(g.interval, s.interval)
 	switch {
-	case !s.canMark():
+	case !canMark:
 	case now >= c.slotTime:
 		g.makeReady(c)
 	default:
@@ -267,13 +268,14 @@ func (g *samplerGroup) updateContender(s *sampler, now time.Duration) {
 }
 
 // addMember counts s as a member from the next packet on, and returns the number of packets that have matched so far.
-func (g *samplerGroup) addMember(s *sampler) uint64 {
+// entry is that of g.
+func (g *samplerGroup) addMember(s *sampler, entry *groupEntry) uint64 {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.memberCount.Load() == 0 {
-		g.interval, g.slot = s.interval, s.entry.position.getSlot()
-		g.canBeBypassed = s.filter == samplerFilter{} && s.selector.Source.IsSingleIP() && s.selector.Destination.IsSingleIP()
-		g.random.Seed(s.trace.epoch, s.id)
+		g.interval, g.slot = s.interval, entry.position.getSlot()
+		g.canBeBypassed = entry.qualifier == samplerFilter{} && entry.selector.Source.IsSingleIP() && entry.selector.Destination.IsSingleIP()
+		g.random.Seed(s.trace.epoch, s.id+uint64(len(s.listWatches()))<<32)
 	}
 	defer g.memberCount.Add(1)
 	return g.recordPeak()

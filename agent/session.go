@@ -122,6 +122,10 @@ func (s *Session) subscribe(request *pb.Subscribe, ports []portLookup) {
 	current.setFlushInterval(max(minFlushInterval, clampLease(request.GetFlushInterval())))
 	current.setRecordLimit(request.GetRecordLimit())
 	current.reportsDeliveries, current.reportsDepartures = request.GetReportsDeliveries(), request.GetReportsDepartures()
+	if !t.hasLease && !request.GetReportsDeliveries() {
+		t.ignoresReplies = true
+		a.removeDeliveryPorts(t)
+	}
 	if current.nextSequence < t.log.nextSequence {
 		current.scheduleFlush()
 	}

@@ -38,6 +38,9 @@ type trace struct {
 	counters      []*counter
 	counterUses   []counterUse
 	subscriptions []*subscription
+	deliveryPorts []*deliveryPort
+	// ignoresReplies is set once a collector has subscribed without asking for deliveries.
+	ignoresReplies bool
 
 	// startTime is the earliest time at which a packet of the trace can have arrived.
 	startTime               time.Duration
@@ -174,6 +177,7 @@ func (a *Agent) removeTrace(t *trace, released bool) {
 		a.removeCounter(counter)
 	}
 	a.releaseFlowCounters(t)
+	a.removeDeliveryPorts(t)
 	if a.config.ArmPerTrace {
 		a.uninstallRule(t.logRule)
 	}

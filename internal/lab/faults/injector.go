@@ -265,6 +265,7 @@ func (i *Injector) startAgent(settings AgentSettings) {
 		started.Datapath = datapath
 		config := i.config.Agent
 		config.Datapath, config.Clock, config.HooksAllPackets = started, started.clock, true
+		config.ReportsDeliveriesFirst = !settings.UsesProtocol1
 		config.MaxBufferBytes = cmp.Or(settings.MaxBufferBytes, config.MaxBufferBytes)
 		config.MaxTraceRecordCount = cmp.Or(settings.MaxTraceRecordCount, config.MaxTraceRecordCount)
 		return agent.New(config)

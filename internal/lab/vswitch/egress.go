@@ -55,11 +55,12 @@ func (s *Switch) outputToPort(j *job) {
 	}
 	// The label stops a probe whose mark was lost, and the mark stops a probe from a switch that sets no label.
 	isProbe := j.frame.Label.Probe || j.visit.IsMarked() && j.visit.Mark().Probe
-	if !isProbe && s.config.Output != nil {
-		s.config.Output.Deliver(j.nextHop.Port, &j.frame)
-	}
+	// The hook comes first, because Deliver cannot fail and may send the guest's reply.
 	if j.datapath != nil {
 		j.datapath.agent.LeaveToPort(j.visit, j.nextHop.Port, j.nextHop.Link, j.getHookPacket())
+	}
+	if !isProbe && s.config.Output != nil {
+		s.config.Output.Deliver(j.nextHop.Port, &j.frame)
 	}
 	s.finish(j)
 }

@@ -1,0 +1,263 @@
+package agent
+
+import (
+	"slices"
+	"time"
+)
+
+// Only a mark shows that a delivered packet is of the traced flow: behind a NAT or a load balancer, other flows have
+// similar tuples, and later the same one. A sampler with pb.Sampler.FollowsDeliveries therefore matches the replies of
+// the connections whose marked requests the switch has delivered, for as long as no other flow can have taken them.
+
+const (
+	// maxWatchCount bounds the connections that one trace watches at one port. The oldest gives way to a new one.
+	maxWatchCount = 1024
+	// A mark vouches for the requests of its connection for minVouchDuration, or for vouchIntervalCount intervals of the
+	// sampler's rate limit if that is longer.
+	minVouchDuration   = 10 * time.Second
+	vouchIntervalCount = 4
+	// maxReplyDelay is for how long after its last request a connection is watched.
+	maxReplyDelay = 30 * time.Second
+	// watchReviewInterval is how often an open sampler removes the watches that have expired.
+	watchReviewInterval = time.Second
+)
+
+// deliveryPort is a port for which marked packets of a trace have left.
+type deliveryPort struct {
+	name          string
+	deliveryCount uint32
+	watches       []*watch
+	// sampler is nil unless one that follows the deliveries is open.
+	sampler *sampler
+	// replyPorts is the union of those of the removed watches. It has every bit if a connection could not be watched.
+	replyPorts uint64
+}
+
+// watch is the use of one connection by one trace.
+type watch struct {
+	connection *connection
+	// generation and markTime are those of the latest marked request.
+	generation uint32
+	markTime   time.Duration
+	// The connection had initialRequestCount requests before the first marked one.
+	initialRequestCount                  uint64
+	markedRequestCount, markedReplyCount uint64
+	// entry is set while the port has a sampler. Its group had matched initialCount packets before, and taken initialTakenCount.
+	entry                           *groupEntry
+	initialCount, initialTakenCount uint64
+	contender                       contender
+}
+
+// follower is the part of a sampler that follows deliveries.
+type follower struct {
+	// port is set while the sampler is open.
+	port *deliveryPort
+	// matchedCount and takenCount are those of the watches that have ended.
+	matchedCount, takenCount uint64
+	deliveryCount            uint32
+	hasMissedReplies         bool
+}
+
+func (t *trace) findOrAddDeliveryPort(name string) *deliveryPort {
+	for _, port := range t.deliveryPorts {
+		if port.name == name {
+			return port
+		}
+	}
+	t.deliveryPorts = append(t.deliveryPorts, &deliveryPort{name: name})
+	return t.deliveryPorts[len(t.deliveryPorts)-1]
+}
+
+// followDelivery watches the connection of a marked packet of t that leaves for portName.
+func (a *Agent) followDelivery(t *trace, portName string, packet *Packet) {
+	a.lockForHook()
+	defer a.unlock()
+	reversed := packet.Flow.Reverse()
+	isReply := slices.ContainsFunc(t.samplers, func(s *sampler) bool {
+		return s.follower == nil && s.portName == portName && s.selector.Matches(&reversed)
+	})
+	if isReply || t.ignoresReplies || t.removed.Load() || a.closed {
+		a.noteRequest(portName, packet)
+		return
+	}
+	port, c, now := t.findOrAddDeliveryPort(portName), a.findOrAddConnection(portName, packet), a.now()
+	if port.deliveryCount++; c == nil {
+		port.replyPorts = ^uint64(0)
+		return
+	}
+	index := slices.IndexFunc(port.watches, func(w *watch) bool { return w.connection == c })
+	if index < 0 {
+		c.watchCount++
+		a.removeWatches(port, func(index int, w *watch) bool {
+			// A flow of one connection has given up its earlier tuple.
+			return index <= len(port.watches)-maxWatchCount || port.sampler != nil && port.sampler.selector.IsExact() && w.connection.replySelector != c.replySelector
+		})
+		index, port.watches = len(port.watches), append(port.watches, &watch{connection: c, initialRequestCount: c.countRequests() - packet.getSegmentCount()})
+	}
+	w := port.watches[index]
+	w.generation, w.markTime = c.generation.Load(), now
+	w.markedRequestCount++
+	if s := port.sampler; s != nil {
+		a.attachWatch(s, w)
+		s.updateWatch(w, now)
+		// The update may call the datapath, which a hook must not do.
+		a.scheduleUpdate(s, now, now+s.computeReviewDelay())
+	}
+}
+
+// hasExpired reports whether the replies of w may be those of another flow. s may be nil.
+func (w *watch) hasExpired(s *sampler, now time.Duration) bool {
+	c, vouchDuration := w.connection, minVouchDuration
+	if s != nil {
+		if s.selector == c.replySelector {
+			// No hop has translated the flow, so the tuple is its own.
+			return false
+		}
+		vouchDuration = max(vouchDuration, vouchIntervalCount*s.interval)
+	}
+	requestTime := time.Duration(c.requestTime.Load())
+	return w.generation != c.generation.Load() || requestTime > w.markTime+vouchDuration || now > requestTime+maxReplyDelay
+}
+
+func (w *watch) countReplies() uint64 {
+	return w.entry.position.getSlot().getPacketCount() - w.initialCount
+}
+
+// hasCredit reports whether the share of marked replies is below that of marked requests. Without this limit, the first
+// few connections of a wildcard would take the marks of all those that are still unknown.
+func (w *watch) hasCredit() bool {
+	requestCount := w.connection.countRequests() - w.initialRequestCount
+	// The slack lets a connection with many marks choose positions in its bursts.
+	allowedCount := w.markedRequestCount*max(w.countReplies(), requestCount)/requestCount + min(w.markedRequestCount/4, 2)
+	return requestCount <= w.markedRequestCount || w.markedReplyCount < allowedCount
+}
+
+func (s *sampler) canMarkReply(w *watch, now time.Duration) bool {
+	return s.canMark() && !w.hasExpired(s, now) && (s.selector.IsExact() || w.hasCredit())
+}
+
+func (s *sampler) updateWatch(w *watch, now time.Duration) {
+	w.entry.value.updateContender(&w.contender, s, s.canMarkReply(w, now), w.markedReplyCount == 0, now)
+}
+
+// listWatches returns the watches of s. It has none unless it is open and follows deliveries.
+func (s *sampler) listWatches() []*watch {
+	if s.follower == nil || s.follower.port == nil {
+		return nil
+	}
+	return s.follower.port.watches
+}
+
+func (a *Agent) attachWatch(s *sampler, w *watch) {
+	if w.entry == nil {
+		w.entry = a.samplerTable.acquire(uint32(s.port), w.connection.replySelector, samplerFilter{echoIdentifier: w.connection.echoIdentifier})
+		w.initialCount, w.initialTakenCount, w.contender.watch = w.entry.value.addMember(s, w.entry), w.entry.value.takenCount.Load(), w
+	}
+}
+
+func (a *Agent) detachWatch(s *sampler, w *watch) {
+	g := &w.entry.value
+	s.competingCount = max(s.competingCount, w.countCompetitors())
+	s.follower.matchedCount += w.countReplies()
+	s.follower.takenCount += g.takenCount.Load() - w.initialTakenCount
+	g.updateContender(&w.contender, s, false, false, a.now())
+	g.removeMember()
+	a.samplerTable.release(w.entry)
+	w.entry = nil
+}
+
+func (w *watch) countCompetitors() uint32 { return max(w.entry.value.findPeak(w.initialCount), 1) - 1 }
+
+// removeWatches removes the watches of port for which isRemoved, given their index, returns true.
+func (a *Agent) removeWatches(port *deliveryPort, isRemoved func(int, *watch) bool) {
+	kept := port.watches[:0]
+	for index, w := range port.watches {
+		if !isRemoved(index, w) {
+			kept = append(kept, w)
+			continue
+		}
+		if w.entry != nil {
+			a.detachWatch(port.sampler, w)
+		}
+		port.replyPorts |= w.connection.replyPorts.Load()
+		a.releaseConnection(w.connection)
+	}
+	clear(port.watches[len(kept):])
+	port.watches = kept
+}
+
+// removeDeliveryPorts ends the watches of t, none of whose samplers may have any.
+func (a *Agent) removeDeliveryPorts(t *trace) {
+	for _, port := range t.deliveryPorts {
+		a.removeWatches(port, func(int, *watch) bool { return true })
+	}
+	t.deliveryPorts = nil
+}
+
+// openFollower makes s match the replies of the connections that its port has or gets.
+func (a *Agent) openFollower(s *sampler, now time.Duration) {
+	port, f := s.trace.findOrAddDeliveryPort(s.portName), s.follower
+	if port.sampler != nil || s.trace.ignoresReplies {
+		f.hasMissedReplies = true
+		return
+	}
+	port.sampler, f.port = s, port
+	a.removeWatches(port, func(_ int, w *watch) bool { return w.hasExpired(s, now) })
+	for _, w := range port.watches {
+		a.attachWatch(s, w)
+		port.replyPorts |= w.connection.replyPorts.Load()
+	}
+	f.hasMissedReplies = port.replyPorts&getPortBit(s.port) != 0
+}
+
+func (a *Agent) closeFollower(s *sampler) {
+	s.describeDeliveries()
+	if port := s.follower.port; port != nil {
+		for _, w := range port.watches {
+			a.detachWatch(s, w)
+		}
+		port.sampler, s.follower.port = nil, nil
+	}
+}
+
+// describeDeliveries returns the fields of pb.SamplerStatus. They do not change once s has closed.
+func (s *sampler) describeDeliveries() (deliveryCount uint32, hasMissedReplies bool) {
+	f := s.follower
+	if f.port != nil {
+		f.deliveryCount, f.hasMissedReplies = f.port.deliveryCount, f.hasMissedReplies || f.port.replyPorts == ^uint64(0)
+	}
+	return f.deliveryCount, f.hasMissedReplies
+}
+
+// computeReviewDelay returns how soon s, which has watches, must be updated. No packet reports that it lacks a grant.
+func (s *sampler) computeReviewDelay() time.Duration {
+	if s.markedCount == s.grantedCount && !s.awaitingGrant {
+		return demandPollInterval
+	}
+	return watchReviewInterval
+}
+
+// sumWatches returns the packets that s has matched, and those of them that any trace has taken.
+func (s *sampler) sumWatches() (matchedCount, takenCount uint64) {
+	matchedCount, takenCount = s.follower.matchedCount, s.follower.takenCount
+	for _, w := range s.listWatches() {
+		matchedCount, takenCount = matchedCount+w.countReplies(), takenCount+w.entry.value.takenCount.Load()-w.initialTakenCount
+	}
+	return matchedCount, takenCount
+}
+
+// markReply marks packet, which the group of w has chosen, unless w has lost its claim since it began to compete.
+func (a *Agent) markReply(s *sampler, w *watch, counted flowCount, packet *Packet) Visit {
+	now := a.now()
+	if !s.canMarkReply(w, now) {
+		w.entry.value.takenCount.Add(^uint64(0))
+		s.updateWatch(w, now)
+		return Visit{}
+	}
+	visit := a.markPacket(s, counted, packet)
+	if visit.IsMarked() {
+		w.markedReplyCount++
+		s.updateWatch(w, now)
+	}
+	return visit
+}
