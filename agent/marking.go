@@ -144,7 +144,9 @@ func (a *Agent) countMark(s *sampler, markTime time.Duration) {
 	s.markedCount++
 	a.stats.MarkedPacketCount++
 	s.slotTime = max(s.slotTime+s.interval, markTime)
-	s.matchedCountAtMark = a.countMatchedPackets(s)
+	a.updateMatchHistory(s)
+	s.history.noteMark(s.markedCount)
+	s.matchedCountAtMark = s.matchedCount
 	s.restartWait(markTime)
 	// A sampler that closes reports by itself.
 	if s.markedCount == s.markLimit && (!s.isFinalGrant || s.markedCount < s.grantedCount) {

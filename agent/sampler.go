@@ -65,6 +65,7 @@ type sampler struct {
 	competingCount uint32
 	// matchedCountAtMark counts the packets that had matched by the latest mark.
 	matchedCountAtMark uint64
+	history            matchHistory
 	// isWaiting is set while the sampler can mark. displacedCount does not cover its wait since waitStart.
 	isWaiting        bool
 	waitStart        time.Duration
@@ -146,7 +147,7 @@ func (a *Agent) describeSampler(s *sampler, now time.Duration) *pb.SamplerStatus
 		MatchedCount: a.countMatchedPackets(s), WindowUsed: int64(s.computeWindowUsed(now)),
 		CompetingTraceCount: s.countCompetitors(), DisplacedCount: s.displacedCount + s.countDisplaced(now, 0), Stalls: encodeStalls(s.stalls),
 	}
-	if s.follower != nil {
+	if a.describeMatches(s, status); s.follower != nil {
 		status.DeliveryCount, status.HasMissedReplies = s.describeDeliveries()
 	}
 	if s.hasOpened {
@@ -190,10 +191,10 @@ func (a *Agent) applySampler(t *trace, request *pb.Sampler, port portLookup) {
 	}
 	if request.GetGrantEpoch() == t.epoch {
 		isFirstGrant := len(s.grants) == 0
-		if s.addGrants(request.GetGrants()); isFirstGrant && len(s.grants) > 0 && s.grants[0].first > 0 {
-			// Earlier IDs may have used up the burst here an instant ago, before a restart.
-			s.slotTime = max(s.slotTime, a.now()+s.interval)
+		if s.addGrants(request.GetGrants()); isFirstGrant && len(s.grants) > 0 {
+			s.slotTime = max(s.slotTime, a.now()+s.getFirstMarkDelay(request))
 		}
+		s.history.discoveryCount = max(s.history.discoveryCount, request.GetDiscoveryCount())
 		s.isFinalGrant = s.isFinalGrant || request.GetIsFinalGrant()
 	}
 	s.window = max(s.window, time.Duration(request.GetWindow()))
@@ -208,6 +209,17 @@ func (a *Agent) applySampler(t *trace, request *pb.Sampler, port portLookup) {
 		a.changeInterval(s, interval)
 	}
 	a.updateSampler(s)
+}
+
+// getFirstMarkDelay allows for earlier IDs, which may have used up the burst here an instant ago, before a restart.
+func (s *sampler) getFirstMarkDelay(request *pb.Sampler) time.Duration {
+	switch {
+	case request.FirstMarkDelay != nil:
+		return min(max(0, time.Duration(request.GetFirstMarkDelay())), maxLease)
+	case s.grants[0].first > 0:
+		return s.interval
+	}
+	return 0
 }
 
 func computeInterval(marksPerSecond float64) (time.Duration, error) {
@@ -383,7 +395,9 @@ func (a *Agent) scheduleSampler(s *sampler, now time.Duration, awaitsDemand bool
 		a.removeWatches(s.follower.port, func(_ int, w *watch) bool { return w.hasExpired(s, now) })
 		timerTime = min(timerTime, now+s.computeReviewDelay())
 	}
-	s.updateWait(now)
+	if s.updateWait(now); s.history.canMark != s.canMark() {
+		a.updateMatchHistory(s)
+	}
 	switch {
 	case a.isOffloaded(s):
 		timerTime = min(timerTime, a.updateOffer(s, now))
@@ -416,7 +430,7 @@ func (a *Agent) closeSampler(s *sampler, state pb.SamplerState) {
 		return
 	}
 	a.withdrawOffer(s)
-	a.countMatchedPackets(s)
+	a.updateMatchHistory(s)
 	now := a.now()
 	s.windowUsed, s.windowRunning, s.closeTime = s.computeWindowUsed(now), false, now
 	if s.state == pb.SamplerState_sampler_port_not_found {

@@ -154,7 +154,7 @@ func (t *Tracer) checkSampleSize(direction pb.Direction) bool {
 		if o.GetDirection() != direction {
 			continue
 		}
-		discoveryCount := sumGrants(t.state.GetGrants(), func(grant *pb.Grant) bool { return o.holds(grant) && fact.IsPathSearch(grant) })
+		discoveryCount := t.countDiscoveryIDs(o)
 		markedCount += o.sampler.GetMarkedCount() - min(discoveryCount, o.sampler.GetMarkedCount())
 		if !o.isClosed && !o.isStopping && (o.hasMatched || !t.isSlow(o)) {
 			rate, active = rate+t.estimateRate(o), append(active, o)

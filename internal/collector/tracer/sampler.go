@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -48,6 +49,10 @@ func (t *Tracer) buildSampler(o *origin) *pb.Sampler {
 		Probe: t.plan.GetProbe(), Stop: o.isStopping, MarksPerSecond: o.sent.marksPerSecond, Lease: int64(t.deadline - t.now),
 		Window: int64(t.computeRemainingWindow(o)), GrantEpoch: o.sent.grantEpoch, IsFinalGrant: o.sent.isFinalGrant, EchoIdentifier: o.GetEchoIdentifier(),
 	}
+	if len(t.state.GetGrants()) > 0 {
+		sampler.DiscoveryCount = t.countDiscoveryIDs(o)
+		sampler.FirstMarkDelay = new(int64(t.computeFirstMarkDelay(o)))
+	}
 	if o.discovery.epoch == o.epoch {
 		sampler.Window += int64(o.discovery.windowUsed)
 	}
@@ -63,6 +68,22 @@ func (t *Tracer) buildSampler(o *origin) *pb.Sampler {
 		}
 	}
 	return sampler
+}
+
+// countDiscoveryIDs returns the IDs with which the current sampler of o searches for the path.
+func (t *Tracer) countDiscoveryIDs(o *origin) uint32 {
+	return sumGrants(t.state.GetGrants(), func(grant *pb.Grant) bool { return o.holds(grant) && fact.IsPathSearch(grant) })
+}
+
+// computeFirstMarkDelay keeps the trace's rate limit across a restart or a migration. The lower rate at which a trace
+// waits for loss is no limit, and its counters start only with the first mark.
+func (t *Tracer) computeFirstMarkDelay(o *origin) time.Duration {
+	if sumGrants(t.state.GetGrants(), func(grant *pb.Grant) bool {
+		return !o.holds(grant) && t.origins[grant.GetOriginIndex()].GetDirection() == o.GetDirection()
+	}) == 0 {
+		return 0
+	}
+	return computeDuration(1, t.plan.GetMarksPerSecond())
 }
 
 // computeRemainingWindow returns the window of a sampler that is created now. A direction has one window, whatever

@@ -12,7 +12,7 @@ import (
 func DowngradeRequest(request *pb.Subscribe) *pb.Subscribe {
 	request = proto.CloneOf(request)
 	for _, sampler := range request.GetSamplers() {
-		sampler.Filter = nil
+		sampler.Filter, sampler.DiscoveryCount, sampler.FirstMarkDelay = nil, 0, nil
 	}
 	for _, counter := range request.GetCounters() {
 		counter.Filter = nil
@@ -42,5 +42,6 @@ func DowngradeBatch(batch *pb.RecordBatch) *pb.RecordBatch {
 func downgradeSamplers(samplers []*pb.SamplerStatus) {
 	for _, sampler := range samplers {
 		sampler.OpenTime, sampler.CloseTime, sampler.CompetingTraceCount, sampler.DisplacedCount, sampler.Stalls = nil, nil, 0, 0, nil
+		sampler.SampleMatches, sampler.TailMatches = nil, nil
 	}
 }

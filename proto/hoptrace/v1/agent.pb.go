@@ -313,6 +313,11 @@ type Sampler struct {
 	// Unless it is 0, only ICMP echo messages with this identifier match. It is set only for an agent that has reported it
 	// in a Departure.
 	EchoIdentifier uint32 `protobuf:"varint,15,opt,name=echo_identifier,json=echoIdentifier,proto3" json:"echo_identifier,omitempty"`
+	// How many of the first IDs of grants search for the path. The sample begins after them.
+	DiscoveryCount uint32 `protobuf:"varint,16,opt,name=discovery_count,json=discoveryCount,proto3" json:"discovery_count,omitempty"`
+	// How long after the first grant the first mark may be made, because an earlier sampler may just have used the rate
+	// limit. Without it, the delay is one interval of marks_per_second unless the first ID is 0.
+	FirstMarkDelay *int64 `protobuf:"varint,17,opt,name=first_mark_delay,json=firstMarkDelay,proto3,oneof" json:"first_mark_delay,omitempty"`
 	// The sampler matches only replies on the connections of the trace's marked packets that have left for port. selector is
 	// the traced flow reversed, before any translation. It is set only for an agent with HopStatus.follows_deliveries.
 	FollowsDeliveries bool `protobuf:"varint,20,opt,name=follows_deliveries,json=followsDeliveries,proto3" json:"follows_deliveries,omitempty"`
@@ -451,6 +456,20 @@ func (x *Sampler) GetFilter() *PacketFilter {
 func (x *Sampler) GetEchoIdentifier() uint32 {
 	if x != nil {
 		return x.EchoIdentifier
+	}
+	return 0
+}
+
+func (x *Sampler) GetDiscoveryCount() uint32 {
+	if x != nil {
+		return x.DiscoveryCount
+	}
+	return 0
+}
+
+func (x *Sampler) GetFirstMarkDelay() int64 {
+	if x != nil && x.FirstMarkDelay != nil {
+		return *x.FirstMarkDelay
 	}
 	return 0
 }
@@ -1086,7 +1105,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	" \x03(\v2\x14.hoptrace.v1.CounterR\bcounters\x12-\n" +
 	"\x12reports_deliveries\x18\v \x01(\bR\x11reportsDeliveries\x12-\n" +
 	"\x12reports_departures\x18\r \x01(\bR\x11reportsDepartures\x12!\n" +
-	"\frecord_limit\x18\f \x01(\rR\vrecordLimit\"\xbd\x04\n" +
+	"\frecord_limit\x18\f \x01(\rR\vrecordLimit\"\xaa\x05\n" +
 	"\aSampler\x12\x1d\n" +
 	"\n" +
 	"sampler_id\x18\x01 \x01(\x06R\tsamplerId\x12\x12\n" +
@@ -1107,9 +1126,12 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\n" +
 	"rate_group\x18\r \x01(\rR\trateGroup\x121\n" +
 	"\x06filter\x18\x0e \x01(\v2\x19.hoptrace.v1.PacketFilterR\x06filter\x12'\n" +
-	"\x0fecho_identifier\x18\x0f \x01(\rR\x0eechoIdentifier\x12-\n" +
+	"\x0fecho_identifier\x18\x0f \x01(\rR\x0eechoIdentifier\x12'\n" +
+	"\x0fdiscovery_count\x18\x10 \x01(\rR\x0ediscoveryCount\x12-\n" +
+	"\x10first_mark_delay\x18\x11 \x01(\x03H\x01R\x0efirstMarkDelay\x88\x01\x01\x12-\n" +
 	"\x12follows_deliveries\x18\x14 \x01(\bR\x11followsDeliveriesB\r\n" +
-	"\v_mark_limit\"\xb3\x01\n" +
+	"\v_mark_limitB\x13\n" +
+	"\x11_first_mark_delay\"\xb3\x01\n" +
 	"\aCounter\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\bR\x04sent\x12.\n" +

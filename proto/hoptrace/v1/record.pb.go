@@ -1254,6 +1254,10 @@ type SamplerStatus struct {
 	// The periods of 1 s or more in which the sampler was open and the datapath processed nothing, in ascending order.
 	// The last one grows while it lasts. Beyond 8, neighbours are merged.
 	Stalls []*Interval `protobuf:"bytes,12,rep,name=stalls,proto3" json:"stalls,omitempty"`
+	// The packets from the first mark of the sample to the latest mark, and those after it. Without a mark, tail_matches
+	// has all. Both are absent for probes, before the sampler opens, and with an agent that does not count them.
+	SampleMatches *MatchCounts `protobuf:"bytes,13,opt,name=sample_matches,json=sampleMatches,proto3" json:"sample_matches,omitempty"`
+	TailMatches   *MatchCounts `protobuf:"bytes,14,opt,name=tail_matches,json=tailMatches,proto3" json:"tail_matches,omitempty"`
 	// With Sampler.follows_deliveries: the marked packets of this epoch that have left for the port, also before the sampler opened.
 	DeliveryCount uint32 `protobuf:"varint,20,opt,name=delivery_count,json=deliveryCount,proto3" json:"delivery_count,omitempty"`
 	// With Sampler.follows_deliveries: a reply to one of them may have entered while the sampler could not match it.
@@ -1376,6 +1380,20 @@ func (x *SamplerStatus) GetStalls() []*Interval {
 	return nil
 }
 
+func (x *SamplerStatus) GetSampleMatches() *MatchCounts {
+	if x != nil {
+		return x.SampleMatches
+	}
+	return nil
+}
+
+func (x *SamplerStatus) GetTailMatches() *MatchCounts {
+	if x != nil {
+		return x.TailMatches
+	}
+	return nil
+}
+
 func (x *SamplerStatus) GetDeliveryCount() uint32 {
 	if x != nil {
 		return x.DeliveryCount
@@ -1388,6 +1406,60 @@ func (x *SamplerStatus) GetHasMissedReplies() bool {
 		return x.HasMissedReplies
 	}
 	return false
+}
+
+// MatchCounts is the packets that matched a sampler in some period.
+type MatchCounts struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	MatchedCount uint64                 `protobuf:"varint,1,opt,name=matched_count,json=matchedCount,proto3" json:"matched_count,omitempty"`
+	// Those that had no chance to be marked: the sampler was paused or had no ID, or the datapath cannot mark such a packet.
+	UnmarkableCount uint64 `protobuf:"varint,2,opt,name=unmarkable_count,json=unmarkableCount,proto3" json:"unmarkable_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *MatchCounts) Reset() {
+	*x = MatchCounts{}
+	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MatchCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MatchCounts) ProtoMessage() {}
+
+func (x *MatchCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MatchCounts.ProtoReflect.Descriptor instead.
+func (*MatchCounts) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *MatchCounts) GetMatchedCount() uint64 {
+	if x != nil {
+		return x.MatchedCount
+	}
+	return 0
+}
+
+func (x *MatchCounts) GetUnmarkableCount() uint64 {
+	if x != nil {
+		return x.UnmarkableCount
+	}
+	return 0
 }
 
 // CorruptMarks is a time span in which packets of one flow arrived with a mark that failed its checksum.
@@ -1403,7 +1475,7 @@ type CorruptMarks struct {
 
 func (x *CorruptMarks) Reset() {
 	*x = CorruptMarks{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1487,7 @@ func (x *CorruptMarks) String() string {
 func (*CorruptMarks) ProtoMessage() {}
 
 func (x *CorruptMarks) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1500,7 @@ func (x *CorruptMarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorruptMarks.ProtoReflect.Descriptor instead.
 func (*CorruptMarks) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CorruptMarks) GetFlowHash() uint32 {
@@ -1472,7 +1544,7 @@ type CounterReading struct {
 
 func (x *CounterReading) Reset() {
 	*x = CounterReading{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1556,7 @@ func (x *CounterReading) String() string {
 func (*CounterReading) ProtoMessage() {}
 
 func (x *CounterReading) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1569,7 @@ func (x *CounterReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterReading.ProtoReflect.Descriptor instead.
 func (*CounterReading) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CounterReading) GetPeer() string {
@@ -1567,7 +1639,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1651,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1664,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Range) GetFirst() uint32 {
@@ -1620,7 +1692,7 @@ type Interval struct {
 
 func (x *Interval) Reset() {
 	*x = Interval{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1704,7 @@ func (x *Interval) String() string {
 func (*Interval) ProtoMessage() {}
 
 func (x *Interval) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1717,7 @@ func (x *Interval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interval.ProtoReflect.Descriptor instead.
 func (*Interval) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Interval) GetStart() int64 {
@@ -1745,7 +1817,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x14_corrupt_marks_since\"L\n" +
 	"\vFlowReading\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\rR\bsequence\x12!\n" +
-	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\"\xc1\x04\n" +
+	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\"\xbf\x05\n" +
 	"\rSamplerStatus\x12\x1d\n" +
 	"\n" +
 	"sampler_id\x18\x01 \x01(\x06R\tsamplerId\x12/\n" +
@@ -1763,12 +1835,17 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x15competing_trace_count\x18\n" +
 	" \x01(\rR\x13competingTraceCount\x12'\n" +
 	"\x0fdisplaced_count\x18\v \x01(\rR\x0edisplacedCount\x12-\n" +
-	"\x06stalls\x18\f \x03(\v2\x15.hoptrace.v1.IntervalR\x06stalls\x12%\n" +
+	"\x06stalls\x18\f \x03(\v2\x15.hoptrace.v1.IntervalR\x06stalls\x12?\n" +
+	"\x0esample_matches\x18\r \x01(\v2\x18.hoptrace.v1.MatchCountsR\rsampleMatches\x12;\n" +
+	"\ftail_matches\x18\x0e \x01(\v2\x18.hoptrace.v1.MatchCountsR\vtailMatches\x12%\n" +
 	"\x0edelivery_count\x18\x14 \x01(\rR\rdeliveryCount\x12,\n" +
 	"\x12has_missed_replies\x18\x15 \x01(\bR\x10hasMissedRepliesB\f\n" +
 	"\n" +
 	"_open_timeB\r\n" +
-	"\v_close_time\"g\n" +
+	"\v_close_time\"]\n" +
+	"\vMatchCounts\x12#\n" +
+	"\rmatched_count\x18\x01 \x01(\x04R\fmatchedCount\x12)\n" +
+	"\x10unmarkable_count\x18\x02 \x01(\x04R\x0funmarkableCount\"g\n" +
 	"\fCorruptMarks\x12\x1b\n" +
 	"\tflow_hash\x18\x01 \x01(\aR\bflowHash\x12\x1d\n" +
 	"\n" +
@@ -1868,7 +1945,7 @@ func file_hoptrace_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_hoptrace_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_hoptrace_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_hoptrace_v1_record_proto_goTypes = []any{
 	(EventKind)(0),         // 0: hoptrace.v1.EventKind
 	(Link)(0),              // 1: hoptrace.v1.Link
@@ -1886,10 +1963,11 @@ var file_hoptrace_v1_record_proto_goTypes = []any{
 	(*Watermark)(nil),      // 13: hoptrace.v1.Watermark
 	(*FlowReading)(nil),    // 14: hoptrace.v1.FlowReading
 	(*SamplerStatus)(nil),  // 15: hoptrace.v1.SamplerStatus
-	(*CorruptMarks)(nil),   // 16: hoptrace.v1.CorruptMarks
-	(*CounterReading)(nil), // 17: hoptrace.v1.CounterReading
-	(*Range)(nil),          // 18: hoptrace.v1.Range
-	(*Interval)(nil),       // 19: hoptrace.v1.Interval
+	(*MatchCounts)(nil),    // 16: hoptrace.v1.MatchCounts
+	(*CorruptMarks)(nil),   // 17: hoptrace.v1.CorruptMarks
+	(*CounterReading)(nil), // 18: hoptrace.v1.CounterReading
+	(*Range)(nil),          // 19: hoptrace.v1.Range
+	(*Interval)(nil),       // 20: hoptrace.v1.Interval
 }
 var file_hoptrace_v1_record_proto_depIdxs = []int32{
 	6,  // 0: hoptrace.v1.NetworkFlow.flow:type_name -> hoptrace.v1.Flow
@@ -1903,16 +1981,18 @@ var file_hoptrace_v1_record_proto_depIdxs = []int32{
 	11, // 8: hoptrace.v1.RecordBatch.gaps:type_name -> hoptrace.v1.Gap
 	13, // 9: hoptrace.v1.RecordBatch.watermark:type_name -> hoptrace.v1.Watermark
 	15, // 10: hoptrace.v1.Watermark.samplers:type_name -> hoptrace.v1.SamplerStatus
-	16, // 11: hoptrace.v1.Watermark.corrupt_marks:type_name -> hoptrace.v1.CorruptMarks
-	17, // 12: hoptrace.v1.Watermark.counters:type_name -> hoptrace.v1.CounterReading
+	17, // 11: hoptrace.v1.Watermark.corrupt_marks:type_name -> hoptrace.v1.CorruptMarks
+	18, // 12: hoptrace.v1.Watermark.counters:type_name -> hoptrace.v1.CounterReading
 	14, // 13: hoptrace.v1.Watermark.flow_readings:type_name -> hoptrace.v1.FlowReading
 	5,  // 14: hoptrace.v1.SamplerStatus.state:type_name -> hoptrace.v1.SamplerState
-	19, // 15: hoptrace.v1.SamplerStatus.stalls:type_name -> hoptrace.v1.Interval
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	20, // 15: hoptrace.v1.SamplerStatus.stalls:type_name -> hoptrace.v1.Interval
+	16, // 16: hoptrace.v1.SamplerStatus.sample_matches:type_name -> hoptrace.v1.MatchCounts
+	16, // 17: hoptrace.v1.SamplerStatus.tail_matches:type_name -> hoptrace.v1.MatchCounts
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_record_proto_init() }
@@ -1924,14 +2004,14 @@ func file_hoptrace_v1_record_proto_init() {
 	file_hoptrace_v1_record_proto_msgTypes[5].OneofWrappers = []any{}
 	file_hoptrace_v1_record_proto_msgTypes[7].OneofWrappers = []any{}
 	file_hoptrace_v1_record_proto_msgTypes[9].OneofWrappers = []any{}
-	file_hoptrace_v1_record_proto_msgTypes[11].OneofWrappers = []any{}
+	file_hoptrace_v1_record_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_record_proto_rawDesc), len(file_hoptrace_v1_record_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
