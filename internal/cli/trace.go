@@ -98,7 +98,7 @@ func newTraceCommand() *cobra.Command {
 			"The VM is the source of the flow or, for an inbound flow, its destination. Without --vm, the NIC is found by\n" +
 			"a public address of the flow, or by a private one with --tenant or --network.\n\n" + exitCodeHelp,
 		Example: `  hoptrace trace --vm vm-42 --nic eth0 --flow 'tcp 10.0.1.5:51514 -> 10.0.2.9:443'
-  hoptrace trace --vm vm-42 --flow 'udp 10.0.1.5:* -> 10.0.2.0/24:53' --probe -o markdown
+  hoptrace trace --vm vm-42 --flow 'udp 10.0.1.5:* -> 10.0.2.9:53' --probe -o markdown
   hoptrace trace --flow 'tcp * -> 203.0.113.7:443' --tcp-flags syn
   hoptrace trace --tenant acme --flow 'tcp 10.0.1.5:* -> 10.0.2.9:443' --wait-for-loss --window 1h`,
 		Args: cobra.NoArgs,

@@ -90,6 +90,10 @@ func normalizeModes(request *pb.TraceRequest, selector flow.Selector) error {
 		return errors.New("filter is set with probe, expected one of them: a filter selects among real packets")
 	case request.GetProbe() && request.GetWaitForLoss():
 		return errors.New("wait_for_loss is set with probe, expected one of them: an idle flow has no packets to count")
+	case request.GetProbe() && (!selector.Source.IsSingleIP() || !selector.Destination.IsSingleIP()):
+		return fmt.Errorf("flow is %q with probe, expected one source_address and one destination_address: a probe is one packet that the tenant could send", selector)
+	case request.GetProbe() && selector.Protocol.HasPorts() && selector.DestinationPort == 0:
+		return fmt.Errorf("flow is %q with probe, expected a destination_port: rules and load balancers treat each port differently", selector)
 	default:
 		return nil
 	}

@@ -17,10 +17,7 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-const (
-	maxHintCount   = 16
-	maxOriginCount = 64
-)
+const maxOriginCount = 64
 
 // resolver builds the plan of one request from one version of the inventory.
 type resolver struct {
@@ -29,6 +26,8 @@ type resolver struct {
 	network *pb.Network
 	filter  *pb.PacketFilter
 	plan    *pb.TracePlan
+	// listedSwitchIDs are the plan's hints, and the switches of its origins.
+	listedSwitchIDs map[string]bool
 }
 
 // resolveRequest sets the vm, the nic and any missing rate of request, and returns the trace without its submitter, submission time and idempotency.
@@ -49,7 +48,7 @@ func (l Limits) resolveRequest(ctx context.Context, view *table.View, request *p
 	if err := validateScope(request, nic, network); err != nil {
 		return store.NewTrace{}, err
 	}
-	r := &resolver{view: view, filter: request.GetFilter(), nic: nic, network: network, plan: &pb.TracePlan{
+	r := &resolver{view: view, filter: request.GetFilter(), nic: nic, network: network, listedSwitchIDs: map[string]bool{}, plan: &pb.TracePlan{
 		PacketCap: request.GetPacketCap(), MarksPerSecond: request.GetMarksPerSecond(), Window: request.GetWindow(), Deadline: request.GetDeadline(),
 		TransitBound: durationpb.New(l.TransitBound), AttachmentPeriod: durationpb.New(l.AttachmentPeriod),
 		TraceReplies: request.GetDirections() == pb.Directions_both_directions, Probe: request.GetProbe(), WaitsForLoss: request.GetWaitForLoss(),
@@ -73,8 +72,8 @@ func (l Limits) resolveRequest(ctx context.Context, view *table.View, request *p
 		request.MarksPerSecond = l.spreadCap(request, r.countBusyFirstHops(selector))
 		r.plan.MarksPerSecond = request.GetMarksPerSecond()
 	}
-	r.addHints(network.GetRouterIds()...)
-	r.addHints(network.GetGatewayIds()...)
+	r.addFailoverGroup(network.GetRouterIds())
+	r.addFailoverGroup(network.GetGatewayIds())
 	return store.NewTrace{Request: request, Tenant: network.GetTenant(), Inbound: inbound, Plan: r.plan}, err
 }
 
@@ -94,10 +93,8 @@ func (r *resolver) resolveOutbound(ctx context.Context, selector flow.Selector) 
 	}
 	for _, networkID := range []string{r.network.GetId(), table.PublicNetwork} {
 		destinations, err := r.view.FindNICs(ctx, networkID, selector.Destination.Addr())
-		for _, destination := range destinations {
-			r.addHints(destination.GetSwitchId())
-		}
 		if err != nil || len(destinations) > 0 {
+			r.addDestinationHints(destinations)
 			return err
 		}
 	}
@@ -124,13 +121,23 @@ func (r *resolver) resolveInbound(ctx context.Context, selector flow.Selector) e
 			return newInvalidArgument("flow.source_address is %s, but no single NIC of network %q has it, and the network has no gateway",
 				selector.Proto().GetSourceAddress(), r.network.GetId())
 		}
-		r.addGatewayOrigins(selector)
+		if err := r.addGatewayOrigins(ctx, selector); err != nil {
+			return err
+		}
 	}
-	r.addHints(r.nic.GetSwitchId())
+	receivers := []*pb.NIC{r.nic}
+	for _, destination := range destinations {
+		sharers, err := r.view.FindNICs(ctx, r.network.GetId(), destination.Addr())
+		if err != nil {
+			return err
+		}
+		receivers = append(receivers, sharers...)
+	}
+	r.addDestinationHints(receivers)
 	return nil
 }
 
-func (r *resolver) addGatewayOrigins(selector flow.Selector) {
+func (r *resolver) addGatewayOrigins(ctx context.Context, selector flow.Selector) error {
 	// Packets from outside carry a public address, if the NIC has one.
 	destinations := filterAddresses(r.nic.GetPublicAddresses(), selector.Destination)
 	if len(destinations) == 0 {
@@ -138,6 +145,11 @@ func (r *resolver) addGatewayOrigins(selector flow.Selector) {
 	}
 	if len(destinations) == 0 {
 		destinations = filterAddresses(r.nic.GetAddresses(), selector.Destination)
+	}
+	for _, destination := range destinations {
+		if err := r.validateExternalAddress(ctx, destination.Addr()); err != nil {
+			return err
+		}
 	}
 	gatewayIDs := r.network.GetGatewayIds()
 	for index, gatewayID := range gatewayIDs {
@@ -148,6 +160,20 @@ func (r *resolver) addGatewayOrigins(selector flow.Selector) {
 			r.addOrigin(gatewayID, agent.ExternalPortName, selector)
 		}
 	}
+	return nil
+}
+
+// validateExternalAddress refuses an address whose packets at the gateways may be another network's. A packet from outside
+// has no network yet, so its destination address alone must identify the traced one.
+func (r *resolver) validateExternalAddress(ctx context.Context, address netip.Addr) error {
+	isPublic := slices.Contains(r.nic.GetPublicAddresses(), address.String())
+	isShared, err := r.view.IsAddressSharedAtGateways(ctx, r.network, address, isPublic)
+	if err != nil || !isShared {
+		return err
+	}
+	return newInvalidArgument("packets from outside to %s cannot be attributed to network %q, because its gateways serve other networks; "+
+		"expected a source_address of one of its NICs, or an entry in public_addresses of nic %q that only its tenant has",
+		address, r.network.GetId(), inventory.FormatPortName(r.nic))
 }
 
 func (r *resolver) addNICOrigin(nic *pb.NIC, selector flow.Selector) {
@@ -158,6 +184,7 @@ func (r *resolver) addNICOrigin(nic *pb.NIC, selector flow.Selector) {
 }
 
 func (r *resolver) addOrigin(switchID, port string, selector flow.Selector) {
+	r.listedSwitchIDs[switchID] = true
 	r.plan.Origins = append(r.plan.Origins, &pb.Origin{Direction: pb.Direction_forward, SwitchId: switchID, Port: port, Selector: selector.Proto(), Filter: r.filter})
 }
 
@@ -194,16 +221,23 @@ func (r *resolver) countBusyFirstHops(selector flow.Selector) int {
 	return len(switchIDs)
 }
 
-// addHints skips the switches of origins, which are armed anyway.
-func (r *resolver) addHints(switchIDs ...string) {
+func (r *resolver) addDestinationHints(nics []*pb.NIC) {
+	var switchIDs []string
+	for _, nic := range nics {
+		switchIDs = append(switchIDs, nic.GetSwitchId())
+	}
+	r.addFailoverGroup(switchIDs)
+}
+
+// addFailoverGroup makes each of switchIDs a hint, unless it has an origin and is armed anyway.
+func (r *resolver) addFailoverGroup(switchIDs []string) {
 	for _, switchID := range switchIDs {
-		if len(r.plan.HintSwitchIds) == maxHintCount {
-			return
+		if !r.listedSwitchIDs[switchID] {
+			r.listedSwitchIDs[switchID], r.plan.HintSwitchIds = true, append(r.plan.HintSwitchIds, switchID)
 		}
-		isOrigin := slices.ContainsFunc(r.plan.Origins, func(origin *pb.Origin) bool { return origin.GetSwitchId() == switchID })
-		if !isOrigin && !slices.Contains(r.plan.HintSwitchIds, switchID) {
-			r.plan.HintSwitchIds = append(r.plan.HintSwitchIds, switchID)
-		}
+	}
+	if members := slices.Compact(slices.Sorted(slices.Values(switchIDs))); len(members) > 1 {
+		r.plan.FailoverGroups = append(r.plan.FailoverGroups, &pb.FailoverGroup{SwitchIds: members})
 	}
 }
 

@@ -11,6 +11,9 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
+// MaxAddressMatchCount is the most NICs that a refusal of an ambiguous address lists.
+const MaxAddressMatchCount = 8
+
 // AddressScope narrows a search by address. An empty field matches all.
 type AddressScope struct{ Tenant, NetworkID string }
 
@@ -42,11 +45,7 @@ func (v *View) FindNICsByAddress(ctx context.Context, address netip.Addr, scope 
 		}
 	}
 	networkIDs, address = append([]string{PublicNetwork}, networkIDs...), address.Unmap()
-	bucketIDs := make([]BucketID, len(networkIDs))
-	for index, networkID := range networkIDs {
-		bucketIDs[index] = computeAddressKey(networkID, address.String()).bucket
-	}
-	if err := v.loadBuckets(ctx, bucketIDs...); err != nil {
+	if err := v.loadAddressBuckets(ctx, networkIDs, address); err != nil {
 		return nil, err
 	}
 	matchesByPort := map[string]AddressMatch{}
@@ -68,6 +67,15 @@ func (v *View) FindNICsByAddress(ctx context.Context, address netip.Addr, scope 
 	return slices.SortedFunc(maps.Values(matchesByPort), func(a, b AddressMatch) int {
 		return strings.Compare(inventory.FormatPortName(a.NIC), inventory.FormatPortName(b.NIC))
 	}), nil
+}
+
+// loadAddressBuckets reads the buckets that would have address in each of networkIDs, in one request.
+func (v *View) loadAddressBuckets(ctx context.Context, networkIDs []string, address netip.Addr) error {
+	bucketIDs := make([]BucketID, len(networkIDs))
+	for index, networkID := range networkIDs {
+		bucketIDs[index] = computeAddressKey(networkID, address.String()).bucket
+	}
+	return v.loadBuckets(ctx, bucketIDs...)
 }
 
 func (v *View) listNetworkIDs(ctx context.Context, tenants []string) (networkIDs []string, err error) {

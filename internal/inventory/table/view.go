@@ -14,9 +14,6 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// MaxAddressMatchCount is the most NICs that FindNICs returns.
-const MaxAddressMatchCount = 8
-
 // View reads one unchanging version of an inventory, and keeps each bucket that it has read. It is not safe for
 // concurrent use.
 type View struct {
@@ -83,12 +80,12 @@ func (v *View) ListNICs(ctx context.Context, vm string) ([]*pb.NIC, error) {
 	return visible, nil
 }
 
-// FindNICs returns up to MaxAddressMatchCount NICs that have address in the network, which may be PublicNetwork.
+// FindNICs returns every NIC that has address in the network, which may be PublicNetwork.
 func (v *View) FindNICs(ctx context.Context, networkID string, address netip.Addr) ([]*pb.NIC, error) {
 	var nics []*pb.NIC
 	err := v.visitNICs(ctx, networkID, address, func(nic *pb.NIC) (bool, error) {
 		nics = append(nics, nic)
-		return len(nics) == MaxAddressMatchCount, nil
+		return false, nil
 	})
 	return nics, err
 }
