@@ -23,7 +23,7 @@ const ClockErrorPPM = 1000
 // Limits on one trace. Beyond them batches are refused, so their watermarks never pass and nothing is blamed.
 const (
 	maxRecordCount = 1 << 20
-	maxEpochCount  = 1024
+	maxEpochCount  = 8192
 	maxTableSize   = math.MaxUint16
 )
 

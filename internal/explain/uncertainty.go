@@ -16,6 +16,10 @@ func (w wording) describeUncertainty(result *pb.DirectionResult, cause *pb.Uncer
 		return Sanitize(fmt.Sprintf("%s left %s for %s, which %s%s", FormatCount(cause.GetPacketCount(), "packet"),
 			cause.GetLastSeenSwitchId(), cmp.Or(cause.GetSwitchId(), "a hop"), w.describeSilence(cause), formatDetail(cause)))
 	}
+	if receiverID := cause.GetAddressedSwitchId(); receiverID != "" {
+		return Sanitize(fmt.Sprintf("%s left %s for %s and did not arrive there, but %s may have taken over its address, and %s",
+			FormatCount(cause.GetPacketCount(), "packet"), cause.GetLastSeenSwitchId(), receiverID, cause.GetSwitchId(), w.describeReason(cause)))
+	}
 	text := w.describeReason(cause) + formatDetail(cause)
 	if cause.GetPacketCount() > 0 {
 		bound := ""
@@ -102,6 +106,10 @@ func formatDetail(cause *pb.Uncertainty) string {
 
 func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Uncertainty) string {
 	hop, names := cmp.Or(cause.GetSwitchId(), "the hop"), w.names
+	if receiverID := cause.GetAddressedSwitchId(); receiverID != "" && cause.GetReason() != pb.InconclusiveReason_cancelled {
+		return fmt.Sprintf("Check whether %s has taken over the address of %s. If not, check the underlay between %s and %[2]s. "+
+			"For a proof, rerun the trace while the agent of %[1]s answers.", hop, receiverID, cause.GetLastSeenSwitchId())
+	}
 	switch cause.GetReason() {
 	case pb.InconclusiveReason_no_traffic:
 		return w.suggestForNoTraffic()

@@ -18,6 +18,8 @@ const (
 	outageRetention = 15 * time.Second
 	// maxWaitingAge is for how long a report says which traces wait for a switch.
 	maxWaitingAge = 3 * time.Second
+	// maxAnswerAge is for how long an answer shows that a collector reaches a switch. It probes once a second.
+	maxAnswerAge = 4 * time.Second
 	// Further outages and longer IDs are ignored, so that the list of outages fits one message.
 	maxOutageCount   = 200_000
 	maxSwitchIDBytes = 255
@@ -36,6 +38,8 @@ type outage struct {
 	startTime, failureTime, verifiedStart, verifiedEnd, answerTime time.Duration
 	reportTime                                                     time.Duration
 	waitingByCollector                                             map[string]waitingTraces
+	// answerTimesByCollector has the latest answer to each collector that has not failed since.
+	answerTimesByCollector map[string]time.Duration
 }
 
 type waitingTraces struct {
@@ -59,7 +63,7 @@ func (h *SwitchHealth) AddReport(now time.Duration, name string, report *pb.Swit
 		if o == nil || o.failureTime < o.answerTime && o.answerTime < startTime {
 			o = &outage{
 				startTime: startTime, failureTime: failureTime, verifiedStart: math.MaxInt64 / 2, verifiedEnd: startTime, answerTime: math.MinInt64,
-				waitingByCollector: map[string]waitingTraces{},
+				waitingByCollector: map[string]waitingTraces{}, answerTimesByCollector: map[string]time.Duration{},
 			}
 			h.outages[failed.GetSwitchId()] = o
 		}
@@ -71,10 +75,14 @@ func (h *SwitchHealth) AddReport(now time.Duration, name string, report *pb.Swit
 			o.verifiedStart, o.verifiedEnd = min(o.verifiedStart, failureTime-duration), max(o.verifiedEnd, failureTime)
 		}
 		o.waitingByCollector[name] = waitingTraces{failed.GetWaitingTags(), now}
+		delete(o.answerTimesByCollector, name)
 	}
 	for _, reached := range report.GetReached() {
 		if o := h.outages[reached.GetSwitchId()]; o != nil {
-			o.answerTime = max(o.answerTime, now-time.Duration(reached.GetAnswerAge()))
+			answerTime := now - time.Duration(reached.GetAnswerAge())
+			if o.answerTime = max(o.answerTime, answerTime); answerTime > o.startTime {
+				o.answerTimesByCollector[name] = answerTime
+			}
 		}
 	}
 }
@@ -84,7 +92,9 @@ func (h *SwitchHealth) ListOutages(now time.Duration) (outages []*pb.SwitchOutag
 	maps.DeleteFunc(h.outages, func(_ string, o *outage) bool { return now-o.reportTime > outageRetention })
 	for _, switchID := range slices.Sorted(maps.Keys(h.outages)) {
 		o, listed := h.outages[switchID], &pb.SwitchOutage{SwitchId: switchID}
-		if o.answerTime < o.failureTime {
+		maps.DeleteFunc(o.answerTimesByCollector, func(_ string, answerTime time.Duration) bool { return now-answerTime > maxAnswerAge })
+		listed.ReachingCollectorNames = slices.Sorted(maps.Keys(o.answerTimesByCollector))
+		if o.answerTime < o.failureTime && len(listed.ReachingCollectorNames) == 0 {
 			listed.Duration = int64(now - max(o.startTime, o.answerTime))
 			listed.IsDown = o.verifiedEnd-max(o.verifiedStart, o.answerTime) >= h.downAfter
 		}

@@ -63,7 +63,8 @@ func (s *Subscription) SetLiveNames(liveNames []string) (hasChanged bool) {
 
 func (s *Subscription) isAssigned(tag mark.Tag, trace *Trace) bool {
 	drivers := s.table.GetDrivers(tag)
-	return trace != nil && (drivers[0] == s.name || (drivers[1] == s.name && trace.State.GetNeedsSecondDriver()))
+	return trace != nil && (drivers[0] == s.name || (drivers[1] == s.name && trace.State.GetNeedsSecondDriver()) ||
+		slices.Contains(trace.State.GetAddedDriverNames(), s.name))
 }
 
 // NoteChange takes the current version of a trace, which is nil if it is not active.

@@ -139,8 +139,9 @@ var linkNotSlow = premise[packetQuestion]{"LinkNotSlow", pb.InconclusiveReason_t
 	return fact.Result{}
 }}
 
-// A standby may have taken over the receiver's address. A hint that can give no evidence is not waited for, because
-// one dead switch would otherwise keep every link of its network from being named.
+// A standby may have taken over the receiver's address, so each switch of the receiver's failover groups must have seen
+// nothing. Another hint that can give no evidence is not waited for, because one dead switch would otherwise keep every
+// link of its network from being named.
 var otherReceiversComplete = premise[packetQuestion]{"OtherReceiversComplete", pb.InconclusiveReason_records_incomplete, func(q *packetQuestion) fact.Result {
 	if q.IsReleasedFormat() {
 		return fact.Result{State: fact.NotRecorded}
@@ -153,6 +154,9 @@ var otherReceiversComplete = premise[packetQuestion]{"OtherReceiversComplete", p
 			}
 			return result
 		}
+	}
+	if result := q.checkFailoverGroups(); result.State != fact.Holds {
+		return result
 	}
 	for _, hint := range q.listOtherReceivers() {
 		result := q.checkSawNothing(hint)

@@ -200,6 +200,10 @@ func hasReceiverNICDropped(analysis *proof.Analysis, group *proof.Group) bool {
 func addUncertainty(analysis *proof.Analysis, result *pb.DirectionResult, group *proof.Group) *pb.Uncertainty {
 	added := describeMissing(analysis, group.Missing)
 	added.LastSeenSwitchId = group.GetLastSeenSwitchID()
+	if analysis.UsesFormat4Rules() && group.AwaitsOtherReceivers() && added.GetSwitchId() != "" && added.GetSwitchId() != group.Site.SwitchID &&
+		analysis.GetHop(added.GetSwitchId()).GetFailoverGroupMask()&analysis.GetHop(group.Site.SwitchID).GetFailoverGroupMask() != 0 {
+		added.AddressedSwitchId = group.Site.SwitchID
+	}
 	if group.MayBeUnused {
 		added.Detail = cmp.Or(added.Detail, "it has not reported which of its granted packet IDs it used")
 	} else if group.Steps == nil {
@@ -207,7 +211,8 @@ func addUncertainty(analysis *proof.Analysis, result *pb.DirectionResult, group 
 		added.LastSeenSwitchId = analysis.Evidence.Origins[group.OriginIndex].GetSwitchId()
 	}
 	index := slices.IndexFunc(result.Uncertainties, func(other *pb.Uncertainty) bool {
-		return other.Reason == added.Reason && other.SwitchId == added.SwitchId && other.LastSeenSwitchId == added.LastSeenSwitchId && other.Detail == added.Detail
+		return other.Reason == added.Reason && other.SwitchId == added.SwitchId && other.LastSeenSwitchId == added.LastSeenSwitchId && other.Detail == added.Detail &&
+			other.AddressedSwitchId == added.AddressedSwitchId
 	})
 	if index < 0 {
 		index, result.Uncertainties = len(result.Uncertainties), append(result.Uncertainties, added)

@@ -61,7 +61,8 @@ func startDriver(e *Engine, trace *assignedTrace) *driver {
 		engine: e, trace: trace, tag: mark.Tag(trace.plan.GetTag()),
 		tracer: tracer.New(e.config.Now(), tracer.Config{
 			Plan: trace.plan, State: trace.state, Version: trace.version, DriverID: e.config.NewID() | 1, SubmitTime: trace.submitTime,
-			IsArmedAhead: e.isArmedAhead, GetBacklogTime: e.getBacklogTime, GetOutage: e.GetOutage, RecordLimit: e.config.RecordLimit,
+			IsArmedAhead: e.isArmedAhead, GetBacklogTime: e.getBacklogTime, GetOutage: e.GetOutage,
+			ListReachingCollectors: e.ListReachingCollectors, RecordLimit: e.config.RecordLimit,
 		}),
 	}
 	d.timer = newTimer(d.wake)

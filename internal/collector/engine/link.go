@@ -77,10 +77,9 @@ type link struct {
 	drivers  map[mark.Tag]*driver
 	// connection is nil while the link is down.
 	connection Connection
-	// needsProbe asks for a dial although there is nothing to send.
-	isDialing, needsProbe bool
-	queue                 []*pb.CollectorMessage
-	input                 Input
+	isDialing  bool
+	queue      []*pb.CollectorMessage
+	input      Input
 	// failure is an error of the connection that the drivers have not been told yet.
 	failure     error
 	isRecurring bool
@@ -109,7 +108,6 @@ func (e *Engine) HandleDial(switchID string, connection Connection, err error) {
 		l.connection, l.attemptTime = connection, tracer.Never
 		e.metrics.dials.Inc()
 		e.metrics.connections.Inc()
-		e.reachability.noteHandshake(l)
 	}
 	e.loop.changedLinks.add(l)
 }
@@ -304,7 +302,7 @@ func (l *link) updateState() {
 		return
 	}
 	l.reportFailure()
-	wakeTime, needsDial := l.answerDeadline, l.connection == nil && (len(l.queue) > 0 || l.needsProbe)
+	wakeTime, needsDial := l.answerDeadline, l.connection == nil && len(l.queue) > 0
 	switch {
 	case l.isDialing:
 	case l.connection != nil && l.connection.HasOutput():
@@ -328,7 +326,7 @@ func (l *link) updateState() {
 
 func (l *link) startDial() {
 	e := l.engine
-	l.isDialing, l.needsProbe, l.attemptTime = true, false, e.config.Now()
+	l.isDialing, l.attemptTime = true, e.config.Now()
 	if address, found := e.directory.GetAddresses()[l.switchID]; found {
 		e.config.Dial(l.switchID, address)
 	} else {

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -17,6 +16,8 @@ const (
 	// A switch that does not answer is dialled again after probeInterval, until probePeriod after its last trace.
 	probeInterval = 3 * time.Second
 	probePeriod   = 2 * time.Minute
+	// probeTimeout keeps a connection without traces open for the answer to a probe.
+	probeTimeout = DialTimeout + maxStallTime
 	// maxProbeCount bounds the probes that start with one report.
 	maxProbeCount = 256
 	// A collector that has reached no switch for maxContactGap may be cut off, so its failures verify no outage.
@@ -39,6 +40,8 @@ type reachability struct {
 	shared      map[string]*pb.SwitchOutage
 	sharedTime  time.Duration
 	answerTimes map[string]time.Duration
+	// probeTimes has the latest probe of each switch in failures or shared.
+	probeTimes map[string]time.Duration
 }
 
 // failure is an unbroken series of failed attempts to reach one switch.
@@ -46,12 +49,10 @@ type failure struct {
 	startTime, lastTime time.Duration
 	// neededTime is when a trace last used the switch.
 	neededTime time.Duration
-	// isSilent is set if the agent accepts connections but does not answer, so that a handshake proves nothing.
-	isSilent bool
 }
 
 func newReachability(e *Engine) *reachability {
-	r := &reachability{engine: e, failures: map[string]*failure{}, answerTimes: map[string]time.Duration{}, contactTime: never}
+	r := &reachability{engine: e, failures: map[string]*failure{}, answerTimes: map[string]time.Duration{}, probeTimes: map[string]time.Duration{}, contactTime: never}
 	r.timer = newTimer(r.report)
 	return r
 }
@@ -75,12 +76,6 @@ func (r *reachability) noteAnswer(switchID string) {
 	}
 }
 
-func (r *reachability) noteHandshake(l *link) {
-	if f := r.failures[l.switchID]; f == nil || !f.isSilent || len(l.drivers) == 0 {
-		r.noteAnswer(l.switchID)
-	}
-}
-
 func (r *reachability) noteFailure(l *link) {
 	now, f := r.engine.config.Now(), r.failures[l.switchID]
 	if f == nil {
@@ -91,7 +86,7 @@ func (r *reachability) noteFailure(l *link) {
 		r.failures[l.switchID] = f
 		r.scheduleReport()
 	}
-	f.lastTime, f.isSilent = now, errors.Is(l.failure, errNoAnswer) || errors.Is(l.failure, errClosedByPeer)
+	f.lastTime = now
 }
 
 func (r *reachability) setSharedOutages(list *pb.OutageList) {
@@ -100,8 +95,8 @@ func (r *reachability) setSharedOutages(list *pb.OutageList) {
 		r.shared[outage.GetSwitchId()] = outage
 		if l := r.engine.links[outage.GetSwitchId()]; l != nil && l.answerTime > r.sharedTime-time.Duration(outage.GetDuration()) {
 			r.answerTimes[l.switchID] = l.answerTime
-			r.scheduleReport()
 		}
+		r.scheduleReport()
 	}
 }
 
@@ -119,10 +114,17 @@ func (e *Engine) GetOutage(switchID string) (duration time.Duration, isDown bool
 	return duration, outage.GetIsDown()
 }
 
-// report tells every controller what has failed and what has answered, and probes the switches that have failed.
+// ListReachingCollectors returns the collectors that switchID answers, if it does not answer some other collector.
+func (e *Engine) ListReachingCollectors(switchID string) []string {
+	if r := e.reachability; e.config.Now()-r.sharedTime <= maxSharedAge {
+		return r.shared[switchID].GetReachingCollectorNames()
+	}
+	return nil
+}
+
+// report tells every controller what has failed and what has answered, and probes the switches that any collector fails to reach.
 func (r *reachability) report() {
 	e, now, report := r.engine, r.engine.config.Now(), &pb.SwitchReport{}
-	var probedIDs []string
 	for _, switchID := range slices.Sorted(maps.Keys(r.failures)) {
 		f, l := r.failures[switchID], e.links[switchID]
 		if l != nil && len(l.drivers) > 0 {
@@ -137,28 +139,60 @@ func (r *reachability) report() {
 		if now-r.contactTime <= maxContactGap {
 			failed.VerifiedDuration = int64(max(0, f.lastTime-max(f.startTime, r.contactStart)))
 		}
-		if report.Failed = append(report.Failed, failed); now-f.lastTime >= probeInterval && (l == nil || l.isDown()) {
-			probedIDs = append(probedIDs, switchID)
-		}
+		report.Failed = append(report.Failed, failed)
 	}
 	for _, switchID := range slices.Sorted(maps.Keys(r.answerTimes)) {
 		report.Reached = append(report.Reached, &pb.ReachedSwitch{SwitchId: switchID, AnswerAge: int64(now - r.answerTimes[switchID])})
 	}
 	clear(r.answerTimes)
-	for _, session := range e.controllers.sessions {
-		session.transport.Send(&pb.CollectorReport{Switches: report})
+	if len(report.Failed)+len(report.Reached) > 0 {
+		for _, session := range e.controllers.sessions {
+			session.transport.Send(&pb.CollectorReport{Switches: report})
+		}
 	}
-	if len(r.failures) == 0 {
-		return
+	if now-r.sharedTime > maxSharedAge {
+		r.shared = nil
 	}
-	r.scheduleReport()
-	slices.SortStableFunc(probedIDs, func(a, b string) int { return cmp.Compare(r.failures[a].lastTime, r.failures[b].lastTime) })
-	for _, switchID := range probedIDs[:min(len(probedIDs), maxProbeCount)] {
-		r.probe(switchID)
+	if r.probeSuspects(); len(r.failures)+len(r.shared) > 0 {
+		r.scheduleReport()
 	}
-	if now-r.contactTime >= probeInterval {
+	if len(r.failures) > 0 && now-r.contactTime >= probeInterval {
 		r.probeControl()
 	}
+}
+
+// probeSuspects probes the switches that any collector fails to reach. Without the probes of the other collectors, one
+// collector's partition would make a switch count as down, and no trace would learn which collector can fetch its records.
+func (r *reachability) probeSuspects() {
+	now := r.engine.config.Now()
+	suspectIDs := slices.AppendSeq(slices.Collect(maps.Keys(r.failures)), maps.Keys(r.shared))
+	slices.Sort(suspectIDs)
+	probeTimes, dueIDs := make(map[string]time.Duration, len(suspectIDs)), []string(nil)
+	for _, switchID := range slices.Compact(suspectIDs) {
+		probeTime, wasProbed := r.probeTimes[switchID]
+		if !wasProbed {
+			probeTime = never
+		}
+		if f := r.failures[switchID]; f != nil {
+			probeTime = max(probeTime, f.lastTime)
+		}
+		probeTimes[switchID] = probeTime
+		switch l := r.engine.links[switchID]; {
+		case l == nil || l.isDown():
+			if now-probeTime >= probeInterval {
+				dueIDs = append(dueIDs, switchID)
+			}
+		case l.connection != nil && now-l.answerTime >= reportInterval/2 && (len(l.drivers) == 0 || l.unansweredCount == 0):
+			// This needs no dial, so maxProbeCount does not apply.
+			r.probe(switchID)
+		}
+	}
+	slices.SortStableFunc(dueIDs, func(a, b string) int { return cmp.Compare(probeTimes[a], probeTimes[b]) })
+	for _, switchID := range dueIDs[:min(len(dueIDs), maxProbeCount)] {
+		probeTimes[switchID] = now
+		r.probe(switchID)
+	}
+	r.probeTimes = probeTimes
 }
 
 // probeControl dials the switch that answered last. While nothing answers, it goes on through the directory.
@@ -184,9 +218,12 @@ func (r *reachability) probeControl() {
 	}
 }
 
+// probe sends a request that every agent answers and that changes nothing: the release of tag 0, which no trace has. A
+// handshake would not show that the agent's answers arrive.
 func (r *reachability) probe(switchID string) {
 	l := r.engine.openLink(switchID)
-	l.needsProbe = true
+	l.queue = append(l.queue, &pb.CollectorMessage{Releases: []*pb.Release{{}}})
+	l.idleDeadline = max(l.idleDeadline, r.engine.config.Now()+probeTimeout)
 	r.engine.loop.changedLinks.add(l)
 }
 

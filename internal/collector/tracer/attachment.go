@@ -75,9 +75,9 @@ func (t *Tracer) attach() {
 		return
 	}
 	// A release discards the hop's records, so they are stored first. So is the hop, for the next owner to release.
-	if late, stored := t.collectLateRecords(); len(late) > 0 || t.needsSecondDriver() != t.state.GetNeedsSecondDriver() {
+	if late, stored := t.collectLateRecords(); len(late) > 0 || t.needsMoreDrivers() {
 		state := proto.CloneOf(t.state)
-		state.StoredRecords, state.NeedsSecondDriver, a.writeTime = stored, t.needsSecondDriver(), t.now
+		state.StoredRecords, a.writeTime = stored, t.now
 		t.write(&pb.TraceUpdate{State: state, LateRecords: late})
 		return
 	}

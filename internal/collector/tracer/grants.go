@@ -90,7 +90,7 @@ func (t *Tracer) awaitsEndedEpoch(o *origin) bool {
 		t.now < min(o.stateTime+timing.maxBacklogWait, t.computeLatestStart())
 }
 
-// writeProgress stores new grants and origins, and the request for a second driver.
+// writeProgress stores new grants and origins, and the request for more drivers.
 func (t *Tracer) writeProgress() {
 	if t.isWriting() {
 		return
@@ -112,12 +112,11 @@ func (t *Tracer) writeProgress() {
 			grants = appendGrants(slices.Clip(grants), uint32(len(t.origins)+index), s.status.GetEpoch(), !s.status.GetArmsAhead(), 1, allowed, countProvisionalIDs(t.plan.GetPacketCap()))
 		}
 	}
-	needsSecondDriver := t.needsSecondDriver()
-	if slices.Equal(grants, t.state.GetGrants()) && len(t.newOrigins) == 0 && needsSecondDriver == t.state.GetNeedsSecondDriver() {
+	if slices.Equal(grants, t.state.GetGrants()) && len(t.newOrigins) == 0 && !t.needsMoreDrivers() {
 		return
 	}
 	state := proto.CloneOf(t.state)
-	state.Grants, state.NeedsSecondDriver, state.AddedOrigins = grants, needsSecondDriver, append(state.AddedOrigins, t.newOrigins...)
+	state.Grants, state.AddedOrigins = grants, append(state.AddedOrigins, t.newOrigins...)
 	origins := slices.Concat(t.plan.GetOrigins(), state.GetAddedOrigins())
 	for _, grant := range grants {
 		if !fact.IsPathSearch(grant) && len(state.WindowStartAges) == int(origins[grant.GetOriginIndex()].GetDirection()-pb.Direction_forward) {
@@ -125,14 +124,6 @@ func (t *Tracer) writeProgress() {
 		}
 	}
 	t.write(&pb.TraceUpdate{State: state, Evidence: returnEvidence})
-}
-
-// needsSecondDriver reports whether a hop on the path is or was unreachable for secondDriverDelay, and may be reachable
-// for another collector.
-func (t *Tracer) needsSecondDriver() bool {
-	return t.state.GetNeedsSecondDriver() || t.hasSession(func(s *session) bool {
-		return s.isOnPath && !s.isDown && s.isSilentFor(t.now, timing.secondDriverDelay)
-	})
 }
 
 // returnUnusedIDs returns grants without the IDs that are proven unused, and the evidence that a controller requires for that.

@@ -8,17 +8,16 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// maxHopCount bounds the switches of one trace. Further ones are never confirmed armed.
-const maxHopCount = 512
+const (
+	// maxHopCount bounds the switches of one trace. Further ones are never confirmed armed.
+	maxHopCount = maxHintCount + 512
+	// maxHintCount holds the longest lists of routers and gateways that the inventory accepts, and as many destinations.
+	maxHintCount = 3 * 1024
+	// likelyHintCount is how many hints are armed before any packet has gone missing.
+	likelyHintCount = 16
+)
 
-func (t *Tracer) findSession(switchID string) *session {
-	for _, s := range t.sessions {
-		if s.switchID == switchID {
-			return s
-		}
-	}
-	return nil
-}
+func (t *Tracer) findSession(switchID string) *session { return t.sessionsByID[switchID] }
 
 // openSession returns the session for switchID, which subscribes if it is new. Beyond maxHopCount it returns one that
 // nothing is sent to.
@@ -26,7 +25,8 @@ func (t *Tracer) openSession(switchID string) *session {
 	s := t.findSession(switchID)
 	if s == nil {
 		if s = newSession(switchID, t.now); len(t.sessions) < maxHopCount {
-			t.sessions = append(t.sessions, s)
+			t.sessions, t.sessionsByID[switchID] = append(t.sessions, s), s
+			s.isHint = slices.Contains(t.plan.GetHintSwitchIds(), switchID)
 		}
 	}
 	return s
@@ -72,14 +72,19 @@ func (t *Tracer) followRecords() {
 	t.eventCount = len(events)
 }
 
-// openHints arms the likely path while the first hop's sampler is being installed. It leaves out the switches that are
-// known to have a standing rule, until packets go missing and they may have seen them.
+// openHints arms the likely path while the first hop's sampler is being installed. It leaves out the unlikely hints and those
+// that are known to have a standing rule, until packets go missing and they may have seen them.
 func (t *Tracer) openHints() {
-	if needsAll := t.review.needsHints || t.config.IsArmedAhead == nil; needsAll || len(t.state.GetGrants()) == 0 {
-		for _, switchID := range t.plan.GetHintSwitchIds() {
-			if t.findSession(switchID) == nil && (needsAll || !t.config.IsArmedAhead(switchID)) {
-				t.openSession(switchID)
-			}
+	hintIDs, needsAll := t.plan.GetHintSwitchIds(), t.review.needsHints
+	if !needsAll {
+		if hintIDs = hintIDs[:min(len(hintIDs), likelyHintCount)]; t.config.IsArmedAhead != nil && len(t.state.GetGrants()) > 0 {
+			return
+		}
+	}
+	for _, switchID := range hintIDs {
+		// A hint without a session counts as arming, which withholds every claim that needs its evidence.
+		if len(t.sessions) < maxHintCount && t.findSession(switchID) == nil && (needsAll || t.config.IsArmedAhead == nil || !t.config.IsArmedAhead(switchID)) {
+			t.openSession(switchID)
 		}
 	}
 }
@@ -118,7 +123,7 @@ func (t *Tracer) describeHops() []*pb.HopEvidence {
 		hop := &pb.HopEvidence{
 			SwitchId: s.switchID, State: s.state, Error: s.status.GetError(), CurrentEpoch: s.status.GetEpoch(),
 			CounterError: s.status.GetCounterError(), Samplers: s.status.GetSamplers(),
-			IsHint: !s.isAddressed && slices.Contains(t.plan.GetHintSwitchIds(), s.switchID),
+			IsHint: s.isHint && !s.isAddressed,
 		}
 		if hop.IsHint && !s.isOnPath && s.status != nil {
 			hop.IdleUntil = new(s.status.GetRequestTime())
@@ -131,6 +136,13 @@ func (t *Tracer) describeHops() []*pb.HopEvidence {
 	for _, switchID := range t.plan.GetHintSwitchIds() {
 		if t.findSession(switchID) == nil {
 			hops = append(hops, &pb.HopEvidence{SwitchId: switchID, State: pb.ArmState_arming, IsHint: true})
+		}
+	}
+	for index, group := range t.plan.GetFailoverGroups() {
+		for _, hop := range hops {
+			if _, isMember := slices.BinarySearch(group.GetSwitchIds(), hop.GetSwitchId()); isMember {
+				hop.FailoverGroupMask |= 1 << index
+			}
 		}
 	}
 	return hops

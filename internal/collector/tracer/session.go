@@ -16,6 +16,8 @@ type session struct {
 	// isOnPath is set on an origin, and on a switch that has logged packets or that a neighbour names. isAddressed is set
 	// only on an origin and on a switch that packets were sent to.
 	isOnPath, isAddressed bool
+	// isHint is set if the plan lists the switch as one.
+	isHint bool
 	// hasForwarded and hasDelivered are set once a status of any epoch has told of marks that left for a tunnel or a port.
 	hasForwarded, hasDelivered bool
 

@@ -42,6 +42,8 @@ type Config struct {
 	GetBacklogTime func(switchID string) time.Duration
 	// GetOutage, if set, returns for how long all attempts to reach switchID have failed, and whether it counts as down.
 	GetOutage func(switchID string) (duration time.Duration, isDown bool)
+	// ListReachingCollectors, if set, returns the collectors that switchID answers while some collector fails to reach it.
+	ListReachingCollectors func(switchID string) []string
 	// RecordLimit, unless it is 0, bounds the records that each hop sends before Admit.
 	RecordLimit uint32
 }
@@ -99,6 +101,8 @@ type Tracer struct {
 	log      evidence.Log
 	sessions []*session
 	origins  []*origin
+	// sessionsByID has the members of sessions.
+	sessionsByID map[string]*session
 	// The log's events up to eventCount have been acted on.
 	eventCount int
 	// newOrigins await their write to the store.
@@ -124,7 +128,7 @@ func New(now time.Duration, config Config) *Tracer {
 	duration := config.Plan.GetDeadline().AsDuration()
 	t := &Tracer{
 		config: config, plan: config.Plan, now: now, deadline: config.SubmitTime + duration, actions: Actions{WakeTime: now},
-		writeTime: unset, nextLookupTime: now, watchedUntil: unset,
+		writeTime: unset, nextLookupTime: now, watchedUntil: unset, sessionsByID: map[string]*session{},
 		loss: lossWatch{signTime: unset, roundTime: unset, riseTime: unset, pollTime: unset, undeliveredSince: unset}, review: review{time: unset},
 		admission: newAdmission(config.Plan.GetPacketCap(), config.RecordLimit),
 	}
@@ -331,6 +335,7 @@ func (t *Tracer) write(update *pb.TraceUpdate) {
 			state.PathSwitchIds = append(state.PathSwitchIds, s.switchID)
 		}
 	}
+	state.NeedsSecondDriver, state.AddedDriverNames = t.needsSecondDriver(), t.listAddedDrivers()
 	t.writeTime = t.now
 	t.actions.Update, t.actions.ExpectedVersion = update, t.version
 }

@@ -120,10 +120,8 @@ func (g *generator) removeConflictingFaults() {
 			// The late-arrival margin runs from the first mark that vanished on a link, so it must not vanish for another cause.
 			return injected.Fault.OnLink && injected.Fault.Delay > g.TransitBound && hasOther(losesOnLink)
 		case vswitch.FaultTakeover:
-			// A standby learns of a flow only from its marks, and a hint that gives no evidence is not waited for.
-			return hasOther(stripsOnLink) || hasOther(func(other *vswitch.Fault) bool { return other.Kind == vswitch.FaultCorruptMark }) ||
-				g.Baseline.ArmingDelay.P99 != 0 ||
-				slices.ContainsFunc(g.TracerFaults, func(fault *faults.Fault) bool { return fault.CoversSwitch(injected.Fault.Receiver) })
+			// A standby learns of a flow only from its marks.
+			return hasOther(stripsOnLink) || hasOther(func(other *vswitch.Fault) bool { return other.Kind == vswitch.FaultCorruptMark })
 		default:
 			// Only flow counters tell a stripped mark from a lost packet, and only on a link that loses no others.
 			return isPartialStripping(injected) && (hasOther(losesOnLink) ||

@@ -74,6 +74,8 @@ func (w *world) addTrace(trace *Trace, f *runningFlow) {
 	for _, stage := range f.Route {
 		if stage.StandbyID != "" {
 			stored.plan.HintSwitchIds = append(slices.Clip(stored.plan.HintSwitchIds), stage.StandbyID)
+			members := slices.Sorted(slices.Values([]string{stage.SwitchIDs[0], stage.StandbyID}))
+			stored.plan.FailoverGroups = append(stored.plan.FailoverGroups, &pb.FailoverGroup{SwitchIds: members})
 		}
 	}
 	for _, switchID := range trace.HintSwitchIDs {

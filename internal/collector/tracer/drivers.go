@@ -1,0 +1,39 @@
+package tracer
+
+import (
+	"slices"
+	"time"
+)
+
+// isOverdue reports whether the trace needs the records of s, and s has not answered this collector for duration.
+func (t *Tracer) isOverdue(s *session, duration time.Duration) bool {
+	return s.isSilentFor(t.now, duration) && (s.isOnPath || t.review.isPending(s.switchID))
+}
+
+// needsSecondDriver reports whether a needed switch is or was unreachable for secondDriverDelay, and may be reachable
+// for another collector.
+func (t *Tracer) needsSecondDriver() bool {
+	return t.state.GetNeedsSecondDriver() || len(t.listAddedDrivers()) > 0 ||
+		t.hasSession(func(s *session) bool { return !s.isDown && t.isOverdue(s, timing.secondDriverDelay) })
+}
+
+// listAddedDrivers returns the stored added drivers, and a collector for each needed switch that none of them reaches. The
+// second driver is chosen by rank, and may be cut off too.
+func (t *Tracer) listAddedDrivers() []string {
+	names := slices.Clip(t.state.GetAddedDriverNames())
+	for _, s := range t.sessions {
+		if t.config.ListReachingCollectors == nil || !t.isOverdue(s, 2*timing.secondDriverDelay) {
+			continue
+		}
+		reachingNames := t.config.ListReachingCollectors(s.switchID)
+		if len(reachingNames) > 0 && !slices.ContainsFunc(reachingNames, func(name string) bool { return slices.Contains(names, name) }) {
+			names = append(names, reachingNames[t.config.DriverID/2%uint64(len(reachingNames))])
+		}
+	}
+	return names
+}
+
+// needsMoreDrivers reports whether the stored state lacks a driver that the trace needs.
+func (t *Tracer) needsMoreDrivers() bool {
+	return t.needsSecondDriver() != t.state.GetNeedsSecondDriver() || len(t.listAddedDrivers()) > len(t.state.GetAddedDriverNames())
+}
