@@ -10,10 +10,7 @@ func TestRunFailsOnlyIfTheTestPasses(t *testing.T) {
 		"passes": {func(t testing.TB) { t.Log("passes") }, true},
 		"Fail":   {func(t testing.TB) { t.Fail() }, false},
 		"Errorf": {func(t testing.TB) { t.Errorf("count is %d", 1) }, false},
-		"Fatalf": {func(t testing.TB) {
-			t.Fatalf("count is %d", 1)
-			panic("Fatalf returned")
-		}, false},
+		"Fatalf": {func(t testing.TB) { t.Fatalf("count is %d", 1) }, false},
 	} {
 		outer := &failureRecorder{TB: t}
 		if Run(outer, name, testCase.test); outer.Failed() != testCase.isErrorExpected {

@@ -85,3 +85,17 @@ func TestOutageEndsWithAnAnswerAndIsForgotten(t *testing.T) {
 		t.Errorf("outages = %v a minute after the last failure, expected none", outages)
 	}
 }
+
+func TestSwitchIsNotListedWhileOneCollectorReachesIt(t *testing.T) {
+	health := NewSwitchHealth(time.Minute)
+	for now := time.Second; now <= 30*time.Second; now += time.Second {
+		health.AddReport(now, "a", &pb.SwitchReport{Failed: []*pb.FailedSwitch{{SwitchId: "router-1", FirstAttemptAge: int64(now)}}})
+		if now <= 20*time.Second {
+			health.AddReport(now, "b", &pb.SwitchReport{Reached: []*pb.ReachedSwitch{{SwitchId: "router-1", AnswerAge: int64(time.Second / 2)}}})
+		}
+		outage, isReached := health.ListOutages(now)[0], now < 20*time.Second+maxAnswerAge
+		if (outage.GetDuration() == 0) != isReached || slices.Equal(outage.GetReachingCollectorNames(), []string{"b"}) != isReached {
+			t.Fatalf("at %s the outage is %v, expected isReached = %t", now, outage, isReached)
+		}
+	}
+}

@@ -2,11 +2,13 @@ package store_test
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/internal/store/storetest"
 )
 
@@ -16,10 +18,11 @@ func TestSlowStoreGetsOneCopyOfEachWrite(t *testing.T) {
 	var startTime atomic.Pointer[time.Time]
 	var copyCount atomic.Int64
 	_, client := storetest.StartServer(t, storetest.NewConfig(t))
-	storetest.InterceptRequests(client, func(ctx context.Context, isWrite bool) {
-		if start := startTime.Load(); isWrite && start != nil && ctx.Err() == nil {
-			// A later copy is expected if a stalled machine makes this write slower than the earlier ones.
-			if time.Since(*start) < latency {
+	storetest.InterceptWrites(client, func(ctx context.Context, keys []string) {
+		if start := startTime.Load(); start != nil && ctx.Err() == nil {
+			// A later copy is expected if a stalled machine makes this write slower than the earlier ones. The prefetch of
+			// a block of tags is another write, which runs in the background.
+			if time.Since(*start) < latency && !slices.Contains(keys, layout.TagCounterKey) {
 				copyCount.Add(1)
 			}
 			time.Sleep(latency)

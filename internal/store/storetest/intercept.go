@@ -2,29 +2,43 @@ package storetest
 
 import (
 	"context"
-	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 type interceptedKV struct {
 	clientv3.KV
-	intercept func(ctx context.Context, isWrite bool)
+	intercept func(ctx context.Context, putKeys []string)
 }
 
 func (k interceptedKV) Do(ctx context.Context, operation clientv3.Op) (clientv3.OpResponse, error) {
-	k.intercept(ctx, hasPut(operation))
+	k.intercept(ctx, listPutKeys(operation))
 	return k.KV.Do(ctx, operation)
 }
 
-func hasPut(operation clientv3.Op) bool {
+func listPutKeys(operation clientv3.Op) (keys []string) {
+	if operation.IsPut() {
+		return []string{string(operation.KeyBytes())}
+	}
 	_, operations, _ := operation.Txn()
-	return operation.IsPut() || slices.ContainsFunc(operations, hasPut)
+	for _, nested := range operations {
+		keys = append(keys, listPutKeys(nested)...)
+	}
+	return keys
 }
 
 // InterceptRequests makes a store that is later opened on the in-process client call intercept before each request.
 func InterceptRequests(client *clientv3.Client, intercept func(ctx context.Context, isWrite bool)) {
-	client.KV = interceptedKV{client.KV, intercept}
+	client.KV = interceptedKV{client.KV, func(ctx context.Context, putKeys []string) { intercept(ctx, len(putKeys) > 0) }}
+}
+
+// InterceptWrites is InterceptRequests for the requests that put keys.
+func InterceptWrites(client *clientv3.Client, intercept func(ctx context.Context, keys []string)) {
+	client.KV = interceptedKV{client.KV, func(ctx context.Context, putKeys []string) {
+		if len(putKeys) > 0 {
+			intercept(ctx, putKeys)
+		}
+	}}
 }
 
 type repeatingKV struct {
@@ -33,7 +47,7 @@ type repeatingKV struct {
 }
 
 func (k repeatingKV) Do(ctx context.Context, operation clientv3.Op) (clientv3.OpResponse, error) {
-	if hasPut(operation) {
+	if len(listPutKeys(operation)) > 0 {
 		if response, err := k.KV.Do(ctx, operation); err != nil {
 			return response, err
 		}
