@@ -18,6 +18,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/etcdserver"
 	"github.com/curiocloud/hoptrace/internal/rpclimit"
 	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/store/kv"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 	"github.com/curiocloud/hoptrace/proto/hoptrace/v1/hoptracev1connect"
 )
@@ -88,7 +89,12 @@ func (s *Service) callMember(ctx context.Context, call func(context.Context) err
 }
 
 // ListMembers implements AdminService.
-func (s *Service) ListMembers(ctx context.Context, _ *connect.Request[pb.ListMembersRequest]) (*connect.Response[pb.ListMembersResponse], error) {
+func (s *Service) ListMembers(ctx context.Context, request *connect.Request[pb.ListMembersRequest]) (*connect.Response[pb.ListMembersResponse], error) {
+	if request.Msg.GetRequiresQuorum() {
+		if err := s.checkQuorum(ctx, kv.OutageTimeout); err != nil {
+			return nil, convertStoreError(err)
+		}
+	}
 	response := &pb.ListMembersResponse{}
 	return connect.NewResponse(response), s.callMember(ctx, func(ctx context.Context) error {
 		response.Members = s.ListControllers(ctx)
@@ -123,14 +129,22 @@ func (s *Service) RemoveMember(ctx context.Context, request *connect.Request[pb.
 
 // Backup implements AdminService.
 func (s *Service) Backup(ctx context.Context, _ *connect.Request[pb.BackupRequest], stream *connect.ServerStream[pb.BackupResponse]) error {
-	output := ChunkWriter(func(chunk []byte) error { return stream.Send(&pb.BackupResponse{Chunk: chunk}) })
-	return convertStoreError(s.archive.Backup(ctx, output))
+	return s.runTransfer(ctx, func(ctx context.Context, noteProgress func()) error {
+		return s.archive.Backup(ctx, ChunkWriter(func(chunk []byte) error {
+			noteProgress()
+			return stream.Send(&pb.BackupResponse{Chunk: chunk})
+		}))
+	})
 }
 
 // Restore implements AdminService.
 func (s *Service) Restore(ctx context.Context, stream *connect.ClientStream[pb.RestoreRequest]) (*connect.Response[pb.RestoreResponse], error) {
-	recoveredCount, err := s.archive.Restore(ctx, &chunkReader{stream: stream})
-	return connect.NewResponse(&pb.RestoreResponse{RecoveredTraceCount: uint64(recoveredCount)}), convertStoreError(err)
+	var recoveredCount int
+	err := s.runTransfer(ctx, func(ctx context.Context, _ func()) (err error) {
+		recoveredCount, err = s.archive.Restore(ctx, &chunkReader{stream: stream})
+		return err
+	})
+	return connect.NewResponse(&pb.RestoreResponse{RecoveredTraceCount: uint64(recoveredCount)}), err
 }
 
 func convertStoreError(err error) error {

@@ -148,17 +148,18 @@ func Bind[Service any](
 	ctx context.Context, c *Client, newService func(connect.HTTPClient, string, ...connect.ClientOption) Service,
 ) (Service, error) {
 	return callWithFailover(ctx, c, c.pickEndpoint(), func(ctx context.Context, target *endpoint) (Service, error) {
-		_, err := target.health.ListTraces(ctx, connect.NewRequest(&pb.ListTracesRequest{PageSize: 1}))
+		// A list of running traces does not read the archive, which may be unavailable.
+		_, err := target.health.ListTraces(ctx, connect.NewRequest(&pb.ListTracesRequest{PageSize: 1, RunningOnly: true}))
 		return newService(c.httpClient, "https://"+target.address, c.buildOptions()), err
 	})
 }
 
-// BindAdmin is Bind for the AdminService. It accepts a controller that cannot read the store, as after a failed
-// restore or without a quorum.
-func BindAdmin(ctx context.Context, c *Client) (hoptracev1connect.AdminServiceClient, error) {
+// BindAdmin is Bind for the AdminService. It accepts a controller whose store serves nothing after a failed restore,
+// and unless requiresQuorum is set, one without a quorum.
+func BindAdmin(ctx context.Context, c *Client, requiresQuorum bool) (hoptracev1connect.AdminServiceClient, error) {
 	return callWithFailover(ctx, c, c.pickEndpoint(), func(ctx context.Context, target *endpoint) (hoptracev1connect.AdminServiceClient, error) {
 		service := hoptracev1connect.NewAdminServiceClient(c.httpClient, "https://"+target.address, c.buildOptions())
-		_, err := service.ListMembers(ctx, connect.NewRequest(&pb.ListMembersRequest{}))
+		_, err := service.ListMembers(ctx, connect.NewRequest(&pb.ListMembersRequest{RequiresQuorum: requiresQuorum}))
 		if connect.CodeOf(err) == connect.CodeFailedPrecondition { // An external etcd has no members to list.
 			return service, nil
 		}

@@ -121,14 +121,15 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 	if err != nil {
 		return nil, err
 	}
-	submitTime, err := c.commits.GetTime(ctx)
-	if err != nil {
-		return nil, err
-	}
 	reserved, err := c.store.ReserveTag(ctx)
 	if err != nil {
 		return nil, err
 	}
+	now, err := c.commits.GetTime(ctx)
+	if err != nil {
+		return nil, err
+	}
+	submitTime := now.Add(-time.Since(reserved.Time))
 	err = c.running.Admit(ctx, reserved.Tag, store.TraceOwner{Tenant: submission.Tenant, Submitter: caller.Name}, admissionLimits)
 	if _, atLimit := errors.AsType[*store.AdmissionError](err); atLimit {
 		return nil, c.refuseSubmission(caller, err, admissionRetryDelay)

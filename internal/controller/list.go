@@ -129,8 +129,12 @@ func (c *Controller) ListIncidents(
 		return nil, c.convertError(ctx, err)
 	}
 	defer finish()
+	now, err := c.commits.GetTime(storeContext) // Verdict times are on the cluster's clock.
+	if err != nil {
+		return nil, c.convertError(ctx, err)
+	}
 	caller, _ := auth.FromContext(ctx)
-	incidents, err := c.archive.ListIncidents(storeContext, time.Now().Add(-cmp.Or(period, defaultIncidentPeriod)), caller.Tenants, getPageSize(request.Msg.GetLimit()))
+	incidents, err := c.archive.ListIncidents(storeContext, now.Add(-cmp.Or(period, defaultIncidentPeriod)), caller.Tenants, getPageSize(request.Msg.GetLimit()))
 	if err != nil {
 		return nil, c.convertError(ctx, err)
 	}

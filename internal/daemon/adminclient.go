@@ -9,8 +9,9 @@ import (
 
 type adminClient = hoptracev1connect.AdminServiceClient
 
-// bindAdminClient adds the API flags to command, and makes it call run with a controller that answers.
-func bindAdminClient(command *cobra.Command, run func(*cobra.Command, adminClient, []string) error) *cobra.Command {
+// bindAdminClient adds the API flags to command, and makes it call run with a controller that answers, and
+// reaches a quorum if requiresQuorum is set.
+func bindAdminClient(command *cobra.Command, requiresQuorum bool, run func(*cobra.Command, adminClient, []string) error) *cobra.Command {
 	var flags client.Flags
 	flags.Register(command.Flags())
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -23,7 +24,7 @@ func bindAdminClient(command *cobra.Command, run func(*cobra.Command, adminClien
 			return err
 		}
 		defer connection.Close()
-		service, err := client.BindAdmin(command.Context(), connection)
+		service, err := client.BindAdmin(command.Context(), connection, requiresQuorum)
 		if err != nil {
 			return err
 		}

@@ -23,6 +23,10 @@ const (
 // ReservedTag is a tag that no other trace has had or will have.
 type ReservedTag struct {
 	Tag mark.Tag
+	// Time is during the call of ReserveTag. It is not before the reservation of its block returned, and otherwise at most
+	// tagBlockLifetime after that was sent. Tags are therefore in the order of these times, within that lifetime or the
+	// lag of a controller's member, however long a write takes.
+	Time time.Time
 	// space is the value of layout.TagSpaceKey under which Tag was reserved.
 	space string
 	// base is the first tag of that space.
@@ -31,10 +35,11 @@ type ReservedTag struct {
 
 // tagBlock is the unused tags of one reservation.
 type tagBlock struct {
-	free       layout.TagRange
-	space      string
-	base       mark.Tag
-	expiryTime time.Time
+	free  layout.TagRange
+	space string
+	base  mark.Tag
+	// The block serves the calls that began until expiryTime, which is not before returnTime.
+	returnTime, expiryTime time.Time
 }
 
 // tagAllocator hands out a block of tags.
@@ -49,13 +54,14 @@ type tagAllocator struct {
 
 // ReserveTag returns a tag for CreateTrace.
 func (s *Store) ReserveTag(ctx context.Context) (ReservedTag, error) {
+	callTime := time.Now()
 	release, err := kv.AcquireSlot(ctx, s.tags.slot)
 	if err != nil {
 		return ReservedTag{}, err
 	}
 	defer release()
 	block := &s.tags.block
-	if block.free.Start == block.free.End || time.Now().After(block.expiryTime) {
+	if block.free.Start == block.free.End || callTime.After(block.expiryTime) {
 		if *block, err = s.reserveBlock(ctx); err != nil {
 			return ReservedTag{}, err
 		}
@@ -66,7 +72,7 @@ func (s *Store) ReserveTag(ctx context.Context) (ReservedTag, error) {
 		s.tags.prefetchRequests <- block.free.End
 	}
 	block.free.Start++
-	return ReservedTag{Tag: block.free.Start - 1, space: block.space, base: block.base}, nil
+	return ReservedTag{Tag: block.free.Start - 1, Time: getLaterTime(callTime, block.returnTime), space: block.space, base: block.base}, nil
 }
 
 func (s *Store) runTagPrefetches(ctx context.Context) {
@@ -92,6 +98,7 @@ func (s *Store) runTagPrefetches(ctx context.Context) {
 }
 
 func (s *Store) reserveBlock(ctx context.Context) (tagBlock, error) {
+	startTime := time.Now()
 	// The put increments the key's version. Unlike a compare-and-swap it cannot conflict, and a repeat only skips tags.
 	response, err := s.Transact(ctx, kv.InteractiveWrite, append([]clientv3.Op{clientv3.OpPut(layout.TagCounterKey, "")}, layout.NewTagRangeReads()...)...)
 	if err != nil {
@@ -101,14 +108,21 @@ func (s *Store) reserveBlock(ctx context.Context) (tagBlock, error) {
 	if err != nil {
 		return tagBlock{}, err
 	}
-	used := ranges.GetCurrent()
+	used, returnTime := ranges.GetCurrent(), time.Now()
 	if used.End > mark.MaxTag {
 		return tagBlock{}, fmt.Errorf("the tag counter is %d, above the maximum %d", used.End, mark.MaxTag)
 	}
 	return tagBlock{
 		free: layout.TagRange{Start: used.End - layout.TagBlockSize, End: used.End}, space: string(kv.GetValue(response.Responses[1])),
-		base: used.Start, expiryTime: time.Now().Add(tagBlockLifetime),
+		base: used.Start, returnTime: returnTime, expiryTime: getLaterTime(returnTime, startTime.Add(tagBlockLifetime)),
 	}, nil
+}
+
+func getLaterTime(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }
 
 // DiscardTagBlock makes the next ReserveTag reserve a new block.

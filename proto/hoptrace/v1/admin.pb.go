@@ -22,9 +22,11 @@ const (
 )
 
 type ListMembersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The call then fails with UNAVAILABLE unless the controller reaches a quorum of the store.
+	RequiresQuorum bool `protobuf:"varint,1,opt,name=requires_quorum,json=requiresQuorum,proto3" json:"requires_quorum,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListMembersRequest) Reset() {
@@ -55,6 +57,13 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
 	return file_hoptrace_v1_admin_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ListMembersRequest) GetRequiresQuorum() bool {
+	if x != nil {
+		return x.RequiresQuorum
+	}
+	return false
 }
 
 type ListMembersResponse struct {
@@ -460,8 +469,9 @@ var File_hoptrace_v1_admin_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17hoptrace/v1/admin.proto\x12\vhoptrace.v1\x1a\x15hoptrace/v1/api.proto\"\x14\n" +
-	"\x12ListMembersRequest\"N\n" +
+	"\x17hoptrace/v1/admin.proto\x12\vhoptrace.v1\x1a\x15hoptrace/v1/api.proto\"=\n" +
+	"\x12ListMembersRequest\x12'\n" +
+	"\x0frequires_quorum\x18\x01 \x01(\bR\x0erequiresQuorum\"N\n" +
 	"\x13ListMembersResponse\x127\n" +
 	"\amembers\x18\x01 \x03(\v2\x1d.hoptrace.v1.ControllerStatusR\amembers\"I\n" +
 	"\x10AddMemberRequest\x12\x12\n" +
