@@ -2,16 +2,14 @@ package daemon_test
 
 import (
 	"encoding/json"
-	"flag"
 	"os"
+	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
 
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
-
-var releasedProgram = flag.String("released-program", "", "absolute path of a hoptrace built from the last release, for TestRollingUpgrade")
 
 // getStoredFields returns what the API has for a trace, without its wording.
 func (c *testCluster) getStoredFields(traceID string) (fields map[string]json.RawMessage) {
@@ -26,14 +24,22 @@ func (c *testCluster) getStoredFields(traceID string) (fields map[string]json.Ra
 	return fields
 }
 
-// TestRollingUpgrade replaces the nodes of a released cluster one at a time, while a trace runs.
+// TestRollingUpgrade replaces the nodes of a cluster of each earlier release one at a time, while a trace runs.
 func TestRollingUpgrade(t *testing.T) {
-	if *releasedProgram == "" {
-		t.Skip("-released-program is not set")
+	programs := filepath.SplitList(os.Getenv("HOPTRACE_RELEASED_PROGRAMS"))
+	if len(programs) == 0 {
+		t.Skip("HOPTRACE_RELEASED_PROGRAMS is not set; expected the absolute paths of released hoptrace programs, separated by colons")
 	}
 	t.Parallel()
+	for _, program := range programs {
+		t.Run(filepath.Base(program), func(t *testing.T) { testRollingUpgrade(t, program) })
+	}
+}
+
+func testRollingUpgrade(t *testing.T, releasedProgram string) {
+	t.Parallel()
 	cluster := newTestCluster(t)
-	cluster.program = *releasedProgram
+	cluster.program = releasedProgram
 	for range 3 {
 		node := cluster.defineController()
 		node.arguments = append(node.arguments, "--attachment-period", "1s", "--min-retention", "2h")
@@ -63,7 +69,7 @@ func TestRollingUpgrade(t *testing.T) {
 	testrequire.WaitUntil(t, testTimeout, "both traces are archived", func() bool {
 		return strings.Contains(cluster.controllers[0].getMonitoringPage("/metrics"), "\nhoptrace_archive_traces 2\n")
 	})
-	cluster.program = *releasedProgram // Its client keeps working.
+	cluster.program = releasedProgram // Its client keeps working.
 	if actual := cluster.getStoredFields(finishedID); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("trace = %s, expected %s", actual, expected)
 	}

@@ -58,6 +58,8 @@ func (w wording) summarizeVerdict(omittedPrefix string) string {
 	}
 	if verdict.GetProbe() {
 		sentences = append(sentences, "The packets were synthetic probes.")
+	} else if forward := findDirection(verdict, pb.Direction_forward); forward.GetIsFromOutside() && len(forward.GetLossSites()) == 0 {
+		sentences = append(sentences, "Only packets from outside the cloud were watched; for a client inside it, trace from that VM.")
 	}
 	return joinSentences(sentences...)
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/packetset"
 	"github.com/curiocloud/hoptrace/internal/proof"
@@ -124,6 +125,8 @@ func buildDirection(analysis *proof.Analysis, sample *proof.Sample) *pb.Directio
 		addPacketGroup(result, &pb.PacketGroup{Fate: group.State, NodeIndexes: nodeIndexes, CauseIndex: uint32(causeIndex)}, group.PacketIDs)
 	}
 	decideOutcome(analysis, result, sample)
+	result.IsFromOutside = analysis.UsesFormat4Rules() && sample.Direction == pb.Direction_forward &&
+		slices.ContainsFunc(sample.Origins, func(origin fact.Sampling) bool { return origin.GetPort() == agent.ExternalPortName })
 	if !analysis.IsReleasedFormat() {
 		describeSample(analysis, result, sample)
 	}

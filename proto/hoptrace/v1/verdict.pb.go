@@ -534,7 +534,9 @@ type DirectionResult struct {
 	// Parts of sample_period that the verdict does not cover, and stalls of a first hop. A headline must disclose them.
 	Interruptions []*Interruption `protobuf:"bytes,22,rep,name=interruptions,proto3" json:"interruptions,omitempty"`
 	// Consecutive periods that cover the marked packets, at most 60.
-	Timeline      []*TimelinePeriod `protobuf:"bytes,23,rep,name=timeline,proto3" json:"timeline,omitempty"`
+	Timeline []*TimelinePeriod `protobuf:"bytes,23,rep,name=timeline,proto3" json:"timeline,omitempty"`
+	// Packets were marked only where they enter the cloud, so those that VMs sent were not watched. Set only for the forward direction.
+	IsFromOutside bool `protobuf:"varint,40,opt,name=is_from_outside,json=isFromOutside,proto3" json:"is_from_outside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -728,6 +730,13 @@ func (x *DirectionResult) GetTimeline() []*TimelinePeriod {
 		return x.Timeline
 	}
 	return nil
+}
+
+func (x *DirectionResult) GetIsFromOutside() bool {
+	if x != nil {
+		return x.IsFromOutside
+	}
+	return false
 }
 
 type Period struct {
@@ -1633,7 +1642,7 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"directions\x122\n" +
 	"\tend_cause\x18\x05 \x01(\x0e2\x15.hoptrace.v1.EndCauseR\bendCause\x12\x14\n" +
 	"\x05probe\x18\x06 \x01(\bR\x05probe\x12>\n" +
-	"\rtransit_bound\x18\a \x01(\v2\x19.google.protobuf.DurationR\ftransitBound\"\x8c\t\n" +
+	"\rtransit_bound\x18\a \x01(\v2\x19.google.protobuf.DurationR\ftransitBound\"\xb4\t\n" +
 	"\x0fDirectionResult\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12.\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x14.hoptrace.v1.OutcomeR\aoutcome\x12.\n" +
@@ -1661,7 +1670,8 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\fsample_limit\x18\x14 \x01(\x0e2\x18.hoptrace.v1.SampleLimitR\vsampleLimit\x122\n" +
 	"\x15competing_trace_count\x18\x15 \x01(\rR\x13competingTraceCount\x12?\n" +
 	"\rinterruptions\x18\x16 \x03(\v2\x19.hoptrace.v1.InterruptionR\rinterruptions\x127\n" +
-	"\btimeline\x18\x17 \x03(\v2\x1b.hoptrace.v1.TimelinePeriodR\btimeline\"f\n" +
+	"\btimeline\x18\x17 \x03(\v2\x1b.hoptrace.v1.TimelinePeriodR\btimeline\x12&\n" +
+	"\x0fis_from_outside\x18( \x01(\bR\risFromOutside\"f\n" +
 	"\x06Period\x12/\n" +
 	"\x05start\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x05start\x12+\n" +
 	"\x03end\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03end\"\x91\x01\n" +
