@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/linux/hooks"
 	"github.com/curiocloud/hoptrace/internal/ovn"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -24,7 +25,7 @@ var dropReasons = func() map[string]pb.DropReason {
 	reasons := map[string]pb.DropReason{}
 	for reason, names := range map[pb.DropReason][]string{
 		pb.DropReason_unknown: {
-			"NOT_SPECIFIED", "TC_INGRESS", "TC_EGRESS", "OTHERHOST", "NOMEM", "TAP_FILTER", "TAP_TXFILTER", netfilterReason,
+			"NOT_SPECIFIED", "TC_INGRESS", "TC_EGRESS", "NOMEM", "TAP_FILTER", "TAP_TXFILTER", netfilterReason,
 			lastActionReason, "OPENVSWITCH_2", explicitDropReason, "OPENVSWITCH_4", "OPENVSWITCH_6", "OPENVSWITCH_7", "OPENVSWITCH_10",
 		},
 		pb.DropReason_rate_limit:   {"OPENVSWITCH_5"},
@@ -48,10 +49,51 @@ var dropReasons = func() map[string]pb.DropReason {
 // connectionStates translates hooks.Event.ConnectionState. A packet without a connection is invalid if it was tracked.
 var connectionStates = [...]string{"trk,inv", "trk,est", "trk,rel", "trk,new", "trk,est,rpl", "trk,rel,rpl", "trk,inv", "trk,inv", "trk,new"}
 
+// isEncapsulated reports whether event, a drop with another IP header than the marked packet's, can be that of its tunnel
+// packet. An ICMP error or a TCP reset in reply to the packet may have its slot too.
+func isEncapsulated(event *hooks.Event) bool {
+	if event.Protocol == flow.UDP {
+		return event.FragmentOffset != 0 || event.DestinationPort == hooks.GenevePort || event.DestinationPort == hooks.VXLANPort
+	}
+	return event.Protocol != flow.TCP && event.Protocol != flow.ICMP && event.Protocol != flow.ICMPv6
+}
+
+// addDrop adds event, which packet describes, to v if it is the drop of a copy that the switch could have forwarded.
+func (d *datapath) addDrop(v *visit, event *hooks.Event, packet *agent.Packet) {
+	if v.isForeign {
+		v.dropCount, v.drop = v.dropCount+1, *event
+		return
+	}
+	if event.IsIgnoredFrame != 0 || (event.HasOtherHeader != 0 && !isEncapsulated(event)) {
+		return
+	}
+	v.dropCount++
+	if _, isProven := dropReasons[d.hooks.GetReasonName(event.Reason)]; !isProven {
+		return
+	}
+	v.hasMixedReasons = v.hasMixedReasons || (v.drop.Kind == hooks.Dropped && v.drop.Reason != event.Reason)
+	if v.drop = *event; event.Version != 0 && event.HasOtherHeader == 0 {
+		network := v.latest.Flow.Network
+		v.latest = *packet
+		v.latest.Flow.Network = network
+	}
+}
+
+// wasIgnored reports whether the host has freed the tunnel packet of v, a foreign visit, as it came.
+func (v *visit) wasIgnored() bool {
+	return v.drop.Destination == v.arrival.OuterDestination && v.drop.HasOtherHeader != 0 && v.queuedCount == 0 && !v.hasUnlistedCopy
+}
+
 // recordDrops gives each visit an error record, a gap, or nothing for a proven drop without a reason.
 func (d *datapath) recordDrops(ctx context.Context, unsent []*visit) {
 	explanations := map[ovn.Packet]ovn.Explanation{}
 	for _, v := range unsent {
+		if v.isForeign {
+			if !v.wasIgnored() {
+				d.tracer.DeclareLostRecords(v.tag, v.packet.Time, d.clock.Now())
+			}
+			continue
+		}
 		drop := d.findCause(ctx, v, explanations)
 		if drop == nil {
 			d.declareUnproven(v.logged, v.packet.Time)
@@ -64,13 +106,18 @@ func (d *datapath) recordDrops(ctx context.Context, unsent []*visit) {
 
 // findCause returns nil unless the drop of v is proven.
 func (d *datapath) findCause(ctx context.Context, v *visit, explanations map[ovn.Packet]ovn.Explanation) *agent.Drop {
-	name := d.hooks.GetReasonName(v.drop.Reason)
-	reason, isDrop := dropReasons[name]
-	if !isDrop || v.dropCount == 0 || v.queuedCount > v.sentCount+v.dropCount {
+	if v.drop.Kind != hooks.Dropped || v.hasQueuedCopy() || v.hasUnlistedCopy {
 		return nil
 	}
+	name := d.hooks.GetReasonName(v.drop.Reason)
+	reason := dropReasons[name]
 	drop, at := &agent.Drop{Reason: reason}, d.view.Load().interfaces[v.drop.InterfaceIndex]
 	switch {
+	case v.hasMixedReasons && !d.config.usesOVN:
+		drop.Reason = pb.DropReason_unknown
+	case v.hasMixedReasons:
+		// One of the drops may only be that of a packet for ovn-controller.
+		return nil
 	case name == netfilterReason && d.nftables != nil:
 		if rule, found := d.nftables.TakeRule(v.drop.SocketMark); found {
 			return d.nftables.Describe(ctx, rule)
@@ -79,11 +126,11 @@ func (d *datapath) findCause(ctx context.Context, v *visit, explanations map[ovn
 		return d.explainByOVN(ctx, v, explanations)
 	case v.drop.HasNoCarrier != 0 && v.queuedCount > 0:
 		drop.Reason = pb.DropReason_port_down
-	case name == "IP_INHDR" && v.drop.Version != 0 && v.drop.Lifetime <= 1:
+	case name == "IP_INHDR" && v.drop.Version != 0 && v.drop.HasOtherHeader == 0 && v.drop.Lifetime <= 1:
 		drop.Reason = pb.DropReason_ttl_expired
 	case name == backlogReason && v.queuedCount == 0:
 		drop.Queue = pb.Queue_receive
-	case reason == pb.DropReason_queue_full && at != nil && at.role == hooks.Port && at.Name != agent.ExternalPortName:
+	case reason == pb.DropReason_queue_full && at != nil && at.role.IsPort() && at.Name != agent.ExternalPortName:
 		drop.Queue = pb.Queue_vm_nic
 	case reason == pb.DropReason_queue_full:
 		drop.Queue = pb.Queue_transmit

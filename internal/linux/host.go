@@ -14,6 +14,10 @@ import (
 	"github.com/curiocloud/hoptrace/internal/ovn"
 )
 
+// userSpaceDatapathName is the interface that Open vSwitch creates for datapath_type=netdev. That datapath reads its ports
+// from promiscuous packet sockets.
+const userSpaceDatapathName = "ovs-netdev"
+
 func refuseHost(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ovn.ErrUnsupportedHost, fmt.Sprintf(format, arguments...))
 }
@@ -29,7 +33,7 @@ func lockNamespace() (io.Closer, error) {
 }
 
 // assignRoles returns the role of each link that has one, or why the hooks would miss packets of this host.
-func (c *config) assignRoles(links []netlink.Link, described topology) (map[netlink.Link]hooks.Role, error) {
+func (c *config) assignRoles(links []netlink.Link, described topology, layout linkLayout) (map[netlink.Link]hooks.Role, error) {
 	roles := map[netlink.Link]hooks.Role{}
 	for _, link := range links {
 		name := link.Attrs().Name
@@ -40,6 +44,8 @@ func (c *config) assignRoles(links []netlink.Link, described topology) (map[netl
 			return nil, refuseHost("%s is both an underlay interface and a port", name)
 		case isUnderlay:
 			roles[link] = hooks.Underlay
+		case isPort && len(layout.lowerIndexes[uint32(link.Attrs().Index)]) > 0:
+			roles[link] = hooks.StackedPort
 		case isPort:
 			roles[link] = hooks.Port
 		case isGeneve && geneve.Dport != hooks.GenevePort:
@@ -47,18 +53,27 @@ func (c *config) assignRoles(links []netlink.Link, described topology) (map[netl
 		case isGeneve && !geneve.FlowBased:
 			return nil, refuseHost("the Geneve interface %s is not in external mode, so it cannot send options", name)
 		case isGeneve || slices.Contains(c.tunnelInterfaces, name):
-			roles[link] = hooks.Tunnel
+			if roles[link] = hooks.Tunnel; isOVSPort(link, links) {
+				roles[link] = hooks.OVSTunnel
+			}
+		}
+		if attributes := link.Attrs(); roles[link] != 0 && attributes.MasterIndex == 0 && attributes.Promisc > 0 && hasLink(links, userSpaceDatapathName) {
+			return nil, refuseHost("%s is a port of a user-space datapath of Open vSwitch, whose packets bypass the kernel's hooks", name)
 		}
 		if err := checkLink(link, roles[link]); err != nil {
 			return nil, err
 		}
 	}
 	for _, name := range c.underlayInterfaces {
-		if !slices.ContainsFunc(links, func(link netlink.Link) bool { return link.Attrs().Name == name }) {
+		if !hasLink(links, name) {
 			return nil, refuseHost("--underlay-interface %s does not exist", name)
 		}
 	}
 	return roles, nil
+}
+
+func hasLink(links []netlink.Link, name string) bool {
+	return slices.ContainsFunc(links, func(link netlink.Link) bool { return link.Attrs().Name == name })
 }
 
 func checkLink(link netlink.Link, role hooks.Role) error {
@@ -75,7 +90,7 @@ func checkLink(link netlink.Link, role hooks.Role) error {
 		return refuseHost("%s has an XDP program, which can drop or redirect packets before the hooks", attributes.Name)
 	case role == hooks.Underlay && slices.Contains([]string{"bond", "team", "vlan", "bridge", "openvswitch"}, link.Type()):
 		return refuseHost("--underlay-interface %s has the type %s, and a packet can be lost below it; give its physical interfaces", attributes.Name, link.Type())
-	case role == hooks.Tunnel:
+	case role.IsTunnel():
 		// The kernel keeps changed tunnel metadata in one buffer for each CPU, so a queued packet would get that of a later one.
 		qdiscs, err := netlink.QdiscList(link)
 		if index := slices.IndexFunc(qdiscs, func(qdisc netlink.Qdisc) bool {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/agentprocess"
@@ -18,7 +19,7 @@ import (
 // hookedInterface is an interface with its programs. It does not change.
 type hookedInterface struct {
 	*hooks.Interface
-	// Port has only an InterfaceName unless role is hooks.Port.
+	// Port has only an InterfaceName unless role is that of a port.
 	ovn.Port
 	role hooks.Role
 }
@@ -31,6 +32,31 @@ type hostView struct {
 	interfaces  map[uint32]*hookedInterface
 	underlays   []*hookedInterface
 	portIndexes map[string]uint32
+	linkLayout
+	localAddresses map[netip.Addr]bool
+}
+
+// isLocal reports whether the host has address. It may have taken it over since the refresh.
+func (v *hostView) isLocal(address netip.Addr) bool {
+	if v.localAddresses[address] {
+		return true
+	}
+	routes, err := netlink.RouteGet(address.AsSlice())
+	return err == nil && len(routes) > 0 && routes[0].Type == unix.RTN_LOCAL
+}
+
+func listLocalAddresses() (map[netip.Addr]bool, error) {
+	listed, err := netlink.AddrList(nil, unix.AF_UNSPEC)
+	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+		return nil, fmt.Errorf("list the addresses: %w", err)
+	}
+	addresses := map[netip.Addr]bool{}
+	for _, entry := range listed {
+		if address, isValid := netip.AddrFromSlice(entry.IP); isValid {
+			addresses[address.Unmap()] = true
+		}
+	}
+	return addresses, nil
 }
 
 // checkUnderlays returns an error if marked packets may have arrived unseen. Only a new epoch is sound after that.
@@ -72,7 +98,8 @@ func (d *datapath) applyTopology() error {
 	if err != nil {
 		return fmt.Errorf("list the interfaces: %w", err)
 	}
-	roles, err := d.config.assignRoles(links, d.topology)
+	layout := describeLinks(links, d.topology, d.config.tunnelInterfaces)
+	roles, err := d.config.assignRoles(links, d.topology, layout)
 	previous := d.view.Load()
 	if err := errors.Join(err, d.config.checkRoutingRules(), previous.checkUnderlays()); err != nil {
 		return err
@@ -82,6 +109,10 @@ func (d *datapath) applyTopology() error {
 		return err
 	}
 	view := &hostView{peers: d.topology.peers, peerAddresses: map[string][]netip.Addr{}, interfaces: map[uint32]*hookedInterface{}, portIndexes: map[string]uint32{}}
+	view.linkLayout = layout
+	if view.localAddresses, err = listLocalAddresses(); err != nil {
+		return err
+	}
 	for address, switchID := range view.peers {
 		view.peerAddresses[switchID] = append(view.peerAddresses[switchID], address)
 	}
@@ -125,11 +156,14 @@ func (d *datapath) attachInterfaces(view *hostView, expected map[uint32]hookedIn
 			}
 			view.interfaces[index] = &hooked
 		}
-		switch hooked.role {
-		case hooks.Port:
+		switch {
+		case hooked.role.IsPort():
 			view.portIndexes[hooked.Name] = index
-		case hooks.Underlay:
+		case hooked.role == hooks.Underlay:
 			view.underlays = append(view.underlays, view.interfaces[index])
+			if filterError := view.interfaces[index].InstallProbeFilter(); filterError != nil {
+				err = errors.Join(err, refuseHost("attach the filter that discards probes to %s: %v", hooked.InterfaceName, filterError))
+			}
 		}
 	}
 	return err

@@ -104,19 +104,19 @@ func (d *datapath) findEarliestArrival() time.Duration {
 	return earliest
 }
 
-// takeSettledVisits removes the settled visits, and returns the logged ones that have not left, in order of arrival. It
-// also returns the earliest arrival of each trace's remaining logged visits.
+// takeSettledVisits removes the settled visits, and returns the foreign ones and the logged ones that have not left, in
+// order of arrival. It also returns the earliest arrival of each trace's remaining awaited visits.
 func (d *datapath) takeSettledVisits(completeTime time.Duration) (unsent []*visit, earliestArrivals map[mark.Tag]time.Duration) {
 	d.visitMutex.Lock()
 	defer d.visitMutex.Unlock()
 	earliestArrivals = map[mark.Tag]time.Duration{}
 	for key, v := range d.visits {
-		switch tag := v.logged.Mark().Tag; {
+		switch tag := v.tag; {
 		case v.isSettled(completeTime):
-			if delete(d.visits, key); v.logged.IsLogged() && !v.hasLeft() {
+			if delete(d.visits, key); v.isForeign || (v.logged.IsLogged() && !v.hasLeft()) {
 				unsent = append(unsent, v)
 			}
-		case v.logged.IsLogged():
+		case v.isAwaited():
 			earliestArrivals[tag] = min(cmp.Or(earliestArrivals[tag], v.packet.Time), v.packet.Time)
 		}
 	}

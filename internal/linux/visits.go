@@ -1,6 +1,7 @@
 package linux
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curiocloud/hoptrace/agent"
@@ -9,19 +10,14 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-const (
-	maxVisitCount = 1 << 17
-	// dropHoldTime lets another copy of a dropped packet reach a qdisc. A flood or a mirror frees copies all the time.
-	dropHoldTime = 50 * time.Millisecond
-	// A packet without an outcome becomes a gap after silenceTimeout, or after queueTimeout if it waits in a qdisc. The
-	// first exceeds the 3 s for which a packet waits for an ARP reply. Soundness depends on neither.
-	silenceTimeout = 4 * time.Second
-	queueTimeout   = 30 * time.Second
-)
+const maxVisitCount = 1 << 17
 
 // visit is a marked packet in the switch, with its copies and fragments. Arrivals and sends are recorded at once.
 type visit struct {
+	tag    mark.Tag
 	logged agent.Visit
+	// isForeign is set for a tunnel packet that is addressed to another host, as a flooded one is. It has no records.
+	isForeign bool
 	// arrival is the first one, and packet its description.
 	arrival hooks.Event
 	packet  agent.Packet
@@ -29,23 +25,34 @@ type visit struct {
 	latest                                          agent.Packet
 	lastEventTime                                   time.Duration
 	arrivalCount, queuedCount, sentCount, dropCount int
-	// drop is the last one.
-	drop hooks.Event
+	// stackedCopies have entered a stacked port, and no interface below it has sent them yet.
+	stackedCopies []hooks.Event
+	// hasUnlistedCopy is set if a copy has left the host by an interface that is neither a port nor the underlay.
+	hasUnlistedCopy bool
+	// drop is the last one with a reason of dropReasons. hasMixedReasons is set if an earlier one had another.
+	drop            hooks.Event
+	hasMixedReasons bool
 }
 
-// isSettled reports whether the visit needs no more time, given all events up to completeTime.
+// isSettled reports whether the visit needs no more time, given all events up to completeTime. A packet without an outcome
+// becomes a gap when its slot expires.
 func (v *visit) isSettled(completeTime time.Duration) bool {
 	switch age := completeTime - v.lastEventTime; {
-	case v.queuedCount > v.sentCount+v.dropCount:
-		return age > queueTimeout
+	case v.hasQueuedCopy():
+		return age > hooks.QueueTimeout
 	case v.hasLeft():
 		return age > 0
 	case v.dropCount > 0:
-		return age > dropHoldTime
+		return age > hooks.CopyTimeout
 	default:
-		return age > silenceTimeout
+		return age > hooks.SilenceTimeout
 	}
 }
+
+func (v *visit) hasQueuedCopy() bool { return v.queuedCount > v.sentCount+v.dropCount }
+
+// isAwaited reports whether a watermark of its trace must wait for v.
+func (v *visit) isAwaited() bool { return v.logged.IsLogged() || v.isForeign }
 
 // hasLeft reports whether each arrival has been sent. Connection tracking may join fragments, so their number can fall.
 func (v *visit) hasLeft() bool {
@@ -79,7 +86,8 @@ func (v *hostView) describePoint(event *hooks.Event) (packet agent.Packet, peer 
 
 // handleEvent records event, or adds it to its visit.
 func (d *datapath) handleEvent(event *hooks.Event) {
-	packet, peer, link, isKnown := d.view.Load().describePoint(event)
+	view := d.view.Load()
+	packet, peer, link, isKnown := view.describePoint(event)
 	carried, err := mark.Parse(event.Mark[:])
 	if err != nil || carried.Tag == agent.AnyTag {
 		if event.Link != 0 && (event.Kind == hooks.Arrived || event.Kind == hooks.Unfollowed) {
@@ -90,11 +98,17 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 	d.visitMutex.Lock()
 	defer d.visitMutex.Unlock()
 	v := d.visits[event.Mark]
+	isForeign := (event.Kind == hooks.Arrived || event.Kind == hooks.Unfollowed) && !view.isLocal(event.OuterDestination.Get())
 	switch {
 	case event.Kind == hooks.Marked:
-		v = d.openVisit(event, &packet, d.tracer.ArriveMarked(carried, &packet))
+		v = d.openVisit(event, &packet, &visit{tag: carried.Tag, logged: d.tracer.ArriveMarked(carried, &packet)})
+	case event.Kind == hooks.Arrived && isForeign:
+		v = d.openVisit(event, &packet, &visit{tag: carried.Tag, isForeign: true})
 	case event.Kind == hooks.Arrived:
-		v = d.openVisit(event, &packet, d.tracer.ArriveFromTunnel(peer, link, event.Mark[:], &packet))
+		v = d.openVisit(event, &packet, &visit{tag: carried.Tag, logged: d.tracer.ArriveFromTunnel(peer, link, event.Mark[:], &packet)})
+	case event.Kind == hooks.Decapsulated || isForeign:
+		d.tracer.DeclareLostRecords(carried.Tag, packet.Time, packet.Time)
+		return
 	case event.Kind == hooks.Unfollowed:
 		d.declareUnproven(d.tracer.ArriveFromTunnel(peer, link, event.Mark[:], &packet), packet.Time)
 		return
@@ -104,15 +118,20 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 			d.tracer.DeclareLostRecords(carried.Tag, packet.Time, packet.Time)
 		}
 	case event.Kind == hooks.Queued:
-		v.queuedCount++
-	case event.Kind == hooks.Dropped:
-		v.dropCount, v.drop = v.dropCount+1, *event
-		if packet.Flow.Network = v.latest.Flow.Network; event.Version != 0 {
-			v.latest = packet
+		if v.queuedCount++; len(view.lowerIndexes[event.InterfaceIndex]) > 0 {
+			// The port's flow counter does not see what the interfaces below it drop.
+			event.CounterID, event.Count = 0, 0
+			v.stackedCopies = append(v.stackedCopies, *event)
 		}
+	case event.Kind == hooks.Dropped:
+		d.addDrop(v, event, &packet)
+	case event.Kind == hooks.SentElsewhere:
+		d.addUnlistedSend(view, v, event)
 	case isKnown:
 		v.sentCount++
 		d.recordDeparture(v.logged, event, &packet, peer, link)
+	default:
+		v.hasUnlistedCopy = true
 	}
 	if v != nil {
 		if v.lastEventTime = max(v.lastEventTime, packet.Time); event.Kind == hooks.Queued {
@@ -122,20 +141,40 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 	}
 }
 
-// openVisit returns nil if there are too many.
-func (d *datapath) openVisit(event *hooks.Event, packet *agent.Packet, logged agent.Visit) *visit {
+// openVisit adds the arrival event to the visit of its mark, which is opened if there is none. It returns nil if there are
+// too many.
+func (d *datapath) openVisit(event *hooks.Event, packet *agent.Packet, opened *visit) *visit {
 	v := d.visits[event.Mark]
 	if v == nil && len(d.visits) == maxVisitCount {
-		d.declareUnproven(logged, packet.Time)
+		d.unprovenCount.Inc()
+		d.tracer.DeclareLostRecords(opened.tag, packet.Time, d.clock.Now())
 		return nil
 	}
-	if v == nil {
-		v = &visit{logged: logged, arrival: *event, packet: *packet, latest: *packet}
+	if v == nil || (v.isForeign && !opened.isForeign) {
+		v = opened
+		v.arrival, v.packet, v.latest = *event, *packet, *packet
 		d.visits[event.Mark] = v
 		d.startRound()
 	}
 	v.arrivalCount++
 	return v
+}
+
+// addUnlistedSend handles event, a hooks.SentElsewhere. Below a stacked port it is that port's send.
+func (d *datapath) addUnlistedSend(view *hostView, v *visit, event *hooks.Event) {
+	index := slices.IndexFunc(v.stackedCopies, func(queued hooks.Event) bool {
+		return slices.Contains(view.lowerIndexes[queued.InterfaceIndex], event.InterfaceIndex)
+	})
+	if index < 0 {
+		v.hasUnlistedCopy = v.hasUnlistedCopy || !view.isInternal[event.InterfaceIndex]
+		return
+	}
+	sent := v.stackedCopies[index]
+	sent.Time, v.stackedCopies = event.Time, slices.Delete(v.stackedCopies, index, index+1)
+	if packet, portName, link, isKnown := view.describePoint(&sent); isKnown {
+		v.sentCount++
+		d.recordDeparture(v.logged, &sent, &packet, portName, link)
+	}
 }
 
 func (d *datapath) recordDeparture(logged agent.Visit, event *hooks.Event, packet *agent.Packet, peer string, link pb.Link) {

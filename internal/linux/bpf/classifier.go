@@ -93,7 +93,7 @@ func AttachFilter(program *ebpf.Program, interfaceIndex int, direction Direction
 	const name = "hoptrace"
 	qdisc := &netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: interfaceIndex, Handle: netlink.MakeHandle(0xFFFF, 0), Parent: netlink.HANDLE_CLSACT}}
 	// Replacing fails if the interface has an ingress qdisc, which would run an egress program on ingress.
-	if err := netlink.QdiscReplace(qdisc); err != nil {
+	if err := netlink.QdiscReplace(qdisc); err != nil && (direction == Egress || !errors.Is(netlink.QdiscAdd(qdisc), unix.EEXIST)) {
 		return nil, fmt.Errorf("add a clsact qdisc, which excludes an ingress qdisc: %w", err)
 	}
 	filter := &netlink.BpfFilter{

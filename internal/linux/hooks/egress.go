@@ -33,8 +33,7 @@ func (a assembler) buildTunnelEgress() {
 		key, family := a.readTunnelKey(event.Field("Peer"), done)
 		flags := a.Save(key.Field("Flags").BigEndian())
 		maxPayloadSize := bpf.Lookup[uint32](a.Builder, a.tables.peers, event.Field("Peer"), done)
-		options := bpf.LookupNumber[optionBuffer](a.Builder, a.tables.options, bpf.Constant(0), done)
-		optionsSize := a.Call(asm.FnSkbGetTunnelOpt, bpf.Context(), options.Address(), bpf.Constant(maxOptionsSize))
+		options, optionsSize := a.readTunnelOptions(done)
 		a.If(optionsSize.Is(-int32(unix.ENOENT)), func() { a.Set(optionsSize, bpf.Constant(0)) })
 		a.JumpIf(done, flags.Mask(controlFlag).IsNot(0), optionsSize.IsAbove(bpf.Constant(maxOptionsSize-markOptionSize)),
 			optionsSize.Add(bpf.SocketBuffer("Length")).Plus(tunnelHeaderSize+markOptionSize).IsAbove(maxPayloadSize))
@@ -48,6 +47,12 @@ func (a assembler) buildTunnelEgress() {
 		a.Run(asm.FnSkbSetTunnelOpt, bpf.Context(), options.Address(), optionsSize.Mask(0xFC).Plus(markOptionSize))
 	})
 	a.Return(bpf.Continue)
+}
+
+// readTunnelOptions returns the options of the packet's tunnel metadata, and their size or a negative error number.
+func (a assembler) readTunnelOptions(failure bpf.Label) (options, size bpf.Memory) {
+	options = bpf.LookupNumber[optionBuffer](a.Builder, a.tables.options, bpf.Constant(0), failure)
+	return options, a.Call(asm.FnSkbGetTunnelOpt, bpf.Context(), options.Address(), bpf.Constant(maxOptionsSize))
 }
 
 // readTunnelKey returns the packet's tunnel metadata and the helpers' flag for its address family, and sets peer.
@@ -103,6 +108,7 @@ func (a assembler) buildEgress(isUnderlay bool) {
 		a.Set(event.Field("IsLeaving"), bpf.Constant(1))
 		a.Block(func(unmarked bpf.Label) {
 			found := a.findOwnSlot(event, socketMark, unmarked)
+			a.retainSlot(found)
 			a.startFlowCounter(event)
 			a.countQueued(event)
 			a.If(event.Field("CounterID").IsNot(0), func() {

@@ -4,6 +4,7 @@
 //
 //	port ingress       takes an offered mark      Marked
 //	underlay ingress   reads the Geneve option    Arrived
+//	tunnel ingress     hides it from Open vSwitch
 //	(the datapath, which is not changed)
 //	tunnel egress      appends the Geneve option
 //	egress             enters the qdisc           Queued
@@ -54,7 +55,21 @@ const (
 	Underlay
 	// Tunnel is a Geneve interface in external mode.
 	Tunnel
+	// OVSTunnel is a Tunnel that is a port of the kernel's Open vSwitch.
+	OVSTunnel
+	// StackedPort is a Port whose driver passes packets to another interface of the host, as that of a VLAN or a bond does.
+	// It has no event Sent.
+	StackedPort
 )
+
+// IsPort reports whether r is Port or StackedPort.
+func (r Role) IsPort() bool { return r == Port || r == StackedPort }
+
+// IsTunnel reports whether r is Tunnel or OVSTunnel.
+func (r Role) IsTunnel() bool { return r == Tunnel || r == OVSTunnel }
+
+// probeFilterPriority follows that of bpf.Attach, so a running agent sees a probe first.
+const probeFilterPriority = 8
 
 // Hooks is the loaded programs of one network namespace. Unless a method says otherwise, it is safe for concurrent use.
 type Hooks struct {
@@ -63,7 +78,8 @@ type Hooks struct {
 	kernel          *kernelLayout
 	tables          tables
 	// programs are those of each role.
-	programs map[Role]map[bpf.Direction]*ebpf.Program
+	programs    map[Role]map[bpf.Direction]*ebpf.Program
+	probeFilter *ebpf.Program
 	// tracepointPrograms are in the order of their attachment, and tracepointLinks has those that are attached.
 	tracepointPrograms []*ebpf.Program
 	tracepointLinks    []link.Link
@@ -109,6 +125,7 @@ func (h *Hooks) load(config Config) (err error) {
 	loadTracepoint := func(name, tracepoint string, build func(assembler)) *ebpf.Program {
 		return loadProgram(ebpf.ProgramSpec{Name: name, Type: ebpf.Tracing, AttachType: ebpf.AttachTraceRawTp, AttachTo: tracepoint}, build)
 	}
+	tunnelEgress := loadClassifier("ht_tunnel_out", assembler.buildTunnelEgress)
 	h.programs = map[Role]map[bpf.Direction]*ebpf.Program{
 		Port: {
 			bpf.Ingress: loadClassifier("ht_port_in", assembler.buildPortIngress),
@@ -118,8 +135,10 @@ func (h *Hooks) load(config Config) (err error) {
 			bpf.Ingress: loadClassifier("ht_underlay_in", assembler.buildUnderlayIngress),
 			bpf.Egress:  loadClassifier("ht_underlay_out", func(a assembler) { a.buildEgress(true) }),
 		},
-		Tunnel: {bpf.Egress: loadClassifier("ht_tunnel_out", assembler.buildTunnelEgress)},
+		Tunnel:    {bpf.Ingress: loadClassifier("ht_tunnel_in", func(a assembler) { a.buildTunnelIngress(false) }), bpf.Egress: tunnelEgress},
+		OVSTunnel: {bpf.Ingress: loadClassifier("ht_ovs_in", func(a assembler) { a.buildTunnelIngress(true) }), bpf.Egress: tunnelEgress},
 	}
+	h.programs[StackedPort], h.probeFilter = h.programs[Port], loadClassifier("ht_probes", assembler.buildProbeFilter)
 	// The last program leaves a transmission for the others, so it must never run without them.
 	h.tracepointPrograms = []*ebpf.Program{
 		loadTracepoint("ht_drop", "kfree_skb", assembler.buildDrop),
@@ -167,15 +186,14 @@ type Interface struct {
 	hooks       *Hooks
 	index       int
 	attachments []bpf.Attachment
+	probeFilter bpf.Attachment
 }
 
 // Attach runs the programs of role on the interface with index.
 func (h *Hooks) Attach(index int, role Role) (*Interface, error) {
 	attached := &Interface{hooks: h, index: index}
-	if role != Tunnel {
-		if err := h.tables.interfaces.Put(uint32(index), role); err != nil {
-			return nil, fmt.Errorf("add to the table of %d interfaces: %w", maxInterfaceCount, err)
-		}
+	if err := h.tables.interfaces.Put(uint32(index), role); err != nil {
+		return nil, fmt.Errorf("add to the table of %d interfaces: %w", maxInterfaceCount, err)
 	}
 	for direction, program := range h.programs[role] {
 		attachment, err := bpf.Attach(program, index, direction)
@@ -186,6 +204,15 @@ func (h *Hooks) Attach(index int, role Role) (*Interface, error) {
 		attached.attachments = append(attached.attachments, attachment)
 	}
 	return attached, nil
+}
+
+// InstallProbeFilter adds the tc filter that discards probes to an Underlay, unless that has it. The filter outlives Close
+// and the process. It is not safe for concurrent use with itself.
+func (i *Interface) InstallProbeFilter() (err error) {
+	if i.probeFilter == nil || !i.probeFilter.IsAttached() {
+		i.probeFilter, err = bpf.AttachFilter(i.hooks.probeFilter, i.index, bpf.Ingress, probeFilterPriority)
+	}
+	return err
 }
 
 // IsAttached reports whether the interface still exists and runs its programs.

@@ -81,15 +81,15 @@ func listEnumerators(types *btf.Spec, typeName, prefix string) map[uint32]string
 	return names
 }
 
-// listEgressReasons returns the reasons with which an egress filter or a qdisc drops a packet.
-func (k *kernelLayout) listEgressReasons() (reasons []uint32) {
-	for reason, name := range k.reasonNames {
-		if prefix, _, _ := strings.Cut(name, "_"); name == "TC_EGRESS" || slices.Contains([]string{"QDISC", "FQ", "CAKE"}, prefix) {
-			reasons = append(reasons, reason)
-		}
-	}
-	slices.Sort(reasons)
-	return reasons
+// isEgressReason reports whether name is a reason with which an egress filter or a qdisc drops a packet.
+func isEgressReason(name string) bool {
+	prefix, _, _ := strings.Cut(name, "_")
+	return name == "TC_EGRESS" || slices.Contains([]string{"QDISC", "FQ", "CAKE"}, prefix)
+}
+
+// isIgnoredFrameReason reports whether name is a reason of Event.IsIgnoredFrame.
+func isIgnoredFrameReason(name string) bool {
+	return name == "OTHERHOST" || name == "PACKET_SOCK_ERROR"
 }
 
 // GetReasonName returns the kernel's name of Event.Reason, such as "QDISC_DROP". The reason of a subsystem is that

@@ -94,12 +94,18 @@ const (
 	// Arrived is an arrival from a tunnel. Its mark may be corrupt.
 	Arrived
 	// Unfollowed is an arrival from a tunnel after which there is no event: of a probe, which is discarded, from an
-	// address that is no peer, or of a packet whose skb->mark is in use.
+	// address that is no peer, or of a packet whose skb->mark is in use or for which no slot is free.
 	Unfollowed
+	// Decapsulated means that a Tunnel has received a marked packet without a slot, as it does from an interface that is no
+	// Underlay. The event has only a Mark, which may be corrupt, and a Time.
+	Decapsulated
 	// Queued means that the packet is about to enter the qdisc of an interface.
 	Queued
 	// Sent means that the driver of an interface has accepted the packet.
 	Sent
+	// SentElsewhere is Sent for an interface without a role, or for a packet that does not fit the role. The event does not
+	// describe the packet.
+	SentElsewhere
 	// Dropped means that the kernel has freed the packet without consuming it.
 	Dropped
 )
@@ -110,6 +116,8 @@ type Event struct {
 	Headers
 	// Mark identifies the visit. It has this switch's hop index. SentMark is that of the bytes that were Sent.
 	Mark, SentMark [mark.Size]byte
+	// OuterDestination is the address to which a packet from a tunnel was sent.
+	OuterDestination Address
 	// Time is on CLOCK_MONOTONIC.
 	Time uint64
 	// CounterID identifies the flow counter of Point, and is 0 without one. Count includes this packet.
@@ -133,7 +141,13 @@ type Event struct {
 	// WasReinjected is 1 for a dropped packet that no interface has received. Open vSwitch builds one after an upcall,
 	// without the connection of the original.
 	WasReinjected uint8
-	_             [3]byte
+	// HasOtherHeader is 1 for a dropped packet whose IP header is not the marked packet's. It may be that of a tunnel.
+	HasOtherHeader uint8
+	// IsIgnoredFrame is 1 if the host's IP stack or a capture has freed a frame that it was not meant to forward. The
+	// datapath may still forward another copy.
+	IsIgnoredFrame uint8
+	// TrafficClass is the DSCP and the ECN bits.
+	TrafficClass uint8
 }
 
 // slot holds the mark of a packet while it is in the switch. The packet carries the slot's index in skb->mark.
@@ -143,6 +157,8 @@ type slot struct {
 	Mark, NextMark [mark.Size]byte
 	// QueuedCount is that of the flowCounter with CounterID when the packet last entered a qdisc.
 	CounterID, QueuedCount uint64
+	// The slot is not reused before ExpiryTime. QueuedCopyCount counts the copies and fragments that are in a qdisc.
+	ExpiryTime, QueuedCopyCount uint64
 }
 
 // globals are the variables that the programs read without a lookup. While a count is 0, they skip its table.
@@ -217,17 +233,21 @@ type sampler struct {
 	// EchoIdentifier, unless it is 0, is that of a matching packet.
 	EchoIdentifier uint16
 	TagField       [mark.TagSize]byte
-	MatchedCount   uint64
+	// UnmarkableCount is the part of MatchedCount that could not have taken an offer.
+	MatchedCount, UnmarkableCount uint64
 	// From StartTime to SkipEndTime, packets are passed over until SkippedCount reaches SkipCount.
-	StartTime, SkipEndTime  uint64
-	SkipCount, SkippedCount uint64
-	MinSize, MaxSize        uint32
+	StartTime, SkipEndTime uint64
+	SkippedCount           uint64
+	SkipCount              uint32
+	MinSize, MaxSize       uint16
 }
 
 // datagramKey identifies the fragments of a datagram from a port.
 type datagramKey struct {
 	Source, Destination       Address
 	PortIndex, Identification uint32
+	Protocol                  flow.Protocol
+	_                         [7]byte
 }
 
 // markedDatagram is the mark of a first fragment, which the later ones share until ExpiryTime.
@@ -243,5 +263,5 @@ type transmission struct {
 	Event  Event
 }
 
-// optionBuffer holds the Geneve options of a packet, with room for the mark's after any length.
-type optionBuffer [512]byte
+// optionBuffer holds the Geneve options of a packet, with room for as many after any length.
+type optionBuffer [1024]byte

@@ -12,7 +12,7 @@ import (
 // The UDP ports of tunnels.
 const (
 	GenevePort = 6081
-	vxlanPort  = 4789
+	VXLANPort  = 4789
 )
 
 const (
@@ -36,14 +36,14 @@ type (
 		Type      uint16
 	}
 	ipv4Header struct {
-		VersionAndSize, _              uint8
+		VersionAndSize, TrafficClass   uint8
 		Size, Identification, Fragment uint16
 		Lifetime, Protocol             uint8
 		_                              uint16
 		Source, Destination            uint32
 	}
 	ipv6Header struct {
-		_                   uint32
+		VersionAndClass, _  uint16
 		PayloadSize         uint16
 		Protocol, Lifetime  uint8
 		Source, Destination Address
@@ -126,6 +126,7 @@ func (p *parser) parseIPv4(event bpf.Memory) {
 	}
 	p.Set(event.Field("Protocol"), header.Field("Protocol"))
 	p.Set(event.Field("Lifetime"), header.Field("Lifetime"))
+	p.Set(event.Field("TrafficClass"), header.Field("TrafficClass"))
 	p.Set(event.Field("Identification"), header.Field("Identification"))
 	p.Set(event.Field("Size"), header.Field("Size").BigEndian())
 	p.Set(event.Field("HeaderSize"), header.Field("VersionAndSize").Mask(0x0F).ShiftLeft(2))
@@ -152,6 +153,7 @@ func (p *parser) parseIPv6(event bpf.Memory) {
 	p.Copy(event.Field("Destination"), header.Field("Destination"))
 	p.Set(protocol, header.Field("Protocol"))
 	p.Set(event.Field("Lifetime"), header.Field("Lifetime"))
+	p.Set(event.Field("TrafficClass"), header.Field("VersionAndClass").BigEndian().ShiftRight(4))
 	p.Set(event.Field("Size"), header.Field("PayloadSize").BigEndian().Plus(header.Size()))
 	skipHeader := func(size bpf.Value) {
 		p.Set(headerSize, headerSize.Add(size))
@@ -223,14 +225,15 @@ func (p *parser) countSegments(event bpf.Memory, bufferLength, segmentationSize 
 	})
 }
 
-// parseTunnel sets the Link, Peer and Network of event from the outer headers of a Geneve or VXLAN packet, and leaves
+// parseTunnel sets the Link, Peer, OuterDestination and Network of event from the outer headers of a Geneve or VXLAN packet, and leaves
 // the offset at the tenant's frame. peerField is the outer address that names the peer. It returns the offsets of the
 // tunnel header and of the mark's option, which is 0 if there is none.
 func (p *parser) parseTunnel(event bpf.Memory, peerField string) (headerOffset, optionOffset bpf.Memory) {
 	port := event.Field("DestinationPort")
 	p.parseFrame(event)
-	p.JumpIf(p.failure, event.Field("Protocol").IsNot(unix.IPPROTO_UDP), bpf.All(port.IsNot(GenevePort), port.IsNot(vxlanPort)))
+	p.JumpIf(p.failure, event.Field("Protocol").IsNot(unix.IPPROTO_UDP), bpf.All(port.IsNot(GenevePort), port.IsNot(VXLANPort)))
 	p.Copy(event.Field("Peer"), event.Field(peerField))
+	p.Copy(event.Field("OuterDestination"), event.Field("Destination"))
 	p.skip(bpf.Constant(udpHeaderSize))
 	headerOffset, optionOffset = p.Save(p.offset), p.Save(bpf.Constant(0))
 	p.Block(func(end bpf.Label) {
@@ -238,7 +241,7 @@ func (p *parser) parseTunnel(event bpf.Memory, peerField string) (headerOffset, 
 		p.skip(bpf.Constant(header.Size()))
 		p.Set(event.Field("Network"), header.Field("Network").BigEndian().ShiftRight(8))
 		p.Set(event.Field("Link"), bpf.Constant(uint8(pb.Link_vxlan)))
-		p.JumpIf(end, port.Is(vxlanPort))
+		p.JumpIf(end, port.Is(VXLANPort))
 		p.Set(event.Field("Link"), bpf.Constant(uint8(pb.Link_geneve)))
 		p.findMarkOption(optionOffset, p.Save(p.offset.Add(header.Field("OptionWordCount").Mask(0x3F).ShiftLeft(2))))
 	})

@@ -54,6 +54,11 @@ func (a assembler) chooseSampler(event bpf.Memory, none bpf.Label) bpf.Memory {
 			matched := bpf.LookupNumber[sampler](a.Builder, a.tables.samplers, index, next)
 			a.JumpIf(next, bpf.Not(passesFilter(event, matched)))
 			a.AddAtomically(matched.Field("MatchedCount"), event.Field("SegmentCount"))
+			// The segments of one buffer would share an ID.
+			a.If(bpf.Any(event.Field("SegmentCount").IsNot(1), a.isFollowed(bpf.SocketBuffer("Mark").Value)), func() {
+				a.AddAtomically(matched.Field("UnmarkableCount"), event.Field("SegmentCount"))
+				a.Jump(next)
+			})
 			a.requireDueOffer(event, matched, next)
 			a.JumpIf(next, matched.Field("StartTime").IsAbove(chosenTime))
 			a.Set(chosenIndex, index)
@@ -103,16 +108,23 @@ func (a assembler) requireDueOffer(event, matched bpf.Memory, notDue bpf.Label) 
 	a.setTime(event)
 	a.JumpIf(notDue, event.Field("Time").IsBelow(matched.Field("StartTime")))
 	a.If(event.Field("Time").IsBelow(matched.Field("SkipEndTime")), func() {
-		a.JumpIf(notDue, a.FetchAndAdd(matched.Field("SkippedCount"), event.Field("SegmentCount")).IsBelow(matched.Field("SkipCount")))
+		a.JumpIf(notDue, a.FetchAndAdd(matched.Field("SkippedCount"), bpf.Constant(1)).IsBelow(matched.Field("SkipCount")))
 	})
 }
 
 // markPacket takes the offer of chosen, or jumps to unmarked. The event's space is reserved first, so the agent learns
-// of every offer that is taken. The segments of one buffer would share an ID, so such a buffer is never marked.
+// of every offer that is taken.
 func (a assembler) markPacket(event, chosen bpf.Memory, unmarked bpf.Label) {
-	a.JumpIf(unmarked, event.Field("SegmentCount").IsNot(1), a.isFollowed(bpf.SocketBuffer("Mark").Value))
-	reserved := a.Call(asm.FnRingbufReserve, bpf.Map(a.tables.events), bpf.Constant(event.Size()), bpf.Constant(0))
-	a.JumpIf(unmarked, reserved.Is(0))
+	slotPointer, reserved := bpf.Declare[uint64](a.Builder), bpf.Declare[uint64](a.Builder)
+	a.Block(func(markable bpf.Label) {
+		a.Block(func(unmarkable bpf.Label) {
+			a.Set(slotPointer, a.findFreeSlot(event, unmarkable).Address())
+			a.Set(reserved, a.Call(asm.FnRingbufReserve, bpf.Map(a.tables.events), bpf.Constant(event.Size()), bpf.Constant(0)))
+			a.JumpIf(markable, reserved.IsNot(0))
+		})
+		a.AddAtomically(chosen.Field("UnmarkableCount"), bpf.Constant(1))
+		a.Jump(unmarked)
+	})
 	offer, encoded := a.Exchange(chosen.Field("Offer"), bpf.Constant(0)), event.Field("Mark")
 	a.If(offer.Is(0), func() {
 		a.Run(asm.FnRingbufDiscard, reserved, bpf.Constant(0))
@@ -123,7 +135,7 @@ func (a assembler) markPacket(event, chosen bpf.Memory, unmarked bpf.Label) {
 	a.setChecksum(encoded)
 	// The offer may be newer than the time that chooseSampler read.
 	a.setTime(event)
-	a.openSlot(event)
+	a.openSlot(event, bpf.At[slot](slotPointer, 0))
 	a.startFlowCounter(event)
 	a.countFlow(event)
 	a.Set(event.Field("Kind"), bpf.Constant(Marked))
@@ -138,8 +150,8 @@ func (a assembler) markPacket(event, chosen bpf.Memory, unmarked bpf.Label) {
 }
 
 func (a assembler) makeDatagramKey(event bpf.Memory) bpf.Memory {
-	key := bpf.Declare[datagramKey](a.Builder)
-	for _, name := range []string{"Source", "Destination", "PortIndex", "Identification"} {
+	key := bpf.DeclareZero[datagramKey](a.Builder)
+	for _, name := range []string{"Source", "Destination", "PortIndex", "Identification", "Protocol"} {
 		a.Copy(key.Field(name), event.Field(name))
 	}
 	return key
@@ -149,8 +161,9 @@ func (a assembler) makeDatagramKey(event bpf.Memory) bpf.Memory {
 func (a assembler) markLaterFragment(event bpf.Memory, unmarked bpf.Label) {
 	datagram := bpf.Lookup[markedDatagram](a.Builder, a.tables.datagrams, a.makeDatagramKey(event), unmarked)
 	a.setTime(event)
-	a.JumpIf(unmarked, event.Field("Time").IsAbove(datagram.Field("ExpiryTime")), a.isFollowed(bpf.SocketBuffer("Mark").Value))
+	a.JumpIf(unmarked, event.Field("Time").IsAbove(datagram.Field("ExpiryTime")))
 	a.Copy(event.Field("Mark"), datagram.Field("Mark"))
-	a.openSlot(event)
+	// Without a slot the fragment has no further event, and its visit becomes a gap.
+	a.Block(func(unfollowed bpf.Label) { a.openSlot(event, a.findFreeSlot(event, unfollowed)) })
 	a.reportEvent(event, Marked)
 }

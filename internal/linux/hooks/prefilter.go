@@ -134,11 +134,19 @@ func (a assembler) skipUntracedFrame(peek peeker, offset, scope bpf.Value, skip 
 // skipUntracedTunnelPacket jumps to skip for most packets that are of no tunnel, or that have no room for a mark and
 // whose flow has no counter.
 func (a assembler) skipUntracedTunnelPacket(peek peeker, skip bpf.Label) {
+	a.skipTunnelPacketWithoutMark(peek, skip, func(network, frameOffset bpf.Memory) {
+		a.skipUntracedFrame(peek, frameOffset.Value, network.Value, skip)
+	})
+}
+
+// skipTunnelPacketWithoutMark jumps to skip for most packets that are of no tunnel. It runs handleUnmarked for most that
+// have no room for a mark.
+func (a assembler) skipTunnelPacketWithoutMark(peek peeker, skip bpf.Label, handleUnmarked func(network, frameOffset bpf.Memory)) {
 	a.Block(func(unknown bpf.Label) {
 		network, frameOffset := bpf.Declare[uint64](a.Builder), bpf.Declare[uint64](a.Builder)
 		a.peekAtIP(peek, bpf.Constant(0), udpHeaderSize+tunnelHeaderSize, unknown, func(header, transport bpf.Memory) {
 			port, tunnel := transport.Field("DestinationPort").BigEndian(), bpf.As[tunnelHeader](transport, udpHeaderSize)
-			a.JumpIf(skip, header.Field("Protocol").IsNot(unix.IPPROTO_UDP), bpf.All(port.IsNot(GenevePort), port.IsNot(vxlanPort)))
+			a.JumpIf(skip, header.Field("Protocol").IsNot(unix.IPPROTO_UDP), bpf.All(port.IsNot(GenevePort), port.IsNot(VXLANPort)))
 			a.Set(network, tunnel.Field("Network").BigEndian().ShiftRight(8))
 			a.Set(frameOffset, bpf.Constant(ethernetHeaderSize+header.Size()+udpHeaderSize+tunnelHeaderSize))
 			a.If(port.Is(GenevePort), func() {
@@ -147,6 +155,6 @@ func (a assembler) skipUntracedTunnelPacket(peek peeker, skip bpf.Label) {
 				a.Set(frameOffset, frameOffset.Add(optionsSize))
 			})
 		})
-		a.skipUntracedFrame(peek, frameOffset.Value, network.Value, skip)
+		handleUnmarked(network, frameOffset)
 	})
 }

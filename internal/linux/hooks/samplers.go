@@ -87,7 +87,7 @@ func (h *Hooks) AddSampler(portIndex int, selector flow.Selector, filter flow.Fi
 	s.shared = &h.tables.sharedSamplers[s.index]
 	*s.shared = sampler{
 		TagField: [mark.TagSize]byte(mark.Mark{Tag: tag}.Append(nil)[mark.TagOffset:]), EchoIdentifier: echoIdentifier,
-		TCPFlagMask: filter.TCPFlagMask, TCPFlags: filter.TCPFlags, MinSize: uint32(filter.MinSize), MaxSize: uint32(cmp.Or(filter.MaxSize, math.MaxUint16)),
+		TCPFlagMask: filter.TCPFlagMask, TCPFlags: filter.TCPFlags, MinSize: filter.MinSize, MaxSize: cmp.Or(filter.MaxSize, math.MaxUint16),
 	}
 	if err := s.publishLocked(append(t.buckets[s.key], s.index), 1); err != nil {
 		return nil, errors.Join(err, s.removeLocked())
@@ -150,7 +150,7 @@ func (s *Sampler) Close() error {
 func (s *Sampler) OfferMark(offered mark.Mark, startTime, skipEndTime time.Duration, skipCount uint32) {
 	atomic.StoreUint64(&s.shared.StartTime, uint64(max(0, startTime)))
 	atomic.StoreUint64(&s.shared.SkipEndTime, uint64(max(0, skipEndTime)))
-	atomic.StoreUint64(&s.shared.SkipCount, uint64(skipCount))
+	atomic.StoreUint32(&s.shared.SkipCount, skipCount)
 	atomic.StoreUint64(&s.shared.SkippedCount, 0)
 	atomic.StoreUint32(&s.shared.Offer, binary.NativeEndian.Uint32(offered.Append(make([]byte, 0, mark.Size))))
 }
@@ -160,3 +160,7 @@ func (s *Sampler) WithdrawOffer() (wasTaken bool) { return atomic.SwapUint32(&s.
 
 // CountMatches returns the number of wire segments that have matched.
 func (s *Sampler) CountMatches() uint64 { return atomic.LoadUint64(&s.shared.MatchedCount) }
+
+// CountUnmarkable returns those of the matches that could not have taken an offer: the segments of a buffer that has
+// several, and the packets for which there was no slot or no room for an event.
+func (s *Sampler) CountUnmarkable() uint64 { return atomic.LoadUint64(&s.shared.UnmarkableCount) }

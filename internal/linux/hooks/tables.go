@@ -23,7 +23,7 @@ const (
 // tables are the eBPF maps.
 type tables struct {
 	events, globals, barrier *ebpf.Map
-	// interfaces has the Role of each port and underlay interface, and peers the largest UDP payload toward each Address.
+	// interfaces has the Role of each interface that has one, and peers the largest UDP payload toward each Address.
 	interfaces, peers            *ebpf.Map
 	slots, datagrams             *ebpf.Map
 	shapes, buckets, samplers    *ebpf.Map

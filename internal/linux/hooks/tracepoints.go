@@ -1,7 +1,9 @@
 package hooks
 
 import (
+	"maps"
 	"math"
+	"slices"
 
 	"github.com/cilium/ebpf/asm"
 
@@ -50,7 +52,9 @@ func (a assembler) readSegmentationSize() bpf.Memory {
 func (a assembler) readLeavingPacket(device bpf.Memory, untraced bpf.Label) bpf.Memory {
 	a.JumpIf(untraced, bpf.Not(a.isInNamespace(device)))
 	interfaceIndex, length := bpf.At[uint32](device, a.kernel.deviceIndex), getBufferField[uint32](a.kernel.length)
-	isUnderlay := bpf.LookupNumber[uint32](a.Builder, a.tables.interfaces, interfaceIndex, untraced).Is(int32(Underlay))
+	role := bpf.LookupNumber[uint32](a.Builder, a.tables.interfaces, interfaceIndex, untraced)
+	isUnderlay := role.Is(int32(Underlay))
+	a.JumpIf(untraced, bpf.All(bpf.Not(isUnderlay), role.IsNot(int32(Port))))
 	data, linearSize := a.readPointer(a.kernel.data).Value, length.Subtract(getBufferField[uint32](a.kernel.pagedLength))
 	a.If(bpf.Not(a.isFollowed(getBufferField[uint32](a.kernel.socketMark).Value)), func() {
 		peek := a.newMemoryPeeker(data, linearSize)
@@ -74,16 +78,37 @@ func (a assembler) buildTransmitStart() {
 	a.Block(func(done bpf.Label) {
 		socketMark := getBufferField[uint32](a.kernel.socketMark).Value
 		a.JumpIf(done, bpf.All(bpf.Not(a.isFollowed(socketMark)), bpf.Not(a.isCounting())))
-		event := a.readLeavingPacket(getArgument(1), done)
-		a.Block(func(unmarked bpf.Label) {
-			a.findOwnSlot(event, socketMark, unmarked)
-			a.setTime(event)
+		device := getArgument(1)
+		a.Block(func(elsewhere bpf.Label) {
+			event := a.readLeavingPacket(device, elsewhere)
+			a.Block(func(unmarked bpf.Label) {
+				a.findOwnSlot(event, socketMark, unmarked)
+				a.setTime(event)
+			})
+			a.startTransmission(event)
+			a.Jump(done)
 		})
-		pending := bpf.LookupNumber[transmission](a.Builder, a.tables.transmissions, bpf.Constant(0), done)
+		a.JumpIf(done, bpf.Not(a.isFollowed(socketMark)), bpf.Not(a.isInNamespace(device)))
+		event := bpf.DeclareZero[Event](a.Builder)
+		a.Set(event.Field("InterfaceIndex"), bpf.At[uint32](device, a.kernel.deviceIndex))
+		a.Block(func(noRole bpf.Label) {
+			role := bpf.LookupNumber[uint32](a.Builder, a.tables.interfaces, event.Field("InterfaceIndex"), noRole)
+			a.JumpIf(done, bpf.All(role.IsNot(int32(Underlay)), role.IsNot(int32(Port))))
+		})
+		a.findSlot(event, socketMark, done)
+		a.setTime(event)
+		a.startTransmission(event)
+	})
+	a.Return(0)
+}
+
+// startTransmission makes the tracepoint's packet, which event describes, this CPU's transmission.
+func (a assembler) startTransmission(event bpf.Memory) {
+	a.Block(func(end bpf.Label) {
+		pending := bpf.LookupNumber[transmission](a.Builder, a.tables.transmissions, bpf.Constant(0), end)
 		a.Copy(pending.Field("Event"), event)
 		a.Set(pending.Field("Buffer"), getArgument(0))
 	})
-	a.Return(0)
 }
 
 // takeTransmission returns the event of this CPU's transmission if that is the tracepoint's packet, and ends it.
@@ -99,9 +124,16 @@ func (a assembler) buildTransmitEnd() {
 	a.Block(func(done bpf.Label) {
 		event := a.takeTransmission(done)
 		a.JumpIf(done, getArgument(1).Mask(math.MaxUint32).IsNot(0))
+		a.If(event.Field("IsLeaving").Is(0), func() {
+			// The copy may only be on its way to a qdisc of the host, unless it has passed one.
+			a.If(a.findSlot(event, event.Field("SocketMark").Value, done).Field("QueuedCopyCount").IsNot(0), func() { a.releaseSlot(event) })
+			a.reportEvent(event, SentElsewhere)
+			a.Jump(done)
+		})
 		a.If(event.Field("PortIndex").Is(0), func() { a.countOnTunnel(event) })
 		a.IfElse(event.Field("Time").Is(0), func() { a.countFlow(event) }, func() {
 			a.countMarkedSend(event)
+			a.releaseSlot(event)
 			a.reportEvent(event, Sent)
 		})
 	})
@@ -115,6 +147,17 @@ func (a assembler) buildDrop() {
 	a.Return(0)
 }
 
+// hasDropReason reports whether isListed holds for the name of the reason that is the third argument of kfree_skb.
+func (a assembler) hasDropReason(isListed func(name string) bool) bpf.Condition {
+	var conditions []bpf.Condition
+	for _, reason := range slices.Sorted(maps.Keys(a.kernel.reasonNames)) {
+		if isListed(a.kernel.reasonNames[reason]) {
+			conditions = append(conditions, getArgument(2).Mask(math.MaxUint32).Equals(bpf.Constant(reason)))
+		}
+	}
+	return bpf.Any(conditions...)
+}
+
 // countEgressDrop counts a packet that was dropped after the egress program.
 func (a assembler) countEgressDrop() {
 	a.Block(func(done bpf.Label) {
@@ -123,16 +166,12 @@ func (a assembler) countEgressDrop() {
 			a.countQueueDrop(a.takeTransmission(notInDriver))
 			a.Jump(done)
 		})
-		var hasReason []bpf.Condition
-		for _, reason := range a.kernel.listEgressReasons() {
-			hasReason = append(hasReason, getArgument(2).Mask(math.MaxUint32).Equals(bpf.Constant(reason)))
-		}
-		a.JumpIf(done, a.getGlobal("FlowCounterCount").Is(0), bpf.Not(bpf.Any(hasReason...)))
+		a.JumpIf(done, a.getGlobal("FlowCounterCount").Is(0), bpf.Not(a.hasDropReason(isEgressReason)))
 		a.countQueueDrop(a.readLeavingPacket(getBufferField[uint64](a.kernel.device), done))
 	})
 }
 
-// reportMarkedDrop reports the drop of a marked packet, with its tuple if the IP header is the tenant's.
+// reportMarkedDrop reports the drop of a marked packet, with the tuple of its outermost IP header if that can be read.
 func (a assembler) reportMarkedDrop() {
 	a.Block(func(done bpf.Label) {
 		socketMark, device := getBufferField[uint32](a.kernel.socketMark).Value, getBufferField[uint64](a.kernel.device)
@@ -144,7 +183,8 @@ func (a assembler) reportMarkedDrop() {
 				offset := getBufferField[uint16](a.kernel.networkHeader)
 				p := a.newMemoryParser(a.readPointer(a.kernel.head).Add(offset), getBufferField[uint32](a.kernel.tail).Subtract(offset), failure)
 				p.parsePacket(event, readHeader[uint8](p).ShiftRight(4).Is(4))
-				a.JumpIf(parsed, hasFingerprint(event, found))
+				a.If(bpf.Not(hasFingerprint(event, found)), func() { a.Set(event.Field("HasOtherHeader"), bpf.Constant(1)) })
+				a.Jump(parsed)
 			})
 			a.Clear(event.Field("Tuple"))
 		})
@@ -155,6 +195,7 @@ func (a assembler) reportMarkedDrop() {
 		const noCarrierBit = 2 // __LINK_STATE_NOCARRIER
 		a.Set(event.Field("HasNoCarrier"), bpf.At[uint64](device, a.kernel.deviceState).ShiftRight(noCarrierBit).Mask(1))
 		a.Set(event.Field("Reason"), getArgument(2))
+		a.IfElse(a.hasDropReason(isIgnoredFrameReason), func() { a.Set(event.Field("IsIgnoredFrame"), bpf.Constant(1)) }, func() { a.releaseSlot(event) })
 		a.setTime(event)
 		a.reportEvent(event, Dropped)
 	})

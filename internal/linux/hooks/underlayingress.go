@@ -36,13 +36,12 @@ func (a assembler) buildUnderlayIngress() {
 func (a assembler) followArrival(event bpf.Memory) {
 	a.Block(func(end bpf.Label) {
 		a.Block(func(unfollowed bpf.Label) {
-			bpf.Lookup[uint32](a.Builder, a.tables.peers, event.Field("Peer"), unfollowed)
-			a.If(bpf.As[encodedMark](event.Field("Mark"), 0).Field("Flags").Mask(probeFlag).IsNot(0), func() {
+			a.If(isProbe(event.Field("Mark")), func() {
 				a.reportEvent(event, Unfollowed)
 				a.Return(bpf.Discard)
 			})
-			a.JumpIf(unfollowed, a.isFollowed(bpf.SocketBuffer("Mark").Value))
-			a.openSlot(event)
+			bpf.Lookup[uint32](a.Builder, a.tables.peers, event.Field("Peer"), unfollowed)
+			a.openSlot(event, a.findFreeSlot(event, unfollowed))
 			a.startFlowCounter(event)
 			a.countFlow(event)
 			a.reportEvent(event, Arrived)
@@ -51,4 +50,24 @@ func (a assembler) followArrival(event bpf.Memory) {
 		a.countFlow(event)
 		a.reportEvent(event, Unfollowed)
 	})
+}
+
+func isProbe(encoded bpf.Memory) bpf.Condition {
+	return bpf.As[encodedMark](encoded, 0).Field("Flags").Mask(probeFlag).IsNot(0)
+}
+
+// buildProbeFilter is the program that discards probes while no agent runs. The kernel would ignore the mark's option,
+// and give them to a guest.
+func (a assembler) buildProbeFilter() {
+	a.Block(func(done bpf.Label) {
+		a.skipTunnelPacketWithoutMark(a.peekInPlace, done, func(bpf.Memory, bpf.Memory) { a.Jump(done) })
+		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
+		_, optionOffset := p.parseTunnel(event, "Source")
+		a.JumpIf(done, optionOffset.Is(0))
+		p.read(event.Field("Mark"), optionOffset.Plus(optionHeaderSize))
+		a.JumpIf(done, bpf.Not(isProbe(event.Field("Mark"))))
+		a.validateMark(event.Field("Mark"), done)
+		a.Return(bpf.Discard)
+	})
+	a.Return(bpf.Continue)
 }

@@ -16,7 +16,8 @@ import (
 // between the two headers. They stand in for the driver: they pass any option on, and know nothing of marks.
 
 const (
-	filterPriority = 1
+	// filterPriority follows that of the agent's probe filter, which reads the options.
+	filterPriority = 9
 	optionsSize    = 20
 	// The first word of each tunnel header. That of Geneve lacks the length of its options.
 	vxlanWord, geneveWord = 0x08000000, 0x00006558
