@@ -57,7 +57,7 @@ func (s *summarizer) collectPassages() (vanished []passage) {
 		for index := range records {
 			from := &records[index]
 			traits := s.log.traits[from.eventIndex]
-			if traits.isDelivery && traits.fragmentOffset == 0 {
+			if traits.isDelivery && !from.isAtOtherPort && traits.fragmentOffset == 0 {
 				delivery, deliveryCount = from, deliveryCount+1
 			}
 			if !traits.carriesMark && traits.getKind() != pb.EventKind_arrive {

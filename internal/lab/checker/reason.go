@@ -150,6 +150,9 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 		return c.countPackets(false, c.exceedsTransitBound)+c.countPackets(true, c.exceedsTransitBound) > 0
 	case pb.InconclusiveReason_nic_not_found:
 		return c.trace.StaleInventory || c.hasSwitchFault(hop.SwitchID, c.readableTime, history.Migration)
+	case pb.InconclusiveReason_delivered_elsewhere:
+		// A stand-in switch neither floods nor mirrors.
+		return c.trace.StaleInventory
 	case pb.InconclusiveReason_sample_incomplete:
 		return c.countMarks(reply) < c.limits.PacketCap || c.hadMarkingPause(reply) || c.hasOriginWithoutSampler(hop, reply) ||
 			c.hadUnaccountedPackets(uncertainty, reply) ||

@@ -187,6 +187,7 @@ func TestCheckJudgesReasons(t *testing.T) {
 		}},
 		{pb.InconclusiveReason_transit_bound_exceeded, func(f *fixture) { f.hops["b"].Events[0].Time = at(markSecond + 1.5) }},
 		{pb.InconclusiveReason_nic_not_found, func(f *fixture) { f.trace.StaleInventory = true }},
+		{pb.InconclusiveReason_delivered_elsewhere, func(f *fixture) { f.trace.StaleInventory = true }},
 		{pb.InconclusiveReason_sample_incomplete, func(f *fixture) { f.trace.Request.PacketCap = 2 * packetCount }},
 		{pb.InconclusiveReason_clock_uncertain, func(f *fixture) { f.trace.Final.Evidence.Epochs[1].ClockSamples[0].ResponseTime = int64(at(1)) }},
 		{pb.InconclusiveReason_hop_stalled, func(f *fixture) {

@@ -344,8 +344,10 @@ type TracePlan struct {
 	FailoverGroups []*FailoverGroup `protobuf:"bytes,30,rep,name=failover_groups,json=failoverGroups,proto3" json:"failover_groups,omitempty"`
 	// The ports at which the flow is probably delivered, as origins of replies without a selector.
 	PredictedReplyOrigins []*Origin `protobuf:"bytes,20,rep,name=predicted_reply_origins,json=predictedReplyOrigins,proto3" json:"predicted_reply_origins,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// At most one for each direction. A direction has none if the inventory does not know where it ends.
+	Destinations  []*Destination `protobuf:"bytes,50,rep,name=destinations,proto3" json:"destinations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TracePlan) Reset() {
@@ -493,6 +495,13 @@ func (x *TracePlan) GetFailoverGroups() []*FailoverGroup {
 func (x *TracePlan) GetPredictedReplyOrigins() []*Origin {
 	if x != nil {
 		return x.PredictedReplyOrigins
+	}
+	return nil
+}
+
+func (x *TracePlan) GetDestinations() []*Destination {
+	if x != nil {
+		return x.Destinations
 	}
 	return nil
 }
@@ -900,7 +909,7 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\ais_down\x18\x03 \x01(\bR\x06isDown\x12.\n" +
 	"\x13running_trace_count\x18\x04 \x01(\rR\x11runningTraceCount\x12!\n" +
 	"\ftenant_count\x18\x05 \x01(\rR\vtenantCount\x12*\n" +
-	"\x11example_trace_ids\x18\x06 \x03(\tR\x0fexampleTraceIds\"\x9b\x06\n" +
+	"\x11example_trace_ids\x18\x06 \x03(\tR\x0fexampleTraceIds\"\xd9\x06\n" +
 	"\tTracePlan\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12;\n" +
 	"\vsubmit_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -922,7 +931,8 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\x05probe\x18\x0e \x01(\bR\x05probe\x12$\n" +
 	"\x0ewaits_for_loss\x18\x0f \x01(\bR\fwaitsForLoss\x12C\n" +
 	"\x0ffailover_groups\x18\x1e \x03(\v2\x1a.hoptrace.v1.FailoverGroupR\x0efailoverGroups\x12K\n" +
-	"\x17predicted_reply_origins\x18\x14 \x03(\v2\x13.hoptrace.v1.OriginR\x15predictedReplyOrigins\".\n" +
+	"\x17predicted_reply_origins\x18\x14 \x03(\v2\x13.hoptrace.v1.OriginR\x15predictedReplyOrigins\x12<\n" +
+	"\fdestinations\x182 \x03(\v2\x18.hoptrace.v1.DestinationR\fdestinations\".\n" +
 	"\rFailoverGroup\x12\x1d\n" +
 	"\n" +
 	"switch_ids\x18\x01 \x03(\tR\tswitchIds\"\xb8\x04\n" +
@@ -994,12 +1004,13 @@ var file_hoptrace_v1_collector_proto_goTypes = []any{
 	(*durationpb.Duration)(nil),   // 13: google.protobuf.Duration
 	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
 	(*Origin)(nil),                // 15: hoptrace.v1.Origin
-	(*Grant)(nil),                 // 16: hoptrace.v1.Grant
-	(EndCause)(0),                 // 17: hoptrace.v1.EndCause
-	(*Range)(nil),                 // 18: hoptrace.v1.Range
-	(*RecordBatch)(nil),           // 19: hoptrace.v1.RecordBatch
-	(*Verdict)(nil),               // 20: hoptrace.v1.Verdict
-	(*Evidence)(nil),              // 21: hoptrace.v1.Evidence
+	(*Destination)(nil),           // 16: hoptrace.v1.Destination
+	(*Grant)(nil),                 // 17: hoptrace.v1.Grant
+	(EndCause)(0),                 // 18: hoptrace.v1.EndCause
+	(*Range)(nil),                 // 19: hoptrace.v1.Range
+	(*RecordBatch)(nil),           // 20: hoptrace.v1.RecordBatch
+	(*Verdict)(nil),               // 21: hoptrace.v1.Verdict
+	(*Evidence)(nil),              // 22: hoptrace.v1.Evidence
 }
 var file_hoptrace_v1_collector_proto_depIdxs = []int32{
 	3,  // 0: hoptrace.v1.GetProgressResponse.progress:type_name -> hoptrace.v1.Progress
@@ -1015,24 +1026,25 @@ var file_hoptrace_v1_collector_proto_depIdxs = []int32{
 	13, // 10: hoptrace.v1.TracePlan.attachment_period:type_name -> google.protobuf.Duration
 	6,  // 11: hoptrace.v1.TracePlan.failover_groups:type_name -> hoptrace.v1.FailoverGroup
 	15, // 12: hoptrace.v1.TracePlan.predicted_reply_origins:type_name -> hoptrace.v1.Origin
-	15, // 13: hoptrace.v1.TraceState.added_origins:type_name -> hoptrace.v1.Origin
-	16, // 14: hoptrace.v1.TraceState.grants:type_name -> hoptrace.v1.Grant
-	17, // 15: hoptrace.v1.TraceState.requested_end:type_name -> hoptrace.v1.EndCause
-	8,  // 16: hoptrace.v1.TraceState.stored_records:type_name -> hoptrace.v1.StoredRecords
-	14, // 17: hoptrace.v1.TraceState.writer_submit_time:type_name -> google.protobuf.Timestamp
-	18, // 18: hoptrace.v1.StoredRecords.sequences:type_name -> hoptrace.v1.Range
-	19, // 19: hoptrace.v1.LateRecords.batch:type_name -> hoptrace.v1.RecordBatch
-	7,  // 20: hoptrace.v1.TraceUpdate.state:type_name -> hoptrace.v1.TraceState
-	20, // 21: hoptrace.v1.TraceUpdate.verdict:type_name -> hoptrace.v1.Verdict
-	21, // 22: hoptrace.v1.TraceUpdate.evidence:type_name -> hoptrace.v1.Evidence
-	9,  // 23: hoptrace.v1.TraceUpdate.late_records:type_name -> hoptrace.v1.LateRecords
-	1,  // 24: hoptrace.v1.CollectorService.GetProgress:input_type -> hoptrace.v1.GetProgressRequest
-	2,  // 25: hoptrace.v1.CollectorService.GetProgress:output_type -> hoptrace.v1.GetProgressResponse
-	25, // [25:26] is the sub-list for method output_type
-	24, // [24:25] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	16, // 13: hoptrace.v1.TracePlan.destinations:type_name -> hoptrace.v1.Destination
+	15, // 14: hoptrace.v1.TraceState.added_origins:type_name -> hoptrace.v1.Origin
+	17, // 15: hoptrace.v1.TraceState.grants:type_name -> hoptrace.v1.Grant
+	18, // 16: hoptrace.v1.TraceState.requested_end:type_name -> hoptrace.v1.EndCause
+	8,  // 17: hoptrace.v1.TraceState.stored_records:type_name -> hoptrace.v1.StoredRecords
+	14, // 18: hoptrace.v1.TraceState.writer_submit_time:type_name -> google.protobuf.Timestamp
+	19, // 19: hoptrace.v1.StoredRecords.sequences:type_name -> hoptrace.v1.Range
+	20, // 20: hoptrace.v1.LateRecords.batch:type_name -> hoptrace.v1.RecordBatch
+	7,  // 21: hoptrace.v1.TraceUpdate.state:type_name -> hoptrace.v1.TraceState
+	21, // 22: hoptrace.v1.TraceUpdate.verdict:type_name -> hoptrace.v1.Verdict
+	22, // 23: hoptrace.v1.TraceUpdate.evidence:type_name -> hoptrace.v1.Evidence
+	9,  // 24: hoptrace.v1.TraceUpdate.late_records:type_name -> hoptrace.v1.LateRecords
+	1,  // 25: hoptrace.v1.CollectorService.GetProgress:input_type -> hoptrace.v1.GetProgressRequest
+	2,  // 26: hoptrace.v1.CollectorService.GetProgress:output_type -> hoptrace.v1.GetProgressResponse
+	26, // [26:27] is the sub-list for method output_type
+	25, // [25:26] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_collector_proto_init() }

@@ -94,17 +94,20 @@ const (
 	MarkCheck_marks_stripped MarkCheck = 4
 	// They left before the first mark that crossed or after the last, while the receiver's NIC discarded packets.
 	MarkCheck_receiver_overflowed MarkCheck = 5
+	// The link lost marked packets only: its unmarked packets arrived, and the marked ones did not, with or without their marks.
+	MarkCheck_only_marked_lost MarkCheck = 20
 )
 
 // Enum value maps for MarkCheck.
 var (
 	MarkCheck_name = map[int32]string{
-		0: "marks_unchecked",
-		1: "counts_balance",
-		2: "nothing_arrived",
-		3: "link_carries_marks",
-		4: "marks_stripped",
-		5: "receiver_overflowed",
+		0:  "marks_unchecked",
+		1:  "counts_balance",
+		2:  "nothing_arrived",
+		3:  "link_carries_marks",
+		4:  "marks_stripped",
+		5:  "receiver_overflowed",
+		20: "only_marked_lost",
 	}
 	MarkCheck_value = map[string]int32{
 		"marks_unchecked":     0,
@@ -113,6 +116,7 @@ var (
 		"link_carries_marks":  3,
 		"marks_stripped":      4,
 		"receiver_overflowed": 5,
+		"only_marked_lost":    20,
 	}
 )
 
@@ -301,6 +305,8 @@ type Evidence struct {
 	UnreportedMarkGaps []int64 `protobuf:"varint,27,rep,packed,name=unreported_mark_gaps,json=unreportedMarkGaps,proto3" json:"unreported_mark_gaps,omitempty"`
 	// Set from format_version 4 on, with trace_replies.
 	ReplyCoverage *ReplyCoverage `protobuf:"bytes,40,opt,name=reply_coverage,json=replyCoverage,proto3" json:"reply_coverage,omitempty"`
+	// As in TracePlan.
+	Destinations  []*Destination `protobuf:"bytes,50,rep,name=destinations,proto3" json:"destinations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,6 +530,75 @@ func (x *Evidence) GetReplyCoverage() *ReplyCoverage {
 	return nil
 }
 
+func (x *Evidence) GetDestinations() []*Destination {
+	if x != nil {
+		return x.Destinations
+	}
+	return nil
+}
+
+// Destination is the NICs to which the inventory assigns the destination of a direction.
+type Destination struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Direction Direction              `protobuf:"varint,1,opt,name=direction,proto3,enum=hoptrace.v1.Direction" json:"direction,omitempty"`
+	// Their private addresses, and their port names.
+	Addresses     []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Ports         []string `protobuf:"bytes,3,rep,name=ports,proto3" json:"ports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Destination) Reset() {
+	*x = Destination{}
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Destination) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Destination) ProtoMessage() {}
+
+func (x *Destination) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Destination.ProtoReflect.Descriptor instead.
+func (*Destination) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Destination) GetDirection() Direction {
+	if x != nil {
+		return x.Direction
+	}
+	return Direction_direction_unspecified
+}
+
+func (x *Destination) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *Destination) GetPorts() []string {
+	if x != nil {
+		return x.Ports
+	}
+	return nil
+}
+
 // ReplyCoverage relates the origins of replies to the marked forward packets that were delivered.
 type ReplyCoverage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -541,7 +616,7 @@ type ReplyCoverage struct {
 
 func (x *ReplyCoverage) Reset() {
 	*x = ReplyCoverage{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +628,7 @@ func (x *ReplyCoverage) String() string {
 func (*ReplyCoverage) ProtoMessage() {}
 
 func (x *ReplyCoverage) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +641,7 @@ func (x *ReplyCoverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyCoverage.ProtoReflect.Descriptor instead.
 func (*ReplyCoverage) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{1}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReplyCoverage) GetWatchedDeliveryCounts() []uint32 {
@@ -631,7 +706,7 @@ type CountBalance struct {
 
 func (x *CountBalance) Reset() {
 	*x = CountBalance{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +718,7 @@ func (x *CountBalance) String() string {
 func (*CountBalance) ProtoMessage() {}
 
 func (x *CountBalance) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +731,7 @@ func (x *CountBalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountBalance.ProtoReflect.Descriptor instead.
 func (*CountBalance) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{2}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CountBalance) GetDirection() Direction {
@@ -780,7 +855,7 @@ type MarkPeriod struct {
 
 func (x *MarkPeriod) Reset() {
 	*x = MarkPeriod{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +867,7 @@ func (x *MarkPeriod) String() string {
 func (*MarkPeriod) ProtoMessage() {}
 
 func (x *MarkPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +880,7 @@ func (x *MarkPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkPeriod.ProtoReflect.Descriptor instead.
 func (*MarkPeriod) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{3}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MarkPeriod) GetDirection() Direction {
@@ -864,7 +939,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +951,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +964,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{4}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Origin) GetDirection() Direction {
@@ -967,7 +1042,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1054,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1067,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{5}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Grant) GetOriginIndex() uint32 {
@@ -1055,7 +1130,7 @@ type HopEvidence struct {
 
 func (x *HopEvidence) Reset() {
 	*x = HopEvidence{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1142,7 @@ func (x *HopEvidence) String() string {
 func (*HopEvidence) ProtoMessage() {}
 
 func (x *HopEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1155,7 @@ func (x *HopEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopEvidence.ProtoReflect.Descriptor instead.
 func (*HopEvidence) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{6}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HopEvidence) GetSwitchId() string {
@@ -1188,7 +1263,7 @@ type EpochEvidence struct {
 
 func (x *EpochEvidence) Reset() {
 	*x = EpochEvidence{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1275,7 @@ func (x *EpochEvidence) String() string {
 func (*EpochEvidence) ProtoMessage() {}
 
 func (x *EpochEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1288,7 @@ func (x *EpochEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochEvidence.ProtoReflect.Descriptor instead.
 func (*EpochEvidence) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EpochEvidence) GetSwitchId() string {
@@ -1344,7 +1419,7 @@ type ClockSample struct {
 
 func (x *ClockSample) Reset() {
 	*x = ClockSample{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1431,7 @@ func (x *ClockSample) String() string {
 func (*ClockSample) ProtoMessage() {}
 
 func (x *ClockSample) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1444,7 @@ func (x *ClockSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockSample.ProtoReflect.Descriptor instead.
 func (*ClockSample) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClockSample) GetRequestTime() int64 {
@@ -1413,7 +1488,7 @@ type Trail struct {
 
 func (x *Trail) Reset() {
 	*x = Trail{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1500,7 @@ func (x *Trail) String() string {
 func (*Trail) ProtoMessage() {}
 
 func (x *Trail) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1513,7 @@ func (x *Trail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trail.ProtoReflect.Descriptor instead.
 func (*Trail) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Trail) GetPacketIds() []byte {
@@ -1482,13 +1557,15 @@ type Step struct {
 	MeanTransit        int64 `protobuf:"varint,14,opt,name=mean_transit,json=meanTransit,proto3" json:"mean_transit,omitempty"`
 	MaxTransit         int64 `protobuf:"varint,15,opt,name=max_transit,json=maxTransit,proto3" json:"max_transit,omitempty"`
 	TransitUncertainty int64 `protobuf:"varint,16,opt,name=transit_uncertainty,json=transitUncertainty,proto3" json:"transit_uncertainty,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// On a leave to a port: the packets had an address of their Destination, and the port is none of its ports.
+	IsAtOtherPort bool `protobuf:"varint,50,opt,name=is_at_other_port,json=isAtOtherPort,proto3" json:"is_at_other_port,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1577,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1590,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Step) GetEpochIndex() uint32 {
@@ -1628,6 +1705,13 @@ func (x *Step) GetTransitUncertainty() int64 {
 	return 0
 }
 
+func (x *Step) GetIsAtOtherPort() bool {
+	if x != nil {
+		return x.IsAtOtherPort
+	}
+	return false
+}
+
 type SlowLink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FromSwitchId  string                 `protobuf:"bytes,1,opt,name=from_switch_id,json=fromSwitchId,proto3" json:"from_switch_id,omitempty"`
@@ -1639,7 +1723,7 @@ type SlowLink struct {
 
 func (x *SlowLink) Reset() {
 	*x = SlowLink{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1735,7 @@ func (x *SlowLink) String() string {
 func (*SlowLink) ProtoMessage() {}
 
 func (x *SlowLink) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1748,7 @@ func (x *SlowLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowLink.ProtoReflect.Descriptor instead.
 func (*SlowLink) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SlowLink) GetFromSwitchId() string {
@@ -1692,7 +1776,7 @@ var File_hoptrace_v1_evidence_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\x8e\t\n" +
+	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\xcc\t\n" +
 	"\bEvidence\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x1d\n" +
@@ -1725,7 +1809,12 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
 	"close_time\x18\x1a \x01(\x03R\tcloseTime\x120\n" +
 	"\x14unreported_mark_gaps\x18\x1b \x03(\x03R\x12unreportedMarkGaps\x12A\n" +
-	"\x0ereply_coverage\x18( \x01(\v2\x1a.hoptrace.v1.ReplyCoverageR\rreplyCoverageJ\x04\b\x15\x10\x16\"\xdf\x01\n" +
+	"\x0ereply_coverage\x18( \x01(\v2\x1a.hoptrace.v1.ReplyCoverageR\rreplyCoverage\x12<\n" +
+	"\fdestinations\x182 \x03(\v2\x18.hoptrace.v1.DestinationR\fdestinationsJ\x04\b\x15\x10\x16\"w\n" +
+	"\vDestination\x124\n" +
+	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12\x1c\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x14\n" +
+	"\x05ports\x18\x03 \x03(\tR\x05ports\"\xdf\x01\n" +
 	"\rReplyCoverage\x126\n" +
 	"\x17watched_delivery_counts\x18\x01 \x03(\rR\x15watchedDeliveryCounts\x128\n" +
 	"\x18unwatched_delivery_count\x18\x02 \x01(\rR\x16unwatchedDeliveryCount\x12.\n" +
@@ -1818,7 +1907,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x05Trail\x12\x1d\n" +
 	"\n" +
 	"packet_ids\x18\x01 \x01(\fR\tpacketIds\x12'\n" +
-	"\x05steps\x18\x02 \x03(\v2\x11.hoptrace.v1.StepR\x05steps\"\xbf\x04\n" +
+	"\x05steps\x18\x02 \x03(\v2\x11.hoptrace.v1.StepR\x05steps\"\xe8\x04\n" +
 	"\x04Step\x12\x1f\n" +
 	"\vepoch_index\x18\x01 \x01(\rR\n" +
 	"epochIndex\x12\x1f\n" +
@@ -1843,7 +1932,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\fmean_transit\x18\x0e \x01(\x03R\vmeanTransit\x12\x1f\n" +
 	"\vmax_transit\x18\x0f \x01(\x03R\n" +
 	"maxTransit\x12/\n" +
-	"\x13transit_uncertainty\x18\x10 \x01(\x03R\x12transitUncertainty\"u\n" +
+	"\x13transit_uncertainty\x18\x10 \x01(\x03R\x12transitUncertainty\x12'\n" +
+	"\x10is_at_other_port\x182 \x01(\bR\risAtOtherPort\"u\n" +
 	"\bSlowLink\x12$\n" +
 	"\x0efrom_switch_id\x18\x01 \x01(\tR\ffromSwitchId\x12 \n" +
 	"\fto_switch_id\x18\x02 \x01(\tR\n" +
@@ -1858,14 +1948,15 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
 	"path_scope\x10\x03\x12\x0e\n" +
 	"\n" +
-	"span_scope\x10\x04*\x8e\x01\n" +
+	"span_scope\x10\x04*\xa4\x01\n" +
 	"\tMarkCheck\x12\x13\n" +
 	"\x0fmarks_unchecked\x10\x00\x12\x12\n" +
 	"\x0ecounts_balance\x10\x01\x12\x13\n" +
 	"\x0fnothing_arrived\x10\x02\x12\x16\n" +
 	"\x12link_carries_marks\x10\x03\x12\x12\n" +
 	"\x0emarks_stripped\x10\x04\x12\x17\n" +
-	"\x13receiver_overflowed\x10\x05*\xb9\x01\n" +
+	"\x13receiver_overflowed\x10\x05\x12\x14\n" +
+	"\x10only_marked_lost\x10\x14*\xb9\x01\n" +
 	"\bEndCause\x12\x19\n" +
 	"\x15end_cause_unspecified\x10\x00\x12\x13\n" +
 	"\x0fsample_complete\x10\x01\x12\x0e\n" +
@@ -1894,73 +1985,76 @@ func file_hoptrace_v1_evidence_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_evidence_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_hoptrace_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_hoptrace_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_hoptrace_v1_evidence_proto_goTypes = []any{
 	(CountScope)(0),        // 0: hoptrace.v1.CountScope
 	(MarkCheck)(0),         // 1: hoptrace.v1.MarkCheck
 	(EndCause)(0),          // 2: hoptrace.v1.EndCause
 	(Direction)(0),         // 3: hoptrace.v1.Direction
 	(*Evidence)(nil),       // 4: hoptrace.v1.Evidence
-	(*ReplyCoverage)(nil),  // 5: hoptrace.v1.ReplyCoverage
-	(*CountBalance)(nil),   // 6: hoptrace.v1.CountBalance
-	(*MarkPeriod)(nil),     // 7: hoptrace.v1.MarkPeriod
-	(*Origin)(nil),         // 8: hoptrace.v1.Origin
-	(*Grant)(nil),          // 9: hoptrace.v1.Grant
-	(*HopEvidence)(nil),    // 10: hoptrace.v1.HopEvidence
-	(*EpochEvidence)(nil),  // 11: hoptrace.v1.EpochEvidence
-	(*ClockSample)(nil),    // 12: hoptrace.v1.ClockSample
-	(*Trail)(nil),          // 13: hoptrace.v1.Trail
-	(*Step)(nil),           // 14: hoptrace.v1.Step
-	(*SlowLink)(nil),       // 15: hoptrace.v1.SlowLink
-	(*Event)(nil),          // 16: hoptrace.v1.Event
-	(*NetworkFlow)(nil),    // 17: hoptrace.v1.NetworkFlow
-	(*Interval)(nil),       // 18: hoptrace.v1.Interval
-	(*Range)(nil),          // 19: hoptrace.v1.Range
-	(*Flow)(nil),           // 20: hoptrace.v1.Flow
-	(*PacketFilter)(nil),   // 21: hoptrace.v1.PacketFilter
-	(ArmState)(0),          // 22: hoptrace.v1.ArmState
-	(*SamplerStatus)(nil),  // 23: hoptrace.v1.SamplerStatus
-	(*Watermark)(nil),      // 24: hoptrace.v1.Watermark
-	(*Gap)(nil),            // 25: hoptrace.v1.Gap
-	(*CounterReading)(nil), // 26: hoptrace.v1.CounterReading
+	(*Destination)(nil),    // 5: hoptrace.v1.Destination
+	(*ReplyCoverage)(nil),  // 6: hoptrace.v1.ReplyCoverage
+	(*CountBalance)(nil),   // 7: hoptrace.v1.CountBalance
+	(*MarkPeriod)(nil),     // 8: hoptrace.v1.MarkPeriod
+	(*Origin)(nil),         // 9: hoptrace.v1.Origin
+	(*Grant)(nil),          // 10: hoptrace.v1.Grant
+	(*HopEvidence)(nil),    // 11: hoptrace.v1.HopEvidence
+	(*EpochEvidence)(nil),  // 12: hoptrace.v1.EpochEvidence
+	(*ClockSample)(nil),    // 13: hoptrace.v1.ClockSample
+	(*Trail)(nil),          // 14: hoptrace.v1.Trail
+	(*Step)(nil),           // 15: hoptrace.v1.Step
+	(*SlowLink)(nil),       // 16: hoptrace.v1.SlowLink
+	(*Event)(nil),          // 17: hoptrace.v1.Event
+	(*NetworkFlow)(nil),    // 18: hoptrace.v1.NetworkFlow
+	(*Interval)(nil),       // 19: hoptrace.v1.Interval
+	(*Range)(nil),          // 20: hoptrace.v1.Range
+	(*Flow)(nil),           // 21: hoptrace.v1.Flow
+	(*PacketFilter)(nil),   // 22: hoptrace.v1.PacketFilter
+	(ArmState)(0),          // 23: hoptrace.v1.ArmState
+	(*SamplerStatus)(nil),  // 24: hoptrace.v1.SamplerStatus
+	(*Watermark)(nil),      // 25: hoptrace.v1.Watermark
+	(*Gap)(nil),            // 26: hoptrace.v1.Gap
+	(*CounterReading)(nil), // 27: hoptrace.v1.CounterReading
 }
 var file_hoptrace_v1_evidence_proto_depIdxs = []int32{
 	2,  // 0: hoptrace.v1.Evidence.end_cause:type_name -> hoptrace.v1.EndCause
-	8,  // 1: hoptrace.v1.Evidence.origins:type_name -> hoptrace.v1.Origin
-	9,  // 2: hoptrace.v1.Evidence.grants:type_name -> hoptrace.v1.Grant
-	10, // 3: hoptrace.v1.Evidence.hops:type_name -> hoptrace.v1.HopEvidence
-	11, // 4: hoptrace.v1.Evidence.epochs:type_name -> hoptrace.v1.EpochEvidence
-	16, // 5: hoptrace.v1.Evidence.events:type_name -> hoptrace.v1.Event
-	17, // 6: hoptrace.v1.Evidence.flows:type_name -> hoptrace.v1.NetworkFlow
-	13, // 7: hoptrace.v1.Evidence.trails:type_name -> hoptrace.v1.Trail
-	15, // 8: hoptrace.v1.Evidence.slow_links:type_name -> hoptrace.v1.SlowLink
-	18, // 9: hoptrace.v1.Evidence.tracer_outages:type_name -> hoptrace.v1.Interval
-	6,  // 10: hoptrace.v1.Evidence.balances:type_name -> hoptrace.v1.CountBalance
-	7,  // 11: hoptrace.v1.Evidence.mark_periods:type_name -> hoptrace.v1.MarkPeriod
-	5,  // 12: hoptrace.v1.Evidence.reply_coverage:type_name -> hoptrace.v1.ReplyCoverage
-	3,  // 13: hoptrace.v1.CountBalance.direction:type_name -> hoptrace.v1.Direction
-	0,  // 14: hoptrace.v1.CountBalance.scope:type_name -> hoptrace.v1.CountScope
-	3,  // 15: hoptrace.v1.MarkPeriod.direction:type_name -> hoptrace.v1.Direction
-	18, // 16: hoptrace.v1.MarkPeriod.interval:type_name -> hoptrace.v1.Interval
-	19, // 17: hoptrace.v1.MarkPeriod.packet_ids:type_name -> hoptrace.v1.Range
-	3,  // 18: hoptrace.v1.Origin.direction:type_name -> hoptrace.v1.Direction
-	20, // 19: hoptrace.v1.Origin.selector:type_name -> hoptrace.v1.Flow
-	21, // 20: hoptrace.v1.Origin.filter:type_name -> hoptrace.v1.PacketFilter
-	19, // 21: hoptrace.v1.Grant.packet_ids:type_name -> hoptrace.v1.Range
-	22, // 22: hoptrace.v1.HopEvidence.state:type_name -> hoptrace.v1.ArmState
-	23, // 23: hoptrace.v1.HopEvidence.samplers:type_name -> hoptrace.v1.SamplerStatus
-	12, // 24: hoptrace.v1.EpochEvidence.clock_samples:type_name -> hoptrace.v1.ClockSample
-	24, // 25: hoptrace.v1.EpochEvidence.watermark:type_name -> hoptrace.v1.Watermark
-	25, // 26: hoptrace.v1.EpochEvidence.gaps:type_name -> hoptrace.v1.Gap
-	19, // 27: hoptrace.v1.EpochEvidence.sequences:type_name -> hoptrace.v1.Range
-	26, // 28: hoptrace.v1.EpochEvidence.counter_readings:type_name -> hoptrace.v1.CounterReading
-	14, // 29: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
-	1,  // 30: hoptrace.v1.Step.mark_check:type_name -> hoptrace.v1.MarkCheck
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	9,  // 1: hoptrace.v1.Evidence.origins:type_name -> hoptrace.v1.Origin
+	10, // 2: hoptrace.v1.Evidence.grants:type_name -> hoptrace.v1.Grant
+	11, // 3: hoptrace.v1.Evidence.hops:type_name -> hoptrace.v1.HopEvidence
+	12, // 4: hoptrace.v1.Evidence.epochs:type_name -> hoptrace.v1.EpochEvidence
+	17, // 5: hoptrace.v1.Evidence.events:type_name -> hoptrace.v1.Event
+	18, // 6: hoptrace.v1.Evidence.flows:type_name -> hoptrace.v1.NetworkFlow
+	14, // 7: hoptrace.v1.Evidence.trails:type_name -> hoptrace.v1.Trail
+	16, // 8: hoptrace.v1.Evidence.slow_links:type_name -> hoptrace.v1.SlowLink
+	19, // 9: hoptrace.v1.Evidence.tracer_outages:type_name -> hoptrace.v1.Interval
+	7,  // 10: hoptrace.v1.Evidence.balances:type_name -> hoptrace.v1.CountBalance
+	8,  // 11: hoptrace.v1.Evidence.mark_periods:type_name -> hoptrace.v1.MarkPeriod
+	6,  // 12: hoptrace.v1.Evidence.reply_coverage:type_name -> hoptrace.v1.ReplyCoverage
+	5,  // 13: hoptrace.v1.Evidence.destinations:type_name -> hoptrace.v1.Destination
+	3,  // 14: hoptrace.v1.Destination.direction:type_name -> hoptrace.v1.Direction
+	3,  // 15: hoptrace.v1.CountBalance.direction:type_name -> hoptrace.v1.Direction
+	0,  // 16: hoptrace.v1.CountBalance.scope:type_name -> hoptrace.v1.CountScope
+	3,  // 17: hoptrace.v1.MarkPeriod.direction:type_name -> hoptrace.v1.Direction
+	19, // 18: hoptrace.v1.MarkPeriod.interval:type_name -> hoptrace.v1.Interval
+	20, // 19: hoptrace.v1.MarkPeriod.packet_ids:type_name -> hoptrace.v1.Range
+	3,  // 20: hoptrace.v1.Origin.direction:type_name -> hoptrace.v1.Direction
+	21, // 21: hoptrace.v1.Origin.selector:type_name -> hoptrace.v1.Flow
+	22, // 22: hoptrace.v1.Origin.filter:type_name -> hoptrace.v1.PacketFilter
+	20, // 23: hoptrace.v1.Grant.packet_ids:type_name -> hoptrace.v1.Range
+	23, // 24: hoptrace.v1.HopEvidence.state:type_name -> hoptrace.v1.ArmState
+	24, // 25: hoptrace.v1.HopEvidence.samplers:type_name -> hoptrace.v1.SamplerStatus
+	13, // 26: hoptrace.v1.EpochEvidence.clock_samples:type_name -> hoptrace.v1.ClockSample
+	25, // 27: hoptrace.v1.EpochEvidence.watermark:type_name -> hoptrace.v1.Watermark
+	26, // 28: hoptrace.v1.EpochEvidence.gaps:type_name -> hoptrace.v1.Gap
+	20, // 29: hoptrace.v1.EpochEvidence.sequences:type_name -> hoptrace.v1.Range
+	27, // 30: hoptrace.v1.EpochEvidence.counter_readings:type_name -> hoptrace.v1.CounterReading
+	15, // 31: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
+	1,  // 32: hoptrace.v1.Step.mark_check:type_name -> hoptrace.v1.MarkCheck
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_evidence_proto_init() }
@@ -1969,15 +2063,15 @@ func file_hoptrace_v1_evidence_proto_init() {
 		return
 	}
 	file_hoptrace_v1_record_proto_init()
-	file_hoptrace_v1_evidence_proto_msgTypes[6].OneofWrappers = []any{}
 	file_hoptrace_v1_evidence_proto_msgTypes[7].OneofWrappers = []any{}
+	file_hoptrace_v1_evidence_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_evidence_proto_rawDesc), len(file_hoptrace_v1_evidence_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

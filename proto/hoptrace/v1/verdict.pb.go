@@ -107,6 +107,9 @@ const (
 	InconclusiveReason_hop_stalled InconclusiveReason = 15
 	// No collector drove the trace for so long that the evidence is missing. No switch is suspected.
 	InconclusiveReason_tracer_unavailable InconclusiveReason = 16
+	// Packets left for a port that the inventory does not have for their destination address, as a flooded or mirrored
+	// copy does. None is known to have reached that address.
+	InconclusiveReason_delivered_elsewhere InconclusiveReason = 17
 )
 
 // Enum value maps for InconclusiveReason.
@@ -129,6 +132,7 @@ var (
 		14: "unsampled_loss",
 		15: "hop_stalled",
 		16: "tracer_unavailable",
+		17: "delivered_elsewhere",
 	}
 	InconclusiveReason_value = map[string]int32{
 		"inconclusive_reason_unspecified": 0,
@@ -148,6 +152,7 @@ var (
 		"unsampled_loss":                  14,
 		"hop_stalled":                     15,
 		"tracer_unavailable":              16,
+		"delivered_elsewhere":             17,
 	}
 )
 
@@ -1766,7 +1771,7 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\x06denied\x10\x01\x12\v\n" +
 	"\adropped\x10\x02\x12\v\n" +
 	"\ano_loss\x10\x03\x12\x10\n" +
-	"\finconclusive\x10\x04*\xfb\x02\n" +
+	"\finconclusive\x10\x04*\x94\x03\n" +
 	"\x12InconclusiveReason\x12#\n" +
 	"\x1finconclusive_reason_unspecified\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1786,7 +1791,8 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\x0fmark_unverified\x10\r\x12\x12\n" +
 	"\x0eunsampled_loss\x10\x0e\x12\x0f\n" +
 	"\vhop_stalled\x10\x0f\x12\x16\n" +
-	"\x12tracer_unavailable\x10\x10*\x8c\x01\n" +
+	"\x12tracer_unavailable\x10\x10\x12\x17\n" +
+	"\x13delivered_elsewhere\x10\x11*\x8c\x01\n" +
 	"\vSampleLimit\x12\x1c\n" +
 	"\x18sample_limit_unspecified\x10\x00\x12\x12\n" +
 	"\x0elimited_by_cap\x10\x01\x12\x15\n" +
