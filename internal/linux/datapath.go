@@ -26,8 +26,8 @@ import (
 	"github.com/curiocloud/hoptrace/mark"
 )
 
-// datapath is the agent.Datapath and the agent.Offload of the host. Three goroutines run it: one reads events, one
-// runs rounds and one refreshes.
+// datapath is the agent.Datapath and the agent.Offload of the host. One goroutine reads events, one runs rounds,
+// one refreshes, and some measure paths.
 type datapath struct {
 	config *config
 	logger *slog.Logger
@@ -48,6 +48,7 @@ type datapath struct {
 	rules       ruleTable
 	counters    counterTable
 	tracepoints tracepointUse
+	paths       pathTable
 
 	drainMutex sync.Mutex // Guards drains.
 	drains     []drainRequest
@@ -71,7 +72,7 @@ type datapath struct {
 func run(ctx context.Context, c *config, process *agentprocess.Process) (err error) {
 	d := &datapath{
 		config: c, logger: process.Logger, wake: make(chan struct{}, 1), visits: map[[mark.Size]byte]*visit{},
-		rules: newRuleTable(), counters: counterTable{entries: map[uint64]*counterEntry{}},
+		rules: newRuleTable(), paths: newPathTable(), counters: counterTable{entries: map[uint64]*counterEntry{}},
 		ovnReader: ovn.Reader{Host: c.ovnHost, SwitchID: process.GetSwitchID()}, explainer: ovn.Explainer{Host: c.ovnHost},
 	}
 	d.view.Store(&hostView{})
@@ -107,6 +108,7 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 		group.Go(func() error { return d.events.Run(ctx, d.handleEvent) })
 		group.Go(func() error { return d.runRounds(ctx) })
 		group.Go(func() error { return d.runRefreshes(ctx) })
+		group.Go(func() error { return d.runMeasurements(ctx) })
 		return group.Wait()
 	})
 }

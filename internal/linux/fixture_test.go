@@ -41,7 +41,7 @@ func startSwitch(t testing.TB) (f *fixture) {
 	requireLinuxHost(t, "ping", "setpriv", "sysctl")
 	f = &fixture{Rig: switchtest.NewRig(t)}
 	// These are the capabilities of the systemd unit.
-	f.Capabilities = []string{"bpf", "perfmon", "net_admin"}
+	f.Capabilities = []string{"bpf", "perfmon", "net_admin", "net_raw"}
 	namespace := f.SwitchNamespace
 	requireSuccess(t, namespace.Connect("vm1", f.Peers, "guest1", 1500), namespace.RunIP("address add 192.0.2.2/24 dev eth0"))
 	var err error

@@ -139,7 +139,7 @@ func (d *datapath) applyTopology() error {
 		d.tracer.RemovePort(port)
 	}
 	d.countReceiveDrops(roles)
-	return errors.Join(err, d.hooks.SetPeers(pathMTUs))
+	return errors.Join(err, d.setPeers(pathMTUs))
 }
 
 // attachInterfaces completes view. A port whose programs cannot be attached is left out, so its packets are unproven.

@@ -86,6 +86,10 @@ func (v *hostView) describePoint(event *hooks.Event) (packet agent.Packet, peer 
 
 // handleEvent records event, or adds it to its visit.
 func (d *datapath) handleEvent(event *hooks.Event) {
+	if event.Kind == hooks.PathExpired {
+		d.paths.requestMeasurement(event.Peer.Get())
+		return
+	}
 	view := d.view.Load()
 	packet, peer, link, isKnown := view.describePoint(event)
 	carried, err := mark.Parse(event.Mark[:])

@@ -22,6 +22,7 @@ const criticalBit = 0x40
 // buildTunnelEgress is the program of a Geneve interface. It appends the mark's option to the packet's tunnel metadata,
 // from which the kernel builds the header and its checksum. Any doubt leaves the packet as it is, without the mark.
 func (a assembler) buildTunnelEgress() {
+	a.reportExpiredPath()
 	a.Block(func(done bpf.Label) {
 		a.JumpIf(done, bpf.Not(a.isFollowed(bpf.SocketBuffer("Mark").Value)))
 		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
@@ -32,11 +33,11 @@ func (a assembler) buildTunnelEgress() {
 
 		key, family := a.readTunnelKey(event.Field("Peer"), done)
 		flags := a.Save(key.Field("Flags").BigEndian())
-		maxPayloadSize := bpf.Lookup[uint32](a.Builder, a.tables.peers, event.Field("Peer"), done)
+		path := bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), done)
 		options, optionsSize := a.readTunnelOptions(done)
 		a.If(optionsSize.Is(-int32(unix.ENOENT)), func() { a.Set(optionsSize, bpf.Constant(0)) })
 		a.JumpIf(done, flags.Mask(controlFlag).IsNot(0), optionsSize.IsAbove(bpf.Constant(maxOptionsSize-markOptionSize)),
-			optionsSize.Add(bpf.SocketBuffer("Length")).Plus(tunnelHeaderSize+markOptionSize).IsAbove(maxPayloadSize))
+			bpf.Not(canCarryMark(path, optionsSize.Add(bpf.SocketBuffer("Length")).Plus(tunnelHeaderSize))))
 
 		option := options.Address().Add(optionsSize.Mask(0xFC))
 		a.SetBigEndian(bpf.At[uint32](option, 0), bpf.Constant(uint32(markOptionHeader)))

@@ -88,13 +88,12 @@ type Hooks struct {
 
 	samplers       samplerTable
 	tunnelCounters tunnelCounterTable
-	// peers is the content of tables.peers.
-	peers map[Address]uint32
+	peers          peerTable
 }
 
 // Load loads the programs for the calling thread's network namespace. It attaches none.
 func Load(config Config) (*Hooks, error) {
-	h := &Hooks{socketMarkMask: config.SocketMarkMask}
+	h := &Hooks{socketMarkMask: config.SocketMarkMask, peers: peerTable{paths: map[netip.Addr]Path{}}}
 	if err := h.load(config); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
@@ -226,33 +225,6 @@ func (i *Interface) Close() {
 	for _, attachment := range i.attachments {
 		_ = attachment.Close()
 	}
-}
-
-// SetPeers replaces the tunnel addresses with which marks are exchanged. pathMTUs has the MTU toward each. It is not
-// safe for concurrent use with itself.
-func (h *Hooks) SetPeers(pathMTUs map[netip.Addr]int) (err error) {
-	peers := map[Address]uint32{}
-	for address, mtu := range pathMTUs {
-		headerSize := ipv6HeaderSize
-		if address.Is4() {
-			headerSize = ipv4HeaderSize
-		}
-		peers[address.As16()] = uint32(max(0, mtu-headerSize-udpHeaderSize))
-	}
-	for address := range h.peers {
-		if _, found := peers[address]; !found {
-			err = errors.Join(err, h.tables.peers.Delete(address))
-		}
-	}
-	for address, maxPayloadSize := range peers {
-		if previous, found := h.peers[address]; !found || previous != maxPayloadSize {
-			if err := h.tables.peers.Put(address, maxPayloadSize); err != nil {
-				return fmt.Errorf("add %s to the table of %d peers: %w", address.Get(), maxPeerCount, err)
-			}
-		}
-	}
-	h.peers = peers
-	return err
 }
 
 // CountLostEvents returns the number of events that have found the ring buffer full.

@@ -108,6 +108,8 @@ const (
 	SentElsewhere
 	// Dropped means that the kernel has freed the packet without consuming it.
 	Dropped
+	// PathExpired asks for a new Path to Peer. It concerns no marked packet.
+	PathExpired
 )
 
 // Event is one record of the ring buffer.

@@ -23,7 +23,7 @@ const (
 // tables are the eBPF maps.
 type tables struct {
 	events, globals, barrier *ebpf.Map
-	// interfaces has the Role of each interface that has one, and peers the largest UDP payload toward each Address.
+	// interfaces has the Role of each interface that has one, and peers the path to each Address.
 	interfaces, peers            *ebpf.Map
 	slots, datagrams             *ebpf.Map
 	shapes, buckets, samplers    *ebpf.Map
@@ -58,7 +58,7 @@ func (h *Hooks) createTables(ringBytes uint32) (err error) {
 	h.tables = tables{
 		events: create(&ebpf.MapSpec{Name: "ht_events", Type: ebpf.RingBuf, MaxEntries: ringBytes}), globals: create(globalsSpec), barrier: create(barrierSpec),
 		interfaces:     create(describeTable[uint32, Role]("interfaces", ebpf.Hash, maxInterfaceCount, onDemand)),
-		peers:          create(describeTable[Address, uint32]("peers", ebpf.Hash, maxPeerCount, onDemand)),
+		peers:          create(describeTable[Address, peer]("peers", ebpf.Hash, maxPeerCount, onDemand)),
 		slots:          create(describeTable[uint32, slot]("slots", ebpf.Array, h.socketMarkMask>>h.getSocketMarkShift()+1, 0)),
 		datagrams:      create(describeTable[datagramKey, markedDatagram]("datagrams", ebpf.LRUHash, maxDatagramCount, 0)),
 		shapes:         create(describeTable[uint32, portShapes]("shapes", ebpf.Hash, maxInterfaceCount, onDemand)),

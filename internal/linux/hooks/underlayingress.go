@@ -40,7 +40,7 @@ func (a assembler) followArrival(event bpf.Memory) {
 				a.reportEvent(event, Unfollowed)
 				a.Return(bpf.Discard)
 			})
-			bpf.Lookup[uint32](a.Builder, a.tables.peers, event.Field("Peer"), unfollowed)
+			bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), unfollowed)
 			a.openSlot(event, a.findFreeSlot(event, unfollowed))
 			a.startFlowCounter(event)
 			a.countFlow(event)
