@@ -86,6 +86,7 @@ func (e *event) encode() *pb.Event {
 		message.Drop = &pb.Drop{
 			Reason: e.drop.Reason, Queue: e.drop.Queue, Mtu: e.drop.MTU,
 			RuleId: sanitizeText(e.drop.RuleID), RuleGroup: sanitizeText(e.drop.RuleGroup), RuleText: sanitizeText(e.drop.RuleText),
+			IsRuleUnknown: e.drop.IsRuleUnknown,
 		}
 	}
 	return message

@@ -46,6 +46,7 @@ type Drop struct {
 	RuleID, RuleGroup, RuleText string
 	Queue                       pb.Queue
 	MTU                         uint32
+	IsRuleUnknown               bool
 }
 
 // ArriveFromPort is called for each packet from a VM or from outside the cloud, before any ACL. It may mark the packet.

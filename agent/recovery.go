@@ -115,7 +115,7 @@ func decodeEvent(message *pb.Event) event {
 		markMissing: message.GetMarkMissing(), receiveDelayExponent: uint8(message.GetReceiveDelayExponent()),
 		fragmentOffset: uint16(message.GetFragmentOffset()), fragmentLength: uint16(message.GetFragmentLength()),
 		drop: Drop{
-			Reason: drop.GetReason(), Queue: drop.GetQueue(), MTU: drop.GetMtu(),
+			Reason: drop.GetReason(), Queue: drop.GetQueue(), MTU: drop.GetMtu(), IsRuleUnknown: drop.GetIsRuleUnknown(),
 			RuleID: drop.GetRuleId(), RuleGroup: drop.GetRuleGroup(), RuleText: drop.GetRuleText(),
 		},
 	}

@@ -181,6 +181,7 @@ func (r *resolver) addNICOrigin(nic *pb.NIC, selector flow.Selector) {
 		r.plan.OriginVm, r.plan.OriginNic = nic.GetVm(), nic.GetName()
 	}
 	r.addOrigin(nic.GetSwitchId(), inventory.FormatPortName(nic), selector)
+	r.addDestinations(pb.Direction_reply, nic)
 }
 
 func (r *resolver) addOrigin(switchID, port string, selector flow.Selector) {
@@ -227,6 +228,7 @@ func (r *resolver) addDestinationHints(nics []*pb.NIC) {
 		switchIDs = append(switchIDs, nic.GetSwitchId())
 	}
 	r.addFailoverGroup(switchIDs)
+	r.addDestinations(pb.Direction_forward, nics...)
 }
 
 // addFailoverGroup makes each of switchIDs a hint, unless it has an origin and is armed anyway.

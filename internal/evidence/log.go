@@ -32,15 +32,15 @@ var ErrLogFull = errors.New("the trace has too many records, epochs, events or f
 
 // eventKey is a comparable pb.Event.
 type eventKey struct {
-	kind                                     pb.EventKind
-	link                                     pb.Link
-	reason                                   pb.DropReason
-	queue                                    pb.Queue
-	hopIndex, fragmentOffset, fragmentLength uint32
-	mtu                                      uint32
-	receiveDelayExponent                     uint32
-	markMissing, receiveDelayed              bool
-	peer, ruleID, ruleGroup, ruleText        string
+	kind                                       pb.EventKind
+	link                                       pb.Link
+	reason                                     pb.DropReason
+	queue                                      pb.Queue
+	hopIndex, fragmentOffset, fragmentLength   uint32
+	mtu                                        uint32
+	receiveDelayExponent                       uint32
+	markMissing, receiveDelayed, isRuleUnknown bool
+	peer, ruleID, ruleGroup, ruleText          string
 }
 
 // eventTraits is what the summary reads of an event for each record.
@@ -235,7 +235,7 @@ func (l *Log) internEvent(event *pb.Event) uint16 {
 		kind: event.GetKind(), link: event.GetLink(), hopIndex: event.GetHopIndex(), peer: event.GetPeer(),
 		fragmentOffset: event.GetFragmentOffset(), fragmentLength: event.GetFragmentLength(),
 		markMissing: event.GetMarkMissing(), receiveDelayed: event.GetReceiveDelayed(), receiveDelayExponent: event.GetReceiveDelayExponent(),
-		reason: drop.GetReason(), queue: drop.GetQueue(), mtu: drop.GetMtu(),
+		reason: drop.GetReason(), queue: drop.GetQueue(), mtu: drop.GetMtu(), isRuleUnknown: drop.GetIsRuleUnknown(),
 		ruleID: drop.GetRuleId(), ruleGroup: drop.GetRuleGroup(), ruleText: drop.GetRuleText(),
 	}
 	index, found := l.eventIndexes[key]

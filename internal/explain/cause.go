@@ -61,6 +61,8 @@ func FormatSiteCause(site *pb.LossSite) string {
 func describeDrop(drop *pb.Drop) string {
 	meaning := dropWording[drop.GetReason()].meaning
 	switch {
+	case drop.GetReason() == pb.DropReason_acl_deny && drop.GetIsRuleUnknown():
+		return describeRule(drop) + ", whose ID is not known"
 	case drop.GetReason() == pb.DropReason_acl_deny && drop.GetRuleId() == "":
 		return "no allow rule matched" + prefixIfSet(" in group ", drop.GetRuleGroup())
 	case drop.GetReason() == pb.DropReason_acl_deny:
@@ -79,7 +81,7 @@ func describeDrop(drop *pb.Drop) string {
 }
 
 func describeRule(drop *pb.Drop) string {
-	text := "rule " + drop.GetRuleId() + prefixIfSet(" of group ", drop.GetRuleGroup())
+	text := cmp.Or(prefixIfSet("rule ", drop.GetRuleId()), "a rule") + prefixIfSet(" of group ", drop.GetRuleGroup())
 	if drop.GetRuleText() != "" {
 		text += ` ("` + drop.GetRuleText() + `")`
 	}
@@ -118,6 +120,8 @@ func suggestForSite(site *pb.LossSite, result *pb.DirectionResult) string {
 	case site.GetKind() == pb.SiteKind_before_hop:
 		return fmt.Sprintf("Check the underlay from %s to %s. The evidence does not show that either switch is faulty.",
 			site.GetPreviousSwitchId(), switchID)
+	case IsDenial(site) && drop.GetIsRuleUnknown():
+		return "If this traffic should pass, look for " + describeRule(drop) + " among those that " + switchID + " enforces for this network."
 	case IsDenial(site) && drop.GetRuleId() == "":
 		return "If this traffic should pass, add an allow rule" + prefixIfSet(" to group ", drop.GetRuleGroup()) + ", which " + switchID + " enforces."
 	case IsDenial(site):

@@ -79,6 +79,8 @@ func labelGroup(group packetGroup) string {
 // labelSite returns the rule or the reason of site in a word or two.
 func labelSite(site *pb.LossSite) string {
 	switch drop := site.GetDrop(); {
+	case IsDenial(site) && drop.GetIsRuleUnknown():
+		return "unknown rule"
 	case IsDenial(site) && drop.GetRuleId() == "":
 		return "no allow rule"
 	case IsDenial(site):

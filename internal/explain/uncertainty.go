@@ -90,6 +90,8 @@ func (w wording) describeReason(cause *pb.Uncertainty) string {
 		return "marking" + prefixIfSet(" at ", cause.GetSwitchId()) + " ended before the sample was complete"
 	case pb.InconclusiveReason_clock_uncertain:
 		return "the clock of " + hop + " could not be related closely enough to its predecessor's"
+	case pb.InconclusiveReason_delivered_elsewhere:
+		return hop + " sent packets to a port that the inventory does not have for their destination address"
 	case pb.InconclusiveReason_store_restored:
 		return "the store was restored from a backup while the trace was running"
 	default:
@@ -149,6 +151,9 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 			return w.suggestLargerSample(result)
 		}
 		return "Rerun the trace with a longer " + names.deadline + prefixIfSet(", and check the agent of ", cause.GetSwitchId()) + "."
+	case pb.InconclusiveReason_delivered_elsewhere:
+		return "Check the destination's port on " + hop + ": a bridge floods the packets for a port that is down, and a mirror copies those that a rule refuses. " +
+			"If the address has moved, update the inventory."
 	case pb.InconclusiveReason_clock_uncertain:
 		return "Check the management network of " + hop + ", then rerun the trace."
 	default:

@@ -119,8 +119,8 @@ func (d *datapath) findCause(ctx context.Context, v *visit, explanations map[ovn
 		// One of the drops may only be that of a packet for ovn-controller.
 		return nil
 	case name == netfilterReason && d.nftables != nil:
-		if rule, found := d.nftables.TakeRule(v.drop.SocketMark); found {
-			return d.nftables.Describe(ctx, rule)
+		if denial := d.nftables.TakeDenial(ctx, v.drop.SocketMark, time.Now().Add(v.packet.Time-d.clock.Now())); denial != nil {
+			return denial
 		}
 	case (name == lastActionReason || name == explicitDropReason) && d.config.usesOVN:
 		return d.explainByOVN(ctx, v, explanations)
@@ -144,6 +144,7 @@ func (d *datapath) explainByOVN(ctx context.Context, v *visit, explanations map[
 	packet := ovn.Packet{
 		HardwareAddresses: v.arrival.HardwareAddresses, FirstOption: v.arrival.FirstOption, Flow: v.latest.Flow, TCPFlags: v.arrival.TCPFlags,
 		Lifetime: v.arrival.Lifetime, ICMPType: v.arrival.ICMPType, ConnectionState: connectionStates[v.drop.ConnectionState],
+		TrafficClass: v.arrival.TrafficClass, IsFragment: v.arrival.FragmentLength != 0,
 	}
 	if v.arrival.Link != 0 {
 		packet.Peer = v.arrival.Peer.Get()

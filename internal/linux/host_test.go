@@ -69,7 +69,10 @@ func TestAgentRefusesAHostThatBypassesItsHooks(t *testing.T) {
 		"overlaps --skb-mark-mask":    func(f *fixture) error { return f.host.RunIP("rule add fwmark 1 lookup 9") },
 		"is a VXLAN-GPE interface":    func(f *fixture) error { return f.host.RunIP("link add gpe0 type vxlan external gpe dstport 4790") },
 		"geneve0 has the qdisc pfifo": func(f *fixture) error { return f.runTC("qdisc add dev geneve0 root pfifo") },
-		"interface eth0":              func(f *fixture) error { return f.host.RunIP("link delete eth0") },
+		"vm2 is a port of a user-space datapath": func(f *fixture) error {
+			return f.host.RunIP("link add ovs-netdev type veth", "link set vm2 promisc on")
+		},
+		"interface eth0": func(f *fixture) error { return f.host.RunIP("link delete eth0") },
 	} {
 		t.Run(expectedText, func(t *testing.T) {
 			t.Parallel()

@@ -148,3 +148,13 @@ func (d *datapath) CountMatches(ruleID uint64) (count uint64) {
 	})
 	return count
 }
+
+// CountUnmarkable implements agent.UnmarkableCounter.
+func (d *datapath) CountUnmarkable(ruleID uint64) (count uint64) {
+	d.rules.update(func() {
+		if sampler := d.rules.samplers[ruleID]; sampler != nil {
+			count = sampler.CountUnmarkable()
+		}
+	})
+	return count
+}

@@ -40,10 +40,12 @@ type Packet struct {
 	Peer          netip.Addr
 	FirstOption   [8]byte
 	// HardwareAddresses are the destination and the source.
-	HardwareAddresses  [12]byte
-	Flow               flow.Tuple
-	TCPFlags, Lifetime uint8
-	ICMPType           [2]byte
+	HardwareAddresses                [12]byte
+	Flow                             flow.Tuple
+	TCPFlags, Lifetime, TrafficClass uint8
+	// IsFragment is set for the first fragment of a datagram.
+	IsFragment bool
+	ICMPType   [2]byte
 	// ConnectionState is as in ofproto/trace, such as "trk,new".
 	ConnectionState string
 }
@@ -61,18 +63,21 @@ type Explanation struct {
 // Explainer finds the ACL that drops a packet. It is not safe for concurrent use.
 type Explainer struct {
 	Host
-	// logicalFlows is indexed by cookie. A logical flow keeps its match and actions for as long as it exists.
-	logicalFlows map[uint32]logicalFlow
+	// A logical flow keeps its match and actions for as long as it exists, but another logical switch may come to share it.
+	logicalFlows map[matchedFlow]logicalFlow
 }
 
 // matchedFlow is an OpenFlow flow of a trace that stems from a logical flow.
 type matchedFlow struct {
 	priority int
 	cookie   uint32
+	// datapathKey is the tunnel key of its logical switch or router, in hexadecimal.
+	datapathKey string
 }
 
 var (
 	matchedFlowPattern = regexp.MustCompile(`(?m)^ *\d+\. .*priority (\d+), cookie 0x([0-9a-f]{1,8})$`)
+	datapathPattern    = regexp.MustCompile(`\bmetadata=0x([0-9a-f]+)`)
 	durationPattern    = regexp.MustCompile(`duration=([0-9.]+s)`)
 )
 
@@ -126,7 +131,10 @@ func parseTrace(trace string) (matched []matchedFlow, isDropped bool) {
 	for _, groups := range matchedFlowPattern.FindAllStringSubmatch(trace, -1) {
 		priority, priorityError := strconv.Atoi(groups[1])
 		if cookie, err := strconv.ParseUint(groups[2], 16, 32); err == nil && priorityError == nil {
-			matched = append(matched, matchedFlow{priority, uint32(cookie)})
+			matched = append(matched, matchedFlow{priority: priority, cookie: uint32(cookie)})
+			if datapath := datapathPattern.FindStringSubmatch(groups[0]); datapath != nil {
+				matched[len(matched)-1].datapathKey = datapath[1]
+			}
 		}
 	}
 	const prefix = "\nDatapath actions: "
@@ -152,10 +160,15 @@ func describeDrop(deciding logicalFlow) *agent.Drop {
 		if _, own, found := strings.Cut(match, " && ("); found && strings.HasPrefix(match, "reg") {
 			match = strings.TrimSuffix(own, ")")
 		}
-		return &agent.Drop{
+		drop := &agent.Drop{
 			Reason: pb.DropReason_acl_deny, RuleID: hint, RuleGroup: "OVN " + direction,
 			RuleText: fmt.Sprintf("%s %d (%s) drop", direction, deciding.Priority-aclPriorityOffset, match),
 		}
+		// northd merges the equal flows of several logical switches, and keeps the hint of one. That may be another tenant's.
+		if len(deciding.DatapathGroup) > 0 {
+			drop.RuleID, drop.IsRuleUnknown = "", true
+		}
+		return drop
 	case strings.HasSuffix(stage, "_port_sec"):
 		return &agent.Drop{Reason: pb.DropReason_spoof_check}
 	}
@@ -177,6 +190,12 @@ func formatFlow(packet *Packet, portNumber int) string {
 		addressFormat = ",ipv6,ipv6_src=%s,ipv6_dst=%s"
 	}
 	text += fmt.Sprintf(addressFormat+",nw_proto=%d,nw_ttl=%d", tuple.Source, tuple.Destination, uint8(tuple.Protocol), packet.Lifetime)
+	if packet.TrafficClass != 0 {
+		text += fmt.Sprintf(",ip_dscp=%d,nw_ecn=%d", packet.TrafficClass>>2, packet.TrafficClass&3)
+	}
+	if packet.IsFragment {
+		text += ",nw_frag=first"
+	}
 	switch name := tuple.Protocol.String(); {
 	case tuple.Protocol.HasPorts():
 		text += fmt.Sprintf(",%[1]s_src=%d,%[1]s_dst=%[3]d", name, tuple.SourcePort, tuple.DestinationPort)
@@ -213,7 +232,7 @@ func (e *Explainer) tracePacket(ctx context.Context, state *localState, packet *
 // findLogicalFlow returns the zero logicalFlow if matched stems from another kind of row. A cookie is the first 32 bits
 // of a UUID, which the server cannot search, so it is asked for the flows of the priority.
 func (e *Explainer) findLogicalFlow(ctx context.Context, state *localState, matched matchedFlow) (logicalFlow, error) {
-	if cached, found := e.logicalFlows[matched.cookie]; found {
+	if cached, found := e.logicalFlows[matched]; found {
 		return cached, nil
 	}
 	c, err := state.dialSouthbound(ctx)
@@ -229,12 +248,12 @@ func (e *Explainer) findLogicalFlow(ctx context.Context, state *localState, matc
 		return !strings.HasPrefix(string(candidate.UUID), fmt.Sprintf("%08x", matched.cookie))
 	})
 	if e.logicalFlows == nil || len(e.logicalFlows) == maxCachedFlowCount {
-		e.logicalFlows = map[uint32]logicalFlow{}
+		e.logicalFlows = map[matchedFlow]logicalFlow{}
 	}
-	if e.logicalFlows[matched.cookie] = (logicalFlow{}); len(candidates) == 1 {
-		e.logicalFlows[matched.cookie] = candidates[0]
+	if e.logicalFlows[matched] = (logicalFlow{}); len(candidates) == 1 {
+		e.logicalFlows[matched] = candidates[0]
 	}
-	return e.logicalFlows[matched.cookie], nil
+	return e.logicalFlows[matched], nil
 }
 
 // readInstallTime returns a time by which each present flow with cookie had been installed.

@@ -171,7 +171,7 @@ func TestParseTrace(t *testing.T) {
 		"ct(commit,zone=2),recirc(0x8)": false, "userspace(pid=1,controller(reason=1))": false, "ct(commit,zone=2),set(ipv4(ttl=63))": false,
 	} {
 		matched, isDropped := parseTrace(exampleTrace + actions + "\n")
-		if isDropped != expectedDrop || !slices.Equal(matched, []matchedFlow{{100, 0xa1b2c3d}, {2001, 0x7d5e6f8a}}) {
+		if isDropped != expectedDrop || !slices.Equal(matched, []matchedFlow{{100, 0xa1b2c3d, "1"}, {2001, 0x7d5e6f8a, "1"}}) {
 			t.Errorf("with the actions %q the flows are %x and isDropped is %t, expected %t", actions, matched, isDropped, expectedDrop)
 		}
 	}
@@ -197,7 +197,7 @@ func TestDecidingFlowNamesTheACL(t *testing.T) {
 	} {
 		var matched []matchedFlow
 		for index, listed := range test.flows {
-			matched = append(matched, matchedFlow{listed.Priority, uint32(index)})
+			matched = append(matched, matchedFlow{priority: listed.Priority, cookie: uint32(index)})
 		}
 		deciding, cookie, err := findDecidingFlow(matched, func(matched matchedFlow) (logicalFlow, error) { return test.flows[matched.cookie], nil })
 		drop := describeDrop(deciding)

@@ -128,10 +128,12 @@ type (
 		ExternalIDs stringMap   `json:"external_ids"`
 	}
 	logicalFlow struct {
-		UUID        uuid      `json:"_uuid"`
-		Priority    int       `json:"priority"`
-		Match       string    `json:"match"`
-		ExternalIDs stringMap `json:"external_ids"`
+		UUID     uuid   `json:"_uuid"`
+		Priority int    `json:"priority"`
+		Match    string `json:"match"`
+		// DatapathGroup is set if the flow belongs to several logical switches.
+		DatapathGroup set[uuid] `json:"logical_dp_group"`
+		ExternalIDs   stringMap `json:"external_ids"`
 	}
 )
 

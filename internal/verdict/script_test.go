@@ -49,8 +49,9 @@ type script struct {
 	hints         []*pb.HopEvidence
 	outages       []*pb.Interval
 	// laterGrants follow those of the first epoch.
-	laterGrants []*pb.Grant
-	filter      *pb.PacketFilter
+	laterGrants  []*pb.Grant
+	filter       *pb.PacketFilter
+	destinations []*pb.Destination
 }
 
 type scriptHop struct {
@@ -214,7 +215,7 @@ func (s *script) buildEvidence(t testing.TB, reports []report) *pb.Evidence {
 	summary := &pb.Evidence{
 		Tag: 1, PacketCap: 300, TransitBound: int64(second), EndCause: pb.EndCause_sample_complete, MarksPerSecond: 10, CloseTime: int64(time.Minute),
 		Origins: []*pb.Origin{{Direction: pb.Direction_forward, SwitchId: "a", Port: "vm/eth0", Selector: testTuple.Selector().Proto(), Filter: s.filter}},
-		Hops:    append([]*pb.HopEvidence{s.a.evidence, s.b.evidence, s.c.evidence}, s.hints...), TracerOutages: s.outages,
+		Hops:    append([]*pb.HopEvidence{s.a.evidence, s.b.evidence, s.c.evidence}, s.hints...), TracerOutages: s.outages, Destinations: s.destinations,
 	}
 	if s.grantedCount > 0 {
 		summary.Grants = []*pb.Grant{

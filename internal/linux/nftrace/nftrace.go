@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
@@ -28,6 +29,11 @@ const (
 	maxCachedRuleCount = 4096
 	// messageHeaderSize is that of struct nfgenmsg, whose first byte is the table's family.
 	messageHeaderSize = 4
+	// tableAttribute has the table's name in each message about a table, a chain or a rule.
+	tableAttribute = unix.NFTA_TABLE_NAME
+	// Linux 6.3 added NFT_MSG_DESTROYTABLE, NFT_MSG_DESTROYCHAIN and NFT_MSG_DESTROYRULE.
+	destroyTableMessage, destroyChainMessage, destroyRuleMessage = 26, 27, 28
+	ownTableName                                                 = "hoptrace"
 )
 
 var familyNames = map[byte]string{
@@ -40,16 +46,32 @@ type Rule struct {
 	handle               uint64
 }
 
+type tableName struct{ family, name string }
+
+// tracedDrop is a drop verdict. A table that is loaded anew numbers its rules from 1 again, so the handle of rule is valid
+// only while the version of its table is.
+type tracedDrop struct {
+	rule     Rule
+	version  uint64
+	readTime time.Time
+	// described is set if the rule had been read by the time of the verdict.
+	described *agent.Drop
+}
+
 // Monitor reads the verdicts. Its methods but InstallTables are not safe for concurrent use.
 type Monitor struct {
 	socketMarkMask uint32
 	descriptor     int
 	buffer         []byte
 	// dropRules has the last drop of each value of the masked skb->mark.
-	dropRules map[uint32]Rule
+	dropRules map[uint32]tracedDrop
+	// deletionCounts has, for each table, the deletions of it, of its chains and of its rules. lossCount counts the times
+	// that messages were lost.
+	deletionCounts map[tableName]uint64
+	lossCount      uint64
 	// areTablesChecked is cleared when the ruleset changes.
 	areTablesChecked atomic.Bool
-	// descriptions is valid until the ruleset changes.
+	// descriptions is valid until the next deletion.
 	descriptions map[Rule]*agent.Drop
 }
 
@@ -59,7 +81,10 @@ func Open(ctx context.Context, socketMarkMask uint32) (*Monitor, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open a netfilter socket: %w", err)
 	}
-	m := &Monitor{socketMarkMask: socketMarkMask, descriptor: descriptor, buffer: make([]byte, 1<<16), dropRules: map[uint32]Rule{}, descriptions: map[Rule]*agent.Drop{}}
+	m := &Monitor{
+		socketMarkMask: socketMarkMask, descriptor: descriptor, buffer: make([]byte, 1<<16), dropRules: map[uint32]tracedDrop{}, deletionCounts: map[tableName]uint64{},
+		descriptions: map[Rule]*agent.Drop{},
+	}
 	if err := errors.Join(
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, receiveBufferBytes),
 		unix.Bind(descriptor, &unix.SockaddrNetlink{Family: unix.AF_NETLINK, Groups: 1<<(unix.NFNLGRP_NFTRACE-1) | 1<<(unix.NFNLGRP_NFTABLES-1)}),
@@ -108,15 +133,21 @@ func (m *Monitor) Close(ctx context.Context) error {
 
 // ReadVerdicts reads the verdicts that the kernel gave before the call. It sends a verdict before it frees the packet.
 func (m *Monitor) ReadVerdicts() error {
-	for {
+	for hasLostMessages := false; ; {
 		size, err := unix.Read(m.descriptor, m.buffer)
 		switch {
 		case errors.Is(err, unix.EAGAIN):
+			// The kernel reports the loss before the messages that preceded it. A lost verdict must not be replaced by an
+			// older one with the same skb->mark.
+			if hasLostMessages {
+				m.lossCount++
+				clear(m.dropRules)
+				clear(m.descriptions)
+				m.areTablesChecked.Store(false)
+			}
 			return nil
 		case errors.Is(err, unix.ENOBUFS):
-			// A lost verdict must not be replaced by an older one with the same skb->mark.
-			clear(m.dropRules)
-			m.noteChange()
+			hasLostMessages = true
 			continue
 		case err != nil:
 			return fmt.Errorf("read the trace of nftables: %w", err)
@@ -126,20 +157,34 @@ func (m *Monitor) ReadVerdicts() error {
 			return fmt.Errorf("parse the trace of nftables: %w", err)
 		}
 		for _, message := range messages {
-			if message.Header.Type != unix.NFNL_SUBSYS_NFTABLES<<8|unix.NFT_MSG_TRACE {
-				m.noteChange()
-			} else if socketMark, rule, isDrop := parseTrace(message.Data); isDrop {
-				m.dropRules[socketMark&m.socketMarkMask] = rule
-			} else {
-				delete(m.dropRules, socketMark&m.socketMarkMask)
-			}
+			m.handleMessage(uint8(message.Header.Type), message.Data)
 		}
 	}
 }
 
-func (m *Monitor) noteChange() {
-	clear(m.descriptions)
+func (m *Monitor) handleMessage(messageType uint8, data []byte) {
+	if len(data) < messageHeaderSize {
+		return
+	}
+	switch messageType {
+	case unix.NFT_MSG_TRACE:
+		if socketMark, rule, isDrop := parseTrace(data); isDrop {
+			m.dropRules[socketMark&m.socketMarkMask] = tracedDrop{rule, m.getVersion(rule), time.Now(), m.descriptions[rule]}
+		} else if rule.table == ownTableName {
+			// The next packet with this skb->mark has come. A verdict of another table may be that of a copy.
+			delete(m.dropRules, socketMark&m.socketMarkMask)
+		}
+		return
+	case unix.NFT_MSG_DELTABLE, unix.NFT_MSG_DELCHAIN, unix.NFT_MSG_DELRULE, destroyTableMessage, destroyChainMessage, destroyRuleMessage:
+		m.deletionCounts[tableName{familyNames[data[0]], unix.ByteSliceToString(parseAttributes(data[messageHeaderSize:])[tableAttribute])}]++
+		clear(m.descriptions)
+	}
 	m.areTablesChecked.Store(false)
+}
+
+// getVersion returns a number that changes whenever the handle of rule may come to stand for another rule.
+func (m *Monitor) getVersion(rule Rule) uint64 {
+	return m.lossCount + m.deletionCounts[tableName{rule.family, rule.table}]
 }
 
 // parseTrace returns the skb->mark of a trace message, and its rule if that has dropped the packet.
@@ -179,37 +224,52 @@ func parseAttributes(data []byte) map[uint16][]byte {
 	return attributes
 }
 
-// TakeRule returns the rule that has dropped the packet whose masked skb->mark is socketMark.
-func (m *Monitor) TakeRule(socketMark uint32) (rule Rule, found bool) {
-	rule, found = m.dropRules[socketMark]
-	delete(m.dropRules, socketMark)
-	return rule, found
+// TakeDenial returns the denial of the packet whose masked skb->mark is socketMark, or nil if no verdict has been
+// read since its arrivalTime. Its rule is unknown if that may have been deleted before it was read.
+func (m *Monitor) TakeDenial(ctx context.Context, socketMark uint32, arrivalTime time.Time) *agent.Drop {
+	traced, found := m.dropRules[socketMark]
+	if delete(m.dropRules, socketMark); !found || traced.readTime.Before(arrivalTime) {
+		return nil
+	}
+	if traced.described != nil {
+		return traced.described
+	}
+	rule := traced.rule
+	group := rule.family + " " + rule.table + " " + rule.chain
+	if rule.handle == 0 {
+		return &agent.Drop{Reason: pb.DropReason_acl_deny, RuleGroup: group}
+	}
+	if traced.version == m.getVersion(rule) && m.descriptions[rule] == nil {
+		described := readRule(ctx, rule)
+		described.RuleGroup = group
+		// A listing can show a transaction before that has sent its messages. A check waits for the transaction.
+		_, err := runNFT(ctx, "--check", "add table inet "+ownTableName)
+		if errors.Join(err, m.ReadVerdicts()) == nil && traced.version == m.getVersion(rule) {
+			if len(m.descriptions) == maxCachedRuleCount {
+				clear(m.descriptions)
+			}
+			m.descriptions[rule] = described
+		}
+	}
+	if traced.version != m.getVersion(rule) || m.descriptions[rule] == nil {
+		return &agent.Drop{Reason: pb.DropReason_acl_deny, RuleGroup: group, IsRuleUnknown: true}
+	}
+	return m.descriptions[rule]
 }
 
 var commentPattern = regexp.MustCompile(` comment "([^"]+)"$`)
 
-// Describe returns the denial by rule. Its ID is the rule's comment, or else its handle. A rule that has been deleted
-// meanwhile has no text.
-func (m *Monitor) Describe(ctx context.Context, rule Rule) *agent.Drop {
-	if described, found := m.descriptions[rule]; found {
-		return described
-	}
-	drop := &agent.Drop{Reason: pb.DropReason_acl_deny, RuleGroup: rule.family + " " + rule.table + " " + rule.chain}
-	if rule.handle != 0 {
-		drop.RuleID = strconv.FormatUint(rule.handle, 10)
-		chain, _ := runNFT(ctx, "--handle", "--stateless", "list", "chain", rule.family, rule.table, rule.chain) // A deleted chain has no rules.
-		for line := range strings.Lines(chain) {
-			if text, found := strings.CutSuffix(strings.TrimSpace(line), " # handle "+drop.RuleID); found && !strings.HasSuffix(text, "{") {
-				drop.RuleText = text
-			}
-		}
-		if comment := commentPattern.FindStringSubmatch(drop.RuleText); comment != nil {
-			drop.RuleID, drop.RuleText = comment[1], strings.TrimSuffix(drop.RuleText, comment[0])
+// readRule returns the denial by the rule that has the handle of rule now. Its ID is the rule's comment, or else its handle.
+func readRule(ctx context.Context, rule Rule) *agent.Drop {
+	drop := &agent.Drop{Reason: pb.DropReason_acl_deny, RuleID: strconv.FormatUint(rule.handle, 10)}
+	chain, _ := runNFT(ctx, "--handle", "--stateless", "list", "chain", rule.family, rule.table, rule.chain) // A deleted chain has no rules.
+	for line := range strings.Lines(chain) {
+		if text, found := strings.CutSuffix(strings.TrimSpace(line), " # handle "+drop.RuleID); found && !strings.HasSuffix(text, "{") {
+			drop.RuleText = text
 		}
 	}
-	if len(m.descriptions) == maxCachedRuleCount {
-		clear(m.descriptions)
+	if comment := commentPattern.FindStringSubmatch(drop.RuleText); comment != nil {
+		drop.RuleID, drop.RuleText = comment[1], strings.TrimSuffix(drop.RuleText, comment[0])
 	}
-	m.descriptions[rule] = drop
 	return drop
 }

@@ -39,7 +39,7 @@ var ErrNoReply = errors.New("the host answers no ICMP echo request")
 
 // Measure returns the MTU toward address, from MinMTU to maxMTU. It requires CAP_NET_RAW.
 func Measure(ctx context.Context, address netip.Addr, maxMTU int) (int, error) {
-	p, err := dialProber(ctx, address)
+	p, err := openProber(ctx, address)
 	if err != nil {
 		return 0, fmt.Errorf("open an ICMP socket, which requires CAP_NET_RAW: %w", err)
 	}
@@ -62,30 +62,31 @@ func Measure(ctx context.Context, address netip.Addr, maxMTU int) (int, error) {
 
 // prober exchanges echo messages with one host.
 type prober struct {
-	socket     *net.IPConn
+	socket     net.PacketConn
 	address    netip.Addr
 	identifier uint16
 	buffer     []byte
 }
 
-func dialProber(ctx context.Context, address netip.Addr) (*prober, error) {
-	// The socket ignores ICMP errors and the kernel's own path MTU, so a measurement changes no route.
+func openProber(ctx context.Context, address netip.Addr) (*prober, error) {
+	// The socket ignores the kernel's own path MTU, so a measurement changes no IPv4 route. A connected socket would get
+	// each ICMP error in place of its next request.
 	network, level, options := "ip4:icmp", unix.IPPROTO_IP, map[int]int{unix.IP_MTU_DISCOVER: unix.IP_PMTUDISC_INTERFACE, unix.IP_HDRINCL: 1}
 	if address.Is6() {
 		network, level, options = "ip6:ipv6-icmp", unix.IPPROTO_IPV6, map[int]int{unix.IPV6_MTU_DISCOVER: unix.IPV6_PMTUDISC_INTERFACE}
 	}
-	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) (err error) {
+	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) (err error) {
 		return errors.Join(socket.Control(func(descriptor uintptr) {
 			for option, value := range options {
 				err = errors.Join(err, unix.SetsockoptInt(int(descriptor), level, option, value))
 			}
 		}), err)
 	}}
-	socket, err := dialer.DialContext(ctx, network, address.String())
+	socket, err := config.ListenPacket(ctx, network, "")
 	if err != nil {
 		return nil, err
 	}
-	return &prober{socket: socket.(*net.IPConn), address: address, identifier: uint16(rand.Uint32()), buffer: make([]byte, 1<<16)}, nil
+	return &prober{socket: socket, address: address, identifier: uint16(rand.Uint32()), buffer: make([]byte, 1<<16)}, nil
 }
 
 // testSize reports whether an IP packet of size bytes reaches the host. The sequence number of a request is its size.
@@ -128,15 +129,10 @@ func (p *prober) sendRequest(size int) (err error) {
 	if err != nil {
 		return err
 	}
-	if _, err := p.socket.Write(append(header, message...)); !isPathError(err) {
+	if _, err := p.socket.WriteTo(append(header, message...), &net.IPAddr{IP: p.address.AsSlice()}); !errors.Is(err, unix.EMSGSIZE) && !errors.Is(err, unix.ENOBUFS) {
 		return err
 	}
 	return nil
-}
-
-// isPathError reports whether err concerns one request, and not the socket.
-func isPathError(err error) bool {
-	return errors.Is(err, unix.EMSGSIZE) || errors.Is(err, unix.ENOBUFS)
 }
 
 // receiveReply returns the size of the next request of sizes that is answered.
@@ -147,14 +143,12 @@ func (p *prober) receiveReply(sizes ...int) (int, error) {
 	}
 	for {
 		// ReadFrom removes the IPv4 header.
-		length, _, err := p.socket.ReadFrom(p.buffer)
-		if isPathError(err) {
-			continue
-		} else if err != nil {
+		length, sender, err := p.socket.ReadFrom(p.buffer)
+		if err != nil {
 			return 0, err
 		}
 		message, err := icmp.ParseMessage(protocol, p.buffer[:length])
-		if err != nil || message.Type != replyType {
+		if err != nil || message.Type != replyType || !sender.(*net.IPAddr).IP.Equal(p.address.AsSlice()) {
 			continue
 		}
 		if echo, isEcho := message.Body.(*icmp.Echo); isEcho && echo.ID == int(p.identifier) && slices.Contains(sizes, echo.Seq) {

@@ -618,14 +618,17 @@ func (x *NetworkFlow) GetFlow() *Flow {
 type Drop struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason DropReason             `protobuf:"varint,1,opt,name=reason,proto3,enum=hoptrace.v1.DropReason" json:"reason,omitempty"`
-	// The rule that refused the packet. Empty with acl_deny: no allow rule of rule_group matched.
+	// The rule that refused the packet. Empty with acl_deny and without is_rule_unknown: no allow rule of rule_group matched.
 	RuleId    string `protobuf:"bytes,2,opt,name=rule_id,json=ruleId,proto3" json:"rule_id,omitempty"`
 	RuleGroup string `protobuf:"bytes,3,opt,name=rule_group,json=ruleGroup,proto3" json:"rule_group,omitempty"`
 	RuleText  string `protobuf:"bytes,4,opt,name=rule_text,json=ruleText,proto3" json:"rule_text,omitempty"`
 	// Set with queue_full.
 	Queue Queue `protobuf:"varint,5,opt,name=queue,proto3,enum=hoptrace.v1.Queue" json:"queue,omitempty"`
 	// Set with mtu_exceeded.
-	Mtu           uint32 `protobuf:"varint,6,opt,name=mtu,proto3" json:"mtu,omitempty"`
+	Mtu uint32 `protobuf:"varint,6,opt,name=mtu,proto3" json:"mtu,omitempty"`
+	// With acl_deny: a rule refused the packet, and the hop cannot tell which. rule_id is empty. rule_group and rule_text are
+	// set only if they are certain.
+	IsRuleUnknown bool `protobuf:"varint,7,opt,name=is_rule_unknown,json=isRuleUnknown,proto3" json:"is_rule_unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,6 +703,13 @@ func (x *Drop) GetMtu() uint32 {
 		return x.Mtu
 	}
 	return 0
+}
+
+func (x *Drop) GetIsRuleUnknown() bool {
+	if x != nil {
+		return x.IsRuleUnknown
+	}
+	return false
 }
 
 // Event is the part of a record that many packets of a trace share.
@@ -1755,7 +1765,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\bmax_size\x18\x04 \x01(\rR\amaxSize\"N\n" +
 	"\vNetworkFlow\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\rR\anetwork\x12%\n" +
-	"\x04flow\x18\x02 \x01(\v2\x11.hoptrace.v1.FlowR\x04flow\"\xc8\x01\n" +
+	"\x04flow\x18\x02 \x01(\v2\x11.hoptrace.v1.FlowR\x04flow\"\xf0\x01\n" +
 	"\x04Drop\x12/\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x17.hoptrace.v1.DropReasonR\x06reason\x12\x17\n" +
 	"\arule_id\x18\x02 \x01(\tR\x06ruleId\x12\x1d\n" +
@@ -1763,7 +1773,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"rule_group\x18\x03 \x01(\tR\truleGroup\x12\x1b\n" +
 	"\trule_text\x18\x04 \x01(\tR\bruleText\x12(\n" +
 	"\x05queue\x18\x05 \x01(\x0e2\x12.hoptrace.v1.QueueR\x05queue\x12\x10\n" +
-	"\x03mtu\x18\x06 \x01(\rR\x03mtu\"\x86\x03\n" +
+	"\x03mtu\x18\x06 \x01(\rR\x03mtu\x12&\n" +
+	"\x0fis_rule_unknown\x18\a \x01(\bR\risRuleUnknown\"\x86\x03\n" +
 	"\x05Event\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.hoptrace.v1.EventKindR\x04kind\x12\x1b\n" +
 	"\thop_index\x18\x02 \x01(\rR\bhopIndex\x12%\n" +

@@ -172,6 +172,17 @@ func traceAcrossOVN(t *testing.T) {
 		})
 	}
 	requireSuccess(t, traces.Wait())
+
+	// The kernel forwards an established flow from its cache. The flows of earlier marks have expired by now.
+	c.waitUntil("no flow in the kernel matches a mark", func() error {
+		flows, err := c.hosts[1].runCommand("ovs-dpctl dump-flows")
+		if err == nil && strings.Contains(flows, "class=0xfff6") {
+			return errors.New(flows)
+		}
+		return err
+	})
+	c.switchDaemons[1].Kill()
+	c.checkTrace("healthy, without ovs-vswitchd at the receiver", "client/ens3", tracedFlows["healthy"])
 }
 
 func (c *cloud) checkProbeRefusal() {
