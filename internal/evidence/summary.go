@@ -39,7 +39,6 @@ func (l *Log) Summarize(evidence *pb.Evidence) *proof.Prover {
 	defer packetTables.Put(s.packetTable)
 	s.addEpochs()
 	s.withholdCompleteness()
-	s.findOtherPorts()
 	s.findSlowLinks()
 	s.checkMarks(s.collectPassages())
 	s.addBalances()
