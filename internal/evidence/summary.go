@@ -35,10 +35,14 @@ type summarizer struct {
 // a Prover for evidence.
 func (l *Log) Summarize(evidence *pb.Evidence) *proof.Prover {
 	evidence.FormatVersion, evidence.ClockErrorPpm, evidence.Events = fact.FormatVersion, ClockErrorPPM, l.events
+	if evidence.ReplyCoverage == nil && slices.ContainsFunc(evidence.GetOrigins(), func(origin *pb.Origin) bool { return origin.GetDirection() == pb.Direction_reply }) {
+		evidence.ReplyCoverage = &pb.ReplyCoverage{}
+	}
 	s := summarizer{log: l, packetTable: l.sortByPacket(), evidence: evidence, flowIndexes: map[uint16]uint32{}}
 	defer packetTables.Put(s.packetTable)
 	s.addEpochs()
 	s.withholdCompleteness()
+	s.excludeForeignReplies()
 	s.findSlowLinks()
 	s.checkMarks(s.collectPassages())
 	s.addBalances()
@@ -47,6 +51,7 @@ func (l *Log) Summarize(evidence *pb.Evidence) *proof.Prover {
 	for _, packetIDs := range s.groupPackets() {
 		s.addStepGroups(packetIDs)
 	}
+	s.addReplyCoverage()
 	return s.prover
 }
 
@@ -125,6 +130,7 @@ func (l *Log) Seal(evidence *pb.Evidence) *pb.Evidence {
 	for _, balance := range sealed.GetBalances() {
 		balance.FromEpochIndex, balance.ToEpochIndex = newIndexes[balance.GetFromEpochIndex()], newIndexes[balance.GetToEpochIndex()]
 	}
+	hideForeignEvents(sealed)
 	return sealed
 }
 

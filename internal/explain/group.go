@@ -136,7 +136,11 @@ func listDirections(verdict *pb.Verdict) []directionGroups {
 		slices.Reverse(directions)
 	}
 	if first := &directions[0]; len(first.groups) == 0 && verdict.GetOutcome() == pb.Outcome_inconclusive {
-		first.groups = []packetGroup{{result: first.result, cause: &pb.Uncertainty{Reason: verdict.GetReason()}, isMajor: true}}
+		cause := first.result.GetCause()
+		if cause.GetReason() != verdict.GetReason() || cause == nil {
+			cause = &pb.Uncertainty{Reason: verdict.GetReason()}
+		}
+		first.groups = []packetGroup{{result: first.result, cause: cause, isMajor: true}}
 	}
 	slices.SortStableFunc(directions, func(left, right directionGroups) int {
 		return compareGroups(left.getLargest(), right.getLargest())

@@ -68,6 +68,8 @@ const (
 	CannotMark
 	// MarkingPaused: the origin could mark no packet for much of the sample's period.
 	MarkingPaused
+	// RepliesUnwatched: no sampler stands for the replies of some connections.
+	RepliesUnwatched
 	// TracerDown: no collector served the trace. It has no switch.
 	TracerDown
 )

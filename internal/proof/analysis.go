@@ -63,7 +63,7 @@ func (p *Prover) Analyze() *Analysis {
 	for _, direction := range []pb.Direction{pb.Direction_forward, pb.Direction_reply} {
 		sample := Sample{Direction: direction, IsCapUsed: recordedCount == int(evidence.GetPacketCap())}
 		for index, origin := range evidence.GetOrigins() {
-			if origin.GetDirection() == direction {
+			if origin.GetDirection() == direction && !a.isUnusedPrediction(index) {
 				sample.Origins = append(sample.Origins, a.GetSampling(index))
 				sample.MatchedCount += sample.Origins[len(sample.Origins)-1].MatchedCount
 			}
@@ -142,7 +142,7 @@ func (a *Analysis) addUnrecordedIDs(sample *Sample, recorded packetset.Set) {
 	grantedCounts := map[samplerKey]uint32{}
 	for grantIndex, grant := range a.Evidence.GetGrants() {
 		originIndex := int(grant.GetOriginIndex())
-		if a.Evidence.Origins[originIndex].GetDirection() != sample.Direction {
+		if a.Evidence.Origins[originIndex].GetDirection() != sample.Direction || a.isUnusedPrediction(originIndex) {
 			continue
 		}
 		epoch, key := a.GetGrantedEpoch(grant), samplerKey{grant.GetOriginIndex(), grant.GetEpoch()}
@@ -162,6 +162,7 @@ func (a *Analysis) addUnrecordedIDs(sample *Sample, recorded packetset.Set) {
 		}
 		grantedCounts[key] += grant.GetPacketIds().GetCount()
 		used.setUnaccounted(epoch.Hop.Fail(nil))
+		a.explainForeignReplies(&used)
 		undecided.setUnaccounted(a.CheckProcessed(epoch, fact.Always))
 		sample.Groups = append(sample.Groups, slices.DeleteFunc([]Group{used, undecided}, func(group Group) bool { return group.Count == 0 })...)
 	}

@@ -38,7 +38,7 @@ func (q *directionQuestion) checkOrigins(check func(*fact.Sampling) fact.Result)
 	origins := q.sample.Origins
 	for index := range origins {
 		origin := &origins[index]
-		if origin.LacksPort() && slices.ContainsFunc(origins[index+1:], func(later fact.Sampling) bool { return later.GetPort() == origin.GetPort() }) {
+		if origin.LacksPort() && slices.ContainsFunc(origins[index+1:], func(later fact.Sampling) bool { return q.isSameEntry(later.Origin, origin.Origin) }) {
 			continue
 		}
 		if result := check(origin); result.State != fact.Holds {
@@ -48,12 +48,25 @@ func (q *directionQuestion) checkOrigins(check func(*fact.Sampling) fact.Result)
 	return fact.Result{}
 }
 
+// isSameEntry reports whether one of two origins can take over from the other when their NIC moves. The tuple of replies
+// may change with their switch.
+func (a *Analysis) isSameEntry(left, right *pb.Origin) bool {
+	if !a.UsesFormat4Rules() || left.GetDirection() == pb.Direction_reply {
+		return left.GetPort() == right.GetPort()
+	}
+	return IsSameEntry(left, right)
+}
+
 // checkWatched checks that origin watched the flow for as long as the trace sampled it. Replies are watched until
 // the forward sample is complete.
 func (q *directionQuestion) checkWatched(origin *fact.Sampling) fact.Result {
 	if q.sample.Direction == pb.Direction_reply && origin.HasOpened() && origin.Final.GetState() == pb.SamplerState_sampler_stopped &&
 		checkSamplingComplete(&directionQuestion{q.Analysis, &q.Samples[0]}).State == fact.Holds {
 		return fact.Result{}
+	}
+	if q.sample.Direction == pb.Direction_reply && origin.LacksPort() && q.UsesFormat4Rules() {
+		// Deliveries locate this port, so the inventory is not the cause.
+		return failUncovered(origin.Hop, "the destination's port left the switch, and no packet reached it elsewhere")
 	}
 	return q.CheckSampling(origin)
 }
@@ -107,8 +120,10 @@ var noCountedLoss = premise[directionQuestion]{"NoCountedLoss", pb.InconclusiveR
 
 // The origin of the replies is added when the last hop reports a delivery. Without it, they have no direction to speak for them.
 var repliesWatched = premise[directionQuestion]{"RepliesWatched", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
-	if q.IsReleasedFormat() || !q.Evidence.GetTraceReplies() || q.Evidence.GetPacketCap() < 2 ||
-		slices.ContainsFunc(q.Evidence.GetOrigins(), func(origin *pb.Origin) bool { return origin.GetDirection() == pb.Direction_reply }) {
+	if q.sample.Direction == pb.Direction_reply {
+		return checkRepliesCovered(q)
+	}
+	if q.IsReleasedFormat() || !q.Evidence.GetTraceReplies() || q.Evidence.GetPacketCap() < 2 || q.hasReplyOrigin() {
 		return fact.Result{}
 	}
 	for _, group := range q.sample.Groups {
@@ -148,7 +163,7 @@ var windowWatched = premise[directionQuestion]{"WindowWatched", pb.InconclusiveR
 		// The switches between which a NIC migrates share the window.
 		var watchedDuration int64
 		for _, other := range q.sample.Origins {
-			if other.Origin == origin.Origin || (other.LacksPort() && other.GetPort() == origin.GetPort()) {
+			if other.Origin == origin.Origin || (other.LacksPort() && q.isSameEntry(other.Origin, origin.Origin)) {
 				watchedDuration += other.WindowUsed
 			}
 		}
@@ -159,19 +174,13 @@ var windowWatched = premise[directionQuestion]{"WindowWatched", pb.InconclusiveR
 	})
 }}
 
-// The first hop of the replies opens only after a delivery, so it has missed the reply to that packet. Each must
-// have watched while another was delivered at its port.
+// A first hop of the replies that opens only after a delivery has missed the reply to that packet. In format 3, each must
+// have watched while another was delivered at its port. From format 4 on, connectionsWatched covers that.
 var requestsAnswerable = premise[directionQuestion]{"RequestsAnswerable", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
-	if q.sample.Direction == pb.Direction_forward || q.IsReleasedFormat() {
+	if q.sample.Direction == pb.Direction_forward || q.IsReleasedFormat() || q.UsesFormat4Rules() {
 		return fact.Result{}
 	}
 	return q.checkOrigins(func(origin *fact.Sampling) fact.Result {
-		watched := origin.Open
-		if origin.OpenBy != nil {
-			watched.Start = *origin.OpenBy
-		} else if watched.Start == fact.Always.Start {
-			return origin.Hop.Fail(nil)
-		}
 		for _, group := range q.Samples[0].Groups {
 			if group.State != pb.Fate_delivered {
 				continue
@@ -179,7 +188,7 @@ var requestsAnswerable = premise[directionQuestion]{"RequestsAnswerable", pb.Inc
 			last := group.Steps[len(group.Steps)-1]
 			// Only the first and the last time of a step are known to be those of packets.
 			if delivered := q.GetInterval(last); q.GetEpoch(last).Hop == origin.Hop && q.GetEvent(last).GetPeer() == origin.GetPort() &&
-				(watched.Contains(fact.Interval{Start: delivered.Start, End: delivered.Start}) || watched.Contains(fact.Interval{Start: delivered.End, End: delivered.End})) {
+				(WasOpenAt(origin, delivered.Start) || WasOpenAt(origin, delivered.End)) {
 				return fact.Result{}
 			}
 		}
@@ -189,6 +198,9 @@ var requestsAnswerable = premise[directionQuestion]{"RequestsAnswerable", pb.Inc
 
 // Behind a source NAT, an origin watches the replies of only one connection of a wildcard.
 var connectionsWatched = premise[directionQuestion]{"ConnectionsWatched", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
+	if q.UsesFormat4Rules() {
+		return checkRepliesCovered(q)
+	}
 	for _, origin := range q.sample.Origins {
 		if q.hasWildcard() && !HasWildcard(origin.GetSelector()) && !q.IsReleasedFormat() {
 			return origin.Hop.Fail(nil)
@@ -196,18 +208,3 @@ var connectionsWatched = premise[directionQuestion]{"ConnectionsWatched", pb.Inc
 	}
 	return fact.Result{}
 }}
-
-// LeavesOutcomeToForward reports whether replies were watched for and did not come, or cannot be marked: by their first
-// hop, or because the cap has no ID for them.
-func (a *Analysis) LeavesOutcomeToForward(replies *Sample) bool {
-	return replies.MarkedCount == 0 && (a.Evidence.GetPacketCap() < 2 || replies.HasNoTraffic || a.isIdleSinceRestart(replies) ||
-		replies.Missing.Premise == requestsAnswerable.name || replies.Missing.Premise == connectionsWatched.name || replies.Missing.HasCause(fact.CannotMark))
-}
-
-// isIdleSinceRestart reports whether replies lack only the time of a restart of their first hop, which watched for them afterwards.
-func (a *Analysis) isIdleSinceRestart(replies *Sample) bool {
-	question := &directionQuestion{a, replies}
-	return replies.MatchedCount == 0 && replies.Missing.Premise == originsUninterrupted.name && replies.Missing.HasCause(fact.Restarted) &&
-		windowWatched.check(question).State == fact.Holds &&
-		!slices.ContainsFunc(replies.Origins, func(origin fact.Sampling) bool { return origin.Final.GetWindowUsed() < int64(MinReplyWatchDuration) })
-}

@@ -50,6 +50,7 @@ func TestNoLossNeedsASampleThatStandsForItsPeriod(t *testing.T) {
 	}
 }
 
+// This test and the next are of format 3. From format 4 on, package evidence assigns the deliveries to the origins.
 func TestNoRepliesAreClaimedOnlyOfAWildcardThatIsWatchedWhole(t *testing.T) {
 	for destinationPort, expected := range map[uint16]pb.InconclusiveReason{
 		0: pb.InconclusiveReason_no_traffic, testTuple.SourcePort: pb.InconclusiveReason_sample_incomplete,
@@ -66,6 +67,7 @@ func TestNoRepliesAreClaimedOnlyOfAWildcardThatIsWatchedWhole(t *testing.T) {
 			OpenTime: new(s.c.toHopTime(1050 * millisecond)), CloseTime: new(s.c.toHopTime(6050 * millisecond)),
 		}}
 		stored := s.buildEvidence(t, s.reports)
+		stored.FormatVersion = 3
 		requests, replies := testTuple.Selector(), testTuple.Reverse().Selector()
 		requests.SourcePort, replies.DestinationPort = 0, destinationPort
 		stored.Origins[0].Selector = requests.Proto()
@@ -94,6 +96,7 @@ func TestNoRepliesAreClaimedOnlyOfAPingWithOneIdentifier(t *testing.T) {
 			})
 		}
 		stored := s.buildEvidence(t, s.reports)
+		stored.FormatVersion = 3
 		for index := range originCount {
 			stored.Origins = append(stored.Origins, &pb.Origin{
 				Direction: pb.Direction_reply, SwitchId: "c", Port: "vm/eth0", Selector: testTuple.Reverse().Selector().Proto(), EchoIdentifier: index + 1,

@@ -89,10 +89,8 @@ func (b *pathBuilder) createNodes(sample *proof.Sample) {
 		}
 	}
 	if len(keys) == 0 {
-		for _, origin := range b.Evidence.GetOrigins() {
-			if origin.GetDirection() == sample.Direction {
-				keys = append(keys, nodeKey{0, origin.GetSwitchId()})
-			}
+		for _, origin := range sample.Origins {
+			keys = append(keys, nodeKey{0, origin.GetSwitchId()})
 		}
 	}
 	slices.SortFunc(keys, func(left, right nodeKey) int {

@@ -52,6 +52,10 @@ func (t *Tracer) stopOrigins() {
 		// Replies that keep up use their IDs soon. Others would hold the trace up until their window ends.
 		isOutrun := o.isReply() && hasForwardEnded && o.isOpen() &&
 			(t.isSlow(o) || t.now >= o.session.statusTime+2*t.computeMarkingTime(t.countUnused(o))+timing.unsettledPollInterval)
+		if o.GetIsPredicted() && hasForwardEnded {
+			t.wakeAt(t.computeLastReplyTime())
+			isOutrun = (isOutrun || o.isUnusedPrediction()) && (t.now >= t.computeLastReplyTime() || !t.isSlow(o) && o.hasMatched)
+		}
 		if !o.isClosed && (o.session.isDown || isOutrun || (!o.isOpen() && t.isHopeless(o))) {
 			o.isStopping = true
 		}

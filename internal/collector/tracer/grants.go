@@ -26,6 +26,8 @@ const (
 	// in connectionGrantDivisor IDs of the cap.
 	maxConnectionGrowth    = 2
 	connectionGrantDivisor = 32
+	// Origins that may stay idle hold at most one in firstIDDivisor IDs of the cap.
+	firstIDDivisor = 4
 )
 
 // holds reports whether grant is for o in its hop's current epoch.
@@ -103,7 +105,7 @@ func (t *Tracer) writeProgress() {
 	}
 	for index, added := range t.newOrigins {
 		// The first reply is marked at once, and one that comes after the forward sample has taken the cap still is.
-		if s := t.openSession(added.GetSwitchId()); added.GetDirection() == pb.Direction_reply && s.state == pb.ArmState_armed {
+		if s := t.openSession(added.GetSwitchId()); added.GetDirection() == pb.Direction_reply && !added.GetIsPredicted() && s.state == pb.ArmState_armed {
 			allowed := idRange{0, 1}
 			if t.hasOrigin(func(o *origin) bool { return o.isReply() && o.hasMatched }) {
 				// Until then, each connection of a wildcard would take an ID from the forward sample for nothing.
@@ -163,6 +165,9 @@ func (t *Tracer) grantIDs(grants []*pb.Grant) []*pb.Grant {
 			continue
 		}
 		t.pollSampler(o)
+		if o.GetIsPredicted() && !o.hasMatched && !slices.ContainsFunc(grants, o.holds) {
+			grants = t.grantFirstID(grants, o)
+		}
 		// An origin that may be idle gets no IDs before a packet matches. After a restart, it waits for the lower ones.
 		if (!t.isSoleOrigin(o) && !o.hasMatched && !t.plan.GetProbe()) || t.awaitsSiblings(o) ||
 			(!slices.ContainsFunc(grants, o.holds) && t.mayRegainIDs() && (t.now < o.stateTime+timing.retryDelay || t.awaitsEndedEpoch(o))) {
@@ -178,6 +183,9 @@ func (t *Tracer) grantIDs(grants []*pb.Grant) []*pb.Grant {
 	freeCount := countFreeIDs(grants, packetCap)
 	if freeCount == 0 || len(takers) == 0 {
 		return grants
+	}
+	if t.hasManyReplyPorts() {
+		return t.topUpIDs(grants, takers)
 	}
 	forwardBudget, roundSize := freeCount-min(freeCount, t.computeReplyReserve(grants)), t.computeRoundSize(freeCount)
 	if len(t.state.GetWindowStartAges()) == 0 {
@@ -207,6 +215,15 @@ func (t *Tracer) grantIDs(grants []*pb.Grant) []*pb.Grant {
 		grants = appendGrants(grants, uint32(o.index), o.epoch, false, shares[index].addedCount, t.getAllowedIDs(o), countProvisionalIDs(packetCap))
 	}
 	return grants
+}
+
+// grantFirstID lets o, which may stay idle, mark the first packet that matches. A small cap spares only ID 0.
+func (t *Tracer) grantFirstID(grants []*pb.Grant, o *origin) []*pb.Grant {
+	allowed := t.getAllowedIDs(o)
+	if t.plan.GetPacketCap() < firstIDDivisor*uint32(len(t.origins)) {
+		allowed.end = 1
+	}
+	return appendGrants(grants, uint32(o.index), o.epoch, !o.session.status.GetArmsAhead(), 1, allowed, countProvisionalIDs(t.plan.GetPacketCap()))
 }
 
 // computeRoundSize returns how many of freeCount IDs the next round grants. A reboot of a first hop voids the IDs that
@@ -291,6 +308,10 @@ func (t *Tracer) awaitsSiblings(o *origin) bool {
 // the cap, and up to half if that is needed to show a site that takes 10%.
 func (t *Tracer) computeReplyReserve(grants []*pb.Grant) uint32 {
 	minCount := max(t.plan.GetPacketCap()/4, min(t.plan.GetPacketCap()/2, proof.MinSampleCount))
+	if t.hasManyReplyPorts() {
+		// Each port needs marks of its own, and the forward sample runs ahead while their rules are installed.
+		minCount = t.plan.GetPacketCap() / 2
+	}
 	if !t.plan.GetTraceReplies() || !t.mayHaveFastReplies() {
 		return 0
 	}
@@ -307,5 +328,7 @@ func (t *Tracer) mayHaveFastReplies() bool {
 	case !t.loss.hasDelivery:
 		return !t.review.hasEndedPacket && !t.hasSession(func(s *session) bool { return s.isOnPath && s.isDown })
 	}
-	return t.hasOrigin(func(o *origin) bool { return o.isReply() && !o.isClosed && !o.isStopping && !t.isSlow(o) })
+	return t.hasOrigin(func(o *origin) bool {
+		return o.isReply() && !o.isClosed && !o.isStopping && !o.isUnusedPrediction() && !t.isSlow(o)
+	})
 }

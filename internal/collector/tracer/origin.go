@@ -4,16 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
-
-// maxAddedOriginCount bounds the reply origins and the new locations of a migrating NIC.
-const maxAddedOriginCount = 16
 
 // origin is the collector's view of one sampler.
 type origin struct {
@@ -42,7 +36,9 @@ type origin struct {
 func (t *Tracer) adoptOrigins() {
 	planned, added := t.plan.GetOrigins(), t.state.GetAddedOrigins()
 	for _, message := range slices.Concat(planned, added)[len(t.origins):] {
-		t.addToPath(message.GetSwitchId(), true)
+		if !message.GetIsPredicted() {
+			t.addToPath(message.GetSwitchId(), true)
+		}
 		o := &origin{Origin: message, index: len(t.origins), session: t.openSession(message.GetSwitchId()), createTime: t.now, stateTime: t.now}
 		// Another driver may have paused a sampler that has marked.
 		o.limit = newMarkLimit(t.countGranted(o, t.config.State.GetGrants()) > 0)
@@ -52,25 +48,10 @@ func (t *Tracer) adoptOrigins() {
 	// Under older grants, a reply whose ID was granted again passed for a forward packet. A write is conditional on the
 	// state, so origins of replies are proposed anew from each.
 	t.newOrigins = slices.DeleteFunc(t.newOrigins, func(proposed *pb.Origin) bool {
-		return proposed.GetDirection() == pb.Direction_reply || t.isKnownOrigin(proposed)
+		return proposed.GetDirection() == pb.Direction_reply || !t.needsSuccessor(proposed)
 	})
 	for _, s := range t.sessions {
 		t.followDeliveries(s, s.status.GetDeliveries())
-	}
-	if len(t.origins)+len(t.newOrigins) > len(planned)+maxAddedOriginCount {
-		t.newOrigins = nil
-	}
-}
-
-func (t *Tracer) isKnownOrigin(candidate *pb.Origin) bool {
-	return t.hasOrigin(func(o *origin) bool { return proto.Equal(o.Origin, candidate) })
-}
-
-// proposeOrigin queues candidate for the store. An origin gets its index, and is armed, only once it is stored.
-func (t *Tracer) proposeOrigin(candidate *pb.Origin) {
-	if len(t.state.GetAddedOrigins())+len(t.newOrigins) < maxAddedOriginCount && t.ending.stopTime == unset && !t.isKnownOrigin(candidate) &&
-		!slices.ContainsFunc(t.newOrigins, func(other *pb.Origin) bool { return proto.Equal(other, candidate) }) {
-		t.newOrigins = append(t.newOrigins, candidate)
 	}
 }
 
@@ -98,19 +79,6 @@ func (o *origin) isReply() bool { return o.GetDirection() == pb.Direction_reply 
 
 func (o *origin) getWindowUsed() time.Duration { return time.Duration(o.sampler.GetWindowUsed()) }
 
-// followDeliveries acts on the deliveries in a status of s.
-func (t *Tracer) followDeliveries(s *session, deliveries []*pb.Departure) {
-	for _, delivery := range deliveries {
-		switch o := t.findMarker(delivery.GetPacketId()); {
-		case o == nil:
-		case o.isReply():
-			t.loss.hasReplyDelivery = true
-		default:
-			t.proposeReplyOrigin(o, s.switchID, delivery)
-		}
-	}
-}
-
 // findMarker returns the origin that packetID was granted to, or nil.
 func (t *Tracer) findMarker(packetID uint32) *origin {
 	if grant := fact.FindGrant(t.state.GetGrants(), int(packetID)); grant != nil {
@@ -119,66 +87,11 @@ func (t *Tracer) findMarker(packetID uint32) *origin {
 	return nil
 }
 
-// proposeReplyOrigin marks replies at the port where a forward packet was delivered, with its tuple reversed.
-func (t *Tracer) proposeReplyOrigin(marker *origin, switchID string, delivery *pb.Departure) {
-	tuple, err := flow.TupleFromProto(delivery.GetFlow())
-	if err != nil {
-		return
-	}
-	forward, err := flow.SelectorFromProto(marker.GetSelector())
-	if err != nil {
-		return
-	}
-	selector, echoIdentifier := tuple.Reverse().Selector(), delivery.GetEchoIdentifier()
-	// Behind a source NAT, a wildcard port or echo identifier would also match the flows of other VMs that share the address.
-	if forward.Source.Contains(tuple.Source) {
-		echoIdentifier = 0
-		if forward.SourcePort == 0 {
-			selector.DestinationPort = 0
-		}
-		if forward.DestinationPort == 0 {
-			selector.SourcePort = 0
-		}
-	}
-	t.proposeOrigin(&pb.Origin{Direction: pb.Direction_reply, SwitchId: switchID, Port: delivery.GetPeer(), Selector: selector.Proto(), EchoIdentifier: echoIdentifier})
-}
-
-// HandleNICLocation reports the switch that the inventory has for the plan's origin NIC.
-func (t *Tracer) HandleNICLocation(now time.Duration, switchID string) {
-	t.setTime(now)
-	moved := proto.CloneOf(t.origins[0].Origin)
-	moved.SwitchId = switchID
-	t.proposeOrigin(moved)
-}
-
-func (t *Tracer) lookForNIC() {
-	if t.isLookingForNIC() {
-		if t.now >= t.nextLookupTime {
-			t.actions.LookupNIC, t.nextLookupTime = true, t.now+timing.lookupInterval
-		}
-		t.wakeAt(t.nextLookupTime)
-	}
-}
-
-// isLookingForNIC reports whether the latest forward origin has lost its NIC, or never had it, not too long ago.
-func (t *Tracer) isLookingForNIC() bool {
-	if t.plan.GetOriginVm() == "" || t.ending.stopTime != unset {
-		return false
-	}
-	for _, o := range slices.Backward(t.origins) {
-		if !o.isReply() {
-			return !o.isStopping && t.now < o.stateTime+timing.migrationTimeout &&
-				(o.closeState == pb.SamplerState_sampler_port_removed || o.sampler.GetState() == pb.SamplerState_sampler_port_not_found)
-		}
-	}
-	return false
-}
-
 // isHopeless reports whether the trace has waited long enough for o, which is not open.
 func (t *Tracer) isHopeless(o *origin) bool {
 	switch state := o.sampler.GetState(); {
 	case state == pb.SamplerState_sampler_port_not_found:
-		return t.now >= o.stateTime+timing.migrationTimeout || t.hasOrigin(func(later *origin) bool { return later.index > o.index && later.GetPort() == o.GetPort() })
+		return t.now >= o.stateTime+timing.migrationTimeout || t.hasOrigin(func(later *origin) bool { return later.index > o.index && proof.IsSameEntry(later.Origin, o.Origin) })
 	case state == pb.SamplerState_sampler_refused:
 		return t.now >= o.stateTime+timing.refusalTimeout
 	case o.session.state == pb.ArmState_refused:
@@ -193,7 +106,7 @@ func (t *Tracer) isHopeless(o *origin) bool {
 // hasEnded reports whether o will mark no further packet that the trace waits for.
 func (t *Tracer) hasEnded(o *origin) bool {
 	state := o.session.state
-	return o.isClosed || (o.isStopping && (o.session.isDown || state == pb.ArmState_refused ||
+	return o.isClosed || (o.isStopping && (o.session.isDown || o.isUnusedPrediction() || state == pb.ArmState_refused ||
 		(state == pb.ArmState_unreachable && t.countGranted(o, t.state.GetGrants()) == 0)))
 }
 
@@ -226,10 +139,11 @@ func (t *Tracer) measureRate(o *origin) float64 {
 }
 
 // measureGroupRate sums the rates of o and of the origins that share its rate limit, such as the replies of a wildcard's
-// connections behind a source NAT.
+// connections behind a source NAT. Origins that follow deliveries divide the rate of the forward marks among them.
 func (t *Tracer) measureGroupRate(o *origin) (rate float64) {
 	for _, other := range t.origins {
-		if other == o || (other.session == o.session && other.GetDirection() == o.GetDirection() && other.hasMatched && other.isOpen()) {
+		sharesLimit := other.session == o.session || (o.GetFollowsDeliveries() && other.GetFollowsDeliveries())
+		if other == o || (sharesLimit && other.GetDirection() == o.GetDirection() && other.hasMatched && other.isOpen()) {
 			rate += t.measureRate(other)
 		}
 	}

@@ -83,6 +83,9 @@ func (t *Tracer) summarize() *proof.Prover {
 		// It decides which records belong to a grant.
 		summary.EndCause = pb.EndCause_restored_from_backup
 	}
+	if t.hasOmittedOrigins {
+		summary.ReplyCoverage = &pb.ReplyCoverage{HasOmittedOrigins: true}
+	}
 	for _, o := range t.origins {
 		summary.Origins = append(summary.Origins, o.Origin)
 	}

@@ -111,6 +111,9 @@ type Tracer struct {
 	watchedUntil   time.Duration
 	silentLinks    []silentLink
 
+	// isPredicting is set once the flow has been idle, and hasOmittedOrigins once a limit has left replies unwatched.
+	isPredicting, hasOmittedOrigins bool
+
 	loss       lossWatch
 	review     review
 	ending     ending
@@ -295,6 +298,7 @@ func (t *Tracer) drive() {
 	t.extendLeases()
 	t.lookForNIC()
 	t.stopOrigins()
+	t.predictReplyOrigins()
 	t.updatePhase()
 	t.watchForLoss()
 	summary := t.updateReview()

@@ -71,6 +71,9 @@ func (w *world) addTrace(trace *Trace, f *runningFlow) {
 		stored.plan.Origins = append(stored.plan.Origins,
 			&pb.Origin{Direction: pb.Direction_forward, SwitchId: switchID, Port: f.getEntryPort(), Selector: request.GetFlow(), Filter: request.GetFilter()})
 	}
+	if last := f.Route[len(f.Route)-1]; trace.TraceReplies && !f.hasLoadBalancer() && slices.Contains(trace.HintSwitchIDs, last.SwitchIDs[0]) {
+		stored.plan.PredictedReplyOrigins = []*pb.Origin{{Direction: pb.Direction_reply, SwitchId: last.SwitchIDs[0], Port: f.getExitPort(0)}}
+	}
 	for _, stage := range f.Route {
 		if stage.StandbyID != "" {
 			stored.plan.HintSwitchIds = append(slices.Clip(stored.plan.HintSwitchIds), stage.StandbyID)

@@ -1,0 +1,72 @@
+package tracer
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/internal/proof"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// maxMoveCount bounds the successors of one planned origin. Without a successor, an origin that lacks its port withholds
+// no_loss and no_traffic.
+const maxMoveCount = 16
+
+// HandleNICLocation reports the switch that the inventory has for the plan's origin NIC.
+func (t *Tracer) HandleNICLocation(now time.Duration, switchID string) {
+	t.setTime(now)
+	for _, planned := range t.plan.GetOrigins() {
+		moved := proto.CloneOf(planned)
+		moved.SwitchId = switchID
+		if t.needsSuccessor(moved) && !slices.ContainsFunc(t.newOrigins, func(other *pb.Origin) bool { return proof.IsSameEntry(other, moved) }) {
+			t.newOrigins = append(t.newOrigins, moved)
+		}
+	}
+}
+
+// findLatestOrigin returns the latest origin with the port and the selector of planned, and how many precede it.
+func (t *Tracer) findLatestOrigin(planned *pb.Origin) (latest *origin, moveCount int) {
+	moveCount = -1
+	for _, o := range t.origins {
+		if proof.IsSameEntry(o.Origin, planned) {
+			latest, moveCount = o, moveCount+1
+		}
+	}
+	return latest, moveCount
+}
+
+// needsSuccessor reports whether moved is to replace an origin of the plan's NIC. A sampler that has lost its port is
+// closed for good, so it needs a successor even on its own switch, to which the NIC may return.
+func (t *Tracer) needsSuccessor(moved *pb.Origin) bool {
+	latest, moveCount := t.findLatestOrigin(moved)
+	return moved.GetPort() == t.origins[0].GetPort() && moveCount < maxMoveCount && t.isAwaitingNIC(latest) &&
+		(latest.GetSwitchId() != moved.GetSwitchId() || latest.isClosed)
+}
+
+// isAwaitingNIC reports whether o has lost its NIC, or never had it, not too long ago.
+func (t *Tracer) isAwaitingNIC(o *origin) bool {
+	return t.ending.stopTime == unset && !o.isStopping && t.now < o.stateTime+timing.migrationTimeout &&
+		(o.closeState == pb.SamplerState_sampler_port_removed || o.sampler.GetState() == pb.SamplerState_sampler_port_not_found)
+}
+
+func (t *Tracer) lookForNIC() {
+	if t.isLookingForNIC() {
+		if t.now >= t.nextLookupTime {
+			t.actions.LookupNIC, t.nextLookupTime = true, t.now+timing.lookupInterval
+		}
+		t.wakeAt(t.nextLookupTime)
+	}
+}
+
+// isLookingForNIC reports whether the latest origin of a selector at the plan's NIC awaits that NIC.
+func (t *Tracer) isLookingForNIC() bool {
+	return t.plan.GetOriginVm() != "" && t.hasOrigin(func(o *origin) bool {
+		if o.isReply() || o.GetPort() != t.origins[0].GetPort() || !t.isAwaitingNIC(o) {
+			return false
+		}
+		latest, _ := t.findLatestOrigin(o.Origin)
+		return latest == o
+	})
+}

@@ -1,0 +1,43 @@
+package tracer_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/internal/collector/tracer"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+func TestEverySelectorOfANICFollowsItThereAndBack(t *testing.T) {
+	const driverID = 1
+	plan := newNetwork(t, true).plan
+	plan.OriginVm, plan.OriginNic, plan.Origins = "vm", "eth0", append(plan.Origins, proto.CloneOf(plan.Origins[0]))
+	plan.Origins[1].Selector.DestinationAddress = "10.0.2.10"
+	driver := tracer.New(0, tracer.Config{Plan: plan, State: &pb.TraceState{}, Version: 1, DriverID: driverID})
+	driver.Advance(0)
+	switchIDs := []string{"s0", "s1", "s0"}
+	for index, switchID := range switchIDs[1:] {
+		now, status := time.Duration(index+1)*time.Second, &pb.HopStatus{Tag: 1, DriverId: driverID, State: pb.ArmState_armed, Epoch: 1}
+		for offset := range 2 {
+			status.Samplers = append(status.Samplers, &pb.SamplerStatus{SamplerId: uint64(2*index + offset), State: pb.SamplerState_sampler_port_removed})
+		}
+		if err := driver.HandleStatus(now, switchIDs[index], status); err != nil {
+			t.Fatal(err)
+		}
+		if !driver.Advance(now).LookupNIC {
+			t.Fatalf("move %d: LookupNIC is not set", index)
+		}
+		driver.HandleNICLocation(now, switchID)
+		state := driver.Advance(now).Update.GetState()
+		if added := state.GetAddedOrigins(); len(added) != 2*index+2 || !slices.EqualFunc(added[2*index:], plan.Origins, func(moved, planned *pb.Origin) bool {
+			return moved.GetSwitchId() == switchID && proto.Equal(moved.GetSelector(), planned.GetSelector())
+		}) {
+			t.Fatalf("move %d: added_origins = %v, expected both selectors at %s", index, added, switchID)
+		}
+		driver.HandleWriteResult(now, state, int64(index+2))
+		driver.Advance(now)
+	}
+}

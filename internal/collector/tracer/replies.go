@@ -1,0 +1,153 @@
+package tracer
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/proof"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// Replies are marked at the ports where forward packets are delivered. An agent that follows deliveries finds their
+// connections by itself, and needs one origin for a port. Any other gets one for each connection that was translated.
+const (
+	// maxReplyOriginCount bounds the origins of replies, and maxConnectionOriginCount those of them that have one tuple.
+	maxReplyOriginCount, maxConnectionOriginCount = 128, 16
+	// maxSwitchOriginCount bounds those at one switch. An agent has 64 samplers for a trace.
+	maxSwitchOriginCount = 48
+	// predictionDelay is how long a flow must be idle before its replies are watched at the predicted ports. A busy flow
+	// shows its ports sooner, and does not depend on its first reply.
+	predictionDelay = 200 * time.Millisecond
+)
+
+// followDeliveries acts on the deliveries in a status of s.
+func (t *Tracer) followDeliveries(s *session, deliveries []*pb.Departure) {
+	for _, delivery := range deliveries {
+		switch o := t.findMarker(delivery.GetPacketId()); {
+		case o == nil:
+		case o.isReply():
+			t.loss.hasReplyDelivery = true
+		case t.hasOrigin(func(other *origin) bool {
+			return other.session == s && other.GetFollowsDeliveries() && other.GetPort() == delivery.GetPeer()
+		}):
+		case t.canFollowDeliveries(s):
+			t.proposeReplyOrigin(t.buildFollower(s.switchID, delivery.GetPeer()))
+		default:
+			if candidate := buildReplyOrigin(o.Origin, s.switchID, delivery); candidate != nil {
+				t.proposeReplyOrigin(candidate)
+			}
+		}
+	}
+}
+
+func (t *Tracer) canFollowDeliveries(s *session) bool {
+	return s.status.GetFollowsDeliveries() && !t.plan.GetProbe()
+}
+
+// buildFollower returns the origin that follows the deliveries at port. Its selector covers all planned ones, reversed.
+func (t *Tracer) buildFollower(switchID, port string) *pb.Origin {
+	forward := t.origins[0].GetSelector()
+	selector := &pb.Flow{
+		Protocol: forward.GetProtocol(), SourceAddress: forward.GetDestinationAddress(), SourcePort: forward.DestinationPort,
+		DestinationAddress: forward.GetSourceAddress(), DestinationPort: forward.SourcePort,
+	}
+	if parsed, err := flow.SelectorFromProto(selector); err == nil {
+		anyAddress := netip.PrefixFrom(parsed.Source.Addr(), 0).Masked().String()
+		for _, planned := range t.plan.GetOrigins() {
+			if planned.GetSelector().GetDestinationAddress() != forward.GetDestinationAddress() {
+				selector.SourceAddress = anyAddress
+			}
+			if planned.GetSelector().GetSourceAddress() != forward.GetSourceAddress() {
+				selector.DestinationAddress = anyAddress
+			}
+		}
+	}
+	return &pb.Origin{Direction: pb.Direction_reply, SwitchId: switchID, Port: port, Selector: selector, FollowsDeliveries: true}
+}
+
+// buildReplyOrigin returns the origin for the reversed tuple of delivery, or nil if a message is malformed.
+func buildReplyOrigin(marker *pb.Origin, switchID string, delivery *pb.Departure) *pb.Origin {
+	tuple, tupleErr := flow.TupleFromProto(delivery.GetFlow())
+	forward, selectorErr := flow.SelectorFromProto(marker.GetSelector())
+	if tupleErr != nil || selectorErr != nil {
+		return nil
+	}
+	selector, echoIdentifier := tuple.Reverse().Selector(), delivery.GetEchoIdentifier()
+	// A prefix may contain the address of a NAT or of a backend, so only single addresses show that neither translated
+	// the packet. Behind one, a wildcard port or echo identifier would match other flows too.
+	if forward.Source.IsSingleIP() && forward.Destination.IsSingleIP() && forward.Matches(&tuple) {
+		selector.SourcePort, selector.DestinationPort, echoIdentifier = forward.DestinationPort, forward.SourcePort, 0
+	}
+	return &pb.Origin{Direction: pb.Direction_reply, SwitchId: switchID, Port: delivery.GetPeer(), Selector: selector.Proto(), EchoIdentifier: echoIdentifier}
+}
+
+// proposeReplyOrigin queues candidate for the store, or records that a limit leaves it out.
+func (t *Tracer) proposeReplyOrigin(candidate *pb.Origin) {
+	isConnection := func(o *pb.Origin) bool { return !o.GetFollowsDeliveries() && !proof.HasWildcard(o.GetSelector()) }
+	var originCount, connectionCount, switchCount int
+	for _, other := range slices.Concat(t.state.GetAddedOrigins(), t.newOrigins) {
+		if other.GetDirection() != pb.Direction_reply {
+			continue
+		}
+		if other.GetSwitchId() == candidate.GetSwitchId() {
+			if proto.Equal(other, candidate) || (other.GetFollowsDeliveries() && other.GetPort() == candidate.GetPort()) {
+				return
+			}
+			switchCount++
+		}
+		if originCount++; isConnection(other) {
+			connectionCount++
+		}
+	}
+	if originCount >= maxReplyOriginCount || switchCount >= maxSwitchOriginCount || (isConnection(candidate) && connectionCount >= maxConnectionOriginCount) {
+		t.hasOmittedOrigins = t.hasOmittedOrigins || !candidate.GetIsPredicted()
+	} else if t.ending.stopTime == unset {
+		t.newOrigins = append(t.newOrigins, candidate)
+	}
+}
+
+// predictReplyOrigins watches for the replies of an idle flow where the inventory expects its packets to be delivered.
+// An origin that waits for a delivery opens after the reply to it.
+func (t *Tracer) predictReplyOrigins() {
+	if !t.plan.GetTraceReplies() || t.plan.GetPacketCap() < 2 || t.loss.hasDelivery || t.phase != marking {
+		return
+	}
+	if !t.isPredicting {
+		index := slices.IndexFunc(t.origins, (*origin).isOpen)
+		if index < 0 || t.hasOrigin(func(o *origin) bool { return o.hasMatched }) {
+			return
+		}
+		dueTime := t.origins[index].stateTime + predictionDelay
+		t.wakeAt(dueTime)
+		t.isPredicting = t.now >= dueTime
+	}
+	for _, predicted := range t.plan.GetPredictedReplyOrigins() {
+		if t.isPredicting && t.canFollowDeliveries(t.openSession(predicted.GetSwitchId())) {
+			candidate := t.buildFollower(predicted.GetSwitchId(), predicted.GetPort())
+			candidate.IsPredicted = true
+			t.proposeReplyOrigin(candidate)
+		}
+	}
+}
+
+// isUnusedPrediction reports whether o is predicted, and no packet is known to have been delivered at its port.
+func (o *origin) isUnusedPrediction() bool {
+	return o.GetIsPredicted() && !o.hasMatched && !slices.ContainsFunc(o.session.status.GetDeliveries(), func(delivery *pb.Departure) bool {
+		return delivery.GetPeer() == o.GetPort()
+	})
+}
+
+// computeLastReplyTime returns until when a predicted origin waits for the reply to the last forward packet.
+func (t *Tracer) computeLastReplyTime() time.Duration {
+	lastTime := unset
+	for _, o := range t.origins {
+		if !o.isReply() && o.hasMatched {
+			lastTime = max(lastTime, o.stateTime+timing.idleReplyTime)
+		}
+	}
+	return lastTime
+}

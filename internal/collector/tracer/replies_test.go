@@ -1,0 +1,113 @@
+package tracer_test
+
+import (
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/collector/tracer"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+func TestRepliesKeepAWildcardOnlyWithoutTranslation(t *testing.T) {
+	const driverID = 1
+	otherAddress := netip.MustParseAddr("203.0.113.7")
+	for name, test := range map[string]struct {
+		change           func(selector *flow.Selector, delivered *flow.Tuple)
+		expectedWildcard bool
+	}{
+		"no translation": {func(*flow.Selector, *flow.Tuple) {}, true},
+		"any source behind a NAT": {change: func(selector *flow.Selector, delivered *flow.Tuple) {
+			selector.Source, delivered.Source = netip.MustParsePrefix("0.0.0.0/0"), otherAddress
+		}},
+		"a backend":      {change: func(_ *flow.Selector, delivered *flow.Tuple) { delivered.Destination = otherAddress }},
+		"a backend port": {change: func(_ *flow.Selector, delivered *flow.Tuple) { delivered.DestinationPort = 8443 }},
+	} {
+		selector, delivered := testTuple.Selector(), testTuple
+		selector.SourcePort = 0
+		test.change(&selector, &delivered)
+		plan := newNetwork(t, true).plan
+		plan.TraceReplies, plan.Origins[0].Selector = true, selector.Proto()
+		state := &pb.TraceState{Grants: []*pb.Grant{{Epoch: 1, PacketIds: &pb.Range{First: 1, Count: 37}}}}
+		driver := tracer.New(0, tracer.Config{Plan: plan, State: state, Version: 1, DriverID: driverID})
+		driver.Advance(0)
+		if err := driver.HandleStatus(time.Millisecond, "s0", &pb.HopStatus{
+			Tag: 1, DriverId: driverID, State: pb.ArmState_armed, Epoch: 1, Deliveries: []*pb.Departure{{Peer: "other/eth0", Flow: delivered.Proto(), PacketId: 1}},
+		}); err != nil {
+			t.Fatal(err)
+		}
+		expected := delivered.Reverse().Selector()
+		if test.expectedWildcard {
+			expected.DestinationPort = 0
+		}
+		if added := driver.Advance(time.Millisecond).Update.GetState().GetAddedOrigins(); len(added) != 1 || !proto.Equal(added[0].GetSelector(), expected.Proto()) {
+			t.Errorf("%s: added_origins = %v, expected one with the selector %s", name, added, expected)
+		}
+	}
+}
+
+// The agents of network do not follow deliveries, so the last hop marks every packet with the reversed tuple.
+func TestRepliesOfAnotherFlowSupportNoClaim(t *testing.T) {
+	n := newNetwork(t, true)
+	n.plan.TraceReplies = true
+	var sendForeignReply func()
+	sendForeignReply = func() {
+		first, second := n.switches[5], n.switches[4]
+		packet := &agent.Packet{Flow: testTuple.Reverse(), Size: 100}
+		visit := first.ArriveFromPort(0, packet)
+		packet.Flow.Destination = netip.MustParseAddr("10.7.7.7")
+		first.LeaveToTunnel(visit, second.id, pb.Link_geneve, visit.AppendMark(nil), packet)
+		second.Discard(second.ArriveFromTunnel(first.id, pb.Link_geneve, visit.AppendMark(nil), packet), &agent.Drop{Reason: pb.DropReason_acl_deny, RuleID: "other-rule"}, packet)
+		n.AfterFunc(flowInterval, sendForeignReply)
+	}
+	sendForeignReply()
+	n.run()
+	if actual, expected := describe(n.verdict), "no_loss, inconclusive sample_incomplete s5"; actual != expected {
+		t.Errorf("verdict = %q, expected %q", actual, expected)
+	}
+	if text := prototext.Format(n.evidence); strings.Contains(text, "other-rule") || strings.Contains(text, "10.7.7.7") {
+		t.Error("the evidence has the rule or the address of the other flow")
+	}
+}
+
+// No request is answered. An origin opens 1.5 s after the first delivery of its connection.
+func TestNoRepliesAreClaimedOnlyOfWatchedConnections(t *testing.T) {
+	for name, test := range map[string]struct {
+		protocol        flow.Protocol
+		connectionCount uint16
+		expected        pb.Outcome
+	}{
+		"4 connections":           {flow.TCP, 4, pb.Outcome_no_loss},
+		"17 connections":          {flow.TCP, 17, pb.Outcome_inconclusive},
+		"one packet each":         {flow.TCP, 10000, pb.Outcome_inconclusive},
+		"one ping":                {flow.ICMP, 1, pb.Outcome_no_loss},
+		"a ping for each request": {flow.ICMP, 10000, pb.Outcome_inconclusive},
+	} {
+		n, packet, packetCount := newNetwork(t, true), agent.Packet{Flow: testTuple, Size: 100}, uint16(0)
+		packet.Flow.Protocol, packet.Flow.Source, packet.Flow.SourcePort, packet.Flow.DestinationPort = test.protocol, testTuple.Source.Next(), 0, 0
+		n.plan.TraceReplies, n.plan.Origins[0].Selector = true, packet.Flow.Selector().Proto()
+		var sendRequest func()
+		sendRequest = func() {
+			request := packet
+			if packetCount++; test.protocol == flow.ICMP {
+				request.EchoIdentifier = 1 + packetCount%test.connectionCount
+			} else {
+				request.Flow.SourcePort, request.Flow.DestinationPort = 1+packetCount%test.connectionCount, 443
+			}
+			visit := n.switches[0].ArriveFromPort(0, &request)
+			request.Flow.Source = netip.MustParseAddr("203.0.113.7")
+			n.continueVisit(n.switches, visit, &request)
+			n.AfterFunc(5*time.Second/time.Duration(min(test.connectionCount, 17)), sendRequest)
+		}
+		sendRequest()
+		if n.run(); n.verdict.GetOutcome() != test.expected {
+			t.Errorf("%s: outcome = %s (%s), expected %s", name, n.verdict.GetOutcome(), describe(n.verdict), test.expected)
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package tracer
+
+import (
+	"math"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/proof"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// The backends of a load balancer are found one by one, and each needs few IDs. Rounds of a third of the cap would give
+// all to those that were found first, so each sampler holds only what it is about to use.
+const (
+	// A sampler holds the IDs for holdingTime, at least minHeldCount, and gets more when half of them are used.
+	holdingTime  = 1500 * time.Millisecond
+	minHeldCount = 2
+	// One in lateReserveDivisor IDs of the cap is kept for origins without any, until the forward sample is complete.
+	lateReserveDivisor = 32
+	minTopUpInterval   = 250 * time.Millisecond
+)
+
+// hasManyReplyPorts reports whether the connections of a wildcard have been delivered at several ports.
+func (t *Tracer) hasManyReplyPorts() bool {
+	portCount := 0
+	for _, o := range t.origins {
+		if o.isReply() && !o.isUnusedPrediction() && o.closeState != pb.SamplerState_sampler_port_removed && proof.HasWildcard(o.GetSelector()) {
+			portCount++
+		}
+	}
+	return portCount > 1
+}
+
+// topUpIDs appends a round of grants for takers, if one of them has used half of what it is to hold.
+func (t *Tracer) topUpIDs(grants []*pb.Grant, takers []*origin) []*pb.Grant {
+	packetCap := t.plan.GetPacketCap()
+	freeCount := countFreeIDs(grants, packetCap)
+	forwardBudget := freeCount - min(freeCount, t.computeReplyReserve(grants))
+	shares, isDue, isForwardRunning := make([]share, len(takers)), false, false
+	for index, o := range takers {
+		rate, unusedCount := t.measureRate(o), float64(t.countUnused(o))
+		heldCount := max(minHeldCount, math.Ceil(rate*holdingTime.Seconds()))
+		if o.isReply() {
+			// A few marks say little about its rate.
+			heldCount = min(heldCount, max(minHeldCount, float64(o.sampler.GetMarkedCount())))
+		}
+		shares[index] = share{isReply: o.isReply(), rate: rate, unusedCount: unusedCount, maxUnusedCount: heldCount}
+		if o.isReply() && o.sampler.GetDeliveryCount() > 0 {
+			// The last IDs go to the ports with the fewest marks for their deliveries.
+			shares[index].rate = min(rate, t.getMarkRate()*float64(o.sampler.GetDeliveryCount())/float64(t.countGranted(o, grants)+1)/float64(len(takers)))
+		}
+		isDue = isDue || (unusedCount <= heldCount/2 && (o.isReply() || forwardBudget > 0))
+		isForwardRunning = isForwardRunning || (!o.isReply() && unusedCount > 0)
+		o.session.pollStatus(max(minTopUpInterval, computeDuration(max(1, unusedCount-heldCount/2), rate)))
+	}
+	if !isDue {
+		return grants
+	}
+	if isForwardRunning {
+		freeCount -= min(freeCount, packetCap/lateReserveDivisor)
+	}
+	divideIDs(shares, freeCount, forwardBudget, math.Inf(1))
+	for index, o := range takers {
+		grants = appendGrants(grants, uint32(o.index), o.epoch, false, shares[index].addedCount, t.getAllowedIDs(o), countProvisionalIDs(packetCap))
+	}
+	return grants
+}

@@ -1,0 +1,171 @@
+package evidence
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/fact"
+	"github.com/curiocloud/hoptrace/internal/packetset"
+	"github.com/curiocloud/hoptrace/internal/proof"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// replyOrigin is an origin of replies, and the deliveries that it has the connections of.
+type replyOrigin struct {
+	fact.Sampling
+	index         int
+	selector      flow.Selector
+	deliveryCount uint32
+	// hasSeenDelivery is set if the origin was open at one of them.
+	hasSeenDelivery bool
+}
+
+// addReplyCoverage counts, for each origin of replies, the deliveries whose replies it watched.
+func (s *summarizer) addReplyCoverage() {
+	coverage := s.evidence.GetReplyCoverage()
+	if coverage == nil {
+		return
+	}
+	var origins []replyOrigin
+	for index, origin := range s.evidence.GetOrigins() {
+		if selector, err := flow.SelectorFromProto(origin.GetSelector()); err == nil && origin.GetDirection() == pb.Direction_reply {
+			origins = append(origins, replyOrigin{Sampling: s.prover.GetSampling(index), index: index, selector: selector})
+		}
+	}
+	coverage.WatchedDeliveryCounts, coverage.UnwatchedDeliveryCount = make([]uint32, len(s.evidence.GetOrigins())), 0
+	for packetID, grant := range s.listPackets {
+		deliveryIndex := slices.IndexFunc(s.packets[packetID], func(held record) bool {
+			return s.log.traits[held.eventIndex].isDelivery && s.log.traits[held.eventIndex].fragmentOffset == 0
+		})
+		if deliveryIndex >= 0 && s.getOrigin(grant).GetDirection() == pb.Direction_forward && !s.assignDelivery(origins, &s.packets[packetID][deliveryIndex]) {
+			coverage.UnwatchedDeliveryCount++
+		}
+	}
+	for _, origin := range origins {
+		if s.hasWatched(&origin, origins) {
+			coverage.WatchedDeliveryCounts[origin.index] = origin.deliveryCount
+		} else {
+			coverage.UnwatchedDeliveryCount += origin.deliveryCount
+		}
+	}
+}
+
+// assignDelivery adds delivery to the first of origins that can match its replies, and reports whether there is one.
+func (s *summarizer) assignDelivery(origins []replyOrigin, delivery *record) bool {
+	epoch, reversed := &s.prover.Epochs[delivery.epochIndex], s.log.tuples[delivery.flowIndex].Reverse()
+	deliveryTime := epoch.NewTime(delivery.time)
+	for index := range origins {
+		origin := &origins[index]
+		if origin.Hop != epoch.Hop || origin.GetPort() != s.log.events[delivery.eventIndex].GetPeer() ||
+			!origin.GetFollowsDeliveries() && !origin.selector.Matches(&reversed) {
+			continue
+		}
+		if origin.LacksPort() && origin.Open.End.Precedes(deliveryTime) {
+			// The NIC has returned to the switch.
+			continue
+		}
+		origin.deliveryCount++
+		origin.hasSeenDelivery = origin.hasSeenDelivery || proof.WasOpenAt(&origin.Sampling, deliveryTime)
+		return true
+	}
+	return false
+}
+
+// hasWatched reports whether origin has seen replies to its deliveries, or would have if there were any.
+func (s *summarizer) hasWatched(origin *replyOrigin, origins []replyOrigin) bool {
+	switch {
+	case origin.MatchedCount > 0:
+		return true
+	case origin.GetFollowsDeliveries():
+		return s.prover.HasFollowedDeliveries(&origin.Sampling)
+	}
+	// Records have no echo identifier, so the deliveries of several pings cannot be told apart.
+	return origin.hasSeenDelivery && !slices.ContainsFunc(origins, func(other replyOrigin) bool {
+		return other.Hop == origin.Hop && other.selector == origin.selector && other.GetEchoIdentifier() != origin.GetEchoIdentifier()
+	})
+}
+
+// excludeForeignReplies removes the records of each marked reply that a hop has translated to an endpoint which the
+// forward packets never had. An agent that does not follow deliveries marks such replies after a NAT has reused a port.
+func (s *summarizer) excludeForeignReplies() {
+	if s.evidence.GetReplyCoverage() == nil {
+		return
+	}
+	var replyIDs []int
+	for packetID, grant := range s.listPackets {
+		records := s.packets[packetID]
+		if last := &records[len(records)-1]; s.getOrigin(grant).GetDirection() == pb.Direction_reply && s.log.traits[last.eventIndex].fragmentOffset == 0 {
+			replyIDs = append(replyIDs, packetID)
+		}
+	}
+	if len(replyIDs) == 0 {
+		return
+	}
+	own := s.listOwnEndpoints()
+	var foreignIDs packetset.Set
+	for _, packetID := range replyIDs {
+		records, origin := s.packets[packetID], s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), packetID))
+		first, last := &s.log.tuples[records[0].flowIndex], &s.log.tuples[records[len(records)-1].flowIndex]
+		hasOtherClient := !own.hasClient(last) && (first.Destination != last.Destination || first.DestinationPort != last.DestinationPort)
+		// A wildcard at the server also matches the connections that reach it through another address.
+		hasOtherServer := first.Source != last.Source && !own.servers[last.Source] && !origin.GetFollowsDeliveries() && proof.HasWildcard(origin.GetSelector())
+		if hasOtherClient || hasOtherServer {
+			foreignIDs, s.packets[packetID] = foreignIDs.Add(packetID), nil
+		}
+	}
+	s.evidence.ReplyCoverage.ForeignPacketIds = foreignIDs
+}
+
+// ownEndpoints is what the forward packets are known to have had as their source and destination, at any hop.
+type ownEndpoints struct {
+	clients   map[netip.AddrPort]bool
+	servers   map[netip.Addr]bool
+	selectors []flow.Selector
+}
+
+func (s *summarizer) listOwnEndpoints() ownEndpoints {
+	own := ownEndpoints{clients: map[netip.AddrPort]bool{}, servers: map[netip.Addr]bool{}}
+	for _, origin := range s.evidence.GetOrigins() {
+		if selector, err := flow.SelectorFromProto(origin.GetSelector()); err == nil && origin.GetDirection() == pb.Direction_forward {
+			own.selectors, own.servers[selector.Destination.Addr()] = append(own.selectors, selector), true
+		}
+	}
+	isSeen := make([]bool, len(s.log.tuples))
+	for packetID, grant := range s.listPackets {
+		for _, held := range s.packets[packetID] {
+			if tuple := &s.log.tuples[held.flowIndex]; !isSeen[held.flowIndex] && s.getOrigin(grant).GetDirection() == pb.Direction_forward {
+				isSeen[held.flowIndex], own.clients[netip.AddrPortFrom(tuple.Source, tuple.SourcePort)], own.servers[tuple.Destination] = true, true, true
+			}
+		}
+	}
+	return own
+}
+
+// hasClient reports whether reply is addressed to a source of the flow.
+func (e ownEndpoints) hasClient(reply *flow.Tuple) bool {
+	return e.clients[netip.AddrPortFrom(reply.Destination, reply.DestinationPort)] || slices.ContainsFunc(e.selectors, func(selector flow.Selector) bool {
+		// A prefix may contain the addresses of other VMs, so it counts only without records.
+		return selector.Source.Contains(reply.Destination) && (selector.SourcePort == 0 || selector.SourcePort == reply.DestinationPort) &&
+			(selector.Source.IsSingleIP() || len(e.clients) == 0)
+	})
+}
+
+// hideForeignEvents overwrites the events of sealed that no step has, if it omits foreign replies. They name the other
+// flow's rules and ports.
+func hideForeignEvents(sealed *pb.Evidence) {
+	if len(sealed.GetReplyCoverage().GetForeignPacketIds()) == 0 {
+		return
+	}
+	isUsed := make([]bool, len(sealed.GetEvents()))
+	for _, stepGroup := range sealed.GetTrails() {
+		for _, step := range stepGroup.GetSteps() {
+			isUsed[step.GetEventIndex()] = true
+		}
+	}
+	for index, event := range sealed.GetEvents() {
+		if !isUsed[index] && (event.GetKind() == pb.EventKind_error || proof.IsDelivery(event)) {
+			sealed.Events[index] = &pb.Event{Kind: pb.EventKind_error, HopIndex: event.GetHopIndex(), Drop: &pb.Drop{Reason: pb.DropReason_unknown}}
+		}
+	}
+}

@@ -1,0 +1,157 @@
+package proof
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/internal/fact"
+	"github.com/curiocloud/hoptrace/internal/packetset"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// An origin with at least one in undersampledDivisor of its proportional marks counts as sampled.
+const undersampledDivisor = 3
+
+// checkRepliesCovered checks that only a small share of the flow has replies that no origin watched, or that got too few
+// marks to show a loss. The marked requests are a uniform sample of the flow, so their deliveries give that share.
+func checkRepliesCovered(q *directionQuestion) fact.Result {
+	if q.sample.Direction == pb.Direction_forward || !q.UsesFormat4Rules() {
+		return fact.Result{}
+	}
+	coverage, hop := q.Evidence.GetReplyCoverage(), q.sample.findMarker().Hop
+	unwatchedCount := coverage.GetUnwatchedDeliveryCount()
+	deliveryCount := unwatchedCount
+	for _, watchedCount := range coverage.GetWatchedDeliveryCounts() {
+		deliveryCount += watchedCount
+	}
+	if len(coverage.GetWatchedDeliveryCounts()) != len(q.Evidence.GetOrigins()) || deliveryCount == 0 {
+		return hop.Fail(nil)
+	}
+	replyCount, uncoveredShare := q.sample.CountPackets(pb.Fate_delivered), float64(unwatchedCount)/float64(deliveryCount)
+	if coverage.GetHasOmittedOrigins() {
+		return failUncovered(hop, "the flow has more connections or backends than a trace can watch the replies of")
+	}
+	// A small sample would excuse almost any share.
+	if !mayBeMissed(uncoveredShare, max(replyCount, MinSampleCount)) {
+		return failUncovered(hop, fmt.Sprintf("the replies to %d of %d marked requests were not watched", unwatchedCount, deliveryCount))
+	}
+	var largestShare float64
+	for _, origin := range q.sample.Origins {
+		index := slices.Index(q.Evidence.Origins, origin.Origin)
+		share := float64(coverage.WatchedDeliveryCounts[index]) / float64(deliveryCount)
+		if expectedCount := min(float64(origin.MatchedCount), share*float64(replyCount)); expectedCount > 0 && q.hasWildcard() {
+			ownShare := share * max(0, 1-undersampledDivisor*float64(q.sample.countDeliveredFrom(index))/expectedCount)
+			if uncoveredShare += ownShare; ownShare > largestShare {
+				hop, largestShare = origin.Hop, ownShare
+			}
+		}
+	}
+	if !mayBeMissed(uncoveredShare, replyCount) {
+		return failUncovered(hop, fmt.Sprintf("the replies to %.0f%% of the requests got too few marks", 100*uncoveredShare))
+	}
+	return fact.Result{}
+}
+
+func failUncovered(hop *fact.Hop, detail string) fact.Result {
+	return hop.Fail(&fact.Fact{Kind: fact.RepliesUnwatched, SwitchID: hop.GetSwitchId(), Valid: fact.Always, Detail: detail})
+}
+
+func (s *Sample) countDeliveredFrom(originIndex int) (count int) {
+	for index := range s.Groups {
+		if group := &s.Groups[index]; group.State == pb.Fate_delivered && group.OriginIndex == originIndex {
+			count += group.Count
+		}
+	}
+	return count
+}
+
+// IsSameEntry reports whether two origins have one direction, port and selector, on whichever switches.
+func IsSameEntry(left, right *pb.Origin) bool {
+	return left.GetDirection() == right.GetDirection() && left.GetPort() == right.GetPort() && proto.Equal(left.GetSelector(), right.GetSelector())
+}
+
+// WasOpenAt reports whether origin provably watched its port at instant.
+func WasOpenAt(origin *fact.Sampling, instant fact.Time) bool {
+	watched := origin.Open
+	if origin.OpenBy != nil {
+		watched.Start = *origin.OpenBy
+	}
+	return watched.Start != fact.Always.Start && watched.Contains(fact.Interval{Start: instant, End: instant})
+}
+
+// HasFollowedDeliveries reports whether origin, which follows deliveries, had some and has reported no missed reply.
+func (p *Prover) HasFollowedDeliveries(origin *fact.Sampling) bool {
+	index := slices.Index(p.Evidence.Origins, origin.Origin)
+	return origin.Final.GetDeliveryCount() > 0 && !origin.Final.GetHasMissedReplies() && !slices.ContainsFunc(origin.Hop.Epochs, func(epoch *fact.Epoch) bool {
+		return fact.FindSampler(epoch.GetWatermark().GetSamplers(), index).GetHasMissedReplies()
+	})
+}
+
+// isUnusedPrediction reports whether the origin with originIndex is predicted, and nothing shows a packet at its port.
+// Its sampler marks only after a marked packet was delivered there.
+func (p *Prover) isUnusedPrediction(originIndex int) bool {
+	origin := p.Evidence.Origins[originIndex]
+	if !origin.GetIsPredicted() {
+		return false
+	}
+	sampling := p.GetSampling(originIndex)
+	return sampling.MatchedCount == 0 && sampling.Final.GetDeliveryCount() == 0 && !slices.ContainsFunc(p.Evidence.GetTrails(), func(records *pb.Trail) bool {
+		return int(fact.FindGrant(p.Evidence.GetGrants(), packetset.Set(records.GetPacketIds()).First()).GetOriginIndex()) == originIndex ||
+			slices.ContainsFunc(records.GetSteps(), func(step *pb.Step) bool {
+				return p.GetEpoch(step).Hop == sampling.Hop && IsDelivery(p.GetEvent(step)) && p.GetEvent(step).GetPeer() == origin.GetPort()
+			})
+	})
+}
+
+// hasReplyOrigin reports whether the analysis has, or will have, a sample of replies.
+func (p *Prover) hasReplyOrigin() bool {
+	for index, origin := range p.Evidence.GetOrigins() {
+		if origin.GetDirection() == pb.Direction_reply && !p.isUnusedPrediction(index) {
+			return true
+		}
+	}
+	return false
+}
+
+// LeavesOutcomeToForward reports whether replies were watched for and did not come, or cannot be marked: by their first
+// hops, or because the cap has no ID for them.
+func (a *Analysis) LeavesOutcomeToForward(replies *Sample) bool {
+	switch question := (&directionQuestion{a, replies}); {
+	case replies.MarkedCount > 0:
+		return false
+	case a.Evidence.GetPacketCap() < 2 || replies.HasNoTraffic:
+		return true
+	case !a.UsesFormat4Rules():
+		return a.isIdleSinceRestart(replies) || replies.Missing.HasCause(fact.CannotMark) ||
+			replies.Missing.Premise == requestsAnswerable.name || replies.Missing.Premise == connectionsWatched.name
+	case replies.Missing.HasCause(fact.CannotMark):
+		return replies.MatchedCount == 0 && !slices.ContainsFunc(replies.Origins, func(origin fact.Sampling) bool {
+			return origin.Final.GetState() != pb.SamplerState_sampler_unsupported && !question.hasWatchedDeliveries(&origin)
+		})
+	default:
+		// An ID that the restart has left unaccounted for may have marked a reply.
+		return len(replies.Groups) == 0 && a.isIdleSinceRestart(replies) && checkRepliesCovered(question).State == fact.Holds
+	}
+}
+
+func (q *directionQuestion) hasWatchedDeliveries(origin *fact.Sampling) bool {
+	counts, index := q.Evidence.GetReplyCoverage().GetWatchedDeliveryCounts(), slices.Index(q.Evidence.Origins, origin.Origin)
+	return index < len(counts) && counts[index] > 0
+}
+
+// isIdleSinceRestart reports whether replies lack only the time of a restart of their first hop, which watched for them afterwards.
+func (a *Analysis) isIdleSinceRestart(replies *Sample) bool {
+	question := &directionQuestion{a, replies}
+	return replies.MatchedCount == 0 && replies.Missing.Premise == originsUninterrupted.name && replies.Missing.HasCause(fact.Restarted) &&
+		windowWatched.check(question).State == fact.Holds &&
+		!slices.ContainsFunc(replies.Origins, func(origin fact.Sampling) bool { return origin.Final.GetWindowUsed() < int64(MinReplyWatchDuration) })
+}
+
+// explainForeignReplies gives group, whose marked IDs have no records, its cause if the evidence omits them as foreign.
+func (a *Analysis) explainForeignReplies(group *Group) {
+	if foreignIDs := packetset.Set(a.Evidence.GetReplyCoverage().GetForeignPacketIds()); group.Count > 0 && foreignIDs.Contains(group.PacketIDs.First()) {
+		group.Missing.Result = failUncovered(a.GetHop(group.Missing.SwitchID), "they were replies of another flow with the same tuple, and are not shown")
+	}
+}
