@@ -11,6 +11,8 @@ import (
 const (
 	// A balance is partial if it omits, or could hide the loss of, more than one in maxUncertainDivisor packets.
 	maxUncertainDivisor = 400
+	// Even beside a large loss, it omits at most one in maxOmittedDivisor.
+	maxOmittedDivisor = 50
 	// A deficit is not put down to overtaking if loss at its rate would take maxDoubtedMarkCount marks on average. Such a
 	// loss was in a pause of marking, and no_loss would be far from true.
 	maxDoubtedMarkCount = 6
@@ -116,7 +118,8 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 		anchoredUncertainCount := max(2*run.noise, run.deficit-anchoredMissingCount)
 		uncertainCount := omittedCount + anchoredUncertainCount + end.uncertainCount
 		balance.UncertainCount += uint64(max(0, uncertainCount-omittedCount))
-		balance.IsPartial = balance.IsPartial || isUncertain(uncertainCount, enteredCount, missingCount)
+		balance.IsPartial = balance.IsPartial || isUncertain(uncertainCount, enteredCount, missingCount) ||
+			omittedCount > max(enteredCount/maxOmittedDivisor, fact.MinCountedLoss-1)
 		if scope == pb.CountScope_path_scope {
 			if omittedCount == 0 && !slices.Contains(s.uncountedDirections, balance.GetDirection()) {
 				balance.AnchoredCount += uint64(anchoredCount)

@@ -117,6 +117,9 @@ func (s *summarizer) attributeTail(balance *pb.CountBalance, anchor passage, end
 		reroutedCount := max(0, min(end.overdueCount, sums.reroutedCount))
 		sums.linkTailCount, sums.reroutedCount = sums.linkTailCount-missingCount, sums.reroutedCount-reroutedCount
 		end.overdueCount, end.uncertainCount = end.overdueCount-reroutedCount, end.uncertainCount+reroutedCount
+		reroutedCount = min(deficit-missingCount, sums.reroutedCount)
+		sums.reroutedCount -= reroutedCount
+		balance.UnaccountedCount += uint64(deficit - missingCount - reroutedCount)
 		return missingCount
 	case deficit+end.overdueCount > 0 && s.hasNewExit(anchor):
 		sums.reroutedCount += deficit + end.overdueCount

@@ -3,6 +3,7 @@ package explain
 import (
 	"fmt"
 	"strconv"
+	"strings"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -107,4 +108,41 @@ func (w wording) describeUnsampledLoss(result *pb.DirectionResult, cause *pb.Unc
 		share = fmt.Sprintf(", %d of them ", localCount)
 	}
 	return text + prefixIfSet(share, formatCountedLocation(cause))
+}
+
+// findMostMissing returns the hop or link of result whose counts miss most packets, or the path if none misses any.
+func findMostMissing(result *pb.DirectionResult) (location string, missingCount uint64) {
+	consider := func(counts *pb.FlowCounts, name string) {
+		if counts.GetMissingCount() > missingCount {
+			location, missingCount = name, counts.GetMissingCount()
+		}
+	}
+	nodes := result.GetNodes()
+	for _, node := range nodes {
+		consider(node.GetFlowCounts(), "at "+node.GetSwitchId())
+	}
+	for _, edge := range result.GetEdges() {
+		if from, to := int(edge.GetFromNodeIndex()), int(edge.GetToNodeIndex()); from < len(nodes) && to < len(nodes) {
+			consider(edge.GetFlowCounts(), "between "+nodes[from].GetSwitchId()+" and "+nodes[to].GetSwitchId())
+		}
+	}
+	if missingCount == 0 {
+		consider(result.GetFlowCounts(), "on the path")
+	}
+	return location, missingCount
+}
+
+func hasMissingCounts(result *pb.DirectionResult) bool {
+	_, missingCount := findMostMissing(result)
+	return missingCount > 0
+}
+
+func suggestForMissingCounts(result *pb.DirectionResult) string {
+	location, missingCount := findMostMissing(result)
+	return fmt.Sprintf("Look first %s, where the flow counts miss %s. Counts are no proof: a packet may have been late or rerouted.", location, FormatCount(missingCount, "packet"))
+}
+
+// isAboutMissingPackets reports whether cause, a sample_incomplete, says that counted packets did not come out.
+func isAboutMissingPackets(cause *pb.Uncertainty) bool {
+	return strings.Contains(cause.GetDetail(), "dropped or rerouted") || strings.Contains(cause.GetDetail(), "lost or late")
 }

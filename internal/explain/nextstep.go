@@ -92,7 +92,7 @@ func suggestForInterruptions(verdict *pb.Verdict) []string {
 	return steps
 }
 
-// suggestForNoLoss points to the guests only if the path has no delay that explains the ticket.
+// suggestForNoLoss points to the guests only if the path has no delay and no missing packets that explain the ticket.
 func (w wording) suggestForNoLoss(hasDelay bool) string {
 	verdict := w.trace.GetVerdict()
 	forward, reply := findDirection(verdict, pb.Direction_forward), findDirection(verdict, pb.Direction_reply)
@@ -104,6 +104,10 @@ func (w wording) suggestForNoLoss(hasDelay bool) string {
 	switch {
 	case verdict.GetProbe():
 		return "The path carried the probes up to its last switch. Rerun without " + w.names.probe + " while the flow is active to trace real packets."
+	case hasMissingCounts(forward):
+		steps = append(steps, suggestForMissingCounts(forward))
+	case hasMissingCounts(reply):
+		steps = append(steps, suggestForMissingCounts(reply))
 	case hasDelay:
 		return ""
 	case leavesCloud:
@@ -125,7 +129,13 @@ func (w wording) suggestForNoLoss(hasDelay bool) string {
 func (w wording) suggestLargerSample(result *pb.DirectionResult) string {
 	request, names := w.trace.GetRequest(), w.names
 	intermittent := "For intermittent loss, use " + names.waitForLoss + "."
-	if request.GetWaitForLoss() {
+	switch limit := result.GetSampleLimit(); {
+	case !request.GetWaitForLoss():
+	case limit == pb.SampleLimit_limited_by_cap:
+		return fmt.Sprintf("The cap of %s ended the wait for loss: rerun with a larger %s.", FormatCount(request.GetPacketCap(), "packet"), names.packetCap)
+	case limit == pb.SampleLimit_limited_by_early_end:
+		return "The wait for loss ended before its window did: rerun the trace."
+	default:
 		return fmt.Sprintf("The trace waited for loss for its window of %s: rerun with a longer %s or a larger %s.",
 			FormatDuration(request.GetWindow().AsDuration()), names.window, names.packetCap)
 	}

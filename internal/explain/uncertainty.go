@@ -147,6 +147,10 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 		return joinSentences("Look first"+cmp.Or(prefixIfSet(" ", formatCountedLocation(cause)), " at the path's flow counts")+
 			". Counts are no proof: only a lost marked packet names a hop and its reason.", w.suggestLargerSample(result))
 	case pb.InconclusiveReason_sample_incomplete:
+		if isAboutMissingPackets(cause) {
+			location, _ := findMostMissing(result)
+			return "Look first " + cmp.Or(prefixIfSet("at ", cause.GetSwitchId()), location, "at the path's flow counts") + ", and rerun the trace while the flow is active."
+		}
 		if result.GetSampleLimit() == pb.SampleLimit_limited_by_competition {
 			return w.suggestLargerSample(result)
 		}

@@ -6,65 +6,109 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// The counters show loss if at least MinCountedLoss packets are missing, and one in countedLossDivisor or more.
 const (
-	MinCountedLoss     = 3
+	// MinCountedLoss packets are more than can change places with the first and the last mark unnoticed.
+	MinCountedLoss = 3
+	// Evidence of format 3 shows loss only if one packet in countedLossDivisor is missing.
 	countedLossDivisor = 2000
 )
 
 // IsCountedLoss reports whether missingCount of enteredCount packets is enough to withhold no_loss.
-func IsCountedLoss(missingCount, enteredCount uint64) bool {
-	return missingCount >= MinCountedLoss && missingCount*countedLossDivisor >= enteredCount
+func (s *Set) IsCountedLoss(missingCount, enteredCount uint64) bool {
+	return missingCount >= MinCountedLoss && (s.UsesFormat4Rules() || missingCount*countedLossDivisor >= enteredCount)
 }
 
-// CheckNoCountedLoss checks that the flow counters of direction show no loss from the first hops to the last, or, where
-// those counts are partial, in any hop or link. Counters that are absent show none.
-func (s *Set) CheckNoCountedLoss(direction pb.Direction) Result {
-	var enteredCount, missingCount, overdueCount, uncertainCount, unaccountedCount, recentCount uint64
-	var awaited, mostUnaccounted, mostMissing *pb.CountBalance
-	isPartial := false
+// countSums sums the balances of one direction.
+type countSums struct {
+	// These are those of the paths. isComplete is set if there is one, and none is partial.
+	enteredCount, missingCount, overdueCount, uncertainCount, recentCount, tailCount uint64
+	isPartial, isComplete                                                            bool
+	// These are those of the hops and links.
+	unaccountedCount, localOverdueCount uint64
+	// awaited is a path with overdue packets. The others are the hops or links with the most of one count.
+	awaited, mostUnaccounted, mostMissing, mostOverdue *pb.CountBalance
+}
+
+func (s *Set) sumCounts(direction pb.Direction) (sums countSums) {
 	for _, balance := range s.Evidence.GetBalances() {
-		if balance.GetDirection() != direction {
-			continue
+		// The verdict discloses the restart of a hop, whose counter is never read again.
+		overdueCount := balance.GetOverdueCount()
+		if s.Epochs[balance.GetToEpochIndex()].HasEnded() {
+			overdueCount = 0
 		}
-		if unaccountedCount += balance.GetUnaccountedCount(); balance.GetUnaccountedCount() > mostUnaccounted.GetUnaccountedCount() {
-			mostUnaccounted = balance
-		}
-		if balance.GetScope() != pb.CountScope_path_scope {
-			if balance.GetMissingCount() > mostMissing.GetMissingCount() {
-				mostMissing = balance
+		switch {
+		case balance.GetDirection() != direction:
+		case balance.GetScope() == pb.CountScope_path_scope:
+			sums.enteredCount, sums.missingCount = sums.enteredCount+balance.GetEnteredCount(), sums.missingCount+balance.GetMissingCount()
+			sums.recentCount, sums.uncertainCount = sums.recentCount+balance.GetRecentCount(), sums.uncertainCount+balance.GetUncertainCount()
+			sums.tailCount, sums.isPartial = sums.tailCount+balance.GetUnaccountedCount(), sums.isPartial || balance.GetIsPartial()
+			if sums.isComplete = !sums.isPartial; overdueCount > 0 {
+				sums.overdueCount, sums.awaited = sums.overdueCount+overdueCount, balance
 			}
-			continue
-		}
-		enteredCount, missingCount = enteredCount+balance.GetEnteredCount(), missingCount+balance.GetMissingCount()
-		recentCount += balance.GetRecentCount()
-		uncertainCount, isPartial = uncertainCount+balance.GetUncertainCount(), isPartial || balance.GetIsPartial()
-		// The verdict discloses the restart of a last hop, whose counter is never read again.
-		if balance.GetOverdueCount() > 0 && !s.Epochs[balance.GetToEpochIndex()].HasEnded() {
-			overdueCount, awaited = overdueCount+balance.GetOverdueCount(), balance
+		default:
+			if sums.unaccountedCount += balance.GetUnaccountedCount(); balance.GetUnaccountedCount() > sums.mostUnaccounted.GetUnaccountedCount() {
+				sums.mostUnaccounted = balance
+			}
+			if balance.GetMissingCount() > sums.mostMissing.GetMissingCount() {
+				sums.mostMissing = balance
+			}
+			if sums.localOverdueCount += overdueCount; overdueCount > sums.mostOverdue.GetOverdueCount() {
+				sums.mostOverdue = balance
+			}
 		}
 	}
-	pathLostCount := missingCount - min(missingCount, recentCount)
+	return sums
+}
+
+// CheckNoCountedLoss checks that the flow counters of direction miss no packets, from the first hops to the last or in any
+// hop or link. Counters that are absent miss none.
+func (s *Set) CheckNoCountedLoss(direction pb.Direction) Result {
+	sums := s.sumCounts(direction)
+	isLoss := func(count uint64) bool { return s.IsCountedLoss(count, sums.enteredCount) }
 	cause, locatedCount := s.locateCountedLoss(direction)
-	if isPartial {
+	missingCount, unaccountedCount := sums.missingCount, min(sums.unaccountedCount, sums.uncertainCount)
+	// Packets that a hop sends another way are missing there too. Only the path's counts tell them from lost ones.
+	if isOnLink := cause.PeerID != ""; (s.UsesFormat4Rules() && isOnLink) || (sums.isPartial && (!s.UsesFormat4Rules() || missingCount > 0)) {
 		missingCount = max(missingCount, locatedCount)
 	}
-	lostCount := max(pathLostCount, min(missingCount, locatedCount))
-	unaccountedCount = min(unaccountedCount, uncertainCount)
+	if s.UsesFormat4Rules() && !sums.isComplete {
+		unaccountedCount = sums.unaccountedCount
+	}
+	lostCount := max(sums.missingCount-min(sums.missingCount, sums.recentCount), min(missingCount, locatedCount))
 	switch {
-	case IsCountedLoss(lostCount, enteredCount) && missingCount >= overdueCount:
+	case isLoss(lostCount) && missingCount >= sums.overdueCount:
 		return Result{State: Fails, SwitchID: cause.SwitchID, Cause: cause}
-	case overdueCount > 0 && IsCountedLoss(missingCount+overdueCount, enteredCount):
-		return s.Epochs[awaited.GetToEpochIndex()].Hop.await(awaited.GetDueTime())
-	case IsCountedLoss(missingCount, enteredCount):
-		return Result{State: Fails, Cause: &Fact{Kind: Unaccounted, Valid: Always, Detail: fmt.Sprintf(
-			"%d of its flow's packets were lost or late when it ended%s", missingCount, s.describePosition(mostMissing))}}
-	case IsCountedLoss(missingCount+unaccountedCount, enteredCount):
-		hop := s.Epochs[mostUnaccounted.GetFromEpochIndex()].Hop
-		return hop.Fail(&Fact{Kind: Unaccounted, SwitchID: hop.GetSwitchId(), Valid: Always, Detail: fmt.Sprintf(
-			"it dropped or rerouted packets that came after the last mark (%d)", mostUnaccounted.GetUnaccountedCount())})
+	case sums.overdueCount > 0 && isLoss(missingCount+sums.overdueCount):
+		return s.awaitReading(sums.awaited)
+	case isLoss(missingCount):
+		return failUnaccounted(nil, "%d of its flow's packets were lost or late when it ended%s", missingCount, s.describePosition(sums.mostMissing))
+	case isLoss(missingCount + unaccountedCount):
+		return failUnaccounted(s.Epochs[sums.mostUnaccounted.GetFromEpochIndex()].Hop,
+			"it dropped or rerouted packets that came after the last mark (%d)", sums.mostUnaccounted.GetUnaccountedCount())
+	case !s.UsesFormat4Rules():
+	case isLoss(locatedCount):
+		return failUnaccounted(s.GetHop(cause.SwitchID), "it dropped or rerouted unmarked packets (%d)", locatedCount)
+	case isLoss(sums.localOverdueCount) && (sums.enteredCount == 0 || isLoss(sums.tailCount)):
+		return s.awaitReading(sums.mostOverdue)
+	case isLoss(missingCount + sums.tailCount):
+		return failUnaccounted(nil, "%d of its flow's packets were lost or late when it ended, or took another route", missingCount+sums.tailCount)
+	case sums.enteredCount == 0 && isLoss(sums.mostMissing.GetMissingCount()):
+		return failUnaccounted(nil, "%d of its flow's packets were lost or late when it ended%s", sums.mostMissing.GetMissingCount(), s.describePosition(sums.mostMissing))
 	}
 	return Result{}
+}
+
+func (s *Set) awaitReading(balance *pb.CountBalance) Result {
+	return s.Epochs[balance.GetToEpochIndex()].Hop.await(balance.GetDueTime())
+}
+
+// failUnaccounted returns the result for packets that are missing at hop, which may be nil, and need not be lost.
+func failUnaccounted(hop *Hop, format string, arguments ...any) Result {
+	cause := &Fact{Kind: Unaccounted, Valid: Always, Detail: fmt.Sprintf(format, arguments...)}
+	if hop != nil {
+		cause.SwitchID = hop.GetSwitchId()
+	}
+	return Result{State: Fails, SwitchID: cause.SwitchID, Cause: cause}
 }
 
 // describePosition returns where balance, which may be nil, misses packets.

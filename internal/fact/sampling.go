@@ -40,10 +40,22 @@ func FindGrant(grants []*pb.Grant, packetID int) *pb.Grant {
 // IsPathSearch reports whether the packets of grant search for unarmed hops, before the sample begins.
 func IsPathSearch(grant *pb.Grant) bool { return grant.GetIsDiscovery() && !grant.GetIsProvisional() }
 
+// SamplerReport is the latest status of a sampler in one epoch.
+type SamplerReport struct {
+	*pb.SamplerStatus
+	Epoch *Epoch
+}
+
+// GetOpenInterval returns when the sampler, which has an open_time, is known to have been open.
+func (r SamplerReport) GetOpenInterval() Interval {
+	return Interval{r.Epoch.NewTime(r.GetOpenTime()), r.Epoch.NewTime(cmp.Or(r.GetCloseTime(), max(r.GetOpenTime(), r.Epoch.GetWatermark().GetTime())))}
+}
+
 // Sampling is what the samplers of one origin did, over all epochs.
 type Sampling struct {
 	*pb.Origin
-	Hop *Hop
+	Hop     *Hop
+	Reports []SamplerReport
 	// Final is the status that tells how the origin ended. It is nil if there is none.
 	Final                               *pb.SamplerStatus
 	MatchedCount                        uint64
@@ -94,6 +106,7 @@ func (s *Set) GetSampling(originIndex int) Sampling {
 		if isComplete(sampler.GetState()) {
 			completed = sampler
 		}
+		sampling.Reports = append(sampling.Reports, SamplerReport{sampler, epoch})
 		sampling.MatchedCount += sampler.GetMatchedCount()
 		sampling.WindowUsed += sampler.GetWindowUsed()
 		sampling.ReportedMarkCount += sampler.GetMarkedCount()

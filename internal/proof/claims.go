@@ -28,11 +28,11 @@ var (
 	// noLoss: the flow lost nothing in the period of the sample.
 	noLoss = []premise[directionQuestion]{
 		everyPacketDelivered, samplingComplete, originsNotStalled, sampleNotEmpty, noCountedLoss,
-		sampleRepresentative, sampleDated, thinSampleCounted, repliesWatched,
+		sampleRepresentative, sampleDated, periodKnown, flowCovered, thinSampleCounted, repliesWatched,
 	}
 
 	// noTraffic: no packet of the flow was sent in the window.
-	noTraffic = []premise[directionQuestion]{everyPacketDelivered, originsUninterrupted, windowWatched, requestsAnswerable, connectionsWatched}
+	noTraffic = []premise[directionQuestion]{everyPacketDelivered, originsUninterrupted, windowWatched, stallsReported, requestsAnswerable, connectionsWatched}
 )
 
 // UnrecordedNoLossPremises are those of noLoss on which evidence of the released format has no data.

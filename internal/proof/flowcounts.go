@@ -8,8 +8,12 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// Counts are complete only if they could hide the loss of under one in uncountedDivisor packets.
-const uncountedDivisor = 100
+// Counts are complete only if they could hide the loss of under one in uncountedDivisor packets, and omit at most one
+// in omittedDivisor.
+const (
+	uncountedDivisor = 100
+	omittedDivisor   = 50
+)
 
 // boundLossShare returns the largest share of its packets that the counts allow the flow to have lost in the period of sample.
 func (a *Analysis) boundLossShare(sample *Sample) float64 {
@@ -83,13 +87,16 @@ func (a *Analysis) mayHideCountedLoss(sample *Sample, counts *pb.FlowCounts, unc
 		// Packets that are reordered across the first or the last mark may hide a few more.
 		lossCount += fact.MinCountedLoss
 	}
-	return !fact.IsCountedLoss(counts.GetMissingCount(), counts.GetEnteredCount()) && lossCount >= fact.MinCountedLoss &&
+	return !a.IsCountedLoss(counts.GetMissingCount(), counts.GetEnteredCount()) && lossCount >= fact.MinCountedLoss &&
 		lossCount*uncountedDivisor >= counts.GetEnteredCount()
 }
 
 // omitsPackets reports whether packets of the period of sample passed no counter that counts includes.
 func (a *Analysis) omitsPackets(sample *Sample, counts *pb.FlowCounts) bool {
 	period := a.FindSampleInterval(sample)
+	if a.UsesFormat4Rules() && a.sumMatches(sample).periodCount > float64(counts.GetEnteredCount()+max(counts.GetEnteredCount()/omittedDivisor, fact.MinCountedLoss-1)) {
+		return true
+	}
 	return a.hasMigrated(sample) || a.OmitsConnections(sample) || (sample.Direction == pb.Direction_reply && a.hasChangedReplies()) ||
 		float64(counts.GetEnteredCount()+max(counts.GetEnteredCount(), fact.MinCountedLoss)) < a.estimatePacketCount(sample) ||
 		slices.ContainsFunc(sample.Origins, func(origin fact.Sampling) bool { return origin.LacksFinalWatermark }) ||

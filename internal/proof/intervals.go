@@ -2,10 +2,22 @@ package proof
 
 import (
 	"slices"
+	"time"
 
 	"github.com/curiocloud/hoptrace/internal/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
+
+// periodTolerance is how far the period of a sample may extend beyond the times that it provably covers.
+const periodTolerance = int64(200 * time.Millisecond)
+
+// NarrowToCovered returns interval without the times that uncertain clocks may have put outside it, and whether any is left.
+func NarrowToCovered(interval fact.Interval) (covered fact.Interval, isKnown bool) {
+	start, hasStart := interval.Start.Estimate()
+	end, hasEnd := interval.End.Estimate()
+	start, end = max(start, interval.Start.Latest()-periodTolerance), min(max(start, end), interval.End.Earliest()+periodTolerance)
+	return fact.Interval{Start: fact.NewCollectorTime(start), End: fact.NewCollectorTime(end)}, hasStart && hasEnd && start <= end+3*periodTolerance
+}
 
 // FindMarkInterval returns the times of the first of steps. A collector that takes over has no clock for an epoch that had
 // ended. The next known clock then dates them, by whichever of the first and the last packet was delayed less.

@@ -47,6 +47,7 @@ func (s *script) endWindow() (closeTime time.Duration, sampler *pb.SamplerStatus
 	closeTime = s.a.computeTime(s.packetCount) + 5*second
 	sampler = s.a.issueWatermark(closeTime).Samplers[0]
 	sampler.State, sampler.OpenTime, sampler.CloseTime = pb.SamplerState_sampler_window_ended, new(s.a.toHopTime(second/2)), new(s.a.toHopTime(closeTime))
+	sampler.SampleMatches, sampler.TailMatches = &pb.MatchCounts{MatchedCount: sampler.GetMatchedCount()}, &pb.MatchCounts{}
 	return closeTime, sampler
 }
 
@@ -72,7 +73,7 @@ var countTests = []struct {
 		s.deliver(20)
 		s.finish(s.a, s.b, s.c)
 	}},
-	{"under 0.05% of the flow", "no_loss delivered=40", 500, func(s *script) {
+	{"under 0.05% of the flow", "inconclusive unsampled_loss b delivered=40", 500, func(s *script) {
 		s.deliver(20)
 		s.count(9, s.a)
 		s.deliver(20)
@@ -228,7 +229,7 @@ var countTests = []struct {
 	{"a thin sample whose counts cover the flow", "no_loss delivered=3", 100, func(s *script) {
 		s.deliver(3)
 		_, sampler := s.endWindow()
-		sampler.DisplacedCount, sampler.MatchedCount = 50, 303
+		sampler.DisplacedCount, sampler.MatchedCount, sampler.SampleMatches.MatchedCount = 50, 303, 203
 	}},
 	{"a thin sample whose counts begin late", "inconclusive sample_incomplete a delivered=3", 100, func(s *script) {
 		s.deliver(3)

@@ -86,6 +86,10 @@ var scriptTests = []struct {
 	}},
 	{"idle flow", "inconclusive no_traffic a", func(s *script) {
 		s.armAll()
+		s.endWindow()
+	}},
+	{"an idle flow whose first hop reports no stalls", "inconclusive sample_incomplete a", func(s *script) {
+		s.armAll()
 		s.a.issueWatermark(30 * second).Samplers[0].State = pb.SamplerState_sampler_window_ended
 	}},
 	{"an idle flow needs the first hop's watermark", "inconclusive records_incomplete a unproven=100", func(s *script) {

@@ -12,9 +12,6 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// periodTolerance is how far the period of a sample may extend beyond the times that it provably covers.
-const periodTolerance = int64(200 * time.Millisecond)
-
 // describeSample sets what the verdict says about the extent of a sample. The path of result must be set.
 func describeSample(analysis *proof.Analysis, result *pb.DirectionResult, sample *proof.Sample) {
 	interval := analysis.FindSampleInterval(sample)
@@ -45,13 +42,11 @@ func newPeriod(analysis *proof.Analysis, interval fact.Interval) *pb.Period {
 
 // newCoveredPeriod is newPeriod without the times that uncertain clocks may have put outside interval. It is nil if none is left.
 func newCoveredPeriod(analysis *proof.Analysis, interval fact.Interval) *pb.Period {
-	start, _ := interval.Start.Estimate()
-	end, _ := interval.End.Estimate()
-	coveredStart, coveredEnd := max(start, interval.Start.Latest()-periodTolerance), min(max(start, end), interval.End.Earliest()+periodTolerance)
-	if coveredStart > coveredEnd+3*periodTolerance || newPeriod(analysis, interval) == nil {
+	covered, isKnown := proof.NarrowToCovered(interval)
+	if !isKnown {
 		return nil
 	}
-	return newPeriod(analysis, fact.Interval{Start: fact.NewCollectorTime(coveredStart), End: fact.NewCollectorTime(coveredEnd)})
+	return newPeriod(analysis, covered)
 }
 
 func findSampleLimit(analysis *proof.Analysis, sample *proof.Sample) pb.SampleLimit {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -187,7 +186,7 @@ func hasUnexplainedLoss(analysis *proof.Analysis, direction pb.Direction, ends [
 			site.Kind = pb.SiteKind_before_hop
 		}
 		return balance.GetDirection() == direction && balance.GetScope() != pb.CountScope_path_scope &&
-			fact.IsCountedLoss(balance.GetMissingCount(), balance.GetEnteredCount()) && 100*balance.GetMissingCount() >= unexplainedLossPercent*balance.GetEnteredCount() &&
+			analysis.IsCountedLoss(balance.GetMissingCount(), balance.GetEnteredCount()) && 100*balance.GetMissingCount() >= unexplainedLossPercent*balance.GetEnteredCount() &&
 			!slices.ContainsFunc(ends, func(end pathEnd) bool {
 				return end.provenCount+end.unobservableCount > 0 && isSameLocation(end.site, site)
 			})

@@ -38,7 +38,18 @@ func (t *Tracer) noteLossSign(signTime time.Duration) {
 
 // isWaitingForLoss reports whether the trace spends only the marks that keep its counters aligned.
 func (t *Tracer) isWaitingForLoss() bool {
-	return t.plan.GetWaitsForLoss() && t.now >= t.loss.riseTime+timing.lastingLossTime
+	return t.plan.GetWaitsForLoss() && (t.now >= t.loss.riseTime+timing.lossRiseTimeout || !t.hasSpareMarks())
+}
+
+// hasSpareMarks reports whether marking at the full rate leaves half of the cap for a whole window. Counts show a short
+// loss only when it is over, and the next may still meet a mark.
+func (t *Tracer) hasSpareMarks() bool {
+	var markedCount uint32
+	var windowUsed time.Duration
+	for _, o := range t.origins {
+		markedCount, windowUsed = markedCount+o.sampler.GetMarkedCount(), max(windowUsed, o.getWindowUsed())
+	}
+	return float64(markedCount) < float64(t.plan.GetPacketCap())*(1+windowUsed.Seconds()/t.plan.GetWindow().AsDuration().Seconds())/2
 }
 
 // noteMissingPackets follows the packets that the evidence does not show delivered, counted or marked.

@@ -55,8 +55,9 @@ var timing = struct {
 	lossGapTime time.Duration
 	// While packets are lost, all hops are asked for watermarks at intervals of minRoundInterval or more.
 	minRoundInterval time.Duration
-	// A trace that waits for loss reads its counters every lossPollInterval.
-	lossPollInterval time.Duration
+	// A trace that waits for loss reads its counters every lossPollInterval, and marks at the full rate until
+	// lossRiseTimeout after they last rose.
+	lossPollInterval, lossRiseTimeout time.Duration
 
 	// The evidence is analyzed at most every markingReviewInterval while marking goes on, and every awaitedReviewInterval
 	// while requested watermarks are missing.
@@ -110,7 +111,7 @@ var timing = struct {
 	silentLinkTimeout: 6 * time.Second,
 
 	lastingLossTime: 5 * time.Second, recentLossTime: 3 * time.Second, sparseLossTime: 10 * time.Second, lossGapTime: 700 * time.Millisecond,
-	minRoundInterval: 1500 * time.Millisecond, lossPollInterval: time.Second,
+	minRoundInterval: 1500 * time.Millisecond, lossPollInterval: time.Second, lossRiseTimeout: 2 * time.Second,
 
 	markingReviewInterval: 500 * time.Millisecond, awaitedReviewInterval: 900 * time.Millisecond,
 	lastPacketMargin: 20 * time.Millisecond, driftMargin: time.Millisecond, clockMargin: 150 * time.Millisecond,
