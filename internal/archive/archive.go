@@ -82,6 +82,9 @@ type Archive struct {
 	index   *index.Index
 	readers *lru.Cache[string, *segment.Reader]
 	metrics *metrics
+	clock   *store.RetentionClock
+	// clockReading is nil unless this controller has advanced clock since it became the archiver.
+	clockReading atomic.Pointer[store.ClockReading]
 
 	view observable[view]
 	// progressRequests asks the watch to bring view up to date.
@@ -120,7 +123,7 @@ func Open(config Config) (*Archive, error) {
 	}
 	readers, _ := lru.New[string, *segment.Reader](readerCacheSize) // It fails only for a size below 1.
 	a := &Archive{
-		config: config, store: config.Store, logger: config.Logger, index: opened, readers: readers,
+		config: config, store: config.Store, logger: config.Logger, index: opened, readers: readers, clock: config.Store.NewRetentionClock(),
 		progressRequests: make(chan struct{}, 1), incidentSlots: make(chan struct{}, maxIncidentCallCount),
 	}
 	a.isUploading.Store(config.EarlierCopies != nil)
@@ -132,7 +135,7 @@ func Open(config Config) (*Archive, error) {
 func (a *Archive) Run(ctx context.Context) {
 	defer a.index.Close()
 	var goroutines sync.WaitGroup
-	for _, run := range []func(context.Context){a.followStore, a.runReports, a.runIndexer, a.runIndexMerges, a.runArchiver, a.runRemovals, a.runRewrites, a.runCompactions, a.runRepairs, a.runScrubs, a.runSurvivorExpiry, a.removeObsoleteKeys} {
+	for _, run := range []func(context.Context){a.followStore, a.runReports, a.runIndexer, a.runIndexMerges, a.runArchiver, a.runRemovals, a.runRetentionClock, a.runRewrites, a.runCompactions, a.runRepairs, a.runScrubs, a.runSurvivorExpiry, a.removeObsoleteKeys} {
 		goroutines.Go(func() { run(ctx) })
 	}
 	goroutines.Wait()

@@ -164,13 +164,17 @@ func (w *archiver) buildSegment(ctx context.Context, current *view) (file *segme
 	if len(tags) == 0 {
 		return nil, false, nil
 	}
-	_, now, err := w.store.ReadTimeBounds(ctx)
+	reading, err := w.getClockReading(ctx)
 	if err != nil {
 		return nil, false, err
 	}
-	records, isFull := w.newBatch(current.head, now), false
+	records, isFull := w.newBatch(current.head), false
 	if err := w.store.ScanRecords(ctx, tags, true, func(record store.Record) bool {
-		isFull = !record.IsActive && !records.add(record)
+		verdictTime, isKnown := current.verdictTimes.Get(record.Trace.GetTag())
+		if !isKnown {
+			verdictTime = time.Now()
+		}
+		isFull = !record.IsActive && !records.add(record, reading.Convert(verdictTime))
 		return !isFull
 	}); err != nil || len(records.traces) == 0 {
 		return nil, false, err

@@ -70,8 +70,8 @@ type backupWriter struct {
 	view   *view
 	output io.Writer
 
-	omittedTraceCount, omittedEvidenceCount uint64
-	isInventoryOmitted                      bool
+	omittedTraceCount, omittedEvidenceCount, lostValueCount uint64
+	isInventoryOmitted                                      bool
 }
 
 func (w *backupWriter) writeRecord(record *pb.BackupRecord) error {
@@ -80,6 +80,9 @@ func (w *backupWriter) writeRecord(record *pb.BackupRecord) error {
 }
 
 func (w *backupWriter) writeValue(entry *mvccpb.KeyValue) error {
+	if string(entry.Value) == layout.LostValue {
+		w.lostValueCount++
+	}
 	return w.writeRecord(&pb.BackupRecord{Content: &pb.BackupRecord_Value{Value: &pb.BackupValue{Key: entry.Key, Value: entry.Value}}})
 }
 
@@ -138,7 +141,8 @@ func (w *backupWriter) writeArchive(ctx context.Context) error {
 				w.omittedEvidenceCount++
 			}
 			nextPosition = position + 1
-			return w.writeRecord(&pb.BackupRecord{Content: &pb.BackupRecord_Archived{Archived: &pb.BackupArchivedTrace{Trace: record.Trace, Evidence: record.Evidence}}})
+			age := max(w.computeCutoff(reader.Info(), 0)-getRetentionStart(record.Trace, reader.Info()), 0)
+			return w.writeRecord(&pb.BackupRecord{Content: &pb.BackupRecord_Archived{Archived: &pb.BackupArchivedTrace{Trace: record.Trace, Evidence: record.Evidence, Age: &age}}})
 		})
 	}
 	omitPart := func(first, end uint64) error {
@@ -170,6 +174,9 @@ func (w *backupWriter) checkComplete() error {
 	}
 	if w.omittedEvidenceCount > 0 {
 		omissions = append(omissions, fmt.Sprintf("the evidence of %d traces", w.omittedEvidenceCount))
+	}
+	if w.lostValueCount > 0 {
+		omissions = append(omissions, fmt.Sprintf("%d values of traces or of the inventory", w.lostValueCount))
 	}
 	if w.isInventoryOmitted {
 		omissions = append(omissions, "the inventory")

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,8 +19,6 @@ const (
 	maxBatchBytes = 16 << 20
 	// A segment spans at most 1/spanDivisor of the retention, which is how late a trace may expire.
 	spanDivisor = 16
-	// clockTolerance is how far a trace's time may be ahead of the archiver's before it counts as wrong.
-	clockTolerance = time.Hour
 )
 
 func (a *Archive) getMaxSpan() int64 { return a.config.EvidenceRetention.Milliseconds() / spanDivisor }
@@ -31,31 +28,39 @@ type batch struct {
 	info             *pb.Segment
 	traces, evidence [][]byte
 	byteCount        int
-	// maxTime and maxSpan bound info.RetentionStart, and its distance from info.FirstRetentionStart.
-	maxTime, maxSpan int64
+	// maxSpan bounds the distance from info.FirstRetentionStart to info.RetentionStart.
+	maxSpan int64
 }
 
-// newBatch returns a batch that continues the log of head. now is not earlier than the true time.
-func (a *Archive) newBatch(head *pb.ArchiveHead, now time.Time) *batch {
+// newBatch returns a batch that continues the log of head.
+func (a *Archive) newBatch(head *pb.ArchiveHead) *batch {
 	return &batch{
 		info:    &pb.Segment{ArchiveId: head.GetArchiveId(), FirstPosition: head.GetEndPosition(), EndPosition: head.GetEndPosition(), TagChain: head.GetTagChain()},
-		maxTime: now.Add(clockTolerance).UnixMilli(), maxSpan: a.getMaxSpan(),
+		maxSpan: computeMaxDelay(a.config.EvidenceRetention).Milliseconds(),
 	}
 }
 
-// add returns false, and leaves b unchanged, if record belongs in the next segment. An empty batch takes any record.
-func (b *batch) add(record store.Record) bool {
-	var stored pb.StoredTrace
-	_ = proto.Unmarshal(record.Trace.GetTrace(), &stored) // A damaged value is archived as it is.
-	// A time in the future would keep every later segment from expiring.
-	retentionStart := min(max(stored.GetSubmitTime().AsTime().UnixMilli(), record.Trace.GetVerdictTime().AsTime().UnixMilli()), b.maxTime)
-	info, tag := b.info, record.Trace.GetTag()
+// extendBounds widens the ranges of tags and times of info to include one trace.
+func extendBounds(info *pb.Segment, tag uint64, retentionStart, wallTime int64) {
+	info.MinTag, info.MaxTag = min(info.GetMinTag(), tag), max(info.GetMaxTag(), tag)
+	info.FirstRetentionStart, info.RetentionStart = min(info.GetFirstRetentionStart(), retentionStart), max(info.GetRetentionStart(), retentionStart)
+	if info.WallTime != nil {
+		info.WallTime = new(max(info.GetWallTime(), wallTime))
+	}
+}
+
+// add returns false, and leaves b unchanged, if record belongs in the next segment. An empty batch takes any record. The
+// trace ages from retentionStart, a value of the retention clock.
+func (b *batch) add(record store.Record, retentionStart int64) bool {
+	info, tag, wallTime := b.info, record.Trace.GetTag(), getWallTime(record.Trace)
 	if len(b.traces) == 0 {
-		info.MinTag, info.FirstRetentionStart, info.HasEvidence = tag, retentionStart, record.Evidence != nil
-	} else if b.byteCount >= maxBatchBytes || retentionStart-info.GetFirstRetentionStart() > max(b.maxSpan, time.Minute.Milliseconds()) || info.GetHasEvidence() != (record.Evidence != nil) {
+		info.MinTag, info.FirstRetentionStart, info.RetentionStart, info.WallTime, info.HasEvidence = tag, retentionStart, retentionStart, &wallTime, record.Evidence != nil
+	} else if b.byteCount >= maxBatchBytes || max(info.GetRetentionStart(), retentionStart)-min(info.GetFirstRetentionStart(), retentionStart) > b.maxSpan ||
+		info.GetHasEvidence() != (record.Evidence != nil) {
 		return false
 	}
-	info.MinTag, info.MaxTag, info.RetentionStart = min(info.GetMinTag(), tag), max(info.GetMaxTag(), tag), max(info.GetRetentionStart(), retentionStart)
+	record.Trace.RetentionStart = &retentionStart
+	extendBounds(info, tag, retentionStart, wallTime)
 	info.EndPosition, info.TagChain = info.GetEndPosition()+1, extendTagChain(info.GetTagChain(), tag)
 	encode := func(message proto.Message) []byte {
 		encoded, _ := proto.Marshal(message) // The records have no strings, so it cannot fail.

@@ -54,6 +54,7 @@ func TestReleasedStoreIsUpgraded(t *testing.T) {
 	t.Parallel()
 	const directory = "testdata/backup-1-ae698d2"
 	cluster := newCluster(t, storetest.NewConfig(t), 3, archive.Config{Retention: fixtureRetention})
+	var format string
 	for line := range bytes.Lines(readFixture(t, directory, "store.jsonl")) {
 		var entry struct {
 			Key, Value []byte
@@ -63,11 +64,17 @@ func TestReleasedStoreIsUpgraded(t *testing.T) {
 		if string(entry.Key) != layout.TagCounterKey { // Only its version has a meaning.
 			entry.Version = 1
 		}
+		if string(entry.Key) == layout.FormatKey { // It goes last, because the open stores start the upgrade when they see it.
+			format = string(entry.Value)
+			continue
+		}
 		for range entry.Version {
 			_, err := cluster.client.Put(t.Context(), string(entry.Key), string(entry.Value))
 			testrequire.NoError(t, err)
 		}
 	}
+	_, err := cluster.client.Put(t.Context(), layout.FormatKey, format)
+	testrequire.NoError(t, err)
 	for _, node := range cluster.nodes {
 		node.store = storetest.Open(t, cluster.client)
 		node.start()

@@ -201,7 +201,7 @@ func (c *testCluster) listManifestNames() map[string]bool {
 	names := map[string]bool{}
 	for _, entry := range response.Kvs {
 		info := &pb.Segment{}
-		testrequire.NoError(c.t, layout.DecodeMessage(entry.Value, info))
+		testrequire.NoError(c.t, layout.DecodeMessage(entry.Value[:len(entry.Value)-layout.ChecksumSize], info))
 		names[segment.FormatName(info)] = true
 	}
 	return names

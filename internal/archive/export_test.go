@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -18,8 +17,8 @@ func (a *Archive) AppendRecords(ctx context.Context, records []store.Record) err
 		if err != nil {
 			return err
 		}
-		appended := a.newBatch(current.head, time.Now())
-		for len(records) > 0 && appended.add(records[0]) {
+		appended := a.newBatch(current.head)
+		for len(records) > 0 && appended.add(records[0], getWallTime(records[0].Trace)) {
 			records = records[1:]
 		}
 		file, err := appended.encode()

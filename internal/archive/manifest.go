@@ -92,10 +92,25 @@ func (v *view) isGarbage(name string) bool {
 	if !isValid || file.GetArchiveId() != v.head.GetArchiveId() || v.hasSegment(file) {
 		return false
 	}
+	if !v.coversPositions(file) { // The entry that lists it may have been lost.
+		return false
+	}
 	if file.GetRewriteNumber() > 0 {
 		return file.GetRewriteNumber() <= v.head.GetRewriteCount()
 	}
 	return file.GetFirstPosition() < v.head.GetEndPosition()
+}
+
+// coversPositions reports whether each position of file has expired, is in a segment of v, or does not exist yet.
+func (v *view) coversPositions(file *pb.Segment) bool {
+	for position := max(file.GetFirstPosition(), v.head.GetStartPosition()); position < min(file.GetEndPosition(), v.head.GetEndPosition()); {
+		info := v.findSegment(position)
+		if info == nil {
+			return false
+		}
+		position = info.GetEndPosition()
+	}
+	return true
 }
 
 func (v *view) hasSegment(file *pb.Segment) bool {

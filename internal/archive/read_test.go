@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -17,6 +18,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/archive"
 	"github.com/curiocloud/hoptrace/internal/archive/index"
 	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/internal/store/storetest"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
@@ -247,10 +249,10 @@ func TestALateCreationBringsNoArchivedTraceBack(t *testing.T) {
 }
 
 func (c *testCluster) readHead() *pb.ArchiveHead {
-	response, err := c.client.Get(c.t.Context(), layout.ArchiveHeadKey)
+	response, err := c.observer.Execute(c.t.Context(), kv.InteractiveRead, kv.NewTxn(clientv3.OpGet(layout.ArchiveHeadKey)))
 	testrequire.NoError(c.t, err)
 	head := &pb.ArchiveHead{}
-	for _, entry := range response.Kvs {
+	for _, entry := range kv.GetKeyValues(response.Responses[0]) {
 		testrequire.NoError(c.t, proto.Unmarshal(entry.Value, head))
 	}
 	return head
@@ -263,7 +265,7 @@ func TestNoStoredValueBreaksAListOrABackup(t *testing.T) {
 	var damagedTags []mark.Tag
 	junk := []string{"\xff", "", layout.EncodeMessage(&pb.StoredVerdict{VerdictTime: timestamppb.Now(), Verdict: []byte("junk"), Evidence: []byte("junk")})}
 	put := func(key, value string) {
-		_, err := s.client.Put(t.Context(), key, value)
+		_, err := s.store.Transact(t.Context(), kv.BulkWrite, clientv3.OpPut(key, value))
 		testrequire.NoError(t, err)
 	}
 	for _, value := range junk {

@@ -92,7 +92,7 @@ func (r *restoreSession) recoverTraces(ctx context.Context) (recoveredCount int,
 					return nil
 				}
 				recoveredCount++
-				return r.appendRecord(ctx, record)
+				return r.appendRecord(ctx, record, 0)
 			}); errors.Is(err, objects.ErrLost) || errors.Is(err, segment.ErrCorrupt) {
 				r.logger.Warn("a block of a surviving segment is damaged, and is not used", "segment", source.file.Name, "error", err)
 			} else if err != nil {

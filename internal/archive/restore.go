@@ -48,9 +48,13 @@ func (a *Archive) Restore(ctx context.Context, input io.Reader) (recoveredCount 
 	if err != nil {
 		return 0, fmt.Errorf("look for surviving segments: %w", convertError(err))
 	}
+	clockReading, err := a.advanceClock(ctx)
+	if err != nil {
+		return 0, err
+	}
 	session := &restoreSession{
 		Archive: a, format: layout.RestoringFormatPrefix + cryptorand.Text(), version: (1+rand.Int64N(1<<30))<<layout.RestoreVersionShift + 1,
-		sourceID: uint64(ranges.GetCurrent().Start), storedTraces: map[mark.Tag]bool{}, files: files,
+		sourceID: uint64(ranges.GetCurrent().Start), storedTraces: map[mark.Tag]bool{}, files: files, clockReading: clockReading,
 	}
 	if err := session.begin(ctx, ranges); err != nil {
 		return 0, err
@@ -76,6 +80,8 @@ type restoreSession struct {
 	version  int64
 	tagSpace string
 	head     *pb.ArchiveHead
+	// clockReading dates the restored traces.
+	clockReading store.ClockReading
 	// The backup has the positions before sourceEnd of the archive sourceID.
 	sourceID, sourceEnd uint64
 	// storedTraces has each trace that the restore has put into etcd.
@@ -169,7 +175,7 @@ func (r *restoreSession) loadRecord(ctx context.Context, record *pb.BackupRecord
 	case *pb.BackupRecord_Value:
 		return r.loadValue(ctx, string(content.Value.GetKey()), content.Value.GetValue())
 	case *pb.BackupRecord_Archived:
-		return r.appendRecord(ctx, store.Record{Trace: content.Archived.GetTrace(), Evidence: content.Archived.GetEvidence()})
+		return r.appendRecord(ctx, store.Record{Trace: content.Archived.GetTrace(), Evidence: content.Archived.GetEvidence()}, content.Archived.GetAge())
 	case *pb.BackupRecord_Trace:
 		trace, tag := content.Trace, mark.Tag(content.Trace.GetTag())
 		err := r.loadValue(ctx, layout.FormatTagKey(layout.TracePrefix, tag), []byte(layout.EncodeMessage(trace.GetTrace())))
@@ -242,16 +248,18 @@ func (r *restoreSession) flushOperations(ctx context.Context) error {
 	return err
 }
 
-func (r *restoreSession) appendRecord(ctx context.Context, record store.Record) error {
+// appendRecord archives a trace that is at least ageMilliseconds old.
+func (r *restoreSession) appendRecord(ctx context.Context, record store.Record, ageMilliseconds int64) error {
+	retentionStart := r.clockReading.Convert(time.Now()) - max(ageMilliseconds, 0)
 	r.archivedTags.add(record.Trace.GetTag())
-	if r.batch != nil && r.batch.add(record) {
+	if r.batch != nil && r.batch.add(record, retentionStart) {
 		return nil
 	}
 	if err := r.flushBatch(ctx); err != nil {
 		return err
 	}
-	r.batch = r.newBatch(r.head, time.Now())
-	r.batch.add(record)
+	r.batch = r.newBatch(r.head)
+	r.batch.add(record, retentionStart)
 	return nil
 }
 

@@ -1,16 +1,21 @@
 package archive_test
 
 import (
+	"encoding/binary"
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/archive"
 	"github.com/curiocloud/hoptrace/internal/archive/index"
 	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/internal/store/storetest"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
@@ -30,6 +35,33 @@ func (n *testNode) finishTraceAt(submitTime, verdictTime time.Time) *pb.Trace {
 	return n.getTrace(tag)
 }
 
+// passTime advances the retention clock as if duration had passed.
+func (c *testCluster) passTime(duration time.Duration) {
+	for isApplied := false; !isApplied; {
+		response, err := c.observer.Read(c.t.Context(), clientv3.OpGet(layout.RetentionClockKey))
+		testrequire.NoError(c.t, err)
+		if stored := kv.GetKeyValue(response.Responses[0]); stored != nil {
+			result, err := c.observer.WriteIf(c.t.Context(), kv.BulkWrite, []clientv3.Cmp{kv.CompareUnchanged(layout.RetentionClockKey, stored.ModRevision)},
+				[]clientv3.Op{clientv3.OpPut(layout.RetentionClockKey, layout.EncodeUint64(binary.BigEndian.Uint64(stored.Value)+uint64(duration.Milliseconds())))})
+			testrequire.NoError(c.t, err)
+			isApplied = result.GetSucceeded()
+		}
+	}
+}
+
+// restartAfter stops n, advances the retention clock by duration, and starts n again.
+func (n *testNode) restartAfter(duration time.Duration) {
+	n.waitUntil("the retention clock is set", func() bool { return n.countKeys(layout.RetentionClockKey) == 1 })
+	n.stop()
+	n.passTime(duration)
+	n.start()
+}
+
+func (n *testNode) isExpired(trace *pb.Trace) bool {
+	_, err := n.GetTrace(n.t.Context(), mark.Tag(trace.GetTag()), false)
+	return errors.Is(err, store.ErrNotFound)
+}
+
 func TestOnlyTracesPastTheirRetentionExpire(t *testing.T) {
 	t.Parallel()
 	const day = 24 * time.Hour
@@ -37,10 +69,10 @@ func TestOnlyTracesPastTheirRetentionExpire(t *testing.T) {
 	now := time.Now()
 	running := s.createTraceAt(now.Add(-90 * day))
 	expired := s.finishTraceAt(now.Add(-31*day), now.Add(-31*day))
-	s.stop()
 	s.config.Retention = 40 * day // Its segments span less than the traces differ.
-	s.start()
+	s.restartAfter(23 * day)
 	withoutEvidence := s.finishTraceAt(now.Add(-60*day), now.Add(-8*day))
+	s.restartAfter(8 * day)
 	recent := s.finishTraceAt(now.Add(-time.Hour), now.Add(-90*day)) // The verdict's clock was behind.
 	s.stop()
 	s.config.Retention, s.config.EvidenceRetention = 30*day, 7*day
@@ -69,28 +101,58 @@ func TestOnlyTracesPastTheirRetentionExpire(t *testing.T) {
 
 func TestAWrongClockNeitherExpiresNorKeepsTraces(t *testing.T) {
 	t.Parallel()
-	s := startCluster(t, 1, archive.Config{Retention: 2 * time.Hour}).nodes[0]
-	s.waitUntil("the retention clock is set", func() bool { return s.countKeys(layout.RetentionClockKey) == 1 })
-	// To a cluster whose stored clock is a day behind, the wall clock has stepped forward.
-	dayAgo := time.Now().Add(-24 * time.Hour)
-	_, err := s.client.Put(t.Context(), layout.RetentionClockKey, layout.EncodeUint64(uint64(dayAgo.UnixMilli())))
-	testrequire.NoError(t, err)
-	s.stop()
-	s.start()
-	kept := s.finishTraceAt(dayAgo, dayAgo)
-	s.finishTraceAt(time.Now().AddDate(5, 0, 0), time.Now())
-	s.stop()
-	s.start()
+	config := archive.Config{Retention: 2 * time.Hour, Interval: 20 * time.Millisecond}
+	s := startCluster(t, 1, config).nodes[0]
+	var traces []*pb.Trace
+	for _, years := range []int{-5, 5, 0} {
+		traces = append(traces, s.finishTraceAt(time.Now().AddDate(years, 0, 0), time.Now().AddDate(years, 0, 0)))
+	}
+	s.restartAfter(time.Hour)
 	s.finishTraces(1)
 	s.waitUntilArchived()
-	s.getTrace(mark.Tag(kept.GetTag()))
-	response, err := s.client.Get(t.Context(), layout.SegmentPrefix+layout.EncodeUint64(1))
-	testrequire.NoError(t, err)
-	var info pb.Segment
-	testrequire.NoError(t, proto.Unmarshal(response.Kvs[0].Value, &info))
-	if start := time.UnixMilli(info.GetRetentionStart()); time.Until(start) > time.Hour {
-		t.Errorf("the retention of a trace from the future counts from %s, expected at most an hour ahead", start)
+	// The clock of the cluster that the backup is restored into has started years ahead.
+	restored := startCluster(t, 1, config).nodes[0]
+	restored.restartAfter(10 * 365 * 24 * time.Hour)
+	restored.restoreBackup(s.createBackup())
+	restored.keyCount.Store(s.keyCount.Load())
+	for _, node := range []*testNode{s, restored} {
+		node.restartAfter(55 * time.Minute)
+		latest := node.finishTraces(1)[0]
+		node.waitUntilArchived()
+		for _, trace := range traces {
+			node.getTrace(mark.Tag(trace.GetTag()))
+		}
+		node.restartAfter(6 * time.Minute)
+		node.waitUntil("the traces have expired", func() bool {
+			return node.isExpired(traces[0]) && node.isExpired(traces[1]) && node.isExpired(traces[2])
+		})
+		node.getTrace(mark.Tag(latest.GetTag()))
 	}
+}
+
+func TestShortenedRetentionSplitsAMergedSegment(t *testing.T) {
+	t.Parallel()
+	s := startCluster(t, 1, archive.Config{Interval: 20 * time.Millisecond}).nodes[0]
+	var traces []*pb.Trace
+	for hours := range 16 {
+		verdictTime := time.Now().Add(time.Duration(hours-16) * time.Hour)
+		traces = append(traces, s.finishTraceAt(verdictTime, verdictTime))
+		s.restartAfter(time.Hour)
+	}
+	s.waitUntil("the segments are merged", func() bool { return s.GetStatus().GetSegmentCount() == 1 })
+	s.config.Retention, s.config.EvidenceRetention = 10*time.Hour+30*time.Minute, 5*time.Hour+30*time.Minute
+	s.restartAfter(0)
+	s.waitUntil("6 traces, and the evidence of 5 more, have expired", func() bool {
+		return s.isExpired(traces[5]) && s.getTrace(mark.Tag(traces[10].GetTag())).GetEvidenceExpired()
+	})
+	for _, trace := range traces[6:11] {
+		trace.Evidence, trace.EvidenceExpired = nil, true
+	}
+	s.checkTraces(traces[6:])
+	// An index that is rebuilt checks the tag chains of the parts.
+	s.restartAll(func() { testrequire.NoError(t, os.RemoveAll(filepath.Join(s.config.Directory, "index"))) })
+	s.waitUntilArchived()
+	s.checkTraces(traces[6:])
 }
 
 func TestEtcdStaysSmallAndSegmentsAreMerged(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,26 +25,34 @@ const (
 	// Recent segments are merged when there are mergeCount of them, of which none has over 1/mergeGrowth of the bytes.
 	mergeCount  = 16
 	mergeGrowth = 4
-	// maxClockInterval is the longest time between two steps of the retention clock.
-	maxClockInterval = time.Minute
+	// The expiry of closed submissions, and the need for splits, are checked every slowIntervalCount intervals.
+	slowIntervalCount = 10
 )
 
-// rewriter merges segments, and removes what has expired.
+// rewriter merges and splits segments, and removes what has expired.
 type rewriter struct {
 	*Archive
-	// now is the retention clock, which was last advanced at advanceTime.
-	now, advanceTime time.Time
+	// slowTaskTime is when the tasks of slowIntervalCount were last complete.
+	slowTaskTime time.Time
 }
 
 func (a *Archive) runRewrites(ctx context.Context) {
-	worker := &rewriter{Archive: a, advanceTime: time.Now()}
+	worker := &rewriter{Archive: a}
 	a.repeat(ctx, "merge and expire segments", a.config.Interval, rewriteTimeout, func(ctx context.Context, current *view) (hasMore bool, err error) {
 		if !a.isArchiver(current) {
-			worker.now = time.Time{}
 			return false, nil
 		}
 		if current, err = worker.expireSegments(ctx, current); err != nil {
 			return false, err
+		}
+		if time.Since(worker.slowTaskTime) > slowIntervalCount*a.config.Interval {
+			if hasMore, err = worker.splitOverdueSegments(ctx, current); hasMore && err == nil {
+				return true, nil
+			}
+			worker.slowTaskTime = time.Now()
+			if err = errors.Join(err, a.store.RemoveClosedSubmissions(ctx, time.UnixMilli(a.clock.GetLatest()))); err != nil {
+				return false, err
+			}
 		}
 		sources, keepsEvidence := worker.planRewrite(current)
 		if len(sources) == 0 {
@@ -53,55 +62,13 @@ func (a *Archive) runRewrites(ctx context.Context) {
 	})
 }
 
-func (w *rewriter) expireSegments(ctx context.Context, current *view) (*view, error) {
-	wallTime := time.Now()
-	elapsed := wallTime.Sub(w.advanceTime)
-	if !w.now.IsZero() && elapsed < min(maxClockInterval, w.config.EvidenceRetention/spanDivisor) {
-		return current, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
-	defer cancel()
-	// Another controller has advanced the clock while this one did not.
-	now, err := w.store.AdvanceRetentionClock(ctx, wallTime, min(elapsed, 2*maxClockInterval))
-	if err != nil {
-		return nil, err
-	}
-	w.now, w.advanceTime = now, wallTime
-	if err := w.store.RemoveClosedSubmissions(ctx, now); err != nil {
-		return nil, err
-	}
-	var expiredCount uint64
-	current, err = w.changeManifest(ctx, current, func(current *view, head *pb.ArchiveHead) []clientv3.Op {
-		current.segments.Scan(func(_ uint64, info *pb.Segment) bool {
-			if info.GetEndPosition() > current.removedPosition || info.GetRetentionStart() >= now.Add(-w.config.Retention).UnixMilli() {
-				return false
-			}
-			if head.GetMinExpiredTag() == 0 || info.GetMinTag() < head.GetMinExpiredTag() {
-				head.MinExpiredTag = info.GetMinTag()
-			}
-			head.StartPosition, head.StartTagChain = info.GetEndPosition(), info.GetTagChain()
-			head.MaxExpiredTag, head.ExpiredTime = max(head.GetMaxExpiredTag(), info.GetMaxTag()), max(head.GetExpiredTime(), info.GetRetentionStart())
-			return true
-		})
-		if head.GetStartPosition() == current.head.GetStartPosition() {
-			return nil
-		}
-		expiredCount = head.GetStartPosition() - current.head.GetStartPosition()
-		return []clientv3.Op{layout.KeyRange{Start: formatSegmentKey(0), End: formatSegmentKey(head.GetStartPosition())}.NewDelete()}
-	})
-	if err == nil {
-		w.metrics.expiredTraces.Add(float64(expiredCount))
-	}
-	return current, err
-}
-
 // planRewrite returns the adjacent segments that should become one.
 func (w *rewriter) planRewrite(current *view) (sources []*pb.Segment, keepsEvidence bool) {
 	segments := current.segments.Values()
 	if w.config.EvidenceRetention < w.config.Retention {
-		cutoff := w.now.Add(-w.config.EvidenceRetention).UnixMilli()
 		for _, info := range segments {
-			if info.GetHasEvidence() && info.GetRetentionStart() < cutoff && info.GetEndPosition() <= current.removedPosition && !w.lostSegments.has(info) {
+			if info.GetHasEvidence() && info.GetRetentionStart() < w.computeCutoff(info, w.config.EvidenceRetention) &&
+				info.GetEndPosition() <= current.removedPosition && !w.lostSegments.has(info) {
 				return []*pb.Segment{info}, false
 			}
 		}
@@ -118,7 +85,7 @@ func planMerge(segments []*pb.Segment, maxSpan int64, isLost func(*pb.Segment) b
 	for _, info := range segments {
 		isFinal := info.GetSize() >= finalBytes || info.GetRetentionStart()-info.GetFirstRetentionStart() > maxSpan/2 || isLost(info)
 		if len(group) > 0 && (isFinal || groupBytes >= 2*finalBytes || info.GetHasEvidence() != group[0].GetHasEvidence() ||
-			info.GetFirstPosition() != group[len(group)-1].GetEndPosition() ||
+			(info.WallTime == nil) != (group[0].WallTime == nil) || info.GetFirstPosition() != group[len(group)-1].GetEndPosition() ||
 			max(groupEnd, info.GetRetentionStart())-min(groupStart, info.GetFirstRetentionStart()) > maxSpan) {
 			if len(group) > 1 {
 				return group
@@ -146,57 +113,77 @@ func planMerge(segments []*pb.Segment, maxSpan int64, isLost func(*pb.Segment) b
 
 // rewriteSegments replaces sources by one segment, unless the manifest has another rewrite or an expiry first.
 func (w *rewriter) rewriteSegments(ctx context.Context, current *view, sources []*pb.Segment, keepsEvidence bool) error {
-	path := filepath.Join(w.config.Directory, "rewrite.tmp")
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
+	var totalBytes int64
+	for _, info := range sources {
+		totalBytes += info.GetSize()
 	}
-	defer file.Close()
-	if err := os.Remove(path); err != nil { // A crash then leaves nothing behind.
-		return err
-	}
-	info, err := w.writeMerged(ctx, current, sources, keepsEvidence, file)
+	info, err := w.storeRewritten(ctx, totalBytes, func(output io.Writer) (*pb.Segment, error) {
+		return w.writeMerged(ctx, current, sources, keepsEvidence, output)
+	})
 	if errors.Is(err, errExpired) {
 		return nil
 	}
-	if err == nil {
-		err = w.config.Objects.Put(ctx, segment.FormatName(info), file, info.GetSize())
-	}
 	if err != nil {
 		return err
 	}
-	_, err = w.changeManifest(ctx, current, func(_ *view, head *pb.ArchiveHead) []clientv3.Op {
-		if head.RewriteCount++; head.GetRewriteCount() != info.GetRewriteNumber() || head.GetStartPosition() > info.GetFirstPosition() {
+	operations := []clientv3.Op{newSegmentPut(info)}
+	if len(sources) > 1 {
+		operations = append(operations, layout.KeyRange{Start: formatSegmentKey(info.GetFirstPosition() + 1), End: formatSegmentKey(info.GetEndPosition())}.NewDelete())
+	}
+	return w.commitRewrite(ctx, current, info, operations)
+}
+
+// storeRewritten puts the segment of at most maxBytes that write produces into Config.Objects.
+func (w *rewriter) storeRewritten(ctx context.Context, maxBytes int64, write func(io.Writer) (*pb.Segment, error)) (*pb.Segment, error) {
+	if err := objects.CheckFreeBytes(w.config.Directory, maxBytes, w.config.MinFreeBytes/2); err != nil {
+		return nil, err
+	}
+	path := filepath.Join(w.config.Directory, "rewrite.tmp")
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if err := os.Remove(path); err != nil { // A crash then leaves nothing behind.
+		return nil, err
+	}
+	buffer := bufio.NewWriterSize(file, 256<<10)
+	info, err := write(buffer)
+	if err = errors.Join(err, buffer.Flush()); err != nil {
+		return nil, err
+	}
+	return info, w.config.Objects.Put(ctx, segment.FormatName(info), file, info.GetSize())
+}
+
+// commitRewrite applies operations, whose first new segment is first, unless the manifest has another rewrite or an expiry first.
+func (w *rewriter) commitRewrite(ctx context.Context, current *view, first *pb.Segment, operations []clientv3.Op) error {
+	_, err := w.changeManifest(ctx, current, func(_ *view, head *pb.ArchiveHead) []clientv3.Op {
+		if head.RewriteCount++; head.GetRewriteCount() != first.GetRewriteNumber() || head.GetStartPosition() > first.GetFirstPosition() {
 			return nil
 		}
-		if len(sources) == 1 {
-			return []clientv3.Op{newSegmentPut(info)}
-		}
-		replaced := layout.KeyRange{Start: formatSegmentKey(info.GetFirstPosition() + 1), End: formatSegmentKey(info.GetEndPosition())}
-		return []clientv3.Op{newSegmentPut(info), replaced.NewDelete()}
+		return operations
 	})
 	return err
 }
 
+func listStreams(hasEvidence bool) []segment.Stream {
+	if hasEvidence {
+		return []segment.Stream{segment.Traces, segment.Evidence}
+	}
+	return []segment.Stream{segment.Traces}
+}
+
 // writeMerged returns errExpired if a source has left the manifest.
-func (w *rewriter) writeMerged(ctx context.Context, current *view, sources []*pb.Segment, keepsEvidence bool, file *os.File) (*pb.Segment, error) {
-	merged, totalBytes := proto.CloneOf(sources[0]), int64(0)
+func (w *rewriter) writeMerged(ctx context.Context, current *view, sources []*pb.Segment, keepsEvidence bool, output io.Writer) (*pb.Segment, error) {
+	merged := proto.CloneOf(sources[0])
 	for _, info := range sources {
-		merged.EndPosition, merged.TagChain, totalBytes = info.GetEndPosition(), info.GetTagChain(), totalBytes+info.GetSize()
-		merged.MinTag, merged.MaxTag = min(merged.GetMinTag(), info.GetMinTag()), max(merged.GetMaxTag(), info.GetMaxTag())
-		merged.FirstRetentionStart = min(merged.GetFirstRetentionStart(), info.GetFirstRetentionStart())
-		merged.RetentionStart = max(merged.GetRetentionStart(), info.GetRetentionStart())
+		merged.EndPosition, merged.TagChain = info.GetEndPosition(), info.GetTagChain()
+		extendBounds(merged, info.GetMinTag(), info.GetFirstRetentionStart(), info.GetWallTime())
+		extendBounds(merged, info.GetMaxTag(), info.GetRetentionStart(), info.GetWallTime())
 	}
 	merged.RewriteNumber = current.head.GetRewriteCount() + 1
-	if err := objects.CheckFreeBytes(w.config.Directory, totalBytes, w.config.MinFreeBytes/2); err != nil {
-		return nil, err
-	}
-	buffer := bufio.NewWriterSize(file, 256<<10)
-	writer, streams := segment.NewWriter(buffer), []segment.Stream{segment.Traces}
-	if keepsEvidence {
-		streams = append(streams, segment.Evidence)
-	}
-	for _, stream := range streams {
+	writer := segment.NewWriter(output)
+	for _, stream := range listStreams(keepsEvidence) {
 		for _, info := range sources {
 			if err := w.useSegment(ctx, current, info.GetFirstPosition(), func(reader *segment.Reader) error {
 				if reader.Info().GetChecksum() != info.GetChecksum() {
@@ -208,6 +195,5 @@ func (w *rewriter) writeMerged(ctx context.Context, current *view, sources []*pb
 			}
 		}
 	}
-	merged, err := writer.Finish(merged)
-	return merged, errors.Join(err, buffer.Flush())
+	return writer.Finish(merged)
 }

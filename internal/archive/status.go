@@ -38,7 +38,12 @@ func (a *Archive) runReports(ctx context.Context) {
 		cancel()
 		// Readiness must reach the others at once: an operator who has waited for it may remove a controller next.
 		sleepContext, cancel := context.WithTimeout(ctx, reportIntervalCount*a.config.Interval)
-		_, _ = a.copies.waitUntil(sleepContext, func(*copyStatus) bool { return (a.checkCopies() == nil) != report.GetHasCopies() }) // It fails at the timeout.
+		// Both waits fail at the timeout.
+		if report.GetIsLoading() {
+			_, _ = a.view.waitUntil(sleepContext, func(current *view) bool { return current.head != nil })
+		} else {
+			_, _ = a.copies.waitUntil(sleepContext, func(*copyStatus) bool { return (a.checkCopies() == nil) != report.GetHasCopies() })
+		}
 		cancel()
 	}
 }
@@ -57,7 +62,7 @@ func (a *Archive) buildReport() *pb.ArchiveNode {
 	freeBytes, _ := objects.GetFreeBytes(a.config.Directory) // A disk that does not answer counts as full.
 	report.FreeBytes, report.IsDiskLow = uint64(freeBytes), freeBytes < a.config.MinFreeBytes
 	current, _ := a.view.get()
-	if current == nil {
+	if report.IsLoading = current == nil || current.head == nil; report.GetIsLoading() {
 		return report
 	}
 	indexed := a.index.State()
@@ -70,12 +75,12 @@ func (a *Archive) buildReport() *pb.ArchiveNode {
 		}
 		return true
 	})
-	if archiveBytes := current.countBytes(); archiveBytes > 0 {
+	if archiveBytes := current.countBytes(); archiveBytes > 0 && a.clock.GetLatest() != 0 {
 		localBytes := a.index.GetDiskBytes()
 		if _, isReplicated := a.config.Objects.(*objects.Replicated); isReplicated {
 			localBytes += archiveBytes
 		}
-		growth := estimateGrowth(current.segments.Values(), time.Now(), a.config.Retention) * float64(localBytes) / float64(archiveBytes)
+		growth := estimateGrowth(current.segments.Values(), time.UnixMilli(a.clock.GetLatest()), a.config.Retention) * float64(localBytes) / float64(archiveBytes)
 		if growth > 0 {
 			report.DaysUntilFull = new(float64(max(freeBytes-a.config.MinFreeBytes, 0)) / growth)
 		}
@@ -119,11 +124,11 @@ func (a *Archive) listLiveNodes(current *view) (names []string) {
 	return names
 }
 
-// isArchiver reports whether this controller should change the manifest: it is the first one that is live, has not
-// failed and has space, or there is no such controller.
+// isArchiver reports whether this controller should change the manifest: it is the first one that is live, has loaded
+// the manifest, has not failed and has space, or there is no such controller.
 func (a *Archive) isArchiver(current *view) bool {
 	for _, name := range a.listLiveNodes(current) {
-		if report := current.nodes[name]; report.GetArchivingError() == "" && !report.GetIsDiskLow() {
+		if report := current.nodes[name]; report.GetArchivingError() == "" && !report.GetIsDiskLow() && !report.GetIsLoading() {
 			return name == a.config.Name
 		}
 	}
@@ -181,9 +186,13 @@ func (a *Archive) GetStatus() *pb.ArchiveStatus {
 	for _, name := range a.listLiveNodes(current) {
 		report := current.nodes[name]
 		status.LostSegmentCount = max(status.GetLostSegmentCount(), report.GetLostSegmentCount())
+		var loadingError string
+		if report.GetIsLoading() {
+			loadingError = "it has not loaded the traces and the manifest"
+		}
 		status.Nodes = append(status.Nodes, &pb.ArchiveNodeStatus{
 			Name: name, FreeBytes: report.GetFreeBytes(), MissingSegmentCount: report.GetMissingSegmentCount(), UnindexedTraceCount: report.GetUnindexedTraceCount(),
-			DaysUntilFull: report.DaysUntilFull, Error: cmp.Or(report.GetArchivingError(), report.GetIndexingError()),
+			DaysUntilFull: report.DaysUntilFull, Error: cmp.Or(report.GetArchivingError(), report.GetIndexingError(), loadingError),
 		})
 	}
 	return status

@@ -51,11 +51,14 @@ func TestSegmentsFromBeforeARestoreExpire(t *testing.T) {
 				t.Fatalf("segments before the restore = %v, expected all 3", remaining)
 			}
 			s.restoreBackup(backup)
-			s.waitUntil("the expired segment is removed", func() bool { return !slices.Contains(listRemaining(), paths[0]) })
+			s.waitUntil("the archive has its start_time", func() bool { return s.readHead().StartTime != nil })
+			s.restartAfter(29 * day)
 			time.Sleep(150 * s.config.Interval)
-			if remaining := listRemaining(); !slices.Equal(remaining, paths[1:]) {
-				t.Errorf("segments = %v, expected %v", remaining, paths[1:])
+			if remaining := listRemaining(); len(remaining) != 3 {
+				t.Fatalf("segments within the retention = %v, expected all 3, whatever the times of their traces", remaining)
 			}
+			s.restartAfter(day)
+			s.waitUntil("the expired segments are removed", func() bool { return len(listRemaining()) == 0 })
 		})
 	}
 }

@@ -38,6 +38,8 @@ type view struct {
 	traces   *btree.Map[uint64, *index.Summary]
 	// finishedTags has the tags of traces that are not active.
 	finishedTags *btree.Map[uint64, struct{}]
+	// verdictTimes has the time, on the monotonic clock, at which this controller first saw the verdict of each trace.
+	verdictTimes *btree.Map[uint64, time.Time]
 	nodes        map[string]nodeReport
 }
 
@@ -82,9 +84,13 @@ func (f *follower) load(ctx context.Context, snapshot *store.Snapshot) error {
 	defer db.PinRevision(revision)()
 	f.next = view{
 		segments: &btree.Map[uint64, *pb.Segment]{}, traces: &btree.Map[uint64, *index.Summary]{}, finishedTags: &btree.Map[uint64, struct{}]{},
-		nodes: map[string]nodeReport{},
+		verdictTimes: &btree.Map[uint64, time.Time]{}, nodes: map[string]nodeReport{},
 	}
 	apply := func(entry *mvccpb.KeyValue) error {
+		// Without this value, a read could not tell whether the index has the traces that have left etcd.
+		if string(entry.Key) == layout.RemovedPositionKey && string(entry.Value) == layout.LostValue {
+			return fmt.Errorf("%w: key %q has no intact copy", store.ErrDamaged, entry.Key)
+		}
 		f.apply(entry, false)
 		return nil
 	}
@@ -110,6 +116,7 @@ func (f *follower) publish(revision int64) {
 	if f.isChanged {
 		published = new(f.next)
 		f.next.segments, f.next.traces, f.next.finishedTags = published.segments.Copy(), published.traces.Copy(), published.finishedTags.Copy()
+		f.next.verdictTimes = published.verdictTimes.Copy()
 	} else {
 		published = new(*published)
 	}
@@ -183,6 +190,7 @@ func (f *follower) applyTrace(prefix string, tag uint64, value []byte, isDeleted
 	switch {
 	case prefix == layout.TracePrefix && isDeleted:
 		f.next.traces.Delete(tag)
+		f.next.verdictTimes.Delete(tag)
 		f.next.finishedTags.Delete(tag)
 	case prefix == layout.TracePrefix:
 		var stored pb.StoredTrace
@@ -216,6 +224,7 @@ func (f *follower) applyTrace(prefix string, tag uint64, value []byte, isDeleted
 		summary := new(*running)
 		index.AddVerdict(summary, stored.GetVerdictTime().AsTime(), verdict)
 		f.next.traces.Set(tag, summary)
+		f.next.verdictTimes.Set(tag, time.Now())
 	default:
 		return nil
 	}

@@ -167,7 +167,7 @@ func (p *controllerProcess) openStoreAndServe(ctx context.Context) error {
 	}
 	select {
 	case <-p.member.Ready():
-		return p.useStore(ctx, p.member.NewClient(), p.member.NewWatchClient(), serve)
+		return p.useStore(ctx, p.member.NewClient(), store.Options{WatchClient: p.member.NewWatchClient(), Peers: p.member}, serve)
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
@@ -104,10 +103,11 @@ func (n *node) newRemoteClient() (*clientv3.Client, error) {
 	})
 }
 
-// useStore opens the store over client, calls use, and closes both. watchClient is as in store.Options.
-func (n *node) useStore(ctx context.Context, client *clientv3.Client, watchClient etcdserverpb.WatchClient, use func(*store.Store) error) error {
+// useStore opens the store over client, calls use, and closes both. It sets options.Logger.
+func (n *node) useStore(ctx context.Context, client *clientv3.Client, options store.Options, use func(*store.Store) error) error {
 	defer client.Close()
-	opened, err := store.Open(ctx, client, store.Options{Logger: n.logger, WatchClient: watchClient})
+	options.Logger = n.logger
+	opened, err := store.Open(ctx, client, options)
 	if err != nil {
 		return err
 	}
@@ -130,7 +130,7 @@ func (n *node) useRemoteStore(ctx context.Context, use func(*store.Store) error)
 		defer cancel()
 		discovery.Go(func() { n.discoverEndpoints(discoveryContext, client) })
 	}
-	return n.useStore(ctx, client, nil, use)
+	return n.useStore(ctx, client, store.Options{}, use)
 }
 
 // discoverEndpoints adds the addresses that the voting controllers advertise to the endpoints of client, until ctx

@@ -28,6 +28,8 @@ const (
 	vouchPath      = peerPathPrefix + "vouch"
 	statusPath     = peerPathPrefix + "status"
 	defragmentPath = peerPathPrefix + "defragment"
+	digestPath     = peerPathPrefix + "digest"
+	valuePath      = peerPathPrefix + "value"
 )
 
 const (

@@ -44,6 +44,8 @@ func (s *Server) newPeerHandler() http.Handler {
 	handle(vouchPath, s.serveVouch)
 	handle(statusPath, s.serveStatus)
 	handle(defragmentPath, s.serveDefragment)
+	handle(digestPath, s.serveDigest)
+	handle(valuePath, s.serveValue)
 	if s.config.ArchiveHandler != nil {
 		mux.Handle("/hoptrace/archive/", s.config.ArchiveHandler)
 	}
@@ -58,7 +60,7 @@ func (s *Server) newPeerHandler() http.Handler {
 }
 
 func (s *Server) getOfflineReport() report {
-	return report{Name: s.config.getName(), ProcessID: s.processID, Disk: s.disk.Load().state}
+	return report{Name: s.config.getName(), ProcessID: *s.processID.Load(), Disk: s.disk.Load().state}
 }
 
 func (s *Server) serveReport(writer http.ResponseWriter, httpRequest *http.Request) error {

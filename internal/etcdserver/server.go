@@ -21,6 +21,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3compactor"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/proxy/grpcproxy/adapter"
 	"golang.org/x/sync/errgroup"
@@ -40,14 +41,20 @@ type runningMember struct {
 	etcd        *etcdserver.EtcdServer
 	peerHandler http.Handler
 	founding    *founding
+	// ctx ends before etcd stops, which then waits for the holders of readMutex.
+	ctx       context.Context
+	readMutex sync.RWMutex
 }
 
 // Server is one member of the embedded cluster.
 type Server struct {
-	config    Config
-	processID string
+	config Config
+	// processID changes when the member starts again within Run.
+	processID atomic.Pointer[string]
 	peers     peerClient
 	ready     chan struct{}
+	// comparisonRequests has room for one.
+	comparisonRequests chan struct{}
 
 	waitReason      atomic.Pointer[string]
 	isVouched       atomic.Bool
@@ -71,7 +78,8 @@ func New(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	server := &Server{config: config, processID: rand.Text(), peers: peers, ready: make(chan struct{})}
+	server := &Server{config: config, peers: peers, ready: make(chan struct{}), comparisonRequests: make(chan struct{}, 1)}
+	server.processID.Store(new(rand.Text()))
 	server.waitReason.Store(new("reading the disk"))
 	return server, nil
 }
@@ -115,13 +123,39 @@ func (s *Server) Run(ctx context.Context) error {
 	if err == nil {
 		err = s.runEtcd(ctx, founding)
 	}
-	if errors.Is(err, ErrCorrupt) {
-		return errors.Join(err, s.setDatabaseAside())
+	for errors.Is(err, ErrCorrupt) {
+		if setAsideErr := s.setDatabaseAside(); setAsideErr != nil || s.hasBeenReady() {
+			return errors.Join(err, setAsideErr)
+		}
+		// Nothing uses the member yet, so it is repaired without an exit.
+		s.resetMember()
+		if founding, err = s.runGuard(ctx); err == nil {
+			err = s.runEtcd(ctx, founding)
+		}
 	}
 	if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
 		return nil
 	}
 	return err
+}
+
+func (s *Server) hasBeenReady() bool {
+	select {
+	case <-s.ready:
+		return true
+	default:
+		return false
+	}
+}
+
+// resetMember gives s, whose etcd has stopped, the state of a new process.
+func (s *Server) resetMember() {
+	s.processID.Store(new(rand.Text()))
+	s.isVouched.Store(false)
+	s.loadDisk()
+	s.runningMutex.Lock()
+	defer s.runningMutex.Unlock()
+	s.running = nil
 }
 
 // loadDisk treats unusable files as an empty disk.
@@ -165,7 +199,7 @@ func (s *Server) setWaitReason(reason error) {
 	}
 }
 
-func (s *Server) startEtcd(founding *founding) (*etcdserver.EtcdServer, error) {
+func (s *Server) startEtcd(ctx context.Context, founding *founding) (*etcdserver.EtcdServer, error) {
 	s.diskMutex.Lock()
 	defer s.diskMutex.Unlock()
 	var clusterToken string
@@ -179,17 +213,28 @@ func (s *Server) startEtcd(founding *founding) (*etcdserver.EtcdServer, error) {
 	s.runningMutex.Lock()
 	defer s.runningMutex.Unlock()
 	etcd.Start()
-	s.running = &runningMember{etcd: etcd, peerHandler: etcdhttp.NewPeerHandler(etcd.Logger(), etcd), founding: founding}
+	s.running = &runningMember{etcd: etcd, peerHandler: etcdhttp.NewPeerHandler(etcd.Logger(), etcd), founding: founding, ctx: ctx}
 	return etcd, nil
 }
 
 func (s *Server) runEtcd(ctx context.Context, founding *founding) error {
-	etcd, err := s.startEtcd(founding)
+	group, ctx := errgroup.WithContext(ctx)
+	etcd, err := s.startEtcd(ctx, founding)
 	if err != nil {
 		return err
 	}
-	defer stopEtcd(etcd)
-	group, ctx := errgroup.WithContext(ctx)
+	defer func(running *runningMember) {
+		running.readMutex.Lock()
+		defer running.readMutex.Unlock()
+		stopEtcd(etcd)
+	}(s.getRunning())
+	// etcd would start its own compactor before the server can take a request.
+	compactor, err := v3compactor.New(etcd.Logger(), v3compactor.ModePeriodic, s.config.HistoryRetention, etcd.KV(), leaderCompactor{etcd})
+	if err != nil {
+		return fmt.Errorf("start the compactor: %w", err)
+	}
+	compactor.Run()
+	defer compactor.Stop()
 	group.Go(func() error {
 		select {
 		case <-ctx.Done():
@@ -203,11 +248,26 @@ func (s *Server) runEtcd(ctx context.Context, founding *founding) error {
 		if err := s.waitUntilCurrent(ctx, etcd); err != nil {
 			return err
 		}
+		s.waitReason.Store(new("comparing the database with those of the other members"))
+		if err := s.noteComparison(ctx, s.compareDatabase(ctx, etcd)); err != nil {
+			return err
+		}
+		group.Go(func() error { return s.runComparisons(ctx, etcd) })
 		group.Go(func() error { return s.watchAlarms(ctx, etcd) })
 		go runHashChecks(ctx, etcd) // A check can wait seconds for a peer, which must not delay the exit.
 		return s.serveClients(ctx, etcd)
 	})
 	return group.Wait()
+}
+
+// leaderCompactor leaves the periodic compactions to the leader.
+type leaderCompactor struct{ etcd *etcdserver.EtcdServer }
+
+func (c leaderCompactor) Compact(ctx context.Context, request *etcdserverpb.CompactionRequest) (*etcdserverpb.CompactionResponse, error) {
+	if c.etcd.Leader() != c.etcd.MemberID() {
+		return &etcdserverpb.CompactionResponse{}, nil
+	}
+	return c.etcd.Compact(ctx, request)
 }
 
 // stopEtcd bounds the transfer of leadership, for which EtcdServer.Stop allows 6 s.

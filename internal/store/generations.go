@@ -123,6 +123,9 @@ func (s *Store) RemoveUnusedGenerations(ctx context.Context, idleRevision int64)
 		return 0, err
 	}
 	for _, state := range kv.GetKeyValues(response.Responses[1]) {
+		if kv.GetKeyValue(response.Responses[0]) == nil && string(state.Value) == generationComplete {
+			return 0, fmt.Errorf("%w: key %q is missing although an inventory was stored", ErrDamaged, layout.InventoryKey)
+		}
 		generation := binary.BigEndian.Uint64(state.Key[len(layout.GenerationPrefix):])
 		if generation == head.GetGeneration() || string(state.Value) == generationStaging && state.ModRevision > idleRevision {
 			continue

@@ -83,14 +83,19 @@ func (s *Store) FindTrace(ctx context.Context, idempotency Idempotency) (*pb.Tra
 // CloseSubmission is FindTrace for a submission of which another attempt may be in flight. After it has returned
 // ErrNotFound, no attempt with the same SubmissionID creates a trace.
 func (s *Store) CloseSubmission(ctx context.Context, idempotency Idempotency) (*pb.Trace, error) {
-	closure := &pb.StoredClosure{IdempotencyHash: idempotency.keyHash, SubmissionId: idempotency.SubmissionID, Time: uint64(time.Now().UnixMilli())}
+	clock := s.NewRetentionClock()
+	if err := clock.Observe(ctx); err != nil {
+		return nil, fmt.Errorf("close the submission: %w", err)
+	}
+	closeTime := cmp.Or(clock.GetLatest(), time.Now().UnixMilli()) // A new store has no clock for its first second.
+	closure := &pb.StoredClosure{IdempotencyHash: idempotency.keyHash, SubmissionId: idempotency.SubmissionID, Time: uint64(max(closeTime, 0))}
 	if err := s.appendCommand(ctx, &pb.StoredCommand{Content: &pb.StoredCommand_Closure{Closure: closure}}); err != nil {
 		return nil, fmt.Errorf("close the submission: %w", err)
 	}
 	return s.FindTrace(ctx, idempotency)
 }
 
-// RemoveClosedSubmissions ends the closures from more than closedSubmissionRetention before now.
+// RemoveClosedSubmissions ends the closures from more than closedSubmissionRetention before now, a value of the RetentionClock.
 func (s *Store) RemoveClosedSubmissions(ctx context.Context, now time.Time) error {
 	cutoff, hasExpired := uint64(max(now.Add(-closedSubmissionRetention).UnixMilli(), 0)), false
 	if err := s.readCurrent(ctx, func(current *Snapshot) { hasExpired = current.table.HasClosureBefore(cutoff) }); err != nil || !hasExpired {

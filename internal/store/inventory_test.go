@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/internal/store/storetest"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -51,7 +52,7 @@ func TestAbandonedGenerationIsRemovedOnceIdle(t *testing.T) {
 	_, client := storetest.StartServer(t, storetest.NewConfig(t))
 	s := storetest.Open(t, client)
 	for key, value := range map[string]string{"hoptrace/1/generation/12345678": "staging", "hoptrace/1/bucket/12345678\x01\x00": "data"} {
-		_, err := client.Put(t.Context(), key, value)
+		_, err := client.Put(t.Context(), key, string(layout.AppendChecksum([]byte(key), []byte(value))))
 		requireNoError(t, err)
 	}
 	var revision int64

@@ -24,7 +24,7 @@ import (
 )
 
 // ErrDamaged is returned for a trace whose stored form cannot be decoded, or has no intact copy.
-var ErrDamaged = errors.New("the stored data is damaged")
+var ErrDamaged = layout.ErrDamaged
 
 const (
 	// readsPerTrace is the number of operations in newTraceReads.

@@ -4,30 +4,35 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/store"
 	"github.com/curiocloud/hoptrace/internal/store/storetest"
 )
 
-func TestRetentionClockFollowsWallClocksAtABoundedRate(t *testing.T) {
+func TestRetentionClockNeverOutrunsRealTime(t *testing.T) {
 	t.Parallel()
 	_, client := storetest.StartServer(t, storetest.NewConfig(t))
-	startTime := time.Unix(1_800_000_000, 0)
-	const year = 365 * 24 * time.Hour
-	for _, step := range []struct {
-		description             string
-		wall, elapsed, expected time.Duration
-	}{
-		{"the first call", 0, time.Minute, 0},
-		{"a right clock", time.Minute, time.Minute, time.Minute},
-		{"a controller that starts a year ahead", year, time.Minute, 3 * time.Minute},
-		{"a right clock after it", 2 * time.Minute, time.Minute, 2 * time.Minute},
-		{"a controller that starts a year behind", -year, time.Minute, -year},
-		{"a right clock after it", 4 * time.Minute, 2 * time.Minute, 4 * time.Minute},
-		{"the start after an outage", time.Hour, time.Minute, 6 * time.Minute},
-		{"catching up", 2 * time.Hour, time.Hour, 2 * time.Hour},
-	} {
-		actual, err := storetest.Open(t, client).AdvanceRetentionClock(t.Context(), startTime.Add(step.wall), step.elapsed)
-		if err != nil || actual.Sub(startTime) != step.expected {
-			t.Fatalf("%s: time is %s with error %v, expected %s", step.description, actual.Sub(startTime), err, step.expected)
+	const initial, pause = 1_800_000_000_000, 50 * time.Millisecond
+	var clocks []*store.RetentionClock
+	for range 3 {
+		clocks = append(clocks, storetest.Open(t, client).NewRetentionClock())
+	}
+	startTime := time.Now()
+	previous, err := clocks[0].Advance(t.Context(), initial)
+	requireNoError(t, err)
+	// Each controller takes over in turn, with a wall clock that is years ahead or behind.
+	for step, wallTime := range []int64{2 * initial, 1, 2 * initial, 2 * initial, 1, 2 * initial} {
+		clock := clocks[(step+1)%len(clocks)]
+		requireNoError(t, clock.Observe(t.Context()))
+		time.Sleep(pause)
+		eventTime := time.Now()
+		reading, err := clock.Advance(t.Context(), wallTime)
+		requireNoError(t, err)
+		if maximum := initial + time.Since(startTime).Milliseconds(); reading.Milliseconds < previous.Milliseconds+pause.Milliseconds() || reading.Milliseconds > maximum {
+			t.Fatalf("step %d: the clock is %d, expected %d plus at least %s, and at most %d", step, reading.Milliseconds, previous.Milliseconds, pause, maximum)
 		}
+		if age := reading.Milliseconds - previous.Convert(eventTime); age > time.Since(eventTime).Milliseconds() {
+			t.Fatalf("step %d: an event has the age %d ms after %s", step, age, time.Since(eventTime))
+		}
+		previous = reading
 	}
 }

@@ -74,7 +74,7 @@ func Open(ctx context.Context, client *clientv3.Client, options Options) (*Store
 		s.Close()
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
-	for _, run := range []func(context.Context){s.followSwitches, s.replica.run, s.batcher.run, s.runBarrier, s.runCheckpoints, s.runTagPrefetches} {
+	for _, run := range []func(context.Context){s.followSwitches, s.replica.run, s.batcher.run, s.runBarrier, s.runCheckpoints, s.runTagPrefetches, s.addMissingChecksums} {
 		s.goroutines.Go(func() { run(background) })
 	}
 	return s, nil

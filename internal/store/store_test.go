@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/internal/store/storetest"
 	"github.com/curiocloud/hoptrace/internal/store/traceid"
@@ -39,7 +40,7 @@ func countKeys(t testing.TB, client *clientv3.Client, prefix string) int64 {
 func TestOpenRefusesAnotherFormat(t *testing.T) {
 	t.Parallel()
 	_, client := storetest.StartServer(t, storetest.NewConfig(t))
-	_, err := client.Put(t.Context(), "hoptrace/format", "4")
+	_, err := client.Put(t.Context(), "hoptrace/format", "5")
 	requireNoError(t, err)
 	options := store.Options{WatchClient: client.Watcher.(*storetest.InProcessWatcher).WatchClient}
 	if _, err := store.Open(t.Context(), client, options); !errors.Is(err, store.ErrUnsupportedFormat) {
@@ -270,7 +271,7 @@ func (k damagingKV) Do(ctx context.Context, operation clientv3.Op) (clientv3.OpR
 		for _, result := range response.Txn().Responses {
 			for _, stored := range result.GetResponseRange().GetKvs() {
 				if strings.HasPrefix(string(stored.Key), layout.LogPrefix) {
-					stored.Value[len(stored.Value)-1] ^= 1
+					stored.Value[len(stored.Value)-1] ^= 3 // One bit would be corrected.
 				}
 			}
 		}
@@ -309,7 +310,7 @@ func TestKeysOfManyRemovedTracesAreDeleted(t *testing.T) {
 		})
 	}
 	requireNoError(t, errors.Join(writers.Wait(), s.Checkpoint(t.Context())))
-	_, err := client.Put(t.Context(), layout.RemovedPositionKey, "before")
+	_, err := s.Transact(t.Context(), kv.BulkWrite, clientv3.OpPut(layout.RemovedPositionKey, "before"))
 	requireNoError(t, err)
 	_, err = s.RemoveTraces(t.Context(), tags[1:], "before", "after")
 	requireNoError(t, errors.Join(err, s.Checkpoint(t.Context())))

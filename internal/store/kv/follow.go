@@ -118,11 +118,13 @@ func (db *DB) sendChanges(ctx context.Context, route *route, target Follower, re
 			return revision, false
 		}
 		stallTimer.Stop()
-		for _, event := range response.Events {
-			if event.Kv.ModRevision > startRevision {
-				target.Apply(event)
-				revision = event.Kv.ModRevision
-			}
+		events, err := db.verifyEvents(ctx, response.Events, startRevision)
+		if err != nil {
+			return revision, false
+		}
+		for _, event := range events {
+			target.Apply(event)
+			revision = event.Kv.ModRevision
 		}
 		if response.IsProgressNotify() {
 			revision = max(revision, response.Header.GetRevision())

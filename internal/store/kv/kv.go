@@ -1,4 +1,5 @@
-// Package kv sends the store's requests to etcd: hedged transactions, and watches that survive a failover.
+// Package kv sends the store's requests to etcd: hedged transactions, and watches that survive a failover. It adds a
+// checksum to each value that it writes, and verifies each that it reads, so that no caller acts on a damaged one.
 //
 // Every request may be sent more than once, and an abandoned copy may still be applied later. Each write is therefore
 // conditional on a state that it ends, or is harmless when repeated.
@@ -12,10 +13,12 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/time/rate"
 
 	"github.com/curiocloud/hoptrace/internal/contexttime"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
@@ -53,6 +56,8 @@ type Options struct {
 	Logger *slog.Logger
 	// WatchClient opens watch streams. It is required with an in-process client, and otherwise unused.
 	WatchClient etcdserverpb.WatchClient
+	// Peers defaults to the endpoints of the client.
+	Peers Peers
 }
 
 // DB is safe for concurrent use.
@@ -60,6 +65,10 @@ type DB struct {
 	pins   revisionPins
 	logger *slog.Logger
 	router *router
+	peers  Peers
+	// A value has a checksum if it was written at checksumRevision or later.
+	checksumRevision atomic.Int64
+	damageLog        rate.Sometimes
 	// readSlots has capacity maxReadCount.
 	readSlots chan struct{}
 
@@ -77,7 +86,10 @@ func Open(ctx context.Context, client *clientv3.Client, options Options) (*DB, e
 	if err != nil {
 		return nil, err
 	}
-	db := &DB{logger: logger, router: router, readSlots: make(chan struct{}, maxReadCount), outage: make(chan struct{})}
+	db := &DB{
+		logger: logger, router: router, peers: cmp.Or[Peers](options.Peers, endpointPeers{router}), damageLog: rate.Sometimes{Interval: time.Second},
+		readSlots: make(chan struct{}, maxReadCount), outage: make(chan struct{}),
+	}
 	if err := db.probe(ctx); err != nil {
 		db.Close()
 		return nil, err
@@ -97,11 +109,6 @@ func (db *DB) Closed() <-chan struct{} { return db.router.ctx.Done() }
 
 // HasRecentQuorum reports whether the endpoint's own copy lags by at most maxLocalReadAge.
 func (db *DB) HasRecentQuorum() bool { return db.router.getQuorumAge() <= maxLocalReadAge }
-
-// Execute sends txn without the check of the stored format that Transact makes.
-func (db *DB) Execute(ctx context.Context, kind RequestKind, txn clientv3.Op) (*clientv3.TxnResponse, error) {
-	return db.router.execute(ctx, kind, txn)
-}
 
 // CheckReady returns nil if a quorum answers and the store can serve.
 func (db *DB) CheckReady(ctx context.Context) error {
@@ -161,50 +168,6 @@ func (db *DB) GetOutageSignal() <-chan struct{} {
 	return db.outage
 }
 
-// probe initializes an empty store or upgrades an old one, and tells the router which lifetime of the store it found.
-func (db *DB) probe(ctx context.Context) error {
-	for {
-		response, err := db.router.execute(ctx, InteractiveRead, NewTxn(clientv3.OpGet(layout.FormatKey), clientv3.OpGet(layout.TagSpaceKey)))
-		if err != nil {
-			return err
-		}
-		format := GetValue(response.Responses[0])
-		if upgrade, found := layout.NewUpgrade(string(format)); found {
-			if _, err := db.router.execute(ctx, BulkWrite, upgrade); err != nil {
-				return fmt.Errorf("upgrade the stored format from %s to %s: %w", format, layout.FormatVersion, err)
-			}
-			continue
-		}
-		if format != nil {
-			db.router.observeLifetime(string(format)+string(GetValue(response.Responses[1])), response.Header.Revision)
-			if err := CheckFormat(format); !errors.Is(err, ErrRestoreIncomplete) {
-				return err
-			}
-			return nil
-		}
-		if _, err = db.router.execute(ctx, InteractiveWrite, clientv3.OpTxn(
-			[]clientv3.Cmp{CompareAbsent(layout.FormatKey)},
-			[]clientv3.Op{clientv3.OpPut(layout.FormatKey, layout.FormatVersion), clientv3.OpPut(layout.TagSpaceKey, layout.EncodeNewTagSpace(nil, 0, time.Now()))},
-			nil,
-		)); err != nil {
-			return err
-		}
-	}
-}
-
-// CheckFormat returns nil if a store whose format key has the value format can serve.
-func CheckFormat(format []byte) error {
-	switch {
-	case string(format) == layout.FormatVersion:
-		return nil
-	case format == nil:
-		return fmt.Errorf("%w: it is not initialized", ErrUnavailable)
-	case strings.HasPrefix(string(format), layout.RestoringFormatPrefix):
-		return ErrRestoreIncomplete
-	}
-	return fmt.Errorf("%w: the store has version %.40q, expected %q", ErrUnsupportedFormat, format, layout.FormatVersion)
-}
-
 // Transact applies operations atomically if the store can serve. Reads made with AtRevision are not checked: their
 // revision came from an earlier call, which was.
 func (db *DB) Transact(ctx context.Context, kind RequestKind, operations ...clientv3.Op) (*clientv3.TxnResponse, error) {
@@ -218,11 +181,11 @@ func (db *DB) Transact(ctx context.Context, kind RequestKind, operations ...clie
 	var readOptions []clientv3.OpOption
 	if len(operations) > 0 && operations[0].IsSerializable() {
 		if operations[0].Rev() > 0 {
-			return db.router.execute(ctx, kind, NewTxn(operations...))
+			return db.Execute(ctx, kind, NewTxn(operations...))
 		}
 		readOptions = append(readOptions, clientv3.WithSerializable())
 	}
-	response, err := db.router.execute(ctx, kind, clientv3.OpTxn(
+	response, err := db.Execute(ctx, kind, clientv3.OpTxn(
 		[]clientv3.Cmp{CompareValue(layout.FormatKey, layout.FormatVersion)}, operations, []clientv3.Op{clientv3.OpGet(layout.FormatKey, readOptions...)}))
 	if err != nil {
 		return nil, err

@@ -43,7 +43,7 @@ func CompressBatch(data []byte) []byte {
 func Decompress(data []byte) ([]byte, error) {
 	decompressed, err := getDecoder().DecodeAll(data, nil)
 	if err != nil {
-		return nil, fmt.Errorf("decompress a stored value: %w", err)
+		return nil, fmt.Errorf("%w: decompress a stored value: %w", ErrDamaged, err)
 	}
 	return decompressed, nil
 }
@@ -61,7 +61,7 @@ func EncodeMessage(message proto.Message) string {
 // DecodeMessage decodes a stored value into message.
 func DecodeMessage(data []byte, message proto.Message) error {
 	if err := proto.Unmarshal(data, message); err != nil {
-		return fmt.Errorf("decode a stored %s: %w", message.ProtoReflect().Descriptor().Name(), err)
+		return fmt.Errorf("%w: decode a stored %s: %w", ErrDamaged, message.ProtoReflect().Descriptor().Name(), err)
 	}
 	return nil
 }

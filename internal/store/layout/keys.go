@@ -13,21 +13,24 @@ import (
 
 // The values of FormatKey.
 const (
-	FormatVersion         = "3"
+	FormatVersion         = "4"
 	RestoringFormatPrefix = "restoring "
 )
 
 // The key layout. Numbers are big-endian. TAG is the complement of a tag, so that the newest trace sorts first.
+// Each value is followed by its checksum; see ChecksumSize.
 const (
 	// RootPrefix starts every key.
 	RootPrefix = "hoptrace/"
 	// FormatVersion, or RestoringFormatPrefix and a random ID.
 	FormatKey = "hoptrace/format"
+	// Empty. A value whose revision is before that of this key is of format 2 or 3, and has no checksum.
+	ChecksumStartKey = "hoptrace/checksum-start"
 	// pb.StoredTagSpace.
 	TagSpaceKey = "hoptrace/tag-space"
 	// Empty. Its etcd version is the number of tag blocks that have been reserved.
 	TagCounterKey = "hoptrace/tag-counter"
-	// Unix milliseconds; see AdvanceRetentionClock.
+	// Milliseconds; see store.RetentionClock.
 	RetentionClockKey = "hoptrace/retention-clock"
 	// + switch ID: pb.Enrolment. It is not in a backup: the next check-in of each switch writes it again.
 	EnrolmentPrefix = "hoptrace/enrolment/"
@@ -49,7 +52,7 @@ const (
 	ActivePrefix = DataPrefix + "active/"
 	// + TAG + attachment count + late record count, both including this value: compressed pb.StoredLateRecords.
 	LatePrefix = DataPrefix + "late/"
-	// + hash + submission ID: the Unix milliseconds at which the submission was closed; see CloseSubmission.
+	// + hash + submission ID: the value of the retention clock at which the submission was closed; see CloseSubmission.
 	ClosedPrefix = DataPrefix + "closed/"
 	// The manifest and the reports of package archive are under ArchivePrefix.
 	ArchivePrefix = DataPrefix + "archive/"
@@ -167,16 +170,7 @@ func NewTraceDeletes(tags []mark.Tag) (operations []clientv3.Op) {
 	return operations
 }
 
-// NewUpgrade returns the write that converts a store whose FormatKey has the value format, if there is one. Format 3
-// has the values of format 2, and a log. Its number stops the controllers that let collectors write to the store.
-func NewUpgrade(format string) (upgrade clientv3.Op, found bool) {
-	return clientv3.OpTxn(
-		[]clientv3.Cmp{clientv3.Compare(clientv3.Value(FormatKey), "=", "2")},
-		[]clientv3.Op{clientv3.OpPut(FormatKey, FormatVersion), NewPrefixRange(DataPrefix + "collector/").NewDelete()}, nil,
-	), format == "2"
-}
-
-// ListObsoleteRanges returns the keys of format 2 that nothing reads. There can be millions, so NewUpgrade leaves them.
+// ListObsoleteRanges returns the keys of format 2 that nothing reads. There can be millions, so the upgrade leaves them.
 func ListObsoleteRanges() []KeyRange {
 	return []KeyRange{
 		NewPrefixRange(DataPrefix + "trace-outcome/"), NewPrefixRange(DataPrefix + "loss/"), NewPrefixRange(DataPrefix + "early-expiry"), NewPrefixRange(DataPrefix + "key/"),

@@ -33,9 +33,12 @@ type ArchivedTrace struct {
 	Verdict         []byte `protobuf:"bytes,4,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	LateRecordCount uint32 `protobuf:"varint,5,opt,name=late_record_count,json=lateRecordCount,proto3" json:"late_record_count,omitempty"`
 	// verdict has a stored value that could not be decoded or decompressed.
-	IsDamaged     bool `protobuf:"varint,6,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDamaged bool `protobuf:"varint,6,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
+	// The value of the retention clock from which it ages. It is absent in a segment without wall_time, whose traces age
+	// from the later of their submit time and verdict time.
+	RetentionStart *int64 `protobuf:"varint,7,opt,name=retention_start,json=retentionStart,proto3,oneof" json:"retention_start,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ArchivedTrace) Reset() {
@@ -108,6 +111,13 @@ func (x *ArchivedTrace) GetIsDamaged() bool {
 		return x.IsDamaged
 	}
 	return false
+}
+
+func (x *ArchivedTrace) GetRetentionStart() int64 {
+	if x != nil && x.RetentionStart != nil {
+		return *x.RetentionStart
+	}
+	return 0
 }
 
 // ArchivedEvidence is a record of a segment's second stream.
@@ -184,9 +194,9 @@ type Segment struct {
 	RewriteNumber uint64 `protobuf:"varint,4,opt,name=rewrite_number,json=rewriteNumber,proto3" json:"rewrite_number,omitempty"`
 	MinTag        uint64 `protobuf:"fixed64,5,opt,name=min_tag,json=minTag,proto3" json:"min_tag,omitempty"`
 	MaxTag        uint64 `protobuf:"fixed64,6,opt,name=max_tag,json=maxTag,proto3" json:"max_tag,omitempty"`
-	// Retention counts from the latest submission or verdict of the segment.
+	// The latest ArchivedTrace.retention_start of the segment.
 	RetentionStart int64 `protobuf:"varint,7,opt,name=retention_start,json=retentionStart,proto3" json:"retention_start,omitempty"`
-	// The earliest retention_start of the appended segments that it was merged from.
+	// The earliest one.
 	FirstRetentionStart int64 `protobuf:"varint,8,opt,name=first_retention_start,json=firstRetentionStart,proto3" json:"first_retention_start,omitempty"`
 	HasEvidence         bool  `protobuf:"varint,9,opt,name=has_evidence,json=hasEvidence,proto3" json:"has_evidence,omitempty"`
 	// A hash of the tags at all positions before end_position. It tells an index whether it has indexed this log.
@@ -198,7 +208,9 @@ type Segment struct {
 	// As in ArchiveHead.
 	SourceArchiveId uint64 `protobuf:"fixed64,14,opt,name=source_archive_id,json=sourceArchiveId,proto3" json:"source_archive_id,omitempty"`
 	// A restore wrote it before it had verified the checksum of the backup.
-	IsUnverified  bool `protobuf:"varint,15,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
+	IsUnverified bool `protobuf:"varint,15,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
+	// The latest submit time or verdict time of its traces. It is absent if the store had format 3 when they were archived.
+	WallTime      *int64 `protobuf:"varint,16,opt,name=wall_time,json=wallTime,proto3,oneof" json:"wall_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +350,13 @@ func (x *Segment) GetIsUnverified() bool {
 	return false
 }
 
+func (x *Segment) GetWallTime() int64 {
+	if x != nil && x.WallTime != nil {
+		return *x.WallTime
+	}
+	return 0
+}
+
 // SegmentDirectory follows the blocks of a segment.
 type SegmentDirectory struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -471,7 +490,7 @@ type ArchiveHead struct {
 	EndPosition   uint64 `protobuf:"varint,3,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
 	RewriteCount  uint64 `protobuf:"varint,4,opt,name=rewrite_count,json=rewriteCount,proto3" json:"rewrite_count,omitempty"`
 	TagChain      uint64 `protobuf:"fixed64,5,opt,name=tag_chain,json=tagChain,proto3" json:"tag_chain,omitempty"`
-	// Bounds on the tags and the latest retention_start of the expired traces. They are 0 if there are none.
+	// Bounds on the tags and the latest verdict time of the expired traces. They are 0 if there are none.
 	MinExpiredTag uint64 `protobuf:"fixed64,6,opt,name=min_expired_tag,json=minExpiredTag,proto3" json:"min_expired_tag,omitempty"`
 	MaxExpiredTag uint64 `protobuf:"fixed64,7,opt,name=max_expired_tag,json=maxExpiredTag,proto3" json:"max_expired_tag,omitempty"`
 	ExpiredTime   int64  `protobuf:"varint,8,opt,name=expired_time,json=expiredTime,proto3" json:"expired_time,omitempty"`
@@ -480,7 +499,9 @@ type ArchiveHead struct {
 	// The archive whose backup was restored into this one. It is 0 if there is none, or it is unknown.
 	SourceArchiveId uint64 `protobuf:"fixed64,10,opt,name=source_archive_id,json=sourceArchiveId,proto3" json:"source_archive_id,omitempty"`
 	// The buckets that may have the only copy of a segment.
-	BucketUrls    []string `protobuf:"bytes,11,rep,name=bucket_urls,json=bucketUrls,proto3" json:"bucket_urls,omitempty"`
+	BucketUrls []string `protobuf:"bytes,11,rep,name=bucket_urls,json=bucketUrls,proto3" json:"bucket_urls,omitempty"`
+	// A value of the retention clock at which the archive existed. The segments of other archives age from it.
+	StartTime     *int64 `protobuf:"varint,12,opt,name=start_time,json=startTime,proto3,oneof" json:"start_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -592,6 +613,13 @@ func (x *ArchiveHead) GetBucketUrls() []string {
 	return nil
 }
 
+func (x *ArchiveHead) GetStartTime() int64 {
+	if x != nil && x.StartTime != nil {
+		return *x.StartTime
+	}
+	return 0
+}
+
 // ArchiveNode is what a controller reports to the others, every few seconds.
 type ArchiveNode struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -606,7 +634,7 @@ type ArchiveNode struct {
 	// Why its index does not advance.
 	IndexingError    string `protobuf:"bytes,7,opt,name=indexing_error,json=indexingError,proto3" json:"indexing_error,omitempty"`
 	LostSegmentCount uint64 `protobuf:"varint,8,opt,name=lost_segment_count,json=lostSegmentCount,proto3" json:"lost_segment_count,omitempty"`
-	// The oldest revision of etcd that the controller is reading, or 0.
+	// The oldest revision of etcd that the controller is reading or may start to read before its next report, or 0.
 	PinnedRevision int64 `protobuf:"varint,9,opt,name=pinned_revision,json=pinnedRevision,proto3" json:"pinned_revision,omitempty"`
 	// It has a copy of every segment that any controller can supply, apart from the latest.
 	HasCopies bool `protobuf:"varint,10,opt,name=has_copies,json=hasCopies,proto3" json:"has_copies,omitempty"`
@@ -616,6 +644,8 @@ type ArchiveNode struct {
 	HasLocalSegments bool `protobuf:"varint,12,opt,name=has_local_segments,json=hasLocalSegments,proto3" json:"has_local_segments,omitempty"`
 	// The size of the segments that it has found and the manifest does not list, such as those from before a restore.
 	UnlistedBytes uint64 `protobuf:"varint,13,opt,name=unlisted_bytes,json=unlistedBytes,proto3" json:"unlisted_bytes,omitempty"`
+	// It has not loaded the manifest, and cannot archive.
+	IsLoading     bool `protobuf:"varint,14,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -739,6 +769,13 @@ func (x *ArchiveNode) GetUnlistedBytes() uint64 {
 		return x.UnlistedBytes
 	}
 	return 0
+}
+
+func (x *ArchiveNode) GetIsLoading() bool {
+	if x != nil {
+		return x.IsLoading
+	}
+	return false
 }
 
 // IncidentShare is the part that one verdict has in one incident. Either site or unproven is set.
@@ -1137,7 +1174,7 @@ var File_hoptrace_v1_archive_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x19hoptrace/v1/archive.proto\x12\vhoptrace.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x19hoptrace/v1/verdict.proto\"\xdb\x01\n" +
+	"\x19hoptrace/v1/archive.proto\x12\vhoptrace.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x19hoptrace/v1/verdict.proto\"\x9d\x02\n" +
 	"\rArchivedTrace\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\fR\x05trace\x12=\n" +
@@ -1145,13 +1182,15 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\averdict\x18\x04 \x01(\fR\averdict\x12*\n" +
 	"\x11late_record_count\x18\x05 \x01(\rR\x0flateRecordCount\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\x06 \x01(\bR\tisDamaged\"\x81\x01\n" +
+	"is_damaged\x18\x06 \x01(\bR\tisDamaged\x12,\n" +
+	"\x0fretention_start\x18\a \x01(\x03H\x00R\x0eretentionStart\x88\x01\x01B\x12\n" +
+	"\x10_retention_start\"\x81\x01\n" +
 	"\x10ArchivedEvidence\x12\x1f\n" +
 	"\bevidence\x18\x01 \x01(\fH\x00R\bevidence\x88\x01\x01\x12 \n" +
 	"\vattachments\x18\x02 \x03(\fR\vattachments\x12\x1d\n" +
 	"\n" +
 	"is_damaged\x18\x03 \x01(\bR\tisDamagedB\v\n" +
-	"\t_evidence\"\x90\x04\n" +
+	"\t_evidence\"\xc0\x04\n" +
 	"\aSegment\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\x06R\tarchiveId\x12%\n" +
@@ -1169,7 +1208,10 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\x0edirectory_size\x18\f \x01(\x03R\rdirectorySize\x12\x1a\n" +
 	"\bchecksum\x18\r \x01(\x06R\bchecksum\x12*\n" +
 	"\x11source_archive_id\x18\x0e \x01(\x06R\x0fsourceArchiveId\x12#\n" +
-	"\ris_unverified\x18\x0f \x01(\bR\fisUnverified\"x\n" +
+	"\ris_unverified\x18\x0f \x01(\bR\fisUnverified\x12 \n" +
+	"\twall_time\x18\x10 \x01(\x03H\x00R\bwallTime\x88\x01\x01B\f\n" +
+	"\n" +
+	"_wall_time\"x\n" +
 	"\x10SegmentDirectory\x12.\n" +
 	"\asegment\x18\x01 \x01(\v2\x14.hoptrace.v1.SegmentR\asegment\x124\n" +
 	"\astreams\x18\x02 \x03(\v2\x1a.hoptrace.v1.SegmentStreamR\astreams\"\x97\x01\n" +
@@ -1177,7 +1219,7 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\rrecord_counts\x18\x01 \x03(\rR\frecordCounts\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\rR\x05sizes\x12-\n" +
 	"\x12uncompressed_sizes\x18\x03 \x03(\rR\x11uncompressedSizes\x12\x1c\n" +
-	"\tchecksums\x18\x04 \x03(\x06R\tchecksums\"\xa0\x03\n" +
+	"\tchecksums\x18\x04 \x03(\x06R\tchecksums\"\xd3\x03\n" +
 	"\vArchiveHead\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\x06R\tarchiveId\x12%\n" +
@@ -1192,7 +1234,10 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\x11source_archive_id\x18\n" +
 	" \x01(\x06R\x0fsourceArchiveId\x12\x1f\n" +
 	"\vbucket_urls\x18\v \x03(\tR\n" +
-	"bucketUrls\"\xb3\x04\n" +
+	"bucketUrls\x12\"\n" +
+	"\n" +
+	"start_time\x18\f \x01(\x03H\x00R\tstartTime\x88\x01\x01B\r\n" +
+	"\v_start_time\"\xd2\x04\n" +
 	"\vArchiveNode\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x01 \x01(\x04R\tfreeBytes\x12\x1e\n" +
@@ -1209,7 +1254,9 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	" \x01(\bR\thasCopies\x12!\n" +
 	"\fis_uploading\x18\v \x01(\bR\visUploading\x12,\n" +
 	"\x12has_local_segments\x18\f \x01(\bR\x10hasLocalSegments\x12%\n" +
-	"\x0eunlisted_bytes\x18\r \x01(\x04R\runlistedBytesB\x12\n" +
+	"\x0eunlisted_bytes\x18\r \x01(\x04R\runlistedBytes\x12\x1d\n" +
+	"\n" +
+	"is_loading\x18\x0e \x01(\bR\tisLoadingB\x12\n" +
 	"\x10_days_until_full\"\xa5\x01\n" +
 	"\rIncidentShare\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12!\n" +
@@ -1305,7 +1352,10 @@ func file_hoptrace_v1_archive_proto_init() {
 		return
 	}
 	file_hoptrace_v1_verdict_proto_init()
+	file_hoptrace_v1_archive_proto_msgTypes[0].OneofWrappers = []any{}
 	file_hoptrace_v1_archive_proto_msgTypes[1].OneofWrappers = []any{}
+	file_hoptrace_v1_archive_proto_msgTypes[2].OneofWrappers = []any{}
+	file_hoptrace_v1_archive_proto_msgTypes[5].OneofWrappers = []any{}
 	file_hoptrace_v1_archive_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1463,7 +1463,9 @@ type BackupArchivedTrace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Trace *ArchivedTrace         `protobuf:"bytes,1,opt,name=trace,proto3" json:"trace,omitempty"`
 	// Absent if it had expired.
-	Evidence      *ArchivedEvidence `protobuf:"bytes,2,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	Evidence *ArchivedEvidence `protobuf:"bytes,2,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	// A lower bound on the milliseconds from its verdict to the backup. Without it, the trace ages from the restore.
+	Age           *int64 `protobuf:"varint,3,opt,name=age,proto3,oneof" json:"age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1510,6 +1512,13 @@ func (x *BackupArchivedTrace) GetEvidence() *ArchivedEvidence {
 		return x.Evidence
 	}
 	return nil
+}
+
+func (x *BackupArchivedTrace) GetAge() int64 {
+	if x != nil && x.Age != nil {
+		return *x.Age
+	}
+	return 0
 }
 
 var File_hoptrace_v1_storage_proto protoreflect.FileDescriptor
@@ -1617,10 +1626,12 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"`\n" +
 	"\rBackupArchive\x12,\n" +
 	"\x04head\x18\x01 \x01(\v2\x18.hoptrace.v1.ArchiveHeadR\x04head\x12!\n" +
-	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\x82\x01\n" +
+	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\xa1\x01\n" +
 	"\x13BackupArchivedTrace\x120\n" +
 	"\x05trace\x18\x01 \x01(\v2\x1a.hoptrace.v1.ArchivedTraceR\x05trace\x129\n" +
-	"\bevidence\x18\x02 \x01(\v2\x1d.hoptrace.v1.ArchivedEvidenceR\bevidenceB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
+	"\bevidence\x18\x02 \x01(\v2\x1d.hoptrace.v1.ArchivedEvidenceR\bevidence\x12\x15\n" +
+	"\x03age\x18\x03 \x01(\x03H\x00R\x03age\x88\x01\x01B\x06\n" +
+	"\x04_ageB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
 
 var (
 	file_hoptrace_v1_storage_proto_rawDescOnce sync.Once
@@ -1723,6 +1734,7 @@ func file_hoptrace_v1_storage_proto_init() {
 		(*BackupRecord_Archive)(nil),
 		(*BackupRecord_Archived)(nil),
 	}
+	file_hoptrace_v1_storage_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
