@@ -116,6 +116,8 @@ type Agent struct {
 	mutex         sync.Mutex
 	deferredCalls []func()
 	closed        bool
+	// areOffersEnded is set by EndOffers.
+	areOffersEnded bool
 	// isMemoryReleased is set when a later agent may use Config.RecordMemory.
 	isMemoryReleased bool
 	stepCount        int

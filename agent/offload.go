@@ -48,11 +48,16 @@ type Offer struct {
 type offerState struct {
 	isOffered bool
 	offered   Offer
-	// matchedCount was read at pollTime. hasTraffic is set if it had grown since the reading before.
-	hasTraffic   bool
-	pollTime     time.Duration
-	matchedCount uint64
-	// intervalCounts are the packets of the latest two intervals that had any.
+	// drawCount is the number of packets among which offered was drawn.
+	drawCount uint64
+	// arrivedCount counts the marks for which ArriveMarked has been called.
+	arrivedCount uint32
+	// matchedCount, and markableCount of those, were read at pollTime. hasTraffic is set if markableCount had grown since
+	// the reading before.
+	hasTraffic                  bool
+	pollTime                    time.Duration
+	matchedCount, markableCount uint64
+	// intervalCounts are the markable packets of the latest two intervals that had any.
 	intervalCounts [2]uint64
 }
 
@@ -80,6 +85,9 @@ func (a *Agent) ArriveMarked(assigned mark.Mark, packet *Packet) Visit {
 	}
 	visit := newVisit(t, assigned)
 	a.appendRecord(visit, s.makeArriveEvent(), a.countVisit(visit, countingPoint{kind: pb.EventKind_arrive, port: s.port}, packet), packet)
+	if packet.FragmentOffset == 0 {
+		s.offer.arrivedCount++
+	}
 	if s.offer.isOffered && s.offer.offered.Mark.PacketID == assigned.PacketID {
 		now := a.now()
 		a.countOfferedMark(s, min(max(packet.Time, s.offer.offered.StartTime), now))
@@ -103,17 +111,44 @@ func (a *Agent) withdrawOffer(s *sampler) {
 	}
 }
 
+// EndOffers withdraws all offers for good. A datapath with Config.Offload calls it before Close, once it calls no more
+// hooks. The next agent can then report an epoch as complete if each of its marks has a record.
+func (a *Agent) EndOffers() {
+	a.lock()
+	defer a.unlock()
+	a.areOffersEnded = true
+	a.visitTraces(func(t *trace) {
+		hasUnrecordedMark := false
+		for _, s := range t.samplers {
+			a.withdrawOffer(s)
+			hasUnrecordedMark = hasUnrecordedMark || (!s.probe && s.offer.arrivedCount != s.markedCount)
+		}
+		if t.log.records.mayLagMarks && !hasUnrecordedMark {
+			t.log.records.mayLagMarks = false
+			t.log.records.commit()
+		}
+	})
+}
+
 // updateOffer offers the next mark of s if that is possible, and returns when it should be called again.
 func (a *Agent) updateOffer(s *sampler, now time.Duration) time.Duration {
 	state, pollInterval := &s.offer, max(s.interval, packetTimeResolution)
 	if elapsed := now - state.pollTime; elapsed >= pollInterval {
-		matchedCount := a.countMatchedPackets(s)
-		if state.hasTraffic = matchedCount > state.matchedCount; state.hasTraffic {
+		a.updateMatchHistory(s)
+		matchedCount := s.history.current.matched
+		markableCount := matchedCount - s.history.unmarkableCount
+		if matchedCount > state.matchedCount {
 			a.stalls.notePacket(state.pollTime)
-			intervalCount := uint64((elapsed + s.interval/2) / s.interval)
-			state.intervalCounts = [2]uint64{max((matchedCount-state.matchedCount)/intervalCount, 1), state.intervalCounts[0]}
 		}
-		state.pollTime, state.matchedCount = now, matchedCount
+		if state.hasTraffic = markableCount > state.markableCount; state.hasTraffic {
+			intervalCount := uint64((elapsed + s.interval/2) / s.interval)
+			state.intervalCounts = [2]uint64{max((markableCount-state.markableCount)/intervalCount, 1), state.intervalCounts[0]}
+		}
+		state.pollTime, state.matchedCount, state.markableCount = now, matchedCount, markableCount
+		// The flow has become much slower, and would take many intervals to pass the packets that the offer skips.
+		if state.drawCount > 2*state.predictPacketCount()+2 {
+			a.withdrawOffer(s)
+		}
 	}
 	a.offerInTurn(s, now)
 	if s.markedCount == s.grantedCount && !s.awaitingGrant {
@@ -143,7 +178,7 @@ func (a *Agent) offerInTurn(s *sampler, now time.Duration) {
 		}
 		a.withdrawOffer(holder)
 	}
-	if chosen != nil {
+	if chosen != nil && !a.areOffersEnded {
 		a.offerMark(chosen, now)
 	}
 }
@@ -152,12 +187,11 @@ func (a *Agent) offerMark(s *sampler, now time.Duration) {
 	state := &s.offer
 	// SkipEndTime bounds the wait after a flow has become much slower.
 	offer := Offer{Mark: s.makeNextMark(), StartTime: max(s.slotTime, time.Duration(a.nextMarkTime.Load())), SkipEndTime: now + spanIntervalCount*s.interval}
-	if s.markedCount > 0 {
-		packetCount := state.predictPacketCount()
-		if packetCount == 0 {
+	if state.drawCount = 0; s.markedCount > 0 {
+		if state.drawCount = state.predictPacketCount(); state.drawCount == 0 {
 			return
 		}
-		offer.SkipCount = uint32(s.drawRandom() % min(packetCount, math.MaxUint32))
+		offer.SkipCount = uint32(s.drawRandom() % min(state.drawCount, math.MaxUint32))
 	}
 	a.chargeSwitchRate(now)
 	state.isOffered, state.offered = true, offer

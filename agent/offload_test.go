@@ -1,7 +1,9 @@
 package agent_test
 
 import (
+	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -112,4 +114,82 @@ func TestEvictedFlowCounterIsNotContinued(t *testing.T) {
 		}
 		f.requireCounts(t, []uint64{0, 5, 9, 0}, []uint64{12})
 	})
+}
+
+func TestEpochIsCompleteAfterEndOffersUnlessAMarkLacksItsRecord(t *testing.T) {
+	for _, isRecorded := range []bool{true, false} {
+		clock, memory := &manualClock{}, &agent.HeapMemory{}
+		kernel := newFakeKernel(clock)
+		f := newFixture(t, agent.Config{ArmPerTrace: true, Clock: clock, Offload: kernel, RecordMemory: memory}, &fakeDatapath{})
+		f.startSampler(testTag, testPacket.Flow, 10, 300)
+		if taken := kernel.takeOffer(); isRecorded {
+			f.ArriveMarked(taken.Mark, &testPacket)
+		}
+		f.EndOffers()
+		if clock.advanceTo(time.Second); len(kernel.offers) > 0 {
+			t.Errorf("the offers are %v after EndOffers, expected none", kernel.offers)
+		}
+		f.Close()
+		if ended := restart(t, memory).status.GetEndedEpochs(); len(ended) != 1 || ended[0].GetIsComplete() != isRecorded {
+			t.Errorf("ended epochs = %v, expected one whose is_complete is %t", ended, isRecorded)
+		}
+	}
+}
+
+func TestOfferIsDrawnAgainWhenTheFlowSlowsDown(t *testing.T) {
+	clock := &manualClock{}
+	kernel := newFakeKernel(clock)
+	f := newFixture(t, agent.Config{ArmPerTrace: true, Clock: clock, Offload: kernel}, &fakeDatapath{})
+	f.startSampler(testTag, testPacket.Flow, 1, 300)
+	for ; clock.now < 10*time.Second; clock.advanceTo(clock.now + millisecond) {
+		kernel.forward(f)
+	}
+	const slowCount = 10
+	markedCount := 0
+	for range slowCount {
+		if clock.advanceTo(clock.now + 2*time.Second); kernel.forward(f).IsMarked() {
+			markedCount++
+		}
+	}
+	if markedCount < slowCount-2 {
+		t.Errorf("%d of %d packets below the rate were marked, expected all but the first two", markedCount, slowCount)
+	}
+}
+
+// bulkKernel is a fakeKernel in which no packet of the rule bulkRuleID can take an offer.
+type bulkKernel struct {
+	*fakeKernel
+	bulkRuleID uint64
+}
+
+func (k *bulkKernel) OfferMark(ruleID uint64, offer agent.Offer) {
+	if k.bulkRuleID = cmp.Or(k.bulkRuleID, ruleID); ruleID == k.bulkRuleID {
+		offer.StartTime = math.MaxInt64
+	}
+	k.fakeKernel.OfferMark(ruleID, offer)
+}
+
+func (k *bulkKernel) CountUnmarkable(ruleID uint64) uint64 {
+	if ruleID == k.bulkRuleID {
+		return k.matchedCount
+	}
+	return 0
+}
+
+func TestUnmarkablePacketsDoNotKeepTheOfferOfTheirRateGroup(t *testing.T) {
+	clock := &manualClock{}
+	kernel := &bulkKernel{fakeKernel: newFakeKernel(clock)}
+	f := newFixture(t, agent.Config{ArmPerTrace: true, Clock: clock, Offload: kernel}, &fakeDatapath{})
+	sampler := f.startSampler(testTag, testPacket.Flow, 10, 300)
+	sampler.SamplerId, sampler.Grants = 1, []*pb.Range{{First: 300, Count: 300}}
+	f.subscribe(testTag, sampler)
+	markedCount := 0
+	for ; clock.now < 10*time.Second; clock.advanceTo(clock.now + millisecond) {
+		if kernel.forward(f).IsMarked() {
+			markedCount++
+		}
+	}
+	if markedCount < 90 {
+		t.Errorf("the second sampler made %d marks in 10 s, expected about 100", markedCount)
+	}
 }

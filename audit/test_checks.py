@@ -236,7 +236,8 @@ class ChecksTest(CheckTestCase):
             return [{"kind": "marks", "tag": "a", "datagrams": []},
                     {"kind": "final_status", "status": {"switches": {"guests": {"received_count": received_count}, "unmarked": unmarked}}}]
 
-        self.assert_results(checks_verdict.check_probes, {"withheld": build_entries()}, {"delivered": build_entries(received_count=1)})
+        self.assert_results(checks_verdict.check_probes, {"withheld": build_entries()}, {
+            "delivered": build_entries(received_count=1), "unmarked": [*build_entries(), {"kind": "unmarked_probes", "count": 1}]})
         self.assert_results(checks_verdict.check_tenant_counters, {"intact": build_entries()}, {"altered": build_entries(altered=1)})
 
     def test_sample_coverage(self) -> None:

@@ -289,7 +289,10 @@ def check_attachment(history: History) -> Results:
 
 
 def check_probes(history: History) -> Results:
-    """With idle flows only, probes were marked, and no packet reached a guest."""
+    """With idle flows only, probes were marked, none crossed a link without its mark, and no packet reached a guest."""
+    # A stand-in also knows a probe by the lab's label, so only the captures show one that a real switch would deliver.
+    for entry in history.entries["unmarked_probes"]:
+        yield f"{entry['count']} probes crossed a link without their mark" if entry["count"] else None
     for entry in history.entries["final_status"]:
         switches = entry["status"]["switches"]
         counts = len(history.marks), switches["guests"]["received_count"], switches["unmarked"]["to_ports"]

@@ -82,7 +82,8 @@ TICKET_FAULTS = [
     ("stop_agent switch=random role=gateway duration=3s", 8),
 ]
 PROBE_FAULTS = [("restart switch=random count=8", 4), ("kill collector=busiest controller=leader duration=3s", 6), ("hold_records switch=all duration=4s", 5),
-                ("restart switch=all loses_records=true", 4), ("replay_requests switch=all delay=3s duration=8s", 2), ("restart switch=all", 8)]
+                ("restart switch=all loses_records=true", 4), ("replay_requests switch=all delay=3s duration=8s", 2), ("restart switch=all", 8),
+                ("stop_agent switch=random count=4 duration=12s", 2)]
 # Each hold ends before the attachment period of any trace that it affects.
 LATE_RECORD_FAULTS = [
     ("hold_records switch=all delay={min:\t0s,max:\t2s} duration=9s", 7), ("kill collector=busiest duration=2s", 9),

@@ -6,7 +6,7 @@ import operator
 import pathlib
 
 from .capture import (ETHERNET_HEADER_SIZE, NETWORK_ID_SLICE, OUTER_HEADER_SIZE, PacketKey, decode_mark, decode_packet, decode_packet_key,
-                      decode_tunnel, read_packets)
+                      decode_tunnel, is_probe, read_packets)
 from .guestcapture import read_guest_traffic, record_guest_traffic, record_late_packets
 from .record import Json, RecordWriter
 
@@ -26,6 +26,7 @@ def record_captures(record: RecordWriter, lab_directory: pathlib.Path, status: J
     marked_keys: dict[int, dict[int, PacketKey]] = collections.defaultdict(dict)
     first_times: dict[int | None, tuple[str, float]] = {}
     sightings: dict[int | None, list[float]] = collections.defaultdict(list)
+    unmarked_count = 0
     for path in sorted(lab_directory.glob("data/switches-*/tunnels.pcap")):
         for time, outer, _ in read_packets(path):
             source, datagram = switch_ids[outer[12:16]], outer[OUTER_HEADER_SIZE:]
@@ -34,6 +35,7 @@ def record_captures(record: RecordWriter, lab_directory: pathlib.Path, status: J
             # Two tenants can send equal payloads in the same instant.
             payload_hash = hash((datagram[NETWORK_ID_SLICE], payload)) if payload else None
             sightings[payload_hash].append(time)
+            unmarked_count += mark is None and is_probe(frame)
             if mark and (decoded := decode_mark(mark)):
                 tag, packet_id, hop_index = decoded
                 marks[tag].append((time, packet_id, hop_index, source, switch_ids[outer[16:20]], payload_hash))
@@ -41,6 +43,7 @@ def record_captures(record: RecordWriter, lab_directory: pathlib.Path, status: J
                     marked_keys[tag][packet_id] = key
             elif not mark and (name := healthy_flows.get((source, source_port))):
                 first_times[payload_hash] = name, time
+    record.append("unmarked_probes", count=unmarked_count)
     guests = read_guest_traffic(lab_directory)
     record_guest_traffic(record, guests, flows)
     record_late_packets(record, guests, flows)

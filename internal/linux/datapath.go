@@ -104,6 +104,7 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 	d.registerMetrics(process.Registry)
 	return process.Serve(ctx, agent.Config{Datapath: d, Offload: d, Clock: d.clock}, func(ctx context.Context, tracer *agent.Agent) error {
 		d.tracer = tracer
+		defer tracer.EndOffers()
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return d.events.Run(ctx, d.handleEvent) })
 		group.Go(func() error { return d.runRounds(ctx) })

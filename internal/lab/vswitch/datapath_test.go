@@ -38,6 +38,7 @@ func TestProbes(t *testing.T) {
 			[]string{sentToB, sentToC + " mark=corrupt", deliveredAtC + " mark=corrupt unlogged"},
 		},
 		{"plain VXLAN", func(n *network) { n.apply("b", newMTUTables(pb.Link_vxlan, 0)) }, []string{sentToB, "b withheld mark=absent"}},
+		{"no agent", func(n *network) { n.switches["b"].StopAgent() }, []string{sentToB, "b withheld mark=absent unlogged"}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			runNetwork(t, func(n *network) {

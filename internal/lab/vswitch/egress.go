@@ -72,11 +72,12 @@ func (s *Switch) outputToTunnel(j *job) {
 	}
 	overhead := packet.GetMarkOverhead(j.nextHop.Link)
 	canCarryMark := overhead != 0 && j.frame.Size()+overhead <= j.nextHop.MTU
-	if j.frame.Label.Probe && !canCarryMark {
+	sentMark := j.visit.AppendMark(j.sentMark[:0])
+	// Without an agent, and at the last hop index, there is no mark to send.
+	if j.frame.Label.Probe && (!canCarryMark || (len(sentMark) == 0 && j.inputMark == MarkIntact)) {
 		s.withholdProbe(j)
 		return
 	}
-	sentMark := j.visit.AppendMark(j.sentMark[:0])
 	if len(sentMark) == 0 || !canCarryMark {
 		s.transmit(j, nil, true)
 		return

@@ -50,7 +50,7 @@ const (
 	EventDelivered EventKind = "delivered"
 	// EventLost is a loss at Site. With SiteLink and SiteReceive it is the only event of its VisitID.
 	EventLost EventKind = "lost"
-	// EventWithheld ends a probe whose tunnel to Peer cannot carry the mark. It is not a loss: the agent logs a
+	// EventWithheld ends a probe that cannot be sent to Peer with its mark. It is not a loss: the agent logs a
 	// leave without a mark.
 	EventWithheld EventKind = "withheld"
 	// EventEntered is any arrival from a port. Only a FlowPoint has it.
