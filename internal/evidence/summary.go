@@ -43,6 +43,7 @@ func (l *Log) Summarize(evidence *pb.Evidence) *proof.Prover {
 	s.addEpochs()
 	s.withholdCompleteness()
 	s.excludeForeignReplies()
+	s.findOtherPorts()
 	s.findSlowLinks()
 	s.checkMarks(s.collectPassages())
 	s.addBalances()

@@ -19,6 +19,10 @@ var (
 		marginPassed, notStripped, otherReceiversComplete,
 	}
 
+	// lostAtOtherPort: the hop gave the packets to another port than their destination's. It is never proven, because
+	// that port's guest may forward them.
+	lostAtOtherPort = []premise[packetQuestion]{hopArmed, watermarkPassed, destinationReached}
+
 	// neverSent: the guest fragmented the datagram, and this part never reached the first hop.
 	neverSent = []premise[packetQuestion]{firstHopLogged, firstHopSawNothingMore}
 )

@@ -147,7 +147,7 @@ func rankPart(part *Conclusion) int {
 // concludeBytes concludes about one byte range, which all steps cover. A sighting clears every earlier hop, so only the
 // steps with the highest hop index can be where the bytes were lost. Each copy of a duplicated packet must be lost.
 func (p *Prover) concludeBytes(steps []*pb.Step) Conclusion {
-	if slices.ContainsFunc(steps, func(step *pb.Step) bool { return IsDelivery(p.GetEvent(step)) }) {
+	if slices.ContainsFunc(steps, func(step *pb.Step) bool { return IsDelivery(p.GetEvent(step)) && !step.GetIsAtOtherPort() }) {
 		return Conclusion{State: pb.Fate_delivered}
 	}
 	lastHopIndex := p.GetEvent(steps[len(steps)-1]).GetHopIndex()
@@ -159,6 +159,10 @@ func (p *Prover) concludeBytes(steps []*pb.Step) Conclusion {
 		}
 		var claim []premise[packetQuestion]
 		switch {
+		case step.GetIsAtOtherPort() && p.hasTunnelLeave(steps, step):
+			continue
+		case step.GetIsAtOtherPort():
+			claim = lostAtOtherPort
 		case event.GetKind() == pb.EventKind_leave:
 			claim = lostOnLink
 		case p.findLastStep(steps, step, pb.EventKind_leave) != nil:
@@ -175,6 +179,13 @@ func (p *Prover) concludeBytes(steps []*pb.Step) Conclusion {
 		}
 	}
 	return result
+}
+
+// hasTunnelLeave reports whether the visit of sibling has a leave to a tunnel.
+func (p *Prover) hasTunnelLeave(steps []*pb.Step, sibling *pb.Step) bool {
+	return slices.ContainsFunc(steps, func(step *pb.Step) bool {
+		return p.GetEvent(step).GetKind() == pb.EventKind_leave && IsTunnel(p.GetEvent(step).GetLink()) && p.isSameVisit(step, sibling)
+	})
 }
 
 func (p *Prover) newQuestion(steps []*pb.Step, last *pb.Step) *packetQuestion {

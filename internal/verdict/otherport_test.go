@@ -1,0 +1,54 @@
+package verdict_test
+
+import (
+	"testing"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+func TestOnlyTheDestinationsPortIsADelivery(t *testing.T) {
+	copyToPort := func(h *scriptHop, link pb.Link, port string) {
+		h.logAt(h.computeTime(0), 0, &pb.Event{Kind: pb.EventKind_leave, Link: link, Peer: port})
+	}
+	floodAtLastHop := func(link pb.Link, port string) func(*script) {
+		return func(s *script) {
+			s.c.arrive(s.mark(s.a, s.b))
+			copyToPort(s.c, link, port)
+		}
+	}
+	const address, elsewhere = "10.0.2.9", "inconclusive delivered_elsewhere c unproven=1"
+	for name, test := range map[string]struct {
+		address  string
+		run      func(*script)
+		expected string
+	}{
+		"another VM":        {address, floodAtLastHop(pb.Link_vm_port, "other/eth0"), elsewhere},
+		"the external port": {address, floodAtLastHop(pb.Link_external_port, "external"), elsewhere},
+		"both ports": {address, func(s *script) {
+			s.mark(s.a, s.b, s.c)
+			copyToPort(s.c, pb.Link_vm_port, "other/eth0")
+		}, ""},
+		"a mirror before a denial": {address, func(s *script) {
+			s.c.discard(s.mark(s.a, s.b), denial)
+			copyToPort(s.a, pb.Link_vm_port, "other/eth0")
+		}, "denied at_hop:c:acl_deny=1"},
+		"a translated address":  {"10.0.2.10", floodAtLastHop(pb.Link_vm_port, "other/eth0"), ""},
+		"a port without a name": {address, floodAtLastHop(pb.Link_vm_port, "tap3"), ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if test.expected == "" {
+				healthy := newScript()
+				healthy.armAll()
+				healthy.mark(healthy.a, healthy.b, healthy.c)
+				healthy.finish(healthy.a, healthy.b, healthy.c)
+				test.expected = describe(healthy.buildEvidence(t, healthy.reports))
+			}
+			s := newScript()
+			s.destinations = []*pb.Destination{{Direction: pb.Direction_forward, Addresses: []string{test.address}, Ports: []string{"vm/eth0"}}}
+			s.armAll()
+			test.run(s)
+			s.finish(s.a, s.b, s.c)
+			s.checkInAnyOrder(t, test.expected)
+		})
+	}
+}
