@@ -68,6 +68,11 @@ def decode_packet(packet: bytes) -> tuple[int | None, bytes | None]:
     return packet[offset] << 8 | packet[offset + 1], packet[offset + (4 * (packet[offset + 12] >> 4) if protocol == TCP else 8):size]
 
 
+def is_probe(frame: bytes) -> bool:
+    """Reports whether the lab's label in the source MAC address is that of a probe."""
+    return bool(frame[7] & 0x02)
+
+
 def decode_packet_key(frame: bytes) -> PacketKey | None:
     """Returns the lab's number of the flow, which is in the source MAC address, and the guest's stamp. A later fragment has none."""
     packet = frame[ETHERNET_HEADER_SIZE:]

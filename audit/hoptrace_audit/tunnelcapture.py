@@ -27,6 +27,8 @@ def record_captures(record: RecordWriter, lab_directory: pathlib.Path, status: J
     first_times: dict[int | None, tuple[str, float]] = {}
     sightings: dict[int | None, list[float]] = collections.defaultdict(list)
     unmarked_count = 0
+    # The lab numbers flows from 1.
+    stripped_numbers = {number for number, flow in enumerate(flows, 1) if any(fault["kind"] in ("strip_mark", "corrupt_mark") for fault in flow["faults"])}
     for path in sorted(lab_directory.glob("data/switches-*/tunnels.pcap")):
         for time, outer, _ in read_packets(path):
             source, datagram = switch_ids[outer[12:16]], outer[OUTER_HEADER_SIZE:]
@@ -35,7 +37,7 @@ def record_captures(record: RecordWriter, lab_directory: pathlib.Path, status: J
             # Two tenants can send equal payloads in the same instant.
             payload_hash = hash((datagram[NETWORK_ID_SLICE], payload)) if payload else None
             sightings[payload_hash].append(time)
-            unmarked_count += mark is None and is_probe(frame)
+            unmarked_count += mark is None and is_probe(frame) and int.from_bytes(frame[8:12], "big") not in stripped_numbers
             if mark and (decoded := decode_mark(mark)):
                 tag, packet_id, hop_index = decoded
                 marks[tag].append((time, packet_id, hop_index, source, switch_ids[outer[16:20]], payload_hash))

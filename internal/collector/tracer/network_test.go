@@ -106,7 +106,14 @@ type chainSwitch struct {
 
 func (*chainSwitch) LookupPort(string) (agent.PortID, bool) { return 0, true }
 func (*chainSwitch) Drain(_ mark.Tag, done func())          { done() }
-func (*chainSwitch) SendProbe(agent.Probe)                  {}
+
+func (s *chainSwitch) SendProbe(probe agent.Probe) {
+	packet := &agent.Packet{Flow: probe.Flow, Size: 100}
+	if visit := s.ArriveAsProbe(probe, packet); visit.IsMarked() {
+		s.network.markCount++
+		s.network.continueVisit(s.network.switches, visit, packet)
+	}
+}
 
 func (s *chainSwitch) InstallRule(rule agent.Rule, done func(error)) {
 	delay := s.armingDelay

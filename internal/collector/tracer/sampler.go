@@ -130,6 +130,9 @@ func (l *markLimit) request(desired uint32) {
 
 // paceOrigins sets the mark limit of each origin.
 func (t *Tracer) paceOrigins() {
+	if t.hasSession(func(s *session) bool { return s.isDown && t.mayLeakProbes(s) }) {
+		t.stopMarking(pb.EndCause_path_unobservable)
+	}
 	for _, o := range t.origins {
 		l := &o.limit
 		if o.isClosed || o.isStopping {
@@ -169,12 +172,21 @@ func (t *Tracer) reviewForeignPause(l *markLimit) {
 // chooseLimit keeps the cap from being spent on packets that can prove nothing.
 func (t *Tracer) chooseLimit(o *origin) uint32 {
 	switch {
+	case t.hasSession(t.mayLeakProbes):
+		return 0
 	case t.now >= t.computeLatestStart():
 		return unlimited
 	case t.isPathBlocked(o):
 		return 0
 	}
 	return t.chooseCounterLimit(o.GetDirection())
+}
+
+// mayLeakProbes reports whether the trace sends probes to s, whose host answers while its agent does not run. Only an agent
+// is certain to keep them from a guest.
+func (t *Tracer) mayLeakProbes(s *session) bool {
+	return t.plan.GetProbe() && s.isAddressed && s.state == pb.ArmState_unreachable && s.agentEndTime != unset &&
+		!t.hasOrigin(func(o *origin) bool { return o.session == s })
 }
 
 // isPathBlocked reports whether packets that o marks now would pass a hop unlogged, and it is worth waiting. A hop that
