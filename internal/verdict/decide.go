@@ -154,7 +154,7 @@ func decideOutcome(analysis *proof.Analysis, result *pb.DirectionResult, sample 
 	case sample.HasNoTraffic:
 		result.Cause = &pb.Uncertainty{Reason: pb.InconclusiveReason_no_traffic, SwitchId: sample.Origins[len(sample.Origins)-1].GetSwitchId()}
 	default:
-		result.Cause = describeMissing(analysis, sample.Missing)
+		result.Cause = cmp.Or(findProbeObstacle(analysis), describeMissing(analysis, sample.Missing))
 	}
 }
 
