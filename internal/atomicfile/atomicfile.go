@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 )
 
 // WriteBytes durably replaces the file at path with content.
@@ -26,6 +29,10 @@ func WriteStream(path string, mode os.FileMode, produce func(io.Writer) error) e
 
 // WriteStreamWithSuffix is WriteStream to path plus the suffix that produce returns.
 func WriteStreamWithSuffix(path string, mode os.FileMode, produce func(io.Writer) (suffix string, err error)) error {
+	path, err := resolveLinks(path)
+	if err != nil {
+		return err
+	}
 	directory := filepath.Dir(path)
 	temporary, err := os.CreateTemp(directory, "."+filepath.Base(path)+".*")
 	if err != nil {
@@ -40,6 +47,25 @@ func WriteStreamWithSuffix(path string, mode os.FileMode, produce func(io.Writer
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return SyncDirectory(directory)
+}
+
+// resolveLinks returns the file that path leads to, so that a symbolic link is not replaced in place of its target.
+func resolveLinks(path string) (string, error) {
+	target, err := filepath.EvalSymlinks(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return path, nil
+	}
+	return target, err
+}
+
+// Lock serializes the edits of the file at path until the result is closed. The lock is on a second file, because an edit
+// replaces the first.
+func Lock(path string) (io.Closer, error) {
+	path, err := resolveLinks(path)
+	if err != nil {
+		return nil, err
+	}
+	return fileutil.LockFile(path+".lock", os.O_WRONLY|os.O_CREATE, 0o600)
 }
 
 // SyncDirectory makes the creation, renaming and removal of the entries of directory durable.

@@ -8,11 +8,8 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"os"
 	"slices"
 	"strings"
-
-	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
 	"github.com/curiocloud/hoptrace/internal/atomicfile"
 )
@@ -29,7 +26,7 @@ func GrantToken(path string, grant Grant) (string, error) {
 	if err := grant.validate(); err != nil {
 		return "", err
 	}
-	lock, err := lockTokenFile(path)
+	lock, err := atomicfile.Lock(path)
 	if err != nil {
 		return "", err
 	}
@@ -46,7 +43,7 @@ func GrantToken(path string, grant Grant) (string, error) {
 
 // RevokeTokens removes every token of name from the file at path.
 func RevokeTokens(path, name string) error {
-	lock, err := lockTokenFile(path)
+	lock, err := atomicfile.Lock(path)
 	if err != nil {
 		return err
 	}
@@ -73,12 +70,9 @@ func ListTokens(path string) ([]Grant, error) {
 	}), err
 }
 
-// lockTokenFile serializes edits, so that a concurrent edit cannot undo a revocation. The lock is on
-// a second file, because an edit replaces the first.
-func lockTokenFile(path string) (*fileutil.LockedFile, error) {
-	return fileutil.LockFile(path+".lock", os.O_WRONLY|os.O_CREATE, 0o600)
-}
-
 func writeLines(path string, lines []string) error {
+	if !slices.Contains(lines, lineFeedNotice) {
+		lines = slices.Insert(lines, 0, lineFeedNotice)
+	}
 	return atomicfile.WriteBytes(path, []byte(strings.Join(append(lines, ""), "\n")), 0o644)
 }

@@ -1,11 +1,13 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net/url"
 	"os"
@@ -25,6 +27,8 @@ import (
 const (
 	hashPrefix  = "sha256:"
 	tokenPrefix = "hoptrace_"
+	// lineFeedNotice makes a last line without a line feed invalid. An incomplete copy may have cut its restrictions off.
+	lineFeedNotice = "# hoptrace tokens. A line is valid only with its line feed."
 	// tokenReloadInterval is the longest time for which a revoked token is accepted.
 	tokenReloadInterval = time.Second
 )
@@ -71,6 +75,7 @@ type tokenTable map[tokenHash]Grant
 type TokenFile struct {
 	path   string
 	logger *slog.Logger
+	// tokens is nil while the file exists and cannot be read.
 	tokens atomic.Pointer[tokenTable]
 
 	reloadMutex sync.Mutex // Guards loadTime and loadError.
@@ -78,21 +83,25 @@ type TokenFile struct {
 	loadError   string
 }
 
-// OpenTokenFile reads the token file at path. Every line must be valid.
+// OpenTokenFile reads the token file at path. It logs an invalid line, and fails for it only if no line is valid.
 func OpenTokenFile(path string, logger *slog.Logger) (*TokenFile, error) {
-	tokens, err := readTokenTable(path)
-	if err != nil {
+	file := &TokenFile{path: path, logger: logger}
+	if tokens, err := file.reload(); err != nil && len(tokens) == 0 {
 		return nil, err
 	}
-	file := &TokenFile{path: path, logger: logger, loadTime: time.Now()}
-	file.tokens.Store(&tokens)
 	return file, nil
 }
 
 // Authenticate implements Authenticator.
 func (f *TokenFile) Authenticate(_ context.Context, token string) (Identity, error) {
 	f.reloadIfDue()
-	grant, isKnown := (*f.tokens.Load())[sha256.Sum256([]byte(token))]
+	tokens := f.tokens.Load()
+	if tokens == nil && strings.HasPrefix(token, tokenPrefix) {
+		return Identity{}, fmt.Errorf("%w: this controller cannot read its token file", ErrProviderUnavailable)
+	} else if tokens == nil {
+		return Identity{}, ErrUnknownToken
+	}
+	grant, isKnown := (*tokens)[sha256.Sum256([]byte(token))]
 	if !isKnown {
 		return Identity{}, ErrUnknownToken
 	}
@@ -102,44 +111,56 @@ func (f *TokenFile) Authenticate(_ context.Context, token string) (Identity, err
 	return grant.Identity, nil
 }
 
-// reloadIfDue replaces the table by the valid lines of the file. Keeping the previous table after
-// an error was rejected: an invalid line would then cancel a revocation made in the same edit.
 func (f *TokenFile) reloadIfDue() {
 	f.reloadMutex.Lock()
 	defer f.reloadMutex.Unlock()
-	if time.Since(f.loadTime) < tokenReloadInterval {
-		return
+	if time.Since(f.loadTime) >= tokenReloadInterval || f.tokens.Load() == nil {
+		_, _ = f.reload() // It logs the error.
 	}
+}
+
+// reload replaces the table by the valid lines of the file. Keeping the previous table after
+// an error was rejected: an invalid line would then cancel a revocation made in the same edit.
+func (f *TokenFile) reload() (tokenTable, error) {
 	tokens, err := readTokenTable(f.path)
 	f.loadTime = time.Now()
-	f.tokens.Store(&tokens)
+	if tokens == nil && !errors.Is(err, fs.ErrNotExist) {
+		f.tokens.Store(nil)
+	} else {
+		f.tokens.Store(&tokens)
+	}
 	if err == nil {
 		f.loadError = ""
 	} else if err.Error() != f.loadError {
 		f.loadError = err.Error()
 		f.logger.Error("the token file is invalid; only its valid lines are in effect", "error", err)
 	}
+	return tokens, err
 }
 
-func readLines(path string) ([]string, error) {
+// readLines returns the complete lines, also together with an error.
+func readLines(path string) (lines []string, err error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read token file: %w", err)
 	}
-	var lines []string
 	for line := range strings.Lines(strings.TrimPrefix(string(content), "\ufeff")) {
+		if !strings.HasSuffix(line, "\n") && len(splitTokenLine(line)) > 0 && slices.Contains(lines, lineFeedNotice) {
+			return lines, fmt.Errorf("%s line %d has no line feed, so it may be cut off; add one if the line is complete", path, len(lines)+1)
+		}
 		lines = append(lines, strings.TrimRight(line, "\r\n"))
 	}
 	return lines, nil
 }
 
-// readTokenTable returns the tokens of the valid lines, also together with an error.
+// readTokenTable returns the tokens of the valid lines, also together with an error. They are nil if the file cannot be read.
 func readTokenTable(path string) (tokenTable, error) {
-	lines, err := readLines(path)
-	if err != nil {
-		return nil, err
+	lines, readError := readLines(path)
+	if lines == nil && readError != nil {
+		return nil, readError
 	}
-	return parseTokenLines(path, lines)
+	tokens, err := parseTokenLines(path, lines)
+	return tokens, cmp.Or(err, readError)
 }
 
 func parseTokenLines(path string, lines []string) (tokenTable, error) {

@@ -97,6 +97,9 @@ func newCertsRenewCommand(authorityDirectory *string) *cobra.Command {
 		Short: "Renew certificates; running nodes use the new files without a restart",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, directories []string) error {
+			if err := pki.AdoptRevocations(*authorityDirectory, directories); err != nil {
+				return err
+			}
 			authority, err := pki.LoadAuthority(*authorityDirectory)
 			if err != nil {
 				return err

@@ -19,8 +19,7 @@ import (
 // CreateEnrolmentAuthority writes an authority that can certify only agents to outputDirectory, and adds it to ca.pem in
 // authorityDirectory. It is a second root, because the cluster's authority may not have intermediate ones.
 func CreateEnrolmentAuthority(authorityDirectory, outputDirectory string) error {
-	cluster, err := LoadAuthority(authorityDirectory)
-	if err != nil {
+	if _, err := LoadAuthority(authorityDirectory); err != nil {
 		return err
 	}
 	enrolment, err := newAuthority(DefaultAuthorityValidity, &x509.Certificate{
@@ -38,7 +37,7 @@ func CreateEnrolmentAuthority(authorityDirectory, outputDirectory string) error 
 	if err := enrolment.WriteDirectory(outputDirectory); err != nil {
 		return err
 	}
-	return cluster.trusted.writeExtended(authorityDirectory, enrolment.trusted.encoded)
+	return extendBundle(authorityDirectory, func(*trustBundle) []byte { return enrolment.trusted.encoded })
 }
 
 // Enroller certifies the keys of agents on a controller. It is safe for concurrent use.
@@ -97,7 +96,7 @@ func (e *Enroller) parseSigningRequest(encoded []byte) (*Applicant, error) {
 		return nil, fmt.Errorf("signing_request: %w", err)
 	}
 	applicant := &Applicant{SwitchID: request.Subject.CommonName, KeyHash: hashKey(request.RawSubjectPublicKeyInfo), key: request.PublicKey}
-	if e.controller.getMaterial().trusted.revokedKeys[applicant.KeyHash] {
+	if e.controller.getMaterial().trusted.revokedKeys[applicant.KeyHash] != "" {
 		return nil, fmt.Errorf("switch %.80q: %w", applicant.SwitchID, errRevoked)
 	}
 	return applicant, nil

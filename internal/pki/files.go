@@ -28,7 +28,7 @@ const (
 type trustBundle struct {
 	encoded     []byte
 	pool        *x509.CertPool
-	revokedKeys map[string]bool
+	revokedKeys map[string]string
 }
 
 func parseTrustBundle(encoded []byte) (*trustBundle, error) {
@@ -76,9 +76,24 @@ func loadTrustBundle(directory string) (*trustBundle, error) {
 	return trusted, nil
 }
 
-// writeExtended writes b and then lines to ca.pem in directory.
-func (b *trustBundle) writeExtended(directory string, lines []byte) error {
-	return atomicfile.WriteBytes(filepath.Join(directory, AuthorityFile), fmt.Appendf(nil, "%s\n%s", bytes.TrimSpace(b.encoded), lines), 0o644)
+// extendBundle appends the result of buildLines to ca.pem of the authority in directory. It takes a lock, so that a concurrent
+// edit cannot undo a revocation. If there is nothing to add, the directory may be read-only.
+func extendBundle(directory string, buildLines func(current *trustBundle) []byte) error {
+	authority, err := LoadAuthority(directory)
+	if err != nil || len(buildLines(authority.trusted)) == 0 {
+		return err
+	}
+	path := filepath.Join(directory, AuthorityFile)
+	lock, err := atomicfile.Lock(path)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	current, err := loadTrustBundle(directory)
+	if err != nil {
+		return err
+	}
+	return atomicfile.WriteBytes(path, fmt.Appendf(nil, "%s\n%s", bytes.TrimSpace(current.encoded), buildLines(current)), 0o644)
 }
 
 func writeKeyAndBundle(directory, keyName string, key crypto.PrivateKey, trusted *trustBundle) error {

@@ -7,6 +7,8 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 )
 
@@ -28,9 +30,9 @@ func hashKey(subjectPublicKeyInfo []byte) string {
 	return KeyHashPrefix + hex.EncodeToString(hash[:])
 }
 
-// parseRevokedKeys returns the results of formatKeyHash that the content of ca.pem lists.
-func parseRevokedKeys(encoded []byte) (map[string]bool, error) {
-	revokedKeys := map[string]bool{}
+// parseRevokedKeys returns the lines of ca.pem that revoke a key, by the result of formatKeyHash.
+func parseRevokedKeys(encoded []byte) (map[string]string, error) {
+	revokedKeys := map[string]string{}
 	for line := range strings.Lines(string(encoded)) {
 		entry, isRevocation := strings.CutPrefix(strings.ToLower(strings.TrimSpace(line)), revocationPrefix)
 		if !isRevocation {
@@ -40,7 +42,7 @@ func parseRevokedKeys(encoded []byte) (map[string]bool, error) {
 		if err := validateKeyHash(keyHash); err != nil {
 			return nil, err
 		}
-		revokedKeys[keyHash] = true
+		revokedKeys[keyHash] = strings.TrimSpace(line)
 	}
 	return revokedKeys, nil
 }
@@ -54,7 +56,7 @@ func validateKeyHash(keyHash string) error {
 }
 
 func (b *trustBundle) checkRevocation(certificate *x509.Certificate) error {
-	if len(b.revokedKeys) > 0 && b.revokedKeys[formatKeyHash(certificate)] {
+	if len(b.revokedKeys) > 0 && b.revokedKeys[formatKeyHash(certificate)] != "" {
 		return fmt.Errorf("certificate %q: %w", certificate.Subject.CommonName, errRevoked)
 	}
 	return nil
@@ -87,9 +89,30 @@ func RevokeKey(authorityDirectory, keyHash, remark string) error {
 	if err := validateKeyHash(keyHash); err != nil {
 		return err
 	}
-	authority, err := LoadAuthority(authorityDirectory)
-	if err != nil || authority.trusted.revokedKeys[keyHash] {
-		return err
+	return addRevocations(authorityDirectory, map[string]string{keyHash: fmt.Sprintf("%s%s %s", revocationPrefix, keyHash, remark)})
+}
+
+// AdoptRevocations adds the revocations in ca.pem of each of nodeDirectories to ca.pem in authorityDirectory. A renewal replaces
+// a node's file by the authority's, and a new authority would otherwise make the keys that the old one revoked valid again.
+// A node directory that cannot be read is left to its renewal to report.
+func AdoptRevocations(authorityDirectory string, nodeDirectories []string) error {
+	linesByKey := map[string]string{}
+	for _, directory := range nodeDirectories {
+		if trusted, err := loadTrustBundle(directory); err == nil {
+			maps.Copy(linesByKey, trusted.revokedKeys)
+		}
 	}
-	return authority.trusted.writeExtended(authorityDirectory, fmt.Appendf(nil, "%s%s %s\n", revocationPrefix, keyHash, remark))
+	return addRevocations(authorityDirectory, linesByKey)
+}
+
+// addRevocations appends each of linesByKey whose key is not listed to ca.pem in authorityDirectory.
+func addRevocations(authorityDirectory string, linesByKey map[string]string) error {
+	return extendBundle(authorityDirectory, func(current *trustBundle) (lines []byte) {
+		for _, keyHash := range slices.Sorted(maps.Keys(linesByKey)) {
+			if current.revokedKeys[keyHash] == "" {
+				lines = fmt.Appendln(lines, linesByKey[keyHash])
+			}
+		}
+		return lines
+	})
 }

@@ -2,6 +2,7 @@ package pki
 
 import (
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -11,6 +12,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
@@ -99,4 +102,39 @@ func FuzzParseRevokedKeys(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestConcurrentRevocationsAllStay(t *testing.T) {
+	const keyCount = 32
+	directory := t.TempDir()
+	testrequire.NoError(t, newTestAuthority(t).WriteDirectory(directory))
+	var group errgroup.Group
+	for index := range keyCount {
+		group.Go(func() error { return RevokeKey(directory, hashKey([]byte{byte(index)}), "collector") })
+	}
+	testrequire.NoError(t, group.Wait())
+	if trusted, err := loadTrustBundle(directory); err != nil || len(trusted.revokedKeys) != keyCount {
+		t.Errorf("ca.pem is %s with error %v, expected %d revoked keys", trusted.encoded, err, keyCount)
+	}
+}
+
+func TestNewAuthorityAdoptsTheRevocationsOfItsNodes(t *testing.T) {
+	oldDirectory, newDirectory, kept, leaked := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()
+	old := newTestAuthority(t)
+	testrequire.NoError(t, errors.Join(old.WriteDirectory(oldDirectory), newTestAuthority(t).WriteDirectory(newDirectory),
+		issueCredentials(t, old, RoleCollector, "kept").WriteDirectory(kept), issueCredentials(t, old, RoleCollector, "leaked").WriteDirectory(leaked)))
+	_, err := Revoke(oldDirectory, leaked)
+	testrequire.NoError(t, err)
+	for _, directory := range []string{oldDirectory, newDirectory} {
+		testrequire.NoError(t, AdoptRevocations(directory, []string{leaked, kept}))
+		authority, err := LoadAuthority(directory)
+		testrequire.NoError(t, err)
+		if _, err := authority.Renew(leaked, 0); !errors.Is(err, errRevoked) {
+			t.Errorf("the renewal of the leaked key has the error %v, expected %v", err, errRevoked)
+		}
+		renewed, err := authority.Renew(kept, 0)
+		if err != nil || len(renewed.getMaterial().trusted.revokedKeys) != 1 {
+			t.Fatalf("the renewal has the error %v, expected none and one revoked key", err)
+		}
+	}
 }
