@@ -44,7 +44,7 @@ func NewService(archive *archive.Archive, member *etcdserver.Server, logger *slo
 
 // Handler serves callers whose identity, in the request's context, has the admin role.
 func (s *Service) Handler(audit *auth.AuditLog) http.Handler {
-	_, handler := hoptracev1connect.NewAdminServiceHandler(s, rpclimit.NewHandlerOptions(4*maxChunkBytes, 8*maxChunkBytes))
+	_, handler := hoptracev1connect.NewAdminServiceHandler(s, connect.WithInterceptors(auth.StreamInterceptor{}), rpclimit.NewHandlerOptions(4*maxChunkBytes, 8*maxChunkBytes))
 	return auth.RequireRole(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		caller, _ := auth.FromContext(request.Context())
 		s.logger.Info("administrative request", "caller", caller.Name, "procedure", request.URL.Path)

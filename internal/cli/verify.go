@@ -91,6 +91,8 @@ func readExport(input io.Reader) (*pb.Trace, error) {
 	switch trace := response.GetTrace(); {
 	case trace.GetVerdict() == nil:
 		return nil, errors.New("the trace has no verdict: export it after it has ended")
+	case trace.GetIsRedacted():
+		return nil, errors.New("the trace is redacted, because it may have another tenant's details: export it with a token that is not limited to tenants")
 	case trace.GetEvidence() == nil:
 		return nil, errors.New("the trace has no evidence: export it with 'hoptrace get ID -o json'; a store near its quota keeps no evidence over 512 KiB")
 	default:

@@ -59,7 +59,10 @@ func (c *Controller) CreateTrace(ctx context.Context, request *connect.Request[p
 		return nil, err
 	}
 	c.auditTrace(ctx, auth.EventTraceCreated, trace)
-	return connect.NewResponse(&pb.CreateTraceResponse{Trace: explainTrace(trace)}), nil
+	if trace, err = c.redactTrace(ctx, explainTrace(trace)); err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&pb.CreateTraceResponse{Trace: trace}), nil
 }
 
 func parseIdempotency(submitter string, request *pb.CreateTraceRequest) (store.Idempotency, error) {

@@ -45,7 +45,7 @@ var requiredRoles = map[string]auth.Role{
 // that puts the caller in the context.
 func (c *Controller) Handler() http.Handler {
 	newOptions := func(limits requestLimits) connect.HandlerOption {
-		return connect.WithHandlerOptions(connect.WithInterceptors(c.metrics), connect.WithCompressMinBytes(minCompressedBytes),
+		return connect.WithHandlerOptions(connect.WithInterceptors(c.metrics, auth.StreamInterceptor{}), connect.WithCompressMinBytes(minCompressedBytes),
 			rpclimit.NewHandlerOptions(limits.maxBytes, limits.maxDecodedBytes))
 	}
 	mux := http.NewServeMux()

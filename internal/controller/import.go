@@ -85,6 +85,10 @@ func (c *Controller) importEntries(ctx context.Context, stream *connect.ClientSt
 		return nil, newError(connect.CodeFailedPrecondition,
 			"the import would remove %s; nothing was imported. If the input is complete, confirm with allow_removal (--allow-removal)", response.GetLargeRemoval())
 	}
+	// Comparing a large inventory takes long.
+	if err := auth.Reauthenticate(ctx); err != nil {
+		return nil, err
+	}
 	if err := c.store.ImportInventory(ctx, buckets, counts); err != nil {
 		return nil, err
 	}

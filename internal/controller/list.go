@@ -57,6 +57,9 @@ func (c *Controller) ListTraces(ctx context.Context, request *connect.Request[pb
 	for _, trace := range traces {
 		explainTrace(trace)
 	}
+	if err := c.redactTraces(ctx, traces); err != nil {
+		return nil, err
+	}
 	c.auditList(ctx, traces)
 	c.addNotices(traces...)
 	return connect.NewResponse(&pb.ListTracesResponse{Traces: traces, NextPageToken: traceid.Format(next)}), nil
@@ -137,6 +140,9 @@ func (c *Controller) ListIncidents(
 	incidents, err := c.archive.ListIncidents(storeContext, now.Add(-cmp.Or(period, defaultIncidentPeriod)), caller.Tenants, getPageSize(request.Msg.GetLimit()))
 	if err != nil {
 		return nil, c.convertError(ctx, err)
+	}
+	if err := c.redactIncidents(storeContext, incidents); err != nil {
+		return nil, err
 	}
 	return connect.NewResponse(&pb.ListIncidentsResponse{
 		Incidents: incidents, UnreachableSwitches: c.listUnreachableSwitches(ctx, getPageSize(request.Msg.GetLimit())),

@@ -47,6 +47,9 @@ func (c *Controller) GetTrace(ctx context.Context, request *connect.Request[pb.G
 	if err := auth.Reauthenticate(ctx); err != nil {
 		return nil, err
 	}
+	if trace, err = c.redactTrace(ctx, trace); err != nil {
+		return nil, err
+	}
 	c.auditTrace(ctx, auth.EventTraceRead, trace)
 	c.addNotices(trace)
 	return connect.NewResponse(&pb.GetTraceResponse{Trace: trace}), nil
@@ -122,6 +125,9 @@ func (c *Controller) CancelTrace(ctx context.Context, request *connect.Request[p
 	c.config.Audit.RecordTrace(ctx, auth.EventTraceCancelled, traceid.Format(tag), trace.GetTenant()) // Also if the read failed.
 	if err != nil {
 		return nil, c.convertError(ctx, err)
+	}
+	if trace, err = c.redactTrace(ctx, trace); err != nil {
+		return nil, err
 	}
 	return connect.NewResponse(&pb.CancelTraceResponse{Trace: trace}), nil
 }

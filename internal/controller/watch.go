@@ -60,7 +60,11 @@ func (c *Controller) StreamTrace(ctx context.Context, id string, send func(*pb.W
 			}
 			c.auditTrace(ctx, auth.EventTraceRead, trace)
 		}
-		if err := send(update.response); err != nil || trace.GetVerdict() != nil {
+		response, err := c.redactUpdate(ctx, update.response)
+		if err != nil {
+			return err
+		}
+		if err := send(response); err != nil || trace.GetVerdict() != nil {
 			return err
 		}
 		changed = update.replaced

@@ -56,6 +56,9 @@ func (w wording) summarizeVerdict(omittedPrefix string) string {
 	if filter := FormatFilter(w.trace.GetRequest().GetFilter()); filter != "" {
 		sentences = append(sentences, describeFilter(filter, findDirection(verdict, pb.Direction_forward)))
 	}
+	if w.trace.GetIsRedacted() {
+		sentences = append(sentences, "Details that may belong to another tenant are hidden.")
+	}
 	if verdict.GetProbe() {
 		sentences = append(sentences, "The packets were synthetic probes.")
 	} else if forward := findDirection(verdict, pb.Direction_forward); forward.GetIsFromOutside() && len(forward.GetLossSites()) == 0 {

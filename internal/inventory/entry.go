@@ -25,6 +25,9 @@ const (
 // listSeparators separate the items of a list in one cell, so a switch ID cannot contain them.
 const listSeparators = " ,;|"
 
+// SharedNetworkSeparator is in the ID of a network that is one tenant's part of an address space that several share.
+const SharedNetworkSeparator = "@"
+
 // FormatPortName returns the name by which the switch of nic knows it.
 func FormatPortName(nic *pb.NIC) string { return nic.GetVm() + "/" + nic.GetName() }
 

@@ -143,16 +143,14 @@ func (r *replica) buildInventory(agentPort uint16) *pb.InventoryEntries {
 			switches[listed.Name] = &pb.Switch{Id: listed.Name, AgentAddress: cmp.Or(listed.ExternalIDs["hoptrace-agent-address"], defaultAddress)}
 		}
 	}
+	names := r.nameNetworks()
 	for _, port := range slices.SortedFunc(maps.Values(r.ports), func(left, right portBinding) int { return cmp.Compare(left.LogicalPort, right.LogicalPort) }) {
-		switchID, datapath := r.chassis[port.Chassis.getFirst()].Name, r.datapaths[port.Datapath.getFirst()]
-		networkID := cmp.Or(datapath.ExternalIDs["name"], datapath.ExternalIDs["logical-switch"])
-		if port.Type != "" || switches[switchID] == nil || networkID == "" {
+		switchID, network := r.chassis[port.Chassis.getFirst()].Name, names.getNetwork(port)
+		if port.Type != "" || switches[switchID] == nil || network == nil {
 			continue
 		}
-		if networks[networkID] == nil {
-			tenant := cmp.Or(port.ExternalIDs["hoptrace-tenant"], port.ExternalIDs["neutron:project_id"], networkID)
-			networks[networkID] = &pb.Network{Id: networkID, Tenant: tenant}
-		}
+		networkID := network.GetId()
+		networks[networkID] = network
 		nic := &pb.NIC{SwitchId: switchID, NetworkId: networkID, Addresses: port.listAddresses()}
 		nic.Vm, nic.Name = port.getNIC()
 		nics[nic.GetVm()+"/"+nic.GetName()] = nic

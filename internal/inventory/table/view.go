@@ -90,6 +90,24 @@ func (v *View) FindNICs(ctx context.Context, networkID string, address netip.Add
 	return nics, err
 }
 
+// FindTenantNICs returns the NICs that have the private address in a network of tenants, and those of tenants that have it as a public one.
+func (v *View) FindTenantNICs(ctx context.Context, tenants []string, address netip.Addr) (nics []*pb.NIC, err error) {
+	networkIDs, err := v.listNetworkIDs(ctx, tenants)
+	searchedIDs := append([]string{PublicNetwork}, networkIDs...)
+	if err == nil {
+		err = v.loadAddressBuckets(ctx, searchedIDs, address)
+	}
+	for index := 0; index < len(searchedIDs) && err == nil; index++ {
+		err = v.visitNICs(ctx, searchedIDs[index], address, func(nic *pb.NIC) (bool, error) {
+			if index > 0 || slices.Contains(networkIDs, nic.GetNetworkId()) {
+				nics = append(nics, nic)
+			}
+			return false, nil
+		})
+	}
+	return nics, err
+}
+
 // visitNICs calls visit for each NIC that has address in the network, until visit is done or fails.
 func (v *View) visitNICs(ctx context.Context, networkID string, address netip.Addr, visit func(*pb.NIC) (isDone bool, err error)) error {
 	text := address.String()

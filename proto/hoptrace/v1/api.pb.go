@@ -322,7 +322,10 @@ type Trace struct {
 	// The evidence had a shorter retention than the verdict, and it has ended.
 	EvidenceExpired bool `protobuf:"varint,16,opt,name=evidence_expired,json=evidenceExpired,proto3" json:"evidence_expired,omitempty"`
 	// Provisional, and only without a verdict: hop_unreachable for each switch on the path that no collector can reach.
-	Notices       []*Uncertainty `protobuf:"bytes,17,rep,name=notices,proto3" json:"notices,omitempty"`
+	Notices []*Uncertainty `protobuf:"bytes,17,rep,name=notices,proto3" json:"notices,omitempty"`
+	// The caller is limited to tenants, and ports, addresses or rules that may be another tenant's are left out. So are the evidence
+	// and the late records. The stored trace is whole.
+	IsRedacted    bool `protobuf:"varint,30,opt,name=is_redacted,json=isRedacted,proto3" json:"is_redacted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,6 +477,13 @@ func (x *Trace) GetNotices() []*Uncertainty {
 		return x.Notices
 	}
 	return nil
+}
+
+func (x *Trace) GetIsRedacted() bool {
+	if x != nil {
+		return x.IsRedacted
+	}
+	return false
 }
 
 type CreateTraceRequest struct {
@@ -1856,7 +1866,7 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\rwait_for_loss\x18\f \x01(\bR\vwaitForLoss\x12\x16\n" +
 	"\x06tenant\x18\r \x01(\tR\x06tenant\x12\x18\n" +
 	"\anetwork\x18\x0e \x01(\tR\anetwork\x12)\n" +
-	"\x10defaulted_fields\x18\x0f \x03(\tR\x0fdefaultedFields\"\xbd\x05\n" +
+	"\x10defaulted_fields\x18\x0f \x03(\tR\x0fdefaultedFields\"\xde\x05\n" +
 	"\x05Trace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x123\n" +
 	"\arequest\x18\x02 \x01(\v2\x19.hoptrace.v1.TraceRequestR\arequest\x12\x10\n" +
@@ -1876,7 +1886,9 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\x11late_record_count\x18\x0e \x01(\rR\x0flateRecordCount\x12/\n" +
 	"\x13attachment_finished\x18\x0f \x01(\bR\x12attachmentFinished\x12)\n" +
 	"\x10evidence_expired\x18\x10 \x01(\bR\x0fevidenceExpired\x122\n" +
-	"\anotices\x18\x11 \x03(\v2\x18.hoptrace.v1.UncertaintyR\anotices\"\xe0\x01\n" +
+	"\anotices\x18\x11 \x03(\v2\x18.hoptrace.v1.UncertaintyR\anotices\x12\x1f\n" +
+	"\vis_redacted\x18\x1e \x01(\bR\n" +
+	"isRedacted\"\xe0\x01\n" +
 	"\x12CreateTraceRequest\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.hoptrace.v1.TraceRequestR\arequest\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12#\n" +

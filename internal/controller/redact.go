@@ -1,0 +1,98 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/internal/auth"
+	"github.com/curiocloud/hoptrace/internal/redaction"
+	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/store/traceid"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// redactTraces replaces each of traces by a copy that the caller may see, with its wording.
+func (c *Controller) redactTraces(ctx context.Context, traces []*pb.Trace) error {
+	for index, trace := range traces {
+		redacted, err := c.redactUpdate(ctx, &pb.WatchTraceResponse{Trace: trace})
+		if err != nil {
+			return err
+		}
+		traces[index] = redacted.GetTrace()
+	}
+	return nil
+}
+
+func (c *Controller) redactTrace(ctx context.Context, trace *pb.Trace) (*pb.Trace, error) {
+	redacted, err := c.redactUpdate(ctx, &pb.WatchTraceResponse{Trace: trace})
+	return redacted.GetTrace(), err
+}
+
+// redactUpdate returns update, or for a caller who is limited to tenants a copy without the values of other tenants.
+func (c *Controller) redactUpdate(ctx context.Context, update *pb.WatchTraceResponse) (*pb.WatchTraceResponse, error) {
+	caller, _ := auth.FromContext(ctx)
+	if caller.Tenants == nil || (update.GetTrace().GetVerdict() == nil && update.GetProgress() == nil) {
+		return update, nil
+	}
+	storeContext, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	current, err := c.store.ReadRecentInventory(storeContext)
+	if err != nil {
+		return nil, c.convertError(ctx, err)
+	}
+	current.RestrictToTenants(caller.Tenants)
+	update = proto.CloneOf(update)
+	if err := redaction.Redact(storeContext, current.View, caller.Tenants, update.GetTrace(), update.GetProgress()); err != nil {
+		return nil, c.convertError(ctx, err)
+	}
+	explainTrace(update.GetTrace())
+	return update, nil
+}
+
+// redactIncidents hides the rule of each incident unless the caller sees it in the incident's first example.
+func (c *Controller) redactIncidents(ctx context.Context, incidents []*pb.Incident) error {
+	if caller, _ := auth.FromContext(ctx); caller.Tenants == nil {
+		return nil
+	}
+	for _, incident := range incidents {
+		if !redaction.HasRule(incident.GetSite().GetDrop()) {
+			continue
+		}
+		example, err := c.readExample(ctx, incident)
+		if err != nil {
+			return err
+		}
+		incident.Site = proto.CloneOf(incident.GetSite())
+		drop := redaction.HideRule(incident.GetSite().GetDrop())
+		for _, result := range example.GetVerdict().GetDirections() {
+			// The rule's text is taken from the example too, because the incident's may be that of another tenant's trace.
+			if index := slices.IndexFunc(result.GetLossSites(), func(site *pb.LossSite) bool {
+				return site.GetSwitchId() == incident.Site.GetSwitchId() && site.GetDrop().GetRuleId() == incident.Site.GetDrop().GetRuleId() &&
+					site.GetDrop().GetRuleGroup() == incident.Site.GetDrop().GetRuleGroup() && site.GetDrop().GetReason() == drop.GetReason()
+			}); index >= 0 {
+				drop = result.GetLossSites()[index].GetDrop()
+			}
+		}
+		incident.Site.Drop = drop
+	}
+	return nil
+}
+
+// readExample returns the first example of incident as the caller sees it, or nil if that trace is gone.
+func (c *Controller) readExample(ctx context.Context, incident *pb.Incident) (*pb.Trace, error) {
+	if len(incident.GetExampleTraceIds()) == 0 {
+		return nil, nil
+	}
+	tag, _ := traceid.Parse(incident.GetExampleTraceIds()[0])
+	trace, err := c.archive.GetTrace(ctx, tag, false)
+	switch {
+	case errors.Is(err, store.ErrNotFound):
+		return nil, nil
+	case err != nil:
+		return nil, c.convertError(ctx, err)
+	}
+	return c.redactTrace(ctx, trace)
+}

@@ -1,0 +1,61 @@
+package redaction
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"github.com/curiocloud/hoptrace/internal/inventory/table"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// owner answers what belongs to the caller's tenants. After a failed read it answers no, and keeps the error.
+type owner struct {
+	ctx     context.Context
+	view    *table.View
+	tenants []string
+	err     error
+}
+
+func (o *owner) noteError(err error) {
+	if o.err == nil {
+		o.err = err
+	}
+}
+
+// findNIC returns the caller's NIC with the port name "<vm>/<nic>", or nil.
+func (o *owner) findNIC(portName string) *pb.NIC {
+	separator := strings.LastIndexByte(portName, '/')
+	if separator < 0 {
+		return nil
+	}
+	nics, err := o.view.ListNICs(o.ctx, portName[:separator])
+	o.noteError(err)
+	if index := slices.IndexFunc(nics, func(nic *pb.NIC) bool { return nic.GetName() == portName[separator+1:] }); index >= 0 {
+		return nics[index]
+	}
+	return nil
+}
+
+func (o *owner) getNetwork(networkID string) *pb.Network {
+	network, err := o.view.GetNetwork(o.ctx, networkID)
+	o.noteError(err)
+	return network
+}
+
+// listOwnNICs returns the caller's NICs that have address, in any of its networks.
+func (o *owner) listOwnNICs(address netip.Addr) []*pb.NIC {
+	nics, err := o.view.FindTenantNICs(o.ctx, o.tenants, address)
+	o.noteError(err)
+	return nics
+}
+
+// listForeignNICs returns the NICs of other tenants that have the public address.
+func (o *owner) listForeignNICs(address netip.Addr) []*pb.NIC {
+	nics, err := o.view.FindNICs(o.ctx, table.PublicNetwork, address)
+	o.noteError(err)
+	return slices.DeleteFunc(nics, func(nic *pb.NIC) bool {
+		return slices.Contains(o.tenants, o.getNetwork(nic.GetNetworkId()).GetTenant())
+	})
+}

@@ -1,0 +1,42 @@
+package redaction
+
+import (
+	"net/netip"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/internal/proof"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// ownsRecords reports whether the evidence and the late records have only the caller's ports, addresses and rules. They can have
+// more than the verdict, which shows one tuple for each node.
+func (r *redactor) ownsRecords() bool {
+	evidence := r.trace.GetEvidence()
+	events, flows := slices.Clip(evidence.GetEvents()), slices.Clip(evidence.GetFlows())
+	for _, late := range r.trace.GetLateRecords() {
+		events, flows = append(events, late.GetBatch().GetEvents()...), append(flows, late.GetBatch().GetFlows()...)
+	}
+	return !slices.ContainsFunc(events, func(event *pb.Event) bool { return !r.ownsEvent(event) }) &&
+		!slices.ContainsFunc(flows, func(seen *pb.NetworkFlow) bool { return !r.ownsFlow(seen.GetFlow()) }) &&
+		!slices.ContainsFunc(evidence.GetOrigins(), func(origin *pb.Origin) bool {
+			return origin.GetDirection() == pb.Direction_reply && !(r.isPortVisible(origin.GetPort()) && r.ownsFlow(origin.GetSelector()))
+		})
+}
+
+func (r *redactor) ownsEvent(event *pb.Event) bool {
+	if HasRule(event.GetDrop()) {
+		return slices.ContainsFunc(r.shownDrops, func(shown *pb.Drop) bool { return proto.Equal(shown, event.GetDrop()) })
+	}
+	return proof.IsTunnel(event.GetLink()) || r.isPortVisible(event.GetPeer())
+}
+
+func (r *redactor) ownsFlow(seen *pb.Flow) bool {
+	addresses := listAddresses(seen)
+	return !slices.ContainsFunc(addresses[:], func(address netip.Addr) bool {
+		// An invalid address is a prefix of the request.
+		isPublic := !address.IsPrivate() && len(r.foreignPeers) == 0
+		return address.IsValid() && !isPublic && !r.knownAddresses[address] && len(r.listOwnNICs(address)) == 0
+	})
+}

@@ -1,0 +1,191 @@
+// Package redaction removes from a trace what a caller who is limited to tenants may not see: the ports, addresses and rules
+// of other tenants. It fails closed: a value stays only if the request or the current inventory shows it to be the caller's.
+package redaction
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/inventory"
+	"github.com/curiocloud/hoptrace/internal/inventory/table"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// Placeholder stands for a removed port name or rule ID.
+const Placeholder = "(hidden)"
+
+// redactor knows the two ends of one traced flow. The near end is the traced NIC, and the far end its peer.
+type redactor struct {
+	*owner
+	trace *pb.Trace
+	// network is that of the traced NIC, or nil if the NIC has left the caller's inventory.
+	network *pb.Network
+	// requestedPeer is the far end as the request gives it. foreignPeers are other tenants' NICs with that public address.
+	requestedPeer netip.Prefix
+	foreignPeers  []*pb.NIC
+	// knownAddresses are those that the request has, or that packets had at a port of the caller or of a gateway.
+	knownAddresses map[netip.Addr]bool
+	// nearSwitchIDs had the traced NIC, and pathSwitchIDs have a node.
+	nearSwitchIDs, pathSwitchIDs []string
+	// shownDrops are the rules that the verdict still names.
+	shownDrops []*pb.Drop
+}
+
+// Redact changes trace, and progress unless that is nil, for a caller with tenants. view must be restricted to those.
+// It does not change the trace's wording, which must be derived afterwards.
+func Redact(ctx context.Context, view *table.View, tenants []string, trace *pb.Trace, progress *pb.Progress) error {
+	r := &redactor{owner: &owner{ctx: ctx, view: view, tenants: tenants}, trace: trace, knownAddresses: map[netip.Addr]bool{}}
+	directions := slices.Concat(trace.GetVerdict().GetDirections(), progress.GetDirections())
+	r.locateEnds(directions)
+	for _, result := range directions {
+		r.redactRules(result)
+	}
+	for _, result := range directions {
+		r.redactNodes(result)
+	}
+	for _, result := range directions {
+		for _, cause := range append(slices.Clip(result.GetUncertainties()), result.GetCause()) {
+			// An agent's error can name the port at which replies were to be marked.
+			isAtFarPort := result.GetDirection() == pb.Direction_reply && cause.GetReason() == pb.InconclusiveReason_nic_not_found
+			if cause.GetDetail() != "" && (trace.GetIsRedacted() || isAtFarPort) {
+				cause.Detail, trace.IsRedacted = "", true
+			}
+		}
+	}
+	if trace.GetIsRedacted() || !r.ownsRecords() {
+		trace.Evidence, trace.LateRecords, trace.IsRedacted = nil, nil, true
+	}
+	return r.err
+}
+
+func (r *redactor) locateEnds(directions []*pb.DirectionResult) {
+	request := r.trace.GetRequest()
+	if selector, err := flow.SelectorFromProto(request.GetFlow()); err == nil {
+		if r.requestedPeer = selector.Destination; r.trace.GetInbound() {
+			r.requestedPeer = selector.Source
+		}
+	}
+	if r.requestedPeer.IsSingleIP() {
+		r.knownAddresses[r.requestedPeer.Addr()], r.foreignPeers = true, r.listForeignNICs(r.requestedPeer.Addr())
+	}
+	if nic := r.findNIC(r.getNearPort()); nic != nil {
+		r.network, r.nearSwitchIDs = r.getNetwork(nic.GetNetworkId()), []string{nic.GetSwitchId()}
+	}
+	for _, result := range directions {
+		for _, node := range result.GetNodes() {
+			r.pathSwitchIDs = append(r.pathSwitchIDs, node.GetSwitchId())
+			if node.GetEntryPort() == r.getNearPort() || node.GetExitPort() == r.getNearPort() {
+				r.nearSwitchIDs = append(r.nearSwitchIDs, node.GetSwitchId())
+			}
+			r.addKnownAddresses(node.GetEntryPort(), node.GetFlowIn())
+			r.addKnownAddresses(node.GetExitPort(), node.GetFlowOut())
+		}
+	}
+}
+
+func (r *redactor) getNearPort() string {
+	return inventory.FormatPortName(&pb.NIC{Vm: r.trace.GetRequest().GetVm(), Name: r.trace.GetRequest().GetNic()})
+}
+
+func (r *redactor) isPortVisible(name string) bool {
+	return name == "" || name == agent.ExternalPortName || name == r.getNearPort() || r.findNIC(name) != nil
+}
+
+func (r *redactor) addKnownAddresses(portName string, seen *pb.Flow) {
+	if portName != "" && r.isPortVisible(portName) {
+		for _, address := range listAddresses(seen) {
+			r.knownAddresses[address] = true
+		}
+	}
+}
+
+// listAddresses returns the source and the destination of seen. One that is no single address is invalid.
+func listAddresses(seen *pb.Flow) [2]netip.Addr {
+	source, _ := netip.ParseAddr(seen.GetSourceAddress())
+	destination, _ := netip.ParseAddr(seen.GetDestinationAddress())
+	return [2]netip.Addr{source, destination}
+}
+
+func (r *redactor) getPeer(direction pb.Direction, seen *pb.Flow) netip.Addr {
+	if (direction == pb.Direction_forward) == r.trace.GetInbound() {
+		return listAddresses(seen)[0]
+	}
+	return listAddresses(seen)[1]
+}
+
+// isOwnPeer reports whether address is that of a NIC of the caller which is the flow's far end. Tenants share private
+// addresses, so it must be the untranslated one in the traced network, a public one, or belong to a NIC on one of switchIDs.
+func (r *redactor) isOwnPeer(address netip.Addr, switchIDs ...string) bool {
+	return len(r.foreignPeers) == 0 && address.IsValid() && slices.ContainsFunc(r.listOwnNICs(address), func(nic *pb.NIC) bool {
+		return slices.Contains(switchIDs, nic.GetSwitchId()) || slices.Contains(nic.GetPublicAddresses(), address.String()) ||
+			(r.knownAddresses[address] && nic.GetNetworkId() == r.network.GetId())
+	})
+}
+
+// isUntranslated reports whether address is the far end as the caller's own packets have it.
+func (r *redactor) isUntranslated(address netip.Addr) bool {
+	return r.knownAddresses[address] || (!address.IsPrivate() && r.requestedPeer.Contains(address))
+}
+
+func (r *redactor) redactNodes(result *pb.DirectionResult) {
+	for _, node := range result.GetNodes() {
+		for _, name := range []*string{&node.EntryPort, &node.ExitPort} {
+			if !r.isPortVisible(*name) {
+				*name, r.trace.IsRedacted = Placeholder, true
+			}
+		}
+		for _, seen := range []**pb.Flow{&node.FlowIn, &node.FlowOut} {
+			if peer := r.getPeer(result.GetDirection(), *seen); *seen != nil && !r.isUntranslated(peer) && !r.isOwnPeer(peer, r.pathSwitchIDs...) {
+				*seen, r.trace.IsRedacted = nil, true
+			}
+		}
+	}
+}
+
+func (r *redactor) redactRules(result *pb.DirectionResult) {
+	for _, site := range result.GetLossSites() {
+		if !HasRule(site.GetDrop()) {
+			continue
+		}
+		isAtSite := func(node *pb.PathNode) bool { return node.GetSwitchId() == site.GetSwitchId() }
+		if slices.ContainsFunc(result.GetNodes(), isAtSite) && !slices.ContainsFunc(result.GetNodes(), func(node *pb.PathNode) bool {
+			return isAtSite(node) && !r.ownsRulesAt(result.GetDirection(), node)
+		}) {
+			r.shownDrops = append(r.shownDrops, site.GetDrop())
+		} else {
+			site.Drop, r.trace.IsRedacted = HideRule(site.GetDrop()), true
+		}
+	}
+}
+
+// ownsRulesAt reports whether every rule that can refuse the flow at node is the caller's.
+func (r *redactor) ownsRulesAt(direction pb.Direction, node *pb.PathNode) bool {
+	switchID, peer := node.GetSwitchId(), r.getPeer(direction, node.GetFlowIn())
+	switch {
+	case r.trace.GetInbound() && direction == pb.Direction_forward:
+		// The packets were marked at a NIC of the traced network, or at its gateway for an address that only it has.
+		return true
+	case r.isOwnPeer(peer, switchID):
+		return true
+	case slices.Contains(r.nearSwitchIDs, switchID):
+		// The far NIC may be on the same switch.
+		return !strings.Contains(r.network.GetId(), inventory.SharedNetworkSeparator) && r.isUntranslated(peer) &&
+			!slices.ContainsFunc(r.foreignPeers, func(nic *pb.NIC) bool { return nic.GetSwitchId() == switchID })
+	}
+	return len(r.foreignPeers) == 0 && r.isUntranslated(peer) &&
+		(slices.Contains(r.network.GetRouterIds(), switchID) || slices.Contains(r.network.GetGatewayIds(), switchID))
+}
+
+// HasRule reports whether drop tells of a rule or a group of rules.
+func HasRule(drop *pb.Drop) bool {
+	return drop.GetRuleId() != "" || drop.GetRuleGroup() != "" || drop.GetRuleText() != ""
+}
+
+// HideRule returns drop without its rule.
+func HideRule(drop *pb.Drop) *pb.Drop {
+	return &pb.Drop{Reason: drop.GetReason(), RuleId: Placeholder, Queue: drop.GetQueue(), Mtu: drop.GetMtu()}
+}
