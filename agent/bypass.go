@@ -32,7 +32,8 @@ func (g *samplerGroup) startBypass(now time.Duration) {
 	}
 	endTime, count := min(g.wakeTime, now+maxGapIntervalCount*g.interval), uint32(maxBypassCount)
 	if len(g.ready) > 0 {
-		endTime, count = min(endTime, g.ready[0].slotTime+2*g.ready[0].interval), min(count, g.remainingCount)
+		next := g.findFastestReady()
+		endTime, count = min(endTime, next.slotTime+2*next.interval), min(count, g.remainingCount)
 	}
 	if min(count, g.model.countLater(endTime-now, 1)) >= minBypassCount {
 		g.isBypassed = true

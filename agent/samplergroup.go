@@ -41,6 +41,9 @@ type samplerGroup struct {
 	canBeBypassed, isBypassed bool
 	// remainingCount counts down the bursts until the next sampled one. It is 0 until that is drawn.
 	remainingCount uint32
+	// drawnInterval is that of the sampler for which it was drawn. hasMixedIntervals is set if members may differ in theirs.
+	drawnInterval     time.Duration
+	hasMixedIntervals bool
 	// ready holds the samplers that may mark now, by turn, and sleeping those that wait for their slot time.
 	ready, sleeping contenderHeap
 	// rivalCount is the most samplers of other groups that a packet has matched since the latest entry of peaks.
@@ -188,15 +191,30 @@ func (g *samplerGroup) makeReady(woken *contender) {
 	heap.Push(&g.ready, woken)
 }
 
+// findFastestReady returns the ready sampler that sets the pace of the group. If that were the one whose turn it is, a
+// slow sampler would suspend the others for its own interval.
+func (g *samplerGroup) findFastestReady() *contender {
+	fastest := g.ready[0]
+	if g.hasMixedIntervals {
+		for _, other := range g.ready {
+			if other.interval < fastest.interval {
+				fastest = other
+			}
+		}
+	}
+	return fastest
+}
+
 // planBurst decides whether the burst that begins at now is sampled, and with how many marks. With a
 // burstSize of 1, each packet is a burst.
 func (g *samplerGroup) planBurst(now time.Duration) {
-	next := g.ready[0]
+	next := g.findFastestReady()
 	g.interval = next.interval
 	// A mark after dueTime slows the sample. Each burst until then is equally likely. They are counted and not timed,
 	// because a time favors the packets after a long gap.
 	dueTime := next.slotTime + next.interval
-	if g.remainingCount == 0 {
+	if g.remainingCount == 0 || next.interval < g.drawnInterval {
+		g.drawnInterval = next.interval
 		g.remainingCount = 1 + g.drawBelow(1+g.model.countLater(dueTime-now, g.plan.burstSize)/uint32(len(g.ready)+len(g.sleeping)))
 	}
 	if g.remainingCount--; g.remainingCount > 0 && now < dueTime+next.interval {
@@ -250,7 +268,7 @@ func (g *samplerGroup) updateContender(c *contender, s *sampler, canMark, isFirs
 		heap.Remove(c.queue, c.index)
 	}
 	c.sampler, c.slotTime, c.interval, c.isFirst = s, s.slotTime, s.interval, isFirst
-	g.interval = min(g.interval, s.interval)
+	g.interval, g.hasMixedIntervals = min(g.interval, s.interval), g.hasMixedIntervals || g.interval != s.interval
 	switch {
 	case !canMark:
 	case now >= c.slotTime:
@@ -275,6 +293,7 @@ func (g *samplerGroup) addMember(s *sampler, entry *groupEntry) uint64 {
 	if g.memberCount.Load() == 0 {
 		g.interval, g.slot = s.interval, entry.position.getSlot()
 		g.canBeBypassed = entry.qualifier == samplerFilter{} && entry.selector.Source.IsSingleIP() && entry.selector.Destination.IsSingleIP()
+		g.hasMixedIntervals = false
 		g.random.Seed(s.trace.epoch, s.id+uint64(len(s.listWatches()))<<32)
 	}
 	defer g.memberCount.Add(1)

@@ -41,16 +41,20 @@ func (a *Analysis) boundLossShare(sample *Sample) float64 {
 // countUnverifiedByMarks returns how many of the packetCount packets in the period of sample may be lost unnoticed by the
 // counts between its marks. A late close of the sampler does not raise it. It is +Inf unless they cover the whole period.
 func (a *Analysis) countUnverifiedByMarks(sample *Sample, packetCount float64) float64 {
-	var anchoredCount, uncertainCount uint64
+	anchoredCount, uncertainCount := a.sumAnchoredCounts(sample)
+	if anchoredCount == 0 || a.OmitsConnections(sample) || len(a.listEndRestarts(sample)) > 0 || a.FindSampleInterval(sample).End != a.findMarkedInterval(sample).End {
+		return math.Inf(1)
+	}
+	return max(0, packetCount-float64(anchoredCount)) + float64(uncertainCount)
+}
+
+func (a *Analysis) sumAnchoredCounts(sample *Sample) (anchoredCount, uncertainCount uint64) {
 	for _, balance := range a.Evidence.GetBalances() {
 		if balance.GetDirection() == sample.Direction {
 			anchoredCount, uncertainCount = anchoredCount+balance.GetAnchoredCount(), uncertainCount+balance.GetAnchoredUncertainCount()
 		}
 	}
-	if anchoredCount == 0 || a.OmitsConnections(sample) || len(a.listEndRestarts(sample)) > 0 || a.FindSampleInterval(sample).End != a.findMarkedInterval(sample).End {
-		return math.Inf(1)
-	}
-	return max(0, packetCount-float64(anchoredCount)) + float64(uncertainCount)
+	return anchoredCount, uncertainCount
 }
 
 // sumBalances also returns how many more of the entered packets may have been lost.

@@ -7,6 +7,9 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
+// However small a sample is, no_loss leaves at most maxUncoveredShare of the flow uncovered.
+const maxUncoveredShare = 0.1
+
 // A packet is covered only if it could have been marked, or was counted at its delivery. All others may be lost.
 var flowCovered = premise[directionQuestion]{"FlowCovered", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
 	if !q.UsesFormat4Rules() || q.Evidence.GetProbe() {
@@ -15,7 +18,7 @@ var flowCovered = premise[directionQuestion]{"FlowCovered", pb.InconclusiveReaso
 	matches := q.sumMatches(q.sample)
 	uncoveredCount := min(matches.unmarkableCount, q.countUnverified(q.sample, matches)) + matches.unwatchedCount
 	share := min(1, uncoveredCount/max(1, matches.periodCount+matches.unwatchedCount))
-	if mayBeMissed(share, q.sample.CountPackets(pb.Fate_delivered)) {
+	if mayBeMissed(share, q.sample.CountPackets(pb.Fate_delivered)) && (share <= maxUncoveredShare || uncoveredCount < fact.MinCountedLoss) {
 		return fact.Result{}
 	}
 	if cause := q.findPauseCause(q.sample); cause != nil && !matches.isUnreported {
@@ -137,5 +140,8 @@ func (a *Analysis) countUnverified(sample *Sample, matches matchSums) float64 {
 		// The counters include the packets that fail the filter, so their totals do not show which others they omit.
 		return matches.countableCount
 	}
-	return max(0, matches.countableCount-float64(counts.GetEnteredCount())) + doubtfulCount
+	// The counts between the marks are exact, and need no reading of the later packets.
+	anchoredCount, anchoredUncertainCount := a.sumAnchoredCounts(sample)
+	return min(max(0, matches.countableCount-float64(counts.GetEnteredCount()))+doubtfulCount,
+		max(0, matches.periodCount-float64(anchoredCount))+float64(counts.GetMissingCount()+anchoredUncertainCount))
 }

@@ -113,8 +113,9 @@ func (t *Tracer) findEarlyEnd(analysis *proof.Analysis) (found earlyEnd) {
 			case isTotal:
 				cause = pb.EndCause_total_loss
 			}
-			// A trace that waits for loss has its answer once the loss that it proved is over.
-			if (isTotal && end.packetCount >= minSparseLossCount && t.loss.roundTime >= end.firstTime+timing.sparseLossTime) || (end.provenCount > 0 && t.isWaitingForLoss()) {
+			// A trace that waits for loss has its answer once the loss that it proved is over, or has taken its spare marks.
+			if (isTotal && end.packetCount >= minSparseLossCount && t.loss.roundTime >= end.firstTime+timing.sparseLossTime) ||
+				(end.provenCount > 0 && t.isWaitingForLoss() && t.now >= end.firstTime+timing.lastingLossTime) {
 				return earlyEnd{cause, true}
 			}
 			hasLasted := end.lastTime-end.firstTime >= timing.lastingLossTime || t.openSession(end.site.SwitchID).isDown
