@@ -10,7 +10,7 @@ import (
 
 // Limits on the requested counters of one trace at one switch. A counter beyond them is ignored.
 const (
-	maxCounterCount     = 32
+	maxCounterCount     = 128
 	maxCounterFlowCount = 512
 )
 

@@ -9,7 +9,7 @@ import (
 
 const (
 	// maxNeighborCount bounds each list of switches in a status. Records name the others.
-	maxNeighborCount = 32
+	maxNeighborCount = 256
 	// A list of departures in a status gets an entry for each tuple until it has maxTupleCount, for each next switch and
 	// pair of addresses until it has maxAddressPairCount, and for each port or next switch until it has maxDepartureCount.
 	maxTupleCount, maxAddressPairCount, maxDepartureCount = 32, 96, 128

@@ -17,6 +17,8 @@ const (
 	minFlushInterval = 10 * time.Millisecond
 	// These keep a message below wire.MaxMessageSize with the largest statuses, events and watermarks.
 	maxMessageStatusCount = 32
+	// A message gets no further status once their lists have maxMessageEntryCount switches and departures.
+	maxMessageEntryCount  = 2048
 	maxMessageBatchCount  = 32
 	maxMessageRecordCount = 2048
 	// maxQueuedRefusalCount bounds the replies that wait for a collector that does not read.
@@ -213,9 +215,12 @@ func (s *Session) takeStatuses() []*pb.HopStatus {
 	refusalCount := min(len(s.refusals), maxMessageStatusCount)
 	statuses := slices.Clone(s.refusals[:refusalCount])
 	s.refusals = s.refusals[refusalCount:]
-	for len(s.statusQueue) > 0 && len(statuses) < maxMessageStatusCount {
+	entryCount := 0
+	for len(s.statusQueue) > 0 && len(statuses) < maxMessageStatusCount && entryCount < maxMessageEntryCount {
 		if next := popFirst(&s.statusQueue); !next.trace.removed.Load() {
-			statuses = append(statuses, next.takeStatus())
+			status := next.takeStatus()
+			statuses = append(statuses, status)
+			entryCount += len(status.GetNextSwitchIds()) + len(status.GetPreviousSwitchIds()) + len(status.GetDeliveries()) + len(status.GetDepartures()) + len(status.GetLiveCounters())
 		} else {
 			s.agent.yield()
 		}

@@ -72,6 +72,7 @@ func (l Limits) resolveRequest(ctx context.Context, view *table.View, request *p
 		request.MarksPerSecond = l.spreadCap(request, r.countBusyFirstHops(selector))
 		r.plan.MarksPerSecond = request.GetMarksPerSecond()
 	}
+	r.predictExits()
 	r.addFailoverGroup(network.GetRouterIds())
 	r.addFailoverGroup(network.GetGatewayIds())
 	return store.NewTrace{Request: request, Tenant: network.GetTenant(), Inbound: inbound, Plan: r.plan}, err
@@ -226,6 +227,7 @@ func (r *resolver) addDestinationHints(nics []*pb.NIC) {
 	var switchIDs []string
 	for _, nic := range nics {
 		switchIDs = append(switchIDs, nic.GetSwitchId())
+		r.predictReplyOrigin(nic.GetSwitchId(), inventory.FormatPortName(nic))
 	}
 	r.addFailoverGroup(switchIDs)
 	r.addDestinations(pb.Direction_forward, nics...)

@@ -8,8 +8,7 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// maxReadingCount bounds the readings of one flow counter, and the requested readings of one epoch. The earliest and
-// the latest are kept. Discarding one can withhold a proof but never makes one.
+// maxReadingCount bounds the readings of one flow counter or requested counter. The earliest and the latest are kept.
 const maxReadingCount = 48
 
 // reading is the value of a counter. It includes every packet that had reached the hop by time, and none that came
@@ -80,7 +79,7 @@ func (l *Log) addReadings(epoch *Epoch, watermark *pb.Watermark) {
 		if number := l.findCounterNumber(epoch, value.GetSequence()); number != 0 {
 			counter := l.counters.get(number)
 			counter.readings = insertReading(counter.readings, reading{watermark.GetTime(), watermark.GetReadTime(), uint32(value.GetPacketCount())},
-				func(left, right reading) int { return cmp.Compare(left.time, right.time) })
+				func(left, right reading) int { return cmp.Compare(left.time, right.time) }, func(reading) bool { return true })
 		}
 	}
 	for _, value := range watermark.GetCounters() {
@@ -88,6 +87,8 @@ func (l *Log) addReadings(epoch *Epoch, watermark *pb.Watermark) {
 			func(left, right requestedReading) int {
 				return cmp.Or(cmp.Compare(left.GetReadTime(), right.GetReadTime()), cmp.Compare(left.GetCounterId(), right.GetCounterId()),
 					cmp.Compare(left.GetPeer(), right.GetPeer()), compareFlags(left.GetSent(), right.GetSent()))
+			}, func(other requestedReading) bool {
+				return other.isOf(value.GetPeer(), value.GetSent(), value.GetCounterId())
 			})
 	}
 }
@@ -102,13 +103,22 @@ func compareFlags(left, right bool) int {
 	return 1
 }
 
-func insertReading[R reading | requestedReading](readings []R, added R, compare func(left, right R) int) []R {
+// insertReading keeps at most maxReadingCount of the readings that isOfCounter selects.
+func insertReading[R reading | requestedReading](readings []R, added R, compare func(left, right R) int, isOfCounter func(R) bool) []R {
 	index, isHeld := slices.BinarySearchFunc(readings, added, compare)
 	if !isHeld {
 		readings = slices.Insert(readings, index, added)
 	}
-	if len(readings) > maxReadingCount {
-		readings = slices.Delete(readings, maxReadingCount/2, maxReadingCount/2+1)
+	ownCount, middleIndex := 0, 0
+	for index := 0; index < len(readings) && len(readings) > maxReadingCount; index++ {
+		if isOfCounter(readings[index]) {
+			if ownCount++; ownCount == maxReadingCount/2+1 {
+				middleIndex = index
+			}
+		}
+	}
+	if ownCount > maxReadingCount {
+		readings = slices.Delete(readings, middleIndex, middleIndex+1)
 	}
 	return readings
 }

@@ -3,7 +3,9 @@ package explain
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
+	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -150,6 +152,9 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 		if isAboutMissingPackets(cause) {
 			location, _ := findMostMissing(result)
 			return "Look first " + cmp.Or(prefixIfSet("at ", cause.GetSwitchId()), location, "at the path's flow counts") + ", and rerun the trace while the flow is active."
+		}
+		if strings.HasPrefix(cause.GetDetail(), proof.UnwatchedRepliesPrefix) {
+			return "To sample the replies, trace one failing connection by its exact ports while it sends several requests."
 		}
 		if result.GetSampleLimit() == pb.SampleLimit_limited_by_competition {
 			return w.suggestLargerSample(result)

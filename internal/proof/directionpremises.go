@@ -90,10 +90,20 @@ func checkSamplingComplete(q *directionQuestion) fact.Result {
 		// One connection enters at one origin, so a gateway that never saw it is of no concern if another did.
 		isElsewhere := q.sample.Direction == pb.Direction_forward && !hasMarked && origin.MatchedCount == 0 && q.sample.MarkedCount > 0 &&
 			!HasWildcard(origin.GetSelector()) && !slices.ContainsFunc(q.sample.Origins, func(other fact.Sampling) bool { return other.LacksPort() })
-		if isElsewhere || (q.sample.IsCapUsed && (hasMarked || origin.HasOpened())) {
+		if isElsewhere || q.hasOutlastedSiblings(origin) || (q.sample.IsCapUsed && (hasMarked || origin.HasOpened())) {
 			return fact.Result{}
 		}
 		return q.checkWatched(origin)
+	})
+}
+
+// hasOutlastedSiblings reports whether origin matched nothing, and was stopped only after the other first hops had used
+// their IDs. The one that it held keeps the cap from being used.
+func (q *directionQuestion) hasOutlastedSiblings(origin *fact.Sampling) bool {
+	return q.UsesFormat4Rules() && q.sample.Direction == pb.Direction_forward && q.sample.MarkedCount > 0 && origin.MatchedCount == 0 &&
+		origin.HasOpened() && origin.Final.GetState() == pb.SamplerState_sampler_stopped && len(origin.Hop.Epochs) == 1 &&
+		!origin.Open.End.Precedes(q.findMarkedInterval(q.sample).End) && !slices.ContainsFunc(q.sample.Origins, func(other fact.Sampling) bool {
+		return other.MatchedCount > 0 && other.Final.GetState() != pb.SamplerState_sampler_cap_reached
 	})
 }
 

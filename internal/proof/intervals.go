@@ -68,6 +68,7 @@ func (a *Analysis) FindSampleInterval(sample *Sample) fact.Interval {
 		if last := a.findMarkedInterval(sample).Extend(a.findRequestInterval(sample)).End; last.Precedes(marked.End) {
 			marked.End = last
 		}
+		marked, _ = a.narrowToWatched(sample, marked)
 	}
 	return marked
 }

@@ -11,6 +11,9 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
+// UnwatchedRepliesPrefix begins the detail of a cause that is a gap in the coverage of replies.
+const UnwatchedRepliesPrefix = "unwatched replies: "
+
 // An origin with at least one in undersampledDivisor of its proportional marks counts as sampled.
 const undersampledDivisor = 3
 
@@ -31,11 +34,11 @@ func checkRepliesCovered(q *directionQuestion) fact.Result {
 	}
 	replyCount, uncoveredShare := q.sample.CountPackets(pb.Fate_delivered), float64(unwatchedCount)/float64(deliveryCount)
 	if coverage.GetHasOmittedOrigins() {
-		return failUncovered(hop, "the flow has more connections or backends than a trace can watch the replies of")
+		return failUncovered(hop, "the flow has more connections or backends than a trace can watch")
 	}
 	// A small sample would excuse almost any share.
 	if !mayBeMissed(uncoveredShare, max(replyCount, MinSampleCount)) {
-		return failUncovered(hop, fmt.Sprintf("the replies to %d of %d marked requests were not watched", unwatchedCount, deliveryCount))
+		return failUncovered(hop, fmt.Sprintf("those to %d of %d marked requests", unwatchedCount, deliveryCount))
 	}
 	var largestShare float64
 	for _, origin := range q.sample.Origins {
@@ -48,14 +51,59 @@ func checkRepliesCovered(q *directionQuestion) fact.Result {
 			}
 		}
 	}
+	if _, hasPeriod := q.narrowToWatched(q.sample, q.findMarkedInterval(q.sample)); !hasPeriod {
+		return failUncovered(hop, "their first hops did not watch at the same time")
+	}
 	if !mayBeMissed(uncoveredShare, replyCount) {
-		return failUncovered(hop, fmt.Sprintf("the replies to %.0f%% of the requests got too few marks", 100*uncoveredShare))
+		return failUncovered(hop, fmt.Sprintf("those to %.0f%% of the requests got too few marks", 100*uncoveredShare))
 	}
 	return fact.Result{}
 }
 
+// narrowToWatched returns the part of period in which the origins of a wildcard's replies stand for the flow, and whether
+// there is one. They open and close one by one. Those that are closed at a time must have under half of the flow, so
+// that a common loss shows at the others, and none so much that a uniform sample would show its own.
+func (a *Analysis) narrowToWatched(replies *Sample, period fact.Interval) (narrowed fact.Interval, isLeft bool) {
+	counts, narrowed := a.Evidence.GetReplyCoverage().GetWatchedDeliveryCounts(), period
+	if !a.UsesFormat4Rules() || len(counts) != len(a.Evidence.GetOrigins()) || !a.hasWildcard() || replies.MarkedCount == 0 ||
+		slices.ContainsFunc(replies.Origins, func(origin fact.Sampling) bool { return origin.LacksPort() }) {
+		return period, true
+	}
+	var totalCount uint32
+	for _, count := range counts {
+		totalCount += count
+	}
+	replyCount := replies.CountPackets(pb.Fate_delivered)
+	isWatchedAt := func(instant fact.Time) bool {
+		var closedShare float64
+		for _, origin := range replies.Origins {
+			open := origin.Open
+			if origin.MatchedCount > 0 && instant != open.Start && instant != open.End && (instant.Precedes(open.Start) || open.End.Precedes(instant)) {
+				share := float64(counts[slices.Index(a.Evidence.Origins, origin.Origin)]) / float64(max(1, totalCount))
+				if closedShare += share; !mayBeMissed(share, replyCount) {
+					return false
+				}
+			}
+		}
+		return closedShare < 0.5 || mayBeMissed(closedShare, replyCount)
+	}
+	hasStart, hasEnd := isWatchedAt(period.Start), isWatchedAt(period.End)
+	for _, origin := range replies.Origins {
+		if start := origin.Open.Start; period.Start.Precedes(start) && (!hasStart || start.Precedes(narrowed.Start)) && isWatchedAt(start) {
+			narrowed.Start, hasStart = start, true
+		}
+		if end := origin.Open.End; end.Precedes(period.End) && (!hasEnd || narrowed.End.Precedes(end)) && isWatchedAt(end) {
+			narrowed.End, hasEnd = end, true
+		}
+	}
+	if !hasStart || !hasEnd || narrowed.End.Precedes(narrowed.Start) {
+		return period, false
+	}
+	return narrowed, true
+}
+
 func failUncovered(hop *fact.Hop, detail string) fact.Result {
-	return hop.Fail(&fact.Fact{Kind: fact.RepliesUnwatched, SwitchID: hop.GetSwitchId(), Valid: fact.Always, Detail: detail})
+	return hop.Fail(&fact.Fact{Kind: fact.RepliesUnwatched, SwitchID: hop.GetSwitchId(), Valid: fact.Always, Detail: UnwatchedRepliesPrefix + detail})
 }
 
 func (s *Sample) countDeliveredFrom(originIndex int) (count int) {
@@ -152,6 +200,6 @@ func (a *Analysis) isIdleSinceRestart(replies *Sample) bool {
 // explainForeignReplies gives group, whose marked IDs have no records, its cause if the evidence omits them as foreign.
 func (a *Analysis) explainForeignReplies(group *Group) {
 	if foreignIDs := packetset.Set(a.Evidence.GetReplyCoverage().GetForeignPacketIds()); group.Count > 0 && foreignIDs.Contains(group.PacketIDs.First()) {
-		group.Missing.Result = failUncovered(a.GetHop(group.Missing.SwitchID), "they were replies of another flow with the same tuple, and are not shown")
+		group.Missing.Result = failUncovered(a.GetHop(group.Missing.SwitchID), "the marks went to another flow with the same tuple, which is not shown")
 	}
 }

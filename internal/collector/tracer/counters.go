@@ -10,8 +10,9 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// maxCounterCount bounds the requested counters of one hop. Each covers one tuple.
-const maxCounterCount = 16
+// Each requested counter covers one tuple. A hop gets up to maxRoutineCounterCount for links that have lost no mark. A
+// link that has gets up to maxLinkCounterCount of its own, within the maxCounterCount that an agent keeps.
+const maxRoutineCounterCount, maxLinkCounterCount, maxCounterCount = 16, 32, 128
 
 // silentLink is a link on which marked packets were sent, and none is known to have arrived. Its receiver cannot learn
 // the flow from a mark, so the collector asks for counters.
@@ -27,7 +28,7 @@ func (t *Tracer) countSilentLinks() {
 	t.findSilentLinks()
 	for _, link := range t.silentLinks {
 		if t.wakeAt(link.since + timing.silentLinkDelay); t.now >= link.since+timing.silentLinkDelay {
-			t.countNewFlows(link.sender, link.receiver)
+			t.countSuspectLink(link.sender, link.receiver)
 		}
 		// Only a reading before the link recovers proves a loss, so the first few do not wait for a round.
 		for delay := t.computeFirstProofTime(&link) - link.liveTime; link.liveTime != unset && delay < timing.sparseLossTime; delay *= 2 {
@@ -46,7 +47,7 @@ func (t *Tracer) countSilentLinks() {
 	}
 	t.countWildcardLinks()
 	for _, site := range t.review.unverifiedLinks {
-		t.countNewFlows(t.openSession(site.PreviousSwitchID), t.openSession(site.SwitchID))
+		t.countSuspectLink(t.openSession(site.PreviousSwitchID), t.openSession(site.SwitchID))
 	}
 }
 
@@ -59,7 +60,7 @@ func (t *Tracer) countWildcardLinks() {
 	for _, sender := range t.sessions {
 		for _, receiverID := range sender.status.GetNextSwitchIds() {
 			if receiver := t.openSession(receiverID); receiver.state == pb.ArmState_armed {
-				t.countNewFlows(sender, receiver)
+				t.countNewFlows(sender, receiver, sender.listDepartures(t.now, receiverID), maxRoutineCounterCount)
 			}
 		}
 	}
@@ -87,25 +88,65 @@ func (t *Tracer) findSilentLinks() {
 	}
 }
 
-// countNewFlows adds a pair of counters for each tuple with which packets have left sender for receiver and that no
-// counter covers yet. A NAT may change the tuple at any time.
-func (t *Tracer) countNewFlows(sender, receiver *session) {
-	if sender.departureTime == unset {
-		sender.departureTime = t.now
+// countSuspectLink counts the tuples with which marks have left on a link. Each tuple of a wildcard may have only one mark
+// there, so it also counts those of the parallel links: from the sender to other switches, and to the receiver from others.
+func (t *Tracer) countSuspectLink(sender, receiver *session) {
+	own := sender.listDepartures(t.now, receiver.switchID)
+	if t.countNewFlows(sender, receiver, own, maxCounterCount); !proof.HasWildcard(t.origins[0].GetSelector()) {
+		return
 	}
-	for _, departure := range sender.status.GetDepartures() {
-		if max(len(sender.counters), len(receiver.counters)) >= maxCounterCount {
+	parallel := slices.Clone(sender.status.GetDepartures())
+	for _, other := range t.sessions {
+		if slices.Contains(other.status.GetNextSwitchIds(), receiver.switchID) {
+			parallel = append(parallel, other.listDepartures(t.now, receiver.switchID)...)
+		}
+	}
+	isReply := func(departure *pb.Departure) bool {
+		o := t.findMarker(departure.GetPacketId())
+		return o != nil && o.isReply()
+	}
+	hasReply, hasForward := slices.ContainsFunc(own, isReply), slices.ContainsFunc(own, func(departure *pb.Departure) bool { return !isReply(departure) })
+	t.countNewFlows(sender, receiver, slices.DeleteFunc(parallel, func(departure *pb.Departure) bool {
+		return isReply(departure) && !hasReply || !isReply(departure) && !hasForward
+	}), maxCounterCount/2)
+}
+
+// listDepartures returns those of the latest status of s that left for receiverID, and has later statuses list them.
+func (s *session) listDepartures(now time.Duration, receiverID string) (departures []*pb.Departure) {
+	if s.departureTime == unset {
+		s.departureTime = now
+	}
+	for _, departure := range s.status.GetDepartures() {
+		if departure.GetPeer() == receiverID {
+			departures = append(departures, departure)
+		}
+	}
+	return departures
+}
+
+// countNewFlows adds a pair of counters on the link for each tuple of departures that no counter covers yet, while both
+// ends have fewer than maxCount. A NAT may change the tuple at any time.
+func (t *Tracer) countNewFlows(sender, receiver *session, departures []*pb.Departure, maxCount int) {
+	linkCount := 0
+	for _, counter := range receiver.counters {
+		if !counter.GetSent() && counter.GetPeer() == sender.switchID {
+			linkCount++
+		}
+	}
+	for _, departure := range departures {
+		if max(len(sender.counters), len(receiver.counters)) >= maxCount || linkCount >= maxLinkCounterCount {
 			return
 		}
 		o := t.findMarker(departure.GetPacketId())
 		sent, err := flow.TupleFromProto(departure.GetFlow())
-		if o == nil || err != nil || departure.GetPeer() != receiver.switchID {
+		if o == nil || err != nil {
 			continue
 		}
 		tuple, counterID := evidence.BuildCounter(o.Origin, sent)
 		if !slices.ContainsFunc(receiver.counters, func(counter *pb.Counter) bool {
 			return !counter.GetSent() && counter.GetPeer() == sender.switchID && counter.GetCounterId() == counterID
 		}) {
+			linkCount++
 			flows := []*pb.NetworkFlow{tuple.Proto()}
 			sender.counters = append(sender.counters, &pb.Counter{CounterId: counterID, Peer: receiver.switchID, Sent: true, Flows: flows, Filter: o.GetFilter()})
 			receiver.counters = append(receiver.counters, &pb.Counter{CounterId: counterID, Peer: sender.switchID, Flows: flows, Filter: o.GetFilter()})

@@ -26,8 +26,6 @@ const (
 	// in connectionGrantDivisor IDs of the cap.
 	maxConnectionGrowth    = 2
 	connectionGrantDivisor = 32
-	// Origins that may stay idle hold at most one in firstIDDivisor IDs of the cap.
-	firstIDDivisor = 4
 )
 
 // holds reports whether grant is for o in its hop's current epoch.
@@ -165,17 +163,18 @@ func (t *Tracer) grantIDs(grants []*pb.Grant) []*pb.Grant {
 			continue
 		}
 		t.pollSampler(o)
-		if o.GetIsPredicted() && !o.hasMatched && !slices.ContainsFunc(grants, o.holds) {
-			grants = t.grantFirstID(grants, o)
-		}
-		// An origin that may be idle gets no IDs before a packet matches. After a restart, it waits for the lower ones.
-		if (!t.isSoleOrigin(o) && !o.hasMatched && !t.plan.GetProbe()) || t.awaitsSiblings(o) ||
+		// An origin that may be idle gets at most one ID before a packet matches. After a restart, it waits for the lower ones.
+		mayBeIdle := !t.isSoleOrigin(o) && !o.hasMatched && !t.plan.GetProbe()
+		if (mayBeIdle && !t.needsFirstID(grants, o)) || t.awaitsSiblings(o) ||
 			(!slices.ContainsFunc(grants, o.holds) && t.mayRegainIDs() && (t.now < o.stateTime+timing.retryDelay || t.awaitsEndedEpoch(o))) {
 			continue
 		}
-		if packetCount, isDone := t.planDiscovery(o); isDone {
+		switch packetCount, isDone := t.planDiscovery(o); {
+		case mayBeIdle && (isDone || o.isReply()):
+			grants = t.grantFirstID(grants, o)
+		case isDone:
 			takers = append(takers, o)
-		} else if packetCount > 0 {
+		case packetCount > 0:
 			o.discovery = discovery{grantTime: t.now, useTime: unset, packetCount: packetCount}
 			grants = appendGrants(grants, uint32(o.index), o.epoch, true, packetCount, t.getAllowedIDs(o), 0)
 		}
@@ -215,15 +214,6 @@ func (t *Tracer) grantIDs(grants []*pb.Grant) []*pb.Grant {
 		grants = appendGrants(grants, uint32(o.index), o.epoch, false, shares[index].addedCount, t.getAllowedIDs(o), countProvisionalIDs(packetCap))
 	}
 	return grants
-}
-
-// grantFirstID lets o, which may stay idle, mark the first packet that matches. A small cap spares only ID 0.
-func (t *Tracer) grantFirstID(grants []*pb.Grant, o *origin) []*pb.Grant {
-	allowed := t.getAllowedIDs(o)
-	if t.plan.GetPacketCap() < firstIDDivisor*uint32(len(t.origins)) {
-		allowed.end = 1
-	}
-	return appendGrants(grants, uint32(o.index), o.epoch, !o.session.status.GetArmsAhead(), 1, allowed, countProvisionalIDs(t.plan.GetPacketCap()))
 }
 
 // computeRoundSize returns how many of freeCount IDs the next round grants. A reboot of a first hop voids the IDs that

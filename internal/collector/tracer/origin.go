@@ -19,9 +19,11 @@ type origin struct {
 	epoch   uint64
 	sampler *pb.SamplerStatus
 	// stateTime is when the sampler was first seen in its state.
-	stateTime  time.Duration
-	hasMatched bool
-	isStopping bool
+	stateTime time.Duration
+	// firstOpenTime is when it was first seen open, in any epoch.
+	firstOpenTime time.Duration
+	hasMatched    bool
+	isStopping    bool
 	// isClosed is set permanently once the sampler has closed in some epoch.
 	isClosed   bool
 	closeState pb.SamplerState
@@ -39,7 +41,7 @@ func (t *Tracer) adoptOrigins() {
 		if !message.GetIsPredicted() {
 			t.addToPath(message.GetSwitchId(), true)
 		}
-		o := &origin{Origin: message, index: len(t.origins), session: t.openSession(message.GetSwitchId()), createTime: t.now, stateTime: t.now}
+		o := &origin{Origin: message, index: len(t.origins), session: t.openSession(message.GetSwitchId()), createTime: t.now, stateTime: t.now, firstOpenTime: unset}
 		// Another driver may have paused a sampler that has marked.
 		o.limit = newMarkLimit(t.countGranted(o, t.config.State.GetGrants()) > 0)
 		o.discovery = discovery{grantTime: t.now, useTime: unset}
@@ -65,6 +67,9 @@ func (o *origin) update(now time.Duration) {
 		o.stateTime = now
 	}
 	o.epoch, o.sampler = status.GetEpoch(), sampler
+	if o.firstOpenTime == unset && sampler.GetState() == pb.SamplerState_sampler_open {
+		o.firstOpenTime = now
+	}
 	o.hasMatched = o.hasMatched || sampler.GetMatchedCount() > 0
 	if !o.isClosed && (fact.IsClosed(sampler.GetState()) || o.session.isReleased) {
 		o.isClosed, o.closeState = true, sampler.GetState()

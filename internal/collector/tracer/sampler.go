@@ -104,7 +104,7 @@ func (t *Tracer) computeRemainingWindow(o *origin) time.Duration {
 		}
 		return min(window, max(window-(endTime-t.config.SubmitTime-time.Duration(startAges[index])), timing.idleReplyTime))
 	}
-	return window
+	return min(window, max(window-t.computeIdleTime(o), timing.idleReplyTime))
 }
 
 // markLimit is how far the sampler of one origin may run. A driver sends it when its own decision changes, and not to

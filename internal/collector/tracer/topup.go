@@ -12,9 +12,9 @@ import (
 // all to those that were found first, so each sampler holds only what it is about to use.
 const (
 	// A sampler holds the IDs for holdingTime, at least minHeldCount, and gets more when half of them are used.
-	holdingTime  = 1500 * time.Millisecond
+	holdingTime  = time.Second
 	minHeldCount = 2
-	// One in lateReserveDivisor IDs of the cap is kept for origins without any, until the forward sample is complete.
+	// One in lateReserveDivisor IDs of the cap is kept for origins without any, until the forward sample is nearly complete.
 	lateReserveDivisor = 32
 	minTopUpInterval   = 250 * time.Millisecond
 )
@@ -35,6 +35,15 @@ func (t *Tracer) topUpIDs(grants []*pb.Grant, takers []*origin) []*pb.Grant {
 	packetCap := t.plan.GetPacketCap()
 	freeCount := countFreeIDs(grants, packetCap)
 	forwardBudget := freeCount - min(freeCount, t.computeReplyReserve(grants))
+	if t.hasOrigin(func(o *origin) bool { return o.isReply() && o.hasMatched }) {
+		// Replies flow, so an origin that opens after the cap is granted would have had some too.
+		for _, o := range t.origins {
+			if o.GetFollowsDeliveries() && !o.hasMatched && !o.isClosed && !o.isStopping && !o.isUnusedPrediction() && o.session.state == pb.ArmState_armed &&
+				o.session.status.GetArmsAhead() && o.epoch != 0 {
+				takers = append(takers, o)
+			}
+		}
+	}
 	shares, isDue, isForwardRunning := make([]share, len(takers)), false, false
 	for index, o := range takers {
 		rate, unusedCount := t.measureRate(o), float64(t.countUnused(o))
@@ -42,6 +51,8 @@ func (t *Tracer) topUpIDs(grants []*pb.Grant, takers []*origin) []*pb.Grant {
 		if o.isReply() {
 			// A few marks say little about its rate.
 			heldCount = min(heldCount, max(minHeldCount, float64(o.sampler.GetMarkedCount())))
+			// The requests that came before its grants have left as many replies to mark.
+			heldCount = max(heldCount, min(float64(o.sampler.GetDeliveryCount())-float64(o.sampler.GetMarkedCount()), float64(o.sampler.GetMatchedCount()+minHeldCount)))
 		}
 		shares[index] = share{isReply: o.isReply(), rate: rate, unusedCount: unusedCount, maxUnusedCount: heldCount}
 		if o.isReply() && o.sampler.GetDeliveryCount() > 0 {
@@ -49,14 +60,18 @@ func (t *Tracer) topUpIDs(grants []*pb.Grant, takers []*origin) []*pb.Grant {
 			shares[index].rate = min(rate, t.getMarkRate()*float64(o.sampler.GetDeliveryCount())/float64(t.countGranted(o, grants)+1)/float64(len(takers)))
 		}
 		isDue = isDue || (unusedCount <= heldCount/2 && (o.isReply() || forwardBudget > 0))
-		isForwardRunning = isForwardRunning || (!o.isReply() && unusedCount > 0)
+		isForwardRunning = isForwardRunning || (!o.isReply() && unusedCount > rate*minTopUpInterval.Seconds())
 		o.session.pollStatus(max(minTopUpInterval, computeDuration(max(1, unusedCount-heldCount/2), rate)))
 	}
 	if !isDue {
 		return grants
 	}
-	if isForwardRunning {
-		freeCount -= min(freeCount, packetCap/lateReserveDivisor)
+	if reserveCount := packetCap / lateReserveDivisor; isForwardRunning && freeCount > reserveCount {
+		freeCount -= reserveCount
+	} else if isForwardRunning {
+		for index := range shares {
+			shares[index].maxUnusedCount = 1
+		}
 	}
 	divideIDs(shares, freeCount, forwardBudget, math.Inf(1))
 	for index, o := range takers {

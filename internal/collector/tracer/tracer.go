@@ -297,6 +297,7 @@ func (t *Tracer) drive() {
 	t.noteStartDelay()
 	t.extendLeases()
 	t.lookForNIC()
+	t.stopIdleSiblings()
 	t.stopOrigins()
 	t.predictReplyOrigins()
 	t.updatePhase()

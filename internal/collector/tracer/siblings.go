@@ -1,0 +1,56 @@
+package tracer
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// Of several gateways, or of the predicted origins of replies, most may stay idle. Each holds one ID, because a burst or a
+// single packet would pass before a grant could follow the first match.
+
+// firstIDDivisor bounds the IDs that idle origins hold to about one in firstIDDivisor of the cap.
+const firstIDDivisor = 8
+
+// needsFirstID reports whether o, which has not matched, is to get an ID in advance.
+func (t *Tracer) needsFirstID(grants []*pb.Grant, o *origin) bool {
+	return !slices.ContainsFunc(grants, o.holds) && (o.GetIsPredicted() || (!o.isReply() && t.canSpareFirstIDs()))
+}
+
+func (t *Tracer) canSpareFirstIDs() bool {
+	return t.plan.GetPacketCap() >= firstIDDivisor*uint32(len(t.plan.GetOrigins())+len(t.plan.GetPredictedReplyOrigins())-1)
+}
+
+// grantFirstID gives o one ID. A small cap spares only ID 0, which is kept for the first reply.
+func (t *Tracer) grantFirstID(grants []*pb.Grant, o *origin) []*pb.Grant {
+	allowed := t.getAllowedIDs(o)
+	if !t.canSpareFirstIDs() {
+		allowed.end = 1
+	}
+	return appendGrants(grants, uint32(o.index), o.epoch, false, 1, allowed, countProvisionalIDs(t.plan.GetPacketCap()))
+}
+
+// stopIdleSiblings stops the forward origins that have not matched once the others have used the rest of the cap.
+func (t *Tracer) stopIdleSiblings() {
+	if t.hasOrigin(func(o *origin) bool { return !o.isReply() && o.hasMatched && !o.isClosed }) ||
+		!t.hasOrigin(func(o *origin) bool {
+			return !o.isReply() && o.hasMatched && o.closeState == pb.SamplerState_sampler_cap_reached
+		}) {
+		return
+	}
+	for _, o := range t.origins[:len(t.plan.GetOrigins())] {
+		o.isStopping = o.isStopping || (o.isOpen() && !o.hasMatched && t.countUnused(o) > 0)
+	}
+}
+
+// computeIdleTime returns for how long o has watched in earlier epochs, while no grant has started the window.
+func (t *Tracer) computeIdleTime(o *origin) time.Duration {
+	if o.isReply() || o.firstOpenTime == unset || t.hasOrigin(func(other *origin) bool { return other.hasMatched }) {
+		return 0
+	}
+	if o.session.unansweredSince != unset {
+		return max(0, o.session.unansweredSince-o.firstOpenTime)
+	}
+	return t.now - o.firstOpenTime
+}

@@ -1,0 +1,112 @@
+package simulation
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+const (
+	replyFlowWord = "flows=2147483649"
+	// defaultTraceLine has the API's defaults.
+	defaultTraceLine = "trace tag=1 submit_time=8s packet_cap=300 marks_per_second=30 window=1m deadline=5m trace_replies\n"
+)
+
+func formatSwitchIDs(prefix string, count int) string {
+	switchIDs := make([]string, count)
+	for index := range switchIDs {
+		switchIDs[index] = fmt.Sprint(prefix, index)
+	}
+	return "switch_ids=" + strings.Join(switchIDs, ",")
+}
+
+// countVerdicts runs script with seedCount seeds, and returns how many verdicts have expectedWord.
+func countVerdicts(t *testing.T, script, expectedWord string, seedCount int) (matchCount int) {
+	t.Helper()
+	for seed := range seedCount {
+		parsed, err := ReadScript(strings.NewReader(fmt.Sprintf("settings seed=%d arm_ahead %s", seed+1, script)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		outcome := Run(parsed.Schedule)
+		if len(outcome.Failures) > 0 {
+			t.Errorf("seed %d: failures = %v, expected none", seed+1, outcome.Failures)
+		}
+		if strings.Contains(outcome.DescribeVerdicts()[0]+" ", expectedWord+" ") {
+			matchCount++
+		} else {
+			t.Logf("seed %d: %s", seed+1, outcome.History.Traces[0].Final.GetSummary())
+		}
+	}
+	return matchCount
+}
+
+// One router carries 4% of the connections, which a sample of 150 misses in 0.2% of the traces.
+func TestWildcardOverRoutersNATAndBackendsGetsItsSite(t *testing.T) {
+	const seedCount, minMatchCount = 5, 4
+	route := "flow packets_per_second=500 source_port_count=1000 reply\n stage switch_ids=host\n stage " + formatSwitchIDs("router", 24) +
+		"\n stage switch_ids=nat has_source_nat\n stage switch_ids=lb\n stage " + formatSwitchIDs("backend", 20) + "\n" + defaultTraceLine
+	for expectedWord, fault := range map[string]string{
+		"outcome=no_loss":           "",
+		"forward_site=router7":      "switch_id=router7 flows=1",
+		"forward_site=host>router7": "switch_id=host on_link next_hop=router7 flows=1",
+		"forward_site=lb>backend7":  "switch_id=lb on_link next_hop=backend7 flows=1",
+		"reply_site=backend7":       "switch_id=backend7 reason=acl_deny rule_id=7 " + replyFlowWord,
+		"reply_site=backend7>lb":    "switch_id=backend7 on_link " + replyFlowWord,
+		"reply_site=lb>nat":         "switch_id=lb on_link " + replyFlowWord,
+		"reply_site=router7":        "switch_id=router7 " + replyFlowWord,
+		"reply_site=nat>router7":    "switch_id=nat on_link next_hop=router7 " + replyFlowWord,
+	} {
+		script := "\n" + route
+		if fault != "" {
+			script = "arming_delay.p50=1.5s arming_delay.p99=5s" + script + "network-fault kind=drop id=fault " + fault
+		}
+		t.Run(expectedWord, func(t *testing.T) {
+			t.Parallel()
+			if matchCount := countVerdicts(t, script, expectedWord, seedCount); matchCount < minMatchCount {
+				t.Errorf("%d of %d verdicts have %s, expected at least %d", matchCount, seedCount, expectedWord, minMatchCount)
+			}
+		})
+	}
+}
+
+// Each backend is a first hop of the replies, and together they must not use their IDs before the window ends.
+func TestWindowIsSpreadOverBackends(t *testing.T) {
+	script := "\nflow packets_per_second=100 source_port_count=512 reply\n stage switch_ids=host\n stage switch_ids=lb\n stage " + formatSwitchIDs("backend", 8) +
+		"\ntrace tag=1 submit_time=1s packet_cap=300 marks_per_second=2.5 window=1m deadline=5m trace_replies" +
+		"\nnetwork-fault kind=drop id=fault switch_id=lb start=50s " + replyFlowWord
+	if matchCount := countVerdicts(t, script, "reply_site=lb", 3); matchCount < 3 {
+		t.Errorf("%d of 3 verdicts name the loss of the last 10 s, expected all", matchCount)
+	}
+}
+
+// Replies take any load balancer, and keep the address of their backend. So each mark on their link has another tuple.
+func TestDeadLinkToOneOfManyLoadBalancersIsNamed(t *testing.T) {
+	script := "\nflow packets_per_second=500 source_port_count=1000 reply\n stage switch_ids=host\n stage switch_ids=nat has_source_nat\n stage " +
+		formatSwitchIDs("lb", 24) + "\n stage " + formatSwitchIDs("backend", 20) + "\n" + defaultTraceLine
+	for expectedWord, fault := range map[string]string{
+		"forward_site=nat>lb7": "switch_id=nat next_hop=lb7 flows=1", "reply_site=lb7>nat": "switch_id=lb7 next_hop=nat " + replyFlowWord,
+	} {
+		if matchCount := countVerdicts(t, script+"network-fault kind=drop id=fault on_link "+fault, expectedWord, 5); matchCount < 4 {
+			t.Errorf("%d of 5 verdicts have %s, expected at least 4", matchCount, expectedWord)
+		}
+	}
+}
+
+func TestRestartsOfAnIdleGatewayDoNotRenewTheWindow(t *testing.T) {
+	for _, packetCap := range []int{2, 300} {
+		script := fmt.Sprintf("settings seed=1 arm_ahead\nflow from_outside pattern=idle\n stage switch_ids=g1,g2\n stage switch_ids=b\n"+
+			"trace tag=1 submit_time=1s packet_cap=%d window=10s\n", packetCap)
+		for index := range 3 {
+			script += fmt.Sprintf("tracer-fault kind=restart_agent switches=g1 id=restart-%d start=%ds\n", index, 9+8*index)
+		}
+		parsed, err := ReadScript(strings.NewReader(script))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if delay := Run(parsed.Schedule).Result.Traces[0].VerdictDelay; delay > 15*time.Second {
+			t.Errorf("packet_cap %d: the verdict comes after %s of virtual time, expected at most 15s", packetCap, delay)
+		}
+	}
+}
