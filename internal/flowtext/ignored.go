@@ -13,8 +13,8 @@ var (
 	// filterSignature matches what tells a filter or a rule from a log: pcap-filter, Wireshark, OpenFlow, iptables, nftables.
 	filterSignature = regexp.MustCompile(`&&|\band[ (!]+(?:not +)?(?:src|dst|ip|ipv6|tcp|udp|icmp)\b|==|\beq\b|\b(?:nw|ipv6)_(?:src|dst)=|(?:^| )(?:-[sd]|--(?:source|destination|src|dst)) |\bip6? [sd]addr\b|\b(?:src|dst) (?:host|net) `)
 	// neutralSyntax matches the parts of a filter or a rule that do not restrict its packets, and the words that join its conditions.
-	neutralSyntax = regexp.MustCompile(`^(?:sudo +)?(?:tcpdump|tshark)(?: +-\w*[icswf] +[^\s'"]+| +-\w+)*|^(?:sudo +)?ip6?tables\b|^-i +(?:input|output|forward|prerouting|postrouting)(?: +\d+)?|(?:^| )-[amt] +\S+|--comment +(?:"[^"]*"|\S+)| -[jg] .*|` +
-		`\b(?:cookie|duration|table|n_packets|n_bytes|idle_age|hard_age|idle_timeout|hard_timeout|priority)=[^\s,]*|\bactions=.*|&&|\band\b|[,;'"]`)
+	neutralSyntax = regexp.MustCompile(`^(?:sudo +)?(?:tcpdump|tshark)(?: +-\w*[icswf] +[^\s'"]+| +-\w+)*|^(?:sudo +)?ip6?tables\b|^-i +(?:input|output|forward|prerouting|postrouting)(?: +\d+)?|(?:^| )-[amt] +\S+| -[jg] .*|` +
+		`\b(?:cookie|duration|table|n_packets|n_bytes|idle_age|hard_age|idle_timeout|hard_timeout|priority)=[^\s,]*|&&|\band\b|[,;'"]`)
 	// neutralWords matches a piece that has only protocols, punctuation and the actions of a rule.
 	neutralWords        = regexp.MustCompile(`^(?:[ ()-]|\b(?:ip|ip6|ipv6|(?:tcp|udp|sctp|icmp)6?|icmpv6|counter|accept|drop)\b)*$`)
 	conditionKeyPattern = regexp.MustCompile(`\b(?:tcp_flags|packet_size)=\S*`)
@@ -29,7 +29,7 @@ func newAlternativeError(match string) error {
 // describeIgnoredConditions returns a notice on what a filter or a rule demands beyond the five-tuple, or "". unread is
 // line without the conditions that were read. A positional tuple is still in it.
 func describeIgnoredConditions(line, unread string, isKeyed bool) (string, error) {
-	isFilter := isKeyed && filterSignature.MatchString(line)
+	isFilter := isKeyed && filterSignature.MatchString(line) && !tracedPacket.MatchString(line)
 	if !isFilter {
 		unread = strings.Join(listAppendedConditions(unread), conditionSeparator)
 	}

@@ -62,8 +62,6 @@ var (
 	keyPunctuation  = strings.NewReplacer("_", "", ".", "", "-", "", " ", "")
 	optionFields    = map[string]field{"-s": sourceField, "-d": destinationField, "-p": protocolField}
 	negationPattern = regexp.MustCompile(`(?:!|\bnot )[ (-]*$`)
-	// openFlowActions matches the actions of a flow entry, whose addresses are not part of its match.
-	openFlowActions = regexp.MustCompile(`(\b(?:nw|ipv6)_(?:src|dst)=\S+) +actions=\S+`)
 	// alternativePattern matches a filter that joins two conditions with "or", or that excludes a protocol.
 	alternativePattern = regexp.MustCompile(`(?:\|\||\bor\b)[ (]*(?:ip|ipv6|tcp|udp|icmp|src|dst)\b|(?:!|\bnot )[ (]*(?:tcp|udp|icmp)\b`)
 	conntrackHeader    = regexp.MustCompile(`\b(?:tcp|udp|icmp|icmpv6|sctp|gre|unknown) +\d+ [ \w]*src=|\borig=\(`)
@@ -73,9 +71,6 @@ var (
 // findKeyedTuples returns the tuples that line gives as keys and values. A repeated key starts the next tuple.
 // unread is line without them.
 func findKeyedTuples(line string) (tuples []tuple, unread string, err error) {
-	if strings.Contains(line, "actions=") {
-		line = openFlowActions.ReplaceAllString(line, "$1 ")
-	}
 	var unreadText strings.Builder
 	readEnd := 0
 	for _, span := range keyPattern.FindAllStringIndex(line, -1) {

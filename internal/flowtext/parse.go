@@ -47,6 +47,9 @@ func Parse(text string) (Result, error) {
 	if len(lines) == 0 {
 		return Result{}, errors.New("the flow is empty, expected text such as " + example)
 	}
+	for index, line := range lines {
+		lines[index] = removeTrailingComment(line)
+	}
 	separated, err := parseLine(strings.Join(lines, " "))
 	if _, isRefusal := errors.AsType[refusalError](err); len(lines) == 1 || isRefusal && !isHardWrapped(lines) {
 		return separated, err
@@ -56,7 +59,7 @@ func Parse(text string) (Result, error) {
 		readings = append(readings, separated)
 	}
 	for _, line := range listRejoinings(lines) {
-		if reading, err := parseLine(line); err == nil {
+		if reading, rejoinError := parseLine(line); rejoinError == nil && (reading.Selector.DestinationPort != 0 || !errors.Is(err, errDetachedPort)) {
 			readings = append(readings, reading)
 		}
 	}
@@ -166,9 +169,12 @@ func normalize(text string) string {
 // parseLine parses normalized text without line breaks.
 func parseLine(line string) (Result, error) {
 	line, hasTunnel := removeOuterHeaders(line)
-	line, conditions, notices, err := extractConditions(line)
-	if err != nil {
-		return Result{}, err
+	line = rewriteListedRule(removeRemarks(line))
+	conditions, notices, err := anyPacket, []string(nil), error(nil)
+	if !tracedPacket.MatchString(line) {
+		if line, conditions, notices, err = extractConditions(line); err != nil {
+			return Result{}, err
+		}
 	}
 	if conditions.flagMask != 0 {
 		line += conditionSeparator + "tcp" // The condition may have been all that named the protocol.
@@ -201,9 +207,6 @@ func parseTuple(line string) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	if match := portList.FindStringSubmatch(line); match != nil {
-		return Result{}, fmt.Errorf("destination port is %q, expected one port or *", match[1])
-	}
 	tokens := splitTokens(line)
 	tuples := findPositionalTuples(tokens)
 	complete := slices.DeleteFunc(slices.Clone(keyed), isIncomplete)
@@ -235,6 +238,9 @@ func parseTuple(line string) (Result, error) {
 		result = current
 	}
 	notice, err := describeIgnoredConditions(line, unread, len(complete) > 0)
+	if notice == "" && err == nil {
+		notice, err = describeUnusedValues(line, result.Selector)
+	}
 	if notice != "" {
 		result.Notices = append(result.Notices, notice)
 	}

@@ -14,8 +14,8 @@ var (
 	// protocolPrefix and protocolSuffix match a protocol that is joined to an address: "tcp://10.0.1.5", ":443/tcp".
 	protocolPrefix = regexp.MustCompile(`(-*> *)?\b(tcp|udp|sctp|icmp)(?:://|[:/])(\d+\.|\[)`)
 	protocolSuffix = regexp.MustCompile(`(:\d+)/(tcp|udp|sctp)\b`)
-	// portList matches the ports of "-> 10.0.2.9:80,443".
-	portList     = regexp.MustCompile(`> *[^\s,]+[\d\]]:(\d+,\d+)\b`)
+	// namedPort matches a port after the name of its service, as in tshark's "https(443)".
+	namedPort    = regexp.MustCompile(`((?:^|[ ">]) ?)[a-z][\w-]*\((\d+)\)( *-*>| \[| len=|"|$)`)
 	arrowPattern = regexp.MustCompile(`<-+>|<=+>|[-=]+>`)
 	// annotatedEndpoint matches a source that a remark without an address follows, as in Hubble's "10.0.1.5:80 (ID:7) ->".
 	annotatedEndpoint = regexp.MustCompile(`(\S) +([(\[][a-z][\w:=/ -]*[)\]]) *(<-|[-=]*>)`)
@@ -41,6 +41,9 @@ func splitTokens(line string) []string {
 		line = annotatedEndpoint.ReplaceAllString(line, "$1 $3")
 	}
 	line = protocolSuffix.ReplaceAllString(line, "$1 $2")
+	if capturedRow.MatchString(line) {
+		line = namedPort.ReplaceAllString(line, "$1$2$3")
+	}
 	if strings.Contains(line, " port ") || strings.Contains(line, "(") {
 		line = portSpelling.ReplaceAllString(line, "${1}#${2}${3}")
 	}
@@ -125,6 +128,9 @@ func findPositionalTuples(tokens []string) []tuple {
 			found.source, found.destination = first, second
 			// A socket table has two queue lengths before the addresses, and always prints ports.
 			found.alwaysHasPorts = isNumber(previous) && isNumber(getToken(index-2))
+			if isProtocolName(third) && isNumber(fourth) { // A row of Wireshark's packet list: the protocol, the length and the ports.
+				found.readTrailingPorts(tokens[index+2:])
+			}
 			adjacent = append(adjacent, found)
 		}
 	}

@@ -76,6 +76,7 @@ func (s *csvSource) applyHeader(cells []string, lineNumber int) error {
 		return WrapLineError(lineNumber, fmt.Errorf("header: %w", err))
 	}
 	s.columns, s.firstName = columns, strings.Clone(trimName(cells[0]))
+	s.lines.separator, s.lines.cellCount = s.reader.Comma, len(cells)
 	// Free text in the first column may start with #, and its row must not be lost as a comment.
 	s.lines.hasComments = columns[0] != columnIgnored && (columns[0] < 0 || !slices.Contains(s.schema.TextColumns, s.schema.Columns[columns[0]]))
 	if s.reader.Comment = 0; s.lines.hasComments {
@@ -161,6 +162,9 @@ func (s *csvSource) storeCells(fields, cells []string, lineNumber int) (isEmpty 
 		case s.columns[index] == columnIgnored:
 		case cell[0] == '#' && errorValuePattern.MatchString(cell):
 			return false, WrapLineError(lineNumber, fmt.Errorf("%s is %.60q, which is a spreadsheet's error value", s.schema.Columns[s.columns[index]], cell))
+		case cell[0] == '#' && index == 0 && s.lines.hasComments && len(cells) == len(s.columns):
+			return false, WrapLineError(lineNumber, fmt.Errorf("the line starts with %.60q like a comment, but has the header's %d cells: delete it, or write '# if that is its %s",
+				cell, len(cells), s.schema.Columns[s.columns[0]]))
 		default:
 			fields[s.columns[index]], isEmpty = unescapeCell(cell), false
 		}

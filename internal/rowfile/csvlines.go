@@ -3,18 +3,22 @@ package rowfile
 import (
 	"bufio"
 	"bytes"
+	"encoding/csv"
 	"errors"
 	"fmt"
 )
 
 // csvLineReader passes lines to encoding/csv one at a time. It bounds a row, which an unclosed quote would extend to the
-// end of the input. It also puts a space before a row that starts with an error value, which would be skipped as a comment.
+// end of the input. It also puts a space before a row that starts with #, which would be skipped as a comment.
 type csvLineReader struct {
 	input *bufio.Reader
 	// hasComments is set while a line that starts with # is a comment.
 	hasComments bool
-	pending     []byte
-	err         error
+	// separator and cellCount are those of the latest header.
+	separator rune
+	cellCount int
+	pending   []byte
+	err       error
 
 	lineNumber, rowLineNumber, rowBytes int
 	isMidLine, isInQuotes, isInComment  bool
@@ -41,7 +45,7 @@ func (r *csvLineReader) readPending() {
 	if !r.isMidLine && !r.isInQuotes {
 		r.rowLineNumber, r.rowBytes = r.lineNumber, 0
 		r.isInComment = r.hasComments && bytes.HasPrefix(r.pending, []byte{'#'})
-		if r.isInComment && errorValuePattern.Match(r.pending) {
+		if r.isInComment && (errorValuePattern.Match(r.pending) || r.hasAllCells(r.pending)) {
 			r.pending, r.isInComment = append([]byte{' '}, r.pending...), false
 		}
 	}
@@ -54,4 +58,12 @@ func (r *csvLineReader) readPending() {
 	if r.rowBytes += len(r.pending); r.rowBytes > maxLineBytes && r.lineNumber > r.rowLineNumber {
 		r.pending, r.err = nil, WrapLineError(r.rowLineNumber, fmt.Errorf("the row is longer than %d bytes; a quote in it may not be closed", maxLineBytes))
 	}
+}
+
+// hasAllCells reports whether line has as many cells as the header, which a comment has only by chance.
+func (r *csvLineReader) hasAllCells(line []byte) bool {
+	reader := csv.NewReader(bytes.NewReader(line))
+	reader.Comma, reader.LazyQuotes = r.separator, true
+	cells, err := reader.Read()
+	return err == nil && len(cells) == r.cellCount && r.cellCount > 1
 }

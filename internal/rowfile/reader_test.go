@@ -77,3 +77,15 @@ func TestEndlessRowIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestRowThatStartsWithANumberSignIsNeverSkipped(t *testing.T) {
+	const header = "vm;nic;rate\r\nvm-1;eth0;1\r\n"
+	for _, row := range []string{"#N/D;eth0;1", "#Н/Д;eth0", "#N/B", "#YOK;eth0", "#ΤΙΜΗ!;eth0", "#vm-2;eth0;1", `#vm-2;"a;b";`, "vm-2;#N/D;1"} {
+		if actual := formatFile(strings.NewReader(header + row + "\r\n")); !strings.Contains(actual, "line 3") {
+			t.Errorf("the row %q gives %q, expected an error in line 3", row, actual)
+		}
+	}
+	if actual := formatFile(strings.NewReader(header + "# a \"comment; in prose\r\n'#vm-2;eth0;1\r\n")); actual != "vm-1 eth0 1; #vm-2 eth0 1; " {
+		t.Errorf("a comment and an escaped name give %q", actual)
+	}
+}

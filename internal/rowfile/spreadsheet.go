@@ -5,8 +5,10 @@ import (
 	"strings"
 )
 
-// errorValuePattern matches a first cell that a spreadsheet saved for a failed formula, such as #N/A, #REF! or #DIV/0!.
-var errorValuePattern = regexp.MustCompile(`^#(?:N/A|NV|[¡¿]?[\p{Lu}/0]+[!?]) *(?:[\n` + csvSeparators + `]|$)`)
+// errorValuePattern matches a first cell that a spreadsheet saved for a failed formula, in any language. Most end in ! or ?, as #REF!
+// and #DIV/0! do. The translations of #N/A are two abbreviations, as in #N/D and #Н/Д, or one of the listed words.
+var errorValuePattern = regexp.MustCompile(`^#(?:\p{L}{1,2}/\p{L}{1,2}|NV|YOK|SAKNAS|HIÁNYZIK|NENÍ_K_DISPOZICI|NEDOSTUPNÝ|GETTING_DATA|[¡¿]?[\p{Lu}/0_.]+[!?]) *(?:[\n` +
+	csvSeparators + `]|$)`)
 
 // needsEscape reports whether a spreadsheet would take text, without its leading apostrophes, as a formula or an error value.
 func needsEscape(text string) bool {

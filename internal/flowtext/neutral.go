@@ -1,0 +1,56 @@
+package flowtext
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+var (
+	// remarkPattern matches the actions and comments of a rule, free text in JSON, and a URL's query. Their keys and values are not the flow's.
+	remarkPattern = regexp.MustCompile(`\bactions[:=]\S*|/\*.*?\*/|(?:--comment|--log-prefix|\bcomment|\bprefix) +"[^"]*"|--comment +\S+|` +
+		`"(?:comment|description|note|payload|query)" *: *"[^"]*"|\S*/\S*\?[\w.-]+=[^\s"]*`)
+	// packetHeader matches what tcpdump prints of a packet's addresses, with its time if that directly precedes them.
+	packetHeader = regexp.MustCompile(`\S*[.:]\S+ > \S*[.:]\S+: `)
+	// payloadStart matches, after packetHeader, the headers that tcpdump prints before the decoded payload.
+	payloadStart = regexp.MustCompile(`^(?:(flags \[.*?, length \d+|udp, length \d+): |[a-z]+: )`)
+	// nextPacketStart matches the end of a text that is the start of another packet's line.
+	nextPacketStart = regexp.MustCompile(`(?:\d\d:\d\d:\d\d\S* .*|\bip6? +)$`)
+	// tracedPacket matches a line of nft monitor trace, which writes the fields of one packet in the syntax of a rule.
+	tracedPacket = regexp.MustCompile(`\btrace id \w+ .*\bpacket:`)
+)
+
+// removeTrailingComment returns one physical line without what follows " # " after an address.
+func removeTrailingComment(line string) string {
+	if before, _, found := strings.Cut(line, " # "); found && slices.ContainsFunc(splitTokens(before), isEndpoint) {
+		return before + " "
+	}
+	return line
+}
+
+// removeRemarks returns line without the parts that say nothing about the flow, and in which a key or a protocol could be mistaken for the flow's.
+func removeRemarks(line string) string {
+	if strings.ContainsAny(line, `"?*`) || strings.Contains(line, "actions") || strings.Contains(line, "comment") {
+		line = remarkPattern.ReplaceAllString(line, " ")
+	}
+	if !strings.Contains(line, " > ") {
+		return line
+	}
+	var kept strings.Builder
+	headers, start := packetHeader.FindAllStringIndex(line, -1), 0
+	for index, header := range headers {
+		end := len(line)
+		if index+1 < len(headers) {
+			end = headers[index+1][0]
+		}
+		tail := line[header[1]:end]
+		if match := payloadStart.FindStringSubmatch(tail); match != nil && end < len(line) {
+			tail = match[1] + " " + nextPacketStart.FindString(tail)
+		} else if match != nil {
+			tail = match[1]
+		}
+		kept.WriteString(line[start:header[1]] + tail)
+		start = end
+	}
+	return kept.String() + line[start:]
+}
