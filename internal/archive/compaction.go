@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/curiocloud/hoptrace/internal/store"
 )
 
 const (
@@ -13,7 +15,8 @@ const (
 	maxHistoryBytes     = 32 << 20
 	historyQuotaDivisor = 16
 	// A revision stays readable for historyIntervalCount intervals, which lets a reader's pin become known. Above
-	// tightQuotaPercent it stays for tightIntervalCount, and above unpinnedQuotaPercent no pin holds it.
+	// tightQuotaPercent it stays for tightIntervalCount, and above unpinnedQuotaPercent only the pin of a controller that is
+	// loading holds it.
 	historyIntervalCount = 3 * reportIntervalCount
 	tightIntervalCount   = 1
 	tightQuotaPercent    = 40
@@ -57,20 +60,35 @@ func (a *Archive) runCompactions(ctx context.Context) {
 		if oldCount <= 0 || samples[oldCount-1].time.Sub(compacted.time) < minAge*3/4 {
 			return false, nil
 		}
+		// The newest sample that no controller needs.
+		oldCount = min(oldCount, a.countUnpinned(current, samples, usage))
+		if oldCount == 0 || samples[oldCount-1].revision <= compacted.revision {
+			return false, nil
+		}
 		target := samples[oldCount-1]
 		if (target.removedPosition-compacted.removedPosition)*historyBytesPerTrace < minBytes {
 			return false, nil
-		}
-		for _, node := range a.listLiveNodes(current) {
-			if pinned := current.nodes[node].GetPinnedRevision(); pinned > 0 && pinned < target.revision && usage.UsedBytes < usage.QuotaBytes/100*unpinnedQuotaPercent {
-				return false, nil
-			}
 		}
 		if err = a.store.Compact(ctx, target.revision); err == nil {
 			compacted = target
 		}
 		return false, err
 	})
+}
+
+// countUnpinned returns the number of samples up to whose revisions etcd can be compacted without failing a read.
+func (a *Archive) countUnpinned(current *view, samples []historySample, usage store.Usage) int {
+	count := len(samples)
+	for _, name := range a.listLiveNodes(current) {
+		report, maxUsedBytes := current.nodes[name], usage.QuotaBytes/100*unpinnedQuotaPercent
+		if report.GetIsLoading() {
+			maxUsedBytes = usage.QuotaBytes
+		}
+		for pinned := report.GetPinnedRevision(); pinned > 0 && usage.UsedBytes < maxUsedBytes && count > 0 && samples[count-1].revision > pinned; {
+			count--
+		}
+	}
+	return count
 }
 
 // removeObsoleteKeys ends when the store has no keys of format 2 left that nothing reads.

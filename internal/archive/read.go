@@ -114,14 +114,6 @@ func (v *view) mayHaveTrace(tag mark.Tag) bool {
 	return !found || uint64(tag) > last.GetMaxTag()
 }
 
-// GetDecidedTrace is store.Store.GetDecidedTrace for all traces.
-func (a *Archive) GetDecidedTrace(ctx context.Context, tag mark.Tag, includeEvidence bool) (*pb.Trace, error) {
-	if trace, err := a.store.GetDecidedTrace(ctx, tag, includeEvidence); !errors.Is(err, store.ErrNotFound) {
-		return trace, err
-	}
-	return a.getArchivedTrace(ctx, tag, includeEvidence)
-}
-
 // getArchivedTrace returns store.ErrNotFound rightly only after a read that did not find tag in etcd.
 func (a *Archive) getArchivedTrace(ctx context.Context, tag mark.Tag, includeEvidence bool) (*pb.Trace, error) {
 	current, err := a.readView(ctx)

@@ -29,27 +29,44 @@ const (
 
 // runReports does not wait for a view, so that the revision which the view is loaded from is pinned.
 func (a *Archive) runReports(ctx context.Context) {
-	for ctx.Err() == nil {
+	// isCurrent is set once the view has caught up with the store after a load.
+	for isCurrent := false; ctx.Err() == nil; {
 		report := a.buildReport()
-		a.report.Store(report)
+		report.IsLoading = report.GetIsLoading() || !isCurrent
 		writeContext, cancel := context.WithTimeout(ctx, liveIntervalCount*a.config.Interval)
+		report.PinnedRevision = a.readPinnedRevision(writeContext)
+		a.report.Store(report)
 		// The store logs its own outages.
 		_, _ = a.store.Transact(writeContext, kv.BulkWrite, clientv3.OpPut(layout.ArchiveNodePrefix+a.config.Name, layout.EncodeMessage(report)))
 		cancel()
 		// Readiness must reach the others at once: an operator who has waited for it may remove a controller next.
 		sleepContext, cancel := context.WithTimeout(ctx, reportIntervalCount*a.config.Interval)
-		// Both waits fail at the timeout.
 		if report.GetIsLoading() {
-			_, _ = a.view.waitUntil(sleepContext, func(current *view) bool { return current.head != nil })
+			_, err := a.readView(sleepContext)
+			if isCurrent = err == nil; !isCurrent {
+				<-sleepContext.Done()
+			}
 		} else {
-			_, _ = a.copies.waitUntil(sleepContext, func(*copyStatus) bool { return (a.checkCopies() == nil) != report.GetHasCopies() })
+			_, _ = a.copies.waitUntil(sleepContext, func(*copyStatus) bool { return (a.checkCopies() == nil) != report.GetHasCopies() }) // It fails at the timeout.
 		}
 		cancel()
 	}
 }
 
+// readPinnedRevision returns the oldest revision that this controller is reading, or may start to read from now on.
+func (a *Archive) readPinnedRevision(ctx context.Context) int64 {
+	revision := a.store.GetAppliedRevision()
+	if revision == 0 {
+		revision, _ = a.store.ReadRevision(ctx) // After an error it is 0, and the write of the report fails too.
+	}
+	if pinned := a.store.GetPinnedRevision(); revision == 0 || pinned > 0 && pinned < revision {
+		return pinned
+	}
+	return revision
+}
+
 func (a *Archive) buildReport() *pb.ArchiveNode {
-	report := &pb.ArchiveNode{HasCopies: a.checkCopies() == nil, IsUploading: a.isUploading.Load(), PinnedRevision: a.store.GetPinnedRevision()}
+	report := &pb.ArchiveNode{HasCopies: a.checkCopies() == nil, IsUploading: a.isUploading.Load()}
 	if copies, _ := a.copies.get(); copies != nil {
 		report.MissingSegmentCount = uint64(copies.missingCount)
 	}
@@ -62,7 +79,7 @@ func (a *Archive) buildReport() *pb.ArchiveNode {
 	freeBytes, _ := objects.GetFreeBytes(a.config.Directory) // A disk that does not answer counts as full.
 	report.FreeBytes, report.IsDiskLow = uint64(freeBytes), freeBytes < a.config.MinFreeBytes
 	current, _ := a.view.get()
-	if report.IsLoading = current == nil || current.head == nil; report.GetIsLoading() {
+	if report.IsLoading = current == nil || current.head == nil || a.store.GetAppliedRevision() == 0; report.GetIsLoading() {
 		return report
 	}
 	indexed := a.index.State()

@@ -107,7 +107,24 @@ func (c *session) startCommit(request *pb.Commit) {
 	s.config.Store.SubmitUpdate(c.ctx, proposal, handleResult)
 }
 
+// deferCommit has the collector repeat request once the store has space for it. The update is not kept meanwhile, so
+// that it takes none of the budget of the collector's other commits.
+func (c *session) deferCommit(request *pb.Commit, waiting *store.SpaceRequest) {
+	s := c.service
+	if s.config.Store.WaitForSpace(c.ctx, waiting) != nil { // The collector repeats its commits in its next session.
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	c.subscription.RequestCommitAgain(request, s.getTraceLocked(mark.Tag(request.GetTag())))
+	c.wakeWriter()
+}
+
 func (c *session) failCommit(request *pb.Commit, cause error) {
+	if waiting, mustWait := errors.AsType[*store.SpaceRequest](cause); mustWait {
+		c.goroutines.Go(func() { c.deferCommit(request, waiting) })
+		return
+	}
 	if errors.Is(cause, store.ErrUnavailable) || errors.Is(cause, store.ErrRestoreIncomplete) || errors.Is(cause, store.ErrUnsupportedFormat) {
 		c.end(cause) // The collector repeats its commits in its next session.
 		return

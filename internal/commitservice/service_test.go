@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -85,12 +86,13 @@ type testCollector struct {
 	connection *wire.Conn
 	isSilent   atomic.Bool
 
-	mutex        sync.Mutex // Guards the fields below.
-	assignments  map[uint64]*pb.Assignment
-	ages         map[uint64]time.Duration
-	refusals     []*pb.Refusal
-	outages      *pb.OutageList
-	removalCount int
+	mutex           sync.Mutex // Guards the fields below.
+	assignments     map[uint64]*pb.Assignment
+	ages            map[uint64]time.Duration
+	assignmentCount int
+	refusals        []*pb.Refusal
+	outages         *pb.OutageList
+	removalCount    int
 }
 
 func (c *testController) connectCollector(name string, request *pb.AssignmentRequest) *testCollector {
@@ -121,6 +123,7 @@ func (c *testCollector) receiveMessages() {
 		}
 		c.refusals, c.outages = append(c.refusals, message.GetRefusals()...), cmp.Or(message.GetOutages(), c.outages)
 		c.removalCount += len(message.GetRemovals())
+		c.assignmentCount += len(message.GetAssignments())
 		c.mutex.Unlock()
 	}
 }
@@ -165,6 +168,41 @@ func newVerdictUpdate(plan *pb.TracePlan, endCause pb.EndCause, grants ...*pb.Gr
 		FormatVersion: fact.FormatVersion, Tag: plan.GetTag(), PacketCap: plan.GetPacketCap(), TransitBound: int64(time.Second), Origins: plan.GetOrigins(), EndCause: endCause, Grants: grants,
 	}
 	return &pb.TraceUpdate{Verdict: verdict.Decide(evidence), Evidence: evidence}
+}
+
+func TestCommitWithoutSpaceIsRequestedAgainOnceThereIsSome(t *testing.T) {
+	t.Parallel()
+	config := storetest.NewConfig(t)
+	config.QuotaBackendBytes = 8 << 20
+	server, client := storetest.StartServer(t, config)
+	controller := startController(t, storetest.OpenWithOptions(t, client, store.Options{QuotaBytes: 1 << 20}), "c0", 0)
+	collector, plan := controller.connectCollector("a", &pb.AssignmentRequest{}), controller.createTrace(0)
+	tag, late := plan.GetTag(), &pb.TraceUpdate{LateRecords: []*pb.LateRecords{{SwitchId: "host-1", Batch: &pb.RecordBatch{SequenceDeltas: []uint32{1}}}}}
+	collector.waitForVersion(tag, 1)
+	collector.propose(tag, 1, newVerdictUpdate(plan, pb.EndCause_deadline_reached))
+	collector.waitForVersion(tag, 2)
+	// A finished trace waits for an archive that has stalled, and the store is full.
+	finished, update := controller.createTrace(0), newVerdictUpdate(plan, pb.EndCause_deadline_reached)
+	update.Finished = true
+	_, _, _, err := controller.store.UpdateTrace(t.Context(), mark.Tag(finished.GetTag()), 1, update)
+	testrequire.NoError(t, err)
+	storetest.FillDatabase(t, server, 2<<20)
+	storetest.WaitUntil(t, "the usage has been read", func() bool { return controller.store.GetRecentUsage().UsedBytes >= 1<<20 })
+
+	collector.mutex.Lock()
+	assignmentCount := collector.assignmentCount
+	collector.mutex.Unlock()
+	collector.propose(tag, 2, late)
+	time.Sleep(500 * time.Millisecond)
+	if trace, err := controller.store.GetTrace(t.Context(), mark.Tag(tag), false); err != nil || trace.GetLateRecordCount() != 0 {
+		t.Fatalf("a full store has %d late records with error %v, expected 0", trace.GetLateRecordCount(), err)
+	}
+	deleted, err := client.Delete(t.Context(), storetest.FillerPrefix, clientv3.WithPrefix())
+	testrequire.NoError(t, err)
+	testrequire.NoError(t, controller.store.Compact(t.Context(), deleted.Header.Revision))
+	collector.waitUntil("the assignment is repeated", func() bool { return collector.assignmentCount > assignmentCount && len(collector.refusals) == 0 })
+	collector.propose(tag, 2, late)
+	collector.waitForVersion(tag, 3)
 }
 
 func TestControllerEnforcesTheCapTheEvidenceAndWriteOnce(t *testing.T) {

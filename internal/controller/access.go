@@ -28,7 +28,7 @@ func (c *Controller) authorizeTenant(ctx context.Context, tag mark.Tag) error {
 	if caller, _ := auth.FromContext(ctx); caller.Tenants == nil {
 		return nil
 	}
-	trace, err := c.readTrace(ctx, c.archive.GetTrace, tag, false)
+	trace, err := c.readTrace(ctx, tag, false)
 	if err != nil {
 		return c.convertError(ctx, err)
 	}

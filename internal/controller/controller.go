@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -57,7 +56,6 @@ type Controller struct {
 	running *store.RunningTraces
 	commits *commitservice.Service
 	metrics *metrics
-	usage   atomic.Pointer[store.Usage] // Nil until the first reading.
 	// importSlot admits one import at a time, because each is held in memory.
 	importSlot  chan struct{}
 	submissions submissionLimiter
@@ -103,7 +101,6 @@ func (c *Controller) Run(ctx context.Context) error {
 	defer close(c.stopped)
 	runContext, cancel := context.WithCancel(ctx)
 	var goroutines sync.WaitGroup
-	goroutines.Go(func() { c.runUsageReadings(runContext) })
 	goroutines.Go(func() { c.runCleanup(runContext) })
 	err := c.commits.Run(runContext)
 	cancel()

@@ -94,7 +94,7 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	if err := c.checkQuota(0); err != nil {
+	if err := c.store.CheckQuota(0); err != nil {
 		return nil, c.refuseSubmission(caller, err, quotaRetryDelay)
 	}
 	if err := c.archive.CheckSpace(); err != nil {

@@ -47,8 +47,10 @@ func (c *Controller) convertError(ctx context.Context, err error) error {
 		return connect.NewError(connect.CodeDataLoss, err)
 	case errors.Is(err, store.ErrIdempotencyConflict):
 		return connect.NewError(connect.CodeAlreadyExists, err)
-	case errors.Is(err, store.ErrUnavailable), errors.Is(err, store.ErrRestoreIncomplete):
+	case errors.Is(err, store.ErrUnavailable), errors.Is(err, store.ErrRestoreIncomplete), errors.Is(err, store.ErrUnsupportedFormat):
 		return connect.NewError(connect.CodeUnavailable, err)
+	case errors.Is(err, store.ErrNoSpace):
+		return newOverloadError(err, quotaRetryDelay)
 	}
 	c.config.Logger.Error("request failed", "error", err)
 	return connect.NewError(connect.CodeInternal, err)

@@ -12,14 +12,13 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/auth"
 	"github.com/curiocloud/hoptrace/internal/inventory/table"
+	"github.com/curiocloud/hoptrace/internal/store"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 const (
 	importTimeout    = 15 * time.Minute
 	importRetryDelay = 10 * time.Second
-	// compressionRatio is a low estimate of how much smaller buckets are in the store.
-	compressionRatio = 2
 	// maxRemovedPercent of the switches, networks or NICs may be removed without allow_removal.
 	maxRemovedPercent = 10
 )
@@ -74,8 +73,12 @@ func (c *Controller) importEntries(ctx context.Context, stream *connect.ClientSt
 	if err != nil {
 		return nil, err
 	}
-	if err := c.checkQuota(buckets.TotalBytes() / compressionRatio); err != nil {
-		return nil, newOverloadError(err, quotaRetryDelay)
+	importBytes, err := store.EstimateImportBytes(buckets)
+	if err == nil {
+		err = c.store.CheckQuota(importBytes)
+	}
+	if err != nil {
+		return nil, err
 	}
 	response, err := c.describeImport(ctx, buckets, counts)
 	if err != nil || isDryRun {
@@ -146,6 +149,7 @@ func (c *Controller) ExportInventory(
 	if err != nil {
 		return c.convertError(ctx, err)
 	}
+	defer current.PinRevision()()
 	c.config.Audit.Record(ctx, auth.EventInventoryExported)
 	exportContext, cancelExport := context.WithTimeout(ctx, importTimeout)
 	defer cancelExport()

@@ -18,7 +18,7 @@ func (c *Controller) UpdateInventory(
 	if err := auth.Require(ctx, auth.RoleAdmin); err != nil {
 		return nil, err
 	}
-	if err := c.checkQuota(0); err != nil {
+	if err := c.store.CheckQuota(0); err != nil {
 		return nil, newOverloadError(err, quotaRetryDelay)
 	}
 	storeContext, cancel := context.WithTimeout(ctx, storeTimeout)

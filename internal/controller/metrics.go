@@ -25,8 +25,8 @@ func newMetrics(c *Controller) *metrics {
 	}
 	addGauge("running_traces", "Traces of the whole cluster that have no verdict.", func() int64 { return int64(c.running.Count()) })
 	addGauge("running_traces_limit", "The most running traces that are admitted.", func() int64 { return int64(c.config.Limits.MaxRunningTraces) })
-	addGauge("store_used_bytes", "Size of the store without its free pages.", func() int64 { return c.getUsage().UsedBytes })
-	addGauge("store_quota_bytes", "Quota of the store.", func() int64 { return c.getUsage().QuotaBytes })
+	addGauge("store_used_bytes", "Size of the store without its free pages.", func() int64 { return c.store.GetRecentUsage().UsedBytes })
+	addGauge("store_quota_bytes", "Quota of the store.", func() int64 { return c.store.GetRecentUsage().QuotaBytes })
 	m := &metrics{
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "requests_total", Help: "API calls by method and result code.",

@@ -64,11 +64,10 @@ func (c *Controller) waitForVerdict(
 	defer unsubscribe()
 	timer := time.NewTimer(wait)
 	defer timer.Stop()
-	get := c.archive.GetTrace
 	// A caller that only waits for a running trace needs no read before the verdict.
 	for mustRead := !subscription.WasRunning || wait == 0 || onRunning != nil; ; mustRead = true {
 		if mustRead {
-			trace, err := c.readTrace(ctx, get, tag, includeEvidence)
+			trace, err := c.readTrace(ctx, tag, includeEvidence)
 			if err != nil || trace.GetVerdict() != nil || wait == 0 {
 				return trace, err
 			}
@@ -79,9 +78,8 @@ func (c *Controller) waitForVerdict(
 		}
 		select {
 		case <-subscription.Changed:
-			get = c.archive.GetDecidedTrace
 		case <-timer.C:
-			get, wait = c.archive.GetTrace, 0
+			wait = 0
 		case <-subscription.Outage:
 			return nil, fmt.Errorf("%w: this controller has lost contact with it", store.ErrUnavailable)
 		case <-c.stopped:
@@ -92,15 +90,13 @@ func (c *Controller) waitForVerdict(
 	}
 }
 
-type traceGetter func(ctx context.Context, tag mark.Tag, includeEvidence bool) (*pb.Trace, error)
-
-func (c *Controller) readTrace(ctx context.Context, get traceGetter, tag mark.Tag, includeEvidence bool) (*pb.Trace, error) {
+func (c *Controller) readTrace(ctx context.Context, tag mark.Tag, includeEvidence bool) (*pb.Trace, error) {
 	ctx, finish, err := c.reads.startRead(ctx, storeTimeout)
 	if err != nil {
 		return nil, err
 	}
 	defer finish()
-	trace, err := get(ctx, tag, includeEvidence)
+	trace, err := c.archive.GetTrace(ctx, tag, includeEvidence)
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +117,7 @@ func (c *Controller) CancelTrace(ctx context.Context, request *connect.Request[p
 	if err := c.store.CancelTrace(storeContext, tag); err != nil {
 		return nil, c.convertError(ctx, err)
 	}
-	trace, err := c.readTrace(ctx, c.archive.GetTrace, tag, false)
+	trace, err := c.readTrace(ctx, tag, false)
 	c.config.Audit.RecordTrace(ctx, auth.EventTraceCancelled, traceid.Format(tag), trace.GetTenant()) // Also if the read failed.
 	if err != nil {
 		return nil, c.convertError(ctx, err)
@@ -147,7 +143,7 @@ func (c *Controller) GetStatus(ctx context.Context, _ *connect.Request[pb.GetSta
 		return nil, c.convertError(ctx, err)
 	}
 	caller, _ := auth.FromContext(ctx)
-	usage := c.getUsage()
+	usage := c.store.GetRecentUsage()
 	status := &pb.GetStatusResponse{
 		Version: c.config.Version, Collectors: c.commits.ListCollectors(), RunningTraceCount: uint64(c.running.Count()),
 		SwitchCount: uint64(current.Counts.SwitchCount), VmCount: uint64(current.Counts.VMCount),

@@ -167,7 +167,7 @@ func (p *controllerProcess) openStoreAndServe(ctx context.Context) error {
 	}
 	select {
 	case <-p.member.Ready():
-		return p.useStore(ctx, p.member.NewClient(), store.Options{WatchClient: p.member.NewWatchClient(), Peers: p.member}, serve)
+		return p.useStore(ctx, p.member.NewClient(), store.Options{WatchClient: p.member.NewWatchClient(), Peers: p.member, QuotaBytes: p.options.quotaBytes}, serve)
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/controller"
 	"github.com/curiocloud/hoptrace/internal/etcdserver"
 	"github.com/curiocloud/hoptrace/internal/ownership"
+	"github.com/curiocloud/hoptrace/internal/store"
 )
 
 const minQuotaBytes = 1 << 20
@@ -51,7 +52,7 @@ func (o *controllerOptions) register(command *cobra.Command) {
 	flags.StringSliceVar(&o.initialCluster, "initial-cluster", nil, "`name=host:port,...` with the peer address of every controller, this one included")
 	flags.StringVar(&o.peerAddress, "peer-address", "", "`host:port` that other controllers dial (default: as in --initial-cluster)")
 	flags.StringVar(&o.peerListenAddress, "peer-listen-address", "", "listen `host:port` for other controllers (default: the peer address)")
-	flags.Int64Var(&o.quotaBytes, "store-quota-bytes", etcdserver.DefaultQuotaBytes, "maximum size of the embedded store's database")
+	flags.Int64Var(&o.quotaBytes, "store-quota-bytes", etcdserver.DefaultQuotaBytes, "size of the embedded store's database at 85% of which new traces are refused")
 	flags.DurationVar(&o.historyRetention, "store-history", etcdserver.DefaultHistoryRetention, "age at which old revisions are compacted, unless archived traces have made that necessary sooner")
 
 	defaults := controller.DefaultLimits()
@@ -104,7 +105,7 @@ func (o *controllerOptions) newEmbeddedStore(node *node, serveCollector func(*tl
 		AdvertisedClientAddress: o.storeAdvertiseAddress,
 		PeerListenAddress:       cmp.Or(o.peerListenAddress, ownAddress),
 		InitialCluster:          initialCluster,
-		QuotaBytes:              o.quotaBytes,
+		QuotaBytes:              store.ComputeLimitBytes(o.quotaBytes),
 		HistoryRetention:        o.historyRetention,
 		ServeCollector:          serveCollector,
 		ArchiveHandler:          archiveHandler,

@@ -53,7 +53,8 @@ func (c slogCore) With(fields []zapcore.Field) zapcore.Core {
 
 func (c slogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
 	// etcd reports the loss of a peer once as "peer became inactive", and again for each of four streams.
-	if strings.HasSuffix(entry.Message, "TCP streaming connection with remote peer") {
+	// It also warns of any quota above 8 GiB, which the headroom above the default one is.
+	if strings.HasSuffix(entry.Message, "TCP streaming connection with remote peer") || entry.Message == "quota exceeds the maximum value" {
 		entry.Level = zapcore.InfoLevel
 	}
 	if !c.Enabled(entry.Level) {

@@ -126,6 +126,16 @@ func (s *Subscription) BeginCommit(request *pb.Commit, trace *Trace) bool {
 	return true
 }
 
+// RequestCommitAgain is the answer to a commit that BeginCommit has accepted, and that had to wait. The assignment of
+// trace, the current version, is repeated, and so is the commit.
+func (s *Subscription) RequestCommitAgain(request *pb.Commit, trace *Trace) {
+	tag := mark.Tag(request.GetTag())
+	if held, isHeld := s.held[tag]; isHeld && held.version == request.GetExpectedVersion() {
+		s.held[tag] = heldTrace{}
+		s.NoteChange(tag, trace)
+	}
+}
+
 // RefuseCommit returns the answer to a commit that BeginCommit has accepted, and that is invalid.
 func (s *Subscription) RefuseCommit(request *pb.Commit, cause error) *pb.Refusal {
 	if held, isHeld := s.held[mark.Tag(request.GetTag())]; isHeld && held.version == request.GetExpectedVersion() {

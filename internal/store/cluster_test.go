@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
@@ -25,7 +26,25 @@ import (
 
 // pausableNetwork connects clients to etcd members. A paused address keeps its connections open and silent, as a
 // stopped process does.
-type pausableNetwork struct{ pausedAddresses sync.Map }
+type pausableNetwork struct {
+	pausedAddresses sync.Map
+	// A status request holds statusMutex for reading. etcd panics on one that reaches a member after its HardStop.
+	statusMutex      sync.RWMutex
+	hasStoppedMember bool
+}
+
+func (n *pausableNetwork) interceptStatus(
+	ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+) error {
+	if method == etcdserverpb.Maintenance_Status_FullMethodName {
+		n.statusMutex.RLock()
+		defer n.statusMutex.RUnlock()
+		if n.hasStoppedMember {
+			return net.ErrClosed
+		}
+	}
+	return invoke(ctx, method, request, reply, connection, options...)
+}
 
 type pausableConn struct {
 	net.Conn
@@ -54,6 +73,7 @@ func (c *pausableConn) Close() error {
 
 func (n *pausableNetwork) openStore(t *testing.T, addresses ...string) *store.Store {
 	client, err := clientv3.New(clientv3.Config{Endpoints: addresses, Logger: zap.NewNop(), DialOptions: []grpc.DialOption{
+		grpc.WithChainUnaryInterceptor(n.interceptStatus),
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 			connection, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
 			return &pausableConn{Conn: connection, network: n, address: address}, err
@@ -131,6 +151,9 @@ func TestWritesAndWatchesSurviveMemberFailures(t *testing.T) {
 		writeAndWatch(t, writer, view, "healed")
 	}
 	leaderIndex := slices.IndexFunc(servers, func(server *embed.Etcd) bool { return server.Server.Leader() == server.Server.MemberID() })
+	network.statusMutex.Lock()
+	network.hasStoppedMember = true
+	network.statusMutex.Unlock()
 	servers[max(leaderIndex, 0)].Server.HardStop()
 	writeAndWatch(t, writer, view, "leader stopped")
 	if count := len(storetest.ListValues(t, writer, layout.TracePrefix)); count != 14 {

@@ -5,21 +5,14 @@ import (
 	"crypto/sha256"
 	"slices"
 
-	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
-	"github.com/curiocloud/hoptrace/internal/store/traceid"
 	"github.com/curiocloud/hoptrace/internal/store/tracelog"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-const (
-	// maxEvidencePartBytes is also the most compressed evidence that the write of its verdict carries.
-	maxEvidencePartBytes = 512 << 10
-	// Above maxQuotaShareForParts a verdict is stored without evidence in parts, which takes about 10 bytes a record. The rest of the
-	// quota is what lets acknowledged traces finish.
-	maxQuotaShareForParts = 0.7
-)
+// maxEvidencePartBytes is also the most compressed evidence that the write of its verdict carries.
+const maxEvidencePartBytes = 512 << 10
 
 func formatEvidencePartPrefix(tag mark.Tag, hash []byte) string {
 	return layout.FormatTagKey(layout.EvidencePrefix, tag) + string(hash)
@@ -34,21 +27,6 @@ func (s *Store) storeEvidence(ctx context.Context, tag mark.Tag, previous *Activ
 		return nil
 	}
 	stored.Evidence = nil
-	release, err := kv.AcquireSlot(ctx, s.evidenceSlot)
-	if err != nil {
-		return err
-	}
-	defer release()
-	usageContext, cancel := context.WithTimeout(ctx, kv.OutageTimeout)
-	defer cancel()
-	usage, err := s.GetUsage(usageContext)
-	if err != nil {
-		return err
-	}
-	if usage.QuotaBytes > 0 && float64(usage.UsedBytes+int64(len(evidence))) > maxQuotaShareForParts*float64(usage.QuotaBytes) {
-		s.logger.Warn("the store is near its quota; storing the verdict without its evidence", "trace", traceid.Format(tag), "evidence_bytes", len(evidence))
-		return nil
-	}
 	hash := sha256.Sum256(evidence)
 	stored.EvidenceHash, stored.EvidencePartBytes = hash[:], uint64(len(evidence))
 	for index, part := range slices.Collect(slices.Chunk(evidence, maxEvidencePartBytes)) {

@@ -46,16 +46,3 @@ func TestLargeEvidenceOfOneOfTwoDriversIsStored(t *testing.T) {
 		}
 	}
 }
-
-func TestVerdictIsStoredWithoutEvidenceThatWouldFillTheQuota(t *testing.T) {
-	t.Parallel()
-	config := storetest.NewConfig(t)
-	config.QuotaBackendBytes = 4 << 20
-	_, client := storetest.StartServer(t, config)
-	s := storetest.Open(t, client)
-	tag, update := createTrace(t, s), newLargeVerdictUpdate(0, 5<<20)
-	applyUpdates(t, s, tag, update)
-	if trace := getTrace(t, s, tag); !proto.Equal(trace.GetVerdict(), update.GetVerdict()) || trace.GetEvidence() != nil {
-		t.Errorf("verdict = %v, has evidence = %t, expected only the verdict", trace.GetVerdict(), trace.GetEvidence() != nil)
-	}
-}

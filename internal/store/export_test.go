@@ -16,3 +16,10 @@ func FollowWithProgressRequests(ctx context.Context, s *Store) {
 		Load: func(context.Context, int64) error { return nil },
 	})
 }
+
+// HasSeenFinishedTraces reports whether the last reading of the usage found a tight store with a trace that waits for the archive.
+func HasSeenFinishedTraces(s *Store) bool {
+	s.space.mutex.Lock()
+	defer s.space.mutex.Unlock()
+	return s.space.hasFinishedTraces && s.space.precedentTag == 0
+}

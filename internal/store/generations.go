@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 
@@ -30,7 +31,7 @@ const importWriterCount = 3
 
 // bulkWriter collects puts into requests of about kv.BulkWriteBytes.
 type bulkWriter struct {
-	send      func(operations []clientv3.Op) error
+	send      func(operations []clientv3.Op, byteCount int) error
 	values    []layout.KeyValue
 	byteCount int
 }
@@ -53,13 +54,30 @@ func (w *bulkWriter) flush() error {
 	if len(w.values) == 0 {
 		return nil
 	}
-	operations, _ := kv.NewPuts(w.values)
+	operations, byteCount := kv.NewPuts(w.values)
 	w.values, w.byteCount = w.values[:0], 0
-	return w.send(operations)
+	return w.send(operations, byteCount)
+}
+
+// EstimateImportBytes returns about the least that buckets take in the store, from a sample of them.
+func EstimateImportBytes(buckets *table.Buckets) (byteCount int64, err error) {
+	const sampleInterval = 16
+	var sampledBytes, compressedBytes int64
+	for id := table.BucketID(0); id < table.BucketCount; id += sampleInterval {
+		bucket, err := buckets.Read(id)
+		if err != nil {
+			return 0, err
+		}
+		if len(bucket) > 0 {
+			sampledBytes, compressedBytes = sampledBytes+int64(len(bucket)), compressedBytes+int64(len(layout.Compress(bucket)))
+		}
+	}
+	return int64(float64(buckets.TotalBytes()) * float64(compressedBytes) / float64(max(sampledBytes, 1))), nil
 }
 
 // ImportInventory writes buckets as a new generation, and then makes that the inventory in one write.
-// RemoveUnusedGenerations removes what it replaces or leaves unfinished.
+// RemoveUnusedGenerations removes what it replaces or leaves unfinished. It returns ErrNoSpace, and removes what it has
+// written, as soon as the rest would take the space of the running traces.
 func (s *Store) ImportInventory(ctx context.Context, buckets *table.Buckets, counts table.Counts) error {
 	defer s.inventoryChangeCount.Add(1)
 	head := &pb.StoredInventory{Generation: rand.Uint64(), SwitchesId: rand.Uint64(), WriteId: rand.Uint64()}
@@ -81,7 +99,14 @@ func (s *Store) ImportInventory(ctx context.Context, buckets *table.Buckets, cou
 	group, groupContext := errgroup.WithContext(ctx)
 	for firstID := range importWriterCount {
 		group.Go(func() error {
-			writer := bulkWriter{send: func(operations []clientv3.Op) error { return writeStaged(groupContext, operations, generationStaging) }}
+			writer := bulkWriter{send: func(operations []clientv3.Op, byteCount int) error {
+				release, err := s.reserveImport(groupContext, int64(byteCount))
+				if err != nil {
+					return err
+				}
+				defer release()
+				return writeStaged(groupContext, operations, generationStaging)
+			}}
 			for id := table.BucketID(firstID); id < table.BucketCount; id += importWriterCount {
 				bucket, err := buckets.Read(id)
 				if err != nil {
@@ -97,7 +122,9 @@ func (s *Store) ImportInventory(ctx context.Context, buckets *table.Buckets, cou
 			return writer.flush()
 		})
 	}
-	if err := group.Wait(); err != nil {
+	if err := group.Wait(); errors.Is(err, ErrNoSpace) {
+		return errors.Join(err, s.removeGeneration(ctx, head.Generation, kv.CompareValue(stateKey, generationStaging)))
+	} else if err != nil {
 		return err
 	}
 	return writeStaged(ctx, []clientv3.Op{clientv3.OpPut(layout.InventoryKey, layout.EncodeMessage(head))}, generationComplete)
@@ -130,18 +157,22 @@ func (s *Store) RemoveUnusedGenerations(ctx context.Context, idleRevision int64)
 		if generation == head.GetGeneration() || string(state.Value) == generationStaging && state.ModRevision > idleRevision {
 			continue
 		}
-		if err := s.removeGeneration(ctx, generation, state.ModRevision); err != nil {
+		if err := s.removeGeneration(ctx, generation, kv.CompareUnchanged(string(state.Key), state.ModRevision)); err != nil {
 			return 0, fmt.Errorf("remove inventory generation %x: %w", generation, err)
 		}
 	}
 	return response.Header.Revision, nil
 }
 
-// removeGeneration does nothing if the state of generation has changed since modRevision.
-func (s *Store) removeGeneration(ctx context.Context, generation uint64, modRevision int64) error {
+// removeGeneration does nothing unless isUnused, a condition on the state of generation, holds.
+func (s *Store) removeGeneration(ctx context.Context, generation uint64, isUnused clientv3.Cmp) error {
 	stateKey := layout.FormatGenerationKey(generation)
-	if _, err := s.WriteIf(ctx, kv.BulkWrite,
-		[]clientv3.Cmp{kv.CompareUnchanged(stateKey, modRevision)}, []clientv3.Op{clientv3.OpPut(stateKey, generationAbandoned)}); err != nil {
+	if s.GetRecentUsage().OutOfSpace { // etcd accepts only deletions, and has no other write that a long one could delay.
+		_, err := s.WriteIf(ctx, kv.BulkWrite, []clientv3.Cmp{isUnused},
+			[]clientv3.Op{layout.NewPrefixRange(layout.BucketPrefix + layout.EncodeUint64(generation)).NewDelete(), clientv3.OpDelete(stateKey)})
+		return err
+	}
+	if _, err := s.WriteIf(ctx, kv.BulkWrite, []clientv3.Cmp{isUnused}, []clientv3.Op{clientv3.OpPut(stateKey, generationAbandoned)}); err != nil {
 		return err
 	}
 	isAbandoned := []clientv3.Cmp{kv.CompareValue(stateKey, generationAbandoned)}

@@ -83,6 +83,9 @@ func (s *Store) FindTrace(ctx context.Context, idempotency Idempotency) (*pb.Tra
 // CloseSubmission is FindTrace for a submission of which another attempt may be in flight. After it has returned
 // ErrNotFound, no attempt with the same SubmissionID creates a trace.
 func (s *Store) CloseSubmission(ctx context.Context, idempotency Idempotency) (*pb.Trace, error) {
+	if err := s.space.check(0, verdictPercent); err != nil {
+		return nil, fmt.Errorf("close the submission: %w: %w", ErrUnavailable, err)
+	}
 	clock := s.NewRetentionClock()
 	if err := clock.Observe(ctx); err != nil {
 		return nil, fmt.Errorf("close the submission: %w", err)

@@ -94,6 +94,11 @@ func (s *Store) openInventory(head *inventoryHead) *Inventory {
 	}
 }
 
+// PinRevision is kv.DB.PinRevision for a long read of i.
+func (i *Inventory) PinRevision() (unpin func()) {
+	return i.source.store.PinRevision(i.source.revision)
+}
+
 // GetNIC returns the current entry of a NIC, or ErrNotFound.
 func (s *Store) GetNIC(ctx context.Context, vm, nic string) (*pb.NIC, error) {
 	current, err := s.ReadInventory(ctx)

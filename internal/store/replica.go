@@ -190,6 +190,21 @@ type version struct {
 	tagSpace string
 }
 
+// readLoaded is read without any wait. It does not call use while the traces are being loaded.
+func (r *replica) readLoaded(use func(*Snapshot)) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	if r.current != nil {
+		use(r.current)
+	}
+}
+
+// GetAppliedRevision returns the revision of the traces in memory, or 0 while they are being loaded.
+func (s *Store) GetAppliedRevision() (revision int64) {
+	s.replica.readLoaded(func(current *Snapshot) { revision = current.Revision })
+	return revision
+}
+
 // read calls use with the traces once they have every write up to minimum. use must not block, or keep the snapshot.
 func (r *replica) read(ctx context.Context, minimum version, use func(*Snapshot)) error {
 	var progressTicks <-chan time.Time

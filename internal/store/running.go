@@ -26,12 +26,15 @@ type runningTrace struct {
 	observed bool
 }
 
-// NewRunningTraces returns a RunningTraces that is empty until Run is called.
+// NewRunningTraces returns a RunningTraces that is empty until Run is called. s reserves space for the traces that it counts.
 func (s *Store) NewRunningTraces() *RunningTraces {
-	return &RunningTraces{
+	s.space.mutex.Lock()
+	defer s.space.mutex.Unlock()
+	s.space.running = &RunningTraces{
 		store: s, loaded: make(chan struct{}), traces: map[mark.Tag]runningTrace{},
 		subscriptions: map[mark.Tag]map[*Subscription]bool{},
 	}
+	return s.space.running
 }
 
 // Run follows the store until ctx ends, and passes what it receives on to watch. It must be called once.

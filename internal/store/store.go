@@ -49,8 +49,7 @@ type Store struct {
 	inventoryChangeCount atomic.Int64
 	// updateSlot admits one inventory update at a time, because concurrent ones would conflict.
 	updateSlot chan struct{}
-	// evidenceSlot admits one write of evidence in parts at a time, so that each sees the usage after the last.
-	evidenceSlot chan struct{}
+	space      spaceAccount
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -65,7 +64,7 @@ func Open(ctx context.Context, client *clientv3.Client, options Options) (*Store
 	background, cancel := context.WithCancel(context.Background())
 	s := &Store{
 		DB: db, logger: cmp.Or(options.Logger, slog.Default()), cancel: cancel,
-		updateSlot: make(chan struct{}, 1), evidenceSlot: make(chan struct{}, 1),
+		updateSlot: make(chan struct{}, 1), space: spaceAccount{claims: map[mark.Tag]*SpaceRequest{}},
 	}
 	s.tags.slot, s.tags.prefetchRequests, s.barrier.requested = make(chan struct{}, 1), make(chan mark.Tag, 1), make(chan struct{}, 1)
 	s.batcher.store, s.batcher.changed = s, make(chan struct{}, 1)
@@ -74,7 +73,10 @@ func Open(ctx context.Context, client *clientv3.Client, options Options) (*Store
 		s.Close()
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
-	for _, run := range []func(context.Context){s.followSwitches, s.replica.run, s.batcher.run, s.runBarrier, s.runCheckpoints, s.runTagPrefetches, s.addMissingChecksums} {
+	s.refreshUsage(ctx)
+	for _, run := range []func(context.Context){
+		s.followSwitches, s.replica.run, s.batcher.run, s.runBarrier, s.runCheckpoints, s.runTagPrefetches, s.runUsageReadings, s.addMissingChecksums,
+	} {
 		s.goroutines.Go(func() { run(background) })
 	}
 	return s, nil

@@ -117,20 +117,7 @@ func (s *Store) GetTrace(ctx context.Context, tag mark.Tag, includeEvidence bool
 	if err != nil {
 		return nil, err
 	}
-	return s.readTrace(ctx, current, tag, includeEvidence)
-}
-
-// GetDecidedTrace is GetTrace for a trace whose verdict the watch has just reported. A verdict never changes, so this
-// controller's own copy is returned if it has the verdict, without a quorum round.
-func (s *Store) GetDecidedTrace(ctx context.Context, tag mark.Tag, includeEvidence bool) (*pb.Trace, error) {
-	if trace, err := s.readTrace(ctx, version{}, tag, includeEvidence); err == nil && trace.GetVerdict() != nil {
-		return trace, nil
-	}
-	return s.GetTrace(ctx, tag, includeEvidence)
-}
-
-func (s *Store) readTrace(ctx context.Context, minimum version, tag mark.Tag, includeEvidence bool) (*pb.Trace, error) {
-	record, err := s.readRecord(ctx, minimum, tag, includeEvidence)
+	record, err := s.readRecord(ctx, current, tag, includeEvidence)
 	if err != nil {
 		return nil, err
 	}

@@ -34,20 +34,29 @@ type Proposal struct {
 
 // SubmitUpdate applies proposal atomically if commit.Apply accepts it and the trace still has its previous version. It
 // does not wait, and retries until ctx ends. A watch shows the result; handleResult, which must not block, receives nil, or any
-// failure other than a changed version, unless ctx ends first. The caller has checked a verdict against its evidence.
+// failure other than a changed version, unless ctx ends first. That is a *SpaceRequest if the update has to wait for
+// space. The caller has checked a verdict against its evidence.
 func (s *Store) SubmitUpdate(ctx context.Context, proposal Proposal, handleResult func(error)) {
 	change, err := prepareChange(proposal)
 	if err != nil {
 		handleResult(err)
 		return
 	}
+	release, err := s.reserveUpdate(ctx, change)
+	if err != nil {
+		handleResult(err)
+		return
+	}
+	finish := func(_ int64, err error) {
+		release()
+		handleResult(err)
+	}
 	submit := func() {
-		request, err := s.buildWrite(ctx, change)
-		if err != nil {
-			handleResult(err)
-			return
+		if request, err := s.buildWrite(ctx, change); err != nil {
+			finish(0, err)
+		} else {
+			s.batcher.submit(ctx, request, finish)
 		}
-		s.batcher.submit(ctx, request, func(_ int64, err error) { handleResult(err) })
 	}
 	if len(change.verdict.GetEvidence()) > maxEvidencePartBytes {
 		go submit() // It writes the parts first, and ends with ctx.
@@ -178,6 +187,16 @@ func (s *Store) buildWrite(ctx context.Context, change *traceChange) (*write, er
 // commitTraceChange returns the trace after the attempt, which is nil if it has finished. applied may be false if another
 // write has followed at once.
 func (s *Store) commitTraceChange(ctx context.Context, change *traceChange) (current *ActiveTrace, applied bool, err error) {
+	release, err := s.reserveUpdate(ctx, change)
+	for waiting := (*SpaceRequest)(nil); errors.As(err, &waiting); {
+		if err = s.WaitForSpace(ctx, waiting); err == nil {
+			release, err = s.reserveUpdate(ctx, change)
+		}
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	defer release()
 	var trace tracelog.Trace
 	request, err := s.buildWrite(ctx, change)
 	if err == nil {

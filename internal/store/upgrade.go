@@ -33,7 +33,7 @@ func (s *Store) addMissingChecksums(ctx context.Context) {
 			ranges = nil
 			return false
 		}
-		if usage, err := s.GetUsage(ctx); err != nil || usage.QuotaBytes > 0 && usage.UsedBytes > usage.QuotaBytes/100*upgradeQuotaPercent {
+		if s.space.check(0, upgradeQuotaPercent) != nil {
 			return true
 		}
 		rest, hasMore, err := s.AddMissingChecksums(ctx, ranges[0])

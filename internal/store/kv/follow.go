@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/curiocloud/hoptrace/internal/contexttime"
@@ -42,7 +43,9 @@ func (db *DB) Follow(ctx context.Context, target Follower) error {
 	for {
 		lifetimeCount := db.router.getRoute().lifetimeCount
 		revision, err := db.sendSnapshot(ctx, target)
-		if err != nil && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrRestoreIncomplete) {
+		if errors.Is(err, rpctypes.ErrCompacted) {
+			db.logger.Warn("etcd was compacted during a listing, which starts again", "prefix", target.Keys.Start)
+		} else if err != nil && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrRestoreIncomplete) {
 			db.logger.Warn("store listing failed", "prefix", target.Keys.Start, "error", err)
 			contexttime.Sleep(ctx, SlowHedgeDelay)
 		}
@@ -67,6 +70,7 @@ func (db *DB) sendSnapshot(ctx context.Context, target Follower) (revision int64
 	if err != nil {
 		return 0, err
 	}
+	defer db.PinRevision(response.Header.Revision)()
 	if target.Load != nil {
 		return response.Header.Revision, target.Load(ctx, response.Header.Revision)
 	}

@@ -58,6 +58,8 @@ type Options struct {
 	WatchClient etcdserverpb.WatchClient
 	// Peers defaults to the endpoints of the client.
 	Peers Peers
+	// QuotaBytes defaults to the size at which etcd refuses writes, and must not exceed it.
+	QuotaBytes int64
 }
 
 // DB is safe for concurrent use.
@@ -69,6 +71,7 @@ type DB struct {
 	// A value has a checksum if it was written at checksumRevision or later.
 	checksumRevision atomic.Int64
 	damageLog        rate.Sometimes
+	quotaBytes       int64
 	// readSlots has capacity maxReadCount.
 	readSlots chan struct{}
 
@@ -88,7 +91,7 @@ func Open(ctx context.Context, client *clientv3.Client, options Options) (*DB, e
 	}
 	db := &DB{
 		logger: logger, router: router, peers: cmp.Or[Peers](options.Peers, endpointPeers{router}), damageLog: rate.Sometimes{Interval: time.Second},
-		readSlots: make(chan struct{}, maxReadCount), outage: make(chan struct{}),
+		quotaBytes: options.QuotaBytes, readSlots: make(chan struct{}, maxReadCount), outage: make(chan struct{}),
 	}
 	if err := db.probe(ctx); err != nil {
 		db.Close()
@@ -120,8 +123,9 @@ func (db *DB) CheckReady(ctx context.Context) error {
 type Usage struct {
 	// UsedBytes excludes free pages.
 	UsedBytes int64
-	// QuotaBytes is 0 if etcd is older than 3.6 and does not report it.
-	QuotaBytes int64
+	// LimitBytes is the size at which etcd refuses writes, and QuotaBytes that or Options.QuotaBytes. They are 0 if etcd is
+	// older than 3.6 and does not report it.
+	QuotaBytes, LimitBytes int64
 	// OutOfSpace is set while etcd refuses writes because of its quota.
 	OutOfSpace bool
 }
@@ -134,7 +138,7 @@ func (db *DB) GetUsage(ctx context.Context) (Usage, error) {
 		return Usage{}, fmt.Errorf("%w: get status: %w", ErrUnavailable, err)
 	}
 	return Usage{
-		UsedBytes: status.DbSizeInUse, QuotaBytes: status.DbSizeQuota,
+		UsedBytes: status.DbSizeInUse, QuotaBytes: cmp.Or(db.quotaBytes, status.DbSizeQuota), LimitBytes: status.DbSizeQuota,
 		OutOfSpace: strings.Contains(strings.Join(status.Errors, " "), etcdserverpb.AlarmType_NOSPACE.String()),
 	}, nil
 }

@@ -3,6 +3,7 @@ package storetest
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net/url"
 	"strings"
@@ -73,9 +74,15 @@ func NewClient(t testing.TB, server *embed.Etcd) *clientv3.Client {
 // Open returns a store that is closed when the test ends.
 func Open(t testing.TB, client *clientv3.Client) *store.Store {
 	t.Helper()
+	return OpenWithOptions(t, client, store.Options{})
+}
+
+// OpenWithOptions is Open with options, of which it sets the logger and the watch client.
+func OpenWithOptions(t testing.TB, client *clientv3.Client, options store.Options) *store.Store {
+	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
 	defer cancel()
-	options := store.Options{Logger: slog.New(slog.DiscardHandler)}
+	options.Logger = slog.New(slog.DiscardHandler)
 	if watcher, isInProcess := client.Watcher.(*InProcessWatcher); isInProcess {
 		options.WatchClient = watcher.WatchClient
 	}
@@ -92,6 +99,20 @@ func Start(t testing.TB) *store.Store {
 	t.Helper()
 	_, client := StartServer(t, NewConfig(t))
 	return Open(t, client)
+}
+
+// FillerPrefix starts the keys of FillDatabase.
+const FillerPrefix = "filler/"
+
+// FillDatabase writes keys outside the store until the database of server uses usedBytes.
+func FillDatabase(t testing.TB, server *embed.Etcd, usedBytes int64) {
+	t.Helper()
+	for number := 0; server.Server.Backend().SizeInUse() < usedBytes; number++ {
+		size := min(max(usedBytes-server.Server.Backend().SizeInUse(), 64<<10)/4, 512<<10)
+		_, err := server.Server.Put(t.Context(), &etcdserverpb.PutRequest{Key: fmt.Append(nil, FillerPrefix, number), Value: make([]byte, size)})
+		testrequire.NoError(t, err)
+		server.Server.KV().Commit()
+	}
 }
 
 // WaitUntil polls condition, and fails the test if it does not hold within Timeout.

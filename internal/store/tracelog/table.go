@@ -159,6 +159,16 @@ func (t *Table) GetTrace(tag mark.Tag) (Trace, bool) {
 // ListTraces returns the traces in any order. The caller must not modify them.
 func (t *Table) ListTraces() iter.Seq2[mark.Tag, *Trace] { return maps.All(t.traces) }
 
+// HasFinishedTraces reports whether a trace is only waiting for the archive.
+func (t *Table) HasFinishedTraces() bool {
+	for _, trace := range t.traces {
+		if trace.Active == nil {
+			return true
+		}
+	}
+	return false
+}
+
 // FindTag returns the trace with idempotencyHash, if etcd has it.
 func (t *Table) FindTag(idempotencyHash []byte) (tag mark.Tag, found bool) {
 	if len(idempotencyHash) == HashSize {
