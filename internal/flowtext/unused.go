@@ -1,6 +1,7 @@
 package flowtext
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -125,7 +126,8 @@ func parseItemPort(item string) uint16 {
 	if item[0] < 'a' || item == "null" || isProtocolName(item) {
 		return 0
 	}
-	port, _ := net.LookupPort("", item) // An unknown name gives 0.
+	// An unknown name gives 0. The C library would read the table of services again for each word.
+	port, _ := (&net.Resolver{PreferGo: true}).LookupPort(context.Background(), "", item)
 	return uint16(port)
 }
 
@@ -147,6 +149,9 @@ func (u *usage) findNeighbor(index, step int) (item string, isListed bool) {
 // checkItem reports whether a notice must name the item at index.
 func (u *usage) checkItem(index int) (isReported bool, err error) {
 	item := u.items[index]
+	if slices.Contains(listSeparators, item) {
+		return false, nil
+	}
 	previous, followsSeparator := u.findNeighbor(index, -1)
 	next, precedesSeparator := u.findNeighbor(index, 1)
 	if isEndpoint(item) {
