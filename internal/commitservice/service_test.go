@@ -182,7 +182,7 @@ func TestCommitWithoutSpaceIsRequestedAgainOnceThereIsSome(t *testing.T) {
 	collector.propose(tag, 1, newVerdictUpdate(plan, pb.EndCause_deadline_reached))
 	collector.waitForVersion(tag, 2)
 	// A finished trace waits for an archive that has stalled, and the store is full.
-	finished, update := controller.createTrace(0), newVerdictUpdate(plan, pb.EndCause_deadline_reached)
+	finished, update := controller.createTrace(0), newVerdictUpdate(plan, pb.EndCause_cancel_requested)
 	update.Finished = true
 	_, _, _, err := controller.store.UpdateTrace(t.Context(), mark.Tag(finished.GetTag()), 1, update)
 	testrequire.NoError(t, err)
