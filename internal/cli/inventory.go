@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -67,7 +68,7 @@ func (s *session) updateInventory(service inventoryService, request *pb.UpdateIn
 	if _, err := service.UpdateInventory(s.ctx, connect.NewRequest(request)); err != nil {
 		return err
 	}
-	return s.printConfirmation(confirmation, request)
+	return s.printConfirmation(confirmation, &pb.UpdateInventoryRequest{Put: request.GetPut(), Remove: request.GetRemove()})
 }
 
 func newUpdateNICCommand() *cobra.Command {
@@ -85,23 +86,38 @@ func newUpdateNICCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("switch", "network", "addresses", "public-addresses")
 	return withInventory(command, func(s *session, service inventoryService, names []string) error {
 		nic.Vm, nic.Name = names[0], names[1]
-		existing, err := findNIC(s.ctx, service, nic.GetVm(), nic.GetName())
-		if err != nil {
-			return err
-		}
-		for name, keepExisting := range map[string]func(){
-			"switch":           func() { nic.SwitchId = existing.GetSwitchId() },
-			"network":          func() { nic.NetworkId = existing.GetNetworkId() },
-			"addresses":        func() { nic.Addresses = existing.GetAddresses() },
-			"public-addresses": func() { nic.PublicAddresses = existing.GetPublicAddresses() },
-		} {
-			if !set.Changed(name) {
-				keepExisting()
+		for attemptCount := 1; ; attemptCount++ {
+			err := s.updateNIC(service, nic, set.Changed)
+			if connect.CodeOf(err) != connect.CodeAborted || attemptCount == maxNICUpdateCount {
+				return err
 			}
 		}
-		request := &pb.UpdateInventoryRequest{Put: &pb.InventoryEntries{Nics: []*pb.NIC{nic}}}
-		return s.updateInventory(service, request, fmt.Sprintf("Stored NIC %s/%s at %s.", nic.GetVm(), nic.GetName(), nic.GetSwitchId()))
 	})
+}
+
+// maxNICUpdateCount bounds the attempts at an update. Each that fails has lost to another update of the same NIC.
+const maxNICUpdateCount = 100
+
+// updateNIC stores nic with the current values of the fields that are not given, on condition that they are still current.
+func (s *session) updateNIC(service inventoryService, nic *pb.NIC, isGiven func(flagName string) bool) error {
+	existing, err := findNIC(s.ctx, service, nic.GetVm(), nic.GetName())
+	if err != nil {
+		return err
+	}
+	for name, keepExisting := range map[string]func(){
+		"switch":           func() { nic.SwitchId = existing.GetSwitchId() },
+		"network":          func() { nic.NetworkId = existing.GetNetworkId() },
+		"addresses":        func() { nic.Addresses = existing.GetAddresses() },
+		"public-addresses": func() { nic.PublicAddresses = existing.GetPublicAddresses() },
+	} {
+		if !isGiven(name) {
+			keepExisting()
+		}
+	}
+	request := &pb.UpdateInventoryRequest{
+		Put: &pb.InventoryEntries{Nics: []*pb.NIC{nic}}, ExpectedNics: []*pb.NIC{cmp.Or(existing, &pb.NIC{Vm: nic.GetVm(), Name: nic.GetName()})},
+	}
+	return s.updateInventory(service, request, fmt.Sprintf("Stored NIC %s/%s at %s.", nic.GetVm(), nic.GetName(), nic.GetSwitchId()))
 }
 
 // findNIC returns nil if the inventory has no such NIC.

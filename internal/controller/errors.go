@@ -41,6 +41,8 @@ func (c *Controller) convertError(ctx context.Context, err error) error {
 		return connect.NewError(connect.CodeCanceled, err)
 	case isEntryError:
 		return connect.NewError(connect.CodeInvalidArgument, err)
+	case errors.Is(err, table.ErrNICChanged):
+		return connect.NewError(connect.CodeAborted, err)
 	case errors.Is(err, store.ErrNotFound):
 		return connect.NewError(connect.CodeNotFound, err)
 	case errors.Is(err, store.ErrDamaged):

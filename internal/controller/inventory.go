@@ -23,7 +23,7 @@ func (c *Controller) UpdateInventory(
 	}
 	storeContext, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	if err := c.store.UpdateInventory(storeContext, request.Msg.GetPut(), request.Msg.GetRemove()); err != nil {
+	if err := c.store.UpdateInventory(storeContext, request.Msg.GetPut(), request.Msg.GetRemove(), request.Msg.GetExpectedNics()...); err != nil {
 		return nil, c.convertError(ctx, err)
 	}
 	c.config.Audit.Record(ctx, auth.EventInventoryUpdated,

@@ -117,8 +117,9 @@ func (s *Store) GetNIC(ctx context.Context, vm, nic string) (*pb.NIC, error) {
 	return nil, fmt.Errorf("nic %q of vm %q: %w", nic, vm, ErrNotFound)
 }
 
-// UpdateInventory removes and then puts entries, atomically. Invalid entries give a table.EntryError.
-func (s *Store) UpdateInventory(ctx context.Context, put, remove *pb.InventoryEntries) error {
+// UpdateInventory removes and then puts entries, atomically. Invalid entries give a table.EntryError, and an inventory that differs
+// from expectedNICs gives table.ErrNICChanged.
+func (s *Store) UpdateInventory(ctx context.Context, put, remove *pb.InventoryEntries, expectedNICs ...*pb.NIC) error {
 	release, err := kv.AcquireSlot(ctx, s.updateSlot)
 	if err != nil {
 		return err
@@ -127,6 +128,9 @@ func (s *Store) UpdateInventory(ctx context.Context, put, remove *pb.InventoryEn
 	for {
 		current, err := s.ReadInventory(ctx)
 		if err != nil {
+			return err
+		}
+		if err := current.CheckNICs(ctx, expectedNICs); err != nil {
 			return err
 		}
 		change, err := current.ApplyUpdate(ctx, put, remove)

@@ -599,7 +599,9 @@ type UpdateInventoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Put   *InventoryEntries      `protobuf:"bytes,1,opt,name=put,proto3" json:"put,omitempty"`
 	// Only the identifying fields are read.
-	Remove        *InventoryEntries `protobuf:"bytes,2,opt,name=remove,proto3" json:"remove,omitempty"`
+	Remove *InventoryEntries `protobuf:"bytes,2,opt,name=remove,proto3" json:"remove,omitempty"`
+	// The update fails with ABORTED unless the inventory has exactly these NICs. One with only vm and name must be absent.
+	ExpectedNics  []*NIC `protobuf:"bytes,3,rep,name=expected_nics,json=expectedNics,proto3" json:"expected_nics,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +646,13 @@ func (x *UpdateInventoryRequest) GetPut() *InventoryEntries {
 func (x *UpdateInventoryRequest) GetRemove() *InventoryEntries {
 	if x != nil {
 		return x.Remove
+	}
+	return nil
+}
+
+func (x *UpdateInventoryRequest) GetExpectedNics() []*NIC {
+	if x != nil {
+		return x.ExpectedNics
 	}
 	return nil
 }
@@ -837,10 +846,11 @@ const file_hoptrace_v1_inventory_proto_rawDesc = "" +
 	"\rremoved_count\x18\x03 \x01(\x04R\fremovedCount\"\x18\n" +
 	"\x16ExportInventoryRequest\"R\n" +
 	"\x17ExportInventoryResponse\x127\n" +
-	"\aentries\x18\x01 \x01(\v2\x1d.hoptrace.v1.InventoryEntriesR\aentries\"\x80\x01\n" +
+	"\aentries\x18\x01 \x01(\v2\x1d.hoptrace.v1.InventoryEntriesR\aentries\"\xb7\x01\n" +
 	"\x16UpdateInventoryRequest\x12/\n" +
 	"\x03put\x18\x01 \x01(\v2\x1d.hoptrace.v1.InventoryEntriesR\x03put\x125\n" +
-	"\x06remove\x18\x02 \x01(\v2\x1d.hoptrace.v1.InventoryEntriesR\x06remove\"\x19\n" +
+	"\x06remove\x18\x02 \x01(\v2\x1d.hoptrace.v1.InventoryEntriesR\x06remove\x125\n" +
+	"\rexpected_nics\x18\x03 \x03(\v2\x10.hoptrace.v1.NICR\fexpectedNics\"\x19\n" +
 	"\x17UpdateInventoryResponse\"\x1e\n" +
 	"\fGetVMRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\"\xfb\x01\n" +
@@ -898,21 +908,22 @@ var file_hoptrace_v1_inventory_proto_depIdxs = []int32{
 	3,  // 8: hoptrace.v1.ExportInventoryResponse.entries:type_name -> hoptrace.v1.InventoryEntries
 	3,  // 9: hoptrace.v1.UpdateInventoryRequest.put:type_name -> hoptrace.v1.InventoryEntries
 	3,  // 10: hoptrace.v1.UpdateInventoryRequest.remove:type_name -> hoptrace.v1.InventoryEntries
-	2,  // 11: hoptrace.v1.GetVMResponse.nics:type_name -> hoptrace.v1.NIC
-	13, // 12: hoptrace.v1.GetVMResponse.tenants_by_network_id:type_name -> hoptrace.v1.GetVMResponse.TenantsByNetworkIdEntry
-	4,  // 13: hoptrace.v1.InventoryService.ImportInventory:input_type -> hoptrace.v1.ImportInventoryRequest
-	9,  // 14: hoptrace.v1.InventoryService.UpdateInventory:input_type -> hoptrace.v1.UpdateInventoryRequest
-	7,  // 15: hoptrace.v1.InventoryService.ExportInventory:input_type -> hoptrace.v1.ExportInventoryRequest
-	11, // 16: hoptrace.v1.InventoryService.GetVM:input_type -> hoptrace.v1.GetVMRequest
-	5,  // 17: hoptrace.v1.InventoryService.ImportInventory:output_type -> hoptrace.v1.ImportInventoryResponse
-	10, // 18: hoptrace.v1.InventoryService.UpdateInventory:output_type -> hoptrace.v1.UpdateInventoryResponse
-	8,  // 19: hoptrace.v1.InventoryService.ExportInventory:output_type -> hoptrace.v1.ExportInventoryResponse
-	12, // 20: hoptrace.v1.InventoryService.GetVM:output_type -> hoptrace.v1.GetVMResponse
-	17, // [17:21] is the sub-list for method output_type
-	13, // [13:17] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	2,  // 11: hoptrace.v1.UpdateInventoryRequest.expected_nics:type_name -> hoptrace.v1.NIC
+	2,  // 12: hoptrace.v1.GetVMResponse.nics:type_name -> hoptrace.v1.NIC
+	13, // 13: hoptrace.v1.GetVMResponse.tenants_by_network_id:type_name -> hoptrace.v1.GetVMResponse.TenantsByNetworkIdEntry
+	4,  // 14: hoptrace.v1.InventoryService.ImportInventory:input_type -> hoptrace.v1.ImportInventoryRequest
+	9,  // 15: hoptrace.v1.InventoryService.UpdateInventory:input_type -> hoptrace.v1.UpdateInventoryRequest
+	7,  // 16: hoptrace.v1.InventoryService.ExportInventory:input_type -> hoptrace.v1.ExportInventoryRequest
+	11, // 17: hoptrace.v1.InventoryService.GetVM:input_type -> hoptrace.v1.GetVMRequest
+	5,  // 18: hoptrace.v1.InventoryService.ImportInventory:output_type -> hoptrace.v1.ImportInventoryResponse
+	10, // 19: hoptrace.v1.InventoryService.UpdateInventory:output_type -> hoptrace.v1.UpdateInventoryResponse
+	8,  // 20: hoptrace.v1.InventoryService.ExportInventory:output_type -> hoptrace.v1.ExportInventoryResponse
+	12, // 21: hoptrace.v1.InventoryService.GetVM:output_type -> hoptrace.v1.GetVMResponse
+	18, // [18:22] is the sub-list for method output_type
+	14, // [14:18] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_inventory_proto_init() }
