@@ -4,7 +4,6 @@ package admin
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/archive"
 	"github.com/curiocloud/hoptrace/internal/auth"
+	"github.com/curiocloud/hoptrace/internal/contexttime"
 	"github.com/curiocloud/hoptrace/internal/etcdserver"
 	"github.com/curiocloud/hoptrace/internal/rpclimit"
 	"github.com/curiocloud/hoptrace/internal/store"
@@ -26,6 +26,7 @@ import (
 const (
 	maxChunkBytes     = 256 << 10
 	membershipTimeout = 15 * time.Second
+	reportTimeout     = 4 * time.Second
 	// restoreTimeout lets a backup of 1 TiB arrive at 6 MiB a second.
 	restoreTimeout = 48 * time.Hour
 )
@@ -116,15 +117,27 @@ func (s *Service) AddMember(ctx context.Context, request *connect.Request[pb.Add
 // RemoveMember implements AdminService.
 func (s *Service) RemoveMember(ctx context.Context, request *connect.Request[pb.RemoveMemberRequest]) (*connect.Response[pb.RemoveMemberResponse], error) {
 	return connect.NewResponse(&pb.RemoveMemberResponse{}), s.callMember(ctx, func(ctx context.Context) error {
-		// The reports of a controller that has just failed still count as live, but no one can fetch its segments.
-		isReachable := slices.ContainsFunc(s.ListControllers(ctx), func(member *pb.ControllerStatus) bool {
-			return member.GetName() == request.Msg.GetName() && member.GetReachable()
-		})
-		if err := s.archive.CheckRemoval(request.Msg.GetName()); err != nil && isReachable {
-			return fmt.Errorf("%w: %w", etcdserver.ErrInvalidChange, err)
-		}
-		return s.member.RemoveMember(ctx, request.Msg.GetName())
+		return s.member.RemoveMember(ctx, request.Msg.GetName(), func() error { return s.checkRemoval(ctx, request.Msg.GetName()) })
 	})
+}
+
+// checkRemoval refuses only after reportTimeout, because a controller that has just started has not reported its copies.
+func (s *Service) checkRemoval(ctx context.Context, name string) error {
+	for deadline := time.Now().Add(reportTimeout); ; {
+		var reachableNames []string
+		for _, member := range s.ListControllers(ctx) {
+			if member.GetReachable() {
+				reachableNames = append(reachableNames, member.GetName())
+			}
+		}
+		// The reports of a controller that has just failed still count as live, but no one can fetch its segments.
+		if !slices.Contains(reachableNames, name) {
+			return nil
+		}
+		if err := s.archive.CheckRemoval(name, reachableNames...); err == nil || time.Now().After(deadline) || !contexttime.Sleep(ctx, reportTimeout/20) {
+			return err
+		}
+	}
 }
 
 // Backup implements AdminService.
@@ -139,12 +152,12 @@ func (s *Service) Backup(ctx context.Context, _ *connect.Request[pb.BackupReques
 
 // Restore implements AdminService.
 func (s *Service) Restore(ctx context.Context, stream *connect.ClientStream[pb.RestoreRequest]) (*connect.Response[pb.RestoreResponse], error) {
-	var recoveredCount int
+	var response *pb.RestoreResponse
 	err := s.runTransfer(ctx, func(ctx context.Context, _ func()) (err error) {
-		recoveredCount, err = s.archive.Restore(ctx, &chunkReader{stream: stream})
+		response, err = s.archive.Restore(ctx, &chunkReader{stream: stream})
 		return err
 	})
-	return connect.NewResponse(&pb.RestoreResponse{RecoveredTraceCount: uint64(recoveredCount)}), err
+	return connect.NewResponse(response), err
 }
 
 func convertStoreError(err error) error {

@@ -19,7 +19,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,8 +58,10 @@ const (
 type Config struct {
 	Store   *store.Store
 	Objects objects.Store
-	// EarlierCopies, if it is set, has segments from before Objects was a bucket. They are moved there.
-	EarlierCopies *objects.Directory
+	// EarlierCopies, if it is set, has segments from before Objects was a bucket. The local ones are moved there.
+	EarlierCopies *objects.Replicated
+	// IsPeerListUnknown is set if EarlierCopies does not reach the other controllers.
+	IsPeerListUnknown bool
 	// Name is this controller's.
 	Name string
 	// Directory holds the index and temporary files.
@@ -92,12 +96,22 @@ type Archive struct {
 	// coverage is the state of the index once that is known to match the manifest.
 	coverage      observable[pb.IndexState]
 	incidentSlots chan struct{}
-	lostSegments  nameSet
+
+	files   fileSource
+	listing fileListing
+	// lostSegments have no intact copy, and replaceableSegments wait for rebuildSegment.
+	lostSegments, replaceableSegments nameSet
+	// failedReads has a failedRead by file name, and rejectedSubstitutes has substitutions as keys.
+	failedReads, rejectedSubstitutes sync.Map
+	// retiredNames has the segments that this controller has seen leave the manifest.
+	retiredNames *lru.Cache[string, struct{}]
+	// unlistedDiskBytes and unlistedBucketBytes are the sizes of the files that the last sweeps have kept beside the segments.
+	unlistedDiskBytes, unlistedBucketBytes atomic.Int64
 
 	report atomic.Pointer[pb.ArchiveNode]
-	// copies is nil until the local files have been compared with the manifest, and always with a bucket.
+	// copies is nil until the local files have been compared with the manifest.
 	copies                          observable[copyStatus]
-	isUploading                     atomic.Bool
+	isUploading, hasNoLocalFiles    atomic.Bool
 	archivingFailure, indexingError atomic.Pointer[failure]
 
 	lossMutex                   sync.Mutex // Guards the times of confirmLoss.
@@ -122,9 +136,11 @@ func Open(config Config) (*Archive, error) {
 		return nil, fmt.Errorf("open the archive's index: %w", err)
 	}
 	readers, _ := lru.New[string, *segment.Reader](readerCacheSize) // It fails only for a size below 1.
+	retiredNames, _ := lru.New[string, struct{}](retiredNameCount)
 	a := &Archive{
 		config: config, store: config.Store, logger: config.Logger, index: opened, readers: readers, clock: config.Store.NewRetentionClock(),
 		progressRequests: make(chan struct{}, 1), incidentSlots: make(chan struct{}, maxIncidentCallCount),
+		files: newFileSource(config), listing: fileListing{slot: make(chan struct{}, 1)}, retiredNames: retiredNames,
 	}
 	a.isUploading.Store(config.EarlierCopies != nil)
 	a.metrics = newMetrics(a)
@@ -135,8 +151,12 @@ func Open(config Config) (*Archive, error) {
 func (a *Archive) Run(ctx context.Context) {
 	defer a.index.Close()
 	var goroutines sync.WaitGroup
-	for _, run := range []func(context.Context){a.followStore, a.runReports, a.runIndexer, a.runIndexMerges, a.runArchiver, a.runRemovals, a.runRetentionClock, a.runRewrites, a.runCompactions, a.runRepairs, a.runScrubs, a.runSurvivorExpiry, a.removeObsoleteKeys} {
+	for _, run := range []func(context.Context){a.followStore, a.runReports, a.runIndexer, a.runIndexMerges, a.runArchiver, a.runRemovals, a.runRetentionClock, a.runRewrites, a.runCompactions, a.runRepairs, a.runScrubs, a.runLossRechecks, a.runRebuilds, a.removeObsoleteKeys} {
 		goroutines.Go(func() { run(ctx) })
+	}
+	for _, location := range a.listLocations() {
+		goroutines.Go(func() { a.runSweeps(ctx, location) })
+		goroutines.Go(func() { a.runSurvivorExpiry(ctx, location) })
 	}
 	goroutines.Wait()
 }
@@ -180,6 +200,12 @@ func (s *nameSet) set(name string, isMember bool) bool {
 		delete(s.names, name)
 	}
 	return wasMember != isMember
+}
+
+func (s *nameSet) list() []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Sorted(maps.Keys(s.names))
 }
 
 func (s *nameSet) has(info *pb.Segment) bool {

@@ -75,6 +75,9 @@ func (w *archiver) appendSegment(ctx context.Context, current *view) (hasMore bo
 	if err != nil || w.unlisted == nil {
 		return false, err
 	}
+	if err := w.checkBucketIdentity(ctx, current); err != nil {
+		return false, err
+	}
 	if err := w.unlisted.put(ctx, w.config.Objects); err != nil {
 		return false, err
 	}
@@ -84,6 +87,7 @@ func (w *archiver) appendSegment(ctx context.Context, current *view) (hasMore bo
 			return nil
 		}
 		head.EndPosition, head.TagChain = info.GetEndPosition(), info.GetTagChain()
+		w.recordBucket(head)
 		return []clientv3.Op{newSegmentPut(info)}
 	}); err != nil {
 		return false, err

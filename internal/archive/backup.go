@@ -135,6 +135,9 @@ func (w *backupWriter) writeArchive(ctx context.Context) error {
 				return nil
 			}
 			if record.Evidence == lostEvidence {
+				if err := w.checkLoss(ctx, w.view, reader.Info()); err != nil {
+					return err
+				}
 				if w.confirmLoss() != nil {
 					return errLossUnconfirmed
 				}

@@ -35,7 +35,10 @@ type batch struct {
 // newBatch returns a batch that continues the log of head.
 func (a *Archive) newBatch(head *pb.ArchiveHead) *batch {
 	return &batch{
-		info:    &pb.Segment{ArchiveId: head.GetArchiveId(), FirstPosition: head.GetEndPosition(), EndPosition: head.GetEndPosition(), TagChain: head.GetTagChain()},
+		info: &pb.Segment{
+			ArchiveId: head.GetArchiveId(), FirstPosition: head.GetEndPosition(), EndPosition: head.GetEndPosition(), TagChain: head.GetTagChain(),
+			SourceArchiveId: head.GetSourceArchiveId(),
+		},
 		maxSpan: computeMaxDelay(a.config.EvidenceRetention).Milliseconds(),
 	}
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -30,6 +31,11 @@ func (a *Archive) CreateTrace(ctx context.Context, reserved store.ReservedTag, s
 		if known != nil {
 			if trace, err = a.readKnownTrace(ctx, current, *known, submission.Idempotency); !errors.Is(err, store.ErrNotFound) {
 				return trace, own != nil && err == nil, err
+			}
+		}
+		if idempotency := submission.Idempotency; idempotency.KeyHash() != nil && !idempotency.IsUnused && a.checkKeysKnown(current, state) != nil {
+			if trace, err = a.FindTrace(ctx, idempotency); !errors.Is(err, store.ErrNotFound) {
+				return trace, trace.GetTag() == uint64(reserved.Tag), err
 			}
 		}
 		submission.Fence = &store.Fence{ArchiveID: state.GetArchiveId(), EndPosition: state.GetEndPosition()}
@@ -82,17 +88,19 @@ func (a *Archive) findArchivedTrace(ctx context.Context, idempotency store.Idemp
 
 func (a *Archive) findIndexedTrace(ctx context.Context, current *view, idempotency store.Idempotency) (*pb.Trace, error) {
 	var entry *index.Entry
-	current, _, err := a.readIndex(ctx, current, func(indexed *index.View) error {
+	current, state, err := a.readIndex(ctx, current, func(indexed *index.View) error {
 		entry = indexed.FindIdempotencyKey(idempotency.KeyHash())
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	if entry == nil {
-		return nil, store.ErrNotFound
+	if entry != nil {
+		if trace, err := a.readKnownTrace(ctx, current, *entry, idempotency); !errors.Is(err, store.ErrNotFound) {
+			return trace, err
+		}
 	}
-	return a.readKnownTrace(ctx, current, *entry, idempotency)
+	return nil, cmp.Or(a.checkKeysKnown(current, state), store.ErrNotFound)
 }
 
 func (a *Archive) readKnownTrace(ctx context.Context, current *view, entry index.Entry, idempotency store.Idempotency) (*pb.Trace, error) {

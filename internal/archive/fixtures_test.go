@@ -3,6 +3,7 @@ package archive_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -42,6 +43,8 @@ type testCluster struct {
 	nodes    []*testNode
 	// keyCount numbers the idempotency keys.
 	keyCount atomic.Int64
+	// hasDamage lets lists and incidents be incomplete, and gives submissions keys that are known to be unused.
+	hasDamage bool
 }
 
 type testNode struct {
@@ -103,17 +106,18 @@ func (n *testNode) start() {
 	config := n.config
 	local, err := objects.OpenDirectory(n.getSegmentDirectory(), config.MinFreeBytes/2)
 	testrequire.NoError(n.t, err)
-	if config.Store = n.store; config.Objects != nil {
-		config.EarlierCopies = local
-	} else {
-		config.Objects = &objects.Replicated{Local: local, Client: http.DefaultClient, ListPeers: func() (baseURLs []string) {
-			for _, other := range n.nodes {
-				if other != n {
-					baseURLs = append(baseURLs, other.peerURL)
-				}
+	disks := &objects.Replicated{Local: local, Client: http.DefaultClient, ListPeers: func() (baseURLs []string) {
+		for _, other := range n.nodes {
+			if other != n && !config.IsPeerListUnknown {
+				baseURLs = append(baseURLs, other.peerURL)
 			}
-			return baseURLs
-		}}
+		}
+		return baseURLs
+	}}
+	if config.Store = n.store; config.Objects != nil {
+		config.EarlierCopies = disks
+	} else {
+		config.Objects = disks
 	}
 	if n.wrapObjects != nil {
 		config.Objects = n.wrapObjects(config.Objects)
@@ -177,7 +181,15 @@ func (n *testNode) submitTrace(ctx context.Context, submission store.NewTrace) (
 
 // newKeyedSubmission has an idempotency key of its own, which is also its note.
 func (c *testCluster) newKeyedSubmission() store.NewTrace {
-	return newSubmission("vm-1", "tenant-1", fmt.Sprint("key-", c.keyCount.Add(1)))
+	submission := newSubmission("vm-1", "tenant-1", fmt.Sprint("key-", c.keyCount.Add(1)))
+	submission.Idempotency.IsUnused = c.hasDamage
+	return submission
+}
+
+// isFailure reports whether err is an error that a list or incidents must not have.
+func (c *testCluster) isFailure(err error) bool {
+	_, isIncomplete := errors.AsType[*archive.IncompleteError](err)
+	return err != nil && (!isIncomplete || !c.hasDamage)
 }
 
 func (n *testNode) createTrace() mark.Tag {
@@ -254,7 +266,7 @@ func (n *testNode) listTags(query index.Query, limit int) (tags []mark.Tag) {
 	n.t.Helper()
 	for {
 		traces, next, err := n.ListTraces(n.t.Context(), archive.Query{Query: query, Limit: limit})
-		if err != nil || len(traces) > limit {
+		if n.isFailure(err) || len(traces) > limit {
 			n.t.Fatalf("a page has %d traces with error %v, expected at most %d", len(traces), err, limit)
 		}
 		for _, trace := range traces {
@@ -291,7 +303,7 @@ func (n *testNode) checkTraces(traces []*pb.Trace) {
 	slices.Reverse(tags)
 	n.requireListedTags(index.Query{SwitchID: "host-1"}, tags...)
 	incidents, err := n.ListIncidents(n.t.Context(), traces[0].GetSubmitTime().AsTime().AddDate(0, 0, -1), nil, 10)
-	if len(incidents) != 1 || int(incidents[0].GetTraceCount()) != len(traces) {
+	if n.isFailure(err) || len(incidents) != 1 || int(incidents[0].GetTraceCount()) != len(traces) {
 		n.t.Fatalf("%s: incidents = %v with error %v, expected one of %d traces", n.config.Name, incidents, err, len(traces))
 	}
 }
@@ -336,9 +348,9 @@ func (n *testNode) createBackup() []byte {
 
 func (n *testNode) restoreBackup(backup []byte) (recoveredCount int) {
 	n.t.Helper()
-	recoveredCount, err := n.Restore(n.t.Context(), bytes.NewReader(backup))
+	result, err := n.Restore(n.t.Context(), bytes.NewReader(backup))
 	testrequire.NoError(n.t, err)
-	return recoveredCount
+	return int(result.GetRecoveredTraceCount())
 }
 
 func restoreIntoNewCluster(t testing.TB, backup []byte) *testNode {

@@ -129,7 +129,7 @@ func (w *indexer) extendIndex(ctx context.Context, current *view, end uint64) er
 		if last := current.findSegment(partEnd - 1); last != nil && len(state.GetGaps()) > 0 && state.Gaps[len(state.Gaps)-1].GetEndPosition() >= last.GetFirstPosition() {
 			state.TagChain = last.GetTagChain()
 		}
-		return w.addSummaries(ctx, current.summarizeTraces(first, traces), state)
+		return w.addSummaries(ctx, current, current.summarizeTraces(first, traces), state)
 	}
 	return w.scanPositions(ctx, current, w.index.State().GetEndPosition(), end, func(reader *segment.Reader, first, end uint64) error {
 		traces, err := readTraces(ctx, reader, first, end)
@@ -175,8 +175,20 @@ func (v *view) summarizeTraces(firstPosition uint64, traces []*pb.ArchivedTrace)
 }
 
 // addSummaries also merges the small runs, so that they do not accumulate during a long merge or a rebuild.
-func (w *indexer) addSummaries(ctx context.Context, summaries []*index.Summary, state *pb.IndexState) error {
+func (w *indexer) addSummaries(ctx context.Context, current *view, summaries []*index.Summary, state *pb.IndexState) error {
 	if _, err := w.index.MergeRuns(ctx, 0, index.SmallMergeRowCount, 0); err != nil {
+		return err
+	}
+	// A trace is archived again if its segment was lost while it was still in etcd.
+	if err := w.index.Read(current.head, 0, func(indexed *index.View) error {
+		isAdded := map[uint64]bool{}
+		for _, summary := range summaries {
+			if len(summary.Incidents) > 0 {
+				summary.IsRepeated, isAdded[summary.Tag] = isAdded[summary.Tag] || indexed.FindTag(summary.Tag) != nil, true
+			}
+		}
+		return nil
+	}); err != nil {
 		return err
 	}
 	return w.index.Add(summaries, state)
@@ -206,7 +218,7 @@ func (w *indexer) fillGaps(ctx context.Context, current *view) error {
 			}
 			return gap.GetFirstPosition() >= gap.GetEndPosition()
 		})
-		return w.addSummaries(ctx, summaries, state)
+		return w.addSummaries(ctx, current, summaries, state)
 	}
 	for _, gap := range w.index.State().GetGaps() {
 		var err error

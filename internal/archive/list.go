@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,7 +32,8 @@ type Query struct {
 }
 
 // ListTraces returns a page of traces in descending order of tag, and the BeforeTag of the next page, or 0 after the
-// last one. A page before the last may be short. A trace that cannot be decoded or has no intact copy is left out.
+// last one. A page before the last may be short. If it leaves out a trace that cannot be decoded or has no intact copy,
+// it returns the rest and an *IncompleteError.
 func (a *Archive) ListTraces(ctx context.Context, query Query) (traces []*pb.Trace, next mark.Tag, err error) {
 	current, err := a.readView(ctx)
 	if err != nil {
@@ -41,8 +44,9 @@ func (a *Archive) ListTraces(ctx context.Context, query Query) (traces []*pb.Tra
 	for _, entry := range page {
 		isStored[entry.Tag] = true
 	}
+	var state *pb.IndexState
 	if !query.RunningOnly {
-		if current, _, err = a.readIndex(ctx, current, func(indexed *index.View) error {
+		if current, state, err = a.readIndex(ctx, current, func(indexed *index.View) error {
 			archived, err := indexed.List(ctx, &query.Query, query.Limit+1)
 			page = append(page, slices.DeleteFunc(archived, func(entry index.Entry) bool { return isStored[entry.Tag] })...)
 			return err
@@ -54,10 +58,14 @@ func (a *Archive) ListTraces(ctx context.Context, query Query) (traces []*pb.Tra
 	if len(page) > query.Limit {
 		page, next = page[:query.Limit], mark.Tag(page[query.Limit].Tag+1)
 	}
-	if traces, err = a.readPage(ctx, current, &query.Query, page, isStored); err != nil {
+	traces, omittedCount, err := a.readPage(ctx, current, &query.Query, page, isStored)
+	if err != nil {
 		return nil, 0, err
 	}
-	return slices.DeleteFunc(traces, func(trace *pb.Trace) bool { return trace == nil || query.RunningOnly && trace.GetVerdict() != nil }), next, nil
+	since := slices.MaxFunc([]time.Time{query.Since, query.VerdictSince}, time.Time.Compare)
+	omittedCount += current.countUnindexed(state, since, uint64(next), query.BeforeTag-1)
+	traces = slices.DeleteFunc(traces, func(trace *pb.Trace) bool { return trace == nil || query.RunningOnly && trace.GetVerdict() != nil })
+	return traces, next, newIncompleteError(omittedCount)
 }
 
 // selectTraces returns the newest traces in etcd that match query, one more than its limit. They have no position.
@@ -77,8 +85,8 @@ func (v *view) selectTraces(query *Query) (entries []index.Entry) {
 	return entries
 }
 
-// readPage returns a trace, or nil, for each of page.
-func (a *Archive) readPage(ctx context.Context, current *view, query *index.Query, page []index.Entry, isStored map[uint64]bool) ([]*pb.Trace, error) {
+// readPage returns a trace, or nil, for each of page, and the number of damaged ones.
+func (a *Archive) readPage(ctx context.Context, current *view, query *index.Query, page []index.Entry, isStored map[uint64]bool) ([]*pb.Trace, uint64, error) {
 	var storedTags []mark.Tag
 	for _, entry := range page {
 		if isStored[entry.Tag] {
@@ -90,7 +98,7 @@ func (a *Archive) readPage(ctx context.Context, current *view, query *index.Quer
 		records[record.Trace.GetTag()] = record
 		return true
 	}); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	readTrace := func(ctx context.Context, entry index.Entry) (*pb.Trace, error) {
 		record, found := records[entry.Tag]
@@ -108,11 +116,13 @@ func (a *Archive) readPage(ctx context.Context, current *view, query *index.Quer
 		return record.Decode()
 	}
 	traces := make([]*pb.Trace, len(page))
+	var damagedCount atomic.Uint64
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(parallelReadCount)
 	for offset, entry := range page {
 		group.Go(func() (err error) {
 			if traces[offset], err = readTrace(groupContext, entry); errors.Is(err, store.ErrDamaged) {
+				damagedCount.Add(1)
 				a.logger.Warn("a trace is left out of a list", "error", err)
 			} else if !errors.Is(err, store.ErrNotFound) && !errors.Is(err, errExpired) {
 				return err
@@ -120,11 +130,12 @@ func (a *Archive) readPage(ctx context.Context, current *view, query *index.Quer
 			return nil
 		})
 	}
-	return traces, group.Wait()
+	err := group.Wait()
+	return traces, damagedCount.Load(), err
 }
 
 // ListIncidents groups the verdicts from since on, and returns the limit groups with the most traces. allowedTenants is
-// as in index.Query.
+// as in index.Query. If the index lacks traces of the period, it returns the groups of the rest and an *IncompleteError.
 func (a *Archive) ListIncidents(ctx context.Context, since time.Time, allowedTenants []string, limit int) (incidents []*pb.Incident, err error) {
 	release, err := kv.AcquireSlot(ctx, a.incidentSlots)
 	if err != nil {
@@ -137,6 +148,10 @@ func (a *Archive) ListIncidents(ctx context.Context, since time.Time, allowedTen
 	}
 	query := index.IncidentQuery{
 		Since: since, AllowedTenants: allowedTenants, Limit: limit, RemovedPosition: current.removedPosition,
+		IsFinished: func(tag uint64) bool {
+			_, isFinished := current.finishedTags.Get(tag)
+			return isFinished
+		},
 		FormatID: func(tag uint64) string { return traceid.Format(mark.Tag(tag)) },
 	}
 	current.traces.Reverse(func(_ uint64, summary *index.Summary) bool {
@@ -145,9 +160,12 @@ func (a *Archive) ListIncidents(ctx context.Context, since time.Time, allowedTen
 		}
 		return true
 	})
-	_, _, err = a.readIndex(ctx, current, func(indexed *index.View) (err error) {
+	latest, state, err := a.readIndex(ctx, current, func(indexed *index.View) (err error) {
 		incidents, err = indexed.ListIncidents(ctx, query)
 		return err
 	})
-	return incidents, err
+	if err != nil {
+		return nil, err
+	}
+	return incidents, newIncompleteError(latest.countUnindexed(state, since, 0, math.MaxUint64))
 }

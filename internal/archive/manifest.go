@@ -85,8 +85,8 @@ func (v *view) compareHead() clientv3.Cmp {
 	return kv.CompareValue(layout.ArchiveHeadKey, v.encodedHead)
 }
 
-// isGarbage reports whether name is a file of this archive that no manifest from v on can list. Files of other archives
-// are left to survivorExpirer: a restore may need them.
+// isGarbage reports whether name is a file of this archive that no manifest from v on can list. sweeper decides whether it
+// can be removed. Files of other archives are left to survivorExpirer: a restore may need them.
 func (v *view) isGarbage(name string) bool {
 	file, isValid := segment.ParseName(name)
 	if !isValid || file.GetArchiveId() != v.head.GetArchiveId() || v.hasSegment(file) {
@@ -140,7 +140,7 @@ func (a *Archive) confirmLoss() error {
 
 // useSegment calls use with the segment that has position. If that fails and the segment has been rewritten meanwhile,
 // it calls use again with the new one. It returns errExpired if there is none, and objects.ErrLost only for a segment
-// that the manifest still lists.
+// that the manifest still lists, and whose loss checkLoss confirms.
 func (a *Archive) useSegment(ctx context.Context, current *view, position uint64, use func(*segment.Reader) error) error {
 	for archiveID := current.head.GetArchiveId(); ; {
 		info := current.findSegment(position)
@@ -164,12 +164,18 @@ func (a *Archive) useSegment(ctx context.Context, current *view, position uint64
 		if current, readErr = a.readView(ctx); readErr != nil {
 			return readErr
 		}
-		if current.hasSegment(info) {
-			if errors.Is(err, objects.ErrLost) && a.lostSegments.set(name, true) {
+		if !current.hasSegment(info) {
+			continue
+		}
+		if errors.Is(err, objects.ErrLost) {
+			if err := a.checkLoss(ctx, current, info); err != nil {
+				return err
+			}
+			if a.lostSegments.set(name, true) {
 				a.logger.Error("a segment of the archive has no intact copy", "segment", name, "error", err)
 			}
-			return err
 		}
+		return err
 	}
 }
 
@@ -177,11 +183,7 @@ func (a *Archive) openSegment(ctx context.Context, name string, info *pb.Segment
 	if reader, isCached := a.readers.Get(name); isCached {
 		return reader, nil
 	}
-	var source segment.Source = a.config.Objects
-	if a.config.EarlierCopies != nil {
-		source = migrationSource{local: a.config.EarlierCopies, bucket: a.config.Objects}
-	}
-	reader, err := segment.Open(ctx, source, info)
+	reader, err := segment.Open(ctx, lossRecorder{a}, info)
 	if err == nil {
 		a.readers.Add(name, reader)
 	}

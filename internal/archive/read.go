@@ -54,7 +54,12 @@ func (a *Archive) readIndex(ctx context.Context, current *view, use func(*index.
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := a.index.Read(current.head, state.GetEndPosition(), use); err != nil {
+	if err := a.index.Read(current.head, state.GetEndPosition(), func(indexed *index.View) error {
+		if len(state.GetGaps()) > 0 { // Some may have been filled since.
+			state = &pb.IndexState{ArchiveId: state.GetArchiveId(), EndPosition: state.GetEndPosition(), Gaps: indexed.Gaps}
+		}
+		return use(indexed)
+	}); err != nil {
 		return nil, nil, convertError(err)
 	}
 	latest, err := a.waitForRevision(ctx, 0)

@@ -283,6 +283,7 @@ func TestNoStoredValueBreaksAListOrABackup(t *testing.T) {
 	put(layout.FormatKey, layout.FormatVersion)
 	check := func(node *testNode) {
 		t.Helper()
+		node.hasDamage = true
 		node.checkTraces(intact)
 		if tags := node.listTags(index.Query{}, 4); !slices.Contains(tags, mark.Tag(intact[0].GetTag())) {
 			t.Fatalf("the list is %v, expected it to have %d", tags, intact[0].GetTag())

@@ -24,8 +24,8 @@ func TestRestoreIsRefusedWhileAControllerDoesNotAnswer(t *testing.T) {
 	testrequire.NoError(t, os.CopyFS(holder.getSegmentDirectory(), os.DirFS(original.getSegmentDirectory())))
 	s.start()
 	replacement.nodes[1].start()
-	if count, err := s.Restore(t.Context(), bytes.NewReader(backup)); !errors.Is(err, store.ErrUnavailable) {
-		t.Fatalf("%d traces were recovered with error %v, expected ErrUnavailable", count, err)
+	if result, err := s.Restore(t.Context(), bytes.NewReader(backup)); !errors.Is(err, store.ErrUnavailable) {
+		t.Fatalf("%d traces were recovered with error %v, expected ErrUnavailable", result.GetRecoveredTraceCount(), err)
 	}
 	s.waitUntilArchived() // The refusal has left the store serving.
 	holder.start()

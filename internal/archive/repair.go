@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"slices"
 	"time"
 
@@ -21,10 +20,8 @@ import (
 )
 
 const (
-	// A controller compares its files with the manifest every repairIntervalCount intervals, and the archiver a bucket
-	// every bucketSweepIntervalCount.
-	repairIntervalCount      = 3
-	bucketSweepIntervalCount = 60
+	// A controller compares its files with the manifest every repairIntervalCount intervals.
+	repairIntervalCount = 3
 	// A scrub verifies every local copy, at the start and then after each pause.
 	scrubBytesPerSecond = 16 << 20
 	scrubPause          = 6 * time.Hour
@@ -38,7 +35,7 @@ type copyStatus struct {
 	overdueCount int
 }
 
-// repairer is the only writer of Archive.copies.
+// repairer is the only writer of Archive.copies, as uploader is with a bucket.
 type repairer struct {
 	*Archive
 	replicated *objects.Replicated
@@ -48,23 +45,23 @@ type repairer struct {
 	salvagedNames map[string]bool
 }
 
-// runRepairs removes the files that the manifest no longer lists, and fetches the copies that this controller lacks.
+// runRepairs fetches the copies that this controller lacks, or uploads those that belong in the bucket.
 func (a *Archive) runRepairs(ctx context.Context) {
 	if replicated, isReplicated := a.config.Objects.(*objects.Replicated); isReplicated {
 		worker := &repairer{Archive: a, replicated: replicated, salvagedNames: map[string]bool{}}
 		a.repeat(ctx, "repair segments", repairIntervalCount*a.config.Interval, rewriteTimeout, worker.repairSegments)
-	} else {
-		a.repeat(ctx, "remove unused segments", bucketSweepIntervalCount*a.config.Interval, rewriteTimeout, a.maintainBucket)
+	} else if a.config.EarlierCopies != nil {
+		worker := &uploader{Archive: a, retryTimes: map[string]time.Time{}}
+		a.repeat(ctx, "upload segments", repairIntervalCount*a.config.Interval, rewriteTimeout, worker.uploadEarlierCopies)
 	}
 }
 
 func (w *repairer) repairSegments(ctx context.Context, current *view) (hasMore bool, err error) {
-	missing, unlistedNames, err := w.compareFiles(current)
+	missing, err := w.compareFiles(current)
 	if err != nil {
 		w.copies.set(nil)
 		return false, err
 	}
-	sweepErr := w.replicated.Local.Remove(slices.DeleteFunc(unlistedNames, func(name string) bool { return !current.isGarbage(name) }))
 	status, isOverdue := copyStatus{missingCount: len(missing)}, map[*pb.Segment]bool{}
 	isFirst := w.previous == nil || w.previous.head.GetArchiveId() != current.head.GetArchiveId()
 	for _, info := range missing {
@@ -90,17 +87,19 @@ func (w *repairer) repairSegments(ctx context.Context, current *view) (hasMore b
 		status.overdueCount = len(isOverdue)
 		w.copies.set(new(status))
 	}
-	return false, errors.Join(sweepErr, err)
+	return false, err
 }
 
 // checkCopies returns nil if replacing another controller's disk now would lose no segment.
 func (a *Archive) checkCopies() error {
-	if _, isReplicated := a.config.Objects.(*objects.Replicated); !isReplicated {
+	if _, isReplicated := a.config.Objects.(*objects.Replicated); !isReplicated && a.config.EarlierCopies == nil {
 		return nil
 	}
 	switch status, _ := a.copies.get(); {
 	case status == nil:
 		return fmt.Errorf("%w: controller %s has not compared its segments with the manifest yet", kv.ErrUnavailable, a.config.Name)
+	case status.overdueCount > 0 && a.config.EarlierCopies != nil:
+		return fmt.Errorf("%w: controller %s waits for the others to upload %d segments", kv.ErrUnavailable, a.config.Name, status.overdueCount)
 	case status.overdueCount > 0:
 		return fmt.Errorf("%w: controller %s is fetching the archive, with %d segments to go", kv.ErrUnavailable, a.config.Name, status.overdueCount)
 	}
@@ -112,11 +111,12 @@ func copySegment(ctx context.Context, source segment.Source, info *pb.Segment, o
 	if err != nil {
 		return err
 	}
-	return reader.Copy(ctx, output, func(error) bool { return false })
+	_, err = reader.Copy(ctx, output, func(error) bool { return false })
+	return err
 }
 
-// compareFiles returns the segments that lack an intact local copy, and the names of the files that current does not list.
-func (w *repairer) compareFiles(current *view) (missing []*pb.Segment, unlistedNames []string, err error) {
+// compareFiles returns the segments that lack an intact local copy.
+func (w *repairer) compareFiles(current *view) (missing []*pb.Segment, err error) {
 	files, err := w.replicated.Local.List()
 	sizes := make(map[string]int64, len(files))
 	for _, file := range files {
@@ -127,10 +127,9 @@ func (w *repairer) compareFiles(current *view) (missing []*pb.Segment, unlistedN
 		if sizes[name] != info.GetSize() || w.replicated.Local.IsDamaged(name) || w.salvagedNames[name] {
 			missing = append(missing, info)
 		}
-		delete(sizes, name)
 		return true
 	})
-	return missing, slices.Collect(maps.Keys(sizes)), err
+	return missing, err
 }
 
 // repairSegment takes each block from any controller that has it intact. It returns nil if info has left the manifest.
@@ -149,7 +148,10 @@ func (w *repairer) repairSegment(ctx context.Context, current *view, info *pb.Se
 			lossErr = err
 			return true
 		}
-		err := w.replicated.Local.Write(name, info.GetSize(), func(file io.Writer) error { return reader.Copy(ctx, file, skipLost) })
+		err := w.replicated.Local.Write(name, info.GetSize(), func(file io.Writer) error {
+			_, err := reader.Copy(ctx, file, skipLost)
+			return err
+		})
 		return cmp.Or(err, lossErr)
 	})
 	switch {

@@ -11,12 +11,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/archive"
@@ -272,6 +272,7 @@ func TestASegmentWithoutAnyCopyIsReportedAndBlocksNothing(t *testing.T) {
 		}
 	})
 	s.waitUntilArchived()
+	cluster.hasDamage = true
 	var traces []*pb.Trace
 	s.waitUntil("the other segments are merged", func() bool {
 		traces = append(traces, s.finishTraces(1)...)
@@ -300,18 +301,16 @@ func TestAnIndexOfAnotherHistoryIsRebuilt(t *testing.T) {
 	s, otherIndex := cluster.nodes[0], filepath.Join(t.TempDir(), "index")
 	traces := s.finishTraces(5)
 	cluster.checkConverged(traces)
-	manifest, err := cluster.client.Get(t.Context(), layout.ArchivePrefix, clientv3.WithPrefix())
-	testrequire.NoError(t, err)
+	rollBack := cluster.saveManifest()
 	s.finishTraces(5)
 	s.waitUntilArchived()
 	// etcd is rolled back, and other traces take the same positions while this index is away.
 	cluster.restartAll(func() {
-		_, err = cluster.client.Delete(t.Context(), layout.ArchivePrefix, clientv3.WithPrefix())
-		for _, entry := range manifest.Kvs {
-			_, putErr := cluster.client.Put(t.Context(), string(entry.Key), string(entry.Value))
-			err = errors.Join(err, putErr)
-		}
-		testrequire.NoError(t, errors.Join(err, os.Rename(filepath.Join(s.config.Directory, "index"), otherIndex)))
+		rollBack()
+		testrequire.NoError(t, os.Rename(filepath.Join(s.config.Directory, "index"), otherIndex))
+		// A sweep keeps the segments of the other history.
+		isListed := cluster.listManifestNames()
+		moveAway(t, slices.DeleteFunc(s.listSegmentFiles(), func(path string) bool { return isListed[filepath.Base(path)] })...)
 	})
 	traces = append(traces, s.finishTraces(7)...)
 	s.waitUntilArchived()

@@ -12,7 +12,6 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/curiocloud/hoptrace/internal/archive/objects"
 	"github.com/curiocloud/hoptrace/internal/store"
 	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
@@ -27,49 +26,45 @@ var errRestoreReplaced = errors.New("another restore has taken over the store")
 
 // Restore loads a backup into a store that has no traces and no inventory, or whose last restore did not finish.
 // Nothing is served from its first write until it has verified the checksum; if it fails in between, it must be run
-// again. It returns the number of traces that it took from surviving segments: those that finished after the backup.
+// again. It also takes the traces that the backup lacks, or has in an earlier state, from surviving segments.
 // The other running traces end with restored_from_backup, and later tags are far above those of the backup.
-func (a *Archive) Restore(ctx context.Context, input io.Reader) (recoveredCount int, err error) {
+func (a *Archive) Restore(ctx context.Context, input io.Reader) (*pb.RestoreResponse, error) {
 	reader, err := openBackup(input)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer reader.decompressor.Close()
 	first, err := reader.readRecord()
 	if err != nil && !errors.Is(err, io.EOF) {
-		return 0, err
+		return nil, err
 	}
 	ranges := layout.ConvertTagRanges(first.GetTagSpace())
 	if len(ranges) == 0 {
-		return 0, fmt.Errorf("%w: its first record has no tag ranges", ErrInvalidBackup)
-	}
-	// This precedes the first write, so that a controller that does not answer leaves the store unchanged.
-	files, err := a.config.Objects.List(ctx)
-	if err != nil {
-		return 0, fmt.Errorf("look for surviving segments: %w", convertError(err))
+		return nil, fmt.Errorf("%w: its first record has no tag ranges", ErrInvalidBackup)
 	}
 	clockReading, err := a.advanceClock(ctx)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	session := &restoreSession{
 		Archive: a, format: layout.RestoringFormatPrefix + cryptorand.Text(), version: (1+rand.Int64N(1<<30))<<layout.RestoreVersionShift + 1,
-		sourceID: uint64(ranges.GetCurrent().Start), storedTraces: map[mark.Tag]bool{}, files: files, clockReading: clockReading,
+		storedTraces: map[mark.Tag]storedTrace{}, archivedTags: tagSet{}, result: &pb.RestoreResponse{}, clockReading: clockReading,
 	}
 	if err := session.begin(ctx, ranges); err != nil {
-		return 0, err
+		return nil, err
 	}
 	if err = session.loadRecords(ctx, reader); err == nil {
-		recoveredCount, err = session.recoverTraces(ctx)
+		session.isVerified = true
+		err = session.recoverTraces(ctx)
 	}
 	if err == nil {
 		err = session.finish(ctx)
 	}
 	if err != nil {
-		return 0, fmt.Errorf("%w; the store serves nothing until a restore succeeds", convertError(err))
+		return nil, fmt.Errorf("%w; the store serves nothing until a restore succeeds", convertError(err))
 	}
 	a.store.DiscardTagBlock(ctx)
-	return recoveredCount, nil
+	return session.result, nil
 }
 
 type restoreSession struct {
@@ -82,15 +77,14 @@ type restoreSession struct {
 	head     *pb.ArchiveHead
 	// clockReading dates the restored traces.
 	clockReading store.ClockReading
-	// The backup has the positions before sourceEnd of the archive sourceID.
-	sourceID, sourceEnd uint64
+	// isVerified is set once the checksum of the backup has matched.
+	isVerified bool
 	// storedTraces has each trace that the restore has put into etcd.
-	storedTraces map[mark.Tag]bool
-	// archivedTags has those of the new archive that a surviving segment may have too.
+	storedTraces map[mark.Tag]storedTrace
+	// archivedTags has those of the new archive, if there are survivors.
 	archivedTags tagSet
-	// files is the content of Config.Objects before the restore.
-	files     []objects.Object
-	survivors []*survivor
+	survivors    []*survivor
+	result       *pb.RestoreResponse
 
 	// pending and batch are written when they are full.
 	pending      []clientv3.Op
@@ -120,6 +114,10 @@ func (r *restoreSession) begin(ctx context.Context, ranges layout.TagRanges) err
 	} else if !errors.Is(err, kv.ErrRestoreIncomplete) {
 		return err
 	}
+	// This precedes the first write, so that a controller that does not answer leaves the store unchanged.
+	if r.survivors, err = r.listSurvivors(ctx, ranges); err != nil {
+		return fmt.Errorf("look for surviving segments: %w", convertError(err))
+	}
 	reads := append(layout.NewTagRangeReads(), clientv3.OpGet(layout.FormatKey))
 	writes := []clientv3.Op{layout.NewPrefixRange(layout.DataPrefix).NewDelete(), clientv3.OpPut(layout.FormatKey, r.format)}
 	if response, err = r.store.Execute(ctx, kv.BulkWrite, kv.NewTxn(append([]clientv3.Op{clientv3.OpTxn(conditions, writes, nil)}, reads...)...)); err != nil {
@@ -134,10 +132,11 @@ func (r *restoreSession) begin(ctx context.Context, ranges layout.TagRanges) err
 	if err != nil {
 		return err
 	}
-	r.tagSpace = layout.EncodeNewTagSpace(ranges, usedRanges.GetCurrent().End, time.Now())
+	lifetimes, usedEnd := addLifetimes(ranges, r.survivors)
+	r.tagSpace = layout.EncodeNewTagSpace(lifetimes, max(usedEnd, usedRanges.GetCurrent().End), time.Now())
 	var space pb.StoredTagSpace
 	err = layout.DecodeMessage([]byte(r.tagSpace), &space)
-	r.head = &pb.ArchiveHead{ArchiveId: space.GetBase()}
+	r.head = &pb.ArchiveHead{ArchiveId: space.GetBase(), SourceArchiveId: uint64(ranges.GetCurrent().Start)}
 	return err
 }
 
@@ -147,17 +146,13 @@ func (r *restoreSession) loadRecords(ctx context.Context, reader *backupReader) 
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		if source := record.GetArchive(); isFirst {
-			if source != nil {
-				r.sourceEnd, r.head.ExpiredTime = source.GetEndPosition(), source.GetHead().GetExpiredTime()
-				r.head.MinExpiredTag, r.head.MaxExpiredTag = source.GetHead().GetMinExpiredTag(), source.GetHead().GetMaxExpiredTag()
+		if source := record.GetArchive().GetHead(); isFirst && record.GetArchive() != nil {
+			r.head.ExpiredTime, r.head.MinExpiredTag, r.head.MaxExpiredTag = source.GetExpiredTime(), source.GetMinExpiredTag(), source.GetMaxExpiredTag()
+			if r.checkOtherBuckets(source) != nil {
+				r.result.Warnings = append(r.result.Warnings, fmt.Sprintf("the backup's cluster kept segments in %s, which this controller does not read; later traces that are only there are missing",
+					strings.Join(source.GetBucketUrls(), " or ")))
 			}
-			if err := r.listSurvivors(ctx); err != nil {
-				return err
-			}
-			if source != nil {
-				continue
-			}
+			continue
 		}
 		if record == nil {
 			return r.flushOperations(ctx)
@@ -195,13 +190,13 @@ func (r *restoreSession) loadValue(ctx context.Context, key string, value []byte
 	switch hasPrefix := func(prefix string) bool { return strings.HasPrefix(key, prefix) && len(key) >= len(prefix)+8 }; {
 	case len(key)+len(value) > kv.MaxWriteBytes+kv.BulkWriteBytes:
 		return fmt.Errorf("%w: the value of key %.60q has %d bytes, which is more than etcd stores", ErrInvalidBackup, key, len(value))
-	case hasPrefix(layout.TracePrefix):
-		r.storedTraces[layout.ParseTagKey([]byte(key))] = true
+	case hasPrefix(layout.TracePrefix), hasPrefix(layout.VerdictPrefix), hasPrefix(layout.LatePrefix):
+		r.noteStoredValue(key, value)
 	case hasPrefix(layout.ActivePrefix):
 		if active, err := layout.ActiveValue(value).Decode(); err == nil {
 			return r.loadActiveTrace(ctx, key, active)
 		}
-	case !hasPrefix(layout.VerdictPrefix) && !hasPrefix(layout.EvidencePrefix) && !hasPrefix(layout.LatePrefix) && !hasPrefix(layout.BucketPrefix):
+	case !hasPrefix(layout.EvidencePrefix) && !hasPrefix(layout.BucketPrefix):
 		return fmt.Errorf("%w: it has the unexpected key %.60q", ErrInvalidBackup, key)
 	}
 	return r.putValues(ctx, layout.KeyValue{Key: key, Value: string(value)})
@@ -251,7 +246,9 @@ func (r *restoreSession) flushOperations(ctx context.Context) error {
 // appendRecord archives a trace that is at least ageMilliseconds old.
 func (r *restoreSession) appendRecord(ctx context.Context, record store.Record, ageMilliseconds int64) error {
 	retentionStart := r.clockReading.Convert(time.Now()) - max(ageMilliseconds, 0)
-	r.archivedTags.add(record.Trace.GetTag())
+	if len(r.survivors) > 0 {
+		r.archivedTags.add(record.Trace.GetTag())
+	}
 	if r.batch != nil && r.batch.add(record, retentionStart) {
 		return nil
 	}
@@ -267,6 +264,7 @@ func (r *restoreSession) flushBatch(ctx context.Context) error {
 	if r.batch == nil {
 		return nil
 	}
+	r.batch.info.IsUnverified = !r.isVerified
 	file, err := r.batch.encode()
 	if err == nil {
 		err = file.put(ctx, r.config.Objects)
@@ -275,6 +273,7 @@ func (r *restoreSession) flushBatch(ctx context.Context) error {
 		return err
 	}
 	r.batch, r.head.EndPosition, r.head.TagChain = nil, file.info.GetEndPosition(), file.info.GetTagChain()
+	r.recordBucket(r.head)
 	put := newSegmentPut(file.info)
 	return r.addOperations(ctx, len(put.ValueBytes()), put)
 }

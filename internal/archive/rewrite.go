@@ -1,19 +1,15 @@
 package archive
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"io"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/curiocloud/hoptrace/internal/archive/objects"
 	"github.com/curiocloud/hoptrace/internal/archive/segment"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -27,13 +23,16 @@ const (
 	mergeGrowth = 4
 	// The expiry of closed submissions, and the need for splits, are checked every slowIntervalCount intervals.
 	slowIntervalCount = 10
+	// After a merge has failed, none is tried for mergeRetryIntervalCount intervals.
+	mergeRetryIntervalCount = 10
 )
 
 // rewriter merges and splits segments, and removes what has expired.
 type rewriter struct {
 	*Archive
 	// slowTaskTime is when the tasks of slowIntervalCount were last complete.
-	slowTaskTime time.Time
+	slowTaskTime   time.Time
+	mergeRetryTime time.Time
 }
 
 func (a *Archive) runRewrites(ctx context.Context) {
@@ -58,7 +57,13 @@ func (a *Archive) runRewrites(ctx context.Context) {
 		if len(sources) == 0 {
 			return false, nil
 		}
-		return true, worker.rewriteSegments(ctx, current, sources, keepsEvidence)
+		if len(sources) > 1 && time.Now().Before(worker.mergeRetryTime) {
+			return false, nil
+		}
+		if err = worker.rewriteSegments(ctx, current, sources, keepsEvidence); err != nil {
+			worker.mergeRetryTime = time.Now().Add(mergeRetryIntervalCount * a.config.Interval)
+		}
+		return true, err
 	})
 }
 
@@ -113,13 +118,24 @@ func planMerge(segments []*pb.Segment, maxSpan int64, isLost func(*pb.Segment) b
 
 // rewriteSegments replaces sources by one segment, unless the manifest has another rewrite or an expiry first.
 func (w *rewriter) rewriteSegments(ctx context.Context, current *view, sources []*pb.Segment, keepsEvidence bool) error {
-	var totalBytes int64
-	for _, info := range sources {
-		totalBytes += info.GetSize()
+	space := requiredSpace{isSmaller: sources[0].GetHasEvidence() && !keepsEvidence}
+	var err error
+	if space.isSmaller {
+		err = w.useSegment(ctx, current, sources[0].GetFirstPosition(), func(reader *segment.Reader) error {
+			space.byteCount = reader.GetSizeWithoutEvidence()
+			return nil
+		})
+	} else {
+		for _, info := range sources {
+			space.byteCount += info.GetSize()
+		}
 	}
-	info, err := w.storeRewritten(ctx, totalBytes, func(output io.Writer) (*pb.Segment, error) {
-		return w.writeMerged(ctx, current, sources, keepsEvidence, output)
-	})
+	var info *pb.Segment
+	if err == nil {
+		info, err = w.storeRewritten(ctx, current, space, func(output io.Writer) (*pb.Segment, error) {
+			return w.writeMerged(ctx, current, sources, keepsEvidence, output)
+		})
+	}
 	if errors.Is(err, errExpired) {
 		return nil
 	}
@@ -131,39 +147,6 @@ func (w *rewriter) rewriteSegments(ctx context.Context, current *view, sources [
 		operations = append(operations, layout.KeyRange{Start: formatSegmentKey(info.GetFirstPosition() + 1), End: formatSegmentKey(info.GetEndPosition())}.NewDelete())
 	}
 	return w.commitRewrite(ctx, current, info, operations)
-}
-
-// storeRewritten puts the segment of at most maxBytes that write produces into Config.Objects.
-func (w *rewriter) storeRewritten(ctx context.Context, maxBytes int64, write func(io.Writer) (*pb.Segment, error)) (*pb.Segment, error) {
-	if err := objects.CheckFreeBytes(w.config.Directory, maxBytes, w.config.MinFreeBytes/2); err != nil {
-		return nil, err
-	}
-	path := filepath.Join(w.config.Directory, "rewrite.tmp")
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	if err := os.Remove(path); err != nil { // A crash then leaves nothing behind.
-		return nil, err
-	}
-	buffer := bufio.NewWriterSize(file, 256<<10)
-	info, err := write(buffer)
-	if err = errors.Join(err, buffer.Flush()); err != nil {
-		return nil, err
-	}
-	return info, w.config.Objects.Put(ctx, segment.FormatName(info), file, info.GetSize())
-}
-
-// commitRewrite applies operations, whose first new segment is first, unless the manifest has another rewrite or an expiry first.
-func (w *rewriter) commitRewrite(ctx context.Context, current *view, first *pb.Segment, operations []clientv3.Op) error {
-	_, err := w.changeManifest(ctx, current, func(_ *view, head *pb.ArchiveHead) []clientv3.Op {
-		if head.RewriteCount++; head.GetRewriteCount() != first.GetRewriteNumber() || head.GetStartPosition() > first.GetFirstPosition() {
-			return nil
-		}
-		return operations
-	})
-	return err
 }
 
 func listStreams(hasEvidence bool) []segment.Stream {

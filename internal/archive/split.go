@@ -48,7 +48,7 @@ func (w *rewriter) splitSegment(ctx context.Context, current *view, info *pb.Seg
 			return err
 		}
 		for index := 0; index < len(parts) && err == nil; index++ {
-			parts[index], err = w.storeRewritten(ctx, info.GetSize(), func(output io.Writer) (*pb.Segment, error) { return writePart(ctx, reader, parts[index], output) })
+			parts[index], err = w.storeRewritten(ctx, current, requiredSpace{byteCount: info.GetSize()}, func(output io.Writer) (*pb.Segment, error) { return writePart(ctx, reader, parts[index], output) })
 		}
 		return err
 	})

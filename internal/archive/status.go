@@ -67,6 +67,8 @@ func (a *Archive) readPinnedRevision(ctx context.Context) int64 {
 
 func (a *Archive) buildReport() *pb.ArchiveNode {
 	report := &pb.ArchiveNode{HasCopies: a.checkCopies() == nil, IsUploading: a.isUploading.Load()}
+	report.HasLocalSegments = a.config.EarlierCopies == nil || !a.hasNoLocalFiles.Load()
+	report.UnlistedBytes = uint64(a.unlistedDiskBytes.Load() + a.unlistedBucketBytes.Load())
 	if copies, _ := a.copies.get(); copies != nil {
 		report.MissingSegmentCount = uint64(copies.missingCount)
 	}
@@ -168,19 +170,23 @@ func (a *Archive) CheckSpace() error {
 }
 
 // CheckRemoval returns an error if the running controller name may have segments that the others or the bucket lack.
-func (a *Archive) CheckRemoval(name string) error {
+// runningNames are controllers that run, although they may not have reported yet.
+func (a *Archive) CheckRemoval(name string, runningNames ...string) error {
 	current, _ := a.view.get()
 	if current == nil {
 		return fmt.Errorf("%w: the manifest is not loaded yet", kv.ErrUnavailable)
 	}
-	names := a.listLiveNodes(current)
+	liveNames := a.listLiveNodes(current)
+	names := slices.Compact(slices.Sorted(slices.Values(slices.Concat(liveNames, runningNames))))
 	if !slices.Contains(names, name) {
 		return nil
 	}
 	if current.nodes[name].GetIsUploading() {
 		return fmt.Errorf("controller %s is still uploading its segments to %s", name, a.config.Objects.Location())
 	}
-	fetchingNames := slices.DeleteFunc(slices.Clone(names), func(other string) bool { return other == name || current.nodes[other].GetHasCopies() })
+	fetchingNames := slices.DeleteFunc(slices.Clone(names), func(other string) bool {
+		return other == name || slices.Contains(liveNames, other) && current.nodes[other].GetHasCopies()
+	})
 	// A controller that lacks copies itself is of no use to the others while one has them all.
 	if len(fetchingNames) > 0 && (current.nodes[name].GetHasCopies() || len(fetchingNames) == len(names)-1) {
 		return fmt.Errorf("controller %s is still fetching the archive; wait until it is ready", fetchingNames[0])
@@ -202,6 +208,7 @@ func (a *Archive) GetStatus() *pb.ArchiveStatus {
 	}
 	for _, name := range a.listLiveNodes(current) {
 		report := current.nodes[name]
+		status.UnlistedBytes = max(status.GetUnlistedBytes(), report.GetUnlistedBytes())
 		status.LostSegmentCount = max(status.GetLostSegmentCount(), report.GetLostSegmentCount())
 		var loadingError string
 		if report.GetIsLoading() {

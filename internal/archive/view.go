@@ -14,6 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/curiocloud/hoptrace/internal/archive/index"
+	"github.com/curiocloud/hoptrace/internal/archive/segment"
 	"github.com/curiocloud/hoptrace/internal/store"
 	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
@@ -168,7 +169,10 @@ func (f *follower) applyManifest(entry *mvccpb.KeyValue, isDeleted bool) error {
 		f.next.removedPosition = binary.BigEndian.Uint64(entry.Value)
 	case strings.HasPrefix(key, layout.SegmentPrefix) && len(key) == len(layout.SegmentPrefix)+8:
 		position, info := binary.BigEndian.Uint64(entry.Key[len(layout.SegmentPrefix):]), &pb.Segment{}
-		if f.next.segments.Delete(position); !isDeleted {
+		if previous, wasListed := f.next.segments.Delete(position); wasListed {
+			f.archive.retiredNames.Add(segment.FormatName(previous), struct{}{})
+		}
+		if !isDeleted {
 			if err := layout.DecodeMessage(entry.Value, info); err != nil {
 				return err
 			}

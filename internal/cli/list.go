@@ -57,6 +57,7 @@ func newListCommand() *cobra.Command {
 		if err := s.printResult(response, buildTraceTable(response.GetTraces())); err != nil {
 			return err
 		}
+		s.printNotices(explain.DescribeOmission(response.GetOmittedTraceCount()))
 		if response.GetNextPageToken() != "" && s.format != formatJSON {
 			s.printNotice("More traces may match: raise --limit, or add --page-token %s", response.GetNextPageToken())
 		}
@@ -92,6 +93,7 @@ func (s *session) listTraces(request *pb.ListTracesRequest, limit uint32) (*pb.L
 			return nil, err
 		}
 		response.Traces = append(response.Traces, page.GetTraces()...)
+		response.OmittedTraceCount += page.GetOmittedTraceCount()
 		response.NextPageToken, request.PageToken = page.GetNextPageToken(), page.GetNextPageToken()
 		if page.GetNextPageToken() == "" || limit > 0 && len(response.GetTraces()) >= int(limit) {
 			return response, nil

@@ -27,6 +27,7 @@ func newIncidentsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		s.printNotices(explain.DescribeOmission(response.GetOmittedTraceCount()))
 		result := &table{header: []string{"Traces", "Tenants", "Packets", "Last verdict", "Example", "Loss site"}}
 		for _, incident := range response.GetIncidents() {
 			described := explain.DescribeIncident(incident)
@@ -86,8 +87,12 @@ func buildArchiveTables(archive *pb.ArchiveStatus) []*table {
 	if archive == nil {
 		return nil
 	}
+	size := formatBytes(archive.GetSizeBytes())
+	if archive.GetUnlistedBytes() > 0 {
+		size += fmt.Sprintf(" and %s of old segments", formatBytes(archive.GetUnlistedBytes()))
+	}
 	overview := &table{header: []string{"Archive", "Traces", "Size", "Segments", "Lost segments", "Waiting traces", "Retention", "Evidence retention"}}
-	overview.addRow(archive.GetLocation(), fmt.Sprint(archive.GetTraceCount()), formatBytes(archive.GetSizeBytes()), fmt.Sprint(archive.GetSegmentCount()),
+	overview.addRow(archive.GetLocation(), fmt.Sprint(archive.GetTraceCount()), size, fmt.Sprint(archive.GetSegmentCount()),
 		fmt.Sprint(archive.GetLostSegmentCount()), fmt.Sprint(archive.GetWaitingTraceCount()), formatRetention(archive.GetRetention()), formatRetention(archive.GetEvidenceRetention()))
 	nodes := &table{header: []string{"Archive node", "Free", "Full in", "Missing segments", "Unindexed traces", "Error"}}
 	for _, node := range archive.GetNodes() {

@@ -79,7 +79,7 @@ func parseIdempotency(submitter string, request *pb.CreateTraceRequest) (store.I
 		return store.Idempotency{}, errors.New("earlier_attempts is some_unanswered with submission_id 0, expected the ID of those attempts")
 	}
 	idempotency, err := store.NewIdempotency(submitter, key, request.GetRequest())
-	idempotency.SubmissionID = submissionID
+	idempotency.SubmissionID, idempotency.IsUnused = submissionID, earlierAttempts == pb.EarlierAttempts_none_accepted
 	return idempotency, err
 }
 

@@ -51,6 +51,7 @@ func (c *Controller) ListTraces(ctx context.Context, request *connect.Request[pb
 	}
 	defer finish()
 	traces, next, err := c.archive.ListTraces(storeContext, query)
+	omittedCount, err := getOmittedCount(err)
 	if err != nil {
 		return nil, c.convertError(ctx, err)
 	}
@@ -62,7 +63,15 @@ func (c *Controller) ListTraces(ctx context.Context, request *connect.Request[pb
 	}
 	c.auditList(ctx, traces)
 	c.addNotices(traces...)
-	return connect.NewResponse(&pb.ListTracesResponse{Traces: traces, NextPageToken: traceid.Format(next)}), nil
+	return connect.NewResponse(&pb.ListTracesResponse{Traces: traces, NextPageToken: traceid.Format(next), OmittedTraceCount: omittedCount}), nil
+}
+
+// getOmittedCount converts an *archive.IncompleteError to its count, and returns any other error.
+func getOmittedCount(err error) (uint64, error) {
+	if incomplete, isIncomplete := errors.AsType[*archive.IncompleteError](err); isIncomplete {
+		return incomplete.OmittedCount, nil
+	}
+	return 0, err
 }
 
 func parseQuery(request *pb.ListTracesRequest) (archive.Query, error) {
@@ -138,6 +147,7 @@ func (c *Controller) ListIncidents(
 	}
 	caller, _ := auth.FromContext(ctx)
 	incidents, err := c.archive.ListIncidents(storeContext, now.Add(-cmp.Or(period, defaultIncidentPeriod)), caller.Tenants, getPageSize(request.Msg.GetLimit()))
+	omittedCount, err := getOmittedCount(err)
 	if err != nil {
 		return nil, c.convertError(ctx, err)
 	}
@@ -145,6 +155,6 @@ func (c *Controller) ListIncidents(
 		return nil, err
 	}
 	return connect.NewResponse(&pb.ListIncidentsResponse{
-		Incidents: incidents, UnreachableSwitches: c.listUnreachableSwitches(ctx, getPageSize(request.Msg.GetLimit())),
+		Incidents: incidents, UnreachableSwitches: c.listUnreachableSwitches(ctx, getPageSize(request.Msg.GetLimit())), OmittedTraceCount: omittedCount,
 	}), nil
 }

@@ -117,23 +117,25 @@ func (p *controllerProcess) openArchive(opened *store.Store) (*archive.Archive, 
 		Store: opened, Name: name, Directory: p.archiveStorage.directory, Retention: options.retention, EvidenceRetention: options.evidenceRetention,
 		MinFreeBytes: options.minFreeBytes, CompactsHistory: p.member != nil, Logger: p.logger, Registerer: p.registry,
 	}
-	if p.archiveStorage.bucket != nil {
-		config.Objects, config.EarlierCopies = p.archiveStorage.bucket, p.archiveStorage.local
-	} else {
-		_, configured, err := p.getConfiguredPeers()
-		if err != nil {
+	var configured []string
+	if config.IsPeerListUnknown = p.member == nil && len(p.options.initialCluster) == 0; p.member == nil && !config.IsPeerListUnknown {
+		var err error
+		if _, configured, err = p.getConfiguredPeers(); err != nil {
 			return nil, nil, err
 		}
-		config.Objects = &objects.Replicated{Local: p.archiveStorage.local, Client: &http.Client{Transport: transport}, ListPeers: func() (baseURLs []string) {
-			addresses := configured
-			if p.member != nil {
-				addresses = p.member.ListOtherVoters()
-			}
-			for _, address := range addresses {
-				baseURLs = append(baseURLs, "https://"+address)
-			}
-			return baseURLs
-		}}
+	}
+	disks := &objects.Replicated{Local: p.archiveStorage.local, Client: &http.Client{Transport: transport}, ListPeers: func() (baseURLs []string) {
+		addresses := configured
+		if p.member != nil {
+			addresses = p.member.ListOtherVoters()
+		}
+		for _, address := range addresses {
+			baseURLs = append(baseURLs, "https://"+address)
+		}
+		return baseURLs
+	}}
+	if config.Objects = disks; p.archiveStorage.bucket != nil {
+		config.Objects, config.EarlierCopies = p.archiveStorage.bucket, disks
 	}
 	opening, err := archive.Open(config)
 	return opening, transport, err

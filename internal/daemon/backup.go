@@ -79,5 +79,8 @@ func restoreBackup(command *cobra.Command, service adminClient, arguments []stri
 	if count := response.Msg.GetRecoveredTraceCount(); count > 0 {
 		fmt.Fprintf(command.OutOrStdout(), "Surviving segments of the archive had %d more finished traces, which were restored too.\n", count)
 	}
+	for _, warning := range response.Msg.GetWarnings() {
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: %s.\n", warning)
+	}
 	return nil
 }

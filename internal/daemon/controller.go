@@ -116,7 +116,7 @@ func (p *controllerProcess) run(ctx context.Context) error {
 	} else if p.options.storeAddress != "" {
 		group.Go(func() error { return p.serveStoreAddress(ctx) })
 	}
-	if p.member == nil && p.archiveStorage.bucket == nil {
+	if p.member == nil && len(p.options.initialCluster) > 0 {
 		group.Go(func() error { return p.servePeers(ctx) })
 	}
 	return group.Wait()

@@ -100,13 +100,16 @@ func (s *Server) AddMember(ctx context.Context, name, peerAddress string) error 
 	})
 }
 
-// RemoveMember removes the member with the given name, unless that would break the quorum. Ready
-// must be closed.
-func (s *Server) RemoveMember(ctx context.Context, name string) error {
+// RemoveMember removes the member with the given name, unless that would break the quorum, or
+// check, which precedes each attempt, returns an error. Ready must be closed.
+func (s *Server) RemoveMember(ctx context.Context, name string, check func() error) error {
 	return s.changeMembership(ctx, func(etcd *etcdserver.EtcdServer, members []Member) error {
 		index := slices.IndexFunc(members, func(member Member) bool { return member.Name == name })
 		if index < 0 {
 			return fmt.Errorf("%w: no member has name %q", ErrInvalidChange, name)
+		}
+		if err := check(); err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalidChange, err)
 		}
 		_, err := etcd.RemoveMember(ctx, members[index].ID)
 		return err

@@ -61,7 +61,7 @@ func TestMembersAreReplacedWhileWriting(t *testing.T) {
 		t.Fatalf("adding a second member at one address returned %v, expected ErrInvalidChange", err)
 	}
 
-	testrequire.NoError(t, survivor.server.RemoveMember(t.Context(), "c1"))
+	testrequire.NoError(t, survivor.server.RemoveMember(t.Context(), "c1", func() error { return nil }))
 	if err := <-members[1].result; !errors.Is(err, ErrRemoved) {
 		t.Fatalf("the removed member returned %v, expected ErrRemoved", err)
 	}

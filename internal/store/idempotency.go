@@ -34,7 +34,9 @@ const (
 // Idempotency identifies a submission across retries. The zero value stands for no idempotency key.
 type Idempotency struct {
 	// SubmissionID is shared by the attempts that CloseSubmission stops. It is 0 if the client gave none.
-	SubmissionID         uint64
+	SubmissionID uint64
+	// IsUnused is set if the client knows that no trace has the key.
+	IsUnused             bool
 	keyHash, requestHash []byte
 }
 

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/curiocloud/hoptrace/internal/explain"
 	"github.com/curiocloud/hoptrace/internal/requesttext"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -21,8 +22,9 @@ const historyPageSize = 50
 
 type historyPage struct {
 	frame
-	Query  url.Values
-	Traces []*pb.Trace
+	Query   url.Values
+	Traces  []*pb.Trace
+	Notices []string
 	// NextURL is empty on the last page.
 	NextURL string
 }
@@ -50,7 +52,7 @@ func (s *server) showHistory(writer http.ResponseWriter, request *http.Request) 
 		render(s, writer, request, page.fail(err), "history", &page)
 		return nil
 	}
-	page.Traces = response.Msg.GetTraces()
+	page.Traces, page.Notices = response.Msg.GetTraces(), explain.DescribeOmission(response.Msg.GetOmittedTraceCount())
 	if token := response.Msg.GetNextPageToken(); token != "" {
 		next := maps.Clone(request.Form)
 		next.Set("page", token)
@@ -91,6 +93,7 @@ type incidentsPage struct {
 	Period      string
 	Incidents   []*pb.Incident
 	Unreachable []*pb.UnreachableSwitch
+	Notices     []string
 }
 
 func (s *server) showIncidents(writer http.ResponseWriter, request *http.Request) error {
@@ -104,6 +107,7 @@ func (s *server) showIncidents(writer http.ResponseWriter, request *http.Request
 		return err
 	}
 	page.Incidents, page.Unreachable = response.Msg.GetIncidents(), response.Msg.GetUnreachableSwitches()
+	page.Notices = explain.DescribeOmission(response.Msg.GetOmittedTraceCount())
 	render(s, writer, request, http.StatusOK, "incidents", page)
 	return nil
 }

@@ -31,9 +31,11 @@ type IncidentQuery struct {
 	// AllowedTenants is as in Query.
 	AllowedTenants []string
 	Limit          int
-	// Unarchived has further traces with verdicts. Those that the index has, which are at RemovedPosition or later, count once.
+	// Unarchived has further traces with verdicts. Those that the index has count once: they are at RemovedPosition or
+	// later, or IsFinished, which may be nil, is true for them.
 	Unarchived      []*Summary
 	RemovedPosition uint64
+	IsFinished      func(tag uint64) bool
 	// FormatID returns the ID of a trace.
 	FormatID func(tag uint64) string
 }
@@ -128,7 +130,8 @@ func (g *grouping) selectUnarchived(v *View) {
 	}
 	filter := Query{AllowedTenants: g.query.AllowedTenants, VerdictSince: time.UnixMilli(int64(g.start))}
 	for _, summary := range g.query.Unarchived {
-		if filter.Matches(summary) && !isIndexed[summary.Tag] {
+		// A trace stays in etcd below RemovedPosition if its segment was lost.
+		if filter.Matches(summary) && !isIndexed[summary.Tag] && (g.query.IsFinished == nil || !g.query.IsFinished(summary.Tag) || v.FindTag(summary.Tag) == nil) {
 			for _, share := range summary.Incidents {
 				g.unarchived = append(g.unarchived, unarchivedLoss{newLoss(summary, share), share})
 			}

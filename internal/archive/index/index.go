@@ -213,6 +213,9 @@ func (x *Index) RemoveExpired(head *pb.ArchiveHead) error {
 // View is a consistent state of an index, without the traces that have expired. It is not safe for concurrent use, and its
 // results are valid only if Read returns nil.
 type View struct {
+	// Gaps is that of the state of the index, and must not be modified.
+	Gaps []*pb.Segment
+
 	runs   []*run
 	head   *pb.ArchiveHead
 	reader pageReader
@@ -225,7 +228,7 @@ func (x *Index) Read(head *pb.ArchiveHead, minEndPosition uint64, use func(*View
 	if state == nil || state.GetArchiveId() != head.GetArchiveId() || state.GetEndPosition() < minEndPosition {
 		return ErrStale
 	}
-	err := use(&View{runs: runs, head: head})
+	err := use(&View{Gaps: state.GetGaps(), runs: runs, head: head})
 	if readErr := checkRuns(runs); readErr != nil {
 		return readErr
 	}

@@ -177,6 +177,9 @@ func buildRunContent(summaries []*Summary) (runContent, error) {
 		for _, term := range summaryTerms {
 			terms = append(terms, posting{term, uint32(ordinal)})
 		}
+		if summary.IsRepeated {
+			continue
+		}
 		for _, share := range summary.Incidents {
 			site, err := encodeSite(share)
 			if err != nil {

@@ -26,6 +26,8 @@ type Summary struct {
 	Outcome         pb.Outcome
 	SwitchIDs       []string
 	Incidents       []*pb.IncidentShare
+	// IsRepeated is set if the index has the trace at another position, where it counts in its incidents.
+	IsRepeated bool
 }
 
 // Summarize returns the summary of a trace without its verdict.

@@ -48,12 +48,18 @@ func NewBucket(config BucketConfig) (*Bucket, error) {
 	} else if value.AccessKeyID == "" || value.SecretAccessKey == "" {
 		return nil, fmt.Errorf("the archive's credentials file %q lacks aws_access_key_id or aws_secret_access_key", config.CredentialsFile)
 	}
+	transport, err := minio.DefaultTransport(parsed.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
 	// The callers repeat what must succeed, and a read should fail quickly.
-	client, err := minio.NewCore(parsed.Host, &minio.Options{Creds: signer, Secure: parsed.Scheme == "https", Region: config.Region, MaxRetries: 2})
+	client, err := minio.NewCore(parsed.Host, &minio.Options{
+		Creds: signer, Secure: parsed.Scheme == "https", Region: config.Region, MaxRetries: 2, Transport: listingValidator{transport},
+	})
 	if err != nil {
 		return nil, fmt.Errorf("the archive URL is %q: %w", config.URL, err)
 	}
-	return &Bucket{client: *client, location: config.URL, name: name, prefix: prefix}, nil
+	return &Bucket{client: *client, location: strings.TrimRight(config.URL, "/"), name: name, prefix: prefix}, nil
 }
 
 // Location implements Store.
@@ -62,31 +68,63 @@ func (b *Bucket) Location() string { return b.location }
 // Put implements Store. One request carries the file, so a failure leaves no parts behind.
 func (b *Bucket) Put(ctx context.Context, name string, content io.ReaderAt, size int64) error {
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
-	if _, err := b.client.Client.PutObject(ctx, b.name, b.prefix+name, io.NewSectionReader(content, 0, size), size, options); err != nil {
+	stored, err := b.client.Client.PutObject(ctx, b.name, b.prefix+name, io.NewSectionReader(content, 0, size), size, options)
+	if err == nil && stored.ETag == "" {
+		err = errors.New("the response has no ETag, so it is not from the bucket")
+	}
+	if err != nil {
 		return fmt.Errorf("%w: store %s in %s: %w", ErrUnavailable, name, b.location, err)
 	}
 	return nil
 }
 
-// ReadRange implements Store.
+// ReadRange implements Store. A proxy can answer any status and content, so it returns ErrLost only if the bucket's
+// listing confirms the response.
 func (b *Bucket) ReadRange(ctx context.Context, name string, offset, size int64, verify func([]byte) error) ([]byte, error) {
 	var options minio.GetObjectOptions
 	if err := options.SetRange(offset, offset+size-1); err != nil {
 		return nil, err
 	}
+	ctx, cancel := withReadTimeout(ctx, size)
+	defer cancel()
 	body, info, _, err := b.client.GetObject(ctx, b.name, b.prefix+name, options)
-	if err != nil {
-		kind := ErrUnavailable
-		if code := minio.ToErrorResponse(err).Code; code == minio.NoSuchKey || code == minio.InvalidRange {
-			kind = ErrLost
+	code, isCorrupt := minio.ToErrorResponse(err).Code, false
+	if err == nil {
+		defer body.Close()
+		if info.Size >= 0 && info.Size != size {
+			code, err = minio.InvalidRange, fmt.Errorf("the response has %d bytes from offset %d, expected %d", info.Size, offset, size)
+		} else {
+			content := make([]byte, size)
+			if _, err = io.ReadFull(body, content); err == nil {
+				if err = verify(content); err == nil {
+					return content, nil
+				}
+				isCorrupt = true
+			}
 		}
-		return nil, fmt.Errorf("%w: read %s from %s: %w", kind, name, b.location, err)
 	}
-	defer body.Close()
-	if info.Size >= 0 && info.Size < size {
-		return nil, fmt.Errorf("%w: %s in %s ends at offset %d, expected %d or more", ErrLost, name, b.location, offset+info.Size, offset+size)
+	kind := ErrUnavailable
+	if code == minio.NoSuchKey || code == minio.InvalidRange || isCorrupt {
+		switch listed, listErr := b.findObject(ctx, name); {
+		case listErr != nil:
+			err = fmt.Errorf("%w; list the bucket: %w", err, listErr)
+		case listed == nil || listed.Size < offset+size || isCorrupt && strings.Trim(listed.ETag, `"`) == info.ETag:
+			kind = ErrLost
+		default:
+			err = fmt.Errorf("%w, which contradicts the bucket's listing", err)
+		}
 	}
-	return readVerified(body, size, verify, wrapUnavailable)
+	return nil, fmt.Errorf("%w: read %s from %s: %w", kind, name, b.location, err)
+}
+
+// findObject returns nil if the bucket's listing lacks name.
+func (b *Bucket) findObject(ctx context.Context, name string) (*minio.ObjectInfo, error) {
+	for entry := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + name}) {
+		if entry.Err != nil || entry.Key == b.prefix+name {
+			return &entry, entry.Err
+		}
+	}
+	return nil, ctx.Err()
 }
 
 // List implements Store.

@@ -83,12 +83,16 @@ func (d *Directory) resolveName(name string) (string, error) {
 
 // Write durably replaces the file name by the size bytes that produce writes.
 func (d *Directory) Write(name string, size int64, produce func(io.Writer) error) error {
+	return d.write(name, size, d.reservedBytes, produce)
+}
+
+func (d *Directory) write(name string, size, reservedBytes int64, produce func(io.Writer) error) error {
 	path, err := d.resolveName(name)
 	if err == nil {
 		err = d.create()
 	}
 	if err == nil {
-		err = CheckFreeBytes(d.path, size, d.reservedBytes)
+		err = CheckFreeBytes(d.path, size, reservedBytes)
 	}
 	if err == nil {
 		err = atomicfile.WriteStream(path, 0o600, produce)
@@ -114,8 +118,15 @@ func (d *Directory) setDamaged(name string, isDamaged bool) {
 	}
 }
 
-func (d *Directory) writeFrom(name string, content io.Reader, size int64) error {
-	return d.Write(name, size, func(file io.Writer) error {
+// SmallerReserveDivisor reduces the reserve for a file that replaces a larger one.
+const SmallerReserveDivisor = 8
+
+func (d *Directory) writeFrom(name string, content io.Reader, size int64, isSmaller bool) error {
+	reservedBytes := d.reservedBytes
+	if isSmaller {
+		reservedBytes /= SmallerReserveDivisor
+	}
+	return d.write(name, size, reservedBytes, func(file io.Writer) error {
 		_, err := io.CopyN(file, content, size)
 		return err
 	})
@@ -168,8 +179,10 @@ func (d *Directory) List() ([]Object, error) {
 	}
 	var files []Object
 	for _, entry := range entries {
-		// An error means that the file has just been removed.
-		if info, err := entry.Info(); err == nil && !strings.HasPrefix(entry.Name(), ".") {
+		// A file may have just been removed.
+		if info, err := entry.Info(); err != nil && !errors.Is(classifyFileError(err), ErrLost) {
+			return nil, err
+		} else if err == nil && !strings.HasPrefix(entry.Name(), ".") {
 			files = append(files, Object{Name: entry.Name(), Size: info.Size()})
 		}
 	}

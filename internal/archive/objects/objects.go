@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 )
 
 // Errors that callers handle.
@@ -33,4 +34,10 @@ type Store interface {
 	Sweep(ctx context.Context, isGarbage func(name string) bool) error
 	// Location describes where the files are, for operators.
 	Location() string
+}
+
+// withReadTimeout bounds a read of size bytes, so that a connection that stalls in mid-body is replaced.
+func withReadTimeout(ctx context.Context, size int64) (context.Context, context.CancelFunc) {
+	const baseTimeout, minBytesPerSecond = 15 * time.Second, 128 << 10
+	return context.WithTimeout(ctx, baseTimeout+time.Duration(size/minBytesPerSecond)*time.Second)
 }

@@ -18,6 +18,8 @@ const (
 	// maxRangeBytes is the size of the largest block of a segment.
 	maxRangeBytes = 1 << 30
 	maxErrorBytes = 4 << 10
+	// smallerParameter marks a PUT of Replicated.PutSmaller.
+	smallerParameter = "smaller"
 )
 
 // NewHandler serves directory to the other controllers. The caller authenticates them.
@@ -37,7 +39,7 @@ func NewHandler(directory *Directory) http.Handler {
 		if request.ContentLength <= 0 {
 			return fmt.Errorf("the content length is %d, expected the size of the file", request.ContentLength)
 		}
-		return directory.writeFrom(request.PathValue("name"), request.Body, request.ContentLength)
+		return directory.writeFrom(request.PathValue("name"), request.Body, request.ContentLength, request.URL.Query().Has(smallerParameter))
 	})
 	handle("GET "+filesPath+"{name}", func(writer http.ResponseWriter, request *http.Request) error {
 		offset, offsetErr := strconv.ParseUint(request.FormValue("offset"), 10, 62)
@@ -94,11 +96,16 @@ func (p peer) call(ctx context.Context, method, suffix string, body *io.SectionR
 	return fmt.Errorf("%w: %s answered %s: %s", kind, p.baseURL, response.Status, bytes.TrimSpace(message))
 }
 
-func (p peer) put(ctx context.Context, name string, content *io.SectionReader) error {
+func (p peer) put(ctx context.Context, name string, content *io.SectionReader, isSmaller bool) error {
+	if isSmaller {
+		name += "?" + smallerParameter
+	}
 	return p.call(ctx, http.MethodPut, name, content, func(io.Reader) error { return nil })
 }
 
 func (p peer) readRange(ctx context.Context, name string, offset, size int64) (content []byte, err error) {
+	ctx, cancel := withReadTimeout(ctx, size)
+	defer cancel()
 	err = p.call(ctx, http.MethodGet, fmt.Sprintf("%s?offset=%d&size=%d", name, offset, size), nil, func(body io.Reader) (err error) {
 		content, err = readVerified(body, size, acceptContent, wrapUnavailable)
 		return err
@@ -107,6 +114,8 @@ func (p peer) readRange(ctx context.Context, name string, offset, size int64) (c
 }
 
 func (p peer) list(ctx context.Context) (files []Object, err error) {
+	ctx, cancel := withReadTimeout(ctx, maxListingBytes)
+	defer cancel()
 	err = p.call(ctx, http.MethodGet, "", nil, func(body io.Reader) error { return json.NewDecoder(body).Decode(&files) })
 	return files, err
 }

@@ -28,11 +28,24 @@ type Replicated struct {
 	ListPeers func() []string
 }
 
+// ControllersLocation is the Location of a Replicated.
+const ControllersLocation = "controllers"
+
 // Location implements Store.
-func (r *Replicated) Location() string { return "controllers" }
+func (r *Replicated) Location() string { return ControllersLocation }
 
 // Put returns nil once a majority of the controllers has synced the file. The others fetch it later.
 func (r *Replicated) Put(ctx context.Context, name string, content io.ReaderAt, size int64) error {
+	return r.put(ctx, name, content, size, false)
+}
+
+// PutSmaller is Put for a file that replaces a larger one. It may use most of each disk's reserve, so that a full disk
+// can be freed.
+func (r *Replicated) PutSmaller(ctx context.Context, name string, content io.ReaderAt, size int64) error {
+	return r.put(ctx, name, content, size, true)
+}
+
+func (r *Replicated) put(ctx context.Context, name string, content io.ReaderAt, size int64, isSmaller bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var senders sync.WaitGroup
 	defer senders.Wait()
@@ -40,9 +53,11 @@ func (r *Replicated) Put(ctx context.Context, name string, content io.ReaderAt, 
 	startTime, peers := time.Now(), r.ListPeers()
 	copyCount := len(peers) + 1
 	results := make(chan error, copyCount)
-	senders.Go(func() { results <- r.Local.writeFrom(name, io.NewSectionReader(content, 0, size), size) })
+	senders.Go(func() { results <- r.Local.writeFrom(name, io.NewSectionReader(content, 0, size), size, isSmaller) })
 	for _, baseURL := range peers {
-		senders.Go(func() { results <- peer{r.Client, baseURL}.put(ctx, name, io.NewSectionReader(content, 0, size)) })
+		senders.Go(func() {
+			results <- peer{r.Client, baseURL}.put(ctx, name, io.NewSectionReader(content, 0, size), isSmaller)
+		})
 	}
 	var failures []error
 	syncedCount := 0
@@ -97,13 +112,18 @@ func (r *Replicated) ReadRange(ctx context.Context, name string, offset, size in
 			}
 		}
 	}
-	if index := slices.IndexFunc(failures, func(err error) bool { return !errors.Is(err, ErrLost) }); index >= 0 {
-		return nil, &partialFailure{name: name, unavailable: failures[index], all: errors.Join(failures...)}
-	}
-	return nil, fmt.Errorf("read %s: %w", name, errors.Join(failures...))
+	return nil, joinFailures(name, failures)
 }
 
-// partialFailure is the error of a read that some controller did not answer. It is not ErrLost, whatever the others said.
+// joinFailures returns ErrLost only if each of failures is.
+func joinFailures(name string, failures []error) error {
+	if index := slices.IndexFunc(failures, func(err error) bool { return !errors.Is(err, ErrLost) }); index >= 0 {
+		return &partialFailure{name: name, unavailable: failures[index], all: errors.Join(failures...)}
+	}
+	return fmt.Errorf("read %s: %w", name, errors.Join(failures...))
+}
+
+// partialFailure is the error of a read that some controller or the bucket did not answer. It is not ErrLost, whatever the others said.
 type partialFailure struct {
 	name             string
 	unavailable, all error
@@ -122,7 +142,6 @@ func (r *Replicated) List(ctx context.Context) ([]Object, error) {
 	if err != nil {
 		return nil, err
 	}
-	isListed := map[Object]bool{}
 	for _, baseURL := range r.ListPeers() {
 		remote, err := peer{r.Client, baseURL}.list(ctx)
 		if err != nil {
@@ -131,11 +150,16 @@ func (r *Replicated) List(ctx context.Context) ([]Object, error) {
 		}
 		files = append(files, remote...)
 	}
+	return removeDuplicates(files), nil
+}
+
+func removeDuplicates(files []Object) []Object {
+	isListed := map[Object]bool{}
 	return slices.DeleteFunc(files, func(file Object) bool {
 		isDuplicate := isListed[file]
 		isListed[file] = true
 		return isDuplicate
-	}), nil
+	})
 }
 
 // Sweep removes local copies. Each controller sweeps its own.

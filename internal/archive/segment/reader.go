@@ -139,6 +139,12 @@ func listBlocks(directory *pb.SegmentDirectory, info *pb.Segment) (streams [][]b
 // Info returns the description of the file, which must not be modified.
 func (r *Reader) Info() *pb.Segment { return r.info }
 
+// GetSizeWithoutEvidence returns about the size of a file with only the Traces stream of this one.
+func (r *Reader) GetSizeWithoutEvidence() int64 {
+	last := r.streams[Traces][len(r.streams[Traces])-1]
+	return last.offset + int64(last.size) + r.info.GetDirectorySize() + trailerSize
+}
+
 // findBlocks returns the blocks of stream that have the positions from first to end - 1.
 func (r *Reader) findBlocks(stream Stream, first, end uint64) ([]block, error) {
 	if int(stream) >= len(r.streams) || first < r.info.GetFirstPosition() || end > r.info.GetEndPosition() || first >= end {
@@ -240,8 +246,9 @@ func (r *Reader) GetBlockEnd(stream Stream, position uint64) uint64 {
 	return blocks[0].firstPosition + uint64(blocks[0].recordCount)
 }
 
-// Copy writes the file to output, and verifies all of it. It writes zeros for a block whose error canSkip accepts.
-func (r *Reader) Copy(ctx context.Context, output io.Writer, canSkip func(error) bool) error {
+// Copy writes the file to output, and verifies all of it. It writes zeros for a block whose error canSkip accepts, and
+// returns the number of those.
+func (r *Reader) Copy(ctx context.Context, output io.Writer, canSkip func(error) bool) (skippedCount int, err error) {
 	for _, blocks := range r.streams {
 		writeBlock := func(_ block, content []byte) error {
 			_, err := output.Write(content)
@@ -253,11 +260,11 @@ func (r *Reader) Copy(ctx context.Context, output io.Writer, canSkip func(error)
 			err := r.visitBlocks(ctx, blocks, writeBlock)
 			if err != nil && canSkip(err) {
 				if err = r.visitRun(ctx, blocks[:1], writeBlock); err != nil && canSkip(err) {
-					err = writeBlock(blocks[0], make([]byte, blocks[0].size))
+					skippedCount, err = skippedCount+1, writeBlock(blocks[0], make([]byte, blocks[0].size))
 				}
 			}
 			if err != nil {
-				return err
+				return skippedCount, err
 			}
 		}
 	}
@@ -265,7 +272,7 @@ func (r *Reader) Copy(ctx context.Context, output io.Writer, canSkip func(error)
 	if err == nil {
 		_, err = output.Write(directory)
 	}
-	return err
+	return skippedCount, err
 }
 
 // AppendStream appends all records of stream to writer. Full blocks are copied, and small ones are joined.

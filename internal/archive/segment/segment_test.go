@@ -115,7 +115,7 @@ func TestEveryDamagedByteIsDetectedAndRepairedFromAnotherCopy(t *testing.T) {
 		var output bytes.Buffer
 		reader, err := segment.Open(t.Context(), source, info)
 		if err == nil {
-			err = reader.Copy(t.Context(), &output, func(error) bool { return false })
+			_, err = reader.Copy(t.Context(), &output, func(error) bool { return false })
 		}
 		return output.Bytes(), err
 	}

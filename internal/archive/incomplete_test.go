@@ -1,0 +1,60 @@
+package archive_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/archive"
+	"github.com/curiocloud/hoptrace/internal/archive/index"
+	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/testrequire"
+)
+
+func requireOmittedCount(t *testing.T, err error, expectedCount uint64) {
+	t.Helper()
+	if incomplete, isIncomplete := errors.AsType[*archive.IncompleteError](err); !isIncomplete || incomplete.OmittedCount != expectedCount {
+		t.Fatalf("error = %v, expected that %d traces are omitted", err, expectedCount)
+	}
+}
+
+func TestALostTraceMakesListsIncompleteAndKeepsItsKey(t *testing.T) {
+	t.Parallel()
+	s := startCluster(t, 1, archive.Config{Interval: shortInterval}).nodes[0]
+	traces := s.finishTraces(1)
+	s.waitUntilArchived()
+	moveBack := moveAway(t, s.listSegmentFiles()...)
+	_, _, err := s.ListTraces(t.Context(), archive.Query{Limit: 10})
+	requireOmittedCount(t, err, 1)
+
+	s.restartAll(func() { testrequire.NoError(t, os.RemoveAll(filepath.Join(s.config.Directory, "index"))) })
+	s.waitUntilArchived()
+	_, _, err = s.ListTraces(t.Context(), archive.Query{Limit: 10})
+	requireOmittedCount(t, err, 1)
+	_, err = s.ListIncidents(t.Context(), time.Now().Add(-time.Hour), nil, 10)
+	requireOmittedCount(t, err, 1)
+	s.requireListedTags(index.Query{Since: time.Now()})
+	if trace, _, err := s.resubmitTrace(traces[0]); !errors.Is(err, store.ErrUnavailable) {
+		t.Errorf("the key of the lost trace gives %q with error %v, expected ErrUnavailable", trace.GetId(), err)
+	}
+	unused := s.newKeyedSubmission()
+	unused.Idempotency.IsUnused = true
+	for _, submission := range []store.NewTrace{unused, newSubmission("vm-1", "tenant-1", "")} {
+		if _, created, err := s.submitTrace(t.Context(), submission); !created {
+			t.Errorf("a submission with an unused key or without one: error = %v, expected a trace", err)
+		}
+	}
+	unused.Idempotency.IsUnused = false
+	if _, created, err := s.submitTrace(t.Context(), unused); created || err != nil {
+		t.Errorf("a key in etcd: created = %t with error %v, expected its trace", created, err)
+	}
+
+	moveBack()
+	s.waitUntil("the key gives its trace", func() bool {
+		trace, _, _ := s.resubmitTrace(traces[0])
+		return trace.GetId() == traces[0].GetId()
+	})
+	s.checkTraces(traces)
+}

@@ -1,0 +1,71 @@
+package objects_test
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/archive/buckettest"
+	"github.com/curiocloud/hoptrace/internal/archive/objects"
+	"github.com/curiocloud/hoptrace/internal/testrequire"
+)
+
+func TestTheResponseOfAProxyProvesNoLoss(t *testing.T) {
+	server, err := buckettest.Start(t.Context(), t.TempDir())
+	if errors.Is(err, exec.ErrNotFound) {
+		t.Skip(err)
+	}
+	testrequire.NoError(t, err)
+	defer server.Stop()
+	target, err := url.Parse(server.Config.URL)
+	testrequire.NoError(t, err)
+	forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: target.Scheme, Host: target.Host})
+	var handler atomic.Pointer[http.HandlerFunc]
+	handler.Store(new(http.HandlerFunc(forward.ServeHTTP)))
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { (*handler.Load())(writer, request) }))
+	defer proxy.Close()
+	config := server.Config
+	config.URL = proxy.URL + target.Path
+	bucket, err := objects.NewBucket(config)
+	testrequire.NoError(t, err)
+	testrequire.NoError(t, errors.Join(putFile(t, bucket, "a"), bucket.Put(t.Context(), "corrupt", strings.NewReader("xxxx"), 4)))
+	if err := readFile(t, bucket, "corrupt", 0, 4); !errors.Is(err, objects.ErrLost) || !errors.Is(err, errMismatch) {
+		t.Errorf("error = %v for a corrupt object, expected ErrLost and the mismatch", err)
+	}
+	servePage := func(page string) http.HandlerFunc {
+		return func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+			_, _ = writer.Write([]byte(page))
+		}
+	}
+	for description, respond := range map[string]http.HandlerFunc{
+		"a plain 404": http.NotFound, "a short page": servePage("<p/>"), "a page of the expected size": servePage("<p>123</p>"),
+		"a long page": servePage("<html><body>Maintenance</body></html>"),
+	} {
+		for _, forwardsListings := range []bool{false, true} {
+			handler.Store(new(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if forwardsListings && request.URL.Query().Has("list-type") {
+					forward.ServeHTTP(writer, request)
+				} else {
+					respond(writer, request)
+				}
+			})))
+			errs := map[string]error{"read": readFile(t, bucket, "a", 0, 10), "put": putFile(t, bucket, "b")}
+			if !forwardsListings {
+				_, errs["list"] = bucket.List(t.Context())
+			}
+			for operation, err := range errs {
+				if !errors.Is(err, objects.ErrUnavailable) || errors.Is(err, objects.ErrLost) {
+					t.Errorf("%s with %s: error = %v, expected ErrUnavailable", operation, description, err)
+				}
+			}
+		}
+	}
+}
