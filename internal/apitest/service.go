@@ -118,7 +118,7 @@ func (s *Service) CreateTrace(ctx context.Context, request *connect.Request[pb.C
 	}
 	s.mutex.Unlock()
 	trace, err := s.findTrace(id)
-	return connect.NewResponse(&pb.CreateTraceResponse{Trace: trace}), err
+	return connect.NewResponse(&pb.CreateTraceResponse{Trace: trace, IsRepeated: exists}), err
 }
 
 // GetTrace honours wait and include_evidence.

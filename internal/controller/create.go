@@ -32,7 +32,7 @@ func (c *Controller) CreateTrace(ctx context.Context, request *connect.Request[p
 	}
 	storeContext, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	trace, err := c.submitTrace(storeContext, caller, idempotency, request.Msg.GetRequest())
+	trace, isCreated, err := c.submitTrace(storeContext, caller, idempotency, request.Msg.GetRequest())
 	// The inventory, the limits or the load may have changed since an earlier attempt was accepted. A refusal stands
 	// only if the key is unknown. Looking it up first would cost every new trace a read.
 	earlierAttempts := request.Msg.GetEarlierAttempts()
@@ -62,7 +62,7 @@ func (c *Controller) CreateTrace(ctx context.Context, request *connect.Request[p
 	if trace, err = c.redactTrace(ctx, explainTrace(trace)); err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(&pb.CreateTraceResponse{Trace: trace}), nil
+	return connect.NewResponse(&pb.CreateTraceResponse{Trace: trace, IsRepeated: !isCreated}), nil
 }
 
 func parseIdempotency(submitter string, request *pb.CreateTraceRequest) (store.Idempotency, error) {
@@ -88,24 +88,24 @@ func (c *Controller) refuseSubmission(caller auth.Identity, cause error, minRetr
 }
 
 // submitTrace returns a *connect.Error if it refuses the request.
-func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idempotency store.Idempotency, sent *pb.TraceRequest) (*pb.Trace, error) {
+func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idempotency store.Idempotency, sent *pb.TraceRequest) (_ *pb.Trace, isCreated bool, _ error) {
 	limits := c.config.Limits
 	request, selector, err := limits.normalizeRequest(sent)
 	if err != nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+		return nil, false, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	if err := c.store.CheckQuota(0); err != nil {
-		return nil, c.refuseSubmission(caller, err, quotaRetryDelay)
+		return nil, false, c.refuseSubmission(caller, err, quotaRetryDelay)
 	}
 	if err := c.archive.CheckSpace(); err != nil {
-		return nil, newOverloadError(err, diskRetryDelay)
+		return nil, false, newOverloadError(err, diskRetryDelay)
 	}
 	admissionLimits := store.AdmissionLimits{TotalCount: limits.MaxRunningTraces, TenantCount: limits.MaxRunningTracesPerTenant}
 	if err := c.running.CheckTotal(caller.Name, admissionLimits); err != nil {
-		return nil, c.refuseSubmission(caller, err, admissionRetryDelay)
+		return nil, false, c.refuseSubmission(caller, err, admissionRetryDelay)
 	}
 	if err := c.submissions.acquire(caller.Name); err != nil {
-		return nil, c.refuseSubmission(caller, err, submissionRetryDelay)
+		return nil, false, c.refuseSubmission(caller, err, submissionRetryDelay)
 	}
 	defer func(startTime time.Time) { c.submissions.release(caller.Name, time.Since(startTime)) }(time.Now())
 	resolve := func(readInventory func(context.Context) (*store.Inventory, error)) (store.NewTrace, error) {
@@ -122,23 +122,23 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 		submission, err = resolve(c.store.ReadInventory)
 	}
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	reserved, err := c.store.ReserveTag(ctx)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	now, err := c.commits.GetTime(ctx)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	submitTime := now.Add(-time.Since(reserved.Time))
 	err = c.running.Admit(ctx, reserved.Tag, store.TraceOwner{Tenant: submission.Tenant, Submitter: caller.Name}, admissionLimits)
 	if _, atLimit := errors.AsType[*store.AdmissionError](err); atLimit {
-		return nil, c.refuseSubmission(caller, err, admissionRetryDelay)
+		return nil, false, c.refuseSubmission(caller, err, admissionRetryDelay)
 	}
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	submission.Submitter, submission.Idempotency, submission.Plan.SubmitTime = caller.Name, idempotency, timestamppb.New(submitTime)
 	trace, created, err := c.archive.CreateTrace(ctx, reserved, submission)
@@ -149,5 +149,5 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 	if !created || trace.GetVerdict() != nil {
 		c.running.Withdraw(reserved.Tag)
 	}
-	return trace, err
+	return trace, created, err
 }

@@ -63,6 +63,7 @@ func listDefaultedFields(sent *pb.TraceRequest) []string {
 	}{
 		{"packet_cap", sent.GetPacketCap() == 0}, {"marks_per_second", sent.GetMarksPerSecond() == 0},
 		{"window", sent.GetWindow().AsDuration() == 0}, {"deadline", sent.GetDeadline().AsDuration() == 0},
+		{"vm", sent.GetVm() == ""}, {"nic", sent.GetVm() == "" && sent.GetNic() == ""},
 		{"directions", sent.GetDirections() == pb.Directions_directions_unspecified},
 	} {
 		if field.isUnset {

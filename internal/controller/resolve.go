@@ -56,6 +56,11 @@ func (l Limits) resolveRequest(ctx context.Context, view *table.View, request *p
 	isSource, isDestination := hasAddress(nic, selector.Source), hasAddress(nic, selector.Destination)
 	// If both sides match, an exact destination outweighs a source prefix that merely includes the NIC.
 	inbound := isDestination && (!isSource || selector.Destination.IsSingleIP() && !selector.Source.IsSingleIP())
+	if isSource && isDestination && selector.Source.IsSingleIP() && selector.Destination.IsSingleIP() {
+		if inbound, err = r.isOnlyReceiver(ctx, selector); err != nil {
+			return store.NewTrace{}, err
+		}
+	}
 	switch {
 	case inbound:
 		err = r.resolveInbound(ctx, selector)
@@ -76,6 +81,17 @@ func (l Limits) resolveRequest(ctx context.Context, view *table.View, request *p
 	r.addFailoverGroup(network.GetRouterIds())
 	r.addFailoverGroup(network.GetGatewayIds())
 	return store.NewTrace{Request: request, Tenant: network.GetTenant(), Inbound: inbound, Plan: r.plan}, err
+}
+
+// isOnlyReceiver reports whether the NIC, which lists both addresses of selector, must be the flow's receiver: another NIC shares the
+// source address, as a virtual IP, and none the destination address. If others share both, it is taken as the sender.
+func (r *resolver) isOnlyReceiver(ctx context.Context, selector flow.Selector) (bool, error) {
+	senders, err := r.view.FindNICs(ctx, r.network.GetId(), selector.Source.Addr())
+	if err != nil || len(senders) < 2 {
+		return false, err
+	}
+	receivers, err := r.view.FindNICs(ctx, r.network.GetId(), selector.Destination.Addr())
+	return len(receivers) < 2, err
 }
 
 func (r *resolver) resolveOutbound(ctx context.Context, selector flow.Selector) error {

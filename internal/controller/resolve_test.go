@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/curiocloud/hoptrace/internal/controller"
+	"github.com/curiocloud/hoptrace/internal/requesttext"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -105,5 +106,31 @@ func TestPlanHasEveryRouterGatewayAndDestination(t *testing.T) {
 	}
 	if count := len(plan.GetHintSwitchIds()); count != 42 {
 		t.Errorf("the plan has %d hints, expected 42", count)
+	}
+}
+
+func TestNICThatAlsoListsTheSourceAddressCanBeTheReceiver(t *testing.T) {
+	t.Parallel()
+	server := startWithAddedEntries(t, "nic,active,eth0,host-1,net-1,10.5.0.1 10.5.0.100\nnic,standby,eth0,host-2,net-1,10.5.0.2 10.5.0.100\n")
+	for _, test := range []struct {
+		source, destination string
+		isInbound           bool
+	}{{"10.5.0.100", "10.5.0.2", true}, {"10.5.0.2", "10.5.0.100", false}} {
+		if trace, err := server.createTrace(t.Context(), newRequest("standby", test.source, test.destination), ""); err != nil || trace.GetInbound() != test.isInbound {
+			t.Errorf("%+v gives %v with the error %v", test, trace, err)
+		}
+	}
+}
+
+func TestReplySaysWhatWasLookedUpAndWhatWasRepeated(t *testing.T) {
+	t.Parallel()
+	server := startWithInventory(t, controller.Config{})
+	for _, isRepeated := range []bool{false, true} {
+		request := &pb.CreateTraceRequest{Request: newRequest("", "0.0.0.0/0", "203.0.113.7"), IdempotencyKey: "key"}
+		response, err := server.traces.CreateTrace(t.Context(), connect.NewRequest(request))
+		requireNoError(t, err)
+		if rerun := requesttext.NewRerun(response.Msg.GetTrace().GetRequest()); response.Msg.GetIsRepeated() != isRepeated || rerun.GetVm()+rerun.GetNic() != "" {
+			t.Errorf("is_repeated is %t and the rerun is %v, expected %t and no vm or nic", response.Msg.GetIsRepeated(), rerun, isRepeated)
+		}
 	}
 }

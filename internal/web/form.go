@@ -36,7 +36,7 @@ func readFields(values url.Values) map[string]string {
 	return fields
 }
 
-// newFormPage returns the form with the fields and the nonce of values.
+// newFormPage returns the form with the fields and the nonce of values. The nonce may have created a trace already.
 func newFormPage(request *http.Request, values url.Values) *formPage {
 	return &formPage{frame: newFrame(request, "New trace", "new"), Fields: readFields(values), Nonce: cmp.Or(values.Get("nonce"), client.NewIdempotencyKey())}
 }
@@ -84,24 +84,36 @@ func (s *server) createTrace(writer http.ResponseWriter, request *http.Request) 
 	page := newFormPage(request, request.PostForm)
 	traceRequest, notices, err := requesttext.Parse(page.Fields, &pb.TraceRequest{})
 	if err != nil {
+		page.Nonce = client.NewIdempotencyKey()
 		render(s, writer, request, page.fail(markInvalid(err)), "form", page)
 		return nil
 	}
 	// The echo may not have been shown: it needs JavaScript and a moment. No condition is ignored without being shown.
 	if page.Echo = (flowEcho{Request: traceRequest, Notices: notices}); len(notices) > 0 && request.PostForm.Get("shown") != page.Echo.GetDigest() {
-		page.NeedsConfirmation = true
+		page.NeedsConfirmation, page.Nonce = true, client.NewIdempotencyKey()
 		render(s, writer, request, http.StatusOK, "form", page)
 		return nil
 	}
 	message := &pb.CreateTraceRequest{Request: traceRequest, IdempotencyKey: requesttext.DeriveKey(page.Nonce, traceRequest)}
-	if response, err := s.service.CreateTrace(request.Context(), connect.NewRequest(message)); err != nil {
+	response, err := s.service.CreateTrace(request.Context(), connect.NewRequest(message))
+	switch {
+	case err != nil:
+		// After any other error the trace may exist, and the same nonce finds it.
+		if code := connect.CodeOf(err); code == connect.CodeInvalidArgument || code == connect.CodeFailedPrecondition {
+			page.Nonce = client.NewIdempotencyKey()
+		}
 		render(s, writer, request, page.fail(err), "form", page)
-	} else {
+	case response.Msg.GetIsRepeated():
+		// A browser's history can bring a nonce back long after its trace, which may predate the repair that is to be checked.
+		http.Redirect(writer, request, formatTracePath(response.Msg.GetTrace().GetId())+"?repeated=true", http.StatusSeeOther)
+	default:
 		redirectToTrace(writer, request, response.Msg.GetTrace().GetId())
 	}
 	return nil
 }
 
+func formatTracePath(id string) string { return "/traces/" + url.PathEscape(id) }
+
 func redirectToTrace(writer http.ResponseWriter, request *http.Request, id string) {
-	http.Redirect(writer, request, "/traces/"+url.PathEscape(id), http.StatusSeeOther)
+	http.Redirect(writer, request, formatTracePath(id), http.StatusSeeOther)
 }

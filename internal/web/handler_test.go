@@ -108,10 +108,24 @@ func TestRefusedSubmissionsCreateNothing(t *testing.T) {
 
 func TestSubmittingAFormTwiceCreatesOneTrace(t *testing.T) {
 	site, form := newSite(), url.Values{"nonce": {"n"}, "vm": {"denied"}, "flow": {exampleFlow}}
-	for _, step := range []struct{ packetCap, expectedID string }{{"10", "trace-1"}, {"10", "trace-1"}, {"20", "trace-2"}} {
+	for _, step := range []struct{ packetCap, expectedID string }{{"10", "trace-1"}, {"10", "trace-1?repeated=true"}, {"20", "trace-2"}} {
 		form.Set("packet_cap", step.packetCap)
 		if location := site.send(apitest.TracerToken, "/traces", form).Header().Get("Location"); location != "/traces/"+step.expectedID {
 			t.Errorf("packet_cap %s: location = %q, expected the trace %s", step.packetCap, location, step.expectedID)
+		}
+	}
+}
+
+func TestResubmittedFormStartsATraceOrSaysThatItDidNot(t *testing.T) {
+	site, form := newSite(), url.Values{"nonce": {"posted-nonce"}, "vm": {"mistyped"}, "flow": {exampleFlow}}
+	if body := site.send(apitest.TracerToken, "/traces", form).Body.String(); !strings.Contains(body, `name="nonce"`) || strings.Contains(body, "posted-nonce") {
+		t.Errorf("the refused form is %s, expected it with a new nonce", body)
+	}
+	form.Set("vm", "denied")
+	for _, isRepeated := range []bool{false, true} {
+		location := site.send(apitest.TracerToken, "/traces", form).Header().Get("Location")
+		if body := site.send(apitest.TracerToken, location, nil).Body.String(); strings.Contains(body, "No new trace was started") != isRepeated {
+			t.Errorf("%s is %s, expected isRepeated = %t", location, body, isRepeated)
 		}
 	}
 }

@@ -42,6 +42,8 @@ type tracePage struct {
 	Progress progressView
 	Evidence []explain.Table
 	Markdown string
+	// IsRepeated says that the form which led here had been submitted before, and started no trace.
+	IsRepeated bool
 }
 
 func (s *server) getTrace(request *http.Request, message *pb.GetTraceRequest) (*pb.Trace, error) {
@@ -61,6 +63,7 @@ func (s *server) showTrace(writer http.ResponseWriter, request *http.Request) er
 		frame: newFrame(request, explain.FormatStatus(trace)+": "+explain.FormatPort(trace), ""), Trace: trace,
 		Evidence: explain.BuildEvidenceTables(trace), Markdown: explain.FormatMarkdown(trace), Progress: buildProgress(&pb.WatchTraceResponse{Trace: trace}),
 	}
+	page.IsRepeated = request.URL.Query().Has("repeated")
 	for _, path := range explain.DescribePaths(trace) {
 		page.Paths = append(page.Paths, pathView{path, drawing.NewGraph(path), drawing.NewGrid(path), drawing.NewTimeline(path)})
 	}

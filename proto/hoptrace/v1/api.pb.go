@@ -154,7 +154,7 @@ type TraceRequest struct {
 	// Without vm, the NIC is found by the flow's addresses. These narrow the search for a private address.
 	Tenant  string `protobuf:"bytes,13,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Network string `protobuf:"bytes,14,opt,name=network,proto3" json:"network,omitempty"`
-	// Output only: the names of the limits, and of directions, that the controller filled in. A rerun leaves them unset.
+	// Output only: the names of the limits, of directions, and of a vm and nic found by address, that the controller filled in. A rerun leaves them unset.
 	DefaultedFields []string `protobuf:"bytes,15,rep,name=defaulted_fields,json=defaultedFields,proto3" json:"defaulted_fields,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -557,8 +557,10 @@ func (x *CreateTraceRequest) GetEarlierAttempts() EarlierAttempts {
 }
 
 type CreateTraceResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Trace         *Trace                 `protobuf:"bytes,1,opt,name=trace,proto3" json:"trace,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Trace *Trace                 `protobuf:"bytes,1,opt,name=trace,proto3" json:"trace,omitempty"`
+	// An earlier call with the same idempotency key created the trace.
+	IsRepeated    bool `protobuf:"varint,2,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -598,6 +600,13 @@ func (x *CreateTraceResponse) GetTrace() *Trace {
 		return x.Trace
 	}
 	return nil
+}
+
+func (x *CreateTraceResponse) GetIsRepeated() bool {
+	if x != nil {
+		return x.IsRepeated
+	}
+	return false
 }
 
 type GetTraceRequest struct {
@@ -1893,9 +1902,11 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\arequest\x18\x01 \x01(\v2\x19.hoptrace.v1.TraceRequestR\arequest\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12#\n" +
 	"\rsubmission_id\x18\x03 \x01(\x06R\fsubmissionId\x12G\n" +
-	"\x10earlier_attempts\x18\x04 \x01(\x0e2\x1c.hoptrace.v1.EarlierAttemptsR\x0fearlierAttempts\"?\n" +
+	"\x10earlier_attempts\x18\x04 \x01(\x0e2\x1c.hoptrace.v1.EarlierAttemptsR\x0fearlierAttempts\"`\n" +
 	"\x13CreateTraceResponse\x12(\n" +
-	"\x05trace\x18\x01 \x01(\v2\x12.hoptrace.v1.TraceR\x05trace\"{\n" +
+	"\x05trace\x18\x01 \x01(\v2\x12.hoptrace.v1.TraceR\x05trace\x12\x1f\n" +
+	"\vis_repeated\x18\x02 \x01(\bR\n" +
+	"isRepeated\"{\n" +
 	"\x0fGetTraceRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12-\n" +
 	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12)\n" +
