@@ -72,6 +72,9 @@ func (w wording) describeReason(cause *pb.Uncertainty) string {
 	case pb.InconclusiveReason_records_incomplete:
 		return "the records of " + hop + " are incomplete"
 	case pb.InconclusiveReason_mark_lost:
+		if cause.GetIsCausedByTracing() {
+			return "tracing itself caused a loss: marked packets did not reach " + hop + " while the flow's other packets did"
+		}
 		text := "the trace mark was missing or corrupt"
 		if cause.GetSwitchId() != cause.GetLastSeenSwitchId() {
 			text += prefixIfSet(" on the way to ", cause.GetSwitchId())
@@ -136,6 +139,10 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 		}
 		return fmt.Sprintf("Rerun the trace with a lower %s or a longer %s, so that %s can hand over its records.", names.rate, names.deadline, hop)
 	case pb.InconclusiveReason_mark_lost:
+		if cause.GetIsCausedByTracing() {
+			return "Before another trace, check what refuses a packet with the mark" + prefixIfSet(" ", formatCountedLocation(cause)) +
+				": an MTU without 28 bytes of headroom, or a middlebox that filters tunnel options."
+		}
 		return "Check what removes or changes the mark" + prefixIfSet(" ", formatCountedLocation(cause)) +
 			": a tunnel that cannot carry it, no MTU headroom, or a middlebox."
 	case pb.InconclusiveReason_mark_unverified:

@@ -16,7 +16,7 @@ var (
 	lostOnLink = []premise[packetQuestion]{
 		sentWithMark, hopArmed, arrivalLogged, clockRelated,
 		receiverArmed, receiverRecordsComplete, marksIntact, linkNotSlow,
-		marginPassed, notStripped, otherReceiversComplete,
+		marginPassed, notLostForMark, notStripped, otherReceiversComplete,
 	}
 
 	// lostAtOtherPort: the hop gave the packets to another port than their destination's. It is never proven, because

@@ -215,6 +215,7 @@ func addUncertainty(analysis *proof.Analysis, result *pb.DirectionResult, group 
 	}
 	index := slices.IndexFunc(result.Uncertainties, func(other *pb.Uncertainty) bool {
 		return other.Reason == added.Reason && other.SwitchId == added.SwitchId && other.LastSeenSwitchId == added.LastSeenSwitchId && other.Detail == added.Detail &&
+			other.IsCausedByTracing == added.IsCausedByTracing &&
 			other.AddressedSwitchId == added.AddressedSwitchId
 	})
 	if index < 0 {
@@ -236,7 +237,7 @@ func describeMissing(analysis *proof.Analysis, missing proof.Missing) *pb.Uncert
 	case missing.State == fact.Pending:
 		missing.Cause = analysis.ExplainShortWait(missing.Result)
 	}
-	uncertainty, cause := &pb.Uncertainty{Reason: missing.GetReason(), SwitchId: missing.SwitchID}, missing.Cause
+	uncertainty, cause := &pb.Uncertainty{Reason: missing.GetReason(), SwitchId: missing.SwitchID, IsCausedByTracing: missing.IsCausedByTracing()}, missing.Cause
 	if cause == nil {
 		return uncertainty
 	}

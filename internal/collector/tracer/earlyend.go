@@ -97,6 +97,9 @@ type earlyEnd struct {
 
 // findEarlyEnd returns the zero earlyEnd if marking must go on.
 func (t *Tracer) findEarlyEnd(analysis *proof.Analysis) (found earlyEnd) {
+	if hasMarkedLoss(analysis.Evidence) {
+		return earlyEnd{pb.EndCause_path_unobservable, true}
+	}
 	isLossExplained := true
 	for index := range analysis.Samples {
 		sample := &analysis.Samples[index]
@@ -128,6 +131,13 @@ func (t *Tracer) findEarlyEnd(analysis *proof.Analysis) (found earlyEnd) {
 		return earlyEnd{}
 	}
 	return found
+}
+
+// hasMarkedLoss reports whether a link loses marked packets only, so that each further mark would cost the tenant a packet.
+func hasMarkedLoss(summary *pb.Evidence) bool {
+	return slices.ContainsFunc(summary.GetTrails(), func(stepGroup *pb.Trail) bool {
+		return slices.ContainsFunc(stepGroup.GetSteps(), func(step *pb.Step) bool { return step.GetMarkCheck() == pb.MarkCheck_only_marked_lost })
+	})
 }
 
 // endEarly stops marking if the review has found the answer and each direction has enough marks.

@@ -102,6 +102,8 @@ type chainSwitch struct {
 	linkDelay, outageStart time.Duration
 	// The faults: refuse rules, answer no collector, deny or lose packets, and lose or strip them on the next link.
 	refuses, isUnreachable, denies, losesOnLink, stripsOnLink bool
+	// dropsMark selects the marked packets that the next link loses, by the number of marks so far.
+	dropsMark func(markCount int) bool
 }
 
 func (*chainSwitch) LookupPort(string) (agent.PortID, bool) { return 0, true }
@@ -285,6 +287,9 @@ func (n *network) continueVisit(path []*chainSwitch, visit agent.Visit, packet *
 	}
 	encodedMark := visit.AppendMark(nil)
 	if s.LeaveToTunnel(visit, path[1].id, pb.Link_geneve, encodedMark, packet); s.losesOnLink {
+		return false
+	}
+	if visit.IsMarked() && s.dropsMark != nil && s.dropsMark(s.network.markCount) {
 		return false
 	}
 	if s.stripsOnLink {

@@ -1121,6 +1121,8 @@ type Uncertainty struct {
 	Period *Period `protobuf:"bytes,7,opt,name=period,proto3" json:"period,omitempty"`
 	// If set, the packets were sent to this switch and did not arrive. switch_id may have taken over its address, and gave no evidence.
 	AddressedSwitchId string `protobuf:"bytes,15,opt,name=addressed_switch_id,json=addressedSwitchId,proto3" json:"addressed_switch_id,omitempty"`
+	// With mark_lost: the link lost the marked packets and no others, so tracing caused their loss. Marking was stopped.
+	IsCausedByTracing bool `protobuf:"varint,30,opt,name=is_caused_by_tracing,json=isCausedByTracing,proto3" json:"is_caused_by_tracing,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1209,6 +1211,13 @@ func (x *Uncertainty) GetAddressedSwitchId() string {
 		return x.AddressedSwitchId
 	}
 	return ""
+}
+
+func (x *Uncertainty) GetIsCausedByTracing() bool {
+	if x != nil {
+		return x.IsCausedByTracing
+	}
+	return false
 }
 
 type SizeRange struct {
@@ -1706,7 +1715,7 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\n" +
 	"packet_ids\x18\x06 \x01(\fR\tpacketIds\x12,\n" +
 	"\x05sizes\x18\a \x01(\v2\x16.hoptrace.v1.SizeRangeR\x05sizes\x120\n" +
-	"\x14receiver_nic_dropped\x18\b \x01(\bR\x12receiverNicDropped\"\xf8\x02\n" +
+	"\x14receiver_nic_dropped\x18\b \x01(\bR\x12receiverNicDropped\"\xa9\x03\n" +
 	"\vUncertainty\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.hoptrace.v1.InconclusiveReasonR\x06reason\x12\x1b\n" +
 	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12-\n" +
@@ -1715,7 +1724,8 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12L\n" +
 	"\x14unreachable_duration\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x13unreachableDuration\x12+\n" +
 	"\x06period\x18\a \x01(\v2\x13.hoptrace.v1.PeriodR\x06period\x12.\n" +
-	"\x13addressed_switch_id\x18\x0f \x01(\tR\x11addressedSwitchId\"E\n" +
+	"\x13addressed_switch_id\x18\x0f \x01(\tR\x11addressedSwitchId\x12/\n" +
+	"\x14is_caused_by_tracing\x18\x1e \x01(\bR\x11isCausedByTracing\"E\n" +
 	"\tSizeRange\x12\x1b\n" +
 	"\tmin_bytes\x18\x01 \x01(\rR\bminBytes\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\"\xc7\x05\n" +

@@ -1,0 +1,26 @@
+package tracer_test
+
+import (
+	"testing"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+func TestMarkingStopsIfALinkDropsOnlyMarkedPackets(t *testing.T) {
+	for name, dropsMark := range map[string]func(markCount int) bool{
+		"every mark":        func(int) bool { return true },
+		"every second mark": func(markCount int) bool { return markCount%2 == 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, true)
+			n.switches[2].dropsMark = dropsMark
+			n.run()
+			forward := n.verdict.GetDirections()[0]
+			if n.markCount > 75 || len(forward.GetLossSites()) > 0 || n.verdict.GetReason() != pb.InconclusiveReason_mark_lost ||
+				!forward.GetCause().GetIsCausedByTracing() {
+				t.Errorf("%d of 300 packets were marked, and the sites are %v and the cause {%v}; expected at most 75, no site, and mark_lost because of tracing",
+					n.markCount, forward.GetLossSites(), forward.GetCause())
+			}
+		})
+	}
+}

@@ -1,0 +1,113 @@
+package evidence
+
+import (
+	"slices"
+
+	"github.com/curiocloud/hoptrace/internal/fact"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// A link may drop packets because of their mark: its MTU has no room for it, or a device refuses the option. Tracing then
+// causes the loss, so marking must stop, and the link must not be named.
+
+// minMarkedLossCount marks vanish in a row with less than maxLossProbability on a link that delivers three packets in four.
+const minMarkedLossCount = 12
+
+// findMarkedLoss sets only_marked_lost on the marks that vanished on each link which loses no other packets. The marks of
+// a filter, and probes, are no fair sample of the counted packets.
+func (s *summarizer) findMarkedLoss(vanished []passage) {
+	if len(vanished) < minMarkedLossCount || s.evidence.GetProbe() {
+		return
+	}
+	for _, link := range s.findSuspectLinks(vanished) {
+		if link.isFiltered || len(link.vanished) < minMarkedLossCount || pb.MarkCheck(link.vanished[0].from.markCheck) == pb.MarkCheck_marks_stripped {
+			continue
+		}
+		if s.findCrossings(link); (link.lastCrossedID < 0 && s.showsMarkedLossByRequest(link)) || s.showsMarkedLossByAnchors(link) {
+			link.setMarkChecks(pb.MarkCheck_only_marked_lost)
+		}
+	}
+}
+
+// showsMarkedLossByAnchors reports whether the packets that went missing between the marks that crossed link are exactly
+// the marks that vanished, and too many of them for chance.
+func (s *summarizer) showsMarkedLossByAnchors(link *suspectLink) bool {
+	var enteredCount, markCount, vanishedCount int64
+	for number, passages := range s.passages {
+		if len(passages) == 0 || !s.isOnLink(passages[0].from, link) || s.getDirection(passages[0].packetID) != link.direction {
+			continue
+		}
+		for _, run := range s.listCopyRuns(uint16(number)) {
+			between := run.passages[1 : run.lastIndex+1]
+			if run.showsReordering() || run.deficit != countVanished(between) {
+				return false
+			}
+			// A connection without loss may take another way through the underlay.
+			if run.deficit > 0 {
+				enteredCount += subtractCounts(run.getLastAnchor().from.flowCount, run.passages[0].from.flowCount)
+				markCount, vanishedCount = markCount+int64(len(between)), vanishedCount+run.deficit
+			}
+		}
+	}
+	probability := 1.0
+	for index := range vanishedCount {
+		probability *= float64(markCount-index) / float64(max(enteredCount, markCount)-index)
+	}
+	return vanishedCount >= minMarkedLossCount && probability <= maxLossProbability
+}
+
+// showsMarkedLossByRequest reports whether the requested counters of link, which no mark has crossed, show that its
+// unmarked packets arrived and its marked ones did not.
+func (s *summarizer) showsMarkedLossByRequest(link *suspectLink) bool {
+	sender := s.log.epochs[link.vanished[len(link.vanished)-1].from.epochIndex]
+	markTimes := map[uint32][]int64{}
+	for _, mark := range link.vanished {
+		if mark.from.epochIndex == sender.index && s.log.traits[mark.from.eventIndex].fragmentOffset == 0 {
+			_, counterID := BuildCounter(s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID)), s.log.tuples[mark.from.flowIndex])
+			markTimes[counterID] = append(markTimes[counterID], sender.clock.Latest(mark.from.time))
+		}
+	}
+	for counterID, times := range markTimes {
+		slices.Sort(times)
+		for _, receiver := range s.log.epochs {
+			if receiver.facts.GetSwitchId() == link.receiverID && len(receiver.facts.GetGaps()) == 0 && s.arrivesOnlyUnmarked(times,
+				sender.listRequestedCounts(link.receiverID, true, counterID), receiver.listRequestedCounts(link.senderID, false, counterID)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// arrivesOnlyUnmarked compares the packets that arrived between two readings of the receiver with those that were sent,
+// of which the ones at markTimes were marked. Both readings lie within the time of those marks.
+func (s *summarizer) arrivesOnlyUnmarked(markTimes []int64, sent, received []countPoint) bool {
+	findFirstAfter := func(time int64) int {
+		return slices.IndexFunc(sent, func(point countPoint) bool { return point.earliest >= time })
+	}
+	findLastBefore := func(time int64) int {
+		return len(slices.DeleteFunc(slices.Clone(sent), func(point countPoint) bool { return point.latest > time })) - 1
+	}
+	countSent := func(firstIndex, lastIndex int) (packetCount, markCount int64) {
+		return sent[lastIndex].count - sent[firstIndex].count, int64(countUntil(markTimes, sent[lastIndex].latest) - countUntil(markTimes, sent[firstIndex].latest))
+	}
+	startIndex := slices.IndexFunc(received, func(point countPoint) bool { return point.earliest >= markTimes[0] && findLastBefore(point.earliest) >= 0 })
+	if startIndex < 0 {
+		return false
+	}
+	start := received[startIndex]
+	for _, end := range received[startIndex+1:] {
+		vanishedCount := countUntil(markTimes, end.earliest-s.evidence.GetTransitBound()) - countUntil(markTimes, start.latest)
+		if end.latest > markTimes[len(markTimes)-1] || vanishedCount < minMarkedLossCount || findFirstAfter(end.latest) < 0 {
+			continue
+		}
+		arrivedCount := end.count - start.count
+		maxSentCount, maxMarkCount := countSent(findLastBefore(start.earliest), findFirstAfter(end.latest))
+		minSentCount, minMarkCount := countSent(findFirstAfter(start.latest), findLastBefore(end.earliest))
+		// Packets that lose only their mark would arrive too.
+		if arrivedCount >= max(minMarkedLossCount, 3*(maxSentCount-maxMarkCount)/4) && arrivedCount <= minSentCount-minMarkCount/2 {
+			return true
+		}
+	}
+	return false
+}
