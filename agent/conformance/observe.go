@@ -3,6 +3,7 @@ package conformance
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -12,6 +13,8 @@ import (
 type Observation struct {
 	// Events has one element for each record, in order of sequence.
 	Events []*pb.Event
+	// Times has the time of each event, on the agent's clock.
+	Times  []time.Duration
 	HasGap bool
 }
 
@@ -28,6 +31,7 @@ func Observe(reporter Reporter, target Switch, tag mark.Tag, send func()) Observ
 	for _, sequence := range slices.Sorted(maps.Keys(s.records)) {
 		if sequence < s.watermark.GetRecordCount() {
 			observed.Events = append(observed.Events, s.records[sequence].Event)
+			observed.Times = append(observed.Times, s.records[sequence].Time)
 		}
 	}
 	return observed

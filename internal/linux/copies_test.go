@@ -108,8 +108,19 @@ func TestStackedPortSendsOnlyWhenTheInterfaceBelowItDoes(t *testing.T) {
 	})
 	f.startAgent(t)
 	requireRecords(t, f.observeFrames(t, 1, conformance.ToPort.BuildFrame(0)), "leave")
-	requireSuccess(t, f.runTC("qdisc add dev member root pfifo limit 0"))
-	requireRecords(t, f.observeFrames(t, 2, conformance.ToPort.BuildFrame(0)), "queue_full transmit")
+	// The first packet takes the shaper's burst, and the second is freed with the qdisc.
+	requireSuccess(t, f.runTC("qdisc add dev member root tbf rate 8bit burst 100 limit 10000"))
+	observed := conformance.Observe(t, f, 2, func() {
+		requireSuccess(t, f.SendFromTunnel(nil, conformance.ToPort.BuildFrame(0)), f.SendFromTunnel(mark.Mark{Tag: 2, HopIndex: 1}.Append(nil), conformance.ToPort.BuildFrame(1)))
+		waitUntil(t, "the marked packet is queued", func() bool {
+			output, err := f.host.Run(nil, "tc", "-s", "qdisc", "show", "dev", "member", "root")
+			return err == nil && !strings.Contains(output, "backlog 0b")
+		})
+		requireSuccess(t, f.runTC("qdisc delete dev member root"))
+	})
+	if actual := describeEvents(observed); strings.Contains(actual, "leave") {
+		t.Errorf("the records are %q, expected no leave", actual)
+	}
 }
 
 // splitIPv6Frame returns two fragments of frame, which has no extension header.

@@ -10,6 +10,7 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
+	"github.com/curiocloud/hoptrace/internal/agentprocess"
 	"github.com/curiocloud/hoptrace/internal/linux/hooks"
 	"github.com/curiocloud/hoptrace/internal/ovn"
 )
@@ -53,7 +54,7 @@ func (c *config) assignRoles(links []netlink.Link, described topology, layout li
 		case isGeneve && !geneve.FlowBased:
 			return nil, refuseHost("the Geneve interface %s is not in external mode, so it cannot send options", name)
 		case isGeneve || slices.Contains(c.tunnelInterfaces, name):
-			if roles[link] = hooks.Tunnel; isOVSPort(link, links) {
+			if roles[link] = hooks.Tunnel; agentprocess.IsOVSPort(link, links) {
 				roles[link] = hooks.OVSTunnel
 			}
 		}

@@ -79,6 +79,7 @@ type adapter struct {
 	ports                 map[uint32]*port
 	arePortsStale         bool
 	links                 linkMonitor
+	portSends             sendMonitor
 	audit                 auditResult
 	ruleTexts             map[uint32]string
 	// logRules is indexed by tag, or by agent.AnyTag for the standing rule.
@@ -104,7 +105,7 @@ func serveBridge(ctx context.Context, config Config, process *agentprocess.Proce
 	}
 	defer a.connection.Close()
 	defer context.AfterFunc(ctx, a.connection.Close)()
-	defer func() { closeTaps(&a.markTaps); closeTaps(&a.counterTaps) }()
+	defer func() { closeTaps(&a.markTaps); closeTaps(&a.counterTaps); a.portSends.close() }()
 	if err := a.prepareBridge(ctx); err != nil {
 		return false, err
 	}
@@ -136,7 +137,7 @@ func (a *adapter) prepareBridge(ctx context.Context) (err error) {
 	if a.peers, err = agentprocess.ReadPeers(a.config.PeersFile); err != nil {
 		return err
 	}
-	if a.ports, err = a.bridge.loadPorts(ctx, a.config.UnderlayInterfaces); err != nil {
+	if err := a.loadPorts(ctx); err != nil {
 		return err
 	}
 	if err := a.mapMarkOption(ctx); err != nil {
@@ -151,6 +152,13 @@ func (a *adapter) prepareBridge(ctx context.Context) (err error) {
 	// A packet that may precede the first reading of the links cannot be confirmed.
 	a.timeConverter.calibrate(a.clock)
 	return a.links.readLinks(a.clock)
+}
+
+func (a *adapter) loadPorts(ctx context.Context) (err error) {
+	if a.ports, err = a.bridge.loadPorts(ctx, a.config.UnderlayInterfaces); err != nil {
+		return err
+	}
+	return a.watchPorts()
 }
 
 // mapMarkOption chooses the field for the mark. The switch forwards marks once their option is mapped, so the mapping
@@ -184,13 +192,27 @@ func (a *adapter) runRounds(ctx context.Context) error {
 		if len(a.visits) > 0 || len(a.countRules) > 0 {
 			continue
 		}
+		if err := a.waitForWork(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// waitForWork returns at a notification, or after idleInterval.
+func (a *adapter) waitForWork(ctx context.Context) error {
+	for endTime := a.clock.Now() + idleInterval; a.clock.Now() < endTime; {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-a.wake:
-		case <-time.After(idleInterval):
+			return nil
+		case <-time.After(portReadInterval):
+		}
+		if err := a.readPortSends(); err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
 // runRound applies the agent's requests and reports what has happened since the last round. It blocks while the switch
@@ -216,7 +238,7 @@ func (a *adapter) runRound(ctx context.Context) error {
 	if err := a.readTaps(); err != nil {
 		return err
 	}
-	if err := a.settleVisits(ctx); err != nil {
+	if err := errors.Join(a.readPortSends(), a.settleVisits(ctx)); err != nil {
 		return err
 	}
 	a.finishDrains()
@@ -227,6 +249,11 @@ func (a *adapter) runRound(ctx context.Context) error {
 		}
 		confirmRules()
 	}
+	earliestTime := a.previousRoundTime
+	for _, v := range a.visits {
+		earliestTime = min(earliestTime, v.arrivalTime)
+	}
+	a.portSends.discardBefore(earliestTime)
 	a.previousRoundTime = startTime
 	return nil
 }
@@ -236,7 +263,7 @@ func (a *adapter) runRound(ctx context.Context) error {
 func (a *adapter) refreshState(ctx context.Context) (err error) {
 	isDue := a.clock.Now() >= a.refreshTime+a.config.RuleTimeout/3
 	if isDue || a.arePortsStale {
-		if a.ports, err = a.bridge.loadPorts(ctx, a.config.UnderlayInterfaces); err != nil {
+		if err := a.loadPorts(ctx); err != nil {
 			return err
 		}
 		a.arePortsStale = false

@@ -28,7 +28,7 @@ type bridge struct{ name, runDirectory string }
 // port is a row of the Interface table.
 type port struct {
 	interfaceName, interfaceType, hardwareAddress string
-	number                                        int
+	number, interfaceIndex                        int
 	options, externalIDs                          map[string]string
 }
 
@@ -95,7 +95,7 @@ func (b bridge) describeFlow(ctx context.Context, cookie uint32) string {
 // loadPorts returns the ports of the bridge by OpenFlow port number. It returns an error if marked packets could reach
 // the bridge unseen by packet sockets on underlayInterfaces, because the adapter's watermarks would then be unsound.
 func (b bridge) loadPorts(ctx context.Context, underlayInterfaces []string) (map[uint32]*port, error) {
-	output, err := b.runDatabaseCommand(ctx, "--format=json", "--columns=name,type,mac_in_use,ofport,options,external_ids", "list", "Interface",
+	output, err := b.runDatabaseCommand(ctx, "--format=json", "--columns=name,type,mac_in_use,ofport,options,external_ids,ifindex", "list", "Interface",
 		"--", "get", "Bridge", b.name, "datapath_type", "--", "list-ifaces", b.name)
 	if err != nil {
 		return nil, err
@@ -133,7 +133,7 @@ func (b bridge) loadPorts(ctx context.Context, underlayInterfaces []string) (map
 
 // parsePorts decodes the JSON table of loadPorts, by interface name.
 func parsePorts(encoded string) (map[string]*port, error) {
-	var decoded struct{ Data [][6]json.RawMessage }
+	var decoded struct{ Data [][7]json.RawMessage }
 	if err := json.Unmarshal([]byte(encoded), &decoded); err != nil {
 		return nil, fmt.Errorf("decode the Interface table: %w", err)
 	}
@@ -143,6 +143,7 @@ func parsePorts(encoded string) (map[string]*port, error) {
 		// An optional column without a value is an empty set, which does not decode and leaves the zero value.
 		_, _ = json.Unmarshal(row[0], &p.interfaceName), json.Unmarshal(row[1], &p.interfaceType)
 		_, _ = json.Unmarshal(row[2], &p.hardwareAddress), json.Unmarshal(row[3], &p.number)
+		_ = json.Unmarshal(row[6], &p.interfaceIndex)
 		ports[p.interfaceName] = p
 	}
 	return ports, nil

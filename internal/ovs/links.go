@@ -9,21 +9,21 @@ import (
 	"github.com/vishvananda/netlink"
 
 	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/internal/agentprocess"
 )
 
-// linkMonitor decides whether the kernel accepted the packets that the switch sent to a port. They carry no mark, so a
-// packet socket cannot select them.
+// linkMonitor decides whether the driver of a port, or an interface below it, may have dropped a packet that sendMonitor saw.
 type linkMonitor struct {
 	links    map[string]linkState
 	readTime time.Duration
 }
 
 type linkState struct {
-	mtu                     int
-	sentCount, failureCount uint64
-	// sendTime is the last reading at which sentCount had changed. doubtTime is the last one that was the first, found
-	// the link down or backlogged, or found that failureCount or mtu had changed.
-	sendTime, doubtTime time.Duration
+	mtu          int
+	failureCount uint64
+	// doubtTime is the last reading that was the first, found the link down or backlogged, or found that failureCount or
+	// mtu had changed.
+	doubtTime time.Duration
 }
 
 func (m *linkMonitor) readLinks(clock agent.Clock) error {
@@ -51,16 +51,23 @@ func (m *linkMonitor) readLinks(clock agent.Clock) error {
 		}
 		previous, found := m.links[attributes.Name]
 		state := previous
-		state.mtu, state.sentCount = attributes.MTU, attributes.Statistics.TxPackets
+		state.mtu = attributes.MTU
 		state.failureCount = attributes.Statistics.TxDropped + attributes.Statistics.TxErrors + dropCounts[attributes.Index]
-		if state.sentCount != previous.sentCount {
-			state.sendTime = m.readTime
-		}
 		if !found || attributes.Flags&net.FlagRunning == 0 || backlogs[attributes.Index] > 0 ||
 			state.failureCount != previous.failureCount || state.mtu != previous.mtu {
 			state.doubtTime = m.readTime
 		}
 		states[attributes.Name] = state
+	}
+	// What a lower interface drops is in no counter of the port.
+	for _, link := range links {
+		state, found := states[link.Attrs().Name]
+		for _, lower := range agentprocess.ListLowerLinks(link, links) {
+			state.doubtTime = max(state.doubtTime, states[lower.Attrs().Name].doubtTime)
+		}
+		if found {
+			states[link.Attrs().Name] = state
+		}
 	}
 	m.links = states
 	return nil
@@ -70,5 +77,5 @@ func (m *linkMonitor) readLinks(clock agent.Clock) error {
 // earliestTime and the last reading.
 func (m *linkMonitor) hasAccepted(interfaceName string, size int, earliestTime time.Duration) bool {
 	state, found := m.links[interfaceName]
-	return found && size <= state.mtu && state.doubtTime < earliestTime && state.sendTime >= earliestTime
+	return found && size <= state.mtu && state.doubtTime < earliestTime
 }

@@ -62,6 +62,8 @@ type exit struct {
 	port              *port
 	tunnelDestination netip.Addr
 	packet            agent.Packet
+	// digest is that of the frame of an output.
+	digest uint64
 }
 
 // openVisit returns the visit of a packet with carried, or nil if it cannot have one. isIncremented says that the
@@ -112,6 +114,7 @@ func (a *adapter) HandlePacketIn(packetIn *openflow.PacketIn) {
 	}
 	logged := exit{hook: hook, argument: packetIn.Registers[a.pipeline.argumentRegister], tunnelDestination: packetIn.TunnelDestination, packet: packet}
 	if hook == outputHook {
+		logged.digest = wiretap.HashFrame(packetIn.Frame)
 		if logged.port = a.ports[logged.argument]; logged.port == nil {
 			a.arePortsStale = true
 		} else if logged.port.interfaceType == "geneve" {
@@ -191,6 +194,8 @@ func (a *adapter) reportVisit(ctx context.Context, v *visit) (isReported bool) {
 }
 
 func (a *adapter) reportExit(ctx context.Context, logged agent.Visit, e *exit, arrivalTime time.Duration) (isReported bool) {
+	// A packet-in message has no time, and a delay of the agent must not count as one of the switch.
+	e.packet.Time = arrivalTime
 	switch {
 	case e.hook == denyHook:
 		a.agent.Discard(logged, a.describeDenial(ctx, e.argument), &e.packet)
@@ -210,6 +215,10 @@ func (a *adapter) reportExit(ctx context.Context, logged agent.Visit, e *exit, a
 		}
 		a.agent.LeaveToTunnel(logged, a.peers.GetSwitchID(destination), pb.Link_vxlan, nil, &e.packet)
 	case e.port.isKernelDevice() && a.links.hasAccepted(e.port.interfaceName, int(e.packet.Size), arrivalTime):
+		var isSent bool
+		if e.packet.Time, isSent = a.portSends.takeSend(e.port.interfaceIndex, e.digest, arrivalTime); !isSent {
+			return false
+		}
 		name, link := cmp.Or(e.port.externalIDs[portNameKey], e.port.interfaceName), pb.Link_vm_port
 		if name == agent.ExternalPortName {
 			link, e.packet.Flow.Network = pb.Link_external_port, 0

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"golang.org/x/net/bpf"
+	"golang.org/x/sys/unix"
 
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/mark"
@@ -89,13 +90,29 @@ func SelectMarks() Filter {
 
 // SelectNetworks returns a filter that selects at least the Geneve packets of networks.
 func SelectNetworks(networks []uint32) Filter {
-	if len(networks) > maxFilterNetworkCount {
-		return append(selectGeneve(), accept)
+	return slices.Concat(selectGeneve(), Filter{bpf.LoadIndirect{Off: udpHeaderSize + 4, Size: 4}, bpf.ALUOpConstant{Op: bpf.ALUOpShiftRight, Val: 8}},
+		selectValues(networks, maxFilterNetworkCount))
+}
+
+// SelectInterfaces returns a filter that selects at least the frames that the interfaces with sendingIndexes send, and
+// those that the ones with receivingIndexes receive.
+func SelectInterfaces(sendingIndexes, receivingIndexes []uint32) Filter {
+	selectIndexes := func(indexes []uint32) Filter {
+		return append(Filter{bpf.LoadExtension{Num: bpf.ExtInterfaceIndex}}, selectValues(indexes, maxFilterNetworkCount/2)...)
 	}
-	filter := append(selectGeneve(), bpf.LoadIndirect{Off: udpHeaderSize + 4, Size: 4}, bpf.ALUOpConstant{Op: bpf.ALUOpShiftRight, Val: 8})
-	for group := range slices.Chunk(networks, maxGroupSize) {
-		for index, network := range group {
-			filter = append(filter, bpf.JumpIf{Val: network, SkipTrue: uint8(len(group) - index)})
+	sent := selectIndexes(sendingIndexes)
+	return slices.Concat(Filter{bpf.LoadExtension{Num: bpf.ExtType}, bpf.JumpIf{Val: unix.PACKET_OUTGOING, SkipTrue: 1}, bpf.Jump{Skip: uint32(len(sent))}},
+		sent, selectIndexes(receivingIndexes))
+}
+
+// selectValues accepts a packet if register A has one of values, or if there are more than maxCount of them.
+func selectValues(values []uint32, maxCount int) (filter Filter) {
+	if len(values) > maxCount {
+		return Filter{accept}
+	}
+	for group := range slices.Chunk(values, maxGroupSize) {
+		for index, value := range group {
+			filter = append(filter, bpf.JumpIf{Val: value, SkipTrue: uint8(len(group) - index)})
 		}
 		filter = append(filter, bpf.Jump{Skip: 1}, accept)
 	}

@@ -2,6 +2,7 @@ package wiretap
 
 import (
 	"encoding/binary"
+	"hash/maphash"
 	"net/netip"
 	"time"
 
@@ -72,6 +73,29 @@ func parseGeneve(frame []byte, isOutgoing bool) (packet Packet, isValid bool) {
 func ParseFrame(frame []byte) agent.Packet {
 	packet, _ := parseIP(frame)
 	return packet
+}
+
+var digestSeed = maphash.MakeSeed()
+
+// HashFrame returns a digest of the start of frame. It leaves out the checksums, which a switch may leave to the NIC.
+func HashFrame(frame []byte) uint64 {
+	const digestedSize, udpChecksumOffset, tcpChecksumOffset, ipv4ChecksumOffset = 256, 6, 16, 10
+	var buffer [digestedSize]byte
+	start := buffer[:copy(buffer[:], frame)]
+	packet, transport := parseIP(start)
+	if packet.Flow.Source.Is4() {
+		header := start[ethernetHeaderSize:]
+		if binary.BigEndian.Uint16(start[ethernetHeaderSize-2:]) == etherTypeVLAN {
+			header = header[vlanTagSize:]
+		}
+		clear(header[ipv4ChecksumOffset:][:2])
+	}
+	if packet.Flow.Protocol == flow.UDP && len(transport) >= udpChecksumOffset+2 {
+		clear(transport[udpChecksumOffset:][:2])
+	} else if packet.Flow.Protocol == flow.TCP && len(transport) >= tcpChecksumOffset+2 {
+		clear(transport[tcpChecksumOffset:][:2])
+	}
+	return maphash.Bytes(digestSeed, buffer[:])
 }
 
 // parseIP also returns the bytes from the transport header on.

@@ -1,4 +1,4 @@
-// Package wiretap reads copies of the Geneve packets that cross a network interface, from an AF_PACKET socket with a
+// Package wiretap reads copies of the packets that cross network interfaces, from an AF_PACKET socket with a
 // filter in the kernel. A full socket buffer loses copies and never packets.
 package wiretap
 
@@ -39,6 +39,13 @@ func Open(interfaceName string, filter Filter) (*Tap, error) {
 	if err != nil {
 		return nil, fmt.Errorf("find interface %q: %w", interfaceName, err)
 	}
+	return openSocket(link.Index, filter)
+}
+
+// OpenAll is Open for all interfaces of the network namespace.
+func OpenAll(filter Filter) (*Tap, error) { return openSocket(0, filter) }
+
+func openSocket(interfaceIndex int, filter Filter) (*Tap, error) {
 	descriptor, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open a packet socket, which requires CAP_NET_RAW: %w", err)
@@ -48,10 +55,10 @@ func Open(interfaceName string, filter Filter) (*Tap, error) {
 		t.SetFilter(filter),
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, receiveBufferBytes),
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
-		unix.Bind(descriptor, &unix.SockaddrLinklayer{Protocol: allProtocols, Ifindex: link.Index}),
+		unix.Bind(descriptor, &unix.SockaddrLinklayer{Protocol: allProtocols, Ifindex: interfaceIndex}),
 	); err != nil {
 		t.Close()
-		return nil, fmt.Errorf("configure the packet socket of %q, which requires CAP_NET_ADMIN: %w", interfaceName, err)
+		return nil, fmt.Errorf("configure a packet socket, which requires CAP_NET_ADMIN: %w", err)
 	}
 	return t, nil
 }
@@ -69,9 +76,26 @@ func (t *Tap) SetFilter(filter Filter) error {
 // Close closes the socket.
 func (t *Tap) Close() { _ = unix.Close(t.descriptor) }
 
-// Read calls handle for every packet that was copied before the call. It returns the number of copies that the kernel
+// Read calls handle for every Geneve packet that was copied before the call. It returns the number of copies that the kernel
 // has discarded since the last call. Packet.Mark is valid only during handle.
 func (t *Tap) Read(handle func(packet *Packet)) (dropCount uint32, err error) {
+	return t.readFrames(func(frame []byte, link *unix.SockaddrLinklayer, timestamp time.Time) {
+		if packet, isValid := parseGeneve(frame, link.Pkttype == unix.PACKET_OUTGOING); isValid {
+			packet.Time = timestamp
+			handle(&packet)
+		}
+	})
+}
+
+// ReadDigests is Read for any frame. It gives the result of HashFrame.
+func (t *Tap) ReadDigests(handle func(interfaceIndex int, digest uint64, timestamp time.Time)) error {
+	_, err := t.readFrames(func(frame []byte, link *unix.SockaddrLinklayer, timestamp time.Time) {
+		handle(link.Ifindex, HashFrame(frame), timestamp)
+	})
+	return err
+}
+
+func (t *Tap) readFrames(handle func(frame []byte, link *unix.SockaddrLinklayer, timestamp time.Time)) (dropCount uint32, err error) {
 	control := unsafe.Slice((*byte)(unsafe.Pointer(&t.timestamp)), unsafe.Sizeof(t.timestamp))
 	for range maxReadCount {
 		size, _, _, source, err := unix.Recvmsg(t.descriptor, t.buffer[:], control, 0)
@@ -84,10 +108,8 @@ func (t *Tap) Read(handle func(packet *Packet)) (dropCount uint32, err error) {
 		if err != nil {
 			return 0, fmt.Errorf("read the packet socket: %w", err)
 		}
-		link, isLinkAddress := source.(*unix.SockaddrLinklayer)
-		if packet, isValid := parseGeneve(t.buffer[:size], isLinkAddress && link.Pkttype == unix.PACKET_OUTGOING); isValid {
-			packet.Time = time.Unix(t.timestamp.Unix())
-			handle(&packet)
+		if link, isLinkAddress := source.(*unix.SockaddrLinklayer); isLinkAddress {
+			handle(t.buffer[:size], link, time.Unix(t.timestamp.Unix()))
 		}
 	}
 	stats, err := unix.GetsockoptTpacketStats(t.descriptor, unix.SOL_PACKET, unix.PACKET_STATISTICS)
