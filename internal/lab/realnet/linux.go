@@ -51,7 +51,7 @@ func (n *Network) startLinux(ctx context.Context, h *hop) (err error) {
 	}
 	// Packets of no class pass the root qdisc unshaped. Only a few packets can wait for an ARP reply.
 	if err := errors.Join(h.linux.ApplyRules(strings.Join(rules, "\n")), h.runTC("qdisc add dev "+interfaceName+" root handle 1: htb"),
-		h.RunIP(fmt.Sprintf("neighbor add %s lladdr %s dev %s", h.gateway, routerHardwareAddress, interfaceName))); err != nil {
+		h.RunIP(fmt.Sprintf("neighbor replace %s lladdr %s dev %s", h.gateway, routerHardwareAddress, interfaceName))); err != nil {
 		return err
 	}
 	return n.setUpAgent(ctx, h, h.linux.BuildAgentArguments)
