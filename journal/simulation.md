@@ -243,7 +243,7 @@ The conclusive share of the default series fell from 91.5% to 88.7%.
 ## Left open
 
 On 834e798, 28 of 38,800 schedules (165,959 traces) failed. Two campaigns of over ten million traces followed, on other seeds each: 1,755 of 2,100,000 schedules failed on 4ad4781, and 1,808 of 2,076,514
-after the fixes in counts-in-verdicts.md, one commit before 649e3cb. Wrong sites fell from 54 to 15, and false `no_loss` from 269 to 220; the total did not fall. Scripts of the known kinds are in [`experiments/open-schedules`](experiments/open-schedules):
+after the fixes in counts-in-verdicts.md, one commit before 649e3cb. Wrong sites fell from 54 to 15, and false `no_loss` from 269 to 220; the total did not fall. Scripts of the known kinds are in [`internal/lab/simulation/testdata/saved`](../internal/lab/simulation/testdata/saved):
 
 - `no_loss` although unmarked packets were lost: while marking was paused for a stalled or stopped switch and the counts were partial, and on replies whose tuple a reroute changed at a source NAT.
 - `missing_count` includes packets that a reroute sent to another peer, or translated to another tuple, after their connection's last mark. This also gives an untrue `unsampled_loss`, and
@@ -258,7 +258,7 @@ after the fixes in counts-in-verdicts.md, one commit before 649e3cb. Wrong sites
 Also, the overall outcome is `no_loss` when the forward sample ended before any reply was marked. The reply direction then says `sample_incomplete`.
 
 Those kinds were then fixed; see [surplus](surplus.md) and [untrue-reasons](untrue-reasons.md). On c0e18f4, with a harder generator and a stricter check of counts, 62 of 2,586,100 schedules failed (12.4 million traces).
-`experiments/open-schedules` now has shrunk scripts of those. Two of the false `no_loss` are at the default cap: a flow ends while its switches or their agents are stopped, so that no later mark or count shows the loss.
+`internal/lab/simulation/testdata/saved` now has shrunk scripts of those. Two of the false `no_loss` are at the default cap: a flow ends while its switches or their agents are stopped, so that no later mark or count shows the loss.
 
 ### A sample whose end has no date
 

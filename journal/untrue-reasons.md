@@ -116,4 +116,4 @@ A review found two of the new allowances wider than their reasons. The close tim
 91,435 further schedules with `--situation any` had two false `no_loss`. Counts of 1 packet were called complete where about 7 had entered; they are now partial if they omit half of the estimate and more than 3.
 And the time between two origins of replies counted as having no packets. No campaign has run since those two fixes.
 
-One failure of attachment was not examined: a switch that was paused until 6 s before the period ended, with delayed records (`experiments/open-schedules/attachment-after-long-pause.txt`).
+One failure of attachment was not examined: a switch that was paused until 6 s before the period ended, with delayed records (`internal/lab/simulation/testdata/saved/attachment-after-long-pause.txt`).

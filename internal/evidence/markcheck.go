@@ -24,6 +24,9 @@ type suspectLink struct {
 	// lastArrive is the receiver's record of the last.
 	firstLeave, lastLeave, lastArrive *record
 	overflow                          overflow
+	// longestDelay is the longest time that a mark which crossed provably took.
+	longestDelay int64
+	flowCounts   []linkCounts
 	// hasCounts is set if both ends counted such a mark, and hasDuplicates if more copies arrived than left.
 	hasCounts, hasDuplicates bool
 	// mayStrip is set if more marks than packets went missing, and isStripping if only stripping explains that.
@@ -44,22 +47,27 @@ func (s *summarizer) checkMarks(vanished []passage) {
 				for _, run := range s.listCopyRuns(uint16(number)) {
 					s.checkBetweenAnchors(link, &run)
 					s.checkAfterAnchors(link, &run)
+					s.checkFailedTail(&run)
+					link.flowCounts = append(link.flowCounts, s.listFlowCounts(&run))
 				}
 			}
 		}
 		s.checkRequestedCounters(link)
 		link.doubtBriefSilence(s.evidence.GetTransitBound() + int64(proof.LateArrivalMargin))
 		link.overflow = s.findOverflow(link)
+		isLossy := s.provesLoss(link)
 		switch {
 		case !link.hasDuplicates && (link.isStripping || link.balance.showsStripping()):
 			link.setMarkChecks(pb.MarkCheck_marks_stripped)
 			continue
-		case (link.mayStrip || (link.hasCounts && !link.showsLoss() && !s.losesOnlyFragments(link))) && !s.showsOverflowLoss(link):
+		case (link.mayStrip || (link.hasCounts && !link.showsLoss() && (!isLossy || !link.balance.explainsMarks()))) && !s.showsOverflowLoss(link):
 			link.setMarkChecks(pb.MarkCheck_marks_unchecked)
 		default:
 			link.checkUncountedMarks()
 		}
-		s.checkOverflowedEnds(link)
+		if s.checkOverflowedEnds(link); !isLossy && !link.isOrdered() && !link.losesOnlyOverflowedEnds() {
+			link.withdrawUnprovenLoss()
+		}
 	}
 }
 
@@ -112,17 +120,23 @@ func (l *suspectLink) showsLoss() bool {
 	return b.showsLoss() || silentCount >= fact.MinCountedLoss || (b.gainedCount == 0 && (silentCount > 0 || (l.hasRequestedDeficit && !b.mayBeReordered && len(l.vanished) >= fact.MinCountedLoss)))
 }
 
-// losesOnlyFragments reports whether only later fragments vanished on link, and too many for stripping to have spared all
-// other packets. No counter covers them.
-func (s *summarizer) losesOnlyFragments(link *suspectLink) bool {
-	probability := 1.0
-	for index, mark := range link.vanished {
-		if s.log.traits[mark.from.eventIndex].fragmentOffset == 0 {
-			return false
-		}
-		probability *= float64(link.crossedFragmentCount+index+1) / float64(link.crossedCount+index+1)
+// computeFragmentProbability returns the probability that stripping spared all packets but later fragments, which no counter
+// covers. It is 1 unless only those vanished on link.
+func (s *summarizer) computeFragmentProbability(link *suspectLink) float64 {
+	if slices.ContainsFunc(link.vanished, func(mark passage) bool { return s.log.traits[mark.from.eventIndex].fragmentOffset == 0 }) {
+		return 1
 	}
-	return probability <= maxCoincidenceProbability
+	return link.computeChoiceProbability(link.crossedFragmentCount)
+}
+
+// computeChoiceProbability returns the probability that random stripping takes only marks of a class, of which
+// crossedCount crossed l.
+func (l *suspectLink) computeChoiceProbability(crossedCount int) float64 {
+	probability := 1.0
+	for index := range l.vanished {
+		probability *= float64(crossedCount+index+1) / float64(l.crossedCount+index+1)
+	}
+	return probability
 }
 
 func (l *suspectLink) setMarkChecks(check pb.MarkCheck) {
@@ -215,6 +229,7 @@ func (s *summarizer) findCrossings(link *suspectLink) {
 			if leaveIndex := s.findPreviousIndex(records, index); leaveIndex != index {
 				_, leaveCount, arriveCount := s.findNextRecord(records, leaveIndex)
 				leave := &records[leaveIndex]
+				link.longestDelay = max(link.longestDelay, s.measureDelay(passage{from: leave, to: &records[index]}))
 				if link.firstLeave == nil || leave.precedes(link.firstLeave) {
 					link.firstLeave = leave
 				}

@@ -65,3 +65,10 @@ func (s *summarizer) checkOverflowedEnds(link *suspectLink) {
 		}
 	}
 }
+
+// losesOnlyOverflowedEnds reports whether the marks that vanished on l are an end of the sample that met an overflow,
+// and too many for random stripping.
+func (l *suspectLink) losesOnlyOverflowedEnds() bool {
+	return l.crossedCount >= minAnchorCount && l.computeChoiceProbability(0) <= maxWrongLinkProbability && !slices.ContainsFunc(l.vanished, l.isBetweenCrossings) &&
+		slices.ContainsFunc(l.vanished, func(mark passage) bool { return pb.MarkCheck(mark.from.markCheck) == pb.MarkCheck_receiver_overflowed })
+}

@@ -30,6 +30,8 @@ func (s *summarizer) countOvertaken(run *anchoredRun) int64 {
 		delay := s.measureDelay(anchor)
 		minDelay, maxDelay = min(minDelay, delay), max(maxDelay, delay)
 	}
+	// Other packets need not have waited with a first anchor that was much slower than the fastest.
+	isFirstLate := s.measureDelay(first)-minDelay > maxOrderedDelay
 	if len(anchors) < minOrderedAnchorCount || run.showsReordering() {
 		// So few anchors may all have been delayed, and other packets by more.
 		minDelay, maxDelay = 0, 2*maxDelay
@@ -43,7 +45,9 @@ func (s *summarizer) countOvertaken(run *anchoredRun) int64 {
 	}
 	if !run.showsReordering() {
 		// A queue delays packets in order. Had an end been overtaken by more than its neighbour, the two would have changed places.
-		startIndex, endIndex = min(startIndex, 1), max(endIndex, len(anchors)-2)
+		if endIndex = max(endIndex, len(anchors)-2); !isFirstLate {
+			startIndex = min(startIndex, 1)
+		}
 		return run.deficit - computeDeficit(anchors[min(startIndex, endIndex)], anchors[endIndex])
 	}
 	return subtractCounts(anchors[startIndex].from.flowCount, first.from.flowCount) + subtractCounts(last.from.flowCount, anchors[endIndex].from.flowCount)
@@ -68,10 +72,16 @@ func (s *summarizer) measureDelay(anchor passage) int64 {
 	return max(0, s.getClock(anchor.to).Earliest(anchor.to.time)-s.getClock(anchor.from).Latest(anchor.from.time))
 }
 
+// isDelayKnown reports whether the clocks exclude that anchor took much longer than measureDelay returns.
+func (s *summarizer) isDelayKnown(anchor passage) bool {
+	return anchor.from.epochIndex == anchor.to.epochIndex ||
+		s.getClock(anchor.to).Latest(anchor.to.time)-s.getClock(anchor.from).Earliest(anchor.from.time) <= s.measureDelay(anchor)+s.evidence.GetTransitBound()/2
+}
+
 // countLost returns how many packets of the deficit of run cannot be late ones: they have been missing at every anchor
 // for as long as a packet can be under way. Few anchors show that only of many packets.
 func (s *summarizer) countLost(run *anchoredRun, scope pb.CountScope) int64 {
-	if run.deficit <= 0 {
+	if run.deficit <= 0 || !s.isDelayKnown(run.passages[0]) || !s.isDelayKnown(run.getLastAnchor()) {
 		return 0
 	}
 	longestDelay := s.measureLongestDelay(run)

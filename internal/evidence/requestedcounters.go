@@ -32,16 +32,12 @@ func (s *summarizer) checkRequestedCounters(link *suspectLink) {
 		if receiver.facts.GetSwitchId() != link.receiverID || len(receiver.requestedReadings) == 0 {
 			continue
 		}
-		marksByCounter := map[uint32][]*record{}
 		for _, mark := range link.vanished {
-			if s.wouldCount(receiver, mark) {
-				_, counterID := BuildCounter(s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID)), s.log.tuples[mark.from.flowIndex])
-				if marksByCounter[counterID] = append(marksByCounter[counterID], mark.from); !mark.from.isCompared && s.hasCountedNothing(receiver, link, counterID, mark) {
-					link.noteSilence(mark, s.getClock(mark.from).Latest(mark.from.time), receiver.listRequestedCounts(link.senderID, false, counterID), s.evidence.GetTransitBound())
-				}
+			if counterID := s.getRequestedCounterID(mark); !mark.from.isCompared && s.wouldCount(receiver, mark) && s.hasCountedNothing(receiver, link, counterID, mark) {
+				link.noteSilence(mark, s.getClock(mark.from).Latest(mark.from.time), receiver.listRequestedCounts(link.senderID, false, counterID), s.evidence.GetTransitBound())
 			}
 		}
-		for counterID, marks := range marksByCounter {
+		for counterID, marks := range s.groupByRequestedCounter(receiver, link) {
 			// Anchors compare the two ends more exactly than readings do.
 			if !link.balance.showsLoss() {
 				s.compareRequestedCounters(receiver, link, counterID, marks)
@@ -49,6 +45,23 @@ func (s *summarizer) checkRequestedCounters(link *suspectLink) {
 			link.hasRequestedDeficit = link.hasRequestedDeficit || (link.lastCrossedID >= 0 && s.showsRequestedDeficit(receiver, link, counterID, marks))
 		}
 	}
+}
+
+func (s *summarizer) getRequestedCounterID(mark passage) uint32 {
+	_, counterID := BuildCounter(s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID)), s.log.tuples[mark.from.flowIndex])
+	return counterID
+}
+
+// groupByRequestedCounter returns the leaves of the marks that vanished on link, by the counter of receiver that would count them.
+func (s *summarizer) groupByRequestedCounter(receiver *Epoch, link *suspectLink) map[uint32][]*record {
+	marksByCounter := map[uint32][]*record{}
+	for _, mark := range link.vanished {
+		if s.wouldCount(receiver, mark) {
+			counterID := s.getRequestedCounterID(mark)
+			marksByCounter[counterID] = append(marksByCounter[counterID], mark.from)
+		}
+	}
+	return marksByCounter
 }
 
 // hasCountedNothing reports whether the counter of receiver was live before mark reached the sender, and still 0 the
@@ -136,7 +149,7 @@ func (s *summarizer) showsRequestedDeficit(receiver *Epoch, link *suspectLink, c
 			// Loss takes the vanished marks and a like share of the other packets. Some of those may only be under way,
 			// and a delay that has just begun makes up for none.
 			isInitial := link.firstLeave != nil && first.latest < s.getClock(link.firstLeave).Latest(link.firstLeave.time)+s.evidence.GetTransitBound()
-			if (!isInitial || unmarkedCount == 0) && missingCount >= max(vanishedCount/2+lossShare*unmarkedCount/4, 1+math.Sqrt(max(0, unmarkedCount))) {
+			if (!isInitial || unmarkedCount == 0) && missingCount >= max(vanishedCount/2+lossShare*unmarkedCount/4, 1+math.Sqrt(max(0, unmarkedCount)), fact.MinCountedLoss) {
 				return true
 			}
 		}
@@ -166,7 +179,7 @@ func (s *summarizer) listLeaveTimes(sender *Epoch, link *suspectLink, counterID 
 			continue
 		}
 		for _, mark := range passages {
-			if _, markCounterID := BuildCounter(s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID)), s.log.tuples[mark.from.flowIndex]); markCounterID != counterID {
+			if s.getRequestedCounterID(mark) != counterID {
 				continue
 			}
 			if markTimes = append(markTimes, sender.clock.Latest(mark.from.time)); mark.from.hasVanished {

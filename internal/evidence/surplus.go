@@ -70,7 +70,17 @@ func (s *summarizer) checkBetweenAnchors(link *suspectLink, run *anchoredRun) {
 	b.anchorCount, b.overtakenCount = b.anchorCount+1, b.overtakenCount+s.countOvertaken(run)
 	longestDelay := s.measureLongestDelay(run)
 	b.mayBeReordered = b.mayBeReordered || run.hasInversion || longestDelay > maxOrderedDelay
+	// lateCount packets went missing until lateTime, and may still arrive.
+	var lateCount, lateTime int64
+	isPrompt := true
 	for _, interval := range s.listIntervals(run) {
+		if interval.marks[0].from.time > lateTime+s.evidence.GetTransitBound() {
+			lateCount = 0
+		}
+		newSurplus := interval.surplus - lateCount
+		if lateCount = max(0, -newSurplus); interval.surplus < 0 {
+			lateTime = interval.closing.from.time
+		}
 		check := pb.MarkCheck_counts_balance
 		if interval.surplus > 0 {
 			check = pb.MarkCheck_marks_unchecked
@@ -98,7 +108,11 @@ func (s *summarizer) checkBetweenAnchors(link *suspectLink, run *anchoredRun) {
 		// Behind a delayed anchor, a surplus may be packets that overtook it.
 		if s.isSilenceReal(interval.closing.to) && s.measureDelay(interval.closing) <= maxOrderedDelay {
 			b.replacedCount += max(0, min(interval.surplus, interval.vanishedCount))
+			b.strippedCount += max(0, min(newSurplus, interval.vanishedCount))
 		}
+		// A later loss or delay, as in a stall of the receiver, must not hide what the link did before.
+		isPrompt = isPrompt && s.measureDelay(interval.closing) <= maxEvidentDelay
+		link.isStripping = link.isStripping || (isPrompt && b.strippedCount > 0 && computeLossProbability(b.sentCount, b.irregularCount, int(b.strippedCount)) <= maxWrongLinkProbability)
 	}
 	b.hasOldLoss = b.hasOldLoss || s.countMissingAfter(run.getLastAnchor()) > max(0, -run.deficit)
 }
@@ -127,6 +141,8 @@ type linkBalance struct {
 	// replacedCount counts the vanished marks for which an unmarked packet arrived, and irregularCount the packets by
 	// which the two ends differ.
 	replacedCount, irregularCount int64
+	// strippedCount is replacedCount without the arrivals that may be late packets of an earlier interval.
+	strippedCount int64
 	// overtakenCount bounds the packets that changed places with a first or last anchor.
 	overtakenCount int64
 	// hasOldLoss is set if a packet went missing the transit bound or more before its connection was last compared.
@@ -144,11 +160,16 @@ func (b *linkBalance) showsLoss() bool {
 		netCount -= b.initialCount
 	}
 	if netCount > 0 && (hasManyAnchors || b.gainedCount == 0) && netCount*netCount >= minDeviationCount*minDeviationCount*max(netCount, b.shortCount+b.gainedCount) {
-		// It may strip marks too, if its gains come mostly where marks vanished.
-		return 10*missingCount >= 9*b.vanishedCount && 2*b.replacedCount <= b.gainedCount+b.vanishedCount/5
+		return b.explainsMarks()
 	}
 	return b.gainedCount == 0 && (hasManyAnchors || b.sentCount < 2*b.markCount) &&
 		((b.hasOldLoss && (hasManyAnchors || b.shortCount == 0 || !b.mayBeReordered)) || b.hasEvidentLoss || (hasManyAnchors && b.vanishedCount > 0 && !b.mayBeReordered))
+}
+
+// explainsMarks reports whether a link that loses packets has lost the marks too. It may strip some if fewer packets than
+// marks are missing, or if its gains come mostly where marks vanished.
+func (b *linkBalance) explainsMarks() bool {
+	return b.vanishedCount == 0 || (10*(b.vanishedCount+b.shortCount-b.gainedCount) >= 9*b.vanishedCount && 2*b.replacedCount <= b.gainedCount+b.vanishedCount/5)
 }
 
 // showsStripping reports whether the link is too regular to have lost those marks, and copied or reordered a packet for each.
@@ -158,5 +179,5 @@ func (b *linkBalance) showsStripping() bool {
 		// So few may all have escaped a link's copies and delays.
 		limit *= maxCoincidenceProbability
 	}
-	return !b.mayBeReordered && computeLossProbability(b.sentCount, b.irregularCount, int(b.replacedCount)) <= limit
+	return !b.mayBeReordered && computeLossProbability(b.sentCount, b.irregularCount, int(b.strippedCount)) <= limit
 }

@@ -211,15 +211,17 @@ func (q *packetQuestion) listOtherReceivers() []*fact.Hop {
 	return hops
 }
 
-// One packet that stays missing shows that a link loses packets, so the margin runs from the first. Once a packet of
-// the trace has taken half the transit bound on any link, it runs from each.
+// The margin runs from each packet on a link that delivers others, because it may delay some of those, and on any link
+// once a packet of the trace has taken half the transit bound. On a silent link it runs from the first.
 var marginPassed = premise[packetQuestion]{"MarginPassed", pb.InconclusiveReason_records_incomplete, func(q *packetQuestion) fact.Result {
 	if q.IsReleasedFormat() {
 		return fact.Result{State: fact.NotRecorded}
 	}
 	leave := q.GetInterval(q.last)
 	start := leave.Start
-	if q.Evidence.GetMaxLinkLatency() > q.Evidence.GetTransitBound()/2 {
+	check := q.last.GetMarkCheck()
+	isBetweenArrivals := check == pb.MarkCheck_counts_balance || check == pb.MarkCheck_link_carries_marks
+	if (q.UsesFormat4Rules() && isBetweenArrivals) || q.Evidence.GetMaxLinkLatency() > q.Evidence.GetTransitBound()/2 {
 		start = leave.End
 	} else if first, found := q.firstVanishTimes[q.getVanishKey()]; found && first.Latest() < start.Latest() {
 		start = first

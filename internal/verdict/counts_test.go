@@ -127,7 +127,13 @@ var countTests = []struct {
 		closeTime, _ := s.endWindow()
 		s.c.issueWatermark(closeTime + 20*millisecond)
 	}},
-	{"a lost mark between two that crossed", "dropped before_hop:b:unknown=1 delivered=20", 5, func(s *script) {
+	{"a lost mark between two that crossed", "dropped before_hop:b:unknown=1 delivered=21", 5, func(s *script) {
+		s.deliver(10)
+		s.loseMark()
+		s.deliver(11)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"a vanished mark whose deficit may be a late packet", "inconclusive mark_unverified b delivered=20 unproven=1", 5, func(s *script) {
 		s.deliver(10)
 		s.loseMark()
 		s.deliver(10)

@@ -13,6 +13,7 @@ var denial = &pb.Drop{Reason: pb.DropReason_acl_deny, RuleId: "r-1"}
 
 // loseOnLink delivers one packet, and loses the next, marked at 1.1 s, between a and b.
 func loseOnLink(s *script) {
+	s.isCounted = true
 	s.mark(s.a, s.b, s.c)
 	s.mark(s.a)
 }
@@ -428,12 +429,15 @@ func restartFirstHop(s *script, markLast func()) {
 // arriveLate returns a script in which b logs the first packet 3 s late, with the given receive delay, and never sees the second.
 func arriveLate(isReceiveDelayed bool, receiveDelayExponent uint32) func(*script) {
 	return func(s *script) {
+		s.isCounted = true
 		s.armAll()
 		arrive := s.b.makeEvent(pb.EventKind_arrive)
 		arrive.ReceiveDelayed, arrive.ReceiveDelayExponent = isReceiveDelayed, receiveDelayExponent
 		s.b.logAt(4*second, s.mark(s.a), arrive)
 		s.c.forward(0)
-		s.mark(s.a)
+		packetID := s.mark()
+		s.a.logAt(5*second, packetID, s.a.makeEvent(pb.EventKind_arrive))
+		s.a.logAt(5*second, packetID, s.a.makeEvent(pb.EventKind_leave))
 		s.finish(s.a, s.b, s.c)
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 // requestEvidence states the watermarks that the trace needs.
 func (t *Tracer) requestEvidence() {
-	if t.phase == marking {
+	if t.readUncountedLinks(); t.phase == marking {
 		if t.requestRound(); t.isStopUnconfirmed() {
 			t.requestPremises()
 		}

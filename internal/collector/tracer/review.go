@@ -25,6 +25,8 @@ type review struct {
 	lossyReceiverIDs []string
 	// unverifiedLinks lost marks that no counter covers, and have no proven loss.
 	unverifiedLinks []proof.Site
+	// uncountedLinks lost marks and carry others, and have no flow counters at one end.
+	uncountedLinks []proof.Site
 	// hasEndedPacket is set if a packet has come as far as it will.
 	hasEndedPacket, hasStrippedMarks bool
 	// hasMissingPacket is set if a packet that was marked a transit bound before the latest round is not known to be delivered.
@@ -167,6 +169,7 @@ func (t *Tracer) analyze(summary *proof.Prover) {
 		}
 	}
 	t.awaitSilentLinks(analysis)
+	t.awaitUncountedLinks(analysis)
 	for _, balance := range summary.Evidence.GetBalances() {
 		if balance.GetScope() == pb.CountScope_path_scope {
 			missingCount += balance.GetMissingCount() + balance.GetOverdueCount()

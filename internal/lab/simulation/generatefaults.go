@@ -116,16 +116,12 @@ func (g *generator) removeConflictingFaults() {
 		case vswitch.FaultDuplicate, vswitch.FaultFragment:
 			// In a loop they would double a packet at every turn.
 			return hasOther(func(other *vswitch.Fault) bool { return other.Kind == vswitch.FaultLoop })
-		case vswitch.FaultDelay:
-			// The late-arrival margin runs from the first mark that vanished on a link, so it must not vanish for another cause.
-			return injected.Fault.OnLink && injected.Fault.Delay > g.TransitBound && hasOther(losesOnLink)
 		case vswitch.FaultTakeover:
 			// A standby learns of a flow only from its marks.
 			return hasOther(stripsOnLink) || hasOther(func(other *vswitch.Fault) bool { return other.Kind == vswitch.FaultCorruptMark })
 		default:
-			// Only flow counters tell a stripped mark from a lost packet, and only on a link that loses no others.
-			return isPartialStripping(injected) && (hasOther(losesOnLink) ||
-				slices.ContainsFunc(g.TracerFaults, func(fault *faults.Fault) bool { return fault.Kind == faults.UseProtocol1 }))
+			// No count tells which marks a link stripped if it also loses packets.
+			return isPartialStripping(injected) && hasOther(losesOnLink)
 		}
 	})
 }

@@ -1,0 +1,202 @@
+package evidence
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/curiocloud/hoptrace/internal/fact"
+	"github.com/curiocloud/hoptrace/internal/proof"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// A link is named only if no lossless link could have given its counts. Unmarked packets have no identity, and a
+// vanished mark may have become one. If each arrives within a delay D, then for every interval
+//
+//	vanished marks + unmarked packets sent in [t0, t1]  <=  unmarked arrivals in [t0, t1 + D]
+//
+// Copies only raise the right side. If no interval violates this, a lossless link has the same records.
+
+const (
+	// A lossless link passes a test that rests on the randomness of the sample with at most maxWrongLinkProbability.
+	maxWrongLinkProbability = 1e-5
+	// The tail of a link counts as lost if at most one in tailArrivalDivisor of its packets arrived.
+	tailArrivalDivisor = 10
+)
+
+// linkCounts is the packets without a mark that crossed, at both ends of a link. Each list has its own origin.
+type linkCounts struct {
+	// sent is ordered by count.
+	sent []countPoint
+	// A point of received includes every packet that arrived before earliest, and none that arrived after latest.
+	received []countPoint
+}
+
+// deficit is a number of packets that had been under way for longer than some delay at time.
+type deficit struct{ time, count int64 }
+
+// listDeficits returns the violations of the inequality for maxDelay, in order of time. It considers the intervals that
+// start by lastStart.
+func (c linkCounts) listDeficits(maxDelay, lastStart int64) (deficits []deficit) {
+	byEarliest := slices.SortedFunc(slices.Values(c.received), func(left, right countPoint) int { return cmp.Compare(left.earliest, right.earliest) })
+	byLatest := slices.SortedFunc(slices.Values(c.received), func(left, right countPoint) int { return cmp.Compare(left.latest, right.latest) })
+	// offset is the best start of an interval so far: the arrivals before it, less the departures.
+	offset := int64(math.MinInt64 / 2)
+	for _, point := range c.sent {
+		index := sort.Search(len(byEarliest), func(index int) bool { return byEarliest[index].earliest >= point.latest+maxDelay })
+		if index < len(byEarliest) && point.count+offset > byEarliest[index].count {
+			deficits = append(deficits, deficit{point.latest, point.count + offset - byEarliest[index].count})
+		}
+		if index = sort.Search(len(byLatest), func(index int) bool { return byLatest[index].latest > point.earliest }); index > 0 && point.earliest <= lastStart {
+			offset = max(offset, byLatest[index-1].count-point.count)
+		}
+	}
+	return deficits
+}
+
+// countDelayed returns how many packets must have taken longer than delay, if none took longer than maxDelay or was lost.
+func (c linkCounts) countDelayed(delay, maxDelay, lastStart int64) (packetCount int64) {
+	// Deficits that are maxDelay apart consist of different packets.
+	nextTime := int64(math.MaxInt64)
+	for _, found := range slices.Backward(c.listDeficits(delay, lastStart)) {
+		if found.time <= nextTime {
+			packetCount, nextTime = packetCount+found.count, found.time-maxDelay
+		}
+	}
+	return packetCount
+}
+
+// listFlowCounts returns the counts of the two flow counters of run.
+func (s *summarizer) listFlowCounts(run *anchoredRun) (counts linkCounts) {
+	first := run.passages[0]
+	senderClock, receiverClock := s.getClock(first.from), s.getClock(first.to)
+	var arrivalCounts []int64
+	var crossedCount int64
+	for _, mark := range run.passages {
+		if mark.to != nil {
+			arrivalCounts = append(arrivalCounts, subtractCounts(mark.to.flowCount, first.to.flowCount))
+		}
+		if !mark.from.hasVanished {
+			crossedCount++
+		}
+		point := newCountPoint(senderClock, mark.from.time, mark.from.time, subtractCounts(mark.from.flowCount, first.from.flowCount)-crossedCount)
+		if mark.from.hasVanished {
+			counts.sent = append(counts.sent, countPoint{point.earliest, point.latest, point.count - 1})
+		}
+		counts.sent = append(counts.sent, point)
+	}
+	slices.Sort(arrivalCounts)
+	countUnmarked := func(flowCount uint32) int64 {
+		count := subtractCounts(flowCount, first.to.flowCount)
+		return count - int64(countUntil(arrivalCounts, count))
+	}
+	for _, mark := range run.passages {
+		if mark.to != nil {
+			// The mark queues behind whatever had reached the receiver when it left, however long the receiver stalls.
+			counts.received = append(counts.received, countPoint{senderClock.Earliest(mark.from.time), receiverClock.Latest(mark.to.time), countUnmarked(mark.to.flowCount)})
+		}
+	}
+	for _, value := range s.log.counters.get(first.to.counterNumber).readings {
+		counts.received = append(counts.received, newCountPoint(receiverClock, value.time, value.readTime, countUnmarked(value.count)))
+	}
+	return counts
+}
+
+// listRequestedLinkCounts returns the counts of each pair of requested counters on link.
+func (s *summarizer) listRequestedLinkCounts(link *suspectLink) (pairs []linkCounts) {
+	sender := s.log.epochs[link.vanished[len(link.vanished)-1].from.epochIndex]
+	for _, receiver := range s.log.epochs {
+		if receiver.facts.GetSwitchId() != link.receiverID || sender.appliesCounterFilters() != receiver.appliesCounterFilters() {
+			continue
+		}
+		for counterID := range s.groupByRequestedCounter(receiver, link) {
+			markTimes, vanishTimes := s.listLeaveTimes(sender, link, counterID)
+			sent := sender.listUnmarkedCounts(link.receiverID, counterID, markTimes)
+			for index, point := range sent {
+				sent[index].count += int64(countUntil(vanishTimes, point.earliest))
+			}
+			pairs = append(pairs, linkCounts{sent, receiver.listRequestedCounts(link.senderID, false, counterID)})
+		}
+	}
+	return pairs
+}
+
+// provesLoss reports whether link loses packets. The inequality shows that only of a loss share above D divided by the
+// duration of the counts. A smaller one is proven by the delays of the marks, which are a random sample of the packets.
+func (s *summarizer) provesLoss(link *suspectLink) bool {
+	if s.computeFragmentProbability(link) <= maxWrongLinkProbability {
+		return true
+	}
+	// A loss that began after the marks vanished says nothing about them. Without flow counters no count need be that early.
+	maxDelay, lastStart := s.evidence.GetTransitBound(), fact.DistantFuture
+	if link.hasCounts {
+		lastStart = fact.DistantPast
+		for _, mark := range link.vanished {
+			lastStart = max(lastStart, s.getClock(mark.from).Latest(mark.from.time))
+		}
+	}
+	var delayedCount, sentCount int64
+	for _, counts := range slices.Concat(link.flowCounts, s.listRequestedLinkCounts(link)) {
+		if len(counts.listDeficits(maxDelay, lastStart)) > 0 {
+			return true
+		}
+	}
+	for _, counts := range link.flowCounts {
+		delayedCount += counts.countDelayed(link.longestDelay, maxDelay, lastStart)
+		sentCount += counts.sent[len(counts.sent)-1].count - counts.sent[0].count
+	}
+	// A lossless link has delayed that many packets by more than any mark.
+	crossedCount := link.balance.markCount - link.balance.vanishedCount
+	return math.Pow(float64(sentCount)/float64(max(1, sentCount+crossedCount)), float64(delayedCount)) <= maxWrongLinkProbability && sentCount > 0
+}
+
+// isOrdered reports whether packets went missing on l, and its marks and counts show that none is ever overtaken.
+func (l *suspectLink) isOrdered() bool {
+	b := &l.balance
+	if b.gainedCount > 0 || b.mayBeReordered || b.overtakenCount > 0 || l.crossedCount < minAnchorCount {
+		return false
+	}
+	return (b.vanishedCount > 0 && b.hasOldLoss) || (l.hasRequestedDeficit && l.longestDelay <= maxOrderedDelay)
+}
+
+// withdrawUnprovenLoss leaves only those marks as lost packets whose loss the silence of the receiver proves.
+func (l *suspectLink) withdrawUnprovenLoss() {
+	for _, mark := range l.vanished {
+		if pb.MarkCheck(mark.from.markCheck) != pb.MarkCheck_nothing_arrived {
+			mark.from.setMarkCheck(pb.MarkCheck_marks_unchecked)
+		}
+	}
+}
+
+// checkFailedTail takes the marks after the last anchor of run for lost packets if all of them vanished, and the receiver
+// has since counted no more than were under way before the first. On a link that reorders, that is not 0.
+func (s *summarizer) checkFailedTail(run *anchoredRun) {
+	anchor, later := run.getLastAnchor(), run.passages[run.lastIndex+1:]
+	if len(later) == 0 || countVanished(later) < int64(len(later)) {
+		return
+	}
+	firstIndex, delay := run.lastIndex, s.measureLongestDelay(run)
+	for firstIndex > 0 && run.passages[firstIndex].from.time > anchor.from.time-2*delay {
+		firstIndex--
+	}
+	earlierCount := subtractCounts(later[0].from.flowCount, run.passages[firstIndex].from.flowCount) - 1
+	senderClock, receiverClock := s.getClock(anchor.from), s.getClock(anchor.to)
+	for _, value := range s.log.counters.get(anchor.to.counterNumber).readings {
+		arrivedCount := subtractCounts(value.count, anchor.to.flowCount)
+		dueCount := sort.Search(len(later), func(index int) bool {
+			return senderClock.Latest(later[index].from.time)+s.evidence.GetTransitBound() > receiverClock.Earliest(value.time)
+		})
+		if dueCount == 0 || arrivedCount > earlierCount ||
+			arrivedCount*tailArrivalDivisor > subtractCounts(later[dueCount-1].from.flowCount, later[0].from.flowCount) ||
+			senderClock.Latest(later[0].from.time)+s.evidence.GetTransitBound()+int64(proof.LateArrivalMargin) > receiverClock.Earliest(value.time) {
+			continue
+		}
+		for _, mark := range later[:dueCount] {
+			// Those that left while the anchor was under way may have overtaken it.
+			if pb.MarkCheck(mark.from.markCheck) == pb.MarkCheck_marks_unchecked && mark.from.time >= anchor.from.time+s.measureDelay(anchor) {
+				mark.from.setMarkCheck(pb.MarkCheck_counts_balance)
+			}
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package simulation
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// runOnLink traces a flow from a to b that meets faults, and reports whether the verdict names the link.
+func runOnLink(t *testing.T, seed uint64, flow, limits, faults string) bool {
+	t.Helper()
+	text := fmt.Sprintf("settings seed=%d arm_ahead\nflow pattern=poisson %s\n  stage switch_ids=a\n  stage switch_ids=b\n"+
+		"trace tag=1 submit_time=6s window=30s deadline=1m30s %s\n%s", seed, flow, limits, faults)
+	outcome := Run(parseSchedule(t, text))
+	if len(outcome.Failures) > 0 {
+		t.Fatalf("%v with\n%s", outcome.Failures, text)
+	}
+	return slices.ContainsFunc(outcome.History.Traces[0].Final.GetVerdict().GetDirections()[0].GetLossSites(), func(site *pb.LossSite) bool {
+		return site.GetKind() == pb.SiteKind_before_hop
+	})
+}
+
+func formatLinkFault(kind, fields string) string {
+	return fmt.Sprintf("network-fault kind=%s switch_id=a id=%s on_link flows=1 %s\n", kind, kind, fields)
+}
+
+const uncountedReceiver = "tracer-fault kind=use_protocol_1 id=old switches=b\n"
+
+func TestLosslessLinkThatStripsAndDelaysIsNeverNamed(t *testing.T) {
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		draw := func(values ...string) string { return values[random.IntN(len(values))] }
+		faults := formatLinkFault("strip_mark", "probability="+draw("0.03", "0.1", "0.3", "0.8")+draw("", "", " start=7s")) +
+			formatLinkFault("delay", "probability="+draw("0.02", "0.2", "0.2", "1")+draw(" delay=700ms", " delay=1ms jitter=900ms", " delay=1ms jitter=90ms")+draw("", "", " start=7s")) +
+			draw("", "", "", uncountedReceiver, formatLinkFault("duplicate", "probability=0.1"))
+		flow := "packets_per_second=" + draw("10", "20", "40", "100") + " source_port_count=" + draw("1", "1", "6", "100")
+		if runOnLink(t, seed, flow, "marks_per_second=30 packet_cap="+draw("8", "8", "20", "40", "80"), faults) {
+			t.Fatalf("seed %d names the link with %s and\n%s", seed, flow, faults)
+		}
+	}
+}
+
+func TestLossyLinkIsNamed(t *testing.T) {
+	jitter := formatLinkFault("delay", "delay=1ms jitter=100ms")
+	for name, faults := range map[string]string{
+		"3% loss":                            formatLinkFault("drop", "probability=0.03"),
+		"10% loss with jitter":               formatLinkFault("drop", "probability=0.1") + jitter,
+		"failure after jitter":               formatLinkFault("drop", "start=8s") + jitter,
+		"failure after long jitter":          formatLinkFault("drop", "start=8s") + formatLinkFault("delay", "delay=1ms jitter=450ms"),
+		"10% loss without flow counters":     formatLinkFault("drop", "probability=0.1") + uncountedReceiver,
+		"late failure without flow counters": formatLinkFault("drop", "start=8s") + uncountedReceiver,
+	} {
+		for seed := range uint64(8) {
+			if !runOnLink(t, seed+1, "packets_per_second=100", "marks_per_second=30 packet_cap=300", faults) {
+				t.Errorf("%s, seed %d: the link is not named", name, seed+1)
+			}
+		}
+	}
+}

@@ -1,0 +1,61 @@
+package simulation
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/curiocloud/hoptrace/internal/expectedfailure"
+	"github.com/curiocloud/hoptrace/internal/testrequire"
+)
+
+const strippedAndLostBug = "a link that loses packets and also strips some marks has stripped marks among its losses"
+
+// openBugs has the saved schedules that still break a promise.
+var openBugs = map[string]string{
+	"leaked-rule-1": "a rule stays installed while the only collector of its trace is paused",
+	"link-named-1":  strippedAndLostBug, "link-named-3": strippedAndLostBug, "link-named-5": strippedAndLostBug,
+}
+
+// TestSavedSchedules runs the failures of earlier campaigns. Any change of timing can make one pass by chance, so each
+// runs with its own seed and with seedCount others.
+func TestSavedSchedules(t *testing.T) {
+	const seedCount = 200
+	paths, err := filepath.Glob("testdata/saved/*.txt")
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("testdata/saved has %d schedules, error %v", len(paths), err)
+	}
+	for _, path := range paths {
+		name := strings.TrimSuffix(filepath.Base(path), ".txt")
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			text, err := os.ReadFile(path)
+			testrequire.NoError(t, err)
+			schedule := parseSchedule(t, string(text))
+			check := func(t testing.TB) {
+				for seed := range uint64(seedCount + 1) {
+					varied := schedule.clone()
+					if seed > 0 {
+						varied.Seed = seed
+					}
+					if failures := Run(varied).Failures; len(failures) > 0 {
+						t.Fatalf("seed %d: %v", varied.Seed, failures)
+					}
+				}
+			}
+			if description, isOpen := openBugs[name]; isOpen {
+				expectedfailure.Run(t, description, check)
+			} else {
+				check(t)
+			}
+		})
+	}
+}
+
+func parseSchedule(t *testing.T, text string) *Schedule {
+	t.Helper()
+	script, err := ReadScript(strings.NewReader(text))
+	testrequire.NoError(t, err)
+	return script.Schedule
+}

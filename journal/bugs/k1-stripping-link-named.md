@@ -1,0 +1,17 @@
+# A link that lost nothing was named
+
+**Found by** the project's simulation, and on real processes an independent, model-run check of clients' histories.
+
+**How it showed.** A link stripped some marks and delayed some packets within the transit bound. Next to an agent without flow counters, stripping alone was enough.
+
+**Cause.** Thresholds took delayed packets for a deficit, which hid the surplus of the stripped ones. Without counters, a link that any mark crossed was taken to carry all.
+
+**Fix.** `evidence/linkloss.go` is a last gate: some interval must have more departures than a lossless link could have, or one of the tests in [verdicts.md](../../docs/verdicts.md#flow-counts) must hold. A link without flow counters gets requested ones. On a link that delivers other packets, the late-arrival margin runs from each.
+
+**Test.** `TestLosslessLinkThatStripsAndDelaysIsNeverNamed`, `TestLossyLinkIsNamed`, `TestSavedSchedules` (`link-named-2`, `-4`, `-6`), and the reproducer. A campaign of 20,000 lossless links with stripping, delays, jitter, copies, stalls and protocol 1 named none.
+
+**Cost.** A verdict on a link with partial loss comes about 4 s later. Without flow counters, 3% loss at 100 packets a second is named in 2 of 8 simulated traces, where it was in 8. Marks that vanish just before their sender restarts stay `mark_unverified`.
+
+**Failed attempts.** The order test accepted a requested deficit of one packet, and named 2 of 20,000 lossless links; it needs 3. A margin from each packet on silent links too broke the time limits of `TestTraceReachesItsVerdict`, and no wrong site needs it.
+
+**Still open.** If a link loses packets and also strips marks, the site is right, but stripped marks can be among its losses (`link-named-1`, `-3`, `-5`). Unmarked packets have no identity, so a lost mark beside a delivered packet and a stripped mark beside a lost one give equal records. Testing each prefix of the sample for stripping cut `link-named-5` from 799 to 27 failures in 1,500 seeds. Only a digest of unmarked packets could end it. No finite wait tells a lost packet from one that arrives after the margin.

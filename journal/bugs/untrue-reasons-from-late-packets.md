@@ -1,0 +1,15 @@
+# `unsampled_loss` and `mark_lost` for packets that were only late
+
+**Found by** the project's simulation.
+
+**How it showed.** `unsampled_loss` on a link that only delayed packets, and `mark_lost` on one that lost them.
+
+**Cause.** A first mark that was overtaken gave a deficit, also when uncertain clocks hid its delay. A late unmarked packet was taken for a stripped mark.
+
+**Fix.** A late first mark discounts every packet that may have overtaken it, and counts call no packet lost unless the delays of their end marks are known. Arrivals that make up for a recent deficit do not show stripping.
+
+**Test.** `TestSavedSchedules` (`unsampled-loss-1`, `-2`, `mark-lost-1`), and `TestRegressions/late-first-mark-on-uncertain-clocks`.
+
+**Cost.** With very uncertain clocks, counted loss is `sample_incomplete`.
+
+**Failed attempts.** All three schedules passed by chance once the first mark came earlier. Other seeds showed that the causes were still there.
