@@ -113,6 +113,8 @@ type Archive struct {
 	copies                          observable[copyStatus]
 	isUploading, hasNoLocalFiles    atomic.Bool
 	archivingFailure, indexingError atomic.Pointer[failure]
+	// failedPosition is the end of the archive at archivingFailure.
+	failedPosition atomic.Uint64
 
 	lossMutex                   sync.Mutex // Guards the times of confirmLoss.
 	firstLossTime, lastLossTime time.Time

@@ -45,6 +45,7 @@ func (a *Archive) runArchiver(ctx context.Context) {
 			return false, nil
 		}
 		if hasMore, err = worker.appendSegment(ctx, current); err != nil {
+			a.failedPosition.Store(current.head.GetEndPosition())
 			a.archivingFailure.Store(&failure{err.Error(), time.Now()})
 		} else {
 			a.archivingFailure.Store(nil)

@@ -171,8 +171,6 @@ func TestSegmentWhoseManifestEntryIsLostIsKept(t *testing.T) {
 	s := startCluster(t, 1, archive.Config{Interval: 10 * time.Millisecond}).nodes[0]
 	lost := s.finishTraces(1)[0]
 	s.waitUntilArchived()
-	s.finishTraces(1)
-	s.waitUntilArchived()
 	s.stop()
 	s.flipStoredBits(layout.SegmentPrefix+layout.EncodeUint64(0), 0x7f)
 	s.start()
@@ -180,6 +178,8 @@ func TestSegmentWhoseManifestEntryIsLostIsKept(t *testing.T) {
 		_, err := s.GetTrace(t.Context(), mark.Tag(lost.GetTag()), false)
 		return errors.Is(err, store.ErrDamaged)
 	})
+	s.finishTraces(1)
+	s.waitUntilArchived()
 	if time.Sleep(100 * s.config.Interval); len(s.listSegmentFiles()) != 2 {
 		t.Errorf("files = %v, expected both segments", s.listSegmentFiles())
 	}

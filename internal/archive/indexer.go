@@ -107,6 +107,8 @@ func (w *indexer) confirmCoverage(current *view) error {
 			return errDiverged
 		}
 		w.coverage.set(state)
+	} else if last == nil && state.GetEndPosition() == current.head.GetEndPosition() { // The manifest has lost its last entry.
+		w.coverage.set(state)
 	}
 	return nil
 }

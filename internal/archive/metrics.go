@@ -31,6 +31,9 @@ func newMetrics(a *Archive) *metrics {
 	addGauge("free_bytes", "Free space on this controller's disk.", func() uint64 { return getReport().GetFreeBytes() })
 	addGauge("min_free_bytes", "The free space below which a disk counts as full.", func() uint64 { return uint64(a.config.MinFreeBytes) })
 	addGauge("failing", "1 while this controller cannot archive or index.", func() uint64 {
+		if a.isStalled() {
+			return 1
+		}
 		return uint64(min(len(getReport().GetArchivingError())+len(getReport().GetIndexingError()), 1))
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{

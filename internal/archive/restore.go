@@ -128,6 +128,11 @@ func (r *restoreSession) begin(ctx context.Context, ranges layout.TagRanges) err
 	} else if format != r.format {
 		return errRestoreReplaced
 	}
+	if r.config.CompactsHistory { // The keys of an earlier attempt take their space until then.
+		if err := r.store.Compact(ctx, response.Header.Revision); err != nil {
+			return err
+		}
+	}
 	usedRanges, err := layout.DecodeTagRanges(response.Responses[1:])
 	if err != nil {
 		return err
@@ -234,13 +239,24 @@ func (r *restoreSession) flushOperations(ctx context.Context) error {
 	previous := r.format
 	r.format = layout.RestoringFormatPrefix + cryptorand.Text()
 	operations := append(kv.NestOperations(r.pending), clientv3.OpPut(layout.FormatKey, r.format))
+	byteCount := int64(r.pendingBytes)
 	r.pending, r.pendingBytes = nil, 0
-	response, err := r.store.Execute(ctx, kv.BulkWrite,
-		clientv3.OpTxn([]clientv3.Cmp{kv.CompareValue(layout.FormatKey, previous)}, operations, []clientv3.Op{clientv3.OpGet(layout.FormatKey)}))
-	if err == nil && !response.Succeeded && string(kv.GetValue(response.Responses[0])) != r.format {
-		return errRestoreReplaced
+	// A write that etcd refuses under its alarm only times out, so the space is checked before each attempt.
+	for {
+		if err := r.store.CheckLimit(ctx, byteCount); err != nil {
+			return err
+		}
+		attemptContext, cancel := context.WithTimeout(ctx, kv.OutageTimeout)
+		response, err := r.store.Execute(attemptContext, kv.BulkWrite,
+			clientv3.OpTxn([]clientv3.Cmp{kv.CompareValue(layout.FormatKey, previous)}, operations, []clientv3.Op{clientv3.OpGet(layout.FormatKey)}))
+		cancel()
+		if err == nil && !response.Succeeded && string(kv.GetValue(response.Responses[0])) != r.format {
+			return errRestoreReplaced
+		}
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return err
+		}
 	}
-	return err
 }
 
 // appendRecord archives a trace that is at least ageMilliseconds old.

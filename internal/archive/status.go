@@ -34,7 +34,7 @@ func (a *Archive) runReports(ctx context.Context) {
 		report := a.buildReport()
 		report.IsLoading = report.GetIsLoading() || !isCurrent
 		writeContext, cancel := context.WithTimeout(ctx, liveIntervalCount*a.config.Interval)
-		report.PinnedRevision = a.readPinnedRevision(writeContext)
+		report.PinnedRevision, report.ReportTime = a.readPinnedRevision(writeContext), a.clock.GetLatest()
 		a.report.Store(report)
 		// The store logs its own outages.
 		_, _ = a.store.Transact(writeContext, kv.BulkWrite, clientv3.OpPut(layout.ArchiveNodePrefix+a.config.Name, layout.EncodeMessage(report)))
@@ -105,6 +105,26 @@ func (a *Archive) buildReport() *pb.ArchiveNode {
 		}
 	}
 	return report
+}
+
+// isStalled reports whether this controller's last attempt to archive has failed, and no other has succeeded since. Unlike the
+// report of the failure, which only hands the work on, it lasts while the controllers take turns.
+func (a *Archive) isStalled() bool {
+	current, _ := a.view.get()
+	return current != nil && a.archivingFailure.Load() != nil && current.finishedTags.Len() > 0 && current.head.GetEndPosition() == a.failedPosition.Load()
+}
+
+// expireOldReports follows a load, which has taken every stored report as just received, also that of a removed controller.
+func (a *Archive) expireOldReports(nodes map[string]nodeReport) {
+	var newestTime int64
+	for _, report := range nodes {
+		newestTime = max(newestTime, report.GetReportTime())
+	}
+	for name, report := range nodes {
+		if newestTime-report.GetReportTime() > (liveIntervalCount * a.config.Interval).Milliseconds() {
+			nodes[name] = nodeReport{report.ArchiveNode, report.receiveTime.Add(-liveIntervalCount * a.config.Interval)}
+		}
+	}
 }
 
 func (v *view) countBytes() (byteCount int64) {

@@ -101,6 +101,7 @@ func (f *follower) load(ctx context.Context, snapshot *store.Snapshot) error {
 	if err := snapshot.ScanValues(ctx, []string{layout.VerdictPrefix, layout.ActivePrefix}, apply); err != nil {
 		return err
 	}
+	f.archive.expireOldReports(f.next.nodes)
 	if f.next.head == nil {
 		if err := f.archive.initializeManifest(ctx); err != nil {
 			return err

@@ -15,6 +15,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/etcdserver"
 	"github.com/curiocloud/hoptrace/internal/ownership"
 	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 )
 
 const minQuotaBytes = 1 << 20
@@ -109,6 +110,7 @@ func (o *controllerOptions) newEmbeddedStore(node *node, serveCollector func(*tl
 		HistoryRetention:        o.historyRetention,
 		ServeCollector:          serveCollector,
 		ArchiveHandler:          archiveHandler,
+		NewCorrector:            layout.NewCorrector,
 		Logger:                  node.logger,
 	}
 	if o.sourceAddress != nil {

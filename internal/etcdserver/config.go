@@ -21,6 +21,7 @@ import (
 	"time"
 
 	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
@@ -73,7 +74,10 @@ type Config struct {
 	ServeCollector func(*tls.Conn)
 	// ArchiveHandler, if it is set, serves the other controllers under /hoptrace/archive/ on the peer listener.
 	ArchiveHandler http.Handler
-	Logger         *slog.Logger
+	// NewCorrector, if it is set, is called at each start. Its result takes each stored entry in the order of revisions,
+	// and reports whether it has corrected the entry in place.
+	NewCorrector func() func(*mvccpb.KeyValue) bool
+	Logger       *slog.Logger
 }
 
 func (c Config) getName() string { return c.Credentials.Identity().Name }

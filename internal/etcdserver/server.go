@@ -206,6 +206,9 @@ func (s *Server) startEtcd(ctx context.Context, founding *founding) (*etcdserver
 	if founding != nil {
 		clusterToken = founding.ClusterToken
 	}
+	if err := s.correctDatabase(); err != nil {
+		return nil, fmt.Errorf("check the database: %w", err)
+	}
 	etcd, err := etcdserver.NewServer(s.config.buildServerConfig(clusterToken))
 	if err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)

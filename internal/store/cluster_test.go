@@ -28,18 +28,29 @@ import (
 // stopped process does.
 type pausableNetwork struct {
 	pausedAddresses sync.Map
-	// A status request holds statusMutex for reading. etcd panics on one that reaches a member after its HardStop.
-	statusMutex      sync.RWMutex
-	hasStoppedMember bool
+	statusGate
 }
 
-func (n *pausableNetwork) interceptStatus(
+// statusGate ends the status requests of a client before a member's HardStop, after which etcd panics on one.
+type statusGate struct {
+	mutex    sync.RWMutex // Held for reading during each request.
+	isClosed bool
+}
+
+func (g *statusGate) stopMember(server *embed.Etcd) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.isClosed = true
+	server.Server.HardStop()
+}
+
+func (g *statusGate) interceptStatus(
 	ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
 ) error {
 	if method == etcdserverpb.Maintenance_Status_FullMethodName {
-		n.statusMutex.RLock()
-		defer n.statusMutex.RUnlock()
-		if n.hasStoppedMember {
+		g.mutex.RLock()
+		defer g.mutex.RUnlock()
+		if g.isClosed {
 			return net.ErrClosed
 		}
 	}
@@ -151,10 +162,7 @@ func TestWritesAndWatchesSurviveMemberFailures(t *testing.T) {
 		writeAndWatch(t, writer, view, "healed")
 	}
 	leaderIndex := slices.IndexFunc(servers, func(server *embed.Etcd) bool { return server.Server.Leader() == server.Server.MemberID() })
-	network.statusMutex.Lock()
-	network.hasStoppedMember = true
-	network.statusMutex.Unlock()
-	servers[max(leaderIndex, 0)].Server.HardStop()
+	network.stopMember(servers[max(leaderIndex, 0)])
 	writeAndWatch(t, writer, view, "leader stopped")
 	if count := len(storetest.ListValues(t, writer, layout.TracePrefix)); count != 14 {
 		t.Errorf("%d traces, expected 14", count)

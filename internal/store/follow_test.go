@@ -141,17 +141,18 @@ func TestWatchesShareNoStream(t *testing.T) {
 func TestConnectionToARemovedEndpointIsClosed(t *testing.T) {
 	t.Parallel()
 	servers, addresses := startCluster(t)
+	var gate statusGate
 	var firstConnection atomic.Pointer[grpc.ClientConn]
 	client := dialClient(t, addresses[0], grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, request, reply any,
 		connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
 	) error {
 		firstConnection.CompareAndSwap(nil, connection)
-		return invoke(ctx, method, request, reply, connection, options...)
+		return gate.interceptStatus(ctx, method, request, reply, connection, invoke, options...)
 	}))
 	s := storetest.Open(t, client)
 	client.SetEndpoints(addresses[1:]...)
-	servers[0].Server.HardStop()
+	gate.stopMember(servers[0])
 	createTrace(t, s)
-	servers[1].Server.HardStop()
+	gate.stopMember(servers[1])
 	storetest.WaitUntil(t, "the connection is closed", func() bool { return firstConnection.Load().GetState() == connectivity.Shutdown })
 }

@@ -143,6 +143,21 @@ func (s *Store) CheckQuota(addedBytes int64) error {
 	return s.space.check(addedBytes, admissionPercent)
 }
 
+func exceedsLimit(usage Usage, addedBytes int64) bool {
+	return usage.OutOfSpace || usage.LimitBytes > 0 && usage.UsedBytes+addedBytes > usage.LimitBytes/100*limitPercent
+}
+
+// CheckLimit returns ErrNoSpace if a write of addedBytes would take the store near the size at which etcd refuses every write.
+func (s *Store) CheckLimit(ctx context.Context, addedBytes int64) error {
+	if exceedsLimit(s.GetRecentUsage(), addedBytes) { // The reading may be from before a compaction.
+		s.refreshUsage(ctx)
+	}
+	if usage := s.GetRecentUsage(); exceedsLimit(usage, addedBytes) {
+		return fmt.Errorf("%w of %d bytes, with %d used; raise the quota", ErrNoSpace, usage.QuotaBytes, usage.UsedBytes)
+	}
+	return nil
+}
+
 func (a *spaceAccount) check(addedBytes, percent int64) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -163,7 +178,7 @@ func (a *spaceAccount) reserveLocked(request *SpaceRequest) bool {
 	if a.pendingBytes > 0 {
 		neededBytes = shareDivisor * (a.pendingBytes + request.byteCount)
 	}
-	if usage.OutOfSpace || usage.LimitBytes > 0 && usage.UsedBytes+copyCount*(a.pendingBytes+request.byteCount) > usage.LimitBytes/100*limitPercent {
+	if exceedsLimit(usage, copyCount*(a.pendingBytes+request.byteCount)) {
 		return false
 	}
 	if shareBytes := a.getShareLocked(request.percent); usedBytes+neededBytes > shareBytes {

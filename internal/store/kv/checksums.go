@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -118,8 +119,9 @@ func (db *DB) verifyValue(ctx context.Context, stored *mvccpb.KeyValue, revision
 }
 
 func (db *DB) recoverValue(ctx context.Context, damaged *mvccpb.KeyValue, revision int64) ([]byte, error) {
-	if value, isCorrected := layout.CorrectBitError(damaged.Key, damaged.Value); isCorrected {
-		return value, nil
+	// A damaged key is at the wrong place in etcd's index, which only the next start of the member corrects.
+	if key, corrected, isCorrected := layout.CorrectBitError(damaged.Key, damaged.Value); isCorrected && bytes.Equal(key, damaged.Key) {
+		return corrected[:len(corrected)-layout.ChecksumSize], nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, SlowHedgeDelay)
 	defer cancel()

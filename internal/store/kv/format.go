@@ -58,6 +58,9 @@ func (db *DB) probe(ctx context.Context) error {
 		format := root.format.GetValue()
 		formatErr := CheckFormat(format)
 		switch {
+		case format == nil && root.compared[0] != nil: // A new tag space would hide every trace.
+			db.peers.ReportDamage()
+			return fmt.Errorf("%w: key %q is missing from a store that was initialized", layout.ErrDamaged, layout.FormatKey)
 		case format == nil:
 			_, err = db.Execute(ctx, InteractiveWrite, clientv3.OpTxn([]clientv3.Cmp{CompareAbsent(layout.FormatKey)}, []clientv3.Op{
 				clientv3.OpPut(layout.FormatKey, layout.FormatVersion), clientv3.OpPut(layout.ChecksumStartKey, ""),

@@ -1,12 +1,13 @@
 package layout
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/crc64"
 	"math/bits"
 	"slices"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
 // ChecksumSize is the size of the trailer of every value but that of FormatKey: the CRC-64 of the key and the value.
@@ -38,24 +39,43 @@ func StripChecksum(key, stored []byte) (value []byte, isIntact bool) {
 	return stored[:size:size], true
 }
 
-// CorrectBitError is StripChecksum for a stored value in which exactly one bit has flipped. The chance that it accepts
-// any other damage is the number of bits in stored divided by 2^64.
-func CorrectBitError(key, stored []byte) (value []byte, isCorrected bool) {
+// CorrectBitError returns key and stored after the correction of one flipped bit in either. The chance that it accepts
+// any other damage is their number of bits divided by 2^64.
+func CorrectBitError(key, stored []byte) (correctedKey, corrected []byte, isCorrected bool) {
 	size := len(stored) - ChecksumSize
 	if size < 0 {
-		return nil, false
+		return nil, nil, false
 	}
-	syndrome := computeChecksum(key, stored[:size]) ^ binary.LittleEndian.Uint64(stored[size:])
-	if bits.OnesCount64(syndrome) == 1 { // The bit is in the trailer.
-		return stored[:size:size], true
-	}
+	syndrome, content := computeChecksum(key, stored[:size])^binary.LittleEndian.Uint64(stored[size:]), slices.Concat(key, stored[:size])
+	isCorrected = bits.OnesCount64(syndrome) == 1 // The bit is in the trailer.
 	// A CRC is linear: remainder is the syndrome of an error in the bit at index.
-	for index, remainder := 8*size-1, uint64(crc64.ECMA); index >= 0; index, remainder = index-1, remainder>>1^remainder&1*crc64.ECMA {
-		if remainder == syndrome {
-			value = bytes.Clone(stored[:size])
-			value[index/8] ^= 1 << (index % 8)
-			return value, true
+	for index, remainder := 8*len(content)-1, uint64(crc64.ECMA); index >= 0 && !isCorrected; index, remainder = index-1, remainder>>1^remainder&1*crc64.ECMA {
+		if isCorrected = remainder == syndrome; isCorrected {
+			content[index/8] ^= 1 << (index % 8)
 		}
 	}
-	return nil, false
+	if !isCorrected {
+		return nil, nil, false
+	}
+	return content[:len(key):len(key)], AppendChecksum(content[:len(key)], content[len(key):]), true
+}
+
+// NewCorrector returns a function that takes every stored entry, in the order of revisions. It corrects a flipped bit of
+// the entry in place, and reports whether it did.
+func NewCorrector() func(entry *mvccpb.KeyValue) (isCorrected bool) {
+	hasChecksums := false
+	return func(entry *mvccpb.KeyValue) (isCorrected bool) {
+		// The values before ChecksumStartKey have no checksum, and the search for a bit in each would take long.
+		if !hasChecksums && len(entry.Value) != ChecksumSize {
+			return false
+		}
+		if _, isIntact := StripChecksum(entry.Key, entry.Value); !isIntact {
+			var key, value []byte
+			if key, value, isCorrected = CorrectBitError(entry.Key, entry.Value); isCorrected {
+				entry.Key, entry.Value = key, value
+			}
+		}
+		hasChecksums = hasChecksums || string(entry.Key) == ChecksumStartKey
+		return isCorrected
+	}
 }

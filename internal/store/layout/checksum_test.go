@@ -23,19 +23,19 @@ func TestEveryBitErrorIsDetectedAndOnlyASingleOneIsCorrected(t *testing.T) {
 		}
 		for first := range 8 * len(stored) {
 			_, isIntact := layout.StripChecksum(key, flipBit(stored, first))
-			if actual, isCorrected := layout.CorrectBitError(key, flipBit(stored, first)); isIntact || !isCorrected || string(actual) != value {
-				t.Fatalf("bit %d: isIntact = %t and the correction is %q, expected false and %q", first, isIntact, actual, value)
+			if _, actual, _ := layout.CorrectBitError(key, flipBit(stored, first)); isIntact || !bytes.Equal(actual, stored) {
+				t.Fatalf("bit %d: isIntact = %t and the correction is %q, expected false and %q", first, isIntact, actual, stored)
 			}
 			for second := range first {
-				if _, isCorrected := layout.CorrectBitError(key, flipBit(flipBit(stored, first), second)); isCorrected {
+				if _, _, isCorrected := layout.CorrectBitError(key, flipBit(flipBit(stored, first), second)); isCorrected {
 					t.Fatalf("an error in bits %d and %d was taken for a single one", first, second)
 				}
 			}
 		}
 		for index := range 8 * len(key) {
 			_, isIntact := layout.StripChecksum(flipBit(key, index), stored)
-			if _, isCorrected := layout.CorrectBitError(flipBit(key, index), stored); isIntact || isCorrected {
-				t.Fatalf("the value is accepted under a key whose bit %d has flipped", index)
+			if actual, _, _ := layout.CorrectBitError(flipBit(key, index), stored); isIntact || !bytes.Equal(actual, key) {
+				t.Fatalf("bit %d of the key: isIntact = %t and the correction is %q, expected false and %q", index, isIntact, actual, key)
 			}
 		}
 	}

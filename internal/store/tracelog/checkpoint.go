@@ -14,6 +14,9 @@ const (
 	maxOperationCount  = 512
 	// maxRemovedCount traces take up to five deletions each.
 	maxRemovedCount = 256
+	// Every checkpoint repeats the rejections of the entries that it keeps, each with about rejectionOverheadBytes.
+	maxRejectionBytes      = 64 << 10
+	rejectionOverheadBytes = 12
 )
 
 // Checkpoint is one transaction.
@@ -45,18 +48,19 @@ func (t *Table) GetCheckpointModRevision() int64 { return t.checkpointModRevisio
 func (t *Table) GetLogBytes() int { return t.logBytes }
 
 // PlanCheckpoint returns the next checkpoint for a Table that has every write up to revision. It deletes the oldest
-// entries of which nothing remains. While the log has more than maxLogBytes, it gives their traces keys for that.
+// entries of which nothing remains. While the log has more than maxLogBytes, or too many rejections, it gives
+// their traces keys for that.
 func (t *Table) PlanCheckpoint(revision int64, maxLogBytes int) *Checkpoint {
 	c := &Checkpoint{ModRevision: t.checkpointModRevision, isPlanned: map[mark.Tag]bool{}, isKeyPlanned: map[string]bool{}}
 	// No entry goes before the keys of what it has removed.
 	t.planDeletions(c)
-	deletedCount, logBytes := 0, t.logBytes
+	deletedCount, logBytes, rejectionBytes := 0, t.logBytes, t.rejectionBytes
 	for _, oldest := range t.entries {
-		if !c.reserve(0) || !t.planKeys(c, oldest, logBytes > maxLogBytes) {
+		if !c.reserve(0) || !t.planKeys(c, oldest, logBytes > maxLogBytes || rejectionBytes > maxRejectionBytes) {
 			break
 		}
 		c.Operations = append(c.Operations, clientv3.OpDelete(oldest.key))
-		deletedCount, logBytes = deletedCount+1, logBytes-oldest.byteCount
+		deletedCount, logBytes, rejectionBytes = deletedCount+1, logBytes-oldest.byteCount, rejectionBytes-oldest.countRejectionBytes()
 	}
 	if len(c.Operations) == 0 {
 		return c
@@ -69,6 +73,13 @@ func (t *Table) PlanCheckpoint(revision int64, maxLogBytes int) *Checkpoint {
 	}
 	c.Operations = append(c.Operations, clientv3.OpPut(layout.CheckpointKey, layout.EncodeMessage(stored)))
 	return c
+}
+
+func (e *appliedEntry) countRejectionBytes() int {
+	if e.rejections == nil {
+		return 0
+	}
+	return len(e.rejections) + rejectionOverheadBytes
 }
 
 func (t *Table) planDeletions(c *Checkpoint) {

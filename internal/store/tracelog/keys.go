@@ -71,7 +71,7 @@ func (t *Table) noteOtherWrite(stored *mvccpb.KeyValue, isDeleted bool) bool {
 		t.checkpointModRevision = stored.ModRevision
 	case strings.HasPrefix(key, layout.LogPrefix):
 		if len(t.entries) > 0 && t.entries[0].key == key { // A checkpoint deletes them in order.
-			t.logBytes -= t.entries[0].byteCount
+			t.logBytes, t.rejectionBytes = t.logBytes-t.entries[0].byteCount, t.rejectionBytes-t.entries[0].countRejectionBytes()
 			t.entries[0], t.entries = nil, t.entries[1:]
 		}
 	case !strings.HasPrefix(key, layout.ClosedPrefix):

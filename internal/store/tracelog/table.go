@@ -133,8 +133,8 @@ type Table struct {
 	removedTags btree.Set[mark.Tag]
 	expiredKeys map[string]bool
 	// entries is in the order of revisions.
-	entries  []*appliedEntry
-	logBytes int
+	entries                  []*appliedEntry
+	logBytes, rejectionBytes int
 	// checkpointModRevision is that of layout.CheckpointKey. The entries up to replayRevision take their outcomes from replayRejections.
 	checkpointModRevision, replayRevision int64
 	replayRejections                      map[int64][]byte
@@ -248,6 +248,7 @@ func (t *Table) ApplyEntry(changes []Change, next Entry) []Change {
 			t.expireClosures(content.ClosureExpiry)
 		}
 	}
+	t.rejectionBytes += applied.countRejectionBytes()
 	return changes
 }
 

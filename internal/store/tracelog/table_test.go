@@ -256,6 +256,32 @@ func TestTraceThatIsRemovedBeforeTheLogIsFullGetsNoKeys(t *testing.T) {
 	}
 }
 
+func TestRejectionsDoNotOutgrowACheckpoint(t *testing.T) {
+	t.Parallel()
+	s, table := &testStore{random: rand.New(rand.NewPCG(1, 0))}, tracelog.NewTable()
+	// The first entry creates a trace that keeps running, and each later one repeats the creation.
+	batch := layout.CompressBatch([]byte(layout.EncodeMessage(&pb.StoredBatch{Commands: []*pb.StoredCommand{s.drawCreation()}})))
+	deletedCount := 0
+	for revision := int64(1); revision <= 20_000; revision++ {
+		entry, err := tracelog.DecodeEntry(&mvccpb.KeyValue{Key: []byte(layout.LogPrefix + layout.EncodeUint64(uint64(revision))), Value: batch, ModRevision: revision})
+		testrequire.NoError(t, err)
+		if table.ApplyEntry(nil, entry); revision%400 != 0 {
+			continue
+		}
+		for _, operation := range table.PlanCheckpoint(revision, 48<<20).Operations {
+			if size := len(operation.ValueBytes()); size > 100<<10 {
+				t.Fatalf("a checkpoint has a value of %d bytes, expected at most 100 KiB", size)
+			}
+			if table.NoteCheckpointWrite(&mvccpb.KeyValue{Key: operation.KeyBytes(), Value: operation.ValueBytes()}, operation.IsDelete()); operation.IsDelete() {
+				deletedCount++
+			}
+		}
+	}
+	if deletedCount < 10_000 {
+		t.Errorf("%d of 20,000 entries with a rejection were deleted, expected at least half", deletedCount)
+	}
+}
+
 func FuzzApplyEntry(f *testing.F) {
 	s := &testStore{random: rand.New(rand.NewPCG(1, 0))}
 	f.Add([]byte(layout.EncodeMessage(&pb.StoredBatch{Commands: []*pb.StoredCommand{s.drawCreation()}})))

@@ -645,7 +645,9 @@ type ArchiveNode struct {
 	// The size of the segments that it has found and the manifest does not list, such as those from before a restore.
 	UnlistedBytes uint64 `protobuf:"varint,13,opt,name=unlisted_bytes,json=unlistedBytes,proto3" json:"unlisted_bytes,omitempty"`
 	// It has not loaded the manifest, and cannot archive.
-	IsLoading     bool `protobuf:"varint,14,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
+	IsLoading bool `protobuf:"varint,14,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
+	// The last value of the retention clock that it has seen, or 0. It tells a controller that starts how old the report is.
+	ReportTime    int64 `protobuf:"varint,15,opt,name=report_time,json=reportTime,proto3" json:"report_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -776,6 +778,13 @@ func (x *ArchiveNode) GetIsLoading() bool {
 		return x.IsLoading
 	}
 	return false
+}
+
+func (x *ArchiveNode) GetReportTime() int64 {
+	if x != nil {
+		return x.ReportTime
+	}
+	return 0
 }
 
 // IncidentShare is the part that one verdict has in one incident. Either site or unproven is set.
@@ -1237,7 +1246,7 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"bucketUrls\x12\"\n" +
 	"\n" +
 	"start_time\x18\f \x01(\x03H\x00R\tstartTime\x88\x01\x01B\r\n" +
-	"\v_start_time\"\xd2\x04\n" +
+	"\v_start_time\"\xf3\x04\n" +
 	"\vArchiveNode\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x01 \x01(\x04R\tfreeBytes\x12\x1e\n" +
@@ -1256,7 +1265,9 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\x12has_local_segments\x18\f \x01(\bR\x10hasLocalSegments\x12%\n" +
 	"\x0eunlisted_bytes\x18\r \x01(\x04R\runlistedBytes\x12\x1d\n" +
 	"\n" +
-	"is_loading\x18\x0e \x01(\bR\tisLoadingB\x12\n" +
+	"is_loading\x18\x0e \x01(\bR\tisLoading\x12\x1f\n" +
+	"\vreport_time\x18\x0f \x01(\x03R\n" +
+	"reportTimeB\x12\n" +
 	"\x10_days_until_full\"\xa5\x01\n" +
 	"\rIncidentShare\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12!\n" +

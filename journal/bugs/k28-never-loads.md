@@ -1,0 +1,13 @@
+# A controller never finished loading a nearly full store
+
+**Found by** an independent, model-run test of durability.
+
+**How it showed.** At 72% of the quota, a controller whose load took 30 s was not ready after 150 s, and logged nothing.
+
+**Cause.** Above 65%, compactions ignored pinned revisions. At any size, nothing pinned the revision between the steps of a load, or while the watch caught up after it.
+
+**Fix.** A report pins the revision up to which the controller has applied the log. Until it has caught up after a load, its pin holds up to the quota. A listing that a compaction ends is logged.
+
+**Test.** `TestSlowControllerLoadsANearlyFullStore`, and the reproducer, where the controller is ready after 39 s.
+
+**Cost.** While a controller loads, history accumulates, so a nearly full store refuses new traces sooner.
