@@ -22,10 +22,13 @@ const (
 )
 
 type CollectorMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Subscribes    []*Subscribe           `protobuf:"bytes,1,rep,name=subscribes,proto3" json:"subscribes,omitempty"`
-	Fetches       []*Fetch               `protobuf:"bytes,2,rep,name=fetches,proto3" json:"fetches,omitempty"`
-	Releases      []*Release             `protobuf:"bytes,3,rep,name=releases,proto3" json:"releases,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Subscribes []*Subscribe           `protobuf:"bytes,1,rep,name=subscribes,proto3" json:"subscribes,omitempty"`
+	Fetches    []*Fetch               `protobuf:"bytes,2,rep,name=fetches,proto3" json:"fetches,omitempty"`
+	Releases   []*Release             `protobuf:"bytes,3,rep,name=releases,proto3" json:"releases,omitempty"`
+	// When the collector sent the message, counted from the start of the connection. The leases of a message that has
+	// waited in the network or a socket are shorter by that wait.
+	ConnectionAge *int64 `protobuf:"varint,4,opt,name=connection_age,json=connectionAge,proto3,oneof" json:"connection_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -79,6 +82,13 @@ func (x *CollectorMessage) GetReleases() []*Release {
 		return x.Releases
 	}
 	return nil
+}
+
+func (x *CollectorMessage) GetConnectionAge() int64 {
+	if x != nil && x.ConnectionAge != nil {
+		return *x.ConnectionAge
+	}
+	return 0
 }
 
 type AgentMessage struct {
@@ -157,7 +167,9 @@ type Subscribe struct {
 	// The same for the departures to tunnels.
 	ReportsDepartures bool `protobuf:"varint,13,opt,name=reports_departures,json=reportsDepartures,proto3" json:"reports_departures,omitempty"`
 	// Unless it is 0, the records from this sequence number on wait at the switch, and so does the watermark after them.
-	RecordLimit   uint32 `protobuf:"varint,12,opt,name=record_limit,json=recordLimit,proto3" json:"record_limit,omitempty"`
+	RecordLimit uint32 `protobuf:"varint,12,opt,name=record_limit,json=recordLimit,proto3" json:"record_limit,omitempty"`
+	// The trace has no verdict. If its lease then ends, the rules go, and the records stay as an ended epoch.
+	AwaitsVerdict bool `protobuf:"varint,40,opt,name=awaits_verdict,json=awaitsVerdict,proto3" json:"awaits_verdict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +293,13 @@ func (x *Subscribe) GetRecordLimit() uint32 {
 		return x.RecordLimit
 	}
 	return 0
+}
+
+func (x *Subscribe) GetAwaitsVerdict() bool {
+	if x != nil {
+		return x.AwaitsVerdict
+	}
+	return false
 }
 
 // Sampler marks packets that enter the switch at port and match selector.
@@ -1081,16 +1100,18 @@ var File_hoptrace_v1_agent_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x17hoptrace/v1/agent.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\xaa\x01\n" +
+	"\x17hoptrace/v1/agent.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\xe9\x01\n" +
 	"\x10CollectorMessage\x126\n" +
 	"\n" +
 	"subscribes\x18\x01 \x03(\v2\x16.hoptrace.v1.SubscribeR\n" +
 	"subscribes\x12,\n" +
 	"\afetches\x18\x02 \x03(\v2\x12.hoptrace.v1.FetchR\afetches\x120\n" +
-	"\breleases\x18\x03 \x03(\v2\x14.hoptrace.v1.ReleaseR\breleases\"v\n" +
+	"\breleases\x18\x03 \x03(\v2\x14.hoptrace.v1.ReleaseR\breleases\x12*\n" +
+	"\x0econnection_age\x18\x04 \x01(\x03H\x00R\rconnectionAge\x88\x01\x01B\x11\n" +
+	"\x0f_connection_age\"v\n" +
 	"\fAgentMessage\x122\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x16.hoptrace.v1.HopStatusR\bstatuses\x122\n" +
-	"\abatches\x18\x02 \x03(\v2\x18.hoptrace.v1.RecordBatchR\abatches\"\xe8\x03\n" +
+	"\abatches\x18\x02 \x03(\v2\x18.hoptrace.v1.RecordBatchR\abatches\"\x8f\x04\n" +
 	"\tSubscribe\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x1b\n" +
 	"\tdriver_id\x18\x02 \x01(\x06R\bdriverId\x12!\n" +
@@ -1105,7 +1126,8 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	" \x03(\v2\x14.hoptrace.v1.CounterR\bcounters\x12-\n" +
 	"\x12reports_deliveries\x18\v \x01(\bR\x11reportsDeliveries\x12-\n" +
 	"\x12reports_departures\x18\r \x01(\bR\x11reportsDepartures\x12!\n" +
-	"\frecord_limit\x18\f \x01(\rR\vrecordLimit\"\xaa\x05\n" +
+	"\frecord_limit\x18\f \x01(\rR\vrecordLimit\x12%\n" +
+	"\x0eawaits_verdict\x18( \x01(\bR\rawaitsVerdict\"\xaa\x05\n" +
 	"\aSampler\x12\x1d\n" +
 	"\n" +
 	"sampler_id\x18\x01 \x01(\x06R\tsamplerId\x12\x12\n" +
@@ -1259,6 +1281,7 @@ func file_hoptrace_v1_agent_proto_init() {
 		return
 	}
 	file_hoptrace_v1_record_proto_init()
+	file_hoptrace_v1_agent_proto_msgTypes[0].OneofWrappers = []any{}
 	file_hoptrace_v1_agent_proto_msgTypes[3].OneofWrappers = []any{}
 	file_hoptrace_v1_agent_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}

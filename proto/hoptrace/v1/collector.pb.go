@@ -577,8 +577,14 @@ type TraceState struct {
 	WindowStartAges []int64 `protobuf:"varint,11,rep,packed,name=window_start_ages,json=windowStartAges,proto3" json:"window_start_ages,omitempty"`
 	// Further collectors that drive the trace, because they reach a switch that a driver cannot.
 	AddedDriverNames []string `protobuf:"bytes,30,rep,name=added_driver_names,json=addedDriverNames,proto3" json:"added_driver_names,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Why marking was stopped before the cap or the window. It is stored before the samplers are stopped.
+	StopCause EndCause `protobuf:"varint,40,opt,name=stop_cause,json=stopCause,proto3,enum=hoptrace.v1.EndCause" json:"stop_cause,omitempty"`
+	// The age at which the verdict was proposed. The attachment period starts there.
+	VerdictAge *int64 `protobuf:"varint,41,opt,name=verdict_age,json=verdictAge,proto3,oneof" json:"verdict_age,omitempty"`
+	// The periods before age in which no collector served the trace, as ages.
+	OutageAges    []*Interval `protobuf:"bytes,42,rep,name=outage_ages,json=outageAges,proto3" json:"outage_ages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TraceState) Reset() {
@@ -691,6 +697,27 @@ func (x *TraceState) GetWindowStartAges() []int64 {
 func (x *TraceState) GetAddedDriverNames() []string {
 	if x != nil {
 		return x.AddedDriverNames
+	}
+	return nil
+}
+
+func (x *TraceState) GetStopCause() EndCause {
+	if x != nil {
+		return x.StopCause
+	}
+	return EndCause_end_cause_unspecified
+}
+
+func (x *TraceState) GetVerdictAge() int64 {
+	if x != nil && x.VerdictAge != nil {
+		return *x.VerdictAge
+	}
+	return 0
+}
+
+func (x *TraceState) GetOutageAges() []*Interval {
+	if x != nil {
+		return x.OutageAges
 	}
 	return nil
 }
@@ -935,7 +962,7 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\fdestinations\x182 \x03(\v2\x18.hoptrace.v1.DestinationR\fdestinations\".\n" +
 	"\rFailoverGroup\x12\x1d\n" +
 	"\n" +
-	"switch_ids\x18\x01 \x03(\tR\tswitchIds\"\xb8\x04\n" +
+	"switch_ids\x18\x01 \x03(\tR\tswitchIds\"\xdc\x05\n" +
 	"\n" +
 	"TraceState\x128\n" +
 	"\radded_origins\x18\x01 \x03(\v2\x13.hoptrace.v1.OriginR\faddedOrigins\x12*\n" +
@@ -951,7 +978,14 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\x12writer_submit_time\x18\n" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\x10writerSubmitTime\x12*\n" +
 	"\x11window_start_ages\x18\v \x03(\x03R\x0fwindowStartAges\x12,\n" +
-	"\x12added_driver_names\x18\x1e \x03(\tR\x10addedDriverNames\"t\n" +
+	"\x12added_driver_names\x18\x1e \x03(\tR\x10addedDriverNames\x124\n" +
+	"\n" +
+	"stop_cause\x18( \x01(\x0e2\x15.hoptrace.v1.EndCauseR\tstopCause\x12$\n" +
+	"\vverdict_age\x18) \x01(\x03H\x00R\n" +
+	"verdictAge\x88\x01\x01\x126\n" +
+	"\voutage_ages\x18* \x03(\v2\x15.hoptrace.v1.IntervalR\n" +
+	"outageAgesB\x0e\n" +
+	"\f_verdict_age\"t\n" +
 	"\rStoredRecords\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x120\n" +
@@ -1007,10 +1041,11 @@ var file_hoptrace_v1_collector_proto_goTypes = []any{
 	(*Destination)(nil),           // 16: hoptrace.v1.Destination
 	(*Grant)(nil),                 // 17: hoptrace.v1.Grant
 	(EndCause)(0),                 // 18: hoptrace.v1.EndCause
-	(*Range)(nil),                 // 19: hoptrace.v1.Range
-	(*RecordBatch)(nil),           // 20: hoptrace.v1.RecordBatch
-	(*Verdict)(nil),               // 21: hoptrace.v1.Verdict
-	(*Evidence)(nil),              // 22: hoptrace.v1.Evidence
+	(*Interval)(nil),              // 19: hoptrace.v1.Interval
+	(*Range)(nil),                 // 20: hoptrace.v1.Range
+	(*RecordBatch)(nil),           // 21: hoptrace.v1.RecordBatch
+	(*Verdict)(nil),               // 22: hoptrace.v1.Verdict
+	(*Evidence)(nil),              // 23: hoptrace.v1.Evidence
 }
 var file_hoptrace_v1_collector_proto_depIdxs = []int32{
 	3,  // 0: hoptrace.v1.GetProgressResponse.progress:type_name -> hoptrace.v1.Progress
@@ -1032,19 +1067,21 @@ var file_hoptrace_v1_collector_proto_depIdxs = []int32{
 	18, // 16: hoptrace.v1.TraceState.requested_end:type_name -> hoptrace.v1.EndCause
 	8,  // 17: hoptrace.v1.TraceState.stored_records:type_name -> hoptrace.v1.StoredRecords
 	14, // 18: hoptrace.v1.TraceState.writer_submit_time:type_name -> google.protobuf.Timestamp
-	19, // 19: hoptrace.v1.StoredRecords.sequences:type_name -> hoptrace.v1.Range
-	20, // 20: hoptrace.v1.LateRecords.batch:type_name -> hoptrace.v1.RecordBatch
-	7,  // 21: hoptrace.v1.TraceUpdate.state:type_name -> hoptrace.v1.TraceState
-	21, // 22: hoptrace.v1.TraceUpdate.verdict:type_name -> hoptrace.v1.Verdict
-	22, // 23: hoptrace.v1.TraceUpdate.evidence:type_name -> hoptrace.v1.Evidence
-	9,  // 24: hoptrace.v1.TraceUpdate.late_records:type_name -> hoptrace.v1.LateRecords
-	1,  // 25: hoptrace.v1.CollectorService.GetProgress:input_type -> hoptrace.v1.GetProgressRequest
-	2,  // 26: hoptrace.v1.CollectorService.GetProgress:output_type -> hoptrace.v1.GetProgressResponse
-	26, // [26:27] is the sub-list for method output_type
-	25, // [25:26] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	18, // 19: hoptrace.v1.TraceState.stop_cause:type_name -> hoptrace.v1.EndCause
+	19, // 20: hoptrace.v1.TraceState.outage_ages:type_name -> hoptrace.v1.Interval
+	20, // 21: hoptrace.v1.StoredRecords.sequences:type_name -> hoptrace.v1.Range
+	21, // 22: hoptrace.v1.LateRecords.batch:type_name -> hoptrace.v1.RecordBatch
+	7,  // 23: hoptrace.v1.TraceUpdate.state:type_name -> hoptrace.v1.TraceState
+	22, // 24: hoptrace.v1.TraceUpdate.verdict:type_name -> hoptrace.v1.Verdict
+	23, // 25: hoptrace.v1.TraceUpdate.evidence:type_name -> hoptrace.v1.Evidence
+	9,  // 26: hoptrace.v1.TraceUpdate.late_records:type_name -> hoptrace.v1.LateRecords
+	1,  // 27: hoptrace.v1.CollectorService.GetProgress:input_type -> hoptrace.v1.GetProgressRequest
+	2,  // 28: hoptrace.v1.CollectorService.GetProgress:output_type -> hoptrace.v1.GetProgressResponse
+	28, // [28:29] is the sub-list for method output_type
+	27, // [27:28] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_collector_proto_init() }
@@ -1055,6 +1092,7 @@ func file_hoptrace_v1_collector_proto_init() {
 	file_hoptrace_v1_evidence_proto_init()
 	file_hoptrace_v1_record_proto_init()
 	file_hoptrace_v1_verdict_proto_init()
+	file_hoptrace_v1_collector_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -289,14 +289,16 @@ func (x *Commit) GetUpdate() []byte {
 type ControllerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// On the controller's clock.
-	SendTime      int64           `protobuf:"varint,1,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
-	Tick          *Tick           `protobuf:"bytes,2,opt,name=tick,proto3" json:"tick,omitempty"`
-	Assignments   []*Assignment   `protobuf:"bytes,3,rep,name=assignments,proto3" json:"assignments,omitempty"`
-	Removals      []*Removal      `protobuf:"bytes,4,rep,name=removals,proto3" json:"removals,omitempty"`
-	Refusals      []*Refusal      `protobuf:"bytes,5,rep,name=refusals,proto3" json:"refusals,omitempty"`
-	NicLocations  []*NICLocation  `protobuf:"bytes,6,rep,name=nic_locations,json=nicLocations,proto3" json:"nic_locations,omitempty"`
-	Directory     *AgentDirectory `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"`
-	Outages       *OutageList     `protobuf:"bytes,8,opt,name=outages,proto3" json:"outages,omitempty"`
+	SendTime     int64           `protobuf:"varint,1,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
+	Tick         *Tick           `protobuf:"bytes,2,opt,name=tick,proto3" json:"tick,omitempty"`
+	Assignments  []*Assignment   `protobuf:"bytes,3,rep,name=assignments,proto3" json:"assignments,omitempty"`
+	Removals     []*Removal      `protobuf:"bytes,4,rep,name=removals,proto3" json:"removals,omitempty"`
+	Refusals     []*Refusal      `protobuf:"bytes,5,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	NicLocations []*NICLocation  `protobuf:"bytes,6,rep,name=nic_locations,json=nicLocations,proto3" json:"nic_locations,omitempty"`
+	Directory    *AgentDirectory `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"`
+	Outages      *OutageList     `protobuf:"bytes,8,opt,name=outages,proto3" json:"outages,omitempty"`
+	// With assignments: the latest periods in which some collector is known to have been live, oldest first, on the controller's clock.
+	ServedPeriods []*Interval `protobuf:"bytes,40,rep,name=served_periods,json=servedPeriods,proto3" json:"served_periods,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,6 +389,13 @@ func (x *ControllerMessage) GetOutages() *OutageList {
 	return nil
 }
 
+func (x *ControllerMessage) GetServedPeriods() []*Interval {
+	if x != nil {
+		return x.ServedPeriods
+	}
+	return nil
+}
+
 // Tick follows each heartbeat that the controller has committed, so it proves a quorum and a current copy of the store.
 type Tick struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -452,7 +461,9 @@ type Assignment struct {
 	// An encoded TracePlan. Empty if the collector holds the trace.
 	Plan []byte `protobuf:"bytes,5,opt,name=plan,proto3" json:"plan,omitempty"`
 	// On the controller's clock.
-	SubmitTime    int64 `protobuf:"varint,6,opt,name=submit_time,json=submitTime,proto3" json:"submit_time,omitempty"`
+	SubmitTime int64 `protobuf:"varint,6,opt,name=submit_time,json=submitTime,proto3" json:"submit_time,omitempty"`
+	// The trace was active before it became this collector's, so another drove it in ControllerMessage.served_periods.
+	IsTakeover    bool `protobuf:"varint,40,opt,name=is_takeover,json=isTakeover,proto3" json:"is_takeover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,6 +538,13 @@ func (x *Assignment) GetSubmitTime() int64 {
 		return x.SubmitTime
 	}
 	return 0
+}
+
+func (x *Assignment) GetIsTakeover() bool {
+	if x != nil {
+		return x.IsTakeover
+	}
+	return false
 }
 
 // Removal ends an assignment.
@@ -1063,9 +1081,11 @@ type ControllerHeartbeat struct {
 	// Unix nanoseconds.
 	WallTime int64 `protobuf:"varint,5,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// The collectors that answer this controller's ticks.
-	Collectors    []*CollectorStatus `protobuf:"bytes,6,rep,name=collectors,proto3" json:"collectors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Collectors []*CollectorStatus `protobuf:"bytes,6,rep,name=collectors,proto3" json:"collectors,omitempty"`
+	// For how long some collector has been live without a break, as far as this controller knows. In nanoseconds.
+	ServedDuration int64 `protobuf:"varint,40,opt,name=served_duration,json=servedDuration,proto3" json:"served_duration,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ControllerHeartbeat) Reset() {
@@ -1140,11 +1160,18 @@ func (x *ControllerHeartbeat) GetCollectors() []*CollectorStatus {
 	return nil
 }
 
+func (x *ControllerHeartbeat) GetServedDuration() int64 {
+	if x != nil {
+		return x.ServedDuration
+	}
+	return 0
+}
+
 var File_hoptrace_v1_commit_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\n" +
-	"\x18hoptrace/v1/commit.proto\x12\vhoptrace.v1\x1a\x15hoptrace/v1/api.proto\x1a\x1bhoptrace/v1/collector.proto\"\xa4\x02\n" +
+	"\x18hoptrace/v1/commit.proto\x12\vhoptrace.v1\x1a\x15hoptrace/v1/api.proto\x1a\x1bhoptrace/v1/collector.proto\x1a\x18hoptrace/v1/record.proto\"\xa4\x02\n" +
 	"\x0fCollectorReport\x124\n" +
 	"\x06status\x18\x01 \x01(\v2\x1c.hoptrace.v1.CollectorStatusR\x06status\x12M\n" +
 	"\x12assignment_request\x18\x02 \x01(\v2\x1e.hoptrace.v1.AssignmentRequestR\x11assignmentRequest\x12-\n" +
@@ -1162,7 +1189,7 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\x03R\x0fexpectedVersion\x12\x19\n" +
 	"\bwrite_id\x18\x03 \x01(\x06R\awriteId\x12\x16\n" +
-	"\x06update\x18\x04 \x01(\fR\x06update\"\xa3\x03\n" +
+	"\x06update\x18\x04 \x01(\fR\x06update\"\xe1\x03\n" +
 	"\x11ControllerMessage\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\x12%\n" +
 	"\x04tick\x18\x02 \x01(\v2\x11.hoptrace.v1.TickR\x04tick\x129\n" +
@@ -1171,13 +1198,14 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\brefusals\x18\x05 \x03(\v2\x14.hoptrace.v1.RefusalR\brefusals\x12=\n" +
 	"\rnic_locations\x18\x06 \x03(\v2\x18.hoptrace.v1.NICLocationR\fnicLocations\x129\n" +
 	"\tdirectory\x18\a \x01(\v2\x1b.hoptrace.v1.AgentDirectoryR\tdirectory\x121\n" +
-	"\aoutages\x18\b \x01(\v2\x17.hoptrace.v1.OutageListR\aoutages\"\xd0\x01\n" +
+	"\aoutages\x18\b \x01(\v2\x17.hoptrace.v1.OutageListR\aoutages\x12<\n" +
+	"\x0eserved_periods\x18( \x03(\v2\x15.hoptrace.v1.IntervalR\rservedPeriods\"\xd0\x01\n" +
 	"\x04Tick\x12]\n" +
 	"\x14controller_addresses\x18\x01 \x03(\v2*.hoptrace.v1.Tick.ControllerAddressesEntryR\x13controllerAddresses\x12!\n" +
 	"\fis_preferred\x18\x02 \x01(\bR\visPreferred\x1aF\n" +
 	"\x18ControllerAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb7\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd8\x01\n" +
 	"\n" +
 	"Assignment\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x18\n" +
@@ -1186,7 +1214,9 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\v2\x17.hoptrace.v1.TraceStateR\x05state\x12\x12\n" +
 	"\x04plan\x18\x05 \x01(\fR\x04plan\x12\x1f\n" +
 	"\vsubmit_time\x18\x06 \x01(\x03R\n" +
-	"submitTime\"@\n" +
+	"submitTime\x12\x1f\n" +
+	"\vis_takeover\x18( \x01(\bR\n" +
+	"isTakeover\"@\n" +
 	"\aRemoval\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12#\n" +
 	"\ris_reassigned\x18\x02 \x01(\bR\fisReassigned\"^\n" +
@@ -1223,7 +1253,7 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x1a\n" +
 	"\bduration\x18\x02 \x01(\x03R\bduration\x12\x17\n" +
 	"\ais_down\x18\x03 \x01(\bR\x06isDown\x128\n" +
-	"\x18reaching_collector_names\x18\x04 \x03(\tR\x16reachingCollectorNames\"\xd1\x01\n" +
+	"\x18reaching_collector_names\x18\x04 \x03(\tR\x16reachingCollectorNames\"\xfa\x01\n" +
 	"\x13ControllerHeartbeat\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
@@ -1232,7 +1262,8 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\twall_time\x18\x05 \x01(\x03R\bwallTime\x12<\n" +
 	"\n" +
 	"collectors\x18\x06 \x03(\v2\x1c.hoptrace.v1.CollectorStatusR\n" +
-	"collectorsB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
+	"collectors\x12'\n" +
+	"\x0fserved_duration\x18( \x01(\x03R\x0eservedDurationB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
 
 var (
 	file_hoptrace_v1_commit_proto_rawDescOnce sync.Once
@@ -1268,7 +1299,8 @@ var file_hoptrace_v1_commit_proto_goTypes = []any{
 	nil,                         // 17: hoptrace.v1.Tick.ControllerAddressesEntry
 	nil,                         // 18: hoptrace.v1.AgentDirectory.AddressesEntry
 	(*CollectorStatus)(nil),     // 19: hoptrace.v1.CollectorStatus
-	(*TraceState)(nil),          // 20: hoptrace.v1.TraceState
+	(*Interval)(nil),            // 20: hoptrace.v1.Interval
+	(*TraceState)(nil),          // 21: hoptrace.v1.TraceState
 }
 var file_hoptrace_v1_commit_proto_depIdxs = []int32{
 	19, // 0: hoptrace.v1.CollectorReport.status:type_name -> hoptrace.v1.CollectorStatus
@@ -1283,18 +1315,19 @@ var file_hoptrace_v1_commit_proto_depIdxs = []int32{
 	9,  // 9: hoptrace.v1.ControllerMessage.nic_locations:type_name -> hoptrace.v1.NICLocation
 	10, // 10: hoptrace.v1.ControllerMessage.directory:type_name -> hoptrace.v1.AgentDirectory
 	14, // 11: hoptrace.v1.ControllerMessage.outages:type_name -> hoptrace.v1.OutageList
-	17, // 12: hoptrace.v1.Tick.controller_addresses:type_name -> hoptrace.v1.Tick.ControllerAddressesEntry
-	20, // 13: hoptrace.v1.Assignment.state:type_name -> hoptrace.v1.TraceState
-	18, // 14: hoptrace.v1.AgentDirectory.addresses:type_name -> hoptrace.v1.AgentDirectory.AddressesEntry
-	12, // 15: hoptrace.v1.SwitchReport.failed:type_name -> hoptrace.v1.FailedSwitch
-	13, // 16: hoptrace.v1.SwitchReport.reached:type_name -> hoptrace.v1.ReachedSwitch
-	15, // 17: hoptrace.v1.OutageList.outages:type_name -> hoptrace.v1.SwitchOutage
-	19, // 18: hoptrace.v1.ControllerHeartbeat.collectors:type_name -> hoptrace.v1.CollectorStatus
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	20, // 12: hoptrace.v1.ControllerMessage.served_periods:type_name -> hoptrace.v1.Interval
+	17, // 13: hoptrace.v1.Tick.controller_addresses:type_name -> hoptrace.v1.Tick.ControllerAddressesEntry
+	21, // 14: hoptrace.v1.Assignment.state:type_name -> hoptrace.v1.TraceState
+	18, // 15: hoptrace.v1.AgentDirectory.addresses:type_name -> hoptrace.v1.AgentDirectory.AddressesEntry
+	12, // 16: hoptrace.v1.SwitchReport.failed:type_name -> hoptrace.v1.FailedSwitch
+	13, // 17: hoptrace.v1.SwitchReport.reached:type_name -> hoptrace.v1.ReachedSwitch
+	15, // 18: hoptrace.v1.OutageList.outages:type_name -> hoptrace.v1.SwitchOutage
+	19, // 19: hoptrace.v1.ControllerHeartbeat.collectors:type_name -> hoptrace.v1.CollectorStatus
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_commit_proto_init() }
@@ -1304,6 +1337,7 @@ func file_hoptrace_v1_commit_proto_init() {
 	}
 	file_hoptrace_v1_api_proto_init()
 	file_hoptrace_v1_collector_proto_init()
+	file_hoptrace_v1_record_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -161,6 +161,8 @@ const (
 	EndCause_lasting_loss EndCause = 6
 	// The trace ended early, because the packets end at a switch that is down or on a link that carries no mark.
 	EndCause_path_unobservable EndCause = 7
+	// Marking stopped early, because the trace waited for loss and has proven some. The loss may be over.
+	EndCause_awaited_loss EndCause = 8
 )
 
 // Enum value maps for EndCause.
@@ -174,6 +176,7 @@ var (
 		5: "restored_from_backup",
 		6: "lasting_loss",
 		7: "path_unobservable",
+		8: "awaited_loss",
 	}
 	EndCause_value = map[string]int32{
 		"end_cause_unspecified": 0,
@@ -184,6 +187,7 @@ var (
 		"restored_from_backup":  5,
 		"lasting_loss":          6,
 		"path_unobservable":     7,
+		"awaited_loss":          8,
 	}
 )
 
@@ -1124,8 +1128,10 @@ type HopEvidence struct {
 	IdleUntil *int64 `protobuf:"varint,9,opt,name=idle_until,json=idleUntil,proto3,oneof" json:"idle_until,omitempty"`
 	// Bit i is set if the switch is in TracePlan.failover_groups[i].
 	FailoverGroupMask uint32 `protobuf:"varint,15,opt,name=failover_group_mask,json=failoverGroupMask,proto3" json:"failover_group_mask,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With the state unreachable: error is the collector's own, such as a lack of file descriptors, and says nothing of the switch.
+	IsCollectorFailure bool `protobuf:"varint,40,opt,name=is_collector_failure,json=isCollectorFailure,proto3" json:"is_collector_failure,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HopEvidence) Reset() {
@@ -1226,6 +1232,13 @@ func (x *HopEvidence) GetFailoverGroupMask() uint32 {
 		return x.FailoverGroupMask
 	}
 	return 0
+}
+
+func (x *HopEvidence) GetIsCollectorFailure() bool {
+	if x != nil {
+		return x.IsCollectorFailure
+	}
+	return false
 }
 
 // EpochEvidence is what one hop reported in one epoch.
@@ -1861,7 +1874,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
 	"packet_ids\x18\x03 \x01(\v2\x12.hoptrace.v1.RangeR\tpacketIds\x12!\n" +
 	"\fis_discovery\x18\x04 \x01(\bR\visDiscovery\x12%\n" +
-	"\x0eis_provisional\x18\x05 \x01(\bR\risProvisional\"\x9e\x03\n" +
+	"\x0eis_provisional\x18\x05 \x01(\bR\risProvisional\"\xd0\x03\n" +
 	"\vHopEvidence\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +
@@ -1873,7 +1886,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\ais_hint\x18\b \x01(\bR\x06isHint\x12\"\n" +
 	"\n" +
 	"idle_until\x18\t \x01(\x03H\x00R\tidleUntil\x88\x01\x01\x12.\n" +
-	"\x13failover_group_mask\x18\x0f \x01(\rR\x11failoverGroupMaskB\r\n" +
+	"\x13failover_group_mask\x18\x0f \x01(\rR\x11failoverGroupMask\x120\n" +
+	"\x14is_collector_failure\x18( \x01(\bR\x12isCollectorFailureB\r\n" +
 	"\v_idle_until\"\x86\x06\n" +
 	"\rEpochEvidence\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x14\n" +
@@ -1956,7 +1970,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x12link_carries_marks\x10\x03\x12\x12\n" +
 	"\x0emarks_stripped\x10\x04\x12\x17\n" +
 	"\x13receiver_overflowed\x10\x05\x12\x14\n" +
-	"\x10only_marked_lost\x10\x14*\xb9\x01\n" +
+	"\x10only_marked_lost\x10\x14*\xcb\x01\n" +
 	"\bEndCause\x12\x19\n" +
 	"\x15end_cause_unspecified\x10\x00\x12\x13\n" +
 	"\x0fsample_complete\x10\x01\x12\x0e\n" +
@@ -1966,7 +1980,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x10cancel_requested\x10\x04\x12\x18\n" +
 	"\x14restored_from_backup\x10\x05\x12\x10\n" +
 	"\flasting_loss\x10\x06\x12\x15\n" +
-	"\x11path_unobservable\x10\a*>\n" +
+	"\x11path_unobservable\x10\a\x12\x10\n" +
+	"\fawaited_loss\x10\b*>\n" +
 	"\tDirection\x12\x19\n" +
 	"\x15direction_unspecified\x10\x00\x12\v\n" +
 	"\aforward\x10\x01\x12\t\n" +

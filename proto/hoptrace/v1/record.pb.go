@@ -1081,10 +1081,12 @@ type Watermark struct {
 	// corrupt_marks is complete from this time on. Absent with agent protocol 1.
 	CorruptMarksSince *int64 `protobuf:"varint,8,opt,name=corrupt_marks_since,json=corruptMarksSince,proto3,oneof" json:"corrupt_marks_since,omitempty"`
 	// The flow counters of the trace's records. They were read at read_time, after the drain that began at time.
-	FlowReadings  []*FlowReading `protobuf:"bytes,9,rep,name=flow_readings,json=flowReadings,proto3" json:"flow_readings,omitempty"`
-	ReadTime      int64          `protobuf:"varint,10,opt,name=read_time,json=readTime,proto3" json:"read_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FlowReadings []*FlowReading `protobuf:"bytes,9,rep,name=flow_readings,json=flowReadings,proto3" json:"flow_readings,omitempty"`
+	ReadTime     int64          `protobuf:"varint,10,opt,name=read_time,json=readTime,proto3" json:"read_time,omitempty"`
+	// The latest periods in which the NIC discarded those packets, oldest first. Empty if the agent reports only the last time.
+	ReceiveDropPeriods []*Interval `protobuf:"bytes,40,rep,name=receive_drop_periods,json=receiveDropPeriods,proto3" json:"receive_drop_periods,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Watermark) Reset() {
@@ -1185,6 +1187,13 @@ func (x *Watermark) GetReadTime() int64 {
 		return x.ReadTime
 	}
 	return 0
+}
+
+func (x *Watermark) GetReceiveDropPeriods() []*Interval {
+	if x != nil {
+		return x.ReceiveDropPeriods
+	}
+	return nil
 }
 
 // FlowReading is the value of a flow counter. See RecordBatch.flow_counts.
@@ -1812,7 +1821,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x04gaps\x18\v \x03(\v2\x10.hoptrace.v1.GapR\x04gaps\x124\n" +
 	"\twatermark\x18\f \x01(\v2\x16.hoptrace.v1.WatermarkR\twatermark\x12\x1f\n" +
 	"\vflow_counts\x18\r \x03(\x04R\n" +
-	"flowCounts\"\xff\x03\n" +
+	"flowCounts\"\xc8\x04\n" +
 	"\tWatermark\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\rR\vrecordCount\x126\n" +
@@ -1824,7 +1833,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x13corrupt_marks_since\x18\b \x01(\x03H\x00R\x11corruptMarksSince\x88\x01\x01\x12=\n" +
 	"\rflow_readings\x18\t \x03(\v2\x18.hoptrace.v1.FlowReadingR\fflowReadings\x12\x1b\n" +
 	"\tread_time\x18\n" +
-	" \x01(\x03R\breadTimeB\x16\n" +
+	" \x01(\x03R\breadTime\x12G\n" +
+	"\x14receive_drop_periods\x18( \x03(\v2\x15.hoptrace.v1.IntervalR\x12receiveDropPeriodsB\x16\n" +
 	"\x14_corrupt_marks_since\"L\n" +
 	"\vFlowReading\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\rR\bsequence\x12!\n" +
@@ -1995,15 +2005,16 @@ var file_hoptrace_v1_record_proto_depIdxs = []int32{
 	17, // 11: hoptrace.v1.Watermark.corrupt_marks:type_name -> hoptrace.v1.CorruptMarks
 	18, // 12: hoptrace.v1.Watermark.counters:type_name -> hoptrace.v1.CounterReading
 	14, // 13: hoptrace.v1.Watermark.flow_readings:type_name -> hoptrace.v1.FlowReading
-	5,  // 14: hoptrace.v1.SamplerStatus.state:type_name -> hoptrace.v1.SamplerState
-	20, // 15: hoptrace.v1.SamplerStatus.stalls:type_name -> hoptrace.v1.Interval
-	16, // 16: hoptrace.v1.SamplerStatus.sample_matches:type_name -> hoptrace.v1.MatchCounts
-	16, // 17: hoptrace.v1.SamplerStatus.tail_matches:type_name -> hoptrace.v1.MatchCounts
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	20, // 14: hoptrace.v1.Watermark.receive_drop_periods:type_name -> hoptrace.v1.Interval
+	5,  // 15: hoptrace.v1.SamplerStatus.state:type_name -> hoptrace.v1.SamplerState
+	20, // 16: hoptrace.v1.SamplerStatus.stalls:type_name -> hoptrace.v1.Interval
+	16, // 17: hoptrace.v1.SamplerStatus.sample_matches:type_name -> hoptrace.v1.MatchCounts
+	16, // 18: hoptrace.v1.SamplerStatus.tail_matches:type_name -> hoptrace.v1.MatchCounts
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_record_proto_init() }

@@ -511,6 +511,7 @@ type DirectionResult struct {
 	// Packets whose fate is not proven, including granted IDs that may not have been used.
 	UnprovenCount uint32 `protobuf:"varint,7,opt,name=unproven_count,json=unprovenCount,proto3" json:"unproven_count,omitempty"`
 	// Packets of discovery grants that met an unarmed hop and are not proven lost. They are not part of the sample.
+	// IDs that left the sample and may never have been used are in packet_groups only.
 	DiscoveryCount uint32 `protobuf:"varint,8,opt,name=discovery_count,json=discoveryCount,proto3" json:"discovery_count,omitempty"`
 	// With no_loss: independent loss at this rate or more would have shown with 95% probability.
 	ExcludedLossRate float64 `protobuf:"fixed64,9,opt,name=excluded_loss_rate,json=excludedLossRate,proto3" json:"excluded_loss_rate,omitempty"`
