@@ -80,7 +80,7 @@ func StartServer(ctx context.Context, certificateDirectory, switchID string, enr
 	}
 	ctx, server.stopRenewal = context.WithCancel(ctx)
 	server.renewal.Go(func() {
-		for contexttime.Sleep(ctx, delay) {
+		for client.waitForCheckIn(ctx, delay) {
 			delay, _ = client.checkInWithRetries(ctx, func(error) bool { return true }) // It fails only when ctx ends.
 		}
 	})
@@ -90,6 +90,20 @@ func StartServer(ctx context.Context, certificateDirectory, switchID string, enr
 type enrolmentClient struct {
 	Enrolment
 	directory, switchID string
+}
+
+// waitForCheckIn returns true after delay, or sooner once the switch's own ca.pem no longer accepts its certificate. It returns false when ctx ends.
+func (c *enrolmentClient) waitForCheckIn(ctx context.Context, delay time.Duration) bool {
+	const checkInterval = 5 * time.Second
+	for ; delay > checkInterval; delay -= checkInterval {
+		if !contexttime.Sleep(ctx, checkInterval) {
+			return false
+		}
+		if _, err := pki.LoadCredentials(c.directory, pki.RoleAgent); err != nil {
+			return true
+		}
+	}
+	return contexttime.Sleep(ctx, delay)
 }
 
 // isTransient reports whether err came from the network or from a controller that could not decide.

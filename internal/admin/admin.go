@@ -47,8 +47,10 @@ func NewService(archive *archive.Archive, member *etcdserver.Server, logger *slo
 func (s *Service) Handler(audit *auth.AuditLog) http.Handler {
 	_, handler := hoptracev1connect.NewAdminServiceHandler(s, connect.WithInterceptors(auth.StreamInterceptor{}), rpclimit.NewHandlerOptions(4*maxChunkBytes, 8*maxChunkBytes))
 	return auth.RequireRole(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		caller, _ := auth.FromContext(request.Context())
-		s.logger.Info("administrative request", "caller", caller.Name, "procedure", request.URL.Path)
+		if request.URL.Path != hoptracev1connect.AdminServiceListMembersProcedure {
+			// The entry precedes the request, which may take hours or end with this controller's removal.
+			audit.Record(request.Context(), auth.EventAdministered, slog.String("procedure", request.URL.Path))
+		}
 		if request.URL.Path == hoptracev1connect.AdminServiceRestoreProcedure {
 			if err := http.NewResponseController(writer).SetReadDeadline(time.Now().Add(restoreTimeout)); err != nil {
 				s.logger.Warn("cannot extend the read deadline of the restore", "error", err)

@@ -26,6 +26,7 @@ const (
 	EventInventoryExported Event = "inventory_exported"
 	EventJoinTokensCreated Event = "join_tokens_created"
 	EventCertificateIssued Event = "certificate_issued"
+	EventAdministered      Event = "administration_requested"
 	EventRequestRefused    Event = "request_refused"
 	EventSignInFailed      Event = "sign_in_failed"
 )
@@ -93,6 +94,11 @@ func (a *AuditLog) Record(ctx context.Context, event Event, details ...slog.Attr
 		}
 	}
 	a.logger.LogAttrs(ctx, slog.LevelInfo, "audit", append(attributes, details...)...)
+}
+
+// RecordUnconfirmed records a write that failed in a way which may not have stopped it, as when its caller has gone.
+func (a *AuditLog) RecordUnconfirmed(ctx context.Context, event Event, details ...slog.Attr) {
+	a.Record(ctx, event, append(details, slog.Bool("is_unconfirmed", true))...)
 }
 
 // RecordTrace records event for one trace.

@@ -77,7 +77,7 @@ func (o *OIDC) Authenticate(ctx context.Context, token string) (Identity, error)
 		return Identity{}, fmt.Errorf("claim %q of the token is %q, expected the caller's name", o.config.NameClaim, names)
 	}
 	// Some providers let a user enter any address, and mark it as unverified.
-	if isVerified := string(getClaim(claims, "email_verified")); o.config.NameClaim == "email" && strings.Trim(isVerified, `"`) == "false" {
+	if isVerified := string(getClaim(claims, "email_verified")); o.config.NameClaim == "email" && isVerified != "" && !strings.EqualFold(strings.Trim(isVerified, `"`), "true") {
 		return Identity{}, fmt.Errorf("the provider has not verified the email address %q", names[0])
 	}
 	identity := Identity{Name: oidcNamePrefix + names[0]}

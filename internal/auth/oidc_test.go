@@ -107,6 +107,9 @@ func TestOIDCChecksClaims(t *testing.T) {
 		`"access":{"groups":["sre"]}`:                                  `claim "email" of the token`,
 		validClaims + `,"email_verified":false`:                        "has not verified",
 		validClaims + `,"iss":"https://provider.test/other"`:           "different provider",
+		validClaims + `,"email_verified":"False"`:                      "has not verified",
+		validClaims + `,"email_verified":0`:                            "has not verified",
+		validClaims + `,"email_verified":"true"`:                       "admin []} <nil>",
 		validClaims + `,"exp":1000`:                                    "token is expired",
 		validClaims + `,"aud":"other"`:                                 "expected audience",
 		validClaims + `,"aud":"account"`:                               "expected audience",
@@ -194,4 +197,29 @@ func TestUnknownKeyIDsCauseFewFetches(t *testing.T) {
 		time.Sleep(minFetchInterval)
 		expectResult(t, authenticator, token, "<nil>")
 	})
+}
+
+// redirectingProvider sends each HTTPS request for path to the same URL with scheme and a query.
+type redirectingProvider struct {
+	*testProvider
+	path, scheme string
+}
+
+func (p redirectingProvider) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path != p.path || request.URL.RawQuery != "" {
+		return p.testProvider.RoundTrip(request)
+	}
+	response := httptest.NewRecorder()
+	http.Redirect(response, request, p.scheme+"://provider.test"+p.path+"?moved", http.StatusFound)
+	return response.Result(), nil
+}
+
+func TestOIDCFollowsOnlyRedirectsToHTTPS(t *testing.T) {
+	for _, path := range []string{"/keys", "/.well-known/openid-configuration"} {
+		for scheme, expected := range map[string]string{"https": "admin []} <nil>", "http": ErrProviderUnavailable.Error()} {
+			authenticator, provider := newTestOIDC(t, "")
+			authenticator.config.HTTPClient.Transport = redirectingProvider{provider, path, scheme}
+			expectResult(t, authenticator, signToken("first", "first", validClaims), expected)
+		}
+	}
 }

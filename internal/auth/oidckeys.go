@@ -127,8 +127,9 @@ func (c *keyCache) refresh() {
 }
 
 func (c *keyCache) fetchKeys() (*providerKeys, error) {
-	keys := &providerKeys{fetchTime: time.Now()}
-	provider, err := oidc.NewProvider(oidc.ClientContext(context.Background(), c.config.HTTPClient), c.config.IssuerURL)
+	keys, client := &providerKeys{fetchTime: time.Now()}, *c.config.HTTPClient
+	client.CheckRedirect = checkRedirect
+	provider, err := oidc.NewProvider(oidc.ClientContext(context.Background(), &client), c.config.IssuerURL)
 	if err != nil {
 		return nil, err
 	}
@@ -145,11 +146,20 @@ func (c *keyCache) fetchKeys() (*providerKeys, error) {
 	keys.algorithms = slices.DeleteFunc(metadata.Algorithms, func(name string) bool {
 		return !slices.Contains(asymmetricAlgorithms, jose.SignatureAlgorithm(name))
 	})
-	keys.keys, err = fetchKeySet(c.config.HTTPClient, metadata.KeysURL)
+	keys.keys, err = fetchKeySet(&client, metadata.KeysURL)
 	return keys, err
 }
 
 // fetchKeySet skips keys for encryption, and keys of unknown types as RFC 7517, section 5, advises.
+// checkRedirect keeps the provider's keys from coming over a connection that does not authenticate the server.
+func checkRedirect(request *http.Request, earlier []*http.Request) error {
+	const maxRedirectCount = 10
+	if request.URL.Scheme != "https" || len(earlier) >= maxRedirectCount {
+		return fmt.Errorf("redirect %d leads to %s, expected fewer than %d, to https:// URLs", len(earlier), request.URL.Redacted(), maxRedirectCount)
+	}
+	return nil
+}
+
 func fetchKeySet(client *http.Client, url string) ([]jose.JSONWebKey, error) {
 	response, err := client.Get(url)
 	if err != nil {

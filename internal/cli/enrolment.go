@@ -43,7 +43,7 @@ func newJoinTokenCommand() *cobra.Command {
 		Short: "Print a line with the ID and a join token for each switch; a token admits one key for its switch",
 	}
 	validityText := command.Flags().String("validity", "1h", "`lifetime` of the tokens, at most 7d")
-	isForUnenrolled := command.Flags().Bool("unenrolled", false, "for every switch of the inventory that has reported no certificate, or an expired one")
+	isForUnenrolled := command.Flags().Bool("unenrolled", false, "for every switch of the inventory that has reported no certificate, or an expired or revoked one")
 	return withEnrolment(command, func(s *session, service enrolmentService, switchIDs []string) error {
 		validity, err := requesttext.ParseDuration("--validity", *validityText)
 		if err != nil {
@@ -86,7 +86,7 @@ func (s *session) listUnenrolledSwitches(service enrolmentService) (switchIDs []
 		return nil, err
 	}
 	for _, entry := range response.Msg.GetEnrolments() {
-		if entry.GetExpiryTime().AsTime().Before(time.Now()) {
+		if entry.GetIsRevoked() || entry.GetExpiryTime().AsTime().Before(time.Now()) {
 			switchIDs = append(switchIDs, entry.GetSwitchId())
 		}
 	}
@@ -104,7 +104,9 @@ func newListEnrolmentsCommand() *cobra.Command {
 		result := &table{header: []string{"Switch", "Expires", "Key"}}
 		for _, entry := range response.Msg.GetEnrolments() {
 			expiry := "not enrolled"
-			if entry.GetExpiryTime() != nil {
+			if entry.GetIsRevoked() {
+				expiry = "revoked"
+			} else if entry.GetExpiryTime() != nil {
 				expiry = entry.GetExpiryTime().AsTime().Format(time.RFC3339)
 			}
 			result.addRow(entry.GetSwitchId(), expiry, entry.GetKeyHash())

@@ -151,12 +151,12 @@ func (c *session) startLookup(tag mark.Tag) {
 	default:
 		return
 	}
-	plan := s.traces[tag].stored.Plan
+	plan, tenant := s.traces[tag].stored.Plan, s.traces[tag].stored.Stored.GetTenant()
 	c.goroutines.Go(func() {
 		defer func() { <-c.lookupSlots }()
 		ctx, cancel := context.WithTimeout(c.ctx, lookupTimeout)
 		defer cancel()
-		if nic, err := s.config.Store.GetNIC(ctx, plan.GetOriginVm(), plan.GetOriginNic()); err == nil {
+		if nic, err := s.config.Store.GetNIC(ctx, plan.GetOriginVm(), plan.GetOriginNic(), tenant); err == nil {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			message := c.getMessageLocked()

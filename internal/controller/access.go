@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 
@@ -12,6 +13,20 @@ import (
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
+
+// requireAuditedRole is auth.Require that records a refusal. The page calls the methods directly, without requireRole.
+func (c *Controller) requireAuditedRole(ctx context.Context, role auth.Role, resource string) error {
+	err := auth.Require(ctx, role)
+	if err != nil {
+		c.config.Audit.RecordRefusal(ctx, resource, err)
+	}
+	return err
+}
+
+// mayHaveWritten reports whether a write that returned err may take effect nevertheless.
+func mayHaveWritten(err error) bool {
+	return errors.Is(err, store.ErrUnavailable) || errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
+}
 
 // checkTraceTenant answers for a trace of a tenant that the caller may not access as if it did not exist.
 func (c *Controller) checkTraceTenant(ctx context.Context, trace *pb.Trace) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"connectrpc.com/connect"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/auth"
 	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/store/traceid"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -22,7 +24,7 @@ const (
 
 // CreateTrace returns after the trace is durable. It needs the tracer role.
 func (c *Controller) CreateTrace(ctx context.Context, request *connect.Request[pb.CreateTraceRequest]) (*connect.Response[pb.CreateTraceResponse], error) {
-	if err := auth.Require(ctx, auth.RoleTracer); err != nil {
+	if err := c.requireAuditedRole(ctx, auth.RoleTracer, "a new trace"); err != nil {
 		return nil, err
 	}
 	caller, _ := auth.FromContext(ctx)
@@ -142,6 +144,9 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 	}
 	submission.Submitter, submission.Idempotency, submission.Plan.SubmitTime = caller.Name, idempotency, timestamppb.New(submitTime)
 	trace, created, err := c.archive.CreateTrace(ctx, reserved, submission)
+	if mayHaveWritten(err) {
+		c.config.Audit.RecordUnconfirmed(ctx, auth.EventTraceCreated, slog.String("trace", traceid.Format(reserved.Tag)), slog.String("tenant", submission.Tenant))
+	}
 	if created {
 		c.metrics.createdTraces.Inc()
 		c.retries.noteAcceptance(time.Now())

@@ -47,11 +47,12 @@ nic,vm-3,ens3,host-3,net-2,10.0.2.9,203.0.113.9
 // testServer is a running controller with gRPC clients.
 type testServer struct {
 	*httptest.Server
-	store     *store.Store
-	archive   *archive.Archive
-	traces    hoptracev1connect.TraceServiceClient
-	inventory hoptracev1connect.InventoryServiceClient
-	stop      func()
+	controller *controller.Controller
+	store      *store.Store
+	archive    *archive.Archive
+	traces     hoptracev1connect.TraceServiceClient
+	inventory  hoptracev1connect.InventoryServiceClient
+	stop       func()
 	// tokenChange, unless it is nil, applies to every token.
 	tokenChange *atomic.Pointer[identityChange]
 }
@@ -115,7 +116,7 @@ func startController(t testing.TB, config controller.Config) *testServer {
 		handler.ServeHTTP(writer, request.WithContext(ctx))
 	}))
 	return &testServer{
-		Server: server, tokenChange: tokenChange, store: config.Store, archive: config.Archive, stop: startTask(t, c.Run),
+		Server: server, controller: c, tokenChange: tokenChange, store: config.Store, archive: config.Archive, stop: startTask(t, c.Run),
 		traces:    hoptracev1connect.NewTraceServiceClient(server.Client(), server.URL, connect.WithGRPC()),
 		inventory: hoptracev1connect.NewInventoryServiceClient(server.Client(), server.URL, connect.WithGRPC()),
 	}

@@ -93,6 +93,9 @@ func (c *Controller) importEntries(ctx context.Context, stream *connect.ClientSt
 		return nil, err
 	}
 	if err := c.store.ImportInventory(ctx, buckets, counts); err != nil {
+		if mayHaveWritten(err) {
+			c.config.Audit.RecordUnconfirmed(ctx, auth.EventInventoryImported, slog.Int64("nic_count", counts.NICCount))
+		}
 		return nil, err
 	}
 	c.config.Audit.Record(ctx, auth.EventInventoryImported,

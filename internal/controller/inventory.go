@@ -23,11 +23,14 @@ func (c *Controller) UpdateInventory(
 	}
 	storeContext, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
+	details := []slog.Attr{slog.Any("put", listEntryNames(request.Msg.GetPut())), slog.Any("removed", listEntryNames(request.Msg.GetRemove()))}
 	if err := c.store.UpdateInventory(storeContext, request.Msg.GetPut(), request.Msg.GetRemove(), request.Msg.GetExpectedNics()...); err != nil {
+		if mayHaveWritten(err) {
+			c.config.Audit.RecordUnconfirmed(ctx, auth.EventInventoryUpdated, details...)
+		}
 		return nil, c.convertError(ctx, err)
 	}
-	c.config.Audit.Record(ctx, auth.EventInventoryUpdated,
-		slog.Any("put", listEntryNames(request.Msg.GetPut())), slog.Any("removed", listEntryNames(request.Msg.GetRemove())))
+	c.config.Audit.Record(ctx, auth.EventInventoryUpdated, details...)
 	return connect.NewResponse(&pb.UpdateInventoryResponse{}), nil
 }
 

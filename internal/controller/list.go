@@ -29,7 +29,7 @@ const (
 
 // ListTraces returns the newest traces that match every filter.
 func (c *Controller) ListTraces(ctx context.Context, request *connect.Request[pb.ListTracesRequest]) (*connect.Response[pb.ListTracesResponse], error) {
-	if err := auth.Require(ctx, auth.RoleViewer); err != nil {
+	if err := c.requireAuditedRole(ctx, auth.RoleViewer, "the list of traces"); err != nil {
 		return nil, err
 	}
 	query, err := parseQuery(request.Msg)
@@ -129,7 +129,7 @@ func getPageSize(requested uint32) int {
 func (c *Controller) ListIncidents(
 	ctx context.Context, request *connect.Request[pb.ListIncidentsRequest],
 ) (*connect.Response[pb.ListIncidentsResponse], error) {
-	if err := auth.Require(ctx, auth.RoleViewer); err != nil {
+	if err := c.requireAuditedRole(ctx, auth.RoleViewer, "the incidents"); err != nil {
 		return nil, err
 	}
 	period, err := parseDuration("period", request.Msg.GetPeriod(), time.Millisecond, math.MaxInt64)

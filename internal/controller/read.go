@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"strings"
 	"time"
@@ -22,7 +23,7 @@ const maxWait = 10 * time.Minute
 
 // GetTrace is a linearizable read, which may wait for the verdict.
 func (c *Controller) GetTrace(ctx context.Context, request *connect.Request[pb.GetTraceRequest]) (*connect.Response[pb.GetTraceResponse], error) {
-	tag, err := authorizeTrace(ctx, auth.RoleViewer, request.Msg.GetId())
+	tag, err := c.authorizeTrace(ctx, auth.RoleViewer, request.Msg.GetId())
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +106,7 @@ func (c *Controller) readTrace(ctx context.Context, tag mark.Tag, includeEvidenc
 
 // CancelTrace returns once the request to end the trace is durable; the verdict follows. It needs the tracer role.
 func (c *Controller) CancelTrace(ctx context.Context, request *connect.Request[pb.CancelTraceRequest]) (*connect.Response[pb.CancelTraceResponse], error) {
-	tag, err := authorizeTrace(ctx, auth.RoleTracer, request.Msg.GetId())
+	tag, err := c.authorizeTrace(ctx, auth.RoleTracer, request.Msg.GetId())
 	if err != nil {
 		return nil, err
 	}
@@ -115,6 +116,9 @@ func (c *Controller) CancelTrace(ctx context.Context, request *connect.Request[p
 	storeContext, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	if err := c.store.CancelTrace(storeContext, tag); err != nil {
+		if mayHaveWritten(err) {
+			c.config.Audit.RecordUnconfirmed(ctx, auth.EventTraceCancelled, slog.String("trace", traceid.Format(tag)))
+		}
 		return nil, c.convertError(ctx, err)
 	}
 	trace, err := c.readTrace(ctx, tag, false)
@@ -158,8 +162,8 @@ func (c *Controller) GetStatus(ctx context.Context, _ *connect.Request[pb.GetSta
 }
 
 // authorizeTrace checks that the caller has role, and parses id.
-func authorizeTrace(ctx context.Context, role auth.Role, id string) (mark.Tag, error) {
-	if err := auth.Require(ctx, role); err != nil {
+func (c *Controller) authorizeTrace(ctx context.Context, role auth.Role, id string) (mark.Tag, error) {
+	if err := c.requireAuditedRole(ctx, role, "trace "+id); err != nil {
 		return 0, err
 	}
 	if id == "" {

@@ -29,7 +29,7 @@ func (c *Controller) WatchTrace(ctx context.Context, request *connect.Request[pb
 // messages, so send must not modify one. A slow send skips progress, and delays no other stream. The stream ends
 // when the caller's token is no longer valid.
 func (c *Controller) StreamTrace(ctx context.Context, id string, send func(*pb.WatchTraceResponse) error) error {
-	tag, err := authorizeTrace(ctx, auth.RoleViewer, id)
+	tag, err := c.authorizeTrace(ctx, auth.RoleViewer, id)
 	if err != nil {
 		return err
 	}

@@ -1,9 +1,11 @@
 package daemon
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 
 	"github.com/spf13/pflag"
 	"gopkg.in/natefinch/lumberjack.v2"
@@ -34,7 +36,7 @@ func (o *auditOptions) newAuditLog(node *node, logOutput io.Writer) (*auth.Audit
 		if _, err := file.Write(nil); err != nil {
 			return nil, fmt.Errorf("--audit-log is %q: %w", o.path, err)
 		}
-		format, logOutput = "json", fallbackWriter{file: file, fallback: logOutput}
+		format, logOutput = "json", fallbackWriter{file: file, path: o.path, fallback: logOutput}
 	}
 	logger, err := newLogger(slog.LevelInfo.String(), format, logOutput)
 	if err != nil {
@@ -44,11 +46,23 @@ func (o *auditOptions) newAuditLog(node *node, logOutput io.Writer) (*auth.Audit
 }
 
 // fallbackWriter keeps the entries that file cannot take, as on a full disk.
-type fallbackWriter struct{ file, fallback io.Writer }
+type fallbackWriter struct {
+	file     io.WriteCloser
+	path     string
+	fallback io.Writer
+}
 
+// Write removes the part of an entry that the file has taken, which would make the next line invalid.
 func (w fallbackWriter) Write(entry []byte) (int, error) {
-	if byteCount, err := w.file.Write(entry); err == nil {
+	byteCount, err := w.file.Write(entry)
+	if err == nil {
 		return byteCount, nil
+	}
+	if info, err := os.Stat(w.path); err == nil && byteCount > 0 {
+		// The next write opens the file again, at its new end.
+		if err := errors.Join(w.file.Close(), os.Truncate(w.path, info.Size()-int64(byteCount))); err != nil {
+			slog.Error("cannot remove an incomplete entry from the audit log", "error", err)
+		}
 	}
 	return w.fallback.Write(entry)
 }

@@ -100,6 +100,9 @@ func newCertsRenewCommand(authorityDirectory *string) *cobra.Command {
 			if err := pki.AdoptRevocations(*authorityDirectory, directories); err != nil {
 				return err
 			}
+			if err := pki.AdoptEnrolmentAuthorities(*authorityDirectory, directories); err != nil {
+				return err
+			}
 			authority, err := pki.LoadAuthority(*authorityDirectory)
 			if err != nil {
 				return err

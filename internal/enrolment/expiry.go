@@ -100,5 +100,8 @@ func (s *Service) ListEnrolments(ctx context.Context, request *connect.Request[p
 		})
 	}
 	survey.Enrolments = survey.Enrolments[:min(len(survey.Enrolments), int(cmp.Or(request.Msg.GetLimit(), defaultListLimit)))]
+	for _, enrolment := range survey.Enrolments {
+		enrolment.IsRevoked = s.config.Enroller.IsRevoked(enrolment.GetKeyHash())
+	}
 	return connect.NewResponse(survey), nil
 }

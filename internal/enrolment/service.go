@@ -96,13 +96,27 @@ func (s *Service) CreateJoinTokens(
 	if err := s.requireSwitches(storeContext, connect.CodeInvalidArgument, switchIDs...); err != nil {
 		return nil, err
 	}
+	enroller, err := s.reloadEnroller()
+	if err != nil {
+		return nil, err
+	}
 	expiry := time.Now().Add(validity)
 	response := &pb.CreateJoinTokensResponse{ExpiryTime: timestamppb.New(expiry)}
 	for _, switchID := range switchIDs {
-		response.JoinTokens = append(response.JoinTokens, s.config.Enroller.CreateJoinToken(switchID, expiry))
+		response.JoinTokens = append(response.JoinTokens, enroller.CreateJoinToken(switchID, expiry))
 	}
 	s.config.Audit.Record(ctx, auth.EventJoinTokensCreated, slog.Any("switches", switchIDs), slog.Time("expiry", expiry))
 	return connect.NewResponse(response), nil
+}
+
+// reloadEnroller reads the enrolment directory again, so that an authority which has been replaced signs nothing more.
+func (s *Service) reloadEnroller() (*pki.Enroller, error) {
+	enroller, err := s.config.Enroller.Reload()
+	if err != nil {
+		s.config.Logger.Error("cannot load the enrolment authority", "error", err)
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("this controller has no trusted enrolment authority; see its log"))
+	}
+	return enroller, nil
 }
 
 // requireSwitches returns an error with code unless the inventory has every one of switchIDs.
@@ -137,11 +151,15 @@ func (s *Service) CheckIn(ctx context.Context, request *connect.Request[pb.Check
 }
 
 func (s *Service) checkIn(ctx context.Context, request *pb.CheckInRequest) (certificate []byte, err error) {
+	enroller, err := s.reloadEnroller()
+	if err != nil {
+		return nil, err
+	}
 	var applicant *pki.Applicant
 	if request.GetCertificate() != nil {
-		applicant, err = s.config.Enroller.AuthenticateRenewal(request.GetSigningRequest(), request.GetCertificate())
+		applicant, err = enroller.AuthenticateRenewal(request.GetSigningRequest(), request.GetCertificate())
 	} else {
-		applicant, err = s.config.Enroller.AuthenticateJoin(request.GetSigningRequest(), request.GetJoinToken())
+		applicant, err = enroller.AuthenticateJoin(request.GetSigningRequest(), request.GetJoinToken())
 	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnauthenticated, err)
@@ -149,7 +167,7 @@ func (s *Service) checkIn(ctx context.Context, request *pb.CheckInRequest) (cert
 	if err := s.storeApplicant(ctx, applicant); err != nil || !applicant.NeedsCertificate {
 		return nil, err
 	}
-	if certificate, err = s.config.Enroller.Certify(applicant); err != nil {
+	if certificate, err = enroller.Certify(applicant); err != nil {
 		return nil, connect.NewError(connect.CodeInternal, err)
 	}
 	s.metrics.issuedCertificates.Inc()
@@ -195,6 +213,9 @@ func applyCheckIn(enrolment *pb.Enrolment, applicant *pki.Applicant, now time.Ti
 	}
 	if !applicant.Expiry.IsZero() {
 		enrolment.ExpiryTime = timestamppb.New(applicant.Expiry)
+	} else if applicant.CredentialTime.After(enrolment.GetKeyTime().AsTime()) {
+		// The known key has used this join token.
+		enrolment.KeyTime = timestamppb.New(applicant.CredentialTime)
 	}
 	return nil
 }

@@ -120,8 +120,25 @@ func (c *Credentials) reloadIfDueLocked() {
 		if c.loadError = ""; !material.hasSameFiles(c.current.Load()) {
 			c.current.Store(material)
 		}
-	} else if err.Error() != c.loadError {
+		return
+	}
+	c.loadRevocations()
+	if err.Error() != c.loadError {
 		c.loadError = err.Error()
 		slog.Error("cannot reload the certificate; the previous one stays in use", "directory", c.directory, "error", err)
+	}
+}
+
+// loadRevocations adds those of ca.pem to the material in use. They hold also while the node's own certificate is not valid.
+func (c *Credentials) loadRevocations() {
+	listed, err := loadTrustBundle(c.directory)
+	if err != nil {
+		return
+	}
+	current := c.current.Load()
+	if lines := current.trusted.formatMissingRevocations(listed.revokedKeys); len(lines) > 0 {
+		if trusted, err := parseTrustBundle(current.trusted.appendLines(lines)); err == nil {
+			c.current.Store(&keyMaterial{pair: current.pair, trusted: trusted})
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"net"
@@ -42,6 +43,7 @@ func CreateEnrolmentAuthority(authorityDirectory, outputDirectory string) error 
 
 // Enroller certifies the keys of agents on a controller. It is safe for concurrent use.
 type Enroller struct {
+	directory string
 	authority *Authority
 	// controller supplies the current authorities and revocations.
 	controller *Credentials
@@ -55,7 +57,7 @@ func LoadEnroller(directory string, controller *Credentials, validity time.Durat
 	if err != nil {
 		return nil, err
 	}
-	if !slices.Equal(authority.certificate.PermittedDNSDomains, []string{RoleAgent.DNSName()}) {
+	if !isEnrolmentAuthority(authority.certificate) {
 		return nil, fmt.Errorf("the authority in %q can certify every role, expected one from 'hoptrace certs init-enrolment'", directory)
 	}
 	if _, err := authority.certificate.Verify(x509.VerifyOptions{Roots: controller.getMaterial().trusted.pool}); err != nil {
@@ -67,7 +69,53 @@ func LoadEnroller(directory string, controller *Credentials, validity time.Durat
 		return nil, err
 	}
 	tokenKey, err := hkdf.Key(sha256.New, secret, nil, "hoptrace join token 1", sha256.Size)
-	return &Enroller{authority: authority, controller: controller, validity: validity, tokenKey: tokenKey}, err
+	return &Enroller{directory: directory, authority: authority, controller: controller, validity: validity, tokenKey: tokenKey}, err
+}
+
+// Reload returns the Enroller for the current files. It fails once the controller no longer trusts their authority.
+func (e *Enroller) Reload() (*Enroller, error) {
+	return LoadEnroller(e.directory, e.controller, e.validity)
+}
+
+// IsRevoked reports whether the controller's ca.pem revokes the key with keyHash.
+func (e *Enroller) IsRevoked(keyHash string) bool {
+	return e.controller.getMaterial().trusted.revokedKeys[keyHash] != ""
+}
+
+// AdoptEnrolmentAuthorities adds to ca.pem in authorityDirectory the enrolment authorities that the controllers among nodeDirectories
+// trust, if those are moving to it from another authority. Their renewal would otherwise cut off every enrolled switch.
+func AdoptEnrolmentAuthorities(authorityDirectory string, nodeDirectories []string) error {
+	authority, err := LoadAuthority(authorityDirectory)
+	if err != nil {
+		return err
+	}
+	for _, directory := range nodeDirectories {
+		material, identity, err := loadKeyMaterial(directory)
+		if err != nil || identity.Role != RoleController || material.pair.Leaf.CheckSignatureFrom(authority.certificate) == nil ||
+			authority.trusted.checkRevocation(material.pair.Leaf) != nil {
+			continue
+		}
+		for block, rest := pem.Decode(material.trusted.encoded); block != nil; block, rest = pem.Decode(rest) {
+			if certificate, err := x509.ParseCertificate(block.Bytes); err != nil || !isEnrolmentAuthority(certificate) {
+				continue
+			} else if err := extendBundle(authorityDirectory, func(current *trustBundle) []byte { return current.formatMissingAuthority(certificate) }); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func isEnrolmentAuthority(certificate *x509.Certificate) bool {
+	return slices.Equal(certificate.PermittedDNSDomains, []string{RoleAgent.DNSName()})
+}
+
+// formatMissingAuthority returns certificate in PEM, or nil if b trusts it.
+func (b *trustBundle) formatMissingAuthority(certificate *x509.Certificate) []byte {
+	if _, err := certificate.Verify(x509.VerifyOptions{Roots: b.pool}); err == nil {
+		return nil
+	}
+	return encodeCertificate(certificate.Raw)
 }
 
 // Applicant is a switch that has proved to have a key, and its right to a certificate for it.
@@ -96,7 +144,7 @@ func (e *Enroller) parseSigningRequest(encoded []byte) (*Applicant, error) {
 		return nil, fmt.Errorf("signing_request: %w", err)
 	}
 	applicant := &Applicant{SwitchID: request.Subject.CommonName, KeyHash: hashKey(request.RawSubjectPublicKeyInfo), key: request.PublicKey}
-	if e.controller.getMaterial().trusted.revokedKeys[applicant.KeyHash] != "" {
+	if e.IsRevoked(applicant.KeyHash) {
 		return nil, fmt.Errorf("switch %.80q: %w", applicant.SwitchID, errRevoked)
 	}
 	return applicant, nil

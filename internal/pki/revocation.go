@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/hex"
@@ -107,12 +108,19 @@ func AdoptRevocations(authorityDirectory string, nodeDirectories []string) error
 
 // addRevocations appends each of linesByKey whose key is not listed to ca.pem in authorityDirectory.
 func addRevocations(authorityDirectory string, linesByKey map[string]string) error {
-	return extendBundle(authorityDirectory, func(current *trustBundle) (lines []byte) {
-		for _, keyHash := range slices.Sorted(maps.Keys(linesByKey)) {
-			if current.revokedKeys[keyHash] == "" {
-				lines = fmt.Appendln(lines, linesByKey[keyHash])
-			}
+	return extendBundle(authorityDirectory, func(current *trustBundle) []byte { return current.formatMissingRevocations(linesByKey) })
+}
+
+// formatMissingRevocations returns each of linesByKey whose key b does not list.
+func (b *trustBundle) formatMissingRevocations(linesByKey map[string]string) (lines []byte) {
+	for _, keyHash := range slices.Sorted(maps.Keys(linesByKey)) {
+		if b.revokedKeys[keyHash] == "" {
+			lines = fmt.Appendln(lines, linesByKey[keyHash])
 		}
-		return lines
-	})
+	}
+	return lines
+}
+
+func (b *trustBundle) appendLines(lines []byte) []byte {
+	return fmt.Appendf(nil, "%s\n%s", bytes.TrimSpace(b.encoded), lines)
 }

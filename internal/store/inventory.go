@@ -99,12 +99,13 @@ func (i *Inventory) PinRevision() (unpin func()) {
 	return i.source.store.PinRevision(i.source.revision)
 }
 
-// GetNIC returns the current entry of a NIC, or ErrNotFound.
-func (s *Store) GetNIC(ctx context.Context, vm, nic string) (*pb.NIC, error) {
+// GetNIC returns the current entry of a NIC, or ErrNotFound. If tenants are given, a NIC of any other is not found.
+func (s *Store) GetNIC(ctx context.Context, vm, nic string, tenants ...string) (*pb.NIC, error) {
 	current, err := s.ReadInventory(ctx)
 	if err != nil {
 		return nil, err
 	}
+	current.RestrictToTenants(tenants)
 	nics, err := current.ListNICs(ctx, vm)
 	if err != nil {
 		return nil, err

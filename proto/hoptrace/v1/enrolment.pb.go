@@ -252,10 +252,12 @@ type Enrolment struct {
 	SwitchId string                 `protobuf:"bytes,1,opt,name=switch_id,json=switchId,proto3" json:"switch_id,omitempty"`
 	// sha256: and the hash of the switch's public key, as ca.pem lists a revoked key.
 	KeyHash string `protobuf:"bytes,2,opt,name=key_hash,json=keyHash,proto3" json:"key_hash,omitempty"`
-	// When that key was first seen. Only a join token or a certificate that was issued later can replace it.
+	// When that key was first seen, or when the last join token that it used was issued. Only a join token or a certificate that was issued later can replace it.
 	KeyTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=key_time,json=keyTime,proto3" json:"key_time,omitempty"`
 	// Of the newest certificate that the switch has reported. Absent until it has stored its first one.
-	ExpiryTime    *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
+	ExpiryTime *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
+	// Output only: the controller's ca.pem revokes the key.
+	IsRevoked     bool `protobuf:"varint,5,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +318,13 @@ func (x *Enrolment) GetExpiryTime() *timestamppb.Timestamp {
 		return x.ExpiryTime
 	}
 	return nil
+}
+
+func (x *Enrolment) GetIsRevoked() bool {
+	if x != nil {
+		return x.IsRevoked
+	}
+	return false
 }
 
 type CheckInRequest struct {
@@ -478,13 +487,15 @@ const file_hoptrace_v1_enrolment_proto_rawDesc = "" +
 	"enrolments\x18\x01 \x03(\v2\x16.hoptrace.v1.EnrolmentR\n" +
 	"enrolments\x12!\n" +
 	"\fswitch_count\x18\x02 \x01(\x04R\vswitchCount\x122\n" +
-	"\x15enrolled_switch_count\x18\x03 \x01(\x04R\x13enrolledSwitchCount\"\xb7\x01\n" +
+	"\x15enrolled_switch_count\x18\x03 \x01(\x04R\x13enrolledSwitchCount\"\xd6\x01\n" +
 	"\tEnrolment\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x19\n" +
 	"\bkey_hash\x18\x02 \x01(\tR\akeyHash\x125\n" +
 	"\bkey_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\akeyTime\x12;\n" +
 	"\vexpiry_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"expiryTime\"\x8c\x01\n" +
+	"expiryTime\x12\x1d\n" +
+	"\n" +
+	"is_revoked\x18\x05 \x01(\bR\tisRevoked\"\x8c\x01\n" +
 	"\x0eCheckInRequest\x12'\n" +
 	"\x0fsigning_request\x18\x01 \x01(\fR\x0esigningRequest\x12\x1f\n" +
 	"\n" +
