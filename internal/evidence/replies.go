@@ -110,7 +110,10 @@ func (s *summarizer) excludeForeignReplies() {
 		hasOtherClient := !own.hasClient(last) && (first.Destination != last.Destination || first.DestinationPort != last.DestinationPort)
 		// A wildcard at the server also matches the connections that reach it through another address.
 		hasOtherServer := first.Source != last.Source && !own.servers[last.Source] && !origin.GetFollowsDeliveries() && proof.HasWildcard(origin.GetSelector())
-		if hasOtherClient || hasOtherServer {
+		// Without the records of every hop, an endpoint between two NATs may only be unknown.
+		isDecided := s.log.traits[records[len(records)-1].eventIndex].isDelivery || own.tracedReplies[first.Selector()] ||
+			(len(own.tracedReplies) > 0 && !origin.GetFollowsDeliveries() && proof.HasWildcard(origin.GetSelector()))
+		if isDecided && (hasOtherClient || hasOtherServer) {
 			foreignIDs, s.packets[packetID] = foreignIDs.Add(packetID), nil
 		}
 	}
@@ -122,10 +125,12 @@ type ownEndpoints struct {
 	clients   map[netip.AddrPort]bool
 	servers   map[netip.Addr]bool
 	selectors []flow.Selector
+	// tracedReplies has the reversed tuple of each delivery that has a record from every hop.
+	tracedReplies map[flow.Selector]bool
 }
 
 func (s *summarizer) listOwnEndpoints() ownEndpoints {
-	own := ownEndpoints{clients: map[netip.AddrPort]bool{}, servers: map[netip.Addr]bool{}}
+	own := ownEndpoints{clients: map[netip.AddrPort]bool{}, servers: map[netip.Addr]bool{}, tracedReplies: map[flow.Selector]bool{}}
 	for _, origin := range s.evidence.GetOrigins() {
 		if selector, err := flow.SelectorFromProto(origin.GetSelector()); err == nil && origin.GetDirection() == pb.Direction_forward {
 			own.selectors, own.servers[selector.Destination.Addr()] = append(own.selectors, selector), true
@@ -133,9 +138,20 @@ func (s *summarizer) listOwnEndpoints() ownEndpoints {
 	}
 	isSeen := make([]bool, len(s.log.tuples))
 	for packetID, grant := range s.listPackets {
+		if s.getOrigin(grant).GetDirection() != pb.Direction_forward {
+			continue
+		}
+		nextHopIndex := uint32(0)
 		for _, held := range s.packets[packetID] {
-			if tuple := &s.log.tuples[held.flowIndex]; !isSeen[held.flowIndex] && s.getOrigin(grant).GetDirection() == pb.Direction_forward {
+			tuple, traits := &s.log.tuples[held.flowIndex], s.log.traits[held.eventIndex]
+			if !isSeen[held.flowIndex] {
 				isSeen[held.flowIndex], own.clients[netip.AddrPortFrom(tuple.Source, tuple.SourcePort)], own.servers[tuple.Destination] = true, true, true
+			}
+			if traits.getHopIndex() == nextHopIndex {
+				nextHopIndex++
+			}
+			if traits.isDelivery && traits.getHopIndex() < nextHopIndex {
+				own.tracedReplies[tuple.Reverse().Selector()] = true
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -96,7 +97,19 @@ func (w wording) summarizeDirection(direction directionGroups) string {
 	if count := result.GetDiscoveryCount(); interruptions != "" && count > 0 {
 		interruptions += " (up to " + FormatCount(count, "marked packet") + " left out)"
 	}
-	return outcomePrefixes[pb.Outcome_no_loss] + joinClauses(w.summarizeDelivery(result), interruptions, describeCompetition(result), counts)
+	return outcomePrefixes[pb.Outcome_no_loss] + joinClauses(w.summarizeDelivery(result), w.describeFirstReplies(result), interruptions, describeCompetition(result), counts)
+}
+
+// describeFirstReplies says if result lacks the replies to the first requests of a flow whose every request was marked.
+func (w wording) describeFirstReplies(result *pb.DirectionResult) string {
+	const minDelay = 100 * time.Millisecond
+	forward := findDirection(w.trace.GetVerdict(), pb.Direction_forward)
+	if result.GetDirection() != pb.Direction_reply || forward.GetMatchedCount() != uint64(forward.GetMarkedCount()) ||
+		result.GetMatchedCount() >= uint64(forward.GetDeliveredCount()) || forward.GetSamplePeriod() == nil ||
+		result.GetSamplePeriod().GetStart().AsDuration() < forward.GetSamplePeriod().GetStart().AsDuration()+minDelay {
+		return ""
+	}
+	return "any replies to the first requests were not sampled"
 }
 
 // summarizeGroups has a clause for each group of direction, and accounts for the other packets.

@@ -161,7 +161,7 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 			return "Look first " + cmp.Or(prefixIfSet("at ", cause.GetSwitchId()), location, "at the path's flow counts") + ", and rerun the trace while the flow is active."
 		}
 		if strings.HasPrefix(cause.GetDetail(), proof.UnwatchedRepliesPrefix) {
-			return "To sample the replies, trace one failing connection by its exact ports while it sends several requests."
+			return "To sample the replies" + prefixIfSet(" at ", cause.GetSwitchId()) + ", trace one failing connection by its exact ports while it sends several requests."
 		}
 		if result.GetSampleLimit() == pb.SampleLimit_limited_by_competition {
 			return w.suggestLargerSample(result)

@@ -103,7 +103,9 @@ func (s *Set) GetSampling(originIndex int) Sampling {
 		if sampler == nil {
 			continue
 		}
-		if isComplete(sampler.GetState()) {
+		// A collector does not renew a sampler that has lost its port, so a later epoch has nothing to add.
+		if isComplete(sampler.GetState()) || (s.UsesFormat4Rules() && sampler.GetState() == pb.SamplerState_sampler_port_removed &&
+			FindSampler(sampling.Hop.GetSamplers(), originIndex).GetMatchedCount() == 0 && !isComplete(completed.GetState()) && epoch.HasEnded()) {
 			completed = sampler
 		}
 		sampling.Reports = append(sampling.Reports, SamplerReport{sampler, epoch})

@@ -6,7 +6,7 @@
 
 **Cause.** The replies' sampler was opened only after the collector had learned of a delivery.
 
-**Fix.** For an idle flow it is opened in advance, with one ID, at the destination's NIC or at the network's exits. Elsewhere the agent reports that it missed replies, and a flow without any other is inconclusive.
+**Fix.** For an idle flow it is opened in advance, with one ID, at the destination's NIC or at the network's exits. Elsewhere the agent reports that it missed replies, and a flow without any other is inconclusive. If later replies are sampled, the headline says that the first were not.
 
 **Test.** `single-query-with-denied-reply.txt`, `only-reply-precedes-its-sampler.txt`, `TestPlanPredictsWhereRepliesEnter`, `TestFollowerReportsRepliesFromBeforeItOpened`, and the reproducer.
 

@@ -25,7 +25,9 @@ type discovery struct {
 	packetCount        uint32
 	// windowUsed is what the rounds have taken of the window of the sampler in epoch. The sample gets it back.
 	windowUsed time.Duration
-	epoch      uint64
+	// idleTime is what had run of the window at the first mark.
+	idleTime time.Duration
+	epoch    uint64
 }
 
 // planDiscovery returns how many discovery IDs o gets now, and whether its sample may begin.
@@ -52,7 +54,7 @@ func (t *Tracer) planDiscovery(o *origin) (packetCount uint32, isDone bool) {
 		return 0, false
 	}
 	if d.useTime == unset {
-		d.useTime, d.windowUsed, d.epoch = t.now, o.getWindowUsed(), o.epoch
+		d.useTime, d.windowUsed, d.epoch = t.now, max(d.windowUsed, t.computeDiscoveryTime(o)), o.epoch
 	}
 	settleTime, isDelivered := d.useTime+t.getTransitBound(), t.hasDelivery(o.GetDirection())
 	if isDelivered || t.hasSession(func(s *session) bool { return s.status.GetSuspectsLoss() }) {

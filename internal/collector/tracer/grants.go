@@ -68,7 +68,23 @@ func (t *Tracer) hasSkippedIDs() bool {
 // hasFinalGrant reports whether o will get no further ID.
 func (t *Tracer) hasFinalGrant(o *origin) bool {
 	grants, allowed := t.state.GetGrants(), t.getAllowedIDs(o)
-	return len(listFreeIDs(grants, max(allowed.first, findMinID(grants, uint32(o.index), o.epoch)), allowed.end)) == 0 && !t.mayRegainIDs()
+	return (len(listFreeIDs(grants, max(allowed.first, findMinID(grants, uint32(o.index), o.epoch)), allowed.end)) == 0 ||
+		(o.isReply() && t.computeReplyBudget(grants) == 0)) && !t.mayRegainIDs()
+}
+
+// computeReplyBudget returns how many of the IDs after grants the replies may get. While forward packets can be marked,
+// a third of the cap is theirs, however few they are.
+func (t *Tracer) computeReplyBudget(grants []*pb.Grant) uint32 {
+	freeCount := countFreeIDs(grants, t.plan.GetPacketCap())
+	if !t.hasOrigin(func(o *origin) bool { return !o.isReply() && !o.isClosed && !o.isStopping }) {
+		return freeCount
+	}
+	minCount := t.plan.GetPacketCap() / 3
+	forwardCount := sumGrants(grants, func(grant *pb.Grant) bool {
+		holder := t.origins[grant.GetOriginIndex()]
+		return !holder.isReply() && (holder.hasMatched || t.isSoleOrigin(holder))
+	})
+	return freeCount - min(freeCount, minCount-min(minCount, forwardCount))
 }
 
 // mayRegainIDs reports whether evidence is on its way, or at hand, that shows IDs of an ended sampler to be unused.
@@ -175,7 +191,7 @@ func (t *Tracer) grantIDs(grants []*pb.Grant) []*pb.Grant {
 		case isDone:
 			takers = append(takers, o)
 		case packetCount > 0:
-			o.discovery = discovery{grantTime: t.now, useTime: unset, packetCount: packetCount}
+			o.discovery = discovery{grantTime: t.now, useTime: unset, packetCount: packetCount, idleTime: o.discovery.idleTime}
 			grants = appendGrants(grants, uint32(o.index), o.epoch, true, packetCount, t.getAllowedIDs(o), 0)
 		}
 	}
@@ -191,25 +207,27 @@ func (t *Tracer) grantIDs(grants []*pb.Grant) []*pb.Grant {
 		// No reply comes before a forward packet is delivered, even if discovery has left only the reserve.
 		forwardBudget = max(1, forwardBudget)
 	}
+	replyBudget := t.computeReplyBudget(grants)
+	hasBudget := func(o *origin) bool { return (o.isReply() && replyBudget > 0) || (!o.isReply() && forwardBudget > 0) }
 	leadTime, isDue := min(timing.grantLeadTime, t.computeMarkingTime(roundSize)/2), false
 	shares := make([]share, len(takers))
 	for index, o := range takers {
 		var endTime time.Duration
 		shares[index], endTime = t.estimateShare(o)
 		t.wakeAt(endTime - leadTime)
-		isDue = isDue || (t.now >= endTime-leadTime && (o.isReply() || forwardBudget > 0))
+		isDue = isDue || (t.now >= endTime-leadTime && hasBudget(o))
 	}
 	if !isDue || (t.isSharingCap() && t.awaitsRates(takers)) {
 		return grants
 	}
 	// A sampler's first few IDs only measure its rate, which the others' shares depend on.
 	if index := slices.IndexFunc(takers, func(o *origin) bool {
-		return (o.isReply() || forwardBudget > 0) && t.countUnused(o) == 0 && o.sampler.GetMarkedCount() < minSteadyCount && !t.isOneOfManyConnections(o)
+		return hasBudget(o) && t.countUnused(o) == 0 && o.sampler.GetMarkedCount() < minSteadyCount && !t.isOneOfManyConnections(o)
 	}); index >= 0 && len(takers) > 1 {
 		takers, shares = takers[index:index+1], shares[index:index+1]
 		roundSize = min(roundSize, max(1, freeCount/2))
 	}
-	divideIDs(shares, roundSize, forwardBudget, t.computeMarkingTime(packetCap/sharedRoundDivisor/2).Seconds())
+	divideIDs(shares, roundSize, forwardBudget, replyBudget, t.computeMarkingTime(packetCap/sharedRoundDivisor/2).Seconds())
 	for index, o := range takers {
 		grants = appendGrants(grants, uint32(o.index), o.epoch, false, shares[index].addedCount, t.getAllowedIDs(o), countProvisionalIDs(packetCap))
 	}

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -41,8 +42,28 @@ func (t *Tracer) findLatestOrigin(planned *pb.Origin) (latest *origin, moveCount
 // closed for good, so it needs a successor even on its own switch, to which the NIC may return.
 func (t *Tracer) needsSuccessor(moved *pb.Origin) bool {
 	latest, moveCount := t.findLatestOrigin(moved)
-	return moved.GetPort() == t.origins[0].GetPort() && moveCount < maxMoveCount && t.isAwaitingNIC(latest) &&
+	return moved.GetPort() == t.origins[0].GetPort() && moveCount < maxMoveCount && (t.isAwaitingNIC(latest) || t.mayBeEvacuated(latest)) &&
 		(latest.GetSwitchId() != moved.GetSwitchId() || latest.isClosed)
+}
+
+// mayBeEvacuated reports whether the switch of o cannot report that its NIC has left.
+func (t *Tracer) mayBeEvacuated(o *origin) bool {
+	return t.ending.stopTime == unset && !o.isClosed && !o.isStopping && o.session.state == pb.ArmState_unreachable
+}
+
+// hasOpenSuccessor reports whether a later origin watches the port of o.
+func (t *Tracer) hasOpenSuccessor(o *origin) bool {
+	return t.hasOrigin(func(later *origin) bool {
+		return later.index > o.index && later.session != o.session && later.GetDirection() == o.GetDirection() && later.GetPort() == o.GetPort() &&
+			later.GetPort() != agent.ExternalPortName && later.firstOpenTime != unset
+	})
+}
+
+// isDrainedHost reports whether s is on the path only for ports that have moved to other switches.
+func (t *Tracer) isDrainedHost(s *session) bool {
+	return t.hasOrigin(func(o *origin) bool { return o.session == s }) && !t.hasOrigin(func(o *origin) bool {
+		return o.session == s && (!t.hasOpenSuccessor(o) || (!o.isClosed && !o.isStopping))
+	})
 }
 
 // isAwaitingNIC reports whether o has lost its NIC, or never had it, not too long ago.
@@ -52,7 +73,13 @@ func (t *Tracer) isAwaitingNIC(o *origin) bool {
 }
 
 func (t *Tracer) lookForNIC() {
-	if t.isLookingForNIC() {
+	isLooking := t.isLookingForNIC()
+	for _, o := range t.origins {
+		if t.plan.GetOriginVm() != "" && !o.isReply() && t.mayBeEvacuated(o) {
+			o.isStopping, isLooking = t.hasOpenSuccessor(o), true
+		}
+	}
+	if isLooking {
 		if t.now >= t.nextLookupTime {
 			t.actions.LookupNIC, t.nextLookupTime = true, t.now+timing.lookupInterval
 		}

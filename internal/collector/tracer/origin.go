@@ -1,6 +1,7 @@
 package tracer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,10 +21,12 @@ type origin struct {
 	sampler *pb.SamplerStatus
 	// stateTime is when the sampler was first seen in its state.
 	stateTime time.Duration
-	// firstOpenTime is when it was first seen open, in any epoch.
-	firstOpenTime time.Duration
-	hasMatched    bool
-	isStopping    bool
+	// firstOpenTime is when it was first seen open, in any epoch, and matchTime when its matched count last changed.
+	firstOpenTime, matchTime time.Duration
+	hasMatched               bool
+	isStopping               bool
+	// hasLostTuple is the latest result of mayHaveLostTuple.
+	hasLostTuple bool
 	// isClosed is set permanently once the sampler has closed in some epoch.
 	isClosed   bool
 	closeState pb.SamplerState
@@ -41,7 +44,7 @@ func (t *Tracer) adoptOrigins() {
 		if !message.GetIsPredicted() {
 			t.addToPath(message.GetSwitchId(), true)
 		}
-		o := &origin{Origin: message, index: len(t.origins), session: t.openSession(message.GetSwitchId()), createTime: t.now, stateTime: t.now, firstOpenTime: unset}
+		o := &origin{Origin: message, index: len(t.origins), session: t.openSession(message.GetSwitchId()), createTime: t.now, stateTime: t.now, firstOpenTime: unset, matchTime: t.now}
 		// Another driver may have paused a sampler that has marked.
 		o.limit = newMarkLimit(t.countGranted(o, t.config.State.GetGrants()) > 0)
 		o.discovery = discovery{grantTime: t.now, useTime: unset}
@@ -65,6 +68,12 @@ func (o *origin) update(now time.Duration) {
 	}
 	if sampler.GetState() != o.sampler.GetState() || o.epoch != status.GetEpoch() {
 		o.stateTime = now
+	}
+	if sampler.GetMatchedCount() != o.sampler.GetMatchedCount() {
+		o.matchTime = now
+	}
+	if o.sampler.GetMarkedCount() == 0 {
+		o.discovery.idleTime = time.Duration(sampler.GetWindowUsed())
 	}
 	o.epoch, o.sampler = status.GetEpoch(), sampler
 	if o.firstOpenTime == unset && sampler.GetState() == pb.SamplerState_sampler_open {
@@ -126,7 +135,7 @@ func (t *Tracer) awaitsLastMarks(o *origin) bool {
 func (t *Tracer) getMarkRate() float64 {
 	rate := t.plan.GetMarksPerSecond()
 	if !t.isWaitingForLoss() {
-		return rate
+		return cmp.Or(t.spread.rate, rate)
 	}
 	alignmentRate := float64(t.plan.GetPacketCap()) / 3 / t.plan.GetWindow().AsDuration().Seconds()
 	if t.plan.GetTraceReplies() {

@@ -27,23 +27,25 @@ func (s *share) computeNextUse() float64 { return (s.unusedCount + float64(s.add
 // divideIDs gives each of packetCount IDs to the sampler that would use it first, so that all run out together. A fixed
 // split made the trace wait for the direction that started later or has fewer packets (journal/both-directions.md).
 //
-// Forward samplers get at most forwardBudget. Beyond that, replies get what they use in reserveSeconds, because their
+// Forward samplers get at most forwardBudget, and replies replyBudget. Beyond the first, replies get what they use in reserveSeconds, because their
 // reserve may yet go to the forward sample.
-func divideIDs(shares []share, packetCount, forwardBudget uint32, reserveSeconds float64) {
+func divideIDs(shares []share, packetCount, forwardBudget, replyBudget uint32, reserveSeconds float64) {
 	for range packetCount {
 		var next *share
 		for index := range shares {
 			candidate := &shares[index]
 			heldCount := candidate.unusedCount + float64(candidate.addedCount)
 			if (heldCount < candidate.maxUnusedCount || candidate.keepsShare) && (forwardBudget > 0 || (candidate.isReply && heldCount <= candidate.rate*reserveSeconds)) &&
-				(next == nil || candidate.computeNextUse() < next.computeNextUse()) {
+				(replyBudget > 0 || !candidate.isReply) && (next == nil || candidate.computeNextUse() < next.computeNextUse()) {
 				next = candidate
 			}
 		}
 		if next == nil {
 			break
 		}
-		if next.addedCount++; !next.isReply {
+		if next.addedCount++; next.isReply {
+			replyBudget--
+		} else {
 			forwardBudget--
 		}
 	}

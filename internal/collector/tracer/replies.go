@@ -22,6 +22,8 @@ const (
 	// predictionDelay is how long a flow must be idle before its replies are watched at the predicted ports. A busy flow
 	// shows its ports sooner, and does not depend on its first reply.
 	predictionDelay = 200 * time.Millisecond
+	// maxTupleIdleTime is shorter than the session timeouts of NATs, even with the time between two polls.
+	maxTupleIdleTime, tuplePollInterval = 20 * time.Second, 4 * time.Second
 )
 
 // followDeliveries acts on the deliveries in a status of s.
@@ -108,6 +110,31 @@ func (t *Tracer) proposeReplyOrigin(candidate *pb.Origin) {
 	} else if t.ending.stopTime == unset {
 		t.newOrigins = append(t.newOrigins, candidate)
 	}
+}
+
+// mayHaveLostTuple reports whether o has the translated tuple of a connection that has been idle for so long that a NAT
+// may give it to another flow. It asks for the statuses that show that. Only an agent that follows deliveries can tell itself.
+func (t *Tracer) mayHaveLostTuple(o *origin) bool {
+	if !o.isReply() || o.GetFollowsDeliveries() || proof.HasWildcard(o.GetSelector()) {
+		return false
+	}
+	forward := t.origins[0].GetSelector()
+	if own := o.GetSelector(); own.GetDestinationAddress() == forward.GetSourceAddress() && own.GetSourceAddress() == forward.GetDestinationAddress() &&
+		own.GetDestinationPort() == forward.GetSourcePort() {
+		return false
+	}
+	// The forward samplers count a wildcard's connections together, so only its replies show that one of them is in use.
+	isWildcard, activeTime := proof.HasWildcard(forward), o.createTime
+	for _, other := range t.origins {
+		// The replies that match after the pause has begun may be another flow's.
+		if (other == o && !o.hasLostTuple) || (!isWildcard && !other.isReply()) {
+			if activeTime = max(activeTime, other.matchTime); other.isOpen() {
+				other.session.pollStatus(tuplePollInterval)
+			}
+		}
+	}
+	o.hasLostTuple = t.now >= activeTime+maxTupleIdleTime && (o.hasMatched || !isWildcard)
+	return o.hasLostTuple
 }
 
 // predictReplyOrigins watches for the replies of an idle flow where the inventory expects its packets to be delivered.

@@ -2,6 +2,7 @@ package tracer_test
 
 import (
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -109,5 +110,36 @@ func TestNoRepliesAreClaimedOnlyOfWatchedConnections(t *testing.T) {
 		if n.run(); n.verdict.GetOutcome() != test.expected {
 			t.Errorf("%s: outcome = %s (%s), expected %s", name, n.verdict.GetOutcome(), describe(n.verdict), test.expected)
 		}
+	}
+}
+
+// The connection ends after 10 s, and from 45 s on another flow has its translated tuple.
+func TestIdleTranslatedTupleIsNotMarked(t *testing.T) {
+	n, translated := newNetwork(t, true), testTuple
+	translated.Source, translated.SourcePort = netip.MustParseAddr("203.0.113.7"), 20000
+	own := testTuple
+	own.SourcePort++
+	n.plan.TraceReplies, n.plan.Origins[0].Selector, n.plan.MarksPerSecond = true, own.Selector().Proto(), 2
+	replyPath := slices.Clone(n.switches)
+	slices.Reverse(replyPath)
+	var ownCount, foreignCount int
+	var send func()
+	send = func() {
+		if n.now < 10*time.Second {
+			n.continueVisit(n.switches, n.switches[0].ArriveFromPort(0, &agent.Packet{Flow: own}), &agent.Packet{Flow: translated})
+		}
+		if n.now < 10*time.Second || n.now >= 45*time.Second {
+			visit := n.switches[5].ArriveFromPort(0, &agent.Packet{Flow: translated.Reverse()})
+			if n.continueVisit(replyPath, visit, &agent.Packet{Flow: own.Reverse()}); visit.IsMarked() && n.now < 10*time.Second {
+				ownCount++
+			} else if visit.IsMarked() {
+				foreignCount++
+			}
+		}
+		n.AfterFunc(flowInterval, send)
+	}
+	send()
+	if n.run(); ownCount == 0 || foreignCount > 0 {
+		t.Errorf("%d replies of the flow and %d of the other one are marked, expected some and none", ownCount, foreignCount)
 	}
 }

@@ -87,26 +87,6 @@ func (t *Tracer) computeFirstMarkDelay(o *origin) time.Duration {
 	return computeDuration(1, t.plan.GetMarksPerSecond())
 }
 
-// computeRemainingWindow returns the window of a sampler that is created now. A direction has one window, whatever
-// restarts or migrates; the time without an agent does not count, nor that between two switches if nothing has matched.
-func (t *Tracer) computeRemainingWindow(o *origin) time.Duration {
-	window, startAges := t.plan.GetWindow().AsDuration(), t.state.GetWindowStartAges()
-	if !o.isReply() && !t.hasOrigin(func(other *origin) bool { return other.hasMatched }) && o.index >= len(t.plan.GetOrigins()) {
-		for _, earlier := range t.origins[:o.index] {
-			window -= earlier.getWindowUsed()
-		}
-		return max(window, min(t.plan.GetWindow().AsDuration(), timing.idleReplyTime))
-	}
-	if index := int(o.GetDirection() - pb.Direction_forward); index < len(startAges) {
-		endTime := t.now
-		if o.session.unansweredSince != unset {
-			endTime = o.session.unansweredSince
-		}
-		return min(window, max(window-(endTime-t.config.SubmitTime-time.Duration(startAges[index])), timing.idleReplyTime))
-	}
-	return min(window, max(window-t.computeIdleTime(o), timing.idleReplyTime))
-}
-
 // markLimit is how far the sampler of one origin may run. A driver sends it when its own decision changes, and not to
 // undo that of another.
 type markLimit struct {
@@ -174,6 +154,8 @@ func (t *Tracer) chooseLimit(o *origin) uint32 {
 	switch {
 	case t.hasSession(t.mayLeakProbes):
 		return 0
+	case t.mayHaveLostTuple(o):
+		return 0
 	case t.now >= t.computeLatestStart():
 		return unlimited
 	case t.isPathBlocked(o):
@@ -193,7 +175,7 @@ func (t *Tracer) mayLeakProbes(s *session) bool {
 // only does not answer probably logs, and keeps its records for later.
 func (t *Tracer) isPathBlocked(o *origin) bool {
 	return t.hasSession(func(s *session) bool {
-		if !s.isOnPath || s == o.session || s.state == pb.ArmState_armed || t.mayPassUnarmed(s) ||
+		if !s.isOnPath || s == o.session || s.state == pb.ArmState_armed || t.mayPassUnarmed(s) || t.isDrainedHost(s) ||
 			t.hasOrigin(func(other *origin) bool { return other.session == s && !other.isReply() && !other.hasMatched }) {
 			return false
 		}

@@ -2,7 +2,6 @@ package tracer
 
 import (
 	"slices"
-	"time"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -42,15 +41,4 @@ func (t *Tracer) stopIdleSiblings() {
 	for _, o := range t.origins[:len(t.plan.GetOrigins())] {
 		o.isStopping = o.isStopping || (o.isOpen() && !o.hasMatched && t.countUnused(o) > 0)
 	}
-}
-
-// computeIdleTime returns for how long o has watched in earlier epochs, while no grant has started the window.
-func (t *Tracer) computeIdleTime(o *origin) time.Duration {
-	if o.isReply() || o.firstOpenTime == unset || t.hasOrigin(func(other *origin) bool { return other.hasMatched }) {
-		return 0
-	}
-	if o.session.unansweredSince != unset {
-		return max(0, o.session.unansweredSince-o.firstOpenTime)
-	}
-	return t.now - o.firstOpenTime
 }

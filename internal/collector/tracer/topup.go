@@ -73,7 +73,7 @@ func (t *Tracer) topUpIDs(grants []*pb.Grant, takers []*origin) []*pb.Grant {
 			shares[index].maxUnusedCount = 1
 		}
 	}
-	divideIDs(shares, freeCount, forwardBudget, math.Inf(1))
+	divideIDs(shares, freeCount, forwardBudget, t.computeReplyBudget(grants), math.Inf(1))
 	for index, o := range takers {
 		grants = appendGrants(grants, uint32(o.index), o.epoch, false, shares[index].addedCount, t.getAllowedIDs(o), countProvisionalIDs(packetCap))
 	}

@@ -114,6 +114,7 @@ type Tracer struct {
 	// isPredicting is set once the flow has been idle, and hasOmittedOrigins once a limit has left replies unwatched.
 	isPredicting, hasOmittedOrigins bool
 
+	spread     spread
 	loss       lossWatch
 	review     review
 	ending     ending
@@ -307,6 +308,7 @@ func (t *Tracer) drive() {
 	if t.phase == marking {
 		t.endEarly()
 		t.countSilentLinks()
+		t.updateSpread()
 		t.paceOrigins()
 	}
 	if !t.conclude(summary) && t.refusals.count == 0 {

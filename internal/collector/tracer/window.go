@@ -1,0 +1,102 @@
+package tracer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/proof"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// spreadTolerance allows for the rounding of a rate that spreads the cap over the window.
+const spreadTolerance = 1.02
+
+// spread is the rate at which the IDs that outlive a reboot last for the window.
+type spread struct {
+	// voidCount is the IDs of ended epochs when rate was computed. rate is 0 until then.
+	voidCount uint32
+	rate      float64
+}
+
+// computeRemainingWindow returns the window of a sampler that is created now. A direction has one window, whatever
+// restarts or migrates; the time without an agent does not count, nor that between two switches if nothing has matched.
+// A sampler keeps the longest window that it was ever sent, so an unknown must not lengthen it.
+func (t *Tracer) computeRemainingWindow(o *origin) time.Duration {
+	window := t.plan.GetWindow().AsDuration()
+	var usedTime time.Duration
+	switch startAges, index := t.state.GetWindowStartAges(), int(o.GetDirection()-pb.Direction_forward); {
+	case t.isIdleSuccessor(o):
+		usedTime = t.computeIdleTime(o)
+		for _, earlier := range t.origins[:o.index] {
+			if proof.IsSameEntry(earlier.Origin, o.Origin) {
+				usedTime += earlier.getWindowUsed()
+			}
+		}
+	case index < len(startAges):
+		usedTime = o.getEndOfContact(t.now) - t.config.SubmitTime - time.Duration(startAges[index])
+	default:
+		usedTime = t.computeIdleTime(o)
+	}
+	return min(window, max(window-usedTime, timing.idleReplyTime))
+}
+
+// isIdleSuccessor reports whether o follows a migration, and the earlier origins have reported that nothing matched.
+func (t *Tracer) isIdleSuccessor(o *origin) bool {
+	return !o.isReply() && o.index >= len(t.plan.GetOrigins()) && !t.hasOrigin(func(other *origin) bool {
+		return other.hasMatched || (other.index < o.index && !other.isReply() && other.sampler == nil)
+	})
+}
+
+// getEndOfContact returns now, or since when the switch of o has not answered.
+func (o *origin) getEndOfContact(now time.Duration) time.Duration {
+	if o.session.unansweredSince != unset {
+		return o.session.unansweredSince
+	}
+	return now
+}
+
+// computeIdleTime returns for how long this driver has seen o watch a flow that has not matched.
+func (t *Tracer) computeIdleTime(o *origin) time.Duration {
+	if o.isReply() || o.firstOpenTime == unset || t.hasOrigin(func(other *origin) bool { return other.hasMatched }) {
+		return 0
+	}
+	return max(0, o.getEndOfContact(t.now)-o.firstOpenTime)
+}
+
+// computeDiscoveryTime returns the part of the window of o that its sample gets back: that from the first discovery
+// packet on, as far as the deadline leaves time for it.
+func (t *Tracer) computeDiscoveryTime(o *origin) time.Duration {
+	endTime := t.now + t.plan.GetWindow().AsDuration() - o.getWindowUsed()
+	return max(0, min(o.getWindowUsed()-o.discovery.idleTime, t.deadline-timing.proofTime-endTime))
+}
+
+// updateSpread lowers the rate of a trace that is to last for its window, each time that a reboot has voided IDs.
+func (t *Tracer) updateSpread() {
+	grants, startAges := t.state.GetGrants(), t.state.GetWindowStartAges()
+	voidCount := sumGrants(grants, func(grant *pb.Grant) bool {
+		o := t.origins[grant.GetOriginIndex()]
+		return o.epoch != 0 && !o.holds(grant)
+	})
+	if voidCount == t.spread.voidCount || len(startAges) == 0 || t.plan.GetWaitsForLoss() || t.mayRegainIDs() {
+		return
+	}
+	var demand float64
+	var busy []*origin
+	remainingCount := countFreeIDs(grants, t.plan.GetPacketCap())
+	for _, o := range t.origins {
+		if o.isClosed || o.isStopping || t.countGranted(o, grants) <= 1 {
+			continue
+		}
+		// The origins of the replies together mark at the rate of one.
+		if remainingCount += t.countUnused(o); !o.isReply() || !slices.ContainsFunc(busy, (*origin).isReply) {
+			demand += t.plan.GetMarksPerSecond()
+		}
+		busy = append(busy, o)
+	}
+	window := t.plan.GetWindow().AsDuration()
+	remainingTime := window - (t.now - t.config.SubmitTime - time.Duration(startAges[0]))
+	t.spread = spread{voidCount: voidCount}
+	if demand*window.Seconds() <= spreadTolerance*float64(t.plan.GetPacketCap()) && remainingCount > 0 && float64(remainingCount) < demand*remainingTime.Seconds() {
+		t.spread.rate = t.plan.GetMarksPerSecond() * float64(remainingCount) / (demand * remainingTime.Seconds())
+	}
+}
