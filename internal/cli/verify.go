@@ -53,6 +53,8 @@ func newVerifyCommand() *cobra.Command {
 		unrecorded, err := verdict.VerifyPremises(trace.GetVerdict(), trace.GetEvidence())
 		if result.UnrecordedPremises = unrecorded; len(unrecorded) > 0 {
 			line += fmt.Sprintf(" Its evidence has version %d, which does not record the premises %s.", trace.GetEvidence().GetFormatVersion(), unrecorded)
+		} else if version := trace.GetEvidence().GetFormatVersion(); version != fact.FormatVersion {
+			line += fmt.Sprintf(" Its evidence has version %d, so it was checked by the weaker rules of an earlier release.", version)
 		}
 		if err == nil {
 			err = checkExport(trace)

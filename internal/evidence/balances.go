@@ -22,6 +22,8 @@ const (
 type countChange struct {
 	packetID                   int
 	enteredCount, missingCount int64
+	// isTail is set if it is what the balance gained after that packet, until the end of marking.
+	isTail bool
 }
 
 // imbalance sums the deficits of the hops and links of one direction. hasSurplus is set if one of them gained packets, and
@@ -196,9 +198,9 @@ func (s *summarizer) addCountChanges(run *anchoredRun, missingCount, tailEntered
 	var datedCount int64
 	for _, anchor := range run.passages[1 : run.lastIndex+1] {
 		if anchor.to != nil {
-			change := countChange{anchor.packetID, subtractCounts(anchor.from.flowCount, previous.from.flowCount), max(0, min(computeDeficit(run.passages[0], anchor), missingCount)-datedCount)}
+			change := countChange{anchor.packetID, subtractCounts(anchor.from.flowCount, previous.from.flowCount), max(0, min(computeDeficit(run.passages[0], anchor), missingCount)-datedCount), false}
 			s.countChanges, previous, datedCount = append(s.countChanges, change), anchor, datedCount+change.missingCount
 		}
 	}
-	s.countChanges = append(s.countChanges, countChange{previous.packetID, tailEnteredCount, tailMissingCount})
+	s.countChanges = append(s.countChanges, countChange{previous.packetID, tailEnteredCount, tailMissingCount, true})
 }

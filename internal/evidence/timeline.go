@@ -25,6 +25,7 @@ func (s *summarizer) addMarkPeriods() {
 	}
 	// periods has the period of each packet.
 	periods := make([]*pb.MarkPeriod, len(s.packets))
+	lastMarkTimes := map[*pb.MarkPeriod]int64{}
 	for _, direction := range []pb.Direction{pb.Direction_forward, pb.Direction_reply} {
 		listMarkTimes := func(yield func(int, int64) bool) {
 			for packetID, grant := range s.listPackets {
@@ -55,12 +56,43 @@ func (s *summarizer) addMarkPeriods() {
 		for packetID, markTime := range listMarkTimes {
 			periods[packetID] = s.evidence.MarkPeriods[firstIndex+int((markTime-firstTime)/duration)]
 			periods[packetID].PacketIds = appendID(periods[packetID].PacketIds, uint32(packetID))
+			if latest, found := lastMarkTimes[periods[packetID]]; !found || markTime > latest {
+				lastMarkTimes[periods[packetID]] = markTime
+			}
 		}
 	}
 	for _, change := range s.countChanges {
 		if period := periods[change.packetID]; period != nil {
 			period.EnteredCount, period.MissingCount = period.EnteredCount+uint64(change.enteredCount), period.MissingCount+uint64(change.missingCount)
+			if change.missingCount > 0 {
+				s.widenPeriod(period, change, lastMarkTimes)
+			}
 		}
+	}
+}
+
+// widenPeriod extends period, which has the mark of change, over the time without marks in which its packets may have
+// gone missing.
+func (s *summarizer) widenPeriod(period *pb.MarkPeriod, change countChange, lastMarkTimes map[*pb.MarkPeriod]int64) {
+	periods := s.evidence.MarkPeriods
+	index := slices.Index(periods, period)
+	if change.isTail {
+		if closeTime, _, isClosed := s.findCloseTime(change.packetID); isClosed && (index == len(periods)-1 || periods[index+1].GetDirection() != period.GetDirection()) {
+			period.Interval.End = max(period.Interval.GetEnd(), closeTime)
+		}
+		return
+	}
+	earlierIndex := index - 1
+	for earlierIndex >= 0 && len(periods[earlierIndex].GetPacketIds()) == 0 {
+		earlierIndex--
+	}
+	if earlierIndex < 0 || periods[earlierIndex].GetDirection() != period.GetDirection() || int(period.PacketIds[0].GetFirst()) != change.packetID {
+		return
+	}
+	earlier := periods[earlierIndex]
+	if markTime := lastMarkTimes[earlier]; period.Interval.GetStart()-markTime > minPeriodDuration/2 {
+		earlier.Interval.End, period.Interval.Start = markTime, markTime
+		s.evidence.MarkPeriods = slices.Delete(periods, earlierIndex+1, index)
 	}
 }
 

@@ -36,7 +36,9 @@ var (
 	}
 
 	// noTraffic: no packet of the flow was sent in the window.
-	noTraffic = []premise[directionQuestion]{everyPacketDelivered, originsUninterrupted, windowWatched, stallsReported, requestsAnswerable, connectionsWatched}
+	noTraffic = []premise[directionQuestion]{
+		everyPacketDelivered, originsUninterrupted, migrationsFollowed, windowWatched, stallsReported, entriesWatchedTogether, requestsAnswerable, connectionsWatched,
+	}
 )
 
 // UnrecordedNoLossPremises are those of noLoss on which evidence of the released format has no data.

@@ -44,6 +44,11 @@ func isImplausible(hop *fact.Hop, markTime fact.Time) bool {
 func (a *Analysis) FindSampleInterval(sample *Sample) fact.Interval {
 	marked, open := a.findMarkedInterval(sample), sample.findOpenInterval()
 	if marked == fact.Always {
+		if a.UsesFormat4Rules() && sample.HasNoTraffic && sample.Direction == pb.Direction_forward {
+			if common, last := a.findCommonInterval(sample); last != nil {
+				return common
+			}
+		}
 		return open
 	}
 	hasUsedIDs, isClosed := true, true

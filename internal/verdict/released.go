@@ -71,6 +71,12 @@ func checkReleasedDirection(analysis *proof.Analysis, sample *proof.Sample, clai
 			return fmt.Errorf("the loss of %d packets %s %q is not proven", site.GetPacketCount(), site.GetKind(), site.GetSwitchId())
 		}
 	}
+	// Release 0.1.0 had further premises for links, but none for a hop.
+	for _, site := range computed.GetLossSites() {
+		if site.GetKind() == pb.SiteKind_at_hop && !slices.ContainsFunc(claimed.GetLossSites(), func(other *pb.LossSite) bool { return isSameSite(other, site) }) {
+			return fmt.Errorf("the proven loss of %d packets %s %q is omitted", site.GetPacketCount(), site.GetKind(), site.GetSwitchId())
+		}
+	}
 	expected := claimed.GetOutcome()
 	switch {
 	case lostCount > 0:

@@ -63,6 +63,14 @@ func TestAlteredReleasedVerdictsAreRejected(t *testing.T) {
 		}
 		if len(trace.GetVerdict().GetDirections()[0].GetLossSites()) > 0 {
 			alterations["site"] = func(altered *pb.Trace) { altered.Verdict.Directions[0].LossSites[0].SwitchId = "other" }
+			if trace.GetVerdict().GetDirections()[0].GetLossSites()[0].GetKind() == pb.SiteKind_at_hop && len(trace.GetVerdict().GetDirections()) == 1 {
+				alterations["cause in place of its site"] = func(altered *pb.Trace) {
+					forward := altered.Verdict.Directions[0]
+					forward.LossSites, forward.LostCount, forward.Outcome = nil, 0, pb.Outcome_inconclusive
+					forward.Cause = &pb.Uncertainty{Reason: pb.InconclusiveReason_hop_unreachable}
+					altered.Verdict.Outcome, altered.Verdict.Reason = forward.GetOutcome(), forward.GetCause().GetReason()
+				}
+			}
 			alterations["watermarks"] = func(altered *pb.Trace) {
 				for _, epoch := range altered.Evidence.Epochs {
 					epoch.Watermark = nil

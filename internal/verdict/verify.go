@@ -75,6 +75,8 @@ func validateEvidence(evidence *pb.Evidence) error {
 	switch {
 	case evidence.GetFormatVersion() < fact.ReleasedFormatVersion || evidence.GetFormatVersion() > fact.FormatVersion:
 		return fmt.Errorf("format_version is %d, expected %d to %d", evidence.GetFormatVersion(), fact.ReleasedFormatVersion, fact.FormatVersion)
+	case evidence.GetFormatVersion() == fact.ReleasedFormatVersion && (evidence.GetWindow() != 0 || evidence.GetCloseTime() != 0 || len(evidence.GetBalances()) > 0):
+		return fmt.Errorf("format_version is %d, but it has window, close_time or balances, which that version lacks", fact.ReleasedFormatVersion)
 	case evidence.GetTransitBound() <= 0:
 		return fmt.Errorf("transit_bound is %d, expected a positive duration", evidence.GetTransitBound())
 	case evidence.GetPacketCap() > uint32(mark.MaxPacketID)+1:
