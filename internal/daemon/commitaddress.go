@@ -1,9 +1,11 @@
 package daemon
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -32,9 +34,18 @@ func (p *controllerProcess) serveCollector(connection *tls.Conn) {
 	if !slices.Contains(commit.ListAcceptedProtocols(), state.NegotiatedProtocol) {
 		p.logger.Warn("refused a collector that asks for direct access to the store; upgrade it",
 			"collector", identity.Name, "protocol", state.NegotiatedProtocol, "expected_protocol", commit.ProtocolName)
+	} else if p.mayOpenExternalEtcd(state.PeerCertificates[0]) {
+		p.logger.Error("refused a collector whose certificate the external etcd accepts, because an earlier release issued it; destroy its key, and issue it a new directory", "collector", identity.Name)
 	} else if service := p.controller.Load(); service != nil {
 		service.ServeCollector(connection, identity.Name)
 	}
+}
+
+// mayOpenExternalEtcd reports whether a collector's certificate is from an authority that checkEtcdClients lets etcd trust.
+func (p *controllerProcess) mayOpenExternalEtcd(certificate *x509.Certificate) bool {
+	options := &p.options.remoteStore
+	return options.authorityPath != "" && options.certificatePath == "" &&
+		!slices.ContainsFunc(p.credentials.ListCollectorIssuers(), func(issuer *x509.Certificate) bool { return bytes.Equal(issuer.RawSubject, certificate.RawIssuer) })
 }
 
 // serveStoreAddress accepts collectors until ctx ends, for a controller without an embedded member to do so.

@@ -74,6 +74,7 @@ func newControllerProcess(options *controllerOptions, command *cobra.Command) (*
 	if err != nil {
 		return nil, err
 	}
+	options.isQuotaSet = command.Flags().Changed("store-quota-bytes")
 	process := &controllerProcess{node: node, options: options}
 	if process.audit, err = options.authentication.audit.newAuditLog(node, command.ErrOrStderr()); err != nil {
 		return nil, err
@@ -163,7 +164,11 @@ func (p *controllerProcess) openStoreAndServe(ctx context.Context) error {
 	p.readiness.setWaiting(p.getStartupReason)
 	serve := func(opened *store.Store) error { return p.serveServices(ctx, opened) }
 	if p.member == nil {
-		return p.useRemoteStore(ctx, serve)
+		var options store.Options
+		if p.options.isQuotaSet {
+			options.QuotaBytes = p.options.quotaBytes
+		}
+		return p.useRemoteStore(ctx, options, p.serveServices)
 	}
 	select {
 	case <-p.member.Ready():

@@ -21,7 +21,7 @@ import (
 const minQuotaBytes = 1 << 20
 
 // embeddedStoreFlags are the flags that --store-endpoints excludes.
-var embeddedStoreFlags = []string{"peer-address", "store-quota-bytes", "store-history"}
+var embeddedStoreFlags = []string{"peer-address", "store-history"}
 
 type controllerOptions struct {
 	nodeOptions
@@ -38,6 +38,7 @@ type controllerOptions struct {
 	peerListenAddress     string
 	initialCluster        []string
 	quotaBytes            int64
+	isQuotaSet            bool
 	historyRetention      time.Duration
 }
 
@@ -53,7 +54,7 @@ func (o *controllerOptions) register(command *cobra.Command) {
 	flags.StringSliceVar(&o.initialCluster, "initial-cluster", nil, "`name=host:port,...` with the peer address of every controller, this one included")
 	flags.StringVar(&o.peerAddress, "peer-address", "", "`host:port` that other controllers dial (default: as in --initial-cluster)")
 	flags.StringVar(&o.peerListenAddress, "peer-listen-address", "", "listen `host:port` for other controllers (default: the peer address)")
-	flags.Int64Var(&o.quotaBytes, "store-quota-bytes", etcdserver.DefaultQuotaBytes, "size of the embedded store's database at 85% of which new traces are refused")
+	flags.Int64Var(&o.quotaBytes, "store-quota-bytes", etcdserver.DefaultQuotaBytes, "size of the store's database at 85% of which new traces are refused; an external etcd's own quota applies too, and etcd before 3.6, which does not report that, counts as having 2 GiB unless this is set")
 	flags.DurationVar(&o.historyRetention, "store-history", etcdserver.DefaultHistoryRetention, "age at which old revisions are compacted, unless archived traces have made that necessary sooner")
 
 	defaults := controller.DefaultLimits()
@@ -77,6 +78,9 @@ func (o *controllerOptions) register(command *cobra.Command) {
 
 // newEmbeddedStore returns nil if the store is external.
 func (o *controllerOptions) newEmbeddedStore(node *node, serveCollector func(*tls.Conn), archiveHandler http.Handler) (*etcdserver.Server, error) {
+	if o.quotaBytes < minQuotaBytes {
+		return nil, fmt.Errorf("--store-quota-bytes is %d, expected at least %d", o.quotaBytes, minQuotaBytes)
+	}
 	if len(o.remoteStore.endpoints) > 0 {
 		if o.remoteStore.authorityPath != "" && o.storeAddress == "" {
 			return nil, errors.New("--store-address is empty, expected the HOST:PORT at which collectors reach this controller; they have no access to an external etcd")
@@ -94,8 +98,6 @@ func (o *controllerOptions) newEmbeddedStore(node *node, serveCollector func(*tl
 		return nil, fmt.Errorf("--peer-address is %q, expected %q as in --initial-cluster", o.peerAddress, ownAddress)
 	case storeAddressError != nil:
 		return nil, fmt.Errorf("--store-address is %q, expected HOST:PORT", o.storeAddress)
-	case o.quotaBytes < minQuotaBytes:
-		return nil, fmt.Errorf("--store-quota-bytes is %d, expected at least %d", o.quotaBytes, minQuotaBytes)
 	case o.historyRetention < time.Second:
 		return nil, fmt.Errorf("--store-history is %s, expected at least 1s", o.historyRetention)
 	}

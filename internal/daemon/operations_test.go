@@ -9,11 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"go.etcd.io/etcd/client/pkg/v3/transport"
-	"go.etcd.io/etcd/client/pkg/v3/types"
-	"go.etcd.io/etcd/server/v3/embed"
-	"go.uber.org/zap"
-
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
@@ -168,23 +163,8 @@ func TestExternalEtcd(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t)
 	controller := cluster.defineController()
-	// The external etcd has its own authority, and trusts the cluster's for clients.
-	cluster.run("certs init --ca-directory etcd-ca")
-	cluster.run("certs issue --ca-directory etcd-ca --role controller --name etcd --output-directory etcd --host " + controller.host)
-	config := embed.NewConfig()
-	config.Dir, config.EnableGRPCGateway = t.TempDir(), false
-	config.ListenPeerUrls = types.URLs{{Scheme: "http", Host: controller.host + ":7002"}}
-	config.ListenClientUrls = types.URLs{{Scheme: "https", Host: controller.host + ":7001"}}
-	config.AdvertisePeerUrls, config.AdvertiseClientUrls = config.ListenPeerUrls, config.ListenClientUrls
-	config.InitialCluster = config.InitialClusterFromName(config.Name)
-	config.ClientTLSInfo = transport.TLSInfo{CertFile: cluster.getPath("etcd/node.pem"), KeyFile: cluster.getPath("etcd/node-key.pem"), TrustedCAFile: cluster.getPath("ca/ca.pem")}
-	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
-	etcd, err := embed.StartEtcd(config)
-	testrequire.NoError(t, err)
-	defer etcd.Close()
-
-	controller.launch("--store-endpoints", cluster.joinAddresses(7001), "--store-ca-file", "etcd-ca/ca.pem", "--store-address", controller.host+":7003",
-		"--data-directory", controller.getDataDirectory(), "--initial-cluster", "c0="+controller.host+":7004")
+	cluster.startExternalEtcd(controller.host, "ca/ca.pem")
+	controller.launch(controller.listExternalEtcdArguments()...)
 	waitUntilReady(controller)
 	collector := cluster.startCollector("--store-endpoints", cluster.joinAddresses(7003))
 	cluster.importInventory()

@@ -116,21 +116,26 @@ func (n *node) useStore(ctx context.Context, client *clientv3.Client, options st
 }
 
 // useRemoteStore is useStore for --store-endpoints.
-func (n *node) useRemoteStore(ctx context.Context, use func(*store.Store) error) error {
+func (n *node) useRemoteStore(ctx context.Context, options store.Options, use func(context.Context, *store.Store) error) error {
 	client, err := n.newRemoteClient()
 	if err != nil {
 		return err
 	}
 	n.logger.Info("connecting to the store", "endpoints", client.Endpoints())
-	// An external etcd may advertise addresses that this node cannot reach or verify.
-	if n.options.remoteStore.authorityPath == "" {
-		discoveryContext, cancel := context.WithCancel(ctx)
-		var discovery sync.WaitGroup
-		defer discovery.Wait()
-		defer cancel()
-		discovery.Go(func() { n.discoverEndpoints(discoveryContext, client) })
+	useStore := func(ctx context.Context) error {
+		return n.useStore(ctx, client, options, func(opened *store.Store) error { return use(ctx, opened) })
 	}
-	return n.useStore(ctx, client, store.Options{}, use)
+	// An external etcd may advertise addresses that this node cannot reach or verify.
+	if n.options.remoteStore.authorityPath != "" {
+		defer client.Close()
+		return n.useExternalEtcd(ctx, client, useStore)
+	}
+	discoveryContext, cancel := context.WithCancel(ctx)
+	var discovery sync.WaitGroup
+	defer discovery.Wait()
+	defer cancel()
+	discovery.Go(func() { n.discoverEndpoints(discoveryContext, client) })
+	return useStore(ctx)
 }
 
 // discoverEndpoints adds the addresses that the voting controllers advertise to the endpoints of client, until ctx

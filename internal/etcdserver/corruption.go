@@ -35,6 +35,15 @@ var (
 	})
 )
 
+// ExportSpaceAlarm sets hoptrace_store_out_of_space. An embedded member does so by itself.
+func ExportSpaceAlarm(isRaised bool) {
+	if isRaised {
+		spaceAlarmGauge.Set(1)
+	} else {
+		spaceAlarmGauge.Set(0)
+	}
+}
+
 // runHashChecks compares the hashes that all members compute of their keys while they compact, until ctx ends. It is the
 // only one of etcd's three checks that goes by the majority. The others blame whoever differs from the leader or from
 // any one peer, which would replace an intact database.
@@ -50,7 +59,7 @@ func runHashChecks(ctx context.Context, etcd *etcdserver.EtcdServer) {
 // alarm that has been cleared since.
 func (s *Server) watchAlarms(ctx context.Context, etcd *etcdserver.EtcdServer) error {
 	for hadAlarm := false; contexttime.Sleep(ctx, alarmInterval); {
-		spaceAlarmGauge.Set(float64(min(1, len(listAlarms(etcd, etcdserverpb.AlarmType_NOSPACE)))))
+		ExportSpaceAlarm(len(listAlarms(etcd, etcdserverpb.AlarmType_NOSPACE)) > 0)
 		alarms := listAlarms(etcd, etcdserverpb.AlarmType_CORRUPT)
 		if len(alarms) > 0 && !hadAlarm {
 			corruptionCounter.Inc()

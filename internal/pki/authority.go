@@ -53,7 +53,15 @@ func NewAuthority(validity time.Duration) (*Authority, error) {
 	if validity == 0 {
 		validity = DefaultAuthorityValidity
 	}
-	return newAuthority(validity, &x509.Certificate{Subject: pkix.Name{CommonName: "hoptrace CA"}})
+	key, err := generateKey()
+	if err != nil {
+		return nil, err
+	}
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: "hoptrace CA"}}
+	if err := addCollectorAuthority(template, key, validity); err != nil {
+		return nil, err
+	}
+	return newAuthorityForKey(validity, template, key)
 }
 
 // newAuthority completes template, which has the name and the constraints.
@@ -62,16 +70,24 @@ func newAuthority(validity time.Duration, template *x509.Certificate) (*Authorit
 	if err != nil {
 		return nil, err
 	}
-	// The random suffix distinguishes two authorities in one trust bundle during a rotation.
-	template.Subject.CommonName += " " + rand.Text()[:8]
-	template.KeyUsage = x509.KeyUsageCertSign
-	template.BasicConstraintsValid, template.IsCA, template.MaxPathLenZero = true, true, true
-	certificate, err := signCertificate(template, validity, key.Public(), template, key)
+	return newAuthorityForKey(validity, template, key)
+}
+
+func newAuthorityForKey(validity time.Duration, template *x509.Certificate, key crypto.Signer) (*Authority, error) {
+	certificate, err := signRoot(template, validity, key)
 	if err != nil {
 		return nil, err
 	}
 	trusted, err := parseTrustBundle(encodeCertificate(certificate.Raw))
 	return &Authority{certificate: certificate, key: key, trusted: trusted}, err
+}
+
+func signRoot(template *x509.Certificate, validity time.Duration, key crypto.Signer) (*x509.Certificate, error) {
+	// The random suffix distinguishes two authorities in one trust bundle during a rotation.
+	template.Subject.CommonName += " " + rand.Text()[:8]
+	template.KeyUsage = x509.KeyUsageCertSign
+	template.BasicConstraintsValid, template.IsCA, template.MaxPathLenZero = true, true, true
+	return signCertificate(template, validity, key.Public(), template, key)
 }
 
 // LoadAuthority reads ca.pem and ca-key.pem from directory. The first certificate of ca.pem signs;
@@ -136,7 +152,11 @@ func (a *Authority) issueForKey(request Request, key crypto.Signer) (*Credential
 	if request.Validity == 0 {
 		request.Validity = DefaultNodeValidity
 	}
-	leaf, err := signCertificate(template, request.Validity, key.Public(), a.certificate, a.key)
+	issuer, issuerKey, err := a.getIssuer(request.Role)
+	if err != nil {
+		return nil, err
+	}
+	leaf, err := signCertificate(template, request.Validity, key.Public(), issuer, issuerKey)
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/curiocloud/hoptrace/internal/atomicfile"
 )
@@ -29,15 +30,21 @@ type trustBundle struct {
 	encoded     []byte
 	pool        *x509.CertPool
 	revokedKeys map[string]string
+	// pool has the listed authorities, and the collector authorities that they carry.
+	listed, carried []*x509.Certificate
 }
 
 func parseTrustBundle(encoded []byte) (*trustBundle, error) {
+	listed, carried, err := parseAuthorities(encoded)
+	if len(listed) == 0 {
+		return nil, cmp.Or(err, errors.New("no PEM certificate found"))
+	}
 	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM(encoded) {
-		return nil, errors.New("no PEM certificate found")
+	for _, certificate := range slices.Concat(listed, carried) {
+		pool.AddCert(certificate)
 	}
 	revokedKeys, err := parseRevokedKeys(encoded)
-	return &trustBundle{encoded: encoded, pool: pool, revokedKeys: revokedKeys}, err
+	return &trustBundle{encoded: encoded, pool: pool, revokedKeys: revokedKeys, listed: listed, carried: carried}, err
 }
 
 func encodeCertificate(raw []byte) []byte {
@@ -100,7 +107,11 @@ func writeKeyAndBundle(directory, keyName string, key crypto.PrivateKey, trusted
 	if err := os.MkdirAll(directory, 0o750); err != nil {
 		return err
 	}
-	if err := atomicfile.WriteBytes(filepath.Join(directory, AuthorityFile), trusted.encoded, 0o644); err != nil {
+	encoded := trusted.encoded
+	if keyName == KeyFile {
+		encoded = trusted.encodeForNode()
+	}
+	if err := atomicfile.WriteBytes(filepath.Join(directory, AuthorityFile), encoded, 0o644); err != nil {
 		return err
 	}
 	return writeKey(directory, keyName, key)

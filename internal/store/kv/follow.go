@@ -103,9 +103,13 @@ func (db *DB) sendChanges(ctx context.Context, route *route, target Follower, re
 		cancel()
 	})
 	defer stallTimer.Stop()
+	// An old etcd sends progress ahead of events. Each revision has an event, so a watch of all keys needs no progress.
+	keys, hasOrderedProgress := target.Keys, route.endpoint.hasOrderedProgress(ctx)
+	if !hasOrderedProgress {
+		keys = layout.KeyRange{Start: "\x00", End: "\x00"}
+	}
 	// The watch starts at revision and not after it: etcd sends no progress to a watch that starts in the future.
-	startRevision := revision
-	responses := watcher.Watch(ctx, target.Keys.Start, clientv3.WithRange(target.Keys.End), clientv3.WithRev(revision))
+	responses := watcher.Watch(ctx, keys.Start, clientv3.WithRange(keys.End), clientv3.WithRev(revision))
 	requester.Go(func() {
 		for ticks := time.Tick(progressInterval); ; {
 			select {
@@ -122,15 +126,22 @@ func (db *DB) sendChanges(ctx context.Context, route *route, target Follower, re
 			return revision, false
 		}
 		stallTimer.Stop()
-		events, err := db.verifyEvents(ctx, response.Events, startRevision)
+		if err := response.Err(); err != nil && !hasOrderedProgress && ctx.Err() == nil {
+			db.logger.Error("cannot watch all keys, which is necessary with etcd before 3.4.31 or 3.5.13", "error", err)
+			contexttime.Sleep(ctx, SlowHedgeDelay)
+		}
+		events, nextRevision, isContiguous := selectEvents(response.Events, target.Keys, revision)
+		if !hasOrderedProgress && !isContiguous { // clientv3 has reconnected, and resumed after a progress notification.
+			break
+		}
+		events, err := db.verifyEvents(ctx, events, revision)
 		if err != nil {
 			return revision, false
 		}
 		for _, event := range events {
 			target.Apply(event)
-			revision = event.Kv.ModRevision
 		}
-		if response.IsProgressNotify() {
+		if revision = nextRevision; response.IsProgressNotify() && hasOrderedProgress {
 			revision = max(revision, response.Header.GetRevision())
 		}
 		if target.Advance != nil {
@@ -143,4 +154,18 @@ func (db *DB) sendChanges(ctx context.Context, route *route, target Follower, re
 	}
 	contexttime.Sleep(ctx, errorRetryDelay) // Returns at once unless the watch itself failed.
 	return revision, true
+}
+
+// selectEvents returns the events of keys, the highest of revision and those of all events, and whether each revision up
+// to that has an event.
+func selectEvents(events []*clientv3.Event, keys layout.KeyRange, revision int64) (selected []*clientv3.Event, nextRevision int64, isContiguous bool) {
+	nextRevision, isContiguous = revision, true
+	for _, event := range events {
+		isContiguous = isContiguous && event.Kv.ModRevision <= nextRevision+1
+		nextRevision = max(nextRevision, event.Kv.ModRevision)
+		if string(event.Kv.Key) >= keys.Start && string(event.Kv.Key) < keys.End {
+			selected = append(selected, event)
+		}
+	}
+	return selected, nextRevision, isContiguous
 }

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,7 +57,7 @@ type Options struct {
 	WatchClient etcdserverpb.WatchClient
 	// Peers defaults to the endpoints of the client.
 	Peers Peers
-	// QuotaBytes defaults to the size at which etcd refuses writes, and must not exceed it.
+	// QuotaBytes defaults to the size at which etcd refuses writes, which also limits it. It stands for that size if etcd reports none.
 	QuotaBytes int64
 }
 
@@ -123,8 +122,8 @@ func (db *DB) CheckReady(ctx context.Context) error {
 type Usage struct {
 	// UsedBytes excludes free pages.
 	UsedBytes int64
-	// LimitBytes is the size at which etcd refuses writes, and QuotaBytes that or Options.QuotaBytes. They are 0 if etcd is
-	// older than 3.6 and does not report it.
+	// LimitBytes is the size at which etcd refuses writes, and QuotaBytes that or Options.QuotaBytes. They are 0 if that is not set, and
+	// etcd is older than 3.6 and does not report it.
 	QuotaBytes, LimitBytes int64
 	// OutOfSpace is set while etcd refuses writes because of its quota.
 	OutOfSpace bool
@@ -137,10 +136,14 @@ func (db *DB) GetUsage(ctx context.Context) (Usage, error) {
 	if err != nil {
 		return Usage{}, fmt.Errorf("%w: get status: %w", ErrUnavailable, err)
 	}
-	return Usage{
-		UsedBytes: status.DbSizeInUse, QuotaBytes: cmp.Or(db.quotaBytes, status.DbSizeQuota), LimitBytes: status.DbSizeQuota,
-		OutOfSpace: strings.Contains(strings.Join(status.Errors, " "), etcdserverpb.AlarmType_NOSPACE.String()),
-	}, nil
+	usage := Usage{
+		UsedBytes: status.DbSizeInUse, QuotaBytes: cmp.Or(db.quotaBytes, status.DbSizeQuota), LimitBytes: cmp.Or(status.DbSizeQuota, db.quotaBytes),
+		OutOfSpace: HasSpaceAlarm(status.Errors),
+	}
+	if usage.LimitBytes > 0 { // A negative one turns etcd's quota off.
+		usage.QuotaBytes = min(usage.QuotaBytes, usage.LimitBytes)
+	}
+	return usage, nil
 }
 
 // runProbes makes a linearizable read every ProbeInterval. That moves the router, and with it every watch, off an

@@ -1,0 +1,131 @@
+package daemon
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curiocloud/hoptrace/internal/contexttime"
+	"github.com/curiocloud/hoptrace/internal/etcdserver"
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+)
+
+const (
+	etcdRedialInterval = 200 * time.Millisecond
+	etcdStatusInterval = 2 * time.Second
+)
+
+var errUnsuitableEtcd = errors.New("the external etcd is refused")
+
+// useExternalEtcd calls use once a member has passed its checks. A member that fails them, when it first answers, ends use.
+func (n *node) useExternalEtcd(ctx context.Context, client *clientv3.Client, use func(context.Context) error) error {
+	addresses, err := n.options.remoteStore.parseEndpoints()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	checked := make(chan struct{})
+	noteChecked := sync.OnceFunc(func() { close(checked) })
+	for _, address := range addresses {
+		group.Go(func() error { return n.monitorEtcdMember(ctx, client, address, noteChecked) })
+	}
+	group.Go(func() error {
+		defer cancel()
+		select {
+		case <-checked:
+			return use(ctx)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+	return group.Wait()
+}
+
+// monitorEtcdMember checks the member at address, and then exports etcd's space alarm. It returns nil when ctx ends.
+func (n *node) monitorEtcdMember(ctx context.Context, client *clientv3.Client, address string, noteChecked func()) error {
+	for isLogged := false; ; isLogged = true {
+		err := n.checkEtcdClients(ctx, address)
+		if err == nil {
+			break
+		} else if errors.Is(err, errUnsuitableEtcd) {
+			return err
+		} else if !isLogged {
+			n.logger.Warn("cannot connect to a member of the external etcd, and will try again", "address", address, "error", err)
+		}
+		if !contexttime.Sleep(ctx, etcdRedialInterval) {
+			return nil
+		}
+	}
+	connection, err := client.Dial("https://" + address)
+	if err != nil {
+		return fmt.Errorf("dial store endpoint %q: %w", address, err)
+	}
+	defer connection.Close()
+	for {
+		statusContext, cancel := context.WithTimeout(ctx, etcdStatusInterval)
+		status, err := etcdserverpb.NewMaintenanceClient(connection).Status(statusContext, &etcdserverpb.StatusRequest{})
+		cancel()
+		if err == nil { // The store logs its own outages.
+			if err := kv.CheckEtcdVersion(status.GetVersion()); err != nil {
+				return fmt.Errorf("%w at %s: %w", errUnsuitableEtcd, address, err)
+			}
+			etcdserver.ExportSpaceAlarm(kv.HasSpaceAlarm(status.GetErrors()))
+		}
+		noteChecked()
+		if !contexttime.Sleep(ctx, etcdStatusInterval) {
+			return nil
+		}
+	}
+}
+
+// checkEtcdClients returns errUnsuitableEtcd if the TLS handshake shows that a collector's key would be accepted at address.
+func (n *node) checkEtcdClients(ctx context.Context, address string) error {
+	options := &n.options.remoteStore
+	config, err := options.buildTLSConfig(n.credentials)
+	if err != nil {
+		return err
+	}
+	var request *tls.CertificateRequestInfo
+	getCertificate := config.GetClientCertificate
+	config.GetClientCertificate = func(info *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		request = info
+		return getCertificate(info)
+	}
+	config.NextProtos = []string{"h2"}
+	config.ServerName, _, _ = net.SplitHostPort(address) // parseEndpoints has split it.
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	connection, err := n.dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	if err := tls.Client(connection, config).HandshakeContext(ctx); err != nil {
+		return err
+	}
+	if request == nil {
+		return fmt.Errorf("%w at %s: it asks for no client certificate, so anyone can read and delete the store; start it with --client-cert-auth and --trusted-ca-file", errUnsuitableEtcd, address)
+	}
+	for _, issuer := range n.credentials.ListCollectorIssuers() {
+		// A server that names no authority trusts at least that of the controller's certificate.
+		isTrusted := len(request.AcceptableCAs) == 0 && options.certificatePath == "" && len(issuer.PermittedDNSDomains) == 0
+		if isTrusted || slices.ContainsFunc(request.AcceptableCAs, func(name []byte) bool { return bytes.Equal(name, issuer.RawSubject) }) {
+			return fmt.Errorf("%w at %s: it trusts %q, which certifies collectors, so a collector's key can read and delete the store; "+
+				"remove that authority from etcd's --trusted-ca-file, and if it also certifies the controllers, give them --store-certificate-file and --store-key-file from another one",
+				errUnsuitableEtcd, address, issuer.Subject.CommonName)
+		}
+	}
+	return nil
+}
