@@ -165,3 +165,15 @@ func TestReloadedRulesetNamesNoOtherRule(t *testing.T) {
 	}
 	requireRecords(t, f.observeFrames(t, 2, conformance.ToTunnel.BuildFrame(0)), "acl_deny all ip t c drop")
 }
+
+func TestEachDroppedFragmentHasItsRule(t *testing.T) {
+	t.Parallel()
+	f := startSwitch(t)
+	f.runCommands(t, "sysctl -w net.ipv6.conf.all.disable_ipv6=0 net.ipv6.conf.all.forwarding=1", "ip -6 route add fd00::/64 dev vm2",
+		`nft add rule inet lab acl ip6 daddr fd00::2 drop comment "host"`, "ip link set eth0 mtu 1600")
+	requireSuccess(t, f.Peers.RunIP("link set underlay mtu 1600"))
+	f.startAgent(t)
+	tuple := flow.Tuple{Protocol: flow.UDP, Source: netip.MustParseAddr("fd00::1"), Destination: netip.MustParseAddr("fd00::2"), SourcePort: 1, DestinationPort: 2}
+	const denial = "acl_deny host inet lab acl ip6 daddr fd00::2 drop"
+	requireRecords(t, f.observeFrames(t, 1, splitIPv6Frame(buildFrame(packet.Template{Flow: tuple, Size: 2000}))...), denial+"; "+denial)
+}

@@ -2,6 +2,7 @@ package linux
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/curiocloud/hoptrace/agent"
@@ -13,6 +14,7 @@ import (
 
 // The reasons of Open vSwitch are those of enum ovs_drop_reason, which has had these numbers since Linux 6.6.
 const (
+	unspecifiedReason  = "NOT_SPECIFIED"
 	netfilterReason    = "NETFILTER_DROP"
 	backlogReason      = "CPU_BACKLOG"
 	lastActionReason   = "OPENVSWITCH_1"
@@ -25,7 +27,7 @@ var dropReasons = func() map[string]pb.DropReason {
 	reasons := map[string]pb.DropReason{}
 	for reason, names := range map[pb.DropReason][]string{
 		pb.DropReason_unknown: {
-			"NOT_SPECIFIED", "TC_INGRESS", "TC_EGRESS", "NOMEM", "TAP_FILTER", "TAP_TXFILTER", netfilterReason,
+			unspecifiedReason, "TC_INGRESS", "TC_EGRESS", "NOMEM", "TAP_FILTER", "TAP_TXFILTER", netfilterReason,
 			lastActionReason, "OPENVSWITCH_2", explicitDropReason, "OPENVSWITCH_4", "OPENVSWITCH_6", "OPENVSWITCH_7", "OPENVSWITCH_10",
 		},
 		pb.DropReason_rate_limit:   {"OPENVSWITCH_5"},
@@ -58,10 +60,18 @@ func isEncapsulated(event *hooks.Event) bool {
 	return event.Protocol != flow.TCP && event.Protocol != flow.ICMP && event.Protocol != flow.ICMPv6
 }
 
+// heldDrop is the last drop of some bytes of a marked packet, which packet describes.
+type heldDrop struct {
+	hooks.Event
+	packet agent.Packet
+	// hasMixedReasons is set if another copy of them was dropped for another reason.
+	hasMixedReasons bool
+}
+
 // addDrop adds event, which packet describes, to v if it is the drop of a copy that the switch could have forwarded.
 func (d *datapath) addDrop(v *visit, event *hooks.Event, packet *agent.Packet) {
 	if v.isForeign {
-		v.dropCount, v.drop = v.dropCount+1, *event
+		v.dropCount, v.drops = v.dropCount+1, []heldDrop{{Event: *event}}
 		return
 	}
 	if event.IsIgnoredFrame != 0 || (event.HasOtherHeader != 0 && !isEncapsulated(event)) {
@@ -71,20 +81,30 @@ func (d *datapath) addDrop(v *visit, event *hooks.Event, packet *agent.Packet) {
 	if _, isProven := dropReasons[d.hooks.GetReasonName(event.Reason)]; !isProven {
 		return
 	}
-	v.hasMixedReasons = v.hasMixedReasons || (v.drop.Kind == hooks.Dropped && v.drop.Reason != event.Reason)
-	if v.drop = *event; event.Version != 0 && event.HasOtherHeader == 0 {
-		network := v.latest.Flow.Network
-		v.latest = *packet
-		v.latest.Flow.Network = network
+	added := heldDrop{Event: *event, packet: *v.findLatest(event)}
+	if network := added.packet.Flow.Network; added.hasOwnHeader() {
+		added.packet = *packet
+		added.packet.Flow.Network = network
+	}
+	added.packet.Time, added.packet.FlowCounter = packet.Time, agent.FlowCounter{}
+	if index := slices.IndexFunc(v.drops, func(held heldDrop) bool {
+		return held.packet.FragmentOffset == added.packet.FragmentOffset && held.packet.FragmentLength == added.packet.FragmentLength
+	}); index >= 0 {
+		added.hasMixedReasons = v.drops[index].hasMixedReasons || v.drops[index].Reason != added.Reason
+		v.drops[index] = added
+	} else {
+		v.drops = append(v.drops, added)
 	}
 }
 
+func (h *heldDrop) hasOwnHeader() bool { return h.Version != 0 && h.HasOtherHeader == 0 }
+
 // wasIgnored reports whether the host has freed the tunnel packet of v, a foreign visit, as it came.
 func (v *visit) wasIgnored() bool {
-	return v.drop.Destination == v.arrival.OuterDestination && v.drop.HasOtherHeader != 0 && v.queuedCount == 0 && !v.hasUnlistedCopy
+	return len(v.drops) > 0 && v.drops[0].Destination == v.arrival.OuterDestination && v.drops[0].HasOtherHeader != 0 && v.queuedCount == 0 && !v.hasUnlistedCopy
 }
 
-// recordDrops gives each visit an error record, a gap, or nothing for a proven drop without a reason.
+// recordDrops gives each visit its error records, a gap, or nothing for a proven drop without a reason.
 func (d *datapath) recordDrops(ctx context.Context, unsent []*visit) {
 	explanations := map[ovn.Packet]ovn.Explanation{}
 	for _, v := range unsent {
@@ -94,39 +114,48 @@ func (d *datapath) recordDrops(ctx context.Context, unsent []*visit) {
 			}
 			continue
 		}
-		drop := d.findCause(ctx, v, explanations)
-		if drop == nil {
+		if len(v.drops) == 0 || v.hasQueuedCopy() || v.hasUnlistedCopy {
 			d.declareUnproven(v.logged, v.packet.Time)
-		} else if drop.Reason != pb.DropReason_unknown {
-			v.latest.Time, v.latest.FlowCounter = time.Duration(v.drop.Time), agent.FlowCounter{}
-			d.tracer.Discard(v.logged, drop, &v.latest)
+			continue
+		}
+		// A fragment without an outcome must not pass for a silent drop, unless the reassembled datagram was dropped.
+		isProven := !isFragment(&v.packet) || v.sentCount+v.dropCount >= v.arrivalCount ||
+			slices.ContainsFunc(v.drops, func(held heldDrop) bool { return !isFragment(&held.packet) })
+		for index := range v.drops {
+			if drop := d.findCause(ctx, v, &v.drops[index], explanations); drop == nil {
+				isProven = false
+			} else if drop.Reason != pb.DropReason_unknown {
+				d.tracer.Discard(v.logged, drop, &v.drops[index].packet)
+			}
+		}
+		if !isProven {
+			d.declareUnproven(v.logged, v.packet.Time)
 		}
 	}
 }
 
-// findCause returns nil unless the drop of v is proven.
-func (d *datapath) findCause(ctx context.Context, v *visit, explanations map[ovn.Packet]ovn.Explanation) *agent.Drop {
-	if v.drop.Kind != hooks.Dropped || v.hasQueuedCopy() || v.hasUnlistedCopy {
-		return nil
-	}
-	name := d.hooks.GetReasonName(v.drop.Reason)
+// findCause returns nil unless held, a drop of v, is proven.
+func (d *datapath) findCause(ctx context.Context, v *visit, held *heldDrop, explanations map[ovn.Packet]ovn.Explanation) *agent.Drop {
+	name := d.hooks.GetReasonName(held.Reason)
 	reason := dropReasons[name]
-	drop, at := &agent.Drop{Reason: reason}, d.view.Load().interfaces[v.drop.InterfaceIndex]
+	drop, at := &agent.Drop{Reason: reason}, d.view.Load().interfaces[held.InterfaceIndex]
 	switch {
-	case v.hasMixedReasons && !d.config.usesOVN:
+	case held.hasMixedReasons && !d.config.usesOVN:
 		drop.Reason = pb.DropReason_unknown
-	case v.hasMixedReasons:
+	case held.hasMixedReasons:
 		// One of the drops may only be that of a packet for ovn-controller.
 		return nil
 	case name == netfilterReason && d.nftables != nil:
-		if denial := d.nftables.TakeDenial(ctx, v.drop.SocketMark, time.Now().Add(v.packet.Time-d.clock.Now())); denial != nil {
+		if denial := d.nftables.TakeDenial(ctx, held.SocketMark, time.Now().Add(v.packet.Time-d.clock.Now())); denial != nil {
 			return denial
 		}
 	case (name == lastActionReason || name == explicitDropReason) && d.config.usesOVN:
-		return d.explainByOVN(ctx, v, explanations)
-	case v.drop.HasNoCarrier != 0 && v.queuedCount > 0:
+		return d.explainByOVN(ctx, v, held, explanations)
+	case held.HasNoCarrier != 0 && v.queuedCount > 0:
 		drop.Reason = pb.DropReason_port_down
-	case name == "IP_INHDR" && v.drop.Version != 0 && v.drop.HasOtherHeader == 0 && v.drop.Lifetime <= 1:
+	case name == unspecifiedReason && v.queuedCount == 0:
+		return inferCause(v, held)
+	case name == "IP_INHDR" && held.hasOwnHeader() && held.Lifetime <= 1:
 		drop.Reason = pb.DropReason_ttl_expired
 	case name == backlogReason && v.queuedCount == 0:
 		drop.Queue = pb.Queue_receive
@@ -140,11 +169,15 @@ func (d *datapath) findCause(ctx context.Context, v *visit, explanations map[ovn
 
 // explainByOVN asks once in a round about each kind of packet. The flows must confirm the drop, because Open vSwitch
 // also frees a packet of which it has given a copy to ovn-controller.
-func (d *datapath) explainByOVN(ctx context.Context, v *visit, explanations map[ovn.Packet]ovn.Explanation) *agent.Drop {
+func (d *datapath) explainByOVN(ctx context.Context, v *visit, held *heldDrop, explanations map[ovn.Packet]ovn.Explanation) *agent.Drop {
 	packet := ovn.Packet{
-		HardwareAddresses: v.arrival.HardwareAddresses, FirstOption: v.arrival.FirstOption, Flow: v.latest.Flow, TCPFlags: v.arrival.TCPFlags,
-		Lifetime: v.arrival.Lifetime, ICMPType: v.arrival.ICMPType, ConnectionState: connectionStates[v.drop.ConnectionState],
-		TrafficClass: v.arrival.TrafficClass, IsFragment: v.arrival.FragmentLength != 0,
+		HardwareAddresses: v.arrival.HardwareAddresses, FirstOption: v.arrival.FirstOption, Flow: held.packet.Flow, TCPFlags: v.arrival.TCPFlags,
+		Lifetime: v.arrival.Lifetime, ICMPType: v.arrival.ICMPType, ConnectionState: connectionStates[held.ConnectionState],
+		TrafficClass: v.arrival.TrafficClass, IsFragment: isFragment(&held.packet), IsLaterFragment: held.packet.FragmentOffset != 0,
+	}
+	if packet.ArrivalFlow = v.packet.Flow; packet.IsLaterFragment || v.packet.FragmentOffset != 0 {
+		// One of the two has no ports.
+		packet.ArrivalFlow.SourcePort, packet.ArrivalFlow.DestinationPort = packet.Flow.SourcePort, packet.Flow.DestinationPort
 	}
 	if v.arrival.Link != 0 {
 		packet.Peer = v.arrival.Peer.Get()
@@ -163,7 +196,7 @@ func (d *datapath) explainByOVN(ctx context.Context, v *visit, explanations map[
 	switch {
 	case !explanation.IsDropped:
 		return nil
-	case explanation.Drop == nil && v.drop.ConnectionState == 0 && v.drop.WasReinjected != 0:
+	case explanation.Drop == nil && held.ConnectionState == 0 && held.WasReinjected != 0:
 		// The flows drop an invalid packet, but this one may have lost its connection in an upcall.
 		return nil
 	case explanation.Drop == nil:

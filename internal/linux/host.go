@@ -85,6 +85,8 @@ func checkLink(link netlink.Link, role hooks.Role) error {
 	case isVXLAN && vxlan.Port == vxlanGPEPort:
 		return refuseHost("%s is a VXLAN-GPE interface, whose marks the hooks do not read", attributes.Name)
 	case role == 0:
+	case role.IsPort() && slices.Contains([]string{"macvtap", "ipvtap"}, link.Type()):
+		return refuseHost("the port %s has the type %s, on which the hooks would take a guest's packets for those to it", attributes.Name, link.Type())
 	case attributes.EncapType != "ether":
 		return refuseHost("%s has the link type %s, expected Ethernet", attributes.Name, attributes.EncapType)
 	case attributes.Xdp != nil && attributes.Xdp.Attached:

@@ -72,7 +72,8 @@ func TestAgentRefusesAHostThatBypassesItsHooks(t *testing.T) {
 		"vm2 is a port of a user-space datapath": func(f *fixture) error {
 			return f.host.RunIP("link add ovs-netdev type veth", "link set vm2 promisc on")
 		},
-		"interface eth0": func(f *fixture) error { return f.host.RunIP("link delete eth0") },
+		"vm2 has the type macvtap": func(f *fixture) error { return f.host.RunIP("link delete vm2", "link add vm2 link vm3 type macvtap") },
+		"interface eth0":           func(f *fixture) error { return f.host.RunIP("link delete eth0") },
 	} {
 		t.Run(expectedText, func(t *testing.T) {
 			t.Parallel()

@@ -75,9 +75,19 @@ func TestFateOfAMarkedPacket(t *testing.T) {
 		"fragmented by the hop": {[]string{"ip link set vm2 mtu 600"}, packet.Template{Flow: toPort, Size: 1000}, 1, "leave; leave"},
 		"too large":             {[]string{"ip link set vm2 mtu 600"}, packet.Template{Flow: toPort, Size: 1000, DontFragment: true}, 1, "mtu_exceeded"},
 		"no route":              {nil, packet.Template{Flow: unrouted}, 1, "no_route"},
-		"expired":               {nil, packet.Template{Flow: toTunnel, TTL: 1}, 1, "ttl_expired"},
-		"full uplink":           {[]string{"tc qdisc add dev eth0 root pfifo limit 0"}, packet.Template{Flow: toTunnel}, 1, "queue_full transmit"},
-		"full port":             {[]string{"tc qdisc add dev vm2 root pfifo limit 0"}, packet.Template{Flow: toPort}, 1, "queue_full vm_nic"},
+		"unreachable route":     {[]string{"ip route add unreachable 198.51.100.0/24"}, packet.Template{Flow: unrouted}, 1, "no_route"},
+		"blackhole route":       {[]string{"ip route add blackhole 198.51.100.0/24"}, packet.Template{Flow: unrouted}, 1, "blackhole_route"},
+		"no IPv6 neighbor": {[]string{
+			"sysctl -w net.ipv6.conf.all.disable_ipv6=0 net.ipv6.conf.all.forwarding=1 net.ipv6.neigh.vm2.retrans_time_ms=100", "ip link set vm2 arp on",
+			"ip address add fe80::9/64 dev vm2 nodad", "ip -6 route add fd00::/64 dev vm2",
+		}, packet.Template{Flow: ipv6}, 1, "no_neighbor"},
+		"above the MTU of a bridge port": {[]string{
+			"ip link add br0 up type bridge", "ip link set geneve0 master br0", "ip link set vm2 master br0 mtu 600 address 02:00:00:00:00:22",
+			"ip link set geneve0 address 02:00:00:00:00:23", "ip link set br0 address 02:00:00:00:00:24",
+		}, packet.Template{Flow: toPort, Size: 1000, DontFragment: true}, 1, "mtu_exceeded"},
+		"expired":     {nil, packet.Template{Flow: toTunnel, TTL: 1}, 1, "ttl_expired"},
+		"full uplink": {[]string{"tc qdisc add dev eth0 root pfifo limit 0"}, packet.Template{Flow: toTunnel}, 1, "queue_full transmit"},
+		"full port":   {[]string{"tc qdisc add dev vm2 root pfifo limit 0"}, packet.Template{Flow: toPort}, 1, "queue_full vm_nic"},
 		"rule without a comment": {
 			[]string{"nft add table ip t; add chain ip t c { type filter hook forward priority 5; }; add rule ip t c udp dport 7001 counter drop"},
 			packet.Template{Flow: toTunnel}, 1, "acl_deny 2 ip t c udp dport 7001 counter drop",

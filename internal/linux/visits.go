@@ -21,17 +21,30 @@ type visit struct {
 	// arrival is the first one, and packet its description.
 	arrival hooks.Event
 	packet  agent.Packet
-	// latest describes the packet at its last event with a tuple.
-	latest                                          agent.Packet
+	// latest describes each fragment, by its slot, at its arrival or its last entry into a qdisc.
+	latest                                          []slotPacket
 	lastEventTime                                   time.Duration
 	arrivalCount, queuedCount, sentCount, dropCount int
 	// stackedCopies have entered a stacked port, and no interface below it has sent them yet.
 	stackedCopies []hooks.Event
 	// hasUnlistedCopy is set if a copy has left the host by an interface that is neither a port nor the underlay.
 	hasUnlistedCopy bool
-	// drop is the last one with a reason of dropReasons. hasMixedReasons is set if an earlier one had another.
-	drop            hooks.Event
-	hasMixedReasons bool
+	// drops has those with a reason of dropReasons, one for each range of bytes.
+	drops []heldDrop
+}
+
+type slotPacket struct {
+	socketMark uint32
+	packet     agent.Packet
+}
+
+// findLatest returns the element of v.latest for the slot of event, which it adds if there is none.
+func (v *visit) findLatest(event *hooks.Event) *agent.Packet {
+	index := slices.IndexFunc(v.latest, func(held slotPacket) bool { return held.socketMark == event.SocketMark })
+	if index < 0 {
+		index, v.latest = len(v.latest), append(v.latest, slotPacket{event.SocketMark, v.packet})
+	}
+	return &v.latest[index].packet
 }
 
 // isSettled reports whether the visit needs no more time, given all events up to completeTime. A packet without an outcome
@@ -56,8 +69,11 @@ func (v *visit) isAwaited() bool { return v.logged.IsLogged() || v.isForeign }
 
 // hasLeft reports whether each arrival has been sent. Connection tracking may join fragments, so their number can fall.
 func (v *visit) hasLeft() bool {
-	isFragmented := v.arrival.FragmentOffset != 0 || v.arrival.FragmentLength != 0
-	return v.sentCount >= max(v.arrivalCount, v.queuedCount) || (v.sentCount > 0 && v.sentCount >= v.queuedCount && isFragmented && v.dropCount == 0)
+	return v.sentCount >= max(v.arrivalCount, v.queuedCount) || (v.sentCount > 0 && v.sentCount >= v.queuedCount && isFragment(&v.packet) && v.dropCount == 0)
+}
+
+func isFragment(packet *agent.Packet) bool {
+	return packet.FragmentOffset != 0 || packet.FragmentLength != 0
 }
 
 // describePoint returns the packet of event, and the peer or port at which it is.
@@ -138,8 +154,8 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 		v.hasUnlistedCopy = true
 	}
 	if v != nil {
-		if v.lastEventTime = max(v.lastEventTime, packet.Time); event.Kind == hooks.Queued {
-			v.latest = packet
+		if v.lastEventTime = max(v.lastEventTime, packet.Time); event.Kind == hooks.Queued || event.Kind == hooks.Arrived || event.Kind == hooks.Marked {
+			*v.findLatest(event) = packet
 		}
 		d.counters.keepCounter(event, v.logged)
 	}
@@ -156,7 +172,7 @@ func (d *datapath) openVisit(event *hooks.Event, packet *agent.Packet, opened *v
 	}
 	if v == nil || (v.isForeign && !opened.isForeign) {
 		v = opened
-		v.arrival, v.packet, v.latest = *event, *packet, *packet
+		v.arrival, v.packet = *event, *packet
 		d.visits[event.Mark] = v
 		d.startRound()
 	}

@@ -40,12 +40,12 @@ type Packet struct {
 	Peer          netip.Addr
 	FirstOption   [8]byte
 	// HardwareAddresses are the destination and the source.
-	HardwareAddresses                [12]byte
-	Flow                             flow.Tuple
+	HardwareAddresses [12]byte
+	// ArrivalFlow is the tuple with which the packet came, and Flow that with which it was dropped, after any NAT.
+	ArrivalFlow, Flow                flow.Tuple
 	TCPFlags, Lifetime, TrafficClass uint8
-	// IsFragment is set for the first fragment of a datagram.
-	IsFragment bool
-	ICMPType   [2]byte
+	IsFragment, IsLaterFragment      bool
+	ICMPType                         [2]byte
 	// ConnectionState is as in ofproto/trace, such as "trk,new".
 	ConnectionState string
 }
@@ -87,24 +87,69 @@ func (e *Explainer) Explain(ctx context.Context, packet *Packet) (Explanation, e
 	if err != nil {
 		return Explanation{}, err
 	}
-	trace, err := e.tracePacket(ctx, state, packet)
+	trace, isEgressOnly, err := chooseTrace(packet, func(simulated *Packet) (string, error) { return e.tracePacket(ctx, state, simulated) })
 	if err != nil {
 		return Explanation{}, err
 	}
 	matched, isDropped := parseTrace(trace)
 	if !isDropped || len(matched) == 0 {
-		return Explanation{IsDropped: isDropped}, nil
+		return Explanation{IsDropped: isDropped && !isEgressOnly}, nil
 	}
-	deciding, cookie, err := findDecidingFlow(matched, func(matched matchedFlow) (logicalFlow, error) { return e.findLogicalFlow(ctx, state, matched) })
-	if err != nil {
+	lookUp := func(matched matchedFlow) (logicalFlow, error) { return e.findLogicalFlow(ctx, state, matched) }
+	deciding, cookie, err := findDecidingFlow(matched, lookUp)
+	if err != nil || (isEgressOnly && !strings.HasPrefix(deciding.getStage(), "ls_out_")) {
 		return Explanation{}, err
 	}
 	drop := describeDrop(deciding)
 	if drop == nil {
 		return Explanation{IsDropped: true}, nil
 	}
+	if drop.Reason == pb.DropReason_spoof_check {
+		if drop.Reason, err = findPortSecurityReason(matched, lookUp); err != nil {
+			return Explanation{}, err
+		}
+	}
 	since, err := e.readInstallTime(ctx, state, cookie)
 	return Explanation{IsDropped: true, Drop: drop, Since: since}, err
+}
+
+// chooseTrace simulates packet as it came. The simulation may choose another backend of a load balancer, and does not
+// translate an established connection. If it ends with another tuple than packet did, that tuple is simulated from the
+// start. The stages before the NAT have then seen a packet that never existed, so only an egress stage can explain the drop.
+func chooseTrace(packet *Packet, simulate func(*Packet) (string, error)) (trace string, isEgressOnly bool, err error) {
+	arrived := *packet
+	arrived.Flow = packet.ArrivalFlow
+	if trace, err = simulate(&arrived); err != nil || packet.Flow == packet.ArrivalFlow || endsWithTuple(trace, packet.Flow) {
+		return trace, false, err
+	}
+	trace, err = simulate(packet)
+	return trace, true, err
+}
+
+// endsWithTuple reports whether the last pass of trace began with the addresses and ports of tuple.
+func endsWithTuple(trace string, tuple flow.Tuple) bool {
+	line, _, _ := strings.Cut(trace[max(0, strings.LastIndex(trace, "\nFlow: ")+1):], "\n")
+	expected := fmt.Sprintf("nw_src=%s,nw_dst=%s", tuple.Source, tuple.Destination)
+	if !tuple.Source.Is4() {
+		expected = fmt.Sprintf("ipv6_src=%s,ipv6_dst=%s", tuple.Source, tuple.Destination)
+	}
+	return strings.Contains(line, ","+expected+",") &&
+		(!tuple.Protocol.HasPorts() || strings.Contains(line+",", fmt.Sprintf(",tp_src=%d,tp_dst=%d,", tuple.SourcePort, tuple.DestinationPort)))
+}
+
+// findPortSecurityReason tells a disabled port from a refused source address. One flow drops both, after another has
+// matched the disabled port by its name.
+func findPortSecurityReason(matched []matchedFlow, lookUp func(matchedFlow) (logicalFlow, error)) (pb.DropReason, error) {
+	const disabledPortPriority = 100
+	for _, earlier := range matched {
+		if earlier.priority != disabledPortPriority {
+			continue
+		}
+		if found, err := lookUp(earlier); err != nil || (found.getStage() == "ls_in_check_port_sec" && strings.HasPrefix(found.Match, "inport == ")) {
+			return pb.DropReason_port_down, err
+		}
+	}
+	return pb.DropReason_spoof_check, nil
 }
 
 // findDecidingFlow returns the logical flow that decided to drop a packet, and its cookie. That is the last of matched,
@@ -169,7 +214,8 @@ func describeDrop(deciding logicalFlow) *agent.Drop {
 			drop.RuleID, drop.IsRuleUnknown = "", true
 		}
 		return drop
-	case strings.HasSuffix(stage, "_port_sec"):
+	case stage == "ls_in_apply_port_sec":
+		// The egress stage checks the destination.
 		return &agent.Drop{Reason: pb.DropReason_spoof_check}
 	}
 	return nil
@@ -192,6 +238,9 @@ func formatFlow(packet *Packet, portNumber int) string {
 	text += fmt.Sprintf(addressFormat+",nw_proto=%d,nw_ttl=%d", tuple.Source, tuple.Destination, uint8(tuple.Protocol), packet.Lifetime)
 	if packet.TrafficClass != 0 {
 		text += fmt.Sprintf(",ip_dscp=%d,nw_ecn=%d", packet.TrafficClass>>2, packet.TrafficClass&3)
+	}
+	if packet.IsLaterFragment {
+		return text + ",nw_frag=later"
 	}
 	if packet.IsFragment {
 		text += ",nw_frag=first"

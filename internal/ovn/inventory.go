@@ -130,7 +130,8 @@ func monitorTables(ctx context.Context, southbound Remote, apply func(replicaUpd
 	return err
 }
 
-// buildInventory returns the entries in order of their names. A port that is bound to no chassis is no NIC.
+// buildInventory returns the entries in order of their names. A port that is bound to no chassis is no NIC, nor is a child
+// port, which has no interface for an agent to watch.
 func (r *replica) buildInventory(agentPort uint16) *pb.InventoryEntries {
 	switches, networks, nics := map[string]*pb.Switch{}, map[string]*pb.Network{}, map[string]*pb.NIC{}
 	tunnelAddresses := map[string]string{}
@@ -146,7 +147,7 @@ func (r *replica) buildInventory(agentPort uint16) *pb.InventoryEntries {
 	names := r.nameNetworks()
 	for _, port := range slices.SortedFunc(maps.Values(r.ports), func(left, right portBinding) int { return cmp.Compare(left.LogicalPort, right.LogicalPort) }) {
 		switchID, network := r.chassis[port.Chassis.getFirst()].Name, names.getNetwork(port)
-		if port.Type != "" || switches[switchID] == nil || network == nil {
+		if port.Type != "" || port.Parent.getFirst() != "" || switches[switchID] == nil || network == nil {
 			continue
 		}
 		networkID := network.GetId()

@@ -120,8 +120,10 @@ type (
 		ExternalIDs stringMap `json:"external_ids"`
 	}
 	portBinding struct {
-		LogicalPort string      `json:"logical_port"`
-		Type        string      `json:"type"`
+		LogicalPort string `json:"logical_port"`
+		Type        string `json:"type"`
+		// Parent is set for a VLAN on the interface of another port.
+		Parent      set[string] `json:"parent_port"`
 		Chassis     set[uuid]   `json:"chassis"`
 		Datapath    set[uuid]   `json:"datapath"`
 		Addresses   set[string] `json:"mac"`

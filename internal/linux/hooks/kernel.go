@@ -13,9 +13,11 @@ import (
 // kernelLayout is what the programs need to know of the running kernel's types.
 type kernelLayout struct {
 	// These are offsets in struct sk_buff.
-	socketMark, device, length, pagedLength, head, data, tail, end, networkHeader, connection, inputIndex int
+	socketMark, device, length, pagedLength, head, data, tail, end, networkHeader, connection, inputIndex, route int
+	// These are offsets in struct dst_entry.
+	routeError, routeFlags int
 	// These are offsets in struct skb_shared_info, net_device and net.
-	segmentationSize, deviceIndex, deviceState, deviceNamespace, namespaceCookie int
+	segmentationSize, deviceIndex, deviceState, deviceMTU, deviceNamespace, namespaceCookie int
 	// reasonNames and subsystemNames are the enumerators of drop reasons without their prefixes. Their numbers change
 	// between versions.
 	reasonNames, subsystemNames map[uint32]string
@@ -46,6 +48,8 @@ func loadKernelLayout() (*kernelLayout, error) {
 		segmentationSize: findOffset("skb_shared_info", "gso_size"),
 		deviceIndex:      findOffset("net_device", "ifindex"), deviceNamespace: findOffset("net_device", "nd_net"),
 		deviceState: findOffset("net_device", "state"), namespaceCookie: findOffset("net", "net_cookie"),
+		route: findOffset("sk_buff", "_skb_refdst"), routeError: findOffset("dst_entry", "error"), routeFlags: findOffset("dst_entry", "flags"),
+		deviceMTU:      findOffset("net_device", "mtu"),
 		reasonNames:    listEnumerators(types, "skb_drop_reason", "SKB_DROP_REASON_"),
 		subsystemNames: listEnumerators(types, "skb_drop_reason_subsys", "SKB_DROP_REASON_SUBSYS_"),
 	}

@@ -133,7 +133,12 @@ type Event struct {
 	SocketMark uint32
 	// Reason is the kernel's enum skb_drop_reason.
 	Reason uint32
-	Kind   EventKind
+	// MTU is that of the interface at which the packet was dropped. HasRoute is 1 if the IP stack had chosen a route for it,
+	// and RouteError is that route's error number, of either sign.
+	MTU        uint32
+	RouteError uint16
+	HasRoute   uint16
+	Kind       EventKind
 	// Link is a pb.Link for a tunnel, and 0 otherwise.
 	Link uint8
 	// ConnectionState is 0 for a dropped packet without a connection, and its enum ip_conntrack_info plus 1 otherwise.

@@ -194,9 +194,26 @@ func (a assembler) reportMarkedDrop() {
 		a.Set(event.Field("InterfaceIndex"), bpf.At[uint32](device, a.kernel.deviceIndex))
 		const noCarrierBit = 2 // __LINK_STATE_NOCARRIER
 		a.Set(event.Field("HasNoCarrier"), bpf.At[uint64](device, a.kernel.deviceState).ShiftRight(noCarrierBit).Mask(1))
+		a.Set(event.Field("MTU"), bpf.At[uint32](device, a.kernel.deviceMTU))
+		a.readRoute(event)
 		a.Set(event.Field("Reason"), getArgument(2))
 		a.IfElse(a.hasDropReason(isIgnoredFrameReason), func() { a.Set(event.Field("IsIgnoredFrame"), bpf.Constant(1)) }, func() { a.releaseSlot(event) })
 		a.setTime(event)
 		a.reportEvent(event, Dropped)
+	})
+}
+
+// readRoute sets the HasRoute and the RouteError of event from the tracepoint's packet.
+func (a assembler) readRoute(event bpf.Memory) {
+	// These are DST_FAKE_RTABLE, which bridge netfilter sets, and DST_METADATA, which a tunnel does.
+	const noRouteFlags = 0x0010 | 0x0080
+	a.Block(func(end bpf.Label) {
+		// The lowest bit of the pointer is a flag.
+		route, flags := a.Save(a.readPointer(a.kernel.route).ShiftRight(1).ShiftLeft(1)), bpf.Declare[uint16](a.Builder)
+		a.JumpIf(end, route.Is(0))
+		a.Run(asm.FnProbeReadKernel, flags.Address(), bpf.Constant(flags.Size()), route.Plus(a.kernel.routeFlags))
+		a.JumpIf(end, flags.Mask(noRouteFlags).IsNot(0))
+		a.Set(event.Field("HasRoute"), bpf.Constant(1))
+		a.Run(asm.FnProbeReadKernel, event.Field("RouteError").Address(), bpf.Constant(event.Field("RouteError").Size()), route.Plus(a.kernel.routeError))
 	})
 }

@@ -1,0 +1,43 @@
+package linux
+
+import (
+	"net"
+	"net/netip"
+	"slices"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/curiocloud/hoptrace/agent"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// inferCause explains held, a drop of v before any qdisc for which the kernel gives no reason, by the packet's route and
+// the interface for which it was bound.
+func inferCause(v *visit, held *heldDrop) *agent.Drop {
+	switch routeError := unix.Errno(max(int16(held.RouteError), -int16(held.RouteError))); {
+	case routeError == unix.EINVAL || routeError == unix.EACCES:
+		// These are the errors of a blackhole and a prohibit route.
+		return &agent.Drop{Reason: pb.DropReason_blackhole_route}
+	case routeError == unix.EHOSTUNREACH || routeError == unix.ENETUNREACH:
+		return &agent.Drop{Reason: pb.DropReason_no_route}
+	case !held.hasOwnHeader() || held.InterfaceIndex == v.arrival.InterfaceIndex:
+	case uint32(held.Size) > held.MTU && held.HasRoute == 0:
+		return &agent.Drop{Reason: pb.DropReason_mtu_exceeded, MTU: held.MTU}
+	case held.Version == 6 && held.HasRoute != 0 && lacksNeighbor(int(held.InterfaceIndex), held.packet.Flow.Destination):
+		return &agent.Drop{Reason: pb.DropReason_no_neighbor}
+	}
+	return &agent.Drop{Reason: pb.DropReason_unknown}
+}
+
+// lacksNeighbor reports whether the next hop to destination, an IPv6 address behind the interface, does not answer.
+func lacksNeighbor(interfaceIndex int, destination netip.Addr) bool {
+	nextHop := net.IP(destination.AsSlice())
+	if routes, err := netlink.RouteGet(nextHop); err == nil && len(routes) > 0 && routes[0].LinkIndex == interfaceIndex && routes[0].Gw != nil {
+		nextHop = routes[0].Gw
+	}
+	neighbors, _ := netlink.NeighList(interfaceIndex, unix.AF_INET6) // Without them the drop has no reason.
+	return slices.ContainsFunc(neighbors, func(neighbor netlink.Neigh) bool {
+		return neighbor.IP.Equal(nextHop) && neighbor.State&(unix.NUD_FAILED|unix.NUD_INCOMPLETE) != 0
+	})
+}
