@@ -55,7 +55,7 @@ func NewCommand() *cobra.Command {
 	flags.StringVar(&c.peersFile, "peers-file", "", "file with a tunnel address and a switch ID on each line")
 	flags.StringVar(&c.portsFile, "ports-file", "", "file with an interface, its port name and its network identifier on each line")
 	flags.BoolVar(&c.usesOVN, "ovn", false, "take peers and ports from OVN, and name the ACL of a denial")
-	flags.StringVar(&c.ovnHost.RunDirectory, "run-directory", "/var/run/openvswitch", "directory with the sockets of Open vSwitch, for --ovn")
+	flags.StringVar(&c.ovnHost.RunDirectory, "run-directory", "/var/run/openvswitch", "directory with the sockets of Open vSwitch")
 	c.ovnHost.Southbound.AddTLSFlags(flags)
 	flags.BoolVar(&c.usesNFTables, "nftables", false, "name the nftables rule of a denial; this adds two tables named hoptrace")
 	flags.Uint32Var(&c.socketMarkMask, "skb-mark-mask", 0xFFFF0000, "consecutive bits of skb->mark that nothing else on the host uses")

@@ -15,9 +15,8 @@ import (
 	"github.com/curiocloud/hoptrace/internal/ovn"
 )
 
-// userSpaceDatapathName is the interface that Open vSwitch creates for datapath_type=netdev. That datapath reads its ports
-// from promiscuous packet sockets.
-const userSpaceDatapathName = "ovs-netdev"
+// Open vSwitch creates these interfaces for its datapaths. The user-space one reads its ports from promiscuous packet sockets.
+const kernelDatapathName, userSpaceDatapathName = "ovs-system", "ovs-netdev"
 
 func refuseHost(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ovn.ErrUnsupportedHost, fmt.Sprintf(format, arguments...))

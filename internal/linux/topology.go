@@ -2,10 +2,13 @@ package linux
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"strconv"
 	"strings"
+
+	"github.com/vishvananda/netlink"
 
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/agentprocess"
@@ -53,8 +56,11 @@ func (c *config) readFiles() (read topology, err error) {
 // readTopology adds what OVN has to the files.
 func (d *datapath) readTopology(ctx context.Context) (topology, error) {
 	read, err := d.config.readFiles()
-	if err != nil || !d.config.usesOVN {
-		return read, err
+	if err != nil {
+		return topology{}, err
+	}
+	if !d.config.usesOVN {
+		return read, d.checkOffload(ctx)
 	}
 	if d.hasMissedPort.Swap(false) {
 		d.ovnReader.Invalidate()
@@ -68,4 +74,14 @@ func (d *datapath) readTopology(ctx context.Context) (topology, error) {
 		read.ports[port.InterfaceName] = port
 	}
 	return read, nil
+}
+
+// checkOffload refuses a host whose Open vSwitch offloads its flows. Without --ovn its database need not be readable.
+func (d *datapath) checkOffload(ctx context.Context) error {
+	if _, err := netlink.LinkByName(kernelDatapathName); err == nil {
+		if err := d.config.ovnHost.CheckOffload(ctx); errors.Is(err, ovn.ErrUnsupportedHost) {
+			return err
+		}
+	}
+	return nil
 }

@@ -42,9 +42,9 @@ type localState struct {
 }
 
 func (h *Host) readLocalState(ctx context.Context) (*localState, error) {
-	c, err := (&Remote{Addresses: "unix:" + filepath.Join(h.RunDirectory, "db.sock")}).dial(ctx)
+	c, err := h.dialSwitchDatabase(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("connect to the database of Open vSwitch: %w", err)
+		return nil, err
 	}
 	defer c.close()
 	settings, settingsError := selectRows[switchSettings](c, switchDatabase)
@@ -59,8 +59,8 @@ func (h *Host) readLocalState(ctx context.Context) (*localState, error) {
 	externalIDs := settings[0].ExternalIDs
 	state := &localState{chassisName: externalIDs["system-id"], bridgeName: cmp.Or(externalIDs["ovn-bridge"], "br-int"), southbound: h.Southbound, interfaces: interfaces}
 	state.southbound.Addresses = externalIDs["ovn-remote"]
-	if settings[0].OtherConfig["hw-offload"] == "true" {
-		return nil, fmt.Errorf("%w: Open vSwitch has other_config:hw-offload=true, and offloaded packets bypass the kernel's hooks", ErrUnsupportedHost)
+	if err := settings[0].checkOffload(); err != nil {
+		return nil, err
 	}
 	for _, listed := range bridges {
 		if listed.Name == state.bridgeName && cmp.Or(listed.DatapathType, "system") != "system" {
@@ -68,6 +68,35 @@ func (h *Host) readLocalState(ctx context.Context) (*localState, error) {
 		}
 	}
 	return state, nil
+}
+
+func (s *switchSettings) checkOffload() error {
+	if s.OtherConfig["hw-offload"] == "true" {
+		return fmt.Errorf("%w: Open vSwitch has other_config:hw-offload=true, and offloaded packets bypass the kernel's hooks", ErrUnsupportedHost)
+	}
+	return nil
+}
+
+// CheckOffload returns ErrUnsupportedHost if the host's Open vSwitch, with or without OVN, offloads its flows.
+func (h *Host) CheckOffload(ctx context.Context) error {
+	c, err := h.dialSwitchDatabase(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.close()
+	settings, err := selectRows[switchSettings](c, switchDatabase)
+	if err != nil || len(settings) == 0 {
+		return err
+	}
+	return settings[0].checkOffload()
+}
+
+func (h *Host) dialSwitchDatabase(ctx context.Context) (*connection, error) {
+	c, err := (&Remote{Addresses: "unix:" + filepath.Join(h.RunDirectory, "db.sock")}).dial(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("connect to the database of Open vSwitch: %w", err)
+	}
+	return c, nil
 }
 
 func (s *localState) dialSouthbound(ctx context.Context) (*connection, error) {

@@ -150,6 +150,9 @@ func TestTopologyAndRefusals(t *testing.T) {
 		if _, err := reader.ReadTopology(t.Context()); !errors.Is(err, ErrUnsupportedHost) || !strings.Contains(err.Error(), test[1]) {
 			t.Errorf("after %q the error is %v, expected %q in it", test[0], err, test[1])
 		}
+		if err := reader.CheckOffload(t.Context()); errors.Is(err, ErrUnsupportedHost) != (test[1] == "hw-offload") {
+			t.Errorf("after %q CheckOffload returns %v, expected a refusal only with hw-offload", test[0], err)
+		}
 	}
 }
 

@@ -1,0 +1,13 @@
+# A mark made a packet miss the flow cache of Open vSwitch
+
+**Found by** an independent, model-run test of the agents on real switches.
+
+**How it showed.** With `ovs-vswitchd` down, exactly the marked packets of a healthy flow were lost, and the receiver was named.
+
+**Cause.** Datapath flows match the size of the Geneve options, so a marked packet needed an upcall.
+
+**Fix.** A program at the ingress of the Geneve interface takes the option out of the tunnel metadata. It runs after receive offload, which the option still keeps from merging the packet. Only ports of Open vSwitch get it: the copy of the metadata has the transmit mode, for which routing rules ignore the tunnel ID. Removing the bytes at the underlay was rejected, because receive offload would then merge marked packets.
+
+**Test.** The last step of `TestOVN`, and `reproducers/connectors/mark-misses-flow-cache`.
+
+**Cost.** One more tc program for each tunnel packet. If the receiver's agent is stopped too, marked packets still miss the cache.

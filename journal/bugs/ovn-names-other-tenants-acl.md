@@ -1,0 +1,13 @@
+# A denial on OVN named another tenant's ACL
+
+**Found by** an independent, model-run test of the agents on real switches.
+
+**How it showed.** Two tenants with equal ACLs got the same rule ID.
+
+**Cause.** `ovn-northd` merges equal flows into one with a datapath group, and keeps one ACL's hint.
+
+**Fix.** Such a denial has the ACL's text, no ID, and `is_rule_unknown`. The cache of logical flows is kept by datapath. The simulation also has the packet's DSCP and fragment flags.
+
+**Test.** `TestFlowOfSeveralSwitchesNamesNoACL`, `TestUnknownRuleIsNotCalledAMissingAllowRule`, and `reproducers/connectors/ovn-names-other-tenants-acl`.
+
+**Cost.** An ACL of a port group that spans switches loses its ID too: the southbound database does not tell the two cases apart.
