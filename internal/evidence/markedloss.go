@@ -91,7 +91,9 @@ func (s *summarizer) arrivesOnlyUnmarked(markTimes []int64, sent, received []cou
 	countSent := func(firstIndex, lastIndex int) (packetCount, markCount int64) {
 		return sent[lastIndex].count - sent[firstIndex].count, int64(countUntil(markTimes, sent[lastIndex].latest) - countUntil(markTimes, sent[firstIndex].latest))
 	}
-	startIndex := slices.IndexFunc(received, func(point countPoint) bool { return point.earliest >= markTimes[0] && findLastBefore(point.earliest) >= 0 })
+	startIndex := slices.IndexFunc(received, func(point countPoint) bool {
+		return point.earliest >= markTimes[0] && findLastBefore(point.earliest) >= 0
+	})
 	if startIndex < 0 {
 		return false
 	}

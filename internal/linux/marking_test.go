@@ -66,6 +66,9 @@ func TestBulkTCPIsCountedInSegmentsAndNoIDIsShared(t *testing.T) {
 	})
 	after := readSettledConnection(t, client)
 	sentCount, resentCount := uint64(after.Segs_out-before.Segs_out)+1, uint64(after.Total_retrans-before.Total_retrans)
+	if matches := collectors[0].getSampler().GetSampleMatches(); 2*matches.GetUnmarkableCount() < matches.GetMatchedCount() {
+		t.Errorf("the sample's matches are {%v}, expected that most of them are unmarkable", matches)
+	}
 	for index, c := range collectors {
 		c.fetch()
 		for _, kind := range []pb.EventKind{pb.EventKind_arrive, pb.EventKind_leave} {

@@ -1,0 +1,13 @@
+# A lossy connection with segmentation offload was cleared
+
+**Found by** an independent, model-run test of the agents on real switches.
+
+**How it showed.** 89% of a flow was denied, and the verdict was `no_loss`.
+
+**Cause.** A buffer of several segments is never marked, no count covered these, and nothing reported them.
+
+**Fix.** The port's program counts the matches that cannot be marked, and `no_loss` needs them to be few or counted at delivery. The counts themselves stay partial, so the verdict is `sample_incomplete`.
+
+**Test.** `TestBulkTCPIsCountedInSegmentsAndNoIDIsShared`, and `reproducers/connectors/offloaded-connection-loss-cleared`.
+
+**Cost.** One more counter for each sampler.
