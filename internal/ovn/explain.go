@@ -25,6 +25,8 @@ import (
 const (
 	// maxRecirculationCount exceeds the passes through connection tracking that a packet makes on one host.
 	maxRecirculationCount = 16
+	// The hashes from 1 to maxHash reach each backend of a load balancer whose group has Open vSwitch's smallest table.
+	maxHash = 16
 	// maxCachedFlowCount bounds the logical flows that an Explainer remembers.
 	maxCachedFlowCount = 4096
 	// northd adds aclPriorityOffset to the priority of an ACL.
@@ -48,6 +50,8 @@ type Packet struct {
 	ICMPType                         [2]byte
 	// ConnectionState is as in ofproto/trace, such as "trk,new".
 	ConnectionState string
+	// hash, unless it is 0, selects the backend of a load balancer.
+	hash uint32
 }
 
 // Explanation is what the flows of a host do with a Packet now.
@@ -113,14 +117,20 @@ func (e *Explainer) Explain(ctx context.Context, packet *Packet) (Explanation, e
 	return Explanation{IsDropped: true, Drop: drop, Since: since}, err
 }
 
-// chooseTrace simulates packet as it came. The simulation may choose another backend of a load balancer, and does not
-// translate an established connection. If it ends with another tuple than packet did, that tuple is simulated from the
+// chooseTrace simulates packet as it came. The simulation does not translate an established connection, and may miss
+// the backend of a large load balancer. If it ends with another tuple than packet did, that tuple is simulated from the
 // start. The stages before the NAT have then seen a packet that never existed, so only an egress stage can explain the drop.
 func chooseTrace(packet *Packet, simulate func(*Packet) (string, error)) (trace string, isEgressOnly bool, err error) {
 	arrived := *packet
 	arrived.Flow = packet.ArrivalFlow
-	if trace, err = simulate(&arrived); err != nil || packet.Flow == packet.ArrivalFlow || endsWithTuple(trace, packet.Flow) {
-		return trace, false, err
+	for ; arrived.hash <= maxHash; arrived.hash++ {
+		if trace, err = simulate(&arrived); err != nil || packet.Flow == packet.ArrivalFlow || endsWithTuple(trace, packet.Flow) {
+			return trace, false, err
+		}
+		// Without a hash, the simulation ends where the datapath would compute one.
+		if arrived.hash == 0 && !strings.Contains(trace, "hash(") {
+			break
+		}
 	}
 	trace, err = simulate(packet)
 	return trace, true, err
@@ -189,7 +199,8 @@ func parseTrace(trace string) (matched []matchedFlow, isDropped bool) {
 	}
 	// A denial of an established connection records itself in connection tracking, and does nothing else.
 	actions, _, _ := strings.Cut(trace[index+len(prefix):], "\n")
-	return matched, actions == "drop" || commitPattern.MatchString(actions)
+	actions = strings.TrimPrefix(actions, "ct_clear,")
+	return matched, actions == "drop" || actions == "ct_clear" || commitPattern.MatchString(actions)
 }
 
 var commitPattern = regexp.MustCompile(`^ct\(commit,[^()]*(\([^()]*\)[^()]*)*\)(,drop)?$`)
@@ -225,6 +236,9 @@ func describeDrop(deciding logicalFlow) *agent.Drop {
 func formatFlow(packet *Packet, portNumber int) string {
 	tuple := packet.Flow
 	text := fmt.Sprintf("in_port=%d,dl_dst=%s,dl_src=%s", portNumber, net.HardwareAddr(packet.HardwareAddresses[:6]), net.HardwareAddr(packet.HardwareAddresses[6:]))
+	if packet.hash != 0 {
+		text += fmt.Sprintf(",dp_hash=%#x", packet.hash)
+	}
 	if packet.Peer.IsValid() {
 		text += fmt.Sprintf(",tun_id=%d", tuple.Network)
 		if binary.BigEndian.Uint32(packet.FirstOption[:])>>8 == portsOptionHeader {

@@ -76,3 +76,18 @@ func TestChildPortIsNoNIC(t *testing.T) {
 		}
 	}
 }
+
+func TestSimulationTriesTheBackendsOfALoadBalancer(t *testing.T) {
+	arrival := flow.Tuple{Protocol: flow.ICMP, Source: netip.MustParseAddr("10.0.0.1"), Destination: netip.MustParseAddr("10.0.9.9")}
+	dropped := arrival
+	dropped.Destination = netip.MustParseAddr("10.0.0.3")
+	trace, isEgressOnly, err := chooseTrace(&Packet{ArrivalFlow: arrival, Flow: dropped}, func(packet *Packet) (string, error) {
+		if _, hash, found := strings.Cut(formatFlow(packet, 1), "dp_hash=0x"); found {
+			return "Flow: icmp,nw_src=10.0.0.1,nw_dst=10.0.0." + hash[:1] + ",nw_ttl=64\nDatapath actions: drop\n", nil
+		}
+		return "Flow: icmp,nw_src=10.0.0.1,nw_dst=10.0.9.9,nw_ttl=64\nDatapath actions: hash(l4(0)),recirc(0x2)\n", nil
+	})
+	if err != nil || isEgressOnly || !strings.Contains(trace, "nw_dst=10.0.0.3") {
+		t.Errorf("the trace is %q and isEgressOnly is %t (error %v), expected that of the third backend, from the start", trace, isEgressOnly, err)
+	}
+}

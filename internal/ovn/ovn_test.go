@@ -170,7 +170,7 @@ Datapath actions: `
 
 func TestParseTrace(t *testing.T) {
 	for actions, expectedDrop := range map[string]bool{
-		"drop": true, "ct(commit,zone=2,mark=0x1/0x1,nat(src))": true, "3": false, "ct(commit,zone=2,nat(src)),3": false,
+		"drop": true, "ct_clear": true, "ct_clear,3": false, "ct(commit,zone=2,mark=0x1/0x1,nat(src))": true, "3": false, "ct(commit,zone=2,nat(src)),3": false,
 		"ct(commit,zone=2),recirc(0x8)": false, "userspace(pid=1,controller(reason=1))": false, "ct(commit,zone=2),set(ipv4(ttl=63))": false,
 	} {
 		matched, isDropped := parseTrace(exampleTrace + actions + "\n")
