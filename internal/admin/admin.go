@@ -14,7 +14,6 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/archive"
 	"github.com/curiocloud/hoptrace/internal/auth"
-	"github.com/curiocloud/hoptrace/internal/contexttime"
 	"github.com/curiocloud/hoptrace/internal/etcdserver"
 	"github.com/curiocloud/hoptrace/internal/rpclimit"
 	"github.com/curiocloud/hoptrace/internal/store"
@@ -26,7 +25,6 @@ import (
 const (
 	maxChunkBytes     = 256 << 10
 	membershipTimeout = 15 * time.Second
-	reportTimeout     = 4 * time.Second
 	// restoreTimeout lets a backup of 1 TiB arrive at 6 MiB a second.
 	restoreTimeout = 48 * time.Hour
 )
@@ -123,23 +121,18 @@ func (s *Service) RemoveMember(ctx context.Context, request *connect.Request[pb.
 	})
 }
 
-// checkRemoval refuses only after reportTimeout, because a controller that has just started has not reported its copies.
 func (s *Service) checkRemoval(ctx context.Context, name string) error {
-	for deadline := time.Now().Add(reportTimeout); ; {
-		var reachableNames []string
-		for _, member := range s.ListControllers(ctx) {
-			if member.GetReachable() {
-				reachableNames = append(reachableNames, member.GetName())
-			}
-		}
-		// The reports of a controller that has just failed still count as live, but no one can fetch its segments.
-		if !slices.Contains(reachableNames, name) {
-			return nil
-		}
-		if err := s.archive.CheckRemoval(name, reachableNames...); err == nil || time.Now().After(deadline) || !contexttime.Sleep(ctx, reportTimeout/20) {
-			return err
+	var reachableNames []string
+	for _, member := range s.ListControllers(ctx) {
+		if member.GetReachable() {
+			reachableNames = append(reachableNames, member.GetName())
 		}
 	}
+	// The reports of a controller that has just failed still count as live, but no one can fetch its segments.
+	if !slices.Contains(reachableNames, name) {
+		return nil
+	}
+	return s.archive.CheckRemoval(ctx, name, reachableNames...)
 }
 
 // Backup implements AdminService.

@@ -144,7 +144,11 @@ func Open(config Config) (*Archive, error) {
 		progressRequests: make(chan struct{}, 1), incidentSlots: make(chan struct{}, maxIncidentCallCount),
 		files: newFileSource(config), listing: fileListing{slot: make(chan struct{}, 1)}, retiredNames: retiredNames,
 	}
-	a.isUploading.Store(config.EarlierCopies != nil)
+	if config.EarlierCopies != nil {
+		files, err := config.EarlierCopies.Local.List()
+		a.hasNoLocalFiles.Store(err == nil && !hasSegments(files))
+		a.isUploading.Store(!a.hasNoLocalFiles.Load())
+	}
 	a.metrics = newMetrics(a)
 	return a, nil
 }

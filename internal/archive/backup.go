@@ -126,7 +126,7 @@ func (w *backupWriter) writeInventory(ctx context.Context) error {
 }
 
 // writeArchive writes the traces that writeStore did not find. Positions never change, so it needs no old revision.
-// It omits traces only after confirmLoss, because another controller may be uploading them.
+// It omits traces only after confirmLoss.
 func (w *backupWriter) writeArchive(ctx context.Context) error {
 	nextPosition := w.view.head.GetStartPosition()
 	writePart := func(reader *segment.Reader, first, end uint64) error {

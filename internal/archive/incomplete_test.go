@@ -7,9 +7,13 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/curiocloud/hoptrace/internal/archive"
 	"github.com/curiocloud/hoptrace/internal/archive/index"
 	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
@@ -57,4 +61,29 @@ func TestALostTraceMakesListsIncompleteAndKeepsItsKey(t *testing.T) {
 		return trace.GetId() == traces[0].GetId()
 	})
 	s.checkTraces(traces)
+}
+
+func TestADamagedVerdictMakesFilteredListsAndIncidentsIncomplete(t *testing.T) {
+	t.Parallel()
+	s := startNode(t)
+	tag := s.createTrace()
+	s.applyUpdates(tag, newVerdictUpdate(false, 0, newHopSite("host-1")))
+	testrequire.NoError(t, s.store.Checkpoint(t.Context()))
+	write := func(operation clientv3.Op) {
+		// A write of the format key makes every store load its keys again.
+		_, err := s.store.Transact(t.Context(), kv.BulkWrite, operation, clientv3.OpPut(layout.FormatKey, layout.FormatVersion))
+		testrequire.NoError(t, err)
+	}
+	check := func() {
+		t.Helper()
+		_, _, err := s.ListTraces(t.Context(), archive.Query{Query: index.Query{SwitchID: "host-1"}, Limit: 10})
+		requireOmittedCount(t, err, 1)
+		_, err = s.ListIncidents(t.Context(), time.Now().Add(-time.Hour), nil, 10)
+		requireOmittedCount(t, err, 1)
+	}
+	write(clientv3.OpPut(layout.FormatTagKey(layout.VerdictPrefix, tag), "\xff"))
+	check()
+	write(clientv3.OpDelete(layout.FormatTagKey(layout.ActivePrefix, tag)))
+	s.waitUntilArchived()
+	check()
 }

@@ -39,7 +39,8 @@ func (a *Archive) ListTraces(ctx context.Context, query Query) (traces []*pb.Tra
 	if err != nil {
 		return nil, 0, err
 	}
-	page := current.selectTraces(&query)
+	page, damagedCount := current.selectTraces(&query)
+	since := slices.MaxFunc([]time.Time{query.Since, query.VerdictSince}, time.Time.Compare)
 	isStored := make(map[uint64]bool, len(page))
 	for _, entry := range page {
 		isStored[entry.Tag] = true
@@ -48,6 +49,11 @@ func (a *Archive) ListTraces(ctx context.Context, query Query) (traces []*pb.Tra
 	if !query.RunningOnly {
 		if current, state, err = a.readIndex(ctx, current, func(indexed *index.View) error {
 			archived, err := indexed.List(ctx, &query.Query, query.Limit+1)
+			var firstTag uint64
+			if len(archived) > query.Limit {
+				firstTag = archived[query.Limit].Tag + 1
+			}
+			damagedCount += indexed.CountDamaged(since, firstTag, query.BeforeTag-1)
 			page = append(page, slices.DeleteFunc(archived, func(entry index.Entry) bool { return isStored[entry.Tag] })...)
 			return err
 		}); err != nil {
@@ -62,14 +68,15 @@ func (a *Archive) ListTraces(ctx context.Context, query Query) (traces []*pb.Tra
 	if err != nil {
 		return nil, 0, err
 	}
-	since := slices.MaxFunc([]time.Time{query.Since, query.VerdictSince}, time.Time.Compare)
-	omittedCount += current.countUnindexed(state, since, uint64(next), query.BeforeTag-1)
+	// A filter cannot select a damaged trace, so readPage meets it only in a list without one.
+	omittedCount = max(omittedCount, damagedCount) + current.countUnindexed(state, since, uint64(next), query.BeforeTag-1)
 	traces = slices.DeleteFunc(traces, func(trace *pb.Trace) bool { return trace == nil || query.RunningOnly && trace.GetVerdict() != nil })
 	return traces, next, newIncompleteError(omittedCount)
 }
 
 // selectTraces returns the newest traces in etcd that match query, one more than its limit. They have no position.
-func (v *view) selectTraces(query *Query) (entries []index.Entry) {
+// damagedCount is the number of damaged traces that it has passed.
+func (v *view) selectTraces(query *Query) (entries []index.Entry, damagedCount uint64) {
 	isWaiting := make(map[uint64]bool, len(query.WaitingTags))
 	for _, tag := range query.WaitingTags {
 		isWaiting[uint64(tag)] = true
@@ -77,12 +84,15 @@ func (v *view) selectTraces(query *Query) (entries []index.Entry) {
 	anySwitch := query.Query
 	anySwitch.SwitchID = ""
 	v.traces.Descend(query.BeforeTag-1, func(tag uint64, summary *index.Summary) bool {
+		if summary.IsDamaged() && !query.RunningOnly {
+			damagedCount++
+		}
 		if query.Matches(summary) || len(isWaiting) > 0 && isWaiting[tag] && !summary.HasVerdict && anySwitch.Matches(summary) {
 			entries = append(entries, index.Entry{Tag: tag})
 		}
 		return len(entries) <= query.Limit
 	})
-	return entries
+	return entries, damagedCount
 }
 
 // readPage returns a trace, or nil, for each of page, and the number of damaged ones.
@@ -154,18 +164,22 @@ func (a *Archive) ListIncidents(ctx context.Context, since time.Time, allowedTen
 		},
 		FormatID: func(tag uint64) string { return traceid.Format(mark.Tag(tag)) },
 	}
+	var damagedCount uint64
 	current.traces.Reverse(func(_ uint64, summary *index.Summary) bool {
 		if len(summary.Incidents) > 0 {
 			query.Unarchived = append(query.Unarchived, summary)
+		} else if summary.IsDamaged() {
+			damagedCount++
 		}
 		return true
 	})
 	latest, state, err := a.readIndex(ctx, current, func(indexed *index.View) (err error) {
+		damagedCount += indexed.CountDamaged(since, 0, math.MaxUint64)
 		incidents, err = indexed.ListIncidents(ctx, query)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return incidents, newIncompleteError(latest.countUnindexed(state, since, 0, math.MaxUint64))
+	return incidents, newIncompleteError(damagedCount + latest.countUnindexed(state, since, 0, math.MaxUint64))
 }

@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -111,7 +110,10 @@ func TestASegmentThatIsCopiedBackIsNoLongerLost(t *testing.T) {
 	}
 	s.waitUntil("the status shows the loss", func() bool { return s.GetStatus().GetLostSegmentCount() == 1 })
 	moveBack()
-	s.waitUntil("the status shows no loss", func() bool { return s.GetStatus().GetLostSegmentCount() == 0 })
+	s.waitUntil("the status shows no loss", func() bool {
+		status := s.GetStatus()
+		return len(status.GetNodes()) == 1 && status.GetLostSegmentCount() == 0
+	})
 }
 
 // discardingBucket acknowledges the first appended segment, and stores it in hidden.
@@ -231,13 +233,4 @@ func TestARollbackOfTheStoreDeletesNoTrace(t *testing.T) {
 	restored := startCluster(t, 1, archive.Config{Objects: bucket}).nodes[0]
 	restored.restoreBackup(backup)
 	restored.checkTraces(append(known, unknown...))
-}
-
-func TestAControllerWithoutAReportCountsAsFetching(t *testing.T) {
-	t.Parallel()
-	s := startNode(t)
-	s.waitUntil("c0 can be removed", func() bool { return len(s.GetStatus().GetNodes()) == 1 && s.CheckRemoval("c0") == nil })
-	if err := s.CheckRemoval("c0", "c0", "c1"); err == nil || !strings.Contains(err.Error(), "c1 is still fetching") {
-		t.Errorf("error = %v, expected that c1 is still fetching", err)
-	}
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -120,16 +119,13 @@ func (v *view) hasSegment(file *pb.Segment) bool {
 
 var errExpired = errors.New("the position has expired")
 
-// confirmLoss returns objects.ErrLost until reads have found no intact copy for lossIntervalCount intervals in which no
-// controller was uploading. Until then the controller rather serves nothing than do without traces that may only be on
-// their way into a bucket.
+// confirmLoss returns objects.ErrLost until reads have found no intact copy for lossIntervalCount intervals. Until then
+// the controller rather serves nothing than do without traces whose file may be copied back.
 func (a *Archive) confirmLoss() error {
-	current, _ := a.view.get()
-	mayArrive := current == nil || slices.ContainsFunc(a.listLiveNodes(current), func(name string) bool { return current.nodes[name].GetIsUploading() })
 	now, timeout := time.Now(), lossIntervalCount*a.config.Interval
 	a.lossMutex.Lock()
 	defer a.lossMutex.Unlock()
-	if mayArrive || now.Sub(a.lastLossTime) > timeout {
+	if now.Sub(a.lastLossTime) > timeout {
 		a.firstLossTime = now
 	}
 	if a.lastLossTime = now; now.Sub(a.firstLossTime) < timeout {

@@ -33,6 +33,11 @@ type copyStatus struct {
 	// overdueCount leaves out the segments that are lost, and those that were listed after the previous comparison. The
 	// latter are on a majority of the other disks.
 	overdueCount int
+	// recentCount is the number of the latter, which are overdue from recentDeadline on: after a pause they may be many.
+	recentCount    int
+	recentDeadline time.Time
+	// copiedPosition is nil with a bucket. Otherwise this controller has had every segment before it that has a copy.
+	copiedPosition *uint64
 }
 
 // repairer is the only writer of Archive.copies, as uploader is with a bucket.
@@ -42,7 +47,8 @@ type repairer struct {
 	// previous is the view of the last comparison, or nil.
 	previous *view
 	// salvagedNames has the segments with a lost block whose other blocks have been copied.
-	salvagedNames map[string]bool
+	salvagedNames  map[string]bool
+	copiedPosition uint64
 }
 
 // runRepairs fetches the copies that this controller lacks, or uploads those that belong in the bucket.
@@ -62,15 +68,30 @@ func (w *repairer) repairSegments(ctx context.Context, current *view) (hasMore b
 		w.copies.set(nil)
 		return false, err
 	}
-	status, isOverdue := copyStatus{missingCount: len(missing)}, map[*pb.Segment]bool{}
 	isFirst := w.previous == nil || w.previous.head.GetArchiveId() != current.head.GetArchiveId()
+	if isFirst {
+		w.copiedPosition = 0
+	}
+	status := copyStatus{missingCount: len(missing), recentDeadline: time.Now().Add(repairIntervalCount * w.config.Interval)}
+	// counters has the count of status that includes each missing segment.
+	counters := map[*pb.Segment]*int{}
 	for _, info := range missing {
-		if (isFirst || w.previous.hasSegment(info)) && !w.salvagedNames[segment.FormatName(info)] {
-			isOverdue[info] = true
+		if !w.salvagedNames[segment.FormatName(info)] {
+			if counters[info] = &status.recentCount; isFirst || w.previous.hasSegment(info) {
+				counters[info] = &status.overdueCount
+			}
+			*counters[info]++
 		}
 	}
-	w.previous, status.overdueCount = current, len(isOverdue)
-	w.copies.set(new(status))
+	publish := func() {
+		if status.overdueCount+status.recentCount == 0 {
+			w.copiedPosition = current.head.GetEndPosition()
+		}
+		status.copiedPosition = new(w.copiedPosition)
+		w.copies.set(new(status))
+	}
+	w.previous = current
+	publish()
 	// The newest go first: they are read most, and have the fewest copies.
 	for _, info := range slices.Backward(missing) {
 		if ctx.Err() != nil {
@@ -83,9 +104,10 @@ func (w *repairer) repairSegments(ctx context.Context, current *view) (hasMore b
 			err = cmp.Or(err, repairErr)
 			continue
 		}
-		delete(isOverdue, info)
-		status.overdueCount = len(isOverdue)
-		w.copies.set(new(status))
+		if counter := counters[info]; counter != nil {
+			*counter--
+		}
+		publish()
 	}
 	return false, err
 }
@@ -100,8 +122,8 @@ func (a *Archive) checkCopies() error {
 		return fmt.Errorf("%w: controller %s has not compared its segments with the manifest yet", kv.ErrUnavailable, a.config.Name)
 	case status.overdueCount > 0 && a.config.EarlierCopies != nil:
 		return fmt.Errorf("%w: controller %s waits for the others to upload %d segments", kv.ErrUnavailable, a.config.Name, status.overdueCount)
-	case status.overdueCount > 0:
-		return fmt.Errorf("%w: controller %s is fetching the archive, with %d segments to go", kv.ErrUnavailable, a.config.Name, status.overdueCount)
+	case status.overdueCount > 0 || status.recentCount > 0 && time.Now().After(status.recentDeadline):
+		return fmt.Errorf("%w: controller %s is fetching the archive, with %d segments to go", kv.ErrUnavailable, a.config.Name, status.overdueCount+status.recentCount)
 	}
 	return nil
 }

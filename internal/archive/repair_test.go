@@ -199,7 +199,7 @@ func TestAnEmptyDiskIsNotReadyUntilTheOthersHaveUploaded(t *testing.T) {
 		}
 	})
 	s.waitUntil("a controller that uploads cannot be removed", func() bool {
-		return strings.Contains(fmt.Sprint(s.CheckRemoval("c1")), "uploading")
+		return strings.Contains(fmt.Sprint(s.CheckRemoval(t.Context(), "c1")), "uploading")
 	})
 	s.stop()
 	testrequire.NoError(t, os.RemoveAll(s.config.Directory))
@@ -236,7 +236,7 @@ func TestFullDisks(t *testing.T) {
 		t.Errorf("a controller that cannot index: error = %v, expected ErrUnavailable", err)
 	}
 	writer.waitUntil("one full disk refuses nothing, and keeps the others from being removed", func() bool {
-		return writer.CheckSpace() == nil && writer.CheckRemoval("c0") == nil && writer.CheckRemoval("c1") != nil
+		return writer.CheckSpace() == nil && writer.CheckRemoval(t.Context(), "c0") == nil && writer.CheckRemoval(t.Context(), "c1") != nil
 	})
 
 	setFull(cluster.nodes[1], true)

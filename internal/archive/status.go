@@ -70,7 +70,7 @@ func (a *Archive) buildReport() *pb.ArchiveNode {
 	report.HasLocalSegments = a.config.EarlierCopies == nil || !a.hasNoLocalFiles.Load()
 	report.UnlistedBytes = uint64(a.unlistedDiskBytes.Load() + a.unlistedBucketBytes.Load())
 	if copies, _ := a.copies.get(); copies != nil {
-		report.MissingSegmentCount = uint64(copies.missingCount)
+		report.MissingSegmentCount, report.CopiedPosition = uint64(copies.missingCount), copies.copiedPosition
 	}
 	if last := a.archivingFailure.Load(); last != nil && time.Since(last.time) < failureIntervalCount*a.config.Interval {
 		report.ArchivingError = strings.ToValidUTF8(last.text, "?")
@@ -185,31 +185,6 @@ func (a *Archive) CheckSpace() error {
 	lowNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !current.nodes[name].GetIsDiskLow() })
 	if len(lowNames) > 0 && 2*len(lowNames) >= len(names) {
 		return fmt.Errorf("the disks of %s have less than %d free bytes; free space or shorten --retention", strings.Join(lowNames, ", "), a.config.MinFreeBytes)
-	}
-	return nil
-}
-
-// CheckRemoval returns an error if the running controller name may have segments that the others or the bucket lack.
-// runningNames are controllers that run, although they may not have reported yet.
-func (a *Archive) CheckRemoval(name string, runningNames ...string) error {
-	current, _ := a.view.get()
-	if current == nil {
-		return fmt.Errorf("%w: the manifest is not loaded yet", kv.ErrUnavailable)
-	}
-	liveNames := a.listLiveNodes(current)
-	names := slices.Compact(slices.Sorted(slices.Values(slices.Concat(liveNames, runningNames))))
-	if !slices.Contains(names, name) {
-		return nil
-	}
-	if current.nodes[name].GetIsUploading() {
-		return fmt.Errorf("controller %s is still uploading its segments to %s", name, a.config.Objects.Location())
-	}
-	fetchingNames := slices.DeleteFunc(slices.Clone(names), func(other string) bool {
-		return other == name || slices.Contains(liveNames, other) && current.nodes[other].GetHasCopies()
-	})
-	// A controller that lacks copies itself is of no use to the others while one has them all.
-	if len(fetchingNames) > 0 && (current.nodes[name].GetHasCopies() || len(fetchingNames) == len(names)-1) {
-		return fmt.Errorf("controller %s is still fetching the archive; wait until it is ready", fetchingNames[0])
 	}
 	return nil
 }

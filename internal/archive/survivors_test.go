@@ -190,3 +190,12 @@ func TestTheEvidenceOfSegmentsFromBeforeARestoreExpires(t *testing.T) {
 		t.Errorf("trace = %v, expected the verdict %v and expired evidence", actual, expected)
 	}
 }
+
+func TestARestoreNeedsNoPeersWhoseDisksAreEmpty(t *testing.T) {
+	t.Parallel()
+	backup := startNode(t).createBackup()
+	// With this interval the restore sees each controller's first reports.
+	s := startCluster(t, 2, archive.Config{Objects: newDirectoryBucket(t), IsPeerListUnknown: true, Interval: 5 * time.Second}).nodes[0]
+	s.waitUntil("both have reported", func() bool { return len(s.GetStatus().GetNodes()) == 2 })
+	s.restoreBackup(backup)
+}

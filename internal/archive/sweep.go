@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/archive/index"
@@ -45,6 +46,13 @@ func (a *Archive) listLocations() (locations []fileLocation) {
 	return locations
 }
 
+func hasSegments(files []objects.Object) bool {
+	return slices.ContainsFunc(files, func(file objects.Object) bool {
+		_, isValid := segment.ParseName(file.Name)
+		return isValid
+	})
+}
+
 // sweeper removes the files of one location that no manifest can list, and whose traces are elsewhere or have expired.
 // Any other file may be from before a rollback of the store, and have the only copy of a trace.
 type sweeper struct {
@@ -73,7 +81,7 @@ func (a *Archive) runSweeps(ctx context.Context, location fileLocation) {
 		if location.isBucket {
 			err = a.forgetOtherBuckets(ctx, files)
 		} else {
-			a.hasNoLocalFiles.Store(len(files) == 0)
+			a.hasNoLocalFiles.Store(!hasSegments(files))
 		}
 		err = errors.Join(err, worker.removeGarbage(ctx, current, files))
 		var byteCount int64

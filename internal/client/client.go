@@ -83,9 +83,10 @@ func New(config Config) (*Client, error) {
 		}
 		url := "https://" + address
 		client.endpoints = append(client.endpoints, &endpoint{
-			address: address,
-			traces:  hoptracev1connect.NewTraceServiceClient(client.httpClient, url, client.buildOptions()),
-			health:  hoptracev1connect.NewTraceServiceClient(client.httpClient, url),
+			address:    address,
+			traces:     hoptracev1connect.NewTraceServiceClient(client.httpClient, url, client.buildOptions()),
+			jsonTraces: hoptracev1connect.NewTraceServiceClient(client.httpClient, url, client.buildOptions(), connect.WithProtoJSON()),
+			health:     hoptracev1connect.NewTraceServiceClient(client.httpClient, url),
 		})
 	}
 	return client, nil
@@ -175,7 +176,7 @@ func callTraceService[Request, Response any](
 	message *Request,
 ) (*Response, error) {
 	return callWithFailover(ctx, c, c.pickEndpoint(), func(ctx context.Context, target *endpoint) (*Response, error) {
-		response, err := method(target.traces, ctx, connect.NewRequest(message))
+		response, err := method(target.selectService(message), ctx, connect.NewRequest(message))
 		if err != nil {
 			return nil, err
 		}

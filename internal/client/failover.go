@@ -34,9 +34,10 @@ const (
 
 // endpoint is one controller.
 type endpoint struct {
-	address string
-	traces  traceService
-	health  traceService // Without interceptors.
+	address    string
+	traces     traceService
+	jsonTraces traceService
+	health     traceService // Without interceptors.
 	// suspectedUntil is nil while the controller answers.
 	suspectedUntil atomic.Pointer[time.Time]
 

@@ -41,7 +41,7 @@ func (c *Client) submitTrace(ctx context.Context, request *pb.TraceRequest, key 
 			if refusal != nil {
 				return nil, refusal
 			}
-			response, err := target.traces.CreateTrace(ctx, connect.NewRequest(message))
+			response, err := target.selectService(message).CreateTrace(ctx, connect.NewRequest(message))
 			if err != nil {
 				return nil, s.finishAttempt(message, err)
 			}

@@ -94,7 +94,11 @@ func (s *Server) WaitReason() string { return *s.waitReason.Load() }
 func (s *Server) GetAdvertisedClientAddress() string { return s.config.getAdvertisedClientAddress() }
 
 // NewClient returns a client that calls this member without a socket. Ready must be closed.
-func (s *Server) NewClient() *clientv3.Client { return v3client.New(s.getRunning().etcd) }
+func (s *Server) NewClient() *clientv3.Client {
+	client := v3client.New(s.getRunning().etcd)
+	client.Maintenance = guardedMaintenance{client.Maintenance}
+	return client
+}
 
 // NewWatchClient is NewClient for the streams of watches.
 func (s *Server) NewWatchClient() etcdserverpb.WatchClient {

@@ -10,4 +10,4 @@
 
 **Test.** `TestAControllerWithoutAReportCountsAsFetching`, and `reproducers/operator/remove-while-fetching`.
 
-**Cost.** A refusal takes 4 s, in which a report may arrive.
+**Cost.** A removal waits for a missing report for up to 8 s.

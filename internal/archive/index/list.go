@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // listing is the state of one List.
@@ -88,4 +91,28 @@ func (l *listing) appendMatches(entries []Entry, r *run, limit int) []Entry {
 		}
 	}
 	return entries
+}
+
+// IsDamaged reports whether the verdict of s could not be decoded, so that no filter on it matches and no incident has it.
+func (s *Summary) IsDamaged() bool {
+	return s.HasVerdict && s.Outcome == pb.Outcome_outcome_unspecified
+}
+
+// CountDamaged returns the number of traces with a tag from firstTag to lastTag whose summary IsDamaged, and whose verdict
+// time is unknown or not before since.
+func (v *View) CountDamaged(since time.Time, firstTag, lastTag uint64) (count uint64) {
+	term := hashFields(outcomeTerm, pb.Outcome_outcome_unspecified.String())
+	var rowReader pageReader
+	for _, r := range v.runs {
+		if r.bounds.maxTag < firstTag || r.bounds.minTag > lastTag {
+			continue
+		}
+		visitPostings(r.terms.get(&v.reader, term), getBitmapBytes(r.rows.count), func(ordinal uint32) {
+			row := getRowBounds(r.rows.get(&rowReader, int64(ordinal)))
+			if row.maxPosition >= v.head.GetStartPosition() && firstTag <= row.minTag && row.minTag <= lastTag && (row.minVerdictTime == 0 || row.minVerdictTime >= since.UnixMilli()) {
+				count++
+			}
+		})
+	}
+	return count
 }

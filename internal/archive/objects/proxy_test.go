@@ -1,12 +1,16 @@
 package objects_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -67,5 +71,32 @@ func TestTheResponseOfAProxyProvesNoLoss(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAStalledResponseEnds(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		_, _ = writer.Write([]byte(content[:9]))
+		_ = http.NewResponseController(writer).Flush()
+		<-request.Context().Done()
+	}))
+	t.Cleanup(server.Close)
+	config := objects.BucketConfig{URL: server.URL + "/bucket", Region: "region", CredentialsFile: filepath.Join(t.TempDir(), "credentials")}
+	testrequire.NoError(t, os.WriteFile(config.CredentialsFile, []byte("[default]\naws_access_key_id = user\naws_secret_access_key = password\n"), 0o600))
+	bucket, err := objects.NewBucket(config)
+	testrequire.NoError(t, err)
+	local, err := objects.OpenDirectory(t.TempDir(), 0)
+	testrequire.NoError(t, err)
+	for _, store := range []objects.Store{bucket, &objects.Replicated{Local: local, Client: server.Client(), ListPeers: func() []string { return []string{server.URL} }}} {
+		t.Run(fmt.Sprintf("%T", store), func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if _, err := store.ReadRange(ctx, "a", 0, 10, func([]byte) error { return nil }); !errors.Is(err, objects.ErrUnavailable) || ctx.Err() != nil {
+				t.Errorf("error = %v, expected ErrUnavailable before the caller's timeout", err)
+			}
+		})
 	}
 }

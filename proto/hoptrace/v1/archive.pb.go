@@ -647,9 +647,11 @@ type ArchiveNode struct {
 	// It has not loaded the manifest, and cannot archive.
 	IsLoading bool `protobuf:"varint,14,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	// The last value of the retention clock that it has seen, or 0. It tells a controller that starts how old the report is.
-	ReportTime    int64 `protobuf:"varint,15,opt,name=report_time,json=reportTime,proto3" json:"report_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReportTime int64 `protobuf:"varint,15,opt,name=report_time,json=reportTime,proto3" json:"report_time,omitempty"`
+	// It has had a copy of every segment before this position that any controller could supply. Absent with a bucket.
+	CopiedPosition *uint64 `protobuf:"varint,16,opt,name=copied_position,json=copiedPosition,proto3,oneof" json:"copied_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ArchiveNode) Reset() {
@@ -783,6 +785,13 @@ func (x *ArchiveNode) GetIsLoading() bool {
 func (x *ArchiveNode) GetReportTime() int64 {
 	if x != nil {
 		return x.ReportTime
+	}
+	return 0
+}
+
+func (x *ArchiveNode) GetCopiedPosition() uint64 {
+	if x != nil && x.CopiedPosition != nil {
+		return *x.CopiedPosition
 	}
 	return 0
 }
@@ -1246,7 +1255,7 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"bucketUrls\x12\"\n" +
 	"\n" +
 	"start_time\x18\f \x01(\x03H\x00R\tstartTime\x88\x01\x01B\r\n" +
-	"\v_start_time\"\xf3\x04\n" +
+	"\v_start_time\"\xb5\x05\n" +
 	"\vArchiveNode\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x01 \x01(\x04R\tfreeBytes\x12\x1e\n" +
@@ -1267,8 +1276,10 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"is_loading\x18\x0e \x01(\bR\tisLoading\x12\x1f\n" +
 	"\vreport_time\x18\x0f \x01(\x03R\n" +
-	"reportTimeB\x12\n" +
-	"\x10_days_until_full\"\xa5\x01\n" +
+	"reportTime\x12,\n" +
+	"\x0fcopied_position\x18\x10 \x01(\x04H\x01R\x0ecopiedPosition\x88\x01\x01B\x12\n" +
+	"\x10_days_until_fullB\x12\n" +
+	"\x10_copied_position\"\xa5\x01\n" +
 	"\rIncidentShare\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12!\n" +
 	"\fpacket_count\x18\x02 \x01(\rR\vpacketCount\x12)\n" +
