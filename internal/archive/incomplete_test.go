@@ -17,10 +17,10 @@ import (
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
-func requireOmittedCount(t *testing.T, err error, expectedCount uint64) {
+func requireOneOmitted(t *testing.T, err error) {
 	t.Helper()
-	if incomplete, isIncomplete := errors.AsType[*archive.IncompleteError](err); !isIncomplete || incomplete.OmittedCount != expectedCount {
-		t.Fatalf("error = %v, expected that %d traces are omitted", err, expectedCount)
+	if incomplete, isIncomplete := errors.AsType[*archive.IncompleteError](err); !isIncomplete || incomplete.OmittedCount != 1 {
+		t.Fatalf("error = %v, expected that 1 trace is omitted", err)
 	}
 }
 
@@ -31,14 +31,14 @@ func TestALostTraceMakesListsIncompleteAndKeepsItsKey(t *testing.T) {
 	s.waitUntilArchived()
 	moveBack := moveAway(t, s.listSegmentFiles()...)
 	_, _, err := s.ListTraces(t.Context(), archive.Query{Limit: 10})
-	requireOmittedCount(t, err, 1)
+	requireOneOmitted(t, err)
 
 	s.restartAll(func() { testrequire.NoError(t, os.RemoveAll(filepath.Join(s.config.Directory, "index"))) })
 	s.waitUntilArchived()
 	_, _, err = s.ListTraces(t.Context(), archive.Query{Limit: 10})
-	requireOmittedCount(t, err, 1)
+	requireOneOmitted(t, err)
 	_, err = s.ListIncidents(t.Context(), time.Now().Add(-time.Hour), nil, 10)
-	requireOmittedCount(t, err, 1)
+	requireOneOmitted(t, err)
 	s.requireListedTags(index.Query{Since: time.Now()})
 	if trace, _, err := s.resubmitTrace(traces[0]); !errors.Is(err, store.ErrUnavailable) {
 		t.Errorf("the key of the lost trace gives %q with error %v, expected ErrUnavailable", trace.GetId(), err)
@@ -77,9 +77,9 @@ func TestADamagedVerdictMakesFilteredListsAndIncidentsIncomplete(t *testing.T) {
 	check := func() {
 		t.Helper()
 		_, _, err := s.ListTraces(t.Context(), archive.Query{Query: index.Query{SwitchID: "host-1"}, Limit: 10})
-		requireOmittedCount(t, err, 1)
+		requireOneOmitted(t, err)
 		_, err = s.ListIncidents(t.Context(), time.Now().Add(-time.Hour), nil, 10)
-		requireOmittedCount(t, err, 1)
+		requireOneOmitted(t, err)
 	}
 	write(clientv3.OpPut(layout.FormatTagKey(layout.VerdictPrefix, tag), "\xff"))
 	check()
