@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/explain"
 	"github.com/curiocloud/hoptrace/internal/requesttext"
@@ -50,11 +51,12 @@ func newListCommand() *cobra.Command {
 		if err := requesttext.SetTimeRange(request, *since, *until, time.Now()); err != nil {
 			return markInvalid(err)
 		}
+		s.printNotices(requesttext.DescribeTimeRange(request))
 		response, err := s.searchTraces(request, *limit)
 		if err != nil {
 			return err
 		}
-		if err := s.printResult(response, buildTraceTable(response.GetTraces())); err != nil {
+		if err := s.printResult(response, buildTraceTable(response.GetTraces(), request.GetSwitchId())); err != nil {
 			return err
 		}
 		s.printNotices(explain.DescribeOmission(response.GetOmittedTraceCount()))
@@ -76,6 +78,9 @@ func (s *session) searchTraces(request *pb.ListTracesRequest, limit uint32) (res
 	trace, err := s.client.GetTrace(s.ctx, id, false)
 	if !isLink && (connect.CodeOf(err) == connect.CodeNotFound || trace.GetRequest().GetVm() == id) {
 		return response, nil
+	}
+	if err == nil && !proto.Equal(request, &pb.ListTracesRequest{Vm: id, PageSize: request.GetPageSize()}) {
+		s.printNotice("%s is the ID of a trace, so the other filters do not apply.", trace.GetId())
 	}
 	return &pb.ListTracesResponse{Traces: []*pb.Trace{trace}}, err
 }
@@ -101,15 +106,15 @@ func (s *session) listTraces(request *pb.ListTracesRequest, limit uint32) (*pb.L
 	}
 }
 
-// buildTraceTable has a column of notes only if a trace has one.
-func buildTraceTable(traces []*pb.Trace) *table {
+// buildTraceTable has a column of notes only if a trace has one. Each finding includes what names switchID, which may be empty.
+func buildTraceTable(traces []*pb.Trace, switchID string) *table {
 	result := &table{header: []string{"ID", "Submitted", "NIC", "Flow", "Outcome", "Finding"}}
 	if slices.ContainsFunc(traces, func(trace *pb.Trace) bool { return trace.GetRequest().GetNote() != "" }) {
 		result.header = append(result.header, "Note")
 	}
 	for _, trace := range traces {
 		row := []string{trace.GetId(), explain.FormatTime(trace.GetSubmitTime().AsTime()), explain.FormatPort(trace),
-			explain.FormatSelection(trace.GetRequest()), explain.FormatStatus(trace), explain.FormatFinding(trace), trace.GetRequest().GetNote()}
+			explain.FormatSelection(trace.GetRequest()), explain.FormatStatus(trace), explain.FormatFindingAt(trace, switchID), trace.GetRequest().GetNote()}
 		result.addRow(row[:len(result.header)]...)
 	}
 	return result

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,20 +15,24 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
+// maxStatusSwitchCount is the most unreachable switches in a status.
+const maxStatusSwitchCount = 50
+
 func newIncidentsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "incidents", Short: "Group recent verdicts by the hop, link or rule that they name", Args: cobra.NoArgs}
 	periodText := command.Flags().String("period", "1h", "how far back to look, as a `duration` such as 15m or 7d")
-	limit := command.Flags().Uint32("limit", 20, "most incidents to print")
+	limit := command.Flags().Uint32("limit", 20, fmt.Sprintf("most incidents to print, up to %d; 0 for that many", explain.MaxIncidentCount))
 	return withSession(command, func(s *session, _ []string) error {
 		period, err := requesttext.ParseDuration("--period", *periodText)
 		if err != nil {
 			return markInvalid(err)
 		}
-		response, err := s.client.ListIncidents(s.ctx, &pb.ListIncidentsRequest{Period: durationpb.New(period), Limit: *limit})
+		rowLimit := min(cmp.Or(*limit, explain.MaxIncidentCount), explain.MaxIncidentCount)
+		response, err := s.client.ListIncidents(s.ctx, &pb.ListIncidentsRequest{Period: durationpb.New(period), Limit: rowLimit + 1})
 		if err != nil {
 			return err
 		}
-		s.printNotices(explain.DescribeOmission(response.GetOmittedTraceCount()))
+		s.printNotices(explain.LimitIncidents(response, int(rowLimit)))
 		result := &table{header: []string{"Traces", "Tenants", "Packets", "Last verdict", "Example", "Loss site"}}
 		for _, incident := range response.GetIncidents() {
 			described := explain.DescribeIncident(incident)
@@ -62,6 +67,9 @@ func newStatusCommand() *cobra.Command {
 		}
 		if status.GetOverdueTraceCount() > 0 {
 			s.printNotice("Overdue: %s without a verdict a minute after the deadline.", explain.FormatCount(status.GetOverdueTraceCount(), "trace"))
+		}
+		if len(status.GetUnreachableSwitches()) >= maxStatusSwitchCount {
+			s.printNotice("More than %d switches may be unreachable: see hoptrace incidents --limit 0.", maxStatusSwitchCount)
 		}
 		return s.printResult(status, slices.Concat([]*table{overview, controllers, collectors},
 			buildUnreachableTables(status.GetUnreachableSwitches()), buildArchiveTables(status.GetArchive()))...)

@@ -261,11 +261,15 @@ func newCancelCommand() *cobra.Command {
 	noWait := command.Flags().Bool("no-wait", false, "return once the request is stored")
 	return withSession(command, func(s *session, arguments []string) error {
 		trace, err := s.client.CancelTrace(s.ctx, arguments[0])
-		if err == nil && trace.GetVerdict() == nil && !*noWait {
-			trace, err = s.waitForVerdict(trace.GetId())
-		}
 		if err != nil {
 			return err
+		}
+		s.printNotice("%s", explain.DescribeCancellation(trace))
+		if trace.GetVerdict() == nil && !*noWait {
+			if trace, err = s.waitForVerdict(trace.GetId()); err != nil {
+				return err
+			}
+			s.printNotice("%s", explain.DescribeCancellation(trace))
 		}
 		return s.printTrace(trace)
 	})

@@ -40,7 +40,7 @@ func (c *Controller) ListTraces(ctx context.Context, request *connect.Request[pb
 	query.AllowedTenants = caller.Tenants
 	if query.SwitchID != "" {
 		for _, waited := range c.listWaitedSwitches(ctx) {
-			for index := 0; waited.ID == query.SwitchID && index < len(waited.Traces); index++ {
+			for index := 0; strings.EqualFold(waited.ID, query.SwitchID) && index < len(waited.Traces); index++ {
 				query.WaitingTags = append(query.WaitingTags, waited.Traces[index].Tag)
 			}
 		}
@@ -141,7 +141,13 @@ func (c *Controller) ListIncidents(
 		return nil, c.convertError(ctx, err)
 	}
 	defer finish()
-	now, err := c.commits.GetTime(storeContext) // Verdict times are on the cluster's clock.
+	// Only the grouping may take incidentTimeout. A store without a quorum is reported as soon as for any other read.
+	probeContext, cancelProbe := context.WithTimeout(storeContext, storeTimeout)
+	defer cancelProbe()
+	if _, err := c.store.ReadInventory(probeContext); err != nil {
+		return nil, c.convertError(ctx, err)
+	}
+	now, err := c.commits.GetTime(probeContext) // Verdict times are on the cluster's clock.
 	if err != nil {
 		return nil, c.convertError(ctx, err)
 	}

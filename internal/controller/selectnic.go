@@ -22,7 +22,7 @@ func selectNIC(ctx context.Context, view *table.View, request *pb.TraceRequest, 
 	}
 	nics, err := view.ListNICs(ctx, vm)
 	// A VM's ID may contain a slash, and a NIC's name may not.
-	if index := strings.LastIndex(vm, "/"); err == nil && len(nics) == 0 && nicName == "" && index > 0 {
+	if index := strings.LastIndex(vm, "/"); err == nil && len(nics) == 0 && index > 0 && (nicName == "" || nicName == vm[index+1:]) {
 		vm, nicName = vm[:index], vm[index+1:]
 		nics, err = view.ListNICs(ctx, vm)
 	}

@@ -48,14 +48,22 @@ func summarizeFlowCounts(result *pb.DirectionResult) string {
 	case counts.GetCoverage() == pb.CountCoverage_counts_absent && result.GetDeliveredCount() == 0:
 		// The path has no last hop to count at.
 		return ""
-	case counts.GetCoverage() == pb.CountCoverage_counts_complete:
-		return "flow counts show " + formatMissing(counts)
-	case counts.GetCoverage() == pb.CountCoverage_counts_partial && counts.GetMissingCount() > 0:
-		return "flow counts are partial and show at least " + formatMissing(counts)
-	case counts.GetCoverage() == pb.CountCoverage_counts_partial:
-		return "flow counts are partial and show " + formatMissing(counts)
+	case counts.GetCoverage() == pb.CountCoverage_counts_complete || counts.GetCoverage() == pb.CountCoverage_counts_partial:
+		return describeFlowCounts(counts, counts.GetCoverage())
 	default:
 		return "flow counts are absent"
+	}
+}
+
+// describeFlowCounts returns a clause on counts, which are those of a direction with coverage, or of a period of it.
+func describeFlowCounts(counts *pb.FlowCounts, coverage pb.CountCoverage) string {
+	switch {
+	case coverage == pb.CountCoverage_counts_complete:
+		return "flow counts show " + formatMissing(counts)
+	case counts.GetMissingCount() > 0:
+		return "flow counts are partial and show at least " + formatMissing(counts)
+	default:
+		return "flow counts are partial and show " + formatMissing(counts)
 	}
 }
 

@@ -2,6 +2,8 @@ package explain
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -18,7 +20,10 @@ func FormatStatus(trace *pb.Trace) string {
 
 // FormatFinding returns the verdict of trace in a few words, for a table: the major groups of packets that were not shown
 // delivered, largest first, and the longest delay if it stands out. For a running trace it has the notices.
-func FormatFinding(trace *pb.Trace) string {
+func FormatFinding(trace *pb.Trace) string { return FormatFindingAt(trace, "") }
+
+// FormatFindingAt is FormatFinding with every group that names switchID, in any letter case, however small it is.
+func FormatFindingAt(trace *pb.Trace, switchID string) string {
 	verdict := trace.GetVerdict()
 	var labels []string
 	if verdict == nil {
@@ -31,7 +36,7 @@ func FormatFinding(trace *pb.Trace) string {
 	// The largest site is shown however small it is, unless the outcome is not its own.
 	needsSite := verdict.GetOutcome() != pb.Outcome_inconclusive
 	for _, group := range mergeGroups(directions) {
-		if group.isMajor && len(labels) < maxFindingGroupCount || group.site != nil && needsSite {
+		if group.isMajor && len(labels) < maxFindingGroupCount || group.site != nil && needsSite || group.namesSwitch(switchID) {
 			labels = append(labels, labelDirection(group.result.GetDirection())+labelGroup(group))
 			needsSite = needsSite && group.site == nil
 		}
@@ -49,6 +54,11 @@ func FormatFinding(trace *pb.Trace) string {
 		return "probes: " + joinClauses(labels...)
 	}
 	return joinClauses(labels...)
+}
+
+func (g packetGroup) namesSwitch(switchID string) bool {
+	return switchID != "" && slices.ContainsFunc([]string{g.site.GetSwitchId(), g.site.GetPreviousSwitchId(), g.cause.GetSwitchId()},
+		func(named string) bool { return strings.EqualFold(named, switchID) })
 }
 
 func labelDirection(direction pb.Direction) string {

@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"slices"
 	"time"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -37,4 +38,25 @@ func DescribeUnreachable(unreachable *pb.UnreachableSwitch) string {
 		state = "down"
 	}
 	return state + ": no answer for " + FormatDuration(unreachable.GetDuration().AsDuration().Round(time.Second))
+}
+
+// MaxIncidentCount is the most incidents, and the most unreachable switches, that a controller returns.
+const MaxIncidentCount = 1000
+
+// LimitIncidents shortens the lists of response to limit rows, and returns a notice for each that is incomplete.
+// response must have been requested with limit + 1.
+func LimitIncidents(response *pb.ListIncidentsResponse, limit int) []string {
+	return slices.Concat(DescribeOmission(response.GetOmittedTraceCount()),
+		limitRows(&response.Incidents, limit, "incident"), limitRows(&response.UnreachableSwitches, limit, "unreachable switch"))
+}
+
+func limitRows[Row any](rows *[]Row, limit int, noun string) []string {
+	switch {
+	case len(*rows) > limit:
+		*rows = (*rows)[:limit]
+		return []string{"This list is incomplete: it has only the " + FormatCount(limit, noun) + " with the most traces."}
+	case len(*rows) == MaxIncidentCount:
+		return []string{"This list may be incomplete: it has only the " + FormatCount(MaxIncidentCount, noun) + " with the most traces."}
+	}
+	return nil
 }

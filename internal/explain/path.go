@@ -142,12 +142,14 @@ func (w wording) describePath(result *pb.DirectionResult, isProbe bool) Path {
 	}
 	headlineGroups := listGroups(result)
 	for _, site := range result.GetLossSites() {
-		remark := w.describeSite(site, result)
-		if !slices.ContainsFunc(headlineGroups, func(group packetGroup) bool { return group.site == site }) {
-			remark.Text += ". " + Sanitize(suggestForSite(site, result))
-		}
-		if !attachSite(hops, site, remark) {
-			path.Remarks = append(path.Remarks, remark)
+		for _, part := range splitSite(result, site) {
+			remark := w.describeSite(part.site, result)
+			if !slices.ContainsFunc(headlineGroups, func(group packetGroup) bool { return group.site == site }) {
+				remark.Text += ". " + Sanitize(suggestForSite(site, result))
+			}
+			if !attachSite(hops, part, remark) {
+				path.Remarks = append(path.Remarks, remark)
+			}
 		}
 	}
 	if loop := formatLoop(result); loop != "" {
@@ -307,28 +309,6 @@ func (w wording) describeSite(site *pb.LossSite, result *pb.DirectionResult) Rem
 		text += prefixIfSet("; ", compareSizes(site, result))
 	}
 	return Remark{ToneLoss, text, fmt.Sprintf("%d %s: %s", site.GetPacketCount(), getSiteVerb(site), labelSite(site))}
-}
-
-// attachSite adds remark to the last hop or link that lost packets and that site names.
-func attachSite(hops []Hop, site *pb.LossSite, remark Remark) bool {
-	for index := range slices.Backward(hops) {
-		hop := &hops[index]
-		if site.GetKind() != pb.SiteKind_before_hop {
-			if hop.Node.GetSwitchId() == site.GetSwitchId() && hop.Node.GetLostCount() > 0 {
-				hop.Remarks = append(hop.Remarks, remark)
-				return true
-			}
-			continue
-		}
-		for linkIndex, link := range hop.Links {
-			if hop.Node.GetSwitchId() == site.GetPreviousSwitchId() && link.Edge.GetLostCount() > 0 &&
-				hops[link.Edge.GetToNodeIndex()].Node.GetSwitchId() == site.GetSwitchId() {
-				hop.Links[linkIndex].Remarks = append(hop.Links[linkIndex].Remarks, remark)
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // collapseLoop leaves out the repeated visits to the switches of a loop at which no packet is lost or delivered.

@@ -22,14 +22,24 @@ func Sanitize(text string) string {
 		return text
 	}
 	var builder strings.Builder
-	for _, character := range text {
-		if unicode.IsGraphic(character) {
+	characters := []rune(text)
+	for index, character := range characters {
+		if unicode.IsGraphic(character) || isJoinerWithinText(characters, index) {
 			builder.WriteRune(character)
 		} else {
 			builder.WriteString(strings.Trim(strconv.QuoteRuneToASCII(character), "'"))
 		}
 	}
 	return builder.String()
+}
+
+// isJoinerWithinText reports whether characters[index] is a zero-width joiner or non-joiner between two visible characters
+// outside ASCII. Persian, Indic scripts and emoji need them there.
+func isJoinerWithinText(characters []rune, index int) bool {
+	isJoinable := func(neighborIndex int) bool {
+		return neighborIndex >= 0 && neighborIndex < len(characters) && characters[neighborIndex] > unicode.MaxASCII && unicode.IsPrint(characters[neighborIndex])
+	}
+	return unicode.Is(unicode.Join_Control, characters[index]) && isJoinable(index-1) && isJoinable(index+1)
 }
 
 func isPrintableASCII(character rune) bool { return character >= ' ' && character <= '~' }

@@ -91,10 +91,10 @@ func (s *timeSpan) computeLossRate(coverage pb.CountCoverage) float64 {
 	return float64(s.lostCount) / float64(max(1, s.markedCount, s.lostCount))
 }
 
-func (s *timeSpan) describe() string {
+func (s *timeSpan) describe(coverage pb.CountCoverage) string {
 	text := fmt.Sprintf("%s UTC: %d of %s lost", s.formatTimes(), s.lostCount, FormatCount(s.markedCount, "marked packet"))
 	if s.counts.GetEnteredCount() > 0 {
-		text += "; flow counts show " + formatMissing(s.counts)
+		text += "; " + describeFlowCounts(s.counts, coverage)
 	}
 	return text
 }
@@ -108,7 +108,8 @@ func (w wording) formatPeriod(period *pb.Period) string {
 	return span.formatTimes() + " UTC"
 }
 
-// listTimeSpans merges the periods of result that satisfy isIncluded, where they touch.
+// listTimeSpans merges the periods of result that satisfy isIncluded, where they touch. A span sums up every period
+// within its times.
 func (w wording) listTimeSpans(result *pb.DirectionResult, isIncluded func(*pb.TimelinePeriod) bool) []timeSpan {
 	var spans []timeSpan
 	for _, period := range result.GetTimeline() {
@@ -120,7 +121,12 @@ func (w wording) listTimeSpans(result *pb.DirectionResult, isIncluded func(*pb.T
 			spans = append(spans, span)
 		}
 		spans[len(spans)-1].end = span.end
-		spans[len(spans)-1].add(period)
+	}
+	for _, period := range result.GetTimeline() {
+		part := w.newTimeSpan(period.GetPeriod())
+		if index := slices.IndexFunc(spans, func(span timeSpan) bool { return !part.start.Before(span.start) && !part.end.After(span.end) }); index >= 0 {
+			spans[index].add(period)
+		}
 	}
 	return spans
 }
@@ -163,14 +169,14 @@ func (w wording) describeTimeline(result *pb.DirectionResult) *Timeline {
 	if len(result.GetTimeline()) == 0 {
 		return nil
 	}
-	timeline := &Timeline{}
+	timeline, coverage := &Timeline{}, result.GetFlowCounts().GetCoverage()
 	for _, period := range result.GetTimeline() {
 		span := w.newTimeSpan(period.GetPeriod())
 		span.add(period)
 		submitTime := w.trace.GetSubmitTime().AsTime()
 		timeline.Periods = append(timeline.Periods, Period{
 			Start: submitTime.Add(period.GetPeriod().GetStart().AsDuration()), End: submitTime.Add(period.GetPeriod().GetEnd().AsDuration()),
-			PacketIDs: period.GetPacketIds(), LossRate: span.computeLossRate(result.GetFlowCounts().GetCoverage()), Tone: span.getTone(), Text: span.describe(),
+			PacketIDs: period.GetPacketIds(), LossRate: span.computeLossRate(coverage), Tone: span.getTone(), Text: span.describe(coverage),
 		})
 		timeline.Start, timeline.End = FormatClock(timeline.Periods[0].Start), FormatClock(span.end)
 	}
@@ -182,7 +188,7 @@ func (w wording) describeTimeline(result *pb.DirectionResult) *Timeline {
 			timeline.Losses = append(timeline.Losses, Remark{Tone: ToneMuted, Text: FormatCount(len(spans)-index, "more period") + " with loss"})
 			break
 		}
-		timeline.Losses = append(timeline.Losses, Remark{Tone: span.getTone(), Text: span.describe()})
+		timeline.Losses = append(timeline.Losses, Remark{Tone: span.getTone(), Text: span.describe(coverage)})
 	}
 	return timeline
 }

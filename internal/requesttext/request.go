@@ -33,6 +33,9 @@ var integerFieldNames = []string{"protocol", "source_port", "destination_port", 
 // zeroFractionPattern leaves out 1.000, whose point may separate thousands.
 var zeroFractionPattern = regexp.MustCompile(`^(\d+)[.,]00?$`)
 
+// thousandsPattern matches a number whose point may be a decimal point or a thousands separator.
+var thousandsPattern = regexp.MustCompile(`^[1-9]\d{0,2}\.\d{3}$`)
+
 // DirectionsByName holds the values of the field direction.
 var DirectionsByName = map[string]pb.Directions{"both": pb.Directions_both_directions, "forward": pb.Directions_forward_only}
 
@@ -143,6 +146,19 @@ func isSeparator(character rune) bool {
 
 var booleansByName = map[string]bool{"true": true, "yes": true, "y": true, "1": true, "false": false, "no": false, "n": false, "0": false}
 
+// NormalizeChoices rewrites the fields that have a fixed set of values as Format gives them, and refuses any other value.
+func NormalizeChoices(fields map[string]string) error {
+	choices, request := map[string]string{"direction": fields["direction"], "probe": fields["probe"], "wait_for_loss": fields["wait_for_loss"]}, &pb.TraceRequest{}
+	if err := parseOptions(choices, request); err != nil {
+		return err
+	}
+	formatted := Format(request)
+	for name := range choices {
+		fields[name] = formatted[name]
+	}
+	return nil
+}
+
 func parseOptions(fields map[string]string, request *pb.TraceRequest) error {
 	for _, option := range []struct {
 		name, expectation string
@@ -165,10 +181,10 @@ func parseOptions(fields map[string]string, request *pb.TraceRequest) error {
 			request.PacketCap = uint32(packetCap)
 			return err == nil && packetCap > 0
 		}},
-		{"rate", "a number above 0, with a decimal point", func(text string) bool {
+		{"rate", "a number above 0, with a decimal point and no thousands separator; for 1.000 write 1 or 1000", func(text string) bool {
 			rate, err := strconv.ParseFloat(text, 64)
 			request.MarksPerSecond = rate
-			return err == nil && rate > 0 && !math.IsInf(rate, 0)
+			return err == nil && rate > 0 && !math.IsInf(rate, 0) && !thousandsPattern.MatchString(text)
 		}},
 		{"window", "a duration such as 30s", func(text string) bool { return parseDuration(text, &request.Window) }},
 		{"deadline", "a duration such as 5m", func(text string) bool { return parseDuration(text, &request.Deadline) }},

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/curiocloud/hoptrace/internal/explain"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -42,4 +43,19 @@ func SetTimeRange(request *pb.ListTracesRequest, sinceText, untilText string, no
 		return fmt.Errorf("since is %s, expected a time before until, %s", since.AsTime().Format(time.RFC3339), until.AsTime().Format(time.RFC3339))
 	}
 	return nil
+}
+
+// DescribeTimeRange returns the notices, one or none, that say how since and until of request were understood.
+func DescribeTimeRange(request *pb.ListTracesRequest) []string {
+	var bounds []string
+	if since := request.GetSince(); since != nil {
+		bounds = append(bounds, "since "+explain.FormatTime(since.AsTime()))
+	}
+	if until := request.GetUntil(); until != nil {
+		bounds = append(bounds, "before "+explain.FormatTime(until.AsTime()))
+	}
+	if bounds == nil {
+		return nil
+	}
+	return []string{"Only traces submitted " + strings.Join(bounds, " and ") + "."}
 }

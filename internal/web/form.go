@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/curiocloud/hoptrace/internal/client"
+	"github.com/curiocloud/hoptrace/internal/explain"
 	"github.com/curiocloud/hoptrace/internal/requesttext"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -22,7 +23,7 @@ type formPage struct {
 	Fields map[string]string
 	// Nonce identifies this rendering of the form, so that submitting it twice creates one trace.
 	Nonce  string
-	Recent []*pb.Trace
+	Recent traceTable
 	Echo   flowEcho
 	// NeedsConfirmation says that the form was not submitted, because Echo has notices that had not been shown.
 	NeedsConfirmation bool
@@ -45,6 +46,10 @@ func newFormPage(request *http.Request, values url.Values) *formPage {
 func (s *server) showForm(writer http.ResponseWriter, request *http.Request) error {
 	request.Form.Del("nonce")
 	page := newFormPage(request, request.Form)
+	if err := requesttext.NormalizeChoices(page.Fields); err != nil {
+		render(s, writer, page.fail(markInvalid(err)), "form", page)
+		return nil
+	}
 	if id := request.Form.Get("rerun"); id != "" {
 		earlier, err := s.getTrace(request, &pb.GetTraceRequest{Id: id})
 		if err != nil {
@@ -52,12 +57,16 @@ func (s *server) showForm(writer http.ResponseWriter, request *http.Request) err
 		}
 		page.Fields = requesttext.Format(requesttext.NewRerun(earlier.GetRequest()))
 	}
-	recent, err := s.service.ListTraces(request.Context(), connect.NewRequest(&pb.ListTracesRequest{PageSize: recentTraceCount}))
-	if err != nil {
+	// A list of running traces needs the store, as a new trace does, but not the archive.
+	if _, err := s.service.ListTraces(request.Context(), connect.NewRequest(&pb.ListTracesRequest{PageSize: 1, RunningOnly: true})); err != nil {
 		return err
 	}
-	page.Recent = recent.Msg.GetTraces()
-	render(s, writer, request, http.StatusOK, "form", page)
+	if recent, err := s.service.ListTraces(request.Context(), connect.NewRequest(&pb.ListTracesRequest{PageSize: recentTraceCount})); err != nil {
+		page.Error = "The recent traces could not be read: " + explain.Sanitize(client.ErrorMessage(err))
+	} else {
+		page.Recent.Traces = recent.Msg.GetTraces()
+	}
+	render(s, writer, http.StatusOK, "form", page)
 	return nil
 }
 
@@ -76,7 +85,7 @@ func (e flowEcho) GetDigest() string {
 func (s *server) echoFlow(writer http.ResponseWriter, request *http.Request) error {
 	var echo flowEcho
 	echo.Request, echo.Notices, echo.Error = requesttext.Parse(readFields(request.PostForm), &pb.TraceRequest{})
-	render(s, writer, request, http.StatusOK, "flow-echo", echo)
+	render(s, writer, http.StatusOK, "flow-echo", echo)
 	return nil
 }
 
@@ -85,13 +94,13 @@ func (s *server) createTrace(writer http.ResponseWriter, request *http.Request) 
 	traceRequest, notices, err := requesttext.Parse(page.Fields, &pb.TraceRequest{})
 	if err != nil {
 		page.Nonce = client.NewIdempotencyKey()
-		render(s, writer, request, page.fail(markInvalid(err)), "form", page)
+		render(s, writer, page.fail(markInvalid(err)), "form", page)
 		return nil
 	}
 	// The echo may not have been shown: it needs JavaScript and a moment. No condition is ignored without being shown.
 	if page.Echo = (flowEcho{Request: traceRequest, Notices: notices}); len(notices) > 0 && request.PostForm.Get("shown") != page.Echo.GetDigest() {
 		page.NeedsConfirmation, page.Nonce = true, client.NewIdempotencyKey()
-		render(s, writer, request, http.StatusOK, "form", page)
+		render(s, writer, http.StatusOK, "form", page)
 		return nil
 	}
 	message := &pb.CreateTraceRequest{Request: traceRequest, IdempotencyKey: requesttext.DeriveKey(page.Nonce, traceRequest)}
@@ -102,7 +111,7 @@ func (s *server) createTrace(writer http.ResponseWriter, request *http.Request) 
 		if code := connect.CodeOf(err); code == connect.CodeInvalidArgument || code == connect.CodeFailedPrecondition {
 			page.Nonce = client.NewIdempotencyKey()
 		}
-		render(s, writer, request, page.fail(err), "form", page)
+		render(s, writer, page.fail(err), "form", page)
 	case response.Msg.GetIsRepeated():
 		// A browser's history can bring a nonce back long after its trace, which may predate the repair that is to be checked.
 		http.Redirect(writer, request, formatTracePath(response.Msg.GetTrace().GetId())+"?repeated=true", http.StatusSeeOther)

@@ -46,12 +46,13 @@ type server struct {
 func newServer(service Service, authenticator auth.Authenticator, logger *slog.Logger) *server {
 	templates := template.Must(template.New("").Funcs(template.FuncMap{
 		"sanitize": explain.Sanitize, "selection": explain.FormatSelection, "port": explain.FormatPort,
-		"status": explain.FormatStatus, "finding": explain.FormatFinding,
+		"status": explain.FormatStatus, "finding": explain.FormatFindingAt,
 		"outcomeTone": explain.GetOutcomeTone, "facts": explain.ListFacts, "formatTime": explain.FormatTime, "count": explain.FormatCount[uint32],
 		"describeIncident": explain.DescribeIncident, "describeUnreachable": explain.DescribeUnreachable, "incidentURL": formatIncidentURL,
-		"nextStep":  func(trace *pb.Trace) string { return explain.FormatNextStepWith(trace, explain.FormLabels) },
-		"increment": func(index uint32) uint32 { return index + 1 },
-		"list":      func(items ...string) []string { return items },
+		"nextStep":     func(trace *pb.Trace) string { return explain.FormatNextStepWith(trace, explain.FormLabels) },
+		"increment":    func(index uint32) uint32 { return index + 1 },
+		"maxFormBytes": func() int { return maxFormBytes },
+		"list":         func(items ...string) []string { return items },
 	}).ParseFS(files, "templates/*.html"))
 	return &server{service, authenticator, templates, logger}
 }
@@ -70,6 +71,7 @@ func NewHandler(service Service, authenticator auth.Authenticator, logger *slog.
 	s, mux := newServer(service, authenticator, logger), newStaticMux()
 	mux.HandleFunc("POST /sign-in", s.signIn)
 	mux.HandleFunc("POST /sign-out", s.signOut)
+	mux.Handle("GET /sign-in", http.RedirectHandler("/", http.StatusSeeOther))
 	for pattern, handle := range map[string]pageHandler{
 		"GET /{$}":                 s.showForm,
 		"POST /flow":               s.echoFlow,
@@ -112,17 +114,22 @@ type frame struct {
 	Title string
 	// Section is the highlighted navigation link.
 	Section string
-	// Caller has the zero Role before sign-in.
-	Caller auth.Identity
-	Error  string
+	// Caller has the zero Role before sign-in, and if its token maps to no role.
+	Caller     auth.Identity
+	IsSignedIn bool
+	Error      string
+	// Reloads says that the page stands for one that is unavailable, and is replaced when that can be served.
+	Reloads bool
+	// isRead says that the request changed nothing, so a reload may repeat it.
+	isRead bool
 }
 
 // CanTrace reports whether the caller may create and cancel traces.
 func (f frame) CanTrace() bool { return f.Caller.Role >= auth.RoleTracer }
 
 func newFrame(request *http.Request, title, section string) frame {
-	caller, _ := auth.FromContext(request.Context())
-	return frame{Title: title, Section: section, Caller: caller}
+	caller, isSignedIn := auth.FromContext(request.Context())
+	return frame{Title: title, Section: section, Caller: caller, IsSignedIn: isSignedIn, isRead: request.Method != http.MethodPost}
 }
 
 // fail puts err on the page, and returns the HTTP status for it.
@@ -140,6 +147,7 @@ func (f *frame) fail(err error) int {
 	case connect.CodeResourceExhausted:
 		return http.StatusTooManyRequests
 	case connect.CodeUnavailable, connect.CodeDeadlineExceeded, connect.CodeCanceled:
+		f.Reloads = f.isRead
 		return http.StatusServiceUnavailable
 	default:
 		return http.StatusInternalServerError
@@ -149,8 +157,7 @@ func (f *frame) fail(err error) int {
 func markInvalid(err error) error { return connect.NewError(connect.CodeInvalidArgument, err) }
 
 // render writes the template name. A page is rendered in full first, so that a failure never sends half of one.
-// A page that is unavailable reloads itself.
-func render[Page any](s *server, writer http.ResponseWriter, request *http.Request, status int, name string, page Page) {
+func render[Page any](s *server, writer http.ResponseWriter, status int, name string, page Page) {
 	var buffer bytes.Buffer
 	if err := s.templates.ExecuteTemplate(&buffer, name, page); err != nil {
 		s.logger.Error("render page", "template", name, "error", err)
@@ -158,9 +165,6 @@ func render[Page any](s *server, writer http.ResponseWriter, request *http.Reque
 		return
 	}
 	writer.Header().Set("Content-Type", "text/html; charset=utf-8")
-	if status == http.StatusServiceUnavailable && request.Method == http.MethodGet {
-		writer.Header().Set("Refresh", retryDelaySeconds)
-	}
 	writer.WriteHeader(status)
 	_, _ = buffer.WriteTo(writer) // Fails only if the browser has disconnected.
 }

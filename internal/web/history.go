@@ -2,6 +2,7 @@ package web
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"net/http"
@@ -18,12 +19,22 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-const historyPageSize = 50
+const (
+	historyPageSize = 50
+	// maxEmptyPageCount bounds the pages of ListTraces without a match that one request passes over.
+	maxEmptyPageCount = 20
+)
+
+type traceTable struct {
+	Traces []*pb.Trace
+	// SwitchID, if set, is named in each finding that concerns it.
+	SwitchID string
+}
 
 type historyPage struct {
 	frame
 	Query   url.Values
-	Traces  []*pb.Trace
+	Table   traceTable
 	Notices []string
 	// NextURL is empty on the last page.
 	NextURL string
@@ -34,7 +45,7 @@ func (s *server) showHistory(writer http.ResponseWriter, request *http.Request) 
 	page := historyPage{frame: newFrame(request, "History", "history"), Query: request.Form}
 	filter, err := parseFilter(request.Form)
 	if err != nil {
-		render(s, writer, request, page.fail(markInvalid(err)), "history", &page)
+		render(s, writer, page.fail(markInvalid(err)), "history", &page)
 		return nil
 	}
 	if id, isLink := requesttext.FindTraceID(filter.GetVm()); id != "" {
@@ -43,23 +54,39 @@ func (s *server) showHistory(writer http.ResponseWriter, request *http.Request) 
 			redirectToTrace(writer, request, trace.GetId())
 			return nil
 		case isLink:
-			render(s, writer, request, page.fail(err), "history", &page)
+			render(s, writer, page.fail(err), "history", &page)
 			return nil
 		}
 	}
-	response, err := s.service.ListTraces(request.Context(), connect.NewRequest(filter))
+	response, err := s.listTraces(request.Context(), filter)
 	if err != nil {
-		render(s, writer, request, page.fail(err), "history", &page)
+		render(s, writer, page.fail(err), "history", &page)
 		return nil
 	}
-	page.Traces, page.Notices = response.Msg.GetTraces(), explain.DescribeOmission(response.Msg.GetOmittedTraceCount())
-	if token := response.Msg.GetNextPageToken(); token != "" {
+	page.Table = traceTable{response.GetTraces(), filter.GetSwitchId()}
+	page.Notices = append(requesttext.DescribeTimeRange(filter), explain.DescribeOmission(response.GetOmittedTraceCount())...)
+	if token := response.GetNextPageToken(); token != "" {
 		next := maps.Clone(request.Form)
 		next.Set("page", token)
 		page.NextURL = "/traces?" + next.Encode()
 	}
-	render(s, writer, request, http.StatusOK, "history", page)
+	render(s, writer, http.StatusOK, "history", page)
 	return nil
+}
+
+// listTraces returns the first page that is not empty. It advances the page token of filter.
+func (s *server) listTraces(ctx context.Context, filter *pb.ListTracesRequest) (*pb.ListTracesResponse, error) {
+	for pageCount := 1; ; pageCount++ {
+		response, err := s.service.ListTraces(ctx, connect.NewRequest(filter))
+		if err != nil {
+			return nil, err
+		}
+		page := response.Msg
+		if len(page.GetTraces()) > 0 || page.GetOmittedTraceCount() > 0 || page.GetNextPageToken() == "" || pageCount == maxEmptyPageCount {
+			return page, nil
+		}
+		filter.PageToken = page.GetNextPageToken()
+	}
 }
 
 func parseFilter(query url.Values) (*pb.ListTracesRequest, error) {
@@ -85,12 +112,16 @@ func parseFilter(query url.Values) (*pb.ListTracesRequest, error) {
 
 // formatIncidentURL returns the history of the traces that incident counts.
 func formatIncidentURL(incident *pb.Incident) string {
-	return "/traces?" + url.Values{"incident": {incident.GetKey()}, "verdict_since": {incident.GetFirstTime().AsTime().Format(time.RFC3339Nano)}}.Encode()
+	return "/traces?" + url.Values{
+		"incident": {incident.GetKey()}, "verdict_since": {incident.GetFirstTime().AsTime().Format(time.RFC3339Nano)},
+		"switch": {cmp.Or(incident.GetSite().GetSwitchId(), incident.GetUnproven().GetSwitchId())},
+	}.Encode()
 }
 
 type incidentsPage struct {
 	frame
 	Period      string
+	ReadTime    time.Time
 	Incidents   []*pb.Incident
 	Unreachable []*pb.UnreachableSwitch
 	Notices     []string
@@ -102,12 +133,12 @@ func (s *server) showIncidents(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return markInvalid(err)
 	}
-	response, err := s.service.ListIncidents(request.Context(), connect.NewRequest(&pb.ListIncidentsRequest{Period: durationpb.New(period)}))
+	response, err := s.service.ListIncidents(request.Context(), connect.NewRequest(&pb.ListIncidentsRequest{Period: durationpb.New(period), Limit: explain.MaxIncidentCount}))
 	if err != nil {
 		return err
 	}
+	page.ReadTime, page.Notices = time.Now(), explain.LimitIncidents(response.Msg, explain.MaxIncidentCount)
 	page.Incidents, page.Unreachable = response.Msg.GetIncidents(), response.Msg.GetUnreachableSwitches()
-	page.Notices = explain.DescribeOmission(response.Msg.GetOmittedTraceCount())
-	render(s, writer, request, http.StatusOK, "incidents", page)
+	render(s, writer, http.StatusOK, "incidents", page)
 	return nil
 }

@@ -27,6 +27,8 @@ type signInPage struct {
 	Next string
 	// Draft has the fields of a trace form that was submitted without a session. The form shows them after signing in.
 	Draft url.Values
+	// IsCancellation says that a request to cancel a trace was refused for lack of a session.
+	IsCancellation bool
 }
 
 // requireSession authenticates every request by the token in its cookie. Controllers keep no session state, so a
@@ -36,18 +38,20 @@ func (s *server) requireSession(handle pageHandler) http.Handler {
 		page := signInPage{frame: newFrame(request, "Sign in", ""), Next: "/"}
 		if request.Method == http.MethodGet {
 			page.Next = request.URL.RequestURI()
+		} else if id := request.PathValue("id"); id != "" {
+			page.Next, page.IsCancellation = formatTracePath(id)+"?cancellation=unauthenticated", true
 		}
 		cookie, err := request.Cookie(cookieName)
 		if err != nil {
 			page.Draft = readDraft(request)
-			render(s, writer, request, http.StatusUnauthorized, "sign-in", page)
+			render(s, writer, http.StatusUnauthorized, "sign-in", page)
 			return
 		}
 		token, _ := url.QueryUnescape(cookie.Value) // A malformed value gives the empty token, which is refused.
 		ctx, err := s.authenticate(request, token)
 		if err != nil {
 			page.Draft = readDraft(request)
-			render(s, writer, request, page.fail(err), "sign-in", &page)
+			render(s, writer, page.fail(err), "sign-in", &page)
 			return
 		}
 		request = request.WithContext(ctx)
@@ -58,34 +62,56 @@ func (s *server) requireSession(handle pageHandler) http.Handler {
 		}
 		if err != nil {
 			failure := newFrame(request, "Error", "")
-			render(s, writer, request, failure.fail(err), "error", &failure)
+			render(s, writer, failure.fail(err), "error", &failure)
 		}
 	})
 }
 
 func (s *server) authenticate(request *http.Request, token string) (context.Context, error) {
-	if size := len(url.QueryEscape(token)); size == 0 || size > maxCookieValueBytes {
-		return nil, connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("the token has %d bytes, expected 1 to %d", size, maxCookieValueBytes))
+	if err := checkTokenSize(token); err != nil {
+		return nil, err
 	}
 	return auth.Authenticate(request.Context(), s.authenticator, token)
 }
 
-func (s *server) signIn(writer http.ResponseWriter, request *http.Request) {
-	page := signInPage{frame: newFrame(request, "Sign in", ""), Next: request.PostFormValue("next"), Draft: readDraft(request)}
-	// Browsers read "//host", "/\host" and such paths with a tab or line break in them as another site.
-	if !strings.HasPrefix(page.Next, "/") || strings.Contains(page.Next, "//") || strings.ContainsAny(page.Next, "\\\t\r\n") {
-		page.Next = "/"
+func checkTokenSize(token string) error {
+	if size := len(url.QueryEscape(token)); size == 0 || size > maxCookieValueBytes {
+		return connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("the token has %d bytes, expected 1 to %d", size, maxCookieValueBytes))
 	}
-	token := strings.TrimSpace(request.PostFormValue("token"))
+	return nil
+}
+
+func readToken(request *http.Request) string {
+	return strings.TrimSpace(request.PostFormValue("token"))
+}
+
+func storeToken(writer http.ResponseWriter, token string) {
+	setSessionCookie(writer, url.QueryEscape(token), int(sessionDuration.Seconds()))
+}
+
+// readNextPath returns the path on this site that the sign-in form of request leads to.
+func readNextPath(request *http.Request) string {
+	next := request.PostFormValue("next")
+	path, _, _ := strings.Cut(next, "?")
+	// Browsers read "//host", "/\host" and such paths with a tab or line break in them as another site.
+	if !strings.HasPrefix(path, "/") || strings.Contains(path, "//") || strings.ContainsAny(path, "\\\t\r\n") {
+		return "/"
+	}
+	return next
+}
+
+func (s *server) signIn(writer http.ResponseWriter, request *http.Request) {
+	page := signInPage{frame: newFrame(request, "Sign in", ""), Next: readNextPath(request), Draft: readDraft(request)}
+	token := readToken(request)
 	ctx, err := s.authenticate(request, token)
 	if err != nil {
-		render(s, writer, request, page.fail(err), "sign-in", &page)
+		render(s, writer, page.fail(err), "sign-in", &page)
 		return
 	}
-	setSessionCookie(writer, url.QueryEscape(token), int(sessionDuration.Seconds()))
+	storeToken(writer, token)
 	if page.Draft != nil {
 		request = request.WithContext(ctx)
-		render(s, writer, request, http.StatusOK, "form", newFormPage(request, page.Draft))
+		render(s, writer, http.StatusOK, "form", newFormPage(request, page.Draft))
 		return
 	}
 	http.Redirect(writer, request, page.Next, http.StatusSeeOther)

@@ -1,15 +1,15 @@
 package web
 
 import (
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/url"
 
+	"connectrpc.com/connect"
+
 	"github.com/curiocloud/hoptrace/internal/requesttext"
 )
-
-// retryDelaySeconds is the delay after which a browser reloads a page that was unavailable.
-const retryDelaySeconds = "2"
 
 type startingPage struct {
 	frame
@@ -22,9 +22,26 @@ type startingPage struct {
 func NewStartingHandler() http.Handler {
 	s := newServer(nil, nil, slog.Default())
 	mux := newStaticMux()
-	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		page := startingPage{frame: frame{Title: "Starting"}, Draft: readDraft(request)}
-		render(s, writer, request, http.StatusServiceUnavailable, "starting", page)
+	showStarting := func(writer http.ResponseWriter, request *http.Request) {
+		page := startingPage{frame: newFrame(request, "Starting", ""), Draft: readDraft(request)}
+		page.Reloads = page.isRead
+		render(s, writer, http.StatusServiceUnavailable, "starting", page)
+	}
+	mux.HandleFunc("/", showStarting)
+	mux.HandleFunc("POST /sign-out", s.signOut)
+	// The cookie grants nothing by itself: its token is checked on each request that is served.
+	mux.HandleFunc("POST /sign-in", func(writer http.ResponseWriter, request *http.Request) {
+		if token := readToken(request); checkTokenSize(token) == nil {
+			storeToken(writer, token)
+		}
+		if readDraft(request) != nil {
+			showStarting(writer, request)
+			return
+		}
+		http.Redirect(writer, request, readNextPath(request), http.StatusSeeOther)
+	})
+	mux.HandleFunc("POST /traces/{id}/cancel", func(writer http.ResponseWriter, request *http.Request) {
+		s.showPendingCancellation(writer, request, connect.NewError(connect.CodeUnavailable, errors.New("this controller is starting, or is waiting for the other controllers")))
 	})
 	return protect(mux)
 }

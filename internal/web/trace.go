@@ -44,6 +44,8 @@ type tracePage struct {
 	Markdown string
 	// IsRepeated says that the form which led here had been submitted before, and started no trace.
 	IsRepeated bool
+	// Cancellation says what became of the request to cancel that led here, if one did.
+	Cancellation string
 }
 
 func (s *server) getTrace(request *http.Request, message *pb.GetTraceRequest) (*pb.Trace, error) {
@@ -63,7 +65,7 @@ func (s *server) showTrace(writer http.ResponseWriter, request *http.Request) er
 		frame: newFrame(request, explain.FormatStatus(trace)+": "+explain.FormatPort(trace), ""), Trace: trace,
 		Evidence: explain.BuildEvidenceTables(trace), Markdown: explain.FormatMarkdown(trace), Progress: buildProgress(&pb.WatchTraceResponse{Trace: trace}),
 	}
-	page.IsRepeated = request.URL.Query().Has("repeated")
+	page.IsRepeated, page.Cancellation = request.Form.Has("repeated"), describeCancellation(request.Form.Get("cancellation"), trace)
 	for _, path := range explain.DescribePaths(trace) {
 		page.Paths = append(page.Paths, pathView{path, drawing.NewGraph(path), drawing.NewGrid(path), drawing.NewTimeline(path)})
 	}
@@ -73,7 +75,7 @@ func (s *server) showTrace(writer http.ResponseWriter, request *http.Request) er
 	headline := explain.FormatHeadline(trace)
 	page.LeadingClause = leadingClause.FindString(headline)
 	page.OtherClauses = headline[len(page.LeadingClause):]
-	render(s, writer, request, http.StatusOK, "trace", page)
+	render(s, writer, http.StatusOK, "trace", page)
 	return nil
 }
 
@@ -123,14 +125,5 @@ func (s *server) exportTrace(writer http.ResponseWriter, request *http.Request) 
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": "trace-" + trace.GetId() + ".json"}))
 	_, _ = io.WriteString(writer, text) // Fails only if the browser has disconnected.
-	return nil
-}
-
-func (s *server) cancelTrace(writer http.ResponseWriter, request *http.Request) error {
-	id := request.PathValue("id")
-	if _, err := s.service.CancelTrace(request.Context(), connect.NewRequest(&pb.CancelTraceRequest{Id: id})); err != nil {
-		return err
-	}
-	redirectToTrace(writer, request, id)
 	return nil
 }

@@ -232,20 +232,15 @@ func (g *grouping) rankShard(worker *incidentWorker, first, last uint64) {
 // tally sums up the losses of one incident.
 type tally struct {
 	traceCount, packetCount, firstTime uint64
-	// sender is 0 if the losses have different ones.
-	sender uint32
 	// examples has the latest losses, the last first.
 	examples   []loss
 	tenants    map[uint64]struct{}
 	lastTenant uint64
 }
 
-// add reports whether added is the latest loss so far.
-func (t *tally) add(added loss) bool {
+func (t *tally) add(added loss) {
 	if t.traceCount == 0 {
-		t.firstTime, t.sender = added.time, added.sender
-	} else if t.sender != added.sender {
-		t.sender = 0
+		t.firstTime = added.time
 	}
 	if t.traceCount == 0 || added.tenant != t.lastTenant {
 		t.tenants[added.tenant], t.lastTenant = struct{}{}, added.tenant
@@ -258,31 +253,37 @@ func (t *tally) add(added loss) bool {
 	if index < exampleTraceCount {
 		t.examples = slices.Insert(t.examples[:min(len(t.examples), exampleTraceCount-1)], index, added)
 	}
-	return index == 0
 }
 
 func (g *grouping) buildIncident(worker *incidentWorker, key uint64) (*pb.Incident, error) {
 	clear(worker.tenants)
 	sum := tally{tenants: worker.tenants}
-	var latestRun *run
-	var share *pb.IncidentShare
+	runsBySite := map[uint64]*run{}
 	for _, source := range g.sources {
+		var previousSite uint64
 		for current := range g.readLosses(&worker.reader, source, key, key) {
-			if sum.add(current) {
-				latestRun = source.run
+			if sum.add(current); current.site != previousSite {
+				runsBySite[current.site], previousSite = source.run, current.site
 			}
 		}
 	}
-	for _, current := range g.getUnarchived(key, key) {
-		if sum.add(current.loss) {
-			share = current.share
+	var share *pb.IncidentShare
+	addSite := func(added *pb.IncidentShare) {
+		if share == nil {
+			share = proto.CloneOf(added)
 		}
+		generalizeSite(share.GetSite(), added.GetSite())
 	}
-	if share = proto.CloneOf(share); share == nil && latestRun != nil {
-		share = &pb.IncidentShare{}
-		if err := proto.Unmarshal(latestRun.sites.get(&worker.reader, sum.examples[0].site), share); err != nil {
+	for _, current := range g.getUnarchived(key, key) {
+		sum.add(current.loss)
+		addSite(current.share)
+	}
+	for site, r := range runsBySite {
+		stored := &pb.IncidentShare{}
+		if err := proto.Unmarshal(r.sites.get(&worker.reader, site), stored); err != nil {
 			return nil, err
 		}
+		addSite(stored)
 	}
 	switch packetCount := uint32(min(sum.packetCount, math.MaxUint32)); {
 	case share.GetUnproven() != nil:
@@ -290,9 +291,7 @@ func (g *grouping) buildIncident(worker *incidentWorker, key uint64) (*pb.Incide
 	case share.GetSite() == nil:
 		return nil, fmt.Errorf("the index lacks the site of incident %s", FormatIncidentKey(key))
 	default:
-		if share.Site.PacketCount = packetCount; sum.sender == 0 {
-			share.Site.PreviousSwitchId = ""
-		}
+		share.Site.PacketCount = packetCount
 	}
 	incident := &pb.Incident{
 		Key: FormatIncidentKey(key), Site: share.GetSite(), Unproven: share.GetUnproven(),

@@ -159,6 +159,9 @@ func groupByScan(summaries []*Summary, query IncidentQuery) []*pb.Incident {
 			} else if incident.Site.PacketCount += share.GetPacketCount(); incident.Site.PreviousSwitchId != share.Site.PreviousSwitchId {
 				incident.Site.PreviousSwitchId = ""
 			}
+			if incident.Site != nil && !share.Site.ReceiverNicDropped {
+				incident.Site.ReceiverNicDropped = false
+			}
 		}
 	}
 	sorted := slices.SortedFunc(maps.Values(incidents), func(a, b *pb.Incident) int {
@@ -373,7 +376,7 @@ func TestUnprovenPacketsCountOnceWhateverTheOutcome(t *testing.T) {
 
 func TestSplitWords(t *testing.T) {
 	for text, expected := range map[string][]string{
-		"INC-1234, inc again": {"1234", "again", "inc"}, "ΟΔΟΣ οδος": {"οδοσ"}, "障害 A": {"a", "害", "障"}, " #- ": nil,
+		"INC-1234, inc again": {"1234", "again", "inc"}, "ΟΔΟΣ οδος": {"οδοσ"}, "障害 A": {"a", "障害"}, " #- ": nil,
 	} {
 		if actual := SplitWords(text); !slices.Equal(actual, expected) {
 			t.Errorf("SplitWords(%q) = %q, expected %q", text, actual, expected)

@@ -12,7 +12,7 @@ type loss struct {
 	// site is the hash of encodeSite.
 	site        uint64
 	packetCount uint32
-	// sender is a hash of the site's previous_switch_id.
+	// sender is a hash of the site's previous_switch_id. It is part of the format, and site implies it.
 	sender uint32
 }
 

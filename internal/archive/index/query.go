@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
+
+	"golang.org/x/text/unicode/norm"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -12,8 +15,9 @@ import (
 // Query selects traces. A zero field matches every trace.
 type Query struct {
 	// VM, NIC and NoteWords are as FoldCase and SplitWords give them. VM may also be "VM/NIC".
-	VM, NIC                     string
-	NoteWords                   []string
+	VM, NIC   string
+	NoteWords []string
+	// Tenant, Submitter and SwitchID match in any letter case.
 	Tenant, Submitter, SwitchID string
 	// AllowedTenants, unless it is nil, has the only tenants whose traces match.
 	AllowedTenants []string
@@ -40,15 +44,15 @@ func (q *Query) Matches(summary *Summary) bool {
 	switch {
 	case q.VM != "" && summary.VM != q.VM && (len(q.VM) != len(summary.VM)+1+len(summary.NIC) || q.VM != summary.VM+"/"+summary.NIC),
 		q.NIC != "" && summary.NIC != q.NIC,
-		q.Tenant != "" && summary.Tenant != q.Tenant,
-		q.Submitter != "" && summary.Submitter != q.Submitter,
-		q.SwitchID != "" && !slices.Contains(summary.SwitchIDs, q.SwitchID),
+		q.Tenant != "" && !strings.EqualFold(summary.Tenant, q.Tenant),
+		q.Submitter != "" && !strings.EqualFold(summary.Submitter, q.Submitter),
+		q.SwitchID != "" && !slices.ContainsFunc(summary.SwitchIDs, func(id string) bool { return strings.EqualFold(id, q.SwitchID) }),
 		q.AllowedTenants != nil && !slices.Contains(q.AllowedTenants, summary.Tenant),
 		q.Outcome != pb.Outcome_outcome_unspecified && summary.Outcome != q.Outcome,
 		q.IncidentKey != 0 && findShare(summary, q.IncidentKey) == nil,
 		q.RunningOnly && summary.HasVerdict,
 		!q.VerdictSince.IsZero() && !summary.HasVerdict,
-		slices.ContainsFunc(q.NoteWords, func(word string) bool { return !slices.Contains(summary.NoteWords, word) }):
+		slices.ContainsFunc(q.NoteWords, func(word string) bool { return !containsWord(summary.NoteWords, word) }):
 		return false
 	}
 	return q.overlaps(bounds{minTag: summary.Tag, minSubmitTime: summary.SubmitTime, maxSubmitTime: summary.SubmitTime, maxVerdictTime: summary.VerdictTime})
@@ -70,6 +74,11 @@ func (q *Query) listClauses() [][]uint64 {
 			clauses = append(clauses, []uint64{hashFields(kind, value)})
 		}
 	}
+	addNameClause := func(exactKind, foldedKind termKind, name string) {
+		if name != "" {
+			clauses = append(clauses, listNameTerms(exactKind, foldedKind, name))
+		}
+	}
 	// The more selective come first, so that the others are read less often.
 	if q.VM != "" {
 		// Either the whole value is the VM, or a slash separates the VM from the NIC.
@@ -87,10 +96,13 @@ func (q *Query) listClauses() [][]uint64 {
 		clauses = append(clauses, []uint64{q.IncidentKey})
 	}
 	for _, word := range q.NoteWords {
-		addClause(noteTerm, word)
+		for _, indexed := range listIndexedWords(word) {
+			// A run may have the words of a note as they were stored, which can be in the form NFD.
+			clauses = append(clauses, slices.Compact([]uint64{hashFields(noteTerm, indexed), hashFields(noteTerm, norm.NFD.String(indexed))}))
+		}
 	}
-	addClause(switchTerm, q.SwitchID)
-	addClause(tenantTerm, q.Tenant)
+	addNameClause(switchTerm, foldedSwitchTerm, q.SwitchID)
+	addNameClause(tenantTerm, foldedTenantTerm, q.Tenant)
 	if q.AllowedTenants != nil {
 		var terms []uint64
 		for _, tenant := range q.AllowedTenants {
@@ -98,7 +110,7 @@ func (q *Query) listClauses() [][]uint64 {
 		}
 		clauses = append(clauses, terms)
 	}
-	addClause(submitterTerm, q.Submitter)
+	addNameClause(submitterTerm, foldedSubmitterTerm, q.Submitter)
 	addClause(nicTerm, q.NIC)
 	if q.Outcome != pb.Outcome_outcome_unspecified {
 		addClause(outcomeTerm, q.Outcome.String())

@@ -3,11 +3,10 @@ package index
 import (
 	"encoding/binary"
 	"slices"
-	"strings"
 	"time"
-	"unicode"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -38,28 +37,6 @@ func Summarize(tag uint64, trace *pb.StoredTrace) *Summary {
 		VM: FoldCase(request.GetVm()), NIC: FoldCase(request.GetNic()), NoteWords: SplitWords(request.GetNote()),
 		IdempotencyHash: trace.GetIdempotencyHash(),
 	}
-}
-
-// FoldCase returns the same text for any letter case of text.
-func FoldCase(text string) string { return strings.ToLower(strings.ToUpper(text)) }
-
-// SplitWords returns the distinct words of text, as FoldCase gives them. A word is a run of letters and digits, or one
-// character of a script that is written without spaces.
-func SplitWords(text string) []string {
-	var spaced strings.Builder
-	for _, character := range FoldCase(text) {
-		switch {
-		case character > unicode.MaxLatin1 && unicode.In(character, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai):
-			spaced.WriteString(" " + string(character) + " ")
-		case unicode.In(character, unicode.Letter, unicode.Number, unicode.Mark):
-			spaced.WriteRune(character)
-		default:
-			spaced.WriteByte(' ')
-		}
-	}
-	words := strings.Fields(spaced.String())
-	slices.Sort(words)
-	return slices.Compact(words)
 }
 
 // AddVerdict completes summary. It reads only the fields of verdict that DecodeOutline keeps.
@@ -127,8 +104,29 @@ func addShare(summary *Summary, share *pb.IncidentShare) {
 		return
 	}
 	earlier.PacketCount += share.GetPacketCount()
-	if earlier.GetSite().GetPreviousSwitchId() != share.GetSite().GetPreviousSwitchId() {
-		earlier.Site.PreviousSwitchId = ""
+	generalizeSite(earlier.GetSite(), share.GetSite())
+}
+
+// generalizeSite leaves in site only what is also true of other, which has the same incident key.
+func generalizeSite(site, other *pb.LossSite) {
+	if site == nil {
+		return
+	}
+	keepIfEqual(&site.PreviousSwitchId, other.GetPreviousSwitchId())
+	keepIfEqual(&site.ReceiverNicDropped, other.GetReceiverNicDropped())
+	if !proto.Equal(site.GetDrop(), other.GetDrop()) && site.GetDrop() != nil {
+		site.Drop = proto.CloneOf(site.GetDrop()) // It may be part of a verdict.
+		keepIfEqual(&site.Drop.Queue, other.GetDrop().GetQueue())
+		keepIfEqual(&site.Drop.Mtu, other.GetDrop().GetMtu())
+		keepIfEqual(&site.Drop.RuleText, other.GetDrop().GetRuleText())
+		site.Drop.IsRuleUnknown = site.GetDrop().GetIsRuleUnknown() || other.GetDrop().GetIsRuleUnknown()
+	}
+}
+
+// keepIfEqual sets field to its zero value unless it equals other.
+func keepIfEqual[Value comparable](field *Value, other Value) {
+	if *field != other {
+		*field = *new(Value)
 	}
 }
 
@@ -158,6 +156,10 @@ const (
 	receiverTerm
 	unreachableTerm
 	keyCheckTerm
+	// The folded terms are written only for a name that FoldCase changes.
+	foldedTenantTerm
+	foldedSubmitterTerm
+	foldedSwitchTerm
 )
 
 func hashFields(kind termKind, fields ...string) uint64 {
@@ -170,16 +172,19 @@ func hashFields(kind termKind, fields ...string) uint64 {
 
 // appendTerms appends the hash of every filter value that summary matches.
 func appendTerms(terms []uint64, summary *Summary) []uint64 {
-	terms = append(terms, hashFields(tenantTerm, summary.Tenant), hashFields(submitterTerm, summary.Submitter),
-		hashFields(vmTerm, summary.VM), hashFields(nicTerm, summary.NIC), hashFields(outcomeTerm, summary.Outcome.String()))
+	terms = appendNameTerms(appendNameTerms(terms, tenantTerm, foldedTenantTerm, summary.Tenant), submitterTerm, foldedSubmitterTerm, summary.Submitter)
+	terms = append(terms, hashFields(vmTerm, summary.VM), hashFields(nicTerm, summary.NIC), hashFields(outcomeTerm, summary.Outcome.String()))
 	for _, word := range summary.NoteWords {
-		terms = append(terms, hashFields(noteTerm, word))
+		for _, indexed := range listIndexedWords(word) {
+			terms = append(terms, hashFields(noteTerm, indexed))
+		}
 	}
 	for _, switchID := range summary.SwitchIDs {
-		terms = append(terms, hashFields(switchTerm, switchID))
+		terms = appendNameTerms(terms, switchTerm, foldedSwitchTerm, switchID)
 	}
 	for _, share := range summary.Incidents {
 		terms = append(terms, share.GetKey())
 	}
-	return terms
+	slices.Sort(terms)
+	return slices.Compact(terms)
 }

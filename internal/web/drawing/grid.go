@@ -17,7 +17,7 @@ const maxSeparateCellCount = 400
 type Grid struct {
 	ColumnCount int
 	Rows        []Row
-	// Ticks label columns at equal distances: with when the packet was marked, or with its ID if that is unknown.
+	// Ticks label columns at equal distances: with the period in which the packet was marked, or with its ID if that is unknown.
 	Ticks []string
 }
 
@@ -69,7 +69,7 @@ func NewGrid(path explain.Path) *Grid {
 	for _, group := range result.GetPacketGroups() {
 		allPackets = allPackets.Union(group.GetPacketIds())
 		fates.add(fateTones[group.GetFate()], group)
-		site, lossIndex := locateLoss(result, group)
+		site, lossIndex := explain.LocateLoss(result, group)
 		for position, nodeIndex := range group.GetNodeIndexes() {
 			tone := explain.ToneNeutral
 			if position == lossIndex && site.GetKind() == pb.SiteKind_before_hop {
@@ -125,34 +125,11 @@ func sortByTime(packetIDs []int, timeline *explain.Timeline) (ticks []string) {
 		previousIndex = periodIndexes[packetID]
 	}
 	slices.SortStableFunc(packetIDs, func(left, right int) int { return periodIndexes[left] - periodIndexes[right] })
-	for index := range axisTickCount - 1 {
-		ticks = append(ticks, explain.FormatClock(timeline.Periods[periodIndexes[packetIDs[index*len(packetIDs)/(axisTickCount-1)]]].Start))
+	for index := range axisTickCount {
+		period := timeline.Periods[periodIndexes[packetIDs[min(len(packetIDs)-1, index*len(packetIDs)/(axisTickCount-1))]]]
+		ticks = append(ticks, strings.Join(slices.Compact([]string{explain.FormatClock(period.Start), explain.FormatClock(period.End)}), "–"))
 	}
-	return append(ticks, explain.FormatClock(timeline.Periods[periodIndexes[packetIDs[len(packetIDs)-1]]].End))
-}
-
-// locateLoss returns the site of group and the index, in its node_indexes, of the hop that lost it or last sent it.
-// The index is -1 unless the group is lost, or vanished on a link where it may only have lost its marks.
-func locateLoss(result *pb.DirectionResult, group *pb.PacketGroup) (*pb.LossSite, int) {
-	var site *pb.LossSite
-	switch causes, index := result.GetUncertainties(), group.GetCauseIndex(); {
-	case group.GetFate() == pb.Fate_lost:
-		site = result.GetLossSites()[index]
-	case group.GetFate() == pb.Fate_unproven && int(index) < len(causes) && causes[index].GetReason() == pb.InconclusiveReason_mark_unverified:
-		site = &pb.LossSite{Kind: pb.SiteKind_before_hop, PreviousSwitchId: causes[index].GetLastSeenSwitchId(), SwitchId: causes[index].GetSwitchId()}
-	default:
-		return nil, -1
-	}
-	switchID := site.GetSwitchId()
-	if site.GetKind() == pb.SiteKind_before_hop {
-		switchID = site.GetPreviousSwitchId()
-	}
-	for position, nodeIndex := range slices.Backward(group.GetNodeIndexes()) {
-		if result.GetNodes()[nodeIndex].GetSwitchId() == switchID {
-			return site, position
-		}
-	}
-	return site, -1
+	return ticks
 }
 
 func (g *Grid) addRow(label string, packets cells, packetIDs []int) {

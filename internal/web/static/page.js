@@ -4,6 +4,7 @@
 const echoDelayMilliseconds = 150;
 const silenceTimeoutMilliseconds = 4000;
 const retryDelayMilliseconds = 1000;
+const navigationTimeoutMilliseconds = 35000;
 
 // patchChildren makes the children of target equal to those of source. It keeps the elements that it can, and with them
 // their scroll positions and any selection.
@@ -25,11 +26,52 @@ function patchChildren(target, source) {
   while (target.childNodes.length > source.childNodes.length) target.lastChild.remove();
 }
 
+// isNavigating is set once the user has begun to load another page, which a reload would cancel.
+let isNavigating = false;
+let navigationTimer;
+// A navigation that the user stops, or that ends in a download, leaves this page in place without a further event.
+addEventListener("beforeunload", () => {
+  isNavigating = true;
+  clearTimeout(navigationTimer);
+  navigationTimer = setTimeout(() => { isNavigating = false; }, navigationTimeoutMilliseconds);
+});
+addEventListener("pageshow", () => { isNavigating = false; });
+
+// runWhenServed calls action once url gives a response whose status is not among retriedStatuses.
+async function runWhenServed(url, retriedStatuses, action) {
+  const response = await fetch(url, { method: "HEAD" }).catch(() => null);
+  if (response && !retriedStatuses.includes(response.status) && !isNavigating) action();
+  else setTimeout(() => runWhenServed(url, retriedStatuses, action), retryDelayMilliseconds);
+}
+
 // reloadWhenServed waits until a controller answers, so that the browser's own error page never replaces this one.
-async function reloadWhenServed() {
-  const response = await fetch(location.href, { method: "HEAD" }).catch(() => null);
-  if (response && response.status !== 502 && response.status !== 504) location.reload();
-  else setTimeout(reloadWhenServed, retryDelayMilliseconds);
+function reloadWhenServed() {
+  runWhenServed(location.href, [502, 504], () => location.reload());
+}
+
+// retryWhenAvailable calls action once a controller serves url without an error of availability.
+function retryWhenAvailable(url, action) {
+  setTimeout(() => runWhenServed(url, [502, 503, 504], action), retryDelayMilliseconds);
+}
+
+function resubmitWhenAvailable(form) {
+  form.querySelector("[data-retry-notice]").hidden = false;
+  retryWhenAvailable(form.dataset.retryProbe, () => form.submit());
+}
+
+// guardForm keeps form from being sent if the server would refuse it unread, and shows the values that the browser restores.
+function guardForm(form) {
+  const flow = form.elements.flow;
+  const maxBytes = Number(form.dataset.maxBytes);
+  form.addEventListener("input", () => {
+    const byteCount = `${new URLSearchParams(new FormData(form))}`.replaceAll("%0A", "%0D%0A").length;
+    flow.setCustomValidity(byteCount > maxBytes ? `The form has ${byteCount} bytes, expected at most ${maxBytes}. Paste only the lines of the flow.` : "");
+  });
+  const details = form.querySelector("details");
+  // The browser restores values after the event pageshow.
+  addEventListener("pageshow", () => setTimeout(() => {
+    details.open ||= [...details.querySelectorAll("input, select")].some((input) => input.value);
+  }));
 }
 
 // scrollToFocus centers the graph in canvas on its largest loss.
@@ -95,6 +137,9 @@ function enableCopyButton(button) {
   });
 }
 
+if ("reloads" in document.body.dataset) retryWhenAvailable(location.href, () => location.reload());
+document.querySelectorAll("[data-retry-probe]").forEach(resubmitWhenAvailable);
+document.querySelectorAll("[data-max-bytes]").forEach(guardForm);
 document.querySelectorAll("#progress").forEach(followProgress);
 document.querySelectorAll("#flow-echo").forEach((output) => echoFlow(output.closest("form"), output));
 document.querySelectorAll(".canvas").forEach(scrollToFocus);
