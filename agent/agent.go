@@ -8,6 +8,7 @@ package agent
 
 import (
 	"cmp"
+	"container/list"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -98,15 +99,14 @@ type Agent struct {
 	startTime   time.Duration
 
 	// The packet hooks read these without the mutex.
-	samplerTable        selectorTable[samplerFilter, samplerGroup]
-	counterTable        selectorTable[counterQualifier, matchCounts]
-	flowCounters        flowTable[flowCounter]
-	connections         flowTable[connection]
-	stalls              stallMonitor
-	demand              demandPoller
-	nextMarkTime        atomic.Int64
-	receiveDropCount    atomic.Uint64
-	lastReceiveDropTime atomic.Int64
+	samplerTable selectorTable[samplerFilter, samplerGroup]
+	counterTable selectorTable[counterQualifier, matchCounts]
+	flowCounters flowTable[flowCounter]
+	connections  flowTable[connection]
+	stalls       stallMonitor
+	demand       demandPoller
+	nextMarkTime atomic.Int64
+	receiveDrops receiveDropLog
 
 	// entryMutex lets only one caller other than a hook wait for mutex, so no hook waits behind thousands of timers.
 	entryMutex       sync.Mutex
@@ -131,6 +131,8 @@ type Agent struct {
 	flushGroups      map[time.Duration]*flushGroup
 	lastRuleID       uint64
 	stats            Stats
+	// retainedTags has the tags whose ended epochs have outlived their lease, oldest first.
+	retainedTags list.List
 }
 
 // New returns a running agent. Unless config.ArmPerTrace is set, it starts to install the standing rule from a timer.
@@ -270,8 +272,10 @@ func (a *Agent) visitTraces(visit func(t *trace)) {
 
 // reserveBuffer accounts for size more bytes, and reports whether MaxBufferBytes allows them.
 func (a *Agent) reserveBuffer(size int) bool {
-	if a.stats.BufferBytes+size > a.config.MaxBufferBytes {
-		return false
+	for a.stats.BufferBytes+size > a.config.MaxBufferBytes {
+		if !a.evictRetainedRecords() {
+			return false
+		}
 	}
 	a.stats.BufferBytes += size
 	a.stats.PeakBufferBytes = max(a.stats.PeakBufferBytes, a.stats.BufferBytes)

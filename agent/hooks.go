@@ -188,8 +188,7 @@ func (a *Agent) Discard(visit Visit, drop *Drop, packet *Packet) {
 // CountReceiveDrops reports count more packets that the NIC discarded before the datapath could parse them.
 func (a *Agent) CountReceiveDrops(count uint64) {
 	if count > 0 {
-		a.lastReceiveDropTime.Store(int64(a.now()))
-		a.receiveDropCount.Add(count)
+		a.receiveDrops.addDrops(a.now(), count)
 	}
 }
 

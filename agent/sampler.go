@@ -180,8 +180,8 @@ func (t *trace) findSampler(packetID mark.PacketID) (*sampler, bool) {
 }
 
 // applySampler creates or updates the sampler that request describes. port is the datapath's answer for its port name.
-func (a *Agent) applySampler(t *trace, request *pb.Sampler, port portLookup) {
-	s := a.findOrCreateSampler(t, request)
+func (a *Agent) applySampler(t *trace, request *pb.Sampler, port portLookup, delay time.Duration) {
+	s := a.findOrCreateSampler(t, request, delay)
 	if s == nil || s.isClosed() {
 		return
 	}
@@ -241,7 +241,7 @@ func (a *Agent) changeInterval(s *sampler, interval time.Duration) {
 	s.slotTime, s.nextProbeTime, s.interval = rescale(s.slotTime), rescale(s.nextProbeTime), interval
 }
 
-func (a *Agent) findOrCreateSampler(t *trace, request *pb.Sampler) *sampler {
+func (a *Agent) findOrCreateSampler(t *trace, request *pb.Sampler, delay time.Duration) *sampler {
 	for _, s := range t.samplers {
 		if s.id == request.GetSamplerId() {
 			return s
@@ -254,7 +254,7 @@ func (a *Agent) findOrCreateSampler(t *trace, request *pb.Sampler) *sampler {
 	s := &sampler{
 		id: request.GetSamplerId(), trace: t, portName: request.GetPort(), probe: request.GetProbe(), rateGroup: request.GetRateGroup(),
 		state: pb.SamplerState_sampler_installing, window: time.Duration(request.GetWindow()),
-		createTime: now, leaseEnd: now + clampLease(request.GetLease()), slotTime: now, nextProbeTime: now,
+		createTime: now, leaseEnd: now + max(0, clampLease(request.GetLease())-delay), slotTime: now, nextProbeTime: now,
 	}
 	if request.GetFollowsDeliveries() {
 		s.follower = &follower{}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/remoteclock"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -36,6 +37,8 @@ type Session struct {
 	batchQueue    []*subscription
 	// refusals are the replies that belong to no subscription.
 	refusals []*pb.HopStatus
+	// connectionClock follows CollectorMessage.connection_age.
+	connectionClock remoteclock.Clock
 }
 
 // portLookup is the result of Datapath.LookupPort.
@@ -49,7 +52,9 @@ func (a *Agent) OpenSession(notify func()) *Session {
 	a.lock()
 	defer a.unlock()
 	a.stats.SessionCount++
-	return &Session{agent: a, notify: notify, subscriptions: map[mark.Tag]*subscription{}}
+	session := &Session{agent: a, notify: notify, subscriptions: map[mark.Tag]*subscription{}}
+	session.connectionClock.AddReading(a.now(), 0)
+	return session
 }
 
 // Close ends the session's subscriptions. Rules and records stay until they are released or expire.
@@ -75,7 +80,7 @@ func (s *Session) Handle(message *pb.CollectorMessage) {
 		for index, sampler := range request.GetSamplers() {
 			ports[index].id, ports[index].found = s.agent.config.Datapath.LookupPort(sampler.GetPort())
 		}
-		s.runLocked(func() { s.subscribe(request, ports) })
+		s.runLocked(func() { s.subscribe(request, ports, s.measureDelay(message)) })
 	}
 	for _, request := range message.GetFetches() {
 		s.runLocked(func() { s.fetch(request) })
@@ -93,8 +98,22 @@ func (s *Session) runLocked(handler func()) {
 	}
 }
 
-func (s *Session) subscribe(request *pb.Subscribe, ports []portLookup) {
-	a, tag, lease := s.agent, mark.Tag(request.GetTag()), clampLease(request.GetLease())
+// measureDelay returns by how much message is later than the promptest recent one, or 0 if it has no send time.
+func (s *Session) measureDelay(message *pb.CollectorMessage) time.Duration {
+	if message.ConnectionAge == nil {
+		return 0
+	}
+	now, age := s.agent.now(), time.Duration(message.GetConnectionAge())
+	s.connectionClock.AddReading(now, age)
+	return clampLease(int64(now + s.connectionClock.GetOffset() - age))
+}
+
+// subscribe shortens the leases of request by delay. A request that has outlived its lease is treated as lost.
+func (s *Session) subscribe(request *pb.Subscribe, ports []portLookup, delay time.Duration) {
+	a, tag, lease := s.agent, mark.Tag(request.GetTag()), clampLease(request.GetLease())-delay
+	if lease < 0 {
+		return
+	}
 	t := a.traces[tag]
 	if t == nil {
 		if t = a.createTrace(tag, lease); t == nil {
@@ -138,9 +157,10 @@ func (s *Session) subscribe(request *pb.Subscribe, ports []portLookup) {
 		stopTimer(&t.expiryTimer)
 	}
 	a.extendLease(t, lease)
+	t.awaitsVerdict = request.GetAwaitsVerdict()
 	a.armTrace(t)
 	for index, sampler := range request.GetSamplers() {
-		a.applySampler(t, sampler, ports[index])
+		a.applySampler(t, sampler, ports[index], delay)
 	}
 	for _, counter := range request.GetCounters() {
 		a.applyCounter(t, counter)

@@ -29,6 +29,8 @@ type trace struct {
 	expiryTimer Timer
 	// hasLease is set once a collector has subscribed.
 	hasLease bool
+	// awaitsVerdict is that of the latest Subscribe.
+	awaitsVerdict bool
 	// removed is written with the mutex held. Visit.Epoch reads it without.
 	removed atomic.Bool
 
@@ -107,7 +109,7 @@ func (a *Agent) createTrace(tag mark.Tag, lease time.Duration) *trace {
 	created := &trace{
 		tag: tag, epoch: a.config.NewEpoch(), logRule: &a.standingRule,
 		absentSince: a.removals.completeSince, startTime: now, expiryTime: now, minRecordTime: now,
-		initialReceiveDropCount: a.receiveDropCount.Load(),
+		initialReceiveDropCount: a.receiveDrops.getCount(),
 	}
 	// The first chunk exists without a record, to tell a later agent that the epoch marked nothing.
 	a.addChunk(created)
@@ -135,6 +137,9 @@ func (a *Agent) extendLease(t *trace, lease time.Duration) {
 		case t.removed.Load():
 		case a.now() < t.expiryTime:
 			a.extendLease(t, 0)
+		case t.awaitsVerdict:
+			a.stopTrace(t, false)
+			a.retainRecords(t)
 		default:
 			a.removeTrace(t, false)
 		}
@@ -166,6 +171,13 @@ func (a *Agent) releaseTrace(tag mark.Tag) {
 }
 
 func (a *Agent) removeTrace(t *trace, released bool) {
+	a.stopTrace(t, released)
+	a.freeLog(&t.log)
+	a.removeEndedEpochs(t.tag)
+}
+
+// stopTrace ends the epoch of t and removes everything but its records.
+func (a *Agent) stopTrace(t *trace, released bool) {
 	t.removed.Store(true)
 	for len(t.subscriptions) > 0 {
 		t.subscriptions[0].cancel()
@@ -182,8 +194,6 @@ func (a *Agent) removeTrace(t *trace, released bool) {
 		a.uninstallRule(t.logRule)
 	}
 	stopTimer(&t.expiryTimer)
-	a.freeLog(&t.log)
-	a.removeEndedEpochs(t.tag)
 	delete(a.traces, t.tag)
 	a.removals.add(removal{tag: t.tag, time: a.now(), released: released})
 }

@@ -58,8 +58,7 @@ func (a *Agent) finishWatermark(t *trace, watermark *pb.Watermark) {
 		return
 	}
 	watermark.RecordCount = t.log.nextSequence
-	watermark.ReceiveDropCount = a.receiveDropCount.Load() - t.initialReceiveDropCount
-	watermark.LastReceiveDropTime = a.lastReceiveDropTime.Load()
+	a.receiveDrops.describeDrops(watermark, t.initialReceiveDropCount)
 	corruptMarksSince := max(t.startTime, a.startTime, a.now()-maxTraceAge)
 	if !a.config.HooksAllPackets {
 		corruptMarksSince = max(corruptMarksSince, t.logRule.liveSince)

@@ -3,9 +3,14 @@ package collector
 import (
 	"context"
 	"errors"
+	"fmt"
 	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/curiocloud/hoptrace/internal/collector/engine"
+	"github.com/curiocloud/hoptrace/internal/collector/tracer"
 )
 
 var errRevokedAgent = errors.New("the key of the switch is revoked")
@@ -29,10 +34,14 @@ func (c *Collector) startDial(switchID, address string) {
 		growStack()
 		ctx, cancel := context.WithTimeout(c.ctx, engine.DialTimeout)
 		defer cancel()
-		dialled, err := dialConnection(ctx, c.config.Dialer, address, c.config.Credentials.ResumingAgentClientConfig(switchID))
+		var dialled *connection
+		err := c.checkCertificate()
+		if err == nil {
+			dialled, err = dialConnection(ctx, c.config.Dialer, address, c.config.Credentials.ResumingAgentClientConfig(switchID))
+		}
 		c.loop.post(func() {
 			if err != nil {
-				c.engine.HandleDial(switchID, nil, err)
+				c.engine.HandleDial(switchID, nil, classifyDialError(err))
 			} else {
 				c.adoptConnection(switchID, dialled)
 			}
@@ -47,8 +56,25 @@ func (c *Collector) adoptConnection(switchID string, dialled *connection) {
 	})
 	c.engine.HandleDial(switchID, adopted, nil)
 	if err := c.poller.add(dialled.socket.descriptor, switchID); err != nil {
-		c.engine.FailConnection(switchID, adopted, err)
+		c.engine.FailConnection(switchID, adopted, tracer.NewLocalError(err))
 	}
+}
+
+// checkCertificate returns a tracer.LocalError if the collector's certificate has expired, so that every agent refuses it.
+func (c *Collector) checkCertificate() error {
+	if expiry := c.config.Credentials.Expiry(); time.Now().After(expiry) {
+		return tracer.NewLocalError(fmt.Errorf("the certificate of collector %s expired at %s", c.config.Credentials.Identity().Name, expiry.UTC().Format(time.RFC3339)))
+	}
+	return nil
+}
+
+// classifyDialError returns err as a tracer.LocalError if the collector has run out of descriptors, memory or local ports.
+func classifyDialError(err error) error {
+	switch errno, _ := errors.AsType[unix.Errno](err); errno {
+	case unix.EMFILE, unix.ENFILE, unix.ENOMEM, unix.ENOBUFS, unix.EADDRNOTAVAIL, unix.EADDRINUSE:
+		return tracer.NewLocalError(err)
+	}
+	return err
 }
 
 // growStack gives the goroutine a stack of 16 KiB while it has no frames to copy. A handshake would otherwise double it

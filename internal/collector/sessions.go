@@ -56,7 +56,7 @@ type discoveredController struct {
 	stop      context.CancelFunc
 }
 
-// CheckReady returns nil if the event loop runs and a controller has just proven a quorum of the store.
+// CheckReady returns nil if the event loop runs, a controller has just proven a quorum of the store, and the certificate has not expired.
 func (c *Collector) CheckReady(context.Context) error {
 	c.sessions.mutex.Lock()
 	defer c.sessions.mutex.Unlock()
@@ -66,7 +66,7 @@ func (c *Collector) CheckReady(context.Context) error {
 	case c.sessions.tickTime == 0 || now-c.sessions.tickTime > maxTickAge:
 		return errors.New("waiting for a controller that has a quorum of the store")
 	}
-	return nil
+	return c.checkCertificate()
 }
 
 // noteTick starts and stops the sessions with the controllers that no configured address reaches. A configured address

@@ -40,7 +40,7 @@ func (s *Service) buildHeartbeat() (heartbeat *pb.ControllerHeartbeat, expiredRu
 	defer s.mutex.Unlock()
 	heartbeat = &pb.ControllerHeartbeat{
 		RunId: s.runID, Sequence: s.membership.GetOwnSequence() + 1, Name: s.config.Name, Address: s.config.Address,
-		WallTime: s.config.GetWallTime().UnixNano(),
+		WallTime: s.config.GetWallTime().UnixNano(), ServedDuration: int64(s.availability.GetServedDuration(s.now())),
 	}
 	// A collector may have several sessions, of which the newest counts.
 	statuses := map[string]*pb.CollectorStatus{}
@@ -72,7 +72,11 @@ func (s *Service) handleHeartbeat(heartbeat *pb.ControllerHeartbeat, isFromListi
 		memberNames = s.config.ListMemberNames()
 	}
 	s.clock.RetainPeers(s.now(), memberNames)
-	s.updateCollectorsLocked()
+	if s.updateCollectorsLocked(); heartbeat.GetRunId() == s.runID {
+		s.availability.AddOwnHeartbeat(s.now(), len(s.collectors) > 0)
+	} else {
+		s.availability.AddPeerHeartbeat(heartbeat)
+	}
 	hasJustSettled := !s.isClockSettled && s.settleClockLocked()
 	if hasJustSettled || (s.isClockSettled && heartbeat.GetRunId() == s.runID) {
 		s.sendTicksLocked()
@@ -113,7 +117,7 @@ func (s *Service) updateCollectorsLocked() {
 
 func (s *Service) noteAllTracesLocked(session *session) {
 	for tag, trace := range s.traces {
-		session.subscription.NoteChange(tag, &trace.Trace)
+		session.subscription.NoteRanking(tag, &trace.Trace)
 	}
 	session.wakeWriter()
 }

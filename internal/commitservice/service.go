@@ -64,6 +64,7 @@ type Service struct {
 	revision        int64
 	revisionChanged chan struct{}
 	membership      *ownership.Membership
+	availability    ownership.Availability
 	clock           ownership.ClusterClock
 	isClockSettled  bool
 	collectors      []*pb.CollectorStatus

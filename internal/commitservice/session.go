@@ -198,5 +198,8 @@ func (c *session) takeMessage() *pb.ControllerMessage {
 	if c.subscription.TakeChanges(message, maxAssignmentBytes, s.getTraceLocked); c.subscription.HasChanges() {
 		c.wakeWriter()
 	}
+	if slices.ContainsFunc(message.GetAssignments(), (*pb.Assignment).GetIsTakeover) {
+		message.ServedPeriods = s.availability.ListServedPeriods()
+	}
 	return message
 }

@@ -16,7 +16,7 @@ var dropWording = map[pb.DropReason]struct{ meaning, nextStep string }{
 	pb.DropReason_blackhole_route: {"the destination matched a blackhole route", "Check the network's route table on %s for a blackhole route."},
 	pb.DropReason_nat_no_session:  {"no NAT session matched", "Check on %s whether the NAT session expired or was created on another hop."},
 	pb.DropReason_no_route:        {"no route to the destination", "Check the flow's destination address, and the network's route table on %s. If the destination migrated from there, the sender has a stale location."},
-	pb.DropReason_no_neighbor:     {"the destination is not known at this hop", "Check whether the destination is still attached to %s. If it migrated, the sender has a stale location."},
+	pb.DropReason_no_neighbor:     {"the address of the next hop was not resolved", "Check ARP or neighbor discovery on %s for the flow's next hop: a tunnel peer, a router or the destination. If the destination migrated from there, the sender has a stale location."},
 	pb.DropReason_ttl_expired:     {"the TTL expired", "Check the sender's TTL and the routes that lead to %s."},
 	pb.DropReason_mtu_exceeded:    {"the packets exceeded the MTU", "Raise the MTU on %s or lower the sender's, and check that path MTU discovery works."},
 	pb.DropReason_malformed:       {"the packets were malformed", "Capture the packets as they reach %s and check their headers."},

@@ -39,9 +39,12 @@ func FormatNextStepWith(trace *pb.Trace, names OptionNames) string {
 	for _, group := range groups {
 		if group.site != nil {
 			steps = append(steps, suggestForSite(group.site, group.result))
-		} else {
-			steps = append(steps, w.suggestForUncertainty(group.result, group.cause))
+			continue
 		}
+		if hasUnreportedCountedLoss(group.result, group.cause) {
+			steps = append(steps, suggestForMissingCounts(group.result))
+		}
+		steps = append(steps, w.suggestForUncertainty(group.result, group.cause))
 	}
 	for _, current := range listHeadlineDelays(verdict) {
 		// The step for a full queue, or for a link that exceeded the transit bound, covers its delay.

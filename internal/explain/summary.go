@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/packetset"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -94,7 +95,7 @@ func (w wording) summarizeDirection(direction directionGroups) string {
 		counts = ""
 	}
 	interruptions := w.describeInterruptions(direction)
-	if count := result.GetDiscoveryCount(); interruptions != "" && count > 0 {
+	if count := countLeftOutIDs(result); interruptions != "" && count > 0 {
 		interruptions += " (up to " + FormatCount(count, "marked packet") + " left out)"
 	}
 	return outcomePrefixes[pb.Outcome_no_loss] + joinClauses(w.summarizeDelivery(result), w.describeFirstReplies(result), interruptions, describeCompetition(result), counts)
@@ -110,6 +111,17 @@ func (w wording) describeFirstReplies(result *pb.DirectionResult) string {
 		return ""
 	}
 	return "any replies to the first requests were not sampled"
+}
+
+// countLeftOutIDs returns the discovery packets of result, and the IDs that left its sample and may never have been used.
+func countLeftOutIDs(result *pb.DirectionResult) int {
+	count := int(result.GetDiscoveryCount())
+	for _, group := range result.GetPacketGroups() {
+		if group.GetMayBeUnused() {
+			count += packetset.Set(group.GetPacketIds()).Count()
+		}
+	}
+	return count
 }
 
 // summarizeGroups has a clause for each group of direction, and accounts for the other packets.
@@ -132,6 +144,9 @@ func (w wording) summarizeGroups(direction directionGroups) string {
 		clauses = append(clauses, FormatCount(unlistedSiteCount, "more loss site"))
 	}
 	if len(result.GetLossSites()) == 0 {
+		if !slices.ContainsFunc(direction.groups, func(group packetGroup) bool { return !hasUnreportedCountedLoss(result, group.cause) }) {
+			clauses = append(clauses, describeCountedLoss(result))
+		}
 		if result.GetDeliveredCount() > 0 {
 			clauses = append(clauses, fmt.Sprintf("%d delivered, none proven lost", result.GetDeliveredCount()))
 		}

@@ -66,6 +66,9 @@ func (w wording) describeReason(cause *pb.Uncertainty) string {
 	case pb.InconclusiveReason_hop_stalled:
 		return hop + " stalled and processed no packets of the flow" + cmp.Or(times, " for a time")
 	case pb.InconclusiveReason_tracer_unavailable:
+		if cause.GetDetail() != "" {
+			return "hoptrace's own collector could not open a connection, so no switch is suspected"
+		}
 		return "hoptrace itself had no collector for the trace" + times + ", so no switch is suspected"
 	case pb.InconclusiveReason_hop_unreachable:
 		return hop + " " + w.describeSilence(cause)
@@ -91,6 +94,9 @@ func (w wording) describeReason(cause *pb.Uncertainty) string {
 	case pb.InconclusiveReason_sample_incomplete:
 		if cause.GetDetail() != "" {
 			return "the sample" + prefixIfSet(" from ", cause.GetSwitchId()) + " is incomplete"
+		}
+		if hasEndedEarly(w.trace.GetVerdict()) {
+			return "the trace ended early, before this sample was complete"
 		}
 		return "marking" + prefixIfSet(" at ", cause.GetSwitchId()) + " ended before the sample was complete"
 	case pb.InconclusiveReason_clock_uncertain:
@@ -130,6 +136,9 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 	case pb.InconclusiveReason_hop_stalled:
 		return "Check why " + hop + " stalled: a paused or overloaded host delays or loses the tenant's traffic."
 	case pb.InconclusiveReason_tracer_unavailable:
+		if cause.GetDetail() != "" {
+			return "Fix that error on hoptrace's collectors, then rerun the trace."
+		}
 		return "Check that hoptrace's collectors are running, then rerun the trace."
 	case pb.InconclusiveReason_hop_unreachable:
 		return "Check whether " + hop + " is up and its agent is reachable, then rerun the trace. It may still be forwarding."
@@ -146,8 +155,8 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 		return "Check what removes or changes the mark" + prefixIfSet(" ", formatCountedLocation(cause)) +
 			": a tunnel that cannot carry it, no MTU headroom, or a middlebox."
 	case pb.InconclusiveReason_mark_unverified:
-		return fmt.Sprintf("To tell lost packets from lost marks%s, rerun the trace with a larger %s and a longer %s while the flow is busy, or with %s.",
-			prefixIfSet(" ", formatCountedLocation(cause)), names.packetCap, names.window, names.probe)
+		return fmt.Sprintf("To tell lost packets from lost marks%s, rerun the trace with a larger %s and a longer %s while the flow is busy%s.",
+			prefixIfSet(" ", formatCountedLocation(cause)), names.packetCap, names.window, w.formatProbeOption(""))
 	case pb.InconclusiveReason_transit_bound_exceeded:
 		return "Check the underlay's latency" + prefixIfSet(" ", formatCountedLocation(cause)) + ", and rerun the trace when it is within the transit bound."
 	case pb.InconclusiveReason_nic_not_found:
@@ -166,6 +175,9 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 		if result.GetSampleLimit() == pb.SampleLimit_limited_by_competition {
 			return w.suggestLargerSample(result)
 		}
+		if hasEndedEarly(w.trace.GetVerdict()) {
+			return "The early end cut the " + result.GetDirection().String() + " sample short: rerun the trace once the fault is fixed."
+		}
 		return "Rerun the trace with a longer " + names.deadline + prefixIfSet(", and check the agent of ", cause.GetSwitchId()) + "."
 	case pb.InconclusiveReason_delivered_elsewhere:
 		return "Check the destination's port on " + hop + ": a bridge floods the packets for a port that is down, and a mirror copies those that a rule refuses. " +
@@ -174,20 +186,6 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 		return "Check the management network of " + hop + ", then rerun the trace."
 	default:
 		return "Rerun the trace" + prefixIfSet(" to get the evidence of ", cause.GetSwitchId()) + "."
-	}
-}
-
-func (w wording) suggestForNoTraffic() string {
-	switch request := w.trace.GetRequest(); {
-	case request.GetProbe():
-		return "Check the flow's addresses, and rerun the trace."
-	case FormatFilter(request.GetFilter()) != "":
-		return fmt.Sprintf("Rerun while such packets are sent, with a longer %s, or without %s.", w.names.window, w.names.filter)
-	case request.GetFlow() != nil && request.GetFlow().SourcePort != nil:
-		return "The source port may belong to a closed connection: rerun with * as the source port, " +
-			"or with " + w.names.probe + " if the flow is idle. Check also that source and destination are not swapped."
-	default:
-		return "Rerun while the flow is active, or with " + w.names.probe + " to send synthetic packets along its path."
 	}
 }
 

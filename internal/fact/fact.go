@@ -88,6 +88,8 @@ type Fact struct {
 	// Duration is the longest transit in a SlowLink fact, and the time without an answer in an Unreachable fact.
 	Duration int64
 	Detail   string
+	// IsLocal is set in an Unreachable fact if the failure is the collector's own.
+	IsLocal bool
 }
 
 // State is the answer to a premise.

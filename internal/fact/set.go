@@ -120,7 +120,7 @@ func (s *Set) FindOutage(interval Interval) *Fact {
 func (h *Hop) addStateFacts() {
 	switch h.GetState() {
 	case pb.ArmState_unreachable:
-		h.add(Fact{Kind: Unreachable, Valid: Always, Duration: h.GetUnreachableDuration(), Detail: h.GetError()})
+		h.add(Fact{Kind: Unreachable, Valid: Always, Duration: h.GetUnreachableDuration(), Detail: h.GetError(), IsLocal: h.GetIsCollectorFailure()})
 	case pb.ArmState_refused:
 		h.add(Fact{Kind: Refused, Valid: Always, Detail: h.GetError()})
 	}

@@ -4,53 +4,29 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/curiocloud/hoptrace/internal/remoteclock"
 )
 
 const (
-	// offsetWindow is the least time for which a RemoteClock keeps its best reading.
-	offsetWindow = 5 * time.Second
 	// Wall clocks within maxAgreedOffset of each other agree.
 	maxAgreedOffset = 2 * time.Second
 	// maxSilence is how long a stopped peer keeps its vote. It is what removes a controller of an external store, which has no members.
 	maxSilence = time.Hour
 )
 
-// RemoteClock follows another machine's clock from readings that arrive with any delay. A delay only makes a reading
-// too early, so the latest of the recent ones counts. A pause of the receiver therefore does not shift it.
-type RemoteClock struct {
-	// The offsets are the most by which a reading has exceeded the local time, in the last and in the current window.
-	previousOffset, offset time.Duration
-	windowStart            time.Duration
-	hasReading             bool
-}
-
-// AddReading takes remoteTime, which was received at the local time now.
-func (c *RemoteClock) AddReading(now, remoteTime time.Duration) {
-	switch offset := remoteTime - now; {
-	case !c.hasReading:
-		*c = RemoteClock{previousOffset: offset, offset: offset, windowStart: now, hasReading: true}
-	case now-c.windowStart >= offsetWindow:
-		c.previousOffset, c.offset, c.windowStart = c.offset, offset, now
-	default:
-		c.offset = max(c.offset, offset)
-	}
-}
-
-// GetOffset returns the remote time less the local time.
-func (c *RemoteClock) GetOffset() time.Duration { return max(c.previousOffset, c.offset) }
-
 // ClusterClock is the median of the controllers' wall clocks. Submissions are stamped and aged by it, so one wrong wall
 // clock changes no deadline. Monotonic clocks alone were rejected: they cannot measure an outage of all controllers.
 // The zero value has no peers.
 type ClusterClock struct {
 	// peers has nil for a controller that is known but has not been heard. One that has stopped keeps its vote; see RetainPeers.
-	peers map[string]*RemoteClock
+	peers map[string]*remoteclock.Clock
 }
 
 // ExpectPeer notes that the controller called name exists.
 func (c *ClusterClock) ExpectPeer(name string) {
 	if c.peers == nil {
-		c.peers = map[string]*RemoteClock{}
+		c.peers = map[string]*remoteclock.Clock{}
 	}
 	if _, isKnown := c.peers[name]; !isKnown {
 		c.peers[name] = nil
@@ -59,15 +35,15 @@ func (c *ClusterClock) ExpectPeer(name string) {
 
 // RetainPeers forgets the peers that are not in memberNames, unless that is nil, and those that have been silent for maxSilence.
 func (c *ClusterClock) RetainPeers(now time.Duration, memberNames []string) {
-	maps.DeleteFunc(c.peers, func(name string, peer *RemoteClock) bool {
-		return memberNames != nil && !slices.Contains(memberNames, name) || peer != nil && now-peer.windowStart > maxSilence
+	maps.DeleteFunc(c.peers, func(name string, peer *remoteclock.Clock) bool {
+		return memberNames != nil && !slices.Contains(memberNames, name) || peer != nil && now-peer.GetWindowStart() > maxSilence
 	})
 }
 
 // AddReading takes the wall time of the peer called name, which was received at the monotonic time now.
 func (c *ClusterClock) AddReading(name string, now time.Duration, wallTime time.Time) {
 	if c.ExpectPeer(name); c.peers[name] == nil {
-		c.peers[name] = &RemoteClock{}
+		c.peers[name] = &remoteclock.Clock{}
 	}
 	c.peers[name].AddReading(now, time.Duration(wallTime.UnixNano()))
 }

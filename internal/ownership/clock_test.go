@@ -6,23 +6,6 @@ import (
 	"time"
 )
 
-func TestRemoteClockIgnoresAPauseAndFollowsAStep(t *testing.T) {
-	var clock RemoteClock
-	for now := time.Duration(0); now < 2*time.Minute; now += HeartbeatInterval {
-		receiveTime, offset := now, time.Hour
-		if now >= 20*time.Second {
-			receiveTime = max(now, time.Minute)
-		}
-		if now >= 100*time.Second {
-			offset = -time.Hour
-		}
-		clock.AddReading(receiveTime, now+offset)
-		if isAfterStep := now >= 100*time.Second && now <= 110*time.Second; !isAfterStep && clock.GetOffset() != offset {
-			t.Fatalf("after the reading of %s the offset is %s, expected %s", now, clock.GetOffset(), offset)
-		}
-	}
-}
-
 func TestClusterClockOutvotesOneWrongClock(t *testing.T) {
 	const now, unheard = time.Minute, time.Duration(-1)
 	trueTime := time.Unix(1_800_000_000, 0)

@@ -31,6 +31,8 @@ type Subscription struct {
 	// changedTags has the members of isChanged in the order of their first change.
 	changedTags []mark.Tag
 	isChanged   map[mark.Tag]bool
+	// isReranked has the members of changedTags that were active before the subscription's ranking.
+	isReranked map[mark.Tag]bool
 }
 
 type heldTrace struct {
@@ -41,9 +43,9 @@ type heldTrace struct {
 }
 
 // NewSubscription starts from the traces that the collector called name holds. The caller then passes every active
-// trace to NoteChange. Its copy of the store must include every write that preceded request.
+// trace to NoteRanking. Its copy of the store must include every write that preceded request.
 func NewSubscription(name string, liveNames []string, request *pb.AssignmentRequest) *Subscription {
-	s := &Subscription{name: name, held: map[mark.Tag]heldTrace{}, isChanged: map[mark.Tag]bool{}}
+	s := &Subscription{name: name, held: map[mark.Tag]heldTrace{}, isChanged: map[mark.Tag]bool{}, isReranked: map[mark.Tag]bool{}}
 	s.SetLiveNames(liveNames)
 	for _, trace := range request.GetTraces() {
 		tag := mark.Tag(trace.GetTag())
@@ -53,7 +55,7 @@ func NewSubscription(name string, liveNames []string, request *pb.AssignmentRequ
 	return s
 }
 
-// SetLiveNames reports whether the ranking has changed. The caller must then pass every active trace to NoteChange.
+// SetLiveNames reports whether the ranking has changed. The caller must then pass every active trace to NoteRanking.
 // The subscriber always counts as live: one that was only slow keeps its tracers, and the records that they hold.
 func (s *Subscription) SetLiveNames(liveNames []string) (hasChanged bool) {
 	previous := s.table
@@ -74,6 +76,14 @@ func (s *Subscription) NoteChange(tag mark.Tag, trace *Trace) {
 	}
 }
 
+// NoteRanking is NoteChange for a trace that may have had another owner until now.
+func (s *Subscription) NoteRanking(tag mark.Tag, trace *Trace) {
+	if !s.isChanged[tag] && s.isAssigned(tag, trace) {
+		s.isReranked[tag] = true
+	}
+	s.NoteChange(tag, trace)
+}
+
 // HasChanges reports whether TakeChanges has work.
 func (s *Subscription) HasChanges() bool { return len(s.changedTags) > 0 }
 
@@ -82,7 +92,9 @@ func (s *Subscription) HasChanges() bool { return len(s.changedTags) > 0 }
 func (s *Subscription) TakeChanges(message *pb.ControllerMessage, maxByteCount int, getTrace func(mark.Tag) *Trace) {
 	for byteCount := 0; len(s.changedTags) > 0 && byteCount < maxByteCount; s.changedTags = s.changedTags[1:] {
 		tag := s.changedTags[0]
+		isReranked := s.isReranked[tag]
 		delete(s.isChanged, tag)
+		delete(s.isReranked, tag)
 		trace := getTrace(tag)
 		switch held, isHeld := s.held[tag]; {
 		case !s.isAssigned(tag, trace):
@@ -93,7 +105,7 @@ func (s *Subscription) TakeChanges(message *pb.ControllerMessage, maxByteCount i
 		case !isHeld || held.version != trace.Version || held.writeID != trace.WriteID:
 			assignment := &pb.Assignment{Tag: uint64(tag), Version: trace.Version, WriteId: trace.WriteID, State: trace.State, SubmitTime: int64(trace.SubmitTime)}
 			if !isHeld {
-				assignment.Plan = trace.EncodedPlan
+				assignment.Plan, assignment.IsTakeover = trace.EncodedPlan, isReranked || trace.State.GetAge() > 0
 			}
 			s.held[tag] = heldTrace{version: trace.Version, writeID: trace.WriteID}
 			message.Assignments = append(message.Assignments, assignment)

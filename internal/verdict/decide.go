@@ -23,6 +23,8 @@ const (
 	missProbability = 0.05
 	// An unproven group decides the outcome if it is more than minorLossDivisor times as large as all proven losses.
 	minorLossDivisor = 10
+	// An agent that polls the counters of its NIC learns of a discard up to maxDiscardReportDelay later.
+	maxDiscardReportDelay = int64(2 * time.Second)
 )
 
 // Decide returns the verdict of evidence, which must be well formed (see Verify).
@@ -108,7 +110,9 @@ func buildDirection(analysis *proof.Analysis, sample *proof.Sample) *pb.Directio
 			result.DeliveredCount += uint32(group.Count)
 			result.DeliveredSizes = extendSizes(result.DeliveredSizes, group.Steps[0])
 		case pb.Fate_discovery:
-			result.DiscoveryCount += uint32(group.Count)
+			if !isUnusedDiscovery(analysis, group) {
+				result.DiscoveryCount += uint32(group.Count)
+			}
 		case pb.Fate_lost:
 			result.LostCount += uint32(group.Count)
 			sites[index] = addLossSite(analysis, result, group)
@@ -122,7 +126,7 @@ func buildDirection(analysis *proof.Analysis, sample *proof.Sample) *pb.Directio
 	for index, nodeIndexes := range buildPath(analysis, result, sample) {
 		group := &sample.Groups[index]
 		causeIndex := max(0, slices.Index(result.LossSites, sites[index]), slices.Index(result.Uncertainties, uncertainties[index]))
-		addPacketGroup(result, &pb.PacketGroup{Fate: group.State, NodeIndexes: nodeIndexes, CauseIndex: uint32(causeIndex)}, group.PacketIDs)
+		addPacketGroup(result, &pb.PacketGroup{Fate: group.State, NodeIndexes: nodeIndexes, CauseIndex: uint32(causeIndex), MayBeUnused: isUnusedDiscovery(analysis, group)}, group.PacketIDs)
 	}
 	decideOutcome(analysis, result, sample)
 	result.IsFromOutside = analysis.UsesFormat4Rules() && sample.Direction == pb.Direction_forward &&
@@ -131,6 +135,11 @@ func buildDirection(analysis *proof.Analysis, sample *proof.Sample) *pb.Directio
 		describeSample(analysis, result, sample)
 	}
 	return result
+}
+
+// isUnusedDiscovery reports whether group has left the sample and is IDs that may never have been used, which marked_count leaves out.
+func isUnusedDiscovery(analysis *proof.Analysis, group *proof.Group) bool {
+	return analysis.UsesFormat4Rules() && group.State == pb.Fate_discovery && group.MayBeUnused
 }
 
 func decideOutcome(analysis *proof.Analysis, result *pb.DirectionResult, sample *proof.Sample) {
@@ -191,12 +200,20 @@ func addLossSite(analysis *proof.Analysis, result *pb.DirectionResult, group *pr
 	return site
 }
 
-// hasReceiverNICDropped reports whether the NIC of the switch that group never reached discarded packets since they were marked.
+// hasReceiverNICDropped reports whether the NIC of the switch that group never reached discarded packets between their
+// marking and the latest time at which they could arrive.
 func hasReceiverNICDropped(analysis *proof.Analysis, group *proof.Group) bool {
 	markTime := analysis.GetInterval(group.Steps[0]).Start
+	reportTime := analysis.GetInterval(group.Steps[len(group.Steps)-1]).End.Add(analysis.Evidence.GetTransitBound() + maxDiscardReportDelay)
 	return slices.ContainsFunc(analysis.GetHop(group.Site.SwitchID).Epochs, func(receiving *fact.Epoch) bool {
 		watermark := receiving.GetWatermark()
-		return watermark.GetReceiveDropCount() > 0 && !receiving.NewTime(watermark.GetLastReceiveDropTime()).Precedes(markTime)
+		periods := watermark.GetReceiveDropPeriods()
+		if len(periods) == 0 && watermark.GetReceiveDropCount() > 0 {
+			periods = []*pb.Interval{{Start: watermark.GetLastReceiveDropTime(), End: watermark.GetLastReceiveDropTime()}}
+		}
+		return slices.ContainsFunc(periods, func(period *pb.Interval) bool {
+			return !receiving.NewTime(period.GetEnd()).Precedes(markTime) && (!analysis.UsesFormat4Rules() || !reportTime.Precedes(receiving.NewTime(period.GetStart())))
+		})
 	})
 }
 
@@ -244,6 +261,9 @@ func describeMissing(analysis *proof.Analysis, missing proof.Missing) *pb.Uncert
 	uncertainty.Detail = cause.Detail
 	switch cause.Kind {
 	case fact.Unreachable:
+		if cause.IsLocal {
+			return &pb.Uncertainty{Reason: pb.InconclusiveReason_tracer_unavailable, Detail: cause.Detail}
+		}
 		uncertainty.UnreachableDuration = durationpb.New(time.Duration(cause.Duration))
 	case fact.CountedLoss:
 		uncertainty.LastSeenSwitchId = cause.PeerID
@@ -259,7 +279,7 @@ func describeMissing(analysis *proof.Analysis, missing proof.Missing) *pb.Uncert
 
 func addPacketGroup(result *pb.DirectionResult, added *pb.PacketGroup, packetIDs packetset.Set) {
 	index := slices.IndexFunc(result.PacketGroups, func(other *pb.PacketGroup) bool {
-		return other.Fate == added.Fate && other.CauseIndex == added.CauseIndex && slices.Equal(other.NodeIndexes, added.NodeIndexes)
+		return other.Fate == added.Fate && other.MayBeUnused == added.MayBeUnused && other.CauseIndex == added.CauseIndex && slices.Equal(other.NodeIndexes, added.NodeIndexes)
 	})
 	if index < 0 {
 		index = len(result.PacketGroups)

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/internal/collector/tracer"
 	"github.com/curiocloud/hoptrace/internal/commit"
 	"github.com/curiocloud/hoptrace/internal/store/traceid"
 	"github.com/curiocloud/hoptrace/mark"
@@ -29,6 +30,8 @@ type assignedTrace struct {
 	writeID uint64
 	// submitTime is on the collector's clock.
 	submitTime time.Duration
+	// servedPeriods, on that clock too, are those in which other collectors drove the trace.
+	servedPeriods []*pb.Interval
 	// driver is nil while the trace waits for restartDelay.
 	driver *driver
 }
@@ -46,8 +49,8 @@ func (t *assignedTrace) isFollowedBy(assignment *pb.Assignment) bool {
 	return step > 0 && step < maxVersionStep && commit.CanFollow(assignment.GetState(), t.state)
 }
 
-// applyAssignment takes assignment from a controller whose clock is ahead by clockOffset.
-func (e *Engine) applyAssignment(assignment *pb.Assignment, clockOffset time.Duration) {
+// applyAssignment takes assignment from a controller whose clock is ahead by clockOffset. servedPeriods are on the collector's clock.
+func (e *Engine) applyAssignment(assignment *pb.Assignment, clockOffset time.Duration, servedPeriods []*pb.Interval) {
 	tag, state := mark.Tag(assignment.GetTag()), cmp.Or(assignment.GetState(), &pb.TraceState{})
 	trace := e.traces[tag]
 	switch {
@@ -57,7 +60,9 @@ func (e *Engine) applyAssignment(assignment *pb.Assignment, clockOffset time.Dur
 			e.config.Logger.Error("ignored an assignment without a valid plan", "trace", traceid.Format(tag), "error", err)
 			return
 		}
-		e.traces[tag] = trace
+		if e.traces[tag] = trace; assignment.GetIsTakeover() {
+			trace.servedPeriods = servedPeriods
+		}
 	case assignment.GetVersion() == trace.version && assignment.GetWriteId() == trace.writeID:
 		trace.driver.repeatCommit()
 		return
@@ -122,8 +127,9 @@ func (e *Engine) applyMessage(message *pb.ControllerMessage, clockOffset time.Du
 			trace.driver.handleRefusal(refusal.GetReason())
 		}
 	}
+	servedPeriods := tracer.ShiftPeriods(message.GetServedPeriods(), -clockOffset)
 	for _, assignment := range message.GetAssignments() {
-		e.applyAssignment(assignment, clockOffset)
+		e.applyAssignment(assignment, clockOffset, servedPeriods)
 	}
 	for _, removal := range message.GetRemovals() {
 		e.applyRemoval(removal)

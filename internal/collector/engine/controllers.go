@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/collector/tracer"
-	"github.com/curiocloud/hoptrace/internal/ownership"
+	"github.com/curiocloud/hoptrace/internal/remoteclock"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -37,7 +37,7 @@ type Transport interface {
 type Session struct {
 	name      string
 	transport Transport
-	clock     ownership.RemoteClock
+	clock     remoteclock.Clock
 	// receiveTime is the time of the latest message.
 	receiveTime time.Duration
 	// aloneTickCount counts the ticks since the primary's latest message, and preferredCount the preferred ticks in a row.

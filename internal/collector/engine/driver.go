@@ -62,7 +62,7 @@ func startDriver(e *Engine, trace *assignedTrace) *driver {
 		tracer: tracer.New(e.config.Now(), tracer.Config{
 			Plan: trace.plan, State: trace.state, Version: trace.version, DriverID: e.config.NewID() | 1, SubmitTime: trace.submitTime,
 			IsArmedAhead: e.isArmedAhead, GetBacklogTime: e.getBacklogTime, GetOutage: e.GetOutage,
-			ListReachingCollectors: e.ListReachingCollectors, RecordLimit: e.config.RecordLimit,
+			ListReachingCollectors: e.ListReachingCollectors, RecordLimit: e.config.RecordLimit, ServedPeriods: trace.servedPeriods,
 		}),
 	}
 	d.timer = newTimer(d.wake)

@@ -78,6 +78,7 @@ type link struct {
 	// connection is nil while the link is down.
 	connection Connection
 	isDialing  bool
+	dialTime   time.Duration
 	queue      []*pb.CollectorMessage
 	input      Input
 	// failure is an error of the connection that the drivers have not been told yet.
@@ -240,6 +241,7 @@ func (l *link) sendRequests() {
 	l.failure = l.connection.Flush()
 	for l.failure == nil && len(l.queue) > 0 && !l.connection.HasOutput() {
 		message := l.mergeRequests()
+		message.ConnectionAge = new(int64(now - l.dialTime))
 		if l.writeDeadline = now + writeTimeout; len(message.GetSubscribes())+len(message.GetReleases()) > 0 {
 			l.expectAnswer(now)
 		}
@@ -286,7 +288,9 @@ func (l *link) reportFailure() {
 		l.drivers[tag].handleConnectionFailure(l.switchID, l.failure)
 	}
 	l.disconnect()
-	l.engine.reachability.noteFailure(l)
+	if !tracer.IsLocalError(l.failure) {
+		l.engine.reachability.noteFailure(l)
+	}
 	if l.answerTimeout = min(2*l.answerTimeout, maxAnswerTimeout); !errors.Is(l.failure, errNoAnswer) {
 		l.answerTimeout = minAnswerTimeout
 	}
@@ -326,7 +330,8 @@ func (l *link) updateState() {
 
 func (l *link) startDial() {
 	e := l.engine
-	l.isDialing, l.attemptTime = true, e.config.Now()
+	l.isDialing, l.dialTime = true, e.config.Now()
+	l.attemptTime = l.dialTime
 	if address, found := e.directory.GetAddresses()[l.switchID]; found {
 		e.config.Dial(l.switchID, address)
 	} else {

@@ -23,7 +23,8 @@ const pollIntervalDivisor = 8
 
 // attachment is the state of the phase after the verdict.
 type attachment struct {
-	startTime, writeTime time.Duration
+	// startTime is when this tracer began to attach. The period ends at endTime.
+	startTime, endTime, writeTime time.Duration
 	// Until startTime is set, the leases cover an attachment period that starts at leasedStartTime.
 	leasedStartTime time.Duration
 	// expectsNoRecords is set if this tracer's verdict waited for every packet, and no hop has declined its release.
@@ -32,11 +33,31 @@ type attachment struct {
 
 // computeAttachmentEnd returns the latest time at which late records are attached.
 func (t *Tracer) computeAttachmentEnd() time.Duration {
-	startTime := t.attachment.startTime
-	if startTime == unset {
-		startTime = t.attachment.leasedStartTime
+	if t.attachment.startTime != unset {
+		return t.attachment.endTime
 	}
-	return startTime + t.plan.GetAttachmentPeriod().AsDuration()
+	return t.attachment.leasedStartTime + t.plan.GetAttachmentPeriod().AsDuration()
+}
+
+// getVerdictAge takes the last write for the verdict if the state does not have its age.
+func (t *Tracer) getVerdictAge() int64 {
+	if t.state.VerdictAge != nil {
+		return t.state.GetVerdictAge()
+	}
+	return t.state.GetAge()
+}
+
+// startAttachment continues the period of a verdict that is older than this tracer. Outages do not use the period up.
+func (t *Tracer) startAttachment() {
+	a, period := &t.attachment, t.plan.GetAttachmentPeriod().AsDuration()
+	a.startTime, a.endTime, t.review = t.now, t.now+period, review{}
+	if !t.config.State.GetDecided() {
+		return
+	}
+	verdictTime := t.config.SubmitTime + time.Duration(t.getVerdictAge())
+	endTime := verdictTime + t.measureOutagesSince(verdictTime) + period
+	// The previous owner may have held records that it had not stored.
+	a.endTime = min(a.endTime, max(endTime, min(t.now, endTime+timing.takeoverTime)+timing.takeoverTime))
 }
 
 // extendLeases keeps the records at the hops while the verdict is late, as it is in an outage of the store.
@@ -51,7 +72,7 @@ func (t *Tracer) extendLeases() {
 func (t *Tracer) attach() {
 	a := &t.attachment
 	if a.startTime == unset {
-		a.startTime, t.review = t.now, review{}
+		t.startAttachment()
 	}
 	t.stopMarking(pb.EndCause_sample_complete)
 	t.wakeAt(t.computeAttachmentEnd())
@@ -77,7 +98,7 @@ func (t *Tracer) attach() {
 	// A release discards the hop's records, so they are stored first. So is the hop, for the next owner to release.
 	if late, stored := t.collectLateRecords(); len(late) > 0 || t.needsMoreDrivers() {
 		state := proto.CloneOf(t.state)
-		state.StoredRecords, a.writeTime = stored, t.now
+		state.StoredRecords, state.VerdictAge, a.writeTime = stored, new(t.getVerdictAge()), t.now
 		t.write(&pb.TraceUpdate{State: state, LateRecords: late})
 		return
 	}

@@ -116,9 +116,14 @@ func (t *Tracer) findEarlyEnd(analysis *proof.Analysis) (found earlyEnd) {
 			case isTotal:
 				cause = pb.EndCause_total_loss
 			}
+			if isTotal && end.packetCount >= minSparseLossCount && t.loss.roundTime >= end.firstTime+timing.sparseLossTime {
+				return earlyEnd{cause, true}
+			}
 			// A trace that waits for loss has its answer once the loss that it proved is over, or has taken its spare marks.
-			if (isTotal && end.packetCount >= minSparseLossCount && t.loss.roundTime >= end.firstTime+timing.sparseLossTime) ||
-				(end.provenCount > 0 && t.isWaitingForLoss() && t.now >= end.firstTime+timing.lastingLossTime) {
+			if end.provenCount > 0 && t.isWaitingForLoss() && t.now >= end.firstTime+timing.lastingLossTime {
+				if !isTotal {
+					cause = pb.EndCause_awaited_loss
+				}
 				return earlyEnd{cause, true}
 			}
 			hasLasted := end.lastTime-end.firstTime >= timing.lastingLossTime || t.openSession(end.site.SwitchID).isDown
@@ -150,7 +155,7 @@ func (t *Tracer) endEarly() {
 		isSufficient = t.checkSampleSize(direction) && isSufficient
 	}
 	if isSufficient || t.review.earlyEnd.isImmediate {
-		t.stopMarking(t.review.earlyEnd.cause)
+		t.proposeStop(t.review.earlyEnd.cause)
 	}
 }
 

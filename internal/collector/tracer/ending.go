@@ -38,12 +38,28 @@ func (t *Tracer) stopMarking(cause pb.EndCause) {
 	}
 }
 
-// stopOrigins stops all origins on request or near the deadline, and each that the trace no longer waits for.
+// proposeStop stores cause, which stops marking when it is adopted: the next owner could not tell why the samplers stopped.
+// A store that does not answer does not prolong the marking.
+func (t *Tracer) proposeStop(cause pb.EndCause) {
+	switch {
+	case t.ending.stopTime != unset:
+	case !t.isWriting():
+		state := proto.CloneOf(t.state)
+		state.StopCause = cause
+		t.write(&pb.TraceUpdate{State: state})
+	case t.now >= t.writeTime+timing.tick:
+		t.stopMarking(cause)
+	}
+}
+
+// stopOrigins stops all origins on request, for a stored cause or near the deadline, and each that the trace no longer waits for.
 func (t *Tracer) stopOrigins() {
 	stopTime := t.deadline - min(timing.stopMargin+proof.LateArrivalMargin+t.getTransitBound(), t.plan.GetDeadline().AsDuration()/4)
 	switch t.wakeAt(stopTime); {
 	case t.state.GetRequestedEnd() != pb.EndCause_end_cause_unspecified:
 		t.stopMarking(t.state.GetRequestedEnd())
+	case t.state.GetStopCause() != pb.EndCause_end_cause_unspecified:
+		t.stopMarking(t.state.GetStopCause())
 	case t.ending.stopTime != unset || (t.now >= stopTime && t.phase == marking):
 		t.stopMarking(pb.EndCause_deadline_reached)
 	}
@@ -120,7 +136,7 @@ func (t *Tracer) conclude(summary *proof.Prover) bool {
 	summary.Evidence.EndCause = cause
 	sealed, storedRecords := t.sealEvidence(summary.Evidence)
 	state := proto.CloneOf(t.state)
-	state.Decided, state.StoredRecords = true, storedRecords
+	state.Decided, state.StoredRecords, state.VerdictAge = true, storedRecords, new(int64(t.now-t.config.SubmitTime))
 	t.attachment.expectsNoRecords = isSettled
 	t.write(&pb.TraceUpdate{State: state, Verdict: verdict.Decide(sealed), Evidence: sealed})
 	return true

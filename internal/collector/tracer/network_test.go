@@ -38,6 +38,8 @@ type network struct {
 	plan     *pb.TracePlan
 	tracer   *tracer.Tracer
 	wakeTime time.Duration
+	// servedPeriods is the Config.ServedPeriods of the next tracer.
+	servedPeriods []*pb.Interval
 
 	state       *pb.TraceState
 	version     int64
@@ -154,6 +156,7 @@ func newNetwork(tb testing.TB, armAhead bool) *network {
 // startTracer replaces the tracer, as a takeover does.
 func (n *network) startTracer() {
 	n.tracer = tracer.New(n.now, tracer.Config{Plan: n.plan, State: n.state, Version: n.version, DriverID: uint64(n.now) + 1, RecordLimit: n.recordLimit,
+		ServedPeriods:  n.servedPeriods,
 		GetBacklogTime: func(string) time.Duration { return min(n.now, n.backlogEnd) },
 		GetOutage:      n.getOutage,
 	})

@@ -129,7 +129,7 @@ func (t *Tracer) describeHops() []*pb.HopEvidence {
 			hop.IdleUntil = new(s.status.GetRequestTime())
 		}
 		if duration, _ := t.getOutage(s); s.state == pb.ArmState_unreachable {
-			hop.Error, hop.UnreachableDuration = s.failure, int64(duration)
+			hop.Error, hop.UnreachableDuration, hop.IsCollectorFailure = s.failure, int64(duration), s.hasLocalFailure()
 		}
 		hops = append(hops, hop)
 	}

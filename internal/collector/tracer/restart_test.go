@@ -61,6 +61,10 @@ func TestRestartOnAHealthyPath(t *testing.T) {
 				if forward := n.verdict.GetDirections()[0]; test.keepsRecords && int(forward.GetMarkedCount()) != n.markCount {
 					t.Errorf("marked_count = %d, expected %d", forward.GetMarkedCount(), n.markCount)
 				}
+				if forward := n.verdict.GetDirections()[0]; forward.GetMarkedCount() < forward.GetDeliveredCount()+forward.GetLostCount()+forward.GetDiscoveryCount() {
+					t.Errorf("marked_count = %d, expected at least the %d delivered, %d lost and %d discovery packets",
+						forward.GetMarkedCount(), forward.GetDeliveredCount(), forward.GetLostCount(), forward.GetDiscoveryCount())
+				}
 				if forward := n.verdict.GetDirections()[0]; test.switchIndex != 2 && len(forward.GetInterruptions()) == 0 {
 					t.Errorf("interruptions is empty, expected the restart")
 				}

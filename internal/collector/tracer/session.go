@@ -39,6 +39,8 @@ type session struct {
 	// backlogTime is the latest time at which the reply may have been waiting behind other input.
 	backlogTime time.Duration
 	failure     string
+	// localFailureTime is since when connections have failed with a LocalError.
+	localFailureTime time.Duration
 	// agentEndTime is since when connections have failed without a timeout: the host answers, and its agent does not run.
 	// An agent that keeps crashing before it is armed renews it only until timing.refusalTimeout after firstAgentEndTime.
 	agentEndTime, firstAgentEndTime time.Duration
@@ -89,7 +91,8 @@ func newSession(switchID string, now time.Duration) *session {
 	return &session{
 		switchID: switchID, state: pb.ArmState_arming, stateTime: now, heardTime: now, needs: noNeeds,
 		statusTime: unset, armTime: unset, unansweredSince: unset, backlogTime: unset, agentEndTime: unset, departureTime: unset, subscribeTime: unset,
-		fetches: fetchState{time: unset, oldestTime: unset, reorderEnd: unset, missingSince: unset},
+		localFailureTime: unset,
+		fetches:          fetchState{time: unset, oldestTime: unset, reorderEnd: unset, missingSince: unset},
 	}
 }
 
@@ -187,7 +190,11 @@ func (s *session) acceptBatch(now time.Duration, batch *pb.RecordBatch) (delay t
 func (s *session) acceptFailure(now time.Duration, cause error) {
 	// A restart erases a release, and the hop may then log again.
 	s.isReleased = false
-	if networkError, isNetworkError := errors.AsType[net.Error](cause); isNetworkError && networkError.Timeout() {
+	if IsLocalError(cause) {
+		if s.localFailureTime == unset {
+			s.localFailureTime = now
+		}
+	} else if networkError, isNetworkError := errors.AsType[net.Error](cause); isNetworkError && networkError.Timeout() {
 		// The timeout has been the backoff, so the lost request is repeated at once.
 		s.subscribeTime = unset
 	} else if s.agentEndTime == unset {
@@ -202,6 +209,9 @@ func (s *session) acceptFailure(now time.Duration, cause error) {
 		s.unansweredSince = now
 	}
 }
+
+// hasLocalFailure reports whether only the collector's own failure makes the switch unreachable.
+func (s *session) hasLocalFailure() bool { return s.localFailureTime != unset && !s.isDown }
 
 func (s *session) deriveState(now time.Duration) pb.ArmState {
 	switch {

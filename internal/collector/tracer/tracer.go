@@ -24,9 +24,6 @@ const (
 	unset = time.Duration(fact.DistantPast)
 )
 
-// maxOutageCount bounds the outages in the evidence. The latest are kept.
-const maxOutageCount = 8
-
 // Config is the start of a Tracer.
 type Config struct {
 	Plan    *pb.TracePlan
@@ -36,6 +33,8 @@ type Config struct {
 	DriverID uint64
 	// SubmitTime is when the trace was submitted, on the caller's clock.
 	SubmitTime time.Duration
+	// ServedPeriods, on that clock too and oldest first, are the times in which another collector drove the trace.
+	ServedPeriods []*pb.Interval
 	// IsArmedAhead, if set, reports whether the caller knows that switchID has a live standing rule now.
 	IsArmedAhead func(switchID string) bool
 	// GetBacklogTime, if set, returns the latest time at which the caller was behind with the input from switchID.
@@ -145,10 +144,7 @@ func New(now time.Duration, config Config) *Tracer {
 	if hasGrants || t.startDelay != nil {
 		t.ending.dueTime = max(t.ending.dueTime, now+timing.takeoverTime)
 	}
-	// A first driver that had served the trace would have committed a verdict by the deadline.
-	if !t.isSecondDriver() || now > t.deadline {
-		t.noteOutage(config.SubmitTime + time.Duration(config.State.GetAge()))
-	}
+	t.adoptOutages()
 	t.adoptState(config.State, config.Version)
 	return t
 }
@@ -177,24 +173,6 @@ func (t *Tracer) setTime(now time.Duration) {
 		for _, s := range t.sessions {
 			s.backlogTime = t.now
 		}
-	}
-}
-
-// noteOutage records that the trace has not been served since startTime, and reports whether that is long enough to count.
-func (t *Tracer) noteOutage(startTime time.Duration) bool {
-	if t.now-startTime < timing.minOutage {
-		return false
-	}
-	t.outages = append(t.outages[max(0, len(t.outages)+1-maxOutageCount):], &pb.Interval{Start: int64(startTime), End: int64(t.now)})
-	t.ending.dueTime, t.review.isStale = max(t.ending.dueTime, t.now+timing.takeoverTime), true
-	return true
-}
-
-// noteStartDelay records t.startDelay as the first outage once an origin has answered. If none does, an earlier start
-// would not have got a sample either.
-func (t *Tracer) noteStartDelay() {
-	if t.startDelay != nil && len(t.outages) == 0 && t.hasOrigin(func(o *origin) bool { return o.session.status != nil }) {
-		t.outages, t.review.isStale = []*pb.Interval{t.startDelay}, true
 	}
 }
 
@@ -237,6 +215,7 @@ func (t *Tracer) HandleStatus(now time.Duration, switchID string, status *pb.Hop
 	}
 	// Otherwise a status adds only a clock sample, which may displace one that a premise rested on.
 	t.review.isStale = t.review.isStale || s.status.GetEpoch() != status.GetEpoch() || ((t.phase == proving || t.isStopUnconfirmed()) && (t.review.needsSighting || len(t.review.pending) > 0 || (t.review.needsHints && !s.isOnPath)))
+	t.endLocalFailure(s)
 	s.acceptStatus(t.now, status, t.log.FindEpoch(switchID, status.GetEpoch()))
 	t.followStatus(s, status)
 	return nil
@@ -261,6 +240,9 @@ func (t *Tracer) HandleBatch(now time.Duration, switchID string, batch *pb.Recor
 func (t *Tracer) HandleConnectionFailure(now time.Duration, switchID string, cause error) {
 	t.setTime(now)
 	if s := t.findSession(switchID); s != nil {
+		if !IsLocalError(cause) {
+			t.endLocalFailure(s)
+		}
 		s.acceptFailure(t.now, cause)
 	}
 }
@@ -343,7 +325,7 @@ func (t *Tracer) write(update *pb.TraceUpdate) {
 		}
 	}
 	state.NeedsSecondDriver, state.AddedDriverNames = t.needsSecondDriver(), t.listAddedDrivers()
-	t.writeTime = t.now
+	state.OutageAges, t.writeTime = ShiftPeriods(t.outages, -t.config.SubmitTime), t.now
 	t.actions.Update, t.actions.ExpectedVersion = update, t.version
 }
 

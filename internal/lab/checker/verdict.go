@@ -126,7 +126,11 @@ func (c *traceCheck) checkDirection(direction *pb.DirectionResult) error {
 		lostIDs = lostIDs.Union(site.GetPacketIds())
 	}
 	idsByState := map[pb.Fate]packetset.Set{}
+	var unusedIDs packetset.Set
 	for _, group := range direction.GetPacketGroups() {
+		if group.GetMayBeUnused() && group.GetFate() == pb.Fate_discovery {
+			unusedIDs = unusedIDs.Union(group.GetPacketIds())
+		}
 		idsByState[group.GetFate()] = idsByState[group.GetFate()].Union(group.GetPacketIds())
 	}
 	for packetID := range idsByState[pb.Fate_lost].All() {
@@ -148,7 +152,7 @@ func (c *traceCheck) checkDirection(direction *pb.DirectionResult) error {
 		checkCount("marked_count", direction.GetMarkedCount(), c.countMarks(reply)),
 		checkCount("delivered_count", direction.GetDeliveredCount(), idsByState[pb.Fate_delivered].Count()),
 		checkCount("lost_count", direction.GetLostCount(), lostIDs.Count()),
-		checkCount("discovery_count", direction.GetDiscoveryCount(), idsByState[pb.Fate_discovery].Count()),
+		checkCount("discovery_count", direction.GetDiscoveryCount(), idsByState[pb.Fate_discovery].Count()-unusedIDs.Count()),
 		c.checkGraph(direction), c.checkUncertainties(direction))
 	if err == nil {
 		err = c.checkFlowCounts(direction)

@@ -66,6 +66,7 @@ func (i *Injector) OpenLink(collector string, notify, disconnect func()) *Link {
 	defer i.linkMutex.Unlock()
 	i.replays = slices.DeleteFunc(i.replays, func(copied replay) bool {
 		if copied.collector == collector {
+			copied.connectionAge = nil // It is that of an earlier connection.
 			link.enqueue(copied.envelope, now)
 		}
 		return copied.collector == collector
@@ -101,7 +102,7 @@ func (l *Link) Handle(message *pb.CollectorMessage) {
 	l.mutex.Lock()
 	plan, now := l.injector.plan.Load(), l.injector.config.Clock.Now()
 	l.releaseBlocked(plan, now)
-	admitAll(l, plan, now, envelope{class: Requests}, message.GetSubscribes())
+	admitAll(l, plan, now, envelope{class: Requests, connectionAge: message.ConnectionAge}, message.GetSubscribes())
 	admitAll(l, plan, now, envelope{class: Requests}, message.GetFetches())
 	admitAll(l, plan, now, envelope{class: Requests}, message.GetReleases())
 	l.mutex.Unlock()
@@ -272,7 +273,7 @@ func (l *Link) deliverRequests() {
 			if l.lifetime.protocol1 != nil {
 				request = l.lifetime.protocol1.convertRequest(request)
 			}
-			l.session.Handle(&pb.CollectorMessage{Subscribes: []*pb.Subscribe{request}})
+			l.session.Handle(&pb.CollectorMessage{Subscribes: []*pb.Subscribe{request}, ConnectionAge: due.connectionAge})
 		case *pb.Fetch:
 			l.session.Handle(&pb.CollectorMessage{Fetches: []*pb.Fetch{request}})
 		case *pb.Release:

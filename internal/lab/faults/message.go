@@ -22,8 +22,10 @@ type taggedMessage interface {
 
 // envelope is a message on its way through a Link.
 type envelope struct {
-	message taggedMessage
-	class   Class
+	// connectionAge is that of the message which carried a Subscribe.
+	connectionAge *int64
+	message       taggedMessage
+	class         Class
 	// origin is the lifetime in which the message was sent, whose clock its times refer to.
 	origin *lifetime
 	// releasedHold is the fault that last held the message, if any.

@@ -26,12 +26,13 @@ const (
 // controller connects the real membership, subscriptions, switch health and commit rules to the store and the
 // collectors. Its clock is lab time.
 type controller struct {
-	world      *world
-	membership *ownership.Membership
-	health     *ownership.SwitchHealth
-	directory  *pb.AgentDirectory
-	liveNames  []string
-	sessions   []*session
+	world        *world
+	membership   *ownership.Membership
+	availability ownership.Availability
+	health       *ownership.SwitchHealth
+	directory    *pb.AgentDirectory
+	liveNames    []string
+	sessions     []*session
 	// busyTime is when a trace was last unfinished.
 	busyTime time.Duration
 }
@@ -92,6 +93,7 @@ func (c *controller) runHeartbeat() {
 	for _, live := range c.membership.ListCollectors() {
 		c.liveNames = append(c.liveNames, live.GetName())
 	}
+	c.availability.AddOwnHeartbeat(w.clock.now, len(c.liveNames) > 0)
 	for _, s := range c.sessions {
 		s.unansweredCount++
 		message := &pb.ControllerMessage{Tick: &pb.Tick{}}
@@ -117,7 +119,7 @@ func (c *controller) updateLiveNames(s *session) {
 
 func (c *controller) noteAllTraces(s *session) {
 	for _, stored := range c.world.traces {
-		s.subscription.NoteChange(mark.Tag(stored.Tag), stored.active)
+		s.subscription.NoteRanking(mark.Tag(stored.Tag), stored.active)
 	}
 }
 
@@ -169,6 +171,9 @@ func (s *session) sendMessage(message *pb.ControllerMessage) {
 	p, w := s.process, s.process.world
 	if message.SendTime = int64(w.clock.now); s.subscription != nil {
 		s.subscription.TakeChanges(message, math.MaxInt, func(tag mark.Tag) *ownership.Trace { return w.findTrace(tag).active })
+	}
+	if len(message.GetAssignments()) > 0 {
+		message.ServedPeriods = w.controller.availability.ListServedPeriods()
 	}
 	s.transmitToCollector(func() {
 		s.receiveTime = w.clock.now

@@ -1580,7 +1580,9 @@ type PacketGroup struct {
 	Fate        Fate     `protobuf:"varint,2,opt,name=fate,proto3,enum=hoptrace.v1.Fate" json:"fate,omitempty"`
 	NodeIndexes []uint32 `protobuf:"varint,3,rep,packed,name=node_indexes,json=nodeIndexes,proto3" json:"node_indexes,omitempty"`
 	// An index into loss_sites if fate is lost, or into uncertainties if it is unproven.
-	CauseIndex    uint32 `protobuf:"varint,4,opt,name=cause_index,json=causeIndex,proto3" json:"cause_index,omitempty"`
+	CauseIndex uint32 `protobuf:"varint,4,opt,name=cause_index,json=causeIndex,proto3" json:"cause_index,omitempty"`
+	// With the fate discovery: the IDs were granted and may never have been used, so no count has them.
+	MayBeUnused   bool `protobuf:"varint,40,opt,name=may_be_unused,json=mayBeUnused,proto3" json:"may_be_unused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1641,6 +1643,13 @@ func (x *PacketGroup) GetCauseIndex() uint32 {
 		return x.CauseIndex
 	}
 	return 0
+}
+
+func (x *PacketGroup) GetMayBeUnused() bool {
+	if x != nil {
+		return x.MayBeUnused
+	}
+	return false
 }
 
 var File_hoptrace_v1_verdict_proto protoreflect.FileDescriptor
@@ -1768,14 +1777,15 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\vmax_transit\x18\t \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"maxTransit\x12J\n" +
 	"\x13transit_uncertainty\x18\n" +
-	" \x01(\v2\x19.google.protobuf.DurationR\x12transitUncertainty\"\x97\x01\n" +
+	" \x01(\v2\x19.google.protobuf.DurationR\x12transitUncertainty\"\xbb\x01\n" +
 	"\vPacketGroup\x12\x1d\n" +
 	"\n" +
 	"packet_ids\x18\x01 \x01(\fR\tpacketIds\x12%\n" +
 	"\x04fate\x18\x02 \x01(\x0e2\x11.hoptrace.v1.FateR\x04fate\x12!\n" +
 	"\fnode_indexes\x18\x03 \x03(\rR\vnodeIndexes\x12\x1f\n" +
 	"\vcause_index\x18\x04 \x01(\rR\n" +
-	"causeIndex*Z\n" +
+	"causeIndex\x12\"\n" +
+	"\rmay_be_unused\x18( \x01(\bR\vmayBeUnused*Z\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13outcome_unspecified\x10\x00\x12\n" +
 	"\n" +

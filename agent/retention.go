@@ -1,0 +1,43 @@
+package agent
+
+import (
+	"time"
+
+	"github.com/curiocloud/hoptrace/mark"
+)
+
+// expiredRetention is how long the records of a trace without a verdict outlive its lease, unless a running trace needs
+// their memory.
+const expiredRetention = 24 * time.Hour
+
+// retainRecords turns the log of t, which has been stopped, into an ended epoch for the collector that returns.
+func (a *Agent) retainRecords(t *trace) {
+	if t.log.nextSequence > 0 && len(a.endedEpochs[t.tag]) < maxEndedEpochCount {
+		a.endedEpochs[t.tag], t.log = append(a.endedEpochs[t.tag], &endedEpoch{t.epoch, t.log}), recordLog{}
+	}
+	if a.freeLog(&t.log); len(a.endedEpochs[t.tag]) == 0 {
+		return
+	}
+	tag := t.tag
+	element := a.retainedTags.PushBack(tag)
+	a.schedule(expiredRetention, func() {
+		a.retainedTags.Remove(element)
+		a.removeRetainedRecords(tag)
+	})
+}
+
+// evictRetainedRecords frees the oldest records that have outlived their lease, and returns false if none is left.
+func (a *Agent) evictRetainedRecords() bool {
+	oldest := a.retainedTags.Front()
+	if oldest != nil {
+		a.removeRetainedRecords(a.retainedTags.Remove(oldest).(mark.Tag))
+	}
+	return oldest != nil
+}
+
+// removeRetainedRecords spares a trace that has a new epoch, with which its ended ones are removed.
+func (a *Agent) removeRetainedRecords(tag mark.Tag) {
+	if a.traces[tag] == nil {
+		a.removeEndedEpochs(tag)
+	}
+}

@@ -1,0 +1,13 @@
+# A takeover turned an early end into a complete sample
+
+**Found by** an independent, model-run check of recorded histories.
+
+**Symptom.** 30 of 300 traces that had stopped early said `sample_complete`.
+
+**Cause.** The cause was only in the owner's memory. The next owner found stopped samplers and took the default.
+
+**Fix.** The owner stores `stop_cause`, and any owner stops the samplers when it sees that. If the store has not answered for 1 s, marking stops anyway, and a takeover before the write commits can still lose the cause.
+
+**Cost.** One more write for a trace that ends early.
+
+**Tests.** `TestEndCauseSurvivesATakeover`, and the reproducer.
