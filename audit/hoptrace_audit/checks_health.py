@@ -78,8 +78,10 @@ def check_dead_switch_notices(history: History) -> Results:
 def find_early_end_problem(history: History, trace: Json, duration: float) -> str | None:
     verdict, flow = trace["verdict"], history.get_flow(trace)
     directions = verdict.get("directions", [])
-    if verdict["end_cause"] not in ("total_loss", "lasting_loss", "path_unobservable"):
+    if verdict["end_cause"] not in ("total_loss", "lasting_loss", "awaited_loss", "path_unobservable"):
         return None
+    if verdict["end_cause"] == "awaited_loss" and not trace["request"].get("wait_for_loss"):
+        return "awaited_loss without wait_for_loss"
     if verdict["outcome"] == "no_loss" or verdict.get("reason") == "no_traffic":
         return "an all-clear"
     if verdict["end_cause"] == "path_unobservable":
