@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/agent/conformance"
+	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/mark"
 )
@@ -74,4 +75,20 @@ func TestMarkDoesNotTakeAPacketAboveTheUnderlaysMTU(t *testing.T) {
 			t.Errorf("a packet of %d bytes left with the mark %x, expected none", size, output.Mark)
 		}
 	}
+}
+
+func TestProbeWithACorruptMarkNeverReachesAGuest(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	connectCollector(t, f.Dial)
+	encoded, later := mark.Mark{Tag: 1, HopIndex: 1, Probe: true}.Append(nil), conformance.ToPort.BuildFrame(2)
+	encoded[mark.Size-1] ^= 1
+	requireSuccess(t, f.SendFromTunnel(encoded, conformance.ToPort.BuildFrame(1)), f.SendFromTunnel(nil, later))
+	output := f.receiveOutput(t)
+	expectedfailure.Run(t, "a probe whose mark a link has stripped or corrupted reaches the guest", func(t testing.TB) {
+		const payloadOffset = packet.EthernetHeaderSize + 20 + 8
+		if !bytes.Equal(output.Frame[payloadOffset:], later[payloadOffset:]) {
+			t.Errorf("the guest received %x first, expected the packet after the probe", output.Frame)
+		}
+	})
 }
