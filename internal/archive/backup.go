@@ -34,7 +34,7 @@ var ErrIncompleteBackup = errors.New("the backup is incomplete")
 
 var errLossUnconfirmed = errors.New("the loss of a block is not confirmed yet")
 
-// Backup writes the traces and the inventory as they are at one revision. If it has to omit what has no intact copy, it
+// Backup writes the traces, the inventory and the enrolments as they are at one revision. If it has to omit what has no intact copy, it
 // writes the rest and returns ErrIncompleteBackup. After any other error, output holds a backup that Restore rejects.
 func (a *Archive) Backup(ctx context.Context, output io.Writer) error {
 	current, err := a.readView(ctx)
@@ -102,6 +102,7 @@ func (w *backupWriter) writeStore(ctx context.Context) error {
 		w.writeRecord(&pb.BackupRecord{Content: &pb.BackupRecord_TagSpace{TagSpace: ranges.ToMessage()}}),
 		w.writeRecord(&pb.BackupRecord{Content: &pb.BackupRecord_Archive{Archive: &pb.BackupArchive{Head: w.view.head, EndPosition: w.view.removedPosition}}}),
 		w.writeInventory(ctx),
+		w.store.ScanRange(ctx, layout.NewPrefixRange(layout.EnrolmentPrefix), revision, w.writeValue),
 	); err != nil {
 		return err
 	}
@@ -179,7 +180,7 @@ func (w *backupWriter) checkComplete() error {
 		omissions = append(omissions, fmt.Sprintf("the evidence of %d traces", w.omittedEvidenceCount))
 	}
 	if w.lostValueCount > 0 {
-		omissions = append(omissions, fmt.Sprintf("%d values of traces or of the inventory", w.lostValueCount))
+		omissions = append(omissions, fmt.Sprintf("%d values of traces, of the inventory or of enrolments", w.lostValueCount))
 	}
 	if w.isInventoryOmitted {
 		omissions = append(omissions, "the inventory")

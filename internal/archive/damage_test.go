@@ -194,5 +194,5 @@ func TestBackupReportsALostValue(t *testing.T) {
 	if _, err := s.GetTrace(t.Context(), tag, false); !errors.Is(err, store.ErrDamaged) {
 		t.Errorf("error = %v, expected ErrDamaged", err)
 	}
-	s.createIncompleteBackup("1 values of traces or of the inventory")
+	s.createIncompleteBackup("1 values of traces, of the inventory or of enrolments")
 }

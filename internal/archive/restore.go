@@ -119,7 +119,7 @@ func (r *restoreSession) begin(ctx context.Context, ranges layout.TagRanges) err
 		return fmt.Errorf("look for surviving segments: %w", convertError(err))
 	}
 	reads := append(layout.NewTagRangeReads(), clientv3.OpGet(layout.FormatKey))
-	writes := []clientv3.Op{layout.NewPrefixRange(layout.DataPrefix).NewDelete(), clientv3.OpPut(layout.FormatKey, r.format)}
+	writes := []clientv3.Op{layout.NewPrefixRange(layout.DataPrefix).NewDelete(), layout.NewPrefixRange(layout.EnrolmentPrefix).NewDelete(), clientv3.OpPut(layout.FormatKey, r.format)}
 	if response, err = r.store.Execute(ctx, kv.BulkWrite, kv.NewTxn(append([]clientv3.Op{clientv3.OpTxn(conditions, writes, nil)}, reads...)...)); err != nil {
 		return err
 	}
@@ -201,7 +201,7 @@ func (r *restoreSession) loadValue(ctx context.Context, key string, value []byte
 		if active, err := layout.ActiveValue(value).Decode(); err == nil {
 			return r.loadActiveTrace(ctx, key, active)
 		}
-	case !hasPrefix(layout.EvidencePrefix) && !hasPrefix(layout.BucketPrefix):
+	case !hasPrefix(layout.EvidencePrefix) && !hasPrefix(layout.BucketPrefix) && !strings.HasPrefix(key, layout.EnrolmentPrefix):
 		return fmt.Errorf("%w: it has the unexpected key %.60q", ErrInvalidBackup, key)
 	}
 	return r.putValues(ctx, layout.KeyValue{Key: key, Value: string(value)})

@@ -205,8 +205,9 @@ func applyCheckIn(enrolment *pb.Enrolment, applicant *pki.Applicant, now time.Ti
 			return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("switch %q has had another key since %s; it needs a join token that was created later",
 				applicant.SwitchID, keyTime.AsTime().Format(time.RFC3339)))
 		}
-		// The clock of the credential's issuer may be ahead.
-		if applicant.CredentialTime.After(now) {
+		// The clock of the credential's issuer may be ahead. The first certificate of a switch without an enrolment, as after
+		// a restore, may be that of a replaced key, and must yield to a later one.
+		if applicant.CredentialTime.After(now) || enrolment.GetKeyHash() == "" && !applicant.Expiry.IsZero() {
 			now = applicant.CredentialTime
 		}
 		enrolment.KeyHash, enrolment.KeyTime, enrolment.ExpiryTime = applicant.KeyHash, timestamppb.New(now), nil

@@ -32,7 +32,7 @@ const (
 	TagCounterKey = "hoptrace/tag-counter"
 	// Milliseconds; see store.RetentionClock.
 	RetentionClockKey = "hoptrace/retention-clock"
-	// + switch ID: pb.Enrolment. It is not in a backup: the next check-in of each switch writes it again.
+	// + switch ID: pb.Enrolment. A restore replaces these keys too.
 	EnrolmentPrefix = "hoptrace/enrolment/"
 
 	// A restore replaces everything under DataPrefix.

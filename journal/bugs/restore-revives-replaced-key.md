@@ -1,0 +1,13 @@
+# After a restore, a replaced key renewed
+
+**Found by** an independent, model-run test of access control.
+
+**How it showed.** The replaced key of a switch checked in first and got a certificate, and the current key was then refused.
+
+**Cause.** A backup omitted the enrolments, and an empty one was dated from the first check-in, so that even a later certificate counted as older.
+
+**Fix.** A backup has the enrolments, and a restore replaces them. An empty enrolment is dated from the certificate that fills it. With a backup of 0.2.0, or a key that was replaced after the backup, the replaced key can still renew until the current one checks in.
+
+**Test.** `TestABackupHasTheEnrolments`, `TestTheNewerCertificateWinsAfterAnEnrolmentWasLost`, and `reproducers/access/restore-revives-replaced-key`.
+
+**Cost.** Controllers of 0.2.0 refuse a backup that has enrolments.
