@@ -47,7 +47,9 @@ what are really two disks. So if a voter is absent, X first makes each running w
 random IDs of the processes that it saw. Only those may join without data. The ID is not stored: an old disk would bring it back. The cluster ID is
 random, so a disk of an earlier cluster at the same addresses is recognized, and kept.
 
-**Not covered.** Two old disks at once can hide an entry that only they and an absent member had, or with three members, only they. With five
+**Not covered.** Two old disks at once can hide an entry that only they and an absent member had, or with three members, only they. With three, no copy
+is left. With five, the four that return have, byte for byte, the disks of a power loss before that entry, after which four of five must resume; so a guard can
+keep the entry only by waiting for all five after every outage. `TestTwoOldDisksOfFiveLoseNoWrite` shows the loss. With five
 members, an absent candidate that is two or more terms ahead of every witness, paused across X's restart with X's vote, could share a term with
 another leader; that needs two pre-vote rounds to reach a witness while no vote request does. A virtual machine resumed from a memory snapshot never runs the guard.
 

@@ -98,6 +98,11 @@ func (s *Service) ListMembers(ctx context.Context, request *connect.Request[pb.L
 	}
 	response := &pb.ListMembersResponse{}
 	return connect.NewResponse(response), s.callMember(ctx, func(ctx context.Context) error {
+		if request.Msg.GetRequiresQuorum() {
+			if err := s.member.CheckAccepted(ctx); err != nil {
+				return err
+			}
+		}
 		response.Members = s.ListControllers(ctx)
 		return nil
 	})

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -137,7 +138,7 @@ func (p *controllerProcess) newAPIHandler() http.Handler {
 		}
 		request = auth.WithSource(request)
 		switch services := p.services.Load(); {
-		case services != nil:
+		case services != nil && p.checkSplit() == nil:
 			services.ServeHTTP(writer, request)
 		case request.URL.Path == hoptracev1connect.EnrolmentServiceCheckInProcedure: // A switch has no bearer token.
 			_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeUnavailable, errors.New("the controller is starting")))
@@ -149,7 +150,18 @@ func (p *controllerProcess) newAPIHandler() http.Handler {
 	})
 }
 
+// checkSplit returns an error while the store's data may be in another cluster.
+func (p *controllerProcess) checkSplit() error {
+	if p.member == nil {
+		return nil
+	}
+	return p.member.CheckSplit()
+}
+
 func (p *controllerProcess) getStartupReason() string {
+	if err := p.checkSplit(); err != nil {
+		return err.Error()
+	}
 	if p.member != nil {
 		select {
 		case <-p.member.Ready():
@@ -230,7 +242,7 @@ func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Sto
 	mux.Handle("/", web.NewHandler(service, p.authenticator, p.logger)) // It authenticates by a cookie.
 	p.controller.Store(service)
 	p.services.Store(mux)
-	p.readiness.setCheck(traces.CheckReady)
+	p.readiness.setCheck(func(ctx context.Context) error { return cmp.Or(p.checkSplit(), traces.CheckReady(ctx)) })
 	p.logger.Info("the controller is ready", "api_address", p.options.apiAddress)
 	return service.Run(ctx)
 }

@@ -59,9 +59,11 @@ func (n *node) monitorEtcdMember(ctx context.Context, client *clientv3.Client, a
 		err := n.checkEtcdClients(ctx, address)
 		if err == nil {
 			break
-		} else if errors.Is(err, errUnsuitableEtcd) {
+		}
+		if errors.Is(err, errUnsuitableEtcd) {
 			return err
-		} else if !isLogged {
+		}
+		if !isLogged {
 			n.logger.Warn("cannot connect to a member of the external etcd, and will try again", "address", address, "error", err)
 		}
 		if !contexttime.Sleep(ctx, etcdRedialInterval) {

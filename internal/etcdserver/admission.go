@@ -3,7 +3,6 @@ package etcdserver
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 )
 
@@ -20,16 +19,12 @@ type report struct {
 	HasBarrier bool `json:"has_barrier"`
 	// Founding is set by a process that formed the cluster.
 	Founding *founding `json:"founding,omitempty"`
+	// InitialCluster, Callers and IsDiscovering are set until etcd starts. IsDiscovering says that Callers may be incomplete.
+	InitialCluster map[string]string `json:"initial_cluster,omitempty"`
+	Callers        []caller          `json:"callers,omitempty"`
+	IsDiscovering  bool              `json:"is_discovering,omitempty"`
 
 	address string // The peer address that answered.
-}
-
-// founding is the decision to form a new cluster. Only the listed processes may act on it, because
-// only they are known never to have run as a member.
-type founding struct {
-	ClusterToken   string            `json:"cluster_token"`
-	InitialCluster map[string]string `json:"initial_cluster"`
-	ProcessIDs     []string          `json:"process_ids"`
 }
 
 // observation is the input of decideAdmission.
@@ -106,6 +101,14 @@ func decideAdmission(seen observation) (admission, error) {
 		result.term = max(result.term, peer.Disk.Term)
 	}
 	result.term++
+	// A founding was interrupted before a quorum had its files.
+	if checkNoDataExists(seen) == nil {
+		return result, nil
+	}
+	// No other member can tell that a disk is from before the cluster grew.
+	if seen.self.IsDiscovering && !slices.ContainsFunc(newest.Disk.Members, func(other Member) bool { return other.ID != member.ID && !other.IsLearner }) {
+		return admission{}, errDiscovering
+	}
 	return result, checkWitnesses(seen, newest.Disk.Members, result.term)
 }
 
@@ -161,33 +164,4 @@ func checkWitnesses(seen observation, members []Member, nextTerm uint64) error {
 		return fenceError{term: cmp.Or(seen.fenceTerm, nextTerm)}
 	}
 	return nil
-}
-
-// decideFounding forms a cluster only if every initial member answers with an empty disk. A quorum
-// of empty disks is not enough: the member that does not answer may hold the only copy of the data.
-// One member decides, so that members with different observations cannot form two clusters.
-func decideFounding(seen observation) (admission, error) {
-	names := slices.Sorted(maps.Keys(seen.initialCluster))
-	processIDs := []string{seen.self.ProcessID}
-	var absentNames []string
-	for _, name := range names {
-		if index := slices.IndexFunc(seen.peers, func(peer report) bool { return peer.Name == name }); index >= 0 {
-			processIDs = append(processIDs, seen.peers[index].ProcessID)
-		} else if name != seen.self.Name {
-			absentNames = append(absentNames, name)
-		}
-	}
-	if len(absentNames) > 0 {
-		return admission{}, fmt.Errorf("the disk is empty and no answering member has data; a new cluster forms only when all initial members answer (missing: %v)", absentNames)
-	}
-	// Files that a newer version wrote or that cannot be read now may be the only copy of the data.
-	for _, member := range append([]report{seen.self}, seen.peers...) {
-		if member.Disk.IsDamaged {
-			return admission{}, fmt.Errorf("the disk of %s is damaged and no member has data; repair it, or empty its data directory to form a new cluster", member.Name)
-		}
-	}
-	if names[0] != seen.self.Name {
-		return admission{}, fmt.Errorf("all disks are empty; waiting for %s to form the cluster", names[0])
-	}
-	return admission{founding: &founding{ClusterToken: seen.self.ProcessID, InitialCluster: seen.initialCluster, ProcessIDs: processIDs}}, nil
 }

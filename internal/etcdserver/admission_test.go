@@ -35,6 +35,11 @@ func (r report) withFounders(processIDs ...string) report {
 	return r
 }
 
+func (r report) withCaller(name string) report {
+	r.Callers = []caller{{Name: name, PeerAddress: name + ":1", ClusterID: 7}}
+	return r
+}
+
 func describeDecision(decision admission, err error) string {
 	switch {
 	case err != nil:
@@ -75,7 +80,11 @@ func TestDecideAdmission(t *testing.T) {
 		{name: "all empty, later name", reports: []report{empty(1), empty(0), empty(2)}, expected: "waiting for c0"},
 		{name: "vouching does not form a cluster", reports: []report{empty(0), empty(1)}, isVouched: true, expected: "missing: [c2]"},
 		{name: "founding process", reports: []report{empty(1), ofThree(0, 1, 3).withFounders("process1"), empty(2)}, expected: "form the cluster"},
-		{name: "erased after the founding", reports: []report{empty(1), ofThree(0, 1, 3).withFounders("earlier process"), empty(2)}, expected: "1 of the required 2"},
+		{name: "erased after the founding", reports: []report{empty(1), ofThree(0, 2, 4).withFounders("earlier process"), empty(2)}, expected: "1 of the required 2"},
+		{name: "restarted before the first election", reports: []report{empty(1), ofThree(0, 1, 3), empty(2)}, expected: "log of c0, term 2"},
+		{name: "no election yet, and a member is absent", reports: []report{empty(1), ofThree(0, 1, 3)}, expected: "1 of the required 2"},
+		{name: "an absent member has called another", reports: []report{empty(0), empty(1).withCaller("c3"), empty(2)}, expected: "[c3] contacted"},
+		{name: "a caller's disk has been emptied since", reports: []report{empty(0).withCaller("c1"), empty(1), empty(2)}, expected: "form the cluster"},
 	} {
 		actual := describeDecision(decideAdmission(observation{
 			self: test.reports[0], peers: test.reports[1:], fenceTerm: test.fenceTerm, isVouched: test.isVouched,

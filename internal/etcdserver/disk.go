@@ -18,9 +18,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
-	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -64,6 +63,8 @@ type disk struct {
 	state    diskState
 	database database
 	isTorn   bool
+	// snapshotRecords are those of the whole write-ahead log.
+	snapshotRecords []*walpb.Snapshot
 }
 
 // readDisk returns an error if dataDirectory has etcd's files but they are unusable.
@@ -71,6 +72,14 @@ func readDisk(dataDirectory string) (disk, error) {
 	if _, err := os.Stat(datadir.ToMemberDir(dataDirectory)); errors.Is(err, os.ErrNotExist) {
 		return disk{}, nil
 	}
+	result, err := readMemberDirectory(dataDirectory)
+	if result.state.Commit == 0 && isFounding(dataDirectory) {
+		return disk{}, nil
+	}
+	return result, err
+}
+
+func readMemberDirectory(dataDirectory string) (disk, error) {
 	result, tail, err := readDatabaseAndLog(dataDirectory, datadir.ToBackendFileName(dataDirectory))
 	if err == nil && tail.snapshot.Index > result.applied.Index {
 		// etcd stopped while installing the leader's snapshot, and will complete that from this file.
@@ -84,8 +93,8 @@ func readDisk(dataDirectory string) (disk, error) {
 		return disk{}, fmt.Errorf("the write-ahead log ends at %s with commit index %d, and does not continue the database at %s",
 			tail.last, tail.hardState.GetCommit(), result.applied)
 	}
-	// etcd also reads the files before the tail.
-	if _, err := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(dataDirectory)); err != nil {
+	snapshotRecords, err := checkLog(datadir.ToWALDir(dataDirectory))
+	if err != nil {
 		return disk{}, fmt.Errorf("read the write-ahead log: %w", err)
 	}
 	state, err := buildDiskState(result.members, tail)
@@ -95,7 +104,7 @@ func readDisk(dataDirectory string) (disk, error) {
 	if err != nil {
 		return disk{}, err
 	}
-	return disk{state: state, database: result, isTorn: tail.isTorn}, nil
+	return disk{state: state, database: result, isTorn: tail.isTorn, snapshotRecords: snapshotRecords}, nil
 }
 
 func readDatabaseAndLog(dataDirectory, databasePath string) (database, *logTail, error) {

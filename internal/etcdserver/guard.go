@@ -17,9 +17,6 @@ const guardRetryInterval = 50 * time.Millisecond
 // this process takes part in forming the cluster.
 func (s *Server) runGuard(ctx context.Context) (*founding, error) {
 	contacts := map[string]string{} // Peer address to member name.
-	for name, address := range s.config.InitialCluster {
-		contacts[address] = name
-	}
 	var fenceTerm uint64
 	for {
 		seen := observation{self: s.getOfflineReport(), initialCluster: s.config.InitialCluster, fenceTerm: fenceTerm, isVouched: s.isVouched.Load()}
@@ -41,7 +38,7 @@ func (s *Server) runGuard(ctx context.Context) (*founding, error) {
 	}
 }
 
-// collectReports asks every contact, and every member that an answer names, in parallel. It returns
+// collectReports asks every contact, and every controller that its own report or an answer names, in parallel. It returns
 // at the first barrier, so that an unreachable member does not delay a restart.
 func (s *Server) collectReports(ctx context.Context, contacts map[string]string, seen observation) []report {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
@@ -49,9 +46,15 @@ func (s *Server) collectReports(ctx context.Context, contacts map[string]string,
 	answers := make(chan *report)
 	requested := map[string]bool{}
 	pendingCount := 0
-	requestReports := func(members []Member) {
-		for _, member := range members {
+	requestReports := func(source report) {
+		for _, member := range source.Disk.Members {
 			contacts[member.PeerAddress] = member.Name
+		}
+		for _, sender := range source.Callers {
+			contacts[sender.PeerAddress] = sender.Name
+		}
+		for name, address := range source.InitialCluster {
+			contacts[address] = name
 		}
 		for address, name := range contacts {
 			if requested[address] || name == seen.self.Name {
@@ -59,11 +62,18 @@ func (s *Server) collectReports(ctx context.Context, contacts map[string]string,
 			}
 			requested[address] = true
 			pendingCount++
-			go func() { answers <- s.requestReport(ctx, address, seen) }()
+			go func() {
+				answer := s.requestReport(ctx, address, seen)
+				answers <- answer
+				// While a paused member prolongs the round, a member that starts must still learn of this one.
+				for answer == nil && contexttime.Sleep(ctx, redialInterval) {
+					answer = s.requestReport(ctx, address, seen)
+				}
+			}()
 		}
 	}
 	reports := map[string]report{}
-	for requestReports(seen.self.Disk.Members); pendingCount > 0; pendingCount-- {
+	for requestReports(seen.self); pendingCount > 0; pendingCount-- {
 		answer := <-answers
 		if answer == nil || answer.Name == seen.self.Name {
 			continue
@@ -72,7 +82,7 @@ func (s *Server) collectReports(ctx context.Context, contacts map[string]string,
 		if answer.HasBarrier {
 			cancel()
 		}
-		requestReports(answer.Disk.Members)
+		requestReports(*answer)
 	}
 	result := make([]report, 0, len(reports))
 	for _, name := range slices.Sorted(maps.Keys(reports)) {
@@ -83,7 +93,10 @@ func (s *Server) collectReports(ctx context.Context, contacts map[string]string,
 
 // requestReport returns nil if the member does not answer.
 func (s *Server) requestReport(ctx context.Context, address string, seen observation) *report {
-	request := reportRequest{Name: seen.self.Name, FenceTerm: seen.fenceTerm}
+	request := reportRequest{caller: caller{Name: seen.self.Name, PeerAddress: seen.initialCluster[seen.self.Name]}, FenceTerm: seen.fenceTerm}
+	if slices.ContainsFunc(seen.self.Disk.Members, func(member Member) bool { return member.PeerAddress == address }) {
+		request.ClusterID, request.MemberID = seen.self.Disk.ClusterID, seen.self.Disk.MemberID
+	}
 	answer, err := s.peers.getReport(ctx, address, request)
 	if err != nil {
 		s.config.Logger.Debug("a member did not answer the disk guard", "address", address, "error", err)
@@ -99,5 +112,5 @@ func (s *Server) prepareDisk(ctx context.Context, decision admission) error {
 	if !maps.Equal(decision.founding.InitialCluster, s.config.InitialCluster) {
 		return fmt.Errorf("the initial cluster is %v, but the cluster was formed with %v", s.config.InitialCluster, decision.founding.InitialCluster)
 	}
-	return nil
+	return beginFounding(s.config.DataDirectory)
 }

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
+	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
@@ -164,6 +165,27 @@ func TestFiveMembersNeedThreeOthers(t *testing.T) {
 	members[3].launch()
 	waitUntilReady(members[2], members[3])
 	cluster.expectAllKeys(members[:4]...)
+}
+
+// The four that return look exactly as they would after a power loss without the last writes.
+func TestTwoOldDisksOfFiveLoseNoWrite(t *testing.T) {
+	cluster, members := startTestCluster(t, 5)
+	restoreFirst, restoreSecond := saveOldDisk(members[0]), saveOldDisk(members[1])
+	members[3].stop()
+	members[4].stop()
+	cluster.writeKeys(members[2], 10)
+	crashMembers(members[:3]...)
+	restoreFirst()
+	restoreSecond()
+	startMembers(members[0], members[1], members[3], members[4])
+	client := members[0].server.NewClient()
+	defer client.Close()
+	keyCount := countKeys(t, client)
+	expectedfailure.Run(t, "two old disks of five hide the writes that only they and an absent member had", func(t testing.TB) {
+		if keyCount != cluster.keyCount {
+			t.Errorf("the cluster has %d keys, expected %d", keyCount, cluster.keyCount)
+		}
+	})
 }
 
 func TestSingleMemberRestarts(t *testing.T) {

@@ -15,7 +15,10 @@ import (
 	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 )
 
-const statusTimeout = 500 * time.Millisecond
+const (
+	statusTimeout     = 500 * time.Millisecond
+	acceptanceTimeout = 2 * time.Second
+)
 
 // ErrInvalidChange is wrapped by the errors of membership changes that a retry cannot fix.
 var ErrInvalidChange = errors.New("invalid membership change")
@@ -79,6 +82,27 @@ func (s *Server) ListMembers(ctx context.Context) []MemberStatus {
 	return statuses
 }
 
+// CheckAccepted returns an error if there are other voters and none accepts a connection from this member. The store can
+// still work through the connections that the others open, but etcd takes them all as unhealthy. Ready must be closed.
+func (s *Server) CheckAccepted(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, acceptanceTimeout)
+	defer cancel()
+	addresses := s.ListOtherVoters()
+	results := make(chan error, len(addresses))
+	for _, address := range addresses {
+		go func() { results <- s.peers.call(ctx, address, statusPath, nil, ignoreBody) }()
+	}
+	var err error
+	for range addresses {
+		callError := <-results
+		if callError == nil {
+			return nil
+		}
+		err = fmt.Errorf("no other controller accepts a connection from %s, whose certificate may be revoked or expired; use another controller: %w", s.config.getName(), callError)
+	}
+	return err
+}
+
 // AddMember adds a learner, which the leader promotes once it has started and caught up. Repeating
 // a call that succeeded does nothing. Ready must be closed.
 func (s *Server) AddMember(ctx context.Context, name, peerAddress string) error {
@@ -132,6 +156,11 @@ func (s *Server) changeMembership(ctx context.Context, change func(*etcdserver.E
 		}
 		err = change(etcd, listConfiguredMembers(etcd))
 		isUnhealthy := errors.Is(err, etcderrors.ErrUnhealthy)
+		if isUnhealthy {
+			if err := s.CheckAccepted(ctx); err != nil {
+				return err
+			}
+		}
 		if !isUnhealthy || time.Now().After(deadline) {
 			if isUnhealthy || errors.Is(err, etcderrors.ErrNotEnoughStartedMembers) || errors.Is(err, membership.ErrTooManyLearners) {
 				return fmt.Errorf("%w: it would endanger the quorum; start or remove unreachable members first: %w", ErrInvalidChange, err)

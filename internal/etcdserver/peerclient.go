@@ -41,7 +41,7 @@ const (
 )
 
 type reportRequest struct {
-	Name      string `json:"name"`
+	caller
 	FenceTerm uint64 `json:"fence_term"`
 }
 

@@ -50,7 +50,9 @@ func (s *Server) newPeerHandler() http.Handler {
 		mux.Handle("/hoptrace/archive/", s.config.ArchiveHandler)
 	}
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		if running := s.getRunning(); running != nil {
+		running := s.getRunning()
+		s.recordCaller(parseRaftCaller(request), running)
+		if running != nil {
 			running.peerHandler.ServeHTTP(writer, request)
 		} else {
 			http.Error(writer, errNotRunning.Error(), http.StatusServiceUnavailable)
@@ -60,7 +62,12 @@ func (s *Server) newPeerHandler() http.Handler {
 }
 
 func (s *Server) getOfflineReport() report {
-	return report{Name: s.config.getName(), ProcessID: *s.processID.Load(), Disk: s.disk.Load().state}
+	// The callers are listed afterwards, so that they include those of the whole period.
+	isDiscovering := time.Since(s.listenTime) < discoveryPeriod
+	return report{
+		Name: s.config.getName(), ProcessID: *s.processID.Load(), Disk: s.disk.Load().state,
+		InitialCluster: s.config.InitialCluster, Callers: s.callers.list(), IsDiscovering: isDiscovering,
+	}
 }
 
 func (s *Server) serveReport(writer http.ResponseWriter, httpRequest *http.Request) error {
@@ -68,9 +75,10 @@ func (s *Server) serveReport(writer http.ResponseWriter, httpRequest *http.Reque
 	if err := decodeInto(&request)(httpRequest.Body); err != nil {
 		return err
 	}
-	answer := s.getOfflineReport()
-	if running := s.getRunning(); running != nil {
-		answer.IsRunning, answer.Founding = true, running.founding
+	answer, running := s.getOfflineReport(), s.getRunning()
+	s.recordCaller(request.caller, running)
+	if running != nil {
+		answer = report{Name: answer.Name, ProcessID: answer.ProcessID, IsRunning: true, Founding: running.founding}
 		if err := s.completeReport(httpRequest.Context(), running.etcd, request, &answer); err != nil {
 			return err
 		}

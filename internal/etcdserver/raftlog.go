@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -13,6 +14,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -49,8 +51,13 @@ type logTail struct {
 	// isTorn is set if the log ends in a partly written record.
 	isTorn bool
 
+	// snapshotRecords are in the order in which they were written, which need not be that of their indexes.
+	snapshotRecords []*walpb.Snapshot
+
 	pendingSnapshot logPosition
 	hasEntryRecord  bool
+	// Each segment has one metadata record, near its start.
+	metadataCount int
 }
 
 // isComplete reports whether entries holds every entry from afterIndex+1 to the last, and no other.
@@ -71,7 +78,7 @@ func (t *logTail) getEntry(index uint64) *raftpb.Entry {
 }
 
 // readLogTail reads the log in walDirectory, which a running etcd may be appending to. It decodes
-// only the segments from the one that holds afterIndex; wal.ValidSnapshotEntries reads all of them.
+// only the segments from the one that holds afterIndex.
 func readLogTail(walDirectory string, afterIndex uint64) (*logTail, error) {
 	names, err := fileutil.ReadDir(walDirectory, fileutil.WithExt(".wal"))
 	if err != nil {
@@ -94,6 +101,50 @@ func readLogTail(walDirectory string, afterIndex uint64) (*logTail, error) {
 	return nil, errLogCompacted
 }
 
+// checkLog reads every segment, as etcd does at its start, and returns an error where etcd would end the process or
+// skip records. It returns the snapshot records.
+func checkLog(walDirectory string) ([]*walpb.Snapshot, error) {
+	names, err := fileutil.ReadDir(walDirectory, fileutil.WithExt(".wal"))
+	if err != nil {
+		return nil, err
+	}
+	whole, err := decodeSegments(walDirectory, names, math.MaxUint64)
+	if err != nil {
+		return nil, err
+	}
+	start, _ := findStartSnapshot(whole.snapshotRecords, whole.hardState.GetCommit())
+	if start == nil {
+		return nil, errors.New("it has no committed snapshot record")
+	}
+	log, err := wal.OpenForRead(zap.NewNop(), walDirectory, start)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	_, _, entries, err := log.ReadAll()
+	if err != nil && !errors.Is(err, wal.ErrSnapshotNotFound) { // The record can precede the segment that has its index.
+		return nil, err
+	}
+	if lastIndex := start.GetIndex() + uint64(len(entries)); lastIndex < whole.hardState.GetCommit() {
+		return nil, fmt.Errorf("its entries end at index %d, expected at least the commit index, %d", lastIndex, whole.hardState.GetCommit())
+	}
+	return whole.snapshotRecords, nil
+}
+
+// findStartSnapshot returns the committed record with the highest index, or nil. etcd starts from the committed record
+// that was written last, and that is an older one if a snapshot of its own raced with one from the leader.
+func findStartSnapshot(records []*walpb.Snapshot, commitIndex uint64) (start *walpb.Snapshot, isLast bool) {
+	for _, record := range records {
+		if record.GetIndex() > commitIndex {
+			continue
+		}
+		if isLast = record.GetIndex() >= start.GetIndex(); isLast {
+			start = record
+		}
+	}
+	return start, isLast
+}
+
 func decodeSegments(walDirectory string, names []string, afterIndex uint64) (*logTail, error) {
 	readers := make([]fileutil.FileReader, len(names))
 	for index, name := range names {
@@ -110,10 +161,12 @@ func decodeSegments(walDirectory string, names []string, afterIndex uint64) (*lo
 		var record walpb.Record
 		err := decoder.Decode(&record)
 		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			tail.isTorn = errors.Is(err, io.ErrUnexpectedEOF)
-			return tail, nil
-		}
-		if err == nil {
+			// Only the last segment can end in a partly written record.
+			if tail.isTorn = errors.Is(err, io.ErrUnexpectedEOF); tail.metadataCount == len(names) {
+				return tail, nil
+			}
+			err = fmt.Errorf("%d of %d segments could be read: %w", tail.metadataCount, len(names), err)
+		} else if err == nil {
 			err = tail.applyRecord(&record, decoder)
 		}
 		if err != nil {
@@ -122,6 +175,7 @@ func decodeSegments(walDirectory string, names []string, afterIndex uint64) (*lo
 	}
 }
 
+// applyRecord checks that the content of record suits its type, which no checksum covers.
 func (t *logTail) applyRecord(record *walpb.Record, decoder wal.Decoder) error {
 	switch record.GetType() {
 	case wal.CrcType:
@@ -130,18 +184,54 @@ func (t *logTail) applyRecord(record *walpb.Record, decoder wal.Decoder) error {
 		}
 		decoder.UpdateCRC(record.GetCrc())
 	case wal.MetadataType:
-		return proto.Unmarshal(record.GetData(), &t.metadata)
-	case wal.EntryType:
-		t.appendEntry(wal.MustUnmarshalEntry(record.GetData()))
-	case wal.StateType:
-		t.hardState = wal.MustUnmarshalState(record.GetData())
-		t.commitSnapshot()
-	case wal.SnapshotType:
-		var snapshot walpb.Snapshot
-		if err := proto.Unmarshal(record.GetData(), &snapshot); err != nil {
+		previousID := t.metadata.GetClusterID()
+		if err := decodeRecord(record, &t.metadata); err != nil {
 			return err
 		}
+		if t.metadataCount++; t.metadataCount > 1 && t.metadata.GetClusterID() != previousID {
+			return wal.ErrMetadataConflict
+		}
+	case wal.EntryType:
+		entry := &raftpb.Entry{}
+		if err := decodeRecord(record, entry); err != nil {
+			return err
+		}
+		if entry.GetType() != raftpb.EntryNormal && (entry.GetType() != raftpb.EntryConfChange || len(entry.GetData()) == 0) {
+			return fmt.Errorf("entry %d has type %s and %d bytes", entry.GetIndex(), entry.GetType(), len(entry.GetData()))
+		}
+		t.appendEntry(entry)
+	case wal.StateType:
+		state := &raftpb.HardState{}
+		if err := decodeRecord(record, state); err != nil {
+			return err
+		}
+		if minTerm := max(t.hardState.GetTerm(), foundingTerm); state.GetTerm() < minTerm {
+			return fmt.Errorf("a hard state has term %d, expected at least %d", state.GetTerm(), minTerm)
+		}
+		t.hardState = state
+		t.commitSnapshot()
+	case wal.SnapshotType:
+		snapshot := &walpb.Snapshot{}
+		if err := decodeRecord(record, snapshot); err != nil {
+			return err
+		}
+		if len(record.GetData()) == 0 {
+			return errors.New("a snapshot record is empty")
+		}
+		t.snapshotRecords = append(t.snapshotRecords, snapshot)
 		t.noteSnapshot(logPosition{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()})
+	default:
+		return fmt.Errorf("a record has the unknown type %d", record.GetType())
+	}
+	return nil
+}
+
+func decodeRecord(record *walpb.Record, message proto.Message) error {
+	if err := proto.Unmarshal(record.GetData(), message); err != nil {
+		return err
+	}
+	if len(message.ProtoReflect().GetUnknown()) > 0 {
+		return fmt.Errorf("a record of type %d has the fields of another type", record.GetType())
 	}
 	return nil
 }

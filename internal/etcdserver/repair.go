@@ -96,9 +96,13 @@ func (s *Server) appendToLog(own *disk, decision admission, suffix logSuffix) er
 	if err != nil {
 		return err
 	}
+	hardState := suffix.buildHardState(decision, own.state.Commit, last)
 	// The log has no snapshot record at the applied index; reading only positions it for appending.
 	if _, _, _, err = log.ReadAll(); err == nil || errors.Is(err, wal.ErrSnapshotNotFound) {
-		err = log.Save(suffix.buildHardState(decision, own.state.Commit, last), missing)
+		err = log.Save(hardState, missing)
+	}
+	if start, isLast := findStartSnapshot(own.snapshotRecords, hardState.GetCommit()); err == nil && !isLast {
+		err = log.SaveSnapshot(start)
 	}
 	if err := errors.Join(err, log.Close()); err != nil {
 		s.loadDisk()

@@ -53,6 +53,9 @@ type Server struct {
 	processID atomic.Pointer[string]
 	peers     peerClient
 	ready     chan struct{}
+	// listenTime is when the peer listener opened.
+	listenTime time.Time
+	callers    callerSet
 	// comparisonRequests has room for one.
 	comparisonRequests chan struct{}
 
@@ -178,6 +181,7 @@ func (s *Server) startPeerServer() (stop func(), err error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen on the peer address: %w", err)
 	}
+	s.listenTime = time.Now()
 	server := &http.Server{
 		Handler:           s.newPeerHandler(),
 		ReadHeaderTimeout: peerIdleTimeout,
@@ -253,6 +257,9 @@ func (s *Server) runEtcd(ctx context.Context, founding *founding) error {
 	group.Go(func() error { return s.runMaintenance(ctx, etcd) })
 	group.Go(func() error {
 		if err := s.waitUntilCurrent(ctx, etcd); err != nil {
+			return err
+		}
+		if err := endFounding(s.config.DataDirectory); err != nil {
 			return err
 		}
 		s.waitReason.Store(new("comparing the database with those of the other members"))

@@ -1,0 +1,114 @@
+package etcdserver
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+)
+
+const (
+	// discoveryPeriod is how long a member listens before it concludes that its configuration names every other member.
+	// A running member dials a missing one every 100 ms, a waiting one every redialInterval, and TCP repeats a lost SYN after 1 s.
+	discoveryPeriod = 2 * time.Second
+	redialInterval  = 250 * time.Millisecond
+	// splitTimeout is how long a request from another cluster counts. It exceeds a round of the disk guard.
+	splitTimeout = reportTimeout + time.Second
+)
+
+// caller is a controller that has sent a request to the peer listener.
+type caller struct {
+	Name        string `json:"name"`
+	PeerAddress string `json:"peer_address"`
+	// ClusterID is the cluster in which, by the caller's disk, the called controller is a member. It is 0 if there is none.
+	ClusterID uint64 `json:"cluster_id"`
+	MemberID  uint64 `json:"member_id"`
+}
+
+// parseRaftCaller returns the sender of a request of etcd's transport. Its PeerAddress is empty for other requests.
+func parseRaftCaller(request *http.Request) caller {
+	clusterID, _ := types.IDFromString(request.Header.Get("X-Etcd-Cluster-ID")) // It is 0 without the header.
+	memberID, _ := types.IDFromString(request.Header.Get("X-Server-From"))
+	return caller{
+		Name:        request.TLS.PeerCertificates[0].Subject.CommonName,
+		PeerAddress: strings.TrimPrefix(request.Header.Get("X-PeerURLs"), "https://"),
+		ClusterID:   uint64(clusterID),
+		MemberID:    uint64(memberID),
+	}
+}
+
+// callerSet has the members that --initial-cluster and an empty or old disk do not name. It is safe for concurrent use.
+type callerSet struct {
+	mutex   sync.Mutex // Guards callers.
+	callers map[string]caller
+	split   atomic.Pointer[splitError]
+}
+
+// splitError says that two clusters have this controller as a member.
+type splitError struct {
+	caller      caller
+	clusterID   uint64
+	receiveTime time.Time
+}
+
+func (e *splitError) Error() string {
+	return fmt.Sprintf("this controller runs cluster %x, but %s at %s has it as a member of a cluster with other members, %x; stop the controllers of the cluster that is wrong, and empty their data directories",
+		e.clusterID, e.caller.Name, e.caller.PeerAddress, e.caller.ClusterID)
+}
+
+func (c *callerSet) add(sender caller) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.callers == nil {
+		c.callers = map[string]caller{}
+	}
+	c.callers[sender.Name] = sender
+}
+
+func (c *callerSet) list() []caller {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Collect(maps.Values(c.callers))
+}
+
+// recordCaller takes the running etcd, or nil.
+func (s *Server) recordCaller(sender caller, running *runningMember) {
+	switch {
+	case sender.PeerAddress == "":
+	case running == nil:
+		s.callers.add(sender)
+	case isOfAnotherCluster(sender, running.etcd):
+		split := &splitError{caller: sender, clusterID: uint64(running.etcd.Cluster().ID()), receiveTime: time.Now()}
+		if s.CheckSplit() == nil {
+			s.config.Logger.Error("two clusters have this controller as a member", "error", split)
+		}
+		s.callers.split.Store(split)
+	}
+}
+
+// isOfAnotherCluster is false for a member of etcd's cluster that has returned with a disk of an earlier one: the disk guard holds it back.
+func isOfAnotherCluster(sender caller, etcd *etcdserver.EtcdServer) bool {
+	cluster := etcd.Cluster()
+	if sender.ClusterID == 0 || slices.ContainsFunc(listConfiguredMembers(etcd), func(member Member) bool { return member.Name == sender.Name }) {
+		return false
+	}
+	// A disk from before the cluster grew has its ID. Only a sole member can run without those that were added.
+	isSoleMember := len(cluster.Members()) == 1 && etcd.Leader() == etcd.MemberID()
+	return sender.ClusterID != uint64(cluster.ID()) || isSoleMember && !etcd.IsIDRemoved(sender.MemberID)
+}
+
+// CheckSplit returns an error while a controller outside this cluster claims this one for another cluster, as when
+// this cluster was formed while all the others were down. The data may then be in either, so this one must not answer.
+func (s *Server) CheckSplit() error {
+	if split := s.callers.split.Load(); split != nil && time.Since(split.receiveTime) < splitTimeout {
+		return split
+	}
+	return nil
+}

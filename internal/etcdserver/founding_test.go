@@ -1,0 +1,104 @@
+package etcdserver
+
+import (
+	"context"
+	"os"
+	"testing"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"github.com/curiocloud/hoptrace/internal/testrequire"
+)
+
+// addMember adds and starts a member whose initial cluster is the current one. The others keep theirs.
+func (c *testCluster) addMember(existing *testMember) *testMember {
+	added := c.defineMember()
+	testrequire.WaitUntil(c.t, testTimeout, "the member is added", func() bool {
+		return existing.server.AddMember(c.t.Context(), added.config.getName(), added.config.PeerListenAddress) == nil
+	})
+	startMembers(added)
+	return added
+}
+
+func TestFounderJoinsGrownCluster(t *testing.T) {
+	cluster, members := startTestCluster(t, 1)
+	founder := members[0]
+	restoreOldDisk := saveOldDisk(founder)
+	added := []*testMember{cluster.addMember(founder), cluster.addMember(founder)}
+	for _, damageDisk := range []func(){founder.eraseDisk, restoreOldDisk} {
+		// The others run.
+		cluster.writeKeys(founder, 10)
+		founder.stop()
+		damageDisk()
+		startMembers(founder)
+		cluster.expectAllKeys(founder)
+
+		// The others wait in the disk guard.
+		crashMembers(cluster.members...)
+		damageDisk()
+		startMembers(added[0], added[1], founder)
+		cluster.expectAllKeys(founder)
+
+		// The others are down, so the founder runs alone, but not unnoticed once one returns.
+		crashMembers(cluster.members...)
+		damageDisk()
+		startMembers(founder)
+		added[0].launch()
+		testrequire.WaitUntil(t, testTimeout, "the founder reports a split", func() bool { return founder.server.CheckSplit() != nil })
+		founder.stop()
+		founder.eraseDisk()
+		startMembers(added[1], founder)
+		waitUntilReady(added[0])
+		cluster.expectAllKeys(cluster.members...)
+		for _, member := range cluster.members {
+			testrequire.NoError(t, member.server.CheckSplit())
+		}
+	}
+}
+
+func TestEmptyFoundersWaitForAddedMember(t *testing.T) {
+	cluster, founders := startTestCluster(t, 2)
+	added := cluster.addMember(founders[0])
+	cluster.writeKeys(added, 10)
+	crashMembers(founders...)
+	for _, member := range founders {
+		member.eraseDisk()
+		member.launch()
+	}
+	founders[0].expectWaiting("1 of the required 2")
+	added.stop()
+	founders[0].expectWaiting("[c2] contacted")
+	added.launch()
+	founders[0].vouch()
+	waitUntilReady(cluster.members...)
+	cluster.expectAllKeys(cluster.members...)
+}
+
+func TestFoundingResumesAfterPartialFiles(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	directory := cluster.members[0].config.DataDirectory
+	testrequire.NoError(t, beginFounding(directory))
+	testrequire.NoError(t, os.MkdirAll(datadir.ToSnapDir(directory), 0o700))
+	startMembers(cluster.members...)
+	if isFounding(directory) {
+		t.Fatalf("%s has the file %s, expected a ready member to have removed it", directory, foundingFileName)
+	}
+}
+
+func TestFoundingResumesAfterOnlyFounderStarted(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	founder := cluster.members[0]
+	server, err := New(founder.config)
+	testrequire.NoError(t, err)
+	testrequire.NoError(t, beginFounding(founder.config.DataDirectory))
+	etcd, err := server.startEtcd(context.Background(), &founding{ClusterToken: "token"})
+	testrequire.NoError(t, err)
+	testrequire.WaitUntil(t, testTimeout, "the initial members are in the log", func() bool {
+		tail, err := readLogTail(datadir.ToWALDir(founder.config.DataDirectory), 0)
+		return err == nil && tail.hardState.GetCommit() == 3
+	})
+	etcd.HardStop()
+	startMembers(cluster.members...)
+	cluster.writeKeys(founder, 1)
+	cluster.expectAllKeys(cluster.members...)
+}
