@@ -3,6 +3,8 @@ package agent
 import (
 	"slices"
 	"time"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // Only a mark shows that a delivered packet is of the traced flow: behind a NAT or a load balancer, other flows have
@@ -56,6 +58,9 @@ type follower struct {
 	matchedCount, takenCount uint64
 	deliveryCount            uint32
 	hasMissedReplies         bool
+	// selectorEntry counts the packets of the selector, from initialSelectorCount on. selectorCount is its latest reading.
+	selectorEntry                       *groupEntry
+	initialSelectorCount, selectorCount uint64
 }
 
 func (t *trace) findOrAddDeliveryPort(name string) *deliveryPort {
@@ -109,7 +114,7 @@ func (a *Agent) followDelivery(t *trace, portName string, packet *Packet) {
 func (w *watch) hasExpired(s *sampler, now time.Duration) bool {
 	c, vouchDuration := w.connection, minVouchDuration
 	if s != nil {
-		if s.selector == c.replySelector {
+		if tuple := c.replySelector.FirstTuple(); s.selector.Source.IsSingleIP() && s.selector.Destination.IsSingleIP() && s.selector.Matches(&tuple) {
 			// No hop has translated the flow, so the tuple is its own.
 			return false
 		}
@@ -202,6 +207,11 @@ func (a *Agent) openFollower(s *sampler, now time.Duration) {
 		return
 	}
 	port.sampler, f.port = s, port
+	// A prefix of clients may include other VMs.
+	if !s.selector.IsExact() && s.selector.Destination.IsSingleIP() {
+		f.selectorEntry = a.samplerTable.acquire(uint32(s.port), s.selector, samplerFilter{})
+		f.initialSelectorCount = f.selectorEntry.position.getSlot().getPacketCount()
+	}
 	a.removeWatches(port, func(_ int, w *watch) bool { return w.hasExpired(s, now) })
 	for _, w := range port.watches {
 		a.attachWatch(s, w)
@@ -211,7 +221,11 @@ func (a *Agent) openFollower(s *sampler, now time.Duration) {
 }
 
 func (a *Agent) closeFollower(s *sampler) {
-	s.describeDeliveries()
+	s.describeDeliveries(&pb.SamplerStatus{})
+	if f := s.follower; f.selectorEntry != nil {
+		a.samplerTable.release(f.selectorEntry)
+		f.selectorEntry = nil
+	}
 	if port := s.follower.port; port != nil {
 		for _, w := range port.watches {
 			a.detachWatch(s, w)
@@ -220,13 +234,18 @@ func (a *Agent) closeFollower(s *sampler) {
 	}
 }
 
-// describeDeliveries returns the fields of pb.SamplerStatus. They do not change once s has closed.
-func (s *sampler) describeDeliveries() (deliveryCount uint32, hasMissedReplies bool) {
+// describeDeliveries sets the fields of status that concern a follower. They do not change once s has closed.
+func (s *sampler) describeDeliveries(status *pb.SamplerStatus) {
 	f := s.follower
+	if f.selectorEntry != nil {
+		f.selectorCount = f.selectorEntry.position.getSlot().getPacketCount() - f.initialSelectorCount
+	}
+	matchedCount, _ := s.sumWatches()
 	if f.port != nil {
 		f.deliveryCount, f.hasMissedReplies = f.port.deliveryCount, f.hasMissedReplies || f.port.replyPorts == ^uint64(0)
 	}
-	return f.deliveryCount, f.hasMissedReplies
+	status.DeliveryCount, status.HasMissedReplies = f.deliveryCount, f.hasMissedReplies
+	status.UnattributedCount = f.selectorCount - min(f.selectorCount, matchedCount)
 }
 
 // computeReviewDelay returns how soon s, which has watches, must be updated. No packet reports that it lacks a grant.

@@ -148,7 +148,7 @@ func (a *Agent) describeSampler(s *sampler, now time.Duration) *pb.SamplerStatus
 		CompetingTraceCount: s.countCompetitors(), DisplacedCount: s.displacedCount + s.countDisplaced(now, 0), Stalls: encodeStalls(s.stalls),
 	}
 	if a.describeMatches(s, status); s.follower != nil {
-		status.DeliveryCount, status.HasMissedReplies = s.describeDeliveries()
+		s.describeDeliveries(status)
 	}
 	if s.hasOpened {
 		status.OpenTime = new(int64(s.openTime))

@@ -40,6 +40,9 @@ func checkRepliesCovered(q *directionQuestion) fact.Result {
 	if !mayBeMissed(uncoveredShare, max(replyCount, MinSampleCount)) {
 		return failUncovered(hop, fmt.Sprintf("those to %d of %d marked requests", unwatchedCount, deliveryCount))
 	}
+	if share := q.estimateUnattributedShare(); share > 0 && (q.sample.MatchedCount == 0 || !mayBeMissed(share, replyCount)) {
+		return failUncovered(hop, fmt.Sprintf("%.0f%% are on connections that had no marked request", 100*share))
+	}
 	var largestShare float64
 	for _, origin := range q.sample.Origins {
 		index := slices.Index(q.Evidence.Origins, origin.Origin)
@@ -60,6 +63,32 @@ func checkRepliesCovered(q *directionQuestion) fact.Result {
 	return fact.Result{}
 }
 
+// estimateUnattributedShare returns the share of an untranslated wildcard's replies that is on connections with too few
+// requests to be marked. Where many connections have no mark, the marked ones stand for them, unless they had no reply.
+func (q *directionQuestion) estimateUnattributedShare() float64 {
+	const minWatchedShare = 0.9
+	var unattributedCount uint64
+	for _, origin := range q.sample.Origins {
+		for _, report := range origin.Reports {
+			unattributedCount += report.GetUnattributedCount()
+		}
+	}
+	// A filter asks only for the connections whose requests pass it.
+	if unattributedCount == 0 || q.Evidence.Origins[0].GetFilter() != nil {
+		return 0
+	}
+	// The flow counters of a connection start at its first mark, as its watch does.
+	counts, _ := q.sumBalances(&q.Samples[0])
+	watchedShare := min(1, float64(counts.GetEnteredCount())/float64(max(1, q.Samples[0].MatchedCount)))
+	switch {
+	case q.sample.MatchedCount == 0:
+		return 1
+	case watchedShare < minWatchedShare:
+		return 0
+	}
+	return max(0, float64(unattributedCount)/float64(unattributedCount+q.sample.MatchedCount)-(1-watchedShare))
+}
+
 // narrowToWatched returns the part of period in which the origins of a wildcard's replies stand for the flow, and whether
 // there is one. They open and close one by one. Those that are closed at a time must have under half of the flow, so
 // that a common loss shows at the others, and none so much that a uniform sample would show its own.
@@ -74,11 +103,11 @@ func (a *Analysis) narrowToWatched(replies *Sample, period fact.Interval) (narro
 		totalCount += count
 	}
 	replyCount := replies.CountPackets(pb.Fate_delivered)
+	isBefore := func(left, right fact.Time) bool { return left.Precedes(right) && !right.Precedes(left) }
 	isWatchedAt := func(instant fact.Time) bool {
 		var closedShare float64
 		for _, origin := range replies.Origins {
-			open := origin.Open
-			if origin.MatchedCount > 0 && instant != open.Start && instant != open.End && (instant.Precedes(open.Start) || open.End.Precedes(instant)) {
+			if origin.MatchedCount > 0 && (isBefore(instant, origin.Open.Start) || isBefore(origin.Open.End, instant)) {
 				share := float64(counts[slices.Index(a.Evidence.Origins, origin.Origin)]) / float64(max(1, totalCount))
 				if closedShare += share; !mayBeMissed(share, replyCount) {
 					return false
@@ -96,7 +125,7 @@ func (a *Analysis) narrowToWatched(replies *Sample, period fact.Interval) (narro
 			narrowed.End, hasEnd = end, true
 		}
 	}
-	if !hasStart || !hasEnd || narrowed.End.Precedes(narrowed.Start) {
+	if !hasStart || !hasEnd || isBefore(narrowed.End, narrowed.Start) {
 		return period, false
 	}
 	return narrowed, true

@@ -11,3 +11,5 @@
 **Test.** `TestWildcardOverRoutersNATAndBackendsGetsItsSite`, `TestFollowerSpreadsMarksOverTheConnectionsOfAWildcard`, `more-connections-than-reply-origins.txt`, and the reproducer.
 
 **Cost.** With an agent that does not follow deliveries, a healthy wildcard of more than 16 translated connections is inconclusive.
+
+**Failed attempts.** The first version gave `no_loss` for an untranslated wildcard whose replies came on a connection without requests, which the wide selector had covered. The agent now counts such replies without marking them, and they withhold it (`TestRepliesWithoutMarkedRequestsWithholdNoLoss`). Behind a translation they cannot be told from other flows.

@@ -143,3 +143,24 @@ func TestIdleTranslatedTupleIsNotMarked(t *testing.T) {
 		t.Errorf("%d replies of the flow and %d of the other one are marked, expected some and none", ownCount, foreignCount)
 	}
 }
+
+// One connection has every request. Another, whose request preceded the trace, has most or all of the replies.
+func TestRepliesWithoutMarkedRequestsWithholdNoLoss(t *testing.T) {
+	for _, replyDivisor := range []int{0, 1} {
+		n, selector, stream := newNetwork(t, true), testTuple.Selector(), testTuple.Reverse()
+		selector.SourcePort, stream.DestinationPort = 0, testTuple.SourcePort+1
+		n.plan.TraceReplies, n.plan.Origins[0].Selector, n.replyDivisor = true, selector.Proto(), replyDivisor
+		last := n.switches[5]
+		last.Close()
+		last.Agent = agent.New(agent.Config{Datapath: last, Clock: n, HooksAllPackets: true, ReportsDeliveriesFirst: true, NewEpoch: n.newEpoch})
+		var sendReply func()
+		sendReply = func() {
+			last.ArriveFromPort(0, &agent.Packet{Flow: stream, Size: 100})
+			n.AfterFunc(flowInterval/2, sendReply)
+		}
+		sendReply()
+		if n.run(); n.verdict.GetOutcome() != pb.Outcome_inconclusive || describe(n.verdict) != "no_loss, inconclusive sample_incomplete s5" {
+			t.Errorf("replyDivisor %d: outcome = %s (%s), expected sample_incomplete for the replies", replyDivisor, n.verdict.GetOutcome(), describe(n.verdict))
+		}
+	}
+}

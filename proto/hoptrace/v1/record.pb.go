@@ -1281,8 +1281,11 @@ type SamplerStatus struct {
 	DeliveryCount uint32 `protobuf:"varint,20,opt,name=delivery_count,json=deliveryCount,proto3" json:"delivery_count,omitempty"`
 	// With Sampler.follows_deliveries: a reply to one of them may have entered while the sampler could not match it.
 	HasMissedReplies bool `protobuf:"varint,21,opt,name=has_missed_replies,json=hasMissedReplies,proto3" json:"has_missed_replies,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With Sampler.follows_deliveries and a wildcard to one address: the packets that the selector has and the sampler did not
+	// match, because no marked request showed their connection.
+	UnattributedCount uint64 `protobuf:"varint,22,opt,name=unattributed_count,json=unattributedCount,proto3" json:"unattributed_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SamplerStatus) Reset() {
@@ -1425,6 +1428,13 @@ func (x *SamplerStatus) GetHasMissedReplies() bool {
 		return x.HasMissedReplies
 	}
 	return false
+}
+
+func (x *SamplerStatus) GetUnattributedCount() uint64 {
+	if x != nil {
+		return x.UnattributedCount
+	}
+	return 0
 }
 
 // MatchCounts is the packets that matched a sampler in some period.
@@ -1838,7 +1848,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x14_corrupt_marks_since\"L\n" +
 	"\vFlowReading\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\rR\bsequence\x12!\n" +
-	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\"\xbf\x05\n" +
+	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\"\xee\x05\n" +
 	"\rSamplerStatus\x12\x1d\n" +
 	"\n" +
 	"sampler_id\x18\x01 \x01(\x06R\tsamplerId\x12/\n" +
@@ -1860,7 +1870,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x0esample_matches\x18\r \x01(\v2\x18.hoptrace.v1.MatchCountsR\rsampleMatches\x12;\n" +
 	"\ftail_matches\x18\x0e \x01(\v2\x18.hoptrace.v1.MatchCountsR\vtailMatches\x12%\n" +
 	"\x0edelivery_count\x18\x14 \x01(\rR\rdeliveryCount\x12,\n" +
-	"\x12has_missed_replies\x18\x15 \x01(\bR\x10hasMissedRepliesB\f\n" +
+	"\x12has_missed_replies\x18\x15 \x01(\bR\x10hasMissedReplies\x12-\n" +
+	"\x12unattributed_count\x18\x16 \x01(\x04R\x11unattributedCountB\f\n" +
 	"\n" +
 	"_open_timeB\r\n" +
 	"\v_close_time\"]\n" +
