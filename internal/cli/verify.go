@@ -96,7 +96,7 @@ func readExport(input io.Reader) (*pb.Trace, error) {
 	case trace.GetIsRedacted():
 		return nil, errors.New("the trace is redacted, because it may have another tenant's details: export it with a token that is not limited to tenants")
 	case trace.GetEvidence() == nil:
-		return nil, errors.New("the trace has no evidence: export it with 'hoptrace get ID -o json'; a store near its quota keeps no evidence over 512 KiB")
+		return nil, errors.New("the trace has no evidence: export it with 'hoptrace get ID -o json'; near its quota, a store of release 0.2.0 or earlier kept no evidence over 512 KiB")
 	default:
 		return trace, nil
 	}

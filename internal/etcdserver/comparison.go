@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	digestPageSize = 1024
+	// digestWindowSize is the number of revisions that a digest reads at a time.
+	digestWindowSize = 4096
 	// comparisonInterval is the least time between two comparisons, each of which reads every member's database.
 	comparisonInterval = 30 * time.Second
 )
@@ -35,9 +36,8 @@ type readRequest struct {
 }
 
 // computeDigest hashes the keys that exist at revision. Unlike etcd's own hash, it does not depend on compactions, and
-// blocks no write. It calls keepAlive after each page.
+// blocks no write. It calls keepAlive after each window of revisions.
 func computeDigest(ctx context.Context, etcd *etcdserver.EtcdServer, revision int64, keepAlive func()) (digest uint64, err error) {
-	etcd.KV().Commit() // A paged read is in order only if none of its range is buffered.
 	transaction := etcd.Backend().ConcurrentReadTx()
 	transaction.RLock()
 	defer transaction.RUnlock()
@@ -45,9 +45,11 @@ func computeDigest(ctx context.Context, etcd *etcdserver.EtcdServer, revision in
 		return 0, mvcc.ErrCompacted
 	}
 	hashesByKey := map[uint64]uint64{}
-	start, end := []byte{0}, mvcc.RevToBytes(mvcc.Revision{Main: revision + 1}, mvcc.NewRevBytes())
-	for ctx.Err() == nil {
-		revisions, records := transaction.UnsafeRange(schema.Key, start, end, digestPageSize)
+	encode := func(revision int64) []byte { return mvcc.RevToBytes(mvcc.Revision{Main: revision}, mvcc.NewRevBytes()) }
+	for start := int64(0); start <= revision; start += digestWindowSize {
+		// The result is the committed records and then the buffered ones, which may repeat the last of those. A limit would
+		// leave a gap between the two.
+		revisions, records := transaction.UnsafeRange(schema.Key, encode(start), encode(min(start+digestWindowSize, revision+1)), 0)
 		for index, record := range records {
 			var entry mvccpb.KeyValue
 			_ = proto.Unmarshal(record, &entry) // A record that cannot be decoded changes the digest like any other damage.
@@ -57,16 +59,14 @@ func computeDigest(ctx context.Context, etcd *etcdserver.EtcdServer, revision in
 				hashesByKey[keyHash] = xxhash.Sum64(record) ^ xxhash.Sum64(revisions[index])
 			}
 		}
-		if len(records) < digestPageSize {
-			for _, hash := range hashesByKey {
-				digest += hash
-			}
-			return digest, nil
+		if keepAlive(); ctx.Err() != nil {
+			return 0, ctx.Err()
 		}
-		start = append(append([]byte(nil), revisions[len(revisions)-1]...), 0)
-		keepAlive()
 	}
-	return 0, ctx.Err()
+	for _, hash := range hashesByKey {
+		digest += hash
+	}
+	return digest, nil
 }
 
 // serveRead answers a readRequest with the result of read, once this member has applied everything committed.

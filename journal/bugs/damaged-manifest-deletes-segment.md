@@ -13,3 +13,5 @@
 **Cost.** 8 bytes a value. Each start reads the database twice more, and once on every other member. The first upgraded controller converts the store, and the others refuse requests until they are upgraded.
 
 **Rejected.** Rewriting every value in the upgrade: log entries are ordered by their revisions, and a nearly full store has no space for a second copy. The revision of `hoptrace/checksum-start` tells old values from new ones, and long-lived ones are rewritten in the background. etcd's `HashKV` was rejected for the comparison, because it blocks writes and needs equal compactions.
+
+**A bug of the fix.** The first digest read etcd's records in pages with a limit. etcd appends its buffered records to each page, even after a commit, so the next page skipped records, and an intact member could be replaced. A warning in a run of `retention` showed it. The digest reads ranges of revisions without a limit; see `TestIntactMembersAgreeUnderReadsWritesAndCompactions`.
