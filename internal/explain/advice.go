@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -22,10 +23,7 @@ func describeCountedLoss(result *pb.DirectionResult) string {
 	return Sanitize(summarizeFlowCounts(result) + ", most " + location)
 }
 
-// hasEndedEarly reports whether a finding stopped the marking in both directions.
-func hasEndedEarly(verdict *pb.Verdict) bool {
-	return slices.Contains([]pb.EndCause{pb.EndCause_total_loss, pb.EndCause_lasting_loss, pb.EndCause_awaited_loss, pb.EndCause_path_unobservable}, verdict.GetEndCause())
-}
+func hasEndedEarly(verdict *pb.Verdict) bool { return fact.IsEarlyEnd(verdict.GetEndCause()) }
 
 // allowsProbe is false for a flow that a controller refuses with probe.
 func allowsProbe(request *pb.TraceRequest) bool {

@@ -162,13 +162,31 @@ func (s *Set) CheckSampling(sampling *Sampling) Result {
 	if cause := h.FindCause(Always, Unreachable, Refused); cause != nil && !IsClosed(final.GetState()) {
 		return h.Fail(cause)
 	}
-	if cause := cmp.Or(s.FindOutage(Always), h.FindCause(Always, Stalled, Restarted)); cause != nil || sampling.HasOpened() {
-		return h.Fail(cause)
+	reported := h.FindCause(Always, Stalled, Restarted)
+	if reported == nil && !sampling.HasOpened() &&
+		(final.GetState() == pb.SamplerState_sampler_installing || final.GetError() != "" || (final == nil && h.GetState() == pb.ArmState_arming)) {
+		reported = &Fact{Kind: Unarmed, SwitchID: h.GetSwitchId(), Valid: Always, Detail: final.GetError()}
 	}
-	if final.GetState() == pb.SamplerState_sampler_installing || final.GetError() != "" || (final == nil && h.GetState() == pb.ArmState_arming) {
-		return h.Fail(&Fact{Kind: Unarmed, SwitchID: h.GetSwitchId(), Valid: Always, Detail: final.GetError()})
+	return h.Fail(s.explainIncompleteSample(reported))
+}
+
+// explainIncompleteSample chooses between an outage and reported, the switch's own report, which may be nil. The outage
+// comes first only if it left the sampler too little time to open and to report.
+func (s *Set) explainIncompleteSample(reported *Fact) *Fact {
+	outage := s.FindOutage(Always)
+	switch {
+	case outage == nil || !s.UsesFormat4Rules():
+	case IsEarlyEnd(s.Evidence.GetEndCause()):
+		return reported
+	case s.Evidence.GetCloseTime()-outage.Valid.End.Latest() >= 2*minReportWait:
+		return cmp.Or(reported, outage)
 	}
-	return h.Fail(nil)
+	return cmp.Or(outage, reported)
+}
+
+// IsEarlyEnd reports whether cause is a finding that stopped the marking in both directions.
+func IsEarlyEnd(cause pb.EndCause) bool {
+	return slices.Contains([]pb.EndCause{pb.EndCause_total_loss, pb.EndCause_lasting_loss, pb.EndCause_awaited_loss, pb.EndCause_path_unobservable}, cause)
 }
 
 // checkStallsReported checks that the switch has reported on each gap between the origin's marks that is long enough for a stall.
@@ -194,6 +212,9 @@ func (s *Set) CheckUninterrupted(sampling *Sampling) Result {
 	for _, outage := range s.outages {
 		// The engineer asked for traffic at the submission, and the sampler may have opened long after it.
 		if sampling.GetDirection() == pb.Direction_forward && (sampling.Open.Start == Always.Start || outage.Valid.End.Precedes(sampling.Open.Start)) {
+			if result := s.CheckSampling(sampling); s.UsesFormat4Rules() && result.Cause != nil && result.Cause.Kind == Unarmed {
+				return result
+			}
 			return h.Fail(outage)
 		}
 	}
