@@ -104,11 +104,12 @@ func Start(t testing.TB) *store.Store {
 // FillerPrefix starts the keys of FillDatabase.
 const FillerPrefix = "filler/"
 
-// FillDatabase writes keys outside the store until the database of server uses usedBytes.
+// FillDatabase writes keys outside the store until the database of server uses usedBytes. The values are small,
+// because the size in use includes the pages that the last commits have replaced, and those are freed later.
 func FillDatabase(t testing.TB, server *embed.Etcd, usedBytes int64) {
 	t.Helper()
 	for number := 0; server.Server.Backend().SizeInUse() < usedBytes; number++ {
-		size := min(max(usedBytes-server.Server.Backend().SizeInUse(), 64<<10)/4, 512<<10)
+		size := min(max(usedBytes-server.Server.Backend().SizeInUse(), 64<<10)/4, 32<<10)
 		_, err := server.Server.Put(t.Context(), &etcdserverpb.PutRequest{Key: fmt.Append(nil, FillerPrefix, number), Value: make([]byte, size)})
 		testrequire.NoError(t, err)
 		server.Server.KV().Commit()
