@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -11,6 +10,8 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+
+	"github.com/curiocloud/hoptrace/internal/pki"
 )
 
 // Flags are the command-line flags and environment variables by which a command reaches the API.
@@ -39,9 +40,8 @@ func (f *Flags) LoadConfig() (Config, error) {
 		if err != nil {
 			return Config{}, fmt.Errorf("read --ca-file: %w", err)
 		}
-		config.TLS.RootCAs = x509.NewCertPool()
-		if !config.TLS.RootCAs.AppendCertsFromPEM(encoded) {
-			return Config{}, fmt.Errorf("--ca-file %s holds no PEM certificate", caFile)
+		if config.TLS, err = pki.NewAPIClientConfig(encoded); err != nil {
+			return Config{}, fmt.Errorf("--ca-file %s: %w", caFile, err)
 		}
 	}
 	token := os.Getenv("HOPTRACE_TOKEN")

@@ -100,7 +100,7 @@ func extendBundle(directory string, buildLines func(current *trustBundle) []byte
 	if err != nil {
 		return err
 	}
-	return atomicfile.WriteBytes(path, fmt.Appendf(nil, "%s\n%s", bytes.TrimSpace(current.encoded), buildLines(current)), 0o644)
+	return atomicfile.WriteBytes(path, current.appendLines(buildLines(current)), 0o644)
 }
 
 func writeKeyAndBundle(directory, keyName string, key crypto.PrivateKey, trusted *trustBundle) error {

@@ -64,9 +64,7 @@ func loadOrCreateKey(directory string) (crypto.Signer, error) {
 
 // NewControllerClientConfig verifies a controller's API by its host name, and refuses a revoked key.
 func (d *SwitchDirectory) NewControllerClientConfig() *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: d.trusted.pool, VerifyConnection: func(state tls.ConnectionState) error {
-		return d.trusted.checkRevocation(state.PeerCertificates[0])
-	}}
+	return d.trusted.newHostClientConfig(tls.VersionTLS13)
 }
 
 // CreateSigningRequest returns a PKCS #10 request in DER.

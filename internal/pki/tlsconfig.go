@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -79,6 +80,21 @@ func (c *Credentials) AgentClientConfig(switchID string) *tls.Config {
 // certificate, because callers authenticate with bearer tokens.
 func (c *Credentials) APIServerConfig() *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: c.getServerCertificate}
+}
+
+// NewAPIClientConfig returns the configuration with which a client that has the content of ca.pem verifies a controller by its host name.
+func NewAPIClientConfig(encodedBundle []byte) (*tls.Config, error) {
+	trusted, err := parseTrustBundle(bytes.TrimPrefix(encodedBundle, []byte("\ufeff")))
+	if err != nil {
+		return nil, err
+	}
+	return trusted.newHostClientConfig(tls.VersionTLS12), nil
+}
+
+func (b *trustBundle) newHostClientConfig(minVersion uint16) *tls.Config {
+	return &tls.Config{MinVersion: minVersion, RootCAs: b.pool, VerifyConnection: func(state tls.ConnectionState) error {
+		return b.checkRevocation(state.PeerCertificates[0])
+	}}
 }
 
 func (c *Credentials) getServerCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
