@@ -243,7 +243,7 @@ The conclusive share of the default series fell from 91.5% to 88.7%.
 ## Left open
 
 On 834e798, 28 of 38,800 schedules (165,959 traces) failed. Two campaigns of over ten million traces followed, on other seeds each: 1,755 of 2,100,000 schedules failed on 4ad4781, and 1,808 of 2,076,514
-after the fixes in counts-in-verdicts.md, one commit before 649e3cb. Wrong sites fell from 54 to 15, and false `no_loss` from 269 to 220; the total did not fall. Scripts of the known kinds are in [`internal/lab/simulation/testdata/saved`](../internal/lab/simulation/testdata/saved):
+after the fixes in counts-in-verdicts.md, one commit before 649e3cb. Wrong sites fell from 54 to 15, and false `no_loss` from 269 to 220; the total did not fall. Scripts of the known kinds are in `internal/lab/simulation/testdata/saved`:
 
 - `no_loss` although unmarked packets were lost: while marking was paused for a stalled or stopped switch and the counts were partial, and on replies whose tuple a reroute changed at a source NAT.
 - `missing_count` includes packets that a reroute sent to another peer, or translated to another tuple, after their connection's last mark. This also gives an untrue `unsampled_loss`, and
