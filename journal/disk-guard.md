@@ -43,15 +43,18 @@ because an old disk has an old configuration.
 **An absent leader.** With five members, a paused leader may hold X's forgotten acknowledgement of an entry, resume, get one more, and commit it on
 what are really two disks. So if a voter is absent, X first makes each running witness enter a higher term. Stopped witnesses do that when they start.
 
-**Forming the cluster.** Two erased members look like a new cluster, so all initial members must answer with empty disks. One of them decides, and lists the
+**An absent candidate.** With five members, a paused candidate may hold X's forgotten vote in a term above every witness's, and later share that term with another leader.
+So if a voter is absent, the term is raised by a million instead of one. A candidate gains a term on the witnesses only in an election timeout in which its pre-vote
+reaches one and its vote request none; a million of those take over five days. `TestTermPassesThatOfAbsentCandidate` checks the decision; the schedule was not run.
+
+**Forming the cluster.** Two erased members look like a new cluster, so all initial members must answer with empty disks. So must the controllers that [dial them](bugs/grown-cluster-split.md). One of them decides, and lists the
 random IDs of the processes that it saw. Only those may join without data. The ID is not stored: an old disk would bring it back. The cluster ID is
 random, so a disk of an earlier cluster at the same addresses is recognized, and kept.
 
 **Not covered.** Two old disks at once can hide an entry that only they and an absent member had, or with three members, only they. With three, no copy
 is left. With five, the four that return have, byte for byte, the disks of a power loss before that entry, after which four of five must resume; so a guard can
-keep the entry only by waiting for all five after every outage. `TestTwoOldDisksOfFiveLoseNoWrite` shows the loss. With five
-members, an absent candidate that is two or more terms ahead of every witness, paused across X's restart with X's vote, could share a term with
-another leader; that needs two pre-vote rounds to reach a witness while no vote request does. A virtual machine resumed from a memory snapshot never runs the guard.
+keep the entry only by waiting for all five after every outage. `TestTwoOldDisksOfFiveLoseNoWrite` shows the loss.
+A virtual machine resumed from a memory snapshot never runs the guard.
 
 ## Results
 

@@ -6,6 +6,10 @@ import (
 	"slices"
 )
 
+// absentTermMargin puts the starting term above that of an absent candidate, which may hold a forgotten vote. To gain one
+// term on every witness, a candidate needs an election timeout in which its pre-vote reaches one and its vote request none.
+const absentTermMargin = 1_000_000
+
 // report is a member's answer to the disk guard of another.
 type report struct {
 	Name string    `json:"name"`
@@ -109,7 +113,14 @@ func decideAdmission(seen observation) (admission, error) {
 	if seen.self.IsDiscovering && !slices.ContainsFunc(newest.Disk.Members, func(other Member) bool { return other.ID != member.ID && !other.IsLearner }) {
 		return admission{}, errDiscovering
 	}
+	if slices.ContainsFunc(newest.Disk.Members, func(other Member) bool { return isAbsentVoter(seen, other) }) {
+		result.term += absentTermMargin
+	}
 	return result, checkWitnesses(seen, newest.Disk.Members, result.term)
+}
+
+func isAbsentVoter(seen observation, member Member) bool {
+	return !member.IsLearner && member.Name != seen.self.Name && !slices.ContainsFunc(seen.peers, func(peer report) bool { return peer.Disk.MemberID == member.ID })
 }
 
 func findOwnMember(seen observation, newest report) (Member, error) {

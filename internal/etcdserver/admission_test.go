@@ -53,6 +53,17 @@ func describeDecision(decision admission, err error) string {
 	}
 }
 
+// c4 may be a paused candidate of term 5 with a vote that c0 has forgotten, so no election may use that term again.
+func TestTermPassesThatOfAbsentCandidate(t *testing.T) {
+	decision, err := decideAdmission(observation{
+		self: newReport(0, 5, 2, 9), peers: []report{newReport(1, 5, 2, 9), newReport(2, 5, 2, 9), newReport(3, 5, 2, 9)},
+		initialCluster: map[string]string{"c0": "c0:1"},
+	})
+	if err != nil || decision.term <= 5 {
+		t.Errorf("the term is %d with error %v, expected one above 5", decision.term, err)
+	}
+}
+
 func TestDecideAdmission(t *testing.T) {
 	ofThree := func(index int, term, lastIndex uint64) report { return newReport(index, 3, term, lastIndex) }
 	ofFive := func(index int, term, lastIndex uint64) report { return newReport(index, 5, term, lastIndex) }
@@ -73,9 +84,9 @@ func TestDecideAdmission(t *testing.T) {
 		{name: "one other of three", reports: []report{ofThree(0, 2, 9), ofThree(1, 2, 5)}, expected: "1 of the required 2"},
 		{name: "an empty disk is no witness", reports: []report{ofThree(0, 2, 9), ofThree(1, 2, 9), empty(2)}, expected: "missing: [c2]"},
 		{name: "old disk from a smaller cluster", reports: []report{ofThree(0, 2, 9), ofFive(1, 3, 20), ofFive(2, 3, 20)}, expected: "2 of the required 3"},
-		{name: "three stopped others of five", reports: []report{empty(0), ofFive(1, 2, 9), ofFive(2, 2, 8), ofFive(3, 2, 8)}, expected: "log of c1, term 3"},
-		{name: "running witness of an absent leader", reports: []report{ofFive(0, 2, 9), ofFive(1, 2, 9).withRunning(false, false), ofFive(2, 2, 9), ofFive(3, 2, 9)}, expected: "must enter term 3"},
-		{name: "fenced witness", reports: []report{ofFive(0, 2, 9), ofFive(1, 2, 9).withRunning(false, false).withTerm(3), ofFive(2, 2, 9), ofFive(3, 2, 9)}, fenceTerm: 3, expected: "own log, term 4"},
+		{name: "three stopped others of five", reports: []report{empty(0), ofFive(1, 2, 9), ofFive(2, 2, 8), ofFive(3, 2, 8)}, expected: "log of c1, term 1000003"},
+		{name: "running witness of an absent leader", reports: []report{ofFive(0, 2, 9), ofFive(1, 2, 9).withRunning(false, false), ofFive(2, 2, 9), ofFive(3, 2, 9)}, expected: "must enter term 1000003"},
+		{name: "fenced witness", reports: []report{ofFive(0, 2, 9), ofFive(1, 2, 9).withRunning(false, false).withTerm(1000003), ofFive(2, 2, 9), ofFive(3, 2, 9)}, fenceTerm: 1000003, expected: "own log, term 2000004"},
 		{name: "all empty, first name", reports: []report{empty(0), empty(1), empty(2)}, expected: "form the cluster"},
 		{name: "all empty, later name", reports: []report{empty(1), empty(0), empty(2)}, expected: "waiting for c0"},
 		{name: "vouching does not form a cluster", reports: []report{empty(0), empty(1)}, isVouched: true, expected: "missing: [c2]"},

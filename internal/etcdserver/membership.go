@@ -136,6 +136,12 @@ func (s *Server) RemoveMember(ctx context.Context, name string, check func() err
 			return fmt.Errorf("%w: %w", ErrInvalidChange, err)
 		}
 		_, err := etcd.RemoveMember(ctx, members[index].ID)
+		// A member can learn of its own removal from the others, and stop, before it has applied the change.
+		if running := s.getRunning(); errors.Is(err, etcderrors.ErrStopped) && name == s.config.getName() {
+			if <-running.ctx.Done(); errors.Is(context.Cause(running.ctx), ErrRemoved) {
+				return nil
+			}
+		}
 		return err
 	})
 }
