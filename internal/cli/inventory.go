@@ -41,9 +41,13 @@ func newInventoryCommand() *cobra.Command {
 			})))
 }
 
+func (s *session) bindInventory() (inventoryService, error) {
+	return client.Bind(s.ctx, s.client, hoptracev1connect.NewInventoryServiceClient)
+}
+
 func withInventory(command *cobra.Command, run func(s *session, service inventoryService, arguments []string) error) *cobra.Command {
 	return withSession(command, func(s *session, arguments []string) error {
-		service, err := client.Bind(s.ctx, s.client, hoptracev1connect.NewInventoryServiceClient)
+		service, err := s.bindInventory()
 		if err != nil {
 			return err
 		}

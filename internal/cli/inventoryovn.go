@@ -11,12 +11,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/contexttime"
+	inventorytable "github.com/curiocloud/hoptrace/internal/inventory/table"
 	"github.com/curiocloud/hoptrace/internal/ovn"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 const (
-	// maxOVNBatchSize bounds the entries of one request. A larger change is imported, so it needs --allow-removal like one.
+	// maxOVNBatchSize bounds the entries of one message of an import. A larger change is imported, so it needs --allow-removal like one.
 	maxOVNBatchSize = 1000
 	// ovnUpdateInterval separates two updates, and ovnRetryDelay follows a failure.
 	ovnUpdateInterval = time.Second
@@ -38,12 +39,14 @@ func newImportOVNCommand() *cobra.Command {
 	agentPort := flags.Uint16("agent-port", 7444, "port of each agent at the tunnel address of its chassis")
 	follows := flags.Bool("follow", false, "keep running, and apply each change of the database")
 	command.MarkFlagsMutuallyExclusive("follow", "dry-run")
-	return withInventory(command, func(s *session, service inventoryService, arguments []string) error {
-		southbound.Addresses = arguments[0]
+	return withSession(command, func(s *session, arguments []string) error {
+		southbound.Addresses, southbound.Position = arguments[0], &ovn.ClusterPosition{}
+		var reportedNotices map[string]bool
 		for hasImported := false; ; {
 			var stored *pb.InventoryEntries
 			err := ovn.FollowInventory(s.ctx, southbound, *agentPort, func(entries *pb.InventoryEntries) error {
-				if err := s.storeInventory(service, options, stored, entries); err != nil {
+				reportedNotices = s.printNewNotices(reportedNotices, removeInvalidEntries(entries))
+				if err := s.storeInventory(options, stored, entries); err != nil {
 					return err
 				}
 				if stored, hasImported = entries, true; !*follows {
@@ -66,14 +69,22 @@ func newImportOVNCommand() *cobra.Command {
 }
 
 // storeInventory changes the inventory from stored, which is nil if it is unknown, to entries.
-func (s *session) storeInventory(service inventoryService, options *importOptions, stored, entries *pb.InventoryEntries) error {
+// It chooses a controller for each change, so the loss of one interrupts none that comes later.
+func (s *session) storeInventory(options *importOptions, stored, entries *pb.InventoryEntries) error {
 	put, remove := &pb.InventoryEntries{}, &pb.InventoryEntries{}
 	put.Switches, remove.Switches = compareEntries(stored.GetSwitches(), entries.GetSwitches(), (*pb.Switch).GetId)
 	put.Networks, remove.Networks = compareEntries(stored.GetNetworks(), entries.GetNetworks(), (*pb.Network).GetId)
 	put.Nics, remove.Nics = compareEntries(stored.GetNics(), entries.GetNics(), func(nic *pb.NIC) string { return nic.GetVm() + "/" + nic.GetName() })
-	switch changeCount := countEntries(put) + countEntries(remove); {
-	case stored == nil || changeCount > maxOVNBatchSize:
-		batches := splitEntries(entries)
+	changeCount := countEntries(put) + countEntries(remove)
+	if stored != nil && changeCount == 0 {
+		return nil
+	}
+	service, err := s.bindInventory()
+	if err != nil {
+		return err
+	}
+	if stored == nil || changeCount > maxOVNBatchSize {
+		batches := append([]*pb.InventoryEntries{{}}, splitEntries(entries, maxOVNBatchSize)...) // An import has at least one message.
 		return s.importInventory(service, options, func() (batch *pb.InventoryEntries, err error) {
 			if len(batches) == 0 {
 				return nil, io.EOF
@@ -81,14 +92,28 @@ func (s *session) storeInventory(service inventoryService, options *importOption
 			batch, batches = batches[0], batches[1:]
 			return batch, nil
 		})
-	case changeCount == 0:
-		return nil
 	}
-	_, err := service.UpdateInventory(s.ctx, connect.NewRequest(&pb.UpdateInventoryRequest{Put: put, Remove: remove}))
-	if err == nil {
-		s.printNotice("Updated the inventory: %d stored, %d removed.", countEntries(put), countEntries(remove))
+	for _, update := range splitUpdate(put, remove) {
+		if _, err := service.UpdateInventory(s.ctx, connect.NewRequest(update)); err != nil {
+			return err
+		}
 	}
-	return err
+	s.printNotice("Updated the inventory: %d stored, %d removed.", countEntries(put), countEntries(remove))
+	return nil
+}
+
+// splitUpdate returns updates of at most MaxUpdateEntryCount entries, in an order in which no NIC lacks its switch or network.
+func splitUpdate(put, remove *pb.InventoryEntries) (updates []*pb.UpdateInventoryRequest) {
+	if countEntries(put)+countEntries(remove) <= inventorytable.MaxUpdateEntryCount {
+		return []*pb.UpdateInventoryRequest{{Put: put, Remove: remove}}
+	}
+	for _, batch := range splitEntries(put, inventorytable.MaxUpdateEntryCount) {
+		updates = append(updates, &pb.UpdateInventoryRequest{Put: batch})
+	}
+	for _, batch := range slices.Backward(splitEntries(remove, inventorytable.MaxUpdateEntryCount)) {
+		updates = append(updates, &pb.UpdateInventoryRequest{Remove: batch})
+	}
+	return updates
 }
 
 func countEntries(entries *pb.InventoryEntries) int {
@@ -115,16 +140,15 @@ func compareEntries[Entry proto.Message](previous, next []Entry, getKey func(Ent
 	return put, removed
 }
 
-// splitEntries returns at least one batch.
-func splitEntries(entries *pb.InventoryEntries) []*pb.InventoryEntries {
-	batches := []*pb.InventoryEntries{{}}
-	for switches := range slices.Chunk(entries.GetSwitches(), maxOVNBatchSize) {
+// splitEntries returns batches of at most batchSize entries: first the switches, then the networks, then the NICs.
+func splitEntries(entries *pb.InventoryEntries, batchSize int) (batches []*pb.InventoryEntries) {
+	for switches := range slices.Chunk(entries.GetSwitches(), batchSize) {
 		batches = append(batches, &pb.InventoryEntries{Switches: switches})
 	}
-	for networks := range slices.Chunk(entries.GetNetworks(), maxOVNBatchSize) {
+	for networks := range slices.Chunk(entries.GetNetworks(), batchSize) {
 		batches = append(batches, &pb.InventoryEntries{Networks: networks})
 	}
-	for nics := range slices.Chunk(entries.GetNics(), maxOVNBatchSize) {
+	for nics := range slices.Chunk(entries.GetNics(), batchSize) {
 		batches = append(batches, &pb.InventoryEntries{Nics: nics})
 	}
 	return batches

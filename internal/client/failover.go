@@ -92,30 +92,37 @@ func callWithFailover[Value any](
 	return retryRefusals(ctx, c, first, func(ctx context.Context, first *endpoint) (Value, error) { return raceAttempts(ctx, c, first, attempt) })
 }
 
-// retryRefusals repeats round after each refusal that asks for it.
+// retryRefusals repeats round after each refusal that asks for it, until RetryTimeout has passed. Each round has a whole
+// RetryTimeout for its answer: a round that is interrupted would report controllers that answer as unavailable.
 func retryRefusals[Value any](
 	ctx context.Context, c *Client, first *endpoint, round func(context.Context, *endpoint) (Value, error),
 ) (Value, error) {
-	if c.config.RetryTimeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, c.config.RetryTimeout)
-		defer cancel()
-	}
+	retryContext, cancel := c.withRetryTimeout(ctx)
+	defer cancel()
 	for {
-		value, err := round(ctx, first)
+		roundContext, cancelRound := c.withRetryTimeout(ctx)
+		value, err := round(roundContext, first)
+		cancelRound()
 		delay, hasDelay := parseRetryAfter(err)
-		if deadline, hasDeadline := ctx.Deadline(); !hasDelay || hasDeadline && time.Until(deadline) < delay {
+		if deadline, hasDeadline := retryContext.Deadline(); !hasDelay || hasDeadline && time.Until(deadline) < delay {
 			return value, err
 		}
 		if c.config.OnRetryAfter != nil {
 			c.config.OnRetryAfter(err, delay)
 		}
 		// The jitter keeps refused callers from returning at the same instant.
-		if !contexttime.Sleep(ctx, delay+rand.N(delay/4+minBackoff)) {
+		if !contexttime.Sleep(retryContext, delay+rand.N(delay/4+minBackoff)) {
 			return value, err
 		}
 		first = c.pickEndpoint()
 	}
+}
+
+func (c *Client) withRetryTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if c.config.RetryTimeout > 0 {
+		return context.WithTimeout(ctx, c.config.RetryTimeout)
+	}
+	return context.WithCancel(ctx)
 }
 
 // raceAttempts returns the first answer of any controller; a refusal is an answer. An unanswered attempt keeps running

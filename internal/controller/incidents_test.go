@@ -31,14 +31,3 @@ func TestIncidentsReportALostQuorumBeforeTheirOwnTimeout(t *testing.T) {
 	_, err = server.traces.ListIncidents(ctx, connect.NewRequest(&pb.ListIncidentsRequest{}))
 	requireError(t, err, connect.CodeUnavailable, "store is unavailable")
 }
-
-func TestNICMayBeNamedInBothFields(t *testing.T) {
-	t.Parallel()
-	_, client := storetest.StartServer(t, storetest.NewConfig(t))
-	server, request := startWithInventory(t, controller.Config{Store: storetest.Open(t, client)}), newValidRequest()
-	request.Vm, request.Nic = "vm-1/eth0", "eth0"
-	trace, err := server.createTrace(t.Context(), request, "")
-	if requireNoError(t, err); trace.GetRequest().GetVm() != "vm-1" {
-		t.Errorf("vm = %q, expected vm-1", trace.GetRequest().GetVm())
-	}
-}

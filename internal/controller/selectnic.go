@@ -43,6 +43,11 @@ func selectNIC(ctx context.Context, view *table.View, request *pb.TraceRequest, 
 	if len(candidates) > 1 && request.GetNetwork() != "" {
 		candidates = slices.DeleteFunc(candidates, func(nic *pb.NIC) bool { return nic.GetNetworkId() != request.GetNetwork() })
 	}
+	if len(candidates) > 1 { // A wildcard contains an address of every NIC.
+		candidates = slices.DeleteFunc(candidates, func(nic *pb.NIC) bool {
+			return !slices.ContainsFunc([]netip.Prefix{selector.Source, selector.Destination}, func(prefix netip.Prefix) bool { return prefix.Bits() > 0 && hasAddress(nic, prefix) })
+		})
+	}
 	if len(candidates) != 1 {
 		return nil, newInvalidArgument("nic is %q, expected one of the NICs of vm %q: %.1000s", nicName, vm, strings.Join(names, ", "))
 	}

@@ -29,6 +29,8 @@ type Remote struct {
 	Addresses string
 	// These files are for an address with "ssl:".
 	PrivateKeyFile, CertificateFile, AuthorityFile string
+	// Position, unless it is nil, keeps a later connection from reading older data than an earlier one.
+	Position *ClusterPosition
 }
 
 // AddTLSFlags defines the flags of the files.
@@ -75,19 +77,15 @@ func (r *Remote) dialAddress(ctx context.Context, address string) (net.Conn, err
 	return nil, fmt.Errorf("the address is %q, expected unix:PATH, tcp:HOST:PORT or ssl:HOST:PORT", address)
 }
 
-// dial connects to the first address that answers. The connection is closed when ctx ends.
+// dial connects to Addresses, which is one address. The connection is closed when ctx ends.
 func (r *Remote) dial(ctx context.Context) (*connection, error) {
-	var failures error
-	for address := range strings.SplitSeq(r.Addresses, ",") {
-		socket, err := r.dialAddress(ctx, address)
-		if err == nil {
-			c := &connection{socket: socket, stop: context.AfterFunc(ctx, func() { _ = socket.Close() })}
-			c.decoder = json.NewDecoder(c)
-			return c, nil
-		}
-		failures = errors.Join(failures, err)
+	socket, err := r.dialAddress(ctx, r.Addresses)
+	if err != nil {
+		return nil, err
 	}
-	return nil, failures
+	c := &connection{socket: socket, stop: context.AfterFunc(ctx, func() { _ = socket.Close() })}
+	c.decoder = json.NewDecoder(c)
+	return c, nil
 }
 
 // connection speaks JSON-RPC 1.0, which the databases and ovs-vswitchd's control socket share.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -105,7 +104,7 @@ func FollowInventory(ctx context.Context, southbound Remote, agentPort uint16, h
 
 // monitorTables always returns an error.
 func monitorTables(ctx context.Context, southbound Remote, apply func(replicaUpdate)) error {
-	c, err := southbound.dial(ctx)
+	c, err := southbound.dialSouthbound(ctx)
 	if err != nil {
 		return err
 	}
@@ -116,18 +115,50 @@ func monitorTables(ctx context.Context, southbound Remote, apply func(replicaUpd
 	addMonitorRequest[datapathBinding](requests)
 	addMonitorRequest[portBinding](requests)
 	update, err := call[replicaUpdate](c, "monitor", encode(southboundDatabase), null, encode(requests))
+	if err != nil {
+		return err
+	}
+	apply(update)
+	// A server that loses its cluster keeps its connections, and only reports that in serverDatabase.
+	clear(requests)
+	addMonitorRequest[databaseStatus](requests)
+	err = c.send(message{ID: requestID, Method: "monitor", Params: encode([]json.RawMessage{encode(serverDatabase), encode(serverDatabase), encode(requests)})})
 	for err == nil {
-		apply(update)
-		var notification message
-		if notification, err = c.receive(); err == nil {
-			var parameters [2]replicaUpdate // The first is the monitor's ID, null.
-			if err = json.Unmarshal(notification.Params, &parameters); notification.Method != "update" {
-				err = errors.New("the server has ended the monitor")
+		var received monitorUpdate
+		if received, err = receiveUpdate(c); err == nil && len(received.Statuses) == 0 {
+			apply(received.replicaUpdate)
+		}
+		for _, status := range received.Statuses {
+			if err == nil && status.New != nil && status.New.Name == southboundDatabase {
+				err = southbound.Position.acceptStatus(*status.New)
 			}
-			update = parameters[1]
 		}
 	}
 	return err
+}
+
+// monitorUpdate is the update of one of two monitors: of the southbound database, or of serverDatabase.
+type monitorUpdate struct {
+	replicaUpdate
+	Statuses tableUpdate[databaseStatus] `json:"Database"`
+}
+
+// receiveUpdate returns the next notification of a monitor, or the reply that starts one.
+func receiveUpdate(c *connection) (update monitorUpdate, err error) {
+	received, err := c.receive()
+	switch {
+	case err != nil:
+		return update, err
+	case received.Method == "update":
+		var parameters [2]json.RawMessage // The first is the monitor's ID.
+		if err := json.Unmarshal(received.Params, &parameters); err != nil {
+			return update, err
+		}
+		received.Result = parameters[1]
+	case received.Method != "" || len(received.Error) > 0 && string(received.Error) != string(null):
+		return update, fmt.Errorf("the server has ended the monitor: %s %.300s", received.Method, received.Error)
+	}
+	return update, json.Unmarshal(received.Result, &update)
 }
 
 // buildInventory returns the entries in order of their names. A port that is bound to no chassis is no NIC, nor is a child

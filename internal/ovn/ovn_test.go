@@ -120,7 +120,7 @@ func TestTLSAcceptsOnlyTheAuthority(t *testing.T) {
 	if err != nil || listener.Close() != nil {
 		t.Fatal(err)
 	}
-	remote := Remote{"ssl:" + listener.Addr().String(), directories[0] + "/node-key.pem", directories[0] + "/node.pem", directories[0] + "/ca.pem"}
+	remote := Remote{"ssl:" + listener.Addr().String(), directories[0] + "/node-key.pem", directories[0] + "/node.pem", directories[0] + "/ca.pem", nil}
 	startServer(t, fmt.Sprintf("--remote=pssl:%d:127.0.0.1", listener.Addr().(*net.TCPAddr).Port), "-p", remote.PrivateKeyFile, "-c", remote.CertificateFile, "-C", remote.AuthorityFile)
 	follow := func() error {
 		return FollowInventory(t.Context(), remote, 1, func(*pb.InventoryEntries) error { return context.Canceled })

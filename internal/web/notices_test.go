@@ -214,8 +214,12 @@ func TestBrowserRepeatsASignInAndACancellationAfterAStart(t *testing.T) {
 
 func TestBrowserLeavesAnUnavailablePage(t *testing.T) {
 	site, service := newFaultySite()
+	var historyRequestCount atomic.Int64
 	tab := startBrowser(t, apitest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == "/incidents" {
+		switch request.URL.Path {
+		case "/traces":
+			historyRequestCount.Add(1)
+		case "/incidents":
 			// The history can be served again, and would be reloaded, while this response is awaited.
 			service.isUnavailable.Store(false)
 			time.Sleep(4 * time.Second)
@@ -225,6 +229,13 @@ func TestBrowserLeavesAnUnavailablePage(t *testing.T) {
 	service.isUnavailable.Store(true)
 	tab.signIn("/traces", apitest.ViewerToken)
 	tab.waitForText(".alert", "no quorum")
+	tab.fill("vm", "typed")
+	for initialCount := historyRequestCount.Load(); historyRequestCount.Load() < initialCount+2 && tab.ctx.Err() == nil; {
+		time.Sleep(20 * time.Millisecond)
+	}
+	if value := tab.evaluate("document.querySelector('[name=vm]').value"); value != "typed" {
+		t.Errorf("vm = %q after two retries, expected that the page was not reloaded", value)
+	}
 	tab.do(chromedp.Click(chromedp.CSS("nav a[href='/incidents']")))
 	tab.waitForText("h1", "Incidents")
 

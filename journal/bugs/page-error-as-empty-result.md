@@ -11,3 +11,5 @@
 **Test.** `TestHistoryShowsNoEmptyResultThatItDidNotFind`, `TestIncidentsReportALostQuorumBeforeTheirOwnTimeout`, `TestBrowserLeavesAnUnavailablePage`, `TestFormNeedsNoArchive`.
 
 **Cost.** One more read of the store for the form and for the incidents; not measured.
+
+**Not reproduced.** A test with a slow response did not make the old reload cancel a navigation, by a link or by the address. It fails on the old code because the reload erased typed input.

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -71,4 +72,31 @@ func TestIncidentStatesOnlyWhatAllItsTracesShare(t *testing.T) {
 			}))
 		}
 	}
+}
+
+func TestMixedCaseNameIsFoundInARunWithoutFoldedTerms(t *testing.T) {
+	x := openIndex(t, t.TempDir())
+	content, err := buildRunContent([]*Summary{summarizeDrop(1, &pb.StoredTrace{Tenant: "AcmeCorp"}, nil)})
+	testrequire.NoError(t, err)
+	content.terms = encodePostings([]posting{{hashFields(tenantTerm, "AcmeCorp"), 0}}, 1)
+	written, err := writeRun(x.directory, content)
+	testrequire.NoError(t, err)
+	testrequire.NoError(t, x.replaceRuns(0, 0, written, &pb.IndexState{EndPosition: 2}))
+	countTraces := func(tenant string) (traceCount int) {
+		testrequire.NoError(t, x.Read(&pb.ArchiveHead{}, 0, func(view *View) error {
+			entries, err := view.List(t.Context(), &Query{Tenant: tenant}, 10)
+			traceCount = len(entries)
+			return err
+		}))
+		return traceCount
+	}
+	if traceCount := countTraces("AcmeCorp"); traceCount != 1 {
+		t.Errorf("the stored spelling finds %d traces, expected 1", traceCount)
+	}
+	traceCount := countTraces("acmecorp")
+	expectedfailure.Run(t, "in an index of release 0.2.0, a name such as AcmeCorp is found only in its stored letter case", func(t testing.TB) {
+		if traceCount != 1 {
+			t.Errorf("acmecorp finds %d traces, expected 1", traceCount)
+		}
+	})
 }
