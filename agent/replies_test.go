@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -165,6 +166,25 @@ func TestStatusListsADepartureForEachNextSwitch(t *testing.T) {
 		f.advance(0)
 		if departures := f.status.GetDepartures(); !slices.ContainsFunc(departures, func(departure *pb.Departure) bool { return departure.GetPeer() == "router-1" }) {
 			t.Errorf("none of the %d departures is to router-1, which got only the last connection", len(departures))
+		}
+	})
+}
+
+func TestFollowerDoesNotMarkAFlowThatTakesTheTupleAtOnce(t *testing.T) {
+	var isMarked bool
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, followingConfig, &fakeDatapath{})
+		f.openFollower(false)
+		request := makeTranslatedRequest(20000)
+		f.deliverRequest(request, true)
+		// The NAT has lost its sessions, and gives the port to another client.
+		time.Sleep(time.Second)
+		f.deliverRequest(request, false)
+		isMarked = f.sendReply(testPort, request)
+	})
+	expectedfailure.Run(t, "an unmarked request soon after a marked one passes for the same connection", func(t testing.TB) {
+		if isMarked {
+			t.Error("the reply to the other client is marked")
 		}
 	})
 }
