@@ -18,6 +18,11 @@ ARMING_FAULTS = (*CONNECTION_FAULTS, "slow_arming", "refuse_arming", "fill_rule_
 MAX_RESTART_LOSS_SHARE = 0.25
 
 
+def count_unused_ids(direction: Json) -> int:
+    """Returns how many IDs have left the sample and may never have been used. discovery_count does not include them."""
+    return sum(len(decode_bitmap(group["packet_ids"])) for group in direction.get("packet_groups", []) if group.get("may_be_unused"))
+
+
 def check_packet_fates(history: History) -> Results:
     """Each marked packet of the capture has exactly one fate in the verdict, and the counts are those of the bitmaps."""
     for trace in history.list_decided_traces():
@@ -27,7 +32,8 @@ def check_packet_fates(history: History) -> Results:
             groups = [(group["fate"], decode_bitmap(group["packet_ids"])) for group in direction.get("packet_groups", [])]
             packet_ids += [packet_id for _, group_ids in groups for packet_id in group_ids]
             problems += [f"a wrong {fate}_count" for fate in ("delivered", "lost", "unproven", "discovery")
-                         if direction.get(f"{fate}_count", 0) != sum(len(group_ids) for group_fate, group_ids in groups if group_fate == fate)]
+                         if direction.get(f"{fate}_count", 0) + (count_unused_ids(direction) if fate == "discovery" else 0)
+                         != sum(len(group_ids) for group_fate, group_ids in groups if group_fate == fate)]
         if len(packet_ids) != len(set(packet_ids)):
             problems.append("a packet with two fates")
         if missing_ids := {datagram[1] for datagram in history.marks.get(trace["tag"], [])}.difference(packet_ids):
@@ -102,7 +108,8 @@ def list_replaced_ids(trace: Json, direction: Json) -> set[int]:
 
 def find_discovery_problem(history: History, trace: Json, direction: Json) -> str | None:
     """Only a fault that leaves a hop unarmed excuses more than a few discovery packets. Those must be provisional, and a sample must follow them."""
-    marked_count, discovery_count, replaced_ids = direction["marked_count"], direction.get("discovery_count", 0), list_replaced_ids(trace, direction)
+    marked_count, replaced_ids = direction["marked_count"], list_replaced_ids(trace, direction)
+    discovery_count = direction.get("discovery_count", 0) + count_unused_ids(direction)
     if replaced_ids:
         later_count = sum(packet_id > max(replaced_ids) for packet_id in list_packet_ids(direction, "delivered"))
         if later_count < min(MIN_REPLACEMENT_COUNT, marked_count // MAX_VOID_GRANT_RATIO):
