@@ -138,7 +138,10 @@ func (s *summarizer) provesLoss(link *suspectLink) bool {
 	}
 	var delayedCount, sentCount int64
 	for _, counts := range slices.Concat(link.flowCounts, s.listRequestedLinkCounts(link)) {
-		if len(counts.listDeficits(maxDelay, lastStart)) > 0 {
+		// After the last mark that crossed, nothing would show that the link has become slow.
+		if len(counts.listDeficits(maxDelay+int64(proof.LateArrivalMargin), lastStart)) > 0 || slices.ContainsFunc(counts.listDeficits(maxDelay, lastStart), func(found deficit) bool {
+			return link.lastLeave != nil && found.time <= s.getClock(link.lastLeave).Latest(link.lastLeave.time)
+		}) {
 			return true
 		}
 	}

@@ -135,23 +135,30 @@ func (s *summarizer) showsRequestedDeficit(receiver *Epoch, link *suspectLink, c
 	markTimes, vanishTimes := s.listLeaveTimes(sender, link, counterID)
 	lossShare := float64(len(vanishTimes)) / float64(max(1, len(markTimes)))
 	sent, received := sender.listUnmarkedCounts(link.receiverID, counterID, markTimes), receiver.listRequestedCounts(link.senderID, false, counterID)
-	// Two readings of the sender are compared with the receiver's last before them and its first after them.
+	// Two readings of the sender are compared with the receiver's last before them and its first after them. An interval
+	// must be half as long as the first that can be compared, because some short one always has a few packets under way.
+	var minDuration int64
 	for firstIndex, first := range sent {
 		before := slices.IndexFunc(received, func(point countPoint) bool { return point.latest > first.latest }) - 1
-		for _, last := range sent[firstIndex+1:] {
+		for _, last := range slices.Backward(sent[firstIndex+1:]) {
 			after := slices.IndexFunc(received, func(point countPoint) bool { return point.earliest >= last.earliest })
 			// Only a mark that crossed about then shows that the link has not become slow.
 			if before < 0 || after < 0 || link.lastLeave == nil || last.earliest > s.getClock(link.lastLeave).Latest(link.lastLeave.time)+maxOrderedDelay {
-				break
+				continue
 			}
 			unmarkedCount, vanishedCount := float64(last.count-first.count), float64(countUntil(vanishTimes, last.latest)-countUntil(vanishTimes, first.latest))
 			missingCount := vanishedCount + unmarkedCount - float64(received[after].count-received[before].count+link.balance.overtakenCount)
 			// Loss takes the vanished marks and a like share of the other packets. Some of those may only be under way,
 			// and a delay that has just begun makes up for none.
 			isInitial := link.firstLeave != nil && first.latest < s.getClock(link.firstLeave).Latest(link.firstLeave.time)+s.evidence.GetTransitBound()
-			if (!isInitial || unmarkedCount == 0) && missingCount >= max(vanishedCount/2+lossShare*unmarkedCount/4, 1+math.Sqrt(max(0, unmarkedCount)), fact.MinCountedLoss) {
+			duration := last.latest - first.latest
+			if (isInitial && unmarkedCount != 0) || duration < minDuration {
+				continue
+			}
+			if missingCount >= max(vanishedCount/2+lossShare*unmarkedCount/4, 1+math.Sqrt(max(0, unmarkedCount)), fact.MinCountedLoss) {
 				return true
 			}
+			minDuration = max(minDuration, duration/2)
 		}
 	}
 	return false
@@ -174,12 +181,12 @@ func (e *Epoch) listUnmarkedCounts(peer string, counterID uint32, markTimes []in
 
 // listLeaveTimes returns, in order, by when sender had sent the marks that counterID covers on link, and those that vanished.
 func (s *summarizer) listLeaveTimes(sender *Epoch, link *suspectLink, counterID uint32) (markTimes, vanishTimes []int64) {
-	for _, passages := range s.passages {
-		if len(passages) == 0 || passages[0].from.epochIndex != sender.index || !s.isOnLink(passages[0].from, link) {
-			continue
-		}
-		for _, mark := range passages {
-			if s.getRequestedCounterID(mark) != counterID {
+	// A sender without flow counters has no passages.
+	for packetID := range s.listPackets {
+		for index := range s.packets[packetID] {
+			mark := passage{from: &s.packets[packetID][index], packetID: packetID}
+			if traits := s.log.traits[mark.from.eventIndex]; mark.from.epochIndex != sender.index || !traits.carriesMark || traits.fragmentOffset != 0 ||
+				!s.isOnLink(mark.from, link) || s.getRequestedCounterID(mark) != counterID {
 				continue
 			}
 			if markTimes = append(markTimes, sender.clock.Latest(mark.from.time)); mark.from.hasVanished {

@@ -108,7 +108,7 @@ func (s *summarizer) attributeTail(balance *pb.CountBalance, anchor passage, end
 	sums := &s.imbalances[balance.GetDirection()]
 	switch {
 	case balance.GetScope() == pb.CountScope_link_scope && deficit+end.overdueCount > 0 && s.hasOtherReceiver(anchor):
-		sums.reroutedCount += deficit + end.overdueCount
+		sums.reroutedCount, end.overdueCount = sums.reroutedCount+deficit+end.overdueCount, 0
 	case balance.GetScope() == pb.CountScope_link_scope:
 		sums.linkTailCount += deficit
 		return deficit
@@ -122,7 +122,7 @@ func (s *summarizer) attributeTail(balance *pb.CountBalance, anchor passage, end
 		balance.UnaccountedCount += uint64(deficit - missingCount - reroutedCount)
 		return missingCount
 	case deficit+end.overdueCount > 0 && s.hasNewExit(anchor):
-		sums.reroutedCount += deficit + end.overdueCount
+		sums.reroutedCount, end.overdueCount = sums.reroutedCount+deficit+end.overdueCount, 0
 	default:
 		balance.UnaccountedCount += uint64(deficit)
 	}

@@ -1,7 +1,9 @@
 package fact
 
 import (
+	"cmp"
 	"fmt"
+	"time"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -11,6 +13,8 @@ const (
 	MinCountedLoss = 3
 	// Evidence of format 3 shows loss only if one packet in countedLossDivisor is missing.
 	countedLossDivisor = 2000
+	// maxOverdueWait covers a late reading of the sender and the late-arrival margin.
+	maxOverdueWait = int64(7 * time.Second)
 )
 
 // IsCountedLoss reports whether missingCount of enteredCount packets is enough to withhold no_loss.
@@ -89,7 +93,7 @@ func (s *Set) CheckNoCountedLoss(direction pb.Direction) Result {
 	case isLoss(locatedCount):
 		return failUnaccounted(s.GetHop(cause.SwitchID), "it dropped or rerouted unmarked packets (%d)", locatedCount)
 	case isLoss(sums.localOverdueCount) && (sums.enteredCount == 0 || isLoss(sums.tailCount)):
-		return s.awaitReading(sums.mostOverdue)
+		return s.awaitLocalReading(sums.mostOverdue)
 	case isLoss(missingCount + sums.tailCount):
 		return failUnaccounted(nil, "%d of its flow's packets were lost or late when it ended, or took another route", missingCount+sums.tailCount)
 	case sums.enteredCount == 0 && isLoss(sums.mostMissing.GetMissingCount()):
@@ -100,6 +104,27 @@ func (s *Set) CheckNoCountedLoss(direction pb.Direction) Result {
 
 func (s *Set) awaitReading(balance *pb.CountBalance) Result {
 	return s.Epochs[balance.GetToEpochIndex()].Hop.await(balance.GetDueTime())
+}
+
+// awaitLocalReading is awaitReading for a hop or a link. If the end of marking is unknown, each reading finds new overdue
+// packets, so the wait ends maxOverdueWait after the last mark.
+func (s *Set) awaitLocalReading(balance *pb.CountBalance) Result {
+	missing := failUnaccounted(nil, "%d of its flow's packets were lost or late when it ended%s", balance.GetOverdueCount(), s.describePosition(balance))
+	endTime := DistantPast
+	for _, period := range s.Evidence.GetMarkPeriods() {
+		endTime = max(endTime, period.GetInterval().GetEnd())
+	}
+	for index := range s.Evidence.GetOrigins() {
+		if closeTime, isKnown := s.GetSampling(index).Open.End.Estimate(); isKnown {
+			endTime = max(endTime, closeTime)
+		}
+	}
+	if balance.GetDueTime() > endTime+s.Evidence.GetTransitBound()+maxOverdueWait {
+		return missing
+	}
+	result := s.awaitReading(balance)
+	result.Cause = cmp.Or(result.Cause, missing.Cause)
+	return result
 }
 
 // failUnaccounted returns the result for packets that are missing at hop, which may be nil, and need not be lost.

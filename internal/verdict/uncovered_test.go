@@ -49,7 +49,7 @@ func TestNoLossNeedsCoverage(t *testing.T) {
 			sampler := matchUncounted(s, 0)
 			sampler.SampleMatches, sampler.TailMatches = nil, nil
 		}},
-		{"a burst that a hop dropped, which has not been read since", "inconclusive records_incomplete b delivered=1", func(s *script) {
+		{"a burst that a hop dropped, which has not been read since", "inconclusive sample_incomplete b delivered=1", func(s *script) {
 			s.deliver(1)
 			loseAtB(s, 78)
 			closeTime, _ := s.endWindow()

@@ -11,3 +11,5 @@
 **Test.** `TestNoLossNeedsCoverage`, and the reproducer.
 
 **Cost.** Such a trace waits for up to one more reading.
+
+**Failed attempts.** Without a known end of marking each reading found new overdue packets, and the verdict waited for the deadline and said `records_incomplete`. The wait ends 7 s after the transit bound (`overdue-packets-without-an-end-of-marking`).
