@@ -11,11 +11,14 @@ import (
 func TestRemovalOfRevokedControllerFailsOver(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t, 3)
+	clientBundle, err := os.ReadFile(cluster.getPath("ca/ca.pem"))
+	testrequire.NoError(t, err)
 	cluster.run("certs revoke --ca-directory ca c2")
 	bundle, err := os.ReadFile(cluster.getPath("ca/ca.pem"))
 	testrequire.NoError(t, err)
 	cluster.writeFile("c0/ca.pem", string(bundle))
 	cluster.writeFile("c1/ca.pem", string(bundle))
+	cluster.writeFile("ca/ca.pem", string(clientBundle)) // A client that has the revocation never calls c2.
 	// The refusal precedes the change, when the command chooses a controller, so an unknown name gets it too.
 	testrequire.WaitUntil(t, testTimeout, "c2 names the cause", func() bool {
 		output, err := cluster.tryCommand("member remove absent --retry-timeout 2s --server " + cluster.controllers[2].host + ":7443")
