@@ -111,8 +111,8 @@ func (a *Agent) withdrawOffer(s *sampler) {
 	}
 }
 
-// EndOffers withdraws all offers for good. A datapath with Config.Offload calls it before Close, once it calls no more
-// hooks. The next agent can then report an epoch as complete if each of its marks has a record.
+// EndOffers withdraws all offers for good. A datapath with Config.Offload calls it before Close, and again once it has
+// reported the marks that were taken. The next agent can then report an epoch as complete if each of its marks has a record.
 func (a *Agent) EndOffers() {
 	a.lock()
 	defer a.unlock()

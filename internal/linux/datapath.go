@@ -104,14 +104,37 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 	d.registerMetrics(process.Registry)
 	return process.Serve(ctx, agent.Config{Datapath: d, Offload: d, Clock: d.clock}, func(ctx context.Context, tracer *agent.Agent) error {
 		d.tracer = tracer
-		defer tracer.EndOffers()
-		group, ctx := errgroup.WithContext(ctx)
-		group.Go(func() error { return d.events.Run(ctx, d.handleEvent) })
-		group.Go(func() error { return d.runRounds(ctx) })
-		group.Go(func() error { return d.runRefreshes(ctx) })
-		group.Go(func() error { return d.runMeasurements(ctx) })
-		return group.Wait()
+		return d.runDatapath(ctx)
 	})
+}
+
+// runDatapath returns when ctx ends or a task fails. The events are read for longer than the other tasks run, so that each
+// mark that was taken gets its records.
+func (d *datapath) runDatapath(ctx context.Context) error {
+	eventContext, stopEvents := context.WithCancel(context.WithoutCancel(ctx))
+	readers, eventContext := errgroup.WithContext(eventContext)
+	readers.Go(func() error { return d.events.Run(eventContext, d.handleEvent) })
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		select {
+		case <-eventContext.Done():
+			return context.Cause(eventContext)
+		case <-ctx.Done():
+			d.tracer.EndOffers()
+			return nil
+		}
+	})
+	// A round must not abandon its flush, whose end the next one would take for its own.
+	group.Go(func() error { return d.runRounds(ctx, eventContext) })
+	group.Go(func() error { return d.runRefreshes(ctx) })
+	group.Go(func() error { return d.runMeasurements(ctx) })
+	err := group.Wait()
+	if d.hooks.WaitForPrograms() == nil && d.events.Flush(eventContext) == nil {
+		d.tracer.EndOffers()
+	}
+	stopEvents()
+	_ = readers.Wait() // The group has had any earlier failure.
+	return err
 }
 
 func (d *datapath) registerMetrics(registry *prometheus.Registry) {

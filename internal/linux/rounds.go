@@ -45,19 +45,19 @@ func (d *datapath) startRound() {
 	}
 }
 
-func (d *datapath) runRounds(ctx context.Context) error {
+func (d *datapath) runRounds(ctx, eventContext context.Context) error {
 	// Events that were lost before the first round may be as old as the programs.
 	var previousTime, deletionTime time.Duration
 	for {
 		startTime := d.clock.Now()
-		hasWork, err := d.runRound(ctx, previousTime, startTime)
+		hasWork, err := d.runRound(ctx, eventContext, previousTime, startTime)
 		if previousTime = startTime; err == nil && startTime >= deletionTime {
 			err, deletionTime = errors.Join(d.deleteUnusedCounters(), d.detachUnusedTracepoints()), startTime+counterDeletionInterval
 		}
 		if err != nil {
 			return err
 		}
-		if time.Sleep(startTime + roundInterval - d.clock.Now()); hasWork {
+		if time.Sleep(startTime + roundInterval - d.clock.Now()); hasWork && ctx.Err() == nil {
 			continue
 		}
 		select {
@@ -70,11 +70,11 @@ func (d *datapath) runRounds(ctx context.Context) error {
 }
 
 // runRound reads all that the kernel has done up to startTime, settles the visits and finishes the drains that this allows.
-func (d *datapath) runRound(ctx context.Context, previousTime, startTime time.Duration) (hasWork bool, err error) {
+func (d *datapath) runRound(ctx, eventContext context.Context, previousTime, startTime time.Duration) (hasWork bool, err error) {
 	if err := d.hooks.WaitForPrograms(); err != nil {
 		return false, err
 	}
-	if err := d.events.Flush(ctx); err != nil {
+	if err := d.events.Flush(eventContext); err != nil {
 		return false, err
 	}
 	if err := d.view.Load().checkUnderlays(); err != nil {
