@@ -32,7 +32,7 @@ func (s *summarizer) findMarkedLoss(vanished []passage) {
 // showsMarkedLossByAnchors reports whether the packets that went missing between the marks that crossed link are exactly
 // the marks that vanished, and too many of them for chance.
 func (s *summarizer) showsMarkedLossByAnchors(link *suspectLink) bool {
-	var enteredCount, markCount, vanishedCount int64
+	probability, vanishedCount := 1.0, int64(0)
 	for number, passages := range s.passages {
 		if len(passages) == 0 || !s.isOnLink(passages[0].from, link) || s.getDirection(passages[0].packetID) != link.direction {
 			continue
@@ -42,18 +42,34 @@ func (s *summarizer) showsMarkedLossByAnchors(link *suspectLink) bool {
 			if run.showsReordering() || run.deficit != countVanished(between) {
 				return false
 			}
-			// A connection without loss may take another way through the underlay.
-			if run.deficit > 0 {
-				enteredCount += subtractCounts(run.getLastAnchor().from.flowCount, run.passages[0].from.flowCount)
-				markCount, vanishedCount = markCount+int64(len(between)), vanishedCount+run.deficit
+			vanishedCount += run.deficit
+			startIndex := 0
+			for index, current := range run.passages[:run.lastIndex+1] {
+				if current.to != nil {
+					probability, startIndex = probability*computeSparingProbability(run.passages[startIndex:index+1]), index
+				}
 			}
 		}
 	}
-	probability := 1.0
-	for index := range vanishedCount {
-		probability *= float64(markCount-index) / float64(max(enteredCount, markCount)-index)
-	}
 	return vanishedCount >= minMarkedLossCount && probability <= maxLossProbability
+}
+
+// computeSparingProbability returns the probability that loss takes the marks between two anchors, the first and the last
+// of interval, and no other packet. One outage takes a whole run of marks, so only unmarked packets among them make that
+// unlikely, and those around them only decide where it falls.
+func computeSparingProbability(interval []passage) float64 {
+	markCount := int64(len(interval) - 2)
+	if markCount <= 0 {
+		return 1
+	}
+	countPackets := func(first, last passage) int64 { return subtractCounts(last.from.flowCount, first.from.flowCount) + 1 }
+	spanCount := max(markCount, countPackets(interval[1], interval[markCount]))
+	probability := 1 / float64(max(1, countPackets(interval[0], interval[markCount+1])-1-spanCount))
+	// The first and the last packet of the span are marks in any case.
+	for index := int64(2); index < markCount; index++ {
+		probability *= float64(markCount-index) / float64(spanCount-index)
+	}
+	return probability
 }
 
 // showsMarkedLossByRequest reports whether the requested counters of link, which no mark has crossed, show that its
