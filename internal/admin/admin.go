@@ -166,7 +166,7 @@ func convertStoreError(err error) error {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	case errors.Is(err, archive.ErrIncompleteBackup):
 		return connect.NewError(connect.CodeDataLoss, err)
-	case errors.Is(err, archive.ErrNotEmpty), errors.Is(err, store.ErrRestoreIncomplete):
+	case errors.Is(err, archive.ErrNotEmpty), errors.Is(err, store.ErrRestoreIncomplete), errors.Is(err, store.ErrNoSpace):
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	case errors.Is(err, store.ErrUnavailable):
 		return connect.NewError(connect.CodeUnavailable, err)
