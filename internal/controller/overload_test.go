@@ -28,8 +28,13 @@ func TestSubmissionsAreRefusedWhileTheStoreIsSlow(t *testing.T) {
 			defer writeMutex.RUnlock()
 		}
 	})
-	server := startWithInventory(t, controller.Config{Store: storetest.Open(t, client)})
-	first, err := server.createTrace(t.Context(), newValidRequest(), "first")
+	// A slow submission lowers its controller's limit, so the first goes through another.
+	earlier := startWithInventory(t, controller.Config{Store: storetest.Open(t, client)})
+	first, err := earlier.createTrace(t.Context(), newValidRequest(), "first")
+	requireNoError(t, err)
+	earlier.stop()
+	server := startController(t, controller.Config{Store: earlier.store, Archive: earlier.archive, Limits: controller.DefaultLimits()})
+	_, err = server.traces.ListIncidents(t.Context(), connect.NewRequest(&pb.ListIncidentsRequest{})) // It waits for the cluster's clock.
 	requireNoError(t, err)
 
 	writeMutex.Lock()
