@@ -183,6 +183,11 @@ func (l *Lab) connectAPI() (err error) {
 }
 
 func (l *Lab) prepareCluster() (err error) {
+	// Lab time starts once the cluster has formed, so that a scenario's times do not depend on how long that takes.
+	if err := cluster.WaitUntilReady(l.ctx, l.Cluster.ListActiveNodes(cluster.Controller, cluster.Collector)...); err != nil {
+		return err
+	}
+	l.clock = ledger.NewClock(ledger.ReadMachineTime())
 	if err := l.connectAPI(); err != nil {
 		return err
 	}
@@ -198,12 +203,7 @@ func (l *Lab) prepareCluster() (err error) {
 		}
 		return err
 	})
-	group.Go(func() error {
-		if err := cluster.WaitUntilReady(ctx, l.Cluster.ListActiveNodes(cluster.Controller, cluster.Collector)...); err != nil {
-			return err
-		}
-		return l.importInventory(ctx, l.Plan.Inventory(l.switches.getAgentAddress))
-	})
+	group.Go(func() error { return l.importInventory(ctx, l.Plan.Inventory(l.switches.getAgentAddress)) })
 	return group.Wait()
 }
 
