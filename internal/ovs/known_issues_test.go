@@ -1,0 +1,72 @@
+package ovs_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/curiocloud/hoptrace/agent/conformance"
+	"github.com/curiocloud/hoptrace/internal/expectedfailure"
+	"github.com/curiocloud/hoptrace/internal/lab/packet"
+	"github.com/curiocloud/hoptrace/mark"
+)
+
+// startWithKilledAgent returns a switch that has the flows of an agent which cannot restore them.
+func startWithKilledAgent(t *testing.T) *fixture {
+	f := startFixture(t, "--arm-ahead=false")
+	waitUntil(t, "the agent serves collectors", func() bool { return strings.Contains(f.ReadAgentLog(), "serving collectors") })
+	f.Agent.Kill()
+	return f
+}
+
+func (f *fixture) receiveOutput(t *testing.T) conformance.Output {
+	t.Helper()
+	select {
+	case output := <-f.Outputs():
+		return output
+	case <-time.After(30 * time.Second):
+		t.Fatal("no packet left the switch within 30 s")
+		return conformance.Output{}
+	}
+}
+
+func TestSwitchKeepsEachMarkAfterTheAgentsFlowsAreDeleted(t *testing.T) {
+	t.Parallel()
+	f := startWithKilledAgent(t)
+	f.runFlowCommand(t, "del-flows", "cookie=0x686f707472616365/-1")
+	var sentTags, forwardedTags []mark.Tag
+	// The switch may evict the cached flow of one packet before the next, so the pair is repeated.
+	pair := findSimilarMarks()
+	for _, sent := range slices.Repeat(pair[:], 5) {
+		requireSuccess(t, f.SendFromTunnel(sent.Append(nil), conformance.ToTunnel.BuildFrame(0)))
+		forwarded, err := mark.Parse(f.receiveOutput(t).Mark)
+		requireSuccess(t, err)
+		sentTags, forwardedTags = append(sentTags, sent.Tag), append(forwardedTags, forwarded.Tag)
+	}
+	expectedfailure.Run(t, "without the agent's flows, Open vSwitch gives a packet the mark of an earlier one", func(t testing.TB) {
+		if !slices.Equal(forwardedTags, sentTags) {
+			t.Errorf("the forwarded tags are %v, expected %v", forwardedTags, sentTags)
+		}
+	})
+}
+
+func TestProbeNeverReachesAGuestAfterARestart(t *testing.T) {
+	t.Parallel()
+	f, later := startWithKilledAgent(t), conformance.ToPort.BuildFrame(2)
+	isProbeDelivered := func() bool {
+		requireSuccess(t, f.SendFromTunnel(mark.Mark{Tag: 1, HopIndex: 1, Probe: true}.Append(nil), conformance.ToPort.BuildFrame(1)), f.SendFromTunnel(nil, later))
+		const payloadOffset = packet.EthernetHeaderSize + 28
+		return !slices.Equal(f.receiveOutput(t).Frame[payloadOffset:], later[payloadOffset:])
+	}
+	if isProbeDelivered() {
+		t.Fatal("the guest received a probe before the restart")
+	}
+	requireSuccess(t, f.Restart())
+	isDelivered := isProbeDelivered()
+	expectedfailure.Run(t, "from a restart of Open vSwitch until its agent has connected, probes reach the guest", func(t testing.TB) {
+		if isDelivered {
+			t.Error("the guest received the probe, expected only the packet after it")
+		}
+	})
+}
