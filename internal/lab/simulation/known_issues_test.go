@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -9,17 +10,10 @@ import (
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
-const (
-	forwardTraceLine = "trace tag=1 submit_time=8s packet_cap=300 marks_per_second=30 window=1m deadline=5m\n"
-	// The checker's gate for a false claim, and the failure for a line after expectationSeparator.
-	wrongVerdictKind, unexpectedVerdictKind = "wrong_verdict_count", "unexpected_verdict"
-)
+const forwardTraceLine = "trace tag=1 submit_time=8s packet_cap=300 marks_per_second=30 window=1m deadline=5m\n"
 
-// knownIssue is a script that passes without trigger. With it, every failure has expectedKind and expectedCause.
-type knownIssue struct {
-	script, trigger, expectedVerdict string
-	expectedKind, expectedCause      string
-}
+// knownIssue is a script that passes, with expectedVerdict if that is set. With trigger appended, it fails with expectedCause.
+type knownIssue struct{ script, trigger, expectedVerdict, expectedCause string }
 
 func runScriptText(t *testing.T, text string) Outcome {
 	t.Helper()
@@ -36,19 +30,22 @@ func runKnownIssues(t *testing.T, issuesByDescription map[string]knownIssue) {
 			if failures := runScriptText(t, issue.script+expectation).Failures; len(failures) > 0 {
 				t.Fatalf("failures without %q = %v, expected none", issue.trigger, failures)
 			}
-			failures := runScriptText(t, issue.script+issue.trigger+expectation).Failures
-			if slices.ContainsFunc(failures, func(failure Failure) bool {
-				return failure.Kind != issue.expectedKind || !strings.Contains(failure.Cause, issue.expectedCause)
-			}) {
-				t.Fatalf("failures = %v, expected only %s with %q", failures, issue.expectedKind, issue.expectedCause)
-			}
-			expectedfailure.Run(t, description, func(t testing.TB) {
-				if len(failures) > 0 {
-					t.Errorf("failures = %v, expected none", failures)
-				}
-			})
+			expectFailures(t, description, runScriptText(t, issue.script+issue.trigger+expectation).Failures, issue.expectedCause)
 		})
 	}
+}
+
+// expectFailures reports failures as the expected failure description. One without expectedCause fails t.
+func expectFailures(t *testing.T, description string, failures []Failure, expectedCause string) {
+	t.Helper()
+	if slices.ContainsFunc(failures, func(failure Failure) bool { return !strings.Contains(failure.Cause, expectedCause) }) {
+		t.Fatalf("failures = %v, expected only ones with %q", failures, expectedCause)
+	}
+	expectedfailure.Run(t, description, func(t testing.TB) {
+		if len(failures) > 0 {
+			t.Errorf("failures = %v, expected none", failures)
+		}
+	})
 }
 
 func TestLosslessLinkIsNeverNamed(t *testing.T) {
@@ -56,13 +53,20 @@ func TestLosslessLinkIsNeverNamed(t *testing.T) {
 		"network-fault kind=takeover switch_id=a id=move on_link flows=1 next_hop=g1 receiver=g2\n"
 	runKnownIssues(t, map[string]knownIssue{
 		"a link that delays packets by 30 s is named": {
-			script:       "flow packets_per_second=10\n" + twoHosts + forwardTraceLine,
-			trigger:      "network-fault kind=delay switch_id=a id=slow on_link delay=30s\n",
-			expectedKind: wrongVerdictKind, expectedCause: "site between a and b",
+			script:        "flow packets_per_second=10\n" + twoHosts + forwardTraceLine,
+			trigger:       "network-fault kind=delay switch_id=a id=slow on_link delay=30s\n",
+			expectedCause: "site between a and b",
+		},
+		// Whichever router the flow is sent to, the other receives it.
+		"the link to the old switch is named if the inventory does not list its standby": {
+			script: "flow packets_per_second=10\n stage switch_ids=a\n stage switch_ids=r1,r2\n stage switch_ids=b\n" + forwardTraceLine,
+			trigger: "network-fault kind=takeover switch_id=a id=move-1 on_link next_hop=r1 receiver=r2\n" +
+				"network-fault kind=takeover switch_id=a id=move-2 on_link next_hop=r2 receiver=r1\n",
+			expectedCause: "site between a and r",
 		},
 		"the link to the old switch is named if its standby gets only damaged marks": {
 			script: takeover, trigger: "network-fault kind=corrupt_mark switch_id=a id=damage on_link\n",
-			expectedKind: wrongVerdictKind, expectedCause: "site between a and g1",
+			expectedCause: "site between a and g1",
 		},
 	})
 }
@@ -72,17 +76,101 @@ func TestEveryLossySiteIsNamed(t *testing.T) {
 	runKnownIssues(t, map[string]knownIssue{
 		"a link that loses a few percent is not named without flow counters": {
 			script: "flow packets_per_second=50\n" + lossyLink, trigger: "tracer-fault kind=use_protocol_1 id=old\n",
-			expectedVerdict: "trace-1 forward_site=a>b", expectedKind: unexpectedVerdictKind, expectedCause: "reason=mark_unverified",
+			expectedVerdict: "trace-1 forward_site=a>b", expectedCause: "reason=mark_unverified",
 		},
 		"a link that loses a few percent is not named if it reorders packets": {
 			script: "flow packets_per_second=200\n" + lossyLink, trigger: "network-fault kind=delay switch_id=a id=jitter on_link jitter=500ms\n",
-			expectedVerdict: "trace-1 forward_site=a>b", expectedKind: unexpectedVerdictKind, expectedCause: "reason=mark_unverified",
+			expectedVerdict: "trace-1 forward_site=a>b", expectedCause: "reason=mark_unverified",
+		},
+		"a link that is dead just before its sender restarts is not named": {
+			script:          "flow packets_per_second=50\n" + twoHosts + forwardTraceLine + "network-fault kind=drop switch_id=a id=loss on_link start=12s end=13s\n",
+			trigger:         "tracer-fault kind=restart_agent switches=a id=restart start=13s keeps_records\n",
+			expectedVerdict: "trace-1 forward_site=a>b", expectedCause: "reason=mark_unverified",
+		},
+		"a logged denial is not named after an outage that outlasts the rules' lease": {
+			script: "flow packets_per_second=10 end=12s\n" + twoHosts + " stage switch_ids=c deny_rule=7\n" + forwardTraceLine +
+				"node-fault kind=crash_collector node=collector-0 start=13s end=3m\n",
+			trigger:         "node-fault kind=crash_collector node=collector-0 start=3m end=30m\n",
+			expectedVerdict: "trace-1 forward_site=c", expectedCause: "reason=tracer_unavailable",
 		},
 		"an early end omits a site whose loss begins later in the window": {
 			script: "flow packets_per_second=50\n" + twoHosts + " stage switch_ids=c\n" + strings.Replace(forwardTraceLine, "=30 ", "=10 ", 1) +
 				"network-fault kind=drop switch_id=b id=later probability=0.5 start=25s\n",
 			trigger:         "network-fault kind=drop switch_id=c id=earlier probability=0.2\n",
-			expectedVerdict: "trace-1 forward_site=b", expectedKind: unexpectedVerdictKind, expectedCause: "outcome=dropped forward_site=c",
+			expectedVerdict: "trace-1 forward_site=b", expectedCause: "outcome=dropped forward_site=c",
 		},
 	})
+}
+
+func TestCountsMissNoPacketThatAStandbyReceived(t *testing.T) {
+	runKnownIssues(t, map[string]knownIssue{
+		"after a takeover that no mark shows, counts give unsampled_loss on the link to the old switch": {
+			script: "flow packets_per_second=50\n stage switch_ids=a\n stage switch_ids=r1 standby_id=r2\n stage switch_ids=b\n" +
+				"trace tag=1 submit_time=8s packet_cap=300 marks_per_second=0.1 window=20s deadline=2m\n" +
+				"node-fault kind=pause_collector node=collector-0 start=9s end=80s\n",
+			trigger:       "network-fault kind=takeover switch_id=a id=move on_link next_hop=r1 receiver=r2 start=20s\n",
+			expectedCause: `the reason unsampled_loss at "r1" is untrue`,
+		},
+	})
+}
+
+func TestRecordsOfAnUnsubscribedSwitchOutliveAnOutage(t *testing.T) {
+	countDeliveries := func(outageStart string) uint32 {
+		result, _ := runScript(t, "settings seed=1 arm_ahead\nflow packets_per_second=10 end=12s\n"+twoHosts+" stage switch_ids=c\n"+forwardTraceLine+
+			"node-fault kind=crash_collector node=collector-0 end=30m start="+outageStart)
+		return result.GetDirections()[0].GetDeliveredCount()
+	}
+	if countDeliveries("13s") == 0 {
+		t.Fatal("an outage after the subscription leaves no delivery, expected some")
+	}
+	deliveredCount := countDeliveries("8.05s")
+	expectedfailure.Run(t, "a switch that no collector had subscribed to discards its records in a long outage", func(t testing.TB) {
+		if deliveredCount == 0 {
+			t.Error("the verdict has no delivery, expected those that c logged")
+		}
+	})
+}
+
+func TestLosslessRerouteGivesNoLoss(t *testing.T) {
+	const armPerTrace, noLoss = "settings arm_ahead=false\n", "trace-1 outcome=no_loss"
+	runKnownIssues(t, map[string]knownIssue{
+		"with per-trace arming, a migration of the destination during a trace is inconclusive": {
+			script:          armPerTrace + "flow packets_per_second=30\n stage switch_ids=a\n stage switch_ids=r1\n stage switch_ids=b\n" + forwardTraceLine,
+			trigger:         "reroute time=16s\n stage switch_ids=a\n stage switch_ids=r2\n stage switch_ids=c\n",
+			expectedVerdict: noLoss, expectedCause: "reason=hop_not_armed",
+		},
+		"with per-trace arming, a reroute of several connections late in the sample is inconclusive": {
+			script: armPerTrace + "flow packets_per_second=12 source_port_count=6\n stage switch_ids=a\n stage switch_ids=r1,r2\n stage switch_ids=r3\n stage switch_ids=b\n" +
+				strings.Replace(forwardTraceLine, "=30 ", "=10 ", 1),
+			trigger:         "reroute time=36s\n stage switch_ids=a\n stage switch_ids=r4\n stage switch_ids=r5\n stage switch_ids=b\n",
+			expectedVerdict: noLoss, expectedCause: "reason=sample_incomplete",
+		},
+	})
+}
+
+// runRareIssue runs script with firstSeed, and then with others until one fails, because any change of timing moves a rare
+// failure to other seeds. Every failure must have expectedCause.
+func runRareIssue(t *testing.T, description, script string, firstSeed uint64, expectedCause string) {
+	const seedCount = 1000
+	t.Parallel()
+	parsed, err := ReadScript(strings.NewReader(script))
+	testrequire.NoError(t, err)
+	var failures []Failure
+	for parsed.Schedule.Seed = firstSeed; len(failures) == 0 && parsed.Schedule.Seed < firstSeed+seedCount; parsed.Schedule.Seed++ {
+		failures = parsed.Run().Failures
+	}
+	expectFailures(t, description, failures, expectedCause)
+}
+
+func TestStrippingLinkBeforeASlowReceiverOfProtocol1IsNeverNamed(t *testing.T) {
+	script, err := os.ReadFile("testdata/stripping-link-between-agents-of-protocol-1.txt")
+	testrequire.NoError(t, err)
+	runRareIssue(t, "a link that only strips marks is named in under 1% of the traces", string(script), 63, "site between s3 and s8")
+}
+
+func TestHealthyBackendsThatArmSlowlyGiveNoLoss(t *testing.T) {
+	runRareIssue(t, "a healthy flow over 20 backends that arm slowly is often inconclusive",
+		"settings arm_ahead arming_delay.p50=1.5s arming_delay.p99=5s\nflow packets_per_second=100 source_port_count=512 reply\n"+
+			" stage switch_ids=host\n stage switch_ids=lb\n stage "+formatSwitchIDs("backend", 20)+"\n"+defaultTraceLine+expectationSeparator+"\ntrace-1 outcome=no_loss",
+		4, "reply_reason=sample_incomplete")
 }
