@@ -39,13 +39,15 @@ func (a *Archive) getClockReading(ctx context.Context) (store.ClockReading, erro
 // runRetentionClock has a goroutine of its own, so that a long rewrite does not stop the clock.
 func (a *Archive) runRetentionClock(ctx context.Context) {
 	a.repeat(ctx, "advance the retention clock", a.config.Interval, stepTimeout, func(ctx context.Context, current *view) (_ bool, err error) {
-		if a.isArchiver(current) {
+		// A write restarts the measurement of every other controller, so the clock would stop if all archivers advanced it.
+		if name := a.findPreferredArchiver(current); name == a.config.Name || name == "" && a.isFirstLoadedNode(current) {
 			_, err = a.advanceClock(ctx)
-		} else {
-			a.clockReading.Store(nil)
-			err = a.clock.Observe(ctx)
+			return false, err
 		}
-		return false, err
+		if !a.isArchiver(current) {
+			a.clockReading.Store(nil)
+		}
+		return false, a.clock.Observe(ctx)
 	})
 }
 

@@ -130,6 +130,22 @@ func TestAWrongClockNeitherExpiresNorKeepsTraces(t *testing.T) {
 	}
 }
 
+func TestTracesExpireWhileEveryDiskIsLow(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, archive.Config{Interval: 20 * time.Millisecond})
+	s := cluster.nodes[0]
+	trace := s.finishTraces(1)[0]
+	s.waitUntilArchived()
+	for _, node := range cluster.nodes {
+		node.stop()
+		node.config.Retention, node.config.EvidenceRetention, node.config.MinFreeBytes = 8*time.Second, 8*time.Second, 1<<62
+	}
+	for _, node := range cluster.nodes {
+		node.start()
+	}
+	s.waitUntil("the trace has expired", func() bool { return s.isExpired(trace) })
+}
+
 func TestShortenedRetentionSplitsAMergedSegment(t *testing.T) {
 	t.Parallel()
 	s := startCluster(t, 1, archive.Config{Interval: 20 * time.Millisecond}).nodes[0]

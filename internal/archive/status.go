@@ -163,15 +163,30 @@ func (a *Archive) listLiveNodes(current *view) (names []string) {
 	return names
 }
 
-// isArchiver reports whether this controller should change the manifest: it is the first one that is live, has loaded
-// the manifest, has not failed and has space, or there is no such controller.
+// isArchiver reports whether this controller should change the manifest: it is the preferred one, or there is none.
 func (a *Archive) isArchiver(current *view) bool {
+	name := a.findPreferredArchiver(current)
+	return name == "" || name == a.config.Name
+}
+
+// findPreferredArchiver returns the first controller that is live, has loaded the manifest, has not failed and has space, or "".
+func (a *Archive) findPreferredArchiver(current *view) string {
+	return a.findLoadedNode(current, func(report nodeReport) bool { return report.GetArchivingError() == "" && !report.GetIsDiskLow() })
+}
+
+// isFirstLoadedNode reports whether no other controller that is live and has loaded the manifest precedes this one.
+func (a *Archive) isFirstLoadedNode(current *view) bool {
+	name := a.findLoadedNode(current, func(nodeReport) bool { return true })
+	return name == "" || name == a.config.Name
+}
+
+func (a *Archive) findLoadedNode(current *view, isEligible func(nodeReport) bool) string {
 	for _, name := range a.listLiveNodes(current) {
-		if report := current.nodes[name]; report.GetArchivingError() == "" && !report.GetIsDiskLow() && !report.GetIsLoading() {
-			return name == a.config.Name
+		if report := current.nodes[name]; !report.GetIsLoading() && isEligible(report) {
+			return name
 		}
 	}
-	return true
+	return ""
 }
 
 // CheckSpace returns an error while so many disks are nearly full that new traces should be refused. The acknowledged

@@ -20,11 +20,13 @@ type survivorExpirer struct {
 	fileLocation
 	// isSettled has the files without evidence, and those that are too damaged to be rewritten.
 	isSettled map[string]bool
+	// retentionStarts has the value of the retention clock from which each inspected file ages.
+	retentionStarts map[string]int64
 }
 
 // runSurvivorExpiry expires the files of a bucket only while this controller is the archiver.
 func (a *Archive) runSurvivorExpiry(ctx context.Context, location fileLocation) {
-	worker := &survivorExpirer{Archive: a, fileLocation: location, isSettled: map[string]bool{}}
+	worker := &survivorExpirer{Archive: a, fileLocation: location, isSettled: map[string]bool{}, retentionStarts: map[string]int64{}}
 	a.repeat(ctx, "expire segments from before a restore", survivorExpiryIntervalCount*a.config.Interval, rewriteTimeout, func(ctx context.Context, current *view) (bool, error) {
 		if location.isBucket && !a.isArchiver(current) {
 			return false, nil
@@ -49,12 +51,30 @@ func (e *survivorExpirer) removeExpired(ctx context.Context) (hasMore bool, err 
 	if err != nil || current.head.StartTime == nil {
 		return false, err
 	}
-	// The files of other archives have no trace that is younger than this archive. Their own times are of another clock.
-	age, startTime := e.clock.GetLatest()-current.head.GetStartTime(), time.Now()
-	isExpired := map[string]bool{}
+	// The times in a file are of another clock, so it is also kept until this archive has the same age.
+	now, startTime := e.clock.GetLatest(), time.Now()
+	archiveAge := now - current.head.GetStartTime()
+	if archiveAge <= min(e.config.Retention, e.config.EvidenceRetention).Milliseconds() {
+		return false, nil
+	}
+	isExpired, retentionStarts := map[string]bool{}, map[string]int64{}
+	defer func() { e.retentionStarts = retentionStarts }()
 	for _, file := range files {
-		switch {
-		case !current.isOfOtherArchive(file.Name):
+		if !current.isOfOtherArchive(file.Name) {
+			continue
+		}
+		retentionStart, isKnown := e.retentionStarts[file.Name]
+		if !isKnown {
+			if hasMore || err != nil {
+				continue
+			}
+			if retentionStart, err = e.readRetentionStart(ctx, file); err != nil {
+				continue
+			}
+			retentionStart, hasMore = min(retentionStart, now), time.Since(startTime) > stepTimeout
+		}
+		retentionStarts[file.Name] = retentionStart
+		switch age := min(archiveAge, now-retentionStart); {
 		case age > e.config.Retention.Milliseconds():
 			isExpired[file.Name] = true
 		case age > e.config.EvidenceRetention.Milliseconds() && !e.isSettled[file.Name] && !hasMore && err == nil:
@@ -67,6 +87,19 @@ func (e *survivorExpirer) removeExpired(ctx context.Context) (hasMore bool, err 
 		return false, err
 	}
 	return hasMore, errors.Join(err, e.sweep(ctx, func(name string) bool { return isExpired[name] }))
+}
+
+// readRetentionStart returns the time of the newest trace of file, or 0 if file is damaged. The cluster that has written it may
+// still run: a lost one that has started again shares its bucket with the one that its backup was restored into.
+func (e *survivorExpirer) readRetentionStart(ctx context.Context, file objects.Object) (int64, error) {
+	reader, err := segment.OpenUnlisted(ctx, e.source, file.Name, file.Size)
+	if isUnreadable(err) {
+		return 0, nil
+	}
+	if err != nil {
+		return 0, err
+	}
+	return max(reader.Info().GetRetentionStart(), reader.Info().GetWallTime()), nil
 }
 
 // copyWithoutEvidence stores the traces of file under another name, if it has evidence.

@@ -13,6 +13,29 @@ import (
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
+// A lost cluster that starts again, or a restore drill, shares its location with a cluster that still archives.
+func TestRecentSegmentsOfAnotherClusterAreKept(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	config := archive.Config{Retention: 30 * day, EvidenceRetention: 7 * day, Interval: 10 * time.Millisecond}
+	s, other := startCluster(t, 1, config).nodes[0], startCluster(t, 1, config).nodes[0]
+	s.finishTraces(1)
+	s.waitUntil("the archive has its start_time", func() bool { return s.readHead().StartTime != nil })
+	s.restartAfter(40 * day)
+	other.restartAfter(40 * day)
+	other.finishTraces(1)
+	other.waitUntilArchived()
+	other.stop()
+	testrequire.NoError(t, os.CopyFS(s.getSegmentDirectory(), os.DirFS(other.getSegmentDirectory())))
+	path := filepath.Join(s.getSegmentDirectory(), filepath.Base(other.listSegmentFiles()[0]))
+	time.Sleep(150 * s.config.Interval) // The expiry runs every 60 intervals.
+	if !slices.Contains(s.listSegmentFiles(), path) {
+		t.Fatalf("segments = %v, expected %s, whose trace is within both retentions", s.listSegmentFiles(), path)
+	}
+	s.restartAfter(31 * day)
+	s.waitUntil("the expired segment is removed", func() bool { return len(s.listSegmentFiles()) == 0 })
+}
+
 func TestSegmentsFromBeforeARestoreExpire(t *testing.T) {
 	t.Parallel()
 	const day = 24 * time.Hour
