@@ -37,7 +37,7 @@ func buildKeyTable() map[string]field {
 				table[name+affix], table[affix+name] = addressField, addressField
 			}
 			for _, protocol := range []string{"", "tcp", "udp", "sctp", "tp", "l4"} {
-				table[protocol+name+"port"] = portField
+				table[protocol+name+"port"], table[protocol+"port"+name] = portField, portField
 				if protocol != "" {
 					table[protocol+name] = portField
 				}
@@ -146,6 +146,7 @@ func classifyValue(target field, operator, value, precedingText string) field {
 		if _, err := parseProtocol(value); err != nil && !isNumber(value) {
 			return noField
 		}
+	case operator == "" && value != "" && strings.HasSuffix(precedingText, "--") && parseItemPort(value) != 0: // An option has a service's name.
 	case operator == "" && !isNumber(strings.ReplaceAll(value, ",", "")), value == "" && isEquality(operator):
 		return noField
 	}

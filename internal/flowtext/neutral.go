@@ -8,8 +8,8 @@ import (
 
 var (
 	// remarkPattern matches the actions and comments of a rule, free text in JSON, and a URL's query. Their keys and values are not the flow's.
-	remarkPattern = regexp.MustCompile(`\bactions[:=]\S*|/\*.*?\*/|(?:--comment|--log-prefix|\bcomment|\bprefix) +"[^"]*"|--comment +\S+|` +
-		`"(?:comment|description|note|payload|query)" *: *"[^"]*"|\S*/\S*\?[\w.-]+=[^\s"]*`)
+	remarkPattern = regexp.MustCompile(`\bactions[:=]\S*|/\*.*?\*/|(?:--comment|--log-prefix|\bcomment|\bprefix) +"[^"]*"|--(?:comment|to-ports?|on-port) +\S+|` +
+		`"(?:comment|description|note|payload|query)" *: *"[^"]*"|[^\s",;|]*/[^\s",;|]*\?[\w.-]+=[^\s",;|]*`)
 	// packetHeader matches what tcpdump prints of a packet's addresses, with its time if that directly precedes them.
 	packetHeader = regexp.MustCompile(`\S*[.:]\S+ > \S*[.:]\S+: `)
 	// payloadStart matches, after packetHeader, the headers that tcpdump prints before the decoded payload.
@@ -30,7 +30,7 @@ func removeTrailingComment(line string) string {
 
 // removeRemarks returns line without the parts that say nothing about the flow, and in which a key or a protocol could be mistaken for the flow's.
 func removeRemarks(line string) string {
-	if strings.ContainsAny(line, `"?*`) || strings.Contains(line, "actions") || strings.Contains(line, "comment") {
+	if strings.ContainsAny(line, `"?*`) || strings.Contains(line, "actions") || strings.Contains(line, "comment") || strings.Contains(line, "-port") {
 		line = remarkPattern.ReplaceAllString(line, " ")
 	}
 	if !strings.Contains(line, " > ") {

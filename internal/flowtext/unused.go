@@ -21,13 +21,19 @@ var (
 	fixedFormat = regexp.MustCompile(`\bip6? +(?:\(.*\) +)?\S+ > \S+:| > \S+: +(?:flags \[|udp,|icmp|sctp|\d+[+%*|$-]* +\S*[?/])|` +
 		endpointSyntax + `[ ,]+` + endpointSyntax + `[ ,]+\d+[ ,]+\d+[ ,]+\d+[ ,]+\d+|` +
 		`\b[a-z][\w-]* +\d+ +\d+ +` + endpointSyntax + ` +` + endpointSyntax + `|` +
-		` (?:dropped|forwarded|denied|allowed|audited|traced|translated) \(|` + conntrackHeader.String() + `|` + conntrackMarkers.String() + `|` + tracedPacket.String())
+		` (?:dropped|forwarded|denied|allowed|audited|traced|translated) \((?:tcp flags:|(?:tcp|udp|sctp)\)|icmpv[46] |http/|dns )|` +
+		conntrackHeader.String() + `|` + conntrackMarkers.String() + `|` + tracedPacket.String())
 	// capturedRow matches the frame number and time that begin a row of tshark or Wireshark.
 	capturedRow = regexp.MustCompile(`^"?\d+"?[ ,]+"?\d+\.\d+"?[ ,]`)
-	// neutralValue matches a time, a date, a process ID, a quantity with its unit, and a key with a value. Group 1 is that key.
+	// neutralValue matches a time, a date, a process ID, and a key with a value. Group 1 is that key.
 	neutralValue = regexp.MustCompile(`\b\d{4}[-/]\d\d[-/]\d\d(?:t\S*)?|(?:^|[ "\[(])\d\d?:\d\d:\d\d(?:[.,]\d+)?(?: ?[+-]\d\d:?\d\d)?\b|` +
-		`\b(?:\d\d?[ /])?(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[ /]+\d+(?: \d{4}\b)?|[a-z]\[\d+\]|\b\d+ ?(?:ms|s|sec|seconds|bytes|packets?|times)\b|` +
+		`\b(?:\d\d?[ /])?(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[ /]+\d+(?: \d{4}\b)?|[a-z]\[\d+\]|` +
+		`(?:^|[ (])\d\d?:\d\d ?(?:[ap]m|z|utc|[a-z]{1,3}t)\b|\b(?:at|since|around) \d\d?:\d\d(?:[ ,;)]|$)|` +
 		`([a-z][\w.-]*)(?:"? *[:=] *"?|\()\d+(?:[^\s\d.:]|[.:]?(?: |$))`)
+	// quantityPattern matches a number with its unit. It is a port all the same if group 1 or 2 matches: it then follows the name of a
+	// port or a protocol, or continues a list, or is followed by "times out".
+	quantityPattern = regexp.MustCompile(`(\b(?:[sd]?ports?[ :=]+|(?:tcp|udp|sctp)[/:])|[:.]\d+[,;/&+|-])?\b\d+(?:\.\d+)? ?` +
+		`(?:(times out\b)|(?:ms|s|secs?|seconds?|mins?|minutes?|h|hours?|days?|bytes|packets?|times)\b|%(?:[ ,;)]|$))`)
 	// portKeyPattern matches a word that names a transport port, unless otherPortKey does: that is a switch's port, or another word.
 	portKeyPattern = regexp.MustCompile(`(?:ports?|^[sd]pts?|^service|^svc)$`)
 	otherPortKey   = regexp.MustCompile(`(?:^|[._-])(?:in|out|of|input|output|v|trans|sup|re|ex|im)_?ports?$`)
@@ -57,7 +63,7 @@ func describeUnusedValues(line string, selector flow.Selector) (string, error) {
 		return "", nil
 	}
 	u := usage{selector: selector, firstIndex: -1, isCaptured: capturedRow.MatchString(line)}
-	u.items = itemPattern.FindAllString(neutralValue.ReplaceAllStringFunc(line, removeUnlessPort), -1)
+	u.items = itemPattern.FindAllString(removeQuantities(neutralValue.ReplaceAllStringFunc(line, removeUnlessPort)), -1)
 	for index, item := range u.items {
 		if u.isUsedAddress(item) {
 			if u.lastIndex = index; u.firstIndex < 0 {
@@ -86,6 +92,19 @@ func removeUnlessPort(text string) string {
 		return text
 	}
 	return " x "
+}
+
+func removeQuantities(line string) string {
+	var kept strings.Builder
+	start := 0
+	for _, span := range quantityPattern.FindAllStringSubmatchIndex(line, -1) {
+		// After a dot or a colon, the number ends an address.
+		if isPort := span[2] >= 0 || span[4] >= 0; !isPort && (span[0] == 0 || !strings.Contains(".:", line[span[0]-1:span[0]])) {
+			kept.WriteString(line[start:span[0]] + " x ")
+			start = span[1]
+		}
+	}
+	return kept.String() + line[start:]
 }
 
 func isPortKey(word string) bool {
@@ -123,7 +142,7 @@ func parseItemPort(item string) uint16 {
 		port, _ := strconv.ParseUint(item, 10, 32)
 		return uint16(min(port, 1<<16))
 	}
-	if item[0] < 'a' || item == "null" || isProtocolName(item) {
+	if item[0] < 'a' || item == "null" || isProtocolName(item) || isDirection(item) {
 		return 0
 	}
 	// An unknown name gives 0. The C library would read the table of services again for each word.

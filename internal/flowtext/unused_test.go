@@ -18,6 +18,9 @@ var textsWithAnotherValue = []string{
 	"tcp A -> B port: 443", "tcp:443 A -> B", "tcp A -> B dport 80, 443", "tcp A -> B:443 not port 22", "tcp [2001:db8::5] -> [2001:db8::9]:80, 443", "tcp * -> B:80, 443",
 	"0 0 DROP tcp -- * * A B tcp dpts:8000:9000", "0 0 DROP !tcp -- * * A B", "DROP tcp -- A B multiport dports 80,443", "DROP tcp -- !A B", "DROP tcp -- A B tcp dpt:!443",
 	"0 0 DROP tcp -- eth0 * A B tcp dpt:443", "3 12K 9M DROP 6 -- * * A B tcp dpt:443 ctstate NEW",
+	"tcp A -> B:80,443 times out", "tcp A -> B:80, 443 times out", "tcp A -> B:80,443 packets lost", "tcp A -> B:80,443 dropped (since Monday)",
+	"tcp A -> B:443, 10.0.2.10:443 dropped (both)", "tcp from A to B on port 443 times out", "tcp from A to B on port 443 packet loss", "tcp A -> B denied (port 443)",
+	"tcp A -> B port: 443 packets lost", "tcp/443 packets from A to B",
 }
 
 func expandAddresses(text string) string {
@@ -28,6 +31,31 @@ func TestAnotherValueGivesARefusalOrANotice(t *testing.T) {
 	for _, text := range textsWithAnotherValue {
 		if result, err := Parse(expandAddresses(text)); err == nil && len(result.Notices) == 0 {
 			t.Errorf("Parse(%q) = %s, expected a refusal or a notice", text, formatResult(result))
+		}
+	}
+}
+
+func TestOrdinaryWordsAndQuantitiesAreNoPorts(t *testing.T) {
+	const anyPort, service = "tcp 10.0.1.5:* -> 10.0.2.9:*", "tcp 10.0.1.5:* -> 10.0.2.9:443"
+	for _, test := range []struct{ text, expected string }{
+		{"Protocol: TCP\nSource: A\nDestination: B", anyPort},
+		{`{"protocol":"tcp","source":"A","destination":"B"}`, anyPort},
+		{"iptables -A FORWARD -p tcp --source A --destination B -j DROP", anyPort},
+		{"-A PREROUTING -s A/32 -d B/32 -p tcp -j REDIRECT --to-ports 15001", anyPort},
+		{"tcp A -> B 30% loss", anyPort},
+		{"tcp A -> B:443, 0.5 % loss", service},
+		{"tcp A -> B:443, 2 min ago", service},
+		{"tcp A -> B:443, 14:05 UTC", service},
+		{"tcp A -> B:443 since 9:05", service},
+		{"tcp A -> B:443, 3 times", service},
+		{"DROP tcp -- A B tcp dpt:https", service},
+		{"-A FORWARD -s A -d B -p tcp --dport https -j DROP", service},
+		{`{"ip_src":"A","ip_dst":"B","ip_proto":"tcp","port_src":51514,"port_dst":443}`, tcpFlow},
+		{`{"src":"A","dst":"B","proto":"tcp","reason":"policy denied","dport":443,"url":"/a?b=1"}`, service},
+		{"src=A,dst=B,url=/a?proto=udp,proto=tcp,dport=443", service},
+	} {
+		if result, err := Parse(expandAddresses(test.text)); err != nil || formatResult(result) != test.expected || len(result.Notices) > 0 {
+			t.Errorf("Parse(%q) = %s with the notices %q and the error %v, expected %s alone", test.text, formatResult(result), result.Notices, err, test.expected)
 		}
 	}
 }

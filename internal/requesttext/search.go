@@ -25,15 +25,16 @@ func FindTraceID(text string) (id string, isLink bool) {
 
 // SetTimeRange sets since and until of request from their texts, of which each may be empty.
 func SetTimeRange(request *pb.ListTracesRequest, sinceText, untilText string, now time.Time) error {
+	var since timeRange
 	if sinceText != "" {
-		since, err := ParseSince(sinceText, now)
-		if err != nil {
+		var err error
+		if since, err = parseTime("since", sinceText, now); err != nil {
 			return err
 		}
-		request.Since = timestamppb.New(since)
+		request.Since = timestamppb.New(since.start)
 	}
 	if untilText != "" {
-		until, err := ParseUntil(untilText, now)
+		until, err := parseUntil(since, untilText, now)
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -53,22 +54,24 @@ type timeRange struct {
 	start, end time.Time
 	// isWholeSecond says that the instant was written with its seconds and no fraction, as lists print it.
 	isWholeSecond bool
+	// period is the interval at which the text recurs, because it has no date or no year.
+	period period
 }
 
-// ParseSince returns the start of the time that text denotes. See parseTime.
-func ParseSince(text string, now time.Time) (time.Time, error) {
-	parsed, err := parseTime("since", text, now)
-	return parsed.start, err
-}
+type period struct{ years, days int }
 
-// ParseUntil returns the end of the time that text denotes, so a date includes its whole day, and a time with seconds
-// its whole second. See parseTime.
-func ParseUntil(text string, now time.Time) (time.Time, error) {
+// parseUntil returns the end of the time that text denotes, so a date includes its whole day, and a time with seconds its
+// whole second. If since and text recur alike, that is the first occurrence after the start of since. See parseTime.
+func parseUntil(since timeRange, text string, now time.Time) (time.Time, error) {
 	parsed, err := parseTime("until", text, now)
+	end := parsed.end
 	if parsed.isWholeSecond {
-		return parsed.end.Add(time.Second), err
+		end = end.Add(time.Second)
 	}
-	return parsed.end, err
+	if previous := end.AddDate(-parsed.period.years, 0, -parsed.period.days); parsed.period == since.period && previous.After(since.start) {
+		return previous, err
+	}
+	return end, err
 }
 
 var (
@@ -129,17 +132,21 @@ func parseTime(field, text string, now time.Time) (timeRange, error) {
 	isDateOmitted := strings.TrimSpace(text) == ""
 	offset, zoneOffset, isClockValid := parseClock(clock)
 	isWholeSecond := clock != nil && len(clock[3]) == 2
+	var datePeriod period
+	if len(dates) == 1 && !slices.Equal(dates, parseDate(text, now, latestDate.AddDate(-8, 0, 0))) {
+		datePeriod.years = 1
+	}
 	switch {
 	case len(dates) == 1 && clock == nil:
-		return timeRange{start: dates[0], end: dates[0].Add(day)}, nil
+		return timeRange{start: dates[0], end: dates[0].Add(day), period: datePeriod}, nil
 	case len(dates) == 1 && isClockValid:
-		return timeRange{dates[0].Add(offset), dates[0].Add(offset), isWholeSecond}, nil
+		return timeRange{dates[0].Add(offset), dates[0].Add(offset), isWholeSecond, datePeriod}, nil
 	case isDateOmitted && isClockValid:
 		instant := now.Add(-offset).Truncate(day).Add(offset)
 		if isUntil {
 			instant = now.Add(zoneOffset).Truncate(day).Add(offset)
 		}
-		return timeRange{instant, instant, isWholeSecond}, nil
+		return timeRange{instant, instant, isWholeSecond, period{days: 1}}, nil
 	default:
 		return timeRange{}, invalid
 	}

@@ -29,11 +29,16 @@ var textsByTime = map[string][]string{
 	"2027-02-02T00:00:00Z": {"2/2/2027"},
 }
 
+func parseSince(text string, now time.Time) (time.Time, error) {
+	parsed, err := parseTime("since", text, now)
+	return parsed.start, err
+}
+
 func TestParseSince(t *testing.T) {
 	for expected, texts := range textsByTime {
 		for _, text := range texts {
-			if actual, err := ParseSince(text, testTime); err != nil || actual.UTC().Format(time.RFC3339) != expected {
-				t.Errorf("ParseSince(%q) = %s, %v; expected %s", text, actual, err, expected)
+			if actual, err := parseSince(text, testTime); err != nil || actual.UTC().Format(time.RFC3339) != expected {
+				t.Errorf("parseSince(%q) = %s, %v; expected %s", text, actual, err, expected)
 			}
 		}
 	}
@@ -41,16 +46,16 @@ func TestParseSince(t *testing.T) {
 		"1/2/2027": "write 2027-02-01 or 2027-01-02", "soon": `since is "soon"`, "7": "expected an age", "-2h": "expected an age", "2027-02-30": "expected an age",
 		"25:00": "expected an age", "13pm": "expected an age", "Jan 31 14:05 PST": "with an offset", "999999999999w": "expected an age", strings.Repeat("1s", 99): "expected an age",
 	} {
-		if actual, err := ParseSince(text, testTime); err == nil || !strings.Contains(err.Error(), expectedMessage) {
-			t.Errorf("ParseSince(%q) = %s, %v; expected an error with %q", text, actual, err, expectedMessage)
+		if actual, err := parseSince(text, testTime); err == nil || !strings.Contains(err.Error(), expectedMessage) {
+			t.Errorf("parseSince(%q) = %s, %v; expected an error with %q", text, actual, err, expectedMessage)
 		}
 	}
 }
 
 func TestUntilIncludesTheWholeDay(t *testing.T) {
 	for text, expected := range map[string]string{"Jan 31": "2027-02-01T00:00:00Z", "yesterday": "2027-02-05T00:00:00Z", "Jan 31 14:05": "2027-01-31T14:05:00Z"} {
-		if actual, err := ParseUntil(text, testTime); err != nil || actual.Format(time.RFC3339) != expected {
-			t.Errorf("ParseUntil(%q) = %s, %v; expected %s", text, actual, err, expected)
+		if actual, err := parseUntil(timeRange{}, text, testTime); err != nil || actual.Format(time.RFC3339) != expected {
+			t.Errorf("parseUntil(%q) = %s, %v; expected %s", text, actual, err, expected)
 		}
 	}
 }

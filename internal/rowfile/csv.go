@@ -163,7 +163,7 @@ func (s *csvSource) storeCells(fields, cells []string, lineNumber int) (isEmpty 
 		case cell[0] == '#' && errorValuePattern.MatchString(cell):
 			return false, WrapLineError(lineNumber, fmt.Errorf("%s is %.60q, which is a spreadsheet's error value", s.schema.Columns[s.columns[index]], cell))
 		case cell[0] == '#' && index == 0 && s.lines.hasComments && len(cells) == len(s.columns):
-			return false, WrapLineError(lineNumber, fmt.Errorf("the line starts with %.60q like a comment, but has the header's %d cells: delete it, or write '# if that is its %s",
+			return false, WrapLineError(lineNumber, fmt.Errorf("the line starts with %.60q like a comment, but has the header's %d cells: put a space after the #, or write '# if that is its %s",
 				cell, len(cells), s.schema.Columns[s.columns[0]]))
 		default:
 			fields[s.columns[index]], isEmpty = unescapeCell(cell), false

@@ -6,6 +6,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"strings"
 )
 
 // csvLineReader passes lines to encoding/csv one at a time. It bounds a row, which an unclosed quote would extend to the
@@ -45,7 +46,7 @@ func (r *csvLineReader) readPending() {
 	if !r.isMidLine && !r.isInQuotes {
 		r.rowLineNumber, r.rowBytes = r.lineNumber, 0
 		r.isInComment = r.hasComments && bytes.HasPrefix(r.pending, []byte{'#'})
-		if r.isInComment && (errorValuePattern.Match(r.pending) || r.hasAllCells(r.pending)) {
+		if r.isInComment && (errorValuePattern.Match(r.pending) || r.mayBeRow(r.pending)) {
 			r.pending, r.isInComment = append([]byte{' '}, r.pending...), false
 		}
 	}
@@ -60,10 +61,15 @@ func (r *csvLineReader) readPending() {
 	}
 }
 
-// hasAllCells reports whether line has as many cells as the header, which a comment has only by chance.
-func (r *csvLineReader) hasAllCells(line []byte) bool {
+// mayBeRow reports whether line, which starts with #, has as many cells as the header and does not read as a comment.
+// A spreadsheet pads a comment to that width with empty cells.
+func (r *csvLineReader) mayBeRow(line []byte) bool {
 	reader := csv.NewReader(bytes.NewReader(line))
 	reader.Comma, reader.LazyQuotes = r.separator, true
 	cells, err := reader.Read()
-	return err == nil && len(cells) == r.cellCount && r.cellCount > 1
+	if err != nil || len(cells) != r.cellCount || r.cellCount <= 1 || strings.HasPrefix(cells[0], "# ") {
+		return false
+	}
+	isPadded := strings.TrimSpace(strings.Join(cells[1:], "")) == ""
+	return !isPadded || cells[0] != "#" && !strings.Contains(cells[0], " ")
 }

@@ -85,6 +85,11 @@ func TestRowThatStartsWithANumberSignIsNeverSkipped(t *testing.T) {
 			t.Errorf("the row %q gives %q, expected an error in line 3", row, actual)
 		}
 	}
+	for _, comment := range []string{"# rack 2;;", "#rack 2;;", "#;;", "# vm-2;eth0;1"} {
+		if actual := formatFile(strings.NewReader(header + comment + "\r\n")); actual != "vm-1 eth0 1; " {
+			t.Errorf("the comment %q gave %q, expected it to be skipped", comment, actual)
+		}
+	}
 	if actual := formatFile(strings.NewReader(header + "# a \"comment; in prose\r\n'#vm-2;eth0;1\r\n")); actual != "vm-1 eth0 1; #vm-2 eth0 1; " {
 		t.Errorf("a comment and an escaped name give %q", actual)
 	}
