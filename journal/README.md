@@ -132,3 +132,7 @@ All were made by models.
 | [independent-check](independent-check.md) | The promises, checked by `audit/`, which shares no code with the product | No violation in the final runs of 0.1.0 or in a one-hour soak |
 | [guest-audit](guest-audit.md) | `audit/` judges verdicts by the packets that guests sent and received | Seven defects found and fixed; a link that strips marks and reorders can still be blamed |
 | [specification-check](specification-check.md) | The code against the RFCs and the libraries' source | Mismatches were corrected; it lists the texts that were not read |
+
+## Bugs
+
+[bugs/](bugs) has one file for each fixed bug: who found it, how it showed, its cause, the fix with its failed attempts and its cost, and the test. Commit 35bfb27 is release 0.2.0.
