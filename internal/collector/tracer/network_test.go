@@ -106,6 +106,8 @@ type chainSwitch struct {
 	refuses, isUnreachable, denies, losesOnLink, stripsOnLink bool
 	// dropsMark selects the marked packets that the next link loses, by the number of marks so far.
 	dropsMark func(markCount int) bool
+	// dropsPacket is called for every packet on the next link, marked or not.
+	dropsPacket func() bool
 }
 
 func (*chainSwitch) LookupPort(string) (agent.PortID, bool) { return 0, true }
@@ -289,7 +291,7 @@ func (n *network) continueVisit(path []*chainSwitch, visit agent.Visit, packet *
 		return true
 	}
 	encodedMark := visit.AppendMark(nil)
-	if s.LeaveToTunnel(visit, path[1].id, pb.Link_geneve, encodedMark, packet); s.losesOnLink {
+	if s.LeaveToTunnel(visit, path[1].id, pb.Link_geneve, encodedMark, packet); s.losesOnLink || s.dropsPacket != nil && s.dropsPacket() {
 		return false
 	}
 	if visit.IsMarked() && s.dropsMark != nil && s.dropsMark(s.network.markCount) {

@@ -3,6 +3,7 @@ package tracer_test
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -49,7 +50,8 @@ func TestOutageIsTakenFromTheControllersAndStored(t *testing.T) {
 func TestEndCauseSurvivesATakeover(t *testing.T) {
 	newLossyNetwork := func() *network {
 		n := newNetwork(t, true)
-		n.switches[2].dropsMark = func(markCount int) bool { return markCount%3 == 0 }
+		random := rand.New(rand.NewPCG(1, 1))
+		n.switches[2].dropsPacket = func() bool { return random.IntN(3) == 0 }
 		return n
 	}
 	undisturbed := newLossyNetwork()
