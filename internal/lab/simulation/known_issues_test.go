@@ -174,3 +174,14 @@ func TestHealthyBackendsThatArmSlowlyGiveNoLoss(t *testing.T) {
 			" stage switch_ids=host\n stage switch_ids=lb\n stage "+formatSwitchIDs("backend", 20)+"\n"+defaultTraceLine+expectationSeparator+"\ntrace-1 outcome=no_loss",
 		4, "reply_reason=sample_incomplete")
 }
+
+func TestReasonIsTrueIfAStandbyTakesOverDuringALinkOutage(t *testing.T) {
+	runRareIssue(t, "unproven packets get the untrue reason hop_not_armed at a standby", `
+settings seed=726938 transit_bound=300ms link_delay=80us arming_delay.p50=300ms arming_delay.p99=2s
+flow id=2 to_outside pattern=poisson packets_per_second=9
+  stage switch_ids=s9
+  stage switch_ids=s4 standby_id=standby-2-1
+trace tag=72516883272780817 flow_id=2 submit_time=6.4s packet_cap=30 deadline=1m30s hint_switch_ids=s4
+network-fault kind=takeover switch_id=s9 id=situation-2 on_link flows=2 next_hop=s4 receiver=standby-2-1 start=7.9s
+network-fault kind=drop switch_id=s9 id=situation-3 on_link flows=2 end=9.8s`, 726938, `the reason hop_not_armed at "standby-2-1" is untrue`)
+}
