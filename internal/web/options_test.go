@@ -120,7 +120,7 @@ func TestEveryInterfaceAnswersTicketsThatNeedOptions(t *testing.T) {
 		{fields: c.describeFlow("public", "vm", "", "flow", "tcp * -> "+publicFlow.GetDestinationAddress(), "packet_cap", "20"), expectedExitCode: 3,
 			expectedPatterns: []string{`denied at host-3: rule 22`}},
 		{fields: c.describeFlow("healthy", "vm", "", "tenant", "healthy", "window", "10s", "packet_cap", "30", "note", "Ticket 4711: slow uploads"),
-			expectedPatterns: []string{`sampled packets from \d\d:\d\d:\d\d to \d\d:\d\d:\d\d UTC`, `flow counts show 0 of \d+ packets missing`, `limited the sample`}},
+			expectedPatterns: []string{`sampled packets from \d\d:\d\d:\d\d to \d\d:\d\d:\d\d UTC`, `flow counts (are partial and )?show 0 of \d+ packets missing`, `limited the sample`}},
 	}
 	for index, ticket := range tickets {
 		tickets[index].ids = c.submit(ticket.fields)
@@ -129,6 +129,11 @@ func TestEveryInterfaceAnswersTicketsThatNeedOptions(t *testing.T) {
 	for _, ticket := range tickets {
 		for _, id := range ticket.ids {
 			spread = c.waitForVerdict(id, ticket.expectedExitCode, ticket.expectedPatterns...)
+			// A switch that stalls ends the window before the last mark. Only then are packets after that mark counted in part.
+			if forward := spread.GetVerdict().GetDirections()[0]; ticket.fields["window"] != "" && forward.GetMarkedCount() == 30 &&
+				forward.GetFlowCounts().GetCoverage() != pb.CountCoverage_counts_complete {
+				t.Errorf("flow_counts = %v with the whole cap marked, expected counts_complete", forward.GetFlowCounts())
+			}
 		}
 	}
 	if period := spread.GetVerdict().GetDirections()[0].GetSamplePeriod(); period.GetEnd().AsDuration()-period.GetStart().AsDuration() < 8*time.Second {
