@@ -99,7 +99,8 @@ func removeQuantities(line string) string {
 	start := 0
 	for _, span := range quantityPattern.FindAllStringSubmatchIndex(line, -1) {
 		// After a dot or a colon, the number ends an address.
-		if isPort := span[2] >= 0 || span[4] >= 0; !isPort && (span[0] == 0 || !strings.Contains(".:", line[span[0]-1:span[0]])) {
+		endsAddress := strings.HasSuffix(line[:span[0]], ".") || strings.HasSuffix(line[:span[0]], ":")
+		if isPort := span[2] >= 0 || span[4] >= 0; !isPort && !endsAddress {
 			kept.WriteString(line[start:span[0]] + " x ")
 			start = span[1]
 		}
