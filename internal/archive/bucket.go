@@ -104,6 +104,9 @@ func (a *Archive) forgetOtherBuckets(ctx context.Context, files []objects.Object
 	return err
 }
 
+// A controller that falls silent during its upload is waited for during silentUploaderIntervalCount intervals.
+const silentUploaderIntervalCount = 60
+
 // uploader moves this controller's copies into the bucket.
 type uploader struct {
 	*Archive
@@ -145,8 +148,11 @@ func (w *uploader) uploadEarlierCopies(ctx context.Context, current *view) (hasM
 // countAwaited returns the number of segments that are neither among localFiles nor known to be in the bucket, while
 // another controller is uploading. Replacing that one's disk could lose them.
 func (w *uploader) countAwaited(ctx context.Context, current *view, localFiles []objects.Object) int {
-	if current.countListed(localFiles) == current.segments.Len() ||
-		!slices.ContainsFunc(w.listLiveNodes(current), func(name string) bool { return name != w.config.Name && current.nodes[name].GetIsUploading() }) {
+	isAwaited := false
+	for name, report := range current.nodes {
+		isAwaited = isAwaited || name != w.config.Name && report.GetIsUploading() && time.Since(report.receiveTime) < silentUploaderIntervalCount*w.config.Interval
+	}
+	if !isAwaited || current.countListed(localFiles) == current.segments.Len() {
 		return 0
 	}
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)

@@ -217,6 +217,33 @@ func TestAnEmptyDiskIsNotReadyUntilTheOthersHaveUploaded(t *testing.T) {
 	s.checkTraces(traces)
 }
 
+func TestAnEmptyDiskIsNotReadyWhileTheUploadersAreSilent(t *testing.T) {
+	t.Parallel()
+	const interval = 100 * time.Millisecond
+	cluster := startCluster(t, 3, archive.Config{Interval: interval})
+	s := cluster.nodes[0]
+	cluster.checkConverged(s.finishTraces(5))
+	bucket := blockedBucket{archivetest.GetObjects(t), &atomic.Bool{}}
+	bucket.isBlocked.Store(true)
+	cluster.restartAll(func() {
+		testrequire.NoError(t, os.RemoveAll(s.config.Directory))
+		for _, node := range cluster.nodes {
+			node.config.Objects = bucket
+		}
+	})
+	s.waitUntil("the controller waits for the upload", func() bool { return strings.Contains(fmt.Sprint(s.CheckReady(t.Context())), "to upload") })
+	cluster.nodes[1].stopArchive()
+	cluster.nodes[2].stopArchive()
+	// Their reports are live for 5 intervals, and a loss would be confirmed after 60.
+	ctx, cancel := context.WithTimeout(t.Context(), 15*interval)
+	defer cancel()
+	for ctx.Err() == nil {
+		if s.CheckReady(ctx) == nil {
+			t.Fatal("the controller is ready, expected it to wait for the upload")
+		}
+	}
+}
+
 func TestFullDisks(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 3, archive.Config{})
