@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -73,4 +74,11 @@ func TestNoTrafficAdvisesOnlyWhatCanHelp(t *testing.T) {
 			checkText(t, FormatNextStep(trace), "load balancer", test.isInbound)
 		}
 	}
+}
+
+func TestUnreportedMatchesAskForAnUpgrade(t *testing.T) {
+	cause := &pb.Uncertainty{Reason: pb.InconclusiveReason_sample_incomplete, SwitchId: "host-1", Detail: proof.UnreportedMatchesPrefix}
+	nextStep := FormatNextStep(buildTrace(buildInconclusiveResult(pb.Direction_forward, cause)))
+	checkText(t, nextStep, "Upgrade the agent of host-1", true)
+	checkText(t, nextStep, "--deadline", false)
 }

@@ -172,6 +172,9 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 		if strings.HasPrefix(cause.GetDetail(), proof.UnwatchedRepliesPrefix) {
 			return "To sample the replies" + prefixIfSet(" at ", cause.GetSwitchId()) + ", trace one failing connection by its exact ports while it sends several requests."
 		}
+		if strings.HasPrefix(cause.GetDetail(), proof.UnreportedMatchesPrefix) {
+			return "Upgrade the agent of " + hop + ", or trace one connection by its exact ports."
+		}
 		if result.GetSampleLimit() == pb.SampleLimit_limited_by_competition {
 			return w.suggestLargerSample(result)
 		}

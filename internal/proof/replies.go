@@ -104,10 +104,14 @@ func (a *Analysis) narrowToWatched(replies *Sample, period fact.Interval) (narro
 	}
 	replyCount := replies.CountPackets(pb.Fate_delivered)
 	isBefore := func(left, right fact.Time) bool { return left.Precedes(right) && !right.Precedes(left) }
+	starts := make([]fact.Time, len(replies.Origins))
+	for index := range starts {
+		starts[index] = a.findWatchStart(replies, &replies.Origins[index])
+	}
 	isWatchedAt := func(instant fact.Time) bool {
 		var closedShare float64
-		for _, origin := range replies.Origins {
-			if origin.MatchedCount > 0 && (isBefore(instant, origin.Open.Start) || isBefore(origin.Open.End, instant)) {
+		for index, origin := range replies.Origins {
+			if origin.MatchedCount > 0 && (isBefore(instant, starts[index]) || isBefore(origin.Open.End, instant)) {
 				share := float64(counts[slices.Index(a.Evidence.Origins, origin.Origin)]) / float64(max(1, totalCount))
 				if closedShare += share; !mayBeMissed(share, replyCount) {
 					return false
@@ -117,8 +121,8 @@ func (a *Analysis) narrowToWatched(replies *Sample, period fact.Interval) (narro
 		return closedShare < 0.5 || mayBeMissed(closedShare, replyCount)
 	}
 	hasStart, hasEnd := isWatchedAt(period.Start), isWatchedAt(period.End)
-	for _, origin := range replies.Origins {
-		if start := origin.Open.Start; period.Start.Precedes(start) && (!hasStart || start.Precedes(narrowed.Start)) && isWatchedAt(start) {
+	for index, origin := range replies.Origins {
+		if start := starts[index]; period.Start.Precedes(start) && (!hasStart || start.Precedes(narrowed.Start)) && isWatchedAt(start) {
 			narrowed.Start, hasStart = start, true
 		}
 		if end := origin.Open.End; end.Precedes(period.End) && (!hasEnd || narrowed.End.Precedes(end)) && isWatchedAt(end) {
@@ -129,6 +133,19 @@ func (a *Analysis) narrowToWatched(replies *Sample, period fact.Interval) (narro
 		return period, false
 	}
 	return narrowed, true
+}
+
+// findWatchStart returns when origin opened, or made its first mark for sample if it had to search for the path before.
+func (a *Analysis) findWatchStart(sample *Sample, origin *fact.Sampling) fact.Time {
+	index := slices.Index(a.Evidence.Origins, origin.Origin)
+	if len(origin.Reports) == 1 && slices.ContainsFunc(a.Evidence.GetGrants(), func(grant *pb.Grant) bool {
+		return int(grant.GetOriginIndex()) == index && fact.IsPathSearch(grant)
+	}) {
+		if marked := a.findReportMarks(sample, origin, origin.Reports[0]); origin.Open.Start.Precedes(marked.Start) {
+			return marked.Start
+		}
+	}
+	return origin.Open.Start
 }
 
 func failUncovered(hop *fact.Hop, detail string) fact.Result {

@@ -7,6 +7,9 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
+// UnreportedMatchesPrefix begins the detail of a cause that only a newer agent can remove.
+const UnreportedMatchesPrefix = "its agent is too old to report which packets it could mark"
+
 // However small a sample is, no_loss leaves at most maxUncoveredShare of the flow uncovered.
 const maxUncoveredShare = 0.1
 
@@ -26,7 +29,7 @@ var flowCovered = premise[directionQuestion]{"FlowCovered", pb.InconclusiveReaso
 	}
 	detail := fmt.Sprintf("%.0f%% of the flow's packets could not be marked, and the flow counts do not show them delivered", max(1, 100*share))
 	if matches.isUnreported {
-		detail = fmt.Sprintf("its agent is too old to report which packets it could mark, and the flow counts do not show %.0f%% of them delivered", max(1, 100*share))
+		detail = fmt.Sprintf("%s, and the flow counts do not show %.0f%% of them delivered", UnreportedMatchesPrefix, max(1, 100*share))
 	}
 	hop := q.sample.findMarker().Hop
 	return hop.Fail(&fact.Fact{Kind: fact.MarkingPaused, SwitchID: hop.GetSwitchId(), Valid: fact.Always, Detail: detail})

@@ -285,7 +285,23 @@ func (t *Tracer) estimateShare(o *origin) (estimate share, endTime time.Duration
 			estimate.maxUnusedCount, estimate.keepsShare = max(1, float64(t.plan.GetPacketCap()/connectionGrantDivisor), maxConnectionGrowth*usedCount), true
 		}
 	}
+	if t.isSharingCap() {
+		estimate.maxUnusedCount = min(estimate.maxUnusedCount, t.countUsableIDs(o))
+	}
 	return estimate, endTime
+}
+
+// countUsableIDs returns how many marks the rate limit allows o from now until its window ends. IDs beyond that would be
+// lost to the other samplers.
+func (t *Tracer) countUsableIDs(o *origin) float64 {
+	remainingTime := t.plan.GetWindow().AsDuration() - o.getWindowUsed()
+	if o.discovery.epoch == o.epoch {
+		remainingTime += o.discovery.windowUsed
+	}
+	if t.countUnused(o) > 0 {
+		remainingTime -= t.now - o.session.statusTime
+	}
+	return max(0, remainingTime.Seconds())*t.plan.GetMarksPerSecond() + 1
 }
 
 // awaitsRates asks for the status of each sampler whose progress cannot be predicted, and reports whether a reply is

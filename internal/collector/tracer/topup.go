@@ -46,7 +46,7 @@ func (t *Tracer) topUpIDs(grants []*pb.Grant, takers []*origin) []*pb.Grant {
 	}
 	shares, isDue, isForwardRunning := make([]share, len(takers)), false, false
 	for index, o := range takers {
-		rate, unusedCount := t.measureRate(o), float64(t.countUnused(o))
+		rate, unusedCount := t.measureActiveRate(o), float64(t.countUnused(o))
 		heldCount := max(minHeldCount, math.Ceil(rate*holdingTime.Seconds()))
 		if o.isReply() {
 			// A few marks say little about its rate.
@@ -78,4 +78,12 @@ func (t *Tracer) topUpIDs(grants []*pb.Grant, takers []*origin) []*pb.Grant {
 		grants = appendGrants(grants, uint32(o.index), o.epoch, false, shares[index].addedCount, t.getAllowedIDs(o), countProvisionalIDs(packetCap))
 	}
 	return grants
+}
+
+// measureActiveRate is measureRate without the time in which o waited for its first packet.
+func (t *Tracer) measureActiveRate(o *origin) float64 {
+	if o.sampler.GetMarkedCount() == 0 || t.plan.GetWaitsForLoss() {
+		return t.measureRate(o)
+	}
+	return min(t.getMarkRate(), float64(o.sampler.GetMarkedCount()+1)/max(0, o.getWindowUsed()-o.discovery.idleTime).Seconds())
 }

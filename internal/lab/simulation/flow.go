@@ -35,7 +35,7 @@ func (f *Flow) makeSender(startTime time.Duration) traffic.Flow {
 	return traffic.Flow{
 		ID: f.ID, Switch: f.Route[0].SwitchIDs[0], Port: f.getEntryPort(), Tuple: f.makeTuple(), SourcePortCount: f.SourcePortCount,
 		Pattern: f.Pattern, PacketsPerSecond: f.PacketsPerSecond, BurstSize: f.BurstSize, Sizes: f.Sizes, Reply: f.Reply,
-		Start: startTime, End: f.End, IsCounted: true, Filter: traffic.Filter{MinSize: f.FilterMinSize},
+		Start: max(startTime, f.Start), End: f.End, IsCounted: true, Filter: traffic.Filter{MinSize: f.FilterMinSize},
 	}
 }
 

@@ -5,6 +5,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/curiocloud/hoptrace/internal/expectedfailure"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 const (
@@ -109,4 +112,43 @@ func TestRestartsOfAnIdleGatewayDoNotRenewTheWindow(t *testing.T) {
 			t.Errorf("packet_cap %d: the verdict comes after %s of virtual time, expected at most 15s", packetCap, delay)
 		}
 	}
+}
+
+func TestRepliesAreMarkedUntilTheWindowEnds(t *testing.T) {
+	script := "\nflow packets_per_second=40 reply\n stage switch_ids=a\n stage switch_ids=router\n stage switch_ids=b" +
+		"\ntrace tag=1 submit_time=1s packet_cap=300 marks_per_second=2.5 window=1m deadline=5m trace_replies" +
+		"\nnetwork-fault kind=drop id=fault switch_id=router start=58s " + replyFlowWord
+	if matchCount := countVerdicts(t, script, "reply_site=router", 3); matchCount < 3 {
+		t.Errorf("%d of 3 verdicts name the loss of the last 3 s, expected all", matchCount)
+	}
+}
+
+func formatBalancedFlow(fields string) string {
+	return "\nflow packets_per_second=200 source_port_count=64 reply " + fields + "\n stage switch_ids=host\n stage switch_ids=lb\n stage " +
+		formatSwitchIDs("backend", 4) + "\n" + defaultTraceLine
+}
+
+func TestBalancedFlowThatStartsLateGivesNoLoss(t *testing.T) {
+	if matchCount := countVerdicts(t, formatBalancedFlow("start=18s"), "outcome=no_loss", 4); matchCount < 4 {
+		t.Errorf("%d of 4 verdicts are no_loss, expected all", matchCount)
+	}
+}
+
+func TestDiscoveryAtBackendsDoesNotCountAsUncovered(t *testing.T) {
+	for seed := range 5 {
+		if result, _ := runScript(t, fmt.Sprint("settings seed=", seed+1, formatBalancedFlow(""))); result.GetOutcome() != pb.Outcome_no_loss {
+			t.Errorf("seed %d: outcome = %s, expected no_loss", seed+1, result.GetOutcome())
+		}
+	}
+}
+
+// The sample lasts for a third of a second, so one wait for the store leaves over a tenth of it unmarkable.
+func TestWildcardWithASmallCapDoesNotWaitForGrants(t *testing.T) {
+	script := "store_delay=40ms\nflow pattern=poisson packets_per_second=50 source_port_count=10 reply\n" + twoHosts + strings.Replace(defaultTraceLine, "=300", "=20", 1)
+	matchCount := countVerdicts(t, script, "outcome=no_loss", 10)
+	expectedfailure.Run(t, "a healthy wildcard is inconclusive with a small cap if grants are slow", func(t testing.TB) {
+		if matchCount < 10 {
+			t.Errorf("%d of 10 verdicts are no_loss, expected all", matchCount)
+		}
+	})
 }

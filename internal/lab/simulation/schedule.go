@@ -67,6 +67,8 @@ type Flow struct {
 	Reply            bool                `json:"reply,omitempty"`
 	// FilterMinSize restricts the flow's traces to packets of at least that size.
 	FilterMinSize int `json:"filter_min_size,omitempty"`
+	// Start is when the flow begins, or 0 for the start of the run.
+	Start time.Duration `json:"start,omitempty"`
 	// End is when the flow stops, or 0.
 	End time.Duration `json:"end,omitempty"`
 }
