@@ -26,7 +26,7 @@ func (f *fixture) consumePackets(t *testing.T, name string) (stop func() error) 
 	requireSuccess(t, f.host.Do(func() error {
 		device, err := net.InterfaceByName(name)
 		if err == nil {
-			attached, err = bpf.AttachFilter(program, device.Index, bpf.Egress, priority)
+			attached, err = bpf.AttachFilter(program, device.Index, bpf.Egress, bpf.FilterOptions{Name: "test", Priorities: []uint16{priority}})
 		}
 		return err
 	}))

@@ -3,6 +3,7 @@ package linux_test
 import (
 	"bytes"
 	"net/netip"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -91,4 +92,40 @@ func TestProbeWithACorruptMarkNeverReachesAGuest(t *testing.T) {
 			t.Errorf("the guest received %x first, expected the packet after the probe", output.Frame)
 		}
 	})
+}
+
+func TestProbeFilterKeepsTheOperatorsFilters(t *testing.T) {
+	const u32Filter = " u32 match u32 0 0 classid 1:1"
+	for name, commands := range map[string][][]string{
+		"bpf":          {{"qdisc add dev eth1 clsact"}, {"filter add dev eth1 ingress priority 8 bpf bytecode", "1,6 0 0 0"}},
+		"u32":          {{"qdisc add dev eth1 clsact"}, {"filter add dev eth1 ingress priority 8" + u32Filter}},
+		"shared block": {{"qdisc add dev eth1 ingress_block 1 clsact"}, {"filter add block 1 priority 100" + u32Filter}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startSwitch(t)
+			requireSuccess(t, f.host.Connect("eth1", f.Peers, "uplink1", 1500))
+			for _, command := range commands {
+				_, err := f.host.Run(nil, append(strings.Fields("tc "+command[0]), command[1:]...)...)
+				requireSuccess(t, err)
+			}
+			listFilters := func() string {
+				arguments := "tc filter show dev eth1 ingress"
+				if name == "shared block" {
+					arguments = "tc filter show block 1"
+				}
+				output, err := f.host.Run(nil, strings.Fields(arguments)...)
+				requireSuccess(t, err)
+				return output
+			}
+			expected := strings.TrimSpace(listFilters())
+			f.startAgent(t, "--underlay-interface=eth1")
+			connectCollector(t, f.Dial)
+			requireSuccess(t, f.Restart())
+			connectCollector(t, f.Dial)
+			if actual := listFilters(); !strings.Contains(actual, expected) || strings.Count(actual, "hoptrace-probes") != 1 {
+				t.Errorf("the filters are %q, expected %q and one named hoptrace-probes", actual, expected)
+			}
+		})
+	}
 }

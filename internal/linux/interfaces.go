@@ -161,8 +161,9 @@ func (d *datapath) attachInterfaces(view *hostView, expected map[uint32]hookedIn
 			view.portIndexes[hooked.Name] = index
 		case hooked.role == hooks.Underlay:
 			view.underlays = append(view.underlays, view.interfaces[index])
+			// The running agent discards probes without the filter, so a failure is logged and retried at the next refresh.
 			if filterError := view.interfaces[index].InstallProbeFilter(); filterError != nil {
-				err = errors.Join(err, refuseHost("attach the filter that discards probes to %s: %v", hooked.InterfaceName, filterError))
+				err = errors.Join(err, fmt.Errorf("attach the filter that discards probes to %s: %w", hooked.InterfaceName, filterError))
 			}
 		}
 	}

@@ -67,15 +67,13 @@ type Attachment interface {
 // Attach runs program before the other ingress programs of an interface, or after its other egress programs. It uses
 // tcx, which nobody else can remove and which ends with this process. Linux before 6.6 has only filters.
 func Attach(program *ebpf.Program, interfaceIndex int, direction Direction) (Attachment, error) {
-	// The filter's priority is unusual, because filters of different kinds cannot share one.
-	const filterPriority = 7
 	options := link.TCXOptions{Interface: interfaceIndex, Program: program, Attach: ebpf.AttachTCXIngress, Anchor: link.Head()}
 	if direction == Egress {
 		options.Attach, options.Anchor = ebpf.AttachTCXEgress, link.Tail()
 	}
 	attached, err := link.AttachTCX(options)
 	if errors.Is(err, ebpf.ErrNotSupported) {
-		return AttachFilter(program, interfaceIndex, direction, filterPriority)
+		return AttachFilter(program, interfaceIndex, direction, FilterOptions{Name: "hoptrace", Priorities: []uint16{7, 6, 5, 4, 3, 2, 1}})
 	}
 	return tcxAttachment{attached}, err
 }
@@ -87,21 +85,43 @@ func (a tcxAttachment) IsAttached() bool {
 	return err == nil && info.TCX().Ifindex != 0
 }
 
-// AttachFilter runs program as the filter with priority in the clsact qdisc of an interface. It replaces the filter
-// that an earlier process left there.
-func AttachFilter(program *ebpf.Program, interfaceIndex int, direction Direction, priority uint16) (Attachment, error) {
-	const name = "hoptrace"
+// FilterOptions configures AttachFilter.
+type FilterOptions struct {
+	// Name identifies the filter that an earlier process left, which is replaced.
+	Name string
+	// Priorities are tried in order. One that has another filter is skipped.
+	Priorities []uint16
+	// AllowsSharedBlock lets an ingress program also run on the other interfaces that share the block of filters.
+	AllowsSharedBlock bool
+}
+
+// blockInterfaceIndex is TCM_IFINDEX_MAGIC_BLOCK, with which the parent of a filter is the index of a shared block.
+const blockInterfaceIndex = -1
+
+// AttachFilter runs program as a filter in the clsact qdisc of an interface. It changes no filter with another name.
+func AttachFilter(program *ebpf.Program, interfaceIndex int, direction Direction, options FilterOptions) (Attachment, error) {
 	qdisc := &netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: interfaceIndex, Handle: netlink.MakeHandle(0xFFFF, 0), Parent: netlink.HANDLE_CLSACT}}
 	// Replacing fails if the interface has an ingress qdisc, which would run an egress program on ingress.
 	if err := netlink.QdiscReplace(qdisc); err != nil && (direction == Egress || !errors.Is(netlink.QdiscAdd(qdisc), unix.EEXIST)) {
 		return nil, fmt.Errorf("add a clsact qdisc, which excludes an ingress qdisc: %w", err)
 	}
 	filter := &netlink.BpfFilter{
-		FilterAttrs: netlink.FilterAttrs{LinkIndex: interfaceIndex, Parent: uint32(direction), Handle: 1, Priority: priority, Protocol: unix.ETH_P_ALL},
-		Fd:          program.FD(), Name: name, DirectAction: true,
+		FilterAttrs: netlink.FilterAttrs{LinkIndex: interfaceIndex, Parent: uint32(direction), Handle: 1, Protocol: unix.ETH_P_ALL},
+		Fd:          program.FD(), Name: options.Name, DirectAction: true,
 	}
-	if err := netlink.FilterReplace(filter); err != nil {
-		return nil, fmt.Errorf("add a tc filter with priority %d: %w", priority, err)
+	if options.AllowsSharedBlock && direction == Ingress {
+		qdiscs, err := netlink.QdiscList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: interfaceIndex}})
+		if err != nil {
+			return nil, fmt.Errorf("list the qdiscs: %w", err)
+		}
+		for _, listed := range qdiscs {
+			if block := listed.Attrs().IngressBlock; block != nil && *block != 0 {
+				filter.LinkIndex, filter.Parent = blockInterfaceIndex, *block
+			}
+		}
+	}
+	if err := installFilter(filter, options.Priorities); err != nil {
+		return nil, err
 	}
 	info, err := program.Info()
 	if err != nil {
@@ -111,13 +131,46 @@ func AttachFilter(program *ebpf.Program, interfaceIndex int, direction Direction
 	return filterAttachment{filter, int(programID)}, nil
 }
 
+// installFilter replaces the filter that has the name of filter, or else adds filter with the first free one of priorities.
+func installFilter(filter *netlink.BpfFilter, priorities []uint16) error {
+	existing, err := listSiblings(filter)
+	if err != nil {
+		return fmt.Errorf("list the tc filters: %w", err)
+	}
+	for _, other := range existing {
+		if earlier, isProgram := other.(*netlink.BpfFilter); isProgram && earlier.Name == filter.Name {
+			filter.Priority, filter.Handle = earlier.Priority, earlier.Handle
+			return netlink.FilterReplace(filter)
+		}
+	}
+	err = unix.EEXIST
+	for _, filter.Priority = range priorities {
+		if slices.ContainsFunc(existing, func(other netlink.Filter) bool { return other.Attrs().Priority == filter.Priority }) {
+			continue
+		}
+		// The listing omits a classifier without rules, which still excludes those of another kind.
+		if err = netlink.FilterAdd(filter); !errors.Is(err, unix.EEXIST) && !errors.Is(err, unix.EINVAL) {
+			break
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("add a tc filter with one of the priorities %v: %w", priorities, err)
+	}
+	return nil
+}
+
+// listSiblings returns the filters that have the interface and the parent of filter.
+func listSiblings(filter *netlink.BpfFilter) ([]netlink.Filter, error) {
+	return netlink.FilterList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: filter.LinkIndex}}, filter.Parent)
+}
+
 type filterAttachment struct {
 	filter    *netlink.BpfFilter
 	programID int
 }
 
 func (a filterAttachment) IsAttached() bool {
-	filters, err := netlink.FilterList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: a.filter.LinkIndex}}, a.filter.Parent)
+	filters, err := listSiblings(a.filter)
 	return err == nil && slices.ContainsFunc(filters, func(filter netlink.Filter) bool {
 		attached, isProgram := filter.(*netlink.BpfFilter)
 		return isProgram && attached.Id == a.programID

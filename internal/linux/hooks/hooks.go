@@ -68,8 +68,8 @@ func (r Role) IsPort() bool { return r == Port || r == StackedPort }
 // IsTunnel reports whether r is Tunnel or OVSTunnel.
 func (r Role) IsTunnel() bool { return r == Tunnel || r == OVSTunnel }
 
-// probeFilterPriority follows that of bpf.Attach, so a running agent sees a probe first.
-const probeFilterPriority = 8
+// The priorities of probeFilterOptions follow those of bpf.Attach, so a running agent sees a probe first.
+var probeFilterOptions = bpf.FilterOptions{Name: "hoptrace-probes", Priorities: []uint16{8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23}, AllowsSharedBlock: true}
 
 // Hooks is the loaded programs of one network namespace. Unless a method says otherwise, it is safe for concurrent use.
 type Hooks struct {
@@ -209,7 +209,7 @@ func (h *Hooks) Attach(index int, role Role) (*Interface, error) {
 // and the process. It is not safe for concurrent use with itself.
 func (i *Interface) InstallProbeFilter() (err error) {
 	if i.probeFilter == nil || !i.probeFilter.IsAttached() {
-		i.probeFilter, err = bpf.AttachFilter(i.hooks.probeFilter, i.index, bpf.Ingress, probeFilterPriority)
+		i.probeFilter, err = bpf.AttachFilter(i.hooks.probeFilter, i.index, bpf.Ingress, probeFilterOptions)
 	}
 	return err
 }

@@ -48,14 +48,17 @@ type Rule struct {
 
 type tableName struct{ family, name string }
 
-// tracedDrop is a drop verdict. A table that is loaded anew numbers its rules from 1 again, so the handle of rule is valid
-// only while the version of its table is.
-type tracedDrop struct {
-	rule     Rule
-	version  uint64
-	readTime time.Time
-	// described is set if the rule had been read by the time of the verdict.
-	described *agent.Drop
+// tracedPacket is the verdicts of a packet. A table that is loaded anew numbers its rules from 1 again, so the handle of rule
+// is valid only if its table has had no deletion since startVersion.
+type tracedPacket struct {
+	// startVersion is Monitor.version when the packet entered the ruleset.
+	startVersion uint64
+	// dropCount is the number of its copies that were dropped. rule has dropped the last one, which was read at readTime.
+	dropCount int
+	rule      Rule
+	readTime  time.Time
+	// hasMixedRules is set if another copy was dropped by another rule, and hasMixedChains if that is in another chain.
+	hasMixedRules, hasMixedChains bool
 }
 
 // Monitor reads the verdicts. Its methods but InstallTables are not safe for concurrent use.
@@ -63,12 +66,14 @@ type Monitor struct {
 	socketMarkMask uint32
 	descriptor     int
 	buffer         []byte
-	// dropRules has the last drop of each value of the masked skb->mark.
-	dropRules map[uint32]tracedDrop
-	// deletionCounts has, for each table, the deletions of it, of its chains and of its rules. lossCount counts the times
-	// that messages were lost.
-	deletionCounts map[tableName]uint64
-	lossCount      uint64
+	// packets has the last packet of each value of the masked skb->mark.
+	packets map[uint32]tracedPacket
+	// version rises with each deletion of a table, a chain or a rule. deletionVersions has its value after the last one in
+	// each table.
+	version          uint64
+	deletionVersions map[tableName]uint64
+	// lossVersion is its value after messages were last lost.
+	lossVersion uint64
 	// areTablesChecked is cleared when the ruleset changes.
 	areTablesChecked atomic.Bool
 	// descriptions is valid until the next deletion.
@@ -82,7 +87,7 @@ func Open(ctx context.Context, socketMarkMask uint32) (*Monitor, error) {
 		return nil, fmt.Errorf("open a netfilter socket: %w", err)
 	}
 	m := &Monitor{
-		socketMarkMask: socketMarkMask, descriptor: descriptor, buffer: make([]byte, 1<<16), dropRules: map[uint32]tracedDrop{}, deletionCounts: map[tableName]uint64{},
+		socketMarkMask: socketMarkMask, descriptor: descriptor, buffer: make([]byte, 1<<16), packets: map[uint32]tracedPacket{}, deletionVersions: map[tableName]uint64{},
 		descriptions: map[Rule]*agent.Drop{},
 	}
 	if err := errors.Join(
@@ -140,8 +145,9 @@ func (m *Monitor) ReadVerdicts() error {
 			// The kernel reports the loss before the messages that preceded it. A lost verdict must not be replaced by an
 			// older one with the same skb->mark.
 			if hasLostMessages {
-				m.lossCount++
-				clear(m.dropRules)
+				m.version++
+				m.lossVersion = m.version
+				clear(m.packets)
 				clear(m.descriptions)
 				m.areTablesChecked.Store(false)
 			}
@@ -169,22 +175,50 @@ func (m *Monitor) handleMessage(messageType uint8, data []byte) {
 	switch messageType {
 	case unix.NFT_MSG_TRACE:
 		if socketMark, rule, isDrop := parseTrace(data); isDrop {
-			m.dropRules[socketMark&m.socketMarkMask] = tracedDrop{rule, m.getVersion(rule), time.Now(), m.descriptions[rule]}
+			m.addDrop(socketMark&m.socketMarkMask, rule)
 		} else if rule.table == ownTableName {
 			// The next packet with this skb->mark has come. A verdict of another table may be that of a copy.
-			delete(m.dropRules, socketMark&m.socketMarkMask)
+			m.packets[socketMark&m.socketMarkMask] = tracedPacket{startVersion: m.version}
 		}
 		return
 	case unix.NFT_MSG_DELTABLE, unix.NFT_MSG_DELCHAIN, unix.NFT_MSG_DELRULE, destroyTableMessage, destroyChainMessage, destroyRuleMessage:
-		m.deletionCounts[tableName{familyNames[data[0]], unix.ByteSliceToString(parseAttributes(data[messageHeaderSize:])[tableAttribute])}]++
+		m.version++
+		m.deletionVersions[tableName{familyNames[data[0]], unix.ByteSliceToString(parseAttributes(data[messageHeaderSize:])[tableAttribute])}] = m.version
 		clear(m.descriptions)
 	}
 	m.areTablesChecked.Store(false)
 }
 
-// getVersion returns a number that changes whenever the handle of rule may come to stand for another rule.
-func (m *Monitor) getVersion(rule Rule) uint64 {
-	return m.lossCount + m.deletionCounts[tableName{rule.family, rule.table}]
+func (m *Monitor) addDrop(socketMark uint32, rule Rule) {
+	traced, found := m.packets[socketMark]
+	if !found {
+		traced.startVersion = m.version
+	}
+	if earlier := traced.rule; traced.dropCount > 0 && earlier != rule {
+		earlier.handle = rule.handle
+		traced.hasMixedRules, traced.hasMixedChains = true, traced.hasMixedChains || earlier != rule
+	}
+	traced.dropCount, traced.rule, traced.readTime = traced.dropCount+1, rule, time.Now()
+	m.packets[socketMark] = traced
+}
+
+// isHandleValid reports whether no message so far shows that the handle of traced may stand for another rule.
+func (m *Monitor) isHandleValid(traced *tracedPacket) bool {
+	return max(m.lossVersion, m.deletionVersions[tableName{traced.rule.family, traced.rule.table}]) <= traced.startVersion
+}
+
+// waitForTransaction reads the messages of every transaction that has begun. New rules give verdicts, and show in listings,
+// before their transaction sends its messages. An empty batch waits for the lock that it holds until then.
+func (m *Monitor) waitForTransaction() error {
+	var batch []byte
+	for _, messageType := range []uint16{unix.NFNL_MSG_BATCH_BEGIN, unix.NFNL_MSG_BATCH_END} {
+		batch, _ = binary.Append(batch, binary.NativeEndian, unix.NlMsghdr{Len: unix.NLMSG_HDRLEN + messageHeaderSize, Type: messageType, Flags: unix.NLM_F_REQUEST}) // Its size is fixed.
+		batch = append(batch, unix.AF_UNSPEC, unix.NFNETLINK_V0, 0, unix.NFNL_SUBSYS_NFTABLES)
+	}
+	if err := unix.Sendto(m.descriptor, batch, 0, &unix.SockaddrNetlink{Family: unix.AF_NETLINK}); err != nil {
+		return err
+	}
+	return m.ReadVerdicts()
 }
 
 // parseTrace returns the skb->mark of a trace message, and its rule if that has dropped the packet.
@@ -224,37 +258,43 @@ func parseAttributes(data []byte) map[uint16][]byte {
 	return attributes
 }
 
-// TakeDenial returns the denial of the packet whose masked skb->mark is socketMark, or nil if no verdict has been
-// read since its arrivalTime. Its rule is unknown if that may have been deleted before it was read.
+// TakeDenial returns the denial of one copy of the packet whose masked skb->mark is socketMark, or nil if no verdict has been
+// read since its arrivalTime. Its rule is unknown if that may have been deleted, or if several rules dropped copies.
 func (m *Monitor) TakeDenial(ctx context.Context, socketMark uint32, arrivalTime time.Time) *agent.Drop {
-	traced, found := m.dropRules[socketMark]
-	if delete(m.dropRules, socketMark); !found || traced.readTime.Before(arrivalTime) {
+	traced := m.packets[socketMark]
+	if traced.dropCount == 0 || traced.readTime.Before(arrivalTime) {
 		return nil
 	}
-	if traced.described != nil {
-		return traced.described
+	if traced.dropCount--; traced.dropCount == 0 {
+		delete(m.packets, socketMark)
+	} else {
+		m.packets[socketMark] = traced
 	}
 	rule := traced.rule
-	group := rule.family + " " + rule.table + " " + rule.chain
-	if rule.handle == 0 {
-		return &agent.Drop{Reason: pb.DropReason_acl_deny, RuleGroup: group}
+	unknown := &agent.Drop{Reason: pb.DropReason_acl_deny, RuleGroup: rule.family + " " + rule.table + " " + rule.chain, IsRuleUnknown: true}
+	switch {
+	case traced.hasMixedChains:
+		return &agent.Drop{Reason: pb.DropReason_acl_deny, IsRuleUnknown: true}
+	case traced.hasMixedRules:
+		return unknown
+	case rule.handle == 0:
+		return &agent.Drop{Reason: pb.DropReason_acl_deny, RuleGroup: unknown.RuleGroup}
+	case !m.isHandleValid(&traced):
+		return unknown
 	}
-	if traced.version == m.getVersion(rule) && m.descriptions[rule] == nil {
-		described := readRule(ctx, rule)
-		described.RuleGroup = group
-		// A listing can show a transaction before that has sent its messages. A check waits for the transaction.
-		_, err := runNFT(ctx, "--check", "add table inet "+ownTableName)
-		if errors.Join(err, m.ReadVerdicts()) == nil && traced.version == m.getVersion(rule) {
-			if len(m.descriptions) == maxCachedRuleCount {
-				clear(m.descriptions)
-			}
-			m.descriptions[rule] = described
-		}
+	described := m.descriptions[rule]
+	if described == nil {
+		described = readRule(ctx, rule)
+		described.RuleGroup = unknown.RuleGroup
 	}
-	if traced.version != m.getVersion(rule) || m.descriptions[rule] == nil {
-		return &agent.Drop{Reason: pb.DropReason_acl_deny, RuleGroup: group, IsRuleUnknown: true}
+	if m.waitForTransaction() != nil || !m.isHandleValid(&traced) {
+		return unknown
 	}
-	return m.descriptions[rule]
+	if len(m.descriptions) == maxCachedRuleCount {
+		clear(m.descriptions)
+	}
+	m.descriptions[rule] = described
+	return described
 }
 
 var commentPattern = regexp.MustCompile(` comment "([^"]+)"$`)

@@ -3,9 +3,12 @@ package nftrace
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
+
+	"github.com/curiocloud/hoptrace/agent"
 )
 
 func buildTrace(verdict byte) []byte {
@@ -32,4 +35,26 @@ func FuzzParseTrace(f *testing.F) {
 			t.Errorf("%x gives the rule %+v and isDrop %t", data, rule, isDrop)
 		}
 	})
+}
+
+func TestRuleIsUnknownIfItsVerdictIsAmbiguous(t *testing.T) {
+	const socketMark = 9 << 16
+	rule := Rule{"bridge", "filter", "forward", 258}
+	deleteTable := func(m *Monitor) {
+		m.handleMessage(unix.NFT_MSG_DELTABLE, slices.Concat([]byte{unix.NFPROTO_BRIDGE, 0, 0, 0}, nl.NewRtAttr(tableAttribute, []byte("filter\x00")).Serialize()))
+	}
+	for name, run := range map[string]func(*Monitor){
+		"a new rule's verdict precedes the messages of its transaction": deleteTable,
+		"another rule drops another copy":                               func(m *Monitor) { m.addDrop(socketMark, Rule{"bridge", "filter", "forward", 259}) },
+	} {
+		m := &Monitor{
+			socketMarkMask: 0xFFFF0000, packets: map[uint32]tracedPacket{}, deletionVersions: map[tableName]uint64{},
+			descriptions: map[Rule]*agent.Drop{rule: {RuleID: "cached"}},
+		}
+		m.handleMessage(unix.NFT_MSG_TRACE, buildTrace(dropVerdict))
+		run(m)
+		if drop := m.TakeDenial(t.Context(), socketMark, time.Time{}); drop == nil || !drop.IsRuleUnknown || drop.RuleID != "" {
+			t.Errorf("%s: the denial is %+v, expected IsRuleUnknown and no RuleID", name, drop)
+		}
+	}
 }

@@ -17,7 +17,7 @@ import (
 
 const (
 	// filterPriority follows that of the agent's probe filter, which reads the options.
-	filterPriority = 9
+	filterPriority = 100
 	optionsSize    = 20
 	// The first word of each tunnel header. That of Geneve lacks the length of its options.
 	vxlanWord, geneveWord = 0x08000000, 0x00006558
@@ -129,8 +129,9 @@ func attachGenevePrograms(tunnelIndex, underlayIndex int) (encoder link.Link, er
 		defer program.Close()
 		programs = append(programs, program)
 	}
-	_, saverError := bpf.AttachFilter(programs[0], tunnelIndex, bpf.Egress, filterPriority)
-	_, decoderError := bpf.AttachFilter(programs[1], underlayIndex, bpf.Ingress, filterPriority)
+	options := bpf.FilterOptions{Name: "lab-geneve", Priorities: []uint16{filterPriority}}
+	_, saverError := bpf.AttachFilter(programs[0], tunnelIndex, bpf.Egress, options)
+	_, decoderError := bpf.AttachFilter(programs[1], underlayIndex, bpf.Ingress, options)
 	if err := errors.Join(saverError, decoderError); err != nil {
 		return nil, err
 	}
