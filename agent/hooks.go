@@ -180,8 +180,14 @@ func (a *Agent) LeaveToPort(visit Visit, portName string, link pb.Link, packet *
 
 // Discard is called when the switch discards a packet and knows why.
 func (a *Agent) Discard(visit Visit, drop *Drop, packet *Packet) {
+	a.DiscardAtPort(visit, "", drop, packet)
+}
+
+// DiscardAtPort is Discard for a copy that was bound for the port portName. A switch that floods or mirrors packets calls
+// it, so that another port's rule or queue is not taken for the cause of a loss.
+func (a *Agent) DiscardAtPort(visit Visit, portName string, drop *Drop, packet *Packet) {
 	if visit.trace != nil {
-		a.logEvent(visit, event{kind: pb.EventKind_error, drop: *drop}, flowCount{}, packet)
+		a.logEvent(visit, event{kind: pb.EventKind_error, peer: portName, drop: *drop}, flowCount{}, packet)
 	}
 }
 

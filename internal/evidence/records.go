@@ -36,8 +36,8 @@ type record struct {
 	// once the counts around it have decided markCheck.
 	markCheck               uint8
 	hasVanished, isCompared bool
-	// isAtOtherPort is as in pb.Step.
-	isAtOtherPort bool
+	// isAtOtherPort and mayBeDestination are as in pb.Step.
+	isAtOtherPort, mayBeDestination bool
 }
 
 // packetTable has the records of each packet, ordered by hop index and kind, and the other memory that summaries reuse.

@@ -177,3 +177,23 @@ func TestEachDroppedFragmentHasItsRule(t *testing.T) {
 	const denial = "acl_deny host inet lab acl ip6 daddr fd00::2 drop"
 	requireRecords(t, f.observeFrames(t, 1, splitIPv6Frame(buildFrame(packet.Template{Flow: tuple, Size: 2000}))...), denial+"; "+denial)
 }
+
+func TestDropBesideAMirroredCopyIsRecorded(t *testing.T) {
+	t.Parallel()
+	f := startSwitch(t)
+	requireSuccess(t, f.host.ApplyRules("add rule netdev lab early dup to vm2"))
+	f.startAgent(t)
+	if actual := describeEvents(f.observeFrames(t, 1, conformance.Denied.BuildFrame(0))); !strings.HasPrefix(actual, "leave; acl_deny "+conformance.DenyRuleID) {
+		t.Errorf("the records are %q, expected a leave and the denial", actual)
+	}
+}
+
+func TestDropHasThePortOfItsCopy(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	requireSuccess(t, f.host.ApplyRules("table ip t { chain c { type filter hook postrouting priority 5; oifname vm2 drop; }; }"))
+	observed := f.observeFrames(t, 1, conformance.ToPort.BuildFrame(0))
+	if len(observed.Events) != 2 || observed.Events[1].GetPeer() != conformance.DestinationPortName {
+		t.Errorf("the records are %v, expected an arrival and an error with the peer %s", observed.Events, conformance.DestinationPortName)
+	}
+}

@@ -64,6 +64,8 @@ func isEncapsulated(event *hooks.Event) bool {
 type heldDrop struct {
 	hooks.Event
 	packet agent.Packet
+	// portName is the port for which the copy was bound, if the kernel had chosen one.
+	portName string
 	// hasMixedReasons is set if another copy of them was dropped for another reason.
 	hasMixedReasons bool
 }
@@ -82,13 +84,16 @@ func (d *datapath) addDrop(v *visit, event *hooks.Event, packet *agent.Packet) {
 		return
 	}
 	added := heldDrop{Event: *event, packet: *v.findLatest(event)}
+	if port := d.view.Load().interfaces[event.InterfaceIndex]; port != nil && port.role.IsPort() && event.InterfaceIndex != v.arrival.InterfaceIndex {
+		added.portName = port.Name
+	}
 	if network := added.packet.Flow.Network; added.hasOwnHeader() {
 		added.packet = *packet
 		added.packet.Flow.Network = network
 	}
 	added.packet.Time, added.packet.FlowCounter = packet.Time, agent.FlowCounter{}
 	if index := slices.IndexFunc(v.drops, func(held heldDrop) bool {
-		return held.packet.FragmentOffset == added.packet.FragmentOffset && held.packet.FragmentLength == added.packet.FragmentLength
+		return held.portName == added.portName && held.packet.FragmentOffset == added.packet.FragmentOffset && held.packet.FragmentLength == added.packet.FragmentLength
 	}); index >= 0 {
 		added.hasMixedReasons = v.drops[index].hasMixedReasons || v.drops[index].Reason != added.Reason
 		v.drops[index] = added
@@ -114,6 +119,10 @@ func (d *datapath) recordDrops(ctx context.Context, unsent []*visit) {
 			}
 			continue
 		}
+		if v.hasLeft() {
+			d.recordCopyDrops(ctx, v)
+			continue
+		}
 		if len(v.drops) == 0 || v.hasQueuedCopy() || v.hasUnlistedCopy {
 			d.declareUnproven(v.logged, v.packet.Time)
 			continue
@@ -124,12 +133,28 @@ func (d *datapath) recordDrops(ctx context.Context, unsent []*visit) {
 		for index := range v.drops {
 			if drop := d.findCause(ctx, v, &v.drops[index], explanations); drop == nil {
 				isProven = false
-			} else if drop.Reason != pb.DropReason_unknown {
-				d.tracer.Discard(v.logged, drop, &v.drops[index].packet)
+			} else if drop.Reason != pb.DropReason_unknown || (!isFragment(&v.packet) && v.sentCount+len(v.drops) > 1) {
+				// Beside the record of another copy, the lack of one does not show a drop.
+				d.tracer.DiscardAtPort(v.logged, v.drops[index].portName, drop, &v.drops[index].packet)
 			}
 		}
 		if !isProven {
 			d.declareUnproven(v.logged, v.packet.Time)
+		}
+	}
+}
+
+// recordCopyDrops records the drops of v, of which another copy has left. That one may be a mirror's.
+func (d *datapath) recordCopyDrops(ctx context.Context, v *visit) {
+	for index := range v.drops {
+		// Open vSwitch and drivers also free packets that they have sent.
+		held := &v.drops[index]
+		name := d.hooks.GetReasonName(held.Reason)
+		if name == lastActionReason || name == explicitDropReason {
+			continue
+		}
+		if drop := d.findCause(ctx, v, held, nil); drop != nil && (name != unspecifiedReason || drop.Reason != pb.DropReason_unknown) {
+			d.tracer.DiscardAtPort(v.logged, held.portName, drop, &held.packet)
 		}
 	}
 }

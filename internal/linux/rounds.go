@@ -104,7 +104,7 @@ func (d *datapath) findEarliestArrival() time.Duration {
 	return earliest
 }
 
-// takeSettledVisits removes the settled visits, and returns the foreign ones and the logged ones that have not left, in
+// takeSettledVisits removes the settled visits, and returns the foreign ones and the logged ones of which a copy has not left, in
 // order of arrival. It also returns the earliest arrival of each trace's remaining awaited visits.
 func (d *datapath) takeSettledVisits(completeTime time.Duration) (unsent []*visit, earliestArrivals map[mark.Tag]time.Duration) {
 	d.visitMutex.Lock()
@@ -113,7 +113,7 @@ func (d *datapath) takeSettledVisits(completeTime time.Duration) (unsent []*visi
 	for key, v := range d.visits {
 		switch tag := v.tag; {
 		case v.isSettled(completeTime):
-			if delete(d.visits, key); v.isForeign || (v.logged.IsLogged() && !v.hasLeft()) {
+			if delete(d.visits, key); v.isForeign || (v.logged.IsLogged() && (!v.hasLeft() || len(v.drops) > 0)) {
 				unsent = append(unsent, v)
 			}
 		case v.isAwaited():

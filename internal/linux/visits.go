@@ -29,7 +29,7 @@ type visit struct {
 	stackedCopies []hooks.Event
 	// hasUnlistedCopy is set if a copy has left the host by an interface that is neither a port nor the underlay.
 	hasUnlistedCopy bool
-	// drops has those with a reason of dropReasons, one for each range of bytes.
+	// drops has those with a reason of dropReasons, one for each range of bytes and port.
 	drops []heldDrop
 }
 

@@ -12,6 +12,9 @@ var (
 	// silentAtHop: the packets arrived at the hop and never left it.
 	silentAtHop = []premise[packetQuestion]{hopArmed, recordsComplete, predecessorSent}
 
+	// silentBesideCopy: as silentAtHop, but the hop logged the drop of a copy for another port.
+	silentBesideCopy = []premise[packetQuestion]{hopArmed, arrivalLogged, recordsComplete, predecessorSent}
+
 	// lostOnLink: the hop sent the packets, and the receiver never saw them.
 	lostOnLink = []premise[packetQuestion]{
 		sentWithMark, hopArmed, arrivalLogged, clockRelated,

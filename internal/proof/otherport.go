@@ -1,6 +1,8 @@
 package proof
 
 import (
+	"slices"
+
 	"github.com/curiocloud/hoptrace/internal/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -9,3 +11,10 @@ import (
 var destinationReached = premise[packetQuestion]{"DestinationReached", pb.InconclusiveReason_delivered_elsewhere, func(q *packetQuestion) fact.Result {
 	return q.epoch.Hop.Fail(nil)
 }}
+
+// hasOwnDrop reports whether the visit of sibling has an error other than that of a copy for another port.
+func (p *Prover) hasOwnDrop(steps []*pb.Step, sibling *pb.Step) bool {
+	return slices.ContainsFunc(steps, func(step *pb.Step) bool {
+		return p.GetEvent(step).GetKind() == pb.EventKind_error && !step.GetIsAtOtherPort() && p.isSameVisit(step, sibling)
+	})
+}

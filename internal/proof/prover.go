@@ -159,24 +159,29 @@ func (p *Prover) concludeBytes(steps []*pb.Step) Conclusion {
 		}
 		var claim []premise[packetQuestion]
 		switch {
-		case step.GetIsAtOtherPort() && p.hasTunnelLeave(steps, step):
+		case step.GetIsAtOtherPort() && event.GetKind() == pb.EventKind_leave && p.hasTunnelLeave(steps, step):
 			continue
-		case step.GetIsAtOtherPort():
+		case step.GetIsAtOtherPort() && event.GetKind() == pb.EventKind_leave:
 			claim = lostAtOtherPort
 		case event.GetKind() == pb.EventKind_leave:
 			claim = lostOnLink
 		case p.findLastStep(steps, step, pb.EventKind_leave) != nil:
 			continue
-		case event.GetKind() == pb.EventKind_error:
+		case event.GetKind() == pb.EventKind_error && !step.GetIsAtOtherPort():
 			claim = loggedDrop
-		case p.findLastStep(steps, step, pb.EventKind_error) != nil:
+		case p.hasOwnDrop(steps, step):
 			continue
+		case event.GetKind() == pb.EventKind_error:
+			claim = silentBesideCopy
 		default:
 			claim = silentAtHop
 		}
 		if result = p.prove(claim, p.newQuestion(steps, step)); result.State != pb.Fate_lost {
 			break
 		}
+	}
+	if index := slices.IndexFunc(steps, (*pb.Step).GetMayBeDestination); index >= 0 && result.State == pb.Fate_lost {
+		return p.prove(lostAtOtherPort, p.newQuestion(steps, steps[index]))
 	}
 	return result
 }
@@ -202,6 +207,9 @@ func (p *Prover) prove(claim []premise[packetQuestion], q *packetQuestion) Concl
 	conclusion := Conclusion{
 		State: pb.Fate_lost, HopIndex: event.GetHopIndex(), Missing: findMissing(claim, q, p.noteUnrecorded),
 		Site: Site{Kind: pb.SiteKind_at_hop, SwitchID: q.epoch.GetSwitchId(), Drop: event.GetDrop()},
+	}
+	if q.last.GetIsAtOtherPort() {
+		conclusion.Site.Drop = nil
 	}
 	if q.receiver != nil {
 		conclusion.Site = Site{Kind: pb.SiteKind_before_hop, SwitchID: q.receiver.GetSwitchId(), PreviousSwitchID: q.epoch.GetSwitchId()}

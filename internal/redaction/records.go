@@ -27,7 +27,7 @@ func (r *redactor) ownsRecords() bool {
 
 func (r *redactor) ownsEvent(event *pb.Event) bool {
 	if HasRule(event.GetDrop()) {
-		return slices.ContainsFunc(r.shownDrops, func(shown *pb.Drop) bool { return proto.Equal(shown, event.GetDrop()) })
+		return r.isPortVisible(event.GetPeer()) && slices.ContainsFunc(r.shownDrops, func(shown *pb.Drop) bool { return proto.Equal(shown, event.GetDrop()) })
 	}
 	return proof.IsTunnel(event.GetLink()) || r.isPortVisible(event.GetPeer())
 }

@@ -16,6 +16,19 @@ func TestOnlyTheDestinationsPortIsADelivery(t *testing.T) {
 			copyToPort(s.c, link, port)
 		}
 	}
+	dropAtPort := func(h *scriptHop, port string, drop *pb.Drop) {
+		h.logAt(h.computeTime(0), 0, &pb.Event{Kind: pb.EventKind_error, Peer: port, Drop: drop})
+	}
+	dropAtLastHop := func(drops map[string]*pb.Drop) func(*script) {
+		return func(s *script) {
+			s.c.arrive(s.mark(s.a, s.b))
+			for port, drop := range drops {
+				dropAtPort(s.c, port, drop)
+			}
+		}
+	}
+	fullQueue := &pb.Drop{Reason: pb.DropReason_queue_full}
+	const unexplained = "dropped at_hop:c:unknown=1"
 	const address, elsewhere = "10.0.2.9", "inconclusive delivered_elsewhere c unproven=1"
 	for name, test := range map[string]struct {
 		address  string
@@ -32,6 +45,18 @@ func TestOnlyTheDestinationsPortIsADelivery(t *testing.T) {
 			s.c.discard(s.mark(s.a, s.b), denial)
 			copyToPort(s.a, pb.Link_vm_port, "other/eth0")
 		}, "denied at_hop:c:acl_deny=1"},
+		"another port's rule":              {address, dropAtLastHop(map[string]*pb.Drop{"other/eth0": denial}), unexplained},
+		"drops at both ports":              {address, dropAtLastHop(map[string]*pb.Drop{"other/eth0": fullQueue, "vm/eth0": denial}), "denied at_hop:c:acl_deny=1"},
+		"an unknown address and one drop":  {"10.0.2.10", dropAtLastHop(map[string]*pb.Drop{"other/eth0": denial}), "denied at_hop:c:acl_deny=1"},
+		"an unknown address and two drops": {"10.0.2.10", dropAtLastHop(map[string]*pb.Drop{"other/eth0": fullQueue, "third/eth0": denial}), unexplained},
+		"an unknown address and a mirror beside a denial": {"10.0.2.10", func(s *script) {
+			s.c.discard(s.mark(s.a, s.b), denial)
+			copyToPort(s.c, pb.Link_vm_port, "other/eth0")
+		}, elsewhere},
+		"an unknown address and a mirror before a denial": {"10.0.2.10", func(s *script) {
+			s.c.discard(s.mark(s.a, s.b), denial)
+			copyToPort(s.a, pb.Link_vm_port, "other/eth0")
+		}, "inconclusive delivered_elsewhere a unproven=1"},
 		"a translated address":  {"10.0.2.10", floodAtLastHop(pb.Link_vm_port, "other/eth0"), ""},
 		"a port without a name": {address, floodAtLastHop(pb.Link_vm_port, "tap3"), ""},
 	} {

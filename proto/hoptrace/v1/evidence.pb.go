@@ -1570,10 +1570,13 @@ type Step struct {
 	MeanTransit        int64 `protobuf:"varint,14,opt,name=mean_transit,json=meanTransit,proto3" json:"mean_transit,omitempty"`
 	MaxTransit         int64 `protobuf:"varint,15,opt,name=max_transit,json=maxTransit,proto3" json:"max_transit,omitempty"`
 	TransitUncertainty int64 `protobuf:"varint,16,opt,name=transit_uncertainty,json=transitUncertainty,proto3" json:"transit_uncertainty,omitempty"`
-	// On a leave to a port: the packets had an address of their Destination, and the port is none of its ports.
+	// On a leave to a port, or an error with a port: the port is none of those of the packets' Destination. Either they had
+	// one of its addresses, or the hop made another copy whose outcome differs.
 	IsAtOtherPort bool `protobuf:"varint,50,opt,name=is_at_other_port,json=isAtOtherPort,proto3" json:"is_at_other_port,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With is_at_other_port, on a leave: the plan does not show that the port is not their destination's.
+	MayBeDestination bool `protobuf:"varint,51,opt,name=may_be_destination,json=mayBeDestination,proto3" json:"may_be_destination,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -1721,6 +1724,13 @@ func (x *Step) GetTransitUncertainty() int64 {
 func (x *Step) GetIsAtOtherPort() bool {
 	if x != nil {
 		return x.IsAtOtherPort
+	}
+	return false
+}
+
+func (x *Step) GetMayBeDestination() bool {
+	if x != nil {
+		return x.MayBeDestination
 	}
 	return false
 }
@@ -1921,7 +1931,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x05Trail\x12\x1d\n" +
 	"\n" +
 	"packet_ids\x18\x01 \x01(\fR\tpacketIds\x12'\n" +
-	"\x05steps\x18\x02 \x03(\v2\x11.hoptrace.v1.StepR\x05steps\"\xe8\x04\n" +
+	"\x05steps\x18\x02 \x03(\v2\x11.hoptrace.v1.StepR\x05steps\"\x96\x05\n" +
 	"\x04Step\x12\x1f\n" +
 	"\vepoch_index\x18\x01 \x01(\rR\n" +
 	"epochIndex\x12\x1f\n" +
@@ -1947,7 +1957,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\vmax_transit\x18\x0f \x01(\x03R\n" +
 	"maxTransit\x12/\n" +
 	"\x13transit_uncertainty\x18\x10 \x01(\x03R\x12transitUncertainty\x12'\n" +
-	"\x10is_at_other_port\x182 \x01(\bR\risAtOtherPort\"u\n" +
+	"\x10is_at_other_port\x182 \x01(\bR\risAtOtherPort\x12,\n" +
+	"\x12may_be_destination\x183 \x01(\bR\x10mayBeDestination\"u\n" +
 	"\bSlowLink\x12$\n" +
 	"\x0efrom_switch_id\x18\x01 \x01(\tR\ffromSwitchId\x12 \n" +
 	"\fto_switch_id\x18\x02 \x01(\tR\n" +

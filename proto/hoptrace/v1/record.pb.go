@@ -720,7 +720,8 @@ type Event struct {
 	HopIndex uint32 `protobuf:"varint,2,opt,name=hop_index,json=hopIndex,proto3" json:"hop_index,omitempty"`
 	// Unset for an error.
 	Link Link `protobuf:"varint,3,opt,name=link,proto3,enum=hoptrace.v1.Link" json:"link,omitempty"`
-	// The previous or next switch ID for a tunnel, the port name otherwise.
+	// The previous or next switch ID for a tunnel, the port name otherwise. An error may have the port for which the
+	// discarded copy was bound.
 	Peer string `protobuf:"bytes,4,opt,name=peer,proto3" json:"peer,omitempty"`
 	// Set on a leave to a tunnel when the bytes that were sent held no valid mark for this packet.
 	MarkMissing bool  `protobuf:"varint,5,opt,name=mark_missing,json=markMissing,proto3" json:"mark_missing,omitempty"`
