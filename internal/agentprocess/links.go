@@ -10,7 +10,7 @@ import (
 func ListLowerLinks(link netlink.Link, links []netlink.Link) (lowest []netlink.Link) {
 	var isLower func(other netlink.Link) bool
 	switch attributes := link.Attrs(); link.Type() {
-	case "vlan", "macvlan", "ipvlan":
+	case "vlan", "macvlan", "ipvlan", "macsec":
 		isLower = func(other netlink.Link) bool {
 			return attributes.NetNsID < 0 && other.Attrs().Index == attributes.ParentIndex
 		}

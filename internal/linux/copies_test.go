@@ -96,17 +96,67 @@ func TestSlotIsNotReusedWhileItsPacketIsInTheHost(t *testing.T) {
 	requireRecords(t, observed, "leave")
 }
 
-func TestStackedPortSendsOnlyWhenTheInterfaceBelowItDoes(t *testing.T) {
-	t.Parallel()
+// startWithStackedPort replaces the port vm2 by an interface of linkType, whose packets leave by the interface "member".
+func startWithStackedPort(t *testing.T, linkType string) *fixture {
 	f := startSwitch(t)
-	f.runCommands(t, "ip link set vm2 down", "ip link set vm2 name member", "ip link add vm2 address 02:00:00:00:00:22 arp off up type bridge",
-		"ip link set member master vm2 up", "ip neighbor add 10.0.0.2 lladdr 02:00:00:00:00:01 dev vm2", "ip route add 10.0.0.0/8 table 7002 dev vm2")
-	f.runCommands(t, "ip rule add priority 1 lookup 7002")
-	waitUntil(t, "the bridge forwards", func() bool {
+	f.runCommands(t, "ip link set vm2 down", "ip link set vm2 name member", "ip link set member up", "ip address add 198.51.100.1/24 dev member",
+		"ip neighbor add 198.51.100.2 lladdr 02:00:00:00:00:77 dev member", "ip link add vm2 address 02:00:00:00:00:22 arp off up type "+linkType)
+	if linkType == "bridge" {
+		f.runCommands(t, "ip link set member master vm2")
+	}
+	f.runCommands(t, "ip neighbor add 10.0.0.2 lladdr 02:00:00:00:00:01 dev vm2", "ip route add 10.0.0.0/8 table 7002 dev vm2", "ip rule add priority 1 lookup 7002")
+	waitUntil(t, "the interfaces are running", func() bool {
 		output, err := f.host.Run(nil, "ip", "link", "show", "vm2")
-		return err == nil && strings.Contains(output, "state UP")
+		memberOutput, memberError := f.host.Run(nil, "ip", "link", "show", "member")
+		return errors.Join(err, memberError) == nil && (strings.Contains(output, "state UP") || linkType != "bridge") && strings.Contains(memberOutput, "state UP")
 	})
 	f.startAgent(t)
+	return f
+}
+
+func TestTunnelPortSendsWhenItsCarrierDoes(t *testing.T) {
+	for name, options := range map[string]string{"bound": "remote 198.51.100.2 dev member", "routed": "remote 198.51.100.2", "on the underlay": "remote " + switchtest.NextAddress.String()} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			observed := startWithStackedPort(t, "vxlan id 100 dstport 4789 "+options).observeFrames(t, 1, conformance.ToPort.BuildFrame(0))
+			if requireRecords(t, observed, "leave"); !t.Failed() && observed.Events[1].GetPeer() != conformance.DestinationPortName {
+				t.Errorf("the leave is {%v}, expected the peer %s", observed.Events[1], conformance.DestinationPortName)
+			}
+		})
+	}
+}
+
+func TestStackedPortHasACountUnlessAPacketIsDroppedBelowIt(t *testing.T) {
+	for name, addFault := range map[string]func(*fixture) error{
+		"no drop": nil,
+		"an egress chain": func(f *fixture) error {
+			return f.host.ApplyRules("table netdev t { chain c { type filter hook egress device member priority 0; meta length > 1000 drop; }; }")
+		},
+		"a qdisc": func(f *fixture) error {
+			return f.runTC("qdisc add dev member root tbf rate 1gbit burst 1000 limit 10000")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, expected := startWithStackedPort(t, "bridge"), uint64(3)
+			c, frame := connectCollector(t, f.Dial), conformance.ToPort.BuildFrame(0)
+			requireSuccess(t, f.SendFromTunnel(mark.Mark{Tag: 1, HopIndex: 1}.Append(nil), frame))
+			if c.fetch(); addFault != nil {
+				requireSuccess(t, addFault(f))
+				expected = 0
+			}
+			requireSuccess(t, f.SendFromTunnel(nil, buildFrame(packet.Template{Flow: conformance.ToPort.GetFlow(), Size: 1200})),
+				f.SendFromTunnel(mark.Mark{Tag: 1, PacketID: 1, HopIndex: 1}.Append(nil), frame))
+			if c.fetch(); c.getLeaveCount(1) != expected {
+				t.Errorf("the second leave has the count %d, expected %d", c.getLeaveCount(1), expected)
+			}
+		})
+	}
+}
+
+func TestStackedPortSendsOnlyWhenTheInterfaceBelowItDoes(t *testing.T) {
+	t.Parallel()
+	f := startWithStackedPort(t, "bridge")
 	requireRecords(t, f.observeFrames(t, 1, conformance.ToPort.BuildFrame(0)), "leave")
 	// The first packet takes the shaper's burst, and the second is freed with the qdisc.
 	requireSuccess(t, f.runTC("qdisc add dev member root tbf rate 8bit burst 100 limit 10000"))

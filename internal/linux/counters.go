@@ -3,6 +3,7 @@ package linux
 import (
 	"maps"
 	"sync"
+	"time"
 
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/linux/hooks"
@@ -11,10 +12,11 @@ import (
 
 // counterTable knows the kernel's flow counters that records have used, so that the others can be deleted.
 type counterTable struct {
-	mutex sync.Mutex // Guards entries, which is indexed by counter ID, and their content.
+	mutex sync.Mutex // Guards entries, which is indexed by counter ID, their content, and links.
 	// lastReportedID is the last ID whose event had been read at the previous deletion. Only runRounds uses it.
 	lastReportedID uint64
 	entries        map[uint64]*counterEntry
+	links          stackedLinks
 }
 
 type counterEntry struct {
@@ -23,20 +25,26 @@ type counterEntry struct {
 	users map[mark.Tag]agent.Visit
 	// dueCount is the highest count for which a drain has stopped waiting.
 	dueCount uint64
+	// lowerIndexes is set for the counter of a stacked port's leaving packets, which records have used since startTime.
+	lowerIndexes []uint32
+	startTime    time.Duration
 }
 
 // awaitedCounts has the count that each counter of leaving packets must reach for a drain, by counter ID.
 type awaitedCounts map[uint64]uint64
 
-// keepCounter keeps the flow counter of event until the epoch of logged ends.
-func (t *counterTable) keepCounter(event *hooks.Event, logged agent.Visit) {
+// keepCounter keeps the flow counter of event until the epoch of logged ends. lowerIndexes is that of its port.
+func (t *counterTable) keepCounter(event *hooks.Event, logged agent.Visit, lowerIndexes []uint32) {
 	if event.CounterID == 0 || !logged.IsLogged() {
 		return
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.entries[event.CounterID] == nil {
-		t.entries[event.CounterID] = &counterEntry{point: event.Point, users: map[mark.Tag]agent.Visit{}}
+		t.entries[event.CounterID] = &counterEntry{point: event.Point, users: map[mark.Tag]agent.Visit{}, startTime: time.Duration(event.Time)}
+		if event.IsLeaving != 0 {
+			t.entries[event.CounterID].lowerIndexes = lowerIndexes
+		}
 	}
 	t.entries[event.CounterID].users[logged.Mark().Tag] = logged
 }
@@ -55,6 +63,9 @@ func (d *datapath) ReadFlowCounter(id uint64) (count uint64, found bool) {
 		return 0, false
 	}
 	reading, found := d.hooks.ReadFlowCounter(&entry.point, id)
+	if len(entry.lowerIndexes) > 0 {
+		return reading.DueCount, found && d.hasSentAllLocked(entry, id, d.clock.Now())
+	}
 	return reading.Count, found && hasReached(reading, entry.dueCount)
 }
 
@@ -66,7 +77,7 @@ func (d *datapath) listAwaitedCounts(tags map[mark.Tag]bool) map[mark.Tag]awaite
 	listed := map[mark.Tag]awaitedCounts{}
 	for id, entry := range d.counters.entries {
 		for tag := range entry.users {
-			if entry.point.IsLeaving == 0 || !tags[tag] {
+			if entry.point.IsLeaving == 0 || len(entry.lowerIndexes) > 0 || !tags[tag] {
 				continue
 			}
 			if reading, _ := d.hooks.ReadFlowCounter(&entry.point, id); reading.Count < reading.DueCount && hasReached(reading, entry.dueCount) {

@@ -133,7 +133,7 @@ func (d *datapath) applyTopology() error {
 		}
 		removedPorts = append(removedPorts, agent.PortID(index))
 	}
-	err = errors.Join(err, d.attachInterfaces(view, expected))
+	err = errors.Join(err, d.refreshStackedLinks(view), d.attachInterfaces(view, expected))
 	d.view.Store(view)
 	for _, port := range removedPorts {
 		d.tracer.RemovePort(port)

@@ -1,6 +1,7 @@
 package linux
 
 import (
+	"net"
 	"slices"
 
 	"github.com/vishvananda/netlink"
@@ -14,21 +15,64 @@ type linkLayout struct {
 	isInternal map[uint32]bool
 	// lowerIndexes has, for each port that is stacked on other interfaces, those by which its packets leave the host.
 	lowerIndexes map[uint32][]uint32
+	// sendsVXLAN is set for a port that is, or is stacked on, a VXLAN interface.
+	sendsVXLAN map[uint32]bool
+}
+
+// isTunnel reports whether the driver of link encapsulates a frame, and passes it to another interface of the host.
+func isTunnel(link netlink.Link) bool {
+	return link.Attrs().NetNsID < 0 && slices.Contains([]string{"geneve", "vxlan", "gretap", "ip6gretap", "erspan", "ip6erspan"}, link.Type())
+}
+
+// listLowestLinks is agentprocess.ListLowerLinks, or link itself if that is not stacked.
+func listLowestLinks(link netlink.Link, links []netlink.Link) []netlink.Link {
+	if lowest := agentprocess.ListLowerLinks(link, links); len(lowest) > 0 {
+		return lowest
+	}
+	return []netlink.Link{link}
+}
+
+// listCarriers returns the lowest of links by which the packets of tunnel can leave. Unless it is bound to one, routes choose.
+func listCarriers(tunnel netlink.Link, links []netlink.Link, described topology) (carriers []netlink.Link) {
+	vxlan, isVXLAN := tunnel.(*netlink.Vxlan)
+	for _, link := range links {
+		attributes := link.Attrs()
+		if isVXLAN && attributes.Index == vxlan.VtepDevIndex {
+			return listLowestLinks(link, links)
+		}
+		if _, isPort := described.ports[attributes.Name]; !isPort && !isTunnel(link) && attributes.Flags&(net.FlagRunning|net.FlagLoopback) == net.FlagRunning &&
+			len(agentprocess.ListLowerLinks(link, links)) == 0 {
+			carriers = append(carriers, link)
+		}
+	}
+	return carriers
+}
+
+// addPort sets the lowerIndexes and sendsVXLAN of port.
+func (l *linkLayout) addPort(port netlink.Link, links []netlink.Link, described topology) {
+	index := uint32(port.Attrs().Index)
+	for _, lowest := range listLowestLinks(port, links) {
+		exits := []netlink.Link{lowest}
+		if isTunnel(lowest) && port.Type() != "openvswitch" {
+			exits, l.sendsVXLAN[index] = listCarriers(lowest, links, described), l.sendsVXLAN[index] || lowest.Type() == "vxlan"
+		}
+		for _, exit := range exits {
+			if exit != port {
+				l.lowerIndexes[index] = append(l.lowerIndexes[index], uint32(exit.Attrs().Index))
+			}
+		}
+	}
 }
 
 func describeLinks(links []netlink.Link, described topology, tunnelInterfaces []string) linkLayout {
-	layout := linkLayout{isInternal: map[uint32]bool{}, lowerIndexes: map[uint32][]uint32{}}
+	layout := linkLayout{isInternal: map[uint32]bool{}, lowerIndexes: map[uint32][]uint32{}, sendsVXLAN: map[uint32]bool{}}
 	for _, link := range links {
 		attributes := link.Attrs()
-		var lowerIndexes []uint32
-		for _, lower := range agentprocess.ListLowerLinks(link, links) {
-			lowerIndexes = append(lowerIndexes, uint32(lower.Attrs().Index))
-		}
 		if _, isPort := described.ports[attributes.Name]; isPort {
-			layout.lowerIndexes[uint32(attributes.Index)] = lowerIndexes
+			layout.addPort(link, links, described)
 			continue
 		}
-		layout.isInternal[uint32(attributes.Index)] = len(lowerIndexes) > 0 || (link.Type() == "veth" && attributes.NetNsID < 0) ||
+		layout.isInternal[uint32(attributes.Index)] = len(agentprocess.ListLowerLinks(link, links)) > 0 || (link.Type() == "veth" && attributes.NetNsID < 0) ||
 			slices.Contains([]string{"geneve", "vxlan", "ifb", "vrf"}, link.Type()) || slices.Contains(tunnelInterfaces, attributes.Name)
 	}
 	return layout

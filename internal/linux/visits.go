@@ -137,15 +137,15 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 		if event.Kind == hooks.Sent {
 			d.tracer.DeclareLostRecords(carried.Tag, packet.Time, packet.Time)
 		}
+	case event.Kind == hooks.Queued && v.isCarrierOfPort(view, event):
+		return
 	case event.Kind == hooks.Queued:
 		if v.queuedCount++; len(view.lowerIndexes[event.InterfaceIndex]) > 0 {
-			// The port's flow counter does not see what the interfaces below it drop.
-			event.CounterID, event.Count = 0, 0
 			v.stackedCopies = append(v.stackedCopies, *event)
 		}
 	case event.Kind == hooks.Dropped:
 		d.addDrop(v, event, &packet)
-	case event.Kind == hooks.SentElsewhere:
+	case event.Kind == hooks.SentElsewhere || v.isCarrierOfPort(view, event):
 		d.addUnlistedSend(view, v, event)
 	case isKnown:
 		v.sentCount++
@@ -157,7 +157,7 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 		if v.lastEventTime = max(v.lastEventTime, packet.Time); event.Kind == hooks.Queued || event.Kind == hooks.Arrived || event.Kind == hooks.Marked {
 			*v.findLatest(event) = packet
 		}
-		d.counters.keepCounter(event, v.logged)
+		d.counters.keepCounter(event, v.logged, view.lowerIndexes[event.PortIndex])
 	}
 }
 
@@ -180,7 +180,12 @@ func (d *datapath) openVisit(event *hooks.Event, packet *agent.Packet, opened *v
 	return v
 }
 
-// addUnlistedSend handles event, a hooks.SentElsewhere. Below a stacked port it is that port's send.
+// isCarrierOfPort reports whether event, on the underlay, is that of a VXLAN packet with which a port sends a copy of v.
+func (v *visit) isCarrierOfPort(view *hostView, event *hooks.Event) bool {
+	return pb.Link(event.Link) == pb.Link_vxlan && slices.ContainsFunc(v.stackedCopies, func(queued hooks.Event) bool { return view.sendsVXLAN[queued.InterfaceIndex] })
+}
+
+// addUnlistedSend handles event, a send that is not one to a port or a peer. Below a stacked port it is that port's send.
 func (d *datapath) addUnlistedSend(view *hostView, v *visit, event *hooks.Event) {
 	index := slices.IndexFunc(v.stackedCopies, func(queued hooks.Event) bool {
 		return slices.Contains(view.lowerIndexes[queued.InterfaceIndex], event.InterfaceIndex)
@@ -191,6 +196,9 @@ func (d *datapath) addUnlistedSend(view *hostView, v *visit, event *hooks.Event)
 	}
 	sent := v.stackedCopies[index]
 	sent.Time, v.stackedCopies = event.Time, slices.Delete(v.stackedCopies, index, index+1)
+	if !d.isStackedCountValid(sent.CounterID, time.Duration(sent.Time)) {
+		sent.CounterID, sent.Count = 0, 0
+	}
 	if packet, portName, link, isKnown := view.describePoint(&sent); isKnown {
 		v.sentCount++
 		d.recordDeparture(v.logged, &sent, &packet, portName, link)

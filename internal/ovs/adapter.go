@@ -78,7 +78,7 @@ type adapter struct {
 	peers                 agentprocess.Peers
 	ports                 map[uint32]*port
 	arePortsStale         bool
-	links                 linkMonitor
+	links                 agentprocess.LinkMonitor
 	portSends             sendMonitor
 	audit                 auditResult
 	ruleTexts             map[uint32]string
@@ -151,7 +151,7 @@ func (a *adapter) prepareBridge(ctx context.Context) (err error) {
 	}
 	// A packet that may precede the first reading of the links cannot be confirmed.
 	a.timeConverter.calibrate(a.clock)
-	return a.links.readLinks(a.clock)
+	return a.readLinks()
 }
 
 func (a *adapter) loadPorts(ctx context.Context) (err error) {

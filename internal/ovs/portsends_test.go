@@ -36,6 +36,36 @@ func TestAnotherFlowsSendConfirmsNoDelivery(t *testing.T) {
 	}
 }
 
+func TestEqualFramesConfirmNoDeliveryBehindAFilter(t *testing.T) {
+	if err := netns.CheckRequirements("nft"); err != nil {
+		t.Skipf("cannot add an egress filter: %v", err)
+	}
+	for device, expected := range map[string]string{"vm2": "gap", "lo": "leave"} {
+		t.Run("a filter on "+device, func(t *testing.T) {
+			t.Parallel()
+			f, frame := startFixture(t), conformance.ToPort.BuildFrame(1)
+			applyRules := func(rules string) {
+				_, err := f.Namespace.Run(strings.NewReader(rules), "nft", "--file", "-")
+				requireSuccess(t, err)
+			}
+			observed := conformance.Observe(t, f, 1, func() {
+				requireSuccess(t, f.Agent.Pause())
+				// The filter drops the first packet, which is the marked one.
+				applyRules(fmt.Sprintf("table netdev t { chain c { type filter hook egress device %s priority 0; udp dport %d numgen inc mod 1000000 0 drop; }; }\n", device, conformance.ToPort))
+				f.sendMarked(t, 1, frame)
+				waitUntil(t, "the guest receives two equal frames", func() bool {
+					requireSuccess(t, f.SendFromTunnel(nil, frame))
+					return len(f.Outputs()) >= 2
+				})
+				requireSuccess(t, f.Agent.SendSignal(syscall.SIGCONT))
+			})
+			if actual := formatObservation(observed); !strings.HasPrefix(actual, "arrive geneve previous; "+expected) {
+				t.Errorf("the agent reported %q, expected an arrival and a %s", actual, expected)
+			}
+		})
+	}
+}
+
 func TestDeliveryToAnInternalPortIsConfirmed(t *testing.T) {
 	t.Parallel()
 	f := startSwitch(t)

@@ -145,8 +145,8 @@ func (a *adapter) settleVisits(ctx context.Context) error {
 	hasPortOutput := slices.ContainsFunc(keys, func(key visitKey) bool {
 		return a.visits[key].isArmed && slices.ContainsFunc(a.visits[key].exits, func(logged exit) bool { return logged.port != nil })
 	})
-	if hasPortOutput || a.links.links == nil || a.clock.Now()-a.links.readTime >= idleInterval {
-		if err := a.links.readLinks(a.clock); err != nil {
+	if hasPortOutput || !a.links.HasReadingSince(a.clock.Now()-idleInterval) {
+		if err := a.readLinks(); err != nil {
 			return err
 		}
 	}
@@ -214,7 +214,7 @@ func (a *adapter) reportExit(ctx context.Context, logged agent.Visit, e *exit, a
 			destination = e.tunnelDestination
 		}
 		a.agent.LeaveToTunnel(logged, a.peers.GetSwitchID(destination), pb.Link_vxlan, nil, &e.packet)
-	case e.port.isKernelDevice() && a.links.hasAccepted(e.port.interfaceName, int(e.packet.Size), arrivalTime):
+	case e.port.isKernelDevice() && a.links.HasAccepted(e.port.interfaceIndex, int(e.packet.Size), arrivalTime):
 		var isSent bool
 		if e.packet.Time, isSent = a.portSends.takeSend(e.port.interfaceIndex, e.digest, arrivalTime); !isSent {
 			return false

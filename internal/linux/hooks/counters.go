@@ -17,6 +17,8 @@ type FlowReading struct {
 	// DueCount is the Count that a counter of leaving packets has once its qdisc is empty, unless that drops a packet or
 	// the kernel does not show one. It is 0 for any other counter.
 	Count, DueCount uint64
+	// HasStackedDrop is set if a packet that entered a StackedPort was dropped below it at once.
+	HasStackedDrop bool
 }
 
 // ReadFlowCounter reads the flow counter at point, if that has id.
@@ -26,7 +28,7 @@ func (h *Hooks) ReadFlowCounter(point *Point, id uint64) (reading FlowReading, f
 		return FlowReading{}, false
 	}
 	// The drop of a packet that preceded the counter can make the sum negative.
-	return FlowReading{counter.Count, uint64(max(0, int64(counter.QueuedCount+counter.QueuedOffset)))}, true
+	return FlowReading{counter.Count, uint64(max(0, int64(counter.QueuedCount+counter.QueuedOffset))), counter.HasStackedDrop != 0}, true
 }
 
 // GetLastCounterID returns the ID of the newest flow counter. IDs ascend from 1.

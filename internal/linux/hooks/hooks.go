@@ -58,7 +58,7 @@ const (
 	// OVSTunnel is a Tunnel that is a port of the kernel's Open vSwitch.
 	OVSTunnel
 	// StackedPort is a Port whose driver passes packets to another interface of the host, as that of a VLAN or a bond does.
-	// It has no event Sent.
+	// It has no event Sent, and its flow counters have only a DueCount.
 	StackedPort
 )
 

@@ -195,6 +195,8 @@ type flowCounter struct {
 	// QueuedOffset is Count - QueuedCount for the first marked packet that was sent, at which HasOffset becomes 1. It
 	// covers the packets that were in the qdisc before the counter existed.
 	QueuedOffset, HasOffset uint64
+	// HasStackedDrop is 1 once a packet has been dropped while the driver of a StackedPort passed it on.
+	HasStackedDrop uint64
 }
 
 // Limits on the samplers of one port.
@@ -269,6 +271,13 @@ type transmission struct {
 	Buffer uint64
 	Event  Event
 }
+
+// The keys of a CPU's transmissions. That of a StackedPort lasts while the interface below it has one.
+const (
+	plainTransmission = iota
+	stackedTransmission
+	transmissionCount
+)
 
 // optionBuffer holds the Geneve options of a packet, with room for as many after any length.
 type optionBuffer [1024]byte

@@ -28,7 +28,7 @@ type tables struct {
 	slots, datagrams             *ebpf.Map
 	shapes, buckets, samplers    *ebpf.Map
 	flowCounters, tunnelCounters *ebpf.Map
-	// matches, options and transmissions have one value for each CPU.
+	// matches, options and transmissions have values for each CPU.
 	matches, options, transmissions *ebpf.Map
 
 	// shared and sharedSamplers are the memory of globals and samplers. Go accesses what changes there atomically.
@@ -68,7 +68,7 @@ func (h *Hooks) createTables(ringBytes uint32) (err error) {
 		tunnelCounters: create(describeTable[Point, uint64]("link_counts", ebpf.Hash, maxTunnelCounterCount, onDemand)),
 		matches:        create(describeTable[uint32, matchList]("matches", ebpf.PerCPUArray, 1, 0)),
 		options:        create(describeTable[uint32, optionBuffer]("options", ebpf.PerCPUArray, 1, 0)),
-		transmissions:  create(describeTable[uint32, transmission]("transmit", ebpf.PerCPUArray, 1, 0)),
+		transmissions:  create(describeTable[uint32, transmission]("transmit", ebpf.PerCPUArray, transmissionCount, 0)),
 	}
 	if err != nil {
 		return err

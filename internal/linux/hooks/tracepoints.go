@@ -54,7 +54,7 @@ func (a assembler) readLeavingPacket(device bpf.Memory, untraced bpf.Label) bpf.
 	interfaceIndex, length := bpf.At[uint32](device, a.kernel.deviceIndex), getBufferField[uint32](a.kernel.length)
 	role := bpf.LookupNumber[uint32](a.Builder, a.tables.interfaces, interfaceIndex, untraced)
 	isUnderlay := role.Is(int32(Underlay))
-	a.JumpIf(untraced, bpf.All(bpf.Not(isUnderlay), role.IsNot(int32(Port))))
+	a.JumpIf(untraced, bpf.All(bpf.Not(isUnderlay), role.IsNot(int32(Port)), role.IsNot(int32(StackedPort))))
 	data, linearSize := a.readPointer(a.kernel.data).Value, length.Subtract(getBufferField[uint32](a.kernel.pagedLength))
 	a.If(bpf.Not(a.isFollowed(getBufferField[uint32](a.kernel.socketMark).Value)), func() {
 		peek := a.newMemoryPeeker(data, linearSize)
@@ -81,11 +81,16 @@ func (a assembler) buildTransmitStart() {
 		device := getArgument(1)
 		a.Block(func(elsewhere bpf.Label) {
 			event := a.readLeavingPacket(device, elsewhere)
+			a.Block(func(plain bpf.Label) {
+				a.JumpIf(plain, bpf.LookupNumber[uint32](a.Builder, a.tables.interfaces, event.Field("InterfaceIndex"), plain).IsNot(int32(StackedPort)))
+				a.startTransmission(stackedTransmission, event)
+				a.Jump(done)
+			})
 			a.Block(func(unmarked bpf.Label) {
 				a.findOwnSlot(event, socketMark, unmarked)
 				a.setTime(event)
 			})
-			a.startTransmission(event)
+			a.startTransmission(plainTransmission, event)
 			a.Jump(done)
 		})
 		a.JumpIf(done, bpf.Not(a.isFollowed(socketMark)), bpf.Not(a.isInNamespace(device)))
@@ -97,23 +102,23 @@ func (a assembler) buildTransmitStart() {
 		})
 		a.findSlot(event, socketMark, done)
 		a.setTime(event)
-		a.startTransmission(event)
+		a.startTransmission(plainTransmission, event)
 	})
 	a.Return(0)
 }
 
-// startTransmission makes the tracepoint's packet, which event describes, this CPU's transmission.
-func (a assembler) startTransmission(event bpf.Memory) {
+// startTransmission makes the tracepoint's packet, which event describes, this CPU's transmission with key.
+func (a assembler) startTransmission(key int, event bpf.Memory) {
 	a.Block(func(end bpf.Label) {
-		pending := bpf.LookupNumber[transmission](a.Builder, a.tables.transmissions, bpf.Constant(0), end)
+		pending := bpf.LookupNumber[transmission](a.Builder, a.tables.transmissions, bpf.Constant(key), end)
 		a.Copy(pending.Field("Event"), event)
 		a.Set(pending.Field("Buffer"), getArgument(0))
 	})
 }
 
-// takeTransmission returns the event of this CPU's transmission if that is the tracepoint's packet, and ends it.
-func (a assembler) takeTransmission(missing bpf.Label) bpf.Memory {
-	pending := bpf.LookupNumber[transmission](a.Builder, a.tables.transmissions, bpf.Constant(0), missing)
+// takeTransmission returns the event of this CPU's transmission with key if that is the tracepoint's packet, and ends it.
+func (a assembler) takeTransmission(key int, missing bpf.Label) bpf.Memory {
+	pending := bpf.LookupNumber[transmission](a.Builder, a.tables.transmissions, bpf.Constant(key), missing)
 	a.JumpIf(missing, pending.Field("Buffer").DiffersFrom(getArgument(0)))
 	a.Clear(pending.Field("Buffer"))
 	return pending.Field("Event")
@@ -121,8 +126,9 @@ func (a assembler) takeTransmission(missing bpf.Label) bpf.Memory {
 
 // buildTransmitEnd runs at net_dev_xmit. It counts and reports a packet that the driver has accepted.
 func (a assembler) buildTransmitEnd() {
+	a.Block(func(done bpf.Label) { a.takeTransmission(stackedTransmission, done) })
 	a.Block(func(done bpf.Label) {
-		event := a.takeTransmission(done)
+		event := a.takeTransmission(plainTransmission, done)
 		a.JumpIf(done, getArgument(1).Mask(math.MaxUint32).IsNot(0))
 		a.If(event.Field("IsLeaving").Is(0), func() {
 			// The copy may only be on its way to a qdisc of the host, unless it has passed one.
@@ -142,6 +148,9 @@ func (a assembler) buildTransmitEnd() {
 
 // buildDrop runs at kfree_skb.
 func (a assembler) buildDrop() {
+	a.Block(func(done bpf.Label) {
+		a.Set(a.findFlowCounter(a.takeTransmission(stackedTransmission, done), done).Field("HasStackedDrop"), bpf.Constant(1))
+	})
 	a.countEgressDrop()
 	a.reportMarkedDrop()
 	a.Return(0)
@@ -163,7 +172,7 @@ func (a assembler) countEgressDrop() {
 	a.Block(func(done bpf.Label) {
 		// A driver that drops a packet may still report success.
 		a.Block(func(notInDriver bpf.Label) {
-			a.countQueueDrop(a.takeTransmission(notInDriver))
+			a.countQueueDrop(a.takeTransmission(plainTransmission, notInDriver))
 			a.Jump(done)
 		})
 		a.JumpIf(done, a.getGlobal("FlowCounterCount").Is(0), bpf.Not(a.hasDropReason(isEgressReason)))
