@@ -259,12 +259,3 @@ func (c *traceCheck) hadUnaccountedPackets(cause *pb.Uncertainty, reply bool) bo
 	}
 	return strings.Contains(cause.GetDetail(), "dropped or rerouted") && (countMissingAtHop(flows, span, cause.GetSwitchId()) > 0 || c.findPathChange() != never)
 }
-
-// hadUnmarkedPackets reports whether cause says that packets could be neither marked nor counted, the counts are not
-// complete, and at least minLossCount packets of the sample's span entered without a mark.
-func (c *traceCheck) hadUnmarkedPackets(cause *pb.Uncertainty, reply bool) bool {
-	direction := c.findDirection(reply)
-	_, enteredCount := c.measureFlowLoss(reply, []history.Span{c.findSampleSpan(direction)})
-	return strings.Contains(cause.GetDetail(), "packets could not be marked") && direction.GetFlowCounts().GetCoverage() != pb.CountCoverage_counts_complete &&
-		enteredCount >= int(direction.GetDeliveredCount())+minLossCount
-}

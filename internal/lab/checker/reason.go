@@ -155,7 +155,7 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 		return c.trace.StaleInventory
 	case pb.InconclusiveReason_sample_incomplete:
 		return c.countMarks(reply) < c.limits.PacketCap || c.hadMarkingPause(reply) || c.hasOriginWithoutSampler(hop, reply) ||
-			c.hadUnaccountedPackets(uncertainty, reply) || c.hadUnmarkedPackets(uncertainty, reply) ||
+			c.hadUnaccountedPackets(uncertainty, reply) ||
 			c.findDirection(reply).GetDiscoveryCount() > 0 && c.findDirection(reply).GetDeliveredCount() == 0
 	case pb.InconclusiveReason_clock_uncertain:
 		return c.hasControlFault || slices.ContainsFunc(c.trace.Final.GetEvidence().GetEpochs(), hasSlowClockSamples) || c.wasNotArmed(hop)
