@@ -100,3 +100,29 @@ func TestLimitedCallerSeesNothingOfAnotherTenant(t *testing.T) {
 		})
 	}
 }
+
+func TestPrefixDoesNotRevealAnotherTenant(t *testing.T) {
+	t.Parallel()
+	// host-2 also has vm-2 of the caller, with the private address of the peer.
+	withRule := pathToPeer{"203.0.113.9", "10.0.2.9", "host-2", "vm-3/ens3", "host-2"}.buildUpdate()
+	withoutPackets := &pb.TraceUpdate{
+		Finished: true, Verdict: &pb.Verdict{Outcome: pb.Outcome_inconclusive},
+		Evidence: &pb.Evidence{FormatVersion: 1, Destinations: []*pb.Destination{{Addresses: []string{"10.0.2.9"}, Ports: []string{"vm-3/ens3"}}}},
+	}
+	for secret, update := range map[string]*pb.TraceUpdate{"rule-17": withRule, "vm-3": withoutPackets} {
+		server, request := startWithInventory(t, controller.Config{}), newRequest("vm-1", "10.0.1.5", "203.0.113.8/31")
+		limited := server.withCaller("support", "tenant-1")
+		trace, err := limited.createTrace(t.Context(), request, "key")
+		requireNoError(t, err)
+		_, _, _, err = server.store.UpdateTrace(t.Context(), mark.Tag(trace.GetTag()), 1, update)
+		requireNoError(t, err)
+		if whole := prototext.Format(server.readEveryReply(t, request, trace.GetId())["GetTrace"]); !strings.Contains(whole, secret) {
+			t.Errorf("GetTrace gives an unlimited caller %s, expected %q", whole, secret)
+		}
+		for method, reply := range limited.readEveryReply(t, request, trace.GetId()) {
+			if text := prototext.Format(reply); strings.Contains(text, secret) {
+				t.Errorf("%s gives %s, expected no %q", method, text, secret)
+			}
+		}
+	}
+}

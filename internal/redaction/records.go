@@ -20,6 +20,9 @@ func (r *redactor) ownsRecords() bool {
 	}
 	return !slices.ContainsFunc(events, func(event *pb.Event) bool { return !r.ownsEvent(event) }) &&
 		!slices.ContainsFunc(flows, func(seen *pb.NetworkFlow) bool { return !r.ownsFlow(seen.GetFlow()) }) &&
+		!slices.ContainsFunc(evidence.GetDestinations(), func(destination *pb.Destination) bool {
+			return slices.ContainsFunc(destination.GetPorts(), func(name string) bool { return !r.isPortVisible(name) })
+		}) &&
 		!slices.ContainsFunc(evidence.GetOrigins(), func(origin *pb.Origin) bool {
 			return origin.GetDirection() == pb.Direction_reply && (!r.isPortVisible(origin.GetPort()) || !r.ownsFlow(origin.GetSelector()))
 		})

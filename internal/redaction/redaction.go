@@ -24,9 +24,11 @@ type redactor struct {
 	trace *pb.Trace
 	// network is that of the traced NIC, or nil if the NIC has left the caller's inventory.
 	network *pb.Network
-	// requestedPeer is the far end as the request gives it. foreignPeers are other tenants' NICs with that public address.
+	// requestedPeer is the far end as the request gives it. foreignPeers are other tenants' NICs with that public address,
+	// or with one of that prefix that packets had.
 	requestedPeer netip.Prefix
 	foreignPeers  []*pb.NIC
+	isLookedUp    map[netip.Addr]bool
 	// knownAddresses are those that the request has, or that packets had at a port of the caller or of a gateway.
 	knownAddresses map[netip.Addr]bool
 	// nearSwitchIDs had the traced NIC, and pathSwitchIDs have a node.
@@ -38,7 +40,7 @@ type redactor struct {
 // Redact changes trace, and progress unless that is nil, for a caller with tenants. view must be restricted to those.
 // It does not change the trace's wording, which must be derived afterwards.
 func Redact(ctx context.Context, view *table.View, tenants []string, trace *pb.Trace, progress *pb.Progress) error {
-	r := &redactor{owner: &owner{ctx: ctx, view: view, tenants: tenants}, trace: trace, knownAddresses: map[netip.Addr]bool{}}
+	r := &redactor{owner: &owner{ctx: ctx, view: view, tenants: tenants}, trace: trace, knownAddresses: map[netip.Addr]bool{}, isLookedUp: map[netip.Addr]bool{}}
 	directions := slices.Concat(trace.GetVerdict().GetDirections(), progress.GetDirections())
 	r.locateEnds(directions)
 	for _, result := range directions {
@@ -70,7 +72,8 @@ func (r *redactor) locateEnds(directions []*pb.DirectionResult) {
 		}
 	}
 	if r.requestedPeer.IsSingleIP() {
-		r.knownAddresses[r.requestedPeer.Addr()], r.foreignPeers = true, r.listForeignNICs(r.requestedPeer.Addr())
+		r.knownAddresses[r.requestedPeer.Addr()] = true
+		r.addForeignPeers(r.requestedPeer.Addr())
 	}
 	if nic := r.findNIC(r.getNearPort()); nic != nil {
 		r.network, r.nearSwitchIDs = r.getNetwork(nic.GetNetworkId()), []string{nic.GetSwitchId()}
@@ -82,8 +85,17 @@ func (r *redactor) locateEnds(directions []*pb.DirectionResult) {
 				r.nearSwitchIDs = append(r.nearSwitchIDs, node.GetSwitchId())
 			}
 			r.addKnownAddresses(node.GetEntryPort(), node.GetFlowIn())
+			r.addForeignPeers(r.getPeer(result.GetDirection(), node.GetFlowIn()))
+			r.addForeignPeers(r.getPeer(result.GetDirection(), node.GetFlowOut()))
 			r.addKnownAddresses(node.GetExitPort(), node.GetFlowOut())
 		}
+	}
+}
+
+// addForeignPeers looks address up once, if the request includes it.
+func (r *redactor) addForeignPeers(address netip.Addr) {
+	if r.requestedPeer.Contains(address) && !r.isLookedUp[address] {
+		r.isLookedUp[address], r.foreignPeers = true, append(r.foreignPeers, r.listForeignNICs(address)...)
 	}
 }
 
