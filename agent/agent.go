@@ -103,10 +103,12 @@ type Agent struct {
 	counterTable selectorTable[counterQualifier, matchCounts]
 	flowCounters flowTable[flowCounter]
 	connections  flowTable[connection]
-	stalls       stallMonitor
-	demand       demandPoller
-	nextMarkTime atomic.Int64
-	receiveDrops receiveDropLog
+	// requestCounters counts the packets that leave for a port, whose name is the qualifier, by their reversed tuples.
+	requestCounters selectorTable[string, atomic.Uint64]
+	stalls          stallMonitor
+	demand          demandPoller
+	nextMarkTime    atomic.Int64
+	receiveDrops    receiveDropLog
 
 	// entryMutex lets only one caller other than a hook wait for mutex, so no hook waits behind thousands of timers.
 	entryMutex       sync.Mutex

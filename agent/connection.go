@@ -26,7 +26,8 @@ type connection struct {
 	echoIdentifier                 uint16
 	watchCount                     int // Guarded by the agent's mutex.
 
-	requestTime atomic.Int64
+	// activeTime is that of the latest request, or of a later reply if no pause since has exceeded maxIdleDuration.
+	requestTime, activeTime atomic.Int64
 	// generation changes whenever another flow may have taken the tuple.
 	generation atomic.Uint32
 	isClosing  atomic.Bool
@@ -70,6 +71,19 @@ func (a *Agent) findConnections(point countingPoint, packet *Packet) iter.Seq2[*
 
 // noteRequest accounts for a packet that leaves for portName, and returns its connection or nil. It takes no lock.
 func (a *Agent) noteRequest(portName string, packet *Packet) *connection {
+	if !a.requestCounters.isEmpty() {
+		reversed := packet.Flow.Reverse()
+		for entry := range a.requestCounters.findEntries(0, &reversed) {
+			if entry.qualifier == portName {
+				entry.value.Add(packet.getSegmentCount())
+			}
+		}
+	}
+	return a.updateConnection(portName, packet)
+}
+
+// updateConnection adds the request packet to its connection, and returns that or nil.
+func (a *Agent) updateConnection(portName string, packet *Packet) *connection {
 	for slot, key := range a.findConnections(makeRequestPoint(portName), packet) {
 		c := slot.entry.Load()
 		if _, hasKey := slot.addPackets(key, packet.getSegmentCount()); !hasKey || c == nil {
@@ -80,6 +94,7 @@ func (a *Agent) noteRequest(portName string, packet *Packet) *connection {
 		if gap := now - time.Duration(c.requestTime.Swap(int64(now))); gap > maxRequestGap || isReopened {
 			c.generation.Add(1)
 		}
+		c.activeTime.Store(int64(now))
 		c.noteClosing(packet)
 		return c
 	}
@@ -93,8 +108,15 @@ func (a *Agent) noteReply(port PortID, packet *Packet) {
 			if c.noteClosing(packet); c.replyPorts.Load()&getPortBit(port) == 0 {
 				c.replyPorts.Or(getPortBit(port))
 			}
+			if now := a.now(); !c.isIdle(now) {
+				c.activeTime.Store(int64(now))
+			}
 		}
 	}
+}
+
+func (c *connection) isIdle(now time.Duration) bool {
+	return now > time.Duration(c.activeTime.Load())+maxIdleDuration
 }
 
 func (c *connection) noteClosing(packet *Packet) {
@@ -114,7 +136,7 @@ func (a *Agent) findOrAddConnection(portName string, packet *Packet) *connection
 	requestLocator, replyLocator := locateConnection(&packet.Flow, c.echoIdentifier), locateConnection(&reversed, c.echoIdentifier)
 	c.requestPosition = a.connections.add(requestLocator, makeRequestPoint(portName).computeKey(requestLocator), c)
 	c.replyPosition = a.connections.add(replyLocator, replyPoint.computeKey(replyLocator), c)
-	return a.noteRequest(portName, packet)
+	return a.updateConnection(portName, packet)
 }
 
 func (a *Agent) releaseConnection(c *connection) {

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -18,8 +19,8 @@ const (
 	// sampler's rate limit if that is longer.
 	minVouchDuration   = 10 * time.Second
 	vouchIntervalCount = 4
-	// maxReplyDelay is for how long after its last request a connection is watched.
-	maxReplyDelay = 30 * time.Second
+	// maxIdleDuration is for how long a connection without a request or a reply is watched.
+	maxIdleDuration = 30 * time.Second
 	// watchReviewInterval is how often an open sampler removes the watches that have expired.
 	watchReviewInterval = time.Second
 )
@@ -47,20 +48,25 @@ type watch struct {
 	// entry is set while the port has a sampler. Its group had matched initialCount packets before, and taken initialTakenCount.
 	entry                           *groupEntry
 	initialCount, initialTakenCount uint64
-	contender                       contender
+	// attachRequestCount is the requests of the connection that preceded entry.
+	attachRequestCount uint64
+	contender          contender
 }
 
 // follower is the part of a sampler that follows deliveries.
 type follower struct {
 	// port is set while the sampler is open.
 	port *deliveryPort
-	// matchedCount and takenCount are those of the watches that have ended.
-	matchedCount, takenCount uint64
-	deliveryCount            uint32
-	hasMissedReplies         bool
+	// matchedCount, takenCount and watchedRequestCount are those of the watches that have ended.
+	matchedCount, takenCount, watchedRequestCount uint64
+	deliveryCount                                 uint32
+	hasMissedReplies                              bool
 	// selectorEntry counts the packets of the selector, from initialSelectorCount on. selectorCount is its latest reading.
 	selectorEntry                       *groupEntry
 	initialSelectorCount, selectorCount uint64
+	// requestEntry counts their requests in the same way.
+	requestEntry                      *selectorEntry[string, atomic.Uint64]
+	initialRequestCount, requestCount uint64
 }
 
 func (t *trace) findOrAddDeliveryPort(name string) *deliveryPort {
@@ -103,7 +109,7 @@ func (a *Agent) followDelivery(t *trace, portName string, packet *Packet) {
 	w.generation, w.markTime = c.generation.Load(), now
 	w.markedRequestCount++
 	if s := port.sampler; s != nil {
-		a.attachWatch(s, w)
+		a.attachWatch(s, w, w.initialRequestCount)
 		s.updateWatch(w, now)
 		// The update may call the datapath, which a hook must not do.
 		a.scheduleUpdate(s, now, now+s.computeReviewDelay())
@@ -120,13 +126,14 @@ func (w *watch) hasExpired(s *sampler, now time.Duration) bool {
 		}
 		vouchDuration = max(vouchDuration, vouchIntervalCount*s.interval)
 	}
-	requestTime := time.Duration(c.requestTime.Load())
-	return w.generation != c.generation.Load() || requestTime > w.markTime+vouchDuration || now > requestTime+maxReplyDelay
+	return w.generation != c.generation.Load() || time.Duration(c.requestTime.Load()) > w.markTime+vouchDuration || c.isIdle(now)
 }
 
 func (w *watch) countReplies() uint64 {
 	return w.entry.position.getSlot().getPacketCount() - w.initialCount
 }
+
+func (w *watch) countRequests() uint64 { return w.connection.countRequests() - w.attachRequestCount }
 
 // hasCredit reports whether the share of marked replies is below that of marked requests. Without this limit, the first
 // few connections of a wildcard would take the marks of all those that are still unknown.
@@ -153,8 +160,9 @@ func (s *sampler) listWatches() []*watch {
 	return s.follower.port.watches
 }
 
-func (a *Agent) attachWatch(s *sampler, w *watch) {
+func (a *Agent) attachWatch(s *sampler, w *watch, earlierRequestCount uint64) {
 	if w.entry == nil {
+		w.attachRequestCount = earlierRequestCount
 		w.entry = a.samplerTable.acquire(uint32(s.port), w.connection.replySelector, samplerFilter{echoIdentifier: w.connection.echoIdentifier})
 		w.initialCount, w.initialTakenCount, w.contender.watch = w.entry.value.addMember(s, w.entry), w.entry.value.takenCount.Load(), w
 	}
@@ -164,6 +172,7 @@ func (a *Agent) detachWatch(s *sampler, w *watch) {
 	g := &w.entry.value
 	s.competingCount = max(s.competingCount, w.countCompetitors())
 	s.follower.matchedCount += w.countReplies()
+	s.follower.watchedRequestCount += w.countRequests()
 	s.follower.takenCount += g.takenCount.Load() - w.initialTakenCount
 	g.updateContender(&w.contender, s, false, false, a.now())
 	g.removeMember()
@@ -211,10 +220,12 @@ func (a *Agent) openFollower(s *sampler, now time.Duration) {
 	if !s.selector.IsExact() && s.selector.Destination.IsSingleIP() {
 		f.selectorEntry = a.samplerTable.acquire(uint32(s.port), s.selector, samplerFilter{})
 		f.initialSelectorCount = f.selectorEntry.position.getSlot().getPacketCount()
+		f.requestEntry = a.requestCounters.acquire(0, s.selector, s.portName)
+		f.initialRequestCount = f.requestEntry.value.Load()
 	}
 	a.removeWatches(port, func(_ int, w *watch) bool { return w.hasExpired(s, now) })
 	for _, w := range port.watches {
-		a.attachWatch(s, w)
+		a.attachWatch(s, w, w.connection.countRequests())
 		port.replyPorts |= w.connection.replyPorts.Load()
 	}
 	f.hasMissedReplies = port.replyPorts&getPortBit(s.port) != 0
@@ -224,7 +235,8 @@ func (a *Agent) closeFollower(s *sampler) {
 	s.describeDeliveries(&pb.SamplerStatus{})
 	if f := s.follower; f.selectorEntry != nil {
 		a.samplerTable.release(f.selectorEntry)
-		f.selectorEntry = nil
+		a.requestCounters.release(f.requestEntry)
+		f.selectorEntry, f.requestEntry = nil, nil
 	}
 	if port := s.follower.port; port != nil {
 		for _, w := range port.watches {
@@ -239,6 +251,7 @@ func (s *sampler) describeDeliveries(status *pb.SamplerStatus) {
 	f := s.follower
 	if f.selectorEntry != nil {
 		f.selectorCount = f.selectorEntry.position.getSlot().getPacketCount() - f.initialSelectorCount
+		f.requestCount = f.requestEntry.value.Load() - f.initialRequestCount
 	}
 	matchedCount, _ := s.sumWatches()
 	if f.port != nil {
@@ -246,6 +259,11 @@ func (s *sampler) describeDeliveries(status *pb.SamplerStatus) {
 	}
 	status.DeliveryCount, status.HasMissedReplies = f.deliveryCount, f.hasMissedReplies
 	status.UnattributedCount = f.selectorCount - min(f.selectorCount, matchedCount)
+	status.WatchedRequestCount = f.watchedRequestCount
+	for _, w := range s.listWatches() {
+		status.WatchedRequestCount += w.countRequests()
+	}
+	status.UnwatchedRequestCount = f.requestCount - min(f.requestCount, status.GetWatchedRequestCount())
 }
 
 // computeReviewDelay returns how soon s, which has watches, must be updated. No packet reports that it lacks a grant.

@@ -188,3 +188,25 @@ func TestFollowerDoesNotMarkAFlowThatTakesTheTupleAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestFollowerKeepsATranslatedTupleWhileRepliesFlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, followingConfig, &fakeDatapath{})
+		f.openFollower(false)
+		request := makeTranslatedRequest(20000)
+		f.deliverRequest(request, true)
+		for index := range 100 {
+			if time.Sleep(time.Second); !f.sendReply(testPort, request) {
+				t.Fatalf("the reply %d s after the request is not marked", index+1)
+			}
+		}
+		// The stream does not vouch for a request, which may be that of the tuple's next user.
+		if f.deliverRequest(request, false); f.sendReply(testPort, request) {
+			t.Error("a reply is marked after an unmarked request that follows a pause")
+		}
+		f.deliverRequest(request, true)
+		if time.Sleep(31 * time.Second); f.sendReply(testPort, request) {
+			t.Error("a reply is marked after 31 s without a packet")
+		}
+	})
+}

@@ -63,30 +63,22 @@ func checkRepliesCovered(q *directionQuestion) fact.Result {
 	return fact.Result{}
 }
 
-// estimateUnattributedShare returns the share of an untranslated wildcard's replies that is on connections with too few
-// requests to be marked. Where many connections have no mark, the marked ones stand for them, unless they had no reply.
+// estimateUnattributedShare returns the share of an untranslated wildcard's replies for which its marks do not stand.
+// The watched connections stand for the others only up to their own number of replies for each request.
 func (q *directionQuestion) estimateUnattributedShare() float64 {
-	const minWatchedShare = 0.9
-	var unattributedCount uint64
+	// A filter asks only for the connections whose requests pass it.
+	if q.Evidence.Origins[0].GetFilter() != nil {
+		return 0
+	}
+	var excessCount, totalCount float64
 	for _, origin := range q.sample.Origins {
 		for _, report := range origin.Reports {
-			unattributedCount += report.GetUnattributedCount()
+			repliesPerRequest := float64(report.GetMatchedCount()) / float64(max(1, report.GetWatchedRequestCount()))
+			excessCount += max(0, float64(report.GetUnattributedCount())-repliesPerRequest*float64(report.GetUnwatchedRequestCount()))
+			totalCount += float64(report.GetUnattributedCount() + report.GetMatchedCount())
 		}
 	}
-	// A filter asks only for the connections whose requests pass it.
-	if unattributedCount == 0 || q.Evidence.Origins[0].GetFilter() != nil {
-		return 0
-	}
-	// The flow counters of a connection start at its first mark, as its watch does.
-	counts, _ := q.sumBalances(&q.Samples[0])
-	watchedShare := min(1, float64(counts.GetEnteredCount())/float64(max(1, q.Samples[0].MatchedCount)))
-	switch {
-	case q.sample.MatchedCount == 0:
-		return 1
-	case watchedShare < minWatchedShare:
-		return 0
-	}
-	return max(0, float64(unattributedCount)/float64(unattributedCount+q.sample.MatchedCount)-(1-watchedShare))
+	return excessCount / max(1, totalCount)
 }
 
 // narrowToWatched returns the part of period in which the origins of a wildcard's replies stand for the flow, and whether

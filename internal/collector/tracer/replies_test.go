@@ -164,3 +164,30 @@ func TestRepliesWithoutMarkedRequestsWithholdNoLoss(t *testing.T) {
 		}
 	}
 }
+
+// Most connections have one unmarked request and one reply, for which the marked ones stand. They do not for a stream.
+func TestStreamAmongManyConnectionsWithholdsNoLoss(t *testing.T) {
+	for hasStream, expected := range map[bool]string{false: "no_loss, no_loss", true: "no_loss, inconclusive sample_incomplete s5"} {
+		n, selector, request, stream := newNetwork(t, true), testTuple.Selector(), testTuple, testTuple.Reverse()
+		selector.SourcePort, request.SourcePort, stream.DestinationPort = 0, 1024, testTuple.SourcePort+1
+		n.plan.TraceReplies, n.plan.Origins[0].Selector, n.replyDivisor = true, selector.Proto(), 1
+		last, replyPath := n.switches[5], slices.Clone(n.switches)
+		slices.Reverse(replyPath)
+		last.Close()
+		last.Agent = agent.New(agent.Config{Datapath: last, Clock: n, HooksAllPackets: true, ReportsDeliveriesFirst: true, NewEpoch: n.newEpoch})
+		var sendPackets func()
+		sendPackets = func() {
+			if request.SourcePort++; n.forward(n.switches, request) {
+				n.forward(replyPath, request.Reverse())
+			}
+			if hasStream && request.SourcePort%4 == 0 {
+				last.ArriveFromPort(0, &agent.Packet{Flow: stream, Size: 100})
+			}
+			n.AfterFunc(flowInterval/3, sendPackets)
+		}
+		sendPackets()
+		if n.run(); describe(n.verdict) != expected {
+			t.Errorf("hasStream %t: verdict = %s, expected %s", hasStream, describe(n.verdict), expected)
+		}
+	}
+}

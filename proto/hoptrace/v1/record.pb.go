@@ -1285,8 +1285,12 @@ type SamplerStatus struct {
 	// With Sampler.follows_deliveries and a wildcard to one address: the packets that the selector has and the sampler did not
 	// match, because no marked request showed their connection.
 	UnattributedCount uint64 `protobuf:"varint,22,opt,name=unattributed_count,json=unattributedCount,proto3" json:"unattributed_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With Sampler.follows_deliveries: the packets that left for the port while the sampler was open, on the connections that it
+	// matched. unwatched_request_count is those on the connections of unattributed_count.
+	WatchedRequestCount   uint64 `protobuf:"varint,23,opt,name=watched_request_count,json=watchedRequestCount,proto3" json:"watched_request_count,omitempty"`
+	UnwatchedRequestCount uint64 `protobuf:"varint,24,opt,name=unwatched_request_count,json=unwatchedRequestCount,proto3" json:"unwatched_request_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *SamplerStatus) Reset() {
@@ -1434,6 +1438,20 @@ func (x *SamplerStatus) GetHasMissedReplies() bool {
 func (x *SamplerStatus) GetUnattributedCount() uint64 {
 	if x != nil {
 		return x.UnattributedCount
+	}
+	return 0
+}
+
+func (x *SamplerStatus) GetWatchedRequestCount() uint64 {
+	if x != nil {
+		return x.WatchedRequestCount
+	}
+	return 0
+}
+
+func (x *SamplerStatus) GetUnwatchedRequestCount() uint64 {
+	if x != nil {
+		return x.UnwatchedRequestCount
 	}
 	return 0
 }
@@ -1849,7 +1867,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x14_corrupt_marks_since\"L\n" +
 	"\vFlowReading\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\rR\bsequence\x12!\n" +
-	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\"\xee\x05\n" +
+	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\"\xda\x06\n" +
 	"\rSamplerStatus\x12\x1d\n" +
 	"\n" +
 	"sampler_id\x18\x01 \x01(\x06R\tsamplerId\x12/\n" +
@@ -1872,7 +1890,9 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\ftail_matches\x18\x0e \x01(\v2\x18.hoptrace.v1.MatchCountsR\vtailMatches\x12%\n" +
 	"\x0edelivery_count\x18\x14 \x01(\rR\rdeliveryCount\x12,\n" +
 	"\x12has_missed_replies\x18\x15 \x01(\bR\x10hasMissedReplies\x12-\n" +
-	"\x12unattributed_count\x18\x16 \x01(\x04R\x11unattributedCountB\f\n" +
+	"\x12unattributed_count\x18\x16 \x01(\x04R\x11unattributedCount\x122\n" +
+	"\x15watched_request_count\x18\x17 \x01(\x04R\x13watchedRequestCount\x126\n" +
+	"\x17unwatched_request_count\x18\x18 \x01(\x04R\x15unwatchedRequestCountB\f\n" +
 	"\n" +
 	"_open_timeB\r\n" +
 	"\v_close_time\"]\n" +
