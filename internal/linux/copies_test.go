@@ -8,11 +8,13 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/curiocloud/hoptrace/agent/conformance"
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/switchtest"
+	"github.com/curiocloud/hoptrace/internal/linux/hooks"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -245,5 +247,45 @@ func TestDropHasThePortOfItsCopy(t *testing.T) {
 	observed := f.observeFrames(t, 1, conformance.ToPort.BuildFrame(0))
 	if len(observed.Events) != 2 || observed.Events[1].GetPeer() != conformance.DestinationPortName {
 		t.Errorf("the records are %v, expected an arrival and an error with the peer %s", observed.Events, conformance.DestinationPortName)
+	}
+}
+
+func TestQueuedCopyKeepsItsSlot(t *testing.T) {
+	for name, commands := range map[string][]string{
+		"a bridge passes it on": nil,
+		// The bridge floods to the port that it got last first.
+		"a rule drops another copy": {"ip link set other master br2", "ip link set vm2 nomaster", "ip link set vm2 master br2",
+			"nft add table bridge t ; add chain bridge t c { type filter hook output priority 0 ; } ; add rule bridge t c oifname other drop"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const slotCount = 255
+			f := startSwitch(t)
+			f.runCommands(t, "ip link add br2 arp off up type bridge", "ip link set vm2 master br2", "ip neighbor add 10.0.0.2 lladdr 02:00:00:00:00:01 dev br2",
+				"ip route replace 10.0.0.0/8 table 7002 dev br2")
+			requireSuccess(t, f.host.Connect("other", f.Peers, "guest5", 1500))
+			f.runCommands(t, commands...)
+			f.startAgent(t, "--skb-mark-mask=0xff000000")
+			waitUntil(t, "the bridge forwards", func() bool {
+				output, err := f.host.Run(nil, "bridge", "link", "show")
+				return err == nil && !strings.Contains(output, "state disabled")
+			})
+			frame := conformance.ToPort.BuildFrame(0)
+			observed := conformance.Observe(t, f, 1, func() {
+				// The first packet takes the shaper's burst.
+				requireSuccess(t, f.runTC("qdisc add dev vm2 root tbf rate 8bit burst 100 limit 10000"), f.SendFromTunnel(nil, frame),
+					f.SendFromTunnel(mark.Mark{Tag: 1, HopIndex: 1}.Append(nil), frame))
+				time.Sleep(4 * hooks.CopyTimeout)
+				conformance.Observe(t, f, 2, func() {
+					for packetID := range mark.PacketID(slotCount) {
+						requireSuccess(t, f.SendFromTunnel(mark.Mark{Tag: 2, PacketID: packetID, HopIndex: 1}.Append(nil), conformance.Denied.BuildFrame(0)))
+					}
+				})
+				requireSuccess(t, f.runTC("qdisc change dev vm2 root tbf rate 10gbit burst 1000000 limit 1000000"), f.SendFromTunnel(nil, frame))
+			})
+			if actual := describeEvents(observed); !strings.Contains(actual, "leave") || observed.HasGap {
+				t.Errorf("the records are %q, expected a leave and no gap", actual)
+			}
+		})
 	}
 }

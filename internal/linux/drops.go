@@ -79,7 +79,10 @@ func (d *datapath) addDrop(v *visit, event *hooks.Event, packet *agent.Packet) {
 	if event.IsIgnoredFrame != 0 || (event.HasOtherHeader != 0 && !isEncapsulated(event)) {
 		return
 	}
-	v.dropCount++
+	// Below a stacked port, a filter follows the port's qdisc.
+	if v.dropCount++; len(v.stackedCopies) == 0 && hooks.IsFilterReason(d.hooks.GetReasonName(event.Reason)) {
+		v.filteredCount++
+	}
 	if _, isProven := dropReasons[d.hooks.GetReasonName(event.Reason)]; !isProven {
 		return
 	}

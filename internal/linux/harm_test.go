@@ -3,6 +3,7 @@ package linux_test
 import (
 	"bytes"
 	"net/netip"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -50,11 +51,24 @@ func TestProbeNeverReachesAGuest(t *testing.T) {
 	}
 }
 
+// A tunnel adds 50 bytes to a packet, and the mark 20 more. A veth also takes the 4 bytes of a VLAN tag.
+const largestSize = 1400 + 4 - 50
+
 func TestMarkDoesNotTakeAPacketAboveTheUnderlaysMTU(t *testing.T) {
 	t.Parallel()
-	// A tunnel adds 50 bytes to a packet, and the mark 20 more. A veth also takes the 4 bytes of a VLAN tag.
-	const largestSize = 1400 + 4 - 50
+	expectMarkOnlyWithRoom(t, startSwitch(t))
+}
+
+func TestFullSizePacketHasNoMarkIfThePeerAnswersNoEcho(t *testing.T) {
+	t.Parallel()
 	f := startSwitch(t)
+	_, err := f.Peers.Run(nil, "sysctl", "-w", "net.ipv4.icmp_echo_ignore_all=1")
+	requireSuccess(t, err, f.host.RunIP("link set vm1 mtu "+strconv.Itoa(largestSize)))
+	expectMarkOnlyWithRoom(t, f)
+}
+
+// expectMarkOnlyWithRoom starts the agent of f on an underlay that exactly fits a packet of largestSize.
+func expectMarkOnlyWithRoom(t *testing.T, f *fixture) {
 	requireSuccess(t, f.Peers.RunIP("link set underlay mtu 1400"))
 	f.startAgent(t)
 	connectCollector(t, f.Dial)

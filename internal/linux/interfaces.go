@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/vishvananda/netlink"
@@ -133,6 +135,7 @@ func (d *datapath) applyTopology() error {
 		}
 		removedPorts = append(removedPorts, agent.PortID(index))
 	}
+	err = errors.Join(err, d.hooks.SetLowerInterfaces(slices.Concat(slices.Collect(maps.Values(layout.lowerIndexes))...)))
 	err = errors.Join(err, d.refreshStackedLinks(view), d.attachInterfaces(view, expected))
 	d.view.Store(view)
 	for _, port := range removedPorts {

@@ -17,7 +17,7 @@ import (
 
 const (
 	// pathLifetime is how long a measurement lasts before a large packet causes another.
-	pathLifetime = 30 * time.Second
+	pathLifetime, unansweredPathLifetime = 30 * time.Second, 10 * time.Second
 	// A host with at most maxEagerPeerCount peers measures each at once. A larger fleet would send too many requests.
 	maxEagerPeerCount = 256
 	// maxMeasurementCount bounds the measurements that run at a time, and maxWaitingPathCount those that wait.
@@ -42,6 +42,7 @@ type measurement struct {
 	// maxMTU is the local MTU at the time. mtu equals it if the peer has never answered.
 	mtu, maxMTU int
 	expiryTime  time.Duration
+	hasAnswer   bool
 }
 
 func newPathTable() pathTable {
@@ -57,7 +58,7 @@ func (t *pathTable) describePathLocked(address netip.Addr) hooks.Path {
 	case measured.mtu < localMTU:
 		return hooks.Path{MaxMarkedSize: localMTU, MeasuredMTU: measured.mtu, ExpiryTime: measured.expiryTime}
 	}
-	return hooks.Path{MaxMarkedSize: localMTU, ExpiryTime: measured.expiryTime}
+	return hooks.Path{MaxMarkedSize: localMTU, IsUnmeasured: !measured.hasAnswer, ExpiryTime: measured.expiryTime}
 }
 
 // requestMeasurement does nothing if too many wait. The programs then repeat their event.
@@ -101,8 +102,8 @@ func (d *datapath) runMeasurements(ctx context.Context) error {
 	return group.Wait()
 }
 
-// measurePath keeps the earlier result if the peer does not answer. Without one it relies on the local MTU, because the
-// link may be down, and only marks can show that.
+// measurePath keeps the earlier result if the peer does not answer. Without one it relies on the MTUs of the host's
+// interfaces, because the link may be down, and only marks can show that.
 func (d *datapath) measurePath(ctx context.Context, address netip.Addr) {
 	t := &d.paths
 	t.mutex.Lock()
@@ -112,7 +113,12 @@ func (d *datapath) measurePath(ctx context.Context, address netip.Addr) {
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if earlier := t.measurements[address]; err != nil && earlier.mtu < earlier.maxMTU {
+	earlier, lifetime := t.measurements[address], pathLifetime
+	hasAnswer := err == nil || earlier.hasAnswer
+	if !hasAnswer {
+		lifetime = unansweredPathLifetime
+	}
+	if err != nil && earlier.mtu < earlier.maxMTU {
 		mtu = earlier.mtu
 	} else if err != nil {
 		mtu = maxMTU
@@ -123,7 +129,7 @@ func (d *datapath) measurePath(ctx context.Context, address netip.Addr) {
 	if t.localMTUs[address] == 0 {
 		return
 	}
-	t.measurements[address] = measurement{mtu: mtu, maxMTU: maxMTU, expiryTime: d.clock.Now() + pathLifetime}
+	t.measurements[address] = measurement{mtu: mtu, maxMTU: maxMTU, expiryTime: d.clock.Now() + lifetime, hasAnswer: hasAnswer}
 	if err := d.hooks.SetPeer(address, t.describePathLocked(address)); err != nil {
 		t.warning.report(ctx, d.logger, "the MTU of a peer could not be stored", err)
 	}

@@ -25,6 +25,8 @@ type visit struct {
 	latest                                          []slotPacket
 	lastEventTime                                   time.Duration
 	arrivalCount, queuedCount, sentCount, dropCount int
+	// filteredCount is the part of dropCount that no qdisc had taken.
+	filteredCount int
 	// stackedCopies have entered a stacked port, and no interface below it has sent them yet.
 	stackedCopies []hooks.Event
 	// hasUnlistedCopy is set if a copy has left the host by an interface that is neither a port nor the underlay.
@@ -62,7 +64,7 @@ func (v *visit) isSettled(completeTime time.Duration) bool {
 	}
 }
 
-func (v *visit) hasQueuedCopy() bool { return v.queuedCount > v.sentCount+v.dropCount }
+func (v *visit) hasQueuedCopy() bool { return v.queuedCount > v.sentCount+v.dropCount-v.filteredCount }
 
 // isAwaited reports whether a watermark of its trace must wait for v.
 func (v *visit) isAwaited() bool { return v.logged.IsLogged() || v.isForeign }

@@ -24,7 +24,8 @@ type socketBuffer struct {
 	Length           uint32
 	_                uint32
 	Mark             uint32
-	_                [7]uint32
+	_                [6]uint32
+	IngressIndex     uint32
 	InterfaceIndex   uint32
 	_                [8]uint32
 	Data, DataEnd    uint32
@@ -32,8 +33,8 @@ type socketBuffer struct {
 	SegmentationSize uint32
 }
 
-// SocketBuffer returns the field of a tc program's context that has name: Length, Mark, InterfaceIndex, Data, DataEnd
-// or SegmentationSize.
+// SocketBuffer returns the field of a tc program's context that has name: Length, Mark, IngressIndex, InterfaceIndex,
+// Data, DataEnd or SegmentationSize.
 func SocketBuffer(name string) Memory { return At[socketBuffer](Context(), 0).Field(name) }
 
 // TunnelKey is struct bpf_tunnel_key. An IPv4 address is the first word of its field, in host byte order. The kernel

@@ -38,6 +38,7 @@ func (a assembler) buildTunnelEgress() {
 		a.If(optionsSize.Is(-int32(unix.ENOENT)), func() { a.Set(optionsSize, bpf.Constant(0)) })
 		a.JumpIf(done, flags.Mask(controlFlag).IsNot(0), optionsSize.IsAbove(bpf.Constant(maxOptionsSize-markOptionSize)),
 			bpf.Not(canCarryMark(path, optionsSize.Add(bpf.SocketBuffer("Length")).Plus(tunnelHeaderSize))))
+		a.skipFullSizePacket(path, done)
 
 		option := options.Address().Add(optionsSize.Mask(0xFC))
 		a.SetBigEndian(bpf.At[uint32](option, 0), bpf.Constant(uint32(markOptionHeader)))

@@ -89,6 +89,8 @@ type Hooks struct {
 	samplers       samplerTable
 	tunnelCounters tunnelCounterTable
 	peers          peerTable
+	// lowerIndexes mirrors tables.lowerInterfaces.
+	lowerIndexes []uint32
 }
 
 // Load loads the programs for the calling thread's network namespace. It attaches none.
@@ -203,6 +205,22 @@ func (h *Hooks) Attach(index int, role Role) (*Interface, error) {
 		attached.attachments = append(attached.attachments, attachment)
 	}
 	return attached, nil
+}
+
+// SetLowerInterfaces replaces the interfaces by which the packets of a StackedPort leave the host. It is not safe for
+// concurrent use with itself.
+func (h *Hooks) SetLowerInterfaces(indexes []uint32) (err error) {
+	indexes = slices.Compact(slices.Sorted(slices.Values(indexes)))
+	for _, index := range h.lowerIndexes {
+		if _, found := slices.BinarySearch(indexes, index); !found {
+			err = errors.Join(err, h.tables.lowerInterfaces.Delete(index))
+		}
+	}
+	h.lowerIndexes = indexes
+	for _, index := range indexes {
+		err = errors.Join(err, h.tables.lowerInterfaces.Put(index, index))
+	}
+	return err
 }
 
 // InstallProbeFilter adds the tc filter that discards probes to an Underlay, unless that has it. The filter outlives Close

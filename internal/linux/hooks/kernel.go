@@ -91,6 +91,9 @@ func isEgressReason(name string) bool {
 	return name == "TC_EGRESS" || slices.Contains([]string{"QDISC", "FQ", "CAKE"}, prefix)
 }
 
+// IsFilterReason reports whether name is a reason with which a copy is dropped before its event Queued.
+func IsFilterReason(name string) bool { return name == "NETFILTER_DROP" || name == "TC_INGRESS" }
+
 // isIgnoredFrameReason reports whether name is a reason of Event.IsIgnoredFrame.
 func isIgnoredFrameReason(name string) bool {
 	return name == "OTHERHOST" || name == "PACKET_SOCK_ERROR"

@@ -19,6 +19,9 @@ type Path struct {
 	// MeasuredMTU, unless it is 0, is a lower MTU than MaxMarkedSize. A packet that only its mark takes above it is sent
 	// without the mark. A larger one keeps it, because the path does not carry it anyway.
 	MeasuredMTU int
+	// IsUnmeasured is set if the peer has never answered. The path may then carry no more than the interface by which a
+	// packet came, so one that its mark would take above the MTU of that interface is sent without the mark.
+	IsUnmeasured bool
 	// From ExpiryTime on CLOCK_MONOTONIC, the next large packet causes the event PathExpired.
 	ExpiryTime time.Duration
 }
@@ -26,7 +29,7 @@ type Path struct {
 // peer is a Path in the kernel, with the sizes of the UDP payload.
 type peer struct {
 	MaxMarkedSize, MeasuredMTU uint32
-	ExpiryTime                 uint64
+	ExpiryTime, IsUnmeasured   uint64
 }
 
 const (
@@ -75,7 +78,10 @@ func (h *Hooks) setPeerLocked(address netip.Addr, path Path) error {
 	if address.Is4() {
 		headerSize = ipv4HeaderSize + udpHeaderSize
 	}
-	value := peer{uint32(max(0, path.MaxMarkedSize-headerSize)), uint32(max(0, path.MeasuredMTU-headerSize)), uint64(path.ExpiryTime)}
+	value := peer{uint32(max(0, path.MaxMarkedSize-headerSize)), uint32(max(0, path.MeasuredMTU-headerSize)), uint64(path.ExpiryTime), 0}
+	if path.IsUnmeasured {
+		value.IsUnmeasured = 1
+	}
 	if err := h.tables.peers.Put(Address(address.As16()), &value); err != nil {
 		return fmt.Errorf("add %s to the table of %d peers: %w", address, maxPeerCount, err)
 	}
@@ -105,4 +111,13 @@ func (a assembler) reportExpiredPath() {
 func canCarryMark(found bpf.Memory, size bpf.Value) bpf.Condition {
 	markedSize, measuredMTU := size.Plus(markOptionSize), found.Field("MeasuredMTU")
 	return bpf.All(bpf.Not(markedSize.IsAbove(found.Field("MaxMarkedSize"))), bpf.Any(size.IsAbove(measuredMTU), bpf.Not(markedSize.IsAbove(measuredMTU))))
+}
+
+// skipFullSizePacket jumps to unmarked if found has IsUnmeasured, and the interface by which the packet came has no room for a mark.
+func (a assembler) skipFullSizePacket(found bpf.Memory, unmarked bpf.Label) {
+	a.If(found.Field("IsUnmeasured").IsNot(0), func() {
+		mtu := bpf.DeclareZero[uint32](a.Builder)
+		result := a.Call(asm.FnCheckMtu, bpf.Context(), bpf.SocketBuffer("IngressIndex"), mtu.Address(), bpf.Constant(markOptionSize), bpf.Constant(0))
+		a.JumpIf(unmarked, result.IsNot(0))
+	})
 }

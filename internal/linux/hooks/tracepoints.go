@@ -131,8 +131,11 @@ func (a assembler) buildTransmitEnd() {
 		event := a.takeTransmission(plainTransmission, done)
 		a.JumpIf(done, getArgument(1).Mask(math.MaxUint32).IsNot(0))
 		a.If(event.Field("IsLeaving").Is(0), func() {
-			// The copy may only be on its way to a qdisc of the host, unless it has passed one.
-			a.If(a.findSlot(event, event.Field("SocketMark").Value, done).Field("QueuedCopyCount").IsNot(0), func() { a.releaseSlot(event) })
+			// Any interface but the lowest one of a StackedPort may only have passed the copy to a qdisc of the host.
+			a.Block(func(end bpf.Label) {
+				bpf.LookupNumber[uint32](a.Builder, a.tables.lowerInterfaces, event.Field("InterfaceIndex"), end)
+				a.If(a.findSlot(event, event.Field("SocketMark").Value, end).Field("QueuedCopyCount").IsNot(0), func() { a.releaseSlot(event) })
+			})
 			a.reportEvent(event, SentElsewhere)
 			a.Jump(done)
 		})
@@ -206,7 +209,9 @@ func (a assembler) reportMarkedDrop() {
 		a.Set(event.Field("MTU"), bpf.At[uint32](device, a.kernel.deviceMTU))
 		a.readRoute(event)
 		a.Set(event.Field("Reason"), getArgument(2))
-		a.IfElse(a.hasDropReason(isIgnoredFrameReason), func() { a.Set(event.Field("IsIgnoredFrame"), bpf.Constant(1)) }, func() { a.releaseSlot(event) })
+		a.IfElse(a.hasDropReason(isIgnoredFrameReason), func() { a.Set(event.Field("IsIgnoredFrame"), bpf.Constant(1)) }, func() {
+			a.If(bpf.Any(found.Field("QueuedCopyCount").Is(0), bpf.Not(a.hasDropReason(IsFilterReason))), func() { a.releaseSlot(event) })
+		})
 		a.setTime(event)
 		a.reportEvent(event, Dropped)
 	})
