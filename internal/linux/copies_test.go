@@ -289,3 +289,10 @@ func TestQueuedCopyKeepsItsSlot(t *testing.T) {
 		})
 	}
 }
+
+func TestUnderlayWhoseDriverSendsOnAnotherInterfaceHasItsSends(t *testing.T) {
+	t.Parallel()
+	f := startSwitch(t, "link set eth0 down", "link set eth0 name lower", "link set lower arp off up", "link add eth0 link lower up type macvlan")
+	f.startAgent(t)
+	requireRecords(t, f.observeFrames(t, 1, conformance.ToTunnel.BuildFrame(0)), "leave")
+}

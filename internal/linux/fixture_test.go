@@ -36,14 +36,14 @@ func requireLinuxHost(t testing.TB, programs ...string) {
 	}
 }
 
-// startSwitch starts the fixture without its agent.
-func startSwitch(t testing.TB) (f *fixture) {
+// startSwitch starts the fixture without its agent. linkCommands are those of ip that change its interfaces first.
+func startSwitch(t testing.TB, linkCommands ...string) (f *fixture) {
 	requireLinuxHost(t, "ping", "setpriv", "sysctl")
 	f = &fixture{Rig: switchtest.NewRig(t)}
 	// These are the capabilities of the systemd unit.
 	f.Capabilities = []string{"bpf", "perfmon", "net_admin", "net_raw"}
 	namespace := f.SwitchNamespace
-	requireSuccess(t, namespace.Connect("vm1", f.Peers, "guest1", 1500), namespace.RunIP("address add 192.0.2.2/24 dev eth0"))
+	requireSuccess(t, namespace.Connect("vm1", f.Peers, "guest1", 1500), namespace.RunIP(append(linkCommands, "address add 192.0.2.2/24 dev eth0")...))
 	var err error
 	f.host, err = linuxhost.Start(namespace, f.Directory)
 	requireSuccess(t, err)

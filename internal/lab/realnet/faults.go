@@ -37,14 +37,17 @@ func (n *Network) InjectFaults(ctx context.Context, startTime time.Duration, rep
 	group, ctx := errgroup.WithContext(ctx)
 	sleepUntil := func(instant time.Duration) bool { return sleep(ctx, startTime+instant-n.config.Clock.Now()) }
 	for _, t := range n.tenants {
-		for index, fault := range t.Faults {
-			group.Go(func() error {
-				if !sleepUntil(t.Start) {
-					return ctx.Err()
-				}
-				return n.injectTenantFault(ctx, t, fault, fmt.Sprintf("%s-%d", t.Name, index+1))
-			})
-		}
+		group.Go(func() error {
+			defer close(t.faultsInjected)
+			if len(t.Faults) > 0 && !sleepUntil(t.Start) {
+				return ctx.Err()
+			}
+			var injections errgroup.Group
+			for index, fault := range t.Faults {
+				injections.Go(func() error { return n.injectTenantFault(ctx, t, fault, fmt.Sprintf("%s-%d", t.Name, index+1)) })
+			}
+			return injections.Wait()
+		})
 	}
 	group.Go(func() error {
 		for _, fault := range n.config.Network.Faults {
@@ -60,6 +63,16 @@ func (n *Network) InjectFaults(ctx context.Context, startTime time.Duration, rep
 		return nil
 	})
 	return group.Wait()
+}
+
+// WaitForFaults returns when InjectFaults has injected those of the tenant with tenantName, or when ctx ends. On a busy
+// machine that can take longer than a whole trace.
+func (n *Network) WaitForFaults(ctx context.Context, tenantName string) {
+	index := slices.IndexFunc(n.tenants, func(t *tenant) bool { return t.Name == tenantName })
+	select {
+	case <-n.tenants[index].faultsInjected:
+	case <-ctx.Done():
+	}
 }
 
 func (n *Network) applySwitchFault(ctx context.Context, fault scenario.RealSwitchFault) error {

@@ -39,6 +39,8 @@ type tenant struct {
 	client, server *guest
 	vxlanEndpoint  endpoint
 	flows          []*guestFlow
+	// faultsInjected is closed when the injection of each of its faults has ended.
+	faultsInjected chan struct{}
 	// stopTime is when the first of flows was stopped, or 0.
 	stopTime atomic.Int64
 }
@@ -93,7 +95,8 @@ func (t *tenant) getFlowID(isReply bool) packet.FlowID {
 func (n *Network) addTenant(index int) (err error) {
 	described := &n.config.Network.Tenants[index]
 	t := &tenant{
-		RealTenant: described, network: uint32(firstNetwork + index), client: &guest{name: described.Name + ".client", hop: n.hops[0]},
+		faultsInjected: make(chan struct{}),
+		RealTenant:     described, network: uint32(firstNetwork + index), client: &guest{name: described.Name + ".client", hop: n.hops[0]},
 		server: &guest{name: described.Name + ".server", hop: n.hops[len(n.hops)-1], addresses: backendAddresses},
 	}
 	if t.Program == scenario.Iperf3UDP {

@@ -14,7 +14,7 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// faultLeadTime is how long before its first trace a tenant's faults are injected.
+// faultLeadTime is how long before its first trace the injection of a tenant's faults begins.
 const faultLeadTime = 500 * time.Millisecond
 
 // BuildInventory returns the switches, the networks and the guests' NICs.

@@ -83,6 +83,7 @@ func (l *Lab) runRealWorkload(network *realnet.Network, result *Result, onVerdic
 		}
 		return nil
 	}
+	clients.waitForFaults = func(planned *topology.Trace) { network.WaitForFaults(l.ctx, planned.Flow.Group.Name) }
 	for _, node := range l.Cluster.Nodes {
 		l.sampleUsage(node)
 	}

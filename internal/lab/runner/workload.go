@@ -36,6 +36,8 @@ type workload struct {
 	onVerdict func(*topology.Trace, *pb.Trace)
 	// stopFlows ends flows whose traces have their verdicts.
 	stopFlows func([]*topology.Flow) error
+	// waitForFaults, unless it is nil, returns when the faults that precede a judged trace are in effect.
+	waitForFaults func(*topology.Trace)
 	// readers has one client for each controller.
 	readers []*client.Client
 
@@ -120,6 +122,9 @@ func (w *workload) sampleStoreSize(ctx context.Context) {
 }
 
 func (w *workload) driveJudgedTrace(index int) {
+	if w.waitForFaults != nil {
+		w.waitForFaults(w.judgedTraces[index])
+	}
 	record := w.history.Traces[index]
 	ctx := withRecord(w.ctx, record)
 	noteEvent := func(traceID string) {

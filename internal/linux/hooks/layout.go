@@ -272,10 +272,13 @@ type transmission struct {
 	Event  Event
 }
 
-// The keys of a CPU's transmissions. That of a StackedPort lasts while the interface below it has one.
+// The keys of a CPU's transmissions. A driver may send on another interface, so one of each kind can be in progress.
 const (
+	// plainTransmission is that of a Port or an Underlay, stackedTransmission that of a StackedPort, and otherTransmission
+	// that of a SentElsewhere.
 	plainTransmission = iota
 	stackedTransmission
+	otherTransmission
 	transmissionCount
 )
 

@@ -90,6 +90,7 @@ func (a assembler) buildTransmitStart() {
 				a.findOwnSlot(event, socketMark, unmarked)
 				a.setTime(event)
 			})
+			a.endTransmission(otherTransmission)
 			a.startTransmission(plainTransmission, event)
 			a.Jump(done)
 		})
@@ -102,7 +103,7 @@ func (a assembler) buildTransmitStart() {
 		})
 		a.findSlot(event, socketMark, done)
 		a.setTime(event)
-		a.startTransmission(plainTransmission, event)
+		a.startTransmission(otherTransmission, event)
 	})
 	a.Return(0)
 }
@@ -124,13 +125,19 @@ func (a assembler) takeTransmission(key int, missing bpf.Label) bpf.Memory {
 	return pending.Field("Event")
 }
 
+// endTransmission is takeTransmission without a result.
+func (a assembler) endTransmission(key int) {
+	a.Block(func(end bpf.Label) { a.takeTransmission(key, end) })
+}
+
 // buildTransmitEnd runs at net_dev_xmit. It counts and reports a packet that the driver has accepted.
 func (a assembler) buildTransmitEnd() {
-	a.Block(func(done bpf.Label) { a.takeTransmission(stackedTransmission, done) })
+	a.endTransmission(stackedTransmission)
 	a.Block(func(done bpf.Label) {
-		event := a.takeTransmission(plainTransmission, done)
-		a.JumpIf(done, getArgument(1).Mask(math.MaxUint32).IsNot(0))
-		a.If(event.Field("IsLeaving").Is(0), func() {
+		isRefused := getArgument(1).Mask(math.MaxUint32).IsNot(0)
+		a.Block(func(plain bpf.Label) {
+			event := a.takeTransmission(otherTransmission, plain)
+			a.JumpIf(done, isRefused)
 			// Any interface but the lowest one of a StackedPort may only have passed the copy to a qdisc of the host.
 			a.Block(func(end bpf.Label) {
 				bpf.LookupNumber[uint32](a.Builder, a.tables.lowerInterfaces, event.Field("InterfaceIndex"), end)
@@ -139,6 +146,8 @@ func (a assembler) buildTransmitEnd() {
 			a.reportEvent(event, SentElsewhere)
 			a.Jump(done)
 		})
+		event := a.takeTransmission(plainTransmission, done)
+		a.JumpIf(done, isRefused)
 		a.If(event.Field("PortIndex").Is(0), func() { a.countOnTunnel(event) })
 		a.IfElse(event.Field("Time").Is(0), func() { a.countFlow(event) }, func() {
 			a.countMarkedSend(event)
@@ -154,6 +163,7 @@ func (a assembler) buildDrop() {
 	a.Block(func(done bpf.Label) {
 		a.Set(a.findFlowCounter(a.takeTransmission(stackedTransmission, done), done).Field("HasStackedDrop"), bpf.Constant(1))
 	})
+	a.endTransmission(otherTransmission)
 	a.countEgressDrop()
 	a.reportMarkedDrop()
 	a.Return(0)
