@@ -10,4 +10,4 @@
 
 **Test.** `TestStackedPortSendsOnlyWhenTheInterfaceBelowItDoes`, and `reproducers/connectors/stacked-port-queue-loss-cleared`.
 
-**Cost.** A stacked port has no count of leaving packets.
+**Cost.** A stacked port lost its count of leaving packets; see `healthy-tcp-inconclusive-at-stacked-port`.
