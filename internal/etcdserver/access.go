@@ -20,9 +20,15 @@ type clientDispatcher struct {
 	config Config
 	// ctx ends the handshakes. gRPC waits for them when it stops, so a stalled client would delay the exit by minutes.
 	ctx context.Context
+	// admit returns the connection to use in place of its argument, or closes it and returns an error.
+	admit func(net.Conn) (net.Conn, error)
 }
 
 func (d clientDispatcher) ServerHandshake(rawConnection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	rawConnection, err := d.admit(rawConnection)
+	if err != nil {
+		return nil, nil, err
+	}
 	config := d.config.Credentials.ServerConfig(pki.RoleController, pki.RoleCollector)
 	config.NextProtos = append([]string{"h2"}, commit.ListAcceptedProtocols()...)
 	connection := d.config.Credentials.NewServerConnection(rawConnection, config)

@@ -21,6 +21,8 @@ type report struct {
 	// HasBarrier is set if the member committed an entry after it received the request. Disk.Last is
 	// then at or after that entry.
 	HasBarrier bool `json:"has_barrier"`
+	// IsCallerRemoved is set if the member's cluster has removed the sender of the request.
+	IsCallerRemoved bool `json:"is_caller_removed,omitempty"`
 	// Founding is set by a process that formed the cluster.
 	Founding *founding `json:"founding,omitempty"`
 	// InitialCluster, Callers and IsDiscovering are set until etcd starts. IsDiscovering says that Callers may be incomplete.
@@ -36,6 +38,8 @@ type observation struct {
 	self           report
 	peers          []report
 	initialCluster map[string]string
+	// newestSeen is the answer with the newest log of self's cluster in all rounds, or the zero value.
+	newestSeen report
 	// fenceTerm is the term that the peers were asked to enter, or 0.
 	fenceTerm uint64
 	// isVouched is the operator's statement that the answering members hold everything committed.
@@ -67,6 +71,7 @@ func (e fenceError) Error() string {
 //   - the log of a peer that has just committed an entry (a barrier) without this member, or
 //   - if there is no leader, the newest log among so many peers that every quorum includes one.
 func decideAdmission(seen observation) (admission, error) {
+	seen.peers = discardRemovedDisks(seen)
 	newest := seen.self
 	for _, peer := range seen.peers {
 		if peer.Disk.isEmpty() {
@@ -110,13 +115,50 @@ func decideAdmission(seen observation) (admission, error) {
 		return result, nil
 	}
 	// No other member can tell that a disk is from before the cluster grew.
-	if seen.self.IsDiscovering && !slices.ContainsFunc(newest.Disk.Members, func(other Member) bool { return other.ID != member.ID && !other.IsLearner }) {
-		return admission{}, errDiscovering
+	if !slices.ContainsFunc(newest.Disk.Members, func(other Member) bool { return other.ID != member.ID && !other.IsLearner }) {
+		if err := checkSoleVoter(seen, newest); err != nil {
+			return admission{}, err
+		}
 	}
 	if slices.ContainsFunc(newest.Disk.Members, func(other Member) bool { return isAbsentVoter(seen, other) }) {
 		result.term += absentTermMargin
 	}
-	return result, checkWitnesses(seen, newest.Disk.Members, result.term)
+	return result, checkWitnesses(seen, newest, result.term)
+}
+
+// checkSoleVoter returns an error if this process has seen a sign that the cluster grew after the log of newest.
+func checkSoleVoter(seen observation, newest report) error {
+	if seen.self.IsDiscovering {
+		return errDiscovering
+	}
+	if seen.isVouched {
+		return nil
+	}
+	if names := listAbsentClaimants(seen); len(names) > 0 {
+		return fmt.Errorf("the disk has no other voter, but %v contacted this controller as members of its cluster and do not answer, so the disk may be old; "+
+			"start them, or restart this controller if they were removed", names)
+	}
+	if seen.newestSeen.Disk.Last.compare(newest.Disk.Last) > 0 {
+		return fmt.Errorf("the disk is older than the log that %s had; start the other members, or run `hoptrace member vouch` to continue without their writes", seen.newestSeen.Name)
+	}
+	return nil
+}
+
+// hasAnswered is also true for the observing member.
+func (o observation) hasAnswered(name string) bool {
+	return name == o.self.Name || slices.ContainsFunc(o.peers, func(peer report) bool { return peer.Name == name })
+}
+
+// listAbsentClaimants returns the sorted names of the controllers that have claimed an answering one as a member, and do not answer.
+func listAbsentClaimants(seen observation) (names []string) {
+	for _, member := range append([]report{seen.self}, seen.peers...) {
+		for _, sender := range member.Callers {
+			if sender.ClusterID != 0 && !sender.IsRemoved && !seen.hasAnswered(sender.Name) {
+				names = append(names, sender.Name)
+			}
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
 func isAbsentVoter(seen observation, member Member) bool {
@@ -126,6 +168,9 @@ func isAbsentVoter(seen observation, member Member) bool {
 func findOwnMember(seen observation, newest report) (Member, error) {
 	name := seen.self.Name
 	index := slices.IndexFunc(newest.Disk.Members, func(member Member) bool { return member.Name == name })
+	if seen.self.Disk.IsRemoved && (index < 0 || newest.Disk.Members[index].ID == seen.self.Disk.MemberID) {
+		return Member{}, fmt.Errorf("%s is not a member, because it was removed; stop it, or add it with `hoptrace member add %s %s`", name, name, seen.initialCluster[name])
+	}
 	if index < 0 {
 		return Member{}, fmt.Errorf("%s is not a member; add it with `hoptrace member add %s %s`", name, name, seen.initialCluster[name])
 	}
@@ -139,11 +184,11 @@ func findOwnMember(seen observation, newest report) (Member, error) {
 
 // checkWitnesses returns nil if every quorum that could have included this member also includes a
 // peer that answered from a disk that is not empty.
-func checkWitnesses(seen observation, members []Member, nextTerm uint64) error {
+func checkWitnesses(seen observation, newest report, nextTerm uint64) error {
 	var voterCount, witnessCount int
 	var absentNames []string
 	isFenced := true
-	for _, member := range members {
+	for _, member := range newest.Disk.Members {
 		if member.IsLearner {
 			continue
 		}
@@ -168,8 +213,12 @@ func checkWitnesses(seen observation, members []Member, nextTerm uint64) error {
 	requiredCount := min(voterCount-quorum+1, witnessCount+len(absentNames))
 	if witnessCount < requiredCount && !seen.isVouched {
 		slices.Sort(absentNames)
-		return fmt.Errorf("there is no leader, and %d of the required %d other members answered with data (missing: %v), so an old disk cannot be told from an intact one; "+
-			"start the missing members, or run `hoptrace member vouch`", witnessCount, requiredCount, absentNames)
+		advice := "start the missing members, or run `hoptrace member vouch`"
+		if _, isInitial := seen.initialCluster[newest.Name]; !isInitial && seen.self.Disk.isEmpty() {
+			advice = fmt.Sprintf("if %s was removed or its cluster is abandoned, stop it and restart the empty controllers; otherwise %s to adopt its disk", newest.Name, advice)
+		}
+		return fmt.Errorf("there is no leader, and %d of the required %d other members answered with data (missing: %v), so an old disk cannot be told from an intact one; %s",
+			witnessCount, requiredCount, absentNames, advice)
 	}
 	if len(absentNames) > 0 && !isFenced {
 		return fenceError{term: cmp.Or(seen.fenceTerm, nextTerm)}

@@ -40,6 +40,17 @@ func (r report) withCaller(name string) report {
 	return r
 }
 
+func (r report) withRemoval() report {
+	r.Disk.IsRemoved = true
+	return r
+}
+
+func (r report) withRemovedCaller(name string) report {
+	r = r.withCaller(name)
+	r.Callers[0].IsRemoved = true
+	return r
+}
+
 func describeDecision(decision admission, err error) string {
 	switch {
 	case err != nil:
@@ -67,13 +78,15 @@ func TestTermPassesThatOfAbsentCandidate(t *testing.T) {
 func TestDecideAdmission(t *testing.T) {
 	ofThree := func(index int, term, lastIndex uint64) report { return newReport(index, 3, term, lastIndex) }
 	ofFive := func(index int, term, lastIndex uint64) report { return newReport(index, 5, term, lastIndex) }
+	sole, ofFour := newReport(0, 1, 2, 9), newReport(3, 4, 2, 9)
 	empty := func(index int) report { return newReport(index, 0, 0, 0) }
 	for _, test := range []struct {
-		name      string
-		reports   []report // The first is the deciding member's.
-		fenceTerm uint64
-		isVouched bool
-		expected  string
+		name       string
+		reports    []report // The first is the deciding member's.
+		fenceTerm  uint64
+		isVouched  bool
+		newestSeen report
+		expected   string
 	}{
 		{name: "barrier beats a longer own log", reports: []report{ofThree(0, 2, 90), ofThree(1, 3, 50).withRunning(true, true)}, expected: "log of c1, term 3"},
 		{name: "leader without a barrier", reports: []report{ofThree(0, 2, 9), ofThree(1, 2, 9).withRunning(true, false), ofThree(2, 2, 9)}, expected: "has not committed a barrier"},
@@ -92,13 +105,26 @@ func TestDecideAdmission(t *testing.T) {
 		{name: "vouching does not form a cluster", reports: []report{empty(0), empty(1)}, isVouched: true, expected: "missing: [c2]"},
 		{name: "founding process", reports: []report{empty(1), ofThree(0, 1, 3).withFounders("process1"), empty(2)}, expected: "form the cluster"},
 		{name: "erased after the founding", reports: []report{empty(1), ofThree(0, 2, 4).withFounders("earlier process"), empty(2)}, expected: "1 of the required 2"},
+		{name: "erased before the first election", reports: []report{empty(1), ofThree(0, 1, 3).withFounders("earlier process"), empty(2)}, expected: "log of c0, term 2"},
 		{name: "restarted before the first election", reports: []report{empty(1), ofThree(0, 1, 3), empty(2)}, expected: "log of c0, term 2"},
 		{name: "no election yet, and a member is absent", reports: []report{empty(1), ofThree(0, 1, 3)}, expected: "1 of the required 2"},
 		{name: "an absent member has called another", reports: []report{empty(0), empty(1).withCaller("c3"), empty(2)}, expected: "[c3] contacted"},
 		{name: "a caller's disk has been emptied since", reports: []report{empty(0).withCaller("c1"), empty(1), empty(2)}, expected: "form the cluster"},
+		{name: "sole disk", reports: []report{sole}, expected: "own log, term 3"},
+		{name: "sole disk with an absent caller", reports: []report{sole.withCaller("c1")}, expected: "[c1] contacted"},
+		{name: "sole disk with an absent caller, vouched", reports: []report{sole.withCaller("c1")}, isVouched: true, expected: "own log, term 3"},
+		{name: "sole disk with an absent, removed caller", reports: []report{sole.withRemovedCaller("c1")}, expected: "own log, term 3"},
+		{name: "sole disk, and a newer one has been emptied", reports: []report{sole, empty(1)}, newestSeen: ofThree(1, 3, 20), expected: "older than the log that c1 had"},
+		{name: "sole disk, and a removed controller has a newer one", reports: []report{sole, newReport(3, 4, 3, 20).withRemoval()}, expected: "1 of the required 2"},
+		{name: "all empty beside a removed controller", reports: []report{empty(0).withRemovedCaller("c3"), empty(1), empty(2), ofFour.withRemoval()}, expected: "form the cluster"},
+		{name: "all empty beside a controller that may be a member", reports: []report{empty(0), empty(1), empty(2), ofFour}, expected: "if c3 was removed"},
+		{name: "a removed controller is not adopted", reports: []report{empty(1), empty(0), empty(2), ofFour.withRemoval()}, isVouched: true, expected: "waiting for c0"},
+		{name: "a removed controller names an absent member", reports: []report{empty(0), empty(1), empty(2), ofFive(3, 2, 9).withRemoval()}, expected: "c3 names c4"},
+		{name: "a removed controller is an initial member", reports: []report{empty(0), empty(1), ofThree(2, 2, 9).withRemoval()}, expected: "drop it from --initial-cluster"},
+		{name: "own removal", reports: []report{ofThree(0, 2, 9).withRemoval(), empty(1), empty(2)}, isVouched: true, expected: "because it was removed"},
 	} {
 		actual := describeDecision(decideAdmission(observation{
-			self: test.reports[0], peers: test.reports[1:], fenceTerm: test.fenceTerm, isVouched: test.isVouched,
+			self: test.reports[0], peers: test.reports[1:], fenceTerm: test.fenceTerm, isVouched: test.isVouched, newestSeen: test.newestSeen,
 			initialCluster: map[string]string{"c0": "c0:1", "c1": "c1:1", "c2": "c2:1"},
 		}))
 		if !strings.Contains(actual, test.expected) {

@@ -30,6 +30,10 @@ type caller struct {
 	// ClusterID is the cluster in which, by the caller's disk, the called controller is a member. It is 0 if there is none.
 	ClusterID uint64 `json:"cluster_id"`
 	MemberID  uint64 `json:"member_id"`
+	// IsRemoved is set if the caller knows that ClusterID has removed it.
+	IsRemoved bool `json:"is_removed,omitempty"`
+
+	isRunning bool // The request is from the caller's etcd, not from its disk guard.
 }
 
 // parseRaftCaller returns the sender of a request of etcd's transport. Its PeerAddress is empty for other requests.
@@ -41,6 +45,7 @@ func parseRaftCaller(request *http.Request) caller {
 		PeerAddress: strings.TrimPrefix(request.Header.Get("X-PeerURLs"), "https://"),
 		ClusterID:   uint64(clusterID),
 		MemberID:    uint64(memberID),
+		isRunning:   true,
 	}
 }
 
@@ -48,7 +53,8 @@ func parseRaftCaller(request *http.Request) caller {
 type callerSet struct {
 	mutex   sync.Mutex // Guards callers.
 	callers map[string]caller
-	split   atomic.Pointer[splitError]
+	// split lasts for splitTimeout after each request, and provenSplit until the process ends.
+	split, provenSplit atomic.Pointer[splitError]
 }
 
 // splitError says that two clusters have this controller as a member.
@@ -59,8 +65,17 @@ type splitError struct {
 }
 
 func (e *splitError) Error() string {
-	return fmt.Sprintf("this controller runs cluster %x, but %s at %s has it as a member of a cluster with other members, %x; stop the controllers of the cluster that is wrong, and empty their data directories",
-		e.clusterID, e.caller.Name, e.caller.PeerAddress, e.caller.ClusterID)
+	if e.clusterID == e.caller.ClusterID {
+		return fmt.Sprintf("this controller runs cluster %x alone, but %s at %s has it as a member of that cluster with other members, so its disk is old; stop this controller, and empty its data directory",
+			e.clusterID, e.caller.Name, e.caller.PeerAddress)
+	}
+	advice := "stop " + e.caller.Name
+	if e.caller.isRunning {
+		advice += " and restart this controller"
+	}
+	return fmt.Sprintf("this controller runs cluster %x, but %s at %s has it as a member of a cluster with other members, %x; "+
+		"if %[2]s was removed or its cluster is abandoned, %[5]s; otherwise stop the controllers of cluster %[1]x, and empty their data directories",
+		e.clusterID, e.caller.Name, e.caller.PeerAddress, e.caller.ClusterID, advice)
 }
 
 func (c *callerSet) add(sender caller) {
@@ -80,6 +95,7 @@ func (c *callerSet) list() []caller {
 
 // recordCaller takes the running etcd, or nil.
 func (s *Server) recordCaller(sender caller, running *runningMember) {
+	hasCurrentMembers := s.hasBeenReady()
 	switch {
 	case sender.PeerAddress == "":
 	case running == nil:
@@ -90,6 +106,11 @@ func (s *Server) recordCaller(sender caller, running *runningMember) {
 			s.config.Logger.Error("two clusters have this controller as a member", "error", split)
 		}
 		s.callers.split.Store(split)
+		// The other cluster has newer writes, or takes them, also while it cannot reach this controller.
+		if hasCurrentMembers && (sender.isRunning || sender.ClusterID == split.clusterID) {
+			s.callers.provenSplit.Store(split)
+		}
+		s.clients.closeAll()
 	}
 }
 
@@ -99,14 +120,21 @@ func isOfAnotherCluster(sender caller, etcd *etcdserver.EtcdServer) bool {
 	if sender.ClusterID == 0 || slices.ContainsFunc(listConfiguredMembers(etcd), func(member Member) bool { return member.Name == sender.Name }) {
 		return false
 	}
+	if sender.ClusterID != uint64(cluster.ID()) {
+		return !sender.IsRemoved // A removed controller cannot tell whether its cluster still exists.
+	}
 	// A disk from before the cluster grew has its ID. Only a sole member can run without those that were added.
 	isSoleMember := len(cluster.Members()) == 1 && etcd.Leader() == etcd.MemberID()
-	return sender.ClusterID != uint64(cluster.ID()) || isSoleMember && !etcd.IsIDRemoved(sender.MemberID)
+	return isSoleMember && !etcd.IsIDRemoved(sender.MemberID)
 }
 
 // CheckSplit returns an error while a controller outside this cluster claims this one for another cluster, as when
 // this cluster was formed while all the others were down. The data may then be in either, so this one must not answer.
+// The error lasts until a restart if the other cluster was running, or is this one with a newer log.
 func (s *Server) CheckSplit() error {
+	if split := s.callers.provenSplit.Load(); split != nil {
+		return split
+	}
 	if split := s.callers.split.Load(); split != nil && time.Since(split.receiveTime) < splitTimeout {
 		return split
 	}

@@ -47,6 +47,8 @@ type diskState struct {
 	Members []Member `json:"members"`
 	// IsDamaged is set if files exist but are unusable. The disk then counts as empty.
 	IsDamaged bool `json:"is_damaged"`
+	// IsRemoved is set if the cluster is known to have committed the removal of MemberID.
+	IsRemoved bool `json:"is_removed,omitempty"`
 }
 
 func (s diskState) isEmpty() bool { return s.ClusterID == 0 }
@@ -104,6 +106,7 @@ func readMemberDirectory(dataDirectory string) (disk, error) {
 	if err != nil {
 		return disk{}, err
 	}
+	state.IsRemoved = hasRemovalFile(dataDirectory) || hasCommittedRemoval(state, result.members)
 	return disk{state: state, database: result, isTorn: tail.isTorn, snapshotRecords: snapshotRecords}, nil
 }
 

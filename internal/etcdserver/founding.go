@@ -50,27 +50,22 @@ func decideFounding(seen observation) (admission, error) {
 func checkNoDataExists(seen observation) error {
 	reports := append([]report{seen.self}, seen.peers...)
 	absentNames := slices.Collect(maps.Keys(seen.initialCluster))
-	var absentCallerNames []string
 	for _, member := range reports {
+		if member.Disk.IsRemoved {
+			if err := checkRemovedController(seen, member); err != nil {
+				return err
+			}
+			continue
+		}
 		absentNames = slices.AppendSeq(absentNames, maps.Keys(member.InitialCluster))
 		for _, other := range member.Disk.Members {
 			absentNames = append(absentNames, other.Name)
 		}
-		for _, sender := range member.Callers {
-			if sender.ClusterID != 0 {
-				absentCallerNames = append(absentCallerNames, sender.Name)
-			}
-		}
 	}
-	removeAnswered := func(names []string) []string {
-		return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(names))), func(name string) bool {
-			return slices.ContainsFunc(reports, func(member report) bool { return member.Name == name })
-		})
-	}
-	if names := removeAnswered(absentCallerNames); len(names) > 0 {
+	if names := listAbsentClaimants(seen); len(names) > 0 {
 		return fmt.Errorf("the disk is empty, and %v contacted the controllers as members of an existing cluster but do not answer; start them, or restart the empty controllers if that cluster is gone", names)
 	}
-	if names := removeAnswered(absentNames); len(names) > 0 {
+	if names := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(absentNames))), seen.hasAnswered); len(names) > 0 {
 		return fmt.Errorf("the disk is empty and no answering member has data; a new cluster forms only when all initial members answer (missing: %v)", names)
 	}
 	for _, member := range reports {

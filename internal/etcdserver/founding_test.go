@@ -2,11 +2,15 @@ package etcdserver
 
 import (
 	"context"
+	"crypto/tls"
+	"io"
 	"os"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
+	"github.com/curiocloud/hoptrace/internal/pki"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
@@ -53,6 +57,73 @@ func TestFounderJoinsGrownCluster(t *testing.T) {
 		for _, member := range cluster.members {
 			testrequire.NoError(t, member.server.CheckSplit())
 		}
+	}
+}
+
+func TestOldFounderWaitsForAbsentCaller(t *testing.T) {
+	cluster, members := startTestCluster(t, 1)
+	founder := members[0]
+	restoreOldDisk := saveOldDisk(founder)
+	added := []*testMember{cluster.addMember(founder), cluster.addMember(founder)}
+	cluster.writeKeys(founder, 10)
+	crashMembers(cluster.members...)
+	restoreOldDisk()
+	added[0].launch()
+	founder.launch()
+	founder.expectWaiting("1 of the required 2")
+	added[0].stop()
+	founder.expectWaiting("[c1] contacted")
+	startMembers(added...)
+	waitUntilReady(founder)
+	cluster.expectAllKeys(cluster.members...)
+}
+
+func TestSecondClusterClosesAndRefusesCollectors(t *testing.T) {
+	cluster := newTestCluster(t, 1)
+	founder := cluster.members[0]
+	founder.config.ServeCollector = func(connection *tls.Conn) {
+		defer connection.Close()
+		_, _ = io.Copy(connection, connection)
+	}
+	startMembers(founder)
+	added := cluster.addMember(founder)
+	crashMembers(cluster.members...)
+	founder.eraseDisk()
+	startMembers(founder)
+	config := cluster.issueCredentials(pki.RoleCollector, "collector").ClientConfig(pki.Identity{Role: pki.RoleController})
+	connection, err := tls.Dial("tcp", founder.config.ClientAddress, config)
+	testrequire.NoError(t, err)
+	defer connection.Close()
+	exchangeByte := func() error {
+		if _, err := connection.Write([]byte{0}); err != nil {
+			return err
+		}
+		_, err := connection.Read(make([]byte, 1))
+		return err
+	}
+	testrequire.NoError(t, exchangeByte())
+	added.launch()
+	testrequire.WaitUntil(t, testTimeout, "the collector's connection is closed", func() bool { return exchangeByte() != nil })
+	if second, err := tls.Dial("tcp", founder.config.ClientAddress, config); err == nil {
+		second.Close()
+		t.Error("the founder accepted a collector during the split, expected a refusal")
+	}
+}
+
+func TestSplitOfOldDiskOutlastsTheCaller(t *testing.T) {
+	cluster, members := startTestCluster(t, 1)
+	founder := members[0]
+	restoreOldDisk := saveOldDisk(founder)
+	added := cluster.addMember(founder)
+	crashMembers(cluster.members...)
+	restoreOldDisk()
+	startMembers(founder)
+	added.launch()
+	testrequire.WaitUntil(t, testTimeout, "the founder reports a split", func() bool { return founder.server.CheckSplit() != nil })
+	added.stop()
+	time.Sleep(splitTimeout + time.Second)
+	if founder.server.CheckSplit() == nil {
+		t.Error("CheckSplit returned nil after the caller had stopped, expected an error")
 	}
 }
 

@@ -18,9 +18,21 @@ const guardRetryInterval = 50 * time.Millisecond
 func (s *Server) runGuard(ctx context.Context) (*founding, error) {
 	contacts := map[string]string{} // Peer address to member name.
 	var fenceTerm uint64
+	var newestSeen report
 	for {
 		seen := observation{self: s.getOfflineReport(), initialCluster: s.config.InitialCluster, fenceTerm: fenceTerm, isVouched: s.isVouched.Load()}
 		seen.peers = s.collectReports(ctx, contacts, seen)
+		for _, peer := range seen.peers {
+			if peer.Disk.ClusterID == seen.self.Disk.ClusterID && peer.Disk.Last.compare(newestSeen.Disk.Last) > 0 {
+				newestSeen = peer
+			}
+			if peer.IsCallerRemoved && !seen.self.Disk.IsRemoved {
+				s.recordRemoval()
+				s.loadDisk()
+				seen.self.Disk = s.disk.Load().state
+			}
+		}
+		seen.newestSeen = newestSeen
 		decision, err := decideAdmission(seen)
 		if err == nil {
 			err = s.prepareDisk(ctx, decision)
@@ -95,7 +107,7 @@ func (s *Server) collectReports(ctx context.Context, contacts map[string]string,
 func (s *Server) requestReport(ctx context.Context, address string, seen observation) *report {
 	request := reportRequest{caller: caller{Name: seen.self.Name, PeerAddress: seen.initialCluster[seen.self.Name]}, FenceTerm: seen.fenceTerm}
 	if slices.ContainsFunc(seen.self.Disk.Members, func(member Member) bool { return member.PeerAddress == address }) {
-		request.ClusterID, request.MemberID = seen.self.Disk.ClusterID, seen.self.Disk.MemberID
+		request.ClusterID, request.MemberID, request.IsRemoved = seen.self.Disk.ClusterID, seen.self.Disk.MemberID, seen.self.Disk.IsRemoved
 	}
 	answer, err := s.peers.getReport(ctx, address, request)
 	if err != nil {

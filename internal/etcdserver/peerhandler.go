@@ -89,6 +89,7 @@ func (s *Server) serveReport(writer http.ResponseWriter, httpRequest *http.Reque
 func (s *Server) completeReport(ctx context.Context, etcd *etcdserver.EtcdServer, request reportRequest, answer *report) error {
 	leaderID := etcd.Leader()
 	answer.HasLeader = leaderID != 0
+	answer.IsCallerRemoved = request.ClusterID == uint64(etcd.Cluster().ID()) && etcd.IsIDRemoved(request.MemberID)
 	// A proposal to a leader that is the restarting member itself would only time out.
 	if leader := etcd.Cluster().Member(leaderID); leader != nil && leader.Name != request.Name {
 		answer.HasBarrier = commitBarrier(ctx, etcd) == nil

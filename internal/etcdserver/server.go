@@ -56,6 +56,7 @@ type Server struct {
 	// listenTime is when the peer listener opened.
 	listenTime time.Time
 	callers    callerSet
+	clients    clientSet
 	// comparisonRequests has room for one.
 	comparisonRequests chan struct{}
 
@@ -271,7 +272,11 @@ func (s *Server) runEtcd(ctx context.Context, founding *founding) error {
 		go runHashChecks(ctx, etcd) // A check can wait seconds for a peer, which must not delay the exit.
 		return s.serveClients(ctx, etcd)
 	})
-	return group.Wait()
+	err = group.Wait()
+	if errors.Is(context.Cause(ctx), ErrRemoved) {
+		s.recordRemoval()
+	}
+	return err
 }
 
 // leaderCompactor leaves the periodic compactions to the leader.
@@ -315,7 +320,7 @@ func (s *Server) serveClients(ctx context.Context, etcd *etcdserver.EtcdServer) 
 		return fmt.Errorf("listen on the store address: %w", err)
 	}
 	server := v3rpc.Server(etcd, nil, nil,
-		grpc.Creds(clientDispatcher{credentials.NewTLS(nil), s.config, ctx}),
+		grpc.Creds(clientDispatcher{credentials.NewTLS(nil), s.config, ctx, s.admitClient}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}),
 		grpc.WaitForHandlers(true),
