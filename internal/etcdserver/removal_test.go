@@ -10,9 +10,9 @@ import (
 )
 
 // startClusterWithAddedMember returns two founders, and a third member that their initial cluster does not name.
-func startClusterWithAddedMember(t *testing.T) (cluster *testCluster, founders []*testMember, added *testMember) {
-	cluster, founders = startTestCluster(t, 2)
-	return cluster, founders, cluster.addMember(founders[0])
+func startClusterWithAddedMember(t *testing.T) (founders []*testMember, added *testMember) {
+	cluster, founders := startTestCluster(t, 2)
+	return founders, cluster.addMember(founders[0])
 }
 
 func (m *testMember) removeMember(removed *testMember) {
@@ -40,7 +40,7 @@ func getSplitAfterContact(founders []*testMember, removed *testMember) error {
 }
 
 func TestRemovedControllerDoesNotStopNewCluster(t *testing.T) {
-	_, founders, removed := startClusterWithAddedMember(t)
+	founders, removed := startClusterWithAddedMember(t)
 	founders[0].removeMember(removed)
 	removed.cancel = nil
 	if err := <-removed.result; !errors.Is(err, ErrRemoved) {
@@ -52,7 +52,7 @@ func TestRemovedControllerDoesNotStopNewCluster(t *testing.T) {
 }
 
 func TestControllerLearnsOfRemovalAtItsNextStart(t *testing.T) {
-	_, founders, removed := startClusterWithAddedMember(t)
+	founders, removed := startClusterWithAddedMember(t)
 	removed.stop()
 	founders[0].removeMember(removed)
 	removed.launch()
@@ -63,7 +63,7 @@ func TestControllerLearnsOfRemovalAtItsNextStart(t *testing.T) {
 }
 
 func TestControllerThatMissedItsRemovalDoesNotStopNewCluster(t *testing.T) {
-	_, founders, removed := startClusterWithAddedMember(t)
+	founders, removed := startClusterWithAddedMember(t)
 	removed.stop()
 	founders[0].removeMember(removed)
 	replaceCluster(founders)
