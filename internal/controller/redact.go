@@ -35,7 +35,7 @@ func (c *Controller) redactTrace(ctx context.Context, trace *pb.Trace) (*pb.Trac
 func (c *Controller) redactUpdate(ctx context.Context, update *pb.WatchTraceResponse) (*pb.WatchTraceResponse, error) {
 	caller, _ := auth.FromContext(ctx)
 	if caller.Tenants == nil || (update.GetTrace().GetVerdict() == nil && update.GetProgress() == nil) {
-		return update, nil
+		return removePeerOwners(update), nil
 	}
 	storeContext, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
@@ -49,7 +49,25 @@ func (c *Controller) redactUpdate(ctx context.Context, update *pb.WatchTraceResp
 		return nil, c.convertError(ctx, err)
 	}
 	explainTrace(update.GetTrace())
-	return update, nil
+	return removePeerOwners(update), nil
+}
+
+// removePeerOwners does not modify update, which other callers may share.
+func removePeerOwners(update *pb.WatchTraceResponse) *pb.WatchTraceResponse {
+	if update.GetTrace().GetPeerOwners() != nil {
+		update = copyShallow(update)
+		update.Trace = copyShallow(update.GetTrace())
+		update.Trace.PeerOwners = nil
+	}
+	return update
+}
+
+func copyShallow[M proto.Message](message M) M {
+	copied := message.ProtoReflect().New()
+	for field, value := range message.ProtoReflect().Range {
+		copied.Set(field, value)
+	}
+	return copied.Interface().(M)
 }
 
 // redactIncidents hides the rule of each incident unless the caller sees it in the incident's first example.

@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -124,5 +125,86 @@ func TestPrefixDoesNotRevealAnotherTenant(t *testing.T) {
 				t.Errorf("%s gives %s, expected no %q", method, text, secret)
 			}
 		}
+	}
+}
+
+func TestLimitedCallerSeesNoRuleOfAPeeredTenantOnItsSwitch(t *testing.T) {
+	t.Parallel()
+	server, request := startWithInventory(t, controller.Config{}), newRequest("vm-1", "10.0.1.5", "10.0.4.9")
+	requireNoError(t, server.importFile(t.Context(), strings.NewReader(testInventory+"nic,vm-4,eth0,host-1,net-2,10.0.4.9\n")))
+	limited := server.withCaller("support", "tenant-1")
+	trace, err := limited.createTrace(t.Context(), request, "key")
+	requireNoError(t, err)
+	// A rule of vm-4 denies half of the packets, and host-1 delivers the others to it.
+	update := pathToPeer{"10.0.4.9", "10.0.4.9", "host-1", "vm-4/eth0", "host-1"}.buildUpdate()
+	forward := update.GetVerdict().GetDirections()[0]
+	forward.Nodes = forward.GetNodes()[:1]
+	forward.Nodes[0].ExitPort, forward.Nodes[0].DeliveredCount = "vm-4/eth0", 1
+	_, _, _, err = server.store.UpdateTrace(t.Context(), mark.Tag(trace.GetTag()), 1, update)
+	requireNoError(t, err)
+	reply, err := limited.traces.GetTrace(t.Context(), connect.NewRequest(&pb.GetTraceRequest{Id: trace.GetId()}))
+	requireNoError(t, err)
+	if strings.Contains(prototext.Format(reply.Msg), "rule-17") {
+		t.Error("the reply of GetTrace has rule-17, expected a hidden rule")
+	}
+}
+
+// readDenialAtFirstHop returns what tenant-1 reads of a trace from vm-1 to requested. host-1 gets 2 packets, one of them for peer, and denies
+// deniedCount. The inventory has addedNICs only until the verdict.
+func readDenialAtFirstHop(t *testing.T, addedNICs, requested, peer string, deniedCount uint32) string {
+	server, request := startWithInventory(t, controller.Config{}), newRequest("vm-1", "10.0.1.5", requested)
+	requireNoError(t, server.importFile(t.Context(), strings.NewReader(testInventory+addedNICs)))
+	limited := server.withCaller("support", "tenant-1")
+	trace, err := limited.createTrace(t.Context(), request, "key")
+	requireNoError(t, err)
+	update := pathToPeer{requested: peer, translated: peer, ruleSwitchID: "host-1"}.buildUpdate()
+	forward := update.GetVerdict().GetDirections()[0]
+	forward.Nodes = forward.GetNodes()[:1]
+	forward.Nodes[0].ArrivedCount, forward.LossSites[0].PacketCount = 2, deniedCount
+	_, _, _, err = server.store.UpdateTrace(t.Context(), mark.Tag(trace.GetTag()), 1, update)
+	requireNoError(t, err)
+	requireNoError(t, server.store.UpdateInventory(t.Context(), nil, &pb.InventoryEntries{Nics: []*pb.NIC{{Vm: "vm-4", Name: "eth0"}}}))
+	var text strings.Builder
+	for _, reply := range limited.readEveryReply(t, request, trace.GetId()) {
+		text.WriteString(prototext.Format(reply))
+	}
+	return text.String()
+}
+
+// foreignNIC is a NIC of tenant-2 on the switch of vm-1.
+const foreignNIC = "nic,vm-4,eth0,host-1,net-2,10.0.4.9 10.0.2.9,203.0.113.4\n"
+
+func TestRuleAtTheTracedSwitchFollowsTheInventoryOfTheSubmission(t *testing.T) {
+	t.Parallel()
+	var largeInventory strings.Builder
+	for index := range 50_000 {
+		fmt.Fprintf(&largeInventory, "nic,other-%d,eth0,host-3,net-2,10.9.%d.%d\n", index, index/256, index%256)
+	}
+	for name, test := range map[string]struct {
+		otherNICs, requested, peer string
+		deniedCount                uint32
+		isShown                    bool
+	}{
+		"foreign public address":                {"", "203.0.113.4", "203.0.113.4", 2, false},
+		"foreign private address":               {"", "10.0.4.9", "10.0.4.9", 2, false},
+		"foreign address of a prefix":           {"", "10.0.0.0/8", "10.0.4.9", 2, false},
+		"unknown address of a mixed prefix":     {"", "10.0.0.0/8", "10.0.2.9", 1, false},
+		"own address of a mixed prefix":         {"", "10.0.0.0/8", "10.0.2.9", 2, true},
+		"own address that a neighbour also has": {"", "10.0.2.9", "10.0.2.9", 2, true},
+		"prefix without a foreign address":      {"", "10.0.3.0/24", "10.0.3.9", 1, true},
+		"foreign address on another switch":     {"", "203.0.113.9", "203.0.113.9", 2, true},
+		"external address":                      {"", "198.51.100.1", "198.51.100.1", 2, true},
+		"external address of a wildcard":        {"", "0.0.0.0/0", "198.51.100.1", 2, true},
+		"unlisted private address":              {"", "172.16.0.1", "172.16.0.1", 2, true},
+		"no index, foreign private address":     {largeInventory.String(), "10.0.4.9", "10.0.4.9", 2, false},
+		"no index, external address":            {largeInventory.String(), "198.51.100.1", "198.51.100.1", 2, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			text := readDenialAtFirstHop(t, foreignNIC+test.otherNICs, test.requested, test.peer, test.deniedCount)
+			if strings.Contains(text, "rule-17") != test.isShown || strings.Contains(text, "tenant-2") {
+				t.Errorf("the replies are %s, expected no tenant-2 and isShown = %t for rule-17", text, test.isShown)
+			}
+		})
 	}
 }

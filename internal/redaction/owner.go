@@ -51,11 +51,15 @@ func (o *owner) listOwnNICs(address netip.Addr) []*pb.NIC {
 	return nics
 }
 
+func (o *owner) findNICs(networkID string, address netip.Addr) []*pb.NIC {
+	nics, err := o.view.FindNICs(o.ctx, networkID, address)
+	o.noteError(err)
+	return nics
+}
+
 // listForeignNICs returns the NICs of other tenants that have the public address.
 func (o *owner) listForeignNICs(address netip.Addr) []*pb.NIC {
-	nics, err := o.view.FindNICs(o.ctx, table.PublicNetwork, address)
-	o.noteError(err)
-	return slices.DeleteFunc(nics, func(nic *pb.NIC) bool {
+	return slices.DeleteFunc(o.findNICs(table.PublicNetwork, address), func(nic *pb.NIC) bool {
 		return slices.Contains(o.tenants, o.getNetwork(nic.GetNetworkId()).GetTenant())
 	})
 }

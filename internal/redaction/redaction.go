@@ -1,16 +1,14 @@
 // Package redaction removes from a trace what a caller who is limited to tenants may not see: the ports, addresses and rules
-// of other tenants. It fails closed: a value stays only if the request or the current inventory shows it to be the caller's.
+// of other tenants. It fails closed: a value stays only if the request or the inventory shows it to be the caller's,
+// and the inventory at the trace's submission does not contradict that.
 package redaction
 
 import (
 	"context"
 	"net/netip"
 	"slices"
-	"strings"
 
 	"github.com/curiocloud/hoptrace/agent"
-	"github.com/curiocloud/hoptrace/flow"
-	"github.com/curiocloud/hoptrace/internal/inventory"
 	"github.com/curiocloud/hoptrace/internal/inventory/table"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -24,8 +22,8 @@ type redactor struct {
 	trace *pb.Trace
 	// network is that of the traced NIC, or nil if the NIC has left the caller's inventory.
 	network *pb.Network
-	// requestedPeer is the far end as the request gives it. foreignPeers are other tenants' NICs with that public address,
-	// or with one of that prefix that packets had.
+	// requestedPeer is the far end as the request gives it. foreignPeers are other tenants' NICs with that address,
+	// or with one of that prefix that packets had, now or at the submission.
 	requestedPeer netip.Prefix
 	foreignPeers  []*pb.NIC
 	isLookedUp    map[netip.Addr]bool
@@ -65,12 +63,7 @@ func Redact(ctx context.Context, view *table.View, tenants []string, trace *pb.T
 }
 
 func (r *redactor) locateEnds(directions []*pb.DirectionResult) {
-	request := r.trace.GetRequest()
-	if selector, err := flow.SelectorFromProto(request.GetFlow()); err == nil {
-		if r.requestedPeer = selector.Destination; r.trace.GetInbound() {
-			r.requestedPeer = selector.Source
-		}
-	}
+	r.requestedPeer = getRequestedPeer(r.trace.GetRequest(), r.trace.GetInbound())
 	if r.requestedPeer.IsSingleIP() {
 		r.knownAddresses[r.requestedPeer.Addr()] = true
 		r.addForeignPeers(r.requestedPeer.Addr())
@@ -96,12 +89,22 @@ func (r *redactor) locateEnds(directions []*pb.DirectionResult) {
 func (r *redactor) addForeignPeers(address netip.Addr) {
 	if r.requestedPeer.Contains(address) && !r.isLookedUp[address] {
 		r.isLookedUp[address], r.foreignPeers = true, append(r.foreignPeers, r.listForeignNICs(address)...)
+		for _, recorded := range r.listForeignOwners() {
+			if recorded.GetAddress() == address.String() {
+				r.foreignPeers = append(r.foreignPeers, &pb.NIC{SwitchId: recorded.GetSwitchId()})
+			}
+		}
 	}
 }
 
-func (r *redactor) getNearPort() string {
-	return inventory.FormatPortName(&pb.NIC{Vm: r.trace.GetRequest().GetVm(), Name: r.trace.GetRequest().GetNic()})
+// listForeignOwners returns the other tenants' NICs that could be the far end at the submission.
+func (r *redactor) listForeignOwners() []*pb.PeerOwner {
+	return slices.DeleteFunc(slices.Clone(r.trace.GetPeerOwners().GetOwners()), func(recorded *pb.PeerOwner) bool {
+		return slices.Contains(r.tenants, recorded.GetTenant())
+	})
 }
+
+func (r *redactor) getNearPort() string { return formatNearPort(r.trace.GetRequest()) }
 
 func (r *redactor) isPortVisible(name string) bool {
 	return name == "" || name == agent.ExternalPortName || name == r.getNearPort() || r.findNIC(name) != nil
@@ -156,48 +159,4 @@ func (r *redactor) redactNodes(result *pb.DirectionResult) {
 			}
 		}
 	}
-}
-
-func (r *redactor) redactRules(result *pb.DirectionResult) {
-	for _, site := range result.GetLossSites() {
-		if !HasRule(site.GetDrop()) {
-			continue
-		}
-		isAtSite := func(node *pb.PathNode) bool { return node.GetSwitchId() == site.GetSwitchId() }
-		if slices.ContainsFunc(result.GetNodes(), isAtSite) && !slices.ContainsFunc(result.GetNodes(), func(node *pb.PathNode) bool {
-			return isAtSite(node) && !r.ownsRulesAt(result.GetDirection(), node)
-		}) {
-			r.shownDrops = append(r.shownDrops, site.GetDrop())
-		} else {
-			site.Drop, r.trace.IsRedacted = HideRule(site.GetDrop()), true
-		}
-	}
-}
-
-// ownsRulesAt reports whether every rule that can refuse the flow at node is the caller's.
-func (r *redactor) ownsRulesAt(direction pb.Direction, node *pb.PathNode) bool {
-	switchID, peer := node.GetSwitchId(), r.getPeer(direction, node.GetFlowIn())
-	switch {
-	case r.trace.GetInbound() && direction == pb.Direction_forward:
-		// The packets were marked at a NIC of the traced network, or at its gateway for an address that only it has.
-		return true
-	case r.isOwnPeer(peer, switchID):
-		return true
-	case slices.Contains(r.nearSwitchIDs, switchID):
-		// The far NIC may be on the same switch.
-		return !strings.Contains(r.network.GetId(), inventory.SharedNetworkSeparator) && r.isUntranslated(peer) &&
-			!slices.ContainsFunc(r.foreignPeers, func(nic *pb.NIC) bool { return nic.GetSwitchId() == switchID })
-	}
-	return len(r.foreignPeers) == 0 && r.isUntranslated(peer) &&
-		(slices.Contains(r.network.GetRouterIds(), switchID) || slices.Contains(r.network.GetGatewayIds(), switchID))
-}
-
-// HasRule reports whether drop tells of a rule or a group of rules.
-func HasRule(drop *pb.Drop) bool {
-	return drop.GetRuleId() != "" || drop.GetRuleGroup() != "" || drop.GetRuleText() != ""
-}
-
-// HideRule returns drop without its rule.
-func HideRule(drop *pb.Drop) *pb.Drop {
-	return &pb.Drop{Reason: drop.GetReason(), RuleId: Placeholder, Queue: drop.GetQueue(), Mtu: drop.GetMtu()}
 }

@@ -25,8 +25,9 @@ type bucketCache struct {
 	buckets     [table.BucketCount]atomic.Pointer[[]byte]
 	cachedBytes atomic.Int64
 
-	tenantIndexSlot chan struct{} // Guards tenantIndex.
+	tenantIndexSlot chan struct{} // Guards tenantIndex and switchIndex.
 	tenantIndex     table.TenantIndex
+	switchIndex     table.SwitchIndex
 }
 
 func (c *bucketCache) addBucket(id table.BucketID, bucket []byte) {

@@ -75,7 +75,7 @@ func (r Record) decode() (*pb.Trace, *pb.StoredTrace, error) {
 func convertTrace(tag mark.Tag, stored *pb.StoredTrace) *pb.Trace {
 	return &pb.Trace{
 		Id: traceid.Format(tag), Tag: uint64(tag), Request: stored.GetRequest(), Tenant: stored.GetTenant(),
-		Submitter: stored.GetSubmitter(), Inbound: stored.GetInbound(), SubmitTime: stored.GetSubmitTime(),
+		Submitter: stored.GetSubmitter(), Inbound: stored.GetInbound(), SubmitTime: stored.GetSubmitTime(), PeerOwners: stored.GetPeerOwners(),
 	}
 }
 

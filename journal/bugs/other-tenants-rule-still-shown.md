@@ -6,5 +6,14 @@
 
 **Fix.** Each address of the prefix that packets had is looked up. `TestPrefixDoesNotRevealAnotherTenant` shows that.
 
-**Open.** After the peer has left the switch, its rule is shown, so the reproducer is expected to fail. Hiding every rule at that switch would hide the caller's own egress rules too.
-Left to try: the switch reports the port whose rules refused the packet.
+**Second fix.** The rule was still shown after the peer had left the switch, and for a peered tenant's private address. A trace now stores `PeerOwners`: the NICs that could be its far end at the submission.
+A rule at the traced NIC's switch is shown only if that record, the peer's owner or a tunnel excludes another tenant. A node's one tuple stands for a site of a prefix only if the site has all the node's packets.
+
+**Rejected.** Hiding every rule at that switch hides the caller's egress rules. Deciding at the verdict's commit makes commits wait for the inventory. A port in the switch's report would be exact, but
+Open vSwitch's deny hook and the lab's switch-wide rules have none.
+
+**Cost.** The inventory has no stored index by switch. One is built in memory up to 50,000 NICs. Beyond that, and in traces of 0.2.0, the caller's own egress rule is hidden for a prefix or an unlisted private address.
+
+**Open.** If the switch itself translates an unlisted address to another tenant's local VM, whose rule denies everything, the verdict equals that for the caller's own egress rule: `TestLimitedCallerSeesNoRuleOfAForeignBackendOnItsSwitch`.
+
+**Tests.** `TestRuleAtTheTracedSwitchFollowsTheInventoryOfTheSubmission`, `TestLimitedCallerSeesNoRuleOfAPeeredTenantOnItsSwitch`, and the reproducer.

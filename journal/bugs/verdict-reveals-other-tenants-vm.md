@@ -12,6 +12,6 @@ and a shared network has one for several tenants. Deciding at the commit would n
 
 **Cost.** A limited caller's reads look the ports and addresses up in the inventory. It no longer sees the rule of a router that its network does not list, or that of a peer which has left the inventory.
 
-**Still open.** A rule of a peered tenant's VM is shown if that VM is on the traced NIC's own switch and is reached by a private address: the records do not say which NIC's rules refused the packet.
+**Later.** Rules on the traced NIC's own switch needed [another fix](other-tenants-rule-still-shown.md).
 
 **Tests.** `TestLimitedCallerSeesNothingOfAnotherTenant`, and the reproducer.

@@ -325,7 +325,9 @@ type Trace struct {
 	Notices []*Uncertainty `protobuf:"bytes,17,rep,name=notices,proto3" json:"notices,omitempty"`
 	// The caller is limited to tenants, and ports, addresses or rules that may be another tenant's are left out. So are the evidence
 	// and the late records. The stored trace is whole.
-	IsRedacted    bool `protobuf:"varint,30,opt,name=is_redacted,json=isRedacted,proto3" json:"is_redacted,omitempty"`
+	IsRedacted bool `protobuf:"varint,30,opt,name=is_redacted,json=isRedacted,proto3" json:"is_redacted,omitempty"`
+	// Internal to a controller. No reply has it.
+	PeerOwners    *PeerOwners `protobuf:"bytes,60,opt,name=peer_owners,json=peerOwners,proto3" json:"peer_owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,6 +488,137 @@ func (x *Trace) GetIsRedacted() bool {
 	return false
 }
 
+func (x *Trace) GetPeerOwners() *PeerOwners {
+	if x != nil {
+		return x.PeerOwners
+	}
+	return nil
+}
+
+// PeerOwners is what the inventory said of a flow's far end at the trace's submission. It decides which rules a caller sees who is limited to tenants.
+type PeerOwners struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Owners []*PeerOwner           `protobuf:"bytes,1,rep,name=owners,proto3" json:"owners,omitempty"`
+	// The far end is one address of the traced network or a public one, and owners has all its NICs.
+	IsComplete bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// owners has every NIC of another tenant on this switch that may be the far end.
+	SearchedSwitchId string `protobuf:"bytes,3,opt,name=searched_switch_id,json=searchedSwitchId,proto3" json:"searched_switch_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *PeerOwners) Reset() {
+	*x = PeerOwners{}
+	mi := &file_hoptrace_v1_api_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerOwners) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerOwners) ProtoMessage() {}
+
+func (x *PeerOwners) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_api_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerOwners.ProtoReflect.Descriptor instead.
+func (*PeerOwners) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PeerOwners) GetOwners() []*PeerOwner {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
+func (x *PeerOwners) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+func (x *PeerOwners) GetSearchedSwitchId() string {
+	if x != nil {
+		return x.SearchedSwitchId
+	}
+	return ""
+}
+
+// PeerOwner is a NIC with an address of the far end.
+type PeerOwner struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	SwitchId      string                 `protobuf:"bytes,2,opt,name=switch_id,json=switchId,proto3" json:"switch_id,omitempty"`
+	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerOwner) Reset() {
+	*x = PeerOwner{}
+	mi := &file_hoptrace_v1_api_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerOwner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerOwner) ProtoMessage() {}
+
+func (x *PeerOwner) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_api_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerOwner.ProtoReflect.Descriptor instead.
+func (*PeerOwner) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PeerOwner) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *PeerOwner) GetSwitchId() string {
+	if x != nil {
+		return x.SwitchId
+	}
+	return ""
+}
+
+func (x *PeerOwner) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 type CreateTraceRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Request *TraceRequest          `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
@@ -500,7 +633,7 @@ type CreateTraceRequest struct {
 
 func (x *CreateTraceRequest) Reset() {
 	*x = CreateTraceRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +645,7 @@ func (x *CreateTraceRequest) String() string {
 func (*CreateTraceRequest) ProtoMessage() {}
 
 func (x *CreateTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +658,7 @@ func (x *CreateTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTraceRequest.ProtoReflect.Descriptor instead.
 func (*CreateTraceRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{2}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CreateTraceRequest) GetRequest() *TraceRequest {
@@ -567,7 +700,7 @@ type CreateTraceResponse struct {
 
 func (x *CreateTraceResponse) Reset() {
 	*x = CreateTraceResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +712,7 @@ func (x *CreateTraceResponse) String() string {
 func (*CreateTraceResponse) ProtoMessage() {}
 
 func (x *CreateTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +725,7 @@ func (x *CreateTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTraceResponse.ProtoReflect.Descriptor instead.
 func (*CreateTraceResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{3}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CreateTraceResponse) GetTrace() *Trace {
@@ -621,7 +754,7 @@ type GetTraceRequest struct {
 
 func (x *GetTraceRequest) Reset() {
 	*x = GetTraceRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +766,7 @@ func (x *GetTraceRequest) String() string {
 func (*GetTraceRequest) ProtoMessage() {}
 
 func (x *GetTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +779,7 @@ func (x *GetTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraceRequest.ProtoReflect.Descriptor instead.
 func (*GetTraceRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{4}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetTraceRequest) GetId() string {
@@ -679,7 +812,7 @@ type GetTraceResponse struct {
 
 func (x *GetTraceResponse) Reset() {
 	*x = GetTraceResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +824,7 @@ func (x *GetTraceResponse) String() string {
 func (*GetTraceResponse) ProtoMessage() {}
 
 func (x *GetTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +837,7 @@ func (x *GetTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraceResponse.ProtoReflect.Descriptor instead.
 func (*GetTraceResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetTraceResponse) GetTrace() *Trace {
@@ -741,7 +874,7 @@ type ListTracesRequest struct {
 
 func (x *ListTracesRequest) Reset() {
 	*x = ListTracesRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +886,7 @@ func (x *ListTracesRequest) String() string {
 func (*ListTracesRequest) ProtoMessage() {}
 
 func (x *ListTracesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +899,7 @@ func (x *ListTracesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTracesRequest.ProtoReflect.Descriptor instead.
 func (*ListTracesRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListTracesRequest) GetPageSize() uint32 {
@@ -879,7 +1012,7 @@ type ListTracesResponse struct {
 
 func (x *ListTracesResponse) Reset() {
 	*x = ListTracesResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +1024,7 @@ func (x *ListTracesResponse) String() string {
 func (*ListTracesResponse) ProtoMessage() {}
 
 func (x *ListTracesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +1037,7 @@ func (x *ListTracesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTracesResponse.ProtoReflect.Descriptor instead.
 func (*ListTracesResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListTracesResponse) GetTraces() []*Trace {
@@ -937,7 +1070,7 @@ type WatchTraceRequest struct {
 
 func (x *WatchTraceRequest) Reset() {
 	*x = WatchTraceRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1082,7 @@ func (x *WatchTraceRequest) String() string {
 func (*WatchTraceRequest) ProtoMessage() {}
 
 func (x *WatchTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1095,7 @@ func (x *WatchTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTraceRequest.ProtoReflect.Descriptor instead.
 func (*WatchTraceRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WatchTraceRequest) GetId() string {
@@ -982,7 +1115,7 @@ type WatchTraceResponse struct {
 
 func (x *WatchTraceResponse) Reset() {
 	*x = WatchTraceResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1127,7 @@ func (x *WatchTraceResponse) String() string {
 func (*WatchTraceResponse) ProtoMessage() {}
 
 func (x *WatchTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1140,7 @@ func (x *WatchTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTraceResponse.ProtoReflect.Descriptor instead.
 func (*WatchTraceResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WatchTraceResponse) GetTrace() *Trace {
@@ -1033,7 +1166,7 @@ type CancelTraceRequest struct {
 
 func (x *CancelTraceRequest) Reset() {
 	*x = CancelTraceRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1178,7 @@ func (x *CancelTraceRequest) String() string {
 func (*CancelTraceRequest) ProtoMessage() {}
 
 func (x *CancelTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1191,7 @@ func (x *CancelTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTraceRequest.ProtoReflect.Descriptor instead.
 func (*CancelTraceRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CancelTraceRequest) GetId() string {
@@ -1077,7 +1210,7 @@ type CancelTraceResponse struct {
 
 func (x *CancelTraceResponse) Reset() {
 	*x = CancelTraceResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1222,7 @@ func (x *CancelTraceResponse) String() string {
 func (*CancelTraceResponse) ProtoMessage() {}
 
 func (x *CancelTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1235,7 @@ func (x *CancelTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTraceResponse.ProtoReflect.Descriptor instead.
 func (*CancelTraceResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CancelTraceResponse) GetTrace() *Trace {
@@ -1123,7 +1256,7 @@ type ListIncidentsRequest struct {
 
 func (x *ListIncidentsRequest) Reset() {
 	*x = ListIncidentsRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1268,7 @@ func (x *ListIncidentsRequest) String() string {
 func (*ListIncidentsRequest) ProtoMessage() {}
 
 func (x *ListIncidentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1281,7 @@ func (x *ListIncidentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIncidentsRequest.ProtoReflect.Descriptor instead.
 func (*ListIncidentsRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListIncidentsRequest) GetPeriod() *durationpb.Duration {
@@ -1179,7 +1312,7 @@ type ListIncidentsResponse struct {
 
 func (x *ListIncidentsResponse) Reset() {
 	*x = ListIncidentsResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1324,7 @@ func (x *ListIncidentsResponse) String() string {
 func (*ListIncidentsResponse) ProtoMessage() {}
 
 func (x *ListIncidentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1337,7 @@ func (x *ListIncidentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIncidentsResponse.ProtoReflect.Descriptor instead.
 func (*ListIncidentsResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListIncidentsResponse) GetIncidents() []*Incident {
@@ -1247,7 +1380,7 @@ type Incident struct {
 
 func (x *Incident) Reset() {
 	*x = Incident{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1392,7 @@ func (x *Incident) String() string {
 func (*Incident) ProtoMessage() {}
 
 func (x *Incident) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1405,7 @@ func (x *Incident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incident.ProtoReflect.Descriptor instead.
 func (*Incident) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Incident) GetSite() *LossSite {
@@ -1339,7 +1472,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1484,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1497,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 type GetStatusResponse struct {
@@ -1390,7 +1523,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1535,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1548,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetStatusResponse) GetVersion() string {
@@ -1531,7 +1664,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1676,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1689,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ArchiveStatus) GetLocation() string {
@@ -1645,7 +1778,7 @@ type ArchiveNodeStatus struct {
 
 func (x *ArchiveNodeStatus) Reset() {
 	*x = ArchiveNodeStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1790,7 @@ func (x *ArchiveNodeStatus) String() string {
 func (*ArchiveNodeStatus) ProtoMessage() {}
 
 func (x *ArchiveNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1803,7 @@ func (x *ArchiveNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveNodeStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveNodeStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ArchiveNodeStatus) GetName() string {
@@ -1728,7 +1861,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1873,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1886,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ControllerStatus) GetName() string {
@@ -1802,7 +1935,7 @@ type CollectorStatus struct {
 
 func (x *CollectorStatus) Reset() {
 	*x = CollectorStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1947,7 @@ func (x *CollectorStatus) String() string {
 func (*CollectorStatus) ProtoMessage() {}
 
 func (x *CollectorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1960,7 @@ func (x *CollectorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectorStatus.ProtoReflect.Descriptor instead.
 func (*CollectorStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CollectorStatus) GetName() string {
@@ -1875,7 +2008,7 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\rwait_for_loss\x18\f \x01(\bR\vwaitForLoss\x12\x16\n" +
 	"\x06tenant\x18\r \x01(\tR\x06tenant\x12\x18\n" +
 	"\anetwork\x18\x0e \x01(\tR\anetwork\x12)\n" +
-	"\x10defaulted_fields\x18\x0f \x03(\tR\x0fdefaultedFields\"\xde\x05\n" +
+	"\x10defaulted_fields\x18\x0f \x03(\tR\x0fdefaultedFields\"\x98\x06\n" +
 	"\x05Trace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x123\n" +
 	"\arequest\x18\x02 \x01(\v2\x19.hoptrace.v1.TraceRequestR\arequest\x12\x10\n" +
@@ -1897,7 +2030,19 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\x10evidence_expired\x18\x10 \x01(\bR\x0fevidenceExpired\x122\n" +
 	"\anotices\x18\x11 \x03(\v2\x18.hoptrace.v1.UncertaintyR\anotices\x12\x1f\n" +
 	"\vis_redacted\x18\x1e \x01(\bR\n" +
-	"isRedacted\"\xe0\x01\n" +
+	"isRedacted\x128\n" +
+	"\vpeer_owners\x18< \x01(\v2\x17.hoptrace.v1.PeerOwnersR\n" +
+	"peerOwners\"\x8b\x01\n" +
+	"\n" +
+	"PeerOwners\x12.\n" +
+	"\x06owners\x18\x01 \x03(\v2\x16.hoptrace.v1.PeerOwnerR\x06owners\x12\x1f\n" +
+	"\vis_complete\x18\x02 \x01(\bR\n" +
+	"isComplete\x12,\n" +
+	"\x12searched_switch_id\x18\x03 \x01(\tR\x10searchedSwitchId\"Z\n" +
+	"\tPeerOwner\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
+	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xe0\x01\n" +
 	"\x12CreateTraceRequest\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.hoptrace.v1.TraceRequestR\arequest\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12#\n" +
@@ -2047,103 +2192,107 @@ func file_hoptrace_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hoptrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_hoptrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_hoptrace_v1_api_proto_goTypes = []any{
 	(Directions)(0),               // 0: hoptrace.v1.Directions
 	(EarlierAttempts)(0),          // 1: hoptrace.v1.EarlierAttempts
 	(*TraceRequest)(nil),          // 2: hoptrace.v1.TraceRequest
 	(*Trace)(nil),                 // 3: hoptrace.v1.Trace
-	(*CreateTraceRequest)(nil),    // 4: hoptrace.v1.CreateTraceRequest
-	(*CreateTraceResponse)(nil),   // 5: hoptrace.v1.CreateTraceResponse
-	(*GetTraceRequest)(nil),       // 6: hoptrace.v1.GetTraceRequest
-	(*GetTraceResponse)(nil),      // 7: hoptrace.v1.GetTraceResponse
-	(*ListTracesRequest)(nil),     // 8: hoptrace.v1.ListTracesRequest
-	(*ListTracesResponse)(nil),    // 9: hoptrace.v1.ListTracesResponse
-	(*WatchTraceRequest)(nil),     // 10: hoptrace.v1.WatchTraceRequest
-	(*WatchTraceResponse)(nil),    // 11: hoptrace.v1.WatchTraceResponse
-	(*CancelTraceRequest)(nil),    // 12: hoptrace.v1.CancelTraceRequest
-	(*CancelTraceResponse)(nil),   // 13: hoptrace.v1.CancelTraceResponse
-	(*ListIncidentsRequest)(nil),  // 14: hoptrace.v1.ListIncidentsRequest
-	(*ListIncidentsResponse)(nil), // 15: hoptrace.v1.ListIncidentsResponse
-	(*Incident)(nil),              // 16: hoptrace.v1.Incident
-	(*GetStatusRequest)(nil),      // 17: hoptrace.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 18: hoptrace.v1.GetStatusResponse
-	(*ArchiveStatus)(nil),         // 19: hoptrace.v1.ArchiveStatus
-	(*ArchiveNodeStatus)(nil),     // 20: hoptrace.v1.ArchiveNodeStatus
-	(*ControllerStatus)(nil),      // 21: hoptrace.v1.ControllerStatus
-	(*CollectorStatus)(nil),       // 22: hoptrace.v1.CollectorStatus
-	(*Flow)(nil),                  // 23: hoptrace.v1.Flow
-	(*durationpb.Duration)(nil),   // 24: google.protobuf.Duration
-	(*PacketFilter)(nil),          // 25: hoptrace.v1.PacketFilter
-	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
-	(*Verdict)(nil),               // 27: hoptrace.v1.Verdict
-	(*Evidence)(nil),              // 28: hoptrace.v1.Evidence
-	(*LateRecords)(nil),           // 29: hoptrace.v1.LateRecords
-	(*Uncertainty)(nil),           // 30: hoptrace.v1.Uncertainty
-	(Outcome)(0),                  // 31: hoptrace.v1.Outcome
-	(*Progress)(nil),              // 32: hoptrace.v1.Progress
-	(*UnreachableSwitch)(nil),     // 33: hoptrace.v1.UnreachableSwitch
-	(*LossSite)(nil),              // 34: hoptrace.v1.LossSite
+	(*PeerOwners)(nil),            // 4: hoptrace.v1.PeerOwners
+	(*PeerOwner)(nil),             // 5: hoptrace.v1.PeerOwner
+	(*CreateTraceRequest)(nil),    // 6: hoptrace.v1.CreateTraceRequest
+	(*CreateTraceResponse)(nil),   // 7: hoptrace.v1.CreateTraceResponse
+	(*GetTraceRequest)(nil),       // 8: hoptrace.v1.GetTraceRequest
+	(*GetTraceResponse)(nil),      // 9: hoptrace.v1.GetTraceResponse
+	(*ListTracesRequest)(nil),     // 10: hoptrace.v1.ListTracesRequest
+	(*ListTracesResponse)(nil),    // 11: hoptrace.v1.ListTracesResponse
+	(*WatchTraceRequest)(nil),     // 12: hoptrace.v1.WatchTraceRequest
+	(*WatchTraceResponse)(nil),    // 13: hoptrace.v1.WatchTraceResponse
+	(*CancelTraceRequest)(nil),    // 14: hoptrace.v1.CancelTraceRequest
+	(*CancelTraceResponse)(nil),   // 15: hoptrace.v1.CancelTraceResponse
+	(*ListIncidentsRequest)(nil),  // 16: hoptrace.v1.ListIncidentsRequest
+	(*ListIncidentsResponse)(nil), // 17: hoptrace.v1.ListIncidentsResponse
+	(*Incident)(nil),              // 18: hoptrace.v1.Incident
+	(*GetStatusRequest)(nil),      // 19: hoptrace.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 20: hoptrace.v1.GetStatusResponse
+	(*ArchiveStatus)(nil),         // 21: hoptrace.v1.ArchiveStatus
+	(*ArchiveNodeStatus)(nil),     // 22: hoptrace.v1.ArchiveNodeStatus
+	(*ControllerStatus)(nil),      // 23: hoptrace.v1.ControllerStatus
+	(*CollectorStatus)(nil),       // 24: hoptrace.v1.CollectorStatus
+	(*Flow)(nil),                  // 25: hoptrace.v1.Flow
+	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
+	(*PacketFilter)(nil),          // 27: hoptrace.v1.PacketFilter
+	(*timestamppb.Timestamp)(nil), // 28: google.protobuf.Timestamp
+	(*Verdict)(nil),               // 29: hoptrace.v1.Verdict
+	(*Evidence)(nil),              // 30: hoptrace.v1.Evidence
+	(*LateRecords)(nil),           // 31: hoptrace.v1.LateRecords
+	(*Uncertainty)(nil),           // 32: hoptrace.v1.Uncertainty
+	(Outcome)(0),                  // 33: hoptrace.v1.Outcome
+	(*Progress)(nil),              // 34: hoptrace.v1.Progress
+	(*UnreachableSwitch)(nil),     // 35: hoptrace.v1.UnreachableSwitch
+	(*LossSite)(nil),              // 36: hoptrace.v1.LossSite
 }
 var file_hoptrace_v1_api_proto_depIdxs = []int32{
-	23, // 0: hoptrace.v1.TraceRequest.flow:type_name -> hoptrace.v1.Flow
-	24, // 1: hoptrace.v1.TraceRequest.window:type_name -> google.protobuf.Duration
-	24, // 2: hoptrace.v1.TraceRequest.deadline:type_name -> google.protobuf.Duration
+	25, // 0: hoptrace.v1.TraceRequest.flow:type_name -> hoptrace.v1.Flow
+	26, // 1: hoptrace.v1.TraceRequest.window:type_name -> google.protobuf.Duration
+	26, // 2: hoptrace.v1.TraceRequest.deadline:type_name -> google.protobuf.Duration
 	0,  // 3: hoptrace.v1.TraceRequest.directions:type_name -> hoptrace.v1.Directions
-	25, // 4: hoptrace.v1.TraceRequest.filter:type_name -> hoptrace.v1.PacketFilter
+	27, // 4: hoptrace.v1.TraceRequest.filter:type_name -> hoptrace.v1.PacketFilter
 	2,  // 5: hoptrace.v1.Trace.request:type_name -> hoptrace.v1.TraceRequest
-	26, // 6: hoptrace.v1.Trace.submit_time:type_name -> google.protobuf.Timestamp
-	27, // 7: hoptrace.v1.Trace.verdict:type_name -> hoptrace.v1.Verdict
-	26, // 8: hoptrace.v1.Trace.verdict_time:type_name -> google.protobuf.Timestamp
-	28, // 9: hoptrace.v1.Trace.evidence:type_name -> hoptrace.v1.Evidence
-	29, // 10: hoptrace.v1.Trace.late_records:type_name -> hoptrace.v1.LateRecords
-	30, // 11: hoptrace.v1.Trace.notices:type_name -> hoptrace.v1.Uncertainty
-	2,  // 12: hoptrace.v1.CreateTraceRequest.request:type_name -> hoptrace.v1.TraceRequest
-	1,  // 13: hoptrace.v1.CreateTraceRequest.earlier_attempts:type_name -> hoptrace.v1.EarlierAttempts
-	3,  // 14: hoptrace.v1.CreateTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	24, // 15: hoptrace.v1.GetTraceRequest.wait:type_name -> google.protobuf.Duration
-	3,  // 16: hoptrace.v1.GetTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	31, // 17: hoptrace.v1.ListTracesRequest.outcome:type_name -> hoptrace.v1.Outcome
-	26, // 18: hoptrace.v1.ListTracesRequest.since:type_name -> google.protobuf.Timestamp
-	26, // 19: hoptrace.v1.ListTracesRequest.until:type_name -> google.protobuf.Timestamp
-	26, // 20: hoptrace.v1.ListTracesRequest.verdict_since:type_name -> google.protobuf.Timestamp
-	3,  // 21: hoptrace.v1.ListTracesResponse.traces:type_name -> hoptrace.v1.Trace
-	3,  // 22: hoptrace.v1.WatchTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	32, // 23: hoptrace.v1.WatchTraceResponse.progress:type_name -> hoptrace.v1.Progress
-	3,  // 24: hoptrace.v1.CancelTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	24, // 25: hoptrace.v1.ListIncidentsRequest.period:type_name -> google.protobuf.Duration
-	16, // 26: hoptrace.v1.ListIncidentsResponse.incidents:type_name -> hoptrace.v1.Incident
-	33, // 27: hoptrace.v1.ListIncidentsResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
-	34, // 28: hoptrace.v1.Incident.site:type_name -> hoptrace.v1.LossSite
-	26, // 29: hoptrace.v1.Incident.first_time:type_name -> google.protobuf.Timestamp
-	26, // 30: hoptrace.v1.Incident.last_time:type_name -> google.protobuf.Timestamp
-	30, // 31: hoptrace.v1.Incident.unproven:type_name -> hoptrace.v1.Uncertainty
-	21, // 32: hoptrace.v1.GetStatusResponse.controllers:type_name -> hoptrace.v1.ControllerStatus
-	22, // 33: hoptrace.v1.GetStatusResponse.collectors:type_name -> hoptrace.v1.CollectorStatus
-	19, // 34: hoptrace.v1.GetStatusResponse.archive:type_name -> hoptrace.v1.ArchiveStatus
-	33, // 35: hoptrace.v1.GetStatusResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
-	24, // 36: hoptrace.v1.ArchiveStatus.retention:type_name -> google.protobuf.Duration
-	24, // 37: hoptrace.v1.ArchiveStatus.evidence_retention:type_name -> google.protobuf.Duration
-	20, // 38: hoptrace.v1.ArchiveStatus.nodes:type_name -> hoptrace.v1.ArchiveNodeStatus
-	4,  // 39: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
-	6,  // 40: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
-	8,  // 41: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
-	10, // 42: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
-	12, // 43: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
-	14, // 44: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
-	17, // 45: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
-	5,  // 46: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
-	7,  // 47: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
-	9,  // 48: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
-	11, // 49: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
-	13, // 50: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
-	15, // 51: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
-	18, // 52: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
-	46, // [46:53] is the sub-list for method output_type
-	39, // [39:46] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	28, // 6: hoptrace.v1.Trace.submit_time:type_name -> google.protobuf.Timestamp
+	29, // 7: hoptrace.v1.Trace.verdict:type_name -> hoptrace.v1.Verdict
+	28, // 8: hoptrace.v1.Trace.verdict_time:type_name -> google.protobuf.Timestamp
+	30, // 9: hoptrace.v1.Trace.evidence:type_name -> hoptrace.v1.Evidence
+	31, // 10: hoptrace.v1.Trace.late_records:type_name -> hoptrace.v1.LateRecords
+	32, // 11: hoptrace.v1.Trace.notices:type_name -> hoptrace.v1.Uncertainty
+	4,  // 12: hoptrace.v1.Trace.peer_owners:type_name -> hoptrace.v1.PeerOwners
+	5,  // 13: hoptrace.v1.PeerOwners.owners:type_name -> hoptrace.v1.PeerOwner
+	2,  // 14: hoptrace.v1.CreateTraceRequest.request:type_name -> hoptrace.v1.TraceRequest
+	1,  // 15: hoptrace.v1.CreateTraceRequest.earlier_attempts:type_name -> hoptrace.v1.EarlierAttempts
+	3,  // 16: hoptrace.v1.CreateTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	26, // 17: hoptrace.v1.GetTraceRequest.wait:type_name -> google.protobuf.Duration
+	3,  // 18: hoptrace.v1.GetTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	33, // 19: hoptrace.v1.ListTracesRequest.outcome:type_name -> hoptrace.v1.Outcome
+	28, // 20: hoptrace.v1.ListTracesRequest.since:type_name -> google.protobuf.Timestamp
+	28, // 21: hoptrace.v1.ListTracesRequest.until:type_name -> google.protobuf.Timestamp
+	28, // 22: hoptrace.v1.ListTracesRequest.verdict_since:type_name -> google.protobuf.Timestamp
+	3,  // 23: hoptrace.v1.ListTracesResponse.traces:type_name -> hoptrace.v1.Trace
+	3,  // 24: hoptrace.v1.WatchTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	34, // 25: hoptrace.v1.WatchTraceResponse.progress:type_name -> hoptrace.v1.Progress
+	3,  // 26: hoptrace.v1.CancelTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	26, // 27: hoptrace.v1.ListIncidentsRequest.period:type_name -> google.protobuf.Duration
+	18, // 28: hoptrace.v1.ListIncidentsResponse.incidents:type_name -> hoptrace.v1.Incident
+	35, // 29: hoptrace.v1.ListIncidentsResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
+	36, // 30: hoptrace.v1.Incident.site:type_name -> hoptrace.v1.LossSite
+	28, // 31: hoptrace.v1.Incident.first_time:type_name -> google.protobuf.Timestamp
+	28, // 32: hoptrace.v1.Incident.last_time:type_name -> google.protobuf.Timestamp
+	32, // 33: hoptrace.v1.Incident.unproven:type_name -> hoptrace.v1.Uncertainty
+	23, // 34: hoptrace.v1.GetStatusResponse.controllers:type_name -> hoptrace.v1.ControllerStatus
+	24, // 35: hoptrace.v1.GetStatusResponse.collectors:type_name -> hoptrace.v1.CollectorStatus
+	21, // 36: hoptrace.v1.GetStatusResponse.archive:type_name -> hoptrace.v1.ArchiveStatus
+	35, // 37: hoptrace.v1.GetStatusResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
+	26, // 38: hoptrace.v1.ArchiveStatus.retention:type_name -> google.protobuf.Duration
+	26, // 39: hoptrace.v1.ArchiveStatus.evidence_retention:type_name -> google.protobuf.Duration
+	22, // 40: hoptrace.v1.ArchiveStatus.nodes:type_name -> hoptrace.v1.ArchiveNodeStatus
+	6,  // 41: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
+	8,  // 42: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
+	10, // 43: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
+	12, // 44: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
+	14, // 45: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
+	16, // 46: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
+	19, // 47: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
+	7,  // 48: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
+	9,  // 49: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
+	11, // 50: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
+	13, // 51: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
+	15, // 52: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
+	17, // 53: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
+	20, // 54: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
+	48, // [48:55] is the sub-list for method output_type
+	41, // [41:48] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_api_proto_init() }
@@ -2155,14 +2304,14 @@ func file_hoptrace_v1_api_proto_init() {
 	file_hoptrace_v1_evidence_proto_init()
 	file_hoptrace_v1_record_proto_init()
 	file_hoptrace_v1_verdict_proto_init()
-	file_hoptrace_v1_api_proto_msgTypes[18].OneofWrappers = []any{}
+	file_hoptrace_v1_api_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_api_proto_rawDesc), len(file_hoptrace_v1_api_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -141,8 +141,10 @@ type StoredTrace struct {
 	// Set with an idempotency key: hashes of the submitter and the key, and of the request as it was sent.
 	IdempotencyHash []byte `protobuf:"bytes,6,opt,name=idempotency_hash,json=idempotencyHash,proto3" json:"idempotency_hash,omitempty"`
 	RequestHash     []byte `protobuf:"bytes,7,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Absent in a trace that 0.2.0 created.
+	PeerOwners    *PeerOwners `protobuf:"bytes,60,opt,name=peer_owners,json=peerOwners,proto3" json:"peer_owners,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredTrace) Reset() {
@@ -220,6 +222,13 @@ func (x *StoredTrace) GetIdempotencyHash() []byte {
 func (x *StoredTrace) GetRequestHash() []byte {
 	if x != nil {
 		return x.RequestHash
+	}
+	return nil
+}
+
+func (x *StoredTrace) GetPeerOwners() *PeerOwners {
+	if x != nil {
+		return x.PeerOwners
 	}
 	return nil
 }
@@ -1531,7 +1540,7 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\x0eearlier_ranges\x18\x02 \x03(\v2\x1b.hoptrace.v1.StoredTagRangeR\rearlierRanges\"8\n" +
 	"\x0eStoredTagRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x06R\x03end\"\x9d\x02\n" +
+	"\x03end\x18\x02 \x01(\x06R\x03end\"\xd7\x02\n" +
 	"\vStoredTrace\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.hoptrace.v1.TraceRequestR\arequest\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1c\n" +
@@ -1540,7 +1549,9 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\vsubmit_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"submitTime\x12)\n" +
 	"\x10idempotency_hash\x18\x06 \x01(\fR\x0fidempotencyHash\x12!\n" +
-	"\frequest_hash\x18\a \x01(\fR\vrequestHash\"\xe3\x01\n" +
+	"\frequest_hash\x18\a \x01(\fR\vrequestHash\x128\n" +
+	"\vpeer_owners\x18< \x01(\v2\x17.hoptrace.v1.PeerOwnersR\n" +
+	"peerOwners\"\xe3\x01\n" +
 	"\x11StoredActiveTrace\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\x12-\n" +
 	"\x05state\x18\x02 \x01(\v2\x17.hoptrace.v1.TraceStateR\x05state\x12\x16\n" +
@@ -1669,45 +1680,47 @@ var file_hoptrace_v1_storage_proto_goTypes = []any{
 	(*BackupArchivedTrace)(nil),   // 19: hoptrace.v1.BackupArchivedTrace
 	(*TraceRequest)(nil),          // 20: hoptrace.v1.TraceRequest
 	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
-	(*TraceState)(nil),            // 22: hoptrace.v1.TraceState
-	(*LateRecords)(nil),           // 23: hoptrace.v1.LateRecords
-	(*ArchiveHead)(nil),           // 24: hoptrace.v1.ArchiveHead
-	(*ArchivedTrace)(nil),         // 25: hoptrace.v1.ArchivedTrace
-	(*ArchivedEvidence)(nil),      // 26: hoptrace.v1.ArchivedEvidence
+	(*PeerOwners)(nil),            // 22: hoptrace.v1.PeerOwners
+	(*TraceState)(nil),            // 23: hoptrace.v1.TraceState
+	(*LateRecords)(nil),           // 24: hoptrace.v1.LateRecords
+	(*ArchiveHead)(nil),           // 25: hoptrace.v1.ArchiveHead
+	(*ArchivedTrace)(nil),         // 26: hoptrace.v1.ArchivedTrace
+	(*ArchivedEvidence)(nil),      // 27: hoptrace.v1.ArchivedEvidence
 }
 var file_hoptrace_v1_storage_proto_depIdxs = []int32{
 	1,  // 0: hoptrace.v1.StoredTagSpace.earlier_ranges:type_name -> hoptrace.v1.StoredTagRange
 	20, // 1: hoptrace.v1.StoredTrace.request:type_name -> hoptrace.v1.TraceRequest
 	21, // 2: hoptrace.v1.StoredTrace.submit_time:type_name -> google.protobuf.Timestamp
-	22, // 3: hoptrace.v1.StoredActiveTrace.state:type_name -> hoptrace.v1.TraceState
-	21, // 4: hoptrace.v1.StoredVerdict.verdict_time:type_name -> google.protobuf.Timestamp
-	23, // 5: hoptrace.v1.StoredLateRecords.late_records:type_name -> hoptrace.v1.LateRecords
-	7,  // 6: hoptrace.v1.StoredBatch.commands:type_name -> hoptrace.v1.StoredCommand
-	8,  // 7: hoptrace.v1.StoredCommand.creation:type_name -> hoptrace.v1.StoredCreation
-	9,  // 8: hoptrace.v1.StoredCommand.update:type_name -> hoptrace.v1.StoredUpdate
-	10, // 9: hoptrace.v1.StoredCommand.removal:type_name -> hoptrace.v1.StoredRemoval
-	11, // 10: hoptrace.v1.StoredCommand.closure:type_name -> hoptrace.v1.StoredClosure
-	3,  // 11: hoptrace.v1.StoredCreation.active:type_name -> hoptrace.v1.StoredActiveTrace
-	22, // 12: hoptrace.v1.StoredUpdate.state:type_name -> hoptrace.v1.TraceState
-	17, // 13: hoptrace.v1.StoredUpdate.values:type_name -> hoptrace.v1.BackupValue
-	13, // 14: hoptrace.v1.StoredCheckpoint.rejections:type_name -> hoptrace.v1.StoredRejections
-	0,  // 15: hoptrace.v1.BackupRecord.tag_space:type_name -> hoptrace.v1.StoredTagSpace
-	16, // 16: hoptrace.v1.BackupRecord.trace:type_name -> hoptrace.v1.BackupTrace
-	17, // 17: hoptrace.v1.BackupRecord.value:type_name -> hoptrace.v1.BackupValue
-	14, // 18: hoptrace.v1.BackupRecord.inventory:type_name -> hoptrace.v1.StoredInventory
-	18, // 19: hoptrace.v1.BackupRecord.archive:type_name -> hoptrace.v1.BackupArchive
-	19, // 20: hoptrace.v1.BackupRecord.archived:type_name -> hoptrace.v1.BackupArchivedTrace
-	2,  // 21: hoptrace.v1.BackupTrace.trace:type_name -> hoptrace.v1.StoredTrace
-	4,  // 22: hoptrace.v1.BackupTrace.verdict:type_name -> hoptrace.v1.StoredVerdict
-	3,  // 23: hoptrace.v1.BackupTrace.active:type_name -> hoptrace.v1.StoredActiveTrace
-	24, // 24: hoptrace.v1.BackupArchive.head:type_name -> hoptrace.v1.ArchiveHead
-	25, // 25: hoptrace.v1.BackupArchivedTrace.trace:type_name -> hoptrace.v1.ArchivedTrace
-	26, // 26: hoptrace.v1.BackupArchivedTrace.evidence:type_name -> hoptrace.v1.ArchivedEvidence
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	22, // 3: hoptrace.v1.StoredTrace.peer_owners:type_name -> hoptrace.v1.PeerOwners
+	23, // 4: hoptrace.v1.StoredActiveTrace.state:type_name -> hoptrace.v1.TraceState
+	21, // 5: hoptrace.v1.StoredVerdict.verdict_time:type_name -> google.protobuf.Timestamp
+	24, // 6: hoptrace.v1.StoredLateRecords.late_records:type_name -> hoptrace.v1.LateRecords
+	7,  // 7: hoptrace.v1.StoredBatch.commands:type_name -> hoptrace.v1.StoredCommand
+	8,  // 8: hoptrace.v1.StoredCommand.creation:type_name -> hoptrace.v1.StoredCreation
+	9,  // 9: hoptrace.v1.StoredCommand.update:type_name -> hoptrace.v1.StoredUpdate
+	10, // 10: hoptrace.v1.StoredCommand.removal:type_name -> hoptrace.v1.StoredRemoval
+	11, // 11: hoptrace.v1.StoredCommand.closure:type_name -> hoptrace.v1.StoredClosure
+	3,  // 12: hoptrace.v1.StoredCreation.active:type_name -> hoptrace.v1.StoredActiveTrace
+	23, // 13: hoptrace.v1.StoredUpdate.state:type_name -> hoptrace.v1.TraceState
+	17, // 14: hoptrace.v1.StoredUpdate.values:type_name -> hoptrace.v1.BackupValue
+	13, // 15: hoptrace.v1.StoredCheckpoint.rejections:type_name -> hoptrace.v1.StoredRejections
+	0,  // 16: hoptrace.v1.BackupRecord.tag_space:type_name -> hoptrace.v1.StoredTagSpace
+	16, // 17: hoptrace.v1.BackupRecord.trace:type_name -> hoptrace.v1.BackupTrace
+	17, // 18: hoptrace.v1.BackupRecord.value:type_name -> hoptrace.v1.BackupValue
+	14, // 19: hoptrace.v1.BackupRecord.inventory:type_name -> hoptrace.v1.StoredInventory
+	18, // 20: hoptrace.v1.BackupRecord.archive:type_name -> hoptrace.v1.BackupArchive
+	19, // 21: hoptrace.v1.BackupRecord.archived:type_name -> hoptrace.v1.BackupArchivedTrace
+	2,  // 22: hoptrace.v1.BackupTrace.trace:type_name -> hoptrace.v1.StoredTrace
+	4,  // 23: hoptrace.v1.BackupTrace.verdict:type_name -> hoptrace.v1.StoredVerdict
+	3,  // 24: hoptrace.v1.BackupTrace.active:type_name -> hoptrace.v1.StoredActiveTrace
+	25, // 25: hoptrace.v1.BackupArchive.head:type_name -> hoptrace.v1.ArchiveHead
+	26, // 26: hoptrace.v1.BackupArchivedTrace.trace:type_name -> hoptrace.v1.ArchivedTrace
+	27, // 27: hoptrace.v1.BackupArchivedTrace.evidence:type_name -> hoptrace.v1.ArchivedEvidence
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_storage_proto_init() }

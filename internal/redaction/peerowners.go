@@ -1,0 +1,72 @@
+package redaction
+
+import (
+	"context"
+	"net/netip"
+
+	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/inventory"
+	"github.com/curiocloud/hoptrace/internal/inventory/table"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// maxPeerOwnerCount bounds what a trace stores. Beyond it, the traced NIC's switch counts as not searched.
+const maxPeerOwnerCount = 256
+
+// sharedAddressSpace is that of RFC 6598, which networks use like private addresses.
+var sharedAddressSpace = netip.MustParsePrefix("100.64.0.0/10")
+
+// FindPeerOwners returns what Redact needs of the inventory at the submission of a resolved request. getSwitchIndex may return nil.
+func FindPeerOwners(
+	ctx context.Context, view *table.View, getSwitchIndex func(context.Context) (table.SwitchIndex, error), request *pb.TraceRequest, isInbound bool,
+) (*pb.PeerOwners, error) {
+	o, peer, result := &owner{ctx: ctx, view: view}, getRequestedPeer(request, isInbound), &pb.PeerOwners{}
+	near := o.findNIC(formatNearPort(request))
+	addOwner := func(networkID, switchID string, address netip.Addr) {
+		result.Owners = append(result.Owners, &pb.PeerOwner{Tenant: o.getNetwork(networkID).GetTenant(), SwitchId: switchID, Address: address.String()})
+	}
+	if peer.IsSingleIP() {
+		// An address of the traced network is not routed to another network.
+		for _, networkID := range []string{near.GetNetworkId(), table.PublicNetwork} {
+			nics := o.findNICs(networkID, peer.Addr())
+			if len(nics) > maxPeerOwnerCount {
+				return nil, o.err
+			}
+			for _, nic := range nics {
+				addOwner(nic.GetNetworkId(), nic.GetSwitchId(), peer.Addr())
+			}
+			if result.IsComplete = len(nics) > 0; result.IsComplete {
+				return result, o.err
+			}
+		}
+		result.IsComplete = peer.Addr().Is4() && !peer.Addr().IsPrivate() && !sharedAddressSpace.Contains(peer.Addr())
+	}
+	index, err := getSwitchIndex(ctx)
+	if o.noteError(err); index == nil {
+		return result, o.err
+	}
+	tenant := o.getNetwork(near.GetNetworkId()).GetTenant()
+	for _, entry := range index[near.GetSwitchId()] {
+		if peer.Contains(entry.Address) && o.getNetwork(entry.NetworkID).GetTenant() != tenant && len(o.findNICs(near.GetNetworkId(), entry.Address)) == 0 {
+			if len(result.GetOwners()) == maxPeerOwnerCount {
+				return nil, o.err
+			}
+			addOwner(entry.NetworkID, near.GetSwitchId(), entry.Address)
+		}
+	}
+	result.SearchedSwitchId = near.GetSwitchId()
+	return result, o.err
+}
+
+// getRequestedPeer returns the far end of the flow of request, or an invalid prefix.
+func getRequestedPeer(request *pb.TraceRequest, isInbound bool) netip.Prefix {
+	selector, _ := flow.SelectorFromProto(request.GetFlow()) // An invalid prefix contains no address.
+	if isInbound {
+		return selector.Source
+	}
+	return selector.Destination
+}
+
+func formatNearPort(request *pb.TraceRequest) string {
+	return inventory.FormatPortName(&pb.NIC{Vm: request.GetVm(), Name: request.GetNic()})
+}
