@@ -2,7 +2,6 @@ package agent
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -61,12 +60,10 @@ type follower struct {
 	matchedCount, takenCount, watchedRequestCount uint64
 	deliveryCount                                 uint32
 	hasMissedReplies                              bool
-	// selectorEntry counts the packets of the selector, from initialSelectorCount on. selectorCount is its latest reading.
-	selectorEntry                       *groupEntry
-	initialSelectorCount, selectorCount uint64
-	// requestEntry counts their requests in the same way.
-	requestEntry                      *selectorEntry[string, atomic.Uint64]
-	initialRequestCount, requestCount uint64
+	// ownCounter is for the sampler's selector, and may be nil. translatedCounters are for the other addresses with which
+	// marked requests were delivered.
+	ownCounter         *replyCounter
+	translatedCounters []*replyCounter
 }
 
 func (t *trace) findOrAddDeliveryPort(name string) *deliveryPort {
@@ -163,6 +160,7 @@ func (s *sampler) listWatches() []*watch {
 func (a *Agent) attachWatch(s *sampler, w *watch, earlierRequestCount uint64) {
 	if w.entry == nil {
 		w.attachRequestCount = earlierRequestCount
+		a.countTranslatedReplies(s, w)
 		w.entry = a.samplerTable.acquire(uint32(s.port), w.connection.replySelector, samplerFilter{echoIdentifier: w.connection.echoIdentifier})
 		w.initialCount, w.initialTakenCount, w.contender.watch = w.entry.value.addMember(s, w.entry), w.entry.value.takenCount.Load(), w
 	}
@@ -218,10 +216,7 @@ func (a *Agent) openFollower(s *sampler, now time.Duration) {
 	port.sampler, f.port = s, port
 	// A prefix of clients may include other VMs.
 	if !s.selector.IsExact() && s.selector.Destination.IsSingleIP() {
-		f.selectorEntry = a.samplerTable.acquire(uint32(s.port), s.selector, samplerFilter{})
-		f.initialSelectorCount = f.selectorEntry.position.getSlot().getPacketCount()
-		f.requestEntry = a.requestCounters.acquire(0, s.selector, s.portName)
-		f.initialRequestCount = f.requestEntry.value.Load()
+		f.ownCounter = a.openReplyCounter(s, s.selector)
 	}
 	a.removeWatches(port, func(_ int, w *watch) bool { return w.hasExpired(s, now) })
 	for _, w := range port.watches {
@@ -233,10 +228,8 @@ func (a *Agent) openFollower(s *sampler, now time.Duration) {
 
 func (a *Agent) closeFollower(s *sampler) {
 	s.describeDeliveries(&pb.SamplerStatus{})
-	if f := s.follower; f.selectorEntry != nil {
-		a.samplerTable.release(f.selectorEntry)
-		a.requestCounters.release(f.requestEntry)
-		f.selectorEntry, f.requestEntry = nil, nil
+	for _, counter := range s.follower.listCounters() {
+		a.closeReplyCounter(counter)
 	}
 	if port := s.follower.port; port != nil {
 		for _, w := range port.watches {
@@ -249,21 +242,15 @@ func (a *Agent) closeFollower(s *sampler) {
 // describeDeliveries sets the fields of status that concern a follower. They do not change once s has closed.
 func (s *sampler) describeDeliveries(status *pb.SamplerStatus) {
 	f := s.follower
-	if f.selectorEntry != nil {
-		f.selectorCount = f.selectorEntry.position.getSlot().getPacketCount() - f.initialSelectorCount
-		f.requestCount = f.requestEntry.value.Load() - f.initialRequestCount
-	}
-	matchedCount, _ := s.sumWatches()
 	if f.port != nil {
 		f.deliveryCount, f.hasMissedReplies = f.port.deliveryCount, f.hasMissedReplies || f.port.replyPorts == ^uint64(0)
 	}
 	status.DeliveryCount, status.HasMissedReplies = f.deliveryCount, f.hasMissedReplies
-	status.UnattributedCount = f.selectorCount - min(f.selectorCount, matchedCount)
 	status.WatchedRequestCount = f.watchedRequestCount
 	for _, w := range s.listWatches() {
 		status.WatchedRequestCount += w.countRequests()
 	}
-	status.UnwatchedRequestCount = f.requestCount - min(f.requestCount, status.GetWatchedRequestCount())
+	s.describeUnwatchedReplies(status)
 }
 
 // computeReviewDelay returns how soon s, which has watches, must be updated. No packet reports that it lacks a grant.

@@ -210,3 +210,23 @@ func TestFollowerKeepsATranslatedTupleWhileRepliesFlow(t *testing.T) {
 		}
 	})
 }
+
+func TestFollowerCountsATranslatedStreamWithoutAMarkedRequest(t *testing.T) {
+	for _, streamCount := range []uint64{0, 400} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, followingConfig, &fakeDatapath{})
+			f.openFollower(true)
+			for index := range uint16(400) {
+				request := makeTranslatedRequest(20000 + index)
+				f.deliverRequest(request, index%4 == 0)
+				if f.sendReply(testPort, request); streamCount > 0 && f.sendReply(testPort, makeTranslatedRequest(5004)) {
+					t.Fatal("a reply without a marked request is marked")
+				}
+				time.Sleep(50 * time.Millisecond)
+			}
+			if status := f.getSampler(testTag); status.GetExcessReplyCount() != streamCount || status.GetUnattributedCount()+status.GetUnwatchedRequestCount() != 0 {
+				t.Errorf("status = %v, expected excess_reply_count %d and no total of the shared address", status, streamCount)
+			}
+		})
+	}
+}

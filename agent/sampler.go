@@ -74,6 +74,8 @@ type sampler struct {
 	// stallCursor is the latest of the agent's stalls that stalls covers. It is nil unless the sampler is open.
 	stallCursor *stall
 	stalls      []stall
+	stallIndex  int
+	silence     silence
 
 	// entry is set while the sampler is open and the hooks match its packets. Its group had matched initialCount
 	// packets before.

@@ -26,14 +26,16 @@ type stall struct {
 	next       *stall
 }
 
-// stallMonitor tells a stalled datapath from an idle flow. One timer serves all open samplers: when none of them has
-// seen a packet since the last check, it drains the datapath. A drain or a timer that is late shows a stall.
+// stallMonitor tells a stalled datapath from an idle flow. One timer serves all open samplers: when one of them has
+// seen no packet since the last check, it drains the datapath. A drain or a timer that is late shows a stall. While other
+// samplers see packets, it concerns only those that see none, because one queue may stall alone.
 type stallMonitor struct {
 	// packetTime is when a sampler last saw a packet. silenceStart and silenceEnd are the latest period of at least
 	// minStallDuration between two packets. The hooks write these without the mutex.
 	packetTime, silenceStart, silenceEnd atomic.Int64
 
-	openSamplerCount int
+	// samplers are the open ones. A sampler's stallIndex is its index.
+	samplers []*sampler
 	// A check is pending while timer is set or isDraining is. It should finish at dueTime.
 	timer      Timer
 	isDraining bool
@@ -41,6 +43,8 @@ type stallMonitor struct {
 	// latest is never nil. It still grows if isStalled is set.
 	latest    *stall
 	isStalled bool
+	// hasStalledSampler is set if the pending drain has set silence.isStalled of a sampler.
+	hasStalledSampler bool
 }
 
 func (m *stallMonitor) notePacket(now time.Duration) {
@@ -54,17 +58,19 @@ func (m *stallMonitor) notePacket(now time.Duration) {
 func (a *Agent) watchForStalls(s *sampler, now time.Duration) {
 	m := &a.stalls
 	a.updateStalls(now)
-	s.stallCursor = m.latest
-	if m.openSamplerCount++; m.timer == nil {
+	s.stallCursor, s.stallIndex, s.silence = m.latest, len(m.samplers), silence{start: now}
+	if m.samplers = append(m.samplers, s); m.timer == nil {
 		a.scheduleStallCheck(now)
 	}
 }
 
 func (a *Agent) endStallWatch(s *sampler, now time.Duration) {
 	a.copyStalls(s, now)
-	s.stallCursor = nil
-	if a.stalls.openSamplerCount--; a.stalls.openSamplerCount == 0 {
-		stopTimer(&a.stalls.timer)
+	m, lastIndex := &a.stalls, len(a.stalls.samplers)-1
+	last := m.samplers[lastIndex]
+	m.samplers[s.stallIndex], last.stallIndex = last, s.stallIndex
+	if m.samplers, s.stallCursor = slices.Delete(m.samplers, lastIndex, lastIndex+1), nil; lastIndex == 0 {
+		stopTimer(&m.timer)
 	}
 }
 
@@ -86,14 +92,64 @@ func (a *Agent) scheduleStallCheck(now time.Duration) {
 func (a *Agent) checkForStall() {
 	m, now := &a.stalls, a.now()
 	a.updateStalls(now)
-	if !m.isDraining && now-time.Duration(m.packetTime.Load()) >= stallCheckInterval {
-		// A stall that has made the timer late goes on until the drain finishes.
-		if m.isDraining = true; !m.isStalled {
-			m.dueTime = now
-		}
-		a.deferCall(func() { a.config.Datapath.Drain(AnyTag, a.finishStallCheck) })
+	if now-time.Duration(m.packetTime.Load()) >= stallCheckInterval {
+		a.startStallDrain(now)
 	}
-	a.scheduleStallCheck(now)
+	if a.scheduleStallCheck(now); a.updateSilences() {
+		a.startStallDrain(a.now())
+	}
+}
+
+func (a *Agent) startStallDrain(now time.Duration) {
+	m := &a.stalls
+	if m.isDraining {
+		return
+	}
+	// A stall that has made the timer late goes on until the drain finishes.
+	if m.isDraining = true; !m.isStalled {
+		m.dueTime = now
+	}
+	a.deferCall(func() { a.config.Datapath.Drain(AnyTag, a.finishStallCheck) })
+}
+
+// silence is the time since start in which the matched count of a sampler has stayed at matchedCount.
+type silence struct {
+	start        time.Duration
+	matchedCount uint64
+	// isStalled is set if a drain has been pending for minStallDuration of it.
+	isStalled bool
+}
+
+// updateSilences records a stall for each sampler that has seen no packet while a drain is overdue, and reports whether
+// any has seen none since the previous call. It may release the mutex.
+func (a *Agent) updateSilences() (hasSilentSampler bool) {
+	m := &a.stalls
+	a.visitOpenSamplers(func(s *sampler) {
+		now, wasStalled := a.now(), s.silence.isStalled
+		if matchedCount := a.countMatchedPackets(s); matchedCount != s.silence.matchedCount {
+			s.silence = silence{start: now, matchedCount: matchedCount}
+		} else {
+			hasSilentSampler = true
+		}
+		if start := max(m.dueTime, s.silence.start); m.isDraining && !m.isStalled && now-start >= minStallDuration {
+			a.copyStalls(s, now)
+			s.addStall(start, now)
+			s.silence.isStalled, m.hasStalledSampler = true, true
+		}
+		if s.silence.isStalled != wasStalled {
+			a.publishStatus(s.trace)
+		}
+	})
+	return hasSilentSampler
+}
+
+// visitOpenSamplers may release the mutex between two calls of visit, and may then visit a sampler twice.
+func (a *Agent) visitOpenSamplers(visit func(*sampler)) {
+	// A removal moves the last sampler, so a descending loop misses none.
+	for index := len(a.stalls.samplers) - 1; index >= 0; index = min(index, len(a.stalls.samplers)) - 1 {
+		visit(a.stalls.samplers[index])
+		a.yield()
+	}
 }
 
 func (a *Agent) finishStallCheck() {
@@ -103,7 +159,17 @@ func (a *Agent) finishStallCheck() {
 	a.updateStalls(now)
 	// The pending timer is due within one interval.
 	m.isDraining, m.dueTime = false, now+stallCheckInterval
-	a.updateStalls(now)
+	if a.updateStalls(now); !m.hasStalledSampler {
+		return
+	}
+	m.hasStalledSampler = false
+	a.visitOpenSamplers(func(s *sampler) {
+		if s.silence.isStalled {
+			a.copyStalls(s, a.now())
+			s.silence.isStalled = false
+			a.publishStatus(s.trace)
+		}
+	})
 }
 
 // updateStalls records the time up to now in which a check has been overdue and no sampler has seen a packet. Every
@@ -149,11 +215,19 @@ func (a *Agent) copyStalls(s *sampler, now time.Duration) {
 	a.updateStalls(now)
 	for next := s.stallCursor; next != nil; next = next.next {
 		s.stallCursor = next
-		if start, lastIndex := max(next.start, s.openTime), len(s.stalls)-1; lastIndex >= 0 && start < s.stalls[lastIndex].end {
-			s.stalls[lastIndex].end = next.end
-		} else if start < next.end {
-			s.stalls = mergeNearestStalls(append(s.stalls, stall{start: start, end: next.end}))
-		}
+		s.addStall(max(next.start, s.openTime), next.end)
+	}
+	if s.silence.isStalled {
+		s.stalls[len(s.stalls)-1].end = now
+	}
+}
+
+// addStall adds the period from start to end, unless it is empty. It extends the latest stall if start precedes its end.
+func (s *sampler) addStall(start, end time.Duration) {
+	if lastIndex := len(s.stalls) - 1; lastIndex >= 0 && start < s.stalls[lastIndex].end {
+		s.stalls[lastIndex].end = max(s.stalls[lastIndex].end, end)
+	} else if start < end {
+		s.stalls = mergeNearestStalls(append(s.stalls, stall{start: start, end: end}))
 	}
 }
 

@@ -140,3 +140,23 @@ func TestStallsAreWatchedAfterASamplerOpensDuringADrain(t *testing.T) {
 		t.Errorf("stalls = %v, expected one until 9s", stalls)
 	}
 }
+
+func TestStalledPortIsReportedBesideABusyOne(t *testing.T) {
+	for _, hasBusyFlow := range []bool{false, true} {
+		f, stalledFlow := newStallFixture(t), testPacket.Flow
+		stalledFlow.SourcePort++
+		f.startSampler(testTag+1, stalledFlow, 1, 300)
+		// The packets of stalledFlow wait in a queue until resumeTime, so no drain finishes before it.
+		if f.resumeTime = 20 * time.Second; hasBusyFlow {
+			f.sendUntil(f.resumeTime)
+		}
+		f.advanceTo(21 * time.Second)
+		f.subscribe(testTag + 1)
+		if stalls := formatStalls(f.getSampler(testTag + 1)); stalls != "[500ms 20s]" {
+			t.Errorf("hasBusyFlow %t: the stalled flow has the stalls %q, expected [500ms 20s]", hasBusyFlow, stalls)
+		}
+		if stalls := formatStalls(f.getSampler(testTag)); hasBusyFlow && stalls != "" {
+			t.Errorf("the busy flow has the stalls %s, expected none", stalls)
+		}
+	}
+}

@@ -48,6 +48,7 @@ func (l *Log) Summarize(evidence *pb.Evidence) *proof.Prover {
 	vanished := s.collectPassages()
 	s.checkMarks(vanished)
 	s.findMarkedLoss(vanished)
+	s.findProbeCongestion()
 	s.addBalances()
 	s.addMarkPeriods()
 	s.prover = proof.NewProver(evidence)

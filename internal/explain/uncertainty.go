@@ -169,6 +169,9 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 			location, _ := findMostMissing(result)
 			return "Look first " + cmp.Or(prefixIfSet("at ", cause.GetSwitchId()), location, "at the path's flow counts") + ", and rerun the trace while the flow is active."
 		}
+		if cause.GetDetail() == proof.ProbeCongestionDetail {
+			return "The queue of " + hop + " has little spare capacity. Rerun without " + names.probe + " while the flow is active, or with a lower " + names.rate + "."
+		}
 		if strings.HasPrefix(cause.GetDetail(), proof.UnwatchedRepliesPrefix) {
 			return "To sample the replies" + prefixIfSet(" at ", cause.GetSwitchId()) + ", trace one failing connection by its exact ports while it sends several requests."
 		}

@@ -7,7 +7,7 @@ package proof
 // The claims about packets that were not delivered. The last record of the packets selects one.
 var (
 	// loggedDrop: the hop discarded the packets for the reason that it logged.
-	loggedDrop = []premise[packetQuestion]{hopArmed, watermarkPassed, arrivalLogged, predecessorSent}
+	loggedDrop = []premise[packetQuestion]{hopArmed, watermarkPassed, arrivalLogged, predecessorSent, notCongestedByProbes}
 
 	// silentAtHop: the packets arrived at the hop and never left it.
 	silentAtHop = []premise[packetQuestion]{hopArmed, recordsComplete, predecessorSent}
@@ -19,7 +19,7 @@ var (
 	lostOnLink = []premise[packetQuestion]{
 		sentWithMark, hopArmed, arrivalLogged, clockRelated,
 		receiverArmed, receiverRecordsComplete, marksIntact, linkNotSlow,
-		marginPassed, notLostForMark, notStripped, otherReceiversComplete,
+		marginPassed, notLostForMark, notStripped, otherReceiversComplete, notCongestedByProbes,
 	}
 
 	// lostAtOtherPort: the hop gave the packets to another port than their destination's. It is never proven, because

@@ -40,7 +40,7 @@ func checkRepliesCovered(q *directionQuestion) fact.Result {
 	if !mayBeMissed(uncoveredShare, max(replyCount, MinSampleCount)) {
 		return failUncovered(hop, fmt.Sprintf("those to %d of %d marked requests", unwatchedCount, deliveryCount))
 	}
-	if share := q.estimateUnattributedShare(); share > 0 && (q.sample.MatchedCount == 0 || !mayBeMissed(share, replyCount)) {
+	if share := q.estimateUnattributedShare(deliveryCount); share > 0 && (q.sample.MatchedCount == 0 || !mayBeMissed(share, replyCount)) {
 		return failUncovered(hop, fmt.Sprintf("%.0f%% are on connections that had no marked request", 100*share))
 	}
 	var largestShare float64
@@ -63,9 +63,9 @@ func checkRepliesCovered(q *directionQuestion) fact.Result {
 	return fact.Result{}
 }
 
-// estimateUnattributedShare returns the share of an untranslated wildcard's replies for which its marks do not stand.
+// estimateUnattributedShare returns the share of a wildcard's replies for which its marks do not stand.
 // The watched connections stand for the others only up to their own number of replies for each request.
-func (q *directionQuestion) estimateUnattributedShare() float64 {
+func (q *directionQuestion) estimateUnattributedShare(deliveryCount uint32) float64 {
 	// A filter asks only for the connections whose requests pass it.
 	if q.Evidence.Origins[0].GetFilter() != nil {
 		return 0
@@ -75,10 +75,29 @@ func (q *directionQuestion) estimateUnattributedShare() float64 {
 		for _, report := range origin.Reports {
 			repliesPerRequest := float64(report.GetMatchedCount()) / float64(max(1, report.GetWatchedRequestCount()))
 			excessCount += max(0, float64(report.GetUnattributedCount())-repliesPerRequest*float64(report.GetUnwatchedRequestCount()))
-			totalCount += float64(report.GetUnattributedCount() + report.GetMatchedCount())
+			excessCount += float64(report.GetExcessReplyCount())
+			ownCount := float64(report.GetUnattributedCount() + report.GetMatchedCount())
+			if report.GetUnattributedCount()+report.GetUnwatchedRequestCount() == 0 {
+				// Behind a translation, only the first hop knows how many requests the flow has.
+				ownCount = max(ownCount, repliesPerRequest*q.estimateRequestCount(&origin, deliveryCount))
+			}
+			totalCount += ownCount + float64(report.GetExcessReplyCount())
 		}
 	}
 	return excessCount / max(1, totalCount)
+}
+
+// estimateRequestCount returns how many forward packets were sent to the port of origin while it was open, from its share
+// of the deliveryCount marked ones. It is 0 if origin has reported in several epochs.
+func (q *directionQuestion) estimateRequestCount(origin *fact.Sampling, deliveryCount uint32) (requestCount float64) {
+	if len(origin.Reports) != 1 {
+		return 0
+	}
+	for _, forward := range q.Samples[0].Origins {
+		requestCount += forward.PacketRate * float64(forward.Open.EstimateOverlap([]fact.Interval{origin.Open}))
+	}
+	ownCount := q.Evidence.GetReplyCoverage().GetWatchedDeliveryCounts()[slices.Index(q.Evidence.Origins, origin.Origin)]
+	return requestCount * float64(ownCount) / float64(deliveryCount)
 }
 
 // narrowToWatched returns the part of period in which the origins of a wildcard's replies stand for the flow, and whether

@@ -255,6 +255,9 @@ func describeMissing(analysis *proof.Analysis, missing proof.Missing) *pb.Uncert
 		missing.Cause = analysis.ExplainShortWait(missing.Result)
 	}
 	uncertainty, cause := &pb.Uncertainty{Reason: missing.GetReason(), SwitchId: missing.SwitchID, IsCausedByTracing: missing.IsCausedByTracing()}, missing.Cause
+	if missing.IsProbeCongestion() {
+		uncertainty.Detail = proof.ProbeCongestionDetail
+	}
 	if cause == nil {
 		return uncertainty
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/collector/tracer"
+	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -190,4 +191,60 @@ func TestStreamAmongManyConnectionsWithholdsNoLoss(t *testing.T) {
 			t.Errorf("hasStream %t: verdict = %s, expected %s", hasStream, describe(n.verdict), expected)
 		}
 	}
+}
+
+// traceTranslatedFlow returns the verdict for a wildcard whose hop applies translate. Unless streamServer is the zero
+// address, the hop loses a stream from it that has no requests.
+func traceTranslatedFlow(t *testing.T, translate func(*flow.Tuple), streamServer netip.Addr) string {
+	n, selector, request := newNetwork(t, true), testTuple.Selector(), testTuple
+	// The network's own flow has another destination port.
+	selector.SourcePort, selector.DestinationPort, request.SourcePort, request.DestinationPort = 0, 8443, 1024, 8443
+	n.plan.TraceReplies, n.plan.Origins[0].Selector = true, selector.Proto()
+	hop := n.switches[0]
+	hop.Close()
+	hop.Agent = agent.New(agent.Config{Datapath: hop, Clock: n, HooksAllPackets: true, ReportsDeliveriesFirst: true, NewEpoch: n.newEpoch})
+	forwardPacket := func(input, output flow.Tuple, portName string) {
+		hop.LeaveToPort(hop.ArriveFromPort(0, &agent.Packet{Flow: input, Size: 100}), portName, pb.Link_vm_port, &agent.Packet{Flow: output, Size: 100})
+	}
+	var sendPackets func()
+	sendPackets = func() {
+		request.SourcePort++
+		translated := request
+		translate(&translated)
+		forwardPacket(request, translated, "server/eth0")
+		forwardPacket(translated.Reverse(), request.Reverse(), n.plan.Origins[0].GetPort())
+		if translated.SourcePort, translated.Destination = 1000, streamServer; streamServer.IsValid() && request.SourcePort%4 == 0 {
+			hop.ArriveFromPort(0, &agent.Packet{Flow: translated.Reverse(), Size: 100})
+		}
+		n.AfterFunc(flowInterval/3, sendPackets)
+	}
+	sendPackets()
+	n.run()
+	return describe(n.verdict)
+}
+
+const unwatchedStreamVerdict = "no_loss, inconclusive sample_incomplete s0"
+
+func TestTranslatedStreamAmongManyConnectionsWithholdsNoLoss(t *testing.T) {
+	address := netip.MustParseAddr("203.0.113.7")
+	for server, translate := range map[netip.Addr]func(*flow.Tuple){
+		testTuple.Destination: func(tuple *flow.Tuple) { tuple.Source = address },
+		address:               func(tuple *flow.Tuple) { tuple.Destination = address },
+	} {
+		for streamServer, expected := range map[netip.Addr]string{{}: "no_loss, no_loss", server: unwatchedStreamVerdict} {
+			if actual := traceTranslatedFlow(t, translate, streamServer); actual != expected {
+				t.Errorf("server %s, streamServer %s: verdict = %s, expected %s", server, streamServer, actual, expected)
+			}
+		}
+	}
+}
+
+func TestStreamOfABackendWithoutAMarkedRequestWithholdsNoLoss(t *testing.T) {
+	backend := netip.MustParseAddr("203.0.113.7")
+	actual := traceTranslatedFlow(t, func(tuple *flow.Tuple) { tuple.Destination = backend }, backend.Next())
+	expectedfailure.Run(t, "nothing shows that the stream's source is a backend of the flow", func(t testing.TB) {
+		if actual != unwatchedStreamVerdict {
+			t.Errorf("verdict = %s, expected %s", actual, unwatchedStreamVerdict)
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/lab/faults"
@@ -154,6 +155,9 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 		// A stand-in switch neither floods nor mirrors.
 		return c.trace.StaleInventory
 	case pb.InconclusiveReason_sample_incomplete:
+		if strings.Contains(uncertainty.GetDetail(), "the probes may have filled") {
+			return c.limits.Probe && c.hadQueueDrop(hop)
+		}
 		return c.countMarks(reply) < c.limits.PacketCap || c.hadMarkingPause(reply) || c.hasOriginWithoutSampler(hop, reply) ||
 			c.hadUnaccountedPackets(uncertainty, reply) ||
 			c.findDirection(reply).GetDiscoveryCount() > 0 && c.findDirection(reply).GetDeliveredCount() == 0
@@ -172,6 +176,13 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 	default:
 		return false
 	}
+}
+
+// hadQueueDrop reports whether a queue of hop dropped a marked packet.
+func (c *traceCheck) hadQueueDrop(hop *hopTruth) bool {
+	return c.countPackets(false, func(p *packetTruth) bool {
+		return p.has(func(e *event) bool { return e.hop == hop && e.Reason == pb.DropReason_queue_full })
+	}) > 0
 }
 
 func (c *traceCheck) isCancelled() bool {

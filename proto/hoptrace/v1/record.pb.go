@@ -1289,8 +1289,12 @@ type SamplerStatus struct {
 	// matched. unwatched_request_count is those on the connections of unattributed_count.
 	WatchedRequestCount   uint64 `protobuf:"varint,23,opt,name=watched_request_count,json=watchedRequestCount,proto3" json:"watched_request_count,omitempty"`
 	UnwatchedRequestCount uint64 `protobuf:"varint,24,opt,name=unwatched_request_count,json=unwatchedRequestCount,proto3" json:"unwatched_request_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Replaces unattributed_count and unwatched_request_count if a wildcard was translated, or has a prefix of clients: the
+	// replies that have the addresses of a watched connection and other ports, beyond the number that their requests would
+	// get on the watched connections. They may belong to another flow.
+	ExcessReplyCount uint64 `protobuf:"varint,25,opt,name=excess_reply_count,json=excessReplyCount,proto3" json:"excess_reply_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SamplerStatus) Reset() {
@@ -1452,6 +1456,13 @@ func (x *SamplerStatus) GetWatchedRequestCount() uint64 {
 func (x *SamplerStatus) GetUnwatchedRequestCount() uint64 {
 	if x != nil {
 		return x.UnwatchedRequestCount
+	}
+	return 0
+}
+
+func (x *SamplerStatus) GetExcessReplyCount() uint64 {
+	if x != nil {
+		return x.ExcessReplyCount
 	}
 	return 0
 }
@@ -1867,7 +1878,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x14_corrupt_marks_since\"L\n" +
 	"\vFlowReading\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\rR\bsequence\x12!\n" +
-	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\"\xda\x06\n" +
+	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\"\x88\a\n" +
 	"\rSamplerStatus\x12\x1d\n" +
 	"\n" +
 	"sampler_id\x18\x01 \x01(\x06R\tsamplerId\x12/\n" +
@@ -1892,7 +1903,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x12has_missed_replies\x18\x15 \x01(\bR\x10hasMissedReplies\x12-\n" +
 	"\x12unattributed_count\x18\x16 \x01(\x04R\x11unattributedCount\x122\n" +
 	"\x15watched_request_count\x18\x17 \x01(\x04R\x13watchedRequestCount\x126\n" +
-	"\x17unwatched_request_count\x18\x18 \x01(\x04R\x15unwatchedRequestCountB\f\n" +
+	"\x17unwatched_request_count\x18\x18 \x01(\x04R\x15unwatchedRequestCount\x12,\n" +
+	"\x12excess_reply_count\x18\x19 \x01(\x04R\x10excessReplyCountB\f\n" +
 	"\n" +
 	"_open_timeB\r\n" +
 	"\v_close_time\"]\n" +

@@ -1,0 +1,112 @@
+package evidence
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/curiocloud/hoptrace/internal/fact"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// Probes add load and yield to tenant packets, so a queue can drop probes although it has capacity for the tenant's flow.
+
+// maxProbeOnlyProbability is the probability below which a loss of only probes is not attributed to chance.
+const maxProbeOnlyProbability = 1e-3
+
+// probeLoss sums the probes that the queues of one switch may have dropped.
+type probeLoss struct {
+	// hasIndependentDrop is set if one was dropped while the switch held no other probe of the trace.
+	hasIndependentDrop bool
+	// counterNumbers are the flow counters that precede the queues.
+	counterNumbers []uint16
+}
+
+// findProbeCongestion lists the switches whose queues may have overflowed only because of probes.
+func (s *summarizer) findProbeCongestion() {
+	if !s.evidence.GetProbe() {
+		return
+	}
+	losses := map[string]probeLoss{}
+	for packetID := range s.listPackets {
+		for index := range s.packets[packetID] {
+			entry := &s.packets[packetID][index]
+			if switchID := s.findDroppingSwitch(s.packets[packetID], index); switchID != "" {
+				loss := losses[switchID]
+				loss.hasIndependentDrop = loss.hasIndependentDrop || !s.hasQueuedPredecessor(packetID, entry)
+				if entry.counterNumber != 0 && !slices.Contains(loss.counterNumbers, entry.counterNumber) {
+					loss.counterNumbers = append(loss.counterNumbers, entry.counterNumber)
+				}
+				losses[switchID] = loss
+			}
+		}
+	}
+	for _, switchID := range slices.Sorted(maps.Keys(losses)) {
+		missingCount, probability := s.measureTenantLoss(losses[switchID].counterNumbers)
+		if missingCount < fact.MinCountedLoss && (!losses[switchID].hasIndependentDrop || (missingCount == 0 && probability < maxProbeOnlyProbability)) {
+			s.evidence.ProbeCongestedSwitchIds = append(s.evidence.ProbeCongestedSwitchIds, switchID)
+		}
+	}
+}
+
+// findDroppingSwitch returns the switch whose queue may have dropped the packet after the record with index, or "".
+func (s *summarizer) findDroppingSwitch(records []record, index int) string {
+	entry := &records[index]
+	event := s.log.events[entry.eventIndex]
+	if entry.hasVanished && slices.ContainsFunc(s.log.epochs, func(epoch *Epoch) bool {
+		return epoch.facts.GetSwitchId() == event.GetPeer() && epoch.Watermark().GetReceiveDropCount() > 0
+	}) {
+		return event.GetPeer()
+	}
+	if event.GetKind() == pb.EventKind_arrive && slices.ContainsFunc(records[index+1:], func(later record) bool {
+		return s.log.traits[later.eventIndex].getHopIndex() == event.GetHopIndex() && s.log.events[later.eventIndex].GetDrop().GetReason() == pb.DropReason_queue_full
+	}) {
+		return s.log.epochs[entry.epochIndex].facts.GetSwitchId()
+	}
+	return ""
+}
+
+// hasQueuedPredecessor reports whether a probe before packetID entered the same switch as entry, and has a next record that may follow entry.
+func (s *summarizer) hasQueuedPredecessor(packetID int, entry *record) bool {
+	for _, records := range slices.Backward(s.packets[:packetID]) {
+		index := slices.IndexFunc(records, func(held record) bool { return s.entersSameSwitch(&held, entry) })
+		if index < 0 {
+			continue
+		}
+		next, _, nextCount := s.findNextRecord(records, index)
+		switch {
+		case nextCount == 0 || s.log.traits[next.eventIndex].getKind() == pb.EventKind_error:
+		case next.epochIndex == entry.epochIndex:
+			if next.time > entry.time {
+				return true
+			}
+		case s.getClock(next).Latest(next.time) > s.getClock(entry).Earliest(entry.time):
+			return true
+		}
+	}
+	return false
+}
+
+// measureTenantLoss returns the tenant's packets that went missing after the counters, and the probability that a loss at
+// the rate of the probes takes none.
+func (s *summarizer) measureTenantLoss(counterNumbers []uint16) (missingCount int64, probability float64) {
+	probability = 1
+	for _, number := range counterNumbers {
+		for _, run := range splitRuns(s.passages[number]) {
+			probeCount, droppedCount := int64(run.lastIndex+1), int64(run.lastIndex+1)-run.anchorCount
+			tenantCount := subtractCounts(run.getLastAnchor().from.flowCount, run.passages[0].from.flowCount) + 1 - probeCount
+			missingCount += max(0, run.deficit-droppedCount)
+			probability *= math.Pow(1-float64(droppedCount)/float64(probeCount), float64(max(0, tenantCount)))
+		}
+	}
+	return missingCount, probability
+}
+
+// entersSameSwitch reports whether both records are arrivals at one switch, or leaves for one switch.
+func (s *summarizer) entersSameSwitch(left, right *record) bool {
+	leftEvent, rightEvent := s.log.events[left.eventIndex], s.log.events[right.eventIndex]
+	if rightEvent.GetKind() == pb.EventKind_arrive {
+		return leftEvent.GetKind() == pb.EventKind_arrive && left.epochIndex == right.epochIndex
+	}
+	return leftEvent.GetKind() == pb.EventKind_leave && leftEvent.GetPeer() == rightEvent.GetPeer()
+}
