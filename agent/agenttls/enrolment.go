@@ -24,13 +24,10 @@ import (
 )
 
 const (
-	checkInTimeout = 20 * time.Second
-	// A switch checks in about checkInsPerLifetime times in the lifetime of its certificate, and at least daily.
-	checkInsPerLifetime = 16
-	maxCheckInInterval  = 24 * time.Hour
-	minRetryDelay       = time.Second
-	maxRetryDelay       = 5 * time.Minute
-	maxResponseBytes    = 64 << 10
+	checkInTimeout   = 20 * time.Second
+	minRetryDelay    = time.Second
+	maxRetryDelay    = 5 * time.Minute
+	maxResponseBytes = 64 << 10
 )
 
 // Enrolment lets a switch make its own key, and get and renew its certificate from the controllers. With the zero value,
@@ -53,7 +50,7 @@ func (e *Enrolment) RegisterFlags(flags *pflag.FlagSet) {
 // StartServer is LoadServer for a switch that may enrol. certificateDirectory then needs only ca.pem, and must be writable.
 //
 // With a valid certificate it returns at once. Without one it retries until a controller has issued one or has refused
-// the switch. It then renews the certificate in the background, until ctx ends or Close is called.
+// the switch. It then renews the certificate and fetches revocations in the background, until ctx ends or Close is called.
 func StartServer(ctx context.Context, certificateDirectory, switchID string, enrolment Enrolment) (*Server, error) {
 	server, err := LoadServer(certificateDirectory, switchID)
 	if len(enrolment.Controllers) == 0 {
@@ -69,16 +66,19 @@ func StartServer(ctx context.Context, certificateDirectory, switchID string, enr
 	}
 	enrolment.Logger = cmp.Or(enrolment.Logger, slog.Default())
 	client := &enrolmentClient{Enrolment: enrolment, directory: certificateDirectory, switchID: switchID}
-	var delay time.Duration
+	poller := &revocationPoller{enrolmentClient: client}
+	var delay, pollDelay time.Duration
 	if err != nil {
 		if delay, err = client.checkInWithRetries(ctx, isTransient); err != nil {
 			return nil, fmt.Errorf("enrol switch %q: %w", switchID, err)
 		}
+		pollDelay = poller.pollControllers(ctx)
 		if server, err = LoadServer(certificateDirectory, switchID); err != nil {
 			return nil, err
 		}
 	}
 	ctx, server.stopRenewal = context.WithCancel(ctx)
+	server.renewal.Go(func() { poller.runPolls(ctx, pollDelay) })
 	server.renewal.Go(func() {
 		for client.waitForCheckIn(ctx, delay) {
 			delay, _ = client.checkInWithRetries(ctx, func(error) bool { return true }) // It fails only when ctx ends.
@@ -125,7 +125,7 @@ func (c *enrolmentClient) checkInWithRetries(ctx context.Context, shouldRetry fu
 		for _, index := range rand.Perm(len(c.Controllers)) {
 			lifetime, err := c.checkIn(ctx, c.Controllers[index])
 			if err == nil {
-				return addJitter(min(max(lifetime/checkInsPerLifetime, minRetryDelay), maxCheckInInterval)), nil
+				return addJitter(pki.GetCheckInInterval(lifetime)), nil
 			}
 			if !shouldRetry(err) || ctx.Err() != nil {
 				return 0, err
@@ -154,10 +154,8 @@ func (c *enrolmentClient) checkIn(ctx context.Context, address string) (time.Dur
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkInTimeout)
 	defer cancel()
-	transport := &http.Transport{TLSClientConfig: directory.NewControllerClientConfig(), TLSHandshakeTimeout: checkInTimeout}
-	defer transport.CloseIdleConnections()
-	service := hoptracev1connect.NewEnrolmentServiceClient(&http.Client{Transport: transport}, "https://"+address,
-		connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
+	service, closeConnection := newServiceClient(directory, address, maxResponseBytes)
+	defer closeConnection()
 	reportCertificate := func() (*connect.Response[pb.CheckInResponse], error) {
 		return service.CheckIn(ctx, connect.NewRequest(&pb.CheckInRequest{
 			SigningRequest: signingRequest, Credential: &pb.CheckInRequest_Certificate{Certificate: directory.Certificate()},
@@ -209,4 +207,10 @@ func (c *enrolmentClient) readJoinToken() (string, error) {
 		return "", fmt.Errorf("the join token file %q has %d words, expected a token, or a line with %q and a token", c.JoinTokenFile, len(words), c.switchID)
 	}
 	return words[0], nil
+}
+
+func newServiceClient(directory *pki.SwitchDirectory, address string, maxReadBytes int) (_ hoptracev1connect.EnrolmentServiceClient, closeConnection func()) {
+	transport := &http.Transport{TLSClientConfig: directory.NewControllerClientConfig(), TLSHandshakeTimeout: checkInTimeout}
+	return hoptracev1connect.NewEnrolmentServiceClient(&http.Client{Transport: transport}, "https://"+address,
+		connect.WithReadMaxBytes(maxReadBytes), connect.WithAcceptCompression("gzip", nil, nil)), transport.CloseIdleConnections
 }

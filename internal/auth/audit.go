@@ -45,6 +45,8 @@ const (
 // AuditLog records who did what. A nil *AuditLog records nothing.
 type AuditLog struct {
 	logger *slog.Logger
+	// group is nil if the output cannot be synced.
+	group *groupSync
 
 	mutex           sync.Mutex // Guards the fields below.
 	recentReads     map[traceRead]bool
@@ -66,6 +68,9 @@ func NewAuditLog(logger *slog.Logger) *AuditLog {
 		EventRequestRefused: {Limiter: rate.NewLimiter(failuresPerSecond, failureBurstCount)},
 	}}
 }
+
+// SetSync makes each entry wait for a later call of syncOutput, which is never called concurrently. It must precede the first entry.
+func (a *AuditLog) SetSync(syncOutput func()) { a.group = &groupSync{syncOutput: syncOutput} }
 
 // source is where a request came from.
 type source struct{ address, forwardedFor string }
@@ -94,6 +99,9 @@ func (a *AuditLog) Record(ctx context.Context, event Event, details ...slog.Attr
 		}
 	}
 	a.logger.LogAttrs(ctx, slog.LevelInfo, "audit", append(attributes, details...)...)
+	if a.group != nil {
+		a.group.waitForSync()
+	}
 }
 
 // RecordUnconfirmed records a write that failed in a way which may not have stopped it, as when its caller has gone.

@@ -86,7 +86,7 @@ func (s *session) listUnenrolledSwitches(service enrolmentService) (switchIDs []
 		return nil, err
 	}
 	for _, entry := range response.Msg.GetEnrolments() {
-		if entry.GetIsRevoked() || entry.GetExpiryTime().AsTime().Before(time.Now()) {
+		if entry.GetIsRevoked() || entry.GetIsUntrusted() || entry.GetExpiryTime().AsTime().Before(time.Now()) {
 			switchIDs = append(switchIDs, entry.GetSwitchId())
 		}
 	}
@@ -104,9 +104,12 @@ func newListEnrolmentsCommand() *cobra.Command {
 		result := &table{header: []string{"Switch", "Expires", "Key"}}
 		for _, entry := range response.Msg.GetEnrolments() {
 			expiry := "not enrolled"
-			if entry.GetIsRevoked() {
+			switch {
+			case entry.GetIsRevoked():
 				expiry = "revoked"
-			} else if entry.GetExpiryTime() != nil {
+			case entry.GetIsUntrusted():
+				expiry = "untrusted"
+			case entry.GetExpiryTime() != nil:
 				expiry = entry.GetExpiryTime().AsTime().Format(time.RFC3339)
 			}
 			result.addRow(entry.GetSwitchId(), expiry, entry.GetKeyHash())

@@ -25,14 +25,14 @@ func (o *auditOptions) register(flags *pflag.FlagSet) {
 	flags.IntVar(&o.fileCount, "audit-log-file-count", 100, "compressed earlier files of --audit-log that are kept; 0 keeps all")
 }
 
-// newAuditLog returns a log whose file stays open until the process ends. Entries are not buffered.
+// newAuditLog returns a log whose file stays open until the process ends. An entry in the file is durable before its request is answered.
 func (o *auditOptions) newAuditLog(node *node, logOutput io.Writer) (*auth.AuditLog, error) {
 	if o.fileCount < 0 {
 		return nil, fmt.Errorf("--audit-log-file-count is %d, expected 0 or more", o.fileCount)
 	}
 	format := node.options.logFormat
 	if o.path != "" {
-		file := &lumberjack.Logger{Filename: o.path, MaxSize: auditFileMegabytes, MaxBackups: o.fileCount, Compress: true}
+		file := &lumberjack.Logger{Filename: o.path, MaxSize: auditFileMegabytes, MaxBackups: o.fileCount}
 		if _, err := file.Write(nil); err != nil {
 			return nil, fmt.Errorf("--audit-log is %q: %w", o.path, err)
 		}
@@ -42,7 +42,17 @@ func (o *auditOptions) newAuditLog(node *node, logOutput io.Writer) (*auth.Audit
 	if err != nil {
 		return nil, err
 	}
-	return auth.NewAuditLog(logger.With("controller", node.credentials.Identity().Name)), nil
+	audit := auth.NewAuditLog(logger.With("controller", node.credentials.Identity().Name))
+	// A pipe or a device cannot be synced.
+	if info, err := os.Stat(o.path); err == nil && info.Mode().IsRegular() {
+		syncer := &auditSyncer{path: o.path}
+		audit.SetSync(func() {
+			if err := syncer.syncFile(); err != nil {
+				node.logger.Error("cannot sync the audit log", "error", err)
+			}
+		})
+	}
+	return audit, nil
 }
 
 // fallbackWriter keeps the entries that file cannot take, as on a full disk.

@@ -239,7 +239,7 @@ func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Sto
 	mux.Handle("/"+hoptracev1connect.InventoryServiceName+"/", publicHandler)
 	mux.Handle("/"+hoptracev1connect.AdminServiceName+"/", auth.NewMiddleware(administration.Handler(p.audit), p.authenticator))
 	defer p.startEnrolment(ctx, opened, mux)()
-	mux.Handle("/", web.NewHandler(service, p.authenticator, p.logger)) // It authenticates by a cookie.
+	defer p.startWebPage(ctx, opened, service, mux)()
 	p.controller.Store(service)
 	p.services.Store(mux)
 	p.readiness.setCheck(func(ctx context.Context) error { return cmp.Or(p.checkSplit(), traces.CheckReady(ctx)) })

@@ -3,6 +3,8 @@ package daemon_test
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -208,4 +210,102 @@ func TestFleetEnrols(t *testing.T) {
 	for _, controller := range cluster.controllers[1:] {
 		t.Log(regexp.MustCompile(`(?m)^process_(cpu_seconds_total|resident_memory_bytes) .*`).FindAllString(controller.getMonitoringPage("/metrics"), -1))
 	}
+}
+
+func TestEnrolledSwitchRefusesARevokedCollector(t *testing.T) {
+	t.Parallel()
+	cluster := startEnrolmentCluster(t, 1, 1)
+	controller := cluster.controllers[0]
+	cluster.provisionSwitch("hv-0", cluster.run("enrolment token hv-0"))
+	cluster.defineNode("collector", "k0")
+	collector, err := pki.LoadCredentials(cluster.getPath("k0"), pki.RoleCollector)
+	testrequire.NoError(t, err)
+	// The controller has read the revocation before the switch first calls it.
+	controller.terminate()
+	cluster.revokeKey("k0", controller)
+	controller.launchEmbedded()
+	waitUntilReady(controller)
+	listener, err := cluster.mustStartSwitch("hv-0", "hv-0").Listen("127.0.0.1:0")
+	testrequire.NoError(t, err)
+	defer listener.Close()
+	go func() {
+		if connection, err := tls.Dial("tcp", listener.Addr().String(), collector.AgentClientConfig("hv-0")); err == nil {
+			_, _ = connection.Read(make([]byte, 1)) // It ends when the switch closes the connection.
+			_ = connection.Close()
+		}
+	}()
+	connection, err := listener.Accept()
+	testrequire.NoError(t, err)
+	defer connection.Close()
+	if err = connection.(*tls.Conn).Handshake(); err != nil && !strings.Contains(err.Error(), "revoked") {
+		t.Fatal(err)
+	}
+	if err == nil {
+		t.Error("the handshake of the revoked collector succeeded")
+	}
+}
+
+func TestUnenrolledIncludesSwitchesOfAReplacedAuthority(t *testing.T) {
+	t.Parallel()
+	cluster := startEnrolmentCluster(t, 1, 2)
+	controller := cluster.controllers[0]
+	cluster.provisionSwitch("hv-0", cluster.run("enrolment token hv-0"))
+	cluster.mustStartSwitch("hv-0", "hv-0").Close()
+	controller.terminate()
+	// The first certificate of the bundle is the cluster's authority, and the second the enrolment authority.
+	authority, _ := pem.Decode([]byte(cluster.readFile("ca/ca.pem")))
+	cluster.writeFile("ca/ca.pem", string(pem.EncodeToMemory(authority)))
+	testrequire.NoError(t, os.RemoveAll(cluster.getPath("enrolment")))
+	cluster.run("certs init-enrolment --ca-directory ca --output-directory enrolment")
+	cluster.writeFile("c0/ca.pem", cluster.readFile("ca/ca.pem"))
+	controller.launchEmbedded()
+	waitUntilReady(controller)
+	tokens := cluster.run("enrolment token --unenrolled")
+	cluster.expectText(tokens, "hv-1 ")
+	if !strings.Contains(tokens, "hv-0 ") {
+		t.Error("there is no token for hv-0, expected one")
+	}
+}
+
+func TestRunningSwitchFetchesAndKeepsARevocation(t *testing.T) {
+	t.Parallel()
+	cluster := startEnrolmentCluster(t, 1, 1)
+	cluster.provisionSwitch("hv-0", cluster.run("enrolment token hv-0"))
+	cluster.defineNode("collector", "k0")
+	collector, err := tls.LoadX509KeyPair(cluster.getPath("k0/node.pem"), cluster.getPath("k0/node-key.pem"))
+	testrequire.NoError(t, err)
+	verifyCollector := func() error {
+		credentials, err := pki.LoadCredentials(cluster.getPath("hv-0"), pki.RoleAgent)
+		testrequire.NoError(t, err)
+		return credentials.AgentServerConfig().VerifyConnection(tls.ConnectionState{PeerCertificates: []*x509.Certificate{collector.Leaf}})
+	}
+	server, earlierBundle := cluster.mustStartSwitch("hv-0", "hv-0"), cluster.readFile("ca/ca.pem")
+	testrequire.NoError(t, verifyCollector())
+	cluster.revokeKey("k0", cluster.controllers[0])
+	testrequire.WaitUntil(t, testTimeout, "the switch refuses the collector", func() bool { return verifyCollector() != nil })
+	server.Close()
+	cluster.writeFile("hv-0/ca.pem", earlierBundle)
+	cluster.expectText(fmt.Sprint(verifyCollector()), "revoked")
+}
+
+func TestKeyOfABackupWaitsForItsSuccessor(t *testing.T) {
+	t.Parallel()
+	cluster := startEnrolmentCluster(t, 1, 1)
+	controller := cluster.controllers[0]
+	cluster.provisionSwitch("replaced", cluster.run("enrolment token hv-0"))
+	cluster.mustStartSwitch("replaced", "hv-0").Close()
+	cluster.run("backup saved")
+	cluster.provisionSwitch("current", cluster.run("enrolment token hv-0"))
+	cluster.mustStartSwitch("current", "hv-0").Close()
+	currentList := cluster.run("enrolment list")
+	controller.terminate()
+	testrequire.NoError(t, os.RemoveAll(controller.getDataDirectory()))
+	controller.launchEmbedded()
+	waitUntilReady(controller)
+	cluster.run("restore saved")
+
+	testrequire.NoError(t, os.Remove(cluster.getPath("replaced/node.pem")))
+	cluster.expectRefusedSwitch("replaced", "hv-0", "before a restore")
+	cluster.mustStartSwitch("current", "hv-0")
+	cluster.waitForOutput("enrolment list", regexp.MustCompile(`sha256:\w+`).FindString(currentList))
 }

@@ -102,6 +102,7 @@ func (s *Service) ListEnrolments(ctx context.Context, request *connect.Request[p
 	survey.Enrolments = survey.Enrolments[:min(len(survey.Enrolments), int(cmp.Or(request.Msg.GetLimit(), defaultListLimit)))]
 	for _, enrolment := range survey.Enrolments {
 		enrolment.IsRevoked = s.config.Enroller.IsRevoked(enrolment.GetKeyHash())
+		enrolment.IsUntrusted = enrolment.GetExpiryTime() != nil && !s.config.Enroller.TrustsIssuer(enrolment.GetIssuer(), enrolment.GetKeyTime().AsTime())
 	}
 	return connect.NewResponse(survey), nil
 }

@@ -57,7 +57,7 @@ func NewService(config Config) *Service {
 	return &Service{config: config, metrics: newMetrics(config.Registerer), storingSlots: make(chan struct{}, maxStoringCount)}
 }
 
-// Handler serves CheckIn to everyone, and the other methods to the admins of authenticator.
+// Handler serves CheckIn and ListRevocations to everyone, and the other methods to the admins of authenticator.
 func (s *Service) Handler(authenticator auth.Authenticator) http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	requireEnroller := func(next http.Handler) http.Handler {
@@ -72,6 +72,7 @@ func (s *Service) Handler(authenticator auth.Authenticator) http.Handler {
 	mux := http.NewServeMux()
 	_, checkInHandler := hoptracev1connect.NewEnrolmentServiceHandler(s, rpclimit.NewHandlerOptions(maxCheckInBytes, maxCheckInBytes))
 	mux.Handle(hoptracev1connect.EnrolmentServiceCheckInProcedure, requireEnroller(checkInHandler))
+	mux.Handle(hoptracev1connect.EnrolmentServiceListRevocationsProcedure, requireEnroller(checkInHandler))
 	path, adminHandler := hoptracev1connect.NewEnrolmentServiceHandler(s, rpclimit.NewHandlerOptions(maxAdminRequestBytes, maxAdminRequestBytes))
 	mux.Handle(path, auth.NewMiddleware(auth.RequireRole(requireEnroller(adminHandler), auth.RoleAdmin, s.config.Audit), authenticator))
 	return mux
@@ -164,7 +165,11 @@ func (s *Service) checkIn(ctx context.Context, request *pb.CheckInRequest) (cert
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnauthenticated, err)
 	}
-	if err := s.storeApplicant(ctx, applicant); err != nil || !applicant.NeedsCertificate {
+	isDeferred, err := s.storeApplicant(ctx, applicant)
+	if err == nil && isDeferred && applicant.Expiry.IsZero() {
+		err = connect.NewError(connect.CodePermissionDenied, fmt.Errorf("switch %q used its join token before a restore; it needs a new one", applicant.SwitchID))
+	}
+	if err != nil || isDeferred || !applicant.NeedsCertificate {
 		return nil, err
 	}
 	if certificate, err = enroller.Certify(applicant); err != nil {
@@ -176,25 +181,30 @@ func (s *Service) checkIn(ctx context.Context, request *pb.CheckInRequest) (cert
 	return certificate, nil
 }
 
-func (s *Service) storeApplicant(ctx context.Context, applicant *pki.Applicant) error {
+func (s *Service) storeApplicant(ctx context.Context, applicant *pki.Applicant) (isRenewalDeferred bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	select {
 	case s.storingSlots <- struct{}{}:
 		defer func() { <-s.storingSlots }()
 	case <-ctx.Done():
-		return connect.NewError(connect.CodeUnavailable, errors.New("too many switches are checking in"))
+		return false, connect.NewError(connect.CodeUnavailable, errors.New("too many switches are checking in"))
 	}
 	if err := s.requireSwitches(ctx, connect.CodePermissionDenied, applicant.SwitchID); err != nil {
-		return err
+		return false, err
 	}
-	err := s.config.Store.UpdateEnrolment(ctx, applicant.SwitchID, func(enrolment *pb.Enrolment) error {
+	restoreID, err := s.config.Store.ReadRestoreID(ctx)
+	if err != nil {
+		return false, connect.NewError(connect.CodeUnavailable, err)
+	}
+	err = s.config.Store.UpdateEnrolment(ctx, applicant.SwitchID, func(enrolment *pb.Enrolment) error {
+		isRenewalDeferred = deferRenewal(enrolment, applicant, restoreID, 2*pki.GetCheckInInterval(s.config.Enroller.GetValidity()), time.Now())
 		return applyCheckIn(enrolment, applicant, time.Now())
 	})
 	if _, isRefusal := errors.AsType[*connect.Error](err); err != nil && !isRefusal {
-		return connect.NewError(connect.CodeUnavailable, err)
+		return false, connect.NewError(connect.CodeUnavailable, err)
 	}
-	return err
+	return isRenewalDeferred, err
 }
 
 // applyCheckIn keeps one key for each switch. A key replaces another only with a credential that was issued after the other
@@ -213,7 +223,7 @@ func applyCheckIn(enrolment *pb.Enrolment, applicant *pki.Applicant, now time.Ti
 		enrolment.KeyHash, enrolment.KeyTime, enrolment.ExpiryTime = applicant.KeyHash, timestamppb.New(now), nil
 	}
 	if !applicant.Expiry.IsZero() {
-		enrolment.ExpiryTime = timestamppb.New(applicant.Expiry)
+		enrolment.ExpiryTime, enrolment.Issuer = timestamppb.New(applicant.Expiry), applicant.Issuer
 	} else if applicant.CredentialTime.After(enrolment.GetKeyTime().AsTime()) {
 		// The known key has used this join token.
 		enrolment.KeyTime = timestamppb.New(applicant.CredentialTime)

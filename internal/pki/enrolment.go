@@ -82,6 +82,26 @@ func (e *Enroller) IsRevoked(keyHash string) bool {
 	return e.controller.getMaterial().trusted.revokedKeys[keyHash] != ""
 }
 
+// TrustsIssuer reports whether the controller's ca.pem has an authority with the common name issuer. If that is empty, it reports
+// whether a key that was first seen at keyTime must have met the current enrolment authority.
+func (e *Enroller) TrustsIssuer(issuer string, keyTime time.Time) bool {
+	return slices.ContainsFunc(e.controller.getMaterial().trusted.listed, func(authority *x509.Certificate) bool {
+		if issuer == "" {
+			return isEnrolmentAuthority(authority) && !keyTime.Before(getIssueTime(authority))
+		}
+		return authority.Subject.CommonName == issuer
+	})
+}
+
+// GetCheckInInterval returns the longest time between two check-ins of a switch whose certificate has lifetime.
+func GetCheckInInterval(lifetime time.Duration) time.Duration {
+	const checkInsPerLifetime = 16
+	return min(max(lifetime/checkInsPerLifetime, time.Second), 24*time.Hour)
+}
+
+// GetValidity returns the lifetime of the certificates that e issues.
+func (e *Enroller) GetValidity() time.Duration { return e.validity }
+
 // AdoptEnrolmentAuthorities adds to ca.pem in authorityDirectory the enrolment authorities that the controllers among nodeDirectories
 // trust, if those are moving to it from another authority. Their renewal would otherwise cut off every enrolled switch.
 func AdoptEnrolmentAuthorities(authorityDirectory string, nodeDirectories []string) error {
@@ -125,6 +145,8 @@ type Applicant struct {
 	CredentialTime time.Time
 	// Expiry is that of the switch's certificate, or zero if it has a join token.
 	Expiry time.Time
+	// Issuer is the common name of the authority of that certificate.
+	Issuer string
 	// NeedsCertificate is set if the switch has no certificate, or one that is due for renewal.
 	NeedsCertificate bool
 
@@ -178,7 +200,7 @@ func (e *Enroller) AuthenticateRenewal(signingRequest, encodedCertificate []byte
 	if identity != (Identity{RoleAgent, applicant.SwitchID}) || formatKeyHash(certificate) != applicant.KeyHash {
 		return nil, fmt.Errorf("the certificate is for %s, expected one for switch %.80q and the key of signing_request", identity, applicant.SwitchID)
 	}
-	applicant.CredentialTime, applicant.Expiry = getIssueTime(certificate), certificate.NotAfter
+	applicant.CredentialTime, applicant.Expiry, applicant.Issuer = getIssueTime(certificate), certificate.NotAfter, certificate.Issuer.CommonName
 	// Near the end of the authority's own lifetime, a renewal gains nothing.
 	applicant.NeedsCertificate = !time.Now().Before(getRenewalTime(certificate)) && certificate.NotAfter.Before(e.authority.certificate.NotAfter)
 	return applicant, nil

@@ -76,6 +76,13 @@ func loadTrustBundle(directory string) (*trustBundle, error) {
 	if err != nil {
 		return nil, err
 	}
+	fetched, err := readFetchedRevocations(directory)
+	if err != nil {
+		return nil, err
+	}
+	if len(fetched) > 0 {
+		encoded = slices.Concat(encoded, []byte("\n"), fetched)
+	}
 	trusted, err := parseTrustBundle(encoded)
 	if err != nil {
 		return nil, fmt.Errorf("load %s: %w", filepath.Join(directory, AuthorityFile), err)

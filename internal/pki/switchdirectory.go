@@ -28,17 +28,27 @@ type SwitchDirectory struct {
 // OpenSwitchDirectory reads the directory at path, which must have ca.pem. It creates node-key.pem if that is absent, so that
 // every attempt to enrol presents the same key.
 func OpenSwitchDirectory(path, switchID string) (*SwitchDirectory, error) {
+	directory, err := OpenSwitchTrust(path)
+	if err != nil {
+		return nil, err
+	}
+	if directory.switchID = switchID; directory.key == nil {
+		directory.key, err = loadOrCreateKey(path)
+	}
+	return directory, err
+}
+
+// OpenSwitchTrust is OpenSwitchDirectory for a caller that only verifies controllers and stores revocations. It creates no key.
+func OpenSwitchTrust(path string) (*SwitchDirectory, error) {
 	trusted, err := loadTrustBundle(path)
 	if err != nil {
 		return nil, err
 	}
-	directory := &SwitchDirectory{path: path, switchID: switchID, trusted: trusted}
+	directory := &SwitchDirectory{path: path, trusted: trusted}
 	if pair, _, err := loadKeyPair(path, CertificateFile, KeyFile); err == nil {
 		directory.key, directory.certificate = pair.PrivateKey.(crypto.Signer), pair.Leaf
-		return directory, nil
 	}
-	directory.key, err = loadOrCreateKey(path)
-	return directory, err
+	return directory, nil
 }
 
 func loadOrCreateKey(directory string) (crypto.Signer, error) {

@@ -65,3 +65,16 @@ func (s *Store) ListEnrolments(ctx context.Context) ([]*pb.Enrolment, error) {
 		return nil
 	})
 }
+
+// ReadRestoreID returns a value that each restore changes. It is 0 if the store was never restored.
+func (s *Store) ReadRestoreID(ctx context.Context) (uint64, error) {
+	response, err := s.Read(ctx, clientv3.OpGet(layout.TagSpaceKey))
+	if err != nil {
+		return 0, fmt.Errorf("read the tag space: %w", err)
+	}
+	var space pb.StoredTagSpace
+	if err := layout.DecodeMessage(kv.GetValue(response.Responses[0]), &space); err != nil || len(space.GetEarlierRanges()) == 0 {
+		return 0, err
+	}
+	return space.GetBase(), nil
+}

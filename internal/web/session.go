@@ -6,19 +6,10 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/curiocloud/hoptrace/internal/auth"
-)
-
-const (
-	// cookieName has the prefix that makes browsers bind the cookie to this host and to HTTPS.
-	cookieName = "__Host-hoptrace-token"
-	// maxCookieValueBytes keeps the cookie within the 4,096 bytes that browsers store.
-	maxCookieValueBytes = 4000
-	sessionDuration     = 12 * time.Hour
 )
 
 type signInPage struct {
@@ -47,8 +38,11 @@ func (s *server) requireSession(handle pageHandler) http.Handler {
 			render(s, writer, http.StatusUnauthorized, "sign-in", page)
 			return
 		}
-		token, _ := url.QueryUnescape(cookie.Value) // A malformed value gives the empty token, which is refused.
-		ctx, err := s.authenticate(request, token)
+		var ctx context.Context
+		token, err := readSessionToken(writer, request, cookie.Value)
+		if err == nil {
+			ctx, err = s.authenticate(request, token)
+		}
 		if err != nil {
 			page.Draft = readDraft(request)
 			render(s, writer, page.fail(err), "sign-in", &page)
@@ -85,10 +79,6 @@ func readToken(request *http.Request) string {
 	return strings.TrimSpace(request.PostFormValue("token"))
 }
 
-func storeToken(writer http.ResponseWriter, token string) {
-	setSessionCookie(writer, url.QueryEscape(token), int(sessionDuration.Seconds()))
-}
-
 // readNextPath returns the path on this site that the sign-in form of request leads to.
 func readNextPath(request *http.Request) string {
 	next := request.PostFormValue("next")
@@ -108,7 +98,7 @@ func (s *server) signIn(writer http.ResponseWriter, request *http.Request) {
 		render(s, writer, page.fail(err), "sign-in", &page)
 		return
 	}
-	storeToken(writer, token)
+	storeToken(writer, request, token)
 	if page.Draft != nil {
 		request = request.WithContext(ctx)
 		render(s, writer, http.StatusOK, "form", newFormPage(request, page.Draft))
@@ -118,13 +108,6 @@ func (s *server) signIn(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (s *server) signOut(writer http.ResponseWriter, request *http.Request) {
-	setSessionCookie(writer, "", -1)
+	setSessionCookies(writer, request, "", -1)
 	http.Redirect(writer, request, "/", http.StatusSeeOther)
-}
-
-// setSessionCookie uses SameSite=Lax, so that a link in a ticket opens its trace. No GET request changes state.
-func setSessionCookie(writer http.ResponseWriter, value string, maxAgeSeconds int) {
-	http.SetCookie(writer, &http.Cookie{
-		Name: cookieName, Value: value, Path: "/", MaxAge: maxAgeSeconds, Secure: true, HttpOnly: true, SameSite: http.SameSiteLaxMode,
-	})
 }

@@ -32,7 +32,7 @@ func NewStartingHandler() http.Handler {
 	// The cookie grants nothing by itself: its token is checked on each request that is served.
 	mux.HandleFunc("POST /sign-in", func(writer http.ResponseWriter, request *http.Request) {
 		if token := readToken(request); checkTokenSize(token) == nil {
-			storeToken(writer, token)
+			storeToken(writer, request, token)
 		}
 		if readDraft(request) != nil {
 			showStarting(writer, request)

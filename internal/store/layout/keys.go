@@ -32,6 +32,8 @@ const (
 	TagCounterKey = "hoptrace/tag-counter"
 	// Milliseconds; see store.RetentionClock.
 	RetentionClockKey = "hoptrace/retention-clock"
+	// Random text. No backup has it.
+	SessionSecretKey = "hoptrace/session-secret"
 	// + switch ID: pb.Enrolment. A restore replaces these keys too.
 	EnrolmentPrefix = "hoptrace/enrolment/"
 

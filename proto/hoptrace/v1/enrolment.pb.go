@@ -257,9 +257,17 @@ type Enrolment struct {
 	// Of the newest certificate that the switch has reported. Absent until it has stored its first one.
 	ExpiryTime *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
 	// Output only: the controller's ca.pem revokes the key.
-	IsRevoked     bool `protobuf:"varint,5,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRevoked bool `protobuf:"varint,5,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
+	// The common name of the authority that issued the reported certificate. Empty if 0.2.0 took the report.
+	Issuer string `protobuf:"bytes,6,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	// Output only: the controller's ca.pem does not have that authority, or it is unknown and the key is older than the enrolment authority.
+	IsUntrusted bool `protobuf:"varint,7,opt,name=is_untrusted,json=isUntrusted,proto3" json:"is_untrusted,omitempty"`
+	// Identifies the last restore before the switch's latest check-in, or is 0.
+	RestoreId uint64 `protobuf:"fixed64,8,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	// Set at the first check-in after a restore. Until then, a key that replaced this one after the backup may still check in.
+	EarliestRenewalTime *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=earliest_renewal_time,json=earliestRenewalTime,proto3" json:"earliest_renewal_time,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Enrolment) Reset() {
@@ -325,6 +333,34 @@ func (x *Enrolment) GetIsRevoked() bool {
 		return x.IsRevoked
 	}
 	return false
+}
+
+func (x *Enrolment) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
+func (x *Enrolment) GetIsUntrusted() bool {
+	if x != nil {
+		return x.IsUntrusted
+	}
+	return false
+}
+
+func (x *Enrolment) GetRestoreId() uint64 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
+}
+
+func (x *Enrolment) GetEarliestRenewalTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EarliestRenewalTime
+	}
+	return nil
 }
 
 type CheckInRequest struct {
@@ -464,6 +500,113 @@ func (x *CheckInResponse) GetCertificate() []byte {
 	return nil
 }
 
+type ListRevocationsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The list_hash of the last response.
+	KnownListHash []byte `protobuf:"bytes,1,opt,name=known_list_hash,json=knownListHash,proto3" json:"known_list_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRevocationsRequest) Reset() {
+	*x = ListRevocationsRequest{}
+	mi := &file_hoptrace_v1_enrolment_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRevocationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRevocationsRequest) ProtoMessage() {}
+
+func (x *ListRevocationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_enrolment_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRevocationsRequest.ProtoReflect.Descriptor instead.
+func (*ListRevocationsRequest) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_enrolment_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListRevocationsRequest) GetKnownListHash() []byte {
+	if x != nil {
+		return x.KnownListHash
+	}
+	return nil
+}
+
+type ListRevocationsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The keys that the controller's ca.pem revokes, as in Enrolment.key_hash. Empty if list_hash is the known one.
+	KeyHashes []string `protobuf:"bytes,1,rep,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
+	ListHash  []byte   `protobuf:"bytes,2,opt,name=list_hash,json=listHash,proto3" json:"list_hash,omitempty"`
+	// The switch calls again within this time.
+	PollInterval  *durationpb.Duration `protobuf:"bytes,3,opt,name=poll_interval,json=pollInterval,proto3" json:"poll_interval,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRevocationsResponse) Reset() {
+	*x = ListRevocationsResponse{}
+	mi := &file_hoptrace_v1_enrolment_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRevocationsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRevocationsResponse) ProtoMessage() {}
+
+func (x *ListRevocationsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_enrolment_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRevocationsResponse.ProtoReflect.Descriptor instead.
+func (*ListRevocationsResponse) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_enrolment_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListRevocationsResponse) GetKeyHashes() []string {
+	if x != nil {
+		return x.KeyHashes
+	}
+	return nil
+}
+
+func (x *ListRevocationsResponse) GetListHash() []byte {
+	if x != nil {
+		return x.ListHash
+	}
+	return nil
+}
+
+func (x *ListRevocationsResponse) GetPollInterval() *durationpb.Duration {
+	if x != nil {
+		return x.PollInterval
+	}
+	return nil
+}
+
 var File_hoptrace_v1_enrolment_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_enrolment_proto_rawDesc = "" +
@@ -487,7 +630,7 @@ const file_hoptrace_v1_enrolment_proto_rawDesc = "" +
 	"enrolments\x18\x01 \x03(\v2\x16.hoptrace.v1.EnrolmentR\n" +
 	"enrolments\x12!\n" +
 	"\fswitch_count\x18\x02 \x01(\x04R\vswitchCount\x122\n" +
-	"\x15enrolled_switch_count\x18\x03 \x01(\x04R\x13enrolledSwitchCount\"\xd6\x01\n" +
+	"\x15enrolled_switch_count\x18\x03 \x01(\x04R\x13enrolledSwitchCount\"\x80\x03\n" +
 	"\tEnrolment\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x19\n" +
 	"\bkey_hash\x18\x02 \x01(\tR\akeyHash\x125\n" +
@@ -495,7 +638,12 @@ const file_hoptrace_v1_enrolment_proto_rawDesc = "" +
 	"\vexpiry_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"expiryTime\x12\x1d\n" +
 	"\n" +
-	"is_revoked\x18\x05 \x01(\bR\tisRevoked\"\x8c\x01\n" +
+	"is_revoked\x18\x05 \x01(\bR\tisRevoked\x12\x16\n" +
+	"\x06issuer\x18\x06 \x01(\tR\x06issuer\x12!\n" +
+	"\fis_untrusted\x18\a \x01(\bR\visUntrusted\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\b \x01(\x06R\trestoreId\x12N\n" +
+	"\x15earliest_renewal_time\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x13earliestRenewalTime\"\x8c\x01\n" +
 	"\x0eCheckInRequest\x12'\n" +
 	"\x0fsigning_request\x18\x01 \x01(\fR\x0esigningRequest\x12\x1f\n" +
 	"\n" +
@@ -504,11 +652,19 @@ const file_hoptrace_v1_enrolment_proto_rawDesc = "" +
 	"\n" +
 	"credential\"3\n" +
 	"\x0fCheckInResponse\x12 \n" +
-	"\vcertificate\x18\x01 \x01(\fR\vcertificate2\x94\x02\n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"@\n" +
+	"\x16ListRevocationsRequest\x12&\n" +
+	"\x0fknown_list_hash\x18\x01 \x01(\fR\rknownListHash\"\x95\x01\n" +
+	"\x17ListRevocationsResponse\x12\x1d\n" +
+	"\n" +
+	"key_hashes\x18\x01 \x03(\tR\tkeyHashes\x12\x1b\n" +
+	"\tlist_hash\x18\x02 \x01(\fR\blistHash\x12>\n" +
+	"\rpoll_interval\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\fpollInterval2\xf2\x02\n" +
 	"\x10EnrolmentService\x12_\n" +
 	"\x10CreateJoinTokens\x12$.hoptrace.v1.CreateJoinTokensRequest\x1a%.hoptrace.v1.CreateJoinTokensResponse\x12Y\n" +
 	"\x0eListEnrolments\x12\".hoptrace.v1.ListEnrolmentsRequest\x1a#.hoptrace.v1.ListEnrolmentsResponse\x12D\n" +
-	"\aCheckIn\x12\x1b.hoptrace.v1.CheckInRequest\x1a\x1c.hoptrace.v1.CheckInResponseB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
+	"\aCheckIn\x12\x1b.hoptrace.v1.CheckInRequest\x1a\x1c.hoptrace.v1.CheckInResponse\x12\\\n" +
+	"\x0fListRevocations\x12#.hoptrace.v1.ListRevocationsRequest\x1a$.hoptrace.v1.ListRevocationsResponseB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
 
 var (
 	file_hoptrace_v1_enrolment_proto_rawDescOnce sync.Once
@@ -522,7 +678,7 @@ func file_hoptrace_v1_enrolment_proto_rawDescGZIP() []byte {
 	return file_hoptrace_v1_enrolment_proto_rawDescData
 }
 
-var file_hoptrace_v1_enrolment_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_hoptrace_v1_enrolment_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_hoptrace_v1_enrolment_proto_goTypes = []any{
 	(*CreateJoinTokensRequest)(nil),  // 0: hoptrace.v1.CreateJoinTokensRequest
 	(*CreateJoinTokensResponse)(nil), // 1: hoptrace.v1.CreateJoinTokensResponse
@@ -531,26 +687,32 @@ var file_hoptrace_v1_enrolment_proto_goTypes = []any{
 	(*Enrolment)(nil),                // 4: hoptrace.v1.Enrolment
 	(*CheckInRequest)(nil),           // 5: hoptrace.v1.CheckInRequest
 	(*CheckInResponse)(nil),          // 6: hoptrace.v1.CheckInResponse
-	(*durationpb.Duration)(nil),      // 7: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),    // 8: google.protobuf.Timestamp
+	(*ListRevocationsRequest)(nil),   // 7: hoptrace.v1.ListRevocationsRequest
+	(*ListRevocationsResponse)(nil),  // 8: hoptrace.v1.ListRevocationsResponse
+	(*durationpb.Duration)(nil),      // 9: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),    // 10: google.protobuf.Timestamp
 }
 var file_hoptrace_v1_enrolment_proto_depIdxs = []int32{
-	7, // 0: hoptrace.v1.CreateJoinTokensRequest.validity:type_name -> google.protobuf.Duration
-	8, // 1: hoptrace.v1.CreateJoinTokensResponse.expiry_time:type_name -> google.protobuf.Timestamp
-	4, // 2: hoptrace.v1.ListEnrolmentsResponse.enrolments:type_name -> hoptrace.v1.Enrolment
-	8, // 3: hoptrace.v1.Enrolment.key_time:type_name -> google.protobuf.Timestamp
-	8, // 4: hoptrace.v1.Enrolment.expiry_time:type_name -> google.protobuf.Timestamp
-	0, // 5: hoptrace.v1.EnrolmentService.CreateJoinTokens:input_type -> hoptrace.v1.CreateJoinTokensRequest
-	2, // 6: hoptrace.v1.EnrolmentService.ListEnrolments:input_type -> hoptrace.v1.ListEnrolmentsRequest
-	5, // 7: hoptrace.v1.EnrolmentService.CheckIn:input_type -> hoptrace.v1.CheckInRequest
-	1, // 8: hoptrace.v1.EnrolmentService.CreateJoinTokens:output_type -> hoptrace.v1.CreateJoinTokensResponse
-	3, // 9: hoptrace.v1.EnrolmentService.ListEnrolments:output_type -> hoptrace.v1.ListEnrolmentsResponse
-	6, // 10: hoptrace.v1.EnrolmentService.CheckIn:output_type -> hoptrace.v1.CheckInResponse
-	8, // [8:11] is the sub-list for method output_type
-	5, // [5:8] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	9,  // 0: hoptrace.v1.CreateJoinTokensRequest.validity:type_name -> google.protobuf.Duration
+	10, // 1: hoptrace.v1.CreateJoinTokensResponse.expiry_time:type_name -> google.protobuf.Timestamp
+	4,  // 2: hoptrace.v1.ListEnrolmentsResponse.enrolments:type_name -> hoptrace.v1.Enrolment
+	10, // 3: hoptrace.v1.Enrolment.key_time:type_name -> google.protobuf.Timestamp
+	10, // 4: hoptrace.v1.Enrolment.expiry_time:type_name -> google.protobuf.Timestamp
+	10, // 5: hoptrace.v1.Enrolment.earliest_renewal_time:type_name -> google.protobuf.Timestamp
+	9,  // 6: hoptrace.v1.ListRevocationsResponse.poll_interval:type_name -> google.protobuf.Duration
+	0,  // 7: hoptrace.v1.EnrolmentService.CreateJoinTokens:input_type -> hoptrace.v1.CreateJoinTokensRequest
+	2,  // 8: hoptrace.v1.EnrolmentService.ListEnrolments:input_type -> hoptrace.v1.ListEnrolmentsRequest
+	5,  // 9: hoptrace.v1.EnrolmentService.CheckIn:input_type -> hoptrace.v1.CheckInRequest
+	7,  // 10: hoptrace.v1.EnrolmentService.ListRevocations:input_type -> hoptrace.v1.ListRevocationsRequest
+	1,  // 11: hoptrace.v1.EnrolmentService.CreateJoinTokens:output_type -> hoptrace.v1.CreateJoinTokensResponse
+	3,  // 12: hoptrace.v1.EnrolmentService.ListEnrolments:output_type -> hoptrace.v1.ListEnrolmentsResponse
+	6,  // 13: hoptrace.v1.EnrolmentService.CheckIn:output_type -> hoptrace.v1.CheckInResponse
+	8,  // 14: hoptrace.v1.EnrolmentService.ListRevocations:output_type -> hoptrace.v1.ListRevocationsResponse
+	11, // [11:15] is the sub-list for method output_type
+	7,  // [7:11] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_enrolment_proto_init() }
@@ -568,7 +730,7 @@ func file_hoptrace_v1_enrolment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_enrolment_proto_rawDesc), len(file_hoptrace_v1_enrolment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -5,12 +5,14 @@
 package hoptracev1connect
 
 import (
-	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
-	v1 "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 	http "net/http"
 	strings "strings"
+
+	connect "connectrpc.com/connect"
+
+	v1 "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -42,6 +44,9 @@ const (
 	// EnrolmentServiceCheckInProcedure is the fully-qualified name of the EnrolmentService's CheckIn
 	// RPC.
 	EnrolmentServiceCheckInProcedure = "/hoptrace.v1.EnrolmentService/CheckIn"
+	// EnrolmentServiceListRevocationsProcedure is the fully-qualified name of the EnrolmentService's
+	// ListRevocations RPC.
+	EnrolmentServiceListRevocationsProcedure = "/hoptrace.v1.EnrolmentService/ListRevocations"
 )
 
 // EnrolmentServiceClient is a client for the hoptrace.v1.EnrolmentService service.
@@ -52,6 +57,8 @@ type EnrolmentServiceClient interface {
 	ListEnrolments(context.Context, *connect.Request[v1.ListEnrolmentsRequest]) (*connect.Response[v1.ListEnrolmentsResponse], error)
 	// CheckIn is called by a switch, without a bearer token. It may be repeated.
 	CheckIn(context.Context, *connect.Request[v1.CheckInRequest]) (*connect.Response[v1.CheckInResponse], error)
+	// ListRevocations is called by a switch, without a bearer token. It discloses only what ca.pem has.
+	ListRevocations(context.Context, *connect.Request[v1.ListRevocationsRequest]) (*connect.Response[v1.ListRevocationsResponse], error)
 }
 
 // NewEnrolmentServiceClient constructs a client for the hoptrace.v1.EnrolmentService service. By
@@ -83,6 +90,12 @@ func NewEnrolmentServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(enrolmentServiceMethods.ByName("CheckIn")),
 			connect.WithClientOptions(opts...),
 		),
+		listRevocations: connect.NewClient[v1.ListRevocationsRequest, v1.ListRevocationsResponse](
+			httpClient,
+			baseURL+EnrolmentServiceListRevocationsProcedure,
+			connect.WithSchema(enrolmentServiceMethods.ByName("ListRevocations")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -91,6 +104,7 @@ type enrolmentServiceClient struct {
 	createJoinTokens *connect.Client[v1.CreateJoinTokensRequest, v1.CreateJoinTokensResponse]
 	listEnrolments   *connect.Client[v1.ListEnrolmentsRequest, v1.ListEnrolmentsResponse]
 	checkIn          *connect.Client[v1.CheckInRequest, v1.CheckInResponse]
+	listRevocations  *connect.Client[v1.ListRevocationsRequest, v1.ListRevocationsResponse]
 }
 
 // CreateJoinTokens calls hoptrace.v1.EnrolmentService.CreateJoinTokens.
@@ -108,6 +122,11 @@ func (c *enrolmentServiceClient) CheckIn(ctx context.Context, req *connect.Reque
 	return c.checkIn.CallUnary(ctx, req)
 }
 
+// ListRevocations calls hoptrace.v1.EnrolmentService.ListRevocations.
+func (c *enrolmentServiceClient) ListRevocations(ctx context.Context, req *connect.Request[v1.ListRevocationsRequest]) (*connect.Response[v1.ListRevocationsResponse], error) {
+	return c.listRevocations.CallUnary(ctx, req)
+}
+
 // EnrolmentServiceHandler is an implementation of the hoptrace.v1.EnrolmentService service.
 type EnrolmentServiceHandler interface {
 	// CreateJoinTokens needs the admin role.
@@ -116,6 +135,8 @@ type EnrolmentServiceHandler interface {
 	ListEnrolments(context.Context, *connect.Request[v1.ListEnrolmentsRequest]) (*connect.Response[v1.ListEnrolmentsResponse], error)
 	// CheckIn is called by a switch, without a bearer token. It may be repeated.
 	CheckIn(context.Context, *connect.Request[v1.CheckInRequest]) (*connect.Response[v1.CheckInResponse], error)
+	// ListRevocations is called by a switch, without a bearer token. It discloses only what ca.pem has.
+	ListRevocations(context.Context, *connect.Request[v1.ListRevocationsRequest]) (*connect.Response[v1.ListRevocationsResponse], error)
 }
 
 // NewEnrolmentServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -143,6 +164,12 @@ func NewEnrolmentServiceHandler(svc EnrolmentServiceHandler, opts ...connect.Han
 		connect.WithSchema(enrolmentServiceMethods.ByName("CheckIn")),
 		connect.WithHandlerOptions(opts...),
 	)
+	enrolmentServiceListRevocationsHandler := connect.NewUnaryHandler(
+		EnrolmentServiceListRevocationsProcedure,
+		svc.ListRevocations,
+		connect.WithSchema(enrolmentServiceMethods.ByName("ListRevocations")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/hoptrace.v1.EnrolmentService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case EnrolmentServiceCreateJoinTokensProcedure:
@@ -151,6 +178,8 @@ func NewEnrolmentServiceHandler(svc EnrolmentServiceHandler, opts ...connect.Han
 			enrolmentServiceListEnrolmentsHandler.ServeHTTP(w, r)
 		case EnrolmentServiceCheckInProcedure:
 			enrolmentServiceCheckInHandler.ServeHTTP(w, r)
+		case EnrolmentServiceListRevocationsProcedure:
+			enrolmentServiceListRevocationsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -170,4 +199,8 @@ func (UnimplementedEnrolmentServiceHandler) ListEnrolments(context.Context, *con
 
 func (UnimplementedEnrolmentServiceHandler) CheckIn(context.Context, *connect.Request[v1.CheckInRequest]) (*connect.Response[v1.CheckInResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hoptrace.v1.EnrolmentService.CheckIn is not implemented"))
+}
+
+func (UnimplementedEnrolmentServiceHandler) ListRevocations(context.Context, *connect.Request[v1.ListRevocationsRequest]) (*connect.Response[v1.ListRevocationsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hoptrace.v1.EnrolmentService.ListRevocations is not implemented"))
 }

@@ -1,0 +1,46 @@
+package daemon
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/contexttime"
+	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/web"
+)
+
+const (
+	sessionSecretTimeout = 2 * time.Second
+	// sessionSecretReloadInterval bounds the time for which controllers differ after their external etcd was replaced.
+	sessionSecretReloadInterval = time.Minute
+)
+
+// startWebPage adds the page to mux, and keeps the key of its sessions current until stop is called.
+func (p *controllerProcess) startWebPage(ctx context.Context, opened *store.Store, service web.Service, mux *http.ServeMux) (stop func()) {
+	var key web.SessionKey
+	mux.Handle("/", key.WrapHandler(web.NewHandler(service, p.authenticator, p.logger))) // It authenticates by a cookie.
+	ctx, cancel := context.WithCancel(ctx)
+	loadSecret := func() (nextDelay time.Duration) {
+		ctx, cancel := context.WithTimeout(ctx, sessionSecretTimeout)
+		defer cancel()
+		secret, err := opened.LoadSessionSecret(ctx)
+		if err != nil { // The store logs its own outages.
+			return time.Second
+		}
+		key.SetSecret(secret)
+		return sessionSecretReloadInterval
+	}
+	delay := loadSecret()
+	var goroutine sync.WaitGroup
+	goroutine.Go(func() {
+		for contexttime.Sleep(ctx, delay) {
+			delay = loadSecret()
+		}
+	})
+	return func() {
+		cancel()
+		goroutine.Wait()
+	}
+}

@@ -1,0 +1,61 @@
+package web_test
+
+import (
+	"net/http"
+	"net/http/cookiejar"
+	"net/url"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/apitest"
+	"github.com/curiocloud/hoptrace/internal/testrequire"
+	"github.com/curiocloud/hoptrace/internal/web"
+)
+
+func TestAnotherPortOfTheHostGetsNoAPIToken(t *testing.T) {
+	response := newSite().send("", "/sign-in", url.Values{"token": {apitest.ViewerToken}})
+	assertResponse(t, response, http.StatusSeeOther)
+	jar, err := cookiejar.New(nil)
+	testrequire.NoError(t, err)
+	jar.SetCookies(&url.URL{Scheme: "https", Host: "controller.test:8443", Path: "/sign-in"}, response.Result().Cookies())
+	for _, cookie := range jar.Cookies(&url.URL{Scheme: "https", Host: "controller.test:9443", Path: "/"}) {
+		if cookie.Value == url.QueryEscape(apitest.ViewerToken) {
+			t.Errorf("port 9443 gets the API token in the cookie %s", cookie.Name)
+		}
+	}
+}
+
+func newSiteWithSecret(secret string) site {
+	var key web.SessionKey
+	key.SetSecret([]byte(secret))
+	result := newSite()
+	result.handler = key.WrapHandler(result.handler)
+	return result
+}
+
+// startSession returns the value of a viewer's cookie.
+func (s site) startSession() string {
+	return s.send("", "/sign-in", url.Values{"token": {apitest.ViewerToken}}).Result().Cookies()[0].Value
+}
+
+func TestSessionIsValidOnlyInItsClusterAndFor12Hours(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		session, peer := newSiteWithSecret("first").startSession(), newSiteWithSecret("first")
+		assertResponse(t, peer.send(session, "/", nil), http.StatusOK)
+		assertResponse(t, peer.send(session[:len(session)-4], "/", nil), http.StatusUnauthorized)
+		assertResponse(t, newSiteWithSecret("second").send(session, "/", nil), http.StatusUnauthorized)
+		assertResponse(t, newSite().send(session, "/", nil), http.StatusServiceUnavailable)
+		time.Sleep(12 * time.Hour)
+		assertResponse(t, peer.send(session, "/", nil), http.StatusUnauthorized)
+	})
+}
+
+func TestSessionOfAStartingControllerGetsTheClusterKey(t *testing.T) {
+	session := site{handler: web.NewStartingHandler()}.startSession()
+	response := newSiteWithSecret("first").send(session, "/", nil)
+	assertResponse(t, response, http.StatusOK)
+	replacement := response.Result().Cookies()[0].Value
+	assertResponse(t, newSiteWithSecret("first").send(replacement, "/", nil), http.StatusOK)
+	assertResponse(t, newSiteWithSecret("second").send(replacement, "/", nil), http.StatusUnauthorized)
+}
