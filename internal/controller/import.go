@@ -80,20 +80,27 @@ func (c *Controller) importEntries(ctx context.Context, stream *connect.ClientSt
 	if err != nil {
 		return nil, err
 	}
-	response, err := c.describeImport(ctx, buckets, counts)
-	if err != nil || isDryRun {
-		return response, err
+	if isDryRun {
+		current, err := c.store.ReadInventory(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return describeImport(ctx, current, buckets, counts)
 	}
-	if response.GetLargeRemoval() != "" && !allowsRemoval {
-		return nil, newError(connect.CodeFailedPrecondition,
-			"the import would remove %s; nothing was imported. If the input is complete, confirm with allow_removal (--allow-removal)", response.GetLargeRemoval())
+	var response *pb.ImportInventoryResponse
+	approve := func(replaced *store.Inventory) (err error) {
+		if response, err = describeImport(ctx, replaced, buckets, counts); err != nil {
+			return err
+		}
+		if response.GetLargeRemoval() != "" && !allowsRemoval {
+			return newError(connect.CodeFailedPrecondition,
+				"the import would remove %s; nothing was imported. If the input is complete, confirm with allow_removal (--allow-removal)", response.GetLargeRemoval())
+		}
+		// Comparing a large inventory takes long.
+		return auth.Reauthenticate(ctx)
 	}
-	// Comparing a large inventory takes long.
-	if err := auth.Reauthenticate(ctx); err != nil {
-		return nil, err
-	}
-	if err := c.store.ImportInventory(ctx, buckets, counts); err != nil {
-		if mayHaveWritten(err) {
+	if err := c.store.ImportInventory(ctx, buckets, counts, approve); err != nil {
+		if response != nil && mayHaveWritten(err) {
 			c.config.Audit.RecordUnconfirmed(ctx, auth.EventInventoryImported, slog.Int64("nic_count", counts.NICCount))
 		}
 		return nil, err
@@ -109,11 +116,7 @@ func (c *Controller) importEntries(ctx context.Context, stream *connect.ClientSt
 }
 
 // describeImport compares entries and not only their number, because the file of another cluster may have as many.
-func (c *Controller) describeImport(ctx context.Context, buckets *table.Buckets, counts table.Counts) (*pb.ImportInventoryResponse, error) {
-	current, err := c.store.ReadInventory(ctx)
-	if err != nil {
-		return nil, err
-	}
+func describeImport(ctx context.Context, current *store.Inventory, buckets *table.Buckets, counts table.Counts) (*pb.ImportInventoryResponse, error) {
 	differences, err := current.Compare(ctx, buckets)
 	if err != nil {
 		return nil, err

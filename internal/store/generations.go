@@ -23,6 +23,8 @@ const (
 	generationAbandoned = "abandoned"
 )
 
+var errImportAbandoned = fmt.Errorf("%w: the import stalled and was abandoned", ErrUnavailable)
+
 // bucketsPerDelete keeps each delete short, because etcd applies nothing else meanwhile.
 const bucketsPerDelete = 512
 
@@ -78,21 +80,30 @@ func EstimateImportBytes(buckets *table.Buckets) (byteCount int64, err error) {
 // ImportInventory writes buckets as a new generation, and then makes that the inventory in one write.
 // RemoveUnusedGenerations removes what it replaces or leaves unfinished. It returns ErrNoSpace, and removes what it has
 // written, as soon as the rest would take the space of the running traces.
-func (s *Store) ImportInventory(ctx context.Context, buckets *table.Buckets, counts table.Counts) error {
+//
+// It replaces only a generation for which approve has returned nil, and calls approve again if another import ends first.
+func (s *Store) ImportInventory(ctx context.Context, buckets *table.Buckets, counts table.Counts, approve func(replaced *Inventory) error) error {
 	defer s.inventoryChangeCount.Add(1)
+	replaced, err := s.ReadInventory(ctx)
+	if err == nil {
+		err = approve(replaced)
+	}
+	if err != nil {
+		return err
+	}
 	head := &pb.StoredInventory{Generation: rand.Uint64(), SwitchesId: rand.Uint64(), WriteId: rand.Uint64()}
 	addCounts(head, counts)
 	stateKey := layout.FormatGenerationKey(head.Generation)
 	// Each write also puts the state, which shows that the import is alive.
-	writeStaged := func(ctx context.Context, operations []clientv3.Op, nextState string) error {
+	writeStaged := func(ctx context.Context, operations []clientv3.Op) error {
 		response, err := s.WriteIf(ctx, kv.BulkWrite, []clientv3.Cmp{kv.CompareValue(stateKey, generationStaging)},
-			append(operations, clientv3.OpPut(stateKey, nextState)), clientv3.OpGet(stateKey))
-		if err == nil && !response.GetSucceeded() && string(kv.GetValue(response.Responses[0])) != nextState {
-			return fmt.Errorf("%w: the import stalled and was abandoned", ErrUnavailable)
+			append(operations, clientv3.OpPut(stateKey, generationStaging)))
+		if err == nil && !response.GetSucceeded() {
+			return errImportAbandoned
 		}
 		return err
 	}
-	_, err := s.WriteIf(ctx, kv.BulkWrite, []clientv3.Cmp{kv.CompareAbsent(stateKey)}, []clientv3.Op{clientv3.OpPut(stateKey, generationStaging)})
+	_, err = s.WriteIf(ctx, kv.BulkWrite, []clientv3.Cmp{kv.CompareAbsent(stateKey)}, []clientv3.Op{clientv3.OpPut(stateKey, generationStaging)})
 	if err != nil {
 		return err
 	}
@@ -105,7 +116,7 @@ func (s *Store) ImportInventory(ctx context.Context, buckets *table.Buckets, cou
 					return err
 				}
 				defer release()
-				return writeStaged(groupContext, operations, generationStaging)
+				return writeStaged(groupContext, operations)
 			}}
 			for id := table.BucketID(firstID); id < table.BucketCount; id += importWriterCount {
 				bucket, err := buckets.Read(id)
@@ -127,7 +138,49 @@ func (s *Store) ImportInventory(ctx context.Context, buckets *table.Buckets, cou
 	} else if err != nil {
 		return err
 	}
-	return writeStaged(ctx, []clientv3.Op{clientv3.OpPut(layout.InventoryKey, layout.EncodeMessage(head))}, generationComplete)
+	return s.commitGeneration(ctx, head, replaced.head.GetGeneration(), approve)
+}
+
+// commitGeneration makes head, whose generation is staged, the inventory. Updates since the approval do not prevent that.
+func (s *Store) commitGeneration(ctx context.Context, head *pb.StoredInventory, approvedGeneration uint64, approve func(*Inventory) error) error {
+	stateKey := layout.FormatGenerationKey(head.GetGeneration())
+	isStaging := kv.CompareValue(stateKey, generationStaging)
+	for {
+		replaced, err := s.ReadInventory(ctx)
+		if err != nil {
+			return err
+		}
+		if generation := replaced.head.GetGeneration(); generation != approvedGeneration {
+			if err := approve(replaced); err != nil {
+				return errors.Join(err, s.removeGeneration(ctx, head.GetGeneration(), isStaging))
+			}
+			approvedGeneration = generation
+			continue
+		}
+		operations := []clientv3.Op{clientv3.OpPut(layout.InventoryKey, layout.EncodeMessage(head)), clientv3.OpPut(stateKey, generationComplete)}
+		conditions := []clientv3.Cmp{isStaging, kv.CompareAbsent(layout.InventoryKey)}
+		if replaced.headModRevision != 0 {
+			// Updates change the head, so it is the state of the replaced generation that shows another import.
+			replacedKey := layout.FormatGenerationKey(approvedGeneration)
+			operations = append(operations, clientv3.OpPut(replacedKey, generationAbandoned))
+			state, err := s.Read(ctx, clientv3.OpGet(replacedKey, clientv3.WithRev(replaced.source.revision), clientv3.WithKeysOnly()))
+			if err != nil {
+				return err
+			}
+			conditions[1] = kv.CompareUnchanged(replacedKey, kv.GetKeyValue(state.Responses[0]).GetModRevision())
+		}
+		response, err := s.WriteIf(ctx, kv.BulkWrite, conditions, operations, clientv3.OpGet(stateKey))
+		if err != nil || response.GetSucceeded() {
+			return err
+		}
+		switch string(kv.GetValue(response.Responses[0])) {
+		case generationComplete: // An earlier attempt of this write succeeded.
+			return nil
+		case generationStaging:
+		default:
+			return errImportAbandoned
+		}
+	}
 }
 
 // ListInventoryValues returns the values that make the buckets of head's generation the inventory.

@@ -98,6 +98,8 @@ func protect(handler http.Handler) http.Handler {
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Referrer-Policy", "same-origin")
 		header.Set("Cache-Control", "no-store")
+		// By this header, page.js tells a controller's error from a load balancer's.
+		header.Set("Hoptrace-Page", "1")
 		protected.ServeHTTP(writer, request)
 	})
 }

@@ -47,6 +47,27 @@ func TestBrowserSurvivesARestartOfItsController(t *testing.T) {
 	tab.waitForText("#verdict", "rule 120")
 }
 
+func TestBrowserOutlastsTheErrorsOfALoadBalancer(t *testing.T) {
+	statuses := []int{http.StatusServiceUnavailable, http.StatusNotFound, http.StatusTooManyRequests, http.StatusBadGateway}
+	site := &restartableSite{site: newSite()}
+	var probeCount atomic.Int32
+	site.startingHandler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		http.Error(writer, "No backend is ready", statuses[int(probeCount.Load())%len(statuses)])
+		if request.Method == http.MethodHead && int(probeCount.Add(1)) == len(statuses) {
+			site.service.SetVerdict("trace-1", "denied")
+			site.isStarting.Store(false)
+		}
+	})
+	server := apitest.StartServer(t, site)
+	tab := startBrowser(t, server.URL)
+	tab.signIn("/?vm=running&flow="+url.QueryEscape(exampleFlow), apitest.TracerToken)
+	tab.follow("#start")
+	tab.waitForCount("#progress .canvas", 1)
+	site.isStarting.Store(true)
+	server.CloseClientConnections()
+	tab.waitForText("#verdict", "rule 120")
+}
+
 func TestBrowserKeepsTheFormWhenTheSessionEnds(t *testing.T) {
 	site := newSite()
 	tab := startBrowser(t, apitest.StartServer(t, site.handler).URL)

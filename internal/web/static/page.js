@@ -37,16 +37,22 @@ addEventListener("beforeunload", () => {
 });
 addEventListener("pageshow", () => { isNavigating = false; });
 
-// runWhenServed calls action once url gives a response whose status is not among retriedStatuses.
+// isProxyError reports whether response is the error page of a load balancer, which would not reload itself. A demand
+// to sign in is left to the user.
+function isProxyError(response) {
+  return !response.ok && !response.headers.has("Hoptrace-Page") && ![401, 403].includes(response.status);
+}
+
+// runWhenServed calls action once a controller answers for url with a status that is not among retriedStatuses.
 async function runWhenServed(url, retriedStatuses, action) {
   const response = await fetch(url, { method: "HEAD" }).catch(() => null);
-  if (response && !retriedStatuses.includes(response.status) && !isNavigating) action();
+  if (response && !isProxyError(response) && !retriedStatuses.includes(response.status) && !isNavigating) action();
   else setTimeout(() => runWhenServed(url, retriedStatuses, action), retryDelayMilliseconds);
 }
 
-// reloadWhenServed waits until a controller answers, so that the browser's own error page never replaces this one.
+// reloadWhenServed waits until a controller answers, so that no other error page replaces this one.
 function reloadWhenServed() {
-  runWhenServed(location.href, [502, 504], () => location.reload());
+  runWhenServed(location.href, [], () => location.reload());
 }
 
 // retryWhenAvailable calls action once a controller serves url without an error of availability.
