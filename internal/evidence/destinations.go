@@ -36,29 +36,63 @@ func (s *summarizer) findOtherPorts() {
 				addresses[address] = true
 			}
 		}
+		senders := s.listSenders()
 		for packetID, grant := range s.listPackets {
 			if s.getOrigin(grant).GetDirection() != direction {
 				continue
 			}
 			for index := range s.packets[packetID] {
 				if held := &s.packets[packetID][index]; isUnlisted[held.eventIndex] {
-					s.checkUnlistedPort(s.packets[packetID], held, addresses)
+					s.checkUnlistedPort(s.packets[packetID], held, addresses, senders)
 				}
 			}
 		}
 	}
 }
 
-// checkUnlistedPort decides about held, one of records at a port that is not listed for the NICs with addresses.
-func (s *summarizer) checkUnlistedPort(records []record, held *record, addresses map[netip.Addr]bool) {
-	event, address := s.log.events[held.eventIndex], s.log.tuples[held.flowIndex].Destination
-	// A switch that has no name "<vm>/<nic>" for a port reports its interface, which the inventory does not know.
-	isNamed := event.GetLink() == pb.Link_external_port || event.GetPeer() == agent.ExternalPortName || strings.Contains(event.GetPeer(), "/")
-	held.isAtOtherPort, held.mayBeDestination = isNamed && addresses[address], false
-	// Any copy of a multicast packet is a delivery.
-	if !held.isAtOtherPort && !address.IsMulticast() && s.hasDivergentCopy(records, held) {
-		held.isAtOtherPort, held.mayBeDestination = true, event.GetKind() == pb.EventKind_leave
+// portAddress is an address behind a port.
+type portAddress struct {
+	port    string
+	address netip.Addr
+}
+
+// listSenders returns the ports at which packets were marked, with their source addresses.
+func (s *summarizer) listSenders() map[portAddress]bool {
+	senders := map[portAddress]bool{}
+	for packetID := range s.listPackets {
+		for _, held := range s.packets[packetID] {
+			if event := s.log.events[held.eventIndex]; event.GetKind() == pb.EventKind_arrive && !proof.IsTunnel(event.GetLink()) {
+				senders[portAddress{event.GetPeer(), s.log.tuples[held.flowIndex].Source}] = true
+			}
+		}
 	}
+	return senders
+}
+
+// checkUnlistedPort decides about held, one of records at a port that is not listed for the NICs with addresses.
+func (s *summarizer) checkUnlistedPort(records []record, held *record, addresses map[netip.Addr]bool, senders map[portAddress]bool) {
+	event, address := s.log.events[held.eventIndex], s.log.tuples[held.flowIndex].Destination
+	isExternal, isLeave := event.GetLink() == pb.Link_external_port || event.GetPeer() == agent.ExternalPortName, event.GetKind() == pb.EventKind_leave
+	switch {
+	case addresses[address]:
+		// A switch that has no name "<vm>/<nic>" for a port reports its interface, which may be that of any NIC.
+		held.isAtOtherPort, held.mayBeDestination = true, isLeave && !isExternal && !strings.Contains(event.GetPeer(), "/")
+	case address.IsMulticast() || address == netip.AddrFrom4([4]byte{255, 255, 255, 255}):
+		// Any copy is a delivery.
+		held.isAtOtherPort, held.mayBeDestination = false, false
+	default:
+		hasAddress := senders[portAddress{event.GetPeer(), address}] || (isExternal && !address.IsPrivate())
+		held.isAtOtherPort = s.hasDivergentCopy(records, held) || (isLeave && !hasAddress && s.hasDeliveryAtAnotherPort(records, event))
+		held.mayBeDestination = held.isAtOtherPort && isLeave
+	}
+}
+
+// hasDeliveryAtAnotherPort reports whether one of records delivers the bytes of own at another port, as a flood does.
+func (s *summarizer) hasDeliveryAtAnotherPort(records []record, own *pb.Event) bool {
+	return slices.ContainsFunc(records, func(held record) bool {
+		other := s.log.events[held.eventIndex]
+		return s.log.traits[held.eventIndex].isDelivery && other.GetPeer() != own.GetPeer() && proof.CoversOffset(other, own.GetFragmentOffset())
+	})
 }
 
 // hasDivergentCopy reports whether the hop of held, one of records, copied the packet, and a copy has another outcome than

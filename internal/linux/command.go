@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/curiocloud/hoptrace/internal/agentprocess"
 	"github.com/curiocloud/hoptrace/internal/linux/hooks"
+	"github.com/curiocloud/hoptrace/internal/linux/pathmtu"
 	"github.com/curiocloud/hoptrace/internal/ovn"
 )
 
@@ -25,7 +27,9 @@ type config struct {
 	peersFile, portsFile                 string
 	usesOVN, usesNFTables                bool
 	ovnHost                              ovn.Host
+	northboundAddresses                  string
 	socketMarkMask, ringKiB              uint32
+	minUnderlayMTU                       uint16
 	refreshInterval                      time.Duration
 }
 
@@ -56,10 +60,12 @@ func NewCommand() *cobra.Command {
 	flags.StringVar(&c.portsFile, "ports-file", "", "file with an interface, its port name and its network identifier on each line")
 	flags.BoolVar(&c.usesOVN, "ovn", false, "take peers and ports from OVN, and name the ACL of a denial")
 	flags.StringVar(&c.ovnHost.RunDirectory, "run-directory", "/var/run/openvswitch", "directory with the sockets of Open vSwitch")
+	flags.StringVar(&c.northboundAddresses, "ovn-northbound", os.Getenv("OVN_NB_DB"), "`addresses` of the northbound database, from which a denial gets its ACL's ID; $OVN_NB_DB is the default")
 	c.ovnHost.Southbound.AddTLSFlags(flags)
 	flags.BoolVar(&c.usesNFTables, "nftables", false, "name the nftables rule of a denial; this adds two tables named hoptrace")
 	flags.Uint32Var(&c.socketMarkMask, "skb-mark-mask", 0xFFFF0000, "consecutive bits of skb->mark that nothing else on the host uses")
 	flags.Lookup("skb-mark-mask").DefValue = fmt.Sprintf("%#x", c.socketMarkMask)
+	flags.Uint16Var(&c.minUnderlayMTU, "min-underlay-mtu", pathmtu.MinMTU, "MTU that the underlay is known to have toward peers that answer no ICMP echo request")
 	flags.Uint32Var(&c.ringKiB, "ring-kib", 16<<10, "size of the kernel's buffer of events; a marked packet takes 0.6 KiB")
 	flags.DurationVar(&c.refreshInterval, "refresh-interval", 2*time.Second, "time between readings of the interfaces, the peers and the ports")
 	cobra.CheckErr(command.MarkFlagRequired("underlay-interface"))

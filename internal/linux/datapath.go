@@ -27,7 +27,7 @@ import (
 )
 
 // datapath is the agent.Datapath and the agent.Offload of the host. One goroutine reads events, one runs rounds,
-// one refreshes, and some measure paths.
+// one refreshes, one explains drops, and some measure paths.
 type datapath struct {
 	config *config
 	logger *slog.Logger
@@ -38,6 +38,8 @@ type datapath struct {
 	view   atomic.Pointer[hostView]
 	// hasMissedPort is set when a collector has asked for an unknown port, which OVN may have renamed.
 	hasMissedPort atomic.Bool
+	// markConflict, unless it is nil, says why the hooks are suspended.
+	markConflict atomic.Pointer[error]
 	// nftables is nil without --nftables.
 	nftables *nftrace.Monitor
 	// wake starts a round.
@@ -57,14 +59,18 @@ type datapath struct {
 	visits     map[[mark.Size]byte]*visit
 
 	// Only runRefreshes uses these.
-	topology         topology
-	ovnReader        ovn.Reader
-	receiveDropCount uint64
-	refreshWarning   warning
+	topology                    topology
+	ovnReader                   ovn.Reader
+	markReaders                 nftrace.MarkReaderFinder
+	receiveDropCount            uint64
+	refreshWarning, markWarning warning
 
-	// Only runRounds uses these.
-	explainer      ovn.Explainer
-	explainWarning warning
+	explanations explanationQueue
+	// Only runExplanations uses these.
+	explainer                     ovn.Explainer
+	explainWarning, ruleIDWarning warning
+
+	// Only runRounds uses this.
 	lostEventCount uint64
 }
 
@@ -72,8 +78,10 @@ type datapath struct {
 func run(ctx context.Context, c *config, process *agentprocess.Process) (err error) {
 	d := &datapath{
 		config: c, logger: process.Logger, wake: make(chan struct{}, 1), visits: map[[mark.Size]byte]*visit{},
-		rules: newRuleTable(), paths: newPathTable(), counters: counterTable{entries: map[uint64]*counterEntry{}},
-		ovnReader: ovn.Reader{Host: c.ovnHost, SwitchID: process.GetSwitchID()}, explainer: ovn.Explainer{Host: c.ovnHost},
+		rules: newRuleTable(), paths: newPathTable(int(c.minUnderlayMTU)), counters: counterTable{entries: map[uint64]*counterEntry{}},
+		ovnReader: ovn.Reader{Host: c.ovnHost, SwitchID: process.GetSwitchID()},
+		explainer: ovn.Explainer{Host: c.ovnHost, NorthboundAddresses: c.northboundAddresses}, explanations: newExplanationQueue(),
+		markReaders: nftrace.MarkReaderFinder{SocketMarkMask: c.socketMarkMask},
 	}
 	d.view.Store(&hostView{})
 	lock, err := lockNamespace()
@@ -97,6 +105,7 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 		}
 		defer func() { err = errors.Join(err, d.nftables.Close(context.WithoutCancel(ctx))) }()
 	}
+	d.checkMarkReaders(ctx)
 	defer d.detachInterfaces()
 	if err := d.applyTopology(); errors.Is(err, ovn.ErrUnsupportedHost) || len(d.view.Load().underlays) == 0 {
 		return err
@@ -127,6 +136,8 @@ func (d *datapath) runDatapath(ctx context.Context) error {
 	// A round must not abandon its flush, whose end the next one would take for its own.
 	group.Go(func() error { return d.runRounds(ctx, eventContext) })
 	group.Go(func() error { return d.runRefreshes(ctx) })
+	group.Go(func() error { return d.runExplanations(ctx) })
+	group.Go(func() error { return d.runPathChecks(ctx) })
 	group.Go(func() error { return d.runMeasurements(ctx) })
 	err := group.Wait()
 	if d.hooks.WaitForPrograms() == nil && d.events.Flush(eventContext) == nil {

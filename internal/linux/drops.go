@@ -48,9 +48,6 @@ var dropReasons = func() map[string]pb.DropReason {
 	return reasons
 }()
 
-// connectionStates translates hooks.Event.ConnectionState. A packet without a connection is invalid if it was tracked.
-var connectionStates = [...]string{"trk,inv", "trk,est", "trk,rel", "trk,new", "trk,est,rpl", "trk,rel,rpl", "trk,inv", "trk,inv", "trk,new"}
-
 // isEncapsulated reports whether event, a drop with another IP header than the marked packet's, can be that of its tunnel
 // packet. An ICMP error or a TCP reset in reply to the packet may have its slot too.
 func isEncapsulated(event *hooks.Event) bool {
@@ -68,6 +65,8 @@ type heldDrop struct {
 	portName string
 	// hasMixedReasons is set if another copy of them was dropped for another reason.
 	hasMixedReasons bool
+	// explanation is set by explainVisits.
+	explanation ovn.Explanation
 }
 
 // addDrop adds event, which packet describes, to v if it is the drop of a copy that the switch could have forwarded.
@@ -114,7 +113,6 @@ func (v *visit) wasIgnored() bool {
 
 // recordDrops gives each visit its error records, a gap, or nothing for a proven drop without a reason.
 func (d *datapath) recordDrops(ctx context.Context, unsent []*visit) {
-	explanations := map[ovn.Packet]ovn.Explanation{}
 	for _, v := range unsent {
 		if v.isForeign {
 			if !v.wasIgnored() {
@@ -134,7 +132,7 @@ func (d *datapath) recordDrops(ctx context.Context, unsent []*visit) {
 		isProven := !isFragment(&v.packet) || v.sentCount+v.dropCount >= v.arrivalCount ||
 			slices.ContainsFunc(v.drops, func(held heldDrop) bool { return !isFragment(&held.packet) })
 		for index := range v.drops {
-			if drop := d.findCause(ctx, v, &v.drops[index], explanations); drop == nil {
+			if drop := d.findCause(ctx, v, &v.drops[index]); drop == nil {
 				isProven = false
 			} else if drop.Reason != pb.DropReason_unknown || (!isFragment(&v.packet) && v.sentCount+len(v.drops) > 1) {
 				// Beside the record of another copy, the lack of one does not show a drop.
@@ -156,14 +154,14 @@ func (d *datapath) recordCopyDrops(ctx context.Context, v *visit) {
 		if name == lastActionReason || name == explicitDropReason {
 			continue
 		}
-		if drop := d.findCause(ctx, v, held, nil); drop != nil && (name != unspecifiedReason || drop.Reason != pb.DropReason_unknown) {
+		if drop := d.findCause(ctx, v, held); drop != nil && (name != unspecifiedReason || drop.Reason != pb.DropReason_unknown) {
 			d.tracer.DiscardAtPort(v.logged, held.portName, drop, &held.packet)
 		}
 	}
 }
 
 // findCause returns nil unless held, a drop of v, is proven.
-func (d *datapath) findCause(ctx context.Context, v *visit, held *heldDrop, explanations map[ovn.Packet]ovn.Explanation) *agent.Drop {
+func (d *datapath) findCause(ctx context.Context, v *visit, held *heldDrop) *agent.Drop {
 	name := d.hooks.GetReasonName(held.Reason)
 	reason := dropReasons[name]
 	drop, at := &agent.Drop{Reason: reason}, d.view.Load().interfaces[held.InterfaceIndex]
@@ -177,8 +175,8 @@ func (d *datapath) findCause(ctx context.Context, v *visit, held *heldDrop, expl
 		if denial := d.nftables.TakeDenial(ctx, held.SocketMark, time.Now().Add(v.packet.Time-d.clock.Now())); denial != nil {
 			return denial
 		}
-	case (name == lastActionReason || name == explicitDropReason) && d.config.usesOVN:
-		return d.explainByOVN(ctx, v, held, explanations)
+	case d.isOVNDrop(*held):
+		return d.findOVNCause(v, held)
 	case held.HasNoCarrier != 0 && v.queuedCount > 0:
 		drop.Reason = pb.DropReason_port_down
 	case name == unspecifiedReason && v.queuedCount == 0:
@@ -193,44 +191,4 @@ func (d *datapath) findCause(ctx context.Context, v *visit, held *heldDrop, expl
 		drop.Queue = pb.Queue_transmit
 	}
 	return drop
-}
-
-// explainByOVN asks once in a round about each kind of packet. The flows must confirm the drop, because Open vSwitch
-// also frees a packet of which it has given a copy to ovn-controller.
-func (d *datapath) explainByOVN(ctx context.Context, v *visit, held *heldDrop, explanations map[ovn.Packet]ovn.Explanation) *agent.Drop {
-	packet := ovn.Packet{
-		HardwareAddresses: v.arrival.HardwareAddresses, FirstOption: v.arrival.FirstOption, Flow: held.packet.Flow, TCPFlags: v.arrival.TCPFlags,
-		Lifetime: v.arrival.Lifetime, ICMPType: v.arrival.ICMPType, ConnectionState: connectionStates[held.ConnectionState],
-		TrafficClass: v.arrival.TrafficClass, IsFragment: isFragment(&held.packet), IsLaterFragment: held.packet.FragmentOffset != 0,
-	}
-	if packet.ArrivalFlow = v.packet.Flow; packet.IsLaterFragment || v.packet.FragmentOffset != 0 {
-		// One of the two has no ports.
-		packet.ArrivalFlow.SourcePort, packet.ArrivalFlow.DestinationPort = packet.Flow.SourcePort, packet.Flow.DestinationPort
-	}
-	if v.arrival.Link != 0 {
-		packet.Peer = v.arrival.Peer.Get()
-	} else if port := d.view.Load().interfaces[v.arrival.InterfaceIndex]; port != nil {
-		packet.InterfaceName = port.InterfaceName
-	}
-	explanation, found := explanations[packet]
-	if !found {
-		var err error
-		explanation, err = d.explainer.Explain(ctx, &packet)
-		if d.explainWarning.report(ctx, d.logger, "a drop could not be explained, and stays unproven", err); err != nil {
-			explanation = ovn.Explanation{}
-		}
-		explanations[packet] = explanation
-	}
-	switch {
-	case !explanation.IsDropped:
-		return nil
-	case explanation.Drop == nil && held.ConnectionState == 0 && held.WasReinjected != 0:
-		// The flows drop an invalid packet, but this one may have lost its connection in an upcall.
-		return nil
-	case explanation.Drop == nil:
-		return &agent.Drop{Reason: pb.DropReason_unknown}
-	case time.Since(explanation.Since) < d.clock.Now()-v.packet.Time:
-		return nil
-	}
-	return explanation.Drop
 }

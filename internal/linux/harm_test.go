@@ -2,6 +2,7 @@ package linux_test
 
 import (
 	"bytes"
+	"fmt"
 	"net/netip"
 	"strconv"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/curiocloud/hoptrace/agent/conformance"
 	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
+	"github.com/curiocloud/hoptrace/internal/lab/realnet/linuxhost"
 	"github.com/curiocloud/hoptrace/mark"
 )
 
@@ -64,23 +66,19 @@ func TestFullSizePacketHasNoMarkIfThePeerAnswersNoEcho(t *testing.T) {
 	f := startSwitch(t)
 	_, err := f.Peers.Run(nil, "sysctl", "-w", "net.ipv4.icmp_echo_ignore_all=1")
 	requireSuccess(t, err, f.host.RunIP("link set vm1 mtu "+strconv.Itoa(largestSize)))
-	expectMarkOnlyWithRoom(t, f)
+	expectMarkOnlyWithRoom(t, f, "--min-underlay-mtu=1404")
 }
 
 // expectMarkOnlyWithRoom starts the agent of f on an underlay that exactly fits a packet of largestSize.
-func expectMarkOnlyWithRoom(t *testing.T, f *fixture) {
+func expectMarkOnlyWithRoom(t *testing.T, f *fixture, flags ...string) {
 	requireSuccess(t, f.Peers.RunIP("link set underlay mtu 1400"))
-	f.startAgent(t)
+	f.startAgent(t, flags...)
 	connectCollector(t, f.Dial)
 	packetID := mark.PacketID(0)
 	forward := func(size int) conformance.Output {
 		packetID++
 		frame := buildFrame(packet.Template{Flow: conformance.ToTunnel.GetFlow(), Size: size, DontFragment: true})
-		c := connectCollector(t, f.Dial)
-		c.tag = uint64(packetID) + 1
-		c.subscribe()
-		c.receiveUntil(func() bool { return c.status.GetTag() == c.tag && c.status.GetEpoch() != 0 })
-		c.openSampler(conformance.ToTunnel.GetFlow().Selector(), 1, 1)
+		f.offerMark(t, uint64(packetID)+1)
 		requireSuccess(t, f.SendFromPort(frame))
 		return f.receiveOutput(t)
 	}
@@ -141,5 +139,98 @@ func TestProbeFilterKeepsTheOperatorsFilters(t *testing.T) {
 				t.Errorf("the filters are %q, expected %q and one named hoptrace-probes", actual, expected)
 			}
 		})
+	}
+}
+
+func TestRuleOnTheAgentsMarkBitsDropsNoTracedPacket(t *testing.T) {
+	t.Parallel()
+	f, encodedMark := startSwitch(t), mark.Mark{Tag: 1, HopIndex: 1}.Append(nil)
+	requireSuccess(t, f.host.ApplyRules(fmt.Sprintf("add rule inet lab acl meta mark & %#x != 0 drop", ^uint32(linuxhost.NetworkMask))))
+	if !f.deliversPacket(t, encodedMark) {
+		t.Fatal("without the agent the marked packet was dropped")
+	}
+	f.startAgent(t)
+	isDelivered := false
+	conformance.Observe(t, f, 1, func() { isDelivered = f.deliversPacket(t, encodedMark) })
+	if !isDelivered {
+		t.Error("the marked packet was dropped, expected it to be delivered as without the agent")
+	}
+}
+
+func TestMarkDropsNoPacketIfThePeerAnswersNoEcho(t *testing.T) {
+	t.Parallel()
+	f := startSwitch(t)
+	requireSuccess(t, f.Peers.RunIP("link set underlay mtu 1400"), f.Peers.SetParameter("ipv4/icmp_echo_ignore_all", "1"))
+	if !f.forwardsLargestPacket(t) {
+		t.Fatal("without the agent the largest packet was dropped")
+	}
+	f.startAgent(t)
+	// The loop outlasts the agent's attempts to measure the path.
+	isForwarded, deadline := true, time.Now().Add(waitTimeout)
+	for tag := uint64(2); isForwarded && time.Now().Before(deadline); tag++ {
+		time.Sleep(200 * time.Millisecond)
+		f.offerMark(t, tag)
+		isForwarded = f.forwardsLargestPacket(t)
+	}
+	if !isForwarded {
+		t.Error("the largest packet was dropped, expected it to be forwarded as without the agent")
+	}
+}
+
+func (f *fixture) forwardsLargestPacket(t *testing.T) bool {
+	largest := buildFrame(packet.Template{Flow: conformance.ToTunnel.GetFlow(), Size: largestSize, DontFragment: true})
+	requireSuccess(t, f.SendFromPort(largest), f.SendFromPort(conformance.ToTunnel.BuildFrame(1)))
+	if len(f.receiveOutput(t).Frame) < largestSize {
+		return false
+	}
+	f.receiveOutput(t)
+	return true
+}
+
+// offerMark lets the trace with tag mark the next packet of conformance.ToTunnel.
+func (f *fixture) offerMark(t *testing.T, tag uint64) {
+	c := connectCollector(t, f.Dial)
+	c.tag = tag
+	c.subscribe()
+	c.receiveUntil(func() bool { return c.status.GetTag() == tag && c.status.GetEpoch() != 0 })
+	c.openSampler(conformance.ToTunnel.GetFlow().Selector(), 1, 1)
+}
+
+// startWithLargeFlow returns a switch that has measured its path, and sent a packet of largestSize with a mark. It also returns an unused tag.
+func startWithLargeFlow(t *testing.T) (f *fixture, tag uint64) {
+	f, tag = startFixture(t), 1
+	waitUntil(t, "the largest packet leaves with a mark", func() bool {
+		tag++
+		f.offerMark(t, tag)
+		requireSuccess(t, f.SendFromPort(buildFrame(packet.Template{Flow: conformance.ToTunnel.GetFlow(), Size: largestSize, DontFragment: true})))
+		return f.receiveOutput(t).Mark != nil
+	})
+	return f, tag + 1
+}
+
+func TestMarkDropsNoPacketIfTheMTUFellBeforeTheTrace(t *testing.T) {
+	t.Parallel()
+	f, tag := startWithLargeFlow(t)
+	// A watermark shows that the agent has read the kernel's report of the large packet.
+	conformance.Observe(t, f, mark.Tag(tag), func() {})
+	requireSuccess(t, f.Peers.RunIP("link set underlay mtu 1400"))
+	if f.offerMark(t, tag+1); !f.forwardsLargestPacket(t) {
+		t.Error("the largest packet was dropped, expected it to be forwarded as without the agent")
+	}
+}
+
+func TestOnlyARuleThatReadsTheAgentsMarkBitsSuspendsIt(t *testing.T) {
+	t.Parallel()
+	f, tag := startFixture(t, "--refresh-interval=100ms"), mark.Tag(0)
+	const harmless = "meta mark & 0xff == 9 meta mark set meta mark | 8 ct mark set meta mark & 0xff"
+	for _, rule := range []string{"meta mark 9 drop", harmless, "ct mark set meta mark", harmless, "meta mark . udp dport { 9 . 9 } drop", harmless, "meta mark & 0x10009 == 9 drop"} {
+		requireSuccess(t, f.host.ApplyRules("add table inet other\nadd chain inet other rules\nflush chain inet other rules\nadd rule inet other rules "+rule))
+		waitUntil(t, fmt.Sprintf("a marked arrival is a gap only if the rule %q reads the agent's bits", rule), func() bool {
+			tag++
+			return conformance.Observe(t, f, tag, func() { f.deliversPacket(t, mark.Mark{Tag: tag, HopIndex: 1}.Append(nil)) }).HasGap == (rule != harmless)
+		})
+	}
+	if expected := "in chain inet other rules reads bits of --skb-mark-mask"; !strings.Contains(f.ReadAgentLog(), expected) {
+		t.Errorf("the agent's log lacks %q", expected)
 	}
 }

@@ -79,6 +79,7 @@ func (d *datapath) runRefreshes(ctx context.Context) error {
 			return ctx.Err()
 		case <-time.After(d.config.refreshInterval):
 		}
+		d.checkMarkReaders(ctx)
 		described, readError := d.readTopology(ctx)
 		if readError == nil {
 			d.topology = described
@@ -92,6 +93,19 @@ func (d *datapath) runRefreshes(ctx context.Context) error {
 		}
 		d.refreshWarning.report(ctx, d.logger, "the host could not be read in full; keeping its previous state", err)
 	}
+}
+
+// checkMarkReaders suspends the hooks while a firewall rule could treat a packet differently for its slot number.
+func (d *datapath) checkMarkReaders(ctx context.Context) {
+	reader, err := d.markReaders.FindReader()
+	if d.hooks.SetSuspended(reader != ""); reader == "" {
+		d.markConflict.Store(nil)
+		d.markWarning.report(ctx, d.logger, "the firewall's use of skb->mark could not be checked", err)
+		return
+	}
+	err = fmt.Errorf("%s reads bits of --skb-mark-mask %#x; narrow one of the masks", reader, d.config.socketMarkMask)
+	d.markConflict.Store(&err)
+	d.markWarning.report(ctx, d.logger, "no packet is marked or followed on this host", err)
 }
 
 // applyTopology attaches and detaches programs, so that they fit d.topology and the interfaces that exist.
@@ -164,10 +178,10 @@ func (d *datapath) attachInterfaces(view *hostView, expected map[uint32]hookedIn
 			view.portIndexes[hooked.Name] = index
 		case hooked.role == hooks.Underlay:
 			view.underlays = append(view.underlays, view.interfaces[index])
-			// The running agent discards probes without the filter, so a failure is logged and retried at the next refresh.
-			if filterError := view.interfaces[index].InstallProbeFilter(); filterError != nil {
-				err = errors.Join(err, fmt.Errorf("attach the filter that discards probes to %s: %w", hooked.InterfaceName, filterError))
-			}
+		}
+		// The running agent does not need the filter, so a failure is logged and retried at the next refresh.
+		if filterError := view.interfaces[index].InstallFilter(); filterError != nil {
+			err = errors.Join(err, fmt.Errorf("attach the filter that outlives the agent to %s: %w", hooked.InterfaceName, filterError))
 		}
 	}
 	return err

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/curiocloud/hoptrace/agent/conformance"
 	"github.com/curiocloud/hoptrace/internal/expectedfailure"
@@ -35,54 +34,35 @@ func TestProbeNeverReachesAGuestBeforeTheFirstAgent(t *testing.T) {
 	})
 }
 
-func TestRuleOnTheAgentsMarkBitsDropsNoTracedPacket(t *testing.T) {
+func TestFilterOnTheAgentsMarkBitsDropsNoTracedPacket(t *testing.T) {
 	t.Parallel()
 	f, encodedMark := startSwitch(t), mark.Mark{Tag: 1, HopIndex: 1}.Append(nil)
-	requireSuccess(t, f.host.ApplyRules(fmt.Sprintf("add rule inet lab acl meta mark & %#x != 0 drop", ^uint32(linuxhost.NetworkMask))))
-	if !f.deliversPacket(t, encodedMark) {
+	// The program matches if SKF_AD_MARK has one of the agent's bits. The link of vm3 is down.
+	program := fmt.Sprintf("4,32 0 0 4294963220,69 0 1 %d,6 0 0 1,6 0 0 0", ^uint32(linuxhost.NetworkMask))
+	requireSuccess(t, f.runTC("qdisc add dev vm2 clsact"))
+	_, err := f.host.Run(nil, "sh", "-c", "tc filter add dev vm2 egress bpf bytecode '"+program+"' action mirred egress redirect dev vm3")
+	if requireSuccess(t, err); !f.deliversPacket(t, encodedMark) {
 		t.Fatal("without the agent the marked packet was dropped")
 	}
 	f.startAgent(t)
-	isDelivered := false
-	conformance.Observe(t, f, 1, func() { isDelivered = f.deliversPacket(t, encodedMark) })
-	expectedfailure.Run(t, "the agent does not detect a rule that matches its bits of skb->mark", func(t testing.TB) {
+	connectCollector(t, f.Dial)
+	isDelivered := f.deliversPacket(t, encodedMark)
+	expectedfailure.Run(t, "the agent does not detect a tc filter that matches its bits of skb->mark", func(t testing.TB) {
 		if !isDelivered {
 			t.Error("the marked packet was dropped, expected it to be delivered as without the agent")
 		}
 	})
 }
 
-func TestMarkDropsNoPacketIfThePeerAnswersNoEcho(t *testing.T) {
+func TestMarkDropsNoPacketIfTheMTUFallsDuringTheTrace(t *testing.T) {
 	t.Parallel()
-	// A tunnel adds 50 bytes to a packet. A veth also takes the 4 bytes of a VLAN tag.
-	const largestSize = 1400 + 4 - 50
-	f := startSwitch(t)
-	requireSuccess(t, f.Peers.RunIP("link set underlay mtu 1400"), f.Peers.SetParameter("ipv4/icmp_echo_ignore_all", "1"))
-	isLargestPacketForwarded := func() bool {
-		largest := buildFrame(packet.Template{Flow: conformance.ToTunnel.GetFlow(), Size: largestSize, DontFragment: true})
-		requireSuccess(t, f.SendFromPort(largest), f.SendFromPort(conformance.ToTunnel.BuildFrame(1)))
-		if len(f.receiveOutput(t).Frame) < largestSize {
-			return false
-		}
-		f.receiveOutput(t)
-		return true
-	}
-	if !isLargestPacketForwarded() {
-		t.Fatal("without the agent the largest packet was dropped")
-	}
-	f.startAgent(t)
-	// Large packets get no mark until the agent has given up measuring the path.
-	isForwarded, deadline := true, time.Now().Add(waitTimeout)
-	for tag := uint64(2); isForwarded && time.Now().Before(deadline); tag++ {
-		time.Sleep(200 * time.Millisecond)
-		c := connectCollector(t, f.Dial)
-		c.tag = tag
-		c.subscribe()
-		c.receiveUntil(func() bool { return c.status.GetTag() == tag && c.status.GetEpoch() != 0 })
-		c.openSampler(conformance.ToTunnel.GetFlow().Selector(), 1, 1)
-		isForwarded = isLargestPacketForwarded()
-	}
-	expectedfailure.Run(t, "a mark takes a packet above the underlay's MTU if the peer answers no ICMP echo", func(t testing.TB) {
+	f, tag := startWithLargeFlow(t)
+	// The watermark follows the last mark's request for a check of the path, and the offer follows that check.
+	conformance.Observe(t, f, mark.Tag(tag), func() {})
+	f.offerMark(t, tag+1)
+	requireSuccess(t, f.Peers.RunIP("link set underlay mtu 1400"))
+	isForwarded := f.forwardsLargestPacket(t)
+	expectedfailure.Run(t, "marks drop full-size packets for about 1 s if the underlay's MTU falls during a trace", func(t testing.TB) {
 		if !isForwarded {
 			t.Error("the largest packet was dropped, expected it to be forwarded as without the agent")
 		}

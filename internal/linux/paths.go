@@ -29,36 +29,48 @@ const (
 type pathTable struct {
 	// due has the peers that wait for a measurement.
 	due chan netip.Addr
+	// checkDue has an element from the first path of nextCheck until runPathChecks takes that.
+	checkDue chan struct{}
+	// minMTU is that of a path without a measurement.
+	minMTU int
 
 	mutex sync.Mutex // Guards the fields below, and the peers of the hooks.
 	// localMTUs is the result of findPathMTUs.
 	localMTUs    map[netip.Addr]int
 	measurements map[netip.Addr]measurement
-	warning      warning
+	// largePacketTimes has the time of each peer's latest event LargeOnPath.
+	largePacketTimes map[netip.Addr]time.Duration
+	nextCheck        pathCheck
+	warning          warning
 }
 
 // measurement is the latest one of a path.
 type measurement struct {
-	// maxMTU is the local MTU at the time. mtu equals it if the peer has never answered.
+	// maxMTU is the local MTU at the time. mtu is valid only with hasAnswer.
 	mtu, maxMTU int
 	expiryTime  time.Duration
 	hasAnswer   bool
 }
 
-func newPathTable() pathTable {
-	return pathTable{due: make(chan netip.Addr, maxWaitingPathCount), measurements: map[netip.Addr]measurement{}}
+func newPathTable(minMTU int) pathTable {
+	return pathTable{
+		due: make(chan netip.Addr, maxWaitingPathCount), checkDue: make(chan struct{}, 1), minMTU: minMTU,
+		measurements: map[netip.Addr]measurement{}, largePacketTimes: map[netip.Addr]time.Duration{},
+	}
 }
 
 // describePathLocked returns what the programs may send to address.
 func (t *pathTable) describePathLocked(address netip.Addr) hooks.Path {
 	localMTU, measured := t.localMTUs[address], t.measurements[address]
 	switch {
+	case !measured.hasAnswer:
+		return hooks.Path{MaxMarkedSize: min(localMTU, t.minMTU)}
 	case localMTU > measured.maxMTU:
-		return hooks.Path{MaxMarkedSize: min(localMTU, max(measured.mtu, pathmtu.MinMTU))}
+		return hooks.Path{MaxMarkedSize: min(localMTU, measured.mtu)}
 	case measured.mtu < localMTU:
-		return hooks.Path{MaxMarkedSize: localMTU, MeasuredMTU: measured.mtu, ExpiryTime: measured.expiryTime}
+		return hooks.Path{MaxMarkedSize: localMTU, MeasuredMTU: measured.mtu}
 	}
-	return hooks.Path{MaxMarkedSize: localMTU, IsUnmeasured: !measured.hasAnswer, ExpiryTime: measured.expiryTime}
+	return hooks.Path{MaxMarkedSize: localMTU}
 }
 
 // requestMeasurement does nothing if too many wait. The programs then repeat their event.
@@ -66,6 +78,23 @@ func (t *pathTable) requestMeasurement(address netip.Addr) {
 	select {
 	case t.due <- address:
 	default:
+	}
+}
+
+// handleUse handles event, a LargeOnPath or a MarkedOnPath.
+func (t *pathTable) handleUse(event *hooks.Event, now time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	address := event.Peer.Get()
+	if event.Kind == hooks.LargeOnPath {
+		t.largePacketTimes[address] = now
+	} else {
+		t.requestCheckLocked(address, now)
+	}
+	if measured := t.measurements[address]; now >= measured.expiryTime {
+		measured.expiryTime = now + unansweredPathLifetime
+		t.measurements[address] = measured
+		t.requestMeasurement(address)
 	}
 }
 
@@ -77,6 +106,8 @@ func (d *datapath) setPeers(localMTUs map[netip.Addr]int) error {
 	previousMTUs, paths := t.localMTUs, make(map[netip.Addr]hooks.Path, len(localMTUs))
 	t.localMTUs = localMTUs
 	maps.DeleteFunc(t.measurements, func(address netip.Addr, _ measurement) bool { return localMTUs[address] == 0 })
+	now := d.clock.Now()
+	maps.DeleteFunc(t.largePacketTimes, func(_ netip.Addr, largeTime time.Duration) bool { return now > largeTime+pathLifetime })
 	for address, localMTU := range localMTUs {
 		if paths[address] = t.describePathLocked(address); localMTU > previousMTUs[address] && len(localMTUs) <= maxEagerPeerCount {
 			t.requestMeasurement(address)
@@ -102,8 +133,7 @@ func (d *datapath) runMeasurements(ctx context.Context) error {
 	return group.Wait()
 }
 
-// measurePath keeps the earlier result if the peer does not answer. Without one it relies on the MTUs of the host's
-// interfaces, because the link may be down, and only marks can show that.
+// measurePath keeps the earlier result if the peer does not answer, because the link may be down, and only marks can show that.
 func (d *datapath) measurePath(ctx context.Context, address netip.Addr) {
 	t := &d.paths
 	t.mutex.Lock()
@@ -118,18 +148,21 @@ func (d *datapath) measurePath(ctx context.Context, address netip.Addr) {
 	if !hasAnswer {
 		lifetime = unansweredPathLifetime
 	}
-	if err != nil && earlier.mtu < earlier.maxMTU {
-		mtu = earlier.mtu
-	} else if err != nil {
-		mtu = maxMTU
+	if err != nil {
+		mtu, maxMTU = earlier.mtu, earlier.maxMTU
 	}
 	if errors.Is(err, os.ErrPermission) {
 		t.warning.report(ctx, d.logger, "the MTU of the underlay cannot be measured", os.ErrPermission)
 	}
+	d.storeMeasurementLocked(ctx, address, measurement{mtu: mtu, maxMTU: maxMTU, expiryTime: d.clock.Now() + lifetime, hasAnswer: hasAnswer})
+}
+
+func (d *datapath) storeMeasurementLocked(ctx context.Context, address netip.Addr, measured measurement) {
+	t := &d.paths
 	if t.localMTUs[address] == 0 {
 		return
 	}
-	t.measurements[address] = measurement{mtu: mtu, maxMTU: maxMTU, expiryTime: d.clock.Now() + lifetime, hasAnswer: hasAnswer}
+	t.measurements[address] = measured
 	if err := d.hooks.SetPeer(address, t.describePathLocked(address)); err != nil {
 		t.warning.report(ctx, d.logger, "the MTU of a peer could not be stored", err)
 	}

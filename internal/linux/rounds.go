@@ -90,7 +90,7 @@ func (d *datapath) runRound(ctx, eventContext context.Context, previousTime, sta
 		d.tracer.DeclareLostRecords(agent.AnyTag, min(previousTime, d.findEarliestArrival()), d.clock.Now())
 	}
 	unsent, earliestArrivals := d.takeSettledVisits(startTime)
-	d.recordDrops(ctx, unsent)
+	d.recordDrops(ctx, d.takeExplainedVisits(unsent, earliestArrivals))
 	return d.finishDrains(startTime, earliestArrivals) || len(earliestArrivals) > 0, nil
 }
 

@@ -58,20 +58,26 @@ func (d *datapath) InstallRule(rule agent.Rule, done func(error)) {
 }
 
 func (d *datapath) installRule(rule agent.Rule, done func(error)) {
-	switch {
+	switch conflict := d.markConflict.Load(); {
 	case rule.Kind == agent.CountRule:
 		d.installCounter(rule, done)
 	case rule.Kind == agent.SampleRule && rule.Probe:
 		done(errCannotProbe)
+	case rule.Kind == agent.SampleRule && conflict != nil:
+		done(*conflict)
 	case rule.Kind == agent.SampleRule:
-		sampler, err := d.hooks.AddSampler(int(rule.Port), rule.Selector, rule.Filter, rule.EchoIdentifier, rule.FirstTag)
-		if err == nil {
-			d.rules.update(func() { d.rules.samplers[rule.ID] = sampler })
-		}
-		done(err)
+		d.checkPaths(func() { done(d.addSampler(rule)) })
 	default:
 		done(nil)
 	}
+}
+
+func (d *datapath) addSampler(rule agent.Rule) error {
+	sampler, err := d.hooks.AddSampler(int(rule.Port), rule.Selector, rule.Filter, rule.EchoIdentifier, rule.FirstTag)
+	if err == nil {
+		d.rules.update(func() { d.rules.samplers[rule.ID] = sampler })
+	}
+	return err
 }
 
 func (t *ruleTable) update(change func()) {

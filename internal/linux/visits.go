@@ -104,8 +104,8 @@ func (v *hostView) describePoint(event *hooks.Event) (packet agent.Packet, peer 
 
 // handleEvent records event, or adds it to its visit.
 func (d *datapath) handleEvent(event *hooks.Event) {
-	if event.Kind == hooks.PathExpired {
-		d.paths.requestMeasurement(event.Peer.Get())
+	if event.Kind == hooks.LargeOnPath || event.Kind == hooks.MarkedOnPath {
+		d.paths.handleUse(event, d.clock.Now())
 		return
 	}
 	view := d.view.Load()

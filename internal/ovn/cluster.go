@@ -47,8 +47,8 @@ func (p *ClusterPosition) acceptStatus(status databaseStatus) error {
 	return nil
 }
 
-// dialSouthbound connects to the first of Addresses whose server answers and has a current southbound database.
-func (r *Remote) dialSouthbound(ctx context.Context) (*connection, error) {
+// dialDatabase connects to the first of Addresses whose server answers and has a current copy of database.
+func (r *Remote) dialDatabase(ctx context.Context, database string) (*connection, error) {
 	var failures error
 	addresses := strings.Split(r.Addresses, ",")
 	for _, timeout := range statusTimeouts {
@@ -58,7 +58,7 @@ func (r *Remote) dialSouthbound(ctx context.Context) (*connection, error) {
 			server.Addresses = strings.TrimSpace(address)
 			c, err := server.dial(ctx)
 			if err == nil {
-				if err = r.checkServer(c, timeout); err == nil {
+				if err = r.checkServer(c, database, timeout); err == nil {
 					return c, nil
 				}
 				if c.close(); errors.Is(err, os.ErrDeadlineExceeded) {
@@ -73,16 +73,16 @@ func (r *Remote) dialSouthbound(ctx context.Context) (*connection, error) {
 }
 
 // checkServer closes c if its server does not answer within timeout.
-func (r *Remote) checkServer(c *connection, timeout time.Duration) error {
+func (r *Remote) checkServer(c *connection, database string, timeout time.Duration) error {
 	timer := time.AfterFunc(timeout, c.close)
-	statuses, err := selectRows[databaseStatus](c, serverDatabase, whereEqual("name", encode(southboundDatabase)))
+	statuses, err := selectRows[databaseStatus](c, serverDatabase, whereEqual("name", encode(database)))
 	switch {
 	case !timer.Stop():
 		return fmt.Errorf("no answer within %s: %w", timeout, os.ErrDeadlineExceeded)
 	case err != nil:
 		return err
 	case len(statuses) == 0:
-		return fmt.Errorf("the server has no database %s", southboundDatabase)
+		return fmt.Errorf("the server has no database %s", database)
 	}
 	return r.Position.acceptStatus(statuses[0])
 }

@@ -1,4 +1,4 @@
-// Package ovn reads OVN's southbound database and a host's Open vSwitch. It derives the inventory, a host's ports and
+// Package ovn reads OVN's databases and a host's Open vSwitch. It derives the inventory, a host's ports and
 // peers, and the ACL that dropped a packet. It changes nothing there.
 package ovn
 
@@ -23,6 +23,11 @@ const (
 	replyTimeout = 30 * time.Second
 )
 
+// IsTimeout reports whether err, or one that it joins, is that of a server that did not answer in time.
+func IsTimeout(err error) bool {
+	return errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded)
+}
+
 // Remote is where a server of the OVSDB protocol (RFC 7047) listens.
 type Remote struct {
 	// Addresses are "unix:PATH", "tcp:HOST:PORT" or "ssl:HOST:PORT", separated by commas, as OVN's programs take them.
@@ -35,7 +40,7 @@ type Remote struct {
 
 // AddTLSFlags defines the flags of the files.
 func (r *Remote) AddTLSFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&r.PrivateKeyFile, "ovn-private-key", "", "`file` with the private key for a southbound database at ssl:HOST:PORT")
+	flags.StringVar(&r.PrivateKeyFile, "ovn-private-key", "", "`file` with the private key for an OVN database at ssl:HOST:PORT")
 	flags.StringVar(&r.CertificateFile, "ovn-certificate", "", "`file` with the certificate of that key")
 	flags.StringVar(&r.AuthorityFile, "ovn-ca-certificate", "", "`file` with the authority of the database's certificate")
 }

@@ -62,12 +62,17 @@ type Explanation struct {
 	Drop *agent.Drop
 	// Since is a time from which the OpenFlow flows of that reason have been installed. It explains no earlier drop.
 	Since time.Time
+	// RuleIDError says why the northbound database gave no ID for Drop.
+	RuleIDError error
 }
 
 // Explainer finds the ACL that drops a packet. It is not safe for concurrent use.
 type Explainer struct {
 	Host
-	// A logical flow keeps its match and actions for as long as it exists, but another logical switch may come to share it.
+	// NorthboundAddresses are as in Remote, and use the TLS files of Host.Southbound. Without them a denial has no rule ID.
+	NorthboundAddresses string
+	acls                aclFinder
+	// A logical flow keeps its match and actions for as long as it exists.
 	logicalFlows map[matchedFlow]logicalFlow
 }
 
@@ -113,8 +118,17 @@ func (e *Explainer) Explain(ctx context.Context, packet *Packet) (Explanation, e
 			return Explanation{}, err
 		}
 	}
-	since, err := e.readInstallTime(ctx, state, cookie)
-	return Explanation{IsDropped: true, Drop: drop, Since: since}, err
+	explanation := Explanation{IsDropped: true, Drop: drop}
+	if explanation.Since, err = e.readInstallTime(ctx, state, cookie); err != nil {
+		return Explanation{}, err
+	}
+	if content, isACL := deciding.getACL(); isACL {
+		northbound := e.Southbound
+		northbound.Addresses = e.NorthboundAddresses
+		drop.RuleID, explanation.RuleIDError = e.acls.findID(ctx, state, &northbound, aclKey{content, matched[len(matched)-1].datapathKey})
+		drop.IsRuleUnknown = drop.RuleID == ""
+	}
+	return explanation, nil
 }
 
 // chooseTrace simulates packet as it came. The simulation does not translate an established connection, and may miss
@@ -205,27 +219,26 @@ func parseTrace(trace string) (matched []matchedFlow, isDropped bool) {
 
 var commitPattern = regexp.MustCompile(`^ct\(commit,[^()]*(\([^()]*\)[^()]*)*\)(,drop)?$`)
 
-// describeDrop returns nil unless the stage of deciding, the flow that dropped a packet, is a reason.
+// getACL reports whether f stems from an ACL. The flows that northd adds by itself have no stage-hint.
+func (f logicalFlow) getACL() (content aclContent, isACL bool) {
+	direction := map[string]string{"ls_in_acl": "from-lport", "ls_in_acl_after_lb": "from-lport", "ls_out_acl": "to-lport"}[strings.TrimSuffix(f.getStage(), "_eval")]
+	// northd adds conditions on its own registers to the match of an ACL.
+	match := f.Match
+	if _, own, found := strings.Cut(match, " && ("); found && strings.HasPrefix(match, "reg") {
+		match = strings.TrimSuffix(own, ")")
+	}
+	return aclContent{direction, match, f.Priority - aclPriorityOffset}, direction != "" && f.ExternalIDs["stage-hint"] != ""
+}
+
+// describeDrop returns nil unless the stage of deciding, the flow that dropped a packet, is a reason. A denial has no rule ID.
 func describeDrop(deciding logicalFlow) *agent.Drop {
-	stage, hint := deciding.getStage(), deciding.ExternalIDs["stage-hint"]
-	direction, isACL := map[string]string{"ls_in_acl": "from-lport", "ls_in_acl_after_lb": "from-lport", "ls_out_acl": "to-lport"}[strings.TrimSuffix(stage, "_eval")]
-	switch {
-	case isACL && hint != "":
-		// northd adds conditions on its own registers to the match of an ACL.
-		match := deciding.Match
-		if _, own, found := strings.Cut(match, " && ("); found && strings.HasPrefix(match, "reg") {
-			match = strings.TrimSuffix(own, ")")
+	switch content, isACL := deciding.getACL(); {
+	case isACL:
+		return &agent.Drop{
+			Reason: pb.DropReason_acl_deny, RuleGroup: "OVN " + content.direction, IsRuleUnknown: true,
+			RuleText: fmt.Sprintf("%s %d (%s) drop", content.direction, content.priority, content.match),
 		}
-		drop := &agent.Drop{
-			Reason: pb.DropReason_acl_deny, RuleID: hint, RuleGroup: "OVN " + direction,
-			RuleText: fmt.Sprintf("%s %d (%s) drop", direction, deciding.Priority-aclPriorityOffset, match),
-		}
-		// northd merges the equal flows of several logical switches, and keeps the hint of one. That may be another tenant's.
-		if len(deciding.DatapathGroup) > 0 {
-			drop.RuleID, drop.IsRuleUnknown = "", true
-		}
-		return drop
-	case stage == "ls_in_apply_port_sec":
+	case deciding.getStage() == "ls_in_apply_port_sec":
 		// The egress stage checks the destination.
 		return &agent.Drop{Reason: pb.DropReason_spoof_check}
 	}

@@ -100,7 +100,7 @@ func (h *Host) dialSwitchDatabase(ctx context.Context) (*connection, error) {
 }
 
 func (s *localState) dialSouthbound(ctx context.Context) (*connection, error) {
-	c, err := s.southbound.dialSouthbound(ctx)
+	c, err := s.southbound.dialDatabase(ctx, southboundDatabase)
 	if err != nil {
 		return nil, fmt.Errorf("connect to the southbound database at %s: %w", s.southbound.Addresses, err)
 	}

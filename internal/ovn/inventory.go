@@ -104,7 +104,7 @@ func FollowInventory(ctx context.Context, southbound Remote, agentPort uint16, h
 
 // monitorTables always returns an error.
 func monitorTables(ctx context.Context, southbound Remote, apply func(replicaUpdate)) error {
-	c, err := southbound.dialSouthbound(ctx)
+	c, err := southbound.dialDatabase(ctx, southboundDatabase)
 	if err != nil {
 		return err
 	}

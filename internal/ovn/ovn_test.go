@@ -22,9 +22,9 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-const southboundSchema = "/usr/share/ovn/ovn-sb.ovsschema"
+const southboundSchema, northboundSchema = "/usr/share/ovn/ovn-sb.ovsschema", "/usr/share/ovn/ovn-nb.ovsschema"
 
-// server is an ovsdb-server with a southbound database and that of a host, on db.sock in its directory.
+// server is an ovsdb-server with OVN's databases and that of a host, on db.sock in its directory.
 type server struct {
 	*testing.T
 	directory string
@@ -61,7 +61,9 @@ func startServer(t *testing.T, flags ...string) *server {
 	s, southbound, local := &server{T: t, directory: directory}, filepath.Join(directory, "sb.db"), filepath.Join(directory, "conf.db")
 	s.run("ovsdb-tool", "create", southbound, southboundSchema)
 	s.run("ovsdb-tool", "create", local)
-	s.process = exec.Command("ovsdb-server", append(flags, southbound, local, "--remote=p"+s.getAddress(), "--unixctl=none", "-vsyslog:off")...)
+	northbound := filepath.Join(directory, "nb.db")
+	s.run("ovsdb-tool", "create", northbound, northboundSchema)
+	s.process = exec.Command("ovsdb-server", append(flags, southbound, northbound, local, "--remote=p"+s.getAddress(), "--unixctl=none", "-vsyslog:off")...)
 	if err := s.process.Start(); err != nil {
 		t.Fatal(err)
 	}

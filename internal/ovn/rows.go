@@ -9,6 +9,7 @@ import (
 
 // The names of the databases.
 const (
+	northboundDatabase = "OVN_Northbound"
 	southboundDatabase = "OVN_Southbound"
 	switchDatabase     = "Open_vSwitch"
 )
@@ -130,12 +131,10 @@ type (
 		ExternalIDs stringMap   `json:"external_ids"`
 	}
 	logicalFlow struct {
-		UUID     uuid   `json:"_uuid"`
-		Priority int    `json:"priority"`
-		Match    string `json:"match"`
-		// DatapathGroup is set if the flow belongs to several logical switches.
-		DatapathGroup set[uuid] `json:"logical_dp_group"`
-		ExternalIDs   stringMap `json:"external_ids"`
+		UUID        uuid      `json:"_uuid"`
+		Priority    int       `json:"priority"`
+		Match       string    `json:"match"`
+		ExternalIDs stringMap `json:"external_ids"`
 	}
 )
 
@@ -158,6 +157,24 @@ func (b *portBinding) getNIC() (vm, nic string) {
 	}
 	return name, "eth0"
 }
+
+// The rows of the northbound database.
+type (
+	acl struct {
+		UUID uuid `json:"_uuid"`
+	}
+	logicalSwitch struct {
+		ACLs  set[uuid] `json:"acls"`
+		Ports set[uuid] `json:"ports"`
+	}
+	portGroup struct {
+		Ports set[uuid] `json:"ports"`
+	}
+)
+
+func (acl) getTable() string           { return "ACL" }
+func (logicalSwitch) getTable() string { return "Logical_Switch" }
+func (portGroup) getTable() string     { return "Port_Group" }
 
 // The rows of a host's Open vSwitch.
 type (

@@ -73,15 +73,15 @@ type adapter struct {
 	requests     requests
 
 	// Only the goroutine of runRounds uses the remaining fields.
-	connection            *openflow.Conn
-	markTaps, counterTaps []*wiretap.Tap
-	peers                 agentprocess.Peers
-	ports                 map[uint32]*port
-	arePortsStale         bool
-	links                 agentprocess.LinkMonitor
-	portSends             sendMonitor
-	audit                 auditResult
-	ruleTexts             map[uint32]string
+	connection                     *openflow.Conn
+	markTaps, counterTaps          tapSet
+	peers                          agentprocess.Peers
+	ports                          map[uint32]*port
+	arePortsStale, areFlowsDeleted bool
+	links                          agentprocess.LinkMonitor
+	portSends                      sendMonitor
+	audit                          auditResult
+	ruleTexts                      map[uint32]string
 	// logRules is indexed by tag, or by agent.AnyTag for the standing rule.
 	logRules      map[mark.Tag]agent.Rule
 	countRules    map[uint64]agent.Rule
@@ -105,7 +105,7 @@ func serveBridge(ctx context.Context, config Config, process *agentprocess.Proce
 	}
 	defer a.connection.Close()
 	defer context.AfterFunc(ctx, a.connection.Close)()
-	defer func() { closeTaps(&a.markTaps); closeTaps(&a.counterTaps); a.portSends.close() }()
+	defer func() { a.markTaps.close(); a.counterTaps.close(); a.portSends.close() }()
 	if err := a.prepareBridge(ctx); err != nil {
 		return false, err
 	}
@@ -146,7 +146,7 @@ func (a *adapter) prepareBridge(ctx context.Context) (err error) {
 	if err := a.bridge.changeFlows(ctx, append(a.pipeline.listBaseFlows(), a.pipeline.formatDeletionOfAllRules())); err != nil {
 		return err
 	}
-	if a.markTaps, err = openTaps(a.config.UnderlayInterfaces, wiretap.SelectMarks()); err != nil {
+	if err := a.markTaps.setFilter(wiretap.SelectMarks()); err != nil {
 		return err
 	}
 	// A packet that may precede the first reading of the links cannot be confirmed.
@@ -155,10 +155,11 @@ func (a *adapter) prepareBridge(ctx context.Context) (err error) {
 }
 
 func (a *adapter) loadPorts(ctx context.Context) (err error) {
-	if a.ports, err = a.bridge.loadPorts(ctx, a.config.UnderlayInterfaces); err != nil {
+	var underlays underlaySet
+	if a.ports, underlays, err = a.bridge.loadPorts(ctx, a.config.UnderlayInterfaces); err != nil {
 		return err
 	}
-	return a.watchPorts()
+	return errors.Join(a.markTaps.setInterfaces(underlays), a.counterTaps.setInterfaces(underlays), a.watchPorts())
 }
 
 // mapMarkOption chooses the field for the mark. The switch forwards marks once their option is mapped, so the mapping
@@ -189,7 +190,7 @@ func (a *adapter) runRounds(ctx context.Context) error {
 			return err
 		}
 		time.Sleep(startTime + roundInterval - a.clock.Now())
-		if len(a.visits) > 0 || len(a.countRules) > 0 {
+		if len(a.visits) > 0 || len(a.countRules) > 0 || a.areFlowsDeleted {
 			continue
 		}
 		if err := a.waitForWork(ctx); err != nil {
@@ -234,6 +235,7 @@ func (a *adapter) runRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	a.areFlowsDeleted = stats.FlowCount == 0
 	a.losses.compareCounts(stats.PacketCount, a.roundIndex, startTime)
 	if err := a.readTaps(); err != nil {
 		return err
@@ -259,9 +261,9 @@ func (a *adapter) runRound(ctx context.Context) error {
 }
 
 // refreshState reloads the ports after a change. Three times within the rule timeout it also reloads the peers and
-// installs all flows again, which restarts the timeouts and undoes a deletion by the operator.
+// installs all flows again, which restarts the timeouts. It does so at once after a round has found them deleted.
 func (a *adapter) refreshState(ctx context.Context) (err error) {
-	isDue := a.clock.Now() >= a.refreshTime+a.config.RuleTimeout/3
+	isDue := a.areFlowsDeleted || a.clock.Now() >= a.refreshTime+a.config.RuleTimeout/3
 	if isDue || a.arePortsStale {
 		if err := a.loadPorts(ctx); err != nil {
 			return err

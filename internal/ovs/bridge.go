@@ -92,27 +92,29 @@ func (b bridge) describeFlow(ctx context.Context, cookie uint32) string {
 	return strings.TrimPrefix(strings.TrimSpace(text), fmt.Sprintf("cookie=%#x, ", cookie))
 }
 
-// loadPorts returns the ports of the bridge by OpenFlow port number. It returns an error if marked packets could reach
-// the bridge unseen by packet sockets on underlayInterfaces, because the adapter's watermarks would then be unsound.
-func (b bridge) loadPorts(ctx context.Context, underlayInterfaces []string) (map[uint32]*port, error) {
+// loadPorts returns the ports of the bridge by OpenFlow port number, and the underlay. It returns an error if marked packets
+// could reach the bridge unseen by packet sockets, because the adapter's watermarks would then be unsound.
+func (b bridge) loadPorts(ctx context.Context, underlayInterfaces []string) (map[uint32]*port, underlaySet, error) {
 	output, err := b.runDatabaseCommand(ctx, "--format=json", "--columns=name,type,mac_in_use,ofport,options,external_ids,ifindex", "list", "Interface",
 		"--", "get", "Bridge", b.name, "datapath_type", "--", "list-ifaces", b.name)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	lines := strings.Split(strings.TrimSpace(output), "\n")
 	if len(lines) < 2 || lines[1] != "netdev" {
-		return nil, fmt.Errorf("bridge %q does not have datapath_type=netdev, the only supported datapath", b.name)
+		return nil, nil, fmt.Errorf("bridge %q does not have datapath_type=netdev, the only supported datapath", b.name)
 	}
 	allPorts, err := parsePorts(lines[0])
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	underlays := underlaySet{}
 	for _, name := range underlayInterfaces {
 		link, err := net.InterfaceByName(name)
 		if p := allPorts[name]; err != nil || p == nil || !p.isKernelDevice() || p.hardwareAddress != link.HardwareAddr.String() {
-			return nil, fmt.Errorf("underlay interface %q is not a kernel device of this Open vSwitch in the agent's network namespace", name)
+			return nil, nil, fmt.Errorf("underlay interface %q is not a kernel device of this Open vSwitch in the agent's network namespace", name)
 		}
+		underlays[link.Index] = true
 	}
 	ports := map[uint32]*port{}
 	for _, name := range lines[2:] {
@@ -121,14 +123,23 @@ func (b bridge) loadPorts(ctx context.Context, underlayInterfaces []string) (map
 			continue
 		}
 		if udpPort, isSet := p.options["dst_port"]; p.interfaceType == "geneve" && isSet && udpPort != strconv.Itoa(wiretap.GenevePort) {
-			return nil, fmt.Errorf("interface %q has dst_port=%s, expected %d", name, udpPort, wiretap.GenevePort)
+			return nil, nil, fmt.Errorf("interface %q has dst_port=%s, expected %d", name, udpPort, wiretap.GenevePort)
 		}
 		if strings.Contains(p.options["exts"], "gpe") {
-			return nil, fmt.Errorf("interface %q uses VXLAN-GPE, in which Open vSwitch cannot read the mark", name)
+			return nil, nil, fmt.Errorf("interface %q uses VXLAN-GPE, in which Open vSwitch cannot read the mark", name)
 		}
 		ports[uint32(p.number)] = p
 	}
-	return ports, nil
+	for name, p := range allPorts {
+		switch {
+		case ports[uint32(p.number)] == p || slices.Contains(underlayInterfaces, name):
+		case p.interfaceType == "dpdk" || strings.HasPrefix(p.interfaceType, "afxdp"):
+			return nil, nil, fmt.Errorf("interface %q of another bridge has type=%s, on which Geneve packets would arrive unseen", name, p.interfaceType)
+		case p.isKernelDevice() && p.interfaceType != "internal" && p.interfaceIndex > 0:
+			underlays[p.interfaceIndex] = false
+		}
+	}
+	return ports, underlays, nil
 }
 
 // parsePorts decodes the JSON table of loadPorts, by interface name.

@@ -125,7 +125,7 @@ func (a *adapter) changeRules(ctx context.Context, changes []ruleChange) (confir
 
 // updateCounterTaps copies the packets of the count rules' networks. Flow statistics were rejected as counters: they
 // lag, and a receive count that is too low would blame a link that only removes marks.
-func (a *adapter) updateCounterTaps() (err error) {
+func (a *adapter) updateCounterTaps() error {
 	var networks []uint32
 	for _, rule := range a.countRules {
 		for _, tuple := range rule.Flows {
@@ -133,18 +133,11 @@ func (a *adapter) updateCounterTaps() (err error) {
 		}
 	}
 	slices.Sort(networks)
-	filter := wiretap.SelectNetworks(slices.Compact(networks))
-	switch {
-	case len(a.countRules) == 0:
-		closeTaps(&a.counterTaps)
-	case a.counterTaps == nil:
-		a.counterTaps, err = openTaps(a.config.UnderlayInterfaces, filter)
-	default:
-		for _, tap := range a.counterTaps {
-			err = errors.Join(err, tap.SetFilter(filter))
-		}
+	if len(a.countRules) == 0 {
+		a.counterTaps.close()
+		return nil
 	}
-	return err
+	return a.counterTaps.setFilter(wiretap.SelectNetworks(slices.Compact(networks)))
 }
 
 // finishDrains finishes each drain that no unsettled packet of its trace precedes.

@@ -64,3 +64,12 @@ func TestSwitchKeepsEachMarkBeforeTheBaseFlowsAreInstalled(t *testing.T) {
 	waitUntil(t, "the agent has failed to add its flows", func() bool { return strings.Contains(f.ReadAgentLog(), "injected failure") })
 	f.expectOwnMarks(t)
 }
+
+func TestDeletedFlowsAreRestoredBeforeTheRenewal(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, "--rule-timeout=1h")
+	f.observeFrames(t)
+	f.runFlowCommand(t, "del-flows", "cookie=0x686f707472616365/-1")
+	waitUntil(t, "the agent has restored its flows", func() bool { return f.runFlowCommand(t, "dump-flows", "table=240") != "" })
+	f.expectOwnMarks(t)
+}

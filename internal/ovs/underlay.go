@@ -1,6 +1,7 @@
 package ovs
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -38,50 +39,28 @@ func (c *timeConverter) convert(timestamp time.Time, earliest, latest time.Durat
 	return converted, converted
 }
 
-func openTaps(interfaceNames []string, filter wiretap.Filter) ([]*wiretap.Tap, error) {
-	var taps []*wiretap.Tap
-	for _, name := range interfaceNames {
-		tap, err := wiretap.Open(name, filter)
-		if err != nil {
-			closeTaps(&taps)
-			return nil, err
-		}
-		taps = append(taps, tap)
-	}
-	return taps, nil
-}
-
-func closeTaps(taps *[]*wiretap.Tap) {
-	for _, tap := range *taps {
-		tap.Close()
-	}
-	*taps = nil
-}
-
 // readTaps handles every packet that crossed an underlay interface before the call.
 func (a *adapter) readTaps() error {
 	a.timeConverter.calibrate(a.clock)
-	for _, tap := range a.markTaps {
-		dropCount, err := tap.Read(a.handleMarkedPacket)
-		if err != nil {
-			return err
-		}
-		if dropCount > 0 {
-			a.agent.DeclareLostRecords(agent.AnyTag, a.previousRoundTime, a.clock.Now())
-			a.countLostCopies(dropCount)
-		}
+	markDropCount, markError := a.markTaps.read(a.filterUnlisted(a.handleMarkedPacket))
+	if markDropCount > 0 {
+		a.agent.DeclareLostRecords(agent.AnyTag, a.previousRoundTime, a.clock.Now())
 	}
-	for _, tap := range a.counterTaps {
-		dropCount, err := tap.Read(a.countUnmarkedPacket)
-		if err != nil {
-			return err
-		}
-		a.countLostCopies(dropCount)
-	}
-	return nil
+	counterDropCount, counterError := a.counterTaps.read(a.filterUnlisted(a.countUnmarkedPacket))
+	a.countLostCopies(markDropCount + counterDropCount)
+	return errors.Join(markError, counterError)
 }
 
-func (a *adapter) handleMarkedPacket(packet *wiretap.Packet) {
+// filterUnlisted passes on only the arrivals from peers of an unlisted interface, which may not be the last of a send.
+func (a *adapter) filterUnlisted(handle tapHandler) tapHandler {
+	return func(packet *wiretap.Packet, isListed bool) {
+		if _, isPeer := a.peers[packet.Peer]; isListed || (isPeer && !packet.IsOutgoing) {
+			handle(packet, isListed)
+		}
+	}
+}
+
+func (a *adapter) handleMarkedPacket(packet *wiretap.Packet, isListed bool) {
 	parsed, err := mark.Parse(packet.Mark)
 	if err != nil {
 		if !packet.IsOutgoing && packet.Mark != nil {
@@ -102,10 +81,13 @@ func (a *adapter) handleMarkedPacket(packet *wiretap.Packet) {
 	if v.receiveCount == 0 && len(v.sends) == 0 {
 		v.arrivalTime = lowerBound
 	}
-	v.receiveCount, v.isArmed = v.receiveCount+1, v.isArmed || a.isArmed(parsed.Tag)
+	// One packet may cross a listed and an unlisted interface.
+	if v.isArmed = v.isArmed || a.isArmed(parsed.Tag); isListed {
+		v.receiveCount++
+	}
 }
 
-func (a *adapter) countUnmarkedPacket(packet *wiretap.Packet) {
+func (a *adapter) countUnmarkedPacket(packet *wiretap.Packet, _ bool) {
 	switch {
 	case packet.Mark != nil:
 	case packet.IsOutgoing:

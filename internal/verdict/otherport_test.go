@@ -1,6 +1,7 @@
 package verdict_test
 
 import (
+	"strings"
 	"testing"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -58,7 +59,11 @@ func TestOnlyTheDestinationsPortIsADelivery(t *testing.T) {
 			copyToPort(s.a, pb.Link_vm_port, "other/eth0")
 		}, "inconclusive delivered_elsewhere a unproven=1"},
 		"a translated address":  {"10.0.2.10", floodAtLastHop(pb.Link_vm_port, "other/eth0"), ""},
-		"a port without a name": {address, floodAtLastHop(pb.Link_vm_port, "tap3"), ""},
+		"a port without a name": {address, floodAtLastHop(pb.Link_vm_port, "tap3"), elsewhere},
+		"a translated address and two ports": {"10.0.2.10", func(s *script) {
+			floodAtLastHop(pb.Link_vm_port, "third/eth0")(s)
+			copyToPort(s.c, pb.Link_vm_port, "other/eth0")
+		}, elsewhere},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if test.expected == "" {
@@ -75,5 +80,18 @@ func TestOnlyTheDestinationsPortIsADelivery(t *testing.T) {
 			s.finish(s.a, s.b, s.c)
 			s.checkInAnyOrder(t, test.expected)
 		})
+	}
+}
+
+func TestFloodedCopyToAnUnnamedPortIsNoDelivery(t *testing.T) {
+	s := newScript()
+	s.destinations = []*pb.Destination{{Direction: pb.Direction_forward, Addresses: []string{"10.0.2.9"}, Ports: []string{"vm/eth0"}}}
+	s.armAll()
+	s.c.arrive(s.mark(s.a, s.b))
+	s.c.logAt(s.c.computeTime(0), 0, &pb.Event{Kind: pb.EventKind_leave, Link: pb.Link_vm_port, Peer: "tap3"})
+	s.finish(s.a, s.b, s.c)
+	actual := describe(s.buildEvidence(t, s.reports))
+	if strings.Contains(actual, "delivered=") {
+		t.Errorf("verdict = %q, expected no delivery: nothing reached vm/eth0", actual)
 	}
 }

@@ -1,13 +1,13 @@
-# After the underlay's MTU falls, marks drop a slow flow's full-size packets
+# After the underlay's MTU fell, marks dropped a slow flow's full-size packets
 
 **Found by** an independent, model-run test of the fixes for real switches.
 
 **How it showed.** 108 packets of a healthy flow were lost, and the link was named.
 
-**Cause.** A measurement is trusted for 30 s. Every packet is marked, so the counts equal those of a dead link.
+**Cause.** A measurement was trusted for 30 s. Every packet was marked, so the counts equalled those of a dead link.
 
-**Fix.** None. Left to try: measure again before a trace's first large mark, and let a leave record say that its size is unverified, so that its loss names no link.
+**Fix.** One echo request checks each path that has large packets: before a sampler opens, and once a second while the path has marks. If it no longer fits, large packets leave unmarked until a new measurement. Open: about a second of marks is lost if the MTU falls during a trace, or fell behind a later hop, which learns of a trace from its first mark.
 
-**Test.** `reproducers/connectors/mark-drops-slow-flow-after-mtu-falls`, which is expected to fail.
+**Test.** `TestMarkDropsNoPacketIfTheMTUFellBeforeTheTrace`, and `reproducers/connectors/mark-drops-slow-flow-after-mtu-falls`. `TestMarkDropsNoPacketIfTheMTUFallsDuringTheTrace` is expected to fail.
 
-**Cost.** None.
+**Cost.** A sampler opens one round trip later, and up to 2 s later while its host sends large packets to a peer that has stopped answering.

@@ -6,8 +6,8 @@
 
 **Cause.** The agent relied on its own MTU. Every packet was marked, so the counts equalled those of a dead link.
 
-**Fix.** Toward a peer that has never answered, a packet within 20 bytes of the MTU of the interface by which it came leaves without its mark.
+**Fix.** Toward a peer that has never answered, a marked tunnel packet has at most `--min-underlay-mtu` bytes, by default 1,280. A first fix relied on the MTU of the guest's port, and still lost packets if the underlay carried less than that.
 
-**Test.** `TestFullSizePacketHasNoMarkIfThePeerAnswersNoEcho`, and `reproducers/connectors/mark-drops-slow-flow-without-echo`.
+**Test.** `TestMarkDropsNoPacketIfThePeerAnswersNoEcho`, `TestFullSizePacketHasNoMarkIfThePeerAnswersNoEcho`, and `reproducers/connectors/mark-drops-slow-flow-without-echo`.
 
-**Cost.** A flow of full-size packets to such a peer is `mark_lost`, also if the underlay has room or is dead. A guest with a lower MTU than its port is not protected.
+**Cost.** Without that flag, a flow of packets above about 1,200 bytes to such a peer is `mark_lost`, also if the underlay has room or is dead.

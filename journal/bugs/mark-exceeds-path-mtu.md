@@ -10,4 +10,4 @@
 
 **Test.** `TestMarkDoesNotTakeAPacketAboveTheUnderlaysMTU`, `TestMarkingStopsIfALinkDropsOnlyMarkedPackets`, and `reproducers/connectors/mark-exceeds-path-mtu`.
 
-**Cost.** `CAP_NET_RAW`, and echo requests between hosts. With echo requests blocked the reproducer still loses 44 packets, where it lost 100. One of four runs with `--router` ended with its emulated machine stopped, after the verdict and for an unknown cause.
+**Cost.** `CAP_NET_RAW`, and echo requests between hosts.

@@ -6,8 +6,8 @@
 
 **Cause.** Datapath flows match the size of the Geneve options, so a marked packet needed an upcall.
 
-**Fix.** A program at the ingress of the Geneve interface takes the option out of the tunnel metadata. It runs after receive offload, which the option still keeps from merging the packet. Only ports of Open vSwitch get it: the copy of the metadata has the transmit mode, for which routing rules ignore the tunnel ID. Removing the bytes at the underlay was rejected, because receive offload would then merge marked packets.
+**Fix.** A program at the ingress of the Geneve interface takes the option out of the tunnel metadata. It runs after receive offload, which the option still keeps from merging the packet. Only ports of Open vSwitch get it: the copy of the metadata has the transmit mode, for which routing rules ignore the tunnel ID. Removing the bytes at the underlay was rejected, because receive offload would then merge marked packets. A first version ended with the agent, so marks were still lost while both were down; a tc filter with that program now outlives it.
 
-**Test.** The last step of `TestOVN`, and `reproducers/connectors/mark-misses-flow-cache`.
+**Test.** The last step of `TestOVN`, and `reproducers/connectors/mark-misses-flow-cache`, also with `--without-agent`.
 
-**Cost.** One more tc program for each tunnel packet. If the receiver's agent is stopped too, marked packets still miss the cache.
+**Cost.** Two more tc programs for each tunnel packet.

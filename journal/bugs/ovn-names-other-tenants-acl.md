@@ -6,8 +6,8 @@
 
 **Cause.** `ovn-northd` merges equal flows into one with a datapath group, and keeps one ACL's hint.
 
-**Fix.** Such a denial has the ACL's text, no ID, and `is_rule_unknown`. The cache of logical flows is kept by datapath. The simulation also has the packet's DSCP and fragment flags.
+**Fix.** The ID comes [from the northbound database](ovn-replaced-acl-names-deleted-rule.md). Without that, a denial has the ACL's text and `is_rule_unknown`. The cache of logical flows is kept by datapath. The simulation also has the packet's DSCP and fragment flags.
 
-**Test.** `TestFlowOfSeveralSwitchesNamesNoACL`, `TestUnknownRuleIsNotCalledAMissingAllowRule`, and `reproducers/connectors/ovn-names-other-tenants-acl`.
+**Test.** `TestLogicalFlowGivesNoRuleID`, `TestUnknownRuleIsNotCalledAMissingAllowRule`, and `reproducers/connectors/ovn-names-other-tenants-acl`.
 
-**Cost.** An ACL of a port group that spans switches loses its ID too: the southbound database does not tell the two cases apart.
+**Cost.** The agent needs that database for an ID.

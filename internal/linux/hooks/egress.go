@@ -22,7 +22,7 @@ const criticalBit = 0x40
 // buildTunnelEgress is the program of a Geneve interface. It appends the mark's option to the packet's tunnel metadata,
 // from which the kernel builds the header and its checksum. Any doubt leaves the packet as it is, without the mark.
 func (a assembler) buildTunnelEgress() {
-	a.reportExpiredPath()
+	a.reportPathUse()
 	a.Block(func(done bpf.Label) {
 		a.JumpIf(done, bpf.Not(a.isFollowed(bpf.SocketBuffer("Mark").Value)))
 		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
@@ -38,7 +38,6 @@ func (a assembler) buildTunnelEgress() {
 		a.If(optionsSize.Is(-int32(unix.ENOENT)), func() { a.Set(optionsSize, bpf.Constant(0)) })
 		a.JumpIf(done, flags.Mask(controlFlag).IsNot(0), optionsSize.IsAbove(bpf.Constant(maxOptionsSize-markOptionSize)),
 			bpf.Not(canCarryMark(path, optionsSize.Add(bpf.SocketBuffer("Length")).Plus(tunnelHeaderSize))))
-		a.skipFullSizePacket(path, done)
 
 		option := options.Address().Add(optionsSize.Mask(0xFC))
 		a.SetBigEndian(bpf.At[uint32](option, 0), bpf.Constant(uint32(markOptionHeader)))

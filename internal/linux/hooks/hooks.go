@@ -68,8 +68,14 @@ func (r Role) IsPort() bool { return r == Port || r == StackedPort }
 // IsTunnel reports whether r is Tunnel or OVSTunnel.
 func (r Role) IsTunnel() bool { return r == Tunnel || r == OVSTunnel }
 
-// The priorities of probeFilterOptions follow those of bpf.Attach, so a running agent sees a probe first.
-var probeFilterOptions = bpf.FilterOptions{Name: "hoptrace-probes", Priorities: []uint16{8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23}, AllowsSharedBlock: true}
+// filterPriorities follow those of bpf.Attach, so a running agent sees a packet before a persistentFilter does.
+var filterPriorities = []uint16{8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23}
+
+// persistentFilter is an ingress program that keeps marks harmless while no agent runs.
+type persistentFilter struct {
+	name    string
+	program *ebpf.Program
+}
 
 // Hooks is the loaded programs of one network namespace. Unless a method says otherwise, it is safe for concurrent use.
 type Hooks struct {
@@ -77,9 +83,9 @@ type Hooks struct {
 	namespaceCookie uint64
 	kernel          *kernelLayout
 	tables          tables
-	// programs are those of each role.
-	programs    map[Role]map[bpf.Direction]*ebpf.Program
-	probeFilter *ebpf.Program
+	// programs and filters are those of each role.
+	programs map[Role]map[bpf.Direction]*ebpf.Program
+	filters  map[Role]persistentFilter
 	// tracepointPrograms are in the order of their attachment, and tracepointLinks has those that are attached.
 	tracepointPrograms []*ebpf.Program
 	tracepointLinks    []link.Link
@@ -136,10 +142,14 @@ func (h *Hooks) load(config Config) (err error) {
 			bpf.Ingress: loadClassifier("ht_underlay_in", assembler.buildUnderlayIngress),
 			bpf.Egress:  loadClassifier("ht_underlay_out", func(a assembler) { a.buildEgress(true) }),
 		},
-		Tunnel:    {bpf.Ingress: loadClassifier("ht_tunnel_in", func(a assembler) { a.buildTunnelIngress(false) }), bpf.Egress: tunnelEgress},
-		OVSTunnel: {bpf.Ingress: loadClassifier("ht_ovs_in", func(a assembler) { a.buildTunnelIngress(true) }), bpf.Egress: tunnelEgress},
+		Tunnel:    {bpf.Ingress: loadClassifier("ht_tunnel_in", func(a assembler) { a.buildTunnelIngress(true, false) }), bpf.Egress: tunnelEgress},
+		OVSTunnel: {bpf.Ingress: loadClassifier("ht_ovs_in", func(a assembler) { a.buildTunnelIngress(true, true) }), bpf.Egress: tunnelEgress},
 	}
-	h.programs[StackedPort], h.probeFilter = h.programs[Port], loadClassifier("ht_probes", assembler.buildProbeFilter)
+	h.programs[StackedPort] = h.programs[Port]
+	h.filters = map[Role]persistentFilter{
+		Underlay:  {"hoptrace-probes", loadClassifier("ht_probes", assembler.buildProbeFilter)},
+		OVSTunnel: {"hoptrace-marks", loadClassifier("ht_marks", func(a assembler) { a.buildTunnelIngress(false, true) })},
+	}
 	// The last program leaves a transmission for the others, so it must never run without them.
 	h.tracepointPrograms = []*ebpf.Program{
 		loadTracepoint("ht_drop", "kfree_skb", assembler.buildDrop),
@@ -187,12 +197,13 @@ type Interface struct {
 	hooks       *Hooks
 	index       int
 	attachments []bpf.Attachment
-	probeFilter bpf.Attachment
+	role        Role
+	filter      bpf.Attachment
 }
 
 // Attach runs the programs of role on the interface with index.
 func (h *Hooks) Attach(index int, role Role) (*Interface, error) {
-	attached := &Interface{hooks: h, index: index}
+	attached := &Interface{hooks: h, index: index, role: role}
 	if err := h.tables.interfaces.Put(uint32(index), role); err != nil {
 		return nil, fmt.Errorf("add to the table of %d interfaces: %w", maxInterfaceCount, err)
 	}
@@ -223,11 +234,11 @@ func (h *Hooks) SetLowerInterfaces(indexes []uint32) (err error) {
 	return err
 }
 
-// InstallProbeFilter adds the tc filter that discards probes to an Underlay, unless that has it. The filter outlives Close
-// and the process. It is not safe for concurrent use with itself.
-func (i *Interface) InstallProbeFilter() (err error) {
-	if i.probeFilter == nil || !i.probeFilter.IsAttached() {
-		i.probeFilter, err = bpf.AttachFilter(i.hooks.probeFilter, i.index, bpf.Ingress, probeFilterOptions)
+// InstallFilter adds the tc filter that discards probes to an Underlay, or the one that removes marks to an OVSTunnel, unless
+// that has it. The filter outlives Close and the process. It is not safe for concurrent use with itself.
+func (i *Interface) InstallFilter() (err error) {
+	if filter, found := i.hooks.filters[i.role]; found && (i.filter == nil || !i.filter.IsAttached()) {
+		i.filter, err = bpf.AttachFilter(filter.program, i.index, bpf.Ingress, bpf.FilterOptions{Name: filter.name, Priorities: filterPriorities, AllowsSharedBlock: true})
 	}
 	return err
 }

@@ -108,8 +108,9 @@ const (
 	SentElsewhere
 	// Dropped means that the kernel has freed the packet without consuming it.
 	Dropped
-	// PathExpired asks for a new Path to Peer. It concerns no marked packet.
-	PathExpired
+	// LargeOnPath and MarkedOnPath mean that a Tunnel sends such packets to Peer. They recur, and describe no packet.
+	LargeOnPath
+	MarkedOnPath
 )
 
 // Event is one record of the ring buffer.
@@ -172,7 +173,9 @@ type slot struct {
 type globals struct {
 	SamplerCount, FlowCounterCount, TunnelCounterCount uint64
 	LostEventCount                                     uint64
-	_                                                  [4]uint64
+	// While IsSuspended is 1, no packet gets a slot.
+	IsSuspended uint64
+	_           [3]uint64
 	// These change with each marked packet, so they have a cache line of their own.
 	VisitCount, LastCounterID uint64
 	_                         [6]uint64

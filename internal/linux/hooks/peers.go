@@ -19,24 +19,20 @@ type Path struct {
 	// MeasuredMTU, unless it is 0, is a lower MTU than MaxMarkedSize. A packet that only its mark takes above it is sent
 	// without the mark. A larger one keeps it, because the path does not carry it anyway.
 	MeasuredMTU int
-	// IsUnmeasured is set if the peer has never answered. The path may then carry no more than the interface by which a
-	// packet came, so one that its mark would take above the MTU of that interface is sent without the mark.
-	IsUnmeasured bool
-	// From ExpiryTime on CLOCK_MONOTONIC, the next large packet causes the event PathExpired.
-	ExpiryTime time.Duration
 }
 
 // peer is a Path in the kernel, with the sizes of the UDP payload.
 type peer struct {
 	MaxMarkedSize, MeasuredMTU uint32
-	ExpiryTime, IsUnmeasured   uint64
+	// These are the earliest times of the next events LargeOnPath and MarkedOnPath.
+	LargeEventTime, MarkedEventTime uint64
 }
 
 const (
 	// largePacketSize is less than that of any tenant's frame that, with tunnel headers and options, exceeds 1,280 bytes.
 	largePacketSize = 1280 - ipv6HeaderSize - udpHeaderSize - tunnelHeaderSize - maxOptionsSize
-	// pathEventInterval is the least time between two events PathExpired for one peer.
-	pathEventInterval = 10 * time.Second
+	// These are the least times between two events LargeOnPath, and two MarkedOnPath, for one peer.
+	largeEventInterval, markedEventInterval = 10 * time.Second, time.Second
 )
 
 // peerTable mirrors tables.peers.
@@ -78,10 +74,7 @@ func (h *Hooks) setPeerLocked(address netip.Addr, path Path) error {
 	if address.Is4() {
 		headerSize = ipv4HeaderSize + udpHeaderSize
 	}
-	value := peer{uint32(max(0, path.MaxMarkedSize-headerSize)), uint32(max(0, path.MeasuredMTU-headerSize)), uint64(path.ExpiryTime), 0}
-	if path.IsUnmeasured {
-		value.IsUnmeasured = 1
-	}
+	value := peer{MaxMarkedSize: uint32(max(0, path.MaxMarkedSize-headerSize)), MeasuredMTU: uint32(max(0, path.MeasuredMTU-headerSize))}
 	if err := h.tables.peers.Put(Address(address.As16()), &value); err != nil {
 		return fmt.Errorf("add %s to the table of %d peers: %w", address, maxPeerCount, err)
 	}
@@ -89,21 +82,28 @@ func (h *Hooks) setPeerLocked(address netip.Addr, path Path) error {
 	return nil
 }
 
-// reportExpiredPath reports the peer of a large or marked packet on a Geneve interface, if its Path has expired. A flow
-// is older than its trace, so its path is measured before its first mark.
-func (a assembler) reportExpiredPath() {
+// reportPathUse reports the peer of a large or marked packet on a Geneve interface. A flow is older than its trace, so its
+// path is measured before its first mark.
+func (a assembler) reportPathUse() {
 	a.Block(func(end bpf.Label) {
-		a.JumpIf(end, bpf.All(bpf.SocketBuffer("Length").IsBelow(bpf.Constant(largePacketSize)), bpf.Not(a.isFollowed(bpf.SocketBuffer("Mark").Value))))
+		isSmall, isUnmarked := bpf.SocketBuffer("Length").IsBelow(bpf.Constant(largePacketSize)), bpf.Not(a.isFollowed(bpf.SocketBuffer("Mark").Value))
+		a.JumpIf(end, bpf.All(isSmall, isUnmarked))
 		address := bpf.DeclareZero[Address](a.Builder)
 		a.readTunnelKey(address, end)
-		expiryTime, now := bpf.Lookup[peer](a.Builder, a.tables.peers, address, end).Field("ExpiryTime"), a.Call(asm.FnKtimeGetCoarseNs)
-		a.JumpIf(end, now.IsBelow(expiryTime))
-		a.Set(expiryTime, now.Add(bpf.Constant(pathEventInterval)))
-		event := bpf.DeclareZero[Event](a.Builder)
-		a.Copy(event.Field("Peer"), address)
-		// The event is repeated, so its loss needs no gap.
-		a.Set(event.Field("Kind"), bpf.Constant(PathExpired))
-		a.Run(asm.FnRingbufOutput, bpf.Map(a.tables.events), event.Address(), bpf.Constant(event.Size()), bpf.Constant(0))
+		found, now := bpf.Lookup[peer](a.Builder, a.tables.peers, address, end), a.Call(asm.FnKtimeGetCoarseNs)
+		reportUse := func(kind EventKind, isSkipped bpf.Condition, dueTime bpf.Memory, interval time.Duration) {
+			a.Block(func(skipped bpf.Label) {
+				a.JumpIf(skipped, isSkipped, now.IsBelow(dueTime))
+				a.Set(dueTime, now.Add(bpf.Constant(interval)))
+				event := bpf.DeclareZero[Event](a.Builder)
+				a.Copy(event.Field("Peer"), address)
+				// The event is repeated, so its loss needs no gap.
+				a.Set(event.Field("Kind"), bpf.Constant(kind))
+				a.Run(asm.FnRingbufOutput, bpf.Map(a.tables.events), event.Address(), bpf.Constant(event.Size()), bpf.Constant(0))
+			})
+		}
+		reportUse(LargeOnPath, isSmall, found.Field("LargeEventTime"), largeEventInterval)
+		reportUse(MarkedOnPath, isUnmarked, found.Field("MarkedEventTime"), markedEventInterval)
 	})
 }
 
@@ -111,13 +111,4 @@ func (a assembler) reportExpiredPath() {
 func canCarryMark(found bpf.Memory, size bpf.Value) bpf.Condition {
 	markedSize, measuredMTU := size.Plus(markOptionSize), found.Field("MeasuredMTU")
 	return bpf.All(bpf.Not(markedSize.IsAbove(found.Field("MaxMarkedSize"))), bpf.Any(size.IsAbove(measuredMTU), bpf.Not(markedSize.IsAbove(measuredMTU))))
-}
-
-// skipFullSizePacket jumps to unmarked if found has IsUnmeasured, and the interface by which the packet came has no room for a mark.
-func (a assembler) skipFullSizePacket(found bpf.Memory, unmarked bpf.Label) {
-	a.If(found.Field("IsUnmeasured").IsNot(0), func() {
-		mtu := bpf.DeclareZero[uint32](a.Builder)
-		result := a.Call(asm.FnCheckMtu, bpf.Context(), bpf.SocketBuffer("IngressIndex"), mtu.Address(), bpf.Constant(markOptionSize), bpf.Constant(0))
-		a.JumpIf(unmarked, result.IsNot(0))
-	})
 }

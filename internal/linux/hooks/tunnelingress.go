@@ -6,13 +6,13 @@ import (
 	"github.com/curiocloud/hoptrace/internal/linux/bpf"
 )
 
-// buildTunnelIngress is the program for packets from a Geneve interface, after receive offload. It reports a marked packet
-// that no Underlay has seen.
+// buildTunnelIngress is the program for packets from a Geneve interface, after receive offload. With reportsUnseen it
+// reports a marked packet that no Underlay has seen.
 //
-// With removesMark it also takes the mark's option out of the tunnel metadata. The flows in the kernel's Open vSwitch
+// With removesMark it takes the mark's option out of the tunnel metadata. The flows in the kernel's Open vSwitch
 // match the size of the options, so a marked packet would need a flow of its own, and be dropped while ovs-vswitchd cannot
 // install one. Other datapaths keep their metadata, because routing rules ignore the tunnel ID of a copy.
-func (a assembler) buildTunnelIngress(removesMark bool) {
+func (a assembler) buildTunnelIngress(reportsUnseen, removesMark bool) {
 	a.Block(func(done bpf.Label) {
 		options, size := a.readTunnelOptions(done)
 		a.JumpIf(done, size.IsBelow(bpf.Constant(markOptionSize)), size.IsAbove(bpf.Constant(maxOptionsSize)))
@@ -28,11 +28,13 @@ func (a assembler) buildTunnelIngress(removesMark bool) {
 		p.findMarkOption(optionOffset, a.Save(size.Plus(optionHeaderSize)))
 		a.JumpIf(done, optionOffset.Is(0))
 		option := a.Save(getOption(optionOffset.Value))
-		a.If(bpf.Not(a.isFollowed(bpf.SocketBuffer("Mark").Value)), func() {
-			a.Copy(event.Field("Mark"), bpf.At[encodedMark](option, optionHeaderSize))
-			a.setTime(event)
-			a.reportEvent(event, Decapsulated)
-		})
+		if reportsUnseen {
+			a.If(bpf.Not(a.isFollowed(bpf.SocketBuffer("Mark").Value)), func() {
+				a.Copy(event.Field("Mark"), bpf.At[encodedMark](option, optionHeaderSize))
+				a.setTime(event)
+				a.reportEvent(event, Decapsulated)
+			})
+		}
 		if !removesMark {
 			return
 		}

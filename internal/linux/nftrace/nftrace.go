@@ -7,6 +7,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
 	"os/exec"
 	"regexp"
 	"strconv"
@@ -227,35 +229,39 @@ func parseTrace(data []byte) (socketMark uint32, rule Rule, isDrop bool) {
 		return 0, Rule{}, false
 	}
 	attributes := parseAttributes(data[messageHeaderSize:])
-	readNumber := func(value []byte) (number uint64) {
-		for _, digit := range value {
-			number = number<<8 | uint64(digit)
-		}
-		return number
-	}
 	verdict, hasVerdict := parseAttributes(attributes[unix.NFTA_TRACE_VERDICT])[unix.NFTA_VERDICT_CODE]
 	rule = Rule{
 		family: familyNames[data[0]], table: unix.ByteSliceToString(attributes[unix.NFTA_TRACE_TABLE]),
-		chain: unix.ByteSliceToString(attributes[unix.NFTA_TRACE_CHAIN]), handle: readNumber(attributes[unix.NFTA_TRACE_RULE_HANDLE]),
+		chain: unix.ByteSliceToString(attributes[unix.NFTA_TRACE_CHAIN]), handle: decodeNumber(attributes[unix.NFTA_TRACE_RULE_HANDLE]),
 	}
-	if readNumber(attributes[unix.NFTA_TRACE_TYPE]) == unix.NFT_TRACETYPE_POLICY {
+	if decodeNumber(attributes[unix.NFTA_TRACE_TYPE]) == unix.NFT_TRACETYPE_POLICY {
 		verdict, hasVerdict = attributes[unix.NFTA_TRACE_POLICY]
 		rule.handle = 0
 	}
-	return uint32(readNumber(attributes[unix.NFTA_TRACE_MARK])), rule, hasVerdict && readNumber(verdict) == dropVerdict
+	return uint32(decodeNumber(attributes[unix.NFTA_TRACE_MARK])), rule, hasVerdict && decodeNumber(verdict) == dropVerdict
 }
 
-func parseAttributes(data []byte) map[uint16][]byte {
-	attributes := map[uint16][]byte{}
-	for len(data) >= unix.NLA_HDRLEN {
-		size := int(binary.NativeEndian.Uint16(data))
-		if size < unix.NLA_HDRLEN || size > len(data) {
-			break
-		}
-		attributes[binary.NativeEndian.Uint16(data[2:])&nl.NLA_TYPE_MASK] = data[unix.NLA_HDRLEN:size]
-		data = data[min(len(data), (size+unix.NLA_ALIGNTO-1)&^(unix.NLA_ALIGNTO-1)):]
+// decodeNumber decodes a big-endian number of any size.
+func decodeNumber(value []byte) (number uint64) {
+	for _, digit := range value {
+		number = number<<8 | uint64(digit)
 	}
-	return attributes
+	return number
+}
+
+func parseAttributes(data []byte) map[uint16][]byte { return maps.Collect(iterateAttributes(data)) }
+
+// iterateAttributes yields the type and the value of each netlink attribute in data.
+func iterateAttributes(data []byte) iter.Seq2[uint16, []byte] {
+	return func(yield func(uint16, []byte) bool) {
+		for len(data) >= unix.NLA_HDRLEN {
+			size := int(binary.NativeEndian.Uint16(data))
+			if size < unix.NLA_HDRLEN || size > len(data) || !yield(binary.NativeEndian.Uint16(data[2:])&nl.NLA_TYPE_MASK, data[unix.NLA_HDRLEN:size]) {
+				return
+			}
+			data = data[min(len(data), (size+unix.NLA_ALIGNTO-1)&^(unix.NLA_ALIGNTO-1)):]
+		}
+	}
 }
 
 // TakeDenial returns the denial of one copy of the packet whose masked skb->mark is socketMark, or nil if no verdict has been

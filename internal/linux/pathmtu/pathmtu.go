@@ -41,10 +41,9 @@ var ErrNoReply = errors.New("the host answers no ICMP echo request")
 func Measure(ctx context.Context, address netip.Addr, maxMTU int) (int, error) {
 	p, err := openProber(ctx, address)
 	if err != nil {
-		return 0, fmt.Errorf("open an ICMP socket, which requires CAP_NET_RAW: %w", err)
+		return 0, err
 	}
-	defer p.socket.Close()
-	defer context.AfterFunc(ctx, func() { _ = p.socket.Close() })()
+	defer p.close()
 	lowerBound, upperBound := min(MinMTU, maxMTU), maxMTU
 	for size := maxMTU; lowerBound < upperBound; size = (lowerBound + upperBound + 1) / 2 {
 		fits, err := p.testSize(size)
@@ -60,12 +59,29 @@ func Measure(ctx context.Context, address netip.Addr, maxMTU int) (int, error) {
 	return lowerBound, nil
 }
 
+// TestSize reports whether an IP packet of size bytes reaches address.
+func TestSize(ctx context.Context, address netip.Addr, size int) (fits bool, err error) {
+	p, err := openProber(ctx, address)
+	if err != nil {
+		return false, err
+	}
+	defer p.close()
+	return p.testSize(size)
+}
+
 // prober exchanges echo messages with one host.
 type prober struct {
 	socket     net.PacketConn
 	address    netip.Addr
 	identifier uint16
 	buffer     []byte
+	// stop keeps the end of the context from closing socket.
+	stop func() bool
+}
+
+func (p *prober) close() {
+	p.stop()
+	_ = p.socket.Close() // The context may have closed it.
 }
 
 func openProber(ctx context.Context, address netip.Addr) (*prober, error) {
@@ -84,9 +100,10 @@ func openProber(ctx context.Context, address netip.Addr) (*prober, error) {
 	}}
 	socket, err := config.ListenPacket(ctx, network, "")
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("open an ICMP socket, which requires CAP_NET_RAW: %w", err)
 	}
-	return &prober{socket: socket, address: address, identifier: uint16(rand.Uint32()), buffer: make([]byte, 1<<16)}, nil
+	stop := context.AfterFunc(ctx, func() { _ = socket.Close() })
+	return &prober{socket: socket, stop: stop, address: address, identifier: uint16(rand.Uint32()), buffer: make([]byte, 1<<16)}, nil
 }
 
 // testSize reports whether an IP packet of size bytes reaches the host. The sequence number of a request is its size.

@@ -5,7 +5,6 @@ package wiretap
 import (
 	"errors"
 	"fmt"
-	"net"
 	"time"
 	"unsafe"
 
@@ -33,19 +32,11 @@ type Tap struct {
 	}
 }
 
-// Open starts to copy the packets of interfaceName that filter selects, in both directions.
-func Open(interfaceName string, filter Filter) (*Tap, error) {
-	link, err := net.InterfaceByName(interfaceName)
-	if err != nil {
-		return nil, fmt.Errorf("find interface %q: %w", interfaceName, err)
-	}
-	return openSocket(link.Index, filter)
-}
-
 // OpenAll is Open for all interfaces of the network namespace.
-func OpenAll(filter Filter) (*Tap, error) { return openSocket(0, filter) }
+func OpenAll(filter Filter) (*Tap, error) { return Open(0, filter) }
 
-func openSocket(interfaceIndex int, filter Filter) (*Tap, error) {
+// Open starts to copy the packets of an interface that filter selects, in both directions.
+func Open(interfaceIndex int, filter Filter) (*Tap, error) {
 	descriptor, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open a packet socket, which requires CAP_NET_RAW: %w", err)

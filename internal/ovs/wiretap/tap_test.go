@@ -9,6 +9,8 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/netns"
 )
 
+const loopbackIndex = 1
+
 func listNetworks(first uint32, count int) []uint32 {
 	networks := make([]uint32, count)
 	for index := range networks {
@@ -44,7 +46,7 @@ func TestLargestFilterCanBeReplacedWithinTheMemoryLimitOfLinux61(t *testing.T) {
 		t.Fatal(err)
 	}
 	if err := namespace.Do(func() error {
-		tap, err := Open("lo", SelectNetworks(listNetworks(1, maxFilterNetworkCount)))
+		tap, err := Open(loopbackIndex, SelectNetworks(listNetworks(1, maxFilterNetworkCount)))
 		if err != nil {
 			return err
 		}
@@ -55,7 +57,7 @@ func TestLargestFilterCanBeReplacedWithinTheMemoryLimitOfLinux61(t *testing.T) {
 	}
 	// The filter for marks is never replaced.
 	if err := namespace.Do(func() error {
-		tap, err := Open("lo", SelectMarks())
+		tap, err := Open(loopbackIndex, SelectMarks())
 		if err == nil {
 			tap.Close()
 		}

@@ -192,7 +192,7 @@ func (c *cloud) startRoutedGuest() *netns.Namespace {
 func (c *cloud) startAgent(index int) {
 	host := c.hosts[index]
 	c.agents[index] = c.start(host, "agent", fmt.Sprintf("hoptrace agent linux --ovn --run-directory DIR --underlay-interface eth0 --switch-id %s "+
-		"--certificate-directory %s --listen-address :7444", host.name, c.hosts[0].getPath("certificates-"+host.name)))
+		"--certificate-directory %s --listen-address :7444 --ovn-northbound unix:%s", host.name, c.hosts[0].getPath("certificates-"+host.name), c.hosts[0].getPath("nb.sock")))
 }
 
 // moveTunnelsToIPv6 gives host number N the tunnel address 2001:db8::N.

@@ -18,6 +18,7 @@ import (
 	"github.com/gopacket/gopacket/layers"
 	"github.com/gopacket/gopacket/pcapgo"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/curiocloud/hoptrace/internal/cli"
@@ -111,6 +112,10 @@ var tracedFlows = map[string]tracedFlow{
 }
 
 func traceAcrossOVN(t *testing.T) {
+	// The kernel patches its receive path for the first and after the last socket with timestamps, such as that of ping,
+	// and QEMU may crash it then. This one stays open.
+	timestampSocket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	requireSuccess(t, err, unix.SetsockoptInt(timestampSocket, unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1))
 	c := startCloud(t)
 	central := c.hosts[0]
 	c.startServers(c.guests[1])

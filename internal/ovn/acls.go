@@ -1,0 +1,123 @@
+package ovn
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+)
+
+const (
+	// aclIDLength is the number of digits of a UUID that OVN's programs print and accept.
+	aclIDLength = 8
+	// aclIDLifetime is how long a result is reused. The replacement of an ACL by an equal one changes no flow.
+	aclIDLifetime = time.Second
+	// A lookup fails after northboundTimeout, and none is then tried for northboundRetryDelay.
+	northboundTimeout, northboundRetryDelay = 15 * time.Second, time.Minute
+)
+
+// aclContent is what a logical flow shows of its ACL.
+type aclContent struct {
+	direction, match string
+	priority         int
+}
+
+// aclKey is an ACL of the logical switch whose tunnel key is datapathKey, in hexadecimal.
+type aclKey struct {
+	aclContent
+	datapathKey string
+}
+
+// aclFinder reads the IDs of ACLs from the northbound database. The stage-hint of a logical flow was rejected: northd
+// writes it only when it creates the flow, which it keeps for an equal ACL, also of another logical switch.
+type aclFinder struct {
+	ids                   map[aclKey]string
+	expiryTime, retryTime time.Time
+	failure               error
+}
+
+// findID returns "" unless northbound has addresses, and exactly one ACL has key.
+func (f *aclFinder) findID(ctx context.Context, state *localState, northbound *Remote, key aclKey) (string, error) {
+	if northbound.Addresses == "" || time.Now().Before(f.retryTime) {
+		return "", f.failure
+	}
+	if time.Now().After(f.expiryTime) {
+		f.ids, f.expiryTime = map[aclKey]string{}, time.Now().Add(aclIDLifetime)
+	}
+	if id, found := f.ids[key]; found {
+		return id, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, northboundTimeout)
+	defer cancel()
+	switchID, err := readLogicalSwitchID(ctx, state, key.datapathKey)
+	var aclIDs []uuid
+	if err == nil && switchID != "" {
+		aclIDs, err = listACLs(ctx, northbound, switchID, key.aclContent)
+	}
+	if err != nil {
+		f.failure, f.retryTime = fmt.Errorf("look up an ACL at %s: %w", northbound.Addresses, err), time.Now().Add(northboundRetryDelay)
+		return "", f.failure
+	}
+	if f.ids[key] = ""; len(aclIDs) == 1 {
+		f.ids[key] = fmt.Sprintf("%.*s", aclIDLength, aclIDs[0])
+	}
+	return f.ids[key], nil
+}
+
+// readLogicalSwitchID returns "" if no logical switch has datapathKey.
+func readLogicalSwitchID(ctx context.Context, state *localState, datapathKey string) (uuid, error) {
+	tunnelKey, err := strconv.ParseUint(datapathKey, 16, 32)
+	if err != nil {
+		return "", fmt.Errorf("parse the metadata of a flow: %w", err)
+	}
+	c, err := state.dialSouthbound(ctx)
+	if err != nil {
+		return "", err
+	}
+	defer c.close()
+	datapaths, err := selectRows[datapathBinding](c, southboundDatabase, whereEqual("tunnel_key", encode(tunnelKey)))
+	if len(datapaths) == 0 {
+		return "", err
+	}
+	return uuid(datapaths[0].ExternalIDs["logical-switch"]), nil
+}
+
+// listACLs returns the drop ACLs with content that the logical switch has, or else those of the port groups of its ports.
+func listACLs(ctx context.Context, northbound *Remote, switchID uuid, content aclContent) (aclIDs []uuid, err error) {
+	c, err := northbound.dialDatabase(ctx, northboundDatabase)
+	if err != nil {
+		return nil, err
+	}
+	defer c.close()
+	switches, err := selectRows[logicalSwitch](c, northboundDatabase, whereEqual("_uuid", switchID.encode()))
+	if len(switches) == 0 {
+		return nil, err
+	}
+	candidates, err := selectRows[acl](c, northboundDatabase, whereEqual("direction", encode(content.direction)), whereEqual("priority", encode(content.priority)),
+		whereEqual("match", encode(content.match)), whereEqual("action", encode("drop")))
+	for _, candidate := range candidates {
+		if slices.Contains(switches[0].ACLs, candidate.UUID) {
+			aclIDs = append(aclIDs, candidate.UUID)
+		}
+	}
+	if err != nil || len(aclIDs) > 0 {
+		return aclIDs, err
+	}
+	isSwitchPort := map[uuid]bool{}
+	for _, port := range switches[0].Ports {
+		isSwitchPort[port] = true
+	}
+	for _, candidate := range candidates {
+		groups, err := selectRows[portGroup](c, northboundDatabase, condition{encode("acls"), encode("includes"), candidate.UUID.encode()})
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(groups, func(group portGroup) bool {
+			return slices.ContainsFunc(group.Ports, func(port uuid) bool { return isSwitchPort[port] })
+		}) {
+			aclIDs = append(aclIDs, candidate.UUID)
+		}
+	}
+	return aclIDs, nil
+}

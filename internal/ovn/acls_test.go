@@ -1,0 +1,49 @@
+package ovn
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+)
+
+func TestLogicalFlowGivesNoRuleID(t *testing.T) {
+	deciding := logicalFlow{Priority: 2001, Match: "udp", ExternalIDs: stringMap{"stage-name": "ls_out_acl", "stage-hint": "0a1b2c3d"}}
+	if drop := describeDrop(deciding); drop.RuleID != "" || drop.RuleText != "to-lport 1001 (udp) drop" || !drop.IsRuleUnknown {
+		t.Errorf("the drop is %+v, expected the ACL's text and no ID", drop)
+	}
+}
+
+func TestRuleIDIsThatOfTheSwitchsCurrentACL(t *testing.T) {
+	s := startServer(t)
+	readID := func(table, name, column string) string {
+		output, err := exec.Command("ovn-nbctl", "--db="+s.getAddress(), "get", table, name, column).Output()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return strings.Trim(string(output), "[]\n")
+	}
+	const rule = " to-lport 1001 udp drop"
+	s.change("ovn-nbctl", "ls-add blue -- lsp-add blue p1 -- ls-add red -- lsp-add red p2 -- pg-add blues p1 -- pg-add reds p2 -- acl-add red"+rule+" -- acl-add reds"+rule)
+	s.change("ovn-sbctl", "set datapath_binding blue external_ids:logical-switch="+readID("logical_switch", "blue", "_uuid"))
+	remote, key := Remote{Addresses: s.getAddress()}, aclKey{aclContent{"to-lport", "udp", 1001}, "7"}
+	state := &localState{southbound: remote}
+	for _, step := range []struct{ change, table, owner string }{
+		{"acl-add blue to-lport 1001 udp allow", "", ""},
+		{"acl-del blue -- acl-add blue" + rule, "logical_switch", "blue"},
+		{"acl-del blue -- acl-add blue" + rule, "logical_switch", "blue"},
+		{"acl-del blue -- acl-add blues" + rule, "port_group", "blues"},
+		{"pg-add others p1 -- acl-add others" + rule, "", ""},
+	} {
+		s.change("ovn-nbctl", step.change)
+		expected := ""
+		if step.owner != "" {
+			expected = readID(step.table, step.owner, "acls")[:aclIDLength]
+		}
+		if actual, err := new(aclFinder).findID(t.Context(), state, &remote, key); actual != expected || err != nil {
+			t.Errorf("after %q the ID is %q (error %v), expected %q", step.change, actual, err, expected)
+		}
+	}
+	if id, err := new(aclFinder).findID(t.Context(), state, &Remote{Addresses: s.getAddress() + ".missing"}, key); id != "" || err == nil {
+		t.Errorf("without a server the ID is %q and the error %v, expected only an error", id, err)
+	}
+}

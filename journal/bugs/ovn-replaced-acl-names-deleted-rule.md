@@ -1,0 +1,13 @@
+# On OVN, a denial named a deleted ACL
+
+**Found by** an independent, model-run test of the agents on real switches.
+
+**How it showed.** After an ACL had been deleted and added in one transaction, the verdict had the old ID.
+
+**Cause.** The ID was the logical flow's `stage-hint`. `ovn-northd` keeps a flow whose content is unchanged, and rewrites its hint only after an upgrade.
+
+**Fix.** The southbound database has no other trace of the ACL, so the agent reads the ID from the northbound one: that of the only drop ACL with this content on the packet's logical switch or its port groups. That also names the ACLs whose flows `ovn-northd` has merged.
+
+**Test.** `TestRuleIDIsThatOfTheSwitchsCurrentACL`, `TestLogicalFlowGivesNoRuleID`, and `reproducers/connectors/ovn-replaced-acl-names-deleted-rule`.
+
+**Cost.** Without `--ovn-northbound` a denial has the ACL's text and no ID. With it, a traced denial causes one lookup a second in each database, and its ID can be that old.
