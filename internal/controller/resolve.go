@@ -80,6 +80,9 @@ func (l Limits) resolveRequest(ctx context.Context, view *table.View, request *p
 	r.predictExits()
 	r.addFailoverGroup(network.GetRouterIds())
 	r.addFailoverGroup(network.GetGatewayIds())
+	if err == nil {
+		err = r.omitRemovedSwitches(ctx)
+	}
 	return store.NewTrace{Request: request, Tenant: network.GetTenant(), Inbound: inbound, Plan: r.plan}, err
 }
 
@@ -259,6 +262,20 @@ func (r *resolver) addFailoverGroup(switchIDs []string) {
 	if members := slices.Compact(slices.Sorted(slices.Values(switchIDs))); len(members) > 1 {
 		r.plan.FailoverGroups = append(r.plan.FailoverGroups, &pb.FailoverGroup{SwitchIds: members})
 	}
+}
+
+// omitRemovedSwitches deletes from the plan the switches that a network or a NIC still names after their removal from the
+// inventory. No collector can ask such a switch, so a failover group with it would never give its evidence.
+func (r *resolver) omitRemovedSwitches(ctx context.Context) error {
+	removedIDs, err := r.view.FindAbsentSwitches(ctx, r.plan.GetHintSwitchIds())
+	isRemoved := func(switchID string) bool { return removedIDs[switchID] }
+	r.plan.HintSwitchIds = slices.DeleteFunc(r.plan.HintSwitchIds, isRemoved)
+	r.plan.PredictedReplyOrigins = slices.DeleteFunc(r.plan.PredictedReplyOrigins, func(origin *pb.Origin) bool { return isRemoved(origin.GetSwitchId()) })
+	for _, group := range r.plan.FailoverGroups {
+		group.SwitchIds = slices.DeleteFunc(group.SwitchIds, isRemoved)
+	}
+	r.plan.FailoverGroups = slices.DeleteFunc(r.plan.FailoverGroups, func(group *pb.FailoverGroup) bool { return len(group.GetSwitchIds()) < 2 })
+	return err
 }
 
 // listAddresses returns the private and then the public addresses of nic, each once.

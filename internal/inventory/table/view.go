@@ -51,6 +51,26 @@ func (v *View) GetSwitch(ctx context.Context, id string) (*pb.Switch, error) {
 	return matches[0], nil
 }
 
+// FindAbsentSwitches returns the set of those of ids that no switch has.
+func (v *View) FindAbsentSwitches(ctx context.Context, ids []string) (absentIDs map[string]bool, err error) {
+	bucketIDs := make([]BucketID, len(ids))
+	for index, id := range ids {
+		bucketIDs[index] = switchTable.locateKey(id)
+	}
+	if err := v.loadBuckets(ctx, bucketIDs...); err != nil {
+		return nil, err
+	}
+	absentIDs = map[string]bool{}
+	for _, id := range ids {
+		if entry, err := v.GetSwitch(ctx, id); err != nil {
+			return nil, err
+		} else if entry == nil {
+			absentIDs[id] = true
+		}
+	}
+	return absentIDs, nil
+}
+
 // GetNetwork returns nil if there is no such network.
 func (v *View) GetNetwork(ctx context.Context, id string) (*pb.Network, error) {
 	matches, err := findMessages[pb.Network](ctx, v, networkTable.locateKey(id), matchKey(id))
