@@ -11,18 +11,24 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-const longPollDuration = time.Minute
+const (
+	longPollDuration = time.Minute
+	// A waiter is cancelled if a message that is due does not arrive within its silence timeout: behind a load balancer the
+	// health checks can pass at another controller. The timeout doubles each time, so that a slow transfer ends all the same.
+	minSilenceTimeout = 4 * time.Second
+)
 
 // waiter is a long poll or a stream that is open at one controller.
 type waiter struct {
-	traceID string
-	cancel  context.CancelFunc
+	traceID        string
+	cancel         context.CancelFunc
+	silenceTimeout time.Duration
 }
 
 // WaitForVerdict returns the trace once it has its verdict.
 func (c *Client) WaitForVerdict(ctx context.Context, id string, includeEvidence bool) (*pb.Trace, error) {
 	message := &pb.GetTraceRequest{Id: id, IncludeEvidence: includeEvidence, Wait: durationpb.New(longPollDuration)}
-	return c.wait(ctx, id, func(ctx context.Context, target *endpoint) (*pb.Trace, error) {
+	return c.wait(ctx, id, func(ctx context.Context, target *endpoint, _ *waiter) (*pb.Trace, error) {
 		ctx, cancel := context.WithTimeout(ctx, longPollDuration+attemptTimeout)
 		defer cancel()
 		response, err := target.traces.GetTrace(ctx, connect.NewRequest(message))
@@ -35,7 +41,9 @@ func (c *Client) WaitForVerdict(ctx context.Context, id string, includeEvidence 
 
 // WatchTrace passes each provisional update to onProgress, and returns the trace once it has its verdict.
 func (c *Client) WatchTrace(ctx context.Context, id string, onProgress func(*pb.WatchTraceResponse)) (*pb.Trace, error) {
-	return c.wait(ctx, id, func(ctx context.Context, target *endpoint) (*pb.Trace, error) {
+	return c.wait(ctx, id, func(ctx context.Context, target *endpoint, registration *waiter) (*pb.Trace, error) {
+		silenceTimer := time.AfterFunc(registration.silenceTimeout, registration.cancel)
+		defer silenceTimer.Stop()
 		stream, err := target.traces.WatchTrace(ctx, connect.NewRequest(&pb.WatchTraceRequest{Id: id}))
 		if err != nil {
 			return nil, err
@@ -46,6 +54,7 @@ func (c *Client) WatchTrace(ctx context.Context, id string, onProgress func(*pb.
 				return trace, nil
 			}
 			onProgress(stream.Msg())
+			silenceTimer.Reset(registration.silenceTimeout)
 		}
 		return nil, stream.Err()
 	})
@@ -53,16 +62,19 @@ func (c *Client) WatchTrace(ctx context.Context, id string, onProgress func(*pb.
 
 // wait repeats attempt, at one controller at a time, until it returns a trace with a verdict or a refusal.
 func (c *Client) wait(
-	ctx context.Context, id string, attempt func(context.Context, *endpoint) (*pb.Trace, error),
+	ctx context.Context, id string, attempt func(context.Context, *endpoint, *waiter) (*pb.Trace, error),
 ) (*pb.Trace, error) {
-	target := c.pickEndpoint()
+	target, silenceTimeout := c.pickEndpoint(), minSilenceTimeout
 	for failureCount := 0; ; {
 		attemptContext, cancel := context.WithCancel(ctx)
-		registration := &waiter{traceID: id, cancel: cancel}
+		registration := &waiter{traceID: id, cancel: cancel, silenceTimeout: silenceTimeout}
 		c.addWaiter(target, registration)
 		startTime := time.Now()
-		trace, err := attempt(attemptContext, target)
+		trace, err := attempt(attemptContext, target, registration)
 		target.removeWaiter(registration)
+		if attemptContext.Err() != nil && time.Since(startTime) >= silenceTimeout {
+			silenceTimeout *= 2
+		}
 		cancel()
 
 		delay, hasDelay := parseRetryAfter(err)
@@ -82,19 +94,27 @@ func (c *Client) wait(
 		}
 		if failureCount >= len(c.endpoints) {
 			// Every controller failed in turn. This call applies RetryTimeout and finds one that answers.
-			if target, err = c.findHealthyEndpoint(ctx, target, id); err != nil {
+			healthy, err := c.findHealthyEndpoint(ctx, target, id)
+			if err != nil {
 				return nil, err
 			}
+			target = healthy.endpoint
 		}
 		contexttime.Sleep(ctx, max(delay, computeBackoff(failureCount/len(c.endpoints))))
 	}
 }
 
+// healthResult is a controller that has read a trace.
+type healthResult struct {
+	endpoint   *endpoint
+	hasVerdict bool
+}
+
 // findHealthyEndpoint returns the first controller, starting with first, that can read the trace traceID.
-func (c *Client) findHealthyEndpoint(ctx context.Context, first *endpoint, traceID string) (*endpoint, error) {
-	return callWithFailover(ctx, c, first, func(ctx context.Context, target *endpoint) (*endpoint, error) {
-		_, err := target.health.GetTrace(ctx, connect.NewRequest(&pb.GetTraceRequest{Id: traceID}))
-		return target, err
+func (c *Client) findHealthyEndpoint(ctx context.Context, first *endpoint, traceID string) (healthResult, error) {
+	return callWithFailover(ctx, c, first, func(ctx context.Context, target *endpoint) (healthResult, error) {
+		response, err := target.health.GetTrace(ctx, connect.NewRequest(&pb.GetTraceRequest{Id: traceID}))
+		return healthResult{target, err == nil && response.Msg.GetTrace().GetVerdict() != nil}, err
 	})
 }
 
@@ -118,25 +138,43 @@ func (e *endpoint) removeWaiter(removed *waiter) {
 	}
 }
 
-// monitor checks target while it has waiters, and cancels them when another controller answers sooner or none
-// answers within RetryTimeout. A long poll is silent whether its controller is healthy, paused or cut off from the
+// monitor checks target while it has waiters, and cancels them when another controller answers sooner, none answers
+// within RetryTimeout, or a waiter does not get a verdict that the check has read.
+// A long poll is silent whether its controller is healthy, paused or cut off from the
 // store. One check serves all waiters; short polls would cost one read a second for each.
 func (c *Client) monitor(ctx context.Context, target *endpoint) {
 	for contexttime.Sleep(ctx, c.config.FailoverDelay/2) {
+		checked := target.pickWaiter()
+		if checked == nil {
+			continue
+		}
 		// A long poll would report an expired token only at its end, while each check counts as a failed sign-in.
-		if healthy, err := c.findHealthyEndpoint(ctx, target, target.pickWaitingTraceID()); healthy != target || connect.CodeOf(err) == connect.CodeUnauthenticated {
+		if healthy, err := c.findHealthyEndpoint(ctx, target, checked.traceID); healthy.endpoint != target || connect.CodeOf(err) == connect.CodeUnauthenticated {
 			target.cancelWaiters(ctx)
+		} else if healthy.hasVerdict {
+			time.AfterFunc(checked.silenceTimeout, func() {
+				if target.hasWaiter(checked) {
+					target.cancelWaiters(ctx)
+				}
+			})
 		}
 	}
 }
 
-func (e *endpoint) pickWaitingTraceID() string {
+func (e *endpoint) pickWaiter() *waiter {
 	e.waiterMutex.Lock()
 	defer e.waiterMutex.Unlock()
 	for waiting := range e.waiters {
-		return waiting.traceID
+		return waiting
 	}
-	return ""
+	return nil
+}
+
+func (e *endpoint) hasWaiter(expected *waiter) bool {
+	e.waiterMutex.Lock()
+	defer e.waiterMutex.Unlock()
+	_, found := e.waiters[expected]
+	return found
 }
 
 // cancelWaiters does nothing if monitorContext has ended: the waiters then belong to a later monitor.

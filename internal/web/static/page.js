@@ -4,6 +4,7 @@
 const echoDelayMilliseconds = 150;
 const silenceTimeoutMilliseconds = 4000;
 const retryDelayMilliseconds = 1000;
+const probeTimeoutMilliseconds = 8000;
 const navigationTimeoutMilliseconds = 35000;
 
 // patchChildren makes the children of target equal to those of source. It keeps the elements that it can, and with them
@@ -43,11 +44,14 @@ function isProxyError(response) {
   return !response.ok && !response.headers.has("Hoptrace-Page") && ![401, 403].includes(response.status);
 }
 
-// runWhenServed calls action once a controller answers for url with a status that is not among retriedStatuses.
-async function runWhenServed(url, retriedStatuses, action) {
-  const response = await fetch(url, { method: "HEAD" }).catch(() => null);
+// runWhenServed calls action once a controller answers for url with a status that is not among retriedStatuses. The
+// timeout doubles after it has expired, so that a slow controller is waited for.
+async function runWhenServed(url, retriedStatuses, action, timeoutMilliseconds = probeTimeoutMilliseconds) {
+  const signal = AbortSignal.timeout(timeoutMilliseconds);
+  const response = await fetch(url, { method: "HEAD", signal }).catch(() => null);
+  const nextTimeoutMilliseconds = signal.aborted ? 2 * timeoutMilliseconds : timeoutMilliseconds;
   if (response && !isProxyError(response) && !retriedStatuses.includes(response.status) && !isNavigating) action();
-  else setTimeout(() => runWhenServed(url, retriedStatuses, action), retryDelayMilliseconds);
+  else setTimeout(() => runWhenServed(url, retriedStatuses, action, nextTimeoutMilliseconds), retryDelayMilliseconds);
 }
 
 // reloadWhenServed waits until a controller answers, so that no other error page replaces this one.
@@ -87,22 +91,28 @@ function scrollToFocus(canvas) {
   if (focus) canvas.scrollLeft += (focus.left + focus.right - view.left - view.right) / 2;
 }
 
-// followProgress updates the content of container until the trace has its verdict or the session has ended.
-function followProgress(container) {
+// followProgress updates the content of container until the trace has its verdict or the session has ended. A silent
+// stream is replaced, because a load balancer keeps it at a controller that hangs. firstTimeoutMilliseconds applies to the first event.
+function followProgress(container, firstTimeoutMilliseconds) {
   const connectionAlert = document.getElementById("connection");
   const events = new EventSource(container.dataset.source);
   let silenceTimer;
-  function restartSilenceTimer() {
-    connectionAlert.hidden = true;
+  function restartSilenceTimer(timeoutMilliseconds) {
     clearTimeout(silenceTimer);
-    silenceTimer = setTimeout(() => { connectionAlert.hidden = false; }, silenceTimeoutMilliseconds);
+    silenceTimer = setTimeout(() => {
+      connectionAlert.hidden = false;
+      if (events.readyState === EventSource.CLOSED) return; // A reload is pending.
+      events.close();
+      followProgress(container, Math.min(2 * timeoutMilliseconds, navigationTimeoutMilliseconds));
+    }, timeoutMilliseconds);
   }
-  restartSilenceTimer();
+  restartSilenceTimer(firstTimeoutMilliseconds);
   events.addEventListener("progress", (event) => {
     const fragment = document.createElement("template");
     fragment.innerHTML = event.data;
     patchChildren(container, fragment.content);
-    restartSilenceTimer();
+    connectionAlert.hidden = true;
+    restartSilenceTimer(silenceTimeoutMilliseconds);
   });
   events.addEventListener("verdict", () => {
     events.close();
@@ -146,7 +156,7 @@ function enableCopyButton(button) {
 if ("reloads" in document.body.dataset) retryWhenAvailable(location.href, () => location.reload());
 document.querySelectorAll("[data-retry-probe]").forEach(resubmitWhenAvailable);
 document.querySelectorAll("[data-max-bytes]").forEach(guardForm);
-document.querySelectorAll("#progress").forEach(followProgress);
+document.querySelectorAll("#progress").forEach((container) => followProgress(container, silenceTimeoutMilliseconds));
 document.querySelectorAll("#flow-echo").forEach((output) => echoFlow(output.closest("form"), output));
 document.querySelectorAll(".canvas").forEach(scrollToFocus);
 document.querySelectorAll("[data-copy]").forEach(enableCopyButton);
