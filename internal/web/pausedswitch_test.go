@@ -4,8 +4,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 )
 
 func TestIncidentsListASwitchThatFallsSilent(t *testing.T) {
@@ -16,10 +14,8 @@ func TestIncidentsListASwitchThatFallsSilent(t *testing.T) {
 	c.runShell("", "hoptrace-lab fault inject pause switch=router-5", 0)
 	time.Sleep(15 * time.Second)
 	incidents := c.runShell("", "hoptrace incidents", 0)
-	expectedfailure.Run(t, "a switch that falls silent without closing its connection is listed only after 40 to 50 s", func(t testing.TB) {
-		if !strings.Contains(incidents, "router-5") {
-			t.Errorf("15 s after the pause the incidents are:\n%s\nexpected a provisional row for router-5", incidents)
-		}
-	})
+	if !strings.Contains(incidents, "router-5") {
+		t.Errorf("15 s after the pause the incidents are:\n%s\nexpected a provisional row for router-5", incidents)
+	}
 	c.waitForOutput("hoptrace incidents", "unreachable: no answer for")
 }

@@ -26,6 +26,9 @@ const (
 	minUnansweredCount                 = 3
 	maxStallTime                       = 2 * time.Second
 	minAnswerTimeout, maxAnswerTimeout = 5 * time.Second, 20 * time.Second
+	// A switch on the path of a running trace is probed after keepaliveTimeout without an answer, and then every
+	// keepaliveRetryDelay until the connection counts as broken. That costs a message for each quiet link, not for each trace.
+	keepaliveTimeout, keepaliveRetryDelay = 4 * time.Second, time.Second
 	// redialDelay keeps the retries of many traces from becoming a dial each.
 	redialDelay = 50 * time.Millisecond
 	// linkIdleTimeout is how long a connection stays open after its last trace. That to a switch that was needed again within
@@ -99,14 +102,14 @@ type link struct {
 	// answerDeadline is tracer.Never unless an answer is expected. writeDeadline applies while there is output, and
 	// idleDeadline while there is no driver.
 	answerDeadline, writeDeadline, idleDeadline time.Duration
-	redialTime                                  time.Duration
+	redialTime, keepaliveTime                   time.Duration
 }
 
 // HandleDial reports the result of Config.Dial: a connection, of which e takes ownership, or an error.
 func (e *Engine) HandleDial(switchID string, connection Connection, err error) {
 	l := e.links[switchID]
 	if l.isDialing, l.failure = false, err; err == nil {
-		l.connection, l.attemptTime = connection, tracer.Never
+		l.connection, l.attemptTime, l.keepaliveTime = connection, tracer.Never, e.config.Now()+keepaliveTimeout
 		e.metrics.dials.Inc()
 		e.metrics.connections.Inc()
 	}
@@ -195,7 +198,7 @@ func (l *link) receiveReports() {
 	case err != nil:
 		l.failure = fmt.Errorf("connection lost: %w", err)
 	case len(l.input.Messages) > 0:
-		l.answerTime = now
+		l.answerTime, l.keepaliveTime = now, now+keepaliveTimeout
 		l.resetAttempt()
 	case l.input.ByteCount == 0 && now >= l.answerDeadline:
 		l.failure = errNoAnswer
@@ -238,6 +241,7 @@ func (l *link) sendRequests() {
 		return
 	}
 	now := l.engine.config.Now()
+	l.queueKeepalive(now)
 	l.failure = l.connection.Flush()
 	for l.failure == nil && len(l.queue) > 0 && !l.connection.HasOutput() {
 		message := l.mergeRequests()
@@ -250,6 +254,16 @@ func (l *link) sendRequests() {
 	}
 	if l.failure == nil && l.connection.HasOutput() && now >= l.writeDeadline {
 		l.failure = errWriteTimeout
+	}
+}
+
+func (l *link) queueKeepalive(now time.Duration) {
+	if now < l.keepaliveTime {
+		return
+	}
+	l.keepaliveTime = now + keepaliveTimeout
+	if l.answerDeadline == tracer.Never && len(l.listWaitingTags()) > 0 {
+		l.queue, l.keepaliveTime = append(l.queue, newProbe()), now+keepaliveRetryDelay
 	}
 }
 
@@ -307,6 +321,9 @@ func (l *link) updateState() {
 	}
 	l.reportFailure()
 	wakeTime, needsDial := l.answerDeadline, l.connection == nil && len(l.queue) > 0
+	if l.connection != nil && len(l.drivers) > 0 {
+		wakeTime = min(wakeTime, l.keepaliveTime)
+	}
 	switch {
 	case l.isDialing:
 	case l.connection != nil && l.connection.HasOutput():

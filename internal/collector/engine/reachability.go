@@ -218,11 +218,13 @@ func (r *reachability) probeControl() {
 	}
 }
 
-// probe sends a request that every agent answers and that changes nothing: the release of tag 0, which no trace has. A
+// newProbe returns a request that every agent answers and that changes nothing: the release of tag 0, which no trace has. A
 // handshake would not show that the agent's answers arrive.
+func newProbe() *pb.CollectorMessage { return &pb.CollectorMessage{Releases: []*pb.Release{{}}} }
+
 func (r *reachability) probe(switchID string) {
 	l := r.engine.openLink(switchID)
-	l.queue = append(l.queue, &pb.CollectorMessage{Releases: []*pb.Release{{}}})
+	l.queue = append(l.queue, newProbe())
 	l.idleDeadline = max(l.idleDeadline, r.engine.config.Now()+probeTimeout)
 	r.engine.loop.changedLinks.add(l)
 }
