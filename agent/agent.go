@@ -74,7 +74,8 @@ type Config struct {
 	// MaxFlowCounterCount bounds the flow counters of all traces together. Further flows get none. It also bounds the
 	// connections whose replies are watched, each of which counts twice.
 	MaxFlowCounterCount int
-	// Retention is how long records of the standing rule wait for a collector to subscribe.
+	// Retention is how long records of the standing rule wait for a collector to subscribe. They then stay as an ended
+	// epoch for a day, unless a running trace needs their memory.
 	Retention time.Duration
 }
 

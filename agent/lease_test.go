@@ -30,7 +30,7 @@ func TestLeaseCountsFromTheSendTime(t *testing.T) {
 func newFixtureWithExpiredTrace(t *testing.T, config agent.Config) (f *fixture, epoch uint64) {
 	config.ArmPerTrace = true
 	f = newFixture(t, config, &fakeDatapath{})
-	f.session.Handle(&pb.CollectorMessage{Subscribes: []*pb.Subscribe{{Tag: testTag, Lease: int64(time.Minute), AwaitsVerdict: true}}})
+	f.session.Handle(&pb.CollectorMessage{Subscribes: []*pb.Subscribe{{Tag: testTag, Lease: int64(time.Minute)}}})
 	f.advance(time.Second)
 	f.receiveMarked(7)
 	if f.advance(time.Hour); f.datapath.addRules(0) != 0 {

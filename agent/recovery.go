@@ -22,7 +22,8 @@ type endedEpoch struct {
 	log   recordLog
 }
 
-// recoverEpochs reads the RecordMemory. What it finds is kept until its trace is removed, or for Config.Retention.
+// recoverEpochs reads the RecordMemory. What it finds is kept until its trace is removed, or for Config.Retention
+// and then as retainEndedEpochs does.
 func (a *Agent) recoverEpochs() {
 	var used []*chunk
 	for _, segment := range a.chunks.memory.ListSegments() {
@@ -55,7 +56,7 @@ func (a *Agent) recoverEpochs() {
 	a.schedule(a.config.Retention, func() {
 		for _, tag := range tags {
 			if a.traces[tag] == nil {
-				a.removeEndedEpochs(tag)
+				a.retainEndedEpochs(tag)
 			}
 			a.yield()
 		}

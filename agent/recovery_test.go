@@ -162,7 +162,7 @@ func TestEndedEpochIsKeptUntilItIsStoredOrExpires(t *testing.T) {
 		first.Close()
 		second := newFixture(t, agent.Config{ArmPerTrace: true, RecordMemory: memory}, &fakeDatapath{})
 		second.session.Handle(&pb.CollectorMessage{Releases: []*pb.Release{{Tag: testTag, StoredEpoch: first.status.GetEpoch(), StoredRecordCount: new(uint32(3))}}})
-		if second.advance(agent.DefaultRetention - time.Second); !second.status.GetReleaseDeclined() || second.Stats().BufferBytes == 0 {
+		if second.advance(agent.DefaultRetention + 24*time.Hour - time.Second); !second.status.GetReleaseDeclined() || second.Stats().BufferBytes == 0 {
 			t.Errorf("status = %v, expected a declined release that keeps the fourth record", second.status)
 		}
 		if second.advance(time.Second); second.Stats().BufferBytes != 0 {

@@ -6,7 +6,7 @@ import (
 	"github.com/curiocloud/hoptrace/mark"
 )
 
-// expiredRetention is how long the records of a trace without a verdict outlive its lease, unless a running trace needs
+// expiredRetention is how long the records of an unreleased trace outlive its lease, unless a running trace needs
 // their memory.
 const expiredRetention = 24 * time.Hour
 
@@ -15,10 +15,15 @@ func (a *Agent) retainRecords(t *trace) {
 	if t.log.nextSequence > 0 && len(a.endedEpochs[t.tag]) < maxEndedEpochCount {
 		a.endedEpochs[t.tag], t.log = append(a.endedEpochs[t.tag], &endedEpoch{t.epoch, t.log}), recordLog{}
 	}
-	if a.freeLog(&t.log); len(a.endedEpochs[t.tag]) == 0 {
+	a.freeLog(&t.log)
+	a.retainEndedEpochs(t.tag)
+}
+
+// retainEndedEpochs keeps those of tag for expiredRetention, or until their memory is needed.
+func (a *Agent) retainEndedEpochs(tag mark.Tag) {
+	if len(a.endedEpochs[tag]) == 0 {
 		return
 	}
-	tag := t.tag
 	element := a.retainedTags.PushBack(tag)
 	a.schedule(expiredRetention, func() {
 		a.retainedTags.Remove(element)

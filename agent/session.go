@@ -157,7 +157,6 @@ func (s *Session) subscribe(request *pb.Subscribe, ports []portLookup, delay tim
 		stopTimer(&t.expiryTimer)
 	}
 	a.extendLease(t, lease)
-	t.awaitsVerdict = request.GetAwaitsVerdict()
 	a.armTrace(t)
 	for index, sampler := range request.GetSamplers() {
 		a.applySampler(t, sampler, ports[index], delay)

@@ -29,8 +29,6 @@ type trace struct {
 	expiryTimer Timer
 	// hasLease is set once a collector has subscribed.
 	hasLease bool
-	// awaitsVerdict is that of the latest Subscribe.
-	awaitsVerdict bool
 	// removed is written with the mutex held. Visit.Epoch reads it without.
 	removed atomic.Bool
 
@@ -137,11 +135,9 @@ func (a *Agent) extendLease(t *trace, lease time.Duration) {
 		case t.removed.Load():
 		case a.now() < t.expiryTime:
 			a.extendLease(t, 0)
-		case t.awaitsVerdict:
+		default: // Only a release shows that the records are stored.
 			a.stopTrace(t, false)
 			a.retainRecords(t)
-		default:
-			a.removeTrace(t, false)
 		}
 	})
 }

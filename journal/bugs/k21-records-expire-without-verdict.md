@@ -6,7 +6,7 @@
 
 **Cause.** Rules and records shared one lease, and rules must expire.
 
-**Fix.** A `Subscribe` says whether the trace awaits its verdict. If the lease then ends, the rules go and the records stay as an ended epoch, for a day or until a running trace needs their memory. A collector fetches them like those of a restart. An ended epoch has no last watermark, so it proves deliveries and logged drops, and no silent loss. A switch that no collector had subscribed to still discards its records after its retention.
+**Fix.** A `Subscribe` says whether the trace awaits its verdict. If the lease then ends, the rules go and the records stay as an ended epoch, for a day or until a running trace needs their memory. A collector fetches them like those of a restart. An ended epoch has no last watermark, so it proves deliveries and logged drops, and no silent loss. The condition was [later removed](unsubscribed-switch-discards-records.md).
 
 **Cost.** Buffer memory that no running trace needs.
 

@@ -165,7 +165,6 @@ func (t *Tracer) buildSubscribe(s *session) *pb.Subscribe {
 		Tag: t.plan.GetTag(), DriverId: t.config.DriverID, RequestTime: int64(t.now), TraceAge: int64(t.computeTraceAge(t.now)),
 		Lease: int64(desired.leaseEnd - t.now + timing.leaseMargin), FlushInterval: int64(desired.flushInterval), Counters: s.counters,
 		ReportsDeliveries: t.plan.GetTraceReplies(), ReportsDepartures: desired.reportsDepartures, RecordLimit: desired.recordLimit,
-		AwaitsVerdict: t.phase < attaching,
 	}
 	if s.epoch != nil {
 		request.ResumeEpoch = s.epoch.ID()

@@ -114,23 +114,6 @@ func TestCountsMissNoPacketThatAStandbyReceived(t *testing.T) {
 	})
 }
 
-func TestRecordsOfAnUnsubscribedSwitchOutliveAnOutage(t *testing.T) {
-	countDeliveries := func(outageStart string) uint32 {
-		result, _ := runScript(t, "settings seed=1 arm_ahead\nflow packets_per_second=10 end=12s\n"+twoHosts+" stage switch_ids=c\n"+forwardTraceLine+
-			"node-fault kind=crash_collector node=collector-0 end=30m start="+outageStart)
-		return result.GetDirections()[0].GetDeliveredCount()
-	}
-	if countDeliveries("13s") == 0 {
-		t.Fatal("an outage after the subscription leaves no delivery, expected some")
-	}
-	deliveredCount := countDeliveries("8.05s")
-	expectedfailure.Run(t, "a switch that no collector had subscribed to discards its records in a long outage", func(t testing.TB) {
-		if deliveredCount == 0 {
-			t.Error("the verdict has no delivery, expected those that c logged")
-		}
-	})
-}
-
 func TestLosslessRerouteGivesNoLoss(t *testing.T) {
 	const armPerTrace, noLoss = "settings arm_ahead=false\n", "trace-1 outcome=no_loss"
 	runKnownIssues(t, map[string]knownIssue{

@@ -167,9 +167,7 @@ type Subscribe struct {
 	// The same for the departures to tunnels.
 	ReportsDepartures bool `protobuf:"varint,13,opt,name=reports_departures,json=reportsDepartures,proto3" json:"reports_departures,omitempty"`
 	// Unless it is 0, the records from this sequence number on wait at the switch, and so does the watermark after them.
-	RecordLimit uint32 `protobuf:"varint,12,opt,name=record_limit,json=recordLimit,proto3" json:"record_limit,omitempty"`
-	// The trace has no verdict. If its lease then ends, the rules go, and the records stay as an ended epoch.
-	AwaitsVerdict bool `protobuf:"varint,40,opt,name=awaits_verdict,json=awaitsVerdict,proto3" json:"awaits_verdict,omitempty"`
+	RecordLimit   uint32 `protobuf:"varint,12,opt,name=record_limit,json=recordLimit,proto3" json:"record_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,13 +291,6 @@ func (x *Subscribe) GetRecordLimit() uint32 {
 		return x.RecordLimit
 	}
 	return 0
-}
-
-func (x *Subscribe) GetAwaitsVerdict() bool {
-	if x != nil {
-		return x.AwaitsVerdict
-	}
-	return false
 }
 
 // Sampler marks packets that enter the switch at port and match selector.
@@ -1111,7 +1102,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x0f_connection_age\"v\n" +
 	"\fAgentMessage\x122\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x16.hoptrace.v1.HopStatusR\bstatuses\x122\n" +
-	"\abatches\x18\x02 \x03(\v2\x18.hoptrace.v1.RecordBatchR\abatches\"\x8f\x04\n" +
+	"\abatches\x18\x02 \x03(\v2\x18.hoptrace.v1.RecordBatchR\abatches\"\xee\x03\n" +
 	"\tSubscribe\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x1b\n" +
 	"\tdriver_id\x18\x02 \x01(\x06R\bdriverId\x12!\n" +
@@ -1126,8 +1117,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	" \x03(\v2\x14.hoptrace.v1.CounterR\bcounters\x12-\n" +
 	"\x12reports_deliveries\x18\v \x01(\bR\x11reportsDeliveries\x12-\n" +
 	"\x12reports_departures\x18\r \x01(\bR\x11reportsDepartures\x12!\n" +
-	"\frecord_limit\x18\f \x01(\rR\vrecordLimit\x12%\n" +
-	"\x0eawaits_verdict\x18( \x01(\bR\rawaitsVerdict\"\xaa\x05\n" +
+	"\frecord_limit\x18\f \x01(\rR\vrecordLimitJ\x04\b(\x10)\"\xaa\x05\n" +
 	"\aSampler\x12\x1d\n" +
 	"\n" +
 	"sampler_id\x18\x01 \x01(\x06R\tsamplerId\x12\x12\n" +
