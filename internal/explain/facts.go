@@ -16,6 +16,7 @@ var endCauseWording = map[pb.EndCause]string{
 	pb.EndCause_lasting_loss:         "early, on proven loss that went on",
 	pb.EndCause_awaited_loss:         "early, on the proven loss that it waited for",
 	pb.EndCause_path_unobservable:    "early, because the packets end at a switch that is down or on a link that carries no mark",
+	pb.EndCause_write_refused:        "the store refused a write of the trace",
 	pb.EndCause_deadline_reached:     "at the deadline",
 	pb.EndCause_cancel_requested:     "cancelled",
 	pb.EndCause_restored_from_backup: "the store was restored from a backup",

@@ -1,32 +1,37 @@
 package tracer
 
 import (
+	"slices"
 	"time"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 const (
-	// maxAttachedRecordCount bounds the late records of one write. Each refusal halves it.
+	// maxAttachedRecordCount bounds the late records of one write. Each refusal of another write than a verdict halves it.
 	maxAttachedRecordCount = 8192
 	// After maxRefusalCount refusals even the smallest writes have been refused.
 	maxRefusalCount = 20
+	// A verdict is proposed fullAttemptCount times with all its evidence, then once with at most maxDropTrailCount step groups.
+	fullAttemptCount  = 5
+	maxDropTrailCount = 16
 )
 
-// refusals are the writes that the store has refused permanently, as invalid or too large.
-type refusals struct {
-	count      int
-	hasVerdict bool
-}
+// refusals are the writes that the store has refused, as invalid or too large.
+type refusals struct{ count, verdictCount int }
 
-// HandleWriteRefusal reports that the store will never accept update. The trace then ends with smaller writes: no
-// further grant, a verdict without records, and fewer late records at a time.
+// HandleWriteRefusal reports that the store has not accepted update. The trace then ends with smaller writes: no
+// further grant, a verdict as sealEvidence reduces it, and fewer late records at a time.
 func (t *Tracer) HandleWriteRefusal(now time.Duration, update *pb.TraceUpdate) {
 	t.setTime(now)
 	t.writeTime = unset
 	t.refusals.count++
-	t.refusals.hasVerdict = t.refusals.hasVerdict || update.GetVerdict() != nil
-	t.stopMarking(pb.EndCause_deadline_reached)
+	if update.GetVerdict() == nil {
+		t.stopMarking(pb.EndCause_write_refused)
+		return
+	}
+	t.refusals.verdictCount++
+	t.stopMarking(update.GetVerdict().GetEndCause())
 }
 
 // HasGivenUp reports whether the store refuses every write. The Tracer must not be used afterwards. It has released no
@@ -36,18 +41,48 @@ func (t *Tracer) HasGivenUp() bool { return t.refusals.count >= maxRefusalCount 
 // sealEvidence returns the evidence for the verdict, and the records that are part of it.
 func (t *Tracer) sealEvidence(summary *pb.Evidence) (*pb.Evidence, []*pb.StoredRecords) {
 	sealed := t.log.Seal(summary)
-	if !t.refusals.hasVerdict {
+	if t.refusals.verdictCount < fullAttemptCount {
 		return sealed, t.log.ListHeld()
 	}
-	// Every marked packet is then unproven, and its records are attached.
-	sealed.Trails, sealed.Events, sealed.Flows, sealed.Balances, sealed.MarkPeriods = nil, nil, nil, nil, nil
+	// Every omitted packet is then unproven, and all records are attached.
+	if t.refusals.verdictCount > fullAttemptCount {
+		sealed.Trails = nil
+	}
+	keepLoggedDrops(sealed)
+	sealed.Balances, sealed.MarkPeriods = nil, nil
+	if t.state.GetRequestedEnd() == pb.EndCause_end_cause_unspecified {
+		sealed.EndCause = pb.EndCause_write_refused
+	}
 	for _, epoch := range sealed.GetEpochs() {
 		epoch.Sequences, epoch.IsComplete = nil, false
 	}
 	return sealed, nil
 }
 
+// keepLoggedDrops leaves in sealed only the first step groups with a logged drop, and the events and flows of those. Unlike
+// a silent loss, such a drop is proven by the packet's own records.
+func keepLoggedDrops(sealed *pb.Evidence) {
+	events, flows := sealed.GetEvents(), sealed.GetFlows()
+	kept := slices.DeleteFunc(sealed.GetTrails(), func(stepGroup *pb.Trail) bool {
+		return !slices.ContainsFunc(stepGroup.GetSteps(), func(step *pb.Step) bool { return events[step.GetEventIndex()].GetDrop() != nil })
+	})
+	sealed.Trails, sealed.Events, sealed.Flows = kept[:min(len(kept), maxDropTrailCount)], nil, nil
+	for _, stepGroup := range sealed.GetTrails() {
+		for _, step := range stepGroup.GetSteps() {
+			step.EventIndex, step.FlowIndex = internValue(&sealed.Events, events[step.GetEventIndex()]), internValue(&sealed.Flows, flows[step.GetFlowIndex()])
+		}
+	}
+}
+
+// internValue returns the index of value in table, and appends it if it is absent.
+func internValue[Value comparable](table *[]Value, value Value) uint32 {
+	if !slices.Contains(*table, value) {
+		*table = append(*table, value)
+	}
+	return uint32(slices.Index(*table, value))
+}
+
 // collectLateRecords returns the next records to attach, and the stored records with those added.
 func (t *Tracer) collectLateRecords() ([]*pb.LateRecords, []*pb.StoredRecords) {
-	return t.log.CollectLate(t.Tag(), t.state.GetStoredRecords(), max(1, maxAttachedRecordCount>>t.refusals.count))
+	return t.log.CollectLate(t.Tag(), t.state.GetStoredRecords(), max(1, maxAttachedRecordCount>>(t.refusals.count-t.refusals.verdictCount)))
 }

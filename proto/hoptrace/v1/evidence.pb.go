@@ -163,6 +163,8 @@ const (
 	EndCause_path_unobservable EndCause = 7
 	// Marking stopped early, because the trace waited for loss and has proven some. The loss may be over.
 	EndCause_awaited_loss EndCause = 8
+	// The store refused a write of the trace, so marking stopped or the evidence omits packets.
+	EndCause_write_refused EndCause = 9
 )
 
 // Enum value maps for EndCause.
@@ -177,6 +179,7 @@ var (
 		6: "lasting_loss",
 		7: "path_unobservable",
 		8: "awaited_loss",
+		9: "write_refused",
 	}
 	EndCause_value = map[string]int32{
 		"end_cause_unspecified": 0,
@@ -188,6 +191,7 @@ var (
 		"lasting_loss":          6,
 		"path_unobservable":     7,
 		"awaited_loss":          8,
+		"write_refused":         9,
 	}
 )
 
@@ -1992,7 +1996,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x12link_carries_marks\x10\x03\x12\x12\n" +
 	"\x0emarks_stripped\x10\x04\x12\x17\n" +
 	"\x13receiver_overflowed\x10\x05\x12\x14\n" +
-	"\x10only_marked_lost\x10\x14*\xcb\x01\n" +
+	"\x10only_marked_lost\x10\x14*\xde\x01\n" +
 	"\bEndCause\x12\x19\n" +
 	"\x15end_cause_unspecified\x10\x00\x12\x13\n" +
 	"\x0fsample_complete\x10\x01\x12\x0e\n" +
@@ -2003,7 +2007,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x14restored_from_backup\x10\x05\x12\x10\n" +
 	"\flasting_loss\x10\x06\x12\x15\n" +
 	"\x11path_unobservable\x10\a\x12\x10\n" +
-	"\fawaited_loss\x10\b*>\n" +
+	"\fawaited_loss\x10\b\x12\x11\n" +
+	"\rwrite_refused\x10\t*>\n" +
 	"\tDirection\x12\x19\n" +
 	"\x15direction_unspecified\x10\x00\x12\v\n" +
 	"\aforward\x10\x01\x12\t\n" +
