@@ -51,9 +51,7 @@ reaches one and its vote request none; a million of those take over five days. `
 random IDs of the processes that it saw. Only those may join without data. The ID is not stored: an old disk would bring it back. The cluster ID is
 random, so a disk of an earlier cluster at the same addresses is recognized, and kept.
 
-**Not covered.** Two old disks at once can hide an entry that only they and an absent member had, or with three members, only they. With three, no copy
-is left. With five, the four that return have, byte for byte, the disks of a power loss before that entry, after which four of five must resume; so a guard can
-keep the entry only by waiting for all five after every outage. `TestTwoOldDisksOfFiveLoseNoWrite` shows the loss.
+**Not covered.** If every holder of an entry returns with an old disk, no copy is left. [Two old disks of five](bugs/two-old-disks-of-five.md) are covered.
 A virtual machine resumed from a memory snapshot never runs the guard.
 
 ## Results

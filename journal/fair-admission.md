@@ -29,3 +29,7 @@ The 256 submissions that may wait for the store had the same fault on a scale of
 throughput, so a caller with fewer than 4 pending submissions may exceed the limit instead, by 32 for all of them.
 
 Counts are by name, from the watch that each controller already has. They are not transactional, as before.
+
+An exact limit across controllers (`TestControllersTogetherKeepTheAdmissionLimit`) was designed and not built. As a condition in the log of traces, it would make each creation depend on
+every other trace: a controller that has loaded one damaged state would count differently, reject a trace that another has acknowledged, and drop it at its next checkpoint. As a comparison
+in etcd, it would make the controllers' batches conflict when they are busiest. The excess is what the other controllers admit during one delay of the watch.

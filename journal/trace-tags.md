@@ -33,3 +33,6 @@ Each lifetime of a store starts at `max(end of the backup's tags + 2^40, clock) 
 
 A trace is created only if the tag space is still the one that its tag came from, so a controller that outlives a restore
 cannot use its old block. The ID is the tag in Crockford's base 32, about 11 characters.
+
+A store that [may have been rolled back](bugs/rollback-reuses-trace-ids.md) skips `2^40 + random(2^42)` tags within its lifetime, which leaves room for over 600,000 skips.
+A skip after a backup passes the gap of 2^40, so the restore of that backup is then separated from the original by chance, like a second restore.

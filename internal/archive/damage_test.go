@@ -14,6 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/curiocloud/hoptrace/internal/archive"
+	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	"github.com/curiocloud/hoptrace/internal/store"
 	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
@@ -195,4 +196,24 @@ func TestBackupReportsALostValue(t *testing.T) {
 		t.Errorf("error = %v, expected ErrDamaged", err)
 	}
 	s.createIncompleteBackup("1 values of traces, of the inventory or of enrolments")
+}
+
+func TestOnlyMemberServesAfterSeveralFlippedBitsInALogEntry(t *testing.T) {
+	t.Parallel()
+	s := startNode(t)
+	tag := s.createTrace()
+	s.stop()
+	s.store.Close() // No checkpoint deletes the entry.
+	client := storetest.NewClient(t, s.etcd)
+	_, err := client.Put(t.Context(), layout.LogPrefix+layout.EncodeUint64(1), "an entry that its checksum cannot correct")
+	testrequire.NoError(t, err)
+	reopened := storetest.Open(t, client)
+	revision, err := reopened.ReadRevision(t.Context())
+	testrequire.NoError(t, err)
+	_, err = reopened.ReadSnapshot(t.Context(), revision)
+	expectedfailure.Run(t, "a cluster of one needs a restore after several flipped bits in one log entry", func(t testing.TB) {
+		if errors.Is(err, store.ErrDamaged) {
+			t.Errorf("the store with the intact trace %d does not load: %v", tag, err)
+		}
+	})
 }

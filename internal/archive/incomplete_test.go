@@ -87,3 +87,30 @@ func TestADamagedVerdictMakesFilteredListsAndIncidentsIncomplete(t *testing.T) {
 	s.waitUntilArchived()
 	check()
 }
+
+func TestADamagedRequestMakesListsOfItsTenantIncomplete(t *testing.T) {
+	t.Parallel()
+	s := startNode(t)
+	tag := s.createTrace()
+	testrequire.NoError(t, s.store.Checkpoint(t.Context()))
+	s.requireListedTags(index.Query{Tenant: "tenant-1"}, tag)
+	// A write of the format key makes every store load its keys again.
+	reload := clientv3.OpPut(layout.FormatKey, layout.FormatVersion)
+	_, err := s.store.Transact(t.Context(), kv.BulkWrite, clientv3.OpPut(layout.FormatTagKey(layout.TracePrefix, tag), "\xff"), reload)
+	testrequire.NoError(t, err)
+	checkLists := func(isRunning bool) {
+		t.Helper()
+		for _, query := range []index.Query{{RunningOnly: isRunning}, {Tenant: "tenant-1"}, {VM: "vm-1", RunningOnly: isRunning}, {Since: time.Now().Add(-time.Hour)}} {
+			_, _, err := s.ListTraces(t.Context(), archive.Query{Query: query, Limit: 10})
+			requireOneOmitted(t, err)
+		}
+	}
+	checkLists(true)
+	s.applyUpdates(tag, newVerdictUpdate(false, 0, newHopSite("host-1")))
+	checkLists(false)
+	testrequire.NoError(t, s.store.Checkpoint(t.Context()))
+	_, err = s.store.Transact(t.Context(), kv.BulkWrite, clientv3.OpDelete(layout.FormatTagKey(layout.ActivePrefix, tag)), reload)
+	testrequire.NoError(t, err)
+	s.waitUntilArchived()
+	checkLists(false)
+}

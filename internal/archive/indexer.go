@@ -13,6 +13,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/archive/objects"
 	"github.com/curiocloud/hoptrace/internal/archive/segment"
 	"github.com/curiocloud/hoptrace/internal/contexttime"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -27,7 +28,7 @@ var errDiverged = errors.New("the index has other traces than the manifest, as a
 // indexer is the only writer of the index.
 type indexer struct {
 	*Archive
-	gapRetryTime time.Time
+	gapRetryTime, foldRetryTime time.Time
 }
 
 func (a *Archive) runIndexer(ctx context.Context) {
@@ -65,6 +66,11 @@ func (w *indexer) step(ctx context.Context, current *view) (hasMore bool, err er
 	if state.GetArchiveId() != head.GetArchiveId() || state.GetEndPosition() > head.GetEndPosition() {
 		return true, w.resetIndex(head)
 	}
+	if state.FoldedPosition == nil { // The newest traces get theirs before the first read.
+		if hasMore, err := w.addFoldedTerms(ctx, current); hasMore || err != nil {
+			return hasMore, err
+		}
+	}
 	if state.GetEndPosition() <= head.GetStartPosition() {
 		if state.GetEndPosition() < head.GetStartPosition() || state.GetTagChain() != head.GetStartTagChain() {
 			return true, w.resetIndex(head)
@@ -79,7 +85,10 @@ func (w *indexer) step(ctx context.Context, current *view) (hasMore bool, err er
 		return false, err
 	}
 	if state.GetEndPosition() == head.GetEndPosition() {
-		return false, w.fillGaps(ctx, current)
+		if err := w.fillGaps(ctx, current); err != nil {
+			return false, err
+		}
+		return w.addFoldedTerms(ctx, current)
 	}
 	if err := objects.CheckFreeBytes(w.config.Directory, 0, w.config.MinFreeBytes/4); err != nil {
 		return false, err
@@ -96,7 +105,7 @@ func (w *indexer) resetIndex(head *pb.ArchiveHead) error {
 	if err := w.index.Reset(); err != nil {
 		return fmt.Errorf("empty the index: %w", err)
 	}
-	return w.index.Add(nil, &pb.IndexState{ArchiveId: head.GetArchiveId(), EndPosition: head.GetStartPosition(), TagChain: head.GetStartTagChain()})
+	return w.index.Add(nil, &pb.IndexState{ArchiveId: head.GetArchiveId(), EndPosition: head.GetStartPosition(), TagChain: head.GetStartTagChain(), FoldedPosition: new(uint64)})
 }
 
 // confirmCoverage lets reads use the index if it ends with a segment, and has the same tags as the manifest up to there.
@@ -148,16 +157,22 @@ func (w *indexer) extendIndex(ctx context.Context, current *view, end uint64) er
 	})
 }
 
+// summarizeRequest takes an encoded pb.StoredTrace. After an error, the summary is that of a damaged trace.
+func summarizeRequest(tag uint64, encoded []byte) (*index.Summary, error) {
+	var stored pb.StoredTrace
+	if err := layout.DecodeMessage(encoded, &stored); err != nil {
+		return &index.Summary{Tag: tag, IsRequestDamaged: true}, err
+	}
+	return index.Summarize(tag, &stored), nil
+}
+
 // summarizeTrace indexes what it can decode of a damaged trace.
 func summarizeTrace(trace *pb.ArchivedTrace) *index.Summary {
-	var stored pb.StoredTrace
 	var verdict *pb.Verdict
-	if proto.Unmarshal(trace.GetTrace(), &stored) != nil {
-		stored.Reset()
-	} else if !trace.GetIsDamaged() {
+	if !trace.GetIsDamaged() {
 		verdict, _ = index.DecodeOutline(trace.GetVerdict()) // It is nil after an error.
 	}
-	summary := index.Summarize(trace.GetTag(), &stored)
+	summary, _ := summarizeRequest(trace.GetTag(), trace.GetTrace()) // The summary records the damage.
 	index.AddVerdict(summary, trace.GetVerdictTime().AsTime(), verdict)
 	return summary
 }

@@ -84,7 +84,7 @@ func (v *view) selectTraces(query *Query) (entries []index.Entry, damagedCount u
 	anySwitch := query.Query
 	anySwitch.SwitchID = ""
 	v.traces.Descend(query.BeforeTag-1, func(tag uint64, summary *index.Summary) bool {
-		if summary.IsDamaged() && !query.RunningOnly {
+		if summary.IsDamaged() && (!query.RunningOnly || !summary.HasVerdict) {
 			damagedCount++
 		}
 		if query.Matches(summary) || len(isWaiting) > 0 && isWaiting[tag] && !summary.HasVerdict && anySwitch.Matches(summary) {

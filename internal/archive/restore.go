@@ -85,6 +85,8 @@ type restoreSession struct {
 	archivedTags tagSet
 	survivors    []*survivor
 	result       *pb.RestoreResponse
+	// writtenBytes is the size of the values that the restore has put into etcd.
+	writtenBytes int64
 
 	// pending and batch are written when they are full.
 	pending      []clientv3.Op
@@ -123,7 +125,7 @@ func (r *restoreSession) begin(ctx context.Context, ranges layout.TagRanges) err
 	if response, err = r.store.Execute(ctx, kv.BulkWrite, kv.NewTxn(append([]clientv3.Op{clientv3.OpTxn(conditions, writes, nil)}, reads...)...)); err != nil {
 		return err
 	}
-	if format := string(kv.GetValue(response.Responses[3])); format == layout.FormatVersion {
+	if format := string(kv.GetValue(response.Responses[len(reads)])); format == layout.FormatVersion {
 		return ErrNotEmpty
 	} else if format != r.format {
 		return errRestoreReplaced
@@ -239,11 +241,11 @@ func (r *restoreSession) flushOperations(ctx context.Context) error {
 	previous := r.format
 	r.format = layout.RestoringFormatPrefix + cryptorand.Text()
 	operations := append(kv.NestOperations(r.pending), clientv3.OpPut(layout.FormatKey, r.format))
-	byteCount := int64(r.pendingBytes)
-	r.pending, r.pendingBytes = nil, 0
+	earlierBytes, byteCount := r.writtenBytes, int64(r.pendingBytes)
+	r.pending, r.pendingBytes, r.writtenBytes = nil, 0, earlierBytes+byteCount
 	// A write that etcd refuses under its alarm only times out, so the space is checked before each attempt.
 	for {
-		if err := r.store.CheckLimit(ctx, byteCount); err != nil {
+		if err := r.store.CheckLimit(ctx, earlierBytes, byteCount); err != nil {
 			return err
 		}
 		attemptContext, cancel := context.WithTimeout(ctx, kv.OutageTimeout)
@@ -303,7 +305,8 @@ func (r *restoreSession) finish(ctx context.Context) error {
 	}
 	response, err := r.store.Execute(ctx, kv.BulkWrite, clientv3.OpTxn(
 		[]clientv3.Cmp{kv.CompareValue(layout.FormatKey, r.format)},
-		append(newManifestPuts(r.head), clientv3.OpPut(layout.TagSpaceKey, r.tagSpace), clientv3.OpDelete(layout.TagCounterKey), clientv3.OpPut(layout.FormatKey, layout.FormatVersion)),
+		append(newManifestPuts(r.head), clientv3.OpPut(layout.TagSpaceKey, r.tagSpace), clientv3.OpDelete(layout.TagCounterKey), clientv3.OpDelete(layout.TagSkipKey),
+			clientv3.OpPut(layout.FormatKey, layout.FormatVersion)),
 		[]clientv3.Op{clientv3.OpGet(layout.TagSpaceKey)},
 	))
 	if err == nil && !response.Succeeded && string(kv.GetValue(response.Responses[0])) != r.tagSpace {

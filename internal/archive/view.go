@@ -198,10 +198,10 @@ func (f *follower) applyTrace(prefix string, tag uint64, value []byte, isDeleted
 		f.next.verdictTimes.Delete(tag)
 		f.next.finishedTags.Delete(tag)
 	case prefix == layout.TracePrefix:
-		var stored pb.StoredTrace
-		err = layout.DecodeMessage(value, &stored)
+		var summary *index.Summary
+		summary, err = summarizeRequest(tag, value)
 		if _, isKnown := f.next.traces.Get(tag); !isKnown {
-			f.next.traces.Set(tag, index.Summarize(tag, &stored))
+			f.next.traces.Set(tag, summary)
 			f.next.finishedTags.Set(tag, struct{}{})
 		}
 	case prefix == layout.ActivePrefix && isDeleted:

@@ -46,6 +46,8 @@ type sessionSet struct {
 	configuredNames map[string]string
 	// discovered has the other addresses.
 	discovered map[string]*discoveredController
+	// addedVoters has pb.Tick.AddedVoters of each controller, by its name. One that has lost its disk needs them back.
+	addedVoters map[string]map[string]string
 	// tickTime is when a tick last arrived. It is 0 before the first.
 	tickTime time.Duration
 }
@@ -77,7 +79,9 @@ func (c *Collector) noteTick(tick *pb.Tick, address, name string, isConfigured b
 	defer s.mutex.Unlock()
 	if s.tickTime == 0 {
 		s.configuredNames, s.discovered = map[string]string{}, map[string]*discoveredController{}
+		s.addedVoters = map[string]map[string]string{}
 	}
+	s.addedVoters[name] = tick.GetAddedVoters()
 	if s.tickTime = now; isConfigured {
 		s.configuredNames[address] = name
 	}
@@ -147,7 +151,7 @@ func (c *Collector) runSession(ctx context.Context, address string, isConfigured
 	identity, _ := pki.ParseIdentity(certificate) // The handshake has parsed it.
 	transport := &sessionTransport{end: end, queued: make(chan struct{}, 1)}
 	writer.Go(func() { end(transport.writeReports(ctx, connection)) })
-	transport.Send(c.buildStatusReport())
+	transport.Send(c.buildFirstReport(identity.Name))
 
 	var session *engine.Session // It belongs to the event loop.
 	c.loop.post(func() { session = c.engine.OpenSession(identity.Name, transport) })
@@ -170,6 +174,14 @@ func (c *Collector) runSession(ctx context.Context, address string, isConfigured
 			c.noteTick(tick, address, identity.Name, isConfigured)
 		}
 	}
+}
+
+func (c *Collector) buildFirstReport(controllerName string) *pb.CollectorReport {
+	report := c.buildStatusReport()
+	c.sessions.mutex.Lock()
+	defer c.sessions.mutex.Unlock()
+	report.AddedVoters = c.sessions.addedVoters[controllerName]
+	return report
 }
 
 func (c *Collector) buildStatusReport() *pb.CollectorReport {

@@ -44,7 +44,7 @@ func (p *controllerProcess) serveCollector(connection *tls.Conn) {
 // mayOpenExternalEtcd reports whether a collector's certificate is from an authority that checkEtcdClients lets etcd trust.
 func (p *controllerProcess) mayOpenExternalEtcd(certificate *x509.Certificate) bool {
 	options := &p.options.remoteStore
-	return options.authorityPath != "" && options.certificatePath == "" &&
+	return p.hasExternalEtcd.Load() && options.certificatePath == "" &&
 		!slices.ContainsFunc(p.credentials.ListCollectorIssuers(), func(issuer *x509.Certificate) bool { return bytes.Equal(issuer.RawSubject, certificate.RawIssuer) })
 }
 

@@ -191,6 +191,9 @@ func (p *controllerProcess) openStoreAndServe(ctx context.Context) error {
 }
 
 func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Store) error {
+	if p.member == nil || len(p.member.ListOtherVoters()) == 0 { // No other member has confirmed that the store is current.
+		opened.NotePossibleRollback()
+	}
 	traces, peerTransport, err := p.openArchive(opened)
 	if err != nil {
 		return err
@@ -212,8 +215,9 @@ func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Sto
 	}
 	defer collectorTransport.CloseIdleConnections()
 	var listMemberNames func() []string
+	var listAddedVoters func() map[string]string
 	if p.member != nil {
-		listMemberNames = p.member.ListMemberNames
+		listMemberNames, listAddedVoters = p.member.ListMemberNames, p.member.ListAddedVoters
 	}
 	service, err := controller.New(controller.Config{
 		Store:           opened,
@@ -228,6 +232,7 @@ func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Sto
 		StoreAddress:    p.getAdvertisedStoreAddress(),
 		SwitchDownAfter: p.options.switchDownAfter,
 		ListMemberNames: listMemberNames,
+		ListAddedVoters: listAddedVoters,
 		ListControllers: administration.ListControllers,
 	})
 	if err != nil {

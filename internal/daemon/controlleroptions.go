@@ -54,7 +54,7 @@ func (o *controllerOptions) register(command *cobra.Command) {
 	flags.StringSliceVar(&o.initialCluster, "initial-cluster", nil, "`name=host:port,...` with the peer address of every controller, this one included")
 	flags.StringVar(&o.peerAddress, "peer-address", "", "`host:port` that other controllers dial (default: as in --initial-cluster)")
 	flags.StringVar(&o.peerListenAddress, "peer-listen-address", "", "listen `host:port` for other controllers (default: the peer address)")
-	flags.Int64Var(&o.quotaBytes, "store-quota-bytes", etcdserver.DefaultQuotaBytes, "size of the store's database at 85% of which new traces are refused; an external etcd's own quota applies too, and etcd before 3.6, which does not report that, counts as having 2 GiB unless this is set")
+	flags.Int64Var(&o.quotaBytes, "store-quota-bytes", etcdserver.DefaultQuotaBytes, "size of the store's database at 85% of which new traces are refused; an external etcd's own quota applies too")
 	flags.DurationVar(&o.historyRetention, "store-history", etcdserver.DefaultHistoryRetention, "age at which old revisions are compacted, unless archived traces have made that necessary sooner")
 
 	defaults := controller.DefaultLimits()

@@ -15,6 +15,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/curiocloud/hoptrace/internal/commit"
 	"github.com/curiocloud/hoptrace/internal/contexttime"
 	"github.com/curiocloud/hoptrace/internal/etcdserver"
 	"github.com/curiocloud/hoptrace/internal/store/kv"
@@ -23,12 +24,13 @@ import (
 const (
 	etcdRedialInterval = 200 * time.Millisecond
 	etcdStatusInterval = 2 * time.Second
+	etcdQuotaInterval  = 30 * time.Second
 )
 
 var errUnsuitableEtcd = errors.New("the external etcd is refused")
 
-// useExternalEtcd calls use once a member has passed its checks. A member that fails them, when it first answers, ends use.
-func (n *node) useExternalEtcd(ctx context.Context, client *clientv3.Client, use func(context.Context) error) error {
+// useCheckedEndpoints calls use once a member has passed its checks. A member that fails them, when it first answers, ends use.
+func (n *node) useCheckedEndpoints(ctx context.Context, client *clientv3.Client, quotas *etcdQuotas, use func(context.Context) error) error {
 	addresses, err := n.options.remoteStore.parseEndpoints()
 	if err != nil {
 		return err
@@ -39,7 +41,7 @@ func (n *node) useExternalEtcd(ctx context.Context, client *clientv3.Client, use
 	checked := make(chan struct{})
 	noteChecked := sync.OnceFunc(func() { close(checked) })
 	for _, address := range addresses {
-		group.Go(func() error { return n.monitorEtcdMember(ctx, client, address, noteChecked) })
+		group.Go(func() error { return n.monitorEtcdMember(ctx, client, address, quotas, noteChecked) })
 	}
 	group.Go(func() error {
 		defer cancel()
@@ -53,10 +55,15 @@ func (n *node) useExternalEtcd(ctx context.Context, client *clientv3.Client, use
 	return group.Wait()
 }
 
-// monitorEtcdMember checks the member at address, and then exports etcd's space alarm. It returns nil when ctx ends.
-func (n *node) monitorEtcdMember(ctx context.Context, client *clientv3.Client, address string, noteChecked func()) error {
+// monitorEtcdMember checks the member at address, and then follows its quota and its space alarm. It returns nil when ctx
+// ends, or if the member is a controller.
+func (n *node) monitorEtcdMember(ctx context.Context, client *clientv3.Client, address string, quotas *etcdQuotas, noteChecked func()) error {
 	for isLogged := false; ; isLogged = true {
-		err := n.checkEtcdClients(ctx, address)
+		isController, err := n.checkEtcdClients(ctx, address)
+		if isController {
+			noteChecked()
+			return nil
+		}
 		if err == nil {
 			break
 		}
@@ -64,18 +71,19 @@ func (n *node) monitorEtcdMember(ctx context.Context, client *clientv3.Client, a
 			return err
 		}
 		if !isLogged {
-			n.logger.Warn("cannot connect to a member of the external etcd, and will try again", "address", address, "error", err)
+			n.logger.Warn("cannot connect to a member of the store, and will try again", "address", address, "error", err)
 		}
 		if !contexttime.Sleep(ctx, etcdRedialInterval) {
 			return nil
 		}
 	}
+	n.hasExternalEtcd.Store(true)
 	connection, err := client.Dial("https://" + address)
 	if err != nil {
 		return fmt.Errorf("dial store endpoint %q: %w", address, err)
 	}
 	defer connection.Close()
-	for {
+	for nextQuotaTime := time.Now(); ; {
 		statusContext, cancel := context.WithTimeout(ctx, etcdStatusInterval)
 		status, err := etcdserverpb.NewMaintenanceClient(connection).Status(statusContext, &etcdserverpb.StatusRequest{})
 		cancel()
@@ -85,6 +93,14 @@ func (n *node) monitorEtcdMember(ctx context.Context, client *clientv3.Client, a
 			}
 			etcdserver.ExportSpaceAlarm(kv.HasSpaceAlarm(status.GetErrors()))
 		}
+		if err == nil && status.GetDbSizeQuota() == 0 && time.Now().After(nextQuotaTime) {
+			nextQuotaTime = time.Now().Add(etcdQuotaInterval)
+			if quotaBytes, err := n.fetchEtcdQuota(ctx, address); err == nil {
+				quotas.set(address, quotaBytes)
+			} else if ctx.Err() == nil {
+				n.logger.Warn("cannot read the quota of the external etcd; its last known value, --store-quota-bytes or 2 GiB applies", "address", address, "error", err)
+			}
+		}
 		noteChecked()
 		if !contexttime.Sleep(ctx, etcdStatusInterval) {
 			return nil
@@ -93,11 +109,11 @@ func (n *node) monitorEtcdMember(ctx context.Context, client *clientv3.Client, a
 }
 
 // checkEtcdClients returns errUnsuitableEtcd if the TLS handshake shows that a collector's key would be accepted at address.
-func (n *node) checkEtcdClients(ctx context.Context, address string) error {
+func (n *node) checkEtcdClients(ctx context.Context, address string) (isController bool, err error) {
 	options := &n.options.remoteStore
 	config, err := options.buildTLSConfig(n.credentials)
 	if err != nil {
-		return err
+		return false, err
 	}
 	var request *tls.CertificateRequestInfo
 	getCertificate := config.GetClientCertificate
@@ -106,28 +122,36 @@ func (n *node) checkEtcdClients(ctx context.Context, address string) error {
 		return getCertificate(info)
 	}
 	config.NextProtos = []string{"h2"}
+	if options.authorityPath == "" {
+		// An external etcd can have a controller's certificate, but only a controller selects the protocol of collectors.
+		config.NextProtos = append(commit.ListAcceptedProtocols(), "http/1.1")
+	}
 	config.ServerName, _, _ = net.SplitHostPort(address) // parseEndpoints has split it.
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	connection, err := n.dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer connection.Close()
-	if err := tls.Client(connection, config).HandshakeContext(ctx); err != nil {
-		return err
+	secured := tls.Client(connection, config)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		return false, err
+	}
+	if slices.Contains(commit.ListAcceptedProtocols(), secured.ConnectionState().NegotiatedProtocol) {
+		return true, nil
 	}
 	if request == nil {
-		return fmt.Errorf("%w at %s: it asks for no client certificate, so anyone can read and delete the store; start it with --client-cert-auth and --trusted-ca-file", errUnsuitableEtcd, address)
+		return false, fmt.Errorf("%w at %s: it asks for no client certificate, so anyone can read and delete the store; start it with --client-cert-auth and --trusted-ca-file", errUnsuitableEtcd, address)
 	}
 	for _, issuer := range n.credentials.ListCollectorIssuers() {
 		// A server that names no authority trusts at least that of the controller's certificate.
 		isTrusted := len(request.AcceptableCAs) == 0 && options.certificatePath == "" && len(issuer.PermittedDNSDomains) == 0
 		if isTrusted || slices.ContainsFunc(request.AcceptableCAs, func(name []byte) bool { return bytes.Equal(name, issuer.RawSubject) }) {
-			return fmt.Errorf("%w at %s: it trusts %q, which certifies collectors, so a collector's key can read and delete the store; "+
+			return false, fmt.Errorf("%w at %s: it trusts %q, which certifies collectors, so a collector's key can read and delete the store; "+
 				"remove that authority from etcd's --trusted-ca-file, and if it also certifies the controllers, give them --store-certificate-file and --store-key-file from another one",
 				errUnsuitableEtcd, address, issuer.Subject.CommonName)
 		}
 	}
-	return nil
+	return false, nil
 }

@@ -17,7 +17,11 @@ import (
 // startExternalEtcd starts an etcd on port 7001 of host. It has its own authority, and accepts the clients of trustedFile, or all if that is empty.
 func (c *testCluster) startExternalEtcd(host, trustedFile string) *embed.Etcd {
 	c.run("certs init --ca-directory etcd-ca")
-	c.run("certs issue --ca-directory etcd-ca --role controller --name etcd --output-directory etcd --host " + host)
+	return c.startEtcdOfAuthority("etcd-ca", host, trustedFile)
+}
+
+func (c *testCluster) startEtcdOfAuthority(authorityDirectory, host, trustedFile string) *embed.Etcd {
+	c.run("certs issue --ca-directory " + authorityDirectory + " --role controller --name etcd --output-directory etcd --host " + host)
 	config := embed.NewConfig()
 	config.Dir, config.EnableGRPCGateway = c.t.TempDir(), false
 	config.ListenPeerUrls = types.URLs{{Scheme: "http", Host: host + ":7002"}}
@@ -65,5 +69,22 @@ func TestSpaceAlarmOfExternalEtcdIsExported(t *testing.T) {
 		testrequire.NoError(t, err)
 		expected := fmt.Sprintf("\nhoptrace_store_out_of_space %d\n", 1-index)
 		testrequire.WaitUntil(t, testTimeout, "the metrics have"+expected, func() bool { return strings.Contains(controller.getMonitoringPage("/metrics"), expected) })
+	}
+}
+
+func TestEtcdWithAControllersCertificateIsChecked(t *testing.T) {
+	t.Parallel()
+	for trustedFile, expectedMessage := range map[string]string{"": "asks for no client certificate", "c0/ca.pem": "which certifies collectors", "ca/ca.pem": ""} {
+		cluster := newTestCluster(t)
+		controller := cluster.defineController()
+		cluster.startEtcdOfAuthority("ca", controller.host, trustedFile)
+		arguments := strings.Replace(strings.Join(controller.listExternalEtcdArguments(), " "), "--store-ca-file etcd-ca/ca.pem", "", 1)
+		if expectedMessage == "" {
+			controller.launch(strings.Fields(arguments)...)
+			waitUntilReady(controller)
+			controller.kill()
+		} else {
+			cluster.expectFailure(fmt.Sprintf("controller --certificate-directory c0 --token-file tokens --api-address %s:7443 %s", controller.host, arguments), expectedMessage)
+		}
 	}
 }

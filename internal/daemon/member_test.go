@@ -46,3 +46,33 @@ func TestSecondClusterAnswersNothingOnceContacted(t *testing.T) {
 	testrequire.WaitUntil(t, testTimeout, "the founder is not ready", func() bool { return strings.Contains(founder.getMonitoringPage("/readyz"), "has it as a member") })
 	cluster.expectFailure("list --retry-timeout 1s --server "+founder.host+":7443", "has it as a member")
 }
+
+func TestFounderWaitsForTheAddedMemberThatACollectorKnows(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 1)
+	cluster.importInventory()
+	founder, oldDirectory := cluster.controllers[0], t.TempDir()
+	founder.terminate()
+	testrequire.NoError(t, os.CopyFS(oldDirectory, os.DirFS(founder.getDataDirectory())))
+	founder.launchEmbedded()
+	waitUntilReady(founder)
+	added := cluster.defineController()
+	cluster.run("member add c1 " + added.host + ":7002")
+	added.launchEmbedded()
+	waitUntilReady(added)
+	id := cluster.submitTrace()
+	cluster.startCollector("--store-endpoints", founder.host+":7001")
+	for _, diskDirectory := range []string{t.TempDir(), oldDirectory} {
+		added.kill()
+		founder.kill()
+		testrequire.NoError(t, os.RemoveAll(founder.getDataDirectory()))
+		testrequire.NoError(t, os.CopyFS(founder.getDataDirectory(), os.DirFS(diskDirectory)))
+		cluster.controllers = []*testNode{founder}
+		founder.launchEmbedded()
+		testrequire.WaitUntil(t, testTimeout, "the founder waits for c1", func() bool { return strings.Contains(founder.getMonitoringPage("/readyz"), "collectors know [c1]") })
+	}
+	cluster.controllers = append(cluster.controllers, added)
+	added.launchEmbedded()
+	waitUntilReady(founder, added)
+	cluster.waitForOutput("list --server "+founder.host+":7443", id)
+}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -55,6 +56,9 @@ func (o *nodeOptions) register(command *cobra.Command) {
 
 // node is what a running controller or collector has in common.
 type node struct {
+	// hasExternalEtcd is set before the store opens, if the endpoint that has answered is no controller.
+	hasExternalEtcd atomic.Bool
+
 	options     *nodeOptions
 	credentials *pki.Credentials
 	logger      *slog.Logger

@@ -122,20 +122,20 @@ func (n *node) useRemoteStore(ctx context.Context, options store.Options, use fu
 		return err
 	}
 	n.logger.Info("connecting to the store", "endpoints", client.Endpoints())
-	useStore := func(ctx context.Context) error {
+	defer client.Close()
+	quotas := &etcdQuotas{bytesByAddress: map[string]int64{}}
+	options.GetLimitBytes = quotas.getSmallest
+	return n.useCheckedEndpoints(ctx, client, quotas, func(ctx context.Context) error {
+		discoveryContext, cancel := context.WithCancel(ctx)
+		var discovery sync.WaitGroup
+		defer discovery.Wait()
+		defer cancel()
+		// An external etcd may advertise addresses that this node cannot reach or verify.
+		if !n.hasExternalEtcd.Load() {
+			discovery.Go(func() { n.discoverEndpoints(discoveryContext, client) })
+		}
 		return n.useStore(ctx, client, options, func(opened *store.Store) error { return use(ctx, opened) })
-	}
-	// An external etcd may advertise addresses that this node cannot reach or verify.
-	if n.options.remoteStore.authorityPath != "" {
-		defer client.Close()
-		return n.useExternalEtcd(ctx, client, useStore)
-	}
-	discoveryContext, cancel := context.WithCancel(ctx)
-	var discovery sync.WaitGroup
-	defer discovery.Wait()
-	defer cancel()
-	discovery.Go(func() { n.discoverEndpoints(discoveryContext, client) })
-	return useStore(ctx)
+	})
 }
 
 // discoverEndpoints adds the addresses that the voting controllers advertise to the endpoints of client, until ctx

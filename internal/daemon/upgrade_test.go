@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
@@ -24,12 +25,18 @@ func (c *testCluster) getStoredFields(traceID string) (fields map[string]json.Ra
 	return fields
 }
 
-// TestRollingUpgrade replaces the nodes of a cluster of each earlier release one at a time, while a trace runs.
-func TestRollingUpgrade(t *testing.T) {
+// listReleasedPrograms returns the oldest first.
+func listReleasedPrograms(t *testing.T) []string {
 	programs := filepath.SplitList(os.Getenv("HOPTRACE_RELEASED_PROGRAMS"))
 	if len(programs) == 0 {
 		t.Skip("HOPTRACE_RELEASED_PROGRAMS is not set; expected the absolute paths of released hoptrace programs, separated by colons")
 	}
+	return programs
+}
+
+// TestRollingUpgrade replaces the nodes of a cluster of each earlier release one at a time, while a trace runs.
+func TestRollingUpgrade(t *testing.T) {
+	programs := listReleasedPrograms(t)
 	t.Parallel()
 	for _, program := range programs {
 		t.Run(filepath.Base(program), func(t *testing.T) { testRollingUpgrade(t, program) })
@@ -75,5 +82,32 @@ func testRollingUpgrade(t *testing.T, releasedProgram string) {
 	}
 	if ids := submit("finished", "1s") + submit("running", "20s"); ids != finishedID+runningID {
 		t.Errorf("the idempotency keys give the IDs %s, expected %s and %s", ids, finishedID, runningID)
+	}
+}
+
+func TestMixedCaseNameIsFoundAfterAnUpgrade(t *testing.T) {
+	programs := listReleasedPrograms(t)
+	t.Parallel()
+	cluster := newTestCluster(t)
+	cluster.token = strings.TrimSpace(cluster.run("token create --token-file tokens --name AcmeCorp --role admin"))
+	cluster.program = programs[len(programs)-1]
+	controller := cluster.defineController()
+	controller.arguments = append(controller.arguments, "--attachment-period", "1s")
+	controller.launchEmbedded()
+	cluster.startCollector("--store-endpoints", cluster.joinAddresses(7001))
+	cluster.importInventory()
+	id := cluster.submitTrace()
+	testrequire.WaitUntil(t, testTimeout, "the trace is indexed", func() bool {
+		metrics := controller.getMonitoringPage("/metrics")
+		return strings.Contains(metrics, "\nhoptrace_archive_traces 1\n") && strings.Contains(metrics, "\nhoptrace_archive_unindexed_traces 0\n")
+	})
+	time.Sleep(3 * time.Second) // The trace leaves etcd a second later, which no metric shows.
+	controller.terminate()
+	cluster.program = os.Args[0]
+	controller.launchEmbedded()
+	waitUntilReady(controller)
+	cluster.waitForOutput("list --submitter acmecorp", id)
+	if output := cluster.run("list"); strings.Count(output, id) != 1 {
+		t.Errorf("the list is %q, expected %s once", output, id)
 	}
 }

@@ -6,6 +6,10 @@ import (
 	"slices"
 )
 
+// VouchTermStep is what a member adds to its Raft term when it is vouched for. Every leader that it helps to elect has
+// such a term, so the response to each later write shows that the store may have been rolled back.
+const VouchTermStep = 1 << 32
+
 // absentTermMargin puts the starting term above that of an absent candidate, which may hold a forgotten vote. To gain one
 // term on every witness, a candidate needs an election timeout in which its pre-vote reaches one and its vote request none.
 const absentTermMargin = 1_000_000
@@ -28,7 +32,9 @@ type report struct {
 	// InitialCluster, Callers and IsDiscovering are set until etcd starts. IsDiscovering says that Callers may be incomplete.
 	InitialCluster map[string]string `json:"initial_cluster,omitempty"`
 	Callers        []caller          `json:"callers,omitempty"`
-	IsDiscovering  bool              `json:"is_discovering,omitempty"`
+	// AddedVoters has the names and peer addresses that collectors have reported; see Server.ListAddedVoters.
+	AddedVoters   map[string]string `json:"added_voters,omitempty"`
+	IsDiscovering bool              `json:"is_discovering,omitempty"`
 
 	address string // The peer address that answered.
 }
@@ -69,7 +75,7 @@ func (e fenceError) Error() string {
 //
 // The member may have forgotten any entry, term or vote. Its log is complete after adopting either
 //   - the log of a peer that has just committed an entry (a barrier) without this member, or
-//   - if there is no leader, the newest log among so many peers that every quorum includes one.
+//   - if there is no leader, the newest log among all peers, or among so many running ones that every quorum includes one.
 func decideAdmission(seen observation) (admission, error) {
 	seen.peers = discardRemovedDisks(seen)
 	newest := seen.self
@@ -110,12 +116,15 @@ func decideAdmission(seen observation) (admission, error) {
 		result.term = max(result.term, peer.Disk.Term)
 	}
 	result.term++
+	if seen.isVouched {
+		result.term += VouchTermStep
+	}
 	// A founding was interrupted before a quorum had its files.
 	if checkNoDataExists(seen) == nil {
 		return result, nil
 	}
 	// No other member can tell that a disk is from before the cluster grew.
-	if !slices.ContainsFunc(newest.Disk.Members, func(other Member) bool { return other.ID != member.ID && !other.IsLearner }) {
+	if !hasOtherVoter(newest.Disk.Members, member.ID) {
 		if err := checkSoleVoter(seen, newest); err != nil {
 			return admission{}, err
 		}
@@ -124,6 +133,10 @@ func decideAdmission(seen observation) (admission, error) {
 		result.term += absentTermMargin
 	}
 	return result, checkWitnesses(seen, newest, result.term)
+}
+
+func hasOtherVoter(members []Member, ownID uint64) bool {
+	return slices.ContainsFunc(members, func(other Member) bool { return other.ID != ownID && !other.IsLearner })
 }
 
 // checkSoleVoter returns an error if this process has seen a sign that the cluster grew after the log of newest.
@@ -138,6 +151,9 @@ func checkSoleVoter(seen observation, newest report) error {
 		return fmt.Errorf("the disk has no other voter, but %v contacted this controller as members of its cluster and do not answer, so the disk may be old; "+
 			"start them, or restart this controller if they were removed", names)
 	}
+	if err := checkAddedVoters(seen); err != nil {
+		return err
+	}
 	if seen.newestSeen.Disk.Last.compare(newest.Disk.Last) > 0 {
 		return fmt.Errorf("the disk is older than the log that %s had; start the other members, or run `hoptrace member vouch` to continue without their writes", seen.newestSeen.Name)
 	}
@@ -149,16 +165,21 @@ func (o observation) hasAnswered(name string) bool {
 	return name == o.self.Name || slices.ContainsFunc(o.peers, func(peer report) bool { return peer.Name == name })
 }
 
+// listUnanswered returns those of names that have not answered, sorted and without duplicates.
+func (o observation) listUnanswered(names []string) []string {
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(names))), o.hasAnswered)
+}
+
 // listAbsentClaimants returns the sorted names of the controllers that have claimed an answering one as a member, and do not answer.
 func listAbsentClaimants(seen observation) (names []string) {
 	for _, member := range append([]report{seen.self}, seen.peers...) {
 		for _, sender := range member.Callers {
-			if sender.ClusterID != 0 && !sender.IsRemoved && !seen.hasAnswered(sender.Name) {
+			if sender.ClusterID != 0 && !sender.IsRemoved {
 				names = append(names, sender.Name)
 			}
 		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(names)))
+	return seen.listUnanswered(names)
 }
 
 func isAbsentVoter(seen observation, member Member) bool {
@@ -183,10 +204,11 @@ func findOwnMember(seen observation, newest report) (Member, error) {
 }
 
 // checkWitnesses returns nil if every quorum that could have included this member also includes a
-// peer that answered from a disk that is not empty.
+// peer that answered from a disk that is not empty. The disk of a waiting peer may be old too, so only running peers
+// can stand in for a voter that does not answer.
 func checkWitnesses(seen observation, newest report, nextTerm uint64) error {
-	var voterCount, witnessCount int
-	var absentNames []string
+	var voterCount, witnessCount, runningCount int
+	var absentNames, unansweredNames []string
 	isFenced := true
 	for _, member := range newest.Disk.Members {
 		if member.IsLearner {
@@ -198,7 +220,9 @@ func checkWitnesses(seen observation, newest report, nextTerm uint64) error {
 		}
 		index := slices.IndexFunc(seen.peers, func(peer report) bool { return peer.Disk.MemberID == member.ID })
 		if index < 0 {
-			absentNames = append(absentNames, member.Name)
+			if absentNames = append(absentNames, member.Name); !seen.hasAnswered(member.Name) {
+				unansweredNames = append(unansweredNames, member.Name)
+			}
 			continue
 		}
 		witness := seen.peers[index]
@@ -206,7 +230,9 @@ func checkWitnesses(seen observation, newest report, nextTerm uint64) error {
 		if witness.HasLeader {
 			return fmt.Errorf("%s has a leader but has not committed a barrier entry yet", witness.Name)
 		}
-		witnessCount++
+		if witnessCount++; witness.IsRunning {
+			runningCount++
+		}
 		isFenced = isFenced && (!witness.IsRunning || seen.fenceTerm != 0 && witness.Disk.Term >= seen.fenceTerm)
 	}
 	quorum := voterCount/2 + 1
@@ -219,6 +245,10 @@ func checkWitnesses(seen observation, newest report, nextTerm uint64) error {
 		}
 		return fmt.Errorf("there is no leader, and %d of the required %d other members answered with data (missing: %v), so an old disk cannot be told from an intact one; %s",
 			witnessCount, requiredCount, absentNames, advice)
+	}
+	if len(unansweredNames) > 0 && runningCount < requiredCount && !seen.isVouched {
+		return fmt.Errorf("there is no leader, and only %d of the required %d other members run, so several disks may be old and %v may have the only copy of a write; "+
+			"start the missing members, or run `hoptrace member vouch`", runningCount, requiredCount, slices.Sorted(slices.Values(unansweredNames)))
 	}
 	if len(absentNames) > 0 && !isFenced {
 		return fenceError{term: cmp.Or(seen.fenceTerm, nextTerm)}

@@ -51,6 +51,14 @@ func (r report) withRemovedCaller(name string) report {
 	return r
 }
 
+// newRunningWitnesses returns c1 to c3 of five members, which run in term without a leader.
+func newRunningWitnesses(term uint64) (witnesses []report) {
+	for index := 1; index <= 3; index++ {
+		witnesses = append(witnesses, newReport(index, 5, 2, 9).withRunning(false, false).withTerm(term))
+	}
+	return witnesses
+}
+
 func describeDecision(decision admission, err error) string {
 	switch {
 	case err != nil:
@@ -67,7 +75,7 @@ func describeDecision(decision admission, err error) string {
 // c4 may be a paused candidate of term 5 with a vote that c0 has forgotten, so no election may use that term again.
 func TestTermPassesThatOfAbsentCandidate(t *testing.T) {
 	decision, err := decideAdmission(observation{
-		self: newReport(0, 5, 2, 9), peers: []report{newReport(1, 5, 2, 9), newReport(2, 5, 2, 9), newReport(3, 5, 2, 9)},
+		self: newReport(0, 5, 2, 9), peers: newRunningWitnesses(2), fenceTerm: 2,
 		initialCluster: map[string]string{"c0": "c0:1"},
 	})
 	if err != nil || decision.term <= 5 {
@@ -97,9 +105,11 @@ func TestDecideAdmission(t *testing.T) {
 		{name: "one other of three", reports: []report{ofThree(0, 2, 9), ofThree(1, 2, 5)}, expected: "1 of the required 2"},
 		{name: "an empty disk is no witness", reports: []report{ofThree(0, 2, 9), ofThree(1, 2, 9), empty(2)}, expected: "missing: [c2]"},
 		{name: "old disk from a smaller cluster", reports: []report{ofThree(0, 2, 9), ofFive(1, 3, 20), ofFive(2, 3, 20)}, expected: "2 of the required 3"},
-		{name: "three stopped others of five", reports: []report{empty(0), ofFive(1, 2, 9), ofFive(2, 2, 8), ofFive(3, 2, 8)}, expected: "log of c1, term 1000003"},
-		{name: "running witness of an absent leader", reports: []report{ofFive(0, 2, 9), ofFive(1, 2, 9).withRunning(false, false), ofFive(2, 2, 9), ofFive(3, 2, 9)}, expected: "must enter term 1000003"},
-		{name: "fenced witness", reports: []report{ofFive(0, 2, 9), ofFive(1, 2, 9).withRunning(false, false).withTerm(1000003), ofFive(2, 2, 9), ofFive(3, 2, 9)}, fenceTerm: 1000003, expected: "own log, term 2000004"},
+		{name: "three stopped others of five", reports: []report{empty(0), ofFive(1, 2, 9), ofFive(2, 2, 8), ofFive(3, 2, 8)}, expected: "[c4] may have the only copy"},
+		{name: "three stopped others of five, vouched", reports: []report{empty(0), ofFive(1, 2, 9), ofFive(2, 2, 8), ofFive(3, 2, 8)}, isVouched: true, expected: "log of c1, term 4295967299"},
+		{name: "all others of five, one of them empty", reports: []report{empty(0), ofFive(1, 2, 9), ofFive(2, 2, 8), ofFive(3, 2, 8), empty(4)}, expected: "log of c1, term 1000003"},
+		{name: "running witness of an absent leader", reports: append([]report{ofFive(0, 2, 9)}, newRunningWitnesses(2)...), expected: "must enter term 1000003"},
+		{name: "fenced witness", reports: append([]report{ofFive(0, 2, 9)}, newRunningWitnesses(1000003)...), fenceTerm: 1000003, expected: "own log, term 2000004"},
 		{name: "all empty, first name", reports: []report{empty(0), empty(1), empty(2)}, expected: "form the cluster"},
 		{name: "all empty, later name", reports: []report{empty(1), empty(0), empty(2)}, expected: "waiting for c0"},
 		{name: "vouching does not form a cluster", reports: []report{empty(0), empty(1)}, isVouched: true, expected: "missing: [c2]"},
@@ -112,7 +122,7 @@ func TestDecideAdmission(t *testing.T) {
 		{name: "a caller's disk has been emptied since", reports: []report{empty(0).withCaller("c1"), empty(1), empty(2)}, expected: "form the cluster"},
 		{name: "sole disk", reports: []report{sole}, expected: "own log, term 3"},
 		{name: "sole disk with an absent caller", reports: []report{sole.withCaller("c1")}, expected: "[c1] contacted"},
-		{name: "sole disk with an absent caller, vouched", reports: []report{sole.withCaller("c1")}, isVouched: true, expected: "own log, term 3"},
+		{name: "sole disk with an absent caller, vouched", reports: []report{sole.withCaller("c1")}, isVouched: true, expected: "own log, term 4294967299"},
 		{name: "sole disk with an absent, removed caller", reports: []report{sole.withRemovedCaller("c1")}, expected: "own log, term 3"},
 		{name: "sole disk, and a newer one has been emptied", reports: []report{sole, empty(1)}, newestSeen: ofThree(1, 3, 20), expected: "older than the log that c1 had"},
 		{name: "sole disk, and a removed controller has a newer one", reports: []report{sole, newReport(3, 4, 3, 20).withRemoval()}, expected: "1 of the required 2"},

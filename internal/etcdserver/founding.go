@@ -65,7 +65,7 @@ func checkNoDataExists(seen observation) error {
 	if names := listAbsentClaimants(seen); len(names) > 0 {
 		return fmt.Errorf("the disk is empty, and %v contacted the controllers as members of an existing cluster but do not answer; start them, or restart the empty controllers if that cluster is gone", names)
 	}
-	if names := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(absentNames))), seen.hasAnswered); len(names) > 0 {
+	if names := seen.listUnanswered(absentNames); len(names) > 0 {
 		return fmt.Errorf("the disk is empty and no answering member has data; a new cluster forms only when all initial members answer (missing: %v)", names)
 	}
 	for _, member := range reports {
@@ -80,7 +80,7 @@ func checkNoDataExists(seen observation) error {
 	if slices.ContainsFunc(reports, func(member report) bool { return member.IsDiscovering }) {
 		return errDiscovering
 	}
-	return nil
+	return checkAddedVoters(seen)
 }
 
 var errDiscovering = fmt.Errorf("listening for %s for members that the configuration and the disk do not name", discoveryPeriod)

@@ -1,6 +1,7 @@
 package etcdserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,13 @@ const guardRetryInterval = 50 * time.Millisecond
 // runGuard returns when the disk may be given to etcd, or when ctx ends. The result is non-nil if
 // this process takes part in forming the cluster.
 func (s *Server) runGuard(ctx context.Context) (*founding, error) {
+	if own := s.disk.Load().state; !hasOtherVoter(own.Members, own.MemberID) {
+		stop, err := s.listenForCollectors(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer stop()
+	}
 	contacts := map[string]string{} // Peer address to member name.
 	var fenceTerm uint64
 	var newestSeen report
@@ -67,6 +75,9 @@ func (s *Server) collectReports(ctx context.Context, contacts map[string]string,
 		}
 		for name, address := range source.InitialCluster {
 			contacts[address] = name
+		}
+		for name, address := range source.AddedVoters {
+			contacts[address] = cmp.Or(contacts[address], name)
 		}
 		for address, name := range contacts {
 			if requested[address] || name == seen.self.Name {

@@ -9,7 +9,6 @@ import (
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
-	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
@@ -163,7 +162,13 @@ func TestFiveMembersNeedThreeOthers(t *testing.T) {
 	members[2].launch()
 	members[2].expectWaiting("2 of the required 3")
 	members[3].launch()
+	members[2].expectWaiting("[c4] may have the only copy")
+	members[2].vouch()
 	waitUntilReady(members[2], members[3])
+	for _, member := range members[:4] {
+		crashMembers(member)
+		startMembers(member)
+	}
 	cluster.expectAllKeys(members[:4]...)
 }
 
@@ -177,15 +182,13 @@ func TestTwoOldDisksOfFiveLoseNoWrite(t *testing.T) {
 	crashMembers(members[:3]...)
 	restoreFirst()
 	restoreSecond()
-	startMembers(members[0], members[1], members[3], members[4])
-	client := members[0].server.NewClient()
-	defer client.Close()
-	keyCount := countKeys(t, client)
-	expectedfailure.Run(t, "two old disks of five hide the writes that only they and an absent member had", func(t testing.TB) {
-		if keyCount != cluster.keyCount {
-			t.Errorf("the cluster has %d keys, expected %d", keyCount, cluster.keyCount)
-		}
-	})
+	for _, index := range []int{0, 1, 3, 4} {
+		members[index].launch()
+	}
+	members[0].expectWaiting("[c2] may have the only copy")
+	members[2].launch()
+	waitUntilReady(members...)
+	cluster.expectAllKeys(members...)
 }
 
 func TestSingleMemberRestarts(t *testing.T) {

@@ -66,7 +66,7 @@ func (s *Server) getOfflineReport() report {
 	isDiscovering := time.Since(s.listenTime) < discoveryPeriod
 	return report{
 		Name: s.config.getName(), ProcessID: *s.processID.Load(), Disk: s.disk.Load().state,
-		InitialCluster: s.config.InitialCluster, Callers: s.callers.list(), IsDiscovering: isDiscovering,
+		InitialCluster: s.config.InitialCluster, Callers: s.callers.list(), AddedVoters: s.reportedVoters.list(), IsDiscovering: isDiscovering,
 	}
 }
 

@@ -54,9 +54,10 @@ type Server struct {
 	peers     peerClient
 	ready     chan struct{}
 	// listenTime is when the peer listener opened.
-	listenTime time.Time
-	callers    callerSet
-	clients    clientSet
+	listenTime     time.Time
+	callers        callerSet
+	clients        clientSet
+	reportedVoters voterSet
 	// comparisonRequests has room for one.
 	comparisonRequests chan struct{}
 

@@ -148,11 +148,13 @@ func exceedsLimit(usage Usage, addedBytes int64) bool {
 }
 
 // CheckLimit returns ErrNoSpace if a write of addedBytes would take the store near the size at which etcd refuses every write.
-func (s *Store) CheckLimit(ctx context.Context, addedBytes int64) error {
+// It has at least minUsedBytes, which a reading can lack for settleDelay.
+func (s *Store) CheckLimit(ctx context.Context, minUsedBytes, addedBytes int64) error {
 	if exceedsLimit(s.GetRecentUsage(), addedBytes) { // The reading may be from before a compaction.
 		s.refreshUsage(ctx)
 	}
-	if usage := s.GetRecentUsage(); exceedsLimit(usage, addedBytes) {
+	usage := s.GetRecentUsage()
+	if usage.UsedBytes = max(usage.UsedBytes, minUsedBytes); exceedsLimit(usage, addedBytes) {
 		return fmt.Errorf("%w of %d bytes, with %d used; raise the quota", ErrNoSpace, usage.QuotaBytes, usage.UsedBytes)
 	}
 	return nil

@@ -3,10 +3,12 @@ package store
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/curiocloud/hoptrace/internal/etcdserver"
 	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/mark"
@@ -46,6 +48,8 @@ type tagBlock struct {
 type tagAllocator struct {
 	// prefetchRequests has the end of a block that is about to run out. It has room for one.
 	prefetchRequests chan mark.Tag
+	// rollbackCount is the result of CountPossibleRollbacks before the last skip.
+	rollbackCount atomic.Int64
 
 	slot          chan struct{} // Guards the fields below, also while a caller waits for a block.
 	block         tagBlock
@@ -97,10 +101,35 @@ func (s *Store) runTagPrefetches(ctx context.Context) {
 	}
 }
 
+// incrementTagCounter returns the responses to its put and to layout.NewTagRangeReads. If the store may have been rolled
+// back, it first skips the tags that the lost traces can have.
+func (s *Store) incrementTagCounter(ctx context.Context) (*clientv3.TxnResponse, error) {
+	for {
+		rollbackCount := s.CountPossibleRollbacks()
+		needsSkip := rollbackCount > s.tags.rollbackCount.Load()
+		// The put increments the key's version. Unlike a compare-and-swap it cannot conflict, and a repeat only skips tags.
+		response, err := s.Transact(ctx, kv.InteractiveWrite, append([]clientv3.Op{clientv3.OpPut(layout.TagCounterKey, "")}, layout.NewTagRangeReads()...)...)
+		if err != nil {
+			return nil, err
+		}
+		stored, vouchCount := kv.GetKeyValue(response.Responses[3]), response.Header.GetRaftTerm()/etcdserver.VouchTermStep
+		skip, err := layout.DecodeTagSkip(stored)
+		if err != nil || !needsSkip && vouchCount <= skip.VouchCount {
+			return response, err
+		}
+		// If the comparison fails, another skip or a restore has had the same effect.
+		if _, err := s.Transact(ctx, kv.InteractiveWrite, clientv3.OpTxn(
+			[]clientv3.Cmp{kv.CompareUnchanged(layout.TagSkipKey, stored.GetModRevision())}, []clientv3.Op{clientv3.OpPut(layout.TagSkipKey, skip.Extend(vouchCount).Encode())}, nil,
+		)); err != nil {
+			return nil, err
+		}
+		s.tags.rollbackCount.Store(rollbackCount)
+	}
+}
+
 func (s *Store) reserveBlock(ctx context.Context) (tagBlock, error) {
 	startTime := time.Now()
-	// The put increments the key's version. Unlike a compare-and-swap it cannot conflict, and a repeat only skips tags.
-	response, err := s.Transact(ctx, kv.InteractiveWrite, append([]clientv3.Op{clientv3.OpPut(layout.TagCounterKey, "")}, layout.NewTagRangeReads()...)...)
+	response, err := s.incrementTagCounter(ctx)
 	if err != nil {
 		return tagBlock{}, fmt.Errorf("reserve tags: %w", err)
 	}

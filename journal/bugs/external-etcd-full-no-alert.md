@@ -5,4 +5,4 @@
 - **Cause.** Only the embedded member set the gauge. etcd before 3.6 reports no quota, and no flag gave it.
 - **Fix.** A controller reads each member's status every 2 s, also before the store opens. `--store-quota-bytes` is accepted with an external etcd.
 - **Test.** `TestSpaceAlarmOfExternalEtcdIsExported`.
-- **Open.** Without that flag, etcd before 3.6 counts as having 2 GiB, so with a smaller quota the alarm precedes the refusal at 85%. Its `/metrics` has the quota.
+- **Later.** The quota is [read from etcd's metrics](external-etcd-fills-without-refusal.md).

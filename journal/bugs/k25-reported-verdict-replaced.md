@@ -6,6 +6,6 @@
 
 **Cause.** No surviving file has the verdict.
 
-**Fix.** Open, and none is possible from the backup alone. A verdict in any surviving segment is kept; see [restore-replaces-verdict](restore-replaces-verdict.md).
+**Fix.** Open, and none is possible: the backup is the same whatever the verdict became, and the switches released the records once it was stored. A verdict in any surviving segment is kept; see [restore-replaces-verdict](restore-replaces-verdict.md).
 
 **Test.** `reproducers/durability/k25-reported-verdict-replaced`, which is expected to fail.

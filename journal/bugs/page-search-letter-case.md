@@ -12,4 +12,4 @@
 
 **Cost.** The API's filters match more than before.
 
-**Limit.** Index files of an earlier release have no folded terms. There a name such as `AcmeCorp` is found only as stored; lower case, upper case and capitalized names are found in any case. A new layout version would close that, but would make every upgrade rebuild the index.
+**Limit.** Index files of an earlier release have no folded terms. There a name such as `AcmeCorp` is found only as stored; lower case, upper case and capitalized names are found in any case. The indexer now [adds the missing terms](upgrade-hides-decomposed-notes.md).

@@ -4,7 +4,7 @@
 
 **Cause.** Such a backup has neither the ages of its traces nor its own time, and an unknown age counts as 0.
 
-**Open.** An age from the restoring controller's wall clock would let a wrong clock delete the restored traces, which is worse. Left to try: date them by their distance from the backup's newest
-traces, and take the smaller of both ages. That needs a second pass over the backup.
+**Open.** An age from the restoring controller's wall clock would let a wrong clock delete the restored traces, which is worse. No other source exists: 0.2.0 writes the same backup of an idle cluster
+at any time. Dating the traces by their distance from the newest one would trust the old cluster's wall clocks, and leaves the newest unchanged.
 
 **Test.** The reproducer, expected to fail.

@@ -93,9 +93,9 @@ func (l *listing) appendMatches(entries []Entry, r *run, limit int) []Entry {
 	return entries
 }
 
-// IsDamaged reports whether the verdict of s could not be decoded, so that no filter on it matches and no incident has it.
+// IsDamaged reports whether the request or the verdict of s could not be decoded, so that no filter on it matches and no incident has it.
 func (s *Summary) IsDamaged() bool {
-	return s.HasVerdict && s.Outcome == pb.Outcome_outcome_unspecified
+	return s.IsRequestDamaged || s.HasVerdict && s.Outcome == pb.Outcome_outcome_unspecified
 }
 
 // CountDamaged returns the number of traces with a tag from firstTag to lastTag whose summary IsDamaged, and whose verdict

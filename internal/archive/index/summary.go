@@ -27,6 +27,8 @@ type Summary struct {
 	Incidents       []*pb.IncidentShare
 	// IsRepeated is set if the index has the trace at another position, where it counts in its incidents.
 	IsRepeated bool
+	// IsRequestDamaged is set if the fields that Summarize fills in are unknown.
+	IsRequestDamaged bool
 }
 
 // Summarize returns the summary of a trace without its verdict.
@@ -41,6 +43,9 @@ func Summarize(tag uint64, trace *pb.StoredTrace) *Summary {
 
 // AddVerdict completes summary. It reads only the fields of verdict that DecodeOutline keeps.
 func AddVerdict(summary *Summary, verdictTime time.Time, verdict *pb.Verdict) {
+	if summary.IsRequestDamaged { // An index knows a damaged trace by its lack of an outcome.
+		verdict = nil
+	}
 	summary.HasVerdict, summary.VerdictTime, summary.Outcome = true, max(verdictTime.UnixMilli(), 0), verdict.GetOutcome()
 	for _, direction := range verdict.GetDirections() {
 		for _, site := range direction.GetLossSites() {

@@ -33,6 +33,15 @@ func listNameTerms(exactKind, foldedKind termKind, name string) []uint64 {
 	return slices.Compact(terms)
 }
 
+// NeedsFoldedTerms reports whether a filter that matches s can miss the row that release 0.2.0 has written for it.
+func (s *Summary) NeedsFoldedTerms() bool {
+	isMissed := func(name string) bool {
+		return !slices.Contains(listNameTerms(tenantTerm, foldedTenantTerm, FoldCase(name)), hashFields(tenantTerm, name))
+	}
+	return isMissed(s.Tenant) || isMissed(s.Submitter) || slices.ContainsFunc(s.SwitchIDs, isMissed) ||
+		slices.ContainsFunc(s.NoteWords, func(word string) bool { return utf8.RuneCountInString(word) < len(word) })
+}
+
 // isUnspaced reports whether character is of a script that is written without spaces.
 func isUnspaced(character rune) bool {
 	return character > unicode.MaxLatin1 && unicode.In(character, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai)

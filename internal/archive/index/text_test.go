@@ -94,7 +94,7 @@ func TestMixedCaseNameIsFoundInARunWithoutFoldedTerms(t *testing.T) {
 		t.Errorf("the stored spelling finds %d traces, expected 1", traceCount)
 	}
 	traceCount := countTraces("acmecorp")
-	expectedfailure.Run(t, "in an index of release 0.2.0, a name such as AcmeCorp is found only in its stored letter case", func(t testing.TB) {
+	expectedfailure.Run(t, "until the indexer has added its folded terms to an index of release 0.2.0, a name such as AcmeCorp is found only in its stored letter case", func(t testing.TB) {
 		if traceCount != 1 {
 			t.Errorf("acmecorp finds %d traces, expected 1", traceCount)
 		}

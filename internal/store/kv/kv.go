@@ -59,6 +59,8 @@ type Options struct {
 	Peers Peers
 	// QuotaBytes defaults to the size at which etcd refuses writes, which also limits it. It stands for that size if etcd reports none.
 	QuotaBytes int64
+	// GetLimitBytes returns that size for an etcd whose status lacks it, or 0 if it is unknown. It may be nil.
+	GetLimitBytes func() int64
 }
 
 // DB is safe for concurrent use.
@@ -71,6 +73,7 @@ type DB struct {
 	checksumRevision atomic.Int64
 	damageLog        rate.Sometimes
 	quotaBytes       int64
+	getLimitBytes    func() int64
 	// readSlots has capacity maxReadCount.
 	readSlots chan struct{}
 
@@ -90,7 +93,7 @@ func Open(ctx context.Context, client *clientv3.Client, options Options) (*DB, e
 	}
 	db := &DB{
 		logger: logger, router: router, peers: cmp.Or[Peers](options.Peers, endpointPeers{router}), damageLog: rate.Sometimes{Interval: time.Second},
-		quotaBytes: options.QuotaBytes, readSlots: make(chan struct{}, maxReadCount), outage: make(chan struct{}),
+		quotaBytes: options.QuotaBytes, getLimitBytes: options.GetLimitBytes, readSlots: make(chan struct{}, maxReadCount), outage: make(chan struct{}),
 	}
 	if err := db.probe(ctx); err != nil {
 		db.Close()
@@ -136,6 +139,9 @@ func (db *DB) GetUsage(ctx context.Context) (Usage, error) {
 	if err != nil {
 		return Usage{}, fmt.Errorf("%w: get status: %w", ErrUnavailable, err)
 	}
+	if status.DbSizeQuota == 0 && db.getLimitBytes != nil {
+		status.DbSizeQuota = db.getLimitBytes()
+	}
 	usage := Usage{
 		UsedBytes: status.DbSizeInUse, QuotaBytes: cmp.Or(db.quotaBytes, status.DbSizeQuota), LimitBytes: cmp.Or(status.DbSizeQuota, db.quotaBytes),
 		OutOfSpace: HasSpaceAlarm(status.Errors),
@@ -167,6 +173,12 @@ func (db *DB) runProbes(ctx context.Context) {
 		}
 	}
 }
+
+// NotePossibleRollback records that the store may have lost acknowledged writes. A probe does so when the revision falls.
+func (db *DB) NotePossibleRollback() { db.router.rollbackCount.Add(1) }
+
+// CountPossibleRollbacks returns how many have been recorded.
+func (db *DB) CountPossibleRollbacks() int64 { return db.router.rollbackCount.Load() }
 
 // GetOutageSignal returns a channel that is closed when the next probe fails.
 func (db *DB) GetOutageSignal() <-chan struct{} {

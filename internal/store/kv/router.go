@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -68,6 +69,8 @@ type route struct {
 // router sends each request to the endpoint that answered last, and copies to the others if that one is slow.
 // clientv3's own balancer was rejected: it keeps a paused member in its round robin, and a watch on it.
 type router struct {
+	rollbackCount atomic.Int64
+
 	client *clientv3.Client
 	logger *slog.Logger
 	ctx    context.Context // Ends on close.
@@ -180,6 +183,9 @@ func (r *router) failOver(failed, replacement *endpoint) {
 func (r *router) observeLifetime(lifetime string, revision int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if revision < r.revision {
+		r.rollbackCount.Add(1)
+	}
 	if lifetime != r.lifetime || revision < r.revision {
 		r.setRouteLocked(r.route.endpoint, r.route.lifetimeCount+1)
 	}

@@ -33,7 +33,7 @@ type TagRanges []TagRange
 
 // NewTagRangeReads returns the reads whose responses DecodeTagRanges takes.
 func NewTagRangeReads(options ...clientv3.OpOption) []clientv3.Op {
-	return []clientv3.Op{clientv3.OpGet(TagSpaceKey, options...), clientv3.OpGet(TagCounterKey, options...)}
+	return []clientv3.Op{clientv3.OpGet(TagSpaceKey, options...), clientv3.OpGet(TagCounterKey, options...), clientv3.OpGet(TagSkipKey, options...)}
 }
 
 // DecodeTagRanges decodes the responses to NewTagRangeReads.
@@ -42,8 +42,12 @@ func DecodeTagRanges(responses []*etcdserverpb.ResponseOp) (TagRanges, error) {
 	if err := DecodeMessage(findKeyValue(responses[0]).GetValue(), &space); err != nil {
 		return nil, err
 	}
+	skip, err := DecodeTagSkip(findKeyValue(responses[2]))
+	if err != nil {
+		return nil, err
+	}
 	base := mark.Tag(space.GetBase())
-	return append(ConvertTagRanges(&space), TagRange{base, base + mark.Tag(findKeyValue(responses[1]).GetVersion())*TagBlockSize}), nil
+	return append(ConvertTagRanges(&space), TagRange{base, base + skip.TagCount + mark.Tag(findKeyValue(responses[1]).GetVersion())*TagBlockSize}), nil
 }
 
 // findKeyValue returns nil if the key that response has read is absent.

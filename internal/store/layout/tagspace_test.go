@@ -1,9 +1,11 @@
 package layout
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -23,4 +25,25 @@ func TestNewTagSpaceIsAheadWhateverTheClockSays(t *testing.T) {
 			bases[space.GetBase()] = true
 		}
 	}
+}
+
+// One pair overlaps with a probability of 2^-15, so the test compares 8 million pairs.
+func TestRestoresOfOneBackupShareNoTag(t *testing.T) {
+	const usedTagCount = 1 << 30
+	bases := make([]uint64, 4096)
+	for index := range bases {
+		var space pb.StoredTagSpace
+		if err := DecodeMessage([]byte(EncodeNewTagSpace(TagRanges{{1 << 55, 1<<55 + 1000}}, 0, time.Now())), &space); err != nil {
+			t.Fatal(err)
+		}
+		bases[index] = space.GetBase()
+	}
+	slices.Sort(bases)
+	expectedfailure.Run(t, "two restores of one backup can, very rarely, hand out the same IDs", func(t testing.TB) {
+		for index := 1; index < len(bases) && !t.Failed(); index++ {
+			if distance := bases[index] - bases[index-1]; distance < usedTagCount {
+				t.Errorf("two restores start %d tags apart, expected at least %d", distance, usedTagCount)
+			}
+		}
+	})
 }

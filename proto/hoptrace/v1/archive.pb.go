@@ -873,9 +873,11 @@ type IndexState struct {
 	EndPosition uint64 `protobuf:"varint,2,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
 	TagChain    uint64 `protobuf:"fixed64,3,opt,name=tag_chain,json=tagChain,proto3" json:"tag_chain,omitempty"`
 	// Positions of which no intact copy existed, each with the tags of its segment.
-	Gaps          []*Segment `protobuf:"bytes,4,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Gaps []*Segment `protobuf:"bytes,4,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// The traces before this position may lack their folded terms. Unset in an index of 0.2.0, where all do.
+	FoldedPosition *uint64 `protobuf:"varint,5,opt,name=folded_position,json=foldedPosition,proto3,oneof" json:"folded_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *IndexState) Reset() {
@@ -934,6 +936,13 @@ func (x *IndexState) GetGaps() []*Segment {
 		return x.Gaps
 	}
 	return nil
+}
+
+func (x *IndexState) GetFoldedPosition() uint64 {
+	if x != nil && x.FoldedPosition != nil {
+		return *x.FoldedPosition
+	}
+	return 0
 }
 
 // IndexManifest lists the files of an index.
@@ -1284,14 +1293,16 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12!\n" +
 	"\fpacket_count\x18\x02 \x01(\rR\vpacketCount\x12)\n" +
 	"\x04site\x18\x03 \x01(\v2\x15.hoptrace.v1.LossSiteR\x04site\x124\n" +
-	"\bunproven\x18\x04 \x01(\v2\x18.hoptrace.v1.UncertaintyR\bunproven\"\x95\x01\n" +
+	"\bunproven\x18\x04 \x01(\v2\x18.hoptrace.v1.UncertaintyR\bunproven\"\xd7\x01\n" +
 	"\n" +
 	"IndexState\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\x06R\tarchiveId\x12!\n" +
 	"\fend_position\x18\x02 \x01(\x04R\vendPosition\x12\x1b\n" +
 	"\ttag_chain\x18\x03 \x01(\x06R\btagChain\x12(\n" +
-	"\x04gaps\x18\x04 \x03(\v2\x14.hoptrace.v1.SegmentR\x04gaps\"\x90\x01\n" +
+	"\x04gaps\x18\x04 \x03(\v2\x14.hoptrace.v1.SegmentR\x04gaps\x12,\n" +
+	"\x0ffolded_position\x18\x05 \x01(\x04H\x00R\x0efoldedPosition\x88\x01\x01B\x12\n" +
+	"\x10_folded_position\"\x90\x01\n" +
 	"\rIndexManifest\x12%\n" +
 	"\x0elayout_version\x18\x01 \x01(\rR\rlayoutVersion\x12-\n" +
 	"\x05state\x18\x02 \x01(\v2\x17.hoptrace.v1.IndexStateR\x05state\x12)\n" +
@@ -1379,6 +1390,7 @@ func file_hoptrace_v1_archive_proto_init() {
 	file_hoptrace_v1_archive_proto_msgTypes[2].OneofWrappers = []any{}
 	file_hoptrace_v1_archive_proto_msgTypes[5].OneofWrappers = []any{}
 	file_hoptrace_v1_archive_proto_msgTypes[6].OneofWrappers = []any{}
+	file_hoptrace_v1_archive_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -32,6 +32,8 @@ type CollectorReport struct {
 	// The traces whose origin NIC is to be looked up. A lookup may stay unanswered.
 	NicLookupTags []uint64      `protobuf:"fixed64,4,rep,packed,name=nic_lookup_tags,json=nicLookupTags,proto3" json:"nic_lookup_tags,omitempty"`
 	Switches      *SwitchReport `protobuf:"bytes,5,opt,name=switches,proto3" json:"switches,omitempty"`
+	// In the first report of a session: Tick.added_voters of the last tick of a controller with this name.
+	AddedVoters   map[string]string `protobuf:"bytes,20,rep,name=added_voters,json=addedVoters,proto3" json:"added_voters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,6 +99,13 @@ func (x *CollectorReport) GetNicLookupTags() []uint64 {
 func (x *CollectorReport) GetSwitches() *SwitchReport {
 	if x != nil {
 		return x.Switches
+	}
+	return nil
+}
+
+func (x *CollectorReport) GetAddedVoters() map[string]string {
+	if x != nil {
+		return x.AddedVoters
 	}
 	return nil
 }
@@ -402,7 +411,9 @@ type Tick struct {
 	// The store addresses of the live controllers, by name.
 	ControllerAddresses map[string]string `protobuf:"bytes,1,rep,name=controller_addresses,json=controllerAddresses,proto3" json:"controller_addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Taking the assignments from this controller spreads the collectors evenly.
-	IsPreferred   bool `protobuf:"varint,2,opt,name=is_preferred,json=isPreferred,proto3" json:"is_preferred,omitempty"`
+	IsPreferred bool `protobuf:"varint,2,opt,name=is_preferred,json=isPreferred,proto3" json:"is_preferred,omitempty"`
+	// The peer addresses, by name, of the store's voters that this controller's --initial-cluster omits.
+	AddedVoters   map[string]string `protobuf:"bytes,20,rep,name=added_voters,json=addedVoters,proto3" json:"added_voters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,6 +460,13 @@ func (x *Tick) GetIsPreferred() bool {
 		return x.IsPreferred
 	}
 	return false
+}
+
+func (x *Tick) GetAddedVoters() map[string]string {
+	if x != nil {
+		return x.AddedVoters
+	}
+	return nil
 }
 
 // Assignment is the stored state of a trace that the collector is to drive.
@@ -1171,13 +1189,17 @@ var File_hoptrace_v1_commit_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\n" +
-	"\x18hoptrace/v1/commit.proto\x12\vhoptrace.v1\x1a\x15hoptrace/v1/api.proto\x1a\x1bhoptrace/v1/collector.proto\x1a\x18hoptrace/v1/record.proto\"\xa4\x02\n" +
+	"\x18hoptrace/v1/commit.proto\x12\vhoptrace.v1\x1a\x15hoptrace/v1/api.proto\x1a\x1bhoptrace/v1/collector.proto\x1a\x18hoptrace/v1/record.proto\"\xb6\x03\n" +
 	"\x0fCollectorReport\x124\n" +
 	"\x06status\x18\x01 \x01(\v2\x1c.hoptrace.v1.CollectorStatusR\x06status\x12M\n" +
 	"\x12assignment_request\x18\x02 \x01(\v2\x1e.hoptrace.v1.AssignmentRequestR\x11assignmentRequest\x12-\n" +
 	"\acommits\x18\x03 \x03(\v2\x13.hoptrace.v1.CommitR\acommits\x12&\n" +
 	"\x0fnic_lookup_tags\x18\x04 \x03(\x06R\rnicLookupTags\x125\n" +
-	"\bswitches\x18\x05 \x01(\v2\x19.hoptrace.v1.SwitchReportR\bswitches\"f\n" +
+	"\bswitches\x18\x05 \x01(\v2\x19.hoptrace.v1.SwitchReportR\bswitches\x12P\n" +
+	"\fadded_voters\x18\x14 \x03(\v2-.hoptrace.v1.CollectorReport.AddedVotersEntryR\vaddedVoters\x1a>\n" +
+	"\x10AddedVotersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"f\n" +
 	"\x11AssignmentRequest\x12.\n" +
 	"\x06traces\x18\x01 \x03(\v2\x16.hoptrace.v1.HeldTraceR\x06traces\x12!\n" +
 	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\"R\n" +
@@ -1199,11 +1221,15 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\rnic_locations\x18\x06 \x03(\v2\x18.hoptrace.v1.NICLocationR\fnicLocations\x129\n" +
 	"\tdirectory\x18\a \x01(\v2\x1b.hoptrace.v1.AgentDirectoryR\tdirectory\x121\n" +
 	"\aoutages\x18\b \x01(\v2\x17.hoptrace.v1.OutageListR\aoutages\x12<\n" +
-	"\x0eserved_periods\x18( \x03(\v2\x15.hoptrace.v1.IntervalR\rservedPeriods\"\xd0\x01\n" +
+	"\x0eserved_periods\x18( \x03(\v2\x15.hoptrace.v1.IntervalR\rservedPeriods\"\xd7\x02\n" +
 	"\x04Tick\x12]\n" +
 	"\x14controller_addresses\x18\x01 \x03(\v2*.hoptrace.v1.Tick.ControllerAddressesEntryR\x13controllerAddresses\x12!\n" +
-	"\fis_preferred\x18\x02 \x01(\bR\visPreferred\x1aF\n" +
+	"\fis_preferred\x18\x02 \x01(\bR\visPreferred\x12E\n" +
+	"\fadded_voters\x18\x14 \x03(\v2\".hoptrace.v1.Tick.AddedVotersEntryR\vaddedVoters\x1aF\n" +
 	"\x18ControllerAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +
+	"\x10AddedVotersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd8\x01\n" +
 	"\n" +
@@ -1277,7 +1303,7 @@ func file_hoptrace_v1_commit_proto_rawDescGZIP() []byte {
 	return file_hoptrace_v1_commit_proto_rawDescData
 }
 
-var file_hoptrace_v1_commit_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_hoptrace_v1_commit_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_hoptrace_v1_commit_proto_goTypes = []any{
 	(*CollectorReport)(nil),     // 0: hoptrace.v1.CollectorReport
 	(*AssignmentRequest)(nil),   // 1: hoptrace.v1.AssignmentRequest
@@ -1296,38 +1322,42 @@ var file_hoptrace_v1_commit_proto_goTypes = []any{
 	(*OutageList)(nil),          // 14: hoptrace.v1.OutageList
 	(*SwitchOutage)(nil),        // 15: hoptrace.v1.SwitchOutage
 	(*ControllerHeartbeat)(nil), // 16: hoptrace.v1.ControllerHeartbeat
-	nil,                         // 17: hoptrace.v1.Tick.ControllerAddressesEntry
-	nil,                         // 18: hoptrace.v1.AgentDirectory.AddressesEntry
-	(*CollectorStatus)(nil),     // 19: hoptrace.v1.CollectorStatus
-	(*Interval)(nil),            // 20: hoptrace.v1.Interval
-	(*TraceState)(nil),          // 21: hoptrace.v1.TraceState
+	nil,                         // 17: hoptrace.v1.CollectorReport.AddedVotersEntry
+	nil,                         // 18: hoptrace.v1.Tick.ControllerAddressesEntry
+	nil,                         // 19: hoptrace.v1.Tick.AddedVotersEntry
+	nil,                         // 20: hoptrace.v1.AgentDirectory.AddressesEntry
+	(*CollectorStatus)(nil),     // 21: hoptrace.v1.CollectorStatus
+	(*Interval)(nil),            // 22: hoptrace.v1.Interval
+	(*TraceState)(nil),          // 23: hoptrace.v1.TraceState
 }
 var file_hoptrace_v1_commit_proto_depIdxs = []int32{
-	19, // 0: hoptrace.v1.CollectorReport.status:type_name -> hoptrace.v1.CollectorStatus
+	21, // 0: hoptrace.v1.CollectorReport.status:type_name -> hoptrace.v1.CollectorStatus
 	1,  // 1: hoptrace.v1.CollectorReport.assignment_request:type_name -> hoptrace.v1.AssignmentRequest
 	3,  // 2: hoptrace.v1.CollectorReport.commits:type_name -> hoptrace.v1.Commit
 	11, // 3: hoptrace.v1.CollectorReport.switches:type_name -> hoptrace.v1.SwitchReport
-	2,  // 4: hoptrace.v1.AssignmentRequest.traces:type_name -> hoptrace.v1.HeldTrace
-	5,  // 5: hoptrace.v1.ControllerMessage.tick:type_name -> hoptrace.v1.Tick
-	6,  // 6: hoptrace.v1.ControllerMessage.assignments:type_name -> hoptrace.v1.Assignment
-	7,  // 7: hoptrace.v1.ControllerMessage.removals:type_name -> hoptrace.v1.Removal
-	8,  // 8: hoptrace.v1.ControllerMessage.refusals:type_name -> hoptrace.v1.Refusal
-	9,  // 9: hoptrace.v1.ControllerMessage.nic_locations:type_name -> hoptrace.v1.NICLocation
-	10, // 10: hoptrace.v1.ControllerMessage.directory:type_name -> hoptrace.v1.AgentDirectory
-	14, // 11: hoptrace.v1.ControllerMessage.outages:type_name -> hoptrace.v1.OutageList
-	20, // 12: hoptrace.v1.ControllerMessage.served_periods:type_name -> hoptrace.v1.Interval
-	17, // 13: hoptrace.v1.Tick.controller_addresses:type_name -> hoptrace.v1.Tick.ControllerAddressesEntry
-	21, // 14: hoptrace.v1.Assignment.state:type_name -> hoptrace.v1.TraceState
-	18, // 15: hoptrace.v1.AgentDirectory.addresses:type_name -> hoptrace.v1.AgentDirectory.AddressesEntry
-	12, // 16: hoptrace.v1.SwitchReport.failed:type_name -> hoptrace.v1.FailedSwitch
-	13, // 17: hoptrace.v1.SwitchReport.reached:type_name -> hoptrace.v1.ReachedSwitch
-	15, // 18: hoptrace.v1.OutageList.outages:type_name -> hoptrace.v1.SwitchOutage
-	19, // 19: hoptrace.v1.ControllerHeartbeat.collectors:type_name -> hoptrace.v1.CollectorStatus
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	17, // 4: hoptrace.v1.CollectorReport.added_voters:type_name -> hoptrace.v1.CollectorReport.AddedVotersEntry
+	2,  // 5: hoptrace.v1.AssignmentRequest.traces:type_name -> hoptrace.v1.HeldTrace
+	5,  // 6: hoptrace.v1.ControllerMessage.tick:type_name -> hoptrace.v1.Tick
+	6,  // 7: hoptrace.v1.ControllerMessage.assignments:type_name -> hoptrace.v1.Assignment
+	7,  // 8: hoptrace.v1.ControllerMessage.removals:type_name -> hoptrace.v1.Removal
+	8,  // 9: hoptrace.v1.ControllerMessage.refusals:type_name -> hoptrace.v1.Refusal
+	9,  // 10: hoptrace.v1.ControllerMessage.nic_locations:type_name -> hoptrace.v1.NICLocation
+	10, // 11: hoptrace.v1.ControllerMessage.directory:type_name -> hoptrace.v1.AgentDirectory
+	14, // 12: hoptrace.v1.ControllerMessage.outages:type_name -> hoptrace.v1.OutageList
+	22, // 13: hoptrace.v1.ControllerMessage.served_periods:type_name -> hoptrace.v1.Interval
+	18, // 14: hoptrace.v1.Tick.controller_addresses:type_name -> hoptrace.v1.Tick.ControllerAddressesEntry
+	19, // 15: hoptrace.v1.Tick.added_voters:type_name -> hoptrace.v1.Tick.AddedVotersEntry
+	23, // 16: hoptrace.v1.Assignment.state:type_name -> hoptrace.v1.TraceState
+	20, // 17: hoptrace.v1.AgentDirectory.addresses:type_name -> hoptrace.v1.AgentDirectory.AddressesEntry
+	12, // 18: hoptrace.v1.SwitchReport.failed:type_name -> hoptrace.v1.FailedSwitch
+	13, // 19: hoptrace.v1.SwitchReport.reached:type_name -> hoptrace.v1.ReachedSwitch
+	15, // 20: hoptrace.v1.OutageList.outages:type_name -> hoptrace.v1.SwitchOutage
+	21, // 21: hoptrace.v1.ControllerHeartbeat.collectors:type_name -> hoptrace.v1.CollectorStatus
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_commit_proto_init() }
@@ -1344,7 +1374,7 @@ func file_hoptrace_v1_commit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_commit_proto_rawDesc), len(file_hoptrace_v1_commit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
