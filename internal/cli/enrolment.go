@@ -86,7 +86,7 @@ func (s *session) listUnenrolledSwitches(service enrolmentService) (switchIDs []
 		return nil, err
 	}
 	for _, entry := range response.Msg.GetEnrolments() {
-		if entry.GetIsRevoked() || entry.GetIsUntrusted() || entry.GetExpiryTime().AsTime().Before(time.Now()) {
+		if entry.GetIsRevoked() || entry.GetIsUntrusted() || entry.GetWasRemoved() || entry.GetExpiryTime().AsTime().Before(time.Now()) {
 			switchIDs = append(switchIDs, entry.GetSwitchId())
 		}
 	}
@@ -107,6 +107,8 @@ func newListEnrolmentsCommand() *cobra.Command {
 			switch {
 			case entry.GetIsRevoked():
 				expiry = "revoked"
+			case entry.GetWasRemoved():
+				expiry = "retired"
 			case entry.GetIsUntrusted():
 				expiry = "untrusted"
 			case entry.GetExpiryTime() != nil:

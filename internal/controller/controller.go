@@ -104,6 +104,7 @@ func (c *Controller) Run(ctx context.Context) error {
 	runContext, cancel := context.WithCancel(ctx)
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() { c.runCleanup(runContext) })
+	goroutines.Go(func() { c.followInventory(runContext) })
 	err := c.commits.Run(runContext)
 	cancel()
 	goroutines.Wait()

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"log/slog"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -23,6 +24,12 @@ func (c *Controller) UpdateInventory(
 	}
 	storeContext, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
+	if slices.ContainsFunc(request.Msg.GetPut().GetSwitches(), func(entry *pb.Switch) bool { return (*c.store.GetAgentAddresses())[entry.GetId()] == "" }) {
+		// followInventory may not have seen the removal yet.
+		if err := c.store.MarkRemovedSwitches(storeContext); err != nil {
+			c.config.Logger.Warn("cannot mark the enrolments of removed switches", "error", err)
+		}
+	}
 	details := []slog.Attr{slog.Any("put", listEntryNames(request.Msg.GetPut())), slog.Any("removed", listEntryNames(request.Msg.GetRemove()))}
 	if err := c.store.UpdateInventory(storeContext, request.Msg.GetPut(), request.Msg.GetRemove(), request.Msg.GetExpectedNics()...); err != nil {
 		if mayHaveWritten(err) {

@@ -32,7 +32,11 @@ func (c *Controller) ListTraces(ctx context.Context, request *connect.Request[pb
 	if err := c.requireAuditedRole(ctx, auth.RoleViewer, "the list of traces"); err != nil {
 		return nil, err
 	}
-	query, err := parseQuery(request.Msg)
+	resolved, err := c.resolveSiteReference(ctx, request.Msg)
+	if err != nil {
+		return nil, err
+	}
+	query, err := parseQuery(resolved)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
@@ -60,6 +64,9 @@ func (c *Controller) ListTraces(ctx context.Context, request *connect.Request[pb
 	}
 	if err := c.redactTraces(ctx, traces); err != nil {
 		return nil, err
+	}
+	if isGuessedKey(traces, request.Msg.GetIncidentKey()) {
+		traces, next = nil, 0
 	}
 	c.auditList(ctx, traces)
 	c.addNotices(traces...)

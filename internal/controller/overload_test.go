@@ -41,7 +41,9 @@ func TestSubmissionsAreRefusedWhileTheStoreIsSlow(t *testing.T) {
 	results := make(chan error, slotCount+extraCount)
 	for range cap(results) {
 		go func() {
-			_, err := server.createTrace(t.Context(), newValidRequest(), "")
+			// Over HTTP, the handshakes of so many calls can outlast the store's timeout.
+			ctx := auth.NewContext(t.Context(), auth.Identity{Name: "support", Role: auth.RoleAdmin})
+			_, err := server.controller.CreateTrace(ctx, connect.NewRequest(&pb.CreateTraceRequest{Request: newValidRequest()}))
 			results <- err
 		}()
 	}

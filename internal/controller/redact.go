@@ -16,8 +16,9 @@ import (
 
 // redactTraces replaces each of traces by a copy that the caller may see, with its wording.
 func (c *Controller) redactTraces(ctx context.Context, traces []*pb.Trace) error {
+	redact := c.newReplyFilter(ctx)
 	for index, trace := range traces {
-		redacted, err := c.redactUpdate(ctx, &pb.WatchTraceResponse{Trace: trace})
+		redacted, err := redact(&pb.WatchTraceResponse{Trace: trace})
 		if err != nil {
 			return err
 		}
@@ -31,25 +32,35 @@ func (c *Controller) redactTrace(ctx context.Context, trace *pb.Trace) (*pb.Trac
 	return redacted.GetTrace(), err
 }
 
-// redactUpdate returns update, or for a caller who is limited to tenants a copy without the values of other tenants.
 func (c *Controller) redactUpdate(ctx context.Context, update *pb.WatchTraceResponse) (*pb.WatchTraceResponse, error) {
+	return c.newReplyFilter(ctx)(update)
+}
+
+// newReplyFilter returns a function for the traces of one reply. That returns its argument, or for a caller who is limited to
+// tenants a copy without the values of other tenants.
+func (c *Controller) newReplyFilter(ctx context.Context) func(*pb.WatchTraceResponse) (*pb.WatchTraceResponse, error) {
 	caller, _ := auth.FromContext(ctx)
-	if caller.Tenants == nil || (update.GetTrace().GetVerdict() == nil && update.GetProgress() == nil) {
+	var filter *redaction.Filter
+	return func(update *pb.WatchTraceResponse) (*pb.WatchTraceResponse, error) {
+		if caller.Tenants == nil || (update.GetTrace().GetVerdict() == nil && update.GetProgress() == nil) {
+			return removePeerOwners(update), nil
+		}
+		storeContext, cancel := context.WithTimeout(ctx, storeTimeout)
+		defer cancel()
+		if filter == nil {
+			current, err := c.store.ReadRecentInventory(storeContext)
+			if err != nil {
+				return nil, c.convertError(ctx, err)
+			}
+			filter = redaction.NewFilter(current.View, caller.Tenants)
+		}
+		update = proto.CloneOf(update)
+		if err := filter.Redact(storeContext, update.GetTrace(), update.GetProgress()); err != nil {
+			return nil, c.convertError(ctx, err)
+		}
+		explainTrace(update.GetTrace())
 		return removePeerOwners(update), nil
 	}
-	storeContext, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	current, err := c.store.ReadRecentInventory(storeContext)
-	if err != nil {
-		return nil, c.convertError(ctx, err)
-	}
-	current.RestrictToTenants(caller.Tenants)
-	update = proto.CloneOf(update)
-	if err := redaction.Redact(storeContext, current.View, caller.Tenants, update.GetTrace(), update.GetProgress()); err != nil {
-		return nil, c.convertError(ctx, err)
-	}
-	explainTrace(update.GetTrace())
-	return removePeerOwners(update), nil
 }
 
 // removePeerOwners does not modify update, which other callers may share.
@@ -75,17 +86,22 @@ func (c *Controller) redactIncidents(ctx context.Context, incidents []*pb.Incide
 	if caller, _ := auth.FromContext(ctx); caller.Tenants == nil {
 		return nil
 	}
+	redact := c.newReplyFilter(ctx)
 	for _, incident := range incidents {
 		if !redaction.HasRule(incident.GetSite().GetDrop()) {
 			continue
 		}
-		example, err := c.readExample(ctx, incident)
+		whole, err := c.readExample(ctx, incident)
+		if err != nil {
+			return err
+		}
+		example, err := redact(&pb.WatchTraceResponse{Trace: whole})
 		if err != nil {
 			return err
 		}
 		incident.Site = proto.CloneOf(incident.GetSite())
 		drop := redaction.HideRule(incident.GetSite().GetDrop())
-		for _, result := range example.GetVerdict().GetDirections() {
+		for _, result := range example.GetTrace().GetVerdict().GetDirections() {
 			// The rule's text is taken from the example too, because the incident's may be that of another tenant's trace.
 			if index := slices.IndexFunc(result.GetLossSites(), func(site *pb.LossSite) bool {
 				return site.GetSwitchId() == incident.Site.GetSwitchId() && site.GetDrop().GetRuleId() == incident.Site.GetDrop().GetRuleId() &&
@@ -94,12 +110,14 @@ func (c *Controller) redactIncidents(ctx context.Context, incidents []*pb.Incide
 				drop = result.GetLossSites()[index].GetDrop()
 			}
 		}
-		incident.Site.Drop = drop
+		if incident.Site.Drop = drop; drop.GetRuleId() == redaction.Placeholder {
+			incident.Key = formatSiteReference(whole, incident.GetKey())
+		}
 	}
 	return nil
 }
 
-// readExample returns the first example of incident as the caller sees it, or nil if that trace is gone.
+// readExample returns the first example of incident, or nil if that trace is gone.
 func (c *Controller) readExample(ctx context.Context, incident *pb.Incident) (*pb.Trace, error) {
 	if len(incident.GetExampleTraceIds()) == 0 {
 		return nil, nil
@@ -112,5 +130,5 @@ func (c *Controller) readExample(ctx context.Context, incident *pb.Incident) (*p
 	case err != nil:
 		return nil, c.convertError(ctx, err)
 	}
-	return c.redactTrace(ctx, trace)
+	return trace, nil
 }

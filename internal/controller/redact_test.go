@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/controller"
+	"github.com/curiocloud/hoptrace/internal/testrequire"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -206,5 +208,44 @@ func TestRuleAtTheTracedSwitchFollowsTheInventoryOfTheSubmission(t *testing.T) {
 				t.Errorf("the replies are %s, expected no tenant-2 and isShown = %t for rule-17", text, test.isShown)
 			}
 		})
+	}
+}
+
+func TestIncidentWithAHiddenRuleListsItsTracesButConfirmsNoGuess(t *testing.T) {
+	t.Parallel()
+	server := startWithInventory(t, controller.Config{})
+	limited := server.withCaller("support", "tenant-1")
+	trace, err := limited.createTrace(t.Context(), newRequest("vm-1", "10.0.1.5", "203.0.113.9"), "")
+	requireNoError(t, err)
+	_, _, _, err = server.store.UpdateTrace(t.Context(), mark.Tag(trace.GetTag()), 1, pathToPeer{"203.0.113.9", "10.0.2.9", "host-3", "vm-3/ens3", "host-3"}.buildUpdate())
+	requireNoError(t, err)
+	for keySource, expectedCount := range map[*testServer]int{limited: 1, server: 0} {
+		incidents, err := keySource.traces.ListIncidents(t.Context(), connect.NewRequest(&pb.ListIncidentsRequest{}))
+		requireNoError(t, err)
+		key := incidents.Msg.GetIncidents()[0].GetKey()
+		listed, err := limited.traces.ListTraces(t.Context(), connect.NewRequest(&pb.ListTracesRequest{IncidentKey: key}))
+		requireNoError(t, err)
+		if count := len(listed.Msg.GetTraces()); count != expectedCount {
+			t.Errorf("the key %q lists %d traces, expected %d", key, count, expectedCount)
+		}
+	}
+}
+
+func TestTraceIsCancelledWhenItsPublicAddressMovesToAnotherTenant(t *testing.T) {
+	t.Parallel()
+	server := startWithInventory(t, controller.Config{})
+	moved, err := server.createTrace(t.Context(), newRequest("vm-1", "198.51.100.1", "203.0.113.7"), "")
+	requireNoError(t, err)
+	outbound, err := server.createTrace(t.Context(), newRequest("vm-1", "10.0.1.5", "203.0.113.9"), "")
+	requireNoError(t, err)
+	requireNoError(t, server.importFile(t.Context(), strings.NewReader(strings.NewReplacer("203.0.113.7", "", "203.0.113.9", "203.0.113.9 203.0.113.7").Replace(testInventory))))
+	isCancelled := func(trace *pb.Trace) bool {
+		running, err := server.store.ListRunningTraces(t.Context())
+		requireNoError(t, err)
+		return running[mark.Tag(trace.GetTag())].State.GetRequestedEnd() == pb.EndCause_cancel_requested
+	}
+	testrequire.WaitUntil(t, time.Minute, "the inbound trace is cancelled", func() bool { return isCancelled(moved) })
+	if isCancelled(outbound) {
+		t.Error("the outbound trace is cancelled, expected it to run")
 	}
 }

@@ -198,6 +198,9 @@ func (s *Service) storeApplicant(ctx context.Context, applicant *pki.Applicant) 
 		return false, connect.NewError(connect.CodeUnavailable, err)
 	}
 	err = s.config.Store.UpdateEnrolment(ctx, applicant.SwitchID, func(enrolment *pb.Enrolment) error {
+		if err := applyAgentAddress(enrolment, applicant, (*s.config.Store.GetAgentAddresses())[applicant.SwitchID]); err != nil {
+			return err
+		}
 		isRenewalDeferred = deferRenewal(enrolment, applicant, restoreID, 2*pki.GetCheckInInterval(s.config.Enroller.GetValidity()), time.Now())
 		return applyCheckIn(enrolment, applicant, time.Now())
 	})
@@ -207,14 +210,30 @@ func (s *Service) storeApplicant(ctx context.Context, applicant *pki.Applicant) 
 	return isRenewalDeferred, err
 }
 
+// applyAgentAddress refuses the key of a retired host whose ID the inventory has given to a host at another address. A switch
+// that returns at its old address was removed by mistake, and keeps its key. address is empty if it has not been loaded yet.
+func applyAgentAddress(enrolment *pb.Enrolment, applicant *pki.Applicant, address string) error {
+	hasNewToken := applicant.Expiry.IsZero() && applicant.CredentialTime.After(enrolment.GetKeyTime().AsTime())
+	if enrolment.GetWasRemoved() && enrolment.GetKeyHash() == applicant.KeyHash && enrolment.GetAgentAddress() != address && !hasNewToken {
+		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("switch %q was retired with this key; it needs a new join token", applicant.SwitchID))
+	}
+	enrolment.WasRemoved, enrolment.AgentAddress = false, address
+	return nil
+}
+
 // applyCheckIn keeps one key for each switch. A key replaces another only with a credential that was issued after the other
 // was first seen. A join token therefore admits one key, and a replaced key cannot renew its certificate.
 func applyCheckIn(enrolment *pb.Enrolment, applicant *pki.Applicant, now time.Time) error {
 	if enrolment.GetKeyHash() != applicant.KeyHash {
-		if keyTime := enrolment.GetKeyTime(); keyTime != nil && !applicant.CredentialTime.After(keyTime.AsTime()) {
+		keyTime := enrolment.GetKeyTime()
+		if applicant.Expiry.IsZero() && enrolment.GetFirstSeenTime().AsTime().After(keyTime.AsTime()) {
+			keyTime = enrolment.GetFirstSeenTime()
+		}
+		if keyTime != nil && !applicant.CredentialTime.After(keyTime.AsTime()) {
 			return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("switch %q has had another key since %s; it needs a join token that was created later",
 				applicant.SwitchID, keyTime.AsTime().Format(time.RFC3339)))
 		}
+		enrolment.FirstSeenTime = timestamppb.New(now)
 		// The clock of the credential's issuer may be ahead. The first certificate of a switch without an enrolment, as after
 		// a restore, may be that of a replaced key, and must yield to a later one.
 		if applicant.CredentialTime.After(now) || enrolment.GetKeyHash() == "" && !applicant.Expiry.IsZero() {

@@ -16,6 +16,8 @@ type owner struct {
 	view    *table.View
 	tenants []string
 	err     error
+	// ownNICs caches listOwnNICs, which can read a bucket for each network of the tenants.
+	ownNICs map[netip.Addr][]*pb.NIC
 }
 
 func (o *owner) noteError(err error) {
@@ -46,8 +48,14 @@ func (o *owner) getNetwork(networkID string) *pb.Network {
 
 // listOwnNICs returns the caller's NICs that have address, in any of its networks.
 func (o *owner) listOwnNICs(address netip.Addr) []*pb.NIC {
+	nics, isCached := o.ownNICs[address]
+	if isCached {
+		return nics
+	}
 	nics, err := o.view.FindTenantNICs(o.ctx, o.tenants, address)
-	o.noteError(err)
+	if o.noteError(err); err == nil {
+		o.ownNICs[address] = nics
+	}
 	return nics
 }
 

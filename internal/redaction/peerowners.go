@@ -18,12 +18,12 @@ var sharedAddressSpace = netip.MustParsePrefix("100.64.0.0/10")
 
 // FindPeerOwners returns what Redact needs of the inventory at the submission of a resolved request. getSwitchIndex may return nil.
 func FindPeerOwners(
-	ctx context.Context, view *table.View, getSwitchIndex func(context.Context) (table.SwitchIndex, error), request *pb.TraceRequest, isInbound bool,
+	ctx context.Context, view *table.View, getSwitchIndex func(context.Context) (*table.SwitchIndex, error), request *pb.TraceRequest, isInbound bool,
 ) (*pb.PeerOwners, error) {
 	o, peer, result := &owner{ctx: ctx, view: view}, getRequestedPeer(request, isInbound), &pb.PeerOwners{}
 	near := o.findNIC(formatNearPort(request))
-	addOwner := func(networkID, switchID string, address netip.Addr) {
-		result.Owners = append(result.Owners, &pb.PeerOwner{Tenant: o.getNetwork(networkID).GetTenant(), SwitchId: switchID, Address: address.String()})
+	addOwner := func(tenant, switchID string, address netip.Addr) {
+		result.Owners = append(result.Owners, &pb.PeerOwner{Tenant: tenant, SwitchId: switchID, Address: address.String()})
 	}
 	if peer.IsSingleIP() {
 		// An address of the traced network is not routed to another network.
@@ -33,7 +33,7 @@ func FindPeerOwners(
 				return nil, o.err
 			}
 			for _, nic := range nics {
-				addOwner(nic.GetNetworkId(), nic.GetSwitchId(), peer.Addr())
+				addOwner(o.getNetwork(nic.GetNetworkId()).GetTenant(), nic.GetSwitchId(), peer.Addr())
 			}
 			if result.IsComplete = len(nics) > 0; result.IsComplete {
 				return result, o.err
@@ -46,12 +46,20 @@ func FindPeerOwners(
 		return result, o.err
 	}
 	tenant := o.getNetwork(near.GetNetworkId()).GetTenant()
-	for _, entry := range index[near.GetSwitchId()] {
-		if peer.Contains(entry.Address) && o.getNetwork(entry.NetworkID).GetTenant() != tenant && len(o.findNICs(near.GetNetworkId(), entry.Address)) == 0 {
-			if len(result.GetOwners()) == maxPeerOwnerCount {
-				return nil, o.err
+	for _, overlap := range index.OverlapsByTenant[tenant] {
+		for _, other := range overlap.Tenants {
+			if other != tenant && len(result.GetOverlaps()) < maxPeerOwnerCount {
+				result.Overlaps = append(result.Overlaps, &pb.PeerOwner{Tenant: other, SwitchId: overlap.SwitchID, Address: overlap.Address.String()})
 			}
-			addOwner(entry.NetworkID, near.GetSwitchId(), entry.Address)
+		}
+	}
+	for _, entry := range index.AddressesBySwitchID[near.GetSwitchId()] {
+		if peer.Contains(entry.Address) && entry.Tenant != tenant && len(o.findNICs(near.GetNetworkId(), entry.Address)) == 0 {
+			if len(result.GetOwners()) == maxPeerOwnerCount {
+				result.IsComplete = false
+				return result, o.err
+			}
+			addOwner(entry.Tenant, near.GetSwitchId(), entry.Address)
 		}
 	}
 	result.SearchedSwitchId = near.GetSwitchId()

@@ -43,3 +43,12 @@ func (r *redactor) ownsFlow(seen *pb.Flow) bool {
 		return address.IsValid() && !isPublic && !r.knownAddresses[address] && len(r.listOwnNICs(address)) == 0
 	})
 }
+
+// isIdleWithUnknownPeer reports whether the verdict has no packet, and its one peer is not the caller's. The evidence names that
+// peer if it is another tenant's, so its presence alone would tell such an address from an unknown one.
+func (r *redactor) isIdleWithUnknownPeer() bool {
+	verdict := r.trace.GetVerdict()
+	return verdict != nil && r.requestedPeer.IsSingleIP() && !r.trace.GetInbound() &&
+		!slices.ContainsFunc(verdict.GetDirections(), func(result *pb.DirectionResult) bool { return result.GetMarkedCount() > 0 }) &&
+		!r.isOwnPeer(r.requestedPeer.Addr())
+}

@@ -29,16 +29,30 @@ type redactor struct {
 	isLookedUp    map[netip.Addr]bool
 	// knownAddresses are those that the request has, or that packets had at a port of the caller or of a gateway.
 	knownAddresses map[netip.Addr]bool
-	// nearSwitchIDs had the traced NIC, and pathSwitchIDs have a node.
-	nearSwitchIDs, pathSwitchIDs []string
+	// nearSwitchIDs had the traced NIC.
+	nearSwitchIDs []string
+	// switchIDsByPeer has the switches at which packets arrived with an address as their far end.
+	switchIDsByPeer map[netip.Addr][]string
+	// isNearAddressLost is the result of hasLostNearAddress. No tuple or rule is then known to be the caller's.
+	isNearAddressLost bool
 	// shownDrops are the rules that the verdict still names.
 	shownDrops []*pb.Drop
 }
 
-// Redact changes trace, and progress unless that is nil, for a caller with tenants. view must be restricted to those.
+// Filter redacts the traces of one reply, which share its lookups. It is not safe for concurrent use.
+type Filter struct{ owner owner }
+
+// NewFilter returns the Filter for a caller with tenants, and restricts view to those.
+func NewFilter(view *table.View, tenants []string) *Filter {
+	view.RestrictToTenants(tenants)
+	return &Filter{owner{view: view, tenants: tenants, ownNICs: map[netip.Addr][]*pb.NIC{}}}
+}
+
+// Redact changes trace, and progress unless that is nil.
 // It does not change the trace's wording, which must be derived afterwards.
-func Redact(ctx context.Context, view *table.View, tenants []string, trace *pb.Trace, progress *pb.Progress) error {
-	r := &redactor{owner: &owner{ctx: ctx, view: view, tenants: tenants}, trace: trace, knownAddresses: map[netip.Addr]bool{}, isLookedUp: map[netip.Addr]bool{}}
+func (f *Filter) Redact(ctx context.Context, trace *pb.Trace, progress *pb.Progress) error {
+	f.owner.ctx = ctx
+	r := &redactor{owner: &f.owner, trace: trace, knownAddresses: map[netip.Addr]bool{}, isLookedUp: map[netip.Addr]bool{}}
 	directions := slices.Concat(trace.GetVerdict().GetDirections(), progress.GetDirections())
 	r.locateEnds(directions)
 	for _, result := range directions {
@@ -56,7 +70,7 @@ func Redact(ctx context.Context, view *table.View, tenants []string, trace *pb.T
 			}
 		}
 	}
-	if trace.GetIsRedacted() || !r.ownsRecords() {
+	if trace.GetIsRedacted() || !r.ownsRecords() || r.isIdleWithUnknownPeer() {
 		trace.Evidence, trace.LateRecords, trace.IsRedacted = nil, nil, true
 	}
 	return r.err
@@ -64,6 +78,7 @@ func Redact(ctx context.Context, view *table.View, tenants []string, trace *pb.T
 
 func (r *redactor) locateEnds(directions []*pb.DirectionResult) {
 	r.requestedPeer = getRequestedPeer(r.trace.GetRequest(), r.trace.GetInbound())
+	r.switchIDsByPeer, r.isNearAddressLost = map[netip.Addr][]string{}, r.hasLostNearAddress(directions)
 	if r.requestedPeer.IsSingleIP() {
 		r.knownAddresses[r.requestedPeer.Addr()] = true
 		r.addForeignPeers(r.requestedPeer.Addr())
@@ -73,7 +88,8 @@ func (r *redactor) locateEnds(directions []*pb.DirectionResult) {
 	}
 	for _, result := range directions {
 		for _, node := range result.GetNodes() {
-			r.pathSwitchIDs = append(r.pathSwitchIDs, node.GetSwitchId())
+			peer := r.getPeer(result.GetDirection(), node.GetFlowIn())
+			r.switchIDsByPeer[peer] = append(r.switchIDsByPeer[peer], node.GetSwitchId())
 			if node.GetEntryPort() == r.getNearPort() || node.GetExitPort() == r.getNearPort() {
 				r.nearSwitchIDs = append(r.nearSwitchIDs, node.GetSwitchId())
 			}
@@ -136,8 +152,16 @@ func (r *redactor) getPeer(direction pb.Direction, seen *pb.Flow) netip.Addr {
 // addresses, so it must be the untranslated one in the traced network, a public one, or belong to a NIC on one of switchIDs.
 func (r *redactor) isOwnPeer(address netip.Addr, switchIDs ...string) bool {
 	return len(r.foreignPeers) == 0 && address.IsValid() && slices.ContainsFunc(r.listOwnNICs(address), func(nic *pb.NIC) bool {
-		return slices.Contains(switchIDs, nic.GetSwitchId()) || slices.Contains(nic.GetPublicAddresses(), address.String()) ||
+		return slices.Contains(switchIDs, nic.GetSwitchId()) && !r.isAmbiguous(address, switchIDs) || slices.Contains(nic.GetPublicAddresses(), address.String()) ||
 			(r.knownAddresses[address] && nic.GetNetworkId() == r.network.GetId())
+	})
+}
+
+// isAmbiguous reports whether another tenant may have had address on one of switchIDs too.
+func (r *redactor) isAmbiguous(address netip.Addr, switchIDs []string) bool {
+	overlaps := r.trace.GetPeerOwners().GetOverlaps()
+	return len(overlaps) == maxPeerOwnerCount || slices.ContainsFunc(overlaps, func(overlap *pb.PeerOwner) bool {
+		return overlap.GetAddress() == address.String() && slices.Contains(switchIDs, overlap.GetSwitchId()) && !slices.Contains(r.tenants, overlap.GetTenant())
 	})
 }
 
@@ -154,7 +178,7 @@ func (r *redactor) redactNodes(result *pb.DirectionResult) {
 			}
 		}
 		for _, seen := range []**pb.Flow{&node.FlowIn, &node.FlowOut} {
-			if peer := r.getPeer(result.GetDirection(), *seen); *seen != nil && !r.isUntranslated(peer) && !r.isOwnPeer(peer, r.pathSwitchIDs...) {
+			if peer := r.getPeer(result.GetDirection(), *seen); *seen != nil && (r.isNearAddressLost || !r.isUntranslated(peer) && !r.isOwnPeer(peer, r.switchIDsByPeer[peer]...)) {
 				*seen, r.trace.IsRedacted = nil, true
 			}
 		}

@@ -30,6 +30,8 @@ func (r *redactor) ownsRule(direction pb.Direction, site *pb.LossSite, node *pb.
 	// A node has the tuple of one of its packets. With a prefix, the site's packets may have had other peers.
 	isPeerOfSite := r.requestedPeer.IsSingleIP() || site.GetPacketCount() == node.GetArrivedCount()
 	switch {
+	case r.isNearAddressLost:
+		return false
 	case r.trace.GetInbound() && direction == pb.Direction_forward:
 		// The packets were marked at a NIC of the traced network, or at its gateway for an address that only it has.
 		return true

@@ -27,7 +27,7 @@ type bucketCache struct {
 
 	tenantIndexSlot chan struct{} // Guards tenantIndex and switchIndex.
 	tenantIndex     table.TenantIndex
-	switchIndex     table.SwitchIndex
+	switchIndex     *table.SwitchIndex
 }
 
 func (c *bucketCache) addBucket(id table.BucketID, bucket []byte) {

@@ -78,3 +78,27 @@ func (s *Store) ReadRestoreID(ctx context.Context) (uint64, error) {
 	}
 	return space.GetBase(), nil
 }
+
+// MarkRemovedSwitches sets was_removed in the enrolment of each switch that is not in the inventory.
+func (s *Store) MarkRemovedSwitches(ctx context.Context) error {
+	if err := s.loadSwitches(ctx); err != nil {
+		return err
+	}
+	current, err := s.ReadInventory(ctx)
+	if err != nil {
+		return err
+	}
+	return s.ScanRange(ctx, layout.NewPrefixRange(layout.EnrolmentPrefix), current.source.revision, func(entry *mvccpb.KeyValue) error {
+		switchID, stored := string(entry.Key[len(layout.EnrolmentPrefix):]), &pb.Enrolment{}
+		if _, isListed := (*s.GetAgentAddresses())[switchID]; isListed {
+			return nil
+		}
+		if err := layout.DecodeMessage(entry.Value, stored); err != nil || stored.GetWasRemoved() {
+			return err
+		}
+		return s.UpdateEnrolment(ctx, switchID, func(enrolment *pb.Enrolment) error {
+			enrolment.WasRemoved = true
+			return nil
+		})
+	})
+}

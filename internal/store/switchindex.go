@@ -12,7 +12,7 @@ import (
 const maxSwitchIndexNICCount = 50_000
 
 // GetSwitchIndex returns nil if the inventory has more than maxSwitchIndexNICCount NICs. The caller must not modify the result.
-func (i *Inventory) GetSwitchIndex(ctx context.Context) (table.SwitchIndex, error) {
+func (i *Inventory) GetSwitchIndex(ctx context.Context) (*table.SwitchIndex, error) {
 	if i.Counts.NICCount > maxSwitchIndexNICCount {
 		return nil, nil
 	}

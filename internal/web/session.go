@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -62,10 +63,9 @@ func (s *server) requireSession(handle pageHandler) http.Handler {
 }
 
 func (s *server) authenticate(request *http.Request, token string) (context.Context, error) {
-	if err := checkTokenSize(token); err != nil {
-		return nil, err
-	}
-	return auth.Authenticate(request.Context(), s.authenticator, token)
+	// The authenticator gets a token of any size, because it records the failures.
+	ctx, err := auth.Authenticate(request.Context(), s.authenticator, token)
+	return ctx, cmp.Or(checkTokenSize(token), err)
 }
 
 func checkTokenSize(token string) error {

@@ -503,8 +503,10 @@ type PeerOwners struct {
 	IsComplete bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// owners has every NIC of another tenant on this switch that may be the far end.
 	SearchedSwitchId string `protobuf:"bytes,3,opt,name=searched_switch_id,json=searchedSwitchId,proto3" json:"searched_switch_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If no NIC had the far end's address, which may be a load balancer's: other tenants' NICs with the switch and the address of one of the trace's tenant.
+	Overlaps      []*PeerOwner `protobuf:"bytes,4,rep,name=overlaps,proto3" json:"overlaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerOwners) Reset() {
@@ -556,6 +558,13 @@ func (x *PeerOwners) GetSearchedSwitchId() string {
 		return x.SearchedSwitchId
 	}
 	return ""
+}
+
+func (x *PeerOwners) GetOverlaps() []*PeerOwner {
+	if x != nil {
+		return x.Overlaps
+	}
+	return nil
 }
 
 // PeerOwner is a NIC with an address of the far end.
@@ -2032,13 +2041,14 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\vis_redacted\x18\x1e \x01(\bR\n" +
 	"isRedacted\x128\n" +
 	"\vpeer_owners\x18< \x01(\v2\x17.hoptrace.v1.PeerOwnersR\n" +
-	"peerOwners\"\x8b\x01\n" +
+	"peerOwners\"\xbf\x01\n" +
 	"\n" +
 	"PeerOwners\x12.\n" +
 	"\x06owners\x18\x01 \x03(\v2\x16.hoptrace.v1.PeerOwnerR\x06owners\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
 	"isComplete\x12,\n" +
-	"\x12searched_switch_id\x18\x03 \x01(\tR\x10searchedSwitchId\"Z\n" +
+	"\x12searched_switch_id\x18\x03 \x01(\tR\x10searchedSwitchId\x122\n" +
+	"\boverlaps\x18\x04 \x03(\v2\x16.hoptrace.v1.PeerOwnerR\boverlaps\"Z\n" +
 	"\tPeerOwner\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12\x18\n" +
@@ -2247,52 +2257,53 @@ var file_hoptrace_v1_api_proto_depIdxs = []int32{
 	32, // 11: hoptrace.v1.Trace.notices:type_name -> hoptrace.v1.Uncertainty
 	4,  // 12: hoptrace.v1.Trace.peer_owners:type_name -> hoptrace.v1.PeerOwners
 	5,  // 13: hoptrace.v1.PeerOwners.owners:type_name -> hoptrace.v1.PeerOwner
-	2,  // 14: hoptrace.v1.CreateTraceRequest.request:type_name -> hoptrace.v1.TraceRequest
-	1,  // 15: hoptrace.v1.CreateTraceRequest.earlier_attempts:type_name -> hoptrace.v1.EarlierAttempts
-	3,  // 16: hoptrace.v1.CreateTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	26, // 17: hoptrace.v1.GetTraceRequest.wait:type_name -> google.protobuf.Duration
-	3,  // 18: hoptrace.v1.GetTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	33, // 19: hoptrace.v1.ListTracesRequest.outcome:type_name -> hoptrace.v1.Outcome
-	28, // 20: hoptrace.v1.ListTracesRequest.since:type_name -> google.protobuf.Timestamp
-	28, // 21: hoptrace.v1.ListTracesRequest.until:type_name -> google.protobuf.Timestamp
-	28, // 22: hoptrace.v1.ListTracesRequest.verdict_since:type_name -> google.protobuf.Timestamp
-	3,  // 23: hoptrace.v1.ListTracesResponse.traces:type_name -> hoptrace.v1.Trace
-	3,  // 24: hoptrace.v1.WatchTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	34, // 25: hoptrace.v1.WatchTraceResponse.progress:type_name -> hoptrace.v1.Progress
-	3,  // 26: hoptrace.v1.CancelTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	26, // 27: hoptrace.v1.ListIncidentsRequest.period:type_name -> google.protobuf.Duration
-	18, // 28: hoptrace.v1.ListIncidentsResponse.incidents:type_name -> hoptrace.v1.Incident
-	35, // 29: hoptrace.v1.ListIncidentsResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
-	36, // 30: hoptrace.v1.Incident.site:type_name -> hoptrace.v1.LossSite
-	28, // 31: hoptrace.v1.Incident.first_time:type_name -> google.protobuf.Timestamp
-	28, // 32: hoptrace.v1.Incident.last_time:type_name -> google.protobuf.Timestamp
-	32, // 33: hoptrace.v1.Incident.unproven:type_name -> hoptrace.v1.Uncertainty
-	23, // 34: hoptrace.v1.GetStatusResponse.controllers:type_name -> hoptrace.v1.ControllerStatus
-	24, // 35: hoptrace.v1.GetStatusResponse.collectors:type_name -> hoptrace.v1.CollectorStatus
-	21, // 36: hoptrace.v1.GetStatusResponse.archive:type_name -> hoptrace.v1.ArchiveStatus
-	35, // 37: hoptrace.v1.GetStatusResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
-	26, // 38: hoptrace.v1.ArchiveStatus.retention:type_name -> google.protobuf.Duration
-	26, // 39: hoptrace.v1.ArchiveStatus.evidence_retention:type_name -> google.protobuf.Duration
-	22, // 40: hoptrace.v1.ArchiveStatus.nodes:type_name -> hoptrace.v1.ArchiveNodeStatus
-	6,  // 41: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
-	8,  // 42: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
-	10, // 43: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
-	12, // 44: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
-	14, // 45: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
-	16, // 46: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
-	19, // 47: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
-	7,  // 48: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
-	9,  // 49: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
-	11, // 50: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
-	13, // 51: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
-	15, // 52: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
-	17, // 53: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
-	20, // 54: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
-	48, // [48:55] is the sub-list for method output_type
-	41, // [41:48] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	5,  // 14: hoptrace.v1.PeerOwners.overlaps:type_name -> hoptrace.v1.PeerOwner
+	2,  // 15: hoptrace.v1.CreateTraceRequest.request:type_name -> hoptrace.v1.TraceRequest
+	1,  // 16: hoptrace.v1.CreateTraceRequest.earlier_attempts:type_name -> hoptrace.v1.EarlierAttempts
+	3,  // 17: hoptrace.v1.CreateTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	26, // 18: hoptrace.v1.GetTraceRequest.wait:type_name -> google.protobuf.Duration
+	3,  // 19: hoptrace.v1.GetTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	33, // 20: hoptrace.v1.ListTracesRequest.outcome:type_name -> hoptrace.v1.Outcome
+	28, // 21: hoptrace.v1.ListTracesRequest.since:type_name -> google.protobuf.Timestamp
+	28, // 22: hoptrace.v1.ListTracesRequest.until:type_name -> google.protobuf.Timestamp
+	28, // 23: hoptrace.v1.ListTracesRequest.verdict_since:type_name -> google.protobuf.Timestamp
+	3,  // 24: hoptrace.v1.ListTracesResponse.traces:type_name -> hoptrace.v1.Trace
+	3,  // 25: hoptrace.v1.WatchTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	34, // 26: hoptrace.v1.WatchTraceResponse.progress:type_name -> hoptrace.v1.Progress
+	3,  // 27: hoptrace.v1.CancelTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	26, // 28: hoptrace.v1.ListIncidentsRequest.period:type_name -> google.protobuf.Duration
+	18, // 29: hoptrace.v1.ListIncidentsResponse.incidents:type_name -> hoptrace.v1.Incident
+	35, // 30: hoptrace.v1.ListIncidentsResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
+	36, // 31: hoptrace.v1.Incident.site:type_name -> hoptrace.v1.LossSite
+	28, // 32: hoptrace.v1.Incident.first_time:type_name -> google.protobuf.Timestamp
+	28, // 33: hoptrace.v1.Incident.last_time:type_name -> google.protobuf.Timestamp
+	32, // 34: hoptrace.v1.Incident.unproven:type_name -> hoptrace.v1.Uncertainty
+	23, // 35: hoptrace.v1.GetStatusResponse.controllers:type_name -> hoptrace.v1.ControllerStatus
+	24, // 36: hoptrace.v1.GetStatusResponse.collectors:type_name -> hoptrace.v1.CollectorStatus
+	21, // 37: hoptrace.v1.GetStatusResponse.archive:type_name -> hoptrace.v1.ArchiveStatus
+	35, // 38: hoptrace.v1.GetStatusResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
+	26, // 39: hoptrace.v1.ArchiveStatus.retention:type_name -> google.protobuf.Duration
+	26, // 40: hoptrace.v1.ArchiveStatus.evidence_retention:type_name -> google.protobuf.Duration
+	22, // 41: hoptrace.v1.ArchiveStatus.nodes:type_name -> hoptrace.v1.ArchiveNodeStatus
+	6,  // 42: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
+	8,  // 43: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
+	10, // 44: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
+	12, // 45: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
+	14, // 46: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
+	16, // 47: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
+	19, // 48: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
+	7,  // 49: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
+	9,  // 50: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
+	11, // 51: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
+	13, // 52: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
+	15, // 53: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
+	17, // 54: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
+	20, // 55: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
+	49, // [49:56] is the sub-list for method output_type
+	42, // [42:49] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_api_proto_init() }

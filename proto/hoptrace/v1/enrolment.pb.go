@@ -266,8 +266,13 @@ type Enrolment struct {
 	RestoreId uint64 `protobuf:"fixed64,8,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	// Set at the first check-in after a restore. Until then, a key that replaced this one after the backup may still check in.
 	EarliestRenewalTime *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=earliest_renewal_time,json=earliestRenewalTime,proto3" json:"earliest_renewal_time,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// When the key was first seen, also if key_time is the issue time of its first certificate. No earlier join token can replace it.
+	FirstSeenTime *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=first_seen_time,json=firstSeenTime,proto3" json:"first_seen_time,omitempty"`
+	// The switch has left the inventory since its latest check-in, at which it had agent_address. At another address it is another host.
+	WasRemoved    bool   `protobuf:"varint,11,opt,name=was_removed,json=wasRemoved,proto3" json:"was_removed,omitempty"`
+	AgentAddress  string `protobuf:"bytes,12,opt,name=agent_address,json=agentAddress,proto3" json:"agent_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Enrolment) Reset() {
@@ -361,6 +366,27 @@ func (x *Enrolment) GetEarliestRenewalTime() *timestamppb.Timestamp {
 		return x.EarliestRenewalTime
 	}
 	return nil
+}
+
+func (x *Enrolment) GetFirstSeenTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FirstSeenTime
+	}
+	return nil
+}
+
+func (x *Enrolment) GetWasRemoved() bool {
+	if x != nil {
+		return x.WasRemoved
+	}
+	return false
+}
+
+func (x *Enrolment) GetAgentAddress() string {
+	if x != nil {
+		return x.AgentAddress
+	}
+	return ""
 }
 
 type CheckInRequest struct {
@@ -630,7 +656,7 @@ const file_hoptrace_v1_enrolment_proto_rawDesc = "" +
 	"enrolments\x18\x01 \x03(\v2\x16.hoptrace.v1.EnrolmentR\n" +
 	"enrolments\x12!\n" +
 	"\fswitch_count\x18\x02 \x01(\x04R\vswitchCount\x122\n" +
-	"\x15enrolled_switch_count\x18\x03 \x01(\x04R\x13enrolledSwitchCount\"\x80\x03\n" +
+	"\x15enrolled_switch_count\x18\x03 \x01(\x04R\x13enrolledSwitchCount\"\x8a\x04\n" +
 	"\tEnrolment\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x19\n" +
 	"\bkey_hash\x18\x02 \x01(\tR\akeyHash\x125\n" +
@@ -643,7 +669,12 @@ const file_hoptrace_v1_enrolment_proto_rawDesc = "" +
 	"\fis_untrusted\x18\a \x01(\bR\visUntrusted\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\b \x01(\x06R\trestoreId\x12N\n" +
-	"\x15earliest_renewal_time\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x13earliestRenewalTime\"\x8c\x01\n" +
+	"\x15earliest_renewal_time\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x13earliestRenewalTime\x12B\n" +
+	"\x0ffirst_seen_time\x18\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\rfirstSeenTime\x12\x1f\n" +
+	"\vwas_removed\x18\v \x01(\bR\n" +
+	"wasRemoved\x12#\n" +
+	"\ragent_address\x18\f \x01(\tR\fagentAddress\"\x8c\x01\n" +
 	"\x0eCheckInRequest\x12'\n" +
 	"\x0fsigning_request\x18\x01 \x01(\fR\x0esigningRequest\x12\x1f\n" +
 	"\n" +
@@ -699,20 +730,21 @@ var file_hoptrace_v1_enrolment_proto_depIdxs = []int32{
 	10, // 3: hoptrace.v1.Enrolment.key_time:type_name -> google.protobuf.Timestamp
 	10, // 4: hoptrace.v1.Enrolment.expiry_time:type_name -> google.protobuf.Timestamp
 	10, // 5: hoptrace.v1.Enrolment.earliest_renewal_time:type_name -> google.protobuf.Timestamp
-	9,  // 6: hoptrace.v1.ListRevocationsResponse.poll_interval:type_name -> google.protobuf.Duration
-	0,  // 7: hoptrace.v1.EnrolmentService.CreateJoinTokens:input_type -> hoptrace.v1.CreateJoinTokensRequest
-	2,  // 8: hoptrace.v1.EnrolmentService.ListEnrolments:input_type -> hoptrace.v1.ListEnrolmentsRequest
-	5,  // 9: hoptrace.v1.EnrolmentService.CheckIn:input_type -> hoptrace.v1.CheckInRequest
-	7,  // 10: hoptrace.v1.EnrolmentService.ListRevocations:input_type -> hoptrace.v1.ListRevocationsRequest
-	1,  // 11: hoptrace.v1.EnrolmentService.CreateJoinTokens:output_type -> hoptrace.v1.CreateJoinTokensResponse
-	3,  // 12: hoptrace.v1.EnrolmentService.ListEnrolments:output_type -> hoptrace.v1.ListEnrolmentsResponse
-	6,  // 13: hoptrace.v1.EnrolmentService.CheckIn:output_type -> hoptrace.v1.CheckInResponse
-	8,  // 14: hoptrace.v1.EnrolmentService.ListRevocations:output_type -> hoptrace.v1.ListRevocationsResponse
-	11, // [11:15] is the sub-list for method output_type
-	7,  // [7:11] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	10, // 6: hoptrace.v1.Enrolment.first_seen_time:type_name -> google.protobuf.Timestamp
+	9,  // 7: hoptrace.v1.ListRevocationsResponse.poll_interval:type_name -> google.protobuf.Duration
+	0,  // 8: hoptrace.v1.EnrolmentService.CreateJoinTokens:input_type -> hoptrace.v1.CreateJoinTokensRequest
+	2,  // 9: hoptrace.v1.EnrolmentService.ListEnrolments:input_type -> hoptrace.v1.ListEnrolmentsRequest
+	5,  // 10: hoptrace.v1.EnrolmentService.CheckIn:input_type -> hoptrace.v1.CheckInRequest
+	7,  // 11: hoptrace.v1.EnrolmentService.ListRevocations:input_type -> hoptrace.v1.ListRevocationsRequest
+	1,  // 12: hoptrace.v1.EnrolmentService.CreateJoinTokens:output_type -> hoptrace.v1.CreateJoinTokensResponse
+	3,  // 13: hoptrace.v1.EnrolmentService.ListEnrolments:output_type -> hoptrace.v1.ListEnrolmentsResponse
+	6,  // 14: hoptrace.v1.EnrolmentService.CheckIn:output_type -> hoptrace.v1.CheckInResponse
+	8,  // 15: hoptrace.v1.EnrolmentService.ListRevocations:output_type -> hoptrace.v1.ListRevocationsResponse
+	12, // [12:16] is the sub-list for method output_type
+	8,  // [8:12] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_enrolment_proto_init() }

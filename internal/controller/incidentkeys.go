@@ -1,0 +1,57 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/internal/archive/index"
+	"github.com/curiocloud/hoptrace/internal/store/traceid"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// An incident's key is a hash of its rule, which guesses would reveal. With a hidden rule the key is a site reference instead:
+// the ID of one of the incident's traces, a dot, and the index of the loss site in that trace.
+
+// formatSiteReference returns "" if trace has no site with key.
+func formatSiteReference(trace *pb.Trace, key string) string {
+	if siteIndex := slices.Index(index.ListSiteKeys(trace.GetVerdict()), key); siteIndex >= 0 {
+		return fmt.Sprintf("%s.%d", trace.GetId(), siteIndex)
+	}
+	return ""
+}
+
+// resolveSiteReference returns request, or a copy with the incident key for its site reference.
+func (c *Controller) resolveSiteReference(ctx context.Context, request *pb.ListTracesRequest) (*pb.ListTracesRequest, error) {
+	id, indexText, _ := strings.Cut(request.GetIncidentKey(), ".")
+	tag, isReference := traceid.Parse(id)
+	if !isReference || indexText == "" {
+		return request, nil
+	}
+	trace, err := c.readTrace(ctx, tag, false)
+	if err != nil {
+		return nil, c.convertError(ctx, err)
+	}
+	if err := c.checkTraceTenant(ctx, trace); err != nil {
+		return nil, err
+	}
+	request = proto.CloneOf(request)
+	for siteIndex, key := range index.ListSiteKeys(trace.GetVerdict()) {
+		if strconv.Itoa(siteIndex) == indexText {
+			request.IncidentKey = key
+		}
+	}
+	return request, nil
+}
+
+// isGuessedKey reports whether traces match the incident key only by rules that are hidden in them.
+func isGuessedKey(traces []*pb.Trace, key string) bool {
+	hash, isHash := index.ParseIncidentKey(key)
+	return isHash && len(traces) > 0 && !slices.ContainsFunc(traces, func(trace *pb.Trace) bool {
+		return !trace.GetIsRedacted() || index.HasIncident(trace.GetVerdict(), hash)
+	})
+}

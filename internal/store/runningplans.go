@@ -1,0 +1,22 @@
+package store
+
+import (
+	"context"
+
+	"github.com/curiocloud/hoptrace/mark"
+)
+
+// ListRunningTraces returns the traces without a verdict. The caller must not modify them.
+func (s *Store) ListRunningTraces(ctx context.Context) (map[mark.Tag]*ActiveTrace, error) {
+	running := map[mark.Tag]*ActiveTrace{}
+	return running, s.readCurrent(ctx, func(current *Snapshot) {
+		for tag, trace := range current.table.ListTraces() {
+			if trace.Active != nil && !trace.Active.State.GetDecided() {
+				running[tag] = trace.Active
+			}
+		}
+	})
+}
+
+// CountInventoryChanges returns a number that grows with each change of the inventory.
+func (s *Store) CountInventoryChanges() int64 { return s.inventoryChangeCount.Load() }
