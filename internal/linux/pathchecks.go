@@ -2,6 +2,7 @@ package linux
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 )
 
 const (
-	// pathCheckTimeout bounds one check of the paths, and so the delay of a sampler.
+	// pathCheckTimeout bounds one check of the paths. A sampler waits for the running check and the next.
 	pathCheckTimeout = 2 * time.Second
 	// maxCheckedPathCount bounds the echo requests of one check.
 	maxCheckedPathCount = 256
@@ -28,7 +29,7 @@ type pathCheck struct {
 // requestCheckLocked reports whether the path to address needs a check, which then starts after the call.
 func (t *pathTable) requestCheckLocked(address netip.Addr, now time.Duration) bool {
 	measured := t.measurements[address]
-	if largeTime, found := t.largePacketTimes[address]; !found || now > largeTime+pathLifetime || !measured.hasAnswer {
+	if largeTime, found := t.largePacketTimes[address]; !found || now > largeTime+pathLifetime || !measured.hasAnswer || measured.isSilent {
 		return false
 	}
 	if t.nextCheck.mtus == nil {
@@ -76,6 +77,8 @@ func (d *datapath) runPathChecks(ctx context.Context) error {
 				// A link that is down keeps its MTU, because only marks can show that.
 				if fits, err := pathmtu.TestSize(checkContext, address, mtu); err == nil && !fits {
 					d.invalidatePath(ctx, address)
+				} else if errors.Is(err, pathmtu.ErrNoReply) {
+					t.markSilent(address)
 				}
 				return nil
 			})
@@ -86,6 +89,15 @@ func (d *datapath) runPathChecks(ctx context.Context) error {
 			done()
 		}
 	}
+}
+
+// markSilent suspends the checks of the path to address, and makes its next use request a measurement.
+func (t *pathTable) markSilent(address netip.Addr) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	measured := t.measurements[address]
+	measured.isSilent, measured.expiryTime = true, 0
+	t.measurements[address] = measured
 }
 
 // invalidatePath withholds the marks of large packets to address until its path has been measured again.

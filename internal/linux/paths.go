@@ -49,7 +49,8 @@ type measurement struct {
 	// maxMTU is the local MTU at the time. mtu is valid only with hasAnswer.
 	mtu, maxMTU int
 	expiryTime  time.Duration
-	hasAnswer   bool
+	// isSilent is set if the latest measurement or check got no answer. Samplers then wait for no check of the path.
+	hasAnswer, isSilent bool
 }
 
 func newPathTable(minMTU int) pathTable {
@@ -145,16 +146,13 @@ func (d *datapath) measurePath(ctx context.Context, address netip.Addr) {
 	defer t.mutex.Unlock()
 	earlier, lifetime := t.measurements[address], pathLifetime
 	hasAnswer := err == nil || earlier.hasAnswer
-	if !hasAnswer {
-		lifetime = unansweredPathLifetime
-	}
 	if err != nil {
-		mtu, maxMTU = earlier.mtu, earlier.maxMTU
+		mtu, maxMTU, lifetime = earlier.mtu, earlier.maxMTU, unansweredPathLifetime
 	}
 	if errors.Is(err, os.ErrPermission) {
 		t.warning.report(ctx, d.logger, "the MTU of the underlay cannot be measured", os.ErrPermission)
 	}
-	d.storeMeasurementLocked(ctx, address, measurement{mtu: mtu, maxMTU: maxMTU, expiryTime: d.clock.Now() + lifetime, hasAnswer: hasAnswer})
+	d.storeMeasurementLocked(ctx, address, measurement{mtu: mtu, maxMTU: maxMTU, expiryTime: d.clock.Now() + lifetime, hasAnswer: hasAnswer, isSilent: err != nil})
 }
 
 func (d *datapath) storeMeasurementLocked(ctx context.Context, address netip.Addr, measured measurement) {

@@ -10,4 +10,4 @@
 
 **Test.** `TestMarkDropsNoPacketIfTheMTUFellBeforeTheTrace`, and `reproducers/connectors/mark-drops-slow-flow-after-mtu-falls`. `TestMarkDropsNoPacketIfTheMTUFallsDuringTheTrace` is expected to fail.
 
-**Cost.** A sampler opens one round trip later, and up to 2 s later while its host sends large packets to a peer that has stopped answering.
+**Cost.** A sampler opens one round trip later, and up to 4 s later if a peer with large packets has just stopped answering.
