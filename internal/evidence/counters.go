@@ -5,11 +5,12 @@ import (
 	"slices"
 
 	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // maxReadingCount bounds the readings of one flow counter or requested counter. The earliest and the latest are kept.
-const maxReadingCount = 48
+const maxReadingCount = 96
 
 // reading is the value of a counter. It includes every packet that had reached the hop by time, and none that came
 // after readTime.
@@ -21,8 +22,10 @@ type reading struct {
 // requestedReading is a reading of a pb.Counter.
 type requestedReading struct {
 	*pb.CounterReading
-	// latestReadTime is a time after the read.
-	latestReadTime int64
+	// The reading includes every packet until earliestReadTime, and none after latestReadTime.
+	earliestReadTime, latestReadTime int64
+	// receiveTime is a collector's time after the read, if the agent does not say when that was. Otherwise it is fact.DistantPast.
+	receiveTime int64
 }
 
 // flowCounter is one of the counters that hops start by themselves; see pb.RecordBatch.FlowCounts.
@@ -83,7 +86,11 @@ func (l *Log) addReadings(epoch *Epoch, watermark *pb.Watermark) {
 		}
 	}
 	for _, value := range watermark.GetCounters() {
-		epoch.requestedReadings = insertReading(epoch.requestedReadings, requestedReading{value, max(value.GetReadTime(), watermark.GetReadTime())},
+		receiveTime := fact.DistantPast
+		if watermark.GetReadTime() == 0 && !value.GetSent() {
+			receiveTime = int64(l.ReceiveTime)
+		}
+		epoch.requestedReadings = insertReading(epoch.requestedReadings, requestedReading{value, watermark.GetTime(), max(value.GetReadTime(), watermark.GetReadTime()), receiveTime},
 			func(left, right requestedReading) int {
 				return cmp.Or(cmp.Compare(left.GetReadTime(), right.GetReadTime()), cmp.Compare(left.GetCounterId(), right.GetCounterId()),
 					cmp.Compare(left.GetPeer(), right.GetPeer()), compareFlags(left.GetSent(), right.GetSent()))

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/proof"
@@ -23,15 +24,8 @@ const (
 	maxWrongLinkProbability = 1e-5
 	// The tail of a link counts as lost if at most one in tailArrivalDivisor of its packets arrived.
 	tailArrivalDivisor = 10
+	backlogResolution  = int64(250 * time.Millisecond)
 )
-
-// linkCounts is the packets without a mark that crossed, at both ends of a link. Each list has its own origin.
-type linkCounts struct {
-	// sent is ordered by count.
-	sent []countPoint
-	// A point of received includes every packet that arrived before earliest, and none that arrived after latest.
-	received []countPoint
-}
 
 // deficit is a number of packets that had been under way for longer than some delay at time.
 type deficit struct{ time, count int64 }
@@ -49,7 +43,7 @@ func (c linkCounts) listDeficits(maxDelay, lastStart int64) (deficits []deficit)
 			deficits = append(deficits, deficit{point.latest, point.count + offset - byEarliest[index].count})
 		}
 		if index = sort.Search(len(byLatest), func(index int) bool { return byLatest[index].latest > point.earliest }); index > 0 && point.earliest <= lastStart {
-			offset = max(offset, byLatest[index-1].count-point.count)
+			offset = max(offset, byLatest[index-1].count-point.count-point.uncertainCount)
 		}
 	}
 	return deficits
@@ -67,65 +61,10 @@ func (c linkCounts) countDelayed(delay, maxDelay, lastStart int64) (packetCount 
 	return packetCount
 }
 
-// listFlowCounts returns the counts of the two flow counters of run.
-func (s *summarizer) listFlowCounts(run *anchoredRun) (counts linkCounts) {
-	first := run.passages[0]
-	senderClock, receiverClock := s.getClock(first.from), s.getClock(first.to)
-	var arrivalCounts []int64
-	var crossedCount int64
-	for _, mark := range run.passages {
-		if mark.to != nil {
-			arrivalCounts = append(arrivalCounts, subtractCounts(mark.to.flowCount, first.to.flowCount))
-		}
-		if !mark.from.hasVanished {
-			crossedCount++
-		}
-		point := newCountPoint(senderClock, mark.from.time, mark.from.time, subtractCounts(mark.from.flowCount, first.from.flowCount)-crossedCount)
-		if mark.from.hasVanished {
-			counts.sent = append(counts.sent, countPoint{point.earliest, point.latest, point.count - 1})
-		}
-		counts.sent = append(counts.sent, point)
-	}
-	slices.Sort(arrivalCounts)
-	countUnmarked := func(flowCount uint32) int64 {
-		count := subtractCounts(flowCount, first.to.flowCount)
-		return count - int64(countUntil(arrivalCounts, count))
-	}
-	for _, mark := range run.passages {
-		if mark.to != nil {
-			// The mark queues behind whatever had reached the receiver when it left, however long the receiver stalls.
-			counts.received = append(counts.received, countPoint{senderClock.Earliest(mark.from.time), receiverClock.Latest(mark.to.time), countUnmarked(mark.to.flowCount)})
-		}
-	}
-	for _, value := range s.log.counters.get(first.to.counterNumber).readings {
-		counts.received = append(counts.received, newCountPoint(receiverClock, value.time, value.readTime, countUnmarked(value.count)))
-	}
-	return counts
-}
-
-// listRequestedLinkCounts returns the counts of each pair of requested counters on link.
-func (s *summarizer) listRequestedLinkCounts(link *suspectLink) (pairs []linkCounts) {
-	sender := s.log.epochs[link.vanished[len(link.vanished)-1].from.epochIndex]
-	for _, receiver := range s.log.epochs {
-		if receiver.facts.GetSwitchId() != link.receiverID || sender.appliesCounterFilters() != receiver.appliesCounterFilters() {
-			continue
-		}
-		for counterID := range s.groupByRequestedCounter(receiver, link) {
-			markTimes, vanishTimes := s.listLeaveTimes(sender, link, counterID)
-			sent := sender.listUnmarkedCounts(link.receiverID, counterID, markTimes)
-			for index, point := range sent {
-				sent[index].count += int64(countUntil(vanishTimes, point.earliest))
-			}
-			pairs = append(pairs, linkCounts{sent, receiver.listRequestedCounts(link.senderID, false, counterID)})
-		}
-	}
-	return pairs
-}
-
 // provesLoss reports whether link loses packets. The inequality shows that only of a loss share above D divided by the
 // duration of the counts. A smaller one is proven by the delays of the marks, which are a random sample of the packets.
 func (s *summarizer) provesLoss(link *suspectLink) bool {
-	if s.computeFragmentProbability(link) <= maxWrongLinkProbability {
+	if s.computeFragmentProbability(link) <= maxWrongLinkProbability || s.computeSpanProbability(link) <= maxWrongLinkProbability {
 		return true
 	}
 	// A loss that began after the marks vanished says nothing about them. Without flow counters no count need be that early.
@@ -136,22 +75,74 @@ func (s *summarizer) provesLoss(link *suspectLink) bool {
 			lastStart = max(lastStart, s.getClock(mark.from).Latest(mark.from.time))
 		}
 	}
-	var delayedCount, sentCount int64
-	for _, counts := range slices.Concat(link.flowCounts, s.listRequestedLinkCounts(link)) {
+	allCounts, requested := slices.Clip(link.flowCounts), s.listRequestedLinkCounts(link)
+	for _, pair := range requested {
+		allCounts = append(allCounts, pair.linkCounts)
+	}
+	lastCrossingTime := fact.DistantPast
+	if link.lastLeave != nil {
+		lastCrossingTime = s.getClock(link.lastLeave).Latest(link.lastLeave.time)
+	}
+	for _, counts := range allCounts {
 		// After the last mark that crossed, nothing would show that the link has become slow.
-		if len(counts.listDeficits(maxDelay+int64(proof.LateArrivalMargin), lastStart)) > 0 || slices.ContainsFunc(counts.listDeficits(maxDelay, lastStart), func(found deficit) bool {
-			return link.lastLeave != nil && found.time <= s.getClock(link.lastLeave).Latest(link.lastLeave.time)
-		}) {
+		if len(counts.listDeficits(maxDelay+int64(proof.LateArrivalMargin), lastStart)) > 0 ||
+			len(counts.limitSent(fact.DistantPast, lastCrossingTime).listDeficits(maxDelay, lastStart)) > 0 {
 			return true
 		}
 	}
-	for _, counts := range link.flowCounts {
-		delayedCount += counts.countDelayed(link.longestDelay, maxDelay, lastStart)
-		sentCount += counts.sent[len(counts.sent)-1].count - counts.sent[0].count
+	if link.lastLeave != nil && min(s.computeFlowDelayProbability(link, lastStart), s.computeRequestedDelayProbability(link, requested, lastStart)) <= maxWrongLinkProbability {
+		return true
 	}
-	// A lossless link has delayed that many packets by more than any mark.
-	crossedCount := link.balance.markCount - link.balance.vanishedCount
-	return math.Pow(float64(sentCount)/float64(max(1, sentCount+crossedCount)), float64(delayedCount)) <= maxWrongLinkProbability && sentCount > 0
+	link.backlogDuration = measureBacklog(allCounts, maxDelay+int64(proof.LateArrivalMargin), lastStart)
+	return false
+}
+
+// measureBacklog returns the longest delay up to maxDelay that a lossless link must have had to give allCounts.
+func measureBacklog(allCounts []linkCounts, maxDelay, lastStart int64) (delay int64) {
+	for _, counts := range allCounts {
+		for delay < maxDelay && len(counts.listDeficits(delay+backlogResolution, lastStart)) > 0 {
+			delay += backlogResolution
+		}
+	}
+	return delay
+}
+
+// computeFlowDelayProbability returns the probability that the marks missed all the packets which link, if lossless, has
+// delayed by more than any mark, according to its flow counters.
+func (s *summarizer) computeFlowDelayProbability(link *suspectLink, lastStart int64) float64 {
+	var delayedCount, sentCount int64
+	for _, counts := range link.flowCounts {
+		counts = counts.limitSent(fact.DistantPast, s.getClock(link.lastLeave).Latest(link.lastLeave.time))
+		delayedCount, sentCount = delayedCount+counts.countDelayed(link.longestDelay, s.evidence.GetTransitBound(), lastStart), sentCount+counts.countSent()
+	}
+	return computeMissProbability(sentCount, link.balance.markCount-link.balance.vanishedCount, delayedCount)
+}
+
+// computeRequestedDelayProbability is computeFlowDelayProbability for pairs of requested counters.
+func (s *summarizer) computeRequestedDelayProbability(link *suspectLink, pairs []sampledCounts, lastStart int64) float64 {
+	var delayedCount, sentCount, crossedCount int64
+	for _, pair := range pairs {
+		counts := pair.limitSent(s.getClock(link.firstLeave).Latest(link.firstLeave.time), s.getClock(link.lastLeave).Latest(link.lastLeave.time))
+		if len(counts.sent) == 0 {
+			continue
+		}
+		countCrossed := func(point sentPoint) int64 {
+			return int64(countUntil(pair.markTimes, point.latest) - countUntil(pair.vanishTimes, point.latest))
+		}
+		delayedCount, sentCount = delayedCount+counts.countDelayed(link.longestDelay, s.evidence.GetTransitBound(), lastStart), sentCount+counts.countSent()
+		crossedCount += countCrossed(counts.sent[len(counts.sent)-1]) - countCrossed(counts.sent[0])
+	}
+	return computeMissProbability(sentCount, crossedCount, delayedCount)
+}
+
+// computeMissProbability returns the probability that markCount marks, drawn at random from themselves and unmarkedCount
+// other packets, include none of packetCount given ones.
+func computeMissProbability(unmarkedCount, markCount, packetCount int64) float64 {
+	probability := 1.0
+	for index := int64(0); index < min(packetCount, unmarkedCount) && markCount > 0 && probability > maxWrongLinkProbability; index++ {
+		probability *= float64(unmarkedCount-index) / float64(unmarkedCount+markCount-index)
+	}
+	return probability
 }
 
 // isOrdered reports whether packets went missing on l, and its marks and counts show that none is ever overtaken.

@@ -61,6 +61,9 @@ func (t eventTraits) getHopIndex() uint32 { return uint32(t.rank >> 2) }
 
 // Log holds everything that the hops have reported about one trace. The zero Log is empty.
 type Log struct {
+	// ReceiveTime is the collector's time by which the next batch has arrived. The caller of AddBatch sets it.
+	ReceiveTime time.Duration
+
 	epochs       []*Epoch
 	events       []*pb.Event
 	eventIndexes map[eventKey]uint16
@@ -70,6 +73,7 @@ type Log struct {
 	runs         []recordRun
 	recordCount  int
 	counters     flowCounters
+	backlogs     []linkBacklog
 }
 
 // Events returns the distinct events so far, in order of arrival. The list only grows.

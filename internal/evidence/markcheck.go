@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"slices"
+	"time"
 
 	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/proof"
@@ -27,6 +28,8 @@ type suspectLink struct {
 	// longestDelay is the longest time that a mark which crossed provably took.
 	longestDelay int64
 	flowCounts   []linkCounts
+	// backlogDuration is the result of measureBacklog, if the counts prove no loss.
+	backlogDuration int64
 	// hasCounts is set if both ends counted such a mark, and hasDuplicates if more copies arrived than left.
 	hasCounts, hasDuplicates bool
 	// mayStrip is set if more marks than packets went missing, and isStripping if only stripping explains that.
@@ -40,15 +43,17 @@ type suspectLink struct {
 }
 
 func (s *summarizer) checkMarks(vanished []passage) {
+	s.log.backlogs = nil
 	for _, link := range s.findSuspectLinks(vanished) {
 		s.findCrossings(link)
 		for number, passages := range s.passages {
 			if len(passages) > 0 && s.isOnLink(passages[0].from, link) && s.getDirection(passages[0].packetID) == link.direction {
-				for _, run := range s.listCopyRuns(uint16(number)) {
+				runs := s.listCopyRuns(uint16(number))
+				for index, run := range runs {
 					s.checkBetweenAnchors(link, &run)
 					s.checkAfterAnchors(link, &run)
 					s.checkFailedTail(&run)
-					link.flowCounts = append(link.flowCounts, s.listFlowCounts(&run))
+					link.flowCounts = append(link.flowCounts, s.listFlowCounts(&run, index == len(runs)-1))
 				}
 			}
 		}
@@ -56,6 +61,7 @@ func (s *summarizer) checkMarks(vanished []passage) {
 		link.doubtBriefSilence(s.evidence.GetTransitBound() + int64(proof.LateArrivalMargin))
 		link.overflow = s.findOverflow(link)
 		isLossy := s.provesLoss(link)
+		s.log.backlogs = append(s.log.backlogs, linkBacklog{link.senderID, link.receiverID, time.Duration(link.backlogDuration)})
 		switch {
 		case !link.hasDuplicates && (link.isStripping || link.balance.showsStripping()):
 			link.setMarkChecks(pb.MarkCheck_marks_stripped)
@@ -69,6 +75,23 @@ func (s *summarizer) checkMarks(vanished []passage) {
 			link.withdrawUnprovenLoss()
 		}
 	}
+}
+
+// linkBacklog is the backlogDuration of a suspectLink.
+type linkBacklog struct {
+	senderID, receiverID string
+	duration             time.Duration
+}
+
+// GetLinkBacklog returns the delay that a link must have had if it is lossless, as of the latest Summarize. On a lossy
+// link it grows with each reading, until it is too long for a delay.
+func (l *Log) GetLinkBacklog(senderID, receiverID string) (duration time.Duration) {
+	for _, backlog := range l.backlogs {
+		if backlog.senderID == senderID && backlog.receiverID == receiverID {
+			duration = max(duration, backlog.duration)
+		}
+	}
+	return duration
 }
 
 // silence is a time in which the receiver of a link counted nothing, from when the mark with firstID left.

@@ -3,6 +3,7 @@ package evidence
 import (
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/fact"
@@ -89,7 +90,9 @@ func (r requestedReading) isOf(peer string, isSent bool, counterID uint32) bool 
 func (e *Epoch) listRequestedCounts(peer string, isSent bool, counterID uint32) (points []countPoint) {
 	for _, value := range e.requestedReadings {
 		if value.isOf(peer, isSent, counterID) {
-			points = append(points, newCountPoint(e.clock, value.GetReadTime(), value.latestReadTime, int64(value.GetPacketCount())))
+			point := newCountPoint(e.clock, value.GetReadTime(), value.latestReadTime, int64(value.GetPacketCount()))
+			point.latest = max(point.latest, value.receiveTime)
+			points = append(points, point)
 		}
 	}
 	return points
@@ -129,7 +132,7 @@ func (s *summarizer) compareRequestedCounters(receiver *Epoch, link *suspectLink
 // loses marks, of which vanished are those that they cover. It serves connections that have too few marks for anchors.
 func (s *summarizer) showsRequestedDeficit(receiver *Epoch, link *suspectLink, counterID uint32, vanished []*record) bool {
 	sender := s.log.epochs[vanished[len(vanished)-1].epochIndex]
-	if sender.appliesCounterFilters() != receiver.appliesCounterFilters() {
+	if !s.areCountersComparable(sender, receiver) {
 		return false
 	}
 	markTimes, vanishTimes := s.listLeaveTimes(sender, link, counterID)
@@ -141,9 +144,9 @@ func (s *summarizer) showsRequestedDeficit(receiver *Epoch, link *suspectLink, c
 	for firstIndex, first := range sent {
 		before := slices.IndexFunc(received, func(point countPoint) bool { return point.latest > first.latest }) - 1
 		for _, last := range slices.Backward(sent[firstIndex+1:]) {
-			after := slices.IndexFunc(received, func(point countPoint) bool { return point.earliest >= last.earliest })
+			after := sort.Search(len(received), func(index int) bool { return received[index].earliest >= last.earliest })
 			// Only a mark that crossed about then shows that the link has not become slow.
-			if before < 0 || after < 0 || link.lastLeave == nil || last.earliest > s.getClock(link.lastLeave).Latest(link.lastLeave.time)+maxOrderedDelay {
+			if before < 0 || after == len(received) || link.lastLeave == nil || last.earliest > s.getClock(link.lastLeave).Latest(link.lastLeave.time)+maxOrderedDelay {
 				continue
 			}
 			unmarkedCount, vanishedCount := float64(last.count-first.count), float64(countUntil(vanishTimes, last.latest)-countUntil(vanishTimes, first.latest))

@@ -2,9 +2,11 @@
 
 **Found by** an independent, model-run test of the fix of [k1-stripping-link-named](k1-stripping-link-named.md). 0.2.0 named the link.
 
-**Cause** (read, not confirmed). The order test needs 20 marks that crossed, and the deficit test a sample that is long against the transit bound. The sample has 17 and lasts 1.3 s.
+**Cause.** The order test needs 20 marks that crossed, and the deficit test counts that last long against the transit bound. The sample had 17 and lasted 1.3 s, and the sender's counts ended with it.
+The delay test drew with replacement, which is weak if most packets are marked.
 
-**Open.** The earlier fix stays, because a wrong link is worse than no link. Left to try: add the sender's readings after the last mark to `listFlowCounts`, and keep the verdict waiting while the
-counts show loss. At 33% the deficit test then needs about 15 s.
+**Fix.** The delay test uses the hypergeometric probability. The counts include the sender's readings, and the verdict waits while the deficit grows.
 
-**Test.** The reproducer, expected to fail.
+**Test.** `TestLossyLinkIsNamedByFewMarks`, and the reproducer.
+
+**Cost.** A trace whose link stays `mark_unverified` waits 10 s after marking. One that only the later readings prove waits about 5 s divided by the loss share, and under 2 minutes.

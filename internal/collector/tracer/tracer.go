@@ -109,6 +109,7 @@ type Tracer struct {
 	nextLookupTime time.Duration
 	watchedUntil   time.Duration
 	silentLinks    []silentLink
+	countedLinks   []countedLink
 
 	// isPredicting is set once the flow has been idle, and hasOmittedOrigins once a limit has left replies unwatched.
 	isPredicting, hasOmittedOrigins bool
@@ -233,6 +234,7 @@ func (t *Tracer) HandleBatch(now time.Duration, switchID string, batch *pb.Recor
 	if delay := s.acceptBatch(t.now, batch); delay >= timing.answerTimeout && t.review.backlogEnd == 0 {
 		t.review.backlogStart, t.review.backlogEnd = t.now, t.now+min(delay, timing.maxBacklogWait)
 	}
+	t.log.ReceiveTime = t.now
 	return t.log.AddBatch(switchID, batch)
 }
 

@@ -2,21 +2,32 @@ package tracer
 
 import (
 	"slices"
+	"time"
 
 	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// A link that carries some marks and has no flow counters at one end is named only by requested counters. They start
-// when the first mark has vanished, and need many readings of both ends.
+// A link that carries some marks and loses others is named only by its counts. Unless the marks delimit enough of those,
+// it takes requested counters, which start when the first mark has vanished, and many readings of both ends.
+
+// The two ends are read one in readOffsetDivisor of the interval between readings apart.
+const readOffsetDivisor = 10
+
+// countedLink is a link that has been among the uncountedLinks of a review.
+type countedLink struct {
+	site proof.Site
+	// After the end of marking, evidence.Log.GetLinkBacklog last grew by minBacklogGrowth at growthTime, to backlog.
+	backlog, growthTime time.Duration
+}
 
 // awaitUncountedLinks lists such links on which nothing is proven yet, and keeps the verdict waiting for their counts.
 func (t *Tracer) awaitUncountedLinks(analysis *proof.Analysis) {
 	r := &t.review
 	for _, sample := range analysis.Samples {
 		for _, group := range sample.Groups {
-			if isUnchecked(&group) && !slices.Contains(r.uncountedLinks, group.Site) && !hasLinkBalance(analysis, sample.Direction, group.Site) &&
+			if isUnchecked(&group) && !slices.Contains(r.uncountedLinks, group.Site) &&
 				slices.Contains(t.openSession(group.Site.SwitchID).status.GetPreviousSwitchIds(), group.Site.PreviousSwitchID) &&
 				!slices.ContainsFunc(sample.Groups, func(other proof.Group) bool {
 					return other.Site == group.Site && other.HasVanished() && !isUnchecked(&other)
@@ -25,41 +36,56 @@ func (t *Tracer) awaitUncountedLinks(analysis *proof.Analysis) {
 			}
 		}
 	}
-	if t.phase == marking {
-		return
-	}
-	dueTime := min(t.ending.closeTime+timing.uncountedLinkTimeout, t.computeDueTime()-timing.answerTimeout)
 	for _, site := range r.uncountedLinks {
+		index := slices.IndexFunc(t.countedLinks, func(link countedLink) bool { return link.site == site })
+		if index < 0 {
+			index, t.countedLinks = len(t.countedLinks), append(t.countedLinks, countedLink{site: site})
+		}
+		if t.phase == marking {
+			continue
+		}
+		link := &t.countedLinks[index]
+		if backlog := t.log.GetLinkBacklog(site.PreviousSwitchID, site.SwitchID); backlog >= link.backlog+timing.minBacklogGrowth {
+			link.backlog, link.growthTime = backlog, t.now
+		}
+		dueTime := t.computeCountingEnd(link)
 		if s := t.openSession(site.SwitchID); s.state == pb.ArmState_armed && s.status.GetCounterError() == "" && t.now < dueTime {
 			r.addPending(&proof.Missing{Result: fact.Result{SwitchID: site.SwitchID, DueTime: int64(dueTime)}}, false)
 		}
 	}
 }
 
+// computeCountingEnd returns until when the verdict waits for the counts of link. Marking must have ended.
+func (t *Tracer) computeCountingEnd(link *countedLink) time.Duration {
+	return min(max(t.ending.closeTime, link.growthTime)+timing.uncountedLinkTimeout, t.computeDueTime()-timing.answerTimeout)
+}
+
 func isUnchecked(group *proof.Group) bool {
 	return group.IsOnLink() && group.HasVanished() && group.Steps[len(group.Steps)-1].GetMarkCheck() == pb.MarkCheck_marks_unchecked
 }
 
-func hasLinkBalance(analysis *proof.Analysis, direction pb.Direction, site proof.Site) bool {
-	return slices.ContainsFunc(analysis.Evidence.GetBalances(), func(balance *pb.CountBalance) bool {
-		return balance.GetDirection() == direction && balance.GetScope() == pb.CountScope_link_scope &&
-			analysis.Epochs[balance.GetFromEpochIndex()].GetSwitchId() == site.PreviousSwitchID && analysis.Epochs[balance.GetToEpochIndex()].GetSwitchId() == site.SwitchID
-	})
-}
-
-// readUncountedLinks reads both ends at the same times, so that every third reading follows another by just over the transit bound.
+// readUncountedLinks reads the sender so that every third reading follows another by just over the transit bound. The
+// counts of an interval need a reading of the receiver before its start and one after its end, so those alternate.
 func (t *Tracer) readUncountedLinks() {
-	if t.phase != marking && t.now >= t.ending.closeTime+timing.uncountedLinkTimeout {
-		return
-	}
-	interval := (t.getTransitBound() + timing.clockMargin) / 3
-	for _, site := range t.review.uncountedLinks {
-		sender, receiver := t.openSession(site.PreviousSwitchID), t.openSession(site.SwitchID)
-		t.countSuspectLink(sender, receiver)
-		for _, s := range []*session{sender, receiver} {
-			if s.state == pb.ArmState_armed {
-				s.requestWatermark(t.now, (max(0, s.fetches.time)/interval+1)*interval, false)
+	for _, link := range t.countedLinks {
+		// While marking goes on, a later mark can still void a proof, and the readings beside marks prove the most.
+		interval := (t.getTransitBound() + timing.clockMargin) / 3
+		if t.phase != marking {
+			if interval *= 2; t.now >= t.computeCountingEnd(&link) || !slices.Contains(t.review.uncountedLinks, link.site) {
+				continue
 			}
 		}
+		sender, receiver := t.openSession(link.site.PreviousSwitchID), t.openSession(link.site.SwitchID)
+		t.countSuspectLink(sender, receiver)
+		t.readPeriodically(sender, interval, 0)
+		t.readPeriodically(receiver, 2*interval, interval/readOffsetDivisor)
+		t.readPeriodically(receiver, 2*interval, interval-interval/readOffsetDivisor)
+	}
+}
+
+// readPeriodically asks s for a watermark offset after each multiple of period.
+func (t *Tracer) readPeriodically(s *session, period, offset time.Duration) {
+	if s.state == pb.ArmState_armed {
+		s.requestWatermark(t.now, (max(0, s.fetches.time)+period-offset)/period*period+offset, false)
 	}
 }

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -143,12 +142,6 @@ func runRareIssue(t *testing.T, description, script string, firstSeed uint64, ex
 		failures = parsed.Run().Failures
 	}
 	expectFailures(t, description, failures, expectedCause)
-}
-
-func TestStrippingLinkBeforeASlowReceiverOfProtocol1IsNeverNamed(t *testing.T) {
-	script, err := os.ReadFile("testdata/stripping-link-between-agents-of-protocol-1.txt")
-	testrequire.NoError(t, err)
-	runRareIssue(t, "a link that only strips marks is named in under 1% of the traces", string(script), 63, "site between s3 and s8")
 }
 
 func TestHealthyBackendsThatArmSlowlyGiveNoLoss(t *testing.T) {

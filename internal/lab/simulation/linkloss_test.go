@@ -60,3 +60,64 @@ func TestLossyLinkIsNamed(t *testing.T) {
 		}
 	}
 }
+
+// runBehindUncountedSender traces a flow over u, a and b, of which a has no flow counters, and reports whether the verdict
+// names the link from a to b.
+func runBehindUncountedSender(t *testing.T, seed uint64, faults string) bool {
+	t.Helper()
+	text := fmt.Sprintf("settings seed=%d arm_ahead\nflow pattern=poisson packets_per_second=60\n  stage switch_ids=u\n  stage switch_ids=a\n  stage switch_ids=b\n"+
+		"trace tag=1 submit_time=6s window=10s deadline=1m marks_per_second=20 packet_cap=80\ntracer-fault kind=use_protocol_1 id=old switches=a\n%s", seed, faults)
+	outcome := Run(parseSchedule(t, text))
+	if len(outcome.Failures) > 0 {
+		t.Fatalf("%v with\n%s", outcome.Failures, text)
+	}
+	return slices.ContainsFunc(outcome.History.Traces[0].Final.GetVerdict().GetDirections()[0].GetLossSites(), func(site *pb.LossSite) bool {
+		return site.GetKind() == pb.SiteKind_before_hop && site.GetSwitchId() == "b"
+	})
+}
+
+func TestCountersAroundAnUncountedSenderProveItsLinksLoss(t *testing.T) {
+	// The restart ends the requested counters of a, soon after the sample.
+	const restart = "tracer-fault kind=restart_agent id=restart switches=a start=12s\n"
+	for seed := range uint64(40) {
+		if !runBehindUncountedSender(t, seed+1, formatLinkFault("drop", "probability=0.3")+restart) {
+			t.Errorf("seed %d: the link is not named", seed+1)
+		}
+	}
+}
+
+func TestEarlierLossDoesNotNameAStrippingLink(t *testing.T) {
+	for seed := range uint64(400) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		draw := func(values ...string) string { return values[random.IntN(len(values))] }
+		faults := formatLinkFault("strip_mark", "probability="+draw("0.03", "0.1", "0.3")) +
+			formatLinkFault("delay", "probability="+draw("0.02", "0.2", "1")+draw(" delay=700ms", " delay=1ms jitter=90ms", " delay=1ms")) +
+			"network-fault kind=drop switch_id=u id=earlier on_link flows=1 probability=" + draw("0.001", "0.01", "0.05", "0.3") + "\n"
+		if runBehindUncountedSender(t, seed, faults) {
+			t.Fatalf("seed %d names the link with\n%s", seed, faults)
+		}
+	}
+}
+
+func TestStrippingLinkBeforeASlowReceiverOfProtocol1IsNeverNamed(t *testing.T) {
+	for seed := range uint64(300) {
+		faults := formatLinkFault("strip_mark", "probability=0.3") + uncountedReceiver +
+			"network-fault kind=delay switch_id=b id=slow flows=1 delay=" + []string{"156ms", "600ms", "2s"}[seed%3] + "\n"
+		if runOnLink(t, seed, "packets_per_second=100", "marks_per_second=10 packet_cap=50", faults) {
+			t.Fatalf("seed %d names the link with\n%s", seed, faults)
+		}
+	}
+}
+
+func TestLossyLinkIsNamedByFewMarks(t *testing.T) {
+	for name, test := range map[string]struct{ flow, packetCap, lossShare string }{
+		"small cap":        {"packets_per_second=200", "20", "0.3"},
+		"many connections": {"packets_per_second=200 source_port_count=1000", "300", "0.05"},
+	} {
+		for seed := range uint64(8) {
+			if !runOnLink(t, seed+1, test.flow, "marks_per_second=30 packet_cap="+test.packetCap, formatLinkFault("drop", "probability="+test.lossShare)) {
+				t.Errorf("%s, seed %d: the link is not named", name, seed+1)
+			}
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package evidence
+
+import (
+	"slices"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// linkCounts is the packets without a mark that crossed, at both ends of a link. Each list has its own origin.
+type linkCounts struct {
+	// sent is ordered by count.
+	sent []sentPoint
+	// A point of received includes every packet that arrived before earliest, and none that arrived after latest.
+	received []countPoint
+}
+
+// sentPoint is a count of the sender that may omit up to uncertainCount marks, which left just as it was read.
+type sentPoint struct {
+	countPoint
+	uncertainCount int64
+}
+
+// limitSent returns c without the counts of the sender before startTime and after endTime.
+func (c linkCounts) limitSent(startTime, endTime int64) linkCounts {
+	c.sent = slices.DeleteFunc(slices.Clone(c.sent), func(point sentPoint) bool { return point.latest < startTime || point.latest > endTime })
+	return c
+}
+
+func (c linkCounts) countSent() int64 {
+	if len(c.sent) == 0 {
+		return 0
+	}
+	last := c.sent[len(c.sent)-1]
+	return last.count + last.uncertainCount - c.sent[0].count
+}
+
+// listFlowCounts returns the counts of the two flow counters of run. If no later run follows, they include the readings of the sender.
+func (s *summarizer) listFlowCounts(run *anchoredRun, isLastRun bool) (counts linkCounts) {
+	first := run.passages[0]
+	senderClock, receiverClock := s.getClock(first.from), s.getClock(first.to)
+	var arrivalCounts, crossedCounts []int64
+	for _, mark := range run.passages {
+		if mark.to != nil {
+			arrivalCounts = append(arrivalCounts, subtractCounts(mark.to.flowCount, first.to.flowCount))
+		}
+		if !mark.from.hasVanished {
+			crossedCounts = append(crossedCounts, subtractCounts(mark.from.flowCount, first.from.flowCount))
+		}
+		point := newCountPoint(senderClock, mark.from.time, mark.from.time, subtractCounts(mark.from.flowCount, first.from.flowCount)-int64(len(crossedCounts)))
+		if mark.from.hasVanished {
+			counts.sent = append(counts.sent, sentPoint{countPoint: countPoint{point.earliest, point.latest, point.count - 1}})
+		}
+		counts.sent = append(counts.sent, sentPoint{countPoint: point})
+	}
+	slices.Sort(arrivalCounts)
+	countUnmarked := func(flowCount uint32) int64 {
+		count := subtractCounts(flowCount, first.to.flowCount)
+		return count - int64(countUntil(arrivalCounts, count))
+	}
+	for _, mark := range run.passages {
+		if mark.to != nil {
+			// The mark queues behind whatever had reached the receiver when it left, however long the receiver stalls.
+			counts.received = append(counts.received, countPoint{senderClock.Earliest(mark.from.time), receiverClock.Latest(mark.to.time), countUnmarked(mark.to.flowCount)})
+		}
+	}
+	for _, value := range s.log.counters.get(first.to.counterNumber).readings {
+		counts.received = append(counts.received, newCountPoint(receiverClock, value.time, value.readTime, countUnmarked(value.count)))
+	}
+	for _, value := range s.log.counters.get(first.from.counterNumber).readings {
+		if count := subtractCounts(value.count, first.from.flowCount); count >= 0 && isLastRun {
+			counts.sent = append(counts.sent, sentPoint{countPoint: newCountPoint(senderClock, value.time, value.readTime, count-int64(countUntil(crossedCounts, count)))})
+		}
+	}
+	slices.SortStableFunc(counts.sent, func(left, right sentPoint) int { return int(left.count - right.count) })
+	return counts
+}
+
+// listRequestedLinkCounts returns the counts of each pair of requested counters on link.
+func (s *summarizer) listRequestedLinkCounts(link *suspectLink) (pairs []sampledCounts) {
+	sender := s.log.epochs[link.vanished[len(link.vanished)-1].from.epochIndex]
+	for _, receiver := range s.log.epochs {
+		if receiver.facts.GetSwitchId() != link.receiverID || !s.areCountersComparable(sender, receiver) {
+			continue
+		}
+		for counterID := range s.groupByRequestedCounter(receiver, link) {
+			markTimes, vanishTimes := s.listLeaveTimes(sender, link, counterID)
+			counts := linkCounts{s.listSentCounts(sender, link, counterID, markTimes, vanishTimes), receiver.listRequestedCounts(link.senderID, false, counterID)}
+			pairs = append(pairs, sampledCounts{counts, markTimes, vanishTimes})
+		}
+	}
+	return pairs
+}
+
+// sampledCounts is the counts of a pair of requested counters, and the result of listLeaveTimes for it.
+type sampledCounts struct {
+	linkCounts
+	markTimes, vanishTimes []int64
+}
+
+// listSentCounts returns the unmarked packets and the vanished marks in each reading of a requested counter of sender.
+func (s *summarizer) listSentCounts(sender *Epoch, link *suspectLink, counterID uint32, markTimes, vanishTimes []int64) (points []sentPoint) {
+	for _, value := range sender.requestedReadings {
+		if !value.isOf(link.receiverID, true, counterID) {
+			continue
+		}
+		// A packet is not counted and logged at the same instant.
+		startTime, endTime := sender.clock.Latest(value.earliestReadTime), sender.clock.Latest(value.latestReadTime)+maxPromptDelay
+		vanishedCount := int64(countUntil(vanishTimes, startTime-maxPromptDelay))
+		point := sentPoint{
+			newCountPoint(sender.clock, value.earliestReadTime, value.latestReadTime, int64(value.GetPacketCount()-value.GetMarkedCount())+vanishedCount),
+			int64(countUntil(vanishTimes, endTime)) - vanishedCount,
+		}
+		if value.MarkedCount == nil {
+			markCount := int64(countUntil(markTimes, endTime))
+			point.count, point.uncertainCount = point.count-markCount, point.uncertainCount+markCount-int64(countUntil(markTimes, startTime-maxPromptDelay))
+		}
+		points = append(points, point)
+	}
+	return points
+}
+
+// areCountersComparable reports whether the requested counters of sender and receiver count the same packets. The
+// receiver leaves out the marks of other traces.
+func (s *summarizer) areCountersComparable(sender, receiver *Epoch) bool {
+	countsMarks := slices.ContainsFunc(sender.requestedReadings, func(value requestedReading) bool { return value.MarkedCount != nil })
+	return sender.appliesCounterFilters() == receiver.appliesCounterFilters() && (countsMarks || !s.hasCompetingTrace())
+}
+
+func (s *summarizer) hasCompetingTrace() bool {
+	return slices.ContainsFunc(s.log.epochs, func(epoch *Epoch) bool {
+		return slices.ContainsFunc(epoch.Watermark().GetSamplers(), func(sampler *pb.SamplerStatus) bool { return sampler.GetCompetingTraceCount() > 0 })
+	})
+}
