@@ -40,5 +40,5 @@ fills buckets while it checks the next batch, and three writers compress and com
 
 The three changes were measured together. With fewer than four cores for the client and the controller, the gain is smaller.
 
-Duplicate NICs are found by a 64-bit hash with a random seed instead of by name, to save memory on both sides. One import of 3
-million in 4 million is refused for a false duplicate, and passes when repeated.
+Duplicate NICs were found by a 64-bit hash with a random seed instead of by name, to save memory on both sides. That could
+[refuse a valid import](bugs/import-false-duplicate.md), so names are compared again.

@@ -1,10 +1,8 @@
 package inventory
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"strings"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -23,11 +21,8 @@ type Checker struct {
 	entryCount   int
 	switches     *definitions
 	networks     *definitions
-	// nicPositions is keyed by a hash, which takes a quarter of the memory of the names. With 3 million NICs, one
-	// check in 4 million reports a false duplicate; seed is random, so the retry passes. The key is an array so that
-	// an entry has no padding. The map is nil after SkipDuplicateNICs.
-	nicPositions map[[8]byte]uint32
-	seed         maphash.Seed
+	// nicNames is nil after SkipDuplicateNICs.
+	nicNames *nameIndex
 }
 
 // definitions tracks the IDs of one kind of entry.
@@ -51,13 +46,12 @@ func NewChecker(positionName string) *Checker {
 		positionName: positionName,
 		switches:     &definitions{kind: kindSwitch, positions: map[string]int{}, undefined: map[string]reference{}},
 		networks:     &definitions{kind: kindNetwork, positions: map[string]int{}, undefined: map[string]reference{}},
-		nicPositions: map[[8]byte]uint32{},
-		seed:         maphash.MakeSeed(),
+		nicNames:     newNameIndex(),
 	}
 }
 
 // SkipDuplicateNICs is for a caller that finds duplicate NICs itself. The memory of c then does not grow with the NICs.
-func (c *Checker) SkipDuplicateNICs() { c.nicPositions = nil }
+func (c *Checker) SkipDuplicateNICs() { c.nicNames = nil }
 
 // CheckEntries checks and normalizes entries. Their positions continue the count of entries checked so far.
 func (c *Checker) CheckEntries(entries *pb.InventoryEntries) error {
@@ -132,16 +126,14 @@ func (c *Checker) checkNIC(entry *pb.NIC, position int) error {
 }
 
 func (c *Checker) defineNIC(portName string, position int) error {
-	if c.nicPositions == nil {
+	if c.nicNames == nil {
 		return nil
 	}
-	var hash [8]byte
-	binary.LittleEndian.PutUint64(hash[:], maphash.String(c.seed, portName))
-	if firstPosition, found := c.nicPositions[hash]; found {
-		return c.newDuplicateError(int(firstPosition))
+	firstPosition, isDuplicate, err := c.nicNames.addName(portName, position)
+	if isDuplicate {
+		return c.newDuplicateError(firstPosition)
 	}
-	c.nicPositions[hash] = uint32(position)
-	return nil
+	return err
 }
 
 // countEntry counts one entry, and returns err with the entry's position and name.
