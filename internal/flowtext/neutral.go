@@ -12,12 +12,14 @@ var (
 		`"(?:comment|description|note|payload|query)" *: *"[^"]*"|[^\s",;|]*/[^\s",;|]*\?[\w.-]+=[^\s",;|]*`)
 	// packetHeader matches what tcpdump prints of a packet's addresses, with its time if that directly precedes them.
 	packetHeader = regexp.MustCompile(`\S*[.:]\S+ > \S*[.:]\S+: `)
-	// payloadStart matches, after packetHeader, the headers that tcpdump prints before the decoded payload.
-	payloadStart = regexp.MustCompile(`^(?:(flags \[.*?, length \d+|udp, length \d+): |[a-z]+: )`)
+	// payloadStart matches, after packetHeader, the headers that tcpdump prints before the decoded payload, or the name of a decoder
+	// that prints text. Any other word before a colon may be the protocol or a key.
+	payloadStart = regexp.MustCompile(`^(?:(flags \[.*?, length \d+|udp, length \d+): |(?:sip|http|ftp|smtp|rtsp|whois): )`)
 	// nextPacketStart matches the end of a text that is the start of another packet's line.
 	nextPacketStart = regexp.MustCompile(`(?:\d\d:\d\d:\d\d\S* .*|\bip6? +)$`)
 	// tracedPacket matches a line of nft monitor trace, which writes the fields of one packet in the syntax of a rule.
-	tracedPacket = regexp.MustCompile(`\btrace id \w+ .*\bpacket:`)
+	tracedPacket  = regexp.MustCompile(`\btrace id \w+ .*\bpacket:`)
+	escapedSpaces = strings.NewReplacer(`\n`, " ", `\r`, " ", `\t`, " ")
 )
 
 // removeTrailingComment returns one physical line without what follows " # " after an address.
@@ -28,10 +30,31 @@ func removeTrailingComment(line string) string {
 	return line
 }
 
+// removeFreeText returns line without the matches of remarkPattern. If the rest has no flow, it keeps those that have one, as a ticket's description does.
+func removeFreeText(line string) string {
+	if rest := remarkPattern.ReplaceAllString(line, " "); rest == line || hasTwoAddresses(rest) {
+		return rest
+	}
+	return remarkPattern.ReplaceAllStringFunc(line, func(remark string) string {
+		if remark = escapedSpaces.Replace(remark); hasTwoAddresses(remark) && !strings.HasPrefix(remark, "actions") {
+			return remark
+		}
+		return " "
+	})
+}
+
+func hasTwoAddresses(text string) bool {
+	tokens := splitTokens(strings.ReplaceAll(text, "&", " "))
+	return len(slices.DeleteFunc(tokens, func(token string) bool {
+		_, value, _ := strings.Cut(token, ":") // A key may precede the address.
+		return !isEndpoint(token) && !isWildcard(token) && !isEndpoint(value)
+	})) >= 2
+}
+
 // removeRemarks returns line without the parts that say nothing about the flow, and in which a key or a protocol could be mistaken for the flow's.
 func removeRemarks(line string) string {
 	if strings.ContainsAny(line, `"?*`) || strings.Contains(line, "actions") || strings.Contains(line, "comment") || strings.Contains(line, "-port") {
-		line = remarkPattern.ReplaceAllString(line, " ")
+		line = removeFreeText(line)
 	}
 	if !strings.Contains(line, " > ") {
 		return line

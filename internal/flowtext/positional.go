@@ -112,9 +112,9 @@ func findPositionalTuples(tokens []string) []tuple {
 			found.readTrailingPorts(tokens[index+4:])
 			directed = append(directed, found)
 		case isEndpoint(second) && isNumber(third) && isNumber(fourth) && !hasPort(second):
-			// A flow log: source, destination, both ports, protocol.
+			// A flow log: source, destination, both ports, protocol. The log of Windows' firewall has the protocol first, and the size there.
 			found.source, found.destination, found.sourcePort, found.destinationPort = first, second, third, fourth
-			if protocol := getToken(index + 4); isNumber(protocol) {
+			if protocol := getToken(index + 4); isNumber(protocol) && !isProtocolName(previous) {
 				found.protocol = protocol
 			}
 			if found.protocol == "1" || found.protocol == "58" {

@@ -79,6 +79,8 @@ var (
 	clockPattern = regexp.MustCompile(`(?:^|\bat |[ t_:])(\d\d?)(?::(\d\d)(?::(\d\d(?:\.\d+)?))? *([ap]m\b)?| *([ap]m\b)) *(?:z\b|utc|gmt)? *(?:([+-]\d\d?):?(\d\d)?\b)?`)
 	// clockRangePattern matches "10:00-12:00", whose second part would otherwise be an offset.
 	clockRangePattern = regexp.MustCompile(`(?:^| )\d\d?(?::\d\d(?: ?[ap]m)?| ?[ap]m)-\d\d?(?::\d\d)?\b`)
+	// isoTimePattern matches an ISO date and time with a negative offset. That is no range if group 2 is not after group 1.
+	isoTimePattern = regexp.MustCompile(`^\d{4}-\d\d-\d\d (\d\d:\d\d)-(\d\d(?::\d\d)?)$`)
 	// monthsOrMinutes matches "3M", which many tools read as months.
 	monthsOrMinutes = regexp.MustCompile(`^\D*(\d+) ?M\b`)
 	ordinalSuffix   = regexp.MustCompile(`(\d)(?:st|nd|rd|th)\b(?: of)?`)
@@ -105,7 +107,7 @@ func parseTime(field, text string, now time.Time) (timeRange, error) {
 		return timeRange{}, fmt.Errorf("%s is ambiguous: write %s min or %[2]s months", field, match[1])
 	}
 	now, text = now.UTC(), strings.Join(strings.Fields(strings.ToLower(text)), " ")
-	if clockRangePattern.MatchString(text) {
+	if match := isoTimePattern.FindStringSubmatch(text); clockRangePattern.MatchString(text) && (match == nil || match[2] > match[1]) {
 		return timeRange{}, fmt.Errorf("%s is %.60q, expected one time: give a range as since and until, and an offset after a space", field, text)
 	}
 	// A day of slack keeps today's date of a zone ahead of UTC in this year.
