@@ -124,19 +124,28 @@ func DeriveKey(scope string, request *pb.TraceRequest) string {
 }
 
 func parseFlow(fields map[string]string) (flowtext.Result, error) {
+	text, err := GetFlowText(fields)
+	if err != nil {
+		return flowtext.Result{}, err
+	}
+	return flowtext.Parse(text)
+}
+
+// GetFlowText returns the field flow, or the same as a text if fields give it by its protocol, addresses and ports.
+func GetFlowText(fields map[string]string) (string, error) {
 	var keyed []string
 	for _, name := range []string{"protocol", "source_address", "source_port", "destination_address", "destination_port"} {
 		if strings.ContainsFunc(fields[name], isSeparator) {
-			return flowtext.Result{}, fmt.Errorf("%s is %q, expected one value in ASCII, without spaces or separators", name, fields[name])
+			return "", fmt.Errorf("%s is %q, expected one value in ASCII, without spaces or separators", name, fields[name])
 		}
 		if fields[name] != "" {
 			keyed = append(keyed, name+"="+fields[name])
 		}
 	}
 	if fields["flow"] != "" && len(keyed) > 0 {
-		return flowtext.Result{}, fmt.Errorf("the request has both flow and %s, expected one or the other", keyed[0])
+		return "", fmt.Errorf("the request has both flow and %s, expected one or the other", keyed[0])
 	}
-	return flowtext.Parse(fields["flow"] + strings.Join(keyed, " "))
+	return fields["flow"] + strings.Join(keyed, " "), nil
 }
 
 // isSeparator reports whether flowtext.Parse may end a value at character, and then ignore the rest.

@@ -20,7 +20,8 @@ const recentTraceCount = 8
 
 type formPage struct {
 	frame
-	Fields map[string]string
+	Fields  map[string]string
+	Notices []string
 	// Nonce identifies this rendering of the form, so that submitting it twice creates one trace.
 	Nonce  string
 	Recent traceTable
@@ -46,16 +47,18 @@ func newFormPage(request *http.Request, values url.Values) *formPage {
 func (s *server) showForm(writer http.ResponseWriter, request *http.Request) error {
 	request.Form.Del("nonce")
 	page := newFormPage(request, request.Form)
-	if err := requesttext.NormalizeChoices(page.Fields); err != nil {
+	flowText, err := requesttext.GetFlowText(page.Fields)
+	if err := cmp.Or(err, requesttext.NormalizeChoices(page.Fields)); err != nil {
 		render(s, writer, page.fail(markInvalid(err)), "form", page)
 		return nil
 	}
+	page.Fields["flow"], page.Notices = flowText, describeIgnoredParameters(request.Form, requesttext.FieldNames...)
 	if id := request.Form.Get("rerun"); id != "" {
 		earlier, err := s.getTrace(request, &pb.GetTraceRequest{Id: id})
 		if err != nil {
 			return err
 		}
-		page.Fields = requesttext.Format(requesttext.NewRerun(earlier.GetRequest()))
+		page.Fields, page.Notices = requesttext.Format(requesttext.NewRerun(earlier.GetRequest())), describeIgnoredParameters(request.Form, "rerun")
 	}
 	// A list of running traces needs the store, as a new trace does, but not the archive.
 	if _, err := s.service.ListTraces(request.Context(), connect.NewRequest(&pb.ListTracesRequest{PageSize: 1, RunningOnly: true})); err != nil {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -64,7 +65,8 @@ func (s *server) showHistory(writer http.ResponseWriter, request *http.Request) 
 		return nil
 	}
 	page.Table = traceTable{response.GetTraces(), filter.GetSwitchId()}
-	page.Notices = append(requesttext.DescribeTimeRange(filter), explain.DescribeOmission(response.GetOmittedTraceCount())...)
+	page.Notices = slices.Concat(
+		describeIgnoredParameters(request.Form, filterNames...), requesttext.DescribeTimeRange(filter), explain.DescribeOmission(response.GetOmittedTraceCount()))
 	if token := response.GetNextPageToken(); token != "" {
 		next := maps.Clone(request.Form)
 		next.Set("page", token)
@@ -88,6 +90,9 @@ func (s *server) listTraces(ctx context.Context, filter *pb.ListTracesRequest) (
 		filter.PageToken = page.GetNextPageToken()
 	}
 }
+
+// filterNames are the query parameters that parseFilter reads.
+var filterNames = []string{"vm", "tenant", "switch", "submitter", "note", "outcome", "since", "until", "incident", "verdict_since", "page"}
 
 func parseFilter(query url.Values) (*pb.ListTracesRequest, error) {
 	getValue := func(name string) string { return strings.TrimSpace(query.Get(name)) }
@@ -138,6 +143,7 @@ func (s *server) showIncidents(writer http.ResponseWriter, request *http.Request
 		return err
 	}
 	page.ReadTime, page.Notices = time.Now(), explain.LimitIncidents(response.Msg, explain.MaxIncidentCount)
+	page.Notices = append(page.Notices, describeIgnoredParameters(request.Form, "period")...)
 	page.Incidents, page.Unreachable = response.Msg.GetIncidents(), response.Msg.GetUnreachableSwitches()
 	render(s, writer, http.StatusOK, "incidents", page)
 	return nil
