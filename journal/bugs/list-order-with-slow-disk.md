@@ -11,3 +11,6 @@
 **Test.** `TestTheTimeOfAWriteDoesNotExtendABlockOfTags`, and `reproducers/history/list-order-with-slow-disk`.
 
 **Rejected.** Expiring a block by the time at which a call is served: with writes of over a second, each block would serve one call. Dating a submission from when the reservation was sent: reservations overtake each other on their way to the leader, and one run in two still showed 1.3 s.
+
+**Open.** A member that lags by over a second: `TestTagsAreInOrderAlthoughAMemberLags`. A controller knows only that its reservation was committed between the request and the reply, and dating by either end has failed.
+Left to try: order lists by submission time, which changes the archive's indexes.
