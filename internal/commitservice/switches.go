@@ -22,6 +22,8 @@ type WaitedSwitch struct {
 	ID       string
 	Duration time.Duration
 	IsDown   bool
+	// CertificateRefusal is the TLS alert with which the switch refuses a collector, or "".
+	CertificateRefusal string
 	// Traces has the newest first.
 	Traces []WaitingTrace
 }
@@ -39,6 +41,7 @@ func (s *Service) ListWaitedSwitches(isVisible func(tenant string) bool) (switch
 	now := s.now()
 	for _, outage := range s.health.ListOutages(now) {
 		waited := WaitedSwitch{ID: outage.GetSwitchId(), Duration: time.Duration(outage.GetDuration()), IsDown: outage.GetIsDown()}
+		waited.CertificateRefusal = s.health.GetCertificateRefusal(now, waited.ID)
 		for _, tag := range s.health.ListWaitingTraces(now, waited.ID) {
 			if trace := s.traces[tag]; trace != nil && !trace.State.GetDecided() && isVisible(trace.stored.Stored.GetTenant()) {
 				waited.Traces = append(waited.Traces, WaitingTrace{tag, trace.stored.Stored.GetTenant()})
@@ -61,7 +64,7 @@ func (w WaitedSwitch) ToMessage() *pb.UnreachableSwitch {
 			message.ExampleTraceIds = append(message.ExampleTraceIds, traceid.Format(trace.Tag))
 		}
 	}
-	message.TenantCount = uint32(len(tenants))
+	message.TenantCount, message.CertificateRefusal = uint32(len(tenants)), w.CertificateRefusal
 	return message
 }
 
@@ -83,6 +86,7 @@ func (s *Service) refreshOutagesLocked() *pb.OutageList {
 		}
 		notice := &pb.Uncertainty{
 			Reason: pb.InconclusiveReason_hop_unreachable, SwitchId: outage.GetSwitchId(), UnreachableDuration: durationpb.New(time.Duration(outage.GetDuration())),
+			Detail: s.health.GetCertificateRefusal(now, outage.GetSwitchId()),
 		}
 		for _, tag := range s.health.ListWaitingTraces(now, outage.GetSwitchId()) {
 			s.notices[tag] = append(s.notices[tag], notice)

@@ -31,8 +31,11 @@ func DescribeIncident(incident *pb.Incident) Incident {
 
 func (i Incident) String() string { return i.Status + " " + i.Location + ": " + i.Cause }
 
-// DescribeUnreachable says for how long unreachable has not answered. It is provisional, and blames no switch.
+// DescribeUnreachable says for how long unreachable has not answered, or that it refuses a certificate. It is provisional, and blames no switch.
 func DescribeUnreachable(unreachable *pb.UnreachableSwitch) string {
+	if refusal := unreachable.GetCertificateRefusal(); refusal != "" {
+		return "refusing a collector's certificate (" + Sanitize(refusal) + ")"
+	}
 	state := "unreachable"
 	if unreachable.GetIsDown() {
 		state = "down"

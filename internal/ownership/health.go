@@ -43,8 +43,9 @@ type outage struct {
 }
 
 type waitingTraces struct {
-	tags       []uint64
-	reportTime time.Duration
+	tags               []uint64
+	reportTime         time.Duration
+	certificateRefusal string
 }
 
 // NewSwitchHealth returns a SwitchHealth in which a switch is down after downAfter.
@@ -74,7 +75,7 @@ func (h *SwitchHealth) AddReport(now time.Duration, name string, report *pb.Swit
 			}
 			o.verifiedStart, o.verifiedEnd = min(o.verifiedStart, failureTime-duration), max(o.verifiedEnd, failureTime)
 		}
-		o.waitingByCollector[name] = waitingTraces{failed.GetWaitingTags(), now}
+		o.waitingByCollector[name] = waitingTraces{failed.GetWaitingTags(), now, failed.GetCertificateRefusal()}
 		delete(o.answerTimesByCollector, name)
 	}
 	for _, reached := range report.GetReached() {
@@ -101,6 +102,18 @@ func (h *SwitchHealth) ListOutages(now time.Duration) (outages []*pb.SwitchOutag
 		outages = append(outages, listed)
 	}
 	return outages
+}
+
+// GetCertificateRefusal returns an alert with which switchID was last reported to refuse a collector's certificate, or "".
+func (h *SwitchHealth) GetCertificateRefusal(now time.Duration, switchID string) (refusal string) {
+	if o := h.outages[switchID]; o != nil {
+		for _, waiting := range o.waitingByCollector {
+			if now-waiting.reportTime <= maxWaitingAge {
+				refusal = max(refusal, waiting.certificateRefusal)
+			}
+		}
+	}
+	return refusal
 }
 
 // ListWaitingTraces returns the traces that were last reported to have switchID on their path, the newest first.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/collector/tracer"
+	"github.com/curiocloud/hoptrace/internal/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -49,6 +50,8 @@ type failure struct {
 	startTime, lastTime time.Duration
 	// neededTime is when a trace last used the switch.
 	neededTime time.Duration
+	// certificateRefusal is that of the last attempt.
+	certificateRefusal string
 }
 
 func newReachability(e *Engine) *reachability {
@@ -86,7 +89,7 @@ func (r *reachability) noteFailure(l *link) {
 		r.failures[l.switchID] = f
 		r.scheduleReport()
 	}
-	f.lastTime = now
+	f.lastTime, f.certificateRefusal = now, fact.FindCertificateRefusal(l.failure.Error())
 }
 
 func (r *reachability) setSharedOutages(list *pb.OutageList) {
@@ -135,6 +138,7 @@ func (r *reachability) report() {
 		}
 		failed := &pb.FailedSwitch{
 			SwitchId: switchID, FirstAttemptAge: int64(now - f.startTime), LastFailureAge: int64(now - f.lastTime), WaitingTags: l.listWaitingTags(),
+			CertificateRefusal: f.certificateRefusal,
 		}
 		if now-r.contactTime <= maxContactGap {
 			failed.VerifiedDuration = int64(max(0, f.lastTime-max(f.startTime, r.contactStart)))

@@ -239,8 +239,10 @@ type UnreachableSwitch struct {
 	TenantCount       uint32 `protobuf:"varint,5,opt,name=tenant_count,json=tenantCount,proto3" json:"tenant_count,omitempty"`
 	// The newest of them.
 	ExampleTraceIds []string `protobuf:"bytes,6,rep,name=example_trace_ids,json=exampleTraceIds,proto3" json:"example_trace_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The TLS alert with which the switch refuses a collector's certificate, if it does. Its agent then runs, whatever is_down says.
+	CertificateRefusal string `protobuf:"bytes,7,opt,name=certificate_refusal,json=certificateRefusal,proto3" json:"certificate_refusal,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *UnreachableSwitch) Reset() {
@@ -313,6 +315,13 @@ func (x *UnreachableSwitch) GetExampleTraceIds() []string {
 		return x.ExampleTraceIds
 	}
 	return nil
+}
+
+func (x *UnreachableSwitch) GetCertificateRefusal() string {
+	if x != nil {
+		return x.CertificateRefusal
+	}
+	return ""
 }
 
 // TracePlan is what a controller resolved from a request. It never changes.
@@ -929,14 +938,15 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\n" +
 	"directions\x18\x02 \x03(\v2\x1c.hoptrace.v1.DirectionResultR\n" +
 	"directions\x122\n" +
-	"\anotices\x18\x03 \x03(\v2\x18.hoptrace.v1.UncertaintyR\anotices\"\xff\x01\n" +
+	"\anotices\x18\x03 \x03(\v2\x18.hoptrace.v1.UncertaintyR\anotices\"\xb0\x02\n" +
 	"\x11UnreachableSwitch\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x125\n" +
 	"\bduration\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bduration\x12\x17\n" +
 	"\ais_down\x18\x03 \x01(\bR\x06isDown\x12.\n" +
 	"\x13running_trace_count\x18\x04 \x01(\rR\x11runningTraceCount\x12!\n" +
 	"\ftenant_count\x18\x05 \x01(\rR\vtenantCount\x12*\n" +
-	"\x11example_trace_ids\x18\x06 \x03(\tR\x0fexampleTraceIds\"\xd9\x06\n" +
+	"\x11example_trace_ids\x18\x06 \x03(\tR\x0fexampleTraceIds\x12/\n" +
+	"\x13certificate_refusal\x18\a \x01(\tR\x12certificateRefusal\"\xd9\x06\n" +
 	"\tTracePlan\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12;\n" +
 	"\vsubmit_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +

@@ -848,9 +848,11 @@ type FailedSwitch struct {
 	// For how long before the last failure the collector was also reaching other switches.
 	VerifiedDuration int64 `protobuf:"varint,4,opt,name=verified_duration,json=verifiedDuration,proto3" json:"verified_duration,omitempty"`
 	// The traces without a verdict that have the switch on their path.
-	WaitingTags   []uint64 `protobuf:"fixed64,5,rep,packed,name=waiting_tags,json=waitingTags,proto3" json:"waiting_tags,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WaitingTags []uint64 `protobuf:"fixed64,5,rep,packed,name=waiting_tags,json=waitingTags,proto3" json:"waiting_tags,omitempty"`
+	// The TLS alert with which the switch refused the collector's certificate at the last attempt, if it did.
+	CertificateRefusal string `protobuf:"bytes,6,opt,name=certificate_refusal,json=certificateRefusal,proto3" json:"certificate_refusal,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FailedSwitch) Reset() {
@@ -916,6 +918,13 @@ func (x *FailedSwitch) GetWaitingTags() []uint64 {
 		return x.WaitingTags
 	}
 	return nil
+}
+
+func (x *FailedSwitch) GetCertificateRefusal() string {
+	if x != nil {
+		return x.CertificateRefusal
+	}
+	return ""
 }
 
 // ReachedSwitch is a switch that some collector has failed to reach, and that has answered this one.
@@ -1261,13 +1270,14 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"w\n" +
 	"\fSwitchReport\x121\n" +
 	"\x06failed\x18\x01 \x03(\v2\x19.hoptrace.v1.FailedSwitchR\x06failed\x124\n" +
-	"\areached\x18\x02 \x03(\v2\x1a.hoptrace.v1.ReachedSwitchR\areached\"\xd1\x01\n" +
+	"\areached\x18\x02 \x03(\v2\x1a.hoptrace.v1.ReachedSwitchR\areached\"\x82\x02\n" +
 	"\fFailedSwitch\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12*\n" +
 	"\x11first_attempt_age\x18\x02 \x01(\x03R\x0ffirstAttemptAge\x12(\n" +
 	"\x10last_failure_age\x18\x03 \x01(\x03R\x0elastFailureAge\x12+\n" +
 	"\x11verified_duration\x18\x04 \x01(\x03R\x10verifiedDuration\x12!\n" +
-	"\fwaiting_tags\x18\x05 \x03(\x06R\vwaitingTags\"K\n" +
+	"\fwaiting_tags\x18\x05 \x03(\x06R\vwaitingTags\x12/\n" +
+	"\x13certificate_refusal\x18\x06 \x01(\tR\x12certificateRefusal\"K\n" +
 	"\rReachedSwitch\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x1d\n" +
 	"\n" +
