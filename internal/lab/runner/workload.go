@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,6 +41,8 @@ type workload struct {
 	waitForFaults func(*topology.Trace)
 	// readers has one client for each controller.
 	readers []*client.Client
+	// finalReadDeadline is gracePeriod after the last final read that was answered, in lab time.
+	finalReadDeadline atomic.Int64
 
 	stateMutex sync.Mutex // Guards the fields below.
 	// traceIDs has an element for each judged trace, which is empty until the trace is acknowledged.
@@ -284,14 +287,16 @@ func (w *workload) readFinalTraces() {
 	}
 }
 
-// readFinalTrace reads a trace with its evidence until its attachment has finished, or until endTime.
+// readFinalTrace reads a trace with its evidence until its attachment has finished, or until endTime. A read
+// waits for its answer beyond that while the cluster answers others, because a trace without one counts as lost.
 func (w *workload) readFinalTrace(ctx context.Context, record *history.Trace, traceID string, endTime time.Duration) {
 	for {
-		readContext, cancel := context.WithTimeout(ctx, max(readTimeout, endTime-w.clock.Now()))
+		readContext, cancel := context.WithTimeout(ctx, max(readTimeout, max(endTime, time.Duration(w.finalReadDeadline.Load()))-w.clock.Now()))
 		trace, err := w.api.GetTrace(readContext, traceID, true)
 		cancel()
 		if err == nil {
 			record.Final = trace
+			w.finalReadDeadline.Store(int64(w.clock.Now() + gracePeriod))
 		}
 		if trace.GetVerdict() == nil || trace.GetAttachmentFinished() || w.clock.Now() > endTime || !w.sleepUntil(ctx, w.clock.Now()+pollInterval) {
 			return
