@@ -9,9 +9,17 @@ import (
 
 type adminClient = hoptracev1connect.AdminServiceClient
 
-// bindAdminClient adds the API flags to command, and makes it call run with a controller that answers, and
-// reaches a quorum if requiresQuorum is set.
-func bindAdminClient(command *cobra.Command, requiresQuorum bool, run func(*cobra.Command, adminClient, []string) error) *cobra.Command {
+// adminRequirement is what a command needs of a controller.
+type adminRequirement uint8
+
+const (
+	requiresAnswer adminRequirement = iota
+	requiresQuorum
+	requiresReadableStore
+)
+
+// bindAdminClient adds the API flags to command, and makes it call run with a controller that meets requirement.
+func bindAdminClient(command *cobra.Command, requirement adminRequirement, run func(*cobra.Command, adminClient, []string) error) *cobra.Command {
 	var flags client.Flags
 	flags.Register(command.Flags())
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -24,7 +32,12 @@ func bindAdminClient(command *cobra.Command, requiresQuorum bool, run func(*cobr
 			return err
 		}
 		defer connection.Close()
-		service, err := client.BindAdmin(command.Context(), connection, requiresQuorum)
+		var service adminClient
+		if requirement == requiresReadableStore {
+			service, err = client.Bind(command.Context(), connection, hoptracev1connect.NewAdminServiceClient)
+		} else {
+			service, err = client.BindAdmin(command.Context(), connection, requirement == requiresQuorum)
+		}
 		if err != nil {
 			return err
 		}

@@ -18,13 +18,13 @@ import (
 func newBackupCommand() *cobra.Command {
 	return bindAdminClient(&cobra.Command{
 		Use: "backup FILE", Short: "Save the traces, verdicts and inventory to a file", Args: cobra.ExactArgs(1),
-	}, true, saveBackup)
+	}, requiresReadableStore, saveBackup)
 }
 
 func newRestoreCommand() *cobra.Command {
 	return bindAdminClient(&cobra.Command{
 		Use: "restore FILE", Short: "Load a backup into a new, empty cluster", Args: cobra.ExactArgs(1),
-	}, true, restoreBackup)
+	}, requiresQuorum, restoreBackup)
 }
 
 // saveBackup replaces the file only by a complete backup. An incomplete one gets a new file, because any earlier backup

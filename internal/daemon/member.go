@@ -19,9 +19,9 @@ const vouchTimeout = 10 * time.Second
 
 func newMemberCommand() *cobra.Command {
 	return newGroupCommand("member", "List, add and remove controllers, or vouch for a disk",
-		bindAdminClient(&cobra.Command{Use: "list", Short: "List the controllers", Args: cobra.NoArgs}, false, listMembers),
-		bindAdminClient(&cobra.Command{Use: "add NAME PEER_ADDRESS", Short: "Add a controller; start it afterwards", Args: cobra.ExactArgs(2)}, true, addMember),
-		bindAdminClient(&cobra.Command{Use: "remove NAME", Short: "Remove a controller", Args: cobra.ExactArgs(1)}, true, removeMember),
+		bindAdminClient(&cobra.Command{Use: "list", Short: "List the controllers", Args: cobra.NoArgs}, requiresAnswer, listMembers),
+		bindAdminClient(&cobra.Command{Use: "add NAME PEER_ADDRESS", Short: "Add a controller; start it afterwards", Args: cobra.ExactArgs(2)}, requiresQuorum, addMember),
+		bindAdminClient(&cobra.Command{Use: "remove NAME", Short: "Remove a controller", Args: cobra.ExactArgs(1)}, requiresQuorum, removeMember),
 		newVouchCommand(),
 	)
 }

@@ -163,3 +163,13 @@ func TestNoticesAreProvisional(t *testing.T) {
 	assertInOrder(t, FormatProgressText(update, Style{}), "provisional: 66 packets left router-1 for dead, which has not answered for 12 s; none reached the destination.",
 		"provisional: No packet has matched the flow at host-1 yet.", "--probe")
 }
+
+func TestOnlyPacketsThatWereSentToAnUnreachableSwitchLeftForIt(t *testing.T) {
+	result := &pb.DirectionResult{
+		Outcome: pb.Outcome_inconclusive, Cause: newUnreachable("next", 297), Uncertainties: []*pb.Uncertainty{newUnreachable("next", 297)},
+		Nodes: []*pb.PathNode{{SwitchId: "a"}, {SwitchId: "dead"}, {SwitchId: "next"}}, Edges: []*pb.PathEdge{{ToNodeIndex: 1}, {FromNodeIndex: 1, ToNodeIndex: 2}},
+	}
+	assertInOrder(t, FormatSummary(buildTrace(result)), "dead did not answer; 297 packets unproven, last seen at next")
+	result.Uncertainties = append(result.Uncertainties, newUnreachable("a", 61), newUnreachable("", 99), newUnreachable("dead", 4))
+	assertInOrder(t, FormatSummary(buildTrace(result)), ": 61 packets left a for dead, which did not answer; up to 400 more unproven")
+}

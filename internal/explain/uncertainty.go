@@ -14,9 +14,14 @@ func (w wording) describeUncertainty(result *pb.DirectionResult, cause *pb.Uncer
 	if cause.GetReason() == pb.InconclusiveReason_unsampled_loss {
 		return Sanitize(w.describeUnsampledLoss(result, cause))
 	}
-	if cause.GetReason() == pb.InconclusiveReason_hop_unreachable && isOnLink(cause) && cause.GetPacketCount() > 0 {
-		return Sanitize(fmt.Sprintf("%s left %s for %s, which %s%s", FormatCount(cause.GetPacketCount(), "packet"),
-			cause.GetLastSeenSwitchId(), cmp.Or(cause.GetSwitchId(), "a hop"), w.describeSilence(cause), formatDetail(cause)))
+	parts := splitCause(result, cause)
+	if cause.GetReason() == pb.InconclusiveReason_hop_unreachable && parts.sentCount > 0 {
+		text := fmt.Sprintf("%s left %s for %s, which %s%s", FormatCount(parts.sentCount, "packet"),
+			listNames(parts.senderIDs, "switch"), cmp.Or(cause.GetSwitchId(), "a hop"), w.describeSilence(cause), formatDetail(cause))
+		if otherCount := cause.GetPacketCount() - parts.sentCount; otherCount > 0 {
+			text += fmt.Sprintf("; %s%d more unproven", parts.bound, otherCount)
+		}
+		return Sanitize(text)
 	}
 	if receiverID := cause.GetAddressedSwitchId(); receiverID != "" {
 		return Sanitize(fmt.Sprintf("%s left %s for %s and did not arrive there, but %s may have taken over its address, and %s",
@@ -24,11 +29,7 @@ func (w wording) describeUncertainty(result *pb.DirectionResult, cause *pb.Uncer
 	}
 	text := w.describeReason(cause) + formatDetail(cause)
 	if cause.GetPacketCount() > 0 {
-		bound := ""
-		if cause.GetLastSeenSwitchId() == "" {
-			bound = "up to " // Granted IDs may be unused.
-		}
-		text += "; " + bound + FormatCount(cause.GetPacketCount(), "packet") + " unproven"
+		text += "; " + parts.bound + FormatCount(cause.GetPacketCount(), "packet") + " unproven"
 	}
 	return Sanitize(text + prefixIfSet(", last seen at ", cause.GetLastSeenSwitchId()))
 }
@@ -143,7 +144,7 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 	case pb.InconclusiveReason_hop_unreachable:
 		return "Check whether " + hop + " is up and its agent is reachable, then rerun the trace. It may still be forwarding."
 	case pb.InconclusiveReason_records_incomplete:
-		if isOnLink(cause) && w.trace.GetVerdict().GetEndCause() == pb.EndCause_deadline_reached {
+		if splitCause(result, cause).sentCount == cause.GetPacketCount() && isOnLink(cause) && w.trace.GetVerdict().GetEndCause() == pb.EndCause_deadline_reached {
 			return fmt.Sprintf("Rerun the trace with a longer %s: the packets may have been late or lost %s, or the records late.", names.deadline, formatCountedLocation(cause))
 		}
 		return fmt.Sprintf("Rerun the trace with a lower %s or a longer %s, so that %s can hand over its records.", names.rate, names.deadline, hop)
@@ -214,7 +215,7 @@ func ListNotices(update *pb.WatchTraceResponse, names OptionNames) []Notice {
 			notices = append(notices, Notice{notice, w.describeCollectorOutage(notice)})
 			continue
 		}
-		text := w.describeUncertainty(nil, notice)
+		text := w.describeUncertainty(findCauseDirection(update.GetProgress().GetDirections(), notice), notice)
 		if notice.GetPacketCount() > 0 && deliveredCount == 0 {
 			text += "; none reached the destination"
 		}

@@ -218,7 +218,12 @@ func hasReceiverNICDropped(analysis *proof.Analysis, group *proof.Group) bool {
 }
 
 func addUncertainty(analysis *proof.Analysis, result *pb.DirectionResult, group *proof.Group) *pb.Uncertainty {
-	added := describeMissing(analysis, group.Missing)
+	missing := group.Missing
+	if analysis.UsesFormat4Rules() && missing.State == fact.Pending && group.Steps != nil {
+		// The report on the first packet of the group has been due for that much longer.
+		missing.DueTime -= group.Steps[len(group.Steps)-1].GetTimeSpan()
+	}
+	added := describeMissing(analysis, missing)
 	added.LastSeenSwitchId = group.GetLastSeenSwitchID()
 	if analysis.UsesFormat4Rules() && group.AwaitsOtherReceivers() && added.GetSwitchId() != "" && added.GetSwitchId() != group.Site.SwitchID &&
 		analysis.GetHop(added.GetSwitchId()).GetFailoverGroupMask()&analysis.GetHop(group.Site.SwitchID).GetFailoverGroupMask() != 0 {

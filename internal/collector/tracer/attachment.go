@@ -25,6 +25,8 @@ const pollIntervalDivisor = 8
 type attachment struct {
 	// startTime is when this tracer began to attach. The period ends at endTime.
 	startTime, endTime, writeTime time.Duration
+	// outageEndTime is the end of the latest outage that has extended the period.
+	outageEndTime time.Duration
 	// Until startTime is set, the leases cover an attachment period that starts at leasedStartTime.
 	leasedStartTime time.Duration
 	// expectsNoRecords is set if this tracer's verdict waited for every packet, and no hop has declined its release.

@@ -3,6 +3,8 @@ package tracer
 import (
 	"slices"
 	"time"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // isOverdue reports whether the trace needs the records of s, and s has not answered this collector for duration.
@@ -36,4 +38,23 @@ func (t *Tracer) listAddedDrivers() []string {
 // needsMoreDrivers reports whether the stored state lacks a driver that the trace needs.
 func (t *Tracer) needsMoreDrivers() bool {
 	return t.needsSecondDriver() != t.state.GetNeedsSecondDriver() || len(t.listAddedDrivers()) > len(t.state.GetAddedDriverNames())
+}
+
+// isCutOff reports whether the trace needs s, which answers another collector and not this one.
+func (t *Tracer) isCutOff(s *session) bool {
+	return s.state == pb.ArmState_unreachable && t.isOverdue(s, 0) && t.config.ListReachingCollectors != nil && len(t.config.ListReachingCollectors(s.switchID)) > 0
+}
+
+// computeVerdictDelay returns for how long this driver leaves the verdict to one that may hold records which it cannot
+// fetch. The first verdict that is written is final.
+func (t *Tracer) computeVerdictDelay() time.Duration {
+	switch {
+	case t.isSecondDriver() && t.hasSession(func(s *session) bool {
+		return s.state == pb.ArmState_unreachable && s.status == nil && t.isOverdue(s, 0)
+	}):
+		return timing.secondDriverEndDelay
+	case t.hasSession(func(s *session) bool { return s.isReachedByOthers }):
+		return timing.secondDriverEndDelay / 2
+	}
+	return 0
 }

@@ -53,7 +53,8 @@ func (t *Tracer) listPathEnds(analysis *proof.Analysis, sample *proof.Sample) sa
 		switch {
 		case group.State == pb.Fate_lost || group.AwaitsOtherReceivers():
 			end.provenCount = group.Count
-		case group.Missing.GetReason() == pb.InconclusiveReason_mark_lost || (group.IsPending() && t.openSession(group.Missing.SwitchID).isDown):
+		case group.Missing.GetReason() == pb.InconclusiveReason_mark_lost ||
+			(group.IsPending() && t.openSession(group.Missing.SwitchID).isDown && !t.mayBeDelivered(sample.Direction, end.firstTime)):
 			end.unobservableCount = group.Count
 		case group.HasVanished():
 			if group.Steps[len(group.Steps)-1].GetMarkCheck() == pb.MarkCheck_marks_unchecked {
@@ -70,6 +71,14 @@ func (t *Tracer) listPathEnds(analysis *proof.Analysis, sample *proof.Sample) sa
 		result.add(end)
 	}
 	return result
+}
+
+// mayBeDelivered reports whether a last hop may hold the record of the delivery of a packet from markTime. A switch that is
+// down may still forward.
+func (t *Tracer) mayBeDelivered(direction pb.Direction, markTime time.Duration) bool {
+	return t.hasDelivery(direction) && t.hasSession(func(s *session) bool {
+		return s.hasDelivered && !s.isDown && !s.hasWatermark(markTime+t.getTransitBound())
+	})
 }
 
 func (e *sampleEnds) add(added pathEnd) {

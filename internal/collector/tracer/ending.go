@@ -11,6 +11,9 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
+// dueDelayDivisor shortens the result of computeVerdictDelay for a verdict that is due, to less than timing.commitMargin.
+const dueDelayDivisor = 7
+
 // ending is how far the trace has come toward its verdict.
 type ending struct {
 	// dueTime is when the verdict is written at the latest.
@@ -24,6 +27,9 @@ type ending struct {
 	lastPacketReports bool
 	// drainTime is since when no hop has had anything more to report about unproven packets.
 	drainTime time.Duration
+	// settleTime is since when waiting has been unable to improve this driver's verdict, if isSettled is set.
+	settleTime time.Duration
+	isSettled  bool
 }
 
 // stopMarking keeps the first cause, unless cause is a request.
@@ -96,14 +102,14 @@ func (t *Tracer) updatePhase() {
 
 // computeDueTime returns when the verdict is written with whatever evidence there is.
 func (t *Tracer) computeDueTime() time.Duration {
-	e := &t.ending
+	e, delay := &t.ending, t.computeVerdictDelay()/dueDelayDivisor
 	switch {
 	case t.state.GetRequestedEnd() == pb.EndCause_end_cause_unspecified || e.stopTime == unset:
-		return e.dueTime
-	case t.hasPendingLink():
-		return min(e.dueTime, e.stopTime+timing.linkCancelTimeout)
+		return e.dueTime + delay
+	case t.hasPendingLink() || t.hasSession(t.isCutOff):
+		return min(e.dueTime, e.stopTime+timing.linkCancelTimeout) + delay
 	}
-	return min(e.dueTime, e.stopTime+timing.cancelTimeout)
+	return min(e.dueTime, e.stopTime+timing.cancelTimeout) + delay
 }
 
 // conclude writes the verdict if no further evidence is to be waited for, and reports whether it did. summary is the
@@ -116,10 +122,17 @@ func (t *Tracer) conclude(summary *proof.Prover) bool {
 		t.analyze(summary)
 	}
 	isSettled, cause := t.isSettled(), t.ending.stopCause
-	t.wakeAt(t.computeDueTime())
 	t.wakeAt(t.ending.closeTime + timing.pathTimeout)
-	switch {
-	case !isSettled && t.now < t.computeDueTime():
+	if !t.ending.isSettled {
+		t.ending.settleTime = t.now
+	}
+	t.ending.isSettled = isSettled
+	writeTime := t.computeDueTime()
+	if isSettled {
+		writeTime = min(writeTime, t.ending.settleTime+t.computeVerdictDelay())
+	}
+	switch t.wakeAt(writeTime); {
+	case t.now < writeTime:
 		return false
 	case t.isWriting():
 		return true

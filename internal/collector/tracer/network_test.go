@@ -40,6 +40,10 @@ type network struct {
 	wakeTime time.Duration
 	// servedPeriods is the Config.ServedPeriods of the next tracer.
 	servedPeriods []*pb.Interval
+	// reachingNames are the other collectors, which reach every switch.
+	reachingNames []string
+	// The tracer is not advanced from pauseStart until pauseEnd.
+	pauseStart, pauseEnd time.Duration
 
 	state       *pb.TraceState
 	version     int64
@@ -160,7 +164,7 @@ func (n *network) startTracer() {
 	n.tracer = tracer.New(n.now, tracer.Config{Plan: n.plan, State: n.state, Version: n.version, DriverID: uint64(n.now) + 1, RecordLimit: n.recordLimit,
 		ServedPeriods:  n.servedPeriods,
 		GetBacklogTime: func(string) time.Duration { return min(n.now, n.backlogEnd) },
-		GetOutage:      n.getOutage,
+		GetOutage:      n.getOutage, ListReachingCollectors: func(string) []string { return n.reachingNames },
 	})
 	for _, s := range n.switches {
 		if s.session != nil {
@@ -213,6 +217,10 @@ func (n *network) check(err error) {
 }
 
 func (n *network) advance() {
+	if n.now >= n.pauseStart && n.now < n.pauseEnd {
+		n.AfterFunc(n.pauseEnd-n.now, n.advance)
+		return
+	}
 	actions := n.tracer.Advance(n.now)
 	for _, request := range actions.Requests {
 		n.messageCount++

@@ -54,6 +54,10 @@ func (t *Tracer) addOutage(startTime, endTime time.Duration) bool {
 	}
 	t.outages = append(t.outages[max(0, len(t.outages)+1-maxOutageCount):], &pb.Interval{Start: int64(startTime), End: int64(endTime)})
 	t.ending.dueTime, t.review.isStale = max(t.ending.dueTime, t.now+timing.takeoverTime), true
+	if a := &t.attachment; a.startTime != unset && startTime < a.endTime {
+		// Outages can overlap.
+		a.endTime, a.outageEndTime = a.endTime+endTime-max(startTime, a.startTime, a.outageEndTime), endTime
+	}
 	return true
 }
 

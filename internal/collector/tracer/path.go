@@ -99,6 +99,7 @@ func (t *Tracer) updateSession(s *session) {
 	if state := s.deriveState(t.now); state != s.state {
 		s.state, s.stateTime, t.review.isStale = state, t.now, true
 	}
+	s.isReachedByOthers = s.state == pb.ArmState_unreachable && (s.isReachedByOthers || t.isCutOff(s))
 	duration, isDown := t.getOutage(s)
 	if s.isDown = isDown; s.agentEndTime != unset {
 		s.agentEndTime = min(s.agentEndTime, t.now-duration)

@@ -43,7 +43,7 @@ func (t *Tracer) Progress(now time.Duration) *pb.Progress {
 func (t *Tracer) listNotices(directions []*pb.DirectionResult) (notices []*pb.Uncertainty) {
 	for _, s := range t.sessions {
 		duration, _ := t.getOutage(s)
-		if !s.isOnPath || duration < timing.answerTimeout || s.hasLocalFailure() {
+		if !s.isOnPath || duration < timing.answerTimeout || s.hasLocalFailure() || t.isCutOff(s) {
 			continue
 		}
 		notice := &pb.Uncertainty{Reason: pb.InconclusiveReason_hop_unreachable, SwitchId: s.switchID, Detail: s.failure, UnreachableDuration: durationpb.New(duration)}

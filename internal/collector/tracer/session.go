@@ -45,8 +45,10 @@ type session struct {
 	// An agent that keeps crashing before it is armed renews it only until timing.refusalTimeout after firstAgentEndTime.
 	agentEndTime, firstAgentEndTime time.Duration
 	// isDown is set while the switch is unreachable and all collectors have given it up.
-	isDown     bool
-	retryCount int
+	isDown bool
+	// isReachedByOthers is set if another collector has reached the switch since it became unreachable for this one.
+	isReachedByOthers bool
+	retryCount        int
 
 	// counters and release are desired. departureTime is since when the tuples that counters need are asked for.
 	counters      []*pb.Counter
