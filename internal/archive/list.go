@@ -39,6 +39,11 @@ func (a *Archive) ListTraces(ctx context.Context, query Query) (traces []*pb.Tra
 	if err != nil {
 		return nil, 0, err
 	}
+	// The index has times in microseconds, so it selects a superset of the period.
+	until := query.Until
+	if !until.IsZero() {
+		query.Until = until.Add(time.Microsecond - 1).Truncate(time.Microsecond)
+	}
 	page, damagedCount := current.selectTraces(&query)
 	since := slices.MaxFunc([]time.Time{query.Since, query.VerdictSince}, time.Time.Compare)
 	isStored := make(map[uint64]bool, len(page))
@@ -70,7 +75,10 @@ func (a *Archive) ListTraces(ctx context.Context, query Query) (traces []*pb.Tra
 	}
 	// A filter cannot select a damaged trace, so readPage meets it only in a list without one.
 	omittedCount = max(omittedCount, damagedCount) + current.countUnindexed(state, since, uint64(next), query.BeforeTag-1)
-	traces = slices.DeleteFunc(traces, func(trace *pb.Trace) bool { return trace == nil || query.RunningOnly && trace.GetVerdict() != nil })
+	traces = slices.DeleteFunc(traces, func(trace *pb.Trace) bool {
+		submitTime := trace.GetSubmitTime().AsTime()
+		return trace == nil || query.RunningOnly && trace.GetVerdict() != nil || submitTime.Before(query.Since) || !until.IsZero() && !submitTime.Before(until)
+	})
 	return traces, next, newIncompleteError(omittedCount)
 }
 

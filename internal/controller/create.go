@@ -139,7 +139,8 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 	if err != nil {
 		return nil, false, err
 	}
-	submitTime := now.Add(-time.Since(reserved.Time))
+	// The index has times in microseconds.
+	submitTime := now.Add(-time.Since(reserved.Time)).Truncate(time.Microsecond)
 	err = c.running.Admit(ctx, reserved.Tag, store.TraceOwner{Tenant: submission.Tenant, Submitter: caller.Name}, admissionLimits)
 	if _, atLimit := errors.AsType[*store.AdmissionError](err); atLimit {
 		return nil, false, c.refuseSubmission(caller, err, admissionRetryDelay)

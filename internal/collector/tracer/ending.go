@@ -138,7 +138,7 @@ func (t *Tracer) conclude(summary *proof.Prover) bool {
 		return true
 	case !isSettled && t.state.GetRequestedEnd() == pb.EndCause_end_cause_unspecified:
 		cause = pb.EndCause_deadline_reached
-	case cause == pb.EndCause_end_cause_unspecified && t.hasSession(func(s *session) bool { return s.isDown && t.review.isPending(s.switchID) }):
+	case cause == pb.EndCause_end_cause_unspecified && t.hasSession(t.isPendingAndDown):
 		cause = pb.EndCause_path_unobservable
 	case cause == pb.EndCause_end_cause_unspecified:
 		cause = pb.EndCause_sample_complete
@@ -171,7 +171,7 @@ func (t *Tracer) isGivenUp(s *session) bool {
 // isSettled reports whether marking has ended and waiting cannot improve the verdict.
 func (t *Tracer) isSettled() bool {
 	r, e := &t.review, &t.ending
-	if t.phase != proving || r.isStale || slices.ContainsFunc(r.pending, func(premise pendingPremise) bool {
+	if t.phase != proving || r.isStale || t.hasSession(t.awaitsDeliveries) || slices.ContainsFunc(r.pending, func(premise pendingPremise) bool {
 		s := t.findSession(premise.switchID)
 		return s == nil || !s.isDown
 	}) {

@@ -44,11 +44,18 @@ func (t *Tracer) requestPremises() {
 			// Each claim names only the first hint that it waits for.
 			t.requestProof(s, t.review.hintDueTime)
 		}
-		if t.review.needsSighting && !t.isDrained(s) {
+		if t.review.needsSighting && !t.isDrained(s) || t.awaitsDeliveries(s) {
 			t.requestProof(s, t.computeQuietTime()+timing.clockMargin)
 		}
 	}
 }
+
+// awaitsDeliveries reports whether s may yet report the delivery of packets that were last seen before a down switch.
+func (t *Tracer) awaitsDeliveries(s *session) bool {
+	return s.hasDelivered && !s.isDown && t.hasSession(t.isPendingAndDown) && !t.isDrained(s)
+}
+
+func (t *Tracer) isPendingAndDown(s *session) bool { return s.isDown && t.review.isPending(s.switchID) }
 
 // hasPendingLink reports whether packets that vanished on a link wait for a further premise.
 func (t *Tracer) hasPendingLink() bool {
