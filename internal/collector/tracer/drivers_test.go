@@ -41,9 +41,10 @@ func TestDownSwitchThatForwardsDoesNotEndATrace(t *testing.T) {
 func TestPauseOfTheCollectorExtendsTheAttachmentPeriod(t *testing.T) {
 	n := newNetwork(t, true)
 	n.AfterFunc(10*time.Second, func() { n.switches[2].isUnreachable = true })
+	n.dropsBatch = func(s *chainSwitch, _ *pb.RecordBatch) bool { return s.isUnreachable }
 	n.pauseStart, n.pauseEnd = 5*time.Minute, 20*time.Minute
 	n.AfterFunc(n.pauseEnd+5*time.Second, func() { n.switches[2].isUnreachable = false })
 	if n.run(); n.lateCount != 2*n.markCount {
-		t.Errorf("%d late records, expected 2 for each of %d marks", n.lateCount, n.markCount)
+		t.Errorf("%d late records at the end at %s, expected 2 for each of %d marks", n.lateCount, n.now, n.markCount)
 	}
 }
