@@ -31,6 +31,9 @@ type connection struct {
 	// generation changes whenever another flow may have taken the tuple.
 	generation atomic.Uint32
 	isClosing  atomic.Bool
+	// pauseCount counts the gaps between requests that exceeded pauseThreshold, unless that is 0.
+	pauseThreshold atomic.Int64
+	pauseCount     atomic.Uint32
 	// replyPorts has getPortBit of each port at which a reply has entered. The hook for requests does not know the PortID.
 	replyPorts atomic.Uint64
 }
@@ -93,6 +96,8 @@ func (a *Agent) updateConnection(portName string, packet *Packet) *connection {
 		isReopened := packet.TCPFlags&(tcpSYN|tcpACK) == tcpSYN && c.isClosing.Swap(false)
 		if gap := now - time.Duration(c.requestTime.Swap(int64(now))); gap > maxRequestGap || isReopened {
 			c.generation.Add(1)
+		} else if threshold := time.Duration(c.pauseThreshold.Load()); threshold != 0 && gap > threshold {
+			c.pauseCount.Add(1)
 		}
 		c.activeTime.Store(int64(now))
 		c.noteClosing(packet)

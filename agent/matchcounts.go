@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"time"
+
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -23,9 +25,10 @@ func (c matchTotals) encodeSince(earlier matchTotals) *pb.MatchCounts {
 type matchHistory struct {
 	// atStart precedes the first mark of the sample, and atMark includes the latest mark.
 	current, atStart, atMark matchTotals
-	// unmarkableCount is the latest value of the datapath, and canMark the state of the sampler since current was read.
+	// unmarkableCount is the latest value of the datapath, and canMark and slotTime the state of the sampler since current was read.
 	unmarkableCount uint64
 	canMark         bool
+	slotTime        time.Duration
 	discoveryCount  uint32
 }
 
@@ -39,10 +42,12 @@ func (a *Agent) updateMatchHistory(s *sampler) {
 	// The two counters are not read at once, so an excess of the second is carried over.
 	addedCount := matchedCount - h.current.matched
 	addedUnmarkableCount := min(addedCount, unmarkableCount-h.unmarkableCount)
-	if h.canMark {
+	// The rate limit would have passed over these packets anyway, so a pause that ends before the slot time omits nothing.
+	if h.canMark || (s.markedCount > 0 && a.now() < h.slotTime) {
 		h.current.markable += addedCount - addedUnmarkableCount
 	}
 	h.current.matched, h.unmarkableCount, h.canMark = matchedCount, h.unmarkableCount+addedUnmarkableCount, s.canMark()
+	h.slotTime = s.slotTime
 }
 
 // noteMark follows the update for the mark with markNumber, which counts from 1.

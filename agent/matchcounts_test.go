@@ -72,3 +72,14 @@ func TestFirstMarkWaitsOnlyForTheRequestedDelay(t *testing.T) {
 		})
 	}
 }
+
+func TestPauseThatEndsBeforeTheNextSlotLeavesNoPacketUnmarkable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, agent.Config{ArmPerTrace: true}, &fakeDatapath{})
+		sampler := f.startSampler(testTag, testPacket.Flow, 1, 1)
+		f.sendPackets(5, 100*time.Millisecond)
+		sampler.Grants = append(sampler.Grants, &pb.Range{First: 1, Count: 10})
+		f.subscribe(testTag, sampler)
+		f.requireMatches(t, &pb.MatchCounts{MatchedCount: 1}, &pb.MatchCounts{MatchedCount: 4})
+	})
+}

@@ -38,9 +38,9 @@ type deliveryPort struct {
 // watch is the use of one connection by one trace.
 type watch struct {
 	connection *connection
-	// generation and markTime are those of the latest marked request.
-	generation uint32
-	markTime   time.Duration
+	// generation, pauseCount and markTime are those of the latest marked request.
+	generation, pauseCount uint32
+	markTime               time.Duration
 	// The connection had initialRequestCount requests before the first marked one.
 	initialRequestCount                  uint64
 	markedRequestCount, markedReplyCount uint64
@@ -103,7 +103,7 @@ func (a *Agent) followDelivery(t *trace, portName string, packet *Packet) {
 		index, port.watches = len(port.watches), append(port.watches, &watch{connection: c, initialRequestCount: c.countRequests() - packet.getSegmentCount()})
 	}
 	w := port.watches[index]
-	w.generation, w.markTime = c.generation.Load(), now
+	w.generation, w.pauseCount, w.markTime = c.generation.Load(), c.pauseCount.Load(), now
 	w.markedRequestCount++
 	if s := port.sampler; s != nil {
 		a.attachWatch(s, w, w.initialRequestCount)
@@ -142,7 +142,14 @@ func (w *watch) hasCredit() bool {
 }
 
 func (s *sampler) canMarkReply(w *watch, now time.Duration) bool {
-	return s.canMark() && !w.hasExpired(s, now) && (s.selector.IsExact() || w.hasCredit())
+	return s.canMark() && !w.hasExpired(s, now) && (s.selector.IsExact() || w.hasCredit()) &&
+		(!s.needsMarkAfterPause(w) || w.pauseCount == w.connection.pauseCount.Load())
+}
+
+// needsMarkAfterPause reports whether s has one connection, whose source a NAT has translated. Its first hop marks a
+// packet of each burst that follows vouchIntervalCount idle intervals, so a burst without a mark may be another flow's.
+func (s *sampler) needsMarkAfterPause(w *watch) bool {
+	return s.selector.IsExact() && s.selector.Destination != w.connection.replySelector.Destination
 }
 
 func (s *sampler) updateWatch(w *watch, now time.Duration) {
@@ -160,7 +167,9 @@ func (s *sampler) listWatches() []*watch {
 func (a *Agent) attachWatch(s *sampler, w *watch, earlierRequestCount uint64) {
 	if w.entry == nil {
 		w.attachRequestCount = earlierRequestCount
-		a.countTranslatedReplies(s, w)
+		if a.countTranslatedReplies(s, w); s.needsMarkAfterPause(w) {
+			w.connection.pauseThreshold.Store(max(w.connection.pauseThreshold.Load(), int64(vouchIntervalCount*s.interval)))
+		}
 		w.entry = a.samplerTable.acquire(uint32(s.port), w.connection.replySelector, samplerFilter{echoIdentifier: w.connection.echoIdentifier})
 		w.initialCount, w.initialTakenCount, w.contender.watch = w.entry.value.addMember(s, w.entry), w.entry.value.takenCount.Load(), w
 	}

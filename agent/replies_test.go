@@ -170,23 +170,38 @@ func TestStatusListsADepartureForEachNextSwitch(t *testing.T) {
 	})
 }
 
-func TestFollowerDoesNotMarkAFlowThatTakesTheTupleAtOnce(t *testing.T) {
-	var isMarked bool
+// marksNextUser reports whether a reply is marked for a client that gets the traced tuple after delay.
+func marksNextUser(t *testing.T, isWildcard bool, delay time.Duration) (isMarked bool) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, followingConfig, &fakeDatapath{})
-		f.openFollower(false)
+		f.openFollower(isWildcard)
 		request := makeTranslatedRequest(20000)
 		f.deliverRequest(request, true)
 		// The NAT has lost its sessions, and gives the port to another client.
-		time.Sleep(time.Second)
+		time.Sleep(delay)
 		f.deliverRequest(request, false)
 		isMarked = f.sendReply(testPort, request)
 	})
-	expectedfailure.Run(t, "an unmarked request soon after a marked one passes for the same connection", func(t testing.TB) {
-		if isMarked {
-			t.Error("the reply to the other client is marked")
-		}
-	})
+	return isMarked
+}
+
+func TestFollowerDoesNotMarkAFlowThatTakesTheTupleAtOnce(t *testing.T) {
+	if marksNextUser(t, false, time.Second) {
+		t.Error("the reply to the other client is marked")
+	}
+}
+
+func TestFollowerDoesNotMarkAFlowThatTakesTheTupleBetweenTwoMarks(t *testing.T) {
+	for isWildcard, delay := range map[bool]time.Duration{false: 50 * time.Millisecond, true: time.Second} {
+		t.Run(fmt.Sprint("isWildcard=", isWildcard), func(t *testing.T) {
+			isMarked := marksNextUser(t, isWildcard, delay)
+			expectedfailure.Run(t, "an unmarked request that the rate limit explains passes for the same connection", func(t testing.TB) {
+				if isMarked {
+					t.Error("the reply to the other client is marked")
+				}
+			})
+		})
+	}
 }
 
 func TestFollowerKeepsATranslatedTupleWhileRepliesFlow(t *testing.T) {
@@ -229,4 +244,28 @@ func TestFollowerCountsATranslatedStreamWithoutAMarkedRequest(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The server answers each burst after its last request, which is seldom the marked one.
+func TestFollowerMarksTheDelayedRepliesOfATranslatedBurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const burstCount, burstSize = 20, 20
+		f := newFixture(t, followingConfig, &fakeDatapath{})
+		f.openFollower(false)
+		request, markCount := makeTranslatedRequest(20000), 0
+		for burstIndex := range burstCount {
+			for index := range burstSize {
+				f.deliverRequest(request, index == burstIndex)
+			}
+			for range burstSize {
+				if f.sendReply(testPort, request) {
+					markCount++
+				}
+			}
+			time.Sleep(time.Second)
+		}
+		if markCount < burstCount {
+			t.Errorf("%d replies are marked, expected at least one for each of %d bursts", markCount, burstCount)
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/curiocloud/hoptrace/flow"
@@ -469,6 +470,10 @@ func (a *Agent) RemovePort(port PortID) {
 	a.visitTraces(func(t *trace) {
 		for _, s := range t.samplers {
 			if s.installation.state != ruleAbsent && s.port == port {
+				// A delivery that the status lists from now on shows that the port has returned.
+				t.outline.deliveries = slices.DeleteFunc(t.outline.deliveries, func(listed departure) bool {
+					return s.follower != nil && t.log.events[listed.eventIndex].peer == s.portName
+				})
 				a.closeSampler(s, pb.SamplerState_sampler_port_removed)
 			}
 		}

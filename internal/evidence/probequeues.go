@@ -18,6 +18,7 @@ const maxProbeOnlyProbability = 1e-3
 type probeLoss struct {
 	// hasIndependentDrop is set if one was dropped while the switch held no other probe of the trace.
 	hasIndependentDrop bool
+	droppedCount       int64
 	// counterNumbers are the flow counters that precede the queues.
 	counterNumbers []uint16
 }
@@ -33,6 +34,7 @@ func (s *summarizer) findProbeCongestion() {
 			entry := &s.packets[packetID][index]
 			if switchID := s.findDroppingSwitch(s.packets[packetID], index); switchID != "" {
 				loss := losses[switchID]
+				loss.droppedCount++
 				loss.hasIndependentDrop = loss.hasIndependentDrop || !s.hasQueuedPredecessor(packetID, entry)
 				if entry.counterNumber != 0 && !slices.Contains(loss.counterNumbers, entry.counterNumber) {
 					loss.counterNumbers = append(loss.counterNumbers, entry.counterNumber)
@@ -43,10 +45,21 @@ func (s *summarizer) findProbeCongestion() {
 	}
 	for _, switchID := range slices.Sorted(maps.Keys(losses)) {
 		missingCount, probability := s.measureTenantLoss(losses[switchID].counterNumbers)
+		missingCount = max(missingCount, s.sumMissingAt(switchID)-losses[switchID].droppedCount)
 		if missingCount < fact.MinCountedLoss && (!losses[switchID].hasIndependentDrop || (missingCount == 0 && probability < maxProbeOnlyProbability)) {
 			s.evidence.ProbeCongestedSwitchIds = append(s.evidence.ProbeCongestedSwitchIds, switchID)
 		}
 	}
+}
+
+// sumMissingAt returns the packets, probes included, that the counts miss in switchID and on the links to it.
+func (s *summarizer) sumMissingAt(switchID string) (missingCount int64) {
+	for _, balance := range s.evidence.GetBalances() {
+		if (balance.GetScope() == pb.CountScope_hop_scope || balance.GetScope() == pb.CountScope_link_scope) && s.log.epochs[balance.GetToEpochIndex()].facts.GetSwitchId() == switchID {
+			missingCount += int64(balance.GetMissingCount())
+		}
+	}
+	return missingCount
 }
 
 // findDroppingSwitch returns the switch whose queue may have dropped the packet after the record with index, or "".
@@ -93,7 +106,12 @@ func (s *summarizer) measureTenantLoss(counterNumbers []uint16) (missingCount in
 	probability = 1
 	for _, number := range counterNumbers {
 		for _, run := range splitRuns(s.passages[number]) {
-			probeCount, droppedCount := int64(run.lastIndex+1), int64(run.lastIndex+1)-run.anchorCount
+			probeCount, droppedCount := int64(run.lastIndex+1), int64(0)
+			for _, probe := range run.passages[:run.lastIndex] {
+				if probe.anyCopy == nil {
+					droppedCount++
+				}
+			}
 			tenantCount := subtractCounts(run.getLastAnchor().from.flowCount, run.passages[0].from.flowCount) + 1 - probeCount
 			missingCount += max(0, run.deficit-droppedCount)
 			probability *= math.Pow(1-float64(droppedCount)/float64(probeCount), float64(max(0, tenantCount)))

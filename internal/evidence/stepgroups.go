@@ -14,15 +14,25 @@ func (s *summarizer) groupPackets() [][]int {
 	type groupKey struct {
 		originIndex  uint32
 		isPathSearch bool
-		eventHash    uint64
+		// followsVanished lets a sample begin again after the last packet that vanished on a link.
+		followsVanished bool
+		eventHash       uint64
 	}
 	groups := s.packetGroups[:0]
 	groupIndexes := map[groupKey][]int{}
+	lastVanishedIDs := map[uint32]int{}
+	for packetID, grant := range s.listPackets {
+		if records := s.packets[packetID]; records[len(records)-1].hasVanished && grant.GetIsProvisional() {
+			lastVanishedIDs[grant.GetOriginIndex()] = packetID
+		}
+	}
 	var currentGrant *pb.Grant
 	current := -1
 	for packetID, grant := range s.listPackets {
 		if grant != currentGrant || !s.haveSameEvents(groups[current][0], packetID) {
-			key := groupKey{grant.GetOriginIndex(), fact.IsPathSearch(grant), s.hashEvents(packetID)}
+			lastID, hasVanished := lastVanishedIDs[grant.GetOriginIndex()]
+			isDelivered := s.log.traits[s.packets[packetID][len(s.packets[packetID])-1].eventIndex].isDelivery
+			key := groupKey{grant.GetOriginIndex(), fact.IsPathSearch(grant), hasVanished && isDelivered && packetID > lastID, s.hashEvents(packetID)}
 			if match := slices.IndexFunc(groupIndexes[key], func(index int) bool { return s.haveSameEvents(groups[index][0], packetID) }); match >= 0 {
 				current = groupIndexes[key][match]
 			} else {

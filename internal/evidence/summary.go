@@ -48,8 +48,8 @@ func (l *Log) Summarize(evidence *pb.Evidence) *proof.Prover {
 	vanished := s.collectPassages()
 	s.checkMarks(vanished)
 	s.findMarkedLoss(vanished)
-	s.findProbeCongestion()
 	s.addBalances()
+	s.findProbeCongestion()
 	s.addMarkPeriods()
 	s.prover = proof.NewProver(evidence)
 	for _, packetIDs := range s.groupPackets() {

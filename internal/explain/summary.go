@@ -98,7 +98,24 @@ func (w wording) summarizeDirection(direction directionGroups) string {
 	if count := countLeftOutIDs(result); interruptions != "" && count > 0 {
 		interruptions += " (up to " + FormatCount(count, "marked packet") + " left out)"
 	}
-	return outcomePrefixes[pb.Outcome_no_loss] + joinClauses(w.summarizeDelivery(result), w.describeFirstReplies(result), interruptions, describeCompetition(result), counts)
+	return outcomePrefixes[pb.Outcome_no_loss] + joinClauses(w.summarizeDelivery(result), w.describeFirstReplies(result), describeSampleRestart(result),
+		interruptions, describeCompetition(result), counts)
+}
+
+// describeSampleRestart says why the sample of result leaves out its first packets, or returns "".
+func describeSampleRestart(result *pb.DirectionResult) string {
+	restart := result.GetSampleRestart()
+	if restart == nil {
+		return ""
+	}
+	event := "packets were sent to " + restart.GetSwitchId() + " before it was confirmed armed"
+	switch restart.GetReason() {
+	case pb.InconclusiveReason_nic_not_found:
+		event = "the NIC left " + restart.GetSwitchId()
+	case pb.InconclusiveReason_hop_restarted:
+		event = restart.GetSwitchId() + " restarted"
+	}
+	return Sanitize("the sample began again after " + event + ", and does not cover the time before")
 }
 
 // describeFirstReplies says if result lacks the replies to the first requests of a flow whose every request was marked.

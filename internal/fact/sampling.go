@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curiocloud/hoptrace/agent"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -67,6 +68,8 @@ type Sampling struct {
 	PacketRate float64
 	// LacksFinalWatermark is set if packets matched and no watermark follows the end of marking, or an epoch that held IDs ended without one.
 	LacksFinalWatermark bool
+	// IsSuperseded is set if a forward origin was stopped, and a later one has its port on another switch.
+	IsSuperseded bool
 	// Open is from the first time at which a sampler saw the port's packets until the last. Unknown ends are distant.
 	Open Interval
 	// OpenBy is set instead with an agent of protocol 1. It is a time by which a sampler had opened.
@@ -128,6 +131,10 @@ func (s *Set) GetSampling(originIndex int) Sampling {
 	}
 	sampling.LacksFinalWatermark = sampling.LacksFinalWatermark || (sampling.MatchedCount > 0 && !hasFinalWatermark)
 	sampling.Final, sampling.PacketRate = cmp.Or(completed, sampling.Final), float64(timedCount)/float64(max(1, timedDuration))
+	sampling.IsSuperseded = s.UsesFormat4Rules() && origin.GetDirection() == pb.Direction_forward && origin.GetPort() != agent.ExternalPortName &&
+		sampling.Final.GetState() == pb.SamplerState_sampler_stopped && slices.ContainsFunc(s.Evidence.Origins[originIndex+1:], func(later *pb.Origin) bool {
+		return later.GetDirection() == pb.Direction_forward && later.GetPort() == origin.GetPort() && later.GetSwitchId() != origin.GetSwitchId()
+	})
 	return sampling
 }
 
@@ -140,9 +147,9 @@ func (s *Sampling) HasOpened() bool {
 	return s.Open.Start != Always.Start || s.MatchedCount > 0 || s.Final.GetWindowUsed() > 0 || isComplete(s.Final.GetState())
 }
 
-// LacksPort reports whether the switch does not have the origin's port.
+// LacksPort reports whether the switch does not have the origin's port, or has only a stale one.
 func (s *Sampling) LacksPort() bool {
-	return slices.Contains([]pb.SamplerState{pb.SamplerState_sampler_port_not_found, pb.SamplerState_sampler_port_removed}, s.Final.GetState())
+	return s.IsSuperseded || slices.Contains([]pb.SamplerState{pb.SamplerState_sampler_port_not_found, pb.SamplerState_sampler_port_removed}, s.Final.GetState())
 }
 
 // CheckSampling checks that the origin ran until its window ended or the cap was used.

@@ -35,6 +35,8 @@ type Sample struct {
 	HasNoTraffic bool
 	// Missing is the first missing premise of noLoss, or of noTraffic if no packet matched.
 	Missing Missing
+	// Restart, unless it is nil, is the event after which the sample began again.
+	Restart *SampleRestart
 	// earlierStart, unless it is nil, is taken for the start of the period when its coverage is estimated.
 	earlierStart *fact.Time
 }
@@ -77,6 +79,7 @@ func (p *Prover) Analyze() *Analysis {
 				a.replaceProvisionalPackets(added)
 			}
 			a.concludeDirection(added)
+			a.restartSample(added)
 		}
 	}
 	return a

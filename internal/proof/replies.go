@@ -156,6 +156,11 @@ func (a *Analysis) findWatchStart(sample *Sample, origin *fact.Sampling) fact.Ti
 			return marked.Start
 		}
 	}
+	// An epoch that ended without a report has marks, but no open_time.
+	own := Sample{Groups: slices.DeleteFunc(slices.Clone(sample.Groups), func(group Group) bool { return group.OriginIndex != index })}
+	if marked := a.findMarkedInterval(&own); len(origin.Hop.Epochs) > 1 && marked != fact.Always && marked.Start.Precedes(origin.Open.Start) {
+		return marked.Start
+	}
 	return origin.Open.Start
 }
 
@@ -198,7 +203,7 @@ func (p *Prover) HasFollowedDeliveries(origin *fact.Sampling) bool {
 // Its sampler marks only after a marked packet was delivered there.
 func (p *Prover) isUnusedPrediction(originIndex int) bool {
 	origin := p.Evidence.Origins[originIndex]
-	if !origin.GetIsPredicted() {
+	if !origin.GetIsPredicted() || !p.UsesFormat4Rules() {
 		return false
 	}
 	sampling := p.GetSampling(originIndex)

@@ -24,6 +24,9 @@ func describeSample(analysis *proof.Analysis, result *pb.DirectionResult, sample
 		markCountsPartial(result)
 	}
 	addInterruptions(analysis, result, sample, analysis.FindLongestInterval(sample))
+	if restart := sample.Restart; restart != nil {
+		result.SampleRestart = &pb.Interruption{Reason: restart.Reason, SwitchId: restart.SwitchID, Period: newPeriod(analysis, restart.Interval)}
+	}
 	addTimeline(analysis, result)
 }
 

@@ -9,3 +9,5 @@
 **Open.** Taking those packets for markable would bring back [no-loss-for-dropped-burst](no-loss-for-dropped-burst.md) and the like. The next step asks for the upgrade, or for a trace of one connection.
 
 **Test.** `TestUnreportedMatchesAskForAnUpgrade`. The reproducer is expected to fail.
+
+**Why the collector cannot fix it.** Statuses would show when the sampler held IDs, but the Linux agent of 0.2.0 also matches buffers of several segments, which it never marks, and no report tells it from another agent. A bulk connection that gets no mark and is denied at the last hop then gives the same reports as healthy connections that got none: the matched count exceeds the flow counts by the same number. Requested counters cover only links. With 300 connections and 150 marks, most connections never get a counter.

@@ -11,3 +11,9 @@
 **Test.** `TestFollowerForgetsATupleThatAnotherFlowMayHaveTaken`, `TestIdleTranslatedTupleIsNotMarked`, `TestRepliesOfAnotherFlowSupportNoClaim`, and the reproducer.
 
 **Cost.** Each packet at a port takes one more table lookup while the switch watches any connection.
+
+**A port that is taken within 5 s.** The first hop marks a packet of each burst that follows four idle intervals of the rate limit. For a single connection behind a source NAT, replies after such a pause are therefore marked only once a request has been. `TestFollowerDoesNotMarkAFlowThatTakesTheTupleAtOnce` shows it.
+
+**Still open.** A port that is taken sooner, 0.13 s at the default rate, or from one connection of a wildcard. The delivering hop then sees the same packets as for the traced flow. `TestFollowerDoesNotMarkAFlowThatTakesTheTupleBetweenTwoMarks` is expected to fail.
+
+**Failed attempt.** Marking a reply only while the latest request is a marked one. A server that answers each burst after its last request then got 2 marks in 20 bursts (`TestFollowerMarksTheDelayedRepliesOfATranslatedBurst`).

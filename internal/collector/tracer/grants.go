@@ -100,6 +100,11 @@ func (t *Tracer) mayRegainIDs() bool {
 	return false
 }
 
+// hasRebooted reports whether o held IDs in an epoch of which its switch has no records, so that none of them can be regained.
+func (t *Tracer) hasRebooted(o *origin) bool {
+	return len(o.session.status.GetEndedEpochs()) == 0 && t.countGranted(o, t.state.GetGrants()) > 0
+}
+
 // awaitsEndedEpoch reports whether records that outlived a restart of o are still to be fetched or analyzed.
 func (t *Tracer) awaitsEndedEpoch(o *origin) bool {
 	return len(o.session.status.GetEndedEpochs()) > 0 && (t.review.isStale || t.awaitsRecovery(o.session)) &&
@@ -182,7 +187,7 @@ func (t *Tracer) grantIDs(grants []*pb.Grant) []*pb.Grant {
 		// An origin that may be idle gets at most one ID before a packet matches. After a restart, it waits for the lower ones.
 		mayBeIdle := !t.isSoleOrigin(o) && !o.hasMatched && !t.plan.GetProbe()
 		if (mayBeIdle && !t.needsFirstID(grants, o)) || t.awaitsSiblings(o) ||
-			(!slices.ContainsFunc(grants, o.holds) && t.mayRegainIDs() && (t.now < o.stateTime+timing.retryDelay || t.awaitsEndedEpoch(o))) {
+			(!slices.ContainsFunc(grants, o.holds) && t.mayRegainIDs() && ((t.now < o.stateTime+timing.retryDelay && !t.hasRebooted(o)) || t.awaitsEndedEpoch(o))) {
 			continue
 		}
 		switch packetCount, isDone := t.planDiscovery(o); {
@@ -237,14 +242,14 @@ func (t *Tracer) grantIDs(grants []*pb.Grant) []*pb.Grant {
 // computeRoundSize returns how many of freeCount IDs the next round grants. A reboot of a first hop voids the IDs that
 // it holds, so a long sample keeps those back that must replace them.
 func (t *Tracer) computeRoundSize(freeCount uint32) uint32 {
-	packetCap := t.plan.GetPacketCap()
+	packetCap, roundSize := t.plan.GetPacketCap(), freeCount
 	if lastCount := packetCap / lastRoundDivisor; t.isSharingCap() && freeCount > 2*lastCount {
-		return min(freeCount-lastCount, (packetCap+sharedRoundDivisor-1)/sharedRoundDivisor)
+		roundSize = min(freeCount-lastCount, (packetCap+sharedRoundDivisor-1)/sharedRoundDivisor)
 	}
-	if finalCount := packetCap - countProvisionalIDs(packetCap); !t.isSharingCap() && freeCount > finalCount && t.computeMarkingTime(packetCap) > timing.singleGrantTime {
-		return freeCount - finalCount
+	if finalCount := packetCap - countProvisionalIDs(packetCap); freeCount > finalCount && t.computeMarkingTime(packetCap) > timing.singleGrantTime {
+		roundSize = min(roundSize, freeCount-finalCount)
 	}
-	return freeCount
+	return roundSize
 }
 
 // pollSampler asks for the status of o when its rate is to be checked, and when a report of its end may have been lost.

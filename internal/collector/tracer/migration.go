@@ -15,12 +15,19 @@ import (
 // no_loss and no_traffic.
 const maxMoveCount = 16
 
+// A host may keep the port of a VM that has left. The NIC of an origin that has reported no new match for idleLookupInterval
+// is looked up at that interval, and followed to another switch once a status shows no match for minStaleDuration.
+const idleLookupInterval, minStaleDuration = 3 * time.Second, time.Second
+
 // HandleNICLocation reports the switch that the inventory has for the plan's origin NIC.
 func (t *Tracer) HandleNICLocation(now time.Duration, switchID string) {
 	t.setTime(now)
 	for _, planned := range t.plan.GetOrigins() {
 		moved := proto.CloneOf(planned)
 		moved.SwitchId = switchID
+		if latest, _ := t.findLatestOrigin(moved); moved.GetPort() == t.origins[0].GetPort() {
+			latest.isMisplaced = latest.GetSwitchId() != switchID
+		}
 		if t.needsSuccessor(moved) && !slices.ContainsFunc(t.newOrigins, func(other *pb.Origin) bool { return proof.IsSameEntry(other, moved) }) {
 			t.newOrigins = append(t.newOrigins, moved)
 		}
@@ -46,9 +53,10 @@ func (t *Tracer) needsSuccessor(moved *pb.Origin) bool {
 		(latest.GetSwitchId() != moved.GetSwitchId() || latest.isClosed)
 }
 
-// mayBeEvacuated reports whether the switch of o cannot report that its NIC has left.
+// mayBeEvacuated reports whether the switch of o cannot report that its NIC has left, or may have kept a stale port.
 func (t *Tracer) mayBeEvacuated(o *origin) bool {
-	return t.ending.stopTime == unset && !o.isClosed && !o.isStopping && o.session.state == pb.ArmState_unreachable
+	return t.ending.stopTime == unset && !o.isClosed && !o.isStopping &&
+		(o.session.state == pb.ArmState_unreachable || (o.isOpen() && (o.isMisplaced || t.hasOpenSuccessor(o)) && o.session.statusTime >= o.matchTime+minStaleDuration))
 }
 
 // hasOpenSuccessor reports whether a later origin watches the port of o.
@@ -75,8 +83,14 @@ func (t *Tracer) isAwaitingNIC(o *origin) bool {
 func (t *Tracer) lookForNIC() {
 	isLooking := t.isLookingForNIC()
 	for _, o := range t.origins {
-		if t.plan.GetOriginVm() != "" && !o.isReply() && t.mayBeEvacuated(o) {
+		switch {
+		case t.plan.GetOriginVm() == "" || o.isReply():
+		case t.mayBeEvacuated(o):
 			o.isStopping, isLooking = t.hasOpenSuccessor(o), true
+		case o.isOpen():
+			if isLooking = isLooking || t.now >= max(o.matchTime, t.nextLookupTime)+idleLookupInterval; o.isMisplaced {
+				o.session.pollStatus(minStaleDuration)
+			}
 		}
 	}
 	if isLooking {

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/collector/tracer"
+	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -40,4 +41,23 @@ func TestEverySelectorOfANICFollowsItThereAndBack(t *testing.T) {
 		driver.HandleWriteResult(now, state, int64(index+2))
 		driver.Advance(now)
 	}
+}
+
+func TestSecondSourceNICIsFollowed(t *testing.T) {
+	const driverID = 1
+	plan := newNetwork(t, true).plan
+	plan.OriginVm, plan.OriginNic, plan.Origins = "vm", "eth0", append(plan.Origins, proto.CloneOf(plan.Origins[0]))
+	plan.Origins[1].Port = "standby/eth0"
+	driver := tracer.New(0, tracer.Config{Plan: plan, State: &pb.TraceState{}, Version: 1, DriverID: driverID})
+	driver.Advance(0)
+	if err := driver.HandleStatus(time.Second, "s0", &pb.HopStatus{Tag: 1, DriverId: driverID, State: pb.ArmState_armed, Epoch: 1, Samplers: []*pb.SamplerStatus{
+		{State: pb.SamplerState_sampler_open, MatchedCount: 1}, {SamplerId: 1, State: pb.SamplerState_sampler_port_removed},
+	}}); err != nil {
+		t.Fatal(err)
+	}
+	expectedfailure.Run(t, "a plan names only one NIC for lookups", func(t testing.TB) {
+		if !driver.Advance(time.Second).LookupNIC {
+			t.Error("LookupNIC is not set after the second NIC has left its switch")
+		}
+	})
 }

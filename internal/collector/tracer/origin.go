@@ -27,6 +27,8 @@ type origin struct {
 	isStopping               bool
 	// hasLostTuple is the latest result of mayHaveLostTuple.
 	hasLostTuple bool
+	// isMisplaced is set while the inventory has the port on another switch.
+	isMisplaced bool
 	// isClosed is set permanently once the sampler has closed in some epoch.
 	isClosed   bool
 	closeState pb.SamplerState

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -34,7 +35,7 @@ func (t *Tracer) followDeliveries(s *session, deliveries []*pb.Departure) {
 		case o.isReply():
 			t.loss.hasReplyDelivery = true
 		case t.hasOrigin(func(other *origin) bool {
-			return other.session == s && other.GetFollowsDeliveries() && other.GetPort() == delivery.GetPeer()
+			return other.session == s && other.GetFollowsDeliveries() && other.GetPort() == delivery.GetPeer() && !t.hasPortReturned(other.index)
 		}):
 		case t.canFollowDeliveries(s):
 			t.proposeReplyOrigin(t.buildFollower(s.switchID, delivery.GetPeer()))
@@ -44,6 +45,21 @@ func (t *Tracer) followDeliveries(s *session, deliveries []*pb.Departure) {
 			}
 		}
 	}
+}
+
+// hasPortReturned reports whether the origin with originIndex follows deliveries and has lost its port, and its switch has
+// delivered a packet there since. An agent forgets the earlier deliveries with the port.
+func (t *Tracer) hasPortReturned(originIndex int) bool {
+	if originIndex >= len(t.origins) {
+		return false
+	}
+	o := t.origins[originIndex]
+	return o.GetFollowsDeliveries() && fact.FindSampler(o.session.status.GetSamplers(), originIndex).GetState() == pb.SamplerState_sampler_port_removed &&
+		o.firstOpenTime != unset && o.hasListedDelivery()
+}
+
+func (o *origin) hasListedDelivery() bool {
+	return slices.ContainsFunc(o.session.status.GetDeliveries(), func(delivery *pb.Departure) bool { return delivery.GetPeer() == o.GetPort() })
 }
 
 func (t *Tracer) canFollowDeliveries(s *session) bool {
@@ -91,12 +107,12 @@ func buildReplyOrigin(marker *pb.Origin, switchID string, delivery *pb.Departure
 func (t *Tracer) proposeReplyOrigin(candidate *pb.Origin) {
 	isConnection := func(o *pb.Origin) bool { return !o.GetFollowsDeliveries() && !proof.HasWildcard(o.GetSelector()) }
 	var originCount, connectionCount, switchCount int
-	for _, other := range slices.Concat(t.state.GetAddedOrigins(), t.newOrigins) {
+	for index, other := range slices.Concat(t.plan.GetOrigins(), t.state.GetAddedOrigins(), t.newOrigins) {
 		if other.GetDirection() != pb.Direction_reply {
 			continue
 		}
 		if other.GetSwitchId() == candidate.GetSwitchId() {
-			if proto.Equal(other, candidate) || (other.GetFollowsDeliveries() && other.GetPort() == candidate.GetPort()) {
+			if (proto.Equal(other, candidate) || (other.GetFollowsDeliveries() && other.GetPort() == candidate.GetPort())) && !t.hasPortReturned(index) {
 				return
 			}
 			switchCount++
@@ -163,9 +179,7 @@ func (t *Tracer) predictReplyOrigins() {
 
 // isUnusedPrediction reports whether o is predicted, and no packet is known to have been delivered at its port.
 func (o *origin) isUnusedPrediction() bool {
-	return o.GetIsPredicted() && !o.hasMatched && !slices.ContainsFunc(o.session.status.GetDeliveries(), func(delivery *pb.Departure) bool {
-		return delivery.GetPeer() == o.GetPort()
-	})
+	return o.GetIsPredicted() && !o.hasMatched && !o.hasListedDelivery()
 }
 
 // computeLastReplyTime returns until when a predicted origin waits for the reply to the last forward packet.

@@ -44,7 +44,7 @@ func (c *traceCheck) checkDiscovery(direction *pb.DirectionResult, packetID int)
 		return errors.New("its grant did not declare it")
 	case !grant.GetIsProvisional():
 		return nil
-	case packet != nil && !c.isDiscovery(packet) && !c.metRestart(packet):
+	case packet != nil && !c.isDiscovery(packet) && !c.metRestart(packet) && !c.precedesSampleRestart(direction, packet):
 		return errors.New("it is provisional, and met no hop that restarted or was not armed yet")
 	case packet != nil && packet.isEverDelivered():
 		return nil
@@ -55,6 +55,21 @@ func (c *traceCheck) checkDiscovery(direction *pb.DirectionResult, packetID int)
 		return fmt.Errorf("%d later packets were delivered, expected at least %d", laterCount, minCount)
 	}
 	return nil
+}
+
+// precedesSampleRestart reports whether direction discloses that its sample began again, and packet was delivered and was
+// marked before every packet that its hop marked for that sample.
+func (c *traceCheck) precedesSampleRestart(direction *pb.DirectionResult, packet *packetTruth) bool {
+	if direction.GetSampleRestart() == nil || !packet.isEverDelivered() {
+		return false
+	}
+	for packetID := range c.packets {
+		if other := c.getPacket(packetID, isReply(direction)); other != nil && other.mark.hop == packet.mark.hop && other.mark.time < packet.mark.time &&
+			!c.isOutsideSample(direction, packetID) {
+			return false
+		}
+	}
+	return true
 }
 
 // coversMark reports whether packet was marked in the period that direction states, and in none of its interruptions.

@@ -38,6 +38,9 @@ func (c *traceCheck) checkUncertainties(direction *pb.DirectionResult) error {
 		}
 		uncertainties = append([]*pb.Uncertainty{direction.GetCause()}, uncertainties...)
 	}
+	if restart := direction.GetSampleRestart(); restart != nil {
+		uncertainties = append(slices.Clip(uncertainties), &pb.Uncertainty{Reason: restart.GetReason(), SwitchId: restart.GetSwitchId()})
+	}
 	for _, uncertainty := range uncertainties {
 		switchIDs := []string{uncertainty.GetSwitchId()}
 		if uncertainty.GetSwitchId() == "" {
@@ -159,7 +162,7 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 			return c.limits.Probe && c.hadQueueDrop(hop)
 		}
 		return c.countMarks(reply) < c.limits.PacketCap || c.hadMarkingPause(reply) || c.hasOriginWithoutSampler(hop, reply) ||
-			c.hadUnaccountedPackets(uncertainty, reply) ||
+			c.hadUnaccountedPackets(uncertainty, reply) || c.hadExhaustedSampler(reply) ||
 			c.findDirection(reply).GetDiscoveryCount() > 0 && c.findDirection(reply).GetDeliveredCount() == 0
 	case pb.InconclusiveReason_clock_uncertain:
 		return c.hasControlFault || slices.ContainsFunc(c.trace.Final.GetEvidence().GetEpochs(), hasSlowClockSamples) || c.wasNotArmed(hop)

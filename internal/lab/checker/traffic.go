@@ -118,6 +118,33 @@ func (c *traceCheck) hadMarkingPause(reply bool) bool {
 	return false
 }
 
+// hadExhaustedSampler reports whether unmarked packets of the direction entered between two marks of a sampler that had
+// reached its limit with the first. Such a pause may be too short for hadMarkingPause, but can take most of a burst.
+func (c *traceCheck) hadExhaustedSampler(reply bool) bool {
+	type samplerKey struct {
+		originIndex uint32
+		epoch       uint64
+	}
+	marksBySampler := map[samplerKey][]*event{}
+	for _, grant := range c.trace.Final.GetEvidence().GetGrants() {
+		key := samplerKey{grant.GetOriginIndex(), grant.GetEpoch()}
+		for offset := range grant.GetPacketIds().GetCount() {
+			if packet := c.getPacket(int(grant.GetPacketIds().GetFirst()+offset), reply); packet != nil && packet.mark.Epoch == key.epoch {
+				marksBySampler[key] = append(marksBySampler[key], packet.mark)
+			}
+		}
+	}
+	for key, marks := range marksBySampler {
+		for index, previous := range marks[:len(marks)-1] {
+			if len(previous.hop.SamplerRequests) > 0 && previous.hop.CountAllowedMarks(uint64(key.originIndex), key.epoch, previous.time) <= index+1 &&
+				c.index.ListFlowCounts(c.trace, reply).Sum(history.CoverPeriods(previous.time, marks[index+1].time), ledger.Entered, "", "") > 2 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // wasFirstHopStopped reports whether a first hop of the direction was paused or stalled in span. Packets then wait, and do not enter.
 func (c *traceCheck) wasFirstHopStopped(reply bool, span history.Span) bool {
 	return slices.ContainsFunc(c.listFirstHopIDs(reply), func(switchID string) bool {

@@ -186,6 +186,8 @@ func (b *Builder) RecordTracer(event *TracerEvent) {
 		applyRuleEvent(rules, event)
 	case SubscribeReceived:
 		b.ensureHop(state, event.Tag).AddSubscribe(eventTime, event.Collector, event.DriverID)
+	case SamplerRequested:
+		b.ensureHop(state, event.Tag).AddSamplerRequest(ledger.SamplerRequest{Time: eventTime, Epoch: event.Epoch, SamplerLimits: event.Sampler})
 	case ArmingConfirmed:
 		b.ensureHop(state, event.Tag).AddStatus(eventTime, &pb.HopStatus{State: pb.ArmState_armed, Epoch: event.Epoch})
 	case BatchSent:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -63,6 +64,8 @@ const (
 	DialBlocked
 	// WorkerStalled sets Duration, for which the thread that forwards the switch's packets had not run.
 	WorkerStalled
+	// SamplerRequested sets Tag, Epoch and Sampler, for each sampler of a request that is passed to the agent.
+	SamplerRequested
 )
 
 // TracerEvent is something that the tracer did at a switch, as seen from outside the agent.
@@ -83,6 +86,7 @@ type TracerEvent struct {
 	WatermarkTime time.Duration
 	Counts        Counts
 	Duration      time.Duration
+	Sampler       ledger.SamplerLimits
 }
 
 // Counts are the totals of one switch since its process started.

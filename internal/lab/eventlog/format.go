@@ -134,6 +134,10 @@ func (c *codec) codeTracer(event *TracerEvent) {
 		codeNumber(c, &event.RuleKind)
 	case SubscribeReceived:
 		codeNumber(c, &event.DriverID)
+	case SamplerRequested:
+		codeNumber(c, &event.Sampler.SamplerID)
+		codeNumber(c, &event.Sampler.GrantedCount)
+		codeNumber(c, &event.Sampler.MarkLimitNumber)
 	case WorkerStalled:
 		c.codeTime(&event.Duration, 0)
 	case CountsChanged:

@@ -7,6 +7,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/agent/wire"
 	"github.com/curiocloud/hoptrace/internal/lab/eventlog"
+	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -63,6 +64,9 @@ func (l *Link) recordDelivery(delivered *envelope) {
 	event := eventlog.TracerEvent{Tag: delivered.tag()}
 	switch message := delivered.message.(type) {
 	case *pb.Subscribe:
+		for _, sampler := range message.GetSamplers() {
+			l.injector.record(eventlog.TracerEvent{Kind: eventlog.SamplerRequested, Tag: event.Tag, Epoch: sampler.GetGrantEpoch(), Sampler: ledger.NewSamplerLimits(sampler)})
+		}
 		event.Kind, event.Collector, event.DriverID = eventlog.SubscribeReceived, l.collector, message.GetDriverId()
 	case *pb.HopStatus:
 		if message.GetState() != pb.ArmState_armed {

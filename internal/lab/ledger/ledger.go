@@ -118,6 +118,8 @@ type Hop struct {
 	// LostMessageTimes are when a fault discarded a request or a record batch.
 	RequestTimes     []Time `json:"request_times,omitempty"`
 	LostMessageTimes []Time `json:"lost_message_times,omitempty"`
+	// SamplerRequests are the requests that changed the limits of a sampler, in the order of their arrival.
+	SamplerRequests []SamplerRequest `json:"sampler_requests,omitempty"`
 }
 
 // AddEvent records that the switch did detail to packetID at eventTime.

@@ -26,9 +26,6 @@ func TestFlowsThatAreStillInconclusive(t *testing.T) {
 			"flow protocol=udp from_outside packets_per_second=0.1 end=15s\n stage switch_ids=g1,g2\n stage switch_ids=b deny_rule=7\n" +
 				"trace tag=1 submit_time=6s packet_cap=4 window=20s\n", pb.Outcome_denied,
 		},
-		"nothing watches a NIC between its migration and the inventory's update": {
-			"flow packets_per_second=50\n" + twoHosts + "reroute time=11s inventory_delay=1s\n stage switch_ids=c\n stage switch_ids=b\n" + defaultTraceLine, pb.Outcome_no_loss,
-		},
 	} {
 		t.Run(reason, func(t *testing.T) {
 			result, _ := runScript(t, "settings seed=1 arm_ahead\n"+test.script)

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -142,13 +141,25 @@ func TestDiscoveryAtBackendsDoesNotCountAsUncovered(t *testing.T) {
 	}
 }
 
-// The sample lasts for a third of a second, so one wait for the store leaves over a tenth of it unmarkable.
+// At the rate limit each sample would last half a second at most, and one wait for the store would leave over a tenth of it unmarkable.
 func TestWildcardWithASmallCapDoesNotWaitForGrants(t *testing.T) {
-	script := "store_delay=40ms\nflow pattern=poisson packets_per_second=50 source_port_count=10 reply\n" + twoHosts + strings.Replace(defaultTraceLine, "=300", "=20", 1)
-	matchCount := countVerdicts(t, script, "outcome=no_loss", 10)
-	expectedfailure.Run(t, "a healthy wildcard is inconclusive with a small cap if grants are slow", func(t testing.TB) {
-		if matchCount < 10 {
-			t.Errorf("%d of 10 verdicts are no_loss, expected all", matchCount)
+	smallCap := strings.Replace(defaultTraceLine, "=300", "=20", 1)
+	for _, script := range []string{
+		"packets_per_second=50 source_port_count=10 reply\n" + twoHosts + smallCap,
+		"packets_per_second=50 source_port_count=10\n" + twoHosts + smallCap,
+		"packets_per_second=500 source_port_count=300 reply\n" + twoHosts + strings.Replace(defaultTraceLine, "=30 ", "=300 ", 1),
+	} {
+		if matchCount := countVerdicts(t, "store_delay=40ms\nflow pattern=poisson "+script, "outcome=no_loss", 10); matchCount < 10 {
+			t.Errorf("%d of 10 verdicts are no_loss, expected all, for %s", matchCount, script)
 		}
-	})
+	}
+}
+
+func TestForwardSampleOutlastsTheArmingOfBackends(t *testing.T) {
+	const seedCount, minMatchCount = 40, 39
+	script := "arming_delay.p50=1.5s arming_delay.p99=5s\nflow packets_per_second=100 source_port_count=512 reply\n stage switch_ids=host\n stage switch_ids=lb\n stage " +
+		formatSwitchIDs("backend", 20) + "\n" + defaultTraceLine
+	if matchCount := countVerdicts(t, script, "outcome=no_loss", seedCount); matchCount < minMatchCount {
+		t.Errorf("%d of %d verdicts are no_loss, expected at least %d", matchCount, seedCount, minMatchCount)
+	}
 }

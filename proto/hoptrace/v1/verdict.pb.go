@@ -543,6 +543,8 @@ type DirectionResult struct {
 	Timeline []*TimelinePeriod `protobuf:"bytes,23,rep,name=timeline,proto3" json:"timeline,omitempty"`
 	// Packets were marked only where they enter the cloud, so those that VMs sent were not watched. Set only for the forward direction.
 	IsFromOutside bool `protobuf:"varint,40,opt,name=is_from_outside,json=isFromOutside,proto3" json:"is_from_outside,omitempty"`
+	// Set if the sample began again after this event, which precedes sample_period. The earlier packets count as discovery packets.
+	SampleRestart *Interruption `protobuf:"bytes,45,opt,name=sample_restart,json=sampleRestart,proto3" json:"sample_restart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -745,6 +747,13 @@ func (x *DirectionResult) GetIsFromOutside() bool {
 	return false
 }
 
+func (x *DirectionResult) GetSampleRestart() *Interruption {
+	if x != nil {
+		return x.SampleRestart
+	}
+	return nil
+}
+
 type Period struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         *durationpb.Duration   `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -799,7 +808,7 @@ func (x *Period) GetEnd() *durationpb.Duration {
 
 type Interruption struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// hop_restarted or hop_stalled.
+	// hop_restarted or hop_stalled. In sample_restart: hop_restarted, hop_not_armed, or nic_not_found for a migration.
 	Reason        InconclusiveReason `protobuf:"varint,1,opt,name=reason,proto3,enum=hoptrace.v1.InconclusiveReason" json:"reason,omitempty"`
 	SwitchId      string             `protobuf:"bytes,2,opt,name=switch_id,json=switchId,proto3" json:"switch_id,omitempty"`
 	Period        *Period            `protobuf:"bytes,3,opt,name=period,proto3" json:"period,omitempty"`
@@ -1666,7 +1675,7 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"directions\x122\n" +
 	"\tend_cause\x18\x05 \x01(\x0e2\x15.hoptrace.v1.EndCauseR\bendCause\x12\x14\n" +
 	"\x05probe\x18\x06 \x01(\bR\x05probe\x12>\n" +
-	"\rtransit_bound\x18\a \x01(\v2\x19.google.protobuf.DurationR\ftransitBound\"\xb4\t\n" +
+	"\rtransit_bound\x18\a \x01(\v2\x19.google.protobuf.DurationR\ftransitBound\"\xf6\t\n" +
 	"\x0fDirectionResult\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12.\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x14.hoptrace.v1.OutcomeR\aoutcome\x12.\n" +
@@ -1695,7 +1704,8 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\x15competing_trace_count\x18\x15 \x01(\rR\x13competingTraceCount\x12?\n" +
 	"\rinterruptions\x18\x16 \x03(\v2\x19.hoptrace.v1.InterruptionR\rinterruptions\x127\n" +
 	"\btimeline\x18\x17 \x03(\v2\x1b.hoptrace.v1.TimelinePeriodR\btimeline\x12&\n" +
-	"\x0fis_from_outside\x18( \x01(\bR\risFromOutside\"f\n" +
+	"\x0fis_from_outside\x18( \x01(\bR\risFromOutside\x12@\n" +
+	"\x0esample_restart\x18- \x01(\v2\x19.hoptrace.v1.InterruptionR\rsampleRestart\"f\n" +
 	"\x06Period\x12/\n" +
 	"\x05start\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x05start\x12+\n" +
 	"\x03end\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03end\"\x91\x01\n" +
@@ -1900,37 +1910,38 @@ var file_hoptrace_v1_verdict_proto_depIdxs = []int32{
 	2,  // 17: hoptrace.v1.DirectionResult.sample_limit:type_name -> hoptrace.v1.SampleLimit
 	9,  // 18: hoptrace.v1.DirectionResult.interruptions:type_name -> hoptrace.v1.Interruption
 	10, // 19: hoptrace.v1.DirectionResult.timeline:type_name -> hoptrace.v1.TimelinePeriod
-	20, // 20: hoptrace.v1.Period.start:type_name -> google.protobuf.Duration
-	20, // 21: hoptrace.v1.Period.end:type_name -> google.protobuf.Duration
-	1,  // 22: hoptrace.v1.Interruption.reason:type_name -> hoptrace.v1.InconclusiveReason
-	8,  // 23: hoptrace.v1.Interruption.period:type_name -> hoptrace.v1.Period
-	8,  // 24: hoptrace.v1.TimelinePeriod.period:type_name -> hoptrace.v1.Period
-	21, // 25: hoptrace.v1.TimelinePeriod.packet_ids:type_name -> hoptrace.v1.Range
-	3,  // 26: hoptrace.v1.FlowCounts.coverage:type_name -> hoptrace.v1.CountCoverage
-	4,  // 27: hoptrace.v1.LossSite.kind:type_name -> hoptrace.v1.SiteKind
-	22, // 28: hoptrace.v1.LossSite.drop:type_name -> hoptrace.v1.Drop
-	14, // 29: hoptrace.v1.LossSite.sizes:type_name -> hoptrace.v1.SizeRange
-	1,  // 30: hoptrace.v1.Uncertainty.reason:type_name -> hoptrace.v1.InconclusiveReason
-	20, // 31: hoptrace.v1.Uncertainty.unreachable_duration:type_name -> google.protobuf.Duration
-	8,  // 32: hoptrace.v1.Uncertainty.period:type_name -> hoptrace.v1.Period
-	23, // 33: hoptrace.v1.PathNode.exit_link:type_name -> hoptrace.v1.Link
-	24, // 34: hoptrace.v1.PathNode.flow_in:type_name -> hoptrace.v1.Flow
-	24, // 35: hoptrace.v1.PathNode.flow_out:type_name -> hoptrace.v1.Flow
-	20, // 36: hoptrace.v1.PathNode.mean_residence:type_name -> google.protobuf.Duration
-	20, // 37: hoptrace.v1.PathNode.max_residence:type_name -> google.protobuf.Duration
-	25, // 38: hoptrace.v1.PathNode.state:type_name -> hoptrace.v1.ArmState
-	11, // 39: hoptrace.v1.PathNode.flow_counts:type_name -> hoptrace.v1.FlowCounts
-	23, // 40: hoptrace.v1.PathEdge.link:type_name -> hoptrace.v1.Link
-	11, // 41: hoptrace.v1.PathEdge.flow_counts:type_name -> hoptrace.v1.FlowCounts
-	20, // 42: hoptrace.v1.PathEdge.mean_transit:type_name -> google.protobuf.Duration
-	20, // 43: hoptrace.v1.PathEdge.max_transit:type_name -> google.protobuf.Duration
-	20, // 44: hoptrace.v1.PathEdge.transit_uncertainty:type_name -> google.protobuf.Duration
-	5,  // 45: hoptrace.v1.PacketGroup.fate:type_name -> hoptrace.v1.Fate
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	9,  // 20: hoptrace.v1.DirectionResult.sample_restart:type_name -> hoptrace.v1.Interruption
+	20, // 21: hoptrace.v1.Period.start:type_name -> google.protobuf.Duration
+	20, // 22: hoptrace.v1.Period.end:type_name -> google.protobuf.Duration
+	1,  // 23: hoptrace.v1.Interruption.reason:type_name -> hoptrace.v1.InconclusiveReason
+	8,  // 24: hoptrace.v1.Interruption.period:type_name -> hoptrace.v1.Period
+	8,  // 25: hoptrace.v1.TimelinePeriod.period:type_name -> hoptrace.v1.Period
+	21, // 26: hoptrace.v1.TimelinePeriod.packet_ids:type_name -> hoptrace.v1.Range
+	3,  // 27: hoptrace.v1.FlowCounts.coverage:type_name -> hoptrace.v1.CountCoverage
+	4,  // 28: hoptrace.v1.LossSite.kind:type_name -> hoptrace.v1.SiteKind
+	22, // 29: hoptrace.v1.LossSite.drop:type_name -> hoptrace.v1.Drop
+	14, // 30: hoptrace.v1.LossSite.sizes:type_name -> hoptrace.v1.SizeRange
+	1,  // 31: hoptrace.v1.Uncertainty.reason:type_name -> hoptrace.v1.InconclusiveReason
+	20, // 32: hoptrace.v1.Uncertainty.unreachable_duration:type_name -> google.protobuf.Duration
+	8,  // 33: hoptrace.v1.Uncertainty.period:type_name -> hoptrace.v1.Period
+	23, // 34: hoptrace.v1.PathNode.exit_link:type_name -> hoptrace.v1.Link
+	24, // 35: hoptrace.v1.PathNode.flow_in:type_name -> hoptrace.v1.Flow
+	24, // 36: hoptrace.v1.PathNode.flow_out:type_name -> hoptrace.v1.Flow
+	20, // 37: hoptrace.v1.PathNode.mean_residence:type_name -> google.protobuf.Duration
+	20, // 38: hoptrace.v1.PathNode.max_residence:type_name -> google.protobuf.Duration
+	25, // 39: hoptrace.v1.PathNode.state:type_name -> hoptrace.v1.ArmState
+	11, // 40: hoptrace.v1.PathNode.flow_counts:type_name -> hoptrace.v1.FlowCounts
+	23, // 41: hoptrace.v1.PathEdge.link:type_name -> hoptrace.v1.Link
+	11, // 42: hoptrace.v1.PathEdge.flow_counts:type_name -> hoptrace.v1.FlowCounts
+	20, // 43: hoptrace.v1.PathEdge.mean_transit:type_name -> google.protobuf.Duration
+	20, // 44: hoptrace.v1.PathEdge.max_transit:type_name -> google.protobuf.Duration
+	20, // 45: hoptrace.v1.PathEdge.transit_uncertainty:type_name -> google.protobuf.Duration
+	5,  // 46: hoptrace.v1.PacketGroup.fate:type_name -> hoptrace.v1.Fate
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_verdict_proto_init() }

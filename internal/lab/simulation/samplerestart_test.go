@@ -1,0 +1,74 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+const routedHosts = " stage switch_ids=a\n stage switch_ids=r1\n stage switch_ids=b\n"
+
+func TestSampleBeginsAgainAfterAnInterruption(t *testing.T) {
+	const (
+		wildcard    = "flow packets_per_second=60 source_port_count=40\n"
+		agentOutage = "tracer-fault kind=stop_agent switches=r1 id=outage start=10s end=21s\n"
+		migration   = "reroute time=11s inventory_delay=1s\n stage switch_ids=c\n stage switch_ids=b\n"
+	)
+	for name, test := range map[string]struct {
+		script         string
+		expectedReason pb.InconclusiveReason
+		minStart       time.Duration
+	}{
+		"a migration":                {"flow packets_per_second=50\n" + twoHosts + migration + defaultTraceLine, pb.InconclusiveReason_nic_not_found, 4 * time.Second},
+		"a router without its agent": {wildcard + routedHosts + forwardTraceLine + agentOutage, pb.InconclusiveReason_hop_restarted, 12 * time.Second},
+		"an ECMP branch without its agent": {
+			wildcard + " stage switch_ids=a\n stage switch_ids=r1,r2\n stage switch_ids=b\n" + forwardTraceLine + agentOutage, pb.InconclusiveReason_hop_restarted, 12 * time.Second,
+		},
+		"a reroute to unarmed hops": {
+			"settings arm_ahead=false\nflow packets_per_second=30\n" + routedHosts + "reroute time=12s\n stage switch_ids=a\n stage switch_ids=r2\n stage switch_ids=c\n" + forwardTraceLine,
+			pb.InconclusiveReason_hop_not_armed, 4 * time.Second,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			result, _ := runScript(t, "settings seed=1 arm_ahead\n"+test.script)
+			forward := result.GetDirections()[0]
+			if result.GetOutcome() != pb.Outcome_no_loss || forward.GetSampleRestart().GetReason() != test.expectedReason || forward.GetSamplePeriod().GetStart().AsDuration() < test.minStart {
+				t.Errorf("outcome = %s with sample_restart {%v} and sample_period {%v}, expected no_loss after %s and from %s or later",
+					result.GetOutcome(), forward.GetSampleRestart(), forward.GetSamplePeriod(), test.expectedReason, test.minStart)
+			}
+			loss := "network-fault kind=drop switch_id=a id=loss on_link start=9s end=9.5s\n"
+			if result, _ = runScript(t, "settings seed=1 arm_ahead\n"+test.script+loss); result.GetOutcome() == pb.Outcome_no_loss {
+				t.Error("outcome = no_loss although packets were lost before the interruption")
+			}
+		})
+	}
+}
+
+func TestCountedLossInAnAgentOutageIsNotLeftOut(t *testing.T) {
+	result, _ := runScript(t, "settings seed=1 arm_ahead\nflow packets_per_second=60 source_port_count=40\n"+routedHosts+forwardTraceLine+
+		"tracer-fault kind=stop_agent switches=r1 id=outage start=10s end=21s\nnetwork-fault kind=drop switch_id=r1 id=loss start=15s end=15.2s\n")
+	if result.GetOutcome() != pb.Outcome_inconclusive {
+		t.Errorf("outcome = %s, expected inconclusive", result.GetOutcome())
+	}
+}
+
+func TestEarlyRebootOfAnEndHopGivesNoLoss(t *testing.T) {
+	for _, switchID := range []string{"a", "b"} {
+		script := "\nflow packets_per_second=50 reply\n" + routedHosts + defaultTraceLine + "tracer-fault kind=restart_agent id=reboot start=9.6s switches=" + switchID
+		for _, storeDelay := range []string{"store_delay=2ms", "store_delay=100ms"} {
+			if matchCount := countVerdicts(t, storeDelay+script, "outcome=no_loss", 5); matchCount < 5 {
+				t.Errorf("reboot of %s with %s: %d of 5 verdicts are no_loss, expected all", switchID, storeDelay, matchCount)
+			}
+		}
+	}
+}
+
+func TestPeriodOfRepliesIncludesTheMarksBeforeARestart(t *testing.T) {
+	result, _ := runScript(t, "settings seed=1 arm_ahead\nflow packets_per_second=30 source_port_count=4 reply\n"+routedHosts+
+		"trace tag=1 submit_time=8s window=8s deadline=5m packet_cap=300 marks_per_second=3 trace_replies\n"+
+		"tracer-fault kind=restart_agent id=restart start=14s switches=b keeps_records\ntracer-fault kind=hold_records id=hold end=14.1s switches=b")
+	if replies := result.GetDirections()[1]; replies.GetDiscoveryCount() > 0 || replies.GetSamplePeriod().GetStart().AsDuration() > 500*time.Millisecond {
+		t.Errorf("sample_period = {%v} with discovery_count %d, expected a start at the first mark", replies.GetSamplePeriod(), replies.GetDiscoveryCount())
+	}
+}

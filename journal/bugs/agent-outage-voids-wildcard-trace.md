@@ -1,0 +1,11 @@
+# A router without its agent voided every healthy trace of a wildcard
+
+**Found by** an independent, model-run check of clients' histories.
+
+**How it showed.** 3 of 3 traces were `hop_restarted`. With per-trace arming, a reroute to unarmed hops gave `hop_not_armed` in the same way.
+
+**Cause.** The packets that passed the router unlogged were replaced only if the path's counts were complete. Those of a wildcard never are, and a new hop has none yet.
+
+**Fix.** As for a [migration](healthy-migration-inconclusive.md), the sample begins again after the last such packet. The hop must have logged a later packet that was delivered.
+
+**Test.** `TestSampleBeginsAgainAfterAnInterruption`, `TestCountedLossInAnAgentOutageIsNotLeftOut`, and the reproducer.
