@@ -2,6 +2,7 @@ package agent
 
 import (
 	"container/list"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -198,6 +199,9 @@ func (a *Agent) stopTrace(t *trace, released bool) {
 func (a *Agent) describeTrace(t *trace, status *pb.HopStatus, now time.Duration) {
 	status.Epoch, status.UnarmedSince = t.epoch, int64(t.absentSince)
 	t.outline.describe(status)
+	// A damaged mark may be of t. Only a watermark tells, and the collector asks a switch without records for none.
+	status.SuspectsLoss = status.GetSuspectsLoss() ||
+		(t.log.nextSequence == 0 && slices.ContainsFunc(a.corruptMarks, func(span corruptSpan) bool { return span.lastTime >= t.startTime }))
 	switch {
 	case t.isArmed():
 		status.State = pb.ArmState_armed

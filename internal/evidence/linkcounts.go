@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"slices"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -8,7 +9,7 @@ import (
 
 // linkCounts is the packets without a mark that crossed, at both ends of a link. Each list has its own origin.
 type linkCounts struct {
-	// sent is ordered by count.
+	// sent is ordered by count, and then by time.
 	sent []sentPoint
 	// A point of received includes every packet that arrived before earliest, and none that arrived after latest.
 	received []countPoint
@@ -71,7 +72,9 @@ func (s *summarizer) listFlowCounts(run *anchoredRun, isLastRun bool) (counts li
 			counts.sent = append(counts.sent, sentPoint{countPoint: newCountPoint(senderClock, value.time, value.readTime, count-int64(countUntil(crossedCounts, count)))})
 		}
 	}
-	slices.SortStableFunc(counts.sent, func(left, right sentPoint) int { return int(left.count - right.count) })
+	slices.SortFunc(counts.sent, func(left, right sentPoint) int {
+		return cmp.Or(cmp.Compare(left.count, right.count), cmp.Compare(left.earliest, right.earliest))
+	})
 	return counts
 }
 

@@ -107,7 +107,8 @@ func (s *summarizer) findCloseTime(packetID int) (closeTime, sinceMark int64, is
 func (s *summarizer) attributeTail(balance *pb.CountBalance, anchor passage, end *tail, deficit int64) (missingCount int64) {
 	sums := &s.imbalances[balance.GetDirection()]
 	switch {
-	case balance.GetScope() == pb.CountScope_link_scope && deficit+end.overdueCount > 0 && s.hasOtherReceiver(anchor):
+	case balance.GetScope() == pb.CountScope_link_scope && deficit+end.overdueCount > 0 &&
+		(s.hasOtherReceiver(anchor) || (!sums.hasSurplus && deficit >= fact.MinCountedLoss && s.countBypassed(anchor) >= deficit)):
 		sums.reroutedCount, end.overdueCount = sums.reroutedCount+deficit+end.overdueCount, 0
 	case balance.GetScope() == pb.CountScope_link_scope:
 		sums.linkTailCount += deficit
@@ -139,6 +140,24 @@ func (s *summarizer) hasOtherReceiver(anchor passage) bool {
 				s.log.epochs[mark.to.epochIndex].facts.GetSwitchId() != receiverID
 		})
 	})
+}
+
+// countBypassed returns how many more packets the last counter of anchor has counted since than the receiver of its link.
+// Those took another way, as through a standby.
+func (s *summarizer) countBypassed(anchor passage) (packetCount int64) {
+	records, received := s.packets[anchor.packetID], s.log.counters.get(anchor.to.counterNumber).readings
+	last := &records[len(records)-1]
+	if last.counterNumber == 0 || len(received) == 0 {
+		return 0
+	}
+	latest := received[len(received)-1]
+	for _, value := range s.log.counters.get(last.counterNumber).readings {
+		// The flow may have doubled its rate between the two readings.
+		count, gap := subtractCounts(value.count, last.flowCount), max(0, s.getClock(last).Latest(value.readTime)-s.getClock(anchor.to).Earliest(latest.time))
+		laterShare := min(1, 2*float64(gap)/float64(max(1, value.time-last.time)))
+		packetCount = max(packetCount, int64(float64(count)*(1-laterShare))-subtractCounts(latest.count, anchor.to.flowCount))
+	}
+	return packetCount
 }
 
 // hasNewExit reports whether, after anchor, marks of its direction left its hop for a peer that none had gone to before.

@@ -45,3 +45,15 @@ func (q *packetQuestion) servesOtherHop(hop *fact.Hop) bool {
 		return isSentTo(event) && event.GetHopIndex() == q.GetEvent(q.last).GetHopIndex()
 	})
 }
+
+// checkOtherMarksIntact checks that no switch which may stand in for the receiver got packets of the flow with damaged marks.
+func (q *packetQuestion) checkOtherMarksIntact() fact.Result {
+	for _, hop := range q.Hints {
+		for corrupt := range hop.ListFacts(fact.CorruptMarks) {
+			if q.UsesFormat4Rules() && (corrupt.FlowHash == 0 || corrupt.FlowHash == q.last.GetCorruptFlowHash()) && corrupt.Valid.MayOverlap(q.transit) {
+				return hop.Fail(corrupt)
+			}
+		}
+	}
+	return fact.Result{}
+}

@@ -152,6 +152,10 @@ var otherReceiversComplete = premise[packetQuestion]{"OtherReceiversComplete", p
 			if gap := cmp.Or(q.FindCause(fact.Overflowed), q.FindCause(fact.Restarted)); gap != nil && result.State == fact.Fails {
 				return q.GetHop(gap.SwitchID).Fail(gap)
 			}
+			// The reason hop_not_armed would say that the packets were sent to the switch.
+			if q.UsesFormat4Rules() && result.Cause != nil && (result.Cause.Kind == fact.Unarmed || result.Cause.Kind == fact.Refused) {
+				result.Cause = nil
+			}
 			return result
 		}
 	}
@@ -164,7 +168,7 @@ var otherReceiversComplete = premise[packetQuestion]{"OtherReceiversComplete", p
 			return result
 		}
 	}
-	return fact.Result{}
+	return q.checkOtherMarksIntact()
 }}
 
 // checkSawNothing checks that hop would have logged the packets, and has reported on their time.

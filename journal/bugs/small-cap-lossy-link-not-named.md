@@ -10,3 +10,5 @@ The delay test drew with replacement, which is weak if most packets are marked.
 **Test.** `TestLossyLinkIsNamedByFewMarks`, and the reproducer.
 
 **Cost.** A trace whose link stays `mark_unverified` waits 10 s after marking. One that only the later readings prove waits about 5 s divided by the loss share, and under 2 minutes.
+
+**A bug in the fix.** Readings were ordered by count alone, so two equal ones could bound an interval that ends before it starts. That named 1 of 5,000 lossless links; `stripping-link-copies-marks-of-idle-connections` in the simulation's testdata shows it.

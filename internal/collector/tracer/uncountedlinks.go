@@ -83,6 +83,17 @@ func (t *Tracer) readUncountedLinks() {
 	}
 }
 
+// readWatchedLink reads the sender once the counters have started, and then both ends at long intervals, the receiver just
+// over the transit bound after the sender.
+func (t *Tracer) readWatchedLink(sender, receiver *session) {
+	if startTime := sender.departureTime + timing.retryDelay; sender.state == pb.ArmState_armed && !sender.mayHaveWatermark(startTime) {
+		sender.requestWatermark(t.now, startTime, false)
+	}
+	period := t.getTransitBound() + proof.LateArrivalMargin
+	t.readPeriodically(sender, period, 0)
+	t.readPeriodically(receiver, period, t.getTransitBound()+timing.clockMargin)
+}
+
 // readPeriodically asks s for a watermark offset after each multiple of period.
 func (t *Tracer) readPeriodically(s *session, period, offset time.Duration) {
 	if s.state == pb.ArmState_armed {

@@ -48,8 +48,6 @@ func expectFailures(t *testing.T, description string, failures []Failure, expect
 }
 
 func TestLosslessLinkIsNeverNamed(t *testing.T) {
-	const takeover = "flow to_outside packets_per_second=10\n stage switch_ids=a\n stage switch_ids=g1 standby_id=g2\n" + forwardTraceLine +
-		"network-fault kind=takeover switch_id=a id=move on_link flows=1 next_hop=g1 receiver=g2\n"
 	runKnownIssues(t, map[string]knownIssue{
 		"a link that delays packets by 30 s is named": {
 			script:        "flow packets_per_second=10\n" + twoHosts + forwardTraceLine,
@@ -63,9 +61,16 @@ func TestLosslessLinkIsNeverNamed(t *testing.T) {
 				"network-fault kind=takeover switch_id=a id=move-2 on_link next_hop=r2 receiver=r1\n",
 			expectedCause: "site between a and r",
 		},
-		"the link to the old switch is named if its standby gets only damaged marks": {
-			script: takeover, trigger: "network-fault kind=corrupt_mark switch_id=a id=damage on_link\n",
-			expectedCause: "site between a and g1",
+		"the link to the old switch is named if its standby gets only stripped marks": {
+			script: "flow to_outside packets_per_second=10\n stage switch_ids=a\n stage switch_ids=g1 standby_id=g2\n" + forwardTraceLine +
+				"network-fault kind=takeover switch_id=a id=move on_link flows=1 next_hop=g1 receiver=g2\n",
+			trigger: "network-fault kind=strip_mark switch_id=a id=strip on_link\n", expectedCause: "site between a and g1",
+		},
+		"after a takeover of the last hop that no mark shows, counts give unsampled_loss": {
+			script: "flow to_outside packets_per_second=50\n stage switch_ids=a\n stage switch_ids=g1 standby_id=g2\n" +
+				"trace tag=1 submit_time=8s packet_cap=300 marks_per_second=0.1 window=20s deadline=2m\n" +
+				"node-fault kind=pause_collector node=collector-0 start=9s end=80s\n",
+			trigger: "network-fault kind=takeover switch_id=a id=move on_link next_hop=g1 receiver=g2 start=20s\n", expectedCause: `the reason unsampled_loss at "g1" is untrue`,
 		},
 	})
 }
@@ -80,6 +85,11 @@ func TestEveryLossySiteIsNamed(t *testing.T) {
 		"a link that loses a few percent is not named if it reorders packets": {
 			script: "flow packets_per_second=200\n" + lossyLink, trigger: "network-fault kind=delay switch_id=a id=jitter on_link jitter=500ms\n",
 			expectedVerdict: "trace-1 forward_site=a>b", expectedCause: "reason=mark_unverified",
+		},
+		"an outage of 0.8 s in a short sample of 1,000 connections is not named": {
+			script:        "flow packets_per_second=10 source_port_count=1000\n" + twoHosts + strings.Replace(forwardTraceLine, "=300 ", "=150 ", 1),
+			trigger:       "network-fault kind=drop switch_id=a id=loss on_link start=9s end=9.8s\n" + expectationSeparator + "\ntrace-1 forward_site=a>b\n",
+			expectedCause: "reason=mark_unverified",
 		},
 		"a link that is dead just before its sender restarts is not named": {
 			script:          "flow packets_per_second=50\n" + twoHosts + forwardTraceLine + "network-fault kind=drop switch_id=a id=loss on_link start=12s end=13s\n",
@@ -97,18 +107,6 @@ func TestEveryLossySiteIsNamed(t *testing.T) {
 				"network-fault kind=drop switch_id=b id=later probability=0.5 start=25s\n",
 			trigger:         "network-fault kind=drop switch_id=c id=earlier probability=0.2\n",
 			expectedVerdict: "trace-1 forward_site=b", expectedCause: "outcome=dropped forward_site=c",
-		},
-	})
-}
-
-func TestCountsMissNoPacketThatAStandbyReceived(t *testing.T) {
-	runKnownIssues(t, map[string]knownIssue{
-		"after a takeover that no mark shows, counts give unsampled_loss on the link to the old switch": {
-			script: "flow packets_per_second=50\n stage switch_ids=a\n stage switch_ids=r1 standby_id=r2\n stage switch_ids=b\n" +
-				"trace tag=1 submit_time=8s packet_cap=300 marks_per_second=0.1 window=20s deadline=2m\n" +
-				"node-fault kind=pause_collector node=collector-0 start=9s end=80s\n",
-			trigger:       "network-fault kind=takeover switch_id=a id=move on_link next_hop=r1 receiver=r2 start=20s\n",
-			expectedCause: `the reason unsampled_loss at "r1" is untrue`,
 		},
 	})
 }
@@ -149,15 +147,4 @@ func TestHealthyBackendsThatArmSlowlyGiveNoLoss(t *testing.T) {
 		"settings arm_ahead arming_delay.p50=1.5s arming_delay.p99=5s\nflow packets_per_second=100 source_port_count=512 reply\n"+
 			" stage switch_ids=host\n stage switch_ids=lb\n stage "+formatSwitchIDs("backend", 20)+"\n"+defaultTraceLine+expectationSeparator+"\ntrace-1 outcome=no_loss",
 		4, "reply_reason=sample_incomplete")
-}
-
-func TestReasonIsTrueIfAStandbyTakesOverDuringALinkOutage(t *testing.T) {
-	runRareIssue(t, "unproven packets get the untrue reason hop_not_armed at a standby", `
-settings seed=726938 transit_bound=300ms link_delay=80us arming_delay.p50=300ms arming_delay.p99=2s
-flow id=2 to_outside pattern=poisson packets_per_second=9
-  stage switch_ids=s9
-  stage switch_ids=s4 standby_id=standby-2-1
-trace tag=72516883272780817 flow_id=2 submit_time=6.4s packet_cap=30 deadline=1m30s hint_switch_ids=s4
-network-fault kind=takeover switch_id=s9 id=situation-2 on_link flows=2 next_hop=s4 receiver=standby-2-1 start=7.9s
-network-fault kind=drop switch_id=s9 id=situation-3 on_link flows=2 end=9.8s`, 726938, `the reason hop_not_armed at "standby-2-1" is untrue`)
 }

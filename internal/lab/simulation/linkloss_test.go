@@ -121,3 +121,13 @@ func TestLossyLinkIsNamedByFewMarks(t *testing.T) {
 		}
 	}
 }
+
+func TestOutageOfManyConnectionsIsNamed(t *testing.T) {
+	for _, limits := range []string{"marks_per_second=30 packet_cap=300 wait_for_loss", "marks_per_second=5 packet_cap=150"} {
+		for seed, end := range []string{"16s", "18s", "20s"} {
+			if !runOnLink(t, uint64(seed), "packets_per_second=50 source_port_count=1000", limits, formatLinkFault("drop", "start=14s end="+end)) {
+				t.Errorf("%s: the link that is dead until %s is not named", limits, end)
+			}
+		}
+	}
+}

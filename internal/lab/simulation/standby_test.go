@@ -1,0 +1,42 @@
+package simulation
+
+import "testing"
+
+// expectNoFailures runs script with seedCount seeds from firstSeed on.
+func expectNoFailures(t *testing.T, script string, firstSeed, seedCount uint64) {
+	t.Helper()
+	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
+		schedule := parseSchedule(t, script)
+		schedule.Seed = seed
+		if failures := Run(schedule).Failures; len(failures) > 0 {
+			t.Fatalf("seed %d: failures = %v, expected none", seed, failures)
+		}
+	}
+}
+
+func TestLinkIsNotNamedIfAStandbyGetsOnlyDamagedMarks(t *testing.T) {
+	expectNoFailures(t, "settings arm_ahead\nflow to_outside packets_per_second=10\n stage switch_ids=a\n stage switch_ids=g1 standby_id=g2\n"+forwardTraceLine+
+		"network-fault kind=takeover switch_id=a id=move on_link flows=1 next_hop=g1 receiver=g2\n"+
+		"network-fault kind=corrupt_mark switch_id=a id=damage on_link\n", 1, 10)
+}
+
+func TestCountsMissNoPacketThatAStandbyReceived(t *testing.T) {
+	expectNoFailures(t, `settings arm_ahead
+flow packets_per_second=50
+  stage switch_ids=a
+  stage switch_ids=r1 standby_id=r2
+  stage switch_ids=b
+trace tag=1 submit_time=8s packet_cap=300 marks_per_second=0.1 window=20s deadline=2m
+node-fault kind=pause_collector node=collector-0 start=9s end=80s
+network-fault kind=takeover switch_id=a id=move on_link next_hop=r1 receiver=r2 start=20s`, 1, 10)
+}
+
+func TestReasonIsTrueIfAStandbyTakesOverDuringALinkOutage(t *testing.T) {
+	expectNoFailures(t, `settings seed=726938 transit_bound=300ms link_delay=80us arming_delay.p50=300ms arming_delay.p99=2s
+flow id=2 to_outside pattern=poisson packets_per_second=9
+  stage switch_ids=s9
+  stage switch_ids=s4 standby_id=standby-2-1
+trace tag=72516883272780817 flow_id=2 submit_time=6.4s packet_cap=30 deadline=1m30s hint_switch_ids=s4
+network-fault kind=takeover switch_id=s9 id=situation-2 on_link flows=2 next_hop=s4 receiver=standby-2-1 start=7.9s
+network-fault kind=drop switch_id=s9 id=situation-3 on_link flows=2 end=9.8s`, 726938, 1000)
+}
