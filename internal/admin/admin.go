@@ -4,10 +4,13 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -92,7 +95,7 @@ func (s *Service) callMember(ctx context.Context, call func(context.Context) err
 // ListMembers implements AdminService.
 func (s *Service) ListMembers(ctx context.Context, request *connect.Request[pb.ListMembersRequest]) (*connect.Response[pb.ListMembersResponse], error) {
 	if request.Msg.GetRequiresQuorum() {
-		if err := s.checkQuorum(ctx, kv.OutageTimeout); err != nil {
+		if err := s.checkQuorumUnlessRefused(ctx); err != nil {
 			return nil, convertStoreError(err)
 		}
 	}
@@ -106,6 +109,27 @@ func (s *Service) ListMembers(ctx context.Context, request *connect.Request[pb.L
 		response.Members = s.ListControllers(ctx)
 		return nil
 	})
+}
+
+// checkQuorumUnlessRefused is checkQuorum that returns at once, with that cause, if the other members refuse this one's certificate.
+func (s *Service) checkQuorumUnlessRefused(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var probe sync.WaitGroup
+	defer probe.Wait()
+	defer cancel(nil)
+	if s.member != nil {
+		probe.Go(func() {
+			err := s.member.CheckAccepted(ctx)
+			if alert, isNetworkError := errors.AsType[*net.OpError](err); isNetworkError && alert.Op == "remote error" {
+				cancel(fmt.Errorf("%w: %w", store.ErrUnavailable, err))
+			}
+		})
+	}
+	err := s.checkQuorum(ctx, kv.OutageTimeout)
+	if cause := context.Cause(ctx); errors.Is(cause, store.ErrUnavailable) {
+		return cause
+	}
+	return err
 }
 
 // AddMember implements AdminService.

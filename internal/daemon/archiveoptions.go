@@ -112,6 +112,7 @@ func (p *controllerProcess) openArchive(opened *store.Store) (*archive.Archive, 
 		DialContext: p.dialer.DialContext, TLSClientConfig: p.credentials.ClientConfig(pki.Identity{Role: pki.RoleController}),
 		TLSHandshakeTimeout: dialTimeout, ResponseHeaderTimeout: peerResponseTimeout, IdleConnTimeout: time.Minute, MaxIdleConnsPerHost: 16,
 	}
+	p.credentials.MonitorTransport(transport)
 	options, name := p.options.archive, p.credentials.Identity().Name
 	config := archive.Config{
 		Store: opened, Name: name, Directory: p.archiveStorage.directory, Retention: options.retention, EvidenceRetention: options.evidenceRetention,

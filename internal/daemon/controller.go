@@ -213,6 +213,7 @@ func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Sto
 		IdleConnTimeout:     time.Minute,
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: dialTimeout, PingTimeout: dialTimeout},
 	}
+	p.credentials.MonitorTransport(collectorTransport)
 	defer collectorTransport.CloseIdleConnections()
 	var listMemberNames func() []string
 	var listAddedVoters func() map[string]string

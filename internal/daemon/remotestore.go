@@ -69,6 +69,7 @@ func (o *remoteStoreOptions) buildTLSConfig(credentials *pki.Credentials) (*tls.
 	if err != nil {
 		return nil, fmt.Errorf("load --store-ca-file, --store-certificate-file and --store-key-file: %w", err)
 	}
+	config.VerifyConnection = credentials.CheckRevocation
 	return config, nil
 }
 

@@ -15,14 +15,12 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"path/filepath"
 	"regexp"
 	"strconv"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/embed"
@@ -132,21 +130,6 @@ func validateMember(name, peerAddress string) error {
 
 func buildURLs(address string) types.URLs { return types.URLs{{Scheme: "https", Host: address}} }
 
-// buildPeerTLSInfo configures outgoing peer connections, which accept only controllers.
-func buildPeerTLSInfo(credentials *pki.Credentials, sourceAddress string) transport.TLSInfo {
-	if address := net.ParseIP(sourceAddress); address != nil && address.To4() == nil {
-		sourceAddress = "[" + sourceAddress + "]" // etcd appends ":0".
-	}
-	return transport.TLSInfo{
-		CertFile:      filepath.Join(credentials.Directory(), pki.CertificateFile),
-		KeyFile:       filepath.Join(credentials.Directory(), pki.KeyFile),
-		TrustedCAFile: filepath.Join(credentials.Directory(), pki.AuthorityFile),
-		ServerName:    pki.RoleController.DNSName(),
-		MinVersion:    tls.VersionTLS13,
-		LocalAddr:     sourceAddress,
-	}
-}
-
 // buildServerConfig returns etcd's configuration. Package embed is used only for its defaults,
 // because it owns the listeners, and the peer listener must answer before etcd starts.
 // clusterToken is set only when the cluster is formed.
@@ -164,7 +147,7 @@ func (c Config) buildServerConfig(clusterToken string) config.ServerConfig {
 		InitialPeerURLsMap:  peerURLs,
 		InitialClusterToken: clusterToken,
 		NewCluster:          clusterToken != "",
-		PeerTLSInfo:         buildPeerTLSInfo(c.Credentials, c.SourceAddress),
+		PeerTLSInfo:         buildPeerTLSInfo(c.Credentials, c.SourceAddress).TLSInfo,
 		Logger:              NewZapLogger(c.Logger),
 
 		TickMs:                     uint(heartbeatInterval.Milliseconds()),

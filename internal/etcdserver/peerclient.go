@@ -49,7 +49,11 @@ type reportRequest struct {
 type peerClient struct{ client *http.Client }
 
 func newPeerClient(credentials *pki.Credentials, sourceAddress string) (peerClient, error) {
-	roundTripper, err := transport.NewTimeoutTransport(buildPeerTLSInfo(credentials, sourceAddress), time.Second, peerIdleTimeout, peerIdleTimeout)
+	info := buildPeerTLSInfo(credentials, sourceAddress)
+	roundTripper, err := transport.NewTimeoutTransport(info.TLSInfo, time.Second, peerIdleTimeout, peerIdleTimeout)
+	if err == nil {
+		err = info.secureTransport(roundTripper)
+	}
 	return peerClient{client: &http.Client{Transport: roundTripper}}, err
 }
 

@@ -220,6 +220,9 @@ func (s *Server) startEtcd(ctx context.Context, founding *founding) (*etcdserver
 		return nil, fmt.Errorf("check the database: %w", err)
 	}
 	etcd, err := etcdserver.NewServer(s.config.buildServerConfig(clusterToken))
+	if err == nil {
+		err = buildPeerTLSInfo(s.config.Credentials, s.config.SourceAddress).secureEtcd(etcd)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}

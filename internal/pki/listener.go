@@ -34,6 +34,11 @@ func (c *Credentials) NewServerConnection(transport net.Conn, config *tls.Config
 	if config.ClientAuth == tls.NoClientCert {
 		return tls.Server(transport, config)
 	}
+	return tls.Server(c.monitorPeer(transport, config))
+}
+
+// monitorPeer returns the arguments for a TLS connection that is closed when its peer's key is revoked.
+func (c *Credentials) monitorPeer(transport net.Conn, config *tls.Config) (net.Conn, *tls.Config) {
 	ctx, cancel := context.WithCancel(context.Background())
 	monitored, monitoringConfig := monitoredConn{transport, cancel}, config.Clone()
 	monitoringConfig.VerifyConnection = func(state tls.ConnectionState) error {
@@ -44,7 +49,7 @@ func (c *Credentials) NewServerConnection(transport net.Conn, config *tls.Config
 		context.AfterFunc(ctx, c.AfterRevocation(state.PeerCertificates[0], func() { _ = monitored.Close() }))
 		return nil
 	}
-	return tls.Server(monitored, monitoringConfig)
+	return monitored, monitoringConfig
 }
 
 // NewListener is tls.NewListener with the connections of NewServerConnection.

@@ -6,6 +6,6 @@
 
 **Fix.** It is read as `ca.pem` is on a node, and the handshake fails for a revoked key. The call then goes to another controller.
 
-**Still open.** Browsers and the store's outgoing connections do not read revocations, and an enrolled agent does not fetch them.
+**Still open.** Browsers and other programs take only certificates from `ca.pem`, so nothing in that file can revoke one for them: `TestOrdinaryClientRefusesARevokedController`. Replacing the authority does.
 
 **Tests.** `TestRevokedControllerGetsNoToken`.

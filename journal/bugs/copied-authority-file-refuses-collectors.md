@@ -5,6 +5,9 @@
 **Cause.** A new authority certifies collectors with a second root, which `ca/ca.pem` does not list, so that an external etcd that trusts the file refuses their keys.
 
 **Open.** etcd and an earlier agent verify clients with the same library, so no one file can admit collectors at one and refuse them at the other. The files that `certs issue` and `certs renew`
-write list both roots, and the manual and the changelog name that step. Left to try: list both roots in `ca/ca.pem`, and give etcd a file of its own.
+write list both roots, and the manual and the changelog name that step.
+
+**Failed attempt.** With both roots in `ca/ca.pem` this reproducer passed 5 of 5 runs. But an etcd that trusts that file, the only one that 0.2.0 offers, then admits collectors, and the controller
+refuses it: `collector-key-opens-external-etcd` failed. A separate file for etcd would break every such setup to help only new authorities with old agents, so the change was undone.
 
 **Test.** The reproducer, expected to fail.
