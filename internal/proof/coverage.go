@@ -92,6 +92,25 @@ var thinSampleCounted = premise[directionQuestion]{"ThinSampleCounted", pb.Incon
 	return fact.Result{}
 }}
 
+// A sample is starved if it has under one in starvedDivisor of the marks that it could have had, and under half of MinSampleCount.
+const starvedDivisor = 8
+
+// The few marks that discovery packets or the other direction have left do not stand for a flow that had packets for more.
+var sampleNotStarved = premise[directionQuestion]{"SampleNotStarved", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
+	deliveredCount, possibleCount, marker := q.sample.CountPackets(pb.Fate_delivered), q.sample.MarkedCount, q.sample.findMarker()
+	if q.sample.Direction == pb.Direction_reply && marker.Final.GetState() == pb.SamplerState_sampler_cap_reached &&
+		2*q.sample.findOpenInterval().EstimateDuration() < q.findMarkedInterval(&q.Samples[0]).EstimateDuration() {
+		possibleCount = int(q.Evidence.GetPacketCap())
+	}
+	if !q.UsesFormat4Rules() || deliveredCount >= min(MinSampleCount/2, possibleCount/starvedDivisor) {
+		return fact.Result{}
+	}
+	return marker.Hop.Fail(&fact.Fact{
+		Kind: fact.MarkingPaused, SwitchID: marker.GetSwitchId(), Valid: fact.Always,
+		Detail: fmt.Sprintf("it has only %d of %d marks, because it began late", deliveredCount, possibleCount),
+	})
+}}
+
 // IsThinned reports whether competing traces took marks that the sample did not make up for.
 func (s *Sample) IsThinned() bool {
 	return !s.IsCapUsed && slices.ContainsFunc(s.Origins, func(origin fact.Sampling) bool {

@@ -350,10 +350,10 @@ func (t *Tracer) computeReplyReserve(grants []*pb.Grant) uint32 {
 // mayHaveFastReplies reports whether replies keep up with the rate limit, or their first hop has yet to watch for them.
 func (t *Tracer) mayHaveFastReplies() bool {
 	switch {
-	case t.now >= t.computeLatestStart():
-		return false
 	case len(t.newOrigins) > 0:
 		return true
+	case !t.loss.hasDelivery && t.now >= t.computeLatestStart() && t.loss.signTime != unset:
+		return false
 	case !t.loss.hasDelivery:
 		return !t.review.hasEndedPacket && !t.hasSession(func(s *session) bool { return s.isOnPath && s.isDown })
 	}
