@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/curiocloud/hoptrace/flow"
 )
@@ -80,6 +81,12 @@ type Switch interface {
 	SetLosingLogs(isLosing bool) error
 }
 
+// AgentPauser is a Switch whose marking stalls while its agent does not run.
+type AgentPauser interface {
+	// PauseAgent stops the agent for duration, and returns when it has been resumed.
+	PauseAgent(duration time.Duration) error
+}
+
 // Features are the optional parts of the contract that a switch claims.
 type Features struct {
 	// Marking means that the switch can be a first hop. Without it, the switch must refuse samplers.
@@ -90,6 +97,8 @@ type Features struct {
 	ForwardsProbes bool
 	// Stalls means that SetPaused stops all processing, so that it is a stall even while no packet waits.
 	Stalls bool
+	// AgentPause means that the switch is an AgentPauser. The check of stalls uses that unless Stalls is set.
+	AgentPause bool
 	// FlowCounters means that records have flow counts. Without it, none may have one.
 	FlowCounters bool
 	// Translation means that the fixture has the route Translated, and Fragments that the route ToTunnel forwards a
@@ -138,7 +147,7 @@ func ListChecks(features Features) []Check {
 	}{
 		{features.Marking, Check{"Marking", checkMarking}},
 		{features.Marking, Check{"Filter", checkFilter}},
-		{features.Marking && features.Stalls, Check{"Stall", checkStall}},
+		{features.Marking && (features.Stalls || features.AgentPause), Check{"Stall", func(s *session) { checkStall(s, features) }}},
 		{!features.Marking, Check{"SamplerRefused", checkSamplerRefused}},
 		{features.Probes || features.ForwardsProbes, Check{"ProbeForwarded", checkProbeForwarded}},
 		{features.Marking && features.Probes, Check{"ProbeSent", checkProbeSent}},

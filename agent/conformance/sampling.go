@@ -163,7 +163,7 @@ func checkFilter(s *session) {
 }
 
 // checkStall requires that a paused switch does not look like an idle flow, and that an idle flow is no stall.
-func checkStall(s *session) {
+func checkStall(s *session, features Features) {
 	if s.arm(&pb.Subscribe{}); s.status.GetProtocolVersion() < 2 {
 		return
 	}
@@ -171,14 +171,24 @@ func checkStall(s *session) {
 	if s.getSampler().OpenTime == nil {
 		s.Fatalf("the open sampler {%v} has no open_time", s.getSampler())
 	}
-	s.requireSuccess("pause", s.target.SetPaused(true))
+	if features.Stalls {
+		s.requireSuccess("pause", s.target.SetPaused(true))
+	}
 	s.subscribe(&pb.Subscribe{})
 	hasStallAfter := func(minTime int64) bool {
 		return slices.ContainsFunc(s.getSampler().GetStalls(), func(stall *pb.Interval) bool { return stall.GetEnd() > minTime })
 	}
 	pauseTime := s.status.GetReplyTime()
-	s.waitUntil("stall in a status", func() bool { return hasStallAfter(pauseTime) })
-	s.requireSuccess("resume", s.target.SetPaused(false))
+	switch pauser, isPauser := s.target.(AgentPauser); {
+	case features.Stalls:
+		s.waitUntil("stall in a status", func() bool { return hasStallAfter(pauseTime) })
+		s.requireSuccess("resume", s.target.SetPaused(false))
+	case isPauser:
+		s.requireSuccess("pause the agent", pauser.PauseAgent(3*time.Second))
+		s.waitUntil("stall in a status", func() bool { return hasStallAfter(pauseTime + int64(2*time.Second)) })
+	default:
+		s.Fatalf("AgentPause is set, but %T is no AgentPauser", s.target)
+	}
 	for deadline := time.Now().Add(waitTimeout); hasStallAfter(s.status.GetReplyTime() - int64(2*time.Second)); s.subscribe(&pb.Subscribe{}) {
 		if time.Sleep(retryInterval); time.Now().After(deadline) {
 			s.Fatalf("the idle sampler {%v} still reports stalls %s after the pause", s.getSampler(), waitTimeout)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -115,6 +116,12 @@ func (f *fixture) SetPaused(isPaused bool) error {
 	return errors.Join(err, pingError)
 }
 
+func (f *fixture) PauseAgent(duration time.Duration) error {
+	err := f.Agent.Pause()
+	time.Sleep(duration)
+	return errors.Join(err, f.Agent.SendSignal(unix.SIGCONT))
+}
+
 func (f *fixture) Restart() error {
 	f.Agent.Kill()
 	return f.StartAgent(f.agentArguments...)
@@ -132,7 +139,7 @@ func TestLinuxConforms(t *testing.T) {
 	for _, armAhead := range []string{"--arm-ahead=true", "--arm-ahead=false"} {
 		t.Run(armAhead, func(t *testing.T) {
 			t.Parallel()
-			conformance.Run(t, conformance.Features{Marking: true, FlowCounters: true, Translation: true, Fragments: true, LossyLogs: true, TunnelHeaders: true}, func(t *testing.T) conformance.Switch { return startFixture(t, armAhead) })
+			conformance.Run(t, conformance.Features{Marking: true, AgentPause: true, FlowCounters: true, Translation: true, Fragments: true, LossyLogs: true, TunnelHeaders: true}, func(t *testing.T) conformance.Switch { return startFixture(t, armAhead) })
 		})
 	}
 }
