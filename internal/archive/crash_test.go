@@ -16,27 +16,28 @@ import (
 	"github.com/curiocloud/hoptrace/internal/archive"
 	"github.com/curiocloud/hoptrace/internal/archive/objects"
 	"github.com/curiocloud/hoptrace/internal/archive/segment"
+	"github.com/curiocloud/hoptrace/internal/store"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/internal/store/storetest"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// crashPoint stops a controller at one step of archiving. From then on, the controller's steps have no effect.
+// crashPoint stops the first controller that reaches one step of archiving. From then on, the controller's steps have no effect.
 type crashPoint struct {
 	step string
 	// effect is "none", "applied" or "late": whether the step takes effect before the crash, or long after it.
-	effect    string
-	isArmed   atomic.Bool
-	isCrashed atomic.Bool
+	effect  string
+	isArmed atomic.Bool
+	victim  atomic.Pointer[testNode]
 	// applyLate is set before isReached is closed.
 	applyLate func()
 	isReached chan struct{}
 }
 
-// runStep calls apply, unless the controller crashes here or has crashed.
-func (p *crashPoint) runStep(ctx context.Context, step string, apply func(context.Context) error) error {
-	if step == p.step && p.isArmed.Load() && p.isCrashed.CompareAndSwap(false, true) {
+// runStep calls apply, unless node crashes here or has crashed.
+func (p *crashPoint) runStep(ctx context.Context, node *testNode, step string, apply func(context.Context) error) error {
+	if step == p.step && p.isArmed.Load() && p.victim.CompareAndSwap(nil, node) {
 		p.applyLate = func() {}
 		switch p.effect {
 		case "applied":
@@ -46,7 +47,7 @@ func (p *crashPoint) runStep(ctx context.Context, step string, apply func(contex
 		}
 		close(p.isReached)
 	}
-	if p.isCrashed.Load() {
+	if p.victim.Load() == node {
 		<-ctx.Done()
 		return ctx.Err()
 	}
@@ -56,6 +57,7 @@ func (p *crashPoint) runStep(ctx context.Context, step string, apply func(contex
 type crashingObjects struct {
 	objects.Store
 	point *crashPoint
+	node  *testNode
 }
 
 func (o crashingObjects) Put(ctx context.Context, name string, content io.ReaderAt, size int64) error {
@@ -67,24 +69,15 @@ func (o crashingObjects) Put(ctx context.Context, name string, content io.Reader
 	if file, _ := segment.ParseName(name); file.GetRewriteNumber() > 0 {
 		step = "store a merged segment"
 	}
-	return o.point.runStep(ctx, step, func(ctx context.Context) error {
+	return o.point.runStep(ctx, o.node, step, func(ctx context.Context) error {
 		return o.Store.Put(ctx, name, strings.NewReader(string(copied)), size)
 	})
-}
-
-// standbyObjects stores nothing before the crash. On a busy machine the other controllers would take over, and reach the step first.
-type standbyObjects crashingObjects
-
-func (o standbyObjects) Put(ctx context.Context, name string, content io.ReaderAt, size int64) error {
-	if !o.point.isCrashed.Load() {
-		return objects.ErrUnavailable
-	}
-	return o.Store.Put(ctx, name, content, size)
 }
 
 type crashingKV struct {
 	clientv3.KV
 	point *crashPoint
+	node  *testNode
 }
 
 // listWrites returns "put KEY" and "delete KEY" for the writes of operation.
@@ -113,8 +106,10 @@ func (k crashingKV) Do(ctx context.Context, operation clientv3.Op) (response cli
 		step = "list a segment"
 	case hasWrite("put " + layout.RemovedPositionKey):
 		step = "remove from etcd"
+	default: // The test's own requests may be going through the victim.
+		return k.KV.Do(ctx, operation)
 	}
-	err = k.point.runStep(ctx, step, func(ctx context.Context) (err error) {
+	err = k.point.runStep(ctx, k.node, step, func(ctx context.Context) (err error) {
 		response, err = k.KV.Do(ctx, operation)
 		return err
 	})
@@ -136,38 +131,49 @@ func TestNoCrashLosesOrChangesATrace(t *testing.T) {
 
 func checkCrash(t *testing.T, point *crashPoint) {
 	cluster := newCluster(t, storetest.NewConfig(t), 3, archive.Config{Interval: 20 * time.Millisecond})
-	victim, writer := cluster.nodes[0], cluster.nodes[1]
-	intactStore, client := victim.store, storetest.NewClient(t, cluster.etcd)
-	client.KV = crashingKV{client.KV, point}
-	victim.store, victim.wrapObjects = storetest.Open(t, client), func(intact objects.Store) objects.Store { return crashingObjects{intact, point} }
+	// Any controller may take over the archiving at any time, so each can be the victim.
+	intactStores := map[*testNode]*store.Store{}
 	for _, node := range cluster.nodes {
-		if node != victim {
-			node.wrapObjects = func(intact objects.Store) objects.Store { return standbyObjects{intact, point} }
-		}
+		client := storetest.NewClient(t, cluster.etcd)
+		intactStores[node], client.KV = node.store, crashingKV{client.KV, point, node}
+		node.store, node.wrapObjects = storetest.Open(t, client), func(intact objects.Store) objects.Store { return crashingObjects{intact, point, node} }
+	}
+	for _, node := range cluster.nodes {
 		node.start()
 	}
+	writer := cluster.nodes[1]
 	traces := writer.finishTraces(10)
 	writer.waitUntilArchived()
 	point.isArmed.Store(true)
 	writer.waitUntil("the archiver crashes", func() bool {
 		traces = append(traces, writer.finishTraces(2)...)
-		return point.isCrashed.Load()
+		return point.victim.Load() != nil
 	})
 	<-point.isReached
+	victim := point.victim.Load()
+	if victim == writer {
+		writer = cluster.nodes[2]
+	}
 	victim.stop()
 	testrequire.NoError(t, os.RemoveAll(victim.config.Directory))
 	writer.checkTraces(traces)
 	traces = append(traces, writer.finishTraces(10)...)
 	writer.waitUntilArchived()
 
+	victim.store, victim.wrapObjects = intactStores[victim], nil
+	victim.start()
+	point.applyLate()
+	traces = append(traces, writer.finishTraces(10)...)
+	for _, node := range cluster.nodes {
+		node.waitUntilArchived()
+		node.checkTraces(traces)
+	}
+
 	cluster.restartAll(func() { // An archive repairs no copies through a wrapper.
-		victim.store = intactStore
 		for _, node := range cluster.nodes {
 			node.wrapObjects = nil
 		}
 	})
-	point.applyLate()
-	traces = append(traces, writer.finishTraces(10)...)
 	cluster.checkConverged(traces)
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -375,4 +376,9 @@ func TestProbeEndsDespiteActionSet(t *testing.T) {
 	if delivered := (<-f.Outputs()).Frame; !slices.Equal(delivered[payloadOffset:], frame[payloadOffset:]) {
 		t.Errorf("the guest received the probe %x", delivered)
 	}
+	// Open vSwitch 3.1 skips the action set after an exit, although its manual says that it executes it.
+	matchedFlow := regexp.MustCompile(`n_packets=[1-9].* actions=clear_actions`)
+	waitUntil(t, "the probe has matched a flow that clears the action set", func() bool {
+		return matchedFlow.MatchString(f.runFlowCommand(t, "dump-flows", "--stats"))
+	})
 }
