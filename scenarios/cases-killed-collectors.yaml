@@ -1,6 +1,6 @@
 description: Every collector is killed after the first grants, and starts again 40 s later.
 
-cluster: {controller_count: 1, switch_process_count: 1, attachment_period: 5s}
+cluster: {switch_process_count: 2, attachment_period: 5s}
 
 flows:
   - name: first-marks-damaged

@@ -1,6 +1,6 @@
 description: Every collector is paused until long after the deadline. No verdict may suspect a switch.
 
-cluster: {controller_count: 1, switch_process_count: 1, attachment_period: 5s}
+cluster: {switch_process_count: 2, attachment_period: 5s}
 
 defaults:
   traffic: {packets_per_second: 10, replies: true}
@@ -8,9 +8,10 @@ defaults:
 
 flows:
   - name: outbound
-    description: a sample that its first grant covers can still end in no_loss. The checker judges each reason
-    arrivals: [{duration: 3s, count: 45, pattern: steady}]
+    description: a sample that its first grant covers can still end in no_loss
+    arrivals: [{duration: 4s, count: 60, pattern: steady}]
     path: [host-1, router-1, router-2, host-2]
+    expect: &outage {outcome: inconclusive, reason: tracer_unavailable, alternative: {outcome: no_loss}}
 
   - name: submitted-during-the-pause
     arrivals: [{start: 5s, duration: 1s, count: 15, pattern: steady}]
@@ -22,7 +23,7 @@ flows:
     arrivals: [{duration: 4s, count: 40, pattern: steady}]
     path: [outside, {switches: [gateway-1, gateway-2]}, router-3, host-3]
     traffic: {start: 3s, duration: 5s}
-    expect: {excluded_reason: no_traffic}
+    expect: *outage
 
 faults:
   - {kind: pause, collector: all, start: 3s, duration: 50s}

@@ -67,7 +67,7 @@ func checkExpectation(expected *scenario.Expectation, trace *history.Trace, wait
 	require(regexp.MustCompile(expected.Mentions).MatchString(trace.Final.GetSummary()+" "+trace.Final.GetNextStep()),
 		"the headline and the next step do not match %q", expected.Mentions)
 	require(expected.MaxWait == 0 || wait <= expected.MaxWait, "the wait is %s, expected at most %s", wait.Round(time.Millisecond), expected.MaxWait)
-	if len(differences) == 0 {
+	if len(differences) == 0 || expected.Alternative != nil && len(checkExpectation(expected.Alternative, trace, wait)) == 0 {
 		return nil
 	}
 	return []string{fmt.Sprintf("%s (%s): %s. Its verdict: %s", trace.Name, trace.Final.GetId(), strings.Join(differences, "; "), trace.Final.GetSummary())}

@@ -37,7 +37,12 @@ func TestEachExpectationCanFail(t *testing.T) {
 	if problems := checkExpectation(&met, trace, time.Minute); len(problems) > 0 {
 		t.Errorf("problems = %q, expected none", problems)
 	}
+	if problems := checkExpectation(&scenario.Expectation{Outcome: "denied", Alternative: &met}, trace, time.Minute); len(problems) > 0 {
+		t.Errorf("with an alternative that is met, problems = %q, expected none", problems)
+	}
 	for key, unmet := range map[string]scenario.Expectation{
+		`expected "denied"`: {Outcome: "denied", Alternative: &scenario.Expectation{Outcome: "no_loss"}},
+
 		"outcome is": {Outcome: "denied"}, "reason is": {Reason: "no_route"}, "direction is": {Direction: "forward"},
 		"at is": {At: "r1"}, "before is": {Before: "r2"}, "from is": {From: "r1"}, "rule_id is": {RuleID: "0"},
 		"rule_group is": {RuleGroup: "g"}, "mtu is": {MTU: 1400}, "site_count is": {SiteCount: 2}, "path is": {Path: []string{"b", "r1"}},

@@ -281,4 +281,9 @@ func (v *validator) checkExpectation(key string, group *FlowGroup) {
 	if _, err := regexp.Compile(expect.Mentions); err != nil {
 		v.reportf(key+".mentions", "is %q, expected a regular expression: %v", expect.Mentions, err)
 	}
+	if expect.Alternative != nil {
+		alternative := *group
+		alternative.Expect = expect.Alternative
+		v.checkExpectation(key+".alternative", &alternative)
+	}
 }

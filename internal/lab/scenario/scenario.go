@@ -255,4 +255,6 @@ type Expectation struct {
 	Mentions string `yaml:"mentions"`
 	// MaxWait bounds the time from the submission to the verdict.
 	MaxWait time.Duration `yaml:"max_wait"`
+	// Alternative is another expectation, which the verdict may meet instead.
+	Alternative *Expectation `yaml:"alternative"`
 }

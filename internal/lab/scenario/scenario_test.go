@@ -155,7 +155,9 @@ func TestManualNamesEveryKeyAndKind(t *testing.T) {
 		case reflect.Struct:
 			names = append(names, listKeys(valueType)...)
 			for index := range valueType.NumField() {
-				addKeys(valueType.Field(index).Type)
+				if fieldType := valueType.Field(index).Type; fieldType != reflect.PointerTo(valueType) {
+					addKeys(fieldType)
+				}
 			}
 		default:
 		}
