@@ -121,7 +121,7 @@ func (c *traceCheck) isDeliverable(hop *hopTruth, epoch *epochTruth, sequence in
 	if epoch.ConfirmTime == 0 && hop.findRestart(c.readableTime) <= epoch.recordTimes[0] {
 		return false
 	}
-	if c.hasLeaseEnded(hop, recordTime) {
+	if c.mayExpireWithLease(hop, recordTime) {
 		// What could be fetched before the deadline stays due.
 		dueTime = min(dueTime, c.submitTime.Add(c.limits.Deadline))
 	}
@@ -135,12 +135,16 @@ func (c *traceCheck) isDeliverable(hop *hopTruth, epoch *epochTruth, sequence in
 	return hasOpening && c.findAnswerTime(hop, faults.Records, c.findDiscoveryTime(hop), recordTime) <= lastTime
 }
 
-// hasLeaseEnded reports whether an outage of the whole tracer left no time to renew the lease of hop, with which its
-// records expire. Rules must expire by themselves, so no lease need outlast the deadline and the attachment period.
-func (c *traceCheck) hasLeaseEnded(hop *hopTruth, recordTime ledger.Time) bool {
+// mayExpireWithLease reports whether an outage of the whole tracer left no time to renew the lease of hop, and hop need not
+// keep its records beyond it: no collector had subscribed before the outage, or its buffer is limited.
+func (c *traceCheck) mayExpireWithLease(hop *hopTruth, recordTime ledger.Time) bool {
 	deadline := c.submitTime.Add(c.limits.Deadline)
 	leaseEnd := deadline.Add(c.run.AttachmentPeriod)
 	return slices.ContainsFunc(c.listLongOutages(), func(outage history.Span) bool {
+		if slices.ContainsFunc(hop.Drivers, func(driver ledger.Driver) bool { return driver.StartTime < outage.Start }) &&
+			!c.hasTracerFault(hop.SwitchID, c.readableTime, faults.LimitBuffers) {
+			return false
+		}
 		return outage.Overlaps(deadline, leaseEnd) && recordTime <= max(leaseEnd, convertEnd(outage.End)) &&
 			!c.isFetchable(hop, deadline, leaseEnd)
 	})

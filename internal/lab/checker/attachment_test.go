@@ -204,11 +204,20 @@ func TestOutageOfEveryCollectorExcusesOnlyWhatItMakesUnfetchable(t *testing.T) {
 			f.trace.Calls[1].CallTime, f.trace.Calls[1].ReturnTime = at(readableSecond), at(readableSecond)
 		}
 	}
+	expireLease := func(subscribeSecond float64, injected ...*faults.Fault) func(*fixture) {
+		return func(f *fixture) {
+			stopCollector(5, 92, 100, 1)(f)
+			f.TracerFaults = injected
+			f.hops["b"].AddSubscribe(at(subscribeSecond), "collector-1", 1)
+		}
+	}
 	runGateCases(t, UnattachedRecord, []gateCase{
 		{"throughout the period", delivered, stopCollector(10, 50, 9, 1), ""},
 		{"throughout the period, but another collector runs", delivered, stopCollector(10, 50, 9, 2), notStored},
 		{"until before the due time", delivered, stopCollector(10, 33, 9, 1), notStored},
-		{"beyond the lease", delivered, stopCollector(5, 92, 100, 1), ""},
+		{"beyond the lease of a switch without a subscription", delivered, expireLease(95), ""},
+		{"beyond the lease of a switch with a subscription", delivered, expireLease(submitSecond), notStored},
+		{"beyond the lease of a switch with a buffer limit", delivered, expireLease(submitSecond, &faults.Fault{Kind: faults.LimitBuffers, MaxBufferBytes: 5000}), ""},
 		{"beyond the lease, but after the period", delivered, stopCollector(45, 92, 9, 1), notStored},
 		{"until just before the lease ends", delivered, stopCollector(5, 90, 100, 1), notStored},
 	})

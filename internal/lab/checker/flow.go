@@ -13,6 +13,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/lab/traffic"
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
+	"github.com/curiocloud/hoptrace/internal/packetset"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -28,6 +29,9 @@ const (
 	// countLeadTime is how long before the submission a packet that a flow counter includes may have entered.
 	countLeadTime = 10 * time.Second
 )
+
+// emptySpan selects no packet. The zero Span has no end.
+var emptySpan = history.Span{Start: 1, End: 1}
 
 // isFlowCounted reports whether the ledger counts the packets that the trace samples.
 func (c *traceCheck) isFlowCounted() bool {
@@ -53,7 +57,7 @@ func (c *traceCheck) findSampleSpan(direction *pb.DirectionResult) history.Span 
 		}
 	}
 	switch period := direction.GetSamplePeriod(); {
-	case period != nil && !c.hasAnyControlFault(): // After such a fault the trace's age may come from a wrong wall clock.
+	case period != nil:
 		declared := c.convertPeriod(period, -periodTolerance)
 		span = history.Span{Start: min(span.Start, declared.Start), End: max(span.End, min(declared.End, c.readableTime))}
 	case period == nil && span.End != 0 && c.countMarks(false)+c.countMarks(true) < c.limits.PacketCap:
@@ -118,14 +122,23 @@ func (c *traceCheck) getCountSpan() history.Span {
 }
 
 // checkFlowCounts checks that no count of the path, a hop or a link exceeds the ledger's. A packet is missing if it was
-// lost or displaced there: no counter can tell the two apart when a marked packet comes out. The edges are valid.
+// lost there, or displaced at either end of the count, where no counter can tell the two apart. The edges are valid.
 func (c *traceCheck) checkFlowCounts(direction *pb.DirectionResult) error {
 	if !c.isFlowCounted() {
 		return nil
 	}
 	flows, span, nodes := c.index.ListFlowCounts(c.trace, isReply(direction)), c.getCountSpan(), direction.GetNodes()
 	probeCount := c.countUnmarkedProbes()
-	enteredCount, lostCount := flows.Sum(span, ledger.Entered, "", ""), countMissingCopies(flows, span)
+	innerSpan := c.findInnerSpan(direction)
+	// Partial counts can begin and end at any mark.
+	selectInnerSpan := func(counts *pb.FlowCounts) history.Span {
+		if counts.GetCoverage() != pb.CountCoverage_counts_complete {
+			return emptySpan
+		}
+		return innerSpan
+	}
+	enteredCount := flows.Sum(span, ledger.Entered, "", "")
+	lostCount := countMissingCopies(flows, span) - flows.Sum(selectInnerSpan(direction.GetFlowCounts()), ledger.Displaced, "", "")
 	errs := []error{compareFlowCounts("the path", direction.GetFlowCounts(), enteredCount, lostCount)}
 	timeline := &pb.FlowCounts{}
 	for _, period := range direction.GetTimeline() {
@@ -136,7 +149,8 @@ func (c *traceCheck) checkFlowCounts(direction *pb.DirectionResult) error {
 	for _, node := range nodes {
 		switchID := node.GetSwitchId()
 		errs = append(errs, compareFlowCounts(switchID, node.GetFlowCounts(),
-			flows.CountReceived(span, switchID)+probeCount, countMissingAtHop(flows, span, switchID)+flows.CountPossiblyDisplaced(span, switchID, "")+probeCount))
+			flows.CountReceived(span, switchID)+probeCount, countMissingAtHop(flows, span, switchID)+flows.CountPossiblyDisplaced(span, switchID, "")+probeCount-
+				flows.CountDisplaced(selectInnerSpan(node.GetFlowCounts()), switchID, "")))
 	}
 	for _, edge := range direction.GetEdges() {
 		fromID, toID := nodes[edge.GetFromNodeIndex()].GetSwitchId(), nodes[edge.GetToNodeIndex()].GetSwitchId()
@@ -151,9 +165,42 @@ func (c *traceCheck) checkFlowCounts(direction *pb.DirectionResult) error {
 		errs = append(errs, compareFlowCounts("the link from "+fromID+" to "+toID, edge.GetFlowCounts(),
 			flows.Sum(span, ledger.Sent, fromID, receiverID)+probeCount,
 			max(lostMarkCount, flows.CountLostOnLink(span, fromID, receiverID))+flows.CountDisplaced(span, fromID, toID)+
-				flows.CountPossiblyDisplaced(span, fromID, toID)+probeCount))
+				flows.CountPossiblyDisplaced(span, fromID, toID)+probeCount-flows.CountDisplaced(selectInnerSpan(edge.GetFlowCounts()), fromID, toID)))
 	}
 	return cmp.Or(errs...)
+}
+
+// findInnerSpan selects the packets that entered too long after the first delivered mark of direction, and too long before
+// the last, to change places with either. It is empty if a loop or a takeover can have diverted them, or if the flow has
+// several connections, each with a first and a last mark of its own. It is also empty on a real network, whose ledger alone
+// has PossiblyDisplaced, because no fault bounds a kernel's delays.
+func (c *traceCheck) findInnerSpan(direction *pb.DirectionResult) history.Span {
+	maxDelay := c.run.TransitBound + c.measureLongestDelay()
+	for _, switchID := range c.listSwitchIDs() {
+		for _, injected := range c.listNetworkFaults(switchID, isReply(direction)) {
+			if injected.Fault.Kind == vswitch.FaultLoop || injected.Fault.Kind == vswitch.FaultTakeover {
+				return emptySpan
+			}
+			maxDelay += injected.Fault.Delay + injected.Fault.Jitter
+		}
+	}
+	firstTime, lastTime := never, ledger.Time(0)
+	for _, group := range direction.GetPacketGroups() {
+		for packetID := range packetset.Set(group.GetPacketIds()).All() {
+			if packet := c.getPacket(packetID, isReply(direction)); packet != nil && group.GetFate() == pb.Fate_delivered {
+				firstTime, lastTime = min(firstTime, packet.mark.time), max(lastTime, packet.mark.time)
+			}
+		}
+	}
+	if lastTime.Sub(firstTime) <= 2*maxDelay || c.hasSeveralConnections() ||
+		c.index.ListFlowCounts(c.trace, isReply(direction)).Sum(c.getCountSpan(), ledger.PossiblyDisplaced, "", "") > 0 {
+		return emptySpan
+	}
+	return history.Span{Start: firstTime.Add(maxDelay), End: lastTime.Add(-maxDelay)}
+}
+
+func (c *traceCheck) hasSeveralConnections() bool {
+	return len(c.trace.Flows) > 1 || c.trace.Flows[0].SourcePortCount > 1
 }
 
 func (c *traceCheck) hasTakeover(senderID string, reply bool) bool {

@@ -60,6 +60,7 @@ func TestNoLossMustHoldForTheFlow(t *testing.T) {
 		{"absent counts, and a sample cannot miss the loss", delivered, loseShare(61, 100, absent), "the flow lost 61"},
 		{"lost after the sample", delivered, func(f *fixture) { f.addUnmarkedLoss("b", 4, 5) }, ""},
 		{"lost in a pause of the stated period", delivered, loseLater, "the flow lost 5"},
+		{"lost in the stated period during a collector's fault", delivered, func(f *fixture) { loseLater(f); f.addCollectorFault(3, 5) }, "the flow lost 5"},
 		{"lost in the window of a short sample", delivered, func(f *fixture) { f.addUnmarkedLoss("b", 4, 5); f.trace.Request.PacketCap++ }, "the flow lost 5"},
 		{"lost in a disclosed restart of the last hop", delivered, discloseRestart("c", 3.9, 4.3), ""},
 		{"lost in a disclosed restart of a middle hop", delivered, discloseRestart("b", 3.9, 4.3), "the flow lost 5"},
@@ -233,6 +234,35 @@ func TestTheLargestGroupDecides(t *testing.T) {
 		{"under a tenth is proven", droppedAtB, addUnproven(101, dropped, "c did not answer.", "Check c."), "one group of 101 is unproven"},
 		{"under a tenth is proven, inconclusive", droppedAtB, addUnproven(101, inconclusive, "c did not answer.", "Check c."), ""},
 	})
+}
+
+func TestReorderingExcusesCompleteCountsOnlyAtTheirEnds(t *testing.T) {
+	var cases []gateCase
+	for position, setCounts := range map[string]func(*pb.DirectionResult, *pb.FlowCounts){
+		"path": func(direction *pb.DirectionResult, counts *pb.FlowCounts) { direction.FlowCounts = counts },
+		"hop":  func(direction *pb.DirectionResult, counts *pb.FlowCounts) { direction.Nodes[1].FlowCounts = counts },
+		"link": func(direction *pb.DirectionResult, counts *pb.FlowCounts) { direction.Edges[0].FlowCounts = counts },
+	} {
+		// The marks run from 2 s to 8 s. A packet that entered at second is displaced in b, and one on the link before it.
+		displace := func(second float64, coverage pb.CountCoverage) func(*fixture) {
+			return func(f *fixture) {
+				f.sendPacket(packetCount, at(8), delivered)
+				f.direction.PacketGroups[0].PacketIds = makeIDs(0, packetCount+1)
+				for _, peer := range []string{"", "a"} {
+					counts := &ledger.FlowCounts{FlowPoint: ledger.FlowPoint{FlowID: 1, SwitchID: "b", Action: ledger.Displaced, Peer: peer}, PeriodLength: vswitch.CountPeriod}
+					counts.Add(uint32(time.Duration(at(second))/vswitch.CountPeriod), 1)
+					f.Ledger.Flows = append(f.Ledger.Flows, counts)
+				}
+				setCounts(f.direction, &pb.FlowCounts{Coverage: coverage, EnteredCount: packetCount, MissingCount: 1})
+			}
+		}
+		cases = append(cases,
+			gateCase{position + ", at the first mark", delivered, displace(2, pb.CountCoverage_counts_complete), ""},
+			gateCase{position + ", at the last mark", delivered, displace(7.75, pb.CountCoverage_counts_complete), ""},
+			gateCase{position + ", in between", delivered, displace(5, pb.CountCoverage_counts_complete), "missing_count is 1"},
+			gateCase{position + ", in between with partial counts", delivered, displace(5, pb.CountCoverage_counts_partial), ""})
+	}
+	runGateCases(t, WrongVerdict, cases)
 }
 
 func TestAnOutageOfTheTracerAccusesNoSwitch(t *testing.T) {

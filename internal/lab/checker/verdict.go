@@ -133,6 +133,11 @@ func (c *traceCheck) checkDirection(direction *pb.DirectionResult) error {
 		}
 		idsByState[group.GetFate()] = idsByState[group.GetFate()].Union(group.GetPacketIds())
 	}
+	for packetID := range unusedIDs.All() {
+		if c.hasRecordInEvidence(packetID, reply) {
+			return fmt.Errorf("packet %d has may_be_unused, but the evidence has a record of it", packetID)
+		}
+	}
 	for packetID := range idsByState[pb.Fate_lost].All() {
 		if !lostIDs.Contains(packetID) {
 			return fmt.Errorf("packet %d has the state lost and is in no loss site", packetID)
@@ -166,6 +171,22 @@ func (c *traceCheck) checkDirection(direction *pb.DirectionResult) error {
 		return c.checkNoLoss(direction, idsByState[pb.Fate_delivered].Union(idsByState[pb.Fate_discovery]))
 	}
 	return nil
+}
+
+// hasRecordInEvidence reports whether the evidence lists the sequence number that the ledger has for a record of packetID.
+func (c *traceCheck) hasRecordInEvidence(packetID int, reply bool) bool {
+	packet := c.getPacket(packetID, reply)
+	return packet != nil && packet.has(func(e *event) bool {
+		if e.Epoch == 0 {
+			return false
+		}
+		sequence := e.hop.findEpoch(e.Epoch).findSequence(packetID, e.HopIndex, e.getRecordKind())
+		return slices.ContainsFunc(c.trace.Final.GetEvidence().GetEpochs(), func(epoch *pb.EpochEvidence) bool {
+			return epoch.GetSwitchId() == e.hop.SwitchID && epoch.GetEpoch() == e.Epoch && slices.ContainsFunc(epoch.GetSequences(), func(stored *pb.Range) bool {
+				return int(stored.GetFirst()) <= sequence && sequence < int(stored.GetFirst())+int(stored.GetCount())
+			})
+		})
+	})
 }
 
 func checkCount[Count uint32 | uint64](field string, reportedCount Count, trueCount int) error {

@@ -148,6 +148,13 @@ func TestCheckRejectsFalseReassurance(t *testing.T) {
 		{"discovery on an armed path", delivered, claimDiscovery, "reported as a discovery packet"},
 		{"undeclared discovery", delivered, func(f *fixture) { claimDiscovery(f); armLate(f) }, "did not declare it"},
 		{"declared discovery", delivered, func(f *fixture) { claimDiscovery(f); declareDiscovery(f, 3, 1) }, ""},
+		{"may_be_unused despite records", delivered, claimUnused, "the evidence has a record of it"},
+		{"may_be_unused without records", delivered, func(f *fixture) {
+			claimUnused(f)
+			for _, epoch := range f.trace.Final.GetEvidence().GetEpochs() {
+				epoch.Sequences = []*pb.Range{{First: 6, Count: 2*packetCount - 6}}
+			}
+		}, ""},
 		{"discovery beyond the grant", delivered, func(f *fixture) { claimDiscovery(f); declareDiscovery(f, 2, 1) }, "packet 2 is reported as a discovery packet"},
 		{"discovery by a grant of another epoch", delivered, func(f *fixture) { claimDiscovery(f); declareDiscovery(f, 3, 2) }, "did not declare it"},
 		{"provisional packets on an armed path", delivered, declareProvisional, "met no hop that restarted"},
@@ -163,6 +170,15 @@ func TestCheckRejectsFalseReassurance(t *testing.T) {
 			f.hops["c"].Rules[0].EndTime, f.trace.Final.Evidence.FormatVersion = at(markSecond+0.15), 2
 		}, "reported as a discovery packet"},
 	})
+}
+
+// claimUnused reports the first 3 packets as discovery packets that may never have been marked.
+func claimUnused(f *fixture) {
+	f.trace.Final.Evidence.Grants = []*pb.Grant{{IsDiscovery: true, Epoch: 1, PacketIds: &pb.Range{Count: 3}}}
+	f.direction.DeliveredCount = packetCount - 3
+	f.direction.PacketGroups = []*pb.PacketGroup{
+		{Fate: pb.Fate_discovery, MayBeUnused: true, PacketIds: makeIDs(0, 3)}, {Fate: pb.Fate_delivered, PacketIds: makeIDs(3, packetCount-3)},
+	}
 }
 
 func TestCheckJudgesReasons(t *testing.T) {

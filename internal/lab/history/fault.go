@@ -49,6 +49,8 @@ type NodeFault struct {
 	Node   string `json:"node"`
 	// IsDown is set if the collector or controller does no work during the fault.
 	IsDown bool `json:"is_down,omitempty"`
+	// MayBeRestore is set if a StoreFault is a restore from a backup, or if its cause is unknown.
+	MayBeRestore bool `json:"may_be_restore,omitempty"`
 	// Name is the scenario's name for the fault.
 	Name string `json:"name,omitempty"`
 }

@@ -204,3 +204,20 @@ func (h *hop) computeReportTime(firstTime, lastTime time.Duration, packetIndex i
 	}
 	return never
 }
+
+// computeRecoveryTime returns when the reference gets the record that h made at recordTime from the record file, after the
+// restart that ended its epoch. It is never if that restart loses the file, or another comes first. Such a record has no watermark.
+func (h *hop) computeRecoveryTime(recordTime time.Duration, packetIndex int) time.Duration {
+	ended := h.findEpoch(recordTime)
+	if ended == nil || skipIntervals(h.outages, ended.end) == never || packetIndex >= ended.packetCapacity {
+		return never
+	}
+	recoveryTime := h.computeAnswerTime(skipIntervals(h.outages, ended.end))
+	for _, outage := range h.outages {
+		if recordTime <= outage.start && outage.start <= recoveryTime && (outage.start != ended.end ||
+			!slices.ContainsFunc(h.plan.Faults, func(fault *faults.Fault) bool { return fault.KeepsRecords && fault.Start == outage.start })) {
+			return never
+		}
+	}
+	return recoveryTime
+}

@@ -161,6 +161,18 @@ func TestCalculateAnswerableTraces(t *testing.T) {
 	}
 }
 
+func TestCalculateGetsDeliveriesFromTheRecordFile(t *testing.T) {
+	for _, keepsRecords := range []bool{false, true} {
+		result := calculate([]change{
+			addTracerFault("c", faults.RestartAgent, 30, 0), addTracerFault("c", faults.HoldRecords, 15, 50),
+			func(h *history.History) { h.TracerFaults[0].KeepsRecords = keepsRecords },
+		})
+		if result.Answerable != keepsRecords || keepsRecords && math.Abs(result.Wait.Seconds()-40.5) > 0.01 {
+			t.Errorf("result = %+v with KeepsRecords %t, expected an answer after 40.5 s only with it", result, keepsRecords)
+		}
+	}
+}
+
 func TestCalculateUnanswerableTraces(t *testing.T) {
 	for expectedObstacle, changes := range map[string][]change{
 		"no packet matches":                 {func(h *history.History) { h.Traces[0].Flows[0].Pattern = traffic.Idle }},

@@ -246,7 +246,11 @@ func (w *walk) crossHop(at *step, isLast bool) {
 	w.lose(inside.lostShare, Site{Reply: path.Reply, SwitchID: at.hop.switchID}, max(w.senderReportTime, reportTime))
 	switch {
 	case isLast && reportTime > w.latestTime:
-		w.taken.noteUnproven(w.markedShare, at.hop.switchID, "does not report a delivery")
+		if recoveryTime := at.hop.computeRecoveryTime(w.now, w.packetIndex); recoveryTime > w.latestTime {
+			w.taken.noteUnproven(w.markedShare, at.hop.switchID, "does not report a delivery")
+		} else if w.markedShare > 0 {
+			w.taken.recordTime = max(w.taken.recordTime, recoveryTime)
+		}
 	case !isLast && (path.LosesMarkAfter == at.hop.switchID || skipIntervals(at.hop.outages, arrivalTime) != arrivalTime):
 		// A switch without an agent forwards no marks.
 		w.loseMark(1, at.hop)

@@ -132,7 +132,7 @@ func (l *Lab) sampleUsage(node *cluster.Node) {
 		if err != nil {
 			if l.Cluster.IsAttached() && outage == nil && l.ctx.Err() == nil {
 				outage = l.beginNodeFault(effect, node.Name, "outage")
-				outage.Start, outage.IsDown = sampleTime.Add(-usageInterval), true
+				outage.Start, outage.IsDown, outage.MayBeRestore = sampleTime.Add(-usageInterval), true, effect == history.StoreFault
 				l.logf("%s does not answer", node.Name)
 			}
 			return

@@ -149,7 +149,7 @@ func (w *world) injectFaults() {
 			ending.Start, recorded.End = ledger.Time(fault.End), ledger.Time(fault.Start+detectionDelay)
 			w.history.NodeFaults = append(w.history.NodeFaults, &ending)
 		case RestoreStore:
-			recorded.Effect = history.StoreFault
+			recorded.Effect, recorded.MayBeRestore = history.StoreFault, true
 			w.scheduleRestore(fault)
 		case FillRuleTable:
 			recorded.Effect, recorded.End = history.RuleTableFull, ledger.Time(fault.End)
