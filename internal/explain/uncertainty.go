@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -37,6 +38,8 @@ func (w wording) describeUncertainty(result *pb.DirectionResult, cause *pb.Uncer
 func (w wording) describeSilence(cause *pb.Uncertainty) string {
 	duration := cause.GetUnreachableDuration().AsDuration()
 	switch isRunning := w.trace.GetVerdict() == nil; {
+	case fact.FindCertificateRefusal(cause.GetDetail()) != "":
+		return "refused the collector's certificate"
 	case isRunning && duration > 0:
 		return "has not answered for " + FormatDuration(duration)
 	case isRunning:
@@ -142,6 +145,9 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 		}
 		return "Check that hoptrace's collectors are running, then rerun the trace."
 	case pb.InconclusiveReason_hop_unreachable:
+		if fact.FindCertificateRefusal(cause.GetDetail()) != "" {
+			return "Check that the ca.pem of " + hop + " trusts the collector's certificate and does not revoke it, and that the switch's clock is right. Then rerun the trace."
+		}
 		return "Check whether " + hop + " is up and its agent is reachable, then rerun the trace. It may still be forwarding."
 	case pb.InconclusiveReason_records_incomplete:
 		if splitCause(result, cause).sentCount == cause.GetPacketCount() && isOnLink(cause) && w.trace.GetVerdict().GetEndCause() == pb.EndCause_deadline_reached {
