@@ -1,14 +1,18 @@
 package web_test
 
 import (
+	"context"
+	"log/slog"
 	"net/http"
 	"net/http/cookiejar"
 	"net/url"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/apitest"
+	"github.com/curiocloud/hoptrace/internal/auth"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 	"github.com/curiocloud/hoptrace/internal/web"
 )
@@ -58,4 +62,28 @@ func TestSessionOfAStartingControllerGetsTheClusterKey(t *testing.T) {
 	replacement := response.Result().Cookies()[0].Value
 	assertResponse(t, newSiteWithSecret("first").send(replacement, "/", nil), http.StatusOK)
 	assertResponse(t, newSiteWithSecret("second").send(replacement, "/", nil), http.StatusUnauthorized)
+}
+
+// recordingAuthenticator accepts every token, and keeps the last.
+type recordingAuthenticator struct{ token string }
+
+func (a *recordingAuthenticator) Authenticate(_ context.Context, token string) (auth.Identity, error) {
+	a.token = token
+	return auth.Identity{Name: "support", Role: auth.RoleViewer}, nil
+}
+
+func TestLongestTokenFitsTheCookiesAndALongerOneIsRefused(t *testing.T) {
+	authenticator, token := &recordingAuthenticator{}, strings.Repeat("a", 4000)
+	controller := site{handler: web.NewHandler(apitest.NewService(), authenticator, slog.Default())}
+	var pairs []string
+	for _, cookie := range controller.send("", "/sign-in", url.Values{"token": {token}}).Result().Cookies() {
+		if pair := cookie.Name + "=" + cookie.Value; len(pair) <= 4096 { // Browsers discard a larger one.
+			pairs = append(pairs, pair)
+		}
+	}
+	assertResponse(t, controller.send("", "/", nil, "Cookie", strings.Join(pairs, "; ")), http.StatusOK)
+	assertResponse(t, controller.send("", "/sign-in", url.Values{"token": {token + "a"}}), http.StatusUnauthorized)
+	if size := len(authenticator.token); size != 4001 {
+		t.Errorf("the authenticator, which audits failures, last got %d bytes, expected 4001", size)
+	}
 }
