@@ -17,7 +17,7 @@
 |---|---|---|
 | An NSH receiver needs only metadata type 2 | 2.2: implementations "MUST support MD Types 0x1 and 0x2" | The stand-in forwards type 1, unmarked. `TestParseTunnel` |
 | A non-critical option, or NSH, cannot cause a drop | Geneve 3.5.1: an endpoint "MUST drop" options beyond its capability. GPE 3.2: NSH is another next protocol, not a shim that is skipped | The contract forbids the mark toward such a peer, and states the service path. Documentation only |
-| `exit` ends a probe | ovs-actions: "Actions in the action set are still executed" | `clear_actions` first. `TestProbeEndsDespiteActionSet` also passes without it on 3.1, which is stricter than its manual |
+| `exit` ends a probe | ovs-actions: "Actions in the action set are still executed" | `clear_actions` first. 3.1 is stricter than its manual, so `TestProbeEndsDespiteActionSet` reads that flow's counter |
 | `WithReadMaxBytes` refuses a large body at once | `connectUnaryUnmarshaler` first reads it to its end | A limit on the whole body. `TestEndlessRequestBodyIsRefused` |
 | Any `PermissionDenied` status is final for the store's client (new code) | `isPermanentError` needs an `EtcdError`, which the client makes only of etcd's own texts | The interceptor returns etcd's error and logs the reason |
 | Open vSwitch forwards any content of the option | `tun_metadata_from_geneve__` returns `EINVAL` for a mapped option of another length | None possible; a stated limit. Not run |

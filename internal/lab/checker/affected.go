@@ -63,10 +63,16 @@ func (c *traceCheck) isHitByControlFault(endTime ledger.Time) bool {
 	})
 }
 
-// hasAnyControlFault reports whether any collector or controller had a fault from submission until the verdict.
-func (c *traceCheck) hasAnyControlFault() bool {
+// mayHaveLackedOwner reports whether a controller, or a collector that can have owned the trace, had a fault from submission
+// until the verdict. The ledger shows an owner only once it has reached a switch.
+func (c *traceCheck) mayHaveLackedOwner() bool {
+	var owners []string
+	for _, hop := range c.hops {
+		owners = append(owners, hop.Collectors...)
+	}
 	return slices.ContainsFunc(c.index.ControlFaults, func(fault *history.NodeFault) bool {
-		return fault.Overlaps(c.submitTime.Add(-commitAllowance), c.readableTime)
+		return fault.Overlaps(c.submitTime.Add(-commitAllowance), c.readableTime) &&
+			(fault.Effect != history.CollectorFault || len(owners) == 0 || slices.Contains(owners, fault.Node) || fault.Start <= c.findFirstRequestTime())
 	})
 }
 

@@ -78,7 +78,7 @@ func (c *traceCheck) coversMark(direction *pb.DirectionResult, packet *packetTru
 		span := c.convertPeriod(period, margin)
 		return span.Start <= packet.mark.time && packet.mark.time <= span.End
 	}
-	return !c.hasAnyControlFault() && contains(direction.GetSamplePeriod(), -periodTolerance) &&
+	return contains(direction.GetSamplePeriod(), -periodTolerance) &&
 		!slices.ContainsFunc(direction.GetInterruptions(), func(interruption *pb.Interruption) bool { return contains(interruption.GetPeriod(), periodTolerance) })
 }
 

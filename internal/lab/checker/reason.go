@@ -155,8 +155,8 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 	case pb.InconclusiveReason_nic_not_found:
 		return c.trace.StaleInventory || c.hasSwitchFault(hop.SwitchID, c.readableTime, history.Migration)
 	case pb.InconclusiveReason_delivered_elsewhere:
-		// A stand-in switch neither floods nor mirrors.
-		return c.trace.StaleInventory
+		// No network of the lab floods or mirrors, and a NIC keeps its port name and addresses when it migrates.
+		return false
 	case pb.InconclusiveReason_sample_incomplete:
 		if strings.Contains(uncertainty.GetDetail(), "the probes may have filled") {
 			return c.limits.Probe && c.hadQueueDrop(hop)
@@ -165,15 +165,15 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 			c.hadUnaccountedPackets(uncertainty, reply) || c.hadExhaustedSampler(reply) ||
 			c.findDirection(reply).GetDiscoveryCount() > 0 && c.findDirection(reply).GetDeliveredCount() == 0
 	case pb.InconclusiveReason_clock_uncertain:
-		return c.hasControlFault || slices.ContainsFunc(c.trace.Final.GetEvidence().GetEpochs(), hasSlowClockSamples) || c.wasNotArmed(hop)
+		return slices.ContainsFunc(c.trace.Final.GetEvidence().GetEpochs(), hasSlowClockSamples) || c.missedPacket(hop)
 	case pb.InconclusiveReason_store_restored:
 		return slices.ContainsFunc(c.index.ControlFaults, func(fault *history.NodeFault) bool {
-			return fault.Effect == history.StoreFault && fault.Overlaps(c.submitTime, c.readableTime)
+			return fault.MayBeRestore && fault.Overlaps(c.submitTime, c.readableTime)
 		})
 	case pb.InconclusiveReason_hop_stalled:
 		return c.hasSwitchFault(hop.SwitchID, c.readableTime, history.DatapathStall, history.SwitchPause) || c.wasStarved(hop.SwitchID) || c.hadStandingQueue(hop.SwitchID)
 	case pb.InconclusiveReason_tracer_unavailable:
-		return c.hasAnyControlFault()
+		return c.mayHaveLackedOwner()
 	case pb.InconclusiveReason_unsampled_loss:
 		return !c.isFlowCounted() && !c.limits.Probe || c.countFlowLossAt(uncertainty, reply) > 0
 	default:

@@ -163,6 +163,11 @@ func TestCheckRejectsFalseReassurance(t *testing.T) {
 			omitLostPackets(f)
 			f.direction.SamplePeriod = &pb.Period{Start: durationpb.New(0), End: durationpb.New(3 * time.Second)}
 		}, "lost in the sample's period"},
+		{"provisional packets lost in the sample's period before a collector's fault", droppedAtB, func(f *fixture) {
+			omitLostPackets(f)
+			f.direction.SamplePeriod = makePeriod(submitSecond, 4)
+			f.addCollectorFault(5, 6)
+		}, "lost in the sample's period"},
 		{"provisional packets that nothing replaces", droppedAtB, omitLostPackets, "0 later packets were delivered"},
 		{"version 2, discovery before the first arming", delivered, func(f *fixture) { claimDiscovery(f); armLate(f); f.trace.Final.Evidence.FormatVersion = 2 }, ""},
 		{"version 2, discovery after a restart", delivered, func(f *fixture) {
@@ -203,7 +208,6 @@ func TestCheckJudgesReasons(t *testing.T) {
 		}},
 		{pb.InconclusiveReason_transit_bound_exceeded, func(f *fixture) { f.hops["b"].Events[0].Time = at(markSecond + 1.5) }},
 		{pb.InconclusiveReason_nic_not_found, func(f *fixture) { f.trace.StaleInventory = true }},
-		{pb.InconclusiveReason_delivered_elsewhere, func(f *fixture) { f.trace.StaleInventory = true }},
 		{pb.InconclusiveReason_sample_incomplete, func(f *fixture) { f.trace.Request.PacketCap = 2 * packetCount }},
 		{pb.InconclusiveReason_clock_uncertain, func(f *fixture) { f.trace.Final.Evidence.Epochs[1].ClockSamples[0].ResponseTime = int64(at(1)) }},
 		{pb.InconclusiveReason_hop_stalled, func(f *fixture) {
@@ -211,16 +215,39 @@ func TestCheckJudgesReasons(t *testing.T) {
 		}},
 		{pb.InconclusiveReason_tracer_unavailable, func(f *fixture) { f.addCollectorFault(3, 8) }},
 		{pb.InconclusiveReason_unsampled_loss, func(f *fixture) { f.addUnmarkedLoss("b", markSecond, 5) }},
-		{pb.InconclusiveReason_store_restored, func(f *fixture) { f.NodeFaults = []*history.NodeFault{{Effect: history.StoreFault}} }},
+		{pb.InconclusiveReason_store_restored, func(f *fixture) {
+			f.NodeFaults = []*history.NodeFault{{Effect: history.StoreFault, MayBeRestore: true}}
+		}},
 	} {
 		cases = append(cases,
 			gateCase{"untrue " + testCase.reason.String(), delivered, func(f *fixture) { f.makeInconclusive(testCase.reason, "b") }, "is untrue"},
 			gateCase{"true " + testCase.reason.String(), delivered, func(f *fixture) { f.makeInconclusive(testCase.reason, "b"); testCase.makeTrue(f) }, ""})
 	}
-	if expectedCount := 2 * (len(pb.InconclusiveReason_name) - 1); len(cases) != expectedCount {
-		t.Errorf("there are %d cases, expected %d: two for each reason", len(cases), expectedCount)
+	if expectedCount := 2 * (len(pb.InconclusiveReason_name) - 2); len(cases) != expectedCount {
+		t.Errorf("there are %d cases, expected %d: two for each reason but delivered_elsewhere, which is never true", len(cases), expectedCount)
 	}
 	runGateCases(t, WrongVerdict, append(cases, []gateCase{
+		{"delivered_elsewhere with a stale inventory", delivered, func(f *fixture) {
+			f.makeInconclusive(pb.InconclusiveReason_delivered_elsewhere, "c")
+			f.trace.StaleInventory = true
+		}, "is untrue"},
+		{"store_restored after an outage of the store", delivered, func(f *fixture) {
+			f.makeInconclusive(pb.InconclusiveReason_store_restored, "")
+			f.NodeFaults = []*history.NodeFault{{Effect: history.StoreFault}}
+		}, "is untrue"},
+		{"clock_uncertain with fast clock samples after a collector's fault", delivered, func(f *fixture) {
+			f.makeInconclusive(pb.InconclusiveReason_clock_uncertain, "b")
+			f.addCollectorFault(3, 4)
+		}, "is untrue"},
+		{"clock_uncertain with fast clock samples at a hop that refused a count rule", delivered, func(f *fixture) {
+			f.makeInconclusive(pb.InconclusiveReason_clock_uncertain, "b")
+			f.hops["b"].Rules = append(f.hops["b"].Rules, ledger.Rule{IsCountRule: true, Refused: true})
+		}, "is untrue"},
+		{"tracer_unavailable after a fault of another trace's collector", delivered, func(f *fixture) {
+			f.makeInconclusive(pb.InconclusiveReason_tracer_unavailable, "")
+			f.addCollectorFault(3, 8)
+			f.NodeFaults[0].Node = "collector-2"
+		}, "is untrue"},
 		{"no reason", delivered, func(f *fixture) { f.makeInconclusive(0, "") }, "is untrue"},
 		{"records_incomplete although both drivers got every record", delivered, func(f *fixture) {
 			f.makeInconclusive(pb.InconclusiveReason_records_incomplete, "b")
