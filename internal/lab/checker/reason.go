@@ -181,9 +181,9 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 	}
 }
 
-// hadQueueDrop reports whether a queue of hop dropped a marked packet.
+// hadQueueDrop reports whether a queue of hop dropped a marked packet. The ledger has only a total of the NIC's drops.
 func (c *traceCheck) hadQueueDrop(hop *hopTruth) bool {
-	return c.countPackets(false, func(p *packetTruth) bool {
+	return c.index.GetSwitch(hop.SwitchID).ReceiveDropCount > 0 && c.hadPacketVanishBefore(hop, false) || c.countPackets(false, func(p *packetTruth) bool {
 		return p.has(func(e *event) bool { return e.hop == hop && e.Reason == pb.DropReason_queue_full })
 	}) > 0
 }
