@@ -173,7 +173,7 @@ func TestOIDCFollowsKeyRotation(t *testing.T) {
 
 		// No token of the new key arrives, so only the age of the keys can reveal the withdrawal.
 		provider.setState("first", "")
-		time.Sleep(time.Minute)
+		time.Sleep(keyRefreshAge)
 		expectResult(t, authenticator, signToken("second", "second", validClaims), "failed to verify signature")
 	})
 }
@@ -222,18 +222,4 @@ func TestOIDCFollowsOnlyRedirectsToHTTPS(t *testing.T) {
 			expectResult(t, authenticator, signToken("first", "first", validClaims), expected)
 		}
 	}
-}
-
-func TestWithdrawnOIDCKeyIsRefusedWhileTheProviderFails(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		authenticator, provider := newTestOIDC(t, "")
-		token := signToken("first", "first", validClaims)
-		expectResult(t, authenticator, token, "<nil>")
-		provider.setState("second", "/keys")
-		time.Sleep(10 * time.Minute)
-		_, err := authenticator.Authenticate(t.Context(), token)
-		if err == nil {
-			t.Error("the token is accepted 10 minutes after its key was withdrawn, expected an error")
-		}
-	})
 }

@@ -19,10 +19,10 @@ import (
 )
 
 const (
-	// maxKeyAge is the longest time for which a withdrawn key is accepted. A provider that fails may have withdrawn any key.
-	maxKeyAge = time.Minute
-	// From keyRefreshAge on, the keys are fetched in the background, so that callers do not notice a short failure.
-	keyRefreshAge = 10 * time.Second
+	// keyRefreshAge is the longest time for which a withdrawn key is accepted while the provider answers.
+	keyRefreshAge = time.Minute
+	// maxKeyAge is the longest time for which keys are used while the provider fails.
+	maxKeyAge = 15 * time.Minute
 	// The provider gets one fetch in each minFetchInterval, after a burst of fetchBurstCount, whatever callers send.
 	minFetchInterval = 5 * time.Second
 	fetchBurstCount  = 3
@@ -82,7 +82,8 @@ func (c *keyCache) findSigner(ctx context.Context, token *jose.JSONWebSignature)
 		return signer, keys.algorithms, nil
 	}
 	refreshed := c.fetches.DoChan("", func() (any, error) { c.refresh(); return nil, nil })
-	if signer == nil || age >= maxKeyAge {
+	// A provider that has just failed may hang again, which must not delay callers whose key is known.
+	if signer == nil || !keys.hasFailed || age >= maxKeyAge {
 		select {
 		case <-refreshed:
 		case <-ctx.Done():

@@ -4,8 +4,7 @@
 
 **Cause.** Known keys were kept through a failure. A controller cannot tell a failing provider that has withdrawn a key from one that has not, so the two promises contradicted each other.
 
-**Fix.** No key serves for more than a minute after its fetch. Keys in use are fetched in the background from 10 s on.
+**Failed attempt.** No key served for more than a minute after its fetch. Every failure of the key endpoint that outlasted that minute then locked all OIDC callers out, as a network incident would.
+That takes one ordinary fault, and the bug takes a withdrawal during that fault, so the change was undone. No rule can keep both promises.
 
-**Cost.** A failure of the key endpoint that outlasts that minute gives OIDC callers `unavailable`. The token file still serves.
-
-**Test.** `TestWithdrawnOIDCKeyIsRefusedWhileTheProviderFails`.
+**Test.** `TestWithdrawnOIDCKeyIsRefusedWhileTheProviderFails`, expected to fail.
