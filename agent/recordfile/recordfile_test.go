@@ -53,13 +53,37 @@ func subscribe(session *agent.Session, tag mark.Tag) *pb.HopStatus {
 	return session.NextStatuses().GetStatuses()[0]
 }
 
+// manualClock stands still, and leaves the callbacks without a delay to runPending. The file then grows between two
+// packets, and not whenever a goroutine gets a CPU.
+type manualClock struct{ pending []func() }
+
+func (*manualClock) Now() time.Duration { return time.Second }
+func (*manualClock) Stop() bool         { return false }
+
+func (c *manualClock) AfterFunc(delay time.Duration, callback func()) agent.Timer {
+	if delay <= 0 {
+		c.pending = append(c.pending, callback)
+	}
+	return c
+}
+
+func (c *manualClock) runPending() {
+	callbacks := c.pending
+	c.pending = nil
+	for _, callback := range callbacks {
+		callback()
+	}
+}
+
 // logUntilKilled gives each packet a new flow, so that the kill can also hit the writing of a table.
 func logUntilKilled(t *testing.T, path string) {
-	a := agent.New(agent.Config{Datapath: datapath{}, ArmPerTrace: true, RecordMemory: openFile(t, path)})
+	clock := &manualClock{}
+	a := agent.New(agent.Config{Datapath: datapath{}, Clock: clock, ArmPerTrace: true, RecordMemory: openFile(t, path)})
 	session := a.OpenSession(func() {})
 	for tag := mark.Tag(1); tag < 2000; tag++ {
 		subscribe(session, tag)
 		for packetID := range mark.PacketID(packetsPerTrace) {
+			clock.runPending()
 			address := netip.MustParseAddr("10.0.0.1")
 			packet := &agent.Packet{Flow: flow.Tuple{Protocol: flow.UDP, Source: address, Destination: address, SourcePort: uint16(packetID) + 1, DestinationPort: 53}}
 			a.ArriveFromTunnel("peer", pb.Link_geneve, mark.Mark{Tag: tag, PacketID: packetID, HopIndex: 1}.Append(nil), packet)

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/curiocloud/hoptrace/internal/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -18,7 +19,10 @@ const maxProbeOnlyProbability = 1e-3
 type probeLoss struct {
 	// hasIndependentDrop is set if one was dropped while the switch held no other probe of the trace.
 	hasIndependentDrop bool
-	droppedCount       int64
+	// vanishedCount of droppedCount vanished before the switch.
+	droppedCount, vanishedCount int64
+	// entry is the last record of one before the queue.
+	entry *record
 	// counterNumbers are the flow counters that precede the queues.
 	counterNumbers []uint16
 }
@@ -34,7 +38,9 @@ func (s *summarizer) findProbeCongestion() {
 			entry := &s.packets[packetID][index]
 			if switchID := s.findDroppingSwitch(s.packets[packetID], index); switchID != "" {
 				loss := losses[switchID]
-				loss.droppedCount++
+				if loss.droppedCount, loss.entry = loss.droppedCount+1, entry; entry.hasVanished {
+					loss.vanishedCount++
+				}
 				loss.hasIndependentDrop = loss.hasIndependentDrop || !s.hasQueuedPredecessor(packetID, entry)
 				if entry.counterNumber != 0 && !slices.Contains(loss.counterNumbers, entry.counterNumber) {
 					loss.counterNumbers = append(loss.counterNumbers, entry.counterNumber)
@@ -44,12 +50,50 @@ func (s *summarizer) findProbeCongestion() {
 		}
 	}
 	for _, switchID := range slices.Sorted(maps.Keys(losses)) {
+		if losses[switchID].vanishedCount > s.sumReceiveDrops(switchID) {
+			continue
+		}
+		isIndependent := losses[switchID].hasIndependentDrop && !s.hasBacklogGrown(losses[switchID].entry)
 		missingCount, probability := s.measureTenantLoss(losses[switchID].counterNumbers)
 		missingCount = max(missingCount, s.sumMissingAt(switchID)-losses[switchID].droppedCount)
-		if missingCount < fact.MinCountedLoss && (!losses[switchID].hasIndependentDrop || (missingCount == 0 && probability < maxProbeOnlyProbability)) {
+		if missingCount < fact.MinCountedLoss && (!isIndependent || (missingCount == 0 && probability < maxProbeOnlyProbability)) {
 			s.evidence.ProbeCongestedSwitchIds = append(s.evidence.ProbeCongestedSwitchIds, switchID)
 		}
 	}
+}
+
+// sumReceiveDrops returns the packets of all flows that the NIC of switchID discarded during the trace.
+func (s *summarizer) sumReceiveDrops(switchID string) (dropCount int64) {
+	for _, epoch := range s.log.epochs {
+		if epoch.facts.GetSwitchId() == switchID {
+			dropCount += int64(epoch.Watermark().GetReceiveDropCount())
+		}
+	}
+	return dropCount
+}
+
+// hasBacklogGrown reports whether a probe waited in the queue after entry for two probe intervals longer than the first.
+// The backlog of tenant packets that probes cause outlasts them.
+func (s *summarizer) hasBacklogGrown(entry *record) bool {
+	firstDelays := map[[2]int]int64{}
+	for _, records := range s.packets {
+		index := slices.IndexFunc(records, func(held record) bool { return s.entersSameSwitch(&held, entry) })
+		if index < 0 {
+			continue
+		}
+		next, _, nextCount := s.findNextRecord(records, index)
+		if nextCount == 0 || s.log.traits[next.eventIndex].getKind() == pb.EventKind_error {
+			continue
+		}
+		// The offset between two clocks cancels out.
+		epochs, delay := [2]int{int(records[index].epochIndex), int(next.epochIndex)}, next.time-records[index].time
+		if firstDelay, found := firstDelays[epochs]; !found {
+			firstDelays[epochs] = delay
+		} else if time.Duration(delay-firstDelay).Seconds()*s.evidence.GetMarksPerSecond() > 2 {
+			return true
+		}
+	}
+	return false
 }
 
 // sumMissingAt returns the packets, probes included, that the counts miss in switchID and on the links to it.
@@ -66,9 +110,7 @@ func (s *summarizer) sumMissingAt(switchID string) (missingCount int64) {
 func (s *summarizer) findDroppingSwitch(records []record, index int) string {
 	entry := &records[index]
 	event := s.log.events[entry.eventIndex]
-	if entry.hasVanished && slices.ContainsFunc(s.log.epochs, func(epoch *Epoch) bool {
-		return epoch.facts.GetSwitchId() == event.GetPeer() && epoch.Watermark().GetReceiveDropCount() > 0
-	}) {
+	if entry.hasVanished && s.sumReceiveDrops(event.GetPeer()) > 0 {
 		return event.GetPeer()
 	}
 	if event.GetKind() == pb.EventKind_arrive && slices.ContainsFunc(records[index+1:], func(later record) bool {
