@@ -104,6 +104,9 @@ func (s *summarizer) hasDivergentCopy(records []record, held *record) bool {
 		case other.GetHopIndex() != own.GetHopIndex() || !proof.CoversOffset(other, own.GetFragmentOffset()):
 		case other.GetKind() == pb.EventKind_arrive:
 			addedCount--
+		case other.GetKind() == pb.EventKind_error && own.GetKind() == pb.EventKind_leave && other.GetPeer() == own.GetPeer():
+			// The port has dropped a duplicate.
+			addedCount++
 		case other.GetKind() == pb.EventKind_error:
 			addedCount, isDivergent = addedCount+1, isDivergent || (other != own && !proto.Equal(other.GetDrop(), own.GetDrop()))
 		default:

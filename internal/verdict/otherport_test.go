@@ -60,6 +60,10 @@ func TestOnlyTheDestinationsPortIsADelivery(t *testing.T) {
 		}, "inconclusive delivered_elsewhere a unproven=1"},
 		"a translated address":  {"10.0.2.10", floodAtLastHop(pb.Link_vm_port, "other/eth0"), ""},
 		"a port without a name": {address, floodAtLastHop(pb.Link_vm_port, "tap3"), elsewhere},
+		"a translated address and a duplicate that its port drops": {"10.0.2.10", func(s *script) {
+			floodAtLastHop(pb.Link_vm_port, "other/eth0")(s)
+			dropAtPort(s.c, "other/eth0", fullQueue)
+		}, ""},
 		"a translated address and two ports": {"10.0.2.10", func(s *script) {
 			floodAtLastHop(pb.Link_vm_port, "third/eth0")(s)
 			copyToPort(s.c, pb.Link_vm_port, "other/eth0")
