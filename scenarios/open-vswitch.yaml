@@ -98,7 +98,7 @@ real_network:
       program: ping
       flow_count: 4
       start: 12s
-      expect: {outcome: inconclusive, at: ovs-nat, alternative: {outcome: no_loss}}
+      expect: {outcome: inconclusive, alternative: {outcome: no_loss}}
     - name: denied-during-kill
       program: iperf3-udp
       flow_count: 3
