@@ -39,7 +39,7 @@ type aclFinder struct {
 
 // findID returns "" unless northbound has addresses, and exactly one ACL has key.
 func (f *aclFinder) findID(ctx context.Context, state *localState, northbound *Remote, key aclKey) (string, error) {
-	if northbound.Addresses == "" || time.Now().Before(f.retryTime) {
+	if time.Now().Before(f.retryTime) {
 		return "", f.failure
 	}
 	if time.Now().After(f.expiryTime) {

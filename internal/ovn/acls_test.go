@@ -6,10 +6,12 @@ import (
 	"testing"
 )
 
-func TestLogicalFlowGivesNoRuleID(t *testing.T) {
-	deciding := logicalFlow{Priority: 2001, Match: "udp", ExternalIDs: stringMap{"stage-name": "ls_out_acl", "stage-hint": "0a1b2c3d"}}
-	if drop := describeDrop(deciding); drop.RuleID != "" || drop.RuleText != "to-lport 1001 (udp) drop" || !drop.IsRuleUnknown {
-		t.Errorf("the drop is %+v, expected the ACL's text and no ID", drop)
+func TestFlowOfSeveralSwitchesNamesNoACL(t *testing.T) {
+	deciding := logicalFlow{ExternalIDs: stringMap{"stage-hint": "0a1b2c3d"}}
+	ownID := deciding.getHintedID()
+	deciding.DatapathGroup = append(deciding.DatapathGroup, "group")
+	if sharedID := deciding.getHintedID(); ownID != "0a1b2c3d" || sharedID != "" {
+		t.Errorf("the ID is %q for one logical switch and %q for several, expected the hint only for one", ownID, sharedID)
 	}
 }
 

@@ -69,7 +69,7 @@ type Explanation struct {
 // Explainer finds the ACL that drops a packet. It is not safe for concurrent use.
 type Explainer struct {
 	Host
-	// NorthboundAddresses are as in Remote, and use the TLS files of Host.Southbound. Without them a denial has no rule ID.
+	// NorthboundAddresses are as in Remote, and use the TLS files of Host.Southbound. Without them a rule ID is a hint.
 	NorthboundAddresses string
 	acls                aclFinder
 	// A logical flow keeps its match and actions for as long as it exists.
@@ -125,7 +125,9 @@ func (e *Explainer) Explain(ctx context.Context, packet *Packet) (Explanation, e
 	if content, isACL := deciding.getACL(); isACL {
 		northbound := e.Southbound
 		northbound.Addresses = e.NorthboundAddresses
-		drop.RuleID, explanation.RuleIDError = e.acls.findID(ctx, state, &northbound, aclKey{content, matched[len(matched)-1].datapathKey})
+		if drop.RuleID = deciding.getHintedID(); northbound.Addresses != "" {
+			drop.RuleID, explanation.RuleIDError = e.acls.findID(ctx, state, &northbound, aclKey{content, matched[len(matched)-1].datapathKey})
+		}
 		drop.IsRuleUnknown = drop.RuleID == ""
 	}
 	return explanation, nil
@@ -218,6 +220,15 @@ func parseTrace(trace string) (matched []matchedFlow, isDropped bool) {
 }
 
 var commitPattern = regexp.MustCompile(`^ct\(commit,[^()]*(\([^()]*\)[^()]*)*\)(,drop)?$`)
+
+// getHintedID returns the ID of the ACL for which northd created f. An equal ACL may have replaced it since. The result is ""
+// if northd has merged the flows of several logical switches, because the hint may then be another tenant's.
+func (f logicalFlow) getHintedID() string {
+	if len(f.DatapathGroup) > 0 {
+		return ""
+	}
+	return f.ExternalIDs["stage-hint"]
+}
 
 // getACL reports whether f stems from an ACL. The flows that northd adds by itself have no stage-hint.
 func (f logicalFlow) getACL() (content aclContent, isACL bool) {

@@ -131,10 +131,12 @@ type (
 		ExternalIDs stringMap   `json:"external_ids"`
 	}
 	logicalFlow struct {
-		UUID        uuid      `json:"_uuid"`
-		Priority    int       `json:"priority"`
-		Match       string    `json:"match"`
-		ExternalIDs stringMap `json:"external_ids"`
+		// DatapathGroup is set if the flow belongs to several logical switches.
+		DatapathGroup set[uuid] `json:"logical_dp_group"`
+		UUID          uuid      `json:"_uuid"`
+		Priority      int       `json:"priority"`
+		Match         string    `json:"match"`
+		ExternalIDs   stringMap `json:"external_ids"`
 	}
 )
 

@@ -46,7 +46,7 @@ Requiring a fault of a known owner rejected 4 of 15,682, whose owner had never r
 |---|---|
 | `cases-paused-collectors` | It has its 60 outbound traces again, and every trace must give `tracer_unavailable`, or a `no_loss` that the checker accepts. It and `cases-killed-collectors` run three controllers and two switch processes again. |
 | Five other `cases-*` | **Not restored.** Each passed once with three controllers and two switch processes. With three controllers on two starved cores, `cases-links` failed 1 run of 2: after a lag of 2.5 s, two traces gave `mark_unverified` for `mark_lost`. |
-| `open-vswitch` | `during-kill` must be inconclusive at `ovs-nat`, or `no_loss`. |
+| `open-vswitch` | `during-kill` must be inconclusive, or `no_loss`. |
 | `TestNoCrashLosesOrChangesATrace` | No controller is held back. The first to reach the step crashes, and its late write arrives while the others still run. |
 | `Stall` | The Linux agent runs this conformance check, with its process stopped (`AgentPause`). A full egress queue was tried first; it is no stall, because the sampler still sees packets. |
 | `TestProbeEndsDespiteActionSet` | It also requires that the probe matched the `clear_actions` flow, and fails without the fix. |

@@ -8,6 +8,9 @@
 
 **Fix.** The southbound database has no other trace of the ACL, so the agent reads the ID from the northbound one: that of the only drop ACL with this content on the packet's logical switch or its port groups. That also names the ACLs whose flows `ovn-northd` has merged.
 
-**Test.** `TestRuleIDIsThatOfTheSwitchsCurrentACL`, `TestLogicalFlowGivesNoRuleID`, and `reproducers/connectors/ovn-replaced-acl-names-deleted-rule`.
+**Test.** `TestRuleIDIsThatOfTheSwitchsCurrentACL`, and `reproducers/connectors/ovn-replaced-acl-names-deleted-rule`.
 
-**Cost.** Without `--ovn-northbound` a denial has the ACL's text and no ID. With it, a traced denial causes one lookup a second in each database, and its ID can be that old.
+**Open without `--ovn-northbound`.** The first fix gave no ID there, so every denial at an agent with the flags of 0.2.0 lost its ID. That was worse than the stale ID of an equal rule, and was undone.
+`connectors/ovn-replaced-acl-without-northbound` is expected to fail.
+
+**Cost.** With that database, a traced denial causes one lookup a second in each database, and its ID can be that old.
