@@ -223,11 +223,15 @@ func TestOnlyARuleThatReadsTheAgentsMarkBitsSuspendsIt(t *testing.T) {
 	t.Parallel()
 	f, tag := startFixture(t, "--refresh-interval=100ms"), mark.Tag(0)
 	const harmless = "meta mark & 0xff == 9 meta mark set meta mark | 8 ct mark set meta mark & 0xff"
-	for _, rule := range []string{"meta mark 9 drop", harmless, "ct mark set meta mark", harmless, "meta mark . udp dport { 9 . 9 } drop", harmless, "meta mark & 0x10009 == 9 drop"} {
+	const unmatched = "meta mark 9 ct mark set meta mark"
+	for _, rule := range []string{
+		"meta mark 0 drop", harmless, "ct mark set meta mark", unmatched, "meta mark . udp dport { 9 . 9 } drop", harmless, "meta mark & 0x10009 == 0 drop",
+		unmatched, "meta mark set meta mark | 9 meta mark 9 drop", harmless, "meta mark != 9 ct mark set meta mark",
+	} {
 		requireSuccess(t, f.host.ApplyRules("add table inet other\nadd chain inet other rules\nflush chain inet other rules\nadd rule inet other rules "+rule))
 		waitUntil(t, fmt.Sprintf("a marked arrival is a gap only if the rule %q reads the agent's bits", rule), func() bool {
 			tag++
-			return conformance.Observe(t, f, tag, func() { f.deliversPacket(t, mark.Mark{Tag: tag, HopIndex: 1}.Append(nil)) }).HasGap == (rule != harmless)
+			return conformance.Observe(t, f, tag, func() { f.deliversPacket(t, mark.Mark{Tag: tag, HopIndex: 1}.Append(nil)) }).HasGap == (rule != harmless && rule != unmatched)
 		})
 	}
 	if expected := "in chain inet other rules reads bits of --skb-mark-mask"; !strings.Contains(f.ReadAgentLog(), expected) {

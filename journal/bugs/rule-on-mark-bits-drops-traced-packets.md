@@ -10,4 +10,4 @@
 
 **Test.** `TestRuleOnTheAgentsMarkBitsDropsNoTracedPacket` and `TestOnlyARuleThatReadsTheAgentsMarkBitsSuspendsIt`. `TestFilterOnTheAgentsMarkBitsDropsNoTracedPacket` is expected to fail.
 
-**Cost.** A rule that compares or saves the whole mark stops tracing on its host, even if no tenant's packet reaches it.
+**Cost.** A rule that saves the whole mark, or compares it with 0, stops tracing on its host, even if no tenant's packet reaches it.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
@@ -31,14 +32,24 @@ func (f *MarkReaderFinder) FindReader() (string, error) {
 	case bytes.Equal(generation, f.generation):
 		return f.reader, nil
 	}
-	reader := ""
+	var uses []markUse
+	var mergedBits uint32
 	err = queryRuleset(unix.NFT_MSG_GETRULE, unix.NLM_F_DUMP, func(family byte, attributes map[uint16][]byte) {
 		table := unix.ByteSliceToString(attributes[unix.NFTA_RULE_TABLE])
-		if reader == "" && table != ownTableName && readsMark(parseExpressions(attributes[unix.NFTA_RULE_EXPRESSIONS]), f.SocketMarkMask) {
-			reader = fmt.Sprintf("the nftables rule with handle %d in chain %s %s %s", decodeNumber(attributes[unix.NFTA_RULE_HANDLE]),
+		if use := findMarkUse(parseExpressions(attributes[unix.NFTA_RULE_EXPRESSIONS]), f.SocketMarkMask); table != ownTableName && use != (markUse{}) {
+			use.rule = fmt.Sprintf("the nftables rule with handle %d in chain %s %s %s", decodeNumber(attributes[unix.NFTA_RULE_HANDLE]),
 				familyNames[family], table, unix.ByteSliceToString(attributes[unix.NFTA_RULE_CHAIN]))
+			uses, mergedBits = append(uses, use), mergedBits|use.mergedBits
 		}
 	})
+	// A guest's packet starts without a mark. It gets a compared value either in place of the agent's bits, and then
+	// compares like any other, or from rules that keep those bits.
+	reader := ""
+	if index := slices.IndexFunc(uses, func(use markUse) bool {
+		return use.isReader || use.comparedValue != 0 && use.comparedValue&^mergedBits == 0
+	}); index >= 0 {
+		reader = uses[index].rule
+	}
 	if err != nil && reader == "" {
 		return f.reader, fmt.Errorf("list the rules of nftables: %w", err)
 	}
@@ -76,35 +87,71 @@ func (e expression) accessesMark(registerAttribute uint16) bool {
 	return e.name == "meta" && decodeNumber(e.attributes[unix.NFTA_META_KEY]) == unix.NFT_META_MARK && e.attributes[registerAttribute] != nil
 }
 
-// readsMark reports whether a bit of mask in skb->mark can change what a rule does, other than that bit itself.
-func readsMark(expressions []expression, mask uint32) bool {
-	// These are the offsets of mask in struct xt_mark_mtinfo1, and of nfmask and mode in struct xt_connmark_tginfo1.
-	const matchMaskOffset, savedMaskOffset, modeOffset, saveMode = 4, 8, 12, 1
-	// loadedBits are those of mask that the previous expression has left in its register.
-	var loadedBits uint32
+// getValue returns the first word of the constant in the attribute of e.
+func (e expression) getValue(attribute uint16) uint32 {
+	return decodeMask(parseAttributes(e.attributes[attribute])[unix.NFTA_DATA_VALUE], 0)
+}
+
+// markUse is what one rule does with the agent's bits of skb->mark.
+type markUse struct {
+	rule string
+	// isReader is set if those bits can change what the rule does to any packet, other than to the bits themselves.
+	isReader bool
+	// comparedValue, unless it is 0, has none of those bits, and the rule tests them and others for equality with it.
+	comparedValue uint32
+	// mergedBits are the bits that the rule can set while it keeps the agent's.
+	mergedBits uint32
+}
+
+// addComparison reports whether a marked packet can reach the rest of the rule.
+func (u *markUse) addComparison(value, mask uint32, isInverted bool) bool {
+	u.isReader = u.isReader || value == 0 || value&mask != 0 || u.comparedValue != 0
+	u.comparedValue = value
+	return isInverted
+}
+
+// findMarkUse analyzes a rule for the bits of mask.
+func findMarkUse(expressions []expression, mask uint32) (use markUse) {
+	// These are the offsets of mask and invert in struct xt_mark_mtinfo1 and struct xt_mark_tginfo2, and of ctmask, nfmask and
+	// mode in struct xt_connmark_tginfo1.
+	const maskOffset, invertOffset, savedMaskOffset, modeOffset, saveMode, restoreMode = 4, 8, 8, 12, 1, 2
+	// loadedBits are those of mask that the previous expression has left in its register, and addedBits those that it has set.
+	var loadedBits, addedBits uint32
 	for _, e := range expressions {
+		targetName, info := unix.ByteSliceToString(e.attributes[unix.NFTA_TARGET_NAME]), e.attributes[unix.NFTA_TARGET_INFO]
 		switch {
 		case loadedBits != 0 && e.name == "bitwise" && e.attributes[unix.NFTA_BITWISE_MASK] != nil:
-			loadedBits &= decodeMask(parseAttributes(e.attributes[unix.NFTA_BITWISE_MASK])[unix.NFTA_DATA_VALUE], 0)
+			loadedBits, addedBits = loadedBits&e.getValue(unix.NFTA_BITWISE_MASK), addedBits|e.getValue(unix.NFTA_BITWISE_XOR)
 		case e.accessesMark(unix.NFTA_META_SREG):
-			loadedBits = 0
-		case loadedBits != 0:
-			return true
-		case e.accessesMark(unix.NFTA_META_DREG):
-			loadedBits = mask
-		case e.name == "match" && unix.ByteSliceToString(e.attributes[unix.NFTA_MATCH_NAME]) == "mark":
-			if decodeMask(e.attributes[unix.NFTA_MATCH_INFO], matchMaskOffset)&mask != 0 {
-				return true
+			if loadedBits != 0 {
+				use.mergedBits |= addedBits
 			}
-		case e.name == "target" && unix.ByteSliceToString(e.attributes[unix.NFTA_TARGET_NAME]) == "CONNMARK":
+			loadedBits = 0
+		case loadedBits != 0 && addedBits == 0 && e.name == "cmp" && decodeNumber(e.attributes[unix.NFTA_CMP_OP]) <= unix.NFT_CMP_NEQ:
+			if loadedBits = 0; !use.addComparison(e.getValue(unix.NFTA_CMP_DATA), mask, decodeNumber(e.attributes[unix.NFTA_CMP_OP]) == unix.NFT_CMP_NEQ) {
+				return use
+			}
+		case loadedBits != 0:
+			return markUse{isReader: true}
+		case e.accessesMark(unix.NFTA_META_DREG):
+			loadedBits, addedBits = mask, 0
+		case e.name == "match" && unix.ByteSliceToString(e.attributes[unix.NFTA_MATCH_NAME]) == "mark":
+			info = e.attributes[unix.NFTA_MATCH_INFO]
+			if decodeMask(info, maskOffset)&mask != 0 && !use.addComparison(decodeMask(info, 0), mask, len(info) <= invertOffset || info[invertOffset] != 0) {
+				return use
+			}
+		case e.name == "target" && targetName == "MARK" && mask&^decodeMask(info, maskOffset) != 0:
+			use.mergedBits |= decodeMask(info, 0)
+		case e.name == "target" && targetName == "CONNMARK":
 			// Revision 2 has two more bytes before the mode.
-			info, offset := e.attributes[unix.NFTA_TARGET_INFO], modeOffset+2*int(decodeNumber(e.attributes[unix.NFTA_TARGET_REV])/2)
-			if decodeMask(info, savedMaskOffset)&mask != 0 && offset < len(info) && info[offset] == saveMode {
-				return true
+			offset, savedBits := modeOffset+2*int(decodeNumber(e.attributes[unix.NFTA_TARGET_REV])/2), decodeMask(info, savedMaskOffset)
+			use.isReader = use.isReader || offset < len(info) && info[offset] == saveMode && savedBits&mask != 0
+			if offset < len(info) && info[offset] == restoreMode && mask&^savedBits != 0 {
+				use.mergedBits |= decodeMask(info, maskOffset)
 			}
 		}
 	}
-	return false
+	return use
 }
 
 // decodeMask returns the word at offset in data, or all bits if data is too short.
