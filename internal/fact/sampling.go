@@ -68,7 +68,7 @@ type Sampling struct {
 	PacketRate float64
 	// LacksFinalWatermark is set if packets matched and no watermark follows the end of marking, or an epoch that held IDs ended without one.
 	LacksFinalWatermark bool
-	// IsSuperseded is set if a forward origin was stopped, and a later one has its port on another switch.
+	// IsSuperseded is set if a forward origin was stopped, and a later one has matched packets at its port on another switch.
 	IsSuperseded bool
 	// Open is from the first time at which a sampler saw the port's packets until the last. Unknown ends are distant.
 	Open Interval
@@ -132,10 +132,22 @@ func (s *Set) GetSampling(originIndex int) Sampling {
 	sampling.LacksFinalWatermark = sampling.LacksFinalWatermark || (sampling.MatchedCount > 0 && !hasFinalWatermark)
 	sampling.Final, sampling.PacketRate = cmp.Or(completed, sampling.Final), float64(timedCount)/float64(max(1, timedDuration))
 	sampling.IsSuperseded = s.UsesFormat4Rules() && origin.GetDirection() == pb.Direction_forward && origin.GetPort() != agent.ExternalPortName &&
-		sampling.Final.GetState() == pb.SamplerState_sampler_stopped && slices.ContainsFunc(s.Evidence.Origins[originIndex+1:], func(later *pb.Origin) bool {
-		return later.GetDirection() == pb.Direction_forward && later.GetPort() == origin.GetPort() && later.GetSwitchId() != origin.GetSwitchId()
-	})
+		sampling.Final.GetState() == pb.SamplerState_sampler_stopped && s.hasMatchingSuccessor(originIndex)
 	return sampling
+}
+
+// hasMatchingSuccessor reports whether a forward origin after originIndex has matched a packet at the same port on another switch.
+func (s *Set) hasMatchingSuccessor(originIndex int) bool {
+	origin := s.Evidence.Origins[originIndex]
+	for index, later := range s.Evidence.Origins {
+		if index > originIndex && later.GetDirection() == pb.Direction_forward && later.GetPort() == origin.GetPort() && later.GetSwitchId() != origin.GetSwitchId() &&
+			slices.ContainsFunc(s.GetHop(later.GetSwitchId()).Epochs, func(epoch *Epoch) bool {
+				return FindSampler(epoch.GetWatermark().GetSamplers(), index).GetMatchedCount() > 0
+			}) {
+			return true
+		}
+	}
+	return false
 }
 
 func isComplete(state pb.SamplerState) bool {

@@ -15,7 +15,7 @@ type SampleRestart struct {
 	Interval fact.Interval
 }
 
-// restartSample leaves out the packets up to the last migration or restart of a first hop, or the last packet that met a hop without a rule, if that
+// restartSample leaves out the packets up to the last migration or restart of a first hop, or the last packet on a path that was not armed yet, if that
 // alone keeps sample from no_loss. They must be provisional, the counts must miss no packet, and the later ones must be a
 // sample by themselves. A rerun would get the same answer.
 func (a *Analysis) restartSample(sample *Sample) {
@@ -79,7 +79,7 @@ func (a *Analysis) findSampleRestart(sample *Sample) *SampleRestart {
 			reason = pb.InconclusiveReason_hop_not_armed
 		}
 		if group.Missing.State != fact.Fails || !group.IsOnLink() || group.Site.SwitchID != group.Missing.SwitchID ||
-			(reason != pb.InconclusiveReason_hop_restarted && reason != pb.InconclusiveReason_hop_not_armed) {
+			reason != pb.InconclusiveReason_hop_not_armed || !a.isDeliveryUnobservable(sample, group) {
 			return nil
 		}
 		restarts = append(restarts, SampleRestart{reason, group.Site.SwitchID, a.FindMarkInterval(group.Steps)})
@@ -102,8 +102,27 @@ func (a *Analysis) findSampleRestart(sample *Sample) *SampleRestart {
 
 // hasForwardedAfter reports whether switchID logged a delivered packet of sample that was marked after instant.
 func (a *Analysis) hasForwardedAfter(sample *Sample, switchID string, instant fact.Time) bool {
-	return slices.ContainsFunc(sample.Groups, func(group Group) bool {
-		return group.State == pb.Fate_delivered && a.isMarkedAfter(&group, instant) &&
-			slices.ContainsFunc(group.Steps, func(step *pb.Step) bool { return a.GetEpoch(step).GetSwitchId() == switchID })
+	return slices.ContainsFunc(sample.Groups, func(group Group) bool { return a.isDeliveredVia(&group, switchID) && a.isMarkedAfter(&group, instant) })
+}
+
+func (a *Analysis) isDeliveredVia(group *Group, switchID string) bool {
+	return group.State == pb.Fate_delivered && slices.ContainsFunc(group.Steps, func(step *pb.Step) bool { return a.GetEpoch(step).GetSwitchId() == switchID })
+}
+
+// isDeliveryUnobservable reports whether no last hop behind the receiver of unproven was armed yet when its packets were
+// marked. A mark that an armed last hop did not log may be lost, and absent counts do not exclude that.
+func (a *Analysis) isDeliveryUnobservable(sample *Sample, unproven *Group) bool {
+	markTime := a.FindMarkInterval(unproven.Steps).End
+	return !slices.ContainsFunc(sample.Groups, func(group Group) bool {
+		if !a.isDeliveredVia(&group, unproven.Site.SwitchID) {
+			return false
+		}
+		lastHop := a.GetEpoch(group.Steps[len(group.Steps)-1]).Hop
+		for unarmed := range lastHop.ListFacts(fact.Unarmed) {
+			if len(lastHop.Epochs) == 1 && !unarmed.Valid.End.Precedes(markTime) {
+				return false
+			}
+		}
+		return true
 	})
 }

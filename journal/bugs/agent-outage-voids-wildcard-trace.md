@@ -6,6 +6,8 @@
 
 **Cause.** The packets that passed the router unlogged were replaced only if the path's counts were complete. Those of a wildcard never are, and a new hop has none yet.
 
-**Fix.** As for a [migration](healthy-migration-inconclusive.md), the sample begins again after the last such packet. The hop must have logged a later packet that was delivered.
+**Fix** of the reroute. As for a [migration](healthy-migration-inconclusive.md), the sample begins again after the last such packet, if the last hop was not armed either. `TestSampleBeginsAgainAfterAnInterruption` shows it.
 
-**Test.** `TestSampleBeginsAgainAfterAnInterruption`, `TestCountedLossInAnAgentOutageIsNotLeftOut`, and the reproducer.
+**Failed attempt.** Beginning again after an agent outage [hid the loss at a router that hung](no-loss-after-router-hangs-and-reboots.md), and was undone. Without complete counts, a stripped mark and a lost packet leave the same records.
+
+**Still open** for the outage. `TestHealthyWildcardGivesNoLossAfterAnAgentOutage` and the reproducer are expected to fail.

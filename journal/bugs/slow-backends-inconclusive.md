@@ -6,8 +6,6 @@
 
 **Cause.** The forward sample ended after 5 s, before the slowest backends' samplers had opened.
 
-**Fix.** If one of several samplers of replies has been installing for 0.5 s, the trace halves its rate. 1 of 150 traces is still inconclusive.
+**Failed attempts.** Halving the rate while a sampler of replies was installing left 1 of 150 traces inconclusive. It was undone, because a rate below the limit [can miss a denial](paced-wildcard-misses-denial.md). Pausing the forward sample until every backend is open was rejected, because the counts of a wildcard do not cover a pause.
 
-**Test.** `TestForwardSampleOutlastsTheArmingOfBackends`. `TestHealthyBackendsThatArmSlowlyGiveNoLoss` searches for the rest, and is expected to fail.
-
-**Cost.** Such a sample takes 10 s in place of 5. Pausing the forward sample until every backend is open was rejected, because the counts of a wildcard do not cover a pause.
+**Still open.** `TestForwardSampleOutlastsTheArmingOfBackends` and `TestHealthyBackendsThatArmSlowlyGiveNoLoss` are expected to fail.

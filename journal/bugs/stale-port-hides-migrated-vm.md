@@ -6,7 +6,7 @@
 
 **Cause.** The collector asked the inventory only when the port was removed or its switch was unreachable. A stale port looks like an idle flow.
 
-**Fix.** The NIC of an idle origin is looked up every 3 s. If the inventory names another switch and the origin has matched nothing for 1 s, the trace follows, and stops the old sampler once the new one is open.
+**Fix.** The NIC of an idle origin is looked up every 3 s. If the inventory names another switch and the origin has matched nothing for 1 s, the trace follows, and stops the old sampler once the new one [has matched a packet](early-inventory-move-hides-denial.md).
 
 **Test.** The reproducer.
 

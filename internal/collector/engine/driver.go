@@ -60,7 +60,7 @@ func startDriver(e *Engine, trace *assignedTrace) *driver {
 	d := &driver{
 		engine: e, trace: trace, tag: mark.Tag(trace.plan.GetTag()),
 		tracer: tracer.New(e.config.Now(), tracer.Config{
-			Plan: tracer.PacePlan(trace.plan), State: trace.state, Version: trace.version, DriverID: e.config.NewID() | 1, SubmitTime: trace.submitTime,
+			Plan: trace.plan, State: trace.state, Version: trace.version, DriverID: e.config.NewID() | 1, SubmitTime: trace.submitTime,
 			IsArmedAhead: e.isArmedAhead, GetBacklogTime: e.getBacklogTime, GetOutage: e.GetOutage,
 			ListReachingCollectors: e.ListReachingCollectors, RecordLimit: e.config.RecordLimit, ServedPeriods: trace.servedPeriods,
 		}),

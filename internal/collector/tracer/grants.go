@@ -69,7 +69,7 @@ func (t *Tracer) hasSkippedIDs() bool {
 func (t *Tracer) hasFinalGrant(o *origin) bool {
 	grants, allowed := t.state.GetGrants(), t.getAllowedIDs(o)
 	return (len(listFreeIDs(grants, max(allowed.first, findMinID(grants, uint32(o.index), o.epoch)), allowed.end)) == 0 ||
-		(o.isReply() && t.computeReplyBudget(grants) == 0)) && !t.mayRegainIDs()
+		(o.isReply() && t.computeReplyBudget(grants) == 0)) && !t.mayRegainIDs() && !t.hasOpenPredecessor(o)
 }
 
 // computeReplyBudget returns how many of the IDs after grants the replies may get. While forward packets can be marked,
@@ -170,7 +170,9 @@ func (t *Tracer) returnUnusedIDs(grants []*pb.Grant) (_ []*pb.Grant, evidence *p
 }
 
 // isSoleOrigin reports whether o is the one place where forward packets can enter.
-func (t *Tracer) isSoleOrigin(o *origin) bool { return !o.isReply() && len(t.plan.GetOrigins()) == 1 }
+func (t *Tracer) isSoleOrigin(o *origin) bool {
+	return !o.isReply() && len(t.plan.GetOrigins()) == 1 && !t.hasOpenPredecessor(o)
+}
 
 // isSharingCap reports whether several origins can mark at one time.
 func (t *Tracer) isSharingCap() bool { return t.plan.GetTraceReplies() || len(t.plan.GetOrigins()) > 1 }

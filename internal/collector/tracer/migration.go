@@ -50,7 +50,10 @@ func (t *Tracer) findLatestOrigin(planned *pb.Origin) (latest *origin, moveCount
 func (t *Tracer) needsSuccessor(moved *pb.Origin) bool {
 	latest, moveCount := t.findLatestOrigin(moved)
 	return moved.GetPort() == t.origins[0].GetPort() && moveCount < maxMoveCount && (t.isAwaitingNIC(latest) || t.mayBeEvacuated(latest)) &&
-		(latest.GetSwitchId() != moved.GetSwitchId() || latest.isClosed)
+		(latest.GetSwitchId() != moved.GetSwitchId() || latest.isClosed) &&
+		!t.hasOrigin(func(o *origin) bool {
+			return o.isOpen() && o.GetSwitchId() == moved.GetSwitchId() && proof.IsSameEntry(o.Origin, moved)
+		})
 }
 
 // mayBeEvacuated reports whether the switch of o cannot report that its NIC has left, or may have kept a stale port.
@@ -61,9 +64,30 @@ func (t *Tracer) mayBeEvacuated(o *origin) bool {
 
 // hasOpenSuccessor reports whether a later origin watches the port of o.
 func (t *Tracer) hasOpenSuccessor(o *origin) bool {
+	return t.hasOrigin(func(later *origin) bool { return later.isSuccessorOf(o) && later.firstOpenTime != unset })
+}
+
+// isSuccessorOf reports whether o was added after earlier, for its port on another switch.
+func (o *origin) isSuccessorOf(earlier *origin) bool {
+	return o.index > earlier.index && o.session != earlier.session && o.GetDirection() == earlier.GetDirection() && o.GetPort() == earlier.GetPort() &&
+		o.GetPort() != agent.ExternalPortName
+}
+
+// isSuperseded reports whether the sampler of o, which may be evacuated, is to stop. The inventory can be ahead of the VM,
+// so a reachable sampler runs until a successor has matched a later packet.
+func (t *Tracer) isSuperseded(o *origin) bool {
+	if o.session.state == pb.ArmState_unreachable {
+		return t.hasOpenSuccessor(o)
+	}
 	return t.hasOrigin(func(later *origin) bool {
-		return later.index > o.index && later.session != o.session && later.GetDirection() == o.GetDirection() && later.GetPort() == o.GetPort() &&
-			later.GetPort() != agent.ExternalPortName && later.firstOpenTime != unset
+		return later.isSuccessorOf(o) && later.hasMatched && later.matchTime >= o.matchTime
+	})
+}
+
+// hasOpenPredecessor reports whether the forward origin o follows a sampler that still runs, and whose IDs it may need.
+func (t *Tracer) hasOpenPredecessor(o *origin) bool {
+	return !o.isReply() && t.hasOrigin(func(earlier *origin) bool {
+		return o.isSuccessorOf(earlier) && !earlier.isClosed && earlier.sampler.GetState() == pb.SamplerState_sampler_open && earlier.session.state == pb.ArmState_armed
 	})
 }
 
@@ -86,7 +110,7 @@ func (t *Tracer) lookForNIC() {
 		switch {
 		case t.plan.GetOriginVm() == "" || o.isReply():
 		case t.mayBeEvacuated(o):
-			o.isStopping, isLooking = t.hasOpenSuccessor(o), true
+			o.isStopping, isLooking = t.isSuperseded(o), true
 		case o.isOpen():
 			if isLooking = isLooking || t.now >= max(o.matchTime, t.nextLookupTime)+idleLookupInterval; o.isMisplaced {
 				o.session.pollStatus(minStaleDuration)

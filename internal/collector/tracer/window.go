@@ -72,7 +72,6 @@ func (t *Tracer) computeDiscoveryTime(o *origin) time.Duration {
 
 // updateSpread lowers the rate of a trace that is to last for its window, each time that a reboot has voided IDs.
 func (t *Tracer) updateSpread() {
-	t.paceForSlowBackends()
 	grants, startAges := t.state.GetGrants(), t.state.GetWindowStartAges()
 	voidCount := sumGrants(grants, func(grant *pb.Grant) bool {
 		o := t.origins[grant.GetOriginIndex()]

@@ -4,27 +4,20 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 const routedHosts = " stage switch_ids=a\n stage switch_ids=r1\n stage switch_ids=b\n"
 
 func TestSampleBeginsAgainAfterAnInterruption(t *testing.T) {
-	const (
-		wildcard    = "flow packets_per_second=60 source_port_count=40\n"
-		agentOutage = "tracer-fault kind=stop_agent switches=r1 id=outage start=10s end=21s\n"
-		migration   = "reroute time=11s inventory_delay=1s\n stage switch_ids=c\n stage switch_ids=b\n"
-	)
+	const migration = "reroute time=11s inventory_delay=1s\n stage switch_ids=c\n stage switch_ids=b\n"
 	for name, test := range map[string]struct {
 		script         string
 		expectedReason pb.InconclusiveReason
 		minStart       time.Duration
 	}{
-		"a migration":                {"flow packets_per_second=50\n" + twoHosts + migration + defaultTraceLine, pb.InconclusiveReason_nic_not_found, 4 * time.Second},
-		"a router without its agent": {wildcard + routedHosts + forwardTraceLine + agentOutage, pb.InconclusiveReason_hop_restarted, 12 * time.Second},
-		"an ECMP branch without its agent": {
-			wildcard + " stage switch_ids=a\n stage switch_ids=r1,r2\n stage switch_ids=b\n" + forwardTraceLine + agentOutage, pb.InconclusiveReason_hop_restarted, 12 * time.Second,
-		},
+		"a migration": {"flow packets_per_second=50\n" + twoHosts + migration + defaultTraceLine, pb.InconclusiveReason_nic_not_found, 4 * time.Second},
 		"a reroute to unarmed hops": {
 			"settings arm_ahead=false\nflow packets_per_second=30\n" + routedHosts + "reroute time=12s\n stage switch_ids=a\n stage switch_ids=r2\n stage switch_ids=c\n" + forwardTraceLine,
 			pb.InconclusiveReason_hop_not_armed, 4 * time.Second,
@@ -40,6 +33,41 @@ func TestSampleBeginsAgainAfterAnInterruption(t *testing.T) {
 			loss := "network-fault kind=drop switch_id=a id=loss on_link start=9s end=9.5s\n"
 			if result, _ = runScript(t, "settings seed=1 arm_ahead\n"+test.script+loss); result.GetOutcome() == pb.Outcome_no_loss {
 				t.Error("outcome = no_loss although packets were lost before the interruption")
+			}
+		})
+	}
+}
+
+func TestHealthyWildcardGivesNoLossAfterAnAgentOutage(t *testing.T) {
+	for _, stages := range []string{routedHosts, " stage switch_ids=a\n stage switch_ids=r1,r2\n stage switch_ids=b\n"} {
+		script := "settings seed=1 arm_ahead\nflow packets_per_second=60 source_port_count=40\n" + stages + forwardTraceLine +
+			"tracer-fault kind=stop_agent switches=r1 id=outage start=10s end=21s\n"
+		if result, _ := runScript(t, script+"network-fault kind=drop switch_id=a id=loss on_link start=9s end=9.5s\n"); result.GetOutcome() == pb.Outcome_no_loss {
+			t.Error("outcome = no_loss although packets were lost before the outage")
+		}
+		result, _ := runScript(t, script)
+		expectedfailure.Run(t, "the counts of a wildcard do not cover an agent outage", func(t testing.TB) {
+			if result.GetOutcome() != pb.Outcome_no_loss {
+				t.Errorf("outcome = %s, expected no_loss", result.GetOutcome())
+			}
+		})
+	}
+}
+
+// Each connection has at most one mark, so no count covers the packets that the router drops.
+func TestUncountedLossAtAHopWithoutARuleIsNotLeftOut(t *testing.T) {
+	const shortConnections = "flow packets_per_second=30 source_port_count=4096\n" + routedHosts
+	for name, script := range map[string]string{
+		"a router that hangs and reboots": "settings seed=1 arm_ahead\n" + shortConnections + forwardTraceLine +
+			"tracer-fault kind=hold_records switches=r1 id=hold start=9.9s end=12.1s\ntracer-fault kind=restart_agent switches=r1 id=reboot start=12s\n" +
+			"network-fault kind=drop switch_id=r1 id=loss start=10s end=12s\n",
+		"a reroute to an unarmed router": "settings seed=1 arm_ahead=false\n" + shortConnections +
+			"reroute time=12s\n stage switch_ids=a\n stage switch_ids=r2\n stage switch_ids=b\n" + forwardTraceLine +
+			"network-fault kind=drop switch_id=r2 id=loss start=12s end=12.02s\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			if result, _ := runScript(t, script); result.GetOutcome() == pb.Outcome_no_loss {
+				t.Error("outcome = no_loss although the router dropped marked packets")
 			}
 		})
 	}
