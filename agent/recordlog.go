@@ -75,6 +75,9 @@ func (a *Agent) appendRecord(visit Visit, logged event, counted flowCount, packe
 		log.extendGap(now, now)
 	}
 	log.nextSequence++
+	if logged.isDelivery() {
+		a.watchDelivery(t, now, visit.Mark().Flush)
+	}
 	if t.outline.add(&logged, visit.Mark()) {
 		a.publishStatus(t)
 	}

@@ -35,6 +35,7 @@ type trace struct {
 
 	log           recordLog
 	outline       outline
+	deliveryWatch deliveryWatch
 	samplers      []*sampler
 	counters      []*counter
 	counterUses   []counterUse
@@ -191,6 +192,7 @@ func (a *Agent) stopTrace(t *trace, released bool) {
 		a.uninstallRule(t.logRule)
 	}
 	stopTimer(&t.expiryTimer)
+	stopTimer(&t.deliveryWatch.timer)
 	delete(a.traces, t.tag)
 	a.removals.add(removal{tag: t.tag, time: a.now(), released: released})
 }
@@ -199,6 +201,7 @@ func (a *Agent) stopTrace(t *trace, released bool) {
 func (a *Agent) describeTrace(t *trace, status *pb.HopStatus, now time.Duration) {
 	status.Epoch, status.UnarmedSince = t.epoch, int64(t.absentSince)
 	t.outline.describe(status)
+	status.DeliveryGapCount = t.deliveryWatch.gapCount
 	// A damaged mark may be of t. Only a watermark tells, and the collector asks a switch without records for none.
 	status.SuspectsLoss = status.GetSuspectsLoss() ||
 		(t.log.nextSequence == 0 && slices.ContainsFunc(a.corruptMarks, func(span corruptSpan) bool { return span.lastTime >= t.startTime }))

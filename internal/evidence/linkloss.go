@@ -68,12 +68,16 @@ func (s *summarizer) provesLoss(link *suspectLink) bool {
 		return true
 	}
 	// A loss that began after the marks vanished says nothing about them. Without flow counters no count need be that early.
-	maxDelay, lastStart := s.evidence.GetTransitBound(), fact.DistantFuture
+	maxDelay, lastStart, lastEnd, lastVanishTime := s.evidence.GetTransitBound(), fact.DistantFuture, fact.DistantFuture, fact.DistantPast
+	for _, mark := range link.vanished {
+		lastVanishTime = max(lastVanishTime, s.getClock(mark.from).Latest(mark.from.time))
+	}
 	if link.hasCounts {
-		lastStart = fact.DistantPast
-		for _, mark := range link.vanished {
-			lastStart = max(lastStart, s.getClock(mark.from).Latest(mark.from.time))
-		}
+		lastStart = lastVanishTime
+	}
+	if link.longestDelay > maxDelay {
+		// The receiver has stalled, and its queue may have overflowed later.
+		lastEnd = lastVanishTime
 	}
 	allCounts, requested := slices.Clip(link.flowCounts), s.listRequestedLinkCounts(link)
 	for _, pair := range requested {
@@ -85,7 +89,7 @@ func (s *summarizer) provesLoss(link *suspectLink) bool {
 	}
 	for _, counts := range allCounts {
 		// After the last mark that crossed, nothing would show that the link has become slow.
-		if len(counts.listDeficits(maxDelay+int64(proof.LateArrivalMargin), lastStart)) > 0 ||
+		if len(counts.limitSent(fact.DistantPast, lastEnd).listDeficits(maxDelay+int64(proof.LateArrivalMargin), lastStart)) > 0 ||
 			len(counts.limitSent(fact.DistantPast, lastCrossingTime).listDeficits(maxDelay, lastStart)) > 0 {
 			return true
 		}

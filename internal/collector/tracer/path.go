@@ -50,6 +50,7 @@ func (t *Tracer) followStatus(s *session, status *pb.HopStatus) {
 	s.hasForwarded, s.hasDelivered = s.hasForwarded || len(status.GetNextSwitchIds()) > 0, s.hasDelivered || status.GetHasDelivered()
 	t.loss.hasDelivery = t.loss.hasDelivery || status.GetHasDelivered()
 	t.followDeliveries(s, status.GetDeliveries())
+	t.followDeliveryGaps(s, status.GetDeliveryGapCount())
 	if status.GetSuspectsLoss() && !t.hasSkippedIDs() {
 		t.noteLossSign(t.now)
 	}

@@ -27,6 +27,9 @@ type review struct {
 	unverifiedLinks []proof.Site
 	// uncountedLinks lost marks and carry others, and have no flow counters at one end.
 	uncountedLinks []proof.Site
+	// linkFailureTime and hasLinkFailure are the results of findLinkFailure.
+	linkFailureTime time.Duration
+	hasLinkFailure  bool
 	// hasEndedPacket is set if a packet has come as far as it will.
 	hasEndedPacket, hasStrippedMarks bool
 	// hasMissingPacket is set if a packet that was marked a transit bound before the latest round is not known to be delivered.
@@ -179,6 +182,7 @@ func (t *Tracer) analyze(summary *proof.Prover) {
 		return
 	}
 	t.noteMissingPackets(missingCount)
+	r.linkFailureTime, r.hasLinkFailure = findLinkFailure(analysis)
 	r.earlyEnd = t.findEarlyEnd(analysis)
 }
 

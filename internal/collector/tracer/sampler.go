@@ -161,7 +161,7 @@ func (t *Tracer) chooseLimit(o *origin) uint32 {
 	case t.isPathBlocked(o):
 		return 0
 	}
-	return t.chooseCounterLimit(o.GetDirection())
+	return min(t.chooseCounterLimit(o.GetDirection()), t.chooseFailedLinkLimit(o))
 }
 
 // mayLeakProbes reports whether the trace sends probes to s, whose host answers while its agent does not run. Only an agent

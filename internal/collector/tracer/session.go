@@ -50,6 +50,9 @@ type session struct {
 	isReachedByOthers bool
 	retryCount        int
 
+	// deliveryGapCount is that of the latest status.
+	deliveryGapCount uint32
+
 	// counters and release are desired. departureTime is since when the tuples that counters need are asked for.
 	counters      []*pb.Counter
 	departureTime time.Duration

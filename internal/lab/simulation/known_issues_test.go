@@ -91,6 +91,11 @@ func TestEveryLossySiteIsNamed(t *testing.T) {
 			trigger:       "network-fault kind=drop switch_id=a id=loss on_link start=9s end=9.8s\n" + expectationSeparator + "\ntrace-1 forward_site=a>b\n",
 			expectedCause: "reason=mark_unverified",
 		},
+		"an outage of 3 s that begins in the last second of the sample is not named": {
+			script:        "flow packets_per_second=50\n" + twoHosts + forwardTraceLine,
+			trigger:       "network-fault kind=drop switch_id=a id=loss on_link start=17.3s end=20.3s\n" + expectationSeparator + "\ntrace-1 forward_site=a>b\n",
+			expectedCause: "reason=mark_unverified",
+		},
 		"a link that is dead just before its sender restarts is not named": {
 			script:          "flow packets_per_second=50\n" + twoHosts + forwardTraceLine + "network-fault kind=drop switch_id=a id=loss on_link start=12s end=13s\n",
 			trigger:         "tracer-fault kind=restart_agent switches=a id=restart start=13s keeps_records\n",

@@ -131,3 +131,13 @@ func TestOutageOfManyConnectionsIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestOutageThatOutlastsTheSampleIsNamed(t *testing.T) {
+	for _, end := range []string{"11.5s", "12s", "13s", "13.8s", "14.3s"} {
+		script := "flow packets_per_second=100\n" + twoHosts + "trace tag=1 submit_time=6s packet_cap=150 marks_per_second=30 window=1m deadline=5m\n" +
+			formatLinkFault("drop", "start=9s end="+end) + expectationSeparator + "\ntrace-1 outcome=dropped forward_site=a>b"
+		if failures := runScriptText(t, script).Failures; len(failures) > 0 {
+			t.Errorf("outage until %s: failures = %v, expected none", end, failures)
+		}
+	}
+}

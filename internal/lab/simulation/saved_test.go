@@ -14,7 +14,7 @@ const strippedAndLostBug = "a link that loses packets and also strips some marks
 
 // openBugs has the saved schedules that still break a promise.
 var openBugs = map[string]string{
-	"link-named-1": strippedAndLostBug, "link-named-3": strippedAndLostBug, "link-named-5": strippedAndLostBug,
+	"link-named-3": strippedAndLostBug, "link-named-5": strippedAndLostBug,
 }
 
 // TestSavedSchedules runs the failures of earlier campaigns. Any change of timing can make one pass by chance, so each

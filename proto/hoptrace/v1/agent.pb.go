@@ -737,6 +737,8 @@ type HopStatus struct {
 	HasDelivered bool `protobuf:"varint,17,opt,name=has_delivered,json=hasDelivered,proto3" json:"has_delivered,omitempty"`
 	// The hop has discarded a marked packet, has skipped a packet ID, or has had a packet arrive before the previous one left.
 	SuspectsLoss bool `protobuf:"varint,18,opt,name=suspects_loss,json=suspectsLoss,proto3" json:"suspects_loss,omitempty"`
+	// How often, up to 3 times, marked packets have stopped leaving for ports for much longer than their mean interval.
+	DeliveryGapCount uint32 `protobuf:"varint,41,opt,name=delivery_gap_count,json=deliveryGapCount,proto3" json:"delivery_gap_count,omitempty"`
 	// The switches that marked packets have arrived from.
 	PreviousSwitchIds []string `protobuf:"bytes,19,rep,name=previous_switch_ids,json=previousSwitchIds,proto3" json:"previous_switch_ids,omitempty"`
 	// The receive counters that are live, without their flows.
@@ -924,6 +926,13 @@ func (x *HopStatus) GetSuspectsLoss() bool {
 		return x.SuspectsLoss
 	}
 	return false
+}
+
+func (x *HopStatus) GetDeliveryGapCount() uint32 {
+	if x != nil {
+		return x.DeliveryGapCount
+	}
+	return 0
 }
 
 func (x *HopStatus) GetPreviousSwitchIds() []string {
@@ -1159,7 +1168,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x123\n" +
 	"\x13stored_record_count\x18\x02 \x01(\rH\x00R\x11storedRecordCount\x88\x01\x01\x12!\n" +
 	"\fstored_epoch\x18\x03 \x01(\x06R\vstoredEpochB\x16\n" +
-	"\x14_stored_record_count\"\xf2\a\n" +
+	"\x14_stored_record_count\"\xa0\b\n" +
 	"\tHopStatus\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +
@@ -1185,7 +1194,8 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x12follows_deliveries\x18\x1e \x01(\bR\x11followsDeliveries\x12&\n" +
 	"\x0fnext_switch_ids\x18\x10 \x03(\tR\rnextSwitchIds\x12#\n" +
 	"\rhas_delivered\x18\x11 \x01(\bR\fhasDelivered\x12#\n" +
-	"\rsuspects_loss\x18\x12 \x01(\bR\fsuspectsLoss\x12.\n" +
+	"\rsuspects_loss\x18\x12 \x01(\bR\fsuspectsLoss\x12,\n" +
+	"\x12delivery_gap_count\x18) \x01(\rR\x10deliveryGapCount\x12.\n" +
 	"\x13previous_switch_ids\x18\x13 \x03(\tR\x11previousSwitchIds\x129\n" +
 	"\rlive_counters\x18\x14 \x03(\v2\x14.hoptrace.v1.CounterR\fliveCounters\x126\n" +
 	"\n" +
