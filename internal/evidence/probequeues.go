@@ -73,8 +73,8 @@ func (s *summarizer) sumReceiveDrops(switchID string) (dropCount int64) {
 }
 
 // hasBacklogGrown reports whether a probe waited in the queue after entry for two probe intervals longer than the first.
-// The backlog of tenant packets that probes cause outlasts them.
-func (s *summarizer) hasBacklogGrown(entry *record) bool {
+// The backlog of tenant packets that probes cause outlasts them. One that drains while they go on has another cause.
+func (s *summarizer) hasBacklogGrown(entry *record) (hasGrown bool) {
 	firstDelays := map[[2]int]int64{}
 	for _, records := range s.packets {
 		index := slices.IndexFunc(records, func(held record) bool { return s.entersSameSwitch(&held, entry) })
@@ -87,13 +87,16 @@ func (s *summarizer) hasBacklogGrown(entry *record) bool {
 		}
 		// The offset between two clocks cancels out.
 		epochs, delay := [2]int{int(records[index].epochIndex), int(next.epochIndex)}, next.time-records[index].time
-		if firstDelay, found := firstDelays[epochs]; !found {
+		if _, found := firstDelays[epochs]; !found {
 			firstDelays[epochs] = delay
-		} else if time.Duration(delay-firstDelay).Seconds()*s.evidence.GetMarksPerSecond() > 2 {
-			return true
 		}
+		intervalCount := time.Duration(delay-firstDelays[epochs]).Seconds() * s.evidence.GetMarksPerSecond()
+		if hasGrown && intervalCount < 1 {
+			return false
+		}
+		hasGrown = hasGrown || intervalCount > 2
 	}
-	return false
+	return hasGrown
 }
 
 // sumMissingAt returns the packets, probes included, that the counts miss in switchID and on the links to it.

@@ -6,6 +6,6 @@
 
 **Cause.** One drop while the queue held no other probe counted as independent of the probes. But they had built a backlog of tenant packets.
 
-**Fix.** No drop is independent once the probes' delay in that queue has grown by two probe intervals. A queue that another tenant's bursts overflow is therefore inconclusive for an idle flow, with its switch in the cause.
+**Fix.** No drop is independent once the probes' delay in that queue has grown by two probe intervals. That first [hid the overflow by another tenant's bursts](probes-miss-queue-overflowed-by-bursts.md).
 
 **Tests.** The reproducer `verdicts/probes-name-busy-queue-of-idle-flow`.
