@@ -10,6 +10,9 @@ var (
 	// remarkPattern matches the actions and comments of a rule, free text in JSON, and a URL's query. Their keys and values are not the flow's.
 	remarkPattern = regexp.MustCompile(`\bactions[:=]\S*|/\*.*?\*/|(?:--comment|--log-prefix|\bcomment|\bprefix) +"[^"]*"|--(?:comment|to-ports?|on-port) +\S+|` +
 		`"(?:comment|description|note|payload|query)" *: *"[^"]*"|[^\s",;|]*/[^\s",;|]*\?[\w.-]+=[^\s",;|]*`)
+	// ruleCommentStart matches the remarks that iptables and nftables write, and ruleWordPattern a target or a port of their rules.
+	ruleCommentStart = regexp.MustCompile(`^(?:--|/\*|(?:comment|prefix) )`)
+	ruleWordPattern  = regexp.MustCompile(`(?:^| )(?:-[jg]|accept|drop|reject|jump|counter|log|(?:--)?[sd]ports?) `)
 	// packetHeader matches what tcpdump prints of a packet's addresses, with its time if that directly precedes them.
 	packetHeader = regexp.MustCompile(`\S*[.:]\S+ > \S*[.:]\S+: `)
 	// payloadStart matches, after packetHeader, the headers that tcpdump prints before the decoded payload, or the name of a decoder
@@ -31,24 +34,28 @@ func removeTrailingComment(line string) string {
 }
 
 // removeFreeText returns line without the matches of remarkPattern. If the rest has no flow, it keeps those that have one, as a ticket's description does.
+// A rule's comment never gives the flow, because a rule may omit either address.
 func removeFreeText(line string) string {
-	if rest := remarkPattern.ReplaceAllString(line, " "); rest == line || hasTwoAddresses(rest) {
+	rest := remarkPattern.ReplaceAllString(line, " ")
+	if rest == line || countAddresses(rest) >= 2 {
 		return rest
 	}
+	isRule := countAddresses(rest) > 0 || ruleWordPattern.MatchString(rest)
 	return remarkPattern.ReplaceAllStringFunc(line, func(remark string) string {
-		if remark = escapedSpaces.Replace(remark); hasTwoAddresses(remark) && !strings.HasPrefix(remark, "actions") {
-			return remark
+		remark = escapedSpaces.Replace(remark)
+		if countAddresses(remark) < 2 || strings.HasPrefix(remark, "actions") || (isRule && ruleCommentStart.MatchString(remark)) {
+			return " "
 		}
-		return " "
+		return remark
 	})
 }
 
-func hasTwoAddresses(text string) bool {
+func countAddresses(text string) int {
 	tokens := splitTokens(strings.ReplaceAll(text, "&", " "))
 	return len(slices.DeleteFunc(tokens, func(token string) bool {
 		_, value, _ := strings.Cut(token, ":") // A key may precede the address.
 		return !isEndpoint(token) && !isWildcard(token) && !isEndpoint(value)
-	})) >= 2
+	}))
 }
 
 // removeRemarks returns line without the parts that say nothing about the flow, and in which a key or a protocol could be mistaken for the flow's.

@@ -1,6 +1,9 @@
 package flowtext
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 func TestFlowIsNotRemovedAsARemarkOrAPayload(t *testing.T) {
 	const echo, service = "icmp 10.0.1.5 -> 10.0.2.9", "tcp 10.0.1.5:* -> 10.0.2.9:443"
@@ -30,6 +33,22 @@ func TestFlowIsNotRemovedAsARemarkOrAPayload(t *testing.T) {
 	} {
 		if result, err := Parse(expandAddresses(text)); err == nil {
 			t.Errorf("Parse(%q) = %s, expected a refusal", text, formatResult(result))
+		}
+	}
+}
+
+func TestAddressesInARulesCommentAreIgnored(t *testing.T) {
+	for _, rule := range []string{
+		`-d 10.0.2.9/32 -p tcp --dport 443 -m comment --comment "%s" -j DROP`,
+		`-p tcp --dport 443 -m comment --comment "%s" -j DROP`,
+		`ip daddr 10.0.2.9 tcp dport 443 drop comment "%s"`,
+		`tcp dport 443 log prefix "%s"`,
+		`DROP tcp -- anywhere 10.0.2.9 tcp dpt:443 /* %s */`,
+	} {
+		expected, expectedError := Parse(fmt.Sprintf(rule, "moved"))
+		actual, err := Parse(fmt.Sprintf(rule, "moved from 10.1.1.1 to 10.2.2.2"))
+		if (err == nil) != (expectedError == nil) || formatResult(actual) != formatResult(expected) {
+			t.Errorf("%q gives %s (error %v), expected %s (error %v)", rule, formatResult(actual), err, formatResult(expected), expectedError)
 		}
 	}
 }
