@@ -129,10 +129,11 @@ func (b bridge) loadPorts(ctx context.Context, underlayInterfaces []string) (map
 			return nil, nil, fmt.Errorf("interface %q uses VXLAN-GPE, in which Open vSwitch cannot read the mark", name)
 		}
 		ports[uint32(p.number)] = p
+		delete(allPorts, name) // The number is no key, because every failed interface has -1.
 	}
 	for name, p := range allPorts {
 		switch {
-		case ports[uint32(p.number)] == p || slices.Contains(underlayInterfaces, name):
+		case slices.Contains(underlayInterfaces, name):
 		case p.interfaceType == "dpdk" || strings.HasPrefix(p.interfaceType, "afxdp"):
 			return nil, nil, fmt.Errorf("interface %q of another bridge has type=%s, on which Geneve packets would arrive unseen", name, p.interfaceType)
 		case p.isKernelDevice() && p.interfaceType != "internal" && p.interfaceIndex > 0:

@@ -30,3 +30,17 @@ func TestArrivalOnAnOmittedUnderlayInterfaceIsAccountedFor(t *testing.T) {
 		t.Errorf("the records of a packet that was dropped before the hook are %q, expected a gap", actual)
 	}
 }
+
+func TestFailedPortsOfTheTracedBridgeDoNotStopTheAgent(t *testing.T) {
+	t.Parallel()
+	f := startSwitch(t)
+	for _, name := range []string{"absent1", "absent2"} {
+		requireSuccess(t, f.Configure("add-port br-int "+name+" -- set interface "+name+" type=afxdp"), f.Configure("wait-until interface "+name+" ofport=-1"))
+	}
+	arguments, err := f.BuildAgentArguments(switchtest.SwitchID, f.CertificateDirectory, switchtest.AgentAddress, switchtest.PeerAddresses)
+	requireSuccess(t, err, f.StartAgent(arguments...))
+	const expected = "arrive geneve " + conformance.PreviousSwitchID + "; leave vm_port " + conformance.DestinationPortName
+	if actual := formatObservation(f.observeFrames(t, conformance.ToPort.BuildFrame(1))); actual != expected {
+		t.Errorf("the records are %q, expected %q", actual, expected)
+	}
+}
