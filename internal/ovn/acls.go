@@ -2,9 +2,11 @@ package ovn
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -13,8 +15,8 @@ const (
 	aclIDLength = 8
 	// aclIDLifetime is how long a result is reused. The replacement of an ACL by an equal one changes no flow.
 	aclIDLifetime = time.Second
-	// A lookup fails after northboundTimeout, and none is then tried for northboundRetryDelay.
-	northboundTimeout, northboundRetryDelay = 15 * time.Second, time.Minute
+	// A lookup fails after northboundTimeout, and none is then tried for northboundRetryDelay. The records of a denial wait for it.
+	northboundTimeout, northboundRetryDelay = 4 * time.Second, time.Minute
 )
 
 // aclContent is what a logical flow shows of its ACL.
@@ -53,7 +55,7 @@ func (f *aclFinder) findID(ctx context.Context, state *localState, northbound *R
 	switchID, err := readLogicalSwitchID(ctx, state, key.datapathKey)
 	var aclIDs []uuid
 	if err == nil && switchID != "" {
-		aclIDs, err = listACLs(ctx, northbound, switchID, key.aclContent)
+		aclIDs, err = listACLsOfAnyServer(ctx, northbound, switchID, key.aclContent)
 	}
 	if err != nil {
 		f.failure, f.retryTime = fmt.Errorf("look up an ACL at %s: %w", northbound.Addresses, err), time.Now().Add(northboundRetryDelay)
@@ -81,6 +83,35 @@ func readLogicalSwitchID(ctx context.Context, state *localState, datapathKey str
 		return "", err
 	}
 	return uuid(datapaths[0].ExternalIDs["logical-switch"]), nil
+}
+
+// listACLsOfAnyServer asks all servers concurrently, so that a paused one does not use up northboundTimeout, and returns the first result.
+func listACLsOfAnyServer(ctx context.Context, northbound *Remote, switchID uuid, content aclContent) ([]uuid, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		aclIDs []uuid
+		err    error
+	}
+	addresses := strings.Split(northbound.Addresses, ",")
+	results := make(chan result, len(addresses))
+	for _, address := range addresses {
+		server := *northbound
+		server.Addresses, server.Position = address, nil
+		go func() {
+			aclIDs, err := listACLs(ctx, &server, switchID, content)
+			results <- result{aclIDs, err}
+		}()
+	}
+	var failures error
+	for range addresses {
+		received := <-results
+		if received.err == nil {
+			return received.aclIDs, nil
+		}
+		failures = errors.Join(failures, received.err)
+	}
+	return nil, errors.Join(ctx.Err(), failures)
 }
 
 // listACLs returns the drop ACLs with content that the logical switch has, or else those of the port groups of its ports.

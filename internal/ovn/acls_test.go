@@ -1,6 +1,7 @@
 package ovn
 
 import (
+	"net"
 	"os/exec"
 	"strings"
 	"testing"
@@ -12,6 +13,20 @@ func TestFlowOfSeveralSwitchesNamesNoACL(t *testing.T) {
 	deciding.DatapathGroup = append(deciding.DatapathGroup, "group")
 	if sharedID := deciding.getHintedID(); ownID != "0a1b2c3d" || sharedID != "" {
 		t.Errorf("the ID is %q for one logical switch and %q for several, expected the hint only for one", ownID, sharedID)
+	}
+}
+
+func TestACLHasItsOwnMatch(t *testing.T) {
+	for _, test := range []struct{ stage, match, expected string }{
+		{"ls_out_acl_eval", "(udp.dst == 7001)", "udp.dst == 7001"},
+		{"ls_in_acl_after_lb_eval", "((udp) && (ip4))", "(udp) && (ip4)"},
+		{"ls_out_acl_eval", "reg8[30..31] == 1 && reg0[9] == 1 && ((udp))", "(udp)"},
+		{"ls_out_acl", "(udp) && (ip4)", "(udp) && (ip4)"},
+	} {
+		deciding := logicalFlow{Match: test.match, ExternalIDs: stringMap{"stage-name": test.stage, "stage-hint": "0a1b2c3d"}}
+		if content, isACL := deciding.getACL(); !isACL || content.match != test.expected {
+			t.Errorf("%q in %s gives the match %q (isACL %t), expected %q", test.match, test.stage, content.match, isACL, test.expected)
+		}
 	}
 }
 
@@ -29,6 +44,13 @@ func TestRuleIDIsThatOfTheSwitchsCurrentACL(t *testing.T) {
 	s.change("ovn-sbctl", "set datapath_binding blue external_ids:logical-switch="+readID("logical_switch", "blue", "_uuid"))
 	remote, key := Remote{Addresses: s.getAddress()}, aclKey{aclContent{"to-lport", "udp", 1001}, "7"}
 	state := &localState{southbound: remote}
+	// The first northbound server never answers.
+	paused, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = paused.Close() })
+	remote.Addresses = "tcp:" + paused.Addr().String() + "," + remote.Addresses
 	for _, step := range []struct{ change, table, owner string }{
 		{"acl-add blue to-lport 1001 udp allow", "", ""},
 		{"acl-del blue -- acl-add blue" + rule, "logical_switch", "blue"},

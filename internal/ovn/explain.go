@@ -233,9 +233,11 @@ func (f logicalFlow) getHintedID() string {
 // getACL reports whether f stems from an ACL. The flows that northd adds by itself have no stage-hint.
 func (f logicalFlow) getACL() (content aclContent, isACL bool) {
 	direction := map[string]string{"ls_in_acl": "from-lport", "ls_in_acl_after_lb": "from-lport", "ls_out_acl": "to-lport"}[strings.TrimSuffix(f.getStage(), "_eval")]
-	// northd adds conditions on its own registers to the match of an ACL.
+	// northd adds conditions on its own registers to the match of an ACL. In an "eval" stage it adds parentheses even without those.
 	match := f.Match
 	if _, own, found := strings.Cut(match, " && ("); found && strings.HasPrefix(match, "reg") {
+		match = strings.TrimSuffix(own, ")")
+	} else if own, found := strings.CutPrefix(match, "("); found && strings.HasSuffix(f.getStage(), "_eval") {
 		match = strings.TrimSuffix(own, ")")
 	}
 	return aclContent{direction, match, f.Priority - aclPriorityOffset}, direction != "" && f.ExternalIDs["stage-hint"] != ""
