@@ -74,7 +74,7 @@ func (d *datapath) runPathChecks(ctx context.Context) error {
 		group.SetLimit(maxMeasurementCount)
 		for address, mtu := range check.mtus {
 			group.Go(func() error {
-				// A link that is down keeps its MTU, because only marks can show that.
+				// A link that is down or congested keeps its MTU, because only marks can show that.
 				if fits, err := pathmtu.TestSize(checkContext, address, mtu); err == nil && !fits {
 					d.invalidatePath(ctx, address)
 				} else if errors.Is(err, pathmtu.ErrNoReply) {

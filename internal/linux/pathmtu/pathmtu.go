@@ -23,9 +23,13 @@ import (
 const (
 	// MinMTU is taken to be the least MTU of any path, as IPv6 requires.
 	MinMTU = 1280
-	// A size does not fit if rejectionCount small requests are answered, each sent after one of that size that is not.
-	// A path that loses half of all round trips then passes for too small once in 500,000 tests.
+	// A size does not fit if rejectionCount attempts lose the request of that size and none of the control requests after it.
+	// A path that loses half of all round trips then passes for too small less than once in 500,000 tests.
 	rejectionCount = 12
+	// A test of one size has no result after this many attempts in which the host answers.
+	maxCheckAttemptCount, maxMeasurementAttemptCount = 16, 200
+	// smallSize is that of the request that ends an attempt. Even a full queue usually has room for it.
+	smallSize = 64
 	// attemptInterval keeps one burst of loss from taking all large requests.
 	attemptInterval = 5 * time.Millisecond
 	// A host does not answer if maxTimeoutCount attempts in a row get no reply within replyTimeout.
@@ -34,8 +38,8 @@ const (
 	echoHeaderSize  = 8
 )
 
-// ErrNoReply is returned for a host that answers no echo request.
-var ErrNoReply = errors.New("the host answers no ICMP echo request")
+// ErrNoReply is returned for a host that answers no echo request, or too few to tell whether a size fits.
+var ErrNoReply = errors.New("the host answers too few ICMP echo requests")
 
 // Measure returns the MTU toward address, from MinMTU to maxMTU. It requires CAP_NET_RAW.
 func Measure(ctx context.Context, address netip.Addr, maxMTU int) (int, error) {
@@ -46,7 +50,7 @@ func Measure(ctx context.Context, address netip.Addr, maxMTU int) (int, error) {
 	defer p.close()
 	lowerBound, upperBound := min(MinMTU, maxMTU), maxMTU
 	for size := maxMTU; lowerBound < upperBound; size = (lowerBound + upperBound + 1) / 2 {
-		fits, err := p.testSize(size)
+		fits, err := p.testSize(size, maxMeasurementAttemptCount)
 		switch {
 		case err != nil:
 			return 0, err
@@ -66,7 +70,7 @@ func TestSize(ctx context.Context, address netip.Addr, size int) (fits bool, err
 		return false, err
 	}
 	defer p.close()
-	return p.testSize(size)
+	return p.testSize(size, maxCheckAttemptCount)
 }
 
 // prober exchanges echo messages with one host.
@@ -74,7 +78,9 @@ type prober struct {
 	socket     net.PacketConn
 	address    netip.Addr
 	identifier uint16
-	buffer     []byte
+	// sequence is the sequence number of the latest request.
+	sequence uint16
+	buffer   []byte
 	// stop keeps the end of the context from closing socket.
 	stop func() bool
 }
@@ -106,31 +112,75 @@ func openProber(ctx context.Context, address netip.Addr) (*prober, error) {
 	return &prober{socket: socket, stop: stop, address: address, identifier: uint16(rand.Uint32()), buffer: make([]byte, 1<<16)}, nil
 }
 
-// testSize reports whether an IP packet of size bytes reaches the host. The sequence number of a request is its size.
-func (p *prober) testSize(size int) (fits bool, err error) {
-	const smallSize = 64
-	for answeredCount, timeoutCount := 0, 0; answeredCount < rejectionCount; time.Sleep(attemptInterval) {
-		if err := errors.Join(p.sendRequest(size), p.sendRequest(smallSize), p.socket.SetReadDeadline(time.Now().Add(replyTimeout))); err != nil {
-			return false, err
-		}
-		switch repliedSize, err := p.receiveReply(size, smallSize); {
-		case errors.Is(err, os.ErrDeadlineExceeded):
-			if timeoutCount++; timeoutCount == maxTimeoutCount {
-				return false, ErrNoReply
+// request is an unanswered echo request of a sizeTest.
+type request struct{ size, attempt int }
+
+// sizeTest is the state of the test of one size. Each attempt sends a request of size bytes, controlCount smaller requests
+// that together have at least as many, and one of smallSize. A low MTU drops only the first. A queue or a policer that has
+// no room for size bytes drops a control request too.
+type sizeTest struct {
+	size, controlCount int
+	// requests is keyed by sequence number, and controlReplyCounts by attempt.
+	requests           map[uint16]request
+	controlReplyCounts map[int]int
+	rejectedCount      int
+	fits               bool
+}
+
+// testSize reports whether an IP packet of size bytes reaches the host.
+func (p *prober) testSize(size, maxAttemptCount int) (fits bool, err error) {
+	test := sizeTest{size: size, controlCount: max(2, size/MinMTU+1), requests: map[uint16]request{}, controlReplyCounts: map[int]int{}}
+	controlSize := max(smallSize, size/test.controlCount) + 1
+	sizes := slices.Concat([]int{size}, slices.Repeat([]int{controlSize}, test.controlCount), []int{smallSize})
+	for attempt, answeredCount, timeoutCount := 0, 0, 0; answeredCount < maxAttemptCount && timeoutCount < maxTimeoutCount; attempt++ {
+		for _, requestSize := range sizes {
+			if err := p.sendRequest(requestSize); err != nil {
+				return false, err
 			}
+			test.requests[p.sequence] = request{requestSize, attempt}
+		}
+		switch err := p.receiveReplies(&test); {
+		case test.fits || test.rejectedCount >= rejectionCount:
+			return test.fits, nil
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			timeoutCount++
 		case err != nil:
 			return false, err
-		case repliedSize == size:
-			return true, nil
 		default:
 			answeredCount, timeoutCount = answeredCount+1, 0
 		}
+		time.Sleep(attemptInterval)
 	}
-	return false, nil
+	return false, ErrNoReply
 }
 
-// sendRequest takes a request that the host's own interface refuses for one that is lost.
+// receiveReplies updates test until a request of test.size or smallSize is answered, for at most replyTimeout.
+func (p *prober) receiveReplies(test *sizeTest) error {
+	if err := p.socket.SetReadDeadline(time.Now().Add(replyTimeout)); err != nil {
+		return err
+	}
+	for {
+		sequence, err := p.receiveReply()
+		if err != nil {
+			return err
+		}
+		answered, found := test.requests[sequence]
+		if !found {
+			continue
+		}
+		delete(test.requests, sequence)
+		if test.fits = answered.size == test.size; test.fits || answered.size == smallSize {
+			return nil
+		}
+		if test.controlReplyCounts[answered.attempt]++; test.controlReplyCounts[answered.attempt] == test.controlCount {
+			test.rejectedCount++
+		}
+	}
+}
+
+// sendRequest advances p.sequence. It takes a request that the host's own interface refuses for one that is lost.
 func (p *prober) sendRequest(size int) (err error) {
+	p.sequence++
 	var header []byte
 	messageType, headerSize := icmp.Type(ipv6.ICMPTypeEchoRequest), ipv6.HeaderLen
 	if p.address.Is4() {
@@ -142,7 +192,7 @@ func (p *prober) sendRequest(size int) (err error) {
 			return err
 		}
 	}
-	message, err := (&icmp.Message{Type: messageType, Body: &icmp.Echo{ID: int(p.identifier), Seq: size, Data: make([]byte, size-headerSize-echoHeaderSize)}}).Marshal(nil)
+	message, err := (&icmp.Message{Type: messageType, Body: &icmp.Echo{ID: int(p.identifier), Seq: int(p.sequence), Data: make([]byte, size-headerSize-echoHeaderSize)}}).Marshal(nil)
 	if err != nil {
 		return err
 	}
@@ -152,8 +202,8 @@ func (p *prober) sendRequest(size int) (err error) {
 	return nil
 }
 
-// receiveReply returns the size of the next request of sizes that is answered.
-func (p *prober) receiveReply(sizes ...int) (int, error) {
+// receiveReply returns the sequence number of the next reply.
+func (p *prober) receiveReply() (uint16, error) {
 	protocol, replyType := unix.IPPROTO_ICMPV6, icmp.Type(ipv6.ICMPTypeEchoReply)
 	if p.address.Is4() {
 		protocol, replyType = unix.IPPROTO_ICMP, ipv4.ICMPTypeEchoReply
@@ -168,8 +218,8 @@ func (p *prober) receiveReply(sizes ...int) (int, error) {
 		if err != nil || message.Type != replyType || !sender.(*net.IPAddr).IP.Equal(p.address.AsSlice()) {
 			continue
 		}
-		if echo, isEcho := message.Body.(*icmp.Echo); isEcho && echo.ID == int(p.identifier) && slices.Contains(sizes, echo.Seq) {
-			return echo.Seq, nil
+		if echo, isEcho := message.Body.(*icmp.Echo); isEcho && echo.ID == int(p.identifier) {
+			return uint16(echo.Seq), nil
 		}
 	}
 }
