@@ -12,9 +12,15 @@ import (
 
 const strippedAndLostBug = "a link that loses packets and also strips some marks has stripped marks among its losses"
 
+const untrueReasonBug = "several faults at once give an untrue reason"
+
 // openBugs has the saved schedules that still break a promise.
 var openBugs = map[string]string{
 	"link-named-3": strippedAndLostBug, "link-named-5": strippedAndLostBug,
+	"link-named-before-stalled-receiver":    strippedAndLostBug,
+	"delivered-elsewhere-for-a-duplicate":   "a last hop that duplicates a packet and drops one copy gives delivered_elsewhere",
+	"records-incomplete-after-store-outage": untrueReasonBug, "no-replies-at-a-standby": untrueReasonBug,
+	"untrue-sample-incomplete": untrueReasonBug, "untrue-mark-lost": untrueReasonBug,
 }
 
 // TestSavedSchedules runs the failures of earlier campaigns. Any change of timing can make one pass by chance, so each
