@@ -99,6 +99,12 @@ func (s script) check(t *testing.T) {
 		}
 		return
 	}
+	if slices.Contains(description, "by chance") {
+		if exitCode, output := s.run(t); exitCode != 0 && exitCode != bugExitCode {
+			t.Errorf("exit code is %d, expected 0 or %d:\n%s", exitCode, bugExitCode, output)
+		}
+		return
+	}
 	expectedfailure.Run(t, description[0], func(recorder testing.TB) {
 		for attempt := 1; attempt <= maxAttemptCount && !recorder.Failed(); attempt++ {
 			if exitCode, output := s.run(t); exitCode == bugExitCode {
