@@ -1,11 +1,11 @@
-# A rule with a set of marks stops tracing on its host
+# A set or a range of unrelated marks stopped tracing on its host
 
-**Found by** an independent, model-run test of [the fix for single values](unrelated-mark-rule-suspends-host.md).
+**Found by** an independent, model-run test of the check for rules on `skb->mark`.
 
-**Symptom.** `meta mark { 1, 2 }`, a range or a verdict map makes every trace on the host `hop_not_armed`. 0.2.0 answered.
+**How it showed.** `meta mark { 1, 2 } accept` made every trace on the host `hop_not_armed`. So did a range and a verdict map.
 
-**Cause.** The agent evaluates only comparisons with one value, and takes every other use for one that its bits can change.
+**Cause.** The check understood only a comparison for equality, and took every other use for one that the agent's bits change.
 
-**Fix.** Open. Left to try: read the set's elements. The check stays, because without it a rule can drop a tenant's marked packets.
+**Fix.** Each key of an anonymous set or map counts as such a comparison. A range is harmless if it lies below the agent's bits and above every value that other rules can add to a marked packet. Named sets, sets of ranges, concatenations and negated ranges still stop tracing unless the rule masks the mark.
 
-**Tests.** The reproducer `connectors/mark-set-rule-suspends-host` is expected to fail.
+**Test.** `TestSetOrRangeIsAReaderOnlyIfTheAgentsBitsChangeItsResult`, and `reproducers/connectors/mark-set-rule-suspends-host`. `TestNamedSetOfUnrelatedMarksIsNoReader` is expected to fail; it was not attempted.

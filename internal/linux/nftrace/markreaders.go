@@ -11,6 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// markSize is the size of skb->mark in bytes.
+const markSize = 4
+
 // MarkReaderFinder finds the rules of nftables and iptables-nft that read some bits of skb->mark. It needs no Monitor, and
 // is not safe for concurrent use.
 type MarkReaderFinder struct {
@@ -34,9 +37,15 @@ func (f *MarkReaderFinder) FindReader() (string, error) {
 	}
 	var uses []markUse
 	var mergedBits uint32
+	var setError error
 	err = queryRuleset(unix.NFT_MSG_GETRULE, unix.NLM_F_DUMP, func(family byte, attributes map[uint16][]byte) {
 		table := unix.ByteSliceToString(attributes[unix.NFTA_RULE_TABLE])
-		if use := findMarkUse(parseExpressions(attributes[unix.NFTA_RULE_EXPRESSIONS]), f.SocketMarkMask); table != ownTableName && use != (markUse{}) {
+		use := findMarkUse(parseExpressions(attributes[unix.NFTA_RULE_EXPRESSIONS]), f.SocketMarkMask, func(setName []byte) []uint32 {
+			keys, err := listSetKeys(family, attributes[unix.NFTA_RULE_TABLE], setName)
+			setError = errors.Join(setError, err)
+			return keys
+		})
+		if table != ownTableName && (use.isReader || use.comparedValues != nil || use.rangeStart != 0 || use.mergedBits != 0) {
 			use.rule = fmt.Sprintf("the nftables rule with handle %d in chain %s %s %s", decodeNumber(attributes[unix.NFTA_RULE_HANDLE]),
 				familyNames[family], table, unix.ByteSliceToString(attributes[unix.NFTA_RULE_CHAIN]))
 			uses, mergedBits = append(uses, use), mergedBits|use.mergedBits
@@ -46,15 +55,35 @@ func (f *MarkReaderFinder) FindReader() (string, error) {
 	// compares like any other, or from rules that keep those bits.
 	reader := ""
 	if index := slices.IndexFunc(uses, func(use markUse) bool {
-		return use.isReader || use.comparedValue != 0 && use.comparedValue&^mergedBits == 0
+		return use.isReader || use.rangeStart != 0 && use.rangeStart <= mergedBits ||
+			slices.ContainsFunc(use.comparedValues, func(value uint32) bool { return value&^mergedBits == 0 })
 	}); index >= 0 {
 		reader = uses[index].rule
 	}
-	if err != nil && reader == "" {
+	if err = errors.Join(err, setError); err != nil && reader == "" {
 		return f.reader, fmt.Errorf("list the rules of nftables: %w", err)
 	}
 	f.generation, f.reader = generation, reader
 	return reader, nil
+}
+
+// listSetKeys returns the keys of a set or a map. A key that is not one word, such as a concatenation, has all bits set.
+func listSetKeys(family byte, tableName, setName []byte) (keys []uint32, err error) {
+	request := nl.NewNetlinkRequest(unix.NFNL_SUBSYS_NFTABLES<<8|unix.NFT_MSG_GETSETELEM, unix.NLM_F_DUMP)
+	request.AddData(&nl.Nfgenmsg{NfgenFamily: family})
+	request.AddData(nl.NewRtAttr(unix.NFTA_SET_ELEM_LIST_TABLE, tableName))
+	request.AddData(nl.NewRtAttr(unix.NFTA_SET_ELEM_LIST_SET, setName))
+	err = request.ExecuteIter(unix.NETLINK_NETFILTER, 0, func(data []byte) bool {
+		for _, element := range iterateAttributes(parseAttributes(data[min(len(data), messageHeaderSize):])[unix.NFTA_SET_ELEM_LIST_ELEMENTS]) {
+			key := parseAttributes(parseAttributes(element)[unix.NFTA_SET_ELEM_KEY])[unix.NFTA_DATA_VALUE]
+			if len(key) != markSize {
+				key = nil
+			}
+			keys = append(keys, decodeMask(key, 0))
+		}
+		return true
+	})
+	return keys, err
 }
 
 func queryRuleset(messageType, flags int, handle func(family byte, attributes map[uint16][]byte)) error {
@@ -97,27 +126,44 @@ type markUse struct {
 	rule string
 	// isReader is set if those bits can change what the rule does to any packet, other than to the bits themselves.
 	isReader bool
-	// comparedValue, unless it is 0, has none of those bits, and the rule tests them and others for equality with it.
-	comparedValue uint32
+	// comparedValues have none of those bits, and the rule tests them and others for equality with each.
+	comparedValues []uint32
+	// rangeStart, unless it is 0, is the start of a range below those bits with which the rule compares the mark.
+	rangeStart uint32
 	// mergedBits are the bits that the rule can set while it keeps the agent's.
 	mergedBits uint32
 }
 
 // addComparison reports whether a marked packet can reach the rest of the rule.
 func (u *markUse) addComparison(value, mask uint32, isInverted bool) bool {
-	u.isReader = u.isReader || value == 0 || value&mask != 0 || u.comparedValue != 0
-	u.comparedValue = value
+	u.isReader = u.isReader || value == 0 || value&mask != 0
+	u.comparedValues = append(u.comparedValues, value)
 	return isInverted
 }
 
+// parseRange returns the bounds, or zeros, of the range that the start of expressions requires of a word in network byte order.
+func parseRange(expressions []expression) (start, end uint32) {
+	getBound := func(e expression, attribute uint16) uint32 {
+		return binary.BigEndian.Uint32(binary.NativeEndian.AppendUint32(nil, e.getValue(attribute)))
+	}
+	switch {
+	case len(expressions) > 0 && expressions[0].name == "range" && decodeNumber(expressions[0].attributes[unix.NFTA_RANGE_OP]) == unix.NFT_RANGE_EQ:
+		return getBound(expressions[0], unix.NFTA_RANGE_FROM_DATA), getBound(expressions[0], unix.NFTA_RANGE_TO_DATA)
+	case len(expressions) > 1 && expressions[0].name == "cmp" && decodeNumber(expressions[0].attributes[unix.NFTA_CMP_OP]) == unix.NFT_CMP_GTE &&
+		expressions[1].name == "cmp" && decodeNumber(expressions[1].attributes[unix.NFTA_CMP_OP]) == unix.NFT_CMP_LTE:
+		return getBound(expressions[0], unix.NFTA_CMP_DATA), getBound(expressions[1], unix.NFTA_CMP_DATA)
+	}
+	return 0, 0
+}
+
 // findMarkUse analyzes a rule for the bits of mask.
-func findMarkUse(expressions []expression, mask uint32) (use markUse) {
+func findMarkUse(expressions []expression, mask uint32, listKeys func(setName []byte) []uint32) (use markUse) {
 	// These are the offsets of mask and invert in struct xt_mark_mtinfo1 and struct xt_mark_tginfo2, and of ctmask, nfmask and
 	// mode in struct xt_connmark_tginfo1.
 	const maskOffset, invertOffset, savedMaskOffset, modeOffset, saveMode, restoreMode = 4, 8, 8, 12, 1, 2
 	// loadedBits are those of mask that the previous expression has left in its register, and addedBits those that it has set.
 	var loadedBits, addedBits uint32
-	for _, e := range expressions {
+	for index, e := range expressions {
 		targetName, info := unix.ByteSliceToString(e.attributes[unix.NFTA_TARGET_NAME]), e.attributes[unix.NFTA_TARGET_INFO]
 		switch {
 		case loadedBits != 0 && e.name == "bitwise" && e.attributes[unix.NFTA_BITWISE_MASK] != nil:
@@ -131,6 +177,18 @@ func findMarkUse(expressions []expression, mask uint32) (use markUse) {
 			if loadedBits = 0; !use.addComparison(e.getValue(unix.NFTA_CMP_DATA), mask, decodeNumber(e.attributes[unix.NFTA_CMP_OP]) == unix.NFT_CMP_NEQ) {
 				return use
 			}
+		// Only an anonymous set is certainly constant: packets can add keys to another without a new generation.
+		case loadedBits != 0 && addedBits == 0 && e.name == "lookup" && bytes.HasPrefix(e.attributes[unix.NFTA_LOOKUP_SET], []byte("__")):
+			for _, key := range listKeys(e.attributes[unix.NFTA_LOOKUP_SET]) {
+				use.addComparison(key, mask, false)
+			}
+			if loadedBits = 0; decodeNumber(e.attributes[unix.NFTA_LOOKUP_FLAGS])&unix.NFT_LOOKUP_F_INV == 0 {
+				return use
+			}
+		case loadedBits != 0 && addedBits == 0 && e.name == "byteorder":
+			start, end := parseRange(expressions[index+1:])
+			use.rangeStart, use.isReader = start, use.isReader || start == 0 || end >= mask&-mask
+			return use
 		case loadedBits != 0:
 			return markUse{isReader: true}
 		case e.accessesMark(unix.NFTA_META_DREG):
