@@ -14,7 +14,13 @@ func TestFollowerConfirmsItsOwnRemoval(t *testing.T) {
 	if follower.isLeader() {
 		follower = members[1]
 	}
-	transaction := follower.server.getRunning().etcd.Backend().BatchTx()
+	// A new cluster writes its version. Behind the lock, that entry would block the read that precedes the removal.
+	etcd := follower.server.getRunning().etcd
+	for etcd.ClusterVersion() == nil || etcd.ClusterVersion().Minor == 0 {
+		testrequire.NoError(t, etcd.LinearizableReadNotify(t.Context()))
+	}
+	testrequire.NoError(t, etcd.LinearizableReadNotify(t.Context()))
+	transaction := etcd.Backend().BatchTx()
 	transaction.LockOutsideApply()
 	err := follower.server.RemoveMember(t.Context(), follower.config.getName(), func() error { return nil })
 	transaction.Unlock()

@@ -13,4 +13,4 @@
 **Cost.** While a controller loads, history accumulates, so a nearly full store refuses new traces sooner.
 
 **Still open.** In one later run of the reproducer, the controller had 11% of its CPU time and was not ready after 150 s. Five repetitions did not show that; the four with logs had 14 to 15%.
-None logged an interrupted load, but one failed `/readyz` again just after it had passed. The cause is unknown, so the reproducer is marked as failing by chance, with its limits unchanged.
+None logged an interrupted load, but two failed `/readyz` again just after it had passed. The cause is unknown, so the reproducer is marked as failing by chance, with its limits unchanged.
