@@ -60,7 +60,7 @@ func TestFollowerMarksOnlyTheRepliesOfMarkedRequests(t *testing.T) {
 			if f.sendReply(testPort+1, request) || f.sendReply(testPort, request) != isMarked {
 				t.Fatalf("connection %d: expected a mark on the reply only at the request's port, and only if the request has one (%t)", index, isMarked)
 			}
-			time.Sleep(50 * time.Millisecond)
+			sleepAndWait(50 * time.Millisecond)
 		}
 		if status := f.getSampler(testTag); status.GetMatchedCount() != 500 || status.GetDeliveryCount() != 500 || status.GetHasMissedReplies() {
 			t.Errorf("status = %v, expected 500 matches and deliveries, and no missed reply", status)
@@ -77,7 +77,7 @@ func TestFollowerSpreadsMarksOverTheConnectionsOfAWildcard(t *testing.T) {
 			if f.deliverRequest(request, index == 0); f.sendReply(testPort, request) {
 				markCount++
 			}
-			time.Sleep(50 * time.Millisecond)
+			sleepAndWait(50 * time.Millisecond)
 		}
 		if markCount != 1 {
 			t.Errorf("%d replies are marked on a connection with one marked request, expected 1", markCount)
@@ -91,7 +91,7 @@ func TestFollowerForgetsATupleThatAnotherFlowMayHaveTaken(t *testing.T) {
 		"a pause": func(*fixture, agent.Packet) { time.Sleep(6 * time.Second) },
 		"no further mark": func(f *fixture, request agent.Packet) {
 			for range 11 {
-				time.Sleep(time.Second)
+				sleepAndWait(time.Second)
 				f.deliverRequest(&request, false)
 			}
 		},
@@ -114,7 +114,7 @@ func TestFollowerForgetsATupleThatAnotherFlowMayHaveTaken(t *testing.T) {
 				if f.deliverRequest(request, false); f.sendReply(testPort, request) {
 					t.Fatalf("%s: a reply is marked without a marked request", name)
 				}
-				time.Sleep(100 * time.Millisecond)
+				sleepAndWait(100 * time.Millisecond)
 			}
 			if f.deliverRequest(request, true); !f.sendReply(testPort, request) {
 				t.Errorf("%s: the reply to the next marked request is not marked", name)
@@ -178,7 +178,7 @@ func marksNextUser(t *testing.T, isWildcard bool, delay time.Duration) (isMarked
 		request := makeTranslatedRequest(20000)
 		f.deliverRequest(request, true)
 		// The NAT has lost its sessions, and gives the port to another client.
-		time.Sleep(delay)
+		sleepAndWait(delay)
 		f.deliverRequest(request, false)
 		isMarked = f.sendReply(testPort, request)
 	})
@@ -211,7 +211,7 @@ func TestFollowerKeepsATranslatedTupleWhileRepliesFlow(t *testing.T) {
 		request := makeTranslatedRequest(20000)
 		f.deliverRequest(request, true)
 		for index := range 100 {
-			if time.Sleep(time.Second); !f.sendReply(testPort, request) {
+			if sleepAndWait(time.Second); !f.sendReply(testPort, request) {
 				t.Fatalf("the reply %d s after the request is not marked", index+1)
 			}
 		}
@@ -220,7 +220,7 @@ func TestFollowerKeepsATranslatedTupleWhileRepliesFlow(t *testing.T) {
 			t.Error("a reply is marked after an unmarked request that follows a pause")
 		}
 		f.deliverRequest(request, true)
-		if time.Sleep(31 * time.Second); f.sendReply(testPort, request) {
+		if sleepAndWait(31 * time.Second); f.sendReply(testPort, request) {
 			t.Error("a reply is marked after 31 s without a packet")
 		}
 	})
@@ -237,7 +237,7 @@ func TestFollowerCountsATranslatedStreamWithoutAMarkedRequest(t *testing.T) {
 				if f.sendReply(testPort, request); streamCount > 0 && f.sendReply(testPort, makeTranslatedRequest(5004)) {
 					t.Fatal("a reply without a marked request is marked")
 				}
-				time.Sleep(50 * time.Millisecond)
+				sleepAndWait(50 * time.Millisecond)
 			}
 			if status := f.getSampler(testTag); status.GetExcessReplyCount() != streamCount || status.GetUnattributedCount()+status.GetUnwatchedRequestCount() != 0 {
 				t.Errorf("status = %v, expected excess_reply_count %d and no total of the shared address", status, streamCount)
@@ -262,10 +262,16 @@ func TestFollowerMarksTheDelayedRepliesOfATranslatedBurst(t *testing.T) {
 					markCount++
 				}
 			}
-			time.Sleep(time.Second)
+			sleepAndWait(time.Second)
 		}
 		if markCount < burstCount {
 			t.Errorf("%d replies are marked, expected at least one for each of %d bursts", markCount, burstCount)
 		}
 	})
+}
+
+// sleepAndWait also waits for the timers that are due at its end. A packet that meets one of them may stay unmarked.
+func sleepAndWait(duration time.Duration) {
+	time.Sleep(duration)
+	synctest.Wait()
 }

@@ -11,3 +11,5 @@
 **Test.** `TestFollowerKeepsATranslatedTupleWhileRepliesFlow`, and the reproducer.
 
 **Cost.** Each reply of a watched connection reads the clock.
+
+`TestFollowerKeepsATranslatedTupleWhileRepliesFlow` failed 2 runs in 300: a reply met the sampler's timer at the same virtual instant, and a packet never waits for that lock. The tests now wait for such timers, and it passed 5,000 runs.
