@@ -51,7 +51,7 @@ reaches one and its vote request none; a million of those take over five days. `
 random IDs of the processes that it saw. Only those may join without data. The ID is not stored: an old disk would bring it back. The cluster ID is
 random, so a disk of an earlier cluster at the same addresses is recognized, and kept.
 
-**Not covered.** If every holder of an entry returns with an old disk, no copy is left. [Two old disks of five](bugs/two-old-disks-of-five.md) are covered.
+**Not covered.** If every holder of an entry returns with an old disk, no copy is left. [Two old disks of five](bugs/two-old-disks-of-five.md) are covered, within [these limits](bugs/four-of-five-never-resume.md).
 A virtual machine resumed from a memory snapshot never runs the guard.
 
 ## Results

@@ -27,6 +27,8 @@ type report struct {
 	HasBarrier bool `json:"has_barrier"`
 	// IsCallerRemoved is set if the member's cluster has removed the sender of the request.
 	IsCallerRemoved bool `json:"is_caller_removed,omitempty"`
+	// SavedIndexes has, by member ID, an index that the log on each other member's disk is known to have reached.
+	SavedIndexes map[uint64]uint64 `json:"saved_indexes,omitempty"`
 	// Founding is set by a process that formed the cluster.
 	Founding *founding `json:"founding,omitempty"`
 	// InitialCluster, Callers and IsDiscovering are set until etcd starts. IsDiscovering says that Callers may be incomplete.
@@ -75,7 +77,7 @@ func (e fenceError) Error() string {
 //
 // The member may have forgotten any entry, term or vote. Its log is complete after adopting either
 //   - the log of a peer that has just committed an entry (a barrier) without this member, or
-//   - if there is no leader, the newest log among all peers, or among so many running ones that every quorum includes one.
+//   - if there is no leader, the newest log among all peers, or among so many current ones that every quorum includes one.
 func decideAdmission(seen observation) (admission, error) {
 	seen.peers = discardRemovedDisks(seen)
 	newest := seen.self
@@ -204,8 +206,8 @@ func findOwnMember(seen observation, newest report) (Member, error) {
 }
 
 // checkWitnesses returns nil if every quorum that could have included this member also includes a
-// peer that answered from a disk that is not empty. The disk of a waiting peer may be old too, so only running peers
-// can stand in for a voter that does not answer.
+// peer that answered from a disk that is not empty. The disk of a waiting peer may be old too, so waiting peers
+// replace a voter that does not answer only if checkNoDiskIsOld passes.
 func checkWitnesses(seen observation, newest report, nextTerm uint64) error {
 	var voterCount, witnessCount, runningCount int
 	var absentNames, unansweredNames []string
@@ -247,8 +249,10 @@ func checkWitnesses(seen observation, newest report, nextTerm uint64) error {
 			witnessCount, requiredCount, absentNames, advice)
 	}
 	if len(unansweredNames) > 0 && runningCount < requiredCount && !seen.isVouched {
-		return fmt.Errorf("there is no leader, and only %d of the required %d other members run, so several disks may be old and %v may have the only copy of a write; "+
-			"start the missing members, or run `hoptrace member vouch`", runningCount, requiredCount, slices.Sorted(slices.Values(unansweredNames)))
+		if err := checkNoDiskIsOld(seen, newest.Disk.Members); err != nil {
+			return fmt.Errorf("there is no leader, and %w, so %v may have the only copy of a write; start the missing members, or run `hoptrace member vouch`",
+				err, slices.Sorted(slices.Values(unansweredNames)))
+		}
 	}
 	if len(absentNames) > 0 && !isFenced {
 		return fenceError{term: cmp.Or(seen.fenceTerm, nextTerm)}

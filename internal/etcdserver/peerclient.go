@@ -30,6 +30,7 @@ const (
 	defragmentPath = peerPathPrefix + "defragment"
 	digestPath     = peerPathPrefix + "digest"
 	valuePath      = peerPathPrefix + "value"
+	progressPath   = peerPathPrefix + "progress"
 )
 
 const (

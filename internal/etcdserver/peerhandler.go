@@ -46,6 +46,7 @@ func (s *Server) newPeerHandler() http.Handler {
 	handle(defragmentPath, s.serveDefragment)
 	handle(digestPath, s.serveDigest)
 	handle(valuePath, s.serveValue)
+	handle(progressPath, s.serveProgress)
 	if s.config.ArchiveHandler != nil {
 		mux.Handle("/hoptrace/archive/", s.config.ArchiveHandler)
 	}
@@ -83,6 +84,7 @@ func (s *Server) serveReport(writer http.ResponseWriter, httpRequest *http.Reque
 			return err
 		}
 	}
+	answer.SavedIndexes = s.progress.getSavedIndexes()
 	return json.NewEncoder(writer).Encode(answer)
 }
 

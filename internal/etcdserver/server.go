@@ -58,6 +58,7 @@ type Server struct {
 	callers        callerSet
 	clients        clientSet
 	reportedVoters voterSet
+	progress       progressTracker
 	// comparisonRequests has room for one.
 	comparisonRequests chan struct{}
 
@@ -174,6 +175,11 @@ func (s *Server) loadDisk() {
 		s.config.Logger.Error("the disk is damaged, and is treated as empty", "error", err)
 		current.state.IsDamaged = true
 	}
+	savedIndexes, isOriginal := readProgressFile(s.config.DataDirectory)
+	for memberID, savedIndex := range savedIndexes {
+		s.progress.recordPeer(memberProgress{MemberID: memberID, SavedIndex: savedIndex})
+	}
+	current.state.IsOriginal = isOriginal
 	s.disk.Store(&current)
 }
 
@@ -267,6 +273,8 @@ func (s *Server) runEtcd(ctx context.Context, founding *founding) error {
 		if err := endFounding(s.config.DataDirectory); err != nil {
 			return err
 		}
+		s.saveProgress()
+		group.Go(func() error { return s.runProgressPolls(ctx) })
 		s.waitReason.Store(new("comparing the database with those of the other members"))
 		if err := s.noteComparison(ctx, s.compareDatabase(ctx, etcd)); err != nil {
 			return err

@@ -6,4 +6,4 @@
 - **Fix.** Without a leader, every voter must answer, unless so many *running* members answer that every quorum has one.
 - **Test.** `TestTwoOldDisksOfFiveLoseNoWrite`, `TestFiveMembersNeedThreeOthers`.
 - **Cost.** After the loss of their quorum, five controllers resume when all are back, or after a vouch; four sufficed before. No cheaper rule exists: the four have, byte for byte, the disks of a power loss before the write.
-  An independent, model-run test of this fix showed that cost; `operator/four-of-five-never-resume` is expected to fail.
+  An independent, model-run test of this fix showed that cost; [four-of-five-never-resume](four-of-five-never-resume.md) removes it with evidence from outside the log.
