@@ -90,7 +90,7 @@ func TestTwoVolumeSnapshotsOfFiveLoseNoWrite(t *testing.T) {
 		members[index].launch()
 		members[index+3].launch()
 	}
-	members[4].expectWaiting("the log of c0 ends at index")
+	members[4].expectWaiting("knows that it reached")
 	members[2].launch()
 	waitUntilReady(members...)
 	cluster.expectAllKeys(members...)
