@@ -15,6 +15,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/archive"
 	"github.com/curiocloud/hoptrace/internal/archive/index"
 	"github.com/curiocloud/hoptrace/internal/auth"
+	"github.com/curiocloud/hoptrace/internal/explain"
 	"github.com/curiocloud/hoptrace/internal/store/traceid"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -55,7 +56,7 @@ func (c *Controller) ListTraces(ctx context.Context, request *connect.Request[pb
 	}
 	defer finish()
 	traces, next, err := c.archive.ListTraces(storeContext, query)
-	omittedCount, err := getOmittedCount(err)
+	omittedCount, err := getOmittedCount(caller, err)
 	if err != nil {
 		return nil, c.convertError(ctx, err)
 	}
@@ -74,11 +75,16 @@ func (c *Controller) ListTraces(ctx context.Context, request *connect.Request[pb
 }
 
 // getOmittedCount converts an *archive.IncompleteError to its count, and returns any other error.
-func getOmittedCount(err error) (uint64, error) {
-	if incomplete, isIncomplete := errors.AsType[*archive.IncompleteError](err); isIncomplete {
-		return incomplete.OmittedCount, nil
+// The count includes the traces of all tenants, so a limited caller learns only that it is not 0.
+func getOmittedCount(caller auth.Identity, err error) (uint64, error) {
+	incomplete, isIncomplete := errors.AsType[*archive.IncompleteError](err)
+	switch {
+	case !isIncomplete:
+		return 0, err
+	case caller.Tenants != nil:
+		return explain.UndisclosedOmissionCount, nil
 	}
-	return 0, err
+	return incomplete.OmittedCount, nil
 }
 
 func parseQuery(request *pb.ListTracesRequest) (archive.Query, error) {
@@ -160,7 +166,7 @@ func (c *Controller) ListIncidents(
 	}
 	caller, _ := auth.FromContext(ctx)
 	incidents, err := c.archive.ListIncidents(storeContext, now.Add(-cmp.Or(period, defaultIncidentPeriod)), caller.Tenants, getPageSize(request.Msg.GetLimit()))
-	omittedCount, err := getOmittedCount(err)
+	omittedCount, err := getOmittedCount(caller, err)
 	if err != nil {
 		return nil, c.convertError(ctx, err)
 	}

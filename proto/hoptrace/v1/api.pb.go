@@ -1014,6 +1014,7 @@ type ListTracesResponse struct {
 	Traces        []*Trace               `protobuf:"bytes,1,rep,name=traces,proto3" json:"traces,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// If it is not 0, the page is incomplete: up to this many traces that may match have no intact copy.
+	// A caller who is limited to tenants gets 4294967295 in place of any other number.
 	OmittedTraceCount uint64 `protobuf:"varint,3,opt,name=omitted_trace_count,json=omittedTraceCount,proto3" json:"omitted_trace_count,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
