@@ -40,7 +40,7 @@ func (s *Service) buildHeartbeat() (heartbeat *pb.ControllerHeartbeat, expiredRu
 	defer s.mutex.Unlock()
 	heartbeat = &pb.ControllerHeartbeat{
 		RunId: s.runID, Sequence: s.membership.GetOwnSequence() + 1, Name: s.config.Name, Address: s.config.Address,
-		WallTime: s.config.GetWallTime().UnixNano(), ServedDuration: int64(s.availability.GetServedDuration(s.now())),
+		WallTime: s.config.GetWallTime().UnixNano(), ServedDuration: new(int64(s.availability.GetServedDuration(s.now()))),
 	}
 	// A collector may have several sessions, of which the newest counts.
 	statuses := map[string]*pb.CollectorStatus{}
@@ -65,6 +65,7 @@ func (s *Service) handleHeartbeat(heartbeat *pb.ControllerHeartbeat, isFromListi
 		s.clock.AddReading(name, s.now(), time.Unix(0, heartbeat.GetWallTime()))
 	}
 	if isFromListing {
+		s.availability.AddStoredHeartbeat(heartbeat, s.now()-max(0, s.config.GetWallTime().Sub(time.Unix(0, heartbeat.GetWallTime()))))
 		return
 	}
 	var memberNames []string

@@ -173,3 +173,9 @@ func TestOnlyPacketsThatWereSentToAnUnreachableSwitchLeftForIt(t *testing.T) {
 	result.Uncertainties = append(result.Uncertainties, newUnreachable("a", 61), newUnreachable("", 99), newUnreachable("dead", 4))
 	assertInOrder(t, FormatSummary(buildTrace(result)), ": 61 packets left a for dead, which did not answer; up to 400 more unproven")
 }
+
+func TestOutageIsNotAttributedToCollectorsAlone(t *testing.T) {
+	cause := &pb.Uncertainty{Reason: pb.InconclusiveReason_tracer_unavailable}
+	trace := buildTrace(&pb.DirectionResult{Outcome: pb.Outcome_inconclusive, Cause: cause, Uncertainties: []*pb.Uncertainty{cause}})
+	assertInOrder(t, FormatSummary(trace), "no collector", "or no quorum")
+}

@@ -73,7 +73,7 @@ func (w wording) describeReason(cause *pb.Uncertainty) string {
 		if cause.GetDetail() != "" {
 			return "hoptrace's own collector could not open a connection, so no switch is suspected"
 		}
-		return "hoptrace itself had no collector for the trace" + times + ", so no switch is suspected"
+		return "hoptrace itself had no collector for the trace or no quorum of controllers" + times + ", so no switch is suspected"
 	case pb.InconclusiveReason_hop_unreachable:
 		return hop + " " + w.describeSilence(cause)
 	case pb.InconclusiveReason_records_incomplete:

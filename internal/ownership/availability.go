@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,6 +32,19 @@ func (a *Availability) AddPeerHeartbeat(heartbeat *pb.ControllerHeartbeat) {
 	a.peerDuration = max(a.peerDuration, time.Duration(heartbeat.GetServedDuration()))
 }
 
+// AddStoredHeartbeat takes a heartbeat that was written at writeTime, before this controller started. A controller of 0.2.0 reports
+// no duration and stops at the upgrade, but its sequence shows for how long it had a quorum, and no fact shows an outage in that time.
+func (a *Availability) AddStoredHeartbeat(heartbeat *pb.ControllerHeartbeat, writeTime time.Duration) {
+	if a.hasOwnHeartbeat || heartbeat.ServedDuration != nil || len(heartbeat.GetCollectors()) == 0 {
+		return
+	}
+	periods := append(slices.Clone(a.periods), servedPeriod{writeTime - time.Duration(heartbeat.GetSequence())*HeartbeatInterval, writeTime})
+	a.periods = nil
+	for _, period := range slices.SortedFunc(slices.Values(periods), func(x, y servedPeriod) int { return cmp.Compare(x.endTime, y.endTime) }) {
+		a.addPeriod(period.startTime, period.endTime)
+	}
+}
+
 // AddOwnHeartbeat notes that the controller saw its own heartbeat at now, and whether a collector is live.
 func (a *Availability) AddOwnHeartbeat(now time.Duration, hasCollector bool) {
 	// After a gap, the heartbeats of the others may be as old as the gap.
@@ -38,13 +52,17 @@ func (a *Availability) AddOwnHeartbeat(now time.Duration, hasCollector bool) {
 	if isCurrent {
 		startTime -= a.peerDuration
 	}
-	if a.ownTime, a.peerDuration, a.hasOwnHeartbeat = now, 0, true; !hasCollector {
-		return
+	if a.ownTime, a.peerDuration, a.hasOwnHeartbeat = now, 0, true; hasCollector {
+		a.addPeriod(startTime, now)
 	}
+}
+
+// addPeriod requires that no period ends after endTime.
+func (a *Availability) addPeriod(startTime, endTime time.Duration) {
 	for length := len(a.periods); length > 0 && startTime-a.periods[length-1].endTime <= maxHeartbeatGap; length-- {
 		startTime, a.periods = min(startTime, a.periods[length-1].startTime), a.periods[:length-1]
 	}
-	a.periods = append(slices.Delete(a.periods, 0, max(0, len(a.periods)+1-maxServedPeriodCount)), servedPeriod{startTime, now})
+	a.periods = append(slices.Delete(a.periods, 0, max(0, len(a.periods)+1-maxServedPeriodCount)), servedPeriod{startTime, endTime})
 }
 
 // GetServedDuration returns the length of the period that goes on at now, or 0.

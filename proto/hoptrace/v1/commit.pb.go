@@ -1109,8 +1109,8 @@ type ControllerHeartbeat struct {
 	WallTime int64 `protobuf:"varint,5,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// The collectors that answer this controller's ticks.
 	Collectors []*CollectorStatus `protobuf:"bytes,6,rep,name=collectors,proto3" json:"collectors,omitempty"`
-	// For how long some collector has been live without a break, as far as this controller knows. In nanoseconds.
-	ServedDuration int64 `protobuf:"varint,40,opt,name=served_duration,json=servedDuration,proto3" json:"served_duration,omitempty"`
+	// For how long some collector has been live without a break, as far as this controller knows. In nanoseconds. Absent in 0.2.0.
+	ServedDuration *int64 `protobuf:"varint,40,opt,name=served_duration,json=servedDuration,proto3,oneof" json:"served_duration,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1188,8 +1188,8 @@ func (x *ControllerHeartbeat) GetCollectors() []*CollectorStatus {
 }
 
 func (x *ControllerHeartbeat) GetServedDuration() int64 {
-	if x != nil {
-		return x.ServedDuration
+	if x != nil && x.ServedDuration != nil {
+		return *x.ServedDuration
 	}
 	return 0
 }
@@ -1289,7 +1289,7 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x1a\n" +
 	"\bduration\x18\x02 \x01(\x03R\bduration\x12\x17\n" +
 	"\ais_down\x18\x03 \x01(\bR\x06isDown\x128\n" +
-	"\x18reaching_collector_names\x18\x04 \x03(\tR\x16reachingCollectorNames\"\xfa\x01\n" +
+	"\x18reaching_collector_names\x18\x04 \x03(\tR\x16reachingCollectorNames\"\x93\x02\n" +
 	"\x13ControllerHeartbeat\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
@@ -1298,8 +1298,9 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\twall_time\x18\x05 \x01(\x03R\bwallTime\x12<\n" +
 	"\n" +
 	"collectors\x18\x06 \x03(\v2\x1c.hoptrace.v1.CollectorStatusR\n" +
-	"collectors\x12'\n" +
-	"\x0fserved_duration\x18( \x01(\x03R\x0eservedDurationB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
+	"collectors\x12,\n" +
+	"\x0fserved_duration\x18( \x01(\x03H\x00R\x0eservedDuration\x88\x01\x01B\x12\n" +
+	"\x10_served_durationB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
 
 var (
 	file_hoptrace_v1_commit_proto_rawDescOnce sync.Once
@@ -1378,6 +1379,7 @@ func file_hoptrace_v1_commit_proto_init() {
 	file_hoptrace_v1_api_proto_init()
 	file_hoptrace_v1_collector_proto_init()
 	file_hoptrace_v1_record_proto_init()
+	file_hoptrace_v1_commit_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
