@@ -125,7 +125,7 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 	hop, names := cmp.Or(cause.GetSwitchId(), "the hop"), w.names
 	if receiverID := cause.GetAddressedSwitchId(); receiverID != "" && cause.GetReason() != pb.InconclusiveReason_cancelled {
 		return fmt.Sprintf("Check whether %s has taken over the address of %s. If not, check the underlay between %s and %[2]s. "+
-			"For a proof, rerun the trace while the agent of %[1]s answers.", hop, receiverID, cause.GetLastSeenSwitchId())
+			"For a proof, rerun the trace while the agent of %[1]s answers and is armed.", hop, receiverID, cause.GetLastSeenSwitchId())
 	}
 	switch cause.GetReason() {
 	case pb.InconclusiveReason_no_traffic:

@@ -152,10 +152,6 @@ var otherReceiversComplete = premise[packetQuestion]{"OtherReceiversComplete", p
 			if gap := cmp.Or(q.FindCause(fact.Overflowed), q.FindCause(fact.Restarted)); gap != nil && result.State == fact.Fails {
 				return q.GetHop(gap.SwitchID).Fail(gap)
 			}
-			// The reason hop_not_armed would say that the packets were sent to the switch.
-			if q.UsesFormat4Rules() && result.Cause != nil && (result.Cause.Kind == fact.Unarmed || result.Cause.Kind == fact.Refused) {
-				result.Cause = nil
-			}
 			return result
 		}
 	}
@@ -185,9 +181,12 @@ func (q *packetQuestion) checkSawNothing(hop *fact.Hop) fact.Result {
 // flow does not enter. An origin of replies is known from a status, which overtakes the records.
 func (q *packetQuestion) listStandbys() (hops []*fact.Hop) {
 	isOrigin := func(hop *fact.Hop, direction pb.Direction) bool {
-		return slices.ContainsFunc(q.Evidence.GetOrigins(), func(origin *pb.Origin) bool {
-			return origin.GetDirection() == direction && origin.GetSwitchId() == hop.GetSwitchId()
-		})
+		for index, origin := range q.Evidence.GetOrigins() {
+			if origin.GetDirection() == direction && origin.GetSwitchId() == hop.GetSwitchId() && !q.isUnusedPrediction(index) {
+				return true
+			}
+		}
+		return false
 	}
 	for index := range q.Epochs {
 		hop := q.Epochs[index].Hop

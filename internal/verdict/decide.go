@@ -226,7 +226,8 @@ func addUncertainty(analysis *proof.Analysis, result *pb.DirectionResult, group 
 	added := describeMissing(analysis, missing)
 	added.LastSeenSwitchId = group.GetLastSeenSwitchID()
 	if analysis.UsesFormat4Rules() && group.AwaitsOtherReceivers() && added.GetSwitchId() != "" && added.GetSwitchId() != group.Site.SwitchID &&
-		analysis.GetHop(added.GetSwitchId()).GetFailoverGroupMask()&analysis.GetHop(group.Site.SwitchID).GetFailoverGroupMask() != 0 {
+		(added.GetReason() == pb.InconclusiveReason_hop_not_armed ||
+			analysis.GetHop(added.GetSwitchId()).GetFailoverGroupMask()&analysis.GetHop(group.Site.SwitchID).GetFailoverGroupMask() != 0) {
 		added.AddressedSwitchId = group.Site.SwitchID
 	}
 	if group.MayBeUnused {

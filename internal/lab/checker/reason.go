@@ -136,7 +136,8 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 	case pb.InconclusiveReason_no_traffic:
 		return c.hadNoTraffic(reply)
 	case pb.InconclusiveReason_hop_not_armed:
-		return c.wasNotArmed(hop) || c.wasNotConfirmed(hop) || c.hasOriginWithoutSampler(hop, reply)
+		return c.wasNotArmed(hop) || c.wasNotConfirmed(hop) || c.hasOriginWithoutSampler(hop, reply) ||
+			c.wasUnarmedForVanishedPacket(hop, uncertainty.GetAddressedSwitchId(), reply)
 	case pb.InconclusiveReason_hop_restarted:
 		return hop.findRestart(c.submitTime) <= c.getLatestEvidenceTime() || len(hop.epochs) > 1 ||
 			c.hasSwitchFault(hop.SwitchID, c.readableTime, history.SwitchRestart, history.AgentOutage)
@@ -243,6 +244,15 @@ func (c *traceCheck) missedPacket(hop *hopTruth) bool {
 		}
 	}
 	return false
+}
+
+// wasUnarmedForVanishedPacket reports whether hop could not have logged a marked packet that vanished on its way to addressedID.
+func (c *traceCheck) wasUnarmedForVanishedPacket(hop *hopTruth, addressedID string, reply bool) bool {
+	return c.countPackets(reply, func(p *packetTruth) bool {
+		return p.has(func(e *event) bool {
+			return e.Peer == addressedID && p.vanishesAfter(e) && !hop.isArmed(p.mark.time.Add(-armingTolerance), e.time)
+		})
+	}) > 0
 }
 
 // wasNotConfirmed reports whether a fault kept the confirmation of hop from the collector that decided.
