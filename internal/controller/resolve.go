@@ -246,7 +246,7 @@ func (r *resolver) addDestinationHints(nics []*pb.NIC) {
 	var switchIDs []string
 	for _, nic := range nics {
 		switchIDs = append(switchIDs, nic.GetSwitchId())
-		r.predictReplyOrigin(nic.GetSwitchId(), inventory.FormatPortName(nic))
+		r.predictReplyOrigin(nic.GetSwitchId(), inventory.FormatPortName(nic), r.findReplySelector(nic))
 	}
 	r.addFailoverGroup(switchIDs)
 	r.addDestinations(pb.Direction_forward, nics...)

@@ -113,7 +113,9 @@ func (s *summarizer) excludeForeignReplies() {
 		// Without the records of every hop, an endpoint between two NATs may only be unknown.
 		isDecided := s.log.traits[records[len(records)-1].eventIndex].isDelivery || own.tracedReplies[first.Selector()] ||
 			(len(own.tracedReplies) > 0 && !origin.GetFollowsDeliveries() && proof.HasWildcard(origin.GetSelector()))
-		if isDecided && (hasOtherClient || hasOtherServer) {
+		// A predicted selector marks before any request. Without one, its packets are no replies.
+		lacksRequest := origin.GetIsPredicted() && !origin.GetFollowsDeliveries() && !own.deliveryPorts[origin.GetPort()]
+		if lacksRequest || isDecided && (hasOtherClient || hasOtherServer) {
 			foreignIDs, s.packets[packetID] = foreignIDs.Add(packetID), nil
 		}
 	}
@@ -127,10 +129,12 @@ type ownEndpoints struct {
 	selectors []flow.Selector
 	// tracedReplies has the reversed tuple of each delivery that has a record from every hop.
 	tracedReplies map[flow.Selector]bool
+	// deliveryPorts has the name of the port of each delivery.
+	deliveryPorts map[string]bool
 }
 
 func (s *summarizer) listOwnEndpoints() ownEndpoints {
-	own := ownEndpoints{clients: map[netip.AddrPort]bool{}, servers: map[netip.Addr]bool{}, tracedReplies: map[flow.Selector]bool{}}
+	own := ownEndpoints{clients: map[netip.AddrPort]bool{}, servers: map[netip.Addr]bool{}, tracedReplies: map[flow.Selector]bool{}, deliveryPorts: map[string]bool{}}
 	for _, origin := range s.evidence.GetOrigins() {
 		if selector, err := flow.SelectorFromProto(origin.GetSelector()); err == nil && origin.GetDirection() == pb.Direction_forward {
 			own.selectors, own.servers[selector.Destination.Addr()] = append(own.selectors, selector), true
@@ -149,6 +153,9 @@ func (s *summarizer) listOwnEndpoints() ownEndpoints {
 			}
 			if traits.getHopIndex() == nextHopIndex {
 				nextHopIndex++
+			}
+			if traits.isDelivery {
+				own.deliveryPorts[s.log.events[held.eventIndex].GetPeer()] = true
 			}
 			if traits.isDelivery && traits.getHopIndex() < nextHopIndex {
 				own.tracedReplies[tuple.Reverse().Selector()] = true

@@ -69,7 +69,7 @@ type Explanation struct {
 // Explainer finds the ACL that drops a packet. It is not safe for concurrent use.
 type Explainer struct {
 	Host
-	// NorthboundAddresses are as in Remote, and use the TLS files of Host.Southbound. Without them a rule ID is a hint.
+	// NorthboundAddresses are as in Remote, and use the TLS files of Host.Southbound. Without them a denial has no rule ID.
 	NorthboundAddresses string
 	acls                aclFinder
 	// A logical flow keeps its match and actions for as long as it exists.
@@ -125,8 +125,10 @@ func (e *Explainer) Explain(ctx context.Context, packet *Packet) (Explanation, e
 	if content, isACL := deciding.getACL(); isACL {
 		northbound := e.Southbound
 		northbound.Addresses = e.NorthboundAddresses
-		if drop.RuleID = deciding.getHintedID(); northbound.Addresses != "" {
+		if northbound.Addresses != "" {
 			drop.RuleID, explanation.RuleIDError = e.acls.findID(ctx, state, &northbound, aclKey{content, matched[len(matched)-1].datapathKey})
+		} else if hintedID := deciding.getHintedID(); hintedID != "" {
+			drop.RuleText += fmt.Sprintf(" [ACL %s, or an equal one that replaced it]", hintedID)
 		}
 		drop.IsRuleUnknown = drop.RuleID == ""
 	}

@@ -200,15 +200,16 @@ func (p *Prover) HasFollowedDeliveries(origin *fact.Sampling) bool {
 }
 
 // isUnusedPrediction reports whether the origin with originIndex is predicted, and nothing shows a packet at its port.
-// Its sampler marks only after a marked packet was delivered there.
+// A sampler that follows deliveries marks only after one. The marks of any other do not show a delivery.
 func (p *Prover) isUnusedPrediction(originIndex int) bool {
 	origin := p.Evidence.Origins[originIndex]
 	if !origin.GetIsPredicted() || !p.UsesFormat4Rules() {
 		return false
 	}
 	sampling := p.GetSampling(originIndex)
-	return sampling.MatchedCount == 0 && sampling.Final.GetDeliveryCount() == 0 && !slices.ContainsFunc(p.Evidence.GetTrails(), func(records *pb.Trail) bool {
-		return int(fact.FindGrant(p.Evidence.GetGrants(), packetset.Set(records.GetPacketIds()).First()).GetOriginIndex()) == originIndex ||
+	isFollower := origin.GetFollowsDeliveries()
+	return (!isFollower || sampling.MatchedCount == 0) && sampling.Final.GetDeliveryCount() == 0 && !slices.ContainsFunc(p.Evidence.GetTrails(), func(records *pb.Trail) bool {
+		return isFollower && int(fact.FindGrant(p.Evidence.GetGrants(), packetset.Set(records.GetPacketIds()).First()).GetOriginIndex()) == originIndex ||
 			slices.ContainsFunc(records.GetSteps(), func(step *pb.Step) bool {
 				return p.GetEpoch(step).Hop == sampling.Hop && IsDelivery(p.GetEvent(step)) && p.GetEvent(step).GetPeer() == origin.GetPort()
 			})

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/proof"
@@ -112,7 +110,8 @@ func (t *Tracer) proposeReplyOrigin(candidate *pb.Origin) {
 			continue
 		}
 		if other.GetSwitchId() == candidate.GetSwitchId() {
-			if (proto.Equal(other, candidate) || (other.GetFollowsDeliveries() && other.GetPort() == candidate.GetPort())) && !t.hasPortReturned(index) {
+			isEqual := proof.IsSameEntry(other, candidate) && other.GetEchoIdentifier() == candidate.GetEchoIdentifier() && !candidate.GetFollowsDeliveries()
+			if (isEqual || (other.GetFollowsDeliveries() && other.GetPort() == candidate.GetPort())) && !t.hasPortReturned(index) {
 				return
 			}
 			switchCount++
@@ -166,13 +165,20 @@ func (t *Tracer) predictReplyOrigins() {
 		}
 		dueTime := t.origins[index].stateTime + predictionDelay
 		t.wakeAt(dueTime)
-		t.isPredicting = t.now >= dueTime
+		if t.isPredicting = t.now >= dueTime; !t.isPredicting {
+			return
+		}
 	}
 	for _, predicted := range t.plan.GetPredictedReplyOrigins() {
-		if t.isPredicting && t.canFollowDeliveries(t.openSession(predicted.GetSwitchId())) {
+		switch s := t.openSession(predicted.GetSwitchId()); {
+		case t.canFollowDeliveries(s):
 			candidate := t.buildFollower(predicted.GetSwitchId(), predicted.GetPort())
 			candidate.IsPredicted = true
 			t.proposeReplyOrigin(candidate)
+		case s.state == pb.ArmState_armed && predicted.GetSelector() != nil && !t.plan.GetProbe():
+			t.proposeReplyOrigin(&pb.Origin{
+				Direction: pb.Direction_reply, SwitchId: s.switchID, Port: predicted.GetPort(), Selector: predicted.GetSelector(), IsPredicted: true,
+			})
 		}
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/explain"
 	"github.com/curiocloud/hoptrace/internal/lab/draw"
 	"github.com/curiocloud/hoptrace/internal/lab/history"
@@ -73,6 +75,10 @@ func (w *world) addTrace(trace *Trace, f *runningFlow) {
 	}
 	if last := f.Route[len(f.Route)-1]; trace.TraceReplies && !f.hasLoadBalancer() && slices.Contains(trace.HintSwitchIDs, last.SwitchIDs[0]) {
 		stored.plan.PredictedReplyOrigins = []*pb.Origin{{Direction: pb.Direction_reply, SwitchId: last.SwitchIDs[0], Port: f.getExitPort(0)}}
+		if selector, err := flow.SelectorFromProto(request.GetFlow()); err == nil && selector.Source.IsSingleIP() && selector.Destination.IsSingleIP() && !f.FromOutside &&
+			f.getExitPort(0) != agent.ExternalPortName && !slices.ContainsFunc(f.Route, func(stage Stage) bool { return stage.HasSourceNAT }) {
+			stored.plan.PredictedReplyOrigins[0].Selector = selector.FirstTuple().Reverse().Selector().Proto()
+		}
 	}
 	for _, stage := range f.Route {
 		if stage.StandbyID != "" {
