@@ -65,7 +65,7 @@ func NewCommand() *cobra.Command {
 	flags.BoolVar(&c.usesNFTables, "nftables", false, "name the nftables rule of a denial; this adds two tables named hoptrace")
 	flags.Uint32Var(&c.socketMarkMask, "skb-mark-mask", 0xFFFF0000, "consecutive bits of skb->mark that nothing else on the host uses")
 	flags.Lookup("skb-mark-mask").DefValue = fmt.Sprintf("%#x", c.socketMarkMask)
-	flags.Uint16Var(&c.minUnderlayMTU, "min-underlay-mtu", pathmtu.MinMTU, "MTU that the underlay is known to have toward peers that answer no ICMP echo request")
+	pathmtu.AddFlag(flags, &c.minUnderlayMTU)
 	flags.Uint32Var(&c.ringKiB, "ring-kib", 16<<10, "size of the kernel's buffer of events; a marked packet takes 0.6 KiB")
 	flags.DurationVar(&c.refreshInterval, "refresh-interval", 2*time.Second, "time between readings of the interfaces, the peers and the ports")
 	cobra.CheckErr(command.MarkFlagRequired("underlay-interface"))

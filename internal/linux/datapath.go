@@ -22,6 +22,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/agentprocess"
 	"github.com/curiocloud/hoptrace/internal/linux/hooks"
 	"github.com/curiocloud/hoptrace/internal/linux/nftrace"
+	"github.com/curiocloud/hoptrace/internal/linux/pathmtu"
 	"github.com/curiocloud/hoptrace/internal/ovn"
 	"github.com/curiocloud/hoptrace/mark"
 )
@@ -50,13 +51,14 @@ type datapath struct {
 	rules       ruleTable
 	counters    counterTable
 	tracepoints tracepointUse
-	paths       pathTable
+	paths       *pathmtu.Table
 
 	drainMutex sync.Mutex // Guards drains.
 	drains     []drainRequest
 
-	visitMutex sync.Mutex // Guards visits and their content. It is held during calls of the agent's hooks.
+	visitMutex sync.Mutex // Guards visits, their content and heldSends. It is held during calls of the agent's hooks.
 	visits     map[[mark.Size]byte]*visit
+	heldSends  map[mark.Tag][]heldSend
 
 	// Only runRefreshes uses these.
 	topology                    topology
@@ -78,7 +80,7 @@ type datapath struct {
 func run(ctx context.Context, c *config, process *agentprocess.Process) (err error) {
 	d := &datapath{
 		config: c, logger: process.Logger, wake: make(chan struct{}, 1), visits: map[[mark.Size]byte]*visit{},
-		rules: newRuleTable(), paths: newPathTable(int(c.minUnderlayMTU)), counters: counterTable{entries: map[uint64]*counterEntry{}},
+		rules: newRuleTable(), heldSends: map[mark.Tag][]heldSend{}, counters: counterTable{entries: map[uint64]*counterEntry{}},
 		ovnReader: ovn.Reader{Host: c.ovnHost, SwitchID: process.GetSwitchID()},
 		explainer: ovn.Explainer{Host: c.ovnHost, NorthboundAddresses: c.northboundAddresses}, explanations: newExplanationQueue(),
 		markReaders: nftrace.MarkReaderFinder{SocketMarkMask: c.socketMarkMask},
@@ -96,6 +98,7 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 		return err
 	}
 	defer func() { err = errors.Join(err, d.hooks.Close()) }()
+	d.paths = pathmtu.NewTable(pathmtu.Config{MinMTU: int(c.minUnderlayMTU), Now: d.clock.Now, StorePath: d.hooks.SetPeer, Logger: d.logger})
 	if d.events, err = d.hooks.NewEventReader(); err != nil {
 		return err
 	}
@@ -137,8 +140,7 @@ func (d *datapath) runDatapath(ctx context.Context) error {
 	group.Go(func() error { return d.runRounds(ctx, eventContext) })
 	group.Go(func() error { return d.runRefreshes(ctx) })
 	group.Go(func() error { return d.runExplanations(ctx) })
-	group.Go(func() error { return d.runPathChecks(ctx) })
-	group.Go(func() error { return d.runMeasurements(ctx) })
+	group.Go(func() error { return d.paths.Run(ctx) })
 	err := group.Wait()
 	if d.hooks.WaitForPrograms() == nil && d.events.Flush(eventContext) == nil {
 		d.tracer.EndOffers()

@@ -15,6 +15,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/linuxhost"
 	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 func (f *fixture) receiveOutput(t *testing.T) conformance.Output {
@@ -236,5 +237,19 @@ func TestOnlyARuleThatReadsTheAgentsMarkBitsSuspendsIt(t *testing.T) {
 	}
 	if expected := "in chain inet other rules reads bits of --skb-mark-mask"; !strings.Contains(f.ReadAgentLog(), expected) {
 		t.Errorf("the agent's log lacks %q", expected)
+	}
+}
+
+func TestMarkedPacketIsUnprovenIfTheMTUHasFallen(t *testing.T) {
+	t.Parallel()
+	f, tag := startWithLargeFlow(t)
+	observed := conformance.Observe(t, f, mark.Tag(tag), func() {
+		_, err := f.Peers.Run(nil, "nft", "table ip link { chain mtu { type filter hook input priority 0; ip length > 1404 drop; }; }")
+		largest := buildFrame(packet.Template{Flow: conformance.ToTunnel.GetFlow(), Size: largestSize, DontFragment: true})
+		requireSuccess(t, err, f.SendFromTunnel(mark.Mark{Tag: mark.Tag(tag), HopIndex: 1}.Append(nil), largest))
+	})
+	// A check that was still running may have found the new MTU before the packet.
+	if last := observed.Events[len(observed.Events)-1]; !last.GetMarkMissing() && (last.GetKind() != pb.EventKind_arrive || !observed.HasGap) {
+		t.Errorf("the events are %v and HasGap is %t, expected a gap in place of the send", observed.Events, observed.HasGap)
 	}
 }

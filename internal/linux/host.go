@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/netip"
 	"slices"
 
 	"github.com/vishvananda/netlink"
@@ -114,31 +113,4 @@ func (c *config) checkRoutingRules() error {
 		}
 	}
 	return err
-}
-
-// findPathMTUs returns the MTU toward each peer: the least of its route, that route's interface and the underlay
-// interfaces. It is 0 for a peer without a route, which is then sent no mark.
-func findPathMTUs(described topology, links []netlink.Link, roles map[netlink.Link]hooks.Role) (map[netip.Addr]int, error) {
-	const maxIPSize = 1<<16 - 1
-	underlayMTU, linkMTUs := maxIPSize, map[int]int{}
-	for _, link := range links {
-		if linkMTUs[link.Attrs().Index] = link.Attrs().MTU; roles[link] == hooks.Underlay {
-			underlayMTU = min(underlayMTU, link.Attrs().MTU)
-		}
-	}
-	handle, err := netlink.NewHandle(unix.NETLINK_ROUTE)
-	if err != nil {
-		return nil, err
-	}
-	defer handle.Close()
-	pathMTUs := map[netip.Addr]int{}
-	for address := range described.peers {
-		routes, err := handle.RouteGet(address.AsSlice())
-		if pathMTUs[address] = 0; err == nil && len(routes) > 0 {
-			if pathMTUs[address] = min(underlayMTU, linkMTUs[routes[0].LinkIndex]); routes[0].MTU != 0 {
-				pathMTUs[address] = min(pathMTUs[address], routes[0].MTU)
-			}
-		}
-	}
-	return pathMTUs, nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/agentprocess"
 	"github.com/curiocloud/hoptrace/internal/linux/hooks"
+	"github.com/curiocloud/hoptrace/internal/linux/pathmtu"
 	"github.com/curiocloud/hoptrace/internal/ovn"
 )
 
@@ -120,7 +121,7 @@ func (d *datapath) applyTopology() error {
 	if err := errors.Join(err, d.config.checkRoutingRules(), previous.checkUnderlays()); err != nil {
 		return err
 	}
-	pathMTUs, err := findPathMTUs(d.topology, links, roles)
+	pathMTUs, err := pathmtu.FindLocalMTUs(d.topology.peers, links, d.config.underlayInterfaces)
 	if err != nil {
 		return err
 	}
@@ -156,7 +157,7 @@ func (d *datapath) applyTopology() error {
 		d.tracer.RemovePort(port)
 	}
 	d.countReceiveDrops(roles)
-	return errors.Join(err, d.setPeers(pathMTUs))
+	return errors.Join(err, d.paths.SetPeers(pathMTUs, d.hooks.SetPeers))
 }
 
 // attachInterfaces completes view. A port whose programs cannot be attached is left out, so its packets are unproven.

@@ -109,7 +109,7 @@ func (d *datapath) findEarliestArrival() time.Duration {
 func (d *datapath) takeSettledVisits(completeTime time.Duration) (unsent []*visit, earliestArrivals map[mark.Tag]time.Duration) {
 	d.visitMutex.Lock()
 	defer d.visitMutex.Unlock()
-	earliestArrivals = map[mark.Tag]time.Duration{}
+	earliestArrivals = d.releaseSends()
 	for key, v := range d.visits {
 		switch tag := v.tag; {
 		case v.isSettled(completeTime):

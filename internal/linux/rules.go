@@ -66,7 +66,7 @@ func (d *datapath) installRule(rule agent.Rule, done func(error)) {
 	case rule.Kind == agent.SampleRule && conflict != nil:
 		done(*conflict)
 	case rule.Kind == agent.SampleRule:
-		d.checkPaths(func() { done(d.addSampler(rule)) })
+		d.paths.CheckPaths(func() { done(d.addSampler(rule)) })
 	default:
 		done(nil)
 	}

@@ -104,8 +104,12 @@ func (v *hostView) describePoint(event *hooks.Event) (packet agent.Packet, peer 
 
 // handleEvent records event, or adds it to its visit.
 func (d *datapath) handleEvent(event *hooks.Event) {
-	if event.Kind == hooks.LargeOnPath || event.Kind == hooks.MarkedOnPath {
-		d.paths.handleUse(event, d.clock.Now())
+	if event.Kind == hooks.LargeOnPath {
+		d.paths.NoteLargePacket(event.Peer.Get())
+		return
+	}
+	if event.Kind == hooks.MarkedOnPath {
+		d.paths.NoteMarkedPacket(event.Peer.Get())
 		return
 	}
 	view := d.view.Load()
@@ -151,7 +155,9 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 		d.addUnlistedSend(view, v, event)
 	case isKnown:
 		v.sentCount++
-		d.recordDeparture(v.logged, event, &packet, peer, link)
+		if !d.holdSend(v, event, &packet, peer) {
+			d.recordDeparture(v.logged, event, &packet, peer, link)
+		}
 	default:
 		v.hasUnlistedCopy = true
 	}

@@ -11,11 +11,14 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/agentprocess"
+	"github.com/curiocloud/hoptrace/internal/linux/pathmtu"
 	"github.com/curiocloud/hoptrace/internal/ovs/openflow"
 	"github.com/curiocloud/hoptrace/internal/ovs/wiretap"
 	"github.com/curiocloud/hoptrace/mark"
@@ -40,14 +43,27 @@ type Config struct {
 	RegisterIndex        int
 	MetadataIndex        int
 	RuleTimeout          time.Duration
+	MinUnderlayMTU       uint16
 }
 
 // Run serves collectors until ctx ends. Each connection to the bridge has an agent of its own, so a restart of
 // ovs-vswitchd ends all epochs, and collectors cannot connect while the bridge is unusable.
 func Run(ctx context.Context, config Config, process *agentprocess.Process) {
+	shared := &sharedState{config: config, logger: process.Logger, clock: agent.NewSystemClock(), wake: make(chan struct{}, 1)}
+	shared.paths.Table = pathmtu.NewTable(pathmtu.Config{
+		MinMTU: int(config.MinUnderlayMTU), Now: shared.clock.Now, Logger: process.Logger,
+		StorePath: func(netip.Addr, pathmtu.Path) error {
+			shared.paths.hasChanged.Store(true)
+			shared.notify()
+			return nil
+		},
+	})
+	var measurements sync.WaitGroup
+	defer measurements.Wait()
+	measurements.Go(func() { _ = shared.paths.Run(ctx) }) // It returns only the error of ctx.
 	lastMessage := ""
 	for ctx.Err() == nil {
-		wasConnected, err := serveBridge(ctx, config, process)
+		wasConnected, err := serveBridge(ctx, shared, process)
 		if ctx.Err() == nil && (wasConnected || err.Error() != lastMessage) {
 			lastMessage = err.Error()
 			process.Logger.Warn("bridge is unavailable; retrying", "bridge", config.Bridge, "error", err)
@@ -59,15 +75,21 @@ func Run(ctx context.Context, config Config, process *agentprocess.Process) {
 	}
 }
 
+// sharedState is common to all connections to the bridge.
+type sharedState struct {
+	config Config
+	logger *slog.Logger
+	clock  agent.Clock
+	wake   chan struct{}
+	paths  pathTable
+}
+
 // adapter is the agent.Datapath of one connection to the bridge.
 type adapter struct {
-	config   Config
-	logger   *slog.Logger
+	*sharedState
 	bridge   bridge
 	pipeline pipeline
-	clock    agent.Clock
 	agent    *agent.Agent
-	wake     chan struct{}
 
 	requestMutex sync.Mutex // Guards requests.
 	requests     requests
@@ -82,6 +104,9 @@ type adapter struct {
 	portSends                      sendMonitor
 	audit                          auditResult
 	ruleTexts                      map[uint32]string
+	underlays                      underlaySet
+	// maxArrivalSize is that of the largest frame that can arrive with a mark. otherOptionsSize is from sumOtherOptions.
+	maxArrivalSize, otherOptionsSize int
 	// logRules is indexed by tag, or by agent.AnyTag for the standing rule.
 	logRules      map[mark.Tag]agent.Rule
 	countRules    map[uint64]agent.Rule
@@ -95,9 +120,9 @@ type adapter struct {
 }
 
 // serveBridge always returns an error.
-func serveBridge(ctx context.Context, config Config, process *agentprocess.Process) (wasConnected bool, err error) {
+func serveBridge(ctx context.Context, shared *sharedState, process *agentprocess.Process) (wasConnected bool, err error) {
 	a := &adapter{
-		config: config, logger: process.Logger, bridge: bridge{config.Bridge, config.RunDirectory}, clock: agent.NewSystemClock(), wake: make(chan struct{}, 1),
+		sharedState: shared, bridge: bridge{shared.config.Bridge, shared.config.RunDirectory},
 		logRules: map[mark.Tag]agent.Rule{}, countRules: map[uint64]agent.Rule{}, visits: map[visitKey]*visit{}, ruleTexts: map[uint32]string{},
 	}
 	if a.connection, err = openflow.Dial(ctx, a.bridge.getSocketPath(), controllerID, a.notify); err != nil {
@@ -140,10 +165,17 @@ func (a *adapter) prepareBridge(ctx context.Context) (err error) {
 	if err := a.loadPorts(ctx); err != nil {
 		return err
 	}
+	if err := a.setPeers(ctx); err != nil {
+		return err
+	}
 	if err := a.mapMarkOption(ctx); err != nil {
 		return err
 	}
-	if err := a.bridge.changeFlows(ctx, append(a.pipeline.listBaseFlows(), a.pipeline.formatDeletionOfAllRules())); err != nil {
+	if err := a.bridge.changeFlows(ctx, slices.Concat(a.pipeline.listBaseFlows(), a.listPathFlows(), []string{a.pipeline.formatDeletionOfAllRules()})); err != nil {
+		return err
+	}
+	a.waitForMeasurements(ctx)
+	if err := a.updatePathFlows(ctx); err != nil {
 		return err
 	}
 	if err := a.markTaps.setFilter(wiretap.SelectMarks()); err != nil {
@@ -155,11 +187,11 @@ func (a *adapter) prepareBridge(ctx context.Context) (err error) {
 }
 
 func (a *adapter) loadPorts(ctx context.Context) (err error) {
-	var underlays underlaySet
-	if a.ports, underlays, err = a.bridge.loadPorts(ctx, a.config.UnderlayInterfaces); err != nil {
+	a.paths.hasChanged.Store(true)
+	if a.ports, a.underlays, err = a.bridge.loadPorts(ctx, a.config.UnderlayInterfaces); err != nil {
 		return err
 	}
-	return errors.Join(a.markTaps.setInterfaces(underlays), a.counterTaps.setInterfaces(underlays), a.watchPorts())
+	return errors.Join(a.markTaps.setInterfaces(a.underlays), a.counterTaps.setInterfaces(a.underlays), a.watchPorts())
 }
 
 // mapMarkOption chooses the field for the mark. The switch forwards marks once their option is mapped, so the mapping
@@ -176,9 +208,9 @@ func (a *adapter) mapMarkOption(ctx context.Context) error {
 	return nil
 }
 
-func (a *adapter) notify() {
+func (s *sharedState) notify() {
 	select {
-	case a.wake <- struct{}{}:
+	case s.wake <- struct{}{}:
 	default:
 	}
 }
@@ -235,7 +267,7 @@ func (a *adapter) runRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	a.areFlowsDeleted = stats.FlowCount == 0
+	a.areFlowsDeleted = a.areFlowsDeleted || stats.FlowCount < logTableFlowCount
 	a.losses.compareCounts(stats.PacketCount, a.roundIndex, startTime)
 	if err := a.readTaps(); err != nil {
 		return err
@@ -271,9 +303,9 @@ func (a *adapter) refreshState(ctx context.Context) (err error) {
 		a.arePortsStale = false
 	}
 	if !isDue {
-		return nil
+		return a.updatePathFlows(ctx)
 	}
-	a.refreshTime = a.clock.Now()
+	a.refreshTime, a.areFlowsDeleted = a.clock.Now(), false
 	a.audit.isCurrent = false
 	clear(a.ruleTexts)
 	if peers, err := agentprocess.ReadPeers(a.config.PeersFile); err == nil {
@@ -281,7 +313,10 @@ func (a *adapter) refreshState(ctx context.Context) (err error) {
 	} else {
 		a.logger.Warn("keeping the previous peers", "error", err)
 	}
-	commands := a.pipeline.listBaseFlows()
+	if err := a.setPeers(ctx); err != nil {
+		return err
+	}
+	commands := append(a.pipeline.listBaseFlows(), a.listPathFlows()...)
 	for _, rule := range a.logRules {
 		commands = append(commands, a.pipeline.listRuleAdditions(rule, a.config.RuleTimeout)...)
 	}
@@ -290,3 +325,11 @@ func (a *adapter) refreshState(ctx context.Context) (err error) {
 
 // HandlePortChange implements openflow.Handler.
 func (a *adapter) HandlePortChange() { a.arePortsStale = true }
+
+// HandleFlowDeletion implements openflow.Handler.
+func (a *adapter) HandleFlowDeletion(cookie uint64) {
+	if cookie == flowCookie {
+		// A packet may have left without a hook until the next round restores it.
+		a.areFlowsDeleted, a.losses.lastLossRound = true, a.roundIndex+1
+	}
+}

@@ -50,7 +50,9 @@ func (p pipeline) findUnhookedOutput(dump string) string {
 			return line
 		}
 		for _, match := range outputPattern.FindAllStringSubmatchIndex(actions, -1) {
-			if !strings.HasSuffix(actions[:match[2]], p.formatResubmit(outputHook)+",") {
+			// A bucket and write_actions are action sets, in which an output replaces the resubmit.
+			isInActionSet := strings.HasPrefix(line, "group_id=") || strings.Contains(actions[:match[2]], "write_actions(")
+			if isInActionSet || !strings.HasSuffix(actions[:match[2]], p.formatResubmit(outputHook)+",") {
 				return line
 			}
 		}

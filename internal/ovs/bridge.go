@@ -22,6 +22,8 @@ const portNameKey = "hoptrace-port"
 
 var markMappingPattern = regexp.MustCompile(fmt.Sprintf(`%#x\s+%#x\s+%d\s+tun_metadata(\d+)`, mark.OptionClass, mark.OptionType, mark.Size))
 
+var mappingPattern = regexp.MustCompile(`(\d+)\s+tun_metadata\d+`)
+
 // bridge runs ovs-ofctl and ovs-vsctl for one bridge.
 type bridge struct{ name, runDirectory string }
 
@@ -80,6 +82,16 @@ func (b bridge) findMarkField(ctx context.Context, defaultIndex int) (index int,
 		return 0, false, fmt.Errorf("%s is mapped to another option; --metadata-index must select an unused field", field)
 	}
 	return defaultIndex, false, nil
+}
+
+// sumOtherOptions returns the size of all Geneve options but the mark's that the bridge can send.
+func (b bridge) sumOtherOptions(ctx context.Context) (totalSize int, err error) {
+	mappings, err := b.runFlowCommand(ctx, "", "dump-tlv-map")
+	for _, match := range mappingPattern.FindAllStringSubmatch(markMappingPattern.ReplaceAllString(mappings, ""), -1) {
+		size, _ := strconv.Atoi(match[1]) // An option has at most 124 bytes.
+		totalSize += optionHeaderSize + size
+	}
+	return totalSize, err
 }
 
 // describeFlow returns the table, priority and match of the flow with cookie, or "" unless exactly one flow has it.

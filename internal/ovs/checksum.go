@@ -23,6 +23,12 @@ const (
 	endValidProbe
 	// clearActionSet is needed before an exit, after which Open vSwitch still executes the action set.
 	clearActionSet
+	// selectSizeRange calls checkSize for an output to a tunnel whose path may have no room for the mark.
+	selectSizeRange
+	// checkSize compares the frame with the sizeRange that has the operand as its index, and calls removeMark.
+	checkSize
+	// removeMark removes the mark if the frame exceeds only the first of the two sizes.
+	removeMark
 )
 
 // The layout of the scratch register in arithmeticTable.

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/curiocloud/hoptrace/internal/agentprocess"
+	"github.com/curiocloud/hoptrace/internal/linux/pathmtu"
 	"github.com/curiocloud/hoptrace/internal/ovs/openflow"
 )
 
@@ -55,6 +56,7 @@ func NewCommand() *cobra.Command {
 	flags.IntVar(&config.RegisterIndex, "register-index", 15, "number of the register that passes the argument to a hook")
 	flags.IntVar(&config.MetadataIndex, "metadata-index", maxMetadataIndex, "number of the tun_metadata field for the mark, unless one is mapped")
 	flags.DurationVar(&config.RuleTimeout, "rule-timeout", 30*time.Second, "time after which log rules expire if the agent stops renewing them")
+	pathmtu.AddFlag(flags, &config.MinUnderlayMTU)
 	for _, name := range []string{"underlay-interface", "peers-file"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}

@@ -1,7 +1,6 @@
 package ovs_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -68,33 +67,6 @@ func TestProbeNeverReachesAGuestAfterARestart(t *testing.T) {
 	expectedfailure.Run(t, "from a restart of Open vSwitch until its agent has connected, probes reach the guest", func(t testing.TB) {
 		if isDelivered {
 			t.Error("the guest received the probe, expected only the packet after it")
-		}
-	})
-}
-
-func TestMarkDoesNotTakeAPacketAboveTheNextLinksMTU(t *testing.T) {
-	t.Parallel()
-	const linkMTU, largestSize = 1400, 1400 - 50
-	f := startWithKilledAgent(t)
-	// The rig has one link for both directions, so a rule stands for the MTU of the way out.
-	_, err := f.Peers.Run(nil, "nft", fmt.Sprintf("table ip link { chain mtu { type filter hook input priority 0; ip length > %d drop; }; }", linkMTU))
-	requireSuccess(t, err)
-	isForwarded := func(encodedMark []byte) bool {
-		largest := packet.Build(nil, &packet.Template{Flow: conformance.ToTunnel.GetFlow(), Size: largestSize})
-		requireSuccess(t, f.SendFromTunnel(encodedMark, largest), f.SendFromTunnel(nil, conformance.ToTunnel.BuildFrame(1)))
-		if len(f.receiveOutput(t).Frame) < largestSize {
-			return false
-		}
-		f.receiveOutput(t)
-		return true
-	}
-	if !isForwarded(nil) {
-		t.Fatal("the largest packet was dropped without a mark")
-	}
-	isMarkedForwarded := isForwarded(mark.Mark{Tag: 1, HopIndex: 1}.Append(nil))
-	expectedfailure.Run(t, "Open vSwitch drops a marked packet that exceeds the next link's MTU", func(t testing.TB) {
-		if !isMarkedForwarded {
-			t.Error("the marked packet was dropped, expected it to be forwarded as without its mark")
 		}
 	})
 }

@@ -42,7 +42,7 @@ func (d *lossDetector) countMessage(key logKey) (isRepeated bool) {
 // compareCounts takes the log flow's packet count, after the messages that preceded it have been counted.
 func (d *lossDetector) compareCounts(loggedCount uint64, roundIndex int, now time.Duration) {
 	if deficit := loggedCount - d.receivedCount; deficit != d.deficit {
-		d.deficit, d.lastLossRound = deficit, roundIndex
+		d.deficit, d.lastLossRound = deficit, max(d.lastLossRound, roundIndex)
 	}
 	if now-d.rotationTime > repeatMemory {
 		d.recentKeys, d.earlierKeys, d.rotationTime = nil, d.recentKeys, now

@@ -73,3 +73,14 @@ func TestDeletedFlowsAreRestoredBeforeTheRenewal(t *testing.T) {
 	waitUntil(t, "the agent has restored its flows", func() bool { return f.runFlowCommand(t, "dump-flows", "table=240") != "" })
 	f.expectOwnMarks(t)
 }
+
+func TestEachDeletedHookIsRestoredBeforeTheRenewal(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, "--rule-timeout=1h")
+	f.observeFrames(t)
+	for _, hook := range []string{"table=240", "table=241"} {
+		f.runFlowCommand(t, "del-flows", hook)
+		waitUntil(t, "the agent has restored "+hook, func() bool { return f.runFlowCommand(t, "dump-flows", hook) != "" })
+	}
+	f.expectOwnMarks(t)
+}

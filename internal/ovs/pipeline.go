@@ -31,12 +31,13 @@ const (
 	// flowCookie is "hoptrace" in ASCII.
 	flowCookie = 0x686F707472616365
 	// controllerID keeps the adapter's packet-in messages from the operator's controllers, whose ID is 0.
-	controllerID   = 0x6874
-	hopIndexOffset = 1
-	markBitCount   = 8 * mark.Size
+	controllerID      = 0x6874
+	logTableFlowCount = 2
+	hopIndexOffset    = 1
+	markBitCount      = 8 * mark.Size
 )
 
-// pipeline writes the adapter's flows in the syntax of ovs-ofctl. They change no field but the mark.
+// pipeline writes the adapter's flows in the syntax of ovs-ofctl. They change no field but the mark and checkedField.
 type pipeline struct {
 	firstTable uint8
 	// metadataIndex is the number of the tun_metadata field that holds the mark.
@@ -84,9 +85,18 @@ func (p pipeline) listBaseFlows() []string {
 		if hook == arriveHook {
 			actions = append(actions, p.formatResubmit(incrementTable))
 		}
+		if hook == outputHook {
+			actions = append(actions, p.formatSelection(selectSizeRange), p.formatResubmit(arithmeticTable))
+		}
 		flows = append(flows, p.formatFlow(hook, field, append(actions, "pop:"+scratch)...))
 	}
 	flows = append(flows, p.formatFlow(logTable, field, fmt.Sprintf("controller(id=%d)", controllerID)))
+	for t := range tableCount {
+		// This flow reports the deletion of its table's flows. Open vSwitch 3.1 exits if it reports one that matches tun_metadata.
+		if t != ruleTable {
+			flows = append(flows, p.formatFlow(t, "send_flow_rem,priority=0"))
+		}
+	}
 	return slices.Concat(flows, p.listProbeFlows(), p.listIncrementFlows(), p.listArithmeticFlows())
 }
 

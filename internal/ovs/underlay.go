@@ -75,7 +75,7 @@ func (a *adapter) handleMarkedPacket(packet *wiretap.Packet, isListed bool) {
 	lowerBound, upperBound := a.timeConverter.convert(packet.Time, a.previousRoundTime+1, v.lastSeenTime)
 	if packet.IsOutgoing {
 		packet.Inner.Time = upperBound
-		v.sends = append(v.sends, tunnelPacket{a.peers.GetSwitchID(packet.Peer), slices.Clone(packet.Mark), packet.Inner})
+		v.sends = append(v.sends, tunnelPacket{packet.Peer, slices.Clone(packet.Mark), packet.Inner})
 		return
 	}
 	if v.receiveCount == 0 && len(v.sends) == 0 {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/internal/linux/pathmtu"
 	"github.com/curiocloud/hoptrace/internal/ovs/openflow"
 	"github.com/curiocloud/hoptrace/internal/ovs/wiretap"
 	"github.com/curiocloud/hoptrace/mark"
@@ -49,12 +50,12 @@ type visit struct {
 }
 
 type tunnelPacket struct {
-	peer   string
+	peer   netip.Addr
 	mark   []byte
 	packet agent.Packet
 }
 
-// exit is a call of outputHook, denyHook or dropHook.
+// exit is a call of outputHook, denyHook or dropHook, or a markRemoval.
 type exit struct {
 	hook     table
 	argument uint32
@@ -64,6 +65,14 @@ type exit struct {
 	packet            agent.Packet
 	// digest is that of the frame of an output.
 	digest uint64
+}
+
+// getPeer returns the remote address of an output to a tunnel port.
+func (e *exit) getPeer() netip.Addr {
+	if remote, err := netip.ParseAddr(e.port.options["remote_ip"]); err == nil {
+		return remote
+	}
+	return e.tunnelDestination
 }
 
 // openVisit returns the visit of a packet with carried, or nil if it cannot have one. isIncremented says that the
@@ -95,7 +104,7 @@ func (a *adapter) HandlePacketIn(packetIn *openflow.PacketIn) {
 	if len(encodedMark) != mark.Size {
 		return
 	}
-	isRepeated := a.losses.countMessage(logKey{hook, [mark.Size]byte(encodedMark)})
+	isRepeated := hook != markRemoval && a.losses.countMessage(logKey{hook, [mark.Size]byte(encodedMark)})
 	parsed, err := mark.Parse(encodedMark)
 	if err != nil {
 		return // The packet socket has reported it.
@@ -106,19 +115,24 @@ func (a *adapter) HandlePacketIn(packetIn *openflow.PacketIn) {
 	}
 	packet.Flow.Network = uint32(packetIn.TunnelID)
 	if hook == arriveHook {
-		v.arrivals = append(v.arrivals, tunnelPacket{a.peers.GetSwitchID(packetIn.TunnelSource), slices.Clone(encodedMark), packet})
+		v.arrivals = append(v.arrivals, tunnelPacket{packetIn.TunnelSource, slices.Clone(encodedMark), packet})
 		// The base flows end a probe and remove the last mark, and connection tracking can hold a fragment for 15 s.
 		v.mayEndUnlogged = v.mayEndUnlogged || isRepeated || parsed.Probe || parsed.HopIndex == mark.MaxHopIndex ||
 			packet.FragmentOffset != 0 || packet.FragmentLength != 0
 		return
 	}
 	logged := exit{hook: hook, argument: packetIn.Registers[a.pipeline.argumentRegister], tunnelDestination: packetIn.TunnelDestination, packet: packet}
+	if hook == markRemoval {
+		logged.port, v.geneveOutputCount = a.ports[logged.argument], max(0, v.geneveOutputCount-1)
+	}
 	if hook == outputHook {
 		logged.digest = wiretap.HashFrame(packetIn.Frame)
 		if logged.port = a.ports[logged.argument]; logged.port == nil {
 			a.arePortsStale = true
 		} else if logged.port.interfaceType == "geneve" {
-			v.geneveOutputCount++
+			if v.geneveOutputCount++; len(packetIn.Frame) >= pathmtu.LargeFrameSize {
+				a.paths.NoteLargePacket(logged.getPeer())
+			}
 			return
 		} else if logged.argument == packetIn.InPort {
 			logged.port = nil
@@ -152,6 +166,9 @@ func (a *adapter) settleVisits(ctx context.Context) error {
 	}
 	for _, key := range keys {
 		v := a.visits[key]
+		if v.isArmed && slices.ContainsFunc(v.sends, func(send tunnelPacket) bool { return a.confirmSend(send) == pathmtu.SendPending }) {
+			continue
+		}
 		isExplained := v.isArmed && a.isExplained(ctx, v)
 		if !isExplained && a.roundIndex-v.firstRound < maxVisitRoundCount {
 			continue
@@ -177,15 +194,15 @@ func (a *adapter) reportVisit(ctx context.Context, v *visit) (isReported bool) {
 		if v.receiveCount == 0 {
 			arrival.packet.ReceiveDelay = idleInterval // The time of arrival is unknown, and must not count as a slow link.
 		}
-		logged = a.agent.ArriveFromTunnel(arrival.peer, pb.Link_geneve, arrival.mark, &arrival.packet)
+		logged = a.agent.ArriveFromTunnel(a.peers.GetSwitchID(arrival.peer), pb.Link_geneve, arrival.mark, &arrival.packet)
 	}
 	isReported = true
 	for _, send := range v.sends {
-		if !send.packet.Flow.Source.IsValid() {
+		if !send.packet.Flow.Source.IsValid() || a.confirmSend(send) == pathmtu.SendUncertain {
 			isReported = false
 			continue
 		}
-		a.agent.LeaveToTunnel(logged, send.peer, pb.Link_geneve, send.mark, &send.packet)
+		a.agent.LeaveToTunnel(logged, a.peers.GetSwitchID(send.peer), pb.Link_geneve, send.mark, &send.packet)
 	}
 	for index := range v.exits {
 		isReported = a.reportExit(ctx, logged, &v.exits[index], v.arrivalTime) && isReported
@@ -209,11 +226,9 @@ func (a *adapter) reportExit(ctx context.Context, logged agent.Visit, e *exit, a
 		return false
 	case e.port.interfaceType == "vxlan":
 		// The send is not confirmed, but no verdict rests on a leave without a mark.
-		destination, err := netip.ParseAddr(e.port.options["remote_ip"])
-		if err != nil {
-			destination = e.tunnelDestination
-		}
-		a.agent.LeaveToTunnel(logged, a.peers.GetSwitchID(destination), pb.Link_vxlan, nil, &e.packet)
+		a.agent.LeaveToTunnel(logged, a.peers.GetSwitchID(e.getPeer()), pb.Link_vxlan, nil, &e.packet)
+	case e.hook == markRemoval:
+		a.agent.LeaveToTunnel(logged, a.peers.GetSwitchID(e.getPeer()), pb.Link_geneve, nil, &e.packet)
 	case e.port.isKernelDevice() && a.links.HasAccepted(e.port.interfaceIndex, int(e.packet.Size), arrivalTime):
 		var isSent bool
 		if e.packet.Time, isSent = a.portSends.takeSend(e.port.interfaceIndex, e.digest, arrivalTime); !isSent {

@@ -10,16 +10,11 @@ import (
 	"github.com/cilium/ebpf/asm"
 
 	"github.com/curiocloud/hoptrace/internal/linux/bpf"
+	"github.com/curiocloud/hoptrace/internal/linux/pathmtu"
 )
 
-// Path is what is known of the way to a peer. Its sizes are those of the outer IP packet.
-type Path struct {
-	// MaxMarkedSize bounds the packets that are sent with a mark.
-	MaxMarkedSize int
-	// MeasuredMTU, unless it is 0, is a lower MTU than MaxMarkedSize. A packet that only its mark takes above it is sent
-	// without the mark. A larger one keeps it, because the path does not carry it anyway.
-	MeasuredMTU int
-}
+// Path is what the programs may send to a peer.
+type Path = pathmtu.Path
 
 // peer is a Path in the kernel, with the sizes of the UDP payload.
 type peer struct {

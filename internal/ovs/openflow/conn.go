@@ -23,6 +23,7 @@ const (
 	typeEchoRequest      = 2
 	typeEchoReply        = 3
 	typeExperimenter     = 4
+	typeFlowRemoved      = 11
 	typePortStatus       = 12
 	typeMultipartRequest = 18
 	typeMultipartReply   = 19
@@ -35,6 +36,7 @@ const (
 	formatPacketIn2          = 2
 
 	reasonActionMask  = 1 << 1
+	reasonDeleteMask  = 1 << 2
 	portStatusAllMask = 0x7
 
 	multipartAggregate = 2
@@ -49,6 +51,7 @@ const (
 type Handler interface {
 	HandlePacketIn(packetIn *PacketIn)
 	HandlePortChange()
+	HandleFlowDeletion(cookie uint64)
 }
 
 // Conn is a connection to one bridge. Only Close may be called concurrently.
@@ -84,7 +87,7 @@ func Dial(ctx context.Context, path string, controllerID uint16, notify func()) 
 	greeting := encodeMessage(typeHello, nil)
 	greeting = append(greeting, encodeMessage(typeExperimenter, encodeWords(niciraVendor, subtypeSetPacketInFormat, formatPacketIn2))...)
 	greeting = append(greeting, encodeMessage(typeExperimenter, encodeWords(niciraVendor, subtypeSetControllerID, 0, uint32(controllerID)))...)
-	greeting = append(greeting, encodeMessage(typeSetAsync, encodeWords(reasonActionMask, 0, portStatusAllMask, 0, 0, 0))...)
+	greeting = append(greeting, encodeMessage(typeSetAsync, encodeWords(reasonActionMask, 0, portStatusAllMask, 0, reasonDeleteMask, 0))...)
 	if _, err := connection.Write(greeting); err != nil {
 		c.Close()
 		return nil, err
@@ -158,6 +161,10 @@ func (c *Conn) dispatchMessage(message []byte, handler Handler) error {
 		message[1] = typeEchoReply
 		_, err := c.connection.Write(message)
 		return err
+	case typeFlowRemoved:
+		if len(body) >= 8 {
+			handler.HandleFlowDeletion(binary.BigEndian.Uint64(body))
+		}
 	case typePortStatus:
 		handler.HandlePortChange()
 	case typeExperimenter:
