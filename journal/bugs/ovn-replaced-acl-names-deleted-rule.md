@@ -10,7 +10,7 @@
 
 **Test.** `TestRuleIDIsThatOfTheSwitchsCurrentACL`, and `reproducers/connectors/ovn-replaced-acl-names-deleted-rule`.
 
-**Open without `--ovn-northbound`.** The first fix gave no ID there, so every denial at an agent with the flags of 0.2.0 lost its ID. That was worse than the stale ID of an equal rule, and was undone.
-`connectors/ovn-replaced-acl-without-northbound` is expected to fail.
+**Without `--ovn-northbound`.** The first fix gave no ID there, and was undone because every such denial lost its pointer to the ACL. Now the denial has no rule ID, and its text has the hint, worded as uncertain.
+`connectors/ovn-replaced-acl-without-northbound` shows that.
 
 **Cost.** With that database, a traced denial causes one lookup a second in each database, and its ID can be that old.

@@ -6,8 +6,8 @@
 
 **Cause.** The switch forwards the option whatever the packet's size.
 
-**Fix.** None, and none was tried. The flows would have to call `check_pkt_larger` with the MTU toward each peer, which this agent does not measure.
+**Fix.** The agent measures its paths with the Linux agent's table, and the output hook removes a mark that does not fit. `check_pkt_larger` alone cannot do that: in `xlate_check_pkt_larger` its result holds only for the remaining actions of one flow, and the output is the caller's. The hook first forces a recirculation, which joins the actions of all callers. A packet that exceeds the MTU anyway keeps its mark, so that link is still named.
 
-**Test.** `TestMarkDoesNotTakeAPacketAboveTheNextLinksMTU`, which is expected to fail.
+**Test.** `TestMarkDoesNotTakeAPacketAboveTheNextLinksMTU`, whose link now has its MTU before the agent starts, and `TestSizeCheckKeepsEveryCopyAndEveryRewrite`.
 
-**Cost.** None.
+**Cost.** Echo requests, up to 2 s at the agent's start, and one recirculation of marked packets to such peers. Large packets to a peer that answers no echo are `mark_lost` without `--min-underlay-mtu`.
