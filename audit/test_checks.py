@@ -103,6 +103,17 @@ class ChecksTest(CheckTestCase):
             "a used ID is taken for unused": build_entries([0, 1, 3]), "a wrong count": build_entries([0, 1], delivered_count=3),
             "two fates": build_entries([0, 1], unproven_ids=[1])})
 
+    def test_unused_ids(self) -> None:
+        def build_entries(fault: str = "restart switch=host-1", fate: str = "discovery", logged_ids: Iterable[int] = (0,)) -> list[Json]:
+            groups = [{"fate": "delivered", "packet_ids": encode_bitmap([0])}, {"fate": fate, "packet_ids": encode_bitmap([1]), "may_be_unused": True}]
+            direction = {"direction": "forward", "packet_groups": groups, "delivered_count": 1, "unproven_count": int(fate == "unproven")}
+            evidence = {"grants": [{"packet_ids": {"count": 2}}], "origins": [{"switch_id": "host-1"}], "trails": [{"packet_ids": encode_bitmap(logged_ids)}]}
+            return [*build_trace({"directions": [direction]}, evidence=evidence), build_fault(fault, 1)]
+
+        self.assert_results(checks_sample.check_packet_fates, {"a restart of the first hop": build_entries()}, {
+            "a restart of the last hop": build_entries("restart switch=host-2"), "an ID with records": build_entries(logged_ids=[0, 1]),
+            "an ID of the sample": build_entries(fate="unproven")})
+
     def test_sample_size(self) -> None:
         def build_entries(packet_ids: range, verdict_time: float = 5, complete_epoch: int | None = None, state: str = "sampler_cap_reached",
                           grant_counts: tuple[int, ...] = (30,), **fields: Any) -> list[Json]:

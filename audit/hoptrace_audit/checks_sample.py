@@ -3,7 +3,7 @@
 from .checks_api import expand_ranges
 from .checks_time import list_verdict_times
 from .checks_verdict import compute_offset_bounds, decode_bitmap, list_named_sites, list_packet_ids, list_steps
-from .history import CONNECTION_FAULTS, History, Results, parse_duration
+from .history import AGENT_RESTART_FAULTS, CONNECTION_FAULTS, History, Results, parse_duration
 from .network import list_path_switches
 from .record import Json
 
@@ -18,9 +18,21 @@ ARMING_FAULTS = (*CONNECTION_FAULTS, "slow_arming", "refuse_arming", "fill_rule_
 MAX_RESTART_LOSS_SHARE = 0.25
 
 
-def count_unused_ids(direction: Json) -> int:
-    """Returns how many IDs have left the sample and may never have been used. discovery_count does not include them."""
-    return sum(len(decode_bitmap(group["packet_ids"])) for group in direction.get("packet_groups", []) if group.get("may_be_unused"))
+def list_unused_ids(direction: Json) -> set[int]:
+    """Returns the IDs that have left the sample and may never have been used. discovery_count does not include them."""
+    return {packet_id for group in direction.get("packet_groups", []) if group.get("may_be_unused") for packet_id in decode_bitmap(group["packet_ids"])}
+
+
+def list_excused_unused_ids(history: History, trace: Json, direction: Json) -> set[int]:
+    """Returns the IDs that direction may call unused: discovery IDs without a record, granted to a first hop that then restarted."""
+    first_hop_ids = [switch_id for switch_id in list_path_switches(history.get_flow(trace), direction["direction"])[0]
+                     if history.has_switch_fault(trace, switch_id, AGENT_RESTART_FAULTS)]
+    packet_ids = list_packet_ids(direction, "discovery") if first_hop_ids else set()
+    if evidence := trace.get("evidence"):
+        packet_ids &= expand_ranges(grant["packet_ids"] for grant in evidence["grants"]
+                                    if evidence["origins"][grant.get("origin_index", 0)]["switch_id"] in first_hop_ids)
+        packet_ids.difference_update(*(decode_bitmap(trail["packet_ids"]) for trail in evidence.get("trails", [])))
+    return packet_ids
 
 
 def check_packet_fates(history: History) -> Results:
@@ -32,8 +44,10 @@ def check_packet_fates(history: History) -> Results:
             groups = [(group["fate"], decode_bitmap(group["packet_ids"])) for group in direction.get("packet_groups", [])]
             packet_ids += [packet_id for _, group_ids in groups for packet_id in group_ids]
             problems += [f"a wrong {fate}_count" for fate in ("delivered", "lost", "unproven", "discovery")
-                         if direction.get(f"{fate}_count", 0) + (count_unused_ids(direction) if fate == "discovery" else 0)
+                         if direction.get(f"{fate}_count", 0) + (len(list_unused_ids(direction)) if fate == "discovery" else 0)
                          != sum(len(group_ids) for group_fate, group_ids in groups if group_fate == fate)]
+            if list_unused_ids(direction) and (used_ids := list_unused_ids(direction) - list_excused_unused_ids(history, trace, direction)):
+                problems.append(f"may_be_unused for the IDs {sorted(used_ids)}, which have records or no restart of their first hop")
         if len(packet_ids) != len(set(packet_ids)):
             problems.append("a packet with two fates")
         if missing_ids := {datagram[1] for datagram in history.marks.get(trace["tag"], [])}.difference(packet_ids):
@@ -109,7 +123,7 @@ def list_replaced_ids(trace: Json, direction: Json) -> set[int]:
 def find_discovery_problem(history: History, trace: Json, direction: Json) -> str | None:
     """Only a fault that leaves a hop unarmed excuses more than a few discovery packets. Those must be provisional, and a sample must follow them."""
     marked_count, replaced_ids = direction["marked_count"], list_replaced_ids(trace, direction)
-    discovery_count = direction.get("discovery_count", 0) + count_unused_ids(direction)
+    discovery_count = direction.get("discovery_count", 0) + len(list_unused_ids(direction))
     if replaced_ids:
         later_count = sum(packet_id > max(replaced_ids) for packet_id in list_packet_ids(direction, "delivered"))
         if later_count < min(MIN_REPLACEMENT_COUNT, marked_count // MAX_VOID_GRANT_RATIO):

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -19,6 +20,11 @@ const (
 	minReplyWatchDuration = time.Second
 	// A sampler that can mark leaves fewer than pauseIntervalCount intervals of its rate limit between two marks.
 	pauseIntervalCount = 4
+	// no_loss allows an uncovered share of up to maxUncoveredShare that its marks miss with minUncoveredMissProbability.
+	// The checker's estimate of that share may be too low by a factor of skippedShareTolerance.
+	maxUncoveredShare           = 0.1
+	minUncoveredMissProbability = 1e-3
+	skippedShareTolerance       = 2
 )
 
 // hadNoTraffic reports whether the first hops of the direction watched for packets, were not stalled, and had none.
@@ -118,8 +124,8 @@ func (c *traceCheck) hadMarkingPause(reply bool) bool {
 	return false
 }
 
-// hadExhaustedSampler reports whether unmarked packets of the direction entered between two marks of a sampler that had
-// reached its limit with the first. Such a pause may be too short for hadMarkingPause, but can take most of a burst.
+// hadExhaustedSampler reports whether the samplers of the direction skipped so much of the flow, while they had reached
+// their limits, that no_loss may be withheld. Such a pause may be too short for hadMarkingPause, but can take most of a burst.
 func (c *traceCheck) hadExhaustedSampler(reply bool) bool {
 	type samplerKey struct {
 		originIndex uint32
@@ -134,12 +140,23 @@ func (c *traceCheck) hadExhaustedSampler(reply bool) bool {
 			}
 		}
 	}
+	counts, interval := c.index.ListFlowCounts(c.trace, reply), 1/c.limits.MarksPerSecond
+	minShare := min(maxUncoveredShare, 1-math.Pow(minUncoveredMissProbability, 1/float64(c.countMarks(reply)))) / skippedShareTolerance
 	for key, marks := range marksBySampler {
+		var skippedCount int
+		var skippedSeconds float64
 		for index, previous := range marks[:len(marks)-1] {
-			if len(previous.hop.SamplerRequests) > 0 && previous.hop.CountAllowedMarks(uint64(key.originIndex), key.epoch, previous.time) <= index+1 &&
-				c.index.ListFlowCounts(c.trace, reply).Sum(history.CoverPeriods(previous.time, marks[index+1].time), ledger.Entered, "", "") > 2 {
-				return true
+			if len(previous.hop.SamplerRequests) > 0 && previous.hop.CountAllowedMarks(uint64(key.originIndex), key.epoch, previous.time) <= index+1 {
+				skippedCount += max(0, counts.Sum(history.CoverPeriods(previous.time, marks[index+1].time), ledger.Entered, "", "")-2)
+				if seconds := marks[index+1].time.Sub(previous.time).Seconds(); seconds > interval {
+					skippedSeconds += seconds
+				}
 			}
+		}
+		// The ledger's periods are longer than most pauses, so the share must hold for the time too.
+		enteredCount := counts.Sum(history.Span{Start: marks[0].time, End: marks[len(marks)-1].time}, ledger.Entered, marks[0].hop.SwitchID, "")
+		if skippedCount > 0 && float64(skippedCount) >= minShare*float64(enteredCount) && skippedSeconds >= minShare*(skippedSeconds+float64(len(marks))*interval) {
+			return true
 		}
 	}
 	return false
