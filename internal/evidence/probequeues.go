@@ -27,12 +27,13 @@ type probeLoss struct {
 	counterNumbers []uint16
 }
 
-// findProbeCongestion lists the switches whose queues may have overflowed only because of probes.
-func (s *summarizer) findProbeCongestion() {
+// findProbeCongestion lists the switches whose queues may have overflowed only because of probes. It returns the
+// pause of the probes that would test them, or 0.
+func (s *summarizer) findProbeCongestion() (pauseDuration time.Duration) {
 	if !s.evidence.GetProbe() {
-		return
+		return 0
 	}
-	losses := map[string]probeLoss{}
+	losses, probeInterval := map[string]probeLoss{}, time.Duration(float64(time.Second)/s.evidence.GetMarksPerSecond())
 	for packetID := range s.listPackets {
 		for index := range s.packets[packetID] {
 			entry := &s.packets[packetID][index]
@@ -53,13 +54,18 @@ func (s *summarizer) findProbeCongestion() {
 		if losses[switchID].vanishedCount > s.sumReceiveDrops(switchID) {
 			continue
 		}
-		isIndependent := losses[switchID].hasIndependentDrop && !s.hasBacklogGrown(losses[switchID].entry)
+		visits := s.listQueueVisits(losses[switchID].entry)
+		isIndependent := (losses[switchID].hasIndependentDrop && !hasBacklogGrown(visits, probeInterval)) || isFullAfterPause(visits)
 		missingCount, probability := s.measureTenantLoss(losses[switchID].counterNumbers)
 		missingCount = max(missingCount, s.sumMissingAt(switchID)-losses[switchID].droppedCount)
-		if missingCount < fact.MinCountedLoss && (!isIndependent || (missingCount == 0 && probability < maxProbeOnlyProbability)) {
+		if sparesTenant := missingCount == 0 && probability < maxProbeOnlyProbability; missingCount < fact.MinCountedLoss && (!isIndependent || sparesTenant) {
 			s.evidence.ProbeCongestedSwitchIds = append(s.evidence.ProbeCongestedSwitchIds, switchID)
+			if !sparesTenant {
+				pauseDuration = max(pauseDuration, computeProbePause(visits))
+			}
 		}
 	}
+	return pauseDuration
 }
 
 // sumReceiveDrops returns the packets of all flows that the NIC of switchID discarded during the trace.
@@ -70,33 +76,6 @@ func (s *summarizer) sumReceiveDrops(switchID string) (dropCount int64) {
 		}
 	}
 	return dropCount
-}
-
-// hasBacklogGrown reports whether a probe waited in the queue after entry for two probe intervals longer than the first.
-// The backlog of tenant packets that probes cause outlasts them. One that drains while they go on has another cause.
-func (s *summarizer) hasBacklogGrown(entry *record) (hasGrown bool) {
-	firstDelays := map[[2]int]int64{}
-	for _, records := range s.packets {
-		index := slices.IndexFunc(records, func(held record) bool { return s.entersSameSwitch(&held, entry) })
-		if index < 0 {
-			continue
-		}
-		next, _, nextCount := s.findNextRecord(records, index)
-		if nextCount == 0 || s.log.traits[next.eventIndex].getKind() == pb.EventKind_error {
-			continue
-		}
-		// The offset between two clocks cancels out.
-		epochs, delay := [2]int{int(records[index].epochIndex), int(next.epochIndex)}, next.time-records[index].time
-		if _, found := firstDelays[epochs]; !found {
-			firstDelays[epochs] = delay
-		}
-		intervalCount := time.Duration(delay-firstDelays[epochs]).Seconds() * s.evidence.GetMarksPerSecond()
-		if hasGrown && intervalCount < 1 {
-			return false
-		}
-		hasGrown = hasGrown || intervalCount > 2
-	}
-	return hasGrown
 }
 
 // sumMissingAt returns the packets, probes included, that the counts miss in switchID and on the links to it.

@@ -49,9 +49,10 @@ func (l *Log) Summarize(evidence *pb.Evidence) *proof.Prover {
 	s.checkMarks(vanished)
 	s.findMarkedLoss(vanished)
 	s.addBalances()
-	s.findProbeCongestion()
+	probePauseDuration := s.findProbeCongestion()
 	s.addMarkPeriods()
 	s.prover = proof.NewProver(evidence)
+	s.prover.ProbePauseDuration = probePauseDuration
 	for _, packetIDs := range s.groupPackets() {
 		s.addStepGroups(packetIDs)
 	}

@@ -3,6 +3,7 @@ package proof
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/curiocloud/hoptrace/internal/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -10,6 +11,9 @@ import (
 
 // Prover draws conclusions about packets from their records.
 type Prover struct {
+	// ProbePauseDuration is the pause that would show whether the probes have filled a queue, or 0. It is not stored.
+	ProbePauseDuration time.Duration
+
 	*fact.Set
 	// UnrecordedPremises lists those that were taken to hold because the evidence is too old to record them.
 	UnrecordedPremises []PremiseName

@@ -51,7 +51,8 @@ func (t *Tracer) listPathEnds(analysis *proof.Analysis, sample *proof.Sample) sa
 			result.lastMarkTime = max(result.lastMarkTime, end.lastTime)
 		}
 		switch {
-		case group.State == pb.Fate_lost || group.AwaitsOtherReceivers():
+		case group.State == pb.Fate_lost ||
+			(group.AwaitsOtherReceivers() && !slices.Contains(analysis.Evidence.GetProbeCongestedSwitchIds(), group.Site.SwitchID)):
 			end.provenCount = group.Count
 		case group.Missing.GetReason() == pb.InconclusiveReason_mark_lost ||
 			(group.IsPending() && t.openSession(group.Missing.SwitchID).isDown && !t.mayBeDelivered(sample.Direction, end.firstTime)):

@@ -30,6 +30,8 @@ type review struct {
 	// linkFailureTime and hasLinkFailure are the results of findLinkFailure.
 	linkFailureTime time.Duration
 	hasLinkFailure  bool
+	// probePauseDuration is that of the proof.Prover.
+	probePauseDuration time.Duration
 	// hasEndedPacket is set if a packet has come as far as it will.
 	hasEndedPacket, hasStrippedMarks bool
 	// hasMissingPacket is set if a packet that was marked a transit bound before the latest round is not known to be delivered.
@@ -154,7 +156,7 @@ func (t *Tracer) isBacklogIncomplete(s *session) bool {
 // analyze replaces the review, and stops marking if the answer is known.
 func (t *Tracer) analyze(summary *proof.Prover) {
 	analysis := summary.Analyze()
-	t.review = review{time: t.now, needsHints: t.review.needsHints, hintDueTime: unset}
+	t.review = review{time: t.now, needsHints: t.review.needsHints, hintDueTime: unset, probePauseDuration: summary.ProbePauseDuration}
 	r := &t.review
 	for index, grant := range summary.Evidence.GetGrants() {
 		r.usedCounts = append(r.usedCounts, grant.GetPacketIds().GetCount()-analysis.UnusedCounts[index])

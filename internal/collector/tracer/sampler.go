@@ -113,6 +113,7 @@ func (t *Tracer) paceOrigins() {
 	if t.hasSession(func(s *session) bool { return s.isDown && t.mayLeakProbes(s) }) {
 		t.stopMarking(pb.EndCause_path_unobservable)
 	}
+	keepsProbes := t.updateProbePause()
 	for _, o := range t.origins {
 		l := &o.limit
 		if o.isClosed || o.isStopping {
@@ -121,7 +122,7 @@ func (t *Tracer) paceOrigins() {
 		if l.sendTime != unset && o.sampler != nil && o.session.hasAnswered(l.sendTime) {
 			l.isAcknowledged = true
 		}
-		switch desired := t.chooseLimit(o); {
+		switch desired := t.chooseLimit(o, keepsProbes); {
 		case desired != l.desired:
 			l.request(desired)
 		case !l.isAcknowledged || o.sampler == nil || o.sampler.GetMarkLimit() >= desired:
@@ -150,7 +151,7 @@ func (t *Tracer) reviewForeignPause(l *markLimit) {
 }
 
 // chooseLimit keeps the cap from being spent on packets that can prove nothing.
-func (t *Tracer) chooseLimit(o *origin) uint32 {
+func (t *Tracer) chooseLimit(o *origin, keepsProbes bool) uint32 {
 	switch {
 	case t.hasSession(t.mayLeakProbes):
 		return 0
@@ -161,7 +162,11 @@ func (t *Tracer) chooseLimit(o *origin) uint32 {
 	case t.isPathBlocked(o):
 		return 0
 	}
-	return min(t.chooseCounterLimit(o.GetDirection()), t.chooseFailedLinkLimit(o))
+	limit := min(t.chooseCounterLimit(o.GetDirection()), t.chooseFailedLinkLimit(o))
+	if keepsProbes {
+		limit = min(limit, t.computeProbeLimit(o))
+	}
+	return limit
 }
 
 // mayLeakProbes reports whether the trace sends probes to s, whose host answers while its agent does not run. Only an agent

@@ -110,6 +110,8 @@ type Tracer struct {
 	watchedUntil   time.Duration
 	silentLinks    []silentLink
 	countedLinks   []countedLink
+	// probePauseTime is since when every sampler has kept its last probes.
+	probePauseTime time.Duration
 
 	// isPredicting is set once the flow has been idle, and hasOmittedOrigins once a limit has left replies unwatched.
 	isPredicting, hasOmittedOrigins bool
@@ -132,7 +134,7 @@ func New(now time.Duration, config Config) *Tracer {
 	duration := config.Plan.GetDeadline().AsDuration()
 	t := &Tracer{
 		config: config, plan: config.Plan, now: now, deadline: config.SubmitTime + duration, actions: Actions{WakeTime: now},
-		writeTime: unset, nextLookupTime: now, watchedUntil: unset, sessionsByID: map[string]*session{},
+		writeTime: unset, nextLookupTime: now, watchedUntil: unset, probePauseTime: unset, sessionsByID: map[string]*session{},
 		loss: lossWatch{signTime: unset, roundTime: unset, riseTime: unset, pollTime: unset, undeliveredSince: unset}, review: review{time: unset},
 		admission: newAdmission(config.Plan.GetPacketCap(), config.RecordLimit),
 	}

@@ -37,3 +37,31 @@ func TestProbesNameOnlyAQueueThatOverflowsWithoutThem(t *testing.T) {
 		}
 	}
 }
+
+func TestPauseOfProbesShowsWhetherAnotherFlowOverloadsTheQueue(t *testing.T) {
+	for name, test := range map[string]struct {
+		otherTraffic, limits string
+		expected             pb.Outcome
+	}{
+		"an overload from 2 s into the trace": {"packets_per_second=300 start=10s", "window=1m", pb.Outcome_dropped},
+		"an overload from 8 s into the trace": {"packets_per_second=300 start=16s", "window=1m", pb.Outcome_dropped},
+		"a slight overload":                   {"packets_per_second=210 start=10s", "window=1m", pb.Outcome_dropped},
+		"the window ends before the cap":      {"packets_per_second=300 start=10s", "window=6s", pb.Outcome_dropped},
+		"a load of 99%":                       {"packets_per_second=198 start=10s", "window=1m", pb.Outcome_inconclusive},
+		"a load of 90%":                       {"packets_per_second=180 start=10s", "window=1m", pb.Outcome_inconclusive},
+	} {
+		for _, queue := range []string{"transmit", "receive"} {
+			t.Run(name+"/"+queue, func(t *testing.T) {
+				result, _ := runScript(t, "settings seed=1 arm_ahead\nflow pattern=idle\n"+twoHosts+" stage switch_ids=c\n"+
+					"flow id=2 "+test.otherTraffic+"\n stage switch_ids=d\n stage switch_ids=b\n stage switch_ids=e\n"+
+					"trace tag=1 submit_time=8s packet_cap=300 marks_per_second=30 deadline=5m probe "+test.limits+"\n"+
+					// The simulation sends only the packets of traced flows.
+					"trace tag=2 flow_id=2 submit_time=9s packet_cap=300 marks_per_second=0.01 window=1m deadline=5m\n"+
+					"network-fault kind=exhaust_queue id=queue switch_id=b queue_limit.capacity=30 queue_limit.packets_per_second=200 queue="+queue)
+				if result.GetOutcome() != test.expected {
+					t.Errorf("outcome = %s with the cause {%v}, expected %s", result.GetOutcome(), result.GetDirections()[0].GetCause(), test.expected)
+				}
+			})
+		}
+	}
+}
