@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -42,14 +41,19 @@ var (
 // sessionSet tracks which controllers the collector dials.
 type sessionSet struct {
 	mutex sync.Mutex // Guards the fields below.
-	// configuredNames has the controller that last answered at each configured address.
-	configuredNames map[string]string
+	// configuredTicks has the last tick from each configured address.
+	configuredTicks map[string]receivedTick
 	// discovered has the other addresses.
 	discovered map[string]*discoveredController
 	// addedVoters has pb.Tick.AddedVoters of each controller, by its name. One that has lost its disk needs them back.
 	addedVoters map[string]map[string]string
 	// tickTime is when a tick last arrived. It is 0 before the first.
 	tickTime time.Duration
+}
+
+type receivedTick struct {
+	controllerName string
+	time           time.Duration
 }
 
 type discoveredController struct {
@@ -78,14 +82,20 @@ func (c *Collector) noteTick(tick *pb.Tick, address, name string, isConfigured b
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.tickTime == 0 {
-		s.configuredNames, s.discovered = map[string]string{}, map[string]*discoveredController{}
+		s.configuredTicks, s.discovered = map[string]receivedTick{}, map[string]*discoveredController{}
 		s.addedVoters = map[string]map[string]string{}
 	}
 	s.addedVoters[name] = tick.GetAddedVoters()
 	if s.tickTime = now; isConfigured {
-		s.configuredNames[address] = name
+		s.configuredTicks[address] = receivedTick{name, now}
 	}
-	configuredNames := slices.Collect(maps.Values(s.configuredNames))
+	// A controller that no longer answers at its configured address may have moved.
+	var configuredNames []string
+	for _, last := range s.configuredTicks {
+		if now-last.time <= maxTickAge {
+			configuredNames = append(configuredNames, last.controllerName)
+		}
+	}
 	for name, address := range tick.GetControllerAddresses() {
 		if s.discovered[address] == nil && !slices.Contains(configuredNames, name) && !slices.Contains(c.config.ControllerAddresses, address) {
 			c.config.Logger.Info("learned of a controller", "controller", name, "address", address)
