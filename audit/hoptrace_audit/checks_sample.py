@@ -24,13 +24,17 @@ def list_unused_ids(direction: Json) -> set[int]:
 
 
 def list_excused_unused_ids(history: History, trace: Json, direction: Json) -> set[int]:
-    """Returns the IDs that direction may call unused: discovery IDs without a record, granted to a first hop that then restarted."""
+    """Returns the IDs that direction may call unused: discovery IDs without a record, granted to a first hop that then restarted.
+
+    The single IDs that search for the path need no restart, because a trace can end before their first hop has reported them.
+    """
     first_hop_ids = [switch_id for switch_id in list_path_switches(history.get_flow(trace), direction["direction"])[0]
                      if history.has_switch_fault(trace, switch_id, AGENT_RESTART_FAULTS)]
-    packet_ids = list_packet_ids(direction, "discovery") if first_hop_ids else set()
+    packet_ids = list_packet_ids(direction, "discovery")
     if evidence := trace.get("evidence"):
         packet_ids &= expand_ranges(grant["packet_ids"] for grant in evidence["grants"]
-                                    if evidence["origins"][grant.get("origin_index", 0)]["switch_id"] in first_hop_ids)
+                                    if evidence["origins"][grant.get("origin_index", 0)]["switch_id"] in first_hop_ids
+                                    or not grant.get("is_provisional") and direction.get("outcome") != "no_loss" and grant.get("is_discovery"))
         packet_ids.difference_update(*(decode_bitmap(trail["packet_ids"]) for trail in evidence.get("trails", [])))
     return packet_ids
 
