@@ -18,7 +18,6 @@ const untrueReasonBug = "several faults at once give an untrue reason"
 var openBugs = map[string]string{
 	"link-named-3": strippedAndLostBug, "link-named-5": strippedAndLostBug,
 	"link-named-before-stalled-receiver":    strippedAndLostBug,
-	"delivered-elsewhere-for-a-duplicate":   "a last hop that duplicates a packet and drops one copy gives delivered_elsewhere",
 	"records-incomplete-after-store-outage": untrueReasonBug, "no-replies-at-a-standby": untrueReasonBug,
 	"untrue-sample-incomplete": untrueReasonBug, "untrue-mark-lost": untrueReasonBug,
 }

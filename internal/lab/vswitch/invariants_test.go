@@ -100,6 +100,9 @@ func (n *network) checkAgentRecords() {
 			record.Kind = pb.EventKind_arrive
 		case vswitch.EventLost:
 			record.Kind, record.Link, record.Peer = pb.EventKind_error, pb.Link_link_unspecified, ""
+			if event.Queue == pb.Queue_vm_nic {
+				record.Peer = serverPort
+			}
 			record.Drop = &pb.Drop{Reason: event.Reason, RuleId: event.RuleID, RuleGroup: event.RuleGroup, Queue: event.Queue, Mtu: event.MTU}
 		case vswitch.EventSent, vswitch.EventWithheld:
 			record.MarkMissing = event.Mark != vswitch.MarkIntact

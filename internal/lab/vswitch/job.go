@@ -128,6 +128,8 @@ type loss struct {
 	counter counter
 	faultID string
 	rule    *ACLRule // Formatted into drop.RuleText only for a marked packet.
+	// portName is that of the port whose queue refused the packet, if any.
+	portName string
 }
 
 func newTableLoss(reason pb.DropReason) loss {
@@ -148,7 +150,7 @@ func (s *Switch) discard(j *job, site Site, cause loss) {
 		if cause.rule != nil && j.truth.isMarked() {
 			cause.drop.RuleText = "deny " + cause.rule.Match.String()
 		}
-		j.datapath.agent.Discard(j.visit, &cause.drop, j.getHookPacket())
+		j.datapath.agent.DiscardAtPort(j.visit, cause.portName, &cause.drop, j.getHookPacket())
 	}
 	s.recordLoss(j, site, &cause, isReported)
 	s.finish(j)

@@ -120,6 +120,7 @@ func (s *Switch) enqueue(j *job, position pb.Queue, tableQueue *queue, next stag
 		s.CountReceiveDrops(1)
 		s.discard(j, SiteReceive, cause)
 	default:
+		cause.portName = j.nextHop.Port
 		s.discard(j, SiteHop, cause)
 	}
 }
