@@ -12,7 +12,12 @@ type linkCounts struct {
 	// sent is ordered by count, and then by time.
 	sent []sentPoint
 	// A point of received includes every packet that arrived before earliest, and none that arrived after latest.
-	received []countPoint
+	received         []countPoint
+	sender, receiver *Epoch
+	// delay is the longest time that a mark provably took between the two counters, up to the transit bound.
+	delay int64
+	// start, unless it is nil, is the receiver's count at a first anchor that was too prompt to be overtaken, dated at its leave.
+	start *countPoint
 }
 
 // sentPoint is a count of the sender that may omit up to uncertainCount marks, which left just as it was read.
@@ -36,9 +41,10 @@ func (c linkCounts) countSent() int64 {
 }
 
 // listFlowCounts returns the counts of the two flow counters of run. If no later run follows, they include the readings of the sender.
-func (s *summarizer) listFlowCounts(run *anchoredRun, isLastRun bool) (counts linkCounts) {
+func (s *summarizer) listFlowCounts(run *anchoredRun, delay int64, isLastRun bool) (counts linkCounts) {
 	first := run.passages[0]
 	senderClock, receiverClock := s.getClock(first.from), s.getClock(first.to)
+	counts.sender, counts.receiver, counts.delay = s.log.epochs[first.from.epochIndex], s.log.epochs[first.to.epochIndex], min(delay, s.evidence.GetTransitBound())
 	var arrivalCounts, crossedCounts []int64
 	for _, mark := range run.passages {
 		if mark.to != nil {
@@ -64,6 +70,9 @@ func (s *summarizer) listFlowCounts(run *anchoredRun, isLastRun bool) (counts li
 			counts.received = append(counts.received, countPoint{senderClock.Earliest(mark.from.time), receiverClock.Latest(mark.to.time), countUnmarked(mark.to.flowCount)})
 		}
 	}
+	if leaveTime := senderClock.Earliest(first.from.time); s.measureDelay(first) <= maxPromptDelay && !run.hasInversion {
+		counts.start = &countPoint{leaveTime, leaveTime, countUnmarked(first.to.flowCount)}
+	}
 	for _, value := range s.log.counters.get(first.to.counterNumber).readings {
 		counts.received = append(counts.received, newCountPoint(receiverClock, value.time, value.readTime, countUnmarked(value.count)))
 	}
@@ -72,10 +81,14 @@ func (s *summarizer) listFlowCounts(run *anchoredRun, isLastRun bool) (counts li
 			counts.sent = append(counts.sent, sentPoint{countPoint: newCountPoint(senderClock, value.time, value.readTime, count-int64(countUntil(crossedCounts, count)))})
 		}
 	}
-	slices.SortFunc(counts.sent, func(left, right sentPoint) int {
+	counts.sortSent()
+	return counts
+}
+
+func (c linkCounts) sortSent() {
+	slices.SortFunc(c.sent, func(left, right sentPoint) int {
 		return cmp.Or(cmp.Compare(left.count, right.count), cmp.Compare(left.earliest, right.earliest))
 	})
-	return counts
 }
 
 // listRequestedLinkCounts returns the counts of each pair of requested counters on link.
@@ -87,11 +100,21 @@ func (s *summarizer) listRequestedLinkCounts(link *suspectLink) (pairs []sampled
 		}
 		for counterID := range s.groupByRequestedCounter(receiver, link) {
 			markTimes, vanishTimes := s.listLeaveTimes(sender, link, counterID)
-			counts := linkCounts{s.listSentCounts(sender, link, counterID, markTimes, vanishTimes), receiver.listRequestedCounts(link.senderID, false, counterID)}
+			counts := linkCounts{
+				sent: s.listSentCounts(sender, link, counterID, markTimes, vanishTimes), received: receiver.listRequestedCounts(link.senderID, false, counterID),
+				sender: sender, receiver: receiver, delay: min(link.longestDelay, s.evidence.GetTransitBound()),
+			}
 			pairs = append(pairs, sampledCounts{counts, markTimes, vanishTimes})
 		}
 	}
 	return pairs
+}
+
+func (l *suspectLink) listRequestedCounts() (allCounts []linkCounts) {
+	for _, pair := range l.requestedCounts {
+		allCounts = append(allCounts, pair.linkCounts)
+	}
+	return allCounts
 }
 
 // sampledCounts is the counts of a pair of requested counters, and the result of listLeaveTimes for it.

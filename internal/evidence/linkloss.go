@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/fact"
-	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -64,24 +63,27 @@ func (c linkCounts) countDelayed(delay, maxDelay, lastStart int64) (packetCount 
 // provesLoss reports whether link loses packets. The inequality shows that only of a loss share above D divided by the
 // duration of the counts. A smaller one is proven by the delays of the marks, which are a random sample of the packets.
 func (s *summarizer) provesLoss(link *suspectLink) bool {
-	if s.computeFragmentProbability(link) <= maxWrongLinkProbability || s.computeSpanProbability(link) <= maxWrongLinkProbability {
+	if s.computeFragmentProbability(link) <= maxWrongLinkProbability {
+		link.isLossyAtAnyDelay = true
 		return true
 	}
 	// A loss that began after the marks vanished says nothing about them. Without flow counters no count need be that early.
-	maxDelay, lastStart, lastEnd, lastVanishTime := s.evidence.GetTransitBound(), fact.DistantFuture, fact.DistantFuture, fact.DistantPast
-	for _, mark := range link.vanished {
-		lastVanishTime = max(lastVanishTime, s.getClock(mark.from).Latest(mark.from.time))
-	}
+	transitBound, lastStart, lastEnd := s.evidence.GetTransitBound(), fact.DistantFuture, fact.DistantFuture
+	_, lastVanishTime := s.findLeaveTimes(link.vanished)
 	if link.hasCounts {
 		lastStart = lastVanishTime
 	}
-	if link.longestDelay > maxDelay {
+	if link.longestDelay > transitBound {
 		// The receiver has stalled, and its queue may have overflowed later.
 		lastEnd = lastVanishTime
 	}
-	allCounts, requested := slices.Clip(link.flowCounts), s.listRequestedLinkCounts(link)
-	for _, pair := range requested {
-		allCounts = append(allCounts, pair.linkCounts)
+	link.requestedCounts = s.listRequestedLinkCounts(link)
+	allCounts := slices.Concat(link.flowCounts, link.listRequestedCounts())
+	link.isLossyAtAnyDelay = slices.ContainsFunc(allCounts, func(counts linkCounts) bool {
+		return len(counts.limitSent(fact.DistantPast, lastEnd).listDeficits(s.getMaxDelay(), lastStart)) > 0
+	})
+	if link.isLossyAtAnyDelay || s.computeSpanProbability(link) <= maxWrongLinkProbability {
+		return true
 	}
 	lastCrossingTime := fact.DistantPast
 	if link.lastLeave != nil {
@@ -89,15 +91,14 @@ func (s *summarizer) provesLoss(link *suspectLink) bool {
 	}
 	for _, counts := range allCounts {
 		// After the last mark that crossed, nothing would show that the link has become slow.
-		if len(counts.limitSent(fact.DistantPast, lastEnd).listDeficits(maxDelay+int64(proof.LateArrivalMargin), lastStart)) > 0 ||
-			len(counts.limitSent(fact.DistantPast, lastCrossingTime).listDeficits(maxDelay, lastStart)) > 0 {
+		if len(counts.limitSent(fact.DistantPast, lastCrossingTime).listDeficits(transitBound, lastStart)) > 0 {
 			return true
 		}
 	}
-	if link.lastLeave != nil && min(s.computeFlowDelayProbability(link, lastStart), s.computeRequestedDelayProbability(link, requested, lastStart)) <= maxWrongLinkProbability {
+	if link.lastLeave != nil && min(s.computeFlowDelayProbability(link, lastStart), s.computeRequestedDelayProbability(link, link.requestedCounts, lastStart)) <= maxWrongLinkProbability {
 		return true
 	}
-	link.backlogDuration = measureBacklog(allCounts, maxDelay+int64(proof.LateArrivalMargin), lastStart)
+	link.backlogDuration = measureBacklog(allCounts, s.getMaxDelay(), lastStart)
 	return false
 }
 
@@ -187,7 +188,7 @@ func (s *summarizer) checkFailedTail(run *anchoredRun) {
 		})
 		if dueCount == 0 || arrivedCount > earlierCount ||
 			arrivedCount*tailArrivalDivisor > subtractCounts(later[dueCount-1].from.flowCount, later[0].from.flowCount) ||
-			senderClock.Latest(later[0].from.time)+s.evidence.GetTransitBound()+int64(proof.LateArrivalMargin) > receiverClock.Earliest(value.time) {
+			senderClock.Latest(later[0].from.time)+s.getMaxDelay() > receiverClock.Earliest(value.time) {
 			continue
 		}
 		for _, mark := range later[:dueCount] {

@@ -74,6 +74,8 @@ type Log struct {
 	recordCount  int
 	counters     flowCounters
 	backlogs     []linkBacklog
+	// readingRequests is the result of ListReadingRequests.
+	readingRequests []ReadingRequest
 }
 
 // Events returns the distinct events so far, in order of arrival. The list only grows.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/fact"
-	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -24,10 +23,15 @@ type suspectLink struct {
 	// firstLeave and lastLeave are the sender's first and last records of such marks, or nil.
 	// lastArrive is the receiver's record of the last.
 	firstLeave, lastLeave, lastArrive *record
+	crossedLeaves                     []*record
 	overflow                          overflow
 	// longestDelay is the longest time that a mark which crossed provably took.
 	longestDelay int64
-	flowCounts   []linkCounts
+	// spanCounts are those of the nearest flow counters around a link that lacks its own.
+	flowCounts, spanCounts []linkCounts
+	requestedCounts        []sampledCounts
+	// isLossyAtAnyDelay is set if the proof of its loss does not rest on the delays of the marks.
+	isLossyAtAnyDelay bool
 	// backlogDuration is the result of measureBacklog, if the counts prove no loss.
 	backlogDuration int64
 	// hasCounts is set if both ends counted such a mark, and hasDuplicates if more copies arrived than left.
@@ -43,7 +47,7 @@ type suspectLink struct {
 }
 
 func (s *summarizer) checkMarks(vanished []passage) {
-	s.log.backlogs = nil
+	s.log.backlogs, s.log.readingRequests = nil, nil
 	for _, link := range s.findSuspectLinks(vanished) {
 		s.findCrossings(link)
 		for number, passages := range s.passages {
@@ -53,12 +57,12 @@ func (s *summarizer) checkMarks(vanished []passage) {
 					s.checkBetweenAnchors(link, &run)
 					s.checkAfterAnchors(link, &run)
 					s.checkFailedTail(&run)
-					link.flowCounts = append(link.flowCounts, s.listFlowCounts(&run, index == len(runs)-1))
+					link.flowCounts = append(link.flowCounts, s.listFlowCounts(&run, link.longestDelay, index == len(runs)-1))
 				}
 			}
 		}
 		s.checkRequestedCounters(link)
-		link.doubtBriefSilence(s.evidence.GetTransitBound() + int64(proof.LateArrivalMargin))
+		link.doubtBriefSilence(s.getMaxDelay())
 		link.overflow = s.findOverflow(link)
 		isLossy := s.provesLoss(link)
 		s.log.backlogs = append(s.log.backlogs, linkBacklog{link.senderID, link.receiverID, time.Duration(link.backlogDuration)})
@@ -73,6 +77,9 @@ func (s *summarizer) checkMarks(vanished []passage) {
 		}
 		if s.checkOverflowedEnds(link); !isLossy && !link.isOrdered() && !link.losesOnlyOverflowedEnds() {
 			link.withdrawUnprovenLoss()
+		}
+		if !link.isLossyAtAnyDelay && !link.losesOnlyOverflowedEnds() {
+			s.checkPersistence(link)
 		}
 	}
 }
@@ -102,6 +109,8 @@ type silence struct {
 	hasBegun, hasEnded bool
 }
 
+func (s silence) isBrief(maxDelay int64) bool { return s.hasEnded && s.duration < maxDelay }
+
 // noteSilence notes that the receiver, whose readings are received, counted nothing for transitBound after mark left at leaveTime.
 func (l *suspectLink) noteSilence(mark passage, leaveTime int64, received []countPoint, transitBound int64) {
 	mark.from.setMarkCheck(pb.MarkCheck_nothing_arrived)
@@ -121,7 +130,7 @@ func (l *suspectLink) noteSilence(mark passage, leaveTime int64, received []coun
 // doubtBriefSilence withdraws the proof of a silence that ended before maxDelay, unless a mark has crossed l since. The
 // link may be slow and strip marks, and then none would show its delay.
 func (l *suspectLink) doubtBriefSilence(maxDelay int64) {
-	if !l.silence.hasEnded || l.silence.duration >= maxDelay || l.lastCrossedID > l.silence.firstID {
+	if !l.silence.isBrief(maxDelay) || l.lastCrossedID > l.silence.firstID {
 		return
 	}
 	for _, mark := range l.vanished {
@@ -252,6 +261,7 @@ func (s *summarizer) findCrossings(link *suspectLink) {
 			if leaveIndex := s.findPreviousIndex(records, index); leaveIndex != index {
 				_, leaveCount, arriveCount := s.findNextRecord(records, leaveIndex)
 				leave := &records[leaveIndex]
+				link.crossedLeaves = append(link.crossedLeaves, leave)
 				link.longestDelay = max(link.longestDelay, s.measureDelay(passage{from: leave, to: &records[index]}))
 				if link.firstLeave == nil || leave.precedes(link.firstLeave) {
 					link.firstLeave = leave

@@ -65,7 +65,7 @@ func (s *summarizer) groupByRequestedCounter(receiver *Epoch, link *suspectLink)
 	return marksByCounter
 }
 
-// hasCountedNothing reports whether the counter of receiver was live before mark reached the sender, and still 0 the
+// hasCountedNothing reports whether the counter of receiver was live before mark reached the sender, and had the same value the
 // transit bound after it left.
 func (s *summarizer) hasCountedNothing(receiver *Epoch, link *suspectLink, counterID uint32, mark passage) bool {
 	clock, firstTime := s.getClock(mark.from), mark.from.time
@@ -75,9 +75,15 @@ func (s *summarizer) hasCountedNothing(receiver *Epoch, link *suspectLink, count
 		}
 	}
 	from, until := clock.Earliest(firstTime), clock.Latest(mark.from.time)+s.evidence.GetTransitBound()
-	for _, value := range slices.Backward(receiver.requestedReadings) {
-		if value.GetPacketCount() == 0 && value.isOf(link.senderID, false, counterID) {
-			return receiver.clock.Latest(value.GetArmedSince()) <= from && receiver.clock.Earliest(value.GetReadTime()) >= until
+	earlierCount := int64(-1)
+	for _, value := range receiver.requestedReadings {
+		if !value.isOf(link.senderID, false, counterID) {
+			continue
+		}
+		if point := receiver.convertReading(value); point.earliest >= until {
+			return point.count == earlierCount || (point.count == 0 && receiver.clock.Latest(value.GetArmedSince()) <= from)
+		} else if point.latest <= from {
+			earlierCount = point.count
 		}
 	}
 	return false
@@ -90,12 +96,16 @@ func (r requestedReading) isOf(peer string, isSent bool, counterID uint32) bool 
 func (e *Epoch) listRequestedCounts(peer string, isSent bool, counterID uint32) (points []countPoint) {
 	for _, value := range e.requestedReadings {
 		if value.isOf(peer, isSent, counterID) {
-			point := newCountPoint(e.clock, value.GetReadTime(), value.latestReadTime, int64(value.GetPacketCount()))
-			point.latest = max(point.latest, value.receiveTime)
-			points = append(points, point)
+			points = append(points, e.convertReading(value))
 		}
 	}
 	return points
+}
+
+func (e *Epoch) convertReading(value requestedReading) countPoint {
+	point := newCountPoint(e.clock, value.GetReadTime(), value.latestReadTime, int64(value.GetPacketCount()))
+	point.latest = max(point.latest, value.receiveTime)
+	return point
 }
 
 // compareRequestedCounters checks whether the counters with counterID show that link strips marks.

@@ -10,12 +10,13 @@ import (
 // missing between the two were lost on the link, unless the rest of that span lost or reordered them and spared every mark.
 
 // computeSpanProbability returns the probability that the marks which crossed link missed all packets that its span
-// lacks. It is 1 if a mark went missing elsewhere in the span.
+// lacks. It is 1 if a mark went missing elsewhere in the span. If it is small enough for a proof, it sets link.spanCounts.
 func (s *summarizer) computeSpanProbability(link *suspectLink) float64 {
 	if link.hasCounts || link.isFiltered {
 		return 1
 	}
 	var missingCount, unmarkedCount, crossedCount, vanishedCount int64
+	var allCounts []linkCounts
 	for _, number := range s.listCountersBefore(link) {
 		passages := s.listSpanPassages(link, number)
 		runs := splitRuns(passages)
@@ -30,6 +31,7 @@ func (s *summarizer) computeSpanProbability(link *suspectLink) float64 {
 			}) {
 				return 1
 			}
+			allCounts = append(allCounts, s.listFlowCounts(&run, s.measureLongestDelay(&run), true))
 			missingCount, unmarkedCount = missingCount+run.deficit, unmarkedCount+subtractCounts(last.from.flowCount, first.from.flowCount)+1-run.anchorCount
 			crossedCount, vanishedCount = crossedCount+max(0, run.anchorCount-2), vanishedCount+int64(run.lastIndex)+1-run.anchorCount
 		}
@@ -38,7 +40,11 @@ func (s *summarizer) computeSpanProbability(link *suspectLink) float64 {
 	if missingCount < vanishedCount+fact.MinCountedLoss {
 		return 1
 	}
-	return computeMissProbability(unmarkedCount, crossedCount, missingCount)
+	probability := computeMissProbability(unmarkedCount, crossedCount, missingCount)
+	if probability <= maxWrongLinkProbability {
+		link.spanCounts = allCounts
+	}
+	return probability
 }
 
 // listCountersBefore returns the last flow counter that each mark met before it left on link.

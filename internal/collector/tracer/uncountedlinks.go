@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/evidence"
 	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -14,6 +15,9 @@ import (
 
 // The two ends are read one in readOffsetDivisor of the interval between readings apart.
 const readOffsetDivisor = 10
+
+// watchLateArrivals takes lateArrivalReadingCount readings in the longest delay of a link.
+const lateArrivalReadingCount = 10
 
 // countedLink is a link that has been among the uncountedLinks of a review.
 type countedLink struct {
@@ -27,6 +31,9 @@ func (t *Tracer) awaitUncountedLinks(analysis *proof.Analysis) {
 	r := &t.review
 	for _, sample := range analysis.Samples {
 		for _, group := range sample.Groups {
+			if group.IsOnLink() && group.HasVanished() && t.awaitFinalReadings(group.Site) {
+				continue
+			}
 			if isUnchecked(&group) && !slices.Contains(r.uncountedLinks, group.Site) &&
 				slices.Contains(t.openSession(group.Site.SwitchID).status.GetPreviousSwitchIds(), group.Site.PreviousSwitchID) &&
 				!slices.ContainsFunc(sample.Groups, func(other proof.Group) bool {
@@ -55,6 +62,40 @@ func (t *Tracer) awaitUncountedLinks(analysis *proof.Analysis) {
 	}
 }
 
+// awaitFinalReadings keeps the verdict waiting for the readings that show whether the deficit of the link at site
+// persists. It reports whether any can still come.
+func (t *Tracer) awaitFinalReadings(site proof.Site) (isWaiting bool) {
+	for _, request := range t.log.ListReadingRequests() {
+		if s := t.findReader(request); s != nil && request.SenderID == site.PreviousSwitchID && request.ReceiverID == site.SwitchID {
+			isWaiting = true
+			t.review.addPending(&proof.Missing{Result: fact.Result{SwitchID: s.switchID, DueTime: request.DueTime}}, true)
+		}
+	}
+	return isWaiting
+}
+
+// findReader returns the session that can answer request, or nil.
+func (t *Tracer) findReader(request evidence.ReadingRequest) *session {
+	for _, s := range t.sessions {
+		if s.epoch == request.Epoch && s.state == pb.ArmState_armed {
+			return s
+		}
+	}
+	return nil
+}
+
+// watchLateArrivals reads the receiver, and then the sender, of each link that waits for its final readings. Those alone
+// would miss late arrivals whose deficit a further delay has renewed.
+func (t *Tracer) watchLateArrivals() {
+	interval := (t.getTransitBound() + proof.LateArrivalMargin) / lateArrivalReadingCount
+	for _, request := range t.log.ListReadingRequests() {
+		if t.findReader(request) != nil {
+			t.readPeriodically(t.openSession(request.ReceiverID), interval, 0)
+			t.readPeriodically(t.openSession(request.SenderID), interval, interval/readOffsetDivisor)
+		}
+	}
+}
+
 // computeCountingEnd returns until when the verdict waits for the counts of link. Marking must have ended.
 func (t *Tracer) computeCountingEnd(link *countedLink) time.Duration {
 	return min(max(t.ending.closeTime, link.growthTime)+timing.uncountedLinkTimeout, t.computeDueTime()-timing.answerTimeout)
@@ -67,6 +108,9 @@ func isUnchecked(group *proof.Group) bool {
 // readUncountedLinks reads the sender so that every third reading follows another by just over the transit bound. The
 // counts of an interval need a reading of the receiver before its start and one after its end, so those alternate.
 func (t *Tracer) readUncountedLinks() {
+	if t.phase != marking {
+		t.watchLateArrivals()
+	}
 	for _, link := range t.countedLinks {
 		// While marking goes on, a later mark can still void a proof, and the readings beside marks prove the most.
 		interval := (t.getTransitBound() + timing.clockMargin) / 3

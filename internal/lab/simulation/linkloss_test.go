@@ -3,9 +3,13 @@ package simulation
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/curiocloud/hoptrace/internal/testrequire"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -38,6 +42,27 @@ func TestLosslessLinkThatStripsAndDelaysIsNeverNamed(t *testing.T) {
 			draw("", "", "", uncountedReceiver, formatLinkFault("duplicate", "probability=0.1"))
 		flow := "packets_per_second=" + draw("10", "20", "40", "100") + " source_port_count=" + draw("1", "1", "6", "100")
 		if runOnLink(t, seed, flow, "marks_per_second=30 packet_cap="+draw("8", "8", "20", "40", "80"), faults) {
+			t.Fatalf("seed %d names the link with %s and\n%s", seed, flow, faults)
+		}
+	}
+}
+
+// formatDetour returns the faults of a link that strips marks and delays all packets, from startTime for duration.
+func formatDetour(startTime, duration, delay time.Duration) string {
+	period := fmt.Sprintf("start=%s end=%s", startTime, startTime+duration)
+	return strings.ReplaceAll(formatLinkFault("strip_mark", period)+formatLinkFault("delay", "delay="+delay.String()+" "+period), " on_link", "-"+startTime.String()+" on_link")
+}
+
+func TestLosslessLinkWithSlowStrippingDetoursIsNeverNamed(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		draw := func(values ...string) string { return values[random.IntN(len(values))] }
+		drawDuration := func() time.Duration { return time.Duration(100+random.IntN(4400)) * time.Millisecond }
+		startTime, duration, delay := 5500*time.Millisecond+drawDuration(), drawDuration(), drawDuration()
+		faults := formatDetour(startTime, duration, delay) + draw("", formatDetour(startTime+duration+drawDuration(), duration, delay)) + draw("", "", uncountedReceiver)
+		flow := "packets_per_second=" + draw("30", "100") + " source_port_count=" + draw("1", "8", "1000")
+		if runOnLink(t, seed, flow, "marks_per_second=30 packet_cap=150", faults) {
 			t.Fatalf("seed %d names the link with %s and\n%s", seed, flow, faults)
 		}
 	}
@@ -109,6 +134,19 @@ func TestStrippingLinkBeforeASlowReceiverOfProtocol1IsNeverNamed(t *testing.T) {
 	}
 }
 
+func TestStrippingLinkBetweenAgentsOfProtocol1IsNeverNamed(t *testing.T) {
+	t.Parallel()
+	script, err := os.ReadFile("testdata/stripping-link-between-agents-of-protocol-1.txt")
+	testrequire.NoError(t, err)
+	const firstSeed, seedCount, batchSize = 63, 1000, 100
+	for seed := uint64(firstSeed); seed < firstSeed+seedCount; seed += batchSize {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			expectNoFailures(t, string(script), seed, batchSize)
+		})
+	}
+}
+
 func TestLossyLinkIsNamedByFewMarks(t *testing.T) {
 	for name, test := range map[string]struct{ flow, packetCap, lossShare string }{
 		"small cap":        {"packets_per_second=200", "20", "0.3"},
@@ -128,6 +166,18 @@ func TestOutageOfManyConnectionsIsNamed(t *testing.T) {
 			if !runOnLink(t, uint64(seed), "packets_per_second=50 source_port_count=1000", limits, formatLinkFault("drop", "start=14s end="+end)) {
 				t.Errorf("%s: the link that is dead until %s is not named", limits, end)
 			}
+		}
+	}
+}
+
+func TestFailedLinkOfManyConnectionsIsNamed(t *testing.T) {
+	for seed := 1; seed <= 8; seed++ {
+		script := fmt.Sprintf("settings seed=%d\nflow packets_per_second=100 source_port_count=900 reply to_outside\n", seed) +
+			" stage switch_ids=host\n stage switch_ids=a,r1,r2,r3\n stage switch_ids=b has_source_nat\n" +
+			"trace tag=1 submit_time=6s window=1m deadline=5m packet_cap=300 marks_per_second=30 wait_for_loss trace_replies\n" +
+			formatLinkFault("drop", "start=14s") + expectationSeparator + "\ntrace-1 outcome=dropped forward_site=a>b"
+		if failures := runScriptText(t, script).Failures; len(failures) > 0 {
+			t.Errorf("seed %d: failures = %v, expected none", seed, failures)
 		}
 	}
 }
