@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 	pathVariable = "RECORDFILE_TEST_PATH"
 	// The child logs packetsPerTrace packets for each tag from 1 on, and reports after reportedTraceCount tags.
 	packetsPerTrace, reportedTraceCount = 500, 20
+	// The file grows while up to growthPacketCount packets are logged. Without a bound, a starved growth would cost records.
+	growthPacketCount = 32
 )
 
 type datapath struct{}
@@ -53,26 +56,17 @@ func subscribe(session *agent.Session, tag mark.Tag) *pb.HopStatus {
 	return session.NextStatuses().GetStatuses()[0]
 }
 
-// manualClock stands still, and leaves the callbacks without a delay to runPending. The file then grows between two
-// packets, and not whenever a goroutine gets a CPU.
-type manualClock struct{ pending []func() }
+// manualClock stands still. It runs each callback without a delay, such as the growth of the file, on a goroutine of running.
+type manualClock struct{ running sync.WaitGroup }
 
 func (*manualClock) Now() time.Duration { return time.Second }
 func (*manualClock) Stop() bool         { return false }
 
 func (c *manualClock) AfterFunc(delay time.Duration, callback func()) agent.Timer {
 	if delay <= 0 {
-		c.pending = append(c.pending, callback)
+		c.running.Go(callback)
 	}
 	return c
-}
-
-func (c *manualClock) runPending() {
-	callbacks := c.pending
-	c.pending = nil
-	for _, callback := range callbacks {
-		callback()
-	}
 }
 
 // logUntilKilled gives each packet a new flow, so that the kill can also hit the writing of a table.
@@ -83,7 +77,9 @@ func logUntilKilled(t *testing.T, path string) {
 	for tag := mark.Tag(1); tag < 2000; tag++ {
 		subscribe(session, tag)
 		for packetID := range mark.PacketID(packetsPerTrace) {
-			clock.runPending()
+			if packetID%growthPacketCount == 0 {
+				clock.running.Wait()
+			}
 			address := netip.MustParseAddr("10.0.0.1")
 			packet := &agent.Packet{Flow: flow.Tuple{Protocol: flow.UDP, Source: address, Destination: address, SourcePort: uint16(packetID) + 1, DestinationPort: 53}}
 			a.ArriveFromTunnel("peer", pb.Link_geneve, mark.Mark{Tag: tag, PacketID: packetID, HopIndex: 1}.Append(nil), packet)
