@@ -43,7 +43,7 @@ func findFlaw(record store.Record) int {
 	switch {
 	case err != nil || record.Trace.GetIsDamaged():
 		return damagedTraceFlaw
-	case slices.ContainsFunc(verdict.GetDirections(), func(direction *pb.DirectionResult) bool {
+	case verdict.GetEndCause() == pb.EndCause_restored_from_backup, slices.ContainsFunc(verdict.GetDirections(), func(direction *pb.DirectionResult) bool {
 		return direction.GetCause().GetReason() == pb.InconclusiveReason_store_restored
 	}):
 		return storeRestoredFlaw

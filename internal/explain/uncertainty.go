@@ -108,7 +108,7 @@ func (w wording) describeReason(cause *pb.Uncertainty) string {
 	case pb.InconclusiveReason_delivered_elsewhere:
 		return hop + " sent packets to a port that the inventory does not have for their destination address"
 	case pb.InconclusiveReason_store_restored:
-		return "the store was restored from a backup while the trace was running"
+		return "the verdict is unknown: the store was restored from a backup in which the trace was still running"
 	default:
 		return "evidence is missing"
 	}
@@ -197,6 +197,8 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 			"If the address has moved, update the inventory."
 	case pb.InconclusiveReason_clock_uncertain:
 		return "Check the management network of " + hop + ", then rerun the trace."
+	case pb.InconclusiveReason_store_restored:
+		return "If a verdict was reported before the restore, it stands, but the store has lost it. Otherwise rerun the trace."
 	default:
 		return "Rerun the trace" + prefixIfSet(" to get the evidence of ", cause.GetSwitchId()) + "."
 	}

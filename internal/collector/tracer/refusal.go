@@ -38,14 +38,16 @@ func (t *Tracer) HandleWriteRefusal(now time.Duration, update *pb.TraceUpdate) {
 // hop that has unstored records, so the next driver of the trace finds them.
 func (t *Tracer) HasGivenUp() bool { return t.refusals.count >= maxRefusalCount }
 
-// sealEvidence returns the evidence for the verdict, and the records that are part of it.
+// sealEvidence returns the evidence for the verdict, and the records that are part of it. That of a restored trace has
+// no records: they could contradict a verdict that was reported after the backup.
 func (t *Tracer) sealEvidence(summary *pb.Evidence) (*pb.Evidence, []*pb.StoredRecords) {
 	sealed := t.log.Seal(summary)
-	if t.refusals.verdictCount < fullAttemptCount {
+	isRestored := t.state.GetRequestedEnd() == pb.EndCause_restored_from_backup
+	if t.refusals.verdictCount < fullAttemptCount && !isRestored {
 		return sealed, t.log.ListHeld()
 	}
 	// Every omitted packet is then unproven, and all records are attached.
-	if t.refusals.verdictCount > fullAttemptCount {
+	if t.refusals.verdictCount > fullAttemptCount || isRestored {
 		sealed.Trails = nil
 	}
 	keepLoggedDrops(sealed)
