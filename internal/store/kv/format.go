@@ -100,7 +100,7 @@ func (db *DB) upgradeFormat(ctx context.Context, root rootValues, nextFormat str
 			operations = append(operations, clientv3.OpPut(key, string(stored.Value)))
 		}
 	}
-	if _, err := db.Execute(ctx, BulkWrite, clientv3.OpTxn(conditions, operations, nil)); err != nil {
+	if err := db.executeDespiteSpaceAlarm(ctx, clientv3.OpTxn(conditions, operations, nil)); err != nil {
 		return fmt.Errorf("upgrade the stored format from %s to %s: %w", root.format.Value, layout.FormatVersion, err)
 	}
 	return nil
