@@ -15,7 +15,8 @@ import (
 
 // RetentionClock is the stored clock by which traces age, in milliseconds. It starts at a wall clock's Unix time, and
 // from then on gains only time that a controller has measured on its monotonic clock since it saw the previous value.
-// It therefore never runs faster than real time, and it stops while no controller runs. It is safe for concurrent use.
+// It therefore never runs faster than real time. A time without a controller counts only if the next one shares the
+// monotonic clock of the last. It is safe for concurrent use.
 type RetentionClock struct {
 	db *kv.DB
 
@@ -61,7 +62,7 @@ func (c *RetentionClock) Observe(ctx context.Context) error {
 
 // readLocked also works during a restore, which keeps the clock.
 func (c *RetentionClock) readLocked(ctx context.Context) (hasValue bool, err error) {
-	response, err := c.db.Execute(ctx, kv.InteractiveRead, kv.NewTxn(clientv3.OpGet(layout.FormatKey), clientv3.OpGet(layout.RetentionClockKey)))
+	response, err := c.db.Execute(ctx, kv.InteractiveRead, kv.NewTxn(clientv3.OpGet(layout.FormatKey), clientv3.OpGet(layout.RetentionClockKey), clientv3.OpGet(layout.RetentionUptimeKey)))
 	if err != nil {
 		return false, err
 	}
@@ -73,7 +74,11 @@ func (c *RetentionClock) readLocked(ctx context.Context) (hasValue bool, err err
 		return false, nil
 	}
 	if value := int64(binary.BigEndian.Uint64(stored.Value)); value != c.seen.Milliseconds || c.modRevision != previousRevision {
-		c.seen = ClockReading{value, time.Now()}
+		var age time.Duration
+		if uptime := kv.GetKeyValue(response.Responses[2]); uptime.GetModRevision() == c.modRevision {
+			age = measureTimeSinceUptime(uptime.GetValue())
+		}
+		c.seen = ClockReading{value, time.Now().Add(-age)}
 		c.latest.Store(value)
 	}
 	return true, nil
@@ -98,7 +103,7 @@ func (c *RetentionClock) Advance(ctx context.Context, initialMilliseconds int64)
 		}
 		// Each attempt has a key revision of its own, so a copy of it that arrives late changes nothing.
 		response, err := c.db.Execute(ctx, kv.BulkWrite, clientv3.OpTxn([]clientv3.Cmp{kv.CompareUnchanged(layout.RetentionClockKey, c.modRevision)},
-			[]clientv3.Op{clientv3.OpPut(layout.RetentionClockKey, layout.EncodeUint64(uint64(next.Milliseconds)))}, nil))
+			[]clientv3.Op{clientv3.OpPut(layout.RetentionClockKey, layout.EncodeUint64(uint64(next.Milliseconds))), clientv3.OpPut(layout.RetentionUptimeKey, encodeUptime())}, nil))
 		if err != nil {
 			return ClockReading{}, err
 		}

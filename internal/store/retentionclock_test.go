@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/internal/store/storetest"
 )
 
@@ -35,4 +37,29 @@ func TestRetentionClockNeverOutrunsRealTime(t *testing.T) {
 		}
 		previous = reading
 	}
+}
+
+func TestRetentionClockCountsAnOutageOfAllControllers(t *testing.T) {
+	t.Parallel()
+	_, client := storetest.StartServer(t, storetest.NewConfig(t))
+	const initial, outage = 1_800_000_000_000, 300 * time.Millisecond
+	s, startTime := storetest.Open(t, client), time.Now()
+	previous, err := s.NewRetentionClock().Advance(t.Context(), initial)
+	requireNoError(t, err)
+	checkRestart := func(t testing.TB, wallTime int64) {
+		reading, err := s.NewRetentionClock().Advance(t.Context(), wallTime)
+		minimum, maximum := previous.Milliseconds+outage.Milliseconds(), initial+time.Since(startTime).Milliseconds()
+		if previous = reading; err != nil || reading.Milliseconds < minimum || reading.Milliseconds > maximum {
+			t.Errorf("wallTime %d: the clock is %d with error %v, expected %d to %d", wallTime, reading.Milliseconds, err, minimum, maximum)
+		}
+	}
+	for _, wallTime := range []int64{initial, 2 * initial, 1} {
+		time.Sleep(outage)
+		checkRestart(t, wallTime)
+	}
+	// After a reboot, the stored uptime is of no use.
+	_, err = client.Delete(t.Context(), layout.RetentionUptimeKey)
+	requireNoError(t, err)
+	time.Sleep(outage)
+	expectedfailure.Run(t, "traces do not age during an outage of all controllers that includes a reboot", func(t testing.TB) { checkRestart(t, initial) })
 }

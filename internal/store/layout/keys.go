@@ -34,6 +34,8 @@ const (
 	TagSkipKey = "hoptrace/tag-skip"
 	// Milliseconds; see store.RetentionClock.
 	RetentionClockKey = "hoptrace/retention-clock"
+	// RetentionUptimeKey is written with RetentionClockKey: the writer's CLOCK_MONOTONIC in nanoseconds, and the ID of that clock.
+	RetentionUptimeKey = "hoptrace/retention-uptime"
 	// Random text. No backup has it.
 	SessionSecretKey = "hoptrace/session-secret"
 	// + switch ID: pb.Enrolment. A restore replaces these keys too.
