@@ -37,7 +37,7 @@ func (a *Archive) newBatch(head *pb.ArchiveHead) *batch {
 	return &batch{
 		info: &pb.Segment{
 			ArchiveId: head.GetArchiveId(), FirstPosition: head.GetEndPosition(), EndPosition: head.GetEndPosition(), TagChain: head.GetTagChain(),
-			SourceArchiveId: head.GetSourceArchiveId(),
+			SourceArchiveId: head.GetSourceArchiveId(), EarlierArchiveIds: head.GetEarlierArchiveIds(),
 		},
 		maxSpan: computeMaxDelay(a.config.EvidenceRetention).Milliseconds(),
 	}

@@ -17,12 +17,14 @@ func (a *Archive) CreateTrace(ctx context.Context, reserved store.ReservedTag, s
 	for isRetry := false; err == nil; isRetry = true {
 		var own, known *index.Entry
 		var state *pb.IndexState
+		var damagedRequestCount uint64
 		if current, state, err = a.readIndex(ctx, current, func(indexed *index.View) error {
 			if isRetry { // A copy of the last attempt may have created the trace, which has been archived since.
 				own = indexed.FindTag(uint64(reserved.Tag))
 			}
 			if known = own; known == nil && submission.Idempotency.KeyHash() != nil {
 				known = indexed.FindIdempotencyKey(submission.Idempotency.KeyHash())
+				damagedRequestCount = current.damagedRequestCount + indexed.CountDamagedRequests()
 			}
 			return nil
 		}); err != nil {
@@ -33,7 +35,7 @@ func (a *Archive) CreateTrace(ctx context.Context, reserved store.ReservedTag, s
 				return trace, own != nil && err == nil, err
 			}
 		}
-		if idempotency := submission.Idempotency; idempotency.KeyHash() != nil && !idempotency.IsUnused && a.checkKeysKnown(current, state) != nil {
+		if idempotency := submission.Idempotency; idempotency.KeyHash() != nil && !idempotency.IsUnused && a.checkKeysKnown(current, state, damagedRequestCount) != nil {
 			if trace, err = a.FindTrace(ctx, idempotency); !errors.Is(err, store.ErrNotFound) {
 				return trace, trace.GetTag() == uint64(reserved.Tag), err
 			}
@@ -88,8 +90,10 @@ func (a *Archive) findArchivedTrace(ctx context.Context, idempotency store.Idemp
 
 func (a *Archive) findIndexedTrace(ctx context.Context, current *view, idempotency store.Idempotency) (*pb.Trace, error) {
 	var entry *index.Entry
+	damagedRequestCount := current.damagedRequestCount
 	current, state, err := a.readIndex(ctx, current, func(indexed *index.View) error {
 		entry = indexed.FindIdempotencyKey(idempotency.KeyHash())
+		damagedRequestCount += indexed.CountDamagedRequests()
 		return nil
 	})
 	if err != nil {
@@ -100,7 +104,7 @@ func (a *Archive) findIndexedTrace(ctx context.Context, current *view, idempoten
 			return trace, err
 		}
 	}
-	return nil, cmp.Or(a.checkKeysKnown(current, state), store.ErrNotFound)
+	return nil, cmp.Or(a.checkKeysKnown(current, state, damagedRequestCount), store.ErrNotFound)
 }
 
 func (a *Archive) readKnownTrace(ctx context.Context, current *view, entry index.Entry, idempotency store.Idempotency) (*pb.Trace, error) {

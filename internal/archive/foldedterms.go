@@ -9,19 +9,25 @@ import (
 	"github.com/curiocloud/hoptrace/internal/archive/index"
 	"github.com/curiocloud/hoptrace/internal/archive/objects"
 	"github.com/curiocloud/hoptrace/internal/archive/segment"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // foldTimeout bounds a read of old segments, for which new traces wait.
 const foldTimeout = 5 * time.Second
 
+// getFoldedPosition returns the position before which the traces of an index with state may lack their folded terms.
+func getFoldedPosition(state *pb.IndexState) uint64 {
+	if state != nil && state.FoldedPosition != nil {
+		return state.GetFoldedPosition()
+	}
+	return state.GetEndPosition()
+}
+
 // addFoldedTerms takes the newest traces that only release 0.2.0 has indexed, and adds a second row for each that a filter
 // could miss. Unlike a rebuild, that leaves the index in service.
 func (w *indexer) addFoldedTerms(ctx context.Context, current *view) (hasMore bool, err error) {
 	state, start := proto.CloneOf(w.index.State()), current.head.GetStartPosition()
-	end := state.GetEndPosition()
-	if state.FoldedPosition != nil {
-		end = state.GetFoldedPosition()
-	}
+	end := getFoldedPosition(state)
 	if end <= start || time.Now().Before(w.foldRetryTime) || objects.CheckFreeBytes(w.config.Directory, 0, w.config.MinFreeBytes) != nil {
 		return false, nil
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
+	"github.com/curiocloud/hoptrace/mark"
 )
 
 func requireOneOmitted(t *testing.T, err error) {
@@ -91,18 +92,23 @@ func TestADamagedVerdictMakesFilteredListsAndIncidentsIncomplete(t *testing.T) {
 func TestADamagedRequestMakesListsOfItsTenantIncomplete(t *testing.T) {
 	t.Parallel()
 	s := startNode(t)
-	tag := s.createTrace()
+	trace, _, err := s.submitTrace(t.Context(), newSubmission("vm-1", "tenant-1", "damaged"))
+	testrequire.NoError(t, err)
+	tag := mark.Tag(trace.GetTag())
 	testrequire.NoError(t, s.store.Checkpoint(t.Context()))
 	s.requireListedTags(index.Query{Tenant: "tenant-1"}, tag)
 	// A write of the format key makes every store load its keys again.
 	reload := clientv3.OpPut(layout.FormatKey, layout.FormatVersion)
-	_, err := s.store.Transact(t.Context(), kv.BulkWrite, clientv3.OpPut(layout.FormatTagKey(layout.TracePrefix, tag), "\xff"), reload)
+	_, err = s.store.Transact(t.Context(), kv.BulkWrite, clientv3.OpPut(layout.FormatTagKey(layout.TracePrefix, tag), "\xff"), reload)
 	testrequire.NoError(t, err)
 	checkLists := func(isRunning bool) {
 		t.Helper()
 		for _, query := range []index.Query{{RunningOnly: isRunning}, {Tenant: "tenant-1"}, {VM: "vm-1", RunningOnly: isRunning}, {Since: time.Now().Add(-time.Hour)}} {
 			_, _, err := s.ListTraces(t.Context(), archive.Query{Query: query, Limit: 10})
 			requireOneOmitted(t, err)
+		}
+		if trace, _, err := s.submitTrace(t.Context(), newSubmission("vm-1", "tenant-1", "damaged")); !errors.Is(err, store.ErrUnavailable) {
+			t.Fatalf("its idempotency key gives trace %q with error %v, expected ErrUnavailable", trace.GetId(), err)
 		}
 	}
 	checkLists(true)
@@ -113,4 +119,10 @@ func TestADamagedRequestMakesListsOfItsTenantIncomplete(t *testing.T) {
 	testrequire.NoError(t, err)
 	s.waitUntilArchived()
 	checkLists(false)
+	_, _, err = s.submitTrace(t.Context(), newSubmission("vm-1", "tenant-1", ""))
+	testrequire.NoError(t, err)
+	s.restartAfter(10 * 365 * 24 * time.Hour)
+	s.waitUntil("the trace has expired", func() bool { return s.isExpired(trace) })
+	_, _, err = s.submitTrace(t.Context(), newSubmission("vm-1", "tenant-1", "damaged"))
+	testrequire.NoError(t, err)
 }

@@ -56,7 +56,11 @@ func (v *view) countUnindexed(state *pb.IndexState, since time.Time, firstTag, l
 }
 
 // checkKeysKnown returns an error if an idempotency key that the index with state lacks may still have a trace.
-func (a *Archive) checkKeysKnown(current *view, state *pb.IndexState) error {
+// damagedRequestCount covers etcd and the index.
+func (a *Archive) checkKeysKnown(current *view, state *pb.IndexState, damagedRequestCount uint64) error {
+	if damagedRequestCount > 0 {
+		return fmt.Errorf("%w: the idempotency key may belong to a trace whose request has no intact copy; submit without a key until that trace expires", store.ErrUnavailable)
+	}
 	if count := current.countUnindexed(state, time.Time{}, 0, math.MaxUint64); count > 0 {
 		return fmt.Errorf("%w: the idempotency key may belong to one of %d traces that controller %s could not index, because their segment has no intact copy; "+
 			"use another controller, submit without a key, or copy the segment back", store.ErrUnavailable, count, a.config.Name)

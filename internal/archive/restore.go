@@ -144,6 +144,9 @@ func (r *restoreSession) begin(ctx context.Context, ranges layout.TagRanges) err
 	var space pb.StoredTagSpace
 	err = layout.DecodeMessage([]byte(r.tagSpace), &space)
 	r.head = &pb.ArchiveHead{ArchiveId: space.GetBase(), SourceArchiveId: uint64(ranges.GetCurrent().Start)}
+	for _, earlier := range ranges[:len(ranges)-1] {
+		r.head.EarlierArchiveIds = append(r.head.EarlierArchiveIds, uint64(earlier.Start))
+	}
 	return err
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 // relatedTagSlack is how far above the tags of a backup a later trace of its cluster is recognized by its tag alone. An
-// unrelated cluster has such a tag with a probability of 2^-16.
+// unrelated cluster has such a tag with a probability of 2^-16. Only segments of release 0.2.0 need that, and it skips no tags.
 const relatedTagSlack = 1 << 30
 
 // survivor is a segment of an earlier lifetime of the store.
@@ -83,7 +83,8 @@ func findRelatedArchives(survivors []*survivor, ranges layout.TagRanges) map[uin
 		hasRelatedTag := uint64(firstTag) < id && slices.ContainsFunc(ranges, func(tags layout.TagRange) bool {
 			return tags.Start <= firstTag && firstTag < tags.End+relatedTagSlack
 		})
-		if isVerified[id] && (hasRelatedTag || isRelated[source.info.GetSourceArchiveId()]) {
+		hasRelatedSource := isRelated[source.info.GetSourceArchiveId()] || slices.ContainsFunc(source.info.GetEarlierArchiveIds(), func(id uint64) bool { return isRelated[id] })
+		if isVerified[id] && (hasRelatedTag || hasRelatedSource) {
 			isRelated[id] = true
 		}
 	}

@@ -199,3 +199,18 @@ func TestARestoreNeedsNoPeersWhoseDisksAreEmpty(t *testing.T) {
 	s.waitUntil("both have reported", func() bool { return len(s.GetStatus().GetNodes()) == 2 })
 	s.restoreBackup(backup)
 }
+
+func TestARestoreFindsTheSegmentsOfAChainOfRestores(t *testing.T) {
+	t.Parallel()
+	latest := startNode(t)
+	firstBackup := latest.createBackup()
+	latest.store.NotePossibleRollback()
+	traces := latest.finishTraces(2)
+	for range 2 {
+		latest.waitUntilArchived()
+		latest = restoreIntoNewCluster(t, latest.createBackup())
+	}
+	s := startSuccessor(t, archive.Config{}, latest)
+	s.restoreBackup(firstBackup)
+	s.checkTraces(traces)
+}

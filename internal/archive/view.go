@@ -42,6 +42,8 @@ type view struct {
 	// verdictTimes has the time, on the monotonic clock, at which this controller first saw the verdict of each trace.
 	verdictTimes *btree.Map[uint64, time.Time]
 	nodes        map[string]nodeReport
+	// damagedRequestCount is the number of traces with IsRequestDamaged.
+	damagedRequestCount uint64
 }
 
 type nodeReport struct {
@@ -194,7 +196,9 @@ func (f *follower) applyManifest(entry *mvccpb.KeyValue, isDeleted bool) error {
 func (f *follower) applyTrace(prefix string, tag uint64, value []byte, isDeleted bool) (err error) {
 	switch {
 	case prefix == layout.TracePrefix && isDeleted:
-		f.next.traces.Delete(tag)
+		if removed, isKnown := f.next.traces.Delete(tag); isKnown && removed.IsRequestDamaged {
+			f.next.damagedRequestCount--
+		}
 		f.next.verdictTimes.Delete(tag)
 		f.next.finishedTags.Delete(tag)
 	case prefix == layout.TracePrefix:
@@ -203,6 +207,9 @@ func (f *follower) applyTrace(prefix string, tag uint64, value []byte, isDeleted
 		if _, isKnown := f.next.traces.Get(tag); !isKnown {
 			f.next.traces.Set(tag, summary)
 			f.next.finishedTags.Set(tag, struct{}{})
+			if summary.IsRequestDamaged {
+				f.next.damagedRequestCount++
+			}
 		}
 	case prefix == layout.ActivePrefix && isDeleted:
 		if _, isKnown := f.next.traces.Get(tag); isKnown {

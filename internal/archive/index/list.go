@@ -3,6 +3,7 @@ package index
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ type listing struct {
 	*View
 	query   *Query
 	clauses [][]uint64
+	// endPosition is an exclusive upper bound on the position.
+	endPosition uint64
 	// candidates and clauseUnion are reused for each run.
 	candidates, clauseUnion bitmap
 	groupReader             pageReader
@@ -24,13 +27,23 @@ func (v *View) List(ctx context.Context, query *Query, limit int) (entries []Ent
 	if query.RunningOnly {
 		return nil, nil
 	}
-	l := &listing{View: v, query: query, clauses: query.listClauses()}
+	listings := []*listing{{View: v, query: query, clauses: query.listClauses(), endPosition: math.MaxUint64}}
+	if query.FoldedPosition > v.head.GetStartPosition() {
+		unfolded := *query
+		unfolded.Tenant, unfolded.Submitter, unfolded.SwitchID, unfolded.NoteWords = "", "", "", nil
+		if clauses := unfolded.listClauses(); len(clauses) < len(listings[0].clauses) {
+			listings = append(listings, &listing{View: v, query: query, clauses: clauses, endPosition: query.FoldedPosition})
+		}
+	}
 	runs := slices.SortedFunc(slices.Values(v.runs), func(a, b *run) int { return cmp.Compare(b.bounds.maxTag, a.bounds.maxTag) })
 	for _, r := range runs {
 		if ctx.Err() != nil || len(entries) == limit && entries[limit-1].Tag > r.bounds.maxTag {
 			break
 		}
-		if l.mayMatch(r.bounds) && l.selectCandidates(r) {
+		for _, l := range listings {
+			if !l.mayMatch(r.bounds) || !l.selectCandidates(r) {
+				continue
+			}
 			entries = l.appendMatches(entries, r, limit)
 			slices.SortFunc(entries, func(a, b Entry) int { return cmp.Or(cmp.Compare(b.Tag, a.Tag), cmp.Compare(b.Position, a.Position)) })
 			entries = slices.CompactFunc(entries, func(a, b Entry) bool { return a.Tag == b.Tag })
@@ -86,7 +99,7 @@ func (l *listing) appendMatches(entries []Entry, r *run, limit int) []Entry {
 		}
 		if group := end / groupRowCount; !l.mayMatch(decodeBounds(r.groups.get(&l.groupReader, group))) {
 			end = group * groupRowCount
-		} else if row := r.rows.get(&l.reader, end); getField(row, tagField) != lastTag && l.mayMatch(getRowBounds(row)) {
+		} else if row := r.rows.get(&l.reader, end); getField(row, tagField) != lastTag && getEntry(row).Position < l.endPosition && l.mayMatch(getRowBounds(row)) {
 			entries, lastTag, limit = append(entries, getEntry(row)), getField(row, tagField), limit-1
 		}
 	}
@@ -100,8 +113,16 @@ func (s *Summary) IsDamaged() bool {
 
 // CountDamaged returns the number of traces with a tag from firstTag to lastTag whose summary IsDamaged, and whose verdict
 // time is unknown or not before since.
-func (v *View) CountDamaged(since time.Time, firstTag, lastTag uint64) (count uint64) {
-	term := hashFields(outcomeTerm, pb.Outcome_outcome_unspecified.String())
+func (v *View) CountDamaged(since time.Time, firstTag, lastTag uint64) uint64 {
+	return v.countTerm(hashFields(outcomeTerm, pb.Outcome_outcome_unspecified.String()), since, firstTag, lastTag)
+}
+
+// CountDamagedRequests returns the number of traces whose summary has IsRequestDamaged.
+func (v *View) CountDamagedRequests() uint64 {
+	return v.countTerm(hashFields(damagedRequestTerm), time.Time{}, 0, math.MaxUint64)
+}
+
+func (v *View) countTerm(term uint64, since time.Time, firstTag, lastTag uint64) (count uint64) {
 	var rowReader pageReader
 	for _, r := range v.runs {
 		if r.bounds.maxTag < firstTag || r.bounds.minTag > lastTag {

@@ -28,6 +28,8 @@ type Query struct {
 	Since, Until, VerdictSince time.Time
 	// BeforeTag is an exclusive upper bound on the tag.
 	BeforeTag uint64
+	// FoldedPosition is no filter. The traces before it may lack their folded terms, so no name or note excludes them from List.
+	FoldedPosition uint64
 }
 
 // FormatIncidentKey returns the pb.Incident.Key of an incident.

@@ -165,6 +165,7 @@ const (
 	foldedTenantTerm
 	foldedSubmitterTerm
 	foldedSwitchTerm
+	damagedRequestTerm
 )
 
 func hashFields(kind termKind, fields ...string) uint64 {
@@ -189,6 +190,9 @@ func appendTerms(terms []uint64, summary *Summary) []uint64 {
 	}
 	for _, share := range summary.Incidents {
 		terms = append(terms, share.GetKey())
+	}
+	if summary.IsRequestDamaged {
+		terms = append(terms, hashFields(damagedRequestTerm))
 	}
 	slices.Sort(terms)
 	return slices.Compact(terms)

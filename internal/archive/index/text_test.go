@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -82,21 +81,19 @@ func TestMixedCaseNameIsFoundInARunWithoutFoldedTerms(t *testing.T) {
 	written, err := writeRun(x.directory, content)
 	testrequire.NoError(t, err)
 	testrequire.NoError(t, x.replaceRuns(0, 0, written, &pb.IndexState{EndPosition: 2}))
-	countTraces := func(tenant string) (traceCount int) {
+	for _, test := range []struct {
+		query         Query
+		expectedCount int
+	}{
+		{Query{Tenant: "AcmeCorp", FoldedPosition: 2}, 1}, {Query{Tenant: "acmecorp", FoldedPosition: 2}, 1}, {Query{Tenant: "other", FoldedPosition: 1}, 0},
+		{Query{Tenant: "acmecorp", AllowedTenants: []string{"other"}, FoldedPosition: 2}, 0},
+	} {
 		testrequire.NoError(t, x.Read(&pb.ArchiveHead{}, 0, func(view *View) error {
-			entries, err := view.List(t.Context(), &Query{Tenant: tenant}, 10)
-			traceCount = len(entries)
+			entries, err := view.List(t.Context(), &test.query, 10)
+			if len(entries) != test.expectedCount {
+				t.Errorf("%+v finds %d traces, expected %d", test.query, len(entries), test.expectedCount)
+			}
 			return err
 		}))
-		return traceCount
 	}
-	if traceCount := countTraces("AcmeCorp"); traceCount != 1 {
-		t.Errorf("the stored spelling finds %d traces, expected 1", traceCount)
-	}
-	traceCount := countTraces("acmecorp")
-	expectedfailure.Run(t, "until the indexer has added its folded terms to an index of release 0.2.0, a name such as AcmeCorp is found only in its stored letter case", func(t testing.TB) {
-		if traceCount != 1 {
-			t.Errorf("acmecorp finds %d traces, expected 1", traceCount)
-		}
-	})
 }

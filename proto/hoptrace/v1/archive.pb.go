@@ -210,9 +210,11 @@ type Segment struct {
 	// A restore wrote it before it had verified the checksum of the backup.
 	IsUnverified bool `protobuf:"varint,15,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
 	// The latest submit time or verdict time of its traces. It is absent if the store had format 3 when they were archived.
-	WallTime      *int64 `protobuf:"varint,16,opt,name=wall_time,json=wallTime,proto3,oneof" json:"wall_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WallTime *int64 `protobuf:"varint,16,opt,name=wall_time,json=wallTime,proto3,oneof" json:"wall_time,omitempty"`
+	// As in ArchiveHead.
+	EarlierArchiveIds []uint64 `protobuf:"fixed64,17,rep,packed,name=earlier_archive_ids,json=earlierArchiveIds,proto3" json:"earlier_archive_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -355,6 +357,13 @@ func (x *Segment) GetWallTime() int64 {
 		return *x.WallTime
 	}
 	return 0
+}
+
+func (x *Segment) GetEarlierArchiveIds() []uint64 {
+	if x != nil {
+		return x.EarlierArchiveIds
+	}
+	return nil
 }
 
 // SegmentDirectory follows the blocks of a segment.
@@ -501,9 +510,11 @@ type ArchiveHead struct {
 	// The buckets that may have the only copy of a segment.
 	BucketUrls []string `protobuf:"bytes,11,rep,name=bucket_urls,json=bucketUrls,proto3" json:"bucket_urls,omitempty"`
 	// A value of the retention clock at which the archive existed. The segments of other archives age from it.
-	StartTime     *int64 `protobuf:"varint,12,opt,name=start_time,json=startTime,proto3,oneof" json:"start_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StartTime *int64 `protobuf:"varint,12,opt,name=start_time,json=startTime,proto3,oneof" json:"start_time,omitempty"`
+	// The other archives whose traces source_archive_id had taken over.
+	EarlierArchiveIds []uint64 `protobuf:"fixed64,13,rep,packed,name=earlier_archive_ids,json=earlierArchiveIds,proto3" json:"earlier_archive_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ArchiveHead) Reset() {
@@ -618,6 +629,13 @@ func (x *ArchiveHead) GetStartTime() int64 {
 		return *x.StartTime
 	}
 	return 0
+}
+
+func (x *ArchiveHead) GetEarlierArchiveIds() []uint64 {
+	if x != nil {
+		return x.EarlierArchiveIds
+	}
+	return nil
 }
 
 // ArchiveNode is what a controller reports to the others, every few seconds.
@@ -1217,7 +1235,7 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\vattachments\x18\x02 \x03(\fR\vattachments\x12\x1d\n" +
 	"\n" +
 	"is_damaged\x18\x03 \x01(\bR\tisDamagedB\v\n" +
-	"\t_evidence\"\xc0\x04\n" +
+	"\t_evidence\"\xf0\x04\n" +
 	"\aSegment\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\x06R\tarchiveId\x12%\n" +
@@ -1236,7 +1254,8 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\bchecksum\x18\r \x01(\x06R\bchecksum\x12*\n" +
 	"\x11source_archive_id\x18\x0e \x01(\x06R\x0fsourceArchiveId\x12#\n" +
 	"\ris_unverified\x18\x0f \x01(\bR\fisUnverified\x12 \n" +
-	"\twall_time\x18\x10 \x01(\x03H\x00R\bwallTime\x88\x01\x01B\f\n" +
+	"\twall_time\x18\x10 \x01(\x03H\x00R\bwallTime\x88\x01\x01\x12.\n" +
+	"\x13earlier_archive_ids\x18\x11 \x03(\x06R\x11earlierArchiveIdsB\f\n" +
 	"\n" +
 	"_wall_time\"x\n" +
 	"\x10SegmentDirectory\x12.\n" +
@@ -1246,7 +1265,7 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\rrecord_counts\x18\x01 \x03(\rR\frecordCounts\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\rR\x05sizes\x12-\n" +
 	"\x12uncompressed_sizes\x18\x03 \x03(\rR\x11uncompressedSizes\x12\x1c\n" +
-	"\tchecksums\x18\x04 \x03(\x06R\tchecksums\"\xd3\x03\n" +
+	"\tchecksums\x18\x04 \x03(\x06R\tchecksums\"\x83\x04\n" +
 	"\vArchiveHead\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\x06R\tarchiveId\x12%\n" +
@@ -1263,7 +1282,8 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\vbucket_urls\x18\v \x03(\tR\n" +
 	"bucketUrls\x12\"\n" +
 	"\n" +
-	"start_time\x18\f \x01(\x03H\x00R\tstartTime\x88\x01\x01B\r\n" +
+	"start_time\x18\f \x01(\x03H\x00R\tstartTime\x88\x01\x01\x12.\n" +
+	"\x13earlier_archive_ids\x18\r \x03(\x06R\x11earlierArchiveIdsB\r\n" +
 	"\v_start_time\"\xb5\x05\n" +
 	"\vArchiveNode\x12\x1d\n" +
 	"\n" +
