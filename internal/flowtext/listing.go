@@ -15,7 +15,15 @@ var (
 	listedLength = regexp.MustCompile(`\blength (!?)`)
 	// listedTarget matches the options of a target, which do not select packets.
 	listedTarget = regexp.MustCompile(`\b(?:reject-with |to:|redir ports |log flags \d+ level )\S+|\bmultiport\b`)
+	// These match a port option whose range omits its first or its last port.
+	rangeWithoutStart = regexp.MustCompile(`(--[a-z-]*ports?(?: +|=)(?:[\d:]+,)*):(\d)`)
+	rangeWithoutEnd   = regexp.MustCompile(`(--[a-z-]*ports?(?: +|=)[\d:,]*\d):(\D|$)`)
 )
+
+// completePortRanges writes out the bounds that iptables assumes for an open range.
+func completePortRanges(line string) string {
+	return rangeWithoutEnd.ReplaceAllString(rangeWithoutStart.ReplaceAllString(line, "${1}0:$2"), "$1:65535$2")
+}
 
 // rewriteListedRule returns a row of iptables -nL in the syntax of iptables-save, and any other line unchanged.
 func rewriteListedRule(line string) string {

@@ -169,7 +169,7 @@ func normalize(text string) string {
 // parseLine parses normalized text without line breaks.
 func parseLine(line string) (Result, error) {
 	line, hasTunnel := removeOuterHeaders(line)
-	line = rewriteListedRule(removeRemarks(line))
+	line = completePortRanges(rewriteListedRule(removeRemarks(line)))
 	conditions, notices, err := anyPacket, []string(nil), error(nil)
 	if !tracedPacket.MatchString(line) {
 		if line, conditions, notices, err = extractConditions(line); err != nil {

@@ -41,6 +41,8 @@ var (
 	itemPattern = regexp.MustCompile(`\[?(?:\d+\.[\d*]+\.[\d*]+\.[\d*]+|[\da-f]*:[\da-f]*:(?:[\da-f:.]*[\da-f:])?)(?:%[\w-]+)?(?:/[\d.]+)?\]?(?:/\d+)?(?:[:.#][a-z\d*][\w*-]*)?|` +
 		`\*[:.#]\w+|[<=-]*>|[a-z_][\w.-]*\w|[a-z]|\d+(?:[a-z_]\w*|(?:\.\d+)+)?|\.\.|[,;&+/|-]`)
 	listSeparators = []string{",", ";", "&", "+", "/", "|", "-", "..", "and", "or", "also", "plus", "through", "thru"}
+	// openBounds end a range, as in "1024 and above".
+	openBounds = []string{"above", "higher", "up", "upwards", "greater", "below", "lower", "less"}
 )
 
 // errDetachedPort is no refusalError, because a line break may have separated the port from its address.
@@ -188,6 +190,9 @@ func (u *usage) checkItem(index int) (isReported bool, err error) {
 	lacksPort := u.selector.DestinationPort == 0 && u.selector.Protocol.HasPorts()
 	followsPort := isEndpoint(previous) && hasPort(trimPunctuation(previous)) || previous != "" && u.isUsedPort(parseItemPort(previous))
 	isCalledPort := isPortKey(previous) || (!u.isCaptured && (isProtocolName(previous) || (isProtocolName(next) && precedesSeparator)))
+	if followsPort && followsSeparator && slices.Contains(openBounds, item) && (u.items[index-1] == "and" || u.items[index-1] == "or") {
+		return false, refuse("%q is a range of ports, expected one port or *", previous+" "+u.items[index-1]+" "+item)
+	}
 	// The name of a service is also an ordinary word.
 	if !isNumber(item) && !lacksPort && !isPortKey(previous) && (!followsPort || !followsSeparator) {
 		return false, nil
