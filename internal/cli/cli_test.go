@@ -97,7 +97,7 @@ mtu   2027-01-08 02:00:00 UTC  mtu/eth0   tcp 10.0.1.5:51514 -> 10.0.2.9:443  dr
 `},
 		{[]string{"incidents"}, `TRACES  TENANTS  PACKETS  LAST VERDICT             EXAMPLE   LOSS SITE
 412     37       66       2027-01-08 02:00:12 UTC  denied    denied at host-2: rule 120 of group sg-web ("deny tcp any any 443")
-1       1        88       2027-01-08 02:00:12 UTC  branches  dropped between router-5 and host-2: sent by router-5, never seen by host-2
+1       1        88       2027-01-08 02:00:12 UTC  branches  dropped between router-5 and host-2: sent by router-5, not seen by host-2 in time
 `},
 		{[]string{"status"}, `VERSION  RUNNING TRACES  SWITCHES  VMS      STORE            CALLER
 v1.0.0   0               40600     3000000  1.5 of 8192 MiB  support (tracer)

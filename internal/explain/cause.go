@@ -49,13 +49,21 @@ func FormatSiteLocation(site *pb.LossSite) string {
 // FormatSiteCause returns what is known about why the packets of site were lost.
 func FormatSiteCause(site *pb.LossSite) string {
 	if site.GetKind() == pb.SiteKind_before_hop {
-		cause := fmt.Sprintf("sent by %s, never seen by %s", cmp.Or(site.GetPreviousSwitchId(), "several switches"), site.GetSwitchId())
+		cause := fmt.Sprintf("sent by %s, not seen by %s %s", cmp.Or(site.GetPreviousSwitchId(), "several switches"), site.GetSwitchId(), formatArrivalTimeout(site))
 		if site.GetReceiverNicDropped() {
 			cause += ", whose NIC discarded packets of some flow in the same period"
 		}
 		return Sanitize(cause)
 	}
 	return Sanitize(describeDrop(site.GetDrop()))
+}
+
+// formatArrivalTimeout returns for how long the receiver of a link was watched. An incident or an old verdict does not say.
+func formatArrivalTimeout(site *pb.LossSite) string {
+	if site.GetArrivalTimeout() == nil {
+		return "in time"
+	}
+	return "within " + FormatDuration(site.GetArrivalTimeout().AsDuration())
 }
 
 func describeDrop(drop *pb.Drop) string {
@@ -118,8 +126,8 @@ func suggestForSite(site *pb.LossSite, result *pb.DirectionResult) string {
 		return fmt.Sprintf("Check the underlay from %s to %s, then the NIC of %[2]s. Its drop counter covers all flows, "+
 			"so it may have counted other packets.", site.GetPreviousSwitchId(), switchID)
 	case site.GetKind() == pb.SiteKind_before_hop:
-		return fmt.Sprintf("Check the underlay from %s to %s. The evidence does not show that either switch is faulty.",
-			site.GetPreviousSwitchId(), switchID)
+		return fmt.Sprintf("Check the underlay from %s to %s for loss or a long delay, and that %[2]s still has its tunnel address. "+
+			"The evidence does not show that either switch is faulty.", site.GetPreviousSwitchId(), switchID)
 	case IsDenial(site) && drop.GetIsRuleUnknown():
 		return "If this traffic should pass, look for " + describeRule(drop) + " among those that " + switchID + " enforces for this network."
 	case IsDenial(site) && drop.GetRuleId() == "":

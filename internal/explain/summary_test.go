@@ -15,7 +15,7 @@ func TestCountsTellGrantedIDsFromMarkedPackets(t *testing.T) {
 }
 
 func TestTotalLossOnALinkDoesNotReadAsPartial(t *testing.T) {
-	const prefix = "48 of 66 marked packets dropped between a and b: sent by a, never seen by b; "
+	const prefix = "48 of 66 marked packets dropped between a and b: sent by a, not seen by b in time; "
 	for _, test := range []struct {
 		senderID       string
 		packetCount    uint32

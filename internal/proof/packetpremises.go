@@ -214,17 +214,16 @@ func (q *packetQuestion) listOtherReceivers() []*fact.Hop {
 	return hops
 }
 
-// The margin runs from each packet on a link that delivers others, because it may delay some of those, and on any link
-// once a packet of the trace has taken half the transit bound. On a silent link it runs from the first.
+// The margin runs from each packet: a link that lost the earlier ones may have recovered and be slow. In format 3, and for
+// packets that stay unproven anyway, it runs from the first, unless a packet of the trace has taken half the transit bound.
 var marginPassed = premise[packetQuestion]{"MarginPassed", pb.InconclusiveReason_records_incomplete, func(q *packetQuestion) fact.Result {
 	if q.IsReleasedFormat() {
 		return fact.Result{State: fact.NotRecorded}
 	}
 	leave := q.GetInterval(q.last)
 	start := leave.Start
-	check := q.last.GetMarkCheck()
-	isBetweenArrivals := check == pb.MarkCheck_counts_balance || check == pb.MarkCheck_link_carries_marks
-	if (q.UsesFormat4Rules() && isBetweenArrivals) || q.Evidence.GetMaxLinkLatency() > q.Evidence.GetTransitBound()/2 {
+	mayBeLost := !slices.Contains([]pb.MarkCheck{pb.MarkCheck_marks_unchecked, pb.MarkCheck_marks_stripped, pb.MarkCheck_only_marked_lost}, q.last.GetMarkCheck())
+	if (q.UsesFormat4Rules() && mayBeLost) || q.Evidence.GetMaxLinkLatency() > q.Evidence.GetTransitBound()/2 {
 		start = leave.End
 	} else if first, found := q.firstVanishTimes[q.getVanishKey()]; found && first.Latest() < start.Latest() {
 		start = first

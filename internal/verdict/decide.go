@@ -193,6 +193,9 @@ func addLossSite(analysis *proof.Analysis, result *pb.DirectionResult, group *pr
 	if site.PreviousSwitchId != group.Site.PreviousSwitchID {
 		site.PreviousSwitchId = ""
 	}
+	if group.IsOnLink() && analysis.UsesFormat4Rules() {
+		site.ArrivalTimeout = durationpb.New(time.Duration(analysis.Evidence.GetTransitBound()) + proof.LateArrivalMargin)
+	}
 	site.PacketCount += uint32(group.Count)
 	site.PacketIds = packetset.Set(site.PacketIds).Union(group.PacketIDs)
 	site.Sizes = extendSizes(site.Sizes, group.Steps[0])

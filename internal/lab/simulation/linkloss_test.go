@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/explain"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -64,6 +65,16 @@ func TestLosslessLinkWithSlowStrippingDetoursIsNeverNamed(t *testing.T) {
 		flow := "packets_per_second=" + draw("30", "100") + " source_port_count=" + draw("1", "8", "1000")
 		if runOnLink(t, seed, flow, "marks_per_second=30 packet_cap=150", faults) {
 			t.Fatalf("seed %d names the link with %s and\n%s", seed, flow, faults)
+		}
+	}
+}
+
+func TestVerdictOnAVerySlowLinkStatesOnlyWhatWasObserved(t *testing.T) {
+	trace := runScriptText(t, "flow packets_per_second=10\n"+twoHosts+forwardTraceLine+formatLinkFault("delay", "delay=30s")).History.Traces[0].Final
+	text := explain.FormatSummary(trace) + " " + explain.FormatNextStep(trace)
+	for _, expected := range []string{"not seen by b within 5 s", "loss or a long delay", "b still has its tunnel address"} {
+		if !strings.Contains(text, expected) {
+			t.Errorf("summary and next step = %q, expected %q in them", text, expected)
 		}
 	}
 }

@@ -296,7 +296,7 @@ const (
 	SiteKind_site_kind_unspecified SiteKind = 0
 	// Inside switch_id.
 	SiteKind_at_hop SiteKind = 1
-	// previous_switch_id sent the packets, and switch_id provably never saw them.
+	// previous_switch_id sent the packets, and they provably did not reach switch_id within LossSite.arrival_timeout.
 	SiteKind_before_hop SiteKind = 2
 )
 
@@ -1024,8 +1024,11 @@ type LossSite struct {
 	// before_hop: the NIC of switch_id discarded packets of some tenant in the same period. It supports
 	// switch_id as the cause and does not prove it.
 	ReceiverNicDropped bool `protobuf:"varint,8,opt,name=receiver_nic_dropped,json=receiverNicDropped,proto3" json:"receiver_nic_dropped,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// before_hop: no packet had reached switch_id this long after it left. One that arrives later, or at a switch outside the
+	// inventory's lists that has taken over the address, gives the same evidence. Unset in verdicts of release 0.2.0 and earlier.
+	ArrivalTimeout *durationpb.Duration `protobuf:"bytes,9,opt,name=arrival_timeout,json=arrivalTimeout,proto3" json:"arrival_timeout,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LossSite) Reset() {
@@ -1112,6 +1115,13 @@ func (x *LossSite) GetReceiverNicDropped() bool {
 		return x.ReceiverNicDropped
 	}
 	return false
+}
+
+func (x *LossSite) GetArrivalTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.ArrivalTimeout
+	}
+	return nil
 }
 
 // Uncertainty is a reason for which packets are unproven, or for which a direction has no sample.
@@ -1725,7 +1735,7 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"FlowCounts\x126\n" +
 	"\bcoverage\x18\x01 \x01(\x0e2\x1a.hoptrace.v1.CountCoverageR\bcoverage\x12#\n" +
 	"\rentered_count\x18\x02 \x01(\x04R\fenteredCount\x12#\n" +
-	"\rmissing_count\x18\x03 \x01(\x04R\fmissingCount\"\xc9\x02\n" +
+	"\rmissing_count\x18\x03 \x01(\x04R\fmissingCount\"\x8d\x03\n" +
 	"\bLossSite\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.hoptrace.v1.SiteKindR\x04kind\x12\x1b\n" +
 	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12,\n" +
@@ -1735,7 +1745,8 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\n" +
 	"packet_ids\x18\x06 \x01(\fR\tpacketIds\x12,\n" +
 	"\x05sizes\x18\a \x01(\v2\x16.hoptrace.v1.SizeRangeR\x05sizes\x120\n" +
-	"\x14receiver_nic_dropped\x18\b \x01(\bR\x12receiverNicDropped\"\xa9\x03\n" +
+	"\x14receiver_nic_dropped\x18\b \x01(\bR\x12receiverNicDropped\x12B\n" +
+	"\x0farrival_timeout\x18\t \x01(\v2\x19.google.protobuf.DurationR\x0earrivalTimeout\"\xa9\x03\n" +
 	"\vUncertainty\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.hoptrace.v1.InconclusiveReasonR\x06reason\x12\x1b\n" +
 	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12-\n" +
@@ -1921,27 +1932,28 @@ var file_hoptrace_v1_verdict_proto_depIdxs = []int32{
 	4,  // 28: hoptrace.v1.LossSite.kind:type_name -> hoptrace.v1.SiteKind
 	22, // 29: hoptrace.v1.LossSite.drop:type_name -> hoptrace.v1.Drop
 	14, // 30: hoptrace.v1.LossSite.sizes:type_name -> hoptrace.v1.SizeRange
-	1,  // 31: hoptrace.v1.Uncertainty.reason:type_name -> hoptrace.v1.InconclusiveReason
-	20, // 32: hoptrace.v1.Uncertainty.unreachable_duration:type_name -> google.protobuf.Duration
-	8,  // 33: hoptrace.v1.Uncertainty.period:type_name -> hoptrace.v1.Period
-	23, // 34: hoptrace.v1.PathNode.exit_link:type_name -> hoptrace.v1.Link
-	24, // 35: hoptrace.v1.PathNode.flow_in:type_name -> hoptrace.v1.Flow
-	24, // 36: hoptrace.v1.PathNode.flow_out:type_name -> hoptrace.v1.Flow
-	20, // 37: hoptrace.v1.PathNode.mean_residence:type_name -> google.protobuf.Duration
-	20, // 38: hoptrace.v1.PathNode.max_residence:type_name -> google.protobuf.Duration
-	25, // 39: hoptrace.v1.PathNode.state:type_name -> hoptrace.v1.ArmState
-	11, // 40: hoptrace.v1.PathNode.flow_counts:type_name -> hoptrace.v1.FlowCounts
-	23, // 41: hoptrace.v1.PathEdge.link:type_name -> hoptrace.v1.Link
-	11, // 42: hoptrace.v1.PathEdge.flow_counts:type_name -> hoptrace.v1.FlowCounts
-	20, // 43: hoptrace.v1.PathEdge.mean_transit:type_name -> google.protobuf.Duration
-	20, // 44: hoptrace.v1.PathEdge.max_transit:type_name -> google.protobuf.Duration
-	20, // 45: hoptrace.v1.PathEdge.transit_uncertainty:type_name -> google.protobuf.Duration
-	5,  // 46: hoptrace.v1.PacketGroup.fate:type_name -> hoptrace.v1.Fate
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	20, // 31: hoptrace.v1.LossSite.arrival_timeout:type_name -> google.protobuf.Duration
+	1,  // 32: hoptrace.v1.Uncertainty.reason:type_name -> hoptrace.v1.InconclusiveReason
+	20, // 33: hoptrace.v1.Uncertainty.unreachable_duration:type_name -> google.protobuf.Duration
+	8,  // 34: hoptrace.v1.Uncertainty.period:type_name -> hoptrace.v1.Period
+	23, // 35: hoptrace.v1.PathNode.exit_link:type_name -> hoptrace.v1.Link
+	24, // 36: hoptrace.v1.PathNode.flow_in:type_name -> hoptrace.v1.Flow
+	24, // 37: hoptrace.v1.PathNode.flow_out:type_name -> hoptrace.v1.Flow
+	20, // 38: hoptrace.v1.PathNode.mean_residence:type_name -> google.protobuf.Duration
+	20, // 39: hoptrace.v1.PathNode.max_residence:type_name -> google.protobuf.Duration
+	25, // 40: hoptrace.v1.PathNode.state:type_name -> hoptrace.v1.ArmState
+	11, // 41: hoptrace.v1.PathNode.flow_counts:type_name -> hoptrace.v1.FlowCounts
+	23, // 42: hoptrace.v1.PathEdge.link:type_name -> hoptrace.v1.Link
+	11, // 43: hoptrace.v1.PathEdge.flow_counts:type_name -> hoptrace.v1.FlowCounts
+	20, // 44: hoptrace.v1.PathEdge.mean_transit:type_name -> google.protobuf.Duration
+	20, // 45: hoptrace.v1.PathEdge.max_transit:type_name -> google.protobuf.Duration
+	20, // 46: hoptrace.v1.PathEdge.transit_uncertainty:type_name -> google.protobuf.Duration
+	5,  // 47: hoptrace.v1.PacketGroup.fate:type_name -> hoptrace.v1.Fate
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_verdict_proto_init() }
