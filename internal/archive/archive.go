@@ -163,6 +163,7 @@ func (a *Archive) Run(ctx context.Context) {
 	for _, location := range a.listLocations() {
 		goroutines.Go(func() { a.runSweeps(ctx, location) })
 		goroutines.Go(func() { a.runSurvivorExpiry(ctx, location) })
+		goroutines.Go(func() { a.runFailedRestoreSweeps(ctx, location) })
 	}
 	goroutines.Wait()
 }

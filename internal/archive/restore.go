@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -53,7 +54,10 @@ func (a *Archive) Restore(ctx context.Context, input io.Reader) (*pb.RestoreResp
 	if err := session.begin(ctx, ranges); err != nil {
 		return nil, err
 	}
-	if err = session.loadRecords(ctx, reader); err == nil {
+	if err = session.removeFailedAttempts(ctx, session.failedAttempts); err == nil {
+		err = session.loadRecords(ctx, reader)
+	}
+	if err == nil {
 		session.isVerified = true
 		err = session.recoverTraces(ctx)
 	}
@@ -65,6 +69,12 @@ func (a *Archive) Restore(ctx context.Context, input io.Reader) (*pb.RestoreResp
 	}
 	a.store.DiscardTagBlock(ctx)
 	return session.result, nil
+}
+
+// IsRestored reports whether the store is known to be the result of a Restore.
+func (a *Archive) IsRestored() bool {
+	current, _ := a.view.get()
+	return current != nil && current.head.GetSourceArchiveId() != 0
 }
 
 type restoreSession struct {
@@ -85,6 +95,8 @@ type restoreSession struct {
 	archivedTags tagSet
 	survivors    []*survivor
 	result       *pb.RestoreResponse
+	// failedAttempts has the earlier restores into this store that did not finish.
+	failedAttempts restoreAttempts
 	// writtenBytes is the size of the values that the restore has put into etcd.
 	writtenBytes int64
 
@@ -96,13 +108,15 @@ type restoreSession struct {
 
 // begin stops the store from serving and clears it.
 func (r *restoreSession) begin(ctx context.Context, ranges layout.TagRanges) error {
-	response, err := r.store.Execute(ctx, kv.InteractiveRead, kv.NewTxn(clientv3.OpGet(layout.FormatKey)))
+	response, err := r.store.Execute(ctx, kv.InteractiveRead, kv.NewTxn(clientv3.OpGet(layout.FormatKey), clientv3.OpGet(layout.RestoreAttemptsKey)))
 	if err != nil {
 		return err
 	}
 	format := kv.GetKeyValue(response.Responses[0])
 	conditions := []clientv3.Cmp{kv.CompareUnchanged(layout.FormatKey, format.GetModRevision())}
+	r.failedAttempts = decodeRestoreAttempts(kv.GetValue(response.Responses[1]))
 	if err := kv.CheckFormat(format.GetValue()); err == nil {
+		r.failedAttempts = r.failedAttempts.listFailed() // The latest has finished.
 		// A comparison on a range reads all of it, so a store that is in use is refused by the cheaper check first.
 		current, err := r.readView(ctx)
 		if err != nil {
@@ -120,6 +134,7 @@ func (r *restoreSession) begin(ctx context.Context, ranges layout.TagRanges) err
 	if r.survivors, err = r.listSurvivors(ctx, ranges); err != nil {
 		return fmt.Errorf("look for surviving segments: %w", convertError(err))
 	}
+	r.survivors = slices.DeleteFunc(r.survivors, func(source *survivor) bool { return r.failedAttempts.hasFile(source.file.Name) })
 	reads := append(layout.NewTagRangeReads(), clientv3.OpGet(layout.FormatKey))
 	writes := []clientv3.Op{layout.NewPrefixRange(layout.DataPrefix).NewDelete(), layout.NewPrefixRange(layout.EnrolmentPrefix).NewDelete(), clientv3.OpPut(layout.FormatKey, r.format)}
 	if response, err = r.store.Execute(ctx, kv.BulkWrite, kv.NewTxn(append([]clientv3.Op{clientv3.OpTxn(conditions, writes, nil)}, reads...)...)); err != nil {

@@ -47,6 +47,8 @@ type sessionSet struct {
 	discovered map[string]*discoveredController
 	// addedVoters has pb.Tick.AddedVoters of each controller, by its name. One that has lost its disk needs them back.
 	addedVoters map[string]map[string]string
+	// voters is pb.Tick.Voters of the last tick.
+	voters map[string]string
 	// tickTime is when a tick last arrived. It is 0 before the first.
 	tickTime time.Duration
 }
@@ -85,7 +87,7 @@ func (c *Collector) noteTick(tick *pb.Tick, address, name string, isConfigured b
 		s.configuredTicks, s.discovered = map[string]receivedTick{}, map[string]*discoveredController{}
 		s.addedVoters = map[string]map[string]string{}
 	}
-	s.addedVoters[name] = tick.GetAddedVoters()
+	s.addedVoters[name], s.voters = tick.GetAddedVoters(), tick.GetVoters()
 	if s.tickTime = now; isConfigured {
 		s.configuredTicks[address] = receivedTick{name, now}
 	}
@@ -191,6 +193,10 @@ func (c *Collector) buildFirstReport(controllerName string) *pb.CollectorReport 
 	c.sessions.mutex.Lock()
 	defer c.sessions.mutex.Unlock()
 	report.AddedVoters = c.sessions.addedVoters[controllerName]
+	// No member dials a removed controller, so with an empty disk it would form a second cluster.
+	if _, isVoter := c.sessions.voters[controllerName]; !isVoter && len(c.sessions.voters) > 0 && c.now()-c.sessions.tickTime <= maxTickAge {
+		report.AddedVoters = c.sessions.voters
+	}
 	return report
 }
 

@@ -126,9 +126,9 @@ func (s *Service) noteAllTracesLocked(session *session) {
 func (s *Service) sendTicksLocked() {
 	addresses := s.membership.GetControllerAddresses()
 	controllerNames := slices.Sorted(maps.Keys(addresses))
-	var addedVoters map[string]string
+	var addedVoters, voters map[string]string
 	if s.config.ListAddedVoters != nil {
-		addedVoters = s.config.ListAddedVoters()
+		addedVoters, voters = s.config.ListAddedVoters()
 	}
 	var outages *pb.OutageList
 	if s.membership.GetOwnSequence()%outageTickCount == 0 {
@@ -139,7 +139,7 @@ func (s *Service) sendTicksLocked() {
 		isPreferred := index >= 0 && len(controllerNames) > 0 && controllerNames[index%len(controllerNames)] == s.config.Name
 		session.unansweredCount++
 		message := session.getMessageLocked()
-		if message.Tick = (&pb.Tick{ControllerAddresses: addresses, IsPreferred: isPreferred, AddedVoters: addedVoters}); session.subscription != nil {
+		if message.Tick = (&pb.Tick{ControllerAddresses: addresses, IsPreferred: isPreferred, AddedVoters: addedVoters, Voters: voters}); session.subscription != nil {
 			message.Outages = cmp.Or(outages, message.Outages)
 		}
 	}

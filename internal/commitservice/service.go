@@ -37,8 +37,8 @@ type Config struct {
 	SwitchDownAfter time.Duration
 	// ListMemberNames returns the controllers that belong to the cluster. It is nil with an external store.
 	ListMemberNames func() []string
-	// ListAddedVoters returns pb.Tick.AddedVoters. It is nil with an external store.
-	ListAddedVoters func() map[string]string
+	// ListAddedVoters returns pb.Tick.AddedVoters and pb.Tick.Voters. It is nil with an external store.
+	ListAddedVoters func() (added, all map[string]string)
 	// GetWallTime defaults to time.Now.
 	GetWallTime func() time.Time
 	Logger      *slog.Logger

@@ -35,7 +35,7 @@ type Config struct {
 	// SwitchDownAfter, ListMemberNames, ListAddedVoters and GetWallTime are as in commitservice.Config.
 	SwitchDownAfter time.Duration
 	ListMemberNames func() []string
-	ListAddedVoters func() map[string]string
+	ListAddedVoters func() (added, all map[string]string)
 	GetWallTime     func() time.Time
 	// Version is reported by GetStatus.
 	Version    string

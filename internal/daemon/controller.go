@@ -204,6 +204,9 @@ func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Sto
 	defer archiving.Wait()
 	defer stopArchive()
 	archiving.Go(func() { traces.Run(ctx) })
+	if p.member != nil {
+		p.member.SetRestoreCheck(traces.IsRestored)
+	}
 	administration := admin.NewService(traces, p.member, p.logger)
 	collectorTransport := &http.Transport{
 		DialContext:         p.dialer.DialContext,
@@ -216,7 +219,7 @@ func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Sto
 	p.credentials.MonitorTransport(collectorTransport)
 	defer collectorTransport.CloseIdleConnections()
 	var listMemberNames func() []string
-	var listAddedVoters func() map[string]string
+	var listAddedVoters func() (added, all map[string]string)
 	if p.member != nil {
 		listMemberNames, listAddedVoters = p.member.ListMemberNames, p.member.ListAddedVoters
 	}

@@ -24,15 +24,19 @@ const (
 )
 
 // ListAddedVoters returns the peer addresses, by name, of the voters that Config.InitialCluster omits. This member forgets
-// them with its disk, so each collector keeps a copy for it. Ready must be closed.
-func (s *Server) ListAddedVoters() map[string]string {
-	addresses := map[string]string{}
+// them with its disk, so each collector keeps a copy for it. The second result has all voters. Ready must be closed.
+func (s *Server) ListAddedVoters() (added, all map[string]string) {
+	added, all = map[string]string{}, map[string]string{}
 	for _, member := range listConfiguredMembers(s.getRunning().etcd) {
-		if _, isInitial := s.config.InitialCluster[member.Name]; !isInitial && !member.IsLearner {
-			addresses[member.Name] = member.PeerAddress
+		if member.IsLearner {
+			continue
+		}
+		all[member.Name] = member.PeerAddress
+		if _, isInitial := s.config.InitialCluster[member.Name]; !isInitial {
+			added[member.Name] = member.PeerAddress
 		}
 	}
-	return addresses
+	return added, all
 }
 
 // voterSet has the results of ListAddedVoters that collectors have returned. It is safe for concurrent use.

@@ -55,6 +55,8 @@ type callerSet struct {
 	callers map[string]caller
 	// split lasts for splitTimeout after each request, and provenSplit until the process ends.
 	split, provenSplit atomic.Pointer[splitError]
+	// isRestored is the argument of Server.SetRestoreCheck.
+	isRestored atomic.Pointer[func() bool]
 }
 
 // splitError says that two clusters have this controller as a member.
@@ -100,7 +102,7 @@ func (s *Server) recordCaller(sender caller, running *runningMember) {
 	case sender.PeerAddress == "":
 	case running == nil:
 		s.callers.add(sender)
-	case isOfAnotherCluster(sender, running.etcd):
+	case isOfAnotherCluster(sender, running.etcd) && !s.isOfAbandonedCluster(sender, uint64(running.etcd.Cluster().ID())):
 		split := &splitError{caller: sender, clusterID: uint64(running.etcd.Cluster().ID()), receiveTime: time.Now()}
 		if s.CheckSplit() == nil {
 			s.config.Logger.Error("two clusters have this controller as a member", "error", split)
@@ -112,6 +114,15 @@ func (s *Server) recordCaller(sender caller, running *runningMember) {
 		}
 		s.clients.closeAll()
 	}
+}
+
+// SetRestoreCheck takes a function that reports whether an operator has restored a backup into this cluster. It must not block.
+func (s *Server) SetRestoreCheck(isRestored func() bool) { s.callers.isRestored.Store(&isRestored) }
+
+// isOfAbandonedCluster is true for a waiting controller of another cluster than ownClusterID, if a restore has replaced that one.
+func (s *Server) isOfAbandonedCluster(sender caller, ownClusterID uint64) bool {
+	isRestored := s.callers.isRestored.Load()
+	return sender.ClusterID != ownClusterID && !sender.isRunning && isRestored != nil && (*isRestored)()
 }
 
 // isOfAnotherCluster is false for a member of etcd's cluster that has returned with a disk of an earlier one: the disk guard holds it back.
@@ -135,7 +146,7 @@ func (s *Server) CheckSplit() error {
 	if split := s.callers.provenSplit.Load(); split != nil {
 		return split
 	}
-	if split := s.callers.split.Load(); split != nil && time.Since(split.receiveTime) < splitTimeout {
+	if split := s.callers.split.Load(); split != nil && time.Since(split.receiveTime) < splitTimeout && !s.isOfAbandonedCluster(split.caller, split.clusterID) {
 		return split
 	}
 	return nil

@@ -68,7 +68,11 @@ func TestControllerThatMissedItsRemovalDoesNotStopNewCluster(t *testing.T) {
 	founders[0].removeMember(removed)
 	replaceCluster(founders)
 	err := getSplitAfterContact(founders, removed)
-	expectedfailure.Run(t, "a controller that was down from its removal until after a restore stops the restored cluster while it runs", func(t testing.TB) {
+	for _, founder := range founders {
+		founder.server.SetRestoreCheck(func() bool { return true })
+		testrequire.NoError(t, founder.server.CheckSplit())
+	}
+	expectedfailure.Run(t, "a controller that missed its removal stops a new cluster until a backup has been restored into that", func(t testing.TB) {
 		if err != nil {
 			t.Errorf("CheckSplit returned %v, expected nil", err)
 		}

@@ -7,4 +7,5 @@
 - **Rejected.** Silencing a removed controller altogether: its disk may be the only sign that an old or empty founder's cluster has grown. Ignoring callers whose etcd does not run: an added member with the only data waits in the guard too.
 - **Test.** `TestRemovedControllerDoesNotStopNewCluster`, `TestControllerLearnsOfRemovalAtItsNextStart`, the rows "removed controller" of `TestDecideAdmission`.
 - **Cost.** A removed controller's disk cannot be vouched for as the last copy.
-- **Open.** A controller that was down from its removal until after the restore cannot be told from an added member with the only data, and stops the new cluster while it runs (`TestControllerThatMissedItsRemovalDoesNotStopNewCluster`, expected to fail). Left to try: the cluster ID and the removed member IDs in the backup.
+- **A missed removal.** A controller that was down during its removal cannot record it. A finished restore shows that the operator has abandoned the earlier cluster, so a waiting controller of another cluster is then no split; a running one still is. The reproducer's variant `--missed-removal` tests it.
+- **Open.** Before the restore, that controller has the same disk as an added member with the only data, and stops the new cluster while it runs (`TestControllerThatMissedItsRemovalDoesNotStopNewCluster`, expected to fail). Ignoring it would bring back [grown-cluster-split](grown-cluster-split.md).

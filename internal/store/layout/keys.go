@@ -36,6 +36,8 @@ const (
 	RetentionClockKey = "hoptrace/retention-clock"
 	// RetentionUptimeKey is written with RetentionClockKey: the writer's CLOCK_MONOTONIC in nanoseconds, and the ID of that clock.
 	RetentionUptimeKey = "hoptrace/retention-uptime"
+	// RestoreAttemptsKey has the archive IDs of the failed restores and of the latest one, 8 bytes each.
+	RestoreAttemptsKey = "hoptrace/restore-attempts"
 	// Random text. No backup has it.
 	SessionSecretKey = "hoptrace/session-secret"
 	// + switch ID: pb.Enrolment. A restore replaces these keys too.

@@ -413,7 +413,9 @@ type Tick struct {
 	// Taking the assignments from this controller spreads the collectors evenly.
 	IsPreferred bool `protobuf:"varint,2,opt,name=is_preferred,json=isPreferred,proto3" json:"is_preferred,omitempty"`
 	// The peer addresses, by name, of the store's voters that this controller's --initial-cluster omits.
-	AddedVoters   map[string]string `protobuf:"bytes,20,rep,name=added_voters,json=addedVoters,proto3" json:"added_voters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	AddedVoters map[string]string `protobuf:"bytes,20,rep,name=added_voters,json=addedVoters,proto3" json:"added_voters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Those of all voters.
+	Voters        map[string]string `protobuf:"bytes,21,rep,name=voters,proto3" json:"voters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -465,6 +467,13 @@ func (x *Tick) GetIsPreferred() bool {
 func (x *Tick) GetAddedVoters() map[string]string {
 	if x != nil {
 		return x.AddedVoters
+	}
+	return nil
+}
+
+func (x *Tick) GetVoters() map[string]string {
+	if x != nil {
+		return x.Voters
 	}
 	return nil
 }
@@ -1230,15 +1239,19 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\rnic_locations\x18\x06 \x03(\v2\x18.hoptrace.v1.NICLocationR\fnicLocations\x129\n" +
 	"\tdirectory\x18\a \x01(\v2\x1b.hoptrace.v1.AgentDirectoryR\tdirectory\x121\n" +
 	"\aoutages\x18\b \x01(\v2\x17.hoptrace.v1.OutageListR\aoutages\x12<\n" +
-	"\x0eserved_periods\x18( \x03(\v2\x15.hoptrace.v1.IntervalR\rservedPeriods\"\xd7\x02\n" +
+	"\x0eserved_periods\x18( \x03(\v2\x15.hoptrace.v1.IntervalR\rservedPeriods\"\xc9\x03\n" +
 	"\x04Tick\x12]\n" +
 	"\x14controller_addresses\x18\x01 \x03(\v2*.hoptrace.v1.Tick.ControllerAddressesEntryR\x13controllerAddresses\x12!\n" +
 	"\fis_preferred\x18\x02 \x01(\bR\visPreferred\x12E\n" +
-	"\fadded_voters\x18\x14 \x03(\v2\".hoptrace.v1.Tick.AddedVotersEntryR\vaddedVoters\x1aF\n" +
+	"\fadded_voters\x18\x14 \x03(\v2\".hoptrace.v1.Tick.AddedVotersEntryR\vaddedVoters\x125\n" +
+	"\x06voters\x18\x15 \x03(\v2\x1d.hoptrace.v1.Tick.VotersEntryR\x06voters\x1aF\n" +
 	"\x18ControllerAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +
 	"\x10AddedVotersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
+	"\vVotersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd8\x01\n" +
 	"\n" +
@@ -1314,7 +1327,7 @@ func file_hoptrace_v1_commit_proto_rawDescGZIP() []byte {
 	return file_hoptrace_v1_commit_proto_rawDescData
 }
 
-var file_hoptrace_v1_commit_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_hoptrace_v1_commit_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_hoptrace_v1_commit_proto_goTypes = []any{
 	(*CollectorReport)(nil),     // 0: hoptrace.v1.CollectorReport
 	(*AssignmentRequest)(nil),   // 1: hoptrace.v1.AssignmentRequest
@@ -1336,13 +1349,14 @@ var file_hoptrace_v1_commit_proto_goTypes = []any{
 	nil,                         // 17: hoptrace.v1.CollectorReport.AddedVotersEntry
 	nil,                         // 18: hoptrace.v1.Tick.ControllerAddressesEntry
 	nil,                         // 19: hoptrace.v1.Tick.AddedVotersEntry
-	nil,                         // 20: hoptrace.v1.AgentDirectory.AddressesEntry
-	(*CollectorStatus)(nil),     // 21: hoptrace.v1.CollectorStatus
-	(*Interval)(nil),            // 22: hoptrace.v1.Interval
-	(*TraceState)(nil),          // 23: hoptrace.v1.TraceState
+	nil,                         // 20: hoptrace.v1.Tick.VotersEntry
+	nil,                         // 21: hoptrace.v1.AgentDirectory.AddressesEntry
+	(*CollectorStatus)(nil),     // 22: hoptrace.v1.CollectorStatus
+	(*Interval)(nil),            // 23: hoptrace.v1.Interval
+	(*TraceState)(nil),          // 24: hoptrace.v1.TraceState
 }
 var file_hoptrace_v1_commit_proto_depIdxs = []int32{
-	21, // 0: hoptrace.v1.CollectorReport.status:type_name -> hoptrace.v1.CollectorStatus
+	22, // 0: hoptrace.v1.CollectorReport.status:type_name -> hoptrace.v1.CollectorStatus
 	1,  // 1: hoptrace.v1.CollectorReport.assignment_request:type_name -> hoptrace.v1.AssignmentRequest
 	3,  // 2: hoptrace.v1.CollectorReport.commits:type_name -> hoptrace.v1.Commit
 	11, // 3: hoptrace.v1.CollectorReport.switches:type_name -> hoptrace.v1.SwitchReport
@@ -1355,20 +1369,21 @@ var file_hoptrace_v1_commit_proto_depIdxs = []int32{
 	9,  // 10: hoptrace.v1.ControllerMessage.nic_locations:type_name -> hoptrace.v1.NICLocation
 	10, // 11: hoptrace.v1.ControllerMessage.directory:type_name -> hoptrace.v1.AgentDirectory
 	14, // 12: hoptrace.v1.ControllerMessage.outages:type_name -> hoptrace.v1.OutageList
-	22, // 13: hoptrace.v1.ControllerMessage.served_periods:type_name -> hoptrace.v1.Interval
+	23, // 13: hoptrace.v1.ControllerMessage.served_periods:type_name -> hoptrace.v1.Interval
 	18, // 14: hoptrace.v1.Tick.controller_addresses:type_name -> hoptrace.v1.Tick.ControllerAddressesEntry
 	19, // 15: hoptrace.v1.Tick.added_voters:type_name -> hoptrace.v1.Tick.AddedVotersEntry
-	23, // 16: hoptrace.v1.Assignment.state:type_name -> hoptrace.v1.TraceState
-	20, // 17: hoptrace.v1.AgentDirectory.addresses:type_name -> hoptrace.v1.AgentDirectory.AddressesEntry
-	12, // 18: hoptrace.v1.SwitchReport.failed:type_name -> hoptrace.v1.FailedSwitch
-	13, // 19: hoptrace.v1.SwitchReport.reached:type_name -> hoptrace.v1.ReachedSwitch
-	15, // 20: hoptrace.v1.OutageList.outages:type_name -> hoptrace.v1.SwitchOutage
-	21, // 21: hoptrace.v1.ControllerHeartbeat.collectors:type_name -> hoptrace.v1.CollectorStatus
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	20, // 16: hoptrace.v1.Tick.voters:type_name -> hoptrace.v1.Tick.VotersEntry
+	24, // 17: hoptrace.v1.Assignment.state:type_name -> hoptrace.v1.TraceState
+	21, // 18: hoptrace.v1.AgentDirectory.addresses:type_name -> hoptrace.v1.AgentDirectory.AddressesEntry
+	12, // 19: hoptrace.v1.SwitchReport.failed:type_name -> hoptrace.v1.FailedSwitch
+	13, // 20: hoptrace.v1.SwitchReport.reached:type_name -> hoptrace.v1.ReachedSwitch
+	15, // 21: hoptrace.v1.OutageList.outages:type_name -> hoptrace.v1.SwitchOutage
+	22, // 22: hoptrace.v1.ControllerHeartbeat.collectors:type_name -> hoptrace.v1.CollectorStatus
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_commit_proto_init() }
@@ -1386,7 +1401,7 @@ func file_hoptrace_v1_commit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_commit_proto_rawDesc), len(file_hoptrace_v1_commit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
