@@ -40,6 +40,12 @@ var sampleRepresentative = premise[directionQuestion]{"SampleRepresentative", pb
 	if cause := q.findPauseCause(q.sample); cause != nil {
 		return fact.Result{State: fact.Fails, SwitchID: cause.SwitchID, Cause: cause}
 	}
+	if group, _ := q.findUndatedStart(q.sample); group != nil && q.UsesFormat4Rules() && q.sample.findMarker().LacksFinalWatermark {
+		// Without the first hop's report, a flow that is slower than the rate limit only seems to have paused.
+		if result := q.explainUndatedMarks(group); result.State != fact.Holds {
+			return result
+		}
+	}
 	hop := q.sample.findMarker().Hop
 	return hop.Fail(&fact.Fact{
 		Kind: fact.MarkingPaused, SwitchID: hop.GetSwitchId(), Valid: fact.Always,
@@ -70,12 +76,17 @@ var sampleDated = premise[directionQuestion]{"SampleDated", pb.InconclusiveReaso
 	if hasEnd && q.isRepresentative(&longest) || q.isRepresentativeWithPause(&longest, 1) {
 		return fact.Result{}
 	}
+	return q.explainUndatedMarks(group)
+}}
+
+// explainUndatedMarks returns why the first hop has not dated the marks of group.
+func (q *directionQuestion) explainUndatedMarks(group *Group) fact.Result {
 	hop := q.GetHop(q.Evidence.Origins[group.OriginIndex].GetSwitchId())
 	if cause := hop.FindCause(fact.Always, fact.Overflowed, fact.Restarted); cause != nil {
 		return hop.Fail(cause)
 	}
 	return q.ExplainMissingRecord(hop, q.FindMarkInterval(group.Steps).Start, true)
-}}
+}
 
 // If competing traces took most marks of a small sample, the counts must exclude each loss that the full sample would
 // not have missed.

@@ -149,7 +149,7 @@ func (a *Analysis) narrowToWatched(replies *Sample, period fact.Interval) (narro
 // findWatchStart returns when origin opened, or made its first mark for sample if it had to search for the path before.
 func (a *Analysis) findWatchStart(sample *Sample, origin *fact.Sampling) fact.Time {
 	index := slices.Index(a.Evidence.Origins, origin.Origin)
-	if len(origin.Reports) == 1 && slices.ContainsFunc(a.Evidence.GetGrants(), func(grant *pb.Grant) bool {
+	if len(origin.Reports) == 1 && len(origin.Hop.Epochs) == 1 && slices.ContainsFunc(a.Evidence.GetGrants(), func(grant *pb.Grant) bool {
 		return int(grant.GetOriginIndex()) == index && fact.IsPathSearch(grant)
 	}) {
 		if marked := a.findReportMarks(sample, origin, origin.Reports[0]); origin.Open.Start.Precedes(marked.Start) {

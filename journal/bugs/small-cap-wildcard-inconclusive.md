@@ -10,4 +10,13 @@
 
 **Second failed attempt.** Marking below the rate limit let the grants keep ahead, but [missed a denial](paced-wildcard-misses-denial.md), and was undone.
 
-**Still open,** also for a high rate with the default cap. `TestWildcardWithASmallCapDoesNotWaitForGrants` and the reproducer are expected to fail.
+**Fix.** The waits come before the sample. If the flow matches 2 packets within 0.2 s, discovery packets find the delivery, open the origin of the replies and measure their rate. One round then grants the
+rest of the cap. No premise changed, and no marked packet leaves the verdict. The same fixes the audit's short samples on paths that reorder or duplicate packets.
+
+**Tests.** `TestWildcardWithASmallCapDoesNotWaitForGrants`, `TestShortSampleIsConclusive`, and the reproducer. With store writes of 40 ms, 60 of 60 simulated traces give `no_loss`, against 1 before.
+
+**A regression on the way.** The sample then ended before a dead branch had counters, and 5 of 30 traces lost that site. It now pauses for a link that has been silent for 50 ms.
+
+**Cost.** The period begins later: by a few round trips, or by 1 s if no reply comes. The first grant of an idle flow with such a cap comes 0.2 s later.
+
+**Still open** for a flow that is idle at first, because a wait would skip what may be its only burst, and for several backends, whose origins are found one by one. `TestShortSamplesThatAreStillInconclusive` is expected to fail.

@@ -10,7 +10,7 @@ import (
 )
 
 // Discovery packets find the hops that are not armed yet, so that no packet of the sample meets one. Their grant declares
-// them before they are marked. They are needed if hops arm for each trace, or if a hint is not armed.
+// them before they are marked. They are needed if hops arm for each trace, if a hint is not armed, and before a short sample.
 const (
 	// maxDiscoveryCount bounds the packets for one connection. A wildcard may take one in wildcardDiscoveryDivisor IDs
 	// of the cap, to find the branches of its connections.
@@ -39,7 +39,9 @@ func (t *Tracer) planDiscovery(o *origin) (packetCount uint32, isDone bool) {
 	grantedCount, packetCap := t.countGranted(o, grants), t.plan.GetPacketCap()
 	armsPerTrace, branchCount := !o.session.status.GetArmsAhead(), uint32(0)
 	if armsPerTrace && proof.HasWildcard(o.GetSelector()) {
-		branchCount = packetCap / wildcardDiscoveryDivisor / uint32(len(t.origins))
+		// The window may allow fewer marks than the cap.
+		markCount := uint32(min(float64(packetCap), t.plan.GetMarksPerSecond()*t.plan.GetWindow().AsDuration().Seconds()))
+		branchCount = markCount / wildcardDiscoveryDivisor / uint32(len(t.origins))
 	}
 	canRepeat := grantedCount < min(branchCount+maxDiscoveryCount, 2*packetCap/3) && t.now < t.computeLatestStart()
 	if grantedCount == 0 {
@@ -47,7 +49,10 @@ func (t *Tracer) planDiscovery(o *origin) (packetCount uint32, isDone bool) {
 			t.wakeAt(t.now + timing.statusPollInterval)
 			return 0, false
 		}
-		return 1, !canRepeat || (!armsPerTrace && !t.hasSession(t.isUnarmedHint))
+		if !t.decidePreparation(o) {
+			return 0, false
+		}
+		return 1, !canRepeat || (!armsPerTrace && !t.hasSession(t.isUnarmedHint) && t.preparation != preparationRunning)
 	}
 	if t.countUnused(o) > 0 {
 		d.useTime = unset
@@ -59,6 +64,9 @@ func (t *Tracer) planDiscovery(o *origin) (packetCount uint32, isDone bool) {
 	settleTime, isDelivered := d.useTime+t.getTransitBound(), t.hasDelivery(o.GetDirection())
 	if isDelivered || t.hasSession(func(s *session) bool { return s.status.GetSuspectsLoss() }) {
 		settleTime = d.useTime + min(time.Duration(branchCount), 1)*timing.statusPollInterval
+	} else if t.preparation == preparationRunning && len(t.silentLinks) == 0 {
+		// The transit bound does not limit the time in a hop.
+		settleTime += t.getTransitBound()
 	}
 	hasArmedHop := t.hasSession(func(s *session) bool { return s.isOnPath && s != o.session && s.armTime > d.grantTime })
 	// A slow flow is not searched for branches, because that would use up its window.
@@ -76,6 +84,12 @@ func (t *Tracer) planDiscovery(o *origin) (packetCount uint32, isDone bool) {
 		return min(3*grantedCount+1, branchCount-grantedCount), false
 	}
 	return 0, true
+}
+
+// grantDiscoveryIDs begins a round of packetCount discovery packets of o.
+func (t *Tracer) grantDiscoveryIDs(grants []*pb.Grant, o *origin, packetCount uint32) []*pb.Grant {
+	o.discovery = discovery{grantTime: t.now, useTime: unset, packetCount: packetCount, idleTime: o.discovery.idleTime}
+	return appendGrants(grants, uint32(o.index), o.epoch, true, packetCount, t.getAllowedIDs(o), 0)
 }
 
 // awaitsHint reports whether the first status of the hint s is about to come. A cap that has few IDs to spare for

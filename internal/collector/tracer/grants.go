@@ -108,7 +108,7 @@ func (t *Tracer) hasRebooted(o *origin) bool {
 // awaitsEndedEpoch reports whether records that outlived a restart of o are still to be fetched or analyzed.
 func (t *Tracer) awaitsEndedEpoch(o *origin) bool {
 	return len(o.session.status.GetEndedEpochs()) > 0 && (t.review.isStale || t.awaitsRecovery(o.session)) &&
-		t.now < min(o.stateTime+timing.maxBacklogWait, t.computeLatestStart())
+		t.now < min(o.stateTime+timing.maxBacklogWait, max(o.stateTime+timing.answerTimeout, t.computeLatestStart()))
 }
 
 // writeProgress stores new grants and origins, and the request for more drivers.
@@ -118,6 +118,7 @@ func (t *Tracer) writeProgress() {
 	}
 	grants := t.state.GetGrants()
 	var returnEvidence *pb.Evidence
+	t.updatePreparation()
 	if t.phase == marking && t.hasOrigin((*origin).isOpen) {
 		grants, returnEvidence = t.returnUnusedIDs(slices.Clip(grants))
 		grants = t.grantIDs(grants)
@@ -130,7 +131,8 @@ func (t *Tracer) writeProgress() {
 				// Until then, each connection of a wildcard would take an ID from the forward sample for nothing.
 				allowed.end = t.plan.GetPacketCap()
 			}
-			grants = appendGrants(slices.Clip(grants), uint32(len(t.origins)+index), s.status.GetEpoch(), !s.status.GetArmsAhead(), 1, allowed, countProvisionalIDs(t.plan.GetPacketCap()))
+			isPathSearch := !s.status.GetArmsAhead() || t.preparation == preparationRunning
+			grants = appendGrants(slices.Clip(grants), uint32(len(t.origins)+index), s.status.GetEpoch(), isPathSearch, 1, allowed, countProvisionalIDs(t.plan.GetPacketCap()))
 		}
 	}
 	if slices.Equal(grants, t.state.GetGrants()) && len(t.newOrigins) == 0 && !t.needsMoreDrivers() {
@@ -198,12 +200,14 @@ func (t *Tracer) grantIDs(grants []*pb.Grant) []*pb.Grant {
 		case isDone:
 			takers = append(takers, o)
 		case packetCount > 0:
-			o.discovery = discovery{grantTime: t.now, useTime: unset, packetCount: packetCount, idleTime: o.discovery.idleTime}
-			grants = appendGrants(grants, uint32(o.index), o.epoch, true, packetCount, t.getAllowedIDs(o), 0)
+			grants = t.grantDiscoveryIDs(grants, o, packetCount)
 		}
 	}
+	if t.preparation == preparationRunning {
+		grants = t.grantPreparedSample(grants, takers)
+	}
 	freeCount := countFreeIDs(grants, packetCap)
-	if freeCount == 0 || len(takers) == 0 {
+	if freeCount == 0 || len(takers) == 0 || t.preparation == preparationRunning {
 		return grants
 	}
 	if t.hasManyReplyPorts() {

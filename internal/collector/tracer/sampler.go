@@ -159,7 +159,7 @@ func (t *Tracer) chooseLimit(o *origin, keepsProbes bool) uint32 {
 		return 0
 	case t.now >= t.computeLatestStart():
 		return unlimited
-	case t.isPathBlocked(o):
+	case t.isPathBlocked(o) || (t.preparation == preparationGranted && t.hasUncountedSilentLink(silentLinkPauseDelay)):
 		return 0
 	}
 	limit := min(t.chooseCounterLimit(o.GetDirection()), t.chooseFailedLinkLimit(o))

@@ -116,6 +116,8 @@ type Tracer struct {
 	// isPredicting is set once the flow has been idle, and hasOmittedOrigins once a limit has left replies unwatched.
 	isPredicting, hasOmittedOrigins bool
 
+	preparation preparation
+
 	spread     spread
 	loss       lossWatch
 	review     review

@@ -146,7 +146,10 @@ func (c *traceCheck) hadExhaustedSampler(reply bool) bool {
 		var skippedCount int
 		var skippedSeconds float64
 		for index, previous := range marks[:len(marks)-1] {
-			if len(previous.hop.SamplerRequests) > 0 && previous.hop.CountAllowedMarks(uint64(key.originIndex), key.epoch, previous.time) <= index+1 {
+			// A request may lower the limit between the two marks.
+			if slices.ContainsFunc(previous.hop.SamplerRequests, func(request ledger.SamplerRequest) bool {
+				return request.Time < marks[index+1].time && previous.hop.CountAllowedMarks(uint64(key.originIndex), key.epoch, max(request.Time, previous.time)) <= index+1
+			}) {
 				skippedCount += max(0, counts.Sum(history.CoverPeriods(previous.time, marks[index+1].time), ledger.Entered, "", "")-2)
 				if seconds := marks[index+1].time.Sub(previous.time).Seconds(); seconds > interval {
 					skippedSeconds += seconds

@@ -151,11 +151,9 @@ func TestWildcardWithASmallCapDoesNotWaitForGrants(t *testing.T) {
 		"packets_per_second=500 source_port_count=300 reply\n" + twoHosts + strings.Replace(defaultTraceLine, "=30 ", "=300 ", 1),
 	} {
 		matchCount := countVerdicts(t, "store_delay=40ms\nflow pattern=poisson "+script, "outcome=no_loss", 10)
-		expectedfailure.Run(t, "a healthy wildcard is inconclusive with a small cap if grants are slow", func(t testing.TB) {
-			if matchCount < 10 {
-				t.Errorf("%d of 10 verdicts are no_loss, expected all, for %s", matchCount, script)
-			}
-		})
+		if matchCount < 10 {
+			t.Errorf("%d of 10 verdicts are no_loss, expected all, for %s", matchCount, script)
+		}
 	}
 }
 

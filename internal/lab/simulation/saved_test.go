@@ -19,7 +19,7 @@ var openBugs = map[string]string{
 	"link-named-3": strippedAndLostBug, "link-named-5": strippedAndLostBug,
 	"link-named-before-stalled-receiver":    strippedAndLostBug,
 	"records-incomplete-after-store-outage": untrueReasonBug, "no-replies-at-a-standby": untrueReasonBug,
-	"untrue-sample-incomplete": untrueReasonBug, "untrue-mark-lost": untrueReasonBug,
+	"untrue-mark-lost": untrueReasonBug,
 }
 
 // TestSavedSchedules runs the failures of earlier campaigns. Any change of timing can make one pass by chance, so each

@@ -1,0 +1,139 @@
+package tracer
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/proof"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// A short sample of a busy flow would spend much of its period waiting: for the first delivery, for the origin of the
+// replies, and for their rate. Discovery packets take those waits, and one round then grants the whole sample.
+const (
+	// A cap below minPreparedCap cannot spare the discovery packets.
+	minPreparedCap = 16
+	// A flow is busy if it has matched minBusyCount packets by predictionDelay after its sampler opened.
+	minBusyCount = 2
+	// A prepared sample pauses for a link that has been silent for silentLinkPauseDelay, because it could end before the link gets counters.
+	silentLinkPauseDelay = 50 * time.Millisecond
+)
+
+// preparation is how far the discovery before a short sample has come.
+type preparation uint8
+
+const (
+	preparationUndecided preparation = iota
+	preparationRunning
+	// preparationGranted: one round has granted the sample. With preparationOver, the usual rounds do.
+	preparationGranted
+	preparationOver
+)
+
+// decidePreparation reports whether it is known if the sample of o, which has no grant yet, is prepared. That of an
+// idle flow is not, because its first packets may be its only ones.
+func (t *Tracer) decidePreparation(o *origin) (isDecided bool) {
+	if t.preparation != preparationUndecided {
+		return true
+	}
+	packetCap, dueTime := t.plan.GetPacketCap(), o.firstOpenTime+predictionDelay
+	switch sampleTime := t.computeMarkingTime(packetCap); {
+	case packetCap < minPreparedCap || sampleTime > timing.singleGrantTime || (sampleTime >= timing.shortSampleTime && !t.plan.GetTraceReplies()) ||
+		t.plan.GetProbe() || t.plan.GetWaitsForLoss() || !t.isSoleOrigin(o) || len(t.state.GetGrants()) > 0 || t.now >= t.computeLatestStart():
+	case o.sampler.GetMatchedCount() >= minBusyCount:
+		t.preparation = preparationRunning
+		return true
+	case !o.session.hasAnswered(dueTime) && t.now < dueTime+timing.retryDelay:
+		if o.session.requestStatus(dueTime); o.hasMatched {
+			o.session.pollStatus(0)
+		}
+		t.wakeAt(dueTime + timing.retryDelay)
+		return false
+	}
+	t.preparation = preparationOver
+	return true
+}
+
+// updatePreparation ends the preparation if one round cannot serve the trace.
+func (t *Tracer) updatePreparation() {
+	if t.preparation == preparationRunning && (len(t.origins) > 2 || !t.origins[0].isOpen() || t.now >= t.computeLatestStart() ||
+		t.hasOrigin(func(o *origin) bool { return o.index > 0 && !o.isReply() }) || t.hasSession(t.mayBeOneOfManyExits)) {
+		t.preparation = preparationOver
+	}
+}
+
+// mayBeOneOfManyExits reports whether s has delivered a packet of a wildcard whose other connections may need further
+// origins of replies.
+func (t *Tracer) mayBeOneOfManyExits(s *session) bool {
+	selector, err := flow.SelectorFromProto(t.origins[0].GetSelector())
+	return err == nil && !selector.IsExact() && t.plan.GetTraceReplies() && slices.ContainsFunc(s.status.GetDeliveries(), func(delivery *pb.Departure) bool {
+		tuple, err := flow.TupleFromProto(delivery.GetFlow())
+		return t.findMarker(delivery.GetPacketId()) == t.origins[0] && (err != nil || !selector.Destination.IsSingleIP() || selector.Destination.Addr() != tuple.Destination ||
+			(delivery.GetPeer() == agent.ExternalPortName && len(t.plan.GetPredictedReplyOrigins()) != 1) || (!t.canFollowDeliveries(s) && !selector.Matches(&tuple)))
+	})
+}
+
+// grantPreparedSample appends the whole sample once takers has every origin that needs IDs.
+func (t *Tracer) grantPreparedSample(grants []*pb.Grant, takers []*origin) []*pb.Grant {
+	forward, reply, packetCap := t.origins[0], t.origins[len(t.origins)-1], t.plan.GetPacketCap()
+	var replyShare float64
+	switch {
+	case !slices.Contains(takers, forward):
+		return grants
+	case !t.loss.hasDelivery || t.now >= forward.discovery.useTime+timing.rateCheckDelay || reply.isClosed || (t.plan.GetTraceReplies() && reply == forward && len(t.newOrigins) == 0):
+		t.preparation = preparationOver
+		return grants
+	case t.hasUncountedSilentLink(0):
+		return grants
+	case !t.plan.GetTraceReplies():
+	case reply == forward || !reply.isOpen():
+		return grants
+	case !reply.hasMatched && reply.GetFollowsDeliveries() && proof.HasWildcard(forward.GetSelector()) && forward.discovery.grantTime < reply.firstOpenTime:
+		// The origin has missed the reply to the first delivery, and that connection may have no other.
+		return t.grantDiscoveryIDs(grants, forward, 1)
+	case !reply.hasMatched:
+		if !t.isSlow(reply) {
+			return grants
+		}
+	case !slices.Contains(takers, reply):
+		return grants
+	default:
+		var isKnown bool
+		if replyShare, isKnown = t.measureReplyShare(forward, reply); !isKnown {
+			reply.session.pollStatus(timing.statusPollInterval)
+			return grants
+		}
+	}
+	freeCount := countFreeIDs(grants, packetCap)
+	replyCount := min(freeCount/2, uint32(math.Ceil(replyShare*float64(freeCount))))
+	grants = appendGrants(grants, 0, forward.epoch, false, freeCount-replyCount, t.getAllowedIDs(forward), countProvisionalIDs(packetCap))
+	t.preparation = preparationGranted
+	return appendGrants(grants, uint32(reply.index), reply.epoch, false, replyCount, t.getAllowedIDs(reply), countProvisionalIDs(packetCap))
+}
+
+// measureReplyShare returns the share of the marks that reply will make. It is half unless replies are clearly fewer.
+func (t *Tracer) measureReplyShare(forward, reply *origin) (share float64, isKnown bool) {
+	measurePacketRate := func(o *origin) float64 {
+		return float64(o.sampler.GetMatchedCount()) / max(timing.statusPollInterval, o.session.statusTime-o.stateTime).Seconds()
+	}
+	forwardRate, replyRate := measurePacketRate(forward), measurePacketRate(reply)
+	if requestCount := reply.sampler.GetWatchedRequestCount(); requestCount > 0 {
+		// It matches only the connections of marked requests so far.
+		replyRate = forwardRate * float64(reply.sampler.GetMatchedCount()) / float64(requestCount)
+	}
+	if forwardRate = min(forwardRate, t.getMarkRate()); replyRate >= forwardRate/2 {
+		return 0.5, true
+	}
+	return replyRate / (forwardRate + replyRate), reply.session.statusTime >= reply.stateTime+timing.idleReplyTime
+}
+
+// hasUncountedSilentLink reports whether a link has been silent for minDuration, and its counters may be live soon.
+func (t *Tracer) hasUncountedSilentLink(minDuration time.Duration) bool {
+	return slices.ContainsFunc(t.silentLinks, func(link silentLink) bool {
+		t.wakeAt(link.since + minDuration)
+		return link.liveTime == unset && t.now >= link.since+minDuration && t.now < link.since+timing.answerTimeout
+	})
+}
