@@ -177,6 +177,12 @@ func (s *Service) Backup(ctx context.Context, _ *connect.Request[pb.BackupReques
 // Restore implements AdminService.
 func (s *Service) Restore(ctx context.Context, stream *connect.ClientStream[pb.RestoreRequest]) (*connect.Response[pb.RestoreResponse], error) {
 	var response *pb.RestoreResponse
+	if s.member != nil {
+		if names := s.member.ListJoiningControllers(); len(names) > 0 {
+			return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the controllers %v are not voting members, so the restore could not read their surviving segments; "+
+				"add them with `hoptrace member add` and wait until they vote, or stop and remove them", names))
+		}
+	}
 	err := s.runTransfer(ctx, func(ctx context.Context, _ func()) (err error) {
 		response, err = s.archive.Restore(ctx, &chunkReader{stream: stream})
 		return err

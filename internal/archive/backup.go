@@ -98,9 +98,15 @@ func (w *backupWriter) writeStore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	manifest := &pb.BackupArchive{Head: w.view.head, EndPosition: w.view.removedPosition}
+	for _, name := range w.listLiveNodes(w.view) {
+		if w.view.nodes[name].GetHasLocalSegments() {
+			manifest.ControllerNames = append(manifest.ControllerNames, name)
+		}
+	}
 	if err := errors.Join(
 		w.writeRecord(&pb.BackupRecord{Content: &pb.BackupRecord_TagSpace{TagSpace: ranges.ToMessage()}}),
-		w.writeRecord(&pb.BackupRecord{Content: &pb.BackupRecord_Archive{Archive: &pb.BackupArchive{Head: w.view.head, EndPosition: w.view.removedPosition}}}),
+		w.writeRecord(&pb.BackupRecord{Content: &pb.BackupRecord_Archive{Archive: manifest}}),
 		w.writeInventory(ctx),
 		w.store.ScanRange(ctx, layout.NewPrefixRange(layout.EnrolmentPrefix), revision, w.writeValue),
 	); err != nil {

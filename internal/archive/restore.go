@@ -51,6 +51,9 @@ func (a *Archive) Restore(ctx context.Context, input io.Reader) (*pb.RestoreResp
 		Archive: a, format: layout.RestoringFormatPrefix + cryptorand.Text(), version: (1+rand.Int64N(1<<30))<<layout.RestoreVersionShift + 1,
 		storedTraces: map[mark.Tag]storedTrace{}, archivedTags: tagSet{}, result: &pb.RestoreResponse{}, clockReading: clockReading,
 	}
+	if current, _ := a.view.get(); current != nil {
+		session.nodes = current.nodes
+	}
 	if err := session.begin(ctx, ranges); err != nil {
 		return nil, err
 	}
@@ -95,6 +98,8 @@ type restoreSession struct {
 	archivedTags tagSet
 	survivors    []*survivor
 	result       *pb.RestoreResponse
+	// nodes has the reports of this cluster's controllers. It is nil if they are unknown.
+	nodes map[string]nodeReport
 	// failedAttempts has the earlier restores into this store that did not finish.
 	failedAttempts restoreAttempts
 	// writtenBytes is the size of the values that the restore has put into etcd.
@@ -177,6 +182,7 @@ func (r *restoreSession) loadRecords(ctx context.Context, reader *backupReader) 
 				r.result.Warnings = append(r.result.Warnings, fmt.Sprintf("the backup's cluster kept segments in %s, which this controller does not read; later traces that are only there are missing",
 					strings.Join(source.GetBucketUrls(), " or ")))
 			}
+			r.warnOfAbsentControllers(record.GetArchive().GetControllerNames())
 			continue
 		}
 		if record == nil {
@@ -185,6 +191,14 @@ func (r *restoreSession) loadRecords(ctx context.Context, reader *backupReader) 
 		if err := r.loadRecord(ctx, record); err != nil {
 			return err
 		}
+	}
+}
+
+func (r *restoreSession) warnOfAbsentControllers(names []string) {
+	names = slices.DeleteFunc(names, func(name string) bool { return name == r.config.Name || r.nodes[name].ArchiveNode != nil })
+	if len(names) > 0 {
+		r.result.Warnings = append(r.result.Warnings, fmt.Sprintf(
+			"the backup's cluster kept segments on %s, from which this cluster has no report; later traces that are only on the disk of a controller outside this cluster are missing", strings.Join(names, ", ")))
 	}
 }
 

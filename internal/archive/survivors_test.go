@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -232,5 +233,15 @@ func TestARestoreRemovesTheSegmentsOfAFailedOneFromEveryDisk(t *testing.T) {
 	s.restoreBackup(olderBackup)
 	for _, node := range cluster.nodes {
 		node.waitUntil("the segments are removed", func() bool { return len(node.listSegmentFiles()) == 0 })
+	}
+}
+
+func TestARestoreWarnsOfControllersOutsideTheCluster(t *testing.T) {
+	t.Parallel()
+	original := startCluster(t, 2, archive.Config{Interval: 5 * time.Second}).nodes
+	original[0].waitUntil("both have reported", func() bool { return len(original[0].GetStatus().GetNodes()) == 2 })
+	result, err := startNode(t).Restore(t.Context(), bytes.NewReader(original[0].createBackup()))
+	if warnings := result.GetWarnings(); err != nil || len(warnings) != 1 || !strings.Contains(warnings[0], "on "+original[1].config.Name+",") {
+		t.Errorf("result = %v with error %v, expected a warning that names %s", result, err, original[1].config.Name)
 	}
 }

@@ -51,8 +51,10 @@ func parseRaftCaller(request *http.Request) caller {
 
 // callerSet has the members that --initial-cluster and an empty or old disk do not name. It is safe for concurrent use.
 type callerSet struct {
-	mutex   sync.Mutex // Guards callers.
+	mutex   sync.Mutex // Guards callers and guardCallTimes.
 	callers map[string]caller
+	// guardCallTimes has the last request from the disk guard of each controller that is not known to be removed.
+	guardCallTimes map[string]time.Time
 	// split lasts for splitTimeout after each request, and provenSplit until the process ends.
 	split, provenSplit atomic.Pointer[splitError]
 	// isRestored is the argument of Server.SetRestoreCheck.
@@ -95,9 +97,39 @@ func (c *callerSet) list() []caller {
 	return slices.Collect(maps.Values(c.callers))
 }
 
+func (c *callerSet) recordGuardCall(name string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.guardCallTimes == nil {
+		c.guardCallTimes = map[string]time.Time{}
+	}
+	c.guardCallTimes[name] = time.Now()
+}
+
+// ListJoiningControllers returns the sorted names of the learners, and of the controllers that wait to be added. Ready must be closed.
+func (s *Server) ListJoiningControllers() (names []string) {
+	s.callers.mutex.Lock()
+	defer s.callers.mutex.Unlock()
+	for name, callTime := range s.callers.guardCallTimes {
+		if time.Since(callTime) < splitTimeout {
+			names = append(names, name)
+		}
+	}
+	for _, member := range listConfiguredMembers(s.getRunning().etcd) {
+		if names = slices.DeleteFunc(names, func(name string) bool { return name == member.Name }); member.IsLearner {
+			names = append(names, member.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 // recordCaller takes the running etcd, or nil.
 func (s *Server) recordCaller(sender caller, running *runningMember) {
 	hasCurrentMembers := s.hasBeenReady()
+	if !sender.isRunning && !sender.IsRemoved {
+		s.callers.recordGuardCall(sender.Name)
+	}
 	switch {
 	case sender.PeerAddress == "":
 	case running == nil:

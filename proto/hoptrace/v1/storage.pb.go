@@ -1419,9 +1419,11 @@ type BackupArchive struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Head  *ArchiveHead           `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
 	// The backup has the archived traces before this position. Later ones were still in etcd.
-	EndPosition   uint64 `protobuf:"varint,2,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EndPosition uint64 `protobuf:"varint,2,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
+	// The running controllers that kept segments on their disks.
+	ControllerNames []string `protobuf:"bytes,3,rep,name=controller_names,json=controllerNames,proto3" json:"controller_names,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BackupArchive) Reset() {
@@ -1466,6 +1468,13 @@ func (x *BackupArchive) GetEndPosition() uint64 {
 		return x.EndPosition
 	}
 	return 0
+}
+
+func (x *BackupArchive) GetControllerNames() []string {
+	if x != nil {
+		return x.ControllerNames
+	}
+	return nil
 }
 
 type BackupArchivedTrace struct {
@@ -1634,10 +1643,11 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\x06active\x18\x04 \x01(\v2\x1e.hoptrace.v1.StoredActiveTraceR\x06active\"5\n" +
 	"\vBackupValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"`\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x8b\x01\n" +
 	"\rBackupArchive\x12,\n" +
 	"\x04head\x18\x01 \x01(\v2\x18.hoptrace.v1.ArchiveHeadR\x04head\x12!\n" +
-	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\xa1\x01\n" +
+	"\fend_position\x18\x02 \x01(\x04R\vendPosition\x12)\n" +
+	"\x10controller_names\x18\x03 \x03(\tR\x0fcontrollerNames\"\xa1\x01\n" +
 	"\x13BackupArchivedTrace\x120\n" +
 	"\x05trace\x18\x01 \x01(\v2\x1a.hoptrace.v1.ArchivedTraceR\x05trace\x129\n" +
 	"\bevidence\x18\x02 \x01(\v2\x1d.hoptrace.v1.ArchivedEvidenceR\bevidence\x12\x15\n" +
