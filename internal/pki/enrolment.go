@@ -111,8 +111,7 @@ func AdoptEnrolmentAuthorities(authorityDirectory string, nodeDirectories []stri
 	}
 	for _, directory := range nodeDirectories {
 		material, identity, err := loadKeyMaterial(directory)
-		if err != nil || identity.Role != RoleController || material.pair.Leaf.CheckSignatureFrom(authority.certificate) == nil ||
-			authority.trusted.checkRevocation(material.pair.Leaf) != nil {
+		if err != nil || identity.Role != RoleController || !authority.mayAdoptFrom(material) {
 			continue
 		}
 		for block, rest := pem.Decode(material.trusted.encoded); block != nil; block, rest = pem.Decode(rest) {
@@ -124,6 +123,14 @@ func AdoptEnrolmentAuthorities(authorityDirectory string, nodeDirectories []stri
 		}
 	}
 	return nil
+}
+
+// mayAdoptFrom reports whether a controller with material is moving to a, so that each trusts the other's authority, and a
+// lists no enrolment authority yet. Otherwise material can list one that was removed because its key was stolen.
+func (a *Authority) mayAdoptFrom(material *keyMaterial) bool {
+	isIssuer := func(authority *x509.Certificate) bool { return material.pair.Leaf.CheckSignatureFrom(authority) == nil }
+	return !isIssuer(a.certificate) && slices.ContainsFunc(a.trusted.listed, isIssuer) && slices.ContainsFunc(material.trusted.listed, a.certificate.Equal) &&
+		!slices.ContainsFunc(a.trusted.listed, isEnrolmentAuthority) && a.trusted.checkRevocation(material.pair.Leaf) == nil
 }
 
 func isEnrolmentAuthority(certificate *x509.Certificate) bool {
