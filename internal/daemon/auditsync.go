@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -16,6 +17,9 @@ import (
 
 // rotationTimeFormat is in the name of a file that lumberjack has rotated.
 const rotationTimeFormat = "2006-01-02T15-04-05.000"
+
+// temporaryNamePattern matches the file that compressFile leaves if the process is killed. Its group is the name of the original.
+var temporaryNamePattern = regexp.MustCompile(`^\.(.+)\.gz\.\d+$`)
 
 // auditSyncer makes the files of a lumberjack.Logger durable. That neither syncs its file, nor a compressed copy before it
 // removes the original.
@@ -51,17 +55,25 @@ func (s *auditSyncer) syncFile() error {
 func (s *auditSyncer) compressRotatedFiles() {
 	s.compressionMutex.Lock()
 	defer s.compressionMutex.Unlock()
-	directory, extension := filepath.Dir(s.path), filepath.Ext(s.path)
+	directory := filepath.Dir(s.path)
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
-		rest, hasPrefix := strings.CutPrefix(entry.Name(), strings.TrimSuffix(filepath.Base(s.path), extension)+"-")
-		if _, parseError := time.Parse(rotationTimeFormat, strings.TrimSuffix(rest, extension)); hasPrefix && parseError == nil {
-			err = errors.Join(err, compressFile(filepath.Join(directory, entry.Name())))
+		if path := filepath.Join(directory, entry.Name()); s.isRotatedName(entry.Name()) {
+			err = errors.Join(err, compressFile(path))
+		} else if match := temporaryNamePattern.FindStringSubmatch(entry.Name()); match != nil && s.isRotatedName(match[1]) {
+			err = errors.Join(err, os.Remove(path))
 		}
 	}
 	if err != nil {
 		slog.Error("cannot compress a rotated audit log", "error", err)
 	}
+}
+
+func (s *auditSyncer) isRotatedName(name string) bool {
+	extension := filepath.Ext(s.path)
+	rest, hasPrefix := strings.CutPrefix(name, strings.TrimSuffix(filepath.Base(s.path), extension)+"-")
+	_, err := time.Parse(rotationTimeFormat, strings.TrimSuffix(rest, extension))
+	return hasPrefix && err == nil
 }
 
 // compressFile removes path once its compressed copy is durable.

@@ -3,8 +3,10 @@ package daemon
 import (
 	"compress/gzip"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"gopkg.in/natefinch/lumberjack.v2"
@@ -44,4 +46,18 @@ func TestAuditSyncerFollowsARotation(t *testing.T) {
 	decompressor, err := gzip.NewReader(rotated)
 	testrequire.NoError(t, err)
 	expectContent(decompressor, "first\n")
+}
+
+func TestAuditSyncerRemovesTheOutputOfAnInterruptedCompression(t *testing.T) {
+	directory := t.TempDir()
+	const rotatedName, foreignName = "audit-2026-01-02T03-04-05.000.log", ".audit-2-2026-01-02T03-04-05.000.log.gz.3"
+	// The original of the second temporary file has been removed by --audit-log-file-count.
+	for _, name := range []string{rotatedName, "." + rotatedName + ".gz.1", ".audit-2025-01-02T03-04-05.000.log.gz.2", foreignName} {
+		testrequire.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte("entry\n"), 0o600))
+	}
+	(&auditSyncer{path: filepath.Join(directory, "audit.log")}).compressRotatedFiles()
+	names, err := fs.Glob(os.DirFS(directory), "*")
+	if expected := []string{foreignName, rotatedName + ".gz"}; err != nil || !slices.Equal(names, expected) {
+		t.Errorf("the files are %q with error %v, expected %q", names, err, expected)
+	}
 }
