@@ -62,7 +62,9 @@ func newStatusCommand() *cobra.Command {
 		for _, collector := range status.GetCollectors() {
 			collectors.addRow(collector.GetName(), collector.GetAddress(), fmt.Sprint(collector.GetRunningTraceCount()))
 		}
-		if len(status.GetCollectors()) == 0 {
+		if status.GetAreCollectorsUnknown() {
+			s.printNotice("The controller's writes to the store fail, so it cannot tell which collectors run. Check the store's quota and quorum.")
+		} else if len(status.GetCollectors()) == 0 {
 			s.printNotice("No collector is running: traces are acknowledged, but get no verdict until one starts.")
 		}
 		if status.GetOverdueTraceCount() > 0 {

@@ -28,10 +28,13 @@ func (s *Service) sendHeartbeats() {
 	for isRunning := true; isRunning; isRunning = contexttime.Sleep(s.ctx, time.Until(kv.AlignTime(time.Now().Add(interval*3/2), interval))) {
 		heartbeat, expiredRunIDs := s.buildHeartbeat()
 		ctx, cancel := context.WithTimeout(s.ctx, heartbeatTimeout)
-		if err := s.config.Store.PutHeartbeat(ctx, heartbeat, expiredRunIDs); err != nil && s.ctx.Err() == nil {
+		err := s.config.Store.PutHeartbeat(ctx, heartbeat, expiredRunIDs)
+		if cancel(); err != nil && s.ctx.Err() == nil {
 			s.config.Logger.Debug("heartbeat failed", "error", err)
 		}
-		cancel()
+		s.mutex.Lock()
+		s.heartbeatError = err
+		s.mutex.Unlock()
 	}
 }
 
@@ -150,6 +153,13 @@ func (s *Service) ListCollectors() []*pb.CollectorStatus {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.collectors
+}
+
+// GetHeartbeatError returns why the latest heartbeat was not stored, or nil. ListCollectors is current only without an error.
+func (s *Service) GetHeartbeatError() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.heartbeatError
 }
 
 // ListDrivers returns the collectors that may drive the trace with tag, the owner first. The caller must not modify them.

@@ -1,6 +1,8 @@
 package commitservice
 
 import (
+	"math"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -18,7 +20,14 @@ func newMetrics(s *Service) *metrics {
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
 	}
-	addGauge("live_collectors", "Collectors that answer some controller.", func() int { return len(s.ListCollectors()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: prefix + "live_collectors", Help: "Collectors that answer some controller, or NaN while the store accepts no heartbeat.",
+	}, func() float64 {
+		if s.GetHeartbeatError() != nil {
+			return math.NaN()
+		}
+		return float64(len(s.ListCollectors()))
+	})
 	addGauge("overdue_traces", "Traces of the whole cluster that have no verdict a minute after their deadline.", s.CountOverdueTraces)
 	addGauge("unreachable_switches", "Switches that no collector can reach, and that running traces have on their path.", func() int {
 		return len(s.ListWaitedSwitches(func(string) bool { return true }))

@@ -70,6 +70,7 @@ type Service struct {
 	clock           ownership.ClusterClock
 	isClockSettled  bool
 	collectors      []*pb.CollectorStatus
+	heartbeatError  error
 	// table ranks liveNames, the names of collectors.
 	liveNames []string
 	table     *ownership.Table

@@ -154,6 +154,7 @@ func (c *Controller) GetStatus(ctx context.Context, _ *connect.Request[pb.GetSta
 		StoreSizeBytes: uint64(usage.UsedBytes), StoreQuotaBytes: uint64(usage.QuotaBytes),
 		UnreachableSwitches: c.listUnreachableSwitches(ctx, defaultPageSize), OverdueTraceCount: uint64(c.commits.CountOverdueTraces()),
 		Archive: c.archive.GetStatus(), CallerName: caller.Name, CallerRole: caller.Role.String(),
+		AreCollectorsUnknown: c.commits.GetHeartbeatError() != nil,
 	}
 	if c.config.ListControllers != nil {
 		status.Controllers = c.config.ListControllers(storeContext)

@@ -1527,8 +1527,10 @@ type GetStatusResponse struct {
 	UnreachableSwitches []*UnreachableSwitch `protobuf:"bytes,12,rep,name=unreachable_switches,json=unreachableSwitches,proto3" json:"unreachable_switches,omitempty"`
 	// Traces that have no verdict a minute after their deadline.
 	OverdueTraceCount uint64 `protobuf:"varint,13,opt,name=overdue_trace_count,json=overdueTraceCount,proto3" json:"overdue_trace_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The store has not accepted the controller's latest heartbeat, as when it is over its quota. collectors may be out of date.
+	AreCollectorsUnknown bool `protobuf:"varint,20,opt,name=are_collectors_unknown,json=areCollectorsUnknown,proto3" json:"are_collectors_unknown,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1650,6 +1652,13 @@ func (x *GetStatusResponse) GetOverdueTraceCount() uint64 {
 		return x.OverdueTraceCount
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetAreCollectorsUnknown() bool {
+	if x != nil {
+		return x.AreCollectorsUnknown
+	}
+	return false
 }
 
 // ArchiveStatus describes the storage of finished traces.
@@ -2117,7 +2126,7 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\x11example_trace_ids\x18\x06 \x03(\tR\x0fexampleTraceIds\x12\x10\n" +
 	"\x03key\x18\a \x01(\tR\x03key\x124\n" +
 	"\bunproven\x18\b \x01(\v2\x18.hoptrace.v1.UncertaintyR\bunproven\"\x12\n" +
-	"\x10GetStatusRequest\"\xeb\x04\n" +
+	"\x10GetStatusRequest\"\xa1\x05\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12?\n" +
 	"\vcontrollers\x18\x02 \x03(\v2\x1d.hoptrace.v1.ControllerStatusR\vcontrollers\x12<\n" +
@@ -2136,7 +2145,8 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"callerRole\x124\n" +
 	"\aarchive\x18\v \x01(\v2\x1a.hoptrace.v1.ArchiveStatusR\aarchive\x12Q\n" +
 	"\x14unreachable_switches\x18\f \x03(\v2\x1e.hoptrace.v1.UnreachableSwitchR\x13unreachableSwitches\x12.\n" +
-	"\x13overdue_trace_count\x18\r \x01(\x04R\x11overdueTraceCount\"\xce\x03\n" +
+	"\x13overdue_trace_count\x18\r \x01(\x04R\x11overdueTraceCount\x124\n" +
+	"\x16are_collectors_unknown\x18\x14 \x01(\bR\x14areCollectorsUnknown\"\xce\x03\n" +
 	"\rArchiveStatus\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\tR\blocation\x12\x1f\n" +
 	"\vtrace_count\x18\x02 \x01(\x04R\n" +
