@@ -62,7 +62,7 @@ func TestCreateTraceFillsDefaults(t *testing.T) {
 		"300 7 10m0s 14m0s 1s 10m0s true":  func(r *pb.TraceRequest) { r.Window, r.MarksPerSecond = durationpb.New(10*time.Minute), 7 },
 		"300 1000 10ms 5m0s 1s 10m0s true": func(r *pb.TraceRequest) { r.Window = durationpb.New(10 * time.Millisecond) },
 		// Two gateways and the replies share the cap.
-		"300 1 1m40s 5m40s 1s 10m0s true": func(r *pb.TraceRequest) {
+		"300 1.5 1m40s 5m40s 1s 10m0s true": func(r *pb.TraceRequest) {
 			r.Window, r.Flow = durationpb.New(100*time.Second), newRequest("", "198.51.100.1", "10.0.1.5").GetFlow()
 		},
 		"300 30 10m0s 14m0s 1s 10m0s true":   func(r *pb.TraceRequest) { r.WaitForLoss = true },

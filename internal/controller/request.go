@@ -153,10 +153,10 @@ func (l Limits) fillSampling(request *pb.TraceRequest) error {
 	return nil
 }
 
-// spreadCap returns the rate at which the cap of request lasts for its window, if firstHopCount first hops and any
-// replies all keep up. The rate has three significant digits.
-func (l Limits) spreadCap(request *pb.TraceRequest, firstHopCount int) float64 {
-	samplerCount := firstHopCount
+// spreadCap returns the rate at which the cap of request lasts for its window, if each direction keeps up. The
+// collector divides it among gateways. The rate has three significant digits.
+func (l Limits) spreadCap(request *pb.TraceRequest) float64 {
+	samplerCount := 1
 	if request.GetDirections() == pb.Directions_both_directions {
 		samplerCount++
 	}

@@ -74,7 +74,7 @@ func (l Limits) resolveRequest(ctx context.Context, view *table.View, request *p
 		err = r.validateOrigins(ctx)
 	}
 	if err == nil && request.GetMarksPerSecond() == 0 {
-		request.MarksPerSecond = l.spreadCap(request, r.countBusyFirstHops(selector))
+		request.MarksPerSecond = l.spreadCap(request)
 		r.plan.MarksPerSecond = request.GetMarksPerSecond()
 	}
 	r.predictExits()
@@ -228,18 +228,6 @@ func (r *resolver) validateOrigins(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// countBusyFirstHops returns the first hops that the flow may enter at once. One connection enters at one gateway.
-func (r *resolver) countBusyFirstHops(selector flow.Selector) int {
-	if selector.Source.IsSingleIP() && (selector.SourcePort != 0 || !selector.Protocol.HasPorts()) {
-		return 1
-	}
-	switchIDs := map[string]bool{}
-	for _, origin := range r.plan.Origins {
-		switchIDs[origin.GetSwitchId()] = true
-	}
-	return len(switchIDs)
 }
 
 func (r *resolver) addDestinationHints(nics []*pb.NIC) {

@@ -168,7 +168,7 @@ func (s *Sampling) LacksPort() bool {
 func (s *Set) CheckSampling(sampling *Sampling) Result {
 	h, final := sampling.Hop, sampling.Final
 	switch state := final.GetState(); {
-	case isComplete(state):
+	case isComplete(state) || s.hasEndedWithSibling(sampling):
 		return Result{}
 	case sampling.LacksPort():
 		return h.Fail(&Fact{Kind: PortMissing, SwitchID: h.GetSwitchId(), Valid: Always, Detail: final.GetError()})
@@ -187,6 +187,31 @@ func (s *Set) CheckSampling(sampling *Sampling) Result {
 		reported = &Fact{Kind: Unarmed, SwitchID: h.GetSwitchId(), Valid: Always, Detail: final.GetError()}
 	}
 	return h.Fail(s.explainIncompleteSample(reported))
+}
+
+// hasEndedWithSibling reports whether sampling is of a gateway that was stopped because another had used its last ID, and
+// together they have used at least half of theirs.
+func (s *Set) hasEndedWithSibling(sampling *Sampling) bool {
+	if !s.UsesFormat4Rules() || s.Evidence.GetEndCause() != pb.EndCause_sample_complete && s.Evidence.GetEndCause() != pb.EndCause_end_cause_unspecified ||
+		sampling.GetDirection() != pb.Direction_forward || sampling.LacksPort() || sampling.Final.GetState() != pb.SamplerState_sampler_stopped ||
+		sampling.Open.EstimateDuration() == 0 || len(sampling.Hop.Epochs) != 1 {
+		return false
+	}
+	var markedCount, grantedCount uint32
+	followsSibling := false
+	for index, origin := range s.Evidence.Origins {
+		if origin.GetDirection() == pb.Direction_forward {
+			other := s.GetSampling(index)
+			markedCount += other.ReportedMarkCount
+			followsSibling = followsSibling || (other.Final.GetState() == pb.SamplerState_sampler_cap_reached && other.MatchedCount > 0 && !sampling.Open.End.Precedes(other.Open.End))
+		}
+	}
+	for _, grant := range s.Evidence.GetGrants() {
+		if s.Evidence.Origins[grant.GetOriginIndex()].GetDirection() == pb.Direction_forward {
+			grantedCount += grant.GetPacketIds().GetCount()
+		}
+	}
+	return followsSibling && 2*markedCount >= grantedCount
 }
 
 // explainIncompleteSample chooses between an outage and reported, the switch's own report, which may be nil. The outage

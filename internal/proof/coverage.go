@@ -35,7 +35,7 @@ var sampleRepresentative = premise[directionQuestion]{"SampleRepresentative", pb
 		if !q.Evidence.GetProbe() && !mayBeMissed(q.estimateUnwatchedShare(q.sample), q.sample.CountPackets(pb.Fate_delivered)) {
 			return q.sample.findMarker().Hop.Fail(nil)
 		}
-		return fact.Result{}
+		return q.checkGatewaysSampled()
 	}
 	if cause := q.findPauseCause(q.sample); cause != nil {
 		return fact.Result{State: fact.Fails, SwitchID: cause.SwitchID, Cause: cause}

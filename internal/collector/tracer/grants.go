@@ -69,7 +69,7 @@ func (t *Tracer) hasSkippedIDs() bool {
 func (t *Tracer) hasFinalGrant(o *origin) bool {
 	grants, allowed := t.state.GetGrants(), t.getAllowedIDs(o)
 	return (len(listFreeIDs(grants, max(allowed.first, findMinID(grants, uint32(o.index), o.epoch)), allowed.end)) == 0 ||
-		(o.isReply() && t.computeReplyBudget(grants) == 0)) && !t.mayRegainIDs() && !t.hasOpenPredecessor(o)
+		(o.isReply() && t.computeReplyBudget(grants) == 0) || t.hasLastGatewayIDs(o)) && !t.mayRegainIDs() && !t.hasOpenPredecessor(o)
 }
 
 // computeReplyBudget returns how many of the IDs after grants the replies may get. While forward packets can be marked,
@@ -210,7 +210,7 @@ func (t *Tracer) grantIDs(grants []*pb.Grant) []*pb.Grant {
 	if freeCount == 0 || len(takers) == 0 || t.preparation == preparationRunning {
 		return grants
 	}
-	if t.hasManyReplyPorts() {
+	if t.hasManyReplyPorts() || t.listActiveGateways() != nil {
 		return t.topUpIDs(grants, takers)
 	}
 	forwardBudget, roundSize := freeCount-min(freeCount, t.computeReplyReserve(grants)), t.computeRoundSize(freeCount)
@@ -291,6 +291,10 @@ func (t *Tracer) estimateShare(o *origin) (estimate share, endTime time.Duration
 	if t.isSharingCap() && !(t.isSoleOrigin(o) && t.estimateRate(o) == t.getMarkRate()) {
 		// The first grant lasts a sampler of unknown rate until its next.
 		estimate.maxUnusedCount = max(math.Ceil(2*timing.grantLeadTime.Seconds()*t.plan.GetMarksPerSecond()), maxGrantGrowth*usedCount)
+		if !o.isReply() && t.mayEnterAtSeveralGateways() {
+			// The other gateways may be about to match.
+			estimate.maxUnusedCount = max(minGatewayHeldCount, math.Ceil(timing.grantLeadTime.Seconds()*t.plan.GetMarksPerSecond()/2), maxGrantGrowth*float64(o.sampler.GetMarkedCount()))
+		}
 		if t.isOneOfManyConnections(o) {
 			// Connections that are yet to be found will share the rate, and IDs that it leaves unused are lost to them.
 			estimate.maxUnusedCount, estimate.keepsShare = max(1, float64(t.plan.GetPacketCap()/connectionGrantDivisor), maxConnectionGrowth*usedCount), true

@@ -25,6 +25,10 @@ type origin struct {
 	firstOpenTime, matchTime time.Duration
 	hasMatched               bool
 	isStopping               bool
+	// firstMatchTime is when its current sampler was first seen to have matched a packet.
+	firstMatchTime time.Duration
+	// rateShare is the share of the trace's rate limit at which it marks.
+	rateShare float64
 	// hasLostTuple is the latest result of mayHaveLostTuple.
 	hasLostTuple bool
 	// isMisplaced is set while the inventory has the port on another switch.
@@ -46,7 +50,7 @@ func (t *Tracer) adoptOrigins() {
 		if !message.GetIsPredicted() {
 			t.addToPath(message.GetSwitchId(), true)
 		}
-		o := &origin{Origin: message, index: len(t.origins), session: t.openSession(message.GetSwitchId()), createTime: t.now, stateTime: t.now, firstOpenTime: unset, matchTime: t.now}
+		o := &origin{Origin: message, index: len(t.origins), session: t.openSession(message.GetSwitchId()), createTime: t.now, stateTime: t.now, firstOpenTime: unset, matchTime: t.now, rateShare: 1}
 		// Another driver may have paused a sampler that has marked.
 		o.limit = newMarkLimit(t.countGranted(o, t.config.State.GetGrants()) > 0)
 		o.discovery = discovery{grantTime: t.now, useTime: unset}
@@ -73,6 +77,9 @@ func (o *origin) update(now time.Duration) {
 	}
 	if sampler.GetMatchedCount() != o.sampler.GetMatchedCount() {
 		o.matchTime = now
+	}
+	if o.sampler.GetMatchedCount() == 0 || o.epoch != status.GetEpoch() {
+		o.firstMatchTime = now
 	}
 	if o.sampler.GetMarkedCount() == 0 {
 		o.discovery.idleTime = time.Duration(sampler.GetWindowUsed())
@@ -149,9 +156,9 @@ func (t *Tracer) getMarkRate() float64 {
 // measureRate returns the marks that o has made in a second, or the rate limit before it has run.
 func (t *Tracer) measureRate(o *origin) float64 {
 	if windowUsed := o.getWindowUsed(); windowUsed > 0 && !t.plan.GetWaitsForLoss() {
-		return min(t.getMarkRate(), float64(o.sampler.GetMarkedCount()+1)/windowUsed.Seconds())
+		return min(t.getOriginRate(o), float64(o.sampler.GetMarkedCount()+1)/windowUsed.Seconds())
 	}
-	return t.getMarkRate()
+	return t.getOriginRate(o)
 }
 
 // measureGroupRate sums the rates of o and of the origins that share its rate limit, such as the replies of a wildcard's
@@ -176,7 +183,7 @@ func (t *Tracer) estimateRate(o *origin) float64 {
 
 // isSlow reports whether o has watched its flow for idleReplyTime, and its group marks at under half of the rate limit.
 func (t *Tracer) isSlow(o *origin) bool {
-	return o.getWindowUsed() >= timing.idleReplyTime && (!o.hasMatched || t.measureGroupRate(o) < t.getMarkRate()/2)
+	return o.getWindowUsed() >= timing.idleReplyTime && (!o.hasMatched || t.measureGroupRate(o) < t.getOriginRate(o)/2)
 }
 
 // isOneOfManyConnections reports whether o marks the replies of one connection of a wildcard.

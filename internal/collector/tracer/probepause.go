@@ -13,7 +13,7 @@ const wildcardProbeDivisor = 5
 
 // computeProbeLimit returns how many probes o sends before the pause, or unlimited if it has none to keep.
 func (t *Tracer) computeProbeLimit(o *origin) uint32 {
-	probeCount := uint32(min(t.getMarkRate()*t.plan.GetWindow().AsDuration().Seconds(), float64(t.plan.GetPacketCap())))
+	probeCount := uint32(min(t.getOriginRate(o)*t.plan.GetWindow().AsDuration().Seconds(), float64(t.plan.GetPacketCap())))
 	if t.hasFinalGrant(o) {
 		probeCount = min(probeCount, sumGrants(t.state.GetGrants(), o.holds))
 	}

@@ -22,7 +22,7 @@ type samplerSettings struct {
 }
 
 func (t *Tracer) getDesiredSettings(o *origin) samplerSettings {
-	desired := samplerSettings{isSet: true, isStopping: o.isStopping, marksPerSecond: t.getMarkRate(), markLimit: o.limit.desired}
+	desired := samplerSettings{isSet: true, isStopping: o.isStopping, marksPerSecond: t.getOriginRate(o), markLimit: o.limit.desired}
 	for _, grant := range t.state.GetGrants() {
 		if o.holds(grant) {
 			desired.grantCount++

@@ -2,6 +2,7 @@ package tracer
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/proof"
@@ -44,23 +45,30 @@ func (t *Tracer) topUpIDs(grants []*pb.Grant, takers []*origin) []*pb.Grant {
 			}
 		}
 	}
+	gateways := t.listActiveGateways()
 	shares, isDue, isForwardRunning := make([]share, len(takers)), false, false
 	for index, o := range takers {
 		rate, unusedCount := t.measureActiveRate(o), float64(t.countUnused(o))
 		heldCount := max(minHeldCount, math.Ceil(rate*holdingTime.Seconds()))
-		if o.isReply() {
+		switch {
+		case slices.Contains(gateways, o):
+			rate = min(t.getOriginRate(o), max(rate/2, o.measureMatchRate()))
+			heldCount = max(minGatewayHeldCount, min(math.Ceil(rate*gatewayHoldingTime.Seconds()), maxGrantGrowth*float64(o.sampler.GetMarkedCount()+1)))
+		case o.isReply() && !t.hasManyReplyPorts():
+			heldCount = max(minGatewayHeldCount, heldCount)
+		case o.isReply():
 			// A few marks say little about its rate.
 			heldCount = min(heldCount, max(minHeldCount, float64(o.sampler.GetMarkedCount())))
 			// The requests that came before its grants have left as many replies to mark.
 			heldCount = max(heldCount, min(float64(o.sampler.GetDeliveryCount())-float64(o.sampler.GetMarkedCount()), float64(o.sampler.GetMatchedCount()+minHeldCount)))
 		}
-		shares[index] = share{isReply: o.isReply(), rate: rate, unusedCount: unusedCount, maxUnusedCount: heldCount}
+		shares[index] = share{isReply: o.isReply(), rate: rate, unusedCount: unusedCount, maxUnusedCount: heldCount, keepsShare: slices.Contains(gateways, o)}
 		if o.isReply() && o.sampler.GetDeliveryCount() > 0 {
 			// The last IDs go to the ports with the fewest marks for their deliveries.
 			shares[index].rate = min(rate, t.getMarkRate()*float64(o.sampler.GetDeliveryCount())/float64(t.countGranted(o, grants)+1)/float64(len(takers)))
 		}
 		isDue = isDue || (unusedCount <= heldCount/2 && (o.isReply() || forwardBudget > 0))
-		isForwardRunning = isForwardRunning || (!o.isReply() && unusedCount > rate*minTopUpInterval.Seconds())
+		isForwardRunning = isForwardRunning || (!o.isReply() && gateways == nil && unusedCount > rate*minTopUpInterval.Seconds())
 		o.session.pollStatus(max(minTopUpInterval, computeDuration(max(1, unusedCount-heldCount/2), rate)))
 	}
 	if !isDue {

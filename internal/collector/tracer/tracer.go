@@ -287,6 +287,7 @@ func (t *Tracer) drive() {
 	t.extendLeases()
 	t.lookForNIC()
 	t.stopIdleSiblings()
+	t.stopGatewaysTogether()
 	t.stopOrigins()
 	t.predictReplyOrigins()
 	t.updatePhase()
@@ -297,6 +298,7 @@ func (t *Tracer) drive() {
 		t.endEarly()
 		t.countSilentLinks()
 		t.updateSpread()
+		t.balanceGateways()
 		t.paceOrigins()
 	}
 	if !t.conclude(summary) && t.refusals.count == 0 {
