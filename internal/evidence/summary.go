@@ -50,6 +50,7 @@ func (l *Log) Summarize(evidence *pb.Evidence) *proof.Prover {
 	s.findMarkedLoss(vanished)
 	s.addBalances()
 	probePauseDuration := s.findProbeCongestion()
+	s.findBypassedOrigins()
 	s.addMarkPeriods()
 	s.prover = proof.NewProver(evidence)
 	s.prover.ProbePauseDuration = probePauseDuration

@@ -58,11 +58,14 @@ func (w wording) summarizeVerdict(omittedPrefix string) string {
 	if filter := FormatFilter(w.trace.GetRequest().GetFilter()); filter != "" {
 		sentences = append(sentences, describeFilter(filter, findDirection(verdict, pb.Direction_forward)))
 	}
+	if verdict.GetOutcome() == pb.Outcome_no_loss && w.trace.GetRequest().GetDirections() == pb.Directions_both_directions && findDirection(verdict, pb.Direction_reply) == nil {
+		sentences = append(sentences, "Replies were not sampled.")
+	}
 	if w.trace.GetIsRedacted() {
 		sentences = append(sentences, "Details that may belong to another tenant are hidden.")
 	}
 	if verdict.GetProbe() {
-		sentences = append(sentences, "The packets were synthetic probes.")
+		sentences = append(sentences, "The packets were synthetic probes.", describeProbeEntries(findDirection(verdict, pb.Direction_forward)))
 	} else if forward := findDirection(verdict, pb.Direction_forward); forward.GetIsFromOutside() && len(forward.GetLossSites()) == 0 {
 		sentences = append(sentences, "Only packets from outside the cloud were watched; for a client inside it, trace from that VM.")
 	}

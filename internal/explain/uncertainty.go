@@ -176,6 +176,9 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 			location, _ := findMostMissing(result)
 			return "Look first " + cmp.Or(prefixIfSet("at ", cause.GetSwitchId()), location, "at the path's flow counts") + ", and rerun the trace while the flow is active."
 		}
+		if cause.GetDetail() == proof.BypassedOriginDetail {
+			return "The flow does not use " + hop + " now: rerun without " + names.probe + " to trace its own path."
+		}
 		if cause.GetDetail() == proof.ProbeCongestionDetail {
 			return "The queue of " + hop + " has little spare capacity. Rerun without " + names.probe + " while the flow is active, or with a lower " + names.rate + "."
 		}

@@ -101,6 +101,7 @@ func (a *Analysis) addGroups(sample *Sample) {
 		if group := &sample.Groups[index]; group.Missing.Premise == marginPassed.name {
 			group.Conclusion = a.Conclude(group.Steps)
 		}
+		a.withholdBypassedLoss(&sample.Groups[index])
 	}
 	a.addUnrecordedIDs(sample, recorded)
 	for index := range sample.Groups {

@@ -162,6 +162,9 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 		if strings.Contains(uncertainty.GetDetail(), "the probes may have filled") {
 			return c.limits.Probe && c.hadQueueDrop(hop)
 		}
+		if strings.Contains(uncertainty.GetDetail(), "own packets enter at another first hop") {
+			return c.limits.Probe && c.isBypassed(hop)
+		}
 		return c.countMarks(reply) < c.limits.PacketCap || c.hadMarkingPause(reply) || c.hasOriginWithoutSampler(hop, reply) ||
 			c.hadUnaccountedPackets(uncertainty, reply) || c.hadExhaustedSampler(reply) ||
 			c.findDirection(reply).GetDiscoveryCount() > 0 && c.findDirection(reply).GetDeliveredCount() == 0
@@ -180,6 +183,13 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 	default:
 		return false
 	}
+}
+
+// isBypassed reports whether the flow had packets during the trace, and none entered at hop while that sampled.
+func (c *traceCheck) isBypassed(hop *hopTruth) bool {
+	flows := c.index.ListFlowCounts(c.trace, false)
+	return !c.isFlowCounted() || flows.Sum(history.CoverPeriods(c.submitTime, c.readableTime), ledger.Entered, "", "") > 0 &&
+		!slices.ContainsFunc(hop.listSampledSpans(c.readableTime), func(span history.Span) bool { return flows.Sum(span, ledger.Entered, hop.SwitchID, "") > 0 })
 }
 
 // hadQueueDrop reports whether a queue of hop dropped a marked packet. The ledger has only a total of the NIC's drops.

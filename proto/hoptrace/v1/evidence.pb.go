@@ -315,6 +315,8 @@ type Evidence struct {
 	ReplyCoverage *ReplyCoverage `protobuf:"bytes,40,opt,name=reply_coverage,json=replyCoverage,proto3" json:"reply_coverage,omitempty"`
 	// With probe: the switches whose queues dropped probes, and may have overflowed only because of probes.
 	ProbeCongestedSwitchIds []string `protobuf:"bytes,41,rep,name=probe_congested_switch_ids,json=probeCongestedSwitchIds,proto3" json:"probe_congested_switch_ids,omitempty"`
+	// With probe: the origins at which no packet of the connection entered, while some did at another.
+	BypassedOriginIndexes []uint32 `protobuf:"varint,70,rep,packed,name=bypassed_origin_indexes,json=bypassedOriginIndexes,proto3" json:"bypassed_origin_indexes,omitempty"`
 	// As in TracePlan.
 	Destinations  []*Destination `protobuf:"bytes,50,rep,name=destinations,proto3" json:"destinations,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -543,6 +545,13 @@ func (x *Evidence) GetReplyCoverage() *ReplyCoverage {
 func (x *Evidence) GetProbeCongestedSwitchIds() []string {
 	if x != nil {
 		return x.ProbeCongestedSwitchIds
+	}
+	return nil
+}
+
+func (x *Evidence) GetBypassedOriginIndexes() []uint32 {
+	if x != nil {
+		return x.BypassedOriginIndexes
 	}
 	return nil
 }
@@ -1812,7 +1821,7 @@ var File_hoptrace_v1_evidence_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\x89\n" +
+	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\xc1\n" +
 	"\n" +
 	"\bEvidence\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x10\n" +
@@ -1847,7 +1856,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"close_time\x18\x1a \x01(\x03R\tcloseTime\x120\n" +
 	"\x14unreported_mark_gaps\x18\x1b \x03(\x03R\x12unreportedMarkGaps\x12A\n" +
 	"\x0ereply_coverage\x18( \x01(\v2\x1a.hoptrace.v1.ReplyCoverageR\rreplyCoverage\x12;\n" +
-	"\x1aprobe_congested_switch_ids\x18) \x03(\tR\x17probeCongestedSwitchIds\x12<\n" +
+	"\x1aprobe_congested_switch_ids\x18) \x03(\tR\x17probeCongestedSwitchIds\x126\n" +
+	"\x17bypassed_origin_indexes\x18F \x03(\rR\x15bypassedOriginIndexes\x12<\n" +
 	"\fdestinations\x182 \x03(\v2\x18.hoptrace.v1.DestinationR\fdestinationsJ\x04\b\x15\x10\x16\"w\n" +
 	"\vDestination\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12\x1c\n" +

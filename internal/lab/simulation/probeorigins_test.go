@@ -1,0 +1,33 @@
+package simulation
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/curiocloud/hoptrace/internal/explain"
+	"github.com/curiocloud/hoptrace/internal/proof"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+func TestProbesNameNoGatewayThatTheConnectionBypasses(t *testing.T) {
+	traceWithFault := func(traffic, gatewayID string) *pb.Verdict {
+		result, _ := runScript(t, "settings seed=1 arm_ahead\nflow from_outside "+traffic+"\n stage switch_ids=g1,g2\n stage switch_ids=b\n"+
+			"trace tag=1 submit_time=6s packet_cap=100 marks_per_second=30 window=20s probe\n"+
+			"network-fault kind=drop id=route reason=no_route switch_id="+gatewayID)
+		return result
+	}
+	outcomeCounts := map[pb.Outcome]int{}
+	for _, gatewayID := range []string{"g1", "g2"} {
+		result := traceWithFault("packets_per_second=50", gatewayID)
+		if outcomeCounts[result.GetOutcome()]++; result.GetOutcome() == pb.Outcome_inconclusive && result.GetDirections()[0].GetCause().GetDetail() != proof.BypassedOriginDetail {
+			t.Errorf("the cause is {%v}, expected a bypassed origin", result.GetDirections()[0].GetCause())
+		}
+		idle := traceWithFault("pattern=idle", gatewayID)
+		if summary := explain.FormatSummary(&pb.Trace{Verdict: idle}); idle.GetOutcome() != pb.Outcome_dropped || !strings.Contains(summary, "only for traffic that enters at "+gatewayID) {
+			t.Errorf("an idle flow gives %q, expected a drop of the traffic that enters at %s", summary, gatewayID)
+		}
+	}
+	if outcomeCounts[pb.Outcome_dropped] != 1 || outcomeCounts[pb.Outcome_inconclusive] != 1 {
+		t.Errorf("outcomes = %v, expected dropped only for the gateway of the connection", outcomeCounts)
+	}
+}
