@@ -173,10 +173,13 @@ func (s *sampler) makeArriveEvent() event {
 // findSampler returns the sampler that holds the grant of packetID.
 func (t *trace) findSampler(packetID mark.PacketID) (*sampler, bool) {
 	for _, s := range t.samplers {
+		var earlierCount uint32
 		for _, grant := range s.grants {
-			if uint32(packetID)-grant.first < grant.count {
+			// The IDs that a closed sampler has left unused may have been granted to another.
+			if offset := uint32(packetID) - grant.first; offset < grant.count && (!s.isClosed() || earlierCount+offset < s.markedCount) {
 				return s, true
 			}
+			earlierCount += grant.count
 		}
 	}
 	return nil, false

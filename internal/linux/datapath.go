@@ -39,8 +39,6 @@ type datapath struct {
 	view   atomic.Pointer[hostView]
 	// hasMissedPort is set when a collector has asked for an unknown port, which OVN may have renamed.
 	hasMissedPort atomic.Bool
-	// markConflict, unless it is nil, says why the hooks are suspended.
-	markConflict atomic.Pointer[error]
 	// nftables is nil without --nftables.
 	nftables *nftrace.Monitor
 	// wake starts a round.
@@ -64,6 +62,7 @@ type datapath struct {
 	topology                    topology
 	ovnReader                   ovn.Reader
 	markReaders                 nftrace.MarkReaderFinder
+	multipathPeerCount          int
 	receiveDropCount            uint64
 	refreshWarning, markWarning warning
 

@@ -103,6 +103,7 @@ func (d *datapath) describeOVNPacket(v *visit, held *heldDrop) ovn.Packet {
 		HardwareAddresses: v.arrival.HardwareAddresses, FirstOption: v.arrival.FirstOption, Flow: held.packet.Flow, TCPFlags: v.arrival.TCPFlags,
 		Lifetime: v.arrival.Lifetime, ICMPType: v.arrival.ICMPType, ConnectionState: connectionStates[held.ConnectionState],
 		TrafficClass: v.arrival.TrafficClass, IsFragment: isFragment(&held.packet), IsLaterFragment: held.packet.FragmentOffset != 0,
+		HasConnection: held.ConnectionState != 0, ConnectionZone: held.ConnectionZone,
 	}
 	if packet.ArrivalFlow = v.packet.Flow; packet.IsLaterFragment || v.packet.FragmentOffset != 0 {
 		// One of the two has no ports.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -220,26 +221,6 @@ func TestMarkDropsNoPacketIfTheMTUFellBeforeTheTrace(t *testing.T) {
 	}
 }
 
-func TestOnlyARuleThatReadsTheAgentsMarkBitsSuspendsIt(t *testing.T) {
-	t.Parallel()
-	f, tag := startFixture(t, "--refresh-interval=100ms"), mark.Tag(0)
-	const harmless = "meta mark & 0xff == 9 meta mark set meta mark | 8 ct mark set meta mark & 0xff"
-	const unmatched = "meta mark 9 ct mark set meta mark"
-	for _, rule := range []string{
-		"meta mark 0 drop", harmless, "ct mark set meta mark", unmatched, "meta mark . udp dport { 9 . 9 } drop", harmless, "meta mark & 0x10009 == 0 drop",
-		unmatched, "meta mark set meta mark | 9 meta mark 9 drop", harmless, "meta mark != 9 ct mark set meta mark",
-	} {
-		requireSuccess(t, f.host.ApplyRules("add table inet other\nadd chain inet other rules\nflush chain inet other rules\nadd rule inet other rules "+rule))
-		waitUntil(t, fmt.Sprintf("a marked arrival is a gap only if the rule %q reads the agent's bits", rule), func() bool {
-			tag++
-			return conformance.Observe(t, f, tag, func() { f.deliversPacket(t, mark.Mark{Tag: tag, HopIndex: 1}.Append(nil)) }).HasGap == (rule != harmless && rule != unmatched)
-		})
-	}
-	if expected := "in chain inet other rules reads bits of --skb-mark-mask"; !strings.Contains(f.ReadAgentLog(), expected) {
-		t.Errorf("the agent's log lacks %q", expected)
-	}
-}
-
 func TestMarkedPacketIsUnprovenIfTheMTUHasFallen(t *testing.T) {
 	t.Parallel()
 	f, tag := startWithLargeFlow(t)
@@ -251,5 +232,70 @@ func TestMarkedPacketIsUnprovenIfTheMTUHasFallen(t *testing.T) {
 	// A check that was still running may have found the new MTU before the packet.
 	if last := observed.Events[len(observed.Events)-1]; !last.GetMarkMissing() && (last.GetKind() != pb.EventKind_arrive || !observed.HasGap) {
 		t.Errorf("the events are %v and HasGap is %t, expected a gap in place of the send", observed.Events, observed.HasGap)
+	}
+}
+
+func TestFilterOnTheAgentsMarkBitsDropsNoTracedPacket(t *testing.T) {
+	t.Parallel()
+	f, encodedMark := startSwitch(t), mark.Mark{Tag: 1, HopIndex: 1}.Append(nil)
+	// The program matches if SKF_AD_MARK has one of the agent's bits. The link of vm3 is down.
+	program := fmt.Sprintf("4,32 0 0 4294963220,69 0 1 %d,6 0 0 1,6 0 0 0", ^uint32(linuxhost.NetworkMask))
+	requireSuccess(t, f.runTC("qdisc add dev vm2 clsact"))
+	_, err := f.host.Run(nil, "sh", "-c", "tc filter add dev vm2 egress bpf bytecode '"+program+"' action mirred egress redirect dev vm3")
+	if requireSuccess(t, err); !f.deliversPacket(t, encodedMark) {
+		t.Fatal("without the agent the marked packet was dropped")
+	}
+	f.startAgent(t)
+	f.expectFollowedDelivery(t, 1)
+}
+
+// expectFollowedDelivery requires that a marked packet is delivered, and has both its records.
+func (f *fixture) expectFollowedDelivery(t *testing.T, tag mark.Tag) {
+	t.Helper()
+	isDelivered := false
+	observed := conformance.Observe(t, f, tag, func() { isDelivered = f.deliversPacket(t, mark.Mark{Tag: tag, HopIndex: 1}.Append(nil)) })
+	if !isDelivered || observed.HasGap || len(observed.Events) != 2 {
+		t.Errorf("isDelivered is %t, HasGap is %t and the events are %v, expected an arrival and a delivery", isDelivered, observed.HasGap, observed.Events)
+	}
+}
+
+func TestAgentAvoidsItsMarkBitsOnlyWhileARuleReadsThem(t *testing.T) {
+	t.Parallel()
+	f, tag := startFixture(t, "--refresh-interval=100ms"), mark.Tag(1)
+	connectCollector(t, f.Dial)
+	const harmless = "meta mark & 0xff == 9 meta mark set meta mark | 8 ct mark set meta mark & 0xff"
+	const unmatched = "meta mark 9 ct mark set meta mark"
+	// The agent takes a table of this name for its own, so the rule shows whether it uses its bits.
+	const detector = "table ip hoptrace { chain detect { type filter hook forward priority 0; meta mark & 0xffff0000 != 0 drop; }; }\n"
+	for _, rule := range []string{
+		"meta mark 0 drop", harmless, "ct mark set meta mark", unmatched, "meta mark . udp dport { 9 . 9 } drop", harmless, "meta mark & 0x10009 == 0 drop",
+		unmatched, "meta mark set meta mark | 9 meta mark 9 drop", harmless, "meta mark != 9 ct mark set meta mark",
+	} {
+		requireSuccess(t, f.host.ApplyRules(detector+"add table inet other\nadd chain inet other rules\nflush chain inet other rules\nadd rule inet other rules "+rule))
+		waitUntil(t, fmt.Sprintf("the agent avoids its bits only if the rule %q reads them", rule), func() bool {
+			return f.deliversPacket(t, mark.Mark{Tag: 1, HopIndex: 1}.Append(nil)) == (rule != harmless && rule != unmatched)
+		})
+		requireSuccess(t, f.host.ApplyRules("delete table ip hoptrace"))
+		tag++
+		f.expectFollowedDelivery(t, tag)
+	}
+	if expected := "in chain inet other rules reads bits of --skb-mark-mask"; !strings.Contains(f.ReadAgentLog(), expected) {
+		t.Errorf("the agent's log lacks %q", expected)
+	}
+}
+
+// The check Denial needs the rule, which nftables reports only for a packet with the agent's bits.
+func TestLinuxConformsBesideARuleThatSavesTheMark(t *testing.T) {
+	t.Parallel()
+	for _, check := range conformance.ListChecks(conformance.Features{Marking: true, FlowCounters: true, Translation: true, Fragments: true, TunnelHeaders: true}) {
+		if slices.Contains([]string{"Forwarding", "Marking", "SilentDrop", "FailedSend", "TranslatedFlowCounts", "FragmentFlowCounts"}, check.Name) {
+			t.Run(check.Name, func(t *testing.T) {
+				t.Parallel()
+				f := startSwitch(t)
+				requireSuccess(t, f.host.ApplyRules("add rule inet lab acl ct mark set meta mark\nadd rule inet lab acl meta mark & 0xffff0000 != 0 drop"))
+				f.startAgent(t)
+				check.Run(t, f)
+			})
+		}
 	}
 }

@@ -80,11 +80,11 @@ func (d *datapath) runRefreshes(ctx context.Context) error {
 			return ctx.Err()
 		case <-time.After(d.config.refreshInterval):
 		}
-		d.checkMarkReaders(ctx)
 		described, readError := d.readTopology(ctx)
 		if readError == nil {
 			d.topology = described
 		}
+		d.checkMarkReaders(ctx)
 		err := errors.Join(readError, d.applyTopology())
 		if d.nftables != nil {
 			err = errors.Join(err, d.nftables.InstallTables(ctx))
@@ -96,17 +96,24 @@ func (d *datapath) runRefreshes(ctx context.Context) error {
 	}
 }
 
-// checkMarkReaders suspends the hooks while a firewall rule could treat a packet differently for its slot number.
+// checkMarkReaders keeps the hooks out of skb->mark while a rule, a filter or a route could treat a packet differently for it.
 func (d *datapath) checkMarkReaders(ctx context.Context) {
 	reader, err := d.markReaders.FindReader()
-	if d.hooks.SetSuspended(reader != ""); reader == "" {
-		d.markConflict.Store(nil)
-		d.markWarning.report(ctx, d.logger, "the firewall's use of skb->mark could not be checked", err)
-		return
+	isMultipath, routeError := findMultipathPeers(d.topology.peers)
+	if routeError == nil {
+		d.hooks.SetMultipathPeers(isMultipath)
+		d.multipathPeerCount = len(isMultipath)
 	}
-	err = fmt.Errorf("%s reads bits of --skb-mark-mask %#x; narrow one of the masks", reader, d.config.socketMarkMask)
-	d.markConflict.Store(&err)
-	d.markWarning.report(ctx, d.logger, "no packet is marked or followed on this host", err)
+	switch d.hooks.UseTCIndex(reader != "" || d.multipathPeerCount > 0); {
+	case d.multipathPeerCount > 0:
+		d.markWarning.report(ctx, d.logger, "packets whose skb->mark is 0 leave for some peers without their trace marks", fmt.Errorf(
+			"the routes to %d peers have several next hops and fib_multipath_hash_policy uses ports; set any bit of skb->mark on tunneled packets", d.multipathPeerCount))
+	case reader != "":
+		d.markWarning.report(ctx, d.logger, "the agent uses skb->tc_index, so a denial by nftables has no rule",
+			fmt.Errorf("%s reads bits of --skb-mark-mask %#x; narrow one of the masks", reader, d.config.socketMarkMask))
+	default:
+		d.markWarning.report(ctx, d.logger, "the host's use of skb->mark could not be checked", err)
+	}
 }
 
 // applyTopology attaches and detaches programs, so that they fit d.topology and the interfaces that exist.

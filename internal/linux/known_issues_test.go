@@ -2,13 +2,16 @@ package linux_test
 
 import (
 	"bytes"
-	"fmt"
+	"net"
 	"testing"
+
+	"github.com/cilium/ebpf"
 
 	"github.com/curiocloud/hoptrace/agent/conformance"
 	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/linuxhost"
+	"github.com/curiocloud/hoptrace/internal/linux/bpf"
 	"github.com/curiocloud/hoptrace/mark"
 )
 
@@ -34,26 +37,6 @@ func TestProbeNeverReachesAGuestBeforeTheFirstAgent(t *testing.T) {
 	})
 }
 
-func TestFilterOnTheAgentsMarkBitsDropsNoTracedPacket(t *testing.T) {
-	t.Parallel()
-	f, encodedMark := startSwitch(t), mark.Mark{Tag: 1, HopIndex: 1}.Append(nil)
-	// The program matches if SKF_AD_MARK has one of the agent's bits. The link of vm3 is down.
-	program := fmt.Sprintf("4,32 0 0 4294963220,69 0 1 %d,6 0 0 1,6 0 0 0", ^uint32(linuxhost.NetworkMask))
-	requireSuccess(t, f.runTC("qdisc add dev vm2 clsact"))
-	_, err := f.host.Run(nil, "sh", "-c", "tc filter add dev vm2 egress bpf bytecode '"+program+"' action mirred egress redirect dev vm3")
-	if requireSuccess(t, err); !f.deliversPacket(t, encodedMark) {
-		t.Fatal("without the agent the marked packet was dropped")
-	}
-	f.startAgent(t)
-	connectCollector(t, f.Dial)
-	isDelivered := f.deliversPacket(t, encodedMark)
-	expectedfailure.Run(t, "the agent does not detect a tc filter that matches its bits of skb->mark", func(t testing.TB) {
-		if !isDelivered {
-			t.Error("the marked packet was dropped, expected it to be delivered as without the agent")
-		}
-	})
-}
-
 func TestMarkDropsNoPacketIfTheMTUFallsDuringTheTrace(t *testing.T) {
 	t.Parallel()
 	f, tag := startWithLargeFlow(t)
@@ -65,6 +48,34 @@ func TestMarkDropsNoPacketIfTheMTUFallsDuringTheTrace(t *testing.T) {
 	expectedfailure.Run(t, "marks drop full-size packets for about 1 s if the underlay's MTU falls during a trace", func(t testing.TB) {
 		if !isForwarded {
 			t.Error("the largest packet was dropped, expected it to be forwarded as without the agent")
+		}
+	})
+}
+
+func TestProgramOnTheAgentsMarkBitsDropsNoTracedPacket(t *testing.T) {
+	t.Parallel()
+	f, encodedMark := startSwitch(t), mark.Mark{Tag: 1, HopIndex: 1}.Append(nil)
+	program, err := bpf.LoadProgram(ebpf.ProgramSpec{Name: "test_filter", Type: ebpf.SchedCLS}, func(b *bpf.Builder) {
+		b.If(bpf.SocketBuffer("Mark").Mask(^uint32(linuxhost.NetworkMask)).IsNot(0), func() { b.Return(bpf.Discard) })
+		b.Return(bpf.Continue)
+	})
+	requireSuccess(t, err)
+	requireSuccess(t, f.host.Do(func() error {
+		port, err := net.InterfaceByName("vm2")
+		if err == nil {
+			_, err = bpf.AttachFilter(program, port.Index, bpf.Egress, bpf.FilterOptions{Name: "operator", Priorities: []uint16{50}})
+		}
+		return err
+	}), program.Close())
+	if !f.deliversPacket(t, encodedMark) {
+		t.Fatal("without the agent the marked packet was dropped")
+	}
+	f.startAgent(t)
+	connectCollector(t, f.Dial)
+	isDelivered := f.deliversPacket(t, encodedMark)
+	expectedfailure.Run(t, "the agent does not detect an eBPF program that reads its bits of skb->mark", func(t testing.TB) {
+		if !isDelivered {
+			t.Error("the marked packet was dropped, expected it to be delivered as without the agent")
 		}
 	})
 }

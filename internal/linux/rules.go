@@ -58,13 +58,11 @@ func (d *datapath) InstallRule(rule agent.Rule, done func(error)) {
 }
 
 func (d *datapath) installRule(rule agent.Rule, done func(error)) {
-	switch conflict := d.markConflict.Load(); {
+	switch {
 	case rule.Kind == agent.CountRule:
 		d.installCounter(rule, done)
 	case rule.Kind == agent.SampleRule && rule.Probe:
 		done(errCannotProbe)
-	case rule.Kind == agent.SampleRule && conflict != nil:
-		done(*conflict)
 	case rule.Kind == agent.SampleRule:
 		d.paths.CheckPaths(func() { done(d.addSampler(rule)) })
 	default:

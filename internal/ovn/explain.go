@@ -50,6 +50,9 @@ type Packet struct {
 	ICMPType                         [2]byte
 	// ConnectionState is as in ofproto/trace, such as "trk,new".
 	ConnectionState string
+	// With HasConnection, that is the state in ConnectionZone. Those in the zones that the packet passed before are unknown.
+	HasConnection  bool
+	ConnectionZone uint16
 	// hash, unless it is 0, selects the backend of a load balancer.
 	hash uint32
 }
@@ -96,12 +99,14 @@ func (e *Explainer) Explain(ctx context.Context, packet *Packet) (Explanation, e
 	if err != nil {
 		return Explanation{}, err
 	}
-	trace, isEgressOnly, err := chooseTrace(packet, func(simulated *Packet) (string, error) { return e.tracePacket(ctx, state, simulated) })
+	trace, isEgressOnly, err := chooseTrace(packet, func(simulated *Packet) (string, error) {
+		return traceToZone(packet, func(states []string) (string, error) { return e.tracePacket(ctx, state, simulated, states) })
+	})
 	if err != nil {
 		return Explanation{}, err
 	}
 	matched, isDropped := parseTrace(trace)
-	if !isDropped || len(matched) == 0 {
+	if !isDropped || len(matched) == 0 || !endsInZone(trace, packet) {
 		return Explanation{IsDropped: isDropped && !isEgressOnly}, nil
 	}
 	lookUp := func(matched matchedFlow) (logicalFlow, error) { return e.findLogicalFlow(ctx, state, matched) }
@@ -299,7 +304,7 @@ func formatFlow(packet *Packet, portNumber int) string {
 	return text
 }
 
-func (e *Explainer) tracePacket(ctx context.Context, state *localState, packet *Packet) (string, error) {
+func (e *Explainer) tracePacket(ctx context.Context, state *localState, packet *Packet, connectionStates []string) (string, error) {
 	index := slices.IndexFunc(state.interfaces, func(listed switchInterface) bool {
 		remote, _ := netip.ParseAddr(listed.Options["remote_ip"]) // An interface that is no tunnel has none.
 		return listed.Name == packet.InterfaceName || (listed.Type == "geneve" && remote.IsValid() && remote == packet.Peer)
@@ -317,7 +322,10 @@ func (e *Explainer) tracePacket(ctx context.Context, state *localState, packet *
 	}
 	defer c.close()
 	arguments := []json.RawMessage{encode(state.bridgeName), encode(formatFlow(packet, state.interfaces[index].PortNumber.getFirst()))}
-	return call[string](c, "ofproto/trace", append(arguments, slices.Repeat([]json.RawMessage{encode("--ct-next"), encode(packet.ConnectionState)}, maxRecirculationCount)...)...)
+	for _, connectionState := range connectionStates {
+		arguments = append(arguments, encode("--ct-next"), encode(connectionState))
+	}
+	return call[string](c, "ofproto/trace", arguments...)
 }
 
 // findLogicalFlow returns the zero logicalFlow if matched stems from another kind of row. A cookie is the first 32 bits

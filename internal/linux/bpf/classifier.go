@@ -27,14 +27,15 @@ type socketBuffer struct {
 	_                [6]uint32
 	IngressIndex     uint32
 	InterfaceIndex   uint32
-	_                [8]uint32
+	TCIndex          uint32
+	_                [7]uint32
 	Data, DataEnd    uint32
 	_                [23]uint32
 	SegmentationSize uint32
 }
 
 // SocketBuffer returns the field of a tc program's context that has name: Length, Mark, IngressIndex, InterfaceIndex,
-// Data, DataEnd or SegmentationSize.
+// TCIndex, Data, DataEnd or SegmentationSize.
 func SocketBuffer(name string) Memory { return At[socketBuffer](Context(), 0).Field(name) }
 
 // TunnelKey is struct bpf_tunnel_key. An IPv4 address is the first word of its field, in host byte order. The kernel

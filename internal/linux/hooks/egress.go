@@ -24,9 +24,9 @@ const criticalBit = 0x40
 func (a assembler) buildTunnelEgress() {
 	a.reportPathUse()
 	a.Block(func(done bpf.Label) {
-		a.JumpIf(done, bpf.Not(a.isFollowed(bpf.SocketBuffer("Mark").Value)))
+		a.JumpIf(done, bpf.Not(a.isFollowed(a.getSocketMark())))
 		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
-		found := a.findSlot(event, bpf.SocketBuffer("Mark").Value, done)
+		found := a.findSlot(event, a.getSocketMark(), done)
 		p.parseFrame(event)
 		p.countSegments(event, bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))
 		a.JumpIf(done, bpf.Not(hasFingerprint(event, found)), event.Field("SegmentCount").IsNot(1), bpf.As[uint8](found.Field("NextMark"), 0).Is(0))
@@ -34,6 +34,9 @@ func (a assembler) buildTunnelEgress() {
 		key, family := a.readTunnelKey(event.Field("Peer"), done)
 		flags := a.Save(key.Field("Flags").BigEndian())
 		path := bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), done)
+		// A packet whose skb->mark is 0 takes the route that its tunnel metadata has cached, which may be another flow's. New
+		// metadata has no cache, so with the option it could take another next hop. See ip_tunnel_dst_cache_usable.
+		a.JumpIf(done, bpf.All(path.Field("IsMultipath").IsNot(0), bpf.SocketBuffer("Mark").Is(0)))
 		options, optionsSize := a.readTunnelOptions(done)
 		a.If(optionsSize.Is(-int32(unix.ENOENT)), func() { a.Set(optionsSize, bpf.Constant(0)) })
 		a.JumpIf(done, flags.Mask(controlFlag).IsNot(0), optionsSize.IsAbove(bpf.Constant(maxOptionsSize-markOptionSize)),
@@ -88,7 +91,7 @@ func (a assembler) writeTunnelKey(key, family, flags bpf.Memory, failure bpf.Lab
 // qdisc, and reports a marked one, so that watermarks wait for it.
 func (a assembler) buildEgress(isUnderlay bool) {
 	a.Block(func(done bpf.Label) {
-		socketMark, interfaceIndex := bpf.SocketBuffer("Mark").Value, bpf.SocketBuffer("InterfaceIndex").Value
+		socketMark, interfaceIndex := a.getSocketMark(), bpf.SocketBuffer("InterfaceIndex").Value
 		a.If(bpf.Not(a.isFollowed(socketMark)), func() {
 			a.JumpIf(done, a.getGlobal("FlowCounterCount").Is(0))
 			if isUnderlay {

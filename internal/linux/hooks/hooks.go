@@ -101,7 +101,7 @@ type Hooks struct {
 
 // Load loads the programs for the calling thread's network namespace. It attaches none.
 func Load(config Config) (*Hooks, error) {
-	h := &Hooks{socketMarkMask: config.SocketMarkMask, peers: peerTable{paths: map[netip.Addr]Path{}}}
+	h := &Hooks{socketMarkMask: config.SocketMarkMask, peers: peerTable{paths: map[netip.Addr]peer{}}}
 	if err := h.load(config); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}

@@ -13,7 +13,9 @@ import (
 // kernelLayout is what the programs need to know of the running kernel's types.
 type kernelLayout struct {
 	// These are offsets in struct sk_buff.
-	socketMark, device, length, pagedLength, head, data, tail, end, networkHeader, connection, inputIndex, route int
+	socketMark, tcIndex, device, length, pagedLength, head, data, tail, end, networkHeader, connection, inputIndex, route int
+	// connectionZone is an offset in struct nf_conn, or 0 if the kernel has no zones.
+	connectionZone int
 	// These are offsets in struct dst_entry.
 	routeError, routeFlags int
 	// These are offsets in struct skb_shared_info, net_device and net.
@@ -49,9 +51,12 @@ func loadKernelLayout() (*kernelLayout, error) {
 		deviceIndex:      findOffset("net_device", "ifindex"), deviceNamespace: findOffset("net_device", "nd_net"),
 		deviceState: findOffset("net_device", "state"), namespaceCookie: findOffset("net", "net_cookie"),
 		route: findOffset("sk_buff", "_skb_refdst"), routeError: findOffset("dst_entry", "error"), routeFlags: findOffset("dst_entry", "flags"),
-		deviceMTU:      findOffset("net_device", "mtu"),
+		deviceMTU: findOffset("net_device", "mtu"), tcIndex: findOffset("sk_buff", "tc_index"),
 		reasonNames:    listEnumerators(types, "skb_drop_reason", "SKB_DROP_REASON_"),
 		subsystemNames: listEnumerators(types, "skb_drop_reason_subsys", "SKB_DROP_REASON_SUBSYS_"),
+	}
+	if connection := new(btf.Struct); types.TypeByName("nf_conn", &connection) == nil {
+		k.connectionZone, _ = findMember(connection.Members, "zone")
 	}
 	return k, err
 }

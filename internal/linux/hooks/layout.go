@@ -156,6 +156,9 @@ type Event struct {
 	IsIgnoredFrame uint8
 	// TrafficClass is the DSCP and the ECN bits.
 	TrafficClass uint8
+	// ConnectionZone is the zone of the connection of a dropped packet.
+	ConnectionZone uint16
+	_              [6]byte
 }
 
 // slot holds the mark of a packet while it is in the switch. The packet carries the slot's index in skb->mark.
@@ -173,9 +176,9 @@ type slot struct {
 type globals struct {
 	SamplerCount, FlowCounterCount, TunnelCounterCount uint64
 	LostEventCount                                     uint64
-	// While IsSuspended is 1, no packet gets a slot.
-	IsSuspended uint64
-	_           [3]uint64
+	// TCIndexMask has all bits set while skb->tc_index stands for skb->mark, and is 0 otherwise. Slots 1 to SlotCount are in use.
+	TCIndexMask, SlotCount uint64
+	_                      [2]uint64
 	// These change with each marked packet, so they have a cache line of their own.
 	VisitCount, LastCounterID uint64
 	_                         [6]uint64

@@ -21,6 +21,8 @@ type peer struct {
 	MaxMarkedSize, MeasuredMTU uint32
 	// These are the earliest times of the next events LargeOnPath and MarkedOnPath.
 	LargeEventTime, MarkedEventTime uint64
+	// IsMultipath is 1 if the route depends on the UDP source port.
+	IsMultipath uint64
 }
 
 const (
@@ -32,8 +34,16 @@ const (
 
 // peerTable mirrors tables.peers.
 type peerTable struct {
-	mutex sync.Mutex // Guards paths, and writes to that table.
-	paths map[netip.Addr]Path
+	mutex       sync.Mutex // Guards the fields below, and writes to that table.
+	paths       map[netip.Addr]peer
+	isMultipath map[netip.Addr]bool
+}
+
+// SetMultipathPeers says, for the next call of SetPeers, which routes depend on the UDP source port.
+func (h *Hooks) SetMultipathPeers(isMultipath map[netip.Addr]bool) {
+	h.peers.mutex.Lock()
+	defer h.peers.mutex.Unlock()
+	h.peers.isMultipath = isMultipath
 }
 
 // SetPeers replaces the tunnel addresses with which marks are exchanged.
@@ -62,18 +72,21 @@ func (h *Hooks) SetPeer(address netip.Addr, path Path) error {
 }
 
 func (h *Hooks) setPeerLocked(address netip.Addr, path Path) error {
-	if previous, found := h.peers.paths[address]; found && previous == path {
-		return nil
-	}
 	headerSize := ipv6HeaderSize + udpHeaderSize
 	if address.Is4() {
 		headerSize = ipv4HeaderSize + udpHeaderSize
 	}
 	value := peer{MaxMarkedSize: uint32(max(0, path.MaxMarkedSize-headerSize)), MeasuredMTU: uint32(max(0, path.MeasuredMTU-headerSize))}
+	if h.peers.isMultipath[address] {
+		value.IsMultipath = 1
+	}
+	if previous, found := h.peers.paths[address]; found && previous == value {
+		return nil
+	}
 	if err := h.tables.peers.Put(Address(address.As16()), &value); err != nil {
 		return fmt.Errorf("add %s to the table of %d peers: %w", address, maxPeerCount, err)
 	}
-	h.peers.paths[address] = path
+	h.peers.paths[address] = value
 	return nil
 }
 
@@ -81,7 +94,7 @@ func (h *Hooks) setPeerLocked(address netip.Addr, path Path) error {
 // path is measured before its first mark.
 func (a assembler) reportPathUse() {
 	a.Block(func(end bpf.Label) {
-		isSmall, isUnmarked := bpf.SocketBuffer("Length").IsBelow(bpf.Constant(largePacketSize)), bpf.Not(a.isFollowed(bpf.SocketBuffer("Mark").Value))
+		isSmall, isUnmarked := bpf.SocketBuffer("Length").IsBelow(bpf.Constant(largePacketSize)), bpf.Not(a.isFollowed(a.getSocketMark()))
 		a.JumpIf(end, bpf.All(isSmall, isUnmarked))
 		address := bpf.DeclareZero[Address](a.Builder)
 		a.readTunnelKey(address, end)

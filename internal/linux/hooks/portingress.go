@@ -20,6 +20,7 @@ const noTime = -1
 
 // buildPortIngress is the program for packets from a VM or from outside the cloud. It matches, marks and counts them.
 func (a assembler) buildPortIngress() {
+	a.clearForeignSlot()
 	a.Block(func(done bpf.Label) {
 		a.skipUntracedFrame(a.peekInPlace, bpf.Constant(0), bpf.SocketBuffer("InterfaceIndex").Value, done)
 		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
@@ -55,7 +56,7 @@ func (a assembler) chooseSampler(event bpf.Memory, none bpf.Label) bpf.Memory {
 			a.JumpIf(next, bpf.Not(passesFilter(event, matched)))
 			a.AddAtomically(matched.Field("MatchedCount"), event.Field("SegmentCount"))
 			// The segments of one buffer would share an ID.
-			a.If(bpf.Any(event.Field("SegmentCount").IsNot(1), a.isFollowed(bpf.SocketBuffer("Mark").Value)), func() {
+			a.If(bpf.Any(event.Field("SegmentCount").IsNot(1), a.isFollowed(a.getSocketMark())), func() {
 				a.AddAtomically(matched.Field("UnmarkableCount"), event.Field("SegmentCount"))
 				a.Jump(next)
 			})

@@ -1,7 +1,6 @@
 package hooks
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/cilium/ebpf/asm"
@@ -23,12 +22,6 @@ const (
 // maxSlotAttemptCount bounds the slots that one packet tries.
 const maxSlotAttemptCount = 16
 
-// SetSuspended keeps the programs from writing to skb->mark, or lets them again. While they are suspended, no packet is
-// marked, and each marked arrival is Unfollowed.
-func (h *Hooks) SetSuspended(isSuspended bool) {
-	atomic.StoreUint64(&h.tables.shared.IsSuspended, map[bool]uint64{true: 1}[isSuspended])
-}
-
 // isFollowed reports whether socketMark, the skb->mark of a packet, has the index of a slot.
 func (a assembler) isFollowed(socketMark bpf.Value) bpf.Condition {
 	return socketMark.Mask(a.socketMarkMask).IsNot(0)
@@ -37,11 +30,11 @@ func (a assembler) isFollowed(socketMark bpf.Value) bpf.Condition {
 // findFreeSlot returns the oldest slot that has expired, and sets the SocketMark of event to its index. It jumps to none
 // if there is no such slot, or if the packet's skb->mark is in use. Index 0 is never used.
 func (a assembler) findFreeSlot(event bpf.Memory, none bpf.Label) bpf.Memory {
-	a.JumpIf(none, a.isFollowed(bpf.SocketBuffer("Mark").Value), a.getGlobal("IsSuspended").IsNot(0))
+	a.JumpIf(none, a.isFollowed(a.getSocketMark()))
 	shift := a.getSocketMarkShift()
 	a.Block(func(found bpf.Label) {
 		a.Repeat(maxSlotAttemptCount, func(bpf.Value, bpf.Label) {
-			index := a.Save(a.FetchAndAdd(a.getGlobal("VisitCount"), bpf.Constant(1)).Modulo(bpf.Constant(a.socketMarkMask >> shift)).Plus(1))
+			index := a.Save(a.FetchAndAdd(a.getGlobal("VisitCount"), bpf.Constant(1)).Modulo(a.getGlobal("SlotCount")).Plus(1))
 			a.Set(event.Field("SocketMark"), index.ShiftLeft(shift))
 			a.JumpIf(found, bpf.LookupNumber[slot](a.Builder, a.tables.slots, index, none).Field("ExpiryTime").IsBelow(event.Field("Time")))
 		})
@@ -63,7 +56,7 @@ func (a assembler) openSlot(event, opened bpf.Memory) {
 			a.Set(next.Field("HopIndex"), next.Field("HopIndex").Plus(1))
 			a.setChecksum(next)
 		})
-		a.Set(bpf.SocketBuffer("Mark"), bpf.SocketBuffer("Mark").Or(event.Field("SocketMark")))
+		a.setSocketMark(event.Field("SocketMark").Value)
 	})
 }
 

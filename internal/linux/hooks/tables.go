@@ -82,6 +82,7 @@ func (h *Hooks) createTables(ringBytes uint32) (err error) {
 	}
 	h.tables.shared = &shared[0]
 	h.tables.shared.ChecksumTable = *crc32.MakeTable(crc32.Castagnoli)
+	h.UseTCIndex(false)
 	h.tables.sharedSamplers, err = mapTable[sampler](h, h.tables.samplers)
 	return err
 }

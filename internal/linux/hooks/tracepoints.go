@@ -56,7 +56,7 @@ func (a assembler) readLeavingPacket(device bpf.Memory, untraced bpf.Label) bpf.
 	isUnderlay := role.Is(int32(Underlay))
 	a.JumpIf(untraced, bpf.All(bpf.Not(isUnderlay), role.IsNot(int32(Port)), role.IsNot(int32(StackedPort))))
 	data, linearSize := a.readPointer(a.kernel.data).Value, length.Subtract(getBufferField[uint32](a.kernel.pagedLength))
-	a.If(bpf.Not(a.isFollowed(getBufferField[uint32](a.kernel.socketMark).Value)), func() {
+	a.If(bpf.Not(a.isFollowed(a.getTracedSocketMark())), func() {
 		peek := a.newMemoryPeeker(data, linearSize)
 		a.IfElse(isUnderlay, func() { a.skipUntracedTunnelPacket(peek, untraced) }, func() { a.skipUntracedFrame(peek, bpf.Constant(0), interfaceIndex.Value, untraced) })
 	})
@@ -76,7 +76,7 @@ func (a assembler) readLeavingPacket(device bpf.Memory, untraced bpf.Label) bpf.
 // knows whether the driver has accepted it but can no longer read it.
 func (a assembler) buildTransmitStart() {
 	a.Block(func(done bpf.Label) {
-		socketMark := getBufferField[uint32](a.kernel.socketMark).Value
+		socketMark := a.getTracedSocketMark()
 		a.JumpIf(done, bpf.All(bpf.Not(a.isFollowed(socketMark)), bpf.Not(a.isCounting())))
 		device := getArgument(1)
 		a.Block(func(elsewhere bpf.Label) {
@@ -196,7 +196,7 @@ func (a assembler) countEgressDrop() {
 // reportMarkedDrop reports the drop of a marked packet, with the tuple of its outermost IP header if that can be read.
 func (a assembler) reportMarkedDrop() {
 	a.Block(func(done bpf.Label) {
-		socketMark, device := getBufferField[uint32](a.kernel.socketMark).Value, getBufferField[uint64](a.kernel.device)
+		socketMark, device := a.getTracedSocketMark(), getBufferField[uint64](a.kernel.device)
 		a.JumpIf(done, bpf.Not(a.isFollowed(socketMark)), bpf.Not(a.isInNamespace(device)))
 		event := bpf.DeclareZero[Event](a.Builder)
 		found := a.findSlot(event, socketMark, done)
@@ -211,7 +211,12 @@ func (a assembler) reportMarkedDrop() {
 			a.Clear(event.Field("Tuple"))
 		})
 		connection := getBufferField[uint64](a.kernel.connection)
-		a.If(connection.IsNot(0), func() { a.Set(event.Field("ConnectionState"), connection.Mask(7).Plus(1)) })
+		a.If(connection.IsNot(0), func() {
+			if a.Set(event.Field("ConnectionState"), connection.Mask(7).Plus(1)); a.kernel.connectionZone != 0 {
+				zone := event.Field("ConnectionZone")
+				a.Run(asm.FnProbeReadKernel, zone.Address(), bpf.Constant(zone.Size()), connection.ShiftRight(3).ShiftLeft(3).Plus(a.kernel.connectionZone))
+			}
+		})
 		a.If(getBufferField[uint32](a.kernel.inputIndex).Is(0), func() { a.Set(event.Field("WasReinjected"), bpf.Constant(1)) })
 		a.Set(event.Field("InterfaceIndex"), bpf.At[uint32](device, a.kernel.deviceIndex))
 		const noCarrierBit = 2 // __LINK_STATE_NOCARRIER

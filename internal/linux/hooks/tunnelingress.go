@@ -29,7 +29,7 @@ func (a assembler) buildTunnelIngress(reportsUnseen, removesMark bool) {
 		a.JumpIf(done, optionOffset.Is(0))
 		option := a.Save(getOption(optionOffset.Value))
 		if reportsUnseen {
-			a.If(bpf.Not(a.isFollowed(bpf.SocketBuffer("Mark").Value)), func() {
+			a.If(bpf.Not(a.isFollowed(a.getSocketMark())), func() {
 				a.Copy(event.Field("Mark"), bpf.At[encodedMark](option, optionHeaderSize))
 				a.setTime(event)
 				a.reportEvent(event, Decapsulated)

@@ -7,6 +7,7 @@ import (
 // buildUnderlayIngress is the program for packets from other switches, before the kernel removes their tunnel header.
 // The mark's option stays in the header, where it keeps receive offload from merging the packet with its neighbours.
 func (a assembler) buildUnderlayIngress() {
+	a.clearForeignSlot()
 	a.Block(func(done bpf.Label) {
 		a.skipUntracedTunnelPacket(a.peekInPlace, done)
 		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)

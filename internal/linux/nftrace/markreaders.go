@@ -2,9 +2,11 @@ package nftrace
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/vishvananda/netlink/nl"
@@ -14,61 +16,93 @@ import (
 // markSize is the size of skb->mark in bytes.
 const markSize = 4
 
-// MarkReaderFinder finds the rules of nftables and iptables-nft that read some bits of skb->mark. It needs no Monitor, and
-// is not safe for concurrent use.
+// MarkReaderFinder finds the rules of nftables and iptables, and the tc filters, that read some bits of skb->mark. It needs
+// no Monitor, and is not safe for concurrent use.
 type MarkReaderFinder struct {
 	SocketMarkMask uint32
-	// reader is the result for the ruleset with generation.
-	generation []byte
-	reader     string
+	// ruleUses are those of the nftables ruleset with generation. Each list is kept while it cannot be read.
+	generation                       []byte
+	ruleUses, legacyUses, filterUses []markUse
 }
 
-// FindReader describes one such rule, or returns "" if there is none.
+// FindReader describes one such rule or filter, or returns "" if there is none.
 func (f *MarkReaderFinder) FindReader() (string, error) {
-	var generation []byte
-	err := queryRuleset(unix.NFT_MSG_GETGEN, 0, func(_ byte, attributes map[uint16][]byte) { generation = attributes[unix.NFTA_GEN_ID] })
-	switch {
-	case errors.Is(err, unix.EPROTONOSUPPORT) || errors.Is(err, unix.EINVAL):
-		return "", nil // The kernel has no nftables.
-	case err != nil:
-		return f.reader, fmt.Errorf("read the generation of nftables: %w", err)
-	case bytes.Equal(generation, f.generation):
-		return f.reader, nil
-	}
-	var uses []markUse
+	err := errors.Join(f.readRuleset(), f.readLegacyTables(), f.readFilters())
+	uses := slices.Concat(f.ruleUses, f.legacyUses, f.filterUses)
 	var mergedBits uint32
-	var setError error
-	err = queryRuleset(unix.NFT_MSG_GETRULE, unix.NLM_F_DUMP, func(family byte, attributes map[uint16][]byte) {
-		table := unix.ByteSliceToString(attributes[unix.NFTA_RULE_TABLE])
-		use := findMarkUse(parseExpressions(attributes[unix.NFTA_RULE_EXPRESSIONS]), f.SocketMarkMask, func(setName []byte) []uint32 {
-			keys, err := listSetKeys(family, attributes[unix.NFTA_RULE_TABLE], setName)
-			setError = errors.Join(setError, err)
-			return keys
-		})
-		if table != ownTableName && (use.isReader || use.comparedValues != nil || use.rangeStart != 0 || use.mergedBits != 0) {
-			use.rule = fmt.Sprintf("the nftables rule with handle %d in chain %s %s %s", decodeNumber(attributes[unix.NFTA_RULE_HANDLE]),
-				familyNames[family], table, unix.ByteSliceToString(attributes[unix.NFTA_RULE_CHAIN]))
-			uses, mergedBits = append(uses, use), mergedBits|use.mergedBits
-		}
-	})
+	for _, use := range uses {
+		mergedBits |= use.mergedBits
+	}
 	// A guest's packet starts without a mark. It gets a compared value either in place of the agent's bits, and then
 	// compares like any other, or from rules that keep those bits.
-	reader := ""
 	if index := slices.IndexFunc(uses, func(use markUse) bool {
 		return use.isReader || use.rangeStart != 0 && use.rangeStart <= mergedBits ||
 			slices.ContainsFunc(use.comparedValues, func(value uint32) bool { return value&^mergedBits == 0 })
 	}); index >= 0 {
-		reader = uses[index].rule
+		return uses[index].rule, err
 	}
-	if err = errors.Join(err, setError); err != nil && reader == "" {
-		return f.reader, fmt.Errorf("list the rules of nftables: %w", err)
-	}
-	f.generation, f.reader = generation, reader
-	return reader, nil
+	return "", err
 }
 
+func (f *MarkReaderFinder) readRuleset() error {
+	var generation []byte
+	err := queryRuleset(unix.NFT_MSG_GETGEN, 0, func(_ byte, attributes map[uint16][]byte) { generation = attributes[unix.NFTA_GEN_ID] })
+	switch {
+	case errors.Is(err, unix.EPROTONOSUPPORT) || errors.Is(err, unix.EINVAL):
+		return nil // The kernel has no nftables.
+	case err != nil:
+		return fmt.Errorf("read the generation of nftables: %w", err)
+	case bytes.Equal(generation, f.generation):
+		return nil
+	}
+	var uses []markUse
+	var setError error
+	// Packets add keys to an updated set without a new generation. Both maps are indexed by family, table and set.
+	setReaders, isUpdated := map[string]string{}, map[string]bool{}
+	err = queryRuleset(unix.NFT_MSG_GETRULE, unix.NLM_F_DUMP, func(family byte, attributes map[uint16][]byte) {
+		tableName, expressions := unix.ByteSliceToString(attributes[unix.NFTA_RULE_TABLE]), parseExpressions(attributes[unix.NFTA_RULE_EXPRESSIONS])
+		if tableName == ownTableName {
+			return
+		}
+		table := familyNames[family] + " " + tableName + " "
+		rule := fmt.Sprintf("the nftables rule with handle %d in chain %s", decodeNumber(attributes[unix.NFTA_RULE_HANDLE]), table+unix.ByteSliceToString(attributes[unix.NFTA_RULE_CHAIN]))
+		uses = appendUse(uses, rule, findMarkUse(expressions, f.SocketMarkMask, func(setName []byte) setKeys {
+			keys, err := listSetKeys(family, attributes[unix.NFTA_RULE_TABLE], setName)
+			setReaders[table+string(setName)], setError = rule, errors.Join(setError, err)
+			return keys
+		}))
+		for _, e := range expressions {
+			if e.name == "dynset" {
+				isUpdated[table+string(e.attributes[unix.NFTA_DYNSET_SET_NAME])] = true
+			}
+		}
+	})
+	for _, set := range slices.Sorted(maps.Keys(setReaders)) {
+		uses = appendUse(uses, setReaders[set], markUse{isReader: isUpdated[set]})
+	}
+	if err = errors.Join(err, setError); err != nil {
+		f.ruleUses = append(f.ruleUses, slices.DeleteFunc(uses, func(use markUse) bool {
+			return slices.ContainsFunc(f.ruleUses, func(known markUse) bool { return known.rule == use.rule })
+		})...)
+		return fmt.Errorf("list the rules of nftables: %w", err)
+	}
+	f.generation, f.ruleUses = generation, uses
+	return nil
+}
+
+// appendUse appends the use of rule, unless that does not concern the agent's bits.
+func appendUse(uses []markUse, rule string, use markUse) []markUse {
+	if use.rule = rule; use.isReader || use.comparedValues != nil || use.rangeStart != 0 || use.mergedBits != 0 {
+		return append(uses, use)
+	}
+	return uses
+}
+
+// setKeys are the keys of a set or a map. In a set of ranges, each of ends follows a range, or is 0.
+type setKeys struct{ starts, ends []uint32 }
+
 // listSetKeys returns the keys of a set or a map. A key that is not one word, such as a concatenation, has all bits set.
-func listSetKeys(family byte, tableName, setName []byte) (keys []uint32, err error) {
+func listSetKeys(family byte, tableName, setName []byte) (keys setKeys, err error) {
 	request := nl.NewNetlinkRequest(unix.NFNL_SUBSYS_NFTABLES<<8|unix.NFT_MSG_GETSETELEM, unix.NLM_F_DUMP)
 	request.AddData(&nl.Nfgenmsg{NfgenFamily: family})
 	request.AddData(nl.NewRtAttr(unix.NFTA_SET_ELEM_LIST_TABLE, tableName))
@@ -79,7 +113,11 @@ func listSetKeys(family byte, tableName, setName []byte) (keys []uint32, err err
 			if len(key) != markSize {
 				key = nil
 			}
-			keys = append(keys, decodeMask(key, 0))
+			if decodeNumber(parseAttributes(element)[unix.NFTA_SET_ELEM_FLAGS])&unix.NFT_SET_ELEM_INTERVAL_END != 0 {
+				keys.ends = append(keys.ends, decodeMask(key, 0))
+			} else {
+				keys.starts = append(keys.starts, decodeMask(key, 0))
+			}
 		}
 		return true
 	})
@@ -141,23 +179,44 @@ func (u *markUse) addComparison(value, mask uint32, isInverted bool) bool {
 	return isInverted
 }
 
-// parseRange returns the bounds, or zeros, of the range that the start of expressions requires of a word in network byte order.
-func parseRange(expressions []expression) (start, end uint32) {
-	getBound := func(e expression, attribute uint16) uint32 {
-		return binary.BigEndian.Uint32(binary.NativeEndian.AppendUint32(nil, e.getValue(attribute)))
-	}
+func decodeBigEndian(word uint32) uint32 {
+	return binary.BigEndian.Uint32(binary.NativeEndian.AppendUint32(nil, word))
+}
+
+func (e expression) isInvertedLookup() bool {
+	return decodeNumber(e.attributes[unix.NFTA_LOOKUP_FLAGS])&unix.NFT_LOOKUP_F_INV != 0
+}
+
+// parseRange returns the bounds, or zeros, of the values that the start of expressions requires of a word in network byte
+// order, or with isInverted excludes.
+func parseRange(expressions []expression, listKeys func(setName []byte) setKeys) (start, end uint32, isInverted bool) {
+	getBound := func(e expression, attribute uint16) uint32 { return decodeBigEndian(e.getValue(attribute)) }
 	switch {
-	case len(expressions) > 0 && expressions[0].name == "range" && decodeNumber(expressions[0].attributes[unix.NFTA_RANGE_OP]) == unix.NFT_RANGE_EQ:
-		return getBound(expressions[0], unix.NFTA_RANGE_FROM_DATA), getBound(expressions[0], unix.NFTA_RANGE_TO_DATA)
+	case len(expressions) == 0:
+	case expressions[0].name == "range":
+		return getBound(expressions[0], unix.NFTA_RANGE_FROM_DATA), getBound(expressions[0], unix.NFTA_RANGE_TO_DATA),
+			decodeNumber(expressions[0].attributes[unix.NFTA_RANGE_OP]) != unix.NFT_RANGE_EQ
+	case expressions[0].name == "lookup":
+		keys, lastStart := listKeys(expressions[0].attributes[unix.NFTA_LOOKUP_SET]), uint32(0)
+		start = ^uint32(0)
+		for _, key := range keys.starts {
+			start, lastStart = min(start, decodeBigEndian(key)), max(lastStart, decodeBigEndian(key))
+		}
+		for _, key := range keys.ends {
+			end = max(end, max(decodeBigEndian(key), 1)-1)
+		}
+		if end >= lastStart {
+			return start, end, expressions[0].isInvertedLookup()
+		}
 	case len(expressions) > 1 && expressions[0].name == "cmp" && decodeNumber(expressions[0].attributes[unix.NFTA_CMP_OP]) == unix.NFT_CMP_GTE &&
 		expressions[1].name == "cmp" && decodeNumber(expressions[1].attributes[unix.NFTA_CMP_OP]) == unix.NFT_CMP_LTE:
-		return getBound(expressions[0], unix.NFTA_CMP_DATA), getBound(expressions[1], unix.NFTA_CMP_DATA)
+		return getBound(expressions[0], unix.NFTA_CMP_DATA), getBound(expressions[1], unix.NFTA_CMP_DATA), false
 	}
-	return 0, 0
+	return 0, 0, false
 }
 
 // findMarkUse analyzes a rule for the bits of mask.
-func findMarkUse(expressions []expression, mask uint32, listKeys func(setName []byte) []uint32) (use markUse) {
+func findMarkUse(expressions []expression, mask uint32, listKeys func(setName []byte) setKeys) (use markUse) {
 	// These are the offsets of mask and invert in struct xt_mark_mtinfo1 and struct xt_mark_tginfo2, and of ctmask, nfmask and
 	// mode in struct xt_connmark_tginfo1.
 	const maskOffset, invertOffset, savedMaskOffset, modeOffset, saveMode, restoreMode = 4, 8, 8, 12, 1, 2
@@ -177,18 +236,21 @@ func findMarkUse(expressions []expression, mask uint32, listKeys func(setName []
 			if loadedBits = 0; !use.addComparison(e.getValue(unix.NFTA_CMP_DATA), mask, decodeNumber(e.attributes[unix.NFTA_CMP_OP]) == unix.NFT_CMP_NEQ) {
 				return use
 			}
-		// Only an anonymous set is certainly constant: packets can add keys to another without a new generation.
-		case loadedBits != 0 && addedBits == 0 && e.name == "lookup" && bytes.HasPrefix(e.attributes[unix.NFTA_LOOKUP_SET], []byte("__")):
-			for _, key := range listKeys(e.attributes[unix.NFTA_LOOKUP_SET]) {
+		case loadedBits != 0 && addedBits == 0 && e.name == "lookup":
+			keys := listKeys(e.attributes[unix.NFTA_LOOKUP_SET])
+			use.isReader = use.isReader || keys.ends != nil
+			for _, key := range keys.starts {
 				use.addComparison(key, mask, false)
 			}
-			if loadedBits = 0; decodeNumber(e.attributes[unix.NFTA_LOOKUP_FLAGS])&unix.NFT_LOOKUP_F_INV == 0 {
+			if loadedBits = 0; !e.isInvertedLookup() {
 				return use
 			}
 		case loadedBits != 0 && addedBits == 0 && e.name == "byteorder":
-			start, end := parseRange(expressions[index+1:])
-			use.rangeStart, use.isReader = start, use.isReader || start == 0 || end >= mask&-mask
-			return use
+			start, end, isInverted := parseRange(expressions[index+1:], listKeys)
+			use.rangeStart, use.isReader = min(cmp.Or(use.rangeStart, start), start), use.isReader || start == 0 || end >= mask&-mask
+			if loadedBits = 0; !isInverted {
+				return use
+			}
 		case loadedBits != 0:
 			return markUse{isReader: true}
 		case e.accessesMark(unix.NFTA_META_DREG):

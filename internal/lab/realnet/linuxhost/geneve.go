@@ -65,10 +65,14 @@ func writeBytes(b *bpf.Builder, offset int, source bpf.Memory) {
 	b.Run(asm.FnSkbStoreBytes, bpf.Context(), bpf.Constant(offset), source.Address(), bpf.Constant(source.Size()), bpf.Constant(0))
 }
 
-// buildOptionSaver keeps the options of the tunnel metadata, which the VXLAN driver ignores, under the packet's skb->mark.
+func getPacketKey() bpf.Value {
+	return bpf.SocketBuffer("TCIndex").ShiftLeft(32).Or(bpf.SocketBuffer("Mark"))
+}
+
+// buildOptionSaver keeps the options of the tunnel metadata, which the VXLAN driver ignores, under the packet's key.
 func buildOptionSaver(b *bpf.Builder, savedOptions *ebpf.Map) {
-	options, key := bpf.Declare[[optionsSize]byte](b), bpf.Declare[uint32](b)
-	b.Set(key, bpf.SocketBuffer("Mark"))
+	options, key := bpf.Declare[[optionsSize]byte](b), bpf.Declare[uint64](b)
+	b.Set(key, getPacketKey())
 	b.If(b.Call(asm.FnSkbGetTunnelOpt, bpf.Context(), options.Address(), bpf.Constant(optionsSize)).Is(optionsSize), func() {
 		b.Run(asm.FnMapUpdateElem, bpf.Map(savedOptions), key.Address(), options.Address(), bpf.Constant(uint64(ebpf.UpdateAny)))
 	})
@@ -81,8 +85,8 @@ func buildEncoder(b *bpf.Builder, savedOptions *ebpf.Map) {
 		headers := readOuterHeaders(b, done)
 		b.SetBigEndian(headers.Field("Word"), bpf.Constant(geneveWord))
 		b.Block(func(plain bpf.Label) {
-			key := bpf.Declare[uint32](b)
-			b.Set(key, bpf.SocketBuffer("Mark"))
+			key := bpf.Declare[uint64](b)
+			b.Set(key, getPacketKey())
 			options := bpf.Lookup[[optionsSize]byte](b, savedOptions, key, plain)
 			resize(b, headers, bpf.Constant(optionsSize))
 			b.SetBigEndian(headers.Field("Word"), bpf.Constant(optionsSize/4<<24|geneveWord))
@@ -115,7 +119,7 @@ func buildDecoder(b *bpf.Builder, _ *ebpf.Map) {
 // attachGenevePrograms runs in the host's namespace. The encoder must precede the agent's program, so it uses tcx and
 // lasts as long as the result. The others must follow, so they are filters, which last as long as the namespace.
 func attachGenevePrograms(tunnelIndex, underlayIndex int) (encoder link.Link, err error) {
-	savedOptions, err := ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.Hash, KeySize: 4, ValueSize: optionsSize, MaxEntries: 1 << 14})
+	savedOptions, err := ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.Hash, KeySize: 8, ValueSize: optionsSize, MaxEntries: 1 << 14})
 	if err != nil {
 		return nil, err
 	}
