@@ -1,6 +1,7 @@
 package ovs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ type pathTable struct {
 	*pathmtu.Table
 	// hasChanged is set if the flows lack a change of the paths, the peers or the ports.
 	hasChanged atomic.Bool
+	// localMTUs are those of the last call of SetPeers.
+	localMTUs map[netip.Addr]int
 }
 
 // setPeers gives the peers to a.paths, and reads the sizes on which the flows for the paths depend.
@@ -51,6 +54,11 @@ func (a *adapter) setPeers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// After a restart the switch accepts the agent before its underlay bridge has an address, and so the kernel a route.
+	for address, mtu := range localMTUs {
+		localMTUs[address] = cmp.Or(mtu, a.paths.localMTUs[address])
+	}
+	a.paths.localMTUs = localMTUs
 	return a.paths.SetPeers(localMTUs, func(map[netip.Addr]pathmtu.Path) error {
 		a.paths.hasChanged.Store(true)
 		return nil

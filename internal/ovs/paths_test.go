@@ -117,3 +117,16 @@ func TestMarkedPacketIsUnprovenIfTheMTUHasFallen(t *testing.T) {
 		t.Errorf("the next packet left with the mark %x, expected none", forwarded.Mark)
 	}
 }
+
+func TestLargePacketKeepsItsMarkAfterARestart(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, "--rule-timeout=1h")
+	f.observeFrames(t)
+	f.KillSwitch()
+	requireSuccess(t, f.Namespace.RunIP("route add unreachable "+nextAddress.String()), f.StartSwitch())
+	waitUntil(t, "the agent serves again", func() bool { return strings.Count(f.ReadAgentLog(), "serving collectors") > 1 })
+	observed := f.observeFrames(t, buildSizedFrame(conformance.ToTunnel.GetFlow(), largestSize))
+	if actual, expected := formatObservation(observed), "arrive geneve previous; leave geneve next"; actual != expected {
+		t.Errorf("the agent reported %q, expected %q", actual, expected)
+	}
+}

@@ -6,8 +6,10 @@
 
 **Cause.** The agent checked only routing rules.
 
-**Fix.** At each refresh the agent reads the rules of nftables and iptables-nft if they have changed. While one reads its bits, it writes to no `skb->mark`: samplers are refused with that rule, and marked arrivals are gaps. Open: tc filters, of which BPF programs cannot be analysed, flows of Open vSwitch, iptables-legacy, and the time until the next refresh.
+**Fix.** At each refresh the agent reads the rules of nftables, iptables-nft and iptables-legacy, and the tc filters. While one reads its bits, it keeps the slot in `skb->tc_index`, which none of them can read. The first fix stopped tracing on such a host. `skb->tc_index` cannot be the default: an upcall of Open vSwitch and a tc filter that accepts a packet erase it, and nftables cannot select packets for rule tracing by it.
 
-**Test.** `TestRuleOnTheAgentsMarkBitsDropsNoTracedPacket` and `TestOnlyARuleThatReadsTheAgentsMarkBitsSuspendsIt`. `TestFilterOnTheAgentsMarkBitsDropsNoTracedPacket` is expected to fail.
+**Open.** eBPF programs, which only `CAP_SYS_ADMIN` may read, flows of Open vSwitch, and the time until the next refresh.
 
-**Cost.** A rule that saves the whole mark, or compares it with 0, stops tracing on its host, even if no tenant's packet reaches it.
+**Test.** `TestRuleOnTheAgentsMarkBitsDropsNoTracedPacket`, `TestFilterOnTheAgentsMarkBitsDropsNoTracedPacket`, `TestAgentAvoidsItsMarkBitsOnlyWhileARuleReadsThem`, `TestLegacyRuleIsAReaderOnlyIfTheAgentsBitsChangeItsResult`, and `reproducers/connectors/tc-filter-reads-mark-bits`. `TestProgramOnTheAgentsMarkBitsDropsNoTracedPacket` is expected to fail.
+
+**Cost.** Beside such a rule a denial by nftables has no rule, and the host has at most 1,023 slots.

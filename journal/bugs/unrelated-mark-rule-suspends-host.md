@@ -8,4 +8,4 @@
 
 **Fix.** A guest's packet starts without a mark. A comparison with a value that is not 0 and has none of the agent's bits counts only if other rules can add that value to a marked packet.
 
-**Tests.** `TestOnlyARuleThatReadsTheAgentsMarkBitsSuspendsIt`, whose two comparisons with 9 now compare with 0, and the reproducer `connectors/unrelated-mark-rule-suspends-host`.
+**Tests.** `TestAgentAvoidsItsMarkBitsOnlyWhileARuleReadsThem`, whose two comparisons with 9 now compare with 0, and the reproducer `connectors/unrelated-mark-rule-suspends-host`.
