@@ -237,6 +237,7 @@ func parseTuple(line string) (Result, error) {
 		}
 		result = current
 	}
+	orientConnection(&result, line)
 	notice, err := describeIgnoredConditions(line, unread, len(complete) > 0)
 	if notice == "" && err == nil {
 		notice, err = describeUnusedValues(line, result.Selector)
