@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/curiocloud/hoptrace/internal/agentprocess"
+	"github.com/curiocloud/hoptrace/internal/agentprocess/pathmtu"
 	"github.com/curiocloud/hoptrace/internal/linux/hooks"
-	"github.com/curiocloud/hoptrace/internal/linux/pathmtu"
 	"github.com/curiocloud/hoptrace/internal/ovn"
 )
 

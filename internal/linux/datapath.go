@@ -20,9 +20,9 @@ import (
 
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/agentprocess"
+	"github.com/curiocloud/hoptrace/internal/agentprocess/pathmtu"
 	"github.com/curiocloud/hoptrace/internal/linux/hooks"
 	"github.com/curiocloud/hoptrace/internal/linux/nftrace"
-	"github.com/curiocloud/hoptrace/internal/linux/pathmtu"
 	"github.com/curiocloud/hoptrace/internal/ovn"
 	"github.com/curiocloud/hoptrace/mark"
 )

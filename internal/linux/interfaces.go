@@ -14,8 +14,8 @@ import (
 
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/agentprocess"
+	"github.com/curiocloud/hoptrace/internal/agentprocess/pathmtu"
 	"github.com/curiocloud/hoptrace/internal/linux/hooks"
-	"github.com/curiocloud/hoptrace/internal/linux/pathmtu"
 	"github.com/curiocloud/hoptrace/internal/ovn"
 )
 

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/agent"
-	"github.com/curiocloud/hoptrace/internal/linux/pathmtu"
+	"github.com/curiocloud/hoptrace/internal/agentprocess/pathmtu"
 	"github.com/curiocloud/hoptrace/internal/ovs/openflow"
 	"github.com/curiocloud/hoptrace/internal/ovs/wiretap"
 	"github.com/curiocloud/hoptrace/mark"

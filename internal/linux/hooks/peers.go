@@ -9,8 +9,8 @@ import (
 
 	"github.com/cilium/ebpf/asm"
 
+	"github.com/curiocloud/hoptrace/internal/agentprocess/pathmtu"
 	"github.com/curiocloud/hoptrace/internal/linux/bpf"
-	"github.com/curiocloud/hoptrace/internal/linux/pathmtu"
 )
 
 // Path is what the programs may send to a peer.

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/curiocloud/hoptrace/internal/agentprocess/pathmtu"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/netns"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/switchtest"
-	"github.com/curiocloud/hoptrace/internal/linux/pathmtu"
 )
 
 var peerAddress = netip.MustParseAddr("192.0.2.2")
