@@ -143,7 +143,8 @@ func TestReproducers(t *testing.T) {
 	}
 	cpuLists := partitionCPUs(t)
 	var group sync.WaitGroup
-	for _, path := range paths {
+	// The longest scripts are in the last group.
+	for _, path := range slices.Backward(paths) {
 		directory := filepath.Dir(path)
 		for _, arguments := range append([]string{""}, readLines(t, directory, "variants")...) {
 			cpuList := <-cpuLists
