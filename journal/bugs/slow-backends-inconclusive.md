@@ -8,4 +8,6 @@
 
 **Failed attempts.** Halving the rate while a sampler of replies was installing left 1 of 150 traces inconclusive. It was undone, because a rate below the limit [can miss a denial](paced-wildcard-misses-denial.md). Pausing the forward sample until every backend is open was rejected, because the counts of a wildcard do not cover a pause.
 
+Keeping all origins of replies open until the late ones have matched left 8 of 80 traces inconclusive. After the forward sample no further connection is watched, so their share of unattributed replies grew past the limit. It was left out.
+
 **Still open.** `TestForwardSampleOutlastsTheArmingOfBackends` and `TestHealthyBackendsThatArmSlowlyGiveNoLoss` are expected to fail.

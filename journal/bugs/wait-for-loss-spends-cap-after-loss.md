@@ -10,6 +10,10 @@
 
 **Test.** `TestWaitForLossKeepsMarksForLaterOutages`, and the reproducer, whose three traces named the router after 19, 262 and 358 s.
 
+**Second fix.** The reproducer sometimes took its whole window, and 4 of 36 simulated traces still used their cap without a site, one after 51 s. Each later outage started the full rate for the one or two spare marks,
+and no status ended it in time. Now the samplers are polled at the full rate, it needs the spare marks for 1 s, and a direction with counted loss spreads the rest over the window. 89 of 90 traces name the
+router (`TestWaitForLossNamesShortRecurringOutages`).
+
 **Cost.** A trace of a loss too rare for marks waits for its whole window.
 
 **Failed attempts.** Ending as soon as the spare marks were used cut a small trace off 2 s into an outage. It waits for 5 s from the first lost mark.

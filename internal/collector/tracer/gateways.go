@@ -41,7 +41,9 @@ func (t *Tracer) listActiveGateways() []*origin {
 }
 
 // getOriginRate returns the rate limit of the sampler of o.
-func (t *Tracer) getOriginRate(o *origin) float64 { return t.getMarkRate() * o.rateShare }
+func (t *Tracer) getOriginRate(o *origin) float64 {
+	return min(t.plan.GetMarksPerSecond(), t.getMarkRate()*t.computeRecurringLossFactor(o)) * o.rateShare
+}
 
 // measureMatchRate returns the packets that o has matched in a second, since its first.
 func (o *origin) measureMatchRate() float64 {

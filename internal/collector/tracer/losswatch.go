@@ -21,6 +21,8 @@ type lossWatch struct {
 	// A trace that waits for loss last read its counters at pollTime, and saw missingCount rise at riseTime.
 	pollTime, riseTime time.Duration
 	missingCount       uint64
+	// hasCountedLoss is set for each direction whose counts have missed packets.
+	hasCountedLoss [pb.Direction_reply + 1]bool
 }
 
 func (t *Tracer) hasDelivery(direction pb.Direction) bool {
@@ -38,23 +40,41 @@ func (t *Tracer) noteLossSign(signTime time.Duration) {
 
 // isWaitingForLoss reports whether the trace spends only the marks that keep its counters aligned.
 func (t *Tracer) isWaitingForLoss() bool {
-	return t.plan.GetWaitsForLoss() && (t.now >= t.loss.riseTime+timing.lossRiseTimeout || !t.hasSpareMarks())
+	return t.plan.GetWaitsForLoss() && (t.now >= t.loss.riseTime+timing.lossRiseTimeout || t.countSpareMarks() <= 0)
 }
 
-// hasSpareMarks reports whether marking at the full rate leaves half of the cap for a whole window. Counts show a short
+// countSpareMarks returns how many marks at the full rate leave half of the cap for a whole window. Counts show a short
 // loss only when it is over, and the next may still meet a mark.
-func (t *Tracer) hasSpareMarks() bool {
+func (t *Tracer) countSpareMarks() float64 {
 	var markedCount uint32
 	var windowUsed time.Duration
 	for _, o := range t.origins {
 		markedCount, windowUsed = markedCount+o.sampler.GetMarkedCount(), max(windowUsed, o.getWindowUsed())
 	}
-	return float64(markedCount) < float64(t.plan.GetPacketCap())*(1+windowUsed.Seconds()/t.plan.GetWindow().AsDuration().Seconds())/2
+	return float64(t.plan.GetPacketCap())*(1+windowUsed.Seconds()/t.plan.GetWindow().AsDuration().Seconds())/2 - float64(markedCount)
+}
+
+// computeRecurringLossFactor returns by how much o raises its rate after a loss that was over before the full rate began. A
+// direction that loses packets then gets the part of that half of the cap which the counters do not need.
+func (t *Tracer) computeRecurringLossFactor(o *origin) float64 {
+	lossy := t.loss.hasCountedLoss
+	switch {
+	case t.loss.riseTime == unset || !lossy[o.GetDirection()] || !t.isWaitingForLoss():
+		return 1
+	case t.plan.GetTraceReplies() && lossy[pb.Direction_forward] != lossy[pb.Direction_reply]:
+		return 2
+	}
+	return 1.5
 }
 
 // noteMissingPackets follows the packets that the evidence does not show delivered, counted or marked.
 func (t *Tracer) noteMissingPackets(missingCount uint64) {
 	if t.plan.GetWaitsForLoss() && missingCount >= t.loss.missingCount+minRiseCount {
+		if t.loss.riseTime != unset && t.isWaitingForLoss() && t.countSpareMarks() < min(t.plan.GetMarksPerSecond(), float64(t.plan.GetPacketCap())/4) {
+			// The full rate could not be ended before it had used more than the spare marks.
+			t.loss.signTime, t.loss.missingCount = t.now, missingCount
+			return
+		}
 		if t.isWaitingForLoss() {
 			t.loss.signTime = t.now
 		}
@@ -97,6 +117,12 @@ func (t *Tracer) watchForLoss() {
 		return t.isRearming(s) && w.signTime == unset && t.now >= max(s.stateTime, w.roundTime)+timing.minRoundInterval
 	}) {
 		w.roundTime = t.now
+	}
+	for _, o := range t.origins {
+		if t.plan.GetWaitsForLoss() && o.isOpen() && !t.isWaitingForLoss() {
+			// Only a status shows that the spare marks are used.
+			o.session.pollStatus(2 * timing.statusPollInterval)
+		}
 	}
 	if t.plan.GetWaitsForLoss() && t.now >= w.pollTime+timing.lossPollInterval {
 		w.pollTime = t.now

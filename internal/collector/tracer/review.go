@@ -178,6 +178,9 @@ func (t *Tracer) analyze(summary *proof.Prover) {
 	for _, balance := range summary.Evidence.GetBalances() {
 		if balance.GetScope() == pb.CountScope_path_scope {
 			missingCount += balance.GetMissingCount() + balance.GetOverdueCount()
+			if balance.GetMissingCount() >= minRiseCount {
+				t.loss.hasCountedLoss[balance.GetDirection()] = true
+			}
 		}
 	}
 	if t.phase != marking {
