@@ -14,6 +14,8 @@ type linkCounts struct {
 	// A point of received includes every packet that arrived before earliest, and none that arrived after latest.
 	received         []countPoint
 	sender, receiver *Epoch
+	// crossedTimes has, in order, by when the marks that crossed had left.
+	crossedTimes []int64
 	// delay is the longest time that a mark provably took between the two counters, up to the transit bound.
 	delay int64
 	// start, unless it is nil, is the receiver's count at a first anchor that was too prompt to be overtaken, dated at its leave.
@@ -51,6 +53,7 @@ func (s *summarizer) listFlowCounts(run *anchoredRun, delay int64, isLastRun boo
 			arrivalCounts = append(arrivalCounts, subtractCounts(mark.to.flowCount, first.to.flowCount))
 		}
 		if !mark.from.hasVanished {
+			counts.crossedTimes = append(counts.crossedTimes, senderClock.Latest(mark.from.time))
 			crossedCounts = append(crossedCounts, subtractCounts(mark.from.flowCount, first.from.flowCount))
 		}
 		point := newCountPoint(senderClock, mark.from.time, mark.from.time, subtractCounts(mark.from.flowCount, first.from.flowCount)-int64(len(crossedCounts)))
@@ -60,6 +63,7 @@ func (s *summarizer) listFlowCounts(run *anchoredRun, delay int64, isLastRun boo
 		counts.sent = append(counts.sent, sentPoint{countPoint: point})
 	}
 	slices.Sort(arrivalCounts)
+	slices.Sort(counts.crossedTimes)
 	countUnmarked := func(flowCount uint32) int64 {
 		count := subtractCounts(flowCount, first.to.flowCount)
 		return count - int64(countUntil(arrivalCounts, count))
@@ -92,7 +96,7 @@ func (c linkCounts) sortSent() {
 }
 
 // listRequestedLinkCounts returns the counts of each pair of requested counters on link.
-func (s *summarizer) listRequestedLinkCounts(link *suspectLink) (pairs []sampledCounts) {
+func (s *summarizer) listRequestedLinkCounts(link *suspectLink) (pairs []linkCounts) {
 	sender := s.log.epochs[link.vanished[len(link.vanished)-1].from.epochIndex]
 	for _, receiver := range s.log.epochs {
 		if receiver.facts.GetSwitchId() != link.receiverID || !s.areCountersComparable(sender, receiver) {
@@ -104,23 +108,17 @@ func (s *summarizer) listRequestedLinkCounts(link *suspectLink) (pairs []sampled
 				sent: s.listSentCounts(sender, link, counterID, markTimes, vanishTimes), received: receiver.listRequestedCounts(link.senderID, false, counterID),
 				sender: sender, receiver: receiver, delay: min(link.longestDelay, s.evidence.GetTransitBound()),
 			}
-			pairs = append(pairs, sampledCounts{counts, markTimes, vanishTimes})
+			for _, markTime := range markTimes {
+				if len(vanishTimes) > 0 && vanishTimes[0] == markTime {
+					vanishTimes = vanishTimes[1:]
+				} else {
+					counts.crossedTimes = append(counts.crossedTimes, markTime)
+				}
+			}
+			pairs = append(pairs, counts)
 		}
 	}
 	return pairs
-}
-
-func (l *suspectLink) listRequestedCounts() (allCounts []linkCounts) {
-	for _, pair := range l.requestedCounts {
-		allCounts = append(allCounts, pair.linkCounts)
-	}
-	return allCounts
-}
-
-// sampledCounts is the counts of a pair of requested counters, and the result of listLeaveTimes for it.
-type sampledCounts struct {
-	linkCounts
-	markTimes, vanishTimes []int64
 }
 
 // listSentCounts returns the unmarked packets and the vanished marks in each reading of a requested counter of sender.

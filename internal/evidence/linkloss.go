@@ -78,24 +78,14 @@ func (s *summarizer) provesLoss(link *suspectLink) bool {
 		lastEnd = lastVanishTime
 	}
 	link.requestedCounts = s.listRequestedLinkCounts(link)
-	allCounts := slices.Concat(link.flowCounts, link.listRequestedCounts())
+	allCounts := slices.Concat(link.flowCounts, link.requestedCounts)
 	link.isLossyAtAnyDelay = slices.ContainsFunc(allCounts, func(counts linkCounts) bool {
 		return len(counts.limitSent(fact.DistantPast, lastEnd).listDeficits(s.getMaxDelay(), lastStart)) > 0
 	})
 	if link.isLossyAtAnyDelay || s.computeSpanProbability(link) <= maxWrongLinkProbability {
 		return true
 	}
-	lastCrossingTime := fact.DistantPast
-	if link.lastLeave != nil {
-		lastCrossingTime = s.getClock(link.lastLeave).Latest(link.lastLeave.time)
-	}
-	for _, counts := range allCounts {
-		// After the last mark that crossed, nothing would show that the link has become slow.
-		if len(counts.limitSent(fact.DistantPast, lastCrossingTime).listDeficits(transitBound, lastStart)) > 0 {
-			return true
-		}
-	}
-	if link.lastLeave != nil && min(s.computeFlowDelayProbability(link, lastStart), s.computeRequestedDelayProbability(link, link.requestedCounts, lastStart)) <= maxWrongLinkProbability {
+	if s.provesLossAmongCrossings(link, timeRange{fact.DistantPast, fact.DistantFuture}, lastStart) {
 		return true
 	}
 	link.backlogDuration = measureBacklog(allCounts, s.getMaxDelay(), lastStart)
@@ -112,30 +102,33 @@ func measureBacklog(allCounts []linkCounts, maxDelay, lastStart int64) (delay in
 	return delay
 }
 
-// computeFlowDelayProbability returns the probability that the marks missed all the packets which link, if lossless, has
-// delayed by more than any mark, according to its flow counters.
-func (s *summarizer) computeFlowDelayProbability(link *suspectLink, lastStart int64) float64 {
-	var delayedCount, sentCount int64
-	for _, counts := range link.flowCounts {
-		counts = counts.limitSent(fact.DistantPast, s.getClock(link.lastLeave).Latest(link.lastLeave.time))
-		delayedCount, sentCount = delayedCount+counts.countDelayed(link.longestDelay, s.evidence.GetTransitBound(), lastStart), sentCount+counts.countSent()
+// provesLossAmongCrossings applies the tests that rest on the delays of the marks to the packets that link was given in
+// period. They end at the last mark that crossed, after which nothing would show that the link has become slow.
+func (s *summarizer) provesLossAmongCrossings(link *suspectLink, period timeRange, lastStart int64) bool {
+	if link.lastLeave == nil {
+		return false
 	}
-	return computeMissProbability(sentCount, link.balance.markCount-link.balance.vanishedCount, delayedCount)
+	period.end = min(period.end, s.getLeaveTime(link.lastLeave))
+	for _, counts := range slices.Concat(link.flowCounts, link.spanCounts, link.requestedCounts) {
+		if len(counts.limitSent(period.start, period.end).listDeficits(s.evidence.GetTransitBound(), lastStart)) > 0 {
+			return true
+		}
+	}
+	sampled := timeRange{max(period.start, s.getLeaveTime(link.firstLeave)), period.end}
+	return min(s.computeDelayProbability(link.flowCounts, period, lastStart), s.computeDelayProbability(link.spanCounts, period, lastStart),
+		s.computeDelayProbability(link.requestedCounts, sampled, lastStart)) <= maxWrongLinkProbability
 }
 
-// computeRequestedDelayProbability is computeFlowDelayProbability for pairs of requested counters.
-func (s *summarizer) computeRequestedDelayProbability(link *suspectLink, pairs []sampledCounts, lastStart int64) float64 {
+// computeDelayProbability returns the probability that the marks of period missed all the packets which a lossless link
+// with allCounts has delayed by more than any mark.
+func (s *summarizer) computeDelayProbability(allCounts []linkCounts, period timeRange, lastStart int64) float64 {
 	var delayedCount, sentCount, crossedCount int64
-	for _, pair := range pairs {
-		counts := pair.limitSent(s.getClock(link.firstLeave).Latest(link.firstLeave.time), s.getClock(link.lastLeave).Latest(link.lastLeave.time))
-		if len(counts.sent) == 0 {
+	for _, counts := range allCounts {
+		if counts = counts.limitSent(period.start, period.end); len(counts.sent) == 0 {
 			continue
 		}
-		countCrossed := func(point sentPoint) int64 {
-			return int64(countUntil(pair.markTimes, point.latest) - countUntil(pair.vanishTimes, point.latest))
-		}
-		delayedCount, sentCount = delayedCount+counts.countDelayed(link.longestDelay, s.evidence.GetTransitBound(), lastStart), sentCount+counts.countSent()
-		crossedCount += countCrossed(counts.sent[len(counts.sent)-1]) - countCrossed(counts.sent[0])
+		delayedCount, sentCount = delayedCount+counts.countDelayed(counts.delay, s.evidence.GetTransitBound(), lastStart), sentCount+counts.countSent()
+		crossedCount += int64(countUntil(counts.crossedTimes, counts.sent[len(counts.sent)-1].latest) - countUntil(counts.crossedTimes, counts.sent[0].latest))
 	}
 	return computeMissProbability(sentCount, crossedCount, delayedCount)
 }

@@ -23,13 +23,16 @@ type suspectLink struct {
 	// firstLeave and lastLeave are the sender's first and last records of such marks, or nil.
 	// lastArrive is the receiver's record of the last.
 	firstLeave, lastLeave, lastArrive *record
-	crossedLeaves                     []*record
-	overflow                          overflow
+	// crossedTimes has, in order, by when such marks had left. promptTimes has those that crossed within the transit bound,
+	// in up to longestPromptDelay.
+	crossedTimes, promptTimes []int64
+	longestPromptDelay        int64
+	overflow                  overflow
 	// longestDelay is the longest time that a mark which crossed provably took.
 	longestDelay int64
 	// spanCounts are those of the nearest flow counters around a link that lacks its own.
 	flowCounts, spanCounts []linkCounts
-	requestedCounts        []sampledCounts
+	requestedCounts        []linkCounts
 	// isLossyAtAnyDelay is set if the proof of its loss does not rest on the delays of the marks.
 	isLossyAtAnyDelay bool
 	// backlogDuration is the result of measureBacklog, if the counts prove no loss.
@@ -78,6 +81,7 @@ func (s *summarizer) checkMarks(vanished []passage) {
 		if s.checkOverflowedEnds(link); !isLossy && !link.isOrdered() && !link.losesOnlyOverflowedEnds() {
 			link.withdrawUnprovenLoss()
 		}
+		s.checkMarksBesideOutages(link)
 		if !link.isLossyAtAnyDelay && !link.losesOnlyOverflowedEnds() {
 			s.checkPersistence(link)
 		}
@@ -261,8 +265,12 @@ func (s *summarizer) findCrossings(link *suspectLink) {
 			if leaveIndex := s.findPreviousIndex(records, index); leaveIndex != index {
 				_, leaveCount, arriveCount := s.findNextRecord(records, leaveIndex)
 				leave := &records[leaveIndex]
-				link.crossedLeaves = append(link.crossedLeaves, leave)
-				link.longestDelay = max(link.longestDelay, s.measureDelay(passage{from: leave, to: &records[index]}))
+				link.crossedTimes = append(link.crossedTimes, s.getLeaveTime(leave))
+				delay := s.measureDelay(passage{from: leave, to: &records[index]})
+				if delay <= s.evidence.GetTransitBound() {
+					link.promptTimes, link.longestPromptDelay = append(link.promptTimes, s.getLeaveTime(leave)), max(link.longestPromptDelay, delay)
+				}
+				link.longestDelay = max(link.longestDelay, delay)
 				if link.firstLeave == nil || leave.precedes(link.firstLeave) {
 					link.firstLeave = leave
 				}
@@ -274,6 +282,8 @@ func (s *summarizer) findCrossings(link *suspectLink) {
 			}
 		}
 	}
+	slices.Sort(link.crossedTimes)
+	slices.Sort(link.promptTimes)
 }
 
 func countVanished(passages []passage) (count int64) {

@@ -30,9 +30,12 @@ func (s *summarizer) checkPersistence(link *suspectLink) {
 		return
 	}
 	firstTime, lastTime := s.findLeaveTimes(doubted)
-	lastTime = s.findNextCrossing(link, lastTime)
+	if index := countUntil(link.crossedTimes, lastTime); index < len(link.crossedTimes) {
+		// A detour may have lasted until the next mark crossed.
+		lastTime = link.crossedTimes[index]
+	}
 	var isPersistent, hasLateArrivals bool
-	for _, allCounts := range [][]linkCounts{link.flowCounts, link.spanCounts, link.listRequestedCounts()} {
+	for _, allCounts := range [][]linkCounts{link.flowCounts, link.spanCounts, link.requestedCounts} {
 		sums := s.sumDeficits(allCounts, firstTime, lastTime)
 		isPersistent = isPersistent || (sums.laterCount > 0 && 2*sums.laterCount >= sums.earlierCount)
 		hasLateArrivals = hasLateArrivals || (!link.hasDuplicates && lateArrivalDivisor*sums.lateArrivalCount > sums.earlierCount)
@@ -52,25 +55,10 @@ func (s *summarizer) checkPersistence(link *suspectLink) {
 func (s *summarizer) findLeaveTimes(marks []passage) (firstTime, lastTime int64) {
 	firstTime, lastTime = fact.DistantFuture, fact.DistantPast
 	for _, mark := range marks {
-		leaveTime := s.getClock(mark.from).Latest(mark.from.time)
+		leaveTime := s.getLeaveTime(mark.from)
 		firstTime, lastTime = min(firstTime, leaveTime), max(lastTime, leaveTime)
 	}
 	return firstTime, lastTime
-}
-
-// findNextCrossing returns by when the first mark that crossed link after leaveTime had left, or leaveTime if none did. A
-// detour may have lasted until then.
-func (s *summarizer) findNextCrossing(link *suspectLink, leaveTime int64) int64 {
-	nextTime := fact.DistantFuture
-	for _, leave := range link.crossedLeaves {
-		if crossingTime := s.getClock(leave).Latest(leave.time); crossingTime > leaveTime {
-			nextTime = min(nextTime, crossingTime)
-		}
-	}
-	if nextTime == fact.DistantFuture {
-		return leaveTime
-	}
-	return nextTime
 }
 
 // deficitSums is the packets that a link missed while marks vanished, those that it missed the maximum delay later, and

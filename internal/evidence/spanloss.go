@@ -37,7 +37,7 @@ func (s *summarizer) computeSpanProbability(link *suspectLink) float64 {
 		}
 	}
 	// A link that loses only marked packets is not named, so more than the vanished marks must be missing.
-	if missingCount < vanishedCount+fact.MinCountedLoss {
+	if vanishedCount == 0 || missingCount < vanishedCount+fact.MinCountedLoss {
 		return 1
 	}
 	probability := computeMissProbability(unmarkedCount, crossedCount, missingCount)

@@ -69,6 +69,7 @@ func (s *summarizer) checkBetweenAnchors(link *suspectLink, run *anchoredRun) {
 	b := &link.balance
 	b.anchorCount, b.overtakenCount = b.anchorCount+1, b.overtakenCount+s.countOvertaken(run)
 	longestDelay := s.measureLongestDelay(run)
+	b.hasInversion = b.hasInversion || run.hasInversion
 	b.mayBeReordered = b.mayBeReordered || run.hasInversion || longestDelay > maxOrderedDelay
 	// lateCount packets went missing until lateTime, and may still arrive.
 	var lateCount, lateTime int64
@@ -147,7 +148,7 @@ type linkBalance struct {
 	overtakenCount int64
 	// hasOldLoss is set if a packet went missing the transit bound or more before its connection was last compared.
 	// hasEvidentLoss is set if more marks vanished between two prompt anchors than unmarked packets were sent.
-	hasOldLoss, hasEvidentLoss, mayBeReordered bool
+	hasOldLoss, hasEvidentLoss, hasInversion, mayBeReordered bool
 }
 
 // showsLoss reports whether the link loses packets. One that only strips marks and delays packets is short of some while

@@ -14,4 +14,4 @@
 
 **Failed attempts.** The order test accepted a requested deficit of one packet, and named 2 of 20,000 lossless links; it needs 3, in an interval of half the longest, because frequent readings always find a short one. The longest alone missed 10% loss in 3 of 8 traces. Counts taken after the last mark crossed named a stripping link that had become slow, so they allow for the margin. Three scripts in the simulation's testdata, `stripping-link-*` and `stragglers-between-requested-readings`, show those. A margin from each packet on silent links too broke the time limits of `TestTraceReachesItsVerdict`, and no wrong site needs it.
 
-**Still open.** If a link loses packets and also strips marks, the site is right, but stripped marks can be among its losses (`link-named-3`, `-5`). After a stall of the receiver, loss after the last vanished mark proves nothing, which ended `link-named-1`. Unmarked packets have no identity, so a lost mark beside a delivered packet and a stripped mark beside a lost one give equal records. Testing each prefix of the sample for stripping cut `link-named-5` from 799 to 27 failures in 1,500 seeds. Only a digest of unmarked packets could end it. No finite wait tells a lost packet from one that arrives after the margin.
+**Later.** [Stripped marks beside an outage](stripped-marks-beside-an-outage.md), [slow packets behind lost ones](slow-packets-behind-lost-ones.md) and [detours](briefly-slow-stripping-link-named.md) passed this gate.

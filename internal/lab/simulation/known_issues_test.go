@@ -75,6 +75,15 @@ func TestLosslessLinkIsNeverNamed(t *testing.T) {
 	})
 }
 
+func TestStrippedMarkIsNeverAmongTheLosses(t *testing.T) {
+	runKnownIssues(t, map[string]knownIssue{
+		"a link that loses packets while it strips a few marks has stripped marks among its losses": {
+			script:  "flow packets_per_second=100\n" + twoHosts + forwardTraceLine + formatLinkFault("drop", "probability=0.5"),
+			trigger: formatLinkFault("strip_mark", "probability=0.05"), expectedCause: "site between a and b",
+		},
+	})
+}
+
 func TestEveryLossySiteIsNamed(t *testing.T) {
 	const lossyLink = twoHosts + forwardTraceLine + "network-fault kind=drop switch_id=a id=loss on_link probability=0.03\n"
 	runKnownIssues(t, map[string]knownIssue{

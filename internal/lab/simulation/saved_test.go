@@ -10,14 +10,10 @@ import (
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
-const strippedAndLostBug = "a link that loses packets and also strips some marks has stripped marks among its losses"
-
 const untrueReasonBug = "several faults at once give an untrue reason"
 
 // openBugs has the saved schedules that still break a promise.
 var openBugs = map[string]string{
-	"link-named-3": strippedAndLostBug, "link-named-5": strippedAndLostBug,
-	"link-named-before-stalled-receiver":    strippedAndLostBug,
 	"records-incomplete-after-store-outage": untrueReasonBug, "no-replies-at-a-standby": untrueReasonBug,
 	"untrue-mark-lost": untrueReasonBug,
 }
