@@ -61,6 +61,9 @@ type Config struct {
 	// RecordMemory defaults to a new HeapMemory. Give the agent a recordfile.File, or a restart of the switch loses its
 	// records, and healthy paths that start or end there are inconclusive.
 	RecordMemory RecordMemory
+	// DatapathUptime is for how long the datapath has been running without interruption when New is called. Set it if the
+	// datapath outlives its agents. Without it, a restart of a flow's first or last hop withholds no_loss.
+	DatapathUptime time.Duration
 	// MaxBufferBytes bounds the memory of all record buffers together.
 	MaxBufferBytes int
 	// MaxTraceCount bounds the number of traces that the agent keeps records for.

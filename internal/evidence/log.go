@@ -132,7 +132,8 @@ func (l *Log) AddStatus(switchID string, status *pb.HopStatus, responseTime, tra
 		RequestTime: status.GetRequestTime(), ReceiveTime: status.GetReceiveTime(),
 		ReplyTime: status.GetReplyTime(), ResponseTime: int64(responseTime),
 	})
-	epoch.facts.AgentStartTime = status.GetAgentStartTime()
+	epoch.facts.AgentStartTime, epoch.facts.DatapathUptime = status.GetAgentStartTime(), status.GetDatapathUptime()
+	epoch.facts.HasLossSign = epoch.facts.GetHasLossSign() || status.GetSuspectsLoss() || status.GetDeliveryGapCount() > 0
 	if status.GetProtocolVersion() < 2 && epoch.facts.CorruptMarksSince == nil {
 		// Its watermarks do not say this, and go back as far as the request asked.
 		epoch.facts.CorruptMarksSince = new(status.GetReceiveTime() - int64(traceAge))

@@ -113,7 +113,7 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 		return err
 	}
 	d.registerMetrics(process.Registry)
-	return process.Serve(ctx, agent.Config{Datapath: d, Offload: d, Clock: d.clock}, func(ctx context.Context, tracer *agent.Agent) error {
+	return process.Serve(ctx, agent.Config{Datapath: d, Offload: d, Clock: d.clock, DatapathUptime: d.clock.Now()}, func(ctx context.Context, tracer *agent.Agent) error {
 		d.tracer = tracer
 		return d.runDatapath(ctx)
 	})

@@ -6,12 +6,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/curiocloud/hoptrace/internal/ovs/wiretap"
 	"github.com/curiocloud/hoptrace/mark"
@@ -185,4 +187,13 @@ func parseMap(encoded json.RawMessage) map[string]string {
 		decoded[pair[0]] = pair[1]
 	}
 	return decoded
+}
+
+// measureUptime returns the age of the management socket, which ovs-vswitchd creates with the bridge, or 0 if that is unknown.
+func (b bridge) measureUptime() time.Duration {
+	info, err := os.Stat(b.getSocketPath())
+	if err != nil {
+		return 0
+	}
+	return max(0, time.Since(info.ModTime()))
 }

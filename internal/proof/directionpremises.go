@@ -90,11 +90,18 @@ func checkSamplingComplete(q *directionQuestion) fact.Result {
 		// One connection enters at one origin, so a gateway that never saw it is of no concern if another did.
 		isElsewhere := q.sample.Direction == pb.Direction_forward && !hasMarked && origin.MatchedCount == 0 && q.sample.MarkedCount > 0 &&
 			!HasWildcard(origin.GetSelector()) && !slices.ContainsFunc(q.sample.Origins, func(other fact.Sampling) bool { return other.LacksPort() })
-		if isElsewhere || q.hasOutlastedSiblings(origin) || (q.sample.IsCapUsed && (hasMarked || origin.HasOpened())) {
+		if (isElsewhere && q.hasMarksUntilEnd()) || q.hasOutlastedSiblings(origin) || (q.sample.IsCapUsed && (hasMarked || origin.HasOpened())) {
 			return fact.Result{}
 		}
 		return q.checkWatched(origin)
 	})
+}
+
+// hasMarksUntilEnd reports whether the time after the last mark is too short to hide a move of the flow to another origin.
+func (q *directionQuestion) hasMarksUntilEnd() bool {
+	period := q.FindSampleInterval(q.sample)
+	tail := fact.Interval{Start: q.findMarkedInterval(q.sample).End, End: period.End}
+	return !q.UsesFormat4Rules() || mayBeMissed(float64(tail.EstimateDuration())/float64(max(1, period.EstimateDuration())), q.sample.CountPackets(pb.Fate_delivered))
 }
 
 // hasOutlastedSiblings reports whether origin matched nothing, and was stopped only after the other first hops had used

@@ -62,28 +62,6 @@ func (a *Analysis) estimateMarkingDuration(sample *Sample, origin *fact.Sampling
 	return duration
 }
 
-// listEndHops returns the switches at which the packets of sample entered or were delivered.
-func (a *Analysis) listEndHops(sample *Sample) (hops []*fact.Hop) {
-	for _, group := range sample.Groups {
-		if group.State != pb.Fate_delivered {
-			continue
-		}
-		for _, hop := range []*fact.Hop{a.GetHop(a.Evidence.Origins[group.OriginIndex].GetSwitchId()), a.GetEpoch(group.Steps[len(group.Steps)-1]).Hop} {
-			if !slices.Contains(hops, hop) {
-				hops = append(hops, hop)
-			}
-		}
-	}
-	return hops
-}
-
-func (a *Analysis) listEndRestarts(sample *Sample) (restarts []fact.Interval) {
-	for _, hop := range a.listEndHops(sample) {
-		restarts = append(restarts, a.ListRestartIntervals(hop)...)
-	}
-	return restarts
-}
-
 // findPauseCause returns a stall, a restart in the middle of the path or an outage in the period of sample, or nil.
 func (a *Analysis) findPauseCause(sample *Sample) *fact.Fact {
 	period, endHops := a.FindSampleInterval(sample), a.listEndHops(sample)
@@ -131,11 +109,11 @@ func (a *Analysis) estimatePacketCount(sample *Sample) (packetCount float64) {
 	return packetCount
 }
 
-// estimateCoveredDuration returns the period of sample without the restarts of its first and last hops, which the verdict discloses.
+// estimateCoveredDuration returns the period of sample without the excluded restarts, which the verdict discloses.
 func (a *Analysis) estimateCoveredDuration(sample *Sample) int64 {
 	period := a.FindSampleInterval(sample)
 	if start := sample.earlierStart; start != nil {
 		period = period.Extend(fact.Interval{Start: *start, End: *start})
 	}
-	return period.EstimateDuration() - period.EstimateOverlap(a.listEndRestarts(sample))
+	return period.EstimateDuration() - period.EstimateOverlap(a.listExcludedRestarts(sample))
 }

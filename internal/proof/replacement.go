@@ -60,7 +60,7 @@ func (a *Analysis) isReplaceable(sample *Sample, group *Group, delivered packets
 		return false
 	case group.MayBeUnused:
 		// A sampler uses its IDs in order, so one below a logged ID was marked and went missing.
-		return hasRestarted && findLastMatch(sample, func(other *Group) bool {
+		return hasRestarted && !hasUnexplainedLossSign(hop) && findLastMatch(sample, func(other *Group) bool {
 			epoch := a.GetGrantedEpoch(fact.FindGrant(a.Evidence.GetGrants(), other.PacketIDs.First()))
 			return epoch.Hop == hop && epoch.HasEnded()
 		}) < group.PacketIDs.First()
@@ -104,12 +104,17 @@ func (a *Analysis) isInLastHopRestart(sample *Sample, group *Group, receiver *fa
 		return epoch.Hop == lastHop && epoch.HasEnded() && a.GetEvent(step).GetHopIndex() > 0
 	}
 	lastID, markTime := findLastID(group.PacketIDs), a.FindMarkInterval(group.Steps).Start.Add(maxPathDelay)
-	return slices.Contains(lastHops, lastHop) &&
+	return slices.Contains(lastHops, lastHop) && !hasUnexplainedLossSign(lastHop) &&
 		slices.ContainsFunc(a.ListRestartIntervals(lastHop), func(restart fact.Interval) bool { return !markTime.Precedes(restart.Start) }) &&
 		findLastMatch(sample, func(other *Group) bool { return slices.ContainsFunc(other.Steps, isEnded) }) < group.PacketIDs.First() &&
 		!slices.ContainsFunc(sample.Groups, func(other Group) bool {
 			return other.State == pb.Fate_delivered && other.PacketIDs.First() < lastID && a.GetEpoch(other.Steps[len(other.Steps)-1]) == lastHop.FindCurrentEpoch()
 		})
+}
+
+// hasUnexplainedLossSign reports whether hop reported a sign of loss in an epoch that has ended.
+func hasUnexplainedLossSign(hop *fact.Hop) bool {
+	return slices.ContainsFunc(hop.Epochs, func(epoch *fact.Epoch) bool { return epoch.HasEnded() && epoch.GetHasLossSign() })
 }
 
 // IsReplaced reports whether group has left the sample although it is not known to be delivered.

@@ -70,7 +70,7 @@ type matchSums struct {
 }
 
 func (a *Analysis) sumMatches(sample *Sample) (sums matchSums) {
-	period, restarts := a.FindSampleInterval(sample), a.listEndRestarts(sample)
+	period, restarts := a.FindSampleInterval(sample), a.listExcludedRestarts(sample)
 	for _, origin := range sample.Origins {
 		for _, report := range origin.Reports {
 			// An agent of protocol 1 can mark every packet while its window runs, which sampleRepresentative checks.

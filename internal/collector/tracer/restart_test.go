@@ -9,7 +9,7 @@ import (
 	"github.com/curiocloud/hoptrace/agent"
 )
 
-// scheduleRestart replaces the agent of s at restartTime, after an outage in which no collector reaches it.
+// scheduleRestart replaces the agent of s at restartTime, after an outage in which s forwards and no collector reaches it.
 func (s *chainSwitch) scheduleRestart(restartTime, outage time.Duration, config agent.Config, keepsRecords bool) {
 	n := s.network
 	config.Datapath, config.Clock, config.RecordMemory = s, n, &agent.HeapMemory{}
@@ -25,6 +25,7 @@ func (s *chainSwitch) scheduleRestart(restartTime, outage time.Duration, config 
 		if !keepsRecords {
 			config.RecordMemory = nil
 		}
+		config.DatapathUptime = time.Hour
 		s.Agent, s.isUnreachable = agent.New(config), false
 		s.session = s.OpenSession(func() { n.AfterFunc(messageDelay, s.deliverReports) })
 	})

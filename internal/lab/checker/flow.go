@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/lab/faults"
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/lab/traffic"
@@ -67,11 +68,11 @@ func (c *traceCheck) findSampleSpan(direction *pb.DirectionResult) history.Span 
 	return span
 }
 
-// listCoveredSpans returns span without the restarts of a first or last hop that direction discloses.
+// listCoveredSpans returns span without the agent restarts of a first or last hop that direction discloses.
 func (c *traceCheck) listCoveredSpans(direction *pb.DirectionResult, span history.Span) []history.Span {
 	var excluded, covered []history.Span
 	for _, interruption := range direction.GetInterruptions() {
-		if interruption.GetReason() == pb.InconclusiveReason_hop_restarted && c.isEndOfPath(interruption.GetSwitchId()) {
+		if interruption.GetReason() == pb.InconclusiveReason_hop_restarted && c.isEndOfPath(interruption.GetSwitchId()) && !c.wasStopped(interruption.GetSwitchId(), span) {
 			excluded = append(excluded, c.convertPeriod(interruption.GetPeriod(), periodTolerance))
 		}
 	}
@@ -81,6 +82,13 @@ func (c *traceCheck) listCoveredSpans(direction *pb.DirectionResult, span histor
 		span.Start = max(span.Start, gap.End)
 	}
 	return slices.DeleteFunc(append(covered, span), func(part history.Span) bool { return part.End <= part.Start })
+}
+
+// wasStopped reports whether switchID forwarded nothing at some time of span.
+func (c *traceCheck) wasStopped(switchID string, span history.Span) bool {
+	return slices.ContainsFunc(c.index.BuildPlan(switchID).Faults, func(fault *faults.Fault) bool {
+		return fault.Kind == faults.StopSwitch && c.run.ConvertFaultSpan(fault).Overlaps(span.Start, span.End)
+	})
 }
 
 func (c *traceCheck) isEndOfPath(switchID string) bool {

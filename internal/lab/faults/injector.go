@@ -82,6 +82,8 @@ type Injector struct {
 	isStalled    bool
 	isStopped    bool
 	stoppedStats Stats
+	// forwardingTime is when the switch started, or last ended a stop or a stall. It is nil before the start.
+	forwardingTime *time.Duration
 
 	// linkMutex guards the fields below. No other lock is taken while it is held. Writers of current hold both mutexes.
 	linkMutex sync.Mutex
@@ -210,6 +212,9 @@ func (i *Injector) reconcile() {
 	i.editFaults(func(fault *Fault) bool {
 		return fault.EndTime() <= now || fault.Kind == RestartAgent && fault.Start <= now
 	})
+	if i.forwardingTime == nil || i.isStopped || i.isStalled {
+		i.forwardingTime = &now
+	}
 	if isStopped := plan.hasActive(now, StopSwitch); isStopped != i.isStopped {
 		i.isStopped = isStopped
 		i.target.SetForwarding(!isStopped)
@@ -223,7 +228,7 @@ func (i *Injector) reconcile() {
 	if plan.hasActive(now, StopAgent, StopSwitch) {
 		i.target.StopAgent()
 	} else if i.current == nil {
-		i.startAgent(plan.ComputeAgentSettings(now))
+		i.startAgent(plan.ComputeAgentSettings(now), now-*i.forwardingTime)
 	}
 	i.linkMutex.Lock()
 	links := slices.Clone(i.links)
@@ -255,17 +260,17 @@ func (i *Injector) scheduleReconcile(now time.Duration) {
 	}
 }
 
-func (i *Injector) startAgent(settings AgentSettings) {
+func (i *Injector) startAgent(settings AgentSettings, datapathUptime time.Duration) {
 	started := &lifetime{injector: i, clock: newSkewedClock(&i.agentClock, settings)}
 	if settings.UsesProtocol1 {
-		started.protocol1 = &protocol1Filter{rates: map[samplerKey]float64{}}
+		started.protocol1, datapathUptime = &protocol1Filter{rates: map[samplerKey]float64{}}, 0
 	}
 	i.record(eventlog.TracerEvent{Kind: eventlog.AgentStarted})
 	started.agent = i.target.StartAgent(func(datapath agent.Datapath) *agent.Agent {
 		started.Datapath = datapath
 		config := i.config.Agent
 		config.Datapath, config.Clock, config.HooksAllPackets = started, started.clock, true
-		config.ReportsDeliveriesFirst = !settings.UsesProtocol1
+		config.ReportsDeliveriesFirst, config.DatapathUptime = !settings.UsesProtocol1, datapathUptime
 		config.MaxBufferBytes = cmp.Or(settings.MaxBufferBytes, config.MaxBufferBytes)
 		config.MaxTraceRecordCount = cmp.Or(settings.MaxTraceRecordCount, config.MaxTraceRecordCount)
 		return agent.New(config)

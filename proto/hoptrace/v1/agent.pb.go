@@ -723,6 +723,8 @@ type HopStatus struct {
 	CounterError string `protobuf:"bytes,13,opt,name=counter_error,json=counterError,proto3" json:"counter_error,omitempty"`
 	// When the agent started. It tells a restart from the other causes of a late unarmed_since.
 	AgentStartTime int64 `protobuf:"varint,14,opt,name=agent_start_time,json=agentStartTime,proto3" json:"agent_start_time,omitempty"`
+	// For how long the datapath had been running without interruption at agent_start_time. 0 if that is unknown.
+	DatapathUptime int64 `protobuf:"varint,60,opt,name=datapath_uptime,json=datapathUptime,proto3" json:"datapath_uptime,omitempty"`
 	// The reply to a Release that would have discarded records. No other field but tag is set.
 	ReleaseDeclined bool `protobuf:"varint,15,opt,name=release_declined,json=releaseDeclined,proto3" json:"release_declined,omitempty"`
 	// The epochs of earlier agents whose records the hop still holds. Fetch gets them.
@@ -875,6 +877,13 @@ func (x *HopStatus) GetCounterError() string {
 func (x *HopStatus) GetAgentStartTime() int64 {
 	if x != nil {
 		return x.AgentStartTime
+	}
+	return 0
+}
+
+func (x *HopStatus) GetDatapathUptime() int64 {
+	if x != nil {
+		return x.DatapathUptime
 	}
 	return 0
 }
@@ -1168,7 +1177,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x123\n" +
 	"\x13stored_record_count\x18\x02 \x01(\rH\x00R\x11storedRecordCount\x88\x01\x01\x12!\n" +
 	"\fstored_epoch\x18\x03 \x01(\x06R\vstoredEpochB\x16\n" +
-	"\x14_stored_record_count\"\xa0\b\n" +
+	"\x14_stored_record_count\"\xc9\b\n" +
 	"\tHopStatus\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +
@@ -1187,7 +1196,8 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"reply_time\x18\v \x01(\x03R\treplyTime\x126\n" +
 	"\bsamplers\x18\f \x03(\v2\x1a.hoptrace.v1.SamplerStatusR\bsamplers\x12#\n" +
 	"\rcounter_error\x18\r \x01(\tR\fcounterError\x12(\n" +
-	"\x10agent_start_time\x18\x0e \x01(\x03R\x0eagentStartTime\x12)\n" +
+	"\x10agent_start_time\x18\x0e \x01(\x03R\x0eagentStartTime\x12'\n" +
+	"\x0fdatapath_uptime\x18< \x01(\x03R\x0edatapathUptime\x12)\n" +
 	"\x10release_declined\x18\x0f \x01(\bR\x0freleaseDeclined\x12:\n" +
 	"\fended_epochs\x18\x15 \x03(\v2\x17.hoptrace.v1.EndedEpochR\vendedEpochs\x12)\n" +
 	"\x10protocol_version\x18\x18 \x01(\rR\x0fprotocolVersion\x12-\n" +

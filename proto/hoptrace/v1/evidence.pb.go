@@ -1284,6 +1284,10 @@ type EpochEvidence struct {
 	FirstRecordTime *int64 `protobuf:"varint,11,opt,name=first_record_time,json=firstRecordTime,proto3,oneof" json:"first_record_time,omitempty"`
 	// When the agent of this epoch started.
 	AgentStartTime int64 `protobuf:"varint,12,opt,name=agent_start_time,json=agentStartTime,proto3" json:"agent_start_time,omitempty"`
+	// As in HopStatus.
+	DatapathUptime int64 `protobuf:"varint,60,opt,name=datapath_uptime,json=datapathUptime,proto3" json:"datapath_uptime,omitempty"`
+	// A status had suspects_loss or a delivery_gap_count.
+	HasLossSign bool `protobuf:"varint,61,opt,name=has_loss_sign,json=hasLossSign,proto3" json:"has_loss_sign,omitempty"`
 	// The epoch has ended, and this evidence was made from every record that it made.
 	IsComplete bool `protobuf:"varint,13,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// Set without confirmed: the hop was not armed at any time from unarmed_since to this one.
@@ -1408,6 +1412,20 @@ func (x *EpochEvidence) GetAgentStartTime() int64 {
 		return x.AgentStartTime
 	}
 	return 0
+}
+
+func (x *EpochEvidence) GetDatapathUptime() int64 {
+	if x != nil {
+		return x.DatapathUptime
+	}
+	return 0
+}
+
+func (x *EpochEvidence) GetHasLossSign() bool {
+	if x != nil {
+		return x.HasLossSign
+	}
+	return false
 }
 
 func (x *EpochEvidence) GetIsComplete() bool {
@@ -1923,7 +1941,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"idle_until\x18\t \x01(\x03H\x00R\tidleUntil\x88\x01\x01\x12.\n" +
 	"\x13failover_group_mask\x18\x0f \x01(\rR\x11failoverGroupMask\x120\n" +
 	"\x14is_collector_failure\x18( \x01(\bR\x12isCollectorFailureB\r\n" +
-	"\v_idle_until\"\x86\x06\n" +
+	"\v_idle_until\"\xd3\x06\n" +
 	"\rEpochEvidence\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x1c\n" +
@@ -1938,7 +1956,9 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x10counter_readings\x18\n" +
 	" \x03(\v2\x1b.hoptrace.v1.CounterReadingR\x0fcounterReadings\x12/\n" +
 	"\x11first_record_time\x18\v \x01(\x03H\x00R\x0ffirstRecordTime\x88\x01\x01\x12(\n" +
-	"\x10agent_start_time\x18\f \x01(\x03R\x0eagentStartTime\x12\x1f\n" +
+	"\x10agent_start_time\x18\f \x01(\x03R\x0eagentStartTime\x12'\n" +
+	"\x0fdatapath_uptime\x18< \x01(\x03R\x0edatapathUptime\x12\"\n" +
+	"\rhas_loss_sign\x18= \x01(\bR\vhasLossSign\x12\x1f\n" +
 	"\vis_complete\x18\r \x01(\bR\n" +
 	"isComplete\x12(\n" +
 	"\runarmed_until\x18\x0e \x01(\x03H\x01R\funarmedUntil\x88\x01\x01\x12.\n" +
