@@ -1,7 +1,6 @@
 package commitservice
 
 import (
-	"context"
 	"errors"
 	"runtime"
 	"sync"
@@ -38,7 +37,10 @@ func (c *session) handleProposals(reports <-chan *receivedReport) error {
 		c.startCommits(report.GetCommits())
 		c.releaseBytes(report.byteCount)
 		for _, tag := range report.GetNicLookupTags() {
-			c.startLookup(mark.Tag(tag))
+			c.startNICLookup(mark.Tag(tag))
+		}
+		for _, lookup := range report.GetOwnerLookups() {
+			c.startOwnerLookup(lookup)
 		}
 	}
 }
@@ -136,31 +138,4 @@ func (c *session) failCommit(request *pb.Commit, cause error) {
 	defer s.mutex.Unlock()
 	message := c.getMessageLocked()
 	message.Refusals = append(message.Refusals, c.subscription.RefuseCommit(request, cause))
-}
-
-// startLookup finds the switch of the origin NIC of one of the collector's own traces. It ignores a failure.
-func (c *session) startLookup(tag mark.Tag) {
-	s := c.service
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.traces[tag] == nil || !c.subscription.Holds(tag) {
-		return
-	}
-	select {
-	case c.lookupSlots <- struct{}{}:
-	default:
-		return
-	}
-	plan, tenant := s.traces[tag].stored.Plan, s.traces[tag].stored.Stored.GetTenant()
-	c.goroutines.Go(func() {
-		defer func() { <-c.lookupSlots }()
-		ctx, cancel := context.WithTimeout(c.ctx, lookupTimeout)
-		defer cancel()
-		if nic, err := s.config.Store.GetNIC(ctx, plan.GetOriginVm(), plan.GetOriginNic(), tenant); err == nil {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			message := c.getMessageLocked()
-			message.NicLocations = append(message.NicLocations, &pb.NICLocation{Tag: uint64(tag), SwitchId: nic.GetSwitchId()})
-		}
-	})
 }

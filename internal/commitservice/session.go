@@ -134,7 +134,7 @@ func (c *session) readReports(connection net.Conn, proposals chan<- *receivedRep
 		}
 		s.health.AddReport(s.now(), c.name, report.GetSwitches())
 		s.mutex.Unlock()
-		if report.GetAssignmentRequest() != nil || len(report.GetCommits())+len(report.GetNicLookupTags()) > 0 {
+		if report.GetAssignmentRequest() != nil || len(report.GetCommits())+len(report.GetNicLookupTags())+len(report.GetOwnerLookups()) > 0 {
 			select {
 			case proposals <- report:
 			case <-c.ctx.Done():

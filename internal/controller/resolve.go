@@ -77,6 +77,7 @@ func (l Limits) resolveRequest(ctx context.Context, view *table.View, request *p
 		request.MarksPerSecond = l.spreadCap(request)
 		r.plan.MarksPerSecond = request.GetMarksPerSecond()
 	}
+	r.plan.NetworkId = network.GetId()
 	r.predictExits()
 	r.addFailoverGroup(network.GetRouterIds())
 	r.addFailoverGroup(network.GetGatewayIds())

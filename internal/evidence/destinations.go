@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -15,6 +16,7 @@ import (
 // findOtherPorts sets isAtOtherPort on each delivery or drop of a copy that says nothing about the packet's fate. A bridge
 // floods a packet for a missing NIC, and a mirror copies one that is then denied.
 func (s *summarizer) findOtherPorts() {
+	clear(s.log.Owners.questions)
 	for _, direction := range []pb.Direction{pb.Direction_forward, pb.Direction_reply} {
 		var destination *pb.Destination
 		for _, listed := range s.evidence.GetDestinations() {
@@ -81,10 +83,40 @@ func (s *summarizer) checkUnlistedPort(records []record, held *record, addresses
 		// Any copy is a delivery.
 		held.isAtOtherPort, held.mayBeDestination = false, false
 	default:
-		hasAddress := senders[portAddress{event.GetPeer(), address}] || (isExternal && !address.IsPrivate())
-		held.isAtOtherPort = s.hasDivergentCopy(records, held) || (isLeave && !hasAddress && s.hasDeliveryAtAnotherPort(records, event))
+		held.isAtOtherPort = !s.isAtDestination(records, held, senders, isExternal)
 		held.mayBeDestination = held.isAtOtherPort && isLeave
 	}
+}
+
+// isAtDestination reports whether held, one of records, decides the fate of a packet for an address that the plan lacks.
+// A flood to one port has the records of a delivery, so only a reply or the inventory proves one.
+func (s *summarizer) isAtDestination(records []record, held *record, senders map[portAddress]bool, isExternal bool) bool {
+	event := s.log.events[held.eventIndex]
+	key, isLeave := portAddress{event.GetPeer(), s.log.tuples[held.flowIndex].Destination}, event.GetKind() == pb.EventKind_leave
+	isDivergent := s.hasDivergentCopy(records, held)
+	mayLeaveCloud := isExternal && (!key.address.IsPrivate() || !s.hasDeliveryAtAnotherPort(records, event))
+	if !isDivergent && (senders[key] || (mayLeaveCloud && s.isKnownOutside(key.address))) {
+		return true
+	}
+	switch owner, isKnown := s.log.Owners.findOwner(key); {
+	case owner == pb.AddressOwner_owned_by_port:
+		return true
+	case isDivergent || owner == pb.AddressOwner_owned_by_other_nic:
+		return false
+	case !isLeave:
+		return true
+	case isKnown:
+		return mayLeaveCloud
+	}
+	s.evidence.HasUnverifiedPorts = !s.log.Owners.IsProvisional
+	return s.log.Owners.IsProvisional
+}
+
+// isKnownOutside reports whether the request names address, so that the plan would list a NIC that has it.
+func (s *summarizer) isKnownOutside(address netip.Addr) bool {
+	selector, err := flow.SelectorFromProto(s.evidence.Origins[0].GetSelector())
+	single := netip.PrefixFrom(address, address.BitLen())
+	return err == nil && (selector.Source == single || selector.Destination == single)
 }
 
 // hasDeliveryAtAnotherPort reports whether one of records delivers the bytes of own at another port, as a flood does.

@@ -63,6 +63,7 @@ func (t eventTraits) getHopIndex() uint32 { return uint32(t.rank >> 2) }
 type Log struct {
 	// ReceiveTime is the collector's time by which the next batch has arrived. The caller of AddBatch sets it.
 	ReceiveTime time.Duration
+	Owners      Owners
 
 	epochs       []*Epoch
 	events       []*pb.Event

@@ -70,6 +70,9 @@ func (w wording) describeReason(cause *pb.Uncertainty) string {
 	case pb.InconclusiveReason_hop_stalled:
 		return hop + " stalled and processed no packets of the flow" + cmp.Or(times, " for a time")
 	case pb.InconclusiveReason_tracer_unavailable:
+		if cause.GetDetail() == proof.UnverifiedPortDetail {
+			return "hoptrace could not read its inventory, so no switch is suspected"
+		}
 		if cause.GetDetail() != "" {
 			return "hoptrace's own collector could not open a connection, so no switch is suspected"
 		}
@@ -140,6 +143,9 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 	case pb.InconclusiveReason_hop_stalled:
 		return "Check why " + hop + " stalled: a paused or overloaded host delays or loses the tenant's traffic."
 	case pb.InconclusiveReason_tracer_unavailable:
+		if cause.GetDetail() == proof.UnverifiedPortDetail {
+			return "Check that hoptrace's controllers are running, then rerun the trace."
+		}
 		if cause.GetDetail() != "" {
 			return "Fix that error on hoptrace's collectors, then rerun the trace."
 		}
@@ -197,7 +203,7 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 		return "Rerun the trace with a longer " + names.deadline + prefixIfSet(", and check the agent of ", cause.GetSwitchId()) + "."
 	case pb.InconclusiveReason_delivered_elsewhere:
 		return "Check the destination's port on " + hop + ": a bridge floods the packets for a port that is down, and a mirror copies those that a rule refuses. " +
-			"If the address has moved, update the inventory."
+			"If the address has moved or is not listed, update the inventory."
 	case pb.InconclusiveReason_clock_uncertain:
 		return "Check the management network of " + hop + ", then rerun the trace."
 	case pb.InconclusiveReason_store_restored:

@@ -7,8 +7,14 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
+// UnverifiedPortDetail is the detail of packets that left for a port of which the collector knows nothing.
+const UnverifiedPortDetail = "the port at which the packets left may not be that of their destination"
+
 // It follows watermarkPassed, after which the hop logs no further copy of the packets.
 var destinationReached = premise[packetQuestion]{"DestinationReached", pb.InconclusiveReason_delivered_elsewhere, func(q *packetQuestion) fact.Result {
+	if q.Evidence.GetHasUnverifiedPorts() {
+		return q.epoch.Hop.Fail(&fact.Fact{Kind: fact.TracerDown, Valid: fact.Always, Detail: UnverifiedPortDetail})
+	}
 	return q.epoch.Hop.Fail(nil)
 }}
 

@@ -58,13 +58,22 @@ func TestOnlyTheDestinationsPortIsADelivery(t *testing.T) {
 			s.c.discard(s.mark(s.a, s.b), denial)
 			copyToPort(s.a, pb.Link_vm_port, "other/eth0")
 		}, "inconclusive delivered_elsewhere a unproven=1"},
-		"a translated address":  {"10.0.2.10", floodAtLastHop(pb.Link_vm_port, "other/eth0"), ""},
+		"a translated address": {"10.0.2.10", func(s *script) {
+			s.owners["other/eth0"] = pb.AddressOwner_owned_by_port
+			floodAtLastHop(pb.Link_vm_port, "other/eth0")(s)
+		}, ""},
+		"a translated address and a bystander's rule": {"10.0.2.10", func(s *script) {
+			s.owners["other/eth0"] = pb.AddressOwner_owned_by_other_nic
+			dropAtLastHop(map[string]*pb.Drop{"other/eth0": denial})(s)
+		}, unexplained},
 		"a port without a name": {address, floodAtLastHop(pb.Link_vm_port, "tap3"), elsewhere},
 		"a translated address and a duplicate that its port drops": {"10.0.2.10", func(s *script) {
+			s.owners["other/eth0"] = pb.AddressOwner_owned_by_port
 			floodAtLastHop(pb.Link_vm_port, "other/eth0")(s)
 			dropAtPort(s.c, "other/eth0", fullQueue)
 		}, ""},
 		"a translated address and two ports": {"10.0.2.10", func(s *script) {
+			s.owners["other/eth0"], s.owners["third/eth0"] = pb.AddressOwner_owned_by_no_nic, pb.AddressOwner_owned_by_no_nic
 			floodAtLastHop(pb.Link_vm_port, "third/eth0")(s)
 			copyToPort(s.c, pb.Link_vm_port, "other/eth0")
 		}, elsewhere},
@@ -97,5 +106,28 @@ func TestFloodedCopyToAnUnnamedPortIsNoDelivery(t *testing.T) {
 	actual := describe(s.buildEvidence(t, s.reports))
 	if strings.Contains(actual, "delivered=") {
 		t.Errorf("verdict = %q, expected no delivery: nothing reached vm/eth0", actual)
+	}
+}
+
+func TestFloodedCopyToTheOnlyOtherPortIsNoDelivery(t *testing.T) {
+	const elsewhere, unanswered = "inconclusive delivered_elsewhere c unproven=1", "inconclusive tracer_unavailable  unproven=1"
+	for _, test := range []struct {
+		owner    pb.AddressOwner
+		expected string
+	}{
+		{pb.AddressOwner_address_owner_unspecified, unanswered},
+		{pb.AddressOwner_owned_by_other_nic, elsewhere},
+		{pb.AddressOwner_owned_by_no_nic, elsewhere},
+		{pb.AddressOwner_owned_by_port, "no_loss delivered=1"},
+	} {
+		s := newScript()
+		if test.owner != pb.AddressOwner_address_owner_unspecified {
+			s.owners["other/eth0"] = test.owner
+		}
+		s.armAll()
+		s.c.arrive(s.mark(s.a, s.b))
+		s.c.logAt(s.c.computeTime(0), 0, &pb.Event{Kind: pb.EventKind_leave, Link: pb.Link_vm_port, Peer: "other/eth0"})
+		s.finish(s.a, s.b, s.c)
+		s.checkInAnyOrder(t, test.expected)
 	}
 }

@@ -52,6 +52,8 @@ type script struct {
 	laterGrants  []*pb.Grant
 	filter       *pb.PacketFilter
 	destinations []*pb.Destination
+	// owners are the answers of the inventory about the destination of testTuple, by port.
+	owners map[string]pb.AddressOwner
 }
 
 type scriptHop struct {
@@ -68,7 +70,7 @@ type scriptHop struct {
 }
 
 func newScript() *script {
-	s := &script{grantedCount: 100}
+	s := &script{grantedCount: 100, owners: map[string]pb.AddressOwner{"vm/eth0": pb.AddressOwner_owned_by_port}}
 	newHop := func(switchID string, hopIndex uint32, previous, next string, clockOffset time.Duration) *scriptHop {
 		return &scriptHop{
 			script: s, hopIndex: hopIndex, previous: previous, next: next, clockOffset: clockOffset,
@@ -201,6 +203,9 @@ func (s *script) finish(hops ...*scriptHop) {
 func (s *script) buildEvidence(t testing.TB, reports []report) *pb.Evidence {
 	t.Helper()
 	var log evidence.Log
+	for port, owner := range s.owners {
+		log.Owners.AddAnswers([]*pb.PortAddress{{Port: port, Address: testTuple.Destination.String(), Owner: owner}})
+	}
 	for _, next := range reports {
 		var err error
 		if next.batch != nil {

@@ -134,6 +134,12 @@ func (e *Engine) applyMessage(message *pb.ControllerMessage, clockOffset time.Du
 	for _, removal := range message.GetRemovals() {
 		e.applyRemoval(removal)
 	}
+	for _, lookup := range message.GetOwnerLookups() {
+		if trace := e.traces[mark.Tag(lookup.GetTag())]; trace != nil && trace.driver != nil {
+			d := trace.driver
+			d.queueEvent(func(now time.Duration) { d.tracer.HandleOwners(now, lookup.GetEntries()) })
+		}
+	}
 	for _, location := range message.GetNicLocations() {
 		if trace := e.traces[mark.Tag(location.GetTag())]; trace != nil && trace.driver != nil {
 			d := trace.driver

@@ -126,6 +126,10 @@ func (d *driver) performActions() {
 		report := e.controllers.getReport()
 		report.NicLookupTags = append(report.NicLookupTags, uint64(d.tag))
 	}
+	if len(actions.OwnerLookups) > 0 {
+		report := e.controllers.getReport()
+		report.OwnerLookups = append(report.OwnerLookups, &pb.OwnerLookup{Tag: uint64(d.tag), Entries: actions.OwnerLookups})
+	}
 	if actions.Done {
 		d.stop()
 	} else {

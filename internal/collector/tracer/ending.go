@@ -121,6 +121,7 @@ func (t *Tracer) conclude(summary *proof.Prover) bool {
 		summary = t.summarize()
 		t.analyze(summary)
 	}
+	t.lookUpOwners()
 	isSettled, cause := t.isSettled(), t.ending.stopCause
 	t.wakeAt(t.ending.closeTime + timing.pathTimeout)
 	if !t.ending.isSettled {
@@ -130,6 +131,8 @@ func (t *Tracer) conclude(summary *proof.Prover) bool {
 	writeTime := t.computeDueTime()
 	if isSettled {
 		writeTime = min(writeTime, t.ending.settleTime+t.computeVerdictDelay())
+	} else if t.ownerLookup.isPending {
+		writeTime = max(writeTime, min(writeTime, t.ownerLookup.startTime)+ownerLookupTimeout)
 	}
 	switch t.wakeAt(writeTime); {
 	case t.now < writeTime:
@@ -143,7 +146,8 @@ func (t *Tracer) conclude(summary *proof.Prover) bool {
 	case cause == pb.EndCause_end_cause_unspecified:
 		cause = pb.EndCause_sample_complete
 	}
-	if summary == nil {
+	if summary == nil || t.ownerLookup.isPending {
+		t.log.Owners.IsProvisional = false
 		summary = t.summarize()
 	}
 	summary.Evidence.EndCause = cause
@@ -171,7 +175,7 @@ func (t *Tracer) isGivenUp(s *session) bool {
 // isSettled reports whether marking has ended and waiting cannot improve the verdict.
 func (t *Tracer) isSettled() bool {
 	r, e := &t.review, &t.ending
-	if t.phase != proving || r.isStale || t.hasSession(t.awaitsDeliveries) || slices.ContainsFunc(r.pending, func(premise pendingPremise) bool {
+	if t.phase != proving || r.isStale || t.ownerLookup.isPending || t.hasSession(t.awaitsDeliveries) || slices.ContainsFunc(r.pending, func(premise pendingPremise) bool {
 		s := t.findSession(premise.switchID)
 		return s == nil || !s.isDown
 	}) {

@@ -150,6 +150,8 @@ func newNetwork(tb testing.TB, armAhead bool) *network {
 		Tag: 1, PacketCap: 300, MarksPerSecond: 10, Window: durationpb.New(time.Minute), Deadline: durationpb.New(5 * time.Minute),
 		TransitBound: durationpb.New(time.Second), AttachmentPeriod: durationpb.New(10 * time.Minute), HintSwitchIds: []string{"s5"},
 		Origins: []*pb.Origin{{Direction: pb.Direction_forward, SwitchId: "s0", Port: "vm/eth0", Selector: testTuple.Selector().Proto()}},
+
+		Destinations: []*pb.Destination{{Direction: pb.Direction_forward, Addresses: []string{testTuple.Destination.String()}, Ports: []string{"vm/eth0", "server/eth0"}}},
 	}}
 	for index := range 6 {
 		s := &chainSwitch{network: n, id: fmt.Sprint("s", index), armingDelay: armingDelay, recordDelay: time.Duration(200+10*index) * time.Millisecond}

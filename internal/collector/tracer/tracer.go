@@ -61,6 +61,8 @@ type Actions struct {
 	ExpectedVersion int64
 	// LookupNIC asks for the switch that the inventory now has for the plan's origin NIC. HandleNICLocation may follow.
 	LookupNIC bool
+	// OwnerLookups asks which NICs the inventory has for these addresses. HandleOwners may follow.
+	OwnerLookups []*pb.PortAddress
 	// WakeTime is when to call Advance if no event comes first.
 	WakeTime time.Duration
 	// Done is set when the trace is no longer active. The Tracer must not be used afterwards.
@@ -126,6 +128,8 @@ type Tracer struct {
 	admission  admission
 	refusals   refusals
 
+	ownerLookup ownerLookup
+
 	now time.Duration
 	// actions are those of the running or the latest call of Advance.
 	actions Actions
@@ -149,6 +153,7 @@ func New(now time.Duration, config Config) *Tracer {
 	if hasGrants || t.startDelay != nil {
 		t.ending.dueTime = max(t.ending.dueTime, now+timing.takeoverTime)
 	}
+	t.log.Owners.IsProvisional = true
 	t.adoptOutages()
 	t.adoptState(config.State, config.Version)
 	return t

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/collector/engine"
 	"github.com/curiocloud/hoptrace/internal/commit"
 	"github.com/curiocloud/hoptrace/internal/ownership"
@@ -215,6 +216,17 @@ func (c *controller) handleProposals(s *session, report *pb.CollectorReport) {
 	for _, request := range report.GetCommits() {
 		if stored := w.findTrace(mark.Tag(request.GetTag())); s.subscription.BeginCommit(request, stored.active) {
 			c.startCommit(s, stored, request)
+		}
+	}
+	for _, lookup := range report.GetOwnerLookups() {
+		// A stand-in switch sends a packet only to the port that has its address.
+		for _, entry := range lookup.GetEntries() {
+			if entry.Owner = pb.AddressOwner_owned_by_port; entry.GetPort() == agent.ExternalPortName {
+				entry.Owner = pb.AddressOwner_owned_by_no_nic
+			}
+		}
+		if w.findFaultEnd("", StopStore) == 0 {
+			s.sendMessage(&pb.ControllerMessage{OwnerLookups: []*pb.OwnerLookup{lookup}})
 		}
 	}
 	for _, tag := range report.GetNicLookupTags() {

@@ -354,7 +354,9 @@ type TracePlan struct {
 	// The ports at which the flow is probably delivered, as origins of replies without a selector.
 	PredictedReplyOrigins []*Origin `protobuf:"bytes,20,rep,name=predicted_reply_origins,json=predictedReplyOrigins,proto3" json:"predicted_reply_origins,omitempty"`
 	// At most one for each direction. A direction has none if the inventory does not know where it ends.
-	Destinations  []*Destination `protobuf:"bytes,50,rep,name=destinations,proto3" json:"destinations,omitempty"`
+	Destinations []*Destination `protobuf:"bytes,50,rep,name=destinations,proto3" json:"destinations,omitempty"`
+	// That of the traced NIC. Empty in a plan of 0.2.0.
+	NetworkId     string `protobuf:"bytes,70,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -513,6 +515,13 @@ func (x *TracePlan) GetDestinations() []*Destination {
 		return x.Destinations
 	}
 	return nil
+}
+
+func (x *TracePlan) GetNetworkId() string {
+	if x != nil {
+		return x.NetworkId
+	}
+	return ""
 }
 
 // FailoverGroup has switches of which each may take over the underlay address of another.
@@ -946,7 +955,7 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\x13running_trace_count\x18\x04 \x01(\rR\x11runningTraceCount\x12!\n" +
 	"\ftenant_count\x18\x05 \x01(\rR\vtenantCount\x12*\n" +
 	"\x11example_trace_ids\x18\x06 \x03(\tR\x0fexampleTraceIds\x12/\n" +
-	"\x13certificate_refusal\x18\a \x01(\tR\x12certificateRefusal\"\xd9\x06\n" +
+	"\x13certificate_refusal\x18\a \x01(\tR\x12certificateRefusal\"\xf8\x06\n" +
 	"\tTracePlan\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12;\n" +
 	"\vsubmit_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -969,7 +978,9 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\x0ewaits_for_loss\x18\x0f \x01(\bR\fwaitsForLoss\x12C\n" +
 	"\x0ffailover_groups\x18\x1e \x03(\v2\x1a.hoptrace.v1.FailoverGroupR\x0efailoverGroups\x12K\n" +
 	"\x17predicted_reply_origins\x18\x14 \x03(\v2\x13.hoptrace.v1.OriginR\x15predictedReplyOrigins\x12<\n" +
-	"\fdestinations\x182 \x03(\v2\x18.hoptrace.v1.DestinationR\fdestinations\".\n" +
+	"\fdestinations\x182 \x03(\v2\x18.hoptrace.v1.DestinationR\fdestinations\x12\x1d\n" +
+	"\n" +
+	"network_id\x18F \x01(\tR\tnetworkId\".\n" +
 	"\rFailoverGroup\x12\x1d\n" +
 	"\n" +
 	"switch_ids\x18\x01 \x03(\tR\tswitchIds\"\xdc\x05\n" +

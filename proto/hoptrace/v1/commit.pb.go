@@ -21,6 +21,60 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// AddressOwner is to which NIC the inventory assigns an address.
+type AddressOwner int32
+
+const (
+	AddressOwner_address_owner_unspecified AddressOwner = 0
+	AddressOwner_owned_by_port             AddressOwner = 1
+	// Not the port's NIC, but one of the traced NIC's network.
+	AddressOwner_owned_by_other_nic AddressOwner = 2
+	AddressOwner_owned_by_no_nic    AddressOwner = 3
+)
+
+// Enum value maps for AddressOwner.
+var (
+	AddressOwner_name = map[int32]string{
+		0: "address_owner_unspecified",
+		1: "owned_by_port",
+		2: "owned_by_other_nic",
+		3: "owned_by_no_nic",
+	}
+	AddressOwner_value = map[string]int32{
+		"address_owner_unspecified": 0,
+		"owned_by_port":             1,
+		"owned_by_other_nic":        2,
+		"owned_by_no_nic":           3,
+	}
+)
+
+func (x AddressOwner) Enum() *AddressOwner {
+	p := new(AddressOwner)
+	*p = x
+	return p
+}
+
+func (x AddressOwner) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (AddressOwner) Descriptor() protoreflect.EnumDescriptor {
+	return file_hoptrace_v1_commit_proto_enumTypes[0].Descriptor()
+}
+
+func (AddressOwner) Type() protoreflect.EnumType {
+	return &file_hoptrace_v1_commit_proto_enumTypes[0]
+}
+
+func (x AddressOwner) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use AddressOwner.Descriptor instead.
+func (AddressOwner) EnumDescriptor() ([]byte, []int) {
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{0}
+}
+
 // CollectorReport is a message from a collector.
 type CollectorReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -32,6 +86,8 @@ type CollectorReport struct {
 	// The traces whose origin NIC is to be looked up. A lookup may stay unanswered.
 	NicLookupTags []uint64      `protobuf:"fixed64,4,rep,packed,name=nic_lookup_tags,json=nicLookupTags,proto3" json:"nic_lookup_tags,omitempty"`
 	Switches      *SwitchReport `protobuf:"bytes,5,opt,name=switches,proto3" json:"switches,omitempty"`
+	// Without their owners. A lookup may stay unanswered.
+	OwnerLookups []*OwnerLookup `protobuf:"bytes,60,rep,name=owner_lookups,json=ownerLookups,proto3" json:"owner_lookups,omitempty"`
 	// In the first report of a session: Tick.added_voters of the last tick of a controller with this name.
 	AddedVoters   map[string]string `protobuf:"bytes,20,rep,name=added_voters,json=addedVoters,proto3" json:"added_voters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -99,6 +155,13 @@ func (x *CollectorReport) GetNicLookupTags() []uint64 {
 func (x *CollectorReport) GetSwitches() *SwitchReport {
 	if x != nil {
 		return x.Switches
+	}
+	return nil
+}
+
+func (x *CollectorReport) GetOwnerLookups() []*OwnerLookup {
+	if x != nil {
+		return x.OwnerLookups
 	}
 	return nil
 }
@@ -304,6 +367,7 @@ type ControllerMessage struct {
 	Removals     []*Removal      `protobuf:"bytes,4,rep,name=removals,proto3" json:"removals,omitempty"`
 	Refusals     []*Refusal      `protobuf:"bytes,5,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	NicLocations []*NICLocation  `protobuf:"bytes,6,rep,name=nic_locations,json=nicLocations,proto3" json:"nic_locations,omitempty"`
+	OwnerLookups []*OwnerLookup  `protobuf:"bytes,60,rep,name=owner_lookups,json=ownerLookups,proto3" json:"owner_lookups,omitempty"`
 	Directory    *AgentDirectory `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"`
 	Outages      *OutageList     `protobuf:"bytes,8,opt,name=outages,proto3" json:"outages,omitempty"`
 	// With assignments: the latest periods in which some collector is known to have been live, oldest first, on the controller's clock.
@@ -380,6 +444,13 @@ func (x *ControllerMessage) GetRefusals() []*Refusal {
 func (x *ControllerMessage) GetNicLocations() []*NICLocation {
 	if x != nil {
 		return x.NicLocations
+	}
+	return nil
+}
+
+func (x *ControllerMessage) GetOwnerLookups() []*OwnerLookup {
+	if x != nil {
+		return x.OwnerLookups
 	}
 	return nil
 }
@@ -741,6 +812,119 @@ func (x *NICLocation) GetSwitchId() string {
 	return ""
 }
 
+// OwnerLookup relates the ports at which packets of a trace ended to their destination addresses.
+type OwnerLookup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tag           uint64                 `protobuf:"fixed64,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	Entries       []*PortAddress         `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnerLookup) Reset() {
+	*x = OwnerLookup{}
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnerLookup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnerLookup) ProtoMessage() {}
+
+func (x *OwnerLookup) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnerLookup.ProtoReflect.Descriptor instead.
+func (*OwnerLookup) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *OwnerLookup) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *OwnerLookup) GetEntries() []*PortAddress {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+type PortAddress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Port          string                 `protobuf:"bytes,1,opt,name=port,proto3" json:"port,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Owner         AddressOwner           `protobuf:"varint,3,opt,name=owner,proto3,enum=hoptrace.v1.AddressOwner" json:"owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PortAddress) Reset() {
+	*x = PortAddress{}
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PortAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PortAddress) ProtoMessage() {}
+
+func (x *PortAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PortAddress.ProtoReflect.Descriptor instead.
+func (*PortAddress) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *PortAddress) GetPort() string {
+	if x != nil {
+		return x.Port
+	}
+	return ""
+}
+
+func (x *PortAddress) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *PortAddress) GetOwner() AddressOwner {
+	if x != nil {
+		return x.Owner
+	}
+	return AddressOwner_address_owner_unspecified
+}
+
 // AgentDirectory has the agent address of every switch.
 type AgentDirectory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -753,7 +937,7 @@ type AgentDirectory struct {
 
 func (x *AgentDirectory) Reset() {
 	*x = AgentDirectory{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +949,7 @@ func (x *AgentDirectory) String() string {
 func (*AgentDirectory) ProtoMessage() {}
 
 func (x *AgentDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +962,7 @@ func (x *AgentDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentDirectory.ProtoReflect.Descriptor instead.
 func (*AgentDirectory) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AgentDirectory) GetId() uint64 {
@@ -806,7 +990,7 @@ type SwitchReport struct {
 
 func (x *SwitchReport) Reset() {
 	*x = SwitchReport{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +1002,7 @@ func (x *SwitchReport) String() string {
 func (*SwitchReport) ProtoMessage() {}
 
 func (x *SwitchReport) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +1015,7 @@ func (x *SwitchReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchReport.ProtoReflect.Descriptor instead.
 func (*SwitchReport) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SwitchReport) GetFailed() []*FailedSwitch {
@@ -866,7 +1050,7 @@ type FailedSwitch struct {
 
 func (x *FailedSwitch) Reset() {
 	*x = FailedSwitch{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +1062,7 @@ func (x *FailedSwitch) String() string {
 func (*FailedSwitch) ProtoMessage() {}
 
 func (x *FailedSwitch) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1075,7 @@ func (x *FailedSwitch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedSwitch.ProtoReflect.Descriptor instead.
 func (*FailedSwitch) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FailedSwitch) GetSwitchId() string {
@@ -947,7 +1131,7 @@ type ReachedSwitch struct {
 
 func (x *ReachedSwitch) Reset() {
 	*x = ReachedSwitch{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1143,7 @@ func (x *ReachedSwitch) String() string {
 func (*ReachedSwitch) ProtoMessage() {}
 
 func (x *ReachedSwitch) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1156,7 @@ func (x *ReachedSwitch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachedSwitch.ProtoReflect.Descriptor instead.
 func (*ReachedSwitch) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReachedSwitch) GetSwitchId() string {
@@ -999,7 +1183,7 @@ type OutageList struct {
 
 func (x *OutageList) Reset() {
 	*x = OutageList{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1195,7 @@ func (x *OutageList) String() string {
 func (*OutageList) ProtoMessage() {}
 
 func (x *OutageList) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1208,7 @@ func (x *OutageList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutageList.ProtoReflect.Descriptor instead.
 func (*OutageList) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{14}
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OutageList) GetOutages() []*SwitchOutage {
@@ -1048,7 +1232,7 @@ type SwitchOutage struct {
 
 func (x *SwitchOutage) Reset() {
 	*x = SwitchOutage{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1244,7 @@ func (x *SwitchOutage) String() string {
 func (*SwitchOutage) ProtoMessage() {}
 
 func (x *SwitchOutage) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1257,7 @@ func (x *SwitchOutage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchOutage.ProtoReflect.Descriptor instead.
 func (*SwitchOutage) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{15}
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SwitchOutage) GetSwitchId() string {
@@ -1126,7 +1310,7 @@ type ControllerHeartbeat struct {
 
 func (x *ControllerHeartbeat) Reset() {
 	*x = ControllerHeartbeat{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1322,7 @@ func (x *ControllerHeartbeat) String() string {
 func (*ControllerHeartbeat) ProtoMessage() {}
 
 func (x *ControllerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1335,7 @@ func (x *ControllerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerHeartbeat.ProtoReflect.Descriptor instead.
 func (*ControllerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{16}
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ControllerHeartbeat) GetRunId() uint64 {
@@ -1207,13 +1391,14 @@ var File_hoptrace_v1_commit_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\n" +
-	"\x18hoptrace/v1/commit.proto\x12\vhoptrace.v1\x1a\x15hoptrace/v1/api.proto\x1a\x1bhoptrace/v1/collector.proto\x1a\x18hoptrace/v1/record.proto\"\xb6\x03\n" +
+	"\x18hoptrace/v1/commit.proto\x12\vhoptrace.v1\x1a\x15hoptrace/v1/api.proto\x1a\x1bhoptrace/v1/collector.proto\x1a\x18hoptrace/v1/record.proto\"\xf5\x03\n" +
 	"\x0fCollectorReport\x124\n" +
 	"\x06status\x18\x01 \x01(\v2\x1c.hoptrace.v1.CollectorStatusR\x06status\x12M\n" +
 	"\x12assignment_request\x18\x02 \x01(\v2\x1e.hoptrace.v1.AssignmentRequestR\x11assignmentRequest\x12-\n" +
 	"\acommits\x18\x03 \x03(\v2\x13.hoptrace.v1.CommitR\acommits\x12&\n" +
 	"\x0fnic_lookup_tags\x18\x04 \x03(\x06R\rnicLookupTags\x125\n" +
-	"\bswitches\x18\x05 \x01(\v2\x19.hoptrace.v1.SwitchReportR\bswitches\x12P\n" +
+	"\bswitches\x18\x05 \x01(\v2\x19.hoptrace.v1.SwitchReportR\bswitches\x12=\n" +
+	"\rowner_lookups\x18< \x03(\v2\x18.hoptrace.v1.OwnerLookupR\fownerLookups\x12P\n" +
 	"\fadded_voters\x18\x14 \x03(\v2-.hoptrace.v1.CollectorReport.AddedVotersEntryR\vaddedVoters\x1a>\n" +
 	"\x10AddedVotersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1229,14 +1414,15 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\x03R\x0fexpectedVersion\x12\x19\n" +
 	"\bwrite_id\x18\x03 \x01(\x06R\awriteId\x12\x16\n" +
-	"\x06update\x18\x04 \x01(\fR\x06update\"\xe1\x03\n" +
+	"\x06update\x18\x04 \x01(\fR\x06update\"\xa0\x04\n" +
 	"\x11ControllerMessage\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\x12%\n" +
 	"\x04tick\x18\x02 \x01(\v2\x11.hoptrace.v1.TickR\x04tick\x129\n" +
 	"\vassignments\x18\x03 \x03(\v2\x17.hoptrace.v1.AssignmentR\vassignments\x120\n" +
 	"\bremovals\x18\x04 \x03(\v2\x14.hoptrace.v1.RemovalR\bremovals\x120\n" +
 	"\brefusals\x18\x05 \x03(\v2\x14.hoptrace.v1.RefusalR\brefusals\x12=\n" +
-	"\rnic_locations\x18\x06 \x03(\v2\x18.hoptrace.v1.NICLocationR\fnicLocations\x129\n" +
+	"\rnic_locations\x18\x06 \x03(\v2\x18.hoptrace.v1.NICLocationR\fnicLocations\x12=\n" +
+	"\rowner_lookups\x18< \x03(\v2\x18.hoptrace.v1.OwnerLookupR\fownerLookups\x129\n" +
 	"\tdirectory\x18\a \x01(\v2\x1b.hoptrace.v1.AgentDirectoryR\tdirectory\x121\n" +
 	"\aoutages\x18\b \x01(\v2\x17.hoptrace.v1.OutageListR\aoutages\x12<\n" +
 	"\x0eserved_periods\x18( \x03(\v2\x15.hoptrace.v1.IntervalR\rservedPeriods\"\xc9\x03\n" +
@@ -1274,7 +1460,14 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\"<\n" +
 	"\vNICLocation\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x1b\n" +
-	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\"\xa8\x01\n" +
+	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\"S\n" +
+	"\vOwnerLookup\x12\x10\n" +
+	"\x03tag\x18\x01 \x01(\x06R\x03tag\x122\n" +
+	"\aentries\x18\x02 \x03(\v2\x18.hoptrace.v1.PortAddressR\aentries\"l\n" +
+	"\vPortAddress\x12\x12\n" +
+	"\x04port\x18\x01 \x01(\tR\x04port\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12/\n" +
+	"\x05owner\x18\x03 \x01(\x0e2\x19.hoptrace.v1.AddressOwnerR\x05owner\"\xa8\x01\n" +
 	"\x0eAgentDirectory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12H\n" +
 	"\taddresses\x18\x02 \x03(\v2*.hoptrace.v1.AgentDirectory.AddressesEntryR\taddresses\x1a<\n" +
@@ -1313,7 +1506,12 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"collectors\x18\x06 \x03(\v2\x1c.hoptrace.v1.CollectorStatusR\n" +
 	"collectors\x12,\n" +
 	"\x0fserved_duration\x18( \x01(\x03H\x00R\x0eservedDuration\x88\x01\x01B\x12\n" +
-	"\x10_served_durationB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
+	"\x10_served_duration*m\n" +
+	"\fAddressOwner\x12\x1d\n" +
+	"\x19address_owner_unspecified\x10\x00\x12\x11\n" +
+	"\rowned_by_port\x10\x01\x12\x16\n" +
+	"\x12owned_by_other_nic\x10\x02\x12\x13\n" +
+	"\x0fowned_by_no_nic\x10\x03B=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
 
 var (
 	file_hoptrace_v1_commit_proto_rawDescOnce sync.Once
@@ -1327,63 +1525,71 @@ func file_hoptrace_v1_commit_proto_rawDescGZIP() []byte {
 	return file_hoptrace_v1_commit_proto_rawDescData
 }
 
-var file_hoptrace_v1_commit_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_hoptrace_v1_commit_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_hoptrace_v1_commit_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_hoptrace_v1_commit_proto_goTypes = []any{
-	(*CollectorReport)(nil),     // 0: hoptrace.v1.CollectorReport
-	(*AssignmentRequest)(nil),   // 1: hoptrace.v1.AssignmentRequest
-	(*HeldTrace)(nil),           // 2: hoptrace.v1.HeldTrace
-	(*Commit)(nil),              // 3: hoptrace.v1.Commit
-	(*ControllerMessage)(nil),   // 4: hoptrace.v1.ControllerMessage
-	(*Tick)(nil),                // 5: hoptrace.v1.Tick
-	(*Assignment)(nil),          // 6: hoptrace.v1.Assignment
-	(*Removal)(nil),             // 7: hoptrace.v1.Removal
-	(*Refusal)(nil),             // 8: hoptrace.v1.Refusal
-	(*NICLocation)(nil),         // 9: hoptrace.v1.NICLocation
-	(*AgentDirectory)(nil),      // 10: hoptrace.v1.AgentDirectory
-	(*SwitchReport)(nil),        // 11: hoptrace.v1.SwitchReport
-	(*FailedSwitch)(nil),        // 12: hoptrace.v1.FailedSwitch
-	(*ReachedSwitch)(nil),       // 13: hoptrace.v1.ReachedSwitch
-	(*OutageList)(nil),          // 14: hoptrace.v1.OutageList
-	(*SwitchOutage)(nil),        // 15: hoptrace.v1.SwitchOutage
-	(*ControllerHeartbeat)(nil), // 16: hoptrace.v1.ControllerHeartbeat
-	nil,                         // 17: hoptrace.v1.CollectorReport.AddedVotersEntry
-	nil,                         // 18: hoptrace.v1.Tick.ControllerAddressesEntry
-	nil,                         // 19: hoptrace.v1.Tick.AddedVotersEntry
-	nil,                         // 20: hoptrace.v1.Tick.VotersEntry
-	nil,                         // 21: hoptrace.v1.AgentDirectory.AddressesEntry
-	(*CollectorStatus)(nil),     // 22: hoptrace.v1.CollectorStatus
-	(*Interval)(nil),            // 23: hoptrace.v1.Interval
-	(*TraceState)(nil),          // 24: hoptrace.v1.TraceState
+	(AddressOwner)(0),           // 0: hoptrace.v1.AddressOwner
+	(*CollectorReport)(nil),     // 1: hoptrace.v1.CollectorReport
+	(*AssignmentRequest)(nil),   // 2: hoptrace.v1.AssignmentRequest
+	(*HeldTrace)(nil),           // 3: hoptrace.v1.HeldTrace
+	(*Commit)(nil),              // 4: hoptrace.v1.Commit
+	(*ControllerMessage)(nil),   // 5: hoptrace.v1.ControllerMessage
+	(*Tick)(nil),                // 6: hoptrace.v1.Tick
+	(*Assignment)(nil),          // 7: hoptrace.v1.Assignment
+	(*Removal)(nil),             // 8: hoptrace.v1.Removal
+	(*Refusal)(nil),             // 9: hoptrace.v1.Refusal
+	(*NICLocation)(nil),         // 10: hoptrace.v1.NICLocation
+	(*OwnerLookup)(nil),         // 11: hoptrace.v1.OwnerLookup
+	(*PortAddress)(nil),         // 12: hoptrace.v1.PortAddress
+	(*AgentDirectory)(nil),      // 13: hoptrace.v1.AgentDirectory
+	(*SwitchReport)(nil),        // 14: hoptrace.v1.SwitchReport
+	(*FailedSwitch)(nil),        // 15: hoptrace.v1.FailedSwitch
+	(*ReachedSwitch)(nil),       // 16: hoptrace.v1.ReachedSwitch
+	(*OutageList)(nil),          // 17: hoptrace.v1.OutageList
+	(*SwitchOutage)(nil),        // 18: hoptrace.v1.SwitchOutage
+	(*ControllerHeartbeat)(nil), // 19: hoptrace.v1.ControllerHeartbeat
+	nil,                         // 20: hoptrace.v1.CollectorReport.AddedVotersEntry
+	nil,                         // 21: hoptrace.v1.Tick.ControllerAddressesEntry
+	nil,                         // 22: hoptrace.v1.Tick.AddedVotersEntry
+	nil,                         // 23: hoptrace.v1.Tick.VotersEntry
+	nil,                         // 24: hoptrace.v1.AgentDirectory.AddressesEntry
+	(*CollectorStatus)(nil),     // 25: hoptrace.v1.CollectorStatus
+	(*Interval)(nil),            // 26: hoptrace.v1.Interval
+	(*TraceState)(nil),          // 27: hoptrace.v1.TraceState
 }
 var file_hoptrace_v1_commit_proto_depIdxs = []int32{
-	22, // 0: hoptrace.v1.CollectorReport.status:type_name -> hoptrace.v1.CollectorStatus
-	1,  // 1: hoptrace.v1.CollectorReport.assignment_request:type_name -> hoptrace.v1.AssignmentRequest
-	3,  // 2: hoptrace.v1.CollectorReport.commits:type_name -> hoptrace.v1.Commit
-	11, // 3: hoptrace.v1.CollectorReport.switches:type_name -> hoptrace.v1.SwitchReport
-	17, // 4: hoptrace.v1.CollectorReport.added_voters:type_name -> hoptrace.v1.CollectorReport.AddedVotersEntry
-	2,  // 5: hoptrace.v1.AssignmentRequest.traces:type_name -> hoptrace.v1.HeldTrace
-	5,  // 6: hoptrace.v1.ControllerMessage.tick:type_name -> hoptrace.v1.Tick
-	6,  // 7: hoptrace.v1.ControllerMessage.assignments:type_name -> hoptrace.v1.Assignment
-	7,  // 8: hoptrace.v1.ControllerMessage.removals:type_name -> hoptrace.v1.Removal
-	8,  // 9: hoptrace.v1.ControllerMessage.refusals:type_name -> hoptrace.v1.Refusal
-	9,  // 10: hoptrace.v1.ControllerMessage.nic_locations:type_name -> hoptrace.v1.NICLocation
-	10, // 11: hoptrace.v1.ControllerMessage.directory:type_name -> hoptrace.v1.AgentDirectory
-	14, // 12: hoptrace.v1.ControllerMessage.outages:type_name -> hoptrace.v1.OutageList
-	23, // 13: hoptrace.v1.ControllerMessage.served_periods:type_name -> hoptrace.v1.Interval
-	18, // 14: hoptrace.v1.Tick.controller_addresses:type_name -> hoptrace.v1.Tick.ControllerAddressesEntry
-	19, // 15: hoptrace.v1.Tick.added_voters:type_name -> hoptrace.v1.Tick.AddedVotersEntry
-	20, // 16: hoptrace.v1.Tick.voters:type_name -> hoptrace.v1.Tick.VotersEntry
-	24, // 17: hoptrace.v1.Assignment.state:type_name -> hoptrace.v1.TraceState
-	21, // 18: hoptrace.v1.AgentDirectory.addresses:type_name -> hoptrace.v1.AgentDirectory.AddressesEntry
-	12, // 19: hoptrace.v1.SwitchReport.failed:type_name -> hoptrace.v1.FailedSwitch
-	13, // 20: hoptrace.v1.SwitchReport.reached:type_name -> hoptrace.v1.ReachedSwitch
-	15, // 21: hoptrace.v1.OutageList.outages:type_name -> hoptrace.v1.SwitchOutage
-	22, // 22: hoptrace.v1.ControllerHeartbeat.collectors:type_name -> hoptrace.v1.CollectorStatus
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	25, // 0: hoptrace.v1.CollectorReport.status:type_name -> hoptrace.v1.CollectorStatus
+	2,  // 1: hoptrace.v1.CollectorReport.assignment_request:type_name -> hoptrace.v1.AssignmentRequest
+	4,  // 2: hoptrace.v1.CollectorReport.commits:type_name -> hoptrace.v1.Commit
+	14, // 3: hoptrace.v1.CollectorReport.switches:type_name -> hoptrace.v1.SwitchReport
+	11, // 4: hoptrace.v1.CollectorReport.owner_lookups:type_name -> hoptrace.v1.OwnerLookup
+	20, // 5: hoptrace.v1.CollectorReport.added_voters:type_name -> hoptrace.v1.CollectorReport.AddedVotersEntry
+	3,  // 6: hoptrace.v1.AssignmentRequest.traces:type_name -> hoptrace.v1.HeldTrace
+	6,  // 7: hoptrace.v1.ControllerMessage.tick:type_name -> hoptrace.v1.Tick
+	7,  // 8: hoptrace.v1.ControllerMessage.assignments:type_name -> hoptrace.v1.Assignment
+	8,  // 9: hoptrace.v1.ControllerMessage.removals:type_name -> hoptrace.v1.Removal
+	9,  // 10: hoptrace.v1.ControllerMessage.refusals:type_name -> hoptrace.v1.Refusal
+	10, // 11: hoptrace.v1.ControllerMessage.nic_locations:type_name -> hoptrace.v1.NICLocation
+	11, // 12: hoptrace.v1.ControllerMessage.owner_lookups:type_name -> hoptrace.v1.OwnerLookup
+	13, // 13: hoptrace.v1.ControllerMessage.directory:type_name -> hoptrace.v1.AgentDirectory
+	17, // 14: hoptrace.v1.ControllerMessage.outages:type_name -> hoptrace.v1.OutageList
+	26, // 15: hoptrace.v1.ControllerMessage.served_periods:type_name -> hoptrace.v1.Interval
+	21, // 16: hoptrace.v1.Tick.controller_addresses:type_name -> hoptrace.v1.Tick.ControllerAddressesEntry
+	22, // 17: hoptrace.v1.Tick.added_voters:type_name -> hoptrace.v1.Tick.AddedVotersEntry
+	23, // 18: hoptrace.v1.Tick.voters:type_name -> hoptrace.v1.Tick.VotersEntry
+	27, // 19: hoptrace.v1.Assignment.state:type_name -> hoptrace.v1.TraceState
+	12, // 20: hoptrace.v1.OwnerLookup.entries:type_name -> hoptrace.v1.PortAddress
+	0,  // 21: hoptrace.v1.PortAddress.owner:type_name -> hoptrace.v1.AddressOwner
+	24, // 22: hoptrace.v1.AgentDirectory.addresses:type_name -> hoptrace.v1.AgentDirectory.AddressesEntry
+	15, // 23: hoptrace.v1.SwitchReport.failed:type_name -> hoptrace.v1.FailedSwitch
+	16, // 24: hoptrace.v1.SwitchReport.reached:type_name -> hoptrace.v1.ReachedSwitch
+	18, // 25: hoptrace.v1.OutageList.outages:type_name -> hoptrace.v1.SwitchOutage
+	25, // 26: hoptrace.v1.ControllerHeartbeat.collectors:type_name -> hoptrace.v1.CollectorStatus
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_commit_proto_init() }
@@ -1394,19 +1600,20 @@ func file_hoptrace_v1_commit_proto_init() {
 	file_hoptrace_v1_api_proto_init()
 	file_hoptrace_v1_collector_proto_init()
 	file_hoptrace_v1_record_proto_init()
-	file_hoptrace_v1_commit_proto_msgTypes[16].OneofWrappers = []any{}
+	file_hoptrace_v1_commit_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_commit_proto_rawDesc), len(file_hoptrace_v1_commit_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   22,
+			NumEnums:      1,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_hoptrace_v1_commit_proto_goTypes,
 		DependencyIndexes: file_hoptrace_v1_commit_proto_depIdxs,
+		EnumInfos:         file_hoptrace_v1_commit_proto_enumTypes,
 		MessageInfos:      file_hoptrace_v1_commit_proto_msgTypes,
 	}.Build()
 	File_hoptrace_v1_commit_proto = out.File

@@ -318,9 +318,11 @@ type Evidence struct {
 	// With probe: the origins at which no packet of the connection entered, while some did at another.
 	BypassedOriginIndexes []uint32 `protobuf:"varint,70,rep,packed,name=bypassed_origin_indexes,json=bypassedOriginIndexes,proto3" json:"bypassed_origin_indexes,omitempty"`
 	// As in TracePlan.
-	Destinations  []*Destination `protobuf:"bytes,50,rep,name=destinations,proto3" json:"destinations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Destinations []*Destination `protobuf:"bytes,50,rep,name=destinations,proto3" json:"destinations,omitempty"`
+	// A leave has is_at_other_port only because the inventory has not answered whether the port has its destination address.
+	HasUnverifiedPorts bool `protobuf:"varint,60,opt,name=has_unverified_ports,json=hasUnverifiedPorts,proto3" json:"has_unverified_ports,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Evidence) Reset() {
@@ -561,6 +563,13 @@ func (x *Evidence) GetDestinations() []*Destination {
 		return x.Destinations
 	}
 	return nil
+}
+
+func (x *Evidence) GetHasUnverifiedPorts() bool {
+	if x != nil {
+		return x.HasUnverifiedPorts
+	}
+	return false
 }
 
 // Destination is the NICs to which the inventory assigns the destination of a direction.
@@ -1839,7 +1848,7 @@ var File_hoptrace_v1_evidence_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\xc1\n" +
+	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\xf3\n" +
 	"\n" +
 	"\bEvidence\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x10\n" +
@@ -1876,7 +1885,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x0ereply_coverage\x18( \x01(\v2\x1a.hoptrace.v1.ReplyCoverageR\rreplyCoverage\x12;\n" +
 	"\x1aprobe_congested_switch_ids\x18) \x03(\tR\x17probeCongestedSwitchIds\x126\n" +
 	"\x17bypassed_origin_indexes\x18F \x03(\rR\x15bypassedOriginIndexes\x12<\n" +
-	"\fdestinations\x182 \x03(\v2\x18.hoptrace.v1.DestinationR\fdestinationsJ\x04\b\x15\x10\x16\"w\n" +
+	"\fdestinations\x182 \x03(\v2\x18.hoptrace.v1.DestinationR\fdestinations\x120\n" +
+	"\x14has_unverified_ports\x18< \x01(\bR\x12hasUnverifiedPortsJ\x04\b\x15\x10\x16\"w\n" +
 	"\vDestination\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x14\n" +
