@@ -47,20 +47,13 @@ func (f *follower) listCounters() []*replyCounter {
 	return append(slices.Clip(f.translatedCounters), f.ownCounter)
 }
 
-// countTranslatedReplies opens a counter for the addresses of w, unless s has one connection or a counter covers w.
+// countTranslatedReplies opens a counter for the connections that are translated as w is, unless s has one connection or a counter covers w.
 func (a *Agent) countTranslatedReplies(s *sampler, w *watch) {
-	selector := w.connection.replySelector
-	tuple := selector.FirstTuple()
+	tuple := w.connection.replySelector.FirstTuple()
 	if s.selector.IsExact() || slices.ContainsFunc(s.follower.listCounters(), func(c *replyCounter) bool { return c.selector.Matches(&tuple) }) {
 		return
 	}
-	if s.selector.SourcePort == 0 {
-		selector.SourcePort = 0
-	}
-	if s.selector.DestinationPort == 0 {
-		selector.DestinationPort = 0
-	}
-	c := a.openReplyCounter(s, selector)
+	c := a.openReplyCounter(s, s.selector.Reverse().Translate(tuple.Reverse()).Reverse())
 	// The watch includes the request that is being delivered. The subtraction may wrap around.
 	c.initialRequestCount -= w.countRequests()
 	s.follower.translatedCounters = append(s.follower.translatedCounters, c)

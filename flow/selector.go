@@ -31,6 +31,35 @@ func (s Selector) IsExact() bool {
 	return s.Source.IsSingleIP() && s.Destination.IsSingleIP() && (!s.Protocol.HasPorts() || (s.SourcePort != 0 && s.DestinationPort != 0))
 }
 
+// Reverse returns the selector of the replies to the packets of s.
+func (s Selector) Reverse() Selector {
+	s.Source, s.Destination, s.SourcePort, s.DestinationPort = s.Destination, s.Source, s.DestinationPort, s.SourcePort
+	return s
+}
+
+// Translate returns a selector for the packets of s at a hop where one of them has the tuple translated. Behind a NAT, a
+// wildcard has any source port of that address. Behind a load balancer, it has any destination address.
+func (s Selector) Translate(translated Tuple) Selector {
+	exact := translated.Selector()
+	if s.IsExact() {
+		return exact
+	}
+	if !s.Source.Contains(translated.Source) {
+		s.Source, s.SourcePort = exact.Source, 0
+	}
+	if s.SourcePort != translated.SourcePort {
+		s.SourcePort = 0
+	}
+	if !s.Destination.Contains(translated.Destination) {
+		s.Destination = netip.PrefixFrom(translated.Destination, 0).Masked()
+	}
+	if s.DestinationPort != 0 {
+		s.DestinationPort = translated.DestinationPort
+	}
+	s.Protocol = translated.Protocol
+	return s
+}
+
 // FirstTuple returns the tuple with the first address of each prefix, and 0 for a wildcard port.
 func (s Selector) FirstTuple() Tuple {
 	return Tuple{

@@ -64,6 +64,8 @@ type Log struct {
 	// ReceiveTime is the collector's time by which the next batch has arrived. The caller of AddBatch sets it.
 	ReceiveTime time.Duration
 	Owners      Owners
+	// ReplyCounters are added, and given their statuses, by the caller.
+	ReplyCounters []ReplyCounter
 
 	epochs       []*Epoch
 	events       []*pb.Event

@@ -42,6 +42,7 @@ func (s *summarizer) addReplyCoverage() {
 			coverage.UnwatchedDeliveryCount++
 		}
 	}
+	s.addUnmatchedReplies(coverage, origins)
 	for _, origin := range origins {
 		if s.hasWatched(&origin, origins) {
 			coverage.WatchedDeliveryCounts[origin.index] = origin.deliveryCount

@@ -137,6 +137,7 @@ func (l *Log) Seal(evidence *pb.Evidence) *pb.Evidence {
 		balance.FromEpochIndex, balance.ToEpochIndex = newIndexes[balance.GetFromEpochIndex()], newIndexes[balance.GetToEpochIndex()]
 	}
 	hideForeignEvents(sealed)
+	hideReplyCounters(sealed)
 	return sealed
 }
 

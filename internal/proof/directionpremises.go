@@ -138,7 +138,7 @@ var noCountedLoss = premise[directionQuestion]{"NoCountedLoss", pb.InconclusiveR
 // The origin of the replies is added when the last hop reports a delivery. Without it, they have no direction to speak for them.
 var repliesWatched = premise[directionQuestion]{"RepliesWatched", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
 	if q.sample.Direction == pb.Direction_reply {
-		return checkRepliesCovered(q)
+		return checkAllRepliesCovered(q)
 	}
 	if q.IsReleasedFormat() || !q.Evidence.GetTraceReplies() || q.Evidence.GetPacketCap() < 2 || q.hasReplyOrigin() {
 		return fact.Result{}
@@ -216,7 +216,7 @@ var requestsAnswerable = premise[directionQuestion]{"RequestsAnswerable", pb.Inc
 // Behind a source NAT, an origin watches the replies of only one connection of a wildcard.
 var connectionsWatched = premise[directionQuestion]{"ConnectionsWatched", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
 	if q.UsesFormat4Rules() {
-		return checkRepliesCovered(q)
+		return checkAllRepliesCovered(q)
 	}
 	for _, origin := range q.sample.Origins {
 		if q.hasWildcard() && !HasWildcard(origin.GetSelector()) && !q.IsReleasedFormat() {

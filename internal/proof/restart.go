@@ -35,6 +35,13 @@ func (a *Analysis) restartSample(sample *Sample) {
 		if group.State == pb.Fate_discovery || (group.State == pb.Fate_delivered && a.isMarkedAfter(group, later.Restart.Interval.End)) {
 			continue
 		}
+		// A group that spans the restart cannot be divided.
+		if group.State == pb.Fate_delivered && slices.ContainsFunc(sample.Groups, func(kept Group) bool {
+			return kept.State == pb.Fate_delivered && kept.OriginIndex == group.OriginIndex && kept.PacketIDs.First() < findLastID(group.PacketIDs) &&
+				a.isMarkedAfter(&kept, later.Restart.Interval.End)
+		}) {
+			return
+		}
 		for packetID := range group.PacketIDs.All() {
 			if !fact.FindGrant(a.Evidence.GetGrants(), packetID).GetIsDiscovery() {
 				return

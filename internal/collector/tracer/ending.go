@@ -122,7 +122,7 @@ func (t *Tracer) conclude(summary *proof.Prover) bool {
 		t.analyze(summary)
 	}
 	t.lookUpOwners()
-	isSettled, cause := t.isSettled(), t.ending.stopCause
+	isSettled, cause := !t.awaitsReplyCounters() && t.isSettled(), t.ending.stopCause
 	t.wakeAt(t.ending.closeTime + timing.pathTimeout)
 	if !t.ending.isSettled {
 		t.ending.settleTime = t.now

@@ -27,8 +27,13 @@ const (
 
 // followDeliveries acts on the deliveries in a status of s.
 func (t *Tracer) followDeliveries(s *session, deliveries []*pb.Departure) {
+	defer t.readReplyCounters(s, s.status)
 	for _, delivery := range deliveries {
-		switch o := t.findMarker(delivery.GetPacketId()); {
+		o := t.findMarker(delivery.GetPacketId())
+		if o != nil && !o.isReply() && t.phase < attaching {
+			t.addReplyCounters(o, s, delivery)
+		}
+		switch {
 		case o == nil:
 		case o.isReply():
 			t.loss.hasReplyDelivery = true

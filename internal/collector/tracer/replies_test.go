@@ -1,6 +1,7 @@
 package tracer_test
 
 import (
+	"math"
 	"net/netip"
 	"slices"
 	"strings"
@@ -13,7 +14,6 @@ import (
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/collector/tracer"
-	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -196,19 +196,23 @@ func TestStreamAmongManyConnectionsWithholdsNoLoss(t *testing.T) {
 // traceTranslatedFlow returns the verdict for a wildcard whose hop applies translate. Unless streamServer is the zero
 // address, the hop loses a stream from it that has no requests.
 func traceTranslatedFlow(t *testing.T, translate func(*flow.Tuple), streamServer netip.Addr) string {
+	return traceTranslatedConnections(t, translate, streamServer, math.MaxUint16, true)
+}
+
+func traceTranslatedConnections(t *testing.T, translate func(*flow.Tuple), streamServer netip.Addr, connectionCount uint16, followsDeliveries bool) string {
 	n, selector, request := newNetwork(t, true), testTuple.Selector(), testTuple
 	// The network's own flow has another destination port.
 	selector.SourcePort, selector.DestinationPort, request.SourcePort, request.DestinationPort = 0, 8443, 1024, 8443
 	n.plan.TraceReplies, n.plan.Origins[0].Selector = true, selector.Proto()
 	hop := n.switches[0]
 	hop.Close()
-	hop.Agent = agent.New(agent.Config{Datapath: hop, Clock: n, HooksAllPackets: true, ReportsDeliveriesFirst: true, NewEpoch: n.newEpoch})
+	hop.Agent = agent.New(agent.Config{Datapath: hop, Clock: n, HooksAllPackets: true, ReportsDeliveriesFirst: followsDeliveries, NewEpoch: n.newEpoch})
 	forwardPacket := func(input, output flow.Tuple, portName string) {
 		hop.LeaveToPort(hop.ArriveFromPort(0, &agent.Packet{Flow: input, Size: 100}), portName, pb.Link_vm_port, &agent.Packet{Flow: output, Size: 100})
 	}
 	var sendPackets func()
 	sendPackets = func() {
-		request.SourcePort++
+		request.SourcePort = 1024 + (request.SourcePort-1023)%connectionCount
 		translated := request
 		translate(&translated)
 		forwardPacket(request, translated, "server/eth0")
@@ -241,10 +245,16 @@ func TestTranslatedStreamAmongManyConnectionsWithholdsNoLoss(t *testing.T) {
 
 func TestStreamOfABackendWithoutAMarkedRequestWithholdsNoLoss(t *testing.T) {
 	backend := netip.MustParseAddr("203.0.113.7")
-	actual := traceTranslatedFlow(t, func(tuple *flow.Tuple) { tuple.Destination = backend }, backend.Next())
-	expectedfailure.Run(t, "nothing shows that the stream's source is a backend of the flow", func(t testing.TB) {
-		if actual != unwatchedStreamVerdict {
-			t.Errorf("verdict = %s, expected %s", actual, unwatchedStreamVerdict)
+	if actual := traceTranslatedFlow(t, func(tuple *flow.Tuple) { tuple.Destination = backend }, backend.Next()); actual != unwatchedStreamVerdict {
+		t.Errorf("verdict = %s, expected %s", actual, unwatchedStreamVerdict)
+	}
+}
+
+func TestTranslatedStreamAtAnAgentThatDoesNotFollowDeliveriesWithholdsNoLoss(t *testing.T) {
+	translate := func(tuple *flow.Tuple) { tuple.Source = netip.MustParseAddr("203.0.113.7") }
+	for streamServer, expected := range map[netip.Addr]string{{}: "no_loss, no_loss", testTuple.Destination: unwatchedStreamVerdict} {
+		if actual := traceTranslatedConnections(t, translate, streamServer, 4, false); actual != expected {
+			t.Errorf("streamServer %s: verdict = %s, expected %s", streamServer, actual, expected)
 		}
-	})
+	}
 }

@@ -27,7 +27,7 @@ type subscription struct {
 
 func (t *Tracer) getDesiredSubscription(s *session) subscription {
 	desired := subscription{
-		flushInterval: timing.slowFlushInterval, leaseEnd: t.computeAttachmentEnd(), counterCount: len(s.counters),
+		flushInterval: timing.slowFlushInterval, leaseEnd: t.computeAttachmentEnd(), counterCount: len(s.counters) + s.replyCounterCount,
 		reportsDepartures: s.departureTime != unset, recordLimit: t.admission.recordLimit, release: s.release,
 	}
 	switch {
@@ -175,6 +175,7 @@ func (t *Tracer) buildSubscribe(s *session) *pb.Subscribe {
 			request.Samplers = append(request.Samplers, t.buildSampler(o))
 		}
 	}
+	request.Samplers = append(request.Samplers, t.buildReplyCounters(s)...)
 	return request
 }
 

@@ -20,6 +20,7 @@ type session struct {
 	isHint bool
 	// hasForwarded and hasDelivered are set once a status of any epoch has told of marks that left for a tunnel or a port.
 	hasForwarded, hasDelivered bool
+	replyCounterCount          int
 
 	// status is the latest one, received at statusTime; epoch is its epoch in the log.
 	status      *pb.HopStatus

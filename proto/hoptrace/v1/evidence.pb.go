@@ -645,8 +645,13 @@ type ReplyCoverage struct {
 	HasOmittedOrigins bool `protobuf:"varint,3,opt,name=has_omitted_origins,json=hasOmittedOrigins,proto3" json:"has_omitted_origins,omitempty"`
 	// The marked replies whose records show them to be of another flow, as in Trail.packet_ids. No trail has them.
 	ForeignPacketIds []byte `protobuf:"bytes,4,opt,name=foreign_packet_ids,json=foreignPacketIds,proto3" json:"foreign_packet_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The estimated share of the replies that were counted and that no origin matched, and the switch at which most entered.
+	UnmatchedShare    float64 `protobuf:"fixed64,5,opt,name=unmatched_share,json=unmatchedShare,proto3" json:"unmatched_share,omitempty"`
+	UnmatchedSwitchId string  `protobuf:"bytes,6,opt,name=unmatched_switch_id,json=unmatchedSwitchId,proto3" json:"unmatched_switch_id,omitempty"`
+	// A switch at which such replies can enter, and which did not count them.
+	UncountedSwitchId string `protobuf:"bytes,7,opt,name=uncounted_switch_id,json=uncountedSwitchId,proto3" json:"uncounted_switch_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplyCoverage) Reset() {
@@ -705,6 +710,27 @@ func (x *ReplyCoverage) GetForeignPacketIds() []byte {
 		return x.ForeignPacketIds
 	}
 	return nil
+}
+
+func (x *ReplyCoverage) GetUnmatchedShare() float64 {
+	if x != nil {
+		return x.UnmatchedShare
+	}
+	return 0
+}
+
+func (x *ReplyCoverage) GetUnmatchedSwitchId() string {
+	if x != nil {
+		return x.UnmatchedSwitchId
+	}
+	return ""
+}
+
+func (x *ReplyCoverage) GetUncountedSwitchId() string {
+	if x != nil {
+		return x.UncountedSwitchId
+	}
+	return ""
 }
 
 // CountBalance compares the flow counters at two points, between marked packets that both logged.
@@ -1890,12 +1916,15 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\vDestination\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x14\n" +
-	"\x05ports\x18\x03 \x03(\tR\x05ports\"\xdf\x01\n" +
+	"\x05ports\x18\x03 \x03(\tR\x05ports\"\xe8\x02\n" +
 	"\rReplyCoverage\x126\n" +
 	"\x17watched_delivery_counts\x18\x01 \x03(\rR\x15watchedDeliveryCounts\x128\n" +
 	"\x18unwatched_delivery_count\x18\x02 \x01(\rR\x16unwatchedDeliveryCount\x12.\n" +
 	"\x13has_omitted_origins\x18\x03 \x01(\bR\x11hasOmittedOrigins\x12,\n" +
-	"\x12foreign_packet_ids\x18\x04 \x01(\fR\x10foreignPacketIds\"\xe3\x04\n" +
+	"\x12foreign_packet_ids\x18\x04 \x01(\fR\x10foreignPacketIds\x12'\n" +
+	"\x0funmatched_share\x18\x05 \x01(\x01R\x0eunmatchedShare\x12.\n" +
+	"\x13unmatched_switch_id\x18\x06 \x01(\tR\x11unmatchedSwitchId\x12.\n" +
+	"\x13uncounted_switch_id\x18\a \x01(\tR\x11uncountedSwitchId\"\xe3\x04\n" +
 	"\fCountBalance\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12-\n" +
 	"\x05scope\x18\x02 \x01(\x0e2\x17.hoptrace.v1.CountScopeR\x05scope\x12\x1b\n" +

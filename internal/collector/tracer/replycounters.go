@@ -1,0 +1,122 @@
+package tracer
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/evidence"
+	"github.com/curiocloud/hoptrace/internal/fact"
+	"github.com/curiocloud/hoptrace/internal/proof"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// No origin matches the replies that enter at another gateway, or those of an unmarked connection at an agent that does not
+// follow deliveries. A reply counter, which is a sampler without grants, shows whether there are any.
+
+// maxReplyCounterCount bounds those at one switch. With maxSwitchOriginCount it is the samplers that an agent has for a trace.
+const maxReplyCounterCount = 16
+
+// addReplyCounters adds the counters that the delivery of a packet of marker at s calls for.
+func (t *Tracer) addReplyCounters(marker *origin, s *session, delivery *pb.Departure) {
+	isExternal := delivery.GetPeer() == agent.ExternalPortName
+	if t.plan.GetProbe() || (!isExternal && t.canFollowDeliveries(s)) {
+		return
+	}
+	tuple, tupleErr := flow.TupleFromProto(delivery.GetFlow())
+	forward, selectorErr := flow.SelectorFromProto(marker.GetSelector())
+	if tupleErr != nil || selectorErr != nil {
+		return
+	}
+	counter := evidence.ReplyCounter{SwitchID: s.switchID, Port: delivery.GetPeer(), Selector: forward.Translate(tuple).Reverse()}
+	isTranslated := !forward.Source.IsSingleIP() || !forward.Destination.IsSingleIP() || !forward.Matches(&tuple)
+	if isTranslated && forward.IsExact() {
+		counter.EchoIdentifier = delivery.GetEchoIdentifier()
+	}
+	// A filter asks only for the connections whose requests pass it.
+	if isTranslated && !forward.IsExact() && !t.canFollowDeliveries(s) && marker.GetFilter() == nil {
+		t.addReplyCounter(counter)
+	}
+	for _, group := range t.plan.GetFailoverGroups() {
+		if !isExternal || !slices.Contains(group.GetSwitchIds(), s.switchID) {
+			continue
+		}
+		for _, counter.SwitchID = range group.GetSwitchIds() {
+			if counter.IsAtOtherGateway = true; counter.SwitchID != s.switchID {
+				t.addReplyCounter(counter)
+			}
+		}
+	}
+}
+
+func (t *Tracer) addReplyCounter(added evidence.ReplyCounter) {
+	// Every driver of the trace derives the same ID.
+	added.ID = xxhash.Sum64String(fmt.Sprint(added.Port, added.Selector, added.EchoIdentifier)) | evidence.MinReplyCounterID
+	if slices.ContainsFunc(t.log.ReplyCounters, func(other evidence.ReplyCounter) bool {
+		return other.ID == added.ID && other.SwitchID == added.SwitchID
+	}) {
+		return
+	}
+	if s := t.openSession(added.SwitchID); s.replyCounterCount == maxReplyCounterCount {
+		t.hasOmittedOrigins = true
+	} else {
+		s.replyCounterCount++
+		t.log.ReplyCounters = append(t.log.ReplyCounters, added)
+	}
+}
+
+// buildReplyCounters returns the requests for the reply counters of s.
+func (t *Tracer) buildReplyCounters(s *session) (samplers []*pb.Sampler) {
+	for _, counter := range t.log.ReplyCounters {
+		if counter.SwitchID == s.switchID {
+			samplers = append(samplers, &pb.Sampler{
+				SamplerId: counter.ID, Port: counter.Port, Selector: counter.Selector.Proto(), EchoIdentifier: counter.EchoIdentifier, Stop: t.phase >= attaching,
+				MarksPerSecond: t.plan.GetMarksPerSecond(), Lease: int64(t.deadline - t.now), Window: int64(t.plan.GetWindow().AsDuration()),
+			})
+		}
+	}
+	return samplers
+}
+
+// awaitsReplyCounters asks for the readings that the verdict needs after the end of marking, and reports whether one is worth waiting for.
+func (t *Tracer) awaitsReplyCounters() (isWaiting bool) {
+	if t.phase != proving || len(t.log.ReplyCounters) == 0 ||
+		(!proof.HasWildcard(t.origins[0].GetSelector()) && t.hasOrigin(func(o *origin) bool {
+			return o.isReply() && o.closeState == pb.SamplerState_sampler_cap_reached && o.hasMatched
+		})) {
+		return false
+	}
+	for _, counter := range t.log.ReplyCounters {
+		s := t.openSession(counter.SwitchID)
+		sampler, dueTime := counter.FindStatus(s.status.GetSamplers()), t.ending.closeTime
+		if sampler.GetState() == pb.SamplerState_sampler_open {
+			if remainingTime := proof.MinReplyWatchDuration - time.Duration(s.status.GetReplyTime()-sampler.GetOpenTime()); remainingTime > 0 {
+				dueTime = max(dueTime, s.statusTime+remainingTime)
+			}
+		}
+		if !fact.IsClosed(sampler.GetState()) && s.state != pb.ArmState_unreachable && !s.hasAnswered(dueTime) && t.now < t.ending.closeTime+timing.pathTimeout {
+			s.requestStatus(dueTime)
+			isWaiting = true
+		}
+	}
+	return isWaiting
+}
+
+// readReplyCounters keeps the readings in status. The replies of one connection get an origin where they enter.
+func (t *Tracer) readReplyCounters(s *session, status *pb.HopStatus) {
+	for index := range t.log.ReplyCounters {
+		counter := &t.log.ReplyCounters[index]
+		if counter.SwitchID != s.switchID {
+			continue
+		}
+		if counter.AddStatus(status); counter.MatchedCount > 0 && !proof.HasWildcard(t.origins[0].GetSelector()) {
+			t.proposeReplyOrigin(&pb.Origin{
+				Direction: pb.Direction_reply, SwitchId: s.switchID, Port: counter.Port, Selector: counter.Selector.Proto(), EchoIdentifier: counter.EchoIdentifier,
+			})
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package evidence
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/proof"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// MinReplyCounterID separates the IDs of reply counters from the indexes of origins.
+const MinReplyCounterID = 1 << 63
+
+// ReplyCounter is a sampler without grants. It counts the replies at a port, whether an origin matches them or not.
+type ReplyCounter struct {
+	ID             uint64
+	SwitchID, Port string
+	Selector       flow.Selector
+	EchoIdentifier uint32
+	// IsAtOtherGateway is set if the requests left at another switch.
+	IsAtOtherGateway bool
+	// MatchedCount packets matched from openTime to readTime, on the clock of epoch. That is 0 until the counter has opened.
+	MatchedCount       uint64
+	epoch              uint64
+	openTime, readTime int64
+	state              pb.SamplerState
+}
+
+// FindStatus returns the member of samplers that describes c, or nil.
+func (c *ReplyCounter) FindStatus(samplers []*pb.SamplerStatus) *pb.SamplerStatus {
+	if index := slices.IndexFunc(samplers, func(sampler *pb.SamplerStatus) bool { return sampler.GetSamplerId() == c.ID }); index >= 0 {
+		return samplers[index]
+	}
+	return nil
+}
+
+// AddStatus takes the reading of c from status. A restart does not erase one that shows replies.
+func (c *ReplyCounter) AddStatus(status *pb.HopStatus) {
+	sampler := c.FindStatus(status.GetSamplers())
+	if sampler == nil {
+		return
+	}
+	if c.state = sampler.GetState(); c.epoch != status.GetEpoch() && c.MatchedCount == 0 && (sampler.OpenTime != nil || c.state == pb.SamplerState_sampler_open) {
+		// An agent of protocol 1 reports no times.
+		c.epoch, c.openTime, c.readTime = status.GetEpoch(), cmp.Or(sampler.GetOpenTime(), status.GetReplyTime()), math.MinInt64
+	}
+	if c.epoch == status.GetEpoch() {
+		c.MatchedCount, c.readTime = max(c.MatchedCount, sampler.GetMatchedCount()), max(c.readTime, cmp.Or(sampler.GetCloseTime(), status.GetReplyTime()))
+	}
+}
+
+// addUnmatchedReplies records in coverage the replies that only a counter matched, and the counters that may have missed some.
+func (s *summarizer) addUnmatchedReplies(coverage *pb.ReplyCoverage, origins []replyOrigin) {
+	var watchedRate, unmatchedRate, largestRate float64
+	for _, origin := range origins {
+		watchedRate += origin.estimateRate(0)
+	}
+	// One connection enters at one gateway.
+	needsEveryCounter := watchedRate == 0 || proof.HasWildcard(s.evidence.Origins[0].GetSelector())
+	for _, counter := range s.log.ReplyCounters {
+		rate := float64(counter.MatchedCount) / float64(max(1, counter.readTime-counter.openTime))
+		for _, origin := range origins {
+			if origin.GetSwitchId() != counter.SwitchID || origin.GetPort() != counter.Port || origin.MatchedCount == 0 {
+				continue
+			}
+			// A follower counts for itself. The count of any other origin may be short of its rate by a packet.
+			if rate -= origin.estimateRate(1); origin.GetFollowsDeliveries() || origin.selector == counter.Selector {
+				rate = 0
+			}
+		}
+		if unmatchedRate += max(0, rate); rate > largestRate {
+			coverage.UnmatchedSwitchId, largestRate = counter.SwitchID, rate
+		}
+		if needsEveryCounter && !s.hasCounted(&counter, origins) {
+			coverage.UncountedSwitchId = counter.SwitchID
+		}
+	}
+	if unmatchedRate > 0 {
+		coverage.UnmatchedShare = unmatchedRate / (unmatchedRate + watchedRate)
+	}
+}
+
+// estimateRate returns the packets that o matched in a nanosecond, had it matched addedCount more.
+func (o *replyOrigin) estimateRate(addedCount uint64) float64 {
+	if o.PacketRate > 0 {
+		return o.PacketRate * float64(o.MatchedCount+addedCount) / float64(o.MatchedCount)
+	}
+	return float64(o.MatchedCount+addedCount) / float64(max(1, o.WindowUsed))
+}
+
+// hasCounted reports whether counter, or an origin in its place, would have shown replies at its port.
+func (s *summarizer) hasCounted(counter *ReplyCounter, origins []replyOrigin) bool {
+	switch {
+	case counter.MatchedCount > 0 || counter.state == pb.SamplerState_sampler_port_not_found || counter.state == pb.SamplerState_sampler_port_removed:
+		return true
+	case slices.ContainsFunc(origins, func(origin replyOrigin) bool {
+		return origin.GetSwitchId() == counter.SwitchID && origin.GetPort() == counter.Port && origin.GetFollowsDeliveries() && origin.MatchedCount > 0
+	}):
+		return true
+	case counter.epoch == 0 || !counter.IsAtOtherGateway:
+		return counter.epoch != 0
+	case counter.readTime-counter.openTime < int64(proof.MinReplyWatchDuration):
+		return false
+	}
+	openTime := s.log.FindEpoch(counter.SwitchID, counter.epoch).clock.Latest(counter.openTime)
+	for packetID := range s.listPackets {
+		if last := &s.packets[packetID][len(s.packets[packetID])-1]; s.log.traits[last.eventIndex].isDelivery && s.getClock(last).Earliest(last.time) >= openTime {
+			return true
+		}
+	}
+	return false
+}
+
+// hideReplyCounters removes their statuses from sealed. Other tenants may share the addresses that they count.
+func hideReplyCounters(sealed *pb.Evidence) {
+	isCounter := func(sampler *pb.SamplerStatus) bool { return sampler.GetSamplerId() >= MinReplyCounterID }
+	for _, hop := range sealed.GetHops() {
+		hop.Samplers = slices.DeleteFunc(hop.Samplers, isCounter)
+	}
+	for _, epoch := range sealed.GetEpochs() {
+		if watermark := epoch.GetWatermark(); watermark != nil {
+			watermark.Samplers = slices.DeleteFunc(watermark.Samplers, isCounter)
+		}
+	}
+}
