@@ -18,11 +18,20 @@ import (
 // A restore waits up to cleanupIntervalCount intervals for the other controllers to remove the segments of failed ones.
 const cleanupIntervalCount = 30
 
-// restoreAttempts has the archive IDs of the failed restores into this store, and last that of the latest restore. A
-// failed one was never served, and has only copies of a backup and of surviving segments.
+// restoreAttempts has the archive IDs of the failed restores into this store, and last that of the latest restore.
 type restoreAttempts []uint64
 
 func (r restoreAttempts) listFailed() restoreAttempts { return r[:max(len(r)-1, 0)] }
+
+// selectUnverified returns the attempts whose files confirm that they did not finish. A store that was rolled back may
+// have forgotten that one did, and then archived further traces.
+func (r restoreAttempts) selectUnverified(files []*survivor) restoreAttempts {
+	return slices.DeleteFunc(r, func(archiveID uint64) bool {
+		return slices.ContainsFunc(files, func(file *survivor) bool {
+			return file.info.GetArchiveId() == archiveID && (file.isDamaged || file.isVerified())
+		})
+	})
+}
 
 func (r restoreAttempts) hasFile(name string) bool {
 	named, isValid := segment.ParseName(name)

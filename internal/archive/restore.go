@@ -136,10 +136,11 @@ func (r *restoreSession) begin(ctx context.Context, ranges layout.TagRanges) err
 		return err
 	}
 	// This precedes the first write, so that a controller that does not answer leaves the store unchanged.
-	if r.survivors, err = r.listSurvivors(ctx, ranges); err != nil {
+	if r.survivors, err = r.listSurvivors(ctx); err != nil {
 		return fmt.Errorf("look for surviving segments: %w", convertError(err))
 	}
-	r.survivors = slices.DeleteFunc(r.survivors, func(source *survivor) bool { return r.failedAttempts.hasFile(source.file.Name) })
+	r.failedAttempts = r.failedAttempts.selectUnverified(r.survivors)
+	r.survivors = selectRelatedSurvivors(r.survivors, ranges)
 	reads := append(layout.NewTagRangeReads(), clientv3.OpGet(layout.FormatKey))
 	writes := []clientv3.Op{layout.NewPrefixRange(layout.DataPrefix).NewDelete(), layout.NewPrefixRange(layout.EnrolmentPrefix).NewDelete(), clientv3.OpPut(layout.FormatKey, r.format)}
 	if response, err = r.store.Execute(ctx, kv.BulkWrite, kv.NewTxn(append([]clientv3.Op{clientv3.OpTxn(conditions, writes, nil)}, reads...)...)); err != nil {

@@ -25,8 +25,12 @@ type survivor struct {
 	isDamaged bool
 }
 
-// listSurvivors returns the segments, in any location, of the lifetimes that are related to those in ranges, the oldest first.
-func (a *Archive) listSurvivors(ctx context.Context, ranges layout.TagRanges) ([]*survivor, error) {
+func (s *survivor) isVerified() bool {
+	return !s.isDamaged && (!s.info.GetIsUnverified() || s.info.GetRewriteNumber() > 0)
+}
+
+// listSurvivors returns the segments in any location, the oldest first.
+func (a *Archive) listSurvivors(ctx context.Context) ([]*survivor, error) {
 	if current, _ := a.view.get(); current != nil {
 		if err := a.checkOtherDisks(current); err != nil {
 			return nil, fmt.Errorf("%w: %w", objects.ErrUnavailable, err)
@@ -54,6 +58,11 @@ func (a *Archive) listSurvivors(ctx context.Context, ranges layout.TagRanges) ([
 	slices.SortFunc(survivors, func(a, b *survivor) int {
 		return cmp.Or(cmp.Compare(a.info.GetArchiveId(), b.info.GetArchiveId()), cmp.Compare(a.info.GetFirstPosition(), b.info.GetFirstPosition()))
 	})
+	return survivors, nil
+}
+
+// selectRelatedSurvivors returns those of the lifetimes that are related to the ones in ranges.
+func selectRelatedSurvivors(survivors []*survivor, ranges layout.TagRanges) []*survivor {
 	isRelated := findRelatedArchives(survivors, ranges)
 	isIntact := map[string]bool{}
 	for _, source := range survivors {
@@ -61,7 +70,7 @@ func (a *Archive) listSurvivors(ctx context.Context, ranges layout.TagRanges) ([
 	}
 	return slices.DeleteFunc(survivors, func(source *survivor) bool {
 		return !isRelated[source.info.GetArchiveId()] || source.isDamaged && isIntact[source.file.Name]
-	}), nil
+	})
 }
 
 // findRelatedArchives returns the IDs of the lifetimes in ranges, and of those that a finished restore has made from a
@@ -73,8 +82,8 @@ func findRelatedArchives(survivors []*survivor, ranges layout.TagRanges) map[uin
 	}
 	// An unfinished restore may have copied corrupt records. Only a finished one has its last segment, or a rewritten one.
 	for _, source := range survivors {
-		if info := source.info; !source.isDamaged && (!info.GetIsUnverified() || info.GetRewriteNumber() > 0) {
-			isVerified[info.GetArchiveId()] = true
+		if source.isVerified() {
+			isVerified[source.info.GetArchiveId()] = true
 		}
 	}
 	for _, source := range survivors {

@@ -66,7 +66,7 @@ func (s *Server) getOfflineReport() report {
 	// The callers are listed afterwards, so that they include those of the whole period.
 	isDiscovering := time.Since(s.listenTime) < discoveryPeriod
 	return report{
-		Name: s.config.getName(), ProcessID: *s.processID.Load(), Disk: s.disk.Load().state,
+		Name: s.config.getName(), ProcessID: *s.processID.Load(), Disk: s.disk.Load().state, SavedIndexes: s.progress.getSavedIndexes(),
 		InitialCluster: s.config.InitialCluster, Callers: s.callers.list(), AddedVoters: s.reportedVoters.list(), IsDiscovering: isDiscovering,
 	}
 }
@@ -79,12 +79,11 @@ func (s *Server) serveReport(writer http.ResponseWriter, httpRequest *http.Reque
 	answer, running := s.getOfflineReport(), s.getRunning()
 	s.recordCaller(request.caller, running)
 	if running != nil {
-		answer = report{Name: answer.Name, ProcessID: answer.ProcessID, IsRunning: true, Founding: running.founding}
+		answer = report{Name: answer.Name, ProcessID: answer.ProcessID, SavedIndexes: answer.SavedIndexes, IsRunning: true, Founding: running.founding}
 		if err := s.completeReport(httpRequest.Context(), running.etcd, request, &answer); err != nil {
 			return err
 		}
 	}
-	answer.SavedIndexes = s.progress.getSavedIndexes()
 	return json.NewEncoder(writer).Encode(answer)
 }
 
