@@ -109,7 +109,7 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 		balance.EnteredCount += uint64(enteredCount)
 		balance.MissingCount += uint64(min(missingCount, enteredCount))
 		recentCount := max(0, anchoredMissingCount-s.countLost(run, scope))
-		if balance.RecentCount += uint64(recentCount); tailMissingCount > 0 && s.measureDelay(last) > maxOrderedDelay {
+		if balance.RecentCount += uint64(recentCount); tailMissingCount > 0 && s.mayHaveOvertakenLast(run, tailMissingCount) {
 			// They may have overtaken the last anchor.
 			balance.RecentCount += uint64(tailMissingCount)
 		}

@@ -73,6 +73,9 @@ func (s *summarizer) checkMarks(vanished []passage) {
 		case !link.hasDuplicates && (link.isStripping || link.balance.showsStripping()):
 			link.setMarkChecks(pb.MarkCheck_marks_stripped)
 			continue
+		case s.hasUnmarkedStandby(link):
+			link.setMarkChecks(pb.MarkCheck_marks_unchecked)
+			continue
 		case (link.mayStrip || (link.hasCounts && !link.showsLoss() && (!isLossy || !link.balance.explainsMarks()))) && !s.showsOverflowLoss(link):
 			link.setMarkChecks(pb.MarkCheck_marks_unchecked)
 		default:

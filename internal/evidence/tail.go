@@ -79,6 +79,15 @@ func (s *summarizer) measureTail(run *anchoredRun) tail {
 	return tail{overdueCount: end.overdueCount - 1 - sentCount*lag/max(lag, sent.time-anchor.from.time), dueTime: end.dueTime}
 }
 
+// mayHaveOvertakenLast reports whether packetCount packets that followed the last anchor of run may have arrived before it.
+func (s *summarizer) mayHaveOvertakenLast(run *anchoredRun, packetCount int64) bool {
+	first, last := run.passages[0], run.getLastAnchor()
+	delay := s.measureDelay(last)
+	// The flow may have doubled its rate.
+	maxCount := fact.MinCountedLoss + 2*subtractCounts(last.from.flowCount, first.from.flowCount)*delay/max(1, last.from.time-first.from.time)
+	return delay > maxOrderedDelay || (delay > maxEvidentDelay && packetCount <= maxCount)
+}
+
 // measureLongestDelay returns the longest time that one of the last anchors of run provably took.
 func (s *summarizer) measureLongestDelay(run *anchoredRun) (longest int64) {
 	const anchorCount = 32
@@ -110,6 +119,8 @@ func (s *summarizer) attributeTail(balance *pb.CountBalance, anchor passage, end
 	case balance.GetScope() == pb.CountScope_link_scope && deficit+end.overdueCount > 0 &&
 		(s.hasOtherReceiver(anchor) || (!sums.hasSurplus && deficit >= fact.MinCountedLoss && s.countBypassed(anchor) >= deficit)):
 		sums.reroutedCount, end.overdueCount = sums.reroutedCount+deficit+end.overdueCount, 0
+	case balance.GetScope() == pb.CountScope_link_scope && deficit > 0 && s.mayHaveLostAddress(anchor):
+		balance.UnaccountedCount += uint64(deficit)
 	case balance.GetScope() == pb.CountScope_link_scope:
 		sums.linkTailCount += deficit
 		return deficit

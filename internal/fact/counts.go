@@ -75,7 +75,7 @@ func (s *Set) CheckNoCountedLoss(direction pb.Direction) Result {
 	if isOnLink := cause.PeerID != ""; (s.UsesFormat4Rules() && isOnLink) || (sums.isPartial && (!s.UsesFormat4Rules() || missingCount > 0)) {
 		missingCount = max(missingCount, locatedCount)
 	}
-	if s.UsesFormat4Rules() && !sums.isComplete {
+	if s.UsesFormat4Rules() && (!sums.isComplete || sums.mostUnaccounted.GetScope() == pb.CountScope_link_scope) {
 		unaccountedCount = sums.unaccountedCount
 	}
 	lostCount := max(sums.missingCount-min(sums.missingCount, sums.recentCount), min(missingCount, locatedCount))
@@ -86,6 +86,9 @@ func (s *Set) CheckNoCountedLoss(direction pb.Direction) Result {
 		return s.awaitReading(sums.awaited)
 	case isLoss(missingCount):
 		return failUnaccounted(nil, "%d of its flow's packets were lost or late when it ended%s", missingCount, s.describePosition(sums.mostMissing))
+	case isLoss(missingCount+unaccountedCount) && sums.mostUnaccounted.GetScope() == pb.CountScope_link_scope:
+		return failUnaccounted(nil, "%d of its flow's packets were lost or late when it ended, or went to a standby%s",
+			missingCount+unaccountedCount, s.describePosition(sums.mostUnaccounted))
 	case isLoss(missingCount + unaccountedCount):
 		return failUnaccounted(s.Epochs[sums.mostUnaccounted.GetFromEpochIndex()].Hop,
 			"it dropped or rerouted packets that came after the last mark (%d)", sums.mostUnaccounted.GetUnaccountedCount())

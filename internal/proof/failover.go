@@ -23,7 +23,7 @@ func (q *packetQuestion) checkFailoverGroups() (first fact.Result) {
 			result = q.CheckRecordsComplete(q.CheckArmed(hop, q.transit, q.getArrival().End).Epoch, q.transit)
 		}
 		// The other reasons would say that the packets were sent to the switch.
-		if result.Cause != nil && result.Cause.Kind != fact.Restarted && result.Cause.Kind != fact.TracerDown {
+		if result.Cause != nil && !slices.Contains([]fact.Kind{fact.Restarted, fact.TracerDown, fact.Unarmed, fact.Refused}, result.Cause.Kind) {
 			result.Cause = nil
 		}
 		if result.State == fact.Fails {

@@ -10,4 +10,5 @@
 
 **Failed attempt.** Using only readings from before the receiver's last found none, because all hops are read at once.
 
-**Still open.** If the old switch is the last hop, no later counter exists. The standby would have to count the flow before any mark reaches it.
+**The last hop.** If no later counter exists, nothing shows where the packets went. When a receiver with a failover group has stopped counting, they now give `sample_incomplete`, which says that they may
+have gone to a standby. `TestTakeoverOfTheLastHopIsNoCountedLoss` shows it. The cost is that a link to a gateway which fails after the last mark has that reason too, in place of `unsampled_loss`.

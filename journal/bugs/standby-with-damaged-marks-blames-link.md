@@ -8,4 +8,4 @@
 
 **Test.** `TestLinkIsNotNamedIfAStandbyGetsOnlyDamagedMarks`.
 
-**Still open.** An agent of 0.2.0 does not set the flag, and a standby that gets only stripped marks reports nothing.
+**Later.** An agent of 0.2.0 does not set the flag; [counters](standby-without-marks-blames-link.md) cover that.

@@ -10,6 +10,8 @@
 
 **Test.** `TestSavedSchedules` (`unsampled-loss-1`, `-2`, `mark-lost-1`), and `TestRegressions/late-first-mark-on-uncertain-clocks`.
 
+A last mark that takes 20 to 100 ms can be overtaken too, so a deficit after it counts as lost only beyond what the flow sends in that time (`TestRegressions/last-mark-is-overtaken`).
+
 **Cost.** With very uncertain clocks, counted loss is `sample_incomplete`.
 
 **Failed attempts.** All three schedules passed by chance once the first mark came earlier. Other seeds showed that the causes were still there.

@@ -173,6 +173,7 @@ func (t *Tracer) analyze(summary *proof.Prover) {
 			}
 		}
 	}
+	r.linkFailureTime, r.hasLinkFailure = findLinkFailure(analysis)
 	t.awaitSilentLinks(analysis)
 	t.awaitUncountedLinks(analysis)
 	for _, balance := range summary.Evidence.GetBalances() {
@@ -187,7 +188,6 @@ func (t *Tracer) analyze(summary *proof.Prover) {
 		return
 	}
 	t.noteMissingPackets(missingCount)
-	r.linkFailureTime, r.hasLinkFailure = findLinkFailure(analysis)
 	r.earlyEnd = t.findEarlyEnd(analysis)
 }
 

@@ -108,8 +108,9 @@ func isUnchecked(group *proof.Group) bool {
 // readUncountedLinks reads the sender so that every third reading follows another by just over the transit bound. The
 // counts of an interval need a reading of the receiver before its start and one after its end, so those alternate.
 func (t *Tracer) readUncountedLinks() {
-	if t.phase != marking {
+	if t.countStandbys(); t.phase != marking {
 		t.watchLateArrivals()
+		t.readStandbys()
 	}
 	for _, link := range t.countedLinks {
 		// While marking goes on, a later mark can still void a proof, and the readings beside marks prove the most.

@@ -116,9 +116,6 @@ func (g *generator) removeConflictingFaults() {
 		case vswitch.FaultDuplicate, vswitch.FaultFragment:
 			// In a loop they would double a packet at every turn.
 			return hasOther(func(other *vswitch.Fault) bool { return other.Kind == vswitch.FaultLoop })
-		case vswitch.FaultTakeover:
-			// A standby learns of a flow only from its marks.
-			return hasOther(stripsOnLink) || hasOther(func(other *vswitch.Fault) bool { return other.Kind == vswitch.FaultCorruptMark })
 		default:
 			// No count tells which marks a link stripped if it also loses packets.
 			return isPartialStripping(injected) && hasOther(losesOnLink)

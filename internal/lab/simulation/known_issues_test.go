@@ -61,16 +61,10 @@ func TestLosslessLinkIsNeverNamed(t *testing.T) {
 				"network-fault kind=takeover switch_id=a id=move-2 on_link next_hop=r2 receiver=r1\n",
 			expectedCause: "site between a and r",
 		},
-		"the link to the old switch is named if its standby gets only stripped marks": {
-			script: "flow to_outside packets_per_second=10\n stage switch_ids=a\n stage switch_ids=g1 standby_id=g2\n" + forwardTraceLine +
-				"network-fault kind=takeover switch_id=a id=move on_link flows=1 next_hop=g1 receiver=g2\n",
-			trigger: "network-fault kind=strip_mark switch_id=a id=strip on_link\n", expectedCause: "site between a and g1",
-		},
-		"after a takeover of the last hop that no mark shows, counts give unsampled_loss": {
-			script: "flow to_outside packets_per_second=50\n stage switch_ids=a\n stage switch_ids=g1 standby_id=g2\n" +
-				"trace tag=1 submit_time=8s packet_cap=300 marks_per_second=0.1 window=20s deadline=2m\n" +
-				"node-fault kind=pause_collector node=collector-0 start=9s end=80s\n",
-			trigger: "network-fault kind=takeover switch_id=a id=move on_link next_hop=g1 receiver=g2 start=20s\n", expectedCause: `the reason unsampled_loss at "g1" is untrue`,
+		"the link to the old switch is named if its standby gets only stripped marks, and the flow ends before it counts": {
+			script: "flow to_outside packets_per_second=10 end=13s\n stage switch_ids=a\n stage switch_ids=g1 standby_id=g2\n" + forwardTraceLine +
+				formatLinkFault("takeover", "next_hop=g1 receiver=g2 start=12s"),
+			trigger: formatLinkFault("strip_mark", "start=12s"), expectedCause: "site between a and g1",
 		},
 	})
 }

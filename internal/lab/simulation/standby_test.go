@@ -1,6 +1,9 @@
 package simulation
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 // expectNoFailures runs script with seedCount seeds from firstSeed on.
 func expectNoFailures(t *testing.T, script string, firstSeed, seedCount uint64) {
@@ -18,6 +21,35 @@ func TestLinkIsNotNamedIfAStandbyGetsOnlyDamagedMarks(t *testing.T) {
 	expectNoFailures(t, "settings arm_ahead\nflow to_outside packets_per_second=10\n stage switch_ids=a\n stage switch_ids=g1 standby_id=g2\n"+forwardTraceLine+
 		"network-fault kind=takeover switch_id=a id=move on_link flows=1 next_hop=g1 receiver=g2\n"+
 		"network-fault kind=corrupt_mark switch_id=a id=damage on_link\n", 1, 10)
+}
+
+func TestLinkIsNotNamedIfAStandbyGetsNoMark(t *testing.T) {
+	for _, faults := range []string{formatLinkFault("strip_mark", "START"), formatLinkFault("corrupt_mark", "START") + "tracer-fault kind=use_protocol_1 id=old\n"} {
+		for _, start := range []string{"start=0s", "start=12s"} {
+			for _, flow := range []string{"packets_per_second=10", "packets_per_second=100 source_port_count=500"} {
+				expectNoFailures(t, strings.ReplaceAll("settings arm_ahead\nflow to_outside "+flow+"\n stage switch_ids=a\n stage switch_ids=g1 standby_id=g2\n"+forwardTraceLine+
+					formatLinkFault("takeover", "next_hop=g1 receiver=g2 START")+faults, "START", start), 1, 4)
+			}
+		}
+	}
+}
+
+func TestDeadLinkToASwitchWithAStandbyIsNamed(t *testing.T) {
+	script := "flow to_outside packets_per_second=10\n stage switch_ids=a\n stage switch_ids=g1 standby_id=g2\n" + forwardTraceLine +
+		formatLinkFault("drop", "") + expectationSeparator + "\ntrace-1 outcome=dropped forward_site=a>g1"
+	if failures := runScriptText(t, script).Failures; len(failures) > 0 {
+		t.Errorf("failures = %v, expected none", failures)
+	}
+}
+
+func TestTakeoverOfTheLastHopIsNoCountedLoss(t *testing.T) {
+	expectNoFailures(t, `settings arm_ahead
+flow to_outside packets_per_second=50
+  stage switch_ids=a
+  stage switch_ids=g1 standby_id=g2
+trace tag=1 submit_time=8s packet_cap=300 marks_per_second=0.1 window=20s deadline=2m
+node-fault kind=pause_collector node=collector-0 start=9s end=80s
+network-fault kind=takeover switch_id=a id=move on_link next_hop=g1 receiver=g2 start=20s`, 1, 10)
 }
 
 func TestCountsMissNoPacketThatAStandbyReceived(t *testing.T) {

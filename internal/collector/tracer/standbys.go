@@ -1,0 +1,48 @@
+package tracer
+
+import (
+	"slices"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// countStandbys starts counters at the standbys of each link that carries no mark, or no longer does. One that has taken
+// over the receiver's address logs nothing if the marks are stripped on the way to it.
+func (t *Tracer) countStandbys() {
+	for _, receiverID := range t.review.lossyReceiverIDs {
+		for _, sender := range t.sessions {
+			if !slices.Contains(sender.status.GetNextSwitchIds(), receiverID) ||
+				(!t.review.hasLinkFailure && slices.Contains(t.openSession(receiverID).status.GetPreviousSwitchIds(), sender.switchID)) {
+				continue
+			}
+			for _, standby := range t.listIdleStandbys(receiverID) {
+				t.countNewFlows(sender, standby, sender.listDepartures(t.now, receiverID), maxCounterCount/2)
+			}
+		}
+	}
+}
+
+// listIdleStandbys returns the armed switches that share a failover group with switchID, and have logged nothing.
+func (t *Tracer) listIdleStandbys(switchID string) (standbys []*session) {
+	for _, group := range t.plan.GetFailoverGroups() {
+		if _, isMember := slices.BinarySearch(group.GetSwitchIds(), switchID); !isMember {
+			continue
+		}
+		for _, memberID := range group.GetSwitchIds() {
+			if s := t.findSession(memberID); s != nil && !s.isOnPath && s.state == pb.ArmState_armed {
+				standbys = append(standbys, s)
+			}
+		}
+	}
+	return standbys
+}
+
+// readStandbys reads the counters of countStandbys as soon as marking has ended. Those that started too late for the marks
+// need the later readings.
+func (t *Tracer) readStandbys() {
+	for _, s := range t.sessions {
+		if !s.isOnPath && len(s.counters) > 0 && s.state == pb.ArmState_armed {
+			s.requestWatermark(t.now, max(t.ending.closeTime, s.fetches.time+timing.unsettledPollInterval), false)
+		}
+	}
+}
