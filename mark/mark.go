@@ -48,6 +48,13 @@ const (
 	OptionType  = 0x01
 )
 
+// The Geneve protocol type and the NSH next protocol of a probe's Ethernet frame. Both are experimental values, so an
+// endpoint that knows nothing of marks discards the packet.
+const (
+	ProbeProtocolType = 0x88B5
+	ProbeNextProtocol = 0xFE
+)
+
 const (
 	checksumOffset = 12
 	traceBit       = 0x80

@@ -62,6 +62,12 @@ type Output struct {
 	Frame []byte
 }
 
+// ProbeReceiver is a Switch that peers may send probes with mark.ProbeProtocolType.
+type ProbeReceiver interface {
+	// SendProbeFromTunnel is SendFromTunnel with that protocol type.
+	SendProbeFromTunnel(encodedMark, frame []byte) error
+}
+
 // Switch is a running switch with its agent. The checks call it from one goroutine.
 type Switch interface {
 	// Dial connects to the agent as a collector. It is retried while it fails.

@@ -144,6 +144,18 @@ func checkProbeDiscarded(s *session) {
 	if s.findRecord(1, pb.EventKind_leave) == nil && !s.hasGap(s.status.GetArmedSince()) {
 		s.Fatalf("the probe has neither a leave record nor a gap")
 	}
+	receiver, isReceiver := s.target.(ProbeReceiver)
+	if !isReceiver {
+		return
+	}
+	for _, encodedMark := range [][]byte{mark.Mark{Tag: traceTag, PacketID: 3, HopIndex: 1, Probe: true}.Append(nil), nil} {
+		s.requireSuccess("send a probe from the tunnel", receiver.SendProbeFromTunnel(encodedMark, ToPort.BuildFrame(3)))
+	}
+	s.sendFrame(ToPort, 4, nil)
+	s.requireOutput(ToPort, 4)
+	if s.passWatermark(); s.findRecord(3, pb.EventKind_arrive) == nil {
+		s.Fatalf("the probe with mark.ProbeProtocolType has no arrive record")
+	}
 }
 
 func checkProbeForwarded(s *session) {

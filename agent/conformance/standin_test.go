@@ -181,6 +181,12 @@ func (s *standIn) Dial() (net.Conn, error) {
 	return collectorEnd, nil
 }
 
+func (s *standIn) SendProbeFromTunnel(encodedMark, frame []byte) error {
+	datagram := append(packet.Tunnel{Link: pb.Link_geneve, Network: conformance.Network, Mark: encodedMark, IsProbe: true}.Append(nil), frame...)
+	s.runUnlessPaused(func() { s.ReceiveFromTunnel(conformance.PreviousSwitchID, datagram, 0) })
+	return nil
+}
+
 func (s *standIn) SendFromTunnel(encodedMark, frame []byte) error {
 	datagram := append(packet.Tunnel{Link: pb.Link_geneve, Network: conformance.Network, Mark: encodedMark}.Append(nil), frame...)
 	s.runUnlessPaused(func() { s.ReceiveFromTunnel(conformance.PreviousSwitchID, datagram, 0) })

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/agent/conformance"
-	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/linuxhost"
 	"github.com/curiocloud/hoptrace/mark"
@@ -90,22 +89,6 @@ func expectMarkOnlyWithRoom(t *testing.T, f *fixture, flags ...string) {
 			t.Errorf("a packet of %d bytes left with the mark %x, expected none", size, output.Mark)
 		}
 	}
-}
-
-func TestProbeWithACorruptMarkNeverReachesAGuest(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t)
-	connectCollector(t, f.Dial)
-	encoded, later := mark.Mark{Tag: 1, HopIndex: 1, Probe: true}.Append(nil), conformance.ToPort.BuildFrame(2)
-	encoded[mark.Size-1] ^= 1
-	requireSuccess(t, f.SendFromTunnel(encoded, conformance.ToPort.BuildFrame(1)), f.SendFromTunnel(nil, later))
-	output := f.receiveOutput(t)
-	expectedfailure.Run(t, "a probe whose mark a link has stripped or corrupted reaches the guest", func(t testing.TB) {
-		const payloadOffset = packet.EthernetHeaderSize + 20 + 8
-		if !bytes.Equal(output.Frame[payloadOffset:], later[payloadOffset:]) {
-			t.Errorf("the guest received %x first, expected the packet after the probe", output.Frame)
-		}
-	})
 }
 
 func TestProbeFilterKeepsTheOperatorsFilters(t *testing.T) {
@@ -298,4 +281,29 @@ func TestLinuxConformsBesideARuleThatSavesTheMark(t *testing.T) {
 			})
 		}
 	}
+}
+
+func (f *fixture) expectDiscardedProbe(t *testing.T, encodedMark []byte) {
+	t.Helper()
+	const payloadOffset = packet.EthernetHeaderSize + 20 + 8
+	later := conformance.ToPort.BuildFrame(2)
+	requireSuccess(t, f.SendProbeFromTunnel(encodedMark, conformance.ToPort.BuildFrame(1)), f.SendFromTunnel(nil, later))
+	if output := f.receiveOutput(t); !bytes.Equal(output.Frame[payloadOffset:], later[payloadOffset:]) {
+		t.Fatalf("the guest received %x first, expected the packet after the probe with the mark %x", output.Frame, encodedMark)
+	}
+}
+
+func TestProbeWithACorruptMarkNeverReachesAGuest(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	connectCollector(t, f.Dial)
+	encoded := mark.Mark{Tag: 1, HopIndex: 1, Probe: true}.Append(nil)
+	encoded[mark.Size-1] ^= 1
+	f.expectDiscardedProbe(t, encoded)
+	f.expectDiscardedProbe(t, nil)
+}
+
+func TestProbeNeverReachesAGuestBeforeTheFirstAgent(t *testing.T) {
+	t.Parallel()
+	startSwitch(t).expectDiscardedProbe(t, mark.Mark{Tag: 1, HopIndex: 1, Probe: true}.Append(nil))
 }

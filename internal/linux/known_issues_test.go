@@ -27,16 +27,6 @@ func (f *fixture) deliversPacket(t *testing.T, encodedMark []byte) bool {
 	return packetCount > 1
 }
 
-func TestProbeNeverReachesAGuestBeforeTheFirstAgent(t *testing.T) {
-	t.Parallel()
-	isDelivered := startSwitch(t).deliversPacket(t, mark.Mark{Tag: 1, HopIndex: 1, Probe: true}.Append(nil))
-	expectedfailure.Run(t, "a probe reaches the guest of a host on which no agent has run since its boot", func(t testing.TB) {
-		if isDelivered {
-			t.Error("the guest received the probe, expected only the packet after it")
-		}
-	})
-}
-
 func TestMarkDropsNoPacketIfTheMTUFallsDuringTheTrace(t *testing.T) {
 	t.Parallel()
 	f, tag := startWithLargeFlow(t)
@@ -76,6 +66,16 @@ func TestProgramOnTheAgentsMarkBitsDropsNoTracedPacket(t *testing.T) {
 	expectedfailure.Run(t, "the agent does not detect an eBPF program that reads its bits of skb->mark", func(t testing.TB) {
 		if !isDelivered {
 			t.Error("the marked packet was dropped, expected it to be delivered as without the agent")
+		}
+	})
+}
+
+func TestProbeWithTheReleasedHeaderNeverReachesAGuest(t *testing.T) {
+	t.Parallel()
+	isDelivered := startSwitch(t).deliversPacket(t, mark.Mark{Tag: 1, HopIndex: 1, Probe: true}.Append(nil))
+	expectedfailure.Run(t, "a probe with the Ethernet protocol type reaches the guest of a host that cannot recognize its mark", func(t testing.TB) {
+		if isDelivered {
+			t.Error("the guest received the probe, expected only the packet after it")
 		}
 	})
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/curiocloud/hoptrace/agent/conformance"
 	"github.com/curiocloud/hoptrace/internal/expectedfailure"
-	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/mark"
 )
 
@@ -47,26 +46,6 @@ func TestSwitchKeepsEachMarkAfterTheAgentsFlowsAreDeleted(t *testing.T) {
 	expectedfailure.Run(t, "without the agent's flows, Open vSwitch gives a packet the mark of an earlier one", func(t testing.TB) {
 		if !slices.Equal(forwardedTags, sentTags) {
 			t.Errorf("the forwarded tags are %v, expected %v", forwardedTags, sentTags)
-		}
-	})
-}
-
-func TestProbeNeverReachesAGuestAfterARestart(t *testing.T) {
-	t.Parallel()
-	f, later := startWithKilledAgent(t), conformance.ToPort.BuildFrame(2)
-	isProbeDelivered := func() bool {
-		requireSuccess(t, f.SendFromTunnel(mark.Mark{Tag: 1, HopIndex: 1, Probe: true}.Append(nil), conformance.ToPort.BuildFrame(1)), f.SendFromTunnel(nil, later))
-		const payloadOffset = packet.EthernetHeaderSize + 28
-		return !slices.Equal(f.receiveOutput(t).Frame[payloadOffset:], later[payloadOffset:])
-	}
-	if isProbeDelivered() {
-		t.Fatal("the guest received a probe before the restart")
-	}
-	requireSuccess(t, f.Restart())
-	isDelivered := isProbeDelivered()
-	expectedfailure.Run(t, "from a restart of Open vSwitch until its agent has connected, probes reach the guest", func(t testing.TB) {
-		if isDelivered {
-			t.Error("the guest received the probe, expected only the packet after it")
 		}
 	})
 }

@@ -382,3 +382,20 @@ func TestProbeEndsDespiteActionSet(t *testing.T) {
 		return matchedFlow.MatchString(f.runFlowCommand(t, "dump-flows", "--stats"))
 	})
 }
+
+func TestProbeNeverReachesAGuestAfterARestart(t *testing.T) {
+	t.Parallel()
+	f, later := startWithKilledAgent(t), conformance.ToPort.BuildFrame(2)
+	isProbeDelivered := func() bool {
+		requireSuccess(t, f.SendProbeFromTunnel(mark.Mark{Tag: 1, HopIndex: 1, Probe: true}.Append(nil), conformance.ToPort.BuildFrame(1)), f.SendFromTunnel(nil, later))
+		const payloadOffset = packet.EthernetHeaderSize + 28
+		return !slices.Equal(f.receiveOutput(t).Frame[payloadOffset:], later[payloadOffset:])
+	}
+	if isProbeDelivered() {
+		t.Fatal("the guest received a probe before the restart")
+	}
+	requireSuccess(t, f.Restart())
+	if isProbeDelivered() {
+		t.Error("the guest received the probe, expected only the packet after it")
+	}
+}

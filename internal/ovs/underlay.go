@@ -85,6 +85,10 @@ func (a *adapter) handleMarkedPacket(packet *wiretap.Packet, isListed bool) {
 	if v.isArmed = v.isArmed || a.isArmed(parsed.Tag); isListed {
 		v.receiveCount++
 	}
+	if packet.IsProbe && isListed && packet.Inner.Flow.Source.IsValid() {
+		// The switch discards this protocol type before any flow.
+		v.arrivals, v.mayEndUnlogged = append(v.arrivals, tunnelPacket{packet.Peer, slices.Clone(packet.Mark), packet.Inner}), true
+	}
 }
 
 func (a *adapter) countUnmarkedPacket(packet *wiretap.Packet, _ bool) {

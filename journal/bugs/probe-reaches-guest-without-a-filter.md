@@ -6,8 +6,10 @@
 
 **Cause.** Only its mark tells a probe from a tenant's packet, and only the agent's filter or flows read that.
 
-**Fix.** None. Discarding corrupt marks with the probe flag would drop tenants' packets whose flag is the corrupt bit, and a stripped probe equals a tenant's packet. In the other cases no code of hoptrace runs on the host. A critical Geneve option would make Open vSwitch drop the probe, but it is another option type, which released agents do not read.
+**Fix.** A probe's tunnel header has an experimental protocol in place of Ethernet. The Geneve drivers of Linux and Open vSwitch discard that without any agent or mark, and the agents of both releases still see the arrival. Rejected: Linux in external mode forwards a packet with the O bit or a critical option, and discarding corrupt marks with the probe flag would drop tenants' packets.
 
-**Test.** `TestProbeWithACorruptMarkNeverReachesAGuest`, `TestProbeNeverReachesAGuestBeforeTheFirstAgent` and `TestProbeNeverReachesAGuestAfterARestart`, which are expected to fail.
+**Open.** A switch that follows the manual of 0.2.0 sends and accepts only the old header.
 
-**Cost.** None.
+**Test.** `TestProbeWithACorruptMarkNeverReachesAGuest`, `TestProbeNeverReachesAGuestBeforeTheFirstAgent` and `TestProbeNeverReachesAGuestAfterARestart`, which now send the new header, and on a real Geneve driver `reproducers/marking/probe-reaches-guest-before-first-agent`. `TestProbeWithTheReleasedHeaderNeverReachesAGuest` is expected to fail.
+
+**Cost.** A change of the wire format, which each switch that embeds the agent must adopt. Wireshark shows a probe's mark, but not its inner frame.

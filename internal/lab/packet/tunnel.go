@@ -52,6 +52,8 @@ type Tunnel struct {
 	Network uint32
 	// Mark is the unvalidated content of the mark's option, or nil if there is none.
 	Mark []byte
+	// IsProbe is set if the header has the protocol of a probe, which plain VXLAN lacks.
+	IsProbe bool
 }
 
 // GetMarkOverhead returns the bytes that a mark adds to the header of link, or 0 if link cannot carry one.
@@ -68,13 +70,20 @@ func GetMarkOverhead(link pb.Link) int {
 // Append appends the header to buffer. t.Mark is empty or has mark.Size bytes, and plain VXLAN omits it.
 func (t Tunnel) Append(buffer []byte) []byte {
 	hasMark := len(t.Mark) != 0 && t.Link != pb.Link_vxlan
-	overheadWordCount := byte(GetMarkOverhead(t.Link) / 4)
+	// A Geneve option states its length in 4-byte words, and an NSH context header in bytes.
+	optionWordCount, length := byte(0), byte(mark.Size/4)
+	if hasMark {
+		optionWordCount = (optionHeaderSize + mark.Size) / 4
+	}
+	protocolType, nextProtocol := uint16(geneveEthernet), byte(nshEthernet)
+	if t.IsProbe {
+		protocolType, nextProtocol = mark.ProbeProtocolType, mark.ProbeNextProtocol
+	}
+	hasNSH := t.Link == pb.Link_vxlan_gpe && (hasMark || t.IsProbe)
 	switch {
-	case t.Link == pb.Link_geneve && hasMark:
-		buffer = append(buffer, overheadWordCount, 0, geneveEthernet>>8, geneveEthernet&0xFF)
 	case t.Link == pb.Link_geneve:
-		buffer = append(buffer, 0, 0, geneveEthernet>>8, geneveEthernet&0xFF)
-	case t.Link == pb.Link_vxlan_gpe && hasMark:
+		buffer = binary.BigEndian.AppendUint16(append(buffer, optionWordCount, 0), protocolType)
+	case hasNSH:
 		buffer = append(buffer, vxlanInstanceFlag|gpeNextProtocolFlag, 0, 0, gpeNSH)
 	case t.Link == pb.Link_vxlan_gpe:
 		buffer = append(buffer, vxlanInstanceFlag|gpeNextProtocolFlag, 0, 0, gpeEthernet)
@@ -82,15 +91,13 @@ func (t Tunnel) Append(buffer []byte) []byte {
 		buffer = append(buffer, vxlanInstanceFlag, 0, 0, 0)
 	}
 	buffer = binary.BigEndian.AppendUint32(buffer, t.Network<<8)
+	if hasNSH {
+		length = mark.Size
+		buffer = append(buffer, nshTTL>>2, nshTTL&3<<6|(nshHeaderSize/4+optionWordCount), nshVariableLength, nextProtocol)
+		buffer = binary.BigEndian.AppendUint32(buffer, nshServicePath)
+	}
 	if !hasMark {
 		return buffer
-	}
-	// A Geneve option states its length in 4-byte words, and an NSH context header in bytes.
-	length := byte(mark.Size / 4)
-	if t.Link == pb.Link_vxlan_gpe {
-		length = mark.Size
-		buffer = append(buffer, nshTTL>>2, nshTTL&3<<6|overheadWordCount, nshVariableLength, nshEthernet)
-		buffer = binary.BigEndian.AppendUint32(buffer, nshServicePath)
 	}
 	buffer = append(binary.BigEndian.AppendUint16(buffer, mark.OptionClass), mark.OptionType, length)
 	return append(buffer, t.Mark...)
@@ -104,9 +111,9 @@ func ParseTunnel(datagram []byte) (tunnel Tunnel, frame []byte, err error) {
 	}
 	tunnel.Network = binary.BigEndian.Uint32(datagram[4:]) >> 8
 	flags, frame := datagram[0], datagram[tunnelHeaderSize:]
-	switch {
-	case binary.BigEndian.Uint16(datagram[2:]) == geneveEthernet:
-		tunnel.Link = pb.Link_geneve
+	switch protocolType := binary.BigEndian.Uint16(datagram[2:]); {
+	case protocolType == geneveEthernet || protocolType == mark.ProbeProtocolType:
+		tunnel.Link, tunnel.IsProbe = pb.Link_geneve, protocolType == mark.ProbeProtocolType
 		tunnel.Mark, frame, err = parseGeneve(datagram)
 	case flags&vxlanInstanceFlag == 0:
 		err = ErrTunnelField
@@ -117,7 +124,7 @@ func ParseTunnel(datagram []byte) (tunnel Tunnel, frame []byte, err error) {
 	case datagram[3] == gpeEthernet:
 		tunnel.Link = pb.Link_vxlan_gpe
 	case datagram[3] == gpeNSH:
-		tunnel.Link = pb.Link_vxlan_gpe
+		tunnel.Link, tunnel.IsProbe = pb.Link_vxlan_gpe, len(frame) >= nshHeaderSize && frame[3] == mark.ProbeNextProtocol
 		tunnel.Mark, frame, err = parseNSH(frame)
 	default:
 		err = ErrTunnelField
@@ -154,7 +161,7 @@ func parseNSH(data []byte) (encodedMark, frame []byte, err error) {
 	}
 	end := 4 * int(data[1]&0x3F)
 	isFixedLength := data[2]&0x0F == nshFixedLength && end == nshFixedLengthSize
-	if data[0]&nshVersionOAMMask != 0 || (!isFixedLength && data[2]&0x0F != nshVariableLength) || data[3] != nshEthernet || end < nshHeaderSize {
+	if data[0]&nshVersionOAMMask != 0 || (!isFixedLength && data[2]&0x0F != nshVariableLength) || (data[3] != nshEthernet && data[3] != mark.ProbeNextProtocol) || end < nshHeaderSize {
 		return nil, nil, ErrTunnelField
 	}
 	if end > len(data) {

@@ -112,3 +112,14 @@ func FuzzTunnel(f *testing.F) {
 		}
 	})
 }
+
+func TestProbeIsRecognizedWithoutItsMark(t *testing.T) {
+	for _, link := range []pb.Link{pb.Link_geneve, pb.Link_vxlan_gpe} {
+		for _, encodedMark := range [][]byte{nil, mark.Mark{Tag: 1, Probe: true}.Append(nil)} {
+			tunnel, frame, err := packet.ParseTunnel(append(packet.Tunnel{Link: link, Mark: encodedMark, IsProbe: true}.Append(nil), "frame"...))
+			if err != nil || !tunnel.IsProbe || tunnel.Link != link || string(tunnel.Mark) != string(encodedMark) || string(frame) != "frame" {
+				t.Errorf("ParseTunnel = %+v, %q, %v, expected a probe on %s with the mark %x", tunnel, frame, err, link, encodedMark)
+			}
+		}
+	}
+}

@@ -53,16 +53,19 @@ func (s *Switch) outputToPort(j *job) {
 	if s.isRecorded(j) {
 		s.config.Ledger.Record(s.newOutputEvent(j, EventDelivered, true))
 	}
-	// The label stops a probe whose mark was lost, and the mark stops a probe from a switch that sets no label.
-	isProbe := j.frame.Label.Probe || j.visit.IsMarked() && j.visit.Mark().Probe
 	// The hook comes first, because Deliver cannot fail and may send the guest's reply.
 	if j.datapath != nil {
 		j.datapath.agent.LeaveToPort(j.visit, j.nextHop.Port, j.nextHop.Link, j.getHookPacket())
 	}
-	if !isProbe && s.config.Output != nil {
+	if !j.isProbe() && s.config.Output != nil {
 		s.config.Output.Deliver(j.nextHop.Port, &j.frame)
 	}
 	s.finish(j)
+}
+
+// isProbe also recognizes a probe whose mark was lost, and one from a switch that sets no label.
+func (j *job) isProbe() bool {
+	return j.frame.Label.Probe || j.hasProbeProtocol || j.visit.IsMarked() && j.visit.Mark().Probe
 }
 
 func (s *Switch) outputToTunnel(j *job) {
@@ -74,7 +77,7 @@ func (s *Switch) outputToTunnel(j *job) {
 	canCarryMark := overhead != 0 && j.frame.Size()+overhead <= j.nextHop.MTU
 	sentMark := j.visit.AppendMark(j.sentMark[:0])
 	// Without an agent, and at the last hop index, there is no mark to send.
-	if j.frame.Label.Probe && (!canCarryMark || (len(sentMark) == 0 && j.inputMark == MarkIntact)) {
+	if j.isProbe() && (!canCarryMark || (len(sentMark) == 0 && j.inputMark == MarkIntact)) {
 		s.withholdProbe(j)
 		return
 	}
@@ -114,7 +117,7 @@ func (s *Switch) transmit(j *job, sentMark []byte, isOriginal bool) {
 	if sentMark != nil {
 		linkMark = s.applyMarkFaults(j, append(markBuffer[:0], sentMark...), true)
 	}
-	j.datagram = packet.Tunnel{Link: j.nextHop.Link, Network: j.frame.Flow.Network, Mark: linkMark}.Append(j.datagram[:0])
+	j.datagram = packet.Tunnel{Link: j.nextHop.Link, Network: j.frame.Flow.Network, Mark: linkMark, IsProbe: j.isProbe()}.Append(j.datagram[:0])
 	j.datagram = append(j.datagram, j.frame.Bytes...)
 	if fault := s.drawFault(j, faultPoint{kind: FaultTakeover, onLink: true}); fault != nil {
 		j.receiver = fault.Receiver

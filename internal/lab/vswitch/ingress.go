@@ -147,7 +147,7 @@ func (s *Switch) ReceiveFromTunnel(peer string, datagram []byte, receiveDelay ti
 	if j.truth = parseTrailer(inner[len(j.frame.Bytes):]); j.truth.isMarked() {
 		j.inputMark = getMarkState(tunnel.Mark)
 	}
-	j.receiveDelay = receiveDelay
+	j.receiveDelay, j.hasProbeProtocol = receiveDelay, tunnel.IsProbe
 	s.count(j, fromTunnels)
 
 	s.mutex.Lock()

@@ -38,6 +38,8 @@ type packetState struct {
 	inputLink   pb.Link
 	inputPort   agent.PortID // 0 for a tunnel.
 	hasArrived  bool
+	// hasProbeProtocol is the IsProbe of the tunnel header with which the packet came.
+	hasProbeProtocol bool
 	// receiveDelay is the time that the packet spent in receive queues.
 	receiveDelay time.Duration
 

@@ -36,6 +36,8 @@ const (
 // Packet is a Geneve packet on an interface.
 type Packet struct {
 	IsOutgoing bool
+	// IsProbe is set if the protocol type is that of a probe.
+	IsProbe bool
 	// Peer is the outer address of the other tunnel endpoint.
 	Peer netip.Addr
 	// Mark is the unvalidated content of the mark's option, or nil.
@@ -57,6 +59,7 @@ func parseGeneve(frame []byte, isOutgoing bool) (packet Packet, isValid bool) {
 	if isOutgoing {
 		packet.Peer = outer.Flow.Destination
 	}
+	packet.IsProbe = binary.BigEndian.Uint16(header[2:]) == mark.ProbeProtocolType
 	packet.Inner.Flow.Network = binary.BigEndian.Uint32(header[4:]) >> 8
 	for options := header[geneveHeaderSize:end]; len(options) >= optionHeaderSize && packet.Mark == nil; {
 		size := min(len(options), optionHeaderSize+4*int(options[3]&0x1F))

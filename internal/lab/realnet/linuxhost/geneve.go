@@ -102,6 +102,8 @@ func buildEncoder(b *bpf.Builder, savedOptions *ebpf.Map) {
 func buildDecoder(b *bpf.Builder, _ *ebpf.Map) {
 	b.Block(func(done bpf.Label) {
 		headers := readOuterHeaders(b, done)
+		// The Geneve driver discards any protocol type but Ethernet.
+		b.If(headers.Field("Word").BigEndian().Mask(0xFFFF).IsNot(geneveWord), func() { b.Return(bpf.Discard) })
 		size := headers.Field("Word").BigEndian().ShiftRight(24).Mask(0x3F).ShiftLeft(2)
 		b.If(size.IsNot(0), func() { resize(b, headers, bpf.Constant(0).Subtract(b.Save(size))) })
 		b.SetBigEndian(headers.Field("Word"), bpf.Constant(vxlanWord))

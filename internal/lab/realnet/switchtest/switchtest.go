@@ -179,7 +179,16 @@ func (r *Rig) Dial() (net.Conn, error) {
 
 // SendFromTunnel implements conformance.Switch.
 func (r *Rig) SendFromTunnel(encodedMark, frame []byte) error {
-	header := packet.Tunnel{Link: pb.Link_geneve, Network: conformance.Network, Mark: encodedMark}.Append(nil)
+	return r.sendDatagram(encodedMark, frame, false)
+}
+
+// SendProbeFromTunnel implements conformance.ProbeReceiver.
+func (r *Rig) SendProbeFromTunnel(encodedMark, frame []byte) error {
+	return r.sendDatagram(encodedMark, frame, true)
+}
+
+func (r *Rig) sendDatagram(encodedMark, frame []byte, isProbe bool) error {
+	header := packet.Tunnel{Link: pb.Link_geneve, Network: conformance.Network, Mark: encodedMark, IsProbe: isProbe}.Append(nil)
 	_, err := r.Sender.WriteToUDPAddrPort(append(header, frame...), netip.AddrPortFrom(SwitchAddress, packet.GenevePort))
 	return err
 }
