@@ -53,6 +53,10 @@ type Config struct {
 	// HooksAllPackets, the agent then finds the replies of a traced flow by itself. Otherwise a collector asks for one
 	// tuple at a time, which misses the first replies and most connections behind a NAT or a load balancer.
 	ReportsDeliveriesFirst bool
+	// CountsPrefixes states that Drain waits for all unmarked packets while Agent.HasPrefixCounter is true, and that a CountRule
+	// makes the datapath call the hooks for all packets of its networks. A requested counter can then cover a flow from or to
+	// many addresses. Offload overrides it.
+	CountsPrefixes bool
 	// Offload is set for a datapath that marks and counts by itself. It overrides HooksAllPackets.
 	Offload Offload
 	// NewEpoch returns a nonzero value that this switch has never used, in earlier runs too. It defaults to 64
@@ -159,6 +163,7 @@ func New(config Config) *Agent {
 	config.MaxProbesPerSecond = cmp.Or(config.MaxProbesPerSecond, DefaultMaxProbesPerSecond)
 	config.MaxFlowCounterCount = cmp.Or(config.MaxFlowCounterCount, DefaultMaxFlowCounterCount)
 	config.HooksAllPackets = config.HooksAllPackets && config.Offload == nil
+	config.CountsPrefixes = config.CountsPrefixes && config.Offload == nil
 	config.ReportsDeliveriesFirst = config.ReportsDeliveriesFirst && config.HooksAllPackets
 	config.Retention = cmp.Or(config.Retention, DefaultRetention)
 	a := &Agent{config: config, flushOffset: config.NewEpoch() * 0x9E3779B97F4A7C15 >> 8, traces: map[mark.Tag]*trace{}}

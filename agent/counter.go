@@ -1,10 +1,12 @@
 package agent
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -30,6 +32,8 @@ type counterQualifier struct {
 type counter struct {
 	counterQualifier
 	id uint32
+	// selectors are its flows. The rule has the network and the first tuple of each.
+	selectors []flow.Selector
 	// installation stays in ruleAbsent with Config.HooksAllPackets.
 	installation installation
 	isLive       bool
@@ -44,7 +48,7 @@ type matchCounts struct{ all, marked atomic.Uint64 }
 
 // applyCounter creates the counter that request describes. The flows of an existing counter do not change.
 func (a *Agent) applyCounter(t *trace, request *pb.Counter) {
-	c := t.findOrCreateCounter(request)
+	c := t.findOrCreateCounter(request, a.config.CountsPrefixes)
 	if c == nil || c.isLive {
 		return
 	}
@@ -63,8 +67,8 @@ func (a *Agent) applyCounter(t *trace, request *pb.Counter) {
 }
 
 func (a *Agent) startCounter(t *trace, c *counter) {
-	for _, tuple := range c.installation.rule.Flows {
-		c.entries = append(c.entries, a.counterTable.acquire(tuple.Network, tuple.Selector(), c.counterQualifier))
+	for index, tuple := range c.installation.rule.Flows {
+		c.entries = append(c.entries, a.counterTable.acquire(tuple.Network, c.selectors[index], c.counterQualifier))
 	}
 	c.isLive = true
 	c.initialCount, c.initialMarkedCount = c.sumEntries()
@@ -79,7 +83,7 @@ func (c *counter) sumEntries() (packetCount, markedCount uint64) {
 	return packetCount, markedCount
 }
 
-func (t *trace) findOrCreateCounter(request *pb.Counter) *counter {
+func (t *trace) findOrCreateCounter(request *pb.Counter, allowsPrefixes bool) *counter {
 	end := tunnelEnd{peer: request.GetPeer(), sent: request.GetSent()}
 	for _, c := range t.counters {
 		if c.id == request.GetCounterId() && c.tunnelEnd == end {
@@ -92,15 +96,29 @@ func (t *trace) findOrCreateCounter(request *pb.Counter) *counter {
 	c := &counter{id: request.GetCounterId(), counterQualifier: counterQualifier{tunnelEnd: end}}
 	c.installation.rule = Rule{Kind: CountRule, FirstTag: t.tag, LastTag: t.tag, Peer: c.peer, Sent: c.sent}
 	for _, message := range request.GetFlows() {
-		tuple, err := flow.TupleFromProto(message)
-		if err != nil {
+		selector, err := flow.SelectorFromProto(message.GetFlow())
+		if err != nil || (hasPrefix(selector) && !allowsPrefixes) {
 			// A counter that omits a flow would report false silence.
 			return nil
 		}
-		c.installation.rule.Flows = append(c.installation.rule.Flows, tuple)
+		tuple := selector.FirstTuple()
+		tuple.Network = message.GetNetwork()
+		c.selectors, c.installation.rule.Flows = append(c.selectors, selector), append(c.installation.rule.Flows, tuple)
 	}
 	t.counters = append(t.counters, c)
 	return c
+}
+
+func hasPrefix(selector flow.Selector) bool {
+	return !selector.Source.IsSingleIP() || !selector.Destination.IsSingleIP()
+}
+
+// HasPrefixCounter reports whether tag counts the packets of an address prefix, which ListCountedFlows cannot list.
+func (a *Agent) HasPrefixCounter(tag mark.Tag) bool {
+	a.lock()
+	defer a.unlock()
+	t := a.traces[tag]
+	return t != nil && slices.ContainsFunc(t.counters, func(c *counter) bool { return slices.ContainsFunc(c.selectors, hasPrefix) })
 }
 
 func (a *Agent) removeCounter(c *counter) {

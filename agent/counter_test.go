@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,6 +28,30 @@ func TestCounterIgnoresReceiveDelay(t *testing.T) {
 			t.Errorf("readings = %v, expected one with packet_count 1", readings)
 		}
 	})
+}
+
+func TestCounterCoversAPrefixOnlyIfTheDatapathSupportsIt(t *testing.T) {
+	for _, countsPrefixes := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, agent.Config{ArmPerTrace: true, CountsPrefixes: countsPrefixes}, &fakeDatapath{})
+			counted := testPacket.Flow.Proto()
+			counted.Flow.SourceAddress = "100.64.0.0/16"
+			f.session.Handle(&pb.CollectorMessage{Subscribes: []*pb.Subscribe{{
+				Tag: testTag, DriverId: 1, Lease: int64(time.Hour), Counters: []*pb.Counter{{Peer: "peer", Flows: []*pb.NetworkFlow{counted}}},
+			}}})
+			for _, source := range []string{"100.64.0.1", "100.64.9.9", "100.65.0.1"} {
+				packet := testPacket
+				packet.Flow.Source = netip.MustParseAddr(source)
+				f.ArriveFromTunnel("peer", pb.Link_geneve, nil, &packet)
+			}
+			f.fetch()
+			f.advance(0)
+			readings := f.findWatermark().GetCounters()
+			if (len(readings) == 1) != countsPrefixes || f.HasPrefixCounter(testTag) != countsPrefixes || (countsPrefixes && readings[0].GetPacketCount() != 2) {
+				t.Errorf("CountsPrefixes %t: readings = %v, expected one of 2 packets if it is set, and otherwise none", countsPrefixes, readings)
+			}
+		})
+	}
 }
 
 func TestCounterAppliesItsFilterOnlyIfTheHooksSeeAllPackets(t *testing.T) {

@@ -2,7 +2,9 @@ package evidence
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
+	"strings"
 
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/fact"
@@ -155,6 +157,30 @@ func BuildCounter(origin *pb.Origin, tuple flow.Tuple) (counted flow.Tuple, coun
 		counterID |= 1
 	}
 	return tuple, counterID
+}
+
+// BuildPrefixCounter is BuildCounter for agents that count prefixes. The addresses seen so far may have sent their only packets.
+// It returns nil if no prefix of origin contains an address of tuple.
+func BuildPrefixCounter(origin *pb.Origin, tuple flow.Tuple) (counted *pb.NetworkFlow, counterID uint32) {
+	widen := func(exact *netip.Prefix, text string) {
+		if !strings.Contains(text, "/") {
+			return
+		}
+		if prefix, err := netip.ParsePrefix(text); err == nil && prefix.Contains(exact.Addr()) {
+			*exact = prefix.Masked()
+		}
+	}
+	tuple, _ = BuildCounter(origin, tuple)
+	selector := tuple.Selector()
+	widen(&selector.Source, origin.GetSelector().GetSourceAddress())
+	if widen(&selector.Destination, origin.GetSelector().GetDestinationAddress()); selector == tuple.Selector() {
+		return nil, 0
+	}
+	first := selector.FirstTuple()
+	// The complement tells the ID from that of the first address alone.
+	first.Network = ^tuple.Network
+	_, counterID = BuildCounter(origin, first)
+	return &pb.NetworkFlow{Network: tuple.Network, Flow: selector.Proto()}, counterID
 }
 
 // GetCounterDirection returns the direction whose packets the requested counters with counterID count.

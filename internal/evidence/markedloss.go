@@ -3,7 +3,6 @@ package evidence
 import (
 	"slices"
 
-	"github.com/curiocloud/hoptrace/internal/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -79,7 +78,7 @@ func (s *summarizer) showsMarkedLossByRequest(link *suspectLink) bool {
 	markTimes := map[uint32][]int64{}
 	for _, mark := range link.vanished {
 		if mark.from.epochIndex == sender.index && s.log.traits[mark.from.eventIndex].fragmentOffset == 0 {
-			_, counterID := BuildCounter(s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID)), s.log.tuples[mark.from.flowIndex])
+			counterID := s.getRequestedCounterID(mark)
 			markTimes[counterID] = append(markTimes[counterID], sender.clock.Latest(mark.from.time))
 		}
 	}

@@ -49,7 +49,14 @@ func (s *summarizer) checkRequestedCounters(link *suspectLink) {
 }
 
 func (s *summarizer) getRequestedCounterID(mark passage) uint32 {
-	_, counterID := BuildCounter(s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID)), s.log.tuples[mark.from.flowIndex])
+	origin, tuple := s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID)), s.log.tuples[mark.from.flowIndex]
+	if counted, counterID := BuildPrefixCounter(origin, tuple); counted != nil &&
+		slices.ContainsFunc(s.log.epochs[mark.from.epochIndex].Watermark().GetCounters(), func(value *pb.CounterReading) bool {
+			return requestedReading{CounterReading: value}.isOf(s.log.events[mark.from.eventIndex].GetPeer(), true, counterID)
+		}) {
+		return counterID
+	}
+	_, counterID := BuildCounter(origin, tuple)
 	return counterID
 }
 

@@ -148,11 +148,19 @@ func (t *Tracer) countNewFlows(sender, receiver *session, departures []*pb.Depar
 			continue
 		}
 		tuple, counterID := evidence.BuildCounter(o.Origin, sent)
+		prefixFlow, prefixID := evidence.BuildPrefixCounter(o.Origin, sent)
+		countsPrefix := prefixFlow != nil && sender.status.GetCountsPrefixes() && receiver.status.GetCountsPrefixes()
+		if countsPrefix {
+			counterID = prefixID
+		}
 		if !slices.ContainsFunc(receiver.counters, func(counter *pb.Counter) bool {
 			return !counter.GetSent() && counter.GetPeer() == sender.switchID && counter.GetCounterId() == counterID
 		}) {
 			linkCount++
 			flows := []*pb.NetworkFlow{tuple.Proto()}
+			if countsPrefix {
+				flows[0] = prefixFlow
+			}
 			sender.counters = append(sender.counters, &pb.Counter{CounterId: counterID, Peer: receiver.switchID, Sent: true, Flows: flows, Filter: o.GetFilter()})
 			receiver.counters = append(receiver.counters, &pb.Counter{CounterId: counterID, Peer: sender.switchID, Flows: flows, Filter: o.GetFilter()})
 		}

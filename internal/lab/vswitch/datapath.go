@@ -89,6 +89,7 @@ func (d *datapath) Drain(tag mark.Tag, done func()) {
 		if s.datapath == d && len(s.tracker.classified)+len(s.tracker.anyJobs) > 0 {
 			s.mutex.Unlock()
 			waiter.setCountedFlows(d.agent.ListCountedFlows(tag))
+			waiter.waitsForAllUnmarked = d.agent.HasPrefixCounter(tag)
 			s.mutex.Lock()
 		}
 		s.tracker.addWaiter(waiter)

@@ -1,6 +1,7 @@
 package vswitch
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/curiocloud/hoptrace/agent"
@@ -48,8 +49,10 @@ type drainWaiter struct {
 	tag    mark.Tag
 	// countedFlows holds the flows that the agent counts for tag, by class.
 	countedFlows map[drainClass][]flow.Tuple
-	jobCount     int
-	done         func()
+	// waitsForAllUnmarked replaces countedFlows.
+	waitsForAllUnmarked bool
+	jobCount            int
+	done                func()
 }
 
 func (w *drainWaiter) setCountedFlows(flows []flow.Tuple) {
@@ -61,7 +64,7 @@ func (w *drainWaiter) setCountedFlows(flows []flow.Tuple) {
 
 func (w *drainWaiter) waitsFor(j *job) bool {
 	class := j.tracking.class
-	return class == classAny || class == drainClass(w.tag) || slices.ContainsFunc(w.countedFlows[class], func(tuple flow.Tuple) bool {
+	return class == classAny || class == drainClass(w.tag) || (w.waitsForAllUnmarked && class&classUnmarked != 0) || slices.ContainsFunc(w.countedFlows[class], func(tuple flow.Tuple) bool {
 		selector := tuple.Selector()
 		return tuple.Network == j.tracking.flow.Network && selector.Matches(&j.tracking.flow)
 	})
@@ -183,7 +186,13 @@ func (t *jobTracker) addWaiter(waiter *drainWaiter) {
 	if addClass(classAny); waiter.tag != agent.AnyTag {
 		addClass(drainClass(waiter.tag))
 	}
-	for class := range waiter.countedFlows {
-		addClass(class)
+	classes := maps.Keys(waiter.countedFlows)
+	if waiter.waitsForAllUnmarked {
+		classes = maps.Keys(t.classified)
+	}
+	for class := range classes {
+		if class&classUnmarked != 0 {
+			addClass(class)
+		}
 	}
 }

@@ -497,7 +497,7 @@ type Counter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Peer  string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
 	Sent  bool                   `protobuf:"varint,2,opt,name=sent,proto3" json:"sent,omitempty"`
-	// An absent port matches any port.
+	// An absent port matches any port. An address is a prefix only for an agent with HopStatus.counts_prefixes.
 	Flows []*NetworkFlow `protobuf:"bytes,3,rep,name=flows,proto3" json:"flows,omitempty"`
 	// A hash of flows and their direction, opaque to the agent. It pairs the counters at the two ends of a link.
 	CounterId uint32 `protobuf:"fixed32,4,opt,name=counter_id,json=counterId,proto3" json:"counter_id,omitempty"`
@@ -733,6 +733,8 @@ type HopStatus struct {
 	ProtocolVersion uint32 `protobuf:"varint,24,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// The agent supports Sampler.follows_deliveries.
 	FollowsDeliveries bool `protobuf:"varint,30,opt,name=follows_deliveries,json=followsDeliveries,proto3" json:"follows_deliveries,omitempty"`
+	// The agent supports address prefixes in Counter.flows.
+	CountsPrefixes bool `protobuf:"varint,55,opt,name=counts_prefixes,json=countsPrefixes,proto3" json:"counts_prefixes,omitempty"`
 	// The switches that marked packets have left for.
 	NextSwitchIds []string `protobuf:"bytes,16,rep,name=next_switch_ids,json=nextSwitchIds,proto3" json:"next_switch_ids,omitempty"`
 	// A marked packet has left for a port.
@@ -912,6 +914,13 @@ func (x *HopStatus) GetProtocolVersion() uint32 {
 func (x *HopStatus) GetFollowsDeliveries() bool {
 	if x != nil {
 		return x.FollowsDeliveries
+	}
+	return false
+}
+
+func (x *HopStatus) GetCountsPrefixes() bool {
+	if x != nil {
+		return x.CountsPrefixes
 	}
 	return false
 }
@@ -1177,7 +1186,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x123\n" +
 	"\x13stored_record_count\x18\x02 \x01(\rH\x00R\x11storedRecordCount\x88\x01\x01\x12!\n" +
 	"\fstored_epoch\x18\x03 \x01(\x06R\vstoredEpochB\x16\n" +
-	"\x14_stored_record_count\"\xc9\b\n" +
+	"\x14_stored_record_count\"\xf2\b\n" +
 	"\tHopStatus\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +
@@ -1201,7 +1210,8 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x10release_declined\x18\x0f \x01(\bR\x0freleaseDeclined\x12:\n" +
 	"\fended_epochs\x18\x15 \x03(\v2\x17.hoptrace.v1.EndedEpochR\vendedEpochs\x12)\n" +
 	"\x10protocol_version\x18\x18 \x01(\rR\x0fprotocolVersion\x12-\n" +
-	"\x12follows_deliveries\x18\x1e \x01(\bR\x11followsDeliveries\x12&\n" +
+	"\x12follows_deliveries\x18\x1e \x01(\bR\x11followsDeliveries\x12'\n" +
+	"\x0fcounts_prefixes\x187 \x01(\bR\x0ecountsPrefixes\x12&\n" +
 	"\x0fnext_switch_ids\x18\x10 \x03(\tR\rnextSwitchIds\x12#\n" +
 	"\rhas_delivered\x18\x11 \x01(\bR\fhasDelivered\x12#\n" +
 	"\rsuspects_loss\x18\x12 \x01(\bR\fsuspectsLoss\x12,\n" +
