@@ -67,7 +67,16 @@ func (o *owner) findNICs(networkID string, address netip.Addr) []*pb.NIC {
 
 // listForeignNICs returns the NICs of other tenants that have the public address.
 func (o *owner) listForeignNICs(address netip.Addr) []*pb.NIC {
-	return slices.DeleteFunc(o.findNICs(table.PublicNetwork, address), func(nic *pb.NIC) bool {
-		return slices.Contains(o.tenants, o.getNetwork(nic.GetNetworkId()).GetTenant())
-	})
+	return slices.DeleteFunc(o.findNICs(table.PublicNetwork, address), o.ownsNIC)
+}
+
+// hasForeignNIC reports whether a NIC of another tenant has the private address on a switch.
+func (o *owner) hasForeignNIC(switchID string, address netip.Addr) bool {
+	nics, err := o.view.FindSwitchNICs(o.ctx, switchID, address)
+	o.noteError(err)
+	return len(slices.DeleteFunc(nics, o.ownsNIC)) > 0
+}
+
+func (o *owner) ownsNIC(nic *pb.NIC) bool {
+	return slices.Contains(o.tenants, o.getNetwork(nic.GetNetworkId()).GetTenant())
 }

@@ -159,10 +159,20 @@ func (r *redactor) isOwnPeer(address netip.Addr, switchIDs ...string) bool {
 
 // isAmbiguous reports whether another tenant may have had address on one of switchIDs too.
 func (r *redactor) isAmbiguous(address netip.Addr, switchIDs []string) bool {
+	// A large inventory gives no overlaps at the submission, and either NIC may have arrived since.
+	if !r.hasRequestedOwnPeer() && slices.ContainsFunc(switchIDs, func(switchID string) bool { return r.hasForeignNIC(switchID, address) }) {
+		return true
+	}
 	overlaps := r.trace.GetPeerOwners().GetOverlaps()
 	return len(overlaps) == maxPeerOwnerCount || slices.ContainsFunc(overlaps, func(overlap *pb.PeerOwner) bool {
 		return overlap.GetAddress() == address.String() && slices.Contains(switchIDs, overlap.GetSwitchId()) && !slices.Contains(r.tenants, overlap.GetTenant())
 	})
+}
+
+// hasRequestedOwnPeer reports whether only NICs of the caller had the requested address at the submission.
+func (r *redactor) hasRequestedOwnPeer() bool {
+	recorded := r.trace.GetPeerOwners()
+	return recorded.GetIsComplete() && len(recorded.GetOwners()) > 0 && len(r.listForeignOwners()) == 0
 }
 
 // isUntranslated reports whether address is the far end as the caller's own packets have it.

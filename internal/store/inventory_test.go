@@ -33,8 +33,8 @@ func TestImportReplacesInventory(t *testing.T) {
 	waitForAgentAddress(t, collector, "127.0.0.1:7001")
 	_, err = s.RemoveUnusedGenerations(t.Context(), 0)
 	requireNoError(t, err)
-	if count := countKeys(t, client, "hoptrace/1/bucket/"); count != 4 {
-		t.Errorf("%d buckets, expected 4: one each for the switch, the network, the VM and its address", count)
+	if count := countKeys(t, client, "hoptrace/1/bucket/"); count != 5 {
+		t.Errorf("%d buckets, expected 5: one each for the switch, the network, the VM, and its address by network and by switch", count)
 	}
 	if _, err := collector.GetNIC(t.Context(), "vm-1", "eth0"); !errors.Is(err, store.ErrNotFound) {
 		t.Errorf("a replaced NIC: error = %v, expected ErrNotFound", err)

@@ -44,6 +44,9 @@ var (
 // PublicNetwork is the network ID under which public addresses are found.
 const PublicNetwork = ""
 
+// switchScopePrefix and a switch ID are the network ID under which the private addresses of that switch are found. No valid ID has it.
+const switchScopePrefix = "\x00"
+
 func (t hashTable) locateHash(hash uint64) BucketID {
 	return t.firstBucket + BucketID(hash%uint64(t.bucketCount))
 }
@@ -66,7 +69,7 @@ func computeAddressKey(networkID, address string) addressKey {
 func iterateAddressKeys(nic *pb.NIC) iter.Seq[addressKey] {
 	return func(yield func(addressKey) bool) {
 		for _, address := range nic.GetAddresses() {
-			if !yield(computeAddressKey(nic.GetNetworkId(), address)) {
+			if !yield(computeAddressKey(nic.GetNetworkId(), address)) || !yield(computeAddressKey(switchScopePrefix+nic.GetSwitchId(), address)) {
 				return
 			}
 		}

@@ -16,6 +16,9 @@ const (
 	maxTotalBytes  = 2 << 30
 )
 
+// addressRecordBytes is the size of a record of addressTable.
+const addressRecordBytes = 8
+
 // EntryError reports entries that the caller supplied and that are not valid.
 type EntryError struct{ error }
 
@@ -30,6 +33,8 @@ type Builder struct {
 	buckets *Buckets
 	counts  Counts
 	scratch []byte
+	// switchScopeBytes is the size of the records under switchScopePrefix, which does not count towards maxTotalBytes.
+	switchScopeBytes int
 }
 
 // NewBuilder returns an empty Builder. The caller must call Close.
@@ -116,6 +121,7 @@ func (b *Builder) Finish() (*Buckets, Counts, error) {
 
 func (b *Builder) addNIC(entry *pb.NIC) error {
 	b.counts.NICCount++
+	b.switchScopeBytes += len(entry.GetAddresses()) * addressRecordBytes
 	vmBucket := vmTable.locateKey(entry.GetVm())
 	for key := range iterateAddressKeys(entry) {
 		if err := b.addRecord(key.bucket, entry.GetVm(), string(key.fingerprint[:]), encodeBucketID(vmBucket)); err != nil {
@@ -137,7 +143,7 @@ func (b *Builder) addRecord(id BucketID, entryName, key string, value []byte) er
 	switch err := b.buckets.appendRecord(id, key, value); {
 	case err != nil:
 		return err
-	case b.buckets.totalBytes > maxTotalBytes:
+	case b.buckets.totalBytes-b.switchScopeBytes > maxTotalBytes:
 		return EntryError{fmt.Errorf("the inventory is larger than %d bytes", maxTotalBytes)}
 	case b.buckets.sizes[id] > MaxBucketBytes:
 		return newBucketSizeError(entryName)

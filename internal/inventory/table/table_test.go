@@ -119,8 +119,8 @@ func TestUpdatesMatchModel(t *testing.T) {
 			addressRecordCount++
 		}
 	}
-	if addressRecordCount != 2*len(model) {
-		t.Errorf("%d address records, expected %d", addressRecordCount, 2*len(model))
+	if addressRecordCount != 3*len(model) {
+		t.Errorf("%d address records, expected %d", addressRecordCount, 3*len(model))
 	}
 }
 
