@@ -16,8 +16,8 @@ var (
 	// listedTarget matches the options of a target, which do not select packets.
 	listedTarget = regexp.MustCompile(`\b(?:reject-with |to:|redir ports |log flags \d+ level )\S+|\bmultiport\b`)
 	// These match a port option whose range omits its first or its last port.
-	rangeWithoutStart = regexp.MustCompile(`(--[a-z-]*ports?(?: +|=)(?:[\d:]+,)*):(\d)`)
-	rangeWithoutEnd   = regexp.MustCompile(`(--[a-z-]*ports?(?: +|=)[\d:,]*\d):(\D|$)`)
+	rangeWithoutStart = regexp.MustCompile(`(--[a-z-]*ports?(?: +|=)["']?(?:[\w:]+,)*):(\w)`)
+	rangeWithoutEnd   = regexp.MustCompile(`(--[a-z-]*ports?(?: +|=)["']?[\w:,]*\w):(\W|$)`)
 )
 
 // completePortRanges writes out the bounds that iptables assumes for an open range.

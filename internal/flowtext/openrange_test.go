@@ -10,6 +10,7 @@ func TestOpenPortRangeIsNotOnePort(t *testing.T) {
 	for open, closed := range map[string]string{
 		"--sport 1024: --dport 443": "--sport 1024:65535 --dport 443", "--dport :1023 -j DROP": "--dport 0:1023 -j DROP",
 		"--sport 1024: --dport :1023": "--sport 1024:65535 --dport 0:1023", "--destination-port 1000:": "--destination-port 1000:65535",
+		`--sport "1024:" --dport 443`: `--sport "1024:65535" --dport 443`, "--dport ':1023'": "--dport '0:1023'", "--dport ssh:": "--dport ssh:65535",
 		"--dport=1000:": "--dport=1000:65535", "-m multiport --dports 22,1000:": "-m multiport --dports 22,1000:65535",
 	} {
 		actual, actualError := Parse(rule + open)
