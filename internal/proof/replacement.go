@@ -77,6 +77,11 @@ func (a *Analysis) isReplaceable(sample *Sample, group *Group, delivered packets
 	}
 	// A hop in the middle forwarded them without their marks if the counts of the whole path began earlier, and balance exactly.
 	counts, uncertainCount := a.sumBalances(sample)
+	// Complete counts may omit a few packets, which may be these.
+	if anchoredCount, _ := a.sumAnchoredCounts(sample); a.UsesFormat4Rules() && anchoredCount == 0 &&
+		math.Round(a.sumMatches(sample).periodCount) > float64(counts.GetEnteredCount()) {
+		return false
+	}
 	return a.SumCounts(sample).GetCoverage() == pb.CountCoverage_counts_complete && counts.GetMissingCount()+uncertainCount == 0 &&
 		slices.ContainsFunc(sample.Groups, func(other Group) bool {
 			firstID := other.PacketIDs.First()
