@@ -145,7 +145,7 @@ func (a *Agent) countMark(s *sampler, markTime time.Duration) {
 	a.stats.MarkedPacketCount++
 	s.slotTime = max(s.slotTime+s.interval, markTime)
 	a.updateMatchHistory(s)
-	s.history.noteMark(s.markedCount)
+	s.history.noteMark(s.markedCount, markTime-s.computeWindowUsed(a.now()))
 	s.matchedCountAtMark = s.matchedCount
 	s.restartWait(markTime)
 	// A sampler that closes reports by itself.

@@ -30,6 +30,8 @@ type matchHistory struct {
 	canMark         bool
 	slotTime        time.Duration
 	discoveryCount  uint32
+	// windowOffset is the time of the sample's first mark, minus the window that was used by then.
+	windowOffset time.Duration
 }
 
 // updateMatchHistory accounts for the packets since its last call. It must follow each change of s.canMark.
@@ -51,9 +53,10 @@ func (a *Agent) updateMatchHistory(s *sampler) {
 }
 
 // noteMark follows the update for the mark with markNumber, which counts from 1.
-func (h *matchHistory) noteMark(markNumber uint32) {
+func (h *matchHistory) noteMark(markNumber uint32, windowOffset time.Duration) {
 	if markNumber == 1 || markNumber == h.discoveryCount+1 {
 		h.atStart = matchTotals{max(1, h.current.matched) - 1, max(1, h.current.markable) - 1}
+		h.windowOffset = windowOffset
 	}
 	h.atMark = h.current
 }
@@ -64,4 +67,11 @@ func (a *Agent) describeMatches(s *sampler, status *pb.SamplerStatus) {
 	}
 	a.updateMatchHistory(s)
 	status.SampleMatches, status.TailMatches = s.history.atMark.encodeSince(s.history.atStart), s.history.current.encodeSince(s.history.atMark)
+	if s.markedCount > 0 {
+		endTime := s.closeTime
+		if !s.isClosed() {
+			endTime = a.now()
+		}
+		status.SamplePauseDuration = new(int64(max(0, endTime-s.computeWindowUsed(endTime)-s.history.windowOffset)))
+	}
 }

@@ -56,6 +56,12 @@ func (a *Analysis) estimateMarkingDuration(sample *Sample, origin *fact.Sampling
 		if open := origin.Open.EstimateDuration(); markCount > 0 && len(origin.Hop.Epochs) == 1 && open > 0 && (sample.Direction == pb.Direction_forward || !a.hasChangedReplies()) {
 			// The marks outside the period may have come faster, but the window cannot have run for longer than that time.
 			own = max(own, origin.WindowUsed-(open-origin.Open.EstimateOverlap([]fact.Interval{period})))
+			if report := origin.Reports[0]; report.SamplePauseDuration != nil {
+				sampled := fact.Interval{Start: a.findReportMarks(sample, origin, report).Start, End: origin.Open.End}
+				if sampled.EstimateDuration() > 0 {
+					own = max(own, sampled.EstimateOverlap([]fact.Interval{period})-report.GetSamplePauseDuration())
+				}
+			}
 		}
 		duration += own
 	}

@@ -3,8 +3,10 @@ package simulation
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/curiocloud/hoptrace/internal/expectedfailure"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 func TestShortSampleIsConclusive(t *testing.T) {
@@ -54,5 +56,22 @@ func TestShortSamplesThatAreStillInconclusive(t *testing.T) {
 				t.Errorf("%d of %d verdicts are no_loss, expected all", matchCount, seedCount)
 			}
 		})
+	}
+}
+
+func TestPauseOfDiscoveryIsNoPauseOfTheSample(t *testing.T) {
+	result, _ := runScript(t, "settings seed=1 arming_delay.p50=1s arming_delay.p99=1s\nflow packets_per_second=20 source_port_count=16 end=17s\n"+routedHosts+
+		"trace tag=1 submit_time=8s packet_cap=300 marks_per_second=30 window=20s deadline=5m\n")
+	if result.GetOutcome() != pb.Outcome_no_loss {
+		t.Errorf("outcome = %s with the cause {%v}, expected no_loss", result.GetOutcome(), result.GetDirections()[0].GetCause())
+	}
+}
+
+func TestPeriodOfRepliesBeginsBeforeARestartWithPerTraceArming(t *testing.T) {
+	result, _ := runScript(t, "settings seed=1\nflow packets_per_second=20 source_port_count=8 reply\n"+twoHosts+defaultTraceLine+
+		"tracer-fault kind=restart_agent switches=b id=restart start=12s keeps_records\n")
+	replies := result.GetDirections()[1]
+	if start := replies.GetSamplePeriod().GetStart().AsDuration(); start >= 3*time.Second {
+		t.Errorf("the period of the replies starts after %s, expected a time before the restart after 4s", start)
 	}
 }

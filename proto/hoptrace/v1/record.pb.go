@@ -1278,6 +1278,9 @@ type SamplerStatus struct {
 	// has all. Both are absent for probes, before the sampler opens, and with an agent that does not count them.
 	SampleMatches *MatchCounts `protobuf:"bytes,13,opt,name=sample_matches,json=sampleMatches,proto3" json:"sample_matches,omitempty"`
 	TailMatches   *MatchCounts `protobuf:"bytes,14,opt,name=tail_matches,json=tailMatches,proto3" json:"tail_matches,omitempty"`
+	// For how long the window has not run since the first mark of sample_matches, in nanoseconds. Absent without a mark, and
+	// with an agent that does not measure it.
+	SamplePauseDuration *int64 `protobuf:"varint,15,opt,name=sample_pause_duration,json=samplePauseDuration,proto3,oneof" json:"sample_pause_duration,omitempty"`
 	// With Sampler.follows_deliveries: the marked packets of this epoch that have left for the port, also before the sampler opened.
 	DeliveryCount uint32 `protobuf:"varint,20,opt,name=delivery_count,json=deliveryCount,proto3" json:"delivery_count,omitempty"`
 	// With Sampler.follows_deliveries: a reply to one of them may have entered while the sampler could not match it.
@@ -1423,6 +1426,13 @@ func (x *SamplerStatus) GetTailMatches() *MatchCounts {
 		return x.TailMatches
 	}
 	return nil
+}
+
+func (x *SamplerStatus) GetSamplePauseDuration() int64 {
+	if x != nil && x.SamplePauseDuration != nil {
+		return *x.SamplePauseDuration
+	}
+	return 0
 }
 
 func (x *SamplerStatus) GetDeliveryCount() uint32 {
@@ -1878,7 +1888,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x14_corrupt_marks_since\"L\n" +
 	"\vFlowReading\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\rR\bsequence\x12!\n" +
-	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\"\x88\a\n" +
+	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\"\xdb\a\n" +
 	"\rSamplerStatus\x12\x1d\n" +
 	"\n" +
 	"sampler_id\x18\x01 \x01(\x06R\tsamplerId\x12/\n" +
@@ -1898,7 +1908,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x0fdisplaced_count\x18\v \x01(\rR\x0edisplacedCount\x12-\n" +
 	"\x06stalls\x18\f \x03(\v2\x15.hoptrace.v1.IntervalR\x06stalls\x12?\n" +
 	"\x0esample_matches\x18\r \x01(\v2\x18.hoptrace.v1.MatchCountsR\rsampleMatches\x12;\n" +
-	"\ftail_matches\x18\x0e \x01(\v2\x18.hoptrace.v1.MatchCountsR\vtailMatches\x12%\n" +
+	"\ftail_matches\x18\x0e \x01(\v2\x18.hoptrace.v1.MatchCountsR\vtailMatches\x127\n" +
+	"\x15sample_pause_duration\x18\x0f \x01(\x03H\x02R\x13samplePauseDuration\x88\x01\x01\x12%\n" +
 	"\x0edelivery_count\x18\x14 \x01(\rR\rdeliveryCount\x12,\n" +
 	"\x12has_missed_replies\x18\x15 \x01(\bR\x10hasMissedReplies\x12-\n" +
 	"\x12unattributed_count\x18\x16 \x01(\x04R\x11unattributedCount\x122\n" +
@@ -1907,7 +1918,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x12excess_reply_count\x18\x19 \x01(\x04R\x10excessReplyCountB\f\n" +
 	"\n" +
 	"_open_timeB\r\n" +
-	"\v_close_time\"]\n" +
+	"\v_close_timeB\x18\n" +
+	"\x16_sample_pause_duration\"]\n" +
 	"\vMatchCounts\x12#\n" +
 	"\rmatched_count\x18\x01 \x01(\x04R\fmatchedCount\x12)\n" +
 	"\x10unmarkable_count\x18\x02 \x01(\x04R\x0funmarkableCount\"g\n" +
