@@ -113,6 +113,8 @@ type Agent struct {
 	connections  flowTable[connection]
 	// requestCounters counts the packets that leave for a port, whose name is the qualifier, by their reversed tuples.
 	requestCounters selectorTable[string, atomic.Uint64]
+	// discardCounters counts the discarded packets of a network likewise.
+	discardCounters selectorTable[string, atomic.Uint64]
 	stalls          stallMonitor
 	demand          demandPoller
 	nextMarkTime    atomic.Int64

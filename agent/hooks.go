@@ -69,7 +69,11 @@ func (a *Agent) ArriveFromPort(port PortID, packet *Packet) Visit {
 	if counted.add(slot, key, packet.getSegmentCount()); !matches.needsOffer {
 		return Visit{}
 	}
-	return a.offerToGroups(matches.groups[:min(matches.count, maxMatchedGroupCount)], matches.now, &counted, packet)
+	visit := a.offerToGroups(matches.groups[:min(matches.count, maxMatchedGroupCount)], matches.now, &counted, packet)
+	if visit.trace != nil {
+		a.openReturnCounter(visit, packet)
+	}
+	return visit
 }
 
 // ArriveAsProbe is called for the packet that the datapath built for probe. If the result is not marked, the
@@ -168,7 +172,7 @@ func (a *Agent) LeaveToPort(visit Visit, portName string, link pb.Link, packet *
 	case packet.FragmentOffset != 0 || visit.fields&probeField != 0:
 	case visit.IsLogged() && a.config.ReportsDeliveriesFirst:
 		a.followDelivery(visit.trace, portName, packet)
-	case !a.connections.isEmpty():
+	case !a.connections.isEmpty() || !a.requestCounters.isEmpty():
 		a.noteRequest(portName, packet)
 	}
 	if visit.IsMarked() {
@@ -186,6 +190,9 @@ func (a *Agent) Discard(visit Visit, drop *Drop, packet *Packet) {
 // DiscardAtPort is Discard for a copy that was bound for the port portName. A switch that floods or mirrors packets calls
 // it, so that another port's rule or queue is not taken for the cause of a loss.
 func (a *Agent) DiscardAtPort(visit Visit, portName string, drop *Drop, packet *Packet) {
+	if !a.discardCounters.isEmpty() && packet.FragmentOffset == 0 {
+		a.countDiscard(packet)
+	}
 	if visit.trace != nil {
 		a.logEvent(visit, event{kind: pb.EventKind_error, peer: portName, drop: *drop}, flowCount{}, packet)
 	}

@@ -86,6 +86,7 @@ type sampler struct {
 	demandNumber int
 	// follower is set if the sampler follows deliveries. It then has no entry.
 	follower *follower
+	returns  *returnCounter
 
 	nextProbeTime time.Duration
 	// isProbeDelayed is set if the latest probe had to wait for the switch's limit.
@@ -152,6 +153,9 @@ func (a *Agent) describeSampler(s *sampler, now time.Duration) *pb.SamplerStatus
 	}
 	if a.describeMatches(s, status); s.follower != nil {
 		s.describeDeliveries(status)
+	}
+	if s.returns != nil {
+		s.returns.describeReturns(status)
 	}
 	if s.hasOpened {
 		status.OpenTime = new(int64(s.openTime))
@@ -459,6 +463,9 @@ func (a *Agent) closeSampler(s *sampler, state pb.SamplerState) {
 	}
 	if s.follower != nil {
 		a.closeFollower(s)
+	}
+	if s.returns != nil {
+		a.closeReturnCounter(s.returns)
 	}
 	stopTimer(&s.timer)
 	a.uninstallRule(&s.installation)

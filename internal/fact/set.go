@@ -49,6 +49,7 @@ func NewSet(evidence *pb.Evidence) *Set {
 		hop.addStateFacts()
 		for _, epoch := range hop.Epochs {
 			epoch.addStartFacts(runningTime)
+			epoch.addStallFacts(s.UsesFormat4Rules())
 			epoch.addWatermarkFacts()
 		}
 	}
@@ -165,7 +166,6 @@ func (e *Epoch) addWatermarkFacts() {
 		}
 		e.Hop.add(Fact{Kind: Overflowed, Epoch: e, Valid: valid})
 	}
-	e.addStallFacts()
 	if watermark == nil {
 		return
 	}
@@ -183,9 +183,10 @@ func (e *Epoch) addWatermarkFacts() {
 	}
 }
 
-// addStallFacts adds the stalls of the sampler that has reported the longest time.
-func (e *Epoch) addStallFacts() {
-	var stalls []*pb.Interval
+// addStallFacts adds the stalls of the sampler that has reported the longest time. With includesOthers it also adds
+// those of other samplers at other times.
+func (e *Epoch) addStallFacts(includesOthers bool) {
+	var stalls, all []*pb.Interval
 	for index := range len(e.GetWatermark().GetSamplers()) + len(e.Hop.GetSamplers()) {
 		var sampler *pb.SamplerStatus
 		if count := len(e.GetWatermark().GetSamplers()); index < count {
@@ -193,8 +194,15 @@ func (e *Epoch) addStallFacts() {
 		} else if e.GetEpoch() == e.Hop.GetCurrentEpoch() {
 			sampler = e.Hop.Samplers[index-count]
 		}
-		if sumDurations(sampler.GetStalls()) > sumDurations(stalls) {
+		if all = append(all, sampler.GetStalls()...); sumDurations(sampler.GetStalls()) > sumDurations(stalls) {
 			stalls = sampler.GetStalls()
+		}
+	}
+	for _, other := range all {
+		if includesOthers && !slices.ContainsFunc(stalls, func(stall *pb.Interval) bool {
+			return stall.GetStart() <= other.GetEnd() && other.GetStart() <= stall.GetEnd()
+		}) {
+			stalls = append(slices.Clip(stalls), other)
 		}
 	}
 	for _, stall := range stalls {

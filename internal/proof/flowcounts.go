@@ -54,7 +54,16 @@ func (a *Analysis) sumAnchoredCounts(sample *Sample) (anchoredCount, uncertainCo
 			anchoredCount, uncertainCount = anchoredCount+balance.GetAnchoredCount(), uncertainCount+balance.GetAnchoredUncertainCount()
 		}
 	}
+	if a.mayHaveOvertakenMarks(uncertainCount) {
+		uncertainCount = max(uncertainCount, anchoredCount)
+	}
 	return anchoredCount, uncertainCount
+}
+
+// mayHaveOvertakenMarks reports whether counts with uncertainCount show reordering, and marks exceeded the transit bound.
+// Any number of later packets may then have made up for lost ones.
+func (a *Analysis) mayHaveOvertakenMarks(uncertainCount uint64) bool {
+	return a.UsesFormat4Rules() && uncertainCount > 0 && a.Evidence.GetMaxLinkLatency() > a.Evidence.GetTransitBound()
 }
 
 // sumBalances also returns how many more of the entered packets may have been lost.
@@ -65,6 +74,9 @@ func (a *Analysis) sumBalances(sample *Sample) (counts *pb.FlowCounts, uncertain
 			AddBalance(counts, balance)
 			uncertainCount += balance.GetUncertainCount() + balance.GetOverdueCount()
 		}
+	}
+	if a.mayHaveOvertakenMarks(uncertainCount) {
+		uncertainCount = max(uncertainCount, counts.GetEnteredCount())
 	}
 	return counts, uncertainCount
 }

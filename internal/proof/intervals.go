@@ -32,10 +32,14 @@ func (a *Analysis) FindMarkInterval(steps []*pb.Step) fact.Interval {
 	return interval
 }
 
-// isImplausible reports whether markTime, of an ended epoch of hop, is unknown or after the current agent started.
-func isImplausible(hop *fact.Hop, markTime fact.Time) bool {
+// isImplausible reports whether markTime, of an ended epoch of hop, is unknown or after that epoch's end.
+func (a *Analysis) isImplausible(hop *fact.Hop, markTime fact.Time) bool {
 	current := hop.FindCurrentEpoch()
 	_, isKnown := markTime.Estimate()
+	if isKnown && current != nil && current.GetConfirmed() && a.UsesFormat4Rules() && hop.FindCause(fact.Always, fact.Restarted) == nil {
+		// The epoch has expired under the same agent.
+		return current.NewTime(current.GetArmedSince()).Precedes(markTime)
+	}
 	return !isKnown || current == nil || current.NewTime(current.GetAgentStartTime()).Precedes(markTime)
 }
 
@@ -86,7 +90,7 @@ func (a *Analysis) findMarkedInterval(sample *Sample) fact.Interval {
 			continue
 		}
 		interval := a.FindMarkInterval(group.Steps)
-		if epoch := a.GetEpoch(group.Steps[0]); !epoch.Clock.IsKnown() && isImplausible(epoch.Hop, interval.Start) {
+		if epoch := a.GetEpoch(group.Steps[0]); !epoch.Clock.IsKnown() && a.isImplausible(epoch.Hop, interval.Start) {
 			// The next hop logged the packets long after their marking, or has no clock either.
 			interval.Start = fact.NewCollectorTime(a.Evidence.GetSubmitTime())
 		}

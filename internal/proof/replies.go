@@ -208,6 +208,12 @@ func (p *Prover) isUnusedPrediction(originIndex int) bool {
 	}
 	sampling := p.GetSampling(originIndex)
 	isFollower := origin.GetFollowsDeliveries()
+	// An epoch that ended without a report may have delivered a packet, and marked its reply.
+	if sampling.LacksFinalWatermark && len(sampling.Hop.Epochs) > 1 && slices.ContainsFunc(p.Evidence.GetEvents(), func(event *pb.Event) bool {
+		return event.GetKind() == pb.EventKind_leave && event.GetPeer() == origin.GetSwitchId()
+	}) {
+		return false
+	}
 	return (!isFollower || sampling.MatchedCount == 0) && sampling.Final.GetDeliveryCount() == 0 && !slices.ContainsFunc(p.Evidence.GetTrails(), func(records *pb.Trail) bool {
 		return isFollower && int(fact.FindGrant(p.Evidence.GetGrants(), packetset.Set(records.GetPacketIds()).First()).GetOriginIndex()) == originIndex ||
 			slices.ContainsFunc(records.GetSteps(), func(step *pb.Step) bool {
@@ -243,7 +249,7 @@ func (a *Analysis) LeavesOutcomeToForward(replies *Sample) bool {
 		})
 	default:
 		// An ID that the restart has left unaccounted for may have marked a reply.
-		return len(replies.Groups) == 0 && a.isIdleSinceRestart(replies) && checkRepliesCovered(question).State == fact.Holds
+		return len(replies.Groups) == 0 && a.isIdleSinceRestart(replies) && checkAllRepliesCovered(question).State == fact.Holds
 	}
 }
 

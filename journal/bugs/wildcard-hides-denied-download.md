@@ -14,4 +14,4 @@
 
 **Behind a NAT or a load balancer** the stream did not match the flow's selector, so it was not counted. The agent counts replies and requests for each pair of addresses with which a marked request was delivered, and reports the replies in excess as `excess_reply_count`. The totals stay in the switch, because other tenants may share the address. `TestTranslatedStreamAmongManyConnectionsWithholdsNoLoss` and `TestFollowerCountsATranslatedStreamWithoutAMarkedRequest` show it. The cost: another client's stream from the same server to the same NAT address makes a healthy wildcard inconclusive.
 
-**Still open.** The rule is not named, as 0.2.0 did: a reply without a marked request may be that of another flow, and marking it brings back [backend-replies-of-other-flow-marked](backend-replies-of-other-flow-marked.md). Nothing counts a translated stream at a port that got no marked request. No hop can attribute it to the flow before the translation is undone.
+**Still open.** The rule is not named, as 0.2.0 did: a reply without a marked request may be that of another flow, and marking it brings back [backend-replies-of-other-flow-marked](backend-replies-of-other-flow-marked.md). See also [a backend without a marked request](stream-of-unknown-backend.md).

@@ -14,6 +14,7 @@ import (
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/collector/tracer"
+	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -196,10 +197,18 @@ func TestStreamAmongManyConnectionsWithholdsNoLoss(t *testing.T) {
 // traceTranslatedFlow returns the verdict for a wildcard whose hop applies translate. Unless streamServer is the zero
 // address, the hop loses a stream from it that has no requests.
 func traceTranslatedFlow(t *testing.T, translate func(*flow.Tuple), streamServer netip.Addr) string {
-	return traceTranslatedConnections(t, translate, streamServer, math.MaxUint16, true)
+	return traceTranslatedConnections(t, translate, makeStreamSender(streamServer), math.MaxUint16, true)
 }
 
-func traceTranslatedConnections(t *testing.T, translate func(*flow.Tuple), streamServer netip.Addr, connectionCount uint16, followsDeliveries bool) string {
+func makeStreamSender(server netip.Addr) func(*chainSwitch, flow.Tuple) {
+	return func(hop *chainSwitch, reply flow.Tuple) {
+		if reply.Source = server; server.IsValid() {
+			hop.ArriveFromPort(0, &agent.Packet{Flow: reply, Size: 100})
+		}
+	}
+}
+
+func traceTranslatedConnections(t testing.TB, translate func(*flow.Tuple), sendStream func(*chainSwitch, flow.Tuple), connectionCount uint16, followsDeliveries bool) string {
 	n, selector, request := newNetwork(t, true), testTuple.Selector(), testTuple
 	// The network's own flow has another destination port.
 	selector.SourcePort, selector.DestinationPort, request.SourcePort, request.DestinationPort = 0, 8443, 1024, 8443
@@ -217,8 +226,8 @@ func traceTranslatedConnections(t *testing.T, translate func(*flow.Tuple), strea
 		translate(&translated)
 		forwardPacket(request, translated, "server/eth0")
 		forwardPacket(translated.Reverse(), request.Reverse(), n.plan.Origins[0].GetPort())
-		if translated.SourcePort, translated.Destination = 1000, streamServer; streamServer.IsValid() && request.SourcePort%4 == 0 {
-			hop.ArriveFromPort(0, &agent.Packet{Flow: translated.Reverse(), Size: 100})
+		if translated.SourcePort = 1000; request.SourcePort%4 == 0 {
+			sendStream(hop, translated.Reverse())
 		}
 		n.AfterFunc(flowInterval/3, sendPackets)
 	}
@@ -253,8 +262,29 @@ func TestStreamOfABackendWithoutAMarkedRequestWithholdsNoLoss(t *testing.T) {
 func TestTranslatedStreamAtAnAgentThatDoesNotFollowDeliveriesWithholdsNoLoss(t *testing.T) {
 	translate := func(tuple *flow.Tuple) { tuple.Source = netip.MustParseAddr("203.0.113.7") }
 	for streamServer, expected := range map[netip.Addr]string{{}: "no_loss, no_loss", testTuple.Destination: unwatchedStreamVerdict} {
-		if actual := traceTranslatedConnections(t, translate, streamServer, 4, false); actual != expected {
+		if actual := traceTranslatedConnections(t, translate, makeStreamSender(streamServer), 4, false); actual != expected {
 			t.Errorf("streamServer %s: verdict = %s, expected %s", streamServer, actual, expected)
 		}
 	}
+}
+
+// The backend sends from a port at which no request is delivered.
+func TestStreamOfABackendAtAnotherPortWithholdsNoLoss(t *testing.T) {
+	translate := func(tuple *flow.Tuple) { tuple.Destination = netip.MustParseAddr("203.0.113.7") }
+	stream := &agent.Packet{Flow: testTuple.Reverse(), Size: 100}
+	stream.Flow.SourcePort, stream.Flow.DestinationPort = 8443, 1000
+	checkVerdict := func(t testing.TB, sendStream func(*chainSwitch, flow.Tuple)) {
+		if actual := traceTranslatedConnections(t, translate, sendStream, math.MaxUint16, true); actual != unwatchedStreamVerdict {
+			t.Errorf("verdict = %s, expected %s", actual, unwatchedStreamVerdict)
+		}
+	}
+	checkVerdict(t, func(hop *chainSwitch, _ flow.Tuple) {
+		hop.LeaveToPort(agent.Visit{}, "vm/eth0", pb.Link_vm_port, stream)
+	})
+	checkVerdict(t, func(hop *chainSwitch, _ flow.Tuple) {
+		hop.Discard(agent.Visit{}, &agent.Drop{Reason: pb.DropReason_acl_deny}, stream)
+	})
+	expectedfailure.Run(t, "a stream that is lost whole before the client's switch reaches no counter", func(t testing.TB) {
+		checkVerdict(t, func(hop *chainSwitch, reply flow.Tuple) { hop.ArriveFromPort(1, &agent.Packet{Flow: reply, Size: 100}) })
+	})
 }

@@ -1296,8 +1296,12 @@ type SamplerStatus struct {
 	// replies that have the addresses of a watched connection and other ports, beyond the number that their requests would
 	// get on the watched connections. They may belong to another flow.
 	ExcessReplyCount uint64 `protobuf:"varint,25,opt,name=excess_reply_count,json=excessReplyCount,proto3" json:"excess_reply_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For a wildcard with traced replies, from its first mark on: the packets with its selector reversed that left for the
+	// port or were discarded, and the packets that matched.
+	ReturnedCount        uint64 `protobuf:"varint,60,opt,name=returned_count,json=returnedCount,proto3" json:"returned_count,omitempty"`
+	ReturnedRequestCount uint64 `protobuf:"varint,61,opt,name=returned_request_count,json=returnedRequestCount,proto3" json:"returned_request_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SamplerStatus) Reset() {
@@ -1473,6 +1477,20 @@ func (x *SamplerStatus) GetUnwatchedRequestCount() uint64 {
 func (x *SamplerStatus) GetExcessReplyCount() uint64 {
 	if x != nil {
 		return x.ExcessReplyCount
+	}
+	return 0
+}
+
+func (x *SamplerStatus) GetReturnedCount() uint64 {
+	if x != nil {
+		return x.ReturnedCount
+	}
+	return 0
+}
+
+func (x *SamplerStatus) GetReturnedRequestCount() uint64 {
+	if x != nil {
+		return x.ReturnedRequestCount
 	}
 	return 0
 }
@@ -1888,7 +1906,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x14_corrupt_marks_since\"L\n" +
 	"\vFlowReading\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\rR\bsequence\x12!\n" +
-	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\"\xdb\a\n" +
+	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\"\xb8\b\n" +
 	"\rSamplerStatus\x12\x1d\n" +
 	"\n" +
 	"sampler_id\x18\x01 \x01(\x06R\tsamplerId\x12/\n" +
@@ -1915,7 +1933,9 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x12unattributed_count\x18\x16 \x01(\x04R\x11unattributedCount\x122\n" +
 	"\x15watched_request_count\x18\x17 \x01(\x04R\x13watchedRequestCount\x126\n" +
 	"\x17unwatched_request_count\x18\x18 \x01(\x04R\x15unwatchedRequestCount\x12,\n" +
-	"\x12excess_reply_count\x18\x19 \x01(\x04R\x10excessReplyCountB\f\n" +
+	"\x12excess_reply_count\x18\x19 \x01(\x04R\x10excessReplyCount\x12%\n" +
+	"\x0ereturned_count\x18< \x01(\x04R\rreturnedCount\x124\n" +
+	"\x16returned_request_count\x18= \x01(\x04R\x14returnedRequestCountB\f\n" +
 	"\n" +
 	"_open_timeB\r\n" +
 	"\v_close_timeB\x18\n" +
