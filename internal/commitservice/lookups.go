@@ -3,6 +3,8 @@ package commitservice
 import (
 	"context"
 	"net/netip"
+	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -36,11 +38,17 @@ func (c *session) startLookup(tag mark.Tag, readInventory func(ctx context.Conte
 	})
 }
 
-// startNICLookup finds the switch of the origin NIC of the trace with tag.
+// startNICLookup finds the switches of the origin NICs of the trace with tag.
 func (c *session) startNICLookup(tag mark.Tag) {
 	c.startLookup(tag, func(ctx context.Context, plan *pb.TracePlan, tenant string) (*pb.ControllerMessage, error) {
-		nic, err := c.service.config.Store.GetNIC(ctx, plan.GetOriginVm(), plan.GetOriginNic(), tenant)
-		return &pb.ControllerMessage{NicLocations: []*pb.NICLocation{{Tag: uint64(tag), SwitchId: nic.GetSwitchId()}}}, err
+		answer := &pb.ControllerMessage{}
+		for _, origin := range slices.CompactFunc(slices.Clone(plan.GetOrigins()), func(left, right *pb.Origin) bool { return left.GetPort() == right.GetPort() }) {
+			index := strings.LastIndex(origin.GetPort(), "/")
+			if nic, err := c.service.config.Store.GetNIC(ctx, origin.GetPort()[:max(0, index)], origin.GetPort()[index+1:], tenant); err == nil {
+				answer.NicLocations = append(answer.NicLocations, &pb.NICLocation{Tag: uint64(tag), SwitchId: nic.GetSwitchId(), Port: origin.GetPort()})
+			}
+		}
+		return answer, ctx.Err()
 	})
 }
 

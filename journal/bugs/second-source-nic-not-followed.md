@@ -1,4 +1,4 @@
-# The second of two source NICs with one address is not followed
+# The second of two source NICs with one address was not followed
 
 **Found by** a review of how traces follow migrations.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A plan names one NIC, and a lookup identifies only the trace.
 
-**Open, and not attempted.** The lookup between collectors and controllers would have to name the port.
+**Fix.** The controller answers a lookup for the port of every origin, and names that port.
 
-**Test.** `TestSecondSourceNICIsFollowed` is expected to fail.
+**Test.** `TestSecondSourceNICIsFollowed`.

@@ -143,7 +143,7 @@ func (e *Engine) applyMessage(message *pb.ControllerMessage, clockOffset time.Du
 	for _, location := range message.GetNicLocations() {
 		if trace := e.traces[mark.Tag(location.GetTag())]; trace != nil && trace.driver != nil {
 			d := trace.driver
-			d.queueEvent(func(now time.Duration) { d.tracer.HandleNICLocation(now, location.GetSwitchId()) })
+			d.queueEvent(func(now time.Duration) { d.tracer.HandleNICLocation(now, location.GetPort(), location.GetSwitchId()) })
 		}
 	}
 }

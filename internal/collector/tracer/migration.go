@@ -1,6 +1,7 @@
 package tracer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,15 +20,17 @@ const maxMoveCount = 16
 // is looked up at that interval, and followed to another switch once a status shows no match for minStaleDuration.
 const idleLookupInterval, minStaleDuration = 3 * time.Second, time.Second
 
-// HandleNICLocation reports the switch that the inventory has for the plan's origin NIC.
-func (t *Tracer) HandleNICLocation(now time.Duration, switchID string) {
+// HandleNICLocation reports the switch that the inventory has for the NIC with port, or for that of the first origin if port is empty.
+func (t *Tracer) HandleNICLocation(now time.Duration, port, switchID string) {
 	t.setTime(now)
 	for _, planned := range t.plan.GetOrigins() {
+		if planned.GetPort() != cmp.Or(port, t.origins[0].GetPort()) {
+			continue
+		}
 		moved := proto.CloneOf(planned)
 		moved.SwitchId = switchID
-		if latest, _ := t.findLatestOrigin(moved); moved.GetPort() == t.origins[0].GetPort() {
-			latest.isMisplaced = latest.GetSwitchId() != switchID
-		}
+		latest, _ := t.findLatestOrigin(moved)
+		latest.isMisplaced = latest.GetSwitchId() != switchID
 		if t.needsSuccessor(moved) && !slices.ContainsFunc(t.newOrigins, func(other *pb.Origin) bool { return proof.IsSameEntry(other, moved) }) {
 			t.newOrigins = append(t.newOrigins, moved)
 		}
@@ -45,11 +48,11 @@ func (t *Tracer) findLatestOrigin(planned *pb.Origin) (latest *origin, moveCount
 	return latest, moveCount
 }
 
-// needsSuccessor reports whether moved is to replace an origin of the plan's NIC. A sampler that has lost its port is
+// needsSuccessor reports whether moved is to replace an origin of a planned NIC. A sampler that has lost its port is
 // closed for good, so it needs a successor even on its own switch, to which the NIC may return.
 func (t *Tracer) needsSuccessor(moved *pb.Origin) bool {
 	latest, moveCount := t.findLatestOrigin(moved)
-	return moved.GetPort() == t.origins[0].GetPort() && moveCount < maxMoveCount && (t.isAwaitingNIC(latest) || t.mayBeEvacuated(latest)) &&
+	return moveCount < maxMoveCount && (t.isAwaitingNIC(latest) || t.mayBeEvacuated(latest)) &&
 		(latest.GetSwitchId() != moved.GetSwitchId() || latest.isClosed) &&
 		!t.hasOrigin(func(o *origin) bool {
 			return o.isOpen() && o.GetSwitchId() == moved.GetSwitchId() && proof.IsSameEntry(o.Origin, moved)
@@ -125,10 +128,10 @@ func (t *Tracer) lookForNIC() {
 	}
 }
 
-// isLookingForNIC reports whether the latest origin of a selector at the plan's NIC awaits that NIC.
+// isLookingForNIC reports whether the latest origin of a selector at a planned NIC awaits that NIC.
 func (t *Tracer) isLookingForNIC() bool {
 	return t.plan.GetOriginVm() != "" && t.hasOrigin(func(o *origin) bool {
-		if o.isReply() || o.GetPort() != t.origins[0].GetPort() || !t.isAwaitingNIC(o) {
+		if o.isReply() || !t.isAwaitingNIC(o) {
 			return false
 		}
 		latest, _ := t.findLatestOrigin(o.Origin)

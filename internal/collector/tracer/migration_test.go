@@ -1,6 +1,7 @@
 package tracer_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -8,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/collector/tracer"
-	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -31,7 +31,7 @@ func TestEverySelectorOfANICFollowsItThereAndBack(t *testing.T) {
 		if !driver.Advance(now).LookupNIC {
 			t.Fatalf("move %d: LookupNIC is not set", index)
 		}
-		driver.HandleNICLocation(now, switchID)
+		driver.HandleNICLocation(now, "", switchID)
 		state := driver.Advance(now).Update.GetState()
 		if added := state.GetAddedOrigins(); len(added) != 2*index+2 || !slices.EqualFunc(added[2*index:], plan.Origins, func(moved, planned *pb.Origin) bool {
 			return moved.GetSwitchId() == switchID && proto.Equal(moved.GetSelector(), planned.GetSelector())
@@ -55,9 +55,14 @@ func TestSecondSourceNICIsFollowed(t *testing.T) {
 	}}); err != nil {
 		t.Fatal(err)
 	}
-	expectedfailure.Run(t, "a plan names only one NIC for lookups", func(t testing.TB) {
-		if !driver.Advance(time.Second).LookupNIC {
-			t.Error("LookupNIC is not set after the second NIC has left its switch")
-		}
-	})
+	actions := driver.Advance(time.Second)
+	if !actions.LookupNIC {
+		t.Fatal("LookupNIC is not set after the second NIC has left its switch")
+	}
+	driver.HandleWriteResult(time.Second, cmp.Or(actions.Update.GetState(), &pb.TraceState{}), 2)
+	driver.HandleNICLocation(time.Second, "vm/eth0", "s0")
+	driver.HandleNICLocation(time.Second, "standby/eth0", "s1")
+	if added := driver.Advance(time.Second).Update.GetState().GetAddedOrigins(); len(added) != 1 || added[0].GetPort() != "standby/eth0" || added[0].GetSwitchId() != "s1" {
+		t.Errorf("added_origins = %v, expected standby/eth0 at s1", added)
+	}
 }

@@ -761,9 +761,11 @@ func (x *Refusal) GetReason() string {
 }
 
 type NICLocation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tag           uint64                 `protobuf:"fixed64,1,opt,name=tag,proto3" json:"tag,omitempty"`
-	SwitchId      string                 `protobuf:"bytes,2,opt,name=switch_id,json=switchId,proto3" json:"switch_id,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Tag      uint64                 `protobuf:"fixed64,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	SwitchId string                 `protobuf:"bytes,2,opt,name=switch_id,json=switchId,proto3" json:"switch_id,omitempty"`
+	// That of an origin of the plan. Empty stands for the first.
+	Port          string `protobuf:"bytes,3,opt,name=port,proto3" json:"port,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -808,6 +810,13 @@ func (x *NICLocation) GetTag() uint64 {
 func (x *NICLocation) GetSwitchId() string {
 	if x != nil {
 		return x.SwitchId
+	}
+	return ""
+}
+
+func (x *NICLocation) GetPort() string {
+	if x != nil {
+		return x.Port
 	}
 	return ""
 }
@@ -1457,10 +1466,11 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\aRefusal\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\x03R\x0fexpectedVersion\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"<\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"P\n" +
 	"\vNICLocation\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x1b\n" +
-	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\"S\n" +
+	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12\x12\n" +
+	"\x04port\x18\x03 \x01(\tR\x04port\"S\n" +
 	"\vOwnerLookup\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x122\n" +
 	"\aentries\x18\x02 \x03(\v2\x18.hoptrace.v1.PortAddressR\aentries\"l\n" +
