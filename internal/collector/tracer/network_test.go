@@ -236,6 +236,15 @@ func (n *network) advance() {
 			}
 		})
 	}
+	if len(actions.OwnerLookups) > 0 {
+		n.AfterFunc(2*messageDelay, func() {
+			for _, entry := range actions.OwnerLookups {
+				entry.Owner = pb.AddressOwner_owned_by_port
+			}
+			n.tracer.HandleOwners(n.now, actions.OwnerLookups)
+			n.advance()
+		})
+	}
 	if actions.Update != nil {
 		n.AfterFunc(3*messageDelay, func() { n.write(actions.Update, actions.ExpectedVersion) })
 	}
