@@ -1,7 +1,9 @@
 package ovs_test
 
 import (
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -46,6 +48,31 @@ func TestSwitchKeepsEachMarkAfterTheAgentsFlowsAreDeleted(t *testing.T) {
 	expectedfailure.Run(t, "without the agent's flows, Open vSwitch gives a packet the mark of an earlier one", func(t testing.TB) {
 		if !slices.Equal(forwardedTags, sentTags) {
 			t.Errorf("the forwarded tags are %v, expected %v", forwardedTags, sentTags)
+		}
+	})
+}
+
+// The thread that forwards all packets translates each that misses its flow cache, and the packets behind it wait.
+func TestMarkedPacketsUseTheFlowCache(t *testing.T) {
+	t.Parallel()
+	const packetCount = 50
+	f := startWithKilledAgent(t)
+	countMisses := func() int {
+		output, err := f.Run("", "ovs-appctl", "dpctl/show")
+		requireSuccess(t, err)
+		count, err := strconv.Atoi(regexp.MustCompile(`missed:(\d+)`).FindStringSubmatch(output)[1])
+		requireSuccess(t, err)
+		return count
+	}
+	initialCount := countMisses()
+	for packetID := range packetCount {
+		f.sendMarked(t, packetID, conformance.ToTunnel.BuildFrame(0))
+		f.receiveOutput(t)
+	}
+	missCount := countMisses() - initialCount
+	expectedfailure.Run(t, "each marked packet delays the packets behind it in Open vSwitch", func(t testing.TB) {
+		if missCount >= packetCount {
+			t.Errorf("%d marked packets caused %d cache misses, expected fewer", packetCount, missCount)
 		}
 	})
 }

@@ -221,5 +221,6 @@ func (n *Network) startAgent(ctx context.Context, h *hop) (err error) {
 		return err
 	}
 	n.recordAgentEvent(h, eventlog.TracerEvent{Kind: eventlog.AgentStarted})
+	n.recordStarvation(h)
 	return h.waitForListener(ctx, agentAddress)
 }
