@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,10 +17,13 @@ import (
 const maxEndedEpochCount = 16
 
 // endedEpoch is the records that an earlier agent left in the RecordMemory. It never gets a watermark: packets may
-// have been waiting in the switch when that agent ended.
+// have been waiting in the switch when that agent ended. It may also be a trace whose lease has expired.
 type endedEpoch struct {
 	epoch uint64
 	log   recordLog
+	// watermark is the last of an expired trace, or nil. The times are those of its status.
+	watermark                *pb.Watermark
+	armedSince, unarmedSince time.Duration
 }
 
 // recoverEpochs reads the RecordMemory. What it finds is kept until its trace is removed, or for Config.Retention
@@ -42,7 +46,7 @@ func (a *Agent) recoverEpochs() {
 		// A quarter of the buffer stays free, because a collector must subscribe, which starts an epoch, before it can fetch.
 		if log, isValid := parseLog(used[:count]); isValid && key.epoch != 0 && len(a.endedEpochs[key.tag]) < maxEndedEpochCount &&
 			a.stats.BufferBytes+log.sizeBytes <= a.config.MaxBufferBytes/4*3 && a.reserveBuffer(log.sizeBytes) {
-			a.endedEpochs[key.tag], tags = append(a.endedEpochs[key.tag], &endedEpoch{key.epoch, log}), append(tags, key.tag)
+			a.endedEpochs[key.tag], tags = append(a.endedEpochs[key.tag], &endedEpoch{epoch: key.epoch, log: log}), append(tags, key.tag)
 		} else {
 			for _, discarded := range used[:count] {
 				a.chunks.put(discarded)
@@ -142,7 +146,10 @@ func (a *Agent) findEndedEpoch(tag mark.Tag, epoch uint64) *endedEpoch {
 func (a *Agent) describeEndedEpochs(tag mark.Tag) []*pb.EndedEpoch {
 	var described []*pb.EndedEpoch
 	for _, ended := range a.endedEpochs[tag] {
-		described = append(described, &pb.EndedEpoch{Epoch: ended.epoch, RecordCount: ended.log.nextSequence, IsComplete: ended.log.records.isRecoverable()})
+		message := &pb.EndedEpoch{Epoch: ended.epoch, RecordCount: ended.log.nextSequence, IsComplete: ended.log.records.isRecoverable()}
+		if described = append(described, message); ended.watermark != nil {
+			message.ArmedSince, message.UnarmedSince = new(int64(ended.armedSince)), int64(ended.unarmedSince)
+		}
 	}
 	return described
 }

@@ -10,10 +10,14 @@ import (
 // their memory.
 const expiredRetention = 24 * time.Hour
 
+// finalWatermarkLead is how long before the end of its lease a trace drains the datapath for a watermark that is retained.
+const finalWatermarkLead = 2 * time.Second
+
 // retainRecords turns the log of t, which has been stopped, into an ended epoch for the collector that returns.
-func (a *Agent) retainRecords(t *trace) {
+func (a *Agent) retainRecords(t *trace, armedSince time.Duration) {
 	if t.log.nextSequence > 0 && len(a.endedEpochs[t.tag]) < maxEndedEpochCount {
-		a.endedEpochs[t.tag], t.log = append(a.endedEpochs[t.tag], &endedEpoch{t.epoch, t.log}), recordLog{}
+		ended := &endedEpoch{epoch: t.epoch, log: t.log, watermark: t.finalWatermark, armedSince: armedSince, unarmedSince: t.absentSince}
+		a.endedEpochs[t.tag], t.log = append(a.endedEpochs[t.tag], ended), recordLog{}
 	}
 	a.freeLog(&t.log)
 	a.retainEndedEpochs(t.tag)

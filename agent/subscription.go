@@ -99,7 +99,7 @@ func (s *subscription) takeLogSlice(maxCount uint32) logSlice {
 		taken := ended.log.slice(s.endedSequence, maxCount)
 		taken.tag, taken.epoch, s.endedSequence = s.trace.tag, ended.epoch, taken.endSequence
 		if s.endedSequence == ended.log.nextSequence {
-			s.ended = nil
+			s.ended, taken.watermark = nil, ended.watermark
 		}
 		s.queueBatch()
 		return taken

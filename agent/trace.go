@@ -54,6 +54,8 @@ type trace struct {
 	// owesWatermark is set once a watermark has been due, so a collector that subscribes later gets one too.
 	owesWatermark     bool
 	watermarkDeferred bool
+	// finalWatermark is the latest from finalWatermarkLead before the end of a lease.
+	finalWatermark *pb.Watermark
 }
 
 func (t *trace) isArmed() bool { return !t.removed.Load() && t.logRule.state == ruleLive }
@@ -131,15 +133,22 @@ func (a *Agent) extendLease(t *trace, lease time.Duration) {
 	if t.expiryTimer != nil {
 		return
 	}
-	t.expiryTimer = a.schedule(t.expiryTime-a.now(), func() {
+	delay := t.expiryTime - a.now()
+	if delay > finalWatermarkLead {
+		delay -= finalWatermarkLead
+	}
+	t.expiryTimer = a.schedule(delay, func() {
 		t.expiryTimer = nil
 		switch {
 		case t.removed.Load():
 		case a.now() < t.expiryTime:
-			a.extendLease(t, 0)
+			if a.extendLease(t, 0); a.now() >= t.expiryTime-finalWatermarkLead && t.log.nextSequence > 0 {
+				a.startWatermark(t)
+			}
 		default: // Only a release shows that the records are stored.
+			armedSince := max(t.logRule.liveSince, t.absentSince)
 			a.stopTrace(t, false)
-			a.retainRecords(t)
+			a.retainRecords(t, armedSince)
 		}
 	})
 }

@@ -72,6 +72,9 @@ func (a *Agent) finishWatermark(t *trace, watermark *pb.Watermark) {
 	}
 	a.readCounters(t, watermark)
 	a.readFlowCounters(t, watermark)
+	if time.Duration(watermark.GetTime()) >= t.expiryTime-finalWatermarkLead {
+		t.finalWatermark = watermark
+	}
 	for _, subscription := range t.subscriptions {
 		if subscription.watermark == nil || subscription.watermark.GetTime() <= watermark.GetTime() {
 			subscription.watermark = watermark

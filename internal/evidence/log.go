@@ -152,7 +152,10 @@ func (l *Log) AddStatus(switchID string, status *pb.HopStatus, responseTime, tra
 		if err != nil {
 			return err
 		}
-		ended.end = described
+		if ended.end = described; described.ArmedSince != nil && !ended.facts.GetConfirmed() {
+			ended.facts.Confirmed, ended.facts.ArmedSince, ended.facts.UnarmedSince = true, described.GetArmedSince(), described.GetUnarmedSince()
+			ended.facts.AgentStartTime, ended.facts.UnarmedUntil = status.GetAgentStartTime(), nil
+		}
 		ended.checkCompleteness()
 	}
 	return nil

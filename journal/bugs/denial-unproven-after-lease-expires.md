@@ -1,4 +1,4 @@
-# A logged denial is not named after an outage that outlasts the rules' lease
+# A logged denial was not named after an outage that outlasts the rules' lease
 
 **Found by** the simulation.
 
@@ -6,6 +6,6 @@
 
 **Cause.** An agent retains the records of an expired epoch, but no watermark, and a verdict names a hop only after its watermark has passed.
 
-**Open, and not attempted.** The agent would have to drain its datapath when the lease expires, and retain that watermark with the records.
+**Fix.** The agent drains its datapath 2 s before the lease expires, and retains that watermark and its arming time with the records. The expired epoch has no clock samples, so a lossy link still is not named.
 
-**Test.** `TestEveryLossySiteIsNamed` is expected to fail.
+**Test.** `TestDenialIsNamedAfterAnOutageThatOutlastsTheLease`.

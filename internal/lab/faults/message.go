@@ -69,6 +69,11 @@ func (l *Link) recordDelivery(delivered *envelope) {
 		}
 		event.Kind, event.Collector, event.DriverID = eventlog.SubscribeReceived, l.collector, message.GetDriverId()
 	case *pb.HopStatus:
+		for _, ended := range message.GetEndedEpochs() {
+			if ended.ArmedSince != nil {
+				l.injector.record(eventlog.TracerEvent{Kind: eventlog.ArmingConfirmed, Tag: event.Tag, Epoch: ended.GetEpoch()})
+			}
+		}
 		if message.GetState() != pb.ArmState_armed {
 			return
 		}

@@ -104,12 +104,6 @@ func TestEveryLossySiteIsNamed(t *testing.T) {
 			trigger:         "tracer-fault kind=restart_agent switches=a id=restart start=13s keeps_records\n",
 			expectedVerdict: "trace-1 forward_site=a>b", expectedCause: "reason=mark_unverified",
 		},
-		"a logged denial is not named after an outage that outlasts the rules' lease": {
-			script: "flow packets_per_second=10 end=12s\n" + twoHosts + " stage switch_ids=c deny_rule=7\n" + forwardTraceLine +
-				"node-fault kind=crash_collector node=collector-0 start=13s end=3m\n",
-			trigger:         "node-fault kind=crash_collector node=collector-0 start=3m end=30m\n",
-			expectedVerdict: "trace-1 forward_site=c", expectedCause: "reason=tracer_unavailable",
-		},
 		"an early end omits a site whose loss begins later in the window": {
 			script: "flow packets_per_second=50\n" + twoHosts + " stage switch_ids=c\n" + strings.Replace(forwardTraceLine, "=30 ", "=10 ", 1) +
 				"network-fault kind=drop switch_id=b id=later probability=0.5 start=25s\n",

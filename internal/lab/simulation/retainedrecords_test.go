@@ -16,3 +16,11 @@ func TestRecordsOfAnUnsubscribedSwitchOutliveAnOutage(t *testing.T) {
 		t.Error("the verdict has no delivery, expected those that c logged")
 	}
 }
+
+func TestDenialIsNamedAfterAnOutageThatOutlastsTheLease(t *testing.T) {
+	script := "\nflow packets_per_second=10 end=12s\n" + twoHosts + " stage switch_ids=c deny_rule=7\n" + forwardTraceLine +
+		"node-fault kind=crash_collector node=collector-0 start=13s end=3m\nnode-fault kind=crash_collector node=collector-0 start=3m end=30m\n"
+	if matchCount := countVerdicts(t, script, "forward_site=c", 3); matchCount != 3 {
+		t.Errorf("%d of 3 verdicts name c, expected all", matchCount)
+	}
+}

@@ -1051,14 +1051,17 @@ func (x *Departure) GetEchoIdentifier() uint32 {
 	return 0
 }
 
-// EndedEpoch is an epoch that ended with its agent. It has no further watermark.
+// EndedEpoch is an epoch that ended with its agent or its lease. Only the latter has a watermark, which follows its last record.
 type EndedEpoch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The hop holds the records with sequence numbers below record_count.
 	RecordCount uint32 `protobuf:"varint,2,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
 	// The epoch made no other record, so it marked no other packet.
-	IsComplete    bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	IsComplete bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// As in HopStatus. They are set if the epoch has a watermark.
+	ArmedSince    *int64 `protobuf:"varint,4,opt,name=armed_since,json=armedSince,proto3,oneof" json:"armed_since,omitempty"`
+	UnarmedSince  int64  `protobuf:"varint,5,opt,name=unarmed_since,json=unarmedSince,proto3" json:"unarmed_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1112,6 +1115,20 @@ func (x *EndedEpoch) GetIsComplete() bool {
 		return x.IsComplete
 	}
 	return false
+}
+
+func (x *EndedEpoch) GetArmedSince() int64 {
+	if x != nil && x.ArmedSince != nil {
+		return *x.ArmedSince
+	}
+	return 0
+}
+
+func (x *EndedEpoch) GetUnarmedSince() int64 {
+	if x != nil {
+		return x.UnarmedSince
+	}
+	return 0
 }
 
 var File_hoptrace_v1_agent_proto protoreflect.FileDescriptor
@@ -1228,13 +1245,17 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12,\n" +
 	"\x04flow\x18\x02 \x01(\v2\x18.hoptrace.v1.NetworkFlowR\x04flow\x12\x1b\n" +
 	"\tpacket_id\x18\x03 \x01(\rR\bpacketId\x12'\n" +
-	"\x0fecho_identifier\x18\x04 \x01(\rR\x0eechoIdentifier\"f\n" +
+	"\x0fecho_identifier\x18\x04 \x01(\rR\x0eechoIdentifier\"\xc1\x01\n" +
 	"\n" +
 	"EndedEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\rR\vrecordCount\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
-	"isCompleteB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
+	"isComplete\x12$\n" +
+	"\varmed_since\x18\x04 \x01(\x03H\x00R\n" +
+	"armedSince\x88\x01\x01\x12#\n" +
+	"\runarmed_since\x18\x05 \x01(\x03R\funarmedSinceB\x0e\n" +
+	"\f_armed_sinceB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
 
 var (
 	file_hoptrace_v1_agent_proto_rawDescOnce sync.Once
@@ -1304,6 +1325,7 @@ func file_hoptrace_v1_agent_proto_init() {
 	file_hoptrace_v1_agent_proto_msgTypes[0].OneofWrappers = []any{}
 	file_hoptrace_v1_agent_proto_msgTypes[3].OneofWrappers = []any{}
 	file_hoptrace_v1_agent_proto_msgTypes[6].OneofWrappers = []any{}
+	file_hoptrace_v1_agent_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
