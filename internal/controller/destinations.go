@@ -19,7 +19,10 @@ func (r *resolver) addDestinations(direction pb.Direction, nics ...*pb.NIC) {
 	destination := r.plan.Destinations[index]
 	for _, nic := range nics {
 		destination.Addresses, destination.Ports = append(destination.Addresses, nic.GetAddresses()...), append(destination.Ports, inventory.FormatPortName(nic))
+		destination.SwitchIds = append(destination.SwitchIds, nic.GetSwitchId())
 	}
+	slices.Sort(destination.SwitchIds)
+	destination.SwitchIds = slices.Compact(destination.SwitchIds)
 	slices.Sort(destination.Addresses)
 	slices.Sort(destination.Ports)
 	destination.Addresses, destination.Ports = slices.Compact(destination.Addresses), slices.Compact(destination.Ports)

@@ -260,6 +260,9 @@ func (r *resolver) omitRemovedSwitches(ctx context.Context) error {
 	isRemoved := func(switchID string) bool { return removedIDs[switchID] }
 	r.plan.HintSwitchIds = slices.DeleteFunc(r.plan.HintSwitchIds, isRemoved)
 	r.plan.PredictedReplyOrigins = slices.DeleteFunc(r.plan.PredictedReplyOrigins, func(origin *pb.Origin) bool { return isRemoved(origin.GetSwitchId()) })
+	for _, destination := range r.plan.Destinations {
+		destination.SwitchIds = slices.DeleteFunc(destination.SwitchIds, isRemoved)
+	}
 	for _, group := range r.plan.FailoverGroups {
 		group.SwitchIds = slices.DeleteFunc(group.SwitchIds, isRemoved)
 	}

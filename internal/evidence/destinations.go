@@ -18,12 +18,7 @@ import (
 func (s *summarizer) findOtherPorts() {
 	clear(s.log.Owners.questions)
 	for _, direction := range []pb.Direction{pb.Direction_forward, pb.Direction_reply} {
-		var destination *pb.Destination
-		for _, listed := range s.evidence.GetDestinations() {
-			if listed.GetDirection() == direction {
-				destination = listed
-			}
-		}
+		destination := s.getDestination(direction)
 		isUnlisted := make([]bool, len(s.log.events))
 		for index, event := range s.log.events {
 			isAtPort := s.log.traits[index].isDelivery || (event.GetKind() == pb.EventKind_error && event.GetPeer() != "")

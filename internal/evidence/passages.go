@@ -119,7 +119,7 @@ func resetLists(lists [][]passage, count int) [][]passage {
 // findNextRecord returns a record of the same bytes at the point after that of records[index]: the leave after an
 // arrive, or the next hop's arrive after a leave. It also counts the copies at both points.
 func (s *summarizer) findNextRecord(records []record, index int) (next *record, ownCount, nextCount int) {
-	own := s.log.traits[records[index].eventIndex]
+	from, own := &records[index], s.log.traits[records[index].eventIndex]
 	nextRank := own.rank + 1
 	if own.getKind() == pb.EventKind_leave {
 		nextRank = own.rank + 3
@@ -131,7 +131,7 @@ func (s *summarizer) findNextRecord(records []record, index int) (next *record, 
 		switch other := s.log.traits[records[index].eventIndex]; {
 		case other.rank > nextRank:
 			return next, ownCount, nextCount
-		case other.fragmentOffset != own.fragmentOffset:
+		case other.fragmentOffset != own.fragmentOffset || (from.hasCopies && !s.isOnSameBranch(from, &records[index])):
 		case other.rank == own.rank:
 			ownCount++
 		case other.rank == nextRank:
@@ -146,8 +146,21 @@ func (s *summarizer) hasLaterSighting(records []record, index int) bool {
 	own := s.log.events[records[index].eventIndex]
 	return slices.ContainsFunc(records[index+1:], func(held record) bool {
 		other := s.log.events[held.eventIndex]
-		return other.GetHopIndex() > own.GetHopIndex() && proof.CoversOffset(other, own.GetFragmentOffset())
+		return other.GetHopIndex() > own.GetHopIndex() && proof.CoversOffset(other, own.GetFragmentOffset()) && (!records[index].hasCopies || s.isOnSameBranch(&records[index], &held))
 	})
+}
+
+// isOnSameBranch reports whether other, which has at least the rank of from, is a record of the same copy of a packet
+// that went to several switches. After a leave, that takes a record of its receiver, or of an arrival from there.
+func (s *summarizer) isOnSameBranch(from, other *record) bool {
+	own, event := s.log.events[from.eventIndex], s.log.events[other.eventIndex]
+	switch {
+	case own.GetKind() == pb.EventKind_arrive:
+		return other.epochIndex == from.epochIndex
+	case event.GetHopIndex() == own.GetHopIndex():
+		return other.epochIndex == from.epochIndex && event.GetPeer() == own.GetPeer()
+	}
+	return s.getLoggingSwitchID(other) == own.GetPeer() || (event.GetKind() == pb.EventKind_arrive && event.GetPeer() == own.GetPeer())
 }
 
 func (p passage) hasSameRoute(other passage) bool {

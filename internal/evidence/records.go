@@ -36,8 +36,10 @@ type record struct {
 	// once the counts around it have decided markCheck.
 	markCheck               uint8
 	hasVanished, isCompared bool
-	// isAtOtherPort and mayBeDestination are as in pb.Step.
-	isAtOtherPort, mayBeDestination bool
+	// hasCopies is set if a record of the packet has isCopy.
+	hasCopies bool
+	// These are as in pb.Step.
+	isAtOtherPort, mayBeDestination, isCopy, isAtDestinationSwitch, isAtDestinationPort bool
 }
 
 // packetTable has the records of each packet, ordered by hop index and kind, and the other memory that summaries reuse.

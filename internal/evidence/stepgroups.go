@@ -51,7 +51,8 @@ func (s *summarizer) groupPackets() [][]int {
 func (s *summarizer) haveSameEvents(leftID, rightID int) bool {
 	return slices.EqualFunc(s.packets[leftID], s.packets[rightID], func(left, right record) bool {
 		return left.epochIndex == right.epochIndex && left.eventIndex == right.eventIndex && left.markCheck == right.markCheck &&
-			left.isAtOtherPort == right.isAtOtherPort && left.mayBeDestination == right.mayBeDestination &&
+			left.isAtOtherPort == right.isAtOtherPort && left.mayBeDestination == right.mayBeDestination && left.isCopy == right.isCopy &&
+			left.isAtDestinationSwitch == right.isAtDestinationSwitch && left.isAtDestinationPort == right.isAtDestinationPort &&
 			(left.flowIndex == right.flowIndex || s.getCorruptHash(left) == s.getCorruptHash(right))
 	})
 }
@@ -134,6 +135,7 @@ func (s *summarizer) buildSteps(packetIDs []int, reusable []*pb.Step) []*pb.Step
 		step.FirstTime, step.TimeSpan, step.MinSize, step.MaxSize = firstTime, lastTime-firstTime, uint32(minSize), uint32(maxSize)
 		step.FlowsDiffer, step.CorruptFlowHash, step.MarkCheck = flowsDiffer, s.getCorruptHash(example), pb.MarkCheck(example.markCheck)
 		step.IsAtOtherPort, step.MayBeDestination = example.isAtOtherPort, example.mayBeDestination
+		step.IsCopy, step.IsAtDestinationSwitch, step.IsAtDestinationPort = example.isCopy, example.isAtDestinationSwitch, example.isAtDestinationPort
 		if reusable == nil && previousIndex != index {
 			s.setDelays(step, &first[previousIndex], &example, differenceSum/int64(len(packetIDs)), maxDifference)
 		}
@@ -149,7 +151,8 @@ func (s *summarizer) findPreviousIndex(records []record, index int) int {
 		switch traits := s.log.traits[records[other].eventIndex]; {
 		case traits.getHopIndex()+1 < own.getHopIndex():
 			return found
-		case own.getKind() == pb.EventKind_arrive && traits.carriesMark && traits.getHopIndex()+1 == own.getHopIndex() && traits.fragmentOffset == own.fragmentOffset:
+		case own.getKind() == pb.EventKind_arrive && traits.carriesMark && traits.getHopIndex()+1 == own.getHopIndex() && traits.fragmentOffset == own.fragmentOffset &&
+			(!records[index].hasCopies || s.isOnSameBranch(&records[other], &records[index])):
 			return other
 		case own.getKind() != pb.EventKind_arrive && traits.getKind() == pb.EventKind_arrive && traits.getHopIndex() == own.getHopIndex() &&
 			records[other].epochIndex == records[index].epochIndex:

@@ -44,6 +44,7 @@ func (l *Log) Summarize(evidence *pb.Evidence) *proof.Prover {
 	s.withholdCompleteness()
 	s.excludeForeignReplies()
 	s.findOtherPorts()
+	s.findCopies()
 	s.findSlowLinks()
 	vanished := s.collectPassages()
 	s.checkMarks(vanished)
@@ -104,7 +105,7 @@ func (l *Log) Seal(evidence *pb.Evidence) *pb.Evidence {
 	// A hint matters only if packets vanished on a link, or if it logged or sent any.
 	hasVanished := slices.ContainsFunc(sealed.GetTrails(), func(stepGroup *pb.Trail) bool {
 		return slices.ContainsFunc(stepGroup.GetSteps(), func(step *pb.Step) bool { return l.traits[step.GetEventIndex()].carriesMark }) &&
-			(!l.traits[stepGroup.Steps[len(stepGroup.Steps)-1].GetEventIndex()].isDelivery ||
+			(!l.traits[stepGroup.Steps[len(stepGroup.Steps)-1].GetEventIndex()].isDelivery || slices.ContainsFunc(stepGroup.GetSteps(), (*pb.Step).GetIsCopy) ||
 				slices.ContainsFunc(l.events, func(event *pb.Event) bool { return event.GetFragmentLength() != 0 }))
 	})
 	sealed.Hops = slices.DeleteFunc(sealed.Hops, func(hop *pb.HopEvidence) bool {

@@ -109,6 +109,9 @@ func (w wording) describeReason(cause *pb.Uncertainty) string {
 	case pb.InconclusiveReason_clock_uncertain:
 		return "the clock of " + hop + " could not be related closely enough to its predecessor's"
 	case pb.InconclusiveReason_delivered_elsewhere:
+		if cause.GetDetail() == proof.DivergedCopiesDetail {
+			return hop + " flooded or copied packets to other switches or ports"
+		}
 		return hop + " sent packets to a port that the inventory does not have for their destination address"
 	case pb.InconclusiveReason_store_restored:
 		return "the verdict is unknown: the store was restored from a backup in which the trace was still running"
@@ -202,6 +205,9 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 		}
 		return "Rerun the trace with a longer " + names.deadline + prefixIfSet(", and check the agent of ", cause.GetSwitchId()) + "."
 	case pb.InconclusiveReason_delivered_elsewhere:
+		if cause.GetDetail() == proof.DivergedCopiesDetail {
+			return "Check the destination's port on the switch where its VM runs. If the VM is migrating or has moved, rerun the trace once the inventory has its new switch."
+		}
 		return "Check the destination's port on " + hop + ": a bridge floods the packets for a port that is down, and a mirror copies those that a rule refuses. " +
 			"If the address has moved or is not listed, update the inventory."
 	case pb.InconclusiveReason_clock_uncertain:

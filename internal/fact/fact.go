@@ -72,6 +72,8 @@ const (
 	RepliesUnwatched
 	// TracerDown: no collector served the trace. It has no switch.
 	TracerDown
+	// CopiesDiverged: the switch copied packets, and no copy is known to be the one for their destination.
+	CopiesDiverged
 )
 
 // Fact is a statement about one switch for an interval.

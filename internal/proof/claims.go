@@ -12,7 +12,7 @@ var (
 	// silentAtHop: the packets arrived at the hop and never left it.
 	silentAtHop = []premise[packetQuestion]{hopArmed, recordsComplete, predecessorSent}
 
-	// silentBesideCopy: as silentAtHop, but the hop logged the drop of a copy for another port.
+	// silentBesideCopy: as silentAtHop, but the hop logged the outcome of a copy for another port.
 	silentBesideCopy = []premise[packetQuestion]{hopArmed, arrivalLogged, recordsComplete, predecessorSent}
 
 	// lostOnLink: the hop sent the packets, and the receiver never saw them.
@@ -25,6 +25,12 @@ var (
 	// lostAtOtherPort: the hop gave the packets to another port than their destination's. It is never proven, because
 	// that port's guest may forward them.
 	lostAtOtherPort = []premise[packetQuestion]{hopArmed, watermarkPassed, destinationReached}
+
+	// lostAsUnknownCopy: a hop copied the packets, and the copies ended differently. It is never proven.
+	lostAsUnknownCopy = []premise[packetQuestion]{hopArmed, watermarkPassed, decidingCopyKnown}
+
+	// everyCopyLogged: the hop made no copy of the packets but those of its records.
+	everyCopyLogged = []premise[packetQuestion]{recordsComplete}
 
 	// neverSent: the guest fragmented the datagram, and this part never reached the first hop.
 	neverSent = []premise[packetQuestion]{firstHopLogged, firstHopSawNothingMore}

@@ -56,6 +56,7 @@ var reasonsByCause = map[fact.Kind]pb.InconclusiveReason{
 	fact.MarkingPaused:    pb.InconclusiveReason_sample_incomplete,
 	fact.Unaccounted:      pb.InconclusiveReason_sample_incomplete,
 	fact.RepliesUnwatched: pb.InconclusiveReason_sample_incomplete,
+	fact.CopiesDiverged:   pb.InconclusiveReason_delivered_elsewhere,
 	fact.TracerDown:       pb.InconclusiveReason_tracer_unavailable,
 }
 

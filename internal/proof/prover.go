@@ -64,7 +64,7 @@ type linkFactKey struct {
 }
 
 // getLinkFact returns one fact for all packets that lost their mark from sender to receiver. kind is fact.MarkRemoved or
-// fact.MarksStripped.
+// fact.MarksStripped. With fact.CopiesDiverged it is for those that sender copied.
 func (p *Prover) getLinkFact(kind fact.Kind, sender, receiver *fact.Hop) *fact.Fact {
 	key := linkFactKey{kind, sender, receiver}
 	if p.linkFacts[key] != nil {
@@ -76,6 +76,9 @@ func (p *Prover) getLinkFact(kind fact.Kind, sender, receiver *fact.Hop) *fact.F
 	p.linkFacts[key] = &fact.Fact{Kind: kind, SwitchID: receiver.GetSwitchId(), PeerID: sender.GetSwitchId(), Valid: fact.Always, Detail: "the flow's packets arrive without their marks"}
 	if kind == fact.MarkRemoved {
 		p.linkFacts[key] = &fact.Fact{Kind: kind, SwitchID: sender.GetSwitchId(), Valid: fact.Always, Detail: "the packets left for " + receiver.GetSwitchId() + " without their mark"}
+	}
+	if kind == fact.CopiesDiverged {
+		p.linkFacts[key] = &fact.Fact{Kind: kind, SwitchID: sender.GetSwitchId(), Valid: fact.Always, Detail: DivergedCopiesDetail}
 	}
 	return p.linkFacts[key]
 }
@@ -148,9 +151,23 @@ func rankPart(part *Conclusion) int {
 	return 0
 }
 
-// concludeBytes concludes about one byte range, which all steps cover. A sighting clears every earlier hop, so only the
+// concludeBytes concludes about one byte range, which all steps cover.
+func (p *Prover) concludeBytes(steps []*pb.Step) (result Conclusion) {
+	if slices.ContainsFunc(steps, (*pb.Step).GetIsCopy) {
+		result = p.concludeCopies(steps)
+	} else {
+		result = p.concludePath(steps)
+	}
+	result = p.checkUnrecordedCopies(steps, result)
+	if index := slices.IndexFunc(steps, (*pb.Step).GetMayBeDestination); index >= 0 && result.State == pb.Fate_lost {
+		return p.prove(lostAtOtherPort, p.newQuestion(steps, steps[index]))
+	}
+	return result
+}
+
+// concludePath is concludeBytes for packets with one path. A sighting clears every earlier hop, so only the
 // steps with the highest hop index can be where the bytes were lost. Each copy of a duplicated packet must be lost.
-func (p *Prover) concludeBytes(steps []*pb.Step) Conclusion {
+func (p *Prover) concludePath(steps []*pb.Step) Conclusion {
 	if slices.ContainsFunc(steps, func(step *pb.Step) bool { return IsDelivery(p.GetEvent(step)) && !step.GetIsAtOtherPort() }) {
 		return Conclusion{State: pb.Fate_delivered}
 	}
@@ -183,9 +200,6 @@ func (p *Prover) concludeBytes(steps []*pb.Step) Conclusion {
 		if result = p.prove(claim, p.newQuestion(steps, step)); result.State != pb.Fate_lost {
 			break
 		}
-	}
-	if index := slices.IndexFunc(steps, (*pb.Step).GetMayBeDestination); index >= 0 && result.State == pb.Fate_lost {
-		return p.prove(lostAtOtherPort, p.newQuestion(steps, steps[index]))
 	}
 	return result
 }

@@ -168,7 +168,8 @@ func (b *pathBuilder) addStep(nodeIndex uint32, step *pb.Step, group *proof.Grou
 	if node.FlowOut == nil && event.GetFragmentOffset() == 0 {
 		node.FlowOut = tuple
 	}
-	if proof.IsDelivery(event) {
+	// A bystander's port is the exit only if the packets are unproven for it.
+	if proof.IsDelivery(event) && (!step.GetIsAtOtherPort() || group.State == pb.Fate_unproven || !slices.ContainsFunc(group.Steps, (*pb.Step).GetIsCopy)) {
 		node.ExitPort, node.ExitLink = event.GetPeer(), event.GetLink()
 		if group.Missing.Premise == "" && group.State != pb.Fate_lost {
 			b.count(&node.DeliveredCount, group)

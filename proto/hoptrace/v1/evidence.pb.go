@@ -577,8 +577,10 @@ type Destination struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Direction Direction              `protobuf:"varint,1,opt,name=direction,proto3,enum=hoptrace.v1.Direction" json:"direction,omitempty"`
 	// Their private addresses, and their port names.
-	Addresses     []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	Ports         []string `protobuf:"bytes,3,rep,name=ports,proto3" json:"ports,omitempty"`
+	Addresses []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Ports     []string `protobuf:"bytes,3,rep,name=ports,proto3" json:"ports,omitempty"`
+	// Their switches when the trace began.
+	SwitchIds     []string `protobuf:"bytes,4,rep,name=switch_ids,json=switchIds,proto3" json:"switch_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -630,6 +632,13 @@ func (x *Destination) GetAddresses() []string {
 func (x *Destination) GetPorts() []string {
 	if x != nil {
 		return x.Ports
+	}
+	return nil
+}
+
+func (x *Destination) GetSwitchIds() []string {
+	if x != nil {
+		return x.SwitchIds
 	}
 	return nil
 }
@@ -1650,8 +1659,16 @@ type Step struct {
 	IsAtOtherPort bool `protobuf:"varint,50,opt,name=is_at_other_port,json=isAtOtherPort,proto3" json:"is_at_other_port,omitempty"`
 	// With is_at_other_port, on a leave: the plan does not show that the port is not their destination's.
 	MayBeDestination bool `protobuf:"varint,51,opt,name=may_be_destination,json=mayBeDestination,proto3" json:"may_be_destination,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// On a leave or an error: the hop copied the packets to several ports or switches, and this is the outcome of one copy.
+	IsCopy bool `protobuf:"varint,70,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	// These are set only if a step of the trail has is_copy, or the destination's switch sent the packets to another.
+	// The step's switch, or for a leave to a tunnel its peer, is one of Destination.switch_ids,
+	// or the destination has sent a marked packet at the step's port before.
+	IsAtDestinationSwitch bool `protobuf:"varint,71,opt,name=is_at_destination_switch,json=isAtDestinationSwitch,proto3" json:"is_at_destination_switch,omitempty"`
+	// On a leave to a port, or an error with a port: the inventory has the port for the packets' destination.
+	IsAtDestinationPort bool `protobuf:"varint,72,opt,name=is_at_destination_port,json=isAtDestinationPort,proto3" json:"is_at_destination_port,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -1810,6 +1827,27 @@ func (x *Step) GetMayBeDestination() bool {
 	return false
 }
 
+func (x *Step) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
+	}
+	return false
+}
+
+func (x *Step) GetIsAtDestinationSwitch() bool {
+	if x != nil {
+		return x.IsAtDestinationSwitch
+	}
+	return false
+}
+
+func (x *Step) GetIsAtDestinationPort() bool {
+	if x != nil {
+		return x.IsAtDestinationPort
+	}
+	return false
+}
+
 type SlowLink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FromSwitchId  string                 `protobuf:"bytes,1,opt,name=from_switch_id,json=fromSwitchId,proto3" json:"from_switch_id,omitempty"`
@@ -1912,11 +1950,13 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x1aprobe_congested_switch_ids\x18) \x03(\tR\x17probeCongestedSwitchIds\x126\n" +
 	"\x17bypassed_origin_indexes\x18F \x03(\rR\x15bypassedOriginIndexes\x12<\n" +
 	"\fdestinations\x182 \x03(\v2\x18.hoptrace.v1.DestinationR\fdestinations\x120\n" +
-	"\x14has_unverified_ports\x18< \x01(\bR\x12hasUnverifiedPortsJ\x04\b\x15\x10\x16\"w\n" +
+	"\x14has_unverified_ports\x18< \x01(\bR\x12hasUnverifiedPortsJ\x04\b\x15\x10\x16\"\x96\x01\n" +
 	"\vDestination\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x14\n" +
-	"\x05ports\x18\x03 \x03(\tR\x05ports\"\xe8\x02\n" +
+	"\x05ports\x18\x03 \x03(\tR\x05ports\x12\x1d\n" +
+	"\n" +
+	"switch_ids\x18\x04 \x03(\tR\tswitchIds\"\xe8\x02\n" +
 	"\rReplyCoverage\x126\n" +
 	"\x17watched_delivery_counts\x18\x01 \x03(\rR\x15watchedDeliveryCounts\x128\n" +
 	"\x18unwatched_delivery_count\x18\x02 \x01(\rR\x16unwatchedDeliveryCount\x12.\n" +
@@ -2015,7 +2055,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x05Trail\x12\x1d\n" +
 	"\n" +
 	"packet_ids\x18\x01 \x01(\fR\tpacketIds\x12'\n" +
-	"\x05steps\x18\x02 \x03(\v2\x11.hoptrace.v1.StepR\x05steps\"\x96\x05\n" +
+	"\x05steps\x18\x02 \x03(\v2\x11.hoptrace.v1.StepR\x05steps\"\x9d\x06\n" +
 	"\x04Step\x12\x1f\n" +
 	"\vepoch_index\x18\x01 \x01(\rR\n" +
 	"epochIndex\x12\x1f\n" +
@@ -2042,7 +2082,10 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"maxTransit\x12/\n" +
 	"\x13transit_uncertainty\x18\x10 \x01(\x03R\x12transitUncertainty\x12'\n" +
 	"\x10is_at_other_port\x182 \x01(\bR\risAtOtherPort\x12,\n" +
-	"\x12may_be_destination\x183 \x01(\bR\x10mayBeDestination\"u\n" +
+	"\x12may_be_destination\x183 \x01(\bR\x10mayBeDestination\x12\x17\n" +
+	"\ais_copy\x18F \x01(\bR\x06isCopy\x127\n" +
+	"\x18is_at_destination_switch\x18G \x01(\bR\x15isAtDestinationSwitch\x123\n" +
+	"\x16is_at_destination_port\x18H \x01(\bR\x13isAtDestinationPort\"u\n" +
 	"\bSlowLink\x12$\n" +
 	"\x0efrom_switch_id\x18\x01 \x01(\tR\ffromSwitchId\x12 \n" +
 	"\fto_switch_id\x18\x02 \x01(\tR\n" +

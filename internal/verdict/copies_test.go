@@ -1,0 +1,135 @@
+package verdict_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/curiocloud/hoptrace/internal/expectedfailure"
+	"github.com/curiocloud/hoptrace/internal/verdict"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// logOutcomes logs the arrival of packetID from the hop a, and each of outcomes: ">SWITCH" for a leave to a tunnel, "PORT" for
+// a delivery, and "REASON@PORT" for a drop. With "absent" the hop logs nothing.
+func (h *scriptHop) logOutcomes(packetID int, outcomes string) {
+	if h != h.script.a {
+		h.hopIndex, h.previous = 1, "a"
+	}
+	if outcomes == "absent" {
+		return
+	}
+	h.arrive(packetID)
+	for outcome := range strings.FieldsSeq(outcomes) {
+		event := &pb.Event{Kind: pb.EventKind_leave, Link: pb.Link_vm_port, Peer: outcome}
+		if peer, isTunnel := strings.CutPrefix(outcome, ">"); isTunnel {
+			event.Link, event.Peer = pb.Link_geneve, peer
+		} else if reason, port, isDrop := strings.Cut(outcome, "@"); isDrop {
+			event = &pb.Event{Kind: pb.EventKind_error, Peer: port, Drop: &pb.Drop{Reason: pb.DropReason(pb.DropReason_value[reason])}}
+		}
+		h.logAt(h.computeTime(packetID), packetID, event)
+	}
+}
+
+func TestCopyForTheDestinationDecides(t *testing.T) {
+	const ambiguous, delivered = "inconclusive delivered_elsewhere a unproven=5", "no_loss delivered=5"
+	for name, test := range map[string]struct{ destinationSwitchID, atA, atB, atC, expected string }{
+		"a blocked migration target":          {"a", "queue_full@db/eth0 >b", "", "absent", "dropped at_hop:a:queue_full=5"},
+		"an ACL on both switches":             {"a", "acl_deny@db/eth0 >b", "acl_deny@db/eth0", "absent", "denied at_hop:a:acl_deny=5"},
+		"a paused migration target":           {"a", "queue_full@db/eth0 >b", "db/eth0", "absent", ambiguous},
+		"a paused target of a backend":        {"", "queue_full@db/eth0 >b", "db/eth0", "absent", ambiguous},
+		"a blocked target of a backend":       {"", "queue_full@db/eth0 >b", "", "absent", "dropped at_hop:a:queue_full=5"},
+		"a paused target and a silent drop":   {"b", ">b >c", "", "db/eth0", ambiguous},
+		"a healthy flood":                     {"b", ">b >c", "db/eth0 other/eth0", "other/eth0", delivered},
+		"a healthy migration":                 {"b", ">b >c", "db/eth0", "queue_full@db/eth0", delivered},
+		"a flood that finds a moved NIC":      {"a", ">b >c", "", "db/eth0", delivered},
+		"a bystander's ACL":                   {"a", "acl_deny@db/eth0 >b", "acl_deny@other/eth0", "absent", "denied at_hop:a:acl_deny=5"},
+		"a bystander's delivery":              {"c", ">b >c", "other/eth0", "acl_deny@db/eth0", "denied at_hop:c:acl_deny=5"},
+		"a local mirror":                      {"b", ">b", "other/eth0 acl_deny@db/eth0", "absent", "denied at_hop:b:acl_deny=5"},
+		"drops without ports":                 {"c", ">b >c", "acl_deny@", "queue_full@", "dropped at_hop:c:queue_full=5"},
+		"drops without a known destination":   {"", ">b >c", "acl_deny@", "queue_full@", ambiguous},
+		"a flood for a missing port":          {"a", ">b >c", "", "", ambiguous},
+		"a flood to one bystander":            {"a", ">b", "acl_deny@other/eth0", "absent", ambiguous},
+		"a NIC that may have left its switch": {"b", ">b >c", "", "acl_deny@db/eth0", ambiguous},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript()
+			if s.owners["db/eth0"] = pb.AddressOwner_owned_by_port; test.destinationSwitchID != "" {
+				s.destinations = []*pb.Destination{{
+					Direction: pb.Direction_forward, Addresses: []string{"10.0.2.9"}, Ports: []string{"db/eth0"}, SwitchIds: []string{test.destinationSwitchID},
+				}}
+			}
+			s.armAll()
+			for range 5 {
+				packetID := s.mark()
+				s.a.logOutcomes(packetID, test.atA)
+				s.b.logOutcomes(packetID, test.atB)
+				s.c.logOutcomes(packetID, test.atC)
+			}
+			s.finish(s.a, s.b, s.c)
+			s.checkInAnyOrder(t, test.expected)
+			for _, node := range verdict.Decide(s.buildEvidence(t, s.reports)).GetDirections()[0].GetNodes() {
+				if node.GetExitPort() == "other/eth0" {
+					t.Errorf("the exit port of %s is that of a bystander", node.GetSwitchId())
+				}
+			}
+		})
+	}
+}
+
+func TestCopyAtAnotherSwitchDoesNotClearTheLinkToTheDestination(t *testing.T) {
+	for name, test := range map[string]struct {
+		atB         string
+		isStripping bool
+		expected    string
+	}{
+		"a bystander's ACL":         {"acl_deny@", false, "dropped before_hop:c:unknown=10 delivered=10"},
+		"a paused migration target": {"db/eth0", false, "inconclusive delivered_elsewhere a delivered=10 unproven=10"},
+		"a link that strips marks":  {"acl_deny@", true, "inconclusive mark_unverified c delivered=10 unproven=10"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript()
+			s.destinations = []*pb.Destination{{Direction: pb.Direction_forward, Addresses: []string{"10.0.2.9"}, Ports: []string{"db/eth0"}, SwitchIds: []string{"c"}}}
+			s.armAll()
+			for packetID := range 20 {
+				s.mark()
+				s.isCounted = true
+				if s.a.logOutcomes(packetID, ">c"); packetID < 10 {
+					s.c.logOutcomes(packetID, "db/eth0")
+				} else if test.isStripping {
+					s.count(1, s.c)
+				}
+				s.isCounted = false
+				s.a.logAt(s.a.computeTime(packetID), packetID, s.a.makeEvent(pb.EventKind_leave))
+				s.b.logOutcomes(packetID, test.atB)
+			}
+			s.finish(s.a, s.b, s.c)
+			s.checkInAnyOrder(t, test.expected)
+		})
+	}
+}
+
+func TestUnrecordedCopyDoesNotBlameTheOtherSwitch(t *testing.T) {
+	expectedfailure.Run(t, "a flood with one recorded copy has the records of a routed packet", func(t testing.TB) {
+		s := newScript()
+		s.destinations = []*pb.Destination{{Direction: pb.Direction_forward, Addresses: []string{"10.0.2.9"}, Ports: []string{"db/eth0"}, SwitchIds: []string{"a"}}}
+		s.armAll()
+		s.b.arrive(s.mark(s.a))
+		s.finish(s.a, s.b, s.c)
+		if actual := describe(s.buildEvidence(t, s.reports)); strings.Contains(actual, "at_hop:b") {
+			t.Errorf("verdict = %q, expected no loss at b, which got only a flooded copy", actual)
+		}
+	})
+}
+
+func TestVerdictWaitsForTheCopiesAtTheDestinationsSwitch(t *testing.T) {
+	s := newScript()
+	s.destinations = []*pb.Destination{{Direction: pb.Direction_forward, Addresses: []string{"10.0.2.9"}, Ports: []string{"db/eth0"}, SwitchIds: []string{"a"}}}
+	s.armAll()
+	s.b.discard(s.mark(s.a), denial)
+	s.finish(s.b, s.c)
+	if actual := describe(s.buildEvidence(t, s.reports)); !strings.HasPrefix(actual, "inconclusive") {
+		t.Errorf("verdict = %q before the watermark of a, expected inconclusive", actual)
+	}
+	s.finish(s.a)
+	s.checkInAnyOrder(t, "denied at_hop:b:acl_deny=1")
+}
