@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"io"
+	"os"
 	"slices"
 	"time"
 
@@ -37,14 +38,17 @@ func newImportOVNCommand() *cobra.Command {
 	options, flags := addImportFlags(command), command.Flags()
 	southbound.AddTLSFlags(flags)
 	agentPort := flags.Uint16("agent-port", 7444, "port of each agent at the tunnel address of its chassis")
+	northboundAddresses := flags.String("ovn-northbound", os.Getenv("OVN_NB_DB"), "`addresses` of the northbound database, which has the dynamic addresses of ports; $OVN_NB_DB is the default")
 	follows := flags.Bool("follow", false, "keep running, and apply each change of the database")
 	command.MarkFlagsMutuallyExclusive("follow", "dry-run")
 	return withSession(command, func(s *session, arguments []string) error {
 		southbound.Addresses, southbound.Position = arguments[0], &ovn.ClusterPosition{}
+		northbound := southbound
+		northbound.Addresses, northbound.Position = *northboundAddresses, &ovn.ClusterPosition{}
 		var reportedNotices map[string]bool
 		for hasImported := false; ; {
 			var stored *pb.InventoryEntries
-			err := ovn.FollowInventory(s.ctx, southbound, *agentPort, func(entries *pb.InventoryEntries) error {
+			err := ovn.FollowInventory(s.ctx, southbound, northbound, *agentPort, func(entries *pb.InventoryEntries) error {
 				reportedNotices = s.printNewNotices(reportedNotices, removeInvalidEntries(entries))
 				if err := s.storeInventory(options, stored, entries); err != nil {
 					return err

@@ -28,7 +28,7 @@ import (
 )
 
 // datapath is the agent.Datapath and the agent.Offload of the host. One goroutine reads events, one runs rounds,
-// one refreshes, one explains drops, and some measure paths.
+// one refreshes, one explains drops, one checks names, and some measure paths.
 type datapath struct {
 	config *config
 	logger *slog.Logger
@@ -37,8 +37,9 @@ type datapath struct {
 	events *hooks.EventReader
 	tracer *agent.Agent
 	view   atomic.Pointer[hostView]
-	// hasMissedPort is set when a collector has asked for an unknown port, which OVN may have renamed.
+	// hasMissedPort is set when a collector has asked for an unknown port, which OVN may have renamed, or a port has a new name.
 	hasMissedPort atomic.Bool
+	portNames     *portNameChecks
 	// nftables is nil without --nftables.
 	nftables *nftrace.Monitor
 	// wake starts a round.
@@ -82,6 +83,7 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 		rules: newRuleTable(), heldSends: map[mark.Tag][]heldSend{}, counters: counterTable{entries: map[uint64]*counterEntry{}},
 		ovnReader: ovn.Reader{Host: c.ovnHost, SwitchID: process.GetSwitchID()},
 		explainer: ovn.Explainer{Host: c.ovnHost, NorthboundAddresses: c.northboundAddresses}, explanations: newExplanationQueue(),
+		portNames:   newPortNameChecks(),
 		markReaders: nftrace.MarkReaderFinder{SocketMarkMask: c.socketMarkMask},
 	}
 	d.view.Store(&hostView{})
@@ -139,6 +141,7 @@ func (d *datapath) runDatapath(ctx context.Context) error {
 	group.Go(func() error { return d.runRounds(ctx, eventContext) })
 	group.Go(func() error { return d.runRefreshes(ctx) })
 	group.Go(func() error { return d.runExplanations(ctx) })
+	group.Go(func() error { return d.runPortNameChecks(ctx) })
 	group.Go(func() error { return d.paths.Run(ctx) })
 	err := group.Wait()
 	if d.hooks.WaitForPrograms() == nil && d.events.Flush(eventContext) == nil {

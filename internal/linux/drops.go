@@ -61,12 +61,14 @@ func isEncapsulated(event *hooks.Event) bool {
 type heldDrop struct {
 	hooks.Event
 	packet agent.Packet
-	// portName is the port for which the copy was bound, if the kernel had chosen one.
-	portName string
+	// portName is the port for which the copy was bound, if the kernel had chosen one. portIndex may also be from OVN's flows.
+	portName  string
+	portIndex uint32
 	// hasMixedReasons is set if another copy of them was dropped for another reason.
 	hasMixedReasons bool
-	// explanation is set by explainVisits.
+	// explanation and exceededMTU are set by explainVisits.
 	explanation ovn.Explanation
+	exceededMTU uint32
 }
 
 // addDrop adds event, which packet describes, to v if it is the drop of a copy that the switch could have forwarded.
@@ -87,7 +89,7 @@ func (d *datapath) addDrop(v *visit, event *hooks.Event, packet *agent.Packet) {
 	}
 	added := heldDrop{Event: *event, packet: *v.findLatest(event)}
 	if port := d.view.Load().interfaces[event.InterfaceIndex]; port != nil && port.role.IsPort() && event.InterfaceIndex != v.arrival.InterfaceIndex {
-		added.portName = port.Name
+		added.portName, added.portIndex = port.Name, event.InterfaceIndex
 	}
 	if network := added.packet.Flow.Network; added.hasOwnHeader() {
 		added.packet = *packet
@@ -114,13 +116,14 @@ func (v *visit) wasIgnored() bool {
 // recordDrops gives each visit its error records, a gap, or nothing for a proven drop without a reason.
 func (d *datapath) recordDrops(ctx context.Context, unsent []*visit) {
 	for _, v := range unsent {
-		if v.isForeign {
+		if v.isRecorded = true; v.isForeign {
 			if !v.wasIgnored() {
 				d.tracer.DeclareLostRecords(v.tag, v.packet.Time, d.clock.Now())
 			}
 			continue
 		}
 		if v.hasLeft() {
+			d.recordPortDrops(v)
 			d.recordCopyDrops(ctx, v)
 			continue
 		}
@@ -128,6 +131,7 @@ func (d *datapath) recordDrops(ctx context.Context, unsent []*visit) {
 			d.declareUnproven(v.logged, v.packet.Time)
 			continue
 		}
+		d.recordPortDrops(v)
 		// A fragment without an outcome must not pass for a silent drop, unless the reassembled datagram was dropped.
 		isProven := !isFragment(&v.packet) || v.sentCount+v.dropCount >= v.arrivalCount ||
 			slices.ContainsFunc(v.drops, func(held heldDrop) bool { return !isFragment(&held.packet) })
@@ -136,7 +140,7 @@ func (d *datapath) recordDrops(ctx context.Context, unsent []*visit) {
 				isProven = false
 			} else if drop.Reason != pb.DropReason_unknown || (!isFragment(&v.packet) && v.sentCount+len(v.drops) > 1) {
 				// Beside the record of another copy, the lack of one does not show a drop.
-				d.tracer.DiscardAtPort(v.logged, v.drops[index].portName, drop, &v.drops[index].packet)
+				d.tracer.DiscardAtPort(v.logged, d.getPortName(v.drops[index].portIndex, v.drops[index].portName), drop, &v.drops[index].packet)
 			}
 		}
 		if !isProven {
@@ -155,7 +159,7 @@ func (d *datapath) recordCopyDrops(ctx context.Context, v *visit) {
 			continue
 		}
 		if drop := d.findCause(ctx, v, held); drop != nil && (name != unspecifiedReason || drop.Reason != pb.DropReason_unknown) {
-			d.tracer.DiscardAtPort(v.logged, held.portName, drop, &held.packet)
+			d.tracer.DiscardAtPort(v.logged, d.getPortName(held.portIndex, held.portName), drop, &held.packet)
 		}
 	}
 }
@@ -177,6 +181,8 @@ func (d *datapath) findCause(ctx context.Context, v *visit, held *heldDrop) *age
 		}
 	case d.isOVNDrop(*held):
 		return d.findOVNCause(v, held)
+	case held.exceededMTU != 0:
+		drop.Reason, drop.MTU = pb.DropReason_mtu_exceeded, held.exceededMTU
 	case held.HasNoCarrier != 0 && v.queuedCount > 0:
 		drop.Reason = pb.DropReason_port_down
 	case name == unspecifiedReason && v.queuedCount == 0:

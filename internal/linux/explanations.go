@@ -21,8 +21,10 @@ type explanationQueue struct {
 	// Only runRounds uses waiting and running. It sends running on requests, and leaves the drops of those visits to
 	// runExplanations until a receive from completions.
 	waiting, running []*visit
-	requests         chan []*visit
-	completions      chan struct{}
+	// unnamed have their explanations, and wait for the name of a port.
+	unnamed     []*visit
+	requests    chan []*visit
+	completions chan struct{}
 }
 
 func newExplanationQueue() explanationQueue {
@@ -34,18 +36,23 @@ func (d *datapath) isOVNDrop(held heldDrop) bool {
 	return d.config.usesOVN && !held.hasMixedReasons && (name == lastActionReason || name == explicitDropReason)
 }
 
+func (d *datapath) needsExplanation(held heldDrop) bool {
+	return d.isOVNDrop(held) || d.isFailedOutput(held)
+}
+
 // takeExplainedVisits queues those of settled that need an explanation. It returns the others, after the visits that have
 // got theirs, and adds the arrivals of the queued ones to earliestArrivals.
 func (d *datapath) takeExplainedVisits(settled []*visit, earliestArrivals map[mark.Tag]time.Duration) (explained []*visit) {
 	q := &d.explanations
+	explained, q.unnamed = q.unnamed, nil
 	select {
 	case <-q.completions:
-		explained, q.running = q.running, nil
+		explained, q.running = append(explained, q.running...), nil
 	default:
 	}
 	for _, v := range settled {
 		// A drop without an explanation becomes a gap.
-		if !v.isForeign && !v.hasLeft() && len(q.waiting) < maxVisitCount && slices.ContainsFunc(v.drops, d.isOVNDrop) {
+		if !v.isForeign && len(q.waiting) < maxVisitCount && (v.hasOVNCopies || (!v.hasLeft() && slices.ContainsFunc(v.drops, d.needsExplanation))) {
 			q.waiting = append(q.waiting, v)
 		} else {
 			explained = append(explained, v)
@@ -55,7 +62,14 @@ func (d *datapath) takeExplainedVisits(settled []*visit, earliestArrivals map[ma
 		q.running, q.waiting = q.waiting, nil
 		q.requests <- q.running
 	}
-	for _, v := range slices.Concat(q.running, q.waiting) {
+	explained = slices.DeleteFunc(explained, func(v *visit) bool {
+		isPending := d.awaitsPortName(v)
+		if isPending {
+			q.unnamed = append(q.unnamed, v)
+		}
+		return isPending
+	})
+	for _, v := range slices.Concat(q.running, q.waiting, q.unnamed) {
 		earliestArrivals[v.tag] = min(cmp.Or(earliestArrivals[v.tag], v.packet.Time), v.packet.Time)
 	}
 	return explained
@@ -77,23 +91,33 @@ func (d *datapath) runExplanations(ctx context.Context) error {
 // remaining drops without one, because each would wait as long.
 func (d *datapath) explainVisits(ctx context.Context, visits []*visit) {
 	explanations := map[ovn.Packet]ovn.Explanation{}
+	explainDrop := func(v *visit, held *heldDrop) (hasTimedOut bool) {
+		packet := d.describeOVNPacket(v, held)
+		if _, found := explanations[packet]; !found {
+			explanation, err := d.explainer.Explain(ctx, &packet)
+			if d.explainWarning.report(ctx, d.logger, "a drop could not be explained, and stays unproven", err); ovn.IsTimeout(err) {
+				return true
+			}
+			if explanation.Drop != nil {
+				d.ruleIDWarning.report(ctx, d.logger, "denials have no rule ID", explanation.RuleIDError)
+			}
+			explanations[packet] = explanation
+		}
+		held.explanation, v.portDrops = explanations[packet], explanations[packet].PortDrops
+		return false
+	}
 	for _, v := range visits {
+		// A copy that was dropped without an event has passed no connection tracking of its own.
+		if !slices.ContainsFunc(v.drops, d.needsExplanation) && explainDrop(v, &heldDrop{packet: v.latest[0].packet}) {
+			return
+		}
 		for index, held := range v.drops {
-			if !d.isOVNDrop(held) {
-				continue
+			if d.needsExplanation(held) && explainDrop(v, &v.drops[index]) {
+				return
 			}
-			packet := d.describeOVNPacket(v, &held)
-			if _, found := explanations[packet]; !found {
-				explanation, err := d.explainer.Explain(ctx, &packet)
-				if d.explainWarning.report(ctx, d.logger, "a drop could not be explained, and stays unproven", err); ovn.IsTimeout(err) {
-					return
-				}
-				if explanation.Drop != nil {
-					d.ruleIDWarning.report(ctx, d.logger, "denials have no rule ID", explanation.RuleIDError)
-				}
-				explanations[packet] = explanation
+			if d.isFailedOutput(held) {
+				d.locateFailedOutput(v, &v.drops[index])
 			}
-			v.drops[index].explanation = explanations[packet]
 		}
 	}
 }
@@ -103,7 +127,7 @@ func (d *datapath) describeOVNPacket(v *visit, held *heldDrop) ovn.Packet {
 		HardwareAddresses: v.arrival.HardwareAddresses, FirstOption: v.arrival.FirstOption, Flow: held.packet.Flow, TCPFlags: v.arrival.TCPFlags,
 		Lifetime: v.arrival.Lifetime, ICMPType: v.arrival.ICMPType, ConnectionState: connectionStates[held.ConnectionState],
 		TrafficClass: v.arrival.TrafficClass, IsFragment: isFragment(&held.packet), IsLaterFragment: held.packet.FragmentOffset != 0,
-		HasConnection: held.ConnectionState != 0, ConnectionZone: held.ConnectionZone,
+		HasConnection: held.ConnectionState != 0, ConnectionZone: held.ConnectionZone, HasCopies: v.hasOVNCopies,
 	}
 	if packet.ArrivalFlow = v.packet.Flow; packet.IsLaterFragment || v.packet.FragmentOffset != 0 {
 		// One of the two has no ports.
@@ -129,7 +153,7 @@ func (d *datapath) findOVNCause(v *visit, held *heldDrop) *agent.Drop {
 		return nil
 	case explanation.Drop == nil:
 		return &agent.Drop{Reason: pb.DropReason_unknown}
-	case time.Since(explanation.Since) < d.clock.Now()-v.packet.Time:
+	case !d.isOlderThanVisit(&explanation, v):
 		return nil
 	}
 	return explanation.Drop

@@ -12,32 +12,64 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// heldSend is a send to a Geneve tunnel whose record waits for a check of its path, or for an earlier one of its trace.
+// heldSend is a send whose record waits for a check of its path or of its port's name, or for an earlier one of its trace.
 // If the MTU has fallen, the mark may have caused the packet's loss, and its record would blame the link.
 type heldSend struct {
 	logged      agent.Visit
 	arrivalTime time.Duration
 	packet      agent.Packet
 	peer        string
+	link        pb.Link
+	// portIndex is 0 for a send to a tunnel.
+	portIndex   uint32
 	peerAddress netip.Addr
 	sentMark    [mark.Size]byte
+	// copiedVisit is set for one of several copies. Its record must not be taken for the only one, so it follows the drops.
+	copiedVisit *visit
 }
 
+// confirmSend also gives a send to a port the port's present name.
 func (d *datapath) confirmSend(send *heldSend) pathmtu.SendState {
-	if send.sentMark == [mark.Size]byte{} {
-		return pathmtu.SendConfirmed
+	switch {
+	case send.portIndex != 0:
+		if d.isPortNamePending(send.portIndex, send.packet.Time) {
+			return pathmtu.SendPending
+		}
+		send.peer = d.getPortName(send.portIndex, send.peer)
+	case send.copiedVisit != nil && !send.copiedVisit.isRecorded:
+		return pathmtu.SendPending
+	case send.copiedVisit != nil && !send.copiedVisit.areCopiesRecorded:
+		return pathmtu.SendUncertain
+	case send.link == pb.Link_geneve && send.sentMark != [mark.Size]byte{}:
+		return d.paths.ConfirmSend(send.peerAddress, send.packet.Size, send.packet.Time)
 	}
-	return d.paths.ConfirmSend(send.peerAddress, send.packet.Size, send.packet.Time)
+	return pathmtu.SendConfirmed
 }
 
-// holdSend reports whether it has left event, a send of v, to releaseSends. The caller holds visitMutex.
-func (d *datapath) holdSend(v *visit, event *hooks.Event, packet *agent.Packet, peer string) bool {
-	send := heldSend{logged: v.logged, arrivalTime: v.packet.Time, packet: *packet, peer: peer, peerAddress: event.Peer.Get(), sentMark: event.SentMark}
-	if pb.Link(event.Link) != pb.Link_geneve || !v.logged.IsLogged() || (len(d.heldSends[v.tag]) == 0 && d.confirmSend(&send) == pathmtu.SendConfirmed) {
-		return false
+// addSend records event, a send of v, or leaves it to releaseSends. The caller holds visitMutex.
+func (d *datapath) addSend(v *visit, event *hooks.Event, packet *agent.Packet, peer string, link pb.Link) {
+	send := heldSend{logged: v.logged, arrivalTime: v.packet.Time, packet: *packet, peer: peer, link: link, peerAddress: event.Peer.Get(), sentMark: event.SentMark}
+	if event.Link == 0 {
+		send.portIndex = event.InterfaceIndex
+	} else if d.config.usesOVN {
+		if v.noteOVNCopy(d.view.Load(), event); v.hasOVNCopies {
+			send.copiedVisit = v
+		}
 	}
-	d.heldSends[v.tag] = append(d.heldSends[v.tag], send)
-	return true
+	followsHeldSend := len(d.heldSends[v.tag]) > 0 && (link == pb.Link_geneve || d.config.usesOVN)
+	if v.logged.IsLogged() && (followsHeldSend || d.confirmSend(&send) != pathmtu.SendConfirmed) {
+		d.heldSends[v.tag] = append(d.heldSends[v.tag], send)
+	} else {
+		d.recordSend(&send)
+	}
+}
+
+func (d *datapath) recordSend(send *heldSend) {
+	if send.portIndex != 0 {
+		d.tracer.LeaveToPort(send.logged, send.peer, send.link, &send.packet)
+	} else {
+		d.tracer.LeaveToTunnel(send.logged, send.peer, send.link, send.sentMark[:], &send.packet)
+	}
 }
 
 // releaseSends gives each send that no longer waits its record or a gap, and returns the earliest arrival among the
@@ -53,7 +85,7 @@ func (d *datapath) releaseSends() map[mark.Tag]time.Duration {
 			case state == pathmtu.SendUncertain:
 				d.declareUnproven(send.logged, send.arrivalTime)
 			default:
-				d.tracer.LeaveToTunnel(send.logged, send.peer, pb.Link_geneve, send.sentMark[:], &send.packet)
+				d.recordSend(&send)
 			}
 		}
 		if d.heldSends[tag] = remaining; len(remaining) == 0 {

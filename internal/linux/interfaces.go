@@ -79,6 +79,7 @@ func (d *datapath) runRefreshes(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(d.config.refreshInterval):
+		case <-d.portNames.renames:
 		}
 		described, readError := d.readTopology(ctx)
 		if readError == nil {
@@ -148,8 +149,12 @@ func (d *datapath) applyTopology() error {
 	}
 	var removedPorts []agent.PortID
 	for index, hooked := range previous.interfaces {
-		if expected[index].Port == hooked.Port && expected[index].role == hooked.role && hooked.IsAttached() {
-			view.interfaces[index] = hooked
+		// A renamed port keeps its programs, so that they miss no packet.
+		renamed := *hooked
+		if renamed.Name = expected[index].Name; expected[index].Port == renamed.Port && expected[index].role == hooked.role && hooked.IsAttached() {
+			if view.interfaces[index] = &renamed; renamed.Name != hooked.Name {
+				removedPorts = append(removedPorts, agent.PortID(index))
+			}
 			continue
 		}
 		if hooked.Close(); hooked.role == hooks.Underlay {

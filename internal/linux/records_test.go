@@ -93,6 +93,10 @@ func TestFateOfAMarkedPacket(t *testing.T) {
 			packet.Template{Flow: toTunnel}, 1, "acl_deny 2 ip t c udp dport 7001 counter drop",
 		},
 		"policy": {[]string{"nft add table ip t; add chain ip t c { type filter hook forward priority 5; policy drop; }"}, packet.Template{Flow: toTunnel}, 1, "acl_deny ip t c"},
+		"rule for the tunnel packet": {
+			[]string{"nft add table ip t; add chain ip t c { type filter hook output priority 5; }; add rule ip t c udp dport 6081 drop"},
+			packet.Template{Flow: toTunnel}, 1, "acl_deny 2 ip t c udp dport 6081 drop",
+		},
 		// The reply has the packet's skb->mark, and leaves through a tunnel.
 		"rejected": {
 			[]string{"sysctl -w net.ipv4.fwmark_reflect=1", `nft add rule inet lab acl udp dport 7001 reject comment "refused"`},

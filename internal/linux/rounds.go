@@ -38,12 +38,7 @@ func (d *datapath) Drain(tag mark.Tag, done func()) {
 	d.startRound()
 }
 
-func (d *datapath) startRound() {
-	select {
-	case d.wake <- struct{}{}:
-	default:
-	}
-}
+func (d *datapath) startRound() { sendSignal(d.wake) }
 
 func (d *datapath) runRounds(ctx, eventContext context.Context) error {
 	// Events that were lost before the first round may be as old as the programs.
@@ -104,7 +99,7 @@ func (d *datapath) findEarliestArrival() time.Duration {
 	return earliest
 }
 
-// takeSettledVisits removes the settled visits, and returns the foreign ones and the logged ones of which a copy has not left, in
+// takeSettledVisits removes the settled visits, and returns the foreign ones and the logged ones of which a copy may not have left, in
 // order of arrival. It also returns the earliest arrival of each trace's remaining awaited visits.
 func (d *datapath) takeSettledVisits(completeTime time.Duration) (unsent []*visit, earliestArrivals map[mark.Tag]time.Duration) {
 	d.visitMutex.Lock()
@@ -113,7 +108,7 @@ func (d *datapath) takeSettledVisits(completeTime time.Duration) (unsent []*visi
 	for key, v := range d.visits {
 		switch tag := v.tag; {
 		case v.isSettled(completeTime):
-			if delete(d.visits, key); v.isForeign || (v.logged.IsLogged() && (!v.hasLeft() || len(v.drops) > 0)) {
+			if delete(d.visits, key); v.isForeign || (v.logged.IsLogged() && (!v.hasLeft() || len(v.drops) > 0 || v.hasOVNCopies)) {
 				unsent = append(unsent, v)
 			}
 		case v.isAwaited():

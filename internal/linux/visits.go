@@ -6,6 +6,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/linux/hooks"
+	"github.com/curiocloud/hoptrace/internal/ovn"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -33,6 +34,14 @@ type visit struct {
 	hasUnlistedCopy bool
 	// drops has those with a reason of dropReasons, one for each range of bytes and port.
 	drops []heldDrop
+	// hasOVNCopies is set if OVN may have made a copy for a local port. Open vSwitch drops such a copy without an event.
+	hasOVNCopies bool
+	// isRecorded is set once the drops have their records or a gap, and areCopiesRecorded if they have records.
+	isRecorded, areCopiesRecorded bool
+	// queuedIndexes has the interfaces that have got a copy, with --ovn.
+	queuedIndexes []uint32
+	// portDrops is set by explainVisits, as in ovn.Explanation.
+	portDrops map[ovn.PortKey]ovn.Explanation
 }
 
 type slotPacket struct {
@@ -55,9 +64,9 @@ func (v *visit) isSettled(completeTime time.Duration) bool {
 	switch age := completeTime - v.lastEventTime; {
 	case v.hasQueuedCopy():
 		return age > hooks.QueueTimeout
-	case v.hasLeft():
+	case v.hasLeft() && !v.hasOVNCopies:
 		return age > 0
-	case v.dropCount > 0:
+	case v.hasLeft() || v.dropCount > 0:
 		return age > hooks.CopyTimeout
 	default:
 		return age > hooks.SilenceTimeout
@@ -155,15 +164,16 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 		d.addUnlistedSend(view, v, event)
 	case isKnown:
 		v.sentCount++
-		if !d.holdSend(v, event, &packet, peer) {
-			d.recordDeparture(v.logged, event, &packet, peer, link)
-		}
+		d.addSend(v, event, &packet, peer, link)
 	default:
 		v.hasUnlistedCopy = true
 	}
 	if v != nil {
 		if v.lastEventTime = max(v.lastEventTime, packet.Time); event.Kind == hooks.Queued || event.Kind == hooks.Arrived || event.Kind == hooks.Marked {
 			*v.findLatest(event) = packet
+		}
+		if d.config.usesOVN && event.Kind != hooks.Sent {
+			v.noteOVNCopy(view, event)
 		}
 		d.counters.keepCounter(event, v.logged, view.lowerIndexes[event.PortIndex])
 	}
@@ -209,15 +219,7 @@ func (d *datapath) addUnlistedSend(view *hostView, v *visit, event *hooks.Event)
 	}
 	if packet, portName, link, isKnown := view.describePoint(&sent); isKnown {
 		v.sentCount++
-		d.recordDeparture(v.logged, &sent, &packet, portName, link)
-	}
-}
-
-func (d *datapath) recordDeparture(logged agent.Visit, event *hooks.Event, packet *agent.Packet, peer string, link pb.Link) {
-	if event.Link == 0 {
-		d.tracer.LeaveToPort(logged, peer, link, packet)
-	} else {
-		d.tracer.LeaveToTunnel(logged, peer, link, event.SentMark[:], packet)
+		d.addSend(v, &sent, &packet, portName, link)
 	}
 }
 

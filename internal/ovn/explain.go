@@ -31,6 +31,8 @@ const (
 	maxCachedFlowCount = 4096
 	// northd adds aclPriorityOffset to the priority of an ACL.
 	aclPriorityOffset = 1000
+	// dropActions are those of a logical flow that only drops.
+	dropActions = "drop;"
 	// portsOptionHeader is the class and the type of the Geneve option that has the logical input and output ports.
 	portsOptionHeader = 0x010280
 )
@@ -53,6 +55,8 @@ type Packet struct {
 	// With HasConnection, that is the state in ConnectionZone. Those in the zones that the packet passed before are unknown.
 	HasConnection  bool
 	ConnectionZone uint16
+	// HasCopies is set if the host may have copied the packet to several ports or tunnels. It need not have been dropped.
+	HasCopies bool
 	// hash, unless it is 0, selects the backend of a load balancer.
 	hash uint32
 }
@@ -67,6 +71,10 @@ type Explanation struct {
 	Since time.Time
 	// RuleIDError says why the northbound database gave no ID for Drop.
 	RuleIDError error
+	// OutputPorts are the local ports that get the packet.
+	OutputPorts []PortKey
+	// PortDrops is nil unless the packet has copies. It then replaces Drop, with the local ports whose copy a rule drops.
+	PortDrops map[PortKey]Explanation
 }
 
 // Explainer finds the ACL that drops a packet. It is not safe for concurrent use.
@@ -106,9 +114,18 @@ func (e *Explainer) Explain(ctx context.Context, packet *Packet) (Explanation, e
 		return Explanation{}, err
 	}
 	matched, isDropped := parseTrace(trace)
-	if !isDropped || len(matched) == 0 || !endsInZone(trace, packet) {
-		return Explanation{IsDropped: isDropped && !isEgressOnly}, nil
+	explanation := Explanation{IsDropped: isDropped && !isEgressOnly}
+	if err := explanation.addPorts(trace, packet.HasCopies, func(matched []matchedFlow) (Explanation, error) { return e.explainDrop(ctx, state, matched, true) }); err != nil {
+		return Explanation{}, err
 	}
+	if !isDropped || len(matched) == 0 || !endsInZone(trace, packet) || explanation.PortDrops != nil {
+		return explanation, nil
+	}
+	return e.explainDrop(ctx, state, matched, isEgressOnly)
+}
+
+// explainDrop explains the drop of a packet, or of one copy, after the flows of matched.
+func (e *Explainer) explainDrop(ctx context.Context, state *localState, matched []matchedFlow, isEgressOnly bool) (Explanation, error) {
 	lookUp := func(matched matchedFlow) (logicalFlow, error) { return e.findLogicalFlow(ctx, state, matched) }
 	deciding, cookie, err := findDecidingFlow(matched, lookUp)
 	if err != nil || (isEgressOnly && !strings.HasPrefix(deciding.getStage(), "ls_out_")) {
@@ -237,9 +254,12 @@ func (f logicalFlow) getHintedID() string {
 	return f.ExternalIDs["stage-hint"]
 }
 
+// aclDirections has the direction of the ACLs in each stage. From OVN 23.06 on the names end with "_eval" or "_action".
+var aclDirections = map[string]string{"ls_in_acl": "from-lport", "ls_in_acl_after_lb": "from-lport", "ls_out_acl": "to-lport"}
+
 // getACL reports whether f stems from an ACL. The flows that northd adds by itself have no stage-hint.
 func (f logicalFlow) getACL() (content aclContent, isACL bool) {
-	direction := map[string]string{"ls_in_acl": "from-lport", "ls_in_acl_after_lb": "from-lport", "ls_out_acl": "to-lport"}[strings.TrimSuffix(f.getStage(), "_eval")]
+	direction := aclDirections[strings.TrimSuffix(f.getStage(), "_eval")]
 	// northd adds conditions on its own registers to the match of an ACL. In an "eval" stage it adds parentheses even without those.
 	match := f.Match
 	if _, own, found := strings.Cut(match, " && ("); found && strings.HasPrefix(match, "reg") {
@@ -252,12 +272,24 @@ func (f logicalFlow) getACL() (content aclContent, isACL bool) {
 
 // describeDrop returns nil unless the stage of deciding, the flow that dropped a packet, is a reason. A denial has no rule ID.
 func describeDrop(deciding logicalFlow) *agent.Drop {
+	direction := aclDirections[strings.TrimSuffix(deciding.getStage(), "_action")]
 	switch content, isACL := deciding.getACL(); {
 	case isACL:
 		return &agent.Drop{
 			Reason: pb.DropReason_acl_deny, RuleGroup: "OVN " + content.direction, IsRuleUnknown: true,
 			RuleText: fmt.Sprintf("%s %d (%s) drop", content.direction, content.priority, content.match),
 		}
+	case direction != "" && deciding.Priority < aclPriorityOffset:
+		// No ACL has matched, and options:default_acl_drop is set.
+		return &agent.Drop{Reason: pb.DropReason_acl_deny, RuleGroup: "OVN " + direction}
+	case deciding.getStage() == "lr_in_policy" && deciding.Actions == dropActions:
+		return &agent.Drop{
+			Reason: pb.DropReason_acl_deny, RuleGroup: "OVN router policy", IsRuleUnknown: true, RuleText: fmt.Sprintf("%d (%s) drop", deciding.Priority, deciding.Match),
+		}
+	case deciding.getStage() == "lr_in_ip_routing" && deciding.Priority == 0:
+		return &agent.Drop{Reason: pb.DropReason_no_route}
+	case deciding.getStage() == "lr_in_ip_routing" && deciding.Actions == dropActions && deciding.ExternalIDs["stage-hint"] != "":
+		return &agent.Drop{Reason: pb.DropReason_blackhole_route}
 	case deciding.getStage() == "ls_in_apply_port_sec":
 		// The egress stage checks the destination.
 		return &agent.Drop{Reason: pb.DropReason_spoof_check}

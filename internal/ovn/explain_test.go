@@ -2,10 +2,12 @@ package ovn
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/netip"
 	"strings"
 	"testing"
 
+	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/flow"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -76,5 +78,66 @@ func TestSimulationTriesTheBackendsOfALoadBalancer(t *testing.T) {
 	})
 	if err != nil || isEgressOnly || !strings.Contains(trace, "nw_dst=10.0.0.3") {
 		t.Errorf("the trace is %q and isEgressOnly is %t (error %v), expected that of the third backend, from the start", trace, isEgressOnly, err)
+	}
+}
+
+func TestDropWithoutAnACLHasItsReason(t *testing.T) {
+	allowingACL := logicalFlow{Priority: 2001, ExternalIDs: stringMap{"stage-name": "ls_in_acl_eval", "stage-hint": "acl"}}
+	for _, test := range []struct {
+		stage, hint string
+		priority    int
+		expected    agent.Drop
+	}{
+		{"ls_in_acl", "", 0, agent.Drop{Reason: pb.DropReason_acl_deny, RuleGroup: "OVN from-lport"}},
+		{"ls_out_acl", "", 1, agent.Drop{Reason: pb.DropReason_acl_deny, RuleGroup: "OVN to-lport"}},
+		{"ls_out_acl_action", "", 0, agent.Drop{Reason: pb.DropReason_acl_deny, RuleGroup: "OVN to-lport"}},
+		{"lr_in_policy", "policy", 77, agent.Drop{Reason: pb.DropReason_acl_deny, RuleGroup: "OVN router policy", RuleText: "77 (udp) drop", IsRuleUnknown: true}},
+		{"lr_in_ip_routing", "", 0, agent.Drop{Reason: pb.DropReason_no_route}},
+		{"lr_in_ip_routing", "route", 49, agent.Drop{Reason: pb.DropReason_blackhole_route}},
+	} {
+		flows := []logicalFlow{allowingACL, {Priority: test.priority, Match: "udp", Actions: "drop;", ExternalIDs: stringMap{"stage-name": test.stage, "stage-hint": test.hint}}}
+		deciding, _, err := findDecidingFlow([]matchedFlow{{priority: 2001}, {priority: test.priority, cookie: 1}}, func(matched matchedFlow) (logicalFlow, error) {
+			return flows[matched.cookie], nil
+		})
+		if drop := describeDrop(deciding); err != nil || drop == nil || *drop != test.expected {
+			t.Errorf("priority %d of %s gives %+v (error %v), expected %+v", test.priority, test.stage, drop, err, test.expected)
+		}
+	}
+}
+
+const floodTrace = `Flow: udp,in_port=1
+ 0. in_port=1, priority 100, cookie 0x1
+    set_field:0x7->metadata
+34. reg15=0,metadata=0x7, priority 50, cookie 0x2
+    set_field:0x8001->reg15
+39. reg15=0x8001,metadata=0x7, priority 100, cookie 0x3
+    output:2
+     -> output to kernel tunnel
+    set_field:0x4->reg15
+        44. ip,metadata=0x7, priority 100, cookie 0x4
+            ct(table=45,zone=NXM_NX_REG13[0..15])
+    set_field:0x2->reg15
+        46. udp,reg15=0x2,metadata=0x7, priority 2001, cookie 0x22
+            drop
+    set_field:0x3->reg15
+        65. reg15=0x3,metadata=0x7, priority 100, cookie 0x33
+            output:5
+    set_field:0x8001->reg15
+Flow: recirc_id=0x5,udp,reg15=0x4,tun_id=0x7,metadata=0x7,in_port=1
+46. udp,metadata=0x7, priority 2001, cookie 0x44
+    drop
+`
+
+func TestEachFloodedCopyHasItsOwnRule(t *testing.T) {
+	var explanation Explanation
+	err := explanation.addPorts(floodTrace, false, func(matched []matchedFlow) (Explanation, error) {
+		return Explanation{Drop: &agent.Drop{RuleID: fmt.Sprintf("%x", matched[len(matched)-1].cookie)}}, nil
+	})
+	ruleIDs := map[PortKey]string{}
+	for key, dropped := range explanation.PortDrops {
+		ruleIDs[key] = dropped.Drop.RuleID
+	}
+	if actual, expected := fmt.Sprint(ruleIDs, explanation.OutputPorts), "map[{7 2}:22 {7 4}:44] [{7 3}]"; err != nil || actual != expected {
+		t.Errorf("the rules and the output ports are %s (error %v), expected %s", actual, err, expected)
 	}
 }

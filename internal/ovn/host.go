@@ -26,6 +26,9 @@ type Port struct {
 	// Name is "<vm>/<nic>", and Network the tunnel key of the port's logical switch.
 	Name    string
 	Network uint32
+	// LogicalName and TunnelKey are those of the port's binding. They are unset for a port that OVN does not know.
+	LogicalName string
+	TunnelKey   uint32
 }
 
 // Topology is a host's ports, and the chassis of each tunnel address.
@@ -107,6 +110,30 @@ func (s *localState) dialSouthbound(ctx context.Context) (*connection, error) {
 	return c, nil
 }
 
+// ReadPortNames returns the present Port.Name for each of logicalNames that has a binding.
+func (h *Host) ReadPortNames(ctx context.Context, logicalNames []string) (map[string]string, error) {
+	state, err := h.readLocalState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c, err := state.dialSouthbound(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer c.close()
+	names := map[string]string{}
+	for _, logicalName := range logicalNames {
+		bindings, err := selectRows[portBinding](c, southboundDatabase, whereEqual("logical_port", encode(logicalName)))
+		if err != nil {
+			return nil, err
+		}
+		for _, binding := range bindings {
+			names[logicalName] = binding.formatPortName()
+		}
+	}
+	return names, nil
+}
+
 // Reader reads the Topology of a host. It is not safe for concurrent use.
 type Reader struct {
 	Host
@@ -178,8 +205,9 @@ func (s *localState) readTopology(ctx context.Context) (*Topology, error) {
 			return nil, err
 		}
 		for _, datapath := range datapaths {
-			vm, nic := bindings[0].getNIC()
-			topology.Ports = append(topology.Ports, Port{InterfaceName: listed.Name, Name: vm + "/" + nic, Network: datapath.TunnelKey})
+			topology.Ports = append(topology.Ports, Port{
+				InterfaceName: listed.Name, Name: bindings[0].formatPortName(), Network: datapath.TunnelKey, LogicalName: logicalPort, TunnelKey: bindings[0].TunnelKey,
+			})
 		}
 	}
 	return topology, nil

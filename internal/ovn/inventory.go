@@ -39,16 +39,18 @@ func addMonitorRequest[Row row](requests map[string]map[string][]string) {
 	requests[zero.getTable()] = map[string][]string{"columns": listColumns[Row]()}
 }
 
-// replica is the part of the southbound database from which the inventory is derived.
+// replica is the part of the databases from which the inventory is derived.
 type replica struct {
 	chassis        table[chassis]
 	encapsulations table[encapsulation]
 	datapaths      table[datapathBinding]
 	ports          table[portBinding]
+	// switchPorts is from the northbound database.
+	switchPorts table[switchPort]
 }
 
 func newReplica() *replica {
-	return &replica{table[chassis]{}, table[encapsulation]{}, table[datapathBinding]{}, table[portBinding]{}}
+	return &replica{table[chassis]{}, table[encapsulation]{}, table[datapathBinding]{}, table[portBinding]{}, table[switchPort]{}}
 }
 
 type replicaUpdate struct {
@@ -56,6 +58,7 @@ type replicaUpdate struct {
 	Encapsulations tableUpdate[encapsulation]   `json:"Encap"`
 	Datapaths      tableUpdate[datapathBinding] `json:"Datapath_Binding"`
 	Ports          tableUpdate[portBinding]     `json:"Port_Binding"`
+	SwitchPorts    tableUpdate[switchPort]      `json:"Logical_Switch_Port"`
 }
 
 func (r *replica) apply(update replicaUpdate) {
@@ -63,27 +66,33 @@ func (r *replica) apply(update replicaUpdate) {
 	r.encapsulations.apply(update.Encapsulations)
 	r.datapaths.apply(update.Datapaths)
 	r.ports.apply(update.Ports)
+	r.switchPorts.apply(update.SwitchPorts)
 }
 
 // FollowInventory calls handle with the whole inventory, and again after the database has changed. Changes during a
 // call are passed together. It returns the first error of handle or of the connection. A chassis has its agent at
-// agentPort of its tunnel address.
-func FollowInventory(ctx context.Context, southbound Remote, agentPort uint16, handle func(*pb.InventoryEntries) error) error {
+// agentPort of its tunnel address. northbound may have no addresses, and is read only once a port has dynamic addresses.
+func FollowInventory(ctx context.Context, southbound, northbound Remote, agentPort uint16, handle func(*pb.InventoryEntries) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	var mutex sync.Mutex // Guards state.
-	state := newReplica()
+	var mutex sync.Mutex // Guards state and isRead.
+	state, isRead := newReplica(), map[string]bool{}
 	changed := make(chan struct{}, 1)
-	group.Go(func() error {
-		return fmt.Errorf("read the southbound database at %s: %w", southbound.Addresses, monitorTables(ctx, southbound, func(update replicaUpdate) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			state.apply(update)
-			select {
-			case changed <- struct{}{}:
-			default:
-			}
-		}))
-	})
+	startMonitor := func(remote Remote, database, description string) {
+		group.Go(func() error {
+			return fmt.Errorf("read the %s at %s: %w", description, remote.Addresses, monitorTables(ctx, remote, database, func(update replicaUpdate) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				state.apply(update)
+				isRead[database] = true
+				select {
+				case changed <- struct{}{}:
+				default:
+				}
+			}))
+		})
+	}
+	startMonitor(southbound, southboundDatabase, "southbound database")
+	startNorthbound := sync.OnceFunc(func() { startMonitor(northbound, northboundDatabase, "dynamic addresses from the northbound database") })
 	group.Go(func() error {
 		for {
 			select {
@@ -92,9 +101,11 @@ func FollowInventory(ctx context.Context, southbound Remote, agentPort uint16, h
 			case <-changed:
 			}
 			mutex.Lock()
-			entries := state.buildInventory(agentPort)
+			entries, needsNorthbound := state.buildInventory(agentPort), northbound.Addresses != "" && !isRead[northboundDatabase] && state.hasDynamicAddresses()
 			mutex.Unlock()
-			if err := handle(entries); err != nil {
+			if needsNorthbound {
+				startNorthbound()
+			} else if err := handle(entries); err != nil {
 				return err
 			}
 		}
@@ -103,18 +114,22 @@ func FollowInventory(ctx context.Context, southbound Remote, agentPort uint16, h
 }
 
 // monitorTables always returns an error.
-func monitorTables(ctx context.Context, southbound Remote, apply func(replicaUpdate)) error {
-	c, err := southbound.dialDatabase(ctx, southboundDatabase)
+func monitorTables(ctx context.Context, remote Remote, database string, apply func(replicaUpdate)) error {
+	c, err := remote.dialDatabase(ctx, database)
 	if err != nil {
 		return err
 	}
 	defer c.close()
 	requests := map[string]map[string][]string{}
-	addMonitorRequest[chassis](requests)
-	addMonitorRequest[encapsulation](requests)
-	addMonitorRequest[datapathBinding](requests)
-	addMonitorRequest[portBinding](requests)
-	update, err := call[replicaUpdate](c, "monitor", encode(southboundDatabase), null, encode(requests))
+	if database == northboundDatabase {
+		addMonitorRequest[switchPort](requests)
+	} else {
+		addMonitorRequest[chassis](requests)
+		addMonitorRequest[encapsulation](requests)
+		addMonitorRequest[datapathBinding](requests)
+		addMonitorRequest[portBinding](requests)
+	}
+	update, err := call[replicaUpdate](c, "monitor", encode(database), null, encode(requests))
 	if err != nil {
 		return err
 	}
@@ -129,8 +144,8 @@ func monitorTables(ctx context.Context, southbound Remote, apply func(replicaUpd
 			apply(received.replicaUpdate)
 		}
 		for _, status := range received.Statuses {
-			if err == nil && status.New != nil && status.New.Name == southboundDatabase {
-				err = southbound.Position.acceptStatus(*status.New)
+			if err == nil && status.New != nil && status.New.Name == database {
+				err = remote.Position.acceptStatus(*status.New)
 			}
 		}
 	}
@@ -175,7 +190,10 @@ func (r *replica) buildInventory(agentPort uint16) *pb.InventoryEntries {
 			switches[listed.Name] = &pb.Switch{Id: listed.Name, AgentAddress: cmp.Or(listed.ExternalIDs["hoptrace-agent-address"], defaultAddress)}
 		}
 	}
-	names := r.nameNetworks()
+	names, dynamicAddresses := r.nameNetworks(), map[string]string{}
+	for _, port := range r.switchPorts {
+		dynamicAddresses[port.Name] = port.DynamicAddresses.getFirst()
+	}
 	for _, port := range slices.SortedFunc(maps.Values(r.ports), func(left, right portBinding) int { return cmp.Compare(left.LogicalPort, right.LogicalPort) }) {
 		switchID, network := r.chassis[port.Chassis.getFirst()].Name, names.getNetwork(port)
 		if port.Type != "" || port.Parent.getFirst() != "" || switches[switchID] == nil || network == nil {
@@ -183,16 +201,30 @@ func (r *replica) buildInventory(agentPort uint16) *pb.InventoryEntries {
 		}
 		networkID := network.GetId()
 		networks[networkID] = network
-		nic := &pb.NIC{SwitchId: switchID, NetworkId: networkID, Addresses: port.listAddresses()}
+		nic := &pb.NIC{SwitchId: switchID, NetworkId: networkID, Addresses: port.listAddresses(dynamicAddresses[port.LogicalPort])}
 		nic.Vm, nic.Name = port.getNIC()
 		nics[nic.GetVm()+"/"+nic.GetName()] = nic
 	}
 	return &pb.InventoryEntries{Switches: listByKey(switches), Networks: listByKey(networks), Nics: listByKey(nics)}
 }
 
-// listAddresses returns the IP addresses that follow the Ethernet addresses in the column mac.
-func (b *portBinding) listAddresses() (addresses []string) {
-	for field := range strings.FieldsSeq(strings.Join(b.Addresses, " ")) {
+// hasDynamicAddresses reports whether OVN assigns addresses to the port. The column mac has only the keyword for those.
+func (b *portBinding) hasDynamicAddresses() bool {
+	return slices.ContainsFunc(b.Addresses, func(entry string) bool { return strings.Contains(entry, "dynamic") })
+}
+
+func (r *replica) hasDynamicAddresses() bool {
+	for _, port := range r.ports {
+		if len(port.Chassis) > 0 && port.hasDynamicAddresses() {
+			return true
+		}
+	}
+	return false
+}
+
+// listAddresses returns the IP addresses that follow the Ethernet addresses in the column mac, and in dynamicAddresses.
+func (b *portBinding) listAddresses(dynamicAddresses string) (addresses []string) {
+	for field := range strings.FieldsSeq(strings.Join(b.Addresses, " ") + " " + dynamicAddresses) {
 		field, _, _ = strings.Cut(field, "/")
 		if address, err := netip.ParseAddr(field); err == nil && !slices.Contains(addresses, address.String()) {
 			addresses = append(addresses, address.String())

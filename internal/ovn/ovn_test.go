@@ -91,7 +91,7 @@ func TestInventoryFollowsTheDatabase(t *testing.T) {
 		{fmt.Sprintf(first, "hv3"), ""},
 	}
 	// The first address refuses the connection.
-	err := FollowInventory(t.Context(), Remote{Addresses: s.getAddress() + ".missing, " + s.getAddress()}, 7444, func(entries *pb.InventoryEntries) error {
+	err := FollowInventory(t.Context(), Remote{Addresses: s.getAddress() + ".missing, " + s.getAddress()}, Remote{}, 7444, func(entries *pb.InventoryEntries) error {
 		step, expected := steps[0], &pb.InventoryEntries{}
 		if err := prototext.Unmarshal([]byte(unchanged+step.expected), expected); err != nil || !proto.Equal(entries, expected) {
 			return fmt.Errorf("the inventory is {%v}, expected {%v}: %w", entries, expected, err)
@@ -103,6 +103,32 @@ func TestInventoryFollowsTheDatabase(t *testing.T) {
 	})
 	if len(steps) > 0 || !strings.Contains(err.Error(), "read the southbound database at unix:") {
 		t.Errorf("%d steps remain and the error is %v, expected none and the end of the connection", len(steps), err)
+	}
+}
+
+func TestInventoryFollowsDynamicAddresses(t *testing.T) {
+	s := startServer(t)
+	remote, missing := Remote{Addresses: s.getAddress()}, Remote{Addresses: s.getAddress() + ".missing"}
+	importWithoutNorthbound := func() error {
+		return FollowInventory(t.Context(), remote, missing, 1, func(*pb.InventoryEntries) error { return context.Canceled })
+	}
+	if err := importWithoutNorthbound(); !errors.Is(err, context.Canceled) {
+		t.Errorf("with static addresses the error is %v, expected the inventory", err)
+	}
+	s.change("ovn-sbctl", "set port_binding p2 mac=dynamic")
+	s.change("ovn-nbctl", `ls-add blue -- lsp-add blue p2 -- set logical_switch_port p2 dynamic_addresses="02:00:00:00:00:02+10.0.0.2+fd00::2"`)
+	if err := importWithoutNorthbound(); !strings.Contains(err.Error(), "northbound database at") {
+		t.Errorf("with dynamic addresses the error is %v, expected that of the northbound database", err)
+	}
+	var addresses []string
+	err := FollowInventory(t.Context(), remote, remote, 1, func(entries *pb.InventoryEntries) error {
+		if addresses = append(addresses, fmt.Sprint(entries.GetNics()[1].GetAddresses())); len(addresses) == 2 {
+			return context.Canceled
+		}
+		return exec.Command("ovn-nbctl", "--db="+s.getAddress(), "set", "logical_switch_port", "p2", `dynamic_addresses="02:00:00:00:00:02 10.0.0.3"`).Run()
+	})
+	if expected := []string{"[10.0.0.2 fd00::2]", "[10.0.0.3]"}; !slices.Equal(addresses, expected) {
+		t.Errorf("the addresses of p2 are %q (error %v), expected %q", addresses, err, expected)
 	}
 }
 
@@ -125,7 +151,7 @@ func TestTLSAcceptsOnlyTheAuthority(t *testing.T) {
 	remote := Remote{"ssl:" + listener.Addr().String(), directories[0] + "/node-key.pem", directories[0] + "/node.pem", directories[0] + "/ca.pem", nil}
 	startServer(t, fmt.Sprintf("--remote=pssl:%d:127.0.0.1", listener.Addr().(*net.TCPAddr).Port), "-p", remote.PrivateKeyFile, "-c", remote.CertificateFile, "-C", remote.AuthorityFile)
 	follow := func() error {
-		return FollowInventory(t.Context(), remote, 1, func(*pb.InventoryEntries) error { return context.Canceled })
+		return FollowInventory(t.Context(), remote, Remote{}, 1, func(*pb.InventoryEntries) error { return context.Canceled })
 	}
 	if err := follow(); !errors.Is(err, context.Canceled) {
 		t.Errorf("with the server's authority the error is %v, expected the inventory", err)
@@ -140,7 +166,7 @@ func TestTopologyAndRefusals(t *testing.T) {
 	s.change("ovs-vsctl", "--no-wait add-br br-int -- add-port br-int tap1 -- set interface tap1 external_ids:iface-id=p1 -- add-port br-int tap9 -- set interface tap9 external_ids:iface-id=gone")
 	reader := &Reader{Host: Host{RunDirectory: s.directory}, SwitchID: "hv1"}
 	topology, err := reader.ReadTopology(t.Context())
-	if err != nil || !slices.Equal(topology.Ports, []Port{{"tap1", "instance-1/p1", 7}}) || fmt.Sprint(topology.Peers) != "map[192.0.2.3:hv3 2001:db8::2:hv2]" {
+	if err != nil || !slices.Equal(topology.Ports, []Port{{"tap1", "instance-1/p1", 7, "p1", 1}}) || fmt.Sprint(topology.Peers) != "map[192.0.2.3:hv3 2001:db8::2:hv2]" {
 		t.Fatalf("the topology is %+v (error %v)", topology, err)
 	}
 	for _, test := range [][2]string{
@@ -192,13 +218,12 @@ func TestDecidingFlowNamesTheACL(t *testing.T) {
 		flows        []logicalFlow
 		expectedText string
 	}{
-		"OVN 23.03":          {[]logicalFlow{makeFlow("ls_out_acl", 2001, "acl")}, ruleText},
-		"OVN 23.06":          {[]logicalFlow{acl, action}, ruleText},
-		"not sampled":        {[]logicalFlow{acl, makeFlow("ls_out_acl_sample", 0, ""), action}, ruleText},
-		"sampled":            {[]logicalFlow{acl, makeFlow("ls_out_acl_sample", 1100, "acl"), action}, ruleText},
-		"the default action": {[]logicalFlow{acl, makeFlow("ls_out_acl_action", 0, "")}, ""},
-		"an invalid packet":  {[]logicalFlow{acl, makeFlow("ls_out_acl_eval", 65532, ""), action}, ""},
-		"no earlier flow":    {[]logicalFlow{action}, ""},
+		"OVN 23.03":         {[]logicalFlow{makeFlow("ls_out_acl", 2001, "acl")}, ruleText},
+		"OVN 23.06":         {[]logicalFlow{acl, action}, ruleText},
+		"not sampled":       {[]logicalFlow{acl, makeFlow("ls_out_acl_sample", 0, ""), action}, ruleText},
+		"sampled":           {[]logicalFlow{acl, makeFlow("ls_out_acl_sample", 1100, "acl"), action}, ruleText},
+		"an invalid packet": {[]logicalFlow{acl, makeFlow("ls_out_acl_eval", 65532, ""), action}, ""},
+		"no earlier flow":   {[]logicalFlow{action}, ""},
 	} {
 		var matched []matchedFlow
 		for index, listed := range test.flows {

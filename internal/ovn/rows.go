@@ -122,6 +122,7 @@ type (
 	}
 	portBinding struct {
 		LogicalPort string `json:"logical_port"`
+		TunnelKey   uint32 `json:"tunnel_key"`
 		Type        string `json:"type"`
 		// Parent is set for a VLAN on the interface of another port.
 		Parent      set[string] `json:"parent_port"`
@@ -136,6 +137,7 @@ type (
 		UUID          uuid      `json:"_uuid"`
 		Priority      int       `json:"priority"`
 		Match         string    `json:"match"`
+		Actions       string    `json:"actions"`
 		ExternalIDs   stringMap `json:"external_ids"`
 	}
 )
@@ -160,6 +162,11 @@ func (b *portBinding) getNIC() (vm, nic string) {
 	return name, "eth0"
 }
 
+func (b *portBinding) formatPortName() string {
+	vm, nic := b.getNIC()
+	return vm + "/" + nic
+}
+
 // The rows of the northbound database.
 type (
 	acl struct {
@@ -169,6 +176,10 @@ type (
 		ACLs  set[uuid] `json:"acls"`
 		Ports set[uuid] `json:"ports"`
 	}
+	switchPort struct {
+		Name             string      `json:"name"`
+		DynamicAddresses set[string] `json:"dynamic_addresses"`
+	}
 	portGroup struct {
 		Ports set[uuid] `json:"ports"`
 	}
@@ -176,6 +187,7 @@ type (
 
 func (acl) getTable() string           { return "ACL" }
 func (logicalSwitch) getTable() string { return "Logical_Switch" }
+func (switchPort) getTable() string    { return "Logical_Switch_Port" }
 func (portGroup) getTable() string     { return "Port_Group" }
 
 // The rows of a host's Open vSwitch.

@@ -62,8 +62,11 @@ func (a assembler) readLeavingPacket(device bpf.Memory, untraced bpf.Label) bpf.
 	})
 	event, p := bpf.DeclareZero[Event](a.Builder), a.newMemoryParser(data, linearSize, untraced)
 	a.IfElse(isUnderlay, func() {
-		_, optionOffset := p.parseTunnel(event, "Destination")
-		a.If(optionOffset.IsNot(0), func() { p.read(event.Field("SentMark"), optionOffset.Plus(optionHeaderSize)) })
+		headerOffset, optionOffset := p.parseTunnel(event, "Destination")
+		a.If(optionOffset.IsNot(0), func() {
+			p.read(event.Field("SentMark"), optionOffset.Plus(optionHeaderSize))
+			p.read(event.Field("FirstOption"), headerOffset.Plus(tunnelHeaderSize))
+		})
 	}, func() { a.Set(event.Field("PortIndex"), interfaceIndex) })
 	p.parseFrame(event)
 	p.countSegments(event, length, a.readSegmentationSize())

@@ -36,6 +36,8 @@ const (
 	// Linux 6.3 added NFT_MSG_DESTROYTABLE, NFT_MSG_DESTROYCHAIN and NFT_MSG_DESTROYRULE.
 	destroyTableMessage, destroyChainMessage, destroyRuleMessage = 26, 27, 28
 	ownTableName                                                 = "hoptrace"
+	// Encapsulation turns tracing off (skb_scrub_packet), so tunnelChainName turns it on again in the output hook.
+	arrivalChainName, tunnelChainName = "marked", "encapsulated"
 )
 
 var familyNames = map[byte]string{
@@ -121,11 +123,14 @@ func (m *Monitor) InstallTables(ctx context.Context) error {
 		return nil
 	}
 	rule := fmt.Sprintf("meta mark & 0x%08x != 0x00000000 meta nftrace set 1", m.socketMarkMask)
-	if listed, err := runNFT(ctx, formatForEachFamily("list table FAMILY hoptrace\n")); err == nil && strings.Count(listed, rule) == 2 {
+	if listed, err := runNFT(ctx, formatForEachFamily("list table FAMILY hoptrace\n")); err == nil && strings.Count(listed, rule) == 4 {
 		return nil
 	}
+	formatChain := func(name, hook string) string {
+		return fmt.Sprintf("add chain FAMILY hoptrace %s { type filter hook %s priority -1000; }\nadd rule FAMILY hoptrace %[1]s %[3]s\n", name, hook, rule)
+	}
 	_, err := runNFT(ctx, formatForEachFamily("add table FAMILY hoptrace\nflush table FAMILY hoptrace\n"+
-		"add chain FAMILY hoptrace marked { type filter hook prerouting priority -1000; }\nadd rule FAMILY hoptrace marked "+rule+"\n"))
+		formatChain(arrivalChainName, "prerouting")+formatChain(tunnelChainName, "output")))
 	if err != nil {
 		m.areTablesChecked.Store(false)
 	}
@@ -178,8 +183,8 @@ func (m *Monitor) handleMessage(messageType uint8, data []byte) {
 	case unix.NFT_MSG_TRACE:
 		if socketMark, rule, isDrop := parseTrace(data); isDrop {
 			m.addDrop(socketMark&m.socketMarkMask, rule)
-		} else if rule.table == ownTableName {
-			// The next packet with this skb->mark has come. A verdict of another table may be that of a copy.
+		} else if rule.table == ownTableName && (rule.chain == arrivalChainName || m.packets[socketMark&m.socketMarkMask].dropCount == 0) {
+			// The next packet with this skb->mark has come. A verdict of another chain may be that of a copy.
 			m.packets[socketMark&m.socketMarkMask] = tracedPacket{startVersion: m.version}
 		}
 		return
