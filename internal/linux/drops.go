@@ -127,6 +127,12 @@ func (d *datapath) recordDrops(ctx context.Context, unsent []*visit) {
 			d.recordCopyDrops(ctx, v)
 			continue
 		}
+		if v.routeFailure != nil && v.queuedCount+v.sentCount+len(v.drops) == 0 && !v.hasUnlistedCopy {
+			d.tracer.Discard(v.logged, v.routeFailure, &v.packet)
+			if !isFragment(&v.packet) {
+				continue
+			}
+		}
 		if len(v.drops) == 0 || v.hasQueuedCopy() || v.hasUnlistedCopy {
 			d.declareUnproven(v.logged, v.packet.Time)
 			continue

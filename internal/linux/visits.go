@@ -32,6 +32,8 @@ type visit struct {
 	stackedCopies []hooks.Event
 	// hasUnlistedCopy is set if a copy has left the host by an interface that is neither a port nor the underlay.
 	hasUnlistedCopy bool
+	// routeFailure is set if a tunnel had no route for a copy. Its driver then frees that without a drop event.
+	routeFailure *agent.Drop
 	// drops has those with a reason of dropReasons, one for each range of bytes and port.
 	drops []heldDrop
 	// hasOVNCopies is set if OVN may have made a copy for a local port. Open vSwitch drops such a copy without an event.
@@ -134,6 +136,9 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 	defer d.visitMutex.Unlock()
 	v := d.visits[event.Mark]
 	isForeign := (event.Kind == hooks.Arrived || event.Kind == hooks.Unfollowed) && !view.isLocal(event.OuterDestination.Get())
+	if isForeign {
+		_ = d.hooks.AddForeignAddress(event.OuterDestination) // A count that is too high only withholds blame.
+	}
 	switch {
 	case event.Kind == hooks.Marked:
 		v = d.openVisit(event, &packet, &visit{tag: carried.Tag, logged: d.tracer.ArriveMarked(carried, &packet)})
@@ -158,6 +163,8 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 		if v.queuedCount++; len(view.lowerIndexes[event.InterfaceIndex]) > 0 {
 			v.stackedCopies = append(v.stackedCopies, *event)
 		}
+	case event.Kind == hooks.Unrouted:
+		v.routeFailure = view.findRouteFailure(event)
 	case event.Kind == hooks.Dropped:
 		d.addDrop(v, event, &packet)
 	case event.Kind == hooks.SentElsewhere || v.isCarrierOfPort(view, event):

@@ -34,6 +34,11 @@ func (a assembler) buildTunnelEgress() {
 		key, family := a.readTunnelKey(event.Field("Peer"), done)
 		flags := a.Save(key.Field("Flags").BigEndian())
 		path := bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), done)
+		a.If(path.Field("MaxMarkedSize").Is(0), func() {
+			a.Set(event.Field("InterfaceIndex"), bpf.SocketBuffer("InterfaceIndex"))
+			a.setTime(event)
+			a.reportEvent(event, Unrouted)
+		})
 		// A packet whose skb->mark is 0 takes the route that its tunnel metadata has cached, which may be another flow's. New
 		// metadata has no cache, so with the option it could take another next hop. See ip_tunnel_dst_cache_usable.
 		a.JumpIf(done, bpf.All(path.Field("IsMultipath").IsNot(0), bpf.SocketBuffer("Mark").Is(0)))

@@ -111,6 +111,8 @@ const (
 	// LargeOnPath and MarkedOnPath mean that a Tunnel sends such packets to Peer. They recur, and describe no packet.
 	LargeOnPath
 	MarkedOnPath
+	// Unrouted means that the packet has entered a Tunnel for Peer, to which the host has lately had no route.
+	Unrouted
 )
 
 // Event is one record of the ring buffer.

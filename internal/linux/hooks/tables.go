@@ -25,6 +25,8 @@ type tables struct {
 	events, globals, barrier *ebpf.Map
 	// interfaces has the Role of each interface that has one, and peers the path to each Address.
 	interfaces, peers *ebpf.Map
+	// foreignAddresses has tunnel addresses that are not the host's.
+	foreignAddresses *ebpf.Map
 	// lowerInterfaces has the interfaces by which the packets of a StackedPort leave the host.
 	lowerInterfaces              *ebpf.Map
 	slots, datagrams             *ebpf.Map
@@ -59,19 +61,20 @@ func (h *Hooks) createTables(ringBytes uint32) (err error) {
 	barrierSpec.InnerMap = globalsSpec
 	h.tables = tables{
 		events: create(&ebpf.MapSpec{Name: "ht_events", Type: ebpf.RingBuf, MaxEntries: ringBytes}), globals: create(globalsSpec), barrier: create(barrierSpec),
-		interfaces:      create(describeTable[uint32, Role]("interfaces", ebpf.Hash, maxInterfaceCount, onDemand)),
-		lowerInterfaces: create(describeTable[uint32, uint32]("lower_links", ebpf.Hash, maxInterfaceCount, onDemand)),
-		peers:           create(describeTable[Address, peer]("peers", ebpf.Hash, maxPeerCount, onDemand)),
-		slots:           create(describeTable[uint32, slot]("slots", ebpf.Array, h.socketMarkMask>>h.getSocketMarkShift()+1, 0)),
-		datagrams:       create(describeTable[datagramKey, markedDatagram]("datagrams", ebpf.LRUHash, maxDatagramCount, 0)),
-		shapes:          create(describeTable[uint32, portShapes]("shapes", ebpf.Hash, maxInterfaceCount, onDemand)),
-		buckets:         create(describeTable[bucketKey, bucket]("buckets", ebpf.Hash, maxSamplerCount, onDemand)),
-		samplers:        create(describeTable[uint32, sampler]("samplers", ebpf.Array, maxSamplerCount, unix.BPF_F_MMAPABLE)),
-		flowCounters:    create(describeTable[Point, flowCounter]("flow_counts", ebpf.Hash, maxFlowCounterCount, 0)),
-		tunnelCounters:  create(describeTable[Point, uint64]("link_counts", ebpf.Hash, maxTunnelCounterCount, onDemand)),
-		matches:         create(describeTable[uint32, matchList]("matches", ebpf.PerCPUArray, 1, 0)),
-		options:         create(describeTable[uint32, optionBuffer]("options", ebpf.PerCPUArray, 1, 0)),
-		transmissions:   create(describeTable[uint32, transmission]("transmit", ebpf.PerCPUArray, transmissionCount, 0)),
+		interfaces:       create(describeTable[uint32, Role]("interfaces", ebpf.Hash, maxInterfaceCount, onDemand)),
+		lowerInterfaces:  create(describeTable[uint32, uint32]("lower_links", ebpf.Hash, maxInterfaceCount, onDemand)),
+		peers:            create(describeTable[Address, peer]("peers", ebpf.Hash, maxPeerCount, onDemand)),
+		foreignAddresses: create(describeTable[Address, uint32]("foreign", ebpf.Hash, maxPeerCount, onDemand)),
+		slots:            create(describeTable[uint32, slot]("slots", ebpf.Array, h.socketMarkMask>>h.getSocketMarkShift()+1, 0)),
+		datagrams:        create(describeTable[datagramKey, markedDatagram]("datagrams", ebpf.LRUHash, maxDatagramCount, 0)),
+		shapes:           create(describeTable[uint32, portShapes]("shapes", ebpf.Hash, maxInterfaceCount, onDemand)),
+		buckets:          create(describeTable[bucketKey, bucket]("buckets", ebpf.Hash, maxSamplerCount, onDemand)),
+		samplers:         create(describeTable[uint32, sampler]("samplers", ebpf.Array, maxSamplerCount, unix.BPF_F_MMAPABLE)),
+		flowCounters:     create(describeTable[Point, flowCounter]("flow_counts", ebpf.Hash, maxFlowCounterCount, 0)),
+		tunnelCounters:   create(describeTable[Point, uint64]("link_counts", ebpf.Hash, maxTunnelCounterCount, onDemand)),
+		matches:          create(describeTable[uint32, matchList]("matches", ebpf.PerCPUArray, 1, 0)),
+		options:          create(describeTable[uint32, optionBuffer]("options", ebpf.PerCPUArray, 1, 0)),
+		transmissions:    create(describeTable[uint32, transmission]("transmit", ebpf.PerCPUArray, transmissionCount, 0)),
 	}
 	if err != nil {
 		return err

@@ -1,6 +1,10 @@
 package hooks
 
 import (
+	"net/netip"
+
+	"github.com/cilium/ebpf/asm"
+
 	"github.com/curiocloud/hoptrace/internal/linux/bpf"
 )
 
@@ -26,6 +30,7 @@ func (a assembler) buildUnderlayIngress() {
 			})
 			a.reportEvent(event, Arrived)
 		})
+		a.JumpIf(done, a.Call(asm.FnMapLookupElem, bpf.Map(a.tables.foreignAddresses), event.Field("OuterDestination").Address()).IsNot(0))
 		a.countFlow(event)
 		a.countOnTunnel(event)
 	})
@@ -71,4 +76,16 @@ func (a assembler) buildProbeFilter() {
 		a.Return(bpf.Discard)
 	})
 	a.Return(bpf.Continue)
+}
+
+// AddForeignAddress stops counting the unmarked tunnel packets to address, which is not the host's.
+func (h *Hooks) AddForeignAddress(address Address) error {
+	return h.tables.foreignAddresses.Put(address, uint32(1))
+}
+
+// RemoveForeignAddresses undoes AddForeignAddress for each address that isLocal.
+func (h *Hooks) RemoveForeignAddresses(isLocal map[netip.Addr]bool) {
+	for address := range isLocal {
+		_ = h.tables.foreignAddresses.Delete(Address(address.As16())) // Most were never added.
+	}
 }
