@@ -33,8 +33,6 @@ const (
 	bugExitCode = 1
 	// Some bugs show by chance, so an open one counts as gone only if maxAttemptCount runs miss it. A fixed one runs once.
 	maxAttemptCount = 5
-	// A script that could not create the conditions of its bug has checked nothing, and starts up to maxSetupCount times.
-	maxSetupCount = 2
 )
 
 var cpusPerScript = flag.Int("cpus-per-script", 3, "CPUs that each script has to itself; a starved stand-in switch loses packets")
@@ -72,19 +70,8 @@ type script struct {
 	directory, arguments, programDirectory, cpuList string
 }
 
-// run returns the first exit code that judges the product, or the last error of the harness, and the output.
-func (s script) run(t *testing.T) (exitCode int, output []byte) {
-	for range maxSetupCount {
-		if exitCode, output = s.runOnce(t); exitCode == 0 || exitCode == bugExitCode {
-			break
-		}
-		t.Logf("the harness failed with exit code %d:\n%s", exitCode, output)
-	}
-	return exitCode, output
-}
-
-// runOnce returns the exit code and the output. The namespaces keep the script's ports apart, and end all its processes.
-func (s script) runOnce(t *testing.T) (int, []byte) {
+// run returns the exit code and the output. The namespaces keep the script's ports apart, and end all its processes.
+func (s script) run(t *testing.T) (int, []byte) {
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
 	defer cancel()
 	path, err := filepath.Abs(filepath.Join(s.directory, "reproduce"))

@@ -121,7 +121,14 @@ func (v *view) mayHaveTrace(tag mark.Tag) bool {
 
 // getArchivedTrace returns store.ErrNotFound rightly only after a read that did not find tag in etcd.
 func (a *Archive) getArchivedTrace(ctx context.Context, tag mark.Tag, includeEvidence bool) (*pb.Trace, error) {
-	current, err := a.readView(ctx)
+	var current *view
+	var err error
+	// The traces in memory are at least as recent as that read, so no second quorum round is needed.
+	if revision := a.store.GetAppliedRevision(); revision > 0 {
+		current, err = a.waitForRevision(ctx, revision)
+	} else {
+		current, err = a.readView(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"sync"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -40,36 +39,32 @@ func (s *Store) runBarrier(ctx context.Context) {
 		round := b.next
 		b.next = nil
 		b.mutex.Unlock()
-		readContext, cancel := context.WithTimeout(ctx, kv.OutageTimeout)
-		response, err := s.Read(readContext, clientv3.OpGet(layout.TagSpaceKey))
+		// Read repeats its request by itself. With a timeout, a member whose rounds take longer would answer no caller.
+		response, err := s.Read(ctx, clientv3.OpGet(layout.TagSpaceKey))
 		if round.err = err; err == nil {
 			round.version = version{response.Header.Revision, string(kv.GetValue(response.Responses[0]))}
 		}
-		cancel()
 		close(round.done)
 	}
 }
 
 // readVersion returns a version with every write that returned before the call. It retries until ctx ends.
 func (s *Store) readVersion(ctx context.Context) (version, error) {
-	for b := &s.barrier; ; {
-		b.mutex.Lock()
-		if b.next == nil {
-			b.next = &barrierRound{done: make(chan struct{})}
-			signal(b.requested)
-		}
-		round := b.next
-		b.mutex.Unlock()
-		select {
-		case <-round.done:
-			if !errors.Is(round.err, context.DeadlineExceeded) {
-				return round.version, round.err
-			}
-		case <-ctx.Done():
-			return version{}, kv.WrapContextError(ctx)
-		case <-s.Closed():
-			return version{}, kv.ErrClosed
-		}
+	b := &s.barrier
+	b.mutex.Lock()
+	if b.next == nil {
+		b.next = &barrierRound{done: make(chan struct{})}
+		signal(b.requested)
+	}
+	round := b.next
+	b.mutex.Unlock()
+	select {
+	case <-round.done:
+		return round.version, round.err
+	case <-ctx.Done():
+		return version{}, kv.WrapContextError(ctx)
+	case <-s.Closed():
+		return version{}, kv.ErrClosed
 	}
 }
 

@@ -14,3 +14,7 @@
 
 **Still open.** In one later run of the reproducer, the controller had 11% of its CPU time and was not ready after 150 s. Five repetitions did not show that; the four with logs had 14 to 15%.
 None logged an interrupted load, but two failed `/readyz` again just after it had passed. The cause is unknown, so the reproducer is marked as failing by chance, with its limits unchanged.
+
+**Attempt.** At 8% and 14% of the CPU time, instrumented runs loaded once, in 67 s and 36 s, and restarted no watch, so no compaction or stall timeout interrupted them. They were ready 16 s and 11 s later.
+`/readyz` failed once more, at its timeout of 1 s, while etcd took over 1 s to apply an entry. After the load, 30% of the CPU time went to a scan of all traces four times a second, which only a nearly full store makes.
+A counter has replaced it, and the next run was ready after 52 s at 14%. No run reached 150 s, so the scan is not shown to be the cause, and the bug stays open.

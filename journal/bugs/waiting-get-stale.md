@@ -12,4 +12,4 @@
 
 **Cost.** One quorum round, which concurrent reads share.
 
-The reproducer once had no read to compare: its slow controller answered none of five, probably because it counted as cut off from the store. The runner now starts a script once more after an error of its harness.
+The reproducer sometimes had no read to compare; see [slow-member-answers-no-read](slow-member-answers-no-read.md).

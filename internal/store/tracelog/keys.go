@@ -22,12 +22,14 @@ func (t *Table) LoadKey(stored *mvccpb.KeyValue) (err error) {
 	case prefix == layout.ActivePrefix && t.traces[tag] != nil:
 		trace, value := t.traces[tag], layout.ActiveValue(stored.Value)
 		var active *pb.StoredActiveTrace
+		var loaded *ActiveTrace
 		if active, err = value.Decode(); err == nil {
-			trace.Active, err = newActiveTrace(active, value.GetVersion(), value.GetWriteID())
+			loaded, err = newActiveTrace(active, value.GetVersion(), value.GetWriteID())
 		}
 		if err != nil { // Other members may have it intact, so it must not count as finished.
-			trace.Active, _ = newActiveTrace(&pb.StoredActiveTrace{}, value.GetVersion(), 0)
+			loaded, _ = newActiveTrace(&pb.StoredActiveTrace{}, value.GetVersion(), 0)
 		}
+		t.setActive(trace, loaded)
 		trace.storedVersion, trace.WriteID = trace.Active.Version, trace.Active.WriteID
 	case string(stored.Key) == layout.CheckpointKey:
 		var checkpoint pb.StoredCheckpoint

@@ -129,6 +129,8 @@ type Table struct {
 	traces     map[mark.Tag]*Trace
 	tagsByHash map[[HashSize]byte]mark.Tag
 	closures   map[string]closure
+	// activeCount is the number of traces that have not finished.
+	activeCount int
 	// The keys of removedTags and expiredKeys are still in etcd. removedTags is ordered, so that a checkpoint reads only the first of millions.
 	removedTags btree.Set[mark.Tag]
 	expiredKeys map[string]bool
@@ -160,13 +162,16 @@ func (t *Table) GetTrace(tag mark.Tag) (Trace, bool) {
 func (t *Table) ListTraces() iter.Seq2[mark.Tag, *Trace] { return maps.All(t.traces) }
 
 // HasFinishedTraces reports whether a trace is only waiting for the archive.
-func (t *Table) HasFinishedTraces() bool {
-	for _, trace := range t.traces {
-		if trace.Active == nil {
-			return true
-		}
+func (t *Table) HasFinishedTraces() bool { return len(t.traces) > t.activeCount }
+
+// setActive must make every change of Trace.Active.
+func (t *Table) setActive(trace *Trace, active *ActiveTrace) {
+	if trace.Active != nil {
+		t.activeCount--
 	}
-	return false
+	if trace.Active = active; active != nil {
+		t.activeCount++
+	}
 }
 
 // FindTag returns the trace with idempotencyHash, if etcd has it.
@@ -279,9 +284,10 @@ func (t *Table) applyCreation(changes []Change, applied *appliedEntry, creation 
 	if t.traces[tag] == nil {
 		active, _ := newActiveTrace(creation.GetActive(), 1, creation.GetWriteId()) // Without a valid plan, it is archived as damaged.
 		t.traces[tag] = &Trace{
-			Active: active, WriteID: creation.GetWriteId(), activeRevision: applied.revision,
+			WriteID: creation.GetWriteId(), activeRevision: applied.revision,
 			Values: []Value{{[]byte(layout.FormatTagKey(layout.TracePrefix, tag)), creation.GetTrace(), applied.revision}},
 		}
+		t.setActive(t.traces[tag], active)
 		applied.tags, changes = append(applied.tags, tag), append(changes, Change{Tag: tag, Request: creation.GetTrace(), Active: active})
 	}
 	t.setHash(tag, t.traces[tag], creation.GetIdempotencyHash())
@@ -317,7 +323,8 @@ func (t *Table) applyUpdate(changes []Change, applied *appliedEntry, update *pb.
 			},
 		}
 	}
-	trace.Active, trace.WriteID, trace.activeRevision = change.Active, update.GetWriteId(), applied.revision
+	t.setActive(trace, change.Active)
+	trace.WriteID, trace.activeRevision = update.GetWriteId(), applied.revision
 	return append(changes, change)
 }
 
@@ -328,6 +335,7 @@ func (t *Table) applyRemoval(changes []Change, removal *pb.StoredRemoval) []Chan
 		if trace == nil {
 			continue
 		}
+		t.setActive(trace, nil)
 		if delete(t.traces, tag); trace.hasHash && t.tagsByHash[trace.hash] == tag {
 			delete(t.tagsByHash, trace.hash)
 		}

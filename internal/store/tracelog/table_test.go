@@ -112,7 +112,9 @@ func (s *testStore) loadTable() *tracelog.Table {
 // describe returns all that a reader of table can see.
 func (s *testStore) describe(table *tracelog.Table) string {
 	var lines []string
+	hasFinished := false
 	for tag, trace := range table.ListTraces() {
+		hasFinished = hasFinished || trace.Active == nil
 		sizes := map[string]int{}
 		for key, stored := range s.keys {
 			if prefix, keyTag := layout.SplitTagKey(stored.Key); trace.HasKeys && keyTag == tag && prefix != layout.ActivePrefix {
@@ -127,6 +129,9 @@ func (s *testStore) describe(table *tracelog.Table) string {
 			line += fmt.Sprintf(" and is active with %x", trace.Active.Encode())
 		}
 		lines = append(lines, line)
+	}
+	if table.HasFinishedTraces() != hasFinished {
+		s.t.Fatalf("HasFinishedTraces = %t, expected %t", !hasFinished, hasFinished)
 	}
 	for number := range hashCount {
 		tag, _ := table.FindTag(newHash(number))
