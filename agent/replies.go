@@ -82,7 +82,7 @@ func (a *Agent) followDelivery(t *trace, portName string, packet *Packet) {
 	defer a.unlock()
 	reversed := packet.Flow.Reverse()
 	isReply := slices.ContainsFunc(t.samplers, func(s *sampler) bool {
-		return s.follower == nil && s.portName == portName && s.selector.Matches(&reversed)
+		return s.follower == nil && !s.countsOnly && s.portName == portName && s.selector.Matches(&reversed)
 	})
 	if isReply || t.ignoresReplies || t.removed.Load() || a.closed {
 		a.noteRequest(portName, packet)

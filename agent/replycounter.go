@@ -3,10 +3,14 @@ package agent
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/curiocloud/hoptrace/flow"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
+
+// counterPollInterval is how soon a sampler with countsOnly reports its first packet.
+const counterPollInterval = 100 * time.Millisecond
 
 // replyCounter counts the replies that match selector at the port of a follower, and their requests. It includes the
 // connections without a marked request, whose replies the follower cannot mark.
@@ -21,7 +25,7 @@ type replyCounter struct {
 
 func (a *Agent) openReplyCounter(s *sampler, selector flow.Selector) *replyCounter {
 	c := &replyCounter{
-		selector: selector, replyEntry: a.samplerTable.acquire(uint32(s.port), selector, samplerFilter{}), requestEntry: a.requestCounters.acquire(0, selector, s.portName),
+		selector: selector, replyEntry: a.samplerTable.acquire(uint32(s.port), selector, s.filter), requestEntry: a.requestCounters.acquire(0, selector, s.portName),
 	}
 	c.initialReplyCount, c.initialRequestCount = c.replyEntry.position.getSlot().getPacketCount(), c.requestEntry.value.Load()
 	return c
@@ -53,7 +57,12 @@ func (a *Agent) countTranslatedReplies(s *sampler, w *watch) {
 	if s.selector.IsExact() || slices.ContainsFunc(s.follower.listCounters(), func(c *replyCounter) bool { return c.selector.Matches(&tuple) }) {
 		return
 	}
-	c := a.openReplyCounter(s, s.selector.Reverse().Translate(tuple.Reverse()).Reverse())
+	selector := s.selector.Reverse().Translate(tuple.Reverse()).Reverse()
+	if selector.Destination != s.selector.Destination && selector.Source == s.selector.Source {
+		// Other tenants of the NAT use other servers of the prefix.
+		selector.Source = w.connection.replySelector.Source
+	}
+	c := a.openReplyCounter(s, selector)
 	// The watch includes the request that is being delivered. The subtraction may wrap around.
 	c.initialRequestCount -= w.countRequests()
 	s.follower.translatedCounters = append(s.follower.translatedCounters, c)

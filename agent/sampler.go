@@ -86,7 +86,10 @@ type sampler struct {
 	demandNumber int
 	// follower is set if the sampler follows deliveries. It then has no entry.
 	follower *follower
-	returns  *returnCounter
+	// counter is set once a sampler with countsOnly has opened, unless it is offloaded. It then has no entry.
+	countsOnly bool
+	counter    *replyCounter
+	returns    *returnCounter
 
 	nextProbeTime time.Duration
 	// isProbeDelayed is set if the latest probe had to wait for the switch's limit.
@@ -119,6 +122,9 @@ func (a *Agent) countMatchedPackets(s *sampler) uint64 {
 	switch {
 	case s.entry != nil:
 		s.matchedCount = s.entry.position.getSlot().getPacketCount() - s.initialCount
+	case s.counter != nil:
+		s.counter.updateCounts()
+		s.matchedCount = s.counter.replyCount
 	case s.follower != nil:
 		s.matchedCount, _ = s.sumWatches()
 	case a.isOffloaded(s):
@@ -263,7 +269,7 @@ func (a *Agent) findOrCreateSampler(t *trace, request *pb.Sampler, delay time.Du
 	now := a.now()
 	s := &sampler{
 		id: request.GetSamplerId(), trace: t, portName: request.GetPort(), probe: request.GetProbe(), rateGroup: request.GetRateGroup(),
-		state: pb.SamplerState_sampler_installing, window: time.Duration(request.GetWindow()),
+		countsOnly: request.GetCountsOnly(), state: pb.SamplerState_sampler_installing, window: time.Duration(request.GetWindow()),
 		createTime: now, leaseEnd: now + max(0, clampLease(request.GetLease())-delay), slotTime: now, nextProbeTime: now,
 	}
 	if request.GetFollowsDeliveries() {
@@ -368,6 +374,8 @@ func (a *Agent) openSampler(s *sampler, now time.Duration) {
 		s.trace.log.records.commit()
 	case s.follower != nil:
 		a.openFollower(s, now)
+	case s.countsOnly:
+		s.counter = a.openReplyCounter(s, s.selector)
 	case !s.probe:
 		s.entry = a.samplerTable.acquire(uint32(s.port), s.selector, s.filter)
 		s.initialCount = s.entry.value.addMember(s, s.entry)
@@ -400,6 +408,9 @@ func (a *Agent) scheduleSampler(s *sampler, now time.Duration, awaitsDemand bool
 	}
 	if s.entry != nil {
 		a.setAwaitingDemand(s, awaitsDemand)
+	}
+	if s.counter != nil && awaitsDemand {
+		timerTime = min(timerTime, now+counterPollInterval)
 	}
 	if len(s.listWatches()) > 0 {
 		a.removeWatches(s.follower.port, func(_ int, w *watch) bool { return w.hasExpired(s, now) })
@@ -463,6 +474,9 @@ func (a *Agent) closeSampler(s *sampler, state pb.SamplerState) {
 	}
 	if s.follower != nil {
 		a.closeFollower(s)
+	}
+	if s.counter != nil {
+		a.closeReplyCounter(s.counter)
 	}
 	if s.returns != nil {
 		a.closeReturnCounter(s.returns)

@@ -21,6 +21,8 @@ type ReplyCounter struct {
 	EchoIdentifier uint32
 	// IsAtOtherGateway is set if the requests left at another switch.
 	IsAtOtherGateway bool
+	// IsPredicted is set if the counter precedes the first request. It matches other flows too, so only a count of 0 is used.
+	IsPredicted bool
 	// MatchedCount packets matched from openTime to readTime, on the clock of epoch. That is 0 until the counter has opened.
 	MatchedCount       uint64
 	epoch              uint64
@@ -58,22 +60,29 @@ func (s *summarizer) addUnmatchedReplies(coverage *pb.ReplyCoverage, origins []r
 		watchedRate += origin.estimateRate(0)
 	}
 	// One connection enters at one gateway.
-	needsEveryCounter := watchedRate == 0 || proof.HasWildcard(s.evidence.Origins[0].GetSelector())
+	needsEveryCounter := watchedRate == 0 || (proof.HasWildcard(s.evidence.Origins[0].GetSelector()) && s.hasUnansweredConnection())
 	for _, counter := range s.log.ReplyCounters {
+		if counter.IsPredicted || s.isFollowed(&counter, origins) {
+			continue
+		}
 		rate := float64(counter.MatchedCount) / float64(max(1, counter.readTime-counter.openTime))
 		for _, origin := range origins {
-			if origin.GetSwitchId() != counter.SwitchID || origin.GetPort() != counter.Port || origin.MatchedCount == 0 {
+			if origin.GetSwitchId() != counter.SwitchID || origin.GetPort() != counter.Port || origin.MatchedCount == 0 || origin.GetFollowsDeliveries() ||
+				!counter.Selector.Matches(new(origin.selector.FirstTuple())) {
 				continue
 			}
-			// A follower counts for itself. The count of any other origin may be short of its rate by a packet.
-			if rate -= origin.estimateRate(1); origin.GetFollowsDeliveries() || origin.selector == counter.Selector {
+			// The count of an origin may be short of its rate by a packet.
+			if rate -= origin.estimateRate(1); origin.selector == counter.Selector {
 				rate = 0
 			}
 		}
 		if unmatchedRate += max(0, rate); rate > largestRate {
 			coverage.UnmatchedSwitchId, largestRate = counter.SwitchID, rate
 		}
-		if needsEveryCounter && !s.hasCounted(&counter, origins) {
+		if needsEveryCounter && !s.hasCounted(&counter) && !slices.ContainsFunc(s.log.ReplyCounters, func(other ReplyCounter) bool {
+			return other.IsPredicted && other.SwitchID == counter.SwitchID && other.Selector.Source == counter.Selector.Source &&
+				other.Selector.SourcePort == counter.Selector.SourcePort && other.MatchedCount == 0 && s.hasCounted(&other)
+		}) {
 			coverage.UncountedSwitchId = counter.SwitchID
 		}
 	}
@@ -90,14 +99,10 @@ func (o *replyOrigin) estimateRate(addedCount uint64) float64 {
 	return float64(o.MatchedCount+addedCount) / float64(max(1, o.WindowUsed))
 }
 
-// hasCounted reports whether counter, or an origin in its place, would have shown replies at its port.
-func (s *summarizer) hasCounted(counter *ReplyCounter, origins []replyOrigin) bool {
+// hasCounted reports whether counter would have shown replies at its port.
+func (s *summarizer) hasCounted(counter *ReplyCounter) bool {
 	switch {
 	case counter.MatchedCount > 0 || counter.state == pb.SamplerState_sampler_port_not_found || counter.state == pb.SamplerState_sampler_port_removed:
-		return true
-	case slices.ContainsFunc(origins, func(origin replyOrigin) bool {
-		return origin.GetSwitchId() == counter.SwitchID && origin.GetPort() == counter.Port && origin.GetFollowsDeliveries() && origin.MatchedCount > 0
-	}):
 		return true
 	case counter.epoch == 0 || !counter.IsAtOtherGateway:
 		return counter.epoch != 0
@@ -105,8 +110,51 @@ func (s *summarizer) hasCounted(counter *ReplyCounter, origins []replyOrigin) bo
 		return false
 	}
 	openTime := s.log.FindEpoch(counter.SwitchID, counter.epoch).clock.Latest(counter.openTime)
-	for packetID := range s.listPackets {
-		if last := &s.packets[packetID][len(s.packets[packetID])-1]; s.log.traits[last.eventIndex].isDelivery && s.getClock(last).Earliest(last.time) >= openTime {
+	for delivery := range s.listRequestDeliveries {
+		if s.getClock(delivery).Earliest(delivery.time) >= openTime {
+			return true
+		}
+	}
+	return false
+}
+
+// listRequestDeliveries yields the records of the deliveries of forward packets.
+func (s *summarizer) listRequestDeliveries(yield func(*record) bool) {
+	for packetID, grant := range s.listPackets {
+		for index := range s.packets[packetID] {
+			held := &s.packets[packetID][index]
+			if traits := s.log.traits[held.eventIndex]; traits.isDelivery && traits.fragmentOffset == 0 && s.getOrigin(grant).GetDirection() == pb.Direction_forward && !yield(held) {
+				return
+			}
+		}
+	}
+}
+
+// isFollowed reports whether a follower counts the replies of counter itself. It does so for the addresses of its own deliveries.
+func (s *summarizer) isFollowed(counter *ReplyCounter, origins []replyOrigin) bool {
+	if !slices.ContainsFunc(origins, func(origin replyOrigin) bool {
+		return origin.GetSwitchId() == counter.SwitchID && origin.GetPort() == counter.Port && origin.GetFollowsDeliveries() && origin.MatchedCount > 0
+	}) {
+		return false
+	}
+	for delivery := range s.listRequestDeliveries {
+		if s.log.epochs[delivery.epochIndex].facts.GetSwitchId() == counter.SwitchID && counter.Selector.Matches(new(s.log.tuples[delivery.flowIndex].Reverse())) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasUnansweredConnection reports whether a connection has a delivered request and no marked reply.
+func (s *summarizer) hasUnansweredConnection() bool {
+	isAnswered := map[flow.Selector]bool{}
+	for packetID, grant := range s.listPackets {
+		if s.getOrigin(grant).GetDirection() == pb.Direction_reply {
+			isAnswered[s.log.tuples[s.packets[packetID][0].flowIndex].Reverse().Selector()] = true
+		}
+	}
+	for delivery := range s.listRequestDeliveries {
+		if !isAnswered[s.log.tuples[delivery.flowIndex].Selector()] {
 			return true
 		}
 	}

@@ -175,6 +175,7 @@ func (t *Tracer) predictReplyOrigins() {
 		}
 	}
 	for _, predicted := range t.plan.GetPredictedReplyOrigins() {
+		t.predictReplyCounter(predicted)
 		switch s := t.openSession(predicted.GetSwitchId()); {
 		case t.canFollowDeliveries(s):
 			candidate := t.buildFollower(predicted.GetSwitchId(), predicted.GetPort())

@@ -2,6 +2,7 @@ package tracer
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -53,9 +54,23 @@ func (t *Tracer) addReplyCounters(marker *origin, s *session, delivery *pb.Depar
 	}
 }
 
+// predictReplyCounter counts at the predicted exit of an idle flow, if it has alternatives. Before a delivery, the
+// client's translated address is unknown.
+func (t *Tracer) predictReplyCounter(predicted *pb.Origin) {
+	forward, err := flow.SelectorFromProto(t.origins[0].GetSelector())
+	if err != nil || t.plan.GetProbe() || predicted.GetPort() != agent.ExternalPortName ||
+		!slices.ContainsFunc(t.plan.GetFailoverGroups(), func(group *pb.FailoverGroup) bool {
+			return slices.Contains(group.GetSwitchIds(), predicted.GetSwitchId())
+		}) {
+		return
+	}
+	forward.Source, forward.SourcePort = netip.PrefixFrom(forward.Source.Addr(), 0).Masked(), 0
+	t.addReplyCounter(evidence.ReplyCounter{SwitchID: predicted.GetSwitchId(), Port: predicted.GetPort(), Selector: forward.Reverse(), IsAtOtherGateway: true, IsPredicted: true})
+}
+
 func (t *Tracer) addReplyCounter(added evidence.ReplyCounter) {
 	// Every driver of the trace derives the same ID.
-	added.ID = xxhash.Sum64String(fmt.Sprint(added.Port, added.Selector, added.EchoIdentifier)) | evidence.MinReplyCounterID
+	added.ID = xxhash.Sum64String(fmt.Sprint(added.Port, added.Selector, added.EchoIdentifier, added.IsPredicted)) | evidence.MinReplyCounterID
 	if slices.ContainsFunc(t.log.ReplyCounters, func(other evidence.ReplyCounter) bool {
 		return other.ID == added.ID && other.SwitchID == added.SwitchID
 	}) {
@@ -75,7 +90,7 @@ func (t *Tracer) buildReplyCounters(s *session) (samplers []*pb.Sampler) {
 		if counter.SwitchID == s.switchID {
 			samplers = append(samplers, &pb.Sampler{
 				SamplerId: counter.ID, Port: counter.Port, Selector: counter.Selector.Proto(), EchoIdentifier: counter.EchoIdentifier, Stop: t.phase >= attaching,
-				MarksPerSecond: t.plan.GetMarksPerSecond(), Lease: int64(t.deadline - t.now), Window: int64(t.plan.GetWindow().AsDuration()),
+				CountsOnly: true, MarksPerSecond: t.plan.GetMarksPerSecond(), Lease: int64(t.deadline - t.now), Window: int64(t.plan.GetWindow().AsDuration()),
 			})
 		}
 	}
@@ -84,7 +99,7 @@ func (t *Tracer) buildReplyCounters(s *session) (samplers []*pb.Sampler) {
 
 // awaitsReplyCounters asks for the readings that the verdict needs after the end of marking, and reports whether one is worth waiting for.
 func (t *Tracer) awaitsReplyCounters() (isWaiting bool) {
-	if t.phase != proving || len(t.log.ReplyCounters) == 0 ||
+	if t.phase != proving || !t.loss.hasDelivery || len(t.log.ReplyCounters) == 0 ||
 		(!proof.HasWildcard(t.origins[0].GetSelector()) && t.hasOrigin(func(o *origin) bool {
 			return o.isReply() && o.closeState == pb.SamplerState_sampler_cap_reached && o.hasMatched
 		})) {
@@ -113,7 +128,7 @@ func (t *Tracer) readReplyCounters(s *session, status *pb.HopStatus) {
 		if counter.SwitchID != s.switchID {
 			continue
 		}
-		if counter.AddStatus(status); counter.MatchedCount > 0 && !proof.HasWildcard(t.origins[0].GetSelector()) {
+		if counter.AddStatus(status); counter.MatchedCount > 0 && !counter.IsPredicted && !proof.HasWildcard(t.origins[0].GetSelector()) {
 			t.proposeReplyOrigin(&pb.Origin{
 				Direction: pb.Direction_reply, SwitchId: s.switchID, Port: counter.Port, Selector: counter.Selector.Proto(), EchoIdentifier: counter.EchoIdentifier,
 			})

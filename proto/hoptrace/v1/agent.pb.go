@@ -331,8 +331,10 @@ type Sampler struct {
 	// The sampler matches only replies on the connections of the trace's marked packets that have left for port. selector is
 	// the traced flow reversed, before any translation. It is set only for an agent with HopStatus.follows_deliveries.
 	FollowsDeliveries bool `protobuf:"varint,20,opt,name=follows_deliveries,json=followsDeliveries,proto3" json:"follows_deliveries,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The sampler never gets a grant, and only its matched_count is used.
+	CountsOnly    bool `protobuf:"varint,62,opt,name=counts_only,json=countsOnly,proto3" json:"counts_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Sampler) Reset() {
@@ -487,6 +489,13 @@ func (x *Sampler) GetFirstMarkDelay() int64 {
 func (x *Sampler) GetFollowsDeliveries() bool {
 	if x != nil {
 		return x.FollowsDeliveries
+	}
+	return false
+}
+
+func (x *Sampler) GetCountsOnly() bool {
+	if x != nil {
+		return x.CountsOnly
 	}
 	return false
 }
@@ -1161,7 +1170,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	" \x03(\v2\x14.hoptrace.v1.CounterR\bcounters\x12-\n" +
 	"\x12reports_deliveries\x18\v \x01(\bR\x11reportsDeliveries\x12-\n" +
 	"\x12reports_departures\x18\r \x01(\bR\x11reportsDepartures\x12!\n" +
-	"\frecord_limit\x18\f \x01(\rR\vrecordLimitJ\x04\b(\x10)\"\xaa\x05\n" +
+	"\frecord_limit\x18\f \x01(\rR\vrecordLimitJ\x04\b(\x10)\"\xcb\x05\n" +
 	"\aSampler\x12\x1d\n" +
 	"\n" +
 	"sampler_id\x18\x01 \x01(\x06R\tsamplerId\x12\x12\n" +
@@ -1185,7 +1194,9 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x0fecho_identifier\x18\x0f \x01(\rR\x0eechoIdentifier\x12'\n" +
 	"\x0fdiscovery_count\x18\x10 \x01(\rR\x0ediscoveryCount\x12-\n" +
 	"\x10first_mark_delay\x18\x11 \x01(\x03H\x01R\x0efirstMarkDelay\x88\x01\x01\x12-\n" +
-	"\x12follows_deliveries\x18\x14 \x01(\bR\x11followsDeliveriesB\r\n" +
+	"\x12follows_deliveries\x18\x14 \x01(\bR\x11followsDeliveries\x12\x1f\n" +
+	"\vcounts_only\x18> \x01(\bR\n" +
+	"countsOnlyB\r\n" +
 	"\v_mark_limitB\x13\n" +
 	"\x11_first_mark_delay\"\xb3\x01\n" +
 	"\aCounter\x12\x12\n" +
