@@ -11,3 +11,5 @@
 **Failed attempt.** Beginning again after an agent outage [hid the loss at a router that hung](no-loss-after-router-hangs-and-reboots.md), and was undone. Without complete counts, a stripped mark and a lost packet leave the same records.
 
 **Still open** for the outage. `TestHealthyWildcardGivesNoLossAfterAnAgentOutage` and the reproducer are expected to fail.
+
+Left to try: a counter for the whole wildcard at the last hop's port, compared with the first hop's matched count. Counters on the router's two links would leave the rest of the path uncovered.

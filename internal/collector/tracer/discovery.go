@@ -61,8 +61,12 @@ func (t *Tracer) planDiscovery(o *origin) (packetCount uint32, isDone bool) {
 	if d.useTime == unset {
 		d.useTime, d.windowUsed, d.epoch = t.now, max(d.windowUsed, t.computeDiscoveryTime(o)), o.epoch
 	}
+	// A switch without records may have seen the damaged marks of another trace.
+	suspectsOwnLoss := func(s *session) bool {
+		return s.status.GetSuspectsLoss() && (s == o.session || len(s.status.GetPreviousSwitchIds()) > 0)
+	}
 	settleTime, isDelivered := d.useTime+t.getTransitBound(), t.hasDelivery(o.GetDirection())
-	if isDelivered || t.hasSession(func(s *session) bool { return s.status.GetSuspectsLoss() }) {
+	if isDelivered || t.hasSession(suspectsOwnLoss) {
 		settleTime = d.useTime + min(time.Duration(branchCount), 1)*timing.statusPollInterval
 	} else if t.preparation == preparationRunning && len(t.silentLinks) == 0 {
 		// The transit bound does not limit the time in a hop.

@@ -73,7 +73,7 @@ func (t *Tracer) stopOrigins() {
 	for _, o := range t.origins {
 		// Replies that keep up use their IDs soon. Others would hold the trace up until their window ends.
 		isOutrun := o.isReply() && hasForwardEnded && o.isOpen() &&
-			(t.isSlow(o) || t.now >= o.session.statusTime+2*t.computeMarkingTime(t.countUnused(o))+timing.unsettledPollInterval)
+			(t.isSlow(o) || t.hasRunOutOfRequests(o) || t.now >= o.session.statusTime+2*t.computeMarkingTime(t.countUnused(o))+timing.unsettledPollInterval)
 		if o.GetIsPredicted() && hasForwardEnded {
 			t.wakeAt(t.computeLastReplyTime())
 			isOutrun = (isOutrun || o.isUnusedPrediction()) && (t.now >= t.computeLastReplyTime() || !t.isSlow(o) && o.hasMatched)

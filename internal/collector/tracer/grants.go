@@ -108,7 +108,7 @@ func (t *Tracer) hasRebooted(o *origin) bool {
 // awaitsEndedEpoch reports whether records that outlived a restart of o are still to be fetched or analyzed.
 func (t *Tracer) awaitsEndedEpoch(o *origin) bool {
 	return len(o.session.status.GetEndedEpochs()) > 0 && (t.review.isStale || t.awaitsRecovery(o.session)) &&
-		t.now < min(o.stateTime+timing.maxBacklogWait, max(o.stateTime+timing.answerTimeout, t.computeLatestStart()))
+		t.now < min(o.stateTime+timing.maxBacklogWait, t.computeLatestStart())
 }
 
 // writeProgress stores new grants and origins, and the request for more drivers.

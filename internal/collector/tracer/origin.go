@@ -27,6 +27,8 @@ type origin struct {
 	isStopping               bool
 	// firstMatchTime is when its current sampler was first seen to have matched a packet.
 	firstMatchTime time.Duration
+	// markTime is when its marked count last changed, or it was last seen unable to mark.
+	markTime time.Duration
 	// rateShare is the share of the trace's rate limit at which it marks.
 	rateShare float64
 	// hasLostTuple is the latest result of mayHaveLostTuple.
@@ -77,6 +79,9 @@ func (o *origin) update(now time.Duration) {
 	}
 	if sampler.GetMatchedCount() != o.sampler.GetMatchedCount() {
 		o.matchTime = now
+	}
+	if sampler.GetMarkedCount() != o.sampler.GetMarkedCount() {
+		o.markTime = now
 	}
 	if o.sampler.GetMatchedCount() == 0 || o.epoch != status.GetEpoch() {
 		o.firstMatchTime = now
@@ -193,3 +198,17 @@ func (t *Tracer) isOneOfManyConnections(o *origin) bool {
 
 // isSparse reports whether o marks forward packets, but few.
 func (t *Tracer) isSparse(o *origin) bool { return !o.isReply() && o.hasMatched && t.isSlow(o) }
+
+// hasRunOutOfRequests reports whether o, the one origin of a wildcard's replies, has stopped using its IDs after the forward
+// sample. It marks replies only in the share of the marked requests, and its counters would run on beyond its period.
+func (t *Tracer) hasRunOutOfRequests(o *origin) bool {
+	const idleIntervalCount = 4
+	if !o.GetFollowsDeliveries() || !proof.HasWildcard(o.GetSelector()) || o.sampler.GetMarkedCount() == 0 || t.hasManyReplyPorts() {
+		return false
+	}
+	if t.countUnused(o) == 0 || o.sampler.GetMarkedCount() >= o.sampler.GetMarkLimit() {
+		o.markTime = t.now
+	}
+	o.session.pollStatus(minTopUpInterval)
+	return o.session.statusTime >= o.markTime+max(timing.idleReplyTime, t.computeMarkingTime(idleIntervalCount))
+}

@@ -83,7 +83,7 @@ func (t *Tracer) grantPreparedSample(grants []*pb.Grant, takers []*origin) []*pb
 	switch {
 	case !slices.Contains(takers, forward):
 		return grants
-	case !t.loss.hasDelivery || t.now >= forward.discovery.useTime+timing.rateCheckDelay || reply.isClosed || (t.plan.GetTraceReplies() && reply == forward && len(t.newOrigins) == 0):
+	case !t.loss.hasDelivery || t.now >= max(forward.discovery.useTime, reply.discovery.grantTime)+timing.rateCheckDelay || reply.isClosed || (t.plan.GetTraceReplies() && reply == forward && len(t.newOrigins) == 0):
 		t.preparation = preparationOver
 		return grants
 	case t.hasUncountedSilentLink(0):

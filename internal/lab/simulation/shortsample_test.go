@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/expectedfailure"
+	"github.com/curiocloud/hoptrace/internal/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -73,5 +75,34 @@ func TestPeriodOfRepliesBeginsBeforeARestartWithPerTraceArming(t *testing.T) {
 	replies := result.GetDirections()[1]
 	if start := replies.GetSamplePeriod().GetStart().AsDuration(); start >= 3*time.Second {
 		t.Errorf("the period of the replies starts after %s, expected a time before the restart after 4s", start)
+	}
+}
+
+func TestDamagedMarksOfAnotherTraceDoNotEndDiscovery(t *testing.T) {
+	const stages = " stage switch_ids=r1\n stage switch_ids=r2\n stage switch_ids=r3\n stage switch_ids=b\n"
+	result, _ := runScript(t, "settings seed=1 link_delay=150ms arming_delay.p50=300ms arming_delay.p99=400ms\nflow packets_per_second=40 source_port_count=10\n stage switch_ids=a\n"+stages+
+		"flow id=2 packets_per_second=40\n stage switch_ids=c\n stage switch_ids=d\n"+
+		"trace tag=1 submit_time=8s packet_cap=30 marks_per_second=30 window=10s deadline=1m trace_replies hint_switch_ids=d\n"+
+		"trace tag=2 flow_id=2 submit_time=5s packet_cap=300 marks_per_second=30 window=1m deadline=5m hint_switch_ids=d\n"+
+		"network-fault kind=corrupt_mark switch_id=c id=damage on_link\n")
+	if result.GetOutcome() != pb.Outcome_no_loss {
+		t.Errorf("outcome = %s with the cause {%v}, expected no_loss", result.GetOutcome(), result.GetDirections()[0].GetCause())
+	}
+}
+
+// 40% of the requests are lost, so the replies have IDs left that no marked request entitles them to use.
+func TestRepliesThatCannotMarkEndWithTheForwardSample(t *testing.T) {
+	for seed := 1; seed <= 10; seed++ {
+		outcome := runScriptText(t, fmt.Sprintf("settings seed=%d\n", seed)+"flow pattern=poisson packets_per_second=40 source_port_count=8 reply\n"+routedHosts+
+			"trace tag=1 submit_time=8s packet_cap=45 marks_per_second=4 window=20s deadline=1m trace_replies\n"+
+			"network-fault kind=drop switch_id=r1 id=loss flows=1 probability=0.4\n")
+		var closeTimes [2]time.Duration
+		evidence := outcome.History.Traces[0].Final.GetEvidence()
+		for index := range closeTimes {
+			closeTimes[index] = time.Duration(fact.NewSet(evidence).GetSampling(index).Open.End.Earliest())
+		}
+		if delay := closeTimes[1] - closeTimes[0]; delay > 2*time.Second {
+			t.Errorf("seed %d: the sampler of the replies closed %s after the forward one, expected at most 2s", seed, delay)
+		}
 	}
 }
