@@ -116,6 +116,9 @@ func (s *summarizer) excludeForeignReplies() {
 			(len(own.tracedReplies) > 0 && !origin.GetFollowsDeliveries() && proof.HasWildcard(origin.GetSelector()))
 		// A predicted selector marks before any request. Without one, its packets are no replies.
 		lacksRequest := origin.GetIsPredicted() && !origin.GetFollowsDeliveries() && !own.deliveryPorts[origin.GetPort()]
+		// A selector without ports also matches the flows that the server starts.
+		lacksRequest = lacksRequest || !origin.GetFollowsDeliveries() && first.Protocol.HasPorts() && !s.log.traits[records[len(records)-1].eventIndex].isDelivery &&
+			origin.GetSelector().GetSourcePort() == 0 && origin.GetSelector().GetDestinationPort() == 0 && !own.services[netip.AddrPortFrom(first.Source, first.SourcePort)]
 		if lacksRequest || isDecided && (hasOtherClient || hasOtherServer) {
 			foreignIDs, s.packets[packetID] = foreignIDs.Add(packetID), nil
 		}
@@ -127,6 +130,7 @@ func (s *summarizer) excludeForeignReplies() {
 type ownEndpoints struct {
 	clients   map[netip.AddrPort]bool
 	servers   map[netip.Addr]bool
+	services  map[netip.AddrPort]bool
 	selectors []flow.Selector
 	// tracedReplies has the reversed tuple of each delivery that has a record from every hop.
 	tracedReplies map[flow.Selector]bool
@@ -135,7 +139,7 @@ type ownEndpoints struct {
 }
 
 func (s *summarizer) listOwnEndpoints() ownEndpoints {
-	own := ownEndpoints{clients: map[netip.AddrPort]bool{}, servers: map[netip.Addr]bool{}, tracedReplies: map[flow.Selector]bool{}, deliveryPorts: map[string]bool{}}
+	own := ownEndpoints{clients: map[netip.AddrPort]bool{}, servers: map[netip.Addr]bool{}, tracedReplies: map[flow.Selector]bool{}, deliveryPorts: map[string]bool{}, services: map[netip.AddrPort]bool{}}
 	for _, origin := range s.evidence.GetOrigins() {
 		if selector, err := flow.SelectorFromProto(origin.GetSelector()); err == nil && origin.GetDirection() == pb.Direction_forward {
 			own.selectors, own.servers[selector.Destination.Addr()] = append(own.selectors, selector), true
@@ -151,6 +155,7 @@ func (s *summarizer) listOwnEndpoints() ownEndpoints {
 			tuple, traits := &s.log.tuples[held.flowIndex], s.log.traits[held.eventIndex]
 			if !isSeen[held.flowIndex] {
 				isSeen[held.flowIndex], own.clients[netip.AddrPortFrom(tuple.Source, tuple.SourcePort)], own.servers[tuple.Destination] = true, true, true
+				own.services[netip.AddrPortFrom(tuple.Destination, tuple.DestinationPort)] = true
 			}
 			if traits.getHopIndex() == nextHopIndex {
 				nextHopIndex++

@@ -40,6 +40,8 @@ type datapath struct {
 	// hasMissedPort is set when a collector has asked for an unknown port, which OVN may have renamed, or a port has a new name.
 	hasMissedPort atomic.Bool
 	portNames     *portNameChecks
+	// usesTCIndex is the state of the hooks. mayEraseOriginal is set if a tc filter can then mirror a packet and erase its slot.
+	usesTCIndex, mayEraseOriginal atomic.Bool
 	// nftables is nil without --nftables.
 	nftables *nftrace.Monitor
 	// wake starts a round.

@@ -181,7 +181,7 @@ func (d *datapath) findCause(ctx context.Context, v *visit, held *heldDrop) *age
 	case held.hasMixedReasons:
 		// One of the drops may only be that of a packet for ovn-controller.
 		return nil
-	case name == netfilterReason && d.nftables != nil:
+	case name == netfilterReason && d.nftables != nil && !v.usesTCIndex:
 		if denial := d.nftables.TakeDenial(ctx, held.SocketMark, time.Now().Add(v.packet.Time-d.clock.Now())); denial != nil {
 			return denial
 		}

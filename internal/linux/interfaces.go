@@ -105,7 +105,10 @@ func (d *datapath) checkMarkReaders(ctx context.Context) {
 		d.hooks.SetMultipathPeers(isMultipath)
 		d.multipathPeerCount = len(isMultipath)
 	}
-	switch d.hooks.UseTCIndex(reader != "" || d.multipathPeerCount > 0); {
+	usesTCIndex := reader != "" || d.multipathPeerCount > 0
+	d.usesTCIndex.Store(usesTCIndex)
+	d.mayEraseOriginal.Store(usesTCIndex && d.markReaders.HasMirror)
+	switch d.hooks.UseTCIndex(usesTCIndex); {
 	case d.multipathPeerCount > 0:
 		d.markWarning.report(ctx, d.logger, "packets whose skb->mark is 0 leave for some peers without their trace marks", fmt.Errorf(
 			"the routes to %d peers have several next hops and fib_multipath_hash_policy uses ports; set any bit of skb->mark on tunneled packets", d.multipathPeerCount))

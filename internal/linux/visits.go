@@ -32,6 +32,8 @@ type visit struct {
 	stackedCopies []hooks.Event
 	// hasUnlistedCopy is set if a copy has left the host by an interface that is neither a port nor the underlay.
 	hasUnlistedCopy bool
+	// usesTCIndex is set if its slot is not in skb->mark, so that a verdict of nftables for that value is another packet's.
+	usesTCIndex bool
 	// routeFailure is set if a tunnel had no route for a copy. Its driver then frees that without a drop event.
 	routeFailure *agent.Drop
 	// drops has those with a reason of dropReasons, one for each range of bytes and port.
@@ -199,6 +201,9 @@ func (d *datapath) openVisit(event *hooks.Event, packet *agent.Packet, opened *v
 		v = opened
 		v.arrival, v.packet = *event, *packet
 		d.visits[event.Mark] = v
+		if v.usesTCIndex, v.hasUnlistedCopy = d.usesTCIndex.Load(), d.mayEraseOriginal.Load(); v.hasUnlistedCopy {
+			d.declareUnproven(v.logged, packet.Time)
+		}
 		d.startRound()
 	}
 	v.arrivalCount++

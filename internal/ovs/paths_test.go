@@ -130,3 +130,15 @@ func TestLargePacketKeepsItsMarkAfterARestart(t *testing.T) {
 		t.Errorf("the agent reported %q, expected %q", actual, expected)
 	}
 }
+
+func TestPeerThatStartsLaterIsMeasuredBeforeItsFirstPacket(t *testing.T) {
+	t.Parallel()
+	f := startSwitch(t)
+	requireSuccess(t, f.Peers.SetParameter("ipv4/icmp_echo_ignore_all", "1"))
+	f.startAgent(t)
+	f.observeFrames(t)
+	requireSuccess(t, f.Peers.SetParameter("ipv4/icmp_echo_ignore_all", "0"))
+	waitUntil(t, "the peer has a flow for its MTU", func() bool {
+		return strings.Contains(f.runFlowCommand(t, "dump-flows", "table=247"), "tun_dst="+nextAddress.String())
+	})
+}

@@ -19,6 +19,7 @@ const (
 	pathLifetime, unansweredPathLifetime = 30 * time.Second, 10 * time.Second
 	// A host with at most maxEagerPeerCount peers measures each at once. A larger fleet would send too many requests.
 	maxEagerPeerCount = 256
+	minRetryDelay     = 50 * time.Millisecond
 	// maxMeasurementCount bounds the measurements that run at a time, and maxWaitingPathCount those that wait.
 	maxMeasurementCount, maxWaitingPathCount = 32, 4096
 )
@@ -73,6 +74,8 @@ type measurement struct {
 	expiryTime  time.Duration
 	// isSilent is set if the latest measurement or check got no answer. Samplers then wait for no check of the path.
 	hasAnswer, isSilent bool
+	// retryDelay precedes the next measurement of a peer that has never answered.
+	retryDelay time.Duration
 	checkHistory
 }
 
@@ -207,10 +210,15 @@ func (t *Table) measurePath(ctx context.Context, address netip.Addr) {
 	if err != nil {
 		mtu, maxMTU, lifetime = earlier.mtu, earlier.maxMTU, unansweredPathLifetime
 	}
+	// A peer may start after this host. Its first large packets would otherwise lose their marks.
+	retryDelay := max(minRetryDelay, 2*earlier.retryDelay)
+	if !hasAnswer && retryDelay < pathLifetime && len(t.localMTUs) <= maxEagerPeerCount && t.localMTUs[address] != 0 {
+		time.AfterFunc(retryDelay, func() { t.requestMeasurement(address) })
+	}
 	if errors.Is(err, os.ErrPermission) {
 		t.warnLocked(ctx, "the MTU of the underlay cannot be measured", os.ErrPermission)
 	}
-	t.storeMeasurementLocked(ctx, address, measurement{mtu: mtu, maxMTU: maxMTU, expiryTime: t.config.Now() + lifetime, hasAnswer: hasAnswer, isSilent: err != nil})
+	t.storeMeasurementLocked(ctx, address, measurement{mtu: mtu, maxMTU: maxMTU, expiryTime: t.config.Now() + lifetime, hasAnswer: hasAnswer, isSilent: err != nil, retryDelay: min(retryDelay, pathLifetime)})
 }
 
 func (t *Table) storeMeasurementLocked(ctx context.Context, address netip.Addr, measured measurement) {

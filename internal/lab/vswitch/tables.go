@@ -110,6 +110,8 @@ type NextHop struct {
 	// A mark needs packet.GetMarkOverhead bytes of it.
 	MTU  int    `json:"mtu,omitempty"`
 	Port string `json:"port,omitempty"`
+	// AcceptsProbeProtocol must not be set for a Peer that is a stand-in of 0.2.0, which would discard such probes unseen.
+	AcceptsProbeProtocol bool `json:"accepts_probe_protocol,omitempty"`
 }
 
 // Translation is a stateful NAT or load balancer rule. Its key and its precedence are those of a Route. The first

@@ -20,6 +20,8 @@ const markSize = 4
 // no Monitor, and is not safe for concurrent use.
 type MarkReaderFinder struct {
 	SocketMarkMask uint32
+	// HasMirror is set by FindReader if a tc filter mirrors packets.
+	HasMirror bool
 	// ruleUses are those of the nftables ruleset with generation. Each list is kept while it cannot be read.
 	generation                       []byte
 	ruleUses, legacyUses, filterUses []markUse
@@ -92,7 +94,7 @@ func (f *MarkReaderFinder) readRuleset() error {
 
 // appendUse appends the use of rule, unless that does not concern the agent's bits.
 func appendUse(uses []markUse, rule string, use markUse) []markUse {
-	if use.rule = rule; use.isReader || use.comparedValues != nil || use.rangeStart != 0 || use.mergedBits != 0 {
+	if use.rule = rule; use.isReader || use.isMirror || use.comparedValues != nil || use.rangeStart != 0 || use.mergedBits != 0 {
 		return append(uses, use)
 	}
 	return uses
@@ -170,6 +172,7 @@ type markUse struct {
 	rangeStart uint32
 	// mergedBits are the bits that the rule can set while it keeps the agent's.
 	mergedBits uint32
+	isMirror   bool
 }
 
 // addComparison reports whether a marked packet can reach the rest of the rule.

@@ -38,7 +38,7 @@ func (f *MarkReaderFinder) readFilters() error {
 	if err != nil {
 		return fmt.Errorf("list the tc filters: %w", err)
 	}
-	f.filterUses = uses
+	f.filterUses, f.HasMirror = uses, slices.ContainsFunc(uses, func(use markUse) bool { return use.isMirror })
 	return nil
 }
 
@@ -84,6 +84,10 @@ func findFilterUse(kind string, handle uint32, options map[uint16][]byte, mask u
 		switch name, parameters := unix.ByteSliceToString(attributes[nl.TCA_ACT_KIND]), parseAttributes(attributes[nl.TCA_ACT_OPTIONS]); {
 		case name == "skbedit" && parameters[nl.TCA_SKBEDIT_MARK] != nil:
 			use.mergedBits |= decodeMask(parameters[nl.TCA_SKBEDIT_MARK], 0)
+		case name == "mirred":
+			const modeOffset = 20 // That of eaction in struct tc_mirred.
+			mode := netlink.MirredAct(decodeMask(parameters[nl.TCA_MIRRED_PARMS], modeOffset))
+			use.isMirror = use.isMirror || mode == netlink.TCA_EGRESS_MIRROR || mode == netlink.TCA_INGRESS_MIRROR
 		case name == "bpf":
 			use.isReader = use.isReader || loadsMark(parameters[nl.TCA_ACT_BPF_OPS])
 		}
