@@ -49,9 +49,11 @@ func (p *Prover) concludeCopies(steps []*pb.Step) Conclusion {
 		}
 	}
 	if remoteDelivery != nil {
-		// That port may be a paused VM's, so the delivery stands only if no other switch with the NIC has lost a copy.
+		// That port may be a paused VM's, so the delivery stands only if no other switch that may have the NIC has lost a copy.
+		isSwitchKnown := slices.ContainsFunc(steps, (*pb.Step).GetIsAtDestinationSwitch)
 		ends = slices.DeleteFunc(ends, func(end copyEnd) bool {
-			return (!end.GetIsAtDestinationSwitch() && !end.GetIsAtDestinationPort()) || p.isSameVisit(end.Step, remoteDelivery)
+			mayHaveNIC := end.GetIsAtDestinationSwitch() || end.GetIsAtDestinationPort() || (!isSwitchKnown && !end.GetIsAtOtherPort() && !p.hasTunnelLeave(steps, end.Step))
+			return !mayHaveNIC || p.isSameVisit(end.Step, remoteDelivery)
 		})
 		if len(ends) == 0 {
 			return Conclusion{State: pb.Fate_delivered}

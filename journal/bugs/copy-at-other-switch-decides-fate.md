@@ -11,7 +11,7 @@ A link's counts are compared only with its own receiver. The Linux agent sees a 
 
 **Test.** `TestCopyForTheDestinationDecides`, `TestCopyAtAnotherSwitchDoesNotClearTheLinkToTheDestination`, `TestEachFloodedCopyHasItsOwnRule`, `connectors/ovn-migration-target-blamed` and `connectors/ovn-flood-names-remote-bystanders-acl`.
 
-**Cost.** A delivery at a migration's target beside a loss at its source is inconclusive, unless the VM has already replied from the target. Each kind of copied packet costs a simulation, and 50 ms before its watermark.
+**Cost.** A delivery at a migration's target beside a loss at its source is inconclusive, unless the VM has already replied from the target. So is a flood to a backend or a prefix if a bystander drops its copy without a port. Each kind of copied packet costs a simulation, and 50 ms before its watermark.
 
 **Wrong guesses.** The first plan was to explain the kernel's drop event. With a stateless ACL there is none: the datapath's flow has only the output to the tunnel.
 The first version still named the target in one run under load, probably because the source's drop was recorded after its leave. The leave now waits for the drops, and the prover for the watermark of the destination's switch (`TestVerdictWaitsForTheCopiesAtTheDestinationsSwitch`).
