@@ -18,7 +18,7 @@
 Two attempts to show the early end in the simulation failed, so only the audit shows it. `lab_health` did not fail again in 20 further runs.
 
 After the fix for short samples, 8 runs were repeated on 4 busy cores. `late-records` and `switch-clocks` passed. `ahead`, `per-trace`, `processes` and both runs with restarts failed `early_ends`, and `tickets` failed `path_counts`.
-Three of them, whose switches the machine starved, also failed `sample_size` and `unmarked_packets`, and two of those `conclusiveness`. None was repeated after the fixes for `path_counts` and for [damaged marks](damaged-marks-end-discovery.md).
+Three of them, whose switches the machine starved, also failed `sample_size` and `unmarked_packets`, and two of those `conclusiveness`. Only `tickets` was repeated after the fixes for `path_counts` and for [damaged marks](damaged-marks-end-discovery.md), and passed.
 
 **The simulation** at 2f26a72 without d734ba2, `--situation any --seed 710000000`: 9 of 40,000 schedules (209,234 traces) failed. None had a false all-clear. One counted a delayed packet among the losses of a link
 that was dead, and eight had an untrue reason. One schedule of each untrue reason is in `TestSavedSchedules`, expected to fail. `delivered_elsewhere` arises because the stand-in switch reports a drop without its port.

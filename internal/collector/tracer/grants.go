@@ -221,6 +221,9 @@ func (t *Tracer) grantIDs(grants []*pb.Grant) []*pb.Grant {
 	replyBudget := t.computeReplyBudget(grants)
 	hasBudget := func(o *origin) bool { return (o.isReply() && replyBudget > 0) || (!o.isReply() && forwardBudget > 0) }
 	leadTime, isDue := min(timing.grantLeadTime, t.computeMarkingTime(roundSize)/2), false
+	if t.preparation == preparationGranted {
+		leadTime = max(leadTime, timing.grantLeadTime/2)
+	}
 	shares := make([]share, len(takers))
 	for index, o := range takers {
 		var endTime time.Duration

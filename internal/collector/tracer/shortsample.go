@@ -12,12 +12,16 @@ import (
 )
 
 // A short sample of a busy flow would spend much of its period waiting: for the first delivery, for the origin of the
-// replies, and for their rate. Discovery packets take those waits, and one round then grants the whole sample.
+// replies, and for their rate. Discovery packets take those waits, and one round then starts both directions.
 const (
 	// A cap below minPreparedCap cannot spare the discovery packets.
 	minPreparedCap = 16
 	// A flow is busy if it has matched minBusyCount packets by predictionDelay after its sampler opened.
 	minBusyCount = 2
+	// It is no longer busy once it has matched nothing for maxBusyGap.
+	maxBusyGap = 500 * time.Millisecond
+	// The first round lasts preparedRoundTime at the flow's own rate. A longer sample keeps IDs for replies that begin later.
+	preparedRoundTime = 1500 * time.Millisecond
 	// A prepared sample pauses for a link that has been silent for silentLinkPauseDelay, because it could end before the link gets counters.
 	silentLinkPauseDelay = 50 * time.Millisecond
 )
@@ -28,7 +32,7 @@ type preparation uint8
 const (
 	preparationUndecided preparation = iota
 	preparationRunning
-	// preparationGranted: one round has granted the sample. With preparationOver, the usual rounds do.
+	// preparationGranted: its first round is granted. With preparationOver, the sample is not prepared.
 	preparationGranted
 	preparationOver
 )
@@ -59,8 +63,13 @@ func (t *Tracer) decidePreparation(o *origin) (isDecided bool) {
 
 // updatePreparation ends the preparation if one round cannot serve the trace.
 func (t *Tracer) updatePreparation() {
-	if t.preparation == preparationRunning && (len(t.origins) > 2 || !t.origins[0].isOpen() || t.now >= t.computeLatestStart() ||
-		t.hasOrigin(func(o *origin) bool { return o.index > 0 && !o.isReply() }) || t.hasSession(t.mayBeOneOfManyExits)) {
+	if t.preparation != preparationRunning {
+		return
+	}
+	forward := t.origins[0]
+	forward.session.pollStatus(maxBusyGap / 2)
+	if len(t.origins) > 2 || !forward.isOpen() || forward.session.statusTime >= forward.matchTime+maxBusyGap || t.now >= t.computeLatestStart() ||
+		t.hasOrigin(func(o *origin) bool { return o.index > 0 && !o.isReply() }) || t.hasSession(t.mayBeOneOfManyExits) {
 		t.preparation = preparationOver
 	}
 }
@@ -76,7 +85,7 @@ func (t *Tracer) mayBeOneOfManyExits(s *session) bool {
 	})
 }
 
-// grantPreparedSample appends the whole sample once takers has every origin that needs IDs.
+// grantPreparedSample appends the first round once takers has every origin that needs IDs.
 func (t *Tracer) grantPreparedSample(grants []*pb.Grant, takers []*origin) []*pb.Grant {
 	forward, reply, packetCap := t.origins[0], t.origins[len(t.origins)-1], t.plan.GetPacketCap()
 	var replyShare float64
@@ -107,18 +116,21 @@ func (t *Tracer) grantPreparedSample(grants []*pb.Grant, takers []*origin) []*pb
 			return grants
 		}
 	}
-	freeCount := countFreeIDs(grants, packetCap)
-	replyCount := min(freeCount/2, uint32(math.Ceil(replyShare*float64(freeCount))))
-	grants = appendGrants(grants, 0, forward.epoch, false, freeCount-replyCount, t.getAllowedIDs(forward), countProvisionalIDs(packetCap))
+	usableCount := min(measurePacketRate(forward), t.getMarkRate()) * preparedRoundTime.Seconds() / (1 - replyShare)
+	roundSize := min(countFreeIDs(grants, packetCap), max(packetCap/sharedRoundDivisor, uint32(usableCount)))
+	replyCount := min(roundSize/2, uint32(math.Ceil(replyShare*float64(roundSize))))
+	grants = appendGrants(grants, 0, forward.epoch, false, roundSize-replyCount, t.getAllowedIDs(forward), countProvisionalIDs(packetCap))
 	t.preparation = preparationGranted
 	return appendGrants(grants, uint32(reply.index), reply.epoch, false, replyCount, t.getAllowedIDs(reply), countProvisionalIDs(packetCap))
 }
 
+// measurePacketRate returns the packets that o has matched in a second, since it opened.
+func measurePacketRate(o *origin) float64 {
+	return float64(o.sampler.GetMatchedCount()) / max(timing.statusPollInterval, o.session.statusTime-o.stateTime).Seconds()
+}
+
 // measureReplyShare returns the share of the marks that reply will make. It is half unless replies are clearly fewer.
 func (t *Tracer) measureReplyShare(forward, reply *origin) (share float64, isKnown bool) {
-	measurePacketRate := func(o *origin) float64 {
-		return float64(o.sampler.GetMatchedCount()) / max(timing.statusPollInterval, o.session.statusTime-o.stateTime).Seconds()
-	}
 	forwardRate, replyRate := measurePacketRate(forward), measurePacketRate(reply)
 	if requestCount := reply.sampler.GetWatchedRequestCount(); requestCount > 0 {
 		// It matches only the connections of marked requests so far.

@@ -106,3 +106,14 @@ func TestRepliesThatCannotMarkEndWithTheForwardSample(t *testing.T) {
 		}
 	}
 }
+
+func TestSampleThatOutlastsItsRateLimitIsGrantedInRounds(t *testing.T) {
+	for _, traffic := range []string{"packets_per_second=20", "pattern=burst packets_per_second=20 burst_size=40 start=8.05s"} {
+		outcome := runScriptText(t, "flow "+traffic+"\n"+twoHosts+strings.Replace(defaultTraceLine, "=30 ", "=100 ", 1))
+		for _, grant := range outcome.History.Traces[0].Final.GetEvidence().GetGrants() {
+			if count := grant.GetPacketIds().GetCount(); count > 100 {
+				t.Errorf("%s: a grant has %d IDs, expected at most a third of the cap, so that later replies get some", traffic, count)
+			}
+		}
+	}
+}
