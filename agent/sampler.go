@@ -496,7 +496,7 @@ func (a *Agent) RemovePort(port PortID) {
 			if s.installation.state != ruleAbsent && s.port == port {
 				// A delivery that the status lists from now on shows that the port has returned.
 				t.outline.deliveries = slices.DeleteFunc(t.outline.deliveries, func(listed departure) bool {
-					return s.follower != nil && t.log.events[listed.eventIndex].peer == s.portName
+					return t.log.events[listed.eventIndex].peer == s.portName
 				})
 				a.closeSampler(s, pb.SamplerState_sampler_port_removed)
 			}

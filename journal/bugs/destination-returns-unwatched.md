@@ -6,8 +6,6 @@
 
 **Cause.** The closed origin of the first stay passed for the origin of that port, and the agent listed no new delivery for a known tuple.
 
-**Fix.** An agent forgets the deliveries of a follower's port when it is removed. A delivery that it lists afterwards gets a new origin.
+**Fix.** An agent forgets the deliveries of a sampler's port when it is removed. A delivery that it lists afterwards gets a new origin.
 
-**Test.** The reproducer.
-
-**Still open** with an agent that does not follow deliveries.
+**Test.** The reproducer, and for an agent that does not follow deliveries `TestRepliesAreWatchedAgainAfterTheirPortReturns`. An agent of 0.2.0 needs an upgrade.

@@ -66,3 +66,14 @@ func TestSecondSourceNICIsFollowed(t *testing.T) {
 		t.Errorf("added_origins = %v, expected standby/eth0 at s1", added)
 	}
 }
+
+// The agent does not follow deliveries, as on a Linux host.
+func TestRepliesAreWatchedAgainAfterTheirPortReturns(t *testing.T) {
+	n := newNetwork(t, true)
+	n.plan.TraceReplies, n.replyDivisor = true, 1
+	n.AfterFunc(10*time.Second, func() { n.switches[5].RemovePort(0) })
+	n.run()
+	if end := n.verdict.GetDirections()[1].GetSamplePeriod().GetEnd().AsDuration(); len(n.evidence.GetOrigins()) != 3 || end < 15*time.Second {
+		t.Errorf("there are %d origins and the replies' period ends at %s, expected 3 and a time after the return", len(n.evidence.GetOrigins()), end)
+	}
+}

@@ -50,14 +50,16 @@ func (t *Tracer) followDeliveries(s *session, deliveries []*pb.Departure) {
 	}
 }
 
-// hasPortReturned reports whether the origin with originIndex follows deliveries and has lost its port, and its switch has
+// hasPortReturned reports whether the origin with originIndex has lost its port, and its switch has
 // delivered a packet there since. An agent forgets the earlier deliveries with the port.
 func (t *Tracer) hasPortReturned(originIndex int) bool {
 	if originIndex >= len(t.origins) {
 		return false
 	}
 	o := t.origins[originIndex]
-	return o.GetFollowsDeliveries() && fact.FindSampler(o.session.status.GetSamplers(), originIndex).GetState() == pb.SamplerState_sampler_port_removed &&
+	sampler := fact.FindSampler(o.session.status.GetSamplers(), originIndex)
+	// An agent of 0.2.0, which reports no tail_matches, does not forget them.
+	return sampler.GetTailMatches() != nil && sampler.GetState() == pb.SamplerState_sampler_port_removed &&
 		o.firstOpenTime != unset && o.hasListedDelivery()
 }
 
