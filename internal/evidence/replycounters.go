@@ -62,13 +62,14 @@ func (s *summarizer) addUnmatchedReplies(coverage *pb.ReplyCoverage, origins []r
 	// One connection enters at one gateway.
 	needsEveryCounter := watchedRate == 0 || (proof.HasWildcard(s.evidence.Origins[0].GetSelector()) && s.hasUnansweredConnection())
 	for _, counter := range s.log.ReplyCounters {
-		if counter.IsPredicted || s.isFollowed(&counter, origins) {
+		isFollowed := s.isFollowed(&counter, origins)
+		if counter.IsPredicted || (isFollowed && !s.hasFurtherServers(&counter)) {
 			continue
 		}
 		rate := float64(counter.MatchedCount) / float64(max(1, counter.readTime-counter.openTime))
 		for _, origin := range origins {
-			if origin.GetSwitchId() != counter.SwitchID || origin.GetPort() != counter.Port || origin.MatchedCount == 0 || origin.GetFollowsDeliveries() ||
-				!counter.Selector.Matches(new(origin.selector.FirstTuple())) {
+			if origin.GetSwitchId() != counter.SwitchID || origin.GetPort() != counter.Port || origin.MatchedCount == 0 ||
+				(origin.GetFollowsDeliveries() && !isFollowed) || (!origin.GetFollowsDeliveries() && !counter.Selector.Matches(new(origin.selector.FirstTuple()))) {
 				continue
 			}
 			// The count of an origin may be short of its rate by a packet.
@@ -143,6 +144,14 @@ func (s *summarizer) isFollowed(counter *ReplyCounter, origins []replyOrigin) bo
 		}
 	}
 	return false
+}
+
+// hasFurtherServers reports whether counter has a prefix of servers behind a NAT. A follower then counts only those of its own deliveries.
+func (s *summarizer) hasFurtherServers(counter *ReplyCounter) bool {
+	return !counter.Selector.Source.IsSingleIP() && !slices.ContainsFunc(s.evidence.GetOrigins(), func(origin *pb.Origin) bool {
+		forward, err := flow.SelectorFromProto(origin.GetSelector())
+		return err == nil && origin.GetDirection() == pb.Direction_forward && (forward.Source == counter.Selector.Destination || forward.Destination != counter.Selector.Source)
+	})
 }
 
 // hasUnansweredConnection reports whether a connection has a delivered request and no marked reply.
