@@ -72,9 +72,12 @@ func (s *summarizer) addUnmatchedReplies(coverage *pb.ReplyCoverage, origins []r
 				(origin.GetFollowsDeliveries() && !isFollowed) || (!origin.GetFollowsDeliveries() && !counter.Selector.Matches(new(origin.selector.FirstTuple()))) {
 				continue
 			}
-			// The count of an origin may be short of its rate by a packet.
-			if rate -= origin.estimateRate(1); origin.selector == counter.Selector {
-				rate = 0
+			if origin.selector == counter.Selector {
+				share := origin.estimateUnsampledShare(rate, origins)
+				rate, watchedRate = share*rate, max(0, watchedRate-share*origin.estimateRate(0))
+			} else {
+				// The count of an origin may be short of its rate by a packet.
+				rate -= origin.estimateRate(1)
 			}
 		}
 		if unmatchedRate += max(0, rate); rate > largestRate {
@@ -98,6 +101,20 @@ func (o *replyOrigin) estimateRate(addedCount uint64) float64 {
 		return o.PacketRate * float64(o.MatchedCount+addedCount) / float64(o.MatchedCount)
 	}
 	return float64(o.MatchedCount+addedCount) / float64(max(1, o.WindowUsed))
+}
+
+// estimateUnsampledShare returns the share of the replies of o, which come at packetRate, for which it has too few of the marks of origins.
+func (o *replyOrigin) estimateUnsampledShare(packetRate float64, origins []replyOrigin) float64 {
+	totalRate, markCount := packetRate, uint32(0)
+	for _, other := range origins {
+		if markCount += other.ReportedMarkCount; other.index != o.index {
+			totalRate += other.estimateRate(0)
+		}
+	}
+	if packetRate <= 0 || markCount == 0 {
+		return 0
+	}
+	return max(0, 1-proof.UndersampledDivisor*float64(o.ReportedMarkCount)/(float64(markCount)*packetRate/totalRate))
 }
 
 // hasCounted reports whether counter would have shown replies at its port.

@@ -14,8 +14,8 @@ import (
 // UnwatchedRepliesPrefix begins the detail of a cause that is a gap in the coverage of replies.
 const UnwatchedRepliesPrefix = "unwatched replies: "
 
-// An origin with at least one in undersampledDivisor of its proportional marks counts as sampled.
-const undersampledDivisor = 3
+// UndersampledDivisor bounds the marks of an origin that counts as sampled: it has at least that fraction of its proportional ones.
+const UndersampledDivisor = 3
 
 // checkRepliesCovered checks that only a small share of the flow has replies that no origin watched, or that got too few
 // marks to show a loss. The marked requests are a uniform sample of the flow, so their deliveries give that share.
@@ -48,7 +48,7 @@ func checkRepliesCovered(q *directionQuestion) fact.Result {
 		index := slices.Index(q.Evidence.Origins, origin.Origin)
 		share := float64(coverage.WatchedDeliveryCounts[index]) / float64(deliveryCount)
 		if expectedCount := min(float64(origin.MatchedCount), share*float64(replyCount)); expectedCount > 0 && q.hasWildcard() {
-			ownShare := share * max(0, 1-undersampledDivisor*float64(q.sample.countDeliveredFrom(index))/expectedCount)
+			ownShare := share * max(0, 1-UndersampledDivisor*float64(q.sample.countDeliveredFrom(index))/expectedCount)
 			if uncoveredShare += ownShare; ownShare > largestShare {
 				hop, largestShare = origin.Hop, ownShare
 			}

@@ -11,4 +11,4 @@ Those of a wildcard withhold `no_loss`, as does a counter that was not open at a
 
 **Test.** `marking/replies-at-other-gateway-give-no-loss`.
 
-**Cost.** One more rule at each gateway for an outbound trace with replies. A wildcard, or a flow without replies, is inconclusive while another gateway is unreachable. So is a single query without a reply if other flows get replies from its server at another gateway. The first version had [five defects](reply-counters-void-healthy-traces.md).
+**Cost.** One more rule at each gateway for an outbound trace with replies. A wildcard, or a flow without replies, is inconclusive while another gateway is unreachable. So is a single query without a reply if other flows get replies from its server at another gateway. The first version had [six defects](reply-counters-void-healthy-traces.md).

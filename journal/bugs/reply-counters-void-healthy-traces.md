@@ -1,6 +1,6 @@
-# Five defects of the reply counters
+# Six defects of the reply counters
 
-**Found by** an independent, model-run test of [that fix](replies-at-other-gateway-give-no-loss.md). Only the last two are in a release.
+**Found by** an independent, model-run test of [that fix](replies-at-other-gateway-give-no-loss.md). Only the last three are in a release.
 
 | reproducer in `marking/` | how it showed | cause | fix |
 |---|---|---|---|
@@ -9,3 +9,4 @@
 | `shared-nat-voids-prefix-trace` | Another tenant's download made `VM -> *` inconclusive. | The follower counted every server of the prefix at the shared address. | It counts the servers of marked requests, and [the first hop](stream-of-unknown-backend.md) the others. |
 | `second-nat-address-hides-dropped-replies` | `no_loss` while half of the replies were dropped. | Any follower at the port was taken to cover the counter. | It does only for the addresses of its own deliveries. |
 | `second-server-hides-dropped-replies` | The same, for `VM -> *` with one NAT address at two gateways. | The two fixes above disagreed on what a follower counts. | Only its matched replies are subtracted from a counter of a prefix. Such a flow is inconclusive if many of its connections are unmarked. |
+| `replies-at-two-gateways-give-no-loss` | The same, for one connection whose replies enter at two gateways. | An origin without any mark was taken to cover the counter. | It needs a third of its proportional marks. |
