@@ -71,7 +71,9 @@ func (s *summarizer) checkMarks(vanished []passage) {
 		s.log.backlogs = append(s.log.backlogs, linkBacklog{link.senderID, link.receiverID, time.Duration(link.backlogDuration)})
 		switch {
 		case !link.hasDuplicates && (link.isStripping || link.balance.showsStripping()):
-			link.setMarkChecks(pb.MarkCheck_marks_stripped)
+			if link.setMarkChecks(pb.MarkCheck_marks_stripped); s.mayImitateStripping(link) {
+				link.setMarkChecks(pb.MarkCheck_marks_unchecked)
+			}
 			continue
 		case s.hasUnmarkedStandby(link):
 			link.setMarkChecks(pb.MarkCheck_marks_unchecked)
@@ -89,6 +91,13 @@ func (s *summarizer) checkMarks(vanished []passage) {
 			s.checkPersistence(link)
 		}
 	}
+}
+
+// mayImitateStripping reports whether link has so much jitter, or its receiver overflowed so early, that losses can give the
+// counts of stripping.
+func (s *summarizer) mayImitateStripping(link *suspectLink) bool {
+	firstTime, _ := s.findLeaveTimes(link.vanished)
+	return (link.balance.strippedCount == 0 && link.longestPromptDelay > maxOrderedDelay) || isNear(s.listDiscardPeriods(link), firstTime, 0)
 }
 
 // linkBacklog is the backlogDuration of a suspectLink.

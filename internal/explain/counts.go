@@ -16,6 +16,9 @@ func hasFlowCounts(result *pb.DirectionResult) bool {
 // formatFlowCounts returns the counts of a hop or a link as "5000, 3 missing".
 func formatFlowCounts(counts *pb.FlowCounts) string {
 	text := fmt.Sprintf("%d, %d missing", counts.GetEnteredCount(), counts.GetMissingCount())
+	if counts.GetLostOrLateCount() > 0 {
+		text = fmt.Sprintf("%d, %d lost or late", counts.GetEnteredCount(), counts.GetLostOrLateCount())
+	}
 	switch counts.GetCoverage() {
 	case pb.CountCoverage_counts_complete:
 		return text
@@ -28,6 +31,9 @@ func formatFlowCounts(counts *pb.FlowCounts) string {
 
 // formatMissing returns "50 of 50000 packets (0.1%) missing".
 func formatMissing(counts *pb.FlowCounts) string {
+	if counts.GetLostOrLateCount() > 0 {
+		return fmt.Sprintf("%d of %s lost or late", counts.GetLostOrLateCount(), FormatCount(counts.GetEnteredCount(), "packet"))
+	}
 	if counts.GetMissingCount() == 0 || counts.GetEnteredCount() == 0 {
 		return fmt.Sprintf("%d of %s missing", counts.GetMissingCount(), FormatCount(counts.GetEnteredCount(), "packet"))
 	}
@@ -121,8 +127,8 @@ func (w wording) describeUnsampledLoss(result *pb.DirectionResult, cause *pb.Unc
 // findMostMissing returns the hop or link of result whose counts miss most packets, or the path if none misses any.
 func findMostMissing(result *pb.DirectionResult) (location string, missingCount uint64) {
 	consider := func(counts *pb.FlowCounts, name string) {
-		if counts.GetMissingCount() > missingCount {
-			location, missingCount = name, counts.GetMissingCount()
+		if count := counts.GetMissingCount() + counts.GetLostOrLateCount(); count > missingCount {
+			location, missingCount = name, count
 		}
 	}
 	nodes := result.GetNodes()

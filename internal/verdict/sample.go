@@ -27,7 +27,33 @@ func describeSample(analysis *proof.Analysis, result *pb.DirectionResult, sample
 	if restart := sample.Restart; restart != nil {
 		result.SampleRestart = &pb.Interruption{Reason: restart.Reason, SwitchId: restart.SwitchID, Period: newPeriod(analysis, restart.Interval)}
 	}
-	addTimeline(analysis, result)
+	if addTimeline(analysis, result); analysis.UsesFormat4Rules() {
+		separateLatePackets(analysis, result)
+	}
+}
+
+// separateLatePackets moves each missing_count of result to lost_or_late_count, unless a mark or a count shows a loss.
+func separateLatePackets(analysis *proof.Analysis, result *pb.DirectionResult) {
+	if result.GetLostCount()+result.GetUnprovenCount() > 0 || slices.ContainsFunc(analysis.Evidence.GetBalances(), func(balance *pb.CountBalance) bool {
+		return balance.GetDirection() == result.GetDirection() && balance.GetMissingCount() > balance.GetRecentCount()
+	}) {
+		return
+	}
+	allCounts := []*pb.FlowCounts{result.GetFlowCounts()}
+	for _, node := range result.GetNodes() {
+		allCounts = append(allCounts, node.GetFlowCounts())
+	}
+	for _, edge := range result.GetEdges() {
+		allCounts = append(allCounts, edge.GetFlowCounts())
+	}
+	for _, counts := range allCounts {
+		if counts.GetMissingCount() > 0 {
+			counts.Coverage, counts.MissingCount, counts.LostOrLateCount = pb.CountCoverage_counts_partial, 0, counts.GetMissingCount()
+		}
+	}
+	for _, period := range result.GetTimeline() {
+		period.FlowMissingCount = 0
+	}
 }
 
 // newPeriod returns interval in whole milliseconds since the submission, or nil if its clocks are unknown.

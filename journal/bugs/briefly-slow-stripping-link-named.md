@@ -7,7 +7,7 @@
 **Cause.** The tests for small losses, and a silence that a later mark ends, take the delays of the marks for those of all packets. Here no delayed packet keeps its mark.
 
 **Fix.** `evidence/persistence.go`. Unless the counts exclude a lossless link at any delay up to the transit bound plus 4 s, half of the deficit must remain that long after marks cross again,
-and at most an eighth of it may have arrived late. The tracer reads both ends for that. The grid now has no wrong site in 3,000 traces.
+and at most an eighth of it may have arrived late. The tracer reads both ends for that. The grid then had no wrong site in 3,000 traces.
 
 **Tests.** `TestLosslessLinkWithSlowStrippingDetoursIsNeverNamed`, and the reproducer `verdicts/briefly-slow-stripping-link-named`.
 
@@ -15,3 +15,6 @@ and at most an eighth of it may have arrived late. The tracer reads both ends fo
 
 **Failed attempts.** Waiting from the last vanished mark named a link whose detour outlasted the sample. One final reading named links that made a second detour just then.
 Judging each kind of counter alone let requested counters, which started after the first detour, overrule the late arrivals that the flow counters had seen.
+
+**Still open.** A second detour can renew the deficit just when the link is read. With counters from the start on links of protocol 1, 1 of 1,200 traces of the grid has that: two detours of 0.3 s, of about
+three packets each. No number of readings excludes it. `TestSavedSchedules/two-brief-detours` shows it.

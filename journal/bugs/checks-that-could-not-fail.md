@@ -10,7 +10,7 @@ Each narrowed check has a small history in `internal/lab/checker` that it must r
 - The stated `sample_period` now binds after a fault of a collector or the store too, for `no_loss` and for discovery packets. No schedule needed the exemption.
 - For complete counts of one connection, reordering excuses `missing_count` only near the first and the last delivered mark (`TestReorderingExcusesCompleteCountsOnlyAtTheirEnds`).
   Partial counts, wildcards, loops, takeovers and real networks keep the wide bound, because the ledger does not show where their counts begin and end.
-- **Failed attempt:** no allowance for reordering at all. 19 of 15,682 simulated verdicts then overcount for the path. That is a bug and stays open: `TestLatePacketsAreNotCountedAsMissing`.
+- **Failed attempt:** no allowance for reordering at all. 19 of 15,682 simulated verdicts then overcount for the path. That is [a bug](late-packets-counted-as-missing.md).
   No fix was tried. While a flow goes on, the reading at the last mark cannot tell a packet that this mark overtook from a lost one.
 
 ## W4: attachment

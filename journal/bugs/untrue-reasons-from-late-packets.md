@@ -15,3 +15,7 @@ A last mark that takes 20 to 100 ms can be overtaken too, so a deficit after it 
 **Cost.** With very uncertain clocks, counted loss is `sample_incomplete`.
 
 **Failed attempts.** All three schedules passed by chance once the first mark came earlier. Other seeds showed that the causes were still there.
+
+**Overflows and jitter.** A loop through an overflowing receiver, and a lossy link with a second of jitter, also gave the counts of stripping. Their reason is now `mark_unverified`, if the receiver discarded
+packets when the first mark vanished, or if marks take over 100 ms and no prompt anchor shows a stripped one. `TestSavedSchedules/untrue-mark-lost` shows it. With jitter, 1 of 201 seeds still gives `mark_lost`, where 45 did:
+`TestSavedSchedules/untrue-mark-lost-with-jitter`.

@@ -128,15 +128,22 @@ func (t *Tracer) readUncountedLinks() {
 	}
 }
 
-// readWatchedLink reads the sender once the counters have started, and then both ends at long intervals, the receiver just
-// over the transit bound after the sender.
+// readWatchedLink reads the sender once the counters have started, and then at long intervals. It reads the receiver just
+// before that, and just over the transit bound after.
 func (t *Tracer) readWatchedLink(sender, receiver *session) {
-	if startTime := sender.departureTime + timing.retryDelay; sender.state == pb.ArmState_armed && !sender.mayHaveWatermark(startTime) {
-		sender.requestWatermark(t.now, startTime, false)
-	}
+	startTime, leadTime := sender.departureTime+timing.retryDelay, timing.retryDelay/readOffsetDivisor
+	t.readOnce(receiver, startTime-leadTime)
+	t.readOnce(sender, startTime)
 	period := t.getTransitBound() + proof.LateArrivalMargin
+	t.readPeriodically(receiver, period, period-leadTime)
 	t.readPeriodically(sender, period, 0)
 	t.readPeriodically(receiver, period, t.getTransitBound()+timing.clockMargin)
+}
+
+func (t *Tracer) readOnce(s *session, dueTime time.Duration) {
+	if s.state == pb.ArmState_armed && !s.mayHaveWatermark(dueTime) {
+		s.requestWatermark(t.now, dueTime, false)
+	}
 }
 
 // readPeriodically asks s for a watermark offset after each multiple of period.

@@ -87,6 +87,7 @@ func TestLossyLinkIsNamed(t *testing.T) {
 		"failure after jitter":               formatLinkFault("drop", "start=8s") + jitter,
 		"failure after long jitter":          formatLinkFault("drop", "start=8s") + formatLinkFault("delay", "delay=1ms jitter=450ms"),
 		"10% loss without flow counters":     formatLinkFault("drop", "probability=0.1") + uncountedReceiver,
+		"brief outage without flow counters": formatLinkFault("drop", "start=9s end=10s") + uncountedReceiver,
 		"late failure without flow counters": formatLinkFault("drop", "start=8s") + uncountedReceiver,
 	} {
 		for seed := range uint64(8) {

@@ -4,28 +4,26 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 func TestLatePacketsAreNotCountedAsMissing(t *testing.T) {
-	countMissing := func(fault string) (missingCount uint64) {
+	countMissing := func(fault string) (missingCount, lostOrLateCount uint64) {
 		for seed := 1; seed <= 40; seed++ {
 			result, _ := runScript(t, fmt.Sprintf("settings seed=%d arm_ahead\nflow packets_per_second=100\n%s", seed, twoHosts)+
 				"trace tag=1 submit_time=6s packet_cap=30 marks_per_second=30\n"+fault)
-			missingCount += result.GetDirections()[0].GetFlowCounts().GetMissingCount()
+			counts := result.GetDirections()[0].GetFlowCounts()
+			missingCount, lostOrLateCount = missingCount+counts.GetMissingCount(), lostOrLateCount+counts.GetLostOrLateCount()
 		}
-		return missingCount
+		return missingCount, lostOrLateCount
 	}
-	if missingCount := countMissing(""); missingCount != 0 {
-		t.Fatalf("missing_count sums to %d without a fault, expected 0", missingCount)
+	if missingCount, lostOrLateCount := countMissing(""); missingCount+lostOrLateCount != 0 {
+		t.Fatalf("missing_count sums to %d and lost_or_late_count to %d without a fault, expected 0", missingCount, lostOrLateCount)
 	}
-	missingCount := countMissing("network-fault kind=delay switch_id=a id=delay on_link flows=1 probability=0.02 delay=700ms")
-	expectedfailure.Run(t, "missing_count includes late packets that the last mark overtook", func(t testing.TB) {
-		if missingCount != 0 {
-			t.Errorf("missing_count sums to %d on a link that only delays packets, expected 0", missingCount)
-		}
-	})
+	missingCount, lostOrLateCount := countMissing("network-fault kind=delay switch_id=a id=delay on_link flows=1 probability=0.02 delay=700ms")
+	if missingCount != 0 || lostOrLateCount == 0 {
+		t.Errorf("missing_count sums to %d and lost_or_late_count to %d on a link that only delays packets, expected 0 and more", missingCount, lostOrLateCount)
+	}
 }
 
 // On real processes a stall can end the window before the last mark, so only virtual time can require this.

@@ -15,7 +15,6 @@ const untrueReasonBug = "several faults at once give an untrue reason"
 // openBugs has the saved schedules that still break a promise.
 var openBugs = map[string]string{
 	"records-incomplete-after-store-outage": untrueReasonBug,
-	"untrue-mark-lost":                      untrueReasonBug,
 }
 
 // TestSavedSchedules runs the failures of earlier campaigns. Any change of timing can make one pass by chance, so each

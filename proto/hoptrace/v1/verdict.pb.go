@@ -952,9 +952,12 @@ type FlowCounts struct {
 	Coverage     CountCoverage          `protobuf:"varint,1,opt,name=coverage,proto3,enum=hoptrace.v1.CountCoverage" json:"coverage,omitempty"`
 	EnteredCount uint64                 `protobuf:"varint,2,opt,name=entered_count,json=enteredCount,proto3" json:"entered_count,omitempty"`
 	// A lower bound on those of entered_count that did not come out.
-	MissingCount  uint64 `protobuf:"varint,3,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MissingCount uint64 `protobuf:"varint,3,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
+	// Replaces missing_count if every marked packet was delivered, and all packets that had not come out with the last one may
+	// only have been overtaken by it.
+	LostOrLateCount uint64 `protobuf:"varint,4,opt,name=lost_or_late_count,json=lostOrLateCount,proto3" json:"lost_or_late_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FlowCounts) Reset() {
@@ -1004,6 +1007,13 @@ func (x *FlowCounts) GetEnteredCount() uint64 {
 func (x *FlowCounts) GetMissingCount() uint64 {
 	if x != nil {
 		return x.MissingCount
+	}
+	return 0
+}
+
+func (x *FlowCounts) GetLostOrLateCount() uint64 {
+	if x != nil {
+		return x.LostOrLateCount
 	}
 	return 0
 }
@@ -1730,12 +1740,13 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\n" +
 	"lost_count\x18\x03 \x01(\rR\tlostCount\x12,\n" +
 	"\x12flow_entered_count\x18\x04 \x01(\x04R\x10flowEnteredCount\x12,\n" +
-	"\x12flow_missing_count\x18\x05 \x01(\x04R\x10flowMissingCount\"\x8e\x01\n" +
+	"\x12flow_missing_count\x18\x05 \x01(\x04R\x10flowMissingCount\"\xbb\x01\n" +
 	"\n" +
 	"FlowCounts\x126\n" +
 	"\bcoverage\x18\x01 \x01(\x0e2\x1a.hoptrace.v1.CountCoverageR\bcoverage\x12#\n" +
 	"\rentered_count\x18\x02 \x01(\x04R\fenteredCount\x12#\n" +
-	"\rmissing_count\x18\x03 \x01(\x04R\fmissingCount\"\x8d\x03\n" +
+	"\rmissing_count\x18\x03 \x01(\x04R\fmissingCount\x12+\n" +
+	"\x12lost_or_late_count\x18\x04 \x01(\x04R\x0flostOrLateCount\"\x8d\x03\n" +
 	"\bLossSite\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.hoptrace.v1.SiteKindR\x04kind\x12\x1b\n" +
 	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12,\n" +
