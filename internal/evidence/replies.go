@@ -114,8 +114,9 @@ func (s *summarizer) excludeForeignReplies() {
 		// Without the records of every hop, an endpoint between two NATs may only be unknown.
 		isDecided := s.log.traits[records[len(records)-1].eventIndex].isDelivery || own.tracedReplies[first.Selector()] ||
 			(len(own.tracedReplies) > 0 && !origin.GetFollowsDeliveries() && proof.HasWildcard(origin.GetSelector()))
-		// A predicted selector marks before any request. Without one, its packets are no replies.
-		lacksRequest := origin.GetIsPredicted() && !origin.GetFollowsDeliveries() && !own.deliveryPorts[origin.GetPort()]
+		// A predicted selector marks before any request. Until the first, its packets are no replies.
+		requestTime, hasRequest := own.firstDeliveryTimes[deliveryPort{records[0].epochIndex, origin.GetPort()}]
+		lacksRequest := origin.GetIsPredicted() && !origin.GetFollowsDeliveries() && (!hasRequest || records[0].time < requestTime)
 		// A selector without ports also matches the flows that the server starts.
 		lacksRequest = lacksRequest || !origin.GetFollowsDeliveries() && first.Protocol.HasPorts() && !s.log.traits[records[len(records)-1].eventIndex].isDelivery &&
 			origin.GetSelector().GetSourcePort() == 0 && origin.GetSelector().GetDestinationPort() == 0 && !own.services[netip.AddrPortFrom(first.Source, first.SourcePort)]
@@ -126,6 +127,11 @@ func (s *summarizer) excludeForeignReplies() {
 	s.evidence.ReplyCoverage.ForeignPacketIds = foreignIDs
 }
 
+type deliveryPort struct {
+	epochIndex uint16
+	name       string
+}
+
 // ownEndpoints is what the forward packets are known to have had as their source and destination, at any hop.
 type ownEndpoints struct {
 	clients   map[netip.AddrPort]bool
@@ -133,13 +139,12 @@ type ownEndpoints struct {
 	services  map[netip.AddrPort]bool
 	selectors []flow.Selector
 	// tracedReplies has the reversed tuple of each delivery that has a record from every hop.
-	tracedReplies map[flow.Selector]bool
-	// deliveryPorts has the name of the port of each delivery.
-	deliveryPorts map[string]bool
+	tracedReplies      map[flow.Selector]bool
+	firstDeliveryTimes map[deliveryPort]int64
 }
 
 func (s *summarizer) listOwnEndpoints() ownEndpoints {
-	own := ownEndpoints{clients: map[netip.AddrPort]bool{}, servers: map[netip.Addr]bool{}, tracedReplies: map[flow.Selector]bool{}, deliveryPorts: map[string]bool{}, services: map[netip.AddrPort]bool{}}
+	own := ownEndpoints{clients: map[netip.AddrPort]bool{}, servers: map[netip.Addr]bool{}, tracedReplies: map[flow.Selector]bool{}, firstDeliveryTimes: map[deliveryPort]int64{}, services: map[netip.AddrPort]bool{}}
 	for _, origin := range s.evidence.GetOrigins() {
 		if selector, err := flow.SelectorFromProto(origin.GetSelector()); err == nil && origin.GetDirection() == pb.Direction_forward {
 			own.selectors, own.servers[selector.Destination.Addr()] = append(own.selectors, selector), true
@@ -161,7 +166,10 @@ func (s *summarizer) listOwnEndpoints() ownEndpoints {
 				nextHopIndex++
 			}
 			if traits.isDelivery {
-				own.deliveryPorts[s.log.events[held.eventIndex].GetPeer()] = true
+				port := deliveryPort{held.epochIndex, s.log.events[held.eventIndex].GetPeer()}
+				if firstTime, found := own.firstDeliveryTimes[port]; !found || held.time < firstTime {
+					own.firstDeliveryTimes[port] = held.time
+				}
 			}
 			if traits.isDelivery && traits.getHopIndex() < nextHopIndex {
 				own.tracedReplies[tuple.Reverse().Selector()] = true

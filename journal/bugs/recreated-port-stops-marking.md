@@ -11,3 +11,5 @@
 **Test.** `reproducers/connectors/recreated-port-stops-marking`.
 
 **Cost.** None.
+
+**Open.** After the destination's port is created again, the collector opens no new sampler for the replies at a Linux agent. No fix was tried. `connectors/recreated-destination-port-hides-denial` is expected to fail.

@@ -118,7 +118,7 @@ func (t *Tracer) proposeReplyOrigin(candidate *pb.Origin) {
 		}
 		if other.GetSwitchId() == candidate.GetSwitchId() {
 			isEqual := proof.IsSameEntry(other, candidate) && other.GetEchoIdentifier() == candidate.GetEchoIdentifier() && !candidate.GetFollowsDeliveries()
-			if (isEqual || (other.GetFollowsDeliveries() && other.GetPort() == candidate.GetPort())) && !t.hasPortReturned(index) {
+			if (isEqual || (other.GetFollowsDeliveries() && other.GetPort() == candidate.GetPort())) && !t.hasPortReturned(index) && !t.isAbandonedPrediction(index) {
 				return
 			}
 			switchCount++
@@ -162,6 +162,10 @@ func (t *Tracer) mayHaveLostTuple(o *origin) bool {
 // predictReplyOrigins watches for the replies of an idle flow where the inventory expects its packets to be delivered.
 // An origin that waits for a delivery opens after the reply to it.
 func (t *Tracer) predictReplyOrigins() {
+	for _, o := range t.origins {
+		// Packets that precede every request must not use up the IDs of the replies.
+		o.isStopping = o.isStopping || (o.isPredictedSelector() && !o.isClosed && o.sampler.GetMarkedCount() > 0 && !o.hasListedDelivery())
+	}
 	if !t.plan.GetTraceReplies() || t.plan.GetPacketCap() < 2 || t.loss.hasDelivery || t.phase != marking {
 		return
 	}
@@ -189,6 +193,18 @@ func (t *Tracer) predictReplyOrigins() {
 			})
 		}
 	}
+}
+
+func (o *origin) isPredictedSelector() bool { return o.GetIsPredicted() && !o.GetFollowsDeliveries() }
+
+// isAbandonedPrediction reports whether the origin with originIndex is a predicted selector that was stopped while requests are marked.
+func (t *Tracer) isAbandonedPrediction(originIndex int) bool {
+	if originIndex >= len(t.origins) {
+		return false
+	}
+	o := t.origins[originIndex]
+	return o.isPredictedSelector() && (o.isStopping || o.closeState == pb.SamplerState_sampler_stopped) &&
+		t.hasOrigin(func(forward *origin) bool { return !forward.isReply() && forward.isOpen() })
 }
 
 // isUnusedPrediction reports whether o is predicted, and no packet is known to have been delivered at its port.
