@@ -12,7 +12,7 @@ import (
 // scheduleRestart replaces the agent of s at restartTime, after an outage in which s forwards and no collector reaches it.
 func (s *chainSwitch) scheduleRestart(restartTime, outage time.Duration, config agent.Config, keepsRecords bool) {
 	n := s.network
-	config.Datapath, config.Clock, config.RecordMemory = s, n, &agent.HeapMemory{}
+	config.Datapath, config.Clock, config.RecordMemory, config.NewEpoch = s, n, &agent.HeapMemory{}, n.newEpoch
 	s.Close()
 	s.Agent = agent.New(config)
 	n.AfterFunc(restartTime, func() {
