@@ -64,7 +64,7 @@ func (s *summarizer) listCountersBefore(link *suspectLink) (numbers []uint16) {
 }
 
 // listSpanPassages extends the passages of the counter with number to the first counter after link. It returns nil unless
-// each vanished on link or reached a counter, without a copy.
+// each that kept its mark vanished on link or reached a counter, without a copy.
 func (s *summarizer) listSpanPassages(link *suspectLink, number uint16) (passages []passage) {
 	for _, mark := range s.passages[number] {
 		records := s.packets[mark.packetID]
@@ -81,6 +81,10 @@ func (s *summarizer) listSpanPassages(link *suspectLink, number uint16) (passage
 		}
 		// A second translation may divide the flows that the first has merged.
 		isDivided := extended.to != nil && s.isTranslated(mark.from, extended.to) && s.isTranslated(&records[0], mark.from)
+		if extended.to == nil && s.log.events[records[len(records)-1].eventIndex].GetMarkMissing() && !s.evidence.GetProbe() {
+			// A hop removed the mark, as for lack of headroom, and the packet went on as an unmarked one.
+			continue
+		}
 		if isDivided || (extended.to == nil && !hasVanished) {
 			return nil
 		}

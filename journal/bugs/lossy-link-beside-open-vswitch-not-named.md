@@ -12,3 +12,6 @@
 
 **Failed attempts.** The first covered only a sender without counters. The second counted packets as missing after the longest delay of a mark, so one stall of 0.7 s voided it.
 Readings that stopped at the first proof let later marks void that proof, so they go on until marking ends.
+
+**A second cause.** The scenario failed again in CI, in a trace with two packets that left Open vSwitch without their marks. One such packet voided the span test, although it goes on and is counted like any
+unmarked one. The test now leaves it out. `TestMarksRemovedForLackOfHeadroomDoNotVoidTheSpanTest` shows it.

@@ -50,7 +50,7 @@ var sourceMutations = []mutation{
 	replace("intact mark", "a list of corrupt marks proves their absence before it began", checkPath,
 		"case e.covers(CorruptionListed, interval):", "case true:"),
 	replace("intact mark", "a counter proves the loss of packets that were sent before it was live", "internal/evidence/requestedcounters.go",
-		"receiver.clock.Latest(value.GetArmedSince()) <= from && ", "from != 0 && "),
+		"receiver.clock.Latest(value.GetArmedSince()) <= from", "from != 0"),
 	replace("intact mark", "marks count as lost although the counts show no loss", "internal/evidence/markcheck.go",
 		"link.hasCounts && !link.showsLoss()", "false"),
 }

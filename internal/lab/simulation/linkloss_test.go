@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/explain"
+	"github.com/curiocloud/hoptrace/internal/lab/traffic"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -200,6 +201,19 @@ func TestOutageThatOutlastsTheSampleIsNamed(t *testing.T) {
 			formatLinkFault("drop", "start=9s end="+end) + expectationSeparator + "\ntrace-1 outcome=dropped forward_site=a>b"
 		if failures := runScriptText(t, script).Failures; len(failures) > 0 {
 			t.Errorf("outage until %s: failures = %v, expected none", end, failures)
+		}
+	}
+}
+
+func TestMarksRemovedForLackOfHeadroomDoNotVoidTheSpanTest(t *testing.T) {
+	for seed := 1; seed <= 20; seed++ {
+		script := fmt.Sprintf("settings seed=%d\nflow pattern=poisson packets_per_second=60\n size minimum=%d maximum=%d\n", seed, traffic.DefaultSize/2, traffic.DefaultSize-12) +
+			" stage switch_ids=u\n stage switch_ids=a has_no_headroom\n stage switch_ids=b\n" +
+			"trace tag=1 submit_time=6s window=10s deadline=1m marks_per_second=20 packet_cap=80\n" +
+			"tracer-fault kind=use_protocol_1 id=old switches=a\ntracer-fault kind=restart_agent id=restart switches=a start=12s\n" +
+			formatLinkFault("drop", "probability=0.3") + expectationSeparator + "\ntrace-1 outcome=dropped forward_site=a>b"
+		if failures := runScriptText(t, script).Failures; len(failures) > 0 {
+			t.Errorf("seed %d: failures = %v, expected none", seed, failures)
 		}
 	}
 }
