@@ -11,6 +11,7 @@ If one gets packets that were not addressed to it, the marks stay `mark_unverifi
 
 **Cost.** A trace of a dead link has a requested counter and about four watermarks at each such switch, and up to 64 counters at the sender.
 
-**Failed attempt.** Counting only while marking went on missed a wildcard, whose loss showed only when its sample had ended.
+**Failed attempts.** Counting only while marking went on missed a wildcard, whose loss showed only when its sample had ended.
+The verdict did not at first wait for counters that had only just started (`TestRegressions/standby-counters-start-late`). That wait takes up to about 2 s.
 
 **Still open.** The counters see nothing if the flow has ended before they start, or at a switch beyond the 64th. A switch that gets other marks of the trace is not counted.

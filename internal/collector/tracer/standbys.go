@@ -2,7 +2,10 @@ package tracer
 
 import (
 	"slices"
+	"time"
 
+	"github.com/curiocloud/hoptrace/internal/fact"
+	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -38,11 +41,17 @@ func (t *Tracer) listIdleStandbys(switchID string) (standbys []*session) {
 }
 
 // readStandbys reads the counters of countStandbys as soon as marking has ended. Those that started too late for the marks
-// need the later readings.
+// need the later readings, and the verdict waits until they have run for the transit bound.
 func (t *Tracer) readStandbys() {
 	for _, s := range t.sessions {
 		if !s.isOnPath && len(s.counters) > 0 && s.state == pb.ArmState_armed {
 			s.requestWatermark(t.now, max(t.ending.closeTime, s.fetches.time+timing.unsettledPollInterval), false)
+			if s.status.GetCounterError() == "" && t.now < t.computeDueTime()-timing.answerTimeout &&
+				!slices.ContainsFunc(s.epoch.Watermark().GetCounters(), func(reading *pb.CounterReading) bool {
+					return time.Duration(reading.GetReadTime()-reading.GetArmedSince()) >= t.getTransitBound()
+				}) {
+				t.review.addPending(&proof.Missing{Result: fact.Result{SwitchID: s.switchID, DueTime: fact.DistantFuture}}, false)
+			}
 		}
 	}
 }
