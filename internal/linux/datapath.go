@@ -74,8 +74,9 @@ type datapath struct {
 	explainer                     ovn.Explainer
 	explainWarning, ruleIDWarning warning
 
-	// Only runRounds uses this.
+	// Only runRounds uses these. lostEventTime is the start of the last round that found lost events.
 	lostEventCount uint64
+	lostEventTime  time.Duration
 }
 
 // run serves collectors until ctx ends or the host is unsupported. The programs end with it, and forwarding goes on.

@@ -83,6 +83,7 @@ func (d *datapath) runRound(ctx, eventContext context.Context, previousTime, sta
 	if lostEventCount := d.hooks.CountLostEvents(); lostEventCount != d.lostEventCount {
 		d.lostEventCount = lostEventCount
 		d.tracer.DeclareLostRecords(agent.AnyTag, min(previousTime, d.findEarliestArrival()), d.clock.Now())
+		d.lostEventTime = startTime
 	}
 	unsent, earliestArrivals := d.takeSettledVisits(startTime)
 	d.recordDrops(ctx, d.takeExplainedVisits(unsent, earliestArrivals))
@@ -111,6 +112,8 @@ func (d *datapath) takeSettledVisits(completeTime time.Duration) (unsent []*visi
 			if delete(d.visits, key); v.isForeign || (v.logged.IsLogged() && (!v.hasLeft() || len(v.drops) > 0 || v.hasOVNCopies)) {
 				unsent = append(unsent, v)
 			}
+		case v.hasQueuedCopy() && v.lastEventTime < d.lostEventTime:
+			// Its send may be among the lost events, whose gap covers it.
 		case v.isAwaited():
 			earliestArrivals[tag] = min(cmp.Or(earliestArrivals[tag], v.packet.Time), v.packet.Time)
 		}

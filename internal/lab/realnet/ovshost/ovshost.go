@@ -113,7 +113,8 @@ func (h *Host) StartSwitch() (err error) {
 	if err := h.Configure(fmt.Sprintf("set bridge %s external_ids:start-time=%d", Bridge, time.Now().UnixNano())); err != nil {
 		return err
 	}
-	if err := h.Namespace.RunIP(fmt.Sprintf("address replace %s dev %s", h.Address, underlayBridge), "link set "+underlayBridge+" up"); err != nil {
+	if err := h.Namespace.RunIP(fmt.Sprintf("address replace %s dev %s", h.Address, underlayBridge), "link set "+underlayBridge+" up",
+		"route replace default via "+h.Gateway.String()); err != nil {
 		return err
 	}
 	if h.ReceiveBufferBytes != 0 {
