@@ -15,7 +15,7 @@ func (q *packetQuestion) checkFailoverGroups() (first fact.Result) {
 			continue
 		}
 		hop := q.GetHop(member.GetSwitchId())
-		if hop == q.receiver || hop == q.epoch.Hop || q.servesOtherHop(hop) {
+		if hop == q.receiver || hop == q.epoch.Hop || q.servesOtherHop(hop) || (hop.GetState() == pb.ArmState_unreachable && q.hasReceiverKeptAddress()) {
 			continue
 		}
 		result := q.checkSawNothing(hop)

@@ -14,7 +14,9 @@ type review struct {
 	time time.Duration
 	// isStale is set when the evidence has changed since.
 	isStale bool
-	pending []pendingPremise
+	// hasNewRecords is set if that includes records of packets.
+	hasNewRecords bool
+	pending       []pendingPremise
 	// usedCounts has, for each grant, how many of its first IDs may have been used.
 	usedCounts []uint32
 	earlyEnd   earlyEnd
@@ -135,7 +137,18 @@ func (t *Tracer) computeReviewTime() time.Duration {
 		}
 		return max(r.time, t.loss.roundTime, t.ending.closeTime) + timing.awaitedReviewInterval
 	case t.phase == marking && r.time >= t.loss.roundTime && !t.mayRegainIDs():
+		if t.isReadingLinks() {
+			return r.time + timing.readingReviewInterval
+		}
 		return r.time + timing.markingReviewInterval
+	case t.phase == proving && r.time > t.ending.closeTime && len(r.pending) > 0 && !r.hasNewRecords && t.isReadingLinks():
+		dueTime := r.time + timing.readingReviewInterval
+		for _, premise := range r.pending {
+			if premise.dueTime > r.time-timing.answerTimeout {
+				dueTime = min(dueTime, premise.dueTime)
+			}
+		}
+		return dueTime
 	}
 	return t.now
 }

@@ -65,6 +65,8 @@ var timing = struct {
 	// The evidence is analyzed at most every markingReviewInterval while marking goes on, and every awaitedReviewInterval
 	// while requested watermarks are missing.
 	markingReviewInterval, awaitedReviewInterval time.Duration
+	// The periodic readings of a link are analyzed together, every readingReviewInterval.
+	readingReviewInterval time.Duration
 	// The last packet gets lastPacketMargin to cross the path. driftMargin covers the rate error between a clock sample
 	// and the watermark that follows it, and clockMargin the uncertainty of an older sample.
 	lastPacketMargin, driftMargin, clockMargin time.Duration
@@ -116,7 +118,7 @@ var timing = struct {
 	lastingLossTime: 5 * time.Second, recentLossTime: 3 * time.Second, sparseLossTime: 10 * time.Second, lossGapTime: 700 * time.Millisecond,
 	minRoundInterval: 1500 * time.Millisecond, lossPollInterval: time.Second, lossRiseTimeout: 2 * time.Second,
 
-	markingReviewInterval: 500 * time.Millisecond, awaitedReviewInterval: 900 * time.Millisecond,
+	markingReviewInterval: 500 * time.Millisecond, awaitedReviewInterval: 900 * time.Millisecond, readingReviewInterval: 1500 * time.Millisecond,
 	lastPacketMargin: 20 * time.Millisecond, driftMargin: time.Millisecond, clockMargin: 150 * time.Millisecond,
 	pathTimeout: 2 * time.Second, secondDriverEndDelay: 3 * time.Second,
 	cancelTimeout: 1500 * time.Millisecond, linkCancelTimeout: 15 * time.Second,

@@ -239,7 +239,7 @@ func (t *Tracer) HandleBatch(now time.Duration, switchID string, batch *pb.Recor
 	if s == nil {
 		return nil
 	}
-	t.review.isStale = true
+	t.review.isStale, t.review.hasNewRecords = true, t.review.hasNewRecords || len(batch.GetPacketIds()) > 0
 	if delay := s.acceptBatch(t.now, batch); delay >= timing.answerTimeout && t.review.backlogEnd == 0 {
 		t.review.backlogStart, t.review.backlogEnd = t.now, t.now+min(delay, timing.maxBacklogWait)
 	}

@@ -96,6 +96,11 @@ func (t *Tracer) watchLateArrivals() {
 	}
 }
 
+// isReadingLinks reports whether the ends of a link may be read several times a second.
+func (t *Tracer) isReadingLinks() bool {
+	return len(t.countedLinks) > 0 || len(t.log.ListReadingRequests()) > 0
+}
+
 // computeCountingEnd returns until when the verdict waits for the counts of link. Marking must have ended.
 func (t *Tracer) computeCountingEnd(link *countedLink) time.Duration {
 	return min(max(t.ending.closeTime, link.growthTime)+timing.uncountedLinkTimeout, t.computeDueTime()-timing.answerTimeout)
