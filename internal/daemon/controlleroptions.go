@@ -65,7 +65,7 @@ func (o *controllerOptions) register(command *cobra.Command) {
 	flags.DurationVar(&o.limits.MaxDeadline, "max-deadline", defaults.MaxDeadline, "longest deadline of one trace")
 	flags.IntVar(&o.limits.MaxRunningTraces, "max-running-traces", defaults.MaxRunningTraces, "most traces without a verdict")
 	flags.IntVar(&o.limits.MaxRunningTracesPerTenant, "max-running-traces-per-tenant", defaults.MaxRunningTracesPerTenant, "most traces without a verdict for one tenant")
-	flags.DurationVar(&o.limits.TransitBound, "transit-bound", defaults.TransitBound, "time within which the underlay delivers a packet or never does")
+	flags.DurationVar(&o.limits.TransitBound, "transit-bound", defaults.TransitBound, "usual limit on a link's delay; a verdict assumes delivery within it plus 4s, or never")
 	flags.DurationVar(&o.limits.AttachmentPeriod, "attachment-period", defaults.AttachmentPeriod, "how long late records are attached after a verdict")
 	flags.DurationVar(&o.switchDownAfter, "switch-down-after", ownership.DefaultSwitchDownAfter, "how long every attempt to reach a switch must fail before traces stop waiting for it")
 

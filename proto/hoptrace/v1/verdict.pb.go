@@ -98,7 +98,7 @@ const (
 	InconclusiveReason_clock_uncertain InconclusiveReason = 11
 	// The store was restored from a backup in which the trace was still running.
 	InconclusiveReason_store_restored InconclusiveReason = 12
-	// No marked packet crossed a link, and these vanished on it before a counter could tell lost packets from lost marks.
+	// These packets vanished on a link, and no counter could tell lost packets from lost marks.
 	InconclusiveReason_mark_unverified InconclusiveReason = 13
 	// No marked packet was lost, but the flow counters show that other packets of the flow were. The cause's switch_id,
 	// and its last_seen_switch_id for a link, say where most are missing. Counters name no hop.
@@ -510,7 +510,7 @@ type DirectionResult struct {
 	LostCount      uint32 `protobuf:"varint,6,opt,name=lost_count,json=lostCount,proto3" json:"lost_count,omitempty"`
 	// Packets whose fate is not proven, including granted IDs that may not have been used.
 	UnprovenCount uint32 `protobuf:"varint,7,opt,name=unproven_count,json=unprovenCount,proto3" json:"unproven_count,omitempty"`
-	// Packets of discovery grants that met an unarmed hop and are not proven lost. They are not part of the sample.
+	// Packets of discovery grants that met an unarmed or restarted hop, or precede sample_restart, and are not proven lost. They are not part of the sample.
 	// IDs that left the sample and may never have been used are in packet_groups only.
 	DiscoveryCount uint32 `protobuf:"varint,8,opt,name=discovery_count,json=discoveryCount,proto3" json:"discovery_count,omitempty"`
 	// With no_loss: independent loss at this rate or more would have shown with 95% probability.
