@@ -1,6 +1,7 @@
 package ovs_test
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/agent/conformance"
 	"github.com/curiocloud/hoptrace/internal/expectedfailure"
+	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/mark"
 )
 
@@ -73,6 +75,53 @@ func TestMarkedPacketsUseTheFlowCache(t *testing.T) {
 	expectedfailure.Run(t, "each marked packet delays the packets behind it in Open vSwitch", func(t testing.TB) {
 		if missCount >= packetCount {
 			t.Errorf("%d marked packets caused %d cache misses, expected fewer", packetCount, missCount)
+		}
+	})
+}
+
+func TestEthernetProbeNeverReachesAGuestAfterARestart(t *testing.T) {
+	t.Parallel()
+	f, later := startWithKilledAgent(t), conformance.ToPort.BuildFrame(2)
+	isProbeDelivered := func() bool {
+		requireSuccess(t, f.SendFromTunnel(mark.Mark{Tag: 1, HopIndex: 1, Probe: true}.Append(nil), conformance.ToPort.BuildFrame(1)), f.SendFromTunnel(nil, later))
+		const payloadOffset = packet.EthernetHeaderSize + 28
+		return !slices.Equal(f.receiveOutput(t).Frame[payloadOffset:], later[payloadOffset:])
+	}
+	if isProbeDelivered() {
+		t.Fatal("the guest received a probe before the restart")
+	}
+	requireSuccess(t, f.Restart())
+	isDelivered := isProbeDelivered()
+	expectedfailure.Run(t, "from a restart of Open vSwitch until its agent has connected, probes reach the guest", func(t testing.TB) {
+		if isDelivered {
+			t.Error("the guest received the probe, expected only the packet after it")
+		}
+	})
+}
+
+func TestMarkDropsNoPacketIfTheMTUFallsWithoutAnAgent(t *testing.T) {
+	t.Parallel()
+	const linkMTU, largestSize = 1400, 1400 - 50
+	f := startWithKilledAgent(t)
+	// The rig has one link for both directions, so a rule stands for the MTU of the way out.
+	_, err := f.Peers.Run(nil, "nft", fmt.Sprintf("table ip link { chain mtu { type filter hook input priority 0; ip length > %d drop; }; }", linkMTU))
+	requireSuccess(t, err)
+	isForwarded := func(encodedMark []byte) bool {
+		largest := packet.Build(nil, &packet.Template{Flow: conformance.ToTunnel.GetFlow(), Size: largestSize})
+		requireSuccess(t, f.SendFromTunnel(encodedMark, largest), f.SendFromTunnel(nil, conformance.ToTunnel.BuildFrame(1)))
+		if len(f.receiveOutput(t).Frame) < largestSize {
+			return false
+		}
+		f.receiveOutput(t)
+		return true
+	}
+	if !isForwarded(nil) {
+		t.Fatal("the largest packet was dropped without a mark")
+	}
+	isMarkedForwarded := isForwarded(mark.Mark{Tag: 1, HopIndex: 1}.Append(nil))
+	expectedfailure.Run(t, "Open vSwitch drops a marked packet that exceeds the next link's MTU", func(t testing.TB) {
+		if !isMarkedForwarded {
+			t.Error("the marked packet was dropped, expected it to be forwarded as without its mark")
 		}
 	})
 }

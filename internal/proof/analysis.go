@@ -156,7 +156,7 @@ func (a *Analysis) addUnrecordedIDs(sample *Sample, recorded packetset.Set) {
 			switch packetID := int(grant.GetPacketIds().GetFirst() + offset); {
 			case recorded.Contains(packetID):
 				a.UnusedCounts[grantIndex] = 0
-			case grantedCounts[key]+offset < sampler.GetMarkedCount():
+			case grantedCounts[key]+offset < sampler.GetMarkedCount() || packetset.Set(a.Evidence.GetReplyCoverage().GetForeignPacketIds()).Contains(packetID):
 				used.add(packetID)
 			case !fact.IsClosed(sampler.GetState()) && !epoch.GetIsComplete():
 				undecided.add(packetID)

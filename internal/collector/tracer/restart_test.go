@@ -74,6 +74,25 @@ func TestRestartOnAHealthyPath(t *testing.T) {
 	}
 }
 
+// The epoch decides when an agent flushes, and a flush just before the restart would leave no record to lose.
+func TestLostFinalRecordsWithholdNoLossInEveryEpoch(t *testing.T) {
+	const restartTime = 29*time.Second + flowInterval/2
+	for _, switchIndex := range []int{0, 5} {
+		for offset := range 20 {
+			n := newNetwork(t, offset%2 == 0)
+			for range 4340 + offset/2 {
+				n.newEpoch()
+			}
+			n.AfterFunc(restartTime-time.Second, func() { n.holdEnd = restartTime + time.Second })
+			n.switches[switchIndex].scheduleRestart(restartTime, 6*time.Second, agent.Config{ArmPerTrace: offset%2 != 0}, false)
+			n.run()
+			if actual, expected := describe(n.verdict), fmt.Sprint("inconclusive hop_restarted s", switchIndex); actual != expected {
+				t.Errorf("offset %d: verdict = %q, expected %q", offset, actual, expected)
+			}
+		}
+	}
+}
+
 // The packets that the first hop marked just before its restart are known from its own records alone.
 func TestLossBeforeARestartOfTheFirstHopIsNotHidden(t *testing.T) {
 	n := newNetwork(t, true)

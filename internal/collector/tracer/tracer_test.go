@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -38,11 +37,11 @@ func TestTraceReachesItsVerdict(t *testing.T) {
 	}{
 		{"healthy", "no_loss", func(*network) {}, 32 * time.Second, 300, 300, 0},
 		{"total denial ends early", "denied at_hop s3", func(n *network) { n.switches[3].denies = true }, 9 * time.Second, 66, 90, 0},
-		{"total loss on a link ends early", "dropped before_hop s3", func(n *network) { n.switches[2].losesOnLink = true }, 11500*time.Millisecond + proof.LateArrivalMargin, 66, 90, 0},
+		{"total loss on a link ends early", "dropped before_hop s3", func(n *network) { n.switches[2].losesOnLink = true }, 14500 * time.Millisecond, 66, 90, 0},
 		{"stripped marks", "inconclusive mark_lost s3", func(n *network) { n.switches[2].stripsOnLink = true }, 11 * time.Second, 66, 90, 0},
 		{"loss that starts late", "dropped before_hop s2", func(n *network) {
 			n.AfterFunc(25*time.Second, func() { n.switches[1].losesOnLink = true })
-		}, 33*time.Second + proof.LateArrivalMargin, 300, 300, 0},
+		}, 37 * time.Second, 300, 300, 0},
 		{"refusal at the last hop", "inconclusive hop_not_armed s5", func(n *network) { n.switches[5].refuses = true }, 66 * time.Second, 300, 300, 0},
 		{"unreachable last hop", "inconclusive hop_unreachable s5", func(n *network) { n.switches[5].isUnreachable = true }, 62 * time.Second, 300, 300, 0},
 		{"late records of a middle hop", "no_loss", func(n *network) {

@@ -188,7 +188,7 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 // isBypassed reports whether the flow had packets during the trace, and none entered at hop while that sampled.
 func (c *traceCheck) isBypassed(hop *hopTruth) bool {
 	flows := c.index.ListFlowCounts(c.trace, false)
-	return !c.isFlowCounted() || flows.Sum(history.CoverPeriods(c.submitTime, c.readableTime), ledger.Entered, "", "") > 0 &&
+	return len(c.trace.Flows) == 0 || !c.trace.Flows[0].IsCounted || flows.Sum(history.CoverPeriods(c.submitTime, c.readableTime), ledger.Entered, "", "") > 0 &&
 		!slices.ContainsFunc(hop.listSampledSpans(c.readableTime), func(span history.Span) bool { return flows.Sum(span, ledger.Entered, hop.SwitchID, "") > 0 })
 }
 
