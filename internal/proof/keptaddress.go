@@ -11,13 +11,16 @@ import (
 const minSeparateLossCount = 4
 
 // hasReceiverKeptAddress reports whether the packets vanished between marks of their connection that reached the receiver,
-// in at least minSeparateLossCount separate runs.
+// in at least minSeparateLossCount separate runs, and its NIC has discarded as many packets since they left.
 func (q *packetQuestion) hasReceiverKeptAddress() bool {
 	if check := q.last.GetMarkCheck(); !q.UsesFormat4Rules() || q.last.GetFlowsDiffer() ||
 		(check != pb.MarkCheck_counts_balance && check != pb.MarkCheck_link_carries_marks) {
 		return false
 	}
-	leave := q.GetEvent(q.last)
+	leave, watermark := q.GetEvent(q.last), q.receiverEpoch.GetWatermark()
+	if watermark.GetReceiveDropCount() == 0 || q.receiverEpoch.NewTime(watermark.GetLastReceiveDropTime()).Precedes(q.transit.Start) {
+		return false
+	}
 	var sent, received packetset.Set
 	for _, trail := range q.Evidence.GetTrails() {
 		index := slices.IndexFunc(trail.GetSteps(), func(step *pb.Step) bool {
@@ -46,5 +49,5 @@ func (q *packetQuestion) hasReceiverKeptAddress() bool {
 		}
 		wasReceived = isReceived
 	}
-	return runCount > minSeparateLossCount
+	return runCount > minSeparateLossCount && watermark.GetReceiveDropCount() >= uint64(sent.Count()-received.Count())
 }

@@ -6,6 +6,8 @@
 
 **Cause.** A link is named only if every switch that may have taken over the receiver's address saw nothing, and a dead one cannot say so.
 
-**Fix.** A takeover moves all packets for the address. If one connection's marks vanish in 4 or more separate runs, each between marks that the receiver logged, an unreachable switch is not waited for. That adds an assumption: an address does not move to a silent switch and back 4 times within one sample. A dead link stays unnamed, because its evidence equals that of a takeover.
+**Fix.** Partial. An unreachable switch is not waited for if the receiver's NIC discarded at least as many packets, and one connection's marks vanished in 4 or more separate runs between marks that the receiver logged. Other links stay unnamed, because their evidence equals that of takeovers.
 
-**Tests.** `TestLinkIsNamedBesideAStandbyThatIsDown`, `TestBriefTakeoverByASilentStandbyNamesNoLink`.
+**Attempts.** The separate runs alone were first taken as proof. An independent, model-run test then had a lossless link named in 9 of 9 traces, with an address that flapped to a standby whose agent was unreachable.
+
+**Tests.** `TestLinkIsNamedBesideAStandbyThatIsDown`, `TestBriefTakeoverByASilentStandbyNamesNoLink`, and the reproducer `flapping-standby-blames-link`.

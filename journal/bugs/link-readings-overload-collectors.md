@@ -6,6 +6,6 @@
 
 **Cause.** Both ends of a lossy link are read several times a second, and each reading caused an analysis of all evidence: 12.5 for an average trace. Late early ends then left more traces running. Part of the misses has [another cause](dead-router-voids-lossy-links.md).
 
-**Fix.** Partial. Readings without new records are analyzed together, every 1.5 s or when a premise is due. At a scale of 0.12 on a busy machine, one run each, both fixes together raised the conclusive share from 83.7 to 98.1%, and lowered the collectors' load from 2.7 to 1.5 cores.
+**Fix.** Partial. Readings without new records are analyzed together, every 1.5 s or when a premise is due. At a scale of 0.12 on a busy machine, one run each, this and the first, wider fix of that cause raised the conclusive share from 83.7 to 98.1%, and lowered the collectors' load from 2.7 to 1.5 cores.
 
 **Tests.** `hoptrace-lab run incident`. No test in CI counts the analyses.

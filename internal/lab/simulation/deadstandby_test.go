@@ -12,15 +12,15 @@ func TestLinkIsNamedBesideAStandbyThatIsDown(t *testing.T) {
 	getOutcome := func(seed int, fault string) pb.Outcome {
 		result, _ := runScript(t, fmt.Sprintf("settings seed=%d arm_ahead\nflow packets_per_second=50\n", seed)+
 			" stage switch_ids=a\n stage switch_ids=b standby_id=standby\n stage switch_ids=c\n"+defaultTraceLine+
-			"tracer-fault kind=partition switches=standby id=dead\nnetwork-fault id=link switch_id=a on_link "+fault)
+			"tracer-fault kind=partition switches=standby id=dead\nnetwork-fault id=link "+fault)
 		return result.GetOutcome()
 	}
 	for seed := range 5 {
-		if outcome := getOutcome(seed, "kind=drop probability=0.3"); outcome != pb.Outcome_dropped {
-			t.Errorf("seed %d: a lossy link gives %s, expected dropped", seed, outcome)
+		if outcome := getOutcome(seed, "kind=exhaust_queue switch_id=b queue=receive probability=0.3"); outcome != pb.Outcome_dropped {
+			t.Errorf("seed %d: an overflowing receiver gives %s, expected dropped", seed, outcome)
 		}
 	}
-	outcome := getOutcome(1, "kind=drop")
+	outcome := getOutcome(1, "kind=drop switch_id=a on_link")
 	expectedfailure.Run(t, "a dead link gives the evidence of a takeover by the silent switch", func(t testing.TB) {
 		if outcome != pb.Outcome_dropped {
 			t.Errorf("a dead link gives %s, expected dropped", outcome)
