@@ -116,7 +116,8 @@ func (s *summarizer) excludeForeignReplies() {
 			(len(own.tracedReplies) > 0 && !origin.GetFollowsDeliveries() && proof.HasWildcard(origin.GetSelector()))
 		// A predicted selector marks before any request. Until the first, its packets are no replies.
 		requestTime, hasRequest := own.firstDeliveryTimes[deliveryPort{records[0].epochIndex, origin.GetPort()}]
-		lacksRequest := origin.GetIsPredicted() && !origin.GetFollowsDeliveries() && (!hasRequest || records[0].time < requestTime)
+		lacksRequest := origin.GetIsPredicted() && !origin.GetFollowsDeliveries() &&
+			(!hasRequest || (records[0].time < requestTime && !s.opensExchange(packetID, requestTime)))
 		// A selector without ports also matches the flows that the server starts.
 		lacksRequest = lacksRequest || !origin.GetFollowsDeliveries() && first.Protocol.HasPorts() && !s.log.traits[records[len(records)-1].eventIndex].isDelivery &&
 			origin.GetSelector().GetSourcePort() == 0 && origin.GetSelector().GetDestinationPort() == 0 && !own.services[netip.AddrPortFrom(first.Source, first.SourcePort)]
@@ -125,6 +126,22 @@ func (s *summarizer) excludeForeignReplies() {
 		}
 	}
 	s.evidence.ReplyCoverage.ForeignPacketIds = foreignIDs
+}
+
+// opensExchange reports whether packetID, marked before the first request came at requestTime, was delivered on the one
+// connection of its origin, which has marked replies since.
+func (s *summarizer) opensExchange(packetID int, requestTime int64) bool {
+	grant, records := fact.FindGrant(s.evidence.GetGrants(), packetID), s.packets[packetID]
+	if selector := s.getOrigin(grant).GetSelector(); proof.HasWildcard(selector) || selector.GetSourcePort() == 0 ||
+		!proof.IsDelivery(s.log.events[records[len(records)-1].eventIndex]) {
+		return false
+	}
+	for laterID, later := range s.listPackets {
+		if first := s.packets[laterID][0]; later.GetOriginIndex() == grant.GetOriginIndex() && first.epochIndex == records[0].epochIndex && first.time >= requestTime {
+			return true
+		}
+	}
+	return false
 }
 
 type deliveryPort struct {
