@@ -195,10 +195,23 @@ func (t *Tracer) chooseCounterLimit(direction pb.Direction) uint32 {
 		case link.liveTime == unset:
 			return third
 		case t.now < t.computeFirstProofTime(link):
-			limit = 2 * third
+			limit = max(3*third, t.countAssuredMarks(direction)) - third
 		}
 	}
 	return limit
+}
+
+// countAssuredMarks returns the part of the cap that an origin of direction gets however many packets the others have.
+func (t *Tracer) countAssuredMarks(direction pb.Direction) uint32 {
+	switch packetCap := t.plan.GetPacketCap(); {
+	case len(t.plan.GetOrigins()) > 1 || direction == pb.Direction_reply:
+		// Any number of origins may share it.
+		return 0
+	case t.plan.GetTraceReplies():
+		return packetCap / 3
+	default:
+		return packetCap
+	}
 }
 
 // hasPendingCounter reports whether a receive counter of s is not known to be live.
