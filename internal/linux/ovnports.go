@@ -66,10 +66,16 @@ func (d *datapath) recordPortDrops(v *visit) {
 	}
 	packet.Time, packet.FlowCounter = v.lastEventTime, agent.FlowCounter{}
 	for key, explanation := range v.portDrops {
-		if index := d.findUnreachedPort(v, key); index != 0 && d.isOlderThanVisit(&explanation, v) {
-			d.tracer.DiscardAtPort(v.logged, d.getPortName(index, ""), explanation.Drop, &packet)
-		} else if index != 0 {
+		// A port without an interface, such as a localnet port, leads out of the logical switch.
+		index, isExternal := d.findUnreachedPort(v, key), d.view.Load().findOVNPort(key) == 0
+		switch {
+		case index == 0 && !isExternal:
+		case !d.isOlderThanVisit(&explanation, v):
 			isProven = false
+		case isExternal:
+			d.tracer.DiscardAtPort(v.logged, agent.ExternalPortName, explanation.Drop, &packet)
+		default:
+			d.tracer.DiscardAtPort(v.logged, d.getPortName(index, ""), explanation.Drop, &packet)
 		}
 	}
 	if v.areCopiesRecorded = isProven; !isProven {
