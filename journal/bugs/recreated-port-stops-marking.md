@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Open.** After the destination's port is created again, the collector opens no new sampler for the replies at a Linux agent. No fix was tried. `connectors/recreated-destination-port-hides-denial` is expected to fail.
+**The destination's port.** After it was created again, the collector opened no new sampler for the replies at a Linux agent. It now does when the port returns, which `connectors/recreated-destination-port-hides-denial` shows.
