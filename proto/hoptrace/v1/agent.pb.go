@@ -332,9 +332,12 @@ type Sampler struct {
 	// the traced flow reversed, before any translation. It is set only for an agent with HopStatus.follows_deliveries.
 	FollowsDeliveries bool `protobuf:"varint,20,opt,name=follows_deliveries,json=followsDeliveries,proto3" json:"follows_deliveries,omitempty"`
 	// The sampler never gets a grant, and only its matched_count is used.
-	CountsOnly    bool `protobuf:"varint,62,opt,name=counts_only,json=countsOnly,proto3" json:"counts_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CountsOnly bool `protobuf:"varint,62,opt,name=counts_only,json=countsOnly,proto3" json:"counts_only,omitempty"`
+	// A packet matches only once a marked packet of the trace has left for port. For an ICMP echo message, that must have had
+	// its identifier and the opposite type. An agent without HopStatus.tracks_requests ignores it.
+	RequiresRequest bool `protobuf:"varint,63,opt,name=requires_request,json=requiresRequest,proto3" json:"requires_request,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Sampler) Reset() {
@@ -496,6 +499,13 @@ func (x *Sampler) GetFollowsDeliveries() bool {
 func (x *Sampler) GetCountsOnly() bool {
 	if x != nil {
 		return x.CountsOnly
+	}
+	return false
+}
+
+func (x *Sampler) GetRequiresRequest() bool {
+	if x != nil {
+		return x.RequiresRequest
 	}
 	return false
 }
@@ -744,6 +754,8 @@ type HopStatus struct {
 	FollowsDeliveries bool `protobuf:"varint,30,opt,name=follows_deliveries,json=followsDeliveries,proto3" json:"follows_deliveries,omitempty"`
 	// The agent supports address prefixes in Counter.flows.
 	CountsPrefixes bool `protobuf:"varint,55,opt,name=counts_prefixes,json=countsPrefixes,proto3" json:"counts_prefixes,omitempty"`
+	// The agent supports Sampler.requires_request.
+	TracksRequests bool `protobuf:"varint,63,opt,name=tracks_requests,json=tracksRequests,proto3" json:"tracks_requests,omitempty"`
 	// The switches that marked packets have left for.
 	NextSwitchIds []string `protobuf:"bytes,16,rep,name=next_switch_ids,json=nextSwitchIds,proto3" json:"next_switch_ids,omitempty"`
 	// A marked packet has left for a port.
@@ -930,6 +942,13 @@ func (x *HopStatus) GetFollowsDeliveries() bool {
 func (x *HopStatus) GetCountsPrefixes() bool {
 	if x != nil {
 		return x.CountsPrefixes
+	}
+	return false
+}
+
+func (x *HopStatus) GetTracksRequests() bool {
+	if x != nil {
+		return x.TracksRequests
 	}
 	return false
 }
@@ -1170,7 +1189,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	" \x03(\v2\x14.hoptrace.v1.CounterR\bcounters\x12-\n" +
 	"\x12reports_deliveries\x18\v \x01(\bR\x11reportsDeliveries\x12-\n" +
 	"\x12reports_departures\x18\r \x01(\bR\x11reportsDepartures\x12!\n" +
-	"\frecord_limit\x18\f \x01(\rR\vrecordLimitJ\x04\b(\x10)\"\xcb\x05\n" +
+	"\frecord_limit\x18\f \x01(\rR\vrecordLimitJ\x04\b(\x10)\"\xf6\x05\n" +
 	"\aSampler\x12\x1d\n" +
 	"\n" +
 	"sampler_id\x18\x01 \x01(\x06R\tsamplerId\x12\x12\n" +
@@ -1196,7 +1215,8 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x10first_mark_delay\x18\x11 \x01(\x03H\x01R\x0efirstMarkDelay\x88\x01\x01\x12-\n" +
 	"\x12follows_deliveries\x18\x14 \x01(\bR\x11followsDeliveries\x12\x1f\n" +
 	"\vcounts_only\x18> \x01(\bR\n" +
-	"countsOnlyB\r\n" +
+	"countsOnly\x12)\n" +
+	"\x10requires_request\x18? \x01(\bR\x0frequiresRequestB\r\n" +
 	"\v_mark_limitB\x13\n" +
 	"\x11_first_mark_delay\"\xb3\x01\n" +
 	"\aCounter\x12\x12\n" +
@@ -1214,7 +1234,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x123\n" +
 	"\x13stored_record_count\x18\x02 \x01(\rH\x00R\x11storedRecordCount\x88\x01\x01\x12!\n" +
 	"\fstored_epoch\x18\x03 \x01(\x06R\vstoredEpochB\x16\n" +
-	"\x14_stored_record_count\"\xf2\b\n" +
+	"\x14_stored_record_count\"\x9b\t\n" +
 	"\tHopStatus\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +
@@ -1239,7 +1259,8 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\fended_epochs\x18\x15 \x03(\v2\x17.hoptrace.v1.EndedEpochR\vendedEpochs\x12)\n" +
 	"\x10protocol_version\x18\x18 \x01(\rR\x0fprotocolVersion\x12-\n" +
 	"\x12follows_deliveries\x18\x1e \x01(\bR\x11followsDeliveries\x12'\n" +
-	"\x0fcounts_prefixes\x187 \x01(\bR\x0ecountsPrefixes\x12&\n" +
+	"\x0fcounts_prefixes\x187 \x01(\bR\x0ecountsPrefixes\x12'\n" +
+	"\x0ftracks_requests\x18? \x01(\bR\x0etracksRequests\x12&\n" +
 	"\x0fnext_switch_ids\x18\x10 \x03(\tR\rnextSwitchIds\x12#\n" +
 	"\rhas_delivered\x18\x11 \x01(\bR\fhasDelivered\x12#\n" +
 	"\rsuspects_loss\x18\x12 \x01(\bR\fsuspectsLoss\x12,\n" +
