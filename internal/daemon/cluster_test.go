@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -116,9 +117,20 @@ func (c *testCluster) joinAddresses(port int) string {
 	return strings.Join(addresses, ",")
 }
 
-// defineNode gives the node a random loopback address, so that concurrent tests can use equal ports.
+// hostCount counts the addresses that allocateHost has returned. firstHostIndex is random, for concurrent test processes.
+var (
+	hostCount      atomic.Int64
+	firstHostIndex = rand.Int64N(254 * 254 * 254)
+)
+
+// allocateHost returns a loopback address that no other node of this process has, so that concurrent tests can use equal ports.
+func allocateHost() string {
+	index := firstHostIndex + hostCount.Add(1)
+	return fmt.Sprintf("127.%d.%d.%d", 1+index/(254*254)%254, 1+index/254%254, 1+index%254)
+}
+
 func (c *testCluster) defineNode(role, name string) *testNode {
-	node := &testNode{cluster: c, name: name, host: fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))}
+	node := &testNode{cluster: c, name: name, host: allocateHost()}
 	issueCommand := fmt.Sprintf("certs issue --ca-directory ca --role %s --name %s --output-directory %s", role, name, name)
 	if role == "controller" {
 		issueCommand += " --host " + node.host + "," + balancerHost
