@@ -50,7 +50,7 @@ type importOptions struct{ isDryRun, allowsRemoval bool }
 func addImportFlags(command *cobra.Command) *importOptions {
 	options := &importOptions{}
 	command.Flags().BoolVar(&options.isDryRun, "dry-run", false, "check the entries and count what would change, without importing them")
-	command.Flags().BoolVar(&options.allowsRemoval, "allow-removal", false, "import even if that removes more than 10% of the switches, networks or NICs")
+	command.Flags().BoolVar(&options.allowsRemoval, "allow-removal", false, "import even if that removes more than 10% of the switches, networks or NICs, and more than one or the last")
 	return options
 }
 

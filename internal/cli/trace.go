@@ -49,7 +49,7 @@ func addSubmitFlags(command *cobra.Command) *submitOptions {
 	set.Uint32Var(&options.packetCap, "packet-cap", 0, "most packets to mark, in both directions together (default: the controller's)")
 	set.Float64Var(&options.rate, "rate", 0, "most marks per second (default: the controller's, or the cap spread over --window)")
 	set.DurationVar(&options.window, "window", 0, "how long packets are marked (default: the controller's)")
-	set.DurationVar(&options.deadline, "deadline", 0, "time after which the verdict is given, proven or not (default: the controller's)")
+	set.DurationVar(&options.deadline, "deadline", 0, "time after which the verdict is given, proven or not; up to 5s later if its collector fails (default: the controller's)")
 	set.StringVar(&options.note, "note", "", "free text stored with the trace, such as a ticket number")
 	set.StringVar(&options.idempotencyKey, "idempotency-key", "", "repeating the command with this `key` returns the same trace")
 	set.BoolVar(&options.noWait, "no-wait", false, "return once the trace is acknowledged")

@@ -62,14 +62,27 @@ func ListFacts(trace *pb.Trace) []Fact {
 	}
 	wait := max(0, trace.GetVerdictTime().AsTime().Sub(trace.GetSubmitTime().AsTime()))
 	addFact("Ended", "after "+FormatDuration(wait)+prefixIfSet(": ", endCauseWording[verdict.GetEndCause()]))
-	if bound := verdict.GetTransitBound().AsDuration(); bound > 0 {
-		addFact("Assumes", "the underlay delivers a packet within "+FormatDuration(bound)+" (the transit bound) or never")
-	}
+	addFact("Assumes", describeAssumedDelay(verdict))
 	if trace.GetEvidenceExpired() {
 		addFact("Evidence", "removed at the end of its retention")
 	}
 	addFact("Late records", describeLateRecords(trace))
 	return facts
+}
+
+// describeAssumedDelay gives the arrival_timeout of a named link, and otherwise the transit bound.
+func describeAssumedDelay(verdict *pb.Verdict) string {
+	for _, direction := range verdict.GetDirections() {
+		for _, site := range direction.GetLossSites() {
+			if timeout := site.GetArrivalTimeout(); timeout != nil {
+				return "the underlay delivers a packet within " + FormatDuration(timeout.AsDuration()) + " or never"
+			}
+		}
+	}
+	if bound := verdict.GetTransitBound().AsDuration(); bound > 0 {
+		return "the underlay delivers a packet within " + FormatDuration(bound) + " (the transit bound) or never"
+	}
+	return ""
 }
 
 func describeLateRecords(trace *pb.Trace) string {

@@ -863,7 +863,7 @@ type ListTracesRequest struct {
 	Vm        string                 `protobuf:"bytes,3,opt,name=vm,proto3" json:"vm,omitempty"`
 	Tenant    string                 `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Outcome   Outcome                `protobuf:"varint,5,opt,name=outcome,proto3,enum=hoptrace.v1.Outcome" json:"outcome,omitempty"`
-	// Traces whose verdict names this switch in a loss site.
+	// Traces that have this switch in a loss site, in a cause of hop_unreachable, hop_stalled or unsampled_loss, or that wait for it.
 	SwitchId    string                 `protobuf:"bytes,6,opt,name=switch_id,json=switchId,proto3" json:"switch_id,omitempty"`
 	Submitter   string                 `protobuf:"bytes,7,opt,name=submitter,proto3" json:"submitter,omitempty"`
 	Since       *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=since,proto3" json:"since,omitempty"`

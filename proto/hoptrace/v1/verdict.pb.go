@@ -412,7 +412,7 @@ type Verdict struct {
 	EndCause   EndCause           `protobuf:"varint,5,opt,name=end_cause,json=endCause,proto3,enum=hoptrace.v1.EndCause" json:"end_cause,omitempty"`
 	// The packets were synthetic.
 	Probe bool `protobuf:"varint,6,opt,name=probe,proto3" json:"probe,omitempty"`
-	// The verdict assumes that the underlay delivers a packet within this time or never.
+	// The usual limit on a link's delay. A link is named only after LossSite.arrival_timeout, which is longer.
 	TransitBound  *durationpb.Duration `protobuf:"bytes,7,opt,name=transit_bound,json=transitBound,proto3" json:"transit_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
