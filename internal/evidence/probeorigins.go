@@ -3,42 +3,40 @@ package evidence
 import (
 	"slices"
 
-	"github.com/curiocloud/hoptrace/internal/fact"
-	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// findBypassedOrigins lists the origins of probes at which none of the connection's own packets entered, while they did at another.
+// minTenantCounterID is above the indexes of origins and below MinReplyCounterID. Such a counter has the trace's own
+// selector, so the evidence keeps its status.
+const minTenantCounterID = 1 << 62
+
+// ComputeTenantCounterID returns the ID of the sampler that counts the tenant's packets at the origin of probes with originIndex.
+func ComputeTenantCounterID(originIndex int) uint64 { return minTenantCounterID | uint64(originIndex) }
+
+// findBypassedOrigins lists the origins of probes at which none of the flow's own packets is known to have entered, while some did at another.
 func (s *summarizer) findBypassedOrigins() {
-	origins := s.evidence.GetOrigins()
-	if !s.evidence.GetProbe() || len(origins) < 2 || proof.HasWildcard(origins[0].GetSelector()) {
+	if !s.evidence.GetProbe() {
 		return
 	}
-	type entryCount struct {
-		last *record
-		// tenantCount packets entered between the probes, if isKnown.
-		tenantCount int64
-		isKnown     bool
-	}
-	counts := make([]entryCount, len(origins))
-	for packetID := range s.listPackets {
-		entry, grant := &s.packets[packetID][0], fact.FindGrant(s.evidence.GetGrants(), packetID)
-		if event := s.log.events[entry.eventIndex]; grant == nil || event.GetKind() != pb.EventKind_arrive || event.GetHopIndex() != 0 || entry.counterNumber == 0 {
-			continue
-		}
-		count := &counts[grant.GetOriginIndex()]
-		// The counter includes the probes, so only two with consecutive IDs show the other packets.
-		if last := count.last; last != nil && last.counterNumber == entry.counterNumber && len(s.packets[packetID-1]) > 0 && last == &s.packets[packetID-1][0] {
-			count.tenantCount, count.isKnown = count.tenantCount+subtractCounts(entry.flowCount, last.flowCount)-1, true
-		}
-		count.last = entry
-	}
-	if !slices.ContainsFunc(counts, func(count entryCount) bool { return count.tenantCount > 0 }) {
-		return
-	}
-	for index, count := range counts {
-		if count.isKnown && count.tenantCount == 0 {
-			s.evidence.BypassedOriginIndexes = append(s.evidence.BypassedOriginIndexes, uint32(index))
+	var idleIndexes []uint32
+	for index, origin := range s.evidence.GetOrigins() {
+		if !s.hasTenantPackets(origin.GetSwitchId(), ComputeTenantCounterID(index)) {
+			idleIndexes = append(idleIndexes, uint32(index))
 		}
 	}
+	if len(idleIndexes) < len(s.evidence.GetOrigins()) {
+		s.evidence.BypassedOriginIndexes = idleIndexes
+	}
+}
+
+// hasTenantPackets reports whether the latest status of switchID, or a watermark of any of its epochs, has a match of the sampler with counterID.
+func (s *summarizer) hasTenantPackets(switchID string, counterID uint64) bool {
+	hasMatched := func(sampler *pb.SamplerStatus) bool {
+		return sampler.GetSamplerId() == counterID && sampler.GetMatchedCount() > 0
+	}
+	return slices.ContainsFunc(s.evidence.GetHops(), func(hop *pb.HopEvidence) bool {
+		return hop.GetSwitchId() == switchID && slices.ContainsFunc(hop.GetSamplers(), hasMatched)
+	}) || slices.ContainsFunc(s.evidence.GetEpochs(), func(epoch *pb.EpochEvidence) bool {
+		return epoch.GetSwitchId() == switchID && slices.ContainsFunc(epoch.GetWatermark().GetSamplers(), hasMatched)
+	})
 }

@@ -24,7 +24,15 @@ func NarrowToCovered(interval fact.Interval) (covered fact.Interval, isKnown boo
 func (a *Analysis) FindMarkInterval(steps []*pb.Step) fact.Interval {
 	index := slices.IndexFunc(steps, func(step *pb.Step) bool { return a.GetEpoch(step).Clock.IsKnown() })
 	interval := a.GetInterval(steps[max(0, index)])
-	if span := steps[0].GetTimeSpan(); index > 0 && steps[index].GetTimeSpan() >= span {
+	knownSpan := steps[max(0, index)].GetTimeSpan()
+	for later := index - 1; later > 0 && a.UsesFormat4Rules(); later-- {
+		// A hop without a related clock still shows for how long it held the packets.
+		if from, to := steps[later-1], steps[later]; from.GetEpochIndex() == to.GetEpochIndex() {
+			firstDelay, spanGrowth := to.GetFirstTime()-from.GetFirstTime(), to.GetTimeSpan()-from.GetTimeSpan()
+			interval.Start, interval.End, knownSpan = interval.Start.Add(-firstDelay), interval.End.Add(-firstDelay-spanGrowth), knownSpan-spanGrowth
+		}
+	}
+	if span := steps[0].GetTimeSpan(); index > 0 && knownSpan >= span {
 		interval.End = interval.Start.Add(span)
 	} else if index > 0 {
 		interval.Start = interval.End.Add(-span)

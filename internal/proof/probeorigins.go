@@ -8,7 +8,7 @@ import (
 )
 
 // BypassedOriginDetail is the detail of the cause of probes that were lost on a path which the flow does not take.
-const BypassedOriginDetail = "its probes were lost, but the connection's own packets enter at another first hop"
+const BypassedOriginDetail = "its probes were lost, but the flow's own packets enter at another first hop"
 
 // onFlowPath is the premise of every site that the flow enters where the lost probes did.
 const onFlowPath PremiseName = "OnFlowPath"

@@ -132,7 +132,8 @@ func (t *Tracer) conclude(summary *proof.Prover) bool {
 	if isSettled {
 		writeTime = min(writeTime, t.ending.settleTime+t.computeVerdictDelay())
 	} else if t.ownerLookup.isPending {
-		writeTime = max(writeTime, min(writeTime, t.ownerLookup.startTime)+ownerLookupTimeout)
+		// The record that raised the question may also have made the verdict of a cancelled trace overdue.
+		writeTime = max(writeTime, min(max(writeTime, t.ending.dueTime), t.ownerLookup.startTime)+ownerLookupTimeout)
 	}
 	switch t.wakeAt(writeTime); {
 	case t.now < writeTime:

@@ -1,6 +1,7 @@
 package tracer
 
 import (
+	"slices"
 	"time"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -175,7 +176,7 @@ func (t *Tracer) buildSubscribe(s *session) *pb.Subscribe {
 			request.Samplers = append(request.Samplers, t.buildSampler(o))
 		}
 	}
-	request.Samplers = append(request.Samplers, t.buildReplyCounters(s)...)
+	request.Samplers = slices.Concat(request.Samplers, t.buildReplyCounters(s), t.buildTenantCounters(s))
 	return request
 }
 

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/evidence"
 	"github.com/curiocloud/hoptrace/internal/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -69,6 +70,19 @@ func (t *Tracer) buildSampler(o *origin) *pb.Sampler {
 		}
 	}
 	return sampler
+}
+
+// buildTenantCounters returns the samplers that show whether the flow's own packets enter where s sends probes.
+func (t *Tracer) buildTenantCounters(s *session) (samplers []*pb.Sampler) {
+	for _, o := range t.origins {
+		if t.plan.GetProbe() && o.session == s && !o.isClosed {
+			samplers = append(samplers, &pb.Sampler{
+				SamplerId: evidence.ComputeTenantCounterID(o.index), Port: o.GetPort(), Selector: o.GetSelector(), CountsOnly: true, Stop: o.isStopping,
+				MarksPerSecond: t.plan.GetMarksPerSecond(), Lease: int64(t.deadline - t.now), Window: int64(t.plan.GetWindow().AsDuration()),
+			})
+		}
+	}
+	return samplers
 }
 
 // countDiscoveryIDs returns the IDs with which the current sampler of o searches for the path.

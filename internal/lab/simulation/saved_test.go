@@ -14,8 +14,6 @@ const untrueReasonBug = "several faults at once give an untrue reason"
 
 // openBugs has the saved schedules that still break a promise.
 var openBugs = map[string]string{
-	"no-loss-omits-stall":                   "no_loss omits a stall of the first hop",
-	"cancellation-during-owner-lookup":      "a packet that is delivered just before the verdict of a cancelled trace gives tracer_unavailable",
 	"records-incomplete-after-store-outage": untrueReasonBug,
 }
 
