@@ -49,6 +49,8 @@ type sessionSet struct {
 	addedVoters map[string]map[string]string
 	// voters is pb.Tick.Voters of the last tick.
 	voters map[string]string
+	// storePosition is pb.Tick.StorePosition of the last tick. It shows controllers that their disks have been rolled back.
+	storePosition *pb.StorePosition
 	// tickTime is when a tick last arrived. It is 0 before the first.
 	tickTime time.Duration
 }
@@ -87,7 +89,7 @@ func (c *Collector) noteTick(tick *pb.Tick, address, name string, isConfigured b
 		s.configuredTicks, s.discovered = map[string]receivedTick{}, map[string]*discoveredController{}
 		s.addedVoters = map[string]map[string]string{}
 	}
-	s.addedVoters[name], s.voters = tick.GetAddedVoters(), tick.GetVoters()
+	s.addedVoters[name], s.voters, s.storePosition = tick.GetAddedVoters(), tick.GetVoters(), tick.GetStorePosition()
 	if s.tickTime = now; isConfigured {
 		s.configuredTicks[address] = receivedTick{name, now}
 	}
@@ -192,7 +194,7 @@ func (c *Collector) buildFirstReport(controllerName string) *pb.CollectorReport 
 	report := c.buildStatusReport()
 	c.sessions.mutex.Lock()
 	defer c.sessions.mutex.Unlock()
-	report.AddedVoters = c.sessions.addedVoters[controllerName]
+	report.AddedVoters, report.StorePosition = c.sessions.addedVoters[controllerName], c.sessions.storePosition
 	// No member dials a removed controller, so with an empty disk it would form a second cluster.
 	if _, isVoter := c.sessions.voters[controllerName]; !isVoter && len(c.sessions.voters) > 0 && c.now()-c.sessions.tickTime <= maxTickAge {
 		report.AddedVoters = c.sessions.voters

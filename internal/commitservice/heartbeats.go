@@ -133,6 +133,10 @@ func (s *Service) sendTicksLocked() {
 	if s.config.ListAddedVoters != nil {
 		addedVoters, voters = s.config.ListAddedVoters()
 	}
+	var position *pb.StorePosition
+	if s.config.GetStorePosition != nil {
+		position = s.config.GetStorePosition()
+	}
 	var outages *pb.OutageList
 	if s.membership.GetOwnSequence()%outageTickCount == 0 {
 		outages = s.refreshOutagesLocked()
@@ -142,7 +146,7 @@ func (s *Service) sendTicksLocked() {
 		isPreferred := index >= 0 && len(controllerNames) > 0 && controllerNames[index%len(controllerNames)] == s.config.Name
 		session.unansweredCount++
 		message := session.getMessageLocked()
-		if message.Tick = (&pb.Tick{ControllerAddresses: addresses, IsPreferred: isPreferred, AddedVoters: addedVoters, Voters: voters}); session.subscription != nil {
+		if message.Tick = (&pb.Tick{ControllerAddresses: addresses, IsPreferred: isPreferred, AddedVoters: addedVoters, Voters: voters, StorePosition: position}); session.subscription != nil {
 			message.Outages = cmp.Or(outages, message.Outages)
 		}
 	}

@@ -39,6 +39,8 @@ type Config struct {
 	ListMemberNames func() []string
 	// ListAddedVoters returns pb.Tick.AddedVoters and pb.Tick.Voters. It is nil with an external store.
 	ListAddedVoters func() (added, all map[string]string)
+	// GetStorePosition returns pb.Tick.StorePosition. It is nil with an external store.
+	GetStorePosition func() *pb.StorePosition
 	// GetWallTime defaults to time.Now.
 	GetWallTime func() time.Time
 	Logger      *slog.Logger

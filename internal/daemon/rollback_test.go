@@ -34,6 +34,33 @@ func TestNewTraceAfterAVouchGetsNoLostTracesID(t *testing.T) {
 	cluster.waitForOutput("list --server "+survivor.host+":7443", newID)
 }
 
+func TestOldDisksOfAllControllersRepeatNoID(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 3)
+	cluster.importInventory()
+	restartControllers := func(changeDisk func(dataDirectory string)) {
+		for _, controller := range cluster.controllers {
+			controller.kill()
+		}
+		for _, controller := range cluster.controllers {
+			changeDisk(controller.getDataDirectory())
+			controller.launchEmbedded()
+		}
+		waitUntilReady(cluster.controllers...)
+	}
+	restartControllers(func(dataDirectory string) {
+		testrequire.NoError(t, os.CopyFS(dataDirectory+".old", os.DirFS(dataDirectory)))
+	})
+	lostID := cluster.submitTrace()
+	restartControllers(func(dataDirectory string) {
+		testrequire.NoError(t, os.RemoveAll(dataDirectory))
+		testrequire.NoError(t, os.Rename(dataDirectory+".old", dataDirectory))
+	})
+	if cluster.submitTrace() == lostID {
+		t.Errorf("both traces have the ID %s", lostID)
+	}
+}
+
 func TestOldDiskOfTheOnlyControllerRepeatsNoID(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t, 1)

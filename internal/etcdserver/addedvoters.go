@@ -98,8 +98,12 @@ func (s *Server) readFirstReport(ctx context.Context, rawConnection net.Conn) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = rawConnection.Close() }) // It interrupts the read.
 	var first pb.CollectorReport
-	if (protodelim.UnmarshalOptions{MaxSize: maxFirstReportBytes}).UnmarshalFrom(bufio.NewReader(connection), &first) == nil {
-		s.reportedVoters.add(first.GetAddedVoters())
+	if (protodelim.UnmarshalOptions{MaxSize: maxFirstReportBytes}).UnmarshalFrom(bufio.NewReader(connection), &first) != nil {
+		return
+	}
+	s.reportedVoters.add(first.GetAddedVoters())
+	if position := first.GetStorePosition(); position.GetClusterId() == s.disk.Load().state.ClusterID {
+		s.reportedPosition.recordPosition(logPosition{Term: position.GetTerm(), Index: position.GetIndex()})
 	}
 }
 

@@ -6,8 +6,9 @@ import (
 	"slices"
 )
 
-// VouchTermStep is what a member adds to its Raft term when it is vouched for. Every leader that it helps to elect has
-// such a term, so the response to each later write shows that the store may have been rolled back.
+// VouchTermStep is what a member adds to its Raft term when it is vouched for, or when no member runs, so that all disks may
+// be old. Every leader that it helps to elect has such a term, so the response to each later write shows that the store may
+// have been rolled back.
 const VouchTermStep = 1 << 32
 
 // absentTermMargin puts the starting term above that of an absent candidate, which may hold a forgotten vote. To gain one
@@ -37,6 +38,8 @@ type report struct {
 	// AddedVoters has the names and peer addresses that collectors have reported; see Server.ListAddedVoters.
 	AddedVoters   map[string]string `json:"added_voters,omitempty"`
 	IsDiscovering bool              `json:"is_discovering,omitempty"`
+	// CollectorPosition is the latest entry of Disk.ClusterID that a collector has reported; see Server.GetStorePosition.
+	CollectorPosition logPosition `json:"collector_position,omitzero"`
 
 	address string // The peer address that answered.
 }
@@ -118,12 +121,12 @@ func decideAdmission(seen observation) (admission, error) {
 		result.term = max(result.term, peer.Disk.Term)
 	}
 	result.term++
-	if seen.isVouched {
-		result.term += VouchTermStep
-	}
 	// A founding was interrupted before a quorum had its files.
 	if checkNoDataExists(seen) == nil {
 		return result, nil
+	}
+	if seen.isVouched || !slices.ContainsFunc(seen.peers, func(peer report) bool { return peer.IsRunning }) {
+		result.term += VouchTermStep
 	}
 	// No other member can tell that a disk is from before the cluster grew.
 	if !hasOtherVoter(newest.Disk.Members, member.ID) {
@@ -207,7 +210,7 @@ func findOwnMember(seen observation, newest report) (Member, error) {
 
 // checkWitnesses returns nil if every quorum that could have included this member also includes a
 // peer that answered from a disk that is not empty. The disk of a waiting peer may be old too, so waiting peers
-// replace a voter that does not answer only if checkNoDiskIsOld passes.
+// replace a voter that does not answer only if checkNoDiskIsOld and checkCollectorPositions pass.
 func checkWitnesses(seen observation, newest report, nextTerm uint64) error {
 	var voterCount, witnessCount, runningCount int
 	var absentNames, unansweredNames []string
@@ -249,7 +252,7 @@ func checkWitnesses(seen observation, newest report, nextTerm uint64) error {
 			witnessCount, requiredCount, absentNames, advice)
 	}
 	if len(unansweredNames) > 0 && runningCount < requiredCount && !seen.isVouched {
-		if err := checkNoDiskIsOld(seen, newest.Disk.Members); err != nil {
+		if err := cmp.Or(checkNoDiskIsOld(seen, newest.Disk.Members), checkCollectorPositions(seen, newest)); err != nil {
 			return fmt.Errorf("there is no leader, and %w, so %v may have the only copy of a write; start the missing members, or run `hoptrace member vouch`",
 				err, slices.Sorted(slices.Values(unansweredNames)))
 		}

@@ -99,15 +99,16 @@ func TestDecideAdmission(t *testing.T) {
 		{name: "barrier beats a longer own log", reports: []report{ofThree(0, 2, 90), ofThree(1, 3, 50).withRunning(true, true)}, expected: "log of c1, term 3"},
 		{name: "leader without a barrier", reports: []report{ofThree(0, 2, 9), ofThree(1, 2, 9).withRunning(true, false), ofThree(2, 2, 9)}, expected: "has not committed a barrier"},
 		{name: "vouching does not override a leader", reports: []report{ofThree(0, 2, 9), ofThree(1, 2, 9).withRunning(true, false)}, isVouched: true, expected: "has not committed a barrier"},
-		{name: "newest own log", reports: []report{ofThree(0, 3, 5), ofThree(1, 2, 9), ofThree(2, 2, 9)}, expected: "own log, term 4"},
-		{name: "term outranks length", reports: []report{ofThree(0, 2, 9), ofThree(1, 3, 5), ofThree(2, 2, 90)}, expected: "log of c1, term 4"},
-		{name: "forgotten vote for a candidate", reports: []report{ofThree(0, 2, 9), ofThree(1, 2, 9).withTerm(8), ofThree(2, 2, 9)}, expected: "own log, term 9"},
+		{name: "newest own log", reports: []report{ofThree(0, 3, 5), ofThree(1, 2, 9), ofThree(2, 2, 9)}, expected: "own log, term 4294967300"},
+		{name: "a member that runs has not been rolled back", reports: []report{ofThree(0, 3, 5), ofThree(1, 2, 9).withRunning(false, false), ofThree(2, 2, 9)}, expected: "own log, term 4"},
+		{name: "term outranks length", reports: []report{ofThree(0, 2, 9), ofThree(1, 3, 5), ofThree(2, 2, 90)}, expected: "log of c1, term 4294967300"},
+		{name: "forgotten vote for a candidate", reports: []report{ofThree(0, 2, 9), ofThree(1, 2, 9).withTerm(8), ofThree(2, 2, 9)}, expected: "own log, term 4294967305"},
 		{name: "one other of three", reports: []report{ofThree(0, 2, 9), ofThree(1, 2, 5)}, expected: "1 of the required 2"},
 		{name: "an empty disk is no witness", reports: []report{ofThree(0, 2, 9), ofThree(1, 2, 9), empty(2)}, expected: "missing: [c2]"},
 		{name: "old disk from a smaller cluster", reports: []report{ofThree(0, 2, 9), ofFive(1, 3, 20), ofFive(2, 3, 20)}, expected: "2 of the required 3"},
 		{name: "three stopped others of five", reports: []report{empty(0), ofFive(1, 2, 9), ofFive(2, 2, 8), ofFive(3, 2, 8)}, expected: "[c4] may have the only copy"},
 		{name: "three stopped others of five, vouched", reports: []report{empty(0), ofFive(1, 2, 9), ofFive(2, 2, 8), ofFive(3, 2, 8)}, isVouched: true, expected: "log of c1, term 4295967299"},
-		{name: "all others of five, one of them empty", reports: []report{empty(0), ofFive(1, 2, 9), ofFive(2, 2, 8), ofFive(3, 2, 8), empty(4)}, expected: "log of c1, term 1000003"},
+		{name: "all others of five, one of them empty", reports: []report{empty(0), ofFive(1, 2, 9), ofFive(2, 2, 8), ofFive(3, 2, 8), empty(4)}, expected: "log of c1, term 4295967299"},
 		{name: "running witness of an absent leader", reports: append([]report{ofFive(0, 2, 9)}, newRunningWitnesses(2)...), expected: "must enter term 1000003"},
 		{name: "fenced witness", reports: append([]report{ofFive(0, 2, 9)}, newRunningWitnesses(1000003)...), fenceTerm: 1000003, expected: "own log, term 2000004"},
 		{name: "all empty, first name", reports: []report{empty(0), empty(1), empty(2)}, expected: "form the cluster"},
@@ -120,10 +121,10 @@ func TestDecideAdmission(t *testing.T) {
 		{name: "no election yet, and a member is absent", reports: []report{empty(1), ofThree(0, 1, 3)}, expected: "1 of the required 2"},
 		{name: "an absent member has called another", reports: []report{empty(0), empty(1).withCaller("c3"), empty(2)}, expected: "[c3] contacted"},
 		{name: "a caller's disk has been emptied since", reports: []report{empty(0).withCaller("c1"), empty(1), empty(2)}, expected: "form the cluster"},
-		{name: "sole disk", reports: []report{sole}, expected: "own log, term 3"},
+		{name: "sole disk", reports: []report{sole}, expected: "own log, term 4294967299"},
 		{name: "sole disk with an absent caller", reports: []report{sole.withCaller("c1")}, expected: "[c1] contacted"},
 		{name: "sole disk with an absent caller, vouched", reports: []report{sole.withCaller("c1")}, isVouched: true, expected: "own log, term 4294967299"},
-		{name: "sole disk with an absent, removed caller", reports: []report{sole.withRemovedCaller("c1")}, expected: "own log, term 3"},
+		{name: "sole disk with an absent, removed caller", reports: []report{sole.withRemovedCaller("c1")}, expected: "own log, term 4294967299"},
 		{name: "sole disk, and a newer one has been emptied", reports: []report{sole, empty(1)}, newestSeen: ofThree(1, 3, 20), expected: "older than the log that c1 had"},
 		{name: "sole disk, and a removed controller has a newer one", reports: []report{sole, newReport(3, 4, 3, 20).withRemoval()}, expected: "1 of the required 2"},
 		{name: "all empty beside a removed controller", reports: []report{empty(0).withRemovedCaller("c3"), empty(1), empty(2), ofFour.withRemoval()}, expected: "form the cluster"},
@@ -137,7 +138,7 @@ func TestDecideAdmission(t *testing.T) {
 			self: test.reports[0], peers: test.reports[1:], fenceTerm: test.fenceTerm, isVouched: test.isVouched, newestSeen: test.newestSeen,
 			initialCluster: map[string]string{"c0": "c0:1", "c1": "c1:1", "c2": "c2:1"},
 		}))
-		if !strings.Contains(actual, test.expected) {
+		if !strings.Contains(actual, test.expected) || strings.Contains(test.expected, ", term ") && actual != test.expected {
 			t.Errorf("%s: decision is %q, expected %q", test.name, actual, test.expected)
 		}
 	}

@@ -17,7 +17,8 @@ const guardRetryInterval = 50 * time.Millisecond
 // runGuard returns when the disk may be given to etcd, or when ctx ends. The result is non-nil if
 // this process takes part in forming the cluster.
 func (s *Server) runGuard(ctx context.Context) (*founding, error) {
-	if own := s.disk.Load().state; !hasOtherVoter(own.Members, own.MemberID) {
+	// Collectors matter only to a member that may start although a voter does not answer and there is no leader.
+	if own := s.disk.Load().state; !hasOtherVoter(own.Members, own.MemberID) || len(own.Members) > minProgressPeerCount {
 		stop, err := s.listenForCollectors(ctx)
 		if err != nil {
 			return nil, err

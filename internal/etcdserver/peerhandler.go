@@ -68,6 +68,7 @@ func (s *Server) getOfflineReport() report {
 	return report{
 		Name: s.config.getName(), ProcessID: *s.processID.Load(), Disk: s.disk.Load().state, SavedIndexes: s.progress.getSavedIndexes(),
 		InitialCluster: s.config.InitialCluster, Callers: s.callers.list(), AddedVoters: s.reportedVoters.list(), IsDiscovering: isDiscovering,
+		CollectorPosition: s.reportedPosition.getLatest(),
 	}
 }
 

@@ -1,11 +1,19 @@
 package etcdserver
 
 import (
+	"crypto/tls"
 	"os"
+	"sync"
 	"testing"
+	"time"
 
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/curiocloud/hoptrace/internal/contexttime"
 	"github.com/curiocloud/hoptrace/internal/expectedfailure"
+	"github.com/curiocloud/hoptrace/internal/pki"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // saveVolumeSnapshot takes a stopped member. Like the snapshot of a block device, restore brings back the same inodes.
@@ -96,6 +104,44 @@ func TestTwoVolumeSnapshotsOfFiveLoseNoWrite(t *testing.T) {
 	cluster.expectAllKeys(members...)
 }
 
+// runCollector reports position to members until the test ends, as a collector does that has outlived them.
+func (c *testCluster) runCollector(position *pb.StorePosition, members ...*testMember) {
+	config := c.issueCredentials(pki.RoleCollector, "collector").ClientConfig(pki.Identity{Role: pki.RoleController})
+	var goroutines sync.WaitGroup
+	c.t.Cleanup(goroutines.Wait)
+	for _, member := range members {
+		goroutines.Go(func() {
+			for contexttime.Sleep(c.t.Context(), 200*time.Millisecond) {
+				if connection, err := (&tls.Dialer{Config: config}).DialContext(c.t.Context(), "tcp", member.config.ClientAddress); err == nil {
+					_, _ = protodelim.MarshalTo(connection, &pb.CollectorReport{StorePosition: position}) // The next connection repeats it.
+					connection.Close()
+				}
+			}
+		})
+	}
+}
+
+func TestFourVolumeSnapshotsLoseNoWriteWhileACollectorRuns(t *testing.T) {
+	cluster, members := startTestCluster(t, 5)
+	cluster.rollBackFourTogether(saveVolumeSnapshot)
+	cluster.runCollector(members[4].server.GetStorePosition(), members[:4]...)
+	members[0].expectWaiting("a collector knows that the store reached")
+	members[4].launch()
+	waitUntilReady(members...)
+	cluster.expectAllKeys(members...)
+}
+
+func TestFourOfFiveResumeWhileCollectorsRun(t *testing.T) {
+	cluster, members := startTestCluster(t, 5)
+	cluster.writeKeys(members[4], 10)
+	crashMembers(members...)
+	position := members[4].server.GetStorePosition()
+	cluster.runCollector(position, members[:4]...)
+	cluster.runCollector(&pb.StorePosition{ClusterId: position.GetClusterId() + 1, Term: position.GetTerm() + 1}, members[:4]...)
+	startMembers(members[:4]...)
+	cluster.expectAllKeys(members[:4]...)
+}
+
 func TestFourVolumeSnapshotsOfOneMomentLoseNoWrite(t *testing.T) {
 	cluster, members := startTestCluster(t, 5)
 	cluster.rollBackFourTogether(saveVolumeSnapshot)
@@ -103,7 +149,7 @@ func TestFourVolumeSnapshotsOfOneMomentLoseNoWrite(t *testing.T) {
 	client := members[0].server.NewClient()
 	defer client.Close()
 	keyCount := countKeys(t, client)
-	expectedfailure.Run(t, "volume snapshots of one moment cannot be told from a power loss while the only current member is down", func(t testing.TB) {
+	expectedfailure.Run(t, "volume snapshots of one moment cannot be told from a power loss while the only current member is down and no collector has kept running", func(t testing.TB) {
 		if keyCount != cluster.keyCount {
 			t.Errorf("the cluster has %d keys, expected %d", keyCount, cluster.keyCount)
 		}

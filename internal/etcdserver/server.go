@@ -54,11 +54,12 @@ type Server struct {
 	peers     peerClient
 	ready     chan struct{}
 	// listenTime is when the peer listener opened.
-	listenTime     time.Time
-	callers        callerSet
-	clients        clientSet
-	reportedVoters voterSet
-	progress       progressTracker
+	listenTime       time.Time
+	callers          callerSet
+	clients          clientSet
+	reportedVoters   voterSet
+	reportedPosition positionTracker
+	progress         progressTracker
 	// comparisonRequests has room for one.
 	comparisonRequests chan struct{}
 

@@ -38,5 +38,5 @@ func DecodeTagSkip(stored *mvccpb.KeyValue) (TagSkip, error) {
 
 // Extend returns s with a further skip.
 func (s TagSkip) Extend(vouchCount uint64) TagSkip {
-	return TagSkip{s.TagCount + restoreTagGap + mark.Tag(rand.Uint64N(randomSkipSpan)), max(s.VouchCount, vouchCount)}
+	return TagSkip{s.TagCount + rollbackTagGap + mark.Tag(rand.Uint64N(randomSkipSpan)), max(s.VouchCount, vouchCount)}
 }

@@ -15,8 +15,11 @@ import (
 // See journal/trace-tags.md.
 const (
 	TagBlockSize = 256
-	// restoreTagGap exceeds the tags that a store uses in ten years at a thousand traces a second.
-	restoreTagGap = 1 << 40
+	// rollbackTagGap exceeds the tags that a store uses in ten years at a thousand traces a second.
+	rollbackTagGap = 1 << 40
+	// restoreTagGap also passes restoreSkipCount skips that the store has made after its backup.
+	restoreSkipCount = 16
+	restoreTagGap    = rollbackTagGap + restoreSkipCount*(rollbackTagGap+randomSkipSpan)
 	// randomTagSpan separates two restores of one backup, whatever the clock says.
 	randomTagSpan = 1 << 46
 	// The clock orders lifetimes that know nothing of each other: it adds 2^28 tags a second from clockOrigin.

@@ -27,6 +27,23 @@ func TestNewTagSpaceIsAheadWhateverTheClockSays(t *testing.T) {
 	}
 }
 
+func TestRestorePassesTheSkipsAfterItsBackup(t *testing.T) {
+	const backupEnd = 1 << 55
+	for range 1000 {
+		var skip TagSkip
+		for range 16 {
+			skip = skip.Extend(0)
+		}
+		var space pb.StoredTagSpace
+		if err := DecodeMessage([]byte(EncodeNewTagSpace(TagRanges{{backupEnd - 1000, backupEnd}}, 0, time.Time{})), &space); err != nil {
+			t.Fatal(err)
+		}
+		if usedEnd := backupEnd + skip.TagCount + 1<<39; mark.Tag(space.GetBase()) < usedEnd {
+			t.Fatalf("base = %d, expected at least %d, which the backup's cluster has reached", space.GetBase(), usedEnd)
+		}
+	}
+}
+
 // One pair overlaps with a probability of 2^-15, so the test compares 8 million pairs.
 func TestRestoresOfOneBackupShareNoTag(t *testing.T) {
 	const usedTagCount = 1 << 30
