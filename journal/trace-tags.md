@@ -35,4 +35,5 @@ A trace is created only if the tag space is still the one that its tag came from
 cannot use its old block. The ID is the tag in Crockford's base 32, about 11 characters.
 
 A store that [may have been rolled back](bugs/rollback-reuses-trace-ids.md) skips `2^40 + random(2^42)` tags within its lifetime, which leaves room for over 600,000 skips.
-A skip after a backup passes the gap of 2^40, so the restore of that backup is then separated from the original by chance, like a second restore.
+Each outage of all controllers [causes one](bugs/rollback-of-all-disks-reuses-ids.md), so the gap of a restore has grown from 2^40 to 81 x 2^40, which passes 16 skips after the backup and
+leaves room for 15,000 restores in a row. After more skips, the restore is separated from the original by chance, like a second restore.

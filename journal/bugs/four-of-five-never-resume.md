@@ -7,4 +7,4 @@
 - **Rejected.** Requiring equal logs: controllers do not lose power in the same instant. Tolerating one old disk: of two snapshots, only the earlier one may be detectable.
 - **Test.** `TestFourOfFiveResumeAfterAPowerLoss` and the reproducer. `TestTwoOldDisksOfFiveLoseNoWrite` is unchanged; `TestFourCopiedDisksOfFiveLoseNoWrite` and `TestTwoVolumeSnapshotsOfFiveLoseNoWrite` cover each kind of evidence.
 - **Cost.** With four or more voters, each writes and syncs a small file twice a second.
-- **Open.** If every answering holder of a write is rolled back to a volume snapshot, and no answering member ran more than about a second after any of them, the write is lost (`TestFourVolumeSnapshotsOfOneMomentLoseNoWrite`, expected to fail). Those four block devices equal the ones after a power loss at that moment, so no rule can both wait for the one and resume after the other. Waiting for all five covered it.
+- **Open.** If every answering holder of a write is rolled back to a volume snapshot, and no answering member ran more than about a second after any of them, the write is lost (`TestFourVolumeSnapshotsOfOneMomentLoseNoWrite`, expected to fail). Those four block devices equal the ones after a power loss at that moment, so no rule can both wait for the one and resume after the other. Waiting for all five covered it, and [a running collector](four-volume-snapshots.md) now does.
