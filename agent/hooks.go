@@ -22,6 +22,8 @@ type Packet struct {
 	FragmentOffset, FragmentLength uint16
 	// TCPFlags is the flags byte of a TCP header. Bit 0 is FIN.
 	TCPFlags uint8
+	// IsFlooded is set for LeaveToTunnel if the switch knows no port for a unicast destination, and floods the packet.
+	IsFlooded bool
 	// EchoIdentifier is that of an ICMP or ICMPv6 echo request or reply, and 0 for any other packet. Behind a source NAT,
 	// it alone separates the pings of several clients.
 	EchoIdentifier uint16
@@ -160,7 +162,7 @@ func (a *Agent) handleLeave(visit Visit, peer string, link pb.Link, sentMark []b
 	departure := event{kind: pb.EventKind_leave, link: link, peer: peer}
 	if !departure.isAtPort() {
 		parsed, err := mark.Parse(sentMark)
-		departure.markMissing = err != nil || parsed != visit.computeNextMark()
+		departure.markMissing, departure.isFlooded = err != nil || parsed != visit.computeNextMark(), packet.IsFlooded
 	}
 	a.logEvent(visit, departure, counted, packet)
 }

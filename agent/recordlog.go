@@ -25,7 +25,7 @@ type event struct {
 	kind                           pb.EventKind
 	hopIndex                       uint8
 	receiveDelayExponent           uint8
-	markMissing                    bool
+	markMissing, isFlooded         bool
 	fragmentOffset, fragmentLength uint16
 	link                           pb.Link
 	peer                           string

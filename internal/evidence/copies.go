@@ -80,10 +80,15 @@ func (s *summarizer) isCopy(records []record, held *record) bool {
 	return hasOtherPeer && addedCount > 0
 }
 
-// flagFloodedCopy reports whether the destination's switch sent the packet of records to another, where they end. If that
-// is at another port, it may be a flood with one copy, so the leave gets isCopy.
+// flagFloodedCopy reports whether the packet of records may have been flooded to one switch. Its leave gets isCopy if that
+// says so and the packet was not delivered, or if it is from the destination's switch and the packet ends at another port.
 func (s *summarizer) flagFloodedCopy(records []record, destination *pb.Destination) bool {
 	last := &records[len(records)-1]
+	floodIndex := slices.IndexFunc(records, func(held record) bool { return s.log.events[held.eventIndex].GetIsFlooded() })
+	if floodIndex >= 0 && (last.isAtOtherPort || !s.log.traits[last.eventIndex].isDelivery) {
+		records[floodIndex].isCopy = true
+		return true
+	}
 	if slices.Contains(destination.GetSwitchIds(), s.getLoggingSwitchID(last)) {
 		return false
 	}

@@ -134,6 +134,10 @@ func (s *summarizer) hasDivergentCopy(records []record, held *record) bool {
 		case other.GetKind() == pb.EventKind_error && own.GetKind() == pb.EventKind_leave && other.GetPeer() == own.GetPeer():
 			// The port has dropped a duplicate.
 			addedCount++
+		case other.GetKind() == pb.EventKind_error && own.GetPeer() == agent.ExternalPortName && strings.Contains(other.GetPeer(), "/") &&
+			(own.GetKind() == pb.EventKind_error || other.GetDrop().GetReason() == pb.DropReason_port_down):
+			// A switch may flood every packet for a provider network, also to NICs that refuse it or are down.
+			addedCount++
 		case other.GetKind() == pb.EventKind_error:
 			addedCount, isDivergent = addedCount+1, isDivergent || (other != own && !proto.Equal(other.GetDrop(), own.GetDrop()))
 		default:

@@ -40,6 +40,7 @@ type eventKey struct {
 	mtu                                        uint32
 	receiveDelayExponent                       uint32
 	markMissing, receiveDelayed, isRuleUnknown bool
+	isFlooded                                  bool
 	peer, ruleID, ruleGroup, ruleText          string
 }
 
@@ -246,7 +247,7 @@ func (l *Log) internEvent(event *pb.Event) uint16 {
 	drop := event.GetDrop()
 	key := eventKey{
 		kind: event.GetKind(), link: event.GetLink(), hopIndex: event.GetHopIndex(), peer: event.GetPeer(),
-		fragmentOffset: event.GetFragmentOffset(), fragmentLength: event.GetFragmentLength(),
+		fragmentOffset: event.GetFragmentOffset(), fragmentLength: event.GetFragmentLength(), isFlooded: event.GetIsFlooded(),
 		markMissing: event.GetMarkMissing(), receiveDelayed: event.GetReceiveDelayed(), receiveDelayExponent: event.GetReceiveDelayExponent(),
 		reason: drop.GetReason(), queue: drop.GetQueue(), mtu: drop.GetMtu(), isRuleUnknown: drop.GetIsRuleUnknown(),
 		ruleID: drop.GetRuleId(), ruleGroup: drop.GetRuleGroup(), ruleText: drop.GetRuleText(),

@@ -57,9 +57,10 @@ type datapath struct {
 	drainMutex sync.Mutex // Guards drains.
 	drains     []drainRequest
 
-	visitMutex sync.Mutex // Guards visits, their content and heldSends. It is held during calls of the agent's hooks.
+	visitMutex sync.Mutex // Guards visits, their content, heldSends and forwarding. It is held during calls of the agent's hooks.
 	visits     map[[mark.Size]byte]*visit
 	heldSends  map[mark.Tag][]heldSend
+	forwarding forwardingDatabase
 
 	// Only runRefreshes uses these.
 	topology                    topology

@@ -17,6 +17,7 @@ const (
 	unspecifiedReason  = "NOT_SPECIFIED"
 	netfilterReason    = "NETFILTER_DROP"
 	backlogReason      = "CPU_BACKLOG"
+	noTargetReason     = "NO_TX_TARGET"
 	lastActionReason   = "OPENVSWITCH_1"
 	explicitDropReason = "OPENVSWITCH_3"
 )
@@ -32,7 +33,7 @@ var dropReasons = func() map[string]pb.DropReason {
 		},
 		pb.DropReason_rate_limit:   {"OPENVSWITCH_5"},
 		pb.DropReason_spoof_check:  {"IP_RPFILTER", "IP_INVALID_SOURCE", "IP_LOCAL_SOURCE", "MAC_INVALID_SOURCE"},
-		pb.DropReason_no_route:     {"IP_INNOROUTES", "IP_OUTNOROUTES", "IP_INADDRERRORS", "NO_TX_TARGET"},
+		pb.DropReason_no_route:     {"IP_INNOROUTES", "IP_OUTNOROUTES", "IP_INADDRERRORS", noTargetReason},
 		pb.DropReason_no_neighbor:  {"NEIGH_CREATEFAIL", "NEIGH_FAILED", "NEIGH_QUEUEFULL", "NEIGH_DEAD"},
 		pb.DropReason_ttl_expired:  {"OPENVSWITCH_11"},
 		pb.DropReason_mtu_exceeded: {"PKT_TOO_BIG"},
@@ -122,7 +123,7 @@ func (d *datapath) recordDrops(ctx context.Context, unsent []*visit) {
 			}
 			continue
 		}
-		if v.hasLeft() {
+		if d.recordDownPorts(v); v.hasLeft() {
 			d.recordPortDrops(v)
 			d.recordCopyDrops(ctx, v)
 			continue

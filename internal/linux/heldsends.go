@@ -49,7 +49,7 @@ func (d *datapath) confirmSend(send *heldSend) pathmtu.SendState {
 // addSend records event, a send of v, or leaves it to releaseSends. The caller holds visitMutex.
 func (d *datapath) addSend(v *visit, event *hooks.Event, packet *agent.Packet, peer string, link pb.Link) {
 	send := heldSend{logged: v.logged, arrivalTime: v.packet.Time, packet: *packet, peer: peer, link: link, peerAddress: event.Peer.Get(), sentMark: event.SentMark}
-	if event.Link == 0 {
+	if send.packet.IsFlooded = v.isFlooded; event.Link == 0 {
 		send.portIndex = event.InterfaceIndex
 	} else if d.config.usesOVN {
 		if v.noteOVNCopy(d.view.Load(), event); v.hasOVNCopies {

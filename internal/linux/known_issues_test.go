@@ -2,10 +2,7 @@ package linux_test
 
 import (
 	"bytes"
-	"net"
 	"testing"
-
-	"github.com/cilium/ebpf"
 
 	"github.com/curiocloud/hoptrace/agent/conformance"
 	"github.com/curiocloud/hoptrace/internal/expectedfailure"
@@ -45,18 +42,10 @@ func TestMarkDropsNoPacketIfTheMTUFallsDuringTheTrace(t *testing.T) {
 func TestProgramOnTheAgentsMarkBitsDropsNoTracedPacket(t *testing.T) {
 	t.Parallel()
 	f, encodedMark := startSwitch(t), mark.Mark{Tag: 1, HopIndex: 1}.Append(nil)
-	program, err := bpf.LoadProgram(ebpf.ProgramSpec{Name: "test_filter", Type: ebpf.SchedCLS}, func(b *bpf.Builder) {
+	f.attachProgram(t, "vm2", bpf.Egress, func(b *bpf.Builder) {
 		b.If(bpf.SocketBuffer("Mark").Mask(^uint32(linuxhost.NetworkMask)).IsNot(0), func() { b.Return(bpf.Discard) })
 		b.Return(bpf.Continue)
 	})
-	requireSuccess(t, err)
-	requireSuccess(t, f.host.Do(func() error {
-		port, err := net.InterfaceByName("vm2")
-		if err == nil {
-			_, err = bpf.AttachFilter(program, port.Index, bpf.Egress, bpf.FilterOptions{Name: "operator", Priorities: []uint16{50}})
-		}
-		return err
-	}), program.Close())
 	if !f.deliversPacket(t, encodedMark) {
 		t.Fatal("without the agent the marked packet was dropped")
 	}

@@ -17,6 +17,37 @@ type linkLayout struct {
 	lowerIndexes map[uint32][]uint32
 	// sendsVXLAN is set for a port that is, or is stacked on, a VXLAN interface.
 	sendsVXLAN map[uint32]bool
+	// bridges has the Linux bridge of each interface that is a member of one.
+	bridges map[uint32]*bridgeLayout
+}
+
+// bridgeLayout is a Linux bridge.
+type bridgeLayout struct {
+	index     int
+	hasTunnel bool
+	// downIndexes are the ports among its members that are down or have no carrier.
+	downIndexes []uint32
+}
+
+// listBridges returns linkLayout.bridges.
+func listBridges(links []netlink.Link, described topology, tunnelInterfaces []string) map[uint32]*bridgeLayout {
+	byIndex, byMember := map[int]*bridgeLayout{}, map[uint32]*bridgeLayout{}
+	for _, link := range links {
+		if link.Type() == "bridge" {
+			byIndex[link.Attrs().Index] = &bridgeLayout{index: link.Attrs().Index}
+		}
+	}
+	for _, link := range links {
+		attributes := link.Attrs()
+		if bridge := byIndex[attributes.MasterIndex]; bridge != nil {
+			byMember[uint32(attributes.Index)] = bridge
+			bridge.hasTunnel = bridge.hasTunnel || link.Type() == "geneve" || slices.Contains(tunnelInterfaces, attributes.Name)
+			if _, isPort := described.ports[attributes.Name]; isPort && attributes.Flags&net.FlagRunning == 0 {
+				bridge.downIndexes = append(bridge.downIndexes, uint32(attributes.Index))
+			}
+		}
+	}
+	return byMember
 }
 
 // isTunnel reports whether the driver of link encapsulates a frame, and passes it to another interface of the host.
@@ -66,6 +97,7 @@ func (l *linkLayout) addPort(port netlink.Link, links []netlink.Link, described 
 
 func describeLinks(links []netlink.Link, described topology, tunnelInterfaces []string) linkLayout {
 	layout := linkLayout{isInternal: map[uint32]bool{}, lowerIndexes: map[uint32][]uint32{}, sendsVXLAN: map[uint32]bool{}}
+	layout.bridges = listBridges(links, described, tunnelInterfaces)
 	for _, link := range links {
 		attributes := link.Attrs()
 		if _, isPort := described.ports[attributes.Name]; isPort {

@@ -25,9 +25,6 @@ func (v *hostView) findOVNPort(key ovn.PortKey) uint32 {
 // noteOVNCopy adds what event shows about the copies of v. OVN copies a packet that it floods, and one that it sends to a
 // tunnel although its port is also bound here, as during a migration.
 func (v *visit) noteOVNCopy(view *hostView, event *hooks.Event) {
-	if event.Kind == hooks.Queued && !slices.Contains(v.queuedIndexes, event.InterfaceIndex) {
-		v.queuedIndexes = append(v.queuedIndexes, event.InterfaceIndex)
-	}
 	key := ovn.ParseOutputPort(event.Network, event.FirstOption)
 	v.hasOVNCopies = v.hasOVNCopies || key.IsMulticast() || (event.Kind == hooks.Sent && view.findOVNPort(key) != 0)
 }

@@ -42,8 +42,12 @@ type visit struct {
 	hasOVNCopies bool
 	// isRecorded is set once the drops have their records or a gap, and areCopiesRecorded if they have records.
 	isRecorded, areCopiesRecorded bool
-	// queuedIndexes has the interfaces that have got a copy, with --ovn.
+	// queuedIndexes has the interfaces that have got a copy.
 	queuedIndexes []uint32
+	// isFlooded is set if the switch has no port for its unicast destination, and downIndexes has the ports that got no copy
+	// because they were down.
+	isFlooded   bool
+	downIndexes []uint32
 	// portDrops is set by explainVisits, as in ovn.Explanation.
 	portDrops map[ovn.PortKey]ovn.Explanation
 }
@@ -141,6 +145,9 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 	if isForeign {
 		_ = d.hooks.AddForeignAddress(event.OuterDestination) // A count that is too high only withholds blame.
 	}
+	if v != nil && !v.isForeign {
+		d.noteFlood(view, v, event, &packet)
+	}
 	switch {
 	case event.Kind == hooks.Marked:
 		v = d.openVisit(event, &packet, &visit{tag: carried.Tag, logged: d.tracer.ArriveMarked(carried, &packet)})
@@ -162,6 +169,9 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 	case event.Kind == hooks.Queued && v.isCarrierOfPort(view, event):
 		return
 	case event.Kind == hooks.Queued:
+		if !slices.Contains(v.queuedIndexes, event.InterfaceIndex) {
+			v.queuedIndexes = append(v.queuedIndexes, event.InterfaceIndex)
+		}
 		if v.queuedCount++; len(view.lowerIndexes[event.InterfaceIndex]) > 0 {
 			v.stackedCopies = append(v.stackedCopies, *event)
 		}

@@ -3,6 +3,8 @@ package proof
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/curiocloud/hoptrace/internal/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -61,7 +63,8 @@ func (p *Prover) concludeCopies(steps []*pb.Step) Conclusion {
 	}
 	var result Conclusion
 	// A packet that has passed the destination's switch may have been flooded because the port is missing there.
-	isAmbiguous := remoteDelivery != nil || len(ends) == 0 || (maxRank == rankUnrelated && slices.ContainsFunc(steps, (*pb.Step).GetIsAtDestinationSwitch))
+	mayBeFlooded := slices.ContainsFunc(steps, func(step *pb.Step) bool { return step.GetIsAtDestinationSwitch() || p.GetEvent(step).GetIsFlooded() })
+	isAmbiguous := remoteDelivery != nil || len(ends) == 0 || (maxRank == rankUnrelated && mayBeFlooded)
 	for _, end := range ends {
 		// The NIC may have moved, so each copy must be known not to have reached it.
 		proven := p.prove(p.selectCopyClaim(end.Step, maxRank), p.newQuestion(steps, end.Step))
@@ -69,7 +72,7 @@ func (p *Prover) concludeCopies(steps []*pb.Step) Conclusion {
 		case proven.State != pb.Fate_lost:
 			return proven
 		case end.rank < maxRank:
-			isAmbiguous = isAmbiguous || (end.rank == rankAtPort && maxRank == rankAtSwitch)
+			isAmbiguous = isAmbiguous || (end.rank == rankAtPort && maxRank == rankAtSwitch && !p.hasSameDenial(ends, end))
 		default:
 			isAmbiguous = isAmbiguous || (result.State == pb.Fate_lost && result.Site.SwitchID != proven.Site.SwitchID)
 			result = proven
@@ -79,6 +82,14 @@ func (p *Prover) concludeCopies(steps []*pb.Step) Conclusion {
 		return p.prove(lostAsUnknownCopy, p.newQuestion(steps, steps[slices.IndexFunc(steps, (*pb.Step).GetIsCopy)]))
 	}
 	return result
+}
+
+// hasSameDenial reports whether the rule that denied the copy of end also denied one of ends at the destination's switch.
+func (p *Prover) hasSameDenial(ends []copyEnd, end copyEnd) bool {
+	drop := p.GetEvent(end.Step).GetDrop()
+	return drop.GetReason() == pb.DropReason_acl_deny && drop.GetRuleId()+drop.GetRuleText() != "" && slices.ContainsFunc(ends, func(other copyEnd) bool {
+		return other.rank == rankAtSwitch && proto.Equal(p.GetEvent(other.Step).GetDrop(), drop)
+	})
 }
 
 // checkUnrecordedCopies returns result, unless that rests on another switch than the destination's, and the destination's may

@@ -10,7 +10,7 @@ import (
 )
 
 // logOutcomes logs the arrival of packetID from the hop a, and each of outcomes: ">SWITCH" for a leave to a tunnel, "PORT" for
-// a delivery, and "REASON@PORT" for a drop. With "absent" the hop logs nothing.
+// a delivery, and "REASON@PORT" or "REASON:RULE@PORT" for a drop. A flood is ">>SWITCH". With "absent" the hop logs nothing.
 func (h *scriptHop) logOutcomes(packetID int, outcomes string) {
 	if h != h.script.a {
 		h.hopIndex, h.previous = 1, "a"
@@ -22,9 +22,11 @@ func (h *scriptHop) logOutcomes(packetID int, outcomes string) {
 	for outcome := range strings.FieldsSeq(outcomes) {
 		event := &pb.Event{Kind: pb.EventKind_leave, Link: pb.Link_vm_port, Peer: outcome}
 		if peer, isTunnel := strings.CutPrefix(outcome, ">"); isTunnel {
-			event.Link, event.Peer = pb.Link_geneve, peer
+			event.Link = pb.Link_geneve
+			event.Peer, event.IsFlooded = strings.CutPrefix(peer, ">")
 		} else if reason, port, isDrop := strings.Cut(outcome, "@"); isDrop {
-			event = &pb.Event{Kind: pb.EventKind_error, Peer: port, Drop: &pb.Drop{Reason: pb.DropReason(pb.DropReason_value[reason])}}
+			reason, ruleID, _ := strings.Cut(reason, ":")
+			event = &pb.Event{Kind: pb.EventKind_error, Peer: port, Drop: &pb.Drop{Reason: pb.DropReason(pb.DropReason_value[reason]), RuleId: ruleID}}
 		}
 		h.logAt(h.computeTime(packetID), packetID, event)
 	}
@@ -52,6 +54,16 @@ func TestCopyForTheDestinationDecides(t *testing.T) {
 		"drops without a known destination":   {"", ">b >c", "acl_deny@", "queue_full@", ambiguous},
 		"a flood for a missing port":          {"a", ">b >c", "", "", ambiguous},
 		"a flood to one bystander":            {"a", ">b", "acl_deny@other/eth0", "absent", ambiguous},
+		"a flood that one bystander drops":    {"a", ">>b", "", "absent", ambiguous},
+		"a flood that a host's rule denies":   {"a", ">>b", "acl_deny@", "absent", ambiguous},
+		"a flood that omits the destination":  {"c", ">>b", "acl_deny@other/eth0", "absent", ambiguous},
+		"a flood to the destination's switch": {"b", ">>b", "acl_deny@", "absent", "denied at_hop:b:acl_deny=5"},
+		"a delivered flood":                   {"b", ">>b", "db/eth0", "absent", delivered},
+		"a flood beside a port that is down":  {"a", "port_down@db/eth0 >>b", "", "absent", "dropped at_hop:a:port_down=5"},
+		"a router between two local NICs":     {"a", ">b", "", "absent", "dropped at_hop:b:unknown=5"},
+		"one rule on both hosts of a NIC":     {"b", "acl_deny:7@db/eth0 >b", "acl_deny:7@", "absent", "denied at_hop:b:acl_deny=5"},
+		"two rules on the hosts of a NIC":     {"b", "acl_deny:7@db/eth0 >b", "acl_deny:8@", "absent", ambiguous},
+		"two denials of an outside address":   {"", "acl_deny:7@external acl_deny:8@other/eth0", "absent", "absent", "denied at_hop:a:acl_deny=5"},
 		"a NIC that may have left its switch": {"b", ">b >c", "", "acl_deny@db/eth0", ambiguous},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -112,7 +124,7 @@ func TestCopyAtAnotherSwitchDoesNotClearTheLinkToTheDestination(t *testing.T) {
 }
 
 func TestUnrecordedCopyDoesNotBlameTheOtherSwitch(t *testing.T) {
-	expectedfailure.Run(t, "a flood with one recorded copy has the records of a routed packet", func(t testing.TB) {
+	expectedfailure.Run(t, "a flood with one copy, which its switch does not report as one, has the records of a routed packet", func(t testing.TB) {
 		s := newScript()
 		s.destinations = []*pb.Destination{{Direction: pb.Direction_forward, Addresses: []string{"10.0.2.9"}, Ports: []string{"db/eth0"}, SwitchIds: []string{"a"}}}
 		s.armAll()

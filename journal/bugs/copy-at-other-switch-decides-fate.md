@@ -16,5 +16,5 @@ A link's counts are compared only with its own receiver. The Linux agent sees a 
 **Wrong guesses.** The first plan was to explain the kernel's drop event. With a stateless ACL there is none: the datapath's flow has only the output to the tunnel.
 The first version still named the target in one run under load, probably because the source's drop was recorded after its leave. The leave now waits for the drops, and the prover for the watermark of the destination's switch (`TestVerdictWaitsForTheCopiesAtTheDestinationsSwitch`).
 
-**Still open.** A flood for a missing port, or without OVN a flow of Open vSwitch that omits the local port, leaves no sign of a copy. If its only other copy is dropped without a port, that switch is named. Those records equal the ones of a router that drops a flow between two VMs of one host, so the prover cannot refuse them.
+**Left open,** and [narrowed since](flood-to-one-switch-names-it.md). A flood for a missing port, or without OVN a flow of Open vSwitch that omits the local port, leaves no sign of a copy. If its only other copy is dropped without a port, that switch is named. Those records equal the ones of a router that drops a flow between two VMs of one host, so the prover cannot refuse them.
 `TestUnrecordedCopyDoesNotBlameTheOtherSwitch` shows it.

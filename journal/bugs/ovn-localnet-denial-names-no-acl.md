@@ -6,6 +6,6 @@
 
 **Cause.** OVN reaches a localnet port through a multicast group, so the drop was that of a copy. Only copies for ports with an interface were recorded.
 
-**Fix.** The copy for a port without an interface is recorded at the port `external`. Beside a bystander's denial the hop is named without a reason, which stays open: `connectors/ovn-two-denied-copies-name-no-acl`.
+**Fix.** The copy for a port without an interface is recorded at the port `external`. Beside a bystander's denial the hop was named without a reason, which needed [another fix](two-denied-copies-name-no-acl.md).
 
 **Tests.** The reproducer `connectors/ovn-localnet-denial-names-no-acl`.

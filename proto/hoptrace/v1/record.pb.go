@@ -733,8 +733,10 @@ type Event struct {
 	ReceiveDelayed bool `protobuf:"varint,9,opt,name=receive_delayed,json=receiveDelayed,proto3" json:"receive_delayed,omitempty"`
 	// With receive_delayed: the wait was shorter than 2 to this power, in milliseconds. 0 means that it is unknown.
 	ReceiveDelayExponent uint32 `protobuf:"varint,10,opt,name=receive_delay_exponent,json=receiveDelayExponent,proto3" json:"receive_delay_exponent,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Set on a leave to a tunnel if the switch knew no port for the packet's unicast destination, and flooded it.
+	IsFlooded     bool `protobuf:"varint,11,opt,name=is_flooded,json=isFlooded,proto3" json:"is_flooded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
@@ -835,6 +837,13 @@ func (x *Event) GetReceiveDelayExponent() uint32 {
 		return x.ReceiveDelayExponent
 	}
 	return 0
+}
+
+func (x *Event) GetIsFlooded() bool {
+	if x != nil {
+		return x.IsFlooded
+	}
+	return false
 }
 
 // Gap declares records that were numbered and then discarded. A later Gap with the same
@@ -1851,7 +1860,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\trule_text\x18\x04 \x01(\tR\bruleText\x12(\n" +
 	"\x05queue\x18\x05 \x01(\x0e2\x12.hoptrace.v1.QueueR\x05queue\x12\x10\n" +
 	"\x03mtu\x18\x06 \x01(\rR\x03mtu\x12&\n" +
-	"\x0fis_rule_unknown\x18\a \x01(\bR\risRuleUnknown\"\x86\x03\n" +
+	"\x0fis_rule_unknown\x18\a \x01(\bR\risRuleUnknown\"\xa5\x03\n" +
 	"\x05Event\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.hoptrace.v1.EventKindR\x04kind\x12\x1b\n" +
 	"\thop_index\x18\x02 \x01(\rR\bhopIndex\x12%\n" +
@@ -1863,7 +1872,9 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x0ffragment_length\x18\b \x01(\rR\x0efragmentLength\x12'\n" +
 	"\x0freceive_delayed\x18\t \x01(\bR\x0ereceiveDelayed\x124\n" +
 	"\x16receive_delay_exponent\x18\n" +
-	" \x01(\rR\x14receiveDelayExponent\"\xe7\x01\n" +
+	" \x01(\rR\x14receiveDelayExponent\x12\x1d\n" +
+	"\n" +
+	"is_flooded\x18\v \x01(\bR\tisFlooded\"\xe7\x01\n" +
 	"\x03Gap\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\rR\rfirstSequence\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\rR\vrecordCount\x12\x1d\n" +

@@ -1,0 +1,96 @@
+package linux
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/internal/linux/hooks"
+	"github.com/curiocloud/hoptrace/internal/ovn"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// hardwareAddress is an Ethernet address.
+type hardwareAddress [6]byte
+
+func getDestinationAddress(event *hooks.Event) hardwareAddress {
+	return hardwareAddress(event.HardwareAddresses[:])
+}
+
+func (a hardwareAddress) isUnicast() bool { return a[0]&1 == 0 }
+
+type forwardingKey struct {
+	bridgeIndex int
+	address     hardwareAddress
+}
+
+// forwardingDatabase has the addresses that the Linux bridges knew at readTime. entries is nil if they could not be read.
+type forwardingDatabase struct {
+	entries  map[forwardingKey]bool
+	readTime time.Duration
+}
+
+// isUnknownUnicast reports whether bridge has no port for address, and so floods a frame at eventTime. One reading of the
+// database serves all earlier events. The caller holds visitMutex.
+func (d *datapath) isUnknownUnicast(bridge *bridgeLayout, address hardwareAddress, eventTime time.Duration) bool {
+	if !address.isUnicast() {
+		return false
+	}
+	if d.forwarding.readTime < eventTime {
+		d.forwarding = forwardingDatabase{readTime: d.clock.Now()}
+		if listed, err := netlink.NeighList(0, unix.AF_BRIDGE); err == nil {
+			d.forwarding.entries = map[forwardingKey]bool{}
+			for _, entry := range listed {
+				if len(entry.HardwareAddr) == len(address) {
+					d.forwarding.entries[forwardingKey{entry.MasterIndex, hardwareAddress(entry.HardwareAddr)}] = true
+				}
+			}
+		}
+	}
+	return d.forwarding.entries != nil && !d.forwarding.entries[forwardingKey{bridge.index, address}]
+}
+
+// noteFlood sets the isFlooded and the downIndexes of v from event, which packet describes.
+func (d *datapath) noteFlood(view *hostView, v *visit, event *hooks.Event, packet *agent.Packet) {
+	address, network := getDestinationAddress(event), packet.Flow.Network
+	var bridge *bridgeLayout
+	switch {
+	case event.Kind == hooks.Sent && event.Link != 0 && ovn.ParseOutputPort(event.Network, event.FirstOption).IsMulticast():
+		v.isFlooded = address.isUnicast()
+	case event.Kind == hooks.Sent && event.Link != 0 && address == getDestinationAddress(&v.arrival):
+		if found := view.bridges[v.arrival.InterfaceIndex]; found != nil && found.hasTunnel {
+			bridge, network = found, v.packet.Flow.Network
+		}
+	case event.Kind == hooks.Queued && event.Link == 0:
+		bridge = view.bridges[event.InterfaceIndex]
+	case event.Kind == hooks.Dropped && event.InterfaceIndex == v.arrival.InterfaceIndex && d.hooks.GetReasonName(event.Reason) == noTargetReason:
+		bridge, address, network = view.bridges[event.InterfaceIndex], getDestinationAddress(&v.arrival), v.packet.Flow.Network
+	}
+	if v.isFlooded || bridge == nil || (event.Link == 0 && len(bridge.downIndexes) == 0) || !d.isUnknownUnicast(bridge, address, packet.Time) {
+		return
+	}
+	v.isFlooded = true
+	for _, index := range bridge.downIndexes {
+		if port := view.interfaces[index]; port != nil && port.Network == network && index != v.arrival.InterfaceIndex {
+			v.downIndexes = append(v.downIndexes, index)
+		}
+	}
+}
+
+// recordDownPorts records the ports that a flood of v has omitted because they are down. A bridge forgets the addresses of such a
+// port, so it floods that port's packets to the others (br_stp_disable_port).
+func (d *datapath) recordDownPorts(v *visit) {
+	for _, index := range v.downIndexes {
+		port := d.view.Load().interfaces[index]
+		if port == nil || slices.Contains(v.queuedIndexes, index) || slices.ContainsFunc(v.drops, func(held heldDrop) bool { return held.portIndex == index }) {
+			continue
+		}
+		for _, latest := range v.latest {
+			latest.packet.Time, latest.packet.FlowCounter = v.lastEventTime, agent.FlowCounter{}
+			d.tracer.DiscardAtPort(v.logged, port.Name, &agent.Drop{Reason: pb.DropReason_port_down}, &latest.packet)
+		}
+	}
+}
