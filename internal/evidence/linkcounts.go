@@ -12,8 +12,9 @@ type linkCounts struct {
 	// sent is ordered by count, and then by time.
 	sent []sentPoint
 	// A point of received includes every packet that arrived before earliest, and none that arrived after latest.
-	received         []countPoint
-	sender, receiver *Epoch
+	// sortReceived derives byEarliest and byLatest from it.
+	received, byEarliest, byLatest []countPoint
+	sender, receiver               *Epoch
 	// crossedTimes has, in order, by when the marks that crossed had left.
 	crossedTimes []int64
 	// delay is the longest time that a mark provably took between the two counters, up to the transit bound.
@@ -30,7 +31,16 @@ type sentPoint struct {
 
 // limitSent returns c without the counts of the sender before startTime and after endTime.
 func (c linkCounts) limitSent(startTime, endTime int64) linkCounts {
-	c.sent = slices.DeleteFunc(slices.Clone(c.sent), func(point sentPoint) bool { return point.latest < startTime || point.latest > endTime })
+	isOutside := func(point sentPoint) bool { return point.latest < startTime || point.latest > endTime }
+	for len(c.sent) > 0 && isOutside(c.sent[0]) {
+		c.sent = c.sent[1:]
+	}
+	for len(c.sent) > 0 && isOutside(c.sent[len(c.sent)-1]) {
+		c.sent = c.sent[:len(c.sent)-1]
+	}
+	if slices.ContainsFunc(c.sent, isOutside) {
+		c.sent = slices.DeleteFunc(slices.Clone(c.sent), isOutside)
+	}
 	return c
 }
 
@@ -47,7 +57,9 @@ func (s *summarizer) listFlowCounts(run *anchoredRun, delay int64, isLastRun boo
 	first := run.passages[0]
 	senderClock, receiverClock := s.getClock(first.from), s.getClock(first.to)
 	counts.sender, counts.receiver, counts.delay = s.log.epochs[first.from.epochIndex], s.log.epochs[first.to.epochIndex], min(delay, s.evidence.GetTransitBound())
-	var arrivalCounts, crossedCounts []int64
+	sentReadings, receivedReadings, markCount := s.log.counters.get(first.from.counterNumber).readings, s.log.counters.get(first.to.counterNumber).readings, len(run.passages)
+	arrivalCounts, crossedCounts := make([]int64, 0, markCount), make([]int64, 0, markCount)
+	counts.sent, counts.received = make([]sentPoint, 0, markCount+int(countVanished(run.passages))+len(sentReadings)), make([]countPoint, 0, markCount+len(receivedReadings))
 	for _, mark := range run.passages {
 		if mark.to != nil {
 			arrivalCounts = append(arrivalCounts, subtractCounts(mark.to.flowCount, first.to.flowCount))
@@ -77,16 +89,31 @@ func (s *summarizer) listFlowCounts(run *anchoredRun, delay int64, isLastRun boo
 	if leaveTime := senderClock.Earliest(first.from.time); s.measureDelay(first) <= maxPromptDelay && !run.hasInversion {
 		counts.start = &countPoint{leaveTime, leaveTime, countUnmarked(first.to.flowCount)}
 	}
-	for _, value := range s.log.counters.get(first.to.counterNumber).readings {
+	for _, value := range receivedReadings {
 		counts.received = append(counts.received, newCountPoint(receiverClock, value.time, value.readTime, countUnmarked(value.count)))
 	}
-	for _, value := range s.log.counters.get(first.from.counterNumber).readings {
+	for _, value := range sentReadings {
 		if count := subtractCounts(value.count, first.from.flowCount); count >= 0 && isLastRun {
 			counts.sent = append(counts.sent, sentPoint{countPoint: newCountPoint(senderClock, value.time, value.readTime, count-int64(countUntil(crossedCounts, count)))})
 		}
 	}
 	counts.sortSent()
+	counts.sortReceived()
 	return counts
+}
+
+func (c *linkCounts) sortReceived() {
+	c.byEarliest = sortPoints(c.received, func(left, right countPoint) int { return cmp.Compare(left.earliest, right.earliest) })
+	c.byLatest = sortPoints(c.received, func(left, right countPoint) int { return cmp.Compare(left.latest, right.latest) })
+}
+
+// sortPoints does not change points, and returns a copy only if they are out of order.
+func sortPoints(points []countPoint, compare func(left, right countPoint) int) []countPoint {
+	if !slices.IsSortedFunc(points, compare) {
+		points = slices.Clone(points)
+		slices.SortFunc(points, compare)
+	}
+	return points
 }
 
 func (c linkCounts) sortSent() {
@@ -105,7 +132,7 @@ func (s *summarizer) listRequestedLinkCounts(link *suspectLink) (pairs []linkCou
 		for counterID := range s.groupByRequestedCounter(receiver, link) {
 			markTimes, vanishTimes := s.listLeaveTimes(sender, link, counterID)
 			counts := linkCounts{
-				sent: s.listSentCounts(sender, link, counterID, markTimes, vanishTimes), received: receiver.listRequestedCounts(link.senderID, false, counterID),
+				sent: s.listSentCounts(sender, link, counterID, markTimes, vanishTimes), received: s.listRequestedCounts(receiver, link.senderID, false, counterID),
 				sender: sender, receiver: receiver, delay: min(link.longestDelay, s.evidence.GetTransitBound()),
 			}
 			for _, markTime := range markTimes {
@@ -115,6 +142,7 @@ func (s *summarizer) listRequestedLinkCounts(link *suspectLink) (pairs []linkCou
 					counts.crossedTimes = append(counts.crossedTimes, markTime)
 				}
 			}
+			counts.sortReceived()
 			pairs = append(pairs, counts)
 		}
 	}

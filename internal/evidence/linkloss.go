@@ -1,7 +1,6 @@
 package evidence
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -32,8 +31,7 @@ type deficit struct{ time, count int64 }
 // listDeficits returns the violations of the inequality for maxDelay, in order of time. It considers the intervals that
 // start by lastStart.
 func (c linkCounts) listDeficits(maxDelay, lastStart int64) (deficits []deficit) {
-	byEarliest := slices.SortedFunc(slices.Values(c.received), func(left, right countPoint) int { return cmp.Compare(left.earliest, right.earliest) })
-	byLatest := slices.SortedFunc(slices.Values(c.received), func(left, right countPoint) int { return cmp.Compare(left.latest, right.latest) })
+	byEarliest, byLatest := c.byEarliest, c.byLatest
 	// offset is the best start of an interval so far: the arrivals before it, less the departures.
 	offset := int64(math.MinInt64 / 2)
 	for _, point := range c.sent {

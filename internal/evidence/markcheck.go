@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -33,6 +34,8 @@ type suspectLink struct {
 	// spanCounts are those of the nearest flow counters around a link that lacks its own.
 	flowCounts, spanCounts []linkCounts
 	requestedCounts        []linkCounts
+	// leaveTimes holds the results of groupLeaveTimes.
+	leaveTimes map[*Epoch]map[uint32]leaveTimes
 	// isLossyAtAnyDelay is set if the proof of its loss does not rest on the delays of the marks.
 	isLossyAtAnyDelay bool
 	// backlogDuration is the result of measureBacklog, if the counts prove no loss.
@@ -49,9 +52,10 @@ type suspectLink struct {
 	isFiltered bool
 }
 
-func (s *summarizer) checkMarks(vanished []passage) {
+func (s *summarizer) checkMarks(links []*suspectLink) {
 	s.log.backlogs, s.log.readingRequests = nil, nil
-	for _, link := range s.findSuspectLinks(vanished) {
+	s.counterIDs, s.requestedCounts = map[leaveKey]uint32{}, map[requestedCounterKey][]countPoint{}
+	for _, link := range links {
 		s.findCrossings(link)
 		for number, passages := range s.passages {
 			if len(passages) > 0 && s.isOnLink(passages[0].from, link) && s.getDirection(passages[0].packetID) == link.direction {
@@ -133,9 +137,15 @@ func (l *suspectLink) noteSilence(mark passage, leaveTime int64, received []coun
 	if !l.silence.hasBegun {
 		l.silence = silence{firstID: mark.packetID, hasBegun: true}
 	}
-	received = slices.DeleteFunc(slices.Clone(received), func(point countPoint) bool { return point.earliest < leaveTime+transitBound })
+	firstCount := int64(math.MaxInt64)
 	for _, point := range received {
-		if point.count > received[0].count {
+		if point.earliest < leaveTime+transitBound {
+			continue
+		}
+		if firstCount == math.MaxInt64 {
+			firstCount = point.count
+		}
+		if point.count > firstCount {
 			l.silence.hasEnded = true
 			return
 		}
@@ -242,7 +252,7 @@ func (s *summarizer) findSuspectLinks(vanished []passage) (links []*suspectLink)
 		if index < 0 {
 			index, links = len(links), append(links, &suspectLink{
 				direction: direction, senderID: s.log.epochs[mark.from.epochIndex].facts.GetSwitchId(), receiverID: s.log.events[mark.from.eventIndex].GetPeer(),
-				firstCrossedID: len(s.packets), lastCrossedID: -1,
+				firstCrossedID: len(s.packets), lastCrossedID: -1, leaveTimes: map[*Epoch]map[uint32]leaveTimes{},
 			})
 		}
 		links[index].vanished = append(links[index].vanished, mark)
@@ -277,10 +287,11 @@ func (s *summarizer) findCrossings(link *suspectLink) {
 			if leaveIndex := s.findPreviousIndex(records, index); leaveIndex != index {
 				_, leaveCount, arriveCount := s.findNextRecord(records, leaveIndex)
 				leave := &records[leaveIndex]
-				link.crossedTimes = append(link.crossedTimes, s.getLeaveTime(leave))
+				leaveTime := s.getLeaveTime(leave)
+				link.crossedTimes = append(link.crossedTimes, leaveTime)
 				delay := s.measureDelay(passage{from: leave, to: &records[index]})
 				if delay <= s.evidence.GetTransitBound() {
-					link.promptTimes, link.longestPromptDelay = append(link.promptTimes, s.getLeaveTime(leave)), max(link.longestPromptDelay, delay)
+					link.promptTimes, link.longestPromptDelay = append(link.promptTimes, leaveTime), max(link.longestPromptDelay, delay)
 				}
 				link.longestDelay = max(link.longestDelay, delay)
 				if link.firstLeave == nil || leave.precedes(link.firstLeave) {

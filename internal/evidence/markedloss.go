@@ -14,15 +14,15 @@ const minMarkedLossCount = 12
 
 // findMarkedLoss sets only_marked_lost on the marks that vanished on each link which loses no other packets. The marks of
 // a filter, and probes, are no fair sample of the counted packets.
-func (s *summarizer) findMarkedLoss(vanished []passage) {
-	if len(vanished) < minMarkedLossCount || s.evidence.GetProbe() {
+func (s *summarizer) findMarkedLoss(links []*suspectLink) {
+	if s.evidence.GetProbe() {
 		return
 	}
-	for _, link := range s.findSuspectLinks(vanished) {
+	for _, link := range links {
 		if link.isFiltered || len(link.vanished) < minMarkedLossCount || pb.MarkCheck(link.vanished[0].from.markCheck) == pb.MarkCheck_marks_stripped {
 			continue
 		}
-		if s.findCrossings(link); (link.lastCrossedID < 0 && s.showsMarkedLossByRequest(link)) || s.showsMarkedLossByAnchors(link) {
+		if (link.lastCrossedID < 0 && s.showsMarkedLossByRequest(link)) || s.showsMarkedLossByAnchors(link) {
 			link.setMarkChecks(pb.MarkCheck_only_marked_lost)
 		}
 	}
@@ -86,7 +86,7 @@ func (s *summarizer) showsMarkedLossByRequest(link *suspectLink) bool {
 		slices.Sort(times)
 		for _, receiver := range s.log.epochs {
 			if receiver.facts.GetSwitchId() == link.receiverID && len(receiver.facts.GetGaps()) == 0 && s.arrivesOnlyUnmarked(times,
-				sender.listRequestedCounts(link.receiverID, true, counterID), receiver.listRequestedCounts(link.senderID, false, counterID)) {
+				s.listRequestedCounts(sender, link.receiverID, true, counterID), s.listRequestedCounts(receiver, link.senderID, false, counterID)) {
 				return true
 			}
 		}

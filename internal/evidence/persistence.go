@@ -80,6 +80,7 @@ func (s *summarizer) sumDeficits(allCounts []linkCounts, firstTime, lastTime int
 	for _, counts := range allCounts {
 		if counts.start != nil {
 			counts.received = append(slices.Clip(counts.received), *counts.start)
+			counts.sortReceived()
 		}
 		var earlierCount, laterCount int64
 		for _, found := range counts.listDeficits(s.getMaxDelay(), fact.DistantFuture) {
@@ -114,7 +115,7 @@ func (c linkCounts) findLastComparison() int64 {
 // countLateArrivals returns the most packets that arrived in one interval, and were copies or took longer than c.delay.
 func (c linkCounts) countLateArrivals() (packetCount int64) {
 	// They are a deficit of the sender against the receiver.
-	var reversed linkCounts
+	reversed := linkCounts{sent: make([]sentPoint, 0, len(c.received)), received: make([]countPoint, 0, len(c.sent))}
 	for _, point := range c.received {
 		reversed.sent = append(reversed.sent, sentPoint{countPoint: countPoint{point.earliest - c.delay, point.latest, point.count}})
 	}
@@ -123,6 +124,7 @@ func (c linkCounts) countLateArrivals() (packetCount int64) {
 	for _, point := range c.sent {
 		reversed.received, uncertainCount = append(reversed.received, point.countPoint), max(uncertainCount, point.uncertainCount)
 	}
+	reversed.sortReceived()
 	for _, found := range reversed.listDeficits(0, fact.DistantFuture) {
 		packetCount = max(packetCount, found.count-uncertainCount)
 	}

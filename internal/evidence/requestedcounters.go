@@ -23,6 +23,9 @@ func (s *summarizer) wouldCount(receiver *Epoch, mark passage) bool {
 		return false
 	}
 	filter := s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID)).GetFilter()
+	if filter == nil {
+		return true
+	}
 	sizes, err := flow.FilterFromProto(&pb.PacketFilter{MinSize: filter.GetMinSize(), MaxSize: filter.GetMaxSize()})
 	return err == nil && sizes.Matches(0, 0, mark.from.size) || s.log.events[mark.from.eventIndex].GetFragmentLength() != 0 || !receiver.appliesCounterFilters()
 }
@@ -34,8 +37,11 @@ func (s *summarizer) checkRequestedCounters(link *suspectLink) {
 			continue
 		}
 		for _, mark := range link.vanished {
-			if counterID := s.getRequestedCounterID(mark); !mark.from.isCompared && s.wouldCount(receiver, mark) && s.hasCountedNothing(receiver, link, counterID, mark) {
-				link.noteSilence(mark, s.getClock(mark.from).Latest(mark.from.time), receiver.listRequestedCounts(link.senderID, false, counterID), s.evidence.GetTransitBound())
+			if mark.from.isCompared || !s.wouldCount(receiver, mark) {
+				continue
+			}
+			if counterID := s.getRequestedCounterID(mark); s.hasCountedNothing(receiver, link, counterID, mark) {
+				link.noteSilence(mark, s.getLeaveTime(mark.from), s.listRequestedCounts(receiver, link.senderID, false, counterID), s.evidence.GetTransitBound())
 			}
 		}
 		for counterID, marks := range s.groupByRequestedCounter(receiver, link) {
@@ -48,11 +54,24 @@ func (s *summarizer) checkRequestedCounters(link *suspectLink) {
 	}
 }
 
+// leaveKey is all that decides which requested counter covers a mark.
+type leaveKey struct{ originIndex, epochIndex, eventIndex, flowIndex uint16 }
+
 func (s *summarizer) getRequestedCounterID(mark passage) uint32 {
-	origin, tuple := s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID)), s.log.tuples[mark.from.flowIndex]
+	key := leaveKey{uint16(fact.FindGrant(s.evidence.GetGrants(), mark.packetID).GetOriginIndex()), mark.from.epochIndex, mark.from.eventIndex, mark.from.flowIndex}
+	counterID, found := s.counterIDs[key]
+	if !found {
+		counterID = s.computeRequestedCounterID(key)
+		s.counterIDs[key] = counterID
+	}
+	return counterID
+}
+
+func (s *summarizer) computeRequestedCounterID(key leaveKey) uint32 {
+	origin, tuple := s.evidence.Origins[key.originIndex], s.log.tuples[key.flowIndex]
 	if counted, counterID := BuildPrefixCounter(origin, tuple); counted != nil &&
-		slices.ContainsFunc(s.log.epochs[mark.from.epochIndex].Watermark().GetCounters(), func(value *pb.CounterReading) bool {
-			return requestedReading{CounterReading: value}.isOf(s.log.events[mark.from.eventIndex].GetPeer(), true, counterID)
+		slices.ContainsFunc(s.log.epochs[key.epochIndex].Watermark().GetCounters(), func(value *pb.CounterReading) bool {
+			return requestedReading{CounterReading: value}.isOf(s.log.events[key.eventIndex].GetPeer(), true, counterID)
 		}) {
 		return counterID
 	}
@@ -100,11 +119,25 @@ func (r requestedReading) isOf(peer string, isSent bool, counterID uint32) bool 
 	return r.GetCounterId() == counterID && r.GetSent() == isSent && r.GetPeer() == peer
 }
 
-func (e *Epoch) listRequestedCounts(peer string, isSent bool, counterID uint32) (points []countPoint) {
-	for _, value := range e.requestedReadings {
-		if value.isOf(peer, isSent, counterID) {
-			points = append(points, e.convertReading(value))
+// requestedCounterKey identifies one requested counter of a log.
+type requestedCounterKey struct {
+	epoch     *Epoch
+	peer      string
+	isSent    bool
+	counterID uint32
+}
+
+// listRequestedCounts returns the readings of a requested counter of epoch, oldest first. The caller must not change them.
+func (s *summarizer) listRequestedCounts(epoch *Epoch, peer string, isSent bool, counterID uint32) []countPoint {
+	key := requestedCounterKey{epoch, peer, isSent, counterID}
+	points, found := s.requestedCounts[key]
+	if !found {
+		for _, value := range epoch.requestedReadings {
+			if value.isOf(peer, isSent, counterID) {
+				points = append(points, epoch.convertReading(value))
+			}
 		}
+		s.requestedCounts[key] = points
 	}
 	return points
 }
@@ -118,7 +151,7 @@ func (e *Epoch) convertReading(value requestedReading) countPoint {
 // compareRequestedCounters checks whether the counters with counterID show that link strips marks.
 func (s *summarizer) compareRequestedCounters(receiver *Epoch, link *suspectLink, counterID uint32, marks []*record) {
 	sender, transitBound := s.log.epochs[marks[len(marks)-1].epochIndex], s.evidence.GetTransitBound()
-	sent, received := sender.listRequestedCounts(link.receiverID, true, counterID), receiver.listRequestedCounts(link.senderID, false, counterID)
+	sent, received := slices.Clone(s.listRequestedCounts(sender, link.receiverID, true, counterID)), s.listRequestedCounts(receiver, link.senderID, false, counterID)
 	if len(sent) == 0 || sender.appliesCounterFilters() != receiver.appliesCounterFilters() || len(receiver.facts.GetGaps()) > 0 {
 		return
 	}
@@ -154,7 +187,7 @@ func (s *summarizer) showsRequestedDeficit(receiver *Epoch, link *suspectLink, c
 	}
 	markTimes, vanishTimes := s.listLeaveTimes(sender, link, counterID)
 	lossShare := float64(len(vanishTimes)) / float64(max(1, len(markTimes)))
-	sent, received := sender.listUnmarkedCounts(link.receiverID, counterID, markTimes), receiver.listRequestedCounts(link.senderID, false, counterID)
+	sent, received := sender.listUnmarkedCounts(link.receiverID, counterID, markTimes), s.listRequestedCounts(receiver, link.senderID, false, counterID)
 	// Two readings of the sender are compared with the receiver's last before them and its first after them. An interval
 	// must be half as long as the first that can be compared, because some short one always has a few packets under way.
 	var minDuration int64
@@ -199,22 +232,42 @@ func (e *Epoch) listUnmarkedCounts(peer string, counterID uint32, markTimes []in
 	return points
 }
 
-// listLeaveTimes returns, in order, by when sender had sent the marks that counterID covers on link, and those that vanished.
+// leaveTimes has, in order, by when the marks of one requested counter had left, and those of them that vanished.
+type leaveTimes struct{ markTimes, vanishTimes []int64 }
+
+// listLeaveTimes returns the leaveTimes of sender and counterID on link. The caller must not change them.
 func (s *summarizer) listLeaveTimes(sender *Epoch, link *suspectLink, counterID uint32) (markTimes, vanishTimes []int64) {
+	if link.leaveTimes[sender] == nil {
+		link.leaveTimes[sender] = s.groupLeaveTimes(sender, link)
+	}
+	times := link.leaveTimes[sender][counterID]
+	return times.markTimes, times.vanishTimes
+}
+
+// groupLeaveTimes returns the leaveTimes of sender on link, by counter ID.
+func (s *summarizer) groupLeaveTimes(sender *Epoch, link *suspectLink) map[uint32]leaveTimes {
+	timesByCounter := map[uint32]leaveTimes{}
 	// A sender without flow counters has no passages.
 	for packetID := range s.listPackets {
 		for index := range s.packets[packetID] {
-			mark := passage{from: &s.packets[packetID][index], packetID: packetID}
-			if traits := s.log.traits[mark.from.eventIndex]; mark.from.epochIndex != sender.index || !traits.carriesMark || traits.fragmentOffset != 0 ||
-				!s.isOnLink(mark.from, link) || s.getRequestedCounterID(mark) != counterID {
+			leave := &s.packets[packetID][index]
+			if leave.epochIndex != sender.index {
 				continue
 			}
-			if markTimes = append(markTimes, sender.clock.Latest(mark.from.time)); mark.from.hasVanished {
-				vanishTimes = append(vanishTimes, sender.clock.Latest(mark.from.time))
+			if traits := s.log.traits[leave.eventIndex]; !traits.carriesMark || traits.fragmentOffset != 0 || !s.isOnLink(leave, link) {
+				continue
 			}
+			counterID, leaveTime := s.getRequestedCounterID(passage{from: leave, packetID: packetID}), s.getLeaveTime(leave)
+			times := timesByCounter[counterID]
+			if times.markTimes = append(times.markTimes, leaveTime); leave.hasVanished {
+				times.vanishTimes = append(times.vanishTimes, leaveTime)
+			}
+			timesByCounter[counterID] = times
 		}
 	}
-	slices.Sort(markTimes)
-	slices.Sort(vanishTimes)
-	return markTimes, vanishTimes
+	for _, times := range timesByCounter {
+		slices.Sort(times.markTimes)
+		slices.Sort(times.vanishTimes)
+	}
+	return timesByCounter
 }

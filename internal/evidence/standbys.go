@@ -19,7 +19,7 @@ func (s *summarizer) hasUnmarkedStandby(link *suspectLink) bool {
 				s.isAddressed(standby) {
 				continue
 			}
-			isRerouted := slices.ContainsFunc(sender.listRequestedCounts(standby.facts.GetSwitchId(), true, counterID), func(sent countPoint) bool {
+			isRerouted := slices.ContainsFunc(s.listRequestedCounts(sender, standby.facts.GetSwitchId(), true, counterID), func(sent countPoint) bool {
 				return 2*sent.count >= int64(value.GetPacketCount())
 			})
 			if !isRerouted && !slices.ContainsFunc(link.vanished, func(mark passage) bool {

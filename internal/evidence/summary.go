@@ -28,6 +28,9 @@ type summarizer struct {
 	// uncountedDirections have a sampled packet without a count from its first hop.
 	uncountedDirections []pb.Direction
 	imbalances          [pb.Direction_reply + 1]imbalance
+	// These hold the results of getRequestedCounterID and listRequestedCounts.
+	counterIDs      map[leaveKey]uint32
+	requestedCounts map[requestedCounterKey][]countPoint
 }
 
 // Summarize completes evidence with what the log holds. The fields that describe the plan, the grants and the hops must
@@ -46,9 +49,9 @@ func (l *Log) Summarize(evidence *pb.Evidence) *proof.Prover {
 	s.findOtherPorts()
 	s.findCopies()
 	s.findSlowLinks()
-	vanished := s.collectPassages()
-	s.checkMarks(vanished)
-	s.findMarkedLoss(vanished)
+	links := s.findSuspectLinks(s.collectPassages())
+	s.checkMarks(links)
+	s.findMarkedLoss(links)
 	s.addBalances()
 	probePauseDuration := s.findProbeCongestion()
 	s.findBypassedOrigins()
