@@ -100,8 +100,11 @@ func (l *Log) FindEpoch(switchID string, epochID uint64) *Epoch {
 func (l *Log) FindLastActivity() (lastLeaveTime, lastMarkTime time.Duration) {
 	leaveTime, markTime := fact.DistantPast, fact.DistantPast
 	for _, epoch := range l.epochs {
-		if epoch.clock.IsKnown() {
-			leaveTime, markTime = max(leaveTime, epoch.clock.Latest(epoch.lastLeaveTime)), max(markTime, epoch.clock.Earliest(epoch.lastMarkTime))
+		if epoch.lastLeaveTime != fact.DistantPast && epoch.clock.IsKnown() {
+			leaveTime = max(leaveTime, epoch.clock.Latest(epoch.lastLeaveTime))
+		}
+		if epoch.lastMarkTime != fact.DistantPast && epoch.clock.IsKnown() {
+			markTime = max(markTime, epoch.clock.Earliest(epoch.lastMarkTime))
 		}
 	}
 	return time.Duration(leaveTime), time.Duration(markTime)

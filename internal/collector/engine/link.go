@@ -78,6 +78,8 @@ type link struct {
 	engine   *Engine
 	switchID string
 	drivers  map[mark.Tag]*driver
+	// requesterTags are those of the drivers that have made a request since the last failure.
+	requesterTags map[mark.Tag]bool
 	// connection is nil while the link is down.
 	connection Connection
 	isDialing  bool
@@ -137,7 +139,7 @@ func (e *Engine) openLink(switchID string) *link {
 	l := e.links[switchID]
 	if l == nil {
 		l = &link{
-			engine: e, switchID: switchID, drivers: map[mark.Tag]*driver{}, backlogTime: never, answerTime: never,
+			engine: e, switchID: switchID, drivers: map[mark.Tag]*driver{}, requesterTags: map[mark.Tag]bool{}, backlogTime: never, answerTime: never,
 			attemptTime: tracer.Never, answerDeadline: tracer.Never, answerTimeout: minAnswerTimeout, redialTime: never, idleDeadline: never,
 		}
 		l.isRecurring = e.closedLinks.contains(e.config.Now(), switchID)
@@ -167,7 +169,7 @@ func (e *Engine) getBacklogTime(switchID string) time.Duration {
 
 // enqueue takes ownership of message. The reports for d's trace go to d until it leaves.
 func (l *link) enqueue(d *driver, message *pb.CollectorMessage) {
-	l.drivers[d.tag] = d
+	l.drivers[d.tag], l.requesterTags[d.tag] = d, true
 	l.queue = append(l.queue, message)
 	l.engine.loop.changedLinks.add(l)
 }
@@ -176,6 +178,7 @@ func (l *link) leave(d *driver) {
 	if l.drivers[d.tag] != d {
 		return
 	}
+	delete(l.requesterTags, d.tag)
 	if delete(l.drivers, d.tag); len(l.drivers) == 0 {
 		timeout := linkIdleTimeout
 		if l.isRecurring && len(l.engine.links) <= maxRecurringLinkCount {
@@ -292,15 +295,17 @@ func (l *link) mergeRequests() *pb.CollectorMessage {
 	return merged
 }
 
-// reportFailure ends a connection that has failed, and tells the drivers.
+// reportFailure ends a connection that has failed, and tells the drivers that have not been told since their latest request.
+// Each trace dials a dead switch at its own times, so telling all would take work that is quadratic in their number.
 func (l *link) reportFailure() {
 	if l.failure == nil {
 		return
 	}
 	l.engine.metrics.connectionFailures.Inc()
-	for _, tag := range slices.Sorted(maps.Keys(l.drivers)) {
+	for _, tag := range slices.Sorted(maps.Keys(l.requesterTags)) {
 		l.drivers[tag].handleConnectionFailure(l.switchID, l.failure)
 	}
+	clear(l.requesterTags)
 	l.disconnect()
 	if !tracer.IsLocalError(l.failure) {
 		l.engine.reachability.noteFailure(l)

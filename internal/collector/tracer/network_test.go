@@ -35,9 +35,11 @@ type network struct {
 	now      time.Duration
 	timers   timequeue.Queue[*virtualTimer]
 	switches []*chainSwitch
-	plan     *pb.TracePlan
-	tracer   *tracer.Tracer
-	wakeTime time.Duration
+	// The last standbyCount of switches are not on the path.
+	standbyCount int
+	plan         *pb.TracePlan
+	tracer       *tracer.Tracer
+	wakeTime     time.Duration
 	// servedPeriods is the Config.ServedPeriods of the next tracer.
 	servedPeriods []*pb.Interval
 	// reachingNames are the other collectors, which reach every switch.
@@ -66,6 +68,8 @@ type network struct {
 	replyDivisor, deliveredCount       int
 	markCount, messageCount, ruleCount int
 	epochCount                         uint64
+	// reviewTimes has the times at which the tracer analyzed its evidence.
+	reviewTimes []time.Duration
 }
 
 // getOutage counts a switch as down after a minute.
@@ -153,12 +157,18 @@ func newNetwork(tb testing.TB, armAhead bool) *network {
 
 		Destinations: []*pb.Destination{{Direction: pb.Direction_forward, Addresses: []string{testTuple.Destination.String()}, Ports: []string{"vm/eth0", "server/eth0"}}},
 	}}
-	for index := range 6 {
-		s := &chainSwitch{network: n, id: fmt.Sprint("s", index), armingDelay: armingDelay, recordDelay: time.Duration(200+10*index) * time.Millisecond}
-		s.Agent = agent.New(agent.Config{Datapath: s, Clock: n, ArmPerTrace: !armAhead, HooksAllPackets: true, NewEpoch: n.newEpoch})
-		n.switches = append(n.switches, s)
+	for range 6 {
+		n.addSwitch(armAhead)
 	}
 	return n
+}
+
+func (n *network) addSwitch(armAhead bool) *chainSwitch {
+	index := len(n.switches)
+	s := &chainSwitch{network: n, id: fmt.Sprint("s", index), armingDelay: armingDelay, recordDelay: time.Duration(200+10*index) * time.Millisecond}
+	s.Agent = agent.New(agent.Config{Datapath: s, Clock: n, ArmPerTrace: !armAhead, HooksAllPackets: true, NewEpoch: n.newEpoch})
+	n.switches = append(n.switches, s)
+	return s
 }
 
 // startTracer replaces the tracer, as a takeover does.
@@ -224,6 +234,9 @@ func (n *network) advance() {
 		return
 	}
 	actions := n.tracer.Advance(n.now)
+	if n.tracer.GetReviewTime() == n.now && !slices.Contains(n.reviewTimes, n.now) {
+		n.reviewTimes = append(n.reviewTimes, n.now)
+	}
 	for _, request := range actions.Requests {
 		n.messageCount++
 		s := n.switches[request.SwitchID[1]-'0']
@@ -335,8 +348,7 @@ func (n *network) isReplyDue() bool {
 }
 
 func (n *network) sendTraffic() {
-	if n.forward(n.switches, testTuple) && n.isReplyDue() {
-		path := slices.Clone(n.switches)
+	if path := slices.Clone(n.switches[:len(n.switches)-n.standbyCount]); n.forward(path, testTuple) && n.isReplyDue() {
 		slices.Reverse(path)
 		n.forward(path, testTuple.Reverse())
 	}

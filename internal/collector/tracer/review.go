@@ -56,6 +56,8 @@ type pendingPremise struct {
 	dueTime time.Duration
 	// hasVanished is set if it is the last step of naming a link.
 	hasVanished bool
+	// isAnswered is set once the switch has reported at or after dueTime.
+	isAnswered bool
 }
 
 func (r *review) getUsedCount(grantIndex int, grant *pb.Grant) uint32 {
@@ -67,6 +69,15 @@ func (r *review) getUsedCount(grantIndex int, grant *pb.Grant) uint32 {
 
 func (r *review) isPending(switchID string) bool {
 	return slices.ContainsFunc(r.pending, func(premise pendingPremise) bool { return premise.switchID == switchID })
+}
+
+// noteReport notes a status or a batch from switchID.
+func (r *review) noteReport(now time.Duration, switchID string) {
+	for index := range r.pending {
+		if premise := &r.pending[index]; premise.switchID == switchID && premise.dueTime <= now {
+			premise.isAnswered = true
+		}
+	}
 }
 
 func (r *review) addPending(missing *proof.Missing, hasVanished bool) {
@@ -141,16 +152,28 @@ func (t *Tracer) computeReviewTime() time.Duration {
 			return r.time + timing.readingReviewInterval
 		}
 		return r.time + timing.markingReviewInterval
-	case t.phase == proving && r.time > t.ending.closeTime && len(r.pending) > 0 && !r.hasNewRecords && t.isReadingLinks():
-		dueTime := r.time + timing.readingReviewInterval
-		for _, premise := range r.pending {
-			if premise.dueTime > r.time-timing.answerTimeout {
-				dueTime = min(dueTime, premise.dueTime)
-			}
-		}
-		return dueTime
+	case t.phase == proving && r.time > t.ending.closeTime && !r.hasNewRecords && t.awaitsPremises():
+		return r.time + timing.readingReviewInterval
 	}
 	return t.now
+}
+
+// awaitsPremises reports whether the verdict waits for a premise that the reports since the review cannot have proven, and
+// the premises that are due have no answers yet, or only some. The readings of links and the statuses of hints come one by one.
+func (t *Tracer) awaitsPremises() bool {
+	isWaiting, hasAnswer := false, false
+	for _, premise := range t.review.pending {
+		switch s := t.findSession(premise.switchID); {
+		case s == nil || s.isDown:
+		case premise.isAnswered || s.stateTime > t.review.time:
+			hasAnswer = true
+		case premise.dueTime <= t.now && s.state == pb.ArmState_armed:
+			return true
+		default:
+			isWaiting = true
+		}
+	}
+	return isWaiting && !hasAnswer
 }
 
 // looksHealthy reports whether packets are delivered, and nothing has called for evidence before the end of the sample.

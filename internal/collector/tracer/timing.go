@@ -65,7 +65,7 @@ var timing = struct {
 	// The evidence is analyzed at most every markingReviewInterval while marking goes on, and every awaitedReviewInterval
 	// while requested watermarks are missing.
 	markingReviewInterval, awaitedReviewInterval time.Duration
-	// The periodic readings of a link are analyzed together, every readingReviewInterval.
+	// Reports that answer no premise, such as the periodic readings of a link, are analyzed together, every readingReviewInterval.
 	readingReviewInterval time.Duration
 	// The last packet gets lastPacketMargin to cross the path. driftMargin covers the rate error between a clock sample
 	// and the watermark that follows it, and clockMargin the uncertainty of an older sample.

@@ -225,6 +225,7 @@ func (t *Tracer) HandleStatus(now time.Duration, switchID string, status *pb.Hop
 	}
 	// Otherwise a status adds only a clock sample, which may displace one that a premise rested on.
 	t.review.isStale = t.review.isStale || s.status.GetEpoch() != status.GetEpoch() || ((t.phase == proving || t.isStopUnconfirmed()) && (t.review.needsSighting || len(t.review.pending) > 0 || (t.review.needsHints && !s.isOnPath)))
+	t.review.noteReport(t.now, switchID)
 	t.endLocalFailure(s)
 	s.acceptStatus(t.now, status, t.log.FindEpoch(switchID, status.GetEpoch()))
 	t.followStatus(s, status)
@@ -240,6 +241,7 @@ func (t *Tracer) HandleBatch(now time.Duration, switchID string, batch *pb.Recor
 		return nil
 	}
 	t.review.isStale, t.review.hasNewRecords = true, t.review.hasNewRecords || len(batch.GetPacketIds()) > 0
+	t.review.noteReport(t.now, switchID)
 	if delay := s.acceptBatch(t.now, batch); delay >= timing.answerTimeout && t.review.backlogEnd == 0 {
 		t.review.backlogStart, t.review.backlogEnd = t.now, t.now+min(delay, timing.maxBacklogWait)
 	}
