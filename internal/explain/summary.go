@@ -54,7 +54,7 @@ func (w wording) summarizeVerdict(omittedPrefix string) string {
 		}
 		sentences = append(sentences, sentence+".")
 	}
-	sentences = append(sentences, delays)
+	sentences = append(sentences, w.describeEarlyEnd(), delays)
 	if filter := FormatFilter(w.trace.GetRequest().GetFilter()); filter != "" {
 		sentences = append(sentences, describeFilter(filter, findDirection(verdict, pb.Direction_forward)))
 	}
@@ -70,6 +70,16 @@ func (w wording) summarizeVerdict(omittedPrefix string) string {
 		sentences = append(sentences, "Only packets from outside the cloud were watched; for a client inside it, trace from that VM.")
 	}
 	return joinSentences(sentences...)
+}
+
+// describeEarlyEnd limits the sites of a trace that ended early to the period of its sample, and otherwise returns "".
+func (w wording) describeEarlyEnd() string {
+	verdict := w.trace.GetVerdict()
+	result := findDirection(verdict, verdict.GetDirection())
+	if !hasEndedEarly(verdict) || len(result.GetLossSites()) == 0 || result.GetSampleLimit() != pb.SampleLimit_limited_by_early_end {
+		return ""
+	}
+	return "The trace ended early" + prefixIfSet(", after sampling ", w.formatPeriod(result.GetSamplePeriod())) + ", so it shows no loss that began later."
 }
 
 func describeFilter(filter string, forward *pb.DirectionResult) string {

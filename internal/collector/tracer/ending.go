@@ -60,7 +60,7 @@ func (t *Tracer) proposeStop(cause pb.EndCause) {
 
 // stopOrigins stops all origins on request, for a stored cause or near the deadline, and each that the trace no longer waits for.
 func (t *Tracer) stopOrigins() {
-	stopTime := t.deadline - min(timing.stopMargin+proof.LateArrivalMargin+t.getTransitBound(), t.plan.GetDeadline().AsDuration()/4)
+	stopTime := t.computeLatestStop()
 	switch t.wakeAt(stopTime); {
 	case t.state.GetRequestedEnd() != pb.EndCause_end_cause_unspecified:
 		t.stopMarking(t.state.GetRequestedEnd())
@@ -78,10 +78,15 @@ func (t *Tracer) stopOrigins() {
 			t.wakeAt(t.computeLastReplyTime())
 			isOutrun = (isOutrun || o.isUnusedPrediction()) && (t.now >= t.computeLastReplyTime() || !t.isSlow(o) && o.hasMatched)
 		}
-		if !o.isClosed && (o.session.isDown || isOutrun || (!o.isOpen() && t.isHopeless(o))) {
+		if !o.isClosed && (o.session.isDown || isOutrun || t.isWithdrawn(o) || (!o.isOpen() && t.isHopeless(o))) {
 			o.isStopping = true
 		}
 	}
+}
+
+// computeLatestStop returns when marking stops so that its packets can be proven by the deadline.
+func (t *Tracer) computeLatestStop() time.Duration {
+	return t.deadline - min(timing.stopMargin+proof.LateArrivalMargin+t.getTransitBound(), t.plan.GetDeadline().AsDuration()/4)
 }
 
 // updatePhase moves between marking and proving.
@@ -142,6 +147,10 @@ func (t *Tracer) conclude(summary *proof.Prover) bool {
 		return true
 	case !isSettled && t.state.GetRequestedEnd() == pb.EndCause_end_cause_unspecified:
 		cause = pb.EndCause_deadline_reached
+	case t.hasWithdrawnLoss():
+		if cause = t.resumeMarking(t.summarize().Analyze()); cause == pb.EndCause_end_cause_unspecified {
+			return true
+		}
 	case cause == pb.EndCause_end_cause_unspecified && t.hasSession(t.isPendingAndDown):
 		cause = pb.EndCause_path_unobservable
 	case cause == pb.EndCause_end_cause_unspecified:

@@ -36,6 +36,8 @@ type review struct {
 	probePauseDuration time.Duration
 	// hasEndedPacket is set if a packet has come as far as it will.
 	hasEndedPacket, hasStrippedMarks bool
+	// hasProvenLoss is set if the verdict would name a site.
+	hasProvenLoss bool
 	// hasMissingPacket is set if a packet that was marked a transit bound before the latest round is not known to be delivered.
 	hasMissingPacket bool
 	// needsSighting is set if packets are unproven for good, unless a later hop has logged them.
@@ -262,6 +264,7 @@ func (t *Tracer) reviewGroup(analysis *proof.Analysis, sample *proof.Sample, gro
 	r, isMarkLost := &t.review, group.Missing.GetReason() == pb.InconclusiveReason_mark_lost
 	isMissing = group.HasVanished() || isMarkLost
 	r.hasEndedPacket = r.hasEndedPacket || isMissing || group.State == pb.Fate_delivered
+	r.hasProvenLoss = r.hasProvenLoss || group.State == pb.Fate_lost
 	r.hasStrippedMarks = r.hasStrippedMarks || group.Missing.HasCause(fact.MarksStripped)
 	if isMissing {
 		t.noteLossSign(t.now)

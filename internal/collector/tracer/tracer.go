@@ -314,6 +314,9 @@ func (t *Tracer) drive() {
 }
 
 func (t *Tracer) adoptState(state *pb.TraceState, version int64) {
+	if state.GetWithdrawnOriginCount() > t.state.GetWithdrawnOriginCount() {
+		t.ending.stopCause, t.ending.stopTime, t.review.earlyEnd = pb.EndCause_end_cause_unspecified, unset, earlyEnd{}
+	}
 	t.state, t.version = state, version
 	t.review.isStale = true
 	if state.GetDecided() && t.phase < attaching {

@@ -600,9 +600,11 @@ type TraceState struct {
 	// The age at which the verdict was proposed. The attachment period starts there.
 	VerdictAge *int64 `protobuf:"varint,41,opt,name=verdict_age,json=verdictAge,proto3,oneof" json:"verdict_age,omitempty"`
 	// The periods before age in which no collector served the trace, as ages.
-	OutageAges    []*Interval `protobuf:"bytes,42,rep,name=outage_ages,json=outageAges,proto3" json:"outage_ages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OutageAges []*Interval `protobuf:"bytes,42,rep,name=outage_ages,json=outageAges,proto3" json:"outage_ages,omitempty"`
+	// The origins with a lower index were stopped for a loss whose proof was withdrawn. Later ones have resumed their marking.
+	WithdrawnOriginCount uint32 `protobuf:"varint,43,opt,name=withdrawn_origin_count,json=withdrawnOriginCount,proto3" json:"withdrawn_origin_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *TraceState) Reset() {
@@ -738,6 +740,13 @@ func (x *TraceState) GetOutageAges() []*Interval {
 		return x.OutageAges
 	}
 	return nil
+}
+
+func (x *TraceState) GetWithdrawnOriginCount() uint32 {
+	if x != nil {
+		return x.WithdrawnOriginCount
+	}
+	return 0
 }
 
 type StoredRecords struct {
@@ -983,7 +992,7 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"network_id\x18F \x01(\tR\tnetworkId\".\n" +
 	"\rFailoverGroup\x12\x1d\n" +
 	"\n" +
-	"switch_ids\x18\x01 \x03(\tR\tswitchIds\"\xdc\x05\n" +
+	"switch_ids\x18\x01 \x03(\tR\tswitchIds\"\x92\x06\n" +
 	"\n" +
 	"TraceState\x128\n" +
 	"\radded_origins\x18\x01 \x03(\v2\x13.hoptrace.v1.OriginR\faddedOrigins\x12*\n" +
@@ -1005,7 +1014,8 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\vverdict_age\x18) \x01(\x03H\x00R\n" +
 	"verdictAge\x88\x01\x01\x126\n" +
 	"\voutage_ages\x18* \x03(\v2\x15.hoptrace.v1.IntervalR\n" +
-	"outageAgesB\x0e\n" +
+	"outageAges\x124\n" +
+	"\x16withdrawn_origin_count\x18+ \x01(\rR\x14withdrawnOriginCountB\x0e\n" +
 	"\f_verdict_age\"t\n" +
 	"\rStoredRecords\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x14\n" +
