@@ -38,6 +38,9 @@ var errLossUnconfirmed = errors.New("the loss of a block is not confirmed yet")
 // writes the rest and returns ErrIncompleteBackup. After any other error, output holds a backup that Restore rejects.
 func (a *Archive) Backup(ctx context.Context, output io.Writer) error {
 	current, err := a.readView(ctx)
+	if err == nil { // Just after a start the clock has not been read, and every trace would have the age 0.
+		err = a.clock.Observe(ctx)
+	}
 	if err == nil {
 		_, err = io.WriteString(output, backupHeader)
 	}

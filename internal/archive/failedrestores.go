@@ -18,7 +18,8 @@ import (
 // A restore waits up to cleanupIntervalCount intervals for the other controllers to remove the segments of failed ones.
 const cleanupIntervalCount = 30
 
-// restoreAttempts has the archive IDs of the failed restores into this store, and last that of the latest restore.
+// restoreAttempts has the archive IDs of the failed restores into this store, and last that of the latest restore. One that
+// has recorded its own failure is both.
 type restoreAttempts []uint64
 
 func (r restoreAttempts) listFailed() restoreAttempts { return r[:max(len(r)-1, 0)] }
@@ -36,6 +37,14 @@ func (r restoreAttempts) selectUnverified(files []*survivor) restoreAttempts {
 func (r restoreAttempts) hasFile(name string) bool {
 	named, isValid := segment.ParseName(name)
 	return isValid && slices.Contains(r, named.GetArchiveId())
+}
+
+func (r restoreAttempts) encode() string {
+	var encoded []byte
+	for _, archiveID := range r {
+		encoded = binary.BigEndian.AppendUint64(encoded, archiveID)
+	}
+	return string(encoded)
 }
 
 // decodeRestoreAttempts takes the value of layout.RestoreAttemptsKey.
@@ -63,24 +72,67 @@ func (a *Archive) runFailedRestoreSweeps(ctx context.Context, location fileLocat
 
 // removeFailedAttempts records this restore, which must not have written a segment yet, and frees the space of failed.
 func (r *restoreSession) removeFailedAttempts(ctx context.Context, failed restoreAttempts) error {
-	var encoded []byte
-	for _, archiveID := range append(slices.Clone(failed), r.head.GetArchiveId()) {
-		encoded = binary.BigEndian.AppendUint64(encoded, archiveID)
-	}
-	r.pending = append(r.pending, clientv3.OpPut(layout.RestoreAttemptsKey, string(encoded)))
-	err := r.flushOperations(ctx)
-	if err != nil || len(failed) == 0 {
+	r.pending = append(r.pending, clientv3.OpPut(layout.RestoreAttemptsKey, append(slices.Clone(failed), r.head.GetArchiveId()).encode()))
+	if err := r.flushOperations(ctx); err != nil || len(failed) == 0 {
 		return err
 	}
+	if err := r.sweepAttempts(ctx, failed); err != nil {
+		return err
+	}
+	return r.waitForSweeps(ctx, failed)
+}
+
+// discardSegments removes the segments of this restore, which must not have called finish. Only this process knows that for
+// certain: to a later restore, the store may have been emptied or rolled back, and a verified segment may be of one that finished.
+func (r *restoreSession) discardSegments(ctx context.Context) {
+	if !r.hasSegments {
+		return
+	}
+	// The caller may have left.
+	cleanupContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), stepTimeout)
+	defer cancel()
+	own := restoreAttempts{r.head.GetArchiveId()}
+	err := errors.Join(r.sweepAttempts(cleanupContext, own), r.recordFailure(cleanupContext))
+	if err == nil {
+		err = r.waitForSweeps(ctx, own)
+	}
+	if err != nil && ctx.Err() == nil {
+		r.logger.Warn("cannot remove the segments of a failed restore", "error", err)
+	}
+}
+
+// recordFailure makes the other controllers remove the segments of this restore, unless a later one has taken over.
+func (r *restoreSession) recordFailure(ctx context.Context) error {
+	response, err := r.store.Execute(ctx, kv.InteractiveRead, kv.NewTxn(clientv3.OpGet(layout.RestoreAttemptsKey)))
+	if err != nil {
+		return err
+	}
+	stored := kv.GetKeyValue(response.Responses[0])
+	attempts := decodeRestoreAttempts(stored.GetValue())
+	if len(attempts) == 0 || attempts[len(attempts)-1] != r.head.GetArchiveId() {
+		return nil
+	}
+	_, err = r.store.Execute(ctx, kv.InteractiveWrite, clientv3.OpTxn([]clientv3.Cmp{kv.CompareUnchanged(layout.RestoreAttemptsKey, stored.GetModRevision())},
+		[]clientv3.Op{clientv3.OpPut(layout.RestoreAttemptsKey, append(attempts, r.head.GetArchiveId()).encode())}, nil))
+	return err
+}
+
+// sweepAttempts removes the segments of failed from this controller's disk and the bucket.
+func (r *restoreSession) sweepAttempts(ctx context.Context, failed restoreAttempts) (err error) {
 	for _, location := range r.listLocations() {
 		err = errors.Join(err, location.sweep(ctx, failed.hasFile))
 	}
-	for waitCount := 0; err == nil && waitCount < cleanupIntervalCount; waitCount++ {
-		var files []objects.Object
-		if files, err = r.files.List(ctx); !slices.ContainsFunc(files, func(file objects.Object) bool { return failed.hasFile(file.Name) }) {
-			break
+	return err
+}
+
+// waitForSweeps returns when no controller has a segment of failed, or after cleanupIntervalCount intervals.
+func (r *restoreSession) waitForSweeps(ctx context.Context, failed restoreAttempts) error {
+	for range cleanupIntervalCount {
+		files, err := r.files.List(ctx)
+		if err != nil || !slices.ContainsFunc(files, func(file objects.Object) bool { return failed.hasFile(file.Name) }) {
+			return err
 		}
 		contexttime.Sleep(ctx, r.config.Interval)
 	}
-	return err
+	return nil
 }

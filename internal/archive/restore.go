@@ -65,7 +65,13 @@ func (a *Archive) Restore(ctx context.Context, input io.Reader) (*pb.RestoreResp
 		err = session.recoverTraces(ctx)
 	}
 	if err == nil {
+		err = session.flushRemainder(ctx)
+	}
+	// After an error of finish, the restore may have taken effect, so its segments stay.
+	if err == nil {
 		err = session.finish(ctx)
+	} else {
+		session.discardSegments(ctx)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; the store serves nothing until a restore succeeds", convertError(err))
@@ -102,6 +108,8 @@ type restoreSession struct {
 	nodes map[string]nodeReport
 	// failedAttempts has the earlier restores into this store that did not finish.
 	failedAttempts restoreAttempts
+	// hasSegments is set before the restore writes its first segment.
+	hasSegments bool
 	// writtenBytes is the size of the values that the restore has put into etcd.
 	writtenBytes int64
 
@@ -315,7 +323,7 @@ func (r *restoreSession) flushBatch(ctx context.Context) error {
 	if r.batch == nil {
 		return nil
 	}
-	r.batch.info.IsUnverified = !r.isVerified
+	r.batch.info.IsUnverified, r.hasSegments = !r.isVerified, true
 	file, err := r.batch.encode()
 	if err == nil {
 		err = file.put(ctx, r.config.Objects)
@@ -329,13 +337,14 @@ func (r *restoreSession) flushBatch(ctx context.Context) error {
 	return r.addOperations(ctx, len(put.ValueBytes()), put)
 }
 
-func (r *restoreSession) finish(ctx context.Context) error {
+func (r *restoreSession) flushRemainder(ctx context.Context) error {
 	if err := r.flushBatch(ctx); err != nil {
 		return err
 	}
-	if err := r.flushOperations(ctx); err != nil {
-		return err
-	}
+	return r.flushOperations(ctx)
+}
+
+func (r *restoreSession) finish(ctx context.Context) error {
 	response, err := r.store.Execute(ctx, kv.BulkWrite, clientv3.OpTxn(
 		[]clientv3.Cmp{kv.CompareValue(layout.FormatKey, r.format)},
 		append(newManifestPuts(r.head), clientv3.OpPut(layout.TagSpaceKey, r.tagSpace), clientv3.OpDelete(layout.TagCounterKey), clientv3.OpDelete(layout.TagSkipKey),

@@ -150,8 +150,8 @@ func TestARestoreTakesNothingFromOneThatFailedItsChecksum(t *testing.T) {
 	}
 	original.waitUntilArchived()
 	s := startNode(t)
-	if _, err := s.Restore(t.Context(), bytes.NewReader(alterContent(t, original.createBackup()))); !errors.Is(err, archive.ErrInvalidBackup) || len(s.listSegmentFiles()) == 0 {
-		t.Fatalf("error = %v with the segments %v, expected ErrInvalidBackup after the first segment", err, s.listSegmentFiles())
+	if _, err := s.Restore(t.Context(), bytes.NewReader(alterContent(t, original.createBackup()))); !errors.Is(err, archive.ErrInvalidBackup) || len(s.listSegmentFiles()) > 0 {
+		t.Fatalf("error = %v with the segments %v, expected ErrInvalidBackup and none", err, s.listSegmentFiles())
 	}
 	s.restoreBackup(olderBackup)
 	s.requireListedTags(index.Query{})
@@ -214,26 +214,6 @@ func TestARestoreFindsTheSegmentsOfAChainOfRestores(t *testing.T) {
 	s := startSuccessor(t, archive.Config{}, latest)
 	s.restoreBackup(firstBackup)
 	s.checkTraces(traces)
-}
-
-func TestARestoreRemovesTheSegmentsOfAFailedOneFromEveryDisk(t *testing.T) {
-	t.Parallel()
-	original := startNode(t)
-	olderBackup := original.createBackup()
-	for range 2 { // Their ages differ too much for one segment.
-		original.finishTraces(1)
-		original.waitUntilArchived()
-		original.restartAfter(4 * 24 * time.Hour)
-	}
-	cluster := startCluster(t, 3, archive.Config{})
-	s := cluster.nodes[0]
-	if _, err := s.Restore(t.Context(), bytes.NewReader(append(original.createBackup(), "trailing bytes"...))); !errors.Is(err, archive.ErrInvalidBackup) || len(s.listSegmentFiles()) == 0 {
-		t.Fatalf("error = %v with the segments %v, expected ErrInvalidBackup after the first segment", err, s.listSegmentFiles())
-	}
-	s.restoreBackup(olderBackup)
-	for _, node := range cluster.nodes {
-		node.waitUntil("the segments are removed", func() bool { return len(node.listSegmentFiles()) == 0 })
-	}
 }
 
 func TestARestoreWarnsOfControllersOutsideTheCluster(t *testing.T) {

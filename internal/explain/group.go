@@ -74,7 +74,9 @@ func compareGroups(left, right packetGroup) int {
 
 func (g packetGroup) includes(cause *pb.Uncertainty) bool {
 	if g.site == nil {
-		return g.cause.GetReason() == cause.GetReason() && g.cause.GetSwitchId() == cause.GetSwitchId()
+		// The wording of store_restored names no switch.
+		return g.cause.GetReason() == cause.GetReason() &&
+			(g.cause.GetSwitchId() == cause.GetSwitchId() || cause.GetReason() == pb.InconclusiveReason_store_restored)
 	}
 	return cause.GetReason() == pb.InconclusiveReason_mark_unverified && g.site.GetKind() == pb.SiteKind_before_hop &&
 		cause.GetSwitchId() == g.site.GetSwitchId() && cause.GetLastSeenSwitchId() == g.site.GetPreviousSwitchId()

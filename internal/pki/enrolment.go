@@ -11,10 +11,15 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
+
+	"github.com/curiocloud/hoptrace/internal/atomicfile"
 )
 
 // CreateEnrolmentAuthority writes an authority that can certify only agents to outputDirectory, and adds it to ca.pem in
@@ -102,13 +107,22 @@ func GetCheckInInterval(lifetime time.Duration) time.Duration {
 // GetValidity returns the lifetime of the certificates that e issues.
 func (e *Enroller) GetValidity() time.Duration { return e.validity }
 
+// enrolmentMarkerFile exists in the directory of an authority whose ca.pem has listed an enrolment authority at a renewal.
+const enrolmentMarkerFile = "enrolment-listed"
+
 // AdoptEnrolmentAuthorities adds to ca.pem in authorityDirectory the enrolment authorities that the controllers among nodeDirectories
 // trust, if those are moving to it from another authority. Their renewal would otherwise cut off every enrolled switch.
+// It adds none once ca.pem has listed one, so that the operator's removal lasts.
 func AdoptEnrolmentAuthorities(authorityDirectory string, nodeDirectories []string) error {
 	authority, err := LoadAuthority(authorityDirectory)
 	if err != nil {
 		return err
 	}
+	markerPath := filepath.Join(authorityDirectory, enrolmentMarkerFile)
+	if _, err := os.Stat(markerPath); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	hasEnrolmentAuthority := slices.ContainsFunc(authority.trusted.listed, isEnrolmentAuthority)
 	for _, directory := range nodeDirectories {
 		material, identity, err := loadKeyMaterial(directory)
 		if err != nil || identity.Role != RoleController || !authority.mayAdoptFrom(material) {
@@ -120,7 +134,15 @@ func AdoptEnrolmentAuthorities(authorityDirectory string, nodeDirectories []stri
 			} else if err := extendBundle(authorityDirectory, func(current *trustBundle) []byte { return current.formatMissingAuthority(certificate) }); err != nil {
 				return err
 			}
+			hasEnrolmentAuthority = true
 		}
+	}
+	if !hasEnrolmentAuthority {
+		return nil
+	}
+	// A renewal that adds nothing to ca.pem also works with a read-only directory.
+	if err := atomicfile.WriteBytes(markerPath, nil, 0o644); !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) {
+		return err
 	}
 	return nil
 }

@@ -7,4 +7,6 @@
 - **Rejected.** Deleting every archive that has only unverified segments: a finished restore whose last segment is lost looks the same.
 - **Test.** `TestARestoreRemovesTheSegmentsOfAFailedOneFromEveryDisk`, and the reproducer.
 - **Cost.** Each controller reads one local key every 3 s.
-- **Open.** The files stay if the restore had written a verified segment (`operator/late-failed-restore-fills-disk`), or if `member` is emptied between two attempts (`operator/emptied-store-forgets-failed-restore`). Both are expected to fail. The first version of the fix removed the former, and [lost traces](restore-deletes-served-segments.md).
+- **Second fix.** The files stayed if the restore had written a verified segment, or if `member` was emptied between two attempts. A later restore cannot tell those from the files of one that finished; the first version of the fix tried, and [lost traces](restore-deletes-served-segments.md). The failing restore itself knows that it never sent its last write, so it now removes its files, and records its failure for the other controllers. Its error comes up to 30 s later if one of them is down.
+- **Tests of that.** `TestAFailedRestoreRemovesItsSegmentsFromEveryDisk`, `operator/late-failed-restore-fills-disk`, `operator/emptied-store-forgets-failed-restore`. The first test above now ends its restore as a crash does, because an error leaves no files.
+- **Open.** Both cases remain if the controller crashes during the restore (`TestARestoreRemovesTheSegmentsOfACrashedOneThatTheStoreHasForgotten`, expected to fail).

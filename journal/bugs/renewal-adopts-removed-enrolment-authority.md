@@ -7,6 +7,9 @@
 **Cause.** Every controller that the current authority had not certified counted as moving to it.
 
 **Fix.** They are adopted only in the middle of a replacement, when the directory and the authority trust each other, and only if the authority lists no enrolment authority.
-One that is removed in that interval without a successor cannot be told from one that was never copied. The manual's steps always create a successor.
+A renewal also creates the file `enrolment-listed` beside a `ca.pem` that lists one, and none is adopted after that, so a removal without a successor lasts.
 
-**Test.** `TestRenewalAdoptsNoRemovedEnrolmentAuthority`.
+**Open.** One that is removed before the new authority's first renewal cannot be told from one that was never copied, if a controller still lists it. Never adopting would cut off
+the switches of an operator who follows the steps of 0.2.0.
+
+**Test.** `TestRenewalAdoptsNoRemovedEnrolmentAuthority`, and `TestRenewalAdoptsNoEnrolmentAuthorityThatWasRemovedWithoutASuccessor`, whose last case is expected to fail.

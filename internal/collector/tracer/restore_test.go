@@ -1,11 +1,13 @@
 package tracer_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/internal/explain"
 	"github.com/curiocloud/hoptrace/internal/verdict"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -27,6 +29,9 @@ func TestRestoredTraceClaimsNothingAboutItsPackets(t *testing.T) {
 		if forward.GetCause().GetReason() != pb.InconclusiveReason_store_restored || len(forward.GetLossSites()) > 0 || forward.GetDeliveredCount() > 0 || n.lateCount == 0 {
 			t.Errorf("denies = %t: verdict %q with %d delivered packets and %d late records, expected store_restored, none and some",
 				denies, describe(n.verdict), forward.GetDeliveredCount(), n.lateCount)
+		}
+		if summary := explain.FormatSummary(&pb.Trace{Verdict: n.verdict}); strings.Count(summary, "store_restored") != 1 {
+			t.Errorf("denies = %t: summary %q, expected store_restored once", denies, summary)
 		}
 	}
 }

@@ -1,0 +1,93 @@
+package archive_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/archive"
+	"github.com/curiocloud/hoptrace/internal/archive/index"
+	"github.com/curiocloud/hoptrace/internal/expectedfailure"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
+	"github.com/curiocloud/hoptrace/internal/testrequire"
+)
+
+type readerFunc func([]byte) (int, error)
+
+func (read readerFunc) Read(buffer []byte) (int, error) { return read(buffer) }
+
+// interruptRestore restores a backup of two segments into s, and calls interrupt in place of the read of its end. It returns an
+// earlier backup without traces, and the error of the restore.
+func interruptRestore(ctx context.Context, t *testing.T, s *testNode, interrupt func()) (emptyBackup []byte, err error) {
+	original := startNode(t)
+	emptyBackup = original.createBackup()
+	for range 2 { // Their ages differ too much for one segment.
+		original.finishTraces(1)
+		original.waitUntilArchived()
+		original.restartAfter(4 * 24 * time.Hour)
+	}
+	input := io.MultiReader(bytes.NewReader(original.createBackup()), readerFunc(func([]byte) (int, error) {
+		if len(s.listSegmentFiles()) == 0 {
+			t.Error("the restore has written no segment, expected one")
+		}
+		interrupt()
+		return 0, io.ErrClosedPipe
+	}))
+	var restoring sync.WaitGroup
+	restoring.Go(func() { _, err = s.Restore(ctx, input) })
+	restoring.Wait()
+	return emptyBackup, err
+}
+
+func (c *testCluster) waitUntilSegmentsAreRemoved() {
+	for _, node := range c.nodes {
+		node.waitUntil("the segments are removed", func() bool { return len(node.listSegmentFiles()) == 0 })
+	}
+}
+
+func TestAFailedRestoreRemovesItsSegmentsFromEveryDisk(t *testing.T) {
+	t.Parallel()
+	for _, isCancelled := range []bool{false, true} {
+		cluster := startCluster(t, 3, archive.Config{})
+		ctx, cancel := context.WithCancel(t.Context())
+		emptyBackup, err := interruptRestore(ctx, t, cluster.nodes[0], func() {
+			if isCancelled {
+				cancel()
+			}
+		})
+		if cancel(); !errors.Is(err, archive.ErrInvalidBackup) {
+			t.Fatalf("isCancelled %t: error = %v, expected ErrInvalidBackup", isCancelled, err)
+		}
+		cluster.waitUntilSegmentsAreRemoved()
+		cluster.nodes[1].restoreBackup(emptyBackup)
+	}
+}
+
+// runtime.Goexit stands for a crash of the controller.
+func TestARestoreRemovesTheSegmentsOfAFailedOneFromEveryDisk(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, archive.Config{})
+	emptyBackup, _ := interruptRestore(t.Context(), t, cluster.nodes[0], runtime.Goexit)
+	cluster.nodes[0].restoreBackup(emptyBackup)
+	cluster.waitUntilSegmentsAreRemoved()
+}
+
+func TestARestoreRemovesTheSegmentsOfACrashedOneThatTheStoreHasForgotten(t *testing.T) {
+	t.Parallel()
+	s := startNode(t)
+	emptyBackup, _ := interruptRestore(t.Context(), t, s, runtime.Goexit)
+	_, err := s.client.Delete(t.Context(), layout.RestoreAttemptsKey)
+	testrequire.NoError(t, err)
+	s.restoreBackup(emptyBackup)
+	s.requireListedTags(index.Query{}) // The segments are unverified.
+	expectedfailure.Run(t, "the segments of a restore whose controller crashed stay if the store is emptied before the next", func(t testing.TB) {
+		if names := s.listSegmentFiles(); len(names) > 0 {
+			t.Errorf("the segments %v exist, expected none", names)
+		}
+	})
+}
