@@ -28,6 +28,10 @@ type Epoch struct {
 	recentWatermarks []watermarkPosition
 	// requestedReadings are those of the counters that the collector asked for, oldest first.
 	requestedReadings []requestedReading
+	// samplerReadings has the statuses of each sampler that lacks MatchCounts, oldest first. acceptsProbes is set once the
+	// sampler with ProbeCheckID has opened.
+	samplerReadings map[uint64][]samplerReading
+	acceptsProbes   bool
 	// end is set once a later agent has said how the epoch ended.
 	end *pb.EndedEpoch
 	// lastLeaveTime is the time of the latest leave to a tunnel, and lastMarkTime of the latest arrive from a port.

@@ -139,6 +139,7 @@ func (l *Log) AddStatus(switchID string, status *pb.HopStatus, responseTime, tra
 		RequestTime: status.GetRequestTime(), ReceiveTime: status.GetReceiveTime(),
 		ReplyTime: status.GetReplyTime(), ResponseTime: int64(responseTime),
 	})
+	epoch.addSamplerReadings(status)
 	epoch.facts.AgentStartTime, epoch.facts.DatapathUptime = status.GetAgentStartTime(), status.GetDatapathUptime()
 	epoch.facts.HasLossSign = epoch.facts.GetHasLossSign() || status.GetSuspectsLoss() || status.GetDeliveryGapCount() > 0
 	if status.GetProtocolVersion() < 2 && epoch.facts.CorruptMarksSince == nil {

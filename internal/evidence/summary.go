@@ -45,6 +45,7 @@ func (l *Log) Summarize(evidence *pb.Evidence) *proof.Prover {
 	defer packetTables.Put(s.packetTable)
 	s.addEpochs()
 	s.withholdCompleteness()
+	s.boundUnmarkableCounts()
 	s.excludeForeignReplies()
 	s.findOtherPorts()
 	s.findCopies()

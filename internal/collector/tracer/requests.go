@@ -22,6 +22,7 @@ type subscription struct {
 	leaseEnd          time.Duration
 	counterCount      int
 	reportsDepartures bool
+	hasProbeCheck     bool
 	recordLimit       uint32
 	release           *pb.Release
 }
@@ -30,6 +31,7 @@ func (t *Tracer) getDesiredSubscription(s *session) subscription {
 	desired := subscription{
 		flushInterval: timing.slowFlushInterval, leaseEnd: t.computeAttachmentEnd(), counterCount: len(s.counters) + s.replyCounterCount,
 		reportsDepartures: s.departureTime != unset, recordLimit: t.admission.recordLimit, release: s.release,
+		hasProbeCheck: t.findUncountedOrigin(s) != nil,
 	}
 	switch {
 	case t.phase == attaching:
@@ -176,7 +178,7 @@ func (t *Tracer) buildSubscribe(s *session) *pb.Subscribe {
 			request.Samplers = append(request.Samplers, t.buildSampler(o))
 		}
 	}
-	request.Samplers = slices.Concat(request.Samplers, t.buildReplyCounters(s), t.buildTenantCounters(s))
+	request.Samplers = slices.Concat(request.Samplers, t.buildReplyCounters(s), t.buildTenantCounters(s), t.buildProbeCheck(s))
 	return request
 }
 

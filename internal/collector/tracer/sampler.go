@@ -6,6 +6,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/evidence"
 	"github.com/curiocloud/hoptrace/internal/fact"
+	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -83,6 +84,28 @@ func (t *Tracer) buildTenantCounters(s *session) (samplers []*pb.Sampler) {
 		}
 	}
 	return samplers
+}
+
+// findUncountedOrigin returns an origin of a wildcard at s whose agent does not count its unmarkable packets, or nil.
+func (t *Tracer) findUncountedOrigin(s *session) *origin {
+	for _, o := range t.origins {
+		if o.session == s && !t.plan.GetProbe() && evidence.LacksMatchCounts(o.sampler) && proof.HasWildcard(t.origins[0].GetSelector()) {
+			return o
+		}
+	}
+	return nil
+}
+
+// buildProbeCheck returns the sampler with evidence.ProbeCheckID if s needs it. Without a grant it sends no probe.
+func (t *Tracer) buildProbeCheck(s *session) []*pb.Sampler {
+	o := t.findUncountedOrigin(s)
+	if o == nil {
+		return nil
+	}
+	return []*pb.Sampler{{
+		SamplerId: evidence.ProbeCheckID, Port: o.GetPort(), Selector: o.GetSelector(), Probe: true, Stop: t.phase >= attaching,
+		MarksPerSecond: t.plan.GetMarksPerSecond(), Lease: int64(t.deadline - t.now), Window: int64(t.plan.GetWindow().AsDuration()),
+	}}
 }
 
 // countDiscoveryIDs returns the IDs with which the current sampler of o searches for the path.
