@@ -56,7 +56,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} lacks {{ $value }} segments of the archive, and has not been able to fetch them from the other controllers."
+          summary: "{{ $labels.instance }} lacks {{ $value }} segments of the archive, and has not been able to fetch them from the other controllers, or they are only in another bucket."
       - alert: HoptraceArchiveSegmentLost
         expr: max(hoptrace_archive_lost_segments) > 0
         for: 5m
@@ -115,7 +115,10 @@ groups:
         annotations:
           summary: The store has exceeded its quota, and refuses writes.
       - alert: HoptraceStoreCorrupt
-        expr: sum(increase(hoptrace_store_corruption_alarms_total[1h])) > 0
+        # A controller that has exited for a corruption counts it at its next start, which need not raise the series.
+        expr: >
+          sum(increase(hoptrace_store_corruption_alarms_total[1h])) > 0
+          or sum(hoptrace_store_corruption_alarms_total and time() - process_start_time_seconds < 3600) > 0
         labels: {severity: warning}
         annotations:
           summary: The controllers' databases have differed; check the disk and memory of the controller that the logs name.

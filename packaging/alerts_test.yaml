@@ -55,3 +55,12 @@ tests:
       - {series: hoptrace_controller_switch_certificate_expiry_timestamp_seconds, values: 86400x40}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 35m, exp_samples: [{labels: "{}", value: 20}]}
+
+  - name: a second corruption leaves the counter of the restarted controller at 1
+    interval: 1m
+    input_series:
+      - {series: hoptrace_store_corruption_alarms_total, values: 1x200}
+      - {series: process_start_time_seconds, values: 0x99 6000x100}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="HoptraceStoreCorrupt"})', eval_time: 90m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="HoptraceStoreCorrupt"})', eval_time: 110m, exp_samples: [{value: 1}]}

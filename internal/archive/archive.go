@@ -107,6 +107,8 @@ type Archive struct {
 	retiredNames *lru.Cache[string, struct{}]
 	// unlistedDiskBytes and unlistedBucketBytes are the sizes of the files that the last sweeps have kept beside the segments.
 	unlistedDiskBytes, unlistedBucketBytes atomic.Int64
+	// uncopiedSegmentCount is the result of runBucketComparisons.
+	uncopiedSegmentCount atomic.Uint64
 
 	report atomic.Pointer[pb.ArchiveNode]
 	// copies is nil until the local files have been compared with the manifest.
@@ -157,7 +159,7 @@ func Open(config Config) (*Archive, error) {
 func (a *Archive) Run(ctx context.Context) {
 	defer a.index.Close()
 	var goroutines sync.WaitGroup
-	for _, run := range []func(context.Context){a.followStore, a.runReports, a.runIndexer, a.runIndexMerges, a.runArchiver, a.runRemovals, a.runRetentionClock, a.runRewrites, a.runCompactions, a.runRepairs, a.runScrubs, a.runLossRechecks, a.runRebuilds, a.removeObsoleteKeys} {
+	for _, run := range []func(context.Context){a.followStore, a.runReports, a.runIndexer, a.runIndexMerges, a.runArchiver, a.runRemovals, a.runRetentionClock, a.runRewrites, a.runCompactions, a.runRepairs, a.runScrubs, a.runLossRechecks, a.runRebuilds, a.runBucketComparisons, a.removeObsoleteKeys} {
 		goroutines.Go(func() { run(ctx) })
 	}
 	for _, location := range a.listLocations() {

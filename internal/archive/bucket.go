@@ -56,7 +56,7 @@ func (a *Archive) recordBucket(head *pb.ArchiveHead) bool {
 func (a *Archive) checkOtherBuckets(head *pb.ArchiveHead) error {
 	own := a.config.Objects.Location()
 	if others := slices.DeleteFunc(slices.Clone(head.GetBucketUrls()), func(url string) bool { return url == own }); len(others) > 0 {
-		return fmt.Errorf("controller %s keeps segments in %s, but the cluster has stored some in %s; give every controller the same --archive-url",
+		return fmt.Errorf("controller %s keeps segments in %s, but the cluster has stored some in %s; give every controller the same --archive-url, and copy there any objects that it lacks",
 			a.config.Name, own, strings.Join(others, " and "))
 	}
 	return nil
@@ -74,6 +74,30 @@ func (a *Archive) checkBucketIdentity(ctx context.Context, current *view) error 
 		return err
 	}
 	return fmt.Errorf("%w: %w", objects.ErrUnavailable, mismatch)
+}
+
+// runBucketComparisons counts the segments that this controller's bucket lacks while the manifest has another, as after a
+// copy of the objects that missed the latest ones. Only the other bucket has those, so it must not be deleted.
+func (a *Archive) runBucketComparisons(ctx context.Context) {
+	if a.config.Objects.Location() == objects.ControllersLocation {
+		return
+	}
+	a.repeat(ctx, "compare the bucket with the manifest", lossRecheckIntervalCount*a.config.Interval, rewriteTimeout, func(ctx context.Context, current *view) (bool, error) {
+		mismatch := a.checkOtherBuckets(current.head)
+		if mismatch == nil {
+			a.uncopiedSegmentCount.Store(0)
+			return false, nil
+		}
+		files, err := a.config.Objects.List(ctx)
+		if err != nil {
+			return false, err
+		}
+		count := current.segments.Len() - current.countListed(files)
+		if a.uncopiedSegmentCount.Store(uint64(count)); count > 0 {
+			return false, fmt.Errorf("%d segments are missing: %w", count, mismatch)
+		}
+		return false, nil
+	})
 }
 
 // countListed returns the number of segments of v that are among files, with their whole size.

@@ -74,6 +74,9 @@ func (a *Archive) ListTraces(ctx context.Context, query Query) (traces []*pb.Tra
 	if err != nil {
 		return nil, 0, err
 	}
+	if len(traces) < len(page) {
+		next = mark.Tag(page[len(traces)].Tag + 1)
+	}
 	// A filter cannot select a damaged trace, so readPage meets it only in a list without one.
 	omittedCount = max(omittedCount, damagedCount) + current.countUnindexed(state, since, uint64(next), query.BeforeTag-1)
 	traces = slices.DeleteFunc(traces, func(trace *pb.Trace) bool {
@@ -104,7 +107,8 @@ func (v *view) selectTraces(query *Query) (entries []index.Entry, damagedCount u
 	return entries, damagedCount
 }
 
-// readPage returns a trace, or nil, for each of page, and the number of damaged ones.
+// readPage returns a trace, or nil, for each of page, and the number of damaged ones. It starts no read after half of the
+// time until the deadline of ctx, and then returns only the first part of page: a slow bucket would fail every attempt.
 func (a *Archive) readPage(ctx context.Context, current *view, query *index.Query, page []index.Entry, isStored map[uint64]bool) ([]*pb.Trace, uint64, error) {
 	var storedTags []mark.Tag
 	for _, entry := range page {
@@ -138,9 +142,15 @@ func (a *Archive) readPage(ctx context.Context, current *view, query *index.Quer
 	var damagedCount atomic.Uint64
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(parallelReadCount)
+	startTime := time.Now()
 	for offset, entry := range page {
+		if deadline, isSet := ctx.Deadline(); isSet && offset > 0 && time.Until(deadline) < time.Since(startTime) {
+			traces = traces[:offset]
+			break
+		}
+		result := &traces[offset]
 		group.Go(func() (err error) {
-			if traces[offset], err = readTrace(groupContext, entry); errors.Is(err, store.ErrDamaged) {
+			if *result, err = readTrace(groupContext, entry); errors.Is(err, store.ErrDamaged) {
 				damagedCount.Add(1)
 				a.logger.Warn("a trace is left out of a list", "error", err)
 			} else if !errors.Is(err, store.ErrNotFound) && !errors.Is(err, errExpired) {

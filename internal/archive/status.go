@@ -72,6 +72,7 @@ func (a *Archive) buildReport() *pb.ArchiveNode {
 	if copies, _ := a.copies.get(); copies != nil {
 		report.MissingSegmentCount, report.CopiedPosition = uint64(copies.missingCount), copies.copiedPosition
 	}
+	report.MissingSegmentCount += a.uncopiedSegmentCount.Load()
 	if last := a.archivingFailure.Load(); last != nil && time.Since(last.time) < failureIntervalCount*a.config.Interval {
 		report.ArchivingError = strings.ToValidUTF8(last.text, "?")
 	}

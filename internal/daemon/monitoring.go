@@ -73,8 +73,8 @@ func (n *node) registerMetrics() {
 		ConstLabels: prometheus.Labels{"role": string(identity.Role), "name": identity.Name, "version": version.Get()},
 	}).Set(1)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "hoptrace_certificate_expiry_timestamp_seconds", Help: "Unix time at which the node's certificate expires.", ConstLabels: roleLabel,
-	}, func() float64 { return float64(n.credentials.Expiry().Unix()) })
+		Name: "hoptrace_certificate_expiry_timestamp_seconds", Help: "Unix time at which the node's certificate or its --store-certificate-file expires, whichever is first.", ConstLabels: roleLabel,
+	}, func() float64 { return float64(n.readEarliestExpiry().Unix()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "hoptrace_ready", Help: "1 if /readyz succeeds, otherwise 0.", ConstLabels: roleLabel,
 	}, func() float64 {

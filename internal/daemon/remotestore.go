@@ -54,6 +54,10 @@ func (o *remoteStoreOptions) parseEndpoints() (addresses []string, err error) {
 	return addresses, nil
 }
 
+func (o *remoteStoreOptions) getKeyPath(credentials *pki.Credentials) string {
+	return cmp.Or(o.keyPath, filepath.Join(credentials.Directory(), pki.KeyFile))
+}
+
 func (o *remoteStoreOptions) buildTLSConfig(credentials *pki.Credentials) (*tls.Config, error) {
 	if o.authorityPath == "" {
 		if o.certificatePath != "" || o.keyPath != "" {
@@ -64,13 +68,26 @@ func (o *remoteStoreOptions) buildTLSConfig(credentials *pki.Credentials) (*tls.
 	config, err := transport.TLSInfo{
 		TrustedCAFile: o.authorityPath,
 		CertFile:      cmp.Or(o.certificatePath, filepath.Join(credentials.Directory(), pki.CertificateFile)),
-		KeyFile:       cmp.Or(o.keyPath, filepath.Join(credentials.Directory(), pki.KeyFile)),
+		KeyFile:       o.getKeyPath(credentials),
 	}.ClientConfig()
 	if err != nil {
 		return nil, fmt.Errorf("load --store-ca-file, --store-certificate-file and --store-key-file: %w", err)
 	}
 	config.VerifyConnection = credentials.CheckRevocation
 	return config, nil
+}
+
+// readEarliestExpiry covers the node's certificate and --store-certificate-file, which each connection reads anew.
+func (n *node) readEarliestExpiry() time.Time {
+	expiry, options := n.credentials.Expiry(), &n.options.remoteStore
+	if options.certificatePath == "" {
+		return expiry
+	}
+	pair, err := tls.LoadX509KeyPair(options.certificatePath, options.getKeyPath(n.credentials))
+	if err != nil { // The next connection fails as with an expired one.
+		return time.Unix(0, 0)
+	}
+	return slices.MinFunc([]time.Time{expiry, pair.Leaf.NotAfter}, time.Time.Compare)
 }
 
 // newRemoteClient returns a client for --store-endpoints. It does not wait for a connection.

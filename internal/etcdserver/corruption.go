@@ -19,6 +19,7 @@ import (
 const (
 	hashCheckInterval = time.Minute
 	alarmInterval     = 250 * time.Millisecond
+	corruptSuffix     = ".corrupt"
 )
 
 // ErrCorrupt is returned by Run when the member's database differs from that of the majority. The next Run copies it
@@ -99,7 +100,14 @@ func (s *Server) setDatabaseAside() error {
 	s.diskMutex.Lock()
 	defer s.diskMutex.Unlock()
 	path := datadir.ToBackendFileName(s.config.DataDirectory)
-	return os.Rename(path, path+".corrupt")
+	return os.Rename(path, path+corruptSuffix)
+}
+
+// countEarlierCorruption counts again the corruption for which the last process has exited, before any scrape of its metrics.
+func (s *Server) countEarlierCorruption() {
+	if _, err := os.Stat(datadir.ToBackendFileName(s.config.DataDirectory) + corruptSuffix); err == nil && s.disk.Load().state.IsDamaged {
+		corruptionCounter.Inc()
+	}
 }
 
 func listAlarms(etcd *etcdserver.EtcdServer, kind etcdserverpb.AlarmType) []*etcdserverpb.AlarmMember {

@@ -124,6 +124,7 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	defer lock.Close()
 	s.loadDisk()
+	s.countEarlierCorruption()
 	stopPeerServer, err := s.startPeerServer()
 	if err != nil {
 		return err
