@@ -99,7 +99,7 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 	if d.topology, err = d.readTopology(ctx); err != nil {
 		return err
 	}
-	if d.hooks, err = hooks.Load(hooks.Config{SocketMarkMask: c.socketMarkMask, RingBytes: c.ringKiB << 10}); err != nil {
+	if d.hooks, err = hooks.Load(hooks.Config{SocketMarkMask: c.socketMarkMask, RingBytes: c.ringKiB << 10, ReportsUpcalls: c.usesOVN}); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.hooks.Close()) }()

@@ -18,6 +18,7 @@ const (
 	netfilterReason    = "NETFILTER_DROP"
 	backlogReason      = "CPU_BACKLOG"
 	noTargetReason     = "NO_TX_TARGET"
+	meterReason        = "OPENVSWITCH_5"
 	lastActionReason   = "OPENVSWITCH_1"
 	explicitDropReason = "OPENVSWITCH_3"
 )
@@ -31,7 +32,7 @@ var dropReasons = func() map[string]pb.DropReason {
 			unspecifiedReason, "TC_INGRESS", "TC_EGRESS", "NOMEM", "TAP_FILTER", "TAP_TXFILTER", netfilterReason,
 			lastActionReason, "OPENVSWITCH_2", explicitDropReason, "OPENVSWITCH_4", "OPENVSWITCH_6", "OPENVSWITCH_7", "OPENVSWITCH_10",
 		},
-		pb.DropReason_rate_limit:   {"OPENVSWITCH_5"},
+		pb.DropReason_rate_limit:   {meterReason},
 		pb.DropReason_spoof_check:  {"IP_RPFILTER", "IP_INVALID_SOURCE", "IP_LOCAL_SOURCE", "MAC_INVALID_SOURCE"},
 		pb.DropReason_no_route:     {"IP_INNOROUTES", "IP_OUTNOROUTES", "IP_INADDRERRORS", noTargetReason},
 		pb.DropReason_no_neighbor:  {"NEIGH_CREATEFAIL", "NEIGH_FAILED", "NEIGH_QUEUEFULL", "NEIGH_DEAD"},
@@ -67,7 +68,10 @@ type heldDrop struct {
 	portIndex uint32
 	// hasMixedReasons is set if another copy of them was dropped for another reason.
 	hasMixedReasons bool
-	// explanation and exceededMTU are set by explainVisits.
+	// isInferred is set for visit.lastCopy, which is a drop only if a rule of OVN drops the packet.
+	isInferred bool
+	// isExplained, explanation and exceededMTU are set by explainVisits.
+	isExplained bool
 	explanation ovn.Explanation
 	exceededMTU uint32
 }
@@ -88,23 +92,30 @@ func (d *datapath) addDrop(v *visit, event *hooks.Event, packet *agent.Packet) {
 	if _, isProven := dropReasons[d.hooks.GetReasonName(event.Reason)]; !isProven {
 		return
 	}
-	added := heldDrop{Event: *event, packet: *v.findLatest(event)}
+	added := v.newHeldDrop(event, packet)
 	if port := d.view.Load().interfaces[event.InterfaceIndex]; port != nil && port.role.IsPort() && event.InterfaceIndex != v.arrival.InterfaceIndex {
 		added.portName, added.portIndex = port.Name, event.InterfaceIndex
 	}
-	if network := added.packet.Flow.Network; added.hasOwnHeader() {
-		added.packet = *packet
-		added.packet.Flow.Network = network
-	}
-	added.packet.Time, added.packet.FlowCounter = packet.Time, agent.FlowCounter{}
 	if index := slices.IndexFunc(v.drops, func(held heldDrop) bool {
 		return held.portName == added.portName && held.packet.FragmentOffset == added.packet.FragmentOffset && held.packet.FragmentLength == added.packet.FragmentLength
 	}); index >= 0 {
-		added.hasMixedReasons = v.drops[index].hasMixedReasons || v.drops[index].Reason != added.Reason
+		// The meter of an ACL's log drops only the copy for ovn-controller.
+		added.hasMixedReasons = v.drops[index].hasMixedReasons || (v.drops[index].Reason != added.Reason && (!d.isOVNDrop(added) || !d.isOVNDrop(v.drops[index])))
 		v.drops[index] = added
 	} else {
 		v.drops = append(v.drops, added)
 	}
+}
+
+// newHeldDrop returns event, which packet describes, with the last known header of v if it lacks that.
+func (v *visit) newHeldDrop(event *hooks.Event, packet *agent.Packet) heldDrop {
+	held := heldDrop{Event: *event, packet: *v.findLatest(event)}
+	if network := held.packet.Flow.Network; held.hasOwnHeader() {
+		held.packet = *packet
+		held.packet.Flow.Network = network
+	}
+	held.packet.Time, held.packet.FlowCounter = packet.Time, agent.FlowCounter{}
+	return held
 }
 
 func (h *heldDrop) hasOwnHeader() bool { return h.Version != 0 && h.HasOtherHeader == 0 }
@@ -162,7 +173,7 @@ func (d *datapath) recordCopyDrops(ctx context.Context, v *visit) {
 		// Open vSwitch and drivers also free packets that they have sent.
 		held := &v.drops[index]
 		name := d.hooks.GetReasonName(held.Reason)
-		if name == lastActionReason || name == explicitDropReason {
+		if name == lastActionReason || name == explicitDropReason || d.isOVNDrop(*held) {
 			continue
 		}
 		if drop := d.findCause(ctx, v, held); drop != nil && (name != unspecifiedReason || drop.Reason != pb.DropReason_unknown) {
@@ -194,14 +205,22 @@ func (d *datapath) findCause(ctx context.Context, v *visit, held *heldDrop) *age
 		drop.Reason = pb.DropReason_port_down
 	case name == unspecifiedReason && v.queuedCount == 0:
 		return inferCause(v, held)
+	case name == unspecifiedReason && held.IsInDriver == 0 && hasDelayControl(int(held.InterfaceIndex)):
+		drop.Reason, drop.Queue = pb.DropReason_queue_full, at.getQueue()
 	case name == "IP_INHDR" && held.hasOwnHeader() && held.Lifetime <= 1:
 		drop.Reason = pb.DropReason_ttl_expired
 	case name == backlogReason && v.queuedCount == 0:
 		drop.Queue = pb.Queue_receive
-	case reason == pb.DropReason_queue_full && at != nil && at.role.IsPort() && at.Name != agent.ExternalPortName:
-		drop.Queue = pb.Queue_vm_nic
 	case reason == pb.DropReason_queue_full:
-		drop.Queue = pb.Queue_transmit
+		drop.Queue = at.getQueue()
 	}
 	return drop
+}
+
+// getQueue returns the kind of the qdisc of i, which is nil for an interface without a role.
+func (i *hookedInterface) getQueue() pb.Queue {
+	if i != nil && i.role.IsPort() && i.Name != agent.ExternalPortName {
+		return pb.Queue_vm_nic
+	}
+	return pb.Queue_transmit
 }

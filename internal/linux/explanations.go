@@ -33,7 +33,7 @@ func newExplanationQueue() explanationQueue {
 
 func (d *datapath) isOVNDrop(held heldDrop) bool {
 	name := d.hooks.GetReasonName(held.Reason)
-	return d.config.usesOVN && !held.hasMixedReasons && (name == lastActionReason || name == explicitDropReason)
+	return d.config.usesOVN && !held.hasMixedReasons && (held.isInferred || name == lastActionReason || name == explicitDropReason || name == meterReason)
 }
 
 func (d *datapath) needsExplanation(held heldDrop) bool {
@@ -51,6 +51,9 @@ func (d *datapath) takeExplainedVisits(settled []*visit, earliestArrivals map[ma
 	default:
 	}
 	for _, v := range settled {
+		if v.lastCopy != nil && !v.isForeign && len(v.drops) == 0 && (v.hasOVNCopies || v.queuedCount+v.dropCount == 0 && v.routeFailure == nil) {
+			v.drops = []heldDrop{*v.lastCopy}
+		}
 		// A drop without an explanation becomes a gap.
 		if !v.isForeign && len(q.waiting) < maxVisitCount && (v.hasOVNCopies || (!v.hasLeft() && slices.ContainsFunc(v.drops, d.needsExplanation))) {
 			q.waiting = append(q.waiting, v)
@@ -103,11 +106,11 @@ func (d *datapath) explainVisits(ctx context.Context, visits []*visit) {
 			}
 			explanations[packet] = explanation
 		}
-		held.explanation, v.portDrops = explanations[packet], explanations[packet].PortDrops
+		held.explanation, held.isExplained, v.portDrops = explanations[packet], true, explanations[packet].PortDrops
 		return false
 	}
 	for _, v := range visits {
-		// A copy that was dropped without an event has passed no connection tracking of its own.
+		// A copy that was dropped without any event has passed no connection tracking of its own.
 		if !slices.ContainsFunc(v.drops, d.needsExplanation) && explainDrop(v, &heldDrop{packet: v.latest[0].packet}) {
 			return
 		}
@@ -145,10 +148,13 @@ func (d *datapath) describeOVNPacket(v *visit, held *heldDrop) ovn.Packet {
 // has given a copy to ovn-controller.
 func (d *datapath) findOVNCause(v *visit, held *heldDrop) *agent.Drop {
 	explanation := held.explanation
+	isMetered, mayLackConnection := !held.isInferred && d.hooks.GetReasonName(held.Reason) == meterReason, held.ConnectionState == 0 && held.WasReinjected != 0
 	switch {
-	case !explanation.IsDropped:
+	case isMetered && held.isExplained && explanation.Drop == nil && (!explanation.IsDropped || !mayLackConnection):
+		return &agent.Drop{Reason: pb.DropReason_rate_limit}
+	case !explanation.IsDropped || (held.isInferred && explanation.Drop == nil):
 		return nil
-	case explanation.Drop == nil && held.ConnectionState == 0 && held.WasReinjected != 0:
+	case explanation.Drop == nil && mayLackConnection:
 		// The flows drop an invalid packet, but this one may have lost its connection in an upcall.
 		return nil
 	case explanation.Drop == nil:

@@ -17,6 +17,8 @@ type linkLayout struct {
 	lowerIndexes map[uint32][]uint32
 	// sendsVXLAN is set for a port that is, or is stacked on, a VXLAN interface.
 	sendsVXLAN map[uint32]bool
+	// isMirrorTunnel is set for a GRE or ERSPAN interface of Open vSwitch, which OVN adds for a mirror.
+	isMirrorTunnel map[uint32]bool
 	// bridges has the Linux bridge of each interface that is a member of one.
 	bridges map[uint32]*bridgeLayout
 }
@@ -50,9 +52,11 @@ func listBridges(links []netlink.Link, described topology, tunnelInterfaces []st
 	return byMember
 }
 
+var greTypes = []string{"gretap", "ip6gretap", "erspan", "ip6erspan"}
+
 // isTunnel reports whether the driver of link encapsulates a frame, and passes it to another interface of the host.
 func isTunnel(link netlink.Link) bool {
-	return link.Attrs().NetNsID < 0 && slices.Contains([]string{"geneve", "vxlan", "gretap", "ip6gretap", "erspan", "ip6erspan"}, link.Type())
+	return link.Attrs().NetNsID < 0 && (link.Type() == "geneve" || link.Type() == "vxlan" || slices.Contains(greTypes, link.Type()))
 }
 
 // listLowestLinks is agentprocess.ListLowerLinks, or link itself if that is not stacked.
@@ -97,12 +101,15 @@ func (l *linkLayout) addPort(port netlink.Link, links []netlink.Link, described 
 
 func describeLinks(links []netlink.Link, described topology, tunnelInterfaces []string) linkLayout {
 	layout := linkLayout{isInternal: map[uint32]bool{}, lowerIndexes: map[uint32][]uint32{}, sendsVXLAN: map[uint32]bool{}}
-	layout.bridges = listBridges(links, described, tunnelInterfaces)
+	layout.bridges, layout.isMirrorTunnel = listBridges(links, described, tunnelInterfaces), map[uint32]bool{}
 	for _, link := range links {
 		attributes := link.Attrs()
 		if _, isPort := described.ports[attributes.Name]; isPort {
 			layout.addPort(link, links, described)
 			continue
+		}
+		if slices.Contains(greTypes, link.Type()) && agentprocess.IsOVSPort(link, links) {
+			layout.isMirrorTunnel[uint32(attributes.Index)] = true
 		}
 		layout.isInternal[uint32(attributes.Index)] = len(agentprocess.ListLowerLinks(link, links)) > 0 || (link.Type() == "veth" && attributes.NetNsID < 0) ||
 			slices.Contains([]string{"geneve", "vxlan", "ifb", "vrf"}, link.Type()) || slices.Contains(tunnelInterfaces, attributes.Name)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/linux/hooks"
@@ -27,6 +28,23 @@ func (v *hostView) findOVNPort(key ovn.PortKey) uint32 {
 func (v *visit) noteOVNCopy(view *hostView, event *hooks.Event) {
 	key := ovn.ParseOutputPort(event.Network, event.FirstOption)
 	v.hasOVNCopies = v.hasOVNCopies || key.IsMulticast() || (event.Kind == hooks.Sent && view.findOVNPort(key) != 0)
+}
+
+// isMirroredCopy reports whether event is the send or the drop of a copy of v for a remote mirror. OVN uses GRE for nothing else.
+func (d *datapath) isMirroredCopy(view *hostView, v *visit, event *hooks.Event) bool {
+	return d.config.usesOVN && (event.Kind == hooks.SentElsewhere || event.Kind == hooks.Dropped) &&
+		(view.isMirrorTunnel[event.InterfaceIndex] || (event.Protocol == unix.IPPROTO_GRE && v.packet.Flow.Protocol != unix.IPPROTO_GRE))
+}
+
+// noteLastCopy sets the lastCopy of v from event, which packet describes. A mirror's copy has lost its connection.
+func (v *visit) noteLastCopy(event *hooks.Event, packet *agent.Packet) {
+	held := v.newHeldDrop(event, packet)
+	if held.isInferred = true; event.Kind != hooks.Upcalled {
+		held.ConnectionState, held.ConnectionZone = 0, 0
+	}
+	if v.lastCopy == nil || (event.Kind == hooks.Upcalled && held.hasOwnHeader()) {
+		v.lastCopy = &held
+	}
 }
 
 // findUnreachedPort is findOVNPort for a port to which the kernel gave no copy of v.
@@ -58,7 +76,7 @@ func (d *datapath) recordPortDrops(v *visit) {
 	isProven, packet := v.portDrops != nil || !v.hasOVNCopies, v.latest[0].packet
 	for _, held := range v.drops {
 		// A copy that has lost its connection in an upcall cannot be simulated.
-		hasLostConnection := v.hasOVNCopies && d.isOVNDrop(held) && held.ConnectionState == 0 && held.WasReinjected != 0 && len(v.portDrops) == 0
+		hasLostConnection := v.hasOVNCopies && d.isOVNDrop(held) && !held.isInferred && held.ConnectionState == 0 && held.WasReinjected != 0 && len(v.portDrops) == 0
 		packet, isProven = held.packet, isProven && !hasLostConnection
 	}
 	packet.Time, packet.FlowCounter = v.lastEventTime, agent.FlowCounter{}
@@ -84,7 +102,7 @@ func (d *datapath) recordPortDrops(v *visit) {
 // The kernel frees such a packet before it has set the packet's interface (do_output, ovs_vport_send).
 func (d *datapath) isFailedOutput(held heldDrop) bool {
 	name := d.hooks.GetReasonName(held.Reason)
-	return d.config.usesOVN && !held.hasMixedReasons && held.portName == "" && held.hasOwnHeader() && held.HasRoute == 0 &&
+	return d.config.usesOVN && !held.hasMixedReasons && !held.isInferred && held.portName == "" && held.hasOwnHeader() && held.HasRoute == 0 &&
 		(name == unspecifiedReason || dropReasons[name] == pb.DropReason_port_down)
 }
 

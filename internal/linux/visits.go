@@ -38,6 +38,8 @@ type visit struct {
 	routeFailure *agent.Drop
 	// drops has those with a reason of dropReasons, one for each range of bytes and port.
 	drops []heldDrop
+	// lastCopy is the last one that Open vSwitch gave to user space, or else to a mirror. A drop may follow it without an event.
+	lastCopy *heldDrop
 	// hasOVNCopies is set if OVN may have made a copy for a local port. Open vSwitch drops such a copy without an event.
 	hasOVNCopies bool
 	// isRecorded is set once the drops have their records or a gap, and areCopiesRecorded if they have records.
@@ -177,6 +179,8 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 		}
 	case event.Kind == hooks.Unrouted:
 		v.routeFailure = view.findRouteFailure(event)
+	case event.Kind == hooks.Upcalled || d.isMirroredCopy(view, v, event):
+		v.noteLastCopy(event, &packet)
 	case event.Kind == hooks.Dropped:
 		d.addDrop(v, event, &packet)
 	case event.Kind == hooks.SentElsewhere || v.isCarrierOfPort(view, event):

@@ -21,8 +21,8 @@ const (
 
 // aclContent is what a logical flow shows of its ACL.
 type aclContent struct {
-	direction, match string
-	priority         int
+	direction, match, action string
+	priority                 int
 }
 
 // aclKey is an ACL of the logical switch whose tunnel key is datapathKey, in hexadecimal.
@@ -114,7 +114,7 @@ func listACLsOfAnyServer(ctx context.Context, northbound *Remote, switchID uuid,
 	return nil, errors.Join(ctx.Err(), failures)
 }
 
-// listACLs returns the drop ACLs with content that the logical switch has, or else those of the port groups of its ports.
+// listACLs returns the ACLs with content that the logical switch has, or else those of the port groups of its ports.
 func listACLs(ctx context.Context, northbound *Remote, switchID uuid, content aclContent) (aclIDs []uuid, err error) {
 	c, err := northbound.dialDatabase(ctx, northboundDatabase)
 	if err != nil {
@@ -126,7 +126,7 @@ func listACLs(ctx context.Context, northbound *Remote, switchID uuid, content ac
 		return nil, err
 	}
 	candidates, err := selectRows[acl](c, northboundDatabase, whereEqual("direction", encode(content.direction)), whereEqual("priority", encode(content.priority)),
-		whereEqual("match", encode(content.match)), whereEqual("action", encode("drop")))
+		whereEqual("match", encode(content.match)), whereEqual("action", encode(content.action)))
 	for _, candidate := range candidates {
 		if slices.Contains(switches[0].ACLs, candidate.UUID) {
 			aclIDs = append(aclIDs, candidate.UUID)

@@ -42,7 +42,7 @@ func TestRuleIDIsThatOfTheSwitchsCurrentACL(t *testing.T) {
 	const rule = " to-lport 1001 udp drop"
 	s.change("ovn-nbctl", "ls-add blue -- lsp-add blue p1 -- ls-add red -- lsp-add red p2 -- pg-add blues p1 -- pg-add reds p2 -- acl-add red"+rule+" -- acl-add reds"+rule)
 	s.change("ovn-sbctl", "set datapath_binding blue external_ids:logical-switch="+readID("logical_switch", "blue", "_uuid"))
-	remote, key := Remote{Addresses: s.getAddress()}, aclKey{aclContent{"to-lport", "udp", 1001}, "7"}
+	remote, key := Remote{Addresses: s.getAddress()}, aclKey{aclContent{"to-lport", "udp", "drop", 1001}, "7"}
 	state := &localState{southbound: remote}
 	// The first northbound server never answers.
 	paused, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")

@@ -78,7 +78,7 @@ func (e *Explanation) addPorts(trace string, hasCopies bool, explainDrop func([]
 		case key.Port == 0 || key.IsMulticast():
 		case outputPattern.MatchString(section):
 			e.OutputPorts = append(e.OutputPorts, key)
-		case hasCopies && len(matched) > 0 && !strings.Contains(section, "controller("):
+		case hasCopies && len(matched) > 0:
 			explanation, err := explainDrop(matched)
 			if err != nil {
 				return err

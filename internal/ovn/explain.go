@@ -33,6 +33,8 @@ const (
 	aclPriorityOffset = 1000
 	// dropActions are those of a logical flow that only drops.
 	dropActions = "drop;"
+	// rejectVerdict is the action of an ACL that rejects, in an "eval" stage. It sets REGBIT_ACL_VERDICT_REJECT of northd.
+	rejectVerdict = "reg8[18] = 1;"
 	// portsOptionHeader is the class and the type of the Geneve option that has the logical input and output ports.
 	portsOptionHeader = 0x010280
 )
@@ -63,7 +65,7 @@ type Packet struct {
 
 // Explanation is what the flows of a host do with a Packet now.
 type Explanation struct {
-	// IsDropped is false if they forward it, or give it to ovn-controller.
+	// IsDropped is false if they forward it, or give it to ovn-controller and no rule drops it.
 	IsDropped bool
 	// Drop is nil unless a logical flow gives the reason.
 	Drop *agent.Drop
@@ -118,10 +120,13 @@ func (e *Explainer) Explain(ctx context.Context, packet *Packet) (Explanation, e
 	if err := explanation.addPorts(trace, packet.HasCopies, func(matched []matchedFlow) (Explanation, error) { return e.explainDrop(ctx, state, matched, true) }); err != nil {
 		return Explanation{}, err
 	}
-	if !isDropped || len(matched) == 0 || !endsInZone(trace, packet) || explanation.PortDrops != nil {
+	if (!isDropped && !isOnlyCopied(trace)) || len(matched) == 0 || !endsInZone(trace, packet) || explanation.PortDrops != nil {
 		return explanation, nil
 	}
-	return e.explainDrop(ctx, state, matched, isEgressOnly)
+	// ovn-controller may forward its copy, unless a rule has dropped the packet.
+	dropped, err := e.explainDrop(ctx, state, matched, isEgressOnly)
+	dropped.IsDropped = dropped.IsDropped && (isDropped || dropped.Drop != nil)
+	return dropped, err
 }
 
 // explainDrop explains the drop of a packet, or of one copy, after the flows of matched.
@@ -243,6 +248,16 @@ func parseTrace(trace string) (matched []matchedFlow, isDropped bool) {
 	return matched, actions == "drop" || actions == "ct_clear" || commitPattern.MatchString(actions)
 }
 
+// isOnlyCopied reports whether the last pass of trace has no output and no successor. Its actions then give the packet at
+// most to ovn-controller, as an ACL that logs or rejects does, or to a mirror.
+func isOnlyCopied(trace string) bool {
+	lastPass := trace[strings.LastIndex(trace, "\nFlow: ")+1:]
+	_, actions, found := strings.Cut(lastPass, "\nDatapath actions: ")
+	return found && !strings.Contains(actions, "recirc(") && !anyOutputPattern.MatchString(lastPass)
+}
+
+var anyOutputPattern = regexp.MustCompile(`(?m)^ *(output|bundle|NORMAL|IN_PORT)`)
+
 var commitPattern = regexp.MustCompile(`^ct\(commit,[^()]*(\([^()]*\)[^()]*)*\)(,drop)?$`)
 
 // getHintedID returns the ID of the ACL for which northd created f. An equal ACL may have replaced it since. The result is ""
@@ -257,17 +272,26 @@ func (f logicalFlow) getHintedID() string {
 // aclDirections has the direction of the ACLs in each stage. From OVN 23.06 on the names end with "_eval" or "_action".
 var aclDirections = map[string]string{"ls_in_acl": "from-lport", "ls_in_acl_after_lb": "from-lport", "ls_out_acl": "to-lport"}
 
+// rejectPrefixPattern is the condition that northd adds to an ACL that rejects, before OVN 23.06.
+var rejectPrefixPattern = regexp.MustCompile(`^\(reg0\[\d+\] == 1\) && `)
+
 // getACL reports whether f stems from an ACL. The flows that northd adds by itself have no stage-hint.
 func (f logicalFlow) getACL() (content aclContent, isACL bool) {
 	direction := aclDirections[strings.TrimSuffix(f.getStage(), "_eval")]
 	// northd adds conditions on its own registers to the match of an ACL. In an "eval" stage it adds parentheses even without those.
 	match := f.Match
-	if _, own, found := strings.Cut(match, " && ("); found && strings.HasPrefix(match, "reg") {
+	if prefix := rejectPrefixPattern.FindString(match); prefix != "" && !strings.HasSuffix(f.getStage(), "_eval") {
+		match = match[len(prefix):]
+	} else if _, own, found := strings.Cut(match, " && ("); found && strings.HasPrefix(match, "reg") {
 		match = strings.TrimSuffix(own, ")")
 	} else if own, found := strings.CutPrefix(match, "("); found && strings.HasSuffix(f.getStage(), "_eval") {
 		match = strings.TrimSuffix(own, ")")
 	}
-	return aclContent{direction, match, f.Priority - aclPriorityOffset}, direction != "" && f.ExternalIDs["stage-hint"] != ""
+	action := "drop"
+	if strings.Contains(f.Actions, "reject {") || strings.Contains(f.Actions, rejectVerdict) {
+		action = "reject"
+	}
+	return aclContent{direction, match, action, f.Priority - aclPriorityOffset}, direction != "" && f.ExternalIDs["stage-hint"] != ""
 }
 
 // describeDrop returns nil unless the stage of deciding, the flow that dropped a packet, is a reason. A denial has no rule ID.
@@ -277,7 +301,7 @@ func describeDrop(deciding logicalFlow) *agent.Drop {
 	case isACL:
 		return &agent.Drop{
 			Reason: pb.DropReason_acl_deny, RuleGroup: "OVN " + content.direction, IsRuleUnknown: true,
-			RuleText: fmt.Sprintf("%s %d (%s) drop", content.direction, content.priority, content.match),
+			RuleText: fmt.Sprintf("%s %d (%s) %s", content.direction, content.priority, content.match, content.action),
 		}
 	case direction != "" && deciding.Priority < aclPriorityOffset:
 		// No ACL has matched, and options:default_acl_drop is set.

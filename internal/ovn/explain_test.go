@@ -141,3 +141,29 @@ func TestEachFloodedCopyHasItsOwnRule(t *testing.T) {
 		t.Errorf("the rules and the output ports are %s (error %v), expected %s", actual, err, expected)
 	}
 }
+
+func TestACLThatRejectsHasItsMatchAndAction(t *testing.T) {
+	for _, rejecting := range []logicalFlow{
+		{Match: "udp && (ip4)", Actions: "reg0 = 0; reject { outport <-> inport; };", ExternalIDs: stringMap{"stage-name": "ls_out_acl"}},
+		{Match: "(reg0[9] == 1) && udp && (ip4)", Actions: "reg0 = 0; reject { outport <-> inport; };", ExternalIDs: stringMap{"stage-name": "ls_out_acl"}},
+		{Match: "reg0[9] == 1 && (udp && (ip4))", Actions: "reg8[18] = 1; next;", ExternalIDs: stringMap{"stage-name": "ls_out_acl_eval"}},
+	} {
+		rejecting.Priority, rejecting.ExternalIDs["stage-hint"] = 2001, "acl"
+		if drop, expected := describeDrop(rejecting), "to-lport 1001 (udp && (ip4)) reject"; drop == nil || drop.RuleText != expected {
+			t.Errorf("the match %q gives %+v, expected the text %q", rejecting.Match, drop, expected)
+		}
+	}
+}
+
+func TestOnlyAPassWithoutAnOutputOrASuccessorIsOnlyCopied(t *testing.T) {
+	const earlierPass = "Flow: udp\n    output:2\nDatapath actions: 2,ct,recirc(0x1)\n\nFlow: recirc_id=0x1,udp\n    controller(userdata=00)\n"
+	for lastLines, expected := range map[string]bool{
+		"Datapath actions: userspace(controller(reason=1))\n":                  true,
+		"    output:3\nDatapath actions: userspace(controller(reason=1)),3\n":  false,
+		"Datapath actions: userspace(controller(reason=1)),hash,recirc(0x2)\n": false,
+	} {
+		if actual := isOnlyCopied(earlierPass + lastLines); actual != expected {
+			t.Errorf("isOnlyCopied is %t for the lines %q, expected %t", actual, lastLines, expected)
+		}
+	}
+}

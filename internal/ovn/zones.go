@@ -12,13 +12,17 @@ var (
 	zonePattern         = regexp.MustCompile(`\bzone=(\d+)`)
 )
 
-// endsInZone reports whether the last connection of trace can be the one with which packet was dropped.
+// endsInZone reports whether the last connection of trace, or of one of its copies, can be the one with which packet was dropped.
 func endsInZone(trace string, packet *Packet) bool {
 	if !packet.HasConnection {
 		return true
 	}
 	actions := lastTrackingPattern.FindAllStringSubmatch(trace, -1)
 	if actions == nil {
+		return true
+	}
+	// The passes of copies follow each other in any order.
+	if packet.HasCopies && slices.ContainsFunc(zonePattern.FindAllStringSubmatch(trace, -1), func(match []string) bool { return match[1] == strconv.Itoa(int(packet.ConnectionZone)) }) {
 		return true
 	}
 	zone := "0"
@@ -36,7 +40,7 @@ func traceToZone(packet *Packet, simulate func(connectionStates []string) (strin
 	trace, err := simulate(states)
 	for triedCount := 0; err == nil; {
 		passCount := countPasses(trace)
-		if _, isDropped := parseTrace(trace); !isDropped || endsInZone(trace, packet) || passCount <= triedCount || passCount > len(states) {
+		if _, isDropped := parseTrace(trace); (!isDropped && !isOnlyCopied(trace)) || endsInZone(trace, packet) || passCount <= triedCount || passCount > len(states) {
 			break
 		}
 		triedCount = passCount

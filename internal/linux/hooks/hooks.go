@@ -42,6 +42,8 @@ type Config struct {
 	SocketMarkMask uint32
 	// RingBytes is the size of the ring buffer of events, a power of 2 and at least a page.
 	RingBytes uint32
+	// ReportsUpcalls enables the event Upcalled.
+	ReportsUpcalls bool
 }
 
 // Role is the purpose of an interface.
@@ -89,6 +91,9 @@ type Hooks struct {
 	// tracepointPrograms are in the order of their attachment, and tracepointLinks has those that are attached.
 	tracepointPrograms []*ebpf.Program
 	tracepointLinks    []link.Link
+	// upcallProgram is nil without Config.ReportsUpcalls, and upcallLink while that is not attached.
+	upcallProgram *ebpf.Program
+	upcallLink    link.Link
 	// closers release the resources, in reverse order.
 	closers []io.Closer
 
@@ -156,6 +161,9 @@ func (h *Hooks) load(config Config) (err error) {
 		loadTracepoint("ht_xmit_end", "net_dev_xmit", assembler.buildTransmitEnd),
 		loadTracepoint("ht_xmit_start", "net_dev_start_xmit", assembler.buildTransmitStart),
 	}
+	if config.ReportsUpcalls {
+		h.upcallProgram = loadProgram(ebpf.ProgramSpec{Name: "ht_upcall", Type: ebpf.RawTracepoint}, assembler.buildUpcall)
+	}
 	return err
 }
 
@@ -169,11 +177,20 @@ func (h *Hooks) AttachTracepoints() error {
 		}
 		h.tracepointLinks = append(h.tracepointLinks, attached)
 	}
+	if h.upcallProgram != nil && h.upcallLink == nil {
+		// The module may be loaded later, and the next call tries again. Until then such a packet is a gap.
+		if attached, err := link.AttachRawTracepoint(link.RawTracepointOptions{Name: "ovs_dp_upcall", Program: h.upcallProgram}); err == nil {
+			h.upcallLink = attached
+		}
+	}
 	return nil
 }
 
 // DetachTracepoints undoes AttachTracepoints. Marks are still passed on.
 func (h *Hooks) DetachTracepoints() (err error) {
+	if h.upcallLink != nil {
+		err, h.upcallLink = h.upcallLink.Close(), nil
+	}
 	for _, attached := range slices.Backward(h.tracepointLinks) {
 		err = errors.Join(err, attached.Close(), h.WaitForPrograms())
 	}

@@ -103,8 +103,8 @@ const (
 	Queued
 	// Sent means that the driver of an interface has accepted the packet.
 	Sent
-	// SentElsewhere is Sent for an interface without a role, or for a packet that does not fit the role. The event does not
-	// describe the packet.
+	// SentElsewhere is Sent for an interface without a role, or for a packet that does not fit the role. The event describes
+	// the packet as Dropped does.
 	SentElsewhere
 	// Dropped means that the kernel has freed the packet without consuming it.
 	Dropped
@@ -113,6 +113,9 @@ const (
 	MarkedOnPath
 	// Unrouted means that the packet has entered a Tunnel for Peer, to which the host has lately had no route.
 	Unrouted
+	// Upcalled means that Open vSwitch has given a copy to user space, for ovn-controller or because no flow was cached. The
+	// event describes the packet as Dropped does. If that was its last action, it frees the packet without an event.
+	Upcalled
 )
 
 // Event is one record of the ring buffer.
@@ -160,7 +163,9 @@ type Event struct {
 	TrafficClass uint8
 	// ConnectionZone is the zone of the connection of a dropped packet.
 	ConnectionZone uint16
-	_              [6]byte
+	// IsInDriver is 1 for a dropped packet that had left the qdisc of a Port or the Underlay.
+	IsInDriver uint8
+	_          [5]byte
 }
 
 // slot holds the mark of a packet while it is in the switch. The packet carries the slot's index in skb->mark.

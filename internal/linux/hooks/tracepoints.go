@@ -34,11 +34,16 @@ func (a assembler) newMemoryParser(start, size bpf.Value, failure bpf.Label) *pa
 	}}
 }
 
+// readKernel returns a copy of the field at offset in the structure at pointer, which needs no type.
+func readKernel[Field uint16 | uint32 | uint64](a assembler, pointer bpf.Memory, offset int) bpf.Memory {
+	field := bpf.Declare[Field](a.Builder)
+	a.Run(asm.FnProbeReadKernel, field.Address(), bpf.Constant(field.Size()), pointer.Plus(offset))
+	return field
+}
+
 // readPointer returns a field of the sk_buff as a number, on which arithmetic is not restricted.
 func (a assembler) readPointer(offset int) bpf.Memory {
-	pointer := bpf.Declare[uint64](a.Builder)
-	a.Run(asm.FnProbeReadKernel, pointer.Address(), bpf.Constant(pointer.Size()), getArgument(0).Plus(offset))
-	return pointer
+	return readKernel[uint64](a, getArgument(0), offset)
 }
 
 func (a assembler) readSegmentationSize() bpf.Memory {
@@ -104,7 +109,7 @@ func (a assembler) buildTransmitStart() {
 			role := bpf.LookupNumber[uint32](a.Builder, a.tables.interfaces, event.Field("InterfaceIndex"), noRole)
 			a.JumpIf(done, bpf.All(role.IsNot(int32(Underlay)), role.IsNot(int32(Port))))
 		})
-		a.findSlot(event, socketMark, done)
+		a.describeBuffer(event, a.findSlot(event, socketMark, done), getArgument(0))
 		a.setTime(event)
 		a.startTransmission(otherTransmission, event)
 	})
@@ -167,8 +172,8 @@ func (a assembler) buildDrop() {
 		a.Set(a.findFlowCounter(a.takeTransmission(stackedTransmission, done), done).Field("HasStackedDrop"), bpf.Constant(1))
 	})
 	a.endTransmission(otherTransmission)
-	a.countEgressDrop()
 	a.reportMarkedDrop()
+	a.countEgressDrop()
 	a.Return(0)
 }
 
@@ -196,31 +201,62 @@ func (a assembler) countEgressDrop() {
 	})
 }
 
-// reportMarkedDrop reports the drop of a marked packet, with the tuple of its outermost IP header if that can be read.
-func (a assembler) reportMarkedDrop() {
-	a.Block(func(done bpf.Label) {
-		socketMark, device := a.getTracedSocketMark(), getBufferField[uint64](a.kernel.device)
-		a.JumpIf(done, bpf.Not(a.isFollowed(socketMark)), bpf.Not(a.isInNamespace(device)))
-		event := bpf.DeclareZero[Event](a.Builder)
-		found := a.findSlot(event, socketMark, done)
-		a.Block(func(parsed bpf.Label) {
-			a.Block(func(failure bpf.Label) {
-				offset := getBufferField[uint16](a.kernel.networkHeader)
-				p := a.newMemoryParser(a.readPointer(a.kernel.head).Add(offset), getBufferField[uint32](a.kernel.tail).Subtract(offset), failure)
-				p.parsePacket(event, readHeader[uint8](p).ShiftRight(4).Is(4))
-				a.If(bpf.Not(hasFingerprint(event, found)), func() { a.Set(event.Field("HasOtherHeader"), bpf.Constant(1)) })
-				a.Jump(parsed)
-			})
-			a.Clear(event.Field("Tuple"))
+// describeBuffer gives event the outermost IP header of buffer, an sk_buff with the slot found, if that can be read. It also
+// sets the fields about its connection.
+func (a assembler) describeBuffer(event, found, buffer bpf.Memory) {
+	a.Block(func(parsed bpf.Label) {
+		a.Block(func(failure bpf.Label) {
+			offset, head, tail := readKernel[uint16](a, buffer, a.kernel.networkHeader), readKernel[uint64](a, buffer, a.kernel.head), readKernel[uint32](a, buffer, a.kernel.tail)
+			p := a.newMemoryParser(head.Add(offset), tail.Subtract(offset), failure)
+			p.parsePacket(event, readHeader[uint8](p).ShiftRight(4).Is(4))
+			a.If(bpf.Not(hasFingerprint(event, found)), func() { a.Set(event.Field("HasOtherHeader"), bpf.Constant(1)) })
+			a.Jump(parsed)
 		})
-		connection := getBufferField[uint64](a.kernel.connection)
+		a.Clear(event.Field("Tuple"))
+	})
+	a.Block(func(bpf.Label) {
+		connection, inputIndex := readKernel[uint64](a, buffer, a.kernel.connection), readKernel[uint32](a, buffer, a.kernel.inputIndex)
 		a.If(connection.IsNot(0), func() {
 			if a.Set(event.Field("ConnectionState"), connection.Mask(7).Plus(1)); a.kernel.connectionZone != 0 {
 				zone := event.Field("ConnectionZone")
 				a.Run(asm.FnProbeReadKernel, zone.Address(), bpf.Constant(zone.Size()), connection.ShiftRight(3).ShiftLeft(3).Plus(a.kernel.connectionZone))
 			}
 		})
-		a.If(getBufferField[uint32](a.kernel.inputIndex).Is(0), func() { a.Set(event.Field("WasReinjected"), bpf.Constant(1)) })
+		a.If(inputIndex.Is(0), func() { a.Set(event.Field("WasReinjected"), bpf.Constant(1)) })
+	})
+}
+
+// buildUpcall runs at ovs_dp_upcall, whose second argument is the packet. The tracepoint is in a module, whose types only
+// CAP_SYS_ADMIN may look up, so the arguments have none.
+func (a assembler) buildUpcall() {
+	a.Block(func(done bpf.Label) {
+		buffer := getArgument(1)
+		socketMark := a.Save(a.selectSocketMark(readKernel[uint32](a, buffer, a.kernel.socketMark), readKernel[uint16](a, buffer, a.kernel.tcIndex)))
+		a.JumpIf(done, bpf.Not(a.isFollowed(socketMark.Value)))
+		a.Block(func(bpf.Label) {
+			namespace := readKernel[uint64](a, readKernel[uint64](a, buffer, a.kernel.device), a.kernel.deviceNamespace)
+			a.JumpIf(done, readKernel[uint64](a, namespace, a.kernel.namespaceCookie).DiffersFrom(bpf.Constant(a.namespaceCookie)))
+		})
+		event := bpf.DeclareZero[Event](a.Builder)
+		a.describeBuffer(event, a.findSlot(event, socketMark.Value, done), buffer)
+		a.setTime(event)
+		a.reportEvent(event, Upcalled)
+	})
+	a.Return(0)
+}
+
+// reportMarkedDrop reports the drop of a marked packet.
+func (a assembler) reportMarkedDrop() {
+	a.Block(func(done bpf.Label) {
+		socketMark, device := a.getTracedSocketMark(), getBufferField[uint64](a.kernel.device)
+		a.JumpIf(done, bpf.Not(a.isFollowed(socketMark)), bpf.Not(a.isInNamespace(device)))
+		event := bpf.DeclareZero[Event](a.Builder)
+		found := a.findSlot(event, socketMark, done)
+		a.describeBuffer(event, found, getArgument(0))
+		a.Block(func(notInDriver bpf.Label) {
+			a.JumpIf(notInDriver, bpf.LookupNumber[transmission](a.Builder, a.tables.transmissions, bpf.Constant(plainTransmission), notInDriver).Field("Buffer").DiffersFrom(getArgument(0)))
+			a.Set(event.Field("IsInDriver"), bpf.Constant(1))
+		})
 		a.Set(event.Field("InterfaceIndex"), bpf.At[uint32](device, a.kernel.deviceIndex))
 		const noCarrierBit = 2 // __LINK_STATE_NOCARRIER
 		a.Set(event.Field("HasNoCarrier"), bpf.At[uint64](device, a.kernel.deviceState).ShiftRight(noCarrierBit).Mask(1))

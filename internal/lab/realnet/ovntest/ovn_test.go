@@ -78,6 +78,8 @@ type tracedFlow struct {
 	// deniedAt and aclPriority are empty for a healthy flow.
 	deniedAt, aclPriority, ruleText string
 	reason                          pb.DropReason
+	// isUpcalled is set if every packet goes to ovn-controller, which each kernel reports.
+	isUpcalled bool
 }
 
 var tracedFlows = map[string]tracedFlow{
@@ -106,9 +108,12 @@ var tracedFlows = map[string]tracedFlow{
 		network: "udp", source: "10.0.0.1:4009", destination: "10.0.0.2:7005", deniedAt: "hv2", aclPriority: "1005", reason: pb.DropReason_acl_deny,
 		ruleText: `to-lport 1005 (outport == @servers && ip4.src == $clients && udp.dst == {7005, 7010}) drop`,
 	},
-	// The kernel gives the packet to ovn-controller, and reports no drop.
-	"denied and logged": {network: "udp", source: "10.0.0.1:4008", destination: "10.0.0.2:7004", deniedAt: "hv2"},
-	"spoofed":           {network: "udp", source: "10.0.0.77:4007", destination: "10.0.0.2:7000", deniedAt: "hv1", reason: pb.DropReason_spoof_check},
+	// The kernel gives the packet to ovn-controller, and reports that in place of a drop.
+	"denied and logged": {
+		network: "udp", source: "10.0.0.1:4008", destination: "10.0.0.2:7004", deniedAt: "hv2", aclPriority: "1004", reason: pb.DropReason_acl_deny,
+		ruleText: `to-lport 1004 (udp.dst == 7004) drop`, isUpcalled: true,
+	},
+	"spoofed": {network: "udp", source: "10.0.0.77:4007", destination: "10.0.0.2:7000", deniedAt: "hv1", reason: pb.DropReason_spoof_check},
 }
 
 func traceAcrossOVN(t *testing.T) {
@@ -289,15 +294,16 @@ func (c *cloud) checkTrace(name, portName string, traced tracedFlow) {
 	switch sites := forward.GetLossSites(); {
 	case traced.deniedAt == "":
 		c.checkHealthyTrace(name, trace)
-	case !*reportsDrops || traced.reason == pb.DropReason_drop_reason_unspecified:
-		if verdict.GetOutcome() != pb.Outcome_inconclusive || verdict.GetReason() != pb.InconclusiveReason_records_incomplete || len(sites) > 0 {
+	case !*reportsDrops && !traced.isUpcalled && len(sites) == 0:
+		// Only a packet that finds no cached flow has an event, and then needs the exact site.
+		if verdict.GetOutcome() != pb.Outcome_inconclusive || verdict.GetReason() != pb.InconclusiveReason_records_incomplete {
 			c.Errorf("%s: the verdict is {%v}, expected records_incomplete, because the kernel does not show the drop", name, verdict)
 		}
 	case len(sites) != 1 || sites[0].GetSwitchId() != traced.deniedAt || sites[0].GetDrop().GetReason() != traced.reason || sites[0].GetDrop().GetRuleText() != traced.ruleText:
 		c.Errorf("%s: the verdict is {%v}, expected one site at %s with %s by %q", name, verdict, traced.deniedAt, traced.reason, traced.ruleText)
 	case traced.aclPriority != "":
 		named, err := c.hosts[0].runCommand("ovn-nbctl --db=unix:DIR/nb.sock get acl " + sites[0].GetDrop().GetRuleId() + " priority")
-		if err != nil || strings.TrimSpace(named) != traced.aclPriority || verdict.GetOutcome() != pb.Outcome_denied {
+		if err != nil || strings.TrimSpace(named) != traced.aclPriority || (verdict.GetOutcome() != pb.Outcome_denied && (*reportsDrops || traced.isUpcalled)) {
 			c.Errorf("%s: the outcome is %s by the ACL of priority %q (error %v), expected denied by %q", name, verdict.GetOutcome(), named, err, traced.aclPriority)
 		}
 	}
