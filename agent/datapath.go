@@ -66,6 +66,10 @@ type Rule struct {
 	EchoIdentifier uint16
 	// FollowsDeliveries is set, only with Config.ReportsDeliveriesFirst, on a SampleRule that may mark any packet at Port.
 	FollowsDeliveries bool
+	// RequiresRequest is set, only for a RequestTracker, on a SampleRule that matches a packet only once a marked packet of
+	// its tag has left for Port, before or after the rule's installation. For an ICMP echo message, that packet must have had the
+	// same identifier and the opposite type.
+	RequiresRequest bool
 }
 
 // IsStanding reports whether r is the log rule for all tags, which belongs to no trace.

@@ -32,6 +32,8 @@ type matchHistory struct {
 	discoveryCount  uint32
 	// windowOffset is the time of the sample's first mark, minus the window that was used by then.
 	windowOffset time.Duration
+	// hasUnrequestedPackets is as in pb.SamplerStatus.
+	hasUnrequestedPackets bool
 }
 
 // updateMatchHistory accounts for the packets since its last call. It must follow each change of s.canMark.
@@ -40,6 +42,9 @@ func (a *Agent) updateMatchHistory(s *sampler) {
 	matchedCount := max(h.current.matched, a.countMatchedPackets(s))
 	if counter, isCounter := a.config.Offload.(UnmarkableCounter); isCounter && a.isOffloaded(s) {
 		unmarkableCount = max(unmarkableCount, counter.CountUnmarkable(s.installation.rule.ID))
+	}
+	if tracker, isTracker := a.config.Offload.(RequestTracker); isTracker && a.isOffloaded(s) && s.installation.rule.RequiresRequest {
+		h.hasUnrequestedPackets = h.hasUnrequestedPackets || tracker.HasUnrequestedPackets(s.installation.rule.ID)
 	}
 	// The two counters are not read at once, so an excess of the second is carried over.
 	addedCount := matchedCount - h.current.matched
@@ -67,6 +72,7 @@ func (a *Agent) describeMatches(s *sampler, status *pb.SamplerStatus) {
 	}
 	a.updateMatchHistory(s)
 	status.SampleMatches, status.TailMatches = s.history.atMark.encodeSince(s.history.atStart), s.history.current.encodeSince(s.history.atMark)
+	status.HasUnrequestedPackets = s.history.hasUnrequestedPackets || (s.follower != nil && s.follower.hasIdlePackets())
 	if s.markedCount > 0 {
 		endTime := s.closeTime
 		if !s.isClosed() {

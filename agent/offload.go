@@ -25,6 +25,18 @@ type Offload interface {
 	ReadFlowCounter(id uint64) (count uint64, found bool)
 }
 
+// RequestTracker is part of an Offload that applies Rule.RequiresRequest. Without it, the replies of each ping need a sampler
+// of their own, and a packet that precedes the first request can take the mark of the first reply.
+type RequestTracker interface {
+	// HasUnrequestedPackets reports whether a packet would have matched the live rule but for Rule.RequiresRequest.
+	HasUnrequestedPackets(ruleID uint64) bool
+}
+
+func (a *Agent) tracksRequests() bool {
+	_, isTracker := a.config.Offload.(RequestTracker)
+	return isTracker
+}
+
 // FlowCounter is the datapath's flow counter for a packet at a hook. See pb.RecordBatch.FlowCounts.
 type FlowCounter struct {
 	// ID is never used for another counter, and is 0 if the packet has none. A datapath may evict a counter: a trace

@@ -64,6 +64,9 @@ type follower struct {
 	// marked requests were delivered.
 	ownCounter         *replyCounter
 	translatedCounters []*replyCounter
+	// idleEntry counts the packets with a selector of one tuple until the first watch. It had counted initialIdleCount before.
+	idleEntry        *groupEntry
+	initialIdleCount uint64
 }
 
 func (t *trace) findOrAddDeliveryPort(name string) *deliveryPort {
@@ -166,6 +169,7 @@ func (s *sampler) listWatches() []*watch {
 
 func (a *Agent) attachWatch(s *sampler, w *watch, earlierRequestCount uint64) {
 	if w.entry == nil {
+		a.releaseIdleEntry(s)
 		w.attachRequestCount = earlierRequestCount
 		if a.countTranslatedReplies(s, w); s.needsMarkAfterPause(w) {
 			w.connection.pauseThreshold.Store(max(w.connection.pauseThreshold.Load(), int64(vouchIntervalCount*s.interval)))
@@ -226,6 +230,9 @@ func (a *Agent) openFollower(s *sampler, now time.Duration) {
 	// A prefix of clients may include other VMs.
 	if !s.selector.IsExact() && s.selector.Destination.IsSingleIP() {
 		f.ownCounter = a.openReplyCounter(s, s.selector)
+	} else if s.selector.IsExact() && len(port.watches) == 0 {
+		f.idleEntry = a.samplerTable.acquire(uint32(s.port), s.selector, s.filter)
+		f.initialIdleCount = f.idleEntry.position.getSlot().getPacketCount()
 	}
 	a.removeWatches(port, func(_ int, w *watch) bool { return w.hasExpired(s, now) })
 	for _, w := range port.watches {
@@ -235,7 +242,20 @@ func (a *Agent) openFollower(s *sampler, now time.Duration) {
 	f.hasMissedReplies = port.replyPorts&getPortBit(s.port) != 0
 }
 
+func (f *follower) hasIdlePackets() bool {
+	return f.idleEntry != nil && f.idleEntry.position.getSlot().getPacketCount() > f.initialIdleCount
+}
+
+func (a *Agent) releaseIdleEntry(s *sampler) {
+	if f := s.follower; f.idleEntry != nil {
+		s.history.hasUnrequestedPackets = f.hasIdlePackets()
+		a.samplerTable.release(f.idleEntry)
+		f.idleEntry = nil
+	}
+}
+
 func (a *Agent) closeFollower(s *sampler) {
+	a.releaseIdleEntry(s)
 	s.describeDeliveries(&pb.SamplerStatus{})
 	for _, counter := range s.follower.listCounters() {
 		a.closeReplyCounter(counter)

@@ -301,6 +301,7 @@ func (a *Agent) installSampler(s *sampler, request *pb.Sampler, port portLookup)
 		s.installation.rule = Rule{
 			Kind: SampleRule, FirstTag: s.trace.tag, LastTag: s.trace.tag, Port: port.id, Selector: selector, Filter: filter.Filter,
 			EchoIdentifier: filter.echoIdentifier, Probe: s.probe, FollowsDeliveries: s.follower != nil,
+			RequiresRequest: request.GetRequiresRequest() && a.tracksRequests(),
 		}
 		if s.state == pb.SamplerState_sampler_port_not_found {
 			s.state, s.errorText = pb.SamplerState_sampler_installing, ""

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -14,9 +15,10 @@ import (
 // replyOrigin is an origin of replies, and the deliveries that it has the connections of.
 type replyOrigin struct {
 	fact.Sampling
-	index         int
-	selector      flow.Selector
-	deliveryCount uint32
+	index    int
+	selector flow.Selector
+	// A reply to earlyDeliveryCount of deliveryCount may have passed before an origin was open.
+	deliveryCount, earlyDeliveryCount uint32
 	// hasSeenDelivery is set if the origin was open at one of them.
 	hasSeenDelivery bool
 }
@@ -33,7 +35,7 @@ func (s *summarizer) addReplyCoverage() {
 			origins = append(origins, replyOrigin{Sampling: s.prover.GetSampling(index), index: index, selector: selector})
 		}
 	}
-	coverage.WatchedDeliveryCounts, coverage.UnwatchedDeliveryCount = make([]uint32, len(s.evidence.GetOrigins())), 0
+	coverage.WatchedDeliveryCounts, coverage.UnwatchedDeliveryCount, coverage.EarlyDeliveryCount = make([]uint32, len(s.evidence.GetOrigins())), 0, 0
 	for packetID, grant := range s.listPackets {
 		deliveryIndex := slices.IndexFunc(s.packets[packetID], func(held record) bool {
 			return s.log.traits[held.eventIndex].isDelivery && s.log.traits[held.eventIndex].fragmentOffset == 0
@@ -46,6 +48,7 @@ func (s *summarizer) addReplyCoverage() {
 	for _, origin := range origins {
 		if s.hasWatched(&origin, origins) {
 			coverage.WatchedDeliveryCounts[origin.index] = origin.deliveryCount
+			coverage.EarlyDeliveryCount += origin.earlyDeliveryCount
 		} else {
 			coverage.UnwatchedDeliveryCount += origin.deliveryCount
 		}
@@ -56,6 +59,8 @@ func (s *summarizer) addReplyCoverage() {
 func (s *summarizer) assignDelivery(origins []replyOrigin, delivery *record) bool {
 	epoch, reversed := &s.prover.Epochs[delivery.epochIndex], s.log.tuples[delivery.flowIndex].Reverse()
 	deliveryTime := epoch.NewTime(delivery.time)
+	var first *replyOrigin
+	isEarly := true
 	for index := range origins {
 		origin := &origins[index]
 		if origin.Hop != epoch.Hop || origin.GetPort() != s.log.events[delivery.eventIndex].GetPeer() ||
@@ -66,11 +71,23 @@ func (s *summarizer) assignDelivery(origins []replyOrigin, delivery *record) boo
 			// The NIC has returned to the switch.
 			continue
 		}
-		origin.deliveryCount++
-		origin.hasSeenDelivery = origin.hasSeenDelivery || proof.WasOpenAt(&origin.Sampling, deliveryTime)
-		return true
+		first, isEarly = cmp.Or(first, origin), isEarly && s.mayHaveOpenedLate(origin, deliveryTime)
 	}
-	return false
+	if first == nil {
+		return false
+	}
+	first.deliveryCount++
+	first.hasSeenDelivery = first.hasSeenDelivery || proof.WasOpenAt(&first.Sampling, deliveryTime)
+	if isEarly {
+		first.earlyDeliveryCount++
+	}
+	return true
+}
+
+// mayHaveOpenedLate reports whether a reply to the delivery at deliveryTime may have passed before origin opened.
+func (s *summarizer) mayHaveOpenedLate(origin *replyOrigin, deliveryTime fact.Time) bool {
+	openTime := cmp.Or(origin.OpenBy, &origin.Open.Start)
+	return deliveryTime.Precedes(*openTime) && (!origin.GetFollowsDeliveries() || !s.prover.HasFollowedDeliveries(&origin.Sampling))
 }
 
 // hasWatched reports whether origin has seen replies to its deliveries, or would have if there were any.

@@ -71,7 +71,9 @@ func (d *datapath) installRule(rule agent.Rule, done func(error)) {
 }
 
 func (d *datapath) addSampler(rule agent.Rule) error {
-	sampler, err := d.hooks.AddSampler(int(rule.Port), rule.Selector, rule.Filter, rule.EchoIdentifier, rule.FirstTag)
+	sampler, err := d.hooks.AddSampler(int(rule.Port), rule.Selector, hooks.SamplerFilter{
+		Filter: rule.Filter, EchoIdentifier: rule.EchoIdentifier, RequiresRequest: rule.RequiresRequest,
+	}, rule.FirstTag)
 	if err == nil {
 		d.rules.update(func() { d.rules.samplers[rule.ID] = sampler })
 	}
@@ -161,4 +163,14 @@ func (d *datapath) CountUnmarkable(ruleID uint64) (count uint64) {
 		}
 	})
 	return count
+}
+
+// HasUnrequestedPackets implements agent.RequestTracker.
+func (d *datapath) HasUnrequestedPackets(ruleID uint64) (hasPackets bool) {
+	d.rules.update(func() {
+		if sampler := d.rules.samplers[ruleID]; sampler != nil {
+			hasPackets = sampler.HasUnrequestedPackets()
+		}
+	})
+	return hasPackets
 }

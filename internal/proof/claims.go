@@ -41,7 +41,7 @@ var (
 	// noLoss: the flow lost nothing in the period of the sample.
 	noLoss = []premise[directionQuestion]{
 		everyPacketDelivered, samplingComplete, originsNotStalled, sampleNotEmpty, noCountedLoss,
-		endHopsForwarded, sampleRepresentative, sampleDated, periodKnown, flowCovered, thinSampleCounted, repliesWatched, sampleNotStarved,
+		endHopsForwarded, sampleRepresentative, sampleDated, periodKnown, flowCovered, thinSampleCounted, repliesWatched, sampleNotStarved, firstRepliesCovered,
 	}
 
 	// noTraffic: no packet of the flow was sent in the window.

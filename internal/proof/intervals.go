@@ -61,6 +61,12 @@ func (a *Analysis) FindSampleInterval(sample *Sample) fact.Interval {
 				return common
 			}
 		}
+		if a.UsesFormat4Rules() && sample.Direction == pb.Direction_reply {
+			// No packet is taken for a reply before the first request.
+			if start := a.findRequestInterval(sample).Start; open.Start != fact.Always.Start && open.Start.Precedes(start) && start.Precedes(open.End) {
+				open.Start = start
+			}
+		}
 		return open
 	}
 	hasUsedIDs, isClosed := true, true

@@ -36,6 +36,11 @@ func checkRepliesCovered(q *directionQuestion) fact.Result {
 	if coverage.GetHasOmittedOrigins() {
 		return failUncovered(hop, "the flow has more connections or backends than a trace can watch")
 	}
+	for _, origin := range q.sample.Origins {
+		if q.sample.MatchedCount == 0 && slices.ContainsFunc(origin.Reports, func(report fact.SamplerReport) bool { return report.GetHasUnrequestedPackets() }) {
+			return failUncovered(origin.Hop, "the destination sent packets before the first marked request, and none after it")
+		}
+	}
 	// A small sample would excuse almost any share.
 	if !mayBeMissed(uncoveredShare, max(replyCount, MinSampleCount)) {
 		return failUncovered(hop, fmt.Sprintf("those to %d of %d marked requests", unwatchedCount, deliveryCount))

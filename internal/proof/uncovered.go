@@ -20,8 +20,9 @@ var flowCovered = premise[directionQuestion]{"FlowCovered", pb.InconclusiveReaso
 	}
 	matches := q.sumMatches(q.sample)
 	uncoveredCount := min(matches.unmarkableCount, q.countUnverified(q.sample, matches)) + matches.unwatchedCount
-	share := min(1, uncoveredCount/max(1, matches.periodCount+matches.unwatchedCount))
-	if mayBeMissed(share, q.sample.CountPackets(pb.Fate_delivered)) && (share <= maxUncoveredShare || uncoveredCount < fact.MinCountedLoss) {
+	totalCount := max(1, matches.periodCount+matches.unwatchedCount)
+	share := min(1, uncoveredCount/totalCount)
+	if isCovered(uncoveredCount, totalCount, q.sample.CountPackets(pb.Fate_delivered)) {
 		return fact.Result{}
 	}
 	if cause := q.findPauseCause(q.sample); cause != nil && !matches.isUnreported {
@@ -34,6 +35,12 @@ var flowCovered = premise[directionQuestion]{"FlowCovered", pb.InconclusiveReaso
 	hop := q.sample.findMarker().Hop
 	return hop.Fail(&fact.Fact{Kind: fact.MarkingPaused, SwitchID: hop.GetSwitchId(), Valid: fact.Always, Detail: detail})
 }}
+
+// isCovered reports whether no_loss on markCount packets can leave out uncoveredCount of totalCount.
+func isCovered(uncoveredCount, totalCount float64, markCount int) bool {
+	share := uncoveredCount / max(1, totalCount)
+	return mayBeMissed(share, markCount) && (share <= maxUncoveredShare || uncoveredCount < fact.MinCountedLoss)
+}
 
 // no_loss is a statement about a period.
 var periodKnown = premise[directionQuestion]{"PeriodKnown", pb.InconclusiveReason_clock_uncertain, func(q *directionQuestion) fact.Result {

@@ -1,13 +1,19 @@
-# On OVN, the denial of an idle flow's first replies can give `no_loss`
+# The denial of an idle flow's first replies could give `no_loss`
 
 **Found by** an independent, model-run test of the fixes for replies.
 
-**Symptom.** An ACL denied replies 2 to 4 of 20, and 3 of 15 traces gave `no_loss`. 6b02e00 marked all 20 and named the ACL in 10 of 10.
+**Symptom.** On OVN an ACL denied replies 2 to 4 of 20, and 3 of 15 traces gave `no_loss`. 6b02e00 marked all 20 and named the ACL in 10 of 10.
 
-**Cause.** Not confirmed. A delivery's record waits for the port's name, so the collector may see the first reply's mark before any delivery, and stop the predicted sampler. The gap until its replacement has IDs does not always withhold `no_loss`.
+**Cause.** A delivery's record waits for the port's name. The collector saw the first reply's mark before any delivery, took it for [a packet that precedes the requests](predicted-sampler-spends-reply-cap.md), and stopped the predicted sampler.
+No premise counted the replies that passed while no sampler was open, so slow arming had the same effect.
 
-**Fix.** None yet.
+**Fix.** The premise `FirstRepliesCovered` applies the limits for uncovered packets to the replies of requests that were delivered before an origin was open, and to those that matched before the first mark.
+It exempts a flow that was running before the trace and whose sample the cap ended, because both periods are then arbitrary sections of it.
 
-**Attempts.** Keeping the predicted sampler once a request has matched gave 3 denials and 2 inconclusive verdicts in one run, and the traces that were read still had under 20 reply marks. That run had one core, so it proves little either way.
+The predicted sampler is no longer stopped. The Linux agent's egress program notes each marked packet for a port, and the sampler matches only after one. At any other agent it gets no second ID until a delivery is reported.
 
-**Tests.** The reproducer `connectors/ovn-early-replies-not-marked`, which shows the bug by chance.
+**Attempts.** Keeping the predicted sampler once a request has matched gave 3 denials and 2 inconclusive verdicts in one run on one core. The status of the request's switch can come late too.
+
+**Tests.** `TestRepliesThatPassBeforeTheyCanBeMarkedWithholdNoLoss`, and `connectors/ovn-early-replies-not-marked`, which now pauses the southbound database to hold the record.
+
+**Cost.** Of the answerable traces in 3,000 schedules with `--situation any`, 79.9% are conclusive instead of 80.5%; in 300 of full size, 96.8% instead of 97.0%. The Linux agent has one more table, of 65,536 entries.

@@ -6,7 +6,7 @@
 
 **Cause.** One delivery made all earlier packets with the reversed tuple count as replies.
 
-**Fix.** A packet counts only if it follows the first delivery at its port. The collector stops a predicted sampler that marks before one, and opens another at that delivery.
+**Fix.** A packet counts only if it follows the first delivery at its port. The collector stops a predicted sampler that marks before one, and opens another at that delivery. That [caused a bug](ovn-early-replies-not-marked.md), and was replaced.
 
 **Test.** `reproducers/connectors/predicted-sampler-spends-reply-cap`.
 

@@ -93,7 +93,7 @@ func (o *origin) update(now time.Duration) {
 	if o.firstOpenTime == unset && sampler.GetState() == pb.SamplerState_sampler_open {
 		o.firstOpenTime = now
 	}
-	o.hasMatched = o.hasMatched || sampler.GetMatchedCount() > 0
+	o.hasMatched = o.hasMatched || (sampler.GetMatchedCount() > 0 && !o.mayPrecedeRequests())
 	if !o.isClosed && (fact.IsClosed(sampler.GetState()) || o.session.isReleased) {
 		o.isClosed, o.closeState = true, sampler.GetState()
 	}

@@ -47,26 +47,31 @@ func TestRegrantedReplyOpensNoOriginAtTheFirstHop(t *testing.T) {
 	}
 }
 
-func TestRepliesHaveAnEchoIdentifierOnlyBehindASourceNAT(t *testing.T) {
+func TestRepliesHaveAnEchoIdentifierUnlessTheAgentSeparatesThem(t *testing.T) {
 	const driverID, echoIdentifier = 1, 7
 	ping := testTuple
 	ping.Protocol, ping.SourcePort, ping.DestinationPort = flow.ICMP, 0, 0
 	translated := ping
 	translated.Source = ping.Source.Next().Next()
-	for delivered, expectedIdentifier := range map[flow.Tuple]uint32{ping: 0, translated: echoIdentifier} {
+	for _, test := range []struct {
+		delivered          flow.Tuple
+		tracksRequests     bool
+		expectedIdentifier uint32
+	}{{ping, true, 0}, {ping, false, echoIdentifier}, {translated, true, echoIdentifier}, {translated, false, echoIdentifier}} {
+		delivered, expectedIdentifier := test.delivered, test.expectedIdentifier
 		plan := newNetwork(t, true).plan
 		plan.TraceReplies, plan.Origins[0].Selector = true, ping.Selector().Proto()
 		state := &pb.TraceState{Grants: []*pb.Grant{{Epoch: 1, PacketIds: &pb.Range{First: 1, Count: 37}}}}
 		driver := tracer.New(0, tracer.Config{Plan: plan, State: state, Version: 1, DriverID: driverID})
 		driver.Advance(0)
 		if err := driver.HandleStatus(time.Millisecond, "s0", &pb.HopStatus{
-			Tag: 1, DriverId: driverID, State: pb.ArmState_armed, Epoch: 1,
+			Tag: 1, DriverId: driverID, State: pb.ArmState_armed, Epoch: 1, TracksRequests: test.tracksRequests,
 			Deliveries: []*pb.Departure{{Peer: "other/eth0", Flow: delivered.Proto(), PacketId: 1, EchoIdentifier: echoIdentifier}},
 		}); err != nil {
 			t.Fatal(err)
 		}
 		if added := driver.Advance(time.Millisecond).Update.GetState().GetAddedOrigins(); len(added) != 1 || added[0].GetEchoIdentifier() != expectedIdentifier {
-			t.Errorf("delivery of %s: added_origins = %v, expected one with the echo identifier %d", delivered, added, expectedIdentifier)
+			t.Errorf("delivery of %s, tracksRequests %t: added_origins = %v, expected one with the echo identifier %d", delivered, test.tracksRequests, added, expectedIdentifier)
 		}
 	}
 }

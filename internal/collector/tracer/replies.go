@@ -43,7 +43,7 @@ func (t *Tracer) followDeliveries(s *session, deliveries []*pb.Departure) {
 		case t.canFollowDeliveries(s):
 			t.proposeReplyOrigin(t.buildFollower(s.switchID, delivery.GetPeer()))
 		default:
-			if candidate := buildReplyOrigin(o.Origin, s.switchID, delivery); candidate != nil {
+			if candidate := buildReplyOrigin(o.Origin, s, delivery); candidate != nil {
 				t.proposeReplyOrigin(candidate)
 			}
 		}
@@ -93,7 +93,7 @@ func (t *Tracer) buildFollower(switchID, port string) *pb.Origin {
 }
 
 // buildReplyOrigin returns the origin for the reversed tuple of delivery, or nil if a message is malformed.
-func buildReplyOrigin(marker *pb.Origin, switchID string, delivery *pb.Departure) *pb.Origin {
+func buildReplyOrigin(marker *pb.Origin, s *session, delivery *pb.Departure) *pb.Origin {
 	tuple, tupleErr := flow.TupleFromProto(delivery.GetFlow())
 	forward, selectorErr := flow.SelectorFromProto(marker.GetSelector())
 	if tupleErr != nil || selectorErr != nil {
@@ -103,9 +103,13 @@ func buildReplyOrigin(marker *pb.Origin, switchID string, delivery *pb.Departure
 	// A prefix may contain the address of a NAT or of a backend, so only single addresses show that neither translated
 	// the packet. Behind one, a wildcard port or echo identifier would match other flows too.
 	if forward.Source.IsSingleIP() && forward.Destination.IsSingleIP() && forward.Matches(&tuple) {
-		selector.SourcePort, selector.DestinationPort, echoIdentifier = forward.DestinationPort, forward.SourcePort, 0
+		selector.SourcePort, selector.DestinationPort = forward.DestinationPort, forward.SourcePort
+		// At any other agent, only the identifier separates the replies from the destination's own pings.
+		if s.status.GetTracksRequests() {
+			echoIdentifier = 0
+		}
 	}
-	return &pb.Origin{Direction: pb.Direction_reply, SwitchId: switchID, Port: delivery.GetPeer(), Selector: selector.Proto(), EchoIdentifier: echoIdentifier}
+	return &pb.Origin{Direction: pb.Direction_reply, SwitchId: s.switchID, Port: delivery.GetPeer(), Selector: selector.Proto(), EchoIdentifier: echoIdentifier}
 }
 
 // proposeReplyOrigin queues candidate for the store, or records that a limit leaves it out.
@@ -118,7 +122,7 @@ func (t *Tracer) proposeReplyOrigin(candidate *pb.Origin) {
 		}
 		if other.GetSwitchId() == candidate.GetSwitchId() {
 			isEqual := proof.IsSameEntry(other, candidate) && other.GetEchoIdentifier() == candidate.GetEchoIdentifier() && !candidate.GetFollowsDeliveries()
-			if (isEqual || (other.GetFollowsDeliveries() && other.GetPort() == candidate.GetPort())) && !t.hasPortReturned(index) && !t.isAbandonedPrediction(index) {
+			if (isEqual || (other.GetFollowsDeliveries() && other.GetPort() == candidate.GetPort())) && !t.hasPortReturned(index) {
 				return
 			}
 			switchCount++
@@ -162,10 +166,6 @@ func (t *Tracer) mayHaveLostTuple(o *origin) bool {
 // predictReplyOrigins watches for the replies of an idle flow where the inventory expects its packets to be delivered.
 // An origin that waits for a delivery opens after the reply to it.
 func (t *Tracer) predictReplyOrigins() {
-	for _, o := range t.origins {
-		// Packets that precede every request must not use up the IDs of the replies.
-		o.isStopping = o.isStopping || (o.isPredictedSelector() && !o.isClosed && o.sampler.GetMarkedCount() > 0 && !o.hasListedDelivery())
-	}
 	if !t.plan.GetTraceReplies() || t.plan.GetPacketCap() < 2 || t.loss.hasDelivery || t.phase != marking {
 		return
 	}
@@ -187,7 +187,8 @@ func (t *Tracer) predictReplyOrigins() {
 			candidate := t.buildFollower(predicted.GetSwitchId(), predicted.GetPort())
 			candidate.IsPredicted = true
 			t.proposeReplyOrigin(candidate)
-		case s.state == pb.ArmState_armed && predicted.GetSelector() != nil && !t.plan.GetProbe():
+		case s.state == pb.ArmState_armed && predicted.GetSelector() != nil && !t.plan.GetProbe() &&
+			(s.status.GetTracksRequests() || !isICMP(predicted.GetSelector())):
 			t.proposeReplyOrigin(&pb.Origin{
 				Direction: pb.Direction_reply, SwitchId: s.switchID, Port: predicted.GetPort(), Selector: predicted.GetSelector(), IsPredicted: true,
 			})
@@ -197,14 +198,20 @@ func (t *Tracer) predictReplyOrigins() {
 
 func (o *origin) isPredictedSelector() bool { return o.GetIsPredicted() && !o.GetFollowsDeliveries() }
 
-// isAbandonedPrediction reports whether the origin with originIndex is a predicted selector that was stopped while requests are marked.
-func (t *Tracer) isAbandonedPrediction(originIndex int) bool {
-	if originIndex >= len(t.origins) {
-		return false
-	}
-	o := t.origins[originIndex]
-	return o.isPredictedSelector() && (o.isStopping || o.closeState == pb.SamplerState_sampler_stopped) &&
-		t.hasOrigin(func(forward *origin) bool { return !forward.isReply() && forward.isOpen() })
+// mayPrecedeRequests reports whether the packets that o has matched so far may be no replies. They must not get further IDs.
+func (o *origin) mayPrecedeRequests() bool {
+	return o.isPredictedSelector() && !o.session.status.GetTracksRequests() && !o.hasListedDelivery()
+}
+
+// requiresRequest reports whether the selector of o also matches packets that answer no request of the flow: those before the
+// first, and the pings that the destination starts.
+func (o *origin) requiresRequest() bool {
+	return (o.isPredictedSelector() && !o.hasMatched) || (o.isReply() && !o.GetFollowsDeliveries() && isICMP(o.GetSelector()))
+}
+
+func isICMP(selector *pb.Flow) bool {
+	parsed, err := flow.SelectorFromProto(selector)
+	return err == nil && (parsed.Protocol == flow.ICMP || parsed.Protocol == flow.ICMPv6)
 }
 
 // isUnusedPrediction reports whether o is predicted, and no packet is known to have been delivered at its port.

@@ -50,7 +50,7 @@ func (t *Tracer) buildSampler(o *origin) *pb.Sampler {
 		SamplerId: uint64(o.index), RateGroup: uint32(o.GetDirection()), Port: o.GetPort(), Selector: o.GetSelector(), Filter: o.GetFilter(),
 		Probe: t.plan.GetProbe(), Stop: o.isStopping, MarksPerSecond: o.sent.marksPerSecond, Lease: int64(t.deadline - t.now),
 		Window: int64(t.computeRemainingWindow(o)), GrantEpoch: o.sent.grantEpoch, IsFinalGrant: o.sent.isFinalGrant, EchoIdentifier: o.GetEchoIdentifier(),
-		FollowsDeliveries: o.GetFollowsDeliveries(),
+		FollowsDeliveries: o.GetFollowsDeliveries(), RequiresRequest: o.requiresRequest(),
 	}
 	if len(t.state.GetGrants()) > 0 {
 		sampler.DiscoveryCount = t.countDiscoveryIDs(o)

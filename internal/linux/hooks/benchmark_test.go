@@ -37,7 +37,7 @@ func BenchmarkClassifiers(b *testing.B) {
 		b.ReportMetric(float64(least), name+"-ns")
 	}
 	addSampler := func(tuple flow.Tuple) *Sampler {
-		added, err := h.AddSampler(loopbackIndex, tuple.Selector(), flow.Filter{}, 0, 1)
+		added, err := h.AddSampler(loopbackIndex, tuple.Selector(), SamplerFilter{}, 1)
 		if err != nil {
 			b.Fatal(err)
 		}

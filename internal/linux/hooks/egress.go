@@ -117,7 +117,9 @@ func (a assembler) buildEgress(isUnderlay bool) {
 		a.Set(event.Field("IsLeaving"), bpf.Constant(1))
 		a.Block(func(unmarked bpf.Label) {
 			found := a.findOwnSlot(event, socketMark, unmarked)
-			a.retainSlot(found)
+			if a.retainSlot(found); !isUnderlay {
+				a.addRequest(event)
+			}
 			a.startFlowCounter(event)
 			a.countQueued(event)
 			a.If(event.Field("CounterID").IsNot(0), func() {

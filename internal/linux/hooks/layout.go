@@ -258,10 +258,23 @@ type sampler struct {
 	// UnmarkableCount is the part of MatchedCount that could not have taken an offer.
 	MatchedCount, UnmarkableCount uint64
 	// From StartTime to SkipEndTime, packets are passed over until SkippedCount reaches SkipCount.
-	StartTime, SkipEndTime uint64
-	SkippedCount           uint64
-	SkipCount              uint32
-	MinSize, MaxSize       uint16
+	StartTime, SkipEndTime  uint64
+	SkippedCount, SkipCount uint32
+	MinSize, MaxSize        uint16
+	// Unless RequestState is 0, a packet matches only with its requestKey in the table of requests.
+	RequestState uint32
+}
+
+// The other values of sampler.RequestState: before and after the first packet that lacks its requestKey.
+const requestRequired, requestMissed = 1, 2
+
+// requestKey identifies the packets from a port that can answer a marked packet which has left for it.
+type requestKey struct {
+	TagField       [mark.TagSize]byte
+	PortIndex      uint32
+	EchoIdentifier uint16
+	// IsEchoRequest is 1 if the answering packets are ICMP echo requests, as in a trace that starts at the target of a ping.
+	IsEchoRequest uint16
 }
 
 // datagramKey identifies the fragments of a datagram from a port.

@@ -184,9 +184,10 @@ func (p *parser) parseTransport(event bpf.Memory) {
 		header := readHeader[transportHeader](p)
 		p.Copy(event.Field("ICMPType"), header.Field("SourcePort"))
 		p.Set(sequence, bpf.As[uint16](header, 6))
-		// These are the types of ICMP's echo reply and request, and of ICMPv6's request and reply.
 		icmpType := bpf.As[uint8](header, 0)
-		p.If(bpf.Any(icmpType.Is(0), icmpType.Is(8), icmpType.Is(128), icmpType.Is(129)), func() { p.Set(event.Field("EchoIdentifier"), bpf.As[uint16](header, 4)) })
+		p.If(bpf.Any(icmpType.Is(echoReplyType), icmpType.Is(echoRequestType), icmpType.Is(echoRequestTypeV6), icmpType.Is(echoReplyTypeV6)), func() {
+			p.Set(event.Field("EchoIdentifier"), bpf.As[uint16](header, 4))
+		})
 	})
 	p.If(bpf.Any(protocol.Is(unix.IPPROTO_UDP), protocol.Is(unix.IPPROTO_TCP), protocol.Is(unix.IPPROTO_SCTP)), func() {
 		header := readHeader[transportHeader](p)

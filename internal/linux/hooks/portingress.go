@@ -54,6 +54,7 @@ func (a assembler) chooseSampler(event bpf.Memory, none bpf.Label) bpf.Memory {
 			index := matches.Field("SamplerIndexes").Element(position)
 			matched := bpf.LookupNumber[sampler](a.Builder, a.tables.samplers, index, next)
 			a.JumpIf(next, bpf.Not(passesFilter(event, matched)))
+			a.requireRequest(event, matched, next)
 			a.AddAtomically(matched.Field("MatchedCount"), event.Field("SegmentCount"))
 			// The segments of one buffer would share an ID.
 			a.If(bpf.Any(event.Field("SegmentCount").IsNot(1), a.isFollowed(a.getSocketMark())), func() {

@@ -55,7 +55,7 @@ func TestPrefilterSkipsNoMatchingPacket(t *testing.T) {
 			selector.Destination = netip.PrefixFrom(tuple.Destination, rapid.IntRange(0, 31).Draw(t, "prefixLength")).Masked()
 		}
 		tuple.Network = rapid.Uint32Range(1, 1<<24-1).Draw(t, "network")
-		sampler, samplerError := h.AddSampler(loopbackIndex, selector, flow.Filter{}, 0, 1)
+		sampler, samplerError := h.AddSampler(loopbackIndex, selector, SamplerFilter{}, 1)
 		counter, counterError := h.AddTunnelCounter([]netip.Addr{exampleTuple.Source}, false, []flow.Tuple{tuple})
 		_, portError := h.programs[Port][bpf.Ingress].Run(&ebpf.RunOptions{Data: frame})
 		_, underlayError := h.programs[Underlay][bpf.Ingress].Run(&ebpf.RunOptions{Data: buildTunnelFrame(tuple.Network, frame)})

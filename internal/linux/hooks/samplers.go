@@ -60,8 +60,15 @@ func makeBucketKey(portIndex int, selector flow.Selector) bucketKey {
 	return key
 }
 
-// AddSampler starts to match the packets from the interface portIndex. An echoIdentifier of 0 matches any. Its marks have tag.
-func (h *Hooks) AddSampler(portIndex int, selector flow.Selector, filter flow.Filter, echoIdentifier uint16, tag mark.Tag) (*Sampler, error) {
+// SamplerFilter is what a packet must match besides the selector of a sampler. Its fields are those of agent.Rule.
+type SamplerFilter struct {
+	flow.Filter
+	EchoIdentifier  uint16
+	RequiresRequest bool
+}
+
+// AddSampler starts to match the packets from the interface portIndex. Its marks have tag.
+func (h *Hooks) AddSampler(portIndex int, selector flow.Selector, filter SamplerFilter, tag mark.Tag) (*Sampler, error) {
 	t, s := &h.samplers, &Sampler{hooks: h, key: makeBucketKey(portIndex, selector)}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -86,8 +93,11 @@ func (h *Hooks) AddSampler(portIndex int, selector flow.Selector, filter flow.Fi
 	}
 	s.shared = &h.tables.sharedSamplers[s.index]
 	*s.shared = sampler{
-		TagField: [mark.TagSize]byte(mark.Mark{Tag: tag}.Append(nil)[mark.TagOffset:]), EchoIdentifier: echoIdentifier,
+		TagField: [mark.TagSize]byte(mark.Mark{Tag: tag}.Append(nil)[mark.TagOffset:]), EchoIdentifier: filter.EchoIdentifier,
 		TCPFlagMask: filter.TCPFlagMask, TCPFlags: filter.TCPFlags, MinSize: filter.MinSize, MaxSize: cmp.Or(filter.MaxSize, math.MaxUint16),
+	}
+	if filter.RequiresRequest {
+		s.shared.RequestState = requestRequired
 	}
 	if err := s.publishLocked(append(t.buckets[s.key], s.index), 1); err != nil {
 		return nil, errors.Join(err, s.removeLocked())
@@ -151,7 +161,7 @@ func (s *Sampler) OfferMark(offered mark.Mark, startTime, skipEndTime time.Durat
 	atomic.StoreUint64(&s.shared.StartTime, uint64(max(0, startTime)))
 	atomic.StoreUint64(&s.shared.SkipEndTime, uint64(max(0, skipEndTime)))
 	atomic.StoreUint32(&s.shared.SkipCount, skipCount)
-	atomic.StoreUint64(&s.shared.SkippedCount, 0)
+	atomic.StoreUint32(&s.shared.SkippedCount, 0)
 	atomic.StoreUint32(&s.shared.Offer, binary.NativeEndian.Uint32(offered.Append(make([]byte, 0, mark.Size))))
 }
 
@@ -164,3 +174,8 @@ func (s *Sampler) CountMatches() uint64 { return atomic.LoadUint64(&s.shared.Mat
 // CountUnmarkable returns those of the matches that could not have taken an offer: the segments of a buffer that has
 // several, and the packets for which there was no slot or no room for an event.
 func (s *Sampler) CountUnmarkable() uint64 { return atomic.LoadUint64(&s.shared.UnmarkableCount) }
+
+// HasUnrequestedPackets reports whether a packet has failed only SamplerFilter.RequiresRequest.
+func (s *Sampler) HasUnrequestedPackets() bool {
+	return atomic.LoadUint32(&s.shared.RequestState) == requestMissed
+}

@@ -51,7 +51,7 @@ func TestEverySamplerUpToALimitCountsThePacket(t *testing.T) {
 			selector := exampleTuple.Selector()
 			selector.Source = netip.PrefixFrom(exampleTuple.Source, test.getPrefixLength(len(samplers))).Masked()
 			var added *Sampler
-			if added, err = h.AddSampler(loopbackIndex, selector, flow.Filter{}, 0, 1); err == nil {
+			if added, err = h.AddSampler(loopbackIndex, selector, SamplerFilter{}, 1); err == nil {
 				samplers = append(samplers, added)
 			}
 		}

@@ -18,6 +18,7 @@ const (
 	maxFlowCounterCount   = 1 << 16
 	maxTunnelCounterCount = 1 << 16
 	maxDatagramCount      = 1 << 12
+	maxRequestCount       = 1 << 16
 )
 
 // tables are the eBPF maps.
@@ -32,6 +33,8 @@ type tables struct {
 	slots, datagrams             *ebpf.Map
 	shapes, buckets, samplers    *ebpf.Map
 	flowCounters, tunnelCounters *ebpf.Map
+	// requests has the most recently used requestKeys.
+	requests *ebpf.Map
 	// matches, options and transmissions have values for each CPU.
 	matches, options, transmissions *ebpf.Map
 
@@ -67,6 +70,7 @@ func (h *Hooks) createTables(ringBytes uint32) (err error) {
 		foreignAddresses: create(describeTable[Address, uint32]("foreign", ebpf.Hash, maxPeerCount, onDemand)),
 		slots:            create(describeTable[uint32, slot]("slots", ebpf.Array, h.socketMarkMask>>h.getSocketMarkShift()+1, 0)),
 		datagrams:        create(describeTable[datagramKey, markedDatagram]("datagrams", ebpf.LRUHash, maxDatagramCount, 0)),
+		requests:         create(describeTable[requestKey, uint32]("requests", ebpf.LRUHash, maxRequestCount, 0)),
 		shapes:           create(describeTable[uint32, portShapes]("shapes", ebpf.Hash, maxInterfaceCount, onDemand)),
 		buckets:          create(describeTable[bucketKey, bucket]("buckets", ebpf.Hash, maxSamplerCount, onDemand)),
 		samplers:         create(describeTable[uint32, sampler]("samplers", ebpf.Array, maxSamplerCount, unix.BPF_F_MMAPABLE)),

@@ -1309,8 +1309,11 @@ type SamplerStatus struct {
 	// port or were discarded, and the packets that matched.
 	ReturnedCount        uint64 `protobuf:"varint,60,opt,name=returned_count,json=returnedCount,proto3" json:"returned_count,omitempty"`
 	ReturnedRequestCount uint64 `protobuf:"varint,61,opt,name=returned_request_count,json=returnedRequestCount,proto3" json:"returned_request_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// With Sampler.requires_request, or Sampler.follows_deliveries and one tuple: a packet with the selector did not match, because
+	// no marked request had preceded it.
+	HasUnrequestedPackets bool `protobuf:"varint,63,opt,name=has_unrequested_packets,json=hasUnrequestedPackets,proto3" json:"has_unrequested_packets,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *SamplerStatus) Reset() {
@@ -1502,6 +1505,13 @@ func (x *SamplerStatus) GetReturnedRequestCount() uint64 {
 		return x.ReturnedRequestCount
 	}
 	return 0
+}
+
+func (x *SamplerStatus) GetHasUnrequestedPackets() bool {
+	if x != nil {
+		return x.HasUnrequestedPackets
+	}
+	return false
 }
 
 // MatchCounts is the packets that matched a sampler in some period.
@@ -1917,7 +1927,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x14_corrupt_marks_since\"L\n" +
 	"\vFlowReading\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\rR\bsequence\x12!\n" +
-	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\"\xb8\b\n" +
+	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\"\xf0\b\n" +
 	"\rSamplerStatus\x12\x1d\n" +
 	"\n" +
 	"sampler_id\x18\x01 \x01(\x06R\tsamplerId\x12/\n" +
@@ -1946,7 +1956,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x17unwatched_request_count\x18\x18 \x01(\x04R\x15unwatchedRequestCount\x12,\n" +
 	"\x12excess_reply_count\x18\x19 \x01(\x04R\x10excessReplyCount\x12%\n" +
 	"\x0ereturned_count\x18< \x01(\x04R\rreturnedCount\x124\n" +
-	"\x16returned_request_count\x18= \x01(\x04R\x14returnedRequestCountB\f\n" +
+	"\x16returned_request_count\x18= \x01(\x04R\x14returnedRequestCount\x126\n" +
+	"\x17has_unrequested_packets\x18? \x01(\bR\x15hasUnrequestedPacketsB\f\n" +
 	"\n" +
 	"_open_timeB\r\n" +
 	"\v_close_timeB\x18\n" +
