@@ -15,7 +15,7 @@ type SampleRestart struct {
 	Interval fact.Interval
 }
 
-// restartSample leaves out the packets up to the last migration or restart of a first hop, or the last packet on a path that was not armed yet, if that
+// restartSample leaves out the packets up to the last migration, restart of a first hop or outage of a later agent, or the last packet on a path that was not armed yet, if that
 // alone keeps sample from no_loss. They must be provisional, the counts must miss no packet, and the later ones must be a
 // sample by themselves. A rerun would get the same answer.
 func (a *Analysis) restartSample(sample *Sample) {
@@ -65,7 +65,7 @@ func (a *Analysis) isMarkedAfter(group *Group, instant fact.Time) bool {
 // findSampleRestart returns the last event that interrupted sample. It returns nil if there is none, or if a packet is
 // unproven for another cause.
 func (a *Analysis) findSampleRestart(sample *Sample) *SampleRestart {
-	var restarts []SampleRestart
+	restarts := a.listAgentOutages(sample)
 	for _, origin := range sample.Origins {
 		if sample.Direction == pb.Direction_forward && origin.LacksPort() && origin.MatchedCount > 0 {
 			restarts = append(restarts, SampleRestart{pb.InconclusiveReason_nic_not_found, origin.GetSwitchId(), fact.Interval{Start: origin.Open.End, End: origin.Open.End}})
@@ -105,6 +105,22 @@ func (a *Analysis) findSampleRestart(sample *Sample) *SampleRestart {
 		return nil
 	}
 	return &last
+}
+
+// listAgentOutages returns the restarts of hops in the middle of the path that only lost their agents. Marking pauses for those.
+func (a *Analysis) listAgentOutages(sample *Sample) (restarts []SampleRestart) {
+	endHops, traced := a.listEndHops(sample), a.findTracedInterval(sample)
+	for index := range a.Epochs {
+		hop := a.Epochs[index].Hop
+		for restart := range hop.ListFacts(fact.Restarted) {
+			startTime := restart.Epoch.NewTime(restart.Epoch.GetAgentStartTime())
+			if restart.Epoch == &a.Epochs[index] && !slices.Contains(endHops, hop) && hasForwardedSince(restart.Epoch, traced.Start) &&
+				traced.Start.Precedes(startTime) && a.hasForwardedAfter(sample, hop.GetSwitchId(), startTime) {
+				restarts = append(restarts, SampleRestart{pb.InconclusiveReason_hop_restarted, hop.GetSwitchId(), fact.Interval{Start: startTime, End: startTime}})
+			}
+		}
+	}
+	return restarts
 }
 
 // hasForwardedAfter reports whether switchID logged a delivered packet of sample that was marked after instant.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -51,6 +52,25 @@ func TestHealthyWildcardGivesNoLossAfterAnAgentOutage(t *testing.T) {
 				t.Errorf("outcome = %s, expected no_loss", result.GetOutcome())
 			}
 		})
+	}
+}
+
+// No mark is in flight when the agent stops, and marking pauses until it is back.
+func TestSampleBeginsAgainAfterAShortAgentOutage(t *testing.T) {
+	const script = "settings seed=1 arm_ahead\nflow packets_per_second=5 source_port_count=4096\n" + routedHosts + forwardTraceLine
+	const outage = "tracer-fault kind=stop_agent switches=r1 id=outage start=10.1s end=19s\n"
+	result, _ := runScript(t, script+outage)
+	if forward := result.GetDirections()[0]; result.GetOutcome() != pb.Outcome_no_loss || forward.GetSampleRestart().GetSwitchId() != "r1" ||
+		forward.GetSamplePeriod().GetStart().AsDuration() < 11*time.Second {
+		t.Errorf("outcome = %s with sample_restart {%v} and sample_period {%v}, expected no_loss after the outage of r1", result.GetOutcome(), forward.GetSampleRestart(), forward.GetSamplePeriod())
+	}
+	for name, faults := range map[string]string{
+		"the switch stopped forwarding":    strings.Replace(outage, "stop_agent", "stop_switch", 1),
+		"it dropped marks before it ended": outage + "network-fault kind=drop switch_id=r1 id=loss start=9.5s end=10.1s\ntracer-fault kind=hold_records switches=r1 id=hold start=9s end=19s\n",
+	} {
+		if result, _ := runScript(t, script+faults); result.GetOutcome() == pb.Outcome_no_loss {
+			t.Errorf("outcome = no_loss although %s", name)
+		}
 	}
 }
 
