@@ -14,6 +14,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/archive"
 	"github.com/curiocloud/hoptrace/internal/archive/objects"
 	"github.com/curiocloud/hoptrace/internal/archive/segment"
+	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	"github.com/curiocloud/hoptrace/internal/store"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
@@ -96,6 +97,35 @@ func TestAControllerWithAnotherLocationConcludesNoLoss(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASegmentThatStayedInAnEarlierBucketIsMissing(t *testing.T) {
+	t.Parallel()
+	earlier, later := newDirectoryBucket(t), newDirectoryBucket(t)
+	s := startCluster(t, 1, archive.Config{Interval: shortInterval, Objects: earlier}).nodes[0]
+	traces := s.finishTraces(1)
+	s.waitUntilArchived()
+	s.stop()
+	s.config.Objects = later
+	s.start()
+	waitForMissingCount := func(expected uint64) {
+		s.waitUntil("the status has the missing segments", func() bool {
+			nodes := s.GetStatus().GetNodes()
+			return len(nodes) == 1 && nodes[0].GetMissingSegmentCount() == expected
+		})
+	}
+	waitForMissingCount(1)
+	moveBack := moveAway(t, earlier.listPaths()...)
+	_, err := s.GetTrace(t.Context(), mark.Tag(traces[0].GetTag()), false)
+	expectedfailure.Run(t, "a controller cannot tell that an earlier bucket has been deleted", func(t testing.TB) {
+		if !errors.Is(err, store.ErrDamaged) {
+			t.Errorf("error = %v, expected ErrDamaged", err)
+		}
+	})
+	moveBack()
+	testrequire.NoError(t, os.CopyFS(later.path, os.DirFS(earlier.path)))
+	waitForMissingCount(0)
+	s.checkTraces(traces)
 }
 
 func TestASegmentThatIsCopiedBackIsNoLongerLost(t *testing.T) {

@@ -8,21 +8,29 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
 )
 
 const (
 	etcdQuotaMetric    = "etcd_server_quota_backend_bytes"
+	etcdUsedMetric     = "etcd_mvcc_db_total_size_in_use_in_bytes"
+	etcdAlarmMetric    = "etcd_debugging_server_alarms"
 	maxEtcdMetricBytes = 16 << 20
 )
 
 // etcdQuotas has the quota of each member of an external etcd. It is safe for concurrent use.
 type etcdQuotas struct {
-	mutex          sync.Mutex // Guards bytesByAddress.
+	mutex          sync.Mutex // Guards the fields below.
 	bytesByAddress map[string]int64
+	// statusesByAddress has the members that deny their status to this controller.
+	statusesByAddress map[string]*etcdserverpb.StatusResponse
 }
 
 func (q *etcdQuotas) set(address string, quotaBytes int64) {
@@ -44,29 +52,56 @@ func (q *etcdQuotas) getSmallest() int64 {
 	return slices.Min(slices.Collect(maps.Values(q.bytesByAddress)))
 }
 
-// fetchEtcdQuota reads the metrics of the member at address, because the status of etcd before 3.6 has no quota.
-func (n *node) fetchEtcdQuota(ctx context.Context, address string) (int64, error) {
+// setStatus takes a result of fetchEtcdStatus, or nil if that has failed.
+func (q *etcdQuotas) setStatus(address string, status *etcdserverpb.StatusResponse) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.statusesByAddress[address] = status
+}
+
+// getStatus is kv.Options.GetDeniedStatus.
+func (q *etcdQuotas) getStatus(endpoint string) *clientv3.StatusResponse {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return (*clientv3.StatusResponse)(proto.CloneOf(q.statusesByAddress[strings.TrimPrefix(endpoint, "https://")]))
+}
+
+// fetchEtcdStatus reads the quota, the used size and the space alarm from the metrics of the member at address. The status
+// of etcd before 3.6 has no quota, and some versions give their status only to the role root.
+func (n *node) fetchEtcdStatus(ctx context.Context, address string) (*etcdserverpb.StatusResponse, error) {
 	config, err := n.options.remoteStore.buildTLSConfig(n.credentials)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+"/metrics", nil)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	client := http.Client{Timeout: dialTimeout, Transport: &http.Transport{DialContext: n.dialer.DialContext, TLSClientConfig: config, DisableKeepAlives: true}}
 	response, err := client.Do(request)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer response.Body.Close()
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(io.LimitReader(response.Body, maxEtcdMetricBytes))
 	if err != nil {
-		return 0, fmt.Errorf("parse /metrics, whose status is %d: %w", response.StatusCode, err)
+		return nil, fmt.Errorf("parse /metrics, whose status is %d: %w", response.StatusCode, err)
 	}
-	if metrics := families[etcdQuotaMetric].GetMetric(); len(metrics) == 1 && metrics[0].GetGauge().GetValue() != 0 {
-		return int64(metrics[0].GetGauge().GetValue()), nil
+	status := &etcdserverpb.StatusResponse{}
+	for name, field := range map[string]*int64{etcdQuotaMetric: &status.DbSizeQuota, etcdUsedMetric: &status.DbSizeInUse} {
+		metrics := families[name].GetMetric()
+		if len(metrics) != 1 || metrics[0].GetGauge().GetValue() == 0 {
+			return nil, fmt.Errorf("/metrics has status %d and no %s", response.StatusCode, name)
+		}
+		*field = int64(metrics[0].GetGauge().GetValue())
 	}
-	return 0, fmt.Errorf("/metrics has status %d and no %s", response.StatusCode, etcdQuotaMetric)
+	for _, alarm := range families[etcdAlarmMetric].GetMetric() {
+		for _, label := range alarm.GetLabel() {
+			if label.GetName() == "alarm_type" && alarm.GetGauge().GetValue() > 0 {
+				status.Errors = append(status.Errors, label.GetValue())
+			}
+		}
+	}
+	return status, nil
 }

@@ -12,8 +12,10 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/curiocloud/hoptrace/internal/commit"
 	"github.com/curiocloud/hoptrace/internal/contexttime"
@@ -25,6 +27,8 @@ const (
 	etcdRedialInterval = 200 * time.Millisecond
 	etcdStatusInterval = 2 * time.Second
 	etcdQuotaInterval  = 30 * time.Second
+	// etcdMetricsInterval applies while admission depends on the metrics. etcd commits its database more often.
+	etcdMetricsInterval = 500 * time.Millisecond
 )
 
 var errUnsuitableEtcd = errors.New("the external etcd is refused")
@@ -83,26 +87,38 @@ func (n *node) monitorEtcdMember(ctx context.Context, client *clientv3.Client, a
 		return fmt.Errorf("dial store endpoint %q: %w", address, err)
 	}
 	defer connection.Close()
+	deniedLog := rate.Sometimes{Interval: etcdQuotaInterval}
 	for nextQuotaTime := time.Now(); ; {
 		statusContext, cancel := context.WithTimeout(ctx, etcdStatusInterval)
 		status, err := etcdserverpb.NewMaintenanceClient(connection).Status(statusContext, &etcdserverpb.StatusRequest{})
 		cancel()
-		if err == nil { // The store logs its own outages.
+		interval := etcdStatusInterval
+		if err == nil {
 			if err := kv.CheckEtcdVersion(status.GetVersion()); err != nil {
 				return fmt.Errorf("%w at %s: %w", errUnsuitableEtcd, address, err)
 			}
+		} else if errors.Is(rpctypes.Error(err), rpctypes.ErrPermissionDenied) { // Only suitable versions restrict the status.
+			status, err = n.fetchEtcdStatus(ctx, address)
+			quotas.setStatus(address, status)
+			if interval = etcdMetricsInterval; err != nil && ctx.Err() == nil {
+				deniedLog.Do(func() {
+					n.logger.Error("the size of the external etcd is unknown, so nothing keeps it from filling; give this controller's account the role root, or access to /metrics", "address", address, "error", err)
+				})
+			}
+		}
+		if err == nil { // The store logs its own outages.
 			etcdserver.ExportSpaceAlarm(kv.HasSpaceAlarm(status.GetErrors()))
 		}
 		if err == nil && status.GetDbSizeQuota() == 0 && time.Now().After(nextQuotaTime) {
 			nextQuotaTime = time.Now().Add(etcdQuotaInterval)
-			if quotaBytes, err := n.fetchEtcdQuota(ctx, address); err == nil {
-				quotas.set(address, quotaBytes)
+			if fetched, err := n.fetchEtcdStatus(ctx, address); err == nil {
+				quotas.set(address, fetched.GetDbSizeQuota())
 			} else if ctx.Err() == nil {
 				n.logger.Warn("cannot read the quota of the external etcd; its last known value, --store-quota-bytes or 2 GiB applies", "address", address, "error", err)
 			}
 		}
 		noteChecked()
-		if !contexttime.Sleep(ctx, etcdStatusInterval) {
+		if !contexttime.Sleep(ctx, interval) {
 			return nil
 		}
 	}

@@ -1,29 +1,33 @@
 package daemon_test
 
 import (
+	"context"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
 // startExternalEtcd starts an etcd on port 7001 of host. It has its own authority, and accepts the clients of trustedFile, or all if that is empty.
-func (c *testCluster) startExternalEtcd(host, trustedFile string) *embed.Etcd {
+func (c *testCluster) startExternalEtcd(host, trustedFile string, options ...grpc.ServerOption) *embed.Etcd {
 	c.run("certs init --ca-directory etcd-ca")
-	return c.startEtcdOfAuthority("etcd-ca", host, trustedFile)
+	return c.startEtcdOfAuthority("etcd-ca", host, trustedFile, options...)
 }
 
-func (c *testCluster) startEtcdOfAuthority(authorityDirectory, host, trustedFile string) *embed.Etcd {
+func (c *testCluster) startEtcdOfAuthority(authorityDirectory, host, trustedFile string, options ...grpc.ServerOption) *embed.Etcd {
 	c.run("certs issue --ca-directory " + authorityDirectory + " --role controller --name etcd --output-directory etcd --host " + host)
 	config := embed.NewConfig()
-	config.Dir, config.EnableGRPCGateway = c.t.TempDir(), false
+	config.Dir, config.EnableGRPCGateway, config.GRPCAdditionalServerOptions = c.t.TempDir(), false, options
 	config.ListenPeerUrls = types.URLs{{Scheme: "http", Host: host + ":7002"}}
 	config.ListenClientUrls = types.URLs{{Scheme: "https", Host: host + ":7001"}}
 	config.AdvertisePeerUrls, config.AdvertiseClientUrls = config.ListenPeerUrls, config.ListenClientUrls
@@ -59,11 +63,27 @@ func TestEtcdThatAdmitsCollectorsIsRefused(t *testing.T) {
 
 func TestSpaceAlarmOfExternalEtcdIsExported(t *testing.T) {
 	t.Parallel()
+	checkSizeAndSpaceAlarm(t)
+}
+
+// etcd 3.6 answers so to an account without the role root. The metrics of etcd are global, so the test is not parallel.
+func TestSizeOfAnExternalEtcdThatDeniesItsStatusIsExported(t *testing.T) {
+	checkSizeAndSpaceAlarm(t, grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		if info.FullMethod == etcdserverpb.Maintenance_Status_FullMethodName {
+			return nil, rpctypes.ErrGRPCPermissionDenied
+		}
+		return handle(ctx, request)
+	}))
+}
+
+func checkSizeAndSpaceAlarm(t *testing.T, options ...grpc.ServerOption) {
 	cluster := newTestCluster(t)
 	controller := cluster.defineController()
-	etcd := cluster.startExternalEtcd(controller.host, "ca/ca.pem").Server
+	etcd := cluster.startExternalEtcd(controller.host, "ca/ca.pem", options...).Server
 	controller.launch(controller.listExternalEtcdArguments()...)
 	waitUntilReady(controller)
+	sizePattern := regexp.MustCompile(`\nhoptrace_controller_store_used_bytes [1-9]`)
+	testrequire.WaitUntil(t, testTimeout, "the metrics have the store's size", func() bool { return sizePattern.MatchString(controller.getMonitoringPage("/metrics")) })
 	for index, action := range []etcdserverpb.AlarmRequest_AlarmAction{etcdserverpb.AlarmRequest_ACTIVATE, etcdserverpb.AlarmRequest_DEACTIVATE} {
 		_, err := etcd.Alarm(t.Context(), &etcdserverpb.AlarmRequest{Action: action, MemberID: uint64(etcd.MemberID()), Alarm: etcdserverpb.AlarmType_NOSPACE})
 		testrequire.NoError(t, err)

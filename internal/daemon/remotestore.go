@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
@@ -141,8 +142,8 @@ func (n *node) useRemoteStore(ctx context.Context, options store.Options, use fu
 	}
 	n.logger.Info("connecting to the store", "endpoints", client.Endpoints())
 	defer client.Close()
-	quotas := &etcdQuotas{bytesByAddress: map[string]int64{}}
-	options.GetLimitBytes = quotas.getSmallest
+	quotas := &etcdQuotas{bytesByAddress: map[string]int64{}, statusesByAddress: map[string]*etcdserverpb.StatusResponse{}}
+	options.GetLimitBytes, options.GetDeniedStatus = quotas.getSmallest, quotas.getStatus
 	return n.useCheckedEndpoints(ctx, client, quotas, func(ctx context.Context) error {
 		discoveryContext, cancel := context.WithCancel(ctx)
 		var discovery sync.WaitGroup

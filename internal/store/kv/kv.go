@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/time/rate"
 
@@ -61,6 +62,8 @@ type Options struct {
 	QuotaBytes int64
 	// GetLimitBytes returns that size for an etcd whose status lacks it, or 0 if it is unknown. It may be nil.
 	GetLimitBytes func() int64
+	// GetDeniedStatus stands in for the status of an endpoint that gives it only to the role root. It may be nil, and returns nil if that is unknown.
+	GetDeniedStatus func(endpoint string) *clientv3.StatusResponse
 }
 
 // DB is safe for concurrent use.
@@ -74,6 +77,7 @@ type DB struct {
 	damageLog        rate.Sometimes
 	quotaBytes       int64
 	getLimitBytes    func() int64
+	getDeniedStatus  func(endpoint string) *clientv3.StatusResponse
 	// readSlots has capacity maxReadCount.
 	readSlots chan struct{}
 
@@ -93,7 +97,8 @@ func Open(ctx context.Context, client *clientv3.Client, options Options) (*DB, e
 	}
 	db := &DB{
 		logger: logger, router: router, peers: cmp.Or[Peers](options.Peers, endpointPeers{router}), damageLog: rate.Sometimes{Interval: time.Second},
-		quotaBytes: options.QuotaBytes, getLimitBytes: options.GetLimitBytes, readSlots: make(chan struct{}, maxReadCount), outage: make(chan struct{}),
+		quotaBytes: options.QuotaBytes, getLimitBytes: options.GetLimitBytes, getDeniedStatus: options.GetDeniedStatus,
+		readSlots: make(chan struct{}, maxReadCount), outage: make(chan struct{}),
 	}
 	if err := db.probe(ctx); err != nil {
 		db.Close()
@@ -136,6 +141,11 @@ type Usage struct {
 func (db *DB) GetUsage(ctx context.Context) (Usage, error) {
 	endpoint := db.router.getRoute().endpoint
 	status, err := endpoint.maintenance.Status(ctx, endpoint.address)
+	if errors.Is(err, rpctypes.ErrPermissionDenied) && db.getDeniedStatus != nil {
+		if status = db.getDeniedStatus(endpoint.address); status != nil {
+			err = nil
+		}
+	}
 	if err != nil {
 		return Usage{}, fmt.Errorf("%w: get status: %w", ErrUnavailable, err)
 	}
