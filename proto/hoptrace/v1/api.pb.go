@@ -154,7 +154,8 @@ type TraceRequest struct {
 	// Without vm, the NIC is found by the flow's addresses. These narrow the search for a private address.
 	Tenant  string `protobuf:"bytes,13,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Network string `protobuf:"bytes,14,opt,name=network,proto3" json:"network,omitempty"`
-	// Output only: the names of the limits, of directions, and of a vm and nic found by address, that the controller filled in. A rerun leaves them unset.
+	// The names of the limits, of directions, and of vm and nic, that the controller filled in. A rerun leaves them unset.
+	// If it repeats a vm or nic that was filled in, it lists that here. Other names are ignored in a new request.
 	DefaultedFields []string `protobuf:"bytes,15,rep,name=defaulted_fields,json=defaultedFields,proto3" json:"defaulted_fields,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -504,7 +505,9 @@ type PeerOwners struct {
 	// owners has every NIC of another tenant on this switch that may be the far end.
 	SearchedSwitchId string `protobuf:"bytes,3,opt,name=searched_switch_id,json=searchedSwitchId,proto3" json:"searched_switch_id,omitempty"`
 	// If no NIC had the far end's address, which may be a load balancer's: other tenants' NICs with the switch and the address of one of the trace's tenant.
-	Overlaps      []*PeerOwner `protobuf:"bytes,4,rep,name=overlaps,proto3" json:"overlaps,omitempty"`
+	Overlaps []*PeerOwner `protobuf:"bytes,4,rep,name=overlaps,proto3" json:"overlaps,omitempty"`
+	// The switch of the traced NIC.
+	NearSwitchId  string `protobuf:"bytes,5,opt,name=near_switch_id,json=nearSwitchId,proto3" json:"near_switch_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -565,6 +568,13 @@ func (x *PeerOwners) GetOverlaps() []*PeerOwner {
 		return x.Overlaps
 	}
 	return nil
+}
+
+func (x *PeerOwners) GetNearSwitchId() string {
+	if x != nil {
+		return x.NearSwitchId
+	}
+	return ""
 }
 
 // PeerOwner is a NIC with an address of the far end.
@@ -2051,14 +2061,15 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\vis_redacted\x18\x1e \x01(\bR\n" +
 	"isRedacted\x128\n" +
 	"\vpeer_owners\x18< \x01(\v2\x17.hoptrace.v1.PeerOwnersR\n" +
-	"peerOwners\"\xbf\x01\n" +
+	"peerOwners\"\xe5\x01\n" +
 	"\n" +
 	"PeerOwners\x12.\n" +
 	"\x06owners\x18\x01 \x03(\v2\x16.hoptrace.v1.PeerOwnerR\x06owners\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
 	"isComplete\x12,\n" +
 	"\x12searched_switch_id\x18\x03 \x01(\tR\x10searchedSwitchId\x122\n" +
-	"\boverlaps\x18\x04 \x03(\v2\x16.hoptrace.v1.PeerOwnerR\boverlaps\"Z\n" +
+	"\boverlaps\x18\x04 \x03(\v2\x16.hoptrace.v1.PeerOwnerR\boverlaps\x12$\n" +
+	"\x0enear_switch_id\x18\x05 \x01(\tR\fnearSwitchId\"Z\n" +
 	"\tPeerOwner\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12\x18\n" +

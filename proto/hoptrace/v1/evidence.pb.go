@@ -1011,7 +1011,9 @@ type Origin struct {
 	// See Sampler.follows_deliveries.
 	FollowsDeliveries bool `protobuf:"varint,20,opt,name=follows_deliveries,json=followsDeliveries,proto3" json:"follows_deliveries,omitempty"`
 	// The origin of replies was opened before a packet was delivered at its port. Unless one is, it is no part of the sample.
-	IsPredicted   bool `protobuf:"varint,21,opt,name=is_predicted,json=isPredicted,proto3" json:"is_predicted,omitempty"`
+	IsPredicted bool `protobuf:"varint,21,opt,name=is_predicted,json=isPredicted,proto3" json:"is_predicted,omitempty"`
+	// With probe: the request did not name this NIC. The inventory has it for the flow's source address.
+	IsLookedUp    bool `protobuf:"varint,80,opt,name=is_looked_up,json=isLookedUp,proto3" json:"is_looked_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1098,6 +1100,13 @@ func (x *Origin) GetFollowsDeliveries() bool {
 func (x *Origin) GetIsPredicted() bool {
 	if x != nil {
 		return x.IsPredicted
+	}
+	return false
+}
+
+func (x *Origin) GetIsLookedUp() bool {
+	if x != nil {
+		return x.IsLookedUp
 	}
 	return false
 }
@@ -2000,7 +2009,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
 	"packet_ids\x18\x03 \x03(\v2\x12.hoptrace.v1.RangeR\tpacketIds\x12#\n" +
 	"\rentered_count\x18\x04 \x01(\x04R\fenteredCount\x12#\n" +
-	"\rmissing_count\x18\x05 \x01(\x04R\fmissingCount\"\xcc\x02\n" +
+	"\rmissing_count\x18\x05 \x01(\x04R\fmissingCount\"\xee\x02\n" +
 	"\x06Origin\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12\x1b\n" +
 	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12\x12\n" +
@@ -2009,7 +2018,9 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x06filter\x18\x05 \x01(\v2\x19.hoptrace.v1.PacketFilterR\x06filter\x12'\n" +
 	"\x0fecho_identifier\x18\x06 \x01(\rR\x0eechoIdentifier\x12-\n" +
 	"\x12follows_deliveries\x18\x14 \x01(\bR\x11followsDeliveries\x12!\n" +
-	"\fis_predicted\x18\x15 \x01(\bR\visPredicted\"\xbd\x01\n" +
+	"\fis_predicted\x18\x15 \x01(\bR\visPredicted\x12 \n" +
+	"\fis_looked_up\x18P \x01(\bR\n" +
+	"isLookedUp\"\xbd\x01\n" +
 	"\x05Grant\x12!\n" +
 	"\forigin_index\x18\x01 \x01(\rR\voriginIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x121\n" +

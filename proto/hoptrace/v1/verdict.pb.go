@@ -545,8 +545,10 @@ type DirectionResult struct {
 	IsFromOutside bool `protobuf:"varint,40,opt,name=is_from_outside,json=isFromOutside,proto3" json:"is_from_outside,omitempty"`
 	// Set if the sample began again after this event, which precedes sample_period. The earlier packets count as discovery packets.
 	SampleRestart *Interruption `protobuf:"bytes,45,opt,name=sample_restart,json=sampleRestart,proto3" json:"sample_restart,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The flow's destination is a prefix, and no tuple in the evidence has a translated destination address. Set only for the forward direction.
+	KeepsDestinationAddresses bool `protobuf:"varint,80,opt,name=keeps_destination_addresses,json=keepsDestinationAddresses,proto3" json:"keeps_destination_addresses,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *DirectionResult) Reset() {
@@ -752,6 +754,13 @@ func (x *DirectionResult) GetSampleRestart() *Interruption {
 		return x.SampleRestart
 	}
 	return nil
+}
+
+func (x *DirectionResult) GetKeepsDestinationAddresses() bool {
+	if x != nil {
+		return x.KeepsDestinationAddresses
+	}
+	return false
 }
 
 type Period struct {
@@ -1037,8 +1046,10 @@ type LossSite struct {
 	// before_hop: no packet had reached switch_id this long after it left. One that arrives later, or at a switch outside the
 	// inventory's lists that has taken over the address, gives the same evidence. Unset in verdicts of release 0.2.0 and earlier.
 	ArrivalTimeout *durationpb.Duration `protobuf:"bytes,9,opt,name=arrival_timeout,json=arrivalTimeout,proto3" json:"arrival_timeout,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With a rule in drop: one of the packets that it refused. Unset in verdicts of release 0.2.0 and earlier.
+	RefusedPacket *RefusedPacket `protobuf:"bytes,80,opt,name=refused_packet,json=refusedPacket,proto3" json:"refused_packet,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LossSite) Reset() {
@@ -1134,6 +1145,85 @@ func (x *LossSite) GetArrivalTimeout() *durationpb.Duration {
 	return nil
 }
 
+func (x *LossSite) GetRefusedPacket() *RefusedPacket {
+	if x != nil {
+		return x.RefusedPacket
+	}
+	return nil
+}
+
+// The ends of a packet show whose rule refused it.
+type RefusedPacket struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The port and the tuple at the first hop.
+	EntryPort string `protobuf:"bytes,1,opt,name=entry_port,json=entryPort,proto3" json:"entry_port,omitempty"`
+	Flow      *Flow  `protobuf:"bytes,2,opt,name=flow,proto3" json:"flow,omitempty"`
+	// The destination address at the refusal, if it differs from that of flow.
+	TranslatedDestinationAddress string `protobuf:"bytes,3,opt,name=translated_destination_address,json=translatedDestinationAddress,proto3" json:"translated_destination_address,omitempty"`
+	// The port for which the packet was bound, if the switch reported one.
+	ExitPort      string `protobuf:"bytes,4,opt,name=exit_port,json=exitPort,proto3" json:"exit_port,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefusedPacket) Reset() {
+	*x = RefusedPacket{}
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefusedPacket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefusedPacket) ProtoMessage() {}
+
+func (x *RefusedPacket) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefusedPacket.ProtoReflect.Descriptor instead.
+func (*RefusedPacket) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RefusedPacket) GetEntryPort() string {
+	if x != nil {
+		return x.EntryPort
+	}
+	return ""
+}
+
+func (x *RefusedPacket) GetFlow() *Flow {
+	if x != nil {
+		return x.Flow
+	}
+	return nil
+}
+
+func (x *RefusedPacket) GetTranslatedDestinationAddress() string {
+	if x != nil {
+		return x.TranslatedDestinationAddress
+	}
+	return ""
+}
+
+func (x *RefusedPacket) GetExitPort() string {
+	if x != nil {
+		return x.ExitPort
+	}
+	return ""
+}
+
 // Uncertainty is a reason for which packets are unproven, or for which a direction has no sample.
 type Uncertainty struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1159,7 +1249,7 @@ type Uncertainty struct {
 
 func (x *Uncertainty) Reset() {
 	*x = Uncertainty{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1261,7 @@ func (x *Uncertainty) String() string {
 func (*Uncertainty) ProtoMessage() {}
 
 func (x *Uncertainty) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1274,7 @@ func (x *Uncertainty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uncertainty.ProtoReflect.Descriptor instead.
 func (*Uncertainty) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Uncertainty) GetReason() InconclusiveReason {
@@ -1260,7 +1350,7 @@ type SizeRange struct {
 
 func (x *SizeRange) Reset() {
 	*x = SizeRange{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1362,7 @@ func (x *SizeRange) String() string {
 func (*SizeRange) ProtoMessage() {}
 
 func (x *SizeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1375,7 @@ func (x *SizeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SizeRange.ProtoReflect.Descriptor instead.
 func (*SizeRange) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SizeRange) GetMinBytes() uint32 {
@@ -1335,7 +1425,7 @@ type PathNode struct {
 
 func (x *PathNode) Reset() {
 	*x = PathNode{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1437,7 @@ func (x *PathNode) String() string {
 func (*PathNode) ProtoMessage() {}
 
 func (x *PathNode) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1450,7 @@ func (x *PathNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathNode.ProtoReflect.Descriptor instead.
 func (*PathNode) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PathNode) GetSwitchId() string {
@@ -1503,7 +1593,7 @@ type PathEdge struct {
 
 func (x *PathEdge) Reset() {
 	*x = PathEdge{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1605,7 @@ func (x *PathEdge) String() string {
 func (*PathEdge) ProtoMessage() {}
 
 func (x *PathEdge) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1618,7 @@ func (x *PathEdge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathEdge.ProtoReflect.Descriptor instead.
 func (*PathEdge) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PathEdge) GetFromNodeIndex() uint32 {
@@ -1618,7 +1708,7 @@ type PacketGroup struct {
 
 func (x *PacketGroup) Reset() {
 	*x = PacketGroup{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1720,7 @@ func (x *PacketGroup) String() string {
 func (*PacketGroup) ProtoMessage() {}
 
 func (x *PacketGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1733,7 @@ func (x *PacketGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketGroup.ProtoReflect.Descriptor instead.
 func (*PacketGroup) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PacketGroup) GetPacketIds() []byte {
@@ -1695,7 +1785,8 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"directions\x122\n" +
 	"\tend_cause\x18\x05 \x01(\x0e2\x15.hoptrace.v1.EndCauseR\bendCause\x12\x14\n" +
 	"\x05probe\x18\x06 \x01(\bR\x05probe\x12>\n" +
-	"\rtransit_bound\x18\a \x01(\v2\x19.google.protobuf.DurationR\ftransitBound\"\xf6\t\n" +
+	"\rtransit_bound\x18\a \x01(\v2\x19.google.protobuf.DurationR\ftransitBound\"\xb6\n" +
+	"\n" +
 	"\x0fDirectionResult\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12.\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x14.hoptrace.v1.OutcomeR\aoutcome\x12.\n" +
@@ -1725,7 +1816,8 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\rinterruptions\x18\x16 \x03(\v2\x19.hoptrace.v1.InterruptionR\rinterruptions\x127\n" +
 	"\btimeline\x18\x17 \x03(\v2\x1b.hoptrace.v1.TimelinePeriodR\btimeline\x12&\n" +
 	"\x0fis_from_outside\x18( \x01(\bR\risFromOutside\x12@\n" +
-	"\x0esample_restart\x18- \x01(\v2\x19.hoptrace.v1.InterruptionR\rsampleRestart\"f\n" +
+	"\x0esample_restart\x18- \x01(\v2\x19.hoptrace.v1.InterruptionR\rsampleRestart\x12>\n" +
+	"\x1bkeeps_destination_addresses\x18P \x01(\bR\x19keepsDestinationAddresses\"f\n" +
 	"\x06Period\x12/\n" +
 	"\x05start\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x05start\x12+\n" +
 	"\x03end\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03end\"\x91\x01\n" +
@@ -1746,7 +1838,7 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\bcoverage\x18\x01 \x01(\x0e2\x1a.hoptrace.v1.CountCoverageR\bcoverage\x12#\n" +
 	"\rentered_count\x18\x02 \x01(\x04R\fenteredCount\x12#\n" +
 	"\rmissing_count\x18\x03 \x01(\x04R\fmissingCount\x12+\n" +
-	"\x12lost_or_late_count\x18\x04 \x01(\x04R\x0flostOrLateCount\"\x8d\x03\n" +
+	"\x12lost_or_late_count\x18\x04 \x01(\x04R\x0flostOrLateCount\"\xd0\x03\n" +
 	"\bLossSite\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.hoptrace.v1.SiteKindR\x04kind\x12\x1b\n" +
 	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12,\n" +
@@ -1757,7 +1849,14 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"packet_ids\x18\x06 \x01(\fR\tpacketIds\x12,\n" +
 	"\x05sizes\x18\a \x01(\v2\x16.hoptrace.v1.SizeRangeR\x05sizes\x120\n" +
 	"\x14receiver_nic_dropped\x18\b \x01(\bR\x12receiverNicDropped\x12B\n" +
-	"\x0farrival_timeout\x18\t \x01(\v2\x19.google.protobuf.DurationR\x0earrivalTimeout\"\xa9\x03\n" +
+	"\x0farrival_timeout\x18\t \x01(\v2\x19.google.protobuf.DurationR\x0earrivalTimeout\x12A\n" +
+	"\x0erefused_packet\x18P \x01(\v2\x1a.hoptrace.v1.RefusedPacketR\rrefusedPacket\"\xb8\x01\n" +
+	"\rRefusedPacket\x12\x1d\n" +
+	"\n" +
+	"entry_port\x18\x01 \x01(\tR\tentryPort\x12%\n" +
+	"\x04flow\x18\x02 \x01(\v2\x11.hoptrace.v1.FlowR\x04flow\x12D\n" +
+	"\x1etranslated_destination_address\x18\x03 \x01(\tR\x1ctranslatedDestinationAddress\x12\x1b\n" +
+	"\texit_port\x18\x04 \x01(\tR\bexitPort\"\xa9\x03\n" +
 	"\vUncertainty\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.hoptrace.v1.InconclusiveReasonR\x06reason\x12\x1b\n" +
 	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12-\n" +
@@ -1882,7 +1981,7 @@ func file_hoptrace_v1_verdict_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_verdict_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_hoptrace_v1_verdict_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_hoptrace_v1_verdict_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_hoptrace_v1_verdict_proto_goTypes = []any{
 	(Outcome)(0),                // 0: hoptrace.v1.Outcome
 	(InconclusiveReason)(0),     // 1: hoptrace.v1.InconclusiveReason
@@ -1897,74 +1996,77 @@ var file_hoptrace_v1_verdict_proto_goTypes = []any{
 	(*TimelinePeriod)(nil),      // 10: hoptrace.v1.TimelinePeriod
 	(*FlowCounts)(nil),          // 11: hoptrace.v1.FlowCounts
 	(*LossSite)(nil),            // 12: hoptrace.v1.LossSite
-	(*Uncertainty)(nil),         // 13: hoptrace.v1.Uncertainty
-	(*SizeRange)(nil),           // 14: hoptrace.v1.SizeRange
-	(*PathNode)(nil),            // 15: hoptrace.v1.PathNode
-	(*PathEdge)(nil),            // 16: hoptrace.v1.PathEdge
-	(*PacketGroup)(nil),         // 17: hoptrace.v1.PacketGroup
-	(Direction)(0),              // 18: hoptrace.v1.Direction
-	(EndCause)(0),               // 19: hoptrace.v1.EndCause
-	(*durationpb.Duration)(nil), // 20: google.protobuf.Duration
-	(*Range)(nil),               // 21: hoptrace.v1.Range
-	(*Drop)(nil),                // 22: hoptrace.v1.Drop
-	(Link)(0),                   // 23: hoptrace.v1.Link
+	(*RefusedPacket)(nil),       // 13: hoptrace.v1.RefusedPacket
+	(*Uncertainty)(nil),         // 14: hoptrace.v1.Uncertainty
+	(*SizeRange)(nil),           // 15: hoptrace.v1.SizeRange
+	(*PathNode)(nil),            // 16: hoptrace.v1.PathNode
+	(*PathEdge)(nil),            // 17: hoptrace.v1.PathEdge
+	(*PacketGroup)(nil),         // 18: hoptrace.v1.PacketGroup
+	(Direction)(0),              // 19: hoptrace.v1.Direction
+	(EndCause)(0),               // 20: hoptrace.v1.EndCause
+	(*durationpb.Duration)(nil), // 21: google.protobuf.Duration
+	(*Range)(nil),               // 22: hoptrace.v1.Range
+	(*Drop)(nil),                // 23: hoptrace.v1.Drop
 	(*Flow)(nil),                // 24: hoptrace.v1.Flow
-	(ArmState)(0),               // 25: hoptrace.v1.ArmState
+	(Link)(0),                   // 25: hoptrace.v1.Link
+	(ArmState)(0),               // 26: hoptrace.v1.ArmState
 }
 var file_hoptrace_v1_verdict_proto_depIdxs = []int32{
 	0,  // 0: hoptrace.v1.Verdict.outcome:type_name -> hoptrace.v1.Outcome
 	1,  // 1: hoptrace.v1.Verdict.reason:type_name -> hoptrace.v1.InconclusiveReason
-	18, // 2: hoptrace.v1.Verdict.direction:type_name -> hoptrace.v1.Direction
+	19, // 2: hoptrace.v1.Verdict.direction:type_name -> hoptrace.v1.Direction
 	7,  // 3: hoptrace.v1.Verdict.directions:type_name -> hoptrace.v1.DirectionResult
-	19, // 4: hoptrace.v1.Verdict.end_cause:type_name -> hoptrace.v1.EndCause
-	20, // 5: hoptrace.v1.Verdict.transit_bound:type_name -> google.protobuf.Duration
-	18, // 6: hoptrace.v1.DirectionResult.direction:type_name -> hoptrace.v1.Direction
+	20, // 4: hoptrace.v1.Verdict.end_cause:type_name -> hoptrace.v1.EndCause
+	21, // 5: hoptrace.v1.Verdict.transit_bound:type_name -> google.protobuf.Duration
+	19, // 6: hoptrace.v1.DirectionResult.direction:type_name -> hoptrace.v1.Direction
 	0,  // 7: hoptrace.v1.DirectionResult.outcome:type_name -> hoptrace.v1.Outcome
-	13, // 8: hoptrace.v1.DirectionResult.cause:type_name -> hoptrace.v1.Uncertainty
+	14, // 8: hoptrace.v1.DirectionResult.cause:type_name -> hoptrace.v1.Uncertainty
 	12, // 9: hoptrace.v1.DirectionResult.loss_sites:type_name -> hoptrace.v1.LossSite
-	13, // 10: hoptrace.v1.DirectionResult.uncertainties:type_name -> hoptrace.v1.Uncertainty
-	15, // 11: hoptrace.v1.DirectionResult.nodes:type_name -> hoptrace.v1.PathNode
-	16, // 12: hoptrace.v1.DirectionResult.edges:type_name -> hoptrace.v1.PathEdge
-	17, // 13: hoptrace.v1.DirectionResult.packet_groups:type_name -> hoptrace.v1.PacketGroup
-	14, // 14: hoptrace.v1.DirectionResult.delivered_sizes:type_name -> hoptrace.v1.SizeRange
+	14, // 10: hoptrace.v1.DirectionResult.uncertainties:type_name -> hoptrace.v1.Uncertainty
+	16, // 11: hoptrace.v1.DirectionResult.nodes:type_name -> hoptrace.v1.PathNode
+	17, // 12: hoptrace.v1.DirectionResult.edges:type_name -> hoptrace.v1.PathEdge
+	18, // 13: hoptrace.v1.DirectionResult.packet_groups:type_name -> hoptrace.v1.PacketGroup
+	15, // 14: hoptrace.v1.DirectionResult.delivered_sizes:type_name -> hoptrace.v1.SizeRange
 	11, // 15: hoptrace.v1.DirectionResult.flow_counts:type_name -> hoptrace.v1.FlowCounts
 	8,  // 16: hoptrace.v1.DirectionResult.sample_period:type_name -> hoptrace.v1.Period
 	2,  // 17: hoptrace.v1.DirectionResult.sample_limit:type_name -> hoptrace.v1.SampleLimit
 	9,  // 18: hoptrace.v1.DirectionResult.interruptions:type_name -> hoptrace.v1.Interruption
 	10, // 19: hoptrace.v1.DirectionResult.timeline:type_name -> hoptrace.v1.TimelinePeriod
 	9,  // 20: hoptrace.v1.DirectionResult.sample_restart:type_name -> hoptrace.v1.Interruption
-	20, // 21: hoptrace.v1.Period.start:type_name -> google.protobuf.Duration
-	20, // 22: hoptrace.v1.Period.end:type_name -> google.protobuf.Duration
+	21, // 21: hoptrace.v1.Period.start:type_name -> google.protobuf.Duration
+	21, // 22: hoptrace.v1.Period.end:type_name -> google.protobuf.Duration
 	1,  // 23: hoptrace.v1.Interruption.reason:type_name -> hoptrace.v1.InconclusiveReason
 	8,  // 24: hoptrace.v1.Interruption.period:type_name -> hoptrace.v1.Period
 	8,  // 25: hoptrace.v1.TimelinePeriod.period:type_name -> hoptrace.v1.Period
-	21, // 26: hoptrace.v1.TimelinePeriod.packet_ids:type_name -> hoptrace.v1.Range
+	22, // 26: hoptrace.v1.TimelinePeriod.packet_ids:type_name -> hoptrace.v1.Range
 	3,  // 27: hoptrace.v1.FlowCounts.coverage:type_name -> hoptrace.v1.CountCoverage
 	4,  // 28: hoptrace.v1.LossSite.kind:type_name -> hoptrace.v1.SiteKind
-	22, // 29: hoptrace.v1.LossSite.drop:type_name -> hoptrace.v1.Drop
-	14, // 30: hoptrace.v1.LossSite.sizes:type_name -> hoptrace.v1.SizeRange
-	20, // 31: hoptrace.v1.LossSite.arrival_timeout:type_name -> google.protobuf.Duration
-	1,  // 32: hoptrace.v1.Uncertainty.reason:type_name -> hoptrace.v1.InconclusiveReason
-	20, // 33: hoptrace.v1.Uncertainty.unreachable_duration:type_name -> google.protobuf.Duration
-	8,  // 34: hoptrace.v1.Uncertainty.period:type_name -> hoptrace.v1.Period
-	23, // 35: hoptrace.v1.PathNode.exit_link:type_name -> hoptrace.v1.Link
-	24, // 36: hoptrace.v1.PathNode.flow_in:type_name -> hoptrace.v1.Flow
-	24, // 37: hoptrace.v1.PathNode.flow_out:type_name -> hoptrace.v1.Flow
-	20, // 38: hoptrace.v1.PathNode.mean_residence:type_name -> google.protobuf.Duration
-	20, // 39: hoptrace.v1.PathNode.max_residence:type_name -> google.protobuf.Duration
-	25, // 40: hoptrace.v1.PathNode.state:type_name -> hoptrace.v1.ArmState
-	11, // 41: hoptrace.v1.PathNode.flow_counts:type_name -> hoptrace.v1.FlowCounts
-	23, // 42: hoptrace.v1.PathEdge.link:type_name -> hoptrace.v1.Link
-	11, // 43: hoptrace.v1.PathEdge.flow_counts:type_name -> hoptrace.v1.FlowCounts
-	20, // 44: hoptrace.v1.PathEdge.mean_transit:type_name -> google.protobuf.Duration
-	20, // 45: hoptrace.v1.PathEdge.max_transit:type_name -> google.protobuf.Duration
-	20, // 46: hoptrace.v1.PathEdge.transit_uncertainty:type_name -> google.protobuf.Duration
-	5,  // 47: hoptrace.v1.PacketGroup.fate:type_name -> hoptrace.v1.Fate
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	23, // 29: hoptrace.v1.LossSite.drop:type_name -> hoptrace.v1.Drop
+	15, // 30: hoptrace.v1.LossSite.sizes:type_name -> hoptrace.v1.SizeRange
+	21, // 31: hoptrace.v1.LossSite.arrival_timeout:type_name -> google.protobuf.Duration
+	13, // 32: hoptrace.v1.LossSite.refused_packet:type_name -> hoptrace.v1.RefusedPacket
+	24, // 33: hoptrace.v1.RefusedPacket.flow:type_name -> hoptrace.v1.Flow
+	1,  // 34: hoptrace.v1.Uncertainty.reason:type_name -> hoptrace.v1.InconclusiveReason
+	21, // 35: hoptrace.v1.Uncertainty.unreachable_duration:type_name -> google.protobuf.Duration
+	8,  // 36: hoptrace.v1.Uncertainty.period:type_name -> hoptrace.v1.Period
+	25, // 37: hoptrace.v1.PathNode.exit_link:type_name -> hoptrace.v1.Link
+	24, // 38: hoptrace.v1.PathNode.flow_in:type_name -> hoptrace.v1.Flow
+	24, // 39: hoptrace.v1.PathNode.flow_out:type_name -> hoptrace.v1.Flow
+	21, // 40: hoptrace.v1.PathNode.mean_residence:type_name -> google.protobuf.Duration
+	21, // 41: hoptrace.v1.PathNode.max_residence:type_name -> google.protobuf.Duration
+	26, // 42: hoptrace.v1.PathNode.state:type_name -> hoptrace.v1.ArmState
+	11, // 43: hoptrace.v1.PathNode.flow_counts:type_name -> hoptrace.v1.FlowCounts
+	25, // 44: hoptrace.v1.PathEdge.link:type_name -> hoptrace.v1.Link
+	11, // 45: hoptrace.v1.PathEdge.flow_counts:type_name -> hoptrace.v1.FlowCounts
+	21, // 46: hoptrace.v1.PathEdge.mean_transit:type_name -> google.protobuf.Duration
+	21, // 47: hoptrace.v1.PathEdge.max_transit:type_name -> google.protobuf.Duration
+	21, // 48: hoptrace.v1.PathEdge.transit_uncertainty:type_name -> google.protobuf.Duration
+	5,  // 49: hoptrace.v1.PacketGroup.fate:type_name -> hoptrace.v1.Fate
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_verdict_proto_init() }
@@ -1980,7 +2082,7 @@ func file_hoptrace_v1_verdict_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_verdict_proto_rawDesc), len(file_hoptrace_v1_verdict_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
