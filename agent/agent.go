@@ -57,6 +57,9 @@ type Config struct {
 	// makes the datapath call the hooks for all packets of its networks. A requested counter can then cover a flow from or to
 	// many addresses. Offload overrides it.
 	CountsPrefixes bool
+	// DefersHooks states that the datapath may call the hooks of a packet after it has forwarded that. A collector's release
+	// then waits for a Drain, so that it discards no record that is still to come.
+	DefersHooks bool
 	// Offload is set for a datapath that marks and counts by itself. It overrides HooksAllPackets.
 	Offload Offload
 	// NewEpoch returns a nonzero value that this switch has never used, in earlier runs too. It defaults to 64

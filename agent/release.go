@@ -7,6 +7,26 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
+// startRelease calls release, for a conditional request with Config.DefersHooks only after the hooks of all earlier packets.
+// A collector repeats a request until it has a reply.
+func (s *Session) startRelease(request *pb.Release) {
+	tag := mark.Tag(request.GetTag())
+	switch {
+	case request.StoredRecordCount == nil || !s.agent.config.DefersHooks:
+		s.release(request)
+	case !s.drainingReleases[tag]:
+		s.drainingReleases[tag] = true
+		s.agent.deferCall(func() {
+			s.agent.config.Datapath.Drain(tag, func() {
+				s.runLocked(func() {
+					delete(s.drainingReleases, tag)
+					s.release(request)
+				})
+			})
+		})
+	}
+}
+
 // release removes a trace. If a conditional request would discard records, they are sent instead.
 func (s *Session) release(request *pb.Release) {
 	if request.StoredRecordCount != nil && s.agent.hasUnstoredRecords(request) {

@@ -48,3 +48,20 @@ func TestResendDoesNotWaitForAStalledDatapath(t *testing.T) {
 		}
 	})
 }
+
+func TestConditionalReleaseWaitsForDeferredHooks(t *testing.T) {
+	for _, hasLatePacket := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, agent.Config{ArmPerTrace: true, DefersHooks: true}, &fakeDatapath{drainDelay: time.Second})
+			f.subscribe(testTag)
+			f.session.Handle(&pb.CollectorMessage{Releases: []*pb.Release{{Tag: testTag, StoredEpoch: f.status.GetEpoch(), StoredRecordCount: new(uint32(0))}}})
+			if hasLatePacket {
+				f.receiveMarked(0)
+			}
+			f.advance(2 * time.Second)
+			if isReleased := f.status.GetState() == pb.ArmState_released; isReleased == hasLatePacket || (len(f.listRecords()) > 0) != hasLatePacket {
+				t.Errorf("status = %v with %d records, expected a release only without a late packet (hasLatePacket is %t)", f.status, len(f.listRecords()), hasLatePacket)
+			}
+		})
+	}
+}

@@ -37,6 +37,8 @@ type Session struct {
 	batchQueue    []*subscription
 	// refusals are the replies that belong to no subscription.
 	refusals []*pb.HopStatus
+	// drainingReleases has the tags whose conditional release waits for Datapath.Drain.
+	drainingReleases map[mark.Tag]bool
 	// connectionClock follows CollectorMessage.connection_age.
 	connectionClock remoteclock.Clock
 }
@@ -52,7 +54,7 @@ func (a *Agent) OpenSession(notify func()) *Session {
 	a.lock()
 	defer a.unlock()
 	a.stats.SessionCount++
-	session := &Session{agent: a, notify: notify, subscriptions: map[mark.Tag]*subscription{}}
+	session := &Session{agent: a, notify: notify, subscriptions: map[mark.Tag]*subscription{}, drainingReleases: map[mark.Tag]bool{}}
 	session.connectionClock.AddReading(a.now(), 0)
 	return session
 }
@@ -86,7 +88,7 @@ func (s *Session) Handle(message *pb.CollectorMessage) {
 		s.runLocked(func() { s.fetch(request) })
 	}
 	for _, request := range message.GetReleases() {
-		s.runLocked(func() { s.release(request) })
+		s.runLocked(func() { s.startRelease(request) })
 	}
 }
 

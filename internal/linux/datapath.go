@@ -75,7 +75,7 @@ type datapath struct {
 	explainer                     ovn.Explainer
 	explainWarning, ruleIDWarning warning
 
-	// Only runRounds uses these. lostEventTime is the start of the last round that found lost events.
+	// Only runRounds uses these. lostEventTime is the end of the last gap for lost events.
 	lostEventCount uint64
 	lostEventTime  time.Duration
 }
@@ -119,7 +119,7 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 		return err
 	}
 	d.registerMetrics(process.Registry)
-	return process.Serve(ctx, agent.Config{Datapath: d, Offload: d, Clock: d.clock, DatapathUptime: d.clock.Now()}, func(ctx context.Context, tracer *agent.Agent) error {
+	return process.Serve(ctx, agent.Config{Datapath: d, Offload: d, DefersHooks: true, Clock: d.clock, DatapathUptime: d.clock.Now()}, func(ctx context.Context, tracer *agent.Agent) error {
 		d.tracer = tracer
 		return d.runDatapath(ctx)
 	})

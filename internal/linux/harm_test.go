@@ -324,3 +324,16 @@ func TestEthernetProbeWithACorruptMarkNeverReachesAGuest(t *testing.T) {
 		}
 	})
 }
+
+func TestMarkedPacketMatchesTheSamePolicyOfXfrm(t *testing.T) {
+	t.Parallel()
+	f := startSwitch(t)
+	// The fixture keeps the network in the low bits of skb->mark.
+	f.runCommands(t, fmt.Sprintf("ip xfrm policy add dst 10.0.0.0/8 dir fwd priority 1 mark %d action allow", conformance.Network),
+		"ip xfrm policy add dst 10.0.0.0/8 dir fwd priority 2 action block")
+	if !f.deliversPacket(t, mark.Mark{Tag: 1, HopIndex: 1}.Append(nil)) {
+		t.Fatal("without the agent the marked packet was dropped")
+	}
+	f.startAgent(t)
+	f.expectFollowedDelivery(t, 1)
+}

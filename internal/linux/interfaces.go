@@ -99,7 +99,10 @@ func (d *datapath) runRefreshes(ctx context.Context) error {
 
 // checkMarkReaders keeps the hooks out of skb->mark while a rule, a filter or a route could treat a packet differently for it.
 func (d *datapath) checkMarkReaders(ctx context.Context) {
-	reader, err := d.markReaders.FindReader()
+	if _, err := netlink.LinkByName(kernelDatapathName); err == nil {
+		d.markReaders.SwitchDirectory = d.config.ovnHost.RunDirectory
+	}
+	reader, err := d.markReaders.FindReader(ctx)
 	isMultipath, routeError := findMultipathPeers(d.topology.peers)
 	if routeError == nil {
 		d.hooks.SetMultipathPeers(isMultipath)

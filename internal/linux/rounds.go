@@ -81,9 +81,9 @@ func (d *datapath) runRound(ctx, eventContext context.Context, previousTime, sta
 		}
 	}
 	if lostEventCount := d.hooks.CountLostEvents(); lostEventCount != d.lostEventCount {
-		d.lostEventCount = lostEventCount
-		d.tracer.DeclareLostRecords(agent.AnyTag, min(previousTime, d.findEarliestArrival()), d.clock.Now())
-		d.lostEventTime = startTime
+		// The agent may have been paused since startTime.
+		d.lostEventCount, d.lostEventTime = lostEventCount, d.clock.Now()
+		d.tracer.DeclareLostRecords(agent.AnyTag, min(previousTime, d.findEarliestArrival()), d.lostEventTime)
 	}
 	unsent, earliestArrivals := d.takeSettledVisits(startTime)
 	d.recordDrops(ctx, d.takeExplainedVisits(unsent, earliestArrivals))

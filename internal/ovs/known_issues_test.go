@@ -125,3 +125,43 @@ func TestMarkDropsNoPacketIfTheMTUFallsWithoutAnAgent(t *testing.T) {
 		}
 	})
 }
+
+func TestMarkDropsNoPacketInAPipelineThatUsesAllRecirculations(t *testing.T) {
+	t.Parallel()
+	const maxDepth = 12
+	f, flows := startSwitch(t), []string{"table=2,reg1=0,actions=" + formatTunnelOutput(nextAddress.String())}
+	for depth := range maxDepth {
+		flows = append(flows, fmt.Sprintf("%s,tp_src=%d,actions=load:%d->reg1,resubmit(,2)", testMatch, depth+1, depth),
+			fmt.Sprintf("table=2,ip,reg1=%d,actions=load:%d->reg1,ct(table=2)", depth+1, depth))
+	}
+	requireSuccess(t, f.AddFlows(flows...))
+	f.lowerLinkMTU(t)
+	f.startAgent(t)
+	waitUntil(t, "the agent serves collectors", func() bool { return strings.Contains(f.ReadAgentLog(), "serving collectors") })
+	isForwarded := func(depth int, encodedMark []byte) bool {
+		const size = 500
+		tuple := testRoute.GetFlow()
+		tuple.SourcePort = uint16(depth + 1)
+		requireSuccess(t, f.SendFromTunnel(encodedMark, buildSizedFrame(tuple, size)), f.SendFromTunnel(nil, conformance.ToTunnel.BuildFrame(1)))
+		// The switch may reorder the packets of one batch, so the second is followed by another.
+		outputs := []conformance.Output{f.receiveOutput(t)}
+		requireSuccess(t, f.SendFromTunnel(nil, buildSizedFrame(conformance.ToTunnel.GetFlow(), 2*size)))
+		for len(outputs[len(outputs)-1].Frame) < 2*size {
+			outputs = append(outputs, f.receiveOutput(t))
+		}
+		return len(outputs) == 3
+	}
+	depth, encodedMark := 0, mark.Mark{Tag: 1, HopIndex: 1}.Append(nil)
+	for depth+1 < maxDepth && isForwarded(depth+1, nil) {
+		depth++
+	}
+	if depth == 0 || depth+1 == maxDepth || !isForwarded(depth-1, encodedMark) {
+		t.Fatalf("unmarked packets pass %d recirculations, expected a limit below %d, and that marked ones pass one less", depth, maxDepth-1)
+	}
+	isMarkedForwarded := isForwarded(depth, encodedMark)
+	expectedfailure.Run(t, "the size check of a marked packet needs a recirculation that the pipeline has used", func(t testing.TB) {
+		if !isMarkedForwarded {
+			t.Errorf("after %d recirculations the marked packet was dropped, expected it to be forwarded as without its mark", depth)
+		}
+	})
+}

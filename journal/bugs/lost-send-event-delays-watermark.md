@@ -11,3 +11,5 @@
 **Test.** That test.
 
 **Cost.** None.
+
+**Second cause.** The test later took 32 s in every run, and sometimes failed. The exemption ended at the start of the round that found the loss, but the agent was paused during that round. It now ends with the gap.

@@ -3,6 +3,7 @@ package nftrace
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -16,21 +17,28 @@ import (
 // markSize is the size of skb->mark in bytes.
 const markSize = 4
 
-// MarkReaderFinder finds the rules of nftables and iptables, and the tc filters, that read some bits of skb->mark. It needs
-// no Monitor, and is not safe for concurrent use.
+// MarkReaderFinder finds the rules of nftables and iptables, the tc filters, the xfrm policies and the flows of Open vSwitch
+// that read some bits of skb->mark. It needs no Monitor, and is not safe for concurrent use.
 type MarkReaderFinder struct {
 	SocketMarkMask uint32
+	// SwitchDirectory has the sockets of the bridges of Open vSwitch. It is "" on a host without its kernel datapath.
+	SwitchDirectory string
 	// HasMirror is set by FindReader if a tc filter mirrors packets.
 	HasMirror bool
 	// ruleUses are those of the nftables ruleset with generation. Each list is kept while it cannot be read.
-	generation                       []byte
-	ruleUses, legacyUses, filterUses []markUse
+	generation                                   []byte
+	ruleUses, legacyUses, filterUses, policyUses []markUse
+	// flowUses is indexed by the socket of a bridge.
+	flowUses map[string][]markUse
 }
 
 // FindReader describes one such rule or filter, or returns "" if there is none.
-func (f *MarkReaderFinder) FindReader() (string, error) {
-	err := errors.Join(f.readRuleset(), f.readLegacyTables(), f.readFilters())
-	uses := slices.Concat(f.ruleUses, f.legacyUses, f.filterUses)
+func (f *MarkReaderFinder) FindReader(ctx context.Context) (string, error) {
+	err := errors.Join(f.readRuleset(), f.readLegacyTables(), f.readFilters(), f.readPolicies(), f.readSwitchFlows(ctx))
+	uses := slices.Concat(f.ruleUses, f.legacyUses, f.filterUses, f.policyUses)
+	for _, path := range slices.Sorted(maps.Keys(f.flowUses)) {
+		uses = append(uses, f.flowUses[path]...)
+	}
 	var mergedBits uint32
 	for _, use := range uses {
 		mergedBits |= use.mergedBits

@@ -81,7 +81,7 @@ func findReaderAfter(t *testing.T, commands string) string {
 	_, err := host.Run(nil, "env", "XTABLES_LOCKFILE="+t.TempDir()+"/lock", "sh", "-ec", commands)
 	var reader string
 	switchtest.RequireSuccess(t, err, host.Do(func() (err error) {
-		reader, err = (&nftrace.MarkReaderFinder{SocketMarkMask: 0xffff0000}).FindReader()
+		reader, err = (&nftrace.MarkReaderFinder{SocketMarkMask: 0xffff0000}).FindReader(t.Context())
 		return err
 	}))
 	return reader

@@ -16,7 +16,7 @@ func TestOnlyAMirrorActionIsAMirror(t *testing.T) {
 		host, finder := switchtest.CreateNamespace(t), nftrace.MarkReaderFinder{SocketMarkMask: 0xffff0000}
 		_, err := host.Run(nil, "sh", "-ec", "tc qdisc add dev lo clsact; tc filter add dev lo ingress u32 match u32 0 0 action mirred egress "+mode+" dev lo")
 		switchtest.RequireSuccess(t, err, host.Do(func() error {
-			_, err := finder.FindReader()
+			_, err := finder.FindReader(t.Context())
 			return err
 		}))
 		if finder.HasMirror != (mode == "mirror") {
