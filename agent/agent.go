@@ -112,8 +112,10 @@ type Agent struct {
 	// The packet hooks read these without the mutex.
 	samplerTable selectorTable[samplerFilter, samplerGroup]
 	counterTable selectorTable[counterQualifier, matchCounts]
-	flowCounters flowTable[flowCounter]
-	connections  flowTable[connection]
+	// anyNetworkFlowCount is how many uses of entries of counterTable are for AnyNetwork.
+	anyNetworkFlowCount atomic.Int64
+	flowCounters        flowTable[flowCounter]
+	connections         flowTable[connection]
 	// requestCounters counts the packets that leave for a port, whose name is the qualifier, by their reversed tuples.
 	requestCounters selectorTable[string, atomic.Uint64]
 	// discardCounters counts the discarded packets of a network likewise.

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,11 @@ const (
 	maxCounterCount     = 128
 	maxCounterFlowCount = 512
 )
+
+// AnyNetwork matches every network in the flows of a requested counter. A tunnel's identifier has only 24 bits.
+const AnyNetwork = math.MaxUint32
+
+func (c *Config) countsAnyNetwork() bool { return c.HooksAllPackets && c.CountsPrefixes }
 
 // tunnelEnd is one direction of the tunnel to peer.
 type tunnelEnd struct {
@@ -48,7 +54,7 @@ type matchCounts struct{ all, marked atomic.Uint64 }
 
 // applyCounter creates the counter that request describes. The flows of an existing counter do not change.
 func (a *Agent) applyCounter(t *trace, request *pb.Counter) {
-	c := t.findOrCreateCounter(request, a.config.CountsPrefixes)
+	c := t.findOrCreateCounter(request, &a.config)
 	if c == nil || c.isLive {
 		return
 	}
@@ -69,6 +75,9 @@ func (a *Agent) applyCounter(t *trace, request *pb.Counter) {
 func (a *Agent) startCounter(t *trace, c *counter) {
 	for index, tuple := range c.installation.rule.Flows {
 		c.entries = append(c.entries, a.counterTable.acquire(tuple.Network, c.selectors[index], c.counterQualifier))
+		if tuple.Network == AnyNetwork {
+			a.anyNetworkFlowCount.Add(1)
+		}
 	}
 	c.isLive = true
 	c.initialCount, c.initialMarkedCount = c.sumEntries()
@@ -83,7 +92,7 @@ func (c *counter) sumEntries() (packetCount, markedCount uint64) {
 	return packetCount, markedCount
 }
 
-func (t *trace) findOrCreateCounter(request *pb.Counter, allowsPrefixes bool) *counter {
+func (t *trace) findOrCreateCounter(request *pb.Counter, config *Config) *counter {
 	end := tunnelEnd{peer: request.GetPeer(), sent: request.GetSent()}
 	for _, c := range t.counters {
 		if c.id == request.GetCounterId() && c.tunnelEnd == end {
@@ -97,7 +106,7 @@ func (t *trace) findOrCreateCounter(request *pb.Counter, allowsPrefixes bool) *c
 	c.installation.rule = Rule{Kind: CountRule, FirstTag: t.tag, LastTag: t.tag, Peer: c.peer, Sent: c.sent}
 	for _, message := range request.GetFlows() {
 		selector, err := flow.SelectorFromProto(message.GetFlow())
-		if err != nil || (hasPrefix(selector) && !allowsPrefixes) {
+		if err != nil || (hasPrefix(selector) && !config.CountsPrefixes) || (message.GetNetwork() == AnyNetwork && !config.countsAnyNetwork()) {
 			// A counter that omits a flow would report false silence.
 			return nil
 		}
@@ -123,7 +132,9 @@ func (a *Agent) HasPrefixCounter(tag mark.Tag) bool {
 
 func (a *Agent) removeCounter(c *counter) {
 	for _, entry := range c.entries {
-		a.counterTable.release(entry)
+		if a.counterTable.release(entry); entry.scope == AnyNetwork {
+			a.anyNetworkFlowCount.Add(-1)
+		}
 	}
 	a.uninstallRule(&c.installation)
 }
@@ -152,15 +163,18 @@ func (a *Agent) readCounters(t *trace, watermark *pb.Watermark) {
 }
 
 func (a *Agent) countRequested(end tunnelEnd, packet *Packet, isMarked bool) {
-	if !a.counterTable.isEmpty() {
-		a.countMatches(end, packet, isMarked)
+	if a.counterTable.isEmpty() {
+		return
+	}
+	if a.countMatches(packet.Flow.Network, end, packet, isMarked); a.anyNetworkFlowCount.Load() > 0 {
+		a.countMatches(AnyNetwork, end, packet, isMarked)
 	}
 }
 
 // countMatches counts every match, however long it has waited: a count of 0 proves a loss, and Packet.ReceiveDelay may
 // come from a wall clock.
-func (a *Agent) countMatches(end tunnelEnd, packet *Packet, isMarked bool) {
-	for entry := range a.counterTable.findEntries(packet.Flow.Network, &packet.Flow) {
+func (a *Agent) countMatches(network uint32, end tunnelEnd, packet *Packet, isMarked bool) {
+	for entry := range a.counterTable.findEntries(network, &packet.Flow) {
 		// A fragment or a segment may be part of a packet that matched the filter at the first hop.
 		isPart := packet.FragmentOffset != 0 || packet.FragmentLength != 0 || packet.SegmentCount > 1
 		if entry.qualifier.tunnelEnd == end && (isPart || entry.qualifier.filter.Matches(packet.Flow.Protocol, packet.TCPFlags, packet.Size)) {

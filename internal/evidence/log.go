@@ -78,8 +78,9 @@ type Log struct {
 	recordCount  int
 	counters     flowCounters
 	backlogs     []linkBacklog
-	// readingRequests is the result of ListReadingRequests.
+	// These are the results of ListReadingRequests and ListStandbyRequests.
 	readingRequests []ReadingRequest
+	standbyRequests []StandbyRequest
 }
 
 // Events returns the distinct events so far, in order of arrival. The list only grows.

@@ -91,16 +91,21 @@ func (s *summarizer) groupByRequestedCounter(receiver *Epoch, link *suspectLink)
 	return marksByCounter
 }
 
-// hasCountedNothing reports whether the counter of receiver was live before mark reached the sender, and had the same value the
-// transit bound after it left.
-func (s *summarizer) hasCountedNothing(receiver *Epoch, link *suspectLink, counterID uint32, mark passage) bool {
-	clock, firstTime := s.getClock(mark.from), mark.from.time
+// findVisitStart returns a time on the collector's clock before mark reached its sender.
+func (s *summarizer) findVisitStart(mark passage) int64 {
+	firstTime := mark.from.time
 	for _, held := range s.packets[mark.packetID] {
 		if held.epochIndex == mark.from.epochIndex && s.log.traits[held.eventIndex].getHopIndex() == s.log.traits[mark.from.eventIndex].getHopIndex() {
 			firstTime = min(firstTime, held.time)
 		}
 	}
-	from, until := clock.Earliest(firstTime), clock.Latest(mark.from.time)+s.evidence.GetTransitBound()
+	return s.getClock(mark.from).Earliest(firstTime)
+}
+
+// hasCountedNothing reports whether the counter of receiver was live before mark reached the sender, and had the same value the
+// transit bound after it left.
+func (s *summarizer) hasCountedNothing(receiver *Epoch, link *suspectLink, counterID uint32, mark passage) bool {
+	from, until := s.findVisitStart(mark), s.getLeaveTime(mark.from)+s.evidence.GetTransitBound()
 	earlierCount := int64(-1)
 	for _, value := range receiver.requestedReadings {
 		if !value.isOf(link.senderID, false, counterID) {

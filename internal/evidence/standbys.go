@@ -39,6 +39,27 @@ func (s *summarizer) isAddressed(epoch *Epoch) bool {
 	})
 }
 
+// doubtBypassedLinks withdraws the counted loss of each link to a switch with a standby, as far as it reappears at another
+// hop. The standby may have forwarded those packets, and they may as well be lost, with copies of others in their place.
+func (s *summarizer) doubtBypassedLinks(suspects []*suspectLink) {
+	var pathMissingCounts [pb.Direction_reply + 1]uint64
+	for _, balance := range s.evidence.GetBalances() {
+		if balance.GetScope() == pb.CountScope_path_scope {
+			pathMissingCounts[balance.GetDirection()] += balance.GetMissingCount()
+		}
+	}
+	for _, balance := range s.evidence.GetBalances() {
+		direction, receiverID := balance.GetDirection(), s.log.epochs[balance.GetToEpochIndex()].facts.GetSwitchId()
+		if balance.GetScope() != pb.CountScope_link_scope || balance.GetMissingCount() <= pathMissingCounts[direction] ||
+			!s.imbalances[direction].hasSurplus || s.findHop(receiverID).GetFailoverGroupMask() == 0 ||
+			slices.ContainsFunc(suspects, func(link *suspectLink) bool { return link.direction == direction && link.receiverID == receiverID }) {
+			continue
+		}
+		balance.UnaccountedCount += balance.GetMissingCount() - pathMissingCounts[direction]
+		balance.MissingCount, balance.RecentCount, balance.IsPartial = pathMissingCounts[direction], min(balance.GetRecentCount(), pathMissingCounts[direction]), true
+	}
+}
+
 // mayHaveLostAddress reports whether the receiver of anchor has a standby, and nothing shows where the packets that it
 // has missed since have gone: it has stopped counting, and no later hop was read after it.
 func (s *summarizer) mayHaveLostAddress(anchor passage) bool {

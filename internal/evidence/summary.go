@@ -54,6 +54,7 @@ func (l *Log) Summarize(evidence *pb.Evidence) *proof.Prover {
 	s.checkMarks(links)
 	s.findMarkedLoss(links)
 	s.addBalances()
+	s.doubtBypassedLinks(links)
 	probePauseDuration := s.findProbeCongestion()
 	s.findBypassedOrigins()
 	s.addMarkPeriods()

@@ -15,7 +15,8 @@ func (q *packetQuestion) checkFailoverGroups() (first fact.Result) {
 			continue
 		}
 		hop := q.GetHop(member.GetSwitchId())
-		if hop == q.receiver || hop == q.epoch.Hop || q.servesOtherHop(hop) || (hop.GetState() == pb.ArmState_unreachable && q.hasReceiverKeptAddress()) {
+		if hop == q.receiver || hop == q.epoch.Hop || q.servesOtherHop(hop) ||
+			(hop.GetState() == pb.ArmState_unreachable && (q.last.GetPassedNoStandby() || q.hasReceiverKeptAddress())) {
 			continue
 		}
 		result := q.checkSawNothing(hop)

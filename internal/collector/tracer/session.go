@@ -58,6 +58,10 @@ type session struct {
 	counters      []*pb.Counter
 	departureTime time.Duration
 	release       *pb.Release
+	// watchSilentStandbys has added silentPeerCounterCount of counters, saw them live at silentPeerLiveTime, and sets checksExternalPort.
+	silentPeerCounterCount int
+	silentPeerLiveTime     time.Duration
+	checksExternalPort     bool
 	// sent is what the request at subscribeTime said.
 	sent          subscription
 	subscribeTime time.Duration
@@ -97,8 +101,8 @@ func newSession(switchID string, now time.Duration) *session {
 	return &session{
 		switchID: switchID, state: pb.ArmState_arming, stateTime: now, heardTime: now, needs: noNeeds,
 		statusTime: unset, armTime: unset, unansweredSince: unset, backlogTime: unset, agentEndTime: unset, departureTime: unset, subscribeTime: unset,
-		localFailureTime: unset,
-		fetches:          fetchState{time: unset, oldestTime: unset, reorderEnd: unset, missingSince: unset},
+		localFailureTime: unset, silentPeerLiveTime: unset,
+		fetches: fetchState{time: unset, oldestTime: unset, reorderEnd: unset, missingSince: unset},
 	}
 }
 

@@ -44,7 +44,7 @@ func (t *Tracer) listIdleStandbys(switchID string) (standbys []*session) {
 // need the later readings, and the verdict waits until they have run for the transit bound.
 func (t *Tracer) readStandbys() {
 	for _, s := range t.sessions {
-		if !s.isOnPath && len(s.counters) > 0 && s.state == pb.ArmState_armed {
+		if !s.isOnPath && len(s.counters) > s.silentPeerCounterCount && s.state == pb.ArmState_armed {
 			s.requestWatermark(t.now, max(t.ending.closeTime, s.fetches.time+timing.unsettledPollInterval), false)
 			if s.status.GetCounterError() == "" && t.now < t.computeDueTime()-timing.answerTimeout &&
 				!slices.ContainsFunc(s.epoch.Watermark().GetCounters(), func(reading *pb.CounterReading) bool {

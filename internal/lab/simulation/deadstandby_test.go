@@ -2,30 +2,52 @@ package simulation
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
-	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
+// formatStandbyScript returns a flow from a through b, which has a standby, to c. The inventory knows that c has the destination.
+func formatStandbyScript(flowOptions, standbyFault string) string {
+	return "settings arm_ahead\nflow " + flowOptions + "\n stage switch_ids=a\n stage switch_ids=b standby_id=standby\n stage switch_ids=c\n" +
+		strings.Replace(defaultTraceLine, "\n", " hint_switch_ids=c\n", 1) + "tracer-fault switches=standby id=dead kind=" + standbyFault + "\n"
+}
+
 func TestLinkIsNamedBesideAStandbyThatIsDown(t *testing.T) {
-	getOutcome := func(seed int, fault string) pb.Outcome {
-		result, _ := runScript(t, fmt.Sprintf("settings seed=%d arm_ahead\nflow packets_per_second=50\n", seed)+
-			" stage switch_ids=a\n stage switch_ids=b standby_id=standby\n stage switch_ids=c\n"+defaultTraceLine+
-			"tracer-fault kind=partition switches=standby id=dead\nnetwork-fault id=link "+fault)
-		return result.GetOutcome()
-	}
-	for seed := range 5 {
-		if outcome := getOutcome(seed, "kind=exhaust_queue switch_id=b queue=receive probability=0.3"); outcome != pb.Outcome_dropped {
-			t.Errorf("seed %d: an overflowing receiver gives %s, expected dropped", seed, outcome)
+	for _, fault := range []string{
+		"kind=exhaust_queue switch_id=b queue=receive probability=0.3", "kind=drop switch_id=a on_link",
+		"kind=drop switch_id=a on_link start=10s", "kind=drop switch_id=a on_link probability=0.3",
+	} {
+		for _, standbyFault := range []string{"partition", "stop_switch"} {
+			for seed := range 3 {
+				script := formatStandbyScript("packets_per_second=50", standbyFault) + "network-fault id=link " + fault
+				result, _ := runScript(t, strings.Replace(script, "settings", fmt.Sprint("settings seed=", seed), 1))
+				if sites := result.GetDirections()[0].GetLossSites(); result.GetOutcome() != pb.Outcome_dropped || sites[0].GetSwitchId() != "b" {
+					t.Errorf("%s, %s, seed %d: outcome = %s with the sites %v, expected the link to b", fault, standbyFault, seed, result.GetOutcome(), sites)
+				}
+			}
 		}
 	}
-	outcome := getOutcome(1, "kind=drop switch_id=a on_link")
-	expectedfailure.Run(t, "a dead link gives the evidence of a takeover by the silent switch", func(t testing.TB) {
-		if outcome != pb.Outcome_dropped {
-			t.Errorf("a dead link gives %s, expected dropped", outcome)
+}
+
+// Without its agent, the standby forwards the packets without their marks, and into another network.
+func TestLinkIsNotNamedIfASilentStandbyForwards(t *testing.T) {
+	const takeover = "network-fault switch_id=a on_link kind=takeover next_hop=b receiver=standby "
+	flapping := ""
+	for index := range 12 {
+		flapping += fmt.Sprintf("%sid=move-%d start=%dms end=%dms\n", takeover, index, 9000+800*index, 9300+800*index)
+	}
+	for _, flowOptions := range []string{"packets_per_second=50", "packets_per_second=5", "packets_per_second=50 source_port_count=100", "packets_per_second=50 to_outside"} {
+		for _, standbyFault := range []string{"partition", "stop_agent"} {
+			for _, faults := range []string{takeover + "id=move\n", takeover + "id=move start=10s\n", flapping} {
+				script := formatStandbyScript(flowOptions, standbyFault) + faults
+				for _, failure := range Run(parseSchedule(t, script)).Failures {
+					t.Errorf("failure = %v, expected none for\n%s", failure, script)
+				}
+			}
 		}
-	})
+	}
 }
 
 const silentTakeoverFaults = "tracer-fault kind=partition switches=standby id=dead\n" +
@@ -37,11 +59,12 @@ func TestBriefTakeoverByASilentStandbyNamesNoLink(t *testing.T) {
 }
 
 func TestBriefTakeoverByASilentRouterIsNoCountedLoss(t *testing.T) {
-	schedule := parseSchedule(t, "settings seed=1 arm_ahead\nflow packets_per_second=50\n stage switch_ids=a\n stage switch_ids=b standby_id=standby\n stage switch_ids=c\n"+
-		defaultTraceLine+silentTakeoverFaults)
-	expectedfailure.Run(t, "the packets that the standby forwarded are missing on the link to the old router", func(t testing.TB) {
-		if failures := Run(schedule).Failures; len(failures) > 0 {
-			t.Errorf("failures = %v, expected none", failures)
-		}
-	})
+	expectNoFailures(t, "settings arm_ahead\nflow packets_per_second=50\n stage switch_ids=a\n stage switch_ids=b standby_id=standby\n stage switch_ids=c\n"+
+		defaultTraceLine+silentTakeoverFaults, 1, 5)
+}
+
+func TestLinkIsNotNamedIfASilentStandbyDropsThePackets(t *testing.T) {
+	script := formatStandbyScript("packets_per_second=50", "partition") + "network-fault id=move switch_id=a on_link kind=takeover next_hop=b receiver=standby\n"
+	expectFailures(t, "a standby that holds the address, does not answer and forwards nothing gives the evidence of a dead link",
+		Run(parseSchedule(t, script+"network-fault id=drop switch_id=standby kind=drop\n")).Failures, "site between a and b")
 }

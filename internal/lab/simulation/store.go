@@ -87,6 +87,11 @@ func (w *world) addTrace(trace *Trace, f *runningFlow) {
 			stored.plan.FailoverGroups = append(stored.plan.FailoverGroups, &pb.FailoverGroup{SwitchIds: members})
 		}
 	}
+	if last := f.Route[len(f.Route)-1]; len(stored.plan.FailoverGroups) > 0 && !f.hasLoadBalancer() && !f.ToOutside && f.Change == nil && slices.Contains(trace.HintSwitchIDs, last.SwitchIDs[0]) {
+		stored.plan.Destinations = []*pb.Destination{{
+			Direction: pb.Direction_forward, Addresses: []string{f.makeTuple().Destination.String()}, Ports: []string{f.getExitPort(0)}, SwitchIds: last.SwitchIDs,
+		}}
+	}
 	for _, switchID := range trace.HintSwitchIDs {
 		w.getNode(switchID)
 	}

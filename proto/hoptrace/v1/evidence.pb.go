@@ -1668,6 +1668,9 @@ type Step struct {
 	CounterId uint32 `protobuf:"fixed32,12,opt,name=counter_id,json=counterId,proto3" json:"counter_id,omitempty"`
 	// On a leave to a tunnel that no record follows.
 	MarkCheck MarkCheck `protobuf:"varint,13,opt,name=mark_check,json=markCheck,proto3,enum=hoptrace.v1.MarkCheck" json:"mark_check,omitempty"`
+	// On such a leave: the unreachable switches are standbys of its peer, and every switch that one of them could have
+	// passed the packets to has neither logged them nor counted a packet of their flow from it.
+	PassedNoStandby bool `protobuf:"varint,90,opt,name=passed_no_standby,json=passedNoStandby,proto3" json:"passed_no_standby,omitempty"`
 	// On an arrive that follows a leave: the mean and the longest time on the link, and a bound on their error.
 	MeanTransit        int64 `protobuf:"varint,14,opt,name=mean_transit,json=meanTransit,proto3" json:"mean_transit,omitempty"`
 	MaxTransit         int64 `protobuf:"varint,15,opt,name=max_transit,json=maxTransit,proto3" json:"max_transit,omitempty"`
@@ -1808,6 +1811,13 @@ func (x *Step) GetMarkCheck() MarkCheck {
 		return x.MarkCheck
 	}
 	return MarkCheck_marks_unchecked
+}
+
+func (x *Step) GetPassedNoStandby() bool {
+	if x != nil {
+		return x.PassedNoStandby
+	}
+	return false
 }
 
 func (x *Step) GetMeanTransit() int64 {
@@ -2076,7 +2086,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x05Trail\x12\x1d\n" +
 	"\n" +
 	"packet_ids\x18\x01 \x01(\fR\tpacketIds\x12'\n" +
-	"\x05steps\x18\x02 \x03(\v2\x11.hoptrace.v1.StepR\x05steps\"\x9d\x06\n" +
+	"\x05steps\x18\x02 \x03(\v2\x11.hoptrace.v1.StepR\x05steps\"\xc9\x06\n" +
 	"\x04Step\x12\x1f\n" +
 	"\vepoch_index\x18\x01 \x01(\rR\n" +
 	"epochIndex\x12\x1f\n" +
@@ -2097,7 +2107,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
 	"counter_id\x18\f \x01(\aR\tcounterId\x125\n" +
 	"\n" +
-	"mark_check\x18\r \x01(\x0e2\x16.hoptrace.v1.MarkCheckR\tmarkCheck\x12!\n" +
+	"mark_check\x18\r \x01(\x0e2\x16.hoptrace.v1.MarkCheckR\tmarkCheck\x12*\n" +
+	"\x11passed_no_standby\x18Z \x01(\bR\x0fpassedNoStandby\x12!\n" +
 	"\fmean_transit\x18\x0e \x01(\x03R\vmeanTransit\x12\x1f\n" +
 	"\vmax_transit\x18\x0f \x01(\x03R\n" +
 	"maxTransit\x12/\n" +
