@@ -68,3 +68,10 @@ func TestLinkIsNotNamedIfASilentStandbyDropsThePackets(t *testing.T) {
 	expectFailures(t, "a standby that holds the address, does not answer and forwards nothing gives the evidence of a dead link",
 		Run(parseSchedule(t, script+"network-fault id=drop switch_id=standby kind=drop\n")).Failures, "site between a and b")
 }
+
+func TestLinkToAGatewayIsNamedBesideAStandbyThatIsDown(t *testing.T) {
+	runKnownIssues(t, map[string]knownIssue{"nothing shows whether a silent gateway has sent the packets out of the cloud": {
+		script:  "flow to_outside packets_per_second=50\n stage switch_ids=a\n stage switch_ids=b standby_id=standby\n" + forwardTraceLine + formatLinkFault("drop", ""),
+		trigger: "tracer-fault kind=stop_switch switches=standby id=dead\n", expectedVerdict: "trace-1 forward_site=a>b", expectedCause: "reason=records_incomplete",
+	}})
+}
