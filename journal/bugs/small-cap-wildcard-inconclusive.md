@@ -20,3 +20,8 @@ rest of the cap. No premise changed, and no marked packet leaves the verdict. Th
 **Cost.** The period begins later: by a few round trips, or by 1 s if no reply comes. The first grant of an idle flow with such a cap comes 0.2 s later.
 
 **Still open** for a flow that is idle at first, because a wait would skip what may be its only burst, and for several backends, whose origins are found one by one. `TestShortSamplesThatAreStillInconclusive` is expected to fail.
+
+
+**Third failed attempt,** for those two. Each direction got its half of the cap in one round, and the first reply was a discovery packet. A flow that begins later then gave `no_loss` in 59 of 60 simulated traces, against 1.
+With four backends the first took the replies' IDs, and a backend that lost every reply got `no_loss` in 18 of 40 traces, against 2. Limited to one backend it gained nothing once the replies that pass
+before their origin can mark were counted: a third of them do, in a sample of 0.3 s. It was left out. Left to try: more than one ID in advance for a predicted origin.
