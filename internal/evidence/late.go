@@ -71,12 +71,29 @@ func (l *Log) listRows(epoch *Epoch, excluded sequenceSet) []wire.Record {
 	return rows
 }
 
+func (l *Log) noteForeignPacket(packetID int, firstFlowIndex uint16) {
+	if l.foreignFlowIndexes == nil {
+		l.foreignFlowIndexes = map[mark.PacketID]uint16{}
+	}
+	l.foreignFlowIndexes[mark.PacketID(packetID)] = firstFlowIndex
+}
+
+// encodeRows hides the events and the later tuples of another flow's packets. Event indexes from len(l.events) on stand for those.
 func (l *Log) encodeRows(tag mark.Tag, epoch *Epoch, rows []wire.Record) *pb.RecordBatch {
+	eventCount := uint32(len(l.events))
 	builder := wire.NewBatchBuilder(uint64(tag), epoch.ID(), len(rows), wire.Tables{
-		EventCount: len(l.events), EncodeEvent: func(index uint32) *pb.Event { return l.events[index] },
+		EventCount: 2 * len(l.events), EncodeEvent: func(index uint32) *pb.Event {
+			if index >= eventCount {
+				return makeHiddenEvent(l.events[index-eventCount].GetHopIndex())
+			}
+			return l.events[index]
+		},
 		FlowCount: len(l.tuples), EncodeFlow: func(index uint32) *pb.NetworkFlow { return l.tuples[index].Proto() },
 	})
 	for _, row := range rows {
+		if flowIndex, isForeign := l.foreignFlowIndexes[row.PacketID]; isForeign {
+			row.EventIndex, row.FlowIndex = row.EventIndex+eventCount, uint32(flowIndex)
+		}
 		builder.Append(row)
 	}
 	return builder.Batch

@@ -14,6 +14,7 @@ import (
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/proof"
+	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -79,6 +80,9 @@ type Log struct {
 	counters     flowCounters
 	backlogs     []linkBacklog
 	// These are the results of ListReadingRequests and ListStandbyRequests.
+	// foreignFlowIndexes has the first flow of each packet that the latest summary has excluded for a reused tuple.
+	foreignFlowIndexes map[mark.PacketID]uint16
+	// readingRequests is the result of ListReadingRequests.
 	readingRequests []ReadingRequest
 	standbyRequests []StandbyRequest
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
+	"sync"
 
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/fact"
@@ -105,7 +106,7 @@ func (s *summarizer) hasWatched(origin *replyOrigin, origins []replyOrigin) bool
 }
 
 // excludeForeignReplies removes the records of each marked reply that a hop has translated to an endpoint which the
-// forward packets never had. An agent that does not follow deliveries marks such replies after a NAT has reused a port.
+// forward packets never had. A first hop marks such replies after a NAT has reused a port.
 func (s *summarizer) excludeForeignReplies() {
 	if s.evidence.GetReplyCoverage() == nil {
 		return
@@ -120,12 +121,13 @@ func (s *summarizer) excludeForeignReplies() {
 	if len(replyIDs) == 0 {
 		return
 	}
-	own := s.listOwnEndpoints()
-	var foreignIDs packetset.Set
+	own, reusedIDs := s.listOwnEndpoints(), map[int]bool{}
+	getNetworks := sync.OnceValue(s.listOwnNetworks)
+	var excludedIDs []int
 	for _, packetID := range replyIDs {
 		records, origin := s.packets[packetID], s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), packetID))
 		first, last := &s.log.tuples[records[0].flowIndex], &s.log.tuples[records[len(records)-1].flowIndex]
-		hasOtherClient := !own.hasClient(last) && (first.Destination != last.Destination || first.DestinationPort != last.DestinationPort)
+		hasOtherClient := s.isClientTranslated(records) && (!own.hasClient(last) || (!s.isDeliveredToClient(records) && s.isInOtherNetwork(getNetworks(), &records[len(records)-1])))
 		// A wildcard at the server also matches the connections that reach it through another address.
 		hasOtherServer := first.Source != last.Source && !own.servers[last.Source] && !origin.GetFollowsDeliveries() && proof.HasWildcard(origin.GetSelector())
 		// Without the records of every hop, an endpoint between two NATs may only be unknown.
@@ -139,8 +141,20 @@ func (s *summarizer) excludeForeignReplies() {
 		lacksRequest = lacksRequest || !origin.GetFollowsDeliveries() && first.Protocol.HasPorts() && !s.log.traits[records[len(records)-1].eventIndex].isDelivery &&
 			origin.GetSelector().GetSourcePort() == 0 && origin.GetSelector().GetDestinationPort() == 0 && !own.services[netip.AddrPortFrom(first.Source, first.SourcePort)]
 		if lacksRequest || isDecided && (hasOtherClient || hasOtherServer) {
-			foreignIDs, s.packets[packetID] = foreignIDs.Add(packetID), nil
+			excludedIDs = append(excludedIDs, packetID)
 		}
+		if isDecided && hasOtherClient {
+			reusedIDs[packetID] = true
+		}
+	}
+	var foreignIDs packetset.Set
+	excludedIDs = append(excludedIDs, s.listAmbiguousReplies(reusedIDs)...)
+	s.log.foreignFlowIndexes = nil
+	for _, packetID := range excludedIDs {
+		if records := s.packets[packetID]; len(reusedIDs) > 0 && records != nil {
+			s.log.noteForeignPacket(packetID, records[0].flowIndex)
+		}
+		foreignIDs, s.packets[packetID] = foreignIDs.Add(packetID), nil
 	}
 	s.evidence.ReplyCoverage.ForeignPacketIds = foreignIDs
 }
@@ -236,7 +250,11 @@ func hideForeignEvents(sealed *pb.Evidence) {
 	}
 	for index, event := range sealed.GetEvents() {
 		if !isUsed[index] && (event.GetKind() == pb.EventKind_error || proof.IsDelivery(event)) {
-			sealed.Events[index] = &pb.Event{Kind: pb.EventKind_error, HopIndex: event.GetHopIndex(), Drop: &pb.Drop{Reason: pb.DropReason_unknown}}
+			sealed.Events[index] = makeHiddenEvent(event.GetHopIndex())
 		}
 	}
+}
+
+func makeHiddenEvent(hopIndex uint32) *pb.Event {
+	return &pb.Event{Kind: pb.EventKind_error, HopIndex: hopIndex, Drop: &pb.Drop{Reason: pb.DropReason_unknown}}
 }
