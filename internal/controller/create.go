@@ -148,6 +148,11 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 	if err != nil {
 		return nil, false, err
 	}
+	// The first check did not count the submissions that have waited together with this one, as after an outage.
+	if err := c.store.CheckQuota(0); err != nil {
+		c.running.Withdraw(reserved.Tag)
+		return nil, false, c.refuseSubmission(caller, err, quotaRetryDelay)
+	}
 	submission.Submitter, submission.Idempotency, submission.Plan.SubmitTime = caller.Name, idempotency, timestamppb.New(submitTime)
 	trace, created, err := c.archive.CreateTrace(ctx, reserved, submission)
 	if mayHaveWritten(err) {
