@@ -138,15 +138,21 @@ func (a *Archive) confirmLoss() error {
 // it calls use again with the new one. It returns errExpired if there is none, and objects.ErrLost only for a segment
 // that the manifest still lists, and whose loss checkLoss confirms.
 func (a *Archive) useSegment(ctx context.Context, current *view, position uint64, use func(*segment.Reader) error) error {
+	_, err := a.useLatestSegment(ctx, current, position, use)
+	return err
+}
+
+// useLatestSegment is useSegment that also returns the view to which errExpired or objects.ErrLost applies.
+func (a *Archive) useLatestSegment(ctx context.Context, current *view, position uint64, use func(*segment.Reader) error) (*view, error) {
 	for archiveID := current.head.GetArchiveId(); ; {
 		info := current.findSegment(position)
 		switch {
 		case current.head.GetArchiveId() != archiveID:
-			return fmt.Errorf("%w: it was restored during the read", kv.ErrUnavailable)
+			return current, fmt.Errorf("%w: it was restored during the read", kv.ErrUnavailable)
 		case position < current.head.GetStartPosition():
-			return errExpired
+			return current, errExpired
 		case info == nil:
-			return fmt.Errorf("%w: the manifest has no segment for position %d", objects.ErrLost, position)
+			return current, fmt.Errorf("%w: the manifest has no segment for position %d", objects.ErrLost, position)
 		}
 		name := segment.FormatName(info)
 		reader, err := a.openSegment(ctx, name, info)
@@ -154,24 +160,24 @@ func (a *Archive) useSegment(ctx context.Context, current *view, position uint64
 			err = use(reader)
 		}
 		if !errors.Is(err, objects.ErrLost) && !errors.Is(err, objects.ErrUnavailable) {
-			return err
+			return current, err
 		}
 		var readErr error
 		if current, readErr = a.readView(ctx); readErr != nil {
-			return readErr
+			return current, readErr
 		}
 		if !current.hasSegment(info) {
 			continue
 		}
 		if errors.Is(err, objects.ErrLost) {
 			if err := a.checkLoss(ctx, current, info); err != nil {
-				return err
+				return current, err
 			}
 			if a.lostSegments.set(name, true) {
 				a.logger.Error("a segment of the archive has no intact copy", "segment", name, "error", err)
 			}
 		}
-		return err
+		return current, err
 	}
 }
 
@@ -194,21 +200,16 @@ func (a *Archive) scanPositions(
 ) error {
 	// narrowEnd is the end of a part that had a lost block. Up to there, a part is one block.
 	for narrowEnd := first; first < end; {
-		partEnd, isOpen := end, false
-		if info := current.findSegment(first); info != nil {
-			partEnd = min(end, info.GetEndPosition())
-		} else {
-			current.segments.Ascend(first, func(next uint64, _ *pb.Segment) bool {
-				partEnd = min(end, next)
-				return false
-			})
-		}
-		err := a.useSegment(ctx, current, first, func(reader *segment.Reader) error {
-			if isOpen, partEnd = true, min(partEnd, first+maxScanCount); first < narrowEnd {
+		partEnd, isOpen := current.findPartEnd(first, end), false
+		usedView, err := a.useLatestSegment(ctx, current, first, func(reader *segment.Reader) error {
+			if isOpen, partEnd = true, min(partEnd, first+maxScanCount, reader.Info().GetEndPosition()); first < narrowEnd {
 				partEnd = min(partEnd, reader.GetBlockEnd(segment.Traces, first))
 			}
 			return scan(reader, first, partEnd)
 		})
+		if usedView != nil { // After a split, an expiry or a loss applies only to the part that has first.
+			partEnd = usedView.findPartEnd(first, partEnd)
+		}
 		switch {
 		case errors.Is(err, objects.ErrLost) && isOpen && first >= narrowEnd:
 			narrowEnd = partEnd
@@ -227,6 +228,21 @@ func (a *Archive) scanPositions(
 		first = partEnd
 	}
 	return nil
+}
+
+// findPartEnd returns the end, at most maxEnd, of the segment, the expired positions or the gap in the manifest that has position.
+func (v *view) findPartEnd(position, maxEnd uint64) uint64 {
+	if position < v.head.GetStartPosition() {
+		return min(maxEnd, v.head.GetStartPosition())
+	}
+	if info := v.findSegment(position); info != nil {
+		return min(maxEnd, info.GetEndPosition())
+	}
+	v.segments.Ascend(position, func(next uint64, _ *pb.Segment) bool {
+		maxEnd = min(maxEnd, next)
+		return false
+	})
+	return maxEnd
 }
 
 // maxScanCount bounds the traces that a sequential read holds in memory.
