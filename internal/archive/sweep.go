@@ -91,6 +91,9 @@ func (a *Archive) runSweeps(ctx context.Context, location fileLocation) {
 			}
 		}
 		unlistedBytes.Store(byteCount)
+		if location.isBucket {
+			a.checkAbsentSegments(ctx, current, files)
+		}
 		return false, err
 	})
 }
