@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 )
@@ -27,9 +28,10 @@ func WriteStream(path string, mode os.FileMode, produce func(io.Writer) error) e
 	return WriteStreamWithSuffix(path, mode, func(writer io.Writer) (string, error) { return "", produce(writer) })
 }
 
-// WriteStreamWithSuffix is WriteStream to path plus the suffix that produce returns.
+// WriteStreamWithSuffix is WriteStream to path plus the suffix that produce returns. If path is a symbolic link, the suffix is
+// appended to its target.
 func WriteStreamWithSuffix(path string, mode os.FileMode, produce func(io.Writer) (suffix string, err error)) error {
-	path, err := resolveLinks(path)
+	path, err := ResolveFile(path)
 	if err != nil {
 		return err
 	}
@@ -49,19 +51,40 @@ func WriteStreamWithSuffix(path string, mode os.FileMode, produce func(io.Writer
 	return SyncDirectory(directory)
 }
 
-// resolveLinks returns the file that path leads to, so that a symbolic link is not replaced in place of its target.
-func resolveLinks(path string) (string, error) {
-	target, err := filepath.EvalSymlinks(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return path, nil
+// ResolveFile returns the file that a write to path replaces or creates, after following symbolic links. It returns an
+// error if that is not a regular file, because a rename would replace a pipe or a device instead of writing to it.
+func ResolveFile(path string) (string, error) {
+	info, err := os.Stat(path)
+	switch {
+	case err == nil && info.Mode().IsRegular():
+		return filepath.EvalSymlinks(path)
+	case err == nil:
+		return "", fmt.Errorf("write %s: it is not a regular file (mode %v), so it cannot be replaced atomically", path, info.Mode())
+	case !errors.Is(err, fs.ErrNotExist):
+		return "", err
 	}
-	return target, err
+	// filepath.Dir and filepath.Join would remove ".." lexically, which is wrong after a link to a directory.
+	directory, name := filepath.Split(path)
+	if directory, err = filepath.EvalSymlinks(directory + "."); err != nil {
+		return "", fmt.Errorf("write %s: %w", path, err)
+	}
+	path = filepath.Join(directory, name)
+	target, err := os.Readlink(path)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EINVAL) { // EINVAL: another writer has just created the file.
+		return path, nil
+	} else if err != nil {
+		return "", err
+	}
+	if !filepath.IsAbs(target) {
+		target = directory + string(filepath.Separator) + target
+	}
+	return ResolveFile(target)
 }
 
 // Lock serializes the edits of the file at path until the result is closed. The lock is on a second file, because an edit
 // replaces the first.
 func Lock(path string) (io.Closer, error) {
-	path, err := resolveLinks(path)
+	path, err := ResolveFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -1,9 +1,11 @@
 package daemon
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/curiocloud/hoptrace/internal/admin"
+	"github.com/curiocloud/hoptrace/internal/archive"
 	"github.com/curiocloud/hoptrace/internal/atomicfile"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -27,36 +30,61 @@ func newRestoreCommand() *cobra.Command {
 	}, requiresQuorum, restoreBackup)
 }
 
-// saveBackup replaces the file only by a complete backup. An incomplete one gets a new file, because any earlier backup
-// may have the only copy of what it lacks.
+// saveBackup replaces the file only by a complete backup that succeeds it. Any other gets a new file, because the earlier
+// backup may have the only copy of what it lacks.
 func saveBackup(command *cobra.Command, service adminClient, arguments []string) error {
+	path, err := atomicfile.ResolveFile(arguments[0])
+	if err != nil {
+		return err
+	}
 	stream, err := service.Backup(command.Context(), connect.NewRequest(&pb.BackupRequest{}))
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
 	byteCount, suffix := 0, ""
-	err = atomicfile.WriteStreamWithSuffix(arguments[0], 0o600, func(file io.Writer) (string, error) {
+	var refusal error
+	err = atomicfile.WriteStreamWithSuffix(path, 0o600, func(file io.Writer) (string, error) {
+		var prefix []byte
 		for stream.Receive() {
-			byteCount += len(stream.Msg().GetChunk())
-			if _, err := file.Write(stream.Msg().GetChunk()); err != nil {
+			chunk := stream.Msg().GetChunk()
+			if byteCount += len(chunk); len(prefix) < archive.BackupPrefixBytes {
+				prefix = append(prefix, chunk...)
+			}
+			if _, err := file.Write(chunk); err != nil {
 				return "", err
 			}
 		}
-		if connect.CodeOf(stream.Err()) != connect.CodeDataLoss {
-			return "", stream.Err()
+		timestamp := time.Now().UTC().Format("20060102T150405.000000Z")
+		if refusal = stream.Err(); connect.CodeOf(refusal) == connect.CodeDataLoss {
+			suffix = ".incomplete-" + timestamp
+		} else if refusal != nil {
+			return "", refusal
+		} else if refusal = checkReplaceable(path, prefix); refusal != nil {
+			suffix = ".new-" + timestamp
 		}
-		suffix = ".incomplete-" + time.Now().UTC().Format("20060102T150405.000000Z")
 		return suffix, nil
 	})
 	if err != nil {
 		return err
 	}
-	if suffix != "" {
-		return fmt.Errorf("saved %d bytes to %s and did not write %s: %w", byteCount, arguments[0]+suffix, arguments[0], stream.Err())
+	if refusal != nil {
+		return fmt.Errorf("saved %d bytes to %s and did not write %s: %w", byteCount, path+suffix, arguments[0], refusal)
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Saved %d bytes to %s.\n", byteCount, arguments[0])
 	return nil
+}
+
+// checkReplaceable returns nil if the backup that starts with prefix may replace the file at path.
+func checkReplaceable(path string, prefix []byte) error {
+	existing, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer existing.Close()
+	return archive.CheckBackupSuccession(existing, bytes.NewReader(prefix))
 }
 
 func restoreBackup(command *cobra.Command, service adminClient, arguments []string) error {

@@ -15,29 +15,69 @@ import (
 	"github.com/curiocloud/hoptrace/internal/admin"
 	"github.com/curiocloud/hoptrace/internal/archive"
 	"github.com/curiocloud/hoptrace/internal/archive/archivetest"
+	"github.com/curiocloud/hoptrace/internal/inventory/table"
+	"github.com/curiocloud/hoptrace/internal/store"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/internal/store/storetest"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 	"github.com/curiocloud/hoptrace/proto/hoptrace/v1/hoptracev1connect"
 )
 
-func TestIncompleteBackupReplacesNoFile(t *testing.T) {
-	t.Parallel()
-	startService := func() (service adminClient, damageInventory func()) {
-		_, etcdClient := storetest.StartServer(t, storetest.NewConfig(t))
-		started, _ := archivetest.Start(t, archive.Config{Store: storetest.Open(t, etcdClient)})
-		_, handler := hoptracev1connect.NewAdminServiceHandler(admin.NewService(started, nil, slog.New(slog.DiscardHandler)))
-		server := httptest.NewServer(handler)
-		t.Cleanup(server.Close)
-		return hoptracev1connect.NewAdminServiceClient(server.Client(), server.URL), func() {
-			_, err := etcdClient.Put(t.Context(), layout.InventoryKey, "\xff")
-			testrequire.NoError(t, err)
-		}
+// startAdminService starts an empty cluster.
+func startAdminService(t *testing.T) (service adminClient, opened *store.Store, damageInventory func()) {
+	_, etcdClient := storetest.StartServer(t, storetest.NewConfig(t))
+	opened = storetest.Open(t, etcdClient)
+	started, _ := archivetest.Start(t, archive.Config{Store: opened})
+	_, handler := hoptracev1connect.NewAdminServiceHandler(admin.NewService(started, nil, slog.New(slog.DiscardHandler)))
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return hoptracev1connect.NewAdminServiceClient(server.Client(), server.URL), opened, func() {
+		_, err := etcdClient.Put(t.Context(), layout.InventoryKey, "\xff")
+		testrequire.NoError(t, err)
 	}
-	service, damageInventory := startService()
-	command, path := &cobra.Command{}, filepath.Join(t.TempDir(), "saved")
+}
+
+func newSilentCommand(t *testing.T) *cobra.Command {
+	command := &cobra.Command{}
 	command.SetContext(t.Context())
 	command.SetOut(io.Discard)
+	return command
+}
+
+func TestBackupOfAnotherClusterReplacesNoFile(t *testing.T) {
+	t.Parallel()
+	lost, lostStore, _ := startAdminService(t)
+	replacement, _, _ := startAdminService(t)
+	command, path := newSilentCommand(t), filepath.Join(t.TempDir(), "saved")
+	// A file that is no backup, that of an empty cluster and that of the same cluster are replaced.
+	testrequire.NoError(t, os.WriteFile(path, nil, 0o600))
+	testrequire.NoError(t, saveBackup(command, replacement, []string{path}))
+	builder := table.NewBuilder()
+	testrequire.NoError(t, builder.AddEntries(&pb.InventoryEntries{Networks: []*pb.Network{{Id: "net-1", Tenant: "tenant-1"}}}))
+	buckets, counts, err := builder.Finish()
+	testrequire.NoError(t, err)
+	testrequire.NoError(t, lostStore.ImportInventory(t.Context(), buckets, counts, func(*store.Inventory) error { return nil }))
+	for range 2 {
+		testrequire.NoError(t, saveBackup(command, lost, []string{path}))
+	}
+	expected, err := os.ReadFile(path)
+	testrequire.NoError(t, err)
+
+	if err := saveBackup(command, replacement, []string{path}); err == nil || !strings.Contains(err.Error(), "another cluster") || !strings.Contains(err.Error(), path+".new-") {
+		t.Errorf("error = %v, expected the cause and the name of the new file", err)
+	}
+	if actual, err := os.ReadFile(path); err != nil || !bytes.Equal(actual, expected) {
+		t.Errorf("the earlier backup has %d bytes with error %v, expected its %d bytes unchanged", len(actual), err, len(expected))
+	}
+	testrequire.NoError(t, restoreBackup(command, replacement, []string{path}))
+	testrequire.NoError(t, saveBackup(command, replacement, []string{path}))
+}
+
+func TestIncompleteBackupReplacesNoFile(t *testing.T) {
+	t.Parallel()
+	service, _, damageInventory := startAdminService(t)
+	command, path := newSilentCommand(t), filepath.Join(t.TempDir(), "saved")
 	testrequire.NoError(t, saveBackup(command, service, []string{path}))
 	complete, err := os.ReadFile(path)
 	testrequire.NoError(t, err)
@@ -55,6 +95,6 @@ func TestIncompleteBackupReplacesNoFile(t *testing.T) {
 	if len(paths) != 2 {
 		t.Fatalf("incomplete backups = %v, expected 2", paths)
 	}
-	replacement, _ := startService()
+	replacement, _, _ := startAdminService(t)
 	testrequire.NoError(t, restoreBackup(command, replacement, paths[:1]))
 }
