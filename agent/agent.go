@@ -55,7 +55,7 @@ type Config struct {
 	ReportsDeliveriesFirst bool
 	// CountsPrefixes states that Drain waits for all unmarked packets while Agent.HasPrefixCounter is true, and that a CountRule
 	// makes the datapath call the hooks for all packets of its networks. A requested counter can then cover a flow from or to
-	// many addresses. Offload overrides it.
+	// many addresses. With Offload, it states that CountMatches covers Rule.FlowSelectors.
 	CountsPrefixes bool
 	// DefersHooks states that the datapath may call the hooks of a packet after it has forwarded that. A collector's release
 	// then waits for a Drain, so that it discards no record that is still to come.
@@ -170,7 +170,6 @@ func New(config Config) *Agent {
 	config.MaxProbesPerSecond = cmp.Or(config.MaxProbesPerSecond, DefaultMaxProbesPerSecond)
 	config.MaxFlowCounterCount = cmp.Or(config.MaxFlowCounterCount, DefaultMaxFlowCounterCount)
 	config.HooksAllPackets = config.HooksAllPackets && config.Offload == nil
-	config.CountsPrefixes = config.CountsPrefixes && config.Offload == nil
 	config.ReportsDeliveriesFirst = config.ReportsDeliveriesFirst && config.HooksAllPackets
 	config.Retention = cmp.Or(config.Retention, DefaultRetention)
 	a := &Agent{config: config, flushOffset: config.NewEpoch() * 0x9E3779B97F4A7C15 >> 8, traces: map[mark.Tag]*trace{}}

@@ -38,8 +38,6 @@ type counterQualifier struct {
 type counter struct {
 	counterQualifier
 	id uint32
-	// selectors are its flows. The rule has the network and the first tuple of each.
-	selectors []flow.Selector
 	// installation stays in ruleAbsent with Config.HooksAllPackets.
 	installation installation
 	isLive       bool
@@ -74,7 +72,7 @@ func (a *Agent) applyCounter(t *trace, request *pb.Counter) {
 
 func (a *Agent) startCounter(t *trace, c *counter) {
 	for index, tuple := range c.installation.rule.Flows {
-		c.entries = append(c.entries, a.counterTable.acquire(tuple.Network, c.selectors[index], c.counterQualifier))
+		c.entries = append(c.entries, a.counterTable.acquire(tuple.Network, c.installation.rule.FlowSelectors[index], c.counterQualifier))
 		if tuple.Network == AnyNetwork {
 			a.anyNetworkFlowCount.Add(1)
 		}
@@ -112,7 +110,8 @@ func (t *trace) findOrCreateCounter(request *pb.Counter, config *Config) *counte
 		}
 		tuple := selector.FirstTuple()
 		tuple.Network = message.GetNetwork()
-		c.selectors, c.installation.rule.Flows = append(c.selectors, selector), append(c.installation.rule.Flows, tuple)
+		rule := &c.installation.rule
+		rule.FlowSelectors, rule.Flows = append(rule.FlowSelectors, selector), append(rule.Flows, tuple)
 	}
 	t.counters = append(t.counters, c)
 	return c
@@ -127,7 +126,7 @@ func (a *Agent) HasPrefixCounter(tag mark.Tag) bool {
 	a.lock()
 	defer a.unlock()
 	t := a.traces[tag]
-	return t != nil && slices.ContainsFunc(t.counters, func(c *counter) bool { return slices.ContainsFunc(c.selectors, hasPrefix) })
+	return t != nil && slices.ContainsFunc(t.counters, func(c *counter) bool { return slices.ContainsFunc(c.installation.rule.FlowSelectors, hasPrefix) })
 }
 
 func (a *Agent) removeCounter(c *counter) {

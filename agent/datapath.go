@@ -62,6 +62,8 @@ type Rule struct {
 	Peer              string
 	Sent              bool
 	Flows             []flow.Tuple
+	// FlowSelectors has the selector of each of Flows, which is its first tuple. They differ only with Config.CountsPrefixes.
+	FlowSelectors []flow.Selector
 	// EchoIdentifier, unless it is 0, is the only Packet.EchoIdentifier that matches.
 	EchoIdentifier uint16
 	// FollowsDeliveries is set, only with Config.ReportsDeliveriesFirst, on a SampleRule that may mark any packet at Port.

@@ -119,7 +119,7 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 		return err
 	}
 	d.registerMetrics(process.Registry)
-	return process.Serve(ctx, agent.Config{Datapath: d, Offload: d, DefersHooks: true, Clock: d.clock, DatapathUptime: d.clock.Now()}, func(ctx context.Context, tracer *agent.Agent) error {
+	return process.Serve(ctx, agent.Config{Datapath: d, Offload: d, DefersHooks: true, CountsPrefixes: true, Clock: d.clock, DatapathUptime: d.clock.Now()}, func(ctx context.Context, tracer *agent.Agent) error {
 		d.tracer = tracer
 		return d.runDatapath(ctx)
 	})

@@ -194,7 +194,8 @@ func (d *datapath) findCause(ctx context.Context, v *visit, held *heldDrop) *age
 		// One of the drops may only be that of a packet for ovn-controller.
 		return nil
 	case name == netfilterReason && d.nftables != nil && !v.usesTCIndex:
-		if denial := d.nftables.TakeDenial(ctx, held.SocketMark, time.Now().Add(v.packet.Time-d.clock.Now())); denial != nil {
+		arrivalTime := time.Now().Add(v.packet.Time - d.clock.Now())
+		if denial := d.nftables.TakeDenial(ctx, held.SocketMark, arrivalTime); denial != nil || d.nftables.MayLackVerdict(arrivalTime) {
 			return denial
 		}
 	case d.isOVNDrop(*held):

@@ -207,3 +207,19 @@ func TestMarkFromAnAddressThatIsNoPeerIsNotPassedOn(t *testing.T) {
 		t.Errorf("the records are %v and HasGap is %t, expected a gap and at most the arrival", observed.Events, observed.HasGap)
 	}
 }
+
+func TestDenialIsAGapIfItsVerdictWasLost(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	// Each rule that matches sends a message.
+	requireSuccess(t, f.host.ApplyRules(strings.Repeat("insert rule inet lab acl counter\n", 200)))
+	observed := conformance.Observe(t, f, 2, func() {
+		requireSuccess(t, f.Agent.Pause())
+		f.requireForwarded(t, 500)
+		requireSuccess(t, f.SendFromTunnel(mark.Mark{Tag: 2, HopIndex: 1}.Append(nil), conformance.Denied.BuildFrame(0)))
+		f.requireForwarded(t, 1)
+		requireSuccess(t, f.Agent.SendSignal(syscall.SIGCONT))
+	})
+	requireRecords(t, observed, "gap")
+	requireRecords(t, f.observeFrames(t, 3, conformance.SilentDrop.BuildFrame(0)), "")
+}

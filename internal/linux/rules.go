@@ -94,7 +94,7 @@ func (d *datapath) installCounter(rule agent.Rule, done func(error)) {
 		done(fmt.Errorf("the switch knows no tunnel address of %q", rule.Peer))
 		return
 	}
-	added, err := d.hooks.AddTunnelCounter(addresses, rule.Sent, rule.Flows)
+	added, err := d.hooks.AddTunnelCounter(addresses, rule.Sent, rule.Flows, rule.FlowSelectors)
 	if err != nil {
 		done(err)
 		return

@@ -10,4 +10,4 @@
 
 **Tests.** The reproducer `marking/dead-link-of-many-clients-not-named`, and `TestCounterCoversAPrefixOnlyIfTheDatapathSupportsIt`.
 
-**Still open.** The Linux agent finds its counters, and filters packets before that, by a hash of the exact addresses. No change of its programs was attempted. `TestLinuxAgentCountsPrefixes` is expected to fail.
+**The Linux agent** followed later. Its programs found counters by a hash of the exact addresses. They now also look a tunnel packet up under each of at most 16 masks in use, and a network with such a counter skips the prefilter. `TestLinuxAgentCountsPrefixes` checks the counts. An agent of 0.2.0 has no such counter.

@@ -61,7 +61,7 @@ func BenchmarkClassifiers(b *testing.B) {
 	measure("traced-flow-port", portIngress, frame)
 	measure("other-network-underlay", underlayIngress, tunnelFrame)
 	tuple.Network = 7
-	if _, err := h.AddTunnelCounter([]netip.Addr{tuple.Source}, false, []flow.Tuple{tuple}); err != nil {
+	if _, err := h.AddTunnelCounter([]netip.Addr{tuple.Source}, false, []flow.Tuple{tuple}, nil); err != nil {
 		b.Fatal(err)
 	}
 	measure("traced-flow-underlay", underlayIngress, tunnelFrame)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -62,8 +63,10 @@ func (h *Hooks) DeleteFlowCounters(isUnused func(id uint64) bool) error {
 
 // tunnelCounterTable has the number of TunnelCounters that share each entry of the kernel's table.
 type tunnelCounterTable struct {
-	mutex      sync.Mutex // Guards userCounts, and writes to that table.
+	mutex      sync.Mutex // Guards the fields below, and writes to that table and to globals.PrefixMasks.
 	userCounts map[Point]int
+	// maskUserCounts has the users of each of globals.PrefixMasks.
+	maskUserCounts [maxShapeCount]int
 }
 
 // TunnelCounter counts the packets of some flows on the tunnels to a peer, or those without a valid mark from it.
@@ -72,39 +75,82 @@ type TunnelCounter struct {
 	points []Point
 }
 
-// AddTunnelCounter starts to count. addresses are those of the peer. A port of 0 in flows matches any port.
-func (h *Hooks) AddTunnelCounter(addresses []netip.Addr, isSent bool, flows []flow.Tuple) (*TunnelCounter, error) {
+// AddTunnelCounter starts to count. addresses are those of the peer. flows has the network and the first tuple of each of
+// selectors, or with nil selectors its only addresses. A port of 0 matches any port.
+func (h *Hooks) AddTunnelCounter(addresses []netip.Addr, isSent bool, flows []flow.Tuple, selectors []flow.Selector) (*TunnelCounter, error) {
 	c := &TunnelCounter{hooks: h}
 	for _, address := range addresses {
-		for _, tuple := range flows {
+		for index, tuple := range flows {
 			point := Point{Tuple: makeTuple(tuple), Peer: address.As16(), Network: tuple.Network}
 			if isSent {
 				point.IsLeaving = 1
 			}
-			if err := c.addPoint(point); err != nil {
-				return nil, errors.Join(fmt.Errorf("add to the table of %d counters: %w", maxTunnelCounterCount, err), c.Close())
+			var mask *Tuple
+			if selectors != nil && (!selectors[index].Source.IsSingleIP() || !selectors[index].Destination.IsSingleIP()) {
+				mask = new(makeMask(selectors[index]))
+			}
+			if err := c.addPoint(point, mask); err != nil {
+				return nil, errors.Join(err, c.Close())
 			}
 		}
 	}
 	return c, nil
 }
 
-func (c *TunnelCounter) addPoint(point Point) error {
+// findMaskLocked returns the index of mask in globals.PrefixMasks, where it takes an unused element if necessary.
+func (h *Hooks) findMaskLocked(mask Tuple) (int, error) {
+	masks, userCounts := &h.tables.shared.PrefixMasks, h.tunnelCounters.maskUserCounts[:]
+	index := slices.Index(masks[:], mask)
+	if index < 0 {
+		if index = slices.Index(userCounts, 0); index < 0 {
+			return 0, fmt.Errorf("the counters have %d combinations of prefix lengths and wildcard ports, which is the limit", maxShapeCount)
+		}
+		masks[index] = mask
+	}
+	return index, nil
+}
+
+// addUseLocked adds change to the users of point, and tells the programs.
+func (h *Hooks) addUseLocked(point Point, change int) {
+	t, shared, hashed := &h.tunnelCounters, h.tables.shared, &point.Tuple
+	if t.userCounts[point] += change; t.userCounts[point] == 0 {
+		delete(t.userCounts, point)
+	}
+	if point.MaskNumber != 0 {
+		t.maskUserCounts[point.MaskNumber-1] += change
+		maskCount := len(t.maskUserCounts)
+		for maskCount > 0 && t.maskUserCounts[maskCount-1] == 0 {
+			maskCount--
+		}
+		atomic.StoreUint64(&shared.PrefixMaskCount, uint64(maskCount))
+		hashed = &Tuple{}
+	}
+	shared.addUse(point.getScope(), hashed, change)
+	atomic.StoreUint64(&shared.TunnelCounterCount, uint64(len(t.userCounts)))
+}
+
+// addPoint counts at point, under mask unless that is nil.
+func (c *TunnelCounter) addPoint(point Point, mask *Tuple) error {
 	t, tables := &c.hooks.tunnelCounters, &c.hooks.tables
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.userCounts == nil {
 		t.userCounts = map[Point]int{}
 	}
-	if t.userCounts[point] == 0 {
-		if err := tables.tunnelCounters.Update(&point, uint64(0), ebpf.UpdateNoExist); err != nil {
+	if mask != nil {
+		index, err := c.hooks.findMaskLocked(*mask)
+		if err != nil {
 			return err
 		}
+		point.MaskNumber = uint32(index + 1)
 	}
-	t.userCounts[point]++
-	tables.shared.addUse(point.getScope(), &point.Tuple, 1)
+	if t.userCounts[point] == 0 {
+		if err := tables.tunnelCounters.Update(&point, uint64(0), ebpf.UpdateNoExist); err != nil {
+			return fmt.Errorf("add to the table of %d counters: %w", maxTunnelCounterCount, err)
+		}
+	}
+	c.hooks.addUseLocked(point, 1)
 	c.points = append(c.points, point)
-	atomic.StoreUint64(&tables.shared.TunnelCounterCount, uint64(len(t.userCounts)))
 	return nil
 }
 
@@ -124,12 +170,9 @@ func (c *TunnelCounter) Close() (err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, point := range c.points {
-		tables.shared.addUse(point.getScope(), &point.Tuple, -1)
-		if t.userCounts[point]--; t.userCounts[point] == 0 {
-			delete(t.userCounts, point)
+		if c.hooks.addUseLocked(point, -1); t.userCounts[point] == 0 {
 			err = errors.Join(err, tables.tunnelCounters.Delete(&point))
 		}
 	}
-	atomic.StoreUint64(&tables.shared.TunnelCounterCount, uint64(len(t.userCounts)))
 	return err
 }

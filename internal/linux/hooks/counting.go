@@ -84,8 +84,16 @@ func (a assembler) countMarkedSend(event bpf.Memory) {
 	})
 }
 
-// countOnTunnel adds the packet to the counters that collectors have requested: those of its tuple, and of its tuple
-// without either port or both.
+// setMaskedTuple sets the Tuple of key to that of event under mask.
+func (a assembler) setMaskedTuple(key, event, mask bpf.Memory) {
+	maskWords, tupleWords := mask.ListWords(), event.Field("Tuple").ListWords()
+	for index, word := range key.Field("Tuple").ListWords() {
+		a.Set(word, tupleWords[index].And(maskWords[index]))
+	}
+}
+
+// countOnTunnel adds the packet to the counters that collectors have requested: those of its tuple, of its tuple without
+// either port or both, and of its prefixes.
 func (a assembler) countOnTunnel(event bpf.Memory) {
 	a.If(a.getGlobal("TunnelCounterCount").IsNot(0), func() {
 		for _, omittedFields := range [][]string{nil, {"SourcePort"}, {"DestinationPort"}, {"SourcePort", "DestinationPort"}} {
@@ -101,5 +109,16 @@ func (a assembler) countOnTunnel(event bpf.Memory) {
 				a.AddAtomically(bpf.Lookup[uint64](a.Builder, a.tables.tunnelCounters, key, end), event.Field("SegmentCount"))
 			})
 		}
+		a.Repeat(maxShapeCount, func(maskIndex bpf.Value, end bpf.Label) {
+			a.JumpIf(end, bpf.Not(maskIndex.IsBelow(a.getGlobal("PrefixMaskCount"))))
+			a.Block(func(next bpf.Label) {
+				key := bpf.Declare[Point](a.Builder)
+				a.Copy(key, event.Field("Point"))
+				a.Copy(key.Field("Tuple"), a.getGlobal("PrefixMasks").Element(maskIndex))
+				a.setMaskedTuple(key, event, key.Field("Tuple"))
+				a.Set(key.Field("MaskNumber"), maskIndex.Plus(1))
+				a.AddAtomically(bpf.Lookup[uint64](a.Builder, a.tables.tunnelCounters, key, next), event.Field("SegmentCount"))
+			})
+		})
 	})
 }

@@ -57,7 +57,9 @@ type Point struct {
 	Peer      Address
 	Network   uint32
 	PortIndex uint32
-	IsLeaving uint64
+	IsLeaving uint32
+	// MaskNumber is set only for a requested counter of a prefix, whose Tuple has globals.PrefixMasks[MaskNumber-1] applied.
+	MaskNumber uint32
 }
 
 // Headers is what the programs read of an IP packet besides its tuple.
@@ -185,11 +187,14 @@ type globals struct {
 	LostEventCount                                     uint64
 	// TCIndexMask has all bits set while skb->tc_index stands for skb->mark, and is 0 otherwise. Slots 1 to SlotCount are in use.
 	TCIndexMask, SlotCount uint64
-	_                      [2]uint64
+	// The requested counters use none of PrefixMasks from PrefixMaskCount on.
+	PrefixMaskCount uint64
+	_               uint64
 	// These change with each marked packet, so they have a cache line of their own.
 	VisitCount, LastCounterID uint64
 	_                         [6]uint64
 	ChecksumTable             [256]uint32
+	PrefixMasks               [maxShapeCount]Tuple
 	// ScopeUseCounts has the samplers and counters of each interface index or network, modulo its length, and
 	// FlowUseCounts has them by the hash of their flow. See prefilter.go.
 	ScopeUseCounts [1 << 14]uint32

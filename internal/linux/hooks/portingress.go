@@ -83,10 +83,7 @@ func (a assembler) listMatches(event bpf.Memory, none bpf.Label) bpf.Memory {
 		a.Block(func(next bpf.Label) {
 			key := bpf.Declare[bucketKey](a.Builder)
 			a.Copy(key.Field("Mask"), shapes.Field("Masks").Element(shapeIndex))
-			maskWords, tupleWords := key.Field("Mask").ListWords(), event.Field("Tuple").ListWords()
-			for index, word := range key.Field("Tuple").ListWords() {
-				a.Set(word, tupleWords[index].And(maskWords[index]))
-			}
+			a.setMaskedTuple(key, event, key.Field("Mask"))
 			a.Set(key.Field("PortIndex"), event.Field("PortIndex"))
 			found := bpf.Lookup[bucket](a.Builder, a.tables.buckets, key, next)
 			a.Copy(bpf.As[[maxBucketCount]uint32](matches.Field("SamplerIndexes").Element(count), 0), found.Field("SamplerIndexes"))

@@ -56,7 +56,7 @@ func TestPrefilterSkipsNoMatchingPacket(t *testing.T) {
 		}
 		tuple.Network = rapid.Uint32Range(1, 1<<24-1).Draw(t, "network")
 		sampler, samplerError := h.AddSampler(loopbackIndex, selector, SamplerFilter{}, 1)
-		counter, counterError := h.AddTunnelCounter([]netip.Addr{exampleTuple.Source}, false, []flow.Tuple{tuple})
+		counter, counterError := h.AddTunnelCounter([]netip.Addr{exampleTuple.Source}, false, []flow.Tuple{tuple}, nil)
 		_, portError := h.programs[Port][bpf.Ingress].Run(&ebpf.RunOptions{Data: frame})
 		_, underlayError := h.programs[Underlay][bpf.Ingress].Run(&ebpf.RunOptions{Data: buildTunnelFrame(tuple.Network, frame)})
 		if err := errors.Join(samplerError, counterError, portError, underlayError); err != nil {

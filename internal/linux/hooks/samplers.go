@@ -46,18 +46,20 @@ func makeAddressMask(prefix netip.Prefix) Address {
 	return Address(net.CIDRMask(bitCount-prefix.Addr().BitLen()+prefix.Bits(), bitCount))
 }
 
-func makeBucketKey(portIndex int, selector flow.Selector) bucketKey {
-	key := bucketKey{
-		PortIndex: uint64(portIndex), Tuple: makeTuple(selector.FirstTuple()),
-		Mask: Tuple{Source: makeAddressMask(selector.Source), Destination: makeAddressMask(selector.Destination), Protocol: math.MaxUint8, Version: math.MaxUint8},
-	}
+// makeMask returns the bits of a packet's Tuple that selector compares.
+func makeMask(selector flow.Selector) Tuple {
+	mask := Tuple{Source: makeAddressMask(selector.Source), Destination: makeAddressMask(selector.Destination), Protocol: math.MaxUint8, Version: math.MaxUint8}
 	if selector.SourcePort != 0 {
-		key.Mask.SourcePort = math.MaxUint16
+		mask.SourcePort = math.MaxUint16
 	}
 	if selector.DestinationPort != 0 {
-		key.Mask.DestinationPort = math.MaxUint16
+		mask.DestinationPort = math.MaxUint16
 	}
-	return key
+	return mask
+}
+
+func makeBucketKey(portIndex int, selector flow.Selector) bucketKey {
+	return bucketKey{PortIndex: uint64(portIndex), Tuple: makeTuple(selector.FirstTuple()), Mask: makeMask(selector)}
 }
 
 // SamplerFilter is what a packet must match besides the selector of a sampler. Its fields are those of agent.Rule.

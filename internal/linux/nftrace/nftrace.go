@@ -76,8 +76,9 @@ type Monitor struct {
 	// each table.
 	version          uint64
 	deletionVersions map[tableName]uint64
-	// lossVersion is its value after messages were last lost.
+	// lossVersion is its value after messages were last lost, which was noticed at lossTime.
 	lossVersion uint64
+	lossTime    time.Time
 	// areTablesChecked is cleared when the ruleset changes.
 	areTablesChecked atomic.Bool
 	// descriptions is valid until the next deletion.
@@ -153,7 +154,7 @@ func (m *Monitor) ReadVerdicts() error {
 			// older one with the same skb->mark.
 			if hasLostMessages {
 				m.version++
-				m.lossVersion = m.version
+				m.lossVersion, m.lossTime = m.version, time.Now()
 				clear(m.packets)
 				clear(m.descriptions)
 				m.areTablesChecked.Store(false)
@@ -268,6 +269,9 @@ func iterateAttributes(data []byte) iter.Seq2[uint16, []byte] {
 		}
 	}
 }
+
+// MayLackVerdict reports whether the verdict of a packet that arrived at arrivalTime may have been lost.
+func (m *Monitor) MayLackVerdict(arrivalTime time.Time) bool { return arrivalTime.Before(m.lossTime) }
 
 // TakeDenial returns the denial of one copy of the packet whose masked skb->mark is socketMark, or nil if no verdict has been
 // read since its arrivalTime. Its rule is unknown if that may have been deleted, or if several rules dropped copies.
