@@ -53,6 +53,7 @@ func (s *summarizer) addBalances() {
 		s.numberRoutes(deliveries)
 		s.compareCounters(deliveries, pb.CountScope_path_scope)
 	}
+	s.addWildcardBalances()
 	// Later fragments are not counted, and a mark without its first hop's count delimits nothing.
 	hasFragments := slices.ContainsFunc(s.log.events, func(event *pb.Event) bool { return event.GetFragmentLength() != 0 })
 	for _, balance := range s.evidence.GetBalances() {
@@ -95,7 +96,7 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 		}
 		anchoredCount := subtractCounts(last.from.flowCount, first.from.flowCount) + 1
 		// Every packet that reordering moved across the first or the last anchor changes the deficit by one.
-		allowance := 2*run.noise + s.countOvertaken(run)
+		allowance := 2*run.noise + s.estimateOvertaken(run)
 		deficit := min(run.deficit, anchoredCount-run.anchorCount)
 		if (deficit-2*run.noise)*run.anchorCount >= maxDoubtedMarkCount*anchoredCount {
 			allowance = 2 * run.noise
@@ -113,6 +114,7 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 			// They may have overtaken the last anchor.
 			balance.RecentCount += uint64(tailMissingCount)
 		}
+		balance.UnaccountedCount += uint64(max(0, end.maskedCount-2*run.noise))
 		if end.overdueCount > 2*run.noise {
 			balance.OverdueCount, balance.DueTime = balance.OverdueCount+uint64(end.overdueCount-2*run.noise), max(balance.DueTime, end.dueTime)
 		}
@@ -127,6 +129,9 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 				balance.AnchoredCount += uint64(anchoredCount)
 				balance.AnchoredUncertainCount += uint64(anchoredUncertainCount)
 			}
+			if index > 0 {
+				s.addRerouteDeficit(balance, &runs[index-1], run)
+			}
 			s.addCountChanges(run, anchoredMissingCount, end.enteredCount, tailMissingCount)
 			s.addSpanBalances(run, anchoredMissingCount-recentCount)
 		} else {
@@ -136,6 +141,26 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 			}
 			sums.isPartial = sums.isPartial || balance.GetIsPartial()
 		}
+	}
+}
+
+// addRerouteDeficit adds the packets that went missing between two runs of a path with the same counters. Those that
+// marks on one route overtook on the other are in neither run, so the two are compared as a whole.
+func (s *summarizer) addRerouteDeficit(balance *pb.CountBalance, earlier, later *anchoredRun) {
+	first, last, before, after := earlier.passages[0], later.getLastAnchor(), earlier.getLastAnchor(), later.passages[0]
+	if first.to.counterNumber != last.to.counterNumber {
+		return
+	}
+	delay, betweenCount := s.measureLongestDelay(earlier)+s.measureLongestDelay(later), subtractCounts(after.from.flowCount, before.from.flowCount)-1
+	missingCount := min(betweenCount, computeDeficit(first, last)-max(0, earlier.deficit)-max(0, later.deficit)-2*(earlier.noise+later.noise)-
+		estimateCountWithin(delay, subtractCounts(last.from.flowCount, first.from.flowCount), last.from.time-first.from.time))
+	if missingCount <= 0 {
+		return
+	}
+	balance.EnteredCount, balance.MissingCount = balance.EnteredCount+uint64(betweenCount), balance.MissingCount+uint64(missingCount)
+	s.countChanges = append(s.countChanges, countChange{packetID: after.packetID, enteredCount: betweenCount, missingCount: missingCount})
+	if timeout := s.evidence.GetTransitBound() + delay; last.from.time-after.from.time < timeout || s.mayHoldPackets(later, pb.CountScope_path_scope, delay+maxOrderedDelay) {
+		balance.RecentCount += uint64(missingCount)
 	}
 }
 

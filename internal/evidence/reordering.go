@@ -25,22 +25,12 @@ func (s *summarizer) countOvertaken(run *anchoredRun) int64 {
 	}
 	anchors := s.listAnchors(run)
 	first, last := anchors[0], anchors[len(anchors)-1]
-	minDelay, maxDelay := fact.DistantFuture, int64(0)
-	for _, anchor := range anchors {
-		delay := s.measureDelay(anchor)
-		minDelay, maxDelay = min(minDelay, delay), max(maxDelay, delay)
-	}
-	// Other packets need not have waited with a first anchor that was much slower than the fastest.
-	isFirstLate := s.measureDelay(first)-minDelay > maxOrderedDelay
-	if len(anchors) < minOrderedAnchorCount || run.showsReordering() {
-		// So few anchors may all have been delayed, and other packets by more.
-		minDelay, maxDelay = 0, 2*maxDelay
-	}
+	firstExposure, lastExposure, isFirstLate := s.measureExposures(run, anchors)
 	startIndex, endIndex := 0, len(anchors)-1
-	for exposure := s.measureDelay(first) - minDelay; exposure > maxPromptDelay && startIndex < endIndex && anchors[startIndex].from.time < first.from.time+exposure; {
+	for firstExposure > maxPromptDelay && startIndex < endIndex && anchors[startIndex].from.time < first.from.time+firstExposure {
 		startIndex++
 	}
-	for exposure := maxDelay - s.measureDelay(last); exposure > maxPromptDelay && startIndex < endIndex && anchors[endIndex].from.time > last.from.time-exposure; {
+	for lastExposure > maxPromptDelay && startIndex < endIndex && anchors[endIndex].from.time > last.from.time-lastExposure {
 		endIndex--
 	}
 	if !run.showsReordering() {
@@ -51,6 +41,53 @@ func (s *summarizer) countOvertaken(run *anchoredRun) int64 {
 		return run.deficit - computeDeficit(anchors[min(startIndex, endIndex)], anchors[endIndex])
 	}
 	return subtractCounts(anchors[startIndex].from.flowCount, first.from.flowCount) + subtractCounts(last.from.flowCount, anchors[endIndex].from.flowCount)
+}
+
+// measureExposures returns for how long after the first of anchors, and before the last, a packet may have been sent and
+// changed places with it. isFirstLate is set if the first was so much slower than the fastest that other packets need not have waited with it.
+func (s *summarizer) measureExposures(run *anchoredRun, anchors []passage) (firstExposure, lastExposure int64, isFirstLate bool) {
+	minDelay, maxDelay := fact.DistantFuture, int64(0)
+	for _, anchor := range anchors {
+		delay := s.measureDelay(anchor)
+		minDelay, maxDelay = min(minDelay, delay), max(maxDelay, delay)
+	}
+	isFirstLate = s.measureDelay(anchors[0])-minDelay > maxOrderedDelay
+	if len(anchors) < minOrderedAnchorCount || run.showsReordering() {
+		// So few anchors may all have been delayed, and other packets by more.
+		minDelay, maxDelay = 0, 2*maxDelay
+	}
+	return s.measureDelay(anchors[0]) - minDelay, maxDelay - s.measureDelay(anchors[len(anchors)-1]), isFirstLate
+}
+
+// estimateOvertaken is countOvertaken for a flow that sent at up to twice its rate near the two anchors, and in no larger
+// bursts than the other anchors show. A deficit beyond it is not proven lost, but is no sign of health either.
+func (s *summarizer) estimateOvertaken(run *anchoredRun) int64 {
+	maxCount := s.countOvertaken(run)
+	if maxCount <= 0 {
+		return maxCount
+	}
+	anchors := s.listAnchors(run)
+	firstExposure, lastExposure, _ := s.measureExposures(run, anchors)
+	first, last := anchors[0], anchors[len(anchors)-1]
+	estimate := 2 * run.noise
+	for _, anchor := range anchors[1:] {
+		if duration := anchor.from.time - first.from.time; duration >= firstExposure || anchor == last {
+			estimate += estimateCountWithin(firstExposure, subtractCounts(anchor.from.flowCount, first.from.flowCount), duration)
+			break
+		}
+	}
+	for _, anchor := range slices.Backward(anchors[:len(anchors)-1]) {
+		if duration := last.from.time - anchor.from.time; duration >= lastExposure || anchor == first {
+			estimate += estimateCountWithin(lastExposure, subtractCounts(last.from.flowCount, anchor.from.flowCount), duration)
+			break
+		}
+	}
+	return min(maxCount, estimate)
+}
+
+// estimateCountWithin bounds the packets in a period of the length window, for a flow that sent packetCount in duration. The flow may have doubled its rate.
+func estimateCountWithin(window, packetCount, duration int64) int64 {
+	return fact.MinCountedLoss + 2*packetCount*window/max(1, duration)
 }
 
 // listAnchors returns a list that is valid until the next call.

@@ -22,6 +22,8 @@ type tail struct {
 	enteredCount, missingCount int64
 	// overdueCount and dueTime are those of a pb.CountBalance.
 	overdueCount, dueTime int64
+	// maskedCount packets were overdue until packets from after the end of marking arrived, so they are lost or late.
+	maskedCount int64
 	// uncertainCount bounds the packets whose loss would not show.
 	uncertainCount int64
 }
@@ -46,20 +48,31 @@ func (s *summarizer) measureTail(run *anchoredRun) tail {
 		return tail{}
 	}
 	if isClosed && fromClock.Earliest(sent.time) > closeTime+maxReadingDelay {
-		return tail{uncertainCount: sentCount * tailDuration / max(tailDuration, sent.time-anchor.from.time)}
+		// The sampler has counted its packets from the last mark until it closed. Those of a wildcard may be of other connections.
+		matches := s.findSampler(anchor.packetID).GetTailMatches()
+		if matches == nil || (sentCount > int64(matches.GetMatchedCount()) && proof.HasWildcard(s.evidence.Origins[0].GetSelector())) {
+			return tail{uncertainCount: sentCount * tailDuration / max(tailDuration, sent.time-anchor.from.time)}
+		}
+		if sentCount = min(sentCount, int64(matches.GetMatchedCount())); sentCount == 0 {
+			return tail{}
+		}
 	}
 	end := tail{overdueCount: sentCount, dueTime: fromClock.Latest(sent.readTime) + s.evidence.GetTransitBound() + s.measureLongestDelay(run)}
 	receiveTime, finalTime := toClock.Earliest(anchor.to.time), end.dueTime+int64(proof.LateArrivalMargin)
+	var dueCount int64
 	for _, received := range downstream {
 		receivedCount := max(0, subtractCounts(received.count, anchor.to.flowCount))
+		if receivedCount > sentCount {
+			end.maskedCount = dueCount
+		}
 		end.overdueCount, receiveTime = max(0, sentCount-receivedCount), max(receiveTime, toClock.Earliest(received.time))
 		// Packets that were sent between the two readings take the places of lost ones. The flow may have doubled its rate.
 		laterCount := 2 * sentCount * max(0, toClock.Latest(received.readTime)-fromClock.Earliest(sent.time)) / max(1, sent.time-anchor.from.time)
 		end.uncertainCount = min(sentCount, max(laterCount, receivedCount-sentCount)+fact.MinCountedLoss)
 		if isClosed && receiveTime >= finalTime {
 			end.missingCount, end.overdueCount = end.overdueCount, 0
-		} else if isClosed && receiveTime >= end.dueTime {
-			end.dueTime = finalTime
+		} else if isClosed && (receiveTime >= end.dueTime || dueCount > 0) {
+			end.dueTime, dueCount = finalTime, end.overdueCount
 		}
 		if isClosed && end.overdueCount == 0 {
 			break
@@ -83,8 +96,7 @@ func (s *summarizer) measureTail(run *anchoredRun) tail {
 func (s *summarizer) mayHaveOvertakenLast(run *anchoredRun, packetCount int64) bool {
 	first, last := run.passages[0], run.getLastAnchor()
 	delay := s.measureDelay(last)
-	// The flow may have doubled its rate.
-	maxCount := fact.MinCountedLoss + 2*subtractCounts(last.from.flowCount, first.from.flowCount)*delay/max(1, last.from.time-first.from.time)
+	maxCount := estimateCountWithin(delay, subtractCounts(last.from.flowCount, first.from.flowCount), last.from.time-first.from.time)
 	return delay > maxOrderedDelay || (delay > maxEvidentDelay && packetCount <= maxCount)
 }
 
@@ -102,13 +114,17 @@ func (s *summarizer) measureLongestDelay(run *anchoredRun) (longest int64) {
 // findCloseTime returns the earliest time, on the collector's clock, at which the sampler of packetID may have closed,
 // and how long that was after the mark.
 func (s *summarizer) findCloseTime(packetID int) (closeTime, sinceMark int64, isClosed bool) {
-	first := s.packets[packetID][0]
-	epoch := s.log.epochs[first.epochIndex]
-	sampler := fact.FindSampler(epoch.Watermark().GetSamplers(), int(fact.FindGrant(s.evidence.GetGrants(), packetID).GetOriginIndex()))
+	first, sampler := &s.packets[packetID][0], s.findSampler(packetID)
 	if sampler == nil || sampler.CloseTime == nil {
 		return 0, 0, false
 	}
-	return epoch.clock.Earliest(sampler.GetCloseTime()), sampler.GetCloseTime() - first.time, true
+	return s.getClock(first).Earliest(sampler.GetCloseTime()), sampler.GetCloseTime() - first.time, true
+}
+
+// findSampler returns the latest status of the sampler of packetID, or nil.
+func (s *summarizer) findSampler(packetID int) *pb.SamplerStatus {
+	watermark := s.log.epochs[s.packets[packetID][0].epochIndex].Watermark()
+	return fact.FindSampler(watermark.GetSamplers(), int(fact.FindGrant(s.evidence.GetGrants(), packetID).GetOriginIndex()))
 }
 
 // attributeTail returns how many of the deficit packets of end, which follows anchor, are lost. After the last mark a hop

@@ -27,6 +27,8 @@ type countSums struct {
 	// These are those of the paths. isComplete is set if there is one, and none is partial.
 	enteredCount, missingCount, overdueCount, uncertainCount, recentCount, tailCount uint64
 	isPartial, isComplete                                                            bool
+	// isInterrupted is set if an end of a path has restarted, so that only the hops and links count the packets after the last mark.
+	isInterrupted bool
 	// These are those of the hops and links.
 	unaccountedCount, localOverdueCount uint64
 	// awaited is a path with overdue packets. The others are the hops or links with the most of one count.
@@ -46,6 +48,7 @@ func (s *Set) sumCounts(direction pb.Direction) (sums countSums) {
 			sums.enteredCount, sums.missingCount = sums.enteredCount+balance.GetEnteredCount(), sums.missingCount+balance.GetMissingCount()
 			sums.recentCount, sums.uncertainCount = sums.recentCount+balance.GetRecentCount(), sums.uncertainCount+balance.GetUncertainCount()
 			sums.tailCount, sums.isPartial = sums.tailCount+balance.GetUnaccountedCount(), sums.isPartial || balance.GetIsPartial()
+			sums.isInterrupted = sums.isInterrupted || s.Epochs[balance.GetFromEpochIndex()].HasEnded() || s.Epochs[balance.GetToEpochIndex()].HasEnded()
 			if sums.isComplete = !sums.isPartial; overdueCount > 0 {
 				sums.overdueCount, sums.awaited = sums.overdueCount+overdueCount, balance
 			}
@@ -75,7 +78,7 @@ func (s *Set) CheckNoCountedLoss(direction pb.Direction) Result {
 	if isOnLink := cause.PeerID != ""; (s.UsesFormat4Rules() && isOnLink) || (sums.isPartial && (!s.UsesFormat4Rules() || missingCount > 0)) {
 		missingCount = max(missingCount, locatedCount)
 	}
-	if s.UsesFormat4Rules() && (!sums.isComplete || sums.mostUnaccounted.GetScope() == pb.CountScope_link_scope) {
+	if s.UsesFormat4Rules() && (!sums.isComplete || sums.isInterrupted || sums.mostUnaccounted.GetScope() == pb.CountScope_link_scope) {
 		unaccountedCount = sums.unaccountedCount
 	}
 	lostCount := max(sums.missingCount-min(sums.missingCount, sums.recentCount), min(missingCount, locatedCount))
@@ -87,7 +90,7 @@ func (s *Set) CheckNoCountedLoss(direction pb.Direction) Result {
 	case isLoss(missingCount):
 		return failUnaccounted(nil, "%d of its flow's packets were lost or late when it ended%s", missingCount, s.describePosition(sums.mostMissing))
 	case isLoss(missingCount+unaccountedCount) && sums.mostUnaccounted.GetScope() == pb.CountScope_link_scope:
-		return failUnaccounted(nil, "%d of its flow's packets were lost or late when it ended, or went to a standby%s",
+		return failUnaccounted(nil, "%d of its flow's packets were lost or late, or went to a standby%s",
 			missingCount+unaccountedCount, s.describePosition(sums.mostUnaccounted))
 	case isLoss(missingCount + unaccountedCount):
 		return failUnaccounted(s.Epochs[sums.mostUnaccounted.GetFromEpochIndex()].Hop,
@@ -95,7 +98,7 @@ func (s *Set) CheckNoCountedLoss(direction pb.Direction) Result {
 	case !s.UsesFormat4Rules():
 	case isLoss(locatedCount):
 		return failUnaccounted(s.GetHop(cause.SwitchID), "it dropped or rerouted unmarked packets (%d)", locatedCount)
-	case isLoss(sums.localOverdueCount) && (sums.enteredCount == 0 || isLoss(sums.tailCount)):
+	case isLoss(sums.localOverdueCount) && (sums.enteredCount == 0 || sums.isInterrupted || isLoss(sums.tailCount)):
 		return s.awaitLocalReading(sums.mostOverdue)
 	case isLoss(missingCount + sums.tailCount):
 		return failUnaccounted(nil, "%d of its flow's packets were lost or late when it ended, or took another route", missingCount+sums.tailCount)

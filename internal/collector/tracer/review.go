@@ -214,14 +214,22 @@ func (t *Tracer) analyze(summary *proof.Prover) {
 	r.linkFailureTime, r.hasLinkFailure = findLinkFailure(analysis)
 	t.awaitSilentLinks(analysis)
 	t.awaitUncountedLinks(analysis)
+	// The path's counts omit the connections of a wildcard that have no mark, and those of its links and hops do not.
+	var pathCount, sectionCount uint64
 	for _, balance := range summary.Evidence.GetBalances() {
-		if balance.GetScope() == pb.CountScope_path_scope {
-			missingCount += balance.GetMissingCount() + balance.GetOverdueCount()
-			if balance.GetMissingCount() >= minRiseCount {
-				t.loss.hasCountedLoss[balance.GetDirection()] = true
-			}
+		count := balance.GetMissingCount()
+		switch {
+		case balance.GetScope() == pb.CountScope_path_scope:
+			pathCount += count + balance.GetOverdueCount()
+		case balance.GetScope() != pb.CountScope_span_scope && proof.HasWildcard(t.origins[0].GetSelector()):
+			count += balance.GetUnaccountedCount()
+			sectionCount += count
+		default:
+			continue
 		}
+		t.loss.hasCountedLoss[balance.GetDirection()] = t.loss.hasCountedLoss[balance.GetDirection()] || count >= minRiseCount
 	}
+	missingCount += max(pathCount, sectionCount)
 	if t.phase != marking {
 		return
 	}

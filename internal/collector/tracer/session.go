@@ -20,7 +20,9 @@ type session struct {
 	isHint bool
 	// hasForwarded and hasDelivered are set once a status of any epoch has told of marks that left for a tunnel or a port.
 	hasForwarded, hasDelivered bool
-	replyCounterCount          int
+	// hasLostDeliveryCounts is set once the switch has restarted after a delivery.
+	hasLostDeliveryCounts bool
+	replyCounterCount     int
 
 	// status is the latest one, received at statusTime; epoch is its epoch in the log.
 	status      *pb.HopStatus
@@ -165,6 +167,7 @@ func (s *session) acceptStatus(now time.Duration, status *pb.HopStatus, epoch *e
 		(previous.GetState() != pb.ArmState_armed || previous.GetEpoch() != status.GetEpoch()) {
 		s.armTime = now
 	}
+	s.hasLostDeliveryCounts = s.hasLostDeliveryCounts || (s.hasDelivered && previous != nil && previous.GetEpoch() != status.GetEpoch())
 	s.status, s.statusTime, s.heardTime, s.epoch = status, now, now, epoch
 	s.statusCount++
 	if !s.hasAnswered(s.unansweredSince) {
