@@ -42,12 +42,12 @@ func TestOutageBetweenTwoMarksWithholdsNoLoss(t *testing.T) {
 	const (
 		seedCount = 8
 		trace     = "trace tag=1 submit_time=1s packet_cap=30 window=60s deadline=2m wait_for_loss\n"
-		single    = "flow packets_per_second=200\n" + routedHosts + trace
+		single    = "flow packets_per_second=200\n" + routedHosts + "trace tag=1 submit_time=1s packet_cap=10 marks_per_second=0.167 window=60s deadline=2m\n"
 		wildcard  = "flow packets_per_second=100 source_port_count=1024\n" + routedHosts + trace
 		jitter    = "network-fault kind=delay switch_id=a id=jitter on_link delay=60ms jitter=20ms\n"
 	)
 	for name, test := range map[string]struct{ script, outage string }{
-		"a link with jitter":            {single + jitter, "switch_id=r1 on_link start=2.5s end=3s"},
+		"a link with jitter":            {single + jitter, "switch_id=a on_link start=2.5s end=3s"},
 		"a link of a wildcard":          {wildcard, "switch_id=r1 on_link start=14s end=16s"},
 		"a short outage of that link":   {wildcard, "switch_id=r1 on_link start=14s end=14.6s"},
 		"a link of a wildcard's jitter": {wildcard + jitter, "switch_id=a on_link start=14s end=16s"},
