@@ -28,7 +28,7 @@ type Offload interface {
 // RequestTracker is part of an Offload that applies Rule.RequiresRequest. Without it, the replies of each ping need a sampler
 // of their own, and a packet that precedes the first request can take the mark of the first reply.
 type RequestTracker interface {
-	// HasUnrequestedPackets reports whether a packet would have matched the live rule but for Rule.RequiresRequest.
+	// HasUnrequestedPackets reports whether a packet other than ICMP would have matched the live rule but for Rule.RequiresRequest.
 	HasUnrequestedPackets(ruleID uint64) bool
 }
 

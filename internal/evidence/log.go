@@ -79,10 +79,9 @@ type Log struct {
 	recordCount  int
 	counters     flowCounters
 	backlogs     []linkBacklog
-	// These are the results of ListReadingRequests and ListStandbyRequests.
 	// foreignFlowIndexes has the first flow of each packet that the latest summary has excluded for a reused tuple.
 	foreignFlowIndexes map[mark.PacketID]uint16
-	// readingRequests is the result of ListReadingRequests.
+	// These are the results of ListReadingRequests and ListStandbyRequests.
 	readingRequests []ReadingRequest
 	standbyRequests []StandbyRequest
 }

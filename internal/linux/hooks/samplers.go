@@ -177,7 +177,7 @@ func (s *Sampler) CountMatches() uint64 { return atomic.LoadUint64(&s.shared.Mat
 // several, and the packets for which there was no slot or no room for an event.
 func (s *Sampler) CountUnmarkable() uint64 { return atomic.LoadUint64(&s.shared.UnmarkableCount) }
 
-// HasUnrequestedPackets reports whether a packet has failed only SamplerFilter.RequiresRequest.
+// HasUnrequestedPackets reports whether a packet other than ICMP has failed only SamplerFilter.RequiresRequest.
 func (s *Sampler) HasUnrequestedPackets() bool {
 	return atomic.LoadUint32(&s.shared.RequestState) == requestMissed
 }
