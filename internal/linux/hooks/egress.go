@@ -28,8 +28,8 @@ func (a assembler) buildTunnelEgress() {
 		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
 		found := a.findSlot(event, a.getSocketMark(), done)
 		p.parseFrame(event)
-		p.countSegments(event, bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))
-		a.JumpIf(done, bpf.Not(hasFingerprint(event, found)), event.Field("SegmentCount").IsNot(1), bpf.As[uint8](found.Field("NextMark"), 0).Is(0))
+		a.countPackets(p, event, bpf.Context(), bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))
+		a.JumpIf(done, bpf.Not(hasFingerprint(event, found)), isOffloaded(event), bpf.As[uint8](found.Field("NextMark"), 0).Is(0))
 
 		key, family := a.readTunnelKey(event.Field("Peer"), done)
 		flags := a.Save(key.Field("Flags").BigEndian())
@@ -113,7 +113,7 @@ func (a assembler) buildEgress(isUnderlay bool) {
 			a.Set(event.Field("PortIndex"), interfaceIndex)
 		}
 		p.parseFrame(event)
-		p.countSegments(event, bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))
+		a.countPackets(p, event, bpf.Context(), bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))
 		a.Set(event.Field("IsLeaving"), bpf.Constant(1))
 		a.Block(func(unmarked bpf.Label) {
 			found := a.findOwnSlot(event, socketMark, unmarked)

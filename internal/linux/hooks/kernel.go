@@ -19,7 +19,7 @@ type kernelLayout struct {
 	// These are offsets in struct dst_entry.
 	routeError, routeFlags int
 	// These are offsets in struct skb_shared_info, net_device and net.
-	segmentationSize, deviceIndex, deviceState, deviceMTU, deviceNamespace, namespaceCookie int
+	segmentationSize, segmentationType, deviceIndex, deviceState, deviceMTU, deviceNamespace, namespaceCookie int
 	// reasonNames and subsystemNames are the enumerators of drop reasons without their prefixes. Their numbers change
 	// between versions.
 	reasonNames, subsystemNames map[uint32]string
@@ -47,8 +47,8 @@ func loadKernelLayout() (*kernelLayout, error) {
 		pagedLength: findOffset("sk_buff", "data_len"), head: findOffset("sk_buff", "head"), data: findOffset("sk_buff", "data"),
 		tail: findOffset("sk_buff", "tail"), end: findOffset("sk_buff", "end"), networkHeader: findOffset("sk_buff", "network_header"),
 		connection: findOffset("sk_buff", "_nfct"), inputIndex: findOffset("sk_buff", "skb_iif"),
-		segmentationSize: findOffset("skb_shared_info", "gso_size"),
-		deviceIndex:      findOffset("net_device", "ifindex"), deviceNamespace: findOffset("net_device", "nd_net"),
+		segmentationSize: findOffset("skb_shared_info", "gso_size"), segmentationType: findOffset("skb_shared_info", "gso_type"),
+		deviceIndex: findOffset("net_device", "ifindex"), deviceNamespace: findOffset("net_device", "nd_net"),
 		deviceState: findOffset("net_device", "state"), namespaceCookie: findOffset("net", "net_cookie"),
 		route: findOffset("sk_buff", "_skb_refdst"), routeError: findOffset("dst_entry", "error"), routeFlags: findOffset("dst_entry", "flags"),
 		deviceMTU: findOffset("net_device", "mtu"), tcIndex: findOffset("sk_buff", "tc_index"),

@@ -167,7 +167,9 @@ type Event struct {
 	ConnectionZone uint16
 	// IsInDriver is 1 for a dropped packet that had left the qdisc of a Port or the Underlay.
 	IsInDriver uint8
-	_          [5]byte
+	// HasFragmentationOffload is 1 for a datagram that the kernel or the NIC will fragment.
+	HasFragmentationOffload uint8
+	_                       [4]byte
 }
 
 // slot holds the mark of a packet while it is in the switch. The packet carries the slot's index in skb->mark.

@@ -25,7 +25,7 @@ func (a assembler) buildPortIngress() {
 		a.skipUntracedFrame(a.peekInPlace, bpf.Constant(0), bpf.SocketBuffer("InterfaceIndex").Value, done)
 		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
 		p.parseFrame(event)
-		p.countSegments(event, bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))
+		a.countPackets(p, event, bpf.Context(), bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))
 		a.Set(event.Field("PortIndex"), bpf.SocketBuffer("InterfaceIndex"))
 		a.Set(event.Field("InterfaceIndex"), event.Field("PortIndex"))
 		a.If(event.Field("FragmentOffset").IsNot(0), func() {
@@ -57,7 +57,7 @@ func (a assembler) chooseSampler(event bpf.Memory, none bpf.Label) bpf.Memory {
 			a.requireRequest(event, matched, next)
 			a.AddAtomically(matched.Field("MatchedCount"), event.Field("SegmentCount"))
 			// The segments of one buffer would share an ID.
-			a.If(bpf.Any(event.Field("SegmentCount").IsNot(1), a.isFollowed(a.getSocketMark())), func() {
+			a.If(bpf.Any(isOffloaded(event), a.isFollowed(a.getSocketMark())), func() {
 				a.AddAtomically(matched.Field("UnmarkableCount"), event.Field("SegmentCount"))
 				a.Jump(next)
 			})

@@ -35,7 +35,7 @@ func (a assembler) newMemoryParser(start, size bpf.Value, failure bpf.Label) *pa
 }
 
 // readKernel returns a copy of the field at offset in the structure at pointer, which needs no type.
-func readKernel[Field uint16 | uint32 | uint64](a assembler, pointer bpf.Memory, offset int) bpf.Memory {
+func readKernel[Field uint16 | uint32 | uint64](a assembler, pointer interface{ Plus(int) bpf.Value }, offset int) bpf.Memory {
 	field := bpf.Declare[Field](a.Builder)
 	a.Run(asm.FnProbeReadKernel, field.Address(), bpf.Constant(field.Size()), pointer.Plus(offset))
 	return field
@@ -44,12 +44,6 @@ func readKernel[Field uint16 | uint32 | uint64](a assembler, pointer bpf.Memory,
 // readPointer returns a field of the sk_buff as a number, on which arithmetic is not restricted.
 func (a assembler) readPointer(offset int) bpf.Memory {
 	return readKernel[uint64](a, getArgument(0), offset)
-}
-
-func (a assembler) readSegmentationSize() bpf.Memory {
-	size, sharedInfo := bpf.Declare[uint16](a.Builder), a.readPointer(a.kernel.head).Add(getBufferField[uint32](a.kernel.end))
-	a.Run(asm.FnProbeReadKernel, size.Address(), bpf.Constant(size.Size()), sharedInfo.Plus(a.kernel.segmentationSize))
-	return size
 }
 
 // readLeavingPacket returns the event of the tracepoint's packet, which is on its way out of device. It jumps to untraced
@@ -74,7 +68,7 @@ func (a assembler) readLeavingPacket(device bpf.Memory, untraced bpf.Label) bpf.
 		})
 	}, func() { a.Set(event.Field("PortIndex"), interfaceIndex) })
 	p.parseFrame(event)
-	p.countSegments(event, length, a.readSegmentationSize())
+	a.countPackets(p, event, getArgument(0).Value, length, readSharedInfo[uint16](a, getArgument(0).Value, a.kernel.segmentationSize))
 	a.Set(event.Field("IsLeaving"), bpf.Constant(1))
 	a.Set(event.Field("InterfaceIndex"), interfaceIndex)
 	return event

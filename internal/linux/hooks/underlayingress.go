@@ -17,7 +17,7 @@ func (a assembler) buildUnderlayIngress() {
 		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
 		headerOffset, optionOffset := p.parseTunnel(event, "Source")
 		p.parseFrame(event)
-		p.countSegments(event, bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))
+		a.countPackets(p, event, bpf.Context(), bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))
 		a.If(optionOffset.IsNot(0), func() {
 			p.read(event.Field("Mark"), optionOffset.Plus(optionHeaderSize))
 			p.read(event.Field("FirstOption"), headerOffset.Plus(tunnelHeaderSize))
