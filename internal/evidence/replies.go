@@ -45,6 +45,7 @@ func (s *summarizer) addReplyCoverage() {
 			coverage.UnwatchedDeliveryCount++
 		}
 	}
+	coverage.LongestRequestGap = s.findLongestRequestGap()
 	s.addUnmatchedReplies(coverage, origins)
 	for _, origin := range origins {
 		if s.hasWatched(&origin, origins) {
@@ -54,6 +55,21 @@ func (s *summarizer) addReplyCoverage() {
 			coverage.UnwatchedDeliveryCount += origin.deliveryCount
 		}
 	}
+}
+
+// findLongestRequestGap relies on the ascending order in which a sampler uses its grants and their IDs.
+func (s *summarizer) findLongestRequestGap() (longestGap int64) {
+	previous := make([]*record, len(s.evidence.GetOrigins()))
+	for packetID, grant := range s.listPackets {
+		first, earlier := &s.packets[packetID][0], previous[grant.GetOriginIndex()]
+		if s.getOrigin(grant).GetDirection() != pb.Direction_forward {
+			continue
+		}
+		if previous[grant.GetOriginIndex()] = first; earlier != nil && earlier.epochIndex == first.epochIndex {
+			longestGap = max(longestGap, first.time-earlier.time)
+		}
+	}
+	return longestGap
 }
 
 // assignDelivery adds delivery to the first of origins that can match its replies, and reports whether there is one.

@@ -9,16 +9,17 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// A flow has begun during the trace if its first packet follows minIdleDuration without any, and minIdleGapCount of its mean gaps.
+// A flow has begun during the trace if the time before its first packet is over minIdleDuration, and over idleMargin times
+// what its later gaps and its unmarked first packets explain.
 const (
 	minIdleDuration = int64(200 * time.Millisecond)
-	minIdleGapCount = 3
+	idleMargin      = 2
 )
 
-// The period of the replies begins at their first mark, which may be long after the first request. The earlier replies are
-// uncovered, unless both samples are only sections of a longer flow.
+// The period of the replies begins at their first mark, which may be long after the first request. If the flow began during
+// the trace, the earlier replies are uncovered. Those of a running flow are like the ones before the trace.
 var firstRepliesCovered = premise[directionQuestion]{"FirstRepliesCovered", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
-	if q.sample.Direction == pb.Direction_forward || !q.UsesFormat4Rules() || q.Evidence.GetProbe() || q.isSectionOfFlow(&q.Samples[0]) {
+	if q.sample.Direction == pb.Direction_forward || !q.UsesFormat4Rules() || q.Evidence.GetProbe() || !q.hasBegunDuringTrace() {
 		return fact.Result{}
 	}
 	missedCount, totalCount := q.estimateMissedReplies()
@@ -28,13 +29,8 @@ var firstRepliesCovered = premise[directionQuestion]{"FirstRepliesCovered", pb.I
 	return failUncovered(q.sample.findMarker().Hop, fmt.Sprintf("%.0f%% may have passed before they could be marked", max(1, 100*missedCount/totalCount)))
 }}
 
-// isSectionOfFlow reports whether the flow was running when sample began, and the cap ended sample.
-func (a *Analysis) isSectionOfFlow(sample *Sample) bool {
-	if !sample.IsCapUsed && !slices.ContainsFunc(sample.Origins, func(origin fact.Sampling) bool {
-		return origin.Final.GetState() == pb.SamplerState_sampler_cap_reached
-	}) {
-		return false
-	}
+func (a *Analysis) hasBegunDuringTrace() bool {
+	sample := &a.Samples[0]
 	marked := fact.Always
 	for _, group := range sample.Groups {
 		if group.Steps != nil {
@@ -42,7 +38,9 @@ func (a *Analysis) isSectionOfFlow(sample *Sample) bool {
 		}
 	}
 	idleDuration := fact.Interval{Start: sample.findOpenInterval().Start, End: marked.Start}.EstimateDuration()
-	return a.countEarlyMatches(sample) > 0 || idleDuration <= max(minIdleDuration, minIdleGapCount*marked.EstimateDuration()/int64(max(1, sample.MatchedCount)))
+	earlyCount := min(sample.MatchedCount, a.countEarlyMatches(sample))
+	earlyDuration := float64(marked.EstimateDuration()) * float64(earlyCount) / float64(max(1, sample.MatchedCount-earlyCount))
+	return idleDuration > minIdleDuration && float64(idleDuration) > idleMargin*(float64(a.Evidence.GetReplyCoverage().GetLongestRequestGap())+earlyDuration)
 }
 
 // estimateMissedReplies returns how many replies may have passed before the first that could be marked, and the number of all.

@@ -8,7 +8,7 @@
 No premise counted the replies that passed while no sampler was open, so slow arming had the same effect.
 
 **Fix.** The premise `FirstRepliesCovered` applies the limits for uncovered packets to the replies of requests that were delivered before an origin was open, and to those that matched before the first mark.
-It exempts a flow that was running before the trace and whose sample the cap ended, because both periods are then arbitrary sections of it.
+It exempts a flow that [was running before the trace](slow-arming-voids-healthy-replies.md), because both periods are then arbitrary sections of it.
 
 The predicted sampler is no longer stopped. The Linux agent's egress program notes each marked packet for a port, and the sampler matches only after one. At any other agent it gets no second ID until a delivery is reported.
 
@@ -16,4 +16,4 @@ The predicted sampler is no longer stopped. The Linux agent's egress program not
 
 **Tests.** `TestRepliesThatPassBeforeTheyCanBeMarkedWithholdNoLoss`, and `connectors/ovn-early-replies-not-marked`, which now pauses the southbound database to hold the record.
 
-**Cost.** Of the answerable traces in 3,000 schedules with `--situation any`, 79.9% are conclusive instead of 80.5%; in 300 of full size, 96.8% instead of 97.0%. The Linux agent has one more table, of 65,536 entries.
+**Cost.** Of the answerable traces in 3,000 schedules with `--situation any`, 80.3% are conclusive instead of 80.5%. A healthy flow that begins during its trace is inconclusive if its replies are not predicted and their sampler takes seconds to install. The Linux agent has one more table, of 65,536 entries.

@@ -10,4 +10,6 @@
 
 Keeping all origins of replies open until the late ones have matched left 8 of 80 traces inconclusive. After the forward sample no further connection is watched, so their share of unattributed replies grew past the limit. It was left out.
 
+Giving the forward sample part of the replies' reserve while a backend has not matched left 30 of 160 traces inconclusive, instead of 23. It was left out.
+
 **Still open.** `TestForwardSampleOutlastsTheArmingOfBackends` and `TestHealthyBackendsThatArmSlowlyGiveNoLoss` are expected to fail.

@@ -12,3 +12,6 @@
 
 **Still open,** in the last case of that test. The counter misses a stream that is lost whole before the first hop. Every switch that the trace knows then reports what it would without the stream, and the inventory has no pools of backends.
 Only refusing `no_loss` for the replies of every balanced wildcard would close it. The Linux agent has no such counter.
+
+**Failed attempt.** That refusal was tried. All 9 healthy, balanced wildcards of `TestBalancedFlowThatStartsLateGivesNoLoss` and `TestDiscoveryAtBackendsDoesNotCountAsUncovered` became inconclusive, with nothing that could win them back, so it was left out.
+Counting at every port of a known backend's switch was rejected: it would pass the test, but miss a backend on any other switch.

@@ -170,3 +170,13 @@ func TestForwardSampleOutlastsTheArmingOfBackends(t *testing.T) {
 	checkMatchCount(t, measuredMatchCount)
 	expectedfailure.Run(t, "the forward sample ends before the slowest backends are armed", func(t testing.TB) { checkMatchCount(t, minMatchCount) })
 }
+
+func TestRunningFlowKeepsNoLossWhileItsRepliesArm(t *testing.T) {
+	for _, fields := range []string{"packets_per_second=3", "packets_per_second=3 pattern=poisson", "packets_per_second=5 pattern=burst burst_size=10"} {
+		script := "arming_delay.p50=3s arming_delay.p99=3s\nflow reply " + fields + "\n stage switch_ids=a\n stage switch_ids=b has_source_nat\n stage switch_ids=c\n" +
+			strings.Replace(defaultTraceLine, "window=1m", "window=20s", 1)
+		if matchCount := countVerdicts(t, script, "outcome=no_loss", 10); matchCount < 10 {
+			t.Errorf("%s: %d of 10 verdicts are no_loss, expected all", fields, matchCount)
+		}
+	}
+}

@@ -661,8 +661,10 @@ type ReplyCoverage struct {
 	UncountedSwitchId string `protobuf:"bytes,7,opt,name=uncounted_switch_id,json=uncountedSwitchId,proto3" json:"uncounted_switch_id,omitempty"`
 	// The deliveries of watched_delivery_counts at which no origin of their replies was open yet, so that a reply may have passed unseen.
 	EarlyDeliveryCount uint32 `protobuf:"varint,8,opt,name=early_delivery_count,json=earlyDeliveryCount,proto3" json:"early_delivery_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The longest time between two consecutive marks of a forward sampler, in nanoseconds.
+	LongestRequestGap int64 `protobuf:"varint,9,opt,name=longest_request_gap,json=longestRequestGap,proto3" json:"longest_request_gap,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplyCoverage) Reset() {
@@ -747,6 +749,13 @@ func (x *ReplyCoverage) GetUncountedSwitchId() string {
 func (x *ReplyCoverage) GetEarlyDeliveryCount() uint32 {
 	if x != nil {
 		return x.EarlyDeliveryCount
+	}
+	return 0
+}
+
+func (x *ReplyCoverage) GetLongestRequestGap() int64 {
+	if x != nil {
+		return x.LongestRequestGap
 	}
 	return 0
 }
@@ -1984,7 +1993,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x14\n" +
 	"\x05ports\x18\x03 \x03(\tR\x05ports\x12\x1d\n" +
 	"\n" +
-	"switch_ids\x18\x04 \x03(\tR\tswitchIds\"\x9a\x03\n" +
+	"switch_ids\x18\x04 \x03(\tR\tswitchIds\"\xca\x03\n" +
 	"\rReplyCoverage\x126\n" +
 	"\x17watched_delivery_counts\x18\x01 \x03(\rR\x15watchedDeliveryCounts\x128\n" +
 	"\x18unwatched_delivery_count\x18\x02 \x01(\rR\x16unwatchedDeliveryCount\x12.\n" +
@@ -1993,7 +2002,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x0funmatched_share\x18\x05 \x01(\x01R\x0eunmatchedShare\x12.\n" +
 	"\x13unmatched_switch_id\x18\x06 \x01(\tR\x11unmatchedSwitchId\x12.\n" +
 	"\x13uncounted_switch_id\x18\a \x01(\tR\x11uncountedSwitchId\x120\n" +
-	"\x14early_delivery_count\x18\b \x01(\rR\x12earlyDeliveryCount\"\xe3\x04\n" +
+	"\x14early_delivery_count\x18\b \x01(\rR\x12earlyDeliveryCount\x12.\n" +
+	"\x13longest_request_gap\x18\t \x01(\x03R\x11longestRequestGap\"\xe3\x04\n" +
 	"\fCountBalance\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12-\n" +
 	"\x05scope\x18\x02 \x01(\x0e2\x17.hoptrace.v1.CountScopeR\x05scope\x12\x1b\n" +
