@@ -27,7 +27,7 @@ func (c *Controller) followInventory(ctx context.Context) {
 			continue
 		}
 		storeContext, cancel := context.WithTimeout(ctx, cleanupInterval)
-		err := c.cancelTracesOfMovedAddresses(storeContext)
+		err := c.cancelTransferredTraces(storeContext)
 		if switches := c.store.GetAgentAddresses(); err == nil && switches != checkedSwitches {
 			if err = c.store.MarkRemovedSwitches(storeContext); err == nil {
 				checkedSwitches = switches
@@ -39,8 +39,8 @@ func (c *Controller) followInventory(ctx context.Context) {
 	}
 }
 
-// cancelTracesOfMovedAddresses cancels each trace whose gateways mark packets for a public address that is now another tenant's.
-func (c *Controller) cancelTracesOfMovedAddresses(ctx context.Context) error {
+// cancelTransferredTraces cancels each trace whose NIC or address is now another tenant's.
+func (c *Controller) cancelTransferredTraces(ctx context.Context) error {
 	running, err := c.store.ListRunningTraces(ctx)
 	if err != nil {
 		return err
@@ -49,10 +49,17 @@ func (c *Controller) cancelTracesOfMovedAddresses(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var vms []string
+	for _, trace := range running {
+		vms = append(vms, trace.Plan.GetOriginVm())
+	}
+	if err := current.LoadVMs(ctx, vms); err != nil {
+		return err
+	}
 	for tag, trace := range running {
-		isMoved, checkError := redaction.MarksForeignAddress(ctx, current.View, trace.Stored.GetTenant(), trace.Plan)
+		isMoved, checkError := redaction.IsTransferred(ctx, current.View, trace.Stored.GetTenant(), trace.Plan)
 		if err = errors.Join(err, checkError); isMoved && trace.State.GetRequestedEnd() == pb.EndCause_end_cause_unspecified {
-			c.config.Logger.Info("cancelling a trace, because its public address is now another tenant's", "trace", traceid.Format(tag))
+			c.config.Logger.Info("cancelling a trace, because its NIC or address is now another tenant's", "trace", traceid.Format(tag))
 			err = errors.Join(err, c.store.CancelTrace(ctx, tag))
 		}
 	}

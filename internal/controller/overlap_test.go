@@ -12,11 +12,11 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// readDenialAtBackend returns what tenant-1 reads of a denial at host-2 for a backend with the address of its vm-2, in an inventory of
-// over 50,000 NICs. The import has addedNICs, and put and remove follow the verdict.
-func readDenialAtBackend(t *testing.T, addedNICs string, put, remove []*pb.NIC) string {
+// readDenialAtBackend returns what tenant-1 reads of a denial at host-2 for a backend with the address of its vm-2. The import
+// has addedNICs and otherCount others, and put and remove follow the verdict.
+func readDenialAtBackend(t *testing.T, otherCount int, addedNICs string, put, remove []*pb.NIC) string {
 	var entries, text strings.Builder
-	for index := range 50_000 {
+	for index := range otherCount {
 		fmt.Fprintf(&entries, "nic,other-%d,eth0,host-3,net-2,10.9.%d.%d\n", index, index/256, index%256)
 	}
 	server, request := startWithInventory(t, controller.Config{}), newRequest("vm-1", "10.0.1.5", "172.16.0.1")
@@ -37,7 +37,7 @@ func readDenialAtBackend(t *testing.T, addedNICs string, put, remove []*pb.NIC) 
 
 const overlappingNIC = "nic,vm-4,eth0,host-2,net-2,10.0.2.9\n"
 
-func TestOverlappingBackendIsHiddenInALargeInventory(t *testing.T) {
+func TestOverlappingBackendIsHidden(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		addedNICs string
@@ -48,8 +48,17 @@ func TestOverlappingBackendIsHiddenInALargeInventory(t *testing.T) {
 		"imported overlap": {overlappingNIC, nil, false},
 		"updated overlap":  {"", []*pb.NIC{{Vm: "vm-4", Name: "eth0", SwitchId: "host-2", NetworkId: "net-2", Addresses: []string{"10.0.2.9"}}}, false},
 	} {
-		if isShown := strings.Contains(readDenialAtBackend(t, test.addedNICs, test.put, nil), "rule-17"); isShown != test.isShown {
+		if isShown := strings.Contains(readDenialAtBackend(t, 0, test.addedNICs, test.put, nil), "rule-17"); isShown != test.isShown {
 			t.Errorf("%s: isShown = %t for rule-17, expected %t", name, isShown, test.isShown)
+		}
+	}
+}
+
+func TestOverlappingBackendStaysHiddenAfterItsRemoval(t *testing.T) {
+	t.Parallel()
+	for _, otherCount := range []int{0, 50_000} {
+		if strings.Contains(readDenialAtBackend(t, otherCount, overlappingNIC, nil, []*pb.NIC{{Vm: "vm-4", Name: "eth0"}}), "rule-17") {
+			t.Errorf("with %d other NICs the replies have rule-17, expected a hidden rule", otherCount)
 		}
 	}
 }

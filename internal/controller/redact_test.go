@@ -22,11 +22,15 @@ type pathToPeer struct{ requested, translated, switchID, port, ruleSwitchID stri
 func (p pathToPeer) buildUpdate() *pb.TraceUpdate {
 	sent, received := newRequest("", "10.0.1.5", p.requested).GetFlow(), newRequest("", "10.0.1.5", p.translated).GetFlow()
 	drop := &pb.Drop{Reason: pb.DropReason_acl_deny, RuleId: "rule-17", RuleGroup: "group-17", RuleText: "text-17"}
+	refused := &pb.RefusedPacket{EntryPort: "vm-1/eth0", Flow: sent}
+	if p.translated != p.requested && p.ruleSwitchID == p.switchID {
+		refused.TranslatedDestinationAddress = p.translated
+	}
 	return &pb.TraceUpdate{
 		Finished: true,
 		Verdict: &pb.Verdict{Outcome: pb.Outcome_denied, Direction: pb.Direction_forward, Directions: []*pb.DirectionResult{{
 			Direction: pb.Direction_forward, Outcome: pb.Outcome_denied, MarkedCount: 2, LostCount: 1, DeliveredCount: 1,
-			LossSites: []*pb.LossSite{{Kind: pb.SiteKind_at_hop, SwitchId: p.ruleSwitchID, Drop: drop, PacketCount: 1}},
+			LossSites: []*pb.LossSite{{Kind: pb.SiteKind_at_hop, SwitchId: p.ruleSwitchID, Drop: drop, PacketCount: 1, RefusedPacket: refused}},
 			Nodes: []*pb.PathNode{
 				{SwitchId: "host-1", EntryPort: "vm-1/eth0", FlowIn: sent, FlowOut: sent},
 				{SwitchId: "router-1", HopIndex: 1, FlowIn: sent, FlowOut: received},
@@ -152,8 +156,8 @@ func TestLimitedCallerSeesNoRuleOfAPeeredTenantOnItsSwitch(t *testing.T) {
 }
 
 // readDenialAtFirstHop returns what tenant-1 reads of a trace from vm-1 to requested. host-1 gets 2 packets, one of them for peer, and denies
-// deniedCount. The inventory has addedNICs only until the verdict.
-func readDenialAtFirstHop(t *testing.T, addedNICs, requested, peer string, deniedCount uint32) string {
+// deniedCount. The first of those is refused. The inventory has addedNICs only until the verdict.
+func readDenialAtFirstHop(t *testing.T, addedNICs, requested, peer string, deniedCount uint32, refused *pb.RefusedPacket) string {
 	server, request := startWithInventory(t, controller.Config{}), newRequest("vm-1", "10.0.1.5", requested)
 	requireNoError(t, server.importFile(t.Context(), strings.NewReader(testInventory+addedNICs)))
 	limited := server.withCaller("support", "tenant-1")
@@ -162,7 +166,7 @@ func readDenialAtFirstHop(t *testing.T, addedNICs, requested, peer string, denie
 	update := pathToPeer{requested: peer, translated: peer, ruleSwitchID: "host-1"}.buildUpdate()
 	forward := update.GetVerdict().GetDirections()[0]
 	forward.Nodes = forward.GetNodes()[:1]
-	forward.Nodes[0].ArrivedCount, forward.LossSites[0].PacketCount = 2, deniedCount
+	forward.Nodes[0].ArrivedCount, forward.LossSites[0].PacketCount, forward.LossSites[0].RefusedPacket = 2, deniedCount, refused
 	_, _, _, err = server.store.UpdateTrace(t.Context(), mark.Tag(trace.GetTag()), 1, update)
 	requireNoError(t, err)
 	requireNoError(t, server.store.UpdateInventory(t.Context(), nil, &pb.InventoryEntries{Nics: []*pb.NIC{{Vm: "vm-4", Name: "eth0"}}}))
@@ -171,6 +175,10 @@ func readDenialAtFirstHop(t *testing.T, addedNICs, requested, peer string, denie
 		text.WriteString(prototext.Format(reply))
 	}
 	return text.String()
+}
+
+func newRefusedPacket(entryPort, source, destination, translated string) *pb.RefusedPacket {
+	return &pb.RefusedPacket{EntryPort: entryPort, Flow: newRequest("", source, destination).GetFlow(), TranslatedDestinationAddress: translated}
 }
 
 // foreignNIC is a NIC of tenant-2 on the switch of vm-1.
@@ -203,7 +211,12 @@ func TestRuleAtTheTracedSwitchFollowsTheInventoryOfTheSubmission(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			text := readDenialAtFirstHop(t, foreignNIC+test.otherNICs, test.requested, test.peer, test.deniedCount)
+			refused := newRefusedPacket("vm-1/eth0", "10.0.1.5", test.peer, "")
+			if test.deniedCount == 1 && test.peer == "10.0.2.9" {
+				// The node has the tuple of the packet that passed.
+				refused = newRefusedPacket("vm-1/eth0", "10.0.1.5", "10.0.4.9", "")
+			}
+			text := readDenialAtFirstHop(t, foreignNIC+test.otherNICs, test.requested, test.peer, test.deniedCount, refused)
 			if strings.Contains(text, "rule-17") != test.isShown || strings.Contains(text, "tenant-2") {
 				t.Errorf("the replies are %s, expected no tenant-2 and isShown = %t for rule-17", text, test.isShown)
 			}
@@ -231,21 +244,37 @@ func TestIncidentWithAHiddenRuleListsItsTracesButConfirmsNoGuess(t *testing.T) {
 	}
 }
 
-func TestTraceIsCancelledWhenItsPublicAddressMovesToAnotherTenant(t *testing.T) {
+func TestTraceIsCancelledWhenItsNICOrAddressMovesToAnotherTenant(t *testing.T) {
 	t.Parallel()
-	server := startWithInventory(t, controller.Config{})
-	moved, err := server.createTrace(t.Context(), newRequest("vm-1", "198.51.100.1", "203.0.113.7"), "")
-	requireNoError(t, err)
-	outbound, err := server.createTrace(t.Context(), newRequest("vm-1", "10.0.1.5", "203.0.113.9"), "")
-	requireNoError(t, err)
-	requireNoError(t, server.importFile(t.Context(), strings.NewReader(strings.NewReplacer("203.0.113.7", "", "203.0.113.9", "203.0.113.9 203.0.113.7").Replace(testInventory))))
-	isCancelled := func(trace *pb.Trace) bool {
-		running, err := server.store.ListRunningTraces(t.Context())
-		requireNoError(t, err)
-		return running[mark.Tag(trace.GetTag())].State.GetRequestedEnd() == pb.EndCause_cancel_requested
-	}
-	testrequire.WaitUntil(t, time.Minute, "the inbound trace is cancelled", func() bool { return isCancelled(moved) })
-	if isCancelled(outbound) {
-		t.Error("the outbound trace is cancelled, expected it to run")
+	for name, test := range map[string]struct {
+		request      *pb.TraceRequest
+		replacements []string
+	}{
+		"public address": {newRequest("vm-1", "198.51.100.1", "203.0.113.7"), []string{"203.0.113.7", "", "203.0.113.9", "203.0.113.9 203.0.113.7"}},
+		"routed address": {
+			newRequest("vm-1", "2001:db8:1::1", "2001:db8::5"),
+			[]string{" 2001:db8::5", "", "net-2,10.0.2.9", "net-2,10.0.2.9 2001:db8::5", "net-2,tenant-2", "net-2,tenant-2,,gateway-2"},
+		},
+		"sending NIC":   {newRequest("vm-1", "10.0.1.5", "203.0.113.9"), []string{"host-1,net-1", "host-1,net-2"}},
+		"receiving NIC": {newRequest("vm-1", "2001:db8:1::1", "2001:db8::5"), []string{"host-1,net-1", "host-1,net-2"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			server := startWithInventory(t, controller.Config{})
+			unaffected, err := server.createTrace(t.Context(), newRequest("vm-2", "10.0.3.9", "203.0.113.7"), "")
+			requireNoError(t, err)
+			moved, err := server.createTrace(t.Context(), test.request, "")
+			requireNoError(t, err)
+			requireNoError(t, server.importFile(t.Context(), strings.NewReader(strings.NewReplacer(test.replacements...).Replace(testInventory))))
+			isCancelled := func(trace *pb.Trace) bool {
+				running, err := server.store.ListRunningTraces(t.Context())
+				requireNoError(t, err)
+				return running[mark.Tag(trace.GetTag())].State.GetRequestedEnd() == pb.EndCause_cancel_requested
+			}
+			testrequire.WaitUntil(t, time.Minute, "the trace is cancelled", func() bool { return isCancelled(moved) })
+			if isCancelled(unaffected) {
+				t.Error("the trace of vm-2 is cancelled, expected it to run")
+			}
+		})
 	}
 }

@@ -1,30 +1,39 @@
 package redaction
 
 import (
-	"context"
+	"net/netip"
 	"slices"
 
-	"github.com/curiocloud/hoptrace/agent"
-	"github.com/curiocloud/hoptrace/internal/inventory/table"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// MarksForeignAddress reports whether a gateway of plan marks the packets for a public address that view gives to another tenant than tenant.
-func MarksForeignAddress(ctx context.Context, view *table.View, tenant string, plan *pb.TracePlan) (bool, error) {
-	o := &owner{ctx: ctx, view: view, tenants: []string{tenant}}
-	isForeign := slices.ContainsFunc(plan.GetOrigins(), func(origin *pb.Origin) bool {
-		return origin.GetPort() == agent.ExternalPortName && len(o.listForeignNICs(listAddresses(origin.GetSelector())[1])) > 0
-	})
-	return isForeign && o.err == nil, o.err
-}
-
-// hasLostNearAddress reports whether an inbound trace has marked packets for an address that is not the caller's now. Its next
-// owner may have had it during the trace.
-func (r *redactor) hasLostNearAddress(directions []*pb.DirectionResult) bool {
-	return r.trace.GetInbound() && slices.ContainsFunc(directions, func(result *pb.DirectionResult) bool {
+// hasLostNearEnd reports whether the traced NIC, or a port or an address for which forward packets were marked, is not the caller's
+// now. Its next owner may have had it during the trace.
+func (r *redactor) hasLostNearEnd(directions []*pb.DirectionResult) bool {
+	return r.nic == nil || r.trace.GetInbound() && slices.ContainsFunc(directions, func(result *pb.DirectionResult) bool {
 		return result.GetDirection() == pb.Direction_forward && slices.ContainsFunc(result.GetNodes(), func(node *pb.PathNode) bool {
 			address := listAddresses(node.GetFlowIn())[1]
-			return node.GetHopIndex() == 0 && address.IsValid() && (len(r.listOwnNICs(address)) == 0 || len(r.listForeignNICs(address)) > 0)
+			return node.GetHopIndex() == 0 && address.IsValid() &&
+				(!r.isPortVisible(node.GetEntryPort()) || len(r.listOwnNICs(address)) == 0 || len(r.listForeignNICs(address)) > 0)
 		})
 	})
+}
+
+// isNearAddress reports whether the traced NIC has address, or the caller's own packets have it.
+func (r *redactor) isNearAddress(address netip.Addr) bool {
+	return r.knownAddresses[address] || hasAddress(r.nic, address)
+}
+
+// isOwnReceiver reports whether a packet for markedAddress, which has been translated to address, is for a NIC of the caller on one of switchIDs.
+func (r *redactor) isOwnReceiver(address, markedAddress netip.Addr, switchIDs ...string) bool {
+	if hasAddress(r.nic, address) && slices.ContainsFunc(switchIDs, func(switchID string) bool { return slices.Contains(r.nearSwitchIDs, switchID) }) {
+		return true
+	}
+	return address.IsValid() && slices.ContainsFunc(r.listOwnNICs(address), func(nic *pb.NIC) bool {
+		return slices.Contains(switchIDs, nic.GetSwitchId()) && (hasAddress(nic, markedAddress) || !r.isAmbiguous(address, switchIDs))
+	})
+}
+
+func (r *redactor) getRequestedDestination() netip.Addr {
+	return listAddresses(r.trace.GetRequest().GetFlow())[1]
 }

@@ -22,6 +22,7 @@ func FindPeerOwners(
 ) (*pb.PeerOwners, error) {
 	o, peer, result := &owner{ctx: ctx, view: view}, getRequestedPeer(request, isInbound), &pb.PeerOwners{}
 	near := o.findNIC(formatNearPort(request))
+	result.NearSwitchId = near.GetSwitchId()
 	addOwner := func(tenant, switchID string, address netip.Addr) {
 		result.Owners = append(result.Owners, &pb.PeerOwner{Tenant: tenant, SwitchId: switchID, Address: address.String()})
 	}

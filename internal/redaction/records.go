@@ -18,6 +18,7 @@ func (r *redactor) ownsRecords() bool {
 	for _, late := range r.trace.GetLateRecords() {
 		events, flows = append(events, late.GetBatch().GetEvents()...), append(flows, late.GetBatch().GetFlows()...)
 	}
+	r.addRecordedAddresses(evidence)
 	return !slices.ContainsFunc(events, func(event *pb.Event) bool { return !r.ownsEvent(event) }) &&
 		!slices.ContainsFunc(flows, func(seen *pb.NetworkFlow) bool { return !r.ownsFlow(seen.GetFlow()) }) &&
 		!slices.ContainsFunc(evidence.GetDestinations(), func(destination *pb.Destination) bool {
@@ -35,12 +36,34 @@ func (r *redactor) ownsEvent(event *pb.Event) bool {
 	return proof.IsTunnel(event.GetLink()) || r.isPortVisible(event.GetPeer())
 }
 
+// addRecordedAddresses adds to knownAddresses those of the verdict's nodes, and those that packets had at a visible port. A
+// translated source is added too if the packet entered at such a port.
+func (r *redactor) addRecordedAddresses(evidence *pb.Evidence) {
+	for _, address := range r.shownAddresses {
+		r.knownAddresses[address] = true
+	}
+	for _, stepGroup := range evidence.GetTrails() {
+		isFromOwnPort := false
+		for _, step := range stepGroup.GetSteps() {
+			if int(step.GetEventIndex()) >= len(evidence.GetEvents()) || int(step.GetFlowIndex()) >= len(evidence.GetFlows()) {
+				continue
+			}
+			event, addresses := evidence.Events[step.GetEventIndex()], listAddresses(evidence.Flows[step.GetFlowIndex()].GetFlow())
+			if event.GetKind() != pb.EventKind_error && !proof.IsTunnel(event.GetLink()) && event.GetPeer() != "" && r.isPortVisible(event.GetPeer()) {
+				r.knownAddresses[addresses[0]], r.knownAddresses[addresses[1]] = true, true
+				isFromOwnPort = isFromOwnPort || event.GetKind() == pb.EventKind_arrive
+			} else if isFromOwnPort {
+				r.knownAddresses[addresses[0]] = true
+			}
+		}
+	}
+}
+
 func (r *redactor) ownsFlow(seen *pb.Flow) bool {
 	addresses := listAddresses(seen)
 	return !slices.ContainsFunc(addresses[:], func(address netip.Addr) bool {
 		// An invalid address is a prefix of the request.
-		isPublic := !address.IsPrivate() && len(r.foreignPeers) == 0
-		return address.IsValid() && !isPublic && !r.knownAddresses[address] && len(r.listOwnNICs(address)) == 0
+		return address.IsValid() && !r.knownAddresses[address] && len(r.listOwnNICs(address)) == 0
 	})
 }
 

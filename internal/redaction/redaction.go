@@ -20,7 +20,8 @@ const Placeholder = "(hidden)"
 type redactor struct {
 	*owner
 	trace *pb.Trace
-	// network is that of the traced NIC, or nil if the NIC has left the caller's inventory.
+	// nic is the traced one, and network is its network. They are nil if the NIC has left the caller's inventory.
+	nic     *pb.NIC
 	network *pb.Network
 	// requestedPeer is the far end as the request gives it. foreignPeers are other tenants' NICs with that address,
 	// or with one of that prefix that packets had, now or at the submission.
@@ -31,12 +32,16 @@ type redactor struct {
 	knownAddresses map[netip.Addr]bool
 	// nearSwitchIDs had the traced NIC.
 	nearSwitchIDs []string
-	// switchIDsByPeer has the switches at which packets arrived with an address as their far end.
-	switchIDsByPeer map[netip.Addr][]string
-	// isNearAddressLost is the result of hasLostNearAddress. No tuple or rule is then known to be the caller's.
-	isNearAddressLost bool
+	// switchIDsByAddress has the switches at which packets arrived with an address.
+	switchIDsByAddress map[netip.Addr][]string
+	// isNearEndLost is the result of hasLostNearEnd. No tuple or rule is then known to be the caller's.
+	isNearEndLost bool
+	// hasNoBackends is set if no address of the far end can be the translated one of a backend.
+	hasNoBackends bool
 	// shownDrops are the rules that the verdict still names.
 	shownDrops []*pb.Drop
+	// shownAddresses are those that its nodes still have.
+	shownAddresses []netip.Addr
 }
 
 // Filter redacts the traces of one reply, which share its lookups. It is not safe for concurrent use.
@@ -60,6 +65,7 @@ func (f *Filter) Redact(ctx context.Context, trace *pb.Trace, progress *pb.Progr
 	}
 	for _, result := range directions {
 		r.redactNodes(result)
+		r.redactRefusedPackets(result)
 	}
 	for _, result := range directions {
 		for _, cause := range append(slices.Clip(result.GetUncertainties()), result.GetCause()) {
@@ -70,7 +76,7 @@ func (f *Filter) Redact(ctx context.Context, trace *pb.Trace, progress *pb.Progr
 			}
 		}
 	}
-	if trace.GetIsRedacted() || !r.ownsRecords() || r.isIdleWithUnknownPeer() {
+	if trace.GetIsRedacted() || r.isNearEndLost || !r.ownsRecords() || r.isIdleWithUnknownPeer() {
 		trace.Evidence, trace.LateRecords, trace.IsRedacted = nil, nil, true
 	}
 	return r.err
@@ -78,25 +84,31 @@ func (f *Filter) Redact(ctx context.Context, trace *pb.Trace, progress *pb.Progr
 
 func (r *redactor) locateEnds(directions []*pb.DirectionResult) {
 	r.requestedPeer = getRequestedPeer(r.trace.GetRequest(), r.trace.GetInbound())
-	r.switchIDsByPeer, r.isNearAddressLost = map[netip.Addr][]string{}, r.hasLostNearAddress(directions)
+	if r.nic = r.findNIC(r.getNearPort()); r.nic != nil {
+		r.network, r.nearSwitchIDs = r.getNetwork(r.nic.GetNetworkId()), []string{r.nic.GetSwitchId(), r.trace.GetPeerOwners().GetNearSwitchId()}
+	}
+	r.switchIDsByAddress, r.isNearEndLost = map[netip.Addr][]string{}, r.hasLostNearEnd(directions)
+	r.hasNoBackends = r.trace.GetInbound() || slices.ContainsFunc(directions, (*pb.DirectionResult).GetKeepsDestinationAddresses)
 	if r.requestedPeer.IsSingleIP() {
 		r.knownAddresses[r.requestedPeer.Addr()] = true
 		r.addForeignPeers(r.requestedPeer.Addr())
 	}
-	if nic := r.findNIC(r.getNearPort()); nic != nil {
-		r.network, r.nearSwitchIDs = r.getNetwork(nic.GetNetworkId()), []string{nic.GetSwitchId()}
-	}
 	for _, result := range directions {
 		for _, node := range result.GetNodes() {
-			peer := r.getPeer(result.GetDirection(), node.GetFlowIn())
-			r.switchIDsByPeer[peer] = append(r.switchIDsByPeer[peer], node.GetSwitchId())
+			for _, address := range listAddresses(node.GetFlowIn()) {
+				r.switchIDsByAddress[address] = append(r.switchIDsByAddress[address], node.GetSwitchId())
+			}
 			if node.GetEntryPort() == r.getNearPort() || node.GetExitPort() == r.getNearPort() {
 				r.nearSwitchIDs = append(r.nearSwitchIDs, node.GetSwitchId())
 			}
-			r.addKnownAddresses(node.GetEntryPort(), node.GetFlowIn())
+			r.addKnownAddresses(node.GetEntryPort(), node.GetFlowIn(), 0)
 			r.addForeignPeers(r.getPeer(result.GetDirection(), node.GetFlowIn()))
 			r.addForeignPeers(r.getPeer(result.GetDirection(), node.GetFlowOut()))
-			r.addKnownAddresses(node.GetExitPort(), node.GetFlowOut())
+			r.addKnownAddresses(node.GetExitPort(), node.GetFlowOut(), 1)
+		}
+		for _, site := range result.GetLossSites() {
+			r.addKnownAddresses(site.GetRefusedPacket().GetEntryPort(), site.GetRefusedPacket().GetFlow(), 0)
+			r.addForeignPeers(r.getPeer(result.GetDirection(), site.GetRefusedPacket().GetFlow()))
 		}
 	}
 }
@@ -126,12 +138,23 @@ func (r *redactor) isPortVisible(name string) bool {
 	return name == "" || name == agent.ExternalPortName || name == r.getNearPort() || r.findNIC(name) != nil
 }
 
-func (r *redactor) addKnownAddresses(portName string, seen *pb.Flow) {
-	if portName != "" && r.isPortVisible(portName) {
-		for _, address := range listAddresses(seen) {
+// addKnownAddresses adds the addresses of seen if portName is visible. The one with ownIndex in listAddresses must be that of the
+// port's NIC, because the port and the tuple of a node can be those of different packets.
+func (r *redactor) addKnownAddresses(portName string, seen *pb.Flow, ownIndex int) {
+	if portName == "" || !r.isPortVisible(portName) {
+		return
+	}
+	// Only the traced NIC sends the forward packets of an outbound trace.
+	isOwn := portName == agent.ExternalPortName || portName == r.getNearPort() && ownIndex == 0 && !r.trace.GetInbound()
+	for index, address := range listAddresses(seen) {
+		if isOwn || index != ownIndex || hasAddress(r.findNIC(portName), address) {
 			r.knownAddresses[address] = true
 		}
 	}
+}
+
+func hasAddress(nic *pb.NIC, address netip.Addr) bool {
+	return slices.Contains(nic.GetAddresses(), address.String()) || slices.Contains(nic.GetPublicAddresses(), address.String())
 }
 
 // listAddresses returns the source and the destination of seen. One that is no single address is invalid.
@@ -142,25 +165,32 @@ func listAddresses(seen *pb.Flow) [2]netip.Addr {
 }
 
 func (r *redactor) getPeer(direction pb.Direction, seen *pb.Flow) netip.Addr {
+	_, peer := r.getEnds(direction, seen)
+	return peer
+}
+
+func (r *redactor) getEnds(direction pb.Direction, seen *pb.Flow) (near, peer netip.Addr) {
+	addresses := listAddresses(seen)
 	if (direction == pb.Direction_forward) == r.trace.GetInbound() {
-		return listAddresses(seen)[0]
+		return addresses[1], addresses[0]
 	}
-	return listAddresses(seen)[1]
+	return addresses[0], addresses[1]
 }
 
 // isOwnPeer reports whether address is that of a NIC of the caller which is the flow's far end. Tenants share private
 // addresses, so it must be the untranslated one in the traced network, a public one, or belong to a NIC on one of switchIDs.
 func (r *redactor) isOwnPeer(address netip.Addr, switchIDs ...string) bool {
 	return len(r.foreignPeers) == 0 && address.IsValid() && slices.ContainsFunc(r.listOwnNICs(address), func(nic *pb.NIC) bool {
-		return slices.Contains(switchIDs, nic.GetSwitchId()) && !r.isAmbiguous(address, switchIDs) || slices.Contains(nic.GetPublicAddresses(), address.String()) ||
-			(r.knownAddresses[address] && nic.GetNetworkId() == r.network.GetId())
+		return slices.Contains(switchIDs, nic.GetSwitchId()) && (r.isRequestedPeer(nic) || !r.isAmbiguous(address, switchIDs)) ||
+			slices.Contains(nic.GetPublicAddresses(), address.String()) || (r.knownAddresses[address] && nic.GetNetworkId() == r.network.GetId())
 	})
 }
 
 // isAmbiguous reports whether another tenant may have had address on one of switchIDs too.
 func (r *redactor) isAmbiguous(address netip.Addr, switchIDs []string) bool {
-	// A large inventory gives no overlaps at the submission, and either NIC may have arrived since.
-	if !r.hasRequestedOwnPeer() && slices.ContainsFunc(switchIDs, func(switchID string) bool { return r.hasForeignNIC(switchID, address) }) {
+	// A large inventory gives no overlaps at the submission, and another NIC may have arrived since.
+	if r.trace.GetPeerOwners().GetSearchedSwitchId() == "" ||
+		slices.ContainsFunc(switchIDs, func(switchID string) bool { return r.hasForeignNIC(switchID, address) }) {
 		return true
 	}
 	overlaps := r.trace.GetPeerOwners().GetOverlaps()
@@ -169,15 +199,23 @@ func (r *redactor) isAmbiguous(address netip.Addr, switchIDs []string) bool {
 	})
 }
 
-// hasRequestedOwnPeer reports whether only NICs of the caller had the requested address at the submission.
-func (r *redactor) hasRequestedOwnPeer() bool {
-	recorded := r.trace.GetPeerOwners()
-	return recorded.GetIsComplete() && len(recorded.GetOwners()) > 0 && len(r.listForeignOwners()) == 0
+// isRequestedPeer reports whether the request names the far end by an address of nic.
+func (r *redactor) isRequestedPeer(nic *pb.NIC) bool {
+	address := r.requestedPeer.Addr()
+	return r.requestedPeer.IsSingleIP() &&
+		(slices.Contains(nic.GetPublicAddresses(), address.String()) || nic.GetNetworkId() == r.network.GetId() && hasAddress(nic, address))
 }
 
 // isUntranslated reports whether address is the far end as the caller's own packets have it.
 func (r *redactor) isUntranslated(address netip.Addr) bool {
-	return r.knownAddresses[address] || (!address.IsPrivate() && r.requestedPeer.Contains(address))
+	return r.knownAddresses[address] || (r.hasNoBackends && !address.IsPrivate() && r.requestedPeer.Contains(address))
+}
+
+// isFlowVisible does not check the near end of an outbound trace: any address to which that is translated stands for the traced NIC.
+func (r *redactor) isFlowVisible(direction pb.Direction, seen *pb.Flow) bool {
+	near, peer := r.getEnds(direction, seen)
+	return !r.isNearEndLost && (r.isUntranslated(peer) || r.isOwnPeer(peer, r.switchIDsByAddress[peer]...)) &&
+		(!r.trace.GetInbound() || r.isNearAddress(near) || r.isOwnReceiver(near, r.getRequestedDestination(), r.switchIDsByAddress[near]...))
 }
 
 func (r *redactor) redactNodes(result *pb.DirectionResult) {
@@ -188,8 +226,11 @@ func (r *redactor) redactNodes(result *pb.DirectionResult) {
 			}
 		}
 		for _, seen := range []**pb.Flow{&node.FlowIn, &node.FlowOut} {
-			if peer := r.getPeer(result.GetDirection(), *seen); *seen != nil && (r.isNearAddressLost || !r.isUntranslated(peer) && !r.isOwnPeer(peer, r.switchIDsByPeer[peer]...)) {
+			if *seen != nil && !r.isFlowVisible(result.GetDirection(), *seen) {
 				*seen, r.trace.IsRedacted = nil, true
+			} else if *seen != nil {
+				addresses := listAddresses(*seen)
+				r.shownAddresses = append(r.shownAddresses, addresses[:]...)
 			}
 		}
 	}

@@ -131,6 +131,7 @@ func buildDirection(analysis *proof.Analysis, sample *proof.Sample) *pb.Directio
 	decideOutcome(analysis, result, sample)
 	result.IsFromOutside = analysis.UsesFormat4Rules() && sample.Direction == pb.Direction_forward &&
 		slices.ContainsFunc(sample.Origins, func(origin fact.Sampling) bool { return origin.GetPort() == agent.ExternalPortName })
+	result.KeepsDestinationAddresses = keepsDestinationAddresses(analysis, sample)
 	if !analysis.IsReleasedFormat() {
 		describeSample(analysis, result, sample)
 	}
@@ -195,6 +196,9 @@ func addLossSite(analysis *proof.Analysis, result *pb.DirectionResult, group *pr
 	}
 	if group.IsOnLink() && analysis.UsesFormat4Rules() {
 		site.ArrivalTimeout = durationpb.New(time.Duration(analysis.Evidence.GetTransitBound()) + proof.LateArrivalMargin)
+	}
+	if site.RefusedPacket == nil {
+		site.RefusedPacket = findRefusedPacket(analysis, group)
 	}
 	site.PacketCount += uint32(group.Count)
 	site.PacketIds = packetset.Set(site.PacketIds).Union(group.PacketIDs)

@@ -80,6 +80,27 @@ func (v *View) GetNetwork(ctx context.Context, id string) (*pb.Network, error) {
 	return matches[0], nil
 }
 
+// LoadVMs reads the NICs of vms and their networks in few requests, for later calls of ListNICs and GetNetwork.
+func (v *View) LoadVMs(ctx context.Context, vms []string) error {
+	var vmBucketIDs, networkBucketIDs []BucketID
+	for _, vm := range vms {
+		vmBucketIDs = append(vmBucketIDs, vmTable.locateKey(vm))
+	}
+	if err := v.loadBuckets(ctx, vmBucketIDs...); err != nil {
+		return err
+	}
+	for _, vm := range vms {
+		nics, err := v.ListNICs(ctx, vm)
+		if err != nil {
+			return err
+		}
+		for _, nic := range nics {
+			networkBucketIDs = append(networkBucketIDs, networkTable.locateKey(nic.GetNetworkId()))
+		}
+	}
+	return v.loadBuckets(ctx, networkBucketIDs...)
+}
+
 // ListNICs returns the NICs of vm, ordered by name. It returns none if there is no such VM.
 func (v *View) ListNICs(ctx context.Context, vm string) ([]*pb.NIC, error) {
 	nics, err := findMessages[pb.NIC](ctx, v, vmTable.locateKey(vm), matchKey(vm))

@@ -1,0 +1,46 @@
+package redaction
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+
+	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/internal/inventory/table"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// IsTransferred reports whether view gives a NIC or an address for which plan marks packets to another tenant than tenant.
+// One that nobody has is not transferred. view must not be restricted to tenants.
+func IsTransferred(ctx context.Context, view *table.View, tenant string, plan *pb.TracePlan) (bool, error) {
+	o := &owner{ctx: ctx, view: view, tenants: []string{tenant}, ownNICs: map[netip.Addr][]*pb.NIC{}}
+	isTransferred := slices.ContainsFunc(plan.GetOrigins(), func(origin *pb.Origin) bool {
+		if origin.GetPort() == agent.ExternalPortName {
+			return o.isForeignAtGateway(plan, origin)
+		}
+		return o.isForeignPort(origin.GetPort())
+	})
+	return isTransferred && o.err == nil, o.err
+}
+
+func (o *owner) isForeignPort(portName string) bool {
+	nic := o.findNIC(portName)
+	return nic != nil && o.getNetwork(nic.GetNetworkId()) != nil && !o.ownsNIC(nic)
+}
+
+// isForeignAtGateway reports whether the packets that origin of plan marks are another tenant's.
+func (o *owner) isForeignAtGateway(plan *pb.TracePlan, origin *pb.Origin) bool {
+	address := listAddresses(origin.GetSelector())[1]
+	if len(o.listForeignNICs(address)) > 0 {
+		return true
+	}
+	// The search for a routed address reads all networks, so it is left out while the caller has the address.
+	if len(o.listOwnNICs(address)) > 0 {
+		return false
+	}
+	isShared, err := o.view.IsAddressSharedAtGateways(o.ctx, &pb.Network{GatewayIds: []string{origin.GetSwitchId()}}, address, false)
+	o.noteError(err)
+	return isShared || slices.ContainsFunc(plan.GetDestinations(), func(destination *pb.Destination) bool {
+		return slices.ContainsFunc(destination.GetPorts(), o.isForeignPort)
+	})
+}
