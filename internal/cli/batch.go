@@ -111,11 +111,14 @@ func (s *session) runBatch(rows []batchRow, options *submitOptions) {
 			continue
 		}
 		group.Go(func() {
-			// At an admission limit a row waits for as long as the batch's own traces occupy slots.
-			row.trace, row.err = s.createTrace(row.request, key, options.isKeyGenerated)
-			for connect.CodeOf(row.err) == connect.CodeResourceExhausted && waitingCount.Load() > 0 {
-				time.Sleep(readmissionDelay)
+			// At an admission limit a row waits for as long as the batch's own traces occupy slots, or did when it was refused.
+			for {
+				earlierVerdictCount := verdictCount.Load()
 				row.trace, row.err = s.createTrace(row.request, key, options.isKeyGenerated)
+				if connect.CodeOf(row.err) != connect.CodeResourceExhausted || waitingCount.Load() == 0 && verdictCount.Load() == earlierVerdictCount {
+					break
+				}
+				time.Sleep(readmissionDelay)
 			}
 			if connect.CodeOf(row.err) == connect.CodeUnavailable || connect.CodeOf(row.err) == connect.CodeUnauthenticated {
 				cancel(row.err)

@@ -110,7 +110,7 @@ func newTraceCommand() *cobra.Command {
 	cobra.CheckErr(command.MarkFlagRequired("flow"))
 	options := addSubmitFlags(command)
 	return withSession(command, func(s *session, _ []string) error {
-		return s.submit(request, *flowText, options)
+		return s.submit(request, nil, *flowText, options)
 	})
 }
 
@@ -134,12 +134,12 @@ func newRerunCommand() *cobra.Command {
 		if *anySourcePort {
 			earlier.Request.Flow.SourcePort = nil
 		}
-		return s.submit(requesttext.NewRerun(earlier.GetRequest()), *flowText, options)
+		return s.submit(requesttext.NewRerun(earlier.GetRequest()), earlier, *flowText, options)
 	})
 }
 
-// submit creates a trace from request, whose flow flowText sets or, if it is not empty, replaces.
-func (s *session) submit(request *pb.TraceRequest, flowText string, options *submitOptions) error {
+// submit creates a trace from request, whose flow flowText sets or, if it is not empty, replaces. earlier is nil unless it is a rerun.
+func (s *session) submit(request *pb.TraceRequest, earlier *pb.Trace, flowText string, options *submitOptions) error {
 	if flowText != "" || request.GetFlow() == nil {
 		pasted, err := s.readFlow(flowText)
 		if err != nil {
@@ -154,6 +154,10 @@ func (s *session) submit(request *pb.TraceRequest, flowText string, options *sub
 	if err := options.apply(request); err != nil {
 		return err
 	}
+	isNICOpen := request.GetVm() == "" || earlier != nil && request.GetNic() == ""
+	if earlier != nil {
+		requesttext.KeepNIC(request, earlier)
+	}
 	s.printNotice("Flow: %s", explain.FormatSelection(request))
 	key := options.getIdempotencyKey()
 	trace, err := s.createTrace(request, key, options.isKeyGenerated)
@@ -163,7 +167,7 @@ func (s *session) submit(request *pb.TraceRequest, flowText string, options *sub
 	if err != nil {
 		return err
 	}
-	if request.GetVm() == "" {
+	if isNICOpen {
 		s.printNotice("NIC: %s of tenant %s", explain.FormatPort(trace), trace.GetTenant())
 	}
 	if options.noWait && s.format == formatText {

@@ -14,7 +14,9 @@ import (
 	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/proof"
 	"github.com/curiocloud/hoptrace/internal/rowfile"
+	"github.com/curiocloud/hoptrace/internal/store/traceid"
 	"github.com/curiocloud/hoptrace/internal/verdict"
+	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -107,18 +109,23 @@ func readExport(input io.Reader) (*pb.Trace, error) {
 func checkExport(trace *pb.Trace) error {
 	request, evidence := trace.GetRequest(), trace.GetEvidence()
 	origin := evidence.GetOrigins()[0]
+	namedTag, isID := traceid.Parse(trace.GetId())
 	switch {
 	case evidence.GetEndCause() == pb.EndCause_end_cause_unspecified:
 		return errors.New("the evidence has no end_cause, so it is provisional")
 	case evidence.GetTag() != trace.GetTag():
 		return fmt.Errorf("the evidence has tag %d, but the trace has tag %d", evidence.GetTag(), trace.GetTag())
+	case namedTag != mark.Tag(trace.GetTag()) && (isID || evidence.GetFormatVersion() == fact.FormatVersion):
+		return fmt.Errorf("id is %q, but tag %d is that of trace %s", trace.GetId(), trace.GetTag(), traceid.Format(mark.Tag(trace.GetTag())))
+	case explain.FormatFilter(origin.GetFilter()) != explain.FormatFilter(request.GetFilter()):
+		return fmt.Errorf("the evidence has the filter %q, but the request has %q", explain.FormatFilter(origin.GetFilter()), explain.FormatFilter(request.GetFilter()))
 	case evidence.GetPacketCap() != request.GetPacketCap():
 		return fmt.Errorf("the evidence has packet_cap %d, but the request has %d", evidence.GetPacketCap(), request.GetPacketCap())
 	case evidence.GetProbe() != request.GetProbe():
 		return fmt.Errorf("the evidence has probe %t, but the request has %t", evidence.GetProbe(), request.GetProbe())
 	case !trace.GetInbound() && origin.GetPort() != request.GetVm()+"/"+request.GetNic():
 		return fmt.Errorf("the evidence starts at port %q, but the request names %q", origin.GetPort(), explain.FormatPort(trace))
-	case !trace.GetInbound() && !isSameOutboundFlow(origin.GetSelector(), request.GetFlow()):
+	case !isSameFlow(origin.GetSelector(), request.GetFlow(), trace.GetInbound()):
 		return fmt.Errorf("the evidence is of the flow %s, but the request names %s", explain.FormatFlow(origin.GetSelector()), explain.FormatFlow(request.GetFlow()))
 	case evidence.GetFormatVersion() != fact.FormatVersion:
 		// An earlier release may have worded the export. The command prints its own wording.
@@ -130,10 +137,13 @@ func checkExport(trace *pb.Trace) error {
 	return nil
 }
 
-// isSameOutboundFlow ignores the source address: the controller replaces a NIC's public address by its private one.
-func isSameOutboundFlow(marked, requested *pb.Flow) bool {
+// isSameFlow ignores the address at the traced NIC: the controller replaces it by a private or a public one of that NIC.
+func isSameFlow(marked, requested *pb.Flow, isInbound bool) bool {
 	expected := &pb.Flow{}
-	proto.Merge(expected, requested)
-	expected.SourceAddress = marked.GetSourceAddress()
+	if proto.Merge(expected, requested); isInbound {
+		expected.DestinationAddress = marked.GetDestinationAddress()
+	} else {
+		expected.SourceAddress = marked.GetSourceAddress()
+	}
 	return proto.Equal(marked, expected)
 }

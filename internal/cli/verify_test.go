@@ -11,7 +11,9 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/explain"
 	"github.com/curiocloud/hoptrace/internal/fact"
+	"github.com/curiocloud/hoptrace/internal/store/traceid"
 	"github.com/curiocloud/hoptrace/internal/verdict"
+	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -27,7 +29,7 @@ func loadExport(t *testing.T) *pb.Trace {
 	}
 	evidence.FormatVersion = fact.FormatVersion
 	trace := &pb.Trace{
-		Id: "t", Tag: evidence.GetTag(), Evidence: evidence, Verdict: proto.CloneOf(verdict.Decide(evidence)),
+		Id: traceid.Format(mark.Tag(evidence.GetTag())), Tag: evidence.GetTag(), Evidence: evidence, Verdict: proto.CloneOf(verdict.Decide(evidence)),
 		Request: &pb.TraceRequest{Vm: "vm-3", Nic: "eth0", PacketCap: 300, Flow: proto.CloneOf(evidence.GetOrigins()[0].GetSelector())},
 	}
 	trace.Summary, trace.NextStep = explain.FormatSummary(trace), explain.FormatNextStep(trace)
@@ -55,6 +57,9 @@ func TestVerifyRejectsAlteredExports(t *testing.T) {
 		"format_version": func(trace *pb.Trace) { trace.Evidence.FormatVersion = fact.FormatVersion + 1 },
 		"provisional":    func(trace *pb.Trace) { trace.Evidence.EndCause = 0; trace.Verdict = verdict.Decide(trace.Evidence) },
 		"has tag":        func(trace *pb.Trace) { trace.Tag++ },
+		`id is "7"`:      func(trace *pb.Trace) { trace.Id = "7" },
+		"has the filter": func(trace *pb.Trace) { trace.Request.Filter = &pb.PacketFilter{MinSize: 1400} },
+		"10.8.8.8":       func(trace *pb.Trace) { trace.Inbound, trace.Request.Flow.SourceAddress = true, "10.8.8.8" },
 		"packet_cap":     func(trace *pb.Trace) { trace.Request.PacketCap = 10 },
 		"has probe":      func(trace *pb.Trace) { trace.Request.Probe = true },
 		"vm-9/eth0":      func(trace *pb.Trace) { trace.Request.Vm = "vm-9" },

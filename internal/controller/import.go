@@ -80,6 +80,15 @@ func (c *Controller) importEntries(ctx context.Context, stream *connect.ClientSt
 	if err != nil {
 		return nil, err
 	}
+	var response *pb.ImportInventoryResponse
+	err = c.runWithQuorum(ctx, func(ctx context.Context) (err error) {
+		response, err = c.applyImport(ctx, buckets, counts, isDryRun, allowsRemoval)
+		return err
+	})
+	return response, err
+}
+
+func (c *Controller) applyImport(ctx context.Context, buckets *table.Buckets, counts table.Counts, isDryRun, allowsRemoval bool) (*pb.ImportInventoryResponse, error) {
 	if isDryRun {
 		current, err := c.store.ReadInventory(ctx)
 		if err != nil {
@@ -159,8 +168,10 @@ func (c *Controller) ExportInventory(
 	c.config.Audit.Record(ctx, auth.EventInventoryExported)
 	exportContext, cancelExport := context.WithTimeout(ctx, importTimeout)
 	defer cancelExport()
-	if err := current.Export(exportContext, func(entries *pb.InventoryEntries) error {
-		return stream.Send(&pb.ExportInventoryResponse{Entries: entries})
+	if err := c.runWithQuorum(exportContext, func(ctx context.Context) error {
+		return current.Export(ctx, func(entries *pb.InventoryEntries) error {
+			return stream.Send(&pb.ExportInventoryResponse{Entries: entries})
+		})
 	}); err != nil {
 		return c.convertError(ctx, err)
 	}

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/internal/archive"
 	"github.com/curiocloud/hoptrace/internal/archive/index"
 	"github.com/curiocloud/hoptrace/internal/store/traceid"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -48,10 +50,26 @@ func (c *Controller) resolveSiteReference(ctx context.Context, request *pb.ListT
 	return request, nil
 }
 
-// isGuessedKey reports whether traces match the incident key only by rules that are hidden in them.
-func isGuessedKey(traces []*pb.Trace, key string) bool {
+// isGuessedKey reports whether all traces of query match the incident key only by rules that are hidden in them. page is one
+// redacted page of them.
+func (c *Controller) isGuessedKey(ctx context.Context, query archive.Query, page []*pb.Trace, key string) (bool, error) {
 	hash, isHash := index.ParseIncidentKey(key)
-	return isHash && len(traces) > 0 && !slices.ContainsFunc(traces, func(trace *pb.Trace) bool {
+	showsKey := func(trace *pb.Trace) bool {
 		return !trace.GetIsRedacted() || index.HasIncident(trace.GetVerdict(), hash)
-	})
+	}
+	if !isHash || len(page) == 0 || slices.ContainsFunc(page, showsKey) {
+		return false, nil
+	}
+	for query.BeforeTag, query.Limit = 0, defaultPageSize; ; {
+		traces, next, err := c.archive.ListTraces(ctx, query)
+		if _, isIncomplete := errors.AsType[*archive.IncompleteError](err); err == nil || isIncomplete {
+			err = c.redactTraces(ctx, traces)
+		}
+		if err != nil || slices.ContainsFunc(traces, showsKey) {
+			return false, err
+		}
+		if query.BeforeTag = uint64(next); next == 0 {
+			return true, nil
+		}
+	}
 }

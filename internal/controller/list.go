@@ -66,7 +66,11 @@ func (c *Controller) ListTraces(ctx context.Context, request *connect.Request[pb
 	if err := c.redactTraces(ctx, traces); err != nil {
 		return nil, err
 	}
-	if isGuessedKey(traces, request.Msg.GetIncidentKey()) {
+	isGuessed, err := c.isGuessedKey(storeContext, query, traces, request.Msg.GetIncidentKey())
+	if err != nil {
+		return nil, c.convertError(ctx, err)
+	}
+	if isGuessed {
 		traces, next = nil, 0
 	}
 	c.auditList(ctx, traces)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -63,7 +64,8 @@ func listDefaultedFields(sent *pb.TraceRequest) []string {
 	}{
 		{"packet_cap", sent.GetPacketCap() == 0}, {"marks_per_second", sent.GetMarksPerSecond() == 0},
 		{"window", sent.GetWindow().AsDuration() == 0}, {"deadline", sent.GetDeadline().AsDuration() == 0},
-		{"vm", sent.GetVm() == ""}, {"nic", sent.GetVm() == "" && sent.GetNic() == ""},
+		{"vm", sent.GetVm() == "" || slices.Contains(sent.GetDefaultedFields(), "vm")},
+		{"nic", sent.GetNic() == "" || slices.Contains(sent.GetDefaultedFields(), "nic")},
 		{"directions", sent.GetDirections() == pb.Directions_directions_unspecified},
 	} {
 		if field.isUnset {

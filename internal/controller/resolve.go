@@ -36,6 +36,9 @@ func (l Limits) resolveRequest(ctx context.Context, view *table.View, request *p
 	if err != nil {
 		return store.NewTrace{}, err
 	}
+	if request.GetVm() != "" && request.GetVm() != nic.GetVm() { // It has the form vm/nic.
+		request.DefaultedFields = slices.DeleteFunc(request.DefaultedFields, func(name string) bool { return name == "nic" })
+	}
 	request.Vm, request.Nic = nic.GetVm(), nic.GetName()
 	network, err := view.GetNetwork(ctx, nic.GetNetworkId())
 	if err != nil {
@@ -76,6 +79,9 @@ func (l Limits) resolveRequest(ctx context.Context, view *table.View, request *p
 	if err == nil && request.GetMarksPerSecond() == 0 {
 		request.MarksPerSecond = l.spreadCap(request)
 		r.plan.MarksPerSecond = request.GetMarksPerSecond()
+	}
+	for _, origin := range r.plan.Origins {
+		origin.IsLookedUp = request.GetProbe() && origin.GetPort() != agent.ExternalPortName && (inbound || slices.Contains(request.GetDefaultedFields(), "vm"))
 	}
 	r.plan.NetworkId = network.GetId()
 	r.predictExits()

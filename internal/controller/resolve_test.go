@@ -134,3 +134,47 @@ func TestReplySaysWhatWasLookedUpAndWhatWasRepeated(t *testing.T) {
 		}
 	}
 }
+
+func TestRerunKeepsItsNICUnlessItsAddressChanges(t *testing.T) {
+	t.Parallel()
+	server := startWithInventory(t, controller.Config{})
+	for _, test := range []struct {
+		first *pb.TraceRequest
+		// Each flow is that of a rerun of the trace before it. The last must be at expectedPort.
+		flows        [][2]string
+		expectedPort string
+	}{
+		{newRequest("", "10.0.1.5", "203.0.113.9"), [][2]string{{"10.0.1.5", "203.0.113.9"}}, "vm-1/eth0"},
+		{newRequest("", "10.0.1.5", "198.51.100.1"), [][2]string{{"10.0.1.5", "203.0.113.9"}}, "vm-1/eth0"},
+		{newRequest("", "0.0.0.0/0", "203.0.113.7"), [][2]string{{"0.0.0.0/0", "203.0.113.7"}, {"203.0.113.9", "198.51.100.1"}}, "vm-3/ens3"},
+		{newRequest("vm-2", "10.0.2.9", "10.0.1.5"), [][2]string{{"10.0.2.9", "10.0.1.5"}, {"0.0.0.0/0", "10.0.3.9"}}, "vm-2/eth1"},
+		{newRequest("vm-2/eth0", "10.0.2.9", "10.0.1.5"), [][2]string{{"0.0.0.0/0", "10.0.3.9"}}, "vm-2/eth0"},
+	} {
+		trace, err := server.withCaller("portal", "tenant-1").createTrace(t.Context(), test.first, "")
+		requireNoError(t, err)
+		for _, addresses := range test.flows {
+			rerun := requesttext.NewRerun(trace.GetRequest())
+			rerun.Flow = newRequest("", addresses[0], addresses[1]).GetFlow()
+			requesttext.KeepNIC(rerun, trace)
+			trace, err = server.createTrace(t.Context(), rerun, "")
+			requireNoError(t, err)
+		}
+		if port := trace.GetRequest().GetVm() + "/" + trace.GetRequest().GetNic(); port != test.expectedPort {
+			t.Errorf("%v traces %s, expected %s", test, port, test.expectedPort)
+		}
+	}
+}
+
+func TestOriginOfProbesSaysWhetherItWasLookedUp(t *testing.T) {
+	t.Parallel()
+	server := startWithInventory(t, controller.Config{})
+	for vm, expected := range map[string]bool{"vm-1": false, "vm-2/eth0": true, "": true} {
+		request := newRequest(vm, "10.0.1.5", "10.0.2.9")
+		request.Probe, request.Tenant = true, "tenant-1"
+		trace, err := server.createTrace(t.Context(), request, "")
+		requireNoError(t, err)
+		if origin := server.waitForActiveTrace(t, trace).Plan.GetOrigins()[0]; origin.GetIsLookedUp() != expected {
+			t.Errorf("with vm %q the origin is {%v}, expected is_looked_up = %t", vm, origin, expected)
+		}
+	}
+}

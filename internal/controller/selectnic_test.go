@@ -55,7 +55,7 @@ func TestTheFilterReachesEveryForwardOrigin(t *testing.T) {
 	if len(origins) != 2 || slices.ContainsFunc(origins, func(origin *pb.Origin) bool { return !proto.Equal(origin.GetFilter(), request.GetFilter()) }) {
 		t.Errorf("origins = %v, expected two with the filter", origins)
 	}
-	if actual, expected := trace.GetRequest().GetDefaultedFields(), []string{"marks_per_second", "window", "deadline", "directions"}; !slices.Equal(actual, expected) {
+	if actual, expected := trace.GetRequest().GetDefaultedFields(), []string{"marks_per_second", "window", "deadline", "nic", "directions"}; !slices.Equal(actual, expected) {
 		t.Errorf("defaulted_fields = %q, expected %q", actual, expected)
 	}
 	for expectedText, modify := range map[string]func(*pb.TraceRequest){

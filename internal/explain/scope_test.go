@@ -31,3 +31,18 @@ func TestStandbyWithoutEvidenceIsNotCalledTheReceiver(t *testing.T) {
 		t.Errorf("the summary is %q, expected %q", summary, expected)
 	}
 }
+
+func TestSummaryNamesTheFirstHopsThatTheInventoryChose(t *testing.T) {
+	result := &pb.DirectionResult{Direction: pb.Direction_forward, Outcome: pb.Outcome_no_loss, MarkedCount: 9, DeliveredCount: 9, IsFromOutside: true}
+	result.Nodes = []*pb.PathNode{{SwitchId: "gateway-1", EntryPort: "external"}, {SwitchId: "host-1", HopIndex: 1}}
+	trace := buildTrace(result)
+	if summary, expected := FormatSummary(trace), "covers gateway-1, and no gateway that the inventory lacks"; !strings.Contains(summary, expected) {
+		t.Errorf("the summary is %q, expected %q", summary, expected)
+	}
+	result.Nodes[0], result.IsFromOutside, trace.Verdict.Probe = &pb.PathNode{SwitchId: "host-3", EntryPort: "vm-3/eth0"}, false, true
+	for _, trace.Inbound = range []bool{false, true} {
+		if summary := FormatSummary(trace); strings.Contains(summary, "started at vm-3/eth0, where the inventory") != trace.GetInbound() {
+			t.Errorf("with inbound = %t, the summary is %q", trace.GetInbound(), summary)
+		}
+	}
+}

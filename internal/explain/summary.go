@@ -65,9 +65,9 @@ func (w wording) summarizeVerdict(omittedPrefix string) string {
 		sentences = append(sentences, "Details that may belong to another tenant are hidden.")
 	}
 	if verdict.GetProbe() {
-		sentences = append(sentences, "The packets were synthetic probes.", describeProbeEntries(findDirection(verdict, pb.Direction_forward)))
+		sentences = append(sentences, "The packets were synthetic probes.", describeLookedUpSource(w.trace), describeProbeEntries(findDirection(verdict, pb.Direction_forward)))
 	} else if forward := findDirection(verdict, pb.Direction_forward); forward.GetIsFromOutside() && len(forward.GetLossSites()) == 0 {
-		sentences = append(sentences, "Only packets from outside the cloud were watched; for a client inside it, trace from that VM.")
+		sentences = append(sentences, "Only packets from outside the cloud were watched; for a client inside it, trace from that VM.", describeWatchedGateways(forward))
 	}
 	return joinSentences(sentences...)
 }

@@ -188,6 +188,9 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 		if cause.GetDetail() == proof.BypassedOriginDetail {
 			return "The flow does not use " + hop + " now: rerun without " + names.probe + " to trace its own path."
 		}
+		if cause.GetDetail() == proof.UnconfirmedSourceDetail {
+			return "Check which VM has the source address: the inventory may be stale. Then probe from that VM by its name."
+		}
 		if cause.GetDetail() == proof.ProbeCongestionDetail {
 			return "The queue of " + hop + " has little spare capacity. Rerun without " + names.probe + " while the flow is active, or with a lower " + names.rate + "."
 		}

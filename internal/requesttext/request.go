@@ -88,6 +88,9 @@ func SetSelection(request *pb.TraceRequest, pasted flowtext.Result, tcpFlags, pa
 func Format(request *pb.TraceRequest) map[string]string {
 	fields := formatKeyFields(request)
 	maps.DeleteFunc(fields, func(name, value string) bool { return unsetValues[name] == value })
+	if thousandsPattern.MatchString(fields["rate"]) {
+		fields["rate"] += "0" // Parse refuses 1.125 as ambiguous.
+	}
 	return fields
 }
 

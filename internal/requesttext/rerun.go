@@ -4,11 +4,12 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/curiocloud/hoptrace/flow"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // NewRerun returns the request of a stored trace without the values that the controller filled in, so that they fit
-// whatever the rerun changes.
+// whatever the rerun changes. KeepNIC must follow those changes.
 func NewRerun(earlier *pb.TraceRequest) *pb.TraceRequest {
 	request := proto.CloneOf(earlier)
 	message := request.ProtoReflect()
@@ -23,4 +24,30 @@ func NewRerun(earlier *pb.TraceRequest) *pb.TraceRequest {
 	}
 	request.DefaultedFields = nil
 	return request
+}
+
+// KeepNIC gives rerun the vm and the nic that the controller found for earlier, if rerun leaves them open and still has the address
+// at that end. Another lookup could find another NIC: its caller may see other tenants, and the inventory may have changed.
+func KeepNIC(rerun *pb.TraceRequest, earlier *pb.Trace) {
+	stored := earlier.GetRequest()
+	if rerun.GetVm() != "" && rerun.GetVm() != stored.GetVm() || rerun.GetNic() != "" && rerun.GetNic() != stored.GetNic() ||
+		rerun.GetTenant() != stored.GetTenant() || rerun.GetNetwork() != stored.GetNetwork() || !keepsNearAddress(rerun.GetFlow(), earlier) {
+		return
+	}
+	if rerun.GetVm() != stored.GetVm() {
+		rerun.Vm, rerun.DefaultedFields = stored.GetVm(), append(rerun.DefaultedFields, "vm")
+	}
+	if rerun.GetNic() != stored.GetNic() {
+		rerun.Nic, rerun.DefaultedFields = stored.GetNic(), append(rerun.DefaultedFields, "nic")
+	}
+}
+
+// keepsNearAddress reports whether changed has both addresses of earlier, or the single one at its NIC.
+func keepsNearAddress(changed *pb.Flow, earlier *pb.Trace) bool {
+	current, currentError := flow.SelectorFromProto(changed)
+	stored, storedError := flow.SelectorFromProto(earlier.GetRequest().GetFlow())
+	if earlier.GetInbound() {
+		current.Source, current.Destination, stored.Source, stored.Destination = current.Destination, current.Source, stored.Destination, stored.Source
+	}
+	return currentError == nil && storedError == nil && current.Source == stored.Source && (stored.Source.IsSingleIP() || current.Destination == stored.Destination)
 }

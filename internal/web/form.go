@@ -23,9 +23,11 @@ type formPage struct {
 	Fields  map[string]string
 	Notices []string
 	// Nonce identifies this rendering of the form, so that submitting it twice creates one trace.
-	Nonce  string
-	Recent traceTable
-	Echo   flowEcho
+	Nonce string
+	// RerunID is that of the trace from which the form was filled.
+	RerunID string
+	Recent  traceTable
+	Echo    flowEcho
 	// NeedsConfirmation says that the form was not submitted, because Echo has notices that had not been shown.
 	NeedsConfirmation bool
 }
@@ -40,7 +42,10 @@ func readFields(values url.Values) map[string]string {
 
 // newFormPage returns the form with the fields and the nonce of values. The nonce may have created a trace already.
 func newFormPage(request *http.Request, values url.Values) *formPage {
-	return &formPage{frame: newFrame(request, "New trace", "new"), Fields: readFields(values), Nonce: cmp.Or(values.Get("nonce"), client.NewIdempotencyKey())}
+	return &formPage{
+		frame: newFrame(request, "New trace", "new"), Fields: readFields(values),
+		Nonce: cmp.Or(values.Get("nonce"), client.NewIdempotencyKey()), RerunID: values.Get("rerun"),
+	}
 }
 
 // showForm fills the form from the query's fields, or from the trace that the query's rerun names.
@@ -53,8 +58,8 @@ func (s *server) showForm(writer http.ResponseWriter, request *http.Request) err
 		return nil
 	}
 	page.Fields["flow"], page.Notices = flowText, describeIgnoredParameters(request.Form, requesttext.FieldNames...)
-	if id := request.Form.Get("rerun"); id != "" {
-		earlier, err := s.getTrace(request, &pb.GetTraceRequest{Id: id})
+	if page.RerunID != "" {
+		earlier, err := s.getTrace(request, &pb.GetTraceRequest{Id: page.RerunID})
 		if err != nil {
 			return err
 		}
@@ -105,6 +110,14 @@ func (s *server) createTrace(writer http.ResponseWriter, request *http.Request) 
 		page.NeedsConfirmation, page.Nonce = true, client.NewIdempotencyKey()
 		render(s, writer, http.StatusOK, "form", page)
 		return nil
+	}
+	if page.RerunID != "" && (traceRequest.GetVm() == "" || traceRequest.GetNic() == "") {
+		earlier, err := s.getTrace(request, &pb.GetTraceRequest{Id: page.RerunID})
+		if err != nil {
+			render(s, writer, page.fail(err), "form", page)
+			return nil
+		}
+		requesttext.KeepNIC(traceRequest, earlier)
 	}
 	message := &pb.CreateTraceRequest{Request: traceRequest, IdempotencyKey: requesttext.DeriveKey(page.Nonce, traceRequest)}
 	response, err := s.service.CreateTrace(request.Context(), connect.NewRequest(message))

@@ -116,6 +116,16 @@ func TestSubmittingAFormTwiceCreatesOneTrace(t *testing.T) {
 	}
 }
 
+func TestRerunFormKeepsTheNICThatWasFound(t *testing.T) {
+	site := newSite()
+	assertResponse(t, site.send(apitest.TracerToken, "/?rerun=mtu", nil), http.StatusOK, `name="rerun" value="mtu"`)
+	site.send(apitest.TracerToken, "/traces", url.Values{"vm": {"denied"}, "nic": {"eth1"}, "flow": {exampleFlow}})
+	site.send(apitest.TracerToken, "/traces", url.Values{"rerun": {"trace-1"}, "flow": {exampleFlow}})
+	if requests := site.service.ListRequests(); len(requests) != 2 || requests[1].GetVm() != "denied" || requests[1].GetNic() != "eth1" {
+		t.Errorf("requests = %v, expected two for denied/eth1", requests)
+	}
+}
+
 func TestResubmittedFormStartsATraceOrSaysThatItDidNot(t *testing.T) {
 	site, form := newSite(), url.Values{"nonce": {"posted-nonce"}, "vm": {"mistyped"}, "flow": {exampleFlow}}
 	if body := site.send(apitest.TracerToken, "/traces", form).Body.String(); !strings.Contains(body, `name="nonce"`) || strings.Contains(body, "posted-nonce") {

@@ -8,4 +8,4 @@
 
 **Cost.** Earlier inbound traces of a released address lose those details too. The verdict says only that the trace was cancelled; the controller's log has the cause.
 
-**Tests.** `TestTraceIsCancelledWhenItsPublicAddressMovesToAnotherTenant`, and the reproducer.
+**Tests.** `TestTraceIsCancelledWhenItsNICOrAddressMovesToAnotherTenant`, and the reproducer.

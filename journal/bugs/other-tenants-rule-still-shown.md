@@ -14,6 +14,8 @@ Open vSwitch's deny hook and the lab's switch-wide rules have none.
 
 **Cost.** The inventory has no stored index by switch. One is built in memory up to 50,000 NICs. Beyond that, and in traces of 0.2.0, the caller's own egress rule is hidden for a prefix or an unlisted private address.
 
-**Open.** If the switch itself translates an unlisted address to another tenant's local VM, whose rule denies everything, the verdict equals that for the caller's own egress rule: `TestLimitedCallerSeesNoRuleOfAForeignBackendOnItsSwitch`.
+**Third fix.** If the switch itself translated an unlisted address to another tenant's local VM, the verdict equalled that for the caller's own egress rule. The evidence did not: an error record has the translated tuple.
+A site now has one `refused_packet`, whose ends decide. One packet suffices, because a rule that refuses a packet between two ends of the caller applies to the caller. It also separates own and foreign backends on one host, for which a node has one tuple.
+A verdict of 0.2.0 lacks it, so its rule is shown only for packets that arrived for a NIC of the traced network. Tests: `TestLimitedCallerSeesNoRuleOfAForeignBackendOnItsSwitch`, and `marking/wildcard-shows-foreign-backend-address --local`.
 
 **Tests.** `TestRuleAtTheTracedSwitchFollowsTheInventoryOfTheSubmission`, `TestLimitedCallerSeesNoRuleOfAPeeredTenantOnItsSwitch`, and the reproducer.

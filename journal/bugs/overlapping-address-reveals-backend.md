@@ -9,7 +9,7 @@
 **Second fix.** Above 50,000 NICs there is no such record. The inventory now also stores each private address under its switch, so a read finds an overlap in two buckets.
 That costs 8 bytes for each address before compression. Searching all networks would load most of the inventory, and hiding would remove every tenant's own backends.
 
-**Open.** Above 50,000 NICs the rule is shown again once the other tenant's NIC has left the switch: `TestOverlappingBackendStaysHiddenAfterItsRemoval`. The backend's address is not known
-at the submission. A NIC that 0.2.0 stored is found only after its next import or update.
+**Third fix.** Above 50,000 NICs the rule was shown again once the other tenant's NIC had left the switch. Without a record of overlaps, an address and a switch now identify no backend.
+The request must have one of its addresses, or the switch must report its port. That hides, at that size, the rule of the caller's own backend behind an unlisted virtual address.
 
-**Tests.** The reproducer, and `TestOverlappingBackendIsHiddenInALargeInventory`.
+**Tests.** The reproducer, `TestOverlappingBackendIsHidden` and `TestOverlappingBackendStaysHiddenAfterItsRemoval`.

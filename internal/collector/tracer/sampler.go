@@ -78,7 +78,7 @@ func (t *Tracer) buildTenantCounters(s *session) (samplers []*pb.Sampler) {
 	for _, o := range t.origins {
 		if t.plan.GetProbe() && o.session == s && !o.isClosed {
 			samplers = append(samplers, &pb.Sampler{
-				SamplerId: evidence.ComputeTenantCounterID(o.index), Port: o.GetPort(), Selector: o.GetSelector(), CountsOnly: true, Stop: o.isStopping,
+				SamplerId: fact.ComputeTenantCounterID(o.index), Port: o.GetPort(), Selector: o.GetSelector(), CountsOnly: true, Stop: o.isStopping,
 				MarksPerSecond: t.plan.GetMarksPerSecond(), Lease: int64(t.deadline - t.now), Window: int64(t.plan.GetWindow().AsDuration()),
 			})
 		}

@@ -1,0 +1,34 @@
+package verdict_test
+
+import (
+	"testing"
+
+	"github.com/curiocloud/hoptrace/internal/fact"
+	"github.com/curiocloud/hoptrace/internal/verdict"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+func TestSpoofCheckOfProbesIsNamedOnlyAtAConfirmedSource(t *testing.T) {
+	for _, test := range []struct {
+		isLookedUp        bool
+		tenantPacketCount uint64
+		reason            pb.DropReason
+		expected          pb.Outcome
+	}{
+		{true, 0, pb.DropReason_spoof_check, pb.Outcome_inconclusive},
+		{true, 1, pb.DropReason_spoof_check, pb.Outcome_dropped},
+		{false, 0, pb.DropReason_spoof_check, pb.Outcome_dropped},
+		{true, 0, pb.DropReason_no_route, pb.Outcome_dropped},
+	} {
+		s := newScript()
+		s.armAll()
+		s.a.discard(s.mark(), &pb.Drop{Reason: test.reason})
+		s.finish(s.a)
+		stored := s.buildEvidence(t, s.reports)
+		stored.Probe, stored.Origins[0].IsLookedUp = true, test.isLookedUp
+		stored.Hops[0].Samplers = append(stored.Hops[0].Samplers, &pb.SamplerStatus{SamplerId: fact.ComputeTenantCounterID(0), MatchedCount: test.tenantPacketCount})
+		if outcome := verdict.Decide(stored).GetOutcome(); outcome != test.expected {
+			t.Errorf("%+v gives %s", test, outcome)
+		}
+	}
+}
