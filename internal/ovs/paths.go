@@ -108,6 +108,8 @@ func (a *adapter) listPathFlows() []string {
 	})
 	addresses := slices.SortedFunc(maps.Keys(paths), netip.Addr.Compare)
 	var limits []tunnelLimit
+	// Nothing checks a measurement while the agent is stopped, so it expires in favor of the limit of unknownPath.
+	measuredPrefix := fmt.Sprintf("hard_timeout=%d,priority=2,", a.config.RuleTimeout/time.Second)
 	for _, number := range slices.Sorted(maps.Keys(a.ports)) {
 		if a.ports[number].interfaceType != "geneve" || a.ports[number].number < 0 {
 			continue
@@ -116,13 +118,13 @@ func (a *adapter) listPathFlows() []string {
 		limits = append(limits, tunnelLimit{"priority=1," + match, a.findSizeRange(unknownAddress, unknownPath)})
 		if remote, err := netip.ParseAddr(a.ports[number].options["remote_ip"]); err == nil {
 			if path, found := paths[remote]; found {
-				limits = append(limits, tunnelLimit{"priority=2," + match, a.findSizeRange(remote, path)})
+				limits = append(limits, tunnelLimit{measuredPrefix + match, a.findSizeRange(remote, path)})
 			}
 			continue
 		}
 		for _, address := range addresses {
 			field := map[bool]string{true: "tun_dst", false: "tun_ipv6_dst"}[address.Is4()]
-			limits = append(limits, tunnelLimit{fmt.Sprintf("priority=2,%s,%s=%s", match, field, address), a.findSizeRange(address, paths[address])})
+			limits = append(limits, tunnelLimit{fmt.Sprintf("%s%s,%s=%s", measuredPrefix, match, field, address), a.findSizeRange(address, paths[address])})
 		}
 	}
 	return a.pipeline.listSizeFlows(limits)

@@ -142,3 +142,20 @@ func TestPeerThatStartsLaterIsMeasuredBeforeItsFirstPacket(t *testing.T) {
 		return strings.Contains(f.runFlowCommand(t, "dump-flows", "table=247"), "tun_dst="+nextAddress.String())
 	})
 }
+
+func TestMeasuredMTUExpiresWithoutAnAgent(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, "--rule-timeout=3s")
+	// isForwarded may report the packet of an earlier call.
+	isForwarded := func(isMarked bool) bool {
+		requireSuccess(t, f.SendFromTunnel(mark.Mark{Tag: 1, HopIndex: 1}.Append(nil), buildSizedFrame(conformance.ToTunnel.GetFlow(), largestSize)),
+			f.SendFromTunnel(nil, conformance.ToTunnel.BuildFrame(1)))
+		first := f.receiveOutput(t)
+		return len(first.Frame) >= largestSize && (first.Mark != nil) == isMarked
+	}
+	waitUntil(t, "the agent serves collectors", func() bool { return strings.Contains(f.ReadAgentLog(), "serving collectors") })
+	waitUntil(t, "the largest packet leaves with its mark", func() bool { return isForwarded(true) })
+	f.Agent.Kill()
+	f.lowerLinkMTU(t)
+	waitUntil(t, "the largest packet leaves without its mark", func() bool { return isForwarded(false) })
+}

@@ -10,4 +10,4 @@
 
 **Test.** `reproducers/connectors/paused-northbound-voids-denial`. `TestRuleIDIsThatOfTheSwitchsCurrentACL` has a first server that never answers.
 
-**Cost.** Each server gets every lookup. If none answers within 4 s, denials have only the text of their ACL for a minute. A trace whose deadline falls within those 4 s is still incomplete.
+**Cost.** Each server gets every lookup. If none answers within 4 s, denials have only the text of their ACL for a minute. A trace whose deadline falls within those 4 s is still incomplete: `connectors/paused-northbound-voids-late-denial`. A record cannot get its ID later, and an agent does not know the deadline. A shorter wait was considered and not built: it would split one ACL's denials into two sites whenever a healthy server is slow.
