@@ -64,7 +64,7 @@ func (s *summarizer) doubtBypassedLinks(suspects []*suspectLink) {
 // has missed since have gone: it has stopped counting, and no later hop was read after it.
 func (s *summarizer) mayHaveLostAddress(anchor passage) bool {
 	receiver, received := s.log.epochs[anchor.to.epochIndex], s.log.counters.get(anchor.to.counterNumber).readings
-	if len(received) == 0 || !s.hasStandby(receiver) {
+	if len(received) == 0 || !s.hasStandby(receiver.facts.GetSwitchId()) {
 		return false
 	}
 	closeTime, _, _ := s.findCloseTime(anchor.packetID)

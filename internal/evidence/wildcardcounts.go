@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 
 	"github.com/curiocloud/hoptrace/internal/fact"
@@ -12,7 +13,7 @@ import (
 // Flow counters cover only the marked connections of a wildcard. Its requested counters cover all of them, but have no
 // anchors, so they are compared by their readings.
 
-// A hop's counters cover all its exits if they balance over an interval with minBalancedCount packets.
+// A hop's counters are compared only if they balance over an interval with minBalancedCount packets.
 const minBalancedCount = 30
 
 // countedSection is a link or a hop with requested counters at both ends.
@@ -23,8 +24,8 @@ type countedSection struct {
 	counterIDs []uint32
 	// delay is the longest time that one of them provably took.
 	delay int64
-	// hasPort is set if marks entered or left a hop at a port, which has no requested counter.
-	hasPort bool
+	// isOpen is set if packets may enter or leave a hop where no requested counter is.
+	isOpen bool
 }
 
 // offsetPoint is the difference of two counters when the upstream one had the value entered. The downstream one may lack
@@ -44,7 +45,7 @@ func (s *summarizer) addWildcardBalances() {
 		s.compareLinkCounters(link)
 	}
 	for _, hop := range hops {
-		if !hop.hasPort {
+		if !hop.isOpen {
 			s.compareHopCounters(hop)
 		}
 	}
@@ -68,13 +69,23 @@ func (s *summarizer) listCountedSections() (links, hops []countedSection) {
 				index, *sections = len(*sections), append(*sections, countedSection{anchor: mark})
 			}
 			section := &(*sections)[index]
-			section.hasPort = section.hasPort || s.log.traits[mark.from.eventIndex].getHopIndex() == 0 || s.log.traits[mark.to.eventIndex].isDelivery
+			section.isOpen = section.isOpen || (!isLink && s.mayHaveUncountedExit(section.anchor, mark))
 			if section.delay = max(section.delay, s.measureDelay(mark)); isLink && !slices.Contains(section.counterIDs, s.getRequestedCounterID(mark)) {
 				section.counterIDs = append(section.counterIDs, s.getRequestedCounterID(mark))
 			}
 		}
 	}
 	return links, hops
+}
+
+// mayHaveUncountedExit reports whether the hop that first and mark passed has a port, or may send connections without a
+// mark to another ECMP branch, backend or host.
+func (s *summarizer) mayHaveUncountedExit(first, mark passage) bool {
+	peer, origin := s.log.events[mark.to.eventIndex].GetPeer(), s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID))
+	entered, left := s.log.tuples[mark.from.flowIndex], s.log.tuples[mark.to.flowIndex]
+	_, prefixError := netip.ParseAddr(origin.GetSelector().GetDestinationAddress())
+	return s.log.traits[mark.from.eventIndex].getHopIndex() == 0 || s.log.traits[mark.to.eventIndex].isDelivery || prefixError != nil ||
+		entered.Destination != left.Destination || peer != s.log.events[first.to.eventIndex].GetPeer() || s.hasStandby(peer)
 }
 
 // isAfterMarking reports whether point was read too long after the sampler of anchor closed to concern the trace.
@@ -110,7 +121,7 @@ func (s *summarizer) compareLinkCounters(link countedSection) {
 		return
 	}
 	balance := s.openBalance(link.anchor, pb.CountScope_link_scope)
-	if lostCount < fact.MinCountedLoss || missingCount < fact.MinCountedLoss || s.hasStandby(receiver) {
+	if lostCount < fact.MinCountedLoss || missingCount < fact.MinCountedLoss || s.hasStandby(receiverID) {
 		balance.UnaccountedCount, balance.IsPartial = max(balance.GetUnaccountedCount(), uint64(max(lostCount, missingCount))), true
 		return
 	}
@@ -230,8 +241,8 @@ func (e *Epoch) countsMarks() bool {
 	return slices.ContainsFunc(e.requestedReadings, func(value requestedReading) bool { return value.MarkedCount != nil })
 }
 
-func (s *summarizer) hasStandby(epoch *Epoch) bool {
+func (s *summarizer) hasStandby(switchID string) bool {
 	return slices.ContainsFunc(s.evidence.GetHops(), func(hop *pb.HopEvidence) bool {
-		return hop.GetSwitchId() == epoch.facts.GetSwitchId() && hop.GetFailoverGroupMask() != 0
+		return hop.GetSwitchId() == switchID && hop.GetFailoverGroupMask() != 0
 	})
 }
