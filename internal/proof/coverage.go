@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/curiocloud/hoptrace/internal/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -63,10 +64,20 @@ func (a *Analysis) isRepresentativeWithPause(sample *Sample, pausedShare float64
 		mayBeMissed(min(pausedShare, a.boundLossShare(sample)), sample.CountPackets(pb.Fate_delivered))
 }
 
+// The time of an only mark must be known within maxUndatedDuration, the shortest stall that an agent reports.
+const maxUndatedDuration = int64(time.Second)
+
 // Without the first hop's times, a stall further on can hide a pause: the sample seems to begin when the stall ends.
 var sampleDated = premise[directionQuestion]{"SampleDated", pb.InconclusiveReason_records_incomplete, func(q *directionQuestion) fact.Result {
 	group, start := q.findUndatedStart(q.sample)
-	if group == nil || q.IsReleasedFormat() || q.sample.CountPackets(pb.Fate_delivered) == 1 {
+	if group == nil || q.IsReleasedFormat() {
+		return fact.Result{}
+	}
+	if q.sample.CountPackets(pb.Fate_delivered) == 1 {
+		// One mark shows no pause, but its period may lie in a stall that began after its sampler closed.
+		if q.UsesFormat4Rules() && q.FindLongestInterval(q.sample).EstimateDuration() > maxUndatedDuration {
+			return q.explainUndatedMarks(group)
+		}
 		return fact.Result{}
 	}
 	longest := *q.sample

@@ -13,6 +13,9 @@ import (
 // MinReplyWatchDuration is for how long the first hop of the replies must watch for them.
 const MinReplyWatchDuration = time.Second
 
+// ResumedMarkingDetail is the detail of the cause of a sample that resumed after an early end.
+const ResumedMarkingDetail = "marking had stopped for a loss whose proof was then withdrawn"
+
 // windowTolerance is by how much the windows of a NIC's switches may fall short of the trace's in sum.
 const windowTolerance = int64(100 * time.Millisecond)
 
@@ -83,6 +86,11 @@ var samplingComplete = premise[directionQuestion]{"SamplingComplete", pb.Inconcl
 
 // checkSamplingComplete checks that every origin at which the flow can enter ran to its window or to the cap.
 func checkSamplingComplete(q *directionQuestion) fact.Result {
+	if q.Evidence.GetHasResumedMarking() {
+		// A reboot may have destroyed every record of the origins that were stopped, and of the loss.
+		hop := q.sample.Origins[0].Hop
+		return hop.Fail(&fact.Fact{Kind: fact.MarkingPaused, SwitchID: hop.GetSwitchId(), Valid: fact.Always, Detail: ResumedMarkingDetail})
+	}
 	return q.checkOrigins(func(origin *fact.Sampling) fact.Result {
 		hasMarked := slices.ContainsFunc(q.sample.Groups, func(group Group) bool {
 			return !group.MayBeUnused && q.Evidence.Origins[group.OriginIndex] == origin.Origin

@@ -8,10 +8,13 @@
 Without any restart, later counts can also withdraw the proof of a slightly lossy link: 2 of the 3 failures in one run.
 
 **Fix.** If nothing more is to be waited for and no loss is proven, marking resumes. One write clears `stop_cause`, adds an origin for each that was cut short, and sets `withdrawn_origin_count`, which keeps the old ones
-stopped under any owner. The old origins stay in the evidence as stopped, so such a trace is never `no_loss`. Near the deadline, the trace ends with `deadline_reached`.
+stopped under any owner. The evidence has `has_resumed_marking`, which rules out `no_loss`. Near the deadline, the trace ends with `deadline_reached`.
+
+**Wrong guesses,** shown by random faults around the stop. The first version resumed only origins with records, and a reboot can destroy all. It also relied on the stopped origins to rule out `no_loss`, but one without
+records passes for an idle gateway, and a used cap excuses any. A link that had recovered then gave `no_loss`.
 
 **Rejected.** Storing each premise before the stop would cover restarts, but not counts that change. Pausing until the proof is final leaves the same race between the stop and the verdict.
 
 **Cost.** Such a trace lasts up to its window, and its marks have a gap of about 5 s.
 
-**Test.** `TestMarkingResumesIfTheProofOfAnEarlyEndIsWithdrawn`. The simulation shows the bug if a collector's crash coincides with restarts of all agents.
+**Tests.** `TestMarkingResumesIfTheProofOfAnEarlyEndIsWithdrawn` and `TestResumedTraceNeverGivesNoLoss`. The simulation shows the bug if a collector's crash coincides with restarts of all agents.

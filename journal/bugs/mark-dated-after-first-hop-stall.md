@@ -8,4 +8,9 @@
 
 **Fix.** An epoch without a related clock still measures the time between its own records. `FindMarkInterval` subtracts that, so the period is that of the mark.
 
-**Test.** `TestSavedSchedules/no-loss-omits-stall`.
+A slow link shifts that time too. An only mark that a later hop dates now needs to lie within 1 s of the earliest time at which it can have been made.
+
+**Tests.** `TestSavedSchedules/no-loss-omits-stall` and `only-mark-on-a-slow-link`.
+
+**Still open** for several marks behind a link with a constant delay, which keeps their pace: 1 of 12,000 schedules that combine a slow link, a stall, a restart and an outage of the collector. Dating every such sample from
+its submission would claim times that it did not watch. `TestSavedSchedules/two-marks-on-a-slow-link` is expected to fail.

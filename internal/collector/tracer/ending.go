@@ -148,7 +148,7 @@ func (t *Tracer) conclude(summary *proof.Prover) bool {
 	case !isSettled && t.state.GetRequestedEnd() == pb.EndCause_end_cause_unspecified:
 		cause = pb.EndCause_deadline_reached
 	case t.hasWithdrawnLoss():
-		if cause = t.resumeMarking(t.summarize().Analyze()); cause == pb.EndCause_end_cause_unspecified {
+		if cause = t.resumeMarking(); cause == pb.EndCause_end_cause_unspecified {
 			return true
 		}
 	case cause == pb.EndCause_end_cause_unspecified && t.hasSession(t.isPendingAndDown):

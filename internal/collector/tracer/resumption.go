@@ -6,7 +6,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/fact"
-	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -21,10 +20,10 @@ func (t *Tracer) hasWithdrawnLoss() bool {
 
 // resumeMarking stores the origins that take over from those that the early end stopped, and returns end_cause_unspecified.
 // If marking cannot go on, it returns why the trace ends.
-func (t *Tracer) resumeMarking(analysis *proof.Analysis) pb.EndCause {
+func (t *Tracer) resumeMarking() pb.EndCause {
 	var resumed []*pb.Origin
 	for _, o := range t.origins {
-		if t.isResumable(o, analysis) {
+		if t.isResumable(o) {
 			resumed = append(resumed, proto.CloneOf(o.Origin))
 			resumed[len(resumed)-1].IsPredicted = false
 		}
@@ -49,12 +48,10 @@ func (t *Tracer) wasCutShort(o *origin) bool {
 	return !t.isWithdrawn(o) && (!o.isClosed || o.closeState == pb.SamplerState_sampler_stopped)
 }
 
-// isResumable reports whether o was cut short after it had marked packets, and its port is not known to have moved.
-func (t *Tracer) isResumable(o *origin, analysis *proof.Analysis) bool {
-	return t.wasCutShort(o) && !o.session.isDown && !t.mayHaveLostTuple(o) && !t.hasOpenSuccessor(o) &&
-		slices.ContainsFunc(analysis.Samples, func(sample proof.Sample) bool {
-			return slices.ContainsFunc(sample.Groups, func(group proof.Group) bool { return group.OriginIndex == o.index && group.Steps != nil })
-		})
+// isResumable reports whether o was cut short, was not idle, and its port is not known to have moved. After a reboot, only
+// its grants show that it was not idle.
+func (t *Tracer) isResumable(o *origin) bool {
+	return t.wasCutShort(o) && (o.hasMatched || t.countGranted(o, t.state.GetGrants()) > 1) && !o.session.isDown && !t.mayHaveLostTuple(o) && !t.hasOpenSuccessor(o)
 }
 
 func (t *Tracer) isWithdrawn(o *origin) bool { return o.index < int(t.state.GetWithdrawnOriginCount()) }

@@ -102,6 +102,7 @@ func (t *Tracer) summarize() *proof.Prover {
 		Window: int64(t.plan.GetWindow().AsDuration()), MarksPerSecond: t.plan.GetMarksPerSecond(), CloseTime: int64(t.now),
 		Destinations: t.plan.GetDestinations(),
 	}
+	summary.HasResumedMarking = t.state.GetWithdrawnOriginCount() > 0
 	if t.state.GetRequestedEnd() == pb.EndCause_restored_from_backup {
 		// It decides which records belong to a grant.
 		summary.EndCause = pb.EndCause_restored_from_backup

@@ -19,6 +19,7 @@ func TestMarkingResumesIfTheProofOfAnEarlyEndIsWithdrawn(t *testing.T) {
 	for name, faults := range map[string]string{
 		"a dead link, a takeover and restarts":  "network-fault kind=drop switch_id=r1 id=loss on_link flows=1\n" + takeover + " keeps_records",
 		"a lossy link, a takeover and restarts": "network-fault kind=drop switch_id=r1 id=loss on_link flows=1 probability=0.3\n" + takeover + " keeps_records",
+		"a lossy link, a takeover and reboots":  "network-fault kind=drop switch_id=r1 id=loss on_link flows=1 probability=0.3\n" + takeover,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -64,5 +65,23 @@ func TestWaitForLossOutlastsAnInterruptionOfItsSample(t *testing.T) {
 		if result.GetOutcome() != pb.Outcome_dropped {
 			t.Errorf("after %q: outcome = %s, expected dropped", interruption, result.GetOutcome())
 		}
+	}
+}
+
+// The link recovers, and reboots and a takeover destroy every record of its loss.
+func TestResumedTraceNeverGivesNoLoss(t *testing.T) {
+	resumedCount := 0
+	for start := 16 * time.Second; start < 22*time.Second; start += 500 * time.Millisecond {
+		outcome := runScriptText(t, "flow packets_per_second=25\n"+routedHosts+"trace tag=1 submit_time=8s packet_cap=300 marks_per_second=15 window=30s deadline=1m\n"+
+			fmt.Sprintf("network-fault kind=drop switch_id=r1 id=loss on_link end=%[1]s\ntracer-fault kind=restart_agent id=reboot start=%[1]s\n"+
+				"node-fault kind=crash_collector node=collector-0 start=%[1]s end=%[2]s", start, start+2*time.Second))
+		final := outcome.History.Traces[0].Final
+		hasResumed := len(final.GetEvidence().GetOrigins()) > 1
+		if resumedCount += countIf(hasResumed); len(outcome.Failures) > 0 || (hasResumed && final.GetVerdict().GetOutcome() == pb.Outcome_no_loss) {
+			t.Errorf("faults at %s: failures = %v and summary = %q, expected none and no all-clear", start, outcome.Failures, final.GetSummary())
+		}
+	}
+	if resumedCount == 0 {
+		t.Error("no trace resumed its marking, expected at least one")
 	}
 }

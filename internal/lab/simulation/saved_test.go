@@ -14,6 +14,7 @@ const untrueReasonBug = "several faults at once give an untrue reason"
 
 // openBugs has the saved schedules that still break a promise.
 var openBugs = map[string]string{
+	"two-marks-on-a-slow-link":              "a slow link shifts the period of marks that only a later hop dates",
 	"records-incomplete-after-store-outage": untrueReasonBug,
 }
 

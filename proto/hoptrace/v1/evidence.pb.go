@@ -317,6 +317,8 @@ type Evidence struct {
 	ProbeCongestedSwitchIds []string `protobuf:"bytes,41,rep,name=probe_congested_switch_ids,json=probeCongestedSwitchIds,proto3" json:"probe_congested_switch_ids,omitempty"`
 	// With probe: the origins at which no packet of the connection entered, while some did at another.
 	BypassedOriginIndexes []uint32 `protobuf:"varint,70,rep,packed,name=bypassed_origin_indexes,json=bypassedOriginIndexes,proto3" json:"bypassed_origin_indexes,omitempty"`
+	// Marking was stopped for a proven loss, and resumed when that proof was withdrawn.
+	HasResumedMarking bool `protobuf:"varint,83,opt,name=has_resumed_marking,json=hasResumedMarking,proto3" json:"has_resumed_marking,omitempty"`
 	// As in TracePlan.
 	Destinations []*Destination `protobuf:"bytes,50,rep,name=destinations,proto3" json:"destinations,omitempty"`
 	// A leave has is_at_other_port only because the inventory has not answered whether the port has its destination address.
@@ -556,6 +558,13 @@ func (x *Evidence) GetBypassedOriginIndexes() []uint32 {
 		return x.BypassedOriginIndexes
 	}
 	return nil
+}
+
+func (x *Evidence) GetHasResumedMarking() bool {
+	if x != nil {
+		return x.HasResumedMarking
+	}
+	return false
 }
 
 func (x *Evidence) GetDestinations() []*Destination {
@@ -1949,8 +1958,7 @@ var File_hoptrace_v1_evidence_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\xf3\n" +
-	"\n" +
+	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\xa3\v\n" +
 	"\bEvidence\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x1d\n" +
@@ -1985,7 +1993,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x14unreported_mark_gaps\x18\x1b \x03(\x03R\x12unreportedMarkGaps\x12A\n" +
 	"\x0ereply_coverage\x18( \x01(\v2\x1a.hoptrace.v1.ReplyCoverageR\rreplyCoverage\x12;\n" +
 	"\x1aprobe_congested_switch_ids\x18) \x03(\tR\x17probeCongestedSwitchIds\x126\n" +
-	"\x17bypassed_origin_indexes\x18F \x03(\rR\x15bypassedOriginIndexes\x12<\n" +
+	"\x17bypassed_origin_indexes\x18F \x03(\rR\x15bypassedOriginIndexes\x12.\n" +
+	"\x13has_resumed_marking\x18S \x01(\bR\x11hasResumedMarking\x12<\n" +
 	"\fdestinations\x182 \x03(\v2\x18.hoptrace.v1.DestinationR\fdestinations\x120\n" +
 	"\x14has_unverified_ports\x18< \x01(\bR\x12hasUnverifiedPortsJ\x04\b\x15\x10\x16\"\x96\x01\n" +
 	"\vDestination\x124\n" +
