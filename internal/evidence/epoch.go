@@ -20,6 +20,9 @@ type Epoch struct {
 	facts *pb.EpochEvidence
 	index uint16
 	clock fact.Clock
+	// watermarkBounds is the result of WatermarkBounds, if hasWatermarkBounds is set.
+	watermarkBounds    timeRange
+	hasWatermarkBounds bool
 	// held has the records that arrived; accounted has the declared gaps too.
 	held, accounted sequenceSet
 	// waitingWatermarks lack some of their records. They are ordered by time.
@@ -52,10 +55,16 @@ func (e *Epoch) Watermark() *pb.Watermark {
 // WatermarkBounds returns the earliest and the latest time, on the collector's clock, of the watermark that has
 // passed. Both are fact.DistantPast if there is none. e may be nil.
 func (e *Epoch) WatermarkBounds() (earliest, latest time.Duration) {
-	if e.Watermark() == nil || !e.clock.IsKnown() {
+	if e == nil || !e.hasWatermarkBounds {
 		return time.Duration(fact.DistantPast), time.Duration(fact.DistantPast)
 	}
-	return time.Duration(e.clock.Earliest(e.Watermark().GetTime())), time.Duration(e.clock.Latest(e.Watermark().GetTime()))
+	return time.Duration(e.watermarkBounds.start), time.Duration(e.watermarkBounds.end)
+}
+
+// updateWatermarkBounds must follow each change of the watermark or the clock.
+func (e *Epoch) updateWatermarkBounds() {
+	e.hasWatermarkBounds = e.Watermark() != nil && e.clock.IsKnown()
+	e.watermarkBounds = timeRange{e.clock.Earliest(e.Watermark().GetTime()), e.clock.Latest(e.Watermark().GetTime())}
 }
 
 // FindFirstMissing returns the lowest sequence number that is neither held nor in a gap, and whether the hop is
@@ -95,6 +104,7 @@ func (e *Epoch) addClockSample(sample *pb.ClockSample) {
 		return
 	}
 	e.facts.ClockSamples, e.clock = samples, clock
+	e.updateWatermarkBounds()
 }
 
 func computeWidth(sample *pb.ClockSample) int64 {
@@ -161,6 +171,7 @@ func (e *Epoch) advanceWatermark() (passed []*pb.Watermark) {
 		}
 		if latest := e.facts.GetWatermark(); latest == nil || compareWatermarks(waiting, latest) >= 0 {
 			e.facts.Watermark = waiting
+			e.updateWatermarkBounds()
 			e.facts.CorruptMarksSince = cmp.Or(waiting.CorruptMarksSince, e.facts.CorruptMarksSince)
 		}
 		passed = append(passed, waiting)

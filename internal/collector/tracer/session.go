@@ -60,10 +60,10 @@ type session struct {
 	counters      []*pb.Counter
 	departureTime time.Duration
 	release       *pb.Release
-	// watchSilentStandbys has added silentPeerCounterCount of counters, saw them live at silentPeerLiveTime, and sets checksExternalPort.
-	silentPeerCounterCount int
-	silentPeerLiveTime     time.Duration
-	checksExternalPort     bool
+	// watchSilentStandbys has added silentPeerCounters to counters, saw them live at silentPeerLiveTime, and sets checksExternalPort.
+	silentPeerCounters []*pb.Counter
+	silentPeerLiveTime time.Duration
+	checksExternalPort bool
 	// sent is what the request at subscribeTime said.
 	sent          subscription
 	subscribeTime time.Duration

@@ -52,9 +52,15 @@ func (s *session) addStandbyCounters(counters []*pb.Counter) {
 		if len(s.counters) < maxCounterCount/2 && !slices.ContainsFunc(s.counters, func(counter *pb.Counter) bool {
 			return counter.GetCounterId() == added.GetCounterId() && counter.GetPeer() == added.GetPeer()
 		}) {
-			s.counters, s.silentPeerCounterCount = append(s.counters, added), s.silentPeerCounterCount+1
+			s.counters, s.silentPeerCounters = append(s.counters, added), append(s.silentPeerCounters, added)
 		}
 	}
+}
+
+func (s *session) isSilentPeerReading(reading *pb.CounterReading) bool {
+	return slices.ContainsFunc(s.silentPeerCounters, func(counter *pb.Counter) bool {
+		return counter.GetCounterId() == reading.GetCounterId() && counter.GetPeer() == reading.GetPeer()
+	})
 }
 
 // buildExternalPortSampler returns the request for the sampler with evidence.ExternalPortSamplerID.

@@ -41,15 +41,15 @@ func (t *Tracer) listIdleStandbys(switchID string) (standbys []*session) {
 }
 
 // readStandbys reads the counters of countStandbys as soon as marking has ended. Those that started too late for the marks
-// need the later readings, and the verdict waits until they have run for the transit bound.
+// need the later readings, which come at growing intervals, and the verdict waits until they have run for the transit bound.
 func (t *Tracer) readStandbys() {
 	for _, s := range t.sessions {
-		if !s.isOnPath && len(s.counters) > s.silentPeerCounterCount && s.state == pb.ArmState_armed {
-			s.requestWatermark(t.now, max(t.ending.closeTime, s.fetches.time+timing.unsettledPollInterval), false)
-			if s.status.GetCounterError() == "" && t.now < t.computeDueTime()-timing.answerTimeout &&
-				!slices.ContainsFunc(s.epoch.Watermark().GetCounters(), func(reading *pb.CounterReading) bool {
-					return time.Duration(reading.GetReadTime()-reading.GetArmedSince()) >= t.getTransitBound()
-				}) {
+		if !s.isOnPath && len(s.counters) > len(s.silentPeerCounters) && s.state == pb.ArmState_armed {
+			hasCounted := slices.ContainsFunc(s.epoch.Watermark().GetCounters(), func(reading *pb.CounterReading) bool {
+				return time.Duration(reading.GetReadTime()-reading.GetArmedSince()) >= t.getTransitBound() && !s.isSilentPeerReading(reading)
+			})
+			s.requestWatermark(t.now, max(t.ending.closeTime, s.fetches.time+max(timing.unsettledPollInterval, (s.fetches.time-t.ending.closeTime)/2)), false)
+			if !hasCounted && s.status.GetCounterError() == "" && t.now < t.computeDueTime()-timing.answerTimeout {
 				t.review.addPending(&proof.Missing{Result: fact.Result{SwitchID: s.switchID, DueTime: fact.DistantFuture}}, false)
 			}
 		}
