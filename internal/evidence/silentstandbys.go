@@ -14,19 +14,16 @@ import (
 // A standby that does not answer cannot say whether it has taken over the address of a link's receiver. The other switches
 // of the trace can say whether it forwarded a packet: they would have logged it, or counted it if it had lost its mark.
 
-// ExternalPortSamplerID is that of a sampler without grants, whose state shows whether a switch has an external port.
-const ExternalPortSamplerID = MinReplyCounterID
-
-// maxStandbyFlowCount bounds the pairs of addresses that are counted for one link.
+// maxStandbyFlowCount bounds the tuples that are counted for one link.
 const maxStandbyFlowCount = 8
+
+var emptyRange = timeRange{fact.DistantFuture, fact.DistantPast}
 
 // StandbyRequest asks every switch that answers for Counters, and for a watermark from the collector's time DueTime or later.
 type StandbyRequest struct {
 	ReceiverID string
 	Counters   []*pb.Counter
-	// NeedsExternalPorts also asks for the sampler with ExternalPortSamplerID.
-	NeedsExternalPorts bool
-	DueTime            int64
+	DueTime    int64
 }
 
 // ListStandbyRequests returns what the links beside an unreachable standby need, as of the latest Summarize.
@@ -38,31 +35,93 @@ func (s *summarizer) checkSilentStandbys(link *suspectLink) {
 	if len(silentIDs) == 0 {
 		return
 	}
-	request, idlePeriods := StandbyRequest{ReceiverID: link.receiverID, DueTime: fact.DistantPast}, map[uint32]timeRange{}
+	request, idlePeriods := StandbyRequest{ReceiverID: link.receiverID, DueTime: fact.DistantPast}, map[flow.Tuple]timeRange{}
 	forwarded := s.findForwardedAddresses(link)
 	for _, mark := range link.vanished {
-		tuple := s.log.tuples[mark.from.flowIndex]
-		// The switches of the trace must include one that the packet would have reached from the standby.
-		isWatched := link.direction == pb.Direction_reply || forwarded[tuple.Destination] ||
-			slices.Contains(s.getDestination(link.direction).GetAddresses(), tuple.Destination.String())
-		leavesCloud := !isWatched && len(silentIDs) == 1 && s.getDestination(link.direction) == nil && !tuple.Destination.IsPrivate() && s.isKnownOutside(tuple.Destination)
-		counterID := computeStandbyCounterID(tuple, link.direction)
-		_, isCounted := idlePeriods[counterID]
-		if (!isWatched && !leavesCloud) || (!isCounted && len(idlePeriods) == maxStandbyFlowCount) || s.log.traits[mark.from.eventIndex].fragmentOffset != 0 {
-			continue
+		tuple, _ := BuildCounter(s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID)), s.log.tuples[mark.from.flowIndex])
+		if _, isKnown := idlePeriods[tuple]; !isKnown && len(idlePeriods) < maxStandbyFlowCount {
+			idlePeriods[tuple] = s.watchStandbyFlow(link, silentIDs, tuple, forwarded[tuple.Destination], &request)
 		}
-		if !isCounted {
-			idlePeriods[counterID] = s.findIdlePeriod(silentIDs, counterID)
-			request.Counters = append(request.Counters, buildStandbyCounters(silentIDs, counterID, tuple)...)
+		if period, isKnown := idlePeriods[tuple]; isKnown && s.log.traits[mark.from.eventIndex].fragmentOffset == 0 {
+			dueTime := s.getLeaveTime(mark.from) + s.getMaxDelay()
+			request.DueTime, mark.from.passedNoStandby = max(request.DueTime, dueTime), period.contains(s.findVisitStart(mark)) && period.contains(dueTime)
 		}
-		dueTime := s.getLeaveTime(mark.from) + s.getMaxDelay()
-		request.DueTime, request.NeedsExternalPorts = max(request.DueTime, dueTime), request.NeedsExternalPorts || leavesCloud
-		mark.from.passedNoStandby = idlePeriods[counterID].contains(s.findVisitStart(mark)) && idlePeriods[counterID].contains(dueTime) &&
-			(isWatched || s.hasOtherExit(link))
 	}
-	if len(request.Counters) > 0 {
+	if len(request.Counters) > 0 && request.DueTime != fact.DistantPast {
 		s.log.standbyRequests = append(s.log.standbyRequests, request)
 	}
+}
+
+// watchStandbyFlow adds the counters for tuple to request, and returns the times in which they show that silentIDs passed
+// none of its packets on. Unless isForwarded is set, the next hop is unknown and may be unlisted, so the last hop must
+// count nothing from any switch.
+func (s *summarizer) watchStandbyFlow(link *suspectLink, silentIDs []string, tuple flow.Tuple, isForwarded bool, request *StandbyRequest) timeRange {
+	var lastHopIDs []string
+	destination := s.getDestination(link.direction)
+	switch {
+	case isForwarded:
+	case link.direction == pb.Direction_reply:
+		lastHopIDs = s.listReplyEnds()
+	case slices.Contains(destination.GetAddresses(), tuple.Destination.String()):
+		lastHopIDs = destination.GetSwitchIds()
+	default:
+		// An exit of the cloud or a backend may be any switch.
+		return emptyRange
+	}
+	var answeringIDs []string
+	for _, hop := range s.evidence.GetHops() {
+		if !slices.Contains(silentIDs, hop.GetSwitchId()) {
+			answeringIDs = append(answeringIDs, hop.GetSwitchId())
+		}
+	}
+	period := timeRange{fact.DistantPast, fact.DistantFuture}
+	addCounter := func(counter *pb.Counter, switchIDs []string) {
+		idle := s.findIdlePeriod(counter, switchIDs)
+		request.Counters, period = append(request.Counters, counter), timeRange{max(period.start, idle.start), min(period.end, idle.end)}
+	}
+	// A standby may change the network and the ports, and one of the addresses.
+	fromSource := flow.Selector{Protocol: tuple.Protocol, Source: tuple.Selector().Source, Destination: netip.PrefixFrom(tuple.Source, 0).Masked()}
+	for _, silentID := range silentIDs {
+		addCounter(buildAnyNetworkCounter(silentID, fromSource, selectAnySource(tuple.Selector(), 0)), answeringIDs)
+	}
+	if !isForwarded {
+		addCounter(buildAnyNetworkCounter(agent.AnyPeer, s.listFinalSelectors(link.direction, tuple)...), lastHopIDs)
+	}
+	return period
+}
+
+// listReplyEnds returns the switches of the forward origins.
+func (s *summarizer) listReplyEnds() (switchIDs []string) {
+	for _, origin := range s.evidence.GetOrigins() {
+		if origin.GetDirection() == pb.Direction_forward {
+			switchIDs = append(switchIDs, origin.GetSwitchId())
+		}
+	}
+	return switchIDs
+}
+
+// listFinalSelectors returns what the packets with tuple may be at their last hop.
+func (s *summarizer) listFinalSelectors(direction pb.Direction, tuple flow.Tuple) []flow.Selector {
+	selectors := []flow.Selector{selectAnySource(tuple.Selector(), tuple.DestinationPort)}
+	for _, origin := range s.evidence.GetOrigins() {
+		forward, err := flow.SelectorFromProto(origin.GetSelector())
+		if err != nil || direction != pb.Direction_reply || origin.GetDirection() != pb.Direction_forward {
+			continue
+		}
+		if toClient := selectAnySource(forward.Reverse(), forward.SourcePort); !slices.Contains(selectors, toClient) {
+			selectors = append(selectors, toClient)
+		}
+	}
+	return selectors
+}
+
+// selectAnySource returns the packets for the destination of selector, at destinationPort unless that is 0.
+func selectAnySource(selector flow.Selector, destinationPort uint16) flow.Selector {
+	widened := flow.Selector{Protocol: selector.Protocol, Source: netip.PrefixFrom(selector.Source.Addr(), 0).Masked(), Destination: selector.Destination}
+	if selector.Protocol.HasPorts() {
+		widened.DestinationPort = destinationPort
+	}
+	return widened
 }
 
 // listSilentStandbys returns the unreachable switches, if each is a standby of the receiver of link that can only pass
@@ -117,59 +176,39 @@ func (s *summarizer) findForwardedAddresses(link *suspectLink) map[netip.Addr]bo
 	return addresses
 }
 
-// hasOtherExit reports whether the receiver of link has no external port, and another switch has one.
-func (s *summarizer) hasOtherExit(link *suspectLink) bool {
-	getState := func(hop *pb.HopEvidence) pb.SamplerState {
-		return (&ReplyCounter{ID: ExternalPortSamplerID}).FindStatus(hop.GetSamplers()).GetState()
+// findIdlePeriod returns the times in which each of switchIDs had complete records, and counter had counted nothing there.
+// It is empty if switchIDs is.
+func (s *summarizer) findIdlePeriod(counter *pb.Counter, switchIDs []string) timeRange {
+	if len(switchIDs) == 0 {
+		return emptyRange
 	}
-	return getState(s.findHop(link.receiverID)) == pb.SamplerState_sampler_port_not_found && slices.ContainsFunc(s.evidence.GetHops(), func(hop *pb.HopEvidence) bool {
-		state := getState(hop)
-		return state == pb.SamplerState_sampler_installing || state == pb.SamplerState_sampler_open
-	})
-}
-
-// findIdlePeriod returns the times in which every switch that answers had complete records, and counted no packet from silentIDs.
-func (s *summarizer) findIdlePeriod(silentIDs []string, counterID uint32) timeRange {
-	period, never := timeRange{fact.DistantPast, fact.DistantFuture}, timeRange{fact.DistantFuture, fact.DistantPast}
-	for _, hop := range s.evidence.GetHops() {
-		if slices.Contains(silentIDs, hop.GetSwitchId()) {
-			continue
-		}
-		epoch := s.log.FindEpoch(hop.GetSwitchId(), hop.GetCurrentEpoch())
+	period := timeRange{fact.DistantPast, fact.DistantFuture}
+	for _, switchID := range switchIDs {
+		epoch := s.log.FindEpoch(switchID, s.findHop(switchID).GetCurrentEpoch())
 		if epoch == nil || !epoch.facts.GetConfirmed() || len(epoch.facts.GetGaps()) > 0 {
-			return never
+			return emptyRange
 		}
 		readings := epoch.Watermark().GetCounters()
-		for _, silentID := range silentIDs {
-			index := slices.IndexFunc(readings, func(value *pb.CounterReading) bool {
-				return requestedReading{CounterReading: value}.isOf(silentID, false, counterID)
-			})
-			if index < 0 || readings[index].GetPacketCount() > 0 {
-				return never
-			}
-			period.start = max(period.start, epoch.clock.Latest(max(readings[index].GetArmedSince(), epoch.facts.GetArmedSince())))
-			period.end = min(period.end, epoch.clock.Earliest(readings[index].GetReadTime()))
+		index := slices.IndexFunc(readings, func(value *pb.CounterReading) bool {
+			return requestedReading{CounterReading: value}.isOf(counter.GetPeer(), false, counter.GetCounterId())
+		})
+		if index < 0 || readings[index].GetPacketCount() > 0 {
+			return emptyRange
 		}
+		period.start = max(period.start, epoch.clock.Latest(max(readings[index].GetArmedSince(), epoch.facts.GetArmedSince())))
+		period.end = min(period.end, epoch.clock.Earliest(readings[index].GetReadTime()))
 	}
 	return period
 }
 
-// computeStandbyCounterID returns the ID of the counters of buildStandbyCounters. As in BuildCounter, its lowest bit is direction.
-func computeStandbyCounterID(tuple flow.Tuple, direction pb.Direction) uint32 {
-	tuple.Network = agent.AnyNetwork
-	_, counterID := BuildCounter(&pb.Origin{Direction: direction, Selector: &pb.Flow{}}, tuple)
-	return counterID
-}
-
-// buildStandbyCounters returns a counter of the packets from each of silentIDs. A standby may change the network and the
-// ports of tuple, and one of its addresses.
-func buildStandbyCounters(silentIDs []string, counterID uint32, tuple flow.Tuple) (counters []*pb.Counter) {
-	tuple.SourcePort, tuple.DestinationPort = 0, 0
-	fromSource, toDestination, anyAddress := tuple.Selector(), tuple.Selector(), netip.PrefixFrom(tuple.Source, 0).Masked()
-	fromSource.Destination, toDestination.Source = anyAddress, anyAddress
-	flows := []*pb.NetworkFlow{{Network: agent.AnyNetwork, Flow: fromSource.Proto()}, {Network: agent.AnyNetwork, Flow: toDestination.Proto()}}
-	for _, silentID := range silentIDs {
-		counters = append(counters, &pb.Counter{CounterId: counterID, Peer: silentID, Flows: flows})
+// buildAnyNetworkCounter returns a counter of the unmarked packets from peer that match one of selectors.
+func buildAnyNetworkCounter(peer string, selectors ...flow.Selector) *pb.Counter {
+	counter := &pb.Counter{Peer: peer}
+	for _, selector := range selectors {
+		first := selector.FirstTuple()
+		first.Network = agent.AnyNetwork
+		counter.CounterId = 31*counter.CounterId + first.Hash()
+		counter.Flows = append(counter.Flows, &pb.NetworkFlow{Network: agent.AnyNetwork, Flow: selector.Proto()})
 	}
-	return counters
+	return counter
 }

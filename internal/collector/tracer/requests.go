@@ -18,20 +18,19 @@ const (
 
 // subscription is the part of a Subscribe, apart from its samplers, whose change makes a new request due.
 type subscription struct {
-	flushInterval      time.Duration
-	leaseEnd           time.Duration
-	counterCount       int
-	reportsDepartures  bool
-	checksExternalPort bool
-	hasProbeCheck      bool
-	recordLimit        uint32
-	release            *pb.Release
+	flushInterval     time.Duration
+	leaseEnd          time.Duration
+	counterCount      int
+	reportsDepartures bool
+	hasProbeCheck     bool
+	recordLimit       uint32
+	release           *pb.Release
 }
 
 func (t *Tracer) getDesiredSubscription(s *session) subscription {
 	desired := subscription{
 		flushInterval: timing.slowFlushInterval, leaseEnd: t.computeAttachmentEnd(), counterCount: len(s.counters) + s.replyCounterCount,
-		reportsDepartures: s.departureTime != unset, recordLimit: t.admission.recordLimit, release: s.release, checksExternalPort: s.checksExternalPort,
+		reportsDepartures: s.departureTime != unset, recordLimit: t.admission.recordLimit, release: s.release,
 		hasProbeCheck: t.findUncountedOrigin(s) != nil,
 	}
 	switch {
@@ -180,9 +179,6 @@ func (t *Tracer) buildSubscribe(s *session) *pb.Subscribe {
 		}
 	}
 	request.Samplers = slices.Concat(request.Samplers, t.buildReplyCounters(s), t.buildTenantCounters(s), t.buildProbeCheck(s))
-	if s.checksExternalPort {
-		request.Samplers = append(request.Samplers, t.buildExternalPortSampler())
-	}
 	return request
 }
 

@@ -60,10 +60,9 @@ type session struct {
 	counters      []*pb.Counter
 	departureTime time.Duration
 	release       *pb.Release
-	// watchSilentStandbys has added silentPeerCounters to counters, saw them live at silentPeerLiveTime, and sets checksExternalPort.
+	// watchSilentStandbys has added silentPeerCounters to counters, and saw them live at silentPeerLiveTime.
 	silentPeerCounters []*pb.Counter
 	silentPeerLiveTime time.Duration
-	checksExternalPort bool
 	// sent is what the request at subscribeTime said.
 	sent          subscription
 	subscribeTime time.Duration

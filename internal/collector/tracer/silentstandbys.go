@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/evidence"
 	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/proof"
@@ -25,7 +24,6 @@ func (t *Tracer) watchSilentStandbys() {
 			if s.addStandbyCounters(request.Counters); s.silentPeerLiveTime == unset && !s.hasPendingCounter() {
 				s.silentPeerLiveTime = t.now
 			}
-			s.checksExternalPort = s.checksExternalPort || request.NeedsExternalPorts
 			dueTime := min(time.Duration(request.DueTime), t.computeLastRequestTime(s))
 			if t.phase == proving && t.review.time >= t.ending.closeTime && s.state == pb.ArmState_armed && !s.hasWatermark(dueTime) {
 				s.requestWatermark(t.now, dueTime+timing.driftMargin, true)
@@ -61,12 +59,4 @@ func (s *session) isSilentPeerReading(reading *pb.CounterReading) bool {
 	return slices.ContainsFunc(s.silentPeerCounters, func(counter *pb.Counter) bool {
 		return counter.GetCounterId() == reading.GetCounterId() && counter.GetPeer() == reading.GetPeer()
 	})
-}
-
-// buildExternalPortSampler returns the request for the sampler with evidence.ExternalPortSamplerID.
-func (t *Tracer) buildExternalPortSampler() *pb.Sampler {
-	return &pb.Sampler{
-		SamplerId: evidence.ExternalPortSamplerID, Port: agent.ExternalPortName, Selector: t.origins[0].GetSelector(), Stop: t.phase >= attaching,
-		CountsOnly: true, MarksPerSecond: t.plan.GetMarksPerSecond(), Lease: int64(t.deadline - t.now), Window: t.plan.GetDeadline().AsDuration().Nanoseconds(),
-	}
 }

@@ -75,3 +75,10 @@ func TestLinkToAGatewayIsNamedBesideAStandbyThatIsDown(t *testing.T) {
 		trigger: "tracer-fault kind=stop_switch switches=standby id=dead\n", expectedVerdict: "trace-1 forward_site=a>b", expectedCause: "reason=records_incomplete",
 	}})
 }
+
+func TestLinkIsNotNamedIfASilentStandbyForwardsToAnUnlistedRouter(t *testing.T) {
+	for _, unlistedStage := range []string{" stage switch_ids=unlisted\n", " stage switch_ids=unlisted has_source_nat\n"} {
+		expectNoFailures(t, strings.Replace(formatStandbyScript("packets_per_second=50", "stop_agent"), " stage switch_ids=c", unlistedStage+" stage switch_ids=c", 1)+
+			"network-fault id=move switch_id=a on_link kind=takeover next_hop=b receiver=standby\n", 1, 2)
+	}
+}
