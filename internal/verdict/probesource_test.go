@@ -3,6 +3,7 @@ package verdict_test
 import (
 	"testing"
 
+	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/verdict"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -31,4 +32,19 @@ func TestSpoofCheckOfProbesIsNamedOnlyAtAConfirmedSource(t *testing.T) {
 			t.Errorf("%+v gives %s", test, outcome)
 		}
 	}
+}
+
+func TestProbesFromAStaleSourceWithoutASpoofCheckNameNoSite(t *testing.T) {
+	// The inventory has the source address at a's VM, which no longer has it. That VM's own rule refuses the probes.
+	s := newScript()
+	s.armAll()
+	s.a.discard(s.mark(), denial)
+	s.finish(s.a)
+	stored := s.buildEvidence(t, s.reports)
+	stored.Probe, stored.Origins[0].IsLookedUp = true, true
+	expectedfailure.Run(t, "the evidence equals that of an idle flow which its true source's rule denies", func(t testing.TB) {
+		if outcome := verdict.Decide(stored).GetOutcome(); outcome != pb.Outcome_inconclusive {
+			t.Errorf("outcome = %s, expected inconclusive", outcome)
+		}
+	})
 }
