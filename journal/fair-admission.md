@@ -33,3 +33,6 @@ Counts are by name, from the watch that each controller already has. They are no
 An exact limit across controllers (`TestControllersTogetherKeepTheAdmissionLimit`) was designed and not built. As a condition in the log of traces, it would make each creation depend on
 every other trace: a controller that has loaded one damaged state would count differently, reject a trace that another has acknowledged, and drop it at its next checkpoint. As a comparison
 in etcd, it would make the controllers' batches conflict when they are busiest. The excess is what the other controllers admit during one delay of the watch.
+
+A third design keeps a count of creations for each controller in etcd, and makes each batch conditional on the others' counts being within its share of the free slots. It was not built either: one tenant near its
+limit would fail the batches of all, unless there is a count for each tenant too.

@@ -23,6 +23,9 @@ const (
 	unpinnedQuotaPercent = 65
 	// While the archive has stalled, heartbeats and running traces still add to the history of a store above tightQuotaPercent.
 	stalledIntervalCount = 15
+	// The pin of a controller that is loading outlasts its liveness: the slower its load, the later its reports, and one
+	// compaction between two of them starts the load again.
+	loadingPinIntervalCount = 30
 )
 
 type historySample struct {
@@ -79,10 +82,13 @@ func (a *Archive) runCompactions(ctx context.Context) {
 // countUnpinned returns the number of samples up to whose revisions etcd can be compacted without failing a read.
 func (a *Archive) countUnpinned(current *view, samples []historySample, usage store.Usage) int {
 	count := len(samples)
-	for _, name := range a.listLiveNodes(current) {
-		report, maxUsedBytes := current.nodes[name], usage.QuotaBytes/100*unpinnedQuotaPercent
+	for _, report := range current.nodes {
+		maxUsedBytes, intervalCount := usage.QuotaBytes/100*unpinnedQuotaPercent, time.Duration(liveIntervalCount)
 		if report.GetIsLoading() {
-			maxUsedBytes = usage.QuotaBytes
+			maxUsedBytes, intervalCount = usage.QuotaBytes, loadingPinIntervalCount
+		}
+		if time.Since(report.receiveTime) >= intervalCount*a.config.Interval {
+			continue
 		}
 		for pinned := report.GetPinnedRevision(); pinned > 0 && usage.UsedBytes < maxUsedBytes && count > 0 && samples[count-1].revision > pinned; {
 			count--

@@ -13,6 +13,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/internal/store/storetest"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // startFilledCluster starts the first of three nodes, whose etcd is filled to usedPercent, and the last.
@@ -79,6 +80,28 @@ func TestSlowControllerLoadsANearlyFullStore(t *testing.T) {
 	slow.waitUntil("the controller has loaded the store", func() bool {
 		cluster.passTraces(slowReadDelay)
 		return slow.GetStatus() != nil
+	})
+}
+
+func TestPinOfALoadingControllerOutlastsALateReport(t *testing.T) {
+	t.Parallel()
+	const interval = 500 * time.Millisecond
+	cluster := startFilledCluster(t, 75, interval)
+	s := cluster.nodes[0]
+	cluster.passTraces(interval)
+	revision, err := s.store.ReadRevision(t.Context())
+	testrequire.NoError(t, err)
+	_, err = s.store.Transact(t.Context(), kv.BulkWrite, clientv3.OpPut(layout.ArchiveNodePrefix+"slow", layout.EncodeMessage(&pb.ArchiveNode{IsLoading: true, PinnedRevision: revision + 1})))
+	testrequire.NoError(t, err)
+	readPinned := func() error {
+		_, err := s.store.Read(t.Context(), clientv3.OpGet(layout.TagSpaceKey, kv.AtRevision(revision+1)...))
+		return err
+	}
+	cluster.passTraces(10 * interval)
+	testrequire.NoError(t, readPinned())
+	testrequire.WaitUntil(t, time.Minute, "the pin of a controller that stays silent has ended", func() bool {
+		cluster.passTraces(interval)
+		return readPinned() != nil
 	})
 }
 

@@ -88,8 +88,8 @@ func findRelatedArchives(survivors []*survivor, ranges layout.TagRanges) map[uin
 	}
 	for _, source := range survivors {
 		id, firstTag := source.info.GetArchiveId(), mark.Tag(source.info.GetMinTag())
-		// A tag below the ID has come from a backup.
-		hasRelatedTag := uint64(firstTag) < id && slices.ContainsFunc(ranges, func(tags layout.TagRange) bool {
+		// A tag below the ID has come from a backup. Skips widen a range over the tags of unrelated clusters, so a known source decides.
+		hasRelatedTag := source.info.GetSourceArchiveId() == 0 && uint64(firstTag) < id && slices.ContainsFunc(ranges, func(tags layout.TagRange) bool {
 			return tags.Start <= firstTag && firstTag < tags.End+relatedTagSlack
 		})
 		hasRelatedSource := isRelated[source.info.GetSourceArchiveId()] || slices.ContainsFunc(source.info.GetEarlierArchiveIds(), func(id uint64) bool { return isRelated[id] })

@@ -8,11 +8,14 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/archive"
 	"github.com/curiocloud/hoptrace/internal/archive/index"
 	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/store/kv"
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/internal/store/storetest"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 	"github.com/curiocloud/hoptrace/mark"
@@ -126,6 +129,23 @@ func TestASecondRestoreTakesTheTracesOfTheFirstAndNoneOfAnotherCluster(t *testin
 	if tag, usedTag := second.createTrace(), mark.Tag(traces[9].GetTag()); tag < usedTag+1<<39 {
 		t.Errorf("new tag = %d, expected one far above %d", tag, usedTag)
 	}
+}
+
+func TestARestoreTakesNoTraceOfAClusterWhoseTagsItsOwnHasSkipped(t *testing.T) {
+	t.Parallel()
+	own, unrelated := startNode(t), startNode(t)
+	ownTrace, unrelatedTrace := own.finishTraces(1)[0], unrelated.finishTraces(1)[0]
+	if ownTrace.GetTag() > unrelatedTrace.GetTag() {
+		own, unrelated, ownTrace, unrelatedTrace = unrelated, own, unrelatedTrace, ownTrace
+	}
+	own.waitUntilArchived()
+	unrelated.waitUntilArchived()
+	skip := layout.TagSkip{TagCount: mark.Tag(unrelatedTrace.GetTag() - ownTrace.GetTag())}
+	_, err := own.store.Transact(t.Context(), kv.BulkWrite, clientv3.OpPut(layout.TagSkipKey, skip.Encode()))
+	testrequire.NoError(t, err)
+	s := startSuccessor(t, archive.Config{}, restoreIntoNewCluster(t, unrelated.createBackup()))
+	s.restoreBackup(own.createBackup())
+	s.requireListedTags(index.Query{}, mark.Tag(ownTrace.GetTag()))
 }
 
 func TestARestoreTakesWhatAnIncompleteBackupLacks(t *testing.T) {

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -14,14 +15,17 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/internal/store/layout"
 )
 
 const (
 	etcdQuotaMetric    = "etcd_server_quota_backend_bytes"
 	etcdUsedMetric     = "etcd_mvcc_db_total_size_in_use_in_bytes"
-	etcdAlarmMetric    = "etcd_debugging_server_alarms"
 	maxEtcdMetricBytes = 16 << 20
 )
 
@@ -66,7 +70,7 @@ func (q *etcdQuotas) getStatus(endpoint string) *clientv3.StatusResponse {
 	return (*clientv3.StatusResponse)(proto.CloneOf(q.statusesByAddress[strings.TrimPrefix(endpoint, "https://")]))
 }
 
-// fetchEtcdStatus reads the quota, the used size and the space alarm from the metrics of the member at address. The status
+// fetchEtcdStatus reads the quota and the used size from the metrics of the member at address. The status
 // of etcd before 3.6 has no quota, and some versions give their status only to the role root.
 func (n *node) fetchEtcdStatus(ctx context.Context, address string) (*etcdserverpb.StatusResponse, error) {
 	config, err := n.options.remoteStore.buildTLSConfig(n.credentials)
@@ -96,12 +100,19 @@ func (n *node) fetchEtcdStatus(ctx context.Context, address string) (*etcdserver
 		}
 		*field = int64(metrics[0].GetGauge().GetValue())
 	}
-	for _, alarm := range families[etcdAlarmMetric].GetMetric() {
-		for _, label := range alarm.GetLabel() {
-			if label.GetName() == "alarm_type" && alarm.GetGauge().GetValue() > 0 {
-				status.Errors = append(status.Errors, label.GetValue())
-			}
-		}
-	}
 	return status, nil
+}
+
+// probeSpaceAlarm returns the errors that the status of the member at connection would have for its space. Under the alarm, etcd
+// refuses a transaction with a put even if its condition fails. Its metric of alarms stays above 0 after they are disarmed.
+func probeSpaceAlarm(ctx context.Context, connection *grpc.ClientConn, client *clientv3.Client) []string {
+	const key = layout.RootPrefix + "space-probe"
+	ctx, cancel := context.WithTimeout(ctx, etcdStatusInterval)
+	defer cancel()
+	member := clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(connection), client)
+	_, err := member.Txn(ctx).If(clientv3.Compare(clientv3.Version(key), "<", 0)).Then(clientv3.OpPut(key, "")).Commit()
+	if errors.Is(err, rpctypes.ErrNoSpace) {
+		return []string{etcdserverpb.AlarmType_NOSPACE.String()}
+	}
+	return nil // The store logs its own outages.
 }

@@ -98,7 +98,9 @@ func (n *node) monitorEtcdMember(ctx context.Context, client *clientv3.Client, a
 				return fmt.Errorf("%w at %s: %w", errUnsuitableEtcd, address, err)
 			}
 		} else if errors.Is(rpctypes.Error(err), rpctypes.ErrPermissionDenied) { // Only suitable versions restrict the status.
-			status, err = n.fetchEtcdStatus(ctx, address)
+			if status, err = n.fetchEtcdStatus(ctx, address); err == nil {
+				status.Errors = probeSpaceAlarm(ctx, connection, client)
+			}
 			quotas.setStatus(address, status)
 			if interval = etcdMetricsInterval; err != nil && ctx.Err() == nil {
 				deniedLog.Do(func() {

@@ -85,8 +85,10 @@ func checkSizeAndSpaceAlarm(t *testing.T, options ...grpc.ServerOption) {
 	sizePattern := regexp.MustCompile(`\nhoptrace_controller_store_used_bytes [1-9]`)
 	testrequire.WaitUntil(t, testTimeout, "the metrics have the store's size", func() bool { return sizePattern.MatchString(controller.getMonitoringPage("/metrics")) })
 	for index, action := range []etcdserverpb.AlarmRequest_AlarmAction{etcdserverpb.AlarmRequest_ACTIVATE, etcdserverpb.AlarmRequest_DEACTIVATE} {
-		_, err := etcd.Alarm(t.Context(), &etcdserverpb.AlarmRequest{Action: action, MemberID: uint64(etcd.MemberID()), Alarm: etcdserverpb.AlarmType_NOSPACE})
-		testrequire.NoError(t, err)
+		for range 2 - index { // Concurrent writes each raise the alarm, and one request disarms it.
+			_, err := etcd.Alarm(t.Context(), &etcdserverpb.AlarmRequest{Action: action, MemberID: uint64(etcd.MemberID()), Alarm: etcdserverpb.AlarmType_NOSPACE})
+			testrequire.NoError(t, err)
+		}
 		expected := fmt.Sprintf("\nhoptrace_store_out_of_space %d\n", 1-index)
 		testrequire.WaitUntil(t, testTimeout, "the metrics have"+expected, func() bool { return strings.Contains(controller.getMonitoringPage("/metrics"), expected) })
 	}

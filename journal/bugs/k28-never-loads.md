@@ -18,3 +18,7 @@ None logged an interrupted load, but two failed `/readyz` again just after it ha
 **Attempt.** At 8% and 14% of the CPU time, instrumented runs loaded once, in 67 s and 36 s, and restarted no watch, so no compaction or stall timeout interrupted them. They were ready 16 s and 11 s later.
 `/readyz` failed once more, at its timeout of 1 s, while etcd took over 1 s to apply an entry. After the load, 30% of the CPU time went to a scan of all traces four times a second, which only a nearly full store makes.
 A counter has replaced it, and the next run was ready after 52 s at 14%. No run reached 150 s, so the scan is not shown to be the cause, and the bug stays open.
+
+**A second cause.** At 4% of the CPU time the controller was not ready after 240 s, and logged two loads that a compaction had interrupted. Its probes took over 3 s at those moments, and a pin ended with the
+liveness of its report, after 5 s. The pin of a controller that is loading now lasts for 30 s (`TestPinOfALoadingControllerOutlastsALateReport`). One that dies while it loads holds the history for that long.
+The run at 11% has no logs, so this is not shown to be its cause.
