@@ -48,7 +48,11 @@ func (q *directionQuestion) estimateMissedReplies() (missedCount, totalCount flo
 	forward, coverage := &q.Samples[0], q.Evidence.GetReplyCoverage()
 	earlyRequestCount := q.countEarlyMatches(forward)
 	requestsPerMark := float64(forward.MatchedCount-min(forward.MatchedCount, earlyRequestCount)) / float64(max(1, forward.MarkedCount))
-	unseenCount := requestsPerMark * float64(coverage.GetEarlyDeliveryCount())
+	var unseenCount float64
+	if earlyCount := coverage.GetEarlyDeliveryCount(); earlyCount > 0 {
+		// The first request is always marked, so it stands for no other.
+		unseenCount = 1 + requestsPerMark*float64(earlyCount-1)
+	}
 	if unseenCount > 0 && slices.ContainsFunc(forward.Groups, func(group Group) bool { return q.isPathSearch(&group) }) {
 		// No mark stands for the requests between the discovery packets and the sample.
 		unseenCount += float64(earlyRequestCount)

@@ -11,3 +11,5 @@
 **Test.** `TestRunningFlowKeepsNoLossWhileItsRepliesArm`, and the reproducer.
 
 **Limits.** A flow that begins within two of its own gaps counts as running. The period of its replies then leaves out the first ones.
+
+**A second cause.** The first marked request counted for as many as any other, so a sample of under 10 marks was inconclusive without any arming delay. It now counts as one (`TestFirstMarkOfASmallSampleDoesNotWithholdNoLoss`).

@@ -180,3 +180,14 @@ func TestRunningFlowKeepsNoLossWhileItsRepliesArm(t *testing.T) {
 		}
 	}
 }
+
+// The first mark is made at once, and stands for no other request. Only a few of those precede the replies' sampler.
+func TestFirstMarkOfASmallSampleDoesNotWithholdNoLoss(t *testing.T) {
+	for _, start := range []string{"0s", "30s"} {
+		script := "arming_delay.p50=50ms arming_delay.p99=50ms\nflow packets_per_second=50 reply start=" + start + "\n stage switch_ids=a\n stage switch_ids=lb\n stage switch_ids=c,d\n" +
+			"trace tag=1 submit_time=8s packet_cap=12 marks_per_second=0.4 window=1m deadline=5m trace_replies\n"
+		if matchCount := countVerdicts(t, script, "outcome=no_loss", 5); matchCount < 5 {
+			t.Errorf("start %s: %d of 5 verdicts are no_loss, expected all", start, matchCount)
+		}
+	}
+}
