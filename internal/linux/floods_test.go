@@ -2,6 +2,7 @@ package linux_test
 
 import (
 	"encoding/binary"
+	"maps"
 	"net"
 	"slices"
 	"strings"
@@ -71,8 +72,8 @@ func TestBridgeReportsAFloodAndThePortsThatAreDown(t *testing.T) {
 			requireSuccess(t, f.SendFromPort(frame))
 			c.fetch()
 			var actual []string
-			for _, record := range c.records {
-				switch {
+			for _, sequence := range slices.Sorted(maps.Keys(c.records)) {
+				switch record := c.records[sequence]; {
 				case record.GetIsFlooded():
 					actual = append(actual, "flood to "+record.GetPeer())
 				case record.GetKind() == pb.EventKind_leave:
