@@ -101,6 +101,16 @@ func (r *restoreSession) discardSegments(ctx context.Context) {
 	}
 }
 
+// isDiscarded reports whether an earlier restore into this store has removed its file called name since this one listed it.
+// Such a file had only copies.
+func (r *restoreSession) isDiscarded(ctx context.Context, name string) bool {
+	if !r.suspectAttempts.hasFile(name) {
+		return false
+	}
+	files, err := r.files.List(ctx)
+	return err == nil && !slices.ContainsFunc(files, func(file objects.Object) bool { return file.Name == name })
+}
+
 // recordFailure makes the other controllers remove the segments of this restore, unless a later one has taken over.
 func (r *restoreSession) recordFailure(ctx context.Context) error {
 	response, err := r.store.Execute(ctx, kv.InteractiveRead, kv.NewTxn(clientv3.OpGet(layout.RestoreAttemptsKey)))

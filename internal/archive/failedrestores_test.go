@@ -7,6 +7,7 @@ import (
 	"io"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -75,6 +76,53 @@ func TestARestoreRemovesTheSegmentsOfAFailedOneFromEveryDisk(t *testing.T) {
 	emptyBackup, _ := interruptRestore(t.Context(), t, cluster.nodes[0], runtime.Goexit)
 	cluster.nodes[0].restoreBackup(emptyBackup)
 	cluster.waitUntilSegmentsAreRemoved()
+}
+
+// hookedBucket calls afterPut once, if it is set.
+type hookedBucket struct {
+	directoryBucket
+	afterPut *atomic.Pointer[func()]
+}
+
+func (b hookedBucket) Put(ctx context.Context, name string, content io.ReaderAt, size int64) error {
+	err := b.directoryBucket.Put(ctx, name, content, size)
+	if hook := b.afterPut.Swap(nil); hook != nil {
+		(*hook)()
+	}
+	return err
+}
+
+func TestARestoreOutlastsTheCleanupOfOneThatItHasReplaced(t *testing.T) {
+	t.Parallel()
+	bucket := hookedBucket{newDirectoryBucket(t), &atomic.Pointer[func()]{}}
+	original := startNode(t)
+	traces := original.finishTraces(1)
+	original.waitUntilArchived()
+	backup := original.createBackup()
+	s := startCluster(t, 1, archive.Config{Objects: bucket}).nodes[0]
+	// The first restore pauses after its verified segment. It resumes when the second has listed that, and taken over the store.
+	isPaused, mayResume, firstResult := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	bucket.afterPut.Store(new(func() {
+		close(isPaused)
+		<-mayResume
+	}))
+	go func() {
+		_, err := s.Restore(t.Context(), bytes.NewReader(backup))
+		firstResult <- err
+	}()
+	<-isPaused
+	finishFirst := sync.OnceValue(func() error {
+		close(mayResume)
+		return <-firstResult
+	})
+	result, err := s.Restore(t.Context(), io.MultiReader(bytes.NewReader(backup), readerFunc(func([]byte) (int, error) {
+		_ = finishFirst() // It is checked below.
+		return 0, io.EOF
+	})))
+	if firstErr := finishFirst(); firstErr == nil || err != nil || len(result.GetWarnings()) > 0 {
+		t.Fatalf("the errors are %v and %v, with the warnings %v; expected only the first", firstErr, err, result.GetWarnings())
+	}
+	s.checkTraces(traces)
 }
 
 func TestARestoreRemovesTheSegmentsOfACrashedOneThatTheStoreHasForgotten(t *testing.T) {

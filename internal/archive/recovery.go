@@ -89,6 +89,9 @@ func (r *restoreSession) recoverTraces(ctx context.Context) error {
 	var damagedNames []string
 	for _, source := range r.survivors {
 		isIntact, err := r.scanSurvivor(ctx, source, recoverUnlessFlawed)
+		if (isUnreadable(err) || err == nil && !isIntact) && r.isDiscarded(ctx, source.file.Name) {
+			continue
+		}
 		if err != nil {
 			return err
 		}

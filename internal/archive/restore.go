@@ -108,6 +108,8 @@ type restoreSession struct {
 	nodes map[string]nodeReport
 	// failedAttempts has the earlier restores into this store that did not finish.
 	failedAttempts restoreAttempts
+	// suspectAttempts also has those whose files do not confirm it.
+	suspectAttempts restoreAttempts
 	// hasSegments is set before the restore writes its first segment.
 	hasSegments bool
 	// writtenBytes is the size of the values that the restore has put into etcd.
@@ -147,6 +149,7 @@ func (r *restoreSession) begin(ctx context.Context, ranges layout.TagRanges) err
 	if r.survivors, err = r.listSurvivors(ctx); err != nil {
 		return fmt.Errorf("look for surviving segments: %w", convertError(err))
 	}
+	r.suspectAttempts = slices.Clone(r.failedAttempts)
 	r.failedAttempts = r.failedAttempts.selectUnverified(r.survivors)
 	r.survivors = selectRelatedSurvivors(r.survivors, ranges)
 	reads := append(layout.NewTagRangeReads(), clientv3.OpGet(layout.FormatKey))

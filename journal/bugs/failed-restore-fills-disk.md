@@ -9,4 +9,5 @@
 - **Cost.** Each controller reads one local key every 3 s.
 - **Second fix.** The files stayed if the restore had written a verified segment, or if `member` was emptied between two attempts. A later restore cannot tell those from the files of one that finished; the first version of the fix tried, and [lost traces](restore-deletes-served-segments.md). The failing restore itself knows that it never sent its last write, so it now removes its files, and records its failure for the other controllers. Its error comes up to 30 s later if one of them is down.
 - **Tests of that.** `TestAFailedRestoreRemovesItsSegmentsFromEveryDisk`, `operator/late-failed-restore-fills-disk`, `operator/emptied-store-forgets-failed-restore`. The first test above now ends its restore as a crash does, because an error leaves no files.
+- **Regression.** An independent, model-run test of the second fix showed that a replaced restore removed segments which its successor had listed as survivors, so that failed too. A restore now skips a file of an earlier attempt that has left the listing (`TestARestoreOutlastsTheCleanupOfOneThatItHasReplaced`).
 - **Open.** Both cases remain if the controller crashes during the restore (`TestARestoreRemovesTheSegmentsOfACrashedOneThatTheStoreHasForgotten`, expected to fail).

@@ -21,4 +21,4 @@ A counter has replaced it, and the next run was ready after 52 s at 14%. No run 
 
 **A second cause.** At 4% of the CPU time the controller was not ready after 240 s, and logged two loads that a compaction had interrupted. Its probes took over 3 s at those moments, and a pin ended with the
 liveness of its report, after 5 s. The pin of a controller that is loading now lasts for 30 s (`TestPinOfALoadingControllerOutlastsALateReport`). One that dies while it loads holds the history for that long.
-The run at 11% has no logs, so this is not shown to be its cause.
+The next run at 4% was ready after 172 s, and no load was interrupted. The run at 11% has no logs, so this is not shown to be its cause.
