@@ -14,8 +14,8 @@ import (
 // A standby that does not answer cannot say whether it has taken over the address of a link's receiver. The other switches
 // of the trace can say whether it forwarded a packet: they would have logged it, or counted it if it had lost its mark.
 
-// maxStandbyFlowCount bounds the tuples that are counted for one link.
-const maxStandbyFlowCount = 8
+// maxStandbyFlowCount bounds the values of standbyFlow that are counted for one link.
+const maxStandbyFlowCount = 16
 
 var emptyRange = timeRange{fact.DistantFuture, fact.DistantPast}
 
@@ -32,17 +32,19 @@ func (l *Log) ListStandbyRequests() []StandbyRequest { return l.standbyRequests 
 // checkSilentStandbys sets passedNoStandby on each mark of link that the unreachable switches provably did not forward.
 func (s *summarizer) checkSilentStandbys(link *suspectLink) {
 	silentIDs := s.listSilentStandbys(link)
-	if len(silentIDs) == 0 {
+	// A switch without its agent does not forward probes.
+	if len(silentIDs) == 0 || s.evidence.GetProbe() {
 		return
 	}
-	request, idlePeriods := StandbyRequest{ReceiverID: link.receiverID, DueTime: fact.DistantPast}, map[flow.Tuple]timeRange{}
+	request, idlePeriods := StandbyRequest{ReceiverID: link.receiverID, DueTime: fact.DistantPast}, map[standbyFlow]timeRange{}
 	forwarded := s.findForwardedAddresses(link)
 	for _, mark := range link.vanished {
 		tuple, _ := BuildCounter(s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID)), s.log.tuples[mark.from.flowIndex])
-		if _, isKnown := idlePeriods[tuple]; !isKnown && len(idlePeriods) < maxStandbyFlowCount {
-			idlePeriods[tuple] = s.watchStandbyFlow(link, silentIDs, tuple, forwarded[tuple.Destination], &request)
+		key := standbyFlow{tuple, forwarded[tuple.Destination], mark.packetID > link.lastCrossedID}
+		if _, isKnown := idlePeriods[key]; !isKnown && len(idlePeriods) < maxStandbyFlowCount {
+			idlePeriods[key] = s.watchStandbyFlow(link, silentIDs, key, &request)
 		}
-		if period, isKnown := idlePeriods[tuple]; isKnown && s.log.traits[mark.from.eventIndex].fragmentOffset == 0 {
+		if period, isKnown := idlePeriods[key]; isKnown && s.log.traits[mark.from.eventIndex].fragmentOffset == 0 {
 			dueTime := s.getLeaveTime(mark.from) + s.getMaxDelay()
 			request.DueTime, mark.from.passedNoStandby = max(request.DueTime, dueTime), period.contains(s.findVisitStart(mark)) && period.contains(dueTime)
 		}
@@ -52,14 +54,29 @@ func (s *summarizer) checkSilentStandbys(link *suspectLink) {
 	}
 }
 
-// watchStandbyFlow adds the counters for tuple to request, and returns the times in which they show that silentIDs passed
-// none of its packets on. Unless isForwarded is set, the next hop is unknown and may be unlisted, so the last hop must
-// count nothing from any switch.
-func (s *summarizer) watchStandbyFlow(link *suspectLink, silentIDs []string, tuple flow.Tuple, isForwarded bool, request *StandbyRequest) timeRange {
+// standbyFlow is the vanished marks that the same counters cover.
+type standbyFlow struct {
+	tuple flow.Tuple
+	// finalArrive is that of findForwardedAddresses for the destination of tuple, or nil.
+	finalArrive *record
+	// isTail is set if no later mark crossed the link.
+	isTail bool
+}
+
+// watchStandbyFlow adds the counters for marks to request, and returns the times in which they show that silentIDs passed
+// none of those on. A standby's next hop may be unlisted, so once no mark crosses link the last hop must count nothing from any switch.
+func (s *summarizer) watchStandbyFlow(link *suspectLink, silentIDs []string, marks standbyFlow, request *StandbyRequest) timeRange {
 	var lastHopIDs []string
-	destination := s.getDestination(link.direction)
+	tuple, finalTuple, destination := marks.tuple, marks.tuple, s.getDestination(link.direction)
 	switch {
-	case isForwarded:
+	case marks.finalArrive != nil:
+		lastHopIDs, finalTuple = []string{s.getLoggingSwitchID(marks.finalArrive)}, s.log.tuples[marks.finalArrive.flowIndex]
+		if tuple.DestinationPort == 0 {
+			finalTuple.DestinationPort = 0
+		}
+	case link.crossedCount > 0:
+		// The receiver may drop the flow, and then so would its standby.
+		return emptyRange
 	case link.direction == pb.Direction_reply:
 		lastHopIDs = s.listReplyEnds()
 	case slices.Contains(destination.GetAddresses(), tuple.Destination.String()):
@@ -84,8 +101,8 @@ func (s *summarizer) watchStandbyFlow(link *suspectLink, silentIDs []string, tup
 	for _, silentID := range silentIDs {
 		addCounter(buildAnyNetworkCounter(silentID, fromSource, selectAnySource(tuple.Selector(), 0)), answeringIDs)
 	}
-	if !isForwarded {
-		addCounter(buildAnyNetworkCounter(agent.AnyPeer, s.listFinalSelectors(link.direction, tuple)...), lastHopIDs)
+	if marks.isTail {
+		addCounter(buildAnyNetworkCounter(agent.AnyPeer, s.listFinalSelectors(link.direction, finalTuple)...), lastHopIDs)
 	}
 	return period
 }
@@ -155,21 +172,21 @@ func (s *summarizer) findHop(switchID string) *pb.HopEvidence {
 	return nil
 }
 
-// findForwardedAddresses returns the destinations of the marks that the receiver of link passed on, and for which its
-// standby would choose a switch of the trace too. A load balancer may choose another backend.
-func (s *summarizer) findForwardedAddresses(link *suspectLink) map[netip.Addr]bool {
-	addresses, groupMask := map[netip.Addr]bool{}, s.findHop(link.receiverID).GetFailoverGroupMask()
+// findForwardedAddresses returns the destinations of the delivered marks that the receiver of link passed on, and for which its
+// standby would choose a switch of the trace too. A load balancer may choose another backend. Each has one arrive at its last hop.
+func (s *summarizer) findForwardedAddresses(link *suspectLink) map[netip.Addr]*record {
+	addresses, groupMask := map[netip.Addr]*record{}, s.findHop(link.receiverID).GetFailoverGroupMask()
 	for packetID := range s.listPackets {
 		records := s.packets[packetID]
-		for index := 1; index < len(records); index++ {
+		for index := 1; index < len(records) && s.log.traits[records[len(records)-1].eventIndex].isDelivery; index++ {
 			arrive, leave := &records[index-1], &records[index]
 			if s.log.traits[arrive.eventIndex].getKind() != pb.EventKind_arrive || arrive.epochIndex != leave.epochIndex || s.getLoggingSwitchID(arrive) != link.receiverID {
 				continue
 			}
 			event, address := s.log.events[leave.eventIndex], s.log.tuples[arrive.flowIndex].Destination
-			if !addresses[address] && event.GetKind() == pb.EventKind_leave && proof.IsTunnel(event.GetLink()) && s.log.events[arrive.eventIndex].GetPeer() == link.senderID &&
+			if addresses[address] == nil && event.GetKind() == pb.EventKind_leave && proof.IsTunnel(event.GetLink()) && s.log.events[arrive.eventIndex].GetPeer() == link.senderID &&
 				(address == s.log.tuples[leave.flowIndex].Destination || s.findHop(event.GetPeer()).GetFailoverGroupMask()&groupMask != 0) {
-				addresses[address] = true
+				addresses[address] = &records[s.findPreviousIndex(records, len(records)-1)]
 			}
 		}
 	}

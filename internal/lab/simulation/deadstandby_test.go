@@ -82,3 +82,18 @@ func TestLinkIsNotNamedIfASilentStandbyForwardsToAnUnlistedRouter(t *testing.T) 
 			"network-fault id=move switch_id=a on_link kind=takeover next_hop=b receiver=standby\n", 1, 2)
 	}
 }
+
+func TestLinkIsNotNamedIfASilentStandbyWouldNotForward(t *testing.T) {
+	const takeover = "network-fault id=move switch_id=a on_link kind=takeover next_hop=b receiver=standby start=9s\n"
+	t.Run("the receiver denies the flow", func(t *testing.T) {
+		expectNoFailures(t, strings.Replace(formatStandbyScript("packets_per_second=50", "partition"), "standby_id=", "deny_rule=deny-443 standby_id=", 1)+takeover, 1, 2)
+	})
+	t.Run("a switch without its agent drops probes", func(t *testing.T) {
+		expectNoFailures(t, strings.Replace(formatStandbyScript("pattern=idle", "stop_agent"), "trace_replies", "probe", 1)+takeover, 1, 2)
+	})
+}
+
+func TestLinkIsNotNamedIfASilentStandbyChoosesAnotherBranch(t *testing.T) {
+	expectNoFailures(t, strings.Replace(formatStandbyScript("packets_per_second=50", "stop_agent"), " stage switch_ids=c", " stage switch_ids=r1,r2,r3\n stage switch_ids=c", 1)+
+		"network-fault id=move switch_id=a on_link kind=takeover next_hop=b receiver=standby start=10s\n", 1, 3)
+}
