@@ -130,7 +130,7 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 func (d *datapath) runDatapath(ctx context.Context) error {
 	eventContext, stopEvents := context.WithCancel(context.WithoutCancel(ctx))
 	readers, eventContext := errgroup.WithContext(eventContext)
-	readers.Go(func() error { return d.events.Run(eventContext, d.handleEvent) })
+	readers.Go(func() error { return d.readEvents(eventContext) })
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		select {
@@ -154,6 +154,19 @@ func (d *datapath) runDatapath(ctx context.Context) error {
 	stopEvents()
 	_ = readers.Wait() // The group has had any earlier failure.
 	return err
+}
+
+// readEvents also empties the socket of nftables, which has several messages for each event and would overflow while a round
+// waits for a grace period or for nft.
+func (d *datapath) readEvents(ctx context.Context) error {
+	const eventsPerRead = 16
+	eventCount := 0
+	return d.events.Run(ctx, func(event *hooks.Event) {
+		if eventCount++; d.nftables != nil && eventCount%eventsPerRead == 0 {
+			_ = d.nftables.ReadVerdicts() // The next round reports a failure.
+		}
+		d.handleEvent(event)
+	})
 }
 
 func (d *datapath) registerMetrics(registry *prometheus.Registry) {

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -222,4 +225,31 @@ func TestDenialIsAGapIfItsVerdictWasLost(t *testing.T) {
 	})
 	requireRecords(t, observed, "gap")
 	requireRecords(t, f.observeFrames(t, 3, conformance.SilentDrop.BuildFrame(0)), "")
+}
+
+func TestVerdictsAreReadWhileARoundIsBlocked(t *testing.T) {
+	program, err := exec.LookPath("nft")
+	f, directory := startSwitch(t), t.TempDir()
+	startPath, endPath := filepath.Join(directory, "start"), filepath.Join(directory, "end")
+	// The agent lists a chain for the text of a denial.
+	script := fmt.Sprintf("#!/bin/sh\nif [ \"$1\" = --handle ]; then touch %s; until [ -e %s ]; do sleep 0.1; done; fi\nexec %s \"$@\"\n", startPath, endPath, program)
+	requireSuccess(t, err, os.WriteFile(filepath.Join(directory, "nft"), []byte(script), 0o700), f.host.ApplyRules(strings.Repeat("insert rule inet lab acl counter\n", 200)))
+	t.Setenv("PATH", directory+":"+os.Getenv("PATH"))
+	f.startAgent(t)
+	observed := conformance.Observe(t, f, 2, func() {
+		requireSuccess(t, f.SendFromTunnel(mark.Mark{Tag: 2, HopIndex: 1}.Append(nil), conformance.Denied.BuildFrame(0)))
+		waitUntil(t, "the agent runs nft", func() bool { _, err := os.Stat(startPath); return err == nil })
+		defer func() { requireSuccess(t, os.WriteFile(endPath, nil, 0o600)) }()
+		// The messages of one batch fit the socket, and those of all do not.
+		for range 25 {
+			f.requireForwarded(t, 20)
+			waitUntil(t, "no netlink socket holds 8 MB", func() bool {
+				output, err := f.host.Run(nil, "awk", "NR > 1 && $5 > 8000000", "/proc/net/netlink")
+				return err == nil && output == ""
+			})
+		}
+	})
+	if actual := describeEvents(observed); !strings.HasPrefix(actual, "acl_deny "+conformance.DenyRuleID) {
+		t.Errorf("the records are %q, expected the denial with its rule", actual)
+	}
 }

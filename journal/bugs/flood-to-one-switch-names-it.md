@@ -8,7 +8,7 @@
 
 **Fix.** A leave has `is_flooded`. A flooded packet is `delivered_elsewhere` unless a copy ends at the destination's port or switch. The Linux agent sets the flag from OVN's multicast key, and for a Linux bridge from its forwarding database.
 
-**Test.** `TestCopyForTheDestinationDecides` and `TestBridgeReportsAFloodAndThePortsThatAreDown`.
+**Test.** `TestCopyForTheDestinationDecides`, `TestBridgeReportsAFloodAndThePortsThatAreDown` and `connectors/ovn-flood-names-only-other-host`.
 
 **Cost.** A drop at a router that only a flood reaches is inconclusive. A bridge with a tunnel among its members costs one reading of the forwarding database for each marked packet that takes the tunnel.
 

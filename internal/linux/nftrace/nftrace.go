@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -65,11 +66,13 @@ type tracedPacket struct {
 	hasMixedRules, hasMixedChains bool
 }
 
-// Monitor reads the verdicts. Its methods but InstallTables are not safe for concurrent use.
+// Monitor reads the verdicts. Its methods but Close are safe for concurrent use.
 type Monitor struct {
 	socketMarkMask uint32
 	descriptor     int
-	buffer         []byte
+
+	mutex  sync.Mutex // Guards the fields below but areTablesChecked, and reads of descriptor.
+	buffer []byte
 	// packets has the last packet of each value of the masked skb->mark.
 	packets map[uint32]tracedPacket
 	// version rises with each deletion of a table, a chain or a rule. deletionVersions has its value after the last one in
@@ -146,6 +149,12 @@ func (m *Monitor) Close(ctx context.Context) error {
 
 // ReadVerdicts reads the verdicts that the kernel gave before the call. It sends a verdict before it frees the packet.
 func (m *Monitor) ReadVerdicts() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.readVerdictsLocked()
+}
+
+func (m *Monitor) readVerdictsLocked() error {
 	for hasLostMessages := false; ; {
 		size, err := unix.Read(m.descriptor, m.buffer)
 		switch {
@@ -226,7 +235,7 @@ func (m *Monitor) waitForTransaction() error {
 	if err := unix.Sendto(m.descriptor, batch, 0, &unix.SockaddrNetlink{Family: unix.AF_NETLINK}); err != nil {
 		return err
 	}
-	return m.ReadVerdicts()
+	return m.readVerdictsLocked()
 }
 
 // parseTrace returns the skb->mark of a trace message, and its rule if that has dropped the packet.
@@ -271,11 +280,17 @@ func iterateAttributes(data []byte) iter.Seq2[uint16, []byte] {
 }
 
 // MayLackVerdict reports whether the verdict of a packet that arrived at arrivalTime may have been lost.
-func (m *Monitor) MayLackVerdict(arrivalTime time.Time) bool { return arrivalTime.Before(m.lossTime) }
+func (m *Monitor) MayLackVerdict(arrivalTime time.Time) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return arrivalTime.Before(m.lossTime)
+}
 
 // TakeDenial returns the denial of one copy of the packet whose masked skb->mark is socketMark, or nil if no verdict has been
 // read since its arrivalTime. Its rule is unknown if that may have been deleted, or if several rules dropped copies.
 func (m *Monitor) TakeDenial(ctx context.Context, socketMark uint32, arrivalTime time.Time) *agent.Drop {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	traced := m.packets[socketMark]
 	if traced.dropCount == 0 || traced.readTime.Before(arrivalTime) {
 		return nil
@@ -299,7 +314,9 @@ func (m *Monitor) TakeDenial(ctx context.Context, socketMark uint32, arrivalTime
 	}
 	described := m.descriptions[rule]
 	if described == nil {
+		m.mutex.Unlock()
 		described = readRule(ctx, rule)
+		m.mutex.Lock()
 		described.RuleGroup = unknown.RuleGroup
 	}
 	if m.waitForTransaction() != nil || !m.isHandleValid(&traced) {
