@@ -54,10 +54,10 @@ func (s *summarizer) addWildcardBalances() {
 func (s *summarizer) listCountedSections() (links, hops []countedSection) {
 	for _, passages := range s.passages {
 		for _, mark := range passages {
-			if mark.to == nil || len(s.log.epochs[mark.from.epochIndex].requestedReadings) == 0 {
+			sections, isLink := &hops, s.log.traits[mark.from.eventIndex].getKind() == pb.EventKind_leave
+			if mark.to == nil || len(s.log.epochs[mark.from.epochIndex].requestedReadings) == 0 || (isLink && !s.hasClientAddress(mark.from, mark.packetID)) {
 				continue
 			}
-			sections, isLink := &hops, s.log.traits[mark.from.eventIndex].getKind() == pb.EventKind_leave
 			if isLink {
 				sections = &links
 			}
@@ -78,14 +78,27 @@ func (s *summarizer) listCountedSections() (links, hops []countedSection) {
 	return links, hops
 }
 
+// hasClientAddress reports whether held, a record of packetID, has the client's own address. A counter for the address
+// of a source NAT includes other VMs.
+func (s *summarizer) hasClientAddress(held *record, packetID int) bool {
+	records, tuple := s.packets[packetID], s.log.tuples[held.flowIndex]
+	if s.getDirection(packetID) == pb.Direction_forward {
+		return tuple.Source == s.log.tuples[records[0].flowIndex].Source
+	}
+	last := records[len(records)-1]
+	return s.log.traits[last.eventIndex].isDelivery && tuple.Destination == s.log.tuples[last.flowIndex].Destination
+}
+
 // mayHaveUncountedExit reports whether the hop that first and mark passed has a port, or may send connections without a
-// mark to another ECMP branch, backend or host.
+// mark to another ECMP branch, backend or host. Only the host of the one destination VM has no alternative.
 func (s *summarizer) mayHaveUncountedExit(first, mark passage) bool {
 	peer, origin := s.log.events[mark.to.eventIndex].GetPeer(), s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID))
-	entered, left := s.log.tuples[mark.from.flowIndex], s.log.tuples[mark.to.flowIndex]
 	_, prefixError := netip.ParseAddr(origin.GetSelector().GetDestinationAddress())
-	return s.log.traits[mark.from.eventIndex].getHopIndex() == 0 || s.log.traits[mark.to.eventIndex].isDelivery || prefixError != nil ||
-		entered.Destination != left.Destination || peer != s.log.events[first.to.eventIndex].GetPeer() || s.hasStandby(peer)
+	isLastLink := slices.ContainsFunc(s.packets[mark.packetID], func(held record) bool {
+		return s.log.traits[held.eventIndex].isDelivery && s.log.events[held.eventIndex].GetLink() == pb.Link_vm_port && s.log.epochs[held.epochIndex].facts.GetSwitchId() == peer
+	})
+	return s.log.traits[mark.from.eventIndex].getHopIndex() == 0 || !isLastLink || prefixError != nil || !s.hasClientAddress(mark.from, mark.packetID) ||
+		!s.hasClientAddress(mark.to, mark.packetID) || s.log.tuples[mark.from.flowIndex].Destination != s.log.tuples[mark.to.flowIndex].Destination || peer != s.log.events[first.to.eventIndex].GetPeer() || s.hasStandby(peer)
 }
 
 // isAfterMarking reports whether point was read too long after the sampler of anchor closed to concern the trace.
