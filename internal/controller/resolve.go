@@ -36,6 +36,11 @@ func (l Limits) resolveRequest(ctx context.Context, view *table.View, request *p
 	if err != nil {
 		return store.NewTrace{}, err
 	}
+	hasSingleAddress := func(prefix netip.Prefix) bool { return prefix.IsSingleIP() && hasAddress(nic, prefix) }
+	if slices.Contains(request.GetDefaultedFields(), "vm") && !hasSingleAddress(selector.Source) && !hasSingleAddress(selector.Destination) {
+		return store.NewTrace{}, newError(connect.CodeFailedPrecondition, "nic %q, which was looked up for the earlier trace, no longer has an address of the flow %q; start a new trace",
+			inventory.FormatPortName(nic), selector)
+	}
 	if request.GetVm() != "" && request.GetVm() != nic.GetVm() { // It has the form vm/nic.
 		request.DefaultedFields = slices.DeleteFunc(request.DefaultedFields, func(name string) bool { return name == "nic" })
 	}
