@@ -22,8 +22,8 @@ type countedSection struct {
 	anchor passage
 	// counterIDs are those of the marks that crossed a link.
 	counterIDs []uint32
-	// delay is the longest time that one of them provably took.
-	delay int64
+	// delay is the longest time that one of them provably took, and lastTime by when the last had entered.
+	delay, lastTime int64
 	// isOpen is set if packets may enter or leave a hop where no requested counter is.
 	isOpen bool
 }
@@ -66,9 +66,10 @@ func (s *summarizer) listCountedSections() (links, hops []countedSection) {
 					s.getDirection(other.anchor.packetID) == s.getDirection(mark.packetID)
 			})
 			if index < 0 {
-				index, *sections = len(*sections), append(*sections, countedSection{anchor: mark})
+				index, *sections = len(*sections), append(*sections, countedSection{anchor: mark, lastTime: fact.DistantPast})
 			}
 			section := &(*sections)[index]
+			section.lastTime = max(section.lastTime, s.getClock(mark.from).Latest(mark.from.time))
 			section.isOpen = section.isOpen || (!isLink && s.mayHaveUncountedExit(section.anchor, mark))
 			if section.delay = max(section.delay, s.measureDelay(mark)); isLink && !slices.Contains(section.counterIDs, s.getRequestedCounterID(mark)) {
 				section.counterIDs = append(section.counterIDs, s.getRequestedCounterID(mark))
@@ -128,6 +129,8 @@ func (s *summarizer) compareLinkCounters(link countedSection) {
 			points = append(points, offsetPoint{point, point.count - nearest.count, max(0, point.latest-nearest.earliest) + link.delay, max(0, nearest.latest-point.earliest)})
 		}
 		enteredCount += sent[len(sent)-1].count - sent[0].count
+		// After the last mark the link may have become slow.
+		sent = slices.DeleteFunc(sent, func(point countPoint) bool { return point.latest > link.lastTime })
 		lostCount, missingCount = lostCount+countOverdue(sent, received, s.evidence.GetTransitBound()+link.delay), missingCount+s.estimateLastingRise(points)
 	}
 	if max(lostCount, missingCount) < fact.MinCountedLoss {
