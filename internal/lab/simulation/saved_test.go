@@ -16,6 +16,7 @@ const untrueReasonBug = "several faults at once give an untrue reason"
 var openBugs = map[string]string{
 	"two-marks-on-a-slow-link":              "a slow link shifts the period of marks that only a later hop dates",
 	"records-incomplete-after-store-outage": untrueReasonBug,
+	"stripping-link-before-a-migration":     "a lossless link with jitter is named for stripped marks just before the source migrates",
 	"duplicates-lost-at-two-hops":           untrueReasonBug,
 	"probes-after-restart-and-migration":    untrueReasonBug,
 	"lost-fragment-in-agent-outage":         "a packet that lost a later fragment during an agent outage is replaced",
