@@ -20,9 +20,6 @@ const (
 // AnyNetwork matches every network in the flows of a requested counter. A tunnel's identifier has only 24 bits.
 const AnyNetwork = math.MaxUint32
 
-// AnyPeer matches every tunnel as the peer of a requested counter for AnyNetwork.
-const AnyPeer = "*"
-
 func (c *Config) countsAnyNetwork() bool { return c.HooksAllPackets && c.CountsPrefixes }
 
 // tunnelEnd is one direction of the tunnel to peer.
@@ -179,8 +176,7 @@ func (a *Agent) countMatches(network uint32, end tunnelEnd, packet *Packet, isMa
 	for entry := range a.counterTable.findEntries(network, &packet.Flow) {
 		// A fragment or a segment may be part of a packet that matched the filter at the first hop.
 		isPart := packet.FragmentOffset != 0 || packet.FragmentLength != 0 || packet.SegmentCount > 1
-		isOnTunnel := entry.qualifier.tunnelEnd == end || (network == AnyNetwork && entry.qualifier.tunnelEnd == tunnelEnd{AnyPeer, end.sent})
-		if isOnTunnel && (isPart || entry.qualifier.filter.Matches(packet.Flow.Protocol, packet.TCPFlags, packet.Size)) {
+		if entry.qualifier.tunnelEnd == end && (isPart || entry.qualifier.filter.Matches(packet.Flow.Protocol, packet.TCPFlags, packet.Size)) {
 			if entry.value.all.Add(packet.getSegmentCount()); isMarked {
 				entry.value.marked.Add(1)
 			}

@@ -13,8 +13,9 @@ import (
 
 // A standby that does not answer cannot say whether it has taken over the address of a link's receiver. The other switches
 // of the trace can say whether it forwarded a packet: they would have logged it, or counted it if it had lost its mark.
+// Their silence does not exclude a loss at or behind the standby, so marks must also keep crossing the link.
 
-// maxStandbyFlowCount bounds the values of standbyFlow that are counted for one link.
+// maxStandbyFlowCount bounds the tuples that are counted for one link.
 const maxStandbyFlowCount = 16
 
 var emptyRange = timeRange{fact.DistantFuture, fact.DistantPast}
@@ -29,24 +30,29 @@ type StandbyRequest struct {
 // ListStandbyRequests returns what the links beside an unreachable standby need, as of the latest Summarize.
 func (l *Log) ListStandbyRequests() []StandbyRequest { return l.standbyRequests }
 
-// checkSilentStandbys sets passedNoStandby on each mark of link that the unreachable switches provably did not forward.
+// checkSilentStandbys sets passedNoStandby on each mark of link that vanished between two crossings, and that the
+// unreachable switches provably did not forward.
 func (s *summarizer) checkSilentStandbys(link *suspectLink) {
 	silentIDs := s.listSilentStandbys(link)
 	// A switch without its agent does not forward probes.
 	if len(silentIDs) == 0 || s.evidence.GetProbe() {
 		return
 	}
-	request, idlePeriods := StandbyRequest{ReceiverID: link.receiverID, DueTime: fact.DistantPast}, map[standbyFlow]timeRange{}
-	forwarded := s.findForwardedAddresses(link)
+	request, idlePeriods := StandbyRequest{ReceiverID: link.receiverID, DueTime: fact.DistantPast}, map[flow.Tuple]timeRange{}
+	forwarded, isIntermittent := s.findForwardedAddresses(link), s.countLossRuns(link) >= proof.MinSeparateLossCount
 	for _, mark := range link.vanished {
 		tuple, _ := BuildCounter(s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID)), s.log.tuples[mark.from.flowIndex])
-		key := standbyFlow{tuple, forwarded[tuple.Destination], mark.packetID > link.lastCrossedID}
-		if _, isKnown := idlePeriods[key]; !isKnown && len(idlePeriods) < maxStandbyFlowCount {
-			idlePeriods[key] = s.watchStandbyFlow(link, silentIDs, key, &request)
+		// If the receiver drops the flow, so would its standby.
+		if !forwarded[tuple.Destination] || !link.isBetweenCrossings(mark) {
+			continue
 		}
-		if period, isKnown := idlePeriods[key]; isKnown && s.log.traits[mark.from.eventIndex].fragmentOffset == 0 {
+		if _, isKnown := idlePeriods[tuple]; !isKnown && len(idlePeriods) < maxStandbyFlowCount {
+			idlePeriods[tuple] = s.watchStandbyFlow(silentIDs, tuple, &request)
+		}
+		if period, isKnown := idlePeriods[tuple]; isKnown && s.log.traits[mark.from.eventIndex].fragmentOffset == 0 {
 			dueTime := s.getLeaveTime(mark.from) + s.getMaxDelay()
-			request.DueTime, mark.from.passedNoStandby = max(request.DueTime, dueTime), period.contains(s.findVisitStart(mark)) && period.contains(dueTime)
+			request.DueTime = max(request.DueTime, dueTime)
+			mark.from.passedNoStandby = isIntermittent && period.contains(s.findVisitStart(mark)) && period.contains(dueTime)
 		}
 	}
 	if len(request.Counters) > 0 && request.DueTime != fact.DistantPast {
@@ -54,37 +60,20 @@ func (s *summarizer) checkSilentStandbys(link *suspectLink) {
 	}
 }
 
-// standbyFlow is the vanished marks that the same counters cover.
-type standbyFlow struct {
-	tuple flow.Tuple
-	// finalArrive is that of findForwardedAddresses for the destination of tuple, or nil.
-	finalArrive *record
-	// isTail is set if no later mark crossed the link.
-	isTail bool
+// countLossRuns returns the number of intervals between consecutive crossings of link in which a mark vanished.
+func (s *summarizer) countLossRuns(link *suspectLink) int {
+	intervalIndexes := map[int]bool{}
+	for _, mark := range link.vanished {
+		if index := countUntil(link.crossedTimes, s.getLeaveTime(mark.from)); index > 0 && index < len(link.crossedTimes) {
+			intervalIndexes[index] = true
+		}
+	}
+	return len(intervalIndexes)
 }
 
-// watchStandbyFlow adds the counters for marks to request, and returns the times in which they show that silentIDs passed
-// none of those on. A standby's next hop may be unlisted, so once no mark crosses link the last hop must count nothing from any switch.
-func (s *summarizer) watchStandbyFlow(link *suspectLink, silentIDs []string, marks standbyFlow, request *StandbyRequest) timeRange {
-	var lastHopIDs []string
-	tuple, finalTuple, destination := marks.tuple, marks.tuple, s.getDestination(link.direction)
-	switch {
-	case marks.finalArrive != nil:
-		lastHopIDs, finalTuple = []string{s.getLoggingSwitchID(marks.finalArrive)}, s.log.tuples[marks.finalArrive.flowIndex]
-		if tuple.DestinationPort == 0 {
-			finalTuple.DestinationPort = 0
-		}
-	case link.crossedCount > 0:
-		// The receiver may drop the flow, and then so would its standby.
-		return emptyRange
-	case link.direction == pb.Direction_reply:
-		lastHopIDs = s.listReplyEnds()
-	case slices.Contains(destination.GetAddresses(), tuple.Destination.String()):
-		lastHopIDs = destination.GetSwitchIds()
-	default:
-		// An exit of the cloud or a backend may be any switch.
-		return emptyRange
-	}
+// watchStandbyFlow adds the counters for tuple to request, and returns the times in which they show that silentIDs passed
+// none of its packets on.
+func (s *summarizer) watchStandbyFlow(silentIDs []string, tuple flow.Tuple, request *StandbyRequest) timeRange {
 	var answeringIDs []string
 	for _, hop := range s.evidence.GetHops() {
 		if !slices.Contains(silentIDs, hop.GetSwitchId()) {
@@ -92,53 +81,16 @@ func (s *summarizer) watchStandbyFlow(link *suspectLink, silentIDs []string, mar
 		}
 	}
 	period := timeRange{fact.DistantPast, fact.DistantFuture}
-	addCounter := func(counter *pb.Counter, switchIDs []string) {
-		idle := s.findIdlePeriod(counter, switchIDs)
+	// A standby may change the network and the ports, and one of the addresses.
+	selector, anyAddress := tuple.Selector(), netip.PrefixFrom(tuple.Source, 0).Masked()
+	fromSource := flow.Selector{Protocol: tuple.Protocol, Source: selector.Source, Destination: anyAddress}
+	toDestination := flow.Selector{Protocol: tuple.Protocol, Source: anyAddress, Destination: selector.Destination}
+	for _, silentID := range silentIDs {
+		counter := buildAnyNetworkCounter(silentID, fromSource, toDestination)
+		idle := s.findIdlePeriod(counter, answeringIDs)
 		request.Counters, period = append(request.Counters, counter), timeRange{max(period.start, idle.start), min(period.end, idle.end)}
 	}
-	// A standby may change the network and the ports, and one of the addresses.
-	fromSource := flow.Selector{Protocol: tuple.Protocol, Source: tuple.Selector().Source, Destination: netip.PrefixFrom(tuple.Source, 0).Masked()}
-	for _, silentID := range silentIDs {
-		addCounter(buildAnyNetworkCounter(silentID, fromSource, selectAnySource(tuple.Selector(), 0)), answeringIDs)
-	}
-	if marks.isTail {
-		addCounter(buildAnyNetworkCounter(agent.AnyPeer, s.listFinalSelectors(link.direction, finalTuple)...), lastHopIDs)
-	}
 	return period
-}
-
-// listReplyEnds returns the switches of the forward origins.
-func (s *summarizer) listReplyEnds() (switchIDs []string) {
-	for _, origin := range s.evidence.GetOrigins() {
-		if origin.GetDirection() == pb.Direction_forward {
-			switchIDs = append(switchIDs, origin.GetSwitchId())
-		}
-	}
-	return switchIDs
-}
-
-// listFinalSelectors returns what the packets with tuple may be at their last hop.
-func (s *summarizer) listFinalSelectors(direction pb.Direction, tuple flow.Tuple) []flow.Selector {
-	selectors := []flow.Selector{selectAnySource(tuple.Selector(), tuple.DestinationPort)}
-	for _, origin := range s.evidence.GetOrigins() {
-		forward, err := flow.SelectorFromProto(origin.GetSelector())
-		if err != nil || direction != pb.Direction_reply || origin.GetDirection() != pb.Direction_forward {
-			continue
-		}
-		if toClient := selectAnySource(forward.Reverse(), forward.SourcePort); !slices.Contains(selectors, toClient) {
-			selectors = append(selectors, toClient)
-		}
-	}
-	return selectors
-}
-
-// selectAnySource returns the packets for the destination of selector, at destinationPort unless that is 0.
-func selectAnySource(selector flow.Selector, destinationPort uint16) flow.Selector {
-	widened := flow.Selector{Protocol: selector.Protocol, Source: netip.PrefixFrom(selector.Source.Addr(), 0).Masked(), Destination: selector.Destination}
-	if selector.Protocol.HasPorts() {
-		widened.DestinationPort = destinationPort
-	}
-	return widened
 }
 
 // listSilentStandbys returns the unreachable switches, if each is a standby of the receiver of link that can only pass
@@ -173,9 +125,9 @@ func (s *summarizer) findHop(switchID string) *pb.HopEvidence {
 }
 
 // findForwardedAddresses returns the destinations of the delivered marks that the receiver of link passed on, and for which its
-// standby would choose a switch of the trace too. A load balancer may choose another backend. Each has one arrive at its last hop.
-func (s *summarizer) findForwardedAddresses(link *suspectLink) map[netip.Addr]*record {
-	addresses, groupMask := map[netip.Addr]*record{}, s.findHop(link.receiverID).GetFailoverGroupMask()
+// standby would choose a switch of the trace too. A load balancer may choose another backend.
+func (s *summarizer) findForwardedAddresses(link *suspectLink) map[netip.Addr]bool {
+	addresses, groupMask := map[netip.Addr]bool{}, s.findHop(link.receiverID).GetFailoverGroupMask()
 	for packetID := range s.listPackets {
 		records := s.packets[packetID]
 		for index := 1; index < len(records) && s.log.traits[records[len(records)-1].eventIndex].isDelivery; index++ {
@@ -184,9 +136,9 @@ func (s *summarizer) findForwardedAddresses(link *suspectLink) map[netip.Addr]*r
 				continue
 			}
 			event, address := s.log.events[leave.eventIndex], s.log.tuples[arrive.flowIndex].Destination
-			if addresses[address] == nil && event.GetKind() == pb.EventKind_leave && proof.IsTunnel(event.GetLink()) && s.log.events[arrive.eventIndex].GetPeer() == link.senderID &&
+			if !addresses[address] && event.GetKind() == pb.EventKind_leave && proof.IsTunnel(event.GetLink()) && s.log.events[arrive.eventIndex].GetPeer() == link.senderID &&
 				(address == s.log.tuples[leave.flowIndex].Destination || s.findHop(event.GetPeer()).GetFailoverGroupMask()&groupMask != 0) {
-				addresses[address] = &records[s.findPreviousIndex(records, len(records)-1)]
+				addresses[address] = true
 			}
 		}
 	}

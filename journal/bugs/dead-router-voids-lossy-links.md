@@ -9,10 +9,8 @@
 **Fix.** Partial. An unreachable switch is not waited for in two cases:
 
 - The receiver's NIC discarded at least as many packets, and one connection's marks vanished in 4 or more separate runs between marks that the receiver logged.
-- It provably forwarded nothing. Every other switch of the trace counts the unmarked packets from it that have the flow's source or destination address, in any network, because a standby may translate and change the network.
-  For marks that none followed across the link, the last hop must also count nothing from any switch. An early end waits for a mark that vanished after the counters had started.
-
-At a scale of 0.12, with arrivals shortened to 45 s, the conclusive share of `incident` rose from 92.4% to between 98.5 and 98.8%, with one seed. 0.2.0 has 99.96%.
+- Marks vanished in 4 or more separate runs between marks that crossed the link, and the standby provably forwarded nothing. Every other switch of the trace counts the unmarked packets from it that have the flow's source or destination address, in any network, because a standby may translate and change the network.
+  Only marks between two crossings are proven. An early end waits for a mark that vanished after the counters had started.
 
 **Attempts.** The separate runs alone were first taken as proof. An independent, model-run test then had a lossless link named in 9 of 9 traces, with an address that flapped to a standby whose agent was unreachable.
 The first version of the counters had none at the last hop. An independent, model-run test had a lossless link named in 4 of 4 traces, with a standby that had no agent and forwarded to an unlisted router.
@@ -20,9 +18,15 @@ Random schedules with a takeover by a silent standby then showed wrong links for
 The first version also named dead links of flows that leave the cloud, if a sampler showed that the receiver had no external port and a hint had one. It reached 99.0%, and was removed: the flow's exit may be an unlisted NAT.
 Packets that reach the receiver from other senders would need counters for all its tunnels, and say nothing about an idle one.
 
-**Still open.** If a standby is alive, unreachable and has the address, and the flow is lost whole at it or behind it where no switch of the trace sees that, the evidence equals that of a dead link. That link is now named, as in 0.2.0; before this fix the verdict was inconclusive.
-That was so in 20 of 4,186 random schedules with a silent standby, of which three in five had a takeover, and in an independent, model-run test with an unlisted router that denies the flow. The verdict lists its first marks as unproven, with the standby.
-A dead link stays unnamed if the destination is outside the cloud, a virtual address or a backend: the standby could have delivered where no switch of the trace sees it.
-Those were 24 of the 33 misses of one run. Another 7 lost up to 7 marks, and had none proven by the counters, which start only once a loss is noticed.
+**Failed attempt: dead links.** A link that no mark crossed, or none any more, was named if the last hop also counted nothing from any switch.
+At a scale of 0.12, with arrivals shortened to 45 s, that version raised the conclusive share of `incident` from 92.4% to between 98.5 and 98.8%, with one seed. 0.2.0 has 99.96%.
+But a takeover with a total loss at or behind the standby leaves the last hop just as silent, so a healthy link was named where the verdict had been inconclusive.
+That was so in 20 of 4,186 random schedules with a silent standby, and in 2 of 2 runs of an independent, model-run test with an unlisted router that denies the flow.
+No counter of the trace separates the two, so the rule and the counter for any peer were removed. The same holds for a link that fails in mid-trace, and for a single outage, which equals one takeover and its end; hence the 4 runs.
+`incident` was not measured again. Expect a share below that of the removed version.
 
-**Tests.** `TestLinkIsNamedBesideAStandbyThatIsDown`, `TestLinkIsNotNamedIfASilentStandby*`, `TestBriefTakeoverByASilentStandbyNamesNoLink`, and the reproducers `dead-standby-voids-link` and `flapping-standby-blames-link`.
+**Still open.** A dead link stays unnamed while a possible standby is unreachable, and so does one that loses only a few marks: the counters start only once a loss is noticed.
+An address that moves 4 times or more to a silent standby, whose packets reach no other switch of the trace, gives the evidence of a lossy link. That link is named, as in 0.2.0; before the counters the verdict was inconclusive.
+
+**Tests.** `TestLinkIsNamedBesideAStandbyThatIsDown`, `TestLinkIsNotNamedIfASilentStandby*`, `TestBriefTakeoverByASilentStandbyNamesNoLink`, and the reproducers `silent-standby-hides-unlisted-denial` and `flapping-standby-blames-link`.
+Expected to fail: the dead links of the first test, `dead-standby-voids-link` and `TestLinkIsNotNamedIfAFlappingSilentStandbyDropsThePackets`.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -15,32 +16,44 @@ func formatStandbyScript(flowOptions, standbyFault string) string {
 }
 
 func TestLinkIsNamedBesideAStandbyThatIsDown(t *testing.T) {
-	for _, fault := range []string{
-		"kind=exhaust_queue switch_id=b queue=receive probability=0.3", "kind=drop switch_id=a on_link",
-		"kind=drop switch_id=a on_link start=10s", "kind=drop switch_id=a on_link probability=0.3",
+	for fault, isLinkDead := range map[string]bool{
+		"kind=exhaust_queue switch_id=b queue=receive probability=0.3": false, "kind=drop switch_id=a on_link probability=0.3": false,
+		"kind=drop switch_id=a on_link": true, "kind=drop switch_id=a on_link start=10s": true,
 	} {
 		for _, standbyFault := range []string{"partition", "stop_switch"} {
 			for seed := range 3 {
 				script := formatStandbyScript("packets_per_second=50", standbyFault) + "network-fault id=link " + fault
 				result, _ := runScript(t, strings.Replace(script, "settings", fmt.Sprint("settings seed=", seed), 1))
-				if sites := result.GetDirections()[0].GetLossSites(); result.GetOutcome() != pb.Outcome_dropped || sites[0].GetSwitchId() != "b" {
-					t.Errorf("%s, %s, seed %d: outcome = %s with the sites %v, expected the link to b", fault, standbyFault, seed, result.GetOutcome(), sites)
+				checkSite := func(t testing.TB) {
+					if sites := result.GetDirections()[0].GetLossSites(); result.GetOutcome() != pb.Outcome_dropped || sites[0].GetSwitchId() != "b" {
+						t.Errorf("%s, %s, seed %d: outcome = %s with the sites %v, expected the link to b", fault, standbyFault, seed, result.GetOutcome(), sites)
+					}
+				}
+				if isLinkDead {
+					expectedfailure.Run(t, "a dead link gives the evidence of a takeover by a silent standby that drops the flow", checkSite)
+				} else {
+					checkSite(t)
 				}
 			}
 		}
 	}
 }
 
+const standbyTakeover = "network-fault switch_id=a on_link kind=takeover next_hop=b receiver=standby "
+
+// formatFlappingFaults moves the address of b to the standby and back moveCount times.
+func formatFlappingFaults(moveCount int) (faults string) {
+	for index := range moveCount {
+		faults += fmt.Sprintf("%sid=move-%d start=%dms end=%dms\n", standbyTakeover, index, 9000+800*index, 9300+800*index)
+	}
+	return faults
+}
+
 // Without its agent, the standby forwards the packets without their marks, and into another network.
 func TestLinkIsNotNamedIfASilentStandbyForwards(t *testing.T) {
-	const takeover = "network-fault switch_id=a on_link kind=takeover next_hop=b receiver=standby "
-	flapping := ""
-	for index := range 12 {
-		flapping += fmt.Sprintf("%sid=move-%d start=%dms end=%dms\n", takeover, index, 9000+800*index, 9300+800*index)
-	}
 	for _, flowOptions := range []string{"packets_per_second=50", "packets_per_second=5", "packets_per_second=50 source_port_count=100", "packets_per_second=50 to_outside"} {
 		for _, standbyFault := range []string{"partition", "stop_agent"} {
-			for _, faults := range []string{takeover + "id=move\n", takeover + "id=move start=10s\n", flapping} {
+			for _, faults := range []string{standbyTakeover + "id=move\n", standbyTakeover + "id=move start=10s\n", formatFlappingFaults(12)} {
 				script := formatStandbyScript(flowOptions, standbyFault) + faults
 				for _, failure := range Run(parseSchedule(t, script)).Failures {
 					t.Errorf("failure = %v, expected none for\n%s", failure, script)
@@ -64,9 +77,28 @@ func TestBriefTakeoverByASilentRouterIsNoCountedLoss(t *testing.T) {
 }
 
 func TestLinkIsNotNamedIfASilentStandbyDropsThePackets(t *testing.T) {
-	script := formatStandbyScript("packets_per_second=50", "partition") + "network-fault id=move switch_id=a on_link kind=takeover next_hop=b receiver=standby\n"
-	expectFailures(t, "a standby that holds the address, does not answer and forwards nothing gives the evidence of a dead link",
-		Run(parseSchedule(t, script+"network-fault id=drop switch_id=standby kind=drop\n")).Failures, "site between a and b")
+	script := formatStandbyScript("packets_per_second=50", "stop_agent")
+	unlistedScript := strings.Replace(script, " stage switch_ids=c", " stage switch_ids=unlisted\n stage switch_ids=c", 1)
+	const standbyDrop = "network-fault id=drop switch_id=standby kind=drop\n"
+	for lossName, lossScript := range map[string]string{
+		"at the standby":               script + standbyDrop,
+		"at a partitioned standby":     formatStandbyScript("packets_per_second=50", "partition") + standbyDrop,
+		"on the link after it":         script + "network-fault id=drop switch_id=standby kind=drop on_link\n",
+		"denied by an unlisted router": strings.Replace(unlistedScript, "=unlisted", "=unlisted deny_rule=deny-443", 1),
+	} {
+		for takeoverName, faults := range map[string]string{
+			"from the start": standbyTakeover + "id=move\n", "in mid-trace": standbyTakeover + "id=move start=10s\n",
+			"for 6 s": standbyTakeover + "id=move start=9s end=15s\n", "3 times": formatFlappingFaults(3),
+		} {
+			t.Run(lossName+", "+takeoverName, func(t *testing.T) { expectNoFailures(t, lossScript+faults, 1, 2) })
+		}
+	}
+}
+
+func TestLinkIsNotNamedIfAFlappingSilentStandbyDropsThePackets(t *testing.T) {
+	script := formatStandbyScript("packets_per_second=50", "partition") + formatFlappingFaults(24) + "network-fault id=drop switch_id=standby kind=drop\n"
+	expectFailures(t, "an address that flaps to a silent standby which forwards nothing gives the evidence of a lossy link",
+		Run(parseSchedule(t, script)).Failures, "site between a and b")
 }
 
 func TestLinkToAGatewayIsNamedBesideAStandbyThatIsDown(t *testing.T) {

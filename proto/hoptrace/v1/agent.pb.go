@@ -754,7 +754,7 @@ type HopStatus struct {
 	FollowsDeliveries bool `protobuf:"varint,30,opt,name=follows_deliveries,json=followsDeliveries,proto3" json:"follows_deliveries,omitempty"`
 	// The agent supports address prefixes in Counter.flows.
 	CountsPrefixes bool `protobuf:"varint,55,opt,name=counts_prefixes,json=countsPrefixes,proto3" json:"counts_prefixes,omitempty"`
-	// The agent also supports the network 0xFFFFFFFF there, which matches every network, and with it the peer "*".
+	// The agent also supports the network 0xFFFFFFFF there, which matches every network.
 	CountsAnyNetwork bool `protobuf:"varint,90,opt,name=counts_any_network,json=countsAnyNetwork,proto3" json:"counts_any_network,omitempty"`
 	// The agent supports Sampler.requires_request.
 	TracksRequests bool `protobuf:"varint,63,opt,name=tracks_requests,json=tracksRequests,proto3" json:"tracks_requests,omitempty"`
