@@ -94,7 +94,7 @@ func (r *redactor) locateEnds(directions []*pb.DirectionResult) {
 		r.addForeignPeers(r.requestedPeer.Addr())
 	}
 	for _, result := range directions {
-		for _, node := range result.GetNodes() {
+		for index, node := range result.GetNodes() {
 			for _, address := range listAddresses(node.GetFlowIn()) {
 				r.switchIDsByAddress[address] = append(r.switchIDsByAddress[address], node.GetSwitchId())
 			}
@@ -104,13 +104,24 @@ func (r *redactor) locateEnds(directions []*pb.DirectionResult) {
 			r.addKnownAddresses(node.GetEntryPort(), node.GetFlowIn(), 0)
 			r.addForeignPeers(r.getPeer(result.GetDirection(), node.GetFlowIn()))
 			r.addForeignPeers(r.getPeer(result.GetDirection(), node.GetFlowOut()))
-			r.addKnownAddresses(node.GetExitPort(), node.GetFlowOut(), 1)
+			r.addKnownAddresses(node.GetExitPort(), getDeliveredFlow(result, index), 1)
 		}
 		for _, site := range result.GetLossSites() {
 			r.addKnownAddresses(site.GetRefusedPacket().GetEntryPort(), site.GetRefusedPacket().GetFlow(), 0)
 			r.addForeignPeers(r.getPeer(result.GetDirection(), site.GetRefusedPacket().GetFlow()))
 		}
 	}
+}
+
+// getDeliveredFlow returns the flow_out of the node of result with index. At an external port it omits a destination that
+// may be that of another packet, which the node sent on or translated.
+func getDeliveredFlow(result *pb.DirectionResult, index int) *pb.Flow {
+	node := result.GetNodes()[index]
+	hasOtherExit := slices.ContainsFunc(result.GetEdges(), func(edge *pb.PathEdge) bool { return int(edge.GetFromNodeIndex()) == index })
+	if node.GetExitPort() == agent.ExternalPortName && (hasOtherExit || node.GetFlowIn().GetDestinationAddress() != node.GetFlowOut().GetDestinationAddress()) {
+		return &pb.Flow{SourceAddress: node.GetFlowOut().GetSourceAddress()}
+	}
+	return node.GetFlowOut()
 }
 
 // addForeignPeers looks address up once, if the request includes it.
@@ -147,7 +158,7 @@ func (r *redactor) addKnownAddresses(portName string, seen *pb.Flow, ownIndex in
 	// Only the traced NIC sends the forward packets of an outbound trace.
 	isOwn := portName == agent.ExternalPortName || portName == r.getNearPort() && ownIndex == 0 && !r.trace.GetInbound()
 	for index, address := range listAddresses(seen) {
-		if isOwn || index != ownIndex || hasAddress(r.findNIC(portName), address) {
+		if address.IsValid() && (isOwn || index != ownIndex || hasAddress(r.findNIC(portName), address)) {
 			r.knownAddresses[address] = true
 		}
 	}
