@@ -86,10 +86,11 @@ func (d *datapath) addDrop(v *visit, event *hooks.Event, packet *agent.Packet) {
 		return
 	}
 	// Below a stacked port, a filter follows the port's qdisc.
-	if v.dropCount++; len(v.stackedCopies) == 0 && hooks.IsFilterReason(d.hooks.GetReasonName(event.Reason)) {
+	name := d.hooks.GetReasonName(event.Reason)
+	if v.dropCount++; len(v.stackedCopies) == 0 && (hooks.IsFilterReason(name) || name == meterReason) {
 		v.filteredCount++
 	}
-	if _, isProven := dropReasons[d.hooks.GetReasonName(event.Reason)]; !isProven {
+	if _, isProven := dropReasons[name]; !isProven {
 		return
 	}
 	added := v.newHeldDrop(event, packet)
@@ -144,6 +145,10 @@ func (d *datapath) recordDrops(ctx context.Context, unsent []*visit) {
 			if !isFragment(&v.packet) {
 				continue
 			}
+		}
+		if v.queuedCount > 0 && !v.hasOVNCopies && !isFragment(&v.packet) {
+			// The packet has reached a qdisc, so it has passed every meter.
+			v.drops = slices.DeleteFunc(v.drops, func(held heldDrop) bool { return d.mayBeMeteredCopy(v, &held) })
 		}
 		if len(v.drops) == 0 || v.hasQueuedCopy() || v.hasUnlistedCopy {
 			d.declareUnproven(v.logged, v.packet.Time)

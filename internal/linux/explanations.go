@@ -144,13 +144,19 @@ func (d *datapath) describeOVNPacket(v *visit, held *heldDrop) ovn.Packet {
 	return packet
 }
 
+// mayBeMeteredCopy reports whether held, a drop of v, may be that of a copy for ovn-controller by its meter.
+func (d *datapath) mayBeMeteredCopy(v *visit, held *heldDrop) bool {
+	meters := held.explanation.Meters
+	return d.hooks.GetReasonName(held.Reason) == meterReason && meters.LimitsCopy && (!meters.LimitsOutput || v.queuedCount > 0)
+}
+
 // findOVNCause returns nil unless the flows confirm held, a drop of v, because Open vSwitch also frees a packet of which it
 // has given a copy to ovn-controller.
 func (d *datapath) findOVNCause(v *visit, held *heldDrop) *agent.Drop {
 	explanation := held.explanation
 	isMetered, mayLackConnection := !held.isInferred && d.hooks.GetReasonName(held.Reason) == meterReason, held.ConnectionState == 0 && held.WasReinjected != 0
 	switch {
-	case isMetered && held.isExplained && explanation.Drop == nil && (!explanation.IsDropped || !mayLackConnection):
+	case isMetered && held.isExplained && !d.mayBeMeteredCopy(v, held) && explanation.Drop == nil && (!explanation.IsDropped || !mayLackConnection):
 		return &agent.Drop{Reason: pb.DropReason_rate_limit}
 	case !explanation.IsDropped || (held.isInferred && explanation.Drop == nil):
 		return nil

@@ -77,6 +77,7 @@ type Explanation struct {
 	OutputPorts []PortKey
 	// PortDrops is nil unless the packet has copies. It then replaces Drop, with the local ports whose copy a rule drops.
 	PortDrops map[PortKey]Explanation
+	Meters    Meters
 }
 
 // Explainer finds the ACL that drops a packet. It is not safe for concurrent use.
@@ -116,7 +117,7 @@ func (e *Explainer) Explain(ctx context.Context, packet *Packet) (Explanation, e
 		return Explanation{}, err
 	}
 	matched, isDropped := parseTrace(trace)
-	explanation := Explanation{IsDropped: isDropped && !isEgressOnly}
+	explanation := Explanation{IsDropped: isDropped && !isEgressOnly, Meters: parseMeters(trace)}
 	if err := explanation.addPorts(trace, packet.HasCopies, func(matched []matchedFlow) (Explanation, error) { return e.explainDrop(ctx, state, matched, true) }); err != nil {
 		return Explanation{}, err
 	}
@@ -125,7 +126,7 @@ func (e *Explainer) Explain(ctx context.Context, packet *Packet) (Explanation, e
 	}
 	// ovn-controller may forward its copy, unless a rule has dropped the packet.
 	dropped, err := e.explainDrop(ctx, state, matched, isEgressOnly)
-	dropped.IsDropped = dropped.IsDropped && (isDropped || dropped.Drop != nil)
+	dropped.IsDropped, dropped.Meters = dropped.IsDropped && (isDropped || dropped.Drop != nil), explanation.Meters
 	return dropped, err
 }
 
