@@ -115,12 +115,21 @@ func TestFateOfAMarkedPacket(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := startSwitch(t)
+			var queueCommands []string
 			for _, command := range test.commands {
+				if arguments, isQueue := strings.CutPrefix(command, "tc "); isQueue {
+					queueCommands = append(queueCommands, arguments)
+					continue
+				}
 				_, err := f.host.Run(nil, strings.Fields(command)...)
 				requireSuccess(t, err)
 			}
 			f.startAgent(t)
 			observed := conformance.Observe(t, f, 1, func() {
+				// A full uplink drops ARP replies too, so within 8 s the sender could no longer reach the switch.
+				for _, arguments := range queueCommands {
+					requireSuccess(t, f.runTC(arguments))
+				}
 				requireSuccess(t, f.SendFromTunnel(mark.Mark{Tag: 1, HopIndex: test.hopIndex}.Append(nil), buildFrame(test.template)))
 			})
 			if actual := describeEvents(observed); actual != test.expected {
