@@ -26,6 +26,9 @@ func (r *redactor) isNearAddress(address netip.Addr) bool {
 
 // isOwnReceiver reports whether a packet for markedAddress, which has been translated to address, is for a NIC of the caller on one of switchIDs.
 func (r *redactor) isOwnReceiver(address, markedAddress netip.Addr, switchIDs ...string) bool {
+	if address != markedAddress && slices.ContainsFunc(switchIDs, func(switchID string) bool { return r.hasForeignNIC(switchID, address) }) {
+		return false
+	}
 	if hasAddress(r.nic, address) && slices.ContainsFunc(switchIDs, func(switchID string) bool { return slices.Contains(r.nearSwitchIDs, switchID) }) {
 		return true
 	}

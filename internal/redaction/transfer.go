@@ -18,7 +18,7 @@ func IsTransferred(ctx context.Context, view *table.View, tenant string, plan *p
 		if origin.GetPort() == agent.ExternalPortName {
 			return o.isForeignAtGateway(plan, origin)
 		}
-		return o.isForeignPort(origin.GetPort())
+		return o.isForeignPort(origin.GetPort()) || (plan.GetTraceReplies() && o.hasTransferredReceiver(plan, origin))
 	})
 	return isTransferred && o.err == nil, o.err
 }
@@ -26,6 +26,17 @@ func IsTransferred(ctx context.Context, view *table.View, tenant string, plan *p
 func (o *owner) isForeignPort(portName string) bool {
 	nic := o.findNIC(portName)
 	return nic != nil && o.getNetwork(nic.GetNetworkId()) != nil && !o.ownsNIC(nic)
+}
+
+// hasTransferredReceiver reports whether the NIC at which plan marks replies is another tenant's, although origin sends to
+// a private address of its own network.
+func (o *owner) hasTransferredReceiver(plan *pb.TracePlan, origin *pb.Origin) bool {
+	address := listAddresses(origin.GetSelector())[1]
+	return address.IsPrivate() && slices.ContainsFunc(plan.GetDestinations(), func(destination *pb.Destination) bool {
+		return slices.ContainsFunc(destination.GetPorts(), func(portName string) bool {
+			return o.isForeignPort(portName) && !slices.Contains(o.findNIC(portName).GetPublicAddresses(), address.String())
+		})
+	})
 }
 
 // isForeignAtGateway reports whether the packets that origin of plan marks are another tenant's.
