@@ -25,7 +25,11 @@ func TestBackupFailsOnceTheQuorumIsLost(t *testing.T) {
 	var isCutOff atomic.Bool
 	storetest.InterceptRequests(client, func(ctx context.Context, _ bool) {
 		if isCutOff.Load() {
-			<-ctx.Done()
+			// The quorum returns before the cleanup, in which the archive waits for a store that may still be loading.
+			select {
+			case <-ctx.Done():
+			case <-t.Context().Done():
+			}
 		}
 	})
 	traces, _ := archivetest.Start(t, archive.Config{Store: storetest.Open(t, client)})
