@@ -88,7 +88,7 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 		ovnReader: ovn.Reader{Host: c.ovnHost, SwitchID: process.GetSwitchID()},
 		explainer: ovn.Explainer{Host: c.ovnHost, NorthboundAddresses: c.northboundAddresses}, explanations: newExplanationQueue(),
 		portNames:   newPortNameChecks(),
-		markReaders: nftrace.MarkReaderFinder{SocketMarkMask: c.socketMarkMask},
+		markReaders: nftrace.MarkReaderFinder{SocketMarkMask: c.socketMarkMask, UsesOVN: c.usesOVN},
 	}
 	d.view.Store(&hostView{})
 	lock, err := lockNamespace()

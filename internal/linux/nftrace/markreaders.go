@@ -23,18 +23,24 @@ type MarkReaderFinder struct {
 	SocketMarkMask uint32
 	// SwitchDirectory has the sockets of the bridges of Open vSwitch. It is "" on a host without its kernel datapath.
 	SwitchDirectory string
+	// UsesOVN is set if OVN programs the integration bridge.
+	UsesOVN bool
 	// HasMirror is set by FindReader if a tc filter mirrors packets.
 	HasMirror bool
 	// ruleUses are those of the nftables ruleset with generation. Each list is kept while it cannot be read.
 	generation                                   []byte
 	ruleUses, legacyUses, filterUses, policyUses []markUse
-	// flowUses is indexed by the socket of a bridge.
-	flowUses map[string][]markUse
+	// flowUses and flowMergedBits are indexed by the socket of a bridge.
+	flowUses       map[string][]markUse
+	flowMergedBits map[string]uint32
 }
 
 // FindReader describes one such rule or filter, or returns "" if there is none.
 func (f *MarkReaderFinder) FindReader(ctx context.Context) (string, error) {
-	err := errors.Join(f.readRuleset(), f.readLegacyTables(), f.readFilters(), f.readPolicies(), f.readSwitchFlows(ctx))
+	err := errors.Join(f.readRuleset(), f.readLegacyTables(), f.readFilters(), f.readPolicies())
+	ctx, cancel := context.WithTimeout(ctx, flowTimeout)
+	defer cancel()
+	err = errors.Join(err, f.readSwitchFlows(ctx))
 	uses := slices.Concat(f.ruleUses, f.legacyUses, f.filterUses, f.policyUses)
 	for _, path := range slices.Sorted(maps.Keys(f.flowUses)) {
 		uses = append(uses, f.flowUses[path]...)
@@ -43,15 +49,25 @@ func (f *MarkReaderFinder) FindReader(ctx context.Context) (string, error) {
 	for _, use := range uses {
 		mergedBits |= use.mergedBits
 	}
+	// The actions of Open vSwitch need a listing of all flows, so they are read only if they can change the result.
+	if reader := selectReader(uses, mergedBits); reader != "" || selectReader(uses, ^uint32(0)) == "" {
+		return reader, err
+	}
+	flowBits, flowError := f.readSwitchWrites(ctx)
+	return selectReader(uses, mergedBits|flowBits), errors.Join(err, flowError)
+}
+
+// selectReader returns the rule of the first of uses that can treat a marked packet differently, given the mergedBits of all rules, or "".
+func selectReader(uses []markUse, mergedBits uint32) string {
 	// A guest's packet starts without a mark. It gets a compared value either in place of the agent's bits, and then
 	// compares like any other, or from rules that keep those bits.
 	if index := slices.IndexFunc(uses, func(use markUse) bool {
 		return use.isReader || use.rangeStart != 0 && use.rangeStart <= mergedBits ||
 			slices.ContainsFunc(use.comparedValues, func(value uint32) bool { return value&^mergedBits == 0 })
 	}); index >= 0 {
-		return uses[index].rule, err
+		return uses[index].rule
 	}
-	return "", err
+	return ""
 }
 
 func (f *MarkReaderFinder) readRuleset() error {

@@ -5,14 +5,18 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 )
 
 const (
 	multipartFlow, multipartMoreFlag = 1, 1
+	multipartGroups                  = 7
+	allBits                          = ^uint32(0)
 	allTables                        = 0xFF
-	// markField is the class and the number of NXM_NX_PKT_MARK, and maskedMarkHeader its header with a mask.
+	// markField is the class and the number of NXM_NX_PKT_MARK, markHeader its header, and maskedMarkHeader that with a mask.
 	markField        = 0x0001<<7 | 33
+	markHeader       = markField<<9 | 4
 	maskedMarkHeader = markField<<9 | 1<<8 | 8
 	// flowMatchOffset is that of the match in struct ofp_flow_stats.
 	flowMatchOffset = 48
@@ -23,52 +27,126 @@ const (
 // ListMarkValues returns the values with which flows of the bridge at path compare pkt_mark, if they match one of the bits
 // of mask. It asks for each value of each bit, so the switch skips all other flows by their masks.
 func ListMarkValues(ctx context.Context, path string, mask uint32) (values []uint32, err error) {
+	var requests [][]byte
+	for ; mask != 0; mask &= mask - 1 {
+		for _, value := range []uint32{0, mask & -mask} {
+			requests = append(requests, encodeFlowRequest(0, matchTypeOXM<<16|16, maskedMarkHeader, value, mask&-mask))
+		}
+	}
+	err = queryMultipart(ctx, path, requests, func(_ uint16, flows []byte) {
+		for match := range iterateFlows(flows) {
+			for fields := match[4:]; len(fields) >= 8; fields = fields[min(len(fields), 4+int(fields[3])):] {
+				if binary.BigEndian.Uint32(fields)>>9 == markField {
+					values = append(values, binary.BigEndian.Uint32(fields[4:]))
+				}
+			}
+		}
+	})
+	slices.Sort(values)
+	return slices.Compact(values), err
+}
+
+// FindMergedMarkBits returns the bits of pkt_mark that an action of the bridge at path can set while it keeps a bit of mask.
+// It reads all flows and groups, or with skipsCookies only the flows whose cookie is 0.
+func FindMergedMarkBits(ctx context.Context, path string, mask uint32, skipsCookies bool) (mergedBits uint32, err error) {
+	requests := [][]byte{encodeFlowRequest(0, matchTypeOXM<<16|4, 0), encodeWords(multipartGroups<<16, 0)}
+	if skipsCookies {
+		requests = [][]byte{encodeFlowRequest(allBits, matchTypeOXM<<16|4, 0)}
+	}
+	err = queryMultipart(ctx, path, requests, func(multipartType uint16, body []byte) {
+		if multipartType == multipartGroups {
+			mergedBits |= findMergedBits(body, mask)
+			return
+		}
+		for _, instructions := range iterateFlows(body) {
+			mergedBits |= findMergedBits(instructions, mask)
+		}
+	})
+	return mergedBits, err
+}
+
+// findMergedBits is FindMergedMarkBits for encoded actions. It searches for the field's header, so that it also covers nested
+// actions. Any use of the field other than the load of a constant, such as move or learn, counts as setting all bits.
+func findMergedBits(actions []byte, mask uint32) (mergedBits uint32) {
+	const setFieldType, loadSubtype, maskedLoadSubtype = 25, 7, 33
+	for offset := 0; offset+4 <= len(actions); offset += 2 {
+		getWord := func(distance int) uint32 {
+			if start := offset + distance; start >= 0 && start+4 <= len(actions) {
+				return binary.BigEndian.Uint32(actions[start:])
+			}
+			return 0
+		}
+		header := getWord(0)
+		if header != markHeader && header != maskedMarkHeader {
+			continue
+		}
+		value, writtenBits := allBits, uint32(0)
+		switch {
+		case getWord(-4)>>16 == setFieldType || (getWord(-6) == niciraVendor && getWord(-2)>>16 == maskedLoadSubtype):
+			if value, writtenBits = getWord(4), allBits; header == maskedMarkHeader {
+				writtenBits = getWord(8)
+			}
+		case getWord(-8) == niciraVendor && getWord(-4)>>16 == loadSubtype:
+			// struct nx_action_reg_load has ofs_nbits before the header, and a value of 64 bits after it.
+			shift, bitCount := getWord(-4)&0xFFFF>>6, getWord(-4)&0x3F+1
+			value, writtenBits = getWord(8)<<shift, ^(allBits<<bitCount)<<shift
+		}
+		if mask&^writtenBits != 0 {
+			mergedBits |= value
+		}
+	}
+	return mergedBits
+}
+
+// encodeFlowRequest returns the multipart request for the flows with match whose cookie is 0 in the bits that cookieMask has for
+// each of its halves.
+func encodeFlowRequest(cookieMask uint32, match ...uint32) []byte {
+	return append(encodeWords(multipartFlow<<16, 0, allTables<<24, anyPortOrGroup, anyPortOrGroup, 0, 0, 0, cookieMask, cookieMask), encodeWords(match...)...)
+}
+
+// queryMultipart sends requests to the bridge at path, and passes each part of their replies to handle.
+func queryMultipart(ctx context.Context, path string, requests [][]byte, handle func(multipartType uint16, body []byte)) error {
 	c, err := Dial(ctx, path, unusedControllerID, func() {})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer c.Close()
 	defer context.AfterFunc(ctx, c.Close)()
-	var requests []byte
-	pendingCount := 0
-	for ; mask != 0; mask &= mask - 1 {
-		for _, value := range []uint32{0, mask & -mask} {
-			const matchHeader = 1<<16 | 16 // OFPMT_OXM, and the length.
-			body := encodeWords(multipartFlow<<16, 0, allTables<<24, anyPortOrGroup, anyPortOrGroup, 0, 0, 0, 0, 0, matchHeader, maskedMarkHeader, value, mask&-mask)
-			requests, pendingCount = append(requests, encodeMessage(typeMultipartRequest, body)...), pendingCount+1
-		}
+	var encoded []byte
+	for _, request := range requests {
+		encoded = append(encoded, encodeMessage(typeMultipartRequest, request)...)
 	}
-	if _, err := c.connection.Write(requests); err != nil {
-		return nil, fmt.Errorf("write OpenFlow request: %w", err)
+	if _, err := c.connection.Write(encoded); err != nil {
+		return fmt.Errorf("write OpenFlow request: %w", err)
 	}
-	for pendingCount > 0 {
+	for pendingCount := len(requests); pendingCount > 0; {
 		message, isOpen := <-c.messages
 		switch {
 		case !isOpen:
-			return nil, fmt.Errorf("OpenFlow connection ended: %w", errors.Join(ctx.Err(), c.readError))
+			return fmt.Errorf("OpenFlow connection ended: %w", errors.Join(ctx.Err(), c.readError))
 		case message[1] == typeMultipartReply && len(message) >= 2*headerSize:
-			if values = appendMarkValues(values, message[2*headerSize:]); binary.BigEndian.Uint16(message[headerSize+2:])&multipartMoreFlag == 0 {
+			if handle(binary.BigEndian.Uint16(message[headerSize:]), message[2*headerSize:]); binary.BigEndian.Uint16(message[headerSize+2:])&multipartMoreFlag == 0 {
 				pendingCount--
 			}
 		case message[1] == typeError:
-			return nil, c.dispatchMessage(message, nil)
+			return c.dispatchMessage(message, nil)
 		}
 	}
-	slices.Sort(values)
-	return slices.Compact(values), nil
+	// Close discards queued messages, which can be parts of a reply.
+	return ctx.Err()
 }
 
-// appendMarkValues appends the pkt_mark of each struct ofp_flow_stats in flows.
-func appendMarkValues(values []uint32, flows []byte) []uint32 {
-	for len(flows) >= flowMatchOffset+4 {
-		flowSize := min(len(flows), max(flowMatchOffset+4, int(binary.BigEndian.Uint16(flows))))
-		match := flows[flowMatchOffset:flowSize]
-		for fields := match[4:min(len(match), max(4, int(binary.BigEndian.Uint16(match[2:]))))]; len(fields) >= 8; fields = fields[min(len(fields), 4+int(fields[3])):] {
-			if binary.BigEndian.Uint32(fields)>>9 == markField {
-				values = append(values, binary.BigEndian.Uint32(fields[4:]))
+// iterateFlows yields the match, with its header, and the instructions of each struct ofp_flow_stats in flows.
+func iterateFlows(flows []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(match, instructions []byte) bool) {
+		for len(flows) >= flowMatchOffset+4 {
+			flowSize := min(len(flows), max(flowMatchOffset+4, int(binary.BigEndian.Uint16(flows))))
+			rest := flows[flowMatchOffset:flowSize]
+			matchSize := min(len(rest), max(4, int(binary.BigEndian.Uint16(rest[2:]))))
+			if !yield(rest[:matchSize], rest[min(len(rest), (matchSize+7)&^7):]) {
+				return
 			}
+			flows = flows[flowSize:]
 		}
-		flows = flows[flowSize:]
 	}
-	return values
 }
