@@ -1,6 +1,7 @@
 package tracer
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -42,7 +43,8 @@ func (t *Tracer) listActiveGateways() []*origin {
 
 // getOriginRate returns the rate limit of the sampler of o.
 func (t *Tracer) getOriginRate(o *origin) float64 {
-	return min(t.plan.GetMarksPerSecond(), t.getMarkRate()*t.computeRecurringLossFactor(o)) * o.rateShare
+	maxRate := cmp.Or(t.spread.rates[o.GetDirection()], t.plan.GetMarksPerSecond())
+	return min(maxRate, t.getMarkRate()*t.computeRecurringLossFactor(o)) * o.rateShare
 }
 
 // measureMatchRate returns the packets that o has matched in a second, since its first.

@@ -1,7 +1,6 @@
 package tracer
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -149,7 +148,7 @@ func (t *Tracer) awaitsLastMarks(o *origin) bool {
 func (t *Tracer) getMarkRate() float64 {
 	rate := t.plan.GetMarksPerSecond()
 	if !t.isWaitingForLoss() {
-		return cmp.Or(t.spread.rate, rate)
+		return rate
 	}
 	alignmentRate := float64(t.plan.GetPacketCap()) / 3 / t.plan.GetWindow().AsDuration().Seconds()
 	if t.plan.GetTraceReplies() {

@@ -1,7 +1,6 @@
 package tracer
 
 import (
-	"slices"
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/proof"
@@ -11,11 +10,12 @@ import (
 // spreadTolerance allows for the rounding of a rate that spreads the cap over the window.
 const spreadTolerance = 1.02
 
-// spread is the rate at which the IDs that outlive a reboot last for the window.
+// spread has the rates at which the IDs that outlive a reboot last for the window.
 type spread struct {
-	// voidCount is the IDs of ended epochs when rate was computed. rate is 0 until then.
-	voidCount uint32
-	rate      float64
+	// voidCount is the IDs of ended epochs, and freeCount those without a grant, when rates was computed.
+	voidCount, freeCount uint32
+	// rates lacks a direction that needs no lower rate.
+	rates map[pb.Direction]float64
 }
 
 // computeRemainingWindow returns the window of a sampler that is created now. A direction has one window, whatever
@@ -70,33 +70,38 @@ func (t *Tracer) computeDiscoveryTime(o *origin) time.Duration {
 	return max(0, min(o.getWindowUsed()-o.discovery.idleTime, t.deadline-timing.proofTime-endTime))
 }
 
-// updateSpread lowers the rate of a trace that is to last for its window, each time that a reboot has voided IDs.
+// updateSpread lowers the rate of a trace that is to last for its window, when a reboot has voided IDs and after
+// each later grant.
 func (t *Tracer) updateSpread() {
 	grants, startAges := t.state.GetGrants(), t.state.GetWindowStartAges()
 	voidCount := sumGrants(grants, func(grant *pb.Grant) bool {
 		o := t.origins[grant.GetOriginIndex()]
 		return o.epoch != 0 && !o.holds(grant)
 	})
-	if voidCount == t.spread.voidCount || len(startAges) == 0 || t.plan.GetWaitsForLoss() || t.mayRegainIDs() {
+	freeCount := countFreeIDs(grants, t.plan.GetPacketCap())
+	isCurrent := voidCount == t.spread.voidCount && (voidCount == 0 || freeCount == t.spread.freeCount)
+	if isCurrent || len(startAges) == 0 || t.plan.GetWaitsForLoss() || t.mayRegainIDs() {
 		return
 	}
-	var demand float64
-	var busy []*origin
-	remainingCount := countFreeIDs(grants, t.plan.GetPacketCap())
+	// The origins of one direction together mark at the rate of one.
+	unusedCounts := map[pb.Direction]float64{}
 	for _, o := range t.origins {
-		if o.isClosed || o.isStopping || t.countGranted(o, grants) <= 1 {
-			continue
+		if !o.isClosed && !o.isStopping && t.countGranted(o, grants) > 1 {
+			unusedCounts[o.GetDirection()] += max(0, float64(t.countUnused(o))-(t.now-o.session.statusTime).Seconds()*t.estimateRate(o))
 		}
-		// The origins of the replies together mark at the rate of one.
-		if remainingCount += t.countUnused(o); !o.isReply() || !slices.ContainsFunc(busy, (*origin).isReply) {
-			demand += t.plan.GetMarksPerSecond()
-		}
-		busy = append(busy, o)
 	}
-	window := t.plan.GetWindow().AsDuration()
+	t.spread = spread{voidCount: voidCount, freeCount: freeCount, rates: map[pb.Direction]float64{}}
+	window, planRate := t.plan.GetWindow().AsDuration(), t.plan.GetMarksPerSecond()
+	if float64(len(unusedCounts))*planRate*window.Seconds() > spreadTolerance*float64(t.plan.GetPacketCap()) {
+		return
+	}
 	remainingTime := window - (t.now - t.config.SubmitTime - time.Duration(startAges[0]))
-	t.spread = spread{voidCount: voidCount}
-	if demand*window.Seconds() <= spreadTolerance*float64(t.plan.GetPacketCap()) && remainingCount > 0 && float64(remainingCount) < demand*remainingTime.Seconds() {
-		t.spread.rate = t.plan.GetMarksPerSecond() * float64(remainingCount) / (demand * remainingTime.Seconds())
+	totalCount := float64(freeCount) + unusedCounts[pb.Direction_forward] + unusedCounts[pb.Direction_reply]
+	for direction, unusedCount := range unusedCounts {
+		// A direction keeps the IDs that it holds, so the other can get only the free ones.
+		usableCount := min(max(totalCount/float64(len(unusedCounts)), unusedCount), unusedCount+float64(freeCount))
+		if usableCount >= 1 && usableCount < planRate*remainingTime.Seconds() {
+			t.spread.rates[direction] = usableCount / remainingTime.Seconds()
+		}
 	}
 }

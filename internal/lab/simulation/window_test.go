@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -44,6 +45,26 @@ func TestHealthyTraceLastsForItsWindow(t *testing.T) {
 				t.Errorf("outcome = %s after %s, expected no_loss after 28s to 34s", result.GetOutcome(), delay)
 			}
 		})
+	}
+}
+
+func TestBothDirectionsLastForTheWindowAfterAReboot(t *testing.T) {
+	for _, switchIDs := range []string{"a", "b", "a,b"} {
+		for _, rebootSecond := range []int{4, 14, 20} {
+			t.Run(fmt.Sprintf("%s at %d s", switchIDs, rebootSecond), func(t *testing.T) {
+				result, _ := runScript(t, "settings seed=1 arm_ahead\nflow packets_per_second=50 reply\n"+twoHosts+
+					"trace tag=1 submit_time=1s packet_cap=300 marks_per_second=2.5 window=60s deadline=90s trace_replies\n"+
+					fmt.Sprintf("tracer-fault kind=restart_agent switches=%s id=reboot start=%ds\n", switchIDs, rebootSecond))
+				if result.GetOutcome() != pb.Outcome_no_loss || len(result.GetDirections()) != 2 {
+					t.Fatalf("outcome = %s with %d directions, expected no_loss with 2", result.GetOutcome(), len(result.GetDirections()))
+				}
+				for _, direction := range result.GetDirections() {
+					if end := direction.GetSamplePeriod().GetEnd().AsDuration(); end < 57*time.Second {
+						t.Errorf("the %s sample ended after %s, expected at least 57s", direction.GetDirection(), end)
+					}
+				}
+			})
+		}
 	}
 }
 
