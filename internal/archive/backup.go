@@ -60,7 +60,7 @@ func (a *Archive) Backup(ctx context.Context, output io.Writer) error {
 		err = writer.writeArchive(ctx)
 	}
 	if err == nil {
-		err = writer.writeRecord(&pb.BackupRecord{Content: &pb.BackupRecord_Sha256{Sha256: checksum.Sum(nil)}})
+		err = writer.writeRecord(&pb.BackupRecord{Content: &pb.BackupRecord_Sha256{Sha256: checksum.Sum(nil)}, IsIncomplete: writer.checkComplete() != nil})
 	}
 	if err = errors.Join(err, compressor.Close()); err != nil {
 		return fmt.Errorf("back up: %w", convertError(err))
@@ -106,6 +106,9 @@ func (w *backupWriter) writeStore(ctx context.Context) error {
 		if w.view.nodes[name].GetHasLocalSegments() {
 			manifest.ControllerNames = append(manifest.ControllerNames, name)
 		}
+	}
+	if err := w.identifyBackup(ctx, revision, manifest); err != nil {
+		return err
 	}
 	if err := errors.Join(
 		w.writeRecord(&pb.BackupRecord{Content: &pb.BackupRecord_TagSpace{TagSpace: ranges.ToMessage()}}),

@@ -30,6 +30,8 @@ type backupReader struct {
 	input        *bufio.Reader
 	checksum     hash.Hash
 	encoded      bytes.Buffer
+	// trailer is the last record, once readRecord has returned io.EOF.
+	trailer *pb.BackupRecord
 }
 
 // openBackup reads the header. The caller must close the decompressor.
@@ -75,5 +77,6 @@ func (r *backupReader) readRecord() (*pb.BackupRecord, error) {
 	if _, err := r.input.ReadByte(); !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%w: it does not end after its checksum", ErrInvalidBackup)
 	}
+	r.trailer = record
 	return nil, io.EOF
 }

@@ -37,3 +37,6 @@ func (a *Archive) AppendRecords(ctx context.Context, records []store.Record) err
 	}
 	return nil
 }
+
+// MaxBackupHistoryLength is the number of backups that a store remembers.
+const MaxBackupHistoryLength = maxBackupHistoryLength

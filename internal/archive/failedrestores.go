@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -39,21 +38,10 @@ func (r restoreAttempts) hasFile(name string) bool {
 	return isValid && slices.Contains(r, named.GetArchiveId())
 }
 
-func (r restoreAttempts) encode() string {
-	var encoded []byte
-	for _, archiveID := range r {
-		encoded = binary.BigEndian.AppendUint64(encoded, archiveID)
-	}
-	return string(encoded)
-}
+func (r restoreAttempts) encode() string { return layout.EncodeIDs(r) }
 
 // decodeRestoreAttempts takes the value of layout.RestoreAttemptsKey.
-func decodeRestoreAttempts(value []byte) (attempts restoreAttempts) {
-	for string(value) != layout.LostValue && len(value) >= 8 {
-		attempts, value = append(attempts, binary.BigEndian.Uint64(value)), value[8:]
-	}
-	return attempts
-}
+func decodeRestoreAttempts(value []byte) restoreAttempts { return layout.DecodeIDs(value) }
 
 // runFailedRestoreSweeps needs no view, because it must also work during a restore.
 func (a *Archive) runFailedRestoreSweeps(ctx context.Context, location fileLocation) {

@@ -94,6 +94,8 @@ type restoreSession struct {
 	version  int64
 	tagSpace string
 	head     *pb.ArchiveHead
+	// backupHistory is the new value of layout.BackupHistoryKey.
+	backupHistory string
 	// clockReading dates the restored traces.
 	clockReading store.ClockReading
 	// isVerified is set once the checksum of the backup has matched.
@@ -183,6 +185,7 @@ func (r *restoreSession) begin(ctx context.Context, ranges layout.TagRanges) err
 }
 
 func (r *restoreSession) loadRecords(ctx context.Context, reader *backupReader) error {
+	var manifest *pb.BackupArchive
 	for isFirst := true; ; isFirst = false {
 		record, err := reader.readRecord()
 		if err != nil && !errors.Is(err, io.EOF) {
@@ -194,10 +197,12 @@ func (r *restoreSession) loadRecords(ctx context.Context, reader *backupReader) 
 				r.result.Warnings = append(r.result.Warnings, fmt.Sprintf("the backup's cluster kept segments in %s, which this controller does not read; later traces that are only there are missing",
 					strings.Join(source.GetBucketUrls(), " or ")))
 			}
-			r.warnOfAbsentControllers(record.GetArchive().GetControllerNames())
+			manifest = record.GetArchive()
+			r.warnOfAbsentControllers(manifest.GetControllerNames())
 			continue
 		}
 		if record == nil {
+			r.backupHistory = encodeRestoredHistory(manifest, reader.trailer)
 			return r.flushOperations(ctx)
 		}
 		if err := r.loadRecord(ctx, record); err != nil {
@@ -351,7 +356,7 @@ func (r *restoreSession) finish(ctx context.Context) error {
 	response, err := r.store.Execute(ctx, kv.BulkWrite, clientv3.OpTxn(
 		[]clientv3.Cmp{kv.CompareValue(layout.FormatKey, r.format)},
 		append(newManifestPuts(r.head), clientv3.OpPut(layout.TagSpaceKey, r.tagSpace), clientv3.OpDelete(layout.TagCounterKey), clientv3.OpDelete(layout.TagSkipKey),
-			clientv3.OpPut(layout.FormatKey, layout.FormatVersion)),
+			clientv3.OpPut(layout.BackupHistoryKey, r.backupHistory), clientv3.OpPut(layout.FormatKey, layout.FormatVersion)),
 		[]clientv3.Op{clientv3.OpGet(layout.TagSpaceKey)},
 	))
 	if err == nil && !response.Succeeded && string(kv.GetValue(response.Responses[0])) != r.tagSpace {

@@ -7,51 +7,90 @@ import (
 	"slices"
 
 	"github.com/curiocloud/hoptrace/internal/store/layout"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // BackupPrefixBytes is the length of a prefix of a backup that suffices for CheckBackupSuccession.
 const BackupPrefixBytes = 1 << 20
 
+// backupOutline is the start of a backup.
+type backupOutline struct {
+	// reader is positioned after the outline. The caller must close its decompressor.
+	reader *backupReader
+	ranges layout.TagRanges
+	// manifest is nil in a backup of version 1.
+	manifest *pb.BackupArchive
+	// hasData is unset if the backup ends after the manifest.
+	hasData bool
+}
+
 // CheckBackupSuccession returns an error if the backup existing may have data that the cluster of the backup replacement
-// never had: it is of another cluster, or later than the backup from which that cluster was restored. It returns nil if
-// existing has no data, or does not start as a backup that this release can read.
+// never had, or if later backups might not succeed replacement. It returns nil if existing has no data, or does not start as a
+// backup that this release can read.
 func CheckBackupSuccession(existing, replacement io.Reader) error {
-	existingRanges, hasData, err := readBackupOutline(existing)
-	if errors.Is(err, ErrInvalidBackup) || err == nil && !hasData {
+	earlier, err := readBackupOutline(existing)
+	if errors.Is(err, ErrInvalidBackup) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	ranges, _, err := readBackupOutline(replacement)
+	defer earlier.reader.decompressor.Close()
+	if !earlier.hasData {
+		return nil
+	}
+	later, err := readBackupOutline(replacement)
 	if err != nil {
 		return fmt.Errorf("check the new backup: %w", err)
 	}
-	lifetime := existingRanges.GetCurrent()
-	switch index := slices.IndexFunc(ranges, func(tags layout.TagRange) bool { return tags.Start == lifetime.Start }); {
+	defer later.reader.decompressor.Close()
+	index := slices.IndexFunc(later.ranges, func(tags layout.TagRange) bool { return tags.Start == earlier.ranges.GetCurrent().Start })
+	switch {
 	case index < 0:
 		return errors.New("it is a backup of another cluster, from which this one was not restored; restore it, or move it away")
-	case index < len(ranges)-1 && ranges[index].End < lifetime.End:
-		return errors.New("it is later than the backup from which this cluster was restored; move it away")
+	case !earlier.isAncestorOf(later, index):
+		return errors.New("this cluster has no record of that backup, so it may have data that a restore or a rollback has lost; restore it, or move it away")
+	case later.manifest.GetIsUnrecorded():
+		return errors.New("the store did not accept the write that records the new backup; check `hoptrace status`, and repeat the command")
 	}
 	return nil
 }
 
-// readBackupOutline returns the tag ranges of a backup. hasData is unset if it ends after those and the archive's head.
-func readBackupOutline(input io.Reader) (ranges layout.TagRanges, hasData bool, err error) {
+// isAncestorOf reports whether the cluster of later has had the content of o. rangeIndex is that of o's lifetime in later.ranges.
+func (o *backupOutline) isAncestorOf(later *backupOutline, rangeIndex int) bool {
+	if id := o.manifest.GetBackupId(); id != 0 {
+		return slices.Contains(later.manifest.GetEarlierBackupIds(), id)
+	}
+	// 0.2.0 recorded no backups. Equal ends do not order two backups, so a restored cluster must have been restored from o itself.
+	end, laterEnd := o.ranges.GetCurrent().End, later.ranges[rangeIndex].End
+	if laterEnd != end || rangeIndex == len(later.ranges)-1 {
+		return laterEnd >= end
+	}
+	for o.reader.trailer == nil {
+		if _, err := o.reader.readRecord(); err != nil && !errors.Is(err, io.EOF) {
+			return false
+		}
+	}
+	return slices.Contains(later.manifest.GetEarlierBackupIds(), deriveBackupID(o.reader.trailer))
+}
+
+func readBackupOutline(input io.Reader) (*backupOutline, error) {
 	reader, err := openBackup(input)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
-	defer reader.decompressor.Close()
 	record, err := reader.readRecord()
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, false, err
-	}
-	if ranges = layout.ConvertTagRanges(record.GetTagSpace()); len(ranges) == 0 {
-		return nil, false, fmt.Errorf("%w: its first record has no tag ranges", ErrInvalidBackup)
+	outline := &backupOutline{reader: reader, ranges: layout.ConvertTagRanges(record.GetTagSpace())}
+	if len(outline.ranges) == 0 {
+		reader.decompressor.Close()
+		if err == nil || errors.Is(err, io.EOF) {
+			err = fmt.Errorf("%w: its first record has no tag ranges", ErrInvalidBackup)
+		}
+		return nil, err
 	}
 	if record, err = reader.readRecord(); record.GetArchive() != nil {
+		outline.manifest = record.GetArchive()
 		_, err = reader.readRecord()
 	}
-	return ranges, !errors.Is(err, io.EOF), nil
+	outline.hasData = !errors.Is(err, io.EOF)
+	return outline, nil
 }

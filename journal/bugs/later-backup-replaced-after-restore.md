@@ -1,9 +1,19 @@
-# A backup replaces a later one after a restore
+# A backup replaced a later one after a restore or a rollback
 
 **Found by** an independent, model-run test of [a fix](empty-cluster-overwrites-backup.md).
 
-**How it showed.** After a restore of an earlier backup, `backup FILE` replaced a later file and exited 0.
+**How it showed.** After a restore of an earlier backup, `backup FILE` replaced a later file, which had the only copy of a verdict, and exited 0. A rollback of all disks had the same effect.
 
-**Cause.** Backups are ordered by the end of their tag range, which moves only with a submission.
+**Cause.** Backups were ordered by the end of their tag range. That moves only with a submission, and a rolled-back store reaches the same value again.
 
-**Fix.** None yet. `operator/later-backup-replaced-after-restore` is expected to fail. Left to try: storing the revision of each backup, and that of the restored one with the tag ranges.
+**Fix.** Each backup has a random ID, which the store records after the revision of the backup's content. A backup lists the IDs that its store had, and replaces only a file with one of them.
+A restore takes over the list, but not from an incomplete backup, because the earlier ones may have what that lacks. A backup of 0.2.0 gets an ID from its checksum when it is restored.
+
+**Rejected.** Revisions, or a count of backups, repeat after a rollback like the tags. A comparison of the contents reads both files, and cannot order two inventories.
+
+**Cost.** A backup makes one write, and the store keeps the last 65,536 IDs, 512 KiB at most. If the store refuses that write, the backup starts 10 s late and goes to `FILE.new-TIME`: no later backup could replace it.
+
+**Tests.** Those of `internal/archive/succession_test.go`, and `operator/later-backup-replaced-after-restore`.
+
+**Open.** 0.2.0 recorded no backups, so its files are still ordered by tags. One can be replaced after a rollback to before it was taken (`TestSuccessionOfReleasedBackups`, expected to fail). Refusing all such
+files would fail every scheduled backup after an upgrade. Left to try: keeping such a file under a second name, or comparing the contents in this one case.

@@ -38,6 +38,8 @@ const (
 	RetentionUptimeKey = "hoptrace/retention-uptime"
 	// RestoreAttemptsKey has the archive IDs of the failed restores and of the latest one, 8 bytes each.
 	RestoreAttemptsKey = "hoptrace/restore-attempts"
+	// BackupHistoryKey has the IDs of the backups that have no later state than the store, 8 bytes each and the oldest first.
+	BackupHistoryKey = "hoptrace/backup-history"
 	// Random text. No backup has it.
 	SessionSecretKey = "hoptrace/session-secret"
 	// + switch ID: pb.Enrolment. A restore replaces these keys too.
@@ -87,6 +89,23 @@ type KeyValue struct{ Key, Value string }
 
 // EncodeUint64 returns value in big-endian order.
 func EncodeUint64(value uint64) string { return string(binary.BigEndian.AppendUint64(nil, value)) }
+
+// EncodeIDs returns the value of RestoreAttemptsKey or BackupHistoryKey.
+func EncodeIDs(ids []uint64) string {
+	var encoded []byte
+	for _, id := range ids {
+		encoded = binary.BigEndian.AppendUint64(encoded, id)
+	}
+	return string(encoded)
+}
+
+// DecodeIDs is the inverse of EncodeIDs. It returns nil for LostValue.
+func DecodeIDs(value []byte) (ids []uint64) {
+	for string(value) != LostValue && len(value) >= 8 {
+		ids, value = append(ids, binary.BigEndian.Uint64(value)), value[8:]
+	}
+	return ids
+}
 
 // FormatTagKey returns prefix + TAG.
 func FormatTagKey(prefix string, tag mark.Tag) string { return prefix + EncodeUint64(^uint64(tag)) }

@@ -1138,7 +1138,9 @@ type BackupRecord struct {
 	//	*BackupRecord_Sha256
 	//	*BackupRecord_Archive
 	//	*BackupRecord_Archived
-	Content       isBackupRecord_Content `protobuf_oneof:"content"`
+	Content isBackupRecord_Content `protobuf_oneof:"content"`
+	// Set with sha256 if the backup omits data that had no intact copy.
+	IsIncomplete  bool `protobuf:"varint,8,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1241,6 +1243,13 @@ func (x *BackupRecord) GetArchived() *BackupArchivedTrace {
 		}
 	}
 	return nil
+}
+
+func (x *BackupRecord) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
 }
 
 type isBackupRecord_Content interface {
@@ -1422,8 +1431,14 @@ type BackupArchive struct {
 	EndPosition uint64 `protobuf:"varint,2,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
 	// The running controllers that kept segments on their disks.
 	ControllerNames []string `protobuf:"bytes,3,rep,name=controller_names,json=controllerNames,proto3" json:"controller_names,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Random and not 0. It is absent in a backup of 0.2.0.
+	BackupId uint64 `protobuf:"fixed64,4,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	// The backups of earlier states of this store, and of those that it was restored from, the oldest first.
+	EarlierBackupIds []uint64 `protobuf:"fixed64,5,rep,packed,name=earlier_backup_ids,json=earlierBackupIds,proto3" json:"earlier_backup_ids,omitempty"`
+	// Set if the store did not confirm the write of backup_id, so that its later backups may not list it.
+	IsUnrecorded  bool `protobuf:"varint,6,opt,name=is_unrecorded,json=isUnrecorded,proto3" json:"is_unrecorded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupArchive) Reset() {
@@ -1475,6 +1490,27 @@ func (x *BackupArchive) GetControllerNames() []string {
 		return x.ControllerNames
 	}
 	return nil
+}
+
+func (x *BackupArchive) GetBackupId() uint64 {
+	if x != nil {
+		return x.BackupId
+	}
+	return 0
+}
+
+func (x *BackupArchive) GetEarlierBackupIds() []uint64 {
+	if x != nil {
+		return x.EarlierBackupIds
+	}
+	return nil
+}
+
+func (x *BackupArchive) GetIsUnrecorded() bool {
+	if x != nil {
+		return x.IsUnrecorded
+	}
+	return false
 }
 
 type BackupArchivedTrace struct {
@@ -1626,7 +1662,7 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\bwrite_id\x18\x06 \x01(\x06R\awriteId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\a \x01(\x06R\n" +
-	"generation\"\x89\x03\n" +
+	"generation\"\xae\x03\n" +
 	"\fBackupRecord\x12:\n" +
 	"\ttag_space\x18\x01 \x01(\v2\x1b.hoptrace.v1.StoredTagSpaceH\x00R\btagSpace\x120\n" +
 	"\x05trace\x18\x02 \x01(\v2\x18.hoptrace.v1.BackupTraceH\x00R\x05trace\x120\n" +
@@ -1634,7 +1670,8 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\tinventory\x18\x04 \x01(\v2\x1c.hoptrace.v1.StoredInventoryH\x00R\tinventory\x12\x18\n" +
 	"\x06sha256\x18\x05 \x01(\fH\x00R\x06sha256\x126\n" +
 	"\aarchive\x18\x06 \x01(\v2\x1a.hoptrace.v1.BackupArchiveH\x00R\aarchive\x12>\n" +
-	"\barchived\x18\a \x01(\v2 .hoptrace.v1.BackupArchivedTraceH\x00R\barchivedB\t\n" +
+	"\barchived\x18\a \x01(\v2 .hoptrace.v1.BackupArchivedTraceH\x00R\barchived\x12#\n" +
+	"\ris_incomplete\x18\b \x01(\bR\fisIncompleteB\t\n" +
 	"\acontent\"\xbd\x01\n" +
 	"\vBackupTrace\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12.\n" +
@@ -1643,11 +1680,14 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\x06active\x18\x04 \x01(\v2\x1e.hoptrace.v1.StoredActiveTraceR\x06active\"5\n" +
 	"\vBackupValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x8b\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xfb\x01\n" +
 	"\rBackupArchive\x12,\n" +
 	"\x04head\x18\x01 \x01(\v2\x18.hoptrace.v1.ArchiveHeadR\x04head\x12!\n" +
 	"\fend_position\x18\x02 \x01(\x04R\vendPosition\x12)\n" +
-	"\x10controller_names\x18\x03 \x03(\tR\x0fcontrollerNames\"\xa1\x01\n" +
+	"\x10controller_names\x18\x03 \x03(\tR\x0fcontrollerNames\x12\x1b\n" +
+	"\tbackup_id\x18\x04 \x01(\x06R\bbackupId\x12,\n" +
+	"\x12earlier_backup_ids\x18\x05 \x03(\x06R\x10earlierBackupIds\x12#\n" +
+	"\ris_unrecorded\x18\x06 \x01(\bR\fisUnrecorded\"\xa1\x01\n" +
 	"\x13BackupArchivedTrace\x120\n" +
 	"\x05trace\x18\x01 \x01(\v2\x1a.hoptrace.v1.ArchivedTraceR\x05trace\x129\n" +
 	"\bevidence\x18\x02 \x01(\v2\x1d.hoptrace.v1.ArchivedEvidenceR\bevidence\x12\x15\n" +
