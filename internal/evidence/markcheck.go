@@ -95,6 +95,7 @@ func (s *summarizer) checkMarks(links []*suspectLink) {
 		if !link.isLossyAtAnyDelay && !link.losesOnlyOverflowedEnds() {
 			s.checkPersistence(link)
 		}
+		s.doubtMarksBeforeStandbyCounters(link)
 	}
 }
 
@@ -340,18 +341,23 @@ func (s *summarizer) checkAfterAnchors(link *suspectLink, run *anchoredRun) {
 	}
 	for _, mark := range later {
 		point := newCountPoint(senderClock, mark.from.time, mark.from.time, subtractCounts(mark.from.flowCount, anchor.from.flowCount))
-		if comparison.sent = append(comparison.sent, point); !mark.from.hasVanished {
-			continue
-		}
-		comparison.vanishTimes = append(comparison.vanishTimes, point.latest)
-		// A mark that left while the anchor was under way may have overtaken it.
-		if mark.from.time >= anchor.from.time+s.measureDelay(anchor) && comparison.showsNoArrival(point, later[0].from.time-anchor.from.time, s.measureDelay(anchor) <= maxOrderedDelay) {
-			link.noteSilence(mark, point.latest, comparison.received, comparison.transitBound)
+		if comparison.sent = append(comparison.sent, point); mark.from.hasVanished {
+			comparison.vanishTimes = append(comparison.vanishTimes, point.latest)
 		}
 	}
 	for _, value := range s.log.counters.get(anchor.from.counterNumber).readings {
 		if count := subtractCounts(value.count, anchor.from.flowCount); count >= 0 {
 			comparison.sent = append(comparison.sent, newCountPoint(senderClock, value.time, value.readTime, count))
+		}
+	}
+	// Packets that overtook a delayed anchor seem to be missing after it, so more than those must be.
+	delay := s.measureDelay(anchor)
+	isStartPrompt := delay <= maxPromptDelay || (delay <= maxOrderedDelay && comparison.missesLaterPackets())
+	for index, mark := range later {
+		// A mark that left while the anchor was under way may have overtaken it.
+		if point := comparison.sent[index]; mark.from.hasVanished && mark.from.time >= anchor.from.time+delay &&
+			comparison.showsNoArrival(point, later[0].from.time-anchor.from.time, isStartPrompt) {
+			link.noteSilence(mark, point.latest, comparison.received, comparison.transitBound)
 		}
 	}
 	isUnbroken := countVanished(later) == int64(len(later)) && !link.hasDuplicates

@@ -32,6 +32,26 @@ func (s *summarizer) hasUnmarkedStandby(link *suspectLink) bool {
 	return false
 }
 
+// doubtMarksBeforeStandbyCounters withdraws the loss of each mark that left on link, which no mark has crossed, before a
+// standby began to count. The standby may have got it as an unmarked packet.
+func (s *summarizer) doubtMarksBeforeStandbyCounters(link *suspectLink) {
+	if link.lastCrossedID >= 0 {
+		return
+	}
+	for _, standby := range s.log.epochs {
+		if len(standby.accounted) > 0 || s.isAddressed(standby) {
+			continue
+		}
+		for _, mark := range link.vanished {
+			counterID := s.getRequestedCounterID(mark)
+			index := slices.IndexFunc(standby.requestedReadings, func(value requestedReading) bool { return value.isOf(link.senderID, false, counterID) })
+			if index >= 0 && standby.clock.Latest(standby.requestedReadings[index].GetArmedSince()) > s.findVisitStart(mark) {
+				mark.from.setMarkCheck(pb.MarkCheck_marks_unchecked)
+			}
+		}
+	}
+}
+
 // isAddressed reports whether a mark was sent to the switch of epoch.
 func (s *summarizer) isAddressed(epoch *Epoch) bool {
 	return slices.ContainsFunc(s.log.events, func(event *pb.Event) bool {

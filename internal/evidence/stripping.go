@@ -103,6 +103,16 @@ func (c *countComparison) showsNoArrival(point countPoint, gapDuration int64, is
 	}))
 }
 
+// missesLaterPackets reports whether, at some reading, the receiver had counted fewer packets than were sent from the first
+// of c.sent until the transit bound before.
+func (c *countComparison) missesLaterPackets() bool {
+	return slices.ContainsFunc(c.sent, func(sent countPoint) bool {
+		return slices.ContainsFunc(c.received, func(received countPoint) bool {
+			return sent.latest+c.transitBound <= received.earliest && received.count <= sent.count-c.sent[0].count
+		})
+	})
+}
+
 func countUntil(sortedTimes []int64, endTime int64) int {
 	count, _ := slices.BinarySearch(sortedTimes, endTime+1)
 	return count

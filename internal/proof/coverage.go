@@ -69,6 +69,9 @@ const maxUndatedDuration = int64(time.Second)
 
 // Without the first hop's times, a stall further on can hide a pause: the sample seems to begin when the stall ends.
 var sampleDated = premise[directionQuestion]{"SampleDated", pb.InconclusiveReason_records_incomplete, func(q *directionQuestion) fact.Result {
+	if q.mayPrecedePeriod(q.sample) {
+		return q.explainUndatedMarks(&q.sample.Groups[slices.IndexFunc(q.sample.Groups, func(group Group) bool { return group.State == pb.Fate_delivered })])
+	}
 	group, start := q.findUndatedStart(q.sample)
 	if group == nil || q.IsReleasedFormat() {
 		return fact.Result{}

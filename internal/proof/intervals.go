@@ -40,6 +40,36 @@ func (a *Analysis) FindMarkInterval(steps []*pb.Step) fact.Interval {
 	return interval
 }
 
+// findEarliestLastMark returns the end of FindMarkInterval, unless only a later hop dates steps, and the marks may have been
+// made over maxUndatedDuration earlier. Nothing measures the link to that hop, so it then returns their earliest time.
+func (a *Analysis) findEarliestLastMark(steps []*pb.Step) fact.Time {
+	end, epoch := a.FindMarkInterval(steps).End, a.GetEpoch(steps[0])
+	endTime, isKnown := end.Estimate()
+	if !a.UsesFormat4Rules() || epoch.Clock.IsKnown() || !isKnown {
+		return end
+	}
+	earliestTime := a.Evidence.GetSubmitTime()
+	if epoch.FirstRecordTime != nil {
+		earliestTime += steps[0].GetFirstTime() + steps[0].GetTimeSpan() - epoch.GetFirstRecordTime()
+	}
+	if earliestTime = max(earliestTime, endTime-a.Evidence.GetTransitBound()-int64(LateArrivalMargin)); endTime-earliestTime <= maxUndatedDuration {
+		return end
+	}
+	return fact.NewCollectorTime(earliestTime)
+}
+
+// mayPrecedePeriod reports whether every delivered packet of sample may have been marked before its period.
+func (a *Analysis) mayPrecedePeriod(sample *Sample) bool {
+	start := a.FindSampleInterval(sample).Start
+	return !slices.ContainsFunc(sample.Groups, func(group Group) bool {
+		if group.State != pb.Fate_delivered {
+			return false
+		}
+		earliest := a.findEarliestLastMark(group.Steps)
+		return earliest == a.FindMarkInterval(group.Steps).End || start.Precedes(earliest)
+	})
+}
+
 // isImplausible reports whether markTime, of an ended epoch of hop, is unknown or after that epoch's end.
 func (a *Analysis) isImplausible(hop *fact.Hop, markTime fact.Time) bool {
 	current := hop.FindCurrentEpoch()
@@ -188,7 +218,7 @@ func (a *Analysis) FindRestartInterval(restart *fact.Fact) fact.Interval {
 		if !startTime.Precedes(logged.Start) && slices.ContainsFunc(records.GetSteps(), func(step *pb.Step) bool {
 			return a.GetEpoch(step).Hop == epoch.Hop && a.GetEpoch(step) != epoch
 		}) {
-			before = before.Extend(logged)
+			before = before.Extend(fact.Interval{Start: logged.Start, End: a.findEarliestLastMark(records.GetSteps())})
 		}
 	}
 	interval := fact.Interval{Start: before.End, End: epoch.NewTime(max(epoch.GetAgentStartTime(), epoch.GetArmedSince(), epoch.GetFirstRecordTime()))}

@@ -60,6 +60,12 @@ var stallsReported = premise[directionQuestion]{"StallsReported", pb.Inconclusiv
 				Detail: "no packet matched, but an agent of protocol 1 does not report whether its switch stalled",
 			})
 		}
+		// A status tells that the sampler has closed, and only a watermark tells of a stall before that.
+		if epoch := origin.Hop.FindCurrentEpoch(); q.UsesFormat4Rules() && epoch != nil && origin.Open.EstimateDuration() > 0 {
+			if result := q.CheckProcessed(epoch, fact.Interval{Start: origin.Open.End, End: origin.Open.End}); result.State != fact.Holds {
+				return result
+			}
+		}
 	}
 	return fact.Result{}
 }}

@@ -96,7 +96,7 @@ func findSampleLimit(analysis *proof.Analysis, sample *proof.Sample) pb.SampleLi
 	return pb.SampleLimit_limited_by_early_end
 }
 
-// addInterruptions lists the restarts that the flow counts do not bridge, and the stalls of the first hops.
+// addInterruptions lists the restarts that the flow counts do not bridge or that marked packets met, and the stalls of the first hops.
 func addInterruptions(analysis *proof.Analysis, result *pb.DirectionResult, sample *proof.Sample, sampleInterval fact.Interval) {
 	isBridged := result.GetFlowCounts().GetCoverage() == pb.CountCoverage_counts_complete
 	var listed, middleRestarts []*fact.Fact
@@ -109,6 +109,12 @@ func addInterruptions(analysis *proof.Analysis, result *pb.DirectionResult, samp
 			listed = append(listed, restarts...)
 		} else if !isBridged {
 			middleRestarts = append(middleRestarts, restarts...)
+		}
+	}
+	for index := range sample.Groups {
+		// The counts omit later fragments, so they do not show that a replaced packet was delivered whole.
+		if group := &sample.Groups[index]; analysis.UsesFormat4Rules() && analysis.IsReplaced(group) && group.IsOnLink() && group.Missing.HasCause(fact.Restarted) {
+			middleRestarts = slices.AppendSeq(middleRestarts, analysis.GetHop(group.Missing.SwitchID).ListFacts(fact.Restarted))
 		}
 	}
 	listed = append(listed, middleRestarts...)

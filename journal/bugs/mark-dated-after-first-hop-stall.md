@@ -12,5 +12,6 @@ A slow link shifts that time too. An only mark that a later hop dates now needs 
 
 **Tests.** `TestSavedSchedules/no-loss-omits-stall` and `only-mark-on-a-slow-link`.
 
-**Still open** for several marks behind a link with a constant delay, which keeps their pace: 1 of 12,000 schedules that combine a slow link, a stall, a restart and an outage of the collector. Dating every such sample from
-its submission would claim times that it did not watch. `TestSavedSchedules/two-marks-on-a-slow-link` is expected to fail.
+**Several marks** behind a link with a constant delay keep their pace, so the shift went unnoticed: 1 of 12,000 schedules that combine a slow link, a stall, a restart and an outage of the collector.
+Dating every such sample from its submission would claim times that it did not watch. The first hop's own clock bounds its last mark instead: the epoch's first record came after the submission, and a link takes at most the
+transit bound plus 4 s. If that allows over 1 s of shift, the restart is dated from the earliest time, and `no_loss` is withheld if the whole period lies after it. `TestSavedSchedules/two-marks-on-a-slow-link` shows it.

@@ -194,8 +194,10 @@ func (t *Tracer) chooseCounterLimit(direction pb.Direction) uint32 {
 		case receiver.status.GetCounterError() != "" || !link.hasCounter(receiver.counters, direction):
 		case link.liveTime == unset:
 			return third
+		case t.awaitsStandbyCounters(link):
+			limit = min(limit, max(3*third, t.countAssuredMarks(direction))-third, max(1, t.plan.GetPacketCap()-1))
 		case t.now < t.computeFirstProofTime(link):
-			limit = max(3*third, t.countAssuredMarks(direction)) - third
+			limit = min(limit, max(3*third, t.countAssuredMarks(direction))-third)
 		}
 	}
 	return limit

@@ -25,6 +25,18 @@ func (t *Tracer) countStandbys() {
 	}
 }
 
+// awaitsStandbyCounters reports whether a standby of the receiver of link is about to count. Only later marks can prove a loss.
+func (t *Tracer) awaitsStandbyCounters(link *silentLink) bool {
+	endTime := t.computeFirstProofTime(link) + timing.answerTimeout
+	if t.now >= endTime || !slices.ContainsFunc(t.listIdleStandbys(link.receiver.switchID), func(standby *session) bool {
+		return standby.status.GetCounterError() == "" && (len(standby.counters) == 0 || standby.hasPendingCounter())
+	}) {
+		return false
+	}
+	t.wakeAt(endTime)
+	return true
+}
+
 // listIdleStandbys returns the armed switches that share a failover group with switchID, and have logged nothing.
 func (t *Tracer) listIdleStandbys(switchID string) (standbys []*session) {
 	for _, group := range t.plan.GetFailoverGroups() {

@@ -14,12 +14,9 @@ const untrueReasonBug = "several faults at once give an untrue reason"
 
 // openBugs has the saved schedules that still break a promise.
 var openBugs = map[string]string{
-	"two-marks-on-a-slow-link":              "a slow link shifts the period of marks that only a later hop dates",
 	"records-incomplete-after-store-outage": untrueReasonBug,
-	"stripping-link-before-a-migration":     "a lossless link with jitter is named for stripped marks just before the source migrates",
 	"duplicates-lost-at-two-hops":           untrueReasonBug,
 	"probes-after-restart-and-migration":    untrueReasonBug,
-	"lost-fragment-in-agent-outage":         "a packet that lost a later fragment during an agent outage is replaced",
 }
 
 // TestSavedSchedules runs the failures of earlier campaigns. Any change of timing can make one pass by chance, so each

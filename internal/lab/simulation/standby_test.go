@@ -72,3 +72,25 @@ trace tag=72516883272780817 flow_id=2 submit_time=6.4s packet_cap=30 deadline=1m
 network-fault kind=takeover switch_id=s9 id=situation-2 on_link flows=2 next_hop=s4 receiver=standby-2-1 start=7.9s
 network-fault kind=drop switch_id=s9 id=situation-3 on_link flows=2 end=9.8s`, 726938, 1000)
 }
+
+// Only the marks after the standby has begun to count can prove the loss, so a small sample must keep some for then.
+func TestDeadLinkToASwitchWithAStandbyIsNamedInASmallSample(t *testing.T) {
+	for _, sample := range []struct{ settings, packetCap string }{{"arm_ahead", "2"}, {"arming_delay.p50=300ms arming_delay.p99=2s", "5"}} {
+		result, _ := runScript(t, "settings seed=1 "+sample.settings+"\nflow packets_per_second=50\n stage switch_ids=a\n stage switch_ids=r1 standby_id=r2\n stage switch_ids=b\n"+
+			"trace tag=1 submit_time=8s packet_cap="+sample.packetCap+"\n"+formatLinkFault("drop", ""))
+		if sites := result.GetDirections()[0].GetLossSites(); len(sites) != 1 || sites[0].GetSwitchId() != "r1" {
+			t.Errorf("%+v: the sites are %v, expected the link to r1", sample, sites)
+		}
+	}
+}
+
+func TestRepliesAtAStalledGatewayAreNotCalledAbsent(t *testing.T) {
+	expectNoFailures(t, `settings transit_bound=300ms link_delay=46us store_delay=19.42ms
+flow to_outside packets_per_second=300
+  stage switch_ids=a
+  stage switch_ids=r
+  stage switch_ids=g1 standby_id=g2
+trace tag=1 submit_time=6.5s packet_cap=12 marks_per_second=30 deadline=15s trace_replies
+network-fault kind=takeover switch_id=r id=move on_link next_hop=g1 receiver=g2 start=6.9s
+tracer-fault kind=stall_datapath switches=g1 id=stall start=6.8s`, 1, 30)
+}
