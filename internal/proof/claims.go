@@ -32,8 +32,9 @@ var (
 	// everyCopyLogged: the hop made no copy of the packets but those of its records.
 	everyCopyLogged = []premise[packetQuestion]{recordsComplete}
 
-	// neverSent: the guest fragmented the datagram, and this part never reached the first hop.
-	neverSent = []premise[packetQuestion]{firstHopLogged, firstHopSawNothingMore}
+	// neverSent: the guest fragmented the datagram, and this part never reached the first hop. It is proven only by
+	// the rules of format 3 and earlier.
+	neverSent = []premise[packetQuestion]{firstHopLogged, firstHopSawNothingMore, everyFragmentMarked}
 )
 
 // The claims about a direction in which no loss is proven.

@@ -265,6 +265,17 @@ var firstHopLogged = premise[packetQuestion]{"FirstHopLogged", pb.InconclusiveRe
 	return q.ExplainMissingRecord(q.epoch.Hop, q.GetInterval(q.last).End, true)
 }}
 
+// A later fragment has no ports, so it is marked only if it closely follows the first at the same first hop.
+var everyFragmentMarked = premise[packetQuestion]{"EveryFragmentMarked", pb.InconclusiveReason_sample_incomplete, func(q *packetQuestion) fact.Result {
+	if !q.UsesFormat4Rules() {
+		return fact.Result{}
+	}
+	return q.epoch.Hop.Fail(&fact.Fact{
+		Kind: fact.MarkingPaused, SwitchID: q.epoch.GetSwitchId(), Valid: fact.Always,
+		Detail: "a later fragment was not marked: it came before its first fragment, long after it, or never",
+	})
+}}
+
 var firstHopSawNothingMore = premise[packetQuestion]{"FirstHopSawNothingMore", pb.InconclusiveReason_records_incomplete, func(q *packetQuestion) fact.Result {
 	return q.CheckRecordsComplete(q.epoch, fact.Interval{Start: fact.Always.Start, End: q.GetInterval(q.last).End.Add(q.Evidence.GetTransitBound())})
 }}

@@ -181,7 +181,7 @@ var scriptTests = []struct {
 		s.mark(s.a, s.b, s.c)
 		s.finish(s.a, s.b, s.c)
 	}},
-	{"the guest never sent the later fragment", "no_loss delivered=1", func(s *script) {
+	{"a later fragment without a record may have passed unmarked", "inconclusive sample_incomplete a unproven=1", func(s *script) {
 		sendFirstFragment(s)
 		s.finish(s.a)
 	}},
