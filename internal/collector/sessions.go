@@ -21,9 +21,6 @@ import (
 )
 
 const (
-	// sessionTimeout bounds the handshake with a controller, a write to it, and its silence. A new connection recovers
-	// from a partition sooner than TCP's retransmissions do.
-	sessionTimeout = 5 * time.Second
 	// minSessionInterval is the least time between two connections to one address.
 	minSessionInterval = 200 * time.Millisecond
 	// A collector is ready for maxTickAge after a controller has proven a quorum.
@@ -135,7 +132,7 @@ func (c *Collector) keepSession(ctx context.Context, address string, isConfigure
 }
 
 func (c *Collector) dialController(ctx context.Context, address string) (*tls.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, sessionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, commit.SessionTimeout)
 	defer cancel()
 	config := c.config.Credentials.ClientConfig(pki.Identity{Role: pki.RoleController})
 	config.NextProtos = []string{commit.ProtocolName}
@@ -170,7 +167,7 @@ func (c *Collector) runSession(ctx context.Context, address string, isConfigured
 	var session *engine.Session // It belongs to the event loop.
 	c.loop.post(func() { session = c.engine.OpenSession(identity.Name, transport) })
 	defer c.loop.post(func() { c.engine.CloseSession(session) })
-	for reader := bufio.NewReader(progressConn{connection}); ; {
+	for reader := bufio.NewReader(commit.ProgressConn{Conn: connection}); ; {
 		message := &pb.ControllerMessage{}
 		err := protodelim.UnmarshalOptions{MaxSize: commit.MaxMessageBytes}.UnmarshalFrom(reader, message)
 		receiveTime := c.now()
@@ -206,25 +203,6 @@ func (c *Collector) buildStatusReport() *pb.CollectorReport {
 	return &pb.CollectorReport{Status: &pb.CollectorStatus{Address: c.config.Address, RunningTraceCount: uint64(c.engine.CountRunningTraces())}}
 }
 
-// progressConn fails a read or a write that makes no progress for sessionTimeout.
-type progressConn struct{ net.Conn }
-
-func (p progressConn) Read(buffer []byte) (int, error) {
-	_ = p.SetReadDeadline(time.Now().Add(sessionTimeout)) // Read reports a closed connection.
-	return p.Conn.Read(buffer)
-}
-
-func (p progressConn) Write(data []byte) (writtenCount int, err error) {
-	for chunk := range slices.Chunk(data, 256<<10) {
-		_ = p.SetWriteDeadline(time.Now().Add(sessionTimeout)) // Write reports a closed connection.
-		count, err := p.Conn.Write(chunk)
-		if writtenCount += count; err != nil {
-			return writtenCount, err
-		}
-	}
-	return writtenCount, nil
-}
-
 // sessionTransport implements engine.Transport. Its queue holds at most one commit for each trace.
 type sessionTransport struct {
 	end    context.CancelCauseFunc
@@ -247,7 +225,7 @@ func (t *sessionTransport) Send(report *pb.CollectorReport) {
 func (t *sessionTransport) Close() { t.end(errSessionReplaced) }
 
 func (t *sessionTransport) writeReports(ctx context.Context, connection net.Conn) error {
-	for writer := bufio.NewWriterSize(progressConn{connection}, 16<<10); ; {
+	for writer := bufio.NewWriterSize(commit.ProgressConn{Conn: connection}, 16<<10); ; {
 		select {
 		case <-t.queued:
 		case <-ctx.Done():

@@ -143,7 +143,8 @@ func (s *Service) sendTicksLocked() {
 	}
 	for _, session := range s.sessions {
 		index := slices.Index(s.liveNames, session.name)
-		isPreferred := index >= 0 && len(controllerNames) > 0 && controllerNames[index%len(controllerNames)] == s.config.Name
+		isPreferred := index >= 0 && len(controllerNames) > 0 && controllerNames[index%len(controllerNames)] == s.config.Name &&
+			session.unansweredCount < ownership.MaxUnansweredTickCount
 		session.unansweredCount++
 		message := session.getMessageLocked()
 		if message.Tick = (&pb.Tick{ControllerAddresses: addresses, IsPreferred: isPreferred, AddedVoters: addedVoters, Voters: voters, StorePosition: position}); session.subscription != nil {

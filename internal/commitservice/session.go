@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/curiocloud/hoptrace/internal/commit"
 	"github.com/curiocloud/hoptrace/internal/ownership"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -117,10 +118,11 @@ func (s *Service) listSessionsLocked(name string) []*session {
 	return slices.DeleteFunc(slices.Clone(s.sessions), func(other *session) bool { return other.name != name })
 }
 
-// readReports takes the answers to ticks itself, so that they do not wait for the checks of commits.
+// readReports takes the answers to ticks itself, so that they do not wait for the checks of commits. It fails if nothing
+// arrives, because a collector that still gets ticks does not notice that its commits are lost.
 func (c *session) readReports(connection net.Conn, proposals chan<- *receivedReport) error {
 	s := c.service
-	for reader := bufio.NewReader(connection); ; {
+	for reader := bufio.NewReader(commit.ProgressConn{Conn: connection}); ; {
 		report, err := c.readReport(reader)
 		if err != nil {
 			return err

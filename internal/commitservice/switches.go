@@ -47,7 +47,7 @@ func (s *Service) ListWaitedSwitches(isVisible func(tenant string) bool) (switch
 				waited.Traces = append(waited.Traces, WaitingTrace{tag, trace.stored.Stored.GetTenant()})
 			}
 		}
-		if len(waited.Traces) > 0 && isListed(outage) {
+		if len(waited.Traces) > 0 && s.isListedLocked(now, outage) {
 			switches = append(switches, waited)
 		}
 	}
@@ -81,7 +81,7 @@ func (s *Service) refreshOutagesLocked() *pb.OutageList {
 	list := &pb.OutageList{Outages: s.health.ListOutages(now)}
 	s.notices = map[mark.Tag][]*pb.Uncertainty{}
 	for _, outage := range list.GetOutages() {
-		if !isListed(outage) {
+		if !s.isListedLocked(now, outage) {
 			continue
 		}
 		notice := &pb.Uncertainty{
@@ -95,6 +95,11 @@ func (s *Service) refreshOutagesLocked() *pb.OutageList {
 	return list
 }
 
-func isListed(outage *pb.SwitchOutage) bool {
-	return time.Duration(outage.GetDuration()) >= minListedOutage || outage.GetIsDown()
+// isListedLocked gives the other collectors time to report that they reach the switch: a timeout is old when it is first reported.
+func (s *Service) isListedLocked(now time.Duration, outage *pb.SwitchOutage) bool {
+	duration := time.Duration(outage.GetDuration())
+	if len(s.liveNames) > 1 {
+		duration = min(duration, s.health.GetReportedDuration(now, outage.GetSwitchId()))
+	}
+	return duration >= minListedOutage || outage.GetIsDown()
 }

@@ -36,7 +36,7 @@ type outage struct {
 	// The attempts from startTime to failureTime have failed. Those from verifiedStart to verifiedEnd did while the
 	// collector reached other switches. Only the part after answerTime counts.
 	startTime, failureTime, verifiedStart, verifiedEnd, answerTime time.Duration
-	reportTime                                                     time.Duration
+	firstReportTime, reportTime                                    time.Duration
 	waitingByCollector                                             map[string]waitingTraces
 	// answerTimesByCollector has the latest answer to each collector that has not failed since.
 	answerTimesByCollector map[string]time.Duration
@@ -63,7 +63,7 @@ func (h *SwitchHealth) AddReport(now time.Duration, name string, report *pb.Swit
 		}
 		if o == nil || o.failureTime < o.answerTime && o.answerTime < startTime {
 			o = &outage{
-				startTime: startTime, failureTime: failureTime, verifiedStart: math.MaxInt64 / 2, verifiedEnd: startTime, answerTime: math.MinInt64,
+				startTime: startTime, failureTime: failureTime, verifiedStart: math.MaxInt64 / 2, verifiedEnd: startTime, answerTime: math.MinInt64, firstReportTime: now,
 				waitingByCollector: map[string]waitingTraces{}, answerTimesByCollector: map[string]time.Duration{},
 			}
 			h.outages[failed.GetSwitchId()] = o
@@ -102,6 +102,14 @@ func (h *SwitchHealth) ListOutages(now time.Duration) (outages []*pb.SwitchOutag
 		outages = append(outages, listed)
 	}
 	return outages
+}
+
+// GetReportedDuration returns for how long the outage of switchID has been known here, or 0.
+func (h *SwitchHealth) GetReportedDuration(now time.Duration, switchID string) time.Duration {
+	if o := h.outages[switchID]; o != nil {
+		return now - o.firstReportTime
+	}
+	return 0
 }
 
 // GetCertificateRefusal returns an alert with which switchID was last reported to refuse a collector's certificate, or "".
