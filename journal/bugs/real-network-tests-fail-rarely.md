@@ -1,9 +1,9 @@
-# Three tests on real processes have each failed once
+# A guest packet was once lost in the setup of the Open vSwitch scenario
 
-**Found by** runs of `.ci/run`.
+**Found by** a run of `.ci/run`.
 
-**How it showed.** `TestOVN/6.1`: the first two marks of the routed flow arrived at hv2 and had no outcome. `TestOpenVSwitchScenario`: one guest packet left hv-b and reached no capture, 4.5 s into a setup that takes about 10 s. `cases-links.yaml`: three traces were `mark_unverified` in place of `mark_lost`.
+**How it showed.** In `TestOpenVSwitchScenario` one unmarked guest packet left hv-b and reached no capture, 4.5 s into a setup that takes about 10 s, before any trace.
 
-**Cause.** Unknown for the first two. Four reruns of the first passed, and 141 setups of the second lost no packet. In the third, a busy machine delayed an early mark by over 100 ms, so `mayImitateStripping` withheld the reason. The simulation repeats that with a delay of 120 ms for 0.2 s.
+**Cause.** Unknown. 141 more setups lost no packet. It was either a reply that the lab's router did not pass on, or a packet for the VXLAN endpoint. Each capture starts before its flows, and Open vSwitch reads a packet only beside the capture.
 
-**Fix.** None yet. Left to try: tracing `kfree_skb` in the first two, and judging a link's jitter only near the marks that vanished.
+**Fix.** None yet. Left to try: tracing `kfree_skb`.

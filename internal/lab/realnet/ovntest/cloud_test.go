@@ -2,7 +2,12 @@
 package ovntest
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"io"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/curiocloud/hoptrace/internal/agentprocess"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/netns"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/switchtest"
 )
@@ -21,6 +27,8 @@ const (
 	waitTimeout = 5 * time.Minute
 	// Open vSwitch may start no handler thread before the kernel has been up for minUptime.
 	minUptime = 11 * time.Second
+	// agentMetricsAddress is on the loopback interface of each host.
+	agentMetricsAddress = "127.0.0.1:7446"
 )
 
 var requireSuccess = switchtest.RequireSuccess
@@ -192,7 +200,33 @@ func (c *cloud) startRoutedGuest() *netns.Namespace {
 func (c *cloud) startAgent(index int) {
 	host := c.hosts[index]
 	c.agents[index] = c.start(host, "agent", fmt.Sprintf("hoptrace agent linux --ovn --run-directory DIR --underlay-interface eth0 --switch-id %s "+
-		"--certificate-directory %s --listen-address :7444 --ovn-northbound unix:%s", host.name, c.hosts[0].getPath("certificates-"+host.name), c.hosts[0].getPath("nb.sock")))
+		"--certificate-directory %s --listen-address :7444 --metrics-address %s --ovn-northbound unix:%s",
+		host.name, c.hosts[0].getPath("certificates-"+host.name), agentMetricsAddress, c.hosts[0].getPath("nb.sock")))
+}
+
+// waitForAgent returns when the agent of host serves, and knows its peer and portCount ports. It finds those that were
+// added after its start only at its next refresh, and until then cannot show the fate of their packets.
+func (c *cloud) waitForAgent(host *node, portCount int) {
+	c.Helper()
+	c.waitForOutput(host, "cat DIR/agent.out", "serving collectors")
+	client := http.Client{Timeout: waitTimeout, Transport: &http.Transport{
+		DisableKeepAlives: true,
+		DialContext:       func(_ context.Context, _, address string) (net.Conn, error) { return host.DialTCP(address) },
+	}}
+	c.waitUntil(fmt.Sprintf("the agent of %s has 1 peer and %d ports", host.name, portCount), func() error {
+		response, err := client.Get("http://" + agentMetricsAddress + "/metrics")
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		metrics, err := io.ReadAll(response.Body)
+		for _, line := range []string{"peers 1", fmt.Sprint("ports ", portCount)} {
+			if line = agentprocess.MetricPrefix + line + "\n"; !strings.Contains(string(metrics), line) {
+				err = errors.Join(err, fmt.Errorf("its metrics lack the line %q", line))
+			}
+		}
+		return err
+	})
 }
 
 // moveTunnelsToIPv6 gives host number N the tunnel address 2001:db8::N.

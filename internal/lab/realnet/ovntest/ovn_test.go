@@ -141,9 +141,8 @@ func traceAcrossOVN(t *testing.T) {
 	for _, traced := range tracedFlows {
 		c.startClient(traced)
 	}
-	for _, host := range c.hosts {
-		c.waitForOutput(host, "cat DIR/agent.out", "serving collectors")
-	}
+	c.waitForAgent(c.hosts[0], 1)
+	c.waitForAgent(c.hosts[1], 2)
 	capture := c.start(c.hosts[1], "tcpdump", "tcpdump --interface eth0 --relinquish-privileges=root --packet-buffered -w DIR/underlay.pcap udp port 6081")
 	c.waitForOutput(c.hosts[1], "cat DIR/tcpdump.out", "listening on")
 
@@ -173,7 +172,7 @@ func traceAcrossOVN(t *testing.T) {
 	c.moveTunnelsToIPv6()
 	c.waitForForwarding()
 	c.startAgent(1)
-	c.waitForOutput(c.hosts[1], "cat DIR/agent.out", "serving collectors")
+	c.waitForAgent(c.hosts[1], 2)
 	c.waitForOutput(central, "hoptrace inventory export", "[2001:db8::2]:7444")
 	for _, name := range []string{"healthy", "denied at the receiver"} {
 		traces.Go(func() error {
