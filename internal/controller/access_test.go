@@ -110,8 +110,8 @@ func TestEveryMethodChecksTheRoleBeforeItReadsTheBody(t *testing.T) {
 	}
 }
 
+// It is not parallel: with the race detector its messages would slow the requests of other tests down to storeTimeout.
 func TestCompressedRequestsAreBounded(t *testing.T) {
-	t.Parallel()
 	server := startWithInventory(t, controller.Config{})
 	client := hoptracev1connect.NewInventoryServiceClient(server.Client(), server.URL, connect.WithSendGzip())
 	entries := &pb.InventoryEntries{Nics: make([]*pb.NIC, 2_700_000)}

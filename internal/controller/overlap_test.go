@@ -54,8 +54,8 @@ func TestOverlappingBackendIsHidden(t *testing.T) {
 	}
 }
 
+// It is not parallel: with the race detector and beside other tests, a read of 50,000 NICs can exceed storeTimeout.
 func TestOverlappingBackendStaysHiddenAfterItsRemoval(t *testing.T) {
-	t.Parallel()
 	for _, otherCount := range []int{0, 50_000} {
 		if strings.Contains(readDenialAtBackend(t, otherCount, overlappingNIC, nil, []*pb.NIC{{Vm: "vm-4", Name: "eth0"}}), "rule-17") {
 			t.Errorf("with %d other NICs the replies have rule-17, expected a hidden rule", otherCount)

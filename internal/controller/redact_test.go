@@ -184,8 +184,8 @@ func newRefusedPacket(entryPort, source, destination, translated string) *pb.Ref
 // foreignNIC is a NIC of tenant-2 on the switch of vm-1.
 const foreignNIC = "nic,vm-4,eth0,host-1,net-2,10.0.4.9 10.0.2.9,203.0.113.4\n"
 
+// Its cases with 50,000 NICs run alone: with the race detector and beside other tests, their reads can exceed storeTimeout.
 func TestRuleAtTheTracedSwitchFollowsTheInventoryOfTheSubmission(t *testing.T) {
-	t.Parallel()
 	var largeInventory strings.Builder
 	for index := range 50_000 {
 		fmt.Fprintf(&largeInventory, "nic,other-%d,eth0,host-3,net-2,10.9.%d.%d\n", index, index/256, index%256)
@@ -210,7 +210,9 @@ func TestRuleAtTheTracedSwitchFollowsTheInventoryOfTheSubmission(t *testing.T) {
 		"no index, external address":            {largeInventory.String(), "198.51.100.1", "198.51.100.1", 2, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			if test.otherNICs == "" {
+				t.Parallel()
+			}
 			refused := newRefusedPacket("vm-1/eth0", "10.0.1.5", test.peer, "")
 			if test.deniedCount == 1 && test.peer == "10.0.2.9" {
 				// The node has the tuple of the packet that passed.
