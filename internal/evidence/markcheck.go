@@ -44,7 +44,9 @@ type suspectLink struct {
 	hasCounts, hasDuplicates bool
 	// mayStrip is set if more marks than packets went missing, and isStripping if only stripping explains that.
 	mayStrip, isStripping bool
-	balance               linkBalance
+	// isStrippingAtAnyJitter is set if isStripping holds even if all packets that can have been under way arrived late.
+	isStrippingAtAnyJitter bool
+	balance                linkBalance
 	// hasRequestedDeficit is set if requested counters show that it loses packets.
 	hasRequestedDeficit bool
 	silence             silence
@@ -103,7 +105,8 @@ func (s *summarizer) checkMarks(links []*suspectLink) {
 // counts of stripping.
 func (s *summarizer) mayImitateStripping(link *suspectLink) bool {
 	firstTime, _ := s.findLeaveTimes(link.vanished)
-	return (link.balance.strippedCount == 0 && link.longestPromptDelay > maxOrderedDelay) || isNear(s.listDiscardPeriods(link), firstTime, 0)
+	hasJitter := link.longestPromptDelay > maxOrderedDelay
+	return (hasJitter && link.balance.strippedCount == 0 && !link.isStrippingAtAnyJitter) || isNear(s.listDiscardPeriods(link), firstTime, 0)
 }
 
 // linkBacklog is the backlogDuration of a suspectLink.
@@ -363,5 +366,23 @@ func (s *summarizer) checkAfterAnchors(link *suspectLink, run *anchoredRun) {
 	isUnbroken := countVanished(later) == int64(len(later)) && !link.hasDuplicates
 	if isUnbroken && s.isSilenceReal(anchor.to) {
 		comparison.apply(link)
+		var withLatePackets suspectLink
+		comparison.allowance += s.countUnderWay(run)
+		comparison.apply(&withLatePackets)
+		link.isStrippingAtAnyJitter = link.isStrippingAtAnyJitter || withLatePackets.isStripping
 	}
+}
+
+// countUnderWay returns how many packets left in the transit bound before the last anchor of run, and so may have arrived
+// after it. If run is shorter than that, it extrapolates from the rate of the whole run.
+func (s *summarizer) countUnderWay(run *anchoredRun) int64 {
+	anchor, transitBound := run.getLastAnchor().from, s.evidence.GetTransitBound()
+	for _, mark := range slices.Backward(run.passages[:run.lastIndex]) {
+		if mark.from.time <= anchor.time-transitBound {
+			return subtractCounts(anchor.flowCount, mark.from.flowCount)
+		}
+	}
+	first, last := run.passages[0].from, run.passages[len(run.passages)-1].from
+	return subtractCounts(anchor.flowCount, first.flowCount) +
+		estimateCountWithin(transitBound-(anchor.time-first.time), subtractCounts(last.flowCount, first.flowCount), last.time-first.time)
 }
