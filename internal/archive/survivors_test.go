@@ -2,7 +2,9 @@ package archive_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"io"
 	"os"
 	"strings"
 	"testing"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/archive"
 	"github.com/curiocloud/hoptrace/internal/archive/index"
+	"github.com/curiocloud/hoptrace/internal/archive/objects"
 	"github.com/curiocloud/hoptrace/internal/store"
 	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
@@ -169,12 +172,36 @@ func TestARestoreTakesNothingFromOneThatFailedItsChecksum(t *testing.T) {
 		original.applyUpdates(original.createTrace(), newVerdictUpdate(true, 9<<20))
 	}
 	original.waitUntilArchived()
-	s := startNode(t)
+	// The successor gets the segments as a crash before the cleanup leaves them.
+	s, successor := newCluster(t, storetest.NewConfig(t), 1, archive.Config{}).nodes[0], newCluster(t, storetest.NewConfig(t), 1, archive.Config{}).nodes[0]
+	copies, err := objects.OpenDirectory(successor.getSegmentDirectory(), 0)
+	testrequire.NoError(t, err)
+	s.wrapObjects = func(wrapped objects.Store) objects.Store { return copyingStore{wrapped, copies} }
+	s.start()
 	if _, err := s.Restore(t.Context(), bytes.NewReader(alterContent(t, original.createBackup()))); !errors.Is(err, archive.ErrInvalidBackup) || len(s.listSegmentFiles()) > 0 {
 		t.Fatalf("error = %v with the segments %v, expected ErrInvalidBackup and none", err, s.listSegmentFiles())
 	}
-	s.restoreBackup(olderBackup)
-	s.requireListedTags(index.Query{})
+	if len(successor.listSegmentFiles()) == 0 {
+		t.Fatal("the restore has written no segment, expected one before its error")
+	}
+	successor.start()
+	for _, node := range []*testNode{s, successor} {
+		node.restoreBackup(olderBackup)
+		node.requireListedTags(index.Query{})
+	}
+}
+
+// copyingStore also puts each object into copies.
+type copyingStore struct {
+	objects.Store
+	copies *objects.Directory
+}
+
+func (s copyingStore) Put(ctx context.Context, name string, content io.ReaderAt, size int64) error {
+	return errors.Join(s.Store.Put(ctx, name, content, size), s.copies.Write(name, size, func(file io.Writer) error {
+		_, err := io.Copy(file, io.NewSectionReader(content, 0, size))
+		return err
+	}))
 }
 
 func TestARestoreWarnsOfADamagedSurvivor(t *testing.T) {

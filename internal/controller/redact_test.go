@@ -251,19 +251,23 @@ func TestTraceIsCancelledWhenItsNICOrAddressMovesToAnotherTenant(t *testing.T) {
 	for name, test := range map[string]struct {
 		request      *pb.TraceRequest
 		replacements []string
+		// keepsOutbound is set if a trace from vm-1 must go on.
+		keepsOutbound bool
 	}{
-		"public address": {newRequest("vm-1", "198.51.100.1", "203.0.113.7"), []string{"203.0.113.7", "", "203.0.113.9", "203.0.113.9 203.0.113.7"}},
+		"public address": {newRequest("vm-1", "198.51.100.1", "203.0.113.7"), []string{"203.0.113.7", "", "203.0.113.9", "203.0.113.9 203.0.113.7"}, true},
 		"routed address": {
 			newRequest("vm-1", "2001:db8:1::1", "2001:db8::5"),
-			[]string{" 2001:db8::5", "", "net-2,10.0.2.9", "net-2,10.0.2.9 2001:db8::5", "net-2,tenant-2", "net-2,tenant-2,,gateway-2"},
+			[]string{" 2001:db8::5", "", "net-2,10.0.2.9", "net-2,10.0.2.9 2001:db8::5", "net-2,tenant-2", "net-2,tenant-2,,gateway-2"}, true,
 		},
-		"sending NIC":   {newRequest("vm-1", "10.0.1.5", "203.0.113.9"), []string{"host-1,net-1", "host-1,net-2"}},
-		"receiving NIC": {newRequest("vm-1", "2001:db8:1::1", "2001:db8::5"), []string{"host-1,net-1", "host-1,net-2"}},
+		"sending NIC":   {newRequest("vm-1", "10.0.1.5", "203.0.113.9"), []string{"host-1,net-1", "host-1,net-2"}, false},
+		"receiving NIC": {newRequest("vm-1", "2001:db8:1::1", "2001:db8::5"), []string{"host-1,net-1", "host-1,net-2"}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			server := startWithInventory(t, controller.Config{})
 			unaffected, err := server.createTrace(t.Context(), newRequest("vm-2", "10.0.3.9", "203.0.113.7"), "")
+			requireNoError(t, err)
+			outbound, err := server.createTrace(t.Context(), newRequest("vm-1", "10.0.1.5", "203.0.113.9"), "")
 			requireNoError(t, err)
 			moved, err := server.createTrace(t.Context(), test.request, "")
 			requireNoError(t, err)
@@ -276,6 +280,9 @@ func TestTraceIsCancelledWhenItsNICOrAddressMovesToAnotherTenant(t *testing.T) {
 			testrequire.WaitUntil(t, time.Minute, "the trace is cancelled", func() bool { return isCancelled(moved) })
 			if isCancelled(unaffected) {
 				t.Error("the trace of vm-2 is cancelled, expected it to run")
+			}
+			if test.keepsOutbound && isCancelled(outbound) {
+				t.Error("the outbound trace of vm-1 is cancelled, expected it to run")
 			}
 		})
 	}

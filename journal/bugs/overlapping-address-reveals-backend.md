@@ -12,4 +12,4 @@ That costs 8 bytes for each address before compression. Searching all networks w
 **Third fix.** Above 50,000 NICs the rule was shown again once the other tenant's NIC had left the switch. Without a record of overlaps, an address and a switch now identify no backend.
 The request must have one of its addresses, or the switch must report its port. That hides, at that size, the rule of the caller's own backend behind an unlisted virtual address.
 
-**Tests.** The reproducer, `TestOverlappingBackendIsHidden` and `TestOverlappingBackendStaysHiddenAfterItsRemoval`.
+**Tests.** The reproducer and `TestOverlappingBackendIsHidden`.

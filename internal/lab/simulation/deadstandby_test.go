@@ -21,7 +21,7 @@ func TestLinkIsNamedBesideAStandbyThatIsDown(t *testing.T) {
 		"kind=drop switch_id=a on_link": true, "kind=drop switch_id=a on_link start=10s": true,
 	} {
 		for _, standbyFault := range []string{"partition", "stop_switch"} {
-			for seed := range 3 {
+			for seed := range 5 {
 				script := formatStandbyScript("packets_per_second=50", standbyFault) + "network-fault id=link " + fault
 				result, _ := runScript(t, strings.Replace(script, "settings", fmt.Sprint("settings seed=", seed), 1))
 				checkSite := func(t testing.TB) {
