@@ -1,10 +1,12 @@
 package linux
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
 	"github.com/curiocloud/hoptrace/agent"
@@ -33,12 +35,25 @@ type forwardingDatabase struct {
 	readTime time.Duration
 }
 
-// isUnknownUnicast reports whether bridge has no port for address, and so floods a frame at eventTime. One reading of the
-// database serves all earlier events. The caller holds visitMutex.
+// lookUpForwardingEntry returns unix.ENOENT if the bridge with bridgeIndex has no entry for address without a VLAN.
+func lookUpForwardingEntry(bridgeIndex int, address hardwareAddress) error {
+	request := nl.NewNetlinkRequest(unix.RTM_GETNEIGH, 0)
+	request.AddData(&netlink.Ndmsg{Family: unix.AF_BRIDGE})
+	request.AddData(nl.NewRtAttr(unix.NDA_MASTER, nl.Uint32Attr(uint32(bridgeIndex))))
+	request.AddData(nl.NewRtAttr(unix.NDA_LLADDR, address[:]))
+	_, err := request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWNEIGH)
+	return err
+}
+
+// isUnknownUnicast reports whether bridge has no port for address, and so floods a frame at eventTime. The caller holds visitMutex.
 func (d *datapath) isUnknownUnicast(bridge *bridgeLayout, address hardwareAddress, eventTime time.Duration) bool {
 	if !address.isUnicast() {
 		return false
 	}
+	if !bridge.filtersVLANs {
+		return errors.Is(lookUpForwardingEntry(bridge.index, address), unix.ENOENT)
+	}
+	// A lookup needs the frame's VLAN, which no event has. One reading of the database serves all earlier events.
 	if d.forwarding.readTime < eventTime {
 		d.forwarding = forwardingDatabase{readTime: d.clock.Now()}
 		if listed, err := netlink.NeighList(0, unix.AF_BRIDGE); err == nil {

@@ -25,8 +25,8 @@ type linkLayout struct {
 
 // bridgeLayout is a Linux bridge.
 type bridgeLayout struct {
-	index     int
-	hasTunnel bool
+	index                   int
+	hasTunnel, filtersVLANs bool
 	// downIndexes are the ports among its members that are down or have no carrier.
 	downIndexes []uint32
 }
@@ -35,8 +35,8 @@ type bridgeLayout struct {
 func listBridges(links []netlink.Link, described topology, tunnelInterfaces []string) map[uint32]*bridgeLayout {
 	byIndex, byMember := map[int]*bridgeLayout{}, map[uint32]*bridgeLayout{}
 	for _, link := range links {
-		if link.Type() == "bridge" {
-			byIndex[link.Attrs().Index] = &bridgeLayout{index: link.Attrs().Index}
+		if bridge, isBridge := link.(*netlink.Bridge); isBridge {
+			byIndex[bridge.Index] = &bridgeLayout{index: bridge.Index, filtersVLANs: bridge.VlanFiltering != nil && *bridge.VlanFiltering}
 		}
 	}
 	for _, link := range links {

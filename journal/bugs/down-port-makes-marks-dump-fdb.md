@@ -6,4 +6,8 @@
 
 **Cause.** The test for a flood lists all entries.
 
-**Fix.** None yet, and no test, because it would assert a speed. Left to try: `RTM_GETNEIGH` for the one address.
+**Fix.** One `RTM_GETNEIGH` for the bridge and the address.
+
+**Test.** `TestFloodCheckDoesNotListTheForwardingDatabase` counts allocations beside 2,000 entries. The listing made 6,183.
+
+**Still open.** A bridge with `vlan_filtering` is still listed. Its entries have a VLAN, which the events lack, and a lookup without it would report a flood for every known address.
