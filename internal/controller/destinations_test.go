@@ -2,6 +2,7 @@ package controller_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/curiocloud/hoptrace/internal/controller"
@@ -22,6 +23,21 @@ func TestPlanHasThePortsOfBothDestinations(t *testing.T) {
 		}
 		if actual != expected {
 			t.Errorf("the destinations of a flow to %s are %q, expected %q", destination, actual, expected)
+		}
+	}
+}
+
+func TestPlanHasAGatewayOnlyIfItIsTheOnlyExit(t *testing.T) {
+	t.Parallel()
+	server := startWithInventory(t, controller.Config{})
+	for index, test := range []struct{ routersAndGateways, expected string }{
+		{",gateway-1", "gateway-1"}, {"gateway-1,gateway-1", "gateway-1"}, {"router-1,gateway-1", ""}, {",gateway-1 gateway-2", ""}, {",", ""},
+	} {
+		requireNoError(t, server.importFile(t.Context(), strings.NewReader(strings.Replace(testInventory, "router-1,gateway-1 gateway-2", test.routersAndGateways, 1))))
+		trace, err := server.createTrace(t.Context(), newRequest("vm-1", "10.0.1.5", fmt.Sprint("198.51.100.", index+1)), "")
+		requireNoError(t, err)
+		if actual := server.waitForActiveTrace(t, trace).Plan.GetSoleGatewayId(); actual != test.expected {
+			t.Errorf("the sole gateway for %q is %q, expected %q", test.routersAndGateways, actual, test.expected)
 		}
 	}
 }

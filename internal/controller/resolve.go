@@ -89,6 +89,9 @@ func (l Limits) resolveRequest(ctx context.Context, view *table.View, request *p
 		origin.IsLookedUp = request.GetProbe() && origin.GetPort() != agent.ExternalPortName && (inbound || slices.Contains(request.GetDefaultedFields(), "vm"))
 	}
 	r.plan.NetworkId = network.GetId()
+	if exitIDs := slices.Compact(slices.Concat(network.GetRouterIds(), network.GetGatewayIds())); len(exitIDs) == 1 {
+		r.plan.SoleGatewayId = exitIDs[0]
+	}
 	r.predictExits()
 	r.addFailoverGroup(network.GetRouterIds())
 	r.addFailoverGroup(network.GetGatewayIds())

@@ -1,8 +1,11 @@
 package evidence
 
 import (
+	"net/netip"
 	"slices"
+	"strings"
 
+	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -16,6 +19,9 @@ func (s *summarizer) findCopies() {
 	var firstMarks map[switchPort]*record
 	for packetID, grant := range s.listPackets {
 		records, destination := s.packets[packetID], s.getDestination(s.getOrigin(grant).GetDirection())
+		if destination == nil && s.isFloodedOnlyToGateway(records) {
+			destination = &pb.Destination{SwitchIds: []string{s.evidence.GetSoleGatewayId()}}
+		}
 		if !s.flagCopies(records) && !s.flagFloodedCopy(records, destination) {
 			continue
 		}
@@ -99,6 +105,31 @@ func (s *summarizer) flagFloodedCopy(records []record, destination *pb.Destinati
 		records[index].isCopy = last.isAtOtherPort
 	}
 	return index >= 0
+}
+
+// isFloodedOnlyToGateway reports whether records are those of a packet for a public address that no NIC has, of which a flood
+// sent the only copy to the network's only gateway. Ports of NICs that are down get no copy. A private address may be an unlisted one
+// of any NIC, and a copy for a NIC shows that the gateway's switch need not have taken the packet as one for the outside.
+func (s *summarizer) isFloodedOnlyToGateway(records []record) (isFlooded bool) {
+	gatewayID := s.evidence.GetSoleGatewayId()
+	for index := range records {
+		held := &records[index]
+		switch event := s.log.events[held.eventIndex]; {
+		case event.GetKind() == pb.EventKind_arrive:
+		case event.GetIsFlooded() && event.GetPeer() == gatewayID:
+			tuple := &s.log.tuples[held.flowIndex]
+			// A guest can give itself any address of its IPv6 subnet. The prefix is invalid for IPv4.
+			isOnLink := netip.PrefixFrom(tuple.Source, 64).Contains(tuple.Destination)
+			isFlooded = tuple.Destination.IsGlobalUnicast() && !tuple.Destination.IsPrivate() && !isOnLink && s.isKnownOutside(tuple.Destination)
+		case s.getLoggingSwitchID(held) == gatewayID:
+			if held.isAtOtherPort || (event.GetPeer() != "" && event.GetPeer() != agent.ExternalPortName) {
+				return false
+			}
+		case event.GetDrop().GetReason() != pb.DropReason_port_down || !strings.Contains(event.GetPeer(), "/"):
+			return false
+		}
+	}
+	return isFlooded
 }
 
 // listFirstMarks returns the first record of the first packet that was marked at each port.

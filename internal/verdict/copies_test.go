@@ -1,6 +1,7 @@
 package verdict_test
 
 import (
+	"net/netip"
 	"strings"
 	"testing"
 
@@ -87,6 +88,41 @@ func TestCopyForTheDestinationDecides(t *testing.T) {
 					t.Errorf("the exit port of %s is that of a bystander", node.GetSwitchId())
 				}
 			}
+		})
+	}
+}
+
+func TestFloodToTheOnlyGatewayIsOnThePathOfAnOutsideAddress(t *testing.T) {
+	const outside, ambiguous, denied = "198.51.100.1", "inconclusive delivered_elsewhere a unproven=5", "denied at_hop:b:acl_deny=5"
+	for name, test := range map[string]struct{ address, gatewayID, atA, atB, atC, expected string }{
+		"a denial":                     {outside, "b", ">>b", "acl_deny@", "absent", denied},
+		"a denial at its port":         {outside, "b", ">>b", "acl_deny@external", "absent", denied},
+		"a delivery":                   {outside, "b", ">>b", "external", "absent", "no_loss delivered=5"},
+		"a bystander that is down":     {outside, "b", "port_down@other/eth0 >>b", "acl_deny@", "absent", denied},
+		"a private address":            {"10.0.2.9", "b", ">>b", "acl_deny@", "absent", ambiguous},
+		"an IPv6 address outside":      {"2001:db8:1::9", "b", ">>b", "acl_deny@", "absent", denied},
+		"an IPv6 address on the link":  {"2001:db8::9", "b", ">>b", "acl_deny@", "absent", ambiguous},
+		"no single gateway":            {outside, "", ">>b", "acl_deny@", "absent", ambiguous},
+		"a flood that omits it":        {outside, "c", ">>b", "acl_deny@", "absent", ambiguous},
+		"a drop at a NIC of its host":  {outside, "b", ">>b", "acl_deny@other/eth0", "absent", ambiguous},
+		"an exit at the source's host": {outside, "b", "port_down@external >>b", "acl_deny@", "absent", ambiguous},
+		"a copy for another host":      {outside, "b", ">>b >>c", "", "acl_deny@", ambiguous},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript()
+			s.tuple.Destination, s.soleGatewayID = netip.MustParseAddr(test.address), test.gatewayID
+			if s.tuple.Destination.Is6() {
+				s.tuple.Source = netip.MustParseAddr("2001:db8::5")
+			}
+			s.armAll()
+			for range 5 {
+				packetID := s.mark()
+				s.a.logOutcomes(packetID, test.atA)
+				s.b.logOutcomes(packetID, test.atB)
+				s.c.logOutcomes(packetID, test.atC)
+			}
+			s.finish(s.a, s.b, s.c)
+			s.checkInAnyOrder(t, test.expected)
 		})
 	}
 }

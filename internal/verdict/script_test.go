@@ -52,7 +52,10 @@ type script struct {
 	laterGrants  []*pb.Grant
 	filter       *pb.PacketFilter
 	destinations []*pb.Destination
-	// owners are the answers of the inventory about the destination of testTuple, by port.
+	// tuple is the traced one.
+	tuple         flow.Tuple
+	soleGatewayID string
+	// owners are the answers of the inventory about the destination of tuple, by port.
 	owners map[string]pb.AddressOwner
 }
 
@@ -70,7 +73,7 @@ type scriptHop struct {
 }
 
 func newScript() *script {
-	s := &script{grantedCount: 100, owners: map[string]pb.AddressOwner{"vm/eth0": pb.AddressOwner_owned_by_port}}
+	s := &script{tuple: testTuple, grantedCount: 100, owners: map[string]pb.AddressOwner{"vm/eth0": pb.AddressOwner_owned_by_port}}
 	newHop := func(switchID string, hopIndex uint32, previous, next string, clockOffset time.Duration) *scriptHop {
 		return &scriptHop{
 			script: s, hopIndex: hopIndex, previous: previous, next: next, clockOffset: clockOffset,
@@ -115,7 +118,7 @@ func (h *scriptHop) logAt(recordTime time.Duration, packetID int, event *pb.Even
 	event.HopIndex = h.hopIndex
 	builder := wire.NewBatchBuilder(1, 0, 1, wire.Tables{
 		EventCount: 1, EncodeEvent: func(uint32) *pb.Event { return event },
-		FlowCount: 1, EncodeFlow: func(uint32) *pb.NetworkFlow { return testTuple.Proto() },
+		FlowCount: 1, EncodeFlow: func(uint32) *pb.NetworkFlow { return h.script.tuple.Proto() },
 	})
 	record := wire.Record{Sequence: h.nextSequence, Time: time.Duration(h.toHopTime(recordTime)), PacketID: mark.PacketID(packetID), Size: 100}
 	if kind := event.GetKind(); h.script.isCounted && kind != pb.EventKind_error {
@@ -204,7 +207,7 @@ func (s *script) buildEvidence(t testing.TB, reports []report) *pb.Evidence {
 	t.Helper()
 	var log evidence.Log
 	for port, owner := range s.owners {
-		log.Owners.AddAnswers([]*pb.PortAddress{{Port: port, Address: testTuple.Destination.String(), Owner: owner}})
+		log.Owners.AddAnswers([]*pb.PortAddress{{Port: port, Address: s.tuple.Destination.String(), Owner: owner}})
 	}
 	for _, next := range reports {
 		var err error
@@ -219,8 +222,9 @@ func (s *script) buildEvidence(t testing.TB, reports []report) *pb.Evidence {
 	}
 	summary := &pb.Evidence{
 		Tag: 1, PacketCap: 300, TransitBound: int64(second), EndCause: pb.EndCause_sample_complete, MarksPerSecond: 10, CloseTime: int64(time.Minute),
-		Origins: []*pb.Origin{{Direction: pb.Direction_forward, SwitchId: "a", Port: "vm/eth0", Selector: testTuple.Selector().Proto(), Filter: s.filter}},
+		Origins: []*pb.Origin{{Direction: pb.Direction_forward, SwitchId: "a", Port: "vm/eth0", Selector: s.tuple.Selector().Proto(), Filter: s.filter}},
 		Hops:    append([]*pb.HopEvidence{s.a.evidence, s.b.evidence, s.c.evidence}, s.hints...), TracerOutages: s.outages, Destinations: s.destinations,
+		SoleGatewayId: s.soleGatewayID,
 	}
 	if s.grantedCount > 0 {
 		summary.Grants = []*pb.Grant{

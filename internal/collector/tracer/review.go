@@ -100,7 +100,7 @@ func (t *Tracer) summarize() *proof.Prover {
 		Probe: t.plan.GetProbe(), TraceReplies: t.plan.GetTraceReplies(), Grants: t.state.GetGrants(), DriverId: t.config.DriverID,
 		SubmitTime: int64(t.config.SubmitTime), TracerOutages: t.outages, Hops: t.describeHops(),
 		Window: int64(t.plan.GetWindow().AsDuration()), MarksPerSecond: t.plan.GetMarksPerSecond(), CloseTime: int64(t.now),
-		Destinations: t.plan.GetDestinations(),
+		Destinations: t.plan.GetDestinations(), SoleGatewayId: t.plan.GetSoleGatewayId(),
 	}
 	summary.HasResumedMarking = t.state.GetWithdrawnOriginCount() > 0
 	if t.state.GetRequestedEnd() == pb.EndCause_restored_from_backup {

@@ -356,7 +356,9 @@ type TracePlan struct {
 	// At most one for each direction. A direction has none if the inventory does not know where it ends.
 	Destinations []*Destination `protobuf:"bytes,50,rep,name=destinations,proto3" json:"destinations,omitempty"`
 	// That of the traced NIC. Empty in a plan of 0.2.0.
-	NetworkId     string `protobuf:"bytes,70,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
+	NetworkId string `protobuf:"bytes,70,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
+	// Set if the routers and gateways of that network are all one switch.
+	SoleGatewayId string `protobuf:"bytes,71,opt,name=sole_gateway_id,json=soleGatewayId,proto3" json:"sole_gateway_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,6 +522,13 @@ func (x *TracePlan) GetDestinations() []*Destination {
 func (x *TracePlan) GetNetworkId() string {
 	if x != nil {
 		return x.NetworkId
+	}
+	return ""
+}
+
+func (x *TracePlan) GetSoleGatewayId() string {
+	if x != nil {
+		return x.SoleGatewayId
 	}
 	return ""
 }
@@ -964,7 +973,7 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\x13running_trace_count\x18\x04 \x01(\rR\x11runningTraceCount\x12!\n" +
 	"\ftenant_count\x18\x05 \x01(\rR\vtenantCount\x12*\n" +
 	"\x11example_trace_ids\x18\x06 \x03(\tR\x0fexampleTraceIds\x12/\n" +
-	"\x13certificate_refusal\x18\a \x01(\tR\x12certificateRefusal\"\xf8\x06\n" +
+	"\x13certificate_refusal\x18\a \x01(\tR\x12certificateRefusal\"\xa0\a\n" +
 	"\tTracePlan\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12;\n" +
 	"\vsubmit_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -989,7 +998,8 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\x17predicted_reply_origins\x18\x14 \x03(\v2\x13.hoptrace.v1.OriginR\x15predictedReplyOrigins\x12<\n" +
 	"\fdestinations\x182 \x03(\v2\x18.hoptrace.v1.DestinationR\fdestinations\x12\x1d\n" +
 	"\n" +
-	"network_id\x18F \x01(\tR\tnetworkId\".\n" +
+	"network_id\x18F \x01(\tR\tnetworkId\x12&\n" +
+	"\x0fsole_gateway_id\x18G \x01(\tR\rsoleGatewayId\".\n" +
 	"\rFailoverGroup\x12\x1d\n" +
 	"\n" +
 	"switch_ids\x18\x01 \x03(\tR\tswitchIds\"\x92\x06\n" +

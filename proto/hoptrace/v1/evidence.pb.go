@@ -320,7 +320,8 @@ type Evidence struct {
 	// Marking was stopped for a proven loss, and resumed when that proof was withdrawn.
 	HasResumedMarking bool `protobuf:"varint,83,opt,name=has_resumed_marking,json=hasResumedMarking,proto3" json:"has_resumed_marking,omitempty"`
 	// As in TracePlan.
-	Destinations []*Destination `protobuf:"bytes,50,rep,name=destinations,proto3" json:"destinations,omitempty"`
+	Destinations  []*Destination `protobuf:"bytes,50,rep,name=destinations,proto3" json:"destinations,omitempty"`
+	SoleGatewayId string         `protobuf:"bytes,51,opt,name=sole_gateway_id,json=soleGatewayId,proto3" json:"sole_gateway_id,omitempty"`
 	// A leave has is_at_other_port only because the inventory has not answered whether the port has its destination address.
 	HasUnverifiedPorts bool `protobuf:"varint,60,opt,name=has_unverified_ports,json=hasUnverifiedPorts,proto3" json:"has_unverified_ports,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -572,6 +573,13 @@ func (x *Evidence) GetDestinations() []*Destination {
 		return x.Destinations
 	}
 	return nil
+}
+
+func (x *Evidence) GetSoleGatewayId() string {
+	if x != nil {
+		return x.SoleGatewayId
+	}
+	return ""
 }
 
 func (x *Evidence) GetHasUnverifiedPorts() bool {
@@ -1958,7 +1966,7 @@ var File_hoptrace_v1_evidence_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\xa3\v\n" +
+	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\xcb\v\n" +
 	"\bEvidence\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x1d\n" +
@@ -1995,7 +2003,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x1aprobe_congested_switch_ids\x18) \x03(\tR\x17probeCongestedSwitchIds\x126\n" +
 	"\x17bypassed_origin_indexes\x18F \x03(\rR\x15bypassedOriginIndexes\x12.\n" +
 	"\x13has_resumed_marking\x18S \x01(\bR\x11hasResumedMarking\x12<\n" +
-	"\fdestinations\x182 \x03(\v2\x18.hoptrace.v1.DestinationR\fdestinations\x120\n" +
+	"\fdestinations\x182 \x03(\v2\x18.hoptrace.v1.DestinationR\fdestinations\x12&\n" +
+	"\x0fsole_gateway_id\x183 \x01(\tR\rsoleGatewayId\x120\n" +
 	"\x14has_unverified_ports\x18< \x01(\bR\x12hasUnverifiedPortsJ\x04\b\x15\x10\x16\"\x96\x01\n" +
 	"\vDestination\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12\x1c\n" +
