@@ -37,8 +37,17 @@ func (a *Archive) runReports(ctx context.Context) {
 		report.PinnedRevision, report.ReportTime = a.readPinnedRevision(writeContext), a.clock.GetLatest()
 		a.report.Store(report)
 		// The store logs its own outages.
-		_, _ = a.store.Transact(writeContext, kv.BulkWrite, clientv3.OpPut(layout.ArchiveNodePrefix+a.config.Name, layout.EncodeMessage(report)))
+		_, err := a.store.Transact(writeContext, kv.BulkWrite, clientv3.OpPut(layout.ArchiveNodePrefix+a.config.Name, layout.EncodeMessage(report)))
 		cancel()
+		if err != nil && isCurrent {
+			// The report may have been stored although this controller cannot read. It must then not stay the archiver.
+			readContext, cancel := context.WithTimeout(ctx, reportIntervalCount*a.config.Interval)
+			_, err = a.readView(readContext)
+			cancel()
+			if isCurrent = err == nil; !isCurrent {
+				continue
+			}
+		}
 		// Readiness must reach the others at once: an operator who has waited for it may remove a controller next.
 		sleepContext, cancel := context.WithTimeout(ctx, reportIntervalCount*a.config.Interval)
 		if report.GetIsLoading() {

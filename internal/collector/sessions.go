@@ -17,6 +17,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/commit"
 	"github.com/curiocloud/hoptrace/internal/contexttime"
 	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/progressconn"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -167,7 +168,7 @@ func (c *Collector) runSession(ctx context.Context, address string, isConfigured
 	var session *engine.Session // It belongs to the event loop.
 	c.loop.post(func() { session = c.engine.OpenSession(identity.Name, transport) })
 	defer c.loop.post(func() { c.engine.CloseSession(session) })
-	for reader := bufio.NewReader(commit.ProgressConn{Conn: connection}); ; {
+	for reader := bufio.NewReader(progressconn.Conn{Conn: connection, Timeout: commit.SessionTimeout}); ; {
 		message := &pb.ControllerMessage{}
 		err := protodelim.UnmarshalOptions{MaxSize: commit.MaxMessageBytes}.UnmarshalFrom(reader, message)
 		receiveTime := c.now()
@@ -225,7 +226,7 @@ func (t *sessionTransport) Send(report *pb.CollectorReport) {
 func (t *sessionTransport) Close() { t.end(errSessionReplaced) }
 
 func (t *sessionTransport) writeReports(ctx context.Context, connection net.Conn) error {
-	for writer := bufio.NewWriterSize(commit.ProgressConn{Conn: connection}, 16<<10); ; {
+	for writer := bufio.NewWriterSize(progressconn.Conn{Conn: connection, Timeout: commit.SessionTimeout}, 16<<10); ; {
 		select {
 		case <-t.queued:
 		case <-ctx.Done():

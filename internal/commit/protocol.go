@@ -1,5 +1,7 @@
 package commit
 
+import "time"
+
 // A collector and a controller exchange pb.CollectorReport and pb.ControllerMessage over mutual TLS, each message
 // preceded by its size as a varint.
 const (
@@ -9,6 +11,8 @@ const (
 	// MaxMessageBytes bounds an encoded message, and MaxUpdateBytes the pb.TraceUpdate of one commit.
 	MaxMessageBytes = 64 << 20
 	MaxUpdateBytes  = 48 << 20
+	// SessionTimeout bounds a collector's handshake, its writes, and the silence of either side.
+	SessionTimeout = 5 * time.Second
 )
 
 // ListAcceptedProtocols returns the protocols that a controller serves. Collectors of the second write evidence of

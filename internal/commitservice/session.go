@@ -19,6 +19,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/commit"
 	"github.com/curiocloud/hoptrace/internal/ownership"
+	"github.com/curiocloud/hoptrace/internal/progressconn"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -122,7 +123,7 @@ func (s *Service) listSessionsLocked(name string) []*session {
 // arrives, because a collector that still gets ticks does not notice that its commits are lost.
 func (c *session) readReports(connection net.Conn, proposals chan<- *receivedReport) error {
 	s := c.service
-	for reader := bufio.NewReader(commit.ProgressConn{Conn: connection}); ; {
+	for reader := bufio.NewReader(progressconn.Conn{Conn: connection, Timeout: commit.SessionTimeout}); ; {
 		report, err := c.readReport(reader)
 		if err != nil {
 			return err

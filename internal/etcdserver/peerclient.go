@@ -53,6 +53,7 @@ func newPeerClient(credentials *pki.Credentials, sourceAddress string) (peerClie
 	info := buildPeerTLSInfo(credentials, sourceAddress)
 	roundTripper, err := transport.NewTimeoutTransport(info.TLSInfo, time.Second, peerIdleTimeout, peerIdleTimeout)
 	if err == nil {
+		addIdleTimeout(roundTripper, peerIdleTimeout)
 		err = info.secureTransport(roundTripper)
 	}
 	return peerClient{client: &http.Client{Transport: roundTripper}}, err

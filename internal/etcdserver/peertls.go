@@ -1,18 +1,21 @@
 package etcdserver
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
 	"path/filepath"
 	"reflect"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/progressconn"
 )
 
 // peerTLSInfo adds revocations to transport.TLSInfo, which has no hook for them.
@@ -66,8 +69,10 @@ func (i peerTLSInfo) secureEtcd(etcd *etcdserver.EtcdServer) error {
 	}
 	requestTransport := getPrivatePointer[http.Transport](server, "peerRt")
 	requestTransport.CloseIdleConnections()
+	streamTransport := getPrivatePointer[http.Transport](fields, "streamRt")
+	addIdleTimeout(streamTransport, rafthttp.ConnReadTimeout)
 	if err := errors.Join(i.secureTransport(requestTransport),
-		i.secureTransport(getPrivatePointer[http.Transport](fields, "streamRt")), i.secureTransport(getPrivatePointer[http.Transport](fields, "pipelineRt")),
+		i.secureTransport(streamTransport), i.secureTransport(getPrivatePointer[http.Transport](fields, "pipelineRt")),
 	); err != nil {
 		return err
 	}
@@ -81,6 +86,19 @@ func (i peerTLSInfo) secureEtcd(etcd *etcdserver.EtcdServer) error {
 		raftTransport.AddPeer(member.ID, member.PeerURLs)
 	}
 	return nil
+}
+
+// addIdleTimeout ends each connection of an unused transport on which no byte moves for timeout. etcd's transports have
+// their timeouts only in Dial, which their DialContext overrides.
+func addIdleTimeout(unused *http.Transport, timeout time.Duration) {
+	dial := unused.DialContext
+	unused.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return progressconn.Conn{Conn: connection, Timeout: timeout}, nil
+	}
 }
 
 // getPrivatePointer returns the *T in the interface field name of structure. It panics for another type.
