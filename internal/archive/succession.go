@@ -13,6 +13,12 @@ import (
 // BackupPrefixBytes is the length of a prefix of a backup that suffices for CheckBackupSuccession.
 const BackupPrefixBytes = 1 << 20
 
+// ErrSuccessionUnknown is returned by CheckBackupSuccession for an existing backup of 0.2.0 or earlier whose tags precede those of
+// the replacement. It has no further data unless the cluster was rolled back, which it cannot show.
+var ErrSuccessionUnknown = errors.New("it is a backup of an earlier release, which the cluster has no record of")
+
+var errNotSucceeded = errors.New("this cluster has no record of that backup, so it may have data that a restore or a rollback has lost; restore it, or move it away")
+
 // backupOutline is the start of a backup.
 type backupOutline struct {
 	// reader is positioned after the outline. The caller must close its decompressor.
@@ -44,33 +50,40 @@ func CheckBackupSuccession(existing, replacement io.Reader) error {
 	}
 	defer later.reader.decompressor.Close()
 	index := slices.IndexFunc(later.ranges, func(tags layout.TagRange) bool { return tags.Start == earlier.ranges.GetCurrent().Start })
-	switch {
-	case index < 0:
+	if index < 0 {
 		return errors.New("it is a backup of another cluster, from which this one was not restored; restore it, or move it away")
-	case !earlier.isAncestorOf(later, index):
-		return errors.New("this cluster has no record of that backup, so it may have data that a restore or a rollback has lost; restore it, or move it away")
-	case later.manifest.GetIsUnrecorded():
+	}
+	if err = earlier.checkAncestry(later, index); !errors.Is(err, errNotSucceeded) && later.manifest.GetIsUnrecorded() {
 		return errors.New("the store did not accept the write that records the new backup; check `hoptrace status`, and repeat the command")
 	}
-	return nil
+	return err
 }
 
-// isAncestorOf reports whether the cluster of later has had the content of o. rangeIndex is that of o's lifetime in later.ranges.
-func (o *backupOutline) isAncestorOf(later *backupOutline, rangeIndex int) bool {
-	if id := o.manifest.GetBackupId(); id != 0 {
-		return slices.Contains(later.manifest.GetEarlierBackupIds(), id)
+// checkAncestry returns nil if the cluster of later has had the content of o. rangeIndex is that of o's lifetime in later.ranges.
+func (o *backupOutline) checkAncestry(later *backupOutline, rangeIndex int) error {
+	id, isRestored := o.manifest.GetBackupId(), rangeIndex < len(later.ranges)-1
+	if id == 0 && isRestored {
+		id = o.readDerivedID()
 	}
-	// 0.2.0 recorded no backups. Equal ends do not order two backups, so a restored cluster must have been restored from o itself.
-	end, laterEnd := o.ranges.GetCurrent().End, later.ranges[rangeIndex].End
-	if laterEnd != end || rangeIndex == len(later.ranges)-1 {
-		return laterEnd >= end
+	switch end, laterEnd := o.ranges.GetCurrent().End, later.ranges[rangeIndex].End; {
+	case slices.Contains(later.manifest.GetEarlierBackupIds(), id):
+		return nil
+	case o.manifest.GetBackupId() != 0 || laterEnd < end || laterEnd == end && isRestored:
+		return errNotSucceeded
+	case later.manifest.GetBackupId() == 0: // A controller of 0.2.0 records no backup, so each of its backups would be kept.
+		return nil
 	}
+	return ErrSuccessionUnknown
+}
+
+// readDerivedID reads the rest of the backup, and returns the result of deriveBackupID, or 0 if it is truncated or corrupt.
+func (o *backupOutline) readDerivedID() uint64 {
 	for o.reader.trailer == nil {
 		if _, err := o.reader.readRecord(); err != nil && !errors.Is(err, io.EOF) {
-			return false
+			return 0
 		}
 	}
-	return slices.Contains(later.manifest.GetEarlierBackupIds(), deriveBackupID(o.reader.trailer))
+	return deriveBackupID(o.reader.trailer)
 }
 
 func readBackupOutline(input io.Reader) (*backupOutline, error) {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -15,7 +16,6 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/curiocloud/hoptrace/internal/archive"
-	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/internal/store/storetest"
@@ -211,15 +211,25 @@ func TestSuccessionOfReleasedBackups(t *testing.T) {
 	earlier, rolledBack := removeBackupIDs(t, s.createBackup()), copyStore(t, s)
 	s.importInventory("127.0.0.1:1", 2)
 	later := removeBackupIDs(t, s.createBackup())
-	requireSuccession(t, "upgraded cluster", later, s.createBackup(), true)
-	restored := restoreIntoNewCluster(t, earlier).createBackup()
-	requireSuccession(t, "restored from it", earlier, restored, true)
-	requireSuccession(t, "restored from an earlier backup", later, restored, false)
+	upgraded, restored, afterRollback := s.createBackup(), restoreIntoNewCluster(t, earlier).createBackup(), rolledBack.createBackup()
 	s.createTrace()
-	latest, afterRollback := removeBackupIDs(t, s.createBackup()), rolledBack.createBackup()
-	requireSuccession(t, "restored from a later backup", later, restoreIntoNewCluster(t, latest).createBackup(), true)
-	requireSuccession(t, "rolled back to fewer tags", latest, afterRollback, false)
-	expectedfailure.Run(t, "after a rollback, a later backup of 0.2.0 can be replaced", func(t testing.TB) {
-		requireSuccession(t, "rolled back to the same tags", later, afterRollback, false)
-	})
+	latest := removeBackupIDs(t, s.createBackup())
+	for name, test := range map[string]struct {
+		existing, replacement []byte
+		isAllowed, isUnknown  bool
+	}{
+		"controller of 0.2.0":             {later, latest, true, false},
+		"restored from it":                {earlier, restored, true, false},
+		"upgraded cluster":                {later, upgraded, false, true},
+		"restored from a later backup":    {later, restoreIntoNewCluster(t, latest).createBackup(), false, true},
+		"rolled back to the same tags":    {later, afterRollback, false, true},
+		"rolled back to fewer tags":       {latest, afterRollback, false, false},
+		"restored from an earlier backup": {later, restored, false, false},
+		"backup with an ID":               {upgraded, latest, false, false},
+	} {
+		err := archive.CheckBackupSuccession(bytes.NewReader(test.existing), bytes.NewReader(test.replacement))
+		if (err == nil) != test.isAllowed || errors.Is(err, archive.ErrSuccessionUnknown) != test.isUnknown {
+			t.Errorf("%s: error = %v, expected isAllowed = %t and isUnknown = %t", name, err, test.isAllowed, test.isUnknown)
+		}
+	}
 }

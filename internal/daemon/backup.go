@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"connectrpc.com/connect"
@@ -60,7 +61,7 @@ func saveBackup(command *cobra.Command, service adminClient, arguments []string)
 			suffix = ".incomplete-" + timestamp
 		} else if refusal != nil {
 			return "", refusal
-		} else if refusal = checkReplaceable(path, prefix); refusal != nil {
+		} else if refusal = prepareReplacement(path, prefix, path+".old-"+timestamp, command.ErrOrStderr()); refusal != nil {
 			suffix = ".new-" + timestamp
 		}
 		return suffix, nil
@@ -75,8 +76,9 @@ func saveBackup(command *cobra.Command, service adminClient, arguments []string)
 	return nil
 }
 
-// checkReplaceable returns nil if the backup that starts with prefix may replace the file at path.
-func checkReplaceable(path string, prefix []byte) error {
+// prepareReplacement returns nil if the backup that starts with prefix may replace the file at path. If a file of an earlier
+// release may have further data, it first links that to keptPath, and says so on notices.
+func prepareReplacement(path string, prefix []byte, keptPath string, notices io.Writer) error {
 	existing, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -84,7 +86,14 @@ func checkReplaceable(path string, prefix []byte) error {
 		return err
 	}
 	defer existing.Close()
-	return archive.CheckBackupSuccession(existing, bytes.NewReader(prefix))
+	if err := archive.CheckBackupSuccession(existing, bytes.NewReader(prefix)); !errors.Is(err, archive.ErrSuccessionUnknown) {
+		return err
+	}
+	if err := os.Link(path, keptPath); err != nil {
+		return fmt.Errorf("%w; move it away: %w", archive.ErrSuccessionUnknown, err)
+	}
+	fmt.Fprintf(notices, "Kept the backup of an earlier release as %s. Delete it unless the cluster has been rolled back since it was taken.\n", keptPath)
+	return atomicfile.SyncDirectory(filepath.Dir(path))
 }
 
 func restoreBackup(command *cobra.Command, service adminClient, arguments []string) error {

@@ -74,6 +74,29 @@ func TestBackupOfAnotherClusterReplacesNoFile(t *testing.T) {
 	testrequire.NoError(t, saveBackup(command, replacement, []string{path}))
 }
 
+func TestBackupKeepsAFileOfAnEarlierReleaseUnderASecondName(t *testing.T) {
+	t.Parallel()
+	const fixtureDirectory = "../archive/testdata/backup-2-35bfb27/"
+	service, _, _ := startAdminService(t)
+	command, path := newSilentCommand(t), filepath.Join(t.TempDir(), "saved")
+	expected, err := os.ReadFile(fixtureDirectory + "earlier-backup")
+	testrequire.NoError(t, err)
+	testrequire.NoError(t, os.WriteFile(path, expected, 0o600))
+	testrequire.NoError(t, restoreBackup(command, service, []string{fixtureDirectory + "backup"}))
+	for range 2 {
+		testrequire.NoError(t, saveBackup(command, service, []string{path}))
+	}
+	keptPaths, err := filepath.Glob(path + ".old-*")
+	if len(keptPaths) != 1 {
+		t.Fatalf("the kept files are %v with error %v, expected one", keptPaths, err)
+	}
+	for name, isUnchanged := range map[string]bool{keptPaths[0]: true, path: false} {
+		if actual, err := os.ReadFile(name); err != nil || bytes.Equal(actual, expected) != isUnchanged {
+			t.Errorf("%s has %d bytes with error %v, expected isUnchanged = %t", name, len(actual), err, isUnchanged)
+		}
+	}
+}
+
 func TestIncompleteBackupReplacesNoFile(t *testing.T) {
 	t.Parallel()
 	service, _, damageInventory := startAdminService(t)

@@ -13,7 +13,7 @@ A restore takes over the list, but not from an incomplete backup, because the ea
 
 **Cost.** A backup makes one write, and the store keeps the last 65,536 IDs, 512 KiB at most. If the store refuses that write, the backup starts 10 s late and goes to `FILE.new-TIME`: no later backup could replace it.
 
-**Tests.** Those of `internal/archive/succession_test.go`, and `operator/later-backup-replaced-after-restore`.
+**Files of 0.2.0** have no ID, and the first fix still ordered them by tags, so one could be replaced after a rollback. Refusing them would fail every scheduled backup after an upgrade. Unless the cluster
+was restored from it, such a file is now linked to `FILE.old-TIME` first, which costs one spare file for each path. A backup by a controller of 0.2.0 is still compared by tags alone: every one would be kept.
 
-**Open.** 0.2.0 recorded no backups, so its files are still ordered by tags. One can be replaced after a rollback to before it was taken (`TestSuccessionOfReleasedBackups`, expected to fail). Refusing all such
-files would fail every scheduled backup after an upgrade. Left to try: keeping such a file under a second name, or comparing the contents in this one case.
+**Tests.** Those of `internal/archive/succession_test.go`, `TestBackupKeepsAFileOfAnEarlierReleaseUnderASecondName`, and `operator/later-backup-replaced-after-restore`.
