@@ -112,10 +112,8 @@ type Agent struct {
 	// The packet hooks read these without the mutex.
 	samplerTable selectorTable[samplerFilter, samplerGroup]
 	counterTable selectorTable[counterQualifier, matchCounts]
-	// anyNetworkFlowCount is how many uses of entries of counterTable are for AnyNetwork.
-	anyNetworkFlowCount atomic.Int64
-	flowCounters        flowTable[flowCounter]
-	connections         flowTable[connection]
+	flowCounters flowTable[flowCounter]
+	connections  flowTable[connection]
 	// requestCounters counts the packets that leave for a port, whose name is the qualifier, by their reversed tuples.
 	requestCounters selectorTable[string, atomic.Uint64]
 	// discardCounters counts the discarded packets of a network likewise.

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,11 +15,6 @@ const (
 	maxCounterCount     = 128
 	maxCounterFlowCount = 512
 )
-
-// AnyNetwork matches every network in the flows of a requested counter. A tunnel's identifier has only 24 bits.
-const AnyNetwork = math.MaxUint32
-
-func (c *Config) countsAnyNetwork() bool { return c.HooksAllPackets && c.CountsPrefixes }
 
 // tunnelEnd is one direction of the tunnel to peer.
 type tunnelEnd struct {
@@ -73,9 +67,6 @@ func (a *Agent) applyCounter(t *trace, request *pb.Counter) {
 func (a *Agent) startCounter(t *trace, c *counter) {
 	for index, tuple := range c.installation.rule.Flows {
 		c.entries = append(c.entries, a.counterTable.acquire(tuple.Network, c.installation.rule.FlowSelectors[index], c.counterQualifier))
-		if tuple.Network == AnyNetwork {
-			a.anyNetworkFlowCount.Add(1)
-		}
 	}
 	c.isLive = true
 	c.initialCount, c.initialMarkedCount = c.sumEntries()
@@ -104,7 +95,7 @@ func (t *trace) findOrCreateCounter(request *pb.Counter, config *Config) *counte
 	c.installation.rule = Rule{Kind: CountRule, FirstTag: t.tag, LastTag: t.tag, Peer: c.peer, Sent: c.sent}
 	for _, message := range request.GetFlows() {
 		selector, err := flow.SelectorFromProto(message.GetFlow())
-		if err != nil || (hasPrefix(selector) && !config.CountsPrefixes) || (message.GetNetwork() == AnyNetwork && !config.countsAnyNetwork()) {
+		if err != nil || (hasPrefix(selector) && !config.CountsPrefixes) {
 			// A counter that omits a flow would report false silence.
 			return nil
 		}
@@ -131,9 +122,7 @@ func (a *Agent) HasPrefixCounter(tag mark.Tag) bool {
 
 func (a *Agent) removeCounter(c *counter) {
 	for _, entry := range c.entries {
-		if a.counterTable.release(entry); entry.scope == AnyNetwork {
-			a.anyNetworkFlowCount.Add(-1)
-		}
+		a.counterTable.release(entry)
 	}
 	a.uninstallRule(&c.installation)
 }
@@ -165,9 +154,7 @@ func (a *Agent) countRequested(end tunnelEnd, packet *Packet, isMarked bool) {
 	if a.counterTable.isEmpty() {
 		return
 	}
-	if a.countMatches(packet.Flow.Network, end, packet, isMarked); a.anyNetworkFlowCount.Load() > 0 {
-		a.countMatches(AnyNetwork, end, packet, isMarked)
-	}
+	a.countMatches(packet.Flow.Network, end, packet, isMarked)
 }
 
 // countMatches counts every match, however long it has waited: a count of 0 proves a loss, and Packet.ReceiveDelay may

@@ -81,9 +81,8 @@ type Log struct {
 	backlogs     []linkBacklog
 	// foreignFlowIndexes has the first flow of each packet that the latest summary has excluded for a reused tuple.
 	foreignFlowIndexes map[mark.PacketID]uint16
-	// These are the results of ListReadingRequests and ListStandbyRequests.
+	// readingRequests is the result of ListReadingRequests.
 	readingRequests []ReadingRequest
-	standbyRequests []StandbyRequest
 }
 
 // Events returns the distinct events so far, in order of arrival. The list only grows.

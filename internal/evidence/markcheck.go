@@ -55,11 +55,10 @@ type suspectLink struct {
 }
 
 func (s *summarizer) checkMarks(links []*suspectLink) {
-	s.log.backlogs, s.log.readingRequests, s.log.standbyRequests = nil, nil, nil
+	s.log.backlogs, s.log.readingRequests = nil, nil
 	s.counterIDs, s.requestedCounts = map[leaveKey]uint32{}, map[requestedCounterKey][]countPoint{}
 	for _, link := range links {
 		s.findCrossings(link)
-		s.checkSilentStandbys(link)
 		for number, passages := range s.passages {
 			if len(passages) > 0 && s.isOnLink(passages[0].from, link) && s.getDirection(passages[0].packetID) == link.direction {
 				runs := s.listCopyRuns(uint16(number))

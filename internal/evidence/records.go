@@ -39,7 +39,7 @@ type record struct {
 	// hasCopies is set if a record of the packet has isCopy.
 	hasCopies bool
 	// These are as in pb.Step.
-	passedNoStandby, isAtOtherPort, mayBeDestination, isCopy, isAtDestinationSwitch, isAtDestinationPort bool
+	isAtOtherPort, mayBeDestination, isCopy, isAtDestinationSwitch, isAtDestinationPort bool
 }
 
 // packetTable has the records of each packet, ordered by hop index and kind, and the other memory that summaries reuse.

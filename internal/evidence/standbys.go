@@ -98,3 +98,13 @@ func (s *summarizer) mayHaveLostAddress(anchor passage) bool {
 	return last.epochIndex == anchor.to.epochIndex || last.counterNumber == 0 ||
 		!slices.ContainsFunc(s.log.counters.get(last.counterNumber).readings, func(value reading) bool { return s.getClock(last).Latest(value.time) >= closeTime })
 }
+
+// findHop returns the hop of the evidence with switchID, or nil.
+func (s *summarizer) findHop(switchID string) *pb.HopEvidence {
+	for _, hop := range s.evidence.GetHops() {
+		if hop.GetSwitchId() == switchID {
+			return hop
+		}
+	}
+	return nil
+}

@@ -50,7 +50,7 @@ func (s *summarizer) groupPackets() [][]int {
 
 func (s *summarizer) haveSameEvents(leftID, rightID int) bool {
 	return slices.EqualFunc(s.packets[leftID], s.packets[rightID], func(left, right record) bool {
-		return left.epochIndex == right.epochIndex && left.eventIndex == right.eventIndex && left.markCheck == right.markCheck && left.passedNoStandby == right.passedNoStandby &&
+		return left.epochIndex == right.epochIndex && left.eventIndex == right.eventIndex && left.markCheck == right.markCheck &&
 			left.isAtOtherPort == right.isAtOtherPort && left.mayBeDestination == right.mayBeDestination && left.isCopy == right.isCopy &&
 			left.isAtDestinationSwitch == right.isAtDestinationSwitch && left.isAtDestinationPort == right.isAtDestinationPort &&
 			(left.flowIndex == right.flowIndex || s.getCorruptHash(left) == s.getCorruptHash(right))
@@ -134,7 +134,7 @@ func (s *summarizer) buildSteps(packetIDs []int, reusable []*pb.Step) []*pb.Step
 		step.EpochIndex, step.EventIndex, step.FlowIndex = uint32(example.epochIndex), uint32(example.eventIndex), uint32(example.flowIndex)
 		step.FirstTime, step.TimeSpan, step.MinSize, step.MaxSize = firstTime, lastTime-firstTime, uint32(minSize), uint32(maxSize)
 		step.FlowsDiffer, step.CorruptFlowHash, step.MarkCheck = flowsDiffer, s.getCorruptHash(example), pb.MarkCheck(example.markCheck)
-		step.IsAtOtherPort, step.MayBeDestination, step.PassedNoStandby = example.isAtOtherPort, example.mayBeDestination, example.passedNoStandby
+		step.IsAtOtherPort, step.MayBeDestination = example.isAtOtherPort, example.mayBeDestination
 		step.IsCopy, step.IsAtDestinationSwitch, step.IsAtDestinationPort = example.isCopy, example.isAtDestinationSwitch, example.isAtDestinationPort
 		if reusable == nil && previousIndex != index {
 			s.setDelays(step, &first[previousIndex], &example, differenceSum/int64(len(packetIDs)), maxDifference)

@@ -16,7 +16,7 @@ func (q *packetQuestion) checkFailoverGroups() (first fact.Result) {
 		}
 		hop := q.GetHop(member.GetSwitchId())
 		if hop == q.receiver || hop == q.epoch.Hop || q.servesOtherHop(hop) ||
-			(hop.GetState() == pb.ArmState_unreachable && (q.last.GetPassedNoStandby() || q.hasReceiverKeptAddress())) {
+			(hop.GetState() == pb.ArmState_unreachable && q.hasReceiverKeptAddress()) {
 			continue
 		}
 		result := q.checkSawNothing(hop)

@@ -7,12 +7,12 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// MinSeparateLossCount is the number of runs of loss that takeovers are assumed not to cause.
+// minSeparateLossCount is the number of runs of loss that takeovers are assumed not to cause.
 // A takeover moves all packets for an address, and its end moves them back. Separate runs of loss need one each.
-const MinSeparateLossCount = 4
+const minSeparateLossCount = 4
 
 // hasReceiverKeptAddress reports whether the packets vanished between marks of their connection that reached the receiver,
-// in at least MinSeparateLossCount separate runs, and its NIC has discarded as many packets since they left.
+// in at least minSeparateLossCount separate runs, and its NIC has discarded as many packets since they left.
 func (q *packetQuestion) hasReceiverKeptAddress() bool {
 	if check := q.last.GetMarkCheck(); !q.UsesFormat4Rules() || q.last.GetFlowsDiffer() ||
 		(check != pb.MarkCheck_counts_balance && check != pb.MarkCheck_link_carries_marks) {
@@ -50,5 +50,5 @@ func (q *packetQuestion) hasReceiverKeptAddress() bool {
 		}
 		wasReceived = isReceived
 	}
-	return runCount > MinSeparateLossCount && watermark.GetReceiveDropCount() >= uint64(sent.Count()-received.Count())
+	return runCount > minSeparateLossCount && watermark.GetReceiveDropCount() >= uint64(sent.Count()-received.Count())
 }

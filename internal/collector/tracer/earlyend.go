@@ -118,9 +118,6 @@ func (t *Tracer) findEarlyEnd(analysis *proof.Analysis) (found earlyEnd) {
 		for _, end := range ends.ends {
 			cause, isTotal := pb.EndCause_lasting_loss, len(ends.ends) == 1 && ends.otherCount == 0 && !t.hasDelivery(sample.Direction)
 			switch {
-			case end.site.Kind == pb.SiteKind_before_hop && t.precedesStandbyCounters(end.site.SwitchID, end.lastTime):
-				isLossExplained = isLossExplained && 100*end.packetCount < unexplainedLossPercent*sample.MarkedCount
-				continue
 			case end.provenCount+end.unobservableCount == 0:
 				isLossExplained = isLossExplained && (end.uncheckedCount < end.packetCount || 100*end.uncheckedCount < unexplainedLossPercent*sample.MarkedCount)
 				continue

@@ -60,9 +60,6 @@ type session struct {
 	counters      []*pb.Counter
 	departureTime time.Duration
 	release       *pb.Release
-	// watchSilentStandbys has added silentPeerCounters to counters, and saw them live at silentPeerLiveTime.
-	silentPeerCounters []*pb.Counter
-	silentPeerLiveTime time.Duration
 	// sent is what the request at subscribeTime said.
 	sent          subscription
 	subscribeTime time.Duration
@@ -102,8 +99,8 @@ func newSession(switchID string, now time.Duration) *session {
 	return &session{
 		switchID: switchID, state: pb.ArmState_arming, stateTime: now, heardTime: now, needs: noNeeds,
 		statusTime: unset, armTime: unset, unansweredSince: unset, backlogTime: unset, agentEndTime: unset, departureTime: unset, subscribeTime: unset,
-		localFailureTime: unset, silentPeerLiveTime: unset,
-		fetches: fetchState{time: unset, oldestTime: unset, reorderEnd: unset, missingSince: unset},
+		localFailureTime: unset,
+		fetches:          fetchState{time: unset, oldestTime: unset, reorderEnd: unset, missingSince: unset},
 	}
 }
 

@@ -56,9 +56,9 @@ func (t *Tracer) listIdleStandbys(switchID string) (standbys []*session) {
 // need the later readings, which come at growing intervals, and the verdict waits until they have run for the transit bound.
 func (t *Tracer) readStandbys() {
 	for _, s := range t.sessions {
-		if !s.isOnPath && len(s.counters) > len(s.silentPeerCounters) && s.state == pb.ArmState_armed {
+		if !s.isOnPath && len(s.counters) > 0 && s.state == pb.ArmState_armed {
 			hasCounted := slices.ContainsFunc(s.epoch.Watermark().GetCounters(), func(reading *pb.CounterReading) bool {
-				return time.Duration(reading.GetReadTime()-reading.GetArmedSince()) >= t.getTransitBound() && !s.isSilentPeerReading(reading)
+				return time.Duration(reading.GetReadTime()-reading.GetArmedSince()) >= t.getTransitBound()
 			})
 			s.requestWatermark(t.now, max(t.ending.closeTime, s.fetches.time+max(timing.unsettledPollInterval, (s.fetches.time-t.ending.closeTime)/2)), false)
 			if !hasCounted && s.status.GetCounterError() == "" && t.now < t.computeDueTime()-timing.answerTimeout {

@@ -113,7 +113,6 @@ func isUnchecked(group *proof.Group) bool {
 // readUncountedLinks reads the sender so that every third reading follows another by just over the transit bound. The
 // counts of an interval need a reading of the receiver before its start and one after its end, so those alternate.
 func (t *Tracer) readUncountedLinks() {
-	t.watchSilentStandbys()
 	if t.countStandbys(); t.phase != marking {
 		t.watchLateArrivals()
 		t.readStandbys()

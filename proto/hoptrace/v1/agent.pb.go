@@ -754,8 +754,6 @@ type HopStatus struct {
 	FollowsDeliveries bool `protobuf:"varint,30,opt,name=follows_deliveries,json=followsDeliveries,proto3" json:"follows_deliveries,omitempty"`
 	// The agent supports address prefixes in Counter.flows.
 	CountsPrefixes bool `protobuf:"varint,55,opt,name=counts_prefixes,json=countsPrefixes,proto3" json:"counts_prefixes,omitempty"`
-	// The agent also supports the network 0xFFFFFFFF there, which matches every network.
-	CountsAnyNetwork bool `protobuf:"varint,90,opt,name=counts_any_network,json=countsAnyNetwork,proto3" json:"counts_any_network,omitempty"`
 	// The agent supports Sampler.requires_request.
 	TracksRequests bool `protobuf:"varint,63,opt,name=tracks_requests,json=tracksRequests,proto3" json:"tracks_requests,omitempty"`
 	// The switches that marked packets have left for.
@@ -944,13 +942,6 @@ func (x *HopStatus) GetFollowsDeliveries() bool {
 func (x *HopStatus) GetCountsPrefixes() bool {
 	if x != nil {
 		return x.CountsPrefixes
-	}
-	return false
-}
-
-func (x *HopStatus) GetCountsAnyNetwork() bool {
-	if x != nil {
-		return x.CountsAnyNetwork
 	}
 	return false
 }
@@ -1243,7 +1234,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x123\n" +
 	"\x13stored_record_count\x18\x02 \x01(\rH\x00R\x11storedRecordCount\x88\x01\x01\x12!\n" +
 	"\fstored_epoch\x18\x03 \x01(\x06R\vstoredEpochB\x16\n" +
-	"\x14_stored_record_count\"\xc9\t\n" +
+	"\x14_stored_record_count\"\xa1\t\n" +
 	"\tHopStatus\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +
@@ -1268,8 +1259,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\fended_epochs\x18\x15 \x03(\v2\x17.hoptrace.v1.EndedEpochR\vendedEpochs\x12)\n" +
 	"\x10protocol_version\x18\x18 \x01(\rR\x0fprotocolVersion\x12-\n" +
 	"\x12follows_deliveries\x18\x1e \x01(\bR\x11followsDeliveries\x12'\n" +
-	"\x0fcounts_prefixes\x187 \x01(\bR\x0ecountsPrefixes\x12,\n" +
-	"\x12counts_any_network\x18Z \x01(\bR\x10countsAnyNetwork\x12'\n" +
+	"\x0fcounts_prefixes\x187 \x01(\bR\x0ecountsPrefixes\x12'\n" +
 	"\x0ftracks_requests\x18? \x01(\bR\x0etracksRequests\x12&\n" +
 	"\x0fnext_switch_ids\x18\x10 \x03(\tR\rnextSwitchIds\x12#\n" +
 	"\rhas_delivered\x18\x11 \x01(\bR\fhasDelivered\x12#\n" +
@@ -1282,7 +1272,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"deliveries\x126\n" +
 	"\n" +
 	"departures\x18\x17 \x03(\v2\x16.hoptrace.v1.DepartureR\n" +
-	"departures\"\x93\x01\n" +
+	"departuresJ\x04\bZ\x10[\"\x93\x01\n" +
 	"\tDeparture\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12,\n" +
 	"\x04flow\x18\x02 \x01(\v2\x18.hoptrace.v1.NetworkFlowR\x04flow\x12\x1b\n" +

@@ -1694,9 +1694,6 @@ type Step struct {
 	CounterId uint32 `protobuf:"fixed32,12,opt,name=counter_id,json=counterId,proto3" json:"counter_id,omitempty"`
 	// On a leave to a tunnel that no record follows.
 	MarkCheck MarkCheck `protobuf:"varint,13,opt,name=mark_check,json=markCheck,proto3,enum=hoptrace.v1.MarkCheck" json:"mark_check,omitempty"`
-	// On such a leave: the unreachable switches are standbys of its peer, and every switch that one of them could have
-	// passed the packets to has neither logged them nor counted a packet of their flow from it.
-	PassedNoStandby bool `protobuf:"varint,90,opt,name=passed_no_standby,json=passedNoStandby,proto3" json:"passed_no_standby,omitempty"`
 	// On an arrive that follows a leave: the mean and the longest time on the link, and a bound on their error.
 	MeanTransit        int64 `protobuf:"varint,14,opt,name=mean_transit,json=meanTransit,proto3" json:"mean_transit,omitempty"`
 	MaxTransit         int64 `protobuf:"varint,15,opt,name=max_transit,json=maxTransit,proto3" json:"max_transit,omitempty"`
@@ -1837,13 +1834,6 @@ func (x *Step) GetMarkCheck() MarkCheck {
 		return x.MarkCheck
 	}
 	return MarkCheck_marks_unchecked
-}
-
-func (x *Step) GetPassedNoStandby() bool {
-	if x != nil {
-		return x.PassedNoStandby
-	}
-	return false
 }
 
 func (x *Step) GetMeanTransit() int64 {
@@ -2114,7 +2104,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x05Trail\x12\x1d\n" +
 	"\n" +
 	"packet_ids\x18\x01 \x01(\fR\tpacketIds\x12'\n" +
-	"\x05steps\x18\x02 \x03(\v2\x11.hoptrace.v1.StepR\x05steps\"\xc9\x06\n" +
+	"\x05steps\x18\x02 \x03(\v2\x11.hoptrace.v1.StepR\x05steps\"\xa3\x06\n" +
 	"\x04Step\x12\x1f\n" +
 	"\vepoch_index\x18\x01 \x01(\rR\n" +
 	"epochIndex\x12\x1f\n" +
@@ -2135,8 +2125,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
 	"counter_id\x18\f \x01(\aR\tcounterId\x125\n" +
 	"\n" +
-	"mark_check\x18\r \x01(\x0e2\x16.hoptrace.v1.MarkCheckR\tmarkCheck\x12*\n" +
-	"\x11passed_no_standby\x18Z \x01(\bR\x0fpassedNoStandby\x12!\n" +
+	"mark_check\x18\r \x01(\x0e2\x16.hoptrace.v1.MarkCheckR\tmarkCheck\x12!\n" +
 	"\fmean_transit\x18\x0e \x01(\x03R\vmeanTransit\x12\x1f\n" +
 	"\vmax_transit\x18\x0f \x01(\x03R\n" +
 	"maxTransit\x12/\n" +
@@ -2145,7 +2134,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x12may_be_destination\x183 \x01(\bR\x10mayBeDestination\x12\x17\n" +
 	"\ais_copy\x18F \x01(\bR\x06isCopy\x127\n" +
 	"\x18is_at_destination_switch\x18G \x01(\bR\x15isAtDestinationSwitch\x123\n" +
-	"\x16is_at_destination_port\x18H \x01(\bR\x13isAtDestinationPort\"u\n" +
+	"\x16is_at_destination_port\x18H \x01(\bR\x13isAtDestinationPortJ\x04\bZ\x10[\"u\n" +
 	"\bSlowLink\x12$\n" +
 	"\x0efrom_switch_id\x18\x01 \x01(\tR\ffromSwitchId\x12 \n" +
 	"\fto_switch_id\x18\x02 \x01(\tR\n" +
