@@ -20,6 +20,11 @@ func selectNIC(ctx context.Context, view *table.View, request *pb.TraceRequest, 
 	if vm == "" {
 		return findNICByAddress(ctx, view, request, selector)
 	}
+	// A rerun has the NIC that was looked up in a named VM. Its address may have moved, so it only decides among several matches.
+	var earlierName string
+	if defaulted := request.GetDefaultedFields(); slices.Contains(defaulted, "nic") && !slices.Contains(defaulted, "vm") {
+		earlierName, nicName = nicName, ""
+	}
 	nics, err := view.ListNICs(ctx, vm)
 	// A VM's ID may contain a slash, and a NIC's name may not.
 	if index := strings.LastIndex(vm, "/"); err == nil && len(nics) == 0 && index > 0 && (nicName == "" || nicName == vm[index+1:]) {
@@ -47,6 +52,9 @@ func selectNIC(ctx context.Context, view *table.View, request *pb.TraceRequest, 
 		candidates = slices.DeleteFunc(candidates, func(nic *pb.NIC) bool {
 			return !slices.ContainsFunc([]netip.Prefix{selector.Source, selector.Destination}, func(prefix netip.Prefix) bool { return prefix.Bits() > 0 && hasAddress(nic, prefix) })
 		})
+	}
+	if index := slices.IndexFunc(candidates, func(nic *pb.NIC) bool { return nic.GetName() == earlierName }); index >= 0 {
+		return candidates[index], nil
 	}
 	if len(candidates) != 1 {
 		return nil, newInvalidArgument("nic is %q, expected one of the NICs of vm %q: %.1000s", nicName, vm, strings.Join(names, ", "))

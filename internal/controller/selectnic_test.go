@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/controller"
+	"github.com/curiocloud/hoptrace/internal/requesttext"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -67,5 +68,36 @@ func TestTheFilterReachesEveryForwardOrigin(t *testing.T) {
 		modify(invalid)
 		_, err := server.createTrace(t.Context(), invalid, "")
 		requireError(t, err, connect.CodeInvalidArgument, expectedText)
+	}
+}
+
+func TestRerunInANamedVMFollowsTheAddress(t *testing.T) {
+	t.Parallel()
+	server := startWithInventory(t, controller.Config{})
+	setAddresses := func(first, second []string) {
+		requireNoError(t, server.store.UpdateInventory(t.Context(), &pb.InventoryEntries{Nics: []*pb.NIC{
+			{Vm: "vm-2", Name: "eth0", SwitchId: "host-2", NetworkId: "net-1", Addresses: []string{"10.0.2.9"}, PublicAddresses: first},
+			{Vm: "vm-2", Name: "eth1", SwitchId: "host-2", NetworkId: "net-1", Addresses: []string{"10.0.3.9"}, PublicAddresses: second},
+		}}, nil))
+	}
+	public := []string{"203.0.113.8"}
+	for _, isInbound := range []bool{false, true} {
+		request := newRequest("vm-2", public[0], "0.0.0.0/0")
+		if isInbound {
+			request = newRequest("vm-2", "0.0.0.0/0", public[0])
+		}
+		setAddresses(nil, public)
+		earlier, err := server.createTrace(t.Context(), request, "")
+		requireNoError(t, err)
+		// An empty expectedNIC stands for a refusal.
+		for expectedNIC, addresses := range map[string][2][]string{"eth0": {public, nil}, "eth1": {public, public}, "": {nil, nil}} {
+			setAddresses(addresses[0], addresses[1])
+			rerun := requesttext.NewRerun(earlier.GetRequest())
+			requesttext.KeepNIC(rerun, earlier)
+			trace, err := server.createTrace(t.Context(), rerun, "")
+			if trace.GetRequest().GetNic() != expectedNIC || err == nil && trace.GetInbound() != isInbound {
+				t.Errorf("with %v the rerun is {%v} and the error %v, expected nic %q and inbound = %t", addresses, trace, err, expectedNIC, isInbound)
+			}
+		}
 	}
 }

@@ -126,6 +126,15 @@ func TestRerunFormKeepsTheNICThatWasFound(t *testing.T) {
 	}
 }
 
+func TestRerunFormKeepsItsTraceThroughASignIn(t *testing.T) {
+	site, form := newSite(), url.Values{"rerun": {"mtu"}, "flow": {exampleFlow}, "token": {apitest.TracerToken}}
+	for _, path := range []string{"/traces", "/sign-in"} {
+		if body := site.send("", path, form).Body.String(); !strings.Contains(body, `name="rerun" value="mtu"`) {
+			t.Errorf("%s gives %s, expected the field rerun", path, body)
+		}
+	}
+}
+
 func TestResubmittedFormStartsATraceOrSaysThatItDidNot(t *testing.T) {
 	site, form := newSite(), url.Values{"nonce": {"posted-nonce"}, "vm": {"mistyped"}, "flow": {exampleFlow}}
 	if body := site.send(apitest.TracerToken, "/traces", form).Body.String(); !strings.Contains(body, `name="nonce"`) || strings.Contains(body, "posted-nonce") {

@@ -52,7 +52,7 @@ func readDraft(request *http.Request) url.Values {
 		return nil
 	}
 	draft := url.Values{}
-	for _, name := range append([]string{"nonce"}, requesttext.FieldNames...) {
+	for _, name := range append([]string{"nonce", "rerun"}, requesttext.FieldNames...) {
 		if value := request.PostForm.Get(name); value != "" {
 			draft.Set(name, value)
 		}
