@@ -7,14 +7,25 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// hasLostNearEnd reports whether the traced NIC, or a port or an address for which forward packets were marked, is not the caller's
+// hasLostNearEnd reports whether the traced NIC, or an address for which forward packets were marked, is not the caller's
 // now. Its next owner may have had it during the trace.
 func (r *redactor) hasLostNearEnd(directions []*pb.DirectionResult) bool {
-	return r.nic == nil || r.trace.GetInbound() && slices.ContainsFunc(directions, func(result *pb.DirectionResult) bool {
+	return r.nic == nil || r.hasInboundOrigin(directions, func(_ string, address netip.Addr) bool {
+		return len(r.listOwnNICs(address)) == 0 || len(r.listForeignNICs(address)) > 0
+	})
+}
+
+// hasLostSender reports whether a port at which forward packets of an inbound trace were marked is not the caller's now.
+func (r *redactor) hasLostSender(directions []*pb.DirectionResult) bool {
+	return r.hasInboundOrigin(directions, func(portName string, _ netip.Addr) bool { return !r.isPortVisible(portName) })
+}
+
+// hasInboundOrigin reports whether the trace is inbound, and the entry port and the destination of a forward first hop satisfy matches.
+func (r *redactor) hasInboundOrigin(directions []*pb.DirectionResult, matches func(portName string, destination netip.Addr) bool) bool {
+	return r.trace.GetInbound() && slices.ContainsFunc(directions, func(result *pb.DirectionResult) bool {
 		return result.GetDirection() == pb.Direction_forward && slices.ContainsFunc(result.GetNodes(), func(node *pb.PathNode) bool {
 			address := listAddresses(node.GetFlowIn())[1]
-			return node.GetHopIndex() == 0 && address.IsValid() &&
-				(!r.isPortVisible(node.GetEntryPort()) || len(r.listOwnNICs(address)) == 0 || len(r.listForeignNICs(address)) > 0)
+			return node.GetHopIndex() == 0 && address.IsValid() && matches(node.GetEntryPort(), address)
 		})
 	})
 }
@@ -26,15 +37,27 @@ func (r *redactor) isNearAddress(address netip.Addr) bool {
 
 // isOwnReceiver reports whether a packet for markedAddress, which has been translated to address, is for a NIC of the caller on one of switchIDs.
 func (r *redactor) isOwnReceiver(address, markedAddress netip.Addr, switchIDs ...string) bool {
-	if address != markedAddress && slices.ContainsFunc(switchIDs, func(switchID string) bool { return r.hasForeignNIC(switchID, address) }) {
-		return false
-	}
 	if hasAddress(r.nic, address) && slices.ContainsFunc(switchIDs, func(switchID string) bool { return slices.Contains(r.nearSwitchIDs, switchID) }) {
 		return true
 	}
 	return address.IsValid() && slices.ContainsFunc(r.listOwnNICs(address), func(nic *pb.NIC) bool {
-		return slices.Contains(switchIDs, nic.GetSwitchId()) && (hasAddress(nic, markedAddress) || !r.isAmbiguous(address, switchIDs))
+		return slices.Contains(switchIDs, nic.GetSwitchId()) && (address == markedAddress || !r.isAmbiguous(address, switchIDs))
 	})
+}
+
+// hasOverlap reports whether another tenant has address on a switch, or is recorded to have had it at the submission.
+func (r *redactor) hasOverlap(switchID string, address netip.Addr) bool {
+	return r.hasForeignNIC(switchID, address) || slices.ContainsFunc(r.trace.GetPeerOwners().GetOverlaps(), func(overlap *pb.PeerOwner) bool {
+		return overlap.GetAddress() == address.String() && overlap.GetSwitchId() == switchID && !slices.Contains(r.tenants, overlap.GetTenant())
+	})
+}
+
+// isRefusedAtTracedNIC reports whether packet, a forward one of an inbound trace, came from another switch and was refused at node
+// for an address that only the traced NIC had there, at the submission and now. That holds whoever has the sender.
+func (r *redactor) isRefusedAtTracedNIC(packet *pb.RefusedPacket, node *pb.PathNode) bool {
+	address, _ := getDestination(packet)
+	return node.GetHopIndex() > 0 && node.GetSwitchId() == r.trace.GetPeerOwners().GetNearSwitchId() &&
+		slices.Contains(r.nic.GetAddresses(), address.String()) && !r.hasOverlap(node.GetSwitchId(), address)
 }
 
 func (r *redactor) getRequestedDestination() netip.Addr {

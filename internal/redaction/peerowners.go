@@ -3,6 +3,7 @@ package redaction
 import (
 	"context"
 	"net/netip"
+	"slices"
 
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/inventory"
@@ -23,6 +24,9 @@ func FindPeerOwners(
 	o, peer, result := &owner{ctx: ctx, view: view}, getRequestedPeer(request, isInbound), &pb.PeerOwners{}
 	near := o.findNIC(formatNearPort(request))
 	result.NearSwitchId = near.GetSwitchId()
+	if isInbound {
+		result.Overlaps = o.listNearOverlaps(near, peer)
+	}
 	addOwner := func(tenant, switchID string, address netip.Addr) {
 		result.Owners = append(result.Owners, &pb.PeerOwner{Tenant: tenant, SwitchId: switchID, Address: address.String()})
 	}
@@ -65,6 +69,37 @@ func FindPeerOwners(
 	}
 	result.SearchedSwitchId = near.GetSwitchId()
 	return result, o.err
+}
+
+// listNearOverlaps returns the private addresses of near that another tenant has on a switch whose rules an inbound trace from peer
+// can show. It needs no switch index. An address of several other tenants has one entry, without a tenant.
+func (o *owner) listNearOverlaps(near *pb.NIC, peer netip.Prefix) (overlaps []*pb.PeerOwner) {
+	network := o.getNetwork(near.GetNetworkId())
+	switchIDs := slices.Concat([]string{near.GetSwitchId()}, network.GetRouterIds(), network.GetGatewayIds())
+	if peer.IsSingleIP() {
+		for _, sender := range o.findNICs(network.GetId(), peer.Addr()) {
+			switchIDs = append(switchIDs, sender.GetSwitchId())
+		}
+	}
+	for _, switchID := range slices.Compact(slices.Sorted(slices.Values(switchIDs))) {
+		for _, text := range near.GetAddresses() {
+			address, _ := netip.ParseAddr(text) // A stored address is valid.
+			nics, err := o.view.FindSwitchNICs(o.ctx, switchID, address)
+			o.noteError(err)
+			var overlap *pb.PeerOwner
+			for _, nic := range nics {
+				switch tenant := o.getNetwork(nic.GetNetworkId()).GetTenant(); {
+				case tenant == network.GetTenant():
+				case overlap == nil:
+					overlap = &pb.PeerOwner{Tenant: tenant, SwitchId: switchID, Address: text}
+					overlaps = append(overlaps, overlap)
+				case overlap.GetTenant() != tenant:
+					overlap.Tenant = ""
+				}
+			}
+		}
+	}
+	return overlaps
 }
 
 // getRequestedPeer returns the far end of the flow of request, or an invalid prefix.

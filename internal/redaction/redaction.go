@@ -36,6 +36,8 @@ type redactor struct {
 	switchIDsByAddress map[netip.Addr][]string
 	// isNearEndLost is the result of hasLostNearEnd. No tuple or rule is then known to be the caller's.
 	isNearEndLost bool
+	// isSenderLost is the result of hasLostSender. No tuple is then known to be the caller's, and no rule but the traced NIC's.
+	isSenderLost bool
 	// hasNoBackends is set if no address of the far end can be the translated one of a backend.
 	hasNoBackends bool
 	// shownDrops are the rules that the verdict still names.
@@ -76,7 +78,7 @@ func (f *Filter) Redact(ctx context.Context, trace *pb.Trace, progress *pb.Progr
 			}
 		}
 	}
-	if trace.GetIsRedacted() || r.isNearEndLost || !r.ownsRecords() || r.isIdleWithUnknownPeer() {
+	if trace.GetIsRedacted() || r.isNearEndLost || r.isSenderLost || !r.ownsRecords() || r.isIdleWithUnknownPeer() {
 		trace.Evidence, trace.LateRecords, trace.IsRedacted = nil, nil, true
 	}
 	return r.err
@@ -87,7 +89,7 @@ func (r *redactor) locateEnds(directions []*pb.DirectionResult) {
 	if r.nic = r.findNIC(r.getNearPort()); r.nic != nil {
 		r.network, r.nearSwitchIDs = r.getNetwork(r.nic.GetNetworkId()), []string{r.nic.GetSwitchId(), r.trace.GetPeerOwners().GetNearSwitchId()}
 	}
-	r.switchIDsByAddress, r.isNearEndLost = map[netip.Addr][]string{}, r.hasLostNearEnd(directions)
+	r.switchIDsByAddress, r.isNearEndLost, r.isSenderLost = map[netip.Addr][]string{}, r.hasLostNearEnd(directions), r.hasLostSender(directions)
 	r.hasNoBackends = r.trace.GetInbound() || slices.ContainsFunc(directions, (*pb.DirectionResult).GetKeepsDestinationAddresses)
 	if r.requestedPeer.IsSingleIP() {
 		r.knownAddresses[r.requestedPeer.Addr()] = true
@@ -199,15 +201,10 @@ func (r *redactor) isOwnPeer(address netip.Addr, switchIDs ...string) bool {
 
 // isAmbiguous reports whether another tenant may have had address on one of switchIDs too.
 func (r *redactor) isAmbiguous(address netip.Addr, switchIDs []string) bool {
-	// A large inventory gives no overlaps at the submission, and another NIC may have arrived since.
-	if r.trace.GetPeerOwners().GetSearchedSwitchId() == "" ||
-		slices.ContainsFunc(switchIDs, func(switchID string) bool { return r.hasForeignNIC(switchID, address) }) {
-		return true
-	}
-	overlaps := r.trace.GetPeerOwners().GetOverlaps()
-	return len(overlaps) == maxPeerOwnerCount || slices.ContainsFunc(overlaps, func(overlap *pb.PeerOwner) bool {
-		return overlap.GetAddress() == address.String() && slices.Contains(switchIDs, overlap.GetSwitchId()) && !slices.Contains(r.tenants, overlap.GetTenant())
-	})
+	// A large inventory gives no search for overlaps at the submission.
+	recorded := r.trace.GetPeerOwners()
+	return recorded.GetSearchedSwitchId() == "" || len(recorded.GetOverlaps()) >= maxPeerOwnerCount ||
+		slices.ContainsFunc(switchIDs, func(switchID string) bool { return r.hasOverlap(switchID, address) })
 }
 
 // isRequestedPeer reports whether the request names the far end by an address of nic.
@@ -225,7 +222,7 @@ func (r *redactor) isUntranslated(address netip.Addr) bool {
 // isFlowVisible does not check the near end of an outbound trace: any address to which that is translated stands for the traced NIC.
 func (r *redactor) isFlowVisible(direction pb.Direction, seen *pb.Flow) bool {
 	near, peer := r.getEnds(direction, seen)
-	return !r.isNearEndLost && (r.isUntranslated(peer) || r.isOwnPeer(peer, r.switchIDsByAddress[peer]...)) &&
+	return !r.isNearEndLost && !r.isSenderLost && (r.isUntranslated(peer) || r.isOwnPeer(peer, r.switchIDsByAddress[peer]...)) &&
 		(!r.trace.GetInbound() || r.isNearAddress(near) || r.isOwnReceiver(near, r.getRequestedDestination(), r.switchIDsByAddress[near]...))
 }
 

@@ -38,6 +38,8 @@ func (r *redactor) ownsRule(direction pb.Direction, site *pb.LossSite, node *pb.
 		return false
 	case !r.isPortVisible(node.GetEntryPort()) || !r.isPortVisible(node.GetExitPort()) || !r.isPortVisible(packet.GetExitPort()):
 		return false
+	case r.isSenderLost:
+		return direction == pb.Direction_forward && r.isRefusedAtTracedNIC(packet, node)
 	case r.findNIC(packet.GetExitPort()) != nil && r.isPortVisible(packet.GetEntryPort()):
 		return true
 	case (direction == pb.Direction_forward) == r.trace.GetInbound():
@@ -64,9 +66,14 @@ func (r *redactor) inferRefusedPacket(direction pb.Direction, site *pb.LossSite,
 // ownsInwardRule is ownsRule for a packet from the far end.
 func (r *redactor) ownsInwardRule(packet *pb.RefusedPacket, node *pb.PathNode) bool {
 	switchID, isFromOwnNIC := node.GetSwitchId(), r.findNIC(packet.GetEntryPort()) != nil
-	if address, isTranslated := getDestination(packet); isTranslated && !r.isOwnReceiver(address, listAddresses(packet.GetFlow())[1], switchID) {
+	address, isTranslated := getDestination(packet)
+	// The address of an inbound flow may lead to another tenant's backend. A reply returns to the NIC that opened the connection.
+	if isTranslated && r.trace.GetInbound() && r.hasOverlap(switchID, address) {
+		return false
+	}
+	if isTranslated && !r.isOwnReceiver(address, listAddresses(packet.GetFlow())[1], switchID) {
 		isInTransit := r.isNetworkSwitch(switchID) || node.GetHopIndex() == 0
-		if !isInTransit || !r.isNearAddress(address) || r.hasForeignNIC(switchID, address) {
+		if !isInTransit || !r.isNearAddress(address) || r.hasOverlap(switchID, address) {
 			return false
 		}
 	}

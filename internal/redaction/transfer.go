@@ -29,11 +29,11 @@ func (o *owner) isForeignPort(portName string) bool {
 }
 
 // hasTransferredReceiver reports whether the NIC at which plan marks replies is another tenant's, although origin sends to
-// a private address of its own network.
+// an address that the NIC had in the traced network.
 func (o *owner) hasTransferredReceiver(plan *pb.TracePlan, origin *pb.Origin) bool {
 	address := listAddresses(origin.GetSelector())[1]
-	return address.IsPrivate() && slices.ContainsFunc(plan.GetDestinations(), func(destination *pb.Destination) bool {
-		return slices.ContainsFunc(destination.GetPorts(), func(portName string) bool {
+	return slices.ContainsFunc(plan.GetDestinations(), func(destination *pb.Destination) bool {
+		return slices.Contains(destination.GetAddresses(), address.String()) && slices.ContainsFunc(destination.GetPorts(), func(portName string) bool {
 			return o.isForeignPort(portName) && !slices.Contains(o.findNIC(portName).GetPublicAddresses(), address.String())
 		})
 	})

@@ -6,4 +6,6 @@
 
 **Cause.** A sender that has left the inventory may have been another tenant's during the trace, so everything is hidden.
 
-**Fix.** None yet. `access/removed-client-hides-own-rule` is expected to fail. Left to try: hiding only the sender's addresses and the rules of its switch.
+**Fix.** The tuples stay hidden. A rule is shown if it refused a packet from another switch, on the traced NIC's switch, for an address that only this NIC had there at the submission and has now.
+
+**Tests.** `TestRuleTowardTheTracedNICIsShownOnlyIfItIsKnownToBeOwn` and `access/removed-client-hides-own-rule`.
