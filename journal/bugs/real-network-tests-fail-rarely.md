@@ -6,4 +6,4 @@
 
 **Cause.** Unknown. 141 more setups lost no packet. It was either a reply that the lab's router did not pass on, or a packet for the VXLAN endpoint. Each capture starts before its flows, and Open vSwitch reads a packet only beside the capture.
 
-**Fix.** None yet. Left to try: tracing `kfree_skb`.
+**Fix.** None yet. A run that loses a packet now prints its sender, its flow and the kernel's drop counters of each namespace of the underlay. Left to try: tracing `kfree_skb`.

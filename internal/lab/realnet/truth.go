@@ -27,6 +27,8 @@ const (
 	outageMargin = 2 * time.Second
 	// confirmMargin is how long after it confirmed its rule a hop must log every marked packet.
 	confirmMargin = 100 * time.Millisecond
+	// maxDescribedLossCount lost packets are in Totals.Diagnostics.
+	maxDescribedLossCount = 5
 )
 
 // Totals count the packets in the guests' captures.
@@ -37,6 +39,8 @@ type Totals struct {
 	DueCount, LostCount int
 	// Losses says where and when the LostCount packets vanished.
 	Losses []Loss
+	// Diagnostics has, if a packet was lost, the first such packets and the drop counters of the underlay.
+	Diagnostics []string
 }
 
 // Loss is the guests' packets that vanished at Site, which were sent within Span.
@@ -90,6 +94,9 @@ func (n *Network) CompleteHistory(ctx context.Context, run *history.History) (To
 		}
 	}
 	b.addGapEvents()
+	if b.totals.LostCount > 0 {
+		b.totals.Diagnostics = append(b.totals.Diagnostics, n.listDropCounters()...)
+	}
 	return b.totals, nil
 }
 
@@ -165,7 +172,9 @@ func (b *truthBuilder) compareGuests(t *tenant, sender, receiver *guest) {
 		b.totals.DueCount++
 		if _, wasReceived := received[key]; !wasReceived {
 			b.totals.addLoss(b.findLossSite(key), seen.time)
-			charged.UnmarkedEnteredCount++
+			if charged.UnmarkedEnteredCount++; b.totals.LostCount <= maxDescribedLossCount {
+				b.totals.Diagnostics = append(b.totals.Diagnostics, fmt.Sprintf("%s sent %s at %v: %+v", sender.name, seen.tuple, time.Duration(seen.time), key))
+			}
 		}
 	}
 }

@@ -61,6 +61,9 @@ func (r *Result) WriteSummary(writer io.Writer) error {
 	stats := &r.SwitchStats
 	if r.GuestTotals != nil {
 		fmt.Fprintf(&text, "\ncaptures: %s\n", r.GuestTotals)
+		for _, line := range r.GuestTotals.Diagnostics {
+			fmt.Fprintf(&text, "  %s\n", line)
+		}
 	} else {
 		fmt.Fprintf(&text, "\nstand-in network: %d datagrams, %d lost in full sockets, %.1f s of CPU; guests lagged by at most %s\n",
 			stats.SentDatagramCount, stats.ReceiveDropCount, stats.CPUTime.Seconds(), stats.MaxSendLag.Round(time.Millisecond))
