@@ -10,6 +10,9 @@ import (
 // BypassedOriginDetail is the detail of the cause of probes that were lost on a path which the flow does not take.
 const BypassedOriginDetail = "its probes were lost, but the flow's own packets enter at another first hop"
 
+// uncountedOriginDetail replaces BypassedOriginDetail if the count of the flow's own packets was lost with an epoch.
+const uncountedOriginDetail = "its probes were lost, but it restarted or lost its trace rule, so it is unknown whether the flow's own packets enter there"
+
 // UnconfirmedSourceDetail is the detail of the cause of probes whose source address was refused at a port that only the inventory has for it.
 const UnconfirmedSourceDetail = "the port that the inventory has for the source address does not allow it, and sent no packet of the flow"
 
@@ -18,18 +21,20 @@ const onFlowPath PremiseName = "OnFlowPath"
 
 // withholdBypassedLoss makes group unproven if its packets are lost probes of an origin that the flow bypasses, or may not have.
 func (a *Analysis) withholdBypassedLoss(group *Group) {
-	detail := BypassedOriginDetail
+	detail, hop := BypassedOriginDetail, a.GetHop(a.Evidence.Origins[group.OriginIndex].GetSwitchId())
 	switch {
 	case group.State != pb.Fate_lost:
 		return
 	case slices.Contains(a.Evidence.GetBypassedOriginIndexes(), uint32(group.OriginIndex)):
+		if len(hop.Epochs) > 1 || hop.FindCause(fact.Always, fact.Restarted) != nil {
+			detail = uncountedOriginDetail
+		}
 	case a.Evidence.Origins[group.OriginIndex].GetIsLookedUp() && group.HopIndex == 0 && group.Site.Drop.GetReason() == pb.DropReason_spoof_check &&
 		!fact.HasTenantPackets(a.Evidence, group.OriginIndex):
 		detail = UnconfirmedSourceDetail
 	default:
 		return
 	}
-	hop := a.GetHop(a.Evidence.Origins[group.OriginIndex].GetSwitchId())
 	cause := &fact.Fact{Kind: fact.MarkingPaused, SwitchID: hop.GetSwitchId(), Valid: fact.Always, Detail: detail}
 	group.State, group.Missing = pb.Fate_unproven, Missing{onFlowPath, hop.Fail(cause), pb.InconclusiveReason_sample_incomplete}
 }

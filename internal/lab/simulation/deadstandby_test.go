@@ -135,3 +135,18 @@ func TestLinkIsNotNamedIfASilentStandbyChoosesAnotherBranch(t *testing.T) {
 	expectNoFailures(t, strings.Replace(formatStandbyScript("packets_per_second=50", "stop_agent"), " stage switch_ids=c", " stage switch_ids=r1,r2,r3\n stage switch_ids=c", 1)+
 		"network-fault id=move switch_id=a on_link kind=takeover next_hop=b receiver=standby start=10s\n", 1, 3)
 }
+
+func TestPacketsOfASilentStandbyAreNotMissingAtTheNextHop(t *testing.T) {
+	expectNoFailures(t, `settings arm_ahead
+flow protocol=udp packets_per_second=80 source_port_count=1000
+ stage switch_ids=a
+ stage switch_ids=b standby_id=standby
+ stage switch_ids=healthy
+ stage switch_ids=c
+trace tag=1 submit_time=8s packet_cap=300 window=30s deadline=45s hint_switch_ids=healthy,c
+tracer-fault switches=standby id=dead kind=partition
+network-fault id=outage switch_id=a on_link kind=drop start=10s end=11.8s
+network-fault id=m1 switch_id=a on_link kind=takeover next_hop=b receiver=standby start=15s end=16.5s
+network-fault id=m2 switch_id=a on_link kind=takeover next_hop=b receiver=standby start=19s end=20.5s
+network-fault id=m3 switch_id=a on_link kind=takeover next_hop=b receiver=standby start=23s end=24.5s`, 1, 6)
+}

@@ -16,7 +16,6 @@ const untrueReasonBug = "several faults at once give an untrue reason"
 var openBugs = map[string]string{
 	"records-incomplete-after-store-outage": untrueReasonBug,
 	"duplicates-lost-at-two-hops":           untrueReasonBug,
-	"probes-after-restart-and-migration":    untrueReasonBug,
 }
 
 // TestSavedSchedules runs the failures of earlier campaigns. Any change of timing can make one pass by chance, so each
