@@ -8,3 +8,7 @@
 - **Test.** `TestNewTraceAfterAVouchGetsNoLostTracesID`, `TestOldDiskOfTheOnlyControllerRepeatsNoID`.
 - **Cost.** Two more writes before the first trace after such a start.
 - **Open.** Two restores of one backup, or two rollbacks to one state, have the same input, so only chance separates their tags (`TestRestoresOfOneBackupShareNoTag`, expected to fail). A rolled-back external etcd can hand out a block before a probe notices.
+- **Why it stays open.** This is reasoned, not built. Two restores that share no disk, bucket or clock must choose their tags without knowing of each other, and 62 bits bound what chance can do. The test's 8 million pairs
+  would still overlap in about 1 run of 130 with a span of 2^61, which leaves no room for a second restore in a row. A span of 2^52 makes an overlap 64 times rarer, but leaves room for hundreds of restores, not 15,000.
+  A restore that finds segments of the other already starts above them.
+- **Left to try.** Longer tags, which change the mark on the wire, or a registry of restores outside the cluster.
