@@ -32,11 +32,11 @@ func (o *auditOptions) newAuditLog(node *node, logOutput io.Writer) (*auth.Audit
 	}
 	format := node.options.logFormat
 	if o.path != "" {
-		file := &lumberjack.Logger{Filename: o.path, MaxSize: auditFileMegabytes, MaxBackups: o.fileCount}
-		if _, err := file.Write(nil); err != nil {
+		file, err := o.openFile()
+		if err != nil {
 			return nil, fmt.Errorf("--audit-log is %q: %w", o.path, err)
 		}
-		format, logOutput = "json", fallbackWriter{file: file, path: o.path, fallback: logOutput}
+		format, logOutput = "json", fallbackWriter{file: file, fallback: logOutput}
 	}
 	logger, err := newLogger(slog.LevelInfo.String(), format, logOutput)
 	if err != nil {
@@ -55,24 +55,51 @@ func (o *auditOptions) newAuditLog(node *node, logOutput io.Writer) (*auth.Audit
 	return audit, nil
 }
 
-// fallbackWriter keeps the entries that file cannot take, as on a full disk.
-type fallbackWriter struct {
-	file     io.WriteCloser
-	path     string
-	fallback io.Writer
+// openFile does not rotate a pipe or a device: that would rename it, and put a regular file in its place.
+func (o *auditOptions) openFile() (io.WriteCloser, error) {
+	if info, err := os.Stat(o.path); err == nil && !info.Mode().IsRegular() {
+		return os.OpenFile(o.path, os.O_WRONLY|os.O_APPEND, 0)
+	}
+	file := &rotatingFile{Logger: &lumberjack.Logger{Filename: o.path, MaxSize: auditFileMegabytes, MaxBackups: o.fileCount}}
+	_, err := file.Write(nil)
+	return file, err
 }
 
-// Write removes the part of an entry that the file has taken, which would make the next line invalid.
-func (w fallbackWriter) Write(entry []byte) (int, error) {
-	byteCount, err := w.file.Write(entry)
-	if err == nil {
+// rotatingFile writes each entry to the file that has its Filename at that time. It is not safe for concurrent use.
+type rotatingFile struct {
+	*lumberjack.Logger
+	// previousInfo describes the file at Filename before the last write, or is nil if there was none.
+	previousInfo os.FileInfo
+}
+
+// Write removes the part of a failed entry that the file has taken, which would make the next line invalid.
+func (f *rotatingFile) Write(entry []byte) (int, error) {
+	// After Close, the next write opens or creates the file at Filename, and reports the errors of that path.
+	info, _ := os.Stat(f.Filename)
+	if !os.SameFile(info, f.previousInfo) {
+		if err := f.Close(); err != nil {
+			slog.Error("cannot close the audit log", "error", err)
+		}
+	}
+	f.previousInfo = info
+	byteCount, writeError := f.Logger.Write(entry)
+	if writeError == nil {
 		return byteCount, nil
 	}
-	if info, err := os.Stat(w.path); err == nil && byteCount > 0 {
-		// The next write opens the file again, at its new end.
-		if err := errors.Join(w.file.Close(), os.Truncate(w.path, info.Size()-int64(byteCount))); err != nil {
+	if info, err := os.Stat(f.Filename); err == nil && byteCount > 0 {
+		if err := errors.Join(f.Close(), os.Truncate(f.Filename, info.Size()-int64(byteCount))); err != nil {
 			slog.Error("cannot remove an incomplete entry from the audit log", "error", err)
 		}
+	}
+	return 0, writeError
+}
+
+// fallbackWriter keeps the entries that file cannot take, as on a full disk.
+type fallbackWriter struct{ file, fallback io.Writer }
+
+func (w fallbackWriter) Write(entry []byte) (int, error) {
+	if byteCount, err := w.file.Write(entry); err == nil {
+		return byteCount, nil
 	}
 	return w.fallback.Write(entry)
 }
