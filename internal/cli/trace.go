@@ -244,6 +244,9 @@ func (s *session) waitForVerdict(id string) (trace *pb.Trace, err error) {
 	if isOutcomeUnknown(err) || connect.CodeOf(err) == connect.CodeUnauthenticated {
 		return nil, fmt.Errorf("%w\nThe trace is not affected. Resume with: hoptrace watch %s", err, id)
 	}
+	if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodePermissionDenied {
+		return nil, fmt.Errorf("%w\nIf the token has lost access to the trace, resume with another token: hoptrace watch %s", err, id)
+	}
 	return trace, err
 }
 

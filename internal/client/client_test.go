@@ -162,6 +162,22 @@ func TestLongPollEndsWhenItsTokenExpires(t *testing.T) {
 	}
 }
 
+func TestLongPollEndsWhenItsTokenLosesAccess(t *testing.T) {
+	for _, code := range []connect.Code{connect.CodeNotFound, connect.CodePermissionDenied} {
+		t.Run(code.String(), func(t *testing.T) {
+			cluster := startCluster(t)
+			cluster.config.Servers = cluster.config.Servers[:1]
+			cluster.setBehavior(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+				cluster.setBehavior(refuseWith(code, ""), 0)
+				faults["paused"](writer, request, next)
+			}, 0)
+			if _, err := cluster.connect(t).WaitForVerdict(newContext(t), "denied", false); connect.CodeOf(err) != code {
+				t.Errorf("error = %v, expected %s", err, code)
+			}
+		})
+	}
+}
+
 func TestRetryTimeoutNamesEveryController(t *testing.T) {
 	cluster := startCluster(t)
 	cluster.config.RetryTimeout = time.Second

@@ -148,8 +148,8 @@ func (c *Client) monitor(ctx context.Context, target *endpoint) {
 		if checked == nil {
 			continue
 		}
-		// A long poll would report an expired token only at its end, while each check counts as a failed sign-in.
-		if healthy, err := c.findHealthyEndpoint(ctx, target, checked.traceID); healthy.endpoint != target || connect.CodeOf(err) == connect.CodeUnauthenticated {
+		// A long poll would report a loss of access only at its end, while each check counts as a refused request.
+		if healthy, err := c.findHealthyEndpoint(ctx, target, checked.traceID); healthy.endpoint != target || isAccessError(err) {
 			target.cancelWaiters(ctx)
 		} else if healthy.hasVerdict {
 			time.AfterFunc(checked.silenceTimeout, func() {
@@ -159,6 +159,12 @@ func (c *Client) monitor(ctx context.Context, target *endpoint) {
 			})
 		}
 	}
+}
+
+// isAccessError reports whether err refuses the token for a trace. A trace of another tenant is not found.
+func isAccessError(err error) bool {
+	code := connect.CodeOf(err)
+	return code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied || code == connect.CodeNotFound
 }
 
 func (e *endpoint) pickWaiter() *waiter {
