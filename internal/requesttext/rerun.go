@@ -1,6 +1,8 @@
 package requesttext
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -28,6 +30,7 @@ func NewRerun(earlier *pb.TraceRequest) *pb.TraceRequest {
 
 // KeepNIC gives rerun the vm and the nic that the controller found for earlier, if rerun leaves them open and still has the address
 // at that end. Another lookup could find another NIC: its caller may see other tenants, and the inventory may have changed.
+// A vm or a nic that the request of earlier named is open only if the caller has removed it, and is not restored.
 func KeepNIC(rerun *pb.TraceRequest, earlier *pb.Trace) {
 	stored := earlier.GetRequest()
 	if rerun.GetVm() != "" && rerun.GetVm() != stored.GetVm() || rerun.GetNic() != "" && rerun.GetNic() != stored.GetNic() ||
@@ -35,9 +38,12 @@ func KeepNIC(rerun *pb.TraceRequest, earlier *pb.Trace) {
 		return
 	}
 	if rerun.GetVm() != stored.GetVm() {
+		if !slices.Contains(stored.GetDefaultedFields(), "vm") {
+			return
+		}
 		rerun.Vm, rerun.DefaultedFields = stored.GetVm(), append(rerun.DefaultedFields, "vm")
 	}
-	if rerun.GetNic() != stored.GetNic() {
+	if rerun.GetNic() != stored.GetNic() && slices.Contains(stored.GetDefaultedFields(), "nic") {
 		rerun.Nic, rerun.DefaultedFields = stored.GetNic(), append(rerun.DefaultedFields, "nic")
 	}
 }

@@ -15,3 +15,25 @@ func TestParseAcceptsEveryFormattedRate(t *testing.T) {
 		}
 	}
 }
+
+func TestKeepNICRestoresOnlyWhatWasLookedUp(t *testing.T) {
+	for _, test := range []struct {
+		defaultedFields       []string
+		vm, nic, expectedPort string
+	}{
+		{nil, "", "", "/"},
+		{nil, "", "eth1", "/eth1"},
+		{nil, "vm-1", "", "vm-1/"},
+		{[]string{"nic"}, "", "", "/"},
+		{[]string{"nic"}, "vm-1", "", "vm-1/eth1"},
+		{[]string{"vm"}, "", "", "vm-1/"},
+		{[]string{"vm", "nic"}, "", "", "vm-1/eth1"},
+	} {
+		selection := &pb.Flow{Protocol: "tcp", SourceAddress: "10.0.1.5", DestinationAddress: "10.0.2.9"}
+		rerun := &pb.TraceRequest{Vm: test.vm, Nic: test.nic, Flow: selection}
+		requesttext.KeepNIC(rerun, &pb.Trace{Request: &pb.TraceRequest{Vm: "vm-1", Nic: "eth1", Flow: selection, DefaultedFields: test.defaultedFields}})
+		if port := rerun.GetVm() + "/" + rerun.GetNic(); port != test.expectedPort {
+			t.Errorf("%q traces %s, expected %s", test, port, test.expectedPort)
+		}
+	}
+}

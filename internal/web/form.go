@@ -65,6 +65,7 @@ func (s *server) showForm(writer http.ResponseWriter, request *http.Request) err
 		}
 		page.Fields, page.Notices = requesttext.Format(requesttext.NewRerun(earlier.GetRequest())), describeIgnoredParameters(request.Form, "rerun")
 	}
+	page.Fields["note"] = formatNoteInput(page.Fields["note"])
 	// A list of running traces needs the store, as a new trace does, but not the archive.
 	if _, err := s.service.ListTraces(request.Context(), connect.NewRequest(&pb.ListTracesRequest{PageSize: 1, RunningOnly: true})); err != nil {
 		return err
@@ -111,13 +112,11 @@ func (s *server) createTrace(writer http.ResponseWriter, request *http.Request) 
 		render(s, writer, http.StatusOK, "form", page)
 		return nil
 	}
-	if page.RerunID != "" && (traceRequest.GetVm() == "" || traceRequest.GetNic() == "") {
-		earlier, err := s.getTrace(request, &pb.GetTraceRequest{Id: page.RerunID})
-		if err != nil {
+	if page.RerunID != "" {
+		if err := s.completeRerun(request, traceRequest, page.RerunID); err != nil {
 			render(s, writer, page.fail(err), "form", page)
 			return nil
 		}
-		requesttext.KeepNIC(traceRequest, earlier)
 	}
 	message := &pb.CreateTraceRequest{Request: traceRequest, IdempotencyKey: requesttext.DeriveKey(page.Nonce, traceRequest)}
 	response, err := s.service.CreateTrace(request.Context(), connect.NewRequest(message))
@@ -136,6 +135,31 @@ func (s *server) createTrace(writer http.ResponseWriter, request *http.Request) 
 	}
 	return nil
 }
+
+// completeRerun gives rerun what the form does not show of trace earlierID: a NIC that was looked up, and the exact text of an unchanged note.
+func (s *server) completeRerun(request *http.Request, rerun *pb.TraceRequest, earlierID string) error {
+	namesNIC := rerun.GetVm() != "" && rerun.GetNic() != ""
+	if namesNIC && rerun.GetNote() == "" {
+		return nil
+	}
+	earlier, err := s.getTrace(request, &pb.GetTraceRequest{Id: earlierID})
+	if namesNIC && connect.CodeOf(err) == connect.CodeNotFound {
+		return nil // The trace has expired, and the form is complete without it.
+	}
+	if err != nil {
+		return err
+	}
+	requesttext.KeepNIC(rerun, earlier)
+	if note := earlier.GetRequest().GetNote(); rerun.GetNote() == formatNoteInput(note) {
+		rerun.Note = note
+	}
+	return nil
+}
+
+var lineBreakReplacer = strings.NewReplacer("\r\n", " ", "\r", " ", "\n", " ")
+
+// formatNoteInput returns note as one line. A browser removes the line breaks from the value of an input, which would join words.
+func formatNoteInput(note string) string { return strings.TrimSpace(lineBreakReplacer.Replace(note)) }
 
 func formatTracePath(id string) string { return "/traces/" + url.PathEscape(id) }
 

@@ -120,6 +120,7 @@ func TestRerunFormKeepsTheNICThatWasFound(t *testing.T) {
 	site := newSite()
 	assertResponse(t, site.send(apitest.TracerToken, "/?rerun=mtu", nil), http.StatusOK, `name="rerun" value="mtu"`)
 	site.send(apitest.TracerToken, "/traces", url.Values{"vm": {"denied"}, "nic": {"eth1"}, "flow": {exampleFlow}})
+	site.service.ListRequests()[0].DefaultedFields = []string{"vm", "nic"} // A controller records its lookup there.
 	site.send(apitest.TracerToken, "/traces", url.Values{"rerun": {"trace-1"}, "flow": {exampleFlow}})
 	if requests := site.service.ListRequests(); len(requests) != 2 || requests[1].GetVm() != "denied" || requests[1].GetNic() != "eth1" {
 		t.Errorf("requests = %v, expected two for denied/eth1", requests)
