@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/curiocloud/hoptrace/internal/archive/objects"
+	"github.com/curiocloud/hoptrace/internal/contexttime"
 	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -39,14 +40,8 @@ func (a *Archive) runReports(ctx context.Context) {
 		// The store logs its own outages.
 		_, err := a.store.Transact(writeContext, kv.BulkWrite, clientv3.OpPut(layout.ArchiveNodePrefix+a.config.Name, layout.EncodeMessage(report)))
 		cancel()
-		if err != nil && isCurrent {
-			// The report may have been stored although this controller cannot read. It must then not stay the archiver.
-			readContext, cancel := context.WithTimeout(ctx, reportIntervalCount*a.config.Interval)
-			_, err = a.readView(readContext)
-			cancel()
-			if isCurrent = err == nil; !isCurrent {
-				continue
-			}
+		if err != nil && !report.GetIsLoading() && a.waitUntilReadable(ctx) {
+			continue
 		}
 		// Readiness must reach the others at once: an operator who has waited for it may remove a controller next.
 		sleepContext, cancel := context.WithTimeout(ctx, reportIntervalCount*a.config.Interval)
@@ -60,6 +55,18 @@ func (a *Archive) runReports(ctx context.Context) {
 		}
 		cancel()
 	}
+}
+
+// waitUntilReadable withholds reports, which can be stored although this controller cannot read. It would stay the archiver.
+func (a *Archive) waitUntilReadable(ctx context.Context) (hasFailed bool) {
+	for ; !hasFailed || contexttime.Sleep(ctx, a.config.Interval); hasFailed = true {
+		readContext, cancel := context.WithTimeout(ctx, liveIntervalCount*a.config.Interval)
+		_, err := a.store.ReadRevision(readContext)
+		if cancel(); err == nil {
+			break
+		}
+	}
+	return hasFailed
 }
 
 // readPinnedRevision returns the oldest revision that this controller is reading, or may start to read from now on.

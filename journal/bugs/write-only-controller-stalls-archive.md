@@ -6,8 +6,8 @@
 
 **Cause.** Its reports were still committed, so the others took it to be live. Its own view was stale, and had nothing to archive.
 
-**Fix.** After a report without an answer it reads the store, and reports that it is loading until that succeeds.
+**Fix.** After a report without an answer it writes no other until a read succeeds.
 
-**Failed attempt.** The timeout of Raft streams alone did not help: the stream of heartbeats has only small packets.
+**Failed attempt.** The timeout of Raft streams alone did not help: the stream of heartbeats has only small packets. Reporting that it is loading ended the stall, but such a report holds back the compaction of the store up to its quota.
 
 **Test.** `availability/write-only-controller-stalls-archive`.
