@@ -89,6 +89,45 @@ func TestBulkTCPIsCountedInSegmentsAndNoIDIsShared(t *testing.T) {
 	}
 }
 
+// A buffer of the guest's VXLAN interface has 4 full segments, each of which repeats the inner headers.
+func TestOffloadedBufferOfAGuestsTunnelIsCountedInSegments(t *testing.T) {
+	const segmentCount, bufferCount = 4, 5
+	hosts, collectors := startTracedPair(t)
+	for index, h := range hosts {
+		requireSuccess(t, h.guest.RunIP(
+			fmt.Sprintf("link add overlay address 02:00:00:00:09:0%d type vxlan id 1 remote %s dstport 8472 srcport 5000 5001 dev eth0", index+1, guestAddresses[1-index]),
+			"link set overlay addrgenmode none", fmt.Sprintf("address add 192.168.9.%d/24 dev overlay", index+1), "link set overlay up",
+			fmt.Sprintf("neighbor add 192.168.9.%d lladdr 02:00:00:00:09:0%[1]d dev overlay", 2-index)))
+	}
+	client, server := connectAddresses(t, hosts, flow.TCP, netip.MustParseAddrPort("192.168.9.1:4000"), netip.MustParseAddrPort("192.168.9.2:7000"))
+	go func() { _, _ = io.Copy(io.Discard, server) }()
+	send := func(size uint32) *unix.TCPInfo {
+		_, err := client.Write(make([]byte, size))
+		requireSuccess(t, err)
+		return readSettledConnection(t, client)
+	}
+	// The handshake has ended once this is acknowledged.
+	before := send(1)
+	tuple := flow.Tuple{Protocol: flow.UDP, Source: guestAddresses[0], SourcePort: 5000, Destination: guestAddresses[1], DestinationPort: 8472}
+	collectors[0].openSampler(tuple.Selector(), 1, 10)
+	// The marked packet starts the counters.
+	after := send(1)
+	for range bufferCount {
+		after = send(segmentCount * before.Snd_mss)
+	}
+	sentCount, resentCount := uint64(after.Segs_out-before.Segs_out), uint64(after.Total_retrans-before.Total_retrans)
+	for index, c := range collectors {
+		// A counter that the agent learns of during a drain has its first reading in the next watermark.
+		c.fetch()
+		c.fetch()
+		for _, kind := range []pb.EventKind{pb.EventKind_arrive, pb.EventKind_leave} {
+			if count, found := c.readCounter(kind); !found || count > sentCount || count+resentCount < sentCount {
+				t.Errorf("host %d counts %d for %s, expected the guest's %d segments, of which %d were resent", index, count, kind, sentCount, resentCount)
+			}
+		}
+	}
+}
+
 func TestFragmentsShareTheMarkOfTheirDatagram(t *testing.T) {
 	hosts, collectors := startTracedPair(t)
 	client, server, tuple := connectGuests(t, hosts, flow.UDP)

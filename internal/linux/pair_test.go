@@ -81,7 +81,12 @@ func (h *pairedHost) Dial() (net.Conn, error) {
 // connectGuests returns the two ends of a connection from the first guest to the second.
 func connectGuests(t testing.TB, hosts [2]*pairedHost, protocol flow.Protocol) (client, server net.Conn, tuple flow.Tuple) {
 	tuple = flow.Tuple{Protocol: protocol, Source: guestAddresses[0], SourcePort: 4000, Destination: guestAddresses[1], DestinationPort: 5000}
-	source, destination := netip.AddrPortFrom(tuple.Source, tuple.SourcePort), netip.AddrPortFrom(tuple.Destination, tuple.DestinationPort)
+	client, server = connectAddresses(t, hosts, protocol, netip.AddrPortFrom(tuple.Source, tuple.SourcePort), netip.AddrPortFrom(tuple.Destination, tuple.DestinationPort))
+	return client, server, tuple
+}
+
+// connectAddresses is connectGuests for any source of the first guest and destination of the second.
+func connectAddresses(t testing.TB, hosts [2]*pairedHost, protocol flow.Protocol, source, destination netip.AddrPort) (client, server net.Conn) {
 	var listener net.Listener
 	requireSuccess(t, hosts[1].guest.Do(func() (err error) {
 		if protocol == flow.TCP {
@@ -104,7 +109,7 @@ func connectGuests(t testing.TB, hosts [2]*pairedHost, protocol flow.Protocol) (
 		requireSuccess(t, err, listener.Close())
 	}
 	t.Cleanup(func() { _ = errors.Join(client.Close(), server.Close()) })
-	return client, server, tuple
+	return client, server
 }
 
 type record struct {

@@ -13,7 +13,7 @@ import (
 // kernelLayout is what the programs need to know of the running kernel's types.
 type kernelLayout struct {
 	// These are offsets in struct sk_buff.
-	socketMark, tcIndex, device, length, pagedLength, head, data, tail, end, networkHeader, connection, inputIndex, route int
+	socketMark, tcIndex, device, length, pagedLength, head, data, tail, end, networkHeader, innerTransportHeader, connection, inputIndex, route int
 	// connectionZone is an offset in struct nf_conn, or 0 if the kernel has no zones.
 	connectionZone int
 	// These are offsets in struct dst_entry.
@@ -46,7 +46,7 @@ func loadKernelLayout() (*kernelLayout, error) {
 		socketMark: findOffset("sk_buff", "mark"), device: findOffset("sk_buff", "dev"), length: findOffset("sk_buff", "len"),
 		pagedLength: findOffset("sk_buff", "data_len"), head: findOffset("sk_buff", "head"), data: findOffset("sk_buff", "data"),
 		tail: findOffset("sk_buff", "tail"), end: findOffset("sk_buff", "end"), networkHeader: findOffset("sk_buff", "network_header"),
-		connection: findOffset("sk_buff", "_nfct"), inputIndex: findOffset("sk_buff", "skb_iif"),
+		connection: findOffset("sk_buff", "_nfct"), inputIndex: findOffset("sk_buff", "skb_iif"), innerTransportHeader: findOffset("sk_buff", "inner_transport_header"),
 		segmentationSize: findOffset("skb_shared_info", "gso_size"), segmentationType: findOffset("skb_shared_info", "gso_type"),
 		deviceIndex: findOffset("net_device", "ifindex"), deviceNamespace: findOffset("net_device", "nd_net"),
 		deviceState: findOffset("net_device", "state"), namespaceCookie: findOffset("net", "net_cookie"),

@@ -208,7 +208,7 @@ func (p *parser) parseTransport(event bpf.Memory) {
 
 // countSegments sets the SegmentCount of event, which was parsed last. A buffer with a segmentationSize stands for
 // several packets, and its Size becomes that of the first. The kernel's own count is 0 for a buffer from a guest.
-func (p *parser) countSegments(event bpf.Memory, bufferLength, segmentationSize bpf.Operand) {
+func (p *parser) countSegments(event bpf.Memory, bufferLength, segmentationSize bpf.Operand, excludeInnerHeaders func(payloadSize bpf.Memory)) {
 	p.Set(event.Field("SegmentCount"), bpf.Constant(1))
 	p.Block(func(end bpf.Label) {
 		segmentSize := p.Save(segmentationSize)
@@ -220,9 +220,11 @@ func (p *parser) countSegments(event bpf.Memory, bufferLength, segmentationSize 
 			p.read(sizeField, p.offset.Plus(12))
 			p.Set(payloadSize, payloadSize.Subtract(p.offset).Subtract(sizeField.ShiftRight(4).ShiftLeft(2)))
 		}, func() { p.Set(payloadSize, payloadSize.Subtract(p.offset).Plus(-udpHeaderSize)) })
+		outerSize := p.Save(payloadSize)
+		excludeInnerHeaders(payloadSize)
 		p.JumpIf(end, bpf.Not(payloadSize.IsAbove(segmentSize)))
 		p.Set(event.Field("SegmentCount"), payloadSize.Add(segmentSize).Plus(-1).Divide(segmentSize))
-		p.Set(event.Field("Size"), segmentSize.Add(event.Field("HeaderSize")))
+		p.Set(event.Field("Size"), segmentSize.Add(event.Field("HeaderSize")).Add(outerSize).Subtract(payloadSize))
 	})
 }
 
