@@ -31,6 +31,8 @@ var dropReasons = func() map[string]pb.DropReason {
 		pb.DropReason_unknown: {
 			unspecifiedReason, "TC_INGRESS", "TC_EGRESS", "NOMEM", "TAP_FILTER", "TAP_TXFILTER", netfilterReason,
 			lastActionReason, "OPENVSWITCH_2", explicitDropReason, "OPENVSWITCH_4", "OPENVSWITCH_6", "OPENVSWITCH_7", "OPENVSWITCH_10",
+			"BRIDGE_INGRESS_STP_STATE", "XFRM_POLICY", "IP_LOCALNET", "IP_INVALID_DEST", "TC_COOKIE_ERROR", "TC_CHAIN_NOTFOUND", "TC_RECLASSIFY_LOOP",
+			"FQ_HORIZON_LIMIT", "RECURSION_LIMIT",
 		},
 		pb.DropReason_rate_limit:   {meterReason},
 		pb.DropReason_spoof_check:  {"IP_RPFILTER", "IP_INVALID_SOURCE", "IP_LOCAL_SOURCE", "MAC_INVALID_SOURCE"},
@@ -41,7 +43,7 @@ var dropReasons = func() map[string]pb.DropReason {
 		pb.DropReason_malformed:    {"IP_CSUM", "IP_INHDR", "UDP_CSUM", "SKB_CSUM", "PKT_TOO_SMALL", "HDR_TRUNC", "IPV6_BAD_EXTHDR"},
 		pb.DropReason_tunnel_error: {"TUNNEL_TXINFO", "IP_TUNNEL_ECN", "VXLAN_INVALID_HDR", "VXLAN_VNI_NOT_FOUND"},
 		pb.DropReason_port_down:    {"DEV_READY"},
-		pb.DropReason_queue_full:   {"QDISC_DROP", "QDISC_BURST_DROP", "QDISC_OVERLIMIT", "QDISC_CONGESTED", "CAKE_FLOOD", "FQ_BAND_LIMIT", "FQ_FLOW_LIMIT", "FULL_RING", backlogReason},
+		pb.DropReason_queue_full:   {"QDISC_DROP", "QDISC_BURST_DROP", "QDISC_OVERLIMIT", "QDISC_CONGESTED", "CAKE_FLOOD", "DUALPI2_STEP_DROP", "FQ_BAND_LIMIT", "FQ_FLOW_LIMIT", "FULL_RING", backlogReason},
 	} {
 		for _, name := range names {
 			reasons[name] = reason

@@ -55,6 +55,8 @@ func TestFateOfAMarkedPacket(t *testing.T) {
 	ipv6 := flow.Tuple{Protocol: flow.TCP, Source: netip.MustParseAddr("fd00::1"), Destination: netip.MustParseAddr("fd00::2"), SourcePort: 1, DestinationPort: 2}
 	unrouted := toTunnel
 	unrouted.Destination = netip.MustParseAddr("198.51.100.1")
+	loopback := toTunnel
+	loopback.Destination = netip.MustParseAddr("127.0.0.9")
 	// A tunnel adds 50 bytes to a packet, and the mark 20 more.
 	const largestMarkedSize = 1200 - 50 - 20
 	const lowerMTU = "ip route add 192.0.2.3 dev eth0 mtu 1200"
@@ -88,9 +90,15 @@ func TestFateOfAMarkedPacket(t *testing.T) {
 			"ip link add br0 up type bridge", "ip link set geneve0 master br0", "ip link set vm2 master br0 mtu 600 address 02:00:00:00:00:22",
 			"ip link set geneve0 address 02:00:00:00:00:23", "ip link set br0 address 02:00:00:00:00:24",
 		}, packet.Template{Flow: toPort, Size: 1000, DontFragment: true}, 1, "mtu_exceeded"},
-		"expired":     {nil, packet.Template{Flow: toTunnel, TTL: 1}, 1, "ttl_expired"},
-		"full uplink": {[]string{"tc qdisc add dev eth0 root pfifo limit 0"}, packet.Template{Flow: toTunnel}, 1, "queue_full transmit"},
-		"full port":   {[]string{"tc qdisc add dev vm2 root pfifo limit 0"}, packet.Template{Flow: toPort}, 1, "queue_full vm_nic"},
+		"a bridge port that does not forward": {[]string{
+			"ip link add br0 up type bridge", "ip link set geneve0 master br0", "ip link set geneve0 address 02:00:00:00:00:23", "ip link set br0 address 02:00:00:00:00:24",
+			"bridge link set dev geneve0 state 2",
+		}, packet.Template{Flow: toPort}, 1, ""},
+		"an xfrm policy":         {[]string{"ip xfrm policy add dst 10.0.0.0/8 dir fwd action block"}, packet.Template{Flow: toPort}, 1, ""},
+		"a loopback destination": {nil, packet.Template{Flow: loopback}, 1, ""},
+		"expired":                {nil, packet.Template{Flow: toTunnel, TTL: 1}, 1, "ttl_expired"},
+		"full uplink":            {[]string{"tc qdisc add dev eth0 root pfifo limit 0"}, packet.Template{Flow: toTunnel}, 1, "queue_full transmit"},
+		"full port":              {[]string{"tc qdisc add dev vm2 root pfifo limit 0"}, packet.Template{Flow: toPort}, 1, "queue_full vm_nic"},
 		"rule without a comment": {
 			[]string{"nft add table ip t; add chain ip t c { type filter hook forward priority 5; }; add rule ip t c udp dport 7001 counter drop"},
 			packet.Template{Flow: toTunnel}, 1, "acl_deny 2 ip t c udp dport 7001 counter drop",
