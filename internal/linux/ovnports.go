@@ -47,6 +47,16 @@ func (v *visit) noteLastCopy(event *hooks.Event, packet *agent.Packet) {
 	}
 }
 
+// forgetMeteredCopies deletes the drops of v if event is an upcall of its only packet, and all were by meters. The packet has
+// outlived them, so they were those of copies for ovn-controller.
+func (d *datapath) forgetMeteredCopies(v *visit, event *hooks.Event) {
+	if d.config.usesOVN && event.Kind == hooks.Upcalled && event.Version != 0 && event.HasOtherHeader == 0 &&
+		!v.isForeign && !v.hasOVNCopies && !isFragment(&v.packet) && v.arrivalCount == 1 && v.queuedCount+v.sentCount == 0 &&
+		len(v.drops) == 1 && v.dropCount == v.filteredCount && !v.drops[0].hasMixedReasons && d.hooks.GetReasonName(v.drops[0].Reason) == meterReason {
+		v.drops, v.dropCount, v.filteredCount = nil, 0, 0
+	}
+}
+
 // findUnreachedPort is findOVNPort for a port to which the kernel gave no copy of v.
 func (d *datapath) findUnreachedPort(v *visit, key ovn.PortKey) uint32 {
 	if index := d.view.Load().findOVNPort(key); !slices.Contains(v.queuedIndexes, index) {

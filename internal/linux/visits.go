@@ -180,6 +180,7 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 	case event.Kind == hooks.Unrouted:
 		v.routeFailure = view.findRouteFailure(event)
 	case event.Kind == hooks.Upcalled || d.isMirroredCopy(view, v, event):
+		d.forgetMeteredCopies(v, event)
 		v.noteLastCopy(event, &packet)
 	case event.Kind == hooks.Dropped:
 		d.addDrop(v, event, &packet)
