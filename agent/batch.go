@@ -60,7 +60,7 @@ func (s *logSlice) encode() *pb.RecordBatch {
 	for _, declared := range s.gaps {
 		batch.Gaps = append(batch.Gaps, &pb.Gap{
 			FirstSequence: declared.firstSequence, RecordCount: declared.recordCount,
-			FirstTime: int64(declared.firstTime), LastTime: int64(declared.lastTime),
+			FirstTime: int64(declared.firstTime), LastTime: int64(declared.lastTime), LacksOnlyOutcomes: declared.lacksOnlyOutcomes,
 		})
 	}
 	sequence, gaps := s.firstSequence, s.gaps

@@ -16,27 +16,46 @@ func (a *Agent) DeclareLostRecords(tag mark.Tag, firstTime, lastTime time.Durati
 	a.lock()
 	defer a.unlock()
 	if tag != AnyTag {
-		t := a.traces[tag]
-		if t == nil && a.standingRule.state == ruleLive {
-			t = a.createTrace(tag, a.config.Retention)
-		}
-		if t != nil {
-			a.appendGap(t, firstTime, lastTime)
+		if t := a.findGapTrace(tag); t != nil {
+			a.appendGap(t, firstTime, lastTime, false)
 		}
 		return
 	}
 	// A trace that the standing rule creates later must not claim to have been armed at lastTime.
 	a.removals.completeSince = max(a.removals.completeSince, lastTime+1)
-	a.visitTraces(func(t *trace) { a.appendGap(t, firstTime, lastTime) })
+	a.visitTraces(func(t *trace) { a.appendGap(t, firstTime, lastTime, false) })
 }
 
-func (a *Agent) appendGap(t *trace, firstTime, lastTime time.Duration) {
+// DeclareUnknownOutcome reports that the hooks may have missed a leave or a discard of visit from arrivalTime to lastTime.
+// Unlike the gap of DeclareLostRecords, its gap still lets the hop's silence prove that other packets never arrived, so
+// each fragment and copy that reached the switch must have had its Arrive hook.
+func (a *Agent) DeclareUnknownOutcome(visit Visit, arrivalTime, lastTime time.Duration) {
+	if !visit.IsLogged() {
+		return
+	}
+	a.lock()
+	defer a.unlock()
+	// A later epoch of the trace lacks the arrive.
+	if t := a.findGapTrace(visit.tag); t != nil {
+		a.appendGap(t, arrivalTime, lastTime, t == visit.trace)
+	}
+}
+
+// findGapTrace returns the trace with tag, which the standing rule may create, or nil.
+func (a *Agent) findGapTrace(tag mark.Tag) *trace {
+	if a.traces[tag] == nil && a.standingRule.state == ruleLive {
+		return a.createTrace(tag, a.config.Retention)
+	}
+	return a.traces[tag]
+}
+
+func (a *Agent) appendGap(t *trace, firstTime, lastTime time.Duration, lacksOnlyOutcomes bool) {
 	if !t.isArmed() {
 		return
 	}
 	a.stats.RecordCount++
 	a.stats.DiscardedRecordCount++
-	t.log.extendGap(firstTime, lastTime)
+	t.log.extendGap(firstTime, lastTime, lacksOnlyOutcomes)
 	t.log.nextSequence++
 	for _, subscription := range t.subscriptions {
 		subscription.scheduleFlush()

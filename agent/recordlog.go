@@ -36,6 +36,7 @@ type event struct {
 type gap struct {
 	position, firstSequence, recordCount uint32
 	firstTime, lastTime                  time.Duration
+	lacksOnlyOutcomes                    bool
 }
 
 // recordLog holds the records of one epoch. events and flows are append-only, so they can be read without the mutex.
@@ -72,7 +73,7 @@ func (a *Agent) appendRecord(visit Visit, logged event, counted flowCount, packe
 		isNewDeparture = t.outline.addDeparture(log, departure{uint32(eventIndex), uint32(flowIndex), visit.Mark().PacketID, packet.EchoIdentifier})
 	} else {
 		a.stats.DiscardedRecordCount++
-		log.extendGap(now, now)
+		log.extendGap(now, now, false)
 	}
 	log.nextSequence++
 	if logged.isDelivery() {
@@ -159,12 +160,13 @@ func findRecent[Value event | flow.Tuple](values []Value, value *Value, depth in
 	return len(values)
 }
 
-func (l *recordLog) extendGap(firstTime, lastTime time.Duration) {
+func (l *recordLog) extendGap(firstTime, lastTime time.Duration, lacksOnlyOutcomes bool) {
 	l.records.noteGap()
 	if len(l.gaps) == 0 || l.gaps[len(l.gaps)-1].position != l.records.count {
-		l.gaps = append(l.gaps, gap{position: l.records.count, firstSequence: l.nextSequence, firstTime: firstTime, lastTime: lastTime})
+		l.gaps = append(l.gaps, gap{position: l.records.count, firstSequence: l.nextSequence, firstTime: firstTime, lastTime: lastTime, lacksOnlyOutcomes: true})
 	}
 	last := &l.gaps[len(l.gaps)-1]
 	last.recordCount++
+	last.lacksOnlyOutcomes = last.lacksOnlyOutcomes && lacksOnlyOutcomes
 	last.firstTime, last.lastTime = min(last.firstTime, firstTime), max(last.lastTime, lastTime)
 }

@@ -129,8 +129,13 @@ func (e *Epoch) addGap(declared *pb.Gap) {
 		}
 	}
 	if gap := e.facts.Gaps[index]; declared.GetRecordCount() > gap.GetRecordCount() {
-		gap.RecordCount, gap.LastTime = declared.GetRecordCount(), declared.GetLastTime()
+		gap.RecordCount, gap.LastTime, gap.LacksOnlyOutcomes = declared.GetRecordCount(), declared.GetLastTime(), declared.GetLacksOnlyOutcomes()
 	}
+}
+
+// mayLackArrivals reports whether a gap of e may hide an arrive.
+func (e *Epoch) mayLackArrivals() bool {
+	return slices.ContainsFunc(e.facts.GetGaps(), func(gap *pb.Gap) bool { return !gap.GetLacksOnlyOutcomes() })
 }
 
 // watermarkPosition is the time and the record count of a watermark.

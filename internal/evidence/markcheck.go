@@ -322,10 +322,10 @@ func countVanished(passages []passage) (count int64) {
 	return count
 }
 
-// isSilenceReal reports whether every mark that the hop of arrive had logged by then is held.
+// isSilenceReal reports whether every arrival that the hop of arrive had logged by then is held.
 func (s *summarizer) isSilenceReal(arrive *record) bool {
 	epoch := s.log.epochs[arrive.epochIndex]
-	return len(epoch.facts.GetGaps()) == 0 && epoch.Watermark() != nil && epoch.Watermark().GetTime() >= arrive.time
+	return !epoch.mayLackArrivals() && epoch.Watermark() != nil && epoch.Watermark().GetTime() >= arrive.time
 }
 
 // checkAfterAnchors uses the readings of the counters for the marks that vanished after the last anchor of run.

@@ -85,7 +85,7 @@ func (s *summarizer) showsMarkedLossByRequest(link *suspectLink) bool {
 	for counterID, times := range markTimes {
 		slices.Sort(times)
 		for _, receiver := range s.log.epochs {
-			if receiver.facts.GetSwitchId() == link.receiverID && len(receiver.facts.GetGaps()) == 0 && s.arrivesOnlyUnmarked(times,
+			if receiver.facts.GetSwitchId() == link.receiverID && !receiver.mayLackArrivals() && s.arrivesOnlyUnmarked(times,
 				s.listRequestedCounts(sender, link.receiverID, true, counterID), s.listRequestedCounts(receiver, link.senderID, false, counterID)) {
 				return true
 			}

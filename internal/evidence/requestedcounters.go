@@ -157,7 +157,7 @@ func (e *Epoch) convertReading(value requestedReading) countPoint {
 func (s *summarizer) compareRequestedCounters(receiver *Epoch, link *suspectLink, counterID uint32, marks []*record) {
 	sender, transitBound := s.log.epochs[marks[len(marks)-1].epochIndex], s.evidence.GetTransitBound()
 	sent, received := slices.Clone(s.listRequestedCounts(sender, link.receiverID, true, counterID)), s.listRequestedCounts(receiver, link.senderID, false, counterID)
-	if len(sent) == 0 || sender.appliesCounterFilters() != receiver.appliesCounterFilters() || len(receiver.facts.GetGaps()) > 0 {
+	if len(sent) == 0 || sender.appliesCounterFilters() != receiver.appliesCounterFilters() || receiver.mayLackArrivals() {
 		return
 	}
 	// Packets that may have been sent before the link failed, or before the sender counted, are left out.

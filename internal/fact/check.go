@@ -126,11 +126,20 @@ func (s *Set) CheckProcessed(e *Epoch, interval Interval) Result {
 
 // CheckRecordsComplete checks that every record that e made of the packets which reached it in interval is held.
 func (s *Set) CheckRecordsComplete(e *Epoch, interval Interval) Result {
+	return s.checkGaps(e, interval, false)
+}
+
+// CheckArrivalsComplete checks that each packet which reached e in interval has its arrive, whatever became of it.
+func (s *Set) CheckArrivalsComplete(e *Epoch, interval Interval) Result {
+	return s.checkGaps(e, interval, s.UsesFormat4Rules())
+}
+
+func (s *Set) checkGaps(e *Epoch, interval Interval, ignoresOutcomes bool) Result {
 	if result := s.CheckProcessed(e, interval); result.State != Holds {
 		return result
 	}
 	for gap := range e.Hop.ListFacts(Overflowed) {
-		if gap.Epoch == e && gap.Valid.MayOverlap(interval) {
+		if gap.Epoch == e && gap.Valid.MayOverlap(interval) && (!ignoresOutcomes || !gap.LacksOnlyOutcomes) {
 			return e.Hop.Fail(gap)
 		}
 	}

@@ -92,6 +92,8 @@ type Fact struct {
 	Detail   string
 	// IsLocal is set in an Unreachable fact if the failure is the collector's own.
 	IsLocal bool
+	// LacksOnlyOutcomes is set in an Overflowed fact that concerns no arrive.
+	LacksOnlyOutcomes bool
 }
 
 // State is the answer to a premise.

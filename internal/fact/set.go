@@ -164,7 +164,7 @@ func (e *Epoch) addWatermarkFacts() {
 		if gap.PrecedingWatermarkTime != nil {
 			valid.Start = e.NewTime(gap.GetPrecedingWatermarkTime())
 		}
-		e.Hop.add(Fact{Kind: Overflowed, Epoch: e, Valid: valid})
+		e.Hop.add(Fact{Kind: Overflowed, Epoch: e, Valid: valid, LacksOnlyOutcomes: gap.GetLacksOnlyOutcomes()})
 	}
 	if watermark == nil {
 		return

@@ -161,7 +161,11 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 		d.tracer.DeclareLostRecords(carried.Tag, packet.Time, packet.Time)
 		return
 	case event.Kind == hooks.Unfollowed:
-		d.declareUnproven(d.tracer.ArriveFromTunnel(peer, link, event.Mark[:], &packet), packet.Time)
+		// The arrival may lack its peer or its flow count, so this gap also withholds the blame of the link.
+		if d.tracer.ArriveFromTunnel(peer, link, event.Mark[:], &packet).IsLogged() {
+			d.unprovenCount.Inc()
+			d.tracer.DeclareLostRecords(carried.Tag, packet.Time, d.clock.Now())
+		}
 		return
 	case v == nil:
 		// A driver may free a packet that it has sent. Only a send could contradict what has been recorded.
@@ -250,10 +254,10 @@ func (d *datapath) addUnlistedSend(view *hostView, v *visit, event *hooks.Event)
 	}
 }
 
-// declareUnproven adds a gap for a packet that arrived at arrivalTime and whose fate is unknown.
+// declareUnproven adds a gap for a packet whose arrival at arrivalTime is recorded and whose fate is unknown.
 func (d *datapath) declareUnproven(logged agent.Visit, arrivalTime time.Duration) {
 	if logged.IsLogged() {
 		d.unprovenCount.Inc()
-		d.tracer.DeclareLostRecords(logged.Mark().Tag, arrivalTime, d.clock.Now())
+		d.tracer.DeclareUnknownOutcome(logged, arrivalTime, d.clock.Now())
 	}
 }

@@ -120,7 +120,7 @@ var receiverArmed = premise[packetQuestion]{"ReceiverArmed", pb.InconclusiveReas
 }}
 
 var receiverRecordsComplete = premise[packetQuestion]{"ReceiverRecordsComplete", pb.InconclusiveReason_records_incomplete, func(q *packetQuestion) fact.Result {
-	result := q.CheckRecordsComplete(q.receiverEpoch, q.transit)
+	result := q.CheckArrivalsComplete(q.receiverEpoch, q.transit)
 	if result.State == fact.Pending && result.Cause == nil {
 		// The watermark is due so late only because the link is slow.
 		result.Cause = q.receiver.FindLinkFact(fact.SlowLink, q.epoch.GetSwitchId())
@@ -228,7 +228,7 @@ var marginPassed = premise[packetQuestion]{"MarginPassed", pb.InconclusiveReason
 	} else if first, found := q.firstVanishTimes[q.getVanishKey()]; found && first.Latest() < start.Latest() {
 		start = first
 	}
-	return q.CheckRecordsComplete(q.receiverEpoch, fact.Interval{Start: start, End: start.Add(q.Evidence.GetTransitBound() + int64(LateArrivalMargin))})
+	return q.CheckArrivalsComplete(q.receiverEpoch, fact.Interval{Start: start, End: start.Add(q.Evidence.GetTransitBound() + int64(LateArrivalMargin))})
 }}
 
 // vanishKey identifies the packets that share a late-arrival margin. Those after which nothing arrived have their own:

@@ -856,8 +856,10 @@ type Gap struct {
 	LastTime      int64                  `protobuf:"varint,4,opt,name=last_time,json=lastTime,proto3" json:"last_time,omitempty"`
 	// Set by collectors: the time of the latest watermark whose records all precede the gap.
 	PrecedingWatermarkTime *int64 `protobuf:"varint,5,opt,name=preceding_watermark_time,json=precedingWatermarkTime,proto3,oneof" json:"preceding_watermark_time,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The gap stands only for leaves and errors of packets whose arrives are recorded. It hides no arrival.
+	LacksOnlyOutcomes bool `protobuf:"varint,6,opt,name=lacks_only_outcomes,json=lacksOnlyOutcomes,proto3" json:"lacks_only_outcomes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Gap) Reset() {
@@ -923,6 +925,13 @@ func (x *Gap) GetPrecedingWatermarkTime() int64 {
 		return *x.PrecedingWatermarkTime
 	}
 	return 0
+}
+
+func (x *Gap) GetLacksOnlyOutcomes() bool {
+	if x != nil {
+		return x.LacksOnlyOutcomes
+	}
+	return false
 }
 
 // RecordBatch holds records of one trace, hop and epoch in columns of equal length. It is self-contained, so
@@ -1884,14 +1893,15 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x16receive_delay_exponent\x18\n" +
 	" \x01(\rR\x14receiveDelayExponent\x12\x1d\n" +
 	"\n" +
-	"is_flooded\x18\v \x01(\bR\tisFlooded\"\xe7\x01\n" +
+	"is_flooded\x18\v \x01(\bR\tisFlooded\"\x97\x02\n" +
 	"\x03Gap\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\rR\rfirstSequence\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\rR\vrecordCount\x12\x1d\n" +
 	"\n" +
 	"first_time\x18\x03 \x01(\x03R\tfirstTime\x12\x1b\n" +
 	"\tlast_time\x18\x04 \x01(\x03R\blastTime\x12=\n" +
-	"\x18preceding_watermark_time\x18\x05 \x01(\x03H\x00R\x16precedingWatermarkTime\x88\x01\x01B\x1b\n" +
+	"\x18preceding_watermark_time\x18\x05 \x01(\x03H\x00R\x16precedingWatermarkTime\x88\x01\x01\x12.\n" +
+	"\x13lacks_only_outcomes\x18\x06 \x01(\bR\x11lacksOnlyOutcomesB\x1b\n" +
 	"\x19_preceding_watermark_time\"\xd5\x03\n" +
 	"\vRecordBatch\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x14\n" +
