@@ -101,3 +101,19 @@ func TestRerunInANamedVMFollowsTheAddress(t *testing.T) {
 		}
 	}
 }
+
+func TestRerunOfAWildcardKeepsItsNIC(t *testing.T) {
+	t.Parallel()
+	server := startWithInventory(t, controller.Config{})
+	earlier, err := server.createTrace(t.Context(), newRequest("vm-1", "0.0.0.0/0", "10.0.9.9"), "")
+	requireNoError(t, err)
+	for _, address := range []string{"10.0.3.9", "10.0.9.9"} {
+		added := &pb.NIC{Vm: "vm-1", Name: "eth1", SwitchId: "host-1", NetworkId: "net-1", Addresses: []string{address}}
+		requireNoError(t, server.store.UpdateInventory(t.Context(), &pb.InventoryEntries{Nics: []*pb.NIC{added}}, nil))
+		rerun := requesttext.NewRerun(earlier.GetRequest())
+		requesttext.KeepNIC(rerun, earlier)
+		if earlier, err = server.createTrace(t.Context(), rerun, ""); earlier.GetRequest().GetNic() != "eth0" || earlier.GetInbound() {
+			t.Fatalf("with %s at eth1 the rerun is {%v} and the error %v, expected an outbound trace of eth0", address, earlier, err)
+		}
+	}
+}

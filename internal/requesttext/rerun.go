@@ -44,8 +44,20 @@ func KeepNIC(rerun *pb.TraceRequest, earlier *pb.Trace) {
 		rerun.Vm, rerun.DefaultedFields = stored.GetVm(), append(rerun.DefaultedFields, "vm")
 	}
 	if rerun.GetNic() != stored.GetNic() && slices.Contains(stored.GetDefaultedFields(), "nic") {
-		rerun.Nic, rerun.DefaultedFields = stored.GetNic(), append(rerun.DefaultedFields, "nic")
+		// The controller looks a defaulted nic up again by its address. A wildcard has none, so that NIC counts as named.
+		if rerun.Nic = stored.GetNic(); !hasWildcardAtNIC(earlier) {
+			rerun.DefaultedFields = append(rerun.DefaultedFields, "nic")
+		}
 	}
+}
+
+// hasWildcardAtNIC reports whether the flow of trace has every address at the end of its NIC.
+func hasWildcardAtNIC(trace *pb.Trace) bool {
+	selector, err := flow.SelectorFromProto(trace.GetRequest().GetFlow())
+	if trace.GetInbound() {
+		selector.Source = selector.Destination
+	}
+	return err == nil && selector.Source.Bits() == 0
 }
 
 // keepsNearAddress reports whether changed has both addresses of earlier, or the single one at its NIC.
