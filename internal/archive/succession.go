@@ -68,7 +68,12 @@ func (o *backupOutline) checkAncestry(later *backupOutline, rangeIndex int) erro
 	switch end, laterEnd := o.ranges.GetCurrent().End, later.ranges[rangeIndex].End; {
 	case slices.Contains(later.manifest.GetEarlierBackupIds(), id):
 		return nil
-	case o.manifest.GetBackupId() != 0 || laterEnd < end || laterEnd == end && isRestored:
+	case o.manifest.GetBackupId() != 0 || laterEnd < end:
+		return errNotSucceeded
+	case laterEnd == end && isRestored:
+		if len(later.manifest.GetEarlierBackupIds()) == 0 { // A restore by 0.2.0 does not record its backup.
+			return ErrSuccessionUnknown
+		}
 		return errNotSucceeded
 	case later.manifest.GetBackupId() == 0: // A controller of 0.2.0 records no backup, so each of its backups would be kept.
 		return nil

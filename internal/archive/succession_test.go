@@ -220,6 +220,7 @@ func TestSuccessionOfReleasedBackups(t *testing.T) {
 	}{
 		"controller of 0.2.0":             {later, latest, true, false},
 		"restored from it":                {earlier, restored, true, false},
+		"restored by 0.2.0":               {earlier, removeBackupIDs(t, restored), false, true},
 		"upgraded cluster":                {later, upgraded, false, true},
 		"restored from a later backup":    {later, restoreIntoNewCluster(t, latest).createBackup(), false, true},
 		"rolled back to the same tags":    {later, afterRollback, false, true},
