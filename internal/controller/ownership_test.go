@@ -8,6 +8,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/controller"
+	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	"github.com/curiocloud/hoptrace/internal/redaction"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -32,9 +33,23 @@ var (
 // isRuleShown reports whether tenant-1 reads the rule. Tenant-2 has 10.0.1.5 on overlapSwitchID, if that is set, and removedVM
 // leaves the inventory after the verdict.
 func (d denialTowardVM) isRuleShown(t *testing.T, overlapSwitchID, removedVM string) bool {
-	server, request := startWithInventory(t, controller.Config{}), newRequest("vm-1", d.source, d.destination)
+	var addedLines string
 	if overlapSwitchID != "" {
-		requireNoError(t, server.importFile(t.Context(), strings.NewReader(testInventory+"nic,vm-4,eth0,"+overlapSwitchID+",net-2,10.0.1.5\n")))
+		addedLines = "nic,vm-4,eth0," + overlapSwitchID + ",net-2,10.0.1.5\n"
+	}
+	return d.isRuleShownAfter(t, addedLines, "host-1", "10.0.1.5", func(server *testServer) {
+		if removedVM != "" {
+			requireNoError(t, server.store.UpdateInventory(t.Context(), nil, &pb.InventoryEntries{Nics: []*pb.NIC{{Vm: removedVM, Name: "eth0"}}}))
+		}
+	})
+}
+
+// isRuleShownAfter is isRuleShown for packets that reach lastSwitchID with lastAddress. The inventory has addedLines at the
+// submission, and changeInventory runs before the trace is read.
+func (d denialTowardVM) isRuleShownAfter(t *testing.T, addedLines, lastSwitchID, lastAddress string, changeInventory func(*testServer)) bool {
+	server, request := startWithInventory(t, controller.Config{}), newRequest("vm-1", d.source, d.destination)
+	if addedLines != "" {
+		requireNoError(t, server.importFile(t.Context(), strings.NewReader(testInventory+addedLines)))
 	}
 	limited := server.withCaller("support", "tenant-1")
 	trace, err := limited.createTrace(t.Context(), request, "key")
@@ -44,17 +59,15 @@ func (d denialTowardVM) isRuleShown(t *testing.T, overlapSwitchID, removedVM str
 	if !trace.GetInbound() {
 		update.Verdict.Direction, result.Direction, marked = pb.Direction_reply, pb.Direction_reply, newRequest("", d.destination, "203.0.113.7").GetFlow()
 	}
-	received, refused := newRequest("", marked.GetSourceAddress(), "10.0.1.5").GetFlow(), &pb.RefusedPacket{EntryPort: d.entryPort, Flow: marked}
-	if marked.GetDestinationAddress() != "10.0.1.5" {
-		refused.TranslatedDestinationAddress = "10.0.1.5"
+	received, refused := newRequest("", marked.GetSourceAddress(), lastAddress).GetFlow(), &pb.RefusedPacket{EntryPort: d.entryPort, Flow: marked}
+	if marked.GetDestinationAddress() != lastAddress {
+		refused.TranslatedDestinationAddress = lastAddress
 	}
 	result.LossSites[0].RefusedPacket = refused
-	result.Nodes = []*pb.PathNode{{SwitchId: d.entrySwitchID, EntryPort: d.entryPort, FlowIn: marked, FlowOut: received}, {SwitchId: "host-1", HopIndex: 1, FlowIn: received}}
+	result.Nodes = []*pb.PathNode{{SwitchId: d.entrySwitchID, EntryPort: d.entryPort, FlowIn: marked, FlowOut: received}, {SwitchId: lastSwitchID, HopIndex: 1, FlowIn: received}}
 	_, _, _, err = server.store.UpdateTrace(t.Context(), mark.Tag(trace.GetTag()), 1, update)
 	requireNoError(t, err)
-	if removedVM != "" {
-		requireNoError(t, server.store.UpdateInventory(t.Context(), nil, &pb.InventoryEntries{Nics: []*pb.NIC{{Vm: removedVM, Name: "eth0"}}}))
-	}
+	changeInventory(server)
 	var text strings.Builder
 	for _, reply := range limited.readEveryReply(t, request, trace.GetId()) {
 		text.WriteString(prototext.Format(reply))
@@ -88,6 +101,62 @@ func TestRuleTowardTheTracedNICIsShownOnlyIfItIsKnownToBeOwn(t *testing.T) {
 			t.Parallel()
 			if isShown := test.denial.isRuleShown(t, test.overlapSwitchID, test.removedVM); isShown != test.isShown {
 				t.Errorf("isShown = %t for rule-17, expected %t", isShown, test.isShown)
+			}
+		})
+	}
+}
+
+// replaceBackend returns a change of the inventory that removes vm-4 and stores movedNICs.
+func replaceBackend(t *testing.T, movedNICs ...*pb.NIC) func(*testServer) {
+	return func(server *testServer) {
+		requireNoError(t, server.store.UpdateInventory(t.Context(), &pb.InventoryEntries{Nics: movedNICs}, &pb.InventoryEntries{Nics: []*pb.NIC{{Vm: "vm-4", Name: "eth0"}}}))
+	}
+}
+
+func newNICOnHost2(vm, address string) *pb.NIC {
+	return &pb.NIC{Vm: vm, Name: "eth0", SwitchId: "host-2", NetworkId: "net-1", Addresses: []string{address}, PublicAddresses: []string{"203.0.113.7"}}
+}
+
+func TestRuleAtABackendIsShownOnlyIfThatWasOwnAtTheSubmission(t *testing.T) {
+	t.Parallel()
+	// The sender is a listed address, so the submission makes no search for overlaps.
+	const listedSender, holder, foreign = "203.0.113.9", "nic,vm-5,eth0,host-2,net-1,10.0.5.5,203.0.113.7\n", "nic,vm-4,eth0,host-2,net-2,"
+	for name, test := range map[string]struct {
+		source, addedLines, address string
+		movedNICs                   []*pb.NIC
+		isShown                     bool
+	}{
+		"second holder":                      {listedSender, holder + foreign + "10.0.4.4\n", "10.0.5.5", nil, true},
+		"second holder with an overlap":      {listedSender, holder + foreign + "10.0.5.5\n", "10.0.5.5", nil, false},
+		"second holder arrives":              {listedSender, foreign + "10.0.5.5\n", "10.0.5.5", []*pb.NIC{newNICOnHost2("vm-5", "10.0.5.5")}, false},
+		"traced NIC arrives":                 {listedSender, foreign + "10.0.1.5\n", "10.0.1.5", []*pb.NIC{newNICOnHost2("vm-1", "10.0.1.5")}, false},
+		"traced NIC arrives, outside sender": {"198.51.100.1", foreign + "10.0.1.5\n", "10.0.1.5", []*pb.NIC{newNICOnHost2("vm-1", "10.0.1.5")}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			denial := denialTowardVM{test.source, "203.0.113.7", "gateway-1", agent.ExternalPortName, "host-2"}
+			if isShown := denial.isRuleShownAfter(t, test.addedLines, "host-2", test.address, replaceBackend(t, test.movedNICs...)); isShown != test.isShown {
+				t.Errorf("isShown = %t for rule-17, expected %t", isShown, test.isShown)
+			}
+		})
+	}
+}
+
+func TestRuleOfABackendThatSharedNoSwitchAtTheSubmissionStaysHidden(t *testing.T) {
+	t.Parallel()
+	atHost2 := denialTowardVM{"198.51.100.1", "203.0.113.7", "gateway-1", agent.ExternalPortName, "host-2"}
+	for description, isShown := range map[string]bool{
+		"the rule of a backend that arrived after the submission is shown once it has left": denialFromOutside.isRuleShownAfter(t, "", "host-1", "10.0.1.5", func(server *testServer) {
+			backend := &pb.NIC{Vm: "vm-4", Name: "eth0", SwitchId: "host-1", NetworkId: "net-2", Addresses: []string{"10.0.1.5"}}
+			requireNoError(t, server.store.UpdateInventory(t.Context(), &pb.InventoryEntries{Nics: []*pb.NIC{backend}}, nil))
+			replaceBackend(t)(server)
+		}),
+		"the rule of a backend is shown once an own NIC has replaced it": atHost2.isRuleShownAfter(t, "nic,vm-4,eth0,host-2,net-2,10.0.5.5\n", "host-2", "10.0.5.5",
+			replaceBackend(t, newNICOnHost2("vm-5", "10.0.5.5"))),
+	} {
+		expectedfailure.Run(t, description, func(t testing.TB) {
+			if isShown {
+				t.Error("tenant-1 reads rule-17 of tenant-2, expected it to be hidden")
 			}
 		})
 	}

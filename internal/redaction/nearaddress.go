@@ -37,11 +37,29 @@ func (r *redactor) isNearAddress(address netip.Addr) bool {
 
 // isOwnReceiver reports whether a packet for markedAddress, which has been translated to address, is for a NIC of the caller on one of switchIDs.
 func (r *redactor) isOwnReceiver(address, markedAddress netip.Addr, switchIDs ...string) bool {
+	if r.trace.GetInbound() && address != markedAddress && hasAddress(r.nic, address) {
+		switchIDs = slices.DeleteFunc(slices.Clone(switchIDs), r.mayHaveArrivedLater)
+	}
 	if hasAddress(r.nic, address) && slices.ContainsFunc(switchIDs, func(switchID string) bool { return slices.Contains(r.nearSwitchIDs, switchID) }) {
 		return true
 	}
 	return address.IsValid() && slices.ContainsFunc(r.listOwnNICs(address), func(nic *pb.NIC) bool {
-		return slices.Contains(switchIDs, nic.GetSwitchId()) && (address == markedAddress || !r.isAmbiguous(address, switchIDs))
+		return slices.Contains(switchIDs, nic.GetSwitchId()) && (address == markedAddress || !r.isAmbiguous(address, switchIDs) ||
+			hasAddress(nic, markedAddress) && r.wasSoleOwner(nic.GetSwitchId(), address))
+	})
+}
+
+// mayHaveArrivedLater reports whether only the current inventory has the traced NIC on a switch. The submission has not recorded
+// who had its addresses there. A trace of 0.2.0 has recorded nothing, and only the current inventory decides for it.
+func (r *redactor) mayHaveArrivedLater(switchID string) bool {
+	return r.trace.GetPeerOwners().GetNearSwitchId() != "" && switchID == r.nic.GetSwitchId() && !slices.Contains(r.nearSwitchIDs[1:], switchID)
+}
+
+// wasSoleOwner reports whether the caller is recorded to have had address on a switch at the submission, and there is no overlap.
+func (r *redactor) wasSoleOwner(switchID string, address netip.Addr) bool {
+	overlaps := r.trace.GetPeerOwners().GetOverlaps()
+	return len(overlaps) < maxPeerOwnerCount && !r.hasOverlap(switchID, address) && slices.ContainsFunc(overlaps, func(recorded *pb.PeerOwner) bool {
+		return recorded.GetAddress() == address.String() && recorded.GetSwitchId() == switchID
 	})
 }
 

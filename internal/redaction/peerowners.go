@@ -1,6 +1,7 @@
 package redaction
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"slices"
@@ -14,6 +15,9 @@ import (
 // maxPeerOwnerCount bounds what a trace stores. Beyond it, the traced NIC's switch counts as not searched.
 const maxPeerOwnerCount = 256
 
+// maxBackendAddressCount bounds the lookups of listBackendOwners.
+const maxBackendAddressCount = 64
+
 // sharedAddressSpace is that of RFC 6598, which networks use like private addresses.
 var sharedAddressSpace = netip.MustParsePrefix("100.64.0.0/10")
 
@@ -25,7 +29,7 @@ func FindPeerOwners(
 	near := o.findNIC(formatNearPort(request))
 	result.NearSwitchId = near.GetSwitchId()
 	if isInbound {
-		result.Overlaps = o.listNearOverlaps(near, peer)
+		result.Overlaps = append(o.listNearOverlaps(near, peer), o.listBackendOwners(near, getRequestedPeer(request, false))...)
 	}
 	addOwner := func(tenant, switchID string, address netip.Addr) {
 		result.Owners = append(result.Owners, &pb.PeerOwner{Tenant: tenant, SwitchId: switchID, Address: address.String()})
@@ -83,23 +87,50 @@ func (o *owner) listNearOverlaps(near *pb.NIC, peer netip.Prefix) (overlaps []*p
 	}
 	for _, switchID := range slices.Compact(slices.Sorted(slices.Values(switchIDs))) {
 		for _, text := range near.GetAddresses() {
-			address, _ := netip.ParseAddr(text) // A stored address is valid.
-			nics, err := o.view.FindSwitchNICs(o.ctx, switchID, address)
-			o.noteError(err)
-			var overlap *pb.PeerOwner
-			for _, nic := range nics {
-				switch tenant := o.getNetwork(nic.GetNetworkId()).GetTenant(); {
-				case tenant == network.GetTenant():
-				case overlap == nil:
-					overlap = &pb.PeerOwner{Tenant: tenant, SwitchId: switchID, Address: text}
-					overlaps = append(overlaps, overlap)
-				case overlap.GetTenant() != tenant:
-					overlap.Tenant = ""
-				}
+			if overlap := o.findOverlap(switchID, text, network.GetTenant()); overlap != nil {
+				overlaps = append(overlaps, overlap)
 			}
 		}
 	}
 	return overlaps
+}
+
+// listBackendOwners returns an entry for each private address of the other NICs of near's tenant that have the public address
+// destination: the overlap on that NIC's switch or, without one, the tenant itself.
+func (o *owner) listBackendOwners(near *pb.NIC, destination netip.Prefix) (owners []*pb.PeerOwner) {
+	if !destination.IsSingleIP() {
+		return nil
+	}
+	tenant := o.getNetwork(near.GetNetworkId()).GetTenant()
+	for _, nic := range o.findNICs(table.PublicNetwork, destination.Addr()) {
+		if inventory.FormatPortName(nic) == inventory.FormatPortName(near) || o.getNetwork(nic.GetNetworkId()).GetTenant() != tenant {
+			continue
+		}
+		for _, text := range nic.GetAddresses() {
+			if len(owners) == maxBackendAddressCount {
+				return owners
+			}
+			owners = append(owners, cmp.Or(o.findOverlap(nic.GetSwitchId(), text, tenant), &pb.PeerOwner{Tenant: tenant, SwitchId: nic.GetSwitchId(), Address: text}))
+		}
+	}
+	return owners
+}
+
+// findOverlap returns who other than ownTenant has the private address addressText on a switch, or nil.
+func (o *owner) findOverlap(switchID, addressText, ownTenant string) (overlap *pb.PeerOwner) {
+	address, _ := netip.ParseAddr(addressText) // A stored address is valid.
+	nics, err := o.view.FindSwitchNICs(o.ctx, switchID, address)
+	o.noteError(err)
+	for _, nic := range nics {
+		switch tenant := o.getNetwork(nic.GetNetworkId()).GetTenant(); {
+		case tenant == ownTenant:
+		case overlap == nil:
+			overlap = &pb.PeerOwner{Tenant: tenant, SwitchId: switchID, Address: addressText}
+		case overlap.GetTenant() != tenant:
+			overlap.Tenant = ""
+		}
+	}
+	return overlap
 }
 
 // getRequestedPeer returns the far end of the flow of request, or an invalid prefix.

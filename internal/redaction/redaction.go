@@ -30,7 +30,7 @@ type redactor struct {
 	isLookedUp    map[netip.Addr]bool
 	// knownAddresses are those that the request has, or that packets had at a port of the caller or of a gateway.
 	knownAddresses map[netip.Addr]bool
-	// nearSwitchIDs had the traced NIC.
+	// nearSwitchIDs had the traced NIC. The first is its current switch, and the others are known from the trace.
 	nearSwitchIDs []string
 	// switchIDsByAddress has the switches at which packets arrived with an address.
 	switchIDsByAddress map[netip.Addr][]string

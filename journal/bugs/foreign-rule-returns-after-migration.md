@@ -8,8 +8,8 @@
 
 **Fix.** Every inbound trace records who else has the traced NIC's addresses on its switch, its network's routers and gateways, and its senders' switches. A recorded overlap hides the rule, as a current one does.
 
-**Cost.** One lookup for each such switch and address at the submission. The rule of another own NIC that shares the public address is hidden if the submission made no search for overlaps.
+**Cost.** One lookup for each such switch and address at the submission.
 
-**Not covered.** A backend that arrives after the submission and leaves before the reading is in neither inventory.
+**Not covered.** A backend that arrives after the submission and leaves before the reading is in neither inventory. `TestRuleOfABackendThatSharedNoSwitchAtTheSubmissionStaysHidden` is expected to fail.
 
 **Test.** `TestRuleTowardTheTracedNICIsShownOnlyIfItIsKnownToBeOwn`.

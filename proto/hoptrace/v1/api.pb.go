@@ -505,6 +505,7 @@ type PeerOwners struct {
 	// owners has every NIC of another tenant on this switch that may be the far end.
 	SearchedSwitchId string `protobuf:"bytes,3,opt,name=searched_switch_id,json=searchedSwitchId,proto3" json:"searched_switch_id,omitempty"`
 	// If no NIC had the far end's address, which may be a load balancer's: other tenants' NICs with the switch and the address of one of the trace's tenant. An inbound trace always has those with an address of the traced NIC.
+	// For each other NIC of its tenant with the flow's public address it has the overlap or, without one, that NIC.
 	Overlaps []*PeerOwner `protobuf:"bytes,4,rep,name=overlaps,proto3" json:"overlaps,omitempty"`
 	// The switch of the traced NIC.
 	NearSwitchId  string `protobuf:"bytes,5,opt,name=near_switch_id,json=nearSwitchId,proto3" json:"near_switch_id,omitempty"`
