@@ -108,7 +108,7 @@ func (s *summarizer) flagFloodedCopy(records []record, destination *pb.Destinati
 }
 
 // isFloodedOnlyToGateway reports whether records are those of a packet for a public address that no NIC has, of which a flood
-// sent the only copy to the network's only gateway. Ports of NICs that are down get no copy. A private address may be an unlisted one
+// sent the only copy to the network's only gateway. A NIC that is down may be the real next hop, a private address may be an unlisted one
 // of any NIC, and a copy for a NIC shows that the gateway's switch need not have taken the packet as one for the outside.
 func (s *summarizer) isFloodedOnlyToGateway(records []record) (isFlooded bool) {
 	gatewayID := s.evidence.GetSoleGatewayId()
@@ -118,18 +118,30 @@ func (s *summarizer) isFloodedOnlyToGateway(records []record) (isFlooded bool) {
 		case event.GetKind() == pb.EventKind_arrive:
 		case event.GetIsFlooded() && event.GetPeer() == gatewayID:
 			tuple := &s.log.tuples[held.flowIndex]
-			// A guest can give itself any address of its IPv6 subnet. The prefix is invalid for IPv4.
-			isOnLink := netip.PrefixFrom(tuple.Source, 64).Contains(tuple.Destination)
+			// A guest can give itself any address of its subnet, whose length is unknown for IPv4. The prefix is invalid for IPv4.
+			isOnLink := netip.PrefixFrom(tuple.Source, 64).Contains(tuple.Destination) || tuple.Source.Is4() && !tuple.Source.IsPrivate()
 			isFlooded = tuple.Destination.IsGlobalUnicast() && !tuple.Destination.IsPrivate() && !isOnLink && s.isKnownOutside(tuple.Destination)
 		case s.getLoggingSwitchID(held) == gatewayID:
 			if held.isAtOtherPort || (event.GetPeer() != "" && event.GetPeer() != agent.ExternalPortName) {
 				return false
 			}
-		case event.GetDrop().GetReason() != pb.DropReason_port_down || !strings.Contains(event.GetPeer(), "/"):
+		default:
 			return false
 		}
 	}
 	return isFlooded
+}
+
+// isFloodedBesideDownNIC reports whether a hop of records flooded the packet to a tunnel while the port of a NIC was down.
+// That NIC may be the destination or the next hop, whose port is the reason for the flood.
+func (s *summarizer) isFloodedBesideDownNIC(records []record) bool {
+	return slices.ContainsFunc(records, func(held record) bool {
+		event := s.log.events[held.eventIndex]
+		return event.GetDrop().GetReason() == pb.DropReason_port_down && strings.Contains(event.GetPeer(), "/") &&
+			slices.ContainsFunc(records, func(other record) bool {
+				return other.epochIndex == held.epochIndex && s.log.events[other.eventIndex].GetIsFlooded()
+			})
+	})
 }
 
 // listFirstMarks returns the first record of the first packet that was marked at each port.

@@ -98,7 +98,9 @@ func TestFloodToTheOnlyGatewayIsOnThePathOfAnOutsideAddress(t *testing.T) {
 		"a denial":                     {outside, "b", ">>b", "acl_deny@", "absent", denied},
 		"a denial at its port":         {outside, "b", ">>b", "acl_deny@external", "absent", denied},
 		"a delivery":                   {outside, "b", ">>b", "external", "absent", "no_loss delivered=5"},
-		"a bystander that is down":     {outside, "b", "port_down@other/eth0 >>b", "acl_deny@", "absent", denied},
+		"a NIC that is down":           {outside, "b", "port_down@other/eth0 >>b", "acl_deny@", "absent", ambiguous},
+		"an exit beside that NIC":      {outside, "b", "port_down@other/eth0 >>b", "external", "absent", "inconclusive delivered_elsewhere b unproven=5"},
+		"a public source":              {"203.0.113.9", "b", ">>b", "acl_deny@", "absent", ambiguous},
 		"a private address":            {"10.0.2.9", "b", ">>b", "acl_deny@", "absent", ambiguous},
 		"an IPv6 address outside":      {"2001:db8:1::9", "b", ">>b", "acl_deny@", "absent", denied},
 		"an IPv6 address on the link":  {"2001:db8::9", "b", ">>b", "acl_deny@", "absent", ambiguous},
@@ -113,6 +115,8 @@ func TestFloodToTheOnlyGatewayIsOnThePathOfAnOutsideAddress(t *testing.T) {
 			s.tuple.Destination, s.soleGatewayID = netip.MustParseAddr(test.address), test.gatewayID
 			if s.tuple.Destination.Is6() {
 				s.tuple.Source = netip.MustParseAddr("2001:db8::5")
+			} else if name == "a public source" {
+				s.tuple.Source = netip.MustParseAddr("203.0.113.5")
 			}
 			s.armAll()
 			for range 5 {
