@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/controller"
+	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	"github.com/curiocloud/hoptrace/internal/requesttext"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -116,4 +117,23 @@ func TestRerunOfAWildcardKeepsItsNIC(t *testing.T) {
 			t.Fatalf("with %s at eth1 the rerun is {%v} and the error %v, expected an outbound trace of eth0", address, earlier, err)
 		}
 	}
+}
+
+func TestSecondRerunOfAWildcardLooksUpTheNICOfAnotherFlow(t *testing.T) {
+	t.Parallel()
+	server := startWithInventory(t, controller.Config{})
+	first, err := server.createTrace(t.Context(), newRequest("vm-1", "0.0.0.0/0", "10.0.9.9"), "")
+	requireNoError(t, err)
+	rerun := requesttext.NewRerun(first.GetRequest())
+	requesttext.KeepNIC(rerun, first)
+	second, err := server.createTrace(t.Context(), rerun, "")
+	requireNoError(t, err)
+	rerun = requesttext.NewRerun(second.GetRequest())
+	rerun.Flow.SourceAddress = "10.0.3.9"
+	requesttext.KeepNIC(rerun, second)
+	expectedfailure.Run(t, "the rerun of a wildcard stores its NIC as named", func(t testing.TB) {
+		if rerun.GetNic() != "" {
+			t.Errorf("nic = %q for another source address, expected a new lookup", rerun.GetNic())
+		}
+	})
 }

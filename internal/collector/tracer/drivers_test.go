@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -26,6 +27,17 @@ func TestDriverThatMayLackRecordsWritesItsVerdictLast(t *testing.T) {
 			t.Errorf("%s: verdicts at %s for a second driver and %s for one that is cut off, expected both after the owner's at %s", name, secondTime, cutOffTime, ownerTime)
 		}
 	}
+}
+
+func TestCollectorThatIsCutOffUntilTheDeadlineAccusesNoSwitch(t *testing.T) {
+	n := newNetwork(t, true)
+	n.plan.Deadline.Seconds, n.switches[0].isUnreachable, n.reachingNames = 3, true, []string{"other"}
+	n.run()
+	expectedfailure.Run(t, "a collector that is cut off reports hop_unreachable before another has taken over", func(t testing.TB) {
+		if n.verdict.GetReason() == pb.InconclusiveReason_hop_unreachable {
+			t.Errorf("verdict = %q, expected no accusation of a switch that another collector reaches", describe(n.verdict))
+		}
+	})
 }
 
 func TestDownSwitchThatForwardsDoesNotEndATrace(t *testing.T) {
