@@ -28,7 +28,9 @@ func (t *Tracer) countSilentLinks() {
 	t.findSilentLinks()
 	for _, link := range t.silentLinks {
 		if t.wakeAt(link.since + timing.silentLinkDelay); t.now >= link.since+timing.silentLinkDelay {
+			// A mark proves a loss only if the standbys count too, so they do not wait for a review.
 			t.countSuspectLink(link.sender, link.receiver)
+			t.countLinkStandbys(link.sender, link.receiver.switchID)
 		}
 		// Only a reading before the link recovers proves a loss, so the first few do not wait for a round.
 		for delay := t.computeFirstProofTime(&link) - link.liveTime; link.liveTime != unset && delay < timing.sparseLossTime; delay *= 2 {

@@ -18,10 +18,15 @@ func (t *Tracer) countStandbys() {
 				(!t.review.hasLinkFailure && slices.Contains(t.openSession(receiverID).status.GetPreviousSwitchIds(), sender.switchID)) {
 				continue
 			}
-			for _, standby := range t.listIdleStandbys(receiverID) {
-				t.countNewFlows(sender, standby, sender.listDepartures(t.now, receiverID), maxCounterCount/2)
-			}
+			t.countLinkStandbys(sender, receiverID)
 		}
+	}
+}
+
+// countLinkStandbys is countStandbys for one link.
+func (t *Tracer) countLinkStandbys(sender *session, receiverID string) {
+	for _, standby := range t.listIdleStandbys(receiverID) {
+		t.countNewFlows(sender, standby, sender.listDepartures(t.now, receiverID), maxCounterCount/2)
 	}
 }
 

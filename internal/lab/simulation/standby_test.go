@@ -84,6 +84,14 @@ func TestDeadLinkToASwitchWithAStandbyIsNamedInASmallSample(t *testing.T) {
 	}
 }
 
+func TestDeadLinkToASwitchWithAStandbyIsNamedForAShortFlow(t *testing.T) {
+	result, _ := runScript(t, "settings seed=1 arm_ahead\nflow packets_per_second=50 start=12s end=12.9s\n stage switch_ids=a\n stage switch_ids=r1 standby_id=r2\n stage switch_ids=b\n"+
+		"trace tag=1 submit_time=8s packet_cap=300 marks_per_second=30 window=20s\n"+formatLinkFault("drop", ""))
+	if sites := result.GetDirections()[0].GetLossSites(); len(sites) != 1 || sites[0].GetSwitchId() != "r1" {
+		t.Errorf("the sites are %v and the reason is %s, expected the link to r1", sites, result.GetReason())
+	}
+}
+
 func TestRepliesAtAStalledGatewayAreNotCalledAbsent(t *testing.T) {
 	expectNoFailures(t, `settings transit_bound=300ms link_delay=46us store_delay=19.42ms
 flow to_outside packets_per_second=300
