@@ -33,6 +33,12 @@ func (o *origin) holds(grant *pb.Grant) bool {
 	return int(grant.GetOriginIndex()) == o.index && grant.GetEpoch() == o.epoch
 }
 
+// isVoid reports whether grant is for an epoch that has ended.
+func (t *Tracer) isVoid(grant *pb.Grant) bool {
+	o := t.origins[grant.GetOriginIndex()]
+	return o.epoch != 0 && !o.holds(grant)
+}
+
 // countGranted returns the IDs of grants that are for o, in all epochs.
 func (t *Tracer) countGranted(o *origin, grants []*pb.Grant) uint32 {
 	return sumGrants(grants, func(grant *pb.Grant) bool { return int(grant.GetOriginIndex()) == o.index })
@@ -91,7 +97,7 @@ func (t *Tracer) computeReplyBudget(grants []*pb.Grant) uint32 {
 func (t *Tracer) mayRegainIDs() bool {
 	for index, grant := range t.state.GetGrants() {
 		o := t.origins[grant.GetOriginIndex()]
-		hasEnded := (o.epoch != 0 && !o.holds(grant)) || (o.isClosed && o.closeState != pb.SamplerState_sampler_cap_reached)
+		hasEnded := t.isVoid(grant) || (o.isClosed && o.closeState != pb.SamplerState_sampler_cap_reached)
 		if hasEnded && (t.review.time < o.stateTime || t.review.getUsedCount(index, grant) < grant.GetPacketIds().GetCount() ||
 			t.awaitsEndedEpoch(o) || (t.now < o.stateTime+timing.answerTimeout && (t.review.isStale || t.awaitsLastMarks(o)))) {
 			return true
@@ -352,7 +358,7 @@ func (t *Tracer) computeReplyReserve(grants []*pb.Grant) uint32 {
 	minCount := max(t.plan.GetPacketCap()/4, min(t.plan.GetPacketCap()/2, proof.MinSampleCount))
 	if t.hasManyReplyPorts() {
 		// Each port needs marks of its own, and the forward sample runs ahead while their rules are installed.
-		minCount = t.plan.GetPacketCap() / 2
+		minCount = (t.plan.GetPacketCap() - sumGrants(grants, func(grant *pb.Grant) bool { return t.isVoid(grant) && !t.origins[grant.GetOriginIndex()].isReply() })) / 2
 	}
 	if !t.plan.GetTraceReplies() || !t.mayHaveFastReplies() {
 		return 0

@@ -74,10 +74,7 @@ func (t *Tracer) computeDiscoveryTime(o *origin) time.Duration {
 // each later grant.
 func (t *Tracer) updateSpread() {
 	grants, startAges := t.state.GetGrants(), t.state.GetWindowStartAges()
-	voidCount := sumGrants(grants, func(grant *pb.Grant) bool {
-		o := t.origins[grant.GetOriginIndex()]
-		return o.epoch != 0 && !o.holds(grant)
-	})
+	voidCount := sumGrants(grants, t.isVoid)
 	freeCount := countFreeIDs(grants, t.plan.GetPacketCap())
 	isCurrent := voidCount == t.spread.voidCount && (voidCount == 0 || freeCount == t.spread.freeCount)
 	if isCurrent || len(startAges) == 0 || t.plan.GetWaitsForLoss() || t.mayRegainIDs() {

@@ -68,6 +68,16 @@ func TestBothDirectionsLastForTheWindowAfterAReboot(t *testing.T) {
 	}
 }
 
+func TestSampleOverBackendsHasNoPauseAfterAReboot(t *testing.T) {
+	result, _ := runScript(t, "settings seed=1 arm_ahead\nflow packets_per_second=100 reply source_port_count=64\n"+
+		" stage switch_ids=a\n stage switch_ids=lb\n stage switch_ids=b1,b2,b3,b4\n"+
+		"trace tag=1 submit_time=1s packet_cap=300 marks_per_second=3.75 window=40s deadline=90s trace_replies\n"+
+		"tracer-fault kind=restart_agent switches=a id=reboot start=5s\nnetwork-fault kind=drop switch_id=lb id=outage start=33s end=38s\n")
+	if result.GetOutcome() != pb.Outcome_dropped {
+		t.Errorf("outcome = %s, expected dropped", result.GetOutcome())
+	}
+}
+
 func TestNICIsFollowedFromADeadHost(t *testing.T) {
 	result, _ := runScript(t, "settings seed=1 arm_ahead\nflow packets_per_second=50\n"+twoHosts+"reroute time=6s\n stage switch_ids=c deny_rule=7\n stage switch_ids=b\n"+
 		"trace tag=1 submit_time=1s packet_cap=300 marks_per_second=10 window=30s\ntracer-fault kind=stop_switch switches=a id=crash start=4s\n")
