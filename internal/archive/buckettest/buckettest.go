@@ -2,9 +2,11 @@
 package buckettest
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"fmt"
+	mathrand "math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -47,6 +49,8 @@ func Start(ctx context.Context, directory string) (*Server, error) {
 	command := exec.Command("minio", "server", "--quiet", "--address", address, filepath.Join(directory, "bucket"))
 	command.Env = []string{"HOME=" + directory, "MINIO_ROOT_USER=" + user, "MINIO_ROOT_PASSWORD=" + password, "MINIO_BROWSER=off", "MINIO_UPDATE=off"}
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	var output bytes.Buffer
+	command.Stdout, command.Stderr = &output, &output
 	started, exited := make(chan error), make(chan struct{})
 	go func() {
 		defer close(exited)
@@ -69,11 +73,12 @@ func Start(ctx context.Context, directory string) (*Server, error) {
 		}
 	}
 	server.Stop()
-	return nil, fmt.Errorf("create a bucket at %s: %w", address, err)
+	return nil, fmt.Errorf("create a bucket at %s: %w; the server printed %q", address, err, output.String())
 }
 
+// findFreeAddress avoids 127.0.0.1, where any outgoing connection can take the port before the server binds it.
 func findFreeAddress() (string, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+mathrand.IntN(254), mathrand.IntN(256), 1+mathrand.IntN(254)))
 	if err != nil {
 		return "", err
 	}
