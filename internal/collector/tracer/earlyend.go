@@ -110,7 +110,10 @@ func (t *Tracer) findEarlyEnd(analysis *proof.Analysis) (found earlyEnd) {
 	if hasMarkedLoss(analysis.Evidence) {
 		return earlyEnd{pb.EndCause_path_unobservable, true}
 	}
-	isLossExplained := true
+	isLossExplained, roundTime := true, t.loss.roundTime
+	if t.phase != marking { // The rounds were those of an earlier owner.
+		roundTime = t.ending.closeTime
+	}
 	for index := range analysis.Samples {
 		sample := &analysis.Samples[index]
 		ends := t.listPathEnds(analysis, sample)
@@ -126,7 +129,7 @@ func (t *Tracer) findEarlyEnd(analysis *proof.Analysis) (found earlyEnd) {
 			case isTotal:
 				cause = pb.EndCause_total_loss
 			}
-			if isTotal && end.packetCount >= minSparseLossCount && t.loss.roundTime >= end.firstTime+timing.sparseLossTime {
+			if isTotal && end.packetCount >= minSparseLossCount && roundTime >= end.firstTime+timing.sparseLossTime {
 				return earlyEnd{cause, true}
 			}
 			// A trace that waits for loss has its answer once the loss that it proved is over, or has taken its spare marks.

@@ -151,6 +151,8 @@ func (t *Tracer) conclude(summary *proof.Prover) bool {
 		if cause = t.resumeMarking(); cause == pb.EndCause_end_cause_unspecified {
 			return true
 		}
+	case cause == pb.EndCause_end_cause_unspecified && t.lacksStopCause() && t.review.earlyEnd.cause != pb.EndCause_end_cause_unspecified:
+		cause = t.review.earlyEnd.cause
 	case cause == pb.EndCause_end_cause_unspecified && t.hasSession(t.isPendingAndDown):
 		cause = pb.EndCause_path_unobservable
 	case cause == pb.EndCause_end_cause_unspecified:
@@ -167,6 +169,15 @@ func (t *Tracer) conclude(summary *proof.Prover) bool {
 	t.attachment.expectsNoRecords = isSettled
 	t.write(&pb.TraceUpdate{State: state, Verdict: verdict.Decide(sealed), Evidence: sealed})
 	return true
+}
+
+// lacksStopCause reports whether an earlier owner has stopped every forward sampler that marked, and stored no cause. An owner
+// does not wait for the store to accept the cause of an early end, so the next one derives it from the evidence again.
+func (t *Tracer) lacksStopCause() bool {
+	isForwardMarker := func(o *origin) bool { return !o.isReply() && o.hasMatched && !t.isWithdrawn(o) }
+	return t.ending.stopTime == unset && t.hasOrigin(isForwardMarker) && !t.hasOrigin(func(o *origin) bool {
+		return isForwardMarker(o) && (o.isStopping || o.closeState != pb.SamplerState_sampler_stopped)
+	})
 }
 
 func (t *Tracer) updateDrainTime() {

@@ -46,6 +46,8 @@ type network struct {
 	reachingNames []string
 	// The tracer is not advanced from pauseStart until pauseEnd.
 	pauseStart, pauseEnd time.Duration
+	// flowEnd, unless it is 0, is when the traffic stops.
+	flowEnd time.Duration
 
 	state       *pb.TraceState
 	version     int64
@@ -63,6 +65,8 @@ type network struct {
 	refusesWrite        func(*pb.TraceUpdate) bool
 	evidence            *pb.Evidence
 	receivedRecordCount int
+	// dropsWrite selects the writes that are neither stored nor answered.
+	dropsWrite func(*pb.TraceUpdate) bool
 
 	// One in replyDivisor delivered packets is answered, or none if it is 0.
 	replyDivisor, deliveredCount       int
@@ -272,6 +276,9 @@ func (n *network) advance() {
 }
 
 func (n *network) write(update *pb.TraceUpdate, expectedVersion int64) {
+	if n.dropsWrite != nil && n.dropsWrite(update) {
+		return
+	}
 	if n.refusesWrite != nil && n.refusesWrite(update) {
 		if n.tracer.HandleWriteRefusal(n.now, update); n.tracer.HasGivenUp() {
 			n.state = nil
@@ -352,7 +359,9 @@ func (n *network) sendTraffic() {
 		slices.Reverse(path)
 		n.forward(path, testTuple.Reverse())
 	}
-	n.AfterFunc(flowInterval, n.sendTraffic)
+	if n.flowEnd == 0 || n.now < n.flowEnd {
+		n.AfterFunc(flowInterval, n.sendTraffic)
+	}
 }
 
 // run drives the trace until it is finished.

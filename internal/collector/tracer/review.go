@@ -231,11 +231,12 @@ func (t *Tracer) analyze(summary *proof.Prover) {
 		t.loss.hasCountedLoss[balance.GetDirection()] = t.loss.hasCountedLoss[balance.GetDirection()] || count >= minRiseCount
 	}
 	missingCount += max(pathCount, sectionCount)
-	if t.phase != marking {
-		return
+	if t.phase == marking {
+		t.noteMissingPackets(missingCount)
 	}
-	t.noteMissingPackets(missingCount)
-	r.earlyEnd = t.findEarlyEnd(analysis)
+	if t.phase == marking || t.lacksStopCause() {
+		r.earlyEnd = t.findEarlyEnd(analysis)
+	}
 }
 
 // awaitSilentLinks gives a link on which nothing arrives any more silentLinkTimeout to deliver its packets, although its

@@ -65,6 +65,23 @@ func TestEndCauseSurvivesATakeover(t *testing.T) {
 	}
 }
 
+func TestEndCauseThatWasNeverStoredSurvivesATakeover(t *testing.T) {
+	const takeoverTime = 25 * time.Second
+	// With a flow that ends early, the marks span too little time for a lasting loss.
+	for _, flowEnd := range []time.Duration{0, 4 * time.Second} {
+		n := newNetwork(t, true)
+		n.switches[2].losesOnLink, n.flowEnd = true, flowEnd
+		// The first owner gets no answer for its stop_cause, and stops the sampler without it.
+		n.dropsWrite = func(update *pb.TraceUpdate) bool {
+			return n.now < takeoverTime && update.GetState().GetStopCause() != pb.EndCause_end_cause_unspecified
+		}
+		n.scheduleTakeover(takeoverTime, 0)
+		if n.run(); n.verdictTime < takeoverTime || n.verdict.GetEndCause() != pb.EndCause_total_loss {
+			t.Errorf("end_cause = %s at %s with flowEnd = %s, expected total_loss after the takeover", n.verdict.GetEndCause(), n.verdictTime, flowEnd)
+		}
+	}
+}
+
 func TestAwaitedLossIsNotCalledLasting(t *testing.T) {
 	n := newNetwork(t, true)
 	n.plan.WaitsForLoss = true
