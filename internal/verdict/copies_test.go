@@ -188,3 +188,24 @@ func TestVerdictWaitsForTheCopiesAtTheDestinationsSwitch(t *testing.T) {
 	s.finish(s.a)
 	s.checkInAnyOrder(t, "denied at_hop:b:acl_deny=1")
 }
+
+// The records equal those of a flood whose next hop is the gateway. A fix needs the first hop to report the difference.
+func TestFloodAfterTheNextHopsPortWasDeletedIsInconclusive(t *testing.T) {
+	for _, atGateway := range []string{"acl_deny@", "external"} {
+		s := newScript()
+		s.tuple.Destination, s.soleGatewayID = netip.MustParseAddr("198.51.100.1"), "b"
+		s.armAll()
+		for range 5 {
+			packetID := s.mark()
+			s.a.logOutcomes(packetID, ">>b")
+			s.b.logOutcomes(packetID, atGateway)
+		}
+		s.finish(s.a, s.b, s.c)
+		outcome := verdict.Decide(s.buildEvidence(t, s.reports)).GetOutcome()
+		expectedfailure.Run(t, "the gateway decides the fate of a flood for a deleted port", func(t testing.TB) {
+			if outcome != pb.Outcome_inconclusive {
+				t.Errorf("outcome = %s with %q at the gateway, expected inconclusive", outcome, atGateway)
+			}
+		})
+	}
+}
