@@ -33,3 +33,14 @@ func TestFormat3VerdictsVerify(t *testing.T) {
 		t.Errorf("the file has %d reasons, expected %d", len(reasons), expectedCount)
 	}
 }
+
+func TestUnsentFragmentOfFormat3KeepsItsVerdict(t *testing.T) {
+	s := newScript()
+	sendFirstFragment(s)
+	s.finish(s.a)
+	stored := s.buildEvidence(t, s.reports)
+	stored.FormatVersion = 3
+	if actual, expected := describe(stored), "no_loss delivered=1"; actual != expected {
+		t.Errorf("verdict = %q, expected %q", actual, expected)
+	}
+}
