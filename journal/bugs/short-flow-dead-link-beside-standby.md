@@ -9,3 +9,5 @@
 **Fix.** Both are requested together.
 
 **Tests.** `TestDeadLinkToASwitchWithAStandbyIsNamedForAShortFlow`, and the tester's script.
+
+**Open.** A standby beyond the first 16 hints gets its session only after a review, and still counts too late. `TestDeadLinkIsNamedForAShortFlowIfTheStandbyIsAnUnlikelyHint` is expected to fail. Left to try: opening the sessions of a silent link's standbys at once.
