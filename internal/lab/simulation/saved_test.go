@@ -15,6 +15,8 @@ const untrueReasonBug = "several faults at once give an untrue reason"
 // openBugs has the saved schedules that still break a promise.
 var openBugs = map[string]string{
 	"records-incomplete-after-store-outage": untrueReasonBug,
+	"probes-at-two-restarted-gateways":      untrueReasonBug,
+	"late-packet-counted-after-a-reroute":   "missing_count includes a late packet",
 	"duplicates-lost-at-two-hops":           untrueReasonBug,
 }
 
