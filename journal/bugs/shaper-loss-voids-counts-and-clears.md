@@ -11,3 +11,5 @@
 **Test.** `TestBulkTCPIsCountedInSegmentsAndNoIDIsShared`, and `reproducers/connectors/shaper-loss-voids-counts-and-clears`.
 
 **Cost.** One more counter for each sampler.
+
+**Still open.** In 4 of 48 runs, with the code of two commits, one marked packet had no outcome and the verdict was `records_incomplete`. The cause is unknown. The reproducer then failed as a harness error, because it compared the packets of the window with those received until the verdict; it now counts both for the window.
