@@ -12,4 +12,4 @@
 
 **Cost.** One more counter for each sampler.
 
-**Still open.** In 4 of 48 runs, with the code of two commits, one marked packet had no outcome and the verdict was `records_incomplete`. The cause is unknown. The reproducer then failed as a harness error, because it compared the packets of the window with those received until the verdict; it now counts both for the window.
+**Still open.** In 8 of 66 runs, with the code of two commits, one marked packet had no outcome and the verdict was `records_incomplete`. In the one that was read, the watermark stopped at that packet, as if it were still queued. Why its exit was not seen is unknown. The reproducer then failed as a harness error, because it compared the packets of the window with those received until the verdict; it now counts both for the window.
