@@ -22,8 +22,10 @@ type Record struct {
 	Sequence   uint32
 	EventIndex uint32
 	FlowIndex  uint32
-	PacketID   mark.PacketID
-	Size       uint16
+	// Fingerprint is that of the packet on the record's tunnel, or 0 if it is unknown.
+	Fingerprint uint32
+	PacketID    mark.PacketID
+	Size        uint16
 }
 
 // Tables are the events and flows that the records given to a BatchBuilder refer to.
@@ -34,7 +36,7 @@ type Tables struct {
 }
 
 // BatchBuilder appends records, in ascending order of sequence, to Batch. The batch gets only the events and flows
-// that its records use, and the column of flow counts only if a record has one.
+// that its records use, and the columns of flow counts and fingerprints only if a record has one.
 type BatchBuilder struct {
 	Batch    *pb.RecordBatch
 	tables   Tables
@@ -78,13 +80,20 @@ func (b *BatchBuilder) Append(record Record) {
 	batch.Sizes = append(batch.Sizes, uint32(record.Size))
 	batch.EventIndexes = append(batch.EventIndexes, b.eventNumbers[record.EventIndex]-1)
 	batch.FlowIndexes = append(batch.FlowIndexes, b.flowNumbers[record.FlowIndex]-1)
-	if record.FlowCount != 0 && batch.FlowCounts == nil {
-		batch.FlowCounts = make([]uint64, len(batch.PacketIds)-1, cap(batch.PacketIds))
-	}
-	if batch.FlowCounts != nil {
-		batch.FlowCounts = append(batch.FlowCounts, record.FlowCount)
-	}
+	batch.FlowCounts = appendOptional(batch.FlowCounts, record.FlowCount, batch.PacketIds)
+	batch.Fingerprints = appendOptional(batch.Fingerprints, record.Fingerprint, batch.PacketIds)
 	b.previous = record
+}
+
+// appendOptional appends value to column, which stays nil while all its values are 0. packetIDs already has the row.
+func appendOptional[Value uint32 | uint64](column []Value, value Value, packetIDs []uint32) []Value {
+	if column == nil {
+		if value == 0 {
+			return nil
+		}
+		column = make([]Value, len(packetIDs)-1, cap(packetIDs))
+	}
+	return append(column, value)
 }
 
 // ValidateBatch checks that the columns of batch have equal lengths and that all values are in range.
@@ -98,6 +107,9 @@ func ValidateBatch(batch *pb.RecordBatch) error {
 	}
 	if length := len(batch.GetFlowCounts()); length != 0 && length != recordCount {
 		return fmt.Errorf("%w: flow_counts has %d values, expected 0 or %d", ErrMalformedBatch, length, recordCount)
+	}
+	if length := len(batch.GetFingerprints()); length != 0 && length != recordCount {
+		return fmt.Errorf("%w: fingerprints has %d values, expected 0 or %d", ErrMalformedBatch, length, recordCount)
 	}
 	var sequence uint64
 	for row := range recordCount {
@@ -137,6 +149,9 @@ func Records(batch *pb.RecordBatch) iter.Seq[Record] {
 			}
 			if len(batch.FlowCounts) > 0 {
 				record.FlowCount = batch.FlowCounts[row]
+			}
+			if len(batch.Fingerprints) > 0 {
+				record.Fingerprint = batch.Fingerprints[row]
 			}
 			if !yield(record) {
 				return

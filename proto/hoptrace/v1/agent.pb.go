@@ -167,9 +167,16 @@ type Subscribe struct {
 	// The same for the departures to tunnels.
 	ReportsDepartures bool `protobuf:"varint,13,opt,name=reports_departures,json=reportsDepartures,proto3" json:"reports_departures,omitempty"`
 	// Unless it is 0, the records from this sequence number on wait at the switch, and so does the watermark after them.
-	RecordLimit   uint32 `protobuf:"varint,12,opt,name=record_limit,json=recordLimit,proto3" json:"record_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecordLimit uint32 `protobuf:"varint,12,opt,name=record_limit,json=recordLimit,proto3" json:"record_limit,omitempty"`
+	// Starts fingerprint rings that no mark has started, as on a dead link, at a standby or before the first mark. They last as
+	// long as the epoch. A flow that is absent or has an address prefix stands for its whole network. Each of counters does the
+	// same for its flows. Beyond 32 rings of one trace, a request stands for its whole network; beyond 64 it is ignored.
+	FingerprintScopes []*NetworkFlow `protobuf:"bytes,14,rep,name=fingerprint_scopes,json=fingerprintScopes,proto3" json:"fingerprint_scopes,omitempty"`
+	// Replaces the trace's queries at this hop, whichever collector set them. Only the first 2,048 count. The request causes no
+	// watermark, so send a Fetch too.
+	FingerprintQueries []*FingerprintQuery `protobuf:"bytes,15,rep,name=fingerprint_queries,json=fingerprintQueries,proto3" json:"fingerprint_queries,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Subscribe) Reset() {
@@ -291,6 +298,20 @@ func (x *Subscribe) GetRecordLimit() uint32 {
 		return x.RecordLimit
 	}
 	return 0
+}
+
+func (x *Subscribe) GetFingerprintScopes() []*NetworkFlow {
+	if x != nil {
+		return x.FingerprintScopes
+	}
+	return nil
+}
+
+func (x *Subscribe) GetFingerprintQueries() []*FingerprintQuery {
+	if x != nil {
+		return x.FingerprintQueries
+	}
+	return nil
 }
 
 // Sampler marks packets that enter the switch at port and match selector.
@@ -592,6 +613,116 @@ func (x *Counter) GetFilter() *PacketFilter {
 	return nil
 }
 
+// FingerprintQuery asks how many packets with one fingerprint crossed one end of a tunnel without a valid mark. A packet
+// with a corrupt mark counts; one with the valid mark of any trace does not. Segments and fragments count one by one.
+//
+// An agent with HopStatus.has_fingerprints keeps the fingerprints of such packets in rings. A ring covers a network, or the
+// packets between two addresses in it, in both directions, with any protocol and ports, and to or from any peer. A trace's
+// first arrive or leave on a tunnel starts the ring of its two addresses, and a second pair of addresses with the same peer
+// that of the network. Traces share rings, and a ring ends with the last of their epochs. When memory is short the largest
+// ring loses its oldest part.
+//
+// Each watermark that begins after the request, and whose time is at least end, has a FingerprintAnswer, until a Subscribe
+// omits the query. A query with start after end, or with an invalid flow, gets none. Rings and queries outlive a connection,
+// so a collector that takes over can ask about earlier marks. They do not outlive the agent, whose clock ends with it: an
+// answer is valid only in the epoch for whose clock the query was made.
+type FingerprintQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Opaque to the agent, and repeated in the answer. Queries that differ must differ in it, also across collectors and epochs.
+	QueryId uint64 `protobuf:"fixed64,1,opt,name=query_id,json=queryId,proto3" json:"query_id,omitempty"`
+	Peer    string `protobuf:"bytes,2,opt,name=peer,proto3" json:"peer,omitempty"`
+	// Counts the packets that were sent to peer instead of those that arrived from it.
+	Sent bool `protobuf:"varint,3,opt,name=sent,proto3" json:"sent,omitempty"`
+	// Only its network and its two addresses are used.
+	Flow        *NetworkFlow `protobuf:"bytes,4,opt,name=flow,proto3" json:"flow,omitempty"`
+	Fingerprint uint32       `protobuf:"fixed32,5,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The interval, with both ends, on the clock of the agent that answers. An arrival is dated after it reached the hop, by as
+	// long as it waited there. A departure is dated like a leave, so it may have been sent somewhat before its date.
+	Start         int64 `protobuf:"varint,6,opt,name=start,proto3" json:"start,omitempty"`
+	End           int64 `protobuf:"varint,7,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FingerprintQuery) Reset() {
+	*x = FingerprintQuery{}
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FingerprintQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FingerprintQuery) ProtoMessage() {}
+
+func (x *FingerprintQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FingerprintQuery.ProtoReflect.Descriptor instead.
+func (*FingerprintQuery) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FingerprintQuery) GetQueryId() uint64 {
+	if x != nil {
+		return x.QueryId
+	}
+	return 0
+}
+
+func (x *FingerprintQuery) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *FingerprintQuery) GetSent() bool {
+	if x != nil {
+		return x.Sent
+	}
+	return false
+}
+
+func (x *FingerprintQuery) GetFlow() *NetworkFlow {
+	if x != nil {
+		return x.Flow
+	}
+	return nil
+}
+
+func (x *FingerprintQuery) GetFingerprint() uint32 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *FingerprintQuery) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *FingerprintQuery) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 // Fetch asks for the unsent records of a subscribed tag, and a new watermark.
 type Fetch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -606,7 +737,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +749,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +762,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{5}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Fetch) GetTag() uint64 {
@@ -669,7 +800,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +812,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +825,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{6}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Release) GetTag() uint64 {
@@ -756,6 +887,10 @@ type HopStatus struct {
 	CountsPrefixes bool `protobuf:"varint,55,opt,name=counts_prefixes,json=countsPrefixes,proto3" json:"counts_prefixes,omitempty"`
 	// The agent supports Sampler.requires_request.
 	TracksRequests bool `protobuf:"varint,63,opt,name=tracks_requests,json=tracksRequests,proto3" json:"tracks_requests,omitempty"`
+	// The agent supports RecordBatch.fingerprints, Subscribe.fingerprint_scopes and Subscribe.fingerprint_queries.
+	HasFingerprints bool `protobuf:"varint,25,opt,name=has_fingerprints,json=hasFingerprints,proto3" json:"has_fingerprints,omitempty"`
+	// The trace's fingerprint rings whose rules the datapath is still installing. It is no evidence.
+	PendingRingCount uint32 `protobuf:"varint,26,opt,name=pending_ring_count,json=pendingRingCount,proto3" json:"pending_ring_count,omitempty"`
 	// The switches that marked packets have left for.
 	NextSwitchIds []string `protobuf:"bytes,16,rep,name=next_switch_ids,json=nextSwitchIds,proto3" json:"next_switch_ids,omitempty"`
 	// A marked packet has left for a port.
@@ -778,7 +913,7 @@ type HopStatus struct {
 
 func (x *HopStatus) Reset() {
 	*x = HopStatus{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +925,7 @@ func (x *HopStatus) String() string {
 func (*HopStatus) ProtoMessage() {}
 
 func (x *HopStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +938,7 @@ func (x *HopStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopStatus.ProtoReflect.Descriptor instead.
 func (*HopStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HopStatus) GetTag() uint64 {
@@ -953,6 +1088,20 @@ func (x *HopStatus) GetTracksRequests() bool {
 	return false
 }
 
+func (x *HopStatus) GetHasFingerprints() bool {
+	if x != nil {
+		return x.HasFingerprints
+	}
+	return false
+}
+
+func (x *HopStatus) GetPendingRingCount() uint32 {
+	if x != nil {
+		return x.PendingRingCount
+	}
+	return 0
+}
+
 func (x *HopStatus) GetNextSwitchIds() []string {
 	if x != nil {
 		return x.NextSwitchIds
@@ -1023,7 +1172,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1184,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1197,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Departure) GetPeer() string {
@@ -1096,7 +1245,7 @@ type EndedEpoch struct {
 
 func (x *EndedEpoch) Reset() {
 	*x = EndedEpoch{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1257,7 @@ func (x *EndedEpoch) String() string {
 func (*EndedEpoch) ProtoMessage() {}
 
 func (x *EndedEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1270,7 @@ func (x *EndedEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedEpoch.ProtoReflect.Descriptor instead.
 func (*EndedEpoch) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EndedEpoch) GetEpoch() uint64 {
@@ -1174,7 +1323,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x0f_connection_age\"v\n" +
 	"\fAgentMessage\x122\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x16.hoptrace.v1.HopStatusR\bstatuses\x122\n" +
-	"\abatches\x18\x02 \x03(\v2\x18.hoptrace.v1.RecordBatchR\abatches\"\xee\x03\n" +
+	"\abatches\x18\x02 \x03(\v2\x18.hoptrace.v1.RecordBatchR\abatches\"\x87\x05\n" +
 	"\tSubscribe\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x1b\n" +
 	"\tdriver_id\x18\x02 \x01(\x06R\bdriverId\x12!\n" +
@@ -1189,7 +1338,9 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	" \x03(\v2\x14.hoptrace.v1.CounterR\bcounters\x12-\n" +
 	"\x12reports_deliveries\x18\v \x01(\bR\x11reportsDeliveries\x12-\n" +
 	"\x12reports_departures\x18\r \x01(\bR\x11reportsDepartures\x12!\n" +
-	"\frecord_limit\x18\f \x01(\rR\vrecordLimitJ\x04\b(\x10)\"\xf6\x05\n" +
+	"\frecord_limit\x18\f \x01(\rR\vrecordLimit\x12G\n" +
+	"\x12fingerprint_scopes\x18\x0e \x03(\v2\x18.hoptrace.v1.NetworkFlowR\x11fingerprintScopes\x12N\n" +
+	"\x13fingerprint_queries\x18\x0f \x03(\v2\x1d.hoptrace.v1.FingerprintQueryR\x12fingerprintQueriesJ\x04\b(\x10)\"\xf6\x05\n" +
 	"\aSampler\x12\x1d\n" +
 	"\n" +
 	"sampler_id\x18\x01 \x01(\x06R\tsamplerId\x12\x12\n" +
@@ -1225,7 +1376,15 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x05flows\x18\x03 \x03(\v2\x18.hoptrace.v1.NetworkFlowR\x05flows\x12\x1d\n" +
 	"\n" +
 	"counter_id\x18\x04 \x01(\aR\tcounterId\x121\n" +
-	"\x06filter\x18\x05 \x01(\v2\x19.hoptrace.v1.PacketFilterR\x06filter\"e\n" +
+	"\x06filter\x18\x05 \x01(\v2\x19.hoptrace.v1.PacketFilterR\x06filter\"\xcd\x01\n" +
+	"\x10FingerprintQuery\x12\x19\n" +
+	"\bquery_id\x18\x01 \x01(\x06R\aqueryId\x12\x12\n" +
+	"\x04peer\x18\x02 \x01(\tR\x04peer\x12\x12\n" +
+	"\x04sent\x18\x03 \x01(\bR\x04sent\x12,\n" +
+	"\x04flow\x18\x04 \x01(\v2\x18.hoptrace.v1.NetworkFlowR\x04flow\x12 \n" +
+	"\vfingerprint\x18\x05 \x01(\aR\vfingerprint\x12\x14\n" +
+	"\x05start\x18\x06 \x01(\x03R\x05start\x12\x10\n" +
+	"\x03end\x18\a \x01(\x03R\x03end\"e\n" +
 	"\x05Fetch\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12!\n" +
 	"\fresend_epoch\x18\x02 \x01(\x06R\vresendEpoch\x12'\n" +
@@ -1234,7 +1393,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x123\n" +
 	"\x13stored_record_count\x18\x02 \x01(\rH\x00R\x11storedRecordCount\x88\x01\x01\x12!\n" +
 	"\fstored_epoch\x18\x03 \x01(\x06R\vstoredEpochB\x16\n" +
-	"\x14_stored_record_count\"\xa1\t\n" +
+	"\x14_stored_record_count\"\xfa\t\n" +
 	"\tHopStatus\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +
@@ -1260,7 +1419,9 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x10protocol_version\x18\x18 \x01(\rR\x0fprotocolVersion\x12-\n" +
 	"\x12follows_deliveries\x18\x1e \x01(\bR\x11followsDeliveries\x12'\n" +
 	"\x0fcounts_prefixes\x187 \x01(\bR\x0ecountsPrefixes\x12'\n" +
-	"\x0ftracks_requests\x18? \x01(\bR\x0etracksRequests\x12&\n" +
+	"\x0ftracks_requests\x18? \x01(\bR\x0etracksRequests\x12)\n" +
+	"\x10has_fingerprints\x18\x19 \x01(\bR\x0fhasFingerprints\x12,\n" +
+	"\x12pending_ring_count\x18\x1a \x01(\rR\x10pendingRingCount\x12&\n" +
 	"\x0fnext_switch_ids\x18\x10 \x03(\tR\rnextSwitchIds\x12#\n" +
 	"\rhas_delivered\x18\x11 \x01(\bR\fhasDelivered\x12#\n" +
 	"\rsuspects_loss\x18\x12 \x01(\bR\fsuspectsLoss\x12,\n" +
@@ -1301,51 +1462,55 @@ func file_hoptrace_v1_agent_proto_rawDescGZIP() []byte {
 	return file_hoptrace_v1_agent_proto_rawDescData
 }
 
-var file_hoptrace_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_hoptrace_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_hoptrace_v1_agent_proto_goTypes = []any{
 	(*CollectorMessage)(nil), // 0: hoptrace.v1.CollectorMessage
 	(*AgentMessage)(nil),     // 1: hoptrace.v1.AgentMessage
 	(*Subscribe)(nil),        // 2: hoptrace.v1.Subscribe
 	(*Sampler)(nil),          // 3: hoptrace.v1.Sampler
 	(*Counter)(nil),          // 4: hoptrace.v1.Counter
-	(*Fetch)(nil),            // 5: hoptrace.v1.Fetch
-	(*Release)(nil),          // 6: hoptrace.v1.Release
-	(*HopStatus)(nil),        // 7: hoptrace.v1.HopStatus
-	(*Departure)(nil),        // 8: hoptrace.v1.Departure
-	(*EndedEpoch)(nil),       // 9: hoptrace.v1.EndedEpoch
-	(*RecordBatch)(nil),      // 10: hoptrace.v1.RecordBatch
-	(*Flow)(nil),             // 11: hoptrace.v1.Flow
-	(*Range)(nil),            // 12: hoptrace.v1.Range
-	(*PacketFilter)(nil),     // 13: hoptrace.v1.PacketFilter
-	(*NetworkFlow)(nil),      // 14: hoptrace.v1.NetworkFlow
-	(ArmState)(0),            // 15: hoptrace.v1.ArmState
-	(*SamplerStatus)(nil),    // 16: hoptrace.v1.SamplerStatus
+	(*FingerprintQuery)(nil), // 5: hoptrace.v1.FingerprintQuery
+	(*Fetch)(nil),            // 6: hoptrace.v1.Fetch
+	(*Release)(nil),          // 7: hoptrace.v1.Release
+	(*HopStatus)(nil),        // 8: hoptrace.v1.HopStatus
+	(*Departure)(nil),        // 9: hoptrace.v1.Departure
+	(*EndedEpoch)(nil),       // 10: hoptrace.v1.EndedEpoch
+	(*RecordBatch)(nil),      // 11: hoptrace.v1.RecordBatch
+	(*NetworkFlow)(nil),      // 12: hoptrace.v1.NetworkFlow
+	(*Flow)(nil),             // 13: hoptrace.v1.Flow
+	(*Range)(nil),            // 14: hoptrace.v1.Range
+	(*PacketFilter)(nil),     // 15: hoptrace.v1.PacketFilter
+	(ArmState)(0),            // 16: hoptrace.v1.ArmState
+	(*SamplerStatus)(nil),    // 17: hoptrace.v1.SamplerStatus
 }
 var file_hoptrace_v1_agent_proto_depIdxs = []int32{
 	2,  // 0: hoptrace.v1.CollectorMessage.subscribes:type_name -> hoptrace.v1.Subscribe
-	5,  // 1: hoptrace.v1.CollectorMessage.fetches:type_name -> hoptrace.v1.Fetch
-	6,  // 2: hoptrace.v1.CollectorMessage.releases:type_name -> hoptrace.v1.Release
-	7,  // 3: hoptrace.v1.AgentMessage.statuses:type_name -> hoptrace.v1.HopStatus
-	10, // 4: hoptrace.v1.AgentMessage.batches:type_name -> hoptrace.v1.RecordBatch
+	6,  // 1: hoptrace.v1.CollectorMessage.fetches:type_name -> hoptrace.v1.Fetch
+	7,  // 2: hoptrace.v1.CollectorMessage.releases:type_name -> hoptrace.v1.Release
+	8,  // 3: hoptrace.v1.AgentMessage.statuses:type_name -> hoptrace.v1.HopStatus
+	11, // 4: hoptrace.v1.AgentMessage.batches:type_name -> hoptrace.v1.RecordBatch
 	3,  // 5: hoptrace.v1.Subscribe.samplers:type_name -> hoptrace.v1.Sampler
 	4,  // 6: hoptrace.v1.Subscribe.counters:type_name -> hoptrace.v1.Counter
-	11, // 7: hoptrace.v1.Sampler.selector:type_name -> hoptrace.v1.Flow
-	12, // 8: hoptrace.v1.Sampler.grants:type_name -> hoptrace.v1.Range
-	13, // 9: hoptrace.v1.Sampler.filter:type_name -> hoptrace.v1.PacketFilter
-	14, // 10: hoptrace.v1.Counter.flows:type_name -> hoptrace.v1.NetworkFlow
-	13, // 11: hoptrace.v1.Counter.filter:type_name -> hoptrace.v1.PacketFilter
-	15, // 12: hoptrace.v1.HopStatus.state:type_name -> hoptrace.v1.ArmState
-	16, // 13: hoptrace.v1.HopStatus.samplers:type_name -> hoptrace.v1.SamplerStatus
-	9,  // 14: hoptrace.v1.HopStatus.ended_epochs:type_name -> hoptrace.v1.EndedEpoch
-	4,  // 15: hoptrace.v1.HopStatus.live_counters:type_name -> hoptrace.v1.Counter
-	8,  // 16: hoptrace.v1.HopStatus.deliveries:type_name -> hoptrace.v1.Departure
-	8,  // 17: hoptrace.v1.HopStatus.departures:type_name -> hoptrace.v1.Departure
-	14, // 18: hoptrace.v1.Departure.flow:type_name -> hoptrace.v1.NetworkFlow
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	12, // 7: hoptrace.v1.Subscribe.fingerprint_scopes:type_name -> hoptrace.v1.NetworkFlow
+	5,  // 8: hoptrace.v1.Subscribe.fingerprint_queries:type_name -> hoptrace.v1.FingerprintQuery
+	13, // 9: hoptrace.v1.Sampler.selector:type_name -> hoptrace.v1.Flow
+	14, // 10: hoptrace.v1.Sampler.grants:type_name -> hoptrace.v1.Range
+	15, // 11: hoptrace.v1.Sampler.filter:type_name -> hoptrace.v1.PacketFilter
+	12, // 12: hoptrace.v1.Counter.flows:type_name -> hoptrace.v1.NetworkFlow
+	15, // 13: hoptrace.v1.Counter.filter:type_name -> hoptrace.v1.PacketFilter
+	12, // 14: hoptrace.v1.FingerprintQuery.flow:type_name -> hoptrace.v1.NetworkFlow
+	16, // 15: hoptrace.v1.HopStatus.state:type_name -> hoptrace.v1.ArmState
+	17, // 16: hoptrace.v1.HopStatus.samplers:type_name -> hoptrace.v1.SamplerStatus
+	10, // 17: hoptrace.v1.HopStatus.ended_epochs:type_name -> hoptrace.v1.EndedEpoch
+	4,  // 18: hoptrace.v1.HopStatus.live_counters:type_name -> hoptrace.v1.Counter
+	9,  // 19: hoptrace.v1.HopStatus.deliveries:type_name -> hoptrace.v1.Departure
+	9,  // 20: hoptrace.v1.HopStatus.departures:type_name -> hoptrace.v1.Departure
+	12, // 21: hoptrace.v1.Departure.flow:type_name -> hoptrace.v1.NetworkFlow
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_agent_proto_init() }
@@ -1356,15 +1521,15 @@ func file_hoptrace_v1_agent_proto_init() {
 	file_hoptrace_v1_record_proto_init()
 	file_hoptrace_v1_agent_proto_msgTypes[0].OneofWrappers = []any{}
 	file_hoptrace_v1_agent_proto_msgTypes[3].OneofWrappers = []any{}
-	file_hoptrace_v1_agent_proto_msgTypes[6].OneofWrappers = []any{}
-	file_hoptrace_v1_agent_proto_msgTypes[9].OneofWrappers = []any{}
+	file_hoptrace_v1_agent_proto_msgTypes[7].OneofWrappers = []any{}
+	file_hoptrace_v1_agent_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_agent_proto_rawDesc), len(file_hoptrace_v1_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -958,7 +958,11 @@ type RecordBatch struct {
 	// kind, peer and NetworkFlow come from one unbroken counter, which need not start at 1.
 	// An agent may count ICMP echo messages by their identifier too. Only the first identifier that a trace meets then has values.
 	// A probe with a valid mark counts only in the values of its own trace.
-	FlowCounts    []uint64 `protobuf:"varint,13,rep,packed,name=flow_counts,json=flowCounts,proto3" json:"flow_counts,omitempty"`
+	FlowCounts []uint64 `protobuf:"varint,13,rep,packed,name=flow_counts,json=flowCounts,proto3" json:"flow_counts,omitempty"`
+	// For an arrive from a tunnel or a leave to one: the fingerprint of the packet or fragment as it was on that link. 0 means
+	// that it is unknown, and the column is empty if all are. It derives from the tenant's bytes, so a collector must remove
+	// it from all that it stores.
+	Fingerprints  []uint32 `protobuf:"fixed32,14,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1084,6 +1088,13 @@ func (x *RecordBatch) GetFlowCounts() []uint64 {
 	return nil
 }
 
+func (x *RecordBatch) GetFingerprints() []uint32 {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return nil
+}
+
 // Watermark states that every packet of the trace that had reached the hop by time has been fully processed,
 // and that the records of those packets have sequence numbers below record_count.
 type Watermark struct {
@@ -1104,6 +1115,8 @@ type Watermark struct {
 	ReadTime     int64          `protobuf:"varint,10,opt,name=read_time,json=readTime,proto3" json:"read_time,omitempty"`
 	// The latest periods in which the NIC discarded those packets, oldest first. Empty if the agent reports only the last time.
 	ReceiveDropPeriods []*Interval `protobuf:"bytes,40,rep,name=receive_drop_periods,json=receiveDropPeriods,proto3" json:"receive_drop_periods,omitempty"`
+	// See FingerprintQuery. A collector must remove them from all that it stores.
+	FingerprintAnswers []*FingerprintAnswer `protobuf:"bytes,11,rep,name=fingerprint_answers,json=fingerprintAnswers,proto3" json:"fingerprint_answers,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1215,6 +1228,87 @@ func (x *Watermark) GetReceiveDropPeriods() []*Interval {
 	return nil
 }
 
+func (x *Watermark) GetFingerprintAnswers() []*FingerprintAnswer {
+	if x != nil {
+		return x.FingerprintAnswers
+	}
+	return nil
+}
+
+// FingerprintAnswer counts the packets of a FingerprintQuery. Each answer is true by itself.
+type FingerprintAnswer struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	QueryId uint64                 `protobuf:"fixed64,1,opt,name=query_id,json=queryId,proto3" json:"query_id,omitempty"`
+	// The packets that are dated from start to end. It is never too high, so it is a lower bound even if the ring is incomplete.
+	PacketCount uint64 `protobuf:"varint,2,opt,name=packet_count,json=packetCount,proto3" json:"packet_count,omitempty"`
+	// The packets that are dated after end, and may have been inside the hop by then: those up to the finish of the trace's first
+	// watermark with a time of end or later. A watermark at end keeps it small. Add it to packet_count for an upper bound.
+	LateCount uint64 `protobuf:"varint,3,opt,name=late_count,json=lateCount,proto3" json:"late_count,omitempty"`
+	// The ring lacks no packet from this time until that finish. The counts are an upper bound only if it is present and not after
+	// start. Otherwise the ring began later, was overwritten, or missed packets, and a count of 0 proves nothing.
+	CompleteSince *int64 `protobuf:"varint,4,opt,name=complete_since,json=completeSince,proto3,oneof" json:"complete_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FingerprintAnswer) Reset() {
+	*x = FingerprintAnswer{}
+	mi := &file_hoptrace_v1_record_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FingerprintAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FingerprintAnswer) ProtoMessage() {}
+
+func (x *FingerprintAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_record_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FingerprintAnswer.ProtoReflect.Descriptor instead.
+func (*FingerprintAnswer) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FingerprintAnswer) GetQueryId() uint64 {
+	if x != nil {
+		return x.QueryId
+	}
+	return 0
+}
+
+func (x *FingerprintAnswer) GetPacketCount() uint64 {
+	if x != nil {
+		return x.PacketCount
+	}
+	return 0
+}
+
+func (x *FingerprintAnswer) GetLateCount() uint64 {
+	if x != nil {
+		return x.LateCount
+	}
+	return 0
+}
+
+func (x *FingerprintAnswer) GetCompleteSince() int64 {
+	if x != nil && x.CompleteSince != nil {
+		return *x.CompleteSince
+	}
+	return 0
+}
+
 // FlowReading is the value of a flow counter. See RecordBatch.flow_counts.
 type FlowReading struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1227,7 +1321,7 @@ type FlowReading struct {
 
 func (x *FlowReading) Reset() {
 	*x = FlowReading{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1333,7 @@ func (x *FlowReading) String() string {
 func (*FlowReading) ProtoMessage() {}
 
 func (x *FlowReading) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1346,7 @@ func (x *FlowReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowReading.ProtoReflect.Descriptor instead.
 func (*FlowReading) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FlowReading) GetSequence() uint32 {
@@ -1327,7 +1421,7 @@ type SamplerStatus struct {
 
 func (x *SamplerStatus) Reset() {
 	*x = SamplerStatus{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1433,7 @@ func (x *SamplerStatus) String() string {
 func (*SamplerStatus) ProtoMessage() {}
 
 func (x *SamplerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1446,7 @@ func (x *SamplerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SamplerStatus.ProtoReflect.Descriptor instead.
 func (*SamplerStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SamplerStatus) GetSamplerId() uint64 {
@@ -1535,7 +1629,7 @@ type MatchCounts struct {
 
 func (x *MatchCounts) Reset() {
 	*x = MatchCounts{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1641,7 @@ func (x *MatchCounts) String() string {
 func (*MatchCounts) ProtoMessage() {}
 
 func (x *MatchCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1654,7 @@ func (x *MatchCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchCounts.ProtoReflect.Descriptor instead.
 func (*MatchCounts) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MatchCounts) GetMatchedCount() uint64 {
@@ -1590,7 +1684,7 @@ type CorruptMarks struct {
 
 func (x *CorruptMarks) Reset() {
 	*x = CorruptMarks{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1696,7 @@ func (x *CorruptMarks) String() string {
 func (*CorruptMarks) ProtoMessage() {}
 
 func (x *CorruptMarks) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1709,7 @@ func (x *CorruptMarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorruptMarks.ProtoReflect.Descriptor instead.
 func (*CorruptMarks) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CorruptMarks) GetFlowHash() uint32 {
@@ -1659,7 +1753,7 @@ type CounterReading struct {
 
 func (x *CounterReading) Reset() {
 	*x = CounterReading{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1765,7 @@ func (x *CounterReading) String() string {
 func (*CounterReading) ProtoMessage() {}
 
 func (x *CounterReading) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1778,7 @@ func (x *CounterReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterReading.ProtoReflect.Descriptor instead.
 func (*CounterReading) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CounterReading) GetPeer() string {
@@ -1754,7 +1848,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1860,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1873,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Range) GetFirst() uint32 {
@@ -1807,7 +1901,7 @@ type Interval struct {
 
 func (x *Interval) Reset() {
 	*x = Interval{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1913,7 @@ func (x *Interval) String() string {
 func (*Interval) ProtoMessage() {}
 
 func (x *Interval) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1926,7 @@ func (x *Interval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interval.ProtoReflect.Descriptor instead.
 func (*Interval) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Interval) GetStart() int64 {
@@ -1902,7 +1996,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\tlast_time\x18\x04 \x01(\x03R\blastTime\x12=\n" +
 	"\x18preceding_watermark_time\x18\x05 \x01(\x03H\x00R\x16precedingWatermarkTime\x88\x01\x01\x12.\n" +
 	"\x13lacks_only_outcomes\x18\x06 \x01(\bR\x11lacksOnlyOutcomesB\x1b\n" +
-	"\x19_preceding_watermark_time\"\xd5\x03\n" +
+	"\x19_preceding_watermark_time\"\xf9\x03\n" +
 	"\vRecordBatch\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12'\n" +
@@ -1920,7 +2014,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x04gaps\x18\v \x03(\v2\x10.hoptrace.v1.GapR\x04gaps\x124\n" +
 	"\twatermark\x18\f \x01(\v2\x16.hoptrace.v1.WatermarkR\twatermark\x12\x1f\n" +
 	"\vflow_counts\x18\r \x03(\x04R\n" +
-	"flowCounts\"\xc8\x04\n" +
+	"flowCounts\x12\"\n" +
+	"\ffingerprints\x18\x0e \x03(\aR\ffingerprints\"\x99\x05\n" +
 	"\tWatermark\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\rR\vrecordCount\x126\n" +
@@ -1933,8 +2028,16 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\rflow_readings\x18\t \x03(\v2\x18.hoptrace.v1.FlowReadingR\fflowReadings\x12\x1b\n" +
 	"\tread_time\x18\n" +
 	" \x01(\x03R\breadTime\x12G\n" +
-	"\x14receive_drop_periods\x18( \x03(\v2\x15.hoptrace.v1.IntervalR\x12receiveDropPeriodsB\x16\n" +
-	"\x14_corrupt_marks_since\"L\n" +
+	"\x14receive_drop_periods\x18( \x03(\v2\x15.hoptrace.v1.IntervalR\x12receiveDropPeriods\x12O\n" +
+	"\x13fingerprint_answers\x18\v \x03(\v2\x1e.hoptrace.v1.FingerprintAnswerR\x12fingerprintAnswersB\x16\n" +
+	"\x14_corrupt_marks_since\"\xaf\x01\n" +
+	"\x11FingerprintAnswer\x12\x19\n" +
+	"\bquery_id\x18\x01 \x01(\x06R\aqueryId\x12!\n" +
+	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\x12\x1d\n" +
+	"\n" +
+	"late_count\x18\x03 \x01(\x04R\tlateCount\x12*\n" +
+	"\x0ecomplete_since\x18\x04 \x01(\x03H\x00R\rcompleteSince\x88\x01\x01B\x11\n" +
+	"\x0f_complete_since\"L\n" +
 	"\vFlowReading\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\rR\bsequence\x12!\n" +
 	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\"\xf0\b\n" +
@@ -2074,29 +2177,30 @@ func file_hoptrace_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_hoptrace_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_hoptrace_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_hoptrace_v1_record_proto_goTypes = []any{
-	(EventKind)(0),         // 0: hoptrace.v1.EventKind
-	(Link)(0),              // 1: hoptrace.v1.Link
-	(DropReason)(0),        // 2: hoptrace.v1.DropReason
-	(Queue)(0),             // 3: hoptrace.v1.Queue
-	(ArmState)(0),          // 4: hoptrace.v1.ArmState
-	(SamplerState)(0),      // 5: hoptrace.v1.SamplerState
-	(*Flow)(nil),           // 6: hoptrace.v1.Flow
-	(*PacketFilter)(nil),   // 7: hoptrace.v1.PacketFilter
-	(*NetworkFlow)(nil),    // 8: hoptrace.v1.NetworkFlow
-	(*Drop)(nil),           // 9: hoptrace.v1.Drop
-	(*Event)(nil),          // 10: hoptrace.v1.Event
-	(*Gap)(nil),            // 11: hoptrace.v1.Gap
-	(*RecordBatch)(nil),    // 12: hoptrace.v1.RecordBatch
-	(*Watermark)(nil),      // 13: hoptrace.v1.Watermark
-	(*FlowReading)(nil),    // 14: hoptrace.v1.FlowReading
-	(*SamplerStatus)(nil),  // 15: hoptrace.v1.SamplerStatus
-	(*MatchCounts)(nil),    // 16: hoptrace.v1.MatchCounts
-	(*CorruptMarks)(nil),   // 17: hoptrace.v1.CorruptMarks
-	(*CounterReading)(nil), // 18: hoptrace.v1.CounterReading
-	(*Range)(nil),          // 19: hoptrace.v1.Range
-	(*Interval)(nil),       // 20: hoptrace.v1.Interval
+	(EventKind)(0),            // 0: hoptrace.v1.EventKind
+	(Link)(0),                 // 1: hoptrace.v1.Link
+	(DropReason)(0),           // 2: hoptrace.v1.DropReason
+	(Queue)(0),                // 3: hoptrace.v1.Queue
+	(ArmState)(0),             // 4: hoptrace.v1.ArmState
+	(SamplerState)(0),         // 5: hoptrace.v1.SamplerState
+	(*Flow)(nil),              // 6: hoptrace.v1.Flow
+	(*PacketFilter)(nil),      // 7: hoptrace.v1.PacketFilter
+	(*NetworkFlow)(nil),       // 8: hoptrace.v1.NetworkFlow
+	(*Drop)(nil),              // 9: hoptrace.v1.Drop
+	(*Event)(nil),             // 10: hoptrace.v1.Event
+	(*Gap)(nil),               // 11: hoptrace.v1.Gap
+	(*RecordBatch)(nil),       // 12: hoptrace.v1.RecordBatch
+	(*Watermark)(nil),         // 13: hoptrace.v1.Watermark
+	(*FingerprintAnswer)(nil), // 14: hoptrace.v1.FingerprintAnswer
+	(*FlowReading)(nil),       // 15: hoptrace.v1.FlowReading
+	(*SamplerStatus)(nil),     // 16: hoptrace.v1.SamplerStatus
+	(*MatchCounts)(nil),       // 17: hoptrace.v1.MatchCounts
+	(*CorruptMarks)(nil),      // 18: hoptrace.v1.CorruptMarks
+	(*CounterReading)(nil),    // 19: hoptrace.v1.CounterReading
+	(*Range)(nil),             // 20: hoptrace.v1.Range
+	(*Interval)(nil),          // 21: hoptrace.v1.Interval
 }
 var file_hoptrace_v1_record_proto_depIdxs = []int32{
 	6,  // 0: hoptrace.v1.NetworkFlow.flow:type_name -> hoptrace.v1.Flow
@@ -2109,20 +2213,21 @@ var file_hoptrace_v1_record_proto_depIdxs = []int32{
 	8,  // 7: hoptrace.v1.RecordBatch.flows:type_name -> hoptrace.v1.NetworkFlow
 	11, // 8: hoptrace.v1.RecordBatch.gaps:type_name -> hoptrace.v1.Gap
 	13, // 9: hoptrace.v1.RecordBatch.watermark:type_name -> hoptrace.v1.Watermark
-	15, // 10: hoptrace.v1.Watermark.samplers:type_name -> hoptrace.v1.SamplerStatus
-	17, // 11: hoptrace.v1.Watermark.corrupt_marks:type_name -> hoptrace.v1.CorruptMarks
-	18, // 12: hoptrace.v1.Watermark.counters:type_name -> hoptrace.v1.CounterReading
-	14, // 13: hoptrace.v1.Watermark.flow_readings:type_name -> hoptrace.v1.FlowReading
-	20, // 14: hoptrace.v1.Watermark.receive_drop_periods:type_name -> hoptrace.v1.Interval
-	5,  // 15: hoptrace.v1.SamplerStatus.state:type_name -> hoptrace.v1.SamplerState
-	20, // 16: hoptrace.v1.SamplerStatus.stalls:type_name -> hoptrace.v1.Interval
-	16, // 17: hoptrace.v1.SamplerStatus.sample_matches:type_name -> hoptrace.v1.MatchCounts
-	16, // 18: hoptrace.v1.SamplerStatus.tail_matches:type_name -> hoptrace.v1.MatchCounts
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	16, // 10: hoptrace.v1.Watermark.samplers:type_name -> hoptrace.v1.SamplerStatus
+	18, // 11: hoptrace.v1.Watermark.corrupt_marks:type_name -> hoptrace.v1.CorruptMarks
+	19, // 12: hoptrace.v1.Watermark.counters:type_name -> hoptrace.v1.CounterReading
+	15, // 13: hoptrace.v1.Watermark.flow_readings:type_name -> hoptrace.v1.FlowReading
+	21, // 14: hoptrace.v1.Watermark.receive_drop_periods:type_name -> hoptrace.v1.Interval
+	14, // 15: hoptrace.v1.Watermark.fingerprint_answers:type_name -> hoptrace.v1.FingerprintAnswer
+	5,  // 16: hoptrace.v1.SamplerStatus.state:type_name -> hoptrace.v1.SamplerState
+	21, // 17: hoptrace.v1.SamplerStatus.stalls:type_name -> hoptrace.v1.Interval
+	17, // 18: hoptrace.v1.SamplerStatus.sample_matches:type_name -> hoptrace.v1.MatchCounts
+	17, // 19: hoptrace.v1.SamplerStatus.tail_matches:type_name -> hoptrace.v1.MatchCounts
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_record_proto_init() }
@@ -2133,15 +2238,16 @@ func file_hoptrace_v1_record_proto_init() {
 	file_hoptrace_v1_record_proto_msgTypes[0].OneofWrappers = []any{}
 	file_hoptrace_v1_record_proto_msgTypes[5].OneofWrappers = []any{}
 	file_hoptrace_v1_record_proto_msgTypes[7].OneofWrappers = []any{}
-	file_hoptrace_v1_record_proto_msgTypes[9].OneofWrappers = []any{}
-	file_hoptrace_v1_record_proto_msgTypes[12].OneofWrappers = []any{}
+	file_hoptrace_v1_record_proto_msgTypes[8].OneofWrappers = []any{}
+	file_hoptrace_v1_record_proto_msgTypes[10].OneofWrappers = []any{}
+	file_hoptrace_v1_record_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_record_proto_rawDesc), len(file_hoptrace_v1_record_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
