@@ -143,9 +143,10 @@ func findNIC(ctx context.Context, service inventoryService, vm, name string) (*p
 func newUpdateSwitchCommand() *cobra.Command {
 	command := &cobra.Command{Use: "switch SWITCH --agent-address HOST:PORT", Short: "Add or replace a switch", Args: cobra.ExactArgs(1)}
 	address := command.Flags().String("agent-address", "", "the agent's `host:port`")
+	failoverGroup := command.Flags().String("failover-group", "", "the `name` shared by the switches that can take over each other's tunnel address")
 	cobra.CheckErr(command.MarkFlagRequired("agent-address"))
 	return withInventory(command, func(s *session, service inventoryService, names []string) error {
-		entries := &pb.InventoryEntries{Switches: []*pb.Switch{{Id: names[0], AgentAddress: *address}}}
+		entries := &pb.InventoryEntries{Switches: []*pb.Switch{{Id: names[0], AgentAddress: *address, FailoverGroup: *failoverGroup}}}
 		return s.updateInventory(service, &pb.UpdateInventoryRequest{Put: entries}, "Stored switch "+names[0]+".")
 	})
 }

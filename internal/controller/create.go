@@ -117,7 +117,7 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 			return store.NewTrace{}, err
 		}
 		current.RestrictToTenants(caller.Tenants)
-		submission, err := limits.resolveRequest(ctx, current.View, proto.CloneOf(request), selector)
+		submission, err := limits.resolveRequest(ctx, current, proto.CloneOf(request), selector)
 		if err == nil {
 			submission.PeerOwners, err = redaction.FindPeerOwners(ctx, current.View, current.GetSwitchIndex, submission.Request, submission.Inbound)
 		}

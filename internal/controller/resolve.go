@@ -21,18 +21,20 @@ const maxOriginCount = 64
 
 // resolver builds the plan of one request from one version of the inventory.
 type resolver struct {
-	view    *table.View
+	view    *store.Inventory
 	nic     *pb.NIC
 	network *pb.Network
 	filter  *pb.PacketFilter
 	plan    *pb.TracePlan
 	// listedSwitchIDs are the plan's hints, and the switches of its origins.
 	listedSwitchIDs map[string]bool
+	// destinationSwitchIDs are the switches of the NICs that have the destination address.
+	destinationSwitchIDs []string
 }
 
 // resolveRequest sets the vm, the nic and any missing rate of request, and returns the trace without its submitter, submission time and idempotency.
-func (l Limits) resolveRequest(ctx context.Context, view *table.View, request *pb.TraceRequest, selector flow.Selector) (store.NewTrace, error) {
-	nic, err := selectNIC(ctx, view, request, selector)
+func (l Limits) resolveRequest(ctx context.Context, view *store.Inventory, request *pb.TraceRequest, selector flow.Selector) (store.NewTrace, error) {
+	nic, err := selectNIC(ctx, view.View, request, selector)
 	if err != nil {
 		return store.NewTrace{}, err
 	}
@@ -93,10 +95,10 @@ func (l Limits) resolveRequest(ctx context.Context, view *table.View, request *p
 		r.plan.SoleGatewayId = exitIDs[0]
 	}
 	r.predictExits()
-	r.addFailoverGroup(network.GetRouterIds())
-	r.addFailoverGroup(network.GetGatewayIds())
+	r.addHints(network.GetRouterIds())
+	r.addHints(network.GetGatewayIds())
 	if err == nil {
-		err = r.omitRemovedSwitches(ctx)
+		err = r.completeHints(ctx)
 	}
 	return store.NewTrace{Request: request, Tenant: network.GetTenant(), Inbound: inbound, Plan: r.plan}, err
 }
@@ -246,42 +248,12 @@ func (r *resolver) validateOrigins(ctx context.Context) error {
 }
 
 func (r *resolver) addDestinationHints(nics []*pb.NIC) {
-	var switchIDs []string
 	for _, nic := range nics {
-		switchIDs = append(switchIDs, nic.GetSwitchId())
+		r.destinationSwitchIDs = append(r.destinationSwitchIDs, nic.GetSwitchId())
 		r.predictReplyOrigin(nic.GetSwitchId(), inventory.FormatPortName(nic), r.findReplySelector(nic))
 	}
-	r.addFailoverGroup(switchIDs)
+	r.addHints(r.destinationSwitchIDs)
 	r.addDestinations(pb.Direction_forward, nics...)
-}
-
-// addFailoverGroup makes each of switchIDs a hint, unless it has an origin and is armed anyway.
-func (r *resolver) addFailoverGroup(switchIDs []string) {
-	for _, switchID := range switchIDs {
-		if !r.listedSwitchIDs[switchID] {
-			r.listedSwitchIDs[switchID], r.plan.HintSwitchIds = true, append(r.plan.HintSwitchIds, switchID)
-		}
-	}
-	if members := slices.Compact(slices.Sorted(slices.Values(switchIDs))); len(members) > 1 {
-		r.plan.FailoverGroups = append(r.plan.FailoverGroups, &pb.FailoverGroup{SwitchIds: members})
-	}
-}
-
-// omitRemovedSwitches deletes from the plan the switches that a network or a NIC still names after their removal from the
-// inventory. No collector can ask such a switch, so a failover group with it would never give its evidence.
-func (r *resolver) omitRemovedSwitches(ctx context.Context) error {
-	removedIDs, err := r.view.FindAbsentSwitches(ctx, r.plan.GetHintSwitchIds())
-	isRemoved := func(switchID string) bool { return removedIDs[switchID] }
-	r.plan.HintSwitchIds = slices.DeleteFunc(r.plan.HintSwitchIds, isRemoved)
-	r.plan.PredictedReplyOrigins = slices.DeleteFunc(r.plan.PredictedReplyOrigins, func(origin *pb.Origin) bool { return isRemoved(origin.GetSwitchId()) })
-	for _, destination := range r.plan.Destinations {
-		destination.SwitchIds = slices.DeleteFunc(destination.SwitchIds, isRemoved)
-	}
-	for _, group := range r.plan.FailoverGroups {
-		group.SwitchIds = slices.DeleteFunc(group.SwitchIds, isRemoved)
-	}
-	r.plan.FailoverGroups = slices.DeleteFunc(r.plan.FailoverGroups, func(group *pb.FailoverGroup) bool { return len(group.GetSwitchIds()) < 2 })
-	return err
 }
 
 // listAddresses returns the private and then the public addresses of nic, each once.

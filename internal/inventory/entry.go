@@ -71,7 +71,10 @@ func ValidateSwitch(entry *pb.Switch) error {
 	if splitErr != nil || parseErr != nil || host == "" || port == 0 || strings.ContainsAny(host, " /") {
 		return fmt.Errorf("agent_address is %q, expected host:port with a port from 1 to 65535", entry.GetAgentAddress())
 	}
-	return nil
+	if entry.GetFailoverGroup() == "" {
+		return nil
+	}
+	return ValidateName("failover_group", entry.GetFailoverGroup())
 }
 
 // ValidateNetwork checks the fields of entry.

@@ -18,21 +18,21 @@ import (
 )
 
 const (
-	cleanCSV = `kind,id,agent_address,tenant,router_ids,gateway_ids,vm,name,switch_id,network_id,addresses,public_addresses
-nic,,,,,,vm-1,eth0,host-1,net-1,10.0.1.5 2001:db8::5,203.0.113.7
-switch,host-1,192.0.2.1:7400,,,,,,,,,
-switch,gateway-1,[2001:db8::1]:7400,,,,,,,,,
-network,net-1,,Café 7,host-1 gateway-1,gateway-1,,,,,,
+	cleanCSV = `kind,id,agent_address,tenant,router_ids,gateway_ids,vm,name,switch_id,network_id,addresses,public_addresses,failover_group
+nic,,,,,,vm-1,eth0,host-1,net-1,10.0.1.5 2001:db8::5,203.0.113.7,
+switch,host-1,192.0.2.1:7400,,,,,,,,,,
+switch,gateway-1,[2001:db8::1]:7400,,,,,,,,,,edge
+network,net-1,,Café 7,host-1 gateway-1,gateway-1,,,,,,,
 `
 	cleanJSON = `{"kind":"nic","vm":"vm-1","name":"eth0","switch_id":"host-1","network_id":"net-1","addresses":["10.0.1.5","2001:db8::5"],"public_addresses":["203.0.113.7"]}
 {"kind":"switch","id":"host-1","agent_address":"192.0.2.1:7400"}
-{"kind":"switch","id":"gateway-1","agent_address":"[2001:db8::1]:7400"}
+{"kind":"switch","id":"gateway-1","agent_address":"[2001:db8::1]:7400","failover_group":"edge"}
 {"kind":"network","id":"net-1","tenant":"Caf\u00e9 7","router_ids":["host-1","gateway-1"],"gateway_ids":["gateway-1"]}
 `
 )
 
 var cleanEntries = &pb.InventoryEntries{
-	Switches: []*pb.Switch{{Id: "host-1", AgentAddress: "192.0.2.1:7400"}, {Id: "gateway-1", AgentAddress: "[2001:db8::1]:7400"}},
+	Switches: []*pb.Switch{{Id: "host-1", AgentAddress: "192.0.2.1:7400"}, {Id: "gateway-1", AgentAddress: "[2001:db8::1]:7400", FailoverGroup: "edge"}},
 	Networks: []*pb.Network{{Id: "net-1", Tenant: "Café 7", RouterIds: []string{"host-1", "gateway-1"}, GatewayIds: []string{"gateway-1"}}},
 	Nics: []*pb.NIC{{
 		Vm: "vm-1", Name: "eth0", SwitchId: "host-1", NetworkId: "net-1",
@@ -67,7 +67,7 @@ func writeAll(t *testing.T, newWriter func(io.Writer) *inventory.Writer, entries
 func TestWrittenNamesStayTextInASpreadsheet(t *testing.T) {
 	entries := &pb.InventoryEntries{Networks: []*pb.Network{{Id: "=1+1", Tenant: "#N/A"}, {Id: "'@a", Tenant: "'b"}}}
 	file := writeAll(t, inventory.NewCSVWriter, entries)
-	if expected := "network,'=1+1,,'#N/A,,,,,,,,\nnetwork,''@a,,'b,"; !strings.Contains(file.String(), expected) {
+	if expected := "network,'=1+1,,'#N/A,,,,,,,,,\nnetwork,''@a,,'b,"; !strings.Contains(file.String(), expected) {
 		t.Errorf("the file is %q, expected %q in it", file, expected)
 	}
 	if again, err := readAll(file); !proto.Equal(again, entries) {

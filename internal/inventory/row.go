@@ -31,6 +31,7 @@ const (
 	columnNetworkID
 	columnAddresses
 	columnPublicAddresses
+	columnFailoverGroup
 	columnCount
 )
 
@@ -39,11 +40,11 @@ type row [columnCount]string
 
 var columnNames = row{
 	"kind", "id", "agent_address", "tenant", "router_ids", "gateway_ids",
-	"vm", "name", "switch_id", "network_id", "addresses", "public_addresses",
+	"vm", "name", "switch_id", "network_id", "addresses", "public_addresses", "failover_group",
 }
 
 var columnsByKind = map[string][]column{
-	kindSwitch:  {columnKind, columnID, columnAgentAddress},
+	kindSwitch:  {columnKind, columnID, columnAgentAddress, columnFailoverGroup},
 	kindNetwork: {columnKind, columnID, columnTenant, columnRouterIDs, columnGatewayIDs},
 	kindNIC:     {columnKind, columnVM, columnName, columnSwitchID, columnNetworkID, columnAddresses, columnPublicAddresses},
 }

@@ -39,6 +39,7 @@ type fileEntry struct {
 	Kind            string   `json:"kind"`
 	ID              string   `json:"id,omitempty"`
 	AgentAddress    string   `json:"agent_address,omitempty"`
+	FailoverGroup   string   `json:"failover_group,omitempty"`
 	Tenant          string   `json:"tenant,omitempty"`
 	RouterIDs       []string `json:"router_ids,omitempty"`
 	GatewayIDs      []string `json:"gateway_ids,omitempty"`
@@ -53,7 +54,7 @@ type fileEntry struct {
 // WriteEntries writes one line for each entry.
 func (w *Writer) WriteEntries(entries *pb.InventoryEntries) error {
 	for _, entry := range entries.GetSwitches() {
-		if err := w.writeEntry(&fileEntry{Kind: kindSwitch, ID: entry.GetId(), AgentAddress: entry.GetAgentAddress()}); err != nil {
+		if err := w.writeEntry(&fileEntry{Kind: kindSwitch, ID: entry.GetId(), AgentAddress: entry.GetAgentAddress(), FailoverGroup: entry.GetFailoverGroup()}); err != nil {
 			return err
 		}
 	}
@@ -80,7 +81,7 @@ func (w *Writer) writeEntry(entry *fileEntry) error {
 		return w.jsonOutput.Encode(entry)
 	}
 	cells := row{
-		columnKind: entry.Kind, columnID: entry.ID, columnAgentAddress: entry.AgentAddress, columnTenant: entry.Tenant,
+		columnKind: entry.Kind, columnID: entry.ID, columnAgentAddress: entry.AgentAddress, columnFailoverGroup: entry.FailoverGroup, columnTenant: entry.Tenant,
 		columnRouterIDs: strings.Join(entry.RouterIDs, " "), columnGatewayIDs: strings.Join(entry.GatewayIDs, " "),
 		columnVM: entry.VM, columnName: entry.Name, columnSwitchID: entry.SwitchID, columnNetworkID: entry.NetworkID,
 		columnAddresses: strings.Join(entry.Addresses, " "), columnPublicAddresses: strings.Join(entry.PublicAddresses, " "),

@@ -196,12 +196,29 @@ func addCounts(head *pb.StoredInventory, counts table.Counts) {
 	head.NicCount += counts.NICCount
 }
 
-// switchDirectory holds every switch's agent address.
+// switchDirectory holds every switch's agent address, and the members of each failover group.
 type switchDirectory struct {
 	// loadMutex is held during a load, so that an earlier one cannot replace a later one.
-	loadMutex  sync.Mutex
-	addresses  atomic.Pointer[map[string]string]
-	switchesID atomic.Uint64
+	loadMutex sync.Mutex
+	addresses atomic.Pointer[map[string]string]
+	// failoverGroups is stored before switchesID.
+	failoverGroups atomic.Pointer[map[string][]string]
+	switchesID     atomic.Uint64
+}
+
+// ListFailoverGroup returns the IDs of the switches whose failover_group is name, in the version of i or in a later one.
+// The caller must not modify them.
+func (i *Inventory) ListFailoverGroup(ctx context.Context, name string) ([]string, error) {
+	s := i.source.store
+	if s.switches.switchesID.Load() != i.head.GetSwitchesId() {
+		if err := s.loadSwitches(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if groups := s.switches.failoverGroups.Load(); groups != nil {
+		return (*groups)[name], nil
+	}
+	return nil, nil
 }
 
 // GetAgentAddresses returns the host:port of every switch's agent from memory. It may lag
@@ -246,10 +263,14 @@ func (s *Store) loadSwitches(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	addresses := make(map[string]string, len(switches))
+	addresses, failoverGroups := make(map[string]string, len(switches)), map[string][]string{}
 	for _, member := range switches {
 		addresses[member.GetId()] = member.GetAgentAddress()
+		if name := member.GetFailoverGroup(); name != "" {
+			failoverGroups[name] = append(failoverGroups[name], member.GetId())
+		}
 	}
+	s.switches.failoverGroups.Store(&failoverGroups)
 	s.switches.addresses.Store(&addresses)
 	s.switches.switchesID.Store(current.head.GetSwitchesId())
 	return nil

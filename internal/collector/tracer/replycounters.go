@@ -22,6 +22,14 @@ import (
 // maxReplyCounterCount bounds those at one switch. With maxSwitchOriginCount it is the samplers that an agent has for a trace.
 const maxReplyCounterCount = 16
 
+// getExitGroups returns the sets of switches among which replies may enter at another member than their requests left at.
+func (t *Tracer) getExitGroups() []*pb.FailoverGroup {
+	if groups := t.plan.GetExitGroups(); len(groups) > 0 {
+		return groups
+	}
+	return t.plan.GetFailoverGroups()
+}
+
 // addReplyCounters adds the counters that the delivery of a packet of marker at s calls for.
 func (t *Tracer) addReplyCounters(marker *origin, s *session, delivery *pb.Departure) {
 	isExternal := delivery.GetPeer() == agent.ExternalPortName
@@ -42,7 +50,7 @@ func (t *Tracer) addReplyCounters(marker *origin, s *session, delivery *pb.Depar
 	if isTranslated && !forward.IsExact() && !t.canFollowDeliveries(s) && marker.GetFilter() == nil {
 		t.addReplyCounter(counter)
 	}
-	for _, group := range t.plan.GetFailoverGroups() {
+	for _, group := range t.getExitGroups() {
 		if !isExternal || !slices.Contains(group.GetSwitchIds(), s.switchID) {
 			continue
 		}
@@ -59,7 +67,7 @@ func (t *Tracer) addReplyCounters(marker *origin, s *session, delivery *pb.Depar
 func (t *Tracer) predictReplyCounter(predicted *pb.Origin) {
 	forward, err := flow.SelectorFromProto(t.origins[0].GetSelector())
 	if err != nil || t.plan.GetProbe() || predicted.GetPort() != agent.ExternalPortName ||
-		!slices.ContainsFunc(t.plan.GetFailoverGroups(), func(group *pb.FailoverGroup) bool {
+		!slices.ContainsFunc(t.getExitGroups(), func(group *pb.FailoverGroup) bool {
 			return slices.Contains(group.GetSwitchIds(), predicted.GetSwitchId())
 		}) {
 		return

@@ -51,8 +51,8 @@ func (v *View) GetSwitch(ctx context.Context, id string) (*pb.Switch, error) {
 	return matches[0], nil
 }
 
-// FindAbsentSwitches returns the set of those of ids that no switch has.
-func (v *View) FindAbsentSwitches(ctx context.Context, ids []string) (absentIDs map[string]bool, err error) {
+// FindSwitches returns the switches with ids, by ID. It omits the IDs that no switch has.
+func (v *View) FindSwitches(ctx context.Context, ids []string) (map[string]*pb.Switch, error) {
 	bucketIDs := make([]BucketID, len(ids))
 	for index, id := range ids {
 		bucketIDs[index] = switchTable.locateKey(id)
@@ -60,15 +60,17 @@ func (v *View) FindAbsentSwitches(ctx context.Context, ids []string) (absentIDs 
 	if err := v.loadBuckets(ctx, bucketIDs...); err != nil {
 		return nil, err
 	}
-	absentIDs = map[string]bool{}
+	switches := make(map[string]*pb.Switch, len(ids))
 	for _, id := range ids {
-		if entry, err := v.GetSwitch(ctx, id); err != nil {
+		entry, err := v.GetSwitch(ctx, id)
+		if err != nil {
 			return nil, err
-		} else if entry == nil {
-			absentIDs[id] = true
+		}
+		if entry != nil {
+			switches[id] = entry
 		}
 	}
-	return absentIDs, nil
+	return switches, nil
 }
 
 // GetNetwork returns nil if there is no such network.

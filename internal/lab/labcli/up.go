@@ -31,7 +31,8 @@ func newUpCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			options.IsInteractive = true
+			// A takeover between any two switches can be injected later, so no declaration would be true.
+			options.IsInteractive, options.Scenario.Switches.OmitsFailoverGroups = true, true
 			lab, err := runner.Start(command.Context(), options)
 			if err == nil {
 				err = errors.Join(serveLab(command, lab, options.Directory), lab.Close())

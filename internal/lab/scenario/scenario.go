@@ -46,6 +46,8 @@ type Switches struct {
 	ArmingDelay  Delay `yaml:"arming_delay"`
 	RecordDelay  Delay `yaml:"record_delay"`
 	MaxRuleCount int   `yaml:"max_rule_count"`
+	// OmitsFailoverGroups leaves failover_group out of the inventory, so that each router counts as a standby of the others.
+	OmitsFailoverGroups bool `yaml:"omits_failover_groups"`
 }
 
 // Fleet describes a generated cloud. A skew is the exponent of a Zipf distribution; 0 is uniform.

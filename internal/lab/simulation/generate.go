@@ -41,7 +41,7 @@ type Series struct {
 // times at which the traces run.
 func (s Series) Generate(seed uint64) *Schedule {
 	g := &generator{Schedule: &Schedule{FormatVersion: FormatVersion, Seed: seed}, random: rand.New(rand.NewPCG(seed, 0)), isFullSize: s.FullSize}
-	g.ArmAhead = g.drawChance(0.5)
+	g.ArmAhead, g.OmitsFailoverGroups = g.drawChance(0.5), seed%4 == 3
 	g.Baseline = faults.Baseline{
 		Seed:        seed,
 		ArmingDelay: choose(g, faults.Delay{P50: 5 * time.Millisecond}, faults.Delay{P50: 300 * time.Millisecond, P99: 2 * time.Second}, faults.Delay{P50: 1500 * time.Millisecond, P99: 5 * time.Second}),

@@ -28,6 +28,8 @@ type Schedule struct {
 	AgentDelay     time.Duration `json:"agent_delay"`
 	StoreDelay     time.Duration `json:"store_delay"`
 	CollectorCount int           `json:"collector_count"`
+	// OmitsFailoverGroups makes each hinted switch between a flow's ends count as a standby of the others, as in an inventory without failover_group.
+	OmitsFailoverGroups bool `json:"omits_failover_groups,omitempty"`
 	// RecordLimit, if set, bounds the records from each hop of a trace that has not been admitted.
 	RecordLimit uint32 `json:"record_limit,omitempty"`
 

@@ -92,12 +92,24 @@ func (w *world) addTrace(trace *Trace, f *runningFlow) {
 			Direction: pb.Direction_forward, Addresses: []string{f.makeTuple().Destination.String()}, Ports: []string{f.getExitPort(0)}, SwitchIds: last.SwitchIDs,
 		}}
 	}
+	if w.schedule.OmitsFailoverGroups {
+		joinRouters(stored.plan, f)
+	}
 	for _, switchID := range trace.HintSwitchIDs {
 		w.getNode(switchID)
 	}
 	f.undecidedCount++
 	w.history.Traces = append(w.history.Traces, stored.history)
 	w.scheduleClient(stored)
+}
+
+// joinRouters adds to plan the failover group of a network's router_ids: all hints but the switches at the ends of f.
+func joinRouters(plan *pb.TracePlan, f *runningFlow) {
+	endIDs := slices.Concat(f.Route[0].SwitchIDs, f.Route[len(f.Route)-1].SwitchIDs)
+	members := slices.DeleteFunc(slices.Sorted(slices.Values(plan.GetHintSwitchIds())), func(id string) bool { return slices.Contains(endIDs, id) })
+	if members = slices.Compact(members); len(members) > 1 {
+		plan.FailoverGroups = append(plan.FailoverGroups, &pb.FailoverGroup{SwitchIds: members})
+	}
 }
 
 func (w *world) scheduleClient(stored *storedTrace) {

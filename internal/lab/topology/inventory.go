@@ -90,6 +90,17 @@ func (n *network) listSwitch(id string, isGateway bool) {
 	}
 }
 
+// joinFailoverGroups gives the switches in the failover group of standby that of active.
+func (p *Plan) joinFailoverGroups(active, standby *Switch) {
+	replacedGroup := standby.failoverGroup
+	standby.failoverGroup = active.failoverGroup
+	for _, member := range p.Switches {
+		if replacedGroup != "" && member.failoverGroup == replacedGroup {
+			member.failoverGroup = active.failoverGroup
+		}
+	}
+}
+
 // newVM returns VM index of n, without its switch.
 func (n *network) newVM(index, number, ipVersion int) vm {
 	const reservedAddressCount = 4
@@ -142,7 +153,11 @@ func (p *Plan) Inventory(getAgentAddress func(index int) string) iter.Seq[*pb.In
 			if !flushIfFull() {
 				return
 			}
-			batch.Switches = append(batch.Switches, &pb.Switch{Id: member.ID, AgentAddress: getAgentAddress(index)})
+			entry := &pb.Switch{Id: member.ID, AgentAddress: getAgentAddress(index)}
+			if !p.Scenario.Switches.OmitsFailoverGroups {
+				entry.FailoverGroup = member.failoverGroup
+			}
+			batch.Switches = append(batch.Switches, entry)
 		}
 		for _, tenant := range p.networks {
 			batch.Networks = append(batch.Networks,

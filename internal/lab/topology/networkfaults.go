@@ -177,7 +177,7 @@ func (p *Plan) addTakeover(compiled *Faults, r *route, hopIndex int, activeID st
 	if drawn.Direction == scenario.Reply {
 		senderIndex = hopIndex + 1
 	}
-	p.ensureSwitch(drawn.To, role)
+	p.joinFailoverGroups(p.ensureSwitch(activeID, role), p.ensureSwitch(drawn.To, role))
 	r.network.listSwitch(drawn.To, role == scenario.Gateway)
 	if tables := compiled.copyRoutes(r, hopIndex, drawn.Direction, drawn.To); role == scenario.Gateway {
 		ensureExternalPort(tables)

@@ -48,6 +48,8 @@ type Switch struct {
 	ID     string
 	Role   scenario.Role
 	Tables vswitch.Tables
+	// failoverGroup is the ID of one of the switches with which a takeover connects this one. It is empty for a hypervisor.
+	failoverGroup string
 }
 
 // Flow is one arrival of a flow group.
@@ -216,6 +218,9 @@ func (p *Plan) ensureSwitch(id string, role scenario.Role) *Switch {
 	found := p.switchesByID[id]
 	if found == nil {
 		found = &Switch{ID: id, Role: role}
+		if role != scenario.Hypervisor {
+			found.failoverGroup = id
+		}
 		p.switchesByID[id] = found
 		p.Switches = append(p.Switches, found)
 	}

@@ -151,6 +151,29 @@ func TestInventoryIsCompleteAndHintsAreNotThePath(t *testing.T) {
 	}
 }
 
+func TestInventoryDeclaresTheSwitchesOfEachTakeover(t *testing.T) {
+	const flows = `
+flows:
+  - {name: first, path: [a, r1, other, b], faults: [{kind: takeover, hop: r1, to: standby}]}
+  - {name: second, path: [a, r2, b], faults: [{kind: takeover, hop: r2, to: standby}]}
+`
+	for text, expected := range map[string]string{
+		flows: "a= b= other=other r1=r2 r2=r2 standby=r2",
+		flows + "switches: {omits_failover_groups: true}": "a= b= other= r1= r2= standby=",
+	} {
+		var declarations []string
+		for batch := range compileText(t, text, 1, 1).Inventory(func(int) string { return "" }) {
+			for _, entry := range batch.GetSwitches() {
+				declarations = append(declarations, entry.GetId()+"="+entry.GetFailoverGroup())
+			}
+		}
+		slices.Sort(declarations)
+		if actual := strings.Join(declarations, " "); actual != expected {
+			t.Errorf("failover groups = %q, expected %q for %s", actual, expected, text)
+		}
+	}
+}
+
 func TestFaultsSelectTheirTargets(t *testing.T) {
 	plan := compileText(t, `
 flows:

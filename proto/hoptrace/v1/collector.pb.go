@@ -349,8 +349,10 @@ type TracePlan struct {
 	Probe            bool                 `protobuf:"varint,14,opt,name=probe,proto3" json:"probe,omitempty"`
 	// Marks slowly, at a third of packet_cap in window, and at marks_per_second only while the flow counters show loss.
 	WaitsForLoss bool `protobuf:"varint,15,opt,name=waits_for_loss,json=waitsForLoss,proto3" json:"waits_for_loss,omitempty"`
-	// The network's routers, its gateways, and the switches of the NICs that have the destination address.
+	// At most 32: the declared groups, the network's other routers, its other gateways, and the switches of the NICs that have the destination address.
 	FailoverGroups []*FailoverGroup `protobuf:"bytes,30,rep,name=failover_groups,json=failoverGroups,proto3" json:"failover_groups,omitempty"`
+	// The replies of packets that leave the cloud at a member may enter at any other. If there are none, failover_groups apply.
+	ExitGroups []*FailoverGroup `protobuf:"bytes,31,rep,name=exit_groups,json=exitGroups,proto3" json:"exit_groups,omitempty"`
 	// The ports at which the flow is probably delivered, as origins of replies without a selector.
 	PredictedReplyOrigins []*Origin `protobuf:"bytes,20,rep,name=predicted_reply_origins,json=predictedReplyOrigins,proto3" json:"predicted_reply_origins,omitempty"`
 	// At most one for each direction. A direction has none if the inventory does not know where it ends.
@@ -501,6 +503,13 @@ func (x *TracePlan) GetWaitsForLoss() bool {
 func (x *TracePlan) GetFailoverGroups() []*FailoverGroup {
 	if x != nil {
 		return x.FailoverGroups
+	}
+	return nil
+}
+
+func (x *TracePlan) GetExitGroups() []*FailoverGroup {
+	if x != nil {
+		return x.ExitGroups
 	}
 	return nil
 }
@@ -973,7 +982,7 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\x13running_trace_count\x18\x04 \x01(\rR\x11runningTraceCount\x12!\n" +
 	"\ftenant_count\x18\x05 \x01(\rR\vtenantCount\x12*\n" +
 	"\x11example_trace_ids\x18\x06 \x03(\tR\x0fexampleTraceIds\x12/\n" +
-	"\x13certificate_refusal\x18\a \x01(\tR\x12certificateRefusal\"\xa0\a\n" +
+	"\x13certificate_refusal\x18\a \x01(\tR\x12certificateRefusal\"\xdd\a\n" +
 	"\tTracePlan\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12;\n" +
 	"\vsubmit_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -994,7 +1003,9 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\rtrace_replies\x18\r \x01(\bR\ftraceReplies\x12\x14\n" +
 	"\x05probe\x18\x0e \x01(\bR\x05probe\x12$\n" +
 	"\x0ewaits_for_loss\x18\x0f \x01(\bR\fwaitsForLoss\x12C\n" +
-	"\x0ffailover_groups\x18\x1e \x03(\v2\x1a.hoptrace.v1.FailoverGroupR\x0efailoverGroups\x12K\n" +
+	"\x0ffailover_groups\x18\x1e \x03(\v2\x1a.hoptrace.v1.FailoverGroupR\x0efailoverGroups\x12;\n" +
+	"\vexit_groups\x18\x1f \x03(\v2\x1a.hoptrace.v1.FailoverGroupR\n" +
+	"exitGroups\x12K\n" +
 	"\x17predicted_reply_origins\x18\x14 \x03(\v2\x13.hoptrace.v1.OriginR\x15predictedReplyOrigins\x12<\n" +
 	"\fdestinations\x182 \x03(\v2\x18.hoptrace.v1.DestinationR\fdestinations\x12\x1d\n" +
 	"\n" +
@@ -1101,28 +1112,29 @@ var file_hoptrace_v1_collector_proto_depIdxs = []int32{
 	13, // 9: hoptrace.v1.TracePlan.transit_bound:type_name -> google.protobuf.Duration
 	13, // 10: hoptrace.v1.TracePlan.attachment_period:type_name -> google.protobuf.Duration
 	6,  // 11: hoptrace.v1.TracePlan.failover_groups:type_name -> hoptrace.v1.FailoverGroup
-	15, // 12: hoptrace.v1.TracePlan.predicted_reply_origins:type_name -> hoptrace.v1.Origin
-	16, // 13: hoptrace.v1.TracePlan.destinations:type_name -> hoptrace.v1.Destination
-	15, // 14: hoptrace.v1.TraceState.added_origins:type_name -> hoptrace.v1.Origin
-	17, // 15: hoptrace.v1.TraceState.grants:type_name -> hoptrace.v1.Grant
-	18, // 16: hoptrace.v1.TraceState.requested_end:type_name -> hoptrace.v1.EndCause
-	8,  // 17: hoptrace.v1.TraceState.stored_records:type_name -> hoptrace.v1.StoredRecords
-	14, // 18: hoptrace.v1.TraceState.writer_submit_time:type_name -> google.protobuf.Timestamp
-	18, // 19: hoptrace.v1.TraceState.stop_cause:type_name -> hoptrace.v1.EndCause
-	19, // 20: hoptrace.v1.TraceState.outage_ages:type_name -> hoptrace.v1.Interval
-	20, // 21: hoptrace.v1.StoredRecords.sequences:type_name -> hoptrace.v1.Range
-	21, // 22: hoptrace.v1.LateRecords.batch:type_name -> hoptrace.v1.RecordBatch
-	7,  // 23: hoptrace.v1.TraceUpdate.state:type_name -> hoptrace.v1.TraceState
-	22, // 24: hoptrace.v1.TraceUpdate.verdict:type_name -> hoptrace.v1.Verdict
-	23, // 25: hoptrace.v1.TraceUpdate.evidence:type_name -> hoptrace.v1.Evidence
-	9,  // 26: hoptrace.v1.TraceUpdate.late_records:type_name -> hoptrace.v1.LateRecords
-	1,  // 27: hoptrace.v1.CollectorService.GetProgress:input_type -> hoptrace.v1.GetProgressRequest
-	2,  // 28: hoptrace.v1.CollectorService.GetProgress:output_type -> hoptrace.v1.GetProgressResponse
-	28, // [28:29] is the sub-list for method output_type
-	27, // [27:28] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	6,  // 12: hoptrace.v1.TracePlan.exit_groups:type_name -> hoptrace.v1.FailoverGroup
+	15, // 13: hoptrace.v1.TracePlan.predicted_reply_origins:type_name -> hoptrace.v1.Origin
+	16, // 14: hoptrace.v1.TracePlan.destinations:type_name -> hoptrace.v1.Destination
+	15, // 15: hoptrace.v1.TraceState.added_origins:type_name -> hoptrace.v1.Origin
+	17, // 16: hoptrace.v1.TraceState.grants:type_name -> hoptrace.v1.Grant
+	18, // 17: hoptrace.v1.TraceState.requested_end:type_name -> hoptrace.v1.EndCause
+	8,  // 18: hoptrace.v1.TraceState.stored_records:type_name -> hoptrace.v1.StoredRecords
+	14, // 19: hoptrace.v1.TraceState.writer_submit_time:type_name -> google.protobuf.Timestamp
+	18, // 20: hoptrace.v1.TraceState.stop_cause:type_name -> hoptrace.v1.EndCause
+	19, // 21: hoptrace.v1.TraceState.outage_ages:type_name -> hoptrace.v1.Interval
+	20, // 22: hoptrace.v1.StoredRecords.sequences:type_name -> hoptrace.v1.Range
+	21, // 23: hoptrace.v1.LateRecords.batch:type_name -> hoptrace.v1.RecordBatch
+	7,  // 24: hoptrace.v1.TraceUpdate.state:type_name -> hoptrace.v1.TraceState
+	22, // 25: hoptrace.v1.TraceUpdate.verdict:type_name -> hoptrace.v1.Verdict
+	23, // 26: hoptrace.v1.TraceUpdate.evidence:type_name -> hoptrace.v1.Evidence
+	9,  // 27: hoptrace.v1.TraceUpdate.late_records:type_name -> hoptrace.v1.LateRecords
+	1,  // 28: hoptrace.v1.CollectorService.GetProgress:input_type -> hoptrace.v1.GetProgressRequest
+	2,  // 29: hoptrace.v1.CollectorService.GetProgress:output_type -> hoptrace.v1.GetProgressResponse
+	29, // [29:30] is the sub-list for method output_type
+	28, // [28:29] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_collector_proto_init() }

@@ -25,7 +25,10 @@ type Switch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The agent's host:port.
-	AgentAddress  string `protobuf:"bytes,2,opt,name=agent_address,json=agentAddress,proto3" json:"agent_address,omitempty"`
+	AgentAddress string `protobuf:"bytes,2,opt,name=agent_address,json=agentAddress,proto3" json:"agent_address,omitempty"`
+	// Optional. Only switches with the same value can take over each other's tunnel address. Without a value, every other
+	// switch without one in the same router_ids or gateway_ids can.
+	FailoverGroup string `protobuf:"bytes,3,opt,name=failover_group,json=failoverGroup,proto3" json:"failover_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -70,6 +73,13 @@ func (x *Switch) GetId() string {
 func (x *Switch) GetAgentAddress() string {
 	if x != nil {
 		return x.AgentAddress
+	}
+	return ""
+}
+
+func (x *Switch) GetFailoverGroup() string {
+	if x != nil {
+		return x.FailoverGroup
 	}
 	return ""
 }
@@ -803,10 +813,11 @@ var File_hoptrace_v1_inventory_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_inventory_proto_rawDesc = "" +
 	"\n" +
-	"\x1bhoptrace/v1/inventory.proto\x12\vhoptrace.v1\"=\n" +
+	"\x1bhoptrace/v1/inventory.proto\x12\vhoptrace.v1\"d\n" +
 	"\x06Switch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
-	"\ragent_address\x18\x02 \x01(\tR\fagentAddress\"q\n" +
+	"\ragent_address\x18\x02 \x01(\tR\fagentAddress\x12%\n" +
+	"\x0efailover_group\x18\x03 \x01(\tR\rfailoverGroup\"q\n" +
 	"\aNetwork\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
