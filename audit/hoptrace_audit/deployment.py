@@ -67,6 +67,9 @@ class Deployment:
                          "--initial-cluster", ",".join(f"{member}={self.get_address(member, 'peer')}" for member in member_names),
                          "--attachment-period", "15s", *arguments)
 
+    def initialize_cluster(self, name: str) -> None:
+        self.run_command("cluster", "init", "--certificate-directory", self.directory / name, self.get_address(name, "peer")).check_returncode()
+
     def start_collector(self, name: str, controller_names: list[str]) -> None:
         self._start_node("collector", name, "--listen-address", self.get_address(name, "service"),
                          "--store-endpoints", ",".join(self.get_address(controller, "store") for controller in controller_names))

@@ -149,6 +149,7 @@ def run_operator_tasks(binary_directory: pathlib.Path, directory: pathlib.Path, 
 
         for name in CONTROLLERS:
             deployment.start_controller(name, CONTROLLERS, *guards.ADMISSION_ARGUMENTS)
+        deployment.initialize_cluster(CONTROLLERS[0])
         for name in COLLECTORS:
             deployment.start_collector(name, CONTROLLERS)
         deployment.wait_until_ready(*CONTROLLERS, *COLLECTORS)

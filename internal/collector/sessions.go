@@ -43,12 +43,6 @@ type sessionSet struct {
 	configuredTicks map[string]receivedTick
 	// discovered has the other addresses.
 	discovered map[string]*discoveredController
-	// addedVoters has pb.Tick.AddedVoters of each controller, by its name. One that has lost its disk needs them back.
-	addedVoters map[string]map[string]string
-	// voters is pb.Tick.Voters of the last tick.
-	voters map[string]string
-	// storePosition is pb.Tick.StorePosition of the last tick. It shows controllers that their disks have been rolled back.
-	storePosition *pb.StorePosition
 	// tickTime is when a tick last arrived. It is 0 before the first.
 	tickTime time.Duration
 }
@@ -85,9 +79,7 @@ func (c *Collector) noteTick(tick *pb.Tick, address, name string, isConfigured b
 	defer s.mutex.Unlock()
 	if s.tickTime == 0 {
 		s.configuredTicks, s.discovered = map[string]receivedTick{}, map[string]*discoveredController{}
-		s.addedVoters = map[string]map[string]string{}
 	}
-	s.addedVoters[name], s.voters, s.storePosition = tick.GetAddedVoters(), tick.GetVoters(), tick.GetStorePosition()
 	if s.tickTime = now; isConfigured {
 		s.configuredTicks[address] = receivedTick{name, now}
 	}
@@ -163,7 +155,7 @@ func (c *Collector) runSession(ctx context.Context, address string, isConfigured
 	identity, _ := pki.ParseIdentity(certificate) // The handshake has parsed it.
 	transport := &sessionTransport{end: end, queued: make(chan struct{}, 1)}
 	writer.Go(func() { end(transport.writeReports(ctx, connection)) })
-	transport.Send(c.buildFirstReport(identity.Name))
+	transport.Send(c.buildStatusReport())
 
 	var session *engine.Session // It belongs to the event loop.
 	c.loop.post(func() { session = c.engine.OpenSession(identity.Name, transport) })
@@ -186,18 +178,6 @@ func (c *Collector) runSession(ctx context.Context, address string, isConfigured
 			c.noteTick(tick, address, identity.Name, isConfigured)
 		}
 	}
-}
-
-func (c *Collector) buildFirstReport(controllerName string) *pb.CollectorReport {
-	report := c.buildStatusReport()
-	c.sessions.mutex.Lock()
-	defer c.sessions.mutex.Unlock()
-	report.AddedVoters, report.StorePosition = c.sessions.addedVoters[controllerName], c.sessions.storePosition
-	// No member dials a removed controller, so with an empty disk it would form a second cluster.
-	if _, isVoter := c.sessions.voters[controllerName]; !isVoter && len(c.sessions.voters) > 0 && c.now()-c.sessions.tickTime <= maxTickAge {
-		report.AddedVoters = c.sessions.voters
-	}
-	return report
 }
 
 func (c *Collector) buildStatusReport() *pb.CollectorReport {

@@ -129,14 +129,6 @@ func (s *Service) noteAllTracesLocked(session *session) {
 func (s *Service) sendTicksLocked() {
 	addresses := s.membership.GetControllerAddresses()
 	controllerNames := slices.Sorted(maps.Keys(addresses))
-	var addedVoters, voters map[string]string
-	if s.config.ListAddedVoters != nil {
-		addedVoters, voters = s.config.ListAddedVoters()
-	}
-	var position *pb.StorePosition
-	if s.config.GetStorePosition != nil {
-		position = s.config.GetStorePosition()
-	}
 	var outages *pb.OutageList
 	if s.membership.GetOwnSequence()%outageTickCount == 0 {
 		outages = s.refreshOutagesLocked()
@@ -147,7 +139,8 @@ func (s *Service) sendTicksLocked() {
 			session.unansweredCount < ownership.MaxUnansweredTickCount
 		session.unansweredCount++
 		message := session.getMessageLocked()
-		if message.Tick = (&pb.Tick{ControllerAddresses: addresses, IsPreferred: isPreferred, AddedVoters: addedVoters, Voters: voters, StorePosition: position}); session.subscription != nil {
+		message.Tick = &pb.Tick{ControllerAddresses: addresses, IsPreferred: isPreferred}
+		if session.subscription != nil {
 			message.Outages = cmp.Or(outages, message.Outages)
 		}
 	}

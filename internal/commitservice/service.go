@@ -37,10 +37,6 @@ type Config struct {
 	SwitchDownAfter time.Duration
 	// ListMemberNames returns the controllers that belong to the cluster. It is nil with an external store.
 	ListMemberNames func() []string
-	// ListAddedVoters returns pb.Tick.AddedVoters and pb.Tick.Voters. It is nil with an external store.
-	ListAddedVoters func() (added, all map[string]string)
-	// GetStorePosition returns pb.Tick.StorePosition. It is nil with an external store.
-	GetStorePosition func() *pb.StorePosition
 	// GetWallTime defaults to time.Now.
 	GetWallTime func() time.Time
 	Logger      *slog.Logger

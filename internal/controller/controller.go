@@ -32,12 +32,10 @@ type Config struct {
 	Limits  Limits
 	// Name is this controller's, and StoreAddress the host:port at which collectors reach ServeCollector.
 	Name, StoreAddress string
-	// SwitchDownAfter, ListMemberNames, ListAddedVoters, GetStorePosition and GetWallTime are as in commitservice.Config.
-	SwitchDownAfter  time.Duration
-	ListMemberNames  func() []string
-	ListAddedVoters  func() (added, all map[string]string)
-	GetStorePosition func() *pb.StorePosition
-	GetWallTime      func() time.Time
+	// SwitchDownAfter, ListMemberNames and GetWallTime are as in commitservice.Config.
+	SwitchDownAfter time.Duration
+	ListMemberNames func() []string
+	GetWallTime     func() time.Time
 	// Version is reported by GetStatus.
 	Version    string
 	Logger     *slog.Logger
@@ -92,8 +90,7 @@ func New(config Config) (*Controller, error) {
 	}
 	c.commits = commitservice.New(commitservice.Config{
 		Store: config.Store, Running: c.running, Name: config.Name, Address: config.StoreAddress, SwitchDownAfter: config.SwitchDownAfter,
-		ListMemberNames: config.ListMemberNames, ListAddedVoters: config.ListAddedVoters, GetStorePosition: config.GetStorePosition,
-		GetWallTime: config.GetWallTime, Logger: config.Logger, Registerer: config.Registerer,
+		ListMemberNames: config.ListMemberNames, GetWallTime: config.GetWallTime, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	c.metrics = newMetrics(c)
 	return c, nil

@@ -68,8 +68,15 @@ func startTestCluster(t *testing.T, controllerCount int) *testCluster {
 	for _, controller := range cluster.controllers {
 		controller.launchEmbedded()
 	}
-	waitUntilReady(cluster.controllers...)
+	cluster.form()
 	return cluster
+}
+
+// form initializes the cluster of the launched controllers, and waits until they are ready.
+func (c *testCluster) form() {
+	c.t.Helper()
+	c.run("cluster init --certificate-directory c0 " + c.controllers[0].host + ":7002")
+	waitUntilReady(c.controllers...)
 }
 
 func (c *testCluster) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {

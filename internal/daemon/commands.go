@@ -12,7 +12,7 @@ import (
 func Commands() []*cobra.Command {
 	return []*cobra.Command{
 		newControllerCommand(), newCollectorCommand(), newCertsCommand(), newTokenCommand(),
-		newMemberCommand(), newBackupCommand(), newRestoreCommand(),
+		newClusterCommand(), newMemberCommand(), newBackupCommand(), newRestoreCommand(),
 	}
 }
 

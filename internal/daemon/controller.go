@@ -25,7 +25,6 @@ import (
 	"github.com/curiocloud/hoptrace/internal/store"
 	"github.com/curiocloud/hoptrace/internal/version"
 	"github.com/curiocloud/hoptrace/internal/web"
-	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 	"github.com/curiocloud/hoptrace/proto/hoptrace/v1/hoptracev1connect"
 )
 
@@ -220,27 +219,23 @@ func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Sto
 	p.credentials.MonitorTransport(collectorTransport)
 	defer collectorTransport.CloseIdleConnections()
 	var listMemberNames func() []string
-	var listAddedVoters func() (added, all map[string]string)
-	var getStorePosition func() *pb.StorePosition
 	if p.member != nil {
-		listMemberNames, listAddedVoters, getStorePosition = p.member.ListMemberNames, p.member.ListAddedVoters, p.member.GetStorePosition
+		listMemberNames = p.member.ListMemberNames
 	}
 	service, err := controller.New(controller.Config{
-		Store:            opened,
-		Limits:           p.options.limits,
-		Archive:          traces,
-		Version:          version.Get(),
-		Logger:           p.logger,
-		Registerer:       p.registry,
-		Audit:            p.audit,
-		CollectorClient:  &http.Client{Transport: collectorTransport},
-		Name:             p.credentials.Identity().Name,
-		StoreAddress:     p.getAdvertisedStoreAddress(),
-		SwitchDownAfter:  p.options.switchDownAfter,
-		ListMemberNames:  listMemberNames,
-		ListAddedVoters:  listAddedVoters,
-		GetStorePosition: getStorePosition,
-		ListControllers:  administration.ListControllers,
+		Store:           opened,
+		Limits:          p.options.limits,
+		Archive:         traces,
+		Version:         version.Get(),
+		Logger:          p.logger,
+		Registerer:      p.registry,
+		Audit:           p.audit,
+		CollectorClient: &http.Client{Transport: collectorTransport},
+		Name:            p.credentials.Identity().Name,
+		StoreAddress:    p.getAdvertisedStoreAddress(),
+		SwitchDownAfter: p.options.switchDownAfter,
+		ListMemberNames: listMemberNames,
+		ListControllers: administration.ListControllers,
 	})
 	if err != nil {
 		return err

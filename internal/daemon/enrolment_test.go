@@ -35,7 +35,7 @@ func startEnrolmentCluster(t *testing.T, controllerCount, switchCount int, argum
 	for _, controller := range cluster.controllers {
 		controller.launchEmbedded()
 	}
-	waitUntilReady(cluster.controllers...)
+	cluster.form()
 	var inventory strings.Builder
 	inventory.WriteString("id,agent_address\n")
 	for index := range switchCount {

@@ -1,21 +1,15 @@
 package daemon
 
 import (
-	"context"
 	"fmt"
 	"strings"
 	"text/tabwriter"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
-	"github.com/curiocloud/hoptrace/internal/etcdserver"
-	"github.com/curiocloud/hoptrace/internal/pki"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
-
-const vouchTimeout = 10 * time.Second
 
 func newMemberCommand() *cobra.Command {
 	return newGroupCommand("member", "List, add and remove controllers, or vouch for a disk",
@@ -64,34 +58,4 @@ func removeMember(command *cobra.Command, service adminClient, arguments []strin
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Removed %s.\n", arguments[0])
 	return nil
-}
-
-func newVouchCommand() *cobra.Command {
-	var certificateDirectory string
-	command := &cobra.Command{
-		Use:   "vouch PEER_ADDRESS",
-		Short: "Let a waiting controller start although too few members answer",
-		Long: `Let the waiting controller at PEER_ADDRESS start although too few members answer.
-
-You state that its disk, together with the disks of the members that answer it, holds every
-acknowledged write. If a write is only on a missing member, that write is lost permanently: a trace
-can vanish or get a second verdict. Prefer starting the missing members.`,
-		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			credentials, err := pki.LoadCredentials(certificateDirectory, pki.RoleController)
-			if err != nil {
-				return err
-			}
-			ctx, cancel := context.WithTimeout(command.Context(), vouchTimeout)
-			defer cancel()
-			if err := etcdserver.Vouch(ctx, credentials, arguments[0]); err != nil {
-				return err
-			}
-			fmt.Fprintf(command.OutOrStdout(), "Vouched for the controller at %s, until its next restart.\n", arguments[0])
-			return nil
-		},
-	}
-	command.Flags().StringVar(&certificateDirectory, "certificate-directory", "", "a controller's certificate `directory`")
-	requireFlags(command, "certificate-directory")
-	return command
 }

@@ -27,14 +27,26 @@ func TestRemovalOfRevokedControllerFailsOver(t *testing.T) {
 	cluster.run("member remove c2")
 }
 
-// The founder cannot know of the others while they are down, but must not answer for an empty store once one is back.
+// growCluster adds a second controller to a cluster of one, as the manual says.
+func (c *testCluster) growCluster() (added *testNode) {
+	founder, added := c.controllers[0], c.defineController()
+	addCommand := "member add c1 " + added.host + ":7002"
+	c.expectFailure(addCommand, "restart it with --initial-cluster c0="+founder.host+":7002,c1="+added.host+":7002")
+	founder.terminate()
+	founder.launchEmbedded()
+	added.launchEmbedded()
+	waitUntilReady(founder)
+	c.run(addCommand)
+	waitUntilReady(added)
+	return added
+}
+
+// A founder whose --initial-cluster is cut to itself cannot know of the others while they are down, but must not answer
+// for an empty store once one is back.
 func TestSecondClusterAnswersNothingOnceContacted(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t, 1)
-	founder, added := cluster.controllers[0], cluster.defineController()
-	cluster.run("member add c1 " + added.host + ":7002")
-	added.launchEmbedded()
-	waitUntilReady(added)
+	founder, added := cluster.controllers[0], cluster.growCluster()
 	added.kill()
 	founder.kill()
 	testrequire.NoError(t, os.RemoveAll(founder.getDataDirectory()))
@@ -47,7 +59,7 @@ func TestSecondClusterAnswersNothingOnceContacted(t *testing.T) {
 	cluster.expectFailure("list --retry-timeout 1s --server "+founder.host+":7443", "has it as a member")
 }
 
-func TestFounderWaitsForTheAddedMemberThatACollectorKnows(t *testing.T) {
+func TestFounderWaitsForTheAddedMember(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t, 1)
 	cluster.importInventory()
@@ -56,23 +68,36 @@ func TestFounderWaitsForTheAddedMemberThatACollectorKnows(t *testing.T) {
 	testrequire.NoError(t, os.CopyFS(oldDirectory, os.DirFS(founder.getDataDirectory())))
 	founder.launchEmbedded()
 	waitUntilReady(founder)
-	added := cluster.defineController()
-	cluster.run("member add c1 " + added.host + ":7002")
-	added.launchEmbedded()
-	waitUntilReady(added)
+	added := cluster.growCluster()
 	id := cluster.submitTrace()
-	cluster.startCollector("--store-endpoints", founder.host+":7001")
 	for _, diskDirectory := range []string{t.TempDir(), oldDirectory} {
 		added.kill()
 		founder.kill()
 		testrequire.NoError(t, os.RemoveAll(founder.getDataDirectory()))
 		testrequire.NoError(t, os.CopyFS(founder.getDataDirectory(), os.DirFS(diskDirectory)))
-		cluster.controllers = []*testNode{founder}
 		founder.launchEmbedded()
-		testrequire.WaitUntil(t, testTimeout, "the founder waits for c1", func() bool { return strings.Contains(founder.getMonitoringPage("/readyz"), "collectors know [c1]") })
+		testrequire.WaitUntil(t, testTimeout, "the founder waits for c1", func() bool { return strings.Contains(founder.getMonitoringPage("/readyz"), "[c1]") })
 	}
-	cluster.controllers = append(cluster.controllers, added)
 	added.launchEmbedded()
 	waitUntilReady(founder, added)
 	cluster.waitForOutput("list --server "+founder.host+":7443", id)
+}
+
+func TestClusterInitExplainsEachResult(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t)
+	first, second := cluster.defineController(), cluster.defineController()
+	initCommand := "cluster init --certificate-directory c0 "
+	cluster.expectFailure(initCommand+"nowhere", `the peer address is "nowhere"`)
+	cluster.expectFailure(initCommand+first.host+":7002 --timeout 0s", "--timeout is 0s")
+	cluster.expectFailure(initCommand+first.host+":7002 --timeout 1s", "connection refused")
+	first.launchEmbedded()
+	second.launchEmbedded()
+	testrequire.WaitUntil(t, testTimeout, "/readyz names the command", func() bool { return strings.Contains(second.getMonitoringPage("/readyz"), "hoptrace cluster init") })
+	for _, expected := range []string{"Formed a new cluster", "Nothing was changed"} {
+		if output := cluster.run(initCommand + second.host + ":7002"); !strings.Contains(output, expected) {
+			t.Errorf("the output is %q, expected %q", output, expected)
+		}
+	}
+	waitUntilReady(first, second)
 }

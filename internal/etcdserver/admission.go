@@ -3,6 +3,7 @@ package etcdserver
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -28,18 +29,14 @@ type report struct {
 	HasBarrier bool `json:"has_barrier"`
 	// IsCallerRemoved is set if the member's cluster has removed the sender of the request.
 	IsCallerRemoved bool `json:"is_caller_removed,omitempty"`
-	// SavedIndexes has, by member ID, an index that the log on each other member's disk is known to have reached.
-	SavedIndexes map[uint64]uint64 `json:"saved_indexes,omitempty"`
 	// Founding is set by a process that formed the cluster.
 	Founding *founding `json:"founding,omitempty"`
 	// InitialCluster, Callers and IsDiscovering are set until etcd starts. IsDiscovering says that Callers may be incomplete.
 	InitialCluster map[string]string `json:"initial_cluster,omitempty"`
 	Callers        []caller          `json:"callers,omitempty"`
-	// AddedVoters has the names and peer addresses that collectors have reported; see Server.ListAddedVoters.
-	AddedVoters   map[string]string `json:"added_voters,omitempty"`
-	IsDiscovering bool              `json:"is_discovering,omitempty"`
-	// CollectorPosition is the latest entry of Disk.ClusterID that a collector has reported; see Server.GetStorePosition.
-	CollectorPosition logPosition `json:"collector_position,omitzero"`
+	IsDiscovering  bool              `json:"is_discovering,omitempty"`
+	// IsBootstrapRequested is set while a request of InitializeCluster is open at the member.
+	IsBootstrapRequested bool `json:"is_bootstrap_requested,omitempty"`
 
 	address string // The peer address that answered.
 }
@@ -110,6 +107,9 @@ func decideAdmission(seen observation) (admission, error) {
 	if err != nil {
 		return admission{}, err
 	}
+	if err := checkInitialCluster(seen.initialCluster, newest.Disk.Members); err != nil {
+		return admission{}, err
+	}
 	result := admission{clusterID: newest.Disk.ClusterID, member: member, term: max(newest.Disk.Term, seen.self.Disk.Term)}
 	if newest.Name != seen.self.Name {
 		result.source = &newest
@@ -156,8 +156,9 @@ func checkSoleVoter(seen observation, newest report) error {
 		return fmt.Errorf("the disk has no other voter, but %v contacted this controller as members of its cluster and do not answer, so the disk may be old; "+
 			"start them, or restart this controller if they were removed", names)
 	}
-	if err := checkAddedVoters(seen); err != nil {
-		return err
+	if names := seen.listUnanswered(slices.Collect(maps.Keys(seen.initialCluster))); len(names) > 0 {
+		return fmt.Errorf("the disk has no other voter, but --initial-cluster names %v, which do not answer, so the disk may be from before they were added; "+
+			"start them, or drop them from --initial-cluster if they were removed", names)
 	}
 	if seen.newestSeen.Disk.Last.compare(newest.Disk.Last) > 0 {
 		return fmt.Errorf("the disk is older than the log that %s had; start the other members, or run `hoptrace member vouch` to continue without their writes", seen.newestSeen.Name)
@@ -209,8 +210,8 @@ func findOwnMember(seen observation, newest report) (Member, error) {
 }
 
 // checkWitnesses returns nil if every quorum that could have included this member also includes a
-// peer that answered from a disk that is not empty. The disk of a waiting peer may be old too, so waiting peers
-// replace a voter that does not answer only if checkNoDiskIsOld and checkCollectorPositions pass.
+// peer that answered from a disk that is not empty. Disks that were rolled back together equal those after a power
+// loss, so only running peers replace a voter that does not answer.
 func checkWitnesses(seen observation, newest report, nextTerm uint64) error {
 	var voterCount, witnessCount, runningCount int
 	var absentNames, unansweredNames []string
@@ -252,10 +253,8 @@ func checkWitnesses(seen observation, newest report, nextTerm uint64) error {
 			witnessCount, requiredCount, absentNames, advice)
 	}
 	if len(unansweredNames) > 0 && runningCount < requiredCount && !seen.isVouched {
-		if err := cmp.Or(checkNoDiskIsOld(seen, newest.Disk.Members), checkCollectorPositions(seen, newest)); err != nil {
-			return fmt.Errorf("there is no leader, and %w, so %v may have the only copy of a write; start the missing members, or run `hoptrace member vouch`",
-				err, slices.Sorted(slices.Values(unansweredNames)))
-		}
+		return fmt.Errorf("there is no leader, and the disks of the waiting controllers may be old, so %v may have the only copy of a write; "+
+			"start the missing members, or run `hoptrace member vouch`", slices.Sorted(slices.Values(unansweredNames)))
 	}
 	if len(absentNames) > 0 && !isFenced {
 		return fenceError{term: cmp.Or(seen.fenceTerm, nextTerm)}

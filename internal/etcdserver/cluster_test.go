@@ -62,7 +62,7 @@ func newTestCluster(t *testing.T, memberCount int) *testCluster {
 
 func startTestCluster(t *testing.T, memberCount int) (*testCluster, []*testMember) {
 	cluster := newTestCluster(t, memberCount)
-	startMembers(cluster.members...)
+	formCluster(cluster.members...)
 	return cluster, cluster.members
 }
 
@@ -109,6 +109,23 @@ func startMembers(members ...*testMember) {
 		member.launch()
 	}
 	waitUntilReady(members...)
+}
+
+// formCluster starts members, which have no data, as a new cluster.
+func formCluster(members ...*testMember) {
+	for _, member := range members {
+		member.launch()
+	}
+	members[len(members)-1].initializeCluster()
+	waitUntilReady(members...)
+}
+
+func (m *testMember) initializeCluster() (isNew bool) {
+	ctx, cancel := context.WithTimeout(m.t.Context(), testTimeout)
+	defer cancel()
+	isNew, err := InitializeCluster(ctx, m.config.Credentials, m.config.PeerListenAddress)
+	testrequire.NoError(m.t, err)
+	return isNew
 }
 
 func waitUntilReady(members ...*testMember) {

@@ -61,7 +61,7 @@ type Config struct {
 	AdvertisedClientAddress string
 	PeerListenAddress       string
 	// InitialCluster maps member names, this member's included, to the peer addresses that others
-	// dial. If all of them have empty disks they form a new cluster; otherwise they are contacts.
+	// dial. They are the members that InitializeCluster gives a new cluster, and afterwards contacts.
 	InitialCluster map[string]string
 	// SourceAddress is the local IP address of outgoing connections; empty lets the kernel choose.
 	SourceAddress string
@@ -124,6 +124,14 @@ func validateMember(name, peerAddress string) error {
 	}
 	if !isDialable(peerAddress) {
 		return fmt.Errorf("peer address of member %q is %q, expected a HOST:PORT that other controllers can dial", name, peerAddress)
+	}
+	return nil
+}
+
+// CheckPeerAddress returns an error unless address has the form of a member's peer address.
+func CheckPeerAddress(address string) error {
+	if !isDialable(address) {
+		return fmt.Errorf("the peer address is %q, expected the HOST:PORT of a controller in --initial-cluster", address)
 	}
 	return nil
 }

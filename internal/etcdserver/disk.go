@@ -49,8 +49,6 @@ type diskState struct {
 	IsDamaged bool `json:"is_damaged"`
 	// IsRemoved is set if the cluster is known to have committed the removal of MemberID.
 	IsRemoved bool `json:"is_removed,omitempty"`
-	// IsOriginal is set if the member directory is the one in which the member last ran, and not a copy of it.
-	IsOriginal bool `json:"is_original,omitempty"`
 }
 
 func (s diskState) isEmpty() bool { return s.ClusterID == 0 }

@@ -27,12 +27,15 @@ type founding struct {
 	ProcessIDs     []string          `json:"process_ids"`
 }
 
-// decideFounding forms a cluster only if every known controller answers with an empty disk. A quorum
-// of empty disks is not enough: the member that does not answer may hold the only copy of the data.
+// decideFounding forms a cluster only if every known controller answers with an empty disk, and isBootstrapAllowed.
+// A quorum of empty disks is not enough: the member that does not answer may hold the only copy of the data.
 // One member decides, so that members with different observations cannot form two clusters.
 func decideFounding(seen observation) (admission, error) {
 	if err := checkNoDataExists(seen); err != nil {
 		return admission{}, err
+	}
+	if !isBootstrapAllowed(seen) {
+		return admission{}, errBootstrapNotRequested
 	}
 	if firstName := slices.Min(slices.Collect(maps.Keys(seen.initialCluster))); firstName != seen.self.Name {
 		return admission{}, fmt.Errorf("all disks are empty; waiting for %s to form the cluster", firstName)
@@ -80,7 +83,7 @@ func checkNoDataExists(seen observation) error {
 	if slices.ContainsFunc(reports, func(member report) bool { return member.IsDiscovering }) {
 		return errDiscovering
 	}
-	return checkAddedVoters(seen)
+	return nil
 }
 
 var errDiscovering = fmt.Errorf("listening for %s for members that the configuration and the disk do not name", discoveryPeriod)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"maps"
 	"os"
 	"testing"
 	"time"
@@ -14,14 +15,29 @@ import (
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
-// addMember adds and starts a member whose initial cluster is the current one. The others keep theirs.
+// addMember adds and starts a member whose initial cluster is the current one. The others keep theirs, unless
+// it names only existing, which is then restarted as the manual says.
 func (c *testCluster) addMember(existing *testMember) *testMember {
 	added := c.defineMember()
+	added.launch()
+	if len(existing.config.InitialCluster) == 1 {
+		existing.stop()
+		existing.config.InitialCluster = maps.Clone(c.addresses)
+		startMembers(existing)
+	}
 	testrequire.WaitUntil(c.t, testTimeout, "the member is added", func() bool {
 		return existing.server.AddMember(c.t.Context(), added.config.getName(), added.config.PeerListenAddress) == nil
 	})
-	startMembers(added)
+	waitUntilReady(added)
 	return added
+}
+
+// startAlone starts m, whose initial cluster has been cut to itself by mistake. The result undoes the mistake.
+func (m *testMember) startAlone() (restoreConfig func()) {
+	initialCluster := m.config.InitialCluster
+	m.config.InitialCluster = map[string]string{m.config.getName(): m.config.PeerListenAddress}
+	startMembers(m)
+	return func() { m.config.InitialCluster = initialCluster }
 }
 
 func TestFounderJoinsGrownCluster(t *testing.T) {
@@ -43,14 +59,20 @@ func TestFounderJoinsGrownCluster(t *testing.T) {
 		startMembers(added[0], added[1], founder)
 		cluster.expectAllKeys(founder)
 
-		// The others are down, so the founder runs alone, but not unnoticed once one returns.
+		// The others are down.
 		crashMembers(cluster.members...)
 		damageDisk()
-		startMembers(founder)
+		founder.launch()
+		founder.expectWaiting("[c1]")
+		founder.stop()
+
+		// A founder that runs alone is noticed once another returns.
+		restoreConfig := founder.startAlone()
 		added[0].launch()
 		testrequire.WaitUntil(t, testTimeout, "the founder reports a split", func() bool { return founder.server.CheckSplit() != nil })
 		founder.stop()
 		founder.eraseDisk()
+		restoreConfig()
 		startMembers(added[1], founder)
 		waitUntilReady(added[0])
 		cluster.expectAllKeys(cluster.members...)
@@ -89,7 +111,7 @@ func TestSecondClusterClosesAndRefusesCollectors(t *testing.T) {
 	added := cluster.addMember(founder)
 	crashMembers(cluster.members...)
 	founder.eraseDisk()
-	startMembers(founder)
+	founder.startAlone()
 	config := cluster.issueCredentials(pki.RoleCollector, "collector").ClientConfig(pki.Identity{Role: pki.RoleController})
 	connection, err := tls.Dial("tcp", founder.config.ClientAddress, config)
 	testrequire.NoError(t, err)
@@ -117,7 +139,7 @@ func TestSplitOfOldDiskOutlastsTheCaller(t *testing.T) {
 	added := cluster.addMember(founder)
 	crashMembers(cluster.members...)
 	restoreOldDisk()
-	startMembers(founder)
+	founder.startAlone()
 	added.launch()
 	testrequire.WaitUntil(t, testTimeout, "the founder reports a split", func() bool { return founder.server.CheckSplit() != nil })
 	added.stop()
@@ -150,7 +172,7 @@ func TestFoundingResumesAfterPartialFiles(t *testing.T) {
 	directory := cluster.members[0].config.DataDirectory
 	testrequire.NoError(t, beginFounding(directory))
 	testrequire.NoError(t, os.MkdirAll(datadir.ToSnapDir(directory), 0o700))
-	startMembers(cluster.members...)
+	formCluster(cluster.members...)
 	if isFounding(directory) {
 		t.Fatalf("%s has the file %s, expected a ready member to have removed it", directory, foundingFileName)
 	}

@@ -1,7 +1,6 @@
 package etcdserver
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,14 +16,6 @@ const guardRetryInterval = 50 * time.Millisecond
 // runGuard returns when the disk may be given to etcd, or when ctx ends. The result is non-nil if
 // this process takes part in forming the cluster.
 func (s *Server) runGuard(ctx context.Context) (*founding, error) {
-	// Collectors matter only to a member that may start although a voter does not answer and there is no leader.
-	if own := s.disk.Load().state; !hasOtherVoter(own.Members, own.MemberID) || len(own.Members) > minProgressPeerCount {
-		stop, err := s.listenForCollectors(ctx)
-		if err != nil {
-			return nil, err
-		}
-		defer stop()
-	}
 	contacts := map[string]string{} // Peer address to member name.
 	var fenceTerm uint64
 	var newestSeen report
@@ -76,9 +67,6 @@ func (s *Server) collectReports(ctx context.Context, contacts map[string]string,
 		}
 		for name, address := range source.InitialCluster {
 			contacts[address] = name
-		}
-		for name, address := range source.AddedVoters {
-			contacts[address] = cmp.Or(contacts[address], name)
 		}
 		for address, name := range contacts {
 			if requested[address] || name == seen.self.Name {

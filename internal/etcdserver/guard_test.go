@@ -211,7 +211,7 @@ func TestDiskOfAnotherClusterIsKept(t *testing.T) {
 	for _, member := range members {
 		member.eraseDisk()
 	}
-	startMembers(members...)
+	formCluster(members...)
 	members[0].stop()
 	restoreForeignDisk()
 	members[0].launch()

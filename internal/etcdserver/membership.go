@@ -118,6 +118,9 @@ func (s *Server) AddMember(ctx context.Context, name, peerAddress string) error 
 				return fmt.Errorf("%w: member %s already exists with peer address %s; remove it first", ErrInvalidChange, member.Name, member.PeerAddress)
 			}
 		}
+		if err := checkInitialCluster(s.config.InitialCluster, append(members, Member{Name: name, PeerAddress: peerAddress})); err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalidChange, err)
+		}
 		// The random string gives the member an ID that no removed member has had.
 		_, err := etcd.AddMember(ctx, *membership.NewMemberAsLearner(name, buildURLs(peerAddress), rand.Text(), nil))
 		return err

@@ -30,7 +30,7 @@ const (
 	defragmentPath = peerPathPrefix + "defragment"
 	digestPath     = peerPathPrefix + "digest"
 	valuePath      = peerPathPrefix + "value"
-	progressPath   = peerPathPrefix + "progress"
+	bootstrapPath  = peerPathPrefix + "bootstrap"
 )
 
 const (
@@ -75,13 +75,15 @@ func (c peerClient) call(ctx context.Context, address, path string, body []byte,
 		return read(response.Body)
 	case http.StatusGone:
 		return errLogCompacted
+	case http.StatusConflict:
+		return ErrNotWaiting
 	default:
 		message, _ := io.ReadAll(io.LimitReader(response.Body, maxMessageBytes))
 		return fmt.Errorf("%s answered %s: %s", address, response.Status, bytes.TrimSpace(message))
 	}
 }
 
-func decodeInto[T report | reportRequest | storageStatus](message *T) func(io.Reader) error {
+func decodeInto[T report | reportRequest | storageStatus | bootstrapStatus](message *T) func(io.Reader) error {
 	return func(body io.Reader) error {
 		return json.NewDecoder(io.LimitReader(body, maxMessageBytes)).Decode(message)
 	}
@@ -125,6 +127,9 @@ func (c peerClient) copyDatabase(ctx context.Context, address string, output io.
 		return err
 	})
 }
+
+// ErrNotWaiting is returned by Vouch if the disk guard of the controller has already ended.
+var ErrNotWaiting = errors.New("the controller is not waiting for its disk to be verified")
 
 // Vouch tells the waiting controller at peerAddress that its disk and those of the members that
 // answer it hold everything committed. If that is untrue, acknowledged writes are lost.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -46,7 +45,7 @@ func (s *Server) newPeerHandler() http.Handler {
 	handle(defragmentPath, s.serveDefragment)
 	handle(digestPath, s.serveDigest)
 	handle(valuePath, s.serveValue)
-	handle(progressPath, s.serveProgress)
+	handle(bootstrapPath, s.serveBootstrap)
 	if s.config.ArchiveHandler != nil {
 		mux.Handle("/hoptrace/archive/", s.config.ArchiveHandler)
 	}
@@ -66,9 +65,9 @@ func (s *Server) getOfflineReport() report {
 	// The callers are listed afterwards, so that they include those of the whole period.
 	isDiscovering := time.Since(s.listenTime) < discoveryPeriod
 	return report{
-		Name: s.config.getName(), ProcessID: *s.processID.Load(), Disk: s.disk.Load().state, SavedIndexes: s.progress.getSavedIndexes(),
-		InitialCluster: s.config.InitialCluster, Callers: s.callers.list(), AddedVoters: s.reportedVoters.list(), IsDiscovering: isDiscovering,
-		CollectorPosition: s.reportedPosition.getLatest(),
+		Name: s.config.getName(), ProcessID: *s.processID.Load(), Disk: s.disk.Load().state,
+		InitialCluster: s.config.InitialCluster, Callers: s.callers.list(), IsDiscovering: isDiscovering,
+		IsBootstrapRequested: s.bootstrapRequestCount.Load() > 0,
 	}
 }
 
@@ -80,7 +79,7 @@ func (s *Server) serveReport(writer http.ResponseWriter, httpRequest *http.Reque
 	answer, running := s.getOfflineReport(), s.getRunning()
 	s.recordCaller(request.caller, running)
 	if running != nil {
-		answer = report{Name: answer.Name, ProcessID: answer.ProcessID, SavedIndexes: answer.SavedIndexes, IsRunning: true, Founding: running.founding}
+		answer = report{Name: answer.Name, ProcessID: answer.ProcessID, IsRunning: true, Founding: running.founding}
 		if err := s.completeReport(httpRequest.Context(), running.etcd, request, &answer); err != nil {
 			return err
 		}
@@ -202,9 +201,10 @@ func abortOnError(err error) {
 	}
 }
 
-func (s *Server) serveVouch(http.ResponseWriter, *http.Request) error {
+func (s *Server) serveVouch(writer http.ResponseWriter, _ *http.Request) error {
 	if s.getRunning() != nil {
-		return fmt.Errorf("controller %s is not waiting for its disk to be verified", s.config.getName())
+		writer.WriteHeader(http.StatusConflict)
+		return nil
 	}
 	s.config.Logger.Warn("an operator vouched that the answering members hold everything committed")
 	s.isVouched.Store(true)

@@ -29,7 +29,7 @@ func replaceCluster(founders []*testMember) {
 	for _, member := range founders {
 		member.eraseDisk()
 	}
-	startMembers(founders...)
+	formCluster(founders...)
 }
 
 // getSplitAfterContact starts removed, and returns CheckSplit of a founder that has answered it.

@@ -54,14 +54,14 @@ type Server struct {
 	peers     peerClient
 	ready     chan struct{}
 	// listenTime is when the peer listener opened.
-	listenTime       time.Time
-	callers          callerSet
-	clients          clientSet
-	reportedVoters   voterSet
-	reportedPosition positionTracker
-	progress         progressTracker
+	listenTime time.Time
+	callers    callerSet
+	clients    clientSet
 	// comparisonRequests has room for one.
 	comparisonRequests chan struct{}
+
+	// bootstrapRequestCount is the number of open requests of InitializeCluster.
+	bootstrapRequestCount atomic.Int64
 
 	waitReason      atomic.Pointer[string]
 	isVouched       atomic.Bool
@@ -177,11 +177,6 @@ func (s *Server) loadDisk() {
 		s.config.Logger.Error("the disk is damaged, and is treated as empty", "error", err)
 		current.state.IsDamaged = true
 	}
-	savedIndexes, isOriginal := readProgressFile(s.config.DataDirectory)
-	for memberID, savedIndex := range savedIndexes {
-		s.progress.recordPeer(memberProgress{MemberID: memberID, SavedIndex: savedIndex})
-	}
-	current.state.IsOriginal = isOriginal
 	s.disk.Store(&current)
 }
 
@@ -275,8 +270,6 @@ func (s *Server) runEtcd(ctx context.Context, founding *founding) error {
 		if err := endFounding(s.config.DataDirectory); err != nil {
 			return err
 		}
-		s.saveProgress()
-		group.Go(func() error { return s.runProgressPolls(ctx) })
 		s.waitReason.Store(new("comparing the database with those of the other members"))
 		if err := s.noteComparison(ctx, s.compareDatabase(ctx, etcd)); err != nil {
 			return err

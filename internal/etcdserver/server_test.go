@@ -91,7 +91,7 @@ func TestWritesResumeAfterQuotaIsExhausted(t *testing.T) {
 		// etcd starts its compactor in NewServer, and panics if a compaction is due before Start.
 		member.config.HistoryRetention = 5 * time.Second
 	}
-	startMembers(cluster.members...)
+	formCluster(cluster.members...)
 	cluster.writeKeys(cluster.members[0], 10)
 	client := cluster.members[0].server.NewClient()
 	defer client.Close()

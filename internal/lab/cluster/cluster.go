@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/archive/buckettest"
+	"github.com/curiocloud/hoptrace/internal/etcdserver"
 	"github.com/curiocloud/hoptrace/internal/lab/scenario"
 	"github.com/curiocloud/hoptrace/internal/pki"
 )
@@ -204,6 +205,22 @@ func (c *Cluster) ListActiveNodes(roles ...Role) []*Node {
 	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node *Node) bool {
 		return !slices.Contains(roles, node.Role) || slices.Contains(c.spareCollectors, node)
 	})
+}
+
+// Form does what `hoptrace cluster init` does, and returns when all controllers and collectors are ready.
+func (c *Cluster) Form(ctx context.Context) error {
+	first := c.listNodes(Controller)[0]
+	credentials, err := pki.LoadCredentials(filepath.Join(c.directory, certificateDirectory, first.Name), pki.RoleController)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var request sync.WaitGroup
+	defer request.Wait()
+	defer cancel()
+	// The request is repeated until ctx ends. The readiness of the nodes shows its result, and the cause of a failure.
+	request.Go(func() { _, _ = etcdserver.InitializeCluster(ctx, credentials, first.getAddress(peerPort)) })
+	return WaitUntilReady(ctx, c.ListActiveNodes(Controller, Collector)...)
 }
 
 // WaitUntilReady returns when each of nodes, which are controllers and collectors, reports that it is ready.

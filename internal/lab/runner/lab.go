@@ -184,7 +184,7 @@ func (l *Lab) connectAPI() (err error) {
 
 func (l *Lab) prepareCluster() (err error) {
 	// Lab time starts once the cluster has formed, so that a scenario's times do not depend on how long that takes.
-	if err := cluster.WaitUntilReady(l.ctx, l.Cluster.ListActiveNodes(cluster.Controller, cluster.Collector)...); err != nil {
+	if err := l.Cluster.Form(l.ctx); err != nil {
 		return err
 	}
 	l.clock = ledger.NewClock(ledger.ReadMachineTime())

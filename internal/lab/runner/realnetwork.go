@@ -62,7 +62,7 @@ func (l *Lab) startRealNetwork() (*realnet.Network, error) {
 
 func (l *Lab) runRealWorkload(network *realnet.Network, result *Result, onVerdict func(*topology.Trace, *pb.Trace)) error {
 	entries := network.BuildInventory()
-	if err := errors.Join(l.connectAPI(), cluster.WaitUntilReady(l.ctx, l.Cluster.ListActiveNodes(cluster.Controller, cluster.Collector)...)); err != nil {
+	if err := errors.Join(l.connectAPI(), l.Cluster.Form(l.ctx)); err != nil {
 		return err
 	}
 	if err := l.importInventory(l.ctx, slices.Values([]*pb.InventoryEntries{entries})); err != nil {

@@ -87,11 +87,7 @@ type CollectorReport struct {
 	NicLookupTags []uint64      `protobuf:"fixed64,4,rep,packed,name=nic_lookup_tags,json=nicLookupTags,proto3" json:"nic_lookup_tags,omitempty"`
 	Switches      *SwitchReport `protobuf:"bytes,5,opt,name=switches,proto3" json:"switches,omitempty"`
 	// Without their owners. A lookup may stay unanswered.
-	OwnerLookups []*OwnerLookup `protobuf:"bytes,60,rep,name=owner_lookups,json=ownerLookups,proto3" json:"owner_lookups,omitempty"`
-	// In the first report of a session: Tick.added_voters of the last tick of a controller with this name.
-	AddedVoters map[string]string `protobuf:"bytes,20,rep,name=added_voters,json=addedVoters,proto3" json:"added_voters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// In the first report of a session: Tick.store_position of the last tick of any controller.
-	StorePosition *StorePosition `protobuf:"bytes,22,opt,name=store_position,json=storePosition,proto3" json:"store_position,omitempty"`
+	OwnerLookups  []*OwnerLookup `protobuf:"bytes,60,rep,name=owner_lookups,json=ownerLookups,proto3" json:"owner_lookups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,82 +164,6 @@ func (x *CollectorReport) GetOwnerLookups() []*OwnerLookup {
 	return nil
 }
 
-func (x *CollectorReport) GetAddedVoters() map[string]string {
-	if x != nil {
-		return x.AddedVoters
-	}
-	return nil
-}
-
-func (x *CollectorReport) GetStorePosition() *StorePosition {
-	if x != nil {
-		return x.StorePosition
-	}
-	return nil
-}
-
-// StorePosition is a committed entry of the embedded store's Raft log. Disks that end before it have been rolled back.
-type StorePosition struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// At most the term of the entry.
-	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StorePosition) Reset() {
-	*x = StorePosition{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StorePosition) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StorePosition) ProtoMessage() {}
-
-func (x *StorePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StorePosition.ProtoReflect.Descriptor instead.
-func (*StorePosition) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *StorePosition) GetClusterId() uint64 {
-	if x != nil {
-		return x.ClusterId
-	}
-	return 0
-}
-
-func (x *StorePosition) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *StorePosition) GetIndex() uint64 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
 // AssignmentRequest says what the collector holds. The controller sends the difference, and then every change.
 type AssignmentRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -255,7 +175,7 @@ type AssignmentRequest struct {
 
 func (x *AssignmentRequest) Reset() {
 	*x = AssignmentRequest{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +187,7 @@ func (x *AssignmentRequest) String() string {
 func (*AssignmentRequest) ProtoMessage() {}
 
 func (x *AssignmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +200,7 @@ func (x *AssignmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentRequest.ProtoReflect.Descriptor instead.
 func (*AssignmentRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{2}
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *AssignmentRequest) GetTraces() []*HeldTrace {
@@ -308,7 +228,7 @@ type HeldTrace struct {
 
 func (x *HeldTrace) Reset() {
 	*x = HeldTrace{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +240,7 @@ func (x *HeldTrace) String() string {
 func (*HeldTrace) ProtoMessage() {}
 
 func (x *HeldTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +253,7 @@ func (x *HeldTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldTrace.ProtoReflect.Descriptor instead.
 func (*HeldTrace) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{3}
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *HeldTrace) GetTag() uint64 {
@@ -372,7 +292,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +304,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +317,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{4}
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Commit) GetTag() uint64 {
@@ -449,7 +369,7 @@ type ControllerMessage struct {
 
 func (x *ControllerMessage) Reset() {
 	*x = ControllerMessage{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +381,7 @@ func (x *ControllerMessage) String() string {
 func (*ControllerMessage) ProtoMessage() {}
 
 func (x *ControllerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +394,7 @@ func (x *ControllerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerMessage.ProtoReflect.Descriptor instead.
 func (*ControllerMessage) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{5}
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ControllerMessage) GetSendTime() int64 {
@@ -553,20 +473,14 @@ type Tick struct {
 	// The store addresses of the live controllers, by name.
 	ControllerAddresses map[string]string `protobuf:"bytes,1,rep,name=controller_addresses,json=controllerAddresses,proto3" json:"controller_addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Taking the assignments from this controller spreads the collectors evenly.
-	IsPreferred bool `protobuf:"varint,2,opt,name=is_preferred,json=isPreferred,proto3" json:"is_preferred,omitempty"`
-	// The peer addresses, by name, of the store's voters that this controller's --initial-cluster omits.
-	AddedVoters map[string]string `protobuf:"bytes,20,rep,name=added_voters,json=addedVoters,proto3" json:"added_voters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Those of all voters.
-	Voters map[string]string `protobuf:"bytes,21,rep,name=voters,proto3" json:"voters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Absent with an external store.
-	StorePosition *StorePosition `protobuf:"bytes,22,opt,name=store_position,json=storePosition,proto3" json:"store_position,omitempty"`
+	IsPreferred   bool `protobuf:"varint,2,opt,name=is_preferred,json=isPreferred,proto3" json:"is_preferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +492,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +505,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{6}
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Tick) GetControllerAddresses() map[string]string {
@@ -606,27 +520,6 @@ func (x *Tick) GetIsPreferred() bool {
 		return x.IsPreferred
 	}
 	return false
-}
-
-func (x *Tick) GetAddedVoters() map[string]string {
-	if x != nil {
-		return x.AddedVoters
-	}
-	return nil
-}
-
-func (x *Tick) GetVoters() map[string]string {
-	if x != nil {
-		return x.Voters
-	}
-	return nil
-}
-
-func (x *Tick) GetStorePosition() *StorePosition {
-	if x != nil {
-		return x.StorePosition
-	}
-	return nil
 }
 
 // Assignment is the stored state of a trace that the collector is to drive.
@@ -648,7 +541,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +553,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +566,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Assignment) GetTag() uint64 {
@@ -737,7 +630,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +642,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +655,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Removal) GetTag() uint64 {
@@ -791,7 +684,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +696,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +709,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Refusal) GetTag() uint64 {
@@ -852,7 +745,7 @@ type NICLocation struct {
 
 func (x *NICLocation) Reset() {
 	*x = NICLocation{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +757,7 @@ func (x *NICLocation) String() string {
 func (*NICLocation) ProtoMessage() {}
 
 func (x *NICLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +770,7 @@ func (x *NICLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NICLocation.ProtoReflect.Descriptor instead.
 func (*NICLocation) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NICLocation) GetTag() uint64 {
@@ -912,7 +805,7 @@ type OwnerLookup struct {
 
 func (x *OwnerLookup) Reset() {
 	*x = OwnerLookup{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +817,7 @@ func (x *OwnerLookup) String() string {
 func (*OwnerLookup) ProtoMessage() {}
 
 func (x *OwnerLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +830,7 @@ func (x *OwnerLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerLookup.ProtoReflect.Descriptor instead.
 func (*OwnerLookup) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OwnerLookup) GetTag() uint64 {
@@ -965,7 +858,7 @@ type PortAddress struct {
 
 func (x *PortAddress) Reset() {
 	*x = PortAddress{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +870,7 @@ func (x *PortAddress) String() string {
 func (*PortAddress) ProtoMessage() {}
 
 func (x *PortAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +883,7 @@ func (x *PortAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortAddress.ProtoReflect.Descriptor instead.
 func (*PortAddress) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PortAddress) GetPort() string {
@@ -1026,7 +919,7 @@ type AgentDirectory struct {
 
 func (x *AgentDirectory) Reset() {
 	*x = AgentDirectory{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +931,7 @@ func (x *AgentDirectory) String() string {
 func (*AgentDirectory) ProtoMessage() {}
 
 func (x *AgentDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +944,7 @@ func (x *AgentDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentDirectory.ProtoReflect.Descriptor instead.
 func (*AgentDirectory) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AgentDirectory) GetId() uint64 {
@@ -1079,7 +972,7 @@ type SwitchReport struct {
 
 func (x *SwitchReport) Reset() {
 	*x = SwitchReport{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +984,7 @@ func (x *SwitchReport) String() string {
 func (*SwitchReport) ProtoMessage() {}
 
 func (x *SwitchReport) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +997,7 @@ func (x *SwitchReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchReport.ProtoReflect.Descriptor instead.
 func (*SwitchReport) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{14}
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SwitchReport) GetFailed() []*FailedSwitch {
@@ -1139,7 +1032,7 @@ type FailedSwitch struct {
 
 func (x *FailedSwitch) Reset() {
 	*x = FailedSwitch{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1044,7 @@ func (x *FailedSwitch) String() string {
 func (*FailedSwitch) ProtoMessage() {}
 
 func (x *FailedSwitch) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1057,7 @@ func (x *FailedSwitch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedSwitch.ProtoReflect.Descriptor instead.
 func (*FailedSwitch) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{15}
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FailedSwitch) GetSwitchId() string {
@@ -1220,7 +1113,7 @@ type ReachedSwitch struct {
 
 func (x *ReachedSwitch) Reset() {
 	*x = ReachedSwitch{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1125,7 @@ func (x *ReachedSwitch) String() string {
 func (*ReachedSwitch) ProtoMessage() {}
 
 func (x *ReachedSwitch) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1138,7 @@ func (x *ReachedSwitch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachedSwitch.ProtoReflect.Descriptor instead.
 func (*ReachedSwitch) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{16}
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReachedSwitch) GetSwitchId() string {
@@ -1272,7 +1165,7 @@ type OutageList struct {
 
 func (x *OutageList) Reset() {
 	*x = OutageList{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1177,7 @@ func (x *OutageList) String() string {
 func (*OutageList) ProtoMessage() {}
 
 func (x *OutageList) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1190,7 @@ func (x *OutageList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutageList.ProtoReflect.Descriptor instead.
 func (*OutageList) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{17}
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OutageList) GetOutages() []*SwitchOutage {
@@ -1321,7 +1214,7 @@ type SwitchOutage struct {
 
 func (x *SwitchOutage) Reset() {
 	*x = SwitchOutage{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1226,7 @@ func (x *SwitchOutage) String() string {
 func (*SwitchOutage) ProtoMessage() {}
 
 func (x *SwitchOutage) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1239,7 @@ func (x *SwitchOutage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchOutage.ProtoReflect.Descriptor instead.
 func (*SwitchOutage) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{18}
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SwitchOutage) GetSwitchId() string {
@@ -1399,7 +1292,7 @@ type ControllerHeartbeat struct {
 
 func (x *ControllerHeartbeat) Reset() {
 	*x = ControllerHeartbeat{}
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[19]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1304,7 @@ func (x *ControllerHeartbeat) String() string {
 func (*ControllerHeartbeat) ProtoMessage() {}
 
 func (x *ControllerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_commit_proto_msgTypes[19]
+	mi := &file_hoptrace_v1_commit_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1317,7 @@ func (x *ControllerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerHeartbeat.ProtoReflect.Descriptor instead.
 func (*ControllerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{19}
+	return file_hoptrace_v1_commit_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ControllerHeartbeat) GetRunId() uint64 {
@@ -1480,24 +1373,14 @@ var File_hoptrace_v1_commit_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\n" +
-	"\x18hoptrace/v1/commit.proto\x12\vhoptrace.v1\x1a\x15hoptrace/v1/api.proto\x1a\x1bhoptrace/v1/collector.proto\x1a\x18hoptrace/v1/record.proto\"\xb8\x04\n" +
+	"\x18hoptrace/v1/commit.proto\x12\vhoptrace.v1\x1a\x15hoptrace/v1/api.proto\x1a\x1bhoptrace/v1/collector.proto\x1a\x18hoptrace/v1/record.proto\"\xef\x02\n" +
 	"\x0fCollectorReport\x124\n" +
 	"\x06status\x18\x01 \x01(\v2\x1c.hoptrace.v1.CollectorStatusR\x06status\x12M\n" +
 	"\x12assignment_request\x18\x02 \x01(\v2\x1e.hoptrace.v1.AssignmentRequestR\x11assignmentRequest\x12-\n" +
 	"\acommits\x18\x03 \x03(\v2\x13.hoptrace.v1.CommitR\acommits\x12&\n" +
 	"\x0fnic_lookup_tags\x18\x04 \x03(\x06R\rnicLookupTags\x125\n" +
 	"\bswitches\x18\x05 \x01(\v2\x19.hoptrace.v1.SwitchReportR\bswitches\x12=\n" +
-	"\rowner_lookups\x18< \x03(\v2\x18.hoptrace.v1.OwnerLookupR\fownerLookups\x12P\n" +
-	"\fadded_voters\x18\x14 \x03(\v2-.hoptrace.v1.CollectorReport.AddedVotersEntryR\vaddedVoters\x12A\n" +
-	"\x0estore_position\x18\x16 \x01(\v2\x1a.hoptrace.v1.StorePositionR\rstorePosition\x1a>\n" +
-	"\x10AddedVotersEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"X\n" +
-	"\rStorePosition\x12\x1d\n" +
-	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"f\n" +
+	"\rowner_lookups\x18< \x03(\v2\x18.hoptrace.v1.OwnerLookupR\fownerLookupsJ\x04\b\x14\x10\x15J\x04\b\x16\x10\x17\"f\n" +
 	"\x11AssignmentRequest\x12.\n" +
 	"\x06traces\x18\x01 \x03(\v2\x16.hoptrace.v1.HeldTraceR\x06traces\x12!\n" +
 	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\"R\n" +
@@ -1520,22 +1403,13 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\rowner_lookups\x18< \x03(\v2\x18.hoptrace.v1.OwnerLookupR\fownerLookups\x129\n" +
 	"\tdirectory\x18\a \x01(\v2\x1b.hoptrace.v1.AgentDirectoryR\tdirectory\x121\n" +
 	"\aoutages\x18\b \x01(\v2\x17.hoptrace.v1.OutageListR\aoutages\x12<\n" +
-	"\x0eserved_periods\x18( \x03(\v2\x15.hoptrace.v1.IntervalR\rservedPeriods\"\x8c\x04\n" +
+	"\x0eserved_periods\x18( \x03(\v2\x15.hoptrace.v1.IntervalR\rservedPeriods\"\xd6\x01\n" +
 	"\x04Tick\x12]\n" +
 	"\x14controller_addresses\x18\x01 \x03(\v2*.hoptrace.v1.Tick.ControllerAddressesEntryR\x13controllerAddresses\x12!\n" +
-	"\fis_preferred\x18\x02 \x01(\bR\visPreferred\x12E\n" +
-	"\fadded_voters\x18\x14 \x03(\v2\".hoptrace.v1.Tick.AddedVotersEntryR\vaddedVoters\x125\n" +
-	"\x06voters\x18\x15 \x03(\v2\x1d.hoptrace.v1.Tick.VotersEntryR\x06voters\x12A\n" +
-	"\x0estore_position\x18\x16 \x01(\v2\x1a.hoptrace.v1.StorePositionR\rstorePosition\x1aF\n" +
+	"\fis_preferred\x18\x02 \x01(\bR\visPreferred\x1aF\n" +
 	"\x18ControllerAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +
-	"\x10AddedVotersEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
-	"\vVotersEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd8\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x14\x10\x17\"\xd8\x01\n" +
 	"\n" +
 	"Assignment\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x18\n" +
@@ -1623,73 +1497,64 @@ func file_hoptrace_v1_commit_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_commit_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hoptrace_v1_commit_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_hoptrace_v1_commit_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_hoptrace_v1_commit_proto_goTypes = []any{
 	(AddressOwner)(0),           // 0: hoptrace.v1.AddressOwner
 	(*CollectorReport)(nil),     // 1: hoptrace.v1.CollectorReport
-	(*StorePosition)(nil),       // 2: hoptrace.v1.StorePosition
-	(*AssignmentRequest)(nil),   // 3: hoptrace.v1.AssignmentRequest
-	(*HeldTrace)(nil),           // 4: hoptrace.v1.HeldTrace
-	(*Commit)(nil),              // 5: hoptrace.v1.Commit
-	(*ControllerMessage)(nil),   // 6: hoptrace.v1.ControllerMessage
-	(*Tick)(nil),                // 7: hoptrace.v1.Tick
-	(*Assignment)(nil),          // 8: hoptrace.v1.Assignment
-	(*Removal)(nil),             // 9: hoptrace.v1.Removal
-	(*Refusal)(nil),             // 10: hoptrace.v1.Refusal
-	(*NICLocation)(nil),         // 11: hoptrace.v1.NICLocation
-	(*OwnerLookup)(nil),         // 12: hoptrace.v1.OwnerLookup
-	(*PortAddress)(nil),         // 13: hoptrace.v1.PortAddress
-	(*AgentDirectory)(nil),      // 14: hoptrace.v1.AgentDirectory
-	(*SwitchReport)(nil),        // 15: hoptrace.v1.SwitchReport
-	(*FailedSwitch)(nil),        // 16: hoptrace.v1.FailedSwitch
-	(*ReachedSwitch)(nil),       // 17: hoptrace.v1.ReachedSwitch
-	(*OutageList)(nil),          // 18: hoptrace.v1.OutageList
-	(*SwitchOutage)(nil),        // 19: hoptrace.v1.SwitchOutage
-	(*ControllerHeartbeat)(nil), // 20: hoptrace.v1.ControllerHeartbeat
-	nil,                         // 21: hoptrace.v1.CollectorReport.AddedVotersEntry
-	nil,                         // 22: hoptrace.v1.Tick.ControllerAddressesEntry
-	nil,                         // 23: hoptrace.v1.Tick.AddedVotersEntry
-	nil,                         // 24: hoptrace.v1.Tick.VotersEntry
-	nil,                         // 25: hoptrace.v1.AgentDirectory.AddressesEntry
-	(*CollectorStatus)(nil),     // 26: hoptrace.v1.CollectorStatus
-	(*Interval)(nil),            // 27: hoptrace.v1.Interval
-	(*TraceState)(nil),          // 28: hoptrace.v1.TraceState
+	(*AssignmentRequest)(nil),   // 2: hoptrace.v1.AssignmentRequest
+	(*HeldTrace)(nil),           // 3: hoptrace.v1.HeldTrace
+	(*Commit)(nil),              // 4: hoptrace.v1.Commit
+	(*ControllerMessage)(nil),   // 5: hoptrace.v1.ControllerMessage
+	(*Tick)(nil),                // 6: hoptrace.v1.Tick
+	(*Assignment)(nil),          // 7: hoptrace.v1.Assignment
+	(*Removal)(nil),             // 8: hoptrace.v1.Removal
+	(*Refusal)(nil),             // 9: hoptrace.v1.Refusal
+	(*NICLocation)(nil),         // 10: hoptrace.v1.NICLocation
+	(*OwnerLookup)(nil),         // 11: hoptrace.v1.OwnerLookup
+	(*PortAddress)(nil),         // 12: hoptrace.v1.PortAddress
+	(*AgentDirectory)(nil),      // 13: hoptrace.v1.AgentDirectory
+	(*SwitchReport)(nil),        // 14: hoptrace.v1.SwitchReport
+	(*FailedSwitch)(nil),        // 15: hoptrace.v1.FailedSwitch
+	(*ReachedSwitch)(nil),       // 16: hoptrace.v1.ReachedSwitch
+	(*OutageList)(nil),          // 17: hoptrace.v1.OutageList
+	(*SwitchOutage)(nil),        // 18: hoptrace.v1.SwitchOutage
+	(*ControllerHeartbeat)(nil), // 19: hoptrace.v1.ControllerHeartbeat
+	nil,                         // 20: hoptrace.v1.Tick.ControllerAddressesEntry
+	nil,                         // 21: hoptrace.v1.AgentDirectory.AddressesEntry
+	(*CollectorStatus)(nil),     // 22: hoptrace.v1.CollectorStatus
+	(*Interval)(nil),            // 23: hoptrace.v1.Interval
+	(*TraceState)(nil),          // 24: hoptrace.v1.TraceState
 }
 var file_hoptrace_v1_commit_proto_depIdxs = []int32{
-	26, // 0: hoptrace.v1.CollectorReport.status:type_name -> hoptrace.v1.CollectorStatus
-	3,  // 1: hoptrace.v1.CollectorReport.assignment_request:type_name -> hoptrace.v1.AssignmentRequest
-	5,  // 2: hoptrace.v1.CollectorReport.commits:type_name -> hoptrace.v1.Commit
-	15, // 3: hoptrace.v1.CollectorReport.switches:type_name -> hoptrace.v1.SwitchReport
-	12, // 4: hoptrace.v1.CollectorReport.owner_lookups:type_name -> hoptrace.v1.OwnerLookup
-	21, // 5: hoptrace.v1.CollectorReport.added_voters:type_name -> hoptrace.v1.CollectorReport.AddedVotersEntry
-	2,  // 6: hoptrace.v1.CollectorReport.store_position:type_name -> hoptrace.v1.StorePosition
-	4,  // 7: hoptrace.v1.AssignmentRequest.traces:type_name -> hoptrace.v1.HeldTrace
-	7,  // 8: hoptrace.v1.ControllerMessage.tick:type_name -> hoptrace.v1.Tick
-	8,  // 9: hoptrace.v1.ControllerMessage.assignments:type_name -> hoptrace.v1.Assignment
-	9,  // 10: hoptrace.v1.ControllerMessage.removals:type_name -> hoptrace.v1.Removal
-	10, // 11: hoptrace.v1.ControllerMessage.refusals:type_name -> hoptrace.v1.Refusal
-	11, // 12: hoptrace.v1.ControllerMessage.nic_locations:type_name -> hoptrace.v1.NICLocation
-	12, // 13: hoptrace.v1.ControllerMessage.owner_lookups:type_name -> hoptrace.v1.OwnerLookup
-	14, // 14: hoptrace.v1.ControllerMessage.directory:type_name -> hoptrace.v1.AgentDirectory
-	18, // 15: hoptrace.v1.ControllerMessage.outages:type_name -> hoptrace.v1.OutageList
-	27, // 16: hoptrace.v1.ControllerMessage.served_periods:type_name -> hoptrace.v1.Interval
-	22, // 17: hoptrace.v1.Tick.controller_addresses:type_name -> hoptrace.v1.Tick.ControllerAddressesEntry
-	23, // 18: hoptrace.v1.Tick.added_voters:type_name -> hoptrace.v1.Tick.AddedVotersEntry
-	24, // 19: hoptrace.v1.Tick.voters:type_name -> hoptrace.v1.Tick.VotersEntry
-	2,  // 20: hoptrace.v1.Tick.store_position:type_name -> hoptrace.v1.StorePosition
-	28, // 21: hoptrace.v1.Assignment.state:type_name -> hoptrace.v1.TraceState
-	13, // 22: hoptrace.v1.OwnerLookup.entries:type_name -> hoptrace.v1.PortAddress
-	0,  // 23: hoptrace.v1.PortAddress.owner:type_name -> hoptrace.v1.AddressOwner
-	25, // 24: hoptrace.v1.AgentDirectory.addresses:type_name -> hoptrace.v1.AgentDirectory.AddressesEntry
-	16, // 25: hoptrace.v1.SwitchReport.failed:type_name -> hoptrace.v1.FailedSwitch
-	17, // 26: hoptrace.v1.SwitchReport.reached:type_name -> hoptrace.v1.ReachedSwitch
-	19, // 27: hoptrace.v1.OutageList.outages:type_name -> hoptrace.v1.SwitchOutage
-	26, // 28: hoptrace.v1.ControllerHeartbeat.collectors:type_name -> hoptrace.v1.CollectorStatus
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	22, // 0: hoptrace.v1.CollectorReport.status:type_name -> hoptrace.v1.CollectorStatus
+	2,  // 1: hoptrace.v1.CollectorReport.assignment_request:type_name -> hoptrace.v1.AssignmentRequest
+	4,  // 2: hoptrace.v1.CollectorReport.commits:type_name -> hoptrace.v1.Commit
+	14, // 3: hoptrace.v1.CollectorReport.switches:type_name -> hoptrace.v1.SwitchReport
+	11, // 4: hoptrace.v1.CollectorReport.owner_lookups:type_name -> hoptrace.v1.OwnerLookup
+	3,  // 5: hoptrace.v1.AssignmentRequest.traces:type_name -> hoptrace.v1.HeldTrace
+	6,  // 6: hoptrace.v1.ControllerMessage.tick:type_name -> hoptrace.v1.Tick
+	7,  // 7: hoptrace.v1.ControllerMessage.assignments:type_name -> hoptrace.v1.Assignment
+	8,  // 8: hoptrace.v1.ControllerMessage.removals:type_name -> hoptrace.v1.Removal
+	9,  // 9: hoptrace.v1.ControllerMessage.refusals:type_name -> hoptrace.v1.Refusal
+	10, // 10: hoptrace.v1.ControllerMessage.nic_locations:type_name -> hoptrace.v1.NICLocation
+	11, // 11: hoptrace.v1.ControllerMessage.owner_lookups:type_name -> hoptrace.v1.OwnerLookup
+	13, // 12: hoptrace.v1.ControllerMessage.directory:type_name -> hoptrace.v1.AgentDirectory
+	17, // 13: hoptrace.v1.ControllerMessage.outages:type_name -> hoptrace.v1.OutageList
+	23, // 14: hoptrace.v1.ControllerMessage.served_periods:type_name -> hoptrace.v1.Interval
+	20, // 15: hoptrace.v1.Tick.controller_addresses:type_name -> hoptrace.v1.Tick.ControllerAddressesEntry
+	24, // 16: hoptrace.v1.Assignment.state:type_name -> hoptrace.v1.TraceState
+	12, // 17: hoptrace.v1.OwnerLookup.entries:type_name -> hoptrace.v1.PortAddress
+	0,  // 18: hoptrace.v1.PortAddress.owner:type_name -> hoptrace.v1.AddressOwner
+	21, // 19: hoptrace.v1.AgentDirectory.addresses:type_name -> hoptrace.v1.AgentDirectory.AddressesEntry
+	15, // 20: hoptrace.v1.SwitchReport.failed:type_name -> hoptrace.v1.FailedSwitch
+	16, // 21: hoptrace.v1.SwitchReport.reached:type_name -> hoptrace.v1.ReachedSwitch
+	18, // 22: hoptrace.v1.OutageList.outages:type_name -> hoptrace.v1.SwitchOutage
+	22, // 23: hoptrace.v1.ControllerHeartbeat.collectors:type_name -> hoptrace.v1.CollectorStatus
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_commit_proto_init() }
@@ -1700,14 +1565,14 @@ func file_hoptrace_v1_commit_proto_init() {
 	file_hoptrace_v1_api_proto_init()
 	file_hoptrace_v1_collector_proto_init()
 	file_hoptrace_v1_record_proto_init()
-	file_hoptrace_v1_commit_proto_msgTypes[19].OneofWrappers = []any{}
+	file_hoptrace_v1_commit_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_commit_proto_rawDesc), len(file_hoptrace_v1_commit_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
