@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"net/http"
 	"os"
@@ -345,6 +346,37 @@ func TestAnIndexOfAnotherHistoryIsRebuilt(t *testing.T) {
 		testrequire.NoError(t, errors.Join(os.RemoveAll(filepath.Join(s.config.Directory, "index")), os.Rename(otherIndex, filepath.Join(s.config.Directory, "index"))))
 	})
 	cluster.checkConverged(traces)
+}
+
+func TestVersionedBucketKeepsOnlyTheSegmentsOfTheManifest(t *testing.T) {
+	t.Parallel()
+	server, err := buckettest.Start(t.Context(), t.TempDir())
+	if errors.Is(err, exec.ErrNotFound) {
+		t.Skip(err)
+	}
+	testrequire.NoError(t, err)
+	t.Cleanup(server.Stop)
+	testrequire.NoError(t, server.EnableVersioning(t.Context()))
+	bucket, err := objects.NewBucket(server.Config)
+	testrequire.NoError(t, err)
+	cluster := startCluster(t, 1, archive.Config{Interval: 20 * time.Millisecond, Objects: bucket})
+	s := cluster.nodes[0]
+	traces := s.finishTraces(2)
+	s.waitUntilArchived()
+	firstName := slices.Collect(maps.Keys(cluster.listManifestNames()))[0]
+	s.waitUntil("the first segment is merged", func() bool {
+		traces = append(traces, s.finishTraces(2)...)
+		return !slices.Contains(slices.Collect(maps.Keys(cluster.listManifestNames())), firstName)
+	})
+	hasOnlyListedVersions := func() bool {
+		names, err := server.ListVersions(t.Context())
+		return err == nil && slices.Equal(slices.Compact(names), slices.Sorted(maps.Keys(cluster.listManifestNames())))
+	}
+	s.waitUntil("the merged segments are erased", hasOnlyListedVersions)
+	// Release 0.3.0 left each removed segment like this.
+	testrequire.NoError(t, errors.Join(bucket.Put(t.Context(), firstName, strings.NewReader("data"), 4), server.HideObject(t.Context(), firstName)))
+	s.waitUntil("the hidden segment is erased", hasOnlyListedVersions)
+	s.checkTraces(traces)
 }
 
 func TestSegmentsMoveToABucketAndSurviveThere(t *testing.T) {

@@ -94,6 +94,9 @@ func (a *Archive) runSweeps(ctx context.Context, location fileLocation) {
 		if location.isBucket {
 			a.checkAbsentSegments(ctx, current, files)
 		}
+		if bucket, isBucket := location.source.(*objects.Bucket); isBucket {
+			err = errors.Join(err, bucket.EraseDeleted(ctx, current.isGarbage))
+		}
 		return false, err
 	})
 }

@@ -12,6 +12,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -24,6 +26,7 @@ import (
 
 const (
 	bucketName   = "hoptrace"
+	prefix       = "archive"
 	region       = "us-east-1"
 	startTimeout = time.Minute
 )
@@ -33,6 +36,7 @@ type Server struct {
 	Config  objects.BucketConfig
 	Process *os.Process
 	exited  chan struct{}
+	client  *minio.Client
 }
 
 // Start keeps the server's files in directory. Its error wraps exec.ErrNotFound if the program minio is not installed.
@@ -42,7 +46,7 @@ func Start(ctx context.Context, directory string) (*Server, error) {
 		return nil, err
 	}
 	user, password := "hoptrace", rand.Text()
-	config := objects.BucketConfig{URL: "http://" + address + "/" + bucketName + "/archive", Region: region, CredentialsFile: filepath.Join(directory, "bucket-credentials")}
+	config := objects.BucketConfig{URL: "http://" + address + "/" + bucketName + "/" + prefix, Region: region, CredentialsFile: filepath.Join(directory, "bucket-credentials")}
 	if err := os.WriteFile(config.CredentialsFile, fmt.Appendf(nil, "[default]\naws_access_key_id = %s\naws_secret_access_key = %s\n", user, password), 0o600); err != nil {
 		return nil, err
 	}
@@ -69,6 +73,7 @@ func Start(ctx context.Context, directory string) (*Server, error) {
 	defer cancel()
 	for client != nil && contexttime.Sleep(ctx, 100*time.Millisecond) {
 		if err = client.MakeBucket(ctx, bucketName, minio.MakeBucketOptions{}); err == nil {
+			server.client = client
 			return server, nil
 		}
 	}
@@ -83,6 +88,28 @@ func findFreeAddress() (string, error) {
 		return "", err
 	}
 	return listener.Addr().String(), listener.Close()
+}
+
+// EnableVersioning makes the bucket keep deleted and overwritten objects.
+func (s *Server) EnableVersioning(ctx context.Context) error {
+	return s.client.EnableVersioning(ctx, bucketName)
+}
+
+// HideObject deletes the object with name under the URL's prefix without a version ID.
+func (s *Server) HideObject(ctx context.Context, name string) error {
+	return s.client.RemoveObject(ctx, bucketName, prefix+"/"+name, minio.RemoveObjectOptions{})
+}
+
+// ListVersions returns the name of each version and delete marker under the URL's prefix, sorted.
+func (s *Server) ListVersions(ctx context.Context) (names []string, err error) {
+	for version := range s.client.ListObjectsIter(ctx, bucketName, minio.ListObjectsOptions{Prefix: prefix + "/", WithVersions: true}) {
+		if version.Err != nil {
+			return nil, version.Err
+		}
+		names = append(names, strings.TrimPrefix(version.Key, prefix+"/"))
+	}
+	slices.Sort(names)
+	return names, nil
 }
 
 // Stop kills the server and waits for it.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -17,6 +18,8 @@ import (
 type Bucket struct {
 	client                 minio.Core
 	location, name, prefix string
+	// isVersioned is set once a response has had a version ID.
+	isVersioned atomic.Bool
 }
 
 // BucketConfig says where a Bucket is and how to sign requests.
@@ -75,6 +78,7 @@ func (b *Bucket) Put(ctx context.Context, name string, content io.ReaderAt, size
 	if err != nil {
 		return fmt.Errorf("%w: store %s in %s: %w", ErrUnavailable, name, b.location, err)
 	}
+	b.recordVersionID(stored.VersionID)
 	return nil
 }
 
@@ -91,6 +95,7 @@ func (b *Bucket) ReadRange(ctx context.Context, name string, offset, size int64,
 	code, isCorrupt := minio.ToErrorResponse(err).Code, false
 	if err == nil {
 		defer body.Close()
+		b.recordVersionID(info.VersionID)
 		if info.Size >= 0 && info.Size != size {
 			code, err = minio.InvalidRange, fmt.Errorf("the response has %d bytes from offset %d, expected %d", info.Size, offset, size)
 		} else {
@@ -139,8 +144,13 @@ func (b *Bucket) List(ctx context.Context) ([]Object, error) {
 	return files, ctx.Err()
 }
 
-// Sweep implements Store.
+// Sweep implements Store. If the versions of a file cannot be erased, it is hidden, and the error says why.
 func (b *Bucket) Sweep(ctx context.Context, isGarbage func(name string) bool) error {
+	eraseError := b.eraseVersions(ctx, func(name string, _ bool) bool { return isGarbage(name) })
+	return errors.Join(eraseError, b.removeCurrent(ctx, isGarbage))
+}
+
+func (b *Bucket) removeCurrent(ctx context.Context, isGarbage func(name string) bool) error {
 	files, err := b.List(ctx)
 	if err != nil {
 		return err

@@ -95,6 +95,32 @@ func TestBucket(t *testing.T) {
 	}
 }
 
+func TestVersionedBucketKeepsNoRemovedFile(t *testing.T) {
+	server, err := buckettest.Start(t.Context(), t.TempDir())
+	if errors.Is(err, exec.ErrNotFound) {
+		t.Skip(err)
+	}
+	testrequire.NoError(t, err)
+	defer server.Stop()
+	bucket, err := objects.NewBucket(server.Config)
+	testrequire.NoError(t, err)
+	testrequire.NoError(t, errors.Join(putFile(t, bucket, "a"), server.EnableVersioning(t.Context())))
+	expectVersions := func(expected ...string) {
+		t.Helper()
+		if names, err := server.ListVersions(t.Context()); err != nil || !slices.Equal(names, expected) {
+			t.Errorf("versions = %v, error = %v, expected %v", names, err, expected)
+		}
+	}
+	checkStore(t, bucket)
+	expectVersions("b")
+
+	for _, name := range []string{"garbage", "needed"} {
+		testrequire.NoError(t, errors.Join(putFile(t, bucket, name), server.HideObject(t.Context(), name)))
+	}
+	testrequire.NoError(t, bucket.EraseDeleted(t.Context(), func(name string) bool { return name != "needed" }))
+	expectVersions("b", "needed", "needed")
+}
+
 func TestNewBucketNamesWhatIsWrong(t *testing.T) {
 	emptyFile := filepath.Join(t.TempDir(), "credentials")
 	testrequire.NoError(t, os.WriteFile(emptyFile, []byte("[default]\n"), 0o600))
