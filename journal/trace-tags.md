@@ -37,3 +37,13 @@ cannot use its old block. The ID is the tag in Crockford's base 32, about 11 cha
 A store that [may have been rolled back](bugs/rollback-reuses-trace-ids.md) skips `2^40 + random(2^42)` tags within its lifetime, which leaves room for over 600,000 skips.
 Each outage of all controllers [causes one](bugs/rollback-of-all-disks-reuses-ids.md), so the gap of a restore has grown from 2^40 to 81 x 2^40, which passes 16 skips after the backup and
 leaves room for 15,000 restores in a row. After more skips, the restore is separated from the original by chance, like a second restore.
+
+## IDs after a restore
+
+Chance alone separated the tags of two restores of one backup, and a ticket that quoted an ID of one could show a trace of the other. The tag cannot grow, because it is in the mark.
+The ID can: each restore draws a suffix of 30 bits, and its traces store it. An equal ID now needs an equal tag and an equal suffix, which is 1 in 35,000 times 1 in a billion after a billion traces.
+
+- The tag is padded to 13 digits before the suffix, so an ID stays one word of base 32, and its length tells the two forms apart. A separator would have broken callers that match IDs by a pattern.
+- A request with a suffix costs one more read, which compares it with the stored one. An ID without a suffix is still accepted, because logs of collectors have only the tag.
+- A random suffix for each trace was rejected: incidents name their examples from an index that has only tags, and would have had to read every example.
+- Rollbacks get no suffix. Every start of a sole controller and every outage of all counts as a possible rollback, so nearly all IDs would have grown.

@@ -14,7 +14,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/curiocloud/hoptrace/internal/archive"
-	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	"github.com/curiocloud/hoptrace/internal/store"
 	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
@@ -198,7 +197,8 @@ func TestBackupReportsALostValue(t *testing.T) {
 	s.createIncompleteBackup("1 values of traces, of the inventory or of enrolments")
 }
 
-func TestOnlyMemberServesAfterSeveralFlippedBitsInALogEntry(t *testing.T) {
+// The entry may have held a verdict, and no other copy exists.
+func TestOnlyMemberServesNothingAfterSeveralFlippedBitsInALogEntry(t *testing.T) {
 	t.Parallel()
 	s := startNode(t)
 	tag := s.createTrace()
@@ -211,9 +211,7 @@ func TestOnlyMemberServesAfterSeveralFlippedBitsInALogEntry(t *testing.T) {
 	revision, err := reopened.ReadRevision(t.Context())
 	testrequire.NoError(t, err)
 	_, err = reopened.ReadSnapshot(t.Context(), revision)
-	expectedfailure.Run(t, "a cluster of one needs a restore after several flipped bits in one log entry", func(t testing.TB) {
-		if errors.Is(err, store.ErrDamaged) {
-			t.Errorf("the store with the intact trace %d does not load: %v", tag, err)
-		}
-	})
+	if !errors.Is(err, store.ErrDamaged) {
+		t.Errorf("loading the store with trace %d returned %v, expected ErrDamaged", tag, err)
+	}
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/curiocloud/hoptrace/internal/archive/index"
 	"github.com/curiocloud/hoptrace/internal/store"
 	"github.com/curiocloud/hoptrace/internal/store/kv"
-	"github.com/curiocloud/hoptrace/internal/store/traceid"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -181,7 +180,7 @@ func (a *Archive) ListIncidents(ctx context.Context, since time.Time, allowedTen
 			_, isFinished := current.finishedTags.Get(tag)
 			return isFinished
 		},
-		FormatID: func(tag uint64) string { return traceid.Format(mark.Tag(tag)) },
+		FormatID: func(tag uint64) string { return a.store.FormatID(mark.Tag(tag)) },
 	}
 	var damagedCount uint64
 	current.traces.Reverse(func(_ uint64, summary *index.Summary) bool {

@@ -28,6 +28,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/store"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/internal/store/storetest"
+	"github.com/curiocloud/hoptrace/internal/store/traceid"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 	"github.com/curiocloud/hoptrace/internal/verdict"
 	"github.com/curiocloud/hoptrace/mark"
@@ -352,7 +353,7 @@ func TestOutageReachesOtherCollectorsAndIsListedOnlyWithWaitingTraces(t *testing
 		switches = controller.ListWaitedSwitches(func(string) bool { return true })
 		return len(switches) > 0 && len(controller.ListNotices(mark.Tag(tag))) == 1
 	})
-	if listed := switches[0].ToMessage(); len(switches) != 1 || listed.GetSwitchId() != "router-1" || !listed.GetIsDown() || listed.GetRunningTraceCount() != 1 {
+	if listed := switches[0].ToMessage(traceid.Format); len(switches) != 1 || listed.GetSwitchId() != "router-1" || !listed.GetIsDown() || listed.GetRunningTraceCount() != 1 {
 		t.Errorf("switches = %v, expected router-1 as down with 1 trace", switches)
 	}
 	if switches := controller.ListWaitedSwitches(func(tenant string) bool { return tenant == "tenant-2" }); len(switches) > 0 {

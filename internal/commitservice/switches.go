@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/curiocloud/hoptrace/internal/store/traceid"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -55,13 +54,13 @@ func (s *Service) ListWaitedSwitches(isVisible func(tenant string) bool) (switch
 	return switches
 }
 
-// ToMessage returns w as the API shows it.
-func (w WaitedSwitch) ToMessage() *pb.UnreachableSwitch {
+// ToMessage returns w as the API shows it. formatID returns the ID of a trace.
+func (w WaitedSwitch) ToMessage(formatID func(mark.Tag) string) *pb.UnreachableSwitch {
 	message := &pb.UnreachableSwitch{SwitchId: w.ID, Duration: durationpb.New(w.Duration), IsDown: w.IsDown, RunningTraceCount: uint32(len(w.Traces))}
 	tenants := map[string]bool{}
 	for index, trace := range w.Traces {
 		if tenants[trace.Tenant] = true; index < maxExampleCount {
-			message.ExampleTraceIds = append(message.ExampleTraceIds, traceid.Format(trace.Tag))
+			message.ExampleTraceIds = append(message.ExampleTraceIds, formatID(trace.Tag))
 		}
 	}
 	message.TenantCount, message.CertificateRefusal = uint32(len(tenants)), w.CertificateRefusal

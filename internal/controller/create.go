@@ -14,7 +14,6 @@ import (
 	"github.com/curiocloud/hoptrace/internal/auth"
 	"github.com/curiocloud/hoptrace/internal/redaction"
 	"github.com/curiocloud/hoptrace/internal/store"
-	"github.com/curiocloud/hoptrace/internal/store/traceid"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -156,7 +155,7 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 	submission.Submitter, submission.Idempotency, submission.Plan.SubmitTime = caller.Name, idempotency, timestamppb.New(submitTime)
 	trace, created, err := c.archive.CreateTrace(ctx, reserved, submission)
 	if mayHaveWritten(err) {
-		c.config.Audit.RecordUnconfirmed(ctx, auth.EventTraceCreated, slog.String("trace", traceid.Format(reserved.Tag)), slog.String("tenant", submission.Tenant))
+		c.config.Audit.RecordUnconfirmed(ctx, auth.EventTraceCreated, slog.String("trace", reserved.FormatID()), slog.String("tenant", submission.Tenant))
 	}
 	if created {
 		c.metrics.createdTraces.Inc()

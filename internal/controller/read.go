@@ -117,12 +117,12 @@ func (c *Controller) CancelTrace(ctx context.Context, request *connect.Request[p
 	defer cancel()
 	if err := c.store.CancelTrace(storeContext, tag); err != nil {
 		if mayHaveWritten(err) {
-			c.config.Audit.RecordUnconfirmed(ctx, auth.EventTraceCancelled, slog.String("trace", traceid.Format(tag)))
+			c.config.Audit.RecordUnconfirmed(ctx, auth.EventTraceCancelled, slog.String("trace", c.store.FormatID(tag)))
 		}
 		return nil, c.convertError(ctx, err)
 	}
 	trace, err := c.readTrace(ctx, tag, false)
-	c.config.Audit.RecordTrace(ctx, auth.EventTraceCancelled, traceid.Format(tag), trace.GetTenant()) // Also if the read failed.
+	c.config.Audit.RecordTrace(ctx, auth.EventTraceCancelled, c.store.FormatID(tag), trace.GetTenant()) // Also if the read failed.
 	if err != nil {
 		return nil, c.convertError(ctx, err)
 	}
@@ -170,8 +170,20 @@ func (c *Controller) authorizeTrace(ctx context.Context, role auth.Role, id stri
 	if id == "" {
 		return 0, newInvalidArgument("id is empty, expected the ID of a trace")
 	}
-	tag, valid := traceid.Parse(strings.TrimSpace(id))
-	if !valid {
+	return c.resolveID(ctx, strings.TrimSpace(id))
+}
+
+// resolveID returns the tag of id. An ID from another restore of the same backup is not found, although its tag may be in use.
+func (c *Controller) resolveID(ctx context.Context, id string) (mark.Tag, error) {
+	tag, suffix, isOwn := traceid.ParseWithSuffix(id)
+	if isOwn && suffix != 0 {
+		trace, err := c.readTrace(ctx, tag, false)
+		if err != nil {
+			return 0, c.convertError(ctx, err)
+		}
+		isOwn = strings.EqualFold(trace.GetId(), id)
+	}
+	if !isOwn {
 		return 0, newError(connect.CodeNotFound, "trace %.40q: %w", id, store.ErrNotFound)
 	}
 	return tag, nil

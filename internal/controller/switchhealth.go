@@ -19,7 +19,7 @@ func (c *Controller) listWaitedSwitches(ctx context.Context) []commitservice.Wai
 func (c *Controller) listUnreachableSwitches(ctx context.Context, limit int) (switches []*pb.UnreachableSwitch) {
 	waited := c.listWaitedSwitches(ctx)
 	for _, entry := range waited[:min(limit, len(waited))] {
-		switches = append(switches, entry.ToMessage())
+		switches = append(switches, entry.ToMessage(c.store.FormatID))
 	}
 	return switches
 }

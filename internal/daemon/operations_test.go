@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/curiocloud/hoptrace/internal/store/traceid"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
@@ -139,9 +140,16 @@ func TestBackupIsRestoredIntoNewCluster(t *testing.T) {
 
 	cluster.startCollector("--store-endpoints", cluster.joinAddresses(7001))
 	cluster.waitForOutput("get -o json "+traceID, "restored_from_backup")
-	if laterID := cluster.submitTrace(); laterID == traceID {
+	laterID := cluster.submitTrace()
+	if laterID == traceID {
 		t.Errorf("a trace after the restore has ID %s again", traceID)
 	}
+	// Another restore of the backup can have given this tag to another trace.
+	tag, suffix, _ := traceid.ParseWithSuffix(laterID)
+	otherID := traceid.FormatWithSuffix(tag, suffix%7+1)
+	cluster.expectFailure("cancel "+otherID, "not found")
+	cluster.expectFailure("get "+otherID, "not found")
+	cluster.waitForOutput("get -o json "+laterID, "hop_unreachable")
 }
 
 func TestOnlyAdminsAdminister(t *testing.T) {

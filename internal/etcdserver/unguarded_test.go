@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
@@ -33,7 +32,8 @@ func (m *testMember) resume() {
 	}()
 }
 
-func TestResumedMemorySnapshotLosesNoWrite(t *testing.T) {
+// This test and the next assert limits that docs/limits.md states.
+func TestResumedMemorySnapshotPassesTheDiskGuard(t *testing.T) {
 	cluster, members := startTestCluster(t, 3)
 	holder, resumed, lagging := members[0], members[1], members[2]
 	restoreSnapshot := saveOldDisk(resumed)
@@ -47,18 +47,16 @@ func TestResumedMemorySnapshotLosesNoWrite(t *testing.T) {
 	client := resumed.server.NewClient()
 	defer client.Close()
 	keyCount := countKeys(t, client)
-	expectedfailure.Run(t, "a member that resumes from a memory snapshot votes without the disk guard", func(t testing.TB) {
-		if keyCount != cluster.keyCount {
-			t.Errorf("the cluster has %d keys, expected %d", keyCount, cluster.keyCount)
-		}
-	})
+	if keyCount != 0 {
+		t.Errorf("the cluster has %d keys, expected none, because only the stopped member has them", keyCount)
+	}
 }
 
-func TestOnlyMemberServesNoDamagedMetadata(t *testing.T) {
+func TestOnlyMemberKeepsTheValueBesideDamagedMetadata(t *testing.T) {
 	_, members := startTestCluster(t, 1)
 	member := members[0]
 	client := member.server.NewClient()
-	_, err := client.Put(t.Context(), testKeyPrefix, "")
+	_, err := client.Put(t.Context(), testKeyPrefix, "value")
 	testrequire.NoError(t, err)
 	client.Close()
 	member.stop()
@@ -74,9 +72,8 @@ func TestOnlyMemberServesNoDamagedMetadata(t *testing.T) {
 	client = member.server.NewClient()
 	defer client.Close()
 	response, err := client.Get(t.Context(), testKeyPrefix)
-	expectedfailure.Run(t, "a cluster of one does not detect damage to etcd's metadata", func(t testing.TB) {
-		if err == nil && response.Kvs[0].Version != 1 {
-			t.Errorf("the key has version %d, expected 1 or an error", response.Kvs[0].Version)
-		}
-	})
+	testrequire.NoError(t, err)
+	if entry := response.Kvs[0]; entry.Version != 1^4 || string(entry.Value) != "value" {
+		t.Errorf("the key has version %d and value %q, expected the damaged version and the intact value", entry.Version, entry.Value)
+	}
 }

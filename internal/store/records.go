@@ -74,7 +74,7 @@ func (r Record) decode() (*pb.Trace, *pb.StoredTrace, error) {
 
 func convertTrace(tag mark.Tag, stored *pb.StoredTrace) *pb.Trace {
 	return &pb.Trace{
-		Id: traceid.Format(tag), Tag: uint64(tag), Request: stored.GetRequest(), Tenant: stored.GetTenant(),
+		Id: traceid.FormatWithSuffix(tag, traceid.Suffix(stored.GetIdSuffix())), Tag: uint64(tag), Request: stored.GetRequest(), Tenant: stored.GetTenant(),
 		Submitter: stored.GetSubmitter(), Inbound: stored.GetInbound(), SubmitTime: stored.GetSubmitTime(), PeerOwners: stored.GetPeerOwners(),
 	}
 }

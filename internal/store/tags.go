@@ -11,7 +11,9 @@ import (
 	"github.com/curiocloud/hoptrace/internal/etcdserver"
 	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
+	"github.com/curiocloud/hoptrace/internal/store/traceid"
 	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 const (
@@ -32,14 +34,31 @@ type ReservedTag struct {
 	// space is the value of layout.TagSpaceKey under which Tag was reserved.
 	space string
 	// base is the first tag of that space.
-	base mark.Tag
+	base     mark.Tag
+	idSuffix traceid.Suffix
+}
+
+// FormatID returns the ID of the trace that is created with r.
+func (r ReservedTag) FormatID() string { return traceid.FormatWithSuffix(r.Tag, r.idSuffix) }
+
+// FormatID returns the ID of the trace with tag, from memory. If the suffix is unknown, it returns the ID without one,
+// which this cluster accepts too.
+func (s *Store) FormatID(tag mark.Tag) string {
+	var space pb.StoredTagSpace
+	s.replica.readLoaded(func(current *Snapshot) {
+		if layout.DecodeMessage([]byte(current.tagSpace), &space) != nil {
+			space.Reset()
+		}
+	})
+	return traceid.FormatWithSuffix(tag, layout.FindIDSuffix(&space, tag))
 }
 
 // tagBlock is the unused tags of one reservation.
 type tagBlock struct {
-	free  layout.TagRange
-	space string
-	base  mark.Tag
+	free     layout.TagRange
+	space    string
+	base     mark.Tag
+	idSuffix traceid.Suffix
 	// The block serves the calls that began until expiryTime, which is not before returnTime.
 	returnTime, expiryTime time.Time
 }
@@ -76,7 +95,7 @@ func (s *Store) ReserveTag(ctx context.Context) (ReservedTag, error) {
 		s.tags.prefetchRequests <- block.free.End
 	}
 	block.free.Start++
-	return ReservedTag{Tag: block.free.Start - 1, Time: getLaterTime(callTime, block.returnTime), space: block.space, base: block.base}, nil
+	return ReservedTag{Tag: block.free.Start - 1, Time: getLaterTime(callTime, block.returnTime), space: block.space, base: block.base, idSuffix: block.idSuffix}, nil
 }
 
 func (s *Store) runTagPrefetches(ctx context.Context) {
@@ -143,7 +162,7 @@ func (s *Store) reserveBlock(ctx context.Context) (tagBlock, error) {
 	}
 	return tagBlock{
 		free: layout.TagRange{Start: used.End - layout.TagBlockSize, End: used.End}, space: string(kv.GetValue(response.Responses[1])),
-		base: used.Start, returnTime: returnTime, expiryTime: getLaterTime(returnTime, startTime.Add(tagBlockLifetime)),
+		base: used.Start, idSuffix: used.IDSuffix, returnTime: returnTime, expiryTime: getLaterTime(returnTime, startTime.Add(tagBlockLifetime)),
 	}, nil
 }
 

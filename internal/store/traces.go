@@ -59,6 +59,7 @@ func (s *Store) CreateTrace(ctx context.Context, reserved ReservedTag, submissio
 	tag := reserved.Tag
 	submission.Plan.Tag = uint64(tag)
 	stored := submission.BuildStored()
+	stored.IdSuffix = uint32(reserved.idSuffix)
 	creation := &pb.StoredCreation{
 		Tag: uint64(tag), Trace: []byte(layout.EncodeMessage(stored)), WriteId: rand.Uint64(),
 		Active:          &pb.StoredActiveTrace{Plan: []byte(layout.EncodeMessage(submission.Plan)), Tenant: submission.Tenant, Submitter: submission.Submitter},

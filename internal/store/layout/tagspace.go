@@ -2,12 +2,14 @@ package layout
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/curiocloud/hoptrace/internal/store/traceid"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -29,7 +31,11 @@ const (
 )
 
 // TagRange is the tags from start to end - 1.
-type TagRange struct{ Start, End mark.Tag }
+type TagRange struct {
+	Start, End mark.Tag
+	// IDSuffix is that of the lifetime with these tags.
+	IDSuffix traceid.Suffix
+}
 
 // TagRanges holds every tag that a stored trace can have, in ascending order. The last range is the current lifetime.
 type TagRanges []TagRange
@@ -50,7 +56,8 @@ func DecodeTagRanges(responses []*etcdserverpb.ResponseOp) (TagRanges, error) {
 		return nil, err
 	}
 	base := mark.Tag(space.GetBase())
-	return append(ConvertTagRanges(&space), TagRange{base, base + skip.TagCount + mark.Tag(findKeyValue(responses[1]).GetVersion())*TagBlockSize}), nil
+	end := base + skip.TagCount + mark.Tag(findKeyValue(responses[1]).GetVersion())*TagBlockSize
+	return append(ConvertTagRanges(&space), TagRange{base, end, traceid.Suffix(space.GetIdSuffix())}), nil
 }
 
 // findKeyValue returns nil if the key that response has read is absent.
@@ -65,7 +72,7 @@ func findKeyValue(response *etcdserverpb.ResponseOp) *mvccpb.KeyValue {
 func ConvertTagRanges(space *pb.StoredTagSpace) TagRanges {
 	var ranges TagRanges
 	for _, earlier := range space.GetEarlierRanges() {
-		ranges = append(ranges, TagRange{mark.Tag(earlier.GetStart()), mark.Tag(earlier.GetEnd())})
+		ranges = append(ranges, TagRange{mark.Tag(earlier.GetStart()), mark.Tag(earlier.GetEnd()), traceid.Suffix(earlier.GetIdSuffix())})
 	}
 	return ranges
 }
@@ -77,18 +84,32 @@ func (r TagRanges) GetCurrent() TagRange { return r[len(r)-1] }
 func (r TagRanges) ToMessage() *pb.StoredTagSpace {
 	space := &pb.StoredTagSpace{}
 	for _, tags := range r {
-		space.EarlierRanges = append(space.EarlierRanges, &pb.StoredTagRange{Start: uint64(tags.Start), End: uint64(tags.End)})
+		space.EarlierRanges = append(space.EarlierRanges, &pb.StoredTagRange{Start: uint64(tags.Start), End: uint64(tags.End), IdSuffix: uint32(tags.IDSuffix)})
 	}
 	return space
 }
 
+// FindIDSuffix returns the suffix of the lifetime of space that tag belongs to.
+func FindIDSuffix(space *pb.StoredTagSpace, tag mark.Tag) traceid.Suffix {
+	if uint64(tag) >= space.GetBase() {
+		return traceid.Suffix(space.GetIdSuffix())
+	}
+	// A lifetime can have gone on after the backup that recorded its end.
+	for _, earlier := range slices.Backward(space.GetEarlierRanges()) {
+		if uint64(tag) >= earlier.GetStart() {
+			return traceid.Suffix(earlier.GetIdSuffix())
+		}
+	}
+	return 0
+}
+
 // EncodeNewTagSpace starts a lifetime far above earlier and usedEnd.
 func EncodeNewTagSpace(earlier TagRanges, usedEnd mark.Tag, now time.Time) string {
+	space := earlier.ToMessage()
 	if len(earlier) > 0 {
-		usedEnd = max(usedEnd, earlier.GetCurrent().End)
+		usedEnd, space.IdSuffix = max(usedEnd, earlier.GetCurrent().End), uint32(traceid.NewSuffix())
 	}
 	clockTag := mark.Tag(min(max(now.Unix()-clockOrigin, 0), int64(maxClockTag>>clockTagShift))) << clockTagShift
-	space := earlier.ToMessage()
 	space.Base = uint64(max(usedEnd+restoreTagGap, clockTag)) + rand.Uint64N(randomTagSpan)
 	return EncodeMessage(space)
 }

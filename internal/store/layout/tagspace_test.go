@@ -1,18 +1,19 @@
 package layout
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/expectedfailure"
+	"github.com/curiocloud/hoptrace/internal/store/traceid"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 func TestNewTagSpaceIsAheadWhateverTheClockSays(t *testing.T) {
 	for _, now := range []time.Time{{}, time.Unix(0, 0), time.Now(), time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)} {
-		backup := TagRanges{{1 << 55, 1<<55 + 1000}}
+		backup := TagRanges{{Start: 1 << 55, End: 1<<55 + 1000}}
 		bases := map[uint64]bool{}
 		for range 20 {
 			var space pb.StoredTagSpace
@@ -35,7 +36,7 @@ func TestRestorePassesTheSkipsAfterItsBackup(t *testing.T) {
 			skip = skip.Extend(0)
 		}
 		var space pb.StoredTagSpace
-		if err := DecodeMessage([]byte(EncodeNewTagSpace(TagRanges{{backupEnd - 1000, backupEnd}}, 0, time.Time{})), &space); err != nil {
+		if err := DecodeMessage([]byte(EncodeNewTagSpace(TagRanges{{Start: backupEnd - 1000, End: backupEnd}}, 0, time.Time{})), &space); err != nil {
 			t.Fatal(err)
 		}
 		if usedEnd := backupEnd + skip.TagCount + 1<<39; mark.Tag(space.GetBase()) < usedEnd {
@@ -44,23 +45,29 @@ func TestRestorePassesTheSkipsAfterItsBackup(t *testing.T) {
 	}
 }
 
-// One pair overlaps with a probability of 2^-15, so the test compares 8 million pairs.
-func TestRestoresOfOneBackupShareNoTag(t *testing.T) {
+// The tags of one pair overlap with a probability of 2^-15, so the test compares 8 million pairs.
+func TestRestoresOfOneBackupShareNoID(t *testing.T) {
 	const usedTagCount = 1 << 30
-	bases := make([]uint64, 4096)
-	for index := range bases {
-		var space pb.StoredTagSpace
-		if err := DecodeMessage([]byte(EncodeNewTagSpace(TagRanges{{1 << 55, 1<<55 + 1000}}, 0, time.Now())), &space); err != nil {
+	spaces := make([]*pb.StoredTagSpace, 4096)
+	for index := range spaces {
+		spaces[index] = &pb.StoredTagSpace{}
+		if err := DecodeMessage([]byte(EncodeNewTagSpace(TagRanges{{Start: 1 << 55, End: 1<<55 + 1000}}, 0, time.Now())), spaces[index]); err != nil {
 			t.Fatal(err)
 		}
-		bases[index] = space.GetBase()
 	}
-	slices.Sort(bases)
-	expectedfailure.Run(t, "two restores of one backup can, very rarely, hand out the same IDs", func(t testing.TB) {
-		for index := 1; index < len(bases) && !t.Failed(); index++ {
-			if distance := bases[index] - bases[index-1]; distance < usedTagCount {
-				t.Errorf("two restores start %d tags apart, expected at least %d", distance, usedTagCount)
-			}
+	slices.SortFunc(spaces, func(a, b *pb.StoredTagSpace) int { return cmp.Compare(a.GetBase(), b.GetBase()) })
+	overlapCount := 0
+	for index, space := range spaces[1:] {
+		lower, tag := spaces[index], mark.Tag(space.GetBase())
+		if space.GetBase()-lower.GetBase() >= usedTagCount {
+			continue
 		}
-	})
+		overlapCount++
+		if id := traceid.FormatWithSuffix(tag, FindIDSuffix(space, tag)); id == traceid.FormatWithSuffix(tag, FindIDSuffix(lower, tag)) {
+			t.Errorf("two restores hand out the ID %s", id)
+		}
+	}
+	if overlapCount == 0 {
+		t.Error("no two restores share a tag, expected about 250 pairs")
+	}
 }

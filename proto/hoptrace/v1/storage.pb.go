@@ -29,6 +29,8 @@ type StoredTagSpace struct {
 	Base uint64 `protobuf:"fixed64,1,opt,name=base,proto3" json:"base,omitempty"`
 	// The tags of the lifetimes that the store was restored from, in ascending order.
 	EarlierRanges []*StoredTagRange `protobuf:"bytes,2,rep,name=earlier_ranges,json=earlierRanges,proto3" json:"earlier_ranges,omitempty"`
+	// Ends the IDs of this lifetime's traces. It is random if a restore began the lifetime, and otherwise 0 for none.
+	IdSuffix      uint32 `protobuf:"fixed32,3,opt,name=id_suffix,json=idSuffix,proto3" json:"id_suffix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -77,11 +79,20 @@ func (x *StoredTagSpace) GetEarlierRanges() []*StoredTagRange {
 	return nil
 }
 
+func (x *StoredTagSpace) GetIdSuffix() uint32 {
+	if x != nil {
+		return x.IdSuffix
+	}
+	return 0
+}
+
 // StoredTagRange is the tags from start to end - 1.
 type StoredTagRange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         uint64                 `protobuf:"fixed64,1,opt,name=start,proto3" json:"start,omitempty"`
-	End           uint64                 `protobuf:"fixed64,2,opt,name=end,proto3" json:"end,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start uint64                 `protobuf:"fixed64,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   uint64                 `protobuf:"fixed64,2,opt,name=end,proto3" json:"end,omitempty"`
+	// As in StoredTagSpace. It is 0 if only segments of the lifetime have survived.
+	IdSuffix      uint32 `protobuf:"fixed32,3,opt,name=id_suffix,json=idSuffix,proto3" json:"id_suffix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,6 +141,13 @@ func (x *StoredTagRange) GetEnd() uint64 {
 	return 0
 }
 
+func (x *StoredTagRange) GetIdSuffix() uint32 {
+	if x != nil {
+		return x.IdSuffix
+	}
+	return 0
+}
+
 // StoredTrace is the part of a trace that is fixed at submission.
 type StoredTrace struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -141,6 +159,8 @@ type StoredTrace struct {
 	// Set with an idempotency key: hashes of the submitter and the key, and of the request as it was sent.
 	IdempotencyHash []byte `protobuf:"bytes,6,opt,name=idempotency_hash,json=idempotencyHash,proto3" json:"idempotency_hash,omitempty"`
 	RequestHash     []byte `protobuf:"bytes,7,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
+	// StoredTagSpace.id_suffix at the creation.
+	IdSuffix uint32 `protobuf:"fixed32,8,opt,name=id_suffix,json=idSuffix,proto3" json:"id_suffix,omitempty"`
 	// Absent in a trace that 0.2.0 created.
 	PeerOwners    *PeerOwners `protobuf:"bytes,60,opt,name=peer_owners,json=peerOwners,proto3" json:"peer_owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -224,6 +244,13 @@ func (x *StoredTrace) GetRequestHash() []byte {
 		return x.RequestHash
 	}
 	return nil
+}
+
+func (x *StoredTrace) GetIdSuffix() uint32 {
+	if x != nil {
+		return x.IdSuffix
+	}
+	return 0
 }
 
 func (x *StoredTrace) GetPeerOwners() *PeerOwners {
@@ -1579,13 +1606,15 @@ var File_hoptrace_v1_storage_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\n" +
-	"\x19hoptrace/v1/storage.proto\x12\vhoptrace.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15hoptrace/v1/api.proto\x1a\x19hoptrace/v1/archive.proto\x1a\x1bhoptrace/v1/collector.proto\"h\n" +
+	"\x19hoptrace/v1/storage.proto\x12\vhoptrace.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15hoptrace/v1/api.proto\x1a\x19hoptrace/v1/archive.proto\x1a\x1bhoptrace/v1/collector.proto\"\x85\x01\n" +
 	"\x0eStoredTagSpace\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x06R\x04base\x12B\n" +
-	"\x0eearlier_ranges\x18\x02 \x03(\v2\x1b.hoptrace.v1.StoredTagRangeR\rearlierRanges\"8\n" +
+	"\x0eearlier_ranges\x18\x02 \x03(\v2\x1b.hoptrace.v1.StoredTagRangeR\rearlierRanges\x12\x1b\n" +
+	"\tid_suffix\x18\x03 \x01(\aR\bidSuffix\"U\n" +
 	"\x0eStoredTagRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x06R\x03end\"\xd7\x02\n" +
+	"\x03end\x18\x02 \x01(\x06R\x03end\x12\x1b\n" +
+	"\tid_suffix\x18\x03 \x01(\aR\bidSuffix\"\xf4\x02\n" +
 	"\vStoredTrace\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.hoptrace.v1.TraceRequestR\arequest\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1c\n" +
@@ -1594,7 +1623,8 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\vsubmit_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"submitTime\x12)\n" +
 	"\x10idempotency_hash\x18\x06 \x01(\fR\x0fidempotencyHash\x12!\n" +
-	"\frequest_hash\x18\a \x01(\fR\vrequestHash\x128\n" +
+	"\frequest_hash\x18\a \x01(\fR\vrequestHash\x12\x1b\n" +
+	"\tid_suffix\x18\b \x01(\aR\bidSuffix\x128\n" +
 	"\vpeer_owners\x18< \x01(\v2\x17.hoptrace.v1.PeerOwnersR\n" +
 	"peerOwners\"\xe3\x01\n" +
 	"\x11StoredActiveTrace\x12\x12\n" +
