@@ -96,6 +96,9 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 		return err
 	}
 	defer lock.Close()
+	if err := c.removeObsoleteFilters(); err != nil {
+		return err
+	}
 	if d.topology, err = d.readTopology(ctx); err != nil {
 		return err
 	}

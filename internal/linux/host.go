@@ -9,7 +9,6 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
-	"github.com/curiocloud/hoptrace/internal/agentprocess"
 	"github.com/curiocloud/hoptrace/internal/linux/hooks"
 	"github.com/curiocloud/hoptrace/internal/ovn"
 )
@@ -52,9 +51,7 @@ func (c *config) assignRoles(links []netlink.Link, described topology, layout li
 		case isGeneve && !geneve.FlowBased:
 			return nil, refuseHost("the Geneve interface %s is not in external mode, so it cannot send options", name)
 		case isGeneve || slices.Contains(c.tunnelInterfaces, name):
-			if roles[link] = hooks.Tunnel; agentprocess.IsOVSPort(link, links) {
-				roles[link] = hooks.OVSTunnel
-			}
+			roles[link] = hooks.Tunnel
 		}
 		if attributes := link.Attrs(); roles[link] != 0 && attributes.MasterIndex == 0 && attributes.Promisc > 0 && hasLink(links, userSpaceDatapathName) {
 			return nil, refuseHost("%s is a port of a user-space datapath of Open vSwitch, whose packets bypass the kernel's hooks", name)
@@ -91,7 +88,7 @@ func checkLink(link netlink.Link, role hooks.Role) error {
 		return refuseHost("%s has an XDP program, which can drop or redirect packets before the hooks", attributes.Name)
 	case role == hooks.Underlay && slices.Contains([]string{"bond", "team", "vlan", "bridge", "openvswitch"}, link.Type()):
 		return refuseHost("--underlay-interface %s has the type %s, and a packet can be lost below it; give its physical interfaces", attributes.Name, link.Type())
-	case role.IsTunnel():
+	case role == hooks.Tunnel:
 		// The kernel keeps changed tunnel metadata in one buffer for each CPU, so a queued packet would get that of a later one.
 		qdiscs, err := netlink.QdiscList(link)
 		if index := slices.IndexFunc(qdiscs, func(qdisc netlink.Qdisc) bool {

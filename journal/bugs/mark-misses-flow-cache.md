@@ -11,3 +11,5 @@
 **Test.** The last step of `TestOVN`, and `reproducers/connectors/mark-misses-flow-cache`, also with `--without-agent`.
 
 **Cost.** Two more tc programs for each tunnel packet.
+
+**Reverted.** This fix caused [an outage](ovn-trace-drops-idle-flow.md).

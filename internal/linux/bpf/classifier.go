@@ -66,6 +66,9 @@ type Attachment interface {
 	Close() error
 }
 
+// FallbackFilterName is the name of the filters that Attach adds before Linux 6.6. They outlive a process that is killed.
+const FallbackFilterName = "hoptrace"
+
 // Attach runs program before the other ingress programs of an interface, or after its other egress programs. It uses
 // tcx, which nobody else can remove and which ends with this process. Linux before 6.6 has only filters.
 func Attach(program *ebpf.Program, interfaceIndex int, direction Direction) (Attachment, error) {
@@ -75,7 +78,7 @@ func Attach(program *ebpf.Program, interfaceIndex int, direction Direction) (Att
 	}
 	attached, err := link.AttachTCX(options)
 	if errors.Is(err, ebpf.ErrNotSupported) {
-		return AttachFilter(program, interfaceIndex, direction, FilterOptions{Name: "hoptrace", Priorities: []uint16{7, 6, 5, 4, 3, 2, 1}})
+		return AttachFilter(program, interfaceIndex, direction, FilterOptions{Name: FallbackFilterName, Priorities: []uint16{7, 6, 5, 4, 3, 2, 1}})
 	}
 	return tcxAttachment{attached}, err
 }
@@ -112,14 +115,8 @@ func AttachFilter(program *ebpf.Program, interfaceIndex int, direction Direction
 		Fd:          program.FD(), Name: options.Name, DirectAction: true,
 	}
 	if options.AllowsSharedBlock && direction == Ingress {
-		qdiscs, err := netlink.QdiscList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: interfaceIndex}})
-		if err != nil {
-			return nil, fmt.Errorf("list the qdiscs: %w", err)
-		}
-		for _, listed := range qdiscs {
-			if block := listed.Attrs().IngressBlock; block != nil && *block != 0 {
-				filter.LinkIndex, filter.Parent = blockInterfaceIndex, *block
-			}
+		if err := selectSharedBlock(filter); err != nil {
+			return nil, err
 		}
 	}
 	if err := installFilter(filter, options.Priorities); err != nil {
@@ -131,6 +128,39 @@ func AttachFilter(program *ebpf.Program, interfaceIndex int, direction Direction
 	}
 	programID, _ := info.ID() // Every kernel with the clsact qdisc and ring buffers has program IDs.
 	return filterAttachment{filter, int(programID)}, nil
+}
+
+// selectSharedBlock moves filter, an ingress filter, to the shared block of its interface, if that has one.
+func selectSharedBlock(filter *netlink.BpfFilter) error {
+	qdiscs, err := netlink.QdiscList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: filter.LinkIndex}})
+	if err != nil {
+		return fmt.Errorf("list the qdiscs: %w", err)
+	}
+	for _, listed := range qdiscs {
+		if block := listed.Attrs().IngressBlock; block != nil && *block != 0 {
+			filter.LinkIndex, filter.Parent = blockInterfaceIndex, *block
+		}
+	}
+	return nil
+}
+
+// RemoveIngressFilters deletes the eBPF filters with one of names from the ingress of an interface, or from its shared block.
+func RemoveIngressFilters(interfaceIndex int, names ...string) error {
+	filter := &netlink.BpfFilter{FilterAttrs: netlink.FilterAttrs{LinkIndex: interfaceIndex, Parent: uint32(Ingress), Protocol: unix.ETH_P_ALL}}
+	if err := selectSharedBlock(filter); err != nil {
+		return err
+	}
+	existing, err := listSiblings(filter)
+	if err != nil {
+		return fmt.Errorf("list the tc filters: %w", err)
+	}
+	for _, other := range existing {
+		if attached, isProgram := other.(*netlink.BpfFilter); isProgram && slices.Contains(names, attached.Name) {
+			filter.Priority, filter.Handle = attached.Priority, attached.Handle
+			err = errors.Join(err, netlink.FilterDel(filter))
+		}
+	}
+	return err
 }
 
 // installFilter replaces the filter that has the name of filter, or else adds filter with the first free one of priorities.

@@ -47,8 +47,8 @@ func BenchmarkClassifiers(b *testing.B) {
 	measure("empty", empty, frame)
 	measure("idle-port", portIngress, frame)
 	measure("idle-underlay", underlayIngress, tunnelFrame)
-	measure("probe-filter", h.filters[Underlay].program, tunnelFrame)
-	measure("tunnel-ingress", h.programs[OVSTunnel][bpf.Ingress], frame)
+	measure("probe-filter", h.probeFilter, tunnelFrame)
+	measure("tunnel-ingress", h.programs[Tunnel][bpf.Ingress], frame)
 	measure("egress", h.programs[Underlay][bpf.Egress], tunnelFrame)
 	for index := range uint16(samplerCount) {
 		other := tuple

@@ -4,7 +4,7 @@
 //
 //	port ingress       takes an offered mark      Marked
 //	underlay ingress   reads the Geneve option    Arrived
-//	tunnel ingress     hides it from Open vSwitch
+//	tunnel ingress     finds a mark without a slot  Decapsulated
 //	(the datapath, which is not changed)
 //	tunnel egress      appends the Geneve option
 //	egress             enters the qdisc           Queued
@@ -57,8 +57,6 @@ const (
 	Underlay
 	// Tunnel is a Geneve interface in external mode.
 	Tunnel
-	// OVSTunnel is a Tunnel that is a port of the kernel's Open vSwitch.
-	OVSTunnel
 	// StackedPort is a Port whose driver passes packets to another interface of the host, as that of a VLAN or a bond does.
 	// It has no event Sent, and its flow counters have only a DueCount.
 	StackedPort
@@ -67,17 +65,8 @@ const (
 // IsPort reports whether r is Port or StackedPort.
 func (r Role) IsPort() bool { return r == Port || r == StackedPort }
 
-// IsTunnel reports whether r is Tunnel or OVSTunnel.
-func (r Role) IsTunnel() bool { return r == Tunnel || r == OVSTunnel }
-
-// filterPriorities follow those of bpf.Attach, so a running agent sees a packet before a persistentFilter does.
+// filterPriorities follow those of bpf.Attach, so a running agent sees a packet before the probe filter does.
 var filterPriorities = []uint16{8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23}
-
-// persistentFilter is an ingress program that keeps marks harmless while no agent runs.
-type persistentFilter struct {
-	name    string
-	program *ebpf.Program
-}
 
 // Hooks is the loaded programs of one network namespace. Unless a method says otherwise, it is safe for concurrent use.
 type Hooks struct {
@@ -85,9 +74,10 @@ type Hooks struct {
 	namespaceCookie uint64
 	kernel          *kernelLayout
 	tables          tables
-	// programs and filters are those of each role.
+	// programs are those of each role.
 	programs map[Role]map[bpf.Direction]*ebpf.Program
-	filters  map[Role]persistentFilter
+	// probeFilter discards probes while no agent runs.
+	probeFilter *ebpf.Program
 	// tracepointPrograms are in the order of their attachment, and tracepointLinks has those that are attached.
 	tracepointPrograms []*ebpf.Program
 	tracepointLinks    []link.Link
@@ -137,7 +127,6 @@ func (h *Hooks) load(config Config) (err error) {
 	loadTracepoint := func(name, tracepoint string, build func(assembler)) *ebpf.Program {
 		return loadProgram(ebpf.ProgramSpec{Name: name, Type: ebpf.Tracing, AttachType: ebpf.AttachTraceRawTp, AttachTo: tracepoint}, build)
 	}
-	tunnelEgress := loadClassifier("ht_tunnel_out", assembler.buildTunnelEgress)
 	h.programs = map[Role]map[bpf.Direction]*ebpf.Program{
 		Port: {
 			bpf.Ingress: loadClassifier("ht_port_in", assembler.buildPortIngress),
@@ -147,14 +136,13 @@ func (h *Hooks) load(config Config) (err error) {
 			bpf.Ingress: loadClassifier("ht_underlay_in", assembler.buildUnderlayIngress),
 			bpf.Egress:  loadClassifier("ht_underlay_out", func(a assembler) { a.buildEgress(true) }),
 		},
-		Tunnel:    {bpf.Ingress: loadClassifier("ht_tunnel_in", func(a assembler) { a.buildTunnelIngress(true, false) }), bpf.Egress: tunnelEgress},
-		OVSTunnel: {bpf.Ingress: loadClassifier("ht_ovs_in", func(a assembler) { a.buildTunnelIngress(true, true) }), bpf.Egress: tunnelEgress},
+		Tunnel: {
+			bpf.Ingress: loadClassifier("ht_tunnel_in", assembler.buildTunnelIngress),
+			bpf.Egress:  loadClassifier("ht_tunnel_out", assembler.buildTunnelEgress),
+		},
 	}
 	h.programs[StackedPort] = h.programs[Port]
-	h.filters = map[Role]persistentFilter{
-		Underlay:  {"hoptrace-probes", loadClassifier("ht_probes", assembler.buildProbeFilter)},
-		OVSTunnel: {"hoptrace-marks", loadClassifier("ht_marks", func(a assembler) { a.buildTunnelIngress(false, true) })},
-	}
+	h.probeFilter = loadClassifier("ht_probes", assembler.buildProbeFilter)
 	// The last program leaves a transmission for the others, so it must never run without them.
 	h.tracepointPrograms = []*ebpf.Program{
 		loadTracepoint("ht_drop", "kfree_skb", assembler.buildDrop),
@@ -251,11 +239,11 @@ func (h *Hooks) SetLowerInterfaces(indexes []uint32) (err error) {
 	return err
 }
 
-// InstallFilter adds the tc filter that discards probes to an Underlay, or the one that removes marks to an OVSTunnel, unless
-// that has it. The filter outlives Close and the process. It is not safe for concurrent use with itself.
+// InstallFilter adds the tc filter that discards probes to an Underlay, unless that has it. The filter outlives Close and the
+// process. It is not safe for concurrent use with itself.
 func (i *Interface) InstallFilter() (err error) {
-	if filter, found := i.hooks.filters[i.role]; found && (i.filter == nil || !i.filter.IsAttached()) {
-		i.filter, err = bpf.AttachFilter(filter.program, i.index, bpf.Ingress, bpf.FilterOptions{Name: filter.name, Priorities: filterPriorities, AllowsSharedBlock: true})
+	if i.role == Underlay && (i.filter == nil || !i.filter.IsAttached()) {
+		i.filter, err = bpf.AttachFilter(i.hooks.probeFilter, i.index, bpf.Ingress, bpf.FilterOptions{Name: "hoptrace-probes", Priorities: filterPriorities, AllowsSharedBlock: true})
 	}
 	return err
 }

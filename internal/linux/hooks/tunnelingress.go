@@ -1,19 +1,15 @@
 package hooks
 
-import (
-	"github.com/cilium/ebpf/asm"
+import "github.com/curiocloud/hoptrace/internal/linux/bpf"
 
-	"github.com/curiocloud/hoptrace/internal/linux/bpf"
-)
-
-// buildTunnelIngress is the program for packets from a Geneve interface, after receive offload. With reportsUnseen it
-// reports a marked packet that no Underlay has seen.
+// buildTunnelIngress is the program for packets from a Geneve interface, after receive offload. It reports a marked packet
+// that no Underlay has seen.
 //
-// With removesMark it takes the mark's option out of the tunnel metadata. The flows in the kernel's Open vSwitch
-// match the size of the options, so a marked packet would need a flow of its own, and be dropped while ovs-vswitchd cannot
-// install one. Other datapaths keep their metadata, because routing rules ignore the tunnel ID of a copy.
-func (a assembler) buildTunnelIngress(reportsUnseen, removesMark bool) {
+// No ingress program may write tunnel metadata. bpf_skb_set_tunnel_opt sets the option flags of every tunnel type, and Open
+// vSwitch drops a packet with such metadata unless it has a cached flow.
+func (a assembler) buildTunnelIngress() {
 	a.Block(func(done bpf.Label) {
+		a.JumpIf(done, a.isFollowed(a.getSocketMark()))
 		options, size := a.readTunnelOptions(done)
 		a.JumpIf(done, size.IsBelow(bpf.Constant(markOptionSize)), size.IsAbove(bpf.Constant(maxOptionsSize)))
 		event := bpf.DeclareZero[Event](a.Builder)
@@ -27,24 +23,9 @@ func (a assembler) buildTunnelIngress(reportsUnseen, removesMark bool) {
 		optionOffset := a.Save(bpf.Constant(0))
 		p.findMarkOption(optionOffset, a.Save(size.Plus(optionHeaderSize)))
 		a.JumpIf(done, optionOffset.Is(0))
-		option := a.Save(getOption(optionOffset.Value))
-		if reportsUnseen {
-			a.If(bpf.Not(a.isFollowed(a.getSocketMark())), func() {
-				a.Copy(event.Field("Mark"), bpf.At[encodedMark](option, optionHeaderSize))
-				a.setTime(event)
-				a.reportEvent(event, Decapsulated)
-			})
-		}
-		if !removesMark {
-			return
-		}
-		type laterOptions [maxOptionsSize - markOptionSize]byte
-		a.Copy(bpf.At[laterOptions](option, 0), bpf.At[laterOptions](option, markOptionSize))
-		key, family := a.readTunnelKey(event.Field("Peer"), done)
-		a.writeTunnelKey(key, family, a.Save(key.Field("Flags").BigEndian()), done)
-		a.Set(size, size.Plus(-markOptionSize).Mask(0xFC))
-		a.JumpIf(done, size.Is(0))
-		a.Run(asm.FnSkbSetTunnelOpt, bpf.Context(), options.Address(), size.Plus(-1).Mask(0xFF).Plus(1))
+		a.Copy(event.Field("Mark"), bpf.At[encodedMark](a.Save(getOption(optionOffset.Value)), optionHeaderSize))
+		a.setTime(event)
+		a.reportEvent(event, Decapsulated)
 	})
 	a.Return(bpf.Continue)
 }

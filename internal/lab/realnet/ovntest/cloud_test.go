@@ -48,7 +48,6 @@ type cloud struct {
 	guests [2]*netns.Namespace
 	// controllers are the processes of ovn-controller.
 	controllers, agents [2]*netns.Process
-	switchDaemons       [2]*netns.Process
 	stalls              *stallMonitor
 }
 
@@ -172,7 +171,7 @@ func (c *cloud) startHost(index int) {
 			fmt.Sprintf("address add 10.0.0.%d/24 dev eth0", number), fmt.Sprintf("address add fd00::%d/64 dev eth0 nodad", number)))
 	c.run(host, "ovsdb-tool create DIR/conf.db")
 	c.start(host, "ovsdb-server", "ovsdb-server DIR/conf.db --remote=punix:DIR/db.sock -vsyslog:off")
-	c.switchDaemons[index] = c.start(host, "ovs-vswitchd", "ovs-vswitchd --pidfile -vsyslog:off")
+	c.start(host, "ovs-vswitchd", "ovs-vswitchd --pidfile -vsyslog:off")
 	c.run(host, fmt.Sprintf("ovs-vsctl --retry --timeout=180 init -- set open . external_ids:system-id=%s external_ids:ovn-remote=unix:%s "+
 		"external_ids:ovn-encap-type=geneve external_ids:ovn-encap-ip=192.0.2.%d -- add-br br-int -- set bridge br-int fail_mode=secure "+
 		"-- add-port br-int tap0 -- set interface tap0 external_ids:iface-id=vm%[3]d", host.name, c.hosts[0].getPath("sb.sock"), number))

@@ -1,18 +1,14 @@
 package ovntest
 
 import (
-	"context"
 	"errors"
 	"flag"
 	"fmt"
-	"io"
-	"net"
 	"os"
 	"os/exec"
 	"runtime"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
@@ -22,7 +18,6 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/curiocloud/hoptrace/internal/cli"
-	"github.com/curiocloud/hoptrace/internal/lab/realnet/netns"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/qemu"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -80,6 +75,8 @@ type tracedFlow struct {
 	reason                          pb.DropReason
 	// isUpcalled is set if every packet goes to ovn-controller, which each kernel reports.
 	isUpcalled bool
+	// isIdle is set if no packet finds a cached flow in the kernel.
+	isIdle bool
 }
 
 var tracedFlows = map[string]tracedFlow{
@@ -138,11 +135,9 @@ func traceAcrossOVN(t *testing.T) {
 	requireSuccess(t, c.guests[0].RunIP("route add 10.0.9.9 via 10.0.0.2", "address add 10.0.0.77/24 dev eth0", "neighbor replace 10.0.0.2 lladdr 02:00:00:00:00:02 dev eth0"))
 	c.waitForOutput(central, "hoptrace inventory import-ovn unix:DIR/sb.sock", "2 switches, 2 networks, 3 VMs")
 	c.start(central, "follower", "hoptrace inventory import-ovn unix:DIR/sb.sock --follow")
-	for _, traced := range tracedFlows {
-		c.startClient(traced)
-	}
 	c.waitForAgent(c.hosts[0], 1)
 	c.waitForAgent(c.hosts[1], 2)
+	c.checkTrace("healthy and idle", "vm1/eth0", tracedFlow{network: "udp", source: "10.0.0.1:4012", destination: "10.0.0.2:7000", isIdle: true})
 	capture := c.start(c.hosts[1], "tcpdump", "tcpdump --interface eth0 --relinquish-privileges=root --packet-buffered -w DIR/underlay.pcap udp port 6081")
 	c.waitForOutput(c.hosts[1], "cat DIR/tcpdump.out", "listening on")
 
@@ -181,17 +176,6 @@ func traceAcrossOVN(t *testing.T) {
 		})
 	}
 	requireSuccess(t, traces.Wait())
-
-	// The kernel forwards an established flow from its cache. The flows of earlier marks have expired by now.
-	c.waitUntil("no flow in the kernel matches a mark", func() error {
-		flows, err := c.hosts[1].runCommand("ovs-dpctl dump-flows")
-		if err == nil && strings.Contains(flows, "class=0xfff6") {
-			return errors.New(flows)
-		}
-		return err
-	})
-	c.switchDaemons[1].Kill()
-	c.checkTrace("healthy, without ovs-vswitchd at the receiver", "client/ens3", tracedFlows["healthy"])
 }
 
 func (c *cloud) checkProbeRefusal() {
@@ -202,59 +186,16 @@ func (c *cloud) checkProbeRefusal() {
 	}
 }
 
-// startServers echoes TCP and UDP on port 7000 of guest.
-func (c *cloud) startServers(guest *netns.Namespace) {
-	requireSuccess(c, guest.Do(func() error {
-		listener, listenError := net.Listen("tcp", "[::]:7000")
-		socket, err := net.ListenPacket("udp", "[::]:7000")
-		if err := errors.Join(listenError, err); err != nil {
-			return err
-		}
-		go func() {
-			for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
-				go func() { _, _ = io.Copy(connection, connection) }()
-			}
-		}()
-		go func() {
-			buffer := make([]byte, 2048)
-			for size, sender, err := socket.ReadFrom(buffer); err == nil; size, sender, err = socket.ReadFrom(buffer) {
-				_, _ = socket.WriteTo(buffer[:size], sender)
-			}
-		}()
-		return nil
-	}))
-}
-
-// startClient sends 10 packets a second until the machine stops.
-func (c *cloud) startClient(traced tracedFlow) {
-	var connection net.Conn
-	c.waitUntil("vm1 connects to "+traced.destination, func() error {
-		return c.guests[0].Do(func() (err error) {
-			dialer := net.Dialer{Timeout: 10 * time.Second}
-			if traced.network == "tcp" {
-				dialer.LocalAddr, err = net.ResolveTCPAddr("tcp", traced.source)
-			} else {
-				dialer.LocalAddr, err = net.ResolveUDPAddr("udp", traced.source)
-			}
-			if err == nil {
-				connection, err = dialer.DialContext(context.Background(), traced.network, traced.destination)
-			}
-			return err
-		})
-	})
-	go func() { _, _ = io.Copy(io.Discard, connection) }()
-	go func() {
-		for range time.Tick(100 * time.Millisecond) {
-			_, _ = connection.Write(make([]byte, 101))
-		}
-	}()
-}
-
 func (c *cloud) runTrace(portName string, traced tracedFlow) (*pb.Trace, error) {
 	directions := map[bool]string{true: "both", false: "forward"}[traced.deniedAt == ""]
+	packetCap := 30
+	if traced.isIdle {
+		// Each purge of the cached flows takes about a second under emulation.
+		packetCap = 8
+	}
 	// The exit status tells the outcome, which the output has too.
-	output, runError := c.hosts[0].runCommand(fmt.Sprintf("hoptrace trace --vm %s --direction %s --packet-cap 30 --rate %d --window 40s --deadline 150s --retry-timeout 150s -o json --flow '%s %s -> %s'",
-		portName, directions, marksPerSecond, traced.network, traced.source, traced.destination))
+	output, runError := c.hosts[0].runCommand(fmt.Sprintf("hoptrace trace --vm %s --direction %s --packet-cap %d --rate %d --window 40s --deadline 150s --retry-timeout 150s -o json --flow '%s %s -> %s'",
+		portName, directions, packetCap, marksPerSecond, traced.network, traced.source, traced.destination))
 	trace := &pb.Trace{}
 	if err := protojson.Unmarshal([]byte(output), trace); err != nil || len(trace.GetVerdict().GetDirections()) == 0 {
 		return nil, errors.Join(fmt.Errorf("the output is %.1000q", output), runError, err)
@@ -280,7 +221,9 @@ func (c *cloud) checkHealthyTrace(name string, trace *pb.Trace) {
 }
 
 func (c *cloud) checkTrace(name, portName string, traced tracedFlow) {
-	trace, err := c.runTrace(portName, traced)
+	var trace *pb.Trace
+	var err error
+	c.runWithTraffic(name, traced, func() { trace, err = c.runTrace(portName, traced) })
 	if err != nil {
 		c.Errorf("%s: %v", name, err)
 		return
