@@ -125,9 +125,9 @@ func (d *datapath) checkMarkReaders(ctx context.Context) {
 
 // applyTopology attaches and detaches programs, so that they fit d.topology and the interfaces that exist.
 func (d *datapath) applyTopology() error {
-	links, err := netlink.LinkList()
+	links, err := listLinks()
 	if err != nil {
-		return fmt.Errorf("list the interfaces: %w", err)
+		return err
 	}
 	layout := describeLinks(links, d.topology, d.config.tunnelInterfaces)
 	roles, err := d.config.assignRoles(links, d.topology, layout)

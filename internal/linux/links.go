@@ -1,6 +1,8 @@
 package linux
 
 import (
+	"errors"
+	"fmt"
 	"net"
 	"slices"
 
@@ -115,4 +117,18 @@ func describeLinks(links []netlink.Link, described topology, tunnelInterfaces []
 			slices.Contains([]string{"geneve", "vxlan", "ifb", "vrf"}, link.Type()) || slices.Contains(tunnelInterfaces, attributes.Name)
 	}
 	return layout
+}
+
+// listLinks returns the interfaces. The kernel interrupts a listing during which one is added or removed, so that is repeated.
+func listLinks() (links []netlink.Link, err error) {
+	const maxAttemptCount = 20
+	for range maxAttemptCount {
+		if links, err = netlink.LinkList(); !errors.Is(err, netlink.ErrDumpInterrupted) {
+			break
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("list the interfaces: %w", err)
+	}
+	return links, nil
 }

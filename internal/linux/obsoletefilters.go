@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/vishvananda/netlink"
-
 	"github.com/curiocloud/hoptrace/internal/linux/bpf"
 )
 
@@ -16,9 +14,9 @@ const obsoleteFilterName = "hoptrace-marks"
 // removeObsoleteFilters deletes that filter from each tunnel interface. It also deletes the ingress program of an agent that
 // was killed before Linux 6.6, which may be of that release.
 func (c *config) removeObsoleteFilters() error {
-	links, err := netlink.LinkList()
+	links, err := listLinks()
 	if err != nil {
-		return fmt.Errorf("list the interfaces: %w", err)
+		return err
 	}
 	for _, link := range links {
 		name := link.Attrs().Name
