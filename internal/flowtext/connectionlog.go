@@ -12,7 +12,6 @@ func orientConnection(result *Result, line string) {
 	case match[1] == "teardown":
 		result.Notices = append(result.Notices, "A teardown message does not say which end opened the connection. The flow is read as "+selector.String()+".")
 	default:
-		selector.Source, selector.Destination = selector.Destination, selector.Source
-		selector.SourcePort, selector.DestinationPort = selector.DestinationPort, selector.SourcePort
+		*selector = reverseSelector(*selector)
 	}
 }

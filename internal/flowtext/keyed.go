@@ -133,13 +133,13 @@ func isEquality(operator string) bool {
 func classifyValue(target field, operator, value, precedingText string) field {
 	switch {
 	case target == sourceField || target == destinationField:
-		if isEndpoint(value) || isWildcard(value) && operator != "" {
-			return target
-		}
 		// The datapath flows of Open vSwitch give ports as tcp(src=1,dst=2).
 		if group := precedingText[:strings.LastIndexAny(precedingText, "()")+1]; strings.HasSuffix(group, "tcp(") ||
 			strings.HasSuffix(group, "udp(") || strings.HasSuffix(group, "sctp(") {
 			return target - sourceField + sourcePortField
+		}
+		if isEndpoint(value) || isWildcard(value) && operator != "" {
+			return target
 		}
 		return noField
 	case target == protocolField:

@@ -169,7 +169,9 @@ func normalize(text string) string {
 // parseLine parses normalized text without line breaks.
 func parseLine(line string) (Result, error) {
 	line, hasTunnel := removeOuterHeaders(line)
-	line = completePortRanges(rewriteListedRule(removeRemarks(line)))
+	line, hasICMPError := replaceICMPErrors(line)
+	line, maskNotice := applyMasks(removeToolArguments(removeRemarks(line)))
+	line = completePortRanges(rewriteListedRule(line))
 	conditions, notices, err := anyPacket, []string(nil), error(nil)
 	if !tracedPacket.MatchString(line) {
 		if line, conditions, notices, err = extractConditions(line); err != nil {
@@ -192,6 +194,15 @@ func parseLine(line string) (Result, error) {
 		notices = append(notices, tunnelNotice)
 	case describeTunnelPort(result.Selector) != "":
 		notices = append(notices, describeTunnelPort(result.Selector))
+	}
+	if err := checkNotICMPError(line, result.Selector); err != nil {
+		return Result{}, err
+	}
+	if hasICMPError {
+		notices = append(notices, icmpErrorNotice)
+	}
+	if maskNotice != "" {
+		notices = append(notices, maskNotice)
 	}
 	result.Filter, result.Notices = conditions.getFilter(), append(notices, result.Notices...)
 	return result, nil
@@ -225,17 +236,15 @@ func parseTuple(line string) (Result, error) {
 			tuples[index].fillFrom(keyed[0])
 		}
 	}
-	var result Result
-	protocols := newLineProtocols(line)
+	protocols, readings := newLineProtocols(line), make([]Result, len(tuples))
 	for index, found := range tuples {
-		current, err := found.resolve(protocols)
-		if err != nil {
+		if readings[index], err = found.resolve(protocols); err != nil {
 			return Result{}, err
 		}
-		if index > 0 && current.Selector != result.Selector {
-			return Result{}, refuse("the text holds more than one flow, such as %q and %q: keep only the one to trace", result.Selector, current.Selector)
-		}
-		result = current
+	}
+	result, err := mergeReadings(line, tuples, readings)
+	if err != nil {
+		return Result{}, err
 	}
 	orientConnection(&result, line)
 	notice, err := describeIgnoredConditions(line, unread, len(complete) > 0)

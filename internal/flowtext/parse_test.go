@@ -233,7 +233,7 @@ func TestParseErrors(t *testing.T) {
 		"ip.src==10.0.1.5 && ip.dst!=10.0.2.9 && tcp":                                            `compared with "!="`,
 		"ip.src==10.0.1.5 && !(ip.dst==10.0.2.9) && tcp":                                         "negated",
 		"ip.src==10.0.1.5 && ip.dst==10.0.2.9 && (tcp.dstport==80 || tcp.dstport==443)":          "more than once",
-		"IP 10.0.1.5.1 > 10.0.2.9.443: Flags [S]\nIP 10.0.2.9.443 > 10.0.1.5.1: Flags [S.]":      "more than one flow",
+		"IP 10.0.1.5.1 > 10.0.2.9.443: Flags [S]\nIP 10.0.2.9.443 > 10.0.1.5.2: Flags [S.]":      "more than one flow",
 		"SRC=10.0.1.5 DST=10.0.2.9 PROTO=TCP DPT=1\nSRC=10.0.1.6 DST=10.0.2.9 PROTO=TCP DPT=443": "more than one flow",
 	} {
 		if selector, err := Parse(text); err == nil || !strings.Contains(err.Error(), expectedMessage) {

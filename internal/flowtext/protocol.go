@@ -76,7 +76,7 @@ func inferProtocol(line string, named []flow.Protocol) (flow.Protocol, error) {
 
 func listNamedProtocols(line string) []flow.Protocol {
 	var named []flow.Protocol
-	for _, word := range wordPattern.FindAllString(line, -1) {
+	for _, word := range wordPattern.FindAllString(toolOperand.ReplaceAllString(line, " "), -1) {
 		if match := protocolKey.FindStringSubmatch(word); match != nil {
 			word = match[1]
 		}

@@ -84,7 +84,6 @@ func TestRemarksAndPayloadsDoNotChangeTheFlow(t *testing.T) {
 		}
 	}
 	for _, text := range []string{
-		"recirc_id(0),ipv4(dst=B,proto=6,frag=no),tcp(dst=443), packets:0, actions:ct(commit,nat(src=203.0.113.7)),2",
 		"00:00:01.000000 IP A.5060 > B.5060: SIP: REGISTER sip:B;transport=tcp SIP/2.0",
 	} {
 		if result, err := Parse(expandAddresses(text)); err == nil {
