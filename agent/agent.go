@@ -62,6 +62,13 @@ type Config struct {
 	DefersHooks bool
 	// Offload is set for a datapath that marks and counts by itself. It overrides HooksAllPackets.
 	Offload Offload
+	// HasFingerprints states that the datapath describes each tunnel packet with Packet.Fingerprint or Packet.Fingerprinter, and
+	// that Drain waits as Agent.KeepsFingerprints says. Without HooksAllPackets it must also accept a FingerprintRule. It is
+	// off by default because an older datapath does neither. Without it at both ends, a link that loses some packets is not
+	// named; see journal/fingerprint-rings.md.
+	HasFingerprints bool
+	// FingerprintRings is set, with HasFingerprints, for a datapath that keeps the rings by itself.
+	FingerprintRings FingerprintRings
 	// NewEpoch returns a nonzero value that this switch has never used, in earlier runs too. It defaults to 64
 	// random bits.
 	NewEpoch func() uint64
@@ -71,7 +78,7 @@ type Config struct {
 	// DatapathUptime is for how long the datapath has been running without interruption when New is called. Set it if the
 	// datapath outlives its agents. Without it, a restart of a flow's first or last hop withholds no_loss.
 	DatapathUptime time.Duration
-	// MaxBufferBytes bounds the memory of all record buffers together.
+	// MaxBufferBytes bounds the memory of all record buffers and fingerprint rings together. The rings take at most a quarter.
 	MaxBufferBytes int
 	// MaxTraceCount bounds the number of traces that the agent keeps records for.
 	MaxTraceCount int
@@ -114,6 +121,7 @@ type Agent struct {
 	counterTable selectorTable[counterQualifier, matchCounts]
 	flowCounters flowTable[flowCounter]
 	connections  flowTable[connection]
+	rings        ringTable
 	// requestCounters counts the packets that leave for a port, whose name is the qualifier, by their reversed tuples.
 	requestCounters selectorTable[string, atomic.Uint64]
 	// discardCounters counts the discarded packets of a network likewise.

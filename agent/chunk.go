@@ -11,9 +11,9 @@ import (
 // The layout of a chunk. The header is little-endian, and a change of it or of the entries needs a new chunkFormat.
 const (
 	chunkSize   = 512
-	chunkFormat = 2
-	// countlessFormat has no flow counts in its records. It is still read.
-	countlessFormat = 1
+	chunkFormat = 3
+	// Earlier formats are still read. Their records have no fingerprint, and before flowCountFormat no flow count.
+	firstFormat, flowCountFormat, fingerprintFormat = 1, 2, 3
 
 	tagOffset    = 0  // 8 bytes
 	epochOffset  = 8  // 8 bytes
@@ -27,18 +27,20 @@ const (
 	gapFlag = 1 << 31
 )
 
-// An entry starts with a varint: endEntry, tableEntry, or firstRecordEntry plus the index of a record's event.
+// An entry starts with a varint: endEntry, tableEntry, or firstRecordEntry plus twice the index of a record's event, plus 1
+// if the record ends with a fingerprint. Before fingerprintFormat the index is not doubled.
 const (
 	endEntry = iota
 	tableEntry
 	firstRecordEntry
 
-	// maxRecordEntrySize is that of a time, a flow count and four 16-bit values.
-	maxRecordEntrySize = 2*binary.MaxVarintLen64 + 4*binary.MaxVarintLen16
+	// maxRecordEntrySize is that of a time, a flow count, four values of up to 21 bits and a fingerprint.
+	maxRecordEntrySize = 2*binary.MaxVarintLen64 + 4*binary.MaxVarintLen16 + fingerprintSize
+	fingerprintSize    = 4
 	maxTableHeaderSize = 1 + binary.MaxVarintLen16
 )
 
-// chunk holds records of one epoch of one trace as varints, about 9 bytes each. The time, the packet ID and the flow
+// chunk holds records of one epoch of one trace as varints, about 9 bytes each and 4 for a fingerprint. The time, the packet ID and the flow
 // count are differences from the previous record of the chunk. The table entries of an epoch, joined, are a pb.RecordBatch with
 // its events and flows.
 //
@@ -69,11 +71,15 @@ func (c *chunk) setCommit(commit uint32) { binary.LittleEndian.PutUint32(c[commi
 
 // writeRecord writes record at offset, and returns the next offset.
 func (c *chunk) writeRecord(offset int, record, previous wire.Record) int {
-	encoded := binary.AppendUvarint(c[:offset], firstRecordEntry+uint64(record.EventIndex))
+	encoded := binary.AppendUvarint(c[:offset], firstRecordEntry+2*uint64(record.EventIndex)+uint64(min(record.Fingerprint, 1)))
 	encoded = binary.AppendVarint(encoded, int64(record.Time-previous.Time))
 	encoded = binary.AppendVarint(encoded, int64(record.PacketID)-int64(previous.PacketID))
 	encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(record.Size)), uint64(record.FlowIndex))
-	return len(binary.AppendVarint(encoded, int64(record.FlowCount-previous.FlowCount)))
+	encoded = binary.AppendVarint(encoded, int64(record.FlowCount-previous.FlowCount))
+	if record.Fingerprint != 0 {
+		encoded = binary.LittleEndian.AppendUint32(encoded, record.Fingerprint)
+	}
+	return len(encoded)
 }
 
 // writeTable writes as much of table as fits at offset, and returns the next offset and the rest.
@@ -95,6 +101,7 @@ func (c *chunk) listEntries(yield func(record wire.Record, table []byte) bool) {
 		return int64(value>>1) ^ -int64(value&1)
 	}
 	var record wire.Record
+	format := c.getNumber() >> formatShift
 	for kind := readValue(); kind != endEntry; kind = readValue() {
 		var table []byte
 		if kind == tableEntry {
@@ -104,13 +111,23 @@ func (c *chunk) listEntries(yield func(record wire.Record, table []byte) bool) {
 			}
 			table, remaining = remaining[:size], remaining[size:]
 		} else {
-			record.EventIndex = uint32(kind - firstRecordEntry)
+			record.EventIndex, record.Fingerprint = uint32(kind-firstRecordEntry), 0
+			hasFingerprint := false
+			if format >= fingerprintFormat {
+				record.EventIndex, hasFingerprint = record.EventIndex/2, record.EventIndex%2 == 1
+			}
 			record.Time += time.Duration(readDifference())
 			record.PacketID += mark.PacketID(readDifference())
 			record.Size = uint16(readValue())
 			record.FlowIndex = uint32(readValue())
-			if c.getNumber()>>formatShift != countlessFormat {
+			if format >= flowCountFormat {
 				record.FlowCount += uint64(readDifference())
+			}
+			if hasFingerprint {
+				if len(remaining) < fingerprintSize {
+					return
+				}
+				record.Fingerprint, remaining = binary.LittleEndian.Uint32(remaining), remaining[fingerprintSize:]
 			}
 		}
 		if !isValid || !yield(record, table) {

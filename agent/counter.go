@@ -50,6 +50,7 @@ func (a *Agent) applyCounter(t *trace, request *pb.Counter) {
 	if c == nil || c.isLive {
 		return
 	}
+	a.coverCounter(t, &c.installation.rule)
 	if a.config.HooksAllPackets {
 		// Only such a datapath is known to describe each packet in full. An invalid filter is ignored, which counts more.
 		c.filter, _ = flow.FilterFromProto(request.GetFilter())

@@ -27,7 +27,8 @@ type Datapath interface {
 	// Drain calls done once, after every packet that had reached the switch before the call has been sent or
 	// discarded and its hooks have returned. That covers every queue: kernel receive buffers, shapers, reassembly
 	// and transmit. It need not wait for a packet that is known to carry another tag, nor for an unmarked one that is
-	// not of Agent.ListCountedFlows(tag). With AnyTag it checks that the datapath is running.
+	// not of Agent.ListCountedFlows(tag), except as Agent.KeepsFingerprints says. With AnyTag it checks that the datapath
+	// is running.
 	Drain(tag mark.Tag, done func())
 
 	// SendProbe builds a packet for probe.Flow and forwards it as if it had arrived at probe.Port, with
@@ -47,6 +48,9 @@ const (
 	SampleRule
 	// CountRule counts the packets of Flows on the tunnel to or from Peer. Config.HooksAllPackets replaces it.
 	CountRule
+	// FingerprintRule calls ArriveFromTunnel and LeaveToTunnel for the unmarked packets of Scope, or with Config.FingerprintRings
+	// keeps them in a ring. Traces share it, so it has no tag. It is installed only with Config.HasFingerprints.
+	FingerprintRule
 )
 
 // Rule is an entry of the datapath's rule table. FirstTag equals LastTag except in the standing log rule.
@@ -72,6 +76,7 @@ type Rule struct {
 	// its tag has left for Port, before or after the rule's installation. For an ICMP echo message, that packet must have had the
 	// same identifier and the opposite type.
 	RequiresRequest bool
+	Scope           FingerprintScope
 }
 
 // IsStanding reports whether r is the log rule for all tags, which belongs to no trace.

@@ -30,6 +30,12 @@ type Packet struct {
 	// SegmentCount is the number of packets on the wire that a buffer with segmentation offload stands for, and 0 for
 	// any other packet. Size is that of one segment. A mark belongs to the last segment only.
 	SegmentCount uint16
+	// SegmentPayloadSize is the TCP data in each segment but the last, in bytes. It is used only with SegmentCount.
+	SegmentPayloadSize uint16
+	// Fingerprint is the result of fingerprint.Compute, for a buffer that of its first segment. If it is 0, Fingerprinter is
+	// asked when necessary. They are used only on tunnels, and with Config.HasFingerprints.
+	Fingerprint   uint32
+	Fingerprinter Fingerprinter
 	// FlowCounter is used only with Config.Offload.
 	FlowCounter FlowCounter
 	// ReceiveDelay is how long the packet waited in this switch before ArriveFromTunnel, or 0 if that is unknown.
@@ -108,6 +114,7 @@ func (a *Agent) ArriveFromTunnel(peer string, link pb.Link, encodedMark []byte, 
 		return a.logTunnelArrival(peer, link, encodedMark, packet)
 	}
 	a.countRequested(tunnelEnd{peer: peer}, packet, false)
+	a.keepFingerprints(tunnelEnd{peer: peer}, packet, false)
 	if !a.flowCounters.isEmpty() {
 		a.countUnmarked(pb.EventKind_arrive, peer, packet)
 	}
@@ -120,6 +127,7 @@ func (a *Agent) logTunnelArrival(peer string, link pb.Link, encodedMark []byte, 
 		a.noteCorruptMark(&packet.Flow)
 		return a.ArriveFromTunnel(peer, link, nil, packet)
 	}
+	a.keepFingerprints(tunnelEnd{peer: peer}, packet, true)
 	counted := a.countVisit(newVisit(nil, parsed), countingPoint{kind: pb.EventKind_arrive, peer: peer}, packet)
 	arrival := event{kind: pb.EventKind_arrive, link: link, peer: peer}
 	if packet.ReceiveDelay >= receiveDelayThreshold {
@@ -146,11 +154,19 @@ func (a *Agent) logTunnelArrival(peer string, link pb.Link, encodedMark []byte, 
 // that were sent, or nil.
 func (a *Agent) LeaveToTunnel(visit Visit, peer string, link pb.Link, sentMark []byte, packet *Packet) {
 	a.countRequested(tunnelEnd{peer: peer, sent: true}, packet, sentMark != nil)
+	if !a.rings.isEmpty() {
+		a.keepFingerprints(tunnelEnd{peer: peer, sent: true}, packet, sentMark != nil && isValidMark(sentMark))
+	}
 	if visit.IsMarked() {
 		a.handleLeave(visit, peer, link, sentMark, packet)
 	} else if !a.flowCounters.isEmpty() {
 		a.countUnmarked(pb.EventKind_leave, peer, packet)
 	}
+}
+
+func isValidMark(encodedMark []byte) bool {
+	parsed, err := mark.Parse(encodedMark)
+	return err == nil && parsed.Tag != 0
 }
 
 // handleLeave counts the leave of a marked packet to a tunnel or a port, and logs it if visit is logged.

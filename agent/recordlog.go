@@ -62,13 +62,13 @@ func (a *Agent) appendRecord(visit Visit, logged event, counted flowCount, packe
 	isNew := eventIndex == len(log.events) || flowIndex == len(log.flows)
 	a.stats.RecordCount++
 	now := max(a.now(), t.minRecordTime)
-	isNewDeparture := false
+	isNewDeparture, recordFingerprint := false, a.fingerprintRecord(t, &logged, packet)
 	isStored := int(log.records.count) < a.config.MaxTraceRecordCount &&
 		(!isNew || a.extendTables(t, logged, eventIndex, packet.Flow, flowIndex)) && a.reserveEntry(t)
 	if value := a.useFlowCounter(t, counted, logged.peer, packet, isStored, flowIndex); isStored {
 		log.records.append(wire.Record{
 			Time: cmp.Or(packet.Time, now), PacketID: visit.Mark().PacketID, Size: packet.Size, EventIndex: uint32(eventIndex), FlowIndex: uint32(flowIndex),
-			FlowCount: value,
+			FlowCount: value, Fingerprint: recordFingerprint,
 		})
 		isNewDeparture = t.outline.addDeparture(log, departure{uint32(eventIndex), uint32(flowIndex), visit.Mark().PacketID, packet.EchoIdentifier})
 	} else {

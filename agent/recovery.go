@@ -71,7 +71,7 @@ func (a *Agent) recoverEpochs() {
 func parseLog(chunks []*chunk) (log recordLog, isValid bool) {
 	log.nextSequence, log.sizeBytes = chunks[0].getCommit()&^gapFlag, len(chunks)*chunkSize
 	format := chunks[0].getNumber() >> formatShift
-	if format != chunkFormat && format != countlessFormat {
+	if format < firstFormat || format > chunkFormat {
 		return recordLog{}, false
 	}
 	log.records.hasGap = chunks[0].getCommit()&gapFlag != 0

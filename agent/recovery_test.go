@@ -21,7 +21,7 @@ import (
 
 // restart returns the next agent of memory, with a subscription to testTag.
 func restart(tb testing.TB, memory agent.RecordMemory) *fixture {
-	f := newFixture(tb, agent.Config{ArmPerTrace: true, RecordMemory: memory}, &fakeDatapath{})
+	f := newFixture(tb, agent.Config{ArmPerTrace: true, RecordMemory: memory, HasFingerprints: true}, &fakeDatapath{})
 	f.subscribe(testTag)
 	return f
 }
@@ -136,22 +136,41 @@ func copyMemory(segments ...[]byte) *agent.HeapMemory {
 	return memory
 }
 
-// An agent of chunk format 1 wrote the file, with logVariedPackets(20).
-func TestRecordsOfChunkFormat1AreRecovered(t *testing.T) {
-	content, err := os.ReadFile("testdata/chunk-format-1.bin")
-	if err != nil {
-		t.Fatal(err)
-	}
+func TestFingerprintsOutliveTheirAgent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		expected, actual := restart(t, &agent.HeapMemory{}), restart(t, copyMemory(content))
-		expected.logVariedPackets(20)
-		expected.advance(time.Second)
-		ended := actual.status.GetEndedEpochs()[0]
-		actual.fetchEnded(ended.GetEpoch())
-		if expected.batches[0].Epoch = ended.GetEpoch(); !ended.GetIsComplete() || !proto.Equal(actual.batches[0], expected.batches[0]) {
-			t.Errorf("the ended epoch %v has the batch %v, expected %v", ended, actual.batches[0], expected.batches[0])
+		memory := &agent.HeapMemory{}
+		first := restart(t, memory)
+		var expected []uint32
+		for packetID := range mark.PacketID(300) {
+			expected = append(expected, uint32(packetID%3)*0x7FFFFFFF)
+			first.ArriveFromTunnel("peer", pb.Link_geneve, mark.Mark{Tag: testTag, PacketID: packetID, HopIndex: 1}.Append(nil), makeFingerprinted(expected[packetID]))
+		}
+		first.Close()
+		second := restart(t, memory)
+		if second.fetchEnded(first.status.GetEpoch()); !slices.Equal(second.batches[0].GetFingerprints(), expected) {
+			t.Errorf("fingerprints = %x, expected %x", second.batches[0].GetFingerprints(), expected)
 		}
 	})
+}
+
+// An agent of each chunk format wrote its file, with logVariedPackets(20).
+func TestRecordsOfEarlierChunkFormatsAreRecovered(t *testing.T) {
+	for _, path := range []string{"testdata/chunk-format-1.bin", "testdata/chunk-format-2.bin"} {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		synctest.Test(t, func(t *testing.T) {
+			expected, actual := restart(t, &agent.HeapMemory{}), restart(t, copyMemory(content))
+			expected.logVariedPackets(20)
+			expected.advance(time.Second)
+			ended := actual.status.GetEndedEpochs()[0]
+			actual.fetchEnded(ended.GetEpoch())
+			if expected.batches[0].Epoch = ended.GetEpoch(); !ended.GetIsComplete() || !proto.Equal(actual.batches[0], expected.batches[0]) {
+				t.Errorf("%s: the ended epoch %v has the batch %v, expected %v", path, ended, actual.batches[0], expected.batches[0])
+			}
+		})
+	}
 }
 
 func TestEndedEpochIsKeptUntilItIsStoredOrExpires(t *testing.T) {

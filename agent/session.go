@@ -160,6 +160,7 @@ func (s *Session) subscribe(request *pb.Subscribe, ports []portLookup, delay tim
 	}
 	a.extendLease(t, lease)
 	a.armTrace(t)
+	a.applyFingerprintRequests(t, request)
 	for index, sampler := range request.GetSamplers() {
 		a.applySampler(t, sampler, ports[index], delay)
 	}
@@ -259,7 +260,7 @@ func (s *Session) takeLogSlices(maxCount int) []logSlice {
 			continue
 		}
 		if taken := next.takeLogSlice(remainingCount); taken.endSequence > taken.firstSequence || taken.watermark != nil {
-			remainingCount -= taken.records.getCount()
+			remainingCount -= min(remainingCount, taken.records.getCount()+uint32(len(taken.watermark.GetFingerprintAnswers())))
 			logSlices = append(logSlices, taken)
 		}
 	}

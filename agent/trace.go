@@ -39,6 +39,7 @@ type trace struct {
 	samplers      []*sampler
 	counters      []*counter
 	counterUses   []counterUse
+	fingerprints  traceFingerprints
 	subscriptions []*subscription
 	deliveryPorts []*deliveryPort
 	// ignoresReplies is set once a collector has subscribed without asking for deliveries.
@@ -196,6 +197,7 @@ func (a *Agent) stopTrace(t *trace, released bool) {
 		a.removeCounter(counter)
 	}
 	a.releaseFlowCounters(t)
+	a.releaseFingerprints(t)
 	a.removeDeliveryPorts(t)
 	if a.config.ArmPerTrace {
 		a.uninstallRule(t.logRule)
@@ -210,6 +212,7 @@ func (a *Agent) stopTrace(t *trace, released bool) {
 func (a *Agent) describeTrace(t *trace, status *pb.HopStatus, now time.Duration) {
 	status.Epoch, status.UnarmedSince = t.epoch, int64(t.absentSince)
 	t.outline.describe(status)
+	status.HasFingerprints, status.PendingRingCount = a.config.HasFingerprints, t.fingerprints.countPendingRings()
 	status.DeliveryGapCount = t.deliveryWatch.gapCount
 	// A damaged mark may be of t. Only a watermark tells, and the collector asks a switch without records for none.
 	status.SuspectsLoss = status.GetSuspectsLoss() ||

@@ -53,7 +53,6 @@ func (a *Agent) startWatermark(t *trace) {
 func (a *Agent) finishWatermark(t *trace, watermark *pb.Watermark) {
 	a.lock()
 	defer a.unlock()
-	t.drainCount--
 	if t.removed.Load() {
 		return
 	}
@@ -72,6 +71,11 @@ func (a *Agent) finishWatermark(t *trace, watermark *pb.Watermark) {
 	}
 	a.readCounters(t, watermark)
 	a.readFlowCounters(t, watermark)
+	a.answerQueries(t, watermark, func() { a.publishWatermark(t, watermark) })
+}
+
+func (a *Agent) publishWatermark(t *trace, watermark *pb.Watermark) {
+	t.drainCount--
 	if time.Duration(watermark.GetTime()) >= t.expiryTime-finalWatermarkLead {
 		t.finalWatermark = watermark
 	}

@@ -110,6 +110,8 @@ type Features struct {
 	// Translation means that the fixture has the route Translated, and Fragments that the route ToTunnel forwards a
 	// later fragment after its first one. They extend the checks of FlowCounters.
 	Translation, Fragments bool
+	// Fingerprints means that the switch keeps fingerprint rings. Without it, its statuses must not claim that.
+	Fingerprints bool
 	// LossyLogs means that logs can be lost before they reach the agent.
 	LossyLogs bool
 	// TunnelHeaders means that the fixture sets Output.TunnelHeader. CriticalOption means that the route ToTunnel also
@@ -164,6 +166,11 @@ func ListChecks(features Features) []Check {
 		{features.FlowCounters && features.Translation, Check{"TranslatedFlowCounts", checkTranslatedFlowCounts}},
 		{features.FlowCounters && features.Fragments, Check{"FragmentFlowCounts", checkFragmentFlowCounts}},
 		{!features.FlowCounters, Check{"NoFlowCounts", checkNoFlowCounts}},
+		{features.Fingerprints, Check{"Fingerprints", checkFingerprints}},
+		{features.Fingerprints, Check{"RequestedFingerprints", checkRequestedFingerprints}},
+		{features.Fingerprints, Check{"PausedFingerprints", checkPausedFingerprints}},
+		{features.Fingerprints, Check{"FingerprintBurst", checkFingerprintBurst}},
+		{!features.Fingerprints, Check{"NoFingerprints", checkNoFingerprints}},
 		{features.TunnelHeaders || features.CriticalOption, Check{"TunnelHeader", func(s *session) { checkTunnelHeader(s, features) }}},
 		{features.LossyLogs, Check{"LostLogs", checkLostLogs}},
 	} {

@@ -22,7 +22,7 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-var standInFeatures = conformance.Features{Marking: true, Probes: true, Stalls: true, FlowCounters: true, Translation: true, Fragments: true, TunnelHeaders: true}
+var standInFeatures = conformance.Features{Marking: true, Probes: true, Stalls: true, FlowCounters: true, Translation: true, Fragments: true, TunnelHeaders: true, Fingerprints: true}
 
 // defect is a violation of the contract that a standIn has on purpose.
 type defect int
@@ -37,6 +37,8 @@ const (
 	hasNoFlowCounters
 	// countsTwice passes each unmarked packet to a hook twice.
 	countsTwice
+	// skipsUnmarked passes no unmarked packet to a hook.
+	skipsUnmarked
 	ignoresFilters
 	setsCriticalBit
 	// clearsCriticalBit does so at the first hop only, as Linux does when it replaces tunnel metadata.
@@ -188,6 +190,9 @@ func (s *standIn) SendProbeFromTunnel(encodedMark, frame []byte) error {
 }
 
 func (s *standIn) SendFromTunnel(encodedMark, frame []byte) error {
+	if s.defect == skipsUnmarked && encodedMark == nil {
+		return nil
+	}
 	datagram := append(packet.Tunnel{Link: pb.Link_geneve, Network: conformance.Network, Mark: encodedMark}.Append(nil), frame...)
 	s.runUnlessPaused(func() { s.ReceiveFromTunnel(conformance.PreviousSwitchID, datagram, 0) })
 	if s.defect == countsTwice && encodedMark == nil {
@@ -214,7 +219,7 @@ func (s *standIn) SetPaused(isPaused bool) error {
 
 func (s *standIn) Restart() error {
 	s.agent = s.StartAgent(func(datapath agent.Datapath) *agent.Agent {
-		config := agent.Config{Datapath: datapath, ArmPerTrace: !s.armAhead, HooksAllPackets: s.defect != hasNoFlowCounters}
+		config := agent.Config{Datapath: datapath, ArmPerTrace: !s.armAhead, HooksAllPackets: s.defect != hasNoFlowCounters, HasFingerprints: true}
 		if s.defect == sendsNoProbes {
 			config.Datapath = probelessDatapath{datapath}
 		}
@@ -266,6 +271,7 @@ func TestChecksRejectDefects(t *testing.T) {
 	for checkName, builtIn := range map[string]defect{
 		"ProbeSent": sendsNoProbes, "ProbeRefused": noDefect, "Stall": drainsEarly, "Filter": ignoresFilters, "NoFlowCounts": noDefect,
 		"FlowCounts": countsTwice, "ProbeFlowCounts": countsTwice, "TranslatedFlowCounts": countsTwice, "FragmentFlowCounts": countsTwice, "FirstHopFlowCounts": hasNoFlowCounters,
+		"Fingerprints": countsTwice, "RequestedFingerprints": countsTwice, "PausedFingerprints": drainsEarly, "FingerprintBurst": skipsUnmarked, "NoFingerprints": noDefect,
 		"PausedWatermark": drainsEarly, "FailedSend": ignoresSendErrors, "Restart": reusesEpoch, "LeaseAndRelease": reusesEpoch, "Forwarding": resetsHopIndex,
 	} {
 		if runCheck(t, checks, checkName, func(t *testing.T) *standIn { return startStandIn(t, false, builtIn) }) == "" {

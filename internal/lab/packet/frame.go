@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/netip"
 
+	"github.com/curiocloud/hoptrace/fingerprint"
 	"github.com/curiocloud/hoptrace/flow"
 )
 
@@ -196,6 +197,14 @@ func (f *Frame) Size() int { return len(f.Bytes) - EthernetHeaderSize }
 
 // Payload returns the IP payload, which starts with the transport header unless f is a later fragment.
 func (f *Frame) Payload() []byte { return f.Bytes[f.payloadOffset:] }
+
+// ComputeFingerprint implements agent.Fingerprinter.
+func (f *Frame) ComputeFingerprint() uint32 {
+	return fingerprint.Compute(&fingerprint.Packet{
+		Source: f.Flow.Source, Destination: f.Flow.Destination, Protocol: f.Flow.Protocol, Payload: f.Payload(),
+		Identification: f.Identification, FragmentOffset: f.FragmentOffset, MoreFragments: f.MoreFragments,
+	})
+}
 
 // IsFragment reports whether f holds only a part of its IP payload.
 func (f *Frame) IsFragment() bool { return f.MoreFragments || f.FragmentOffset != 0 }

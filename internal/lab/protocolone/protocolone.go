@@ -8,9 +8,10 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// DowngradeRequest removes the packet filters. Protocol 1 also ignores a changed marks_per_second, which this does not.
+// DowngradeRequest removes the packet filters and the requests for fingerprints. Protocol 1 also ignores a changed marks_per_second, which this does not.
 func DowngradeRequest(request *pb.Subscribe) *pb.Subscribe {
 	request = proto.CloneOf(request)
+	request.FingerprintScopes, request.FingerprintQueries = nil, nil
 	for _, sampler := range request.GetSamplers() {
 		sampler.Filter, sampler.DiscoveryCount, sampler.FirstMarkDelay = nil, 0, nil
 	}
@@ -20,20 +21,21 @@ func DowngradeRequest(request *pb.Subscribe) *pb.Subscribe {
 	return request
 }
 
-// DowngradeStatus removes the protocol version, and the samplers' times, competition and stalls.
+// DowngradeStatus removes the protocol version, the support for fingerprints, and the samplers' times, competition and stalls.
 func DowngradeStatus(status *pb.HopStatus) *pb.HopStatus {
 	status = proto.CloneOf(status)
-	status.ProtocolVersion = 0
+	status.ProtocolVersion, status.HasFingerprints, status.PendingRingCount = 0, false, 0
 	downgradeSamplers(status.GetSamplers())
 	return status
 }
 
-// DowngradeBatch removes the flow counts and readings.
+// DowngradeBatch removes the flow counts, readings and fingerprints.
 func DowngradeBatch(batch *pb.RecordBatch) *pb.RecordBatch {
 	batch = proto.CloneOf(batch)
-	batch.FlowCounts = nil
+	batch.FlowCounts, batch.Fingerprints = nil, nil
 	if watermark := batch.GetWatermark(); watermark != nil {
 		watermark.CorruptMarksSince, watermark.FlowReadings, watermark.ReadTime = nil, nil, 0
+		watermark.FingerprintAnswers = nil
 		downgradeSamplers(watermark.GetSamplers())
 	}
 	return batch

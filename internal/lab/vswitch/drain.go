@@ -64,10 +64,15 @@ func (w *drainWaiter) setCountedFlows(flows []flow.Tuple) {
 
 func (w *drainWaiter) waitsFor(j *job) bool {
 	class := j.tracking.class
-	return class == classAny || class == drainClass(w.tag) || (w.waitsForAllUnmarked && class&classUnmarked != 0) || slices.ContainsFunc(w.countedFlows[class], func(tuple flow.Tuple) bool {
+	return w.waitsForFingerprint(j) || class == classAny || class == drainClass(w.tag) || (w.waitsForAllUnmarked && class&classUnmarked != 0) || slices.ContainsFunc(w.countedFlows[class], func(tuple flow.Tuple) bool {
 		selector := tuple.Selector()
 		return tuple.Network == j.tracking.flow.Network && selector.Matches(&j.tracking.flow)
 	})
+}
+
+// waitsForFingerprint reports whether j is in the receive queue and will enter a fingerprint ring.
+func (w *drainWaiter) waitsForFingerprint(j *job) bool {
+	return j.tracking.awaitsArrival && w.source.agent.KeepsFingerprints(&j.tracking.flow)
 }
 
 // completeDrains is called with no lock held. A replaced agent gets no answer: packets that reached the switch before
@@ -86,6 +91,8 @@ type jobTracking struct {
 	waiters []*drainWaiter
 	// flow is that of an unmarked packet when it got its class.
 	flow flow.Tuple
+	// awaitsArrival is set for an unmarked packet in the receive queue.
+	awaitsArrival bool
 }
 
 // jobTracker lists the jobs of a switch by class, so a delayed flow never delays the watermarks of other traces.
@@ -93,6 +100,8 @@ type jobTracker struct {
 	jobCount   int
 	anyJobs    []*job // classAny, which every packet passes, needs no map lookup.
 	classified map[drainClass][]*job
+	// awaitingArrivalCount is the number of jobs with awaitsArrival.
+	awaitingArrivalCount int
 }
 
 func (t *jobTracker) getJobs(class drainClass) []*job {
@@ -117,6 +126,9 @@ func (t *jobTracker) link(j *job, class drainClass) {
 	if class >= classUnmarked {
 		j.tracking.flow = j.frame.Flow
 	}
+	if j.tracking.awaitsArrival = class >= classUnmarked && !j.hasArrived; j.tracking.awaitsArrival {
+		t.awaitingArrivalCount++
+	}
 	if j.tracking.class = class; class != classNone {
 		jobs := t.getJobs(class)
 		j.tracking.index = len(jobs)
@@ -125,6 +137,9 @@ func (t *jobTracker) link(j *job, class drainClass) {
 }
 
 func (t *jobTracker) unlink(j *job) {
+	if j.tracking.awaitsArrival {
+		t.awaitingArrivalCount--
+	}
 	if class := j.tracking.class; class != classNone {
 		jobs := t.getJobs(class)
 		last := len(jobs) - 1
@@ -187,7 +202,7 @@ func (t *jobTracker) addWaiter(waiter *drainWaiter) {
 		addClass(drainClass(waiter.tag))
 	}
 	classes := maps.Keys(waiter.countedFlows)
-	if waiter.waitsForAllUnmarked {
+	if waiter.waitsForAllUnmarked || t.awaitingArrivalCount > 0 {
 		classes = maps.Keys(t.classified)
 	}
 	for class := range classes {

@@ -104,6 +104,7 @@ func (j *job) getHookPacket() *agent.Packet {
 		TCPFlags:       j.frame.TCPFlags(),
 		EchoIdentifier: j.frame.EchoID(),
 		ReceiveDelay:   j.receiveDelay,
+		Fingerprinter:  &j.frame,
 	}
 	return &j.hookPacket
 }

@@ -1,0 +1,244 @@
+package agent
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/curiocloud/hoptrace/fingerprint"
+	"github.com/curiocloud/hoptrace/flow"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+const (
+	// MaxFingerprintQueryCount bounds the queries of one Subscribe.
+	MaxFingerprintQueryCount = 2048
+	// maxDrainPeriodCount bounds the drains that a trace remembers. Beyond it, it forgets every second one.
+	maxDrainPeriodCount = 256
+)
+
+// fingerprintQuery is a pb.FingerprintQuery. Only answer changes, with the agent's mutex held.
+type fingerprintQuery struct {
+	id uint64
+	tunnelEnd
+	tuple       flow.Tuple
+	fingerprint uint32
+	start, end  time.Duration
+	answer      *pb.FingerprintAnswer
+}
+
+// drainPeriod is a finished Drain: each packet that had reached the switch by start has an entry that is dated by finish.
+type drainPeriod struct{ start, finish time.Duration }
+
+// replaceQueries keeps the answers of the queries that messages repeat.
+func (f *traceFingerprints) replaceQueries(messages []*pb.FingerprintQuery) {
+	if len(messages) == 0 {
+		f.queries = nil
+		return
+	}
+	known := make(map[uint64]*fingerprintQuery, len(f.queries))
+	for _, query := range f.queries {
+		known[query.id] = query
+	}
+	f.queries = nil
+	for _, message := range messages[:min(len(messages), MaxFingerprintQueryCount)] {
+		query := known[message.GetQueryId()]
+		if query == nil {
+			query = parseQuery(message)
+		}
+		if query != nil {
+			f.queries = append(f.queries, query)
+		}
+	}
+}
+
+// parseQuery returns nil if message is invalid.
+func parseQuery(message *pb.FingerprintQuery) *fingerprintQuery {
+	tuple, err := flow.TupleFromProto(message.GetFlow())
+	if err != nil || message.GetStart() > message.GetEnd() {
+		return nil
+	}
+	return &fingerprintQuery{
+		id: message.GetQueryId(), tunnelEnd: tunnelEnd{peer: message.GetPeer(), sent: message.GetSent()}, tuple: tuple,
+		fingerprint: message.GetFingerprint(), start: time.Duration(message.GetStart()), end: time.Duration(message.GetEnd()),
+	}
+}
+
+func (f *traceFingerprints) noteDrain(drain drainPeriod) {
+	if len(f.drains) == maxDrainPeriodCount {
+		for index := range maxDrainPeriodCount / 2 {
+			f.drains[index] = f.drains[2*index+1]
+		}
+		f.drains = f.drains[:maxDrainPeriodCount/2]
+	}
+	f.drains = append(f.drains, drain)
+}
+
+// findDrainFinish returns the earliest finish of a drain that started at or after start. There must be one.
+func (f *traceFingerprints) findDrainFinish(start time.Duration) time.Duration {
+	return f.drains[slices.IndexFunc(f.drains, func(drain drainPeriod) bool { return drain.start >= start })].finish
+}
+
+// ringScan is one pass over a ring, for the queries that it covers best. It runs without the agent's mutex.
+type ringScan struct {
+	ring   *fingerprintRing
+	ruleID uint64
+	// The ring had every packet from completeSince on in the blocks from oldest on, except for those of ring.missed.
+	oldest        *ringBlock
+	completeSince time.Duration
+	queries       []scannedQuery
+}
+
+type scannedQuery struct {
+	*fingerprintQuery
+	// lateEnd is the end of the period of pb.FingerprintAnswer.LateCount.
+	lateEnd time.Duration
+	result  *pb.FingerprintAnswer
+}
+
+// answerQueries adds the answers of t to watermark, whose drain has just finished, and then calls done. A ring may be long,
+// and a datapath may finish a drain while it forwards, so a timer reads the rings.
+func (a *Agent) answerQueries(t *trace, watermark *pb.Watermark, done func()) {
+	if !a.config.HasFingerprints {
+		done()
+		return
+	}
+	watermarkTime := time.Duration(watermark.GetTime())
+	t.fingerprints.noteDrain(drainPeriod{watermarkTime, a.now()})
+	dueQueries := slices.DeleteFunc(slices.Clone(t.fingerprints.queries), func(query *fingerprintQuery) bool { return query.end > watermarkTime })
+	finish := func() {
+		for _, query := range dueQueries {
+			watermark.FingerprintAnswers = append(watermark.FingerprintAnswers, query.answer)
+		}
+		done()
+	}
+	scans := a.planScans(t, dueQueries)
+	if len(scans) == 0 {
+		finish()
+		return
+	}
+	a.schedule(0, func() {
+		a.unlock()
+		for _, scan := range scans {
+			scan.countPackets(a.config.FingerprintRings)
+		}
+		a.lock()
+		for _, scan := range scans {
+			for _, query := range scan.queries {
+				query.answer = query.result
+			}
+		}
+		finish()
+	})
+}
+
+// planScans assigns each unanswered query to the ring that has been complete for longest. It answers those that have no ring.
+func (a *Agent) planScans(t *trace, queries []*fingerprintQuery) (scans []*ringScan) {
+	for _, query := range queries {
+		if query.answer != nil {
+			continue
+		}
+		scanned := scannedQuery{fingerprintQuery: query, lateEnd: t.fingerprints.findDrainFinish(query.end)}
+		var best *fingerprintRing
+		bestTime := time.Duration(math.MaxInt64)
+		for _, ring := range a.rings.findRings(&query.tuple) {
+			if ring == nil || ring.installation.state != ruleLive {
+				continue
+			}
+			if completeSince := ring.missed.excludeFrom(ring.getStartTime(), scanned.lateEnd); completeSince < bestTime {
+				best, bestTime = ring, completeSince
+			}
+		}
+		if best == nil {
+			query.answer = &pb.FingerprintAnswer{QueryId: query.id}
+			continue
+		}
+		index := slices.IndexFunc(scans, func(scan *ringScan) bool { return scan.ring == best })
+		if index < 0 {
+			index, scans = len(scans), append(scans, &ringScan{ring: best, ruleID: best.installation.rule.ID, oldest: best.oldest, completeSince: best.getStartTime()})
+		}
+		scans[index].queries = append(scans[index].queries, scanned)
+	}
+	return scans
+}
+
+// getStartTime returns the time from which the ring, which must be live, has kept all its entries. On a coarse clock, a
+// packet that preceded the ring can have the time of its start.
+func (r *fingerprintRing) getStartTime() time.Duration {
+	return max(r.installation.liveSince+1, r.droppedUntil)
+}
+
+// excludeFrom returns the earliest time, start or later, from which p covers nothing until end.
+func (p *missedPeriod) excludeFrom(start, end time.Duration) time.Duration {
+	if time.Duration(p.first.Load()) > end {
+		return start
+	}
+	return max(start, time.Duration(p.last.Load())+1)
+}
+
+// countPackets sets the result of each query. offloaded is nil if the agent keeps the ring.
+func (s *ringScan) countPackets(offloaded FingerprintRings) {
+	start, end := s.queries[0].start, s.queries[0].lateEnd
+	var links []FingerprintLink
+	var linkKeys []uint32
+	matches := fingerprintMatches{times: map[uint64][]time.Duration{}}
+	for _, query := range s.queries {
+		start, end = min(start, query.start), max(end, query.lateEnd)
+		linkKey := computeLinkKey(query.tunnelEnd, &query.tuple)
+		matches.watch(linkKey, query.fingerprint)
+		if link := (FingerprintLink{query.peer, query.sent, query.tuple.Network, query.tuple.Source, query.tuple.Destination}); !slices.Contains(links, link) {
+			links, linkKeys = append(links, link), append(linkKeys, linkKey)
+		}
+	}
+	completeSince := s.completeSince
+	if offloaded == nil {
+		visitEntries(s.oldest, start, end, matches.add)
+	} else {
+		visit := func(linkIndex int, entry FingerprintEntry) { matches.add(linkKeys[linkIndex], entry) }
+		completeSince = max(completeSince, offloaded.ReadRing(s.ruleID, links, start, end, visit))
+	}
+	for _, times := range matches.times {
+		slices.Sort(times)
+	}
+	for index := range s.queries {
+		query := &s.queries[index]
+		times := matches.times[joinKeys(computeLinkKey(query.tunnelEnd, &query.tuple), query.fingerprint)]
+		countUntil := func(last time.Duration) int {
+			return sort.Search(len(times), func(index int) bool { return times[index] > last })
+		}
+		earlierCount, _ := slices.BinarySearch(times, query.start)
+		query.result = &pb.FingerprintAnswer{
+			QueryId: query.id, PacketCount: uint64(countUntil(query.end) - earlierCount), LateCount: uint64(countUntil(query.lateEnd) - countUntil(query.end)),
+		}
+		if since := s.ring.missed.excludeFrom(completeSince, query.lateEnd); since <= query.end {
+			query.result.CompleteSince = new(int64(since))
+		}
+	}
+}
+
+// fingerprintMatches collects the times of the packets that have a watched link and fingerprint.
+type fingerprintMatches struct {
+	times map[uint64][]time.Duration
+	// filter has a bit for the low 16 bits of each watched fingerprint. It spares most packets the lookup.
+	filter [1 << 10]uint64
+}
+
+func joinKeys(linkKey, value uint32) uint64 { return uint64(linkKey)<<32 | uint64(value) }
+
+func (m *fingerprintMatches) watch(linkKey, value uint32) {
+	m.times[joinKeys(linkKey, value)] = nil
+	m.filter[uint16(value)/64] |= 1 << (value % 64)
+}
+
+func (m *fingerprintMatches) add(linkKey uint32, entry FingerprintEntry) {
+	for index := range max(entry.SegmentCount, 1) {
+		value := fingerprint.ComputeForSegment(entry.Fingerprint, index, entry.SegmentPayloadSize)
+		if m.filter[uint16(value)/64]>>(value%64)&1 == 0 {
+			continue
+		}
+		if times, isWatched := m.times[joinKeys(linkKey, value)]; isWatched {
+			m.times[joinKeys(linkKey, value)] = append(times, entry.Time)
+		}
+	}
+}
