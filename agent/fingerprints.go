@@ -144,7 +144,7 @@ func (a *Agent) useRing(t *trace, scope FingerprintScope) {
 	if len(rings) >= maxTracePairRingCount {
 		scope = wholeNetwork
 	}
-	t.fingerprints.rings = append(rings, a.acquireRing(scope, t))
+	t.fingerprints.rings = append(t.fingerprints.rings, a.acquireRing(scope, t))
 }
 
 // applyFingerprintRequests starts the rings that request asks for, retries the refused ones, and replaces the queries of t.
