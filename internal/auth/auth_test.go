@@ -66,7 +66,7 @@ func TestMiddlewareAdmitsOnlyKnownTokens(t *testing.T) {
 		"Basic " + token:        "no bearer token",
 		"Bearer " + token + "x": "not valid",
 		"Bearer " + strings.Fields(string(content))[2]:    "not valid",
-		"Bearer " + strings.Repeat("x", maxTokenLength+1): "expected at most",
+		"Bearer " + strings.Repeat("x", MaxTokenLength+1): "expected at most",
 	} {
 		request, response := httptest.NewRequest(http.MethodPost, "/", nil), httptest.NewRecorder()
 		request.Header.Set("Authorization", header)

@@ -49,7 +49,10 @@ func Reauthenticate(ctx context.Context) error {
 
 func (c *credential) check(ctx context.Context) (Identity, error) {
 	identity, err := c.authenticator.Authenticate(ctx, c.token)
+	var connectError *connect.Error
 	switch {
+	case errors.As(err, &connectError):
+		return Identity{}, connectError
 	case errors.Is(err, ErrProviderUnavailable):
 		return Identity{}, connect.NewError(connect.CodeUnavailable, err)
 	case err != nil:

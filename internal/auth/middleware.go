@@ -10,8 +10,8 @@ import (
 	"connectrpc.com/connect"
 )
 
-// maxTokenLength bounds the work that an unauthenticated caller can cause.
-const maxTokenLength = 16 << 10
+// MaxTokenLength bounds the work that an unauthenticated caller can cause. A token of Entra ID with 200 groups has about 12 KB.
+const MaxTokenLength = 16 << 10
 
 var (
 	// ErrUnknownToken is returned by an Authenticator that did not issue the token.
@@ -71,8 +71,8 @@ type Chain []Authenticator
 
 // Authenticate implements Authenticator.
 func (c Chain) Authenticate(ctx context.Context, token string) (Identity, error) {
-	if len(token) > maxTokenLength {
-		return Identity{}, fmt.Errorf("the bearer token has %d bytes, expected at most %d", len(token), maxTokenLength)
+	if len(token) > MaxTokenLength {
+		return Identity{}, fmt.Errorf("the bearer token has %d bytes, expected at most %d", len(token), MaxTokenLength)
 	}
 	for _, authenticator := range c {
 		identity, err := authenticator.Authenticate(ctx, token)

@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/go-jose/go-jose/v4"
@@ -18,6 +20,9 @@ import (
 
 // oidcNamePrefix keeps a provider's user apart from a token of the same name.
 const oidcNamePrefix = "oidc:"
+
+// subjectNamePrefix keeps a subject apart from a verified email address, whose local part cannot have an unquoted colon.
+const subjectNamePrefix = "sub:"
 
 const allTenantsValue = "*"
 
@@ -31,12 +36,16 @@ type OIDCConfig struct {
 	// TrustedParties may be the authorized party, azp, in place of ClientID.
 	TrustedParties []string
 	NameClaim      string
+	// TrustsEmail accepts the NameClaim "email" of a token that has no email_verified.
+	TrustsEmail bool
 	// RoleClaim is a string or a list of strings. Dots select a claim inside an object.
 	RoleClaim string
 	// RolesByValue maps values of RoleClaim to roles. A caller has the highest role that matches.
 	RolesByValue map[string]Role
 	// TenantClaim, unless it is empty, lists the tenants of each caller who is not an admin, or allTenantsValue.
 	TenantClaim string
+	// MaxKeyAge is the longest time for which keys are used while the provider fails. 0 selects DefaultMaxKeyAge.
+	MaxKeyAge time.Duration
 	// HTTPClient fetches the provider's configuration and keys. It must have a timeout.
 	HTTPClient *http.Client
 	Logger     *slog.Logger
@@ -45,13 +54,17 @@ type OIDCConfig struct {
 // OIDC authenticates JSON Web Tokens of one provider. It contacts the provider at the first token,
 // so that a controller starts, and serves its token file, while the provider is down.
 type OIDC struct {
-	config OIDCConfig
-	keys   *keyCache
+	config         OIDCConfig
+	keys           *keyCache
+	subjectWarning sync.Once
 }
 
 // NewOIDC validates config.
 func NewOIDC(config OIDCConfig) (*OIDC, error) {
+	config.MaxKeyAge = cmp.Or(config.MaxKeyAge, DefaultMaxKeyAge)
 	switch {
+	case config.MaxKeyAge < keyRefreshAge:
+		return nil, fmt.Errorf("the maximum age of OIDC keys is %s, expected at least %s", config.MaxKeyAge, keyRefreshAge)
 	case !strings.HasPrefix(config.IssuerURL, "https://"):
 		return nil, fmt.Errorf("the OIDC issuer is %q, expected an https:// URL", config.IssuerURL)
 	case config.ClientID == "":
@@ -72,15 +85,15 @@ func (o *OIDC) Authenticate(ctx context.Context, token string) (Identity, error)
 	if err != nil {
 		return Identity{}, err
 	}
-	names := getClaimValues(claims, o.config.NameClaim)
-	if len(names) != 1 || names[0] == "" {
-		return Identity{}, fmt.Errorf("claim %q of the token is %q, expected the caller's name", o.config.NameClaim, names)
+	name, err := o.getCallerName(claims)
+	if err != nil {
+		return Identity{}, err
 	}
-	// Some providers let a user enter any address, and mark it as unverified.
-	if isVerified := string(getClaim(claims, "email_verified")); o.config.NameClaim == "email" && isVerified != "" && !strings.EqualFold(strings.Trim(isVerified, `"`), "true") {
-		return Identity{}, fmt.Errorf("the provider has not verified the email address %q", names[0])
+	if getClaim(claims, o.config.RoleClaim) == nil && isOmittedForSize(claims, o.config.RoleClaim) {
+		return Identity{}, fmt.Errorf("the provider omitted claim %q from the token, because the user has too many groups; "+
+			"limit it to the application's groups, or use application roles with --oidc-role-claim roles", o.config.RoleClaim)
 	}
-	identity := Identity{Name: oidcNamePrefix + names[0]}
+	identity := Identity{Name: oidcNamePrefix + name}
 	for _, value := range getClaimValues(claims, o.config.RoleClaim) {
 		identity.Role = max(identity.Role, o.config.RolesByValue[value])
 	}
@@ -95,6 +108,36 @@ func (o *OIDC) Authenticate(ctx context.Context, token string) (Identity, error)
 		identity.Tenants = sortTenants(tenants)
 	}
 	return identity, nil
+}
+
+// getCallerName returns the value of NameClaim. Some providers let a user enter any email address. If the provider does not say
+// whether it has verified the address, the caller is named by the token's subject, which the user cannot choose.
+func (o *OIDC) getCallerName(claims json.RawMessage) (string, error) {
+	claimName := o.config.NameClaim
+	verification := strings.ToLower(strings.Trim(string(getClaim(claims, "email_verified")), `"`))
+	if claimName == "email" && verification == "" && !o.config.TrustsEmail {
+		claimName = "sub"
+		o.subjectWarning.Do(func() {
+			o.config.Logger.Warn("an OIDC token has no email_verified, so its caller is named by sub; set --oidc-name-claim or --oidc-trust-email")
+		})
+	}
+	names := getClaimValues(claims, claimName)
+	if len(names) != 1 || names[0] == "" {
+		return "", fmt.Errorf("claim %q of the token is %q, expected the caller's name", claimName, names)
+	}
+	switch {
+	case claimName != o.config.NameClaim:
+		return subjectNamePrefix + names[0], nil
+	case claimName == "email" && verification != "" && verification != "true":
+		return "", fmt.Errorf("the provider has not verified the email address %q", names[0])
+	}
+	return names[0], nil
+}
+
+// isOmittedForSize reports whether claims refer to another source for the claim name, as those of Entra ID do above 200 groups.
+// See OpenID Connect Core 1.0, section 5.6.2. A token in a URL has hasgroups instead.
+func isOmittedForSize(claims json.RawMessage, name string) bool {
+	return getClaim(getClaim(claims, "_claim_names"), name) != nil || name == "groups" && string(getClaim(claims, "hasgroups")) == "true"
 }
 
 // verifyToken returns the claims of token, after the checks of OpenID Connect Core 1.0, section 3.1.3.7.

@@ -21,9 +21,10 @@ import (
 )
 
 const (
-	testIssuer  = "https://provider.test"
-	validClaims = `"email":"user@example.net","access":{"groups":["sre","staff","support"]}`
-	errorPage   = "<html>internal details</html>"
+	testIssuer    = "https://provider.test"
+	verifiedEmail = `"email":"user@example.net","email_verified":true,`
+	validClaims   = verifiedEmail + `"access":{"groups":["sre","staff","support"]}`
+	errorPage     = "<html>internal details</html>"
 )
 
 var getTestKeys = sync.OnceValue(func() map[string]*rsa.PrivateKey {
@@ -102,9 +103,9 @@ func TestOIDCChecksClaims(t *testing.T) {
 	authenticator, _ := newTestOIDC(t, "")
 	for claims, expected := range map[string]string{
 		validClaims: "{oidc:user@example.net admin []} <nil>",
-		`"email":"user@example.net","access.groups":"support"`:         "{oidc:user@example.net tracer []} <nil>",
-		`"email":"user@example.net","access":{"groups":["admin"]}`:     "{oidc:user@example.net none []} <nil>",
-		`"access":{"groups":["sre"]}`:                                  `claim "email" of the token`,
+		verifiedEmail + `"access.groups":"support"`:                    "{oidc:user@example.net tracer []} <nil>",
+		verifiedEmail + `"access":{"groups":["admin"]}`:                "{oidc:user@example.net none []} <nil>",
+		`"email_verified":true,"access":{"groups":["sre"]}`:            `claim "email" of the token`,
 		validClaims + `,"email_verified":false`:                        "has not verified",
 		validClaims + `,"iss":"https://provider.test/other"`:           "different provider",
 		validClaims + `,"email_verified":"False"`:                      "has not verified",
@@ -137,7 +138,7 @@ func TestOIDCLimitsCallersToTenants(t *testing.T) {
 		`"access.groups":"support"`:                     `claim "tenants"`,
 		`"access.groups":"sre","tenants":["a"]`:         "admin []} <nil>",
 	} {
-		expectResult(t, authenticator, signToken("first", "first", `"email":"user@example.net",`+claims), expected)
+		expectResult(t, authenticator, signToken("first", "first", verifiedEmail+claims), expected)
 	}
 }
 
@@ -158,7 +159,7 @@ func TestOIDCReportsAFailingProviderAsUnavailable(t *testing.T) {
 			time.Sleep(keyRefreshAge)
 			expectResult(t, authenticator, token, "<nil>")
 			expectResult(t, authenticator, signToken("second", "second", validClaims), ErrProviderUnavailable.Error())
-			time.Sleep(maxKeyAge)
+			time.Sleep(DefaultMaxKeyAge)
 			expectResult(t, authenticator, token, ErrProviderUnavailable.Error())
 		})
 	}
@@ -221,5 +222,42 @@ func TestOIDCFollowsOnlyRedirectsToHTTPS(t *testing.T) {
 			authenticator.config.HTTPClient.Transport = redirectingProvider{provider, path, scheme}
 			expectResult(t, authenticator, signToken("first", "first", validClaims), expected)
 		}
+	}
+}
+
+func TestOIDCNamesACallerByAnEmailAddressOnlyIfItIsVerifiedOrTrusted(t *testing.T) {
+	authenticator, _ := newTestOIDC(t, "")
+	const claims = `"email":"user@example.net","access.groups":"support"`
+	expectResult(t, authenticator, signToken("first", "first", claims+`,"sub":"7"`), "{oidc:sub:7 tracer []} <nil>")
+	expectResult(t, authenticator, signToken("first", "first", claims), `claim "sub" of the token`)
+	authenticator.config.TrustsEmail = true
+	expectResult(t, authenticator, signToken("first", "first", claims), "{oidc:user@example.net tracer []} <nil>")
+	expectResult(t, authenticator, signToken("first", "first", claims+`,"email_verified":false`), "has not verified")
+}
+
+func TestOIDCReportsAGroupsOverage(t *testing.T) {
+	authenticator, _ := newTestOIDC(t, "")
+	authenticator.config.RoleClaim = "groups"
+	const groupsSource = `"_claim_names":{"groups":"src1"},"_claim_sources":{"src1":{"endpoint":"https://provider.test/groups"}}`
+	for _, overage := range []string{groupsSource, `"hasgroups":true`} {
+		expectResult(t, authenticator, signToken("first", "first", `"sub":"7",`+overage), "too many groups")
+	}
+	authenticator.config.RoleClaim = "roles"
+	expectResult(t, authenticator, signToken("first", "first", `"sub":"7","roles":["sre"],`+groupsSource), "admin []} <nil>")
+}
+
+func TestWithdrawnOIDCKeyIsRefusedAfterMaxKeyAgeWhileTheProviderFails(t *testing.T) {
+	for _, maxKeyAge := range []time.Duration{keyRefreshAge, DefaultMaxKeyAge} {
+		synctest.Test(t, func(t *testing.T) {
+			authenticator, provider := newTestOIDC(t, "")
+			authenticator.keys.config.MaxKeyAge = maxKeyAge
+			token := signToken("first", "first", validClaims)
+			expectResult(t, authenticator, token, "<nil>")
+			provider.setState("second", "/keys")
+			time.Sleep(maxKeyAge - time.Second)
+			expectResult(t, authenticator, token, "<nil>")
+			time.Sleep(time.Second)
+			expectResult(t, authenticator, token, ErrProviderUnavailable.Error())
+		})
 	}
 }

@@ -21,8 +21,8 @@ import (
 const (
 	// keyRefreshAge is the longest time for which a withdrawn key is accepted while the provider answers.
 	keyRefreshAge = time.Minute
-	// maxKeyAge is the longest time for which keys are used while the provider fails.
-	maxKeyAge = 15 * time.Minute
+	// DefaultMaxKeyAge is the default of OIDCConfig.MaxKeyAge.
+	DefaultMaxKeyAge = 15 * time.Minute
 	// The provider gets one fetch in each minFetchInterval, after a burst of fetchBurstCount, whatever callers send.
 	minFetchInterval = 5 * time.Second
 	fetchBurstCount  = 3
@@ -83,7 +83,7 @@ func (c *keyCache) findSigner(ctx context.Context, token *jose.JSONWebSignature)
 	}
 	refreshed := c.fetches.DoChan("", func() (any, error) { c.refresh(); return nil, nil })
 	// A provider that has just failed may hang again, which must not delay callers whose key is known.
-	if signer == nil || !keys.hasFailed || age >= maxKeyAge {
+	if signer == nil || !keys.hasFailed || age >= c.config.MaxKeyAge {
 		select {
 		case <-refreshed:
 		case <-ctx.Done():
@@ -93,7 +93,7 @@ func (c *keyCache) findSigner(ctx context.Context, token *jose.JSONWebSignature)
 		signer = keys.findSigner(token)
 	}
 	switch {
-	case signer != nil && startTime.Sub(keys.fetchTime) < maxKeyAge:
+	case signer != nil && startTime.Sub(keys.fetchTime) < c.config.MaxKeyAge:
 		return signer, keys.algorithms, nil
 	case keys.hasFailed:
 		return nil, nil, fmt.Errorf("%w: its signing keys could not be fetched; the controller's log has the cause", ErrProviderUnavailable)
@@ -150,7 +150,6 @@ func (c *keyCache) fetchKeys() (*providerKeys, error) {
 	return keys, err
 }
 
-// fetchKeySet skips keys for encryption, and keys of unknown types as RFC 7517, section 5, advises.
 // checkRedirect keeps the provider's keys from coming over a connection that does not authenticate the server.
 func checkRedirect(request *http.Request, earlier []*http.Request) error {
 	const maxRedirectCount = 10
@@ -160,6 +159,7 @@ func checkRedirect(request *http.Request, earlier []*http.Request) error {
 	return nil
 }
 
+// fetchKeySet skips keys for encryption, and keys of unknown types as RFC 7517, section 5, advises.
 func fetchKeySet(client *http.Client, url string) ([]jose.JSONWebKey, error) {
 	response, err := client.Get(url)
 	if err != nil {

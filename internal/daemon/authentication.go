@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,6 +23,7 @@ type authenticationOptions struct {
 	oidc              auth.OIDCConfig
 	oidcRoles         []string
 	oidcAuthorityPath string
+	pageURL           *url.URL // Nil if the page is served under every host name.
 	audit             auditOptions
 	enrolment         enrolmentOptions
 }
@@ -37,6 +39,9 @@ func (o *authenticationOptions) register(flags *pflag.FlagSet) {
 	flags.StringVar(&o.oidc.RoleClaim, "oidc-role-claim", "groups", "claim whose values select the role; dots select nested claims")
 	flags.StringArrayVar(&o.oidcRoles, "oidc-role", nil, "`value=role` that gives callers with that claim value a role (repeatable)")
 	flags.StringVar(&o.oidcAuthorityPath, "oidc-ca-file", "", "CA `file` that verifies the provider (default: the system's)")
+	flags.DurationVar(&o.oidc.MaxKeyAge, "oidc-max-key-age", auth.DefaultMaxKeyAge, "time for which the provider's keys are used while they cannot be fetched; at least 1m")
+	flags.BoolVar(&o.oidc.TrustsEmail, "oidc-trust-email", false, "accept an email claim without email_verified, for a provider whose users cannot choose their address")
+	flags.Func("web-url", "`URL` under whose host name alone the web page is served (default: every name of the controller)", o.setPageURL)
 	o.audit.register(flags)
 	o.enrolment.register(flags)
 }
@@ -73,6 +78,9 @@ func (o *authenticationOptions) newOIDC(logger *slog.Logger) (*auth.OIDC, error)
 		return nil, err
 	}
 	config := o.oidc
+	if config.MaxKeyAge == 0 {
+		return nil, errors.New("--oidc-max-key-age is 0s, expected at least 1m")
+	}
 	config.Logger = logger
 	config.RolesByValue = map[string]auth.Role{}
 	for value, roleName := range roleNames {

@@ -55,7 +55,7 @@ func startProvider(t *testing.T) *testProvider {
 
 func (p *testProvider) signToken(claims string) string {
 	return oidctest.SignIDToken(p.key, "key", oidc.ES256,
-		fmt.Sprintf(`{"iss":%q,"exp":%d,"email":"user@example.net",%s}`, p.URL, time.Now().Add(time.Hour).Unix(), claims))
+		fmt.Sprintf(`{"iss":%q,"exp":%d,"email":"user@example.net","email_verified":true,%s}`, p.URL, time.Now().Add(time.Hour).Unix(), claims))
 }
 
 func (c *testCluster) writeCertificate(name string, server *httptest.Server) {
@@ -225,4 +225,33 @@ func TestSignInThroughALoadBalancer(t *testing.T) {
 	}
 	logs := cluster.readFile("c0.log") + cluster.readFile("c1.log") + cluster.readFile("c2.log")
 	cluster.expectText(logs, `"event":"trace_cancelled","caller":"operator"`, `"forwarded_for":"127.0.0.1","reason":"the bearer token is not valid"`)
+}
+
+func TestSignOutHoldsAtEveryControllerAndAfterARestart(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 3)
+	origin := &url.URL{Scheme: "https", Host: cluster.controllers[0].host + ":7443"}
+	browser, otherBrowser := newBrowser(t, cluster.newTransport(), origin.String()), newBrowser(t, cluster.newTransport(), origin.String())
+	cluster.expectText(browser.signIn(cluster.token), "200 ")
+	cluster.expectText(otherBrowser.signIn(cluster.token), "200 ")
+	expectStatus := func(cookie *http.Cookie, expectedTexts ...string) {
+		t.Helper()
+		for _, controller := range cluster.controllers {
+			copied := newBrowser(t, cluster.newTransport(), "https://"+controller.host+":7443")
+			cluster.expectText(copied.fetch(http.MethodGet, "/traces", "", http.Header{"Cookie": {cookie.String()}}), expectedTexts...)
+		}
+	}
+	cookie := browser.client.Jar.Cookies(origin)[0]
+	expectStatus(cookie, "200 ")
+	cluster.expectText(browser.postForm("/sign-out", nil), "401 ")
+	expectStatus(cookie, "401 ", "was signed out")
+	for _, controller := range cluster.controllers {
+		controller.kill()
+	}
+	for _, controller := range cluster.controllers {
+		controller.launchEmbedded()
+	}
+	waitUntilReady(cluster.controllers...)
+	expectStatus(cookie, "401 ", "was signed out")
+	expectStatus(otherBrowser.client.Jar.Cookies(origin)[0], "200 ")
 }

@@ -2,7 +2,10 @@ package daemon
 
 import (
 	"context"
+	"fmt"
 	"net/http"
+	"net/url"
+	"strings"
 	"sync"
 	"time"
 
@@ -20,7 +23,7 @@ const (
 // startWebPage adds the page to mux, and keeps the key of its sessions current until stop is called.
 func (p *controllerProcess) startWebPage(ctx context.Context, opened *store.Store, service web.Service, mux *http.ServeMux) (stop func()) {
 	var key web.SessionKey
-	mux.Handle("/", key.WrapHandler(web.NewHandler(service, p.authenticator, p.logger))) // It authenticates by a cookie.
+	mux.Handle("/", p.options.authentication.restrictPageHost(key.WrapHandler(web.NewHandler(service, p.authenticator, opened, p.logger)))) // It authenticates by a cookie.
 	ctx, cancel := context.WithCancel(ctx)
 	loadSecret := func() (nextDelay time.Duration) {
 		ctx, cancel := context.WithTimeout(ctx, sessionSecretTimeout)
@@ -43,4 +46,21 @@ func (p *controllerProcess) startWebPage(ctx context.Context, opened *store.Stor
 		cancel()
 		goroutine.Wait()
 	}
+}
+
+// setPageURL parses the value of --web-url.
+func (o *authenticationOptions) setPageURL(text string) error {
+	parsed, err := url.Parse(text)
+	if err != nil || parsed.Hostname() == "" || strings.TrimSuffix(text, "/") != "https://"+parsed.Host {
+		return fmt.Errorf("the URL is %q, expected https://HOST or https://HOST:PORT", text)
+	}
+	o.pageURL = parsed
+	return nil
+}
+
+func (o *authenticationOptions) restrictPageHost(page http.Handler) http.Handler {
+	if o.pageURL == nil {
+		return page
+	}
+	return web.RequireHost(page, o.pageURL)
 }

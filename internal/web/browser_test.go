@@ -85,7 +85,7 @@ func (b *browser) follow(selector string) {
 
 func (b *browser) signIn(path, token string) {
 	b.open(path)
-	b.fill("token", token)
+	b.evaluate(fmt.Sprintf("document.querySelector('[name=token]').value = %q", token))
 	b.follow(".sign-in button")
 }
 

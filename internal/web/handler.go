@@ -39,11 +39,13 @@ type Service interface {
 type server struct {
 	service       Service
 	authenticator auth.Authenticator
-	templates     *template.Template
-	logger        *slog.Logger
+	// signOuts is nil while the controller starts.
+	signOuts  SignOutLog
+	templates *template.Template
+	logger    *slog.Logger
 }
 
-func newServer(service Service, authenticator auth.Authenticator, logger *slog.Logger) *server {
+func newServer(service Service, authenticator auth.Authenticator, signOuts SignOutLog, logger *slog.Logger) *server {
 	templates := template.Must(template.New("").Funcs(template.FuncMap{
 		"sanitize": explain.Sanitize, "selection": explain.FormatSelection, "port": explain.FormatPort,
 		"status": explain.FormatStatus, "finding": explain.FormatFindingAt,
@@ -54,7 +56,7 @@ func newServer(service Service, authenticator auth.Authenticator, logger *slog.L
 		"maxFormBytes": func() int { return maxFormBytes },
 		"list":         func(items ...string) []string { return items },
 	}).ParseFS(files, "templates/*.html"))
-	return &server{service, authenticator, templates, logger}
+	return &server{service, authenticator, signOuts, templates, logger}
 }
 
 func newStaticMux() *http.ServeMux {
@@ -67,8 +69,8 @@ func newStaticMux() *http.ServeMux {
 }
 
 // NewHandler returns the handler of the web page, for the root of a controller's HTTPS listener.
-func NewHandler(service Service, authenticator auth.Authenticator, logger *slog.Logger) http.Handler {
-	s, mux := newServer(service, authenticator, logger), newStaticMux()
+func NewHandler(service Service, authenticator auth.Authenticator, signOuts SignOutLog, logger *slog.Logger) http.Handler {
+	s, mux := newServer(service, authenticator, signOuts, logger), newStaticMux()
 	mux.HandleFunc("POST /sign-in", s.signIn)
 	mux.HandleFunc("POST /sign-out", s.signOut)
 	mux.Handle("GET /sign-in", http.RedirectHandler("/", http.StatusSeeOther))

@@ -24,7 +24,7 @@ type site struct {
 
 func newSite() site {
 	service := apitest.NewService()
-	return site{service, web.NewHandler(service, apitest.Authenticator{}, slog.Default())}
+	return site{service, web.NewHandler(service, apitest.Authenticator{}, &apitest.SignOutLog{}, slog.Default())}
 }
 
 // send posts form if it is not nil. headers are pairs of a name and a value.

@@ -34,7 +34,7 @@ var errNoQuorum = connect.NewError(connect.CodeUnavailable, errors.New("the stor
 
 func newFaultySite() (site, *faultyService) {
 	service := &faultyService{Service: apitest.NewService()}
-	return site{service.Service, web.NewHandler(service, rolelessAuthenticator{}, slog.Default())}, service
+	return site{service.Service, web.NewHandler(service, rolelessAuthenticator{}, &apitest.SignOutLog{}, slog.Default())}, service
 }
 
 func (s *faultyService) ListTraces(ctx context.Context, request *connect.Request[pb.ListTracesRequest]) (*connect.Response[pb.ListTracesResponse], error) {

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -22,7 +23,8 @@ import (
 	"github.com/curiocloud/hoptrace/internal/web"
 )
 
-// startProvider returns the authenticator of a new OIDC provider, and a function that signs a token for a member of group.
+// startProvider returns the authenticator of a new OIDC provider, and a function that signs a token for a member of group
+// and of 199 others, the most that Entra ID lists.
 func startProvider(t *testing.T) (_ auth.Authenticator, signToken func(group string, lifetime time.Duration) string) {
 	key, err := rsa.GenerateKey(rand.Reader, 2048)
 	testrequire.NoError(t, err)
@@ -36,18 +38,19 @@ func startProvider(t *testing.T) (_ auth.Authenticator, signToken func(group str
 	})
 	testrequire.NoError(t, err)
 	return authenticator, func(group string, lifetime time.Duration) string {
-		return oidctest.SignIDToken(key, "first", oidc.RS256, fmt.Sprintf(`{"iss":%q,"aud":"hoptrace","exp":%d,"email":"user@example.net","groups":[%q]}`,
-			server.URL, time.Now().Add(lifetime).Unix(), group))
+		return oidctest.SignIDToken(key, "first", oidc.RS256, fmt.Sprintf(`{"iss":%q,"aud":"hoptrace","exp":%d,"email":"user@example.net","email_verified":true,"groups":[%s%q]}`,
+			server.URL, time.Now().Add(lifetime).Unix(), strings.Repeat(`"0760b6cf-170e-4a14-91b3-4b78e0739963",`, 199), group))
 	}
 }
 
 // startBalancer returns the URL of a reverse proxy that alternates between two controllers of one cluster.
 func startBalancer(t *testing.T, service web.Service, authenticator auth.Authenticator) string {
 	var proxies [2]*httputil.ReverseProxy
+	signOuts := &apitest.SignOutLog{}
 	for index := range proxies {
 		key := &web.SessionKey{}
 		key.SetSecret([]byte("secret of the cluster"))
-		controller := apitest.StartServer(t, key.WrapHandler(web.NewHandler(service, authenticator, slog.Default())))
+		controller := apitest.StartServer(t, key.WrapHandler(web.NewHandler(service, authenticator, signOuts, slog.Default())))
 		target, err := url.Parse(controller.URL)
 		testrequire.NoError(t, err)
 		proxies[index] = httputil.NewSingleHostReverseProxy(target)

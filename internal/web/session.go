@@ -21,29 +21,31 @@ type signInPage struct {
 	Draft url.Values
 	// IsCancellation says that a request to cancel a trace was refused for lack of a session.
 	IsCancellation bool
+	// LastSignOut is the value of the cookie signOutCookieName.
+	LastSignOut string
 }
 
-// requireSession authenticates every request by the token in its cookie. Controllers keep no session state, so a
-// session survives their failures and ends when its token is revoked.
+func newSignInPage(request *http.Request, next string) signInPage {
+	return signInPage{frame: newFrame(request, "Sign in", ""), Next: next, LastSignOut: readLastSignOut(request)}
+}
+
+// requireSession authenticates every request by the token in its cookies. A session survives the failure of a controller,
+// and ends when it is signed out or its token is revoked.
 func (s *server) requireSession(handle pageHandler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		page := signInPage{frame: newFrame(request, "Sign in", ""), Next: "/"}
+		page := newSignInPage(request, "/")
 		if request.Method == http.MethodGet {
 			page.Next = request.URL.RequestURI()
 		} else if id := request.PathValue("id"); id != "" {
 			page.Next, page.IsCancellation = formatTracePath(id)+"?cancellation=unauthenticated", true
 		}
-		cookie, err := request.Cookie(cookieName)
-		if err != nil {
+		value := readSessionCookies(request)
+		if value == "" {
 			page.Draft = readDraft(request)
 			render(s, writer, http.StatusUnauthorized, "sign-in", page)
 			return
 		}
-		var ctx context.Context
-		token, err := readSessionToken(writer, request, cookie.Value)
-		if err == nil {
-			ctx, err = s.authenticate(request, token)
-		}
+		ctx, err := s.resumeSession(writer, request, value)
 		if err != nil {
 			page.Draft = readDraft(request)
 			render(s, writer, page.fail(err), "sign-in", &page)
@@ -62,6 +64,22 @@ func (s *server) requireSession(handle pageHandler) http.Handler {
 	})
 }
 
+// resumeSession authenticates the session whose cookies have value.
+func (s *server) resumeSession(writer http.ResponseWriter, request *http.Request, value string) (context.Context, error) {
+	if !strings.HasPrefix(value, encryptedPrefix) {
+		token, _ := url.QueryUnescape(value) // A malformed value gives the empty token, which is refused.
+		return s.authenticate(request, token)
+	}
+	current, err := decodeSession(request.Context(), value)
+	if err != nil {
+		return nil, err
+	}
+	if current.needsClusterKey {
+		writeSession(writer, request, current)
+	}
+	return auth.Authenticate(request.Context(), sessionAuthenticator{s, current}, current.token)
+}
+
 func (s *server) authenticate(request *http.Request, token string) (context.Context, error) {
 	// The authenticator gets a token of any size, because it records the failures.
 	ctx, err := auth.Authenticate(request.Context(), s.authenticator, token)
@@ -69,8 +87,8 @@ func (s *server) authenticate(request *http.Request, token string) (context.Cont
 }
 
 func checkTokenSize(token string) error {
-	if size := len(url.QueryEscape(token)); size == 0 || size > maxCookieValueBytes {
-		return connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("the token has %d bytes, expected 1 to %d", size, maxCookieValueBytes))
+	if size := len(token); size == 0 || size > auth.MaxTokenLength {
+		return connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("the token has %d bytes, expected 1 to %d", size, auth.MaxTokenLength))
 	}
 	return nil
 }
@@ -91,23 +109,23 @@ func readNextPath(request *http.Request) string {
 }
 
 func (s *server) signIn(writer http.ResponseWriter, request *http.Request) {
-	page := signInPage{frame: newFrame(request, "Sign in", ""), Next: readNextPath(request), Draft: readDraft(request)}
+	page := newSignInPage(request, readNextPath(request))
+	page.Draft = readDraft(request)
+	if err := checkSignInForm(request); err != nil {
+		render(s, writer, page.fail(err), "sign-in", &page)
+		return
+	}
 	token := readToken(request)
 	ctx, err := s.authenticate(request, token)
 	if err != nil {
 		render(s, writer, page.fail(err), "sign-in", &page)
 		return
 	}
-	storeToken(writer, request, token)
+	startSession(writer, request, token)
 	if page.Draft != nil {
 		request = request.WithContext(ctx)
 		render(s, writer, http.StatusOK, "form", newFormPage(request, page.Draft))
 		return
 	}
 	http.Redirect(writer, request, page.Next, http.StatusSeeOther)
-}
-
-func (s *server) signOut(writer http.ResponseWriter, request *http.Request) {
-	setSessionCookies(writer, request, "", -1)
-	http.Redirect(writer, request, "/", http.StatusSeeOther)
 }

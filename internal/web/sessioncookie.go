@@ -9,8 +9,8 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"net/http"
-	"net/url"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,14 +22,15 @@ import (
 const (
 	// cookieName has the prefix that makes browsers bind the cookie to this host and to HTTPS.
 	cookieName = "__Host-hoptrace-token"
-	// overflowCookieName has the part of a session beyond maxCookieValueBytes.
-	overflowCookieName = cookieName + "-2"
 	// maxCookieValueBytes keeps a cookie within the 4,096 bytes that browsers store.
 	maxCookieValueBytes = 4000
-	sessionDuration     = 12 * time.Hour
-	// encryptedPrefix starts an encrypted session. The cookie of 0.2.0 is the result of url.QueryEscape, which has no colon.
+	// maxCookieCount holds a session with a token of auth.MaxTokenLength.
+	maxCookieCount  = 6
+	sessionDuration = 12 * time.Hour
+	// encryptedPrefix starts an encrypted session. Any other cookie is a token after url.QueryEscape, which has no colon.
 	encryptedPrefix = "1:"
 	expiryBytes     = 8
+	nonceBytes      = 12
 )
 
 // SessionKey encrypts the token in a cookie, because browsers send cookies to every port of a host. All controllers have the
@@ -53,8 +54,8 @@ var getProcessCipher = sync.OnceValue(func() cipher.AEAD { return newSessionCiph
 
 func newSessionCipher(secret []byte) cipher.AEAD {
 	key := sha256.Sum256(secret)
-	block, _ := aes.NewCipher(key[:])              // It fails only for another key size.
-	aead, _ := cipher.NewGCMWithRandomNonce(block) // It fails only for another cipher.
+	block, _ := aes.NewCipher(key[:]) // It fails only for another key size.
+	aead, _ := cipher.NewGCM(block)   // It fails only for another cipher.
 	return aead
 }
 
@@ -62,10 +63,21 @@ func newSessionCipher(secret []byte) cipher.AEAD {
 type session struct {
 	token  string
 	expiry time.Time
+	// nonce is random, and stays the same when the session is encrypted with another key.
+	nonce [nonceBytes]byte
+	// needsClusterKey says that the cookies are encrypted with the key of this process, although the cluster's is known.
+	needsClusterKey bool
 }
 
-func storeToken(writer http.ResponseWriter, request *http.Request, token string) {
-	writeSession(writer, request, session{token, time.Now().Add(sessionDuration)})
+// getID returns the arguments with which a SignOutLog identifies s.
+func (s session) getID() (shard byte, sessionID uint64) {
+	return sha256.Sum256([]byte(s.token))[0], uint64(s.expiry.Add(-sessionDuration).Unix())<<32 | uint64(binary.BigEndian.Uint32(s.nonce[:]))
+}
+
+func startSession(writer http.ResponseWriter, request *http.Request, token string) {
+	started := session{token: token, expiry: time.Now().Add(sessionDuration)}
+	rand.Read(started.nonce[:])
+	writeSession(writer, request, started)
 }
 
 func writeSession(writer http.ResponseWriter, request *http.Request, current session) {
@@ -74,56 +86,68 @@ func writeSession(writer http.ResponseWriter, request *http.Request, current ses
 		aead = getProcessCipher()
 	}
 	plaintext := append(binary.BigEndian.AppendUint64(nil, uint64(current.expiry.Unix())), current.token...)
-	value := encryptedPrefix + base64.RawURLEncoding.EncodeToString(aead.Seal(nil, nil, plaintext, nil))
+	value := encryptedPrefix + base64.RawURLEncoding.EncodeToString(aead.Seal(current.nonce[:], current.nonce[:], plaintext, nil))
 	setSessionCookies(writer, request, value, int(time.Until(current.expiry).Round(time.Second).Seconds()))
 }
 
-// readSessionToken returns the token of the session whose first cookie has value. It encrypts the session again if only this
-// process can read it.
-func readSessionToken(writer http.ResponseWriter, request *http.Request, value string) (string, error) {
-	encoded, isEncrypted := strings.CutPrefix(value, encryptedPrefix)
-	if !isEncrypted {
-		token, _ := url.QueryUnescape(value) // A malformed value gives the empty token, which is refused.
-		return token, nil
-	}
-	if overflow, err := request.Cookie(overflowCookieName); err == nil && len(value) == maxCookieValueBytes {
-		encoded += overflow.Value
-	}
-	ciphertext, _ := base64.RawURLEncoding.DecodeString(encoded) // A malformed value is not authentic.
-	aead, hasClusterKey := request.Context().Value(sessionCipherKey{}).(cipher.AEAD)
+// decodeSession returns the session of value, a result of readSessionCookies.
+func decodeSession(ctx context.Context, value string) (session, error) {
+	ciphertext, _ := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(value, encryptedPrefix)) // A malformed value is not authentic.
+	aead, hasClusterKey := ctx.Value(sessionCipherKey{}).(cipher.AEAD)
 	if current, isValid := decryptSession(getProcessCipher(), ciphertext); isValid {
-		if hasClusterKey {
-			writeSession(writer, request, current)
-		}
-		return current.token, nil
+		current.needsClusterKey = hasClusterKey
+		return current, nil
 	}
 	if !hasClusterKey {
-		return "", connect.NewError(connect.CodeUnavailable, errors.New("this controller has not yet read the key of the sessions"))
+		return session{}, connect.NewError(connect.CodeUnavailable, errors.New("this controller has not yet read the key of the sessions"))
 	}
 	if current, isValid := decryptSession(aead, ciphertext); isValid {
-		return current.token, nil
+		return current, nil
 	}
-	return "", connect.NewError(connect.CodeUnauthenticated, errors.New("the session has expired, or is not of this cluster"))
+	return session{}, connect.NewError(connect.CodeUnauthenticated, errors.New("the session has expired, or is not of this cluster"))
 }
 
-func decryptSession(aead cipher.AEAD, ciphertext []byte) (_ session, isValid bool) {
-	plaintext, err := aead.Open(nil, nil, ciphertext, nil)
+func decryptSession(aead cipher.AEAD, ciphertext []byte) (current session, isValid bool) {
+	ciphertext = ciphertext[copy(current.nonce[:], ciphertext):]
+	plaintext, err := aead.Open(nil, current.nonce[:], ciphertext, nil)
 	if err != nil {
 		return session{}, false
 	}
-	current := session{string(plaintext[expiryBytes:]), time.Unix(int64(binary.BigEndian.Uint64(plaintext)), 0)}
+	current.token, current.expiry = string(plaintext[expiryBytes:]), time.Unix(int64(binary.BigEndian.Uint64(plaintext)), 0)
 	return current, time.Now().Before(current.expiry)
 }
 
-// setSessionCookies uses SameSite=Lax, so that a link in a ticket opens its trace. No GET request changes state.
+func formatCookieName(index int) string {
+	if index == 0 {
+		return cookieName
+	}
+	return fmt.Sprintf("%s-%d", cookieName, index+1)
+}
+
+// readSessionCookies returns the value that setSessionCookies has split, or "".
+func readSessionCookies(request *http.Request) (value string) {
+	for index := 0; index < maxCookieCount && len(value) == index*maxCookieValueBytes; index++ {
+		if cookie, err := request.Cookie(formatCookieName(index)); err == nil {
+			value += cookie.Value
+		}
+	}
+	return value
+}
+
+// setSessionCookies splits value over as many cookies as it needs, and deletes the others of request.
 func setSessionCookies(writer http.ResponseWriter, request *http.Request, value string, maxAgeSeconds int) {
-	firstBytes := min(len(value), maxCookieValueBytes)
-	cookie := &http.Cookie{Name: cookieName, Value: value[:firstBytes], Path: "/", MaxAge: maxAgeSeconds, Secure: true, HttpOnly: true, SameSite: http.SameSiteLaxMode}
-	http.SetCookie(writer, cookie)
-	if cookie.Name, cookie.Value = overflowCookieName, value[firstBytes:]; cookie.Value == "" {
-		cookie.MaxAge = -1
+	for index := range maxCookieCount {
+		name, part := formatCookieName(index), value[:min(len(value), maxCookieValueBytes)]
+		value = value[len(part):]
+		if part != "" {
+			setCookie(writer, name, part, maxAgeSeconds)
+		} else if index == 0 || len(request.CookiesNamed(name)) > 0 {
+			setCookie(writer, name, "", -1)
+		}
 	}
-	if cookie.Value != "" || len(request.CookiesNamed(overflowCookieName)) > 0 {
-		http.SetCookie(writer, cookie)
-	}
+}
+
+// setCookie uses SameSite=Lax, so that a link in a ticket opens its trace. No GET request changes state.
+func setCookie(writer http.ResponseWriter, name, value string, maxAgeSeconds int) {
+	http.SetCookie(writer, &http.Cookie{Name: name, Value: value, Path: "/", MaxAge: maxAgeSeconds, Secure: true, HttpOnly: true, SameSite: http.SameSiteLaxMode})
 }

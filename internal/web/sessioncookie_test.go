@@ -73,8 +73,8 @@ func (a *recordingAuthenticator) Authenticate(_ context.Context, token string) (
 }
 
 func TestLongestTokenFitsTheCookiesAndALongerOneIsRefused(t *testing.T) {
-	authenticator, token := &recordingAuthenticator{}, strings.Repeat("a", 4000)
-	controller := site{handler: web.NewHandler(apitest.NewService(), authenticator, slog.Default())}
+	authenticator, token := &recordingAuthenticator{}, strings.Repeat("a", auth.MaxTokenLength)
+	controller := site{handler: web.NewHandler(apitest.NewService(), authenticator, &apitest.SignOutLog{}, slog.Default())}
 	var pairs []string
 	for _, cookie := range controller.send("", "/sign-in", url.Values{"token": {token}}).Result().Cookies() {
 		if pair := cookie.Name + "=" + cookie.Value; len(pair) <= 4096 { // Browsers discard a larger one.
@@ -83,7 +83,7 @@ func TestLongestTokenFitsTheCookiesAndALongerOneIsRefused(t *testing.T) {
 	}
 	assertResponse(t, controller.send("", "/", nil, "Cookie", strings.Join(pairs, "; ")), http.StatusOK)
 	assertResponse(t, controller.send("", "/sign-in", url.Values{"token": {token + "a"}}), http.StatusUnauthorized)
-	if size := len(authenticator.token); size != 4001 {
-		t.Errorf("the authenticator, which audits failures, last got %d bytes, expected 4001", size)
+	if size := len(authenticator.token); size != len(token)+1 {
+		t.Errorf("the authenticator, which audits failures, last got %d bytes, expected %d", size, len(token)+1)
 	}
 }

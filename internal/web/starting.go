@@ -11,6 +11,8 @@ import (
 	"github.com/curiocloud/hoptrace/internal/requesttext"
 )
 
+var errStarting = connect.NewError(connect.CodeUnavailable, errors.New("this controller is starting, or is waiting for the other controllers"))
+
 type startingPage struct {
 	frame
 	// Draft has the fields of a submitted form, so that it can be submitted again.
@@ -20,7 +22,7 @@ type startingPage struct {
 // NewStartingHandler returns the handler of the web page for a controller that cannot serve it yet. It needs no token
 // and discloses nothing. A page reloads itself until it is served.
 func NewStartingHandler() http.Handler {
-	s := newServer(nil, nil, slog.Default())
+	s := newServer(nil, nil, nil, slog.Default())
 	mux := newStaticMux()
 	showStarting := func(writer http.ResponseWriter, request *http.Request) {
 		page := startingPage{frame: newFrame(request, "Starting", ""), Draft: readDraft(request)}
@@ -31,8 +33,8 @@ func NewStartingHandler() http.Handler {
 	mux.HandleFunc("POST /sign-out", s.signOut)
 	// The cookie grants nothing by itself: its token is checked on each request that is served.
 	mux.HandleFunc("POST /sign-in", func(writer http.ResponseWriter, request *http.Request) {
-		if token := readToken(request); checkTokenSize(token) == nil {
-			storeToken(writer, request, token)
+		if token := readToken(request); checkTokenSize(token) == nil && checkSignInForm(request) == nil {
+			startSession(writer, request, token)
 		}
 		if readDraft(request) != nil {
 			showStarting(writer, request)
@@ -41,7 +43,7 @@ func NewStartingHandler() http.Handler {
 		http.Redirect(writer, request, readNextPath(request), http.StatusSeeOther)
 	})
 	mux.HandleFunc("POST /traces/{id}/cancel", func(writer http.ResponseWriter, request *http.Request) {
-		s.showPendingCancellation(writer, request, connect.NewError(connect.CodeUnavailable, errors.New("this controller is starting, or is waiting for the other controllers")))
+		s.showPendingCancellation(writer, request, errStarting)
 	})
 	return protect(mux)
 }

@@ -42,6 +42,8 @@ const (
 	BackupHistoryKey = "hoptrace/backup-history"
 	// Random text. No backup has it.
 	SessionSecretKey = "hoptrace/session-secret"
+	// + shard: the IDs of signed-out sessions in ascending order, 8 bytes each. No backup has them.
+	SignOutPrefix = "hoptrace/sign-outs/"
 	// + switch ID: pb.Enrolment. A restore replaces these keys too.
 	EnrolmentPrefix = "hoptrace/enrolment/"
 
@@ -90,7 +92,7 @@ type KeyValue struct{ Key, Value string }
 // EncodeUint64 returns value in big-endian order.
 func EncodeUint64(value uint64) string { return string(binary.BigEndian.AppendUint64(nil, value)) }
 
-// EncodeIDs returns the value of RestoreAttemptsKey or BackupHistoryKey.
+// EncodeIDs returns the value of RestoreAttemptsKey, BackupHistoryKey or a key under SignOutPrefix.
 func EncodeIDs(ids []uint64) string {
 	var encoded []byte
 	for _, id := range ids {

@@ -153,6 +153,8 @@ function enableCopyButton(button) {
   });
 }
 
+// The entry of the history would otherwise keep the posted token.
+if (location.pathname === "/sign-in") history.replaceState(null, "", "/");
 if ("reloads" in document.body.dataset) retryWhenAvailable(location.href, () => location.reload());
 document.querySelectorAll("[data-retry-probe]").forEach(resubmitWhenAvailable);
 document.querySelectorAll("[data-max-bytes]").forEach(guardForm);
