@@ -104,6 +104,9 @@ func readExport(input io.Reader) (*pb.Trace, error) {
 	}
 }
 
+// minFixedExportFormatVersion is the first format of evidence whose ID and wording no later release changes.
+const minFixedExportFormatVersion = 4
+
 // checkExport checks that the evidence, which is well formed, belongs to the request, and that the exported wording is
 // that of the verdict.
 func checkExport(trace *pb.Trace) error {
@@ -115,7 +118,7 @@ func checkExport(trace *pb.Trace) error {
 		return errors.New("the evidence has no end_cause, so it is provisional")
 	case evidence.GetTag() != trace.GetTag():
 		return fmt.Errorf("the evidence has tag %d, but the trace has tag %d", evidence.GetTag(), trace.GetTag())
-	case namedTag != mark.Tag(trace.GetTag()) && (isID || evidence.GetFormatVersion() == fact.FormatVersion):
+	case namedTag != mark.Tag(trace.GetTag()) && (isID || evidence.GetFormatVersion() >= minFixedExportFormatVersion):
 		return fmt.Errorf("id is %q, but tag %d is that of trace %s", trace.GetId(), trace.GetTag(), traceid.Format(mark.Tag(trace.GetTag())))
 	case explain.FormatFilter(origin.GetFilter()) != explain.FormatFilter(request.GetFilter()):
 		return fmt.Errorf("the evidence has the filter %q, but the request has %q", explain.FormatFilter(origin.GetFilter()), explain.FormatFilter(request.GetFilter()))
@@ -127,7 +130,7 @@ func checkExport(trace *pb.Trace) error {
 		return fmt.Errorf("the evidence starts at port %q, but the request names %q", origin.GetPort(), explain.FormatPort(trace))
 	case !isSameFlow(origin.GetSelector(), request.GetFlow(), trace.GetInbound()):
 		return fmt.Errorf("the evidence is of the flow %s, but the request names %s", explain.FormatFlow(origin.GetSelector()), explain.FormatFlow(request.GetFlow()))
-	case evidence.GetFormatVersion() != fact.FormatVersion:
+	case evidence.GetFormatVersion() < minFixedExportFormatVersion:
 		// An earlier release may have worded the export. The command prints its own wording.
 	case trace.GetSummary() != "" && trace.GetSummary() != explain.FormatSummary(trace):
 		return fmt.Errorf("summary is %q, but this version words the verdict as %q", trace.GetSummary(), explain.FormatSummary(trace))

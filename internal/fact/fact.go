@@ -12,7 +12,7 @@ import (
 // The format of evidence selects the rules that give its verdict.
 const (
 	// FormatVersion is that of new evidence.
-	FormatVersion = 4
+	FormatVersion = 5
 	// MinExactFormatVersion is the first whose verdicts are recomputed exactly.
 	MinExactFormatVersion = 3
 	// ReleasedFormatVersion lacks some premises; see NotRecorded.

@@ -94,6 +94,9 @@ func (s *Set) IsReleasedFormat() bool { return s.Evidence.GetFormatVersion() == 
 // equal to the recomputed one.
 func (s *Set) UsesFormat4Rules() bool { return s.Evidence.GetFormatVersion() >= 4 }
 
+// UsesFormat5Rules is UsesFormat4Rules for the rules that evidence of format 4 was decided without.
+func (s *Set) UsesFormat5Rules() bool { return s.Evidence.GetFormatVersion() >= 5 }
+
 // IsRestored reports whether the grants are those of a backup. Their IDs may have gone to other samplers since.
 func (s *Set) IsRestored() bool { return s.Evidence.GetEndCause() == pb.EndCause_restored_from_backup }
 
