@@ -24,6 +24,9 @@ type Packet struct {
 	TCPFlags uint8
 	// IsFlooded is set for LeaveToTunnel if the switch knows no port for a unicast destination, and floods the packet.
 	IsFlooded bool
+	// IsCountedAsUnmarked is set for LeaveToTunnel of a packet that lost its mark, if the datapath reports the sent bytes in
+	// another call, as an unmarked packet. This call then only logs it.
+	IsCountedAsUnmarked bool
 	// EchoIdentifier is that of an ICMP or ICMPv6 echo request or reply, and 0 for any other packet. Behind a source NAT,
 	// it alone separates the pings of several clients.
 	EchoIdentifier uint16
@@ -153,8 +156,10 @@ func (a *Agent) logTunnelArrival(peer string, link pb.Link, encodedMark []byte, 
 // LeaveToTunnel is called for each packet after it was sent to the switch peer. sentMark is the mark in the bytes
 // that were sent, or nil.
 func (a *Agent) LeaveToTunnel(visit Visit, peer string, link pb.Link, sentMark []byte, packet *Packet) {
-	a.countRequested(tunnelEnd{peer: peer, sent: true}, packet, sentMark != nil)
-	if !a.rings.isEmpty() {
+	if !packet.IsCountedAsUnmarked {
+		a.countRequested(tunnelEnd{peer: peer, sent: true}, packet, sentMark != nil)
+	}
+	if !a.rings.isEmpty() && !packet.IsCountedAsUnmarked {
 		a.keepFingerprints(tunnelEnd{peer: peer, sent: true}, packet, sentMark != nil && isValidMark(sentMark))
 	}
 	if visit.IsMarked() {

@@ -18,6 +18,8 @@ const (
 	PayloadSize = 32
 	// OpaquePayloadSize replaces PayloadSize for a fragment, and for a protocol whose later bytes may hold an offloaded checksum.
 	OpaquePayloadSize = 8
+	// PrefixSize is 1 more than the largest TCP header, so it shows whether a segment has data.
+	PrefixSize = 61
 	// Multiplier is the odd constant of the hash function, and its initial state.
 	Multiplier = 0x9E3779B97F4A7C15
 
@@ -29,8 +31,8 @@ const (
 // Packet is the part of an IP packet that its fingerprint depends on.
 type Packet struct {
 	Source, Destination netip.Addr
-	// Payload is what follows the IP header and its extension headers, without any padding of the frame. A prefix of 61 bytes
-	// or more gives the same result. For a TCP buffer with segmentation offload, the result is that of the first segment.
+	// Payload is what follows the IP header and its extension headers, without any padding of the frame. A prefix of PrefixSize
+	// bytes or more gives the same result. For a TCP buffer with segmentation offload, the result is that of the first segment.
 	Payload []byte
 	// Identification is that of the IPv4 header or the IPv6 fragment header, and 0 without one.
 	Identification uint32

@@ -170,6 +170,7 @@ func ListChecks(features Features) []Check {
 		{features.Fingerprints, Check{"RequestedFingerprints", checkRequestedFingerprints}},
 		{features.Fingerprints, Check{"PausedFingerprints", checkPausedFingerprints}},
 		{features.Fingerprints, Check{"FingerprintBurst", checkFingerprintBurst}},
+		{features.Fingerprints && features.LossyLogs, Check{"LostFingerprints", checkLostFingerprints}},
 		{!features.Fingerprints, Check{"NoFingerprints", checkNoFingerprints}},
 		{features.TunnelHeaders || features.CriticalOption, Check{"TunnelHeader", func(s *session) { checkTunnelHeader(s, features) }}},
 		{features.LossyLogs, Check{"LostLogs", checkLostLogs}},

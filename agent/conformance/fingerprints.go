@@ -172,6 +172,20 @@ func checkFingerprintBurst(s *session) {
 	}
 }
 
+// checkLostFingerprints requires that a packet whose logs are lost is counted, or makes its period incomplete.
+func checkLostFingerprints(s *session) {
+	frame := ToTunnel.BuildFrame(1)
+	s.arm(&pb.Subscribe{FingerprintScopes: []*pb.NetworkFlow{ToTunnel.GetFlow().Proto()}})
+	start := s.awaitRing(frame)
+	s.requireSuccess("lose logs", s.target.SetLosingLogs(true))
+	s.sendFrame(ToTunnel, 1, nil)
+	s.requireSuccess("stop losing logs", s.target.SetLosingLogs(false))
+	if answer := s.askFingerprint(frame, false, start); answer.GetPacketCount()+answer.GetLateCount() == 0 && isCompleteSince(answer, start) {
+		s.Fatalf("a packet whose logs were lost has the answer {%v}, expected 1 packet or an incomplete ring", answer)
+	}
+	s.awaitRing(frame)
+}
+
 // checkNoFingerprints rejects the fingerprints of a switch that does not claim them.
 func checkNoFingerprints(s *session) {
 	if s.arm(&pb.Subscribe{}); s.status.GetHasFingerprints() {

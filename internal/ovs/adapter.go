@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math"
 	"net/netip"
 	"slices"
@@ -96,7 +97,7 @@ type adapter struct {
 
 	// Only the goroutine of runRounds uses the remaining fields.
 	connection                     *openflow.Conn
-	markTaps, counterTaps          tapSet
+	markTaps, unmarkedTaps         tapSet
 	peers                          agentprocess.Peers
 	ports                          map[uint32]*port
 	arePortsStale, areFlowsDeleted bool
@@ -108,12 +109,15 @@ type adapter struct {
 	// maxArrivalSize is that of the largest frame that can arrive with a mark. otherOptionsSize is from sumOtherOptions.
 	maxArrivalSize, otherOptionsSize int
 	// logRules is indexed by tag, or by agent.AnyTag for the standing rule.
-	logRules      map[mark.Tag]agent.Rule
-	countRules    map[uint64]agent.Rule
-	drains        []drainRequest
-	visits        map[visitKey]*visit
-	losses        lossDetector
-	timeConverter timeConverter
+	logRules map[mark.Tag]agent.Rule
+	// captureRules are the count and fingerprint rules, by ID. unmarkedTaps copies their packets.
+	captureRules map[uint64]agent.Rule
+	drains       []drainRequest
+	visits       map[visitKey]*visit
+	// hasUnmarkedTraffic is set if unmarkedTaps had a packet in the last round, or since.
+	hasUnmarkedTraffic bool
+	losses             lossDetector
+	timeConverter      timeConverter
 	// roundIndex counts rounds. previousRoundTime is the start of the last finished one.
 	roundIndex                     int
 	previousRoundTime, refreshTime time.Duration
@@ -123,18 +127,18 @@ type adapter struct {
 func serveBridge(ctx context.Context, shared *sharedState, process *agentprocess.Process) (wasConnected bool, err error) {
 	a := &adapter{
 		sharedState: shared, bridge: bridge{shared.config.Bridge, shared.config.RunDirectory},
-		logRules: map[mark.Tag]agent.Rule{}, countRules: map[uint64]agent.Rule{}, visits: map[visitKey]*visit{}, ruleTexts: map[uint32]string{},
+		logRules: map[mark.Tag]agent.Rule{}, captureRules: map[uint64]agent.Rule{}, visits: map[visitKey]*visit{}, ruleTexts: map[uint32]string{},
 	}
 	if a.connection, err = openflow.Dial(ctx, a.bridge.getSocketPath(), controllerID, a.notify); err != nil {
 		return false, err
 	}
 	defer a.connection.Close()
 	defer context.AfterFunc(ctx, a.connection.Close)()
-	defer func() { a.markTaps.close(); a.counterTaps.close(); a.portSends.close() }()
+	defer func() { a.markTaps.close(); a.unmarkedTaps.close(); a.portSends.close() }()
 	if err := a.prepareBridge(ctx); err != nil {
 		return false, err
 	}
-	err = process.Serve(ctx, agent.Config{Datapath: a, Clock: a.clock, CountsPrefixes: true, DefersHooks: true, DatapathUptime: a.bridge.measureUptime()}, func(ctx context.Context, tracer *agent.Agent) error {
+	err = process.Serve(ctx, agent.Config{Datapath: a, Clock: a.clock, CountsPrefixes: true, DefersHooks: true, HasFingerprints: true, DatapathUptime: a.bridge.measureUptime()}, func(ctx context.Context, tracer *agent.Agent) error {
 		defer context.AfterFunc(ctx, a.connection.Close)()
 		a.agent = tracer
 		return a.runRounds(ctx)
@@ -188,10 +192,17 @@ func (a *adapter) prepareBridge(ctx context.Context) (err error) {
 
 func (a *adapter) loadPorts(ctx context.Context) (err error) {
 	a.paths.hasChanged.Store(true)
+	previousUnderlays := a.underlays
+	defer func() {
+		// A new interface may have carried packets before it had a socket.
+		if a.agent != nil && !maps.Equal(a.underlays, previousUnderlays) {
+			a.agent.DeclareLostFingerprints(a.refreshTime, a.clock.Now())
+		}
+	}()
 	if a.ports, a.underlays, err = a.bridge.loadPorts(ctx, a.config.UnderlayInterfaces); err != nil {
 		return err
 	}
-	return errors.Join(a.markTaps.setInterfaces(a.underlays), a.counterTaps.setInterfaces(a.underlays), a.watchPorts())
+	return errors.Join(a.markTaps.setInterfaces(a.underlays), a.unmarkedTaps.setInterfaces(a.underlays), a.watchPorts())
 }
 
 // mapMarkOption chooses the field for the mark. The switch forwards marks once their option is mapped, so the mapping
@@ -222,7 +233,7 @@ func (a *adapter) runRounds(ctx context.Context) error {
 			return err
 		}
 		time.Sleep(startTime + roundInterval - a.clock.Now())
-		if len(a.visits) > 0 || len(a.countRules) > 0 || a.areFlowsDeleted {
+		if len(a.visits) > 0 || a.hasUnmarkedTraffic || a.areFlowsDeleted {
 			continue
 		}
 		if err := a.waitForWork(ctx); err != nil {
@@ -231,7 +242,7 @@ func (a *adapter) runRounds(ctx context.Context) error {
 	}
 }
 
-// waitForWork returns at a notification, or after idleInterval.
+// waitForWork returns at a notification, at an unmarked packet of a rule, or after idleInterval.
 func (a *adapter) waitForWork(ctx context.Context) error {
 	for endTime := a.clock.Now() + idleInterval; a.clock.Now() < endTime; {
 		select {
@@ -241,7 +252,7 @@ func (a *adapter) waitForWork(ctx context.Context) error {
 			return nil
 		case <-time.After(portReadInterval):
 		}
-		if err := a.readPortSends(); err != nil {
+		if err := errors.Join(a.readPortSends(), a.readUnmarkedTaps()); err != nil || a.hasUnmarkedTraffic {
 			return err
 		}
 	}
@@ -252,6 +263,7 @@ func (a *adapter) waitForWork(ctx context.Context) error {
 // does not answer, so a paused switch confirms no rule and finishes no drain.
 func (a *adapter) runRound(ctx context.Context) error {
 	a.roundIndex++
+	a.hasUnmarkedTraffic = false
 	taken := a.takeRequests()
 	startTime := a.clock.Now()
 	a.drains = append(a.drains, taken.drains...)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -88,24 +89,25 @@ func (a *adapter) isArmed(tag mark.Tag) bool {
 // that ovs-ofctl reached the same process, and the packets from before the change have been read.
 func (a *adapter) changeRules(ctx context.Context, changes []ruleChange) (confirm func()) {
 	var deletions, additions []string
-	hasCountRule := false
+	hasCaptureRule := false
 	for _, change := range changes {
 		switch rule := change.rule; {
-		case rule.Kind == agent.CountRule && change.done == nil:
-			delete(a.countRules, rule.ID)
-		case rule.Kind == agent.CountRule:
-			a.countRules[rule.ID] = rule
+		case rule.Kind != agent.LogRule && change.done == nil:
+			delete(a.captureRules, rule.ID)
+		case rule.Kind != agent.LogRule:
+			a.captureRules[rule.ID] = rule
 		case change.done != nil:
 			additions = append(additions, a.pipeline.listRuleAdditions(rule, a.config.RuleTimeout)...)
 		case a.logRules[getRuleKey(rule)].ID == rule.ID: // Otherwise a later epoch of the tag owns the flows.
 			delete(a.logRules, getRuleKey(rule))
 			deletions = append(deletions, a.pipeline.listRuleDeletions(rule)...)
 		}
-		hasCountRule = hasCountRule || change.rule.Kind == agent.CountRule
+		hasCaptureRule = hasCaptureRule || change.rule.Kind != agent.LogRule
 	}
 	results := map[agent.RuleKind]error{agent.LogRule: a.bridge.changeFlows(ctx, append(deletions, additions...))}
-	if hasCountRule {
-		results[agent.CountRule] = a.updateCounterTaps()
+	if hasCaptureRule {
+		err := a.updateUnmarkedTaps()
+		results[agent.CountRule], results[agent.FingerprintRule] = err, err
 	}
 	return func() {
 		for _, change := range changes {
@@ -114,7 +116,7 @@ func (a *adapter) changeRules(ctx context.Context, changes []ruleChange) (confir
 			}
 			err := results[change.rule.Kind]
 			if err != nil {
-				delete(a.countRules, change.rule.ID)
+				delete(a.captureRules, change.rule.ID)
 			} else if change.rule.Kind == agent.LogRule {
 				a.logRules[getRuleKey(change.rule)] = change.rule
 			}
@@ -123,21 +125,23 @@ func (a *adapter) changeRules(ctx context.Context, changes []ruleChange) (confir
 	}
 }
 
-// updateCounterTaps copies the packets of the count rules' networks. Flow statistics were rejected as counters: they
-// lag, and a receive count that is too low would blame a link that only removes marks.
-func (a *adapter) updateCounterTaps() error {
-	var networks []uint32
-	for _, rule := range a.countRules {
-		for _, tuple := range rule.Flows {
-			networks = append(networks, tuple.Network)
-		}
-	}
-	slices.Sort(networks)
-	if len(a.countRules) == 0 {
-		a.counterTaps.close()
+// updateUnmarkedTaps copies the packets of the fingerprint rules, and of the count rules' networks. Flow statistics were
+// rejected as counters: they lag, and a receive count that is too low would blame a link that only removes marks.
+func (a *adapter) updateUnmarkedTaps() error {
+	if len(a.captureRules) == 0 {
+		a.unmarkedTaps.close()
 		return nil
 	}
-	return a.counterTaps.setFilter(wiretap.SelectNetworks(slices.Compact(networks)))
+	scopes := map[agent.FingerprintScope]bool{}
+	for _, rule := range a.captureRules {
+		if rule.Kind == agent.FingerprintRule {
+			scopes[rule.Scope] = true
+		}
+		for _, tuple := range rule.Flows {
+			scopes[agent.FingerprintScope{Network: tuple.Network}] = true
+		}
+	}
+	return a.unmarkedTaps.setFilter(wiretap.SelectScopes(slices.Collect(maps.Keys(scopes))))
 }
 
 // finishDrains finishes each drain that no unsettled packet of its trace precedes.

@@ -46,9 +46,19 @@ func (a *adapter) readTaps() error {
 	if markDropCount > 0 {
 		a.agent.DeclareLostRecords(agent.AnyTag, a.previousRoundTime, a.clock.Now())
 	}
-	counterDropCount, counterError := a.counterTaps.read(a.filterUnlisted(a.countUnmarkedPacket))
-	a.countLostCopies(markDropCount + counterDropCount)
-	return errors.Join(markError, counterError)
+	a.reportLostCopies(markDropCount)
+	return errors.Join(markError, a.readUnmarkedTaps())
+}
+
+func (a *adapter) readUnmarkedTaps() error {
+	a.timeConverter.calibrate(a.clock)
+	dropCount, err := a.unmarkedTaps.read(a.filterUnlisted(func(packet *wiretap.Packet, isListed bool) {
+		if a.hasUnmarkedTraffic = true; packet.Mark == nil {
+			a.reportUnmarkedPacket(packet, isListed)
+		}
+	}))
+	a.reportLostCopies(dropCount)
+	return err
 }
 
 // filterUnlisted passes on only the arrivals from peers of an unlisted interface, which may not be the last of a send.
@@ -62,9 +72,9 @@ func (a *adapter) filterUnlisted(handle tapHandler) tapHandler {
 
 func (a *adapter) handleMarkedPacket(packet *wiretap.Packet, isListed bool) {
 	parsed, err := mark.Parse(packet.Mark)
-	if err != nil {
-		if !packet.IsOutgoing && packet.Mark != nil {
-			a.agent.ArriveFromTunnel(a.peers.GetSwitchID(packet.Peer), pb.Link_geneve, packet.Mark, &packet.Inner)
+	if err != nil || parsed.Tag == agent.AnyTag {
+		if packet.Mark != nil {
+			a.reportUnmarkedPacket(packet, isListed)
 		}
 		return
 	}
@@ -91,20 +101,27 @@ func (a *adapter) handleMarkedPacket(packet *wiretap.Packet, isListed bool) {
 	}
 }
 
-func (a *adapter) countUnmarkedPacket(packet *wiretap.Packet, _ bool) {
-	switch {
-	case packet.Mark != nil:
-	case packet.IsOutgoing:
+// reportUnmarkedPacket calls the hook for a packet without a valid mark.
+func (a *adapter) reportUnmarkedPacket(packet *wiretap.Packet, isListed bool) {
+	_, packet.Inner.Time = a.timeConverter.convert(packet.Time, a.previousRoundTime+1, a.clock.Now())
+	if !isListed {
+		packet.Inner.Fingerprint = 0 // It may cross a listed interface too, and must not count twice.
+	}
+	if packet.IsOutgoing {
 		a.agent.LeaveToTunnel(agent.Visit{}, a.peers.GetSwitchID(packet.Peer), pb.Link_geneve, nil, &packet.Inner)
-	default:
-		a.agent.ArriveFromTunnel(a.peers.GetSwitchID(packet.Peer), pb.Link_geneve, nil, &packet.Inner)
+	} else {
+		a.agent.ArriveFromTunnel(a.peers.GetSwitchID(packet.Peer), pb.Link_geneve, packet.Mark, &packet.Inner)
 	}
 }
 
-// countLostCopies adds copies that a packet socket discarded to every receive counter, where too high a count can only
-// withhold blame.
-func (a *adapter) countLostCopies(copyCount uint32) {
-	for _, rule := range a.countRules {
+// reportLostCopies makes the fingerprint rings incomplete for copies that a packet socket discarded. It adds them to every
+// receive counter, where too high a count can only withhold blame.
+func (a *adapter) reportLostCopies(copyCount uint32) {
+	if copyCount == 0 {
+		return
+	}
+	a.agent.DeclareLostFingerprints(a.previousRoundTime, a.clock.Now())
+	for _, rule := range a.captureRules {
 		if rule.Sent || len(rule.Flows) == 0 {
 			continue
 		}

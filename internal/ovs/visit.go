@@ -228,6 +228,7 @@ func (a *adapter) reportExit(ctx context.Context, logged agent.Visit, e *exit, a
 		// The send is not confirmed, but no verdict rests on a leave without a mark.
 		a.agent.LeaveToTunnel(logged, a.peers.GetSwitchID(e.getPeer()), pb.Link_vxlan, nil, &e.packet)
 	case e.hook == markRemoval:
+		e.packet.IsCountedAsUnmarked = true
 		a.agent.LeaveToTunnel(logged, a.peers.GetSwitchID(e.getPeer()), pb.Link_geneve, nil, &e.packet)
 	case e.port.isKernelDevice() && a.links.HasAccepted(e.port.interfaceIndex, int(e.packet.Size), arrivalTime):
 		var isSent bool

@@ -1,11 +1,14 @@
 package wiretap
 
 import (
+	"encoding/binary"
+	"net/netip"
 	"slices"
 
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 
+	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/mark"
 )
@@ -16,6 +19,8 @@ const (
 	// maxFilterNetworkCount keeps two filters within net.core.optmem_max, which is 20,480 bytes before Linux 6.9. While
 	// it replaces a filter, the kernel charges both, at 8 bytes for each network.
 	maxFilterNetworkCount = 512
+	// maxFilterPairCount does the same for pairs of addresses, whose values and further instructions take more space.
+	maxFilterPairCount = 256
 	// maxGroupSize comparisons can share one accept instruction, because a conditional jump skips at most 255.
 	maxGroupSize = 255
 )
@@ -63,12 +68,7 @@ func selectGeneve() Filter {
 func SelectMarks() Filter {
 	const firstOptionOffset = udpHeaderSize + geneveHeaderSize
 	// Scratch word 0 is the value that X has after the last option.
-	filter := append(selectGeneve(),
-		bpf.LoadIndirect{Off: udpHeaderSize, Size: 1},
-		bpf.ALUOpConstant{Op: bpf.ALUOpAnd, Val: 0x3F},
-		bpf.ALUOpConstant{Op: bpf.ALUOpShiftLeft, Val: 2},
-		bpf.ALUOpX{Op: bpf.ALUOpAdd},
-		bpf.StoreScratch{Src: bpf.RegA})
+	filter := slices.Concat(selectGeneve(), addOptionsSize(), Filter{bpf.StoreScratch{Src: bpf.RegA}})
 	for range maxOptionCount {
 		filter = append(filter,
 			bpf.LoadScratch{Dst: bpf.RegA},
@@ -88,25 +88,77 @@ func SelectMarks() Filter {
 	return append(filter, reject)
 }
 
-// SelectNetworks returns a filter that selects at least the Geneve packets of networks.
-func SelectNetworks(networks []uint32) Filter {
-	return slices.Concat(selectGeneve(), Filter{bpf.LoadIndirect{Off: udpHeaderSize + 4, Size: 4}, bpf.ALUOpConstant{Op: bpf.ALUOpShiftRight, Val: 8}},
-		selectValues(networks, maxFilterNetworkCount))
+// SelectScopes returns a filter that selects at least the Geneve packets of scopes. Beyond a limit it selects their whole
+// networks, and then all.
+func SelectScopes(scopes []agent.FingerprintScope) Filter {
+	const networkWord, sourceWord = 0, 1 // The indexes of scratch words.
+	const innerIPOffset = udpHeaderSize + geneveHeaderSize + ethernetHeaderSize
+	var networks, pairKeys []uint32
+	for _, scope := range scopes {
+		if scope.IsWholeNetwork() || len(scopes) > maxFilterPairCount {
+			networks = append(networks, scope.Network)
+		} else {
+			pairKeys = append(pairKeys, getLastWord(scope.LowAddress)*getLastWord(scope.HighAddress)+scope.Network)
+		}
+	}
+	slices.Sort(networks)
+	filter := slices.Concat(selectGeneve(), Filter{bpf.LoadIndirect{Off: udpHeaderSize + 4, Size: 4}, bpf.ALUOpConstant{Op: bpf.ALUOpShiftRight, Val: 8}},
+		acceptValues(slices.Compact(networks), maxFilterNetworkCount))
+	if len(pairKeys) == 0 {
+		return append(filter, reject)
+	}
+	return slices.Concat(filter, Filter{bpf.StoreScratch{Src: bpf.RegA, N: networkWord}}, addOptionsSize(), Filter{
+		bpf.TAX{},
+		bpf.LoadIndirect{Off: innerIPOffset - 2, Size: 2},
+		bpf.JumpIf{Val: etherTypeVLAN, SkipFalse: 1},
+		accept,
+
+		bpf.JumpIf{Val: etherTypeIPv4, SkipFalse: 4},
+		bpf.LoadIndirect{Off: innerIPOffset + 12, Size: 4},
+		bpf.StoreScratch{Src: bpf.RegA, N: sourceWord},
+		bpf.LoadIndirect{Off: innerIPOffset + 16, Size: 4},
+		bpf.Jump{Skip: 3},
+
+		bpf.LoadIndirect{Off: innerIPOffset + 20, Size: 4},
+		bpf.StoreScratch{Src: bpf.RegA, N: sourceWord},
+		bpf.LoadIndirect{Off: innerIPOffset + 36, Size: 4},
+
+		bpf.LoadScratch{Dst: bpf.RegX, N: sourceWord},
+		bpf.ALUOpX{Op: bpf.ALUOpMul},
+		bpf.LoadScratch{Dst: bpf.RegX, N: networkWord},
+		bpf.ALUOpX{Op: bpf.ALUOpAdd},
+	}, acceptValues(pairKeys, maxFilterPairCount), Filter{reject})
+}
+
+func getLastWord(address netip.Addr) uint32 {
+	bytes := address.As16()
+	return binary.BigEndian.Uint32(bytes[12:])
+}
+
+// addOptionsSize sets register A to X, the offset of the UDP header, plus the size of the Geneve options.
+func addOptionsSize() Filter {
+	return Filter{
+		bpf.LoadIndirect{Off: udpHeaderSize, Size: 1},
+		bpf.ALUOpConstant{Op: bpf.ALUOpAnd, Val: 0x3F},
+		bpf.ALUOpConstant{Op: bpf.ALUOpShiftLeft, Val: 2},
+		bpf.ALUOpX{Op: bpf.ALUOpAdd},
+	}
 }
 
 // SelectInterfaces returns a filter that selects at least the frames that the interfaces with sendingIndexes send, and
 // those that the ones with receivingIndexes receive.
 func SelectInterfaces(sendingIndexes, receivingIndexes []uint32) Filter {
 	selectIndexes := func(indexes []uint32) Filter {
-		return append(Filter{bpf.LoadExtension{Num: bpf.ExtInterfaceIndex}}, selectValues(indexes, maxFilterNetworkCount/2)...)
+		return slices.Concat(Filter{bpf.LoadExtension{Num: bpf.ExtInterfaceIndex}}, acceptValues(indexes, maxFilterNetworkCount/2), Filter{reject})
 	}
 	sent := selectIndexes(sendingIndexes)
 	return slices.Concat(Filter{bpf.LoadExtension{Num: bpf.ExtType}, bpf.JumpIf{Val: unix.PACKET_OUTGOING, SkipTrue: 1}, bpf.Jump{Skip: uint32(len(sent))}},
 		sent, selectIndexes(receivingIndexes))
 }
 
-// selectValues accepts a packet if register A has one of values, or if there are more than maxCount of them.
-func selectValues(values []uint32, maxCount int) (filter Filter) {
+// acceptValues accepts a packet if register A has one of values, or if there are more than maxCount of them. Otherwise the
+// filter continues.
+func acceptValues(values []uint32, maxCount int) (filter Filter) {
 	if len(values) > maxCount {
 		return Filter{accept}
 	}
@@ -116,5 +168,5 @@ func selectValues(values []uint32, maxCount int) (filter Filter) {
 		}
 		filter = append(filter, bpf.Jump{Skip: 1}, accept)
 	}
-	return append(filter, reject)
+	return filter
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/fingerprint"
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/mark"
 )
@@ -49,7 +50,8 @@ type Packet struct {
 }
 
 func parseGeneve(frame []byte, isOutgoing bool) (packet Packet, isValid bool) {
-	outer, datagram := parseIP(frame)
+	outer, payload := parseIP(frame)
+	datagram := payload.Payload
 	if outer.Flow.DestinationPort != GenevePort || len(datagram) < udpHeaderSize+geneveHeaderSize {
 		return Packet{}, false
 	}
@@ -72,9 +74,14 @@ func parseGeneve(frame []byte, isOutgoing bool) (packet Packet, isValid bool) {
 }
 
 // ParseFrame describes the IP packet in an Ethernet frame, which may be truncated. It returns the zero Packet if
-// there is none.
+// there is none, and no fingerprint if frame ends too early.
 func ParseFrame(frame []byte) agent.Packet {
-	packet, _ := parseIP(frame)
+	packet, hashed := parseIP(frame)
+	if packet.Flow.Source.IsValid() && len(hashed.Payload) >= min(hashed.payloadSize, fingerprint.PrefixSize) {
+		hashed.Source, hashed.Destination, hashed.Protocol, hashed.FragmentOffset = packet.Flow.Source, packet.Flow.Destination, packet.Flow.Protocol, packet.FragmentOffset
+		hashed.Payload = hashed.Payload[:min(len(hashed.Payload), hashed.payloadSize)]
+		packet.Fingerprint = fingerprint.Compute(&hashed.Packet)
+	}
 	return packet
 }
 
@@ -85,7 +92,8 @@ func HashFrame(frame []byte) uint64 {
 	const digestedSize, udpChecksumOffset, tcpChecksumOffset, ipv4ChecksumOffset = 256, 6, 16, 10
 	var buffer [digestedSize]byte
 	start := buffer[:copy(buffer[:], frame)]
-	packet, transport := parseIP(start)
+	packet, payload := parseIP(start)
+	transport := payload.Payload
 	if packet.Flow.Source.Is4() {
 		header := start[ethernetHeaderSize:]
 		if binary.BigEndian.Uint16(start[ethernetHeaderSize-2:]) == etherTypeVLAN {
@@ -101,46 +109,54 @@ func HashFrame(frame []byte) uint64 {
 	return maphash.Bytes(digestSeed, buffer[:])
 }
 
-// parseIP also returns the bytes from the transport header on.
-func parseIP(frame []byte) (packet agent.Packet, transport []byte) {
+// ipPayload has the bytes from the transport header to the end of a frame, the identification and the flag for more fragments.
+type ipPayload struct {
+	fingerprint.Packet
+	// payloadSize is that which the IP header states.
+	payloadSize int
+}
+
+func parseIP(frame []byte) (packet agent.Packet, payload ipPayload) {
 	if len(frame) >= ethernetHeaderSize+vlanTagSize && binary.BigEndian.Uint16(frame[ethernetHeaderSize-2:]) == etherTypeVLAN {
 		frame = frame[vlanTagSize:]
 	}
 	if len(frame) < ethernetHeaderSize+ipv4HeaderSize {
-		return agent.Packet{}, nil
+		return agent.Packet{}, ipPayload{}
 	}
-	header, headerSize, hasMoreFragments := frame[ethernetHeaderSize:], 0, false
+	header, headerSize := frame[ethernetHeaderSize:], 0
 	switch etherType := binary.BigEndian.Uint16(frame[ethernetHeaderSize-2:]); {
 	case etherType == etherTypeIPv4:
 		packet.Flow = flow.Tuple{
 			Protocol: flow.Protocol(header[9]), Source: netip.AddrFrom4([4]byte(header[12:])), Destination: netip.AddrFrom4([4]byte(header[16:])),
 		}
 		packet.Size, packet.FragmentOffset = binary.BigEndian.Uint16(header[2:]), binary.BigEndian.Uint16(header[6:])<<3
-		headerSize, hasMoreFragments = 4*int(header[0]&0x0F), header[6]&0x20 != 0
+		headerSize, payload.MoreFragments, payload.Identification = 4*int(header[0]&0x0F), header[6]&0x20 != 0, uint32(binary.BigEndian.Uint16(header[4:]))
 	case etherType == etherTypeIPv6 && len(header) >= ipv6HeaderSize:
 		packet.Flow = flow.Tuple{Source: netip.AddrFrom16([16]byte(header[8:])), Destination: netip.AddrFrom16([16]byte(header[24:]))}
 		packet.Size = ipv6HeaderSize + binary.BigEndian.Uint16(header[4:])
-		headerSize, hasMoreFragments = skipExtensionHeaders(header, &packet)
+		headerSize = skipExtensionHeaders(header, &packet, &payload)
 	default:
-		return agent.Packet{}, nil
+		return agent.Packet{}, ipPayload{}
 	}
-	if hasMoreFragments {
+	if payload.MoreFragments {
 		packet.FragmentLength = packet.Size - uint16(headerSize)
 	}
-	transport = header[min(len(header), headerSize):]
+	transport := header[min(len(header), headerSize):]
+	payload.Payload, payload.payloadSize = transport, max(0, int(packet.Size)-headerSize)
 	if packet.FragmentOffset == 0 && packet.Flow.Protocol.HasPorts() && len(transport) >= 4 {
 		packet.Flow.SourcePort, packet.Flow.DestinationPort = binary.BigEndian.Uint16(transport), binary.BigEndian.Uint16(transport[2:])
 	}
-	return packet, transport
+	return packet, payload
 }
 
-// skipExtensionHeaders sets the protocol and the fragment offset of packet from an IPv6 header.
-func skipExtensionHeaders(header []byte, packet *agent.Packet) (headerSize int, hasMoreFragments bool) {
+// skipExtensionHeaders sets the protocol and the fragment offset of packet, and the fragment's fields of payload, from an IPv6 header.
+func skipExtensionHeaders(header []byte, packet *agent.Packet, payload *ipPayload) (headerSize int) {
 	nextHeader := header[6]
 	for headerSize = ipv6HeaderSize; headerSize+8 <= len(header); {
 		extension := header[headerSize:]
 		if nextHeader == ipv6Fragment {
-			packet.FragmentOffset, hasMoreFragments = binary.BigEndian.Uint16(extension[2:])&^7, extension[3]&1 != 0
+			packet.FragmentOffset, payload.MoreFragments = binary.BigEndian.Uint16(extension[2:])&^7, extension[3]&1 != 0
+			payload.Identification = binary.BigEndian.Uint32(extension[4:])
 			nextHeader, headerSize = extension[0], headerSize+8
 			break
 		}
@@ -150,5 +166,5 @@ func skipExtensionHeaders(header []byte, packet *agent.Packet) (headerSize int, 
 		nextHeader, headerSize = extension[0], headerSize+8+8*int(extension[1])
 	}
 	packet.Flow.Protocol = flow.Protocol(nextHeader)
-	return headerSize, hasMoreFragments
+	return headerSize
 }

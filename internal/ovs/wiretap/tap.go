@@ -20,12 +20,14 @@ const (
 	maxReadCount = 2 * receiveBufferBytes / 256
 	// allProtocols is ETH_P_ALL in network byte order.
 	allProtocols = unix.ETH_P_ALL << 8
+	// A struct virtio_net_hdr precedes each frame.
+	offloadHeaderSize, segmentationTypeOffset = 10, 1
 )
 
 // Tap is the socket of one interface. It is not safe for concurrent use.
 type Tap struct {
 	descriptor int
-	buffer     [snapshotLength]byte
+	buffer     [offloadHeaderSize + snapshotLength]byte
 	timestamp  struct {
 		unix.Cmsghdr
 		unix.Timespec
@@ -46,6 +48,7 @@ func Open(interfaceIndex int, filter Filter) (*Tap, error) {
 		t.SetFilter(filter),
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, receiveBufferBytes),
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
+		unix.SetsockoptInt(descriptor, unix.SOL_PACKET, unix.PACKET_VNET_HDR, 1),
 		unix.Bind(descriptor, &unix.SockaddrLinklayer{Protocol: allProtocols, Ifindex: interfaceIndex}),
 	); err != nil {
 		t.Close()
@@ -72,7 +75,9 @@ func (t *Tap) Close() { _ = unix.Close(t.descriptor) }
 func (t *Tap) Read(handle func(packet *Packet)) (dropCount uint32, err error) {
 	return t.readFrames(func(frame []byte, link *unix.SockaddrLinklayer, timestamp time.Time) {
 		if packet, isValid := parseGeneve(frame, link.Pkttype == unix.PACKET_OUTGOING); isValid {
-			packet.Time = timestamp
+			if packet.Time = timestamp; t.buffer[segmentationTypeOffset] != unix.VIRTIO_NET_HDR_GSO_NONE {
+				packet.Inner.Fingerprint = 0 // The frame stands for several packets.
+			}
 			handle(&packet)
 		}
 	})
@@ -96,16 +101,20 @@ func (t *Tap) readFrames(handle func(frame []byte, link *unix.SockaddrLinklayer,
 		if errors.Is(err, unix.ENETDOWN) {
 			continue // The socket reports once that the interface went down, and resumes when it is up.
 		}
+		if errors.Is(err, unix.EINVAL) {
+			dropCount++ // The kernel discards a buffer whose segmentation offload the header cannot describe.
+			continue
+		}
 		if err != nil {
 			return 0, fmt.Errorf("read the packet socket: %w", err)
 		}
 		if link, isLinkAddress := source.(*unix.SockaddrLinklayer); isLinkAddress {
-			handle(t.buffer[:size], link, time.Unix(t.timestamp.Unix()))
+			handle(t.buffer[offloadHeaderSize:size], link, time.Unix(t.timestamp.Unix()))
 		}
 	}
 	stats, err := unix.GetsockoptTpacketStats(t.descriptor, unix.SOL_PACKET, unix.PACKET_STATISTICS)
 	if err != nil {
 		return 0, fmt.Errorf("read PACKET_STATISTICS: %w", err)
 	}
-	return stats.Drops, nil
+	return dropCount + stats.Drops, nil
 }

@@ -2,10 +2,12 @@ package wiretap
 
 import (
 	"errors"
+	"net/netip"
 	"os"
 	"slices"
 	"testing"
 
+	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/netns"
 )
 
@@ -21,12 +23,12 @@ func listNetworks(first uint32, count int) []uint32 {
 
 func TestLargestFilterSelectsEachOfItsNetworks(t *testing.T) {
 	frame, others := buildFrame("192.0.2.1", false, 0, nil), listNetworks(innerTuple.Network+1, maxFilterNetworkCount)
-	if isSelected(t, SelectNetworks(others), frame) {
+	if isSelected(t, selectNetworks(others), frame) {
 		t.Errorf("the filter of %d other networks selects network %d", len(others), innerTuple.Network)
 	}
 	for index := range others {
 		networks := slices.Clone(others)
-		if networks[index] = innerTuple.Network; !isSelected(t, SelectNetworks(networks), frame) {
+		if networks[index] = innerTuple.Network; !isSelected(t, selectNetworks(networks), frame) {
 			t.Errorf("the filter does not select its network at index %d", index)
 		}
 	}
@@ -46,12 +48,17 @@ func TestLargestFilterCanBeReplacedWithinTheMemoryLimitOfLinux61(t *testing.T) {
 		t.Fatal(err)
 	}
 	if err := namespace.Do(func() error {
-		tap, err := Open(loopbackIndex, SelectNetworks(listNetworks(1, maxFilterNetworkCount)))
+		tap, err := Open(loopbackIndex, selectNetworks(listNetworks(1, maxFilterNetworkCount)))
 		if err != nil {
 			return err
 		}
 		defer tap.Close()
-		return tap.SetFilter(SelectNetworks(listNetworks(1<<23, maxFilterNetworkCount)))
+		var pairs []agent.FingerprintScope
+		for _, network := range listNetworks(1, maxFilterPairCount) {
+			// The kernel needs two instructions to compare with a value of 2^31 or more.
+			pairs = append(pairs, agent.FingerprintScope{Network: network, LowAddress: netip.MustParseAddr("0.0.0.1"), HighAddress: netip.MustParseAddr("192.0.2.1")})
+		}
+		return errors.Join(tap.SetFilter(selectNetworks(listNetworks(1<<23, maxFilterNetworkCount))), tap.SetFilter(SelectScopes(pairs)), tap.SetFilter(SelectScopes(pairs)))
 	}); err != nil {
 		t.Fatal(err)
 	}

@@ -620,7 +620,7 @@ func (x *Counter) GetFilter() *PacketFilter {
 // packets between two addresses in it, in both directions, with any protocol and ports, and to or from any peer. A trace's
 // first arrive or leave on a tunnel starts the ring of its two addresses, and a second pair of addresses with the same peer
 // that of the network. Traces share rings, and a ring ends with the last of their epochs. When memory is short the larger
-// rings lose their oldest parts.
+// rings lose their oldest parts. A ring need not cover an encapsulation in which the hop cannot receive a mark.
 //
 // Each watermark that begins after the request, and whose time is at least end, has a FingerprintAnswer, until a Subscribe
 // omits the query. A query with start after end, or with an invalid flow, gets none. Rings and queries outlive a connection,
