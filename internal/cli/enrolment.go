@@ -86,7 +86,7 @@ func (s *session) listUnenrolledSwitches(service enrolmentService) (switchIDs []
 		return nil, err
 	}
 	for _, entry := range response.Msg.GetEnrolments() {
-		if entry.GetIsRevoked() || entry.GetIsUntrusted() || entry.GetWasRemoved() || entry.GetExpiryTime().AsTime().Before(time.Now()) {
+		if entry.GetIsRevoked() || entry.GetIsUntrusted() || entry.GetWasRemoved() || entry.GetNeedsJoin() || entry.GetExpiryTime().AsTime().Before(time.Now()) {
 			switchIDs = append(switchIDs, entry.GetSwitchId())
 		}
 	}

@@ -24,6 +24,7 @@ type authenticationOptions struct {
 	oidcRoles         []string
 	oidcAuthorityPath string
 	pageURL           *url.URL // Nil if the page is served under every host name.
+	apiCertificate    apiCertificateOptions
 	audit             auditOptions
 	enrolment         enrolmentOptions
 }
@@ -42,6 +43,7 @@ func (o *authenticationOptions) register(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.oidc.MaxKeyAge, "oidc-max-key-age", auth.DefaultMaxKeyAge, "time for which the provider's keys are used while they cannot be fetched; at least 1m")
 	flags.BoolVar(&o.oidc.TrustsEmail, "oidc-trust-email", false, "accept an email claim without email_verified, for a provider whose users cannot choose their address")
 	flags.Func("web-url", "`URL` under whose host name alone the web page is served (default: every name of the controller)", o.setPageURL)
+	o.apiCertificate.register(flags)
 	o.audit.register(flags)
 	o.enrolment.register(flags)
 }

@@ -100,19 +100,22 @@ func newCertsRenewCommand(authorityDirectory *string) *cobra.Command {
 			if err := pki.AdoptRevocations(*authorityDirectory, directories); err != nil {
 				return err
 			}
-			if err := pki.AdoptEnrolmentAuthorities(*authorityDirectory, directories); err != nil {
-				return err
-			}
 			authority, err := pki.LoadAuthority(*authorityDirectory)
 			if err != nil {
 				return err
 			}
 			var failures []error
 			for _, directory := range directories {
-				if credentials, err := authority.Renew(directory, validity); err != nil {
+				droppedNames := authority.ListDroppedEnrolmentAuthorities(directory)
+				credentials, err := authority.Renew(directory, validity)
+				if err != nil {
 					failures = append(failures, err)
-				} else {
-					printCertificate(command.OutOrStdout(), directory, credentials)
+					continue
+				}
+				printCertificate(command.OutOrStdout(), directory, credentials)
+				for _, name := range droppedNames {
+					fmt.Fprintf(command.ErrOrStderr(), "Warning: %s no longer trusts the switches of %q. To keep them, append that certificate to %s and renew again.\n",
+						directory, name, filepath.Join(*authorityDirectory, pki.AuthorityFile))
 				}
 			}
 			return errors.Join(failures...)

@@ -3,6 +3,7 @@ package daemon
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
@@ -53,6 +54,7 @@ type controllerProcess struct {
 	options        *controllerOptions
 	authenticator  auth.Authenticator
 	audit          *auth.AuditLog
+	apiTLSConfig   *tls.Config
 	enroller       *pki.Enroller      // Nil if enrolment is off.
 	member         *etcdserver.Server // Nil if the store is external.
 	archiveStorage *archiveStorage
@@ -78,6 +80,9 @@ func newControllerProcess(options *controllerOptions, command *cobra.Command) (*
 	options.isQuotaSet = command.Flags().Changed("store-quota-bytes")
 	process := &controllerProcess{node: node, options: options}
 	if process.audit, err = options.authentication.audit.newAuditLog(node, command.ErrOrStderr()); err != nil {
+		return nil, err
+	}
+	if process.apiTLSConfig, err = options.authentication.apiCertificate.newServerConfig(node.credentials); err != nil {
 		return nil, err
 	}
 	if process.enroller, err = options.authentication.enrolment.loadEnroller(node.credentials); err != nil {
@@ -107,7 +112,7 @@ func (p *controllerProcess) run(ctx context.Context) error {
 	group.Go(func() error { return adaptGCPercent(ctx, chooseControllerGCPercent) })
 	group.Go(func() error {
 		defer stopServices()
-		return p.serveHTTP(ctx, "api-address", p.options.apiAddress, p.credentials.APIServerConfig(), p.newAPIHandler())
+		return p.serveHTTP(ctx, "api-address", p.options.apiAddress, p.apiTLSConfig, p.newAPIHandler())
 	})
 	group.Go(func() error {
 		defer stopMember()

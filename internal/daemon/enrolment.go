@@ -17,13 +17,15 @@ import (
 )
 
 type enrolmentOptions struct {
-	directory    string
-	validityText string
+	directory                string
+	validityText             string
+	requiresJoinAfterRestore bool
 }
 
 func (o *enrolmentOptions) register(flags *pflag.FlagSet) {
 	flags.StringVar(&o.directory, "enrolment-directory", "", "`directory` from 'hoptrace certs init-enrolment', with which the controller certifies switches (default: off)")
 	flags.StringVar(&o.validityText, "switch-certificate-validity", "90d", "`lifetime` of the certificates of enrolled switches, which renew them after half of it")
+	flags.BoolVar(&o.requiresJoinAfterRestore, "require-join-after-restore", false, "after a restore, renew no switch's certificate until it has used a join token of the restored cluster")
 }
 
 // loadEnroller returns nil if enrolment is off.
@@ -44,7 +46,10 @@ func (o *enrolmentOptions) loadEnroller(controller *pki.Credentials) (*pki.Enrol
 
 // startEnrolment adds EnrolmentService to mux, and runs its background work until stop is called.
 func (p *controllerProcess) startEnrolment(ctx context.Context, opened *store.Store, mux *http.ServeMux) (stop func()) {
-	service := enrolment.NewService(enrolment.Config{Store: opened, Enroller: p.enroller, Audit: p.audit, Logger: p.logger, Registerer: p.registry})
+	service := enrolment.NewService(enrolment.Config{
+		Store: opened, Enroller: p.enroller, Audit: p.audit, Logger: p.logger, Registerer: p.registry,
+		RequiresJoinAfterRestore: p.options.authentication.enrolment.requiresJoinAfterRestore,
+	})
 	mux.Handle("/"+hoptracev1connect.EnrolmentServiceName+"/", service.Handler(p.authenticator))
 	ctx, cancel := context.WithCancel(ctx)
 	var goroutine sync.WaitGroup

@@ -309,3 +309,48 @@ func TestKeyOfABackupWaitsForItsSuccessor(t *testing.T) {
 	cluster.mustStartSwitch("current", "hv-0")
 	cluster.waitForOutput("enrolment list", regexp.MustCompile(`sha256:\w+`).FindString(currentList))
 }
+
+func TestRestoreCanRequireANewJoinTokenOfEverySwitch(t *testing.T) {
+	t.Parallel()
+	cluster := startEnrolmentCluster(t, 1, 1, "--require-join-after-restore")
+	controller := cluster.controllers[0]
+	cluster.provisionSwitch("replaced", cluster.run("enrolment token hv-0"))
+	cluster.mustStartSwitch("replaced", "hv-0").Close()
+	cluster.run("backup saved")
+	cluster.provisionSwitch("late", cluster.run("enrolment token hv-0"))
+	cluster.provisionSwitch("current", cluster.run("enrolment token hv-0"))
+	cluster.mustStartSwitch("current", "hv-0").Close()
+	currentList := cluster.run("enrolment list")
+	controller.terminate()
+	testrequire.NoError(t, os.RemoveAll(controller.getDataDirectory()))
+	controller.launchEmbedded()
+	waitUntilReady(controller)
+	cluster.run("restore saved")
+
+	cluster.expectRefusedSwitch("late", "hv-0", "not valid")
+	cluster.mustStartSwitch("replaced", "hv-0")
+	testrequire.WaitUntil(t, testTimeout, "the certificate of the replaced key is refused", func() bool {
+		return strings.Contains(cluster.readFile(controller.name+".log"), "has not joined since the restore")
+	})
+	cluster.writeFile("current/join-token", cluster.run("enrolment token --unenrolled"))
+	cluster.mustStartSwitch("current", "hv-0")
+	cluster.waitForOutput("enrolment list", regexp.MustCompile(`sha256:\w+`).FindString(currentList))
+}
+
+func TestRenewalDropsAndReportsAnEnrolmentAuthorityThatTheNewAuthorityLacks(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t)
+	oldRoot := cluster.readFile("ca/ca.pem")
+	cluster.run("certs init-enrolment --ca-directory ca --output-directory enrolment")
+	cluster.run("certs init --ca-directory new-ca")
+	newRoot, enrolment := cluster.readFile("new-ca/ca.pem"), cluster.readFile("enrolment/ca.pem")
+	cluster.writeFile("ca/ca.pem", cluster.readFile("ca/ca.pem")+newRoot)
+	for name, isCopied := range map[string]bool{"copied": true, "removed": false} {
+		cluster.run("certs issue --ca-directory ca --role controller --host 127.0.0.1 --name c1 --output-directory " + name)
+		cluster.writeFile("new-ca/ca.pem", newRoot+oldRoot+map[bool]string{true: enrolment}[isCopied])
+		output := cluster.run("certs renew --ca-directory new-ca " + name)
+		if isTrusted := strings.Contains(cluster.readFile(name+"/ca.pem"), enrolment); isTrusted != isCopied || strings.Contains(output, "no longer trusts") == isCopied {
+			t.Errorf("%s: isTrusted = %t after the output %q, expected %t, and a warning otherwise", name, isTrusted, output, isCopied)
+		}
+	}
+}

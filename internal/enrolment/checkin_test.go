@@ -38,3 +38,9 @@ func TestDeferredRenewalLetsNoCertificateExpire(t *testing.T) {
 		t.Error("the renewal of a certificate with 60 hours left is deferred, expected it at once")
 	}
 }
+
+func TestKeyOfABackupRenewsOnceItsSuccessorHasBeenAbsentForTheDelay(t *testing.T) {
+	if _, isDeferred := checkInAfterRestore(1000*time.Hour, 48*time.Hour); isDeferred {
+		t.Error("the renewal is deferred 48 hours after the first check-in, expected a certificate")
+	}
+}

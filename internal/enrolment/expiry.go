@@ -100,7 +100,12 @@ func (s *Service) ListEnrolments(ctx context.Context, request *connect.Request[p
 		})
 	}
 	survey.Enrolments = survey.Enrolments[:min(len(survey.Enrolments), int(cmp.Or(request.Msg.GetLimit(), defaultListLimit)))]
+	restoreID, err := s.readRequiredRestoreID(ctx)
+	if err != nil {
+		return nil, err
+	}
 	for _, enrolment := range survey.Enrolments {
+		enrolment.NeedsJoin = needsJoin(enrolment, restoreID)
 		enrolment.IsRevoked = s.config.Enroller.IsRevoked(enrolment.GetKeyHash())
 		enrolment.IsUntrusted = enrolment.GetExpiryTime() != nil && !s.config.Enroller.TrustsIssuer(enrolment.GetIssuer(), enrolment.GetKeyTime().AsTime())
 	}

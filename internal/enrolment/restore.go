@@ -1,8 +1,10 @@
 package enrolment
 
 import (
+	"context"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/curiocloud/hoptrace/internal/pki"
@@ -22,4 +24,22 @@ func deferRenewal(enrolment *pb.Enrolment, applicant *pki.Applicant, restoreID u
 	endTime := enrolment.GetEarliestRenewalTime().AsTime()
 	// A certificate that would expire before the first check-in after endTime is renewed at once.
 	return now.Before(endTime) && (hasJoinToken || applicant.Expiry.After(endTime.Add(delay)))
+}
+
+// readRequiredRestoreID returns the restore after which each switch must have joined, or 0.
+func (s *Service) readRequiredRestoreID(ctx context.Context) (uint64, error) {
+	if !s.config.RequiresJoinAfterRestore {
+		return 0, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	restoreID, err := s.config.Store.ReadRestoreID(ctx)
+	if err != nil {
+		return 0, connect.NewError(connect.CodeUnavailable, err)
+	}
+	return restoreID, nil
+}
+
+func needsJoin(enrolment *pb.Enrolment, requiredRestoreID uint64) bool {
+	return requiredRestoreID != 0 && enrolment.GetRestoreId() != requiredRestoreID
 }

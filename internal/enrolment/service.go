@@ -39,10 +39,13 @@ const (
 type Config struct {
 	Store *store.Store
 	// Enroller is nil if enrolment is off.
-	Enroller   *pki.Enroller
-	Audit      *auth.AuditLog
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	Enroller *pki.Enroller
+	// RequiresJoinAfterRestore keeps a key that was replaced after the backup from ever renewing. It is off by default, because each
+	// restore then needs a new token at every switch. Turn it on if provisioning is automatic; see journal/trust-bounds.md.
+	RequiresJoinAfterRestore bool
+	Audit                    *auth.AuditLog
+	Logger                   *slog.Logger
+	Registerer               prometheus.Registerer
 }
 
 // Service implements EnrolmentService.
@@ -97,7 +100,7 @@ func (s *Service) CreateJoinTokens(
 	if err := s.requireSwitches(storeContext, connect.CodeInvalidArgument, switchIDs...); err != nil {
 		return nil, err
 	}
-	enroller, err := s.reloadEnroller()
+	enroller, err := s.reloadEnroller(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -111,13 +114,15 @@ func (s *Service) CreateJoinTokens(
 }
 
 // reloadEnroller reads the enrolment directory again, so that an authority which has been replaced signs nothing more.
-func (s *Service) reloadEnroller() (*pki.Enroller, error) {
+func (s *Service) reloadEnroller(ctx context.Context) (*pki.Enroller, error) {
 	enroller, err := s.config.Enroller.Reload()
 	if err != nil {
 		s.config.Logger.Error("cannot load the enrolment authority", "error", err)
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New("this controller has no trusted enrolment authority; see its log"))
 	}
-	return enroller, nil
+	restoreID, err := s.readRequiredRestoreID(ctx)
+	enroller.BindTokens(restoreID)
+	return enroller, err
 }
 
 // requireSwitches returns an error with code unless the inventory has every one of switchIDs.
@@ -152,7 +157,7 @@ func (s *Service) CheckIn(ctx context.Context, request *connect.Request[pb.Check
 }
 
 func (s *Service) checkIn(ctx context.Context, request *pb.CheckInRequest) (certificate []byte, err error) {
-	enroller, err := s.reloadEnroller()
+	enroller, err := s.reloadEnroller(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -198,6 +203,9 @@ func (s *Service) storeApplicant(ctx context.Context, applicant *pki.Applicant) 
 		return false, connect.NewError(connect.CodeUnavailable, err)
 	}
 	err = s.config.Store.UpdateEnrolment(ctx, applicant.SwitchID, func(enrolment *pb.Enrolment) error {
+		if s.config.RequiresJoinAfterRestore && !applicant.Expiry.IsZero() && needsJoin(enrolment, restoreID) {
+			return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("switch %q has not joined since the restore; it needs a new join token", applicant.SwitchID))
+		}
 		if err := applyAgentAddress(enrolment, applicant, (*s.config.Store.GetAgentAddresses())[applicant.SwitchID]); err != nil {
 			return err
 		}

@@ -8,18 +8,12 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"crypto/x509/pkix"
-	"encoding/pem"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"time"
-
-	"github.com/curiocloud/hoptrace/internal/atomicfile"
 )
 
 // CreateEnrolmentAuthority writes an authority that can certify only agents to outputDirectory, and adds it to ca.pem in
@@ -107,64 +101,23 @@ func GetCheckInInterval(lifetime time.Duration) time.Duration {
 // GetValidity returns the lifetime of the certificates that e issues.
 func (e *Enroller) GetValidity() time.Duration { return e.validity }
 
-// enrolmentMarkerFile exists in the directory of an authority whose ca.pem has listed an enrolment authority at a renewal.
-const enrolmentMarkerFile = "enrolment-listed"
-
-// AdoptEnrolmentAuthorities adds to ca.pem in authorityDirectory the enrolment authorities that the controllers among nodeDirectories
-// trust, if those are moving to it from another authority. Their renewal would otherwise cut off every enrolled switch.
-// It adds none once ca.pem has listed one, so that the operator's removal lasts.
-func AdoptEnrolmentAuthorities(authorityDirectory string, nodeDirectories []string) error {
-	authority, err := LoadAuthority(authorityDirectory)
+// ListDroppedEnrolmentAuthorities returns the names of the enrolment authorities that ca.pem in nodeDirectory lists and that of
+// a does not. A renewal drops them, because one that was never copied cannot be told from one that was removed after a theft.
+func (a *Authority) ListDroppedEnrolmentAuthorities(nodeDirectory string) (names []string) {
+	trusted, err := loadTrustBundle(nodeDirectory)
 	if err != nil {
-		return err
+		return nil // Renew reports it.
 	}
-	markerPath := filepath.Join(authorityDirectory, enrolmentMarkerFile)
-	if _, err := os.Stat(markerPath); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	hasEnrolmentAuthority := slices.ContainsFunc(authority.trusted.listed, isEnrolmentAuthority)
-	for _, directory := range nodeDirectories {
-		material, identity, err := loadKeyMaterial(directory)
-		if err != nil || identity.Role != RoleController || !authority.mayAdoptFrom(material) {
-			continue
-		}
-		for block, rest := pem.Decode(material.trusted.encoded); block != nil; block, rest = pem.Decode(rest) {
-			if certificate, err := x509.ParseCertificate(block.Bytes); err != nil || !isEnrolmentAuthority(certificate) {
-				continue
-			} else if err := extendBundle(authorityDirectory, func(current *trustBundle) []byte { return current.formatMissingAuthority(certificate) }); err != nil {
-				return err
-			}
-			hasEnrolmentAuthority = true
+	for _, authority := range trusted.listed {
+		if isEnrolmentAuthority(authority) && !slices.ContainsFunc(a.trusted.listed, authority.Equal) {
+			names = append(names, authority.Subject.CommonName)
 		}
 	}
-	if !hasEnrolmentAuthority {
-		return nil
-	}
-	// A renewal that adds nothing to ca.pem also works with a read-only directory.
-	if err := atomicfile.WriteBytes(markerPath, nil, 0o644); !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) {
-		return err
-	}
-	return nil
-}
-
-// mayAdoptFrom reports whether a controller with material is moving to a, so that each trusts the other's authority, and a
-// lists no enrolment authority yet. Otherwise material can list one that was removed because its key was stolen.
-func (a *Authority) mayAdoptFrom(material *keyMaterial) bool {
-	isIssuer := func(authority *x509.Certificate) bool { return material.pair.Leaf.CheckSignatureFrom(authority) == nil }
-	return !isIssuer(a.certificate) && slices.ContainsFunc(a.trusted.listed, isIssuer) && slices.ContainsFunc(material.trusted.listed, a.certificate.Equal) &&
-		!slices.ContainsFunc(a.trusted.listed, isEnrolmentAuthority) && a.trusted.checkRevocation(material.pair.Leaf) == nil
+	return names
 }
 
 func isEnrolmentAuthority(certificate *x509.Certificate) bool {
 	return slices.Equal(certificate.PermittedDNSDomains, []string{RoleAgent.DNSName()})
-}
-
-// formatMissingAuthority returns certificate in PEM, or nil if b trusts it.
-func (b *trustBundle) formatMissingAuthority(certificate *x509.Certificate) []byte {
-	if _, err := certificate.Verify(x509.VerifyOptions{Roots: b.pool}); err == nil {
-		return nil
-	}
-	return encodeCertificate(certificate.Raw)
 }
 
 // Applicant is a switch that has proved to have a key, and its right to a certificate for it.

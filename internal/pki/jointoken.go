@@ -17,6 +17,15 @@ const (
 	joinTimesBytes  = 16
 )
 
+// BindTokens makes e create and accept only the join tokens of the cluster that the restore with restoreID has formed. 0 selects
+// those of every cluster with the same authority. It must be called before e is shared.
+func (e *Enroller) BindTokens(restoreID uint64) {
+	if restoreID != 0 {
+		key := sha256.Sum256(binary.BigEndian.AppendUint64(e.tokenKey, restoreID))
+		e.tokenKey = key[:]
+	}
+}
+
 // CreateJoinToken returns a token with which switchID can get a certificate until expiry.
 func (e *Enroller) CreateJoinToken(switchID string, expiry time.Time) string {
 	times := binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixMicro()))

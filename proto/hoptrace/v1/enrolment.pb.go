@@ -269,8 +269,10 @@ type Enrolment struct {
 	// When the key was first seen, also if key_time is the issue time of its first certificate. No earlier join token can replace it.
 	FirstSeenTime *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=first_seen_time,json=firstSeenTime,proto3" json:"first_seen_time,omitempty"`
 	// The switch has left the inventory since its latest check-in, at which it had agent_address. At another address it is another host.
-	WasRemoved    bool   `protobuf:"varint,11,opt,name=was_removed,json=wasRemoved,proto3" json:"was_removed,omitempty"`
-	AgentAddress  string `protobuf:"bytes,12,opt,name=agent_address,json=agentAddress,proto3" json:"agent_address,omitempty"`
+	WasRemoved   bool   `protobuf:"varint,11,opt,name=was_removed,json=wasRemoved,proto3" json:"was_removed,omitempty"`
+	AgentAddress string `protobuf:"bytes,12,opt,name=agent_address,json=agentAddress,proto3" json:"agent_address,omitempty"`
+	// Output only: with --require-join-after-restore, the switch has used no join token since the last restore.
+	NeedsJoin     bool `protobuf:"varint,13,opt,name=needs_join,json=needsJoin,proto3" json:"needs_join,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,6 +389,13 @@ func (x *Enrolment) GetAgentAddress() string {
 		return x.AgentAddress
 	}
 	return ""
+}
+
+func (x *Enrolment) GetNeedsJoin() bool {
+	if x != nil {
+		return x.NeedsJoin
+	}
+	return false
 }
 
 type CheckInRequest struct {
@@ -656,7 +665,7 @@ const file_hoptrace_v1_enrolment_proto_rawDesc = "" +
 	"enrolments\x18\x01 \x03(\v2\x16.hoptrace.v1.EnrolmentR\n" +
 	"enrolments\x12!\n" +
 	"\fswitch_count\x18\x02 \x01(\x04R\vswitchCount\x122\n" +
-	"\x15enrolled_switch_count\x18\x03 \x01(\x04R\x13enrolledSwitchCount\"\x8a\x04\n" +
+	"\x15enrolled_switch_count\x18\x03 \x01(\x04R\x13enrolledSwitchCount\"\xa9\x04\n" +
 	"\tEnrolment\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x19\n" +
 	"\bkey_hash\x18\x02 \x01(\tR\akeyHash\x125\n" +
@@ -674,7 +683,9 @@ const file_hoptrace_v1_enrolment_proto_rawDesc = "" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\rfirstSeenTime\x12\x1f\n" +
 	"\vwas_removed\x18\v \x01(\bR\n" +
 	"wasRemoved\x12#\n" +
-	"\ragent_address\x18\f \x01(\tR\fagentAddress\"\x8c\x01\n" +
+	"\ragent_address\x18\f \x01(\tR\fagentAddress\x12\x1d\n" +
+	"\n" +
+	"needs_join\x18\r \x01(\bR\tneedsJoin\"\x8c\x01\n" +
 	"\x0eCheckInRequest\x12'\n" +
 	"\x0fsigning_request\x18\x01 \x01(\fR\x0esigningRequest\x12\x1f\n" +
 	"\n" +
