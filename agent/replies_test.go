@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/agent"
-	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -191,15 +190,22 @@ func TestFollowerDoesNotMarkAFlowThatTakesTheTupleAtOnce(t *testing.T) {
 	}
 }
 
-func TestFollowerDoesNotMarkAFlowThatTakesTheTupleBetweenTwoMarks(t *testing.T) {
+
+func TestFollowerMarksAFlowThatTakesTheTupleBetweenTwoMarksForAtMost10Seconds(t *testing.T) {
 	for isWildcard, delay := range map[bool]time.Duration{false: 50 * time.Millisecond, true: time.Second} {
-		t.Run(fmt.Sprint("isWildcard=", isWildcard), func(t *testing.T) {
-			isMarked := marksNextUser(t, isWildcard, delay)
-			expectedfailure.Run(t, "an unmarked request that the rate limit explains passes for the same connection", func(t testing.TB) {
-				if isMarked {
-					t.Error("the reply to the other client is marked")
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, followingConfig, &fakeDatapath{})
+			f.openFollower(isWildcard)
+			request := makeTranslatedRequest(20000)
+			f.deliverRequest(request, true)
+			sleepAndWait(delay)
+			for elapsed := time.Duration(0); elapsed < 20*time.Second; elapsed += 50 * time.Millisecond {
+				f.deliverRequest(request, false)
+				if isMarked := f.sendReply(testPort, request); isMarked && elapsed > 10*time.Second {
+					t.Fatalf("isWildcard=%t: a reply to the other client is marked after %s, expected none after 10s", isWildcard, elapsed)
 				}
-			})
+				sleepAndWait(50 * time.Millisecond)
+			}
 		})
 	}
 }

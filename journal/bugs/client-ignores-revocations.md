@@ -9,3 +9,5 @@
 **Still open.** Browsers and other programs take only certificates from `ca.pem`, so nothing in that file can revoke one for them: `TestOrdinaryClientRefusesARevokedController`. Replacing the authority does.
 
 **Tests.** `TestRevokedControllerGetsNoToken`.
+
+**Later.** [trust-bounds](../trust-bounds.md) replaces the open part and its expected failure.

@@ -14,3 +14,5 @@ A long token takes two cookies. Cookies of 0.2.0 stay valid.
 **Open.** Another port can still replay the cookie to the page: cookies have no port scope, and a secret in the origin's storage is not sent when a link is opened. `TestAnotherPortOfTheHostCannotUseTheSession`.
 
 **Tests.** `TestAnotherPortOfTheHostGetsNoAPIToken`, `TestSessionIsValidOnlyInItsClusterAndFor12Hours`, `TestSessionOfAStartingControllerGetsTheClusterKey`.
+
+**Later.** [trust-bounds](../trust-bounds.md) replaces the open part and its expected failure.

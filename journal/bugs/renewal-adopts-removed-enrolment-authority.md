@@ -13,3 +13,5 @@ A renewal also creates the file `enrolment-listed` beside a `ca.pem` that lists 
 the switches of an operator who follows the steps of 0.2.0.
 
 **Test.** `TestRenewalAdoptsNoRemovedEnrolmentAuthority`, and `TestRenewalAdoptsNoEnrolmentAuthorityThatWasRemovedWithoutASuccessor`, whose last case is expected to fail.
+
+**Later.** [trust-bounds](../trust-bounds.md) replaces the open part and its expected failure.

@@ -17,3 +17,5 @@
 **Test.** `TestABackupHasTheEnrolments`, `TestTheNewerCertificateWinsAfterAnEnrolmentWasLost`, and `reproducers/access/restore-revives-replaced-key`.
 
 **Cost.** Controllers of 0.2.0 refuse a backup that has enrolments.
+
+**Later.** [trust-bounds](../trust-bounds.md) replaces the open part and its expected failure.

@@ -17,3 +17,5 @@
 **Still open.** A port that is taken sooner, 0.13 s at the default rate, or from one connection of a wildcard. The delivering hop then sees the same packets as for the traced flow. `TestFollowerDoesNotMarkAFlowThatTakesTheTupleBetweenTwoMarks` is expected to fail.
 
 **Failed attempt.** Marking a reply only while the latest request is a marked one. A server that answers each burst after its last request then got 2 marks in 20 bursts (`TestFollowerMarksTheDelayedRepliesOfATranslatedBurst`).
+
+**Later.** [trust-bounds](../trust-bounds.md) replaces the open part and its expected failure.

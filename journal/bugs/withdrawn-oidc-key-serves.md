@@ -8,3 +8,5 @@
 That takes one ordinary fault, and the bug takes a withdrawal during that fault, so the change was undone. No rule can keep both promises.
 
 **Test.** `TestWithdrawnOIDCKeyIsRefusedWhileTheProviderFails`, expected to fail.
+
+**Later.** [trust-bounds](../trust-bounds.md) replaces the open part and its expected failure.
