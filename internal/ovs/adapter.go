@@ -106,6 +106,10 @@ type adapter struct {
 	audit                          auditResult
 	ruleTexts                      map[uint32]string
 	underlays                      underlaySet
+	// recentPeers are those to which a marked packet was output since the last refresh.
+	recentPeers map[netip.Addr]bool
+	// forbidsSizeChecks is set if the recirculation of a size check could make the datapath drop a packet.
+	forbidsSizeChecks bool
 	// maxArrivalSize is that of the largest frame that can arrive with a mark. otherOptionsSize is from sumOtherOptions.
 	maxArrivalSize, otherOptionsSize int
 	// logRules is indexed by tag, or by agent.AnyTag for the standing rule.
@@ -128,6 +132,7 @@ func serveBridge(ctx context.Context, shared *sharedState, process *agentprocess
 	a := &adapter{
 		sharedState: shared, bridge: bridge{shared.config.Bridge, shared.config.RunDirectory},
 		logRules: map[mark.Tag]agent.Rule{}, captureRules: map[uint64]agent.Rule{}, visits: map[visitKey]*visit{}, ruleTexts: map[uint32]string{},
+		recentPeers: map[netip.Addr]bool{},
 	}
 	if a.connection, err = openflow.Dial(ctx, a.bridge.getSocketPath(), controllerID, a.notify); err != nil {
 		return false, err
@@ -145,7 +150,8 @@ func serveBridge(ctx context.Context, shared *sharedState, process *agentprocess
 	})
 	cleanupContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
-	_ = a.bridge.changeFlows(cleanupContext, []string{a.pipeline.formatDeletionOfAllRules()}) // A bridge that has exited has no rules.
+	// Nothing checks the measured MTUs from now on. A bridge that has exited has no flows.
+	_ = a.bridge.changeFlows(cleanupContext, append(a.listFlowsForPaths(nil), a.pipeline.formatDeletionOfAllRules()))
 	return a.agent != nil, err
 }
 
@@ -170,6 +176,9 @@ func (a *adapter) prepareBridge(ctx context.Context) (err error) {
 		return err
 	}
 	if err := a.setPeers(ctx); err != nil {
+		return err
+	}
+	if err := a.auditRecirculations(ctx); err != nil {
 		return err
 	}
 	if err := a.mapMarkOption(ctx); err != nil {
@@ -328,6 +337,13 @@ func (a *adapter) refreshState(ctx context.Context) (err error) {
 	if err := a.setPeers(ctx); err != nil {
 		return err
 	}
+	// A dump takes the switch's main thread, so it is repeated only while its result matters.
+	if len(a.recentPeers) > 0 && a.mayCheckSizes(a.recentPeers) {
+		if err := a.auditRecirculations(ctx); err != nil {
+			return err
+		}
+	}
+	clear(a.recentPeers)
 	commands := append(a.pipeline.listBaseFlows(), a.listPathFlows()...)
 	for _, rule := range a.logRules {
 		commands = append(commands, a.pipeline.listRuleAdditions(rule, a.config.RuleTimeout)...)

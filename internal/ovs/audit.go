@@ -2,6 +2,7 @@ package ovs
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -23,12 +24,11 @@ func (a *adapter) areOutputsHooked(ctx context.Context) bool {
 	if a.audit.isCurrent {
 		return a.audit.violation == ""
 	}
-	flows, flowError := a.bridge.runFlowCommand(ctx, "", "dump-flows", "--no-stats")
-	groups, groupError := a.bridge.runFlowCommand(ctx, "", "dump-groups")
-	if flowError != nil || groupError != nil {
+	dump, err := a.dumpPipeline(ctx)
+	if err != nil {
 		return false
 	}
-	violation := a.pipeline.findUnhookedOutput(flows + groups)
+	violation := a.pipeline.findUnhookedOutput(dump)
 	if violation != "" && violation != a.audit.violation {
 		a.logger.Warn("silent drops are inconclusive, because a flow outputs without the hook or changes the mark",
 			"hook", a.pipeline.formatResubmit(outputHook), "flow", violation)
@@ -37,13 +37,24 @@ func (a *adapter) areOutputsHooked(ctx context.Context) bool {
 	return violation == ""
 }
 
+// dumpPipeline returns a line for each flow and each group of the bridge.
+func (a *adapter) dumpPipeline(ctx context.Context) (string, error) {
+	flows, flowError := a.bridge.runFlowCommand(ctx, "", "dump-flows", "--no-stats")
+	groups, groupError := a.bridge.runFlowCommand(ctx, "", "dump-groups")
+	return flows + groups, errors.Join(flowError, groupError)
+}
+
+var ownFlowPrefix = fmt.Sprintf("cookie=%#x,", uint64(flowCookie))
+
+func isOwnFlow(line string) bool { return strings.HasPrefix(strings.TrimSpace(line), ownFlowPrefix) }
+
 // findUnhookedOutput returns the first line of dump, other than the adapter's own, with an output that does not
 // directly follow outputHook, or with an action on the mark.
 func (p pipeline) findUnhookedOutput(dump string) string {
-	ownCookie, markField := fmt.Sprintf("cookie=%#x,", uint64(flowCookie)), regexp.MustCompile(fmt.Sprintf(`(?i)tun_metadata%d\b`, p.metadataIndex))
+	markField := regexp.MustCompile(fmt.Sprintf(`(?i)tun_metadata%d\b`, p.metadataIndex))
 	for line := range strings.Lines(dump) {
 		_, actions, _ := strings.Cut(line, "actions=")
-		if line = strings.TrimSpace(line); strings.HasPrefix(line, ownCookie) {
+		if line = strings.TrimSpace(line); isOwnFlow(line) {
 			continue
 		}
 		if markField.MatchString(actions) {

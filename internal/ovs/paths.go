@@ -87,6 +87,17 @@ func (a *adapter) findSizeRange(address netip.Addr, path pathmtu.Path) sizeRange
 	return sizeRange{}
 }
 
+// mayCheckSizes reports whether the flows can check the size of a marked packet for one of peers.
+func (a *adapter) mayCheckSizes(peers map[netip.Addr]bool) bool {
+	paths := a.paths.ListPaths()
+	for peer := range peers {
+		if a.findSizeRange(peer, paths[peer]) != (sizeRange{}) {
+			return true
+		}
+	}
+	return false
+}
+
 func (a *adapter) updatePathFlows(ctx context.Context) error {
 	if !a.paths.hasChanged.Load() {
 		return nil
@@ -97,8 +108,13 @@ func (a *adapter) updatePathFlows(ctx context.Context) error {
 // listPathFlows returns the commands that make the flows fit a.paths.
 func (a *adapter) listPathFlows() []string {
 	a.paths.hasChanged.Store(false)
+	return a.listFlowsForPaths(a.paths.ListPaths())
+}
+
+// listFlowsForPaths gives each peer that is not in paths the limit of Config.MinUnderlayMTU. It changes paths.
+func (a *adapter) listFlowsForPaths(paths map[netip.Addr]pathmtu.Path) []string {
 	// Open vSwitch may have a route that the kernel lacks.
-	paths, unknownPath := a.paths.ListPaths(), pathmtu.Path{MaxMarkedSize: int(a.config.MinUnderlayMTU)}
+	unknownPath := pathmtu.Path{MaxMarkedSize: int(a.config.MinUnderlayMTU)}
 	unknownAddress := netip.IPv4Unspecified()
 	maps.DeleteFunc(paths, func(address netip.Addr, path pathmtu.Path) bool {
 		if address.Is6() {
@@ -127,7 +143,7 @@ func (a *adapter) listPathFlows() []string {
 			limits = append(limits, tunnelLimit{fmt.Sprintf("%s%s,%s=%s", measuredPrefix, match, field, address), a.findSizeRange(address, paths[address])})
 		}
 	}
-	return a.pipeline.listSizeFlows(limits)
+	return a.pipeline.listSizeFlows(limits, a.forbidsSizeChecks)
 }
 
 func (a *adapter) confirmSend(send tunnelPacket) pathmtu.SendState {

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/curiocloud/hoptrace/agent/conformance"
@@ -158,4 +159,55 @@ func TestMeasuredMTUExpiresWithoutAnAgent(t *testing.T) {
 	f.Agent.Kill()
 	f.lowerLinkMTU(t)
 	waitUntil(t, "the largest packet leaves without its mark", func() bool { return isForwarded(false) })
+}
+
+func TestMarkDropsNoPacketInAPipelineThatUsesAllRecirculations(t *testing.T) {
+	t.Parallel()
+	const maxDepth = 12
+	f, flows := startSwitch(t), []string{"table=2,reg1=0,actions=" + formatTunnelOutput(nextAddress.String())}
+	for depth := range maxDepth {
+		flows = append(flows, fmt.Sprintf("%s,tp_src=%d,actions=load:%d->reg1,resubmit(,2)", testMatch, depth+1, depth),
+			fmt.Sprintf("table=2,ip,reg1=%d,actions=load:%d->reg1,ct(table=2)", depth+1, depth))
+	}
+	requireSuccess(t, f.AddFlows(flows...))
+	f.lowerLinkMTU(t)
+	f.startAgent(t)
+	waitUntil(t, "the agent serves collectors", func() bool { return strings.Contains(f.ReadAgentLog(), "serving collectors") })
+	isForwarded := func(depth int, encodedMark []byte) bool {
+		const size = 500
+		tuple := testRoute.GetFlow()
+		tuple.SourcePort = uint16(depth + 1)
+		requireSuccess(t, f.SendFromTunnel(encodedMark, buildSizedFrame(tuple, size)), f.SendFromTunnel(nil, conformance.ToTunnel.BuildFrame(1)))
+		// The switch may reorder the packets of one batch, so the second is followed by another.
+		outputs := []conformance.Output{f.receiveOutput(t)}
+		requireSuccess(t, f.SendFromTunnel(nil, buildSizedFrame(conformance.ToTunnel.GetFlow(), 2*size)))
+		for len(outputs[len(outputs)-1].Frame) < 2*size {
+			outputs = append(outputs, f.receiveOutput(t))
+		}
+		return len(outputs) == 3
+	}
+	depth, encodedMark := 0, mark.Mark{Tag: 1, HopIndex: 1}.Append(nil)
+	for depth+1 < maxDepth && isForwarded(depth+1, nil) {
+		depth++
+	}
+	if depth == 0 || depth+1 == maxDepth || !isForwarded(depth-1, encodedMark) {
+		t.Fatalf("unmarked packets pass %d recirculations, expected a limit below %d, and that marked ones pass one less", depth, maxDepth-1)
+	}
+	if !isForwarded(depth, encodedMark) {
+		t.Errorf("after %d recirculations the marked packet was dropped, expected it to be forwarded as without its mark", depth)
+	}
+}
+
+func TestStoppedAgentLeavesNoMeasuredMTU(t *testing.T) {
+	t.Parallel()
+	f, largest := startFixture(t), buildSizedFrame(conformance.ToTunnel.GetFlow(), largestSize)
+	if f.observeFrames(t, largest); f.receiveOutput(t).Mark == nil {
+		t.Fatal("the largest packet left without its mark while the agent ran")
+	}
+	requireSuccess(t, f.Agent.SendSignal(syscall.SIGTERM), f.Agent.Wait())
+	f.lowerLinkMTU(t)
+	f.sendMarked(t, 2, largest)
+	if forwarded := f.receiveOutput(t); forwarded.Mark != nil {
+		t.Errorf("the largest packet left with the mark %x, expected none", forwarded.Mark)
+	}
 }

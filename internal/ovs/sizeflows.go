@@ -25,8 +25,9 @@ type tunnelLimit struct {
 	sizeRange
 }
 
-// listSizeFlows returns the commands that replace the flows which remove a mark that does not fit.
-func (p pipeline) listSizeFlows(limits []tunnelLimit) (commands []string) {
+// listSizeFlows returns the commands that replace the flows which remove a mark that does not fit. With forbidsChecks they
+// remove each mark that would need a check.
+func (p pipeline) listSizeFlows(limits []tunnelLimit, forbidsChecks bool) (commands []string) {
 	for _, replaced := range []operation{selectSizeRange, checkSize} {
 		commands = append(commands, fmt.Sprintf("delete table=%d,%s", p.getTableID(arithmeticTable), p.formatOperationMatch(replaced, 0, 0)))
 	}
@@ -39,6 +40,10 @@ func (p pipeline) listSizeFlows(limits []tunnelLimit) (commands []string) {
 		match := limit.match + "," + p.formatOperationMatch(selectSizeRange, 0, 0)
 		if limit.sizeRange == (sizeRange{}) {
 			commands = append(commands, p.formatFlow(arithmeticTable, match))
+			continue
+		}
+		if forbidsChecks {
+			commands = append(commands, p.formatFlow(arithmeticTable, match, removal...))
 			continue
 		}
 		index := slices.Index(ranges, limit.sizeRange)

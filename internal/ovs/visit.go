@@ -130,6 +130,7 @@ func (a *adapter) HandlePacketIn(packetIn *openflow.PacketIn) {
 		if logged.port = a.ports[logged.argument]; logged.port == nil {
 			a.arePortsStale = true
 		} else if logged.port.interfaceType == "geneve" {
+			a.recentPeers[logged.getPeer()] = true
 			if v.geneveOutputCount++; len(packetIn.Frame) >= pathmtu.LargeFrameSize {
 				a.paths.NoteLargePacket(logged.getPeer())
 			}
