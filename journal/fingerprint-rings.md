@@ -43,3 +43,19 @@ One timer for all rings keeps 8 times the largest recent use free. Its interval 
 A wrong guess: the timer compared the use with the reserve that a ring asked for. Under a tight budget the ring got less, the interval kept growing, and a steady flow of 20,000 packets a second was never complete.
 
 ## Cost
+
+`go test ./agent ./fingerprint -run '^$' -bench 'FingerprintRing|Compute'`, three runs on a busy Xeon VM at 2.8 GHz. The agent has 5,000 rings.
+
+| an unmarked arrival | time |
+|---|---|
+| Without any ring | 8 to 10 ns |
+| Of an untraced flow | 24 to 34 ns |
+| Of a traced flow, without its hash | 102 to 128 ns, which includes a reading of the clock and the page faults of new blocks |
+| The hash | 36 to 41 ns |
+
+## Open vSwitch
+
+Its agent already copied whole networks from the underlay for requested counters. Rings start with every trace, so that would have copied most traffic of a gateway. The socket filter now also compares
+the product of the two inner addresses. A sum or XOR was rejected: neighbouring pairs such as .1/.4 and .2/.3 share it.
+
+The output hook and the packet socket both see a packet whose mark the hook has removed. It counted twice as sent, which a sent count must never do, and would have entered the ring twice.
