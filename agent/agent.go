@@ -57,6 +57,11 @@ type Config struct {
 	// makes the datapath call the hooks for all packets of its networks. A requested counter can then cover a flow from or to
 	// many addresses. With Offload, it states that CountMatches covers Rule.FlowSelectors.
 	CountsPrefixes bool
+	// KeepsUnmarkedVisits states that the datapath passes the Visit of an unmarked packet to its Leave hook too, and that Drain
+	// waits for each packet with Visit.IsCounted while Agent.HasHopCounter is true. With HooksAllPackets, the agent then shows
+	// which hop loses the unmarked connections of a wildcard. It is off by default because a datapath that passes the zero Visit
+	// would show false loss; see journal/hop-counters.md.
+	KeepsUnmarkedVisits bool
 	// DefersHooks states that the datapath may call the hooks of a packet after it has forwarded that. A collector's release
 	// then waits for a Drain, so that it discards no record that is still to come.
 	DefersHooks bool
@@ -122,6 +127,8 @@ type Agent struct {
 	flowCounters flowTable[flowCounter]
 	connections  flowTable[connection]
 	rings        ringTable
+	// portHopCounters has ports as its scopes, and tunnelHopCounters networks.
+	portHopCounters, tunnelHopCounters hopTable
 	// requestCounters counts the packets that leave for a port, whose name is the qualifier, by their reversed tuples.
 	requestCounters selectorTable[string, atomic.Uint64]
 	// discardCounters counts the discarded packets of a network likewise.

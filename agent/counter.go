@@ -69,6 +69,7 @@ func (a *Agent) startCounter(t *trace, c *counter) {
 	for index, tuple := range c.installation.rule.Flows {
 		c.entries = append(c.entries, a.counterTable.acquire(tuple.Network, c.installation.rule.FlowSelectors[index], c.counterQualifier))
 	}
+	a.openTunnelHopCounter(t, c)
 	c.isLive = true
 	c.initialCount, c.initialMarkedCount = c.sumEntries()
 	c.liveSince = a.now()

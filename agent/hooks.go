@@ -62,6 +62,14 @@ type Drop struct {
 
 // ArriveFromPort is called for each packet from a VM or from outside the cloud, before any ACL. It may mark the packet.
 func (a *Agent) ArriveFromPort(port PortID, packet *Packet) Visit {
+	visit := a.samplePacket(port, packet)
+	if visit.IsMarked() || a.portHopCounters.isEmpty() {
+		return visit
+	}
+	return countEntry(&a.portHopCounters, uint32(port), "", packet)
+}
+
+func (a *Agent) samplePacket(port PortID, packet *Packet) Visit {
 	if a.flowCounters.isEmpty() && a.samplerTable.isEmpty() && a.connections.isEmpty() || packet.FragmentOffset != 0 {
 		return Visit{}
 	}
@@ -121,7 +129,10 @@ func (a *Agent) ArriveFromTunnel(peer string, link pb.Link, encodedMark []byte, 
 	if !a.flowCounters.isEmpty() {
 		a.countUnmarked(pb.EventKind_arrive, peer, packet)
 	}
-	return Visit{}
+	if a.tunnelHopCounters.isEmpty() {
+		return Visit{}
+	}
+	return countEntry(&a.tunnelHopCounters, packet.Flow.Network, peer, packet)
 }
 
 func (a *Agent) logTunnelArrival(peer string, link pb.Link, encodedMark []byte, packet *Packet) Visit {
@@ -156,6 +167,9 @@ func (a *Agent) logTunnelArrival(peer string, link pb.Link, encodedMark []byte, 
 // LeaveToTunnel is called for each packet after it was sent to the switch peer. sentMark is the mark in the bytes
 // that were sent, or nil.
 func (a *Agent) LeaveToTunnel(visit Visit, peer string, link pb.Link, sentMark []byte, packet *Packet) {
+	if visit.IsCounted() && packet.FragmentOffset == 0 {
+		visit.counts.toTunnel.Add(packet.getSegmentCount())
+	}
 	if !packet.IsCountedAsUnmarked {
 		a.countRequested(tunnelEnd{peer: peer, sent: true}, packet, sentMark != nil)
 	}
@@ -197,6 +211,9 @@ func (a *Agent) LeaveToPort(visit Visit, portName string, link pb.Link, packet *
 		a.followDelivery(visit.trace, portName, packet)
 	case !a.connections.isEmpty() || !a.requestCounters.isEmpty():
 		a.noteRequest(portName, packet)
+	}
+	if visit.IsCounted() && packet.FragmentOffset == 0 {
+		visit.counts.toPort.Add(packet.getSegmentCount())
 	}
 	if visit.IsMarked() {
 		a.handleLeave(visit, portName, link, nil, packet)

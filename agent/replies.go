@@ -230,6 +230,7 @@ func (a *Agent) openFollower(s *sampler, now time.Duration) {
 	// A prefix of clients may include other VMs.
 	if !s.selector.IsExact() && s.selector.Destination.IsSingleIP() {
 		f.ownCounter = a.openReplyCounter(s, s.selector)
+		a.openPortHopCounter(s, s.selector)
 	} else if s.selector.IsExact() && len(port.watches) == 0 {
 		f.idleEntry = a.samplerTable.acquire(uint32(s.port), s.selector, s.filter)
 		f.initialIdleCount = f.idleEntry.position.getSlot().getPacketCount()

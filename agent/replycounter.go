@@ -63,6 +63,7 @@ func (a *Agent) countTranslatedReplies(s *sampler, w *watch) {
 		selector.Source = w.connection.replySelector.Source
 	}
 	c := a.openReplyCounter(s, selector)
+	a.openPortHopCounter(s, selector)
 	// The watch includes the request that is being delivered. The subtraction may wrap around.
 	c.initialRequestCount -= w.countRequests()
 	s.follower.translatedCounters = append(s.follower.translatedCounters, c)

@@ -380,6 +380,7 @@ func (a *Agent) openSampler(s *sampler, now time.Duration) {
 	case !s.probe:
 		s.entry = a.samplerTable.acquire(uint32(s.port), s.selector, s.filter)
 		s.initialCount = s.entry.value.addMember(s, s.entry)
+		a.openPortHopCounter(s, s.selector)
 	}
 }
 

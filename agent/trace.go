@@ -38,6 +38,7 @@ type trace struct {
 	deliveryWatch deliveryWatch
 	samplers      []*sampler
 	counters      []*counter
+	hopCounters   []hopCounter
 	counterUses   []counterUse
 	fingerprints  traceFingerprints
 	subscriptions []*subscription
@@ -198,6 +199,7 @@ func (a *Agent) stopTrace(t *trace, released bool) {
 	}
 	a.releaseFlowCounters(t)
 	a.releaseFingerprints(t)
+	t.releaseHopCounters()
 	a.removeDeliveryPorts(t)
 	if a.config.ArmPerTrace {
 		a.uninstallRule(t.logRule)

@@ -10,9 +10,12 @@ const (
 )
 
 // Visit is one passage of a packet through the switch. The datapath keeps it with the packet, and with each copy or
-// fragment that it makes, and passes it to the Leave or Discard hook. The zero Visit is that of an unmarked packet.
+// fragment that it makes, and passes it to the Leave or Discard hook. Unless Config.KeepsUnmarkedVisits is set, the zero
+// Visit is that of every unmarked packet.
 type Visit struct {
 	trace *trace
+	// counts is set only for an unmarked packet that a hop counter has matched.
+	counts *hopCounts
 	// The mark is packed so that a Visit stays in registers. As a mark.Mark it cost every unmarked packet 20 ns.
 	tag    mark.Tag
 	fields uint32
@@ -31,6 +34,9 @@ func newVisit(logged *trace, carried mark.Mark) Visit {
 
 // IsMarked reports whether the packet has a valid mark.
 func (v Visit) IsMarked() bool { return v.tag != 0 }
+
+// IsCounted reports whether the packet is unmarked, and a hop counter expects its Visit at a Leave hook.
+func (v Visit) IsCounted() bool { return v.counts != nil }
 
 // Mark returns the packet's mark, with the hop index of this switch.
 func (v Visit) Mark() mark.Mark {

@@ -46,7 +46,7 @@ func (a *Agent) startWatermark(t *trace) {
 	t.drainCount++
 	now := a.now()
 	t.minRecordTime = now + 1
-	watermark := &pb.Watermark{Time: int64(now), Samplers: a.describeSamplers(t, now), FlowReadings: t.prepareFlowReadings()}
+	watermark := &pb.Watermark{Time: int64(now), Samplers: a.describeSamplers(t, now), FlowReadings: t.prepareFlowReadings(), HopReadings: t.prepareHopReadings()}
 	a.deferCall(func() { a.config.Datapath.Drain(t.tag, func() { a.finishWatermark(t, watermark) }) })
 }
 
@@ -71,6 +71,7 @@ func (a *Agent) finishWatermark(t *trace, watermark *pb.Watermark) {
 	}
 	a.readCounters(t, watermark)
 	a.readFlowCounters(t, watermark)
+	t.readHopCounters(watermark)
 	a.answerQueries(t, watermark, func() { a.publishWatermark(t, watermark) })
 }
 

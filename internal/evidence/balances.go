@@ -57,7 +57,7 @@ func (s *summarizer) addBalances() {
 	// Later fragments are not counted, and a mark without its first hop's count delimits nothing.
 	hasFragments := slices.ContainsFunc(s.log.events, func(event *pb.Event) bool { return event.GetFragmentLength() != 0 })
 	for _, balance := range s.evidence.GetBalances() {
-		if sums := s.imbalances[balance.GetDirection()]; sums.hasMerge && balance.GetScope() == pb.CountScope_hop_scope && balance.GetHopIndex() > sums.mergeHopIndex {
+		if sums := s.imbalances[balance.GetDirection()]; sums.hasMerge && balance.GetScope() == pb.CountScope_hop_scope && !balance.GetCoversAllExits() && balance.GetHopIndex() > sums.mergeHopIndex {
 			// This hop may divide the flows again, as a load balancer does with pings that a NAT gave one tuple.
 			balance.IsPartial, balance.MissingCount, balance.RecentCount = balance.GetIsPartial() || balance.GetMissingCount() > 0, 0, 0
 		}

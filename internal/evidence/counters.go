@@ -80,6 +80,7 @@ func (l *Log) internCounter(epoch *Epoch, eventIndex, flowIndex uint16) uint16 {
 
 // addReadings adds the counter values of a watermark that has passed.
 func (l *Log) addReadings(epoch *Epoch, watermark *pb.Watermark) {
+	epoch.addHopSnapshot(watermark)
 	for _, value := range watermark.GetFlowReadings() {
 		if number := l.findCounterNumber(epoch, value.GetSequence()); number != 0 {
 			counter := l.counters.get(number)
@@ -113,7 +114,7 @@ func compareFlags(left, right bool) int {
 }
 
 // insertReading keeps at most maxReadingCount of the readings that isOfCounter selects.
-func insertReading[R reading | requestedReading](readings []R, added R, compare func(left, right R) int, isOfCounter func(R) bool) []R {
+func insertReading[R any](readings []R, added R, compare func(left, right R) int, isOfCounter func(R) bool) []R {
 	index, isHeld := slices.BinarySearchFunc(readings, added, compare)
 	if !isHeld {
 		readings = slices.Insert(readings, index, added)

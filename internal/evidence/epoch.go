@@ -31,6 +31,8 @@ type Epoch struct {
 	recentWatermarks []watermarkPosition
 	// requestedReadings are those of the counters that the collector asked for, oldest first.
 	requestedReadings []requestedReading
+	// hopSnapshots are ordered by time.
+	hopSnapshots []hopSnapshot
 	// samplerReadings has the statuses of each sampler that lacks MatchCounts, oldest first. acceptsProbes is set once the
 	// sampler with ProbeCheckID has opened.
 	samplerReadings map[uint64][]samplerReading

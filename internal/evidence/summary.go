@@ -28,6 +28,9 @@ type summarizer struct {
 	// uncountedDirections have a sampled packet without a count from its first hop.
 	uncountedDirections []pb.Direction
 	imbalances          [pb.Direction_reply + 1]imbalance
+	wildcardGaps        [pb.Direction_reply + 1]wildcardGaps
+	// lastCloseTime is the result of findLastCloseTime, for a wildcard.
+	lastCloseTime int64
 	// These hold the results of getRequestedCounterID and listRequestedCounts.
 	counterIDs      map[leaveKey]uint32
 	requestedCounts map[requestedCounterKey][]countPoint
@@ -60,6 +63,7 @@ func (l *Log) Summarize(evidence *pb.Evidence) *proof.Prover {
 	s.addMarkPeriods()
 	s.prover = proof.NewProver(evidence)
 	s.prover.ProbePauseDuration = probePauseDuration
+	s.addWildcardCoverages()
 	for _, packetIDs := range s.groupPackets() {
 		s.addStepGroups(packetIDs)
 	}
@@ -129,6 +133,7 @@ func (l *Log) Seal(evidence *pb.Evidence) *pb.Evidence {
 		}
 		if watermark := facts.GetWatermark(); watermark != nil {
 			watermark.Counters, watermark.FlowReadings, watermark.CorruptMarksSince, watermark.ReadTime = nil, nil, nil, 0
+			watermark.HopReadings = nil
 			watermark.CorruptMarks = slices.DeleteFunc(watermark.CorruptMarks, func(span *pb.CorruptMarks) bool { return !usedHashes[span.GetFlowHash()] })
 		}
 		newIndexes[uint32(index)] = uint32(len(sealed.Epochs))

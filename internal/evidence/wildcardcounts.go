@@ -26,6 +26,8 @@ type countedSection struct {
 	delay, lastTime int64
 	// isOpen is set if packets may enter or leave a hop where no requested counter is.
 	isOpen bool
+	// isShared is set on a link behind a source NAT.
+	isShared bool
 }
 
 // offsetPoint is the difference of two counters when the upstream one had the value entered. The downstream one may lack
@@ -40,14 +42,18 @@ func (s *summarizer) addWildcardBalances() {
 	if len(s.evidence.GetOrigins()) == 0 || !proof.HasWildcard(s.evidence.Origins[0].GetSelector()) {
 		return
 	}
+	s.lastCloseTime = s.findLastCloseTime()
 	links, hops := s.listCountedSections()
 	for _, link := range links {
 		s.compareLinkCounters(link)
 	}
 	for _, hop := range hops {
-		if !hop.isOpen {
+		if !hop.isOpen && len(s.log.epochs[hop.anchor.from.epochIndex].hopSnapshots) == 0 {
 			s.compareHopCounters(hop)
 		}
+	}
+	if !s.evidence.GetProbe() {
+		s.addHopBalances()
 	}
 }
 
@@ -55,18 +61,19 @@ func (s *summarizer) listCountedSections() (links, hops []countedSection) {
 	for _, passages := range s.passages {
 		for _, mark := range passages {
 			sections, isLink := &hops, s.log.traits[mark.from.eventIndex].getKind() == pb.EventKind_leave
-			if mark.to == nil || len(s.log.epochs[mark.from.epochIndex].requestedReadings) == 0 || (isLink && !s.hasClientAddress(mark.from, mark.packetID)) {
+			if mark.to == nil || len(s.log.epochs[mark.from.epochIndex].requestedReadings) == 0 {
 				continue
 			}
+			isShared := isLink && !s.hasClientAddress(mark.from, mark.packetID)
 			if isLink {
 				sections = &links
 			}
 			index := slices.IndexFunc(*sections, func(other countedSection) bool {
 				return other.anchor.from.epochIndex == mark.from.epochIndex && other.anchor.to.epochIndex == mark.to.epochIndex &&
-					s.getDirection(other.anchor.packetID) == s.getDirection(mark.packetID)
+					s.getDirection(other.anchor.packetID) == s.getDirection(mark.packetID) && other.isShared == isShared
 			})
 			if index < 0 {
-				index, *sections = len(*sections), append(*sections, countedSection{anchor: mark, lastTime: fact.DistantPast})
+				index, *sections = len(*sections), append(*sections, countedSection{anchor: mark, lastTime: fact.DistantPast, isShared: isShared})
 			}
 			section := &(*sections)[index]
 			section.lastTime = max(section.lastTime, s.getClock(mark.from).Latest(mark.from.time))
@@ -102,10 +109,24 @@ func (s *summarizer) mayHaveUncountedExit(first, mark passage) bool {
 		!s.hasClientAddress(mark.to, mark.packetID) || s.log.tuples[mark.from.flowIndex].Destination != s.log.tuples[mark.to.flowIndex].Destination || peer != s.log.events[first.to.eventIndex].GetPeer() || s.hasStandby(peer)
 }
 
-// isAfterMarking reports whether point was read too long after the sampler of anchor closed to concern the trace.
+// isAfterMarking reports whether point was read too long after the sampler of anchor, and every other, had closed to concern
+// the trace. The backends of a wildcard close one by one.
 func (s *summarizer) isAfterMarking(point countPoint, anchor passage) bool {
 	closeTime, _, isClosed := s.findCloseTime(anchor.packetID)
-	return isClosed && point.earliest > closeTime+maxReadingDelay
+	return isClosed && point.earliest > max(closeTime, s.lastCloseTime)+maxReadingDelay
+}
+
+// findLastCloseTime returns the earliest time by which each sampler that has marked and closed can have done so.
+func (s *summarizer) findLastCloseTime() int64 {
+	lastTime := fact.DistantPast
+	for _, epoch := range s.log.epochs {
+		for _, sampler := range epoch.Watermark().GetSamplers() {
+			if sampler.GetMarkedCount() > 0 && sampler.CloseTime != nil {
+				lastTime = max(lastTime, epoch.clock.Earliest(sampler.GetCloseTime()))
+			}
+		}
+	}
+	return lastTime
 }
 
 func (s *summarizer) compareLinkCounters(link countedSection) {
@@ -134,6 +155,10 @@ func (s *summarizer) compareLinkCounters(link countedSection) {
 		lostCount, missingCount = lostCount+countOverdue(sent, received, s.evidence.GetTransitBound()+link.delay), missingCount+s.estimateLastingRise(points)
 	}
 	if max(lostCount, missingCount) < fact.MinCountedLoss {
+		return
+	}
+	if link.isShared {
+		s.wildcardGaps[s.getDirection(link.anchor.packetID)].addSharedLoss(receiverID, max(lostCount, missingCount))
 		return
 	}
 	balance := s.openBalance(link.anchor, pb.CountScope_link_scope)
@@ -167,7 +192,8 @@ func countOverdue(sent, received []countPoint, timeout int64) (overdueCount int6
 	return overdueCount
 }
 
-// compareHopCounters compares the sums of the counters that one watermark has read at the entries and the exits of hop.
+// compareHopCounters compares the sums of the counters that one watermark has read at the entries and the exits of hop,
+// whose agent has no hop counters.
 func (s *summarizer) compareHopCounters(hop countedSection) {
 	epoch, direction := s.log.epochs[hop.anchor.from.epochIndex], s.getDirection(hop.anchor.packetID)
 	type readingSum struct {
@@ -220,25 +246,30 @@ func hasBalancedInterval(points []offsetPoint) bool {
 	return false
 }
 
-// estimateLastingRise returns by how much the offset of points has risen for good: at each reading of at least a transit
-// bound, beyond the packets under way and beyond its own falls.
+// estimateLastingRise returns by how much the offset of points has risen for good: at two readings a transit bound apart
+// and at no later one less, beyond the packets under way and beyond its own falls.
 func (s *summarizer) estimateLastingRise(points []offsetPoint) (rise int64) {
 	points = slices.DeleteFunc(slices.Clone(points), func(point offsetPoint) bool { return max(point.lag, point.lead) > s.evidence.GetTransitBound() })
 	if len(points) < 2 {
 		return 0
 	}
 	first, last := points[0].entered, points[len(points)-1].entered
-	lowerBounds, minUpperBounds := make([]int64, len(points)), make([]int64, len(points))
-	noise, maxLowerBound, minUpperBound := int64(0), fact.DistantPast, fact.DistantFuture
+	lowerBounds, upperBounds := make([]int64, len(points)), make([]int64, len(points))
+	noise, maxLowerBound := int64(0), fact.DistantPast
 	for index, point := range points {
 		lowerBound := point.offset - estimateCountWithin(point.lag, last.count-first.count, last.latest-first.earliest)
 		upperBound := point.offset + estimateCountWithin(point.lead, last.count-first.count, last.latest-first.earliest)
-		maxLowerBound, minUpperBound = max(maxLowerBound, lowerBound), min(minUpperBound, upperBound)
-		noise, lowerBounds[index], minUpperBounds[index] = max(noise, maxLowerBound-upperBound), lowerBound, minUpperBound
+		maxLowerBound = max(maxLowerBound, lowerBound)
+		noise, lowerBounds[index], upperBounds[index] = max(noise, maxLowerBound-upperBound), lowerBound, upperBound
 	}
 	for index, point := range points {
-		if point.entered.latest+s.evidence.GetTransitBound() <= last.earliest {
-			rise = max(rise, slices.Min(lowerBounds[index:])-minUpperBounds[index]-2*noise)
+		// Readings that lie far apart have loose bounds, which neither confirm nor refute a rise.
+		laterIndex := slices.IndexFunc(points, func(later offsetPoint) bool {
+			return later.entered.earliest >= point.entered.latest+s.evidence.GetTransitBound()
+		})
+		if laterIndex >= 0 {
+			lastingOffset := min(lowerBounds[index], slices.Max(lowerBounds[laterIndex:]), slices.Min(upperBounds[index:]))
+			rise = max(rise, lastingOffset-slices.Min(upperBounds[:index+1])-2*noise)
 		}
 	}
 	return rise

@@ -185,6 +185,9 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 			location, _ := findMostMissing(result)
 			return "Look first " + cmp.Or(prefixIfSet("at ", cause.GetSwitchId()), location, "at the path's flow counts") + ", and rerun the trace while the flow is active."
 		}
+		if cause.GetDetail() == proof.UncountedConnectionsDetail {
+			return "Trace one connection by its exact ports, or rerun with a short " + names.window + " and without " + names.waitForLoss + " while the fault shows."
+		}
 		if cause.GetDetail() == proof.ResumedMarkingDetail {
 			return "The flow may have lost packets early in the trace: rerun it, with " + names.waitForLoss + " if the loss is intermittent."
 		}

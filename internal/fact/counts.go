@@ -75,7 +75,7 @@ func (s *Set) CheckNoCountedLoss(direction pb.Direction) Result {
 	cause, locatedCount := s.locateCountedLoss(direction)
 	missingCount, unaccountedCount := sums.missingCount, min(sums.unaccountedCount, sums.uncertainCount)
 	// Packets that a hop sends another way are missing there too. Only the path's counts tell them from lost ones.
-	if isOnLink := cause.PeerID != ""; (s.UsesFormat4Rules() && isOnLink) || (sums.isPartial && (!s.UsesFormat4Rules() || missingCount > 0)) {
+	if isOnLink := cause.PeerID != ""; (s.UsesFormat4Rules() && isOnLink) || sums.mostMissing.GetCoversAllExits() || (sums.isPartial && (!s.UsesFormat4Rules() || missingCount > 0)) {
 		missingCount = max(missingCount, locatedCount)
 	}
 	if s.UsesFormat4Rules() && (!sums.isComplete || sums.isInterrupted || sums.mostUnaccounted.GetScope() == pb.CountScope_link_scope) {

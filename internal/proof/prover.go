@@ -13,6 +13,9 @@ import (
 type Prover struct {
 	// ProbePauseDuration is the pause that would show whether the probes have filled a queue, or 0. It is not stored.
 	ProbePauseDuration time.Duration
+	// For each direction of a wildcard, SharedLossCounts has the packets that are missing behind a source NAT, and BypassCounts
+	// those that took a link without counters. They are not stored.
+	SharedLossCounts, BypassCounts [pb.Direction_reply + 1]uint64
 
 	*fact.Set
 	// UnrecordedPremises lists those that were taken to hold because the evidence is too old to record them.

@@ -56,16 +56,22 @@ func (t *Tracer) countSilentLinks() {
 // countWildcardLinks starts counters on every link of a wildcard's path at the first sign of loss. Its connections may
 // have one packet each, and a hop learns nothing from a packet that arrives without its mark. An outage gives
 // that sign only when it is over, so a trace that watches its whole window counts from the start. So does any trace
-// on a link with an agent of protocol 1, which has no flow counters.
+// on a link with an agent of protocol 1, which has no flow counters, and any wildcard between agents with hop counters.
 func (t *Tracer) countWildcardLinks() {
 	watchesWindow := t.plan.GetWaitsForLoss() || t.computeMarkingTime(t.plan.GetPacketCap()) >= max(t.plan.GetWindow().AsDuration()/2, 2*timing.sparseLossTime)
 	isWildcard := proof.HasWildcard(t.origins[0].GetSelector())
 	for _, sender := range t.sessions {
 		for _, receiverID := range sender.status.GetNextSwitchIds() {
 			receiver := t.openSession(receiverID)
-			isWatched := (isWildcard && watchesWindow) || min(sender.status.GetProtocolVersion(), receiver.status.GetProtocolVersion()) < 2
+			countsHops := isWildcard && !t.plan.GetProbe() && sender.status.GetCountsHops() && receiver.status.GetCountsHops()
+			isWatched := countsHops || (isWildcard && watchesWindow) || min(sender.status.GetProtocolVersion(), receiver.status.GetProtocolVersion()) < 2
 			if receiver.state == pb.ArmState_armed && (isWatched || (isWildcard && t.loss.signTime != unset)) {
-				t.countNewFlows(sender, receiver, sender.listDepartures(t.now, receiverID), maxRoutineCounterCount)
+				maxCount := maxRoutineCounterCount
+				if countsHops {
+					// Such a counter takes no rule of the datapath.
+					maxCount = maxCounterCount - maxLinkCounterCount
+				}
+				t.countNewFlows(sender, receiver, sender.listDepartures(t.now, receiverID), maxCount)
 				if isWatched {
 					t.readWatchedLink(sender, receiver)
 				}

@@ -3,11 +3,15 @@ package tracer
 import (
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // A trace that waits for loss marks quickly once the counters show minRiseCount more missing packets.
 const minRiseCount = 3
+
+// It raises its rate by bypassRateFactor while packets take links that have had no mark, and so have no counters.
+const bypassRateFactor = 4
 
 // lossWatch decides when to collect evidence while marking goes on. A trace that shows no sign of loss collects none.
 type lossWatch struct {
@@ -23,6 +27,9 @@ type lossWatch struct {
 	missingCount       uint64
 	// hasCountedLoss is set for each direction whose counts have missed packets.
 	hasCountedLoss [pb.Direction_reply + 1]bool
+	// bypassCounts is the latest proof.Prover.BypassCounts. The search for those links ends at bypassSearchEnds.
+	bypassCounts     [pb.Direction_reply + 1]uint64
+	bypassSearchEnds [pb.Direction_reply + 1]time.Duration
 }
 
 func (t *Tracer) hasDelivery(direction pb.Direction) bool {
@@ -54,11 +61,13 @@ func (t *Tracer) countSpareMarks() float64 {
 	return float64(t.plan.GetPacketCap())*(1+windowUsed.Seconds()/t.plan.GetWindow().AsDuration().Seconds())/2 - float64(markedCount)
 }
 
-// computeRecurringLossFactor returns by how much o raises its rate after a loss that was over before the full rate began. A
-// direction that loses packets then gets the part of that half of the cap which the counters do not need.
-func (t *Tracer) computeRecurringLossFactor(o *origin) float64 {
+// computeRateFactor returns by how much o raises its rate to find uncounted links, or after a loss that was over before the
+// full rate began. A direction that loses packets then gets the part of that half of the cap which the counters do not need.
+func (t *Tracer) computeRateFactor(o *origin) float64 {
 	lossy := t.loss.hasCountedLoss
 	switch {
+	case t.now < t.loss.bypassSearchEnds[o.GetDirection()] && t.isWaitingForLoss() && t.countSpareMarks() > 0:
+		return bypassRateFactor
 	case t.loss.riseTime == unset || !lossy[o.GetDirection()] || !t.isWaitingForLoss():
 		return 1
 	case t.plan.GetTraceReplies() && lossy[pb.Direction_forward] != lossy[pb.Direction_reply]:
@@ -79,6 +88,15 @@ func (t *Tracer) noteMissingPackets(missingCount uint64) {
 			t.loss.signTime = t.now
 		}
 		t.loss.riseTime, t.loss.missingCount = t.now, missingCount
+	}
+}
+
+// noteBypassedPackets searches until after the next reading of the links, in each direction whose count has risen.
+func (t *Tracer) noteBypassedPackets(counts [pb.Direction_reply + 1]uint64) {
+	for direction, count := range counts {
+		if count >= t.loss.bypassCounts[direction]+minRiseCount {
+			t.loss.bypassCounts[direction], t.loss.bypassSearchEnds[direction] = count, t.now+t.getTransitBound()+proof.LateArrivalMargin
+		}
 	}
 }
 

@@ -209,5 +209,9 @@ func (t *Tracer) hasRunOutOfRequests(o *origin) bool {
 		o.markTime = t.now
 	}
 	o.session.pollStatus(minTopUpInterval)
-	return o.session.statusTime >= o.markTime+max(timing.idleReplyTime, t.computeMarkingTime(idleIntervalCount))
+	idleTime := o.markTime + max(timing.idleReplyTime, t.computeMarkingTime(idleIntervalCount))
+	if o.session.statusTime < idleTime {
+		o.session.requestStatus(idleTime)
+	}
+	return o.session.statusTime >= idleTime
 }

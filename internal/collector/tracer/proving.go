@@ -118,8 +118,9 @@ func (t *Tracer) lacksLastRecords(s *session) bool {
 // isCurrent reports whether s has issued a watermark since the last packet was marked.
 func (t *Tracer) isCurrent(s *session) bool {
 	_, lastMarkTime := t.log.FindLastActivity()
-	if t.phase == proving && t.hasSession(func(other *session) bool { return other.hasLostDeliveryCounts }) {
-		// Only the hops before that one can still account for the packets after the last mark.
+	hasHopCounters := len(s.epoch.Watermark().GetHopReadings()) > 0
+	if t.phase == proving && (hasHopCounters || t.hasSession(func(other *session) bool { return other.hasLostDeliveryCounts })) {
+		// Only hop counters, or the hops before that one, can still account for the packets after the last mark.
 		lastMarkTime = max(lastMarkTime, t.ending.closeTime)
 	} else if t.hasOrigin(func(o *origin) bool { return o.sampler.GetMarkedCount() > 0 && t.awaitsLastMarks(o) }) {
 		lastMarkTime = t.ending.closeTime - timing.lastPacketMargin

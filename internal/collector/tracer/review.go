@@ -100,7 +100,7 @@ func (t *Tracer) summarize() *proof.Prover {
 		Probe: t.plan.GetProbe(), TraceReplies: t.plan.GetTraceReplies(), Grants: t.state.GetGrants(), DriverId: t.config.DriverID,
 		SubmitTime: int64(t.config.SubmitTime), TracerOutages: t.outages, Hops: t.describeHops(),
 		Window: int64(t.plan.GetWindow().AsDuration()), MarksPerSecond: t.plan.GetMarksPerSecond(), CloseTime: int64(t.now),
-		Destinations: t.plan.GetDestinations(), SoleGatewayId: t.plan.GetSoleGatewayId(),
+		Destinations: t.plan.GetDestinations(), SoleGatewayId: t.plan.GetSoleGatewayId(), WaitsForLoss: t.plan.GetWaitsForLoss(),
 	}
 	summary.HasResumedMarking = t.state.GetWithdrawnOriginCount() > 0
 	if t.state.GetRequestedEnd() == pb.EndCause_restored_from_backup {
@@ -230,9 +230,14 @@ func (t *Tracer) analyze(summary *proof.Prover) {
 		}
 		t.loss.hasCountedLoss[balance.GetDirection()] = t.loss.hasCountedLoss[balance.GetDirection()] || count >= minRiseCount
 	}
+	for direction, count := range summary.SharedLossCounts {
+		sectionCount += count
+		t.loss.hasCountedLoss[direction] = t.loss.hasCountedLoss[direction] || count >= minRiseCount
+	}
 	missingCount += max(pathCount, sectionCount)
 	if t.phase == marking {
 		t.noteMissingPackets(missingCount)
+		t.noteBypassedPackets(summary.BypassCounts)
 	}
 	if t.phase == marking || t.lacksStopCause() {
 		r.earlyEnd = t.findEarlyEnd(analysis)

@@ -272,6 +272,7 @@ func (i *Injector) startAgent(settings AgentSettings, datapathUptime time.Durati
 		config.Datapath, config.Clock, config.HooksAllPackets = started, started.clock, true
 		config.ReportsDeliveriesFirst, config.DatapathUptime = !settings.UsesProtocol1, datapathUptime
 		config.CountsPrefixes, config.HasFingerprints = !settings.UsesProtocol1, !settings.UsesProtocol1
+		config.KeepsUnmarkedVisits = !settings.UsesProtocol1
 		config.MaxBufferBytes = cmp.Or(settings.MaxBufferBytes, config.MaxBufferBytes)
 		config.MaxTraceRecordCount = cmp.Or(settings.MaxTraceRecordCount, config.MaxTraceRecordCount)
 		return agent.New(config)

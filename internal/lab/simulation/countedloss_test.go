@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -65,16 +64,13 @@ func TestOutageBetweenTwoMarksWithholdsNoLoss(t *testing.T) {
 	}
 }
 
-// Requested counters exist only for tunnels.
 func TestOutageOfAnEndHopBetweenTwoMarksOfAWildcardWithholdsNoLoss(t *testing.T) {
 	const script = "flow packets_per_second=100 source_port_count=1024\n" + routedHosts + "trace tag=1 submit_time=1s packet_cap=30 window=60s deadline=2m wait_for_loss\n"
 	for _, switchID := range []string{"a", "b"} {
 		count := countNoLoss(t, script+"network-fault kind=drop id=outage start=14s end=16s switch_id="+switchID+"\n", 2)
-		expectedfailure.Run(t, "the counts of a wildcard omit unmarked connections in its first and last hop", func(t testing.TB) {
-			if count != 0 {
-				t.Errorf("%d traces give no_loss for an outage of %s, expected none", count, switchID)
-			}
-		})
+		if count != 0 {
+			t.Errorf("%d traces give no_loss for an outage of %s, expected none", count, switchID)
+		}
 	}
 }
 

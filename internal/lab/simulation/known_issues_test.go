@@ -86,11 +86,6 @@ func TestEveryLossySiteIsNamed(t *testing.T) {
 			script: "flow packets_per_second=200\n" + lossyLink, trigger: "network-fault kind=delay switch_id=a id=jitter on_link jitter=500ms\n",
 			expectedVerdict: "trace-1 forward_site=a>b", expectedCause: "reason=mark_unverified",
 		},
-		"an outage of 0.8 s in a short sample of 1,000 connections is not named": {
-			script:        "flow packets_per_second=10 source_port_count=1000\n" + twoHosts + strings.Replace(forwardTraceLine, "=300 ", "=150 ", 1),
-			trigger:       "network-fault kind=drop switch_id=a id=loss on_link start=9s end=9.8s\n" + expectationSeparator + "\ntrace-1 forward_site=a>b\n",
-			expectedCause: "reason=mark_unverified",
-		},
 		"an outage of 3 s that begins in the last second of the sample is not named": {
 			script:        "flow packets_per_second=50\n" + twoHosts + forwardTraceLine,
 			trigger:       "network-fault kind=drop switch_id=a id=loss on_link start=17.3s end=20.3s\n" + expectationSeparator + "\ntrace-1 forward_site=a>b\n",

@@ -89,7 +89,7 @@ func (d *datapath) Drain(tag mark.Tag, done func()) {
 		if s.datapath == d && len(s.tracker.classified)+len(s.tracker.anyJobs) > 0 {
 			s.mutex.Unlock()
 			waiter.setCountedFlows(d.agent.ListCountedFlows(tag))
-			waiter.waitsForAllUnmarked = d.agent.HasPrefixCounter(tag)
+			waiter.waitsForAllUnmarked, waiter.waitsForCountedVisits = d.agent.HasPrefixCounter(tag), d.agent.HasHopCounter(tag)
 			s.mutex.Lock()
 		}
 		s.tracker.addWaiter(waiter)

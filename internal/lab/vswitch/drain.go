@@ -51,8 +51,10 @@ type drainWaiter struct {
 	countedFlows map[drainClass][]flow.Tuple
 	// waitsForAllUnmarked replaces countedFlows.
 	waitsForAllUnmarked bool
-	jobCount            int
-	done                func()
+	// waitsForCountedVisits adds the jobs with agent.Visit.IsCounted.
+	waitsForCountedVisits bool
+	jobCount              int
+	done                  func()
 }
 
 func (w *drainWaiter) setCountedFlows(flows []flow.Tuple) {
@@ -64,7 +66,8 @@ func (w *drainWaiter) setCountedFlows(flows []flow.Tuple) {
 
 func (w *drainWaiter) waitsFor(j *job) bool {
 	class := j.tracking.class
-	return w.waitsForFingerprint(j) || class == classAny || class == drainClass(w.tag) || (w.waitsForAllUnmarked && class&classUnmarked != 0) || slices.ContainsFunc(w.countedFlows[class], func(tuple flow.Tuple) bool {
+	isAwaitedUnmarked := class&classUnmarked != 0 && (w.waitsForAllUnmarked || w.waitsForCountedVisits && j.tracking.isCounted)
+	return w.waitsForFingerprint(j) || class == classAny || class == drainClass(w.tag) || isAwaitedUnmarked || slices.ContainsFunc(w.countedFlows[class], func(tuple flow.Tuple) bool {
 		selector := tuple.Selector()
 		return tuple.Network == j.tracking.flow.Network && selector.Matches(&j.tracking.flow)
 	})
@@ -89,8 +92,9 @@ type jobTracking struct {
 	class   drainClass
 	index   int // In the tracker's list for class.
 	waiters []*drainWaiter
-	// flow is that of an unmarked packet when it got its class.
-	flow flow.Tuple
+	// flow and isCounted are those of an unmarked packet when it got its class.
+	flow      flow.Tuple
+	isCounted bool
 	// awaitsArrival is set for an unmarked packet in the receive queue.
 	awaitsArrival bool
 }
@@ -124,7 +128,7 @@ func (t *jobTracker) setJobs(class drainClass, jobs []*job) {
 
 func (t *jobTracker) link(j *job, class drainClass) {
 	if class >= classUnmarked {
-		j.tracking.flow = j.frame.Flow
+		j.tracking.flow, j.tracking.isCounted = j.frame.Flow, j.visit.IsCounted()
 	}
 	if j.tracking.awaitsArrival = class >= classUnmarked && !j.hasArrived; j.tracking.awaitsArrival {
 		t.awaitingArrivalCount++
@@ -202,7 +206,7 @@ func (t *jobTracker) addWaiter(waiter *drainWaiter) {
 		addClass(drainClass(waiter.tag))
 	}
 	classes := maps.Keys(waiter.countedFlows)
-	if waiter.waitsForAllUnmarked || t.awaitingArrivalCount > 0 {
+	if waiter.waitsForAllUnmarked || waiter.waitsForCountedVisits || t.awaitingArrivalCount > 0 {
 		classes = maps.Keys(t.classified)
 	}
 	for class := range classes {

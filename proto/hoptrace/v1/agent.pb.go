@@ -887,6 +887,8 @@ type HopStatus struct {
 	CountsPrefixes bool `protobuf:"varint,55,opt,name=counts_prefixes,json=countsPrefixes,proto3" json:"counts_prefixes,omitempty"`
 	// The agent supports Sampler.requires_request.
 	TracksRequests bool `protobuf:"varint,63,opt,name=tracks_requests,json=tracksRequests,proto3" json:"tracks_requests,omitempty"`
+	// The agent reports Watermark.hop_readings.
+	CountsHops bool `protobuf:"varint,100,opt,name=counts_hops,json=countsHops,proto3" json:"counts_hops,omitempty"`
 	// The agent supports RecordBatch.fingerprints, Subscribe.fingerprint_scopes and Subscribe.fingerprint_queries.
 	HasFingerprints bool `protobuf:"varint,25,opt,name=has_fingerprints,json=hasFingerprints,proto3" json:"has_fingerprints,omitempty"`
 	// The trace's fingerprint rings whose rules the datapath is still installing. It is no evidence.
@@ -1084,6 +1086,13 @@ func (x *HopStatus) GetCountsPrefixes() bool {
 func (x *HopStatus) GetTracksRequests() bool {
 	if x != nil {
 		return x.TracksRequests
+	}
+	return false
+}
+
+func (x *HopStatus) GetCountsHops() bool {
+	if x != nil {
+		return x.CountsHops
 	}
 	return false
 }
@@ -1393,7 +1402,8 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x123\n" +
 	"\x13stored_record_count\x18\x02 \x01(\rH\x00R\x11storedRecordCount\x88\x01\x01\x12!\n" +
 	"\fstored_epoch\x18\x03 \x01(\x06R\vstoredEpochB\x16\n" +
-	"\x14_stored_record_count\"\xfa\t\n" +
+	"\x14_stored_record_count\"\x9b\n" +
+	"\n" +
 	"\tHopStatus\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +
@@ -1419,7 +1429,9 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x10protocol_version\x18\x18 \x01(\rR\x0fprotocolVersion\x12-\n" +
 	"\x12follows_deliveries\x18\x1e \x01(\bR\x11followsDeliveries\x12'\n" +
 	"\x0fcounts_prefixes\x187 \x01(\bR\x0ecountsPrefixes\x12'\n" +
-	"\x0ftracks_requests\x18? \x01(\bR\x0etracksRequests\x12)\n" +
+	"\x0ftracks_requests\x18? \x01(\bR\x0etracksRequests\x12\x1f\n" +
+	"\vcounts_hops\x18d \x01(\bR\n" +
+	"countsHops\x12)\n" +
 	"\x10has_fingerprints\x18\x19 \x01(\bR\x0fhasFingerprints\x12,\n" +
 	"\x12pending_ring_count\x18\x1a \x01(\rR\x10pendingRingCount\x12&\n" +
 	"\x0fnext_switch_ids\x18\x10 \x03(\tR\rnextSwitchIds\x12#\n" +

@@ -323,9 +323,13 @@ type Evidence struct {
 	Destinations  []*Destination `protobuf:"bytes,50,rep,name=destinations,proto3" json:"destinations,omitempty"`
 	SoleGatewayId string         `protobuf:"bytes,51,opt,name=sole_gateway_id,json=soleGatewayId,proto3" json:"sole_gateway_id,omitempty"`
 	// A leave has is_at_other_port only because the inventory has not answered whether the port has its destination address.
-	HasUnverifiedPorts bool `protobuf:"varint,60,opt,name=has_unverified_ports,json=hasUnverifiedPorts,proto3" json:"has_unverified_ports,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	HasUnverifiedPorts bool `protobuf:"varint,60,opt,name=has_unverified_ports,json=hasUnverifiedPorts,proto3" json:"has_unverified_ports,omitempty"` // The remaining fields are set from format_version 5 on.
+	// As in TracePlan.
+	WaitsForLoss bool `protobuf:"varint,100,opt,name=waits_for_loss,json=waitsForLoss,proto3" json:"waits_for_loss,omitempty"`
+	// If the marks of a wildcard are sparse: one for each direction whose counters leave something open.
+	WildcardCoverages []*WildcardCoverage `protobuf:"bytes,101,rep,name=wildcard_coverages,json=wildcardCoverages,proto3" json:"wildcard_coverages,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Evidence) Reset() {
@@ -589,6 +593,84 @@ func (x *Evidence) GetHasUnverifiedPorts() bool {
 	return false
 }
 
+func (x *Evidence) GetWaitsForLoss() bool {
+	if x != nil {
+		return x.WaitsForLoss
+	}
+	return false
+}
+
+func (x *Evidence) GetWildcardCoverages() []*WildcardCoverage {
+	if x != nil {
+		return x.WildcardCoverages
+	}
+	return nil
+}
+
+// WildcardCoverage is what the counters of a wildcard's selector leave open about the connections that had no mark.
+type WildcardCoverage struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Direction Direction              `protobuf:"varint,1,opt,name=direction,proto3,enum=hoptrace.v1.Direction" json:"direction,omitempty"`
+	// A switch at which, or after which, no counter would have shown their loss.
+	UncountedSwitchId string `protobuf:"bytes,2,opt,name=uncounted_switch_id,json=uncountedSwitchId,proto3" json:"uncounted_switch_id,omitempty"`
+	// A switch at which, or before which, counters behind a source NAT miss at least 3 packets. They
+	// include other flows, so the number is not stored.
+	SharedLossSwitchId string `protobuf:"bytes,3,opt,name=shared_loss_switch_id,json=sharedLossSwitchId,proto3" json:"shared_loss_switch_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *WildcardCoverage) Reset() {
+	*x = WildcardCoverage{}
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WildcardCoverage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WildcardCoverage) ProtoMessage() {}
+
+func (x *WildcardCoverage) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WildcardCoverage.ProtoReflect.Descriptor instead.
+func (*WildcardCoverage) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WildcardCoverage) GetDirection() Direction {
+	if x != nil {
+		return x.Direction
+	}
+	return Direction_direction_unspecified
+}
+
+func (x *WildcardCoverage) GetUncountedSwitchId() string {
+	if x != nil {
+		return x.UncountedSwitchId
+	}
+	return ""
+}
+
+func (x *WildcardCoverage) GetSharedLossSwitchId() string {
+	if x != nil {
+		return x.SharedLossSwitchId
+	}
+	return ""
+}
+
 // Destination is the NICs to which the inventory assigns the destination of a direction.
 type Destination struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -604,7 +686,7 @@ type Destination struct {
 
 func (x *Destination) Reset() {
 	*x = Destination{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +698,7 @@ func (x *Destination) String() string {
 func (*Destination) ProtoMessage() {}
 
 func (x *Destination) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +711,7 @@ func (x *Destination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Destination.ProtoReflect.Descriptor instead.
 func (*Destination) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{1}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Destination) GetDirection() Direction {
@@ -686,7 +768,7 @@ type ReplyCoverage struct {
 
 func (x *ReplyCoverage) Reset() {
 	*x = ReplyCoverage{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +780,7 @@ func (x *ReplyCoverage) String() string {
 func (*ReplyCoverage) ProtoMessage() {}
 
 func (x *ReplyCoverage) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +793,7 @@ func (x *ReplyCoverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyCoverage.ProtoReflect.Descriptor instead.
 func (*ReplyCoverage) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{2}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReplyCoverage) GetWatchedDeliveryCounts() []uint32 {
@@ -805,13 +887,15 @@ type CountBalance struct {
 	// counters covers all of that. Later packets are compared by readings of different times, which are less exact.
 	AnchoredCount          uint64 `protobuf:"varint,14,opt,name=anchored_count,json=anchoredCount,proto3" json:"anchored_count,omitempty"`
 	AnchoredUncertainCount uint64 `protobuf:"varint,15,opt,name=anchored_uncertain_count,json=anchoredUncertainCount,proto3" json:"anchored_uncertain_count,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// With hop_scope: a hop counter misses packets, so they did not just take another exit.
+	CoversAllExits bool `protobuf:"varint,100,opt,name=covers_all_exits,json=coversAllExits,proto3" json:"covers_all_exits,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CountBalance) Reset() {
 	*x = CountBalance{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +907,7 @@ func (x *CountBalance) String() string {
 func (*CountBalance) ProtoMessage() {}
 
 func (x *CountBalance) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +920,7 @@ func (x *CountBalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountBalance.ProtoReflect.Descriptor instead.
 func (*CountBalance) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{3}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CountBalance) GetDirection() Direction {
@@ -944,6 +1028,13 @@ func (x *CountBalance) GetAnchoredUncertainCount() uint64 {
 	return 0
 }
 
+func (x *CountBalance) GetCoversAllExits() bool {
+	if x != nil {
+		return x.CoversAllExits
+	}
+	return false
+}
+
 // MarkPeriod is the packets of a direction that were marked in one period.
 type MarkPeriod struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -960,7 +1051,7 @@ type MarkPeriod struct {
 
 func (x *MarkPeriod) Reset() {
 	*x = MarkPeriod{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1063,7 @@ func (x *MarkPeriod) String() string {
 func (*MarkPeriod) ProtoMessage() {}
 
 func (x *MarkPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1076,7 @@ func (x *MarkPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkPeriod.ProtoReflect.Descriptor instead.
 func (*MarkPeriod) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{4}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MarkPeriod) GetDirection() Direction {
@@ -1046,7 +1137,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1149,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1162,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{5}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Origin) GetDirection() Direction {
@@ -1156,7 +1247,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1259,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1272,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{6}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Grant) GetOriginIndex() uint32 {
@@ -1246,7 +1337,7 @@ type HopEvidence struct {
 
 func (x *HopEvidence) Reset() {
 	*x = HopEvidence{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1349,7 @@ func (x *HopEvidence) String() string {
 func (*HopEvidence) ProtoMessage() {}
 
 func (x *HopEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1362,7 @@ func (x *HopEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopEvidence.ProtoReflect.Descriptor instead.
 func (*HopEvidence) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HopEvidence) GetSwitchId() string {
@@ -1390,7 +1481,7 @@ type EpochEvidence struct {
 
 func (x *EpochEvidence) Reset() {
 	*x = EpochEvidence{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1493,7 @@ func (x *EpochEvidence) String() string {
 func (*EpochEvidence) ProtoMessage() {}
 
 func (x *EpochEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1506,7 @@ func (x *EpochEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochEvidence.ProtoReflect.Descriptor instead.
 func (*EpochEvidence) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EpochEvidence) GetSwitchId() string {
@@ -1560,7 +1651,7 @@ type ClockSample struct {
 
 func (x *ClockSample) Reset() {
 	*x = ClockSample{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1663,7 @@ func (x *ClockSample) String() string {
 func (*ClockSample) ProtoMessage() {}
 
 func (x *ClockSample) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1676,7 @@ func (x *ClockSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockSample.ProtoReflect.Descriptor instead.
 func (*ClockSample) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClockSample) GetRequestTime() int64 {
@@ -1629,7 +1720,7 @@ type Trail struct {
 
 func (x *Trail) Reset() {
 	*x = Trail{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1732,7 @@ func (x *Trail) String() string {
 func (*Trail) ProtoMessage() {}
 
 func (x *Trail) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1745,7 @@ func (x *Trail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trail.ProtoReflect.Descriptor instead.
 func (*Trail) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Trail) GetPacketIds() []byte {
@@ -1717,7 +1808,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1820,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1833,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Step) GetEpochIndex() uint32 {
@@ -1903,7 +1994,7 @@ type SlowLink struct {
 
 func (x *SlowLink) Reset() {
 	*x = SlowLink{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +2006,7 @@ func (x *SlowLink) String() string {
 func (*SlowLink) ProtoMessage() {}
 
 func (x *SlowLink) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2019,7 @@ func (x *SlowLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowLink.ProtoReflect.Descriptor instead.
 func (*SlowLink) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SlowLink) GetFromSwitchId() string {
@@ -1956,7 +2047,7 @@ var File_hoptrace_v1_evidence_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\xcb\v\n" +
+	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\xbf\f\n" +
 	"\bEvidence\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x1d\n" +
@@ -1995,7 +2086,13 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x13has_resumed_marking\x18S \x01(\bR\x11hasResumedMarking\x12<\n" +
 	"\fdestinations\x182 \x03(\v2\x18.hoptrace.v1.DestinationR\fdestinations\x12&\n" +
 	"\x0fsole_gateway_id\x183 \x01(\tR\rsoleGatewayId\x120\n" +
-	"\x14has_unverified_ports\x18< \x01(\bR\x12hasUnverifiedPortsJ\x04\b\x15\x10\x16\"\x96\x01\n" +
+	"\x14has_unverified_ports\x18< \x01(\bR\x12hasUnverifiedPorts\x12$\n" +
+	"\x0ewaits_for_loss\x18d \x01(\bR\fwaitsForLoss\x12L\n" +
+	"\x12wildcard_coverages\x18e \x03(\v2\x1d.hoptrace.v1.WildcardCoverageR\x11wildcardCoveragesJ\x04\b\x15\x10\x16\"\xab\x01\n" +
+	"\x10WildcardCoverage\x124\n" +
+	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12.\n" +
+	"\x13uncounted_switch_id\x18\x02 \x01(\tR\x11uncountedSwitchId\x121\n" +
+	"\x15shared_loss_switch_id\x18\x03 \x01(\tR\x12sharedLossSwitchId\"\x96\x01\n" +
 	"\vDestination\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x14\n" +
@@ -2011,7 +2108,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x13unmatched_switch_id\x18\x06 \x01(\tR\x11unmatchedSwitchId\x12.\n" +
 	"\x13uncounted_switch_id\x18\a \x01(\tR\x11uncountedSwitchId\x120\n" +
 	"\x14early_delivery_count\x18\b \x01(\rR\x12earlyDeliveryCount\x12.\n" +
-	"\x13longest_request_gap\x18\t \x01(\x03R\x11longestRequestGap\"\xe3\x04\n" +
+	"\x13longest_request_gap\x18\t \x01(\x03R\x11longestRequestGap\"\x8d\x05\n" +
 	"\fCountBalance\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12-\n" +
 	"\x05scope\x18\x02 \x01(\x0e2\x17.hoptrace.v1.CountScopeR\x05scope\x12\x1b\n" +
@@ -2029,7 +2126,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x11unaccounted_count\x18\f \x01(\x04R\x10unaccountedCount\x12!\n" +
 	"\frecent_count\x18\r \x01(\x04R\vrecentCount\x12%\n" +
 	"\x0eanchored_count\x18\x0e \x01(\x04R\ranchoredCount\x128\n" +
-	"\x18anchored_uncertain_count\x18\x0f \x01(\x04R\x16anchoredUncertainCount\"\xf2\x01\n" +
+	"\x18anchored_uncertain_count\x18\x0f \x01(\x04R\x16anchoredUncertainCount\x12(\n" +
+	"\x10covers_all_exits\x18d \x01(\bR\x0ecoversAllExits\"\xf2\x01\n" +
 	"\n" +
 	"MarkPeriod\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x121\n" +
@@ -2188,76 +2286,79 @@ func file_hoptrace_v1_evidence_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_evidence_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_hoptrace_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_hoptrace_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_hoptrace_v1_evidence_proto_goTypes = []any{
-	(CountScope)(0),        // 0: hoptrace.v1.CountScope
-	(MarkCheck)(0),         // 1: hoptrace.v1.MarkCheck
-	(EndCause)(0),          // 2: hoptrace.v1.EndCause
-	(Direction)(0),         // 3: hoptrace.v1.Direction
-	(*Evidence)(nil),       // 4: hoptrace.v1.Evidence
-	(*Destination)(nil),    // 5: hoptrace.v1.Destination
-	(*ReplyCoverage)(nil),  // 6: hoptrace.v1.ReplyCoverage
-	(*CountBalance)(nil),   // 7: hoptrace.v1.CountBalance
-	(*MarkPeriod)(nil),     // 8: hoptrace.v1.MarkPeriod
-	(*Origin)(nil),         // 9: hoptrace.v1.Origin
-	(*Grant)(nil),          // 10: hoptrace.v1.Grant
-	(*HopEvidence)(nil),    // 11: hoptrace.v1.HopEvidence
-	(*EpochEvidence)(nil),  // 12: hoptrace.v1.EpochEvidence
-	(*ClockSample)(nil),    // 13: hoptrace.v1.ClockSample
-	(*Trail)(nil),          // 14: hoptrace.v1.Trail
-	(*Step)(nil),           // 15: hoptrace.v1.Step
-	(*SlowLink)(nil),       // 16: hoptrace.v1.SlowLink
-	(*Event)(nil),          // 17: hoptrace.v1.Event
-	(*NetworkFlow)(nil),    // 18: hoptrace.v1.NetworkFlow
-	(*Interval)(nil),       // 19: hoptrace.v1.Interval
-	(*Range)(nil),          // 20: hoptrace.v1.Range
-	(*Flow)(nil),           // 21: hoptrace.v1.Flow
-	(*PacketFilter)(nil),   // 22: hoptrace.v1.PacketFilter
-	(ArmState)(0),          // 23: hoptrace.v1.ArmState
-	(*SamplerStatus)(nil),  // 24: hoptrace.v1.SamplerStatus
-	(*Watermark)(nil),      // 25: hoptrace.v1.Watermark
-	(*Gap)(nil),            // 26: hoptrace.v1.Gap
-	(*CounterReading)(nil), // 27: hoptrace.v1.CounterReading
+	(CountScope)(0),          // 0: hoptrace.v1.CountScope
+	(MarkCheck)(0),           // 1: hoptrace.v1.MarkCheck
+	(EndCause)(0),            // 2: hoptrace.v1.EndCause
+	(Direction)(0),           // 3: hoptrace.v1.Direction
+	(*Evidence)(nil),         // 4: hoptrace.v1.Evidence
+	(*WildcardCoverage)(nil), // 5: hoptrace.v1.WildcardCoverage
+	(*Destination)(nil),      // 6: hoptrace.v1.Destination
+	(*ReplyCoverage)(nil),    // 7: hoptrace.v1.ReplyCoverage
+	(*CountBalance)(nil),     // 8: hoptrace.v1.CountBalance
+	(*MarkPeriod)(nil),       // 9: hoptrace.v1.MarkPeriod
+	(*Origin)(nil),           // 10: hoptrace.v1.Origin
+	(*Grant)(nil),            // 11: hoptrace.v1.Grant
+	(*HopEvidence)(nil),      // 12: hoptrace.v1.HopEvidence
+	(*EpochEvidence)(nil),    // 13: hoptrace.v1.EpochEvidence
+	(*ClockSample)(nil),      // 14: hoptrace.v1.ClockSample
+	(*Trail)(nil),            // 15: hoptrace.v1.Trail
+	(*Step)(nil),             // 16: hoptrace.v1.Step
+	(*SlowLink)(nil),         // 17: hoptrace.v1.SlowLink
+	(*Event)(nil),            // 18: hoptrace.v1.Event
+	(*NetworkFlow)(nil),      // 19: hoptrace.v1.NetworkFlow
+	(*Interval)(nil),         // 20: hoptrace.v1.Interval
+	(*Range)(nil),            // 21: hoptrace.v1.Range
+	(*Flow)(nil),             // 22: hoptrace.v1.Flow
+	(*PacketFilter)(nil),     // 23: hoptrace.v1.PacketFilter
+	(ArmState)(0),            // 24: hoptrace.v1.ArmState
+	(*SamplerStatus)(nil),    // 25: hoptrace.v1.SamplerStatus
+	(*Watermark)(nil),        // 26: hoptrace.v1.Watermark
+	(*Gap)(nil),              // 27: hoptrace.v1.Gap
+	(*CounterReading)(nil),   // 28: hoptrace.v1.CounterReading
 }
 var file_hoptrace_v1_evidence_proto_depIdxs = []int32{
 	2,  // 0: hoptrace.v1.Evidence.end_cause:type_name -> hoptrace.v1.EndCause
-	9,  // 1: hoptrace.v1.Evidence.origins:type_name -> hoptrace.v1.Origin
-	10, // 2: hoptrace.v1.Evidence.grants:type_name -> hoptrace.v1.Grant
-	11, // 3: hoptrace.v1.Evidence.hops:type_name -> hoptrace.v1.HopEvidence
-	12, // 4: hoptrace.v1.Evidence.epochs:type_name -> hoptrace.v1.EpochEvidence
-	17, // 5: hoptrace.v1.Evidence.events:type_name -> hoptrace.v1.Event
-	18, // 6: hoptrace.v1.Evidence.flows:type_name -> hoptrace.v1.NetworkFlow
-	14, // 7: hoptrace.v1.Evidence.trails:type_name -> hoptrace.v1.Trail
-	16, // 8: hoptrace.v1.Evidence.slow_links:type_name -> hoptrace.v1.SlowLink
-	19, // 9: hoptrace.v1.Evidence.tracer_outages:type_name -> hoptrace.v1.Interval
-	7,  // 10: hoptrace.v1.Evidence.balances:type_name -> hoptrace.v1.CountBalance
-	8,  // 11: hoptrace.v1.Evidence.mark_periods:type_name -> hoptrace.v1.MarkPeriod
-	6,  // 12: hoptrace.v1.Evidence.reply_coverage:type_name -> hoptrace.v1.ReplyCoverage
-	5,  // 13: hoptrace.v1.Evidence.destinations:type_name -> hoptrace.v1.Destination
-	3,  // 14: hoptrace.v1.Destination.direction:type_name -> hoptrace.v1.Direction
-	3,  // 15: hoptrace.v1.CountBalance.direction:type_name -> hoptrace.v1.Direction
-	0,  // 16: hoptrace.v1.CountBalance.scope:type_name -> hoptrace.v1.CountScope
-	3,  // 17: hoptrace.v1.MarkPeriod.direction:type_name -> hoptrace.v1.Direction
-	19, // 18: hoptrace.v1.MarkPeriod.interval:type_name -> hoptrace.v1.Interval
-	20, // 19: hoptrace.v1.MarkPeriod.packet_ids:type_name -> hoptrace.v1.Range
-	3,  // 20: hoptrace.v1.Origin.direction:type_name -> hoptrace.v1.Direction
-	21, // 21: hoptrace.v1.Origin.selector:type_name -> hoptrace.v1.Flow
-	22, // 22: hoptrace.v1.Origin.filter:type_name -> hoptrace.v1.PacketFilter
-	20, // 23: hoptrace.v1.Grant.packet_ids:type_name -> hoptrace.v1.Range
-	23, // 24: hoptrace.v1.HopEvidence.state:type_name -> hoptrace.v1.ArmState
-	24, // 25: hoptrace.v1.HopEvidence.samplers:type_name -> hoptrace.v1.SamplerStatus
-	13, // 26: hoptrace.v1.EpochEvidence.clock_samples:type_name -> hoptrace.v1.ClockSample
-	25, // 27: hoptrace.v1.EpochEvidence.watermark:type_name -> hoptrace.v1.Watermark
-	26, // 28: hoptrace.v1.EpochEvidence.gaps:type_name -> hoptrace.v1.Gap
-	20, // 29: hoptrace.v1.EpochEvidence.sequences:type_name -> hoptrace.v1.Range
-	27, // 30: hoptrace.v1.EpochEvidence.counter_readings:type_name -> hoptrace.v1.CounterReading
-	15, // 31: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
-	1,  // 32: hoptrace.v1.Step.mark_check:type_name -> hoptrace.v1.MarkCheck
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	10, // 1: hoptrace.v1.Evidence.origins:type_name -> hoptrace.v1.Origin
+	11, // 2: hoptrace.v1.Evidence.grants:type_name -> hoptrace.v1.Grant
+	12, // 3: hoptrace.v1.Evidence.hops:type_name -> hoptrace.v1.HopEvidence
+	13, // 4: hoptrace.v1.Evidence.epochs:type_name -> hoptrace.v1.EpochEvidence
+	18, // 5: hoptrace.v1.Evidence.events:type_name -> hoptrace.v1.Event
+	19, // 6: hoptrace.v1.Evidence.flows:type_name -> hoptrace.v1.NetworkFlow
+	15, // 7: hoptrace.v1.Evidence.trails:type_name -> hoptrace.v1.Trail
+	17, // 8: hoptrace.v1.Evidence.slow_links:type_name -> hoptrace.v1.SlowLink
+	20, // 9: hoptrace.v1.Evidence.tracer_outages:type_name -> hoptrace.v1.Interval
+	8,  // 10: hoptrace.v1.Evidence.balances:type_name -> hoptrace.v1.CountBalance
+	9,  // 11: hoptrace.v1.Evidence.mark_periods:type_name -> hoptrace.v1.MarkPeriod
+	7,  // 12: hoptrace.v1.Evidence.reply_coverage:type_name -> hoptrace.v1.ReplyCoverage
+	6,  // 13: hoptrace.v1.Evidence.destinations:type_name -> hoptrace.v1.Destination
+	5,  // 14: hoptrace.v1.Evidence.wildcard_coverages:type_name -> hoptrace.v1.WildcardCoverage
+	3,  // 15: hoptrace.v1.WildcardCoverage.direction:type_name -> hoptrace.v1.Direction
+	3,  // 16: hoptrace.v1.Destination.direction:type_name -> hoptrace.v1.Direction
+	3,  // 17: hoptrace.v1.CountBalance.direction:type_name -> hoptrace.v1.Direction
+	0,  // 18: hoptrace.v1.CountBalance.scope:type_name -> hoptrace.v1.CountScope
+	3,  // 19: hoptrace.v1.MarkPeriod.direction:type_name -> hoptrace.v1.Direction
+	20, // 20: hoptrace.v1.MarkPeriod.interval:type_name -> hoptrace.v1.Interval
+	21, // 21: hoptrace.v1.MarkPeriod.packet_ids:type_name -> hoptrace.v1.Range
+	3,  // 22: hoptrace.v1.Origin.direction:type_name -> hoptrace.v1.Direction
+	22, // 23: hoptrace.v1.Origin.selector:type_name -> hoptrace.v1.Flow
+	23, // 24: hoptrace.v1.Origin.filter:type_name -> hoptrace.v1.PacketFilter
+	21, // 25: hoptrace.v1.Grant.packet_ids:type_name -> hoptrace.v1.Range
+	24, // 26: hoptrace.v1.HopEvidence.state:type_name -> hoptrace.v1.ArmState
+	25, // 27: hoptrace.v1.HopEvidence.samplers:type_name -> hoptrace.v1.SamplerStatus
+	14, // 28: hoptrace.v1.EpochEvidence.clock_samples:type_name -> hoptrace.v1.ClockSample
+	26, // 29: hoptrace.v1.EpochEvidence.watermark:type_name -> hoptrace.v1.Watermark
+	27, // 30: hoptrace.v1.EpochEvidence.gaps:type_name -> hoptrace.v1.Gap
+	21, // 31: hoptrace.v1.EpochEvidence.sequences:type_name -> hoptrace.v1.Range
+	28, // 32: hoptrace.v1.EpochEvidence.counter_readings:type_name -> hoptrace.v1.CounterReading
+	16, // 33: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
+	1,  // 34: hoptrace.v1.Step.mark_check:type_name -> hoptrace.v1.MarkCheck
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_evidence_proto_init() }
@@ -2266,15 +2367,15 @@ func file_hoptrace_v1_evidence_proto_init() {
 		return
 	}
 	file_hoptrace_v1_record_proto_init()
-	file_hoptrace_v1_evidence_proto_msgTypes[7].OneofWrappers = []any{}
 	file_hoptrace_v1_evidence_proto_msgTypes[8].OneofWrappers = []any{}
+	file_hoptrace_v1_evidence_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_evidence_proto_rawDesc), len(file_hoptrace_v1_evidence_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1115,6 +1115,8 @@ type Watermark struct {
 	ReadTime     int64          `protobuf:"varint,10,opt,name=read_time,json=readTime,proto3" json:"read_time,omitempty"`
 	// The latest periods in which the NIC discarded those packets, oldest first. Empty if the agent reports only the last time.
 	ReceiveDropPeriods []*Interval `protobuf:"bytes,40,rep,name=receive_drop_periods,json=receiveDropPeriods,proto3" json:"receive_drop_periods,omitempty"`
+	// Set only by an agent with HopStatus.counts_hops.
+	HopReadings []*HopReading `protobuf:"bytes,100,rep,name=hop_readings,json=hopReadings,proto3" json:"hop_readings,omitempty"`
 	// See FingerprintQuery. A collector must remove them from all that it stores.
 	FingerprintAnswers []*FingerprintAnswer `protobuf:"bytes,11,rep,name=fingerprint_answers,json=fingerprintAnswers,proto3" json:"fingerprint_answers,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -1228,6 +1230,13 @@ func (x *Watermark) GetReceiveDropPeriods() []*Interval {
 	return nil
 }
 
+func (x *Watermark) GetHopReadings() []*HopReading {
+	if x != nil {
+		return x.HopReadings
+	}
+	return nil
+}
+
 func (x *Watermark) GetFingerprintAnswers() []*FingerprintAnswer {
 	if x != nil {
 		return x.FingerprintAnswers
@@ -1309,6 +1318,106 @@ func (x *FingerprintAnswer) GetCompleteSince() int64 {
 	return 0
 }
 
+// HopReading is the value of a hop counter, which follows the unmarked packets of a wildcard from their arrival to their leave,
+// whatever the hop does to their tuples. Each sampler of a wildcard has one for each selector that it counts, and so does each
+// receive counter with one flow that is a wildcard. It counts as RecordBatch.flow_counts does.
+type HopReading struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set if the packets entered at the port of that sampler. counter_id then tells apart its selectors.
+	SamplerId *uint64 `protobuf:"fixed64,1,opt,name=sampler_id,json=samplerId,proto3,oneof" json:"sampler_id,omitempty"`
+	// Otherwise these are those of the Counter.
+	Peer      string `protobuf:"bytes,2,opt,name=peer,proto3" json:"peer,omitempty"`
+	CounterId uint32 `protobuf:"fixed32,3,opt,name=counter_id,json=counterId,proto3" json:"counter_id,omitempty"`
+	// The packets that had arrived by the time of the watermark.
+	EnteredCount uint64 `protobuf:"varint,4,opt,name=entered_count,json=enteredCount,proto3" json:"entered_count,omitempty"`
+	// Those that had left for a tunnel and for a port after its drain. They may include later arrivals and copies.
+	TunnelCount uint64 `protobuf:"varint,5,opt,name=tunnel_count,json=tunnelCount,proto3" json:"tunnel_count,omitempty"`
+	PortCount   uint64 `protobuf:"varint,6,opt,name=port_count,json=portCount,proto3" json:"port_count,omitempty"`
+	// Packets that matched and are in none of these counts.
+	SkippedCount  uint64 `protobuf:"varint,7,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HopReading) Reset() {
+	*x = HopReading{}
+	mi := &file_hoptrace_v1_record_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HopReading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HopReading) ProtoMessage() {}
+
+func (x *HopReading) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_record_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HopReading.ProtoReflect.Descriptor instead.
+func (*HopReading) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HopReading) GetSamplerId() uint64 {
+	if x != nil && x.SamplerId != nil {
+		return *x.SamplerId
+	}
+	return 0
+}
+
+func (x *HopReading) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *HopReading) GetCounterId() uint32 {
+	if x != nil {
+		return x.CounterId
+	}
+	return 0
+}
+
+func (x *HopReading) GetEnteredCount() uint64 {
+	if x != nil {
+		return x.EnteredCount
+	}
+	return 0
+}
+
+func (x *HopReading) GetTunnelCount() uint64 {
+	if x != nil {
+		return x.TunnelCount
+	}
+	return 0
+}
+
+func (x *HopReading) GetPortCount() uint64 {
+	if x != nil {
+		return x.PortCount
+	}
+	return 0
+}
+
+func (x *HopReading) GetSkippedCount() uint64 {
+	if x != nil {
+		return x.SkippedCount
+	}
+	return 0
+}
+
 // FlowReading is the value of a flow counter. See RecordBatch.flow_counts.
 type FlowReading struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1321,7 +1430,7 @@ type FlowReading struct {
 
 func (x *FlowReading) Reset() {
 	*x = FlowReading{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1442,7 @@ func (x *FlowReading) String() string {
 func (*FlowReading) ProtoMessage() {}
 
 func (x *FlowReading) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1455,7 @@ func (x *FlowReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowReading.ProtoReflect.Descriptor instead.
 func (*FlowReading) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FlowReading) GetSequence() uint32 {
@@ -1421,7 +1530,7 @@ type SamplerStatus struct {
 
 func (x *SamplerStatus) Reset() {
 	*x = SamplerStatus{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1542,7 @@ func (x *SamplerStatus) String() string {
 func (*SamplerStatus) ProtoMessage() {}
 
 func (x *SamplerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1555,7 @@ func (x *SamplerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SamplerStatus.ProtoReflect.Descriptor instead.
 func (*SamplerStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SamplerStatus) GetSamplerId() uint64 {
@@ -1629,7 +1738,7 @@ type MatchCounts struct {
 
 func (x *MatchCounts) Reset() {
 	*x = MatchCounts{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1750,7 @@ func (x *MatchCounts) String() string {
 func (*MatchCounts) ProtoMessage() {}
 
 func (x *MatchCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1763,7 @@ func (x *MatchCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchCounts.ProtoReflect.Descriptor instead.
 func (*MatchCounts) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MatchCounts) GetMatchedCount() uint64 {
@@ -1684,7 +1793,7 @@ type CorruptMarks struct {
 
 func (x *CorruptMarks) Reset() {
 	*x = CorruptMarks{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1805,7 @@ func (x *CorruptMarks) String() string {
 func (*CorruptMarks) ProtoMessage() {}
 
 func (x *CorruptMarks) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1818,7 @@ func (x *CorruptMarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorruptMarks.ProtoReflect.Descriptor instead.
 func (*CorruptMarks) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CorruptMarks) GetFlowHash() uint32 {
@@ -1753,7 +1862,7 @@ type CounterReading struct {
 
 func (x *CounterReading) Reset() {
 	*x = CounterReading{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1874,7 @@ func (x *CounterReading) String() string {
 func (*CounterReading) ProtoMessage() {}
 
 func (x *CounterReading) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1887,7 @@ func (x *CounterReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterReading.ProtoReflect.Descriptor instead.
 func (*CounterReading) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CounterReading) GetPeer() string {
@@ -1848,7 +1957,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1969,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1982,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Range) GetFirst() uint32 {
@@ -1901,7 +2010,7 @@ type Interval struct {
 
 func (x *Interval) Reset() {
 	*x = Interval{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2022,7 @@ func (x *Interval) String() string {
 func (*Interval) ProtoMessage() {}
 
 func (x *Interval) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2035,7 @@ func (x *Interval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interval.ProtoReflect.Descriptor instead.
 func (*Interval) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Interval) GetStart() int64 {
@@ -2015,7 +2124,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\twatermark\x18\f \x01(\v2\x16.hoptrace.v1.WatermarkR\twatermark\x12\x1f\n" +
 	"\vflow_counts\x18\r \x03(\x04R\n" +
 	"flowCounts\x12\"\n" +
-	"\ffingerprints\x18\x0e \x03(\aR\ffingerprints\"\x99\x05\n" +
+	"\ffingerprints\x18\x0e \x03(\aR\ffingerprints\"\xd5\x05\n" +
 	"\tWatermark\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\rR\vrecordCount\x126\n" +
@@ -2028,7 +2137,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\rflow_readings\x18\t \x03(\v2\x18.hoptrace.v1.FlowReadingR\fflowReadings\x12\x1b\n" +
 	"\tread_time\x18\n" +
 	" \x01(\x03R\breadTime\x12G\n" +
-	"\x14receive_drop_periods\x18( \x03(\v2\x15.hoptrace.v1.IntervalR\x12receiveDropPeriods\x12O\n" +
+	"\x14receive_drop_periods\x18( \x03(\v2\x15.hoptrace.v1.IntervalR\x12receiveDropPeriods\x12:\n" +
+	"\fhop_readings\x18d \x03(\v2\x17.hoptrace.v1.HopReadingR\vhopReadings\x12O\n" +
 	"\x13fingerprint_answers\x18\v \x03(\v2\x1e.hoptrace.v1.FingerprintAnswerR\x12fingerprintAnswersB\x16\n" +
 	"\x14_corrupt_marks_since\"\xaf\x01\n" +
 	"\x11FingerprintAnswer\x12\x19\n" +
@@ -2037,7 +2147,20 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"late_count\x18\x03 \x01(\x04R\tlateCount\x12*\n" +
 	"\x0ecomplete_since\x18\x04 \x01(\x03H\x00R\rcompleteSince\x88\x01\x01B\x11\n" +
-	"\x0f_complete_since\"L\n" +
+	"\x0f_complete_since\"\xfe\x01\n" +
+	"\n" +
+	"HopReading\x12\"\n" +
+	"\n" +
+	"sampler_id\x18\x01 \x01(\x06H\x00R\tsamplerId\x88\x01\x01\x12\x12\n" +
+	"\x04peer\x18\x02 \x01(\tR\x04peer\x12\x1d\n" +
+	"\n" +
+	"counter_id\x18\x03 \x01(\aR\tcounterId\x12#\n" +
+	"\rentered_count\x18\x04 \x01(\x04R\fenteredCount\x12!\n" +
+	"\ftunnel_count\x18\x05 \x01(\x04R\vtunnelCount\x12\x1d\n" +
+	"\n" +
+	"port_count\x18\x06 \x01(\x04R\tportCount\x12#\n" +
+	"\rskipped_count\x18\a \x01(\x04R\fskippedCountB\r\n" +
+	"\v_sampler_id\"L\n" +
 	"\vFlowReading\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\rR\bsequence\x12!\n" +
 	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\"\xf0\b\n" +
@@ -2177,7 +2300,7 @@ func file_hoptrace_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_hoptrace_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_hoptrace_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_hoptrace_v1_record_proto_goTypes = []any{
 	(EventKind)(0),            // 0: hoptrace.v1.EventKind
 	(Link)(0),                 // 1: hoptrace.v1.Link
@@ -2194,13 +2317,14 @@ var file_hoptrace_v1_record_proto_goTypes = []any{
 	(*RecordBatch)(nil),       // 12: hoptrace.v1.RecordBatch
 	(*Watermark)(nil),         // 13: hoptrace.v1.Watermark
 	(*FingerprintAnswer)(nil), // 14: hoptrace.v1.FingerprintAnswer
-	(*FlowReading)(nil),       // 15: hoptrace.v1.FlowReading
-	(*SamplerStatus)(nil),     // 16: hoptrace.v1.SamplerStatus
-	(*MatchCounts)(nil),       // 17: hoptrace.v1.MatchCounts
-	(*CorruptMarks)(nil),      // 18: hoptrace.v1.CorruptMarks
-	(*CounterReading)(nil),    // 19: hoptrace.v1.CounterReading
-	(*Range)(nil),             // 20: hoptrace.v1.Range
-	(*Interval)(nil),          // 21: hoptrace.v1.Interval
+	(*HopReading)(nil),        // 15: hoptrace.v1.HopReading
+	(*FlowReading)(nil),       // 16: hoptrace.v1.FlowReading
+	(*SamplerStatus)(nil),     // 17: hoptrace.v1.SamplerStatus
+	(*MatchCounts)(nil),       // 18: hoptrace.v1.MatchCounts
+	(*CorruptMarks)(nil),      // 19: hoptrace.v1.CorruptMarks
+	(*CounterReading)(nil),    // 20: hoptrace.v1.CounterReading
+	(*Range)(nil),             // 21: hoptrace.v1.Range
+	(*Interval)(nil),          // 22: hoptrace.v1.Interval
 }
 var file_hoptrace_v1_record_proto_depIdxs = []int32{
 	6,  // 0: hoptrace.v1.NetworkFlow.flow:type_name -> hoptrace.v1.Flow
@@ -2213,21 +2337,22 @@ var file_hoptrace_v1_record_proto_depIdxs = []int32{
 	8,  // 7: hoptrace.v1.RecordBatch.flows:type_name -> hoptrace.v1.NetworkFlow
 	11, // 8: hoptrace.v1.RecordBatch.gaps:type_name -> hoptrace.v1.Gap
 	13, // 9: hoptrace.v1.RecordBatch.watermark:type_name -> hoptrace.v1.Watermark
-	16, // 10: hoptrace.v1.Watermark.samplers:type_name -> hoptrace.v1.SamplerStatus
-	18, // 11: hoptrace.v1.Watermark.corrupt_marks:type_name -> hoptrace.v1.CorruptMarks
-	19, // 12: hoptrace.v1.Watermark.counters:type_name -> hoptrace.v1.CounterReading
-	15, // 13: hoptrace.v1.Watermark.flow_readings:type_name -> hoptrace.v1.FlowReading
-	21, // 14: hoptrace.v1.Watermark.receive_drop_periods:type_name -> hoptrace.v1.Interval
-	14, // 15: hoptrace.v1.Watermark.fingerprint_answers:type_name -> hoptrace.v1.FingerprintAnswer
-	5,  // 16: hoptrace.v1.SamplerStatus.state:type_name -> hoptrace.v1.SamplerState
-	21, // 17: hoptrace.v1.SamplerStatus.stalls:type_name -> hoptrace.v1.Interval
-	17, // 18: hoptrace.v1.SamplerStatus.sample_matches:type_name -> hoptrace.v1.MatchCounts
-	17, // 19: hoptrace.v1.SamplerStatus.tail_matches:type_name -> hoptrace.v1.MatchCounts
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	17, // 10: hoptrace.v1.Watermark.samplers:type_name -> hoptrace.v1.SamplerStatus
+	19, // 11: hoptrace.v1.Watermark.corrupt_marks:type_name -> hoptrace.v1.CorruptMarks
+	20, // 12: hoptrace.v1.Watermark.counters:type_name -> hoptrace.v1.CounterReading
+	16, // 13: hoptrace.v1.Watermark.flow_readings:type_name -> hoptrace.v1.FlowReading
+	22, // 14: hoptrace.v1.Watermark.receive_drop_periods:type_name -> hoptrace.v1.Interval
+	15, // 15: hoptrace.v1.Watermark.hop_readings:type_name -> hoptrace.v1.HopReading
+	14, // 16: hoptrace.v1.Watermark.fingerprint_answers:type_name -> hoptrace.v1.FingerprintAnswer
+	5,  // 17: hoptrace.v1.SamplerStatus.state:type_name -> hoptrace.v1.SamplerState
+	22, // 18: hoptrace.v1.SamplerStatus.stalls:type_name -> hoptrace.v1.Interval
+	18, // 19: hoptrace.v1.SamplerStatus.sample_matches:type_name -> hoptrace.v1.MatchCounts
+	18, // 20: hoptrace.v1.SamplerStatus.tail_matches:type_name -> hoptrace.v1.MatchCounts
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_record_proto_init() }
@@ -2239,15 +2364,16 @@ func file_hoptrace_v1_record_proto_init() {
 	file_hoptrace_v1_record_proto_msgTypes[5].OneofWrappers = []any{}
 	file_hoptrace_v1_record_proto_msgTypes[7].OneofWrappers = []any{}
 	file_hoptrace_v1_record_proto_msgTypes[8].OneofWrappers = []any{}
-	file_hoptrace_v1_record_proto_msgTypes[10].OneofWrappers = []any{}
-	file_hoptrace_v1_record_proto_msgTypes[13].OneofWrappers = []any{}
+	file_hoptrace_v1_record_proto_msgTypes[9].OneofWrappers = []any{}
+	file_hoptrace_v1_record_proto_msgTypes[11].OneofWrappers = []any{}
+	file_hoptrace_v1_record_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_record_proto_rawDesc), len(file_hoptrace_v1_record_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
