@@ -10,6 +10,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [mark](mark.md) | A tunnel option with a CRC-32C, whose fields show their byte order | One identity across NAT and byte swaps; other damage withholds blame |
 | [fair-sample](fair-sample.md) | Sample every position of a burst, not the first packet after an interval | Before it, flows that lost 70% had samples that lost 0.1%. Bursty flows take longer to reach the cap. A uniform sample of Poisson traffic would take 38 to 51 s, so the flow counts give the loss rate |
 | [flow-counters](flow-counters.md) | Each hop counts all packets of a traced flow, if its datapath opts in | Shows loss that the sample misses. Both forwarding-rate targets were missed on a busy machine |
+| [all-clear-scope](all-clear-scope.md) | Each remaining false all-clear gets an observation, fails closed, or narrows its claim | Three cases are limits of the method. The costs in conclusive verdicts are listed |
 | [hop-counters](hop-counters.md) | The `Visit` of an unmarked packet carries a wildcard's match from the arrival to the leave | Rare loss of short connections is located in every hop. Without such counters, sparse marks fail closed |
 | [fingerprint-rings](fingerprint-rings.md) | Keep the fingerprints of unmarked packets for each pair of addresses, and answer queries with bounds | A stripped mark and a lost packet differ without statistics. A ring that missed a packet says so |
 | [arming-ahead](arming-ahead.md) | One standing rule for all tags is the default | Excess p99 of 0.15 s, against 3.4 s for a rule for each trace |

@@ -119,7 +119,7 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 			balance.OverdueCount, balance.DueTime = balance.OverdueCount+uint64(end.overdueCount-2*run.noise), max(balance.DueTime, end.dueTime)
 		}
 		omittedCount := subtractCounts(passages[len(passages)-1].from.flowCount, passages[0].from.flowCount) + 1 - anchoredCount
-		anchoredUncertainCount := max(2*run.noise, run.deficit-anchoredMissingCount)
+		anchoredUncertainCount := max(2*run.noise, run.deficit-anchoredMissingCount) + s.estimateHiddenLoss(run)
 		uncertainCount := omittedCount + anchoredUncertainCount + end.uncertainCount
 		balance.UncertainCount += uint64(max(0, uncertainCount-omittedCount))
 		balance.IsPartial = balance.IsPartial || isUncertain(uncertainCount, enteredCount, missingCount) ||

@@ -85,6 +85,24 @@ func (s *summarizer) estimateOvertaken(run *anchoredRun) int64 {
 	return min(maxCount, estimate)
 }
 
+// estimateHiddenLoss returns how many later packets can have overtaken the last anchor of run, each in the place of a lost one.
+// Many anchors show such reordering as noise. A few show only that the last took longer than another.
+func (s *summarizer) estimateHiddenLoss(run *anchoredRun) int64 {
+	if run.anchorCount >= minAnchorCount {
+		return 0
+	}
+	first, last := run.passages[0], run.getLastAnchor()
+	var extraDelay int64
+	for _, anchor := range s.listAnchors(run) {
+		extraDelay = max(extraDelay, s.measureDelay(last)-s.measureDelay(anchor))
+	}
+	if extraDelay <= maxEvidentDelay {
+		return 0
+	}
+	packetCount := subtractCounts(last.from.flowCount, first.from.flowCount)
+	return min(packetCount+1-run.anchorCount, estimateCountWithin(extraDelay, packetCount, last.from.time-first.from.time))
+}
+
 // estimateCountWithin bounds the packets in a period of the length window, for a flow that sent packetCount in duration. The flow may have doubled its rate.
 func estimateCountWithin(window, packetCount, duration int64) int64 {
 	return fact.MinCountedLoss + 2*packetCount*window/max(1, duration)

@@ -97,7 +97,7 @@ func (w wording) summarizeDirection(direction directionGroups) string {
 	case len(direction.groups) > 0:
 		return joinClauses(w.summarizeGroups(direction), w.describeInterruptions(direction), describeCompetition(result))
 	case hasNoReplies(result):
-		return joinClauses("no replies were seen", w.describeInterruptions(direction))
+		return joinClauses("no replies were seen", describeReplyScope(result), w.describeInterruptions(direction))
 	case hasUnmarkableReplies(result) && result.GetCause().GetDetail() == "":
 		return "replies were not sampled"
 	case hasUnmarkableReplies(result):
@@ -112,7 +112,15 @@ func (w wording) summarizeDirection(direction directionGroups) string {
 		interruptions += " (up to " + FormatCount(count, "marked packet") + " left out)"
 	}
 	return outcomePrefixes[pb.Outcome_no_loss] + joinClauses(w.summarizeDelivery(result), w.describeFirstReplies(result), describeSampleRestart(result),
-		interruptions, describeCompetition(result), counts)
+		interruptions, describeCompetition(result), counts, describeReplyScope(result))
+}
+
+// describeReplyScope limits an all-clear to the connections that result covers, or returns "".
+func describeReplyScope(result *pb.DirectionResult) string {
+	if !result.GetCoversOnlyMarkedConnections() {
+		return ""
+	}
+	return "only connections with a marked request are covered"
 }
 
 // describeSampleRestart says why the sample of result leaves out its first packets, or returns "".
@@ -185,6 +193,9 @@ func (w wording) summarizeGroups(direction directionGroups) string {
 	clauses = append(clauses, describeUnproven(result, describedCount))
 	if result.GetFlowCounts().GetMissingCount() > 0 {
 		clauses = append(clauses, summarizeFlowCounts(result))
+	}
+	if result.GetIsLossRateUnknown() {
+		clauses = append(clauses, "marks do not give the flow's loss rate")
 	}
 	if result.GetOutcome() == pb.Outcome_inconclusive {
 		return outcomePrefixes[pb.Outcome_inconclusive] + joinClauses(clauses...)

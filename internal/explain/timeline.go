@@ -29,6 +29,7 @@ type Period struct {
 	// PacketIDs are those that were marked in the period.
 	PacketIDs []*pb.Range
 	// LossRate is the share of the flow's packets that are missing, or of the marked ones that were lost if those say more.
+	// It is 0 if the verdict says that the loss rate is unknown.
 	LossRate float64
 	// Tone is ToneLoss if marked packets were lost, ToneUnproven if only counts show loss, and ToneMuted without packets.
 	Tone Tone
@@ -84,8 +85,11 @@ func (s *timeSpan) getTone() Tone {
 	}
 }
 
-func (s *timeSpan) computeLossRate(coverage pb.CountCoverage) float64 {
-	if s.counts.GetMissingCount() > 0 && (coverage == pb.CountCoverage_counts_complete || s.lostCount == 0) {
+func (s *timeSpan) computeLossRate(result *pb.DirectionResult) float64 {
+	if result.GetIsLossRateUnknown() {
+		return 0
+	}
+	if s.counts.GetMissingCount() > 0 && (result.GetFlowCounts().GetCoverage() == pb.CountCoverage_counts_complete || s.lostCount == 0) {
 		return float64(s.counts.GetMissingCount()) / float64(max(s.counts.GetEnteredCount(), s.counts.GetMissingCount()))
 	}
 	return float64(s.lostCount) / float64(max(1, s.markedCount, s.lostCount))
@@ -176,7 +180,7 @@ func (w wording) describeTimeline(result *pb.DirectionResult) *Timeline {
 		submitTime := w.trace.GetSubmitTime().AsTime()
 		timeline.Periods = append(timeline.Periods, Period{
 			Start: submitTime.Add(period.GetPeriod().GetStart().AsDuration()), End: submitTime.Add(period.GetPeriod().GetEnd().AsDuration()),
-			PacketIDs: period.GetPacketIds(), LossRate: span.computeLossRate(coverage), Tone: span.getTone(), Text: span.describe(coverage),
+			PacketIDs: period.GetPacketIds(), LossRate: span.computeLossRate(result), Tone: span.getTone(), Text: span.describe(coverage),
 		})
 		timeline.Start, timeline.End = FormatClock(timeline.Periods[0].Start), FormatClock(span.end)
 	}

@@ -194,7 +194,7 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 		if cause.GetDetail() == proof.BypassedOriginDetail {
 			return "The flow does not use " + hop + " now: rerun without " + names.probe + " to trace its own path."
 		}
-		if cause.GetDetail() == proof.UnconfirmedSourceDetail {
+		if cause.GetDetail() == proof.UnconfirmedSourceDetail || cause.GetDetail() == proof.StaleSourceDetail {
 			return "Check which VM has the source address: the inventory may be stale. Then probe from that VM by its name."
 		}
 		if cause.GetDetail() == proof.ProbeCongestionDetail {

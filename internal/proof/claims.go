@@ -43,7 +43,7 @@ var (
 	noLoss = []premise[directionQuestion]{
 		everyPacketDelivered, samplingComplete, originsNotStalled, sampleNotEmpty, noCountedLoss,
 		endHopsForwarded, sampleRepresentative, sampleDated, periodKnown, flowCovered, thinSampleCounted, repliesWatched, sampleNotStarved, firstRepliesCovered,
-		connectionsCounted,
+		connectionsCounted, sourceConfirmed,
 	}
 
 	// noTraffic: no packet of the flow was sent in the window.

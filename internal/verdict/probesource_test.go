@@ -3,13 +3,12 @@ package verdict_test
 import (
 	"testing"
 
-	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	"github.com/curiocloud/hoptrace/internal/fact"
 	"github.com/curiocloud/hoptrace/internal/verdict"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-func TestSpoofCheckOfProbesIsNamedOnlyAtAConfirmedSource(t *testing.T) {
+func TestLossOfProbesIsNamedOnlyForAConfirmedSource(t *testing.T) {
 	for _, test := range []struct {
 		isLookedUp        bool
 		tenantPacketCount uint64
@@ -19,7 +18,9 @@ func TestSpoofCheckOfProbesIsNamedOnlyAtAConfirmedSource(t *testing.T) {
 		{true, 0, pb.DropReason_spoof_check, pb.Outcome_inconclusive},
 		{true, 1, pb.DropReason_spoof_check, pb.Outcome_dropped},
 		{false, 0, pb.DropReason_spoof_check, pb.Outcome_dropped},
-		{true, 0, pb.DropReason_no_route, pb.Outcome_dropped},
+		{true, 0, pb.DropReason_no_route, pb.Outcome_inconclusive},
+		{true, 1, pb.DropReason_no_route, pb.Outcome_dropped},
+		{false, 0, pb.DropReason_no_route, pb.Outcome_dropped},
 	} {
 		s := newScript()
 		s.armAll()
@@ -42,9 +43,21 @@ func TestProbesFromAStaleSourceWithoutASpoofCheckNameNoSite(t *testing.T) {
 	s.finish(s.a)
 	stored := s.buildEvidence(t, s.reports)
 	stored.Probe, stored.Origins[0].IsLookedUp = true, true
-	expectedfailure.Run(t, "the evidence equals that of an idle flow which its true source's rule denies", func(t testing.TB) {
-		if outcome := verdict.Decide(stored).GetOutcome(); outcome != pb.Outcome_inconclusive {
-			t.Errorf("outcome = %s, expected inconclusive", outcome)
+	if outcome := verdict.Decide(stored).GetOutcome(); outcome != pb.Outcome_inconclusive {
+		t.Errorf("outcome = %s, expected inconclusive", outcome)
+	}
+}
+
+func TestDeliveredProbesGiveNoLossOnlyForAConfirmedSource(t *testing.T) {
+	for isLookedUp, expected := range map[bool]pb.Outcome{false: pb.Outcome_no_loss, true: pb.Outcome_inconclusive} {
+		s := newScript()
+		s.armAll()
+		s.mark(s.a, s.b, s.c)
+		s.finish(s.a, s.b, s.c)
+		stored := s.buildEvidence(t, s.reports)
+		stored.Probe, stored.Origins[0].IsLookedUp = true, isLookedUp
+		if outcome := verdict.Decide(stored).GetOutcome(); outcome != expected {
+			t.Errorf("isLookedUp %t: outcome = %s, expected %s", isLookedUp, outcome, expected)
 		}
-	})
+	}
 }

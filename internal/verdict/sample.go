@@ -23,6 +23,9 @@ func describeSample(analysis *proof.Analysis, result *pb.DirectionResult, sample
 	if analysis.OmitsConnections(sample) {
 		markCountsPartial(result)
 	}
+	result.CoversOnlyMarkedConnections = analysis.OmitsUnmarkedConnections(sample)
+	isPartialLoss := result.GetLostCount() > 0 && result.GetDeliveredCount() > 0 && !analysis.Evidence.GetProbe()
+	result.IsLossRateUnknown = analysis.UsesFormat5Rules() && isPartialLoss && result.GetFlowCounts().GetCoverage() != pb.CountCoverage_counts_complete
 	addInterruptions(analysis, result, sample, analysis.FindLongestInterval(sample))
 	if restart := sample.Restart; restart != nil {
 		result.SampleRestart = &pb.Interruption{Reason: restart.Reason, SwitchId: restart.SwitchID, Period: newPeriod(analysis, restart.Interval)}

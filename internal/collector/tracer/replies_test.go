@@ -14,7 +14,6 @@ import (
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/collector/tracer"
-	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -209,6 +208,10 @@ func makeStreamSender(server netip.Addr) func(*chainSwitch, flow.Tuple) {
 }
 
 func traceTranslatedConnections(t testing.TB, translate func(*flow.Tuple), sendStream func(*chainSwitch, flow.Tuple), connectionCount uint16, followsDeliveries bool) string {
+	return describe(runTranslatedConnections(t, translate, sendStream, connectionCount, followsDeliveries))
+}
+
+func runTranslatedConnections(t testing.TB, translate func(*flow.Tuple), sendStream func(*chainSwitch, flow.Tuple), connectionCount uint16, followsDeliveries bool) *pb.Verdict {
 	n, selector, request := newNetwork(t, true), testTuple.Selector(), testTuple
 	// The network's own flow has another destination port.
 	selector.SourcePort, selector.DestinationPort, request.SourcePort, request.DestinationPort = 0, 8443, 1024, 8443
@@ -233,7 +236,7 @@ func traceTranslatedConnections(t testing.TB, translate func(*flow.Tuple), sendS
 	}
 	sendPackets()
 	n.run()
-	return describe(n.verdict)
+	return n.verdict
 }
 
 const unwatchedStreamVerdict = "no_loss, inconclusive sample_incomplete s0"
@@ -284,7 +287,26 @@ func TestStreamOfABackendAtAnotherPortWithholdsNoLoss(t *testing.T) {
 	checkVerdict(t, func(hop *chainSwitch, _ flow.Tuple) {
 		hop.Discard(agent.Visit{}, &agent.Drop{Reason: pb.DropReason_acl_deny}, stream)
 	})
-	expectedfailure.Run(t, "a stream that is lost whole before the client's switch reaches no counter", func(t testing.TB) {
-		checkVerdict(t, func(hop *chainSwitch, reply flow.Tuple) { hop.ArriveFromPort(1, &agent.Packet{Flow: reply, Size: 100}) })
-	})
+}
+
+// A stream that is lost whole before the client's switch reaches no counter, so the verdict must not cover it.
+func TestReplyVerdictOfATranslatedWildcardCoversOnlyMarkedConnections(t *testing.T) {
+	address := netip.MustParseAddr("203.0.113.7")
+	sendLostStream := func(hop *chainSwitch, reply flow.Tuple) { hop.ArriveFromPort(1, &agent.Packet{Flow: reply, Size: 100}) }
+	for name, test := range map[string]struct {
+		translate func(*flow.Tuple)
+		expected  bool
+	}{
+		"no translation":  {func(*flow.Tuple) {}, false},
+		"a load balancer": {func(tuple *flow.Tuple) { tuple.Destination = address }, true},
+		"a source NAT":    {func(tuple *flow.Tuple) { tuple.Source = address }, true},
+	} {
+		for _, followsDeliveries := range []bool{true, false} {
+			replies := runTranslatedConnections(t, test.translate, sendLostStream, 4, followsDeliveries).GetDirections()[1]
+			if replies.GetOutcome() != pb.Outcome_no_loss || replies.GetCoversOnlyMarkedConnections() != test.expected {
+				t.Errorf("%s, followsDeliveries %t: outcome = %s and covers_only_marked_connections = %t, expected no_loss and %t",
+					name, followsDeliveries, replies.GetOutcome(), replies.GetCoversOnlyMarkedConnections(), test.expected)
+			}
+		}
+	}
 }

@@ -165,6 +165,9 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 		if strings.Contains(uncertainty.GetDetail(), "own packets enter at another first hop") {
 			return c.limits.Probe && c.isBypassed(hop)
 		}
+		if strings.Contains(uncertainty.GetDetail(), "its marks are sparse") {
+			return c.trace.Request.GetWaitForLoss() || c.limits.MarksPerSecond < 1
+		}
 		return c.countMarks(reply) < c.limits.PacketCap || c.hadMarkingPause(reply) || c.hasOriginWithoutSampler(hop, reply) ||
 			c.hadUnaccountedPackets(uncertainty, reply) || c.hadExhaustedSampler(reply) ||
 			c.findDirection(reply).GetDiscoveryCount() > 0 && c.findDirection(reply).GetDeliveredCount() == 0

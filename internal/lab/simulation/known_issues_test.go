@@ -50,11 +50,6 @@ func expectFailures(t *testing.T, description string, failures []Failure, expect
 
 func TestLosslessLinkIsNeverNamed(t *testing.T) {
 	runKnownIssues(t, map[string]knownIssue{
-		"a link that delays packets by 30 s is named": {
-			script:        "flow packets_per_second=10\n" + twoHosts + forwardTraceLine,
-			trigger:       "network-fault kind=delay switch_id=a id=slow on_link delay=30s\n",
-			expectedCause: "site between a and b",
-		},
 		// Whichever router the flow is sent to, the other receives it.
 		"the link to the old switch is named if the inventory does not list its standby": {
 			script: "flow packets_per_second=10\n stage switch_ids=a\n stage switch_ids=r1,r2\n stage switch_ids=b\n" + forwardTraceLine,
@@ -95,12 +90,6 @@ func TestEveryLossySiteIsNamed(t *testing.T) {
 			script:          "flow packets_per_second=50\n" + twoHosts + forwardTraceLine + "network-fault kind=drop switch_id=a id=loss on_link start=12s end=13s\n",
 			trigger:         "tracer-fault kind=restart_agent switches=a id=restart start=13s keeps_records\n",
 			expectedVerdict: "trace-1 forward_site=a>b", expectedCause: "reason=mark_unverified",
-		},
-		"an early end omits a site whose loss begins later in the window": {
-			script: "flow packets_per_second=50\n" + twoHosts + " stage switch_ids=c\n" + strings.Replace(forwardTraceLine, "=30 ", "=10 ", 1) +
-				"network-fault kind=drop switch_id=b id=later probability=0.5 start=25s\n",
-			trigger:         "network-fault kind=drop switch_id=c id=earlier probability=0.2\n",
-			expectedVerdict: "trace-1 forward_site=b", expectedCause: "outcome=dropped forward_site=c",
 		},
 	})
 }

@@ -19,7 +19,6 @@ var openBugs = map[string]string{
 	"late-packet-counted-after-a-reroute":              "missing_count includes a late packet",
 	"stripping-link-before-a-stalled-old-agent":        "a link is named for a packet whose mark it stripped",
 	"corrupt-marks-and-a-takeover-without-a-collector": "a link is named for a packet that a standby got",
-	"small-sample-misses-an-overflowing-branch":        "no_loss omits 3 lost packets",
 	"duplicates-lost-at-two-hops":                      untrueReasonBug,
 }
 

@@ -37,7 +37,7 @@ func NewTimeline(path explain.Path) *Timeline {
 	timeline := &Timeline{Width: max(1, end.Sub(start).Milliseconds()), Height: timelineHeight}
 	for _, period := range periods {
 		height := 2
-		if period.LossRate > 0 {
+		if period.LossRate > 0 || period.Tone == explain.ToneLoss || period.Tone == explain.ToneUnproven {
 			height = minBarHeight + int(period.LossRate*(timelineHeight-minBarHeight))
 		}
 		left, width := period.Start.Sub(start).Milliseconds(), max(1, period.End.Sub(period.Start).Milliseconds()*9/10)

@@ -547,8 +547,14 @@ type DirectionResult struct {
 	SampleRestart *Interruption `protobuf:"bytes,45,opt,name=sample_restart,json=sampleRestart,proto3" json:"sample_restart,omitempty"`
 	// The flow's destination is a prefix, and no tuple in the evidence has a translated destination address. Set only for the forward direction.
 	KeepsDestinationAddresses bool `protobuf:"varint,80,opt,name=keeps_destination_addresses,json=keepsDestinationAddresses,proto3" json:"keeps_destination_addresses,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The result is that of the connections with a marked request. A wildcard was translated, so others can have replies that
+	// no switch attributes to the flow. Set only for the reply direction.
+	CoversOnlyMarkedConnections bool `protobuf:"varint,100,opt,name=covers_only_marked_connections,json=coversOnlyMarkedConnections,proto3" json:"covers_only_marked_connections,omitempty"`
+	// Some marked packets were lost and others delivered, and the flow counts are not complete. The share of lost marks is no
+	// estimate of the flow's loss rate: the rate limit passes over packets when they crowd, which is when a queue overflows.
+	IsLossRateUnknown bool `protobuf:"varint,101,opt,name=is_loss_rate_unknown,json=isLossRateUnknown,proto3" json:"is_loss_rate_unknown,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DirectionResult) Reset() {
@@ -759,6 +765,20 @@ func (x *DirectionResult) GetSampleRestart() *Interruption {
 func (x *DirectionResult) GetKeepsDestinationAddresses() bool {
 	if x != nil {
 		return x.KeepsDestinationAddresses
+	}
+	return false
+}
+
+func (x *DirectionResult) GetCoversOnlyMarkedConnections() bool {
+	if x != nil {
+		return x.CoversOnlyMarkedConnections
+	}
+	return false
+}
+
+func (x *DirectionResult) GetIsLossRateUnknown() bool {
+	if x != nil {
+		return x.IsLossRateUnknown
 	}
 	return false
 }
@@ -1785,8 +1805,7 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"directions\x122\n" +
 	"\tend_cause\x18\x05 \x01(\x0e2\x15.hoptrace.v1.EndCauseR\bendCause\x12\x14\n" +
 	"\x05probe\x18\x06 \x01(\bR\x05probe\x12>\n" +
-	"\rtransit_bound\x18\a \x01(\v2\x19.google.protobuf.DurationR\ftransitBound\"\xb6\n" +
-	"\n" +
+	"\rtransit_bound\x18\a \x01(\v2\x19.google.protobuf.DurationR\ftransitBound\"\xac\v\n" +
 	"\x0fDirectionResult\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12.\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x14.hoptrace.v1.OutcomeR\aoutcome\x12.\n" +
@@ -1817,7 +1836,9 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\btimeline\x18\x17 \x03(\v2\x1b.hoptrace.v1.TimelinePeriodR\btimeline\x12&\n" +
 	"\x0fis_from_outside\x18( \x01(\bR\risFromOutside\x12@\n" +
 	"\x0esample_restart\x18- \x01(\v2\x19.hoptrace.v1.InterruptionR\rsampleRestart\x12>\n" +
-	"\x1bkeeps_destination_addresses\x18P \x01(\bR\x19keepsDestinationAddresses\"f\n" +
+	"\x1bkeeps_destination_addresses\x18P \x01(\bR\x19keepsDestinationAddresses\x12C\n" +
+	"\x1ecovers_only_marked_connections\x18d \x01(\bR\x1bcoversOnlyMarkedConnections\x12/\n" +
+	"\x14is_loss_rate_unknown\x18e \x01(\bR\x11isLossRateUnknown\"f\n" +
 	"\x06Period\x12/\n" +
 	"\x05start\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x05start\x12+\n" +
 	"\x03end\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03end\"\x91\x01\n" +
