@@ -79,7 +79,7 @@ type Log struct {
 	recordCount  int
 	counters     flowCounters
 	backlogs     []linkBacklog
-	// foreignFlowIndexes has the first flow of each packet that the latest summary has excluded for a reused tuple.
+	// foreignFlowIndexes has the first flow of each packet that the latest summary has excluded for a reused tuple or a shared mark.
 	foreignFlowIndexes map[mark.PacketID]uint16
 	// readingRequests is the result of ListReadingRequests.
 	readingRequests []ReadingRequest

@@ -165,7 +165,6 @@ func (s *summarizer) excludeForeignReplies() {
 	}
 	var foreignIDs packetset.Set
 	excludedIDs = append(excludedIDs, s.listAmbiguousReplies(reusedIDs)...)
-	s.log.foreignFlowIndexes = nil
 	for _, packetID := range excludedIDs {
 		if records := s.packets[packetID]; len(reusedIDs) > 0 && records != nil {
 			s.log.noteForeignPacket(packetID, records[0].flowIndex)
@@ -254,8 +253,8 @@ func (e ownEndpoints) hasClient(reply *flow.Tuple) bool {
 
 // hideForeignEvents overwrites the events of sealed that no step has, if it omits foreign replies. They name the other
 // flow's rules and ports.
-func hideForeignEvents(sealed *pb.Evidence) {
-	if len(sealed.GetReplyCoverage().GetForeignPacketIds()) == 0 {
+func (l *Log) hideForeignEvents(sealed *pb.Evidence) {
+	if len(sealed.GetReplyCoverage().GetForeignPacketIds()) == 0 && len(l.foreignFlowIndexes) == 0 {
 		return
 	}
 	isUsed := make([]bool, len(sealed.GetEvents()))

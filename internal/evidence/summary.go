@@ -49,7 +49,9 @@ func (l *Log) Summarize(evidence *pb.Evidence) *proof.Prover {
 	s.addEpochs()
 	s.withholdCompleteness()
 	s.boundUnmarkableCounts()
+	l.foreignFlowIndexes = nil
 	s.excludeForeignReplies()
+	s.voidSharedMarks()
 	s.findOtherPorts()
 	s.findCopies()
 	s.findSlowLinks()
@@ -147,7 +149,7 @@ func (l *Log) Seal(evidence *pb.Evidence) *pb.Evidence {
 	for _, balance := range sealed.GetBalances() {
 		balance.FromEpochIndex, balance.ToEpochIndex = newIndexes[balance.GetFromEpochIndex()], newIndexes[balance.GetToEpochIndex()]
 	}
-	hideForeignEvents(sealed)
+	l.hideForeignEvents(sealed)
 	hideReplyCounters(sealed)
 	return sealed
 }
@@ -179,13 +181,16 @@ func (s *summarizer) addEpochs() {
 // Its ID would otherwise count as unused.
 func (s *summarizer) withholdCompleteness() {
 	for _, records := range s.packets {
-		if len(records) <= maxPacketRecordCount {
-			continue
+		if len(records) > maxPacketRecordCount {
+			s.withholdEpochCompleteness(records[0].epochIndex)
 		}
-		if epochs, index := s.evidence.GetEpochs(), records[0].epochIndex; epochs[index].GetIsComplete() {
-			epochs[index] = proto.CloneOf(epochs[index])
-			epochs[index].IsComplete = false
-		}
+	}
+}
+
+func (s *summarizer) withholdEpochCompleteness(index uint16) {
+	if epochs := s.evidence.GetEpochs(); epochs[index].GetIsComplete() {
+		epochs[index] = proto.CloneOf(epochs[index])
+		epochs[index].IsComplete = false
 	}
 }
 

@@ -34,26 +34,6 @@ func (f *fixture) receiveOutput(t *testing.T) conformance.Output {
 	}
 }
 
-func TestSwitchKeepsEachMarkAfterTheAgentsFlowsAreDeleted(t *testing.T) {
-	t.Parallel()
-	f := startWithKilledAgent(t)
-	f.runFlowCommand(t, "del-flows", "cookie=0x686f707472616365/-1")
-	var sentTags, forwardedTags []mark.Tag
-	// The switch may evict the cached flow of one packet before the next, so the pair is repeated.
-	pair := findSimilarMarks()
-	for _, sent := range slices.Repeat(pair[:], 5) {
-		requireSuccess(t, f.SendFromTunnel(sent.Append(nil), conformance.ToTunnel.BuildFrame(0)))
-		forwarded, err := mark.Parse(f.receiveOutput(t).Mark)
-		requireSuccess(t, err)
-		sentTags, forwardedTags = append(sentTags, sent.Tag), append(forwardedTags, forwarded.Tag)
-	}
-	expectedfailure.Run(t, "without the agent's flows, Open vSwitch gives a packet the mark of an earlier one", func(t testing.TB) {
-		if !slices.Equal(forwardedTags, sentTags) {
-			t.Errorf("the forwarded tags are %v, expected %v", forwardedTags, sentTags)
-		}
-	})
-}
-
 // The thread that forwards all packets translates each that misses its flow cache, and the packets behind it wait.
 func TestMarkedPacketsUseTheFlowCache(t *testing.T) {
 	t.Parallel()

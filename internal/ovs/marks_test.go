@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -83,4 +84,18 @@ func TestEachDeletedHookIsRestoredBeforeTheRenewal(t *testing.T) {
 		waitUntil(t, "the agent has restored "+hook, func() bool { return f.runFlowCommand(t, "dump-flows", hook) != "" })
 	}
 	f.expectOwnMarks(t)
+}
+
+// The switch may then give a packet the mark of an earlier one. The collector detects that by the hop index.
+func TestMarkKeepsItsHopIndexAfterTheAgentsFlowsAreDeleted(t *testing.T) {
+	t.Parallel()
+	f := startWithKilledAgent(t)
+	f.runFlowCommand(t, "del-flows", "cookie=0x686f707472616365/-1")
+	pair := findSimilarMarks()
+	for _, sent := range slices.Repeat(pair[:], 5) {
+		requireSuccess(t, f.SendFromTunnel(sent.Append(nil), conformance.ToTunnel.BuildFrame(0)))
+		if forwarded, err := mark.Parse(f.receiveOutput(t).Mark); err != nil || !slices.Contains(pair[:], forwarded) {
+			t.Fatalf("the forwarded mark is %+v with the error %v, expected one of %+v", forwarded, err, pair)
+		}
+	}
 }
