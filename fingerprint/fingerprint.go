@@ -75,7 +75,7 @@ func Compute(packet *Packet) uint32 {
 		copy(hashed[:OpaquePayloadSize], payload)
 	}
 	source, destination := packet.Source.As16(), packet.Destination.As16()
-	state := mixBytes(mixBytes(mixBytes(Multiplier, source[:]), destination[:]), hashed[:])
+	state := MixBytes(MixBytes(MixBytes(Multiplier, source[:]), destination[:]), hashed[:])
 	return uint32(mixWord(mixWord(state, lastWord), 0)) + sequence
 }
 
@@ -85,8 +85,8 @@ func ComputeForSegment(first uint32, index, segmentPayloadSize uint16) uint32 {
 	return first + uint32(index)*uint32(segmentPayloadSize)
 }
 
-// mixBytes mixes data, whose length is a multiple of 8, into state as little-endian words.
-func mixBytes(state uint64, data []byte) uint64 {
+// MixBytes mixes data, whose length is a multiple of 8, into state as little-endian words.
+func MixBytes(state uint64, data []byte) uint64 {
 	for ; len(data) >= 8; data = data[8:] {
 		state = mixWord(state, binary.LittleEndian.Uint64(data))
 	}

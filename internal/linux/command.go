@@ -17,20 +17,21 @@ import (
 )
 
 const (
-	minRingKiB, maxRingKiB = 64, 1 << 20
-	minRefreshInterval     = 100 * time.Millisecond
+	minRingKiB, maxRingKiB                   = 64, 1 << 20
+	minFingerprintCount, maxFingerprintCount = 1 << 10, 1 << 25
+	minRefreshInterval                       = 100 * time.Millisecond
 )
 
 // config is documented by the flags of NewCommand.
 type config struct {
-	underlayInterfaces, tunnelInterfaces []string
-	peersFile, portsFile                 string
-	usesOVN, usesNFTables                bool
-	ovnHost                              ovn.Host
-	northboundAddresses                  string
-	socketMarkMask, ringKiB              uint32
-	minUnderlayMTU                       uint16
-	refreshInterval                      time.Duration
+	underlayInterfaces, tunnelInterfaces      []string
+	peersFile, portsFile                      string
+	usesOVN, usesNFTables                     bool
+	ovnHost                                   ovn.Host
+	northboundAddresses                       string
+	socketMarkMask, ringKiB, fingerprintCount uint32
+	minUnderlayMTU                            uint16
+	refreshInterval                           time.Duration
 }
 
 // NewCommand returns the command "linux".
@@ -67,6 +68,7 @@ func NewCommand() *cobra.Command {
 	flags.Lookup("skb-mark-mask").DefValue = fmt.Sprintf("%#x", c.socketMarkMask)
 	pathmtu.AddFlag(flags, &c.minUnderlayMTU)
 	flags.Uint32Var(&c.ringKiB, "ring-kib", 16<<10, "size of the kernel's buffer of events; a marked packet takes 0.6 KiB")
+	flags.Uint32Var(&c.fingerprintCount, "fingerprint-count", 1<<20, "unmarked tunnel packets of traced flows in each of the kernel's two rings of fingerprints; a packet takes 24 bytes")
 	flags.DurationVar(&c.refreshInterval, "refresh-interval", 2*time.Second, "time between readings of the interfaces, the peers and the ports")
 	cobra.CheckErr(command.MarkFlagRequired("underlay-interface"))
 	command.MarkFlagsOneRequired("ovn", "peers-file")
@@ -80,6 +82,8 @@ func (c *config) validate() error {
 		return fmt.Errorf("--skb-mark-mask is %#x, expected %d to %d consecutive bits", c.socketMarkMask, hooks.MinSocketMarkBitCount, hooks.MaxSocketMarkBitCount)
 	case bits.OnesCount32(c.ringKiB) != 1 || c.ringKiB < minRingKiB || c.ringKiB > maxRingKiB:
 		return fmt.Errorf("--ring-kib is %d, expected a power of 2 from %d to %d", c.ringKiB, minRingKiB, maxRingKiB)
+	case bits.OnesCount32(c.fingerprintCount) != 1 || c.fingerprintCount < minFingerprintCount || c.fingerprintCount > maxFingerprintCount:
+		return fmt.Errorf("--fingerprint-count is %d, expected a power of 2 from %d to %d", c.fingerprintCount, minFingerprintCount, maxFingerprintCount)
 	case c.refreshInterval < minRefreshInterval:
 		return fmt.Errorf("--refresh-interval is %s, expected at least %s", c.refreshInterval, minRefreshInterval)
 	case len(c.underlayInterfaces) == 0:

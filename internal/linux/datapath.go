@@ -102,7 +102,7 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 	if d.topology, err = d.readTopology(ctx); err != nil {
 		return err
 	}
-	if d.hooks, err = hooks.Load(hooks.Config{SocketMarkMask: c.socketMarkMask, RingBytes: c.ringKiB << 10, ReportsUpcalls: c.usesOVN}); err != nil {
+	if d.hooks, err = hooks.Load(hooks.Config{SocketMarkMask: c.socketMarkMask, RingBytes: c.ringKiB << 10, FingerprintCount: c.fingerprintCount, ReportsUpcalls: c.usesOVN}); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.hooks.Close()) }()
@@ -122,7 +122,10 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 		return err
 	}
 	d.registerMetrics(process.Registry)
-	return process.Serve(ctx, agent.Config{Datapath: d, Offload: d, DefersHooks: true, CountsPrefixes: true, Clock: d.clock, DatapathUptime: d.clock.Now()}, func(ctx context.Context, tracer *agent.Agent) error {
+	agentConfig := agent.Config{
+		Datapath: d, Offload: d, DefersHooks: true, CountsPrefixes: true, HasFingerprints: true, FingerprintRings: d, Clock: d.clock, DatapathUptime: d.clock.Now(),
+	}
+	return process.Serve(ctx, agentConfig, func(ctx context.Context, tracer *agent.Agent) error {
 		d.tracer = tracer
 		return d.runDatapath(ctx)
 	})

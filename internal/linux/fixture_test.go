@@ -139,7 +139,7 @@ func TestLinuxConforms(t *testing.T) {
 	for _, armAhead := range []string{"--arm-ahead=true", "--arm-ahead=false"} {
 		t.Run(armAhead, func(t *testing.T) {
 			t.Parallel()
-			conformance.Run(t, conformance.Features{Marking: true, AgentPause: true, FlowCounters: true, Translation: true, Fragments: true, LossyLogs: true, TunnelHeaders: true}, func(t *testing.T) conformance.Switch { return startFixture(t, armAhead) })
+			conformance.Run(t, conformance.Features{Marking: true, AgentPause: true, FlowCounters: true, Translation: true, Fragments: true, LossyLogs: true, TunnelHeaders: true, Fingerprints: true}, func(t *testing.T) conformance.Switch { return startFixture(t, armAhead) })
 		})
 	}
 }

@@ -16,10 +16,11 @@ type ruleTable struct {
 	mutex    sync.Mutex // Guards the fields below and those of each requestedCounter.
 	samplers map[uint64]*hooks.Sampler
 	counters map[uint64]*requestedCounter
+	scopes   map[uint64]*hooks.FingerprintScope
 }
 
 func newRuleTable() ruleTable {
-	return ruleTable{samplers: map[uint64]*hooks.Sampler{}, counters: map[uint64]*requestedCounter{}}
+	return ruleTable{samplers: map[uint64]*hooks.Sampler{}, counters: map[uint64]*requestedCounter{}, scopes: map[uint64]*hooks.FingerprintScope{}}
 }
 
 // requestedCounter is a CountRule. It reads 0 until it has started.
@@ -61,6 +62,8 @@ func (d *datapath) installRule(rule agent.Rule, done func(error)) {
 	switch {
 	case rule.Kind == agent.CountRule:
 		d.installCounter(rule, done)
+	case rule.Kind == agent.FingerprintRule:
+		done(d.addFingerprintScope(rule))
 	case rule.Kind == agent.SampleRule && rule.Probe:
 		done(errCannotProbe)
 	case rule.Kind == agent.SampleRule:
@@ -114,16 +117,21 @@ func (d *datapath) RemoveRule(rule agent.Rule) {
 	defer d.releaseTracepoints()
 	var sampler *hooks.Sampler
 	var counter *requestedCounter
+	var scope *hooks.FingerprintScope
 	d.rules.update(func() {
-		sampler, counter = d.rules.samplers[rule.ID], d.rules.counters[rule.ID]
+		sampler, counter, scope = d.rules.samplers[rule.ID], d.rules.counters[rule.ID], d.rules.scopes[rule.ID]
+		delete(d.rules.scopes, rule.ID)
 		delete(d.rules.samplers, rule.ID)
 		delete(d.rules.counters, rule.ID)
 	})
 	var err error
-	if sampler != nil {
+	switch {
+	case sampler != nil:
 		err = sampler.Close()
-	} else if counter != nil {
+	case counter != nil:
 		err = counter.Close()
+	case scope != nil:
+		err = scope.Close()
 	}
 	if err != nil {
 		d.logger.Warn("a rule could not be removed from the kernel", "tag", rule.FirstTag, "error", err)

@@ -102,7 +102,7 @@ func (v *hostView) describePoint(event *hooks.Event) (packet agent.Packet, peer 
 	packet = agent.Packet{
 		Flow: event.Get(event.Network), Size: event.Size, TCPFlags: event.TCPFlags, FragmentOffset: event.FragmentOffset,
 		FragmentLength: event.FragmentLength, Time: time.Duration(event.Time), FlowCounter: agent.FlowCounter{ID: event.CounterID, Count: event.Count},
-		EchoIdentifier: event.EchoIdentifier,
+		EchoIdentifier: event.EchoIdentifier, Fingerprint: event.Fingerprint,
 	}
 	if event.Link != 0 {
 		// The kernel counts each address of a peer by itself.

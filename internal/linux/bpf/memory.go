@@ -77,6 +77,11 @@ func (m Memory) Element(index Operand) Memory {
 // BigEndian returns the number that m holds in network byte order.
 func (m Memory) BigEndian() Value { return m.SwapBigEndian(m.Size()) }
 
+// LittleEndian returns the number that m holds with its least significant byte first.
+func (m Memory) LittleEndian() Value {
+	return m.apply(func(register asm.Register) asm.Instruction { return asm.HostTo(asm.LE, register, getSize(m.Size())) })
+}
+
 // ListWords divides m into the largest aligned integers.
 func (m Memory) ListWords() []Memory {
 	var words []Memory

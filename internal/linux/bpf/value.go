@@ -110,6 +110,9 @@ func (v Value) Add(other Operand) Value { return v.combine(asm.Add, other) }
 // Subtract returns v - other.
 func (v Value) Subtract(other Operand) Value { return v.combine(asm.Sub, other) }
 
+// Multiply returns the low 64 bits of v * other.
+func (v Value) Multiply(other Operand) Value { return v.combine(asm.Mul, other) }
+
 // Divide returns v / other, or 0 if other is 0.
 func (v Value) Divide(other Operand) Value { return v.combine(asm.Div, other) }
 

@@ -65,6 +65,14 @@ func BenchmarkClassifiers(b *testing.B) {
 		b.Fatal(err)
 	}
 	measure("traced-flow-underlay", underlayIngress, tunnelFrame)
+	scope, err := h.AddFingerprintScope(tuple.Network, tuple.Source, tuple.Destination)
+	if err != nil {
+		b.Fatal(err)
+	}
+	measure("fingerprinted-flow-underlay", underlayIngress, tunnelFrame)
+	if err := scope.Close(); err != nil {
+		b.Fatal(err)
+	}
 	tuple.SourcePort += samplerCount + 1
 	otherFrame := buildTunnelFrame(7, packet.Build(nil, &packet.Template{Flow: tuple, Size: 100}))
 	measure("other-flow-underlay", underlayIngress, otherFrame)

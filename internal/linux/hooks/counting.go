@@ -7,9 +7,9 @@ import (
 	"github.com/curiocloud/hoptrace/internal/linux/bpf"
 )
 
-// isCounting reports whether any counter exists.
+// isCounting reports whether any counter or fingerprint scope exists.
 func (a assembler) isCounting() bpf.Condition {
-	return a.getGlobal("FlowCounterCount").Or(a.getGlobal("TunnelCounterCount")).IsNot(0)
+	return a.getGlobal("FlowCounterCount").Or(a.getGlobal("TunnelCounterCount")).Or(a.getGlobal("FingerprintScopeCount")).IsNot(0)
 }
 
 // startFlowCounter creates the flow counter of event, unless it exists or the table is full.

@@ -29,7 +29,7 @@ func (a assembler) buildTunnelEgress() {
 		found := a.findSlot(event, a.getSocketMark(), done)
 		p.parseFrame(event)
 		a.countPackets(p, event, bpf.Context(), bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))
-		a.JumpIf(done, bpf.Not(hasFingerprint(event, found)), isOffloaded(event), bpf.As[uint8](found.Field("NextMark"), 0).Is(0))
+		a.JumpIf(done, bpf.Not(hasSameIdentity(event, found)), isOffloaded(event), bpf.As[uint8](found.Field("NextMark"), 0).Is(0))
 
 		key, family := a.readTunnelKey(event.Field("Peer"), done)
 		flags := a.Save(key.Field("Flags").BigEndian())
@@ -98,7 +98,7 @@ func (a assembler) buildEgress(isUnderlay bool) {
 	a.Block(func(done bpf.Label) {
 		socketMark, interfaceIndex := a.getSocketMark(), bpf.SocketBuffer("InterfaceIndex").Value
 		a.If(bpf.Not(a.isFollowed(socketMark)), func() {
-			a.JumpIf(done, a.getGlobal("FlowCounterCount").Is(0))
+			a.JumpIf(done, bpf.Not(a.isCounting()))
 			if isUnderlay {
 				a.skipUntracedTunnelPacket(a.peekInPlace, done)
 			} else {
@@ -114,7 +114,9 @@ func (a assembler) buildEgress(isUnderlay bool) {
 		}
 		p.parseFrame(event)
 		a.countPackets(p, event, bpf.Context(), bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))
-		a.Set(event.Field("IsLeaving"), bpf.Constant(1))
+		if a.Set(event.Field("IsLeaving"), bpf.Constant(1)); isUnderlay {
+			a.pullHashedBytes(p)
+		}
 		a.Block(func(unmarked bpf.Label) {
 			found := a.findOwnSlot(event, socketMark, unmarked)
 			if a.retainSlot(found); !isUnderlay {

@@ -42,6 +42,8 @@ type Config struct {
 	SocketMarkMask uint32
 	// RingBytes is the size of the ring buffer of events, a power of 2 and at least a page.
 	RingBytes uint32
+	// FingerprintCount is the number of entries in each of the two rings of fingerprints, a power of 2.
+	FingerprintCount uint32
 	// ReportsUpcalls enables the event Upcalled.
 	ReportsUpcalls bool
 }
@@ -89,6 +91,7 @@ type Hooks struct {
 
 	samplers       samplerTable
 	tunnelCounters tunnelCounterTable
+	scopes         scopeTable
 	peers          peerTable
 	// lowerIndexes mirrors tables.lowerInterfaces.
 	lowerIndexes []uint32
@@ -96,7 +99,7 @@ type Hooks struct {
 
 // Load loads the programs for the calling thread's network namespace. It attaches none.
 func Load(config Config) (*Hooks, error) {
-	h := &Hooks{socketMarkMask: config.SocketMarkMask, peers: peerTable{paths: map[netip.Addr]peer{}}}
+	h := &Hooks{socketMarkMask: config.SocketMarkMask, scopes: scopeTable{userCounts: map[scopeKey]int{}}, peers: peerTable{paths: map[netip.Addr]peer{}}}
 	if err := h.load(config); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
@@ -110,7 +113,7 @@ func (h *Hooks) load(config Config) (err error) {
 	if h.namespaceCookie, err = readNamespaceCookie(); err != nil {
 		return fmt.Errorf("read the cookie of the network namespace: %w", err)
 	}
-	if err := h.createTables(config.RingBytes); err != nil {
+	if err := h.createTables(config); err != nil {
 		return fmt.Errorf("create the eBPF maps, which requires CAP_BPF: %w", err)
 	}
 	loadProgram := func(spec ebpf.ProgramSpec, build func(assembler)) (program *ebpf.Program) {

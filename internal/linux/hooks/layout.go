@@ -64,7 +64,7 @@ type Point struct {
 
 // Headers is what the programs read of an IP packet besides its tuple.
 type Headers struct {
-	fingerprint
+	packetIdentity
 	// Size, FragmentOffset and FragmentLength are as in agent.Packet.
 	Size, FragmentOffset, FragmentLength uint16
 	// HeaderSize covers the IP and transport headers.
@@ -76,11 +76,16 @@ type Headers struct {
 	Lifetime uint8
 	// ICMPType is the type and the code.
 	ICMPType [2]byte
+	// NetworkHeaderSize covers the IP header and its extension headers.
+	NetworkHeaderSize uint16
+	_                 uint16
+	// Fingerprint is the result of fingerprint.Compute for a packet on a tunnel, or its first segment. It is 0 if it is unknown.
+	Fingerprint uint32
 }
 
-// fingerprint is what a switch keeps of a packet when it translates or fragments it. It tells the packet from another
+// packetIdentity is what a switch keeps of a packet when it translates or fragments it. It tells the packet from another
 // that has its skb->mark, such as an ICMP error or a TCP reset in reply to it.
-type fingerprint struct {
+type packetIdentity struct {
 	Identification uint32
 	// Sequence is TCP's or ICMP's sequence number, or UDP's length. It is 0 in a later fragment.
 	Sequence uint32
@@ -174,7 +179,7 @@ type Event struct {
 
 // slot holds the mark of a packet while it is in the switch. The packet carries the slot's index in skb->mark.
 type slot struct {
-	fingerprint
+	packetIdentity
 	// NextMark is 0 if the hop index cannot be incremented.
 	Mark, NextMark [mark.Size]byte
 	// QueuedCount is that of the flowCounter with CounterID when the packet last entered a qdisc.
@@ -190,11 +195,12 @@ type globals struct {
 	// TCIndexMask has all bits set while skb->tc_index stands for skb->mark, and is 0 otherwise. Slots 1 to SlotCount are in use.
 	TCIndexMask, SlotCount uint64
 	// The requested counters use none of PrefixMasks from PrefixMaskCount on.
-	PrefixMaskCount uint64
-	_               uint64
+	PrefixMaskCount       uint64
+	FingerprintScopeCount uint64
 	// These change with each marked packet, so they have a cache line of their own.
 	VisitCount, LastCounterID uint64
 	_                         [6]uint64
+	RingHeads                 [ringCount]ringHead
 	ChecksumTable             [256]uint32
 	PrefixMasks               [maxShapeCount]Tuple
 	// ScopeUseCounts has the samplers and counters of each interface index or network, modulo its length, and

@@ -38,7 +38,6 @@ func (a assembler) countPackets(p *parser, event bpf.Memory, buffer bpf.Value, b
 // excludeInnerHeaders lowers payloadSize, that of the parsed packet of event, if buffer has a guest's own tunnel. Each segment
 // repeats the headers up to the inner transport header. That of the host's tunnel is the parsed one, and changes nothing.
 func (a assembler) excludeInnerHeaders(event bpf.Memory, buffer bpf.Value, payloadSize bpf.Memory) {
-	const tcpSizeOffset = 12
 	a.Block(func(end bpf.Label) {
 		a.JumpIf(end, event.Field("Protocol").Is(unix.IPPROTO_TCP))
 		offloadFlags := readSharedInfo[uint32](a, buffer, a.kernel.segmentationType)
@@ -46,7 +45,7 @@ func (a assembler) excludeInnerHeaders(event bpf.Memory, buffer bpf.Value, paylo
 		position := readKernel[uint64](a, buffer, a.kernel.head)
 		a.Set(position, position.Add(readKernel[uint16](a, buffer, a.kernel.innerTransportHeader)))
 		a.IfElse(offloadFlags.Mask(tcpOffloadFlags).IsNot(0), func() {
-			a.Set(position, position.Add(readKernel[uint16](a, position, tcpSizeOffset).BigEndian().ShiftRight(12).ShiftLeft(2)))
+			a.Set(position, position.Add(readKernel[uint16](a, position, tcpDataOffsetOffset).BigEndian().ShiftRight(12).ShiftLeft(2)))
 		}, func() { a.Set(position, position.Plus(udpHeaderSize)) })
 		innerSize := readKernel[uint64](a, buffer, a.kernel.data)
 		a.Set(innerSize, innerSize.Add(readKernel[uint32](a, buffer, a.kernel.length)).Subtract(position))

@@ -74,15 +74,29 @@ type parser struct {
 	failure bpf.Label
 	// read copies the packet's bytes at an offset to target.
 	read func(target bpf.Memory, offset bpf.Value)
+	// readPrefix copies size bytes from the parser's offset to the start of target, or jumps to missing.
+	readPrefix func(target bpf.Memory, size bpf.Value, missing bpf.Label)
+}
+
+// newParser returns a parser at offset 0. copyBytes jumps to missing if the packet lacks the size bytes at offset.
+func newParser(b *bpf.Builder, failure bpf.Label, copyBytes func(target bpf.Memory, offset, size bpf.Value, missing bpf.Label)) *parser {
+	p := &parser{Builder: b, offset: b.Save(bpf.Constant(0)), failure: failure}
+	p.read = func(target bpf.Memory, offset bpf.Value) {
+		copyBytes(target, offset, bpf.Constant(target.Size()), failure)
+	}
+	p.readPrefix = func(target bpf.Memory, size bpf.Value, missing bpf.Label) {
+		copyBytes(target, p.offset.Value, size, missing)
+	}
+	return p
 }
 
 // newClassifierParser returns a parser for the packet of a tc program.
 func newClassifierParser(b *bpf.Builder, failure bpf.Label) *parser {
-	return &parser{Builder: b, offset: b.Save(bpf.Constant(0)), failure: failure, read: func(target bpf.Memory, offset bpf.Value) {
+	return newParser(b, failure, func(target bpf.Memory, offset, size bpf.Value, missing bpf.Label) {
 		b.Block(func(bpf.Label) {
-			b.JumpIf(failure, b.Call(asm.FnSkbLoadBytes, bpf.Context(), offset, target.Address(), bpf.Constant(target.Size())).IsNot(0))
+			b.JumpIf(missing, b.Call(asm.FnSkbLoadBytes, bpf.Context(), offset, target.Address(), size).IsNot(0))
 		})
-	}}
+	})
 }
 
 func readHeader[Header any](p *parser) bpf.Memory {
@@ -114,6 +128,7 @@ func (p *parser) parsePacket(event bpf.Memory, isIPv4 bpf.Condition) {
 	p.Clear(event.Field("Tuple"))
 	p.Clear(event.Field("Headers"))
 	p.IfElse(isIPv4, func() { p.parseIPv4(event) }, func() { p.parseIPv6(event) })
+	p.Set(event.Field("NetworkHeaderSize"), event.Field("HeaderSize"))
 	p.If(event.Field("FragmentOffset").Is(0), func() { p.parseTransport(event) })
 }
 
@@ -178,7 +193,6 @@ func (p *parser) parseIPv6(event bpf.Memory) {
 }
 
 func (p *parser) parseTransport(event bpf.Memory) {
-	const tcpFlagsOffset = 12
 	protocol, sequence, headerSize := event.Field("Protocol"), event.Field("Sequence"), event.Field("HeaderSize")
 	p.If(bpf.Any(protocol.Is(unix.IPPROTO_ICMP), protocol.Is(unix.IPPROTO_ICMPV6)), func() {
 		header := readHeader[transportHeader](p)
@@ -195,7 +209,7 @@ func (p *parser) parseTransport(event bpf.Memory) {
 		p.Set(event.Field("DestinationPort"), header.Field("DestinationPort").BigEndian())
 		p.IfElse(protocol.Is(unix.IPPROTO_TCP), func() {
 			sizeAndFlags := bpf.Declare[uint16](p.Builder)
-			p.read(sizeAndFlags, p.offset.Plus(tcpFlagsOffset))
+			p.read(sizeAndFlags, p.offset.Plus(tcpDataOffsetOffset))
 			p.Set(sequence, header.Field("Rest"))
 			p.Set(event.Field("TCPFlags"), sizeAndFlags.BigEndian())
 			p.Set(headerSize, headerSize.Add(sizeAndFlags.BigEndian().ShiftRight(12).ShiftLeft(2)))
@@ -217,7 +231,7 @@ func (p *parser) countSegments(event bpf.Memory, bufferLength, segmentationSize 
 		// The offset is that of the transport header, and HeaderSize includes the IP header before it.
 		p.IfElse(event.Field("Protocol").Is(unix.IPPROTO_TCP), func() {
 			sizeField := bpf.Declare[uint8](p.Builder)
-			p.read(sizeField, p.offset.Plus(12))
+			p.read(sizeField, p.offset.Plus(tcpDataOffsetOffset))
 			p.Set(payloadSize, payloadSize.Subtract(p.offset).Subtract(sizeField.ShiftRight(4).ShiftLeft(2)))
 		}, func() { p.Set(payloadSize, payloadSize.Subtract(p.offset).Plus(-udpHeaderSize)) })
 		outerSize := p.Save(payloadSize)

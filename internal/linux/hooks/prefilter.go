@@ -16,7 +16,7 @@ import (
 // the common headers, and leaves a packet with any other to the parser.
 
 // The hash of a flow is the sum of its fields, each times an odd factor. An address counts by its last 4 bytes. A
-// wildcard port is 0, and a selector with a prefix has only its scope.
+// wildcard port is 0, and a selector with a prefix has only its scope. A FingerprintScope has no protocol.
 const (
 	flowHashBitCount      = 18
 	scopeFactor           = 0x9E3779B1
@@ -126,7 +126,7 @@ func (a assembler) skipUntracedFrame(peek peeker, offset, scope bpf.Value, skip 
 			sourceTerm := transport.Field("SourcePort").BigEndian().Times(sourcePortFactor)
 			destinationTerm := transport.Field("DestinationPort").BigEndian().Times(destinationPortFactor)
 			a.JumpIf(skip, a.getFlowUseCount(hash.Value).Or(a.getFlowUseCount(hash.Add(sourceTerm))).Or(a.getFlowUseCount(hash.Add(destinationTerm))).
-				Or(a.getFlowUseCount(hash.Add(sourceTerm).Add(destinationTerm))).Is(0))
+				Or(a.getFlowUseCount(hash.Add(sourceTerm).Add(destinationTerm))).Or(a.getFlowUseCount(hash.Subtract(header.Field("Protocol").Times(protocolFactor)))).Is(0))
 		})
 	})
 }

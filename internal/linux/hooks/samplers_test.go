@@ -26,7 +26,7 @@ func loadHooks(t testing.TB) *Hooks {
 	if err := linuxhost.CheckRequirements(); err != nil {
 		t.Skipf("cannot load the programs: %v", err)
 	}
-	h, err := Load(Config{SocketMarkMask: 0xFFFF0000, RingBytes: 1 << 20})
+	h, err := Load(Config{SocketMarkMask: 0xFFFF0000, RingBytes: 1 << 20, FingerprintCount: testFingerprintCount})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -48,7 +48,7 @@ func (a assembler) openSlot(event, opened bpf.Memory) {
 	a.Block(func(bpf.Label) {
 		a.Clear(opened)
 		a.setExpiryTime(opened, SilenceTimeout)
-		a.Copy(opened.Field("fingerprint"), event.Field("fingerprint"))
+		a.Copy(opened.Field("packetIdentity"), event.Field("packetIdentity"))
 		a.Copy(opened.Field("Mark"), event.Field("Mark"))
 		next := bpf.As[encodedMark](opened.Field("NextMark"), 0)
 		a.If(bpf.As[encodedMark](event.Field("Mark"), 0).Field("HopIndex").IsNot(mark.MaxHopIndex), func() {
@@ -95,14 +95,14 @@ func (a assembler) findSlot(event bpf.Memory, socketMark bpf.Value, missing bpf.
 func (a assembler) findOwnSlot(event bpf.Memory, socketMark bpf.Value, unmarked bpf.Label) bpf.Memory {
 	a.JumpIf(unmarked, bpf.Not(a.isFollowed(socketMark)))
 	found := a.findSlot(event, socketMark, unmarked)
-	a.JumpIf(unmarked, bpf.Not(hasFingerprint(event, found)))
+	a.JumpIf(unmarked, bpf.Not(hasSameIdentity(event, found)))
 	return found
 }
 
-// hasFingerprint reports whether the packet that event describes can be that of found. Only a first fragment has a
+// hasSameIdentity reports whether the packet that event describes can be that of found. Only a first fragment has a
 // sequence. An IPv6 identification is not compared, because connection tracking reassembles a datagram, and its new
 // fragments get a new one.
-func hasFingerprint(event, found bpf.Memory) bpf.Condition {
+func hasSameIdentity(event, found bpf.Memory) bpf.Condition {
 	isCompatible := func(name string) bpf.Condition {
 		return bpf.Any(event.Field(name).Equals(found.Field(name)), event.Field(name).Is(0), found.Field(name).Is(0))
 	}

@@ -12,13 +12,14 @@ import (
 
 // The capacities of the tables.
 const (
-	maxInterfaceCount     = 1 << 14
-	maxPeerCount          = 1 << 17
-	maxSamplerCount       = 1 << 16
-	maxFlowCounterCount   = 1 << 16
-	maxTunnelCounterCount = 1 << 16
-	maxDatagramCount      = 1 << 12
-	maxRequestCount       = 1 << 16
+	maxInterfaceCount        = 1 << 14
+	maxPeerCount             = 1 << 17
+	maxSamplerCount          = 1 << 16
+	maxFlowCounterCount      = 1 << 16
+	maxTunnelCounterCount    = 1 << 16
+	maxFingerprintScopeCount = 1 << 17
+	maxDatagramCount         = 1 << 12
+	maxRequestCount          = 1 << 16
 )
 
 // tables are the eBPF maps.
@@ -35,12 +36,15 @@ type tables struct {
 	flowCounters, tunnelCounters *ebpf.Map
 	// requests has the most recently used requestKeys.
 	requests *ebpf.Map
-	// matches, options and transmissions have values for each CPU.
-	matches, options, transmissions *ebpf.Map
+	// ringEntries has the entries of each ring of fingerprints in turn.
+	fingerprintScopes, ringEntries *ebpf.Map
+	// matches, options, transmissions and linkRates have values for each CPU.
+	matches, options, transmissions, linkRates *ebpf.Map
 
-	// shared and sharedSamplers are the memory of globals and samplers. Go accesses what changes there atomically.
-	shared         *globals
-	sharedSamplers []sampler
+	// These are the memory of globals, samplers and ringEntries. Go accesses what changes there atomically.
+	shared            *globals
+	sharedSamplers    []sampler
+	sharedRingEntries []ringEntry
 }
 
 func describeTable[Key, Value any](name string, mapType ebpf.MapType, capacity, flags uint32) *ebpf.MapSpec {
@@ -49,7 +53,7 @@ func describeTable[Key, Value any](name string, mapType ebpf.MapType, capacity, 
 	return &ebpf.MapSpec{Name: "ht_" + name, Type: mapType, KeySize: uint32(unsafe.Sizeof(key)), ValueSize: uint32(unsafe.Sizeof(value)), MaxEntries: capacity, Flags: flags}
 }
 
-func (h *Hooks) createTables(ringBytes uint32) (err error) {
+func (h *Hooks) createTables(config Config) (err error) {
 	// A value of a table without preallocation stays valid for a program that found it before it was replaced.
 	const onDemand = unix.BPF_F_NO_PREALLOC
 	create := func(spec *ebpf.MapSpec) (table *ebpf.Map) {
@@ -63,22 +67,25 @@ func (h *Hooks) createTables(ringBytes uint32) (err error) {
 	globalsSpec, barrierSpec := describeTable[uint32, globals]("globals", ebpf.Array, 1, unix.BPF_F_MMAPABLE), describeTable[uint32, uint32]("barrier", ebpf.ArrayOfMaps, 1, 0)
 	barrierSpec.InnerMap = globalsSpec
 	h.tables = tables{
-		events: create(&ebpf.MapSpec{Name: "ht_events", Type: ebpf.RingBuf, MaxEntries: ringBytes}), globals: create(globalsSpec), barrier: create(barrierSpec),
-		interfaces:       create(describeTable[uint32, Role]("interfaces", ebpf.Hash, maxInterfaceCount, onDemand)),
-		lowerInterfaces:  create(describeTable[uint32, uint32]("lower_links", ebpf.Hash, maxInterfaceCount, onDemand)),
-		peers:            create(describeTable[Address, peer]("peers", ebpf.Hash, maxPeerCount, onDemand)),
-		foreignAddresses: create(describeTable[Address, uint32]("foreign", ebpf.Hash, maxPeerCount, onDemand)),
-		slots:            create(describeTable[uint32, slot]("slots", ebpf.Array, h.socketMarkMask>>h.getSocketMarkShift()+1, 0)),
-		datagrams:        create(describeTable[datagramKey, markedDatagram]("datagrams", ebpf.LRUHash, maxDatagramCount, 0)),
-		requests:         create(describeTable[requestKey, uint32]("requests", ebpf.LRUHash, maxRequestCount, 0)),
-		shapes:           create(describeTable[uint32, portShapes]("shapes", ebpf.Hash, maxInterfaceCount, onDemand)),
-		buckets:          create(describeTable[bucketKey, bucket]("buckets", ebpf.Hash, maxSamplerCount, onDemand)),
-		samplers:         create(describeTable[uint32, sampler]("samplers", ebpf.Array, maxSamplerCount, unix.BPF_F_MMAPABLE)),
-		flowCounters:     create(describeTable[Point, flowCounter]("flow_counts", ebpf.Hash, maxFlowCounterCount, 0)),
-		tunnelCounters:   create(describeTable[Point, uint64]("link_counts", ebpf.Hash, maxTunnelCounterCount, onDemand)),
-		matches:          create(describeTable[uint32, matchList]("matches", ebpf.PerCPUArray, 1, 0)),
-		options:          create(describeTable[uint32, optionBuffer]("options", ebpf.PerCPUArray, 1, 0)),
-		transmissions:    create(describeTable[uint32, transmission]("transmit", ebpf.PerCPUArray, transmissionCount, 0)),
+		events: create(&ebpf.MapSpec{Name: "ht_events", Type: ebpf.RingBuf, MaxEntries: config.RingBytes}), globals: create(globalsSpec), barrier: create(barrierSpec),
+		interfaces:        create(describeTable[uint32, Role]("interfaces", ebpf.Hash, maxInterfaceCount, onDemand)),
+		lowerInterfaces:   create(describeTable[uint32, uint32]("lower_links", ebpf.Hash, maxInterfaceCount, onDemand)),
+		peers:             create(describeTable[Address, peer]("peers", ebpf.Hash, maxPeerCount, onDemand)),
+		foreignAddresses:  create(describeTable[Address, uint32]("foreign", ebpf.Hash, maxPeerCount, onDemand)),
+		slots:             create(describeTable[uint32, slot]("slots", ebpf.Array, h.socketMarkMask>>h.getSocketMarkShift()+1, 0)),
+		datagrams:         create(describeTable[datagramKey, markedDatagram]("datagrams", ebpf.LRUHash, maxDatagramCount, 0)),
+		requests:          create(describeTable[requestKey, uint32]("requests", ebpf.LRUHash, maxRequestCount, 0)),
+		shapes:            create(describeTable[uint32, portShapes]("shapes", ebpf.Hash, maxInterfaceCount, onDemand)),
+		buckets:           create(describeTable[bucketKey, bucket]("buckets", ebpf.Hash, maxSamplerCount, onDemand)),
+		samplers:          create(describeTable[uint32, sampler]("samplers", ebpf.Array, maxSamplerCount, unix.BPF_F_MMAPABLE)),
+		flowCounters:      create(describeTable[Point, flowCounter]("flow_counts", ebpf.Hash, maxFlowCounterCount, 0)),
+		tunnelCounters:    create(describeTable[Point, uint64]("link_counts", ebpf.Hash, maxTunnelCounterCount, onDemand)),
+		fingerprintScopes: create(describeTable[scopeKey, uint32]("scopes", ebpf.Hash, maxFingerprintScopeCount, onDemand)),
+		ringEntries:       create(describeTable[uint32, ringEntry]("fingerprints", ebpf.Array, ringCount*config.FingerprintCount, unix.BPF_F_MMAPABLE)),
+		linkRates:         create(describeTable[uint32, linkRate]("link_rates", ebpf.PerCPUArray, linkRateCount, 0)),
+		matches:           create(describeTable[uint32, matchList]("matches", ebpf.PerCPUArray, 1, 0)),
+		options:           create(describeTable[uint32, optionBuffer]("options", ebpf.PerCPUArray, 1, 0)),
+		transmissions:     create(describeTable[uint32, transmission]("transmit", ebpf.PerCPUArray, transmissionCount, 0)),
 	}
 	if err != nil {
 		return err
@@ -90,13 +97,16 @@ func (h *Hooks) createTables(ringBytes uint32) (err error) {
 	h.tables.shared = &shared[0]
 	h.tables.shared.ChecksumTable = *crc32.MakeTable(crc32.Castagnoli)
 	h.UseTCIndex(false)
+	if h.tables.sharedRingEntries, err = mapTable[ringEntry](h, h.tables.ringEntries); err != nil {
+		return err
+	}
 	h.tables.sharedSamplers, err = mapTable[sampler](h, h.tables.samplers)
 	return err
 }
 
 // mapTable maps the memory of table for as long as h is reachable, so that a late call after Close cannot fault.
 // ebpf.Memory was rejected: it has no atomic operations.
-func mapTable[Value globals | sampler](h *Hooks, table *ebpf.Map) ([]Value, error) {
+func mapTable[Value globals | sampler | ringEntry](h *Hooks, table *ebpf.Map) ([]Value, error) {
 	pageSize := os.Getpagesize()
 	size := (int(table.MaxEntries()*table.ValueSize()) + pageSize - 1) / pageSize * pageSize
 	memory, err := unix.Mmap(table.FD(), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)

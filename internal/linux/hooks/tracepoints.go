@@ -28,10 +28,10 @@ func (a assembler) isInNamespace(device bpf.Memory) bpf.Condition {
 // newMemoryParser returns a parser for the size bytes of kernel memory at start.
 func (a assembler) newMemoryParser(start, size bpf.Value, failure bpf.Label) *parser {
 	savedStart, savedSize := a.Save(start), a.Save(size)
-	return &parser{Builder: a.Builder, offset: a.Save(bpf.Constant(0)), failure: failure, read: func(target bpf.Memory, offset bpf.Value) {
-		a.JumpIf(failure, offset.Plus(target.Size()).IsAbove(savedSize))
-		a.Run(asm.FnProbeReadKernel, target.Address(), bpf.Constant(target.Size()), savedStart.Add(offset))
-	}}
+	return newParser(a.Builder, failure, func(target bpf.Memory, offset, size bpf.Value, missing bpf.Label) {
+		a.JumpIf(missing, offset.Add(size).IsAbove(savedSize))
+		a.Run(asm.FnProbeReadKernel, target.Address(), size, savedStart.Add(offset))
+	})
 }
 
 // readKernel returns a copy of the field at offset in the structure at pointer, which needs no type.
@@ -69,6 +69,7 @@ func (a assembler) readLeavingPacket(device bpf.Memory, untraced bpf.Label) bpf.
 	}, func() { a.Set(event.Field("PortIndex"), interfaceIndex) })
 	p.parseFrame(event)
 	a.countPackets(p, event, getArgument(0).Value, length, readSharedInfo[uint16](a, getArgument(0).Value, a.kernel.segmentationSize))
+	a.If(isUnderlay, func() { a.setFingerprint(p, event) })
 	a.Set(event.Field("IsLeaving"), bpf.Constant(1))
 	a.Set(event.Field("InterfaceIndex"), interfaceIndex)
 	return event
@@ -150,7 +151,14 @@ func (a assembler) buildTransmitEnd() {
 		})
 		event := a.takeTransmission(plainTransmission, done)
 		a.JumpIf(done, isRefused)
-		a.If(event.Field("PortIndex").Is(0), func() { a.countOnTunnel(event) })
+		a.If(event.Field("PortIndex").Is(0), func() {
+			a.countOnTunnel(event)
+			a.Block(func(uncovered bpf.Label) {
+				a.JumpIf(uncovered, bpf.As[uint8](event.Field("SentMark"), 0).IsNot(0))
+				a.requireScope(event, uncovered)
+				a.appendFingerprint(event)
+			})
+		})
 		a.IfElse(event.Field("Time").Is(0), func() { a.countFlow(event) }, func() {
 			a.countMarkedSend(event)
 			a.releaseSlot(event)
@@ -203,7 +211,7 @@ func (a assembler) describeBuffer(event, found, buffer bpf.Memory) {
 			offset, head, tail := readKernel[uint16](a, buffer, a.kernel.networkHeader), readKernel[uint64](a, buffer, a.kernel.head), readKernel[uint32](a, buffer, a.kernel.tail)
 			p := a.newMemoryParser(head.Add(offset), tail.Subtract(offset), failure)
 			p.parsePacket(event, readHeader[uint8](p).ShiftRight(4).Is(4))
-			a.If(bpf.Not(hasFingerprint(event, found)), func() { a.Set(event.Field("HasOtherHeader"), bpf.Constant(1)) })
+			a.If(bpf.Not(hasSameIdentity(event, found)), func() { a.Set(event.Field("HasOtherHeader"), bpf.Constant(1)) })
 			a.Jump(parsed)
 		})
 		a.Clear(event.Field("Tuple"))

@@ -18,6 +18,7 @@ func (a assembler) buildUnderlayIngress() {
 		headerOffset, optionOffset := p.parseTunnel(event, "Source")
 		p.parseFrame(event)
 		a.countPackets(p, event, bpf.Context(), bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))
+		a.setFingerprint(p, event)
 		a.If(optionOffset.IsNot(0), func() {
 			p.read(event.Field("Mark"), optionOffset.Plus(optionHeaderSize))
 			p.read(event.Field("FirstOption"), headerOffset.Plus(tunnelHeaderSize))
@@ -33,6 +34,8 @@ func (a assembler) buildUnderlayIngress() {
 		a.JumpIf(done, a.Call(asm.FnMapLookupElem, bpf.Map(a.tables.foreignAddresses), event.Field("OuterDestination").Address()).IsNot(0))
 		a.countFlow(event)
 		a.countOnTunnel(event)
+		a.requireScope(event, done)
+		a.appendFingerprint(event)
 	})
 	a.Return(bpf.Continue)
 }

@@ -1,0 +1,27 @@
+# Fingerprints in eBPF
+
+**Problem.** Without [fingerprints](fingerprint-rings.md) at both ends, a lossy link between Linux hosts cannot be named. The agent's user space sees no unmarked packet.
+
+## Where the entries live
+
+| option | result |
+|---|---|
+| A BPF ring buffer into the Go agent's rings | Not built. It takes a spin lock and user-space time for every packet, and a paused agent loses entries. |
+| One array for each scope, in a map of maps | Not built. Each update of the outer map waits for an RCU grace period, and the size must be chosen before the rate is known. |
+| One shared array | One busy flow would overwrite the entries of every other trace. |
+| **Two shared arrays, chosen by a token bucket for each link and CPU** | Chosen. A link that never overflowed needs only the low-rate ring. `TestBusyLinkOverwritesOnlyItsOwnFingerprints`. |
+
+Go reads the mapped memory only when a collector asks. The buckets are per CPU, so the time of a link's last overflow needs no atomic maximum.
+
+## Why a reading is sound
+
+- A writer takes a position, then reads the clock, and writes a stamp last. Every overwritten packet therefore passed the hook before the time of any surviving entry. With the clock read first, a preempted writer would break that.
+- The reader checks the head again after it has copied an entry, so it never uses a torn one.
+- A packet whose bytes cannot be hashed leaves an entry with the fingerprint 0, which ends the complete period of its link only.
+- A departure counts after the driver has accepted it. Counting before the qdisc would turn a queue drop into a link's loss. A skipped tracepoint only lowers the departures, which names nobody.
+- A tracepoint can read only a buffer's linear part, so the egress program pulls the 32 hashed bytes there.
+
+## Cost
+
+`go test ./internal/linux/hooks -bench .`, one run on a busy 32-core VM with Linux 7.3, for the underlay's ingress program: 384 ns for a counted packet, with its hash, and 512 ns with
+its ring entry. Another flow of the same network takes 46 ns, because the prefilter has a term for a pair of addresses. A scope of a whole network sends all its packets through the parser. The rings take 48 MiB.
