@@ -55,6 +55,7 @@ func TestDropIsUnprovenIfACopyLeftByAnUnlistedInterface(t *testing.T) {
 func TestFrameForAnotherEthernetAddressIsNoProvenDrop(t *testing.T) {
 	t.Parallel()
 	f, frame := startFixture(t), conformance.ToPort.BuildFrame(0)
+	f.AllowLoss()
 	frame[5] = 0x77
 	requireRecords(t, f.observeFrames(t, 1, frame), "gap")
 }
@@ -120,7 +121,10 @@ func TestTunnelPortSendsWhenItsCarrierDoes(t *testing.T) {
 	for name, options := range map[string]string{"bound": "remote 198.51.100.2 dev member", "routed": "remote 198.51.100.2", "on the underlay": "remote " + switchtest.NextAddress.String()} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			observed := startWithStackedPort(t, "vxlan id 100 dstport 4789 "+options).observeFrames(t, 1, conformance.ToPort.BuildFrame(0))
+			f := startWithStackedPort(t, "vxlan id 100 dstport 4789 "+options)
+			// The port's tunnel ends at no guest.
+			f.AllowLoss()
+			observed := f.observeFrames(t, 1, conformance.ToPort.BuildFrame(0))
 			if requireRecords(t, observed, "leave"); !t.Failed() && observed.Events[1].GetPeer() != conformance.DestinationPortName {
 				t.Errorf("the leave is {%v}, expected the peer %s", observed.Events[1], conformance.DestinationPortName)
 			}
@@ -141,6 +145,9 @@ func TestStackedPortHasACountUnlessAPacketIsDroppedBelowIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f, expected := startWithStackedPort(t, "bridge"), uint64(3)
+			if addFault != nil {
+				f.AllowLoss()
+			}
 			c, frame := connectCollector(t, f.Dial), conformance.ToPort.BuildFrame(0)
 			requireSuccess(t, f.SendFromTunnel(mark.Mark{Tag: 1, HopIndex: 1}.Append(nil), frame))
 			if c.fetch(); addFault != nil {
@@ -159,6 +166,7 @@ func TestStackedPortHasACountUnlessAPacketIsDroppedBelowIt(t *testing.T) {
 func TestStackedPortSendsOnlyWhenTheInterfaceBelowItDoes(t *testing.T) {
 	t.Parallel()
 	f := startWithStackedPort(t, "bridge")
+	f.AllowLoss()
 	requireRecords(t, f.observeFrames(t, 1, conformance.ToPort.BuildFrame(0)), "leave")
 	// The first packet takes the shaper's burst, and the second is freed with the qdisc.
 	requireSuccess(t, f.runTC("qdisc add dev member root tbf rate 8bit burst 100 limit 10000"))
@@ -203,6 +211,7 @@ func TestIPv6FragmentsKeepTheirMarkAcrossReassembly(t *testing.T) {
 func TestReloadedRulesetNamesNoOtherRule(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
+	f.AllowLoss()
 	load := func(firstRule string) error {
 		return f.host.ApplyRules("add table ip t; delete table ip t\ntable ip t { chain c { type filter hook forward priority 5; " + firstRule + " drop comment \"all\"; }; }")
 	}
@@ -243,6 +252,7 @@ func TestDropBesideAMirroredCopyIsRecorded(t *testing.T) {
 func TestDropHasThePortOfItsCopy(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
+	f.AllowLoss()
 	requireSuccess(t, f.host.ApplyRules("table ip t { chain c { type filter hook postrouting priority 5; oifname vm2 drop; }; }"))
 	observed := f.observeFrames(t, 1, conformance.ToPort.BuildFrame(0))
 	if len(observed.Events) != 2 || observed.Events[1].GetPeer() != conformance.DestinationPortName {

@@ -70,6 +70,7 @@ func TestLeaveCounterIsWithheldOnceItLacksAPacket(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := startFixture(t)
+			f.AllowLoss()
 			c := connectCollector(t, f.Dial)
 			send := func(encodedMark []byte) {
 				requireSuccess(t, f.SendFromTunnel(encodedMark, route.BuildFrame(0)))

@@ -81,6 +81,7 @@ func startSwitch(t testing.TB, linkCommands ...string) (f *fixture) {
 		t.Cleanup(func() { _ = unix.Close(f.guestSocket) })
 		return unix.Bind(f.guestSocket, &unix.SockaddrLinklayer{Ifindex: guest.Index})
 	}))
+	f.CompareCountsAtEnd(t)
 	return f
 }
 
@@ -97,6 +98,7 @@ func (f *fixture) startAgent(t testing.TB, flags ...string) {
 }
 
 func (f *fixture) SendFromPort(frame []byte) error {
+	f.CountSent(frame)
 	_, err := unix.Write(f.guestSocket, frame)
 	return err
 }

@@ -208,6 +208,7 @@ func TestMarkDropsNoPacketIfTheMTUFellBeforeTheTrace(t *testing.T) {
 func TestMarkedPacketIsUnprovenIfTheMTUHasFallen(t *testing.T) {
 	t.Parallel()
 	f, tag := startWithLargeFlow(t)
+	f.AllowLoss()
 	observed := conformance.Observe(t, f, mark.Tag(tag), func() {
 		_, err := f.Peers.Run(nil, "nft", "table ip link { chain mtu { type filter hook input priority 0; ip length > 1404 drop; }; }")
 		largest := buildFrame(packet.Template{Flow: conformance.ToTunnel.GetFlow(), Size: largestSize, DontFragment: true})
@@ -246,6 +247,7 @@ func (f *fixture) expectFollowedDelivery(t *testing.T, tag mark.Tag) {
 func TestAgentAvoidsItsMarkBitsOnlyWhileARuleReadsThem(t *testing.T) {
 	t.Parallel()
 	f, tag := startFixture(t, "--refresh-interval=100ms"), mark.Tag(1)
+	f.AllowLoss()
 	connectCollector(t, f.Dial)
 	const harmless = "meta mark & 0xff == 9 meta mark set meta mark | 8 ct mark set meta mark & 0xff"
 	const unmatched = "meta mark 9 ct mark set meta mark"

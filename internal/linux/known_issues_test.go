@@ -27,6 +27,7 @@ func (f *fixture) deliversPacket(t *testing.T, encodedMark []byte) bool {
 func TestMarkDropsNoPacketIfTheMTUFallsDuringTheTrace(t *testing.T) {
 	t.Parallel()
 	f, tag := startWithLargeFlow(t)
+	f.AllowLoss()
 	// The watermark follows the last mark's request for a check of the path, and the offer follows that check.
 	conformance.Observe(t, f, mark.Tag(tag), func() {})
 	f.offerMark(t, tag+1)
@@ -42,6 +43,7 @@ func TestMarkDropsNoPacketIfTheMTUFallsDuringTheTrace(t *testing.T) {
 func TestProgramOnTheAgentsMarkBitsDropsNoTracedPacket(t *testing.T) {
 	t.Parallel()
 	f, encodedMark := startSwitch(t), mark.Mark{Tag: 1, HopIndex: 1}.Append(nil)
+	f.AllowLoss()
 	f.attachProgram(t, "vm2", bpf.Egress, func(b *bpf.Builder) {
 		b.If(bpf.SocketBuffer("Mark").Mask(^uint32(linuxhost.NetworkMask)).IsNot(0), func() { b.Return(bpf.Discard) })
 		b.Return(bpf.Continue)

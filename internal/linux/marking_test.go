@@ -34,12 +34,10 @@ func startTracedPair(t *testing.T) (hosts [2]*pairedHost, collectors [2]*collect
 
 // readSettledConnection returns the state of connection when all that it has sent is acknowledged.
 func readSettledConnection(t *testing.T, connection net.Conn) (info *unix.TCPInfo) {
-	socket, err := connection.(*net.TCPConn).SyscallConn()
-	requireSuccess(t, err)
 	waitUntil(t, "the connection is idle", func() bool {
-		requireSuccess(t, socket.Control(func(descriptor uintptr) {
-			info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.SOL_TCP, unix.TCP_INFO)
-		}), err)
+		var err error
+		info, err = switchtest.ReadTCPInfo(connection)
+		requireSuccess(t, err)
 		return info.Unacked == 0 && info.Notsent_bytes == 0
 	})
 	return info
@@ -108,7 +106,8 @@ func TestOffloadedBufferOfAGuestsTunnelIsCountedInSegments(t *testing.T) {
 	}
 	// The handshake has ended once this is acknowledged.
 	before := send(1)
-	tuple := flow.Tuple{Protocol: flow.UDP, Source: guestAddresses[0], SourcePort: 5000, Destination: guestAddresses[1], DestinationPort: 8472}
+	// The source port is a wildcard, because kernels differ in whether the range of srcport includes its end.
+	tuple := flow.Tuple{Protocol: flow.UDP, Source: guestAddresses[0], Destination: guestAddresses[1], DestinationPort: 8472}
 	collectors[0].openSampler(tuple.Selector(), 1, 10)
 	// The marked packet starts the counters.
 	after := send(1)

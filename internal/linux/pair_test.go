@@ -109,7 +109,34 @@ func connectAddresses(t testing.TB, hosts [2]*pairedHost, protocol flow.Protocol
 		requireSuccess(t, err, listener.Close())
 	}
 	t.Cleanup(func() { _ = errors.Join(client.Close(), server.Close()) })
+	t.Cleanup(func() {
+		switchtest.ExpectNoGuestLoss(t, source.String(), func() error {
+			if protocol == flow.TCP {
+				return switchtest.CompareTCPCounts(client, server)
+			}
+			return errors.Join(compareDatagramCounts(hosts[0].guest, hosts[1].guest), compareDatagramCounts(hosts[1].guest, hosts[0].guest))
+		})
+	})
 	return client, server
+}
+
+// readGuestCounter returns a counter of the kernel of guest, by the name that nstat gives it.
+func readGuestCounter(guest *netns.Namespace, name string) (count int, err error) {
+	output, err := guest.Run(nil, "nstat", "--ignore", "--noupdate", "--zeros", name)
+	if err == nil {
+		_, err = fmt.Sscanf(output, "#kernel\n"+name+" %d", &count)
+	}
+	return count, err
+}
+
+// compareDatagramCounts returns an error unless receiver has received as many IPv4 datagrams as sender has sent.
+func compareDatagramCounts(sender, receiver *netns.Namespace) error {
+	sentCount, sentError := readGuestCounter(sender, "IpOutRequests")
+	receivedCount, receivedError := readGuestCounter(receiver, "IpInDelivers")
+	if err := errors.Join(sentError, receivedError); err != nil || receivedCount == sentCount {
+		return err
+	}
+	return fmt.Errorf("%d of %d datagrams have arrived", receivedCount, sentCount)
 }
 
 type record struct {

@@ -10,13 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/netns"
+	"github.com/curiocloud/hoptrace/internal/lab/realnet/switchtest"
 )
-
-// deliveryTimeout bounds the wait for the last packets of a client that has stopped.
-const deliveryTimeout = 30 * time.Second
 
 // serverConnections has the *net.TCPConn of the servers, by the client's port.
 var serverConnections sync.Map
@@ -104,19 +100,7 @@ func (c *cloud) purgeCachedFlows() {
 	}
 }
 
-func readTCPInfo(connection *net.TCPConn) (info *unix.TCPInfo, err error) {
-	raw, err := connection.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
-	controlError := raw.Control(func(descriptor uintptr) {
-		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-	})
-	return info, errors.Join(controlError, err)
-}
-
-// compareCounts returns an error unless each guest has received as many packets as the other has sent. TCP's counts
-// include retransmissions at both ends.
+// compareCounts returns an error unless each guest has received as many packets as the other has sent.
 func (c *client) compareCounts() error {
 	connection, isTCP := c.connection.(*net.TCPConn)
 	if !isTCP {
@@ -129,16 +113,7 @@ func (c *client) compareCounts() error {
 	if !found {
 		return errors.New("the server has not accepted the connection")
 	}
-	clientInfo, clientError := readTCPInfo(connection)
-	serverInfo, serverError := readTCPInfo(accepted.(*net.TCPConn))
-	if err := errors.Join(clientError, serverError); err != nil {
-		return err
-	}
-	if serverInfo.Data_segs_in != clientInfo.Data_segs_out || clientInfo.Data_segs_in != serverInfo.Data_segs_out {
-		return fmt.Errorf("the server has received %d of %d segments, and the client %d of %d",
-			serverInfo.Data_segs_in, clientInfo.Data_segs_out, clientInfo.Data_segs_in, serverInfo.Data_segs_out)
-	}
-	return nil
+	return switchtest.CompareTCPCounts(connection, accepted.(net.Conn))
 }
 
 // runWithTraffic calls trace while vm1 sends traced. Afterwards the guests must have lost no packet of a healthy flow.
@@ -146,14 +121,7 @@ func (c *cloud) runWithTraffic(name string, traced tracedFlow, trace func()) {
 	started := c.startClient(traced)
 	defer started.connection.Close()
 	trace()
-	if started.stopSending(); traced.deniedAt != "" {
-		return
-	}
-	err := started.compareCounts()
-	for deadline := time.Now().Add(deliveryTimeout); err != nil && time.Now().Before(deadline); err = started.compareCounts() {
-		time.Sleep(100 * time.Millisecond)
-	}
-	if err != nil {
-		c.Errorf("%s: the guests have lost packets: %v", name, err)
+	if started.stopSending(); traced.deniedAt == "" {
+		switchtest.ExpectNoGuestLoss(c, name, started.compareCounts)
 	}
 }

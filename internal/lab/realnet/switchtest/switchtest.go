@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -22,6 +23,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/netns"
 	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -95,8 +97,10 @@ type Rig struct {
 	// Sender sends from PreviousAddress.
 	Sender *net.UDPConn
 
-	tlsConfig *tls.Config
-	outputs   chan conformance.Output
+	tlsConfig        *tls.Config
+	outputs          chan conformance.Output
+	toPort, toTunnel routeCounts
+	isLossAllowed    atomic.Bool
 }
 
 // NewRig returns a Rig that ends with the test.
@@ -154,14 +158,28 @@ func (r *Rig) Listen(t testing.TB, address netip.Addr, port uint16) (socket *net
 		return err
 	}))
 	t.Cleanup(func() { _ = socket.Close() })
+	// A burst must fit, whatever net.core.rmem_max is.
+	const bufferSize = 16 << 20
+	raw, err := socket.SyscallConn()
+	RequireSuccess(t, err)
+	controlError := raw.Control(func(descriptor uintptr) {
+		err = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUFFORCE, bufferSize)
+	})
+	RequireSuccess(t, controlError, err)
 	return socket
 }
 
 func (r *Rig) receiveOutputs(socket *net.UDPConn, decode func([]byte) conformance.Output) {
 	buffer := make([]byte, 2048)
 	for size, err := socket.Read(buffer); err == nil; size, err = socket.Read(buffer) {
+		output := decode(slices.Clone(buffer[:size]))
+		if output.IsPort {
+			r.toPort.received.Add(1)
+		} else if counts := r.findCounts(output.Frame); counts != nil {
+			counts.received.Add(1)
+		}
 		select {
-		case r.outputs <- decode(slices.Clone(buffer[:size])):
+		case r.outputs <- output:
 		default:
 		}
 	}
@@ -179,6 +197,9 @@ func (r *Rig) Dial() (net.Conn, error) {
 
 // SendFromTunnel implements conformance.Switch.
 func (r *Rig) SendFromTunnel(encodedMark, frame []byte) error {
+	if parsed, err := mark.Parse(encodedMark); err != nil || !parsed.Probe {
+		r.CountSent(frame)
+	}
 	return r.sendDatagram(encodedMark, frame, false)
 }
 
