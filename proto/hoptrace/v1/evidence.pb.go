@@ -78,24 +78,31 @@ func (CountScope) EnumDescriptor() ([]byte, []int) {
 	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{0}
 }
 
-// MarkCheck is what the flow counters say about packets that left on a link and have no later record.
+// MarkCheck is what the ends of a link saw of unmarked packets, for marked ones that left on it and have no later record.
 type MarkCheck int32
 
 const (
 	// They may have arrived without their marks.
 	MarkCheck_marks_unchecked MarkCheck = 0
-	// Between the marked packets before and after them, at least as many packets as marks went missing.
+	// Only before format_version 5. Between the marked packets before and after them, at least as many packets as marks went missing.
 	MarkCheck_counts_balance MarkCheck = 1
 	// The receiver counted no packet of their tuple from before they left until the transit bound after.
 	MarkCheck_nothing_arrived MarkCheck = 2
-	// No counter covers them, and other marked packets crossed the link: before and after them if it has counters.
+	// Only before format_version 5. No counter covers them, and other marked packets crossed the link: before and after them if it has counters.
 	MarkCheck_link_carries_marks MarkCheck = 3
-	// More marks than packets of their direction went missing on the link, and only stripping explains that.
+	// The link strips marks: an unmarked packet arrived that equals a vanished one, and the sender sent no other. Before
+	// format_version 5, more marks than packets went missing.
 	MarkCheck_marks_stripped MarkCheck = 4
-	// They left before the first mark that crossed or after the last, while the receiver's NIC discarded packets.
+	// Only before format_version 5. They left before the first mark that crossed or after the last, while the receiver's NIC discarded packets.
 	MarkCheck_receiver_overflowed MarkCheck = 5
 	// The link lost marked packets only: its unmarked packets arrived, and the marked ones did not, with or without their marks.
 	MarkCheck_only_marked_lost MarkCheck = 20
+	// No unmarked packet with their fingerprint arrived within the longest delay.
+	MarkCheck_no_equal_packet_arrived MarkCheck = 6
+	// For each of them, one packet with its fingerprint is missing at the receiver. It may be an unmarked equal.
+	MarkCheck_equal_packet_missing MarkCheck = 7
+	// An end of the link has not yet answered the question about their fingerprints.
+	MarkCheck_fingerprint_awaited MarkCheck = 8
 )
 
 // Enum value maps for MarkCheck.
@@ -108,15 +115,21 @@ var (
 		4:  "marks_stripped",
 		5:  "receiver_overflowed",
 		20: "only_marked_lost",
+		6:  "no_equal_packet_arrived",
+		7:  "equal_packet_missing",
+		8:  "fingerprint_awaited",
 	}
 	MarkCheck_value = map[string]int32{
-		"marks_unchecked":     0,
-		"counts_balance":      1,
-		"nothing_arrived":     2,
-		"link_carries_marks":  3,
-		"marks_stripped":      4,
-		"receiver_overflowed": 5,
-		"only_marked_lost":    20,
+		"marks_unchecked":         0,
+		"counts_balance":          1,
+		"nothing_arrived":         2,
+		"link_carries_marks":      3,
+		"marks_stripped":          4,
+		"receiver_overflowed":     5,
+		"only_marked_lost":        20,
+		"no_equal_packet_arrived": 6,
+		"equal_packet_missing":    7,
+		"fingerprint_awaited":     8,
 	}
 )
 
@@ -2247,7 +2260,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
 	"path_scope\x10\x03\x12\x0e\n" +
 	"\n" +
-	"span_scope\x10\x04*\xa4\x01\n" +
+	"span_scope\x10\x04*\xf4\x01\n" +
 	"\tMarkCheck\x12\x13\n" +
 	"\x0fmarks_unchecked\x10\x00\x12\x12\n" +
 	"\x0ecounts_balance\x10\x01\x12\x13\n" +
@@ -2255,7 +2268,10 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x12link_carries_marks\x10\x03\x12\x12\n" +
 	"\x0emarks_stripped\x10\x04\x12\x17\n" +
 	"\x13receiver_overflowed\x10\x05\x12\x14\n" +
-	"\x10only_marked_lost\x10\x14*\xde\x01\n" +
+	"\x10only_marked_lost\x10\x14\x12\x1b\n" +
+	"\x17no_equal_packet_arrived\x10\x06\x12\x18\n" +
+	"\x14equal_packet_missing\x10\a\x12\x17\n" +
+	"\x13fingerprint_awaited\x10\b*\xde\x01\n" +
 	"\bEndCause\x12\x19\n" +
 	"\x15end_cause_unspecified\x10\x00\x12\x13\n" +
 	"\x0fsample_complete\x10\x01\x12\x0e\n" +
