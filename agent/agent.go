@@ -41,6 +41,9 @@ type Config struct {
 	Datapath Datapath
 	// Clock defaults to NewSystemClock().
 	Clock Clock
+	// Signer makes the agent mark only for grants that a controller has signed. Set it to the switch's agenttls.Server.
+	// Without it, the holder of a collector's key can mark any flow without a cap.
+	Signer Signer
 	// ArmPerTrace installs a log rule for each trace. By default the agent arms ahead: it keeps one standing log rule
 	// for all tags, so that a trace waits only for its first hop. Set it if the datapath cannot match any mark. It adds
 	// seconds to each wait; see journal/arming-ahead.md.

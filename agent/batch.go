@@ -18,6 +18,7 @@ type logSlice struct {
 	tag       mark.Tag
 	epoch     uint64
 	watermark *pb.Watermark
+	receipt   receipt
 	records   recordRange
 	events    []event
 	flows     []flow.Tuple
@@ -57,6 +58,9 @@ func (s *logSlice) encode() *pb.RecordBatch {
 	})
 	batch := builder.Batch
 	batch.Watermark = s.watermark
+	if s.receipt != nil {
+		batch.Receipt = s.receipt()
+	}
 	for _, declared := range s.gaps {
 		batch.Gaps = append(batch.Gaps, &pb.Gap{
 			FirstSequence: declared.firstSequence, RecordCount: declared.recordCount,

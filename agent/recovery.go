@@ -19,8 +19,9 @@ const maxEndedEpochCount = 16
 // endedEpoch is the records that an earlier agent left in the RecordMemory. It never gets a watermark: packets may
 // have been waiting in the switch when that agent ended. It may also be a trace whose lease has expired.
 type endedEpoch struct {
-	epoch uint64
-	log   recordLog
+	epoch   uint64
+	log     recordLog
+	receipt receipt
 	// watermark is the last of an expired trace, or nil. The times are those of its status.
 	watermark                *pb.Watermark
 	armedSince, unarmedSince time.Duration
@@ -46,7 +47,8 @@ func (a *Agent) recoverEpochs() {
 		// A quarter of the buffer stays free, because a collector must subscribe, which starts an epoch, before it can fetch.
 		if log, isValid := parseLog(used[:count]); isValid && key.epoch != 0 && len(a.endedEpochs[key.tag]) < maxEndedEpochCount &&
 			a.stats.BufferBytes+log.sizeBytes <= a.config.MaxBufferBytes/4*3 && a.reserveBuffer(log.sizeBytes) {
-			a.endedEpochs[key.tag], tags = append(a.endedEpochs[key.tag], &endedEpoch{epoch: key.epoch, log: log}), append(tags, key.tag)
+			ended := &endedEpoch{epoch: key.epoch, log: log, receipt: a.newRecoveryReceipt(key.tag, key.epoch, &log)}
+			a.endedEpochs[key.tag], tags = append(a.endedEpochs[key.tag], ended), append(tags, key.tag)
 		} else {
 			for _, discarded := range used[:count] {
 				a.chunks.put(discarded)

@@ -190,7 +190,6 @@ func TestFollowerDoesNotMarkAFlowThatTakesTheTupleAtOnce(t *testing.T) {
 	}
 }
 
-
 func TestFollowerMarksAFlowThatTakesTheTupleBetweenTwoMarksForAtMost10Seconds(t *testing.T) {
 	for isWildcard, delay := range map[bool]time.Duration{false: 50 * time.Millisecond, true: time.Second} {
 		synctest.Test(t, func(t *testing.T) {

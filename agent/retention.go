@@ -16,7 +16,7 @@ const finalWatermarkLead = 2 * time.Second
 // retainRecords turns the log of t, which has been stopped, into an ended epoch for the collector that returns.
 func (a *Agent) retainRecords(t *trace, armedSince time.Duration) {
 	if t.log.nextSequence > 0 && len(a.endedEpochs[t.tag]) < maxEndedEpochCount {
-		ended := &endedEpoch{epoch: t.epoch, log: t.log, watermark: t.finalWatermark, armedSince: armedSince, unarmedSince: t.absentSince}
+		ended := &endedEpoch{epoch: t.epoch, log: t.log, receipt: a.newExpiryReceipt(t), watermark: t.finalWatermark, armedSince: armedSince, unarmedSince: t.absentSince}
 		a.endedEpochs[t.tag], t.log = append(a.endedEpochs[t.tag], ended), recordLog{}
 	}
 	a.freeLog(&t.log)

@@ -45,11 +45,14 @@ type sampler struct {
 	timer        Timer
 	timerTime    time.Duration
 
-	grants       []idRange
-	grantedCount uint32
-	isFinalGrant bool
-	markLimit    uint32
-	markedCount  uint32
+	// selection is that of the request from which the rule was installed. It is set only with Config.Signer.
+	selection       *pb.Sampler
+	hasRefusedGrant bool
+	grants          []idRange
+	grantedCount    uint32
+	isFinalGrant    bool
+	markLimit       uint32
+	markedCount     uint32
 	// awaitingGrant is set once a packet has matched that no ID was left for.
 	awaitingGrant bool
 	// slotTime is when the next mark may be made, by the generic cell rate algorithm with a tolerance of one interval.
@@ -153,7 +156,7 @@ func (s *sampler) countCompetitors() uint32 {
 func (a *Agent) describeSampler(s *sampler, now time.Duration) *pb.SamplerStatus {
 	a.copyStalls(s, now)
 	status := &pb.SamplerStatus{
-		SamplerId: s.id, State: s.state, Error: s.errorText, MarkedCount: s.markedCount, MarkLimit: s.markLimit,
+		SamplerId: s.id, State: s.state, Error: s.errorText, HasRefusedGrant: s.hasRefusedGrant, MarkedCount: s.markedCount, MarkLimit: s.markLimit,
 		MatchedCount: a.countMatchedPackets(s), WindowUsed: int64(s.computeWindowUsed(now)),
 		CompetingTraceCount: s.countCompetitors(), DisplacedCount: s.displacedCount + s.countDisplaced(now, 0), Stalls: encodeStalls(s.stalls),
 	}
@@ -203,6 +206,9 @@ func (a *Agent) applySampler(t *trace, request *pb.Sampler, port portLookup, del
 	}
 	if request.GetStop() {
 		a.closeSampler(s, pb.SamplerState_sampler_stopped)
+		return
+	}
+	if !a.admitGrants(s, request) {
 		return
 	}
 	if request.GetGrantEpoch() == t.epoch {
@@ -320,15 +326,19 @@ func (a *Agent) installSampler(s *sampler, request *pb.Sampler, port portLookup)
 	}
 }
 
-// addGrants accepts the ranges that lie above all earlier ones, so a grant that is delivered twice counts once.
+// isNewGrant reports whether grant is valid and lies above all earlier ones, so a grant that is delivered twice counts once.
+func (s *sampler) isNewGrant(grant *pb.Range) bool {
+	nextID := uint32(0)
+	if len(s.grants) > 0 {
+		last := s.grants[len(s.grants)-1]
+		nextID = last.first + last.count
+	}
+	return grant.GetCount() > 0 && grant.GetFirst() >= nextID && uint64(grant.GetFirst())+uint64(grant.GetCount()) <= uint64(mark.MaxPacketID)+1
+}
+
 func (s *sampler) addGrants(grants []*pb.Range) {
 	for _, grant := range grants {
-		nextID := uint32(0)
-		if len(s.grants) > 0 {
-			last := s.grants[len(s.grants)-1]
-			nextID = last.first + last.count
-		}
-		if grant.GetCount() > 0 && grant.GetFirst() >= nextID && uint64(grant.GetFirst())+uint64(grant.GetCount()) <= uint64(mark.MaxPacketID)+1 {
+		if s.isNewGrant(grant) {
 			s.grants = append(s.grants, idRange{first: grant.GetFirst(), count: grant.GetCount()})
 			s.grantedCount += grant.GetCount()
 			s.awaitingGrant = false

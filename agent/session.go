@@ -82,7 +82,8 @@ func (s *Session) Handle(message *pb.CollectorMessage) {
 		for index, sampler := range request.GetSamplers() {
 			ports[index].id, ports[index].found = s.agent.config.Datapath.LookupPort(sampler.GetPort())
 		}
-		s.runLocked(func() { s.subscribe(request, ports, s.measureDelay(message)) })
+		verified := s.agent.verifyGrants(request)
+		s.runLocked(func() { s.subscribe(request, verified, ports, s.measureDelay(message)) })
 	}
 	for _, request := range message.GetFetches() {
 		s.runLocked(func() { s.fetch(request) })
@@ -111,7 +112,7 @@ func (s *Session) measureDelay(message *pb.CollectorMessage) time.Duration {
 }
 
 // subscribe shortens the leases of request by delay. A request that has outlived its lease is treated as lost.
-func (s *Session) subscribe(request *pb.Subscribe, ports []portLookup, delay time.Duration) {
+func (s *Session) subscribe(request *pb.Subscribe, verified verifiedGrants, ports []portLookup, delay time.Duration) {
 	a, tag, lease := s.agent, mark.Tag(request.GetTag()), clampLease(request.GetLease())-delay
 	if lease < 0 {
 		return
@@ -160,6 +161,7 @@ func (s *Session) subscribe(request *pb.Subscribe, ports []portLookup, delay tim
 	}
 	a.extendLease(t, lease)
 	a.armTrace(t)
+	t.verifiedGrants.update(verified)
 	a.applyFingerprintRequests(t, request)
 	for index, sampler := range request.GetSamplers() {
 		a.applySampler(t, sampler, ports[index], delay)
@@ -222,7 +224,15 @@ func (s *Session) NextStatuses() *pb.AgentMessage { return s.buildMessage(0) }
 func (s *Session) buildMessage(maxBatchCount int) *pb.AgentMessage {
 	var statuses []*pb.HopStatus
 	var logSlices []logSlice
-	s.runLocked(func() { statuses, logSlices = s.takeStatuses(), s.takeLogSlices(maxBatchCount) })
+	var receipts []pendingReceipt
+	s.runLocked(func() {
+		statuses = s.takeStatuses()
+		receipts = s.agent.listPendingReceipts(statuses)
+		logSlices = s.takeLogSlices(maxBatchCount)
+	})
+	for _, pending := range receipts {
+		pending.epoch.Receipt = pending.sign()
+	}
 	if len(statuses) == 0 && len(logSlices) == 0 {
 		return nil
 	}

@@ -114,8 +114,8 @@ func (s *subscription) takeLogSlice(maxCount uint32) logSlice {
 	s.nextSequence = taken.endSequence
 	if s.nextSequence < s.trace.log.nextSequence {
 		s.queueBatch()
-	} else {
-		taken.watermark, s.watermark = s.watermark, nil
+	} else if s.watermark != nil {
+		taken.watermark, taken.receipt, s.watermark = s.watermark, s.session.agent.updateReceipt(s.trace), nil
 	}
 	return taken
 }

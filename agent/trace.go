@@ -46,6 +46,11 @@ type trace struct {
 	// ignoresReplies is set once a collector has subscribed without asking for deliveries.
 	ignoresReplies bool
 
+	verifiedGrants verifiedGrants
+	// receipt covers receiptUsageCount closed samplers.
+	receipt           receipt
+	receiptUsageCount int
+
 	// startTime is the earliest time at which a packet of the trace can have arrived.
 	startTime               time.Duration
 	initialReceiveDropCount uint64
@@ -213,6 +218,9 @@ func (a *Agent) stopTrace(t *trace, released bool) {
 // describeTrace fills in the fields of status that concern the trace.
 func (a *Agent) describeTrace(t *trace, status *pb.HopStatus, now time.Duration) {
 	status.Epoch, status.UnarmedSince = t.epoch, int64(t.absentSince)
+	if a.config.Signer != nil {
+		status.VerifiedGrantCount = new(t.verifiedGrants.committed.GetGrantCount())
+	}
 	t.outline.describe(status)
 	status.HasFingerprints, status.PendingRingCount = a.config.HasFingerprints, t.fingerprints.countPendingRings()
 	status.DeliveryGapCount = t.deliveryWatch.gapCount

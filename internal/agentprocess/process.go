@@ -94,7 +94,7 @@ func (p *Process) Serve(ctx context.Context, config agent.Config, runDatapath fu
 	if err != nil {
 		return err
 	}
-	config.RecordMemory, config.ArmPerTrace = p.recordMemory, !p.options.armAhead
+	config.RecordMemory, config.ArmPerTrace, config.Signer = p.recordMemory, !p.options.armAhead, p.server
 	tracer := agent.New(config)
 	defer tracer.Close()
 	p.serving.Store(tracer)

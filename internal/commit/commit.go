@@ -12,7 +12,7 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// Check applies every rule: it is Apply and CheckEvidence together.
+// Check applies every rule but CheckReceipts: it is Apply and CheckEvidence together.
 func Check(plan *pb.TracePlan, previous *pb.TraceState, update *pb.TraceUpdate) (*pb.TraceState, error) {
 	next, err := Apply(plan, previous, update)
 	if err == nil {
@@ -34,6 +34,8 @@ func Apply(plan *pb.TracePlan, previous *pb.TraceState, update *pb.TraceUpdate) 
 		return nil, fmt.Errorf("requested_end is %s, expected it to stay %s", next.GetRequestedEnd(), previous.GetRequestedEnd())
 	case !hasOriginsOf(next, previous):
 		return nil, fmt.Errorf("added_origins does not start with the %d stored origins", len(previous.GetAddedOrigins()))
+	case !hasSignedEpochsOf(next, previous):
+		return nil, fmt.Errorf("signed_epochs does not start with the %d stored epochs", len(previous.GetSignedEpochs()))
 	}
 	if err := checkGrantChange(previous, next.GetGrants()); err != nil {
 		return nil, err

@@ -102,6 +102,9 @@ func (c *session) startCommit(request *pb.Commit) {
 	if request.Update = nil; err == nil { // handleResult keeps request until the write has ended.
 		err = commit.CheckEvidence(proposal.Previous.Plan, proposal.Previous.State, proposal.Update)
 	}
+	if err == nil {
+		err = commit.CheckReceipts(proposal.Previous.Plan, proposal.Previous.State, proposal.Update, s.config.Credentials.VerifyAgentMessage)
+	}
 	if err != nil {
 		handleResult(err)
 		return

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/curiocloud/hoptrace/internal/ownership"
+	"github.com/curiocloud/hoptrace/internal/pki"
 	"github.com/curiocloud/hoptrace/internal/store"
 	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/mark"
@@ -37,6 +38,8 @@ type Config struct {
 	SwitchDownAfter time.Duration
 	// ListMemberNames returns the controllers that belong to the cluster. It is nil with an external store.
 	ListMemberNames func() []string
+	// Credentials sign grants and verify receipts.
+	Credentials *pki.Credentials
 	// GetWallTime defaults to time.Now.
 	GetWallTime func() time.Time
 	Logger      *slog.Logger

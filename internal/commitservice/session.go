@@ -167,9 +167,12 @@ func (c *session) writeMessages(connection net.Conn) error {
 		case <-c.ctx.Done():
 			return c.ctx.Err()
 		}
-		message := c.takeMessage()
+		message, plans := c.takeMessage()
 		if message == nil {
 			continue
+		}
+		if err := c.service.signGrants(message, plans); err != nil {
+			return err
 		}
 		_ = connection.SetWriteDeadline(time.Now().Add(writeTimeout)) // Write reports a closed connection.
 		if _, err := protodelim.MarshalTo(writer, message); err != nil {
@@ -181,19 +184,19 @@ func (c *session) writeMessages(connection net.Conn) error {
 	}
 }
 
-// takeMessage returns nil if there is nothing to send.
-func (c *session) takeMessage() *pb.ControllerMessage {
+// takeMessage returns nil if there is nothing to send. plans are those of the message's assignments.
+func (c *session) takeMessage() (_ *pb.ControllerMessage, plans []*pb.TracePlan) {
 	s := c.service
 	directory := s.directories.getDirectory(s.config.Store)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if c.message == nil && (c.subscription == nil || !c.subscription.HasChanges()) {
-		return nil
+		return nil, nil
 	}
 	message := cmp.Or(c.message, &pb.ControllerMessage{})
 	c.message, message.SendTime = nil, int64(s.now())
 	if c.subscription == nil {
-		return message
+		return message, nil
 	}
 	if directory.GetId() != c.directoryID {
 		message.Directory, c.directoryID = directory, directory.GetId()
@@ -204,5 +207,5 @@ func (c *session) takeMessage() *pb.ControllerMessage {
 	if slices.ContainsFunc(message.GetAssignments(), (*pb.Assignment).GetIsTakeover) {
 		message.ServedPeriods = s.availability.ListServedPeriods()
 	}
-	return message
+	return message, s.listPlansLocked(message)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/archive"
 	"github.com/curiocloud/hoptrace/internal/auth"
 	"github.com/curiocloud/hoptrace/internal/commitservice"
+	"github.com/curiocloud/hoptrace/internal/pki"
 	"github.com/curiocloud/hoptrace/internal/store"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 	"github.com/curiocloud/hoptrace/proto/hoptrace/v1/hoptracev1connect"
@@ -36,6 +37,8 @@ type Config struct {
 	SwitchDownAfter time.Duration
 	ListMemberNames func() []string
 	GetWallTime     func() time.Time
+	// Credentials sign grants and verify receipts.
+	Credentials *pki.Credentials
 	// Version is reported by GetStatus.
 	Version    string
 	Logger     *slog.Logger
@@ -90,7 +93,7 @@ func New(config Config) (*Controller, error) {
 	}
 	c.commits = commitservice.New(commitservice.Config{
 		Store: config.Store, Running: c.running, Name: config.Name, Address: config.StoreAddress, SwitchDownAfter: config.SwitchDownAfter,
-		ListMemberNames: config.ListMemberNames, GetWallTime: config.GetWallTime, Logger: config.Logger, Registerer: config.Registerer,
+		ListMemberNames: config.ListMemberNames, Credentials: config.Credentials, GetWallTime: config.GetWallTime, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	c.metrics = newMetrics(c)
 	return c, nil

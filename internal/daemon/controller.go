@@ -228,6 +228,7 @@ func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Sto
 		listMemberNames = p.member.ListMemberNames
 	}
 	service, err := controller.New(controller.Config{
+		Credentials:     p.credentials,
 		Store:           opened,
 		Limits:          p.options.limits,
 		Archive:         traces,

@@ -172,7 +172,7 @@ func (s *Set) CheckSampling(sampling *Sampling) Result {
 		return Result{}
 	case sampling.LacksPort():
 		return h.Fail(&Fact{Kind: PortMissing, SwitchID: h.GetSwitchId(), Valid: Always, Detail: final.GetError()})
-	case state == pb.SamplerState_sampler_unsupported && sampling.GetDirection() == pb.Direction_reply:
+	case state == pb.SamplerState_sampler_unsupported && sampling.GetDirection() == pb.Direction_reply && !final.GetHasRefusedGrant():
 		// Like a flow without replies, this leaves the outcome to the forward sample.
 		return h.Fail(&Fact{Kind: CannotMark, SwitchID: h.GetSwitchId(), Valid: Always, Detail: final.GetError()})
 	case state == pb.SamplerState_sampler_refused || state == pb.SamplerState_sampler_unsupported:

@@ -1,7 +1,6 @@
 package linux_test
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -31,7 +30,7 @@ type pairedHost struct {
 	*linuxhost.Host
 	guest     *netns.Namespace
 	agent     *netns.Process
-	tlsConfig *tls.Config
+	collector *switchtest.Collector
 	peer      netip.Addr
 }
 
@@ -58,7 +57,7 @@ func startPair(t testing.TB) (hosts [2]*pairedHost) {
 			h.AddNetwork(conformance.Network), h.AddPort("tap0", conformance.SourcePortName, conformance.Network, guestAddresses[index]),
 			h.AddTunnelRoute(conformance.Network, netip.MustParsePrefix("10.0.0.0/8"), h.peer),
 			h.guest.RunIP("link set eth0 arp off address "+linuxhost.HardwareAddress, fmt.Sprintf("address add %s/8 dev eth0", guestAddresses[index])))
-		h.tlsConfig, hosts[index] = switchtest.IssueCertificates(t, filepath.Join(h.Directory, "certificates")), h
+		h.collector, hosts[index] = switchtest.IssueCertificates(t, filepath.Join(h.Directory, "certificates")), h
 	}
 	return hosts
 }
@@ -75,7 +74,7 @@ func (h *pairedHost) Dial() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tls.Client(connection, h.tlsConfig), nil
+	return h.collector.Connect(connection)
 }
 
 // connectGuests returns the two ends of a connection from the first guest to the second.

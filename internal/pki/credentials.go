@@ -22,8 +22,10 @@ const reloadInterval = time.Second
 type keyMaterial struct {
 	pair    *tls.Certificate
 	trusted *trustBundle
-	// agentSessions were authenticated with this version. They are its only part that changes.
+	// agentSessions were authenticated with this version. Only they and controllerCertificates change.
 	agentSessions agentSessions
+	// controllerCertificates has the verified *x509.Certificate of each controller that has signed a message, by its encoding.
+	controllerCertificates sync.Map
 }
 
 func (m *keyMaterial) hasSameFiles(other *keyMaterial) bool {

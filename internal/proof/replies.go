@@ -250,7 +250,8 @@ func (a *Analysis) LeavesOutcomeToForward(replies *Sample) bool {
 			replies.Missing.Premise == requestsAnswerable.name || replies.Missing.Premise == connectionsWatched.name
 	case replies.Missing.HasCause(fact.CannotMark):
 		return replies.MatchedCount == 0 && !slices.ContainsFunc(replies.Origins, func(origin fact.Sampling) bool {
-			return origin.Final.GetState() != pb.SamplerState_sampler_unsupported && !question.hasWatchedDeliveries(&origin)
+			cannotMark := origin.Final.GetState() == pb.SamplerState_sampler_unsupported && !origin.Final.GetHasRefusedGrant()
+			return !cannotMark && !question.hasWatchedDeliveries(&origin)
 		})
 	default:
 		// An ID that the restart has left unaccounted for may have marked a reply.

@@ -36,3 +36,5 @@ A release that drops collectors and controllers of 0.2.0 can use `always`.
 controllers and collectors, and from 2.8 to 3.2 ms in the switch processes. `BenchmarkSignedMessage`: 84 µs to sign, 156 µs to verify.
 
 **Tests,** expected to fail: `TestAgentMarksNothingForAnUncommittedGrant`, `TestForgedWatermarkFreesNoPacketIDs`.
+
+**Later.** Fixed by [signed-grants](../signed-grants.md), and both tests pass.

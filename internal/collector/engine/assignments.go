@@ -28,6 +28,8 @@ type assignedTrace struct {
 	state   *pb.TraceState
 	version int64
 	writeID uint64
+	// committedGrants is the latest that a controller has signed.
+	committedGrants *pb.SignedMessage
 	// submitTime is on the collector's clock.
 	submitTime time.Duration
 	// servedPeriods, on that clock too, are those in which other collectors drove the trace.
@@ -70,6 +72,7 @@ func (e *Engine) applyAssignment(assignment *pb.Assignment, clockOffset time.Dur
 		e.config.Logger.Info("restarted a trace whose stored state was replaced", "trace", traceid.Format(tag))
 		trace.stopDriver()
 	}
+	trace.committedGrants = cmp.Or(assignment.GetCommittedGrants(), trace.committedGrants)
 	trace.state, trace.version, trace.writeID = state, assignment.GetVersion(), assignment.GetWriteId()
 	if trace.driver == nil {
 		trace.driver = startDriver(e, trace)

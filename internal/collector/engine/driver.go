@@ -34,6 +34,7 @@ type driver struct {
 	panicText string
 	// pending is the tracer's write, until its result is passed to the tracer.
 	pending   *pendingCommit
+	grants    grantRelay
 	timer     *timer
 	links     []*link
 	demand    tracer.Demand
@@ -57,12 +58,14 @@ type timedEvent struct {
 }
 
 func startDriver(e *Engine, trace *assignedTrace) *driver {
+	grants := grantRelay{}
 	d := &driver{
-		engine: e, trace: trace, tag: mark.Tag(trace.plan.GetTag()),
+		engine: e, trace: trace, tag: mark.Tag(trace.plan.GetTag()), grants: grants,
 		tracer: tracer.New(e.config.Now(), tracer.Config{
 			Plan: trace.plan, State: trace.state, Version: trace.version, DriverID: e.config.NewID() | 1, SubmitTime: trace.submitTime,
 			IsArmedAhead: e.isArmedAhead, GetBacklogTime: e.getBacklogTime, GetOutage: e.GetOutage,
 			ListReachingCollectors: e.ListReachingCollectors, RecordLimit: e.config.RecordLimit, ServedPeriods: trace.servedPeriods,
+			CanReturnIDs: func(grant *pb.Grant, count uint32) bool { return grants.canReturnIDs(trace, grant, count) },
 		}),
 	}
 	d.timer = newTimer(d.wake)
@@ -97,6 +100,7 @@ func (d *driver) advance() {
 	d.progressHandlers = nil
 	d.actions = d.tracer.Advance(d.engine.config.Now())
 	if update := d.actions.Update; update != nil {
+		d.grants.completeUpdate(update, d.trace.state)
 		encoded, err := proto.Marshal(update)
 		if len(encoded) > commit.MaxUpdateBytes {
 			err = fmt.Errorf("the update has %d bytes, expected at most %d", len(encoded), commit.MaxUpdateBytes)
@@ -117,6 +121,7 @@ func (d *driver) performActions() {
 		if !slices.Contains(d.links, l) {
 			d.links = append(d.links, l)
 		}
+		d.grants.completeRequests(request.Message, d.trace)
 		l.enqueue(d, request.Message)
 	}
 	if actions.Update != nil {
@@ -186,7 +191,10 @@ func (d *driver) handleState(state *pb.TraceState, version int64, writeID uint64
 }
 
 func (d *driver) handleStatus(switchID string, status *pb.HopStatus) {
-	d.queueEvent(func(now time.Duration) { d.logRefusal(switchID, d.tracer.HandleStatus(now, switchID, status)) })
+	d.queueEvent(func(now time.Duration) {
+		d.grants.noteStatus(status)
+		d.logRefusal(switchID, d.tracer.HandleStatus(now, switchID, status))
+	})
 }
 
 // handleBatch takes ownership of encoded, which is a pb.RecordBatch.
@@ -198,6 +206,7 @@ func (d *driver) handleBatch(switchID string, encoded []byte) {
 		batch, err := decoder.decode(encoded)
 		if err == nil {
 			d.engine.metrics.records.Add(float64(len(batch.GetSequenceDeltas())))
+			d.grants.noteReceipt(batch.GetEpoch(), batch.GetReceipt())
 			err = d.tracer.HandleBatch(now, switchID, batch)
 		}
 		d.logRefusal(switchID, err)

@@ -168,6 +168,9 @@ func (t *Tracer) returnUnusedIDs(grants []*pb.Grant) (_ []*pb.Grant, evidence *p
 			sealed = t.log.Seal(t.summarize().Evidence)
 			unusedCounts = proof.Analyze(sealed).UnusedCounts
 		}
+		if t.config.CanReturnIDs != nil && !t.config.CanReturnIDs(grant, unusedCounts[index]) {
+			unusedCounts[index] = 0
+		}
 		if t.review.usedCounts[index] = count - unusedCounts[index]; unusedCounts[index] > 0 {
 			grants, evidence = slices.Clone(grants), sealed
 			grants[index] = proto.CloneOf(grant)

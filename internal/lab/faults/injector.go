@@ -275,6 +275,9 @@ func (i *Injector) startAgent(settings AgentSettings, datapathUptime time.Durati
 		config.KeepsUnmarkedVisits = !settings.UsesProtocol1
 		config.MaxBufferBytes = cmp.Or(settings.MaxBufferBytes, config.MaxBufferBytes)
 		config.MaxTraceRecordCount = cmp.Or(settings.MaxTraceRecordCount, config.MaxTraceRecordCount)
+		if settings.UsesProtocol1 {
+			config.Signer = nil
+		}
 		return agent.New(config)
 	})
 	i.linkMutex.Lock()

@@ -173,6 +173,11 @@ func (s *session) sendMessage(message *pb.ControllerMessage) {
 	if message.SendTime = int64(w.clock.now); s.subscription != nil {
 		s.subscription.TakeChanges(message, math.MaxInt, func(tag mark.Tag) *ownership.Trace { return w.findTrace(tag).active })
 	}
+	for _, assignment := range message.GetAssignments() {
+		signed, err := commit.SignGrants(w.findTrace(mark.Tag(assignment.GetTag())).plan, assignment.GetState(), controllerSigner.SignMessage)
+		mustApply(err)
+		assignment.CommittedGrants = signed
+	}
 	if len(message.GetAssignments()) > 0 {
 		message.ServedPeriods = w.controller.availability.ListServedPeriods()
 	}
@@ -242,6 +247,9 @@ func (c *controller) startCommit(s *session, stored *storedTrace, request *pb.Co
 	w, previous, update := c.world, stored.active, &pb.TraceUpdate{}
 	mustApply(proto.Unmarshal(request.GetUpdate(), update))
 	next, err := commit.Check(stored.plan, previous.State, update)
+	if err == nil {
+		err = commit.CheckReceipts(stored.plan, previous.State, update, verifySigner)
+	}
 	if err != nil {
 		w.failures = append(w.failures, Failure{Kind: "refused_commit", Cause: fmt.Sprintf("%s: %v", stored.history.Name, err)})
 		s.sendMessage(&pb.ControllerMessage{Refusals: []*pb.Refusal{s.subscription.RefuseCommit(request, err)}})

@@ -43,7 +43,7 @@ func (w *world) getNode(switchID string) *node {
 	n := &node{world: w, id: switchID}
 	n.injector = faults.NewInjector(faults.Config{
 		Baseline: w.schedule.Baseline, SwitchID: switchID, Clock: &w.clock, Ledger: &w.ledger, SetReceiving: n.setReceiving,
-		Agent: agent.Config{ArmPerTrace: !w.schedule.ArmAhead, NewEpoch: n.drawEpoch, Retention: 5 * time.Minute},
+		Agent: agent.Config{ArmPerTrace: !w.schedule.ArmAhead, NewEpoch: n.drawEpoch, Signer: nameSigner(switchID), Retention: 5 * time.Minute},
 	})
 	n.vswitch = vswitch.New(vswitch.Config{ID: switchID, Seed: w.schedule.Seed, Clock: n.injector.DatapathClock(), LinkClock: &w.clock, Underlay: n, Output: n, Ledger: &w.ledger})
 	w.nodesByID[switchID], w.nodes = n, append(w.nodes, n)

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,12 +24,19 @@ const (
 	partitionPollInterval = 10 * time.Millisecond
 )
 
-func (s *hostedSwitch) issueCertificate() (*tls.Config, error) {
-	credentials, err := s.worker.fleet.authority.Issue(pki.Request{Identity: pki.Identity{Role: pki.RoleAgent, Name: s.id}})
-	if err != nil {
-		return nil, err
-	}
-	return credentials.AgentServerConfig(), nil
+// deferCertificate sets loadTLSConfig, and returns the agent's signer. Both issue the certificate at their first use.
+func (s *hostedSwitch) deferCertificate() agent.Signer {
+	loadCredentials := sync.OnceValues(func() (*pki.Credentials, error) {
+		return s.worker.fleet.authority.Issue(pki.Request{Identity: pki.Identity{Role: pki.RoleAgent, Name: s.id}})
+	})
+	s.loadTLSConfig = sync.OnceValues(func() (*tls.Config, error) {
+		credentials, err := loadCredentials()
+		if err != nil {
+			return nil, err
+		}
+		return credentials.AgentServerConfig(), nil
+	})
+	return lazySigner{s.id, loadCredentials}
 }
 
 // acceptConnections serves each waiting connection in a goroutine of the fleet.

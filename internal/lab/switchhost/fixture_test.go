@@ -15,6 +15,7 @@ import (
 	"github.com/curiocloud/hoptrace/agent/wire"
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/lab/eventlog"
+	"github.com/curiocloud/hoptrace/internal/lab/grantsigner"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/traffic"
@@ -219,7 +220,10 @@ func (l *testLab) dialAgent(switchID string, role pki.Role) (*agentClient, error
 		return nil, err
 	}
 	l.Cleanup(func() { _ = connection.Close() })
-	return &agentClient{lab: l, Conn: wire.NewConn(connection)}, connection.SetDeadline(time.Now().Add(testTimeout))
+	controller, err := l.authority.Issue(pki.Request{Identity: pki.Identity{Role: pki.RoleController, Name: "controller-1"}})
+	l.check(err)
+	signing := grantsigner.Connection{Conn: connection, SwitchID: switchID, Controller: controller}
+	return &agentClient{lab: l, Conn: wire.NewConn(signing)}, connection.SetDeadline(time.Now().Add(testTimeout))
 }
 
 // armAgent arms testTag at switchID, and returns the connection and the epoch.

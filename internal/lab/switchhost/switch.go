@@ -47,14 +47,14 @@ type hostedSwitch struct {
 func newHostedSwitch(workers []*worker, id string, setup *Setup) (*hostedSwitch, error) {
 	w := workers[0]
 	s := &hostedSwitch{id: id, address: setup.Addresses[id], worker: w}
-	s.loadTLSConfig = sync.OnceValues(s.issueCertificate)
+	signer := s.deferCertificate()
 	records, err := recordfile.Open(filepath.Join(w.fleet.config.OutputDirectory, url.PathEscape(id)+recordFileSuffix), agent.DefaultMaxBufferBytes)
 	if err != nil {
 		return nil, err
 	}
 	s.injector = faults.NewInjector(faults.Config{
 		Baseline: setup.Baseline, SwitchID: id, Clock: w.fleet.clock, Ledger: w.log,
-		Agent:        agent.Config{ArmPerTrace: !setup.ArmAhead, RecordMemory: records},
+		Agent:        agent.Config{ArmPerTrace: !setup.ArmAhead, RecordMemory: records, Signer: signer},
 		SetReceiving: s.setReceiving,
 	})
 	w.fleet.recordFiles = append(w.fleet.recordFiles, records)

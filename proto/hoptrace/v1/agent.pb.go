@@ -175,8 +175,10 @@ type Subscribe struct {
 	// Replaces the trace's queries at this hop, whichever collector set them. Only the first 2,048 count. The request causes no
 	// watermark, so send a Fetch too.
 	FingerprintQueries []*FingerprintQuery `protobuf:"bytes,15,rep,name=fingerprint_queries,json=fingerprintQueries,proto3" json:"fingerprint_queries,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// CommittedGrants, signed by a controller. It is left out once HopStatus.verified_grant_count covers the agent's grants.
+	CommittedGrants *SignedMessage `protobuf:"bytes,70,opt,name=committed_grants,json=committedGrants,proto3" json:"committed_grants,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Subscribe) Reset() {
@@ -310,6 +312,13 @@ func (x *Subscribe) GetFingerprintScopes() []*NetworkFlow {
 func (x *Subscribe) GetFingerprintQueries() []*FingerprintQuery {
 	if x != nil {
 		return x.FingerprintQueries
+	}
+	return nil
+}
+
+func (x *Subscribe) GetCommittedGrants() *SignedMessage {
+	if x != nil {
+		return x.CommittedGrants
 	}
 	return nil
 }
@@ -907,10 +916,12 @@ type HopStatus struct {
 	LiveCounters []*Counter `protobuf:"bytes,20,rep,name=live_counters,json=liveCounters,proto3" json:"live_counters,omitempty"`
 	// On request: the first marked packet of each tuple that has left for a port, and for a tunnel. Beyond 32 tuples, a list
 	// has only the first packet for each port, and for each next switch and pair of addresses.
-	Deliveries    []*Departure `protobuf:"bytes,22,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
-	Departures    []*Departure `protobuf:"bytes,23,rep,name=departures,proto3" json:"departures,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Deliveries []*Departure `protobuf:"bytes,22,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
+	Departures []*Departure `protobuf:"bytes,23,rep,name=departures,proto3" json:"departures,omitempty"`
+	// The highest CommittedGrants.grant_count that the epoch has verified. It is present if the agent takes only signed grants.
+	VerifiedGrantCount *uint32 `protobuf:"varint,70,opt,name=verified_grant_count,json=verifiedGrantCount,proto3,oneof" json:"verified_grant_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HopStatus) Reset() {
@@ -1167,6 +1178,13 @@ func (x *HopStatus) GetDepartures() []*Departure {
 	return nil
 }
 
+func (x *HopStatus) GetVerifiedGrantCount() uint32 {
+	if x != nil && x.VerifiedGrantCount != nil {
+		return *x.VerifiedGrantCount
+	}
+	return 0
+}
+
 type Departure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The port's name, or the next switch.
@@ -1246,8 +1264,10 @@ type EndedEpoch struct {
 	// The epoch made no other record, so it marked no other packet.
 	IsComplete bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// As in HopStatus. They are set if the epoch has a watermark.
-	ArmedSince    *int64 `protobuf:"varint,4,opt,name=armed_since,json=armedSince,proto3,oneof" json:"armed_since,omitempty"`
-	UnarmedSince  int64  `protobuf:"varint,5,opt,name=unarmed_since,json=unarmedSince,proto3" json:"unarmed_since,omitempty"`
+	ArmedSince   *int64 `protobuf:"varint,4,opt,name=armed_since,json=armedSince,proto3,oneof" json:"armed_since,omitempty"`
+	UnarmedSince int64  `protobuf:"varint,5,opt,name=unarmed_since,json=unarmedSince,proto3" json:"unarmed_since,omitempty"`
+	// UsageReceipt for the whole epoch. An agent that takes only signed grants sends it with is_complete or a watermark.
+	Receipt       *SignedMessage `protobuf:"bytes,70,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1317,11 +1337,263 @@ func (x *EndedEpoch) GetUnarmedSince() int64 {
 	return 0
 }
 
+func (x *EndedEpoch) GetReceipt() *SignedMessage {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+// CommittedGrants has the stored grants of a trace for the agents that require a signature.
+type CommittedGrants struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Tag   uint64                 `protobuf:"fixed64,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	// The number of all stored grants, which never falls.
+	GrantCount    uint32              `protobuf:"varint,2,opt,name=grant_count,json=grantCount,proto3" json:"grant_count,omitempty"`
+	Samplers      []*CommittedSampler `protobuf:"bytes,3,rep,name=samplers,proto3" json:"samplers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommittedGrants) Reset() {
+	*x = CommittedGrants{}
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommittedGrants) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommittedGrants) ProtoMessage() {}
+
+func (x *CommittedGrants) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommittedGrants.ProtoReflect.Descriptor instead.
+func (*CommittedGrants) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CommittedGrants) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *CommittedGrants) GetGrantCount() uint32 {
+	if x != nil {
+		return x.GrantCount
+	}
+	return 0
+}
+
+func (x *CommittedGrants) GetSamplers() []*CommittedSampler {
+	if x != nil {
+		return x.Samplers
+	}
+	return nil
+}
+
+type CommittedSampler struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	SwitchId string                 `protobuf:"bytes,1,opt,name=switch_id,json=switchId,proto3" json:"switch_id,omitempty"`
+	Epoch    uint64                 `protobuf:"fixed64,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Only sampler_id, port, selector, filter, probe, echo_identifier and follows_deliveries are set.
+	Selection     *Sampler `protobuf:"bytes,3,opt,name=selection,proto3" json:"selection,omitempty"`
+	Grants        []*Range `protobuf:"bytes,4,rep,name=grants,proto3" json:"grants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommittedSampler) Reset() {
+	*x = CommittedSampler{}
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommittedSampler) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommittedSampler) ProtoMessage() {}
+
+func (x *CommittedSampler) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommittedSampler.ProtoReflect.Descriptor instead.
+func (*CommittedSampler) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CommittedSampler) GetSwitchId() string {
+	if x != nil {
+		return x.SwitchId
+	}
+	return ""
+}
+
+func (x *CommittedSampler) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *CommittedSampler) GetSelection() *Sampler {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
+func (x *CommittedSampler) GetGrants() []*Range {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+// UsageReceipt is signed by an agent. A controller needs it to grant unused packet IDs again.
+type UsageReceipt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tag           uint64                 `protobuf:"fixed64,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	Epoch         uint64                 `protobuf:"fixed64,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Usages        []*FinalUsage          `protobuf:"bytes,3,rep,name=usages,proto3" json:"usages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageReceipt) Reset() {
+	*x = UsageReceipt{}
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageReceipt) ProtoMessage() {}
+
+func (x *UsageReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageReceipt.ProtoReflect.Descriptor instead.
+func (*UsageReceipt) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *UsageReceipt) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *UsageReceipt) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *UsageReceipt) GetUsages() []*FinalUsage {
+	if x != nil {
+		return x.Usages
+	}
+	return nil
+}
+
+// FinalUsage says that a closed sampler, or without sampler_id an ended epoch, has marked no packet with another ID.
+type FinalUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SamplerId     *uint64                `protobuf:"fixed64,1,opt,name=sampler_id,json=samplerId,proto3,oneof" json:"sampler_id,omitempty"`
+	UsedIds       []*Range               `protobuf:"bytes,2,rep,name=used_ids,json=usedIds,proto3" json:"used_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalUsage) Reset() {
+	*x = FinalUsage{}
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalUsage) ProtoMessage() {}
+
+func (x *FinalUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalUsage.ProtoReflect.Descriptor instead.
+func (*FinalUsage) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *FinalUsage) GetSamplerId() uint64 {
+	if x != nil && x.SamplerId != nil {
+		return *x.SamplerId
+	}
+	return 0
+}
+
+func (x *FinalUsage) GetUsedIds() []*Range {
+	if x != nil {
+		return x.UsedIds
+	}
+	return nil
+}
+
 var File_hoptrace_v1_agent_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x17hoptrace/v1/agent.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\xe9\x01\n" +
+	"\x17hoptrace/v1/agent.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\x1a\x18hoptrace/v1/signed.proto\"\xe9\x01\n" +
 	"\x10CollectorMessage\x126\n" +
 	"\n" +
 	"subscribes\x18\x01 \x03(\v2\x16.hoptrace.v1.SubscribeR\n" +
@@ -1332,7 +1604,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x0f_connection_age\"v\n" +
 	"\fAgentMessage\x122\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x16.hoptrace.v1.HopStatusR\bstatuses\x122\n" +
-	"\abatches\x18\x02 \x03(\v2\x18.hoptrace.v1.RecordBatchR\abatches\"\x87\x05\n" +
+	"\abatches\x18\x02 \x03(\v2\x18.hoptrace.v1.RecordBatchR\abatches\"\xce\x05\n" +
 	"\tSubscribe\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x1b\n" +
 	"\tdriver_id\x18\x02 \x01(\x06R\bdriverId\x12!\n" +
@@ -1349,7 +1621,8 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x12reports_departures\x18\r \x01(\bR\x11reportsDepartures\x12!\n" +
 	"\frecord_limit\x18\f \x01(\rR\vrecordLimit\x12G\n" +
 	"\x12fingerprint_scopes\x18\x0e \x03(\v2\x18.hoptrace.v1.NetworkFlowR\x11fingerprintScopes\x12N\n" +
-	"\x13fingerprint_queries\x18\x0f \x03(\v2\x1d.hoptrace.v1.FingerprintQueryR\x12fingerprintQueriesJ\x04\b(\x10)\"\xf6\x05\n" +
+	"\x13fingerprint_queries\x18\x0f \x03(\v2\x1d.hoptrace.v1.FingerprintQueryR\x12fingerprintQueries\x12E\n" +
+	"\x10committed_grants\x18F \x01(\v2\x1a.hoptrace.v1.SignedMessageR\x0fcommittedGrantsJ\x04\b(\x10)\"\xf6\x05\n" +
 	"\aSampler\x12\x1d\n" +
 	"\n" +
 	"sampler_id\x18\x01 \x01(\x06R\tsamplerId\x12\x12\n" +
@@ -1402,7 +1675,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x123\n" +
 	"\x13stored_record_count\x18\x02 \x01(\rH\x00R\x11storedRecordCount\x88\x01\x01\x12!\n" +
 	"\fstored_epoch\x18\x03 \x01(\x06R\vstoredEpochB\x16\n" +
-	"\x14_stored_record_count\"\x9b\n" +
+	"\x14_stored_record_count\"\xeb\n" +
 	"\n" +
 	"\tHopStatus\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12+\n" +
@@ -1445,12 +1718,14 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"deliveries\x126\n" +
 	"\n" +
 	"departures\x18\x17 \x03(\v2\x16.hoptrace.v1.DepartureR\n" +
-	"departuresJ\x04\bZ\x10[\"\x93\x01\n" +
+	"departures\x125\n" +
+	"\x14verified_grant_count\x18F \x01(\rH\x00R\x12verifiedGrantCount\x88\x01\x01B\x17\n" +
+	"\x15_verified_grant_countJ\x04\bZ\x10[\"\x93\x01\n" +
 	"\tDeparture\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12,\n" +
 	"\x04flow\x18\x02 \x01(\v2\x18.hoptrace.v1.NetworkFlowR\x04flow\x12\x1b\n" +
 	"\tpacket_id\x18\x03 \x01(\rR\bpacketId\x12'\n" +
-	"\x0fecho_identifier\x18\x04 \x01(\rR\x0eechoIdentifier\"\xc1\x01\n" +
+	"\x0fecho_identifier\x18\x04 \x01(\rR\x0eechoIdentifier\"\xf7\x01\n" +
 	"\n" +
 	"EndedEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12!\n" +
@@ -1459,8 +1734,29 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"isComplete\x12$\n" +
 	"\varmed_since\x18\x04 \x01(\x03H\x00R\n" +
 	"armedSince\x88\x01\x01\x12#\n" +
-	"\runarmed_since\x18\x05 \x01(\x03R\funarmedSinceB\x0e\n" +
-	"\f_armed_sinceB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
+	"\runarmed_since\x18\x05 \x01(\x03R\funarmedSince\x124\n" +
+	"\areceipt\x18F \x01(\v2\x1a.hoptrace.v1.SignedMessageR\areceiptB\x0e\n" +
+	"\f_armed_since\"\x7f\n" +
+	"\x0fCommittedGrants\x12\x10\n" +
+	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x1f\n" +
+	"\vgrant_count\x18\x02 \x01(\rR\n" +
+	"grantCount\x129\n" +
+	"\bsamplers\x18\x03 \x03(\v2\x1d.hoptrace.v1.CommittedSamplerR\bsamplers\"\xa5\x01\n" +
+	"\x10CommittedSampler\x12\x1b\n" +
+	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x122\n" +
+	"\tselection\x18\x03 \x01(\v2\x14.hoptrace.v1.SamplerR\tselection\x12*\n" +
+	"\x06grants\x18\x04 \x03(\v2\x12.hoptrace.v1.RangeR\x06grants\"g\n" +
+	"\fUsageReceipt\x12\x10\n" +
+	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12/\n" +
+	"\x06usages\x18\x03 \x03(\v2\x17.hoptrace.v1.FinalUsageR\x06usages\"n\n" +
+	"\n" +
+	"FinalUsage\x12\"\n" +
+	"\n" +
+	"sampler_id\x18\x01 \x01(\x06H\x00R\tsamplerId\x88\x01\x01\x12-\n" +
+	"\bused_ids\x18\x02 \x03(\v2\x12.hoptrace.v1.RangeR\ausedIdsB\r\n" +
+	"\v_sampler_idB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
 
 var (
 	file_hoptrace_v1_agent_proto_rawDescOnce sync.Once
@@ -1474,7 +1770,7 @@ func file_hoptrace_v1_agent_proto_rawDescGZIP() []byte {
 	return file_hoptrace_v1_agent_proto_rawDescData
 }
 
-var file_hoptrace_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_hoptrace_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_hoptrace_v1_agent_proto_goTypes = []any{
 	(*CollectorMessage)(nil), // 0: hoptrace.v1.CollectorMessage
 	(*AgentMessage)(nil),     // 1: hoptrace.v1.AgentMessage
@@ -1487,42 +1783,54 @@ var file_hoptrace_v1_agent_proto_goTypes = []any{
 	(*HopStatus)(nil),        // 8: hoptrace.v1.HopStatus
 	(*Departure)(nil),        // 9: hoptrace.v1.Departure
 	(*EndedEpoch)(nil),       // 10: hoptrace.v1.EndedEpoch
-	(*RecordBatch)(nil),      // 11: hoptrace.v1.RecordBatch
-	(*NetworkFlow)(nil),      // 12: hoptrace.v1.NetworkFlow
-	(*Flow)(nil),             // 13: hoptrace.v1.Flow
-	(*Range)(nil),            // 14: hoptrace.v1.Range
-	(*PacketFilter)(nil),     // 15: hoptrace.v1.PacketFilter
-	(ArmState)(0),            // 16: hoptrace.v1.ArmState
-	(*SamplerStatus)(nil),    // 17: hoptrace.v1.SamplerStatus
+	(*CommittedGrants)(nil),  // 11: hoptrace.v1.CommittedGrants
+	(*CommittedSampler)(nil), // 12: hoptrace.v1.CommittedSampler
+	(*UsageReceipt)(nil),     // 13: hoptrace.v1.UsageReceipt
+	(*FinalUsage)(nil),       // 14: hoptrace.v1.FinalUsage
+	(*RecordBatch)(nil),      // 15: hoptrace.v1.RecordBatch
+	(*NetworkFlow)(nil),      // 16: hoptrace.v1.NetworkFlow
+	(*SignedMessage)(nil),    // 17: hoptrace.v1.SignedMessage
+	(*Flow)(nil),             // 18: hoptrace.v1.Flow
+	(*Range)(nil),            // 19: hoptrace.v1.Range
+	(*PacketFilter)(nil),     // 20: hoptrace.v1.PacketFilter
+	(ArmState)(0),            // 21: hoptrace.v1.ArmState
+	(*SamplerStatus)(nil),    // 22: hoptrace.v1.SamplerStatus
 }
 var file_hoptrace_v1_agent_proto_depIdxs = []int32{
 	2,  // 0: hoptrace.v1.CollectorMessage.subscribes:type_name -> hoptrace.v1.Subscribe
 	6,  // 1: hoptrace.v1.CollectorMessage.fetches:type_name -> hoptrace.v1.Fetch
 	7,  // 2: hoptrace.v1.CollectorMessage.releases:type_name -> hoptrace.v1.Release
 	8,  // 3: hoptrace.v1.AgentMessage.statuses:type_name -> hoptrace.v1.HopStatus
-	11, // 4: hoptrace.v1.AgentMessage.batches:type_name -> hoptrace.v1.RecordBatch
+	15, // 4: hoptrace.v1.AgentMessage.batches:type_name -> hoptrace.v1.RecordBatch
 	3,  // 5: hoptrace.v1.Subscribe.samplers:type_name -> hoptrace.v1.Sampler
 	4,  // 6: hoptrace.v1.Subscribe.counters:type_name -> hoptrace.v1.Counter
-	12, // 7: hoptrace.v1.Subscribe.fingerprint_scopes:type_name -> hoptrace.v1.NetworkFlow
+	16, // 7: hoptrace.v1.Subscribe.fingerprint_scopes:type_name -> hoptrace.v1.NetworkFlow
 	5,  // 8: hoptrace.v1.Subscribe.fingerprint_queries:type_name -> hoptrace.v1.FingerprintQuery
-	13, // 9: hoptrace.v1.Sampler.selector:type_name -> hoptrace.v1.Flow
-	14, // 10: hoptrace.v1.Sampler.grants:type_name -> hoptrace.v1.Range
-	15, // 11: hoptrace.v1.Sampler.filter:type_name -> hoptrace.v1.PacketFilter
-	12, // 12: hoptrace.v1.Counter.flows:type_name -> hoptrace.v1.NetworkFlow
-	15, // 13: hoptrace.v1.Counter.filter:type_name -> hoptrace.v1.PacketFilter
-	12, // 14: hoptrace.v1.FingerprintQuery.flow:type_name -> hoptrace.v1.NetworkFlow
-	16, // 15: hoptrace.v1.HopStatus.state:type_name -> hoptrace.v1.ArmState
-	17, // 16: hoptrace.v1.HopStatus.samplers:type_name -> hoptrace.v1.SamplerStatus
-	10, // 17: hoptrace.v1.HopStatus.ended_epochs:type_name -> hoptrace.v1.EndedEpoch
-	4,  // 18: hoptrace.v1.HopStatus.live_counters:type_name -> hoptrace.v1.Counter
-	9,  // 19: hoptrace.v1.HopStatus.deliveries:type_name -> hoptrace.v1.Departure
-	9,  // 20: hoptrace.v1.HopStatus.departures:type_name -> hoptrace.v1.Departure
-	12, // 21: hoptrace.v1.Departure.flow:type_name -> hoptrace.v1.NetworkFlow
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	17, // 9: hoptrace.v1.Subscribe.committed_grants:type_name -> hoptrace.v1.SignedMessage
+	18, // 10: hoptrace.v1.Sampler.selector:type_name -> hoptrace.v1.Flow
+	19, // 11: hoptrace.v1.Sampler.grants:type_name -> hoptrace.v1.Range
+	20, // 12: hoptrace.v1.Sampler.filter:type_name -> hoptrace.v1.PacketFilter
+	16, // 13: hoptrace.v1.Counter.flows:type_name -> hoptrace.v1.NetworkFlow
+	20, // 14: hoptrace.v1.Counter.filter:type_name -> hoptrace.v1.PacketFilter
+	16, // 15: hoptrace.v1.FingerprintQuery.flow:type_name -> hoptrace.v1.NetworkFlow
+	21, // 16: hoptrace.v1.HopStatus.state:type_name -> hoptrace.v1.ArmState
+	22, // 17: hoptrace.v1.HopStatus.samplers:type_name -> hoptrace.v1.SamplerStatus
+	10, // 18: hoptrace.v1.HopStatus.ended_epochs:type_name -> hoptrace.v1.EndedEpoch
+	4,  // 19: hoptrace.v1.HopStatus.live_counters:type_name -> hoptrace.v1.Counter
+	9,  // 20: hoptrace.v1.HopStatus.deliveries:type_name -> hoptrace.v1.Departure
+	9,  // 21: hoptrace.v1.HopStatus.departures:type_name -> hoptrace.v1.Departure
+	16, // 22: hoptrace.v1.Departure.flow:type_name -> hoptrace.v1.NetworkFlow
+	17, // 23: hoptrace.v1.EndedEpoch.receipt:type_name -> hoptrace.v1.SignedMessage
+	12, // 24: hoptrace.v1.CommittedGrants.samplers:type_name -> hoptrace.v1.CommittedSampler
+	3,  // 25: hoptrace.v1.CommittedSampler.selection:type_name -> hoptrace.v1.Sampler
+	19, // 26: hoptrace.v1.CommittedSampler.grants:type_name -> hoptrace.v1.Range
+	14, // 27: hoptrace.v1.UsageReceipt.usages:type_name -> hoptrace.v1.FinalUsage
+	19, // 28: hoptrace.v1.FinalUsage.used_ids:type_name -> hoptrace.v1.Range
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_agent_proto_init() }
@@ -1531,17 +1839,20 @@ func file_hoptrace_v1_agent_proto_init() {
 		return
 	}
 	file_hoptrace_v1_record_proto_init()
+	file_hoptrace_v1_signed_proto_init()
 	file_hoptrace_v1_agent_proto_msgTypes[0].OneofWrappers = []any{}
 	file_hoptrace_v1_agent_proto_msgTypes[3].OneofWrappers = []any{}
 	file_hoptrace_v1_agent_proto_msgTypes[7].OneofWrappers = []any{}
+	file_hoptrace_v1_agent_proto_msgTypes[8].OneofWrappers = []any{}
 	file_hoptrace_v1_agent_proto_msgTypes[10].OneofWrappers = []any{}
+	file_hoptrace_v1_agent_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_agent_proto_rawDesc), len(file_hoptrace_v1_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

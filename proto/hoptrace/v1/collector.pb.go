@@ -621,8 +621,10 @@ type TraceState struct {
 	OutageAges []*Interval `protobuf:"bytes,42,rep,name=outage_ages,json=outageAges,proto3" json:"outage_ages,omitempty"`
 	// The origins with a lower index were stopped for a loss whose proof was withdrawn. Later ones have resumed their marking.
 	WithdrawnOriginCount uint32 `protobuf:"varint,43,opt,name=withdrawn_origin_count,json=withdrawnOriginCount,proto3" json:"withdrawn_origin_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The epochs whose grants controllers sign, and lower only with a receipt. Epochs are only appended.
+	SignedEpochs  []uint64 `protobuf:"fixed64,70,rep,packed,name=signed_epochs,json=signedEpochs,proto3" json:"signed_epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TraceState) Reset() {
@@ -767,6 +769,13 @@ func (x *TraceState) GetWithdrawnOriginCount() uint32 {
 	return 0
 }
 
+func (x *TraceState) GetSignedEpochs() []uint64 {
+	if x != nil {
+		return x.SignedEpochs
+	}
+	return nil
+}
+
 type StoredRecords struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SwitchId      string                 `protobuf:"bytes,1,opt,name=switch_id,json=switchId,proto3" json:"switch_id,omitempty"`
@@ -890,7 +899,9 @@ type TraceUpdate struct {
 	Evidence    *Evidence      `protobuf:"bytes,3,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	LateRecords []*LateRecords `protobuf:"bytes,4,rep,name=late_records,json=lateRecords,proto3" json:"late_records,omitempty"`
 	// Attachment has ended: the trace is no longer active.
-	Finished      bool `protobuf:"varint,5,opt,name=finished,proto3" json:"finished,omitempty"`
+	Finished bool `protobuf:"varint,5,opt,name=finished,proto3" json:"finished,omitempty"`
+	// UsageReceipts for the grants that state lowers. They are not stored.
+	Receipts      []*SignedMessage `protobuf:"bytes,70,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -960,11 +971,18 @@ func (x *TraceUpdate) GetFinished() bool {
 	return false
 }
 
+func (x *TraceUpdate) GetReceipts() []*SignedMessage {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
 var File_hoptrace_v1_collector_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\n" +
-	"\x1bhoptrace/v1/collector.proto\x12\vhoptrace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ahoptrace/v1/evidence.proto\x1a\x18hoptrace/v1/record.proto\x1a\x19hoptrace/v1/verdict.proto\"&\n" +
+	"\x1bhoptrace/v1/collector.proto\x12\vhoptrace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ahoptrace/v1/evidence.proto\x1a\x18hoptrace/v1/record.proto\x1a\x18hoptrace/v1/signed.proto\x1a\x19hoptrace/v1/verdict.proto\"&\n" +
 	"\x12GetProgressRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\"H\n" +
 	"\x13GetProgressResponse\x121\n" +
@@ -1013,7 +1031,7 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\x0fsole_gateway_id\x18G \x01(\tR\rsoleGatewayId\".\n" +
 	"\rFailoverGroup\x12\x1d\n" +
 	"\n" +
-	"switch_ids\x18\x01 \x03(\tR\tswitchIds\"\x92\x06\n" +
+	"switch_ids\x18\x01 \x03(\tR\tswitchIds\"\xb7\x06\n" +
 	"\n" +
 	"TraceState\x128\n" +
 	"\radded_origins\x18\x01 \x03(\v2\x13.hoptrace.v1.OriginR\faddedOrigins\x12*\n" +
@@ -1036,7 +1054,8 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"verdictAge\x88\x01\x01\x126\n" +
 	"\voutage_ages\x18* \x03(\v2\x15.hoptrace.v1.IntervalR\n" +
 	"outageAges\x124\n" +
-	"\x16withdrawn_origin_count\x18+ \x01(\rR\x14withdrawnOriginCountB\x0e\n" +
+	"\x16withdrawn_origin_count\x18+ \x01(\rR\x14withdrawnOriginCount\x12#\n" +
+	"\rsigned_epochs\x18F \x03(\x06R\fsignedEpochsB\x0e\n" +
 	"\f_verdict_age\"t\n" +
 	"\rStoredRecords\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x14\n" +
@@ -1044,13 +1063,14 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\tsequences\x18\x03 \x03(\v2\x12.hoptrace.v1.RangeR\tsequences\"Z\n" +
 	"\vLateRecords\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12.\n" +
-	"\x05batch\x18\x02 \x01(\v2\x18.hoptrace.v1.RecordBatchR\x05batch\"\xf8\x01\n" +
+	"\x05batch\x18\x02 \x01(\v2\x18.hoptrace.v1.RecordBatchR\x05batch\"\xb0\x02\n" +
 	"\vTraceUpdate\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.hoptrace.v1.TraceStateR\x05state\x12.\n" +
 	"\averdict\x18\x02 \x01(\v2\x14.hoptrace.v1.VerdictR\averdict\x121\n" +
 	"\bevidence\x18\x03 \x01(\v2\x15.hoptrace.v1.EvidenceR\bevidence\x12;\n" +
 	"\flate_records\x18\x04 \x03(\v2\x18.hoptrace.v1.LateRecordsR\vlateRecords\x12\x1a\n" +
-	"\bfinished\x18\x05 \x01(\bR\bfinished*X\n" +
+	"\bfinished\x18\x05 \x01(\bR\bfinished\x126\n" +
+	"\breceipts\x18F \x03(\v2\x1a.hoptrace.v1.SignedMessageR\breceipts*X\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11phase_unspecified\x10\x00\x12\x0f\n" +
 	"\varming_hops\x10\x01\x12\x13\n" +
@@ -1098,6 +1118,7 @@ var file_hoptrace_v1_collector_proto_goTypes = []any{
 	(*RecordBatch)(nil),           // 21: hoptrace.v1.RecordBatch
 	(*Verdict)(nil),               // 22: hoptrace.v1.Verdict
 	(*Evidence)(nil),              // 23: hoptrace.v1.Evidence
+	(*SignedMessage)(nil),         // 24: hoptrace.v1.SignedMessage
 }
 var file_hoptrace_v1_collector_proto_depIdxs = []int32{
 	3,  // 0: hoptrace.v1.GetProgressResponse.progress:type_name -> hoptrace.v1.Progress
@@ -1128,13 +1149,14 @@ var file_hoptrace_v1_collector_proto_depIdxs = []int32{
 	22, // 25: hoptrace.v1.TraceUpdate.verdict:type_name -> hoptrace.v1.Verdict
 	23, // 26: hoptrace.v1.TraceUpdate.evidence:type_name -> hoptrace.v1.Evidence
 	9,  // 27: hoptrace.v1.TraceUpdate.late_records:type_name -> hoptrace.v1.LateRecords
-	1,  // 28: hoptrace.v1.CollectorService.GetProgress:input_type -> hoptrace.v1.GetProgressRequest
-	2,  // 29: hoptrace.v1.CollectorService.GetProgress:output_type -> hoptrace.v1.GetProgressResponse
-	29, // [29:30] is the sub-list for method output_type
-	28, // [28:29] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	24, // 28: hoptrace.v1.TraceUpdate.receipts:type_name -> hoptrace.v1.SignedMessage
+	1,  // 29: hoptrace.v1.CollectorService.GetProgress:input_type -> hoptrace.v1.GetProgressRequest
+	2,  // 30: hoptrace.v1.CollectorService.GetProgress:output_type -> hoptrace.v1.GetProgressResponse
+	30, // [30:31] is the sub-list for method output_type
+	29, // [29:30] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_collector_proto_init() }
@@ -1144,6 +1166,7 @@ func file_hoptrace_v1_collector_proto_init() {
 	}
 	file_hoptrace_v1_evidence_proto_init()
 	file_hoptrace_v1_record_proto_init()
+	file_hoptrace_v1_signed_proto_init()
 	file_hoptrace_v1_verdict_proto_init()
 	file_hoptrace_v1_collector_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}

@@ -534,9 +534,11 @@ type Assignment struct {
 	// On the controller's clock.
 	SubmitTime int64 `protobuf:"varint,6,opt,name=submit_time,json=submitTime,proto3" json:"submit_time,omitempty"`
 	// The trace was active before it became this collector's, so another drove it in ControllerMessage.served_periods.
-	IsTakeover    bool `protobuf:"varint,40,opt,name=is_takeover,json=isTakeover,proto3" json:"is_takeover,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsTakeover bool `protobuf:"varint,40,opt,name=is_takeover,json=isTakeover,proto3" json:"is_takeover,omitempty"`
+	// CommittedGrants of state. It is absent after the verdict, and without TraceState.signed_epochs.
+	CommittedGrants *SignedMessage `protobuf:"bytes,70,opt,name=committed_grants,json=committedGrants,proto3" json:"committed_grants,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -616,6 +618,13 @@ func (x *Assignment) GetIsTakeover() bool {
 		return x.IsTakeover
 	}
 	return false
+}
+
+func (x *Assignment) GetCommittedGrants() *SignedMessage {
+	if x != nil {
+		return x.CommittedGrants
+	}
+	return nil
 }
 
 // Removal ends an assignment.
@@ -1373,7 +1382,7 @@ var File_hoptrace_v1_commit_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\n" +
-	"\x18hoptrace/v1/commit.proto\x12\vhoptrace.v1\x1a\x15hoptrace/v1/api.proto\x1a\x1bhoptrace/v1/collector.proto\x1a\x18hoptrace/v1/record.proto\"\xef\x02\n" +
+	"\x18hoptrace/v1/commit.proto\x12\vhoptrace.v1\x1a\x15hoptrace/v1/api.proto\x1a\x1bhoptrace/v1/collector.proto\x1a\x18hoptrace/v1/record.proto\x1a\x18hoptrace/v1/signed.proto\"\xef\x02\n" +
 	"\x0fCollectorReport\x124\n" +
 	"\x06status\x18\x01 \x01(\v2\x1c.hoptrace.v1.CollectorStatusR\x06status\x12M\n" +
 	"\x12assignment_request\x18\x02 \x01(\v2\x1e.hoptrace.v1.AssignmentRequestR\x11assignmentRequest\x12-\n" +
@@ -1409,7 +1418,7 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\fis_preferred\x18\x02 \x01(\bR\visPreferred\x1aF\n" +
 	"\x18ControllerAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x14\x10\x17\"\xd8\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x14\x10\x17\"\x9f\x02\n" +
 	"\n" +
 	"Assignment\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x18\n" +
@@ -1420,7 +1429,8 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\vsubmit_time\x18\x06 \x01(\x03R\n" +
 	"submitTime\x12\x1f\n" +
 	"\vis_takeover\x18( \x01(\bR\n" +
-	"isTakeover\"@\n" +
+	"isTakeover\x12E\n" +
+	"\x10committed_grants\x18F \x01(\v2\x1a.hoptrace.v1.SignedMessageR\x0fcommittedGrants\"@\n" +
 	"\aRemoval\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12#\n" +
 	"\ris_reassigned\x18\x02 \x01(\bR\fisReassigned\"^\n" +
@@ -1524,6 +1534,7 @@ var file_hoptrace_v1_commit_proto_goTypes = []any{
 	(*CollectorStatus)(nil),     // 22: hoptrace.v1.CollectorStatus
 	(*Interval)(nil),            // 23: hoptrace.v1.Interval
 	(*TraceState)(nil),          // 24: hoptrace.v1.TraceState
+	(*SignedMessage)(nil),       // 25: hoptrace.v1.SignedMessage
 }
 var file_hoptrace_v1_commit_proto_depIdxs = []int32{
 	22, // 0: hoptrace.v1.CollectorReport.status:type_name -> hoptrace.v1.CollectorStatus
@@ -1543,18 +1554,19 @@ var file_hoptrace_v1_commit_proto_depIdxs = []int32{
 	23, // 14: hoptrace.v1.ControllerMessage.served_periods:type_name -> hoptrace.v1.Interval
 	20, // 15: hoptrace.v1.Tick.controller_addresses:type_name -> hoptrace.v1.Tick.ControllerAddressesEntry
 	24, // 16: hoptrace.v1.Assignment.state:type_name -> hoptrace.v1.TraceState
-	12, // 17: hoptrace.v1.OwnerLookup.entries:type_name -> hoptrace.v1.PortAddress
-	0,  // 18: hoptrace.v1.PortAddress.owner:type_name -> hoptrace.v1.AddressOwner
-	21, // 19: hoptrace.v1.AgentDirectory.addresses:type_name -> hoptrace.v1.AgentDirectory.AddressesEntry
-	15, // 20: hoptrace.v1.SwitchReport.failed:type_name -> hoptrace.v1.FailedSwitch
-	16, // 21: hoptrace.v1.SwitchReport.reached:type_name -> hoptrace.v1.ReachedSwitch
-	18, // 22: hoptrace.v1.OutageList.outages:type_name -> hoptrace.v1.SwitchOutage
-	22, // 23: hoptrace.v1.ControllerHeartbeat.collectors:type_name -> hoptrace.v1.CollectorStatus
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	25, // 17: hoptrace.v1.Assignment.committed_grants:type_name -> hoptrace.v1.SignedMessage
+	12, // 18: hoptrace.v1.OwnerLookup.entries:type_name -> hoptrace.v1.PortAddress
+	0,  // 19: hoptrace.v1.PortAddress.owner:type_name -> hoptrace.v1.AddressOwner
+	21, // 20: hoptrace.v1.AgentDirectory.addresses:type_name -> hoptrace.v1.AgentDirectory.AddressesEntry
+	15, // 21: hoptrace.v1.SwitchReport.failed:type_name -> hoptrace.v1.FailedSwitch
+	16, // 22: hoptrace.v1.SwitchReport.reached:type_name -> hoptrace.v1.ReachedSwitch
+	18, // 23: hoptrace.v1.OutageList.outages:type_name -> hoptrace.v1.SwitchOutage
+	22, // 24: hoptrace.v1.ControllerHeartbeat.collectors:type_name -> hoptrace.v1.CollectorStatus
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_commit_proto_init() }
@@ -1565,6 +1577,7 @@ func file_hoptrace_v1_commit_proto_init() {
 	file_hoptrace_v1_api_proto_init()
 	file_hoptrace_v1_collector_proto_init()
 	file_hoptrace_v1_record_proto_init()
+	file_hoptrace_v1_signed_proto_init()
 	file_hoptrace_v1_commit_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

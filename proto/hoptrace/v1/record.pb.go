@@ -962,7 +962,9 @@ type RecordBatch struct {
 	// For an arrive from a tunnel or a leave to one: the fingerprint of the packet or fragment as it was on that link. 0 means
 	// that it is unknown, and the column is empty if all are. It derives from the tenant's bytes, so a collector must remove
 	// it from all that it stores.
-	Fingerprints  []uint32 `protobuf:"fixed32,14,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	Fingerprints []uint32 `protobuf:"fixed32,14,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	// UsageReceipt for the closed samplers of watermark, from an agent that takes only signed grants. It is not stored.
+	Receipt       *SignedMessage `protobuf:"bytes,70,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1091,6 +1093,13 @@ func (x *RecordBatch) GetFlowCounts() []uint64 {
 func (x *RecordBatch) GetFingerprints() []uint32 {
 	if x != nil {
 		return x.Fingerprints
+	}
+	return nil
+}
+
+func (x *RecordBatch) GetReceipt() *SignedMessage {
+	if x != nil {
+		return x.Receipt
 	}
 	return nil
 }
@@ -1524,8 +1533,10 @@ type SamplerStatus struct {
 	// With Sampler.requires_request, or Sampler.follows_deliveries and one tuple: a packet with the selector did not match, because
 	// no marked request had preceded it.
 	HasUnrequestedPackets bool `protobuf:"varint,63,opt,name=has_unrequested_packets,json=hasUnrequestedPackets,proto3" json:"has_unrequested_packets,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// With sampler_unsupported: the switch can mark, and closed the sampler at a grant that it could not verify. error says why.
+	HasRefusedGrant bool `protobuf:"varint,70,opt,name=has_refused_grant,json=hasRefusedGrant,proto3" json:"has_refused_grant,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SamplerStatus) Reset() {
@@ -1722,6 +1733,13 @@ func (x *SamplerStatus) GetReturnedRequestCount() uint64 {
 func (x *SamplerStatus) GetHasUnrequestedPackets() bool {
 	if x != nil {
 		return x.HasUnrequestedPackets
+	}
+	return false
+}
+
+func (x *SamplerStatus) GetHasRefusedGrant() bool {
+	if x != nil {
+		return x.HasRefusedGrant
 	}
 	return false
 }
@@ -2056,7 +2074,7 @@ var File_hoptrace_v1_record_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x18hoptrace/v1/record.proto\x12\vhoptrace.v1\"\xf5\x01\n" +
+	"\x18hoptrace/v1/record.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/signed.proto\"\xf5\x01\n" +
 	"\x04Flow\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\tR\bprotocol\x12%\n" +
 	"\x0esource_address\x18\x02 \x01(\tR\rsourceAddress\x12$\n" +
@@ -2105,7 +2123,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\tlast_time\x18\x04 \x01(\x03R\blastTime\x12=\n" +
 	"\x18preceding_watermark_time\x18\x05 \x01(\x03H\x00R\x16precedingWatermarkTime\x88\x01\x01\x12.\n" +
 	"\x13lacks_only_outcomes\x18\x06 \x01(\bR\x11lacksOnlyOutcomesB\x1b\n" +
-	"\x19_preceding_watermark_time\"\xf9\x03\n" +
+	"\x19_preceding_watermark_time\"\xaf\x04\n" +
 	"\vRecordBatch\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12'\n" +
@@ -2124,7 +2142,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\twatermark\x18\f \x01(\v2\x16.hoptrace.v1.WatermarkR\twatermark\x12\x1f\n" +
 	"\vflow_counts\x18\r \x03(\x04R\n" +
 	"flowCounts\x12\"\n" +
-	"\ffingerprints\x18\x0e \x03(\aR\ffingerprints\"\xd5\x05\n" +
+	"\ffingerprints\x18\x0e \x03(\aR\ffingerprints\x124\n" +
+	"\areceipt\x18F \x01(\v2\x1a.hoptrace.v1.SignedMessageR\areceipt\"\xd5\x05\n" +
 	"\tWatermark\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\rR\vrecordCount\x126\n" +
@@ -2163,7 +2182,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\v_sampler_id\"L\n" +
 	"\vFlowReading\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\rR\bsequence\x12!\n" +
-	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\"\xf0\b\n" +
+	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\"\x9c\t\n" +
 	"\rSamplerStatus\x12\x1d\n" +
 	"\n" +
 	"sampler_id\x18\x01 \x01(\x06R\tsamplerId\x12/\n" +
@@ -2193,7 +2212,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x12excess_reply_count\x18\x19 \x01(\x04R\x10excessReplyCount\x12%\n" +
 	"\x0ereturned_count\x18< \x01(\x04R\rreturnedCount\x124\n" +
 	"\x16returned_request_count\x18= \x01(\x04R\x14returnedRequestCount\x126\n" +
-	"\x17has_unrequested_packets\x18? \x01(\bR\x15hasUnrequestedPacketsB\f\n" +
+	"\x17has_unrequested_packets\x18? \x01(\bR\x15hasUnrequestedPackets\x12*\n" +
+	"\x11has_refused_grant\x18F \x01(\bR\x0fhasRefusedGrantB\f\n" +
 	"\n" +
 	"_open_timeB\r\n" +
 	"\v_close_timeB\x18\n" +
@@ -2325,6 +2345,7 @@ var file_hoptrace_v1_record_proto_goTypes = []any{
 	(*CounterReading)(nil),    // 20: hoptrace.v1.CounterReading
 	(*Range)(nil),             // 21: hoptrace.v1.Range
 	(*Interval)(nil),          // 22: hoptrace.v1.Interval
+	(*SignedMessage)(nil),     // 23: hoptrace.v1.SignedMessage
 }
 var file_hoptrace_v1_record_proto_depIdxs = []int32{
 	6,  // 0: hoptrace.v1.NetworkFlow.flow:type_name -> hoptrace.v1.Flow
@@ -2337,22 +2358,23 @@ var file_hoptrace_v1_record_proto_depIdxs = []int32{
 	8,  // 7: hoptrace.v1.RecordBatch.flows:type_name -> hoptrace.v1.NetworkFlow
 	11, // 8: hoptrace.v1.RecordBatch.gaps:type_name -> hoptrace.v1.Gap
 	13, // 9: hoptrace.v1.RecordBatch.watermark:type_name -> hoptrace.v1.Watermark
-	17, // 10: hoptrace.v1.Watermark.samplers:type_name -> hoptrace.v1.SamplerStatus
-	19, // 11: hoptrace.v1.Watermark.corrupt_marks:type_name -> hoptrace.v1.CorruptMarks
-	20, // 12: hoptrace.v1.Watermark.counters:type_name -> hoptrace.v1.CounterReading
-	16, // 13: hoptrace.v1.Watermark.flow_readings:type_name -> hoptrace.v1.FlowReading
-	22, // 14: hoptrace.v1.Watermark.receive_drop_periods:type_name -> hoptrace.v1.Interval
-	15, // 15: hoptrace.v1.Watermark.hop_readings:type_name -> hoptrace.v1.HopReading
-	14, // 16: hoptrace.v1.Watermark.fingerprint_answers:type_name -> hoptrace.v1.FingerprintAnswer
-	5,  // 17: hoptrace.v1.SamplerStatus.state:type_name -> hoptrace.v1.SamplerState
-	22, // 18: hoptrace.v1.SamplerStatus.stalls:type_name -> hoptrace.v1.Interval
-	18, // 19: hoptrace.v1.SamplerStatus.sample_matches:type_name -> hoptrace.v1.MatchCounts
-	18, // 20: hoptrace.v1.SamplerStatus.tail_matches:type_name -> hoptrace.v1.MatchCounts
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	23, // 10: hoptrace.v1.RecordBatch.receipt:type_name -> hoptrace.v1.SignedMessage
+	17, // 11: hoptrace.v1.Watermark.samplers:type_name -> hoptrace.v1.SamplerStatus
+	19, // 12: hoptrace.v1.Watermark.corrupt_marks:type_name -> hoptrace.v1.CorruptMarks
+	20, // 13: hoptrace.v1.Watermark.counters:type_name -> hoptrace.v1.CounterReading
+	16, // 14: hoptrace.v1.Watermark.flow_readings:type_name -> hoptrace.v1.FlowReading
+	22, // 15: hoptrace.v1.Watermark.receive_drop_periods:type_name -> hoptrace.v1.Interval
+	15, // 16: hoptrace.v1.Watermark.hop_readings:type_name -> hoptrace.v1.HopReading
+	14, // 17: hoptrace.v1.Watermark.fingerprint_answers:type_name -> hoptrace.v1.FingerprintAnswer
+	5,  // 18: hoptrace.v1.SamplerStatus.state:type_name -> hoptrace.v1.SamplerState
+	22, // 19: hoptrace.v1.SamplerStatus.stalls:type_name -> hoptrace.v1.Interval
+	18, // 20: hoptrace.v1.SamplerStatus.sample_matches:type_name -> hoptrace.v1.MatchCounts
+	18, // 21: hoptrace.v1.SamplerStatus.tail_matches:type_name -> hoptrace.v1.MatchCounts
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_record_proto_init() }
@@ -2360,6 +2382,7 @@ func file_hoptrace_v1_record_proto_init() {
 	if File_hoptrace_v1_record_proto != nil {
 		return
 	}
+	file_hoptrace_v1_signed_proto_init()
 	file_hoptrace_v1_record_proto_msgTypes[0].OneofWrappers = []any{}
 	file_hoptrace_v1_record_proto_msgTypes[5].OneofWrappers = []any{}
 	file_hoptrace_v1_record_proto_msgTypes[7].OneofWrappers = []any{}

@@ -20,6 +20,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/curiocloud/hoptrace/agent/conformance"
+	"github.com/curiocloud/hoptrace/internal/lab/grantsigner"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/netns"
 	"github.com/curiocloud/hoptrace/internal/pki"
@@ -74,15 +75,28 @@ func CreateNamespace(t testing.TB) *netns.Namespace {
 	return namespace
 }
 
-// IssueCertificates writes the agent's certificate to directory, and returns the configuration of a collector for it.
-func IssueCertificates(t testing.TB, directory string) *tls.Config {
+// Collector has the keys of a collector, and of the controller that signs its grants.
+type Collector struct {
+	tlsConfig  *tls.Config
+	controller *pki.Credentials
+}
+
+// Connect performs the handshake on a connection to the agent.
+func (c *Collector) Connect(connection net.Conn) (net.Conn, error) {
+	client := tls.Client(connection, c.tlsConfig)
+	return grantsigner.Connection{Conn: client, SwitchID: SwitchID, Controller: c.controller}, client.Handshake()
+}
+
+// IssueCertificates writes the agent's certificate to directory, and returns a collector for it.
+func IssueCertificates(t testing.TB, directory string) *Collector {
 	authority, err := pki.NewAuthority(0)
 	RequireSuccess(t, err)
 	agentCredentials, agentError := authority.Issue(pki.Request{Identity: pki.Identity{Role: pki.RoleAgent, Name: SwitchID}})
 	collectorCredentials, collectorError := authority.Issue(pki.Request{Identity: pki.Identity{Role: pki.RoleCollector, Name: "collector"}})
-	RequireSuccess(t, agentError, collectorError)
+	controller, controllerError := authority.Issue(pki.Request{Identity: pki.Identity{Role: pki.RoleController, Name: "controller"}})
+	RequireSuccess(t, agentError, collectorError, controllerError)
 	RequireSuccess(t, agentCredentials.WriteDirectory(directory))
-	return collectorCredentials.AgentClientConfig(SwitchID)
+	return &Collector{collectorCredentials.AgentClientConfig(SwitchID), controller}
 }
 
 // Rig is the namespace of a switch, and another with its peers and guests. The switch has the interfaces eth0 to the
@@ -97,7 +111,7 @@ type Rig struct {
 	// Sender sends from PreviousAddress.
 	Sender *net.UDPConn
 
-	tlsConfig        *tls.Config
+	collector        *Collector
 	outputs          chan conformance.Output
 	toPort, toTunnel routeCounts
 	isLossAllowed    atomic.Bool
@@ -117,7 +131,7 @@ func NewRig(t testing.TB) *Rig {
 			t.Logf("agent log:\n%s", r.ReadAgentLog())
 		}
 	})
-	r.tlsConfig = IssueCertificates(t, r.CertificateDirectory)
+	r.collector = IssueCertificates(t, r.CertificateDirectory)
 	RequireSuccess(t,
 		r.SwitchNamespace.Connect("eth0", r.Peers, "underlay", 1500), r.SwitchNamespace.Connect("vm2", r.Peers, "guest2", 1500),
 		r.SwitchNamespace.Connect("vm3", r.Peers, "guest3", 1500),
@@ -191,8 +205,7 @@ func (r *Rig) Dial() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := tls.Client(connection, r.tlsConfig)
-	return client, client.Handshake()
+	return r.collector.Connect(connection)
 }
 
 // SendFromTunnel implements conformance.Switch.
