@@ -10,6 +10,9 @@ import (
 // PortID is the datapath's number for a VM's NIC or an external port.
 type PortID uint32
 
+// ProbeRefuser is part of a Datapath that refuses every rule with Probe. No verdict then advises probes from its switch.
+type ProbeRefuser interface{ RefusesProbes() }
+
 // Datapath is what a switch provides to its agent. No method may block. The agent holds no lock during a call and
 // makes none from inside a packet hook, so a method may call the agent or its done function before it returns.
 type Datapath interface {

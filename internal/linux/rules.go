@@ -39,6 +39,9 @@ func (d *datapath) LookupPort(name string) (agent.PortID, bool) {
 	return agent.PortID(index), found
 }
 
+// RefusesProbes implements agent.ProbeRefuser.
+func (d *datapath) RefusesProbes() {}
+
 // SendProbe is never called, because InstallRule refuses probes.
 func (d *datapath) SendProbe(agent.Probe) {}
 

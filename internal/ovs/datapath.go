@@ -36,6 +36,9 @@ type drainRequest struct {
 // LookupPort finds every name, so that a sampler ends with errCannotMark and not with a missing NIC.
 func (a *adapter) LookupPort(string) (agent.PortID, bool) { return 0, true }
 
+// RefusesProbes implements agent.ProbeRefuser.
+func (a *adapter) RefusesProbes() {}
+
 // SendProbe is never called, because no sample rule is ever live.
 func (a *adapter) SendProbe(agent.Probe) {}
 

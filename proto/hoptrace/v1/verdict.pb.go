@@ -413,7 +413,9 @@ type Verdict struct {
 	// The packets were synthetic.
 	Probe bool `protobuf:"varint,6,opt,name=probe,proto3" json:"probe,omitempty"`
 	// The usual limit on a link's delay. A link is named only after LossSite.arrival_timeout, which is longer.
-	TransitBound  *durationpb.Duration `protobuf:"bytes,7,opt,name=transit_bound,json=transitBound,proto3" json:"transit_bound,omitempty"`
+	TransitBound *durationpb.Duration `protobuf:"bytes,7,opt,name=transit_bound,json=transitBound,proto3" json:"transit_bound,omitempty"`
+	// That of the evidence, from version 5 on. It selects the wording.
+	FormatVersion uint32 `protobuf:"varint,8,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -497,6 +499,13 @@ func (x *Verdict) GetTransitBound() *durationpb.Duration {
 	return nil
 }
 
+func (x *Verdict) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
 type DirectionResult struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Direction Direction              `protobuf:"varint,1,opt,name=direction,proto3,enum=hoptrace.v1.Direction" json:"direction,omitempty"`
@@ -547,6 +556,10 @@ type DirectionResult struct {
 	SampleRestart *Interruption `protobuf:"bytes,45,opt,name=sample_restart,json=sampleRestart,proto3" json:"sample_restart,omitempty"`
 	// The flow's destination is a prefix, and no tuple in the evidence has a translated destination address. Set only for the forward direction.
 	KeepsDestinationAddresses bool `protobuf:"varint,80,opt,name=keeps_destination_addresses,json=keepsDestinationAddresses,proto3" json:"keeps_destination_addresses,omitempty"`
+	// Every first hop has reported that it can send probes.
+	CanProbe bool `protobuf:"varint,120,opt,name=can_probe,json=canProbe,proto3" json:"can_probe,omitempty"`
+	// The part of matched_count that the first hops reported as SamplerStatus.datapath_unmarkable_count.
+	UnmarkableCount uint64 `protobuf:"varint,121,opt,name=unmarkable_count,json=unmarkableCount,proto3" json:"unmarkable_count,omitempty"`
 	// The result is that of the connections with a marked request. A wildcard was translated, so others can have replies that
 	// no switch attributes to the flow. Set only for the reply direction.
 	CoversOnlyMarkedConnections bool `protobuf:"varint,100,opt,name=covers_only_marked_connections,json=coversOnlyMarkedConnections,proto3" json:"covers_only_marked_connections,omitempty"`
@@ -767,6 +780,20 @@ func (x *DirectionResult) GetKeepsDestinationAddresses() bool {
 		return x.KeepsDestinationAddresses
 	}
 	return false
+}
+
+func (x *DirectionResult) GetCanProbe() bool {
+	if x != nil {
+		return x.CanProbe
+	}
+	return false
+}
+
+func (x *DirectionResult) GetUnmarkableCount() uint64 {
+	if x != nil {
+		return x.UnmarkableCount
+	}
+	return 0
 }
 
 func (x *DirectionResult) GetCoversOnlyMarkedConnections() bool {
@@ -1263,8 +1290,10 @@ type Uncertainty struct {
 	AddressedSwitchId string `protobuf:"bytes,15,opt,name=addressed_switch_id,json=addressedSwitchId,proto3" json:"addressed_switch_id,omitempty"`
 	// With mark_lost: the link lost the marked packets and no others, so tracing caused their loss. Marking was stopped.
 	IsCausedByTracing bool `protobuf:"varint,30,opt,name=is_caused_by_tracing,json=isCausedByTracing,proto3" json:"is_caused_by_tracing,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With hop_not_armed: the switch is a first hop that cannot mark packets, or cannot send the trace's probes.
+	IsUnsupported bool `protobuf:"varint,120,opt,name=is_unsupported,json=isUnsupported,proto3" json:"is_unsupported,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Uncertainty) Reset() {
@@ -1356,6 +1385,13 @@ func (x *Uncertainty) GetAddressedSwitchId() string {
 func (x *Uncertainty) GetIsCausedByTracing() bool {
 	if x != nil {
 		return x.IsCausedByTracing
+	}
+	return false
+}
+
+func (x *Uncertainty) GetIsUnsupported() bool {
+	if x != nil {
+		return x.IsUnsupported
 	}
 	return false
 }
@@ -1795,7 +1831,7 @@ var File_hoptrace_v1_verdict_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\n" +
-	"\x19hoptrace/v1/verdict.proto\x12\vhoptrace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1ahoptrace/v1/evidence.proto\x1a\x18hoptrace/v1/record.proto\"\xf0\x02\n" +
+	"\x19hoptrace/v1/verdict.proto\x12\vhoptrace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1ahoptrace/v1/evidence.proto\x1a\x18hoptrace/v1/record.proto\"\x97\x03\n" +
 	"\aVerdict\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x14.hoptrace.v1.OutcomeR\aoutcome\x127\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x1f.hoptrace.v1.InconclusiveReasonR\x06reason\x124\n" +
@@ -1805,7 +1841,8 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"directions\x122\n" +
 	"\tend_cause\x18\x05 \x01(\x0e2\x15.hoptrace.v1.EndCauseR\bendCause\x12\x14\n" +
 	"\x05probe\x18\x06 \x01(\bR\x05probe\x12>\n" +
-	"\rtransit_bound\x18\a \x01(\v2\x19.google.protobuf.DurationR\ftransitBound\"\xac\v\n" +
+	"\rtransit_bound\x18\a \x01(\v2\x19.google.protobuf.DurationR\ftransitBound\x12%\n" +
+	"\x0eformat_version\x18\b \x01(\rR\rformatVersion\"\xf4\v\n" +
 	"\x0fDirectionResult\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12.\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x14.hoptrace.v1.OutcomeR\aoutcome\x12.\n" +
@@ -1836,7 +1873,9 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\btimeline\x18\x17 \x03(\v2\x1b.hoptrace.v1.TimelinePeriodR\btimeline\x12&\n" +
 	"\x0fis_from_outside\x18( \x01(\bR\risFromOutside\x12@\n" +
 	"\x0esample_restart\x18- \x01(\v2\x19.hoptrace.v1.InterruptionR\rsampleRestart\x12>\n" +
-	"\x1bkeeps_destination_addresses\x18P \x01(\bR\x19keepsDestinationAddresses\x12C\n" +
+	"\x1bkeeps_destination_addresses\x18P \x01(\bR\x19keepsDestinationAddresses\x12\x1b\n" +
+	"\tcan_probe\x18x \x01(\bR\bcanProbe\x12)\n" +
+	"\x10unmarkable_count\x18y \x01(\x04R\x0funmarkableCount\x12C\n" +
 	"\x1ecovers_only_marked_connections\x18d \x01(\bR\x1bcoversOnlyMarkedConnections\x12/\n" +
 	"\x14is_loss_rate_unknown\x18e \x01(\bR\x11isLossRateUnknown\"f\n" +
 	"\x06Period\x12/\n" +
@@ -1877,7 +1916,7 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"entry_port\x18\x01 \x01(\tR\tentryPort\x12%\n" +
 	"\x04flow\x18\x02 \x01(\v2\x11.hoptrace.v1.FlowR\x04flow\x12D\n" +
 	"\x1etranslated_destination_address\x18\x03 \x01(\tR\x1ctranslatedDestinationAddress\x12\x1b\n" +
-	"\texit_port\x18\x04 \x01(\tR\bexitPort\"\xa9\x03\n" +
+	"\texit_port\x18\x04 \x01(\tR\bexitPort\"\xd0\x03\n" +
 	"\vUncertainty\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.hoptrace.v1.InconclusiveReasonR\x06reason\x12\x1b\n" +
 	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12-\n" +
@@ -1887,7 +1926,8 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\x14unreachable_duration\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x13unreachableDuration\x12+\n" +
 	"\x06period\x18\a \x01(\v2\x13.hoptrace.v1.PeriodR\x06period\x12.\n" +
 	"\x13addressed_switch_id\x18\x0f \x01(\tR\x11addressedSwitchId\x12/\n" +
-	"\x14is_caused_by_tracing\x18\x1e \x01(\bR\x11isCausedByTracing\"E\n" +
+	"\x14is_caused_by_tracing\x18\x1e \x01(\bR\x11isCausedByTracing\x12%\n" +
+	"\x0eis_unsupported\x18x \x01(\bR\risUnsupported\"E\n" +
 	"\tSizeRange\x12\x1b\n" +
 	"\tmin_bytes\x18\x01 \x01(\rR\bminBytes\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\"\xc7\x05\n" +
