@@ -77,6 +77,9 @@ type Config struct {
 	HasFingerprints bool
 	// FingerprintRings is set, with HasFingerprints, for a datapath that keeps the rings by itself.
 	FingerprintRings FingerprintRings
+	// AcceptsProbeProtocol states that the hooks see a packet with mark.ProbeProtocolType or mark.ProbeNextProtocol like any
+	// other. Without it, probes never name the link to this switch: an older datapath discards them unseen.
+	AcceptsProbeProtocol bool
 	// NewEpoch returns a nonzero value that this switch has never used, in earlier runs too. It defaults to 64
 	// random bits.
 	NewEpoch func() uint64

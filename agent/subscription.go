@@ -80,7 +80,7 @@ func (s *subscription) takeStatus() *pb.HopStatus {
 		Tag: uint64(s.trace.tag), ArmsAhead: !a.config.ArmPerTrace, AgentStartTime: int64(a.startTime), ProtocolVersion: ProtocolVersion,
 		DriverId: s.driverID, RequestTime: s.requestTime, ReceiveTime: int64(s.receiveTime), ReplyTime: int64(now),
 		FollowsDeliveries: a.config.ReportsDeliveriesFirst, CountsPrefixes: a.config.CountsPrefixes, DatapathUptime: int64(a.config.DatapathUptime),
-		TracksRequests: a.tracksRequests(), CountsHops: a.countsHops(),
+		TracksRequests: a.tracksRequests(), AcceptsProbeProtocol: a.config.AcceptsProbeProtocol, CountsHops: a.countsHops(),
 	}
 	a.describeTrace(s.trace, status, now)
 	status.EndedEpochs = a.describeEndedEpochs(s.trace.tag)

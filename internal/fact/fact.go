@@ -74,6 +74,10 @@ const (
 	TracerDown
 	// CopiesDiverged: the switch copied packets, and no copy is known to be the one for their destination.
 	CopiesDiverged
+	// FloodUnreported: the switch may have flooded packets, and its agent cannot tell.
+	FloodUnreported
+	// ProbesUnsupported: the switch may discard a probe's tunnel header without a record.
+	ProbesUnsupported
 )
 
 // Fact is a statement about one switch for an interval.

@@ -123,7 +123,7 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 	}
 	d.registerMetrics(process.Registry)
 	agentConfig := agent.Config{
-		Datapath: d, Offload: d, DefersHooks: true, CountsPrefixes: true, HasFingerprints: true, FingerprintRings: d, Clock: d.clock, DatapathUptime: d.clock.Now(),
+		Datapath: d, Offload: d, DefersHooks: true, CountsPrefixes: true, AcceptsProbeProtocol: true, HasFingerprints: true, FingerprintRings: d, Clock: d.clock, DatapathUptime: d.clock.Now(),
 	}
 	return process.Serve(ctx, agentConfig, func(ctx context.Context, tracer *agent.Agent) error {
 		d.tracer = tracer

@@ -143,7 +143,7 @@ func serveBridge(ctx context.Context, shared *sharedState, process *agentprocess
 	if err := a.prepareBridge(ctx); err != nil {
 		return false, err
 	}
-	err = process.Serve(ctx, agent.Config{Datapath: a, Clock: a.clock, CountsPrefixes: true, DefersHooks: true, HasFingerprints: true, DatapathUptime: a.bridge.measureUptime()}, func(ctx context.Context, tracer *agent.Agent) error {
+	err = process.Serve(ctx, agent.Config{Datapath: a, Clock: a.clock, CountsPrefixes: true, DefersHooks: true, HasFingerprints: true, AcceptsProbeProtocol: true, DatapathUptime: a.bridge.measureUptime()}, func(ctx context.Context, tracer *agent.Agent) error {
 		defer context.AfterFunc(ctx, a.connection.Close)()
 		a.agent = tracer
 		return a.runRounds(ctx)

@@ -273,6 +273,7 @@ func (i *Injector) startAgent(settings AgentSettings, datapathUptime time.Durati
 		config.ReportsDeliveriesFirst, config.DatapathUptime = !settings.UsesProtocol1, datapathUptime
 		config.CountsPrefixes, config.HasFingerprints = !settings.UsesProtocol1, !settings.UsesProtocol1
 		config.KeepsUnmarkedVisits = !settings.UsesProtocol1
+		config.AcceptsProbeProtocol = !settings.UsesProtocol1
 		config.MaxBufferBytes = cmp.Or(settings.MaxBufferBytes, config.MaxBufferBytes)
 		config.MaxTraceRecordCount = cmp.Or(settings.MaxTraceRecordCount, config.MaxTraceRecordCount)
 		if settings.UsesProtocol1 {

@@ -900,6 +900,8 @@ type HopStatus struct {
 	CountsHops bool `protobuf:"varint,100,opt,name=counts_hops,json=countsHops,proto3" json:"counts_hops,omitempty"`
 	// The agent supports RecordBatch.fingerprints, Subscribe.fingerprint_scopes and Subscribe.fingerprint_queries.
 	HasFingerprints bool `protobuf:"varint,25,opt,name=has_fingerprints,json=hasFingerprints,proto3" json:"has_fingerprints,omitempty"`
+	// The switch logs, or declares a gap for, a probe that arrives with the protocol type of probes.
+	AcceptsProbeProtocol bool `protobuf:"varint,27,opt,name=accepts_probe_protocol,json=acceptsProbeProtocol,proto3" json:"accepts_probe_protocol,omitempty"`
 	// The trace's fingerprint rings whose rules the datapath is still installing. It is no evidence.
 	PendingRingCount uint32 `protobuf:"varint,26,opt,name=pending_ring_count,json=pendingRingCount,proto3" json:"pending_ring_count,omitempty"`
 	// The switches that marked packets have left for.
@@ -1111,6 +1113,13 @@ func (x *HopStatus) GetCountsHops() bool {
 func (x *HopStatus) GetHasFingerprints() bool {
 	if x != nil {
 		return x.HasFingerprints
+	}
+	return false
+}
+
+func (x *HopStatus) GetAcceptsProbeProtocol() bool {
+	if x != nil {
+		return x.AcceptsProbeProtocol
 	}
 	return false
 }
@@ -1675,8 +1684,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x123\n" +
 	"\x13stored_record_count\x18\x02 \x01(\rH\x00R\x11storedRecordCount\x88\x01\x01\x12!\n" +
 	"\fstored_epoch\x18\x03 \x01(\x06R\vstoredEpochB\x16\n" +
-	"\x14_stored_record_count\"\xeb\n" +
-	"\n" +
+	"\x14_stored_record_count\"\xa1\v\n" +
 	"\tHopStatus\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +
@@ -1705,7 +1713,8 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x0ftracks_requests\x18? \x01(\bR\x0etracksRequests\x12\x1f\n" +
 	"\vcounts_hops\x18d \x01(\bR\n" +
 	"countsHops\x12)\n" +
-	"\x10has_fingerprints\x18\x19 \x01(\bR\x0fhasFingerprints\x12,\n" +
+	"\x10has_fingerprints\x18\x19 \x01(\bR\x0fhasFingerprints\x124\n" +
+	"\x16accepts_probe_protocol\x18\x1b \x01(\bR\x14acceptsProbeProtocol\x12,\n" +
 	"\x12pending_ring_count\x18\x1a \x01(\rR\x10pendingRingCount\x12&\n" +
 	"\x0fnext_switch_ids\x18\x10 \x03(\tR\rnextSwitchIds\x12#\n" +
 	"\rhas_delivered\x18\x11 \x01(\bR\fhasDelivered\x12#\n" +

@@ -1344,8 +1344,10 @@ type HopEvidence struct {
 	FailoverGroupMask uint32 `protobuf:"varint,15,opt,name=failover_group_mask,json=failoverGroupMask,proto3" json:"failover_group_mask,omitempty"`
 	// With the state unreachable: error is the collector's own, such as a lack of file descriptors, and says nothing of the switch.
 	IsCollectorFailure bool `protobuf:"varint,40,opt,name=is_collector_failure,json=isCollectorFailure,proto3" json:"is_collector_failure,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// In a trace with probes: the hop's latest status lacks accepts_probe_protocol.
+	MayDiscardProbes bool `protobuf:"varint,16,opt,name=may_discard_probes,json=mayDiscardProbes,proto3" json:"may_discard_probes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HopEvidence) Reset() {
@@ -1451,6 +1453,13 @@ func (x *HopEvidence) GetFailoverGroupMask() uint32 {
 func (x *HopEvidence) GetIsCollectorFailure() bool {
 	if x != nil {
 		return x.IsCollectorFailure
+	}
+	return false
+}
+
+func (x *HopEvidence) GetMayDiscardProbes() bool {
+	if x != nil {
+		return x.MayDiscardProbes
 	}
 	return false
 }
@@ -2166,7 +2175,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
 	"packet_ids\x18\x03 \x01(\v2\x12.hoptrace.v1.RangeR\tpacketIds\x12!\n" +
 	"\fis_discovery\x18\x04 \x01(\bR\visDiscovery\x12%\n" +
-	"\x0eis_provisional\x18\x05 \x01(\bR\risProvisional\"\xd0\x03\n" +
+	"\x0eis_provisional\x18\x05 \x01(\bR\risProvisional\"\xfe\x03\n" +
 	"\vHopEvidence\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +
@@ -2179,7 +2188,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
 	"idle_until\x18\t \x01(\x03H\x00R\tidleUntil\x88\x01\x01\x12.\n" +
 	"\x13failover_group_mask\x18\x0f \x01(\rR\x11failoverGroupMask\x120\n" +
-	"\x14is_collector_failure\x18( \x01(\bR\x12isCollectorFailureB\r\n" +
+	"\x14is_collector_failure\x18( \x01(\bR\x12isCollectorFailure\x12,\n" +
+	"\x12may_discard_probes\x18\x10 \x01(\bR\x10mayDiscardProbesB\r\n" +
 	"\v_idle_until\"\xd3\x06\n" +
 	"\rEpochEvidence\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x14\n" +
