@@ -22,8 +22,12 @@ type Packet struct {
 	FragmentOffset, FragmentLength uint16
 	// TCPFlags is the flags byte of a TCP header. Bit 0 is FIN.
 	TCPFlags uint8
-	// IsFlooded is set for LeaveToTunnel if the switch knows no port for a unicast destination, and floods the packet.
+	// IsFlooded is set for a leave to a tunnel or an external port if the switch knows no port for a unicast destination, and
+	// floods the packet.
 	IsFlooded bool
+	// IsAddressed is set for ArriveFromTunnel if the frame's destination is this switch, or known to be behind its external
+	// port. Without it, a gateway's outcome says nothing about a packet that was flooded to it.
+	IsAddressed bool
 	// IsCountedAsUnmarked is set for LeaveToTunnel of a packet that lost its mark, if the datapath reports the sent bytes in
 	// another call, as an unmarked packet. This call then only logs it.
 	IsCountedAsUnmarked bool
@@ -143,7 +147,7 @@ func (a *Agent) logTunnelArrival(peer string, link pb.Link, encodedMark []byte, 
 	}
 	a.keepFingerprints(tunnelEnd{peer: peer}, packet, true)
 	counted := a.countVisit(newVisit(nil, parsed), countingPoint{kind: pb.EventKind_arrive, peer: peer}, packet)
-	arrival := event{kind: pb.EventKind_arrive, link: link, peer: peer}
+	arrival := event{kind: pb.EventKind_arrive, link: link, peer: peer, isAddressed: packet.IsAddressed}
 	if packet.ReceiveDelay >= receiveDelayThreshold {
 		arrival.receiveDelayExponent = uint8(bits.Len64(uint64(packet.ReceiveDelay / time.Millisecond)))
 	}
@@ -194,10 +198,10 @@ func (a *Agent) handleLeave(visit Visit, peer string, link pb.Link, sentMark []b
 	if visit.trace == nil {
 		return
 	}
-	departure := event{kind: pb.EventKind_leave, link: link, peer: peer}
+	departure := event{kind: pb.EventKind_leave, link: link, peer: peer, isFlooded: packet.IsFlooded && link != pb.Link_vm_port}
 	if !departure.isAtPort() {
 		parsed, err := mark.Parse(sentMark)
-		departure.markMissing, departure.isFlooded = err != nil || parsed != visit.computeNextMark(), packet.IsFlooded
+		departure.markMissing = err != nil || parsed != visit.computeNextMark()
 	}
 	a.logEvent(visit, departure, counted, packet)
 }

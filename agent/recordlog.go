@@ -26,6 +26,7 @@ type event struct {
 	hopIndex                       uint8
 	receiveDelayExponent           uint8
 	markMissing, isFlooded         bool
+	isAddressed                    bool
 	fragmentOffset, fragmentLength uint16
 	link                           pb.Link
 	peer                           string

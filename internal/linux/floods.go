@@ -1,6 +1,7 @@
 package linux
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -29,20 +30,27 @@ type forwardingKey struct {
 	address     hardwareAddress
 }
 
-// forwardingDatabase has the addresses that the Linux bridges knew at readTime. entries is nil if they could not be read.
+// forwardingDatabase has the port index of each address that the Linux bridges knew at readTime. entries is nil if they could not be read.
 type forwardingDatabase struct {
-	entries  map[forwardingKey]bool
+	entries  map[forwardingKey]int
 	readTime time.Duration
 }
 
-// lookUpForwardingEntry returns unix.ENOENT if the bridge with bridgeIndex has no entry for address without a VLAN.
-func lookUpForwardingEntry(bridgeIndex int, address hardwareAddress) error {
+// lookUpForwardingEntry returns the port that the bridge with bridgeIndex has for address without a VLAN, or unix.ENOENT.
+func lookUpForwardingEntry(bridgeIndex int, address hardwareAddress) (portIndex int, err error) {
 	request := nl.NewNetlinkRequest(unix.RTM_GETNEIGH, 0)
 	request.AddData(&netlink.Ndmsg{Family: unix.AF_BRIDGE})
 	request.AddData(nl.NewRtAttr(unix.NDA_MASTER, nl.Uint32Attr(uint32(bridgeIndex))))
 	request.AddData(nl.NewRtAttr(unix.NDA_LLADDR, address[:]))
-	_, err := request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWNEIGH)
-	return err
+	messages, err := request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWNEIGH)
+	if err != nil || len(messages) == 0 {
+		return 0, cmp.Or(err, error(unix.ENODATA))
+	}
+	entry, err := netlink.NeighDeserialize(messages[0])
+	if err != nil {
+		return 0, err
+	}
+	return entry.LinkIndex, nil
 }
 
 // isUnknownUnicast reports whether bridge has no port for address, and so floods a frame at eventTime. The caller holds visitMutex.
@@ -50,22 +58,39 @@ func (d *datapath) isUnknownUnicast(bridge *bridgeLayout, address hardwareAddres
 	if !address.isUnicast() {
 		return false
 	}
+	portIndex, isRead := d.findForwardingEntry(bridge, address, eventTime)
+	return isRead && portIndex == 0
+}
+
+// isAddressed returns agent.Packet.IsAddressed for arrival. The caller holds visitMutex.
+func (d *datapath) isAddressed(view *hostView, arrival *hooks.Event) bool {
+	address := getDestinationAddress(arrival)
+	if view.ownAddresses[address] || view.externalBridge == nil || !view.externalBridge.hasTunnel {
+		return view.ownAddresses[address]
+	}
+	portIndex, _ := d.findForwardingEntry(view.externalBridge, address, time.Duration(arrival.Time))
+	return portIndex != 0 && uint32(portIndex) == view.portIndexes[agent.ExternalPortName]
+}
+
+// findForwardingEntry returns the port that bridge had for address at eventTime, or 0, and whether that could be read.
+func (d *datapath) findForwardingEntry(bridge *bridgeLayout, address hardwareAddress, eventTime time.Duration) (portIndex int, isRead bool) {
 	if !bridge.filtersVLANs {
-		return errors.Is(lookUpForwardingEntry(bridge.index, address), unix.ENOENT)
+		portIndex, err := lookUpForwardingEntry(bridge.index, address)
+		return portIndex, err == nil || errors.Is(err, unix.ENOENT)
 	}
 	// A lookup needs the frame's VLAN, which no event has. One reading of the database serves all earlier events.
 	if d.forwarding.readTime < eventTime {
 		d.forwarding = forwardingDatabase{readTime: d.clock.Now()}
 		if listed, err := netlink.NeighList(0, unix.AF_BRIDGE); err == nil {
-			d.forwarding.entries = map[forwardingKey]bool{}
+			d.forwarding.entries = map[forwardingKey]int{}
 			for _, entry := range listed {
 				if len(entry.HardwareAddr) == len(address) {
-					d.forwarding.entries[forwardingKey{entry.MasterIndex, hardwareAddress(entry.HardwareAddr)}] = true
+					d.forwarding.entries[forwardingKey{entry.MasterIndex, hardwareAddress(entry.HardwareAddr)}] = entry.LinkIndex
 				}
 			}
 		}
 	}
-	return d.forwarding.entries != nil && !d.forwarding.entries[forwardingKey{bridge.index, address}]
+	return d.forwarding.entries[forwardingKey{bridge.index, address}], d.forwarding.entries != nil
 }
 
 // noteFlood sets the isFlooded and the downIndexes of v from event, which packet describes.
@@ -84,7 +109,8 @@ func (d *datapath) noteFlood(view *hostView, v *visit, event *hooks.Event, packe
 	case event.Kind == hooks.Dropped && event.InterfaceIndex == v.arrival.InterfaceIndex && d.hooks.GetReasonName(event.Reason) == noTargetReason:
 		bridge, address, network = view.bridges[event.InterfaceIndex], getDestinationAddress(&v.arrival), v.packet.Flow.Network
 	}
-	if v.isFlooded || bridge == nil || (event.Link == 0 && len(bridge.downIndexes) == 0) || !d.isUnknownUnicast(bridge, address, packet.Time) {
+	isAtNIC := event.Link == 0 && view.portIndexes[agent.ExternalPortName] != event.InterfaceIndex
+	if v.isFlooded || bridge == nil || (isAtNIC && len(bridge.downIndexes) == 0) || !d.isUnknownUnicast(bridge, address, packet.Time) {
 		return
 	}
 	v.isFlooded = true

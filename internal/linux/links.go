@@ -8,6 +8,7 @@ import (
 
 	"github.com/vishvananda/netlink"
 
+	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/agentprocess"
 )
 
@@ -23,6 +24,9 @@ type linkLayout struct {
 	isMirrorTunnel map[uint32]bool
 	// bridges has the Linux bridge of each interface that is a member of one.
 	bridges map[uint32]*bridgeLayout
+	// externalBridge, unless it is nil, has the external port. ownAddresses are those of the tunnels and bridges.
+	externalBridge *bridgeLayout
+	ownAddresses   map[hardwareAddress]bool
 }
 
 // bridgeLayout is a Linux bridge.
@@ -104,11 +108,19 @@ func (l *linkLayout) addPort(port netlink.Link, links []netlink.Link, described 
 func describeLinks(links []netlink.Link, described topology, tunnelInterfaces []string) linkLayout {
 	layout := linkLayout{isInternal: map[uint32]bool{}, lowerIndexes: map[uint32][]uint32{}, sendsVXLAN: map[uint32]bool{}}
 	layout.bridges, layout.isMirrorTunnel = listBridges(links, described, tunnelInterfaces), map[uint32]bool{}
+	layout.ownAddresses = map[hardwareAddress]bool{}
 	for _, link := range links {
 		attributes := link.Attrs()
-		if _, isPort := described.ports[attributes.Name]; isPort {
+		if port, isPort := described.ports[attributes.Name]; isPort {
+			if port.Name == agent.ExternalPortName {
+				layout.externalBridge = layout.bridges[uint32(attributes.Index)]
+			}
 			layout.addPort(link, links, described)
 			continue
+		}
+		isNextHop := link.Type() == "bridge" || link.Type() == "geneve" || slices.Contains(tunnelInterfaces, attributes.Name)
+		if isNextHop && len(attributes.HardwareAddr) == len(hardwareAddress{}) {
+			layout.ownAddresses[hardwareAddress(attributes.HardwareAddr)] = true
 		}
 		if slices.Contains(greTypes, link.Type()) && agentprocess.IsOVSPort(link, links) {
 			layout.isMirrorTunnel[uint32(attributes.Index)] = true

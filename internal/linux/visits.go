@@ -156,6 +156,7 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 	case event.Kind == hooks.Arrived && isForeign:
 		v = d.openVisit(event, &packet, &visit{tag: carried.Tag, isForeign: true})
 	case event.Kind == hooks.Arrived:
+		packet.IsAddressed = d.isAddressed(view, event)
 		v = d.openVisit(event, &packet, &visit{tag: carried.Tag, logged: d.tracer.ArriveFromTunnel(peer, link, event.Mark[:], &packet)})
 	case event.Kind == hooks.Decapsulated || isForeign:
 		d.tracer.DeclareLostRecords(carried.Tag, packet.Time, packet.Time)

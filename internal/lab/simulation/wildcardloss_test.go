@@ -58,12 +58,13 @@ func TestLossOfUnmarkedConnectionsInAHopWithholdsNoLossFromAShortSample(t *testi
 	}
 }
 
+// A race in connection tracking drops 1% of DNS queries, which come in pairs.
 func TestWaitingWildcardLocatesRareLossAtItsFirstHop(t *testing.T) {
 	const seedCount = 10
 	t.Parallel()
 	namedCount := 0
 	for seed := range seedCount {
-		result, _ := runScript(t, fmt.Sprintf("settings seed=%d arm_ahead\n", seed)+shortConnections+wildcardRoutes["load balancer"]+waitingTraceLine+
+		result, _ := runScript(t, fmt.Sprintf("settings seed=%d arm_ahead\n", seed)+shortConnections+" pattern=burst burst_size=2"+wildcardRoutes["load balancer"]+waitingTraceLine+
 			"network-fault kind=drop id=loss probability=0.01 switch_id=a next_hop=m\n")
 		forward := result.GetDirections()[0]
 		isNamed := slices.ContainsFunc(forward.GetLossSites(), func(site *pb.LossSite) bool { return site.GetSwitchId() == "a" })
