@@ -24,14 +24,14 @@ const (
 
 // config is documented by the flags of NewCommand.
 type config struct {
-	underlayInterfaces, tunnelInterfaces      []string
-	peersFile, portsFile                      string
-	usesOVN, usesNFTables                     bool
-	ovnHost                                   ovn.Host
-	northboundAddresses                       string
-	socketMarkMask, ringKiB, fingerprintCount uint32
-	minUnderlayMTU                            uint16
-	refreshInterval                           time.Duration
+	underlayInterfaces, tunnelInterfaces, markSafeInterfaces []string
+	peersFile, portsFile                                     string
+	usesOVN, usesNFTables                                    bool
+	ovnHost                                                  ovn.Host
+	northboundAddresses                                      string
+	socketMarkMask, ringKiB, fingerprintCount                uint32
+	minUnderlayMTU                                           uint16
+	refreshInterval                                          time.Duration
 }
 
 // NewCommand returns the command "linux".
@@ -66,6 +66,7 @@ func NewCommand() *cobra.Command {
 	flags.BoolVar(&c.usesNFTables, "nftables", false, "name the nftables rule of a denial; this adds two tables named hoptrace")
 	flags.Uint32Var(&c.socketMarkMask, "skb-mark-mask", 0xFFFF0000, "consecutive bits of skb->mark that nothing else on the host uses")
 	flags.Lookup("skb-mark-mask").DefValue = fmt.Sprintf("%#x", c.socketMarkMask)
+	flags.StringSliceVar(&c.markSafeInterfaces, "mark-safe-interface", nil, "interfaces whose eBPF programs read no bit of --skb-mark-mask")
 	pathmtu.AddFlag(flags, &c.minUnderlayMTU)
 	flags.Uint32Var(&c.ringKiB, "ring-kib", 16<<10, "size of the kernel's buffer of events; a marked packet takes 0.6 KiB")
 	flags.Uint32Var(&c.fingerprintCount, "fingerprint-count", 1<<20, "unmarked tunnel packets of traced flows in each of the kernel's two rings of fingerprints; a packet takes 24 bytes")

@@ -21,6 +21,7 @@ import (
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/agentprocess"
 	"github.com/curiocloud/hoptrace/internal/agentprocess/pathmtu"
+	"github.com/curiocloud/hoptrace/internal/linux/bpf"
 	"github.com/curiocloud/hoptrace/internal/linux/hooks"
 	"github.com/curiocloud/hoptrace/internal/linux/nftrace"
 	"github.com/curiocloud/hoptrace/internal/ovn"
@@ -44,9 +45,9 @@ type datapath struct {
 	usesTCIndex, mayEraseOriginal atomic.Bool
 	// nftables is nil without --nftables.
 	nftables *nftrace.Monitor
-	// wake starts a round.
-	wake          chan struct{}
-	unprovenCount prometheus.Counter
+	// wake starts a round, and ruleChanges a refresh.
+	wake, ruleChanges chan struct{}
+	unprovenCount     prometheus.Counter
 
 	// These have mutexes of their own, which are never held during a call of the agent.
 	rules       ruleTable
@@ -87,8 +88,11 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 		rules: newRuleTable(), heldSends: map[mark.Tag][]heldSend{}, counters: counterTable{entries: map[uint64]*counterEntry{}},
 		ovnReader: ovn.Reader{Host: c.ovnHost, SwitchID: process.GetSwitchID()},
 		explainer: ovn.Explainer{Host: c.ovnHost, NorthboundAddresses: c.northboundAddresses}, explanations: newExplanationQueue(),
-		portNames:   newPortNameChecks(),
-		markReaders: nftrace.MarkReaderFinder{SocketMarkMask: c.socketMarkMask, UsesOVN: c.usesOVN},
+		portNames: newPortNameChecks(),
+		markReaders: nftrace.MarkReaderFinder{
+			SocketMarkMask: c.socketMarkMask, UsesOVN: c.usesOVN, SafeInterfaces: c.markSafeInterfaces, OwnFilterNames: []string{bpf.FallbackFilterName, hooks.ProbeFilterName},
+		},
+		ruleChanges: make(chan struct{}, 1),
 	}
 	d.view.Store(&hostView{})
 	lock, err := lockNamespace()
@@ -106,6 +110,9 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 		return err
 	}
 	defer func() { err = errors.Join(err, d.hooks.Close()) }()
+	if d.markReaders.OwnProgramIDs, err = d.hooks.ListProgramIDs(); err != nil {
+		return err
+	}
 	d.paths = pathmtu.NewTable(pathmtu.Config{MinMTU: int(c.minUnderlayMTU), Now: d.clock.Now, StorePath: d.hooks.SetPeer, Logger: d.logger})
 	if d.events, err = d.hooks.NewEventReader(); err != nil {
 		return err
@@ -150,6 +157,7 @@ func (d *datapath) runDatapath(ctx context.Context) error {
 	// A round must not abandon its flush, whose end the next one would take for its own.
 	group.Go(func() error { return d.runRounds(ctx, eventContext) })
 	group.Go(func() error { return d.runRefreshes(ctx) })
+	group.Go(func() error { return nftrace.WatchChanges(ctx, func() { sendSignal(d.ruleChanges) }) })
 	group.Go(func() error { return d.runExplanations(ctx) })
 	group.Go(func() error { return d.runPortNameChecks(ctx) })
 	group.Go(func() error { return d.paths.Run(ctx) })

@@ -74,13 +74,25 @@ func (v *hostView) checkUnderlays() error {
 
 // runRefreshes follows the host. It keeps the last topology while there is no new one, and ends if the host becomes unsupported.
 func (d *datapath) runRefreshes(ctx context.Context) error {
+	// Changes of the host's rules cause refreshes for at most 1 part in changeSpacingFactor of the time.
+	const changeSpacingFactor = 5
+	var changeTime time.Time
 	for {
+		timeout := time.After(d.config.refreshInterval)
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(d.config.refreshInterval):
+		case <-timeout:
 		case <-d.portNames.renames:
+		case <-d.ruleChanges:
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-timeout:
+			case <-time.After(time.Until(changeTime)):
+			}
 		}
+		startTime := time.Now()
 		described, readError := d.readTopology(ctx)
 		if readError == nil {
 			d.topology = described
@@ -94,6 +106,7 @@ func (d *datapath) runRefreshes(ctx context.Context) error {
 			return err
 		}
 		d.refreshWarning.report(ctx, d.logger, "the host could not be read in full; keeping its previous state", err)
+		changeTime = startTime.Add(changeSpacingFactor * time.Since(startTime))
 	}
 }
 
@@ -117,7 +130,7 @@ func (d *datapath) checkMarkReaders(ctx context.Context) {
 			"the routes to %d peers have several next hops and fib_multipath_hash_policy uses ports; set any bit of skb->mark on tunneled packets", d.multipathPeerCount))
 	case reader != "":
 		d.markWarning.report(ctx, d.logger, "the agent uses skb->tc_index, so a denial by nftables has no rule",
-			fmt.Errorf("%s reads bits of --skb-mark-mask %#x; narrow one of the masks", reader, d.config.socketMarkMask))
+			fmt.Errorf("%s reads bits of --skb-mark-mask %#x, or may; narrow one of the masks, or for an eBPF program that does not, give --mark-safe-interface", reader, d.config.socketMarkMask))
 	default:
 		d.markWarning.report(ctx, d.logger, "the host's use of skb->mark could not be checked", err)
 	}

@@ -7,8 +7,6 @@ import (
 	"github.com/curiocloud/hoptrace/agent/conformance"
 	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
-	"github.com/curiocloud/hoptrace/internal/lab/realnet/linuxhost"
-	"github.com/curiocloud/hoptrace/internal/linux/bpf"
 	"github.com/curiocloud/hoptrace/mark"
 )
 
@@ -40,21 +38,14 @@ func TestMarkDropsNoPacketIfTheMTUFallsDuringTheTrace(t *testing.T) {
 	})
 }
 
-func TestProgramOnTheAgentsMarkBitsDropsNoTracedPacket(t *testing.T) {
+func TestNewProgramOnTheAgentsMarkBitsDropsNoTracedPacket(t *testing.T) {
 	t.Parallel()
-	f, encodedMark := startSwitch(t), mark.Mark{Tag: 1, HopIndex: 1}.Append(nil)
+	f := startFixture(t, "--refresh-interval=1h")
 	f.AllowLoss()
-	f.attachProgram(t, "vm2", bpf.Egress, func(b *bpf.Builder) {
-		b.If(bpf.SocketBuffer("Mark").Mask(^uint32(linuxhost.NetworkMask)).IsNot(0), func() { b.Return(bpf.Discard) })
-		b.Return(bpf.Continue)
-	})
-	if !f.deliversPacket(t, encodedMark) {
-		t.Fatal("without the agent the marked packet was dropped")
-	}
-	f.startAgent(t)
-	connectCollector(t, f.Dial)
-	isDelivered := f.deliversPacket(t, encodedMark)
-	expectedfailure.Run(t, "the agent does not detect an eBPF program that reads its bits of skb->mark", func(t testing.TB) {
+	f.expectFollowedDelivery(t, 1)
+	f.attachWithTCX(t, "vm2", buildMarkBitFilter)
+	isDelivered := f.deliversPacket(t, mark.Mark{Tag: 1, HopIndex: 1}.Append(nil))
+	expectedfailure.Run(t, "a new reader of the agent's bits of skb->mark acts before the next refresh", func(t testing.TB) {
 		if !isDelivered {
 			t.Error("the marked packet was dropped, expected it to be delivered as without the agent")
 		}

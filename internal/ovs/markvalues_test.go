@@ -59,6 +59,10 @@ func TestExactMatchReadsTheMarkBitsOnlyBesideAPartialWrite(t *testing.T) {
 		{"actions=write_actions(set_field:0x30/0xff->pkt_mark)", false, true},
 		{"actions=move:NXM_NX_REG0[0..7]->NXM_NX_PKT_MARK[0..7]", false, true},
 		{"actions=learn(table=7,load:NXM_NX_REG0[0..7]->NXM_NX_PKT_MARK[0..7])", false, true},
+		{"actions=move:NXM_NX_PKT_MARK[9..16]->NXM_NX_REG0[0..7]", false, true},
+		{"actions=push:NXM_NX_PKT_MARK[]", false, true},
+		{"actions=output:NXM_NX_PKT_MARK[16..31]", false, true},
+		{"actions=move:NXM_NX_PKT_MARK[8..15]->NXM_NX_REG0[0..7]", false, false},
 		{"actions=load:3->NXM_NX_PKT_MARK[0..1]", false, false},
 		{"actions=set_field:0x10/0xff->pkt_mark", false, false},
 		{"actions=load:0x30->NXM_NX_PKT_MARK[]", false, false},
@@ -77,4 +81,13 @@ func TestExactMatchReadsTheMarkBitsOnlyBesideAPartialWrite(t *testing.T) {
 	finder.UsesOVN = false
 	runCommand("add-group", "br-int", group)
 	checkReader(group, true)
+	runCommand("del-groups", "br-int")
+	runCommand("del-flows", "br-int", "table=6")
+	for flow, expected := range map[string]bool{
+		"actions=move:NXM_NX_PKT_MARK[]->NXM_NX_REG0[]": true,
+		"actions=move:NXM_NX_REG0[]->NXM_NX_PKT_MARK[]": false,
+	} {
+		requireSuccess(t, f.AddFlows("table=5,"+flow))
+		checkReader(flow+" and no match", expected)
+	}
 }

@@ -12,4 +12,4 @@
 
 **Cost.** One listing of the policies and 32 requests to each bridge at every refresh, which a paused `ovs-vswitchd` delays by 1 s. Beside such a flow the slot is in `skb->tc_index`, so a packet that finds no cached flow is a gap.
 
-**Still open.** A flow that copies `pkt_mark` in an action is not found. Neither is an [eBPF program](rule-on-mark-bits-drops-traced-packets.md).
+Actions and eBPF programs [followed later](program-or-action-reads-mark-bits.md).

@@ -44,7 +44,9 @@ func (a assembler) setFingerprint(p *parser, event bpf.Memory) {
 			a.If(size.IsAbove(maxSize), func() { a.Set(size, maxSize) })
 			a.If(size.IsAbove(bpf.Constant(fingerprint.PayloadSize)), func() { a.Set(size, bpf.Constant(fingerprint.PayloadSize)) })
 			// The mask shows the bounds to the verifier.
-			a.If(size.IsNot(0), func() { p.readPrefix(hashed, size.Plus(-1).Mask(fingerprint.PayloadSize-1).Plus(1), unknown) })
+			a.If(size.IsNot(0), func() {
+				p.readPrefix(hashed, size.Plus(-1).Mask(fingerprint.PayloadSize-1).Plus(1), unknown)
+			})
 			for offset := firstOffset; offset < endOffset; offset += 2 {
 				a.Clear(bpf.As[uint16](hashed, offset))
 			}
@@ -92,6 +94,7 @@ func (a assembler) pullHashedBytes(p *parser) {
 	a.Block(func(bpf.Label) {
 		size := a.Save(p.offset.Plus(fingerprint.PayloadSize))
 		a.If(size.IsAbove(bpf.SocketBuffer("Length")), func() { a.Set(size, bpf.SocketBuffer("Length")) })
-		a.If(bpf.SocketBuffer("Data").Add(size.Mask(0xFFF)).IsAbove(bpf.SocketBuffer("DataEnd")), func() { a.Run(asm.FnSkbPullData, bpf.Context(), size) })
+		// Adding size to a pointer would make the verifier follow each value of the offset.
+		a.If(size.IsAbove(bpf.SocketBuffer("DataEnd").Subtract(bpf.SocketBuffer("Data"))), func() { a.Run(asm.FnSkbPullData, bpf.Context(), size) })
 	})
 }

@@ -67,6 +67,9 @@ const (
 // IsPort reports whether r is Port or StackedPort.
 func (r Role) IsPort() bool { return r == Port || r == StackedPort }
 
+// ProbeFilterName is the name of the tc filter of InstallFilter.
+const ProbeFilterName = "hoptrace-probes"
+
 // filterPriorities follow those of bpf.Attach, so a running agent sees a packet before the probe filter does.
 var filterPriorities = []uint16{8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23}
 
@@ -189,6 +192,21 @@ func (h *Hooks) DetachTracepoints() (err error) {
 	return err
 }
 
+// ListProgramIDs returns the IDs of the programs that Attach runs.
+func (h *Hooks) ListProgramIDs() (ids []ebpf.ProgramID, err error) {
+	for _, programs := range h.programs {
+		for _, program := range programs {
+			info, err := program.Info()
+			if err != nil {
+				return nil, fmt.Errorf("read the ID of %s: %w", program, err)
+			}
+			id, _ := info.ID() // Every kernel with ring buffers has program IDs.
+			ids = append(ids, id)
+		}
+	}
+	return ids, nil
+}
+
 func (h *Hooks) getSocketMarkShift() int { return bits.TrailingZeros32(h.socketMarkMask) }
 
 // Close releases the programs and the tables. An Interface is closed separately.
@@ -246,7 +264,7 @@ func (h *Hooks) SetLowerInterfaces(indexes []uint32) (err error) {
 // process. It is not safe for concurrent use with itself.
 func (i *Interface) InstallFilter() (err error) {
 	if i.role == Underlay && (i.filter == nil || !i.filter.IsAttached()) {
-		i.filter, err = bpf.AttachFilter(i.hooks.probeFilter, i.index, bpf.Ingress, bpf.FilterOptions{Name: "hoptrace-probes", Priorities: filterPriorities, AllowsSharedBlock: true})
+		i.filter, err = bpf.AttachFilter(i.hooks.probeFilter, i.index, bpf.Ingress, bpf.FilterOptions{Name: ProbeFilterName, Priorities: filterPriorities, AllowsSharedBlock: true})
 	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cilium/ebpf"
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 )
@@ -17,44 +18,43 @@ import (
 // markSize is the size of skb->mark in bytes.
 const markSize = 4
 
-// MarkReaderFinder finds the rules of nftables and iptables, the tc filters, the xfrm policies and the flows of Open vSwitch
-// that read some bits of skb->mark. It needs no Monitor, and is not safe for concurrent use.
+// MarkReaderFinder finds the rules of nftables and iptables, the tc filters, the xfrm policies, the eBPF programs and the
+// flows of Open vSwitch that may read some bits of skb->mark. It needs no Monitor, and is not safe for concurrent use.
 type MarkReaderFinder struct {
 	SocketMarkMask uint32
 	// SwitchDirectory has the sockets of the bridges of Open vSwitch. It is "" on a host without its kernel datapath.
 	SwitchDirectory string
 	// UsesOVN is set if OVN programs the integration bridge.
 	UsesOVN bool
+	// SafeInterfaces are those whose eBPF programs are known not to read the bits. Neither do the programs with OwnProgramIDs,
+	// nor the tc filters with OwnFilterNames.
+	SafeInterfaces, OwnFilterNames []string
+	OwnProgramIDs                  []ebpf.ProgramID
 	// HasMirror is set by FindReader if a tc filter mirrors packets.
 	HasMirror bool
 	// ruleUses are those of the nftables ruleset with generation. Each list is kept while it cannot be read.
-	generation                                   []byte
-	ruleUses, legacyUses, filterUses, policyUses []markUse
-	// flowUses and flowMergedBits are indexed by the socket of a bridge.
-	flowUses       map[string][]markUse
-	flowMergedBits map[string]uint32
+	generation                                                []byte
+	ruleUses, legacyUses, filterUses, policyUses, programUses []markUse
+	safeIndexes                                               []int
+	// bridges is indexed by the socket of a bridge.
+	bridges map[string]*bridgeUses
 }
 
 // FindReader describes one such rule or filter, or returns "" if there is none.
 func (f *MarkReaderFinder) FindReader(ctx context.Context) (string, error) {
-	err := errors.Join(f.readRuleset(), f.readLegacyTables(), f.readFilters(), f.readPolicies())
+	err := errors.Join(f.readRuleset(), f.readLegacyTables(), f.readPrograms(), f.readFilters(), f.readPolicies())
 	ctx, cancel := context.WithTimeout(ctx, flowTimeout)
 	defer cancel()
 	err = errors.Join(err, f.readSwitchFlows(ctx))
-	uses := slices.Concat(f.ruleUses, f.legacyUses, f.filterUses, f.policyUses)
-	for _, path := range slices.Sorted(maps.Keys(f.flowUses)) {
-		uses = append(uses, f.flowUses[path]...)
+	uses := slices.Concat(f.ruleUses, f.legacyUses, f.filterUses, f.policyUses, f.programUses)
+	for _, path := range slices.Sorted(maps.Keys(f.bridges)) {
+		uses = append(uses, f.bridges[path].matchUse, f.bridges[path].actionUse)
 	}
 	var mergedBits uint32
 	for _, use := range uses {
 		mergedBits |= use.mergedBits
 	}
-	// The actions of Open vSwitch need a listing of all flows, so they are read only if they can change the result.
-	if reader := selectReader(uses, mergedBits); reader != "" || selectReader(uses, ^uint32(0)) == "" {
-		return reader, err
-	}
-	flowBits, flowError := f.readSwitchWrites(ctx)
-	return selectReader(uses, mergedBits|flowBits), errors.Join(err, flowError)
+	return selectReader(uses, mergedBits), err
 }
 
 // selectReader returns the rule of the first of uses that can treat a marked packet differently, given the mergedBits of all rules, or "".
@@ -287,6 +287,8 @@ func findMarkUse(expressions []expression, mask uint32, listKeys func(setName []
 			if decodeMask(info, maskOffset)&mask != 0 && !use.addComparison(decodeMask(info, 0), mask, len(info) <= invertOffset || info[invertOffset] != 0) {
 				return use
 			}
+		case e.name == "match" && unix.ByteSliceToString(e.attributes[unix.NFTA_MATCH_NAME]) == "bpf":
+			use.isReader = true
 		case e.name == "target" && targetName == "MARK" && mask&^decodeMask(info, maskOffset) != 0:
 			use.mergedBits |= decodeMask(info, 0)
 		case e.name == "target" && targetName == "CONNMARK":

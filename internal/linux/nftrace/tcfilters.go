@@ -29,8 +29,10 @@ func (f *MarkReaderFinder) readFilters() error {
 			err = errors.Join(err, request.ExecuteIter(unix.NETLINK_ROUTE, unix.RTM_NEWTFILTER, func(data []byte) bool {
 				attributes := parseAttributes(data[nl.SizeofTcMsg:])
 				kind := unix.ByteSliceToString(attributes[nl.TCA_KIND])
-				uses = appendUse(uses, fmt.Sprintf("a tc filter of kind %s on the interface with index %d", kind, qdisc.Attrs().LinkIndex),
-					findFilterUse(kind, nl.DeserializeTcMsg(data).Handle, parseAttributes(attributes[nl.TCA_OPTIONS]), f.SocketMarkMask))
+				options, index := parseAttributes(attributes[nl.TCA_OPTIONS]), qdisc.Attrs().LinkIndex
+				isOwn := kind == "bpf" && slices.Contains(f.OwnFilterNames, unix.ByteSliceToString(options[nl.TCA_BPF_NAME]))
+				uses = appendUse(uses, fmt.Sprintf("a tc filter of kind %s on the interface with index %d", kind, index),
+					findFilterUse(kind, nl.DeserializeTcMsg(data).Handle, options, f.SocketMarkMask, isOwn || slices.Contains(f.safeIndexes, index)))
 				return true
 			}))
 		}
@@ -64,17 +66,17 @@ func listFilterParents(qdisc netlink.Qdisc) ([]uint32, error) {
 	return parents, err
 }
 
-// findFilterUse analyzes a filter for the bits of mask. It cannot read an eBPF program.
-func findFilterUse(kind string, handle uint32, options map[uint16][]byte, mask uint32) (use markUse) {
-	// These are TCA_FLOW_KEYS and the bit of FLOW_KEY_MARK in it.
-	const flowKeysAttribute, flowMarkBit = 1, 1 << 7
+// findFilterUse analyzes a filter for the bits of mask. An eBPF program counts as a reader unless isProgramSafe.
+func findFilterUse(kind string, handle uint32, options map[uint16][]byte, mask uint32, isProgramSafe bool) (use markUse) {
+	// These are TCA_FLOW_KEYS, the bit of FLOW_KEY_MARK in it, and TCA_ACT_BPF_ID.
+	const flowKeysAttribute, flowMarkBit, actionProgramAttribute = 1, 1 << 7, 9
 	switch {
 	case kind == "fw" && handle != 0 && decodeMask(options[nl.TCA_FW_MASK], 0)&mask != 0:
 		use.addComparison(handle, mask, false)
 	case kind == "u32" && options[nl.TCA_U32_MARK] != nil && decodeMask(options[nl.TCA_U32_MARK], markSize)&mask != 0:
 		use.addComparison(decodeMask(options[nl.TCA_U32_MARK], 0), mask, false)
 	case kind == "bpf":
-		use.isReader = loadsMark(options[nl.TCA_BPF_OPS])
+		use.isReader = loadsMark(options[nl.TCA_BPF_OPS]) || (options[nl.TCA_BPF_ID] != nil && !isProgramSafe)
 	case kind == "flow" && options[flowKeysAttribute] != nil && decodeMask(options[flowKeysAttribute], 0)&flowMarkBit != 0,
 		ematchAttributes[kind] != 0 && options[ematchAttributes[kind]] != nil:
 		use.isReader = true
@@ -89,7 +91,7 @@ func findFilterUse(kind string, handle uint32, options map[uint16][]byte, mask u
 			mode := netlink.MirredAct(decodeMask(parameters[nl.TCA_MIRRED_PARMS], modeOffset))
 			use.isMirror = use.isMirror || mode == netlink.TCA_EGRESS_MIRROR || mode == netlink.TCA_INGRESS_MIRROR
 		case name == "bpf":
-			use.isReader = use.isReader || loadsMark(parameters[nl.TCA_ACT_BPF_OPS])
+			use.isReader = use.isReader || loadsMark(parameters[nl.TCA_ACT_BPF_OPS]) || (parameters[actionProgramAttribute] != nil && !isProgramSafe)
 		}
 	}
 	return use

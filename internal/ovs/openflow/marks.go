@@ -46,29 +46,40 @@ func ListMarkValues(ctx context.Context, path string, mask uint32) (values []uin
 	return slices.Compact(values), err
 }
 
-// FindMergedMarkBits returns the bits of pkt_mark that an action of the bridge at path can set while it keeps a bit of mask.
-// It reads all flows and groups, or with skipsCookies only the flows whose cookie is 0.
-func FindMergedMarkBits(ctx context.Context, path string, mask uint32, skipsCookies bool) (mergedBits uint32, err error) {
+// MarkActions is what the actions of a bridge do with some bits of pkt_mark.
+type MarkActions struct {
+	// MergedBits are those that an action can set while it keeps one of the given bits.
+	MergedBits uint32
+	// ReadsMask is set if an action may read one of the given bits.
+	ReadsMask bool
+	// FlowCount is the number of flows that were listed, also before an error.
+	FlowCount int
+}
+
+// FindMarkActions returns what the actions of the bridge at path do with the bits of mask. It reads all flows and groups, or with
+// skipsCookies only the flows whose cookie is 0.
+func FindMarkActions(ctx context.Context, path string, mask uint32, skipsCookies bool) (found MarkActions, err error) {
 	requests := [][]byte{encodeFlowRequest(0, matchTypeOXM<<16|4, 0), encodeWords(multipartGroups<<16, 0)}
 	if skipsCookies {
 		requests = [][]byte{encodeFlowRequest(allBits, matchTypeOXM<<16|4, 0)}
 	}
 	err = queryMultipart(ctx, path, requests, func(multipartType uint16, body []byte) {
 		if multipartType == multipartGroups {
-			mergedBits |= findMergedBits(body, mask)
+			found.addActions(body, mask)
 			return
 		}
 		for _, instructions := range iterateFlows(body) {
-			mergedBits |= findMergedBits(instructions, mask)
+			found.FlowCount++
+			found.addActions(instructions, mask)
 		}
 	})
-	return mergedBits, err
+	return found, err
 }
 
-// findMergedBits is FindMergedMarkBits for encoded actions. It searches for the field's header, so that it also covers nested
-// actions. Any use of the field other than the load of a constant, such as move or learn, counts as setting all bits.
-func findMergedBits(actions []byte, mask uint32) (mergedBits uint32) {
-	const setFieldType, loadSubtype, maskedLoadSubtype = 25, 7, 33
+// addActions adds encoded actions to m. It searches for the field's header, so that it also covers nested actions. Any use of the
+// field other than a load or a move, such as learn or push, counts as reading and setting all bits.
+func (m *MarkActions) addActions(actions []byte, mask uint32) {
+	const setFieldType, moveSubtype, loadSubtype, maskedLoadSubtype = 25, 6, 7, 33
 	for offset := 0; offset+4 <= len(actions); offset += 2 {
 		getWord := func(distance int) uint32 {
 			if start := offset + distance; start >= 0 && start+4 <= len(actions) {
@@ -90,12 +101,19 @@ func findMergedBits(actions []byte, mask uint32) (mergedBits uint32) {
 			// struct nx_action_reg_load has ofs_nbits before the header, and a value of 64 bits after it.
 			shift, bitCount := getWord(-4)&0xFFFF>>6, getWord(-4)&0x3F+1
 			value, writtenBits = getWord(8)<<shift, ^(allBits<<bitCount)<<shift
+		case getWord(-12) == niciraVendor && getWord(-8)>>16 == moveSubtype:
+			// struct nx_action_reg_move has n_bits, src_ofs and dst_ofs before the header of its source.
+			readBits := ^(allBits << (getWord(-8) & 0xFFFF)) << (getWord(-4) >> 16)
+			value, m.ReadsMask = 0, m.ReadsMask || readBits&mask != 0
+		case getWord(-16) == niciraVendor && getWord(-12)>>16 == moveSubtype:
+			// The field is the destination of a move.
+		default:
+			m.ReadsMask = true
 		}
 		if mask&^writtenBits != 0 {
-			mergedBits |= value
+			m.MergedBits |= value
 		}
 	}
-	return mergedBits
 }
 
 // encodeFlowRequest returns the multipart request for the flows with match whose cookie is 0 in the bits that cookieMask has for

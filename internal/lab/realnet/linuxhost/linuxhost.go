@@ -141,6 +141,8 @@ func (h *Host) BuildAgentArguments(switchID, certificateDirectory, listenAddress
 	return []string{
 			"agent", "linux", "--switch-id", switchID, "--certificate-directory", certificateDirectory, "--listen-address", listenAddress,
 			"--underlay-interface", UnderlayInterface, "--tunnel-interface", TunnelInterface, "--peers-file", peersPath, "--ports-file", h.getPortsPath(), "--nftables",
+			// The programs that stand in for the Geneve driver treat every skb->mark alike.
+			"--mark-safe-interface", UnderlayInterface + "," + TunnelInterface,
 		},
 		errors.Join(netns.WritePeersFile(peersPath, peers), os.WriteFile(h.getPortsPath(), []byte(h.portLines.String()), 0o600))
 }
