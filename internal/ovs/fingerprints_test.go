@@ -13,6 +13,7 @@ func TestFullPacketSocketMakesFingerprintsIncomplete(t *testing.T) {
 	// The socket's buffer of 16 MiB holds fewer copies.
 	const packetCount = 30000
 	f, checks := startFixture(t), conformance.ListChecks(conformance.Features{LossyLogs: true, Fingerprints: true})
+	f.AllowLoss() // The burst overflows the switch's socket too.
 	f.loseLogs = func(isLosing bool) error {
 		if !isLosing {
 			return f.Agent.SendSignal(syscall.SIGCONT)

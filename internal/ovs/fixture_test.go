@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -85,6 +86,7 @@ func startSwitch(t testing.TB) *fixture {
 		return err == nil
 	})
 	requireSuccess(t, retryError)
+	f.CompareCountsAtEnd(t)
 	return f
 }
 
@@ -162,7 +164,13 @@ func TestOpenVSwitchConforms(t *testing.T) {
 	for _, armAhead := range []string{"--arm-ahead=true", "--arm-ahead=false"} {
 		t.Run(armAhead, func(t *testing.T) {
 			t.Parallel()
-			conformance.Run(t, conformance.Features{LossyLogs: true, TunnelHeaders: true, Fingerprints: true}, func(t *testing.T) conformance.Switch { return startFixture(t, armAhead) })
+			conformance.Run(t, conformance.Features{LossyLogs: true, TunnelHeaders: true, Fingerprints: true}, func(t *testing.T) conformance.Switch {
+				f := startFixture(t, armAhead)
+				if strings.HasSuffix(t.Name(), "/Burst") {
+					f.AllowLoss() // An unpaced burst overflows the switch's socket.
+				}
+				return f
+			})
 		})
 	}
 }

@@ -83,6 +83,7 @@ func TestMarkDropsNoPacketIfTheMTUFallsWithoutAnAgent(t *testing.T) {
 	t.Parallel()
 	const linkMTU, largestSize = 1400, 1400 - 50
 	f := startWithKilledAgent(t)
+	f.AllowLoss() // The test asserts the fate of each packet.
 	// The rig has one link for both directions, so a rule stands for the MTU of the way out.
 	_, err := f.Peers.Run(nil, "nft", fmt.Sprintf("table ip link { chain mtu { type filter hook input priority 0; ip length > %d drop; }; }", linkMTU))
 	requireSuccess(t, err)

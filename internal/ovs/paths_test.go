@@ -105,6 +105,7 @@ func TestSizeCheckKeepsEveryCopyAndEveryRewrite(t *testing.T) {
 func TestMarkedPacketIsUnprovenIfTheMTUHasFallen(t *testing.T) {
 	t.Parallel()
 	f, largest := startFixture(t), buildSizedFrame(conformance.ToTunnel.GetFlow(), largestSize)
+	f.AllowLoss() // The link drops the first marked packet.
 	observed := conformance.Observe(t, f, 1, func() {
 		f.lowerLinkMTU(t)
 		f.sendMarked(t, 1, largest)
@@ -147,6 +148,7 @@ func TestPeerThatStartsLaterIsMeasuredBeforeItsFirstPacket(t *testing.T) {
 func TestMeasuredMTUExpiresWithoutAnAgent(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, "--rule-timeout=3s")
+	f.AllowLoss() // The link drops marked packets until the measurement expires.
 	// isForwarded may report the packet of an earlier call.
 	isForwarded := func(isMarked bool) bool {
 		requireSuccess(t, f.SendFromTunnel(mark.Mark{Tag: 1, HopIndex: 1}.Append(nil), buildSizedFrame(conformance.ToTunnel.GetFlow(), largestSize)),

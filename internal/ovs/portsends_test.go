@@ -44,6 +44,7 @@ func TestEqualFramesConfirmNoDeliveryBehindAFilter(t *testing.T) {
 		t.Run("a filter on "+device, func(t *testing.T) {
 			t.Parallel()
 			f, frame := startFixture(t), conformance.ToPort.BuildFrame(1)
+			f.AllowLoss() // The filter drops packets.
 			applyRules := func(rules string) {
 				_, err := f.Namespace.Run(strings.NewReader(rules), "nft", "--file", "-")
 				requireSuccess(t, err)

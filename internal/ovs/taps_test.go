@@ -13,6 +13,7 @@ import (
 func TestArrivalOnAnOmittedUnderlayInterfaceIsAccountedFor(t *testing.T) {
 	t.Parallel()
 	f := startSwitch(t)
+	f.AllowLoss() // A flow drops the second packet.
 	arguments, err := f.BuildAgentArguments(switchtest.SwitchID, f.CertificateDirectory, switchtest.AgentAddress, switchtest.PeerAddresses)
 	requireSuccess(t, err, f.SwitchNamespace.Connect("eth1", switchtest.CreateNamespace(t), "uplink", 1500), f.Configure("add-port br-phy eth1"),
 		f.Configure("wait-until interface eth1 mac_in_use!=[]"))
