@@ -24,7 +24,8 @@ type Packet struct {
 	TCPFlags uint8
 	// IsFlooded is set for a leave to a tunnel or an external port if the switch knows no port for a unicast destination, and
 	// floods the packet.
-	IsFlooded bool
+	// MayBeFlooded is set if the datapath cannot tell. A peer is then named only if the inventory puts it on the packet's path.
+	IsFlooded, MayBeFlooded bool
 	// IsAddressed is set for ArriveFromTunnel if the frame's destination is this switch, or known to be behind its external
 	// port. Without it, a gateway's outcome says nothing about a packet that was flooded to it.
 	IsAddressed bool
@@ -202,6 +203,7 @@ func (a *Agent) handleLeave(visit Visit, peer string, link pb.Link, sentMark []b
 	if !departure.isAtPort() {
 		parsed, err := mark.Parse(sentMark)
 		departure.markMissing = err != nil || parsed != visit.computeNextMark()
+		departure.isRouted = !packet.IsFlooded && !packet.MayBeFlooded
 	}
 	a.logEvent(visit, departure, counted, packet)
 }

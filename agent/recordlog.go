@@ -22,15 +22,15 @@ const (
 
 // event is a pb.Event.
 type event struct {
-	kind                           pb.EventKind
-	hopIndex                       uint8
-	receiveDelayExponent           uint8
-	markMissing, isFlooded         bool
-	isAddressed                    bool
-	fragmentOffset, fragmentLength uint16
-	link                           pb.Link
-	peer                           string
-	drop                           Drop
+	kind                             pb.EventKind
+	hopIndex                         uint8
+	receiveDelayExponent             uint8
+	markMissing, isFlooded, isRouted bool
+	isAddressed                      bool
+	fragmentOffset, fragmentLength   uint16
+	link                             pb.Link
+	peer                             string
+	drop                             Drop
 }
 
 // gap is a pb.Gap. It lies before the stored record at position.

@@ -120,8 +120,8 @@ func decodeEvent(message *pb.Event) event {
 	return event{
 		kind: message.GetKind(), hopIndex: uint8(message.GetHopIndex()), link: message.GetLink(), peer: message.GetPeer(),
 		markMissing: message.GetMarkMissing(), isFlooded: message.GetIsFlooded(), receiveDelayExponent: uint8(message.GetReceiveDelayExponent()),
-		isAddressed:    message.GetIsAddressed(),
-		fragmentOffset: uint16(message.GetFragmentOffset()), fragmentLength: uint16(message.GetFragmentLength()),
+		isAddressed: message.GetIsAddressed(),
+		isRouted:    message.GetIsRouted(), fragmentOffset: uint16(message.GetFragmentOffset()), fragmentLength: uint16(message.GetFragmentLength()),
 		drop: Drop{
 			Reason: drop.GetReason(), Queue: drop.GetQueue(), MTU: drop.GetMtu(), IsRuleUnknown: drop.GetIsRuleUnknown(),
 			RuleID: drop.GetRuleId(), RuleGroup: drop.GetRuleGroup(), RuleText: drop.GetRuleText(),

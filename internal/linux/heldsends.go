@@ -49,6 +49,8 @@ func (d *datapath) confirmSend(send *heldSend) pathmtu.SendState {
 // addSend records event, a send of v, or leaves it to releaseSends. The caller holds visitMutex.
 func (d *datapath) addSend(v *visit, event *hooks.Event, packet *agent.Packet, peer string, link pb.Link) {
 	send := heldSend{logged: v.logged, arrivalTime: v.packet.Time, packet: *packet, peer: peer, link: link, peerAddress: event.Peer.Get(), sentMark: event.SentMark}
+	// Without OVN, only the operator's flows know why Open vSwitch chose a peer.
+	send.packet.MayBeFlooded = !d.config.usesOVN && d.view.Load().hasOVSTunnel
 	if send.packet.IsFlooded = v.isFlooded; event.Link == 0 {
 		send.portIndex = event.InterfaceIndex
 	} else if d.config.usesOVN {

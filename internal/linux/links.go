@@ -22,6 +22,8 @@ type linkLayout struct {
 	sendsVXLAN map[uint32]bool
 	// isMirrorTunnel is set for a GRE or ERSPAN interface of Open vSwitch, which OVN adds for a mirror.
 	isMirrorTunnel map[uint32]bool
+	// hasOVSTunnel is set if a tunnel interface is a port of Open vSwitch.
+	hasOVSTunnel bool
 	// bridges has the Linux bridge of each interface that is a member of one.
 	bridges map[uint32]*bridgeLayout
 	// externalBridge, unless it is nil, has the external port. ownAddresses are those of the tunnels and bridges.
@@ -122,6 +124,7 @@ func describeLinks(links []netlink.Link, described topology, tunnelInterfaces []
 		if isNextHop && len(attributes.HardwareAddr) == len(hardwareAddress{}) {
 			layout.ownAddresses[hardwareAddress(attributes.HardwareAddr)] = true
 		}
+		layout.hasOVSTunnel = layout.hasOVSTunnel || (isTunnel(link) && agentprocess.IsOVSPort(link, links))
 		if slices.Contains(greTypes, link.Type()) && agentprocess.IsOVSPort(link, links) {
 			layout.isMirrorTunnel[uint32(attributes.Index)] = true
 		}

@@ -24,3 +24,11 @@ func TestDeliveryFromAnActionSetIsNoSilentDrop(t *testing.T) {
 		})
 	}
 }
+
+func TestLeaveToATunnelIsNotStatedToBeRouted(t *testing.T) {
+	t.Parallel()
+	events := startFixture(t).observeFrames(t, conformance.ToTunnel.BuildFrame(1)).Events
+	if len(events) != 2 || events[1].GetPeer() != conformance.NextSwitchID || events[1].GetIsRouted() {
+		t.Errorf("the records are %v, expected an arrive and a leave without is_routed", events)
+	}
+}

@@ -203,6 +203,8 @@ func (a *adapter) reportVisit(ctx context.Context, v *visit) (isReported bool) {
 			isReported = false
 			continue
 		}
+		// Only the operator's flows know why they chose a peer.
+		send.packet.MayBeFlooded = true
 		a.agent.LeaveToTunnel(logged, a.peers.GetSwitchID(send.peer), pb.Link_geneve, send.mark, &send.packet)
 	}
 	for index := range v.exits {
@@ -213,7 +215,7 @@ func (a *adapter) reportVisit(ctx context.Context, v *visit) (isReported bool) {
 
 func (a *adapter) reportExit(ctx context.Context, logged agent.Visit, e *exit, arrivalTime time.Duration) (isReported bool) {
 	// A packet-in message has no time, and a delay of the agent must not count as one of the switch.
-	e.packet.Time = arrivalTime
+	e.packet.Time, e.packet.MayBeFlooded = arrivalTime, true
 	switch {
 	case e.hook == denyHook:
 		a.agent.Discard(logged, a.describeDenial(ctx, e.argument), &e.packet)

@@ -13,8 +13,25 @@ import (
 const DivergedCopiesDetail = "the copy for the destination is unknown"
 
 var decidingCopyKnown = premise[packetQuestion]{"DecidingCopyKnown", pb.InconclusiveReason_delivered_elsewhere, func(q *packetQuestion) fact.Result {
+	if q.isUnreportedFlood(q.steps, q.last) {
+		return q.epoch.Hop.Fail(q.getLinkFact(fact.FloodUnreported, q.epoch.Hop, q.epoch.Hop))
+	}
 	return q.epoch.Hop.Fail(q.getLinkFact(fact.CopiesDiverged, q.epoch.Hop, q.epoch.Hop))
 }}
+
+// UnreportedFloodDetail is the detail of packets that a switch may have flooded to the only peer that it sent them to.
+const UnreportedFloodDetail = "its agent does not report floods"
+
+// IsUnexplainedLeave reports whether event is a leave to a tunnel whose switch cannot tell a route from a flood.
+func IsUnexplainedLeave(event *pb.Event) bool {
+	return event.GetKind() == pb.EventKind_leave && IsTunnel(event.GetLink()) && !event.GetIsRouted() && !event.GetIsFlooded()
+}
+
+// isUnreportedFlood reports whether step is the only one of steps that is taken for a copy, because it may be a flood.
+func (p *Prover) isUnreportedFlood(steps []*pb.Step, step *pb.Step) bool {
+	return p.UsesFormat5Rules() && step.GetIsCopy() && IsUnexplainedLeave(p.GetEvent(step)) &&
+		!slices.ContainsFunc(steps, func(other *pb.Step) bool { return other != step && other.GetIsCopy() })
+}
 
 // copyRank is how strongly the last step of a copy shows that it was the one for the destination.
 type copyRank int
@@ -63,7 +80,9 @@ func (p *Prover) concludeCopies(steps []*pb.Step) Conclusion {
 	}
 	var result Conclusion
 	// A packet that has passed the destination's switch may have been flooded because the port is missing there.
-	mayBeFlooded := slices.ContainsFunc(steps, func(step *pb.Step) bool { return step.GetIsAtDestinationSwitch() || p.GetEvent(step).GetIsFlooded() })
+	mayBeFlooded := slices.ContainsFunc(steps, func(step *pb.Step) bool {
+		return step.GetIsAtDestinationSwitch() || p.GetEvent(step).GetIsFlooded() || p.isUnreportedFlood(steps, step)
+	})
 	isAmbiguous := remoteDelivery != nil || len(ends) == 0 || (maxRank == rankUnrelated && mayBeFlooded)
 	for _, end := range ends {
 		// The NIC may have moved, so each copy must be known not to have reached it.

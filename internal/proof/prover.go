@@ -66,8 +66,13 @@ type linkFactKey struct {
 	sender, receiver *fact.Hop
 }
 
+// senderDetails has the detail of each kind of fact that getLinkFact states about one switch.
+var senderDetails = map[fact.Kind]string{
+	fact.CopiesDiverged: DivergedCopiesDetail, fact.FloodUnreported: UnreportedFloodDetail, fact.ProbesUnsupported: UnsupportedProbesDetail,
+}
+
 // getLinkFact returns one fact for all packets that lost their mark from sender to receiver. kind is fact.MarkRemoved or
-// fact.MarksStripped. With fact.CopiesDiverged it is for those that sender copied.
+// fact.MarksStripped. With a kind of senderDetails it is about sender alone.
 func (p *Prover) getLinkFact(kind fact.Kind, sender, receiver *fact.Hop) *fact.Fact {
 	key := linkFactKey{kind, sender, receiver}
 	if p.linkFacts[key] != nil {
@@ -80,8 +85,8 @@ func (p *Prover) getLinkFact(kind fact.Kind, sender, receiver *fact.Hop) *fact.F
 	if kind == fact.MarkRemoved {
 		p.linkFacts[key] = &fact.Fact{Kind: kind, SwitchID: sender.GetSwitchId(), Valid: fact.Always, Detail: "the packets left for " + receiver.GetSwitchId() + " without their mark"}
 	}
-	if kind == fact.CopiesDiverged {
-		p.linkFacts[key] = &fact.Fact{Kind: kind, SwitchID: sender.GetSwitchId(), Valid: fact.Always, Detail: DivergedCopiesDetail}
+	if detail, isAboutSender := senderDetails[kind]; isAboutSender {
+		p.linkFacts[key] = &fact.Fact{Kind: kind, SwitchID: sender.GetSwitchId(), Valid: fact.Always, Detail: detail}
 	}
 	return p.linkFacts[key]
 }

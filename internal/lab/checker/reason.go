@@ -157,7 +157,7 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 		return c.trace.StaleInventory || c.hasSwitchFault(hop.SwitchID, c.readableTime, history.Migration)
 	case pb.InconclusiveReason_delivered_elsewhere:
 		// No network of the lab floods or mirrors, and a NIC keeps its port name and addresses when it migrates.
-		return false
+		return strings.Contains(uncertainty.GetDetail(), "does not report floods") && c.hasTracerFault(hop.SwitchID, c.readableTime, faults.UseProtocol1)
 	case pb.InconclusiveReason_sample_incomplete:
 		if strings.Contains(uncertainty.GetDetail(), "the probes may have filled") {
 			return c.limits.Probe && c.hadQueueDrop(hop)

@@ -21,18 +21,22 @@ func DowngradeRequest(request *pb.Subscribe) *pb.Subscribe {
 	return request
 }
 
-// DowngradeStatus removes the protocol version, the support for fingerprints, and the samplers' times, competition and stalls.
+// DowngradeStatus removes the protocol version, the support for fingerprints and for the protocol type of probes, and the samplers' times, competition and stalls.
 func DowngradeStatus(status *pb.HopStatus) *pb.HopStatus {
 	status = proto.CloneOf(status)
 	status.ProtocolVersion, status.HasFingerprints, status.PendingRingCount = 0, false, 0
+	status.AcceptsProbeProtocol = false
 	downgradeSamplers(status.GetSamplers())
 	return status
 }
 
-// DowngradeBatch removes the flow counts, readings and fingerprints.
+// DowngradeBatch removes the flow counts, readings and fingerprints, and the statement that a leave was no flood.
 func DowngradeBatch(batch *pb.RecordBatch) *pb.RecordBatch {
 	batch = proto.CloneOf(batch)
 	batch.FlowCounts, batch.Fingerprints = nil, nil
+	for _, event := range batch.GetEvents() {
+		event.IsRouted = false
+	}
 	if watermark := batch.GetWatermark(); watermark != nil {
 		watermark.CorruptMarksSince, watermark.FlowReadings, watermark.ReadTime = nil, nil, 0
 		watermark.FingerprintAnswers = nil

@@ -735,6 +735,8 @@ type Event struct {
 	ReceiveDelayExponent uint32 `protobuf:"varint,10,opt,name=receive_delay_exponent,json=receiveDelayExponent,proto3" json:"receive_delay_exponent,omitempty"`
 	// Set on a leave to a tunnel or an external port if the switch knew no port for the packet's unicast destination, and flooded it.
 	IsFlooded bool `protobuf:"varint,11,opt,name=is_flooded,json=isFlooded,proto3" json:"is_flooded,omitempty"`
+	// Set on a leave to a tunnel if the switch knows that it was no such flood. With neither field it cannot tell.
+	IsRouted bool `protobuf:"varint,12,opt,name=is_routed,json=isRouted,proto3" json:"is_routed,omitempty"`
 	// Set on an arrive from a tunnel if the frame's destination is the switch itself, or known to be behind its external port.
 	// A flood that arrives with it has reached its next hop.
 	IsAddressed   bool `protobuf:"varint,100,opt,name=is_addressed,json=isAddressed,proto3" json:"is_addressed,omitempty"`
@@ -845,6 +847,13 @@ func (x *Event) GetReceiveDelayExponent() uint32 {
 func (x *Event) GetIsFlooded() bool {
 	if x != nil {
 		return x.IsFlooded
+	}
+	return false
+}
+
+func (x *Event) GetIsRouted() bool {
+	if x != nil {
+		return x.IsRouted
 	}
 	return false
 }
@@ -2110,7 +2119,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\trule_text\x18\x04 \x01(\tR\bruleText\x12(\n" +
 	"\x05queue\x18\x05 \x01(\x0e2\x12.hoptrace.v1.QueueR\x05queue\x12\x10\n" +
 	"\x03mtu\x18\x06 \x01(\rR\x03mtu\x12&\n" +
-	"\x0fis_rule_unknown\x18\a \x01(\bR\risRuleUnknown\"\xc8\x03\n" +
+	"\x0fis_rule_unknown\x18\a \x01(\bR\risRuleUnknown\"\xe5\x03\n" +
 	"\x05Event\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.hoptrace.v1.EventKindR\x04kind\x12\x1b\n" +
 	"\thop_index\x18\x02 \x01(\rR\bhopIndex\x12%\n" +
@@ -2124,7 +2133,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x16receive_delay_exponent\x18\n" +
 	" \x01(\rR\x14receiveDelayExponent\x12\x1d\n" +
 	"\n" +
-	"is_flooded\x18\v \x01(\bR\tisFlooded\x12!\n" +
+	"is_flooded\x18\v \x01(\bR\tisFlooded\x12\x1b\n" +
+	"\tis_routed\x18\f \x01(\bR\bisRouted\x12!\n" +
 	"\fis_addressed\x18d \x01(\bR\visAddressed\"\x97\x02\n" +
 	"\x03Gap\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\rR\rfirstSequence\x12!\n" +
