@@ -629,6 +629,13 @@ type Drop struct {
 	// With acl_deny: a rule refused the packet, and the hop cannot tell which. rule_id is empty. rule_group and rule_text are
 	// set only if they are certain.
 	IsRuleUnknown bool `protobuf:"varint,7,opt,name=is_rule_unknown,json=isRuleUnknown,proto3" json:"is_rule_unknown,omitempty"`
+	// The rule as the tool that manages it names it, with its comment, such as "iptables rule 1 of chain FORWARD in table filter".
+	RuleName string `protobuf:"bytes,20,opt,name=rule_name,json=ruleName,proto3" json:"rule_name,omitempty"`
+	// With acl_deny: the packet was refused because no allow rule matched. A rule that is named here refuses all such packets.
+	IsDefaultDeny bool `protobuf:"varint,21,opt,name=is_default_deny,json=isDefaultDeny,proto3" json:"is_default_deny,omitempty"`
+	// With is_default_deny: where an allow rule would apply to the packet, separated by ", ", such as "security group web".
+	// It has no group that lacks the packet's port.
+	AllowGroups   string `protobuf:"bytes,22,opt,name=allow_groups,json=allowGroups,proto3" json:"allow_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,6 +717,27 @@ func (x *Drop) GetIsRuleUnknown() bool {
 		return x.IsRuleUnknown
 	}
 	return false
+}
+
+func (x *Drop) GetRuleName() string {
+	if x != nil {
+		return x.RuleName
+	}
+	return ""
+}
+
+func (x *Drop) GetIsDefaultDeny() bool {
+	if x != nil {
+		return x.IsDefaultDeny
+	}
+	return false
+}
+
+func (x *Drop) GetAllowGroups() string {
+	if x != nil {
+		return x.AllowGroups
+	}
+	return ""
 }
 
 // Event is the part of a record that many packets of a trace share.
@@ -877,8 +905,10 @@ type Gap struct {
 	PrecedingWatermarkTime *int64 `protobuf:"varint,5,opt,name=preceding_watermark_time,json=precedingWatermarkTime,proto3,oneof" json:"preceding_watermark_time,omitempty"`
 	// The gap stands only for leaves and errors of packets whose arrives are recorded. It hides no arrival.
 	LacksOnlyOutcomes bool `protobuf:"varint,6,opt,name=lacks_only_outcomes,json=lacksOnlyOutcomes,proto3" json:"lacks_only_outcomes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The datapath did not observe the packets. No overload has caused the gap.
+	IsUnobserved  bool `protobuf:"varint,20,opt,name=is_unobserved,json=isUnobserved,proto3" json:"is_unobserved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Gap) Reset() {
@@ -949,6 +979,13 @@ func (x *Gap) GetPrecedingWatermarkTime() int64 {
 func (x *Gap) GetLacksOnlyOutcomes() bool {
 	if x != nil {
 		return x.LacksOnlyOutcomes
+	}
+	return false
+}
+
+func (x *Gap) GetIsUnobserved() bool {
+	if x != nil {
+		return x.IsUnobserved
 	}
 	return false
 }
@@ -1552,6 +1589,10 @@ type SamplerStatus struct {
 	// With Sampler.requires_request, or Sampler.follows_deliveries and one tuple: a packet with the selector did not match, because
 	// no marked request had preceded it.
 	HasUnrequestedPackets bool `protobuf:"varint,63,opt,name=has_unrequested_packets,json=hasUnrequestedPackets,proto3" json:"has_unrequested_packets,omitempty"`
+	// The switch accepts samplers of probes.
+	CanProbe bool `protobuf:"varint,120,opt,name=can_probe,json=canProbe,proto3" json:"can_probe,omitempty"`
+	// Those of matched_count that the datapath cannot mark at any time, such as the segments of an offloaded buffer.
+	DatapathUnmarkableCount uint64 `protobuf:"varint,121,opt,name=datapath_unmarkable_count,json=datapathUnmarkableCount,proto3" json:"datapath_unmarkable_count,omitempty"`
 	// With sampler_unsupported: the switch can mark, and closed the sampler at a grant that it could not verify. error says why.
 	HasRefusedGrant bool `protobuf:"varint,70,opt,name=has_refused_grant,json=hasRefusedGrant,proto3" json:"has_refused_grant,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1754,6 +1795,20 @@ func (x *SamplerStatus) GetHasUnrequestedPackets() bool {
 		return x.HasUnrequestedPackets
 	}
 	return false
+}
+
+func (x *SamplerStatus) GetCanProbe() bool {
+	if x != nil {
+		return x.CanProbe
+	}
+	return false
+}
+
+func (x *SamplerStatus) GetDatapathUnmarkableCount() uint64 {
+	if x != nil {
+		return x.DatapathUnmarkableCount
+	}
+	return 0
 }
 
 func (x *SamplerStatus) GetHasRefusedGrant() bool {
@@ -2110,7 +2165,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\bmax_size\x18\x04 \x01(\rR\amaxSize\"N\n" +
 	"\vNetworkFlow\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\rR\anetwork\x12%\n" +
-	"\x04flow\x18\x02 \x01(\v2\x11.hoptrace.v1.FlowR\x04flow\"\xf0\x01\n" +
+	"\x04flow\x18\x02 \x01(\v2\x11.hoptrace.v1.FlowR\x04flow\"\xd8\x02\n" +
 	"\x04Drop\x12/\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x17.hoptrace.v1.DropReasonR\x06reason\x12\x17\n" +
 	"\arule_id\x18\x02 \x01(\tR\x06ruleId\x12\x1d\n" +
@@ -2119,7 +2174,10 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\trule_text\x18\x04 \x01(\tR\bruleText\x12(\n" +
 	"\x05queue\x18\x05 \x01(\x0e2\x12.hoptrace.v1.QueueR\x05queue\x12\x10\n" +
 	"\x03mtu\x18\x06 \x01(\rR\x03mtu\x12&\n" +
-	"\x0fis_rule_unknown\x18\a \x01(\bR\risRuleUnknown\"\xe5\x03\n" +
+	"\x0fis_rule_unknown\x18\a \x01(\bR\risRuleUnknown\x12\x1b\n" +
+	"\trule_name\x18\x14 \x01(\tR\bruleName\x12&\n" +
+	"\x0fis_default_deny\x18\x15 \x01(\bR\risDefaultDeny\x12!\n" +
+	"\fallow_groups\x18\x16 \x01(\tR\vallowGroups\"\xe5\x03\n" +
 	"\x05Event\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.hoptrace.v1.EventKindR\x04kind\x12\x1b\n" +
 	"\thop_index\x18\x02 \x01(\rR\bhopIndex\x12%\n" +
@@ -2135,7 +2193,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"is_flooded\x18\v \x01(\bR\tisFlooded\x12\x1b\n" +
 	"\tis_routed\x18\f \x01(\bR\bisRouted\x12!\n" +
-	"\fis_addressed\x18d \x01(\bR\visAddressed\"\x97\x02\n" +
+	"\fis_addressed\x18d \x01(\bR\visAddressed\"\xbc\x02\n" +
 	"\x03Gap\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\rR\rfirstSequence\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\rR\vrecordCount\x12\x1d\n" +
@@ -2143,7 +2201,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"first_time\x18\x03 \x01(\x03R\tfirstTime\x12\x1b\n" +
 	"\tlast_time\x18\x04 \x01(\x03R\blastTime\x12=\n" +
 	"\x18preceding_watermark_time\x18\x05 \x01(\x03H\x00R\x16precedingWatermarkTime\x88\x01\x01\x12.\n" +
-	"\x13lacks_only_outcomes\x18\x06 \x01(\bR\x11lacksOnlyOutcomesB\x1b\n" +
+	"\x13lacks_only_outcomes\x18\x06 \x01(\bR\x11lacksOnlyOutcomes\x12#\n" +
+	"\ris_unobserved\x18\x14 \x01(\bR\fisUnobservedB\x1b\n" +
 	"\x19_preceding_watermark_time\"\xaf\x04\n" +
 	"\vRecordBatch\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x14\n" +
@@ -2203,7 +2262,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\v_sampler_id\"L\n" +
 	"\vFlowReading\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\rR\bsequence\x12!\n" +
-	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\"\x9c\t\n" +
+	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\"\xf5\t\n" +
 	"\rSamplerStatus\x12\x1d\n" +
 	"\n" +
 	"sampler_id\x18\x01 \x01(\x06R\tsamplerId\x12/\n" +
@@ -2233,7 +2292,9 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x12excess_reply_count\x18\x19 \x01(\x04R\x10excessReplyCount\x12%\n" +
 	"\x0ereturned_count\x18< \x01(\x04R\rreturnedCount\x124\n" +
 	"\x16returned_request_count\x18= \x01(\x04R\x14returnedRequestCount\x126\n" +
-	"\x17has_unrequested_packets\x18? \x01(\bR\x15hasUnrequestedPackets\x12*\n" +
+	"\x17has_unrequested_packets\x18? \x01(\bR\x15hasUnrequestedPackets\x12\x1b\n" +
+	"\tcan_probe\x18x \x01(\bR\bcanProbe\x12:\n" +
+	"\x19datapath_unmarkable_count\x18y \x01(\x04R\x17datapathUnmarkableCount\x12*\n" +
 	"\x11has_refused_grant\x18F \x01(\bR\x0fhasRefusedGrantB\f\n" +
 	"\n" +
 	"_open_timeB\r\n" +
