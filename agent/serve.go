@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	handshakeTimeout = 10 * time.Second
+	// handshakeTimeout exceeds that of a collector, so that an overloaded agent completes the handshakes that it has begun.
+	handshakeTimeout = 40 * time.Second
 	// writeTimeout closes the connection of a collector that has stopped reading.
 	writeTimeout = 2 * time.Minute
 	// acceptRetryDelay follows a failure of Accept, such as a lack of file descriptors.

@@ -32,7 +32,7 @@ func (a *agentConnection) Close() {
 func (c *Collector) startDial(switchID, address string) {
 	c.tasks.Go(func() {
 		growStack()
-		ctx, cancel := context.WithTimeout(c.ctx, engine.DialTimeout)
+		ctx, cancel := context.WithTimeout(c.ctx, engine.HandshakeTimeout)
 		defer cancel()
 		var dialled *connection
 		err := c.checkCertificate()

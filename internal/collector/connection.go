@@ -76,9 +76,11 @@ type connection struct {
 	incomplete []byte
 }
 
-// dialConnection blocks until the handshake is complete or ctx ends.
+// dialConnection blocks until the handshake is complete or ctx ends. The host has engine.DialTimeout to accept the connection.
 func dialConnection(ctx context.Context, dialer *net.Dialer, address string, config *tls.Config) (*connection, error) {
-	blocking, err := dialer.DialContext(ctx, "tcp", address)
+	connectContext, cancel := context.WithTimeout(ctx, engine.DialTimeout)
+	defer cancel()
+	blocking, err := dialer.DialContext(connectContext, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
@@ -171,6 +173,12 @@ func (c *connection) Send(message *pb.CollectorMessage) error {
 }
 
 func (c *connection) HasOutput() bool { return len(c.socket.output) > 0 }
+
+// IsAcknowledged implements engine.Connection.
+func (c *connection) IsAcknowledged() bool {
+	state, err := unix.GetsockoptTCPInfo(c.socket.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err == nil && state.Retransmits == 0
+}
 
 // Flush writes as much of the output as the kernel takes.
 func (c *connection) Flush() error {

@@ -28,7 +28,8 @@ type Config struct {
 	Now func() time.Duration
 	// NewID returns a random number.
 	NewID func() uint64
-	// Dial starts to connect to the agent of switchID. HandleDial must follow, within DialTimeout.
+	// Dial starts to connect to the agent of switchID. HandleDial must follow within HandshakeTimeout, and within
+	// DialTimeout if its host does not answer.
 	Dial func(switchID, address string)
 	// GetLateTime, if set, returns the latest time at which the caller was late in calling HandleReadable.
 	GetLateTime func() time.Duration

@@ -33,6 +33,9 @@ type testAgent struct {
 	droppedCount int
 	stallEnd     time.Duration
 	answerCount  int
+	// isAcknowledging is set if its host is reachable while it does not answer. No dial completes before handshakeEnd.
+	isAcknowledging bool
+	handshakeEnd    time.Duration
 }
 
 func (a *testAgent) Receive() (input Input, err error) {
@@ -51,9 +54,10 @@ func (a *testAgent) Send(*pb.CollectorMessage) error {
 	return nil
 }
 
-func (a *testAgent) Flush() error    { return nil }
-func (a *testAgent) HasOutput() bool { return false }
-func (a *testAgent) Close()          { a.closeCount++ }
+func (a *testAgent) Flush() error         { return nil }
+func (a *testAgent) HasOutput() bool      { return false }
+func (a *testAgent) IsAcknowledged() bool { return a.isAcknowledging }
+func (a *testAgent) Close()               { a.closeCount++ }
 
 // testController records what a collector sends in one session.
 type testController struct {
@@ -88,15 +92,19 @@ func (w *testWorld) addAgent(switchID string) {
 
 func (w *testWorld) runFor(duration time.Duration) {
 	for endTime := w.now + duration; w.now < endTime; w.now += 10 * time.Millisecond {
-		for _, switchID := range w.pendingDials {
-			if agent := w.agents[switchID]; agent != nil {
+		dials := w.pendingDials
+		w.pendingDials = nil
+		for _, switchID := range dials {
+			switch agent := w.agents[switchID]; {
+			case agent == nil:
+				w.HandleDial(switchID, nil, errors.New("connection refused"))
+			case w.now < agent.handshakeEnd:
+				w.pendingDials = append(w.pendingDials, switchID)
+			default:
 				agent.dialCount++
 				w.HandleDial(switchID, agent, nil)
-			} else {
-				w.HandleDial(switchID, nil, errors.New("connection refused"))
 			}
 		}
-		w.pendingDials = nil
 		for switchID, agent := range w.agents {
 			if agent.answerCount > 0 {
 				w.HandleReadable(switchID)

@@ -17,17 +17,22 @@ import (
 )
 
 const (
-	// DialTimeout bounds a connection's establishment, and writeTimeout a write.
+	// DialTimeout bounds the establishment of a TCP connection, and writeTimeout a write.
 	DialTimeout  = 5 * time.Second
 	writeTimeout = 5 * time.Second
-	// A connection is broken when minUnansweredCount messages in a row are unanswered: the first for an answer timeout,
-	// and the last for maxStallTime. A lost message or a stall therefore breaks none. The timeout doubles after each
-	// connection that exceeded it: with a fixed one, a switch with a longer round trip could never answer.
+	// A switch whose host acknowledges the traffic may only be slow, and a new connection would cost it a handshake and
+	// repeated records. Its silence is reported as a failure, but a handshake goes on for HandshakeTimeout, and a connection
+	// stays open until it has been silent for maxSilenceTime. See journal/overload-collapse.md.
+	HandshakeTimeout = 30 * time.Second
+	maxSilenceTime   = time.Minute
+	// A connection has failed when minUnansweredCount messages in a row are unanswered: the first for an answer timeout,
+	// and the last for maxStallTime. A lost message or a stall is therefore no failure. The timeout doubles after each
+	// connection that was closed for it: with a fixed one, a switch with a longer round trip could never answer.
 	minUnansweredCount                 = 3
 	maxStallTime                       = 2 * time.Second
 	minAnswerTimeout, maxAnswerTimeout = 5 * time.Second, 20 * time.Second
 	// A switch on the path of a running trace is probed after keepaliveTimeout without an answer, and then every
-	// keepaliveRetryDelay until the connection counts as broken. That costs a message for each quiet link, not for each trace.
+	// keepaliveRetryDelay until the connection has failed. That costs a message for each quiet link, not for each trace.
 	keepaliveTimeout, keepaliveRetryDelay = 4 * time.Second, time.Second
 	// redialDelay keeps the retries of many traces from becoming a dial each.
 	redialDelay = 50 * time.Millisecond
@@ -47,6 +52,7 @@ const (
 var (
 	errUnknownSwitch = errors.New("the inventory has no such switch")
 	errNoAnswer      = fmt.Errorf("no answer to a request: %w", os.ErrDeadlineExceeded)
+	errNoHandshake   = fmt.Errorf("no answer to the handshake: %w", os.ErrDeadlineExceeded)
 	errWriteTimeout  = fmt.Errorf("the switch did not read a request within %s", writeTimeout)
 	errClosedByPeer  = errors.New("the switch closed the connection")
 )
@@ -60,6 +66,8 @@ type Connection interface {
 	Send(message *pb.CollectorMessage) error
 	Flush() error
 	HasOutput() bool
+	// IsAcknowledged reports whether the switch's host acknowledges the output without retransmissions.
+	IsAcknowledged() bool
 	Close()
 }
 
@@ -83,9 +91,10 @@ type link struct {
 	// connection is nil while the link is down.
 	connection Connection
 	isDialing  bool
-	dialTime   time.Duration
-	queue      []*pb.CollectorMessage
-	input      Input
+	// A dial that began at dialTime counts as a failure at dialDeadline, and again after each DialTimeout.
+	dialTime, dialDeadline time.Duration
+	queue                  []*pb.CollectorMessage
+	input                  Input
 	// failure is an error of the connection that the drivers have not been told yet.
 	failure     error
 	isRecurring bool
@@ -295,7 +304,12 @@ func (l *link) mergeRequests() *pb.CollectorMessage {
 	return merged
 }
 
-// reportFailure ends a connection that has failed, and tells the drivers that have not been told since their latest request.
+// mayAnswerLate reports whether the connection has failed only by the silence of an agent that may still answer on it.
+func (l *link) mayAnswerLate() bool {
+	return errors.Is(l.failure, errNoAnswer) && l.engine.config.Now() < max(l.dialTime, l.answerTime)+maxSilenceTime && l.connection.IsAcknowledged()
+}
+
+// reportFailure ends a connection that has failed, unless it mayAnswerLate, and tells the drivers that have not been told since their latest request.
 // Each trace dials a dead switch at its own times, so telling all would take work that is quadratic in their number.
 func (l *link) reportFailure() {
 	if l.failure == nil {
@@ -306,11 +320,16 @@ func (l *link) reportFailure() {
 		l.drivers[tag].handleConnectionFailure(l.switchID, l.failure)
 	}
 	clear(l.requesterTags)
-	l.disconnect()
 	if !tracer.IsLocalError(l.failure) {
 		l.engine.reachability.noteFailure(l)
 	}
-	if l.answerTimeout = min(2*l.answerTimeout, maxAnswerTimeout); !errors.Is(l.failure, errNoAnswer) {
+	switch {
+	case l.mayAnswerLate():
+	case errors.Is(l.failure, errNoAnswer):
+		l.disconnect()
+		l.answerTimeout = min(2*l.answerTimeout, maxAnswerTimeout)
+	default:
+		l.disconnect()
 		l.answerTimeout = minAnswerTimeout
 	}
 	l.resetAttempt()
@@ -324,6 +343,9 @@ func (l *link) updateState() {
 	if e.links[l.switchID] != l {
 		return
 	}
+	if l.isDialing && now >= l.dialDeadline {
+		l.failure, l.attemptTime, l.dialDeadline = errNoHandshake, l.dialTime, now+DialTimeout
+	}
 	l.reportFailure()
 	wakeTime, needsDial := l.answerDeadline, l.connection == nil && len(l.queue) > 0
 	if l.connection != nil && len(l.drivers) > 0 {
@@ -331,12 +353,14 @@ func (l *link) updateState() {
 	}
 	switch {
 	case l.isDialing:
+		wakeTime = l.dialDeadline
 	case l.connection != nil && l.connection.HasOutput():
 		wakeTime = now
 	case needsDial && now < l.redialTime:
 		wakeTime = l.redialTime
 	case needsDial:
 		l.startDial()
+		wakeTime = l.dialDeadline
 	case len(l.drivers) > 0 || len(l.queue) > 0:
 	case now < l.idleDeadline:
 		wakeTime = min(wakeTime, l.idleDeadline)
@@ -353,7 +377,8 @@ func (l *link) updateState() {
 func (l *link) startDial() {
 	e := l.engine
 	l.isDialing, l.dialTime = true, e.config.Now()
-	l.attemptTime = l.dialTime
+	// A TCP connection that times out reports that itself.
+	l.attemptTime, l.dialDeadline = l.dialTime, l.dialTime+DialTimeout+redialDelay
 	if address, found := e.directory.GetAddresses()[l.switchID]; found {
 		e.config.Dial(l.switchID, address)
 	} else {

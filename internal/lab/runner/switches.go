@@ -106,14 +106,15 @@ func (f *switchFleet) start(ctx context.Context, clock *ledger.Clock, options Op
 }
 
 // chooseQueueCounts returns the receive queues of each switch that at least minBusyFlowCount flows, and one in 50, cross.
-// The count follows its share of the flows: one thread forwards about 70,000 packets a second. See journal/hot-gateway.md.
+// Each queue serves about one in flowsPerQueueDivisor flows. A thread with a larger share falls behind long before the machine is
+// busy, and its traces then last longer and add traffic. See journal/hot-gateway.md and journal/overload-collapse.md.
 func chooseQueueCounts(plan *topology.Plan) map[string]int {
-	const minBusyFlowCount, maxQueueCount = 1000, 3
+	const minBusyFlowCount, flowsPerQueueDivisor, maxQueueCount = 1000, 15, 5
 	flowCounts, queueCounts := map[string]int{}, map[string]int{}
 	for _, planned := range plan.Flows {
 		for _, switchID := range (&history.Trace{Paths: planned.Paths}).ListSwitchIDs() {
 			if flowCounts[switchID]++; flowCounts[switchID] >= max(minBusyFlowCount, len(plan.Flows)/50) {
-				queueCounts[switchID] = (maxQueueCount*flowCounts[switchID] + len(plan.Flows) - 1) / len(plan.Flows)
+				queueCounts[switchID] = min(maxQueueCount, (flowsPerQueueDivisor*flowCounts[switchID]+len(plan.Flows)-1)/len(plan.Flows))
 			}
 		}
 	}

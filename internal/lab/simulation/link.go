@@ -95,4 +95,9 @@ func (c *connection) Flush() error { return nil }
 
 func (c *connection) HasOutput() bool { return false }
 
+// IsAcknowledged takes a partition for one of the network, and a fault of single messages for one of the agent.
+func (c *connection) IsAcknowledged() bool {
+	return !c.process.world.getNode(c.switchID).injector.IsUnreachable()
+}
+
 func (c *connection) Close() { c.process.world.clock.AfterFunc(c.getDelay(), c.link.Close) }

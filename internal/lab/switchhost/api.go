@@ -131,6 +131,8 @@ type Stats struct {
 	// time by which a guest was behind its schedule. Large values show that the lab is the limit.
 	MaxReceiveDelay time.Duration `json:"max_receive_delay"`
 	MaxSendLag      time.Duration `json:"max_send_lag"`
+	// SkippedPacketCount is the packets that guests did not send, because their worker was overloaded.
+	SkippedPacketCount uint64 `json:"skipped_packet_count"`
 	// CPUTime is that of the process, and WorkerCPUTime that of its forwarding threads.
 	CPUTime       time.Duration `json:"cpu_time"`
 	WorkerCPUTime time.Duration `json:"worker_cpu_time"`
@@ -153,6 +155,7 @@ func (s *Stats) Add(other Stats) {
 	s.ReceiveDropCount += other.ReceiveDropCount
 	s.MaxReceiveDelay = max(s.MaxReceiveDelay, other.MaxReceiveDelay)
 	s.MaxSendLag = max(s.MaxSendLag, other.MaxSendLag)
+	s.SkippedPacketCount += other.SkippedPacketCount
 	s.CPUTime += other.CPUTime
 	s.GarbageCollectionCount += other.GarbageCollectionCount
 	s.WorkerCPUTime += other.WorkerCPUTime

@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	handshakeTimeout = 10 * time.Second
+	// handshakeTimeout is that of package agent.
+	handshakeTimeout = 40 * time.Second
 	// partitionPollInterval is how often a waiting handshake checks whether its partition has ended.
 	partitionPollInterval = 10 * time.Millisecond
 )

@@ -20,6 +20,9 @@ const (
 	// An idle worker runs a round each maxWaitTime, so rounds that are minStallDuration apart show that it was starved.
 	maxWaitTime      = 250 * time.Millisecond
 	minStallDuration = 750 * time.Millisecond
+	// Guests that have sent at the limit of their worker for maxGuestLag skip the packets that are overdue by more. The
+	// packets of new flows would otherwise wait behind a backlog that grows without bound. See journal/overload-collapse.md.
+	maxGuestLag = time.Second
 )
 
 // worker is the one goroutine that reads the sockets and runs the guests of a set of switches.
@@ -49,9 +52,12 @@ type worker struct {
 	sentCount  atomic.Uint64
 
 	// Only the worker's goroutine uses the remaining fields.
-	batch                       *receiveBatch
-	flows                       map[packet.FlowID]*runningFlow
-	schedule                    timequeue.Queue[*runningFlow]
+	batch    *receiveBatch
+	flows    map[packet.FlowID]*runningFlow
+	schedule timequeue.Queue[*runningFlow]
+	// saturationTime is since when each round has left due packets unsent, or 0.
+	saturationTime              time.Duration
+	skipCount                   uint64
 	frame                       []byte
 	draining                    []*receiveQueue
 	emittedCount, receivedCount uint64
@@ -229,12 +235,17 @@ func (w *worker) scheduleFlow(running *runningFlow) {
 
 // emitPackets sends the guests' packets that are due, and returns their number.
 func (w *worker) emitPackets() (emissionCount int) {
-	for now := w.fleet.clock.Now(); w.schedule.PeekTime() <= now && emissionCount < maxEmissionCount; emissionCount++ {
+	now := w.fleet.clock.Now()
+	isSaturated := w.saturationTime != 0 && now-w.saturationTime >= maxGuestLag
+	for ; w.schedule.PeekTime() <= now && emissionCount < maxEmissionCount; emissionCount++ {
 		running := w.schedule.Pop()
 		if w.flows[running.ID] != running {
 			continue
 		}
 		emission, _ := running.schedule.Next()
+		if isSaturated {
+			w.skipCount += uint64(running.schedule.SkipTo(now - maxGuestLag))
+		}
 		w.scheduleFlow(running)
 		if running.source.isStalled() {
 			continue
@@ -246,6 +257,11 @@ func (w *worker) emitPackets() (emissionCount int) {
 		if running.source.ReceiveFromPort(running.Port, w.frame) == nil {
 			w.emittedCount++
 		}
+	}
+	if w.schedule.PeekTime() > now {
+		w.saturationTime = 0
+	} else if w.saturationTime == 0 {
+		w.saturationTime = now
 	}
 	return emissionCount
 }

@@ -69,8 +69,9 @@ func (s *Schedule) Next() (Emission, bool) {
 	return emission, true
 }
 
-// SkipTo advances past every packet before startTime.
-func (s *Schedule) SkipTo(startTime time.Duration) {
+// SkipTo advances past every packet before startTime, and returns their number.
+func (s *Schedule) SkipTo(startTime time.Duration) uint32 {
+	firstSequence := s.sequence
 	if s.flow.Pattern != Poisson && s.flow.Pattern != Idle {
 		// These send times depend only on the sequence number, and lag sequence / rate by less than one burst.
 		skippedCount := (startTime-s.flow.Start).Seconds()*s.flow.PacketsPerSecond - float64(s.flow.BurstSize+2)
@@ -82,6 +83,7 @@ func (s *Schedule) SkipTo(startTime time.Duration) {
 	for sendTime, found := s.PeekTime(); found && sendTime < startTime; sendTime, found = s.PeekTime() {
 		s.advance()
 	}
+	return s.sequence - firstSequence
 }
 
 func (s *Schedule) advance() {
