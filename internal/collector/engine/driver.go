@@ -63,7 +63,7 @@ func startDriver(e *Engine, trace *assignedTrace) *driver {
 		engine: e, trace: trace, tag: mark.Tag(trace.plan.GetTag()), grants: grants,
 		tracer: tracer.New(e.config.Now(), tracer.Config{
 			Plan: trace.plan, State: trace.state, Version: trace.version, DriverID: e.config.NewID() | 1, SubmitTime: trace.submitTime,
-			IsArmedAhead: e.isArmedAhead, GetBacklogTime: e.getBacklogTime, GetOutage: e.GetOutage,
+			IsArmedAhead: e.isArmedAhead, GetBacklogTime: e.getBacklogTime, GetAllowance: e.getAllowance, GetOutage: e.GetOutage,
 			ListReachingCollectors: e.ListReachingCollectors, RecordLimit: e.config.RecordLimit, ServedPeriods: trace.servedPeriods,
 			CanReturnIDs: func(grant *pb.Grant, count uint32) bool { return grants.canReturnIDs(trace, grant, count) },
 		}),

@@ -58,6 +58,7 @@ type Engine struct {
 	driverCount  int
 	links        map[string]*link
 	closedLinks  recentSet
+	roundTrips   fleetRoundTrips
 	admission    admissionControl
 	reachability *reachability
 }
@@ -93,6 +94,7 @@ func (e *Engine) IsIdle() bool { return e.driverCount == 0 && len(e.links) == 0 
 func (e *Engine) RunIteration(hasMoreInput bool) (hasMoreWork bool) {
 	now, loop := e.config.Now, &e.loop
 	startTime := now()
+	e.roundTrips.advance(startTime)
 	loop.expireTimers(startTime)
 	loop.readableLinks.process(now, (*link).receiveReports, func(l *link) {
 		hasMoreInput = hasMoreInput || l.input.HasMore

@@ -107,6 +107,7 @@ type link struct {
 	attemptTime     time.Duration
 	unansweredCount int
 	answerTimeout   time.Duration
+	roundTrip       roundTrip
 
 	// timer reads the connection before a deadline is checked, in case it was the collector that was late.
 	timer *timer
@@ -210,7 +211,7 @@ func (l *link) receiveReports() {
 	case err != nil:
 		l.failure = fmt.Errorf("connection lost: %w", err)
 	case len(l.input.Messages) > 0:
-		l.answerTime, l.keepaliveTime = now, now+keepaliveTimeout
+		l.answerTime, l.keepaliveTime = now, now+keepaliveTimeout+l.engine.getAllowance(l.switchID)
 		l.resetAttempt()
 	case l.input.ByteCount == 0 && now >= l.answerDeadline:
 		l.failure = errNoAnswer
@@ -228,6 +229,7 @@ func (l *link) dispatchReports() {
 	}
 	for _, message := range l.input.Messages {
 		for _, status := range message.Statuses {
+			l.measureRoundTrip(status)
 			if status.GetState() != pb.ArmState_released {
 				l.isArmedAhead = status.GetArmsAhead() && status.GetState() == pb.ArmState_armed
 			}
@@ -282,7 +284,7 @@ func (l *link) queueKeepalive(now time.Duration) {
 func (l *link) expectAnswer(now time.Duration) {
 	l.attemptTime = min(l.attemptTime, now)
 	if l.unansweredCount++; l.unansweredCount == minUnansweredCount {
-		l.answerDeadline = max(l.attemptTime+l.answerTimeout, now+maxStallTime)
+		l.answerDeadline = max(l.attemptTime+l.answerTimeout+l.engine.getAllowance(l.switchID), now+maxStallTime)
 	}
 }
 
@@ -330,7 +332,7 @@ func (l *link) reportFailure() {
 		l.answerTimeout = min(2*l.answerTimeout, maxAnswerTimeout)
 	default:
 		l.disconnect()
-		l.answerTimeout = minAnswerTimeout
+		l.answerTimeout, l.roundTrip.duration = minAnswerTimeout, 0
 	}
 	l.resetAttempt()
 	l.failure, l.queue, l.isArmedAhead, l.redialTime = nil, nil, false, l.engine.config.Now()+redialDelay
@@ -378,7 +380,7 @@ func (l *link) startDial() {
 	e := l.engine
 	l.isDialing, l.dialTime = true, e.config.Now()
 	// A TCP connection that times out reports that itself.
-	l.attemptTime, l.dialDeadline = l.dialTime, l.dialTime+DialTimeout+redialDelay
+	l.attemptTime, l.dialDeadline = l.dialTime, l.dialTime+DialTimeout+redialDelay+e.getAllowance(l.switchID)
 	if address, found := e.directory.GetAddresses()[l.switchID]; found {
 		e.config.Dial(l.switchID, address)
 	} else {

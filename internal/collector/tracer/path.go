@@ -93,6 +93,9 @@ func (t *Tracer) openHints() {
 // updateSession derives the state of s, and clears its needs.
 func (t *Tracer) updateSession(s *session) {
 	s.needs = noNeeds
+	if t.config.GetAllowance != nil && (s.unansweredSince != unset || s.fetches.unansweredCount > 0) {
+		s.allowance = t.config.GetAllowance(s.switchID)
+	}
 	if s.unansweredSince != unset && s.failure == "" && t.config.GetBacklogTime != nil {
 		// A backlog on the connection or in the collector does not make the switch unreachable.
 		s.backlogTime = max(s.backlogTime, t.config.GetBacklogTime(s.switchID))

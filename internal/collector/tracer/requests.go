@@ -95,7 +95,7 @@ func (s *session) computeRetryTime() time.Duration {
 	if s.failure != "" {
 		delay = timing.reconnectDelay
 	}
-	return s.subscribeTime + computeBackoff(delay, s.retryCount, timing.maxRetryDelay)
+	return s.subscribeTime + s.allowance + computeBackoff(delay, s.retryCount, timing.maxRetryDelay)
 }
 
 // computeSubscribeTime returns when the next Subscribe to s is due.
@@ -106,7 +106,7 @@ func (t *Tracer) computeSubscribeTime(s *session) time.Duration {
 	case s.sent != t.getDesiredSubscription(s) || t.hasOrigin(func(o *origin) bool { return o.session == s && t.hasUnsentSettings(o) }):
 		return t.now
 	case s.unansweredSince != unset:
-		return min(s.needs.statusTime, s.computeRetryTime())
+		return min(max(s.needs.statusTime, s.subscribeTime+s.allowance), s.computeRetryTime())
 	case s.isOnPath && !s.status.GetArmsAhead() && s.epoch != nil && s.statusCount < maxClockProbeCount && s.epoch.MeasureClockUncertainty() > timing.maxClockUncertainty:
 		return min(s.needs.statusTime, s.statusTime+timing.statusPollInterval)
 	case s.status.GetState() != pb.ArmState_armed || s.hasPendingCounter() ||
@@ -138,7 +138,11 @@ func (t *Tracer) buildFetch(s *session) *pb.Fetch {
 		s.requestWatermark(t.now, resendTime, false)
 		needsResend = t.now >= resendTime
 	}
-	if t.wakeAt(s.needs.fetchTime); s.needs.fetchTime > t.now || s.failure != "" || s.status == nil {
+	dueTime := s.needs.fetchTime
+	if f.unansweredCount > 0 {
+		dueTime = max(dueTime, t.limitBacklogWait(f.time, f.time+s.allowance))
+	}
+	if t.wakeAt(dueTime); dueTime > t.now || s.failure != "" || s.status == nil {
 		return nil
 	}
 	if f.time, f.unansweredCount = t.now, f.unansweredCount+1; f.oldestTime == unset && s.status.GetState() == pb.ArmState_armed {

@@ -41,7 +41,9 @@ type session struct {
 	unansweredSince time.Duration
 	// backlogTime is the latest time at which the reply may have been waiting behind other input.
 	backlogTime time.Duration
-	failure     string
+	// allowance extends the timeouts of an unanswered request.
+	allowance time.Duration
+	failure   string
 	// localFailureTime is since when connections have failed with a LocalError.
 	localFailureTime time.Duration
 	// agentEndTime is since when connections have failed without a timeout: the host answers, and its agent does not run.
@@ -147,7 +149,9 @@ func (s *session) hasAnswered(requestTime time.Duration) bool {
 }
 
 // getSilenceStart returns since when the switch, which has an unanswered request, is itself the cause of that.
-func (s *session) getSilenceStart() time.Duration { return max(s.unansweredSince, s.backlogTime) }
+func (s *session) getSilenceStart() time.Duration {
+	return max(s.unansweredSince+s.allowance, s.backlogTime)
+}
 
 func (s *session) isSilentFor(now, duration time.Duration) bool {
 	return s.unansweredSince != unset && now-s.getSilenceStart() >= duration

@@ -39,6 +39,8 @@ type Config struct {
 	IsArmedAhead func(switchID string) bool
 	// GetBacklogTime, if set, returns the latest time at which the caller was behind with the input from switchID.
 	GetBacklogTime func(switchID string) time.Duration
+	// GetAllowance, if set, returns how much longer than usual switchID may take to answer, because answers are late.
+	GetAllowance func(switchID string) time.Duration
 	// GetOutage, if set, returns for how long all attempts to reach switchID have failed, and whether it counts as down.
 	GetOutage func(switchID string) (duration time.Duration, isDown bool)
 	// ListReachingCollectors, if set, returns the collectors that switchID answers while some collector fails to reach it.

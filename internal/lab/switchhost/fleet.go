@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	switchesPerWorker = 512
+	switchesPerWorker = 1024
 	maxWorkerCount    = 256
 	recordFileSuffix  = ".records"
 )
