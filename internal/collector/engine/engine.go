@@ -8,6 +8,7 @@ package engine
 import (
 	"cmp"
 	"log/slog"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -103,16 +104,14 @@ func (e *Engine) RunIteration(hasMoreInput bool) (hasMoreWork bool) {
 	e.admission.admitTraces((*driver).admit)
 	loop.changedDrivers.moveTo(&loop.loadedDrivers, func(d *driver) bool { return d.batchBytes > 0 })
 	loop.changedDrivers.process(now, e.advanceDriver, e.finishDriver)
-	timeSlice := max((now()-startTime)/4, 1)
-	if loop.batchBytes > maxWaitingBatchBytes {
-		timeSlice = tracer.Never
-	} else if !hasMoreInput {
-		timeSlice = max(timeSlice, batchTimeSlice)
-	}
-	loop.loadedDrivers.processFor(now, timeSlice, e.advanceDriver, e.finishDriver)
+	loop.loadedDrivers.processFor(now, loop.computeBatchTimeSlice(now()-startTime, hasMoreInput), e.advanceDriver, e.finishDriver)
 	e.controllers.flush()
 	loop.changedLinks.process(now, (*link).sendRequests, (*link).updateState)
-	return hasMoreInput || loop.batchBytes > 0
+	hasMoreWork = hasMoreInput || loop.batchBytes > 0
+	if loop.needsMoreProcessors(startTime, now(), hasMoreWork) {
+		runtime.GOMAXPROCS(min(2*runtime.GOMAXPROCS(0), maxProcessorCount))
+	}
+	return hasMoreWork
 }
 
 // RequestProgress calls handle once, in this or a later iteration and on any goroutine. Its argument is nil if e does not

@@ -16,10 +16,14 @@ const (
 	maxSerialTime = 5 * time.Millisecond
 	// A phase of more than burstFactor times maxSerialTime is a burst, as after a takeover or a released backlog.
 	burstFactor = 20
-	// An iteration advances drivers with batches for a quarter of the time that its reads and its other drivers took, and
-	// for batchTimeSlice if no input is left. It advances all of them if their batches exceed maxWaitingBatchBytes.
-	batchTimeSlice       = 25 * time.Millisecond
+	// An iteration advances drivers with batches for twice the time that its reads and its other drivers took, because verdicts
+	// come from batches: an overloaded collector that prefers other work finishes ever fewer traces. Beyond longBatchTimeSlice
+	// that falls to a quarter, so that a drain delays no new trace. If no input is left, they get at least batchTimeSlice.
+	batchTimeSlice, longBatchTimeSlice = 25 * time.Millisecond, 250 * time.Millisecond
+	// An iteration advances all drivers if their batches exceed maxWaitingBatchBytes.
 	maxWaitingBatchBytes = 128 << 20
+	// GOMAXPROCS doubles after each maxBusyTime in which the loop has not caught up.
+	maxBusyTime = 100 * time.Millisecond
 )
 
 // maxProcessorCount is the GOMAXPROCS that a burst gets at once. The node lowers it from its CPU use, which cannot
@@ -33,6 +37,35 @@ type eventLoop struct {
 	// A changed driver with batches to decode moves to loadedDrivers, for which no other driver waits. The batches have batchBytes in all.
 	changedDrivers, loadedDrivers workList[*driver]
 	batchBytes                    int
+	// busyTime is since when iterations have left work over without GOMAXPROCS being raised, if isBusy is set.
+	busyTime time.Duration
+	isBusy   bool
+}
+
+// computeBatchTimeSlice returns for how long an iteration advances drivers with batches, after otherDuration of other work.
+func (l *eventLoop) computeBatchTimeSlice(otherDuration time.Duration, hasMoreInput bool) time.Duration {
+	timeSlice := max(min(2*otherDuration, longBatchTimeSlice), otherDuration/4, 1)
+	switch {
+	case l.batchBytes > maxWaitingBatchBytes:
+		return tracer.Never
+	case hasMoreInput:
+		return timeSlice
+	}
+	return max(timeSlice, batchTimeSlice)
+}
+
+// needsMoreProcessors notes an iteration from startTime to endTime, and reports whether the loop has been busy for maxBusyTime.
+// On a busy machine its threads get little CPU time, from which the node would conclude that it needs fewer.
+func (l *eventLoop) needsMoreProcessors(startTime, endTime time.Duration, hasMoreWork bool) bool {
+	if !l.isBusy {
+		l.busyTime = startTime
+	}
+	l.isBusy = hasMoreWork
+	if endTime-l.busyTime < maxBusyTime {
+		return false
+	}
+	l.busyTime = endTime
+	return true
 }
 
 func (l *eventLoop) hasWork() bool {

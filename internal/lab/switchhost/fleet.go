@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -75,6 +76,7 @@ func startFleet(ctx context.Context, config Config, authority *pki.Authority, cl
 	isTuned := len(setup.Switches) >= minTunedSwitchCount
 	if isTuned {
 		f.pollInterval = cmp.Or(setup.PollInterval, tunedPollInterval)
+		debug.SetGCPercent(tunedGCPercent)
 		requestHugePages(len(setup.Switches) * hugeHeapBytesPerSwitch)
 	}
 	if err = f.createSwitches(setup); err == nil {

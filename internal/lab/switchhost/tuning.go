@@ -18,6 +18,8 @@ const (
 	hugeHeapBytesPerSwitch = 128 << 10
 	// tunedPollInterval adds 2 ms to a hop on average. It must stay well below the 20 ms from which agents report a delay.
 	tunedPollInterval = 4 * time.Millisecond
+	// tunedGCPercent halves the collections, which took 5% of the CPU time of a saturated machine.
+	tunedGCPercent = 200
 	// A worker that has been backlogged for maxBacklogDuration takes all processors.
 	maxBacklogDuration = 100 * time.Millisecond
 )
