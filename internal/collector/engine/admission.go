@@ -30,18 +30,18 @@ func (a *admissionControl) setDemand(d *driver, demand tracer.Demand) {
 // admitTraces calls admit, which must update the demand, for each trace that the budgets allow.
 func (a *admissionControl) admitTraces(admit func(*driver)) {
 	for len(a.blocked) > 0 && a.drainingCount < a.budget {
-		if d := popDriver(&a.blocked); d.demand.IsBlocked {
+		if d := popFirst(&a.blocked); d.demand.IsBlocked {
 			admit(d)
 		}
 	}
 	for len(a.waiting) > 0 && (a.reservedCount < a.budget || a.waiting[0].demand.WaitingCount == 0) {
-		if d := popDriver(&a.waiting); d.demand.WaitingCount > 0 && !d.demand.IsBlocked {
+		if d := popFirst(&a.waiting); d.demand.WaitingCount > 0 && !d.demand.IsBlocked {
 			admit(d)
 		}
 	}
 }
 
-func popDriver(queue *[]*driver) *driver {
+func popFirst[Item any](queue *[]*Item) *Item {
 	first := (*queue)[0]
 	(*queue)[0], *queue = nil, (*queue)[1:]
 	return first

@@ -34,8 +34,12 @@ type assignedTrace struct {
 	submitTime time.Duration
 	// servedPeriods, on that clock too, are those in which other collectors drove the trace.
 	servedPeriods []*pb.Interval
-	// driver is nil while the trace waits for restartDelay.
+	// driver is nil while the trace waits for restartDelay, or in the startQueue.
 	driver *driver
+	// isQueued is set while the trace is in the startQueue: from queueTime, until startTimer expires at the latest.
+	isQueued   bool
+	queueTime  time.Duration
+	startTimer *timer
 }
 
 func (t *assignedTrace) stopDriver() {
@@ -75,7 +79,7 @@ func (e *Engine) applyAssignment(assignment *pb.Assignment, clockOffset time.Dur
 	trace.committedGrants = cmp.Or(assignment.GetCommittedGrants(), trace.committedGrants)
 	trace.state, trace.version, trace.writeID = state, assignment.GetVersion(), assignment.GetWriteId()
 	if trace.driver == nil {
-		trace.driver = startDriver(e, trace)
+		e.startTrace(trace)
 	} else {
 		trace.driver.handleState(state, trace.version, trace.writeID)
 	}
@@ -84,6 +88,7 @@ func (e *Engine) applyAssignment(assignment *pb.Assignment, clockOffset time.Dur
 func (e *Engine) applyRemoval(removal *pb.Removal) {
 	trace := e.traces[mark.Tag(removal.GetTag())]
 	delete(e.traces, mark.Tag(removal.GetTag()))
+	e.startQueue.remove(trace)
 	switch {
 	case trace == nil || trace.driver == nil:
 	case removal.GetIsReassigned():
@@ -100,7 +105,7 @@ func (e *Engine) giveUp(trace *assignedTrace) {
 	trace.stopDriver()
 	e.loop.setTimer(newTimer(func() {
 		if e.traces[tag] == trace && trace.driver == nil {
-			trace.driver = startDriver(e, trace)
+			e.startTrace(trace)
 		}
 	}), e.config.Now()+restartDelay)
 }

@@ -8,7 +8,7 @@ package engine
 import (
 	"cmp"
 	"log/slog"
-	"runtime"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -61,6 +61,7 @@ type Engine struct {
 	closedLinks  recentSet
 	roundTrips   fleetRoundTrips
 	admission    admissionControl
+	startQueue   startQueue
 	reachability *reachability
 }
 
@@ -68,7 +69,8 @@ type Engine struct {
 func New(config Config) *Engine {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{config: config, traces: map[mark.Tag]*assignedTrace{}, links: map[string]*link{}}
-	e.metrics = newMetrics(config.Registerer, func() float64 { return float64(e.CountRunningTraces()) })
+	e.metrics = newMetrics(config.Registerer, &e.runningCount, &e.startQueue.waitingCount)
+	e.startQueue.limit = math.MaxInt
 	e.admission.budget = cmp.Or(config.RecordBudget, defaultRecordBudget)
 	e.reachability = newReachability(e)
 	e.controllers.switchTime = never
@@ -87,7 +89,9 @@ func (e *Engine) GetWakeTime() time.Duration {
 }
 
 // IsIdle reports whether no timer of e is urgent, because it drives no trace and has no link.
-func (e *Engine) IsIdle() bool { return e.driverCount == 0 && len(e.links) == 0 }
+func (e *Engine) IsIdle() bool {
+	return e.driverCount == 0 && len(e.startQueue.waiting) == 0 && len(e.links) == 0
+}
 
 // RunIteration reads the readable links, advances each tracer once for all its events, and sends one message to each
 // agent and to the controller. Tracers with batches may wait for a later iteration. hasMoreInput says that further links
@@ -95,7 +99,11 @@ func (e *Engine) IsIdle() bool { return e.driverCount == 0 && len(e.links) == 0 
 func (e *Engine) RunIteration(hasMoreInput bool) (hasMoreWork bool) {
 	now, loop := e.config.Now, &e.loop
 	startTime := now()
-	e.roundTrips.advance(startTime)
+	if startTime >= e.roundTrips.endTime {
+		e.roundTrips.endPeriod(startTime)
+		e.startQueue.endPeriod(e.roundTrips.median, e.CountRunningTraces())
+	}
+	e.startWaitingTraces()
 	loop.expireTimers(startTime)
 	loop.readableLinks.process(now, (*link).receiveReports, func(l *link) {
 		hasMoreInput = hasMoreInput || l.input.HasMore
@@ -108,9 +116,7 @@ func (e *Engine) RunIteration(hasMoreInput bool) (hasMoreWork bool) {
 	e.controllers.flush()
 	loop.changedLinks.process(now, (*link).sendRequests, (*link).updateState)
 	hasMoreWork = hasMoreInput || loop.batchBytes > 0
-	if loop.needsMoreProcessors(startTime, now(), hasMoreWork) {
-		runtime.GOMAXPROCS(min(2*runtime.GOMAXPROCS(0), maxProcessorCount))
-	}
+	e.startQueue.hasCaughtUp = e.startQueue.hasCaughtUp || !hasMoreWork
 	return hasMoreWork
 }
 

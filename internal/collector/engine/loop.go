@@ -22,8 +22,6 @@ const (
 	batchTimeSlice, longBatchTimeSlice = 25 * time.Millisecond, 250 * time.Millisecond
 	// An iteration advances all drivers if their batches exceed maxWaitingBatchBytes.
 	maxWaitingBatchBytes = 128 << 20
-	// GOMAXPROCS doubles after each maxBusyTime in which the loop has not caught up.
-	maxBusyTime = 100 * time.Millisecond
 )
 
 // maxProcessorCount is the GOMAXPROCS that a burst gets at once. The node lowers it from its CPU use, which cannot
@@ -37,9 +35,6 @@ type eventLoop struct {
 	// A changed driver with batches to decode moves to loadedDrivers, for which no other driver waits. The batches have batchBytes in all.
 	changedDrivers, loadedDrivers workList[*driver]
 	batchBytes                    int
-	// busyTime is since when iterations have left work over without GOMAXPROCS being raised, if isBusy is set.
-	busyTime time.Duration
-	isBusy   bool
 }
 
 // computeBatchTimeSlice returns for how long an iteration advances drivers with batches, after otherDuration of other work.
@@ -52,20 +47,6 @@ func (l *eventLoop) computeBatchTimeSlice(otherDuration time.Duration, hasMoreIn
 		return timeSlice
 	}
 	return max(timeSlice, batchTimeSlice)
-}
-
-// needsMoreProcessors notes an iteration from startTime to endTime, and reports whether the loop has been busy for maxBusyTime.
-// On a busy machine its threads get little CPU time, from which the node would conclude that it needs fewer.
-func (l *eventLoop) needsMoreProcessors(startTime, endTime time.Duration, hasMoreWork bool) bool {
-	if !l.isBusy {
-		l.busyTime = startTime
-	}
-	l.isBusy = hasMoreWork
-	if endTime-l.busyTime < maxBusyTime {
-		return false
-	}
-	l.busyTime = endTime
-	return true
 }
 
 func (l *eventLoop) hasWork() bool {

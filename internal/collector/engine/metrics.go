@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"sync/atomic"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -19,12 +21,16 @@ type metrics struct {
 	refusedReports, refusedWrites  prometheus.Counter
 }
 
-func newMetrics(registerer prometheus.Registerer, countRunningTraces func() float64) *metrics {
+func newMetrics(registerer prometheus.Registerer, runningCount, queuedCount *atomic.Int64) *metrics {
 	factory := promauto.With(registerer)
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
 	}
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + "running_traces", Help: "Traces without a verdict that this collector drives."}, countRunningTraces)
+	addGauge := func(name, help string, value *atomic.Int64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(value.Load()) })
+	}
+	addGauge("running_traces", "Traces without a verdict that this collector drives.", runningCount)
+	addGauge("queued_traces", "Traces that wait for their start, because this collector or its switches are overloaded.", queuedCount)
 	m := &metrics{
 		verdicts: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: metricPrefix + "verdicts_total", Help: "Verdicts that this collector committed.",

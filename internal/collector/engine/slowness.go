@@ -43,11 +43,8 @@ func (l *link) measureRoundTrip(status *pb.HopStatus) {
 	}
 }
 
-// advance begins a new period if the current one has ended at now.
-func (f *fleetRoundTrips) advance(now time.Duration) {
-	if now < f.endTime {
-		return
-	}
+// endPeriod sets the median, and begins a new period at now.
+func (f *fleetRoundTrips) endPeriod(now time.Duration) {
 	f.median = 0
 	if len(f.durations) >= minFleetSampleCount && now < f.endTime+fleetSamplePeriod {
 		f.median = slices.Sorted(maps.Values(f.durations))[len(f.durations)/2]
