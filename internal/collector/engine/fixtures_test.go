@@ -22,6 +22,8 @@ type testWorld struct {
 	// agents has the switches that accept connections.
 	agents       map[string]*testAgent
 	pendingDials []string
+	// isOverloaded leaves input over in each iteration.
+	isOverloaded bool
 }
 
 // testAgent is an agent and its current connection. It answers each message with an empty one.
@@ -36,16 +38,31 @@ type testAgent struct {
 	// isAcknowledging is set if its host is reachable while it does not answer. No dial completes before handshakeEnd.
 	isAcknowledging bool
 	handshakeEnd    time.Duration
+	// With a statusDelay it answers only subscriptions, with statuses, which wait for that long.
+	statusDelay time.Duration
+	statuses    []*pb.HopStatus
 }
 
 func (a *testAgent) Receive() (input Input, err error) {
 	for ; a.answerCount > 0 && a.world.now >= a.stallEnd; a.answerCount-- {
 		input.Messages, input.ByteCount = append(input.Messages, Reports{}), input.ByteCount+1
 	}
+	for len(a.statuses) > 0 && a.world.now >= time.Duration(a.statuses[0].GetRequestTime())+a.statusDelay {
+		input.Messages, input.ByteCount = append(input.Messages, Reports{Statuses: []*pb.HopStatus{popFirst(&a.statuses)}}), input.ByteCount+1
+	}
 	return input, nil
 }
 
-func (a *testAgent) Send(*pb.CollectorMessage) error {
+func (a *testAgent) Send(message *pb.CollectorMessage) error {
+	if a.statusDelay > 0 {
+		for _, request := range message.GetSubscribes() {
+			a.messageCount++
+			a.statuses = append(a.statuses, &pb.HopStatus{
+				Tag: request.GetTag(), DriverId: request.GetDriverId(), RequestTime: request.GetRequestTime(), Epoch: 1, State: pb.ArmState_arming,
+			})
+		}
+		return nil
+	}
 	if a.messageCount++; a.droppedCount > 0 {
 		a.droppedCount--
 	} else {
@@ -106,11 +123,11 @@ func (w *testWorld) runFor(duration time.Duration) {
 			}
 		}
 		for switchID, agent := range w.agents {
-			if agent.answerCount > 0 {
+			if agent.answerCount+len(agent.statuses) > 0 {
 				w.HandleReadable(switchID)
 			}
 		}
-		w.RunIteration(false)
+		w.RunIteration(w.isOverloaded)
 	}
 }
 
@@ -134,15 +151,19 @@ const testTag = 7
 
 // newAssignment returns a trace from host-1 that was submitted at submitTime on the collector's clock.
 func newAssignment(version int64, state *pb.TraceState, submitTime time.Duration) *pb.Assignment {
+	return newTaggedAssignment(testTag, version, state, submitTime)
+}
+
+func newTaggedAssignment(tag uint64, version int64, state *pb.TraceState, submitTime time.Duration) *pb.Assignment {
 	plan, _ := proto.Marshal(&pb.TracePlan{
-		Tag: testTag, PacketCap: 300, MarksPerSecond: 10,
+		Tag: tag, PacketCap: 300, MarksPerSecond: 10,
 		Window: durationpb.New(30 * time.Second), Deadline: durationpb.New(5 * time.Minute), TransitBound: durationpb.New(time.Second), AttachmentPeriod: durationpb.New(time.Minute),
 		Origins: []*pb.Origin{{
 			Direction: pb.Direction_forward, SwitchId: "host-1", Port: "p",
 			Selector: &pb.Flow{Protocol: "udp", SourceAddress: "10.0.0.1", DestinationAddress: "10.0.0.2"},
 		}},
 	})
-	return &pb.Assignment{Tag: testTag, Version: version, State: state, Plan: plan, SubmitTime: int64(submitTime + controllerOffset)}
+	return &pb.Assignment{Tag: tag, Version: version, State: state, Plan: plan, SubmitTime: int64(submitTime + controllerOffset)}
 }
 
 func (c *testController) assign(version int64, state *pb.TraceState) {

@@ -20,9 +20,9 @@ const (
 	// DialTimeout bounds the establishment of a TCP connection, and writeTimeout a write.
 	DialTimeout  = 5 * time.Second
 	writeTimeout = 5 * time.Second
-	// A switch whose host acknowledges the traffic may only be slow, and a new connection would cost it a handshake and
-	// repeated records. Its silence is reported as a failure, but a handshake goes on for HandshakeTimeout, and a connection
-	// stays open until it has been silent for maxSilenceTime. See journal/overload-collapse.md.
+	// HandshakeTimeout bounds a whole dial, and maxSilenceTime the silence on an open connection, while the switch's host
+	// acknowledges the traffic. Its agent may only be slow, and a new connection would cost it a handshake and repeated
+	// records. The silence is reported as a failure meanwhile. See journal/overload-collapse.md.
 	HandshakeTimeout = 30 * time.Second
 	maxSilenceTime   = time.Minute
 	// A connection has failed when minUnansweredCount messages in a row are unanswered: the first for an answer timeout,
