@@ -64,7 +64,7 @@ func (s *logSlice) encode() *pb.RecordBatch {
 	for _, declared := range s.gaps {
 		batch.Gaps = append(batch.Gaps, &pb.Gap{
 			FirstSequence: declared.firstSequence, RecordCount: declared.recordCount,
-			FirstTime: int64(declared.firstTime), LastTime: int64(declared.lastTime), LacksOnlyOutcomes: declared.lacksOnlyOutcomes,
+			FirstTime: int64(declared.firstTime), LastTime: int64(declared.lastTime), LacksOnlyOutcomes: declared.lacksOnlyOutcomes, IsUnobserved: declared.isUnobserved,
 		})
 	}
 	sequence, gaps := s.firstSequence, s.gaps
@@ -91,7 +91,8 @@ func (e *event) encode() *pb.Event {
 		message.Drop = &pb.Drop{
 			Reason: e.drop.Reason, Queue: e.drop.Queue, Mtu: e.drop.MTU,
 			RuleId: sanitizeText(e.drop.RuleID), RuleGroup: sanitizeText(e.drop.RuleGroup), RuleText: sanitizeText(e.drop.RuleText),
-			IsRuleUnknown: e.drop.IsRuleUnknown,
+			IsRuleUnknown: e.drop.IsRuleUnknown, IsDefaultDeny: e.drop.IsDefaultDeny,
+			RuleName: sanitizeText(e.drop.RuleName), AllowGroups: sanitizeText(e.drop.AllowGroups),
 		}
 	}
 	return message

@@ -63,6 +63,8 @@ type Drop struct {
 	Queue                       pb.Queue
 	MTU                         uint32
 	IsRuleUnknown               bool
+	RuleName, AllowGroups       string
+	IsDefaultDeny               bool
 }
 
 // ArriveFromPort is called for each packet from a VM or from outside the cloud, before any ACL. It may mark the packet.

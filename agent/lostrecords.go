@@ -11,19 +11,20 @@ const AnyTag mark.Tag = 0
 
 // DeclareLostRecords reports that the hooks may have missed packets of tag from firstTime to lastTime on Config.Clock.
 // It adds a gap, so that the hop's silence about those packets proves nothing. A datapath must call it before it
-// finishes a Drain that should have covered them.
+// finishes a Drain that should have covered them. AnyTag is for events that an overload has discarded; with another tag,
+// the gap says that the hooks do not observe those packets.
 func (a *Agent) DeclareLostRecords(tag mark.Tag, firstTime, lastTime time.Duration) {
 	a.lock()
 	defer a.unlock()
 	if tag != AnyTag {
 		if t := a.findGapTrace(tag); t != nil {
-			a.appendGap(t, firstTime, lastTime, false)
+			a.appendGap(t, firstTime, lastTime, gapKind{isUnobserved: true})
 		}
 		return
 	}
 	// A trace that the standing rule creates later must not claim to have been armed at lastTime.
 	a.removals.completeSince = max(a.removals.completeSince, lastTime+1)
-	a.visitTraces(func(t *trace) { a.appendGap(t, firstTime, lastTime, false) })
+	a.visitTraces(func(t *trace) { a.appendGap(t, firstTime, lastTime, gapKind{}) })
 }
 
 // DeclareUnknownOutcome reports that the hooks may have missed a leave or a discard of visit from arrivalTime to lastTime.
@@ -37,7 +38,7 @@ func (a *Agent) DeclareUnknownOutcome(visit Visit, arrivalTime, lastTime time.Du
 	defer a.unlock()
 	// A later epoch of the trace lacks the arrive.
 	if t := a.findGapTrace(visit.tag); t != nil {
-		a.appendGap(t, arrivalTime, lastTime, t == visit.trace)
+		a.appendGap(t, arrivalTime, lastTime, gapKind{lacksOnlyOutcomes: t == visit.trace, isUnobserved: true})
 	}
 }
 
@@ -49,13 +50,13 @@ func (a *Agent) findGapTrace(tag mark.Tag) *trace {
 	return a.traces[tag]
 }
 
-func (a *Agent) appendGap(t *trace, firstTime, lastTime time.Duration, lacksOnlyOutcomes bool) {
+func (a *Agent) appendGap(t *trace, firstTime, lastTime time.Duration, kind gapKind) {
 	if !t.isArmed() {
 		return
 	}
 	a.stats.RecordCount++
 	a.stats.DiscardedRecordCount++
-	t.log.extendGap(firstTime, lastTime, lacksOnlyOutcomes)
+	t.log.extendGap(firstTime, lastTime, kind)
 	t.log.nextSequence++
 	for _, subscription := range t.subscriptions {
 		subscription.scheduleFlush()

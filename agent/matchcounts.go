@@ -67,10 +67,12 @@ func (h *matchHistory) noteMark(markNumber uint32, windowOffset time.Duration) {
 }
 
 func (a *Agent) describeMatches(s *sampler, status *pb.SamplerStatus) {
-	if s.probe || !s.hasOpened {
+	_, refusesProbes := a.config.Datapath.(ProbeRefuser)
+	if status.CanProbe = !refusesProbes; s.probe || !s.hasOpened {
 		return
 	}
 	a.updateMatchHistory(s)
+	status.DatapathUnmarkableCount = s.history.unmarkableCount
 	status.SampleMatches, status.TailMatches = s.history.atMark.encodeSince(s.history.atStart), s.history.current.encodeSince(s.history.atMark)
 	status.HasUnrequestedPackets = s.history.hasUnrequestedPackets || (s.follower != nil && s.follower.hasIdlePackets())
 	if s.markedCount > 0 {

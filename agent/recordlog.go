@@ -37,8 +37,11 @@ type event struct {
 type gap struct {
 	position, firstSequence, recordCount uint32
 	firstTime, lastTime                  time.Duration
-	lacksOnlyOutcomes                    bool
+	gapKind
 }
+
+// gapKind has the fields of pb.Gap that hold for a gap only if they hold for each of its records.
+type gapKind struct{ lacksOnlyOutcomes, isUnobserved bool }
 
 // recordLog holds the records of one epoch. events and flows are append-only, so they can be read without the mutex.
 type recordLog struct {
@@ -74,7 +77,7 @@ func (a *Agent) appendRecord(visit Visit, logged event, counted flowCount, packe
 		isNewDeparture = t.outline.addDeparture(log, departure{uint32(eventIndex), uint32(flowIndex), visit.Mark().PacketID, packet.EchoIdentifier})
 	} else {
 		a.stats.DiscardedRecordCount++
-		log.extendGap(now, now, false)
+		log.extendGap(now, now, gapKind{})
 	}
 	log.nextSequence++
 	if logged.isDelivery() {
@@ -161,13 +164,13 @@ func findRecent[Value event | flow.Tuple](values []Value, value *Value, depth in
 	return len(values)
 }
 
-func (l *recordLog) extendGap(firstTime, lastTime time.Duration, lacksOnlyOutcomes bool) {
+func (l *recordLog) extendGap(firstTime, lastTime time.Duration, kind gapKind) {
 	l.records.noteGap()
 	if len(l.gaps) == 0 || l.gaps[len(l.gaps)-1].position != l.records.count {
-		l.gaps = append(l.gaps, gap{position: l.records.count, firstSequence: l.nextSequence, firstTime: firstTime, lastTime: lastTime, lacksOnlyOutcomes: true})
+		l.gaps = append(l.gaps, gap{position: l.records.count, firstSequence: l.nextSequence, firstTime: firstTime, lastTime: lastTime, gapKind: kind})
 	}
 	last := &l.gaps[len(l.gaps)-1]
 	last.recordCount++
-	last.lacksOnlyOutcomes = last.lacksOnlyOutcomes && lacksOnlyOutcomes
+	last.gapKind = gapKind{last.lacksOnlyOutcomes && kind.lacksOnlyOutcomes, last.isUnobserved && kind.isUnobserved}
 	last.firstTime, last.lastTime = min(last.firstTime, firstTime), max(last.lastTime, lastTime)
 }
