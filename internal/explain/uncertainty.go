@@ -112,6 +112,9 @@ func (w wording) describeReason(cause *pb.Uncertainty) string {
 		if cause.GetDetail() == proof.DivergedCopiesDetail {
 			return hop + " flooded or copied packets to other switches or ports"
 		}
+		if cause.GetDetail() == proof.UnreportedFloodDetail {
+			return hop + " may have flooded packets to a switch that is not on their path"
+		}
 		return hop + " sent packets to a port that the inventory does not have for their destination address"
 	case pb.InconclusiveReason_store_restored:
 		return "the verdict is unknown: the store was restored from a backup in which the trace was still running"
@@ -139,6 +142,9 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 	case pb.InconclusiveReason_hop_not_armed:
 		if w.trace.GetRequest().GetProbe() && result.GetMarkedCount() == 0 {
 			return "Rerun without " + names.probe + " while the flow is active, or check that the agent of " + hop + " can send probes."
+		}
+		if cause.GetDetail() == proof.UnsupportedProbesDetail {
+			return "Upgrade the agent of " + hop + ", or rerun without " + names.probe + " while the flow is active."
 		}
 		return "Check that the agent of " + hop + " accepts trace rules, then rerun the trace."
 	case pb.InconclusiveReason_hop_restarted:
@@ -216,6 +222,9 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 	case pb.InconclusiveReason_delivered_elsewhere:
 		if cause.GetDetail() == proof.DivergedCopiesDetail {
 			return "Check the destination's port on the switch where its VM runs. If the VM is migrating or has moved, rerun the trace once the inventory has its new switch."
+		}
+		if cause.GetDetail() == proof.UnreportedFloodDetail {
+			return "Check whether " + hop + " has a port or a route for the destination. If its next hop is the right one, look there: the inventory does not have it on the flow's path."
 		}
 		return "Check the destination's port on " + hop + ": a bridge floods the packets for a port that is down, and a mirror copies those that a rule refuses. " +
 			"If the address has moved or is not listed, update the inventory."
