@@ -1,6 +1,8 @@
 package conformance
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/curiocloud/hoptrace/mark"
@@ -146,6 +148,9 @@ func checkProbeDiscarded(s *session) {
 	}
 	receiver, isReceiver := s.target.(ProbeReceiver)
 	if !isReceiver {
+		if s.status.GetAcceptsProbeProtocol() {
+			s.Fatalf("the status has accepts_probe_protocol, but the fixture is no ProbeReceiver")
+		}
 		return
 	}
 	for _, encodedMark := range [][]byte{mark.Mark{Tag: traceTag, PacketID: 3, HopIndex: 1, Probe: true}.Append(nil), nil} {
@@ -161,5 +166,17 @@ func checkProbeDiscarded(s *session) {
 func checkProbeForwarded(s *session) {
 	probe := mark.Mark{Tag: traceTag, PacketID: 1, HopIndex: 1, Probe: true}
 	s.sendFrame(ToTunnel, 1, probe.Append(nil))
-	s.requireForwarded(probe)
+	output := s.receiveOutput("a probe")
+	if probe.HopIndex++; !bytes.Equal(output.Mark, probe.Append(nil)) {
+		s.Fatalf("the forwarded mark is %x, expected %x", output.Mark, probe.Append(nil))
+	}
+	s.requireProbeProtocol(output)
+}
+
+// requireProbeProtocol checks the header of a probe, if the fixture shows it. With Ethernet's protocol type, a probe reaches
+// a guest once its mark is lost.
+func (s *session) requireProbeProtocol(output Output) {
+	if header := output.TunnelHeader; len(header) >= geneveHeaderSize && binary.BigEndian.Uint16(header[2:]) != mark.ProbeProtocolType {
+		s.Fatalf("a probe has the Geneve header %x, expected the protocol type %#x", header, mark.ProbeProtocolType)
+	}
 }

@@ -119,6 +119,7 @@ func checkProbeSent(s *session) {
 		if sent, err := mark.Parse(output.Mark); err != nil || !sent.Probe || sent.Tag != traceTag || int(sent.PacketID) != firstGrantedID+index || sent.HopIndex != 1 {
 			s.Fatalf("output %d has the mark %x, expected a probe with packet ID %d and hop index 1", index, output.Mark, firstGrantedID+index)
 		}
+		s.requireProbeProtocol(output)
 		s.requireRate(index+1, startTime)
 	}
 	s.applySampler(sampler, pb.SamplerState_sampler_cap_reached)

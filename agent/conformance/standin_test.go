@@ -44,6 +44,8 @@ const (
 	// clearsCriticalBit does so at the first hop only, as Linux does when it replaces tunnel metadata.
 	clearsCriticalBit
 	setsReservedBit
+	// sendsEthernetProbes gives a probe the protocol type of a tenant's packet.
+	sendsEthernetProbes
 )
 
 // probelessDatapath accepts requests for probes, and sends none.
@@ -143,6 +145,8 @@ func (s *standIn) finishHeader(header, encodedMark []byte) []byte {
 	case err != nil:
 	case s.defect == setsCriticalBit, s.defect == clearsCriticalBit && parsed.HopIndex == 1:
 		header[1] ^= criticalBit
+	case s.defect == sendsEthernetProbes:
+		header[2], header[3] = 0x65, 0x58
 	case s.defect == setsReservedBit:
 		header[len(header)-mark.Size-1] |= criticalBit
 	}
@@ -219,7 +223,7 @@ func (s *standIn) SetPaused(isPaused bool) error {
 
 func (s *standIn) Restart() error {
 	s.agent = s.StartAgent(func(datapath agent.Datapath) *agent.Agent {
-		config := agent.Config{Datapath: datapath, ArmPerTrace: !s.armAhead, HooksAllPackets: s.defect != hasNoFlowCounters, HasFingerprints: true}
+		config := agent.Config{Datapath: datapath, ArmPerTrace: !s.armAhead, HooksAllPackets: s.defect != hasNoFlowCounters, HasFingerprints: true, AcceptsProbeProtocol: true}
 		if s.defect == sendsNoProbes {
 			config.Datapath = probelessDatapath{datapath}
 		}
@@ -269,7 +273,7 @@ func runCheck(t *testing.T, checks []conformance.Check, checkName string, startS
 func TestChecksRejectDefects(t *testing.T) {
 	checks := slices.Concat(conformance.ListChecks(standInFeatures), conformance.ListChecks(conformance.Features{Marking: true}))
 	for checkName, builtIn := range map[string]defect{
-		"ProbeSent": sendsNoProbes, "ProbeRefused": noDefect, "Stall": drainsEarly, "Filter": ignoresFilters, "NoFlowCounts": noDefect,
+		"ProbeSent": sendsNoProbes, "ProbeForwarded": sendsEthernetProbes, "ProbeRefused": noDefect, "Stall": drainsEarly, "Filter": ignoresFilters, "NoFlowCounts": noDefect,
 		"FlowCounts": countsTwice, "ProbeFlowCounts": countsTwice, "TranslatedFlowCounts": countsTwice, "FragmentFlowCounts": countsTwice, "FirstHopFlowCounts": hasNoFlowCounters,
 		"Fingerprints": countsTwice, "RequestedFingerprints": countsTwice, "PausedFingerprints": drainsEarly, "FingerprintBurst": skipsUnmarked, "NoFingerprints": noDefect,
 		"PausedWatermark": drainsEarly, "FailedSend": ignoresSendErrors, "Restart": reusesEpoch, "LeaseAndRelease": reusesEpoch, "Forwarding": resetsHopIndex,

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/agent/conformance"
-	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/linuxhost"
 	"github.com/curiocloud/hoptrace/mark"
@@ -309,22 +308,6 @@ func TestProbeWithACorruptMarkNeverReachesAGuest(t *testing.T) {
 func TestProbeNeverReachesAGuestBeforeTheFirstAgent(t *testing.T) {
 	t.Parallel()
 	startSwitch(t).expectDiscardedProbe(t, mark.Mark{Tag: 1, HopIndex: 1, Probe: true}.Append(nil))
-}
-
-func TestEthernetProbeWithACorruptMarkNeverReachesAGuest(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t)
-	connectCollector(t, f.Dial)
-	encoded, later := mark.Mark{Tag: 1, HopIndex: 1, Probe: true}.Append(nil), conformance.ToPort.BuildFrame(2)
-	encoded[mark.Size-1] ^= 1
-	requireSuccess(t, f.SendFromTunnel(encoded, conformance.ToPort.BuildFrame(1)), f.SendFromTunnel(nil, later))
-	output := f.receiveOutput(t)
-	expectedfailure.Run(t, "a probe whose mark a link has stripped or corrupted reaches the guest", func(t testing.TB) {
-		const payloadOffset = packet.EthernetHeaderSize + 20 + 8
-		if !bytes.Equal(output.Frame[payloadOffset:], later[payloadOffset:]) {
-			t.Errorf("the guest received %x first, expected the packet after the probe", output.Frame)
-		}
-	})
 }
 
 func TestMarkedPacketMatchesTheSamePolicyOfXfrm(t *testing.T) {

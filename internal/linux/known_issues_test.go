@@ -51,13 +51,3 @@ func TestNewProgramOnTheAgentsMarkBitsDropsNoTracedPacket(t *testing.T) {
 		}
 	})
 }
-
-func TestProbeWithTheReleasedHeaderNeverReachesAGuest(t *testing.T) {
-	t.Parallel()
-	isDelivered := startSwitch(t).deliversPacket(t, mark.Mark{Tag: 1, HopIndex: 1, Probe: true}.Append(nil))
-	expectedfailure.Run(t, "a probe with the Ethernet protocol type reaches the guest of a host that cannot recognize its mark", func(t testing.TB) {
-		if isDelivered {
-			t.Error("the guest received the probe, expected only the packet after it")
-		}
-	})
-}

@@ -3,7 +3,6 @@ package ovs_test
 import (
 	"fmt"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -55,26 +54,6 @@ func TestMarkedPacketsUseTheFlowCache(t *testing.T) {
 	expectedfailure.Run(t, "each marked packet delays the packets behind it in Open vSwitch", func(t testing.TB) {
 		if missCount >= packetCount {
 			t.Errorf("%d marked packets caused %d cache misses, expected fewer", packetCount, missCount)
-		}
-	})
-}
-
-func TestEthernetProbeNeverReachesAGuestAfterARestart(t *testing.T) {
-	t.Parallel()
-	f, later := startWithKilledAgent(t), conformance.ToPort.BuildFrame(2)
-	isProbeDelivered := func() bool {
-		requireSuccess(t, f.SendFromTunnel(mark.Mark{Tag: 1, HopIndex: 1, Probe: true}.Append(nil), conformance.ToPort.BuildFrame(1)), f.SendFromTunnel(nil, later))
-		const payloadOffset = packet.EthernetHeaderSize + 28
-		return !slices.Equal(f.receiveOutput(t).Frame[payloadOffset:], later[payloadOffset:])
-	}
-	if isProbeDelivered() {
-		t.Fatal("the guest received a probe before the restart")
-	}
-	requireSuccess(t, f.Restart())
-	isDelivered := isProbeDelivered()
-	expectedfailure.Run(t, "from a restart of Open vSwitch until its agent has connected, probes reach the guest", func(t testing.TB) {
-		if isDelivered {
-			t.Error("the guest received the probe, expected only the packet after it")
 		}
 	})
 }

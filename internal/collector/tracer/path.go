@@ -128,7 +128,7 @@ func (t *Tracer) describeHops() []*pb.HopEvidence {
 		hop := &pb.HopEvidence{
 			SwitchId: s.switchID, State: s.state, Error: s.status.GetError(), CurrentEpoch: s.status.GetEpoch(),
 			CounterError: s.status.GetCounterError(), Samplers: s.status.GetSamplers(),
-			IsHint: s.isHint && !s.isAddressed,
+			IsHint: s.isHint && !s.isAddressed, MayDiscardProbes: t.plan.GetProbe() && s.status != nil && !s.status.GetAcceptsProbeProtocol(),
 		}
 		if hop.IsHint && !s.isOnPath && s.status != nil {
 			hop.IdleUntil = new(s.status.GetRequestTime())

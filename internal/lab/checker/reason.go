@@ -136,6 +136,9 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 	case pb.InconclusiveReason_no_traffic:
 		return c.hadNoTraffic(reply)
 	case pb.InconclusiveReason_hop_not_armed:
+		if strings.Contains(uncertainty.GetDetail(), "tunnel header of probes") {
+			return c.limits.Probe && c.hasTracerFault(hop.SwitchID, c.readableTime, faults.UseProtocol1)
+		}
 		return c.wasNotArmed(hop) || c.wasNotConfirmed(hop) || c.hasOriginWithoutSampler(hop, reply) ||
 			c.wasUnarmedForVanishedPacket(hop, uncertainty.GetAddressedSwitchId(), reply)
 	case pb.InconclusiveReason_hop_restarted:

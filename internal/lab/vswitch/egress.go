@@ -117,7 +117,7 @@ func (s *Switch) transmit(j *job, sentMark []byte, isOriginal bool) {
 	if sentMark != nil {
 		linkMark = s.applyMarkFaults(j, append(markBuffer[:0], sentMark...), true)
 	}
-	j.datagram = packet.Tunnel{Link: j.nextHop.Link, Network: j.frame.Flow.Network, Mark: linkMark, IsProbe: j.nextHop.AcceptsProbeProtocol && j.isProbe()}.Append(j.datagram[:0])
+	j.datagram = packet.Tunnel{Link: j.nextHop.Link, Network: j.frame.Flow.Network, Mark: linkMark, IsProbe: j.isProbe()}.Append(j.datagram[:0])
 	j.datagram = append(j.datagram, j.frame.Bytes...)
 	if fault := s.drawFault(j, faultPoint{kind: FaultTakeover, onLink: true}); fault != nil {
 		j.receiver = fault.Receiver

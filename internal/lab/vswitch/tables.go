@@ -110,7 +110,7 @@ type NextHop struct {
 	// A mark needs packet.GetMarkOverhead bytes of it.
 	MTU  int    `json:"mtu,omitempty"`
 	Port string `json:"port,omitempty"`
-	// AcceptsProbeProtocol must not be set for a Peer that is a stand-in of 0.2.0, which would discard such probes unseen.
+	// AcceptsProbeProtocol has no effect: every probe has that protocol. The tables of 0.3.0 may set it.
 	AcceptsProbeProtocol bool `json:"accepts_probe_protocol,omitempty"`
 }
 
