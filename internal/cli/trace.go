@@ -45,7 +45,7 @@ func addSubmitFlags(command *cobra.Command) *submitOptions {
 	set.StringVar(&options.packetSize, "packet-size", "", "only IP packets of this `size` in bytes: 1500, 100-200 or 1400-; any removes the condition")
 	set.BoolVar(&options.waitForLoss, "wait-for-loss", false, "watch the flow's counters for the window (default 10m), and spend most of the cap when loss begins")
 	options.direction = addChoiceFlag(command, "direction", "", "whether replies are traced too (default both; forward with --probe)", "", "both", "forward")
-	set.BoolVar(&options.probe, "probe", false, "trace synthetic packets, for a flow that is idle")
+	set.BoolVar(&options.probe, "probe", false, "trace synthetic packets, for a flow that is idle (not from a Linux or Open vSwitch host)")
 	set.Uint32Var(&options.packetCap, "packet-cap", 0, "most packets to mark, in both directions together (default: the controller's)")
 	set.Float64Var(&options.rate, "rate", 0, "most marks per second (default: the controller's, or the cap spread over --window)")
 	set.DurationVar(&options.window, "window", 0, "how long packets are marked (default: the controller's)")

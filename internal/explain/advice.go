@@ -31,15 +31,15 @@ func allowsProbe(request *pb.TraceRequest) bool {
 	return err != nil || selector.Source.IsSingleIP() && selector.Destination.IsSingleIP() && (!selector.Protocol.HasPorts() || selector.DestinationPort != 0)
 }
 
-// formatProbeOption returns the clause that offers a probe for purpose, or "" if the flow allows none.
-func (w wording) formatProbeOption(purpose string) string {
-	if !allowsProbe(w.trace.GetRequest()) {
+// formatProbeOption returns the clause that offers a probe for purpose, or "" if the flow or its first hops allow none.
+func (w wording) formatProbeOption(forward *pb.DirectionResult, purpose string) string {
+	if !allowsProbe(w.trace.GetRequest()) || (w.usesFormat5Wording() && !forward.GetCanProbe()) {
 		return ""
 	}
 	return ", or with " + w.names.probe + prefixIfSet(" ", purpose)
 }
 
-func (w wording) suggestForNoTraffic() string {
+func (w wording) suggestForNoTraffic(forward *pb.DirectionResult) string {
 	var step, translation string
 	switch request := w.trace.GetRequest(); {
 	case request.GetProbe():
@@ -47,10 +47,10 @@ func (w wording) suggestForNoTraffic() string {
 	case FormatFilter(request.GetFilter()) != "":
 		step = "Rerun while such packets are sent, with a longer " + w.names.window + ", or without " + w.names.filter + "."
 	case request.GetFlow() != nil && request.GetFlow().SourcePort != nil:
-		step = "The source port may belong to a closed connection: rerun with * as the source port" + w.formatProbeOption("if the flow is idle") +
+		step = "The source port may belong to a closed connection: rerun with * as the source port" + w.formatProbeOption(forward, "if the flow is idle") +
 			". Check also that source and destination are not swapped."
 	default:
-		step = "Rerun while the flow is active" + w.formatProbeOption("to send synthetic packets along its path") + "."
+		step = "Rerun while the flow is active" + w.formatProbeOption(forward, "to send synthetic packets along its path") + "."
 	}
 	if w.trace.GetInbound() {
 		translation = "If the NIC does receive this flow, a load balancer or NAT may translate it on the way: trace it from the client's VM, with the address that the client uses."

@@ -69,12 +69,8 @@ func formatArrivalTimeout(site *pb.LossSite) string {
 func describeDrop(drop *pb.Drop) string {
 	meaning := dropWording[drop.GetReason()].meaning
 	switch {
-	case drop.GetReason() == pb.DropReason_acl_deny && drop.GetIsRuleUnknown():
-		return describeRule(drop) + ", whose ID is not known"
-	case drop.GetReason() == pb.DropReason_acl_deny && drop.GetRuleId() == "":
-		return "no allow rule matched" + prefixIfSet(" in group ", drop.GetRuleGroup())
 	case drop.GetReason() == pb.DropReason_acl_deny:
-		return describeRule(drop)
+		return describeDenial(drop)
 	case meaning == "":
 		return "arrived and never left, with no reason logged (unknown)"
 	case queueNames[drop.GetQueue()] != "":
@@ -86,14 +82,6 @@ func describeDrop(drop *pb.Drop) string {
 		meaning += ", " + describeRule(drop)
 	}
 	return fmt.Sprintf("%s (%s)", meaning, drop.GetReason())
-}
-
-func describeRule(drop *pb.Drop) string {
-	text := cmp.Or(prefixIfSet("rule ", drop.GetRuleId()), "a rule") + prefixIfSet(" of group ", drop.GetRuleGroup())
-	if drop.GetRuleText() != "" {
-		text += ` ("` + drop.GetRuleText() + `")`
-	}
-	return text
 }
 
 // FormatSite returns a loss site as "denied at B: rule 120" or "dropped between A and B: ...".
@@ -116,7 +104,7 @@ func formatLoop(result *pb.DirectionResult) string {
 	return Sanitize(strings.Join(switches, " -> ") + " -> " + switches[0])
 }
 
-func suggestForSite(site *pb.LossSite, result *pb.DirectionResult) string {
+func (w wording) suggestForSite(site *pb.LossSite, result *pb.DirectionResult) string {
 	switchID, drop := site.GetSwitchId(), site.GetDrop()
 	switch {
 	case site.GetKind() == pb.SiteKind_before_hop && site.GetReceiverNicDropped() && countLossyLinksInto(result, switchID) > 1:
@@ -128,12 +116,8 @@ func suggestForSite(site *pb.LossSite, result *pb.DirectionResult) string {
 	case site.GetKind() == pb.SiteKind_before_hop:
 		return fmt.Sprintf("Check the underlay from %s to %s for loss or a long delay, and that %[2]s still has its tunnel address. "+
 			"The evidence does not show that either switch is faulty.", site.GetPreviousSwitchId(), switchID)
-	case IsDenial(site) && drop.GetIsRuleUnknown():
-		return "If this traffic should pass, look for " + describeRule(drop) + " among those that " + switchID + " enforces for this network."
-	case IsDenial(site) && drop.GetRuleId() == "":
-		return "If this traffic should pass, add an allow rule" + prefixIfSet(" to group ", drop.GetRuleGroup()) + ", which " + switchID + " enforces."
 	case IsDenial(site):
-		return "If this traffic should pass, change rule " + drop.GetRuleId() + prefixIfSet(" of group ", drop.GetRuleGroup()) + ", which " + switchID + " enforces."
+		return w.suggestForDenial(switchID, drop)
 	case drop.GetReason() == pb.DropReason_ttl_expired && slices.Contains(result.GetLoopSwitchIds(), switchID):
 		return "Check the routes to the destination on " + joinList(result.GetLoopSwitchIds()) + "."
 	case dropWording[drop.GetReason()].nextStep != "":

@@ -124,6 +124,9 @@ func (w wording) describeUnsampledLoss(result *pb.DirectionResult, cause *pb.Unc
 	return text + prefixIfSet(share, formatCountedLocation(cause))
 }
 
+// wholePathLocation is the location of missing packets that no single hop or link accounts for.
+const wholePathLocation = "on the path"
+
 // findMostMissing returns the hop or link of result whose counts miss most packets, or the path if none misses any.
 func findMostMissing(result *pb.DirectionResult) (location string, missingCount uint64) {
 	consider := func(counts *pb.FlowCounts, name string) {
@@ -141,15 +144,17 @@ func findMostMissing(result *pb.DirectionResult) (location string, missingCount 
 		}
 	}
 	if missingCount == 0 {
-		consider(result.GetFlowCounts(), "on the path")
+		consider(result.GetFlowCounts(), wholePathLocation)
 	}
 	return location, missingCount
 }
 
-func hasMissingCounts(result *pb.DirectionResult) bool {
+func countMostMissing(result *pb.DirectionResult) uint64 {
 	_, missingCount := findMostMissing(result)
-	return missingCount > 0
+	return missingCount
 }
+
+func hasMissingCounts(result *pb.DirectionResult) bool { return countMostMissing(result) > 0 }
 
 func suggestForMissingCounts(result *pb.DirectionResult) string {
 	location, missingCount := findMostMissing(result)

@@ -88,14 +88,8 @@ func labelGroup(group packetGroup) string {
 
 // labelSite returns the rule or the reason of site in a word or two.
 func labelSite(site *pb.LossSite) string {
-	switch drop := site.GetDrop(); {
-	case IsDenial(site) && drop.GetIsRuleUnknown():
-		return "unknown rule"
-	case IsDenial(site) && drop.GetRuleId() == "":
-		return "no allow rule"
-	case IsDenial(site):
-		return Sanitize("rule " + drop.GetRuleId())
-	default:
-		return max(drop.GetReason(), pb.DropReason_unknown).String()
+	if IsDenial(site) {
+		return labelDenial(site.GetDrop())
 	}
+	return max(site.GetDrop().GetReason(), pb.DropReason_unknown).String()
 }

@@ -147,6 +147,12 @@ func listDirections(verdict *pb.Verdict) []directionGroups {
 	slices.SortStableFunc(directions, func(left, right directionGroups) int {
 		return compareGroups(left.getLargest(), right.getLargest())
 	})
+	// Counted loss leads if it is many times as large as all that the other direction shows, unless that has a proven site.
+	first, last := directions[0], directions[len(directions)-1]
+	isOutweighed := first.getLargest().site == nil && float64(countMostMissing(last.result)) > majorGroupDivisor*first.estimateLargestLoss()
+	if verdict.GetFormatVersion() >= 5 && len(last.groups) > 0 && isOutweighed {
+		slices.Reverse(directions)
+	}
 	return directions
 }
 

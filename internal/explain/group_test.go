@@ -160,6 +160,7 @@ func TestNoticesAreProvisional(t *testing.T) {
 	silence := newUnreachable("router-1", 66)
 	silence.UnreachableDuration = durationpb.New(12 * time.Second)
 	update := &pb.WatchTraceResponse{Progress: &pb.Progress{Notices: []*pb.Uncertainty{silence, {Reason: pb.InconclusiveReason_no_traffic, SwitchId: "host-1"}}}}
+	update.Progress.Directions = []*pb.DirectionResult{{Direction: pb.Direction_forward, CanProbe: true}}
 	assertInOrder(t, FormatProgressText(update, Style{}), "provisional: 66 packets left router-1 for dead, which has not answered for 12 s; none reached the destination.",
 		"provisional: No packet has matched the flow at host-1 yet.", "--probe")
 }

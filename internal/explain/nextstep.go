@@ -34,18 +34,9 @@ func FormatNextStepWith(trace *pb.Trace, names OptionNames) string {
 	if verdict == nil {
 		return ""
 	}
-	var steps, delaySteps []string
+	var delaySteps []string
 	groups := mergeGroups(listDirections(verdict))
-	for _, group := range groups {
-		if group.site != nil {
-			steps = append(steps, suggestForSite(group.site, group.result))
-			continue
-		}
-		if hasUnreportedCountedLoss(group.result, group.cause) {
-			steps = append(steps, suggestForMissingCounts(group.result))
-		}
-		steps = append(steps, w.suggestForUncertainty(group.result, group.cause))
-	}
+	steps := w.listGroupSteps(groups)
 	for _, current := range listHeadlineDelays(verdict) {
 		// The step for a full queue, or for a link that exceeded the transit bound, covers its delay.
 		if !slices.ContainsFunc(groups, func(group packetGroup) bool {
@@ -107,6 +98,8 @@ func (w wording) suggestForNoLoss(hasDelay bool) string {
 	switch {
 	case verdict.GetProbe():
 		return "The path carried the probes up to its last switch. Rerun without " + w.names.probe + " while the flow is active to trace real packets."
+	case w.usesFormat5Wording() && countMostMissing(reply) > countMostMissing(forward):
+		steps = append(steps, suggestForMissingCounts(reply))
 	case hasMissingCounts(forward):
 		steps = append(steps, suggestForMissingCounts(forward))
 	case hasMissingCounts(reply):
@@ -116,11 +109,11 @@ func (w wording) suggestForNoLoss(hasDelay bool) string {
 	case leavesCloud:
 		steps = append(steps, "Check the path outside the cloud, which was not traced.")
 	case hasNoReplies(reply):
-		return "If replies are expected, check the destination guest: its firewall, and whether the service listens."
+		return joinSentences(w.suggestChecksumCheck(), "If replies are expected, check the destination guest: its firewall, and whether the service listens.")
 	case reply.GetOutcome() != pb.Outcome_no_loss && !isForwardOnly:
-		steps = append(steps, "Check the replies, which were not sampled, and the guests.")
+		steps = append(steps, w.suggestChecksumCheck(), "Check the replies, which were not sampled, and the guests.")
 	default:
-		steps = append(steps, "Check the guests and the application.")
+		steps = append(steps, w.suggestChecksumCheck(), "Check the guests and the application.")
 	}
 	if isForwardOnly {
 		steps = append(steps, "Only the forward direction was traced: rerun with "+w.names.bothDirections+".")
@@ -131,6 +124,9 @@ func (w wording) suggestForNoLoss(hasDelay bool) string {
 // suggestLargerSample names what limited the sample of result, and the option that lifts that limit.
 func (w wording) suggestLargerSample(result *pb.DirectionResult) string {
 	request, names := w.trace.GetRequest(), w.names
+	if isLimitedByUnmarkablePackets(result) {
+		return suggestForUnmarkablePackets(result, "the first hop")
+	}
 	intermittent := "For intermittent loss, use " + names.waitForLoss + "."
 	switch limit := result.GetSampleLimit(); {
 	case !request.GetWaitForLoss():

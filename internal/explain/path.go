@@ -145,7 +145,7 @@ func (w wording) describePath(result *pb.DirectionResult, isProbe bool) Path {
 		for _, part := range splitSite(result, site) {
 			remark := w.describeSite(part.site, result)
 			if !slices.ContainsFunc(headlineGroups, func(group packetGroup) bool { return group.site == site }) {
-				remark.Text += ". " + Sanitize(suggestForSite(site, result))
+				remark.Text += ". " + Sanitize(w.suggestForSite(site, result))
 			}
 			if !attachSite(hops, part, remark) {
 				path.Remarks = append(path.Remarks, remark)

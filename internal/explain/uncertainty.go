@@ -136,9 +136,12 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 		return fmt.Sprintf("Check whether %s has taken over the address of %s. If not, check the underlay between %s and %[2]s. "+
 			"For a proof, rerun the trace while the agent of %[1]s answers and is armed.", hop, receiverID, cause.GetLastSeenSwitchId())
 	}
+	if step := w.suggestForObstacle(result, cause); step != "" {
+		return step
+	}
 	switch cause.GetReason() {
 	case pb.InconclusiveReason_no_traffic:
-		return w.suggestForNoTraffic()
+		return w.suggestForNoTraffic(result)
 	case pb.InconclusiveReason_hop_not_armed:
 		if w.trace.GetRequest().GetProbe() && result.GetMarkedCount() == 0 {
 			return "Rerun without " + names.probe + " while the flow is active, or check that the agent of " + hop + " can send probes."
@@ -165,8 +168,8 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 		}
 		return "Check whether " + hop + " is up and its agent is reachable, then rerun the trace. It may still be forwarding."
 	case pb.InconclusiveReason_records_incomplete:
-		if splitCause(result, cause).sentCount == cause.GetPacketCount() && isOnLink(cause) && w.trace.GetVerdict().GetEndCause() == pb.EndCause_deadline_reached {
-			return fmt.Sprintf("Rerun the trace with a longer %s: the packets may have been late or lost %s, or the records late.", names.deadline, formatCountedLocation(cause))
+		if isAllOnLink(result, cause) && w.trace.GetVerdict().GetEndCause() == pb.EndCause_deadline_reached {
+			return w.suggestForLateLink(cause)
 		}
 		return fmt.Sprintf("Rerun the trace with a lower %s or a longer %s, so that %s can hand over its records.", names.rate, names.deadline, hop)
 	case pb.InconclusiveReason_mark_lost:
@@ -178,7 +181,7 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 			": a tunnel that cannot carry it, no MTU headroom, or a middlebox."
 	case pb.InconclusiveReason_mark_unverified:
 		return fmt.Sprintf("To tell lost packets from lost marks%s, rerun the trace with a larger %s and a longer %s while the flow is busy%s.",
-			prefixIfSet(" ", formatCountedLocation(cause)), names.packetCap, names.window, w.formatProbeOption(""))
+			prefixIfSet(" ", formatCountedLocation(cause)), names.packetCap, names.window, w.formatProbeOption(result, ""))
 	case pb.InconclusiveReason_transit_bound_exceeded:
 		return "Check the underlay's latency" + prefixIfSet(" ", formatCountedLocation(cause)) + ", and rerun the trace when it is within the transit bound."
 	case pb.InconclusiveReason_nic_not_found:
@@ -217,6 +220,9 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 		}
 		if hasEndedEarly(w.trace.GetVerdict()) {
 			return "The early end cut the " + result.GetDirection().String() + " sample short: rerun the trace once the fault is fixed."
+		}
+		if w.usesFormat5Wording() && w.trace.GetVerdict().GetEndCause() != pb.EndCause_deadline_reached {
+			return "Rerun the trace" + prefixIfSet(", and check the agent of ", cause.GetSwitchId()) + "."
 		}
 		return "Rerun the trace with a longer " + names.deadline + prefixIfSet(", and check the agent of ", cause.GetSwitchId()) + "."
 	case pb.InconclusiveReason_delivered_elsewhere:
@@ -261,7 +267,7 @@ func ListNotices(update *pb.WatchTraceResponse, names OptionNames) []Notice {
 			text += "; none reached the destination"
 		}
 		if text += "."; notice.GetReason() == pb.InconclusiveReason_no_traffic {
-			text = joinSentences(capitalize(text), w.suggestForNoTraffic())
+			text = joinSentences(capitalize(text), w.suggestForNoTraffic(findDirection(&pb.Verdict{Directions: update.GetProgress().GetDirections()}, pb.Direction_forward)))
 		}
 		notices = append(notices, Notice{notice, text})
 	}

@@ -98,6 +98,8 @@ type Fact struct {
 	IsLocal bool
 	// LacksOnlyOutcomes is set in an Overflowed fact that concerns no arrive.
 	LacksOnlyOutcomes bool
+	// IsUnobserved is as in pb.Gap.
+	IsUnobserved bool
 }
 
 // State is the answer to a premise.

@@ -167,7 +167,7 @@ func (e *Epoch) addWatermarkFacts() {
 		if gap.PrecedingWatermarkTime != nil {
 			valid.Start = e.NewTime(gap.GetPrecedingWatermarkTime())
 		}
-		e.Hop.add(Fact{Kind: Overflowed, Epoch: e, Valid: valid, LacksOnlyOutcomes: gap.GetLacksOnlyOutcomes()})
+		e.Hop.add(Fact{Kind: Overflowed, Epoch: e, Valid: valid, LacksOnlyOutcomes: gap.GetLacksOnlyOutcomes(), IsUnobserved: gap.GetIsUnobserved()})
 	}
 	if watermark == nil {
 		return

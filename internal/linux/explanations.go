@@ -78,7 +78,16 @@ func (d *datapath) takeExplainedVisits(settled []*visit, earliestArrivals map[ma
 	return explained
 }
 
+func (d *datapath) findLogicalPort(key ovn.PortKey) string {
+	view := d.view.Load()
+	if port := view.interfaces[view.findOVNPort(key)]; port != nil {
+		return port.LogicalName
+	}
+	return ""
+}
+
 func (d *datapath) runExplanations(ctx context.Context) error {
+	d.explainer.FindLogicalPort = d.findLogicalPort
 	for {
 		select {
 		case <-ctx.Done():
@@ -102,7 +111,7 @@ func (d *datapath) explainVisits(ctx context.Context, visits []*visit) {
 				return true
 			}
 			if explanation.Drop != nil {
-				d.ruleIDWarning.report(ctx, d.logger, "denials have no rule ID", explanation.RuleIDError)
+				d.ruleIDWarning.report(ctx, d.logger, "denials have no rule ID or no groups", explanation.RuleIDError)
 			}
 			explanations[packet] = explanation
 		}

@@ -67,6 +67,9 @@ func TestBulkTCPIsCountedInSegmentsAndNoIDIsShared(t *testing.T) {
 	if matches := collectors[0].getSampler().GetSampleMatches(); 2*matches.GetUnmarkableCount() < matches.GetMatchedCount() {
 		t.Errorf("the sample's matches are {%v}, expected that most of them are unmarkable", matches)
 	}
+	if sampler := collectors[0].getSampler(); sampler.GetCanProbe() || 2*sampler.GetDatapathUnmarkableCount() < sampler.GetSampleMatches().GetMatchedCount() {
+		t.Errorf("the sampler is {%v}, expected no can_probe, and most matches in datapath_unmarkable_count", sampler)
+	}
 	for index, c := range collectors {
 		c.fetch()
 		for _, kind := range []pb.EventKind{pb.EventKind_arrive, pb.EventKind_leave} {

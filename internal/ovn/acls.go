@@ -34,37 +34,37 @@ type aclKey struct {
 // aclFinder reads the IDs of ACLs from the northbound database. The stage-hint of a logical flow was rejected: northd
 // writes it only when it creates the flow, which it keeps for an equal ACL, also of another logical switch.
 type aclFinder struct {
-	ids                   map[aclKey]string
+	acls                  map[aclKey]acl
 	expiryTime, retryTime time.Time
 	failure               error
 }
 
-// findID returns "" unless northbound has addresses, and exactly one ACL has key.
-func (f *aclFinder) findID(ctx context.Context, state *localState, northbound *Remote, key aclKey) (string, error) {
+// findACL returns the zero acl unless northbound has addresses, and exactly one ACL has key.
+func (f *aclFinder) findACL(ctx context.Context, state *localState, northbound *Remote, key aclKey) (acl, error) {
 	if time.Now().Before(f.retryTime) {
-		return "", f.failure
+		return acl{}, f.failure
 	}
 	if time.Now().After(f.expiryTime) {
-		f.ids, f.expiryTime = map[aclKey]string{}, time.Now().Add(aclIDLifetime)
+		f.acls, f.expiryTime = map[aclKey]acl{}, time.Now().Add(aclIDLifetime)
 	}
-	if id, found := f.ids[key]; found {
-		return id, nil
+	if cached, found := f.acls[key]; found {
+		return cached, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, northboundTimeout)
 	defer cancel()
 	switchID, err := readLogicalSwitchID(ctx, state, key.datapathKey)
-	var aclIDs []uuid
+	var acls []acl
 	if err == nil && switchID != "" {
-		aclIDs, err = listACLsOfAnyServer(ctx, northbound, switchID, key.aclContent)
+		acls, err = askAnyServer(ctx, northbound, func(c *connection) ([]acl, error) { return listACLs(c, switchID, key.aclContent) })
 	}
 	if err != nil {
 		f.failure, f.retryTime = fmt.Errorf("look up an ACL at %s: %w", northbound.Addresses, err), time.Now().Add(northboundRetryDelay)
-		return "", f.failure
+		return acl{}, f.failure
 	}
-	if f.ids[key] = ""; len(aclIDs) == 1 {
-		f.ids[key] = fmt.Sprintf("%.*s", aclIDLength, aclIDs[0])
+	if f.acls[key] = (acl{}); len(acls) == 1 {
+		f.acls[key] = acls[0]
 	}
-	return f.ids[key], nil
+	return f.acls[key], nil
 }
 
 // readLogicalSwitchID returns "" if no logical switch has datapathKey.
@@ -85,12 +85,12 @@ func readLogicalSwitchID(ctx context.Context, state *localState, datapathKey str
 	return uuid(datapaths[0].ExternalIDs["logical-switch"]), nil
 }
 
-// listACLsOfAnyServer asks all servers concurrently, so that a paused one does not use up northboundTimeout, and returns the first result.
-func listACLsOfAnyServer(ctx context.Context, northbound *Remote, switchID uuid, content aclContent) ([]uuid, error) {
+// askAnyServer calls query for all servers concurrently, so that a paused one does not use up northboundTimeout, and returns the first result.
+func askAnyServer[Answer any](ctx context.Context, northbound *Remote, query func(*connection) (Answer, error)) (Answer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
-		aclIDs []uuid
+		answer Answer
 		err    error
 	}
 	addresses := strings.Split(northbound.Addresses, ",")
@@ -99,28 +99,29 @@ func listACLsOfAnyServer(ctx context.Context, northbound *Remote, switchID uuid,
 		server := *northbound
 		server.Addresses, server.Position = address, nil
 		go func() {
-			aclIDs, err := listACLs(ctx, &server, switchID, content)
-			results <- result{aclIDs, err}
+			c, err := server.dialDatabase(ctx, northboundDatabase)
+			if err != nil {
+				results <- result{err: err}
+				return
+			}
+			defer c.close()
+			answer, err := query(c)
+			results <- result{answer, err}
 		}()
 	}
 	var failures error
 	for range addresses {
 		received := <-results
 		if received.err == nil {
-			return received.aclIDs, nil
+			return received.answer, nil
 		}
 		failures = errors.Join(failures, received.err)
 	}
-	return nil, errors.Join(ctx.Err(), failures)
+	return *new(Answer), errors.Join(ctx.Err(), failures)
 }
 
 // listACLs returns the ACLs with content that the logical switch has, or else those of the port groups of its ports.
-func listACLs(ctx context.Context, northbound *Remote, switchID uuid, content aclContent) (aclIDs []uuid, err error) {
-	c, err := northbound.dialDatabase(ctx, northboundDatabase)
-	if err != nil {
-		return nil, err
-	}
-	defer c.close()
+func listACLs(c *connection, switchID uuid, content aclContent) (acls []acl, err error) {
 	switches, err := selectRows[logicalSwitch](c, northboundDatabase, whereEqual("_uuid", switchID.encode()))
 	if len(switches) == 0 {
 		return nil, err
@@ -129,26 +130,26 @@ func listACLs(ctx context.Context, northbound *Remote, switchID uuid, content ac
 		whereEqual("match", encode(content.match)), whereEqual("action", encode(content.action)))
 	for _, candidate := range candidates {
 		if slices.Contains(switches[0].ACLs, candidate.UUID) {
-			aclIDs = append(aclIDs, candidate.UUID)
+			acls = append(acls, candidate)
 		}
 	}
-	if err != nil || len(aclIDs) > 0 {
-		return aclIDs, err
+	if err != nil || len(acls) > 0 {
+		return acls, err
 	}
 	isSwitchPort := map[uuid]bool{}
 	for _, port := range switches[0].Ports {
 		isSwitchPort[port] = true
 	}
 	for _, candidate := range candidates {
-		groups, err := selectRows[portGroup](c, northboundDatabase, condition{encode("acls"), encode("includes"), candidate.UUID.encode()})
+		groups, err := selectRows[portGroup](c, northboundDatabase, whereIncludes("acls", candidate.UUID.encode()))
 		if err != nil {
 			return nil, err
 		}
 		if slices.ContainsFunc(groups, func(group portGroup) bool {
 			return slices.ContainsFunc(group.Ports, func(port uuid) bool { return isSwitchPort[port] })
 		}) {
-			aclIDs = append(aclIDs, candidate.UUID)
+			acls = append(acls, candidate)
 		}
 	}
-	return aclIDs, nil
+	return acls, nil
 }

@@ -63,11 +63,11 @@ func TestRuleIDIsThatOfTheSwitchsCurrentACL(t *testing.T) {
 		if step.owner != "" {
 			expected = readID(step.table, step.owner, "acls")[:aclIDLength]
 		}
-		if actual, err := new(aclFinder).findID(t.Context(), state, &remote, key); actual != expected || err != nil {
-			t.Errorf("after %q the ID is %q (error %v), expected %q", step.change, actual, err, expected)
+		if actual, err := new(aclFinder).findACL(t.Context(), state, &remote, key); actual.getID() != expected || err != nil {
+			t.Errorf("after %q the ID is %q (error %v), expected %q", step.change, actual.getID(), err, expected)
 		}
 	}
-	if id, err := new(aclFinder).findID(t.Context(), state, &Remote{Addresses: s.getAddress() + ".missing"}, key); id != "" || err == nil {
-		t.Errorf("without a server the ID is %q and the error %v, expected only an error", id, err)
+	if found, err := new(aclFinder).findACL(t.Context(), state, &Remote{Addresses: s.getAddress() + ".missing"}, key); found.UUID != "" || err == nil {
+		t.Errorf("without a server the ID is %q and the error %v, expected only an error", found.UUID, err)
 	}
 }

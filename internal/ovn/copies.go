@@ -32,29 +32,36 @@ var (
 	outputPattern     = regexp.MustCompile(`(?m)^ *output:\d+$`)
 )
 
+func parseTunnelKey(text string) uint32 {
+	key, _ := strconv.ParseUint(text, 0, 32) // No port has the key of an invalid text.
+	return uint32(key)
+}
+
+// updatePortKey returns the logical output port that a packet has at line of a trace, if it had key before.
+func updatePortKey(key PortKey, line string) PortKey {
+	if strings.HasPrefix(line, "Flow: ") {
+		key = PortKey{}
+	}
+	if groups := networkPattern.FindStringSubmatch(line); groups != nil {
+		key.Network = parseTunnelKey(groups[1] + groups[2])
+	}
+	if groups := outputPortPattern.FindStringSubmatch(line); groups != nil {
+		key.Port = parseTunnelKey(groups[1] + groups[2])
+	}
+	if groups := tunnelKeysPattern.FindStringSubmatch(line); groups != nil && groups[1] == "OXM_OF_METADATA" {
+		key.Network = parseTunnelKey(groups[2])
+	} else if groups != nil {
+		key.Port = parseTunnelKey(groups[2])
+	}
+	return key
+}
+
 // splitTrace returns the lines of trace by the logical output port that the packet had at each.
 func splitTrace(trace string) map[PortKey]string {
-	parseKey := func(text string) uint32 {
-		key, _ := strconv.ParseUint(text, 0, 32) // No port has the key of an invalid text.
-		return uint32(key)
-	}
 	sections := map[PortKey]string{}
 	var key PortKey
 	for line := range strings.Lines(trace) {
-		if strings.HasPrefix(line, "Flow: ") {
-			key = PortKey{}
-		}
-		if groups := networkPattern.FindStringSubmatch(line); groups != nil {
-			key.Network = parseKey(groups[1] + groups[2])
-		}
-		if groups := outputPortPattern.FindStringSubmatch(line); groups != nil {
-			key.Port = parseKey(groups[1] + groups[2])
-		}
-		if groups := tunnelKeysPattern.FindStringSubmatch(line); groups != nil && groups[1] == "OXM_OF_METADATA" {
-			key.Network = parseKey(groups[2])
-		} else if groups != nil {
-			key.Port = parseKey(groups[2])
-		}
+		key = updatePortKey(key, line)
 		sections[key] += line
 	}
 	return sections

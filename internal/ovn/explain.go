@@ -71,13 +71,15 @@ type Explanation struct {
 	Drop *agent.Drop
 	// Since is a time from which the OpenFlow flows of that reason have been installed. It explains no earlier drop.
 	Since time.Time
-	// RuleIDError says why the northbound database gave no ID for Drop.
+	// RuleIDError says why the northbound database gave no ID or no groups for Drop.
 	RuleIDError error
 	// OutputPorts are the local ports that get the packet.
 	OutputPorts []PortKey
 	// PortDrops is nil unless the packet has copies. It then replaces Drop, with the local ports whose copy a rule drops.
 	PortDrops map[PortKey]Explanation
 	Meters    Meters
+	// denial is unset unless an ACL stage has given Drop.
+	denial denial
 }
 
 // Explainer finds the ACL that drops a packet. It is not safe for concurrent use.
@@ -85,7 +87,10 @@ type Explainer struct {
 	Host
 	// NorthboundAddresses are as in Remote, and use the TLS files of Host.Southbound. Without them a denial has no rule ID.
 	NorthboundAddresses string
-	acls                aclFinder
+	// FindLogicalPort returns the name of a local port, or "". Without it a default deny has no groups.
+	FindLogicalPort func(PortKey) string
+	acls            aclFinder
+	groups          groupFinder
 	// A logical flow keeps its match and actions for as long as it exists.
 	logicalFlows map[matchedFlow]logicalFlow
 }
@@ -121,11 +126,16 @@ func (e *Explainer) Explain(ctx context.Context, packet *Packet) (Explanation, e
 	if err := explanation.addPorts(trace, packet.HasCopies, func(matched []matchedFlow) (Explanation, error) { return e.explainDrop(ctx, state, matched, true) }); err != nil {
 		return Explanation{}, err
 	}
+	for port, dropped := range explanation.PortDrops {
+		e.markDefaultDeny(ctx, state, &dropped, port)
+		explanation.PortDrops[port] = dropped
+	}
 	if (!isDropped && !isOnlyCopied(trace)) || len(matched) == 0 || !endsInZone(trace, packet) || explanation.PortDrops != nil {
 		return explanation, nil
 	}
 	// ovn-controller may forward its copy, unless a rule has dropped the packet.
 	dropped, err := e.explainDrop(ctx, state, matched, isEgressOnly)
+	e.markDefaultDeny(ctx, state, &dropped, findLastPort(trace, dropped.denial.direction))
 	dropped.IsDropped, dropped.Meters = dropped.IsDropped && (isDropped || dropped.Drop != nil), explanation.Meters
 	return dropped, err
 }
@@ -150,11 +160,11 @@ func (e *Explainer) explainDrop(ctx context.Context, state *localState, matched 
 	if explanation.Since, err = e.readInstallTime(ctx, state, cookie); err != nil {
 		return Explanation{}, err
 	}
+	explanation.denial.direction = aclDirections[strings.TrimSuffix(deciding.getStage(), "_action")]
 	if content, isACL := deciding.getACL(); isACL {
-		northbound := e.Southbound
-		northbound.Addresses = e.NorthboundAddresses
-		if northbound.Addresses != "" {
-			drop.RuleID, explanation.RuleIDError = e.acls.findID(ctx, state, &northbound, aclKey{content, matched[len(matched)-1].datapathKey})
+		explanation.denial = denial{content, isCatchAll(content.match) && defaultDenyPattern.MatchString(content.match)}
+		if e.NorthboundAddresses != "" {
+			e.nameACL(ctx, state, &explanation, aclKey{content, matched[len(matched)-1].datapathKey})
 		} else if hintedID := deciding.getHintedID(); hintedID != "" {
 			drop.RuleText += fmt.Sprintf(" [ACL %s, or an equal one that replaced it]", hintedID)
 		}
@@ -310,6 +320,7 @@ func describeDrop(deciding logicalFlow) *agent.Drop {
 	case deciding.getStage() == "lr_in_policy" && deciding.Actions == dropActions:
 		return &agent.Drop{
 			Reason: pb.DropReason_acl_deny, RuleGroup: "OVN router policy", IsRuleUnknown: true, RuleText: fmt.Sprintf("%d (%s) drop", deciding.Priority, deciding.Match),
+			IsDefaultDeny: isCatchAll(deciding.Match),
 		}
 	case deciding.getStage() == "lr_in_ip_routing" && deciding.Priority == 0:
 		return &agent.Drop{Reason: pb.DropReason_no_route}

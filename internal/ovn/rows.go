@@ -31,6 +31,10 @@ func whereEqual(column string, value json.RawMessage) condition {
 	return condition{encode(column), encode("=="), value}
 }
 
+func whereIncludes(column string, value json.RawMessage) condition {
+	return condition{encode(column), encode("includes"), value}
+}
+
 // selectRows returns the rows that meet all conditions. The server filters them.
 func selectRows[Row row](c *connection, database string, conditions ...condition) ([]Row, error) {
 	var zero Row
@@ -170,7 +174,13 @@ func (b *portBinding) formatPortName() string {
 // The rows of the northbound database.
 type (
 	acl struct {
-		UUID uuid `json:"_uuid"`
+		UUID        uuid        `json:"_uuid"`
+		Name        set[string] `json:"name"`
+		Direction   string      `json:"direction"`
+		Priority    int         `json:"priority"`
+		Match       string      `json:"match"`
+		Action      string      `json:"action"`
+		ExternalIDs stringMap   `json:"external_ids"`
 	}
 	logicalSwitch struct {
 		ACLs  set[uuid] `json:"acls"`

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net/netip"
+	"regexp"
 	"slices"
 	"time"
 
@@ -249,6 +250,9 @@ func (a *adapter) reportExit(ctx context.Context, logged agent.Visit, e *exit, a
 	return true
 }
 
+// catchAllPattern matches the text of a flow that selects no traffic but by its IP version.
+var catchAllPattern = regexp.MustCompile(`^(table=\w+, )?priority=\d+(,ip|,ipv6)?$`)
+
 // describeDenial describes the flow with cookie. Cookie 0 stands for the lack of an allow rule.
 func (a *adapter) describeDenial(ctx context.Context, cookie uint32) *agent.Drop {
 	drop := &agent.Drop{Reason: pb.DropReason_acl_deny, RuleGroup: a.bridge.name}
@@ -259,5 +263,8 @@ func (a *adapter) describeDenial(ctx context.Context, cookie uint32) *agent.Drop
 		a.ruleTexts[cookie] = a.bridge.describeFlow(ctx, cookie)
 	}
 	drop.RuleID, drop.RuleText = fmt.Sprintf("%#x", cookie), a.ruleTexts[cookie]
+	if catchAllPattern.MatchString(drop.RuleText) {
+		drop.IsDefaultDeny, drop.AllowGroups = true, "bridge "+a.bridge.name
+	}
 	return drop
 }

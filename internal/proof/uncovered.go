@@ -2,6 +2,7 @@ package proof
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/curiocloud/hoptrace/internal/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -9,6 +10,11 @@ import (
 
 // UnreportedMatchesPrefix begins the detail of a cause that only a newer agent can remove.
 const UnreportedMatchesPrefix = "its agent is too old to report which packets it could mark"
+
+const uncoveredSuffix = " of the flow's packets could not be marked, and the flow counts do not show them delivered"
+
+// IsUncoveredDetail reports whether detail is that of a sample which says too little about packets that could not be marked.
+func IsUncoveredDetail(detail string) bool { return strings.HasSuffix(detail, uncoveredSuffix) }
 
 // However small a sample is, no_loss leaves at most maxUncoveredShare of the flow uncovered.
 const maxUncoveredShare = 0.1
@@ -28,7 +34,7 @@ var flowCovered = premise[directionQuestion]{"FlowCovered", pb.InconclusiveReaso
 	if cause := q.findPauseCause(q.sample); cause != nil && !matches.isUnreported {
 		return fact.Result{State: fact.Fails, SwitchID: cause.SwitchID, Cause: cause}
 	}
-	detail := fmt.Sprintf("%.0f%% of the flow's packets could not be marked, and the flow counts do not show them delivered", max(1, 100*share))
+	detail := fmt.Sprintf("%.0f%%%s", max(1, 100*share), uncoveredSuffix)
 	if matches.isUnreported {
 		detail = fmt.Sprintf("%s, and the flow counts do not show %.0f%% of them delivered", UnreportedMatchesPrefix, max(1, 100*share))
 	}

@@ -36,6 +36,9 @@ func Build(analysis *proof.Analysis) *pb.Verdict {
 	result := &pb.Verdict{
 		EndCause: evidence.GetEndCause(), Probe: evidence.GetProbe(), TransitBound: durationpb.New(time.Duration(evidence.GetTransitBound())),
 	}
+	if analysis.UsesFormat5Rules() {
+		result.FormatVersion = evidence.GetFormatVersion()
+	}
 	for index := range analysis.Samples {
 		result.Directions = append(result.Directions, buildDirection(analysis, &analysis.Samples[index]))
 	}
@@ -129,6 +132,9 @@ func buildDirection(analysis *proof.Analysis, sample *proof.Sample) *pb.Directio
 		addPacketGroup(result, &pb.PacketGroup{Fate: group.State, NodeIndexes: nodeIndexes, CauseIndex: uint32(causeIndex), MayBeUnused: isUnusedDiscovery(analysis, group)}, group.PacketIDs)
 	}
 	decideOutcome(analysis, result, sample)
+	if analysis.UsesFormat5Rules() {
+		describeCapabilities(result, sample)
+	}
 	result.IsFromOutside = analysis.UsesFormat4Rules() && sample.Direction == pb.Direction_forward &&
 		slices.ContainsFunc(sample.Origins, func(origin fact.Sampling) bool { return origin.GetPort() == agent.ExternalPortName })
 	result.KeepsDestinationAddresses = keepsDestinationAddresses(analysis, sample)
@@ -281,6 +287,10 @@ func describeMissing(analysis *proof.Analysis, missing proof.Missing) *pb.Uncert
 			return &pb.Uncertainty{Reason: pb.InconclusiveReason_tracer_unavailable, Detail: cause.Detail}
 		}
 		uncertainty.UnreachableDuration = durationpb.New(time.Duration(cause.Duration))
+	case fact.Overflowed:
+		if analysis.UsesFormat5Rules() {
+			uncertainty.Detail = cmp.Or(cause.Detail, proof.DescribeGap(cause))
+		}
 	case fact.CountedLoss:
 		uncertainty.LastSeenSwitchId = cause.PeerID
 	case fact.Restarted:

@@ -124,6 +124,9 @@ func generalizeSite(site, other *pb.LossSite) {
 		keepIfEqual(&site.Drop.Queue, other.GetDrop().GetQueue())
 		keepIfEqual(&site.Drop.Mtu, other.GetDrop().GetMtu())
 		keepIfEqual(&site.Drop.RuleText, other.GetDrop().GetRuleText())
+		keepIfEqual(&site.Drop.RuleName, other.GetDrop().GetRuleName())
+		keepIfEqual(&site.Drop.AllowGroups, other.GetDrop().GetAllowGroups())
+		site.Drop.IsDefaultDeny = site.GetDrop().GetIsDefaultDeny() || other.GetDrop().GetIsDefaultDeny()
 		site.Drop.IsRuleUnknown = site.GetDrop().GetIsRuleUnknown() || other.GetDrop().GetIsRuleUnknown()
 	}
 }

@@ -56,6 +56,10 @@ func TestIncidentStatesOnlyWhatAllItsTracesShare(t *testing.T) {
 		{&pb.Drop{Reason: tooLarge, Mtu: 1400}, &pb.Drop{Reason: tooLarge, Mtu: 1500}, &pb.Drop{Reason: tooLarge}},
 		{&pb.Drop{Reason: tooLarge, Mtu: 1400}, &pb.Drop{Reason: tooLarge, Mtu: 1400}, &pb.Drop{Reason: tooLarge, Mtu: 1400}},
 		{&pb.Drop{Reason: denied, RuleId: "7", RuleText: "a"}, &pb.Drop{Reason: denied, RuleId: "7", RuleText: "b"}, &pb.Drop{Reason: denied, RuleId: "7"}},
+		{
+			&pb.Drop{Reason: denied, RuleId: "7", RuleName: "a", AllowGroups: "a"}, &pb.Drop{Reason: denied, RuleId: "7", RuleName: "b", AllowGroups: "b", IsDefaultDeny: true},
+			&pb.Drop{Reason: denied, RuleId: "7", IsDefaultDeny: true},
+		},
 		{&pb.Drop{Reason: denied, IsRuleUnknown: true}, &pb.Drop{Reason: denied}, &pb.Drop{Reason: denied, IsRuleUnknown: true}},
 	} {
 		summaries := []*Summary{summarizeDrop(1, nil, test.first), summarizeDrop(2, nil, test.second)}

@@ -34,6 +34,7 @@ func (t *Tracer) Progress(now time.Duration) *pb.Progress {
 		progress.Directions = append(progress.Directions, &pb.DirectionResult{
 			Direction: direction.GetDirection(), Nodes: direction.GetNodes(), Edges: direction.GetEdges(), MatchedCount: direction.GetMatchedCount(),
 			MarkedCount: direction.GetMarkedCount(), DeliveredCount: direction.GetDeliveredCount(), DiscoveryCount: direction.GetDiscoveryCount(),
+			CanProbe: direction.GetCanProbe(),
 		})
 	}
 	return progress

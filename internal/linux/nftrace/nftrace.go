@@ -10,8 +10,6 @@ import (
 	"iter"
 	"maps"
 	"os/exec"
-	"regexp"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -30,6 +28,8 @@ const (
 	dropVerdict        = 0
 	// maxCachedRuleCount bounds the rules that a Monitor remembers.
 	maxCachedRuleCount = 4096
+	// maxJumpCount bounds the jumps that are kept for a packet. The earliest are discarded.
+	maxJumpCount = 64
 	// messageHeaderSize is that of struct nfgenmsg, whose first byte is the table's family.
 	messageHeaderSize = 4
 	// tableAttribute has the table's name in each message about a table, a chain or a rule.
@@ -64,6 +64,9 @@ type tracedPacket struct {
 	readTime  time.Time
 	// hasMixedRules is set if another copy was dropped by another rule, and hasMixedChains if that is in another chain.
 	hasMixedRules, hasMixedChains bool
+	// jumps are those since the last drop, and path has those that led to rule.
+	jumps []jump
+	path  rulePath
 }
 
 // Monitor reads the verdicts. Its methods but Close are safe for concurrent use.
@@ -84,8 +87,9 @@ type Monitor struct {
 	lossTime    time.Time
 	// areTablesChecked is cleared when the ruleset changes.
 	areTablesChecked atomic.Bool
-	// descriptions is valid until the next deletion.
-	descriptions map[Rule]*agent.Drop
+	// descriptions is valid until changeCount rises, which it does with each change of the ruleset.
+	descriptions map[rulePath]*agent.Drop
+	changeCount  uint64
 }
 
 // Open starts to trace the packets whose skb->mark has a bit of socketMarkMask.
@@ -96,7 +100,7 @@ func Open(ctx context.Context, socketMarkMask uint32) (*Monitor, error) {
 	}
 	m := &Monitor{
 		socketMarkMask: socketMarkMask, descriptor: descriptor, buffer: make([]byte, 1<<16), packets: map[uint32]tracedPacket{}, deletionVersions: map[tableName]uint64{},
-		descriptions: map[Rule]*agent.Drop{},
+		descriptions: map[rulePath]*agent.Drop{},
 	}
 	if err := errors.Join(
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, receiveBufferBytes),
@@ -165,8 +169,7 @@ func (m *Monitor) readVerdictsLocked() error {
 				m.version++
 				m.lossVersion, m.lossTime = m.version, time.Now()
 				clear(m.packets)
-				clear(m.descriptions)
-				m.areTablesChecked.Store(false)
+				m.noteChange()
 			}
 			return nil
 		case errors.Is(err, unix.ENOBUFS):
@@ -193,6 +196,8 @@ func (m *Monitor) handleMessage(messageType uint8, data []byte) {
 	case unix.NFT_MSG_TRACE:
 		if socketMark, rule, isDrop := parseTrace(data); isDrop {
 			m.addDrop(socketMark&m.socketMarkMask, rule)
+		} else if targetChain := parseTargetChain(data); targetChain != "" {
+			m.addJump(socketMark&m.socketMarkMask, jump{rule, targetChain})
 		} else if rule.table == ownTableName && (rule.chain == arrivalChainName || m.packets[socketMark&m.socketMarkMask].dropCount == 0) {
 			// The next packet with this skb->mark has come. A verdict of another chain may be that of a copy.
 			m.packets[socketMark&m.socketMarkMask] = tracedPacket{startVersion: m.version}
@@ -201,9 +206,22 @@ func (m *Monitor) handleMessage(messageType uint8, data []byte) {
 	case unix.NFT_MSG_DELTABLE, unix.NFT_MSG_DELCHAIN, unix.NFT_MSG_DELRULE, destroyTableMessage, destroyChainMessage, destroyRuleMessage:
 		m.version++
 		m.deletionVersions[tableName{familyNames[data[0]], unix.ByteSliceToString(parseAttributes(data[messageHeaderSize:])[tableAttribute])}] = m.version
-		clear(m.descriptions)
 	}
+	m.noteChange()
+}
+
+// noteChange discards what was derived from the ruleset. An inserted rule changes the numbers of the later ones.
+func (m *Monitor) noteChange() {
+	m.changeCount++
+	clear(m.descriptions)
 	m.areTablesChecked.Store(false)
+}
+
+func (m *Monitor) addJump(socketMark uint32, taken jump) {
+	if traced, found := m.packets[socketMark]; found {
+		traced.jumps = append(traced.jumps[max(0, len(traced.jumps)+1-maxJumpCount):], taken)
+		m.packets[socketMark] = traced
+	}
 }
 
 func (m *Monitor) addDrop(socketMark uint32, rule Rule) {
@@ -216,6 +234,7 @@ func (m *Monitor) addDrop(socketMark uint32, rule Rule) {
 		traced.hasMixedRules, traced.hasMixedChains = true, traced.hasMixedChains || earlier != rule
 	}
 	traced.dropCount, traced.rule, traced.readTime = traced.dropCount+1, rule, time.Now()
+	traced.path, traced.jumps = findRulePath(rule, traced.jumps), nil
 	m.packets[socketMark] = traced
 }
 
@@ -254,6 +273,11 @@ func parseTrace(data []byte) (socketMark uint32, rule Rule, isDrop bool) {
 		rule.handle = 0
 	}
 	return uint32(decodeNumber(attributes[unix.NFTA_TRACE_MARK])), rule, hasVerdict && decodeNumber(verdict) == dropVerdict
+}
+
+// parseTargetChain returns the chain to which the rule of a trace message jumps, or "". data has at least its header.
+func parseTargetChain(data []byte) string {
+	return unix.ByteSliceToString(parseAttributes(parseAttributes(data[messageHeaderSize:])[unix.NFTA_TRACE_VERDICT])[unix.NFTA_VERDICT_CHAIN])
 }
 
 // decodeNumber decodes a big-endian number of any size.
@@ -301,7 +325,7 @@ func (m *Monitor) TakeDenial(ctx context.Context, socketMark uint32, arrivalTime
 		m.packets[socketMark] = traced
 	}
 	rule := traced.rule
-	unknown := &agent.Drop{Reason: pb.DropReason_acl_deny, RuleGroup: rule.family + " " + rule.table + " " + rule.chain, IsRuleUnknown: true}
+	unknown := &agent.Drop{Reason: pb.DropReason_acl_deny, RuleGroup: rule.formatChain(), IsRuleUnknown: true}
 	switch {
 	case traced.hasMixedChains:
 		return &agent.Drop{Reason: pb.DropReason_acl_deny, IsRuleUnknown: true}
@@ -312,36 +336,37 @@ func (m *Monitor) TakeDenial(ctx context.Context, socketMark uint32, arrivalTime
 	case !m.isHandleValid(&traced):
 		return unknown
 	}
-	described := m.descriptions[rule]
-	if described == nil {
-		m.mutex.Unlock()
-		described = readRule(ctx, rule)
-		m.mutex.Lock()
-		described.RuleGroup = unknown.RuleGroup
-	}
-	if m.waitForTransaction() != nil || !m.isHandleValid(&traced) {
+	described, err := m.describePathLocked(ctx, traced.path)
+	if err != nil || !m.isHandleValid(&traced) {
 		return unknown
+	}
+	return described
+}
+
+// describePathLocked returns the denial by path, after it has read the messages of each change that the result may show.
+// It releases the mutex while it lists rules.
+func (m *Monitor) describePathLocked(ctx context.Context, path rulePath) (*agent.Drop, error) {
+	describe := func(usesRuleNumbers bool) *agent.Drop {
+		m.mutex.Unlock()
+		defer m.mutex.Lock()
+		return describeDenial(ctx, path, usesRuleNumbers)
+	}
+	described, changeCount := m.descriptions[path], m.changeCount
+	if described != nil {
+		return described, m.waitForTransaction()
+	}
+	described = describe(true)
+	if err := m.waitForTransaction(); err != nil {
+		return nil, err
+	}
+	if m.changeCount != changeCount {
+		// The number of a rule may have been another to iptables than to nft.
+		described = describe(false)
+		return described, m.waitForTransaction()
 	}
 	if len(m.descriptions) == maxCachedRuleCount {
 		clear(m.descriptions)
 	}
-	m.descriptions[rule] = described
-	return described
-}
-
-var commentPattern = regexp.MustCompile(` comment "([^"]+)"$`)
-
-// readRule returns the denial by the rule that has the handle of rule now. Its ID is the rule's comment, or else its handle.
-func readRule(ctx context.Context, rule Rule) *agent.Drop {
-	drop := &agent.Drop{Reason: pb.DropReason_acl_deny, RuleID: strconv.FormatUint(rule.handle, 10)}
-	chain, _ := runNFT(ctx, "--handle", "--stateless", "list", "chain", rule.family, rule.table, rule.chain) // A deleted chain has no rules.
-	for line := range strings.Lines(chain) {
-		if text, found := strings.CutSuffix(strings.TrimSpace(line), " # handle "+drop.RuleID); found && !strings.HasSuffix(text, "{") {
-			drop.RuleText = text
-		}
-	}
-	if comment := commentPattern.FindStringSubmatch(drop.RuleText); comment != nil {
-		drop.RuleID, drop.RuleText = comment[1], strings.TrimSuffix(drop.RuleText, comment[0])
-	}
-	return drop
+	m.descriptions[path] = described
+	return described, nil
 }

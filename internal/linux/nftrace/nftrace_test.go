@@ -49,7 +49,7 @@ func TestRuleIsUnknownIfItsVerdictIsAmbiguous(t *testing.T) {
 	} {
 		m := &Monitor{
 			socketMarkMask: 0xFFFF0000, packets: map[uint32]tracedPacket{}, deletionVersions: map[tableName]uint64{},
-			descriptions: map[Rule]*agent.Drop{rule: {RuleID: "cached"}},
+			descriptions: map[rulePath]*agent.Drop{{rule}: {RuleID: "cached"}},
 		}
 		m.handleMessage(unix.NFT_MSG_TRACE, buildTrace(dropVerdict))
 		run(m)

@@ -1,0 +1,79 @@
+package explain
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/curiocloud/hoptrace/internal/redaction"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// describeDenial returns the cause of drop, whose reason is acl_deny.
+func describeDenial(drop *pb.Drop) string {
+	hasRule := drop.GetRuleId() != "" || drop.GetIsRuleUnknown()
+	switch {
+	case drop.GetIsDefaultDeny() && hasRule:
+		return describeMissingAllowRule(drop) + ", so the default deny applied, which is " + describeRule(drop)
+	case drop.GetIsDefaultDeny():
+		return describeMissingAllowRule(drop)
+	case drop.GetIsRuleUnknown():
+		return describeRule(drop) + ", whose ID is not known"
+	case hasRule:
+		return describeRule(drop)
+	default:
+		return "no allow rule matched" + prefixIfSet(" in group ", drop.GetRuleGroup())
+	}
+}
+
+func describeMissingAllowRule(drop *pb.Drop) string {
+	return "no allow rule matched" + prefixIfSet(" in ", drop.GetAllowGroups())
+}
+
+// formatRuleName prefers the name that the rule has in its owner's tool.
+func formatRuleName(drop *pb.Drop) string {
+	return cmp.Or(drop.GetRuleName(), cmp.Or(prefixIfSet("rule ", drop.GetRuleId()), "a rule")+prefixIfSet(" of group ", drop.GetRuleGroup()))
+}
+
+func describeRule(drop *pb.Drop) string {
+	if drop.GetRuleText() == "" {
+		return formatRuleName(drop)
+	}
+	return formatRuleName(drop) + ` ("` + drop.GetRuleText() + `")`
+}
+
+// labelDenial returns the rule of drop, whose reason is acl_deny, in a few words.
+func labelDenial(drop *pb.Drop) string {
+	switch {
+	case drop.GetIsDefaultDeny() || (drop.GetRuleId() == "" && !drop.GetIsRuleUnknown()):
+		return "no allow rule"
+	case drop.GetIsRuleUnknown():
+		return "unknown rule"
+	default:
+		// A name has its details after a comma.
+		name, _, _ := strings.Cut(drop.GetRuleName(), ",")
+		return Sanitize(cmp.Or(name, "rule "+drop.GetRuleId()))
+	}
+}
+
+// suggestForDenial never advises a change of a rule that is, or may be, a default deny.
+func (w wording) suggestForDenial(switchID string, drop *pb.Drop) string {
+	const condition = "If this traffic should pass, "
+	enforcer := ", which " + switchID + " enforces."
+	switch {
+	case drop.GetIsDefaultDeny():
+		target := cmp.Or(drop.GetAllowGroups(), "the port's own group")
+		if strings.Contains(target, ", ") {
+			target = "one of " + target
+		}
+		return "No allow rule matched at " + switchID + ". " + condition + "add an allow rule to " + target + ". " +
+			"The default deny must stay, and come last: it refuses all other traffic too."
+	case drop.GetRuleId() == redaction.Placeholder && w.usesFormat5Wording():
+		return condition + "ask the destination's owner or an operator to allow it: the rules that refuse it at " + switchID + " may be another tenant's."
+	case drop.GetIsRuleUnknown():
+		return condition + "look for " + describeRule(drop) + " among those that " + switchID + " enforces for this network."
+	case drop.GetRuleId() == "":
+		return condition + "add an allow rule" + prefixIfSet(" to group ", drop.GetRuleGroup()) + enforcer
+	default:
+		return condition + "change " + formatRuleName(drop) + enforcer
+	}
+}
