@@ -255,6 +255,14 @@ func (l *Lab) importInventory(ctx context.Context, parts iter.Seq[*pb.InventoryE
 	return nil
 }
 
+// In a run with minPausedFlowCount flows, one whose trace has not reached its first hop after flowPauseDelay pauses until it
+// does. A real tenant's packets take no CPU time from the tracer, but the flows of waiting traces would starve the running
+// ones. See journal/overload-collapse.md.
+const (
+	minPausedFlowCount = 1000
+	flowPauseDelay     = 3 * time.Second
+)
+
 // startPlan moves the plan's times to the present, and starts its flows and faults.
 func (l *Lab) startPlan() error {
 	l.mutex.Lock()
@@ -265,7 +273,11 @@ func (l *Lab) startPlan() error {
 	batch := l.switches.newBatch()
 	for _, planned := range l.Plan.Flows {
 		update := batch.getUpdate(planned.Traffic[0].Switch)
-		update.StartFlows = append(update.StartFlows, planned.Traffic[0])
+		started := planned.Traffic[0]
+		if len(l.Plan.Flows) >= minPausedFlowCount && !planned.Group.Background && !l.options.IsInteractive {
+			started.PauseTime = planned.Arrival + flowPauseDelay
+		}
+		update.StartFlows = append(update.StartFlows, started)
 	}
 	return l.injectFaults(&l.Plan.Faults, batch)
 }

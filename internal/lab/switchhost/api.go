@@ -131,7 +131,7 @@ type Stats struct {
 	// time by which a guest was behind its schedule. Large values show that the lab is the limit.
 	MaxReceiveDelay time.Duration `json:"max_receive_delay"`
 	MaxSendLag      time.Duration `json:"max_send_lag"`
-	// SkippedPacketCount is the packets that guests did not send, because their worker was overloaded.
+	// SkippedPacketCount is the packets that guests did not send, because their worker was overloaded or their flow was paused.
 	SkippedPacketCount uint64 `json:"skipped_packet_count"`
 	// CPUTime is that of the process, and WorkerCPUTime that of its forwarding threads.
 	CPUTime       time.Duration `json:"cpu_time"`

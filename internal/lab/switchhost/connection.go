@@ -83,7 +83,7 @@ func (s *hostedSwitch) serveDescriptor(ctx context.Context, descriptor int) erro
 		ctx, disconnect := context.WithCancel(ctx)
 		defer disconnect()
 		_ = agent.ServeExchange(ctx, agent.NewConnection(secured), func(notify func()) agent.Exchange {
-			return s.injector.OpenLink(collector, notify, disconnect)
+			return samplerObserver{s.injector.OpenLink(collector, notify, disconnect), s}
 		})
 	}
 	return nil

@@ -76,6 +76,7 @@ func startFleet(ctx context.Context, config Config, authority *pki.Authority, cl
 	isTuned := len(setup.Switches) >= minTunedSwitchCount
 	if isTuned {
 		f.pollInterval = cmp.Or(setup.PollInterval, tunedPollInterval)
+		prioritizeBusySwitch(setup)
 		debug.SetGCPercent(tunedGCPercent)
 		requestHugePages(len(setup.Switches) * hugeHeapBytesPerSwitch)
 	}

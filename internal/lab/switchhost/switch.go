@@ -38,6 +38,8 @@ type hostedSwitch struct {
 	tapDescriptors map[string]int
 	// loadTLSConfig issues the agent's certificate at the first connection, so that an idle switch needs none.
 	loadTLSConfig func() (*tls.Config, error)
+	// sampledPorts has the name of each port for which a sampler has been requested.
+	sampledPorts sync.Map
 
 	countMutex             sync.Mutex // Guards counts and recordedCounts.
 	counts, recordedCounts eventlog.Counts

@@ -1,7 +1,9 @@
 package switchhost
 
 import (
+	"os"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,6 +22,8 @@ const (
 	tunedPollInterval = 4 * time.Millisecond
 	// tunedGCPercent halves the collections, which took 5% of the CPU time of a saturated machine.
 	tunedGCPercent = 200
+	// A process with a switch of minPrioritizedQueueCount receive queues runs at gatewayNiceness.
+	minPrioritizedQueueCount, gatewayNiceness = 4, -10
 	// A worker that has been backlogged for maxBacklogDuration takes all processors.
 	maxBacklogDuration = 100 * time.Millisecond
 )
@@ -30,6 +34,15 @@ func requestHugePages(size int) {
 	// The call fails only if the kernel has no huge pages. A large object starts at a page boundary.
 	_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE)
 	runtime.GC()
+}
+
+// prioritizeBusySwitch raises the priority of the process group if the process has a switch that a large share of all flows cross.
+// The threads of that switch share locks, so on a busy machine each preemption of one stops all, and its sockets overflow.
+func prioritizeBusySwitch(setup *Setup) {
+	if slices.ContainsFunc(setup.Switches, func(id string) bool { return setup.QueueCounts[id] >= minPrioritizedQueueCount }) {
+		// The call fails only without CAP_SYS_NICE. The priority of a process belongs to one thread, and that of a group to all.
+		_ = unix.Setpriority(unix.PRIO_PGRP, os.Getpid(), gatewayNiceness)
+	}
 }
 
 // followLoad runs the process on as few threads as its load needs, until f stops.

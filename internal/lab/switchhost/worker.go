@@ -250,6 +250,10 @@ func (w *worker) emitPackets() (emissionCount int) {
 		if running.source.isStalled() {
 			continue
 		}
+		if running.isPaused(emission.Time) {
+			w.skipCount++
+			continue
+		}
 		w.maxSendLag = max(w.maxSendLag, now-emission.Time)
 		// With the scheduled time, the measured delay includes any time for which the switch held up its guest.
 		w.frame = running.AppendFrame(w.frame[:0], &emission, emission.Time)

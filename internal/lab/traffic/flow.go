@@ -56,6 +56,8 @@ type Flow struct {
 	Switch string     `json:"switch"`
 	Port   string     `json:"port"`
 	Tuple  flow.Tuple `json:"tuple"`
+	// From PauseTime on, unless it is 0, a switch process skips the packets until a sampler is requested at Port.
+	PauseTime time.Duration `json:"pause_time,omitzero"`
 	// Each packet takes one of SourcePortCount consecutive source ports from Tuple.SourcePort on; 0 means 1.
 	SourcePortCount int `json:"source_port_count,omitzero"`
 
