@@ -40,6 +40,18 @@ func startPair(lab *testLab, receiver *testProcess, options Setup) (sender *test
 	return sender, pairFlow, receiverSetup
 }
 
+func TestPausedFlowResumesForASampler(t *testing.T) {
+	lab := newTestLab(t)
+	sender, pairFlow, _ := startPair(lab, lab.runInProcess(), Setup{})
+	pairFlow.PauseTime = 1
+	lab.update(sender, Update{StartFlows: []traffic.Flow{pairFlow}})
+	lab.waitUntil("packets have been skipped", func() bool { return lab.getStats(sender).SkippedPacketCount > 0 })
+	if count := lab.getStats(sender).Guests.SentCount; count != 0 {
+		t.Errorf("the paused flow has sent %d packets, expected 0", count)
+	}
+	lab.markPackets(pairFlow, 5)
+}
+
 func TestPacketsCrossProcessesAndEncapsulations(t *testing.T) {
 	lab, switchIDs := newTestLab(t), []string{"a", "b", "c", "d"}
 	for index, id := range switchIDs {
