@@ -83,6 +83,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [tls-choices](tls-choices.md) | P-256 keys, X25519 to agents, and peers verified by role and name | About 1 ms a handshake. commit-service replaces its filter on collectors' writes |
 | [enrolment](enrolment.md) | A second, constrained root, and a join token for each switch | 40,600 switches enrolled in 138 s, with a controller killed halfway |
 | [signed-grants](signed-grants.md) | Controllers sign grants, and agents sign receipts for unused IDs | The cap holds against a collector's key; verdicts can still be forged |
+| [rule-owners](rule-owners.md) | The commit stores whose rule a site names, from a reported port or an untranslated address | No change of the inventory reveals a rule; more own rules are hidden |
 | [trust-bounds](trust-bounds.md) | Store sign-outs in bounded shards; bound the leaks that no observation removes | Five limits remain, four with an option |
 | [oidc-keys](oidc-keys.md) | An own key cache, with a token bucket for fetches | Withdrawn keys expire in a minute, and a provider's outage is `unavailable` |
 

@@ -22,4 +22,12 @@ write, which ended the trace. The collector now keeps IDs granted for which it h
 **What stays the collector's word.** The rate, the origins that it adds to a running trace, and the evidence. The origin of a reply comes from a record, so checking it needs signed records. So does checking a verdict:
 a signature for each batch at every hop, and each controller would have to verify all of them and summarize the records again, which is the collector's whole work.
 
-**Cost.** `BenchmarkSignedMessage`: 54 µs to sign and 112 µs to verify, on shared cores.
+**Cost.** `BenchmarkSignedMessage`: 54 µs to sign and 112 µs to verify, on shared cores. `sustained --scale 0.03` with `count: 16`, 3,600 traces of 10 packets, ran alternately on 3 cores of a busy machine:
+
+| | without | with |
+|---|---|---|
+| CPU time of controllers and collectors for each trace | 9.4, 7.4, 9.5 ms | 9.1, 8.1, 9.1 ms |
+| CPU time of the switch processes | 13.6, 10.7, 13.7 s | 14.7, 12.6, 14.3 s |
+| Wait, p99 | 1.12, 1.71, 1.22 s | 1.14, 2.30, 1.11 s |
+
+The first difference is below the noise. The agents spend 0.2 to 0.5 ms more on a trace.

@@ -1,6 +1,6 @@
 # Leaks that can be bounded, and not removed
 
-Release 0.3.0 listed eight leaks as open bugs. This entry has six of them, and why a remainder stays.
+Release 0.3.0 listed eight leaks as open bugs. [signed-grants](signed-grants.md) and [rule-owners](rule-owners.md) close two. This entry has the others, and why a remainder stays.
 
 ## Sign-out
 

@@ -30,8 +30,8 @@ type translatedDenial struct {
 	switchID, nodeBackend, refusedBackend string
 }
 
-// readAsTenant returns what tenant-1 reads of d. put follows the verdict.
-func (d translatedDenial) readAsTenant(t *testing.T, put ...*pb.NIC) string {
+// readAsTenant returns what tenant-1 reads of d if the switch reports exitPort. put follows the verdict.
+func (d translatedDenial) readAsTenant(t *testing.T, exitPort string, put ...*pb.NIC) string {
 	server := startWithInventory(t, controller.Config{})
 	requireNoError(t, server.importFile(t.Context(), strings.NewReader(testInventory+
 		"nic,vm-4,eth0,host-1,net-2,100.64.0.4\nnic,vm-5,eth0,host-2,net-2,100.64.0.5\nnic,vm-6,eth0,host-3,net-2,10.0.1.5\n")))
@@ -42,6 +42,7 @@ func (d translatedDenial) readAsTenant(t *testing.T, put ...*pb.NIC) string {
 	update := pathToPeer{ruleSwitchID: d.switchID}.buildUpdate()
 	forward := update.GetVerdict().GetDirections()[0]
 	forward.LossSites[0].RefusedPacket = newRefusedPacket(d.entryPort, d.source, d.marked, d.refusedBackend)
+	forward.LossSites[0].RefusedPacket.ExitPort = exitPort
 	forward.Nodes = []*pb.PathNode{
 		{SwitchId: "gateway-1", EntryPort: d.entryPort, FlowIn: sent, FlowOut: received, ArrivedCount: 2},
 		{SwitchId: d.switchID, HopIndex: 1, FlowIn: received, ArrivedCount: 2},
@@ -71,25 +72,29 @@ func TestRuleAndAddressOfABackendAreShownOnlyToItsTenant(t *testing.T) {
 	migrated := &pb.NIC{Vm: "vm-1", Name: "eth0", SwitchId: "host-3", NetworkId: "net-1", Addresses: []string{"10.0.1.5"}, PublicAddresses: []string{"203.0.113.7"}}
 	transferred := &pb.NIC{Vm: "vm-1", Name: "eth0", SwitchId: "host-1", NetworkId: "net-2", Addresses: []string{"10.0.1.6"}}
 	for name, test := range map[string]struct {
-		denial  translatedDenial
-		put     []*pb.NIC
-		isShown bool
+		denial   translatedDenial
+		exitPort string
+		put      []*pb.NIC
+		isShown  bool
 	}{
-		"inbound, traced NIC":                      {newInbound("host-1", "10.0.1.5", "10.0.1.5"), nil, true},
-		"inbound, traced NIC that has migrated":    {newInbound("host-1", "10.0.1.5", "10.0.1.5"), []*pb.NIC{migrated}, true},
-		"inbound, own router":                      {newInbound("router-1", "10.0.1.5", "10.0.1.5"), nil, true},
-		"inbound, own backend":                     {newInbound("host-2", "10.0.2.9", "10.0.2.9"), nil, true},
-		"inbound, foreign backend":                 {newInbound("host-2", "100.64.0.5", "100.64.0.5"), nil, false},
-		"inbound, foreign neighbour":               {newInbound("host-1", "10.0.1.5", "100.64.0.4"), nil, false},
-		"inbound, foreign backend with my address": {newInbound("host-3", "10.0.1.5", "10.0.1.5"), nil, false},
-		"own backend":                              {newOutbound("172.16.0.1", "10.0.2.9", "10.0.2.9"), nil, true},
-		"own and foreign backends on one host":     {newOutbound("172.16.0.1", "10.0.2.9", "100.64.0.5"), nil, false},
-		"foreign backend of a wildcard":            {newOutbound("0.0.0.0/0", "100.64.0.5", "100.64.0.5"), nil, false},
-		"transferred NIC":                          {newOutbound("172.16.0.1", "10.0.2.9", "10.0.2.9"), []*pb.NIC{transferred}, false},
+		"inbound, traced NIC":                      {newInbound("host-1", "10.0.1.5", "10.0.1.5"), "vm-1/eth0", nil, true},
+		"inbound, traced NIC that has migrated":    {newInbound("host-1", "10.0.1.5", "10.0.1.5"), "vm-1/eth0", []*pb.NIC{migrated}, true},
+		"inbound, router without a port":           {newInbound("router-1", "10.0.1.5", "10.0.1.5"), "", nil, false},
+		"inbound, own backend":                     {newInbound("host-2", "10.0.2.9", "10.0.2.9"), "vm-2/eth0", nil, true},
+		"inbound, foreign backend":                 {newInbound("host-2", "100.64.0.5", "100.64.0.5"), "vm-5/eth0", nil, false},
+		"inbound, foreign neighbour":               {newInbound("host-1", "10.0.1.5", "100.64.0.4"), "vm-4/eth0", nil, false},
+		"inbound, foreign backend with my address": {newInbound("host-3", "10.0.1.5", "10.0.1.5"), "vm-6/eth0", nil, false},
+		"own backend":                              {newOutbound("172.16.0.1", "10.0.2.9", "10.0.2.9"), "vm-2/eth0", nil, true},
+		"own and foreign backends on one host":     {newOutbound("172.16.0.1", "10.0.2.9", "100.64.0.5"), "vm-5/eth0", nil, false},
+		"foreign backend of a wildcard":            {newOutbound("0.0.0.0/0", "100.64.0.5", "100.64.0.5"), "vm-5/eth0", nil, false},
+		"transferred NIC":                          {newOutbound("172.16.0.1", "10.0.2.9", "10.0.2.9"), "", []*pb.NIC{transferred}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			text := test.denial.readAsTenant(t, test.put...)
+			if text := test.denial.readAsTenant(t, "", test.put...); strings.Contains(text, "rule-17") || strings.Contains(text, "100.64.") {
+				t.Errorf("without a port the replies are %s, expected neither rule-17 nor an address of 100.64.0.0/10", text)
+			}
+			text := test.denial.readAsTenant(t, test.exitPort, test.put...)
 			if strings.Contains(text, "rule-17") != test.isShown || strings.Contains(text, "is_redacted") == test.isShown || strings.Contains(text, "100.64.") {
 				t.Errorf("the replies are %s, expected no address of 100.64.0.0/10, and isShown = %t for rule-17", text, test.isShown)
 			}
@@ -101,11 +106,11 @@ func TestPageWithOnlyHiddenRulesDoesNotEndAnIncidentsList(t *testing.T) {
 	t.Parallel()
 	server := startWithInventory(t, controller.Config{})
 	limited := server.withCaller("support", "tenant-1")
-	// One rule of host-2 refuses packets for a backend of the caller, and for one that is not.
-	for _, backend := range []string{"10.0.2.9", "10.0.4.9", "10.0.2.9"} {
+	// One rule of host-2 refuses packets for a backend of the caller, and for one whose port is unknown.
+	for _, port := range []string{"vm-2/eth0", "", "vm-2/eth0"} {
 		trace, err := limited.createTrace(t.Context(), newRequest("vm-1", "10.0.1.5", "172.16.0.1"), "")
 		requireNoError(t, err)
-		_, _, _, err = server.store.UpdateTrace(t.Context(), mark.Tag(trace.GetTag()), 1, pathToPeer{"172.16.0.1", backend, "host-2", "", "host-2"}.buildUpdate())
+		_, _, _, err = server.store.UpdateTrace(t.Context(), mark.Tag(trace.GetTag()), 1, pathToPeer{"172.16.0.1", "10.0.2.9", "host-2", port, "host-2"}.buildUpdate())
 		requireNoError(t, err)
 	}
 	incidents, err := server.traces.ListIncidents(t.Context(), connect.NewRequest(&pb.ListIncidentsRequest{}))

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/curiocloud/hoptrace/internal/auth"
-	"github.com/curiocloud/hoptrace/internal/redaction"
 	"github.com/curiocloud/hoptrace/internal/store"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -116,11 +115,7 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 			return store.NewTrace{}, err
 		}
 		current.RestrictToTenants(caller.Tenants)
-		submission, err := limits.resolveRequest(ctx, current, proto.CloneOf(request), selector)
-		if err == nil {
-			submission.PeerOwners, err = redaction.FindPeerOwners(ctx, current.View, current.GetSwitchIndex, submission.Request, submission.Inbound)
-		}
-		return submission, err
+		return limits.resolveRequest(ctx, current, proto.CloneOf(request), selector)
 	}
 	// A refusal must not rest on an inventory that lacks an acknowledged change.
 	submission, err := resolve(c.store.ReadRecentInventory)

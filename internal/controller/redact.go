@@ -43,7 +43,7 @@ func (c *Controller) newReplyFilter(ctx context.Context) func(*pb.WatchTraceResp
 	var filter *redaction.Filter
 	return func(update *pb.WatchTraceResponse) (*pb.WatchTraceResponse, error) {
 		if caller.Tenants == nil || (update.GetTrace().GetVerdict() == nil && update.GetProgress() == nil) {
-			return removePeerOwners(update), nil
+			return removeRuleOwners(update), nil
 		}
 		storeContext, cancel := context.WithTimeout(ctx, storeTimeout)
 		defer cancel()
@@ -59,16 +59,16 @@ func (c *Controller) newReplyFilter(ctx context.Context) func(*pb.WatchTraceResp
 			return nil, c.convertError(ctx, err)
 		}
 		explainTrace(update.GetTrace())
-		return removePeerOwners(update), nil
+		return removeRuleOwners(update), nil
 	}
 }
 
-// removePeerOwners does not modify update, which other callers may share.
-func removePeerOwners(update *pb.WatchTraceResponse) *pb.WatchTraceResponse {
-	if update.GetTrace().GetPeerOwners() != nil {
+// removeRuleOwners does not modify update, which other callers may share.
+func removeRuleOwners(update *pb.WatchTraceResponse) *pb.WatchTraceResponse {
+	if update.GetTrace().GetRuleOwners() != nil {
 		update = copyShallow(update)
 		update.Trace = copyShallow(update.GetTrace())
-		update.Trace.PeerOwners = nil
+		update.Trace.RuleOwners = nil
 	}
 	return update
 }

@@ -1,7 +1,6 @@
 package controller_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -23,6 +22,9 @@ func (p pathToPeer) buildUpdate() *pb.TraceUpdate {
 	sent, received := newRequest("", "10.0.1.5", p.requested).GetFlow(), newRequest("", "10.0.1.5", p.translated).GetFlow()
 	drop := &pb.Drop{Reason: pb.DropReason_acl_deny, RuleId: "rule-17", RuleGroup: "group-17", RuleText: "text-17"}
 	refused := &pb.RefusedPacket{EntryPort: "vm-1/eth0", Flow: sent}
+	if p.ruleSwitchID == p.switchID {
+		refused.ExitPort = p.port
+	}
 	if p.translated != p.requested && p.ruleSwitchID == p.switchID {
 		refused.TranslatedDestinationAddress = p.translated
 	}
@@ -77,7 +79,7 @@ func TestLimitedCallerSeesNothingOfAnotherTenant(t *testing.T) {
 		"public address of another tenant":    {pathToPeer{"203.0.113.9", "10.0.2.9", "host-3", "vm-3/ens3", "host-3"}, true, true},
 		"backend of another tenant":           {pathToPeer{"172.16.0.1", "10.0.2.9", "host-3", "vm-3/ens3", "host-3"}, true, true},
 		"router on the way to another tenant": {pathToPeer{"203.0.113.9", "10.0.2.9", "host-3", "vm-3/ens3", "router-1"}, true, true},
-		"own rule on the way to another":      {pathToPeer{"203.0.113.9", "10.0.2.9", "host-3", "vm-3/ens3", "host-1"}, true, false},
+		"first hop on the way to another":     {pathToPeer{"203.0.113.9", "10.0.2.9", "host-3", "vm-3/ens3", "host-1"}, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -184,41 +186,33 @@ func newRefusedPacket(entryPort, source, destination, translated string) *pb.Ref
 // foreignNIC is a NIC of tenant-2 on the switch of vm-1.
 const foreignNIC = "nic,vm-4,eth0,host-1,net-2,10.0.4.9 10.0.2.9,203.0.113.4\n"
 
-// Its cases with 50,000 NICs run alone: with the race detector and beside other tests, their reads can exceed storeTimeout.
-func TestRuleAtTheTracedSwitchFollowsTheInventoryOfTheSubmission(t *testing.T) {
-	var largeInventory strings.Builder
-	for index := range 50_000 {
-		fmt.Fprintf(&largeInventory, "nic,other-%d,eth0,host-3,net-2,10.9.%d.%d\n", index, index/256, index%256)
-	}
+func TestRuleAtTheFirstHopWithoutAPortIsShownOnlyIfTheAddressNamesNoOtherTenant(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
-		otherNICs, requested, peer string
-		deniedCount                uint32
-		isShown                    bool
+		requested, peer string
+		deniedCount     uint32
+		isShown         bool
 	}{
-		"foreign public address":                {"", "203.0.113.4", "203.0.113.4", 2, false},
-		"foreign private address":               {"", "10.0.4.9", "10.0.4.9", 2, false},
-		"foreign address of a prefix":           {"", "10.0.0.0/8", "10.0.4.9", 2, false},
-		"unknown address of a mixed prefix":     {"", "10.0.0.0/8", "10.0.2.9", 1, false},
-		"own address of a mixed prefix":         {"", "10.0.0.0/8", "10.0.2.9", 2, true},
-		"own address that a neighbour also has": {"", "10.0.2.9", "10.0.2.9", 2, true},
-		"prefix without a foreign address":      {"", "10.0.3.0/24", "10.0.3.9", 1, true},
-		"foreign address on another switch":     {"", "203.0.113.9", "203.0.113.9", 2, true},
-		"external address":                      {"", "198.51.100.1", "198.51.100.1", 2, true},
-		"external address of a wildcard":        {"", "0.0.0.0/0", "198.51.100.1", 2, true},
-		"unlisted private address":              {"", "172.16.0.1", "172.16.0.1", 2, true},
-		"no index, foreign private address":     {largeInventory.String(), "10.0.4.9", "10.0.4.9", 2, false},
-		"no index, external address":            {largeInventory.String(), "198.51.100.1", "198.51.100.1", 2, true},
+		"foreign public address":                {"203.0.113.4", "203.0.113.4", 2, false},
+		"foreign private address":               {"10.0.4.9", "10.0.4.9", 2, false},
+		"foreign address of a prefix":           {"10.0.0.0/8", "10.0.4.9", 2, false},
+		"unknown address of a mixed prefix":     {"10.0.0.0/8", "10.0.2.9", 1, false},
+		"own address of a mixed prefix":         {"10.0.0.0/8", "10.0.2.9", 2, true},
+		"own address that a neighbour also has": {"10.0.2.9", "10.0.2.9", 2, true},
+		"prefix without a foreign address":      {"10.0.3.0/24", "10.0.3.9", 1, true},
+		"foreign address on another switch":     {"203.0.113.9", "203.0.113.9", 2, false},
+		"external address":                      {"198.51.100.1", "198.51.100.1", 2, true},
+		"external address of a wildcard":        {"0.0.0.0/0", "198.51.100.1", 2, false},
+		"unlisted private address":              {"172.16.0.1", "172.16.0.1", 2, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if test.otherNICs == "" {
-				t.Parallel()
-			}
+			t.Parallel()
 			refused := newRefusedPacket("vm-1/eth0", "10.0.1.5", test.peer, "")
 			if test.deniedCount == 1 && test.peer == "10.0.2.9" {
 				// The node has the tuple of the packet that passed.
 				refused = newRefusedPacket("vm-1/eth0", "10.0.1.5", "10.0.4.9", "")
 			}
-			text := readDenialAtFirstHop(t, foreignNIC+test.otherNICs, test.requested, test.peer, test.deniedCount, refused)
+			text := readDenialAtFirstHop(t, foreignNIC, test.requested, test.peer, test.deniedCount, refused)
 			if strings.Contains(text, "rule-17") != test.isShown || strings.Contains(text, "tenant-2") {
 				t.Errorf("the replies are %s, expected no tenant-2 and isShown = %t for rule-17", text, test.isShown)
 			}

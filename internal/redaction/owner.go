@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/netip"
 	"slices"
-	"strings"
 
 	"github.com/curiocloud/hoptrace/internal/inventory/table"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -28,16 +27,9 @@ func (o *owner) noteError(err error) {
 
 // findNIC returns the caller's NIC with the port name "<vm>/<nic>", or nil.
 func (o *owner) findNIC(portName string) *pb.NIC {
-	separator := strings.LastIndexByte(portName, '/')
-	if separator < 0 {
-		return nil
-	}
-	nics, err := o.view.ListNICs(o.ctx, portName[:separator])
+	nic, err := o.view.FindPortNIC(o.ctx, portName)
 	o.noteError(err)
-	if index := slices.IndexFunc(nics, func(nic *pb.NIC) bool { return nic.GetName() == portName[separator+1:] }); index >= 0 {
-		return nics[index]
-	}
-	return nil
+	return nic
 }
 
 func (o *owner) getNetwork(networkID string) *pb.Network {
@@ -68,13 +60,6 @@ func (o *owner) findNICs(networkID string, address netip.Addr) []*pb.NIC {
 // listForeignNICs returns the NICs of other tenants that have the public address.
 func (o *owner) listForeignNICs(address netip.Addr) []*pb.NIC {
 	return slices.DeleteFunc(o.findNICs(table.PublicNetwork, address), o.ownsNIC)
-}
-
-// hasForeignNIC reports whether a NIC of another tenant has the private address on a switch.
-func (o *owner) hasForeignNIC(switchID string, address netip.Addr) bool {
-	nics, err := o.view.FindSwitchNICs(o.ctx, switchID, address)
-	o.noteError(err)
-	return len(slices.DeleteFunc(nics, o.ownsNIC)) > 0
 }
 
 func (o *owner) ownsNIC(nic *pb.NIC) bool {

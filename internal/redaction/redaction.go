@@ -1,6 +1,6 @@
 // Package redaction removes from a trace what a caller who is limited to tenants may not see: the ports, addresses and rules
-// of other tenants. It fails closed: a value stays only if the request or the inventory shows it to be the caller's,
-// and the inventory at the trace's submission does not contradict that.
+// of other tenants. It fails closed: a rule stays only if its commit recorded it as the caller's, and another value only if
+// the request or a port of the caller shows that.
 package redaction
 
 import (
@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/inventory"
 	"github.com/curiocloud/hoptrace/internal/inventory/table"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -23,20 +25,13 @@ type redactor struct {
 	// nic is the traced one, and network is its network. They are nil if the NIC has left the caller's inventory.
 	nic     *pb.NIC
 	network *pb.Network
-	// requestedPeer is the far end as the request gives it. foreignPeers are other tenants' NICs with that address,
-	// or with one of that prefix that packets had, now or at the submission.
+	// requestedPeer is the far end as the request gives it.
 	requestedPeer netip.Prefix
-	foreignPeers  []*pb.NIC
-	isLookedUp    map[netip.Addr]bool
 	// knownAddresses are those that the request has, or that packets had at a port of the caller or of a gateway.
 	knownAddresses map[netip.Addr]bool
-	// nearSwitchIDs had the traced NIC. The first is its current switch, and the others are known from the trace.
-	nearSwitchIDs []string
-	// switchIDsByAddress has the switches at which packets arrived with an address.
-	switchIDsByAddress map[netip.Addr][]string
-	// isNearEndLost is the result of hasLostNearEnd. No tuple or rule is then known to be the caller's.
+	// isNearEndLost is the result of hasLostNearEnd. No tuple is then known to be the caller's.
 	isNearEndLost bool
-	// isSenderLost is the result of hasLostSender. No tuple is then known to be the caller's, and no rule but the traced NIC's.
+	// isSenderLost is the result of hasLostSender. No tuple is then known to be the caller's.
 	isSenderLost bool
 	// hasNoBackends is set if no address of the far end can be the translated one of a backend.
 	hasNoBackends bool
@@ -59,11 +54,11 @@ func NewFilter(view *table.View, tenants []string) *Filter {
 // It does not change the trace's wording, which must be derived afterwards.
 func (f *Filter) Redact(ctx context.Context, trace *pb.Trace, progress *pb.Progress) error {
 	f.owner.ctx = ctx
-	r := &redactor{owner: &f.owner, trace: trace, knownAddresses: map[netip.Addr]bool{}, isLookedUp: map[netip.Addr]bool{}}
+	r := &redactor{owner: &f.owner, trace: trace, knownAddresses: map[netip.Addr]bool{}}
 	directions := slices.Concat(trace.GetVerdict().GetDirections(), progress.GetDirections())
 	r.locateEnds(directions)
-	for _, result := range directions {
-		r.redactRules(result)
+	for index, result := range directions {
+		r.redactRules(result, index < len(trace.GetVerdict().GetDirections()))
 	}
 	for _, result := range directions {
 		r.redactNodes(result)
@@ -87,30 +82,24 @@ func (f *Filter) Redact(ctx context.Context, trace *pb.Trace, progress *pb.Progr
 func (r *redactor) locateEnds(directions []*pb.DirectionResult) {
 	r.requestedPeer = getRequestedPeer(r.trace.GetRequest(), r.trace.GetInbound())
 	if r.nic = r.findNIC(r.getNearPort()); r.nic != nil {
-		r.network, r.nearSwitchIDs = r.getNetwork(r.nic.GetNetworkId()), []string{r.nic.GetSwitchId(), r.trace.GetPeerOwners().GetNearSwitchId()}
+		r.network = r.getNetwork(r.nic.GetNetworkId())
 	}
-	r.switchIDsByAddress, r.isNearEndLost, r.isSenderLost = map[netip.Addr][]string{}, r.hasLostNearEnd(directions), r.hasLostSender(directions)
+	r.isNearEndLost, r.isSenderLost = r.hasLostNearEnd(directions), r.hasLostSender(directions)
 	r.hasNoBackends = r.trace.GetInbound() || slices.ContainsFunc(directions, (*pb.DirectionResult).GetKeepsDestinationAddresses)
 	if r.requestedPeer.IsSingleIP() {
 		r.knownAddresses[r.requestedPeer.Addr()] = true
-		r.addForeignPeers(r.requestedPeer.Addr())
 	}
 	for _, result := range directions {
 		for index, node := range result.GetNodes() {
-			for _, address := range listAddresses(node.GetFlowIn()) {
-				r.switchIDsByAddress[address] = append(r.switchIDsByAddress[address], node.GetSwitchId())
-			}
-			if node.GetEntryPort() == r.getNearPort() || node.GetExitPort() == r.getNearPort() {
-				r.nearSwitchIDs = append(r.nearSwitchIDs, node.GetSwitchId())
-			}
 			r.addKnownAddresses(node.GetEntryPort(), node.GetFlowIn(), 0)
-			r.addForeignPeers(r.getPeer(result.GetDirection(), node.GetFlowIn()))
-			r.addForeignPeers(r.getPeer(result.GetDirection(), node.GetFlowOut()))
 			r.addKnownAddresses(node.GetExitPort(), getDeliveredFlow(result, index), 1)
 		}
 		for _, site := range result.GetLossSites() {
-			r.addKnownAddresses(site.GetRefusedPacket().GetEntryPort(), site.GetRefusedPacket().GetFlow(), 0)
-			r.addForeignPeers(r.getPeer(result.GetDirection(), site.GetRefusedPacket().GetFlow()))
+			packet := site.GetRefusedPacket()
+			r.addKnownAddresses(packet.GetEntryPort(), packet.GetFlow(), 0)
+			if packet.GetExitPort() != agent.ExternalPortName {
+				r.addKnownAddresses(packet.GetExitPort(), &pb.Flow{DestinationAddress: getDestination(packet).String()}, 1)
+			}
 		}
 	}
 }
@@ -126,26 +115,18 @@ func getDeliveredFlow(result *pb.DirectionResult, index int) *pb.Flow {
 	return node.GetFlowOut()
 }
 
-// addForeignPeers looks address up once, if the request includes it.
-func (r *redactor) addForeignPeers(address netip.Addr) {
-	if r.requestedPeer.Contains(address) && !r.isLookedUp[address] {
-		r.isLookedUp[address], r.foreignPeers = true, append(r.foreignPeers, r.listForeignNICs(address)...)
-		for _, recorded := range r.listForeignOwners() {
-			if recorded.GetAddress() == address.String() {
-				r.foreignPeers = append(r.foreignPeers, &pb.NIC{SwitchId: recorded.GetSwitchId()})
-			}
-		}
+func (r *redactor) getNearPort() string {
+	return inventory.FormatPortName(&pb.NIC{Vm: r.trace.GetRequest().GetVm(), Name: r.trace.GetRequest().GetNic()})
+}
+
+// getRequestedPeer returns the far end of the flow of request, or an invalid prefix.
+func getRequestedPeer(request *pb.TraceRequest, isInbound bool) netip.Prefix {
+	selector, _ := flow.SelectorFromProto(request.GetFlow()) // An invalid prefix contains no address.
+	if isInbound {
+		return selector.Source
 	}
+	return selector.Destination
 }
-
-// listForeignOwners returns the other tenants' NICs that could be the far end at the submission.
-func (r *redactor) listForeignOwners() []*pb.PeerOwner {
-	return slices.DeleteFunc(slices.Clone(r.trace.GetPeerOwners().GetOwners()), func(recorded *pb.PeerOwner) bool {
-		return slices.Contains(r.tenants, recorded.GetTenant())
-	})
-}
-
-func (r *redactor) getNearPort() string { return formatNearPort(r.trace.GetRequest()) }
 
 func (r *redactor) isPortVisible(name string) bool {
 	return name == "" || name == agent.ExternalPortName || name == r.getNearPort() || r.findNIC(name) != nil
@@ -177,11 +158,6 @@ func listAddresses(seen *pb.Flow) [2]netip.Addr {
 	return [2]netip.Addr{source, destination}
 }
 
-func (r *redactor) getPeer(direction pb.Direction, seen *pb.Flow) netip.Addr {
-	_, peer := r.getEnds(direction, seen)
-	return peer
-}
-
 func (r *redactor) getEnds(direction pb.Direction, seen *pb.Flow) (near, peer netip.Addr) {
 	addresses := listAddresses(seen)
 	if (direction == pb.Direction_forward) == r.trace.GetInbound() {
@@ -191,27 +167,11 @@ func (r *redactor) getEnds(direction pb.Direction, seen *pb.Flow) (near, peer ne
 }
 
 // isOwnPeer reports whether address is that of a NIC of the caller which is the flow's far end. Tenants share private
-// addresses, so it must be the untranslated one in the traced network, a public one, or belong to a NIC on one of switchIDs.
-func (r *redactor) isOwnPeer(address netip.Addr, switchIDs ...string) bool {
-	return len(r.foreignPeers) == 0 && address.IsValid() && slices.ContainsFunc(r.listOwnNICs(address), func(nic *pb.NIC) bool {
-		return slices.Contains(switchIDs, nic.GetSwitchId()) && (r.isRequestedPeer(nic) || !r.isAmbiguous(address, switchIDs)) ||
-			slices.Contains(nic.GetPublicAddresses(), address.String()) || (r.knownAddresses[address] && nic.GetNetworkId() == r.network.GetId())
+// addresses, so it must be the untranslated one in the traced network, or a public one.
+func (r *redactor) isOwnPeer(address netip.Addr) bool {
+	return address.IsValid() && slices.ContainsFunc(r.listOwnNICs(address), func(nic *pb.NIC) bool {
+		return slices.Contains(nic.GetPublicAddresses(), address.String()) || (r.knownAddresses[address] && nic.GetNetworkId() == r.network.GetId())
 	})
-}
-
-// isAmbiguous reports whether another tenant may have had address on one of switchIDs too.
-func (r *redactor) isAmbiguous(address netip.Addr, switchIDs []string) bool {
-	// A large inventory gives no search for overlaps at the submission.
-	recorded := r.trace.GetPeerOwners()
-	return recorded.GetSearchedSwitchId() == "" || len(recorded.GetOverlaps()) >= maxPeerOwnerCount ||
-		slices.ContainsFunc(switchIDs, func(switchID string) bool { return r.hasOverlap(switchID, address) })
-}
-
-// isRequestedPeer reports whether the request names the far end by an address of nic.
-func (r *redactor) isRequestedPeer(nic *pb.NIC) bool {
-	address := r.requestedPeer.Addr()
-	return r.requestedPeer.IsSingleIP() &&
-		(slices.Contains(nic.GetPublicAddresses(), address.String()) || nic.GetNetworkId() == r.network.GetId() && hasAddress(nic, address))
 }
 
 // isUntranslated reports whether address is the far end as the caller's own packets have it.
@@ -222,8 +182,8 @@ func (r *redactor) isUntranslated(address netip.Addr) bool {
 // isFlowVisible does not check the near end of an outbound trace: any address to which that is translated stands for the traced NIC.
 func (r *redactor) isFlowVisible(direction pb.Direction, seen *pb.Flow) bool {
 	near, peer := r.getEnds(direction, seen)
-	return !r.isNearEndLost && !r.isSenderLost && (r.isUntranslated(peer) || r.isOwnPeer(peer, r.switchIDsByAddress[peer]...)) &&
-		(!r.trace.GetInbound() || r.isNearAddress(near) || r.isOwnReceiver(near, r.getRequestedDestination(), r.switchIDsByAddress[near]...))
+	return !r.isNearEndLost && !r.isSenderLost && (r.isUntranslated(peer) || r.isOwnPeer(peer)) &&
+		(!r.trace.GetInbound() || r.isNearAddress(near))
 }
 
 func (r *redactor) redactNodes(result *pb.DirectionResult) {

@@ -25,9 +25,8 @@ type bucketCache struct {
 	buckets     [table.BucketCount]atomic.Pointer[[]byte]
 	cachedBytes atomic.Int64
 
-	tenantIndexSlot chan struct{} // Guards tenantIndex and switchIndex.
+	tenantIndexSlot chan struct{} // Guards tenantIndex.
 	tenantIndex     table.TenantIndex
-	switchIndex     *table.SwitchIndex
 }
 
 func (c *bucketCache) addBucket(id table.BucketID, bucket []byte) {

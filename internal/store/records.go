@@ -54,7 +54,7 @@ func (r Record) decode() (*pb.Trace, *pb.StoredTrace, error) {
 	if trace.VerdictTime = r.Trace.GetVerdictTime(); r.Trace.GetIsDamaged() || r.Evidence.GetIsDamaged() || trace.VerdictTime == nil && !r.IsActive {
 		err = errors.New("its verdict or evidence is missing or unreadable")
 	} else if trace.VerdictTime != nil {
-		trace.Verdict = &pb.Verdict{}
+		trace.Verdict, trace.RuleOwners = &pb.Verdict{}, r.Trace.GetRuleOwners()
 		err = errors.Join(err, layout.DecodeMessage(r.Trace.GetVerdict(), trace.Verdict))
 	}
 	if r.Evidence != nil && r.Evidence.Evidence != nil {
@@ -75,7 +75,7 @@ func (r Record) decode() (*pb.Trace, *pb.StoredTrace, error) {
 func convertTrace(tag mark.Tag, stored *pb.StoredTrace) *pb.Trace {
 	return &pb.Trace{
 		Id: traceid.FormatWithSuffix(tag, traceid.Suffix(stored.GetIdSuffix())), Tag: uint64(tag), Request: stored.GetRequest(), Tenant: stored.GetTenant(),
-		Submitter: stored.GetSubmitter(), Inbound: stored.GetInbound(), SubmitTime: stored.GetSubmitTime(), PeerOwners: stored.GetPeerOwners(),
+		Submitter: stored.GetSubmitter(), Inbound: stored.GetInbound(), SubmitTime: stored.GetSubmitTime(),
 	}
 }
 
@@ -214,6 +214,7 @@ func (s *Store) buildRecord(ctx context.Context, source *recordSource, includeEv
 		trace.Verdict, trace.IsDamaged, stored = encodedVerdict, true, nil
 	} else {
 		trace.VerdictTime, trace.Verdict = stored.GetVerdictTime(), decompressValue(stored.GetVerdict(), &trace.IsDamaged)
+		trace.RuleOwners = stored.GetRuleOwners()
 	}
 	if lastLateKey != nil {
 		trace.LateRecordCount = layout.ParseLateRecordCount(lastLateKey)

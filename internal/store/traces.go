@@ -37,7 +37,6 @@ type NewTrace struct {
 	Request           *pb.TraceRequest
 	Tenant, Submitter string
 	Inbound           bool
-	PeerOwners        *pb.PeerOwners
 	Idempotency       Idempotency
 	// Plan has everything but the tag.
 	Plan *pb.TracePlan
@@ -48,7 +47,7 @@ type NewTrace struct {
 // BuildStored returns the part of the trace that never changes.
 func (n NewTrace) BuildStored() *pb.StoredTrace {
 	return &pb.StoredTrace{
-		Request: n.Request, Tenant: n.Tenant, Submitter: n.Submitter, Inbound: n.Inbound, PeerOwners: n.PeerOwners,
+		Request: n.Request, Tenant: n.Tenant, Submitter: n.Submitter, Inbound: n.Inbound,
 		SubmitTime: n.Plan.GetSubmitTime(), IdempotencyHash: n.Idempotency.keyHash, RequestHash: n.Idempotency.requestHash,
 	}
 }

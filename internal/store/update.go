@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/curiocloud/hoptrace/internal/commit"
+	"github.com/curiocloud/hoptrace/internal/ruleowner"
 	"github.com/curiocloud/hoptrace/internal/store/kv"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/internal/store/traceid"
@@ -58,8 +59,8 @@ func (s *Store) SubmitUpdate(ctx context.Context, proposal Proposal, handleResul
 			s.batcher.submit(ctx, request, finish)
 		}
 	}
-	if len(change.verdict.GetEvidence()) > maxEvidencePartBytes {
-		go submit() // It writes the parts first, and ends with ctx.
+	if len(change.verdict.GetEvidence()) > maxEvidencePartBytes || change.denial != nil {
+		go submit() // It writes the parts or reads the inventory first, and ends with ctx.
 	} else {
 		submit()
 	}
@@ -111,6 +112,8 @@ type traceChange struct {
 	update   *pb.StoredUpdate
 	// verdict is nil unless the proposal decides the trace.
 	verdict *pb.StoredVerdict
+	// denial is that verdict, if it names a rule whose owners are to be stored.
+	denial *pb.Verdict
 }
 
 func newTraceChange(proposal Proposal, state *pb.TraceState) *traceChange {
@@ -142,6 +145,9 @@ func prepareChange(proposal Proposal) (*traceChange, error) {
 			return nil, fmt.Errorf("%w: verdict or evidence: %w", ErrInvalidUpdate, err)
 		}
 		change.verdict = &pb.StoredVerdict{VerdictTime: timestamppb.New(proposal.Time), Verdict: verdict, Evidence: evidence}
+		if ruleowner.HasRefusedPacket(update.GetVerdict()) {
+			change.denial = update.GetVerdict()
+		}
 	}
 	if len(update.GetLateRecords()) > 0 {
 		compressed, err := layout.CompressMessage(&pb.StoredLateRecords{LateRecords: update.GetLateRecords()})
@@ -163,6 +169,9 @@ func newUpdateWrite(update *pb.StoredUpdate, priority priority) (*write, error) 
 
 // buildWrite first stores the evidence of change, if that does not fit.
 func (s *Store) buildWrite(ctx context.Context, change *traceChange) (*write, error) {
+	if change.denial != nil {
+		change.verdict.RuleOwners = s.findRuleOwners(ctx, change)
+	}
 	if change.verdict != nil {
 		if err := s.storeEvidence(ctx, change.tag, change.previous, change.verdict); err != nil {
 			return nil, err

@@ -16,7 +16,8 @@ import (
 // findRefusedPacket returns the first packet of group if a rule refused it and its marking is recorded, and otherwise nil.
 func findRefusedPacket(analysis *proof.Analysis, group *proof.Group) *pb.RefusedPacket {
 	drop := group.Site.Drop
-	if !analysis.UsesFormat4Rules() || drop.GetRuleId()+drop.GetRuleGroup()+drop.GetRuleText() == "" || !startsAtOrigin(analysis, group) {
+	hasRule := drop.GetRuleId()+drop.GetRuleGroup()+drop.GetRuleText()+drop.GetRuleName()+drop.GetAllowGroups() != "" || drop.GetIsDefaultDeny()
+	if !analysis.UsesFormat4Rules() || !hasRule || !startsAtOrigin(analysis, group) {
 		return nil
 	}
 	for _, step := range group.Steps {

@@ -13,3 +13,5 @@
 **Tests.** `TestRuleAtABackendIsShownOnlyIfThatWasOwnAtTheSubmission`, and the tester's script.
 
 **Open.** Another own NIC that replaces the backend has the same effect. Telling it from an own backend behind an unlisted address needs the inventory's history. `TestRuleOfABackendThatSharedNoSwitchAtTheSubmissionStaysHidden` is expected to fail.
+
+**Later.** [rule-owners](../rule-owners.md) replaces this design.

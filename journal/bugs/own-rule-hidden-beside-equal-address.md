@@ -9,3 +9,5 @@
 **Fix.** Only inbound traces make that check: a reply returns to the NIC that opened the connection. `TestRuleTowardTheTracedNICIsShownOnlyIfItIsKnownToBeOwn` shows it.
 
 **Open.** If the switch reports no port for the denial, the inbound case has the same records and inventory as `access/inbound-overlap-shows-foreign-rule`, where the rule is the neighbour's. No reader can show one and hide the other, so both are hidden. `access/own-rule-hidden-beside-equal-address` is expected to fail.
+
+**Later.** [rule-owners](../rule-owners.md) replaces this design.

@@ -45,6 +45,7 @@ var (
 const PublicNetwork = ""
 
 // switchScopePrefix and a switch ID are the network ID under which the private addresses of that switch are found. No valid ID has it.
+// Only controllers of 0.3.0 read those records, to hide other tenants' rules while a cluster is upgraded.
 const switchScopePrefix = "\x00"
 
 func (t hashTable) locateHash(hash uint64) BucketID {

@@ -133,11 +133,6 @@ func (v *View) FindNICs(ctx context.Context, networkID string, address netip.Add
 	return nics, err
 }
 
-// FindSwitchNICs returns the NICs of all tenants that have the private address on a switch, except those that 0.2.0 or earlier stored.
-func (v *View) FindSwitchNICs(ctx context.Context, switchID string, address netip.Addr) ([]*pb.NIC, error) {
-	return v.FindNICs(ctx, switchScopePrefix+switchID, address)
-}
-
 // FindTenantNICs returns the NICs that have the private address in a network of tenants, and those of tenants that have it as a public one.
 func (v *View) FindTenantNICs(ctx context.Context, tenants []string, address netip.Addr) (nics []*pb.NIC, err error) {
 	networkIDs, err := v.listNetworkIDs(ctx, tenants)
@@ -185,7 +180,7 @@ func (v *View) visitNICs(ctx context.Context, networkID string, address netip.Ad
 		}
 		for _, nic := range candidates {
 			if networkID == PublicNetwork && slices.Contains(nic.GetPublicAddresses(), text) ||
-				(networkID == nic.GetNetworkId() || networkID == switchScopePrefix+nic.GetSwitchId()) && slices.Contains(nic.GetAddresses(), text) {
+				networkID == nic.GetNetworkId() && slices.Contains(nic.GetAddresses(), text) {
 				if isDone, err := visit(nic); isDone || err != nil {
 					return err
 				}

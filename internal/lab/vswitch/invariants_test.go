@@ -100,7 +100,7 @@ func (n *network) checkAgentRecords() {
 			record.Kind = pb.EventKind_arrive
 		case vswitch.EventLost:
 			record.Kind, record.Link, record.Peer = pb.EventKind_error, pb.Link_link_unspecified, ""
-			if event.Queue == pb.Queue_vm_nic {
+			if event.Queue == pb.Queue_vm_nic || event.Switch == "c" && event.RuleGroup != "" && event.FaultID == "" { // The groups of c are those of that port.
 				record.Peer = serverPort
 			}
 			record.Drop = &pb.Drop{Reason: event.Reason, RuleId: event.RuleID, RuleGroup: event.RuleGroup, Queue: event.Queue, Mtu: event.MTU}

@@ -131,7 +131,7 @@ type loss struct {
 	counter counter
 	faultID string
 	rule    *ACLRule // Formatted into drop.RuleText only for a marked packet.
-	// portName is that of the port whose queue refused the packet, if any.
+	// portName is that of the port whose queue or rule refused the packet, if any.
 	portName string
 }
 

@@ -187,5 +187,9 @@ func (s *Switch) prepareOutputLocked(j *job, key *lookupKey, cause *loss) bool {
 	port := s.ports.getEntry(portID)
 	nextHop.Link, nextHop.MTU = getPortLink(port.name), port.options.mtu
 	j.frame.Flow.Network, j.outputQueue = port.network, port.options.queue.getIfLimited()
-	return s.filterLocked(port.options.egressGroups, key, cause)
+	isAllowed := s.filterLocked(port.options.egressGroups, key, cause)
+	if !isAllowed {
+		cause.portName = port.name
+	}
+	return isAllowed
 }

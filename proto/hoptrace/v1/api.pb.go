@@ -328,7 +328,7 @@ type Trace struct {
 	// and the late records. The stored trace is whole.
 	IsRedacted bool `protobuf:"varint,30,opt,name=is_redacted,json=isRedacted,proto3" json:"is_redacted,omitempty"`
 	// Internal to a controller. No reply has it.
-	PeerOwners    *PeerOwners `protobuf:"bytes,60,opt,name=peer_owners,json=peerOwners,proto3" json:"peer_owners,omitempty"`
+	RuleOwners    []*RuleOwner `protobuf:"bytes,61,rep,name=rule_owners,json=ruleOwners,proto3" json:"rule_owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,44 +489,38 @@ func (x *Trace) GetIsRedacted() bool {
 	return false
 }
 
-func (x *Trace) GetPeerOwners() *PeerOwners {
+func (x *Trace) GetRuleOwners() []*RuleOwner {
 	if x != nil {
-		return x.PeerOwners
+		return x.RuleOwners
 	}
 	return nil
 }
 
-// PeerOwners is what the inventory said of a flow's far end at the trace's submission. It decides which rules a caller sees who is limited to tenants.
-type PeerOwners struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Owners []*PeerOwner           `protobuf:"bytes,1,rep,name=owners,proto3" json:"owners,omitempty"`
-	// The far end is one address of the traced network or a public one, and owners has all its NICs.
-	IsComplete bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	// owners has every NIC of another tenant on this switch that may be the far end.
-	SearchedSwitchId string `protobuf:"bytes,3,opt,name=searched_switch_id,json=searchedSwitchId,proto3" json:"searched_switch_id,omitempty"`
-	// If no NIC had the far end's address, which may be a load balancer's: other tenants' NICs with the switch and the address of one of the trace's tenant. An inbound trace always has those with an address of the traced NIC.
-	// For each other NIC of its tenant with the flow's public address it has the overlap or, without one, that NIC.
-	Overlaps []*PeerOwner `protobuf:"bytes,4,rep,name=overlaps,proto3" json:"overlaps,omitempty"`
-	// The switch of the traced NIC.
-	NearSwitchId  string `protobuf:"bytes,5,opt,name=near_switch_id,json=nearSwitchId,proto3" json:"near_switch_id,omitempty"`
+// RuleOwner has the tenants whose rule a loss site may name, by the inventory at the verdict's commit. A caller who is
+// limited to tenants sees the rule only with all of them.
+type RuleOwner struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Direction     Direction              `protobuf:"varint,1,opt,name=direction,proto3,enum=hoptrace.v1.Direction" json:"direction,omitempty"`
+	SiteIndex     uint32                 `protobuf:"varint,2,opt,name=site_index,json=siteIndex,proto3" json:"site_index,omitempty"`
+	Tenants       []string               `protobuf:"bytes,3,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *PeerOwners) Reset() {
-	*x = PeerOwners{}
+func (x *RuleOwner) Reset() {
+	*x = RuleOwner{}
 	mi := &file_hoptrace_v1_api_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *PeerOwners) String() string {
+func (x *RuleOwner) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*PeerOwners) ProtoMessage() {}
+func (*RuleOwner) ProtoMessage() {}
 
-func (x *PeerOwners) ProtoReflect() protoreflect.Message {
+func (x *RuleOwner) ProtoReflect() protoreflect.Message {
 	mi := &file_hoptrace_v1_api_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -538,105 +532,30 @@ func (x *PeerOwners) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use PeerOwners.ProtoReflect.Descriptor instead.
-func (*PeerOwners) Descriptor() ([]byte, []int) {
+// Deprecated: Use RuleOwner.ProtoReflect.Descriptor instead.
+func (*RuleOwner) Descriptor() ([]byte, []int) {
 	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *PeerOwners) GetOwners() []*PeerOwner {
+func (x *RuleOwner) GetDirection() Direction {
 	if x != nil {
-		return x.Owners
+		return x.Direction
+	}
+	return Direction_direction_unspecified
+}
+
+func (x *RuleOwner) GetSiteIndex() uint32 {
+	if x != nil {
+		return x.SiteIndex
+	}
+	return 0
+}
+
+func (x *RuleOwner) GetTenants() []string {
+	if x != nil {
+		return x.Tenants
 	}
 	return nil
-}
-
-func (x *PeerOwners) GetIsComplete() bool {
-	if x != nil {
-		return x.IsComplete
-	}
-	return false
-}
-
-func (x *PeerOwners) GetSearchedSwitchId() string {
-	if x != nil {
-		return x.SearchedSwitchId
-	}
-	return ""
-}
-
-func (x *PeerOwners) GetOverlaps() []*PeerOwner {
-	if x != nil {
-		return x.Overlaps
-	}
-	return nil
-}
-
-func (x *PeerOwners) GetNearSwitchId() string {
-	if x != nil {
-		return x.NearSwitchId
-	}
-	return ""
-}
-
-// PeerOwner is a NIC with an address of the far end.
-type PeerOwner struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	SwitchId      string                 `protobuf:"bytes,2,opt,name=switch_id,json=switchId,proto3" json:"switch_id,omitempty"`
-	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PeerOwner) Reset() {
-	*x = PeerOwner{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PeerOwner) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PeerOwner) ProtoMessage() {}
-
-func (x *PeerOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PeerOwner.ProtoReflect.Descriptor instead.
-func (*PeerOwner) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *PeerOwner) GetTenant() string {
-	if x != nil {
-		return x.Tenant
-	}
-	return ""
-}
-
-func (x *PeerOwner) GetSwitchId() string {
-	if x != nil {
-		return x.SwitchId
-	}
-	return ""
-}
-
-func (x *PeerOwner) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
 }
 
 type CreateTraceRequest struct {
@@ -653,7 +572,7 @@ type CreateTraceRequest struct {
 
 func (x *CreateTraceRequest) Reset() {
 	*x = CreateTraceRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +584,7 @@ func (x *CreateTraceRequest) String() string {
 func (*CreateTraceRequest) ProtoMessage() {}
 
 func (x *CreateTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +597,7 @@ func (x *CreateTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTraceRequest.ProtoReflect.Descriptor instead.
 func (*CreateTraceRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{4}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CreateTraceRequest) GetRequest() *TraceRequest {
@@ -720,7 +639,7 @@ type CreateTraceResponse struct {
 
 func (x *CreateTraceResponse) Reset() {
 	*x = CreateTraceResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +651,7 @@ func (x *CreateTraceResponse) String() string {
 func (*CreateTraceResponse) ProtoMessage() {}
 
 func (x *CreateTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +664,7 @@ func (x *CreateTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTraceResponse.ProtoReflect.Descriptor instead.
 func (*CreateTraceResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CreateTraceResponse) GetTrace() *Trace {
@@ -774,7 +693,7 @@ type GetTraceRequest struct {
 
 func (x *GetTraceRequest) Reset() {
 	*x = GetTraceRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +705,7 @@ func (x *GetTraceRequest) String() string {
 func (*GetTraceRequest) ProtoMessage() {}
 
 func (x *GetTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +718,7 @@ func (x *GetTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraceRequest.ProtoReflect.Descriptor instead.
 func (*GetTraceRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetTraceRequest) GetId() string {
@@ -832,7 +751,7 @@ type GetTraceResponse struct {
 
 func (x *GetTraceResponse) Reset() {
 	*x = GetTraceResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +763,7 @@ func (x *GetTraceResponse) String() string {
 func (*GetTraceResponse) ProtoMessage() {}
 
 func (x *GetTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +776,7 @@ func (x *GetTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraceResponse.ProtoReflect.Descriptor instead.
 func (*GetTraceResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetTraceResponse) GetTrace() *Trace {
@@ -894,7 +813,7 @@ type ListTracesRequest struct {
 
 func (x *ListTracesRequest) Reset() {
 	*x = ListTracesRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +825,7 @@ func (x *ListTracesRequest) String() string {
 func (*ListTracesRequest) ProtoMessage() {}
 
 func (x *ListTracesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +838,7 @@ func (x *ListTracesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTracesRequest.ProtoReflect.Descriptor instead.
 func (*ListTracesRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListTracesRequest) GetPageSize() uint32 {
@@ -1033,7 +952,7 @@ type ListTracesResponse struct {
 
 func (x *ListTracesResponse) Reset() {
 	*x = ListTracesResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +964,7 @@ func (x *ListTracesResponse) String() string {
 func (*ListTracesResponse) ProtoMessage() {}
 
 func (x *ListTracesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +977,7 @@ func (x *ListTracesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTracesResponse.ProtoReflect.Descriptor instead.
 func (*ListTracesResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListTracesResponse) GetTraces() []*Trace {
@@ -1091,7 +1010,7 @@ type WatchTraceRequest struct {
 
 func (x *WatchTraceRequest) Reset() {
 	*x = WatchTraceRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1022,7 @@ func (x *WatchTraceRequest) String() string {
 func (*WatchTraceRequest) ProtoMessage() {}
 
 func (x *WatchTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1035,7 @@ func (x *WatchTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTraceRequest.ProtoReflect.Descriptor instead.
 func (*WatchTraceRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WatchTraceRequest) GetId() string {
@@ -1136,7 +1055,7 @@ type WatchTraceResponse struct {
 
 func (x *WatchTraceResponse) Reset() {
 	*x = WatchTraceResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1067,7 @@ func (x *WatchTraceResponse) String() string {
 func (*WatchTraceResponse) ProtoMessage() {}
 
 func (x *WatchTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1080,7 @@ func (x *WatchTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTraceResponse.ProtoReflect.Descriptor instead.
 func (*WatchTraceResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WatchTraceResponse) GetTrace() *Trace {
@@ -1187,7 +1106,7 @@ type CancelTraceRequest struct {
 
 func (x *CancelTraceRequest) Reset() {
 	*x = CancelTraceRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1118,7 @@ func (x *CancelTraceRequest) String() string {
 func (*CancelTraceRequest) ProtoMessage() {}
 
 func (x *CancelTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1131,7 @@ func (x *CancelTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTraceRequest.ProtoReflect.Descriptor instead.
 func (*CancelTraceRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CancelTraceRequest) GetId() string {
@@ -1231,7 +1150,7 @@ type CancelTraceResponse struct {
 
 func (x *CancelTraceResponse) Reset() {
 	*x = CancelTraceResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1162,7 @@ func (x *CancelTraceResponse) String() string {
 func (*CancelTraceResponse) ProtoMessage() {}
 
 func (x *CancelTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1175,7 @@ func (x *CancelTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTraceResponse.ProtoReflect.Descriptor instead.
 func (*CancelTraceResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CancelTraceResponse) GetTrace() *Trace {
@@ -1277,7 +1196,7 @@ type ListIncidentsRequest struct {
 
 func (x *ListIncidentsRequest) Reset() {
 	*x = ListIncidentsRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1208,7 @@ func (x *ListIncidentsRequest) String() string {
 func (*ListIncidentsRequest) ProtoMessage() {}
 
 func (x *ListIncidentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1221,7 @@ func (x *ListIncidentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIncidentsRequest.ProtoReflect.Descriptor instead.
 func (*ListIncidentsRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListIncidentsRequest) GetPeriod() *durationpb.Duration {
@@ -1333,7 +1252,7 @@ type ListIncidentsResponse struct {
 
 func (x *ListIncidentsResponse) Reset() {
 	*x = ListIncidentsResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1264,7 @@ func (x *ListIncidentsResponse) String() string {
 func (*ListIncidentsResponse) ProtoMessage() {}
 
 func (x *ListIncidentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1277,7 @@ func (x *ListIncidentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIncidentsResponse.ProtoReflect.Descriptor instead.
 func (*ListIncidentsResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListIncidentsResponse) GetIncidents() []*Incident {
@@ -1401,7 +1320,7 @@ type Incident struct {
 
 func (x *Incident) Reset() {
 	*x = Incident{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1332,7 @@ func (x *Incident) String() string {
 func (*Incident) ProtoMessage() {}
 
 func (x *Incident) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1345,7 @@ func (x *Incident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incident.ProtoReflect.Descriptor instead.
 func (*Incident) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Incident) GetSite() *LossSite {
@@ -1493,7 +1412,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1424,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1437,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 type GetStatusResponse struct {
@@ -1546,7 +1465,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1477,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1490,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetStatusResponse) GetVersion() string {
@@ -1694,7 +1613,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1625,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1638,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ArchiveStatus) GetLocation() string {
@@ -1808,7 +1727,7 @@ type ArchiveNodeStatus struct {
 
 func (x *ArchiveNodeStatus) Reset() {
 	*x = ArchiveNodeStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1739,7 @@ func (x *ArchiveNodeStatus) String() string {
 func (*ArchiveNodeStatus) ProtoMessage() {}
 
 func (x *ArchiveNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1752,7 @@ func (x *ArchiveNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveNodeStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveNodeStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ArchiveNodeStatus) GetName() string {
@@ -1891,7 +1810,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[21]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1822,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[21]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +1835,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ControllerStatus) GetName() string {
@@ -1965,7 +1884,7 @@ type CollectorStatus struct {
 
 func (x *CollectorStatus) Reset() {
 	*x = CollectorStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[22]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +1896,7 @@ func (x *CollectorStatus) String() string {
 func (*CollectorStatus) ProtoMessage() {}
 
 func (x *CollectorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[22]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +1909,7 @@ func (x *CollectorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectorStatus.ProtoReflect.Descriptor instead.
 func (*CollectorStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CollectorStatus) GetName() string {
@@ -2038,7 +1957,7 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\rwait_for_loss\x18\f \x01(\bR\vwaitForLoss\x12\x16\n" +
 	"\x06tenant\x18\r \x01(\tR\x06tenant\x12\x18\n" +
 	"\anetwork\x18\x0e \x01(\tR\anetwork\x12)\n" +
-	"\x10defaulted_fields\x18\x0f \x03(\tR\x0fdefaultedFields\"\x98\x06\n" +
+	"\x10defaulted_fields\x18\x0f \x03(\tR\x0fdefaultedFields\"\x9d\x06\n" +
 	"\x05Trace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x123\n" +
 	"\arequest\x18\x02 \x01(\v2\x19.hoptrace.v1.TraceRequestR\arequest\x12\x10\n" +
@@ -2060,21 +1979,14 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\x10evidence_expired\x18\x10 \x01(\bR\x0fevidenceExpired\x122\n" +
 	"\anotices\x18\x11 \x03(\v2\x18.hoptrace.v1.UncertaintyR\anotices\x12\x1f\n" +
 	"\vis_redacted\x18\x1e \x01(\bR\n" +
-	"isRedacted\x128\n" +
-	"\vpeer_owners\x18< \x01(\v2\x17.hoptrace.v1.PeerOwnersR\n" +
-	"peerOwners\"\xe5\x01\n" +
+	"isRedacted\x127\n" +
+	"\vrule_owners\x18= \x03(\v2\x16.hoptrace.v1.RuleOwnerR\n" +
+	"ruleOwnersJ\x04\b<\x10=\"z\n" +
+	"\tRuleOwner\x124\n" +
+	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12\x1d\n" +
 	"\n" +
-	"PeerOwners\x12.\n" +
-	"\x06owners\x18\x01 \x03(\v2\x16.hoptrace.v1.PeerOwnerR\x06owners\x12\x1f\n" +
-	"\vis_complete\x18\x02 \x01(\bR\n" +
-	"isComplete\x12,\n" +
-	"\x12searched_switch_id\x18\x03 \x01(\tR\x10searchedSwitchId\x122\n" +
-	"\boverlaps\x18\x04 \x03(\v2\x16.hoptrace.v1.PeerOwnerR\boverlaps\x12$\n" +
-	"\x0enear_switch_id\x18\x05 \x01(\tR\fnearSwitchId\"Z\n" +
-	"\tPeerOwner\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
-	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xe0\x01\n" +
+	"site_index\x18\x02 \x01(\rR\tsiteIndex\x12\x18\n" +
+	"\atenants\x18\x03 \x03(\tR\atenants\"\xe0\x01\n" +
 	"\x12CreateTraceRequest\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.hoptrace.v1.TraceRequestR\arequest\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12#\n" +
@@ -2225,108 +2137,107 @@ func file_hoptrace_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hoptrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_hoptrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_hoptrace_v1_api_proto_goTypes = []any{
 	(Directions)(0),               // 0: hoptrace.v1.Directions
 	(EarlierAttempts)(0),          // 1: hoptrace.v1.EarlierAttempts
 	(*TraceRequest)(nil),          // 2: hoptrace.v1.TraceRequest
 	(*Trace)(nil),                 // 3: hoptrace.v1.Trace
-	(*PeerOwners)(nil),            // 4: hoptrace.v1.PeerOwners
-	(*PeerOwner)(nil),             // 5: hoptrace.v1.PeerOwner
-	(*CreateTraceRequest)(nil),    // 6: hoptrace.v1.CreateTraceRequest
-	(*CreateTraceResponse)(nil),   // 7: hoptrace.v1.CreateTraceResponse
-	(*GetTraceRequest)(nil),       // 8: hoptrace.v1.GetTraceRequest
-	(*GetTraceResponse)(nil),      // 9: hoptrace.v1.GetTraceResponse
-	(*ListTracesRequest)(nil),     // 10: hoptrace.v1.ListTracesRequest
-	(*ListTracesResponse)(nil),    // 11: hoptrace.v1.ListTracesResponse
-	(*WatchTraceRequest)(nil),     // 12: hoptrace.v1.WatchTraceRequest
-	(*WatchTraceResponse)(nil),    // 13: hoptrace.v1.WatchTraceResponse
-	(*CancelTraceRequest)(nil),    // 14: hoptrace.v1.CancelTraceRequest
-	(*CancelTraceResponse)(nil),   // 15: hoptrace.v1.CancelTraceResponse
-	(*ListIncidentsRequest)(nil),  // 16: hoptrace.v1.ListIncidentsRequest
-	(*ListIncidentsResponse)(nil), // 17: hoptrace.v1.ListIncidentsResponse
-	(*Incident)(nil),              // 18: hoptrace.v1.Incident
-	(*GetStatusRequest)(nil),      // 19: hoptrace.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 20: hoptrace.v1.GetStatusResponse
-	(*ArchiveStatus)(nil),         // 21: hoptrace.v1.ArchiveStatus
-	(*ArchiveNodeStatus)(nil),     // 22: hoptrace.v1.ArchiveNodeStatus
-	(*ControllerStatus)(nil),      // 23: hoptrace.v1.ControllerStatus
-	(*CollectorStatus)(nil),       // 24: hoptrace.v1.CollectorStatus
-	(*Flow)(nil),                  // 25: hoptrace.v1.Flow
-	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
-	(*PacketFilter)(nil),          // 27: hoptrace.v1.PacketFilter
-	(*timestamppb.Timestamp)(nil), // 28: google.protobuf.Timestamp
-	(*Verdict)(nil),               // 29: hoptrace.v1.Verdict
-	(*Evidence)(nil),              // 30: hoptrace.v1.Evidence
-	(*LateRecords)(nil),           // 31: hoptrace.v1.LateRecords
-	(*Uncertainty)(nil),           // 32: hoptrace.v1.Uncertainty
+	(*RuleOwner)(nil),             // 4: hoptrace.v1.RuleOwner
+	(*CreateTraceRequest)(nil),    // 5: hoptrace.v1.CreateTraceRequest
+	(*CreateTraceResponse)(nil),   // 6: hoptrace.v1.CreateTraceResponse
+	(*GetTraceRequest)(nil),       // 7: hoptrace.v1.GetTraceRequest
+	(*GetTraceResponse)(nil),      // 8: hoptrace.v1.GetTraceResponse
+	(*ListTracesRequest)(nil),     // 9: hoptrace.v1.ListTracesRequest
+	(*ListTracesResponse)(nil),    // 10: hoptrace.v1.ListTracesResponse
+	(*WatchTraceRequest)(nil),     // 11: hoptrace.v1.WatchTraceRequest
+	(*WatchTraceResponse)(nil),    // 12: hoptrace.v1.WatchTraceResponse
+	(*CancelTraceRequest)(nil),    // 13: hoptrace.v1.CancelTraceRequest
+	(*CancelTraceResponse)(nil),   // 14: hoptrace.v1.CancelTraceResponse
+	(*ListIncidentsRequest)(nil),  // 15: hoptrace.v1.ListIncidentsRequest
+	(*ListIncidentsResponse)(nil), // 16: hoptrace.v1.ListIncidentsResponse
+	(*Incident)(nil),              // 17: hoptrace.v1.Incident
+	(*GetStatusRequest)(nil),      // 18: hoptrace.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 19: hoptrace.v1.GetStatusResponse
+	(*ArchiveStatus)(nil),         // 20: hoptrace.v1.ArchiveStatus
+	(*ArchiveNodeStatus)(nil),     // 21: hoptrace.v1.ArchiveNodeStatus
+	(*ControllerStatus)(nil),      // 22: hoptrace.v1.ControllerStatus
+	(*CollectorStatus)(nil),       // 23: hoptrace.v1.CollectorStatus
+	(*Flow)(nil),                  // 24: hoptrace.v1.Flow
+	(*durationpb.Duration)(nil),   // 25: google.protobuf.Duration
+	(*PacketFilter)(nil),          // 26: hoptrace.v1.PacketFilter
+	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
+	(*Verdict)(nil),               // 28: hoptrace.v1.Verdict
+	(*Evidence)(nil),              // 29: hoptrace.v1.Evidence
+	(*LateRecords)(nil),           // 30: hoptrace.v1.LateRecords
+	(*Uncertainty)(nil),           // 31: hoptrace.v1.Uncertainty
+	(Direction)(0),                // 32: hoptrace.v1.Direction
 	(Outcome)(0),                  // 33: hoptrace.v1.Outcome
 	(*Progress)(nil),              // 34: hoptrace.v1.Progress
 	(*UnreachableSwitch)(nil),     // 35: hoptrace.v1.UnreachableSwitch
 	(*LossSite)(nil),              // 36: hoptrace.v1.LossSite
 }
 var file_hoptrace_v1_api_proto_depIdxs = []int32{
-	25, // 0: hoptrace.v1.TraceRequest.flow:type_name -> hoptrace.v1.Flow
-	26, // 1: hoptrace.v1.TraceRequest.window:type_name -> google.protobuf.Duration
-	26, // 2: hoptrace.v1.TraceRequest.deadline:type_name -> google.protobuf.Duration
+	24, // 0: hoptrace.v1.TraceRequest.flow:type_name -> hoptrace.v1.Flow
+	25, // 1: hoptrace.v1.TraceRequest.window:type_name -> google.protobuf.Duration
+	25, // 2: hoptrace.v1.TraceRequest.deadline:type_name -> google.protobuf.Duration
 	0,  // 3: hoptrace.v1.TraceRequest.directions:type_name -> hoptrace.v1.Directions
-	27, // 4: hoptrace.v1.TraceRequest.filter:type_name -> hoptrace.v1.PacketFilter
+	26, // 4: hoptrace.v1.TraceRequest.filter:type_name -> hoptrace.v1.PacketFilter
 	2,  // 5: hoptrace.v1.Trace.request:type_name -> hoptrace.v1.TraceRequest
-	28, // 6: hoptrace.v1.Trace.submit_time:type_name -> google.protobuf.Timestamp
-	29, // 7: hoptrace.v1.Trace.verdict:type_name -> hoptrace.v1.Verdict
-	28, // 8: hoptrace.v1.Trace.verdict_time:type_name -> google.protobuf.Timestamp
-	30, // 9: hoptrace.v1.Trace.evidence:type_name -> hoptrace.v1.Evidence
-	31, // 10: hoptrace.v1.Trace.late_records:type_name -> hoptrace.v1.LateRecords
-	32, // 11: hoptrace.v1.Trace.notices:type_name -> hoptrace.v1.Uncertainty
-	4,  // 12: hoptrace.v1.Trace.peer_owners:type_name -> hoptrace.v1.PeerOwners
-	5,  // 13: hoptrace.v1.PeerOwners.owners:type_name -> hoptrace.v1.PeerOwner
-	5,  // 14: hoptrace.v1.PeerOwners.overlaps:type_name -> hoptrace.v1.PeerOwner
-	2,  // 15: hoptrace.v1.CreateTraceRequest.request:type_name -> hoptrace.v1.TraceRequest
-	1,  // 16: hoptrace.v1.CreateTraceRequest.earlier_attempts:type_name -> hoptrace.v1.EarlierAttempts
-	3,  // 17: hoptrace.v1.CreateTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	26, // 18: hoptrace.v1.GetTraceRequest.wait:type_name -> google.protobuf.Duration
-	3,  // 19: hoptrace.v1.GetTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	33, // 20: hoptrace.v1.ListTracesRequest.outcome:type_name -> hoptrace.v1.Outcome
-	28, // 21: hoptrace.v1.ListTracesRequest.since:type_name -> google.protobuf.Timestamp
-	28, // 22: hoptrace.v1.ListTracesRequest.until:type_name -> google.protobuf.Timestamp
-	28, // 23: hoptrace.v1.ListTracesRequest.verdict_since:type_name -> google.protobuf.Timestamp
-	3,  // 24: hoptrace.v1.ListTracesResponse.traces:type_name -> hoptrace.v1.Trace
-	3,  // 25: hoptrace.v1.WatchTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	34, // 26: hoptrace.v1.WatchTraceResponse.progress:type_name -> hoptrace.v1.Progress
-	3,  // 27: hoptrace.v1.CancelTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	26, // 28: hoptrace.v1.ListIncidentsRequest.period:type_name -> google.protobuf.Duration
-	18, // 29: hoptrace.v1.ListIncidentsResponse.incidents:type_name -> hoptrace.v1.Incident
-	35, // 30: hoptrace.v1.ListIncidentsResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
-	36, // 31: hoptrace.v1.Incident.site:type_name -> hoptrace.v1.LossSite
-	28, // 32: hoptrace.v1.Incident.first_time:type_name -> google.protobuf.Timestamp
-	28, // 33: hoptrace.v1.Incident.last_time:type_name -> google.protobuf.Timestamp
-	32, // 34: hoptrace.v1.Incident.unproven:type_name -> hoptrace.v1.Uncertainty
-	23, // 35: hoptrace.v1.GetStatusResponse.controllers:type_name -> hoptrace.v1.ControllerStatus
-	24, // 36: hoptrace.v1.GetStatusResponse.collectors:type_name -> hoptrace.v1.CollectorStatus
-	21, // 37: hoptrace.v1.GetStatusResponse.archive:type_name -> hoptrace.v1.ArchiveStatus
-	35, // 38: hoptrace.v1.GetStatusResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
-	26, // 39: hoptrace.v1.ArchiveStatus.retention:type_name -> google.protobuf.Duration
-	26, // 40: hoptrace.v1.ArchiveStatus.evidence_retention:type_name -> google.protobuf.Duration
-	22, // 41: hoptrace.v1.ArchiveStatus.nodes:type_name -> hoptrace.v1.ArchiveNodeStatus
-	6,  // 42: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
-	8,  // 43: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
-	10, // 44: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
-	12, // 45: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
-	14, // 46: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
-	16, // 47: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
-	19, // 48: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
-	7,  // 49: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
-	9,  // 50: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
-	11, // 51: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
-	13, // 52: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
-	15, // 53: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
-	17, // 54: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
-	20, // 55: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
-	49, // [49:56] is the sub-list for method output_type
-	42, // [42:49] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	27, // 6: hoptrace.v1.Trace.submit_time:type_name -> google.protobuf.Timestamp
+	28, // 7: hoptrace.v1.Trace.verdict:type_name -> hoptrace.v1.Verdict
+	27, // 8: hoptrace.v1.Trace.verdict_time:type_name -> google.protobuf.Timestamp
+	29, // 9: hoptrace.v1.Trace.evidence:type_name -> hoptrace.v1.Evidence
+	30, // 10: hoptrace.v1.Trace.late_records:type_name -> hoptrace.v1.LateRecords
+	31, // 11: hoptrace.v1.Trace.notices:type_name -> hoptrace.v1.Uncertainty
+	4,  // 12: hoptrace.v1.Trace.rule_owners:type_name -> hoptrace.v1.RuleOwner
+	32, // 13: hoptrace.v1.RuleOwner.direction:type_name -> hoptrace.v1.Direction
+	2,  // 14: hoptrace.v1.CreateTraceRequest.request:type_name -> hoptrace.v1.TraceRequest
+	1,  // 15: hoptrace.v1.CreateTraceRequest.earlier_attempts:type_name -> hoptrace.v1.EarlierAttempts
+	3,  // 16: hoptrace.v1.CreateTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	25, // 17: hoptrace.v1.GetTraceRequest.wait:type_name -> google.protobuf.Duration
+	3,  // 18: hoptrace.v1.GetTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	33, // 19: hoptrace.v1.ListTracesRequest.outcome:type_name -> hoptrace.v1.Outcome
+	27, // 20: hoptrace.v1.ListTracesRequest.since:type_name -> google.protobuf.Timestamp
+	27, // 21: hoptrace.v1.ListTracesRequest.until:type_name -> google.protobuf.Timestamp
+	27, // 22: hoptrace.v1.ListTracesRequest.verdict_since:type_name -> google.protobuf.Timestamp
+	3,  // 23: hoptrace.v1.ListTracesResponse.traces:type_name -> hoptrace.v1.Trace
+	3,  // 24: hoptrace.v1.WatchTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	34, // 25: hoptrace.v1.WatchTraceResponse.progress:type_name -> hoptrace.v1.Progress
+	3,  // 26: hoptrace.v1.CancelTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	25, // 27: hoptrace.v1.ListIncidentsRequest.period:type_name -> google.protobuf.Duration
+	17, // 28: hoptrace.v1.ListIncidentsResponse.incidents:type_name -> hoptrace.v1.Incident
+	35, // 29: hoptrace.v1.ListIncidentsResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
+	36, // 30: hoptrace.v1.Incident.site:type_name -> hoptrace.v1.LossSite
+	27, // 31: hoptrace.v1.Incident.first_time:type_name -> google.protobuf.Timestamp
+	27, // 32: hoptrace.v1.Incident.last_time:type_name -> google.protobuf.Timestamp
+	31, // 33: hoptrace.v1.Incident.unproven:type_name -> hoptrace.v1.Uncertainty
+	22, // 34: hoptrace.v1.GetStatusResponse.controllers:type_name -> hoptrace.v1.ControllerStatus
+	23, // 35: hoptrace.v1.GetStatusResponse.collectors:type_name -> hoptrace.v1.CollectorStatus
+	20, // 36: hoptrace.v1.GetStatusResponse.archive:type_name -> hoptrace.v1.ArchiveStatus
+	35, // 37: hoptrace.v1.GetStatusResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
+	25, // 38: hoptrace.v1.ArchiveStatus.retention:type_name -> google.protobuf.Duration
+	25, // 39: hoptrace.v1.ArchiveStatus.evidence_retention:type_name -> google.protobuf.Duration
+	21, // 40: hoptrace.v1.ArchiveStatus.nodes:type_name -> hoptrace.v1.ArchiveNodeStatus
+	5,  // 41: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
+	7,  // 42: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
+	9,  // 43: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
+	11, // 44: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
+	13, // 45: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
+	15, // 46: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
+	18, // 47: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
+	6,  // 48: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
+	8,  // 49: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
+	10, // 50: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
+	12, // 51: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
+	14, // 52: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
+	16, // 53: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
+	19, // 54: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
+	48, // [48:55] is the sub-list for method output_type
+	41, // [41:48] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_api_proto_init() }
@@ -2338,14 +2249,14 @@ func file_hoptrace_v1_api_proto_init() {
 	file_hoptrace_v1_evidence_proto_init()
 	file_hoptrace_v1_record_proto_init()
 	file_hoptrace_v1_verdict_proto_init()
-	file_hoptrace_v1_api_proto_msgTypes[20].OneofWrappers = []any{}
+	file_hoptrace_v1_api_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_api_proto_rawDesc), len(file_hoptrace_v1_api_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

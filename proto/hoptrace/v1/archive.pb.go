@@ -36,7 +36,8 @@ type ArchivedTrace struct {
 	IsDamaged bool `protobuf:"varint,6,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
 	// The value of the retention clock from which it ages. It is absent in a segment without wall_time, whose traces age
 	// from the later of their submit time and verdict time.
-	RetentionStart *int64 `protobuf:"varint,7,opt,name=retention_start,json=retentionStart,proto3,oneof" json:"retention_start,omitempty"`
+	RetentionStart *int64       `protobuf:"varint,7,opt,name=retention_start,json=retentionStart,proto3,oneof" json:"retention_start,omitempty"`
+	RuleOwners     []*RuleOwner `protobuf:"bytes,8,rep,name=rule_owners,json=ruleOwners,proto3" json:"rule_owners,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -118,6 +119,13 @@ func (x *ArchivedTrace) GetRetentionStart() int64 {
 		return *x.RetentionStart
 	}
 	return 0
+}
+
+func (x *ArchivedTrace) GetRuleOwners() []*RuleOwner {
+	if x != nil {
+		return x.RuleOwners
+	}
+	return nil
 }
 
 // ArchivedEvidence is a record of a segment's second stream.
@@ -1219,7 +1227,7 @@ var File_hoptrace_v1_archive_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x19hoptrace/v1/archive.proto\x12\vhoptrace.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x19hoptrace/v1/verdict.proto\"\x9d\x02\n" +
+	"\x19hoptrace/v1/archive.proto\x12\vhoptrace.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15hoptrace/v1/api.proto\x1a\x19hoptrace/v1/verdict.proto\"\xd6\x02\n" +
 	"\rArchivedTrace\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\fR\x05trace\x12=\n" +
@@ -1228,7 +1236,9 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\x11late_record_count\x18\x05 \x01(\rR\x0flateRecordCount\x12\x1d\n" +
 	"\n" +
 	"is_damaged\x18\x06 \x01(\bR\tisDamaged\x12,\n" +
-	"\x0fretention_start\x18\a \x01(\x03H\x00R\x0eretentionStart\x88\x01\x01B\x12\n" +
+	"\x0fretention_start\x18\a \x01(\x03H\x00R\x0eretentionStart\x88\x01\x01\x127\n" +
+	"\vrule_owners\x18\b \x03(\v2\x16.hoptrace.v1.RuleOwnerR\n" +
+	"ruleOwnersB\x12\n" +
 	"\x10_retention_start\"\x81\x01\n" +
 	"\x10ArchivedEvidence\x12\x1f\n" +
 	"\bevidence\x18\x01 \x01(\fH\x00R\bevidence\x88\x01\x01\x12 \n" +
@@ -1372,31 +1382,33 @@ var file_hoptrace_v1_archive_proto_goTypes = []any{
 	(*IndexRun)(nil),              // 10: hoptrace.v1.IndexRun
 	(*IndexSection)(nil),          // 11: hoptrace.v1.IndexSection
 	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
-	(*LossSite)(nil),              // 13: hoptrace.v1.LossSite
-	(*Uncertainty)(nil),           // 14: hoptrace.v1.Uncertainty
+	(*RuleOwner)(nil),             // 13: hoptrace.v1.RuleOwner
+	(*LossSite)(nil),              // 14: hoptrace.v1.LossSite
+	(*Uncertainty)(nil),           // 15: hoptrace.v1.Uncertainty
 }
 var file_hoptrace_v1_archive_proto_depIdxs = []int32{
 	12, // 0: hoptrace.v1.ArchivedTrace.verdict_time:type_name -> google.protobuf.Timestamp
-	2,  // 1: hoptrace.v1.SegmentDirectory.segment:type_name -> hoptrace.v1.Segment
-	4,  // 2: hoptrace.v1.SegmentDirectory.streams:type_name -> hoptrace.v1.SegmentStream
-	13, // 3: hoptrace.v1.IncidentShare.site:type_name -> hoptrace.v1.LossSite
-	14, // 4: hoptrace.v1.IncidentShare.unproven:type_name -> hoptrace.v1.Uncertainty
-	2,  // 5: hoptrace.v1.IndexState.gaps:type_name -> hoptrace.v1.Segment
-	8,  // 6: hoptrace.v1.IndexManifest.state:type_name -> hoptrace.v1.IndexState
-	10, // 7: hoptrace.v1.IndexManifest.runs:type_name -> hoptrace.v1.IndexRun
-	11, // 8: hoptrace.v1.IndexRun.rows:type_name -> hoptrace.v1.IndexSection
-	11, // 9: hoptrace.v1.IndexRun.groups:type_name -> hoptrace.v1.IndexSection
-	11, // 10: hoptrace.v1.IndexRun.losses:type_name -> hoptrace.v1.IndexSection
-	11, // 11: hoptrace.v1.IndexRun.counts:type_name -> hoptrace.v1.IndexSection
-	11, // 12: hoptrace.v1.IndexRun.tenant_losses:type_name -> hoptrace.v1.IndexSection
-	11, // 13: hoptrace.v1.IndexRun.keys:type_name -> hoptrace.v1.IndexSection
-	11, // 14: hoptrace.v1.IndexRun.terms:type_name -> hoptrace.v1.IndexSection
-	11, // 15: hoptrace.v1.IndexRun.sites:type_name -> hoptrace.v1.IndexSection
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 1: hoptrace.v1.ArchivedTrace.rule_owners:type_name -> hoptrace.v1.RuleOwner
+	2,  // 2: hoptrace.v1.SegmentDirectory.segment:type_name -> hoptrace.v1.Segment
+	4,  // 3: hoptrace.v1.SegmentDirectory.streams:type_name -> hoptrace.v1.SegmentStream
+	14, // 4: hoptrace.v1.IncidentShare.site:type_name -> hoptrace.v1.LossSite
+	15, // 5: hoptrace.v1.IncidentShare.unproven:type_name -> hoptrace.v1.Uncertainty
+	2,  // 6: hoptrace.v1.IndexState.gaps:type_name -> hoptrace.v1.Segment
+	8,  // 7: hoptrace.v1.IndexManifest.state:type_name -> hoptrace.v1.IndexState
+	10, // 8: hoptrace.v1.IndexManifest.runs:type_name -> hoptrace.v1.IndexRun
+	11, // 9: hoptrace.v1.IndexRun.rows:type_name -> hoptrace.v1.IndexSection
+	11, // 10: hoptrace.v1.IndexRun.groups:type_name -> hoptrace.v1.IndexSection
+	11, // 11: hoptrace.v1.IndexRun.losses:type_name -> hoptrace.v1.IndexSection
+	11, // 12: hoptrace.v1.IndexRun.counts:type_name -> hoptrace.v1.IndexSection
+	11, // 13: hoptrace.v1.IndexRun.tenant_losses:type_name -> hoptrace.v1.IndexSection
+	11, // 14: hoptrace.v1.IndexRun.keys:type_name -> hoptrace.v1.IndexSection
+	11, // 15: hoptrace.v1.IndexRun.terms:type_name -> hoptrace.v1.IndexSection
+	11, // 16: hoptrace.v1.IndexRun.sites:type_name -> hoptrace.v1.IndexSection
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_archive_proto_init() }
@@ -1404,6 +1416,7 @@ func file_hoptrace_v1_archive_proto_init() {
 	if File_hoptrace_v1_archive_proto != nil {
 		return
 	}
+	file_hoptrace_v1_api_proto_init()
 	file_hoptrace_v1_verdict_proto_init()
 	file_hoptrace_v1_archive_proto_msgTypes[0].OneofWrappers = []any{}
 	file_hoptrace_v1_archive_proto_msgTypes[1].OneofWrappers = []any{}

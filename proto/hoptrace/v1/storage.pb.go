@@ -160,9 +160,7 @@ type StoredTrace struct {
 	IdempotencyHash []byte `protobuf:"bytes,6,opt,name=idempotency_hash,json=idempotencyHash,proto3" json:"idempotency_hash,omitempty"`
 	RequestHash     []byte `protobuf:"bytes,7,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
 	// StoredTagSpace.id_suffix at the creation.
-	IdSuffix uint32 `protobuf:"fixed32,8,opt,name=id_suffix,json=idSuffix,proto3" json:"id_suffix,omitempty"`
-	// Absent in a trace that 0.2.0 created.
-	PeerOwners    *PeerOwners `protobuf:"bytes,60,opt,name=peer_owners,json=peerOwners,proto3" json:"peer_owners,omitempty"`
+	IdSuffix      uint32 `protobuf:"fixed32,8,opt,name=id_suffix,json=idSuffix,proto3" json:"id_suffix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,13 +249,6 @@ func (x *StoredTrace) GetIdSuffix() uint32 {
 		return x.IdSuffix
 	}
 	return 0
-}
-
-func (x *StoredTrace) GetPeerOwners() *PeerOwners {
-	if x != nil {
-		return x.PeerOwners
-	}
-	return nil
 }
 
 // StoredActiveTrace exists from submission until attachment has finished.
@@ -355,8 +346,9 @@ type StoredVerdict struct {
 	Verdict  []byte `protobuf:"bytes,2,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	Evidence []byte `protobuf:"bytes,3,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	// In place of evidence, the SHA-256 hash and the size of a frame that is stored in parts.
-	EvidenceHash      []byte `protobuf:"bytes,4,opt,name=evidence_hash,json=evidenceHash,proto3" json:"evidence_hash,omitempty"`
-	EvidencePartBytes uint64 `protobuf:"varint,5,opt,name=evidence_part_bytes,json=evidencePartBytes,proto3" json:"evidence_part_bytes,omitempty"`
+	EvidenceHash      []byte       `protobuf:"bytes,4,opt,name=evidence_hash,json=evidenceHash,proto3" json:"evidence_hash,omitempty"`
+	EvidencePartBytes uint64       `protobuf:"varint,5,opt,name=evidence_part_bytes,json=evidencePartBytes,proto3" json:"evidence_part_bytes,omitempty"`
+	RuleOwners        []*RuleOwner `protobuf:"bytes,6,rep,name=rule_owners,json=ruleOwners,proto3" json:"rule_owners,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -424,6 +416,13 @@ func (x *StoredVerdict) GetEvidencePartBytes() uint64 {
 		return x.EvidencePartBytes
 	}
 	return 0
+}
+
+func (x *StoredVerdict) GetRuleOwners() []*RuleOwner {
+	if x != nil {
+		return x.RuleOwners
+	}
+	return nil
 }
 
 type StoredLateRecords struct {
@@ -1614,7 +1613,7 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\x0eStoredTagRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x06R\x03end\x12\x1b\n" +
-	"\tid_suffix\x18\x03 \x01(\aR\bidSuffix\"\xf4\x02\n" +
+	"\tid_suffix\x18\x03 \x01(\aR\bidSuffix\"\xc0\x02\n" +
 	"\vStoredTrace\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.hoptrace.v1.TraceRequestR\arequest\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1c\n" +
@@ -1624,22 +1623,22 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"submitTime\x12)\n" +
 	"\x10idempotency_hash\x18\x06 \x01(\fR\x0fidempotencyHash\x12!\n" +
 	"\frequest_hash\x18\a \x01(\fR\vrequestHash\x12\x1b\n" +
-	"\tid_suffix\x18\b \x01(\aR\bidSuffix\x128\n" +
-	"\vpeer_owners\x18< \x01(\v2\x17.hoptrace.v1.PeerOwnersR\n" +
-	"peerOwners\"\xe3\x01\n" +
+	"\tid_suffix\x18\b \x01(\aR\bidSuffixJ\x04\b<\x10=\"\xe3\x01\n" +
 	"\x11StoredActiveTrace\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\x12-\n" +
 	"\x05state\x18\x02 \x01(\v2\x17.hoptrace.v1.TraceStateR\x05state\x12\x16\n" +
 	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12*\n" +
 	"\x11late_record_count\x18\x04 \x01(\rR\x0flateRecordCount\x12)\n" +
 	"\x10attachment_count\x18\x05 \x01(\rR\x0fattachmentCount\x12\x1c\n" +
-	"\tsubmitter\x18\x06 \x01(\tR\tsubmitter\"\xd9\x01\n" +
+	"\tsubmitter\x18\x06 \x01(\tR\tsubmitter\"\x92\x02\n" +
 	"\rStoredVerdict\x12=\n" +
 	"\fverdict_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\vverdictTime\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\fR\averdict\x12\x1a\n" +
 	"\bevidence\x18\x03 \x01(\fR\bevidence\x12#\n" +
 	"\revidence_hash\x18\x04 \x01(\fR\fevidenceHash\x12.\n" +
-	"\x13evidence_part_bytes\x18\x05 \x01(\x04R\x11evidencePartBytes\"P\n" +
+	"\x13evidence_part_bytes\x18\x05 \x01(\x04R\x11evidencePartBytes\x127\n" +
+	"\vrule_owners\x18\x06 \x03(\v2\x16.hoptrace.v1.RuleOwnerR\n" +
+	"ruleOwners\"P\n" +
 	"\x11StoredLateRecords\x12;\n" +
 	"\flate_records\x18\x01 \x03(\v2\x18.hoptrace.v1.LateRecordsR\vlateRecords\"E\n" +
 	"\vStoredBatch\x126\n" +
@@ -1760,8 +1759,8 @@ var file_hoptrace_v1_storage_proto_goTypes = []any{
 	(*BackupArchivedTrace)(nil),   // 19: hoptrace.v1.BackupArchivedTrace
 	(*TraceRequest)(nil),          // 20: hoptrace.v1.TraceRequest
 	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
-	(*PeerOwners)(nil),            // 22: hoptrace.v1.PeerOwners
-	(*TraceState)(nil),            // 23: hoptrace.v1.TraceState
+	(*TraceState)(nil),            // 22: hoptrace.v1.TraceState
+	(*RuleOwner)(nil),             // 23: hoptrace.v1.RuleOwner
 	(*LateRecords)(nil),           // 24: hoptrace.v1.LateRecords
 	(*ArchiveHead)(nil),           // 25: hoptrace.v1.ArchiveHead
 	(*ArchivedTrace)(nil),         // 26: hoptrace.v1.ArchivedTrace
@@ -1771,9 +1770,9 @@ var file_hoptrace_v1_storage_proto_depIdxs = []int32{
 	1,  // 0: hoptrace.v1.StoredTagSpace.earlier_ranges:type_name -> hoptrace.v1.StoredTagRange
 	20, // 1: hoptrace.v1.StoredTrace.request:type_name -> hoptrace.v1.TraceRequest
 	21, // 2: hoptrace.v1.StoredTrace.submit_time:type_name -> google.protobuf.Timestamp
-	22, // 3: hoptrace.v1.StoredTrace.peer_owners:type_name -> hoptrace.v1.PeerOwners
-	23, // 4: hoptrace.v1.StoredActiveTrace.state:type_name -> hoptrace.v1.TraceState
-	21, // 5: hoptrace.v1.StoredVerdict.verdict_time:type_name -> google.protobuf.Timestamp
+	22, // 3: hoptrace.v1.StoredActiveTrace.state:type_name -> hoptrace.v1.TraceState
+	21, // 4: hoptrace.v1.StoredVerdict.verdict_time:type_name -> google.protobuf.Timestamp
+	23, // 5: hoptrace.v1.StoredVerdict.rule_owners:type_name -> hoptrace.v1.RuleOwner
 	24, // 6: hoptrace.v1.StoredLateRecords.late_records:type_name -> hoptrace.v1.LateRecords
 	7,  // 7: hoptrace.v1.StoredBatch.commands:type_name -> hoptrace.v1.StoredCommand
 	8,  // 8: hoptrace.v1.StoredCommand.creation:type_name -> hoptrace.v1.StoredCreation
@@ -1781,7 +1780,7 @@ var file_hoptrace_v1_storage_proto_depIdxs = []int32{
 	10, // 10: hoptrace.v1.StoredCommand.removal:type_name -> hoptrace.v1.StoredRemoval
 	11, // 11: hoptrace.v1.StoredCommand.closure:type_name -> hoptrace.v1.StoredClosure
 	3,  // 12: hoptrace.v1.StoredCreation.active:type_name -> hoptrace.v1.StoredActiveTrace
-	23, // 13: hoptrace.v1.StoredUpdate.state:type_name -> hoptrace.v1.TraceState
+	22, // 13: hoptrace.v1.StoredUpdate.state:type_name -> hoptrace.v1.TraceState
 	17, // 14: hoptrace.v1.StoredUpdate.values:type_name -> hoptrace.v1.BackupValue
 	13, // 15: hoptrace.v1.StoredCheckpoint.rejections:type_name -> hoptrace.v1.StoredRejections
 	0,  // 16: hoptrace.v1.BackupRecord.tag_space:type_name -> hoptrace.v1.StoredTagSpace
