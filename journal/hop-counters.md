@@ -28,3 +28,19 @@ direction, and one under a mark a second can miss a whole outage, so these two n
 - *Ignoring readings after the sampler of the first mark had closed.* Backends close one by one, so the last of them counts.
 
 A link still needs a deficit of about 10 packets, because its two readings are not simultaneous.
+
+## Results
+
+The scenario of the problem, on real processes, one run: 9 of 10 traces name the host, and the other is `unsampled_loss` there.
+
+Simulated, from seed 81000000, before and after this change. The outcomes change too, because counters now show losses that a sample missed.
+
+| `--situation` | schedules | conclusive of the answerable | `no_loss` verdicts |
+|---|---|---|---|
+| `any` | 4,000 | 80.06%, 80.21% | 7,233, 7,229 |
+| `wait_for_loss` | 2,000 | 82.10%, 81.63% | 4,109, 4,044 |
+| `rare_loss` | 2,000 | 84.96%, 84.93% | 4,065, 4,037 |
+| `burst_loss` | 2,000 | 84.70%, 84.75% | 3,906, 3,881 |
+
+So failing closed costs about half a point of the traces that wait for loss. That run also had 8 untrue reasons, all with a cap of 1, whose sampler closed before any
+counter had started. The rule now applies only if at least 3 packets were unmarked. On Linux hosts, which have no hop counters, it costs every healthy flow of many short connections that waits for loss.
