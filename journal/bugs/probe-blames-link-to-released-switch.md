@@ -6,8 +6,8 @@
 
 **Cause.** The stand-in sent every peer the new protocol type of probes, which one of 0.2.0 discards unseen.
 
-**Fix.** As the contract says, it sends that type only to a peer that is known to accept it: a next hop with `accepts_probe_protocol`.
+**Fix.** An agent states that its switch accepts that type. The premise `ProbesAccepted` requires it of the receiver and its standbys. The first fix sent the old header to other peers, which could [reach a guest](probe-reaches-guest-without-a-filter.md).
 
-**Test.** `reproducers/marking/probe-blames-link-to-released-switch`.
+**Test.** `reproducers/marking/probe-blames-link-to-released-switch` and `TestProbesNameNoLinkToASwitchThatMayDiscardTheirHeader`.
 
-**Cost.** Without that setting a probe has the old header, and can [reach a guest](probe-reaches-guest-without-a-filter.md).
+**Cost.** Probes name no link to a switch of 0.3.0 or earlier, and end at one of 0.2.0.

@@ -8,8 +8,9 @@
 
 **Fix.** A probe's tunnel header has an experimental protocol in place of Ethernet. The Geneve drivers of Linux and Open vSwitch discard that without any agent or mark, and the agents of both releases still see the arrival. Rejected: Linux in external mode forwards a packet with the O bit or a critical option, and discarding corrupt marks with the probe flag would drop tenants' packets.
 
-**Open.** A switch that follows the manual of 0.2.0 sends and accepts only the old header.
+A switch of 0.2.0 accepts only the old header, so 0.3.0 still sent that by default. No receiver can make it safe: without its mark such a probe equals a tenant's packet. Every probe now has the new header, which the
+conformance suite requires. Withholding probes from peers that are not configured as accepting it was rejected: every table of 0.3.0 would have lost its probes.
 
-**Test.** `TestProbeWithACorruptMarkNeverReachesAGuest`, `TestProbeNeverReachesAGuestBeforeTheFirstAgent` and `TestProbeNeverReachesAGuestAfterARestart`, which now send the new header, and on a real Geneve driver `reproducers/marking/probe-reaches-guest-before-first-agent`. `TestProbeWithTheReleasedHeaderNeverReachesAGuest` is expected to fail.
+**Test.** `TestProbeWithACorruptMarkNeverReachesAGuest`, `TestProbeNeverReachesAGuestBeforeTheFirstAgent` and `TestProbeNeverReachesAGuestAfterARestart`, which now send the new header, and on a real Geneve driver `reproducers/marking/probe-reaches-guest-before-first-agent`. That one sets nothing in the sender.
 
 **Cost.** A change of the wire format, which each switch that embeds the agent must adopt. Wireshark shows a probe's mark, but not its inner frame.
