@@ -47,7 +47,10 @@ func TestHopCounterFollowsPacketsThroughATranslation(t *testing.T) {
 		if len(readings) != 1 || readings[0].GetEnteredCount() != 6 || readings[0].GetTunnelCount() != 1 || readings[0].GetPortCount() != 4 {
 			t.Errorf("readings = %v, expected one with 6 arrivals, 1 leave to a tunnel and 4 to a port", readings)
 		}
-		if count := testing.AllocsPerRun(100, func() { f.relay(nil, testPacket) }); count != 0 {
+		deliver := func() {
+			f.LeaveToPort(f.ArriveFromTunnel("peer", pb.Link_geneve, nil, &testPacket), "vm-2/eth0", pb.Link_vm_port, &testPacket)
+		}
+		if count := testing.AllocsPerRun(100, deliver); count != 0 {
 			t.Errorf("a counted packet takes %g allocations, expected 0", count)
 		}
 	})
