@@ -45,14 +45,15 @@ type sampler struct {
 	timer        Timer
 	timerTime    time.Duration
 
-	// selection is that of the request from which the rule was installed. It is set only with Config.Signer.
-	selection       *pb.Sampler
-	hasRefusedGrant bool
-	grants          []idRange
-	grantedCount    uint32
-	isFinalGrant    bool
-	markLimit       uint32
-	markedCount     uint32
+	// selection is that of the first request. It is set only with Config.Signer.
+	selection           *pb.Sampler
+	hasChangedSelection bool
+	hasRefusedGrant     bool
+	grants              []idRange
+	grantedCount        uint32
+	isFinalGrant        bool
+	markLimit           uint32
+	markedCount         uint32
 	// awaitingGrant is set once a packet has matched that no ID was left for.
 	awaitingGrant bool
 	// slotTime is when the next mark may be made, by the generic cell rate algorithm with a tolerance of one interval.

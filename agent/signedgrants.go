@@ -74,12 +74,14 @@ func (a *Agent) admitGrants(s *sampler, request *pb.Sampler) bool {
 
 // checkGrants returns an error unless a controller has committed each new grant of request for the packets that s selects.
 func (s *sampler) checkGrants(request *pb.Sampler) error {
-	if s.installation.state == ruleAbsent { // The rule is about to be installed from request.
-		selection := wire.GetSelection(request)
-		if len(s.grants) > 0 && !proto.Equal(selection, s.selection) {
-			return errors.New("the request changes the flow for which it was committed")
-		}
-		s.selection = selection
+	// A sampler takes some fields from its first request, and others from each that installs its rule.
+	if s.selection == nil {
+		s.selection = wire.GetSelection(request)
+	} else if s.installation.state == ruleAbsent && !proto.Equal(wire.GetSelection(request), s.selection) {
+		s.hasChangedSelection = true
+	}
+	if s.hasChangedSelection && len(s.grants)+len(request.GetGrants()) > 0 {
+		return errors.New("a request has changed the port or the flow of the sampler")
 	}
 	verified := &s.trace.verifiedGrants
 	for _, grant := range request.GetGrants() {

@@ -127,3 +127,20 @@ func BenchmarkSignedMessage(b *testing.B) {
 		}
 	})
 }
+
+func TestSamplerWhoseSelectionHasChangedTakesNoGrant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		credentials := issueCredentials(t)
+		f := newFixture(t, agent.Config{Signer: credentials[pki.RoleAgent]}, &fakeDatapath{})
+		first, second := makeSampler(testPacket.Flow, 0), makeSampler(testPacket.Flow, 10) // The rate of 0 is refused, so no rule is installed.
+		first.Probe = true
+		f.subscribe(testTag, first)
+		second.GrantEpoch, second.Grants = f.status.GetEpoch(), []*pb.Range{{Count: 5}}
+		request := &pb.Subscribe{Tag: testTag, Lease: int64(time.Hour), Samplers: []*pb.Sampler{second}}
+		testrequire.NoError(t, grantsigner.SignRequest(request, "node", credentials[pki.RoleController]))
+		f.session.Handle(&pb.CollectorMessage{Subscribes: []*pb.Subscribe{request}})
+		if f.advance(time.Second); !f.status.GetSamplers()[0].GetHasRefusedGrant() {
+			t.Errorf("the sampler of probes has the status %v, expected a refused grant", f.status.GetSamplers()[0])
+		}
+	})
+}

@@ -136,7 +136,7 @@ func (p *controllerProcess) newAPIHandler() http.Handler {
 		reason := fmt.Errorf("controller %s is starting: %s", p.credentials.Identity().Name, p.getStartupReason())
 		_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeUnavailable, reason)) // Fails only if the caller has disconnected.
 	}), p.authenticator)
-	startingPage := web.NewStartingHandler()
+	startingPage := p.options.authentication.restrictPageHost(web.NewStartingHandler())
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if path := request.URL.Path; path != hoptracev1connect.InventoryServiceImportInventoryProcedure && path != hoptracev1connect.AdminServiceRestoreProcedure {
 			request.Body = http.MaxBytesReader(writer, request.Body, maxRequestBodyBytes)

@@ -1,10 +1,12 @@
 package daemon_test
 
 import (
+	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/pem"
 	"fmt"
 	"io"
@@ -254,4 +256,31 @@ func TestSignOutHoldsAtEveryControllerAndAfterARestart(t *testing.T) {
 	waitUntilReady(cluster.controllers...)
 	expectStatus(cookie, "401 ", "was signed out")
 	expectStatus(otherBrowser.client.Jar.Cookies(origin)[0], "200 ")
+}
+
+func TestPageHasItsOwnNameAndCertificate(t *testing.T) {
+	t.Parallel()
+	// The certificate of httptest is for example.com.
+	operator := httptest.NewTLSServer(nil)
+	operator.Close()
+	key, err := x509.MarshalPKCS8PrivateKey(operator.TLS.Certificates[0].PrivateKey)
+	testrequire.NoError(t, err)
+	cluster := newTestCluster(t)
+	cluster.writeCertificate("api.pem", operator)
+	cluster.writeFile("api-key.pem", string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})))
+	controller := cluster.defineController()
+	controller.arguments = append(controller.arguments, "--api-certificate-file", "api.pem", "--api-key-file", "api-key.pem", "--web-url", "https://example.com:7443")
+	controller.launchEmbedded()
+	waitUntilReady(controller)
+	cluster.importInventory()
+
+	transport := &http.Transport{TLSClientConfig: operator.Client().Transport.(*http.Transport).TLSClientConfig}
+	transport.DialContext = func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return (&net.Dialer{}).DialContext(ctx, network, cluster.joinAddresses(7443))
+	}
+	defer transport.CloseIdleConnections()
+	cluster.expectText(newBrowser(t, transport, "https://example.com:7443").signIn(cluster.token), "200 ", "operator")
+	byAddress := newBrowser(t, cluster.newTransport(), "https://"+cluster.joinAddresses(7443))
+	byAddress.client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	cluster.expectText(byAddress.getPage("/traces"), "303 ", "https://example.com:7443/traces")
 }
