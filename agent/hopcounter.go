@@ -91,8 +91,10 @@ func countEntry(table *hopTable, scope uint32, peer string, packet *Packet) (vis
 	if packet.FragmentOffset != 0 {
 		return Visit{}
 	}
-	for entry := range table.findEntries(scope, &packet.Flow) {
-		switch {
+	// With findEntries, packet would escape to the heap in the callers of ArriveFromPort.
+	for slot := range table.findSlots(scope, &packet.Flow) {
+		switch entry := slot.entry.Load(); {
+		case !entry.matches(scope, &packet.Flow):
 		case entry.qualifier.peer != peer || !entry.qualifier.filter.Matches(packet.Flow.Protocol, packet.TCPFlags, packet.Size):
 		case visit.counts != nil:
 			entry.value.skipped.Add(1)

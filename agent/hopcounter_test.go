@@ -56,6 +56,17 @@ func TestHopCounterFollowsPacketsThroughATranslation(t *testing.T) {
 	})
 }
 
+func TestPacketFromAPortStaysOnItsCallersStack(t *testing.T) {
+	f := newFixture(t, hopCountingConfig, &fakeDatapath{})
+	allocationCount := testing.AllocsPerRun(100, func() {
+		packet := testPacket
+		f.ArriveFromPort(testPort, &packet)
+	})
+	if allocationCount != 0 {
+		t.Errorf("ArriveFromPort takes %g allocations, expected 0", allocationCount)
+	}
+}
+
 func TestOverlappingHopCounterReportsThePacketsThatItSkipped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, hopCountingConfig, &fakeDatapath{})
