@@ -145,7 +145,7 @@ func startCloud(t *testing.T) *cloud {
 		}
 	})
 	central := c.hosts[0]
-	requireSuccess(t, central.ConnectWithOffloads("eth0", c.hosts[1].Namespace, "eth0", 1600))
+	c.connectHosts()
 	for _, name := range []string{"nb", "sb"} {
 		c.run(central, fmt.Sprintf("ovsdb-tool create DIR/%[1]s.db /usr/share/ovn/ovn-%[1]s.ovsschema", name))
 		c.start(central, name, fmt.Sprintf("ovsdb-server DIR/%[1]s.db --remote=punix:DIR/%[1]s.sock -vsyslog:off", name))
@@ -167,7 +167,7 @@ func (c *cloud) startController(index int) {
 func (c *cloud) startHost(index int) {
 	host, guest, number := c.hosts[index], c.guests[index], index+1
 	requireSuccess(c, host.RunIP(fmt.Sprintf("address add 192.0.2.%d/24 dev eth0", number)), guest.SetParameter("ipv6/conf/default/disable_ipv6", "0"),
-		host.ConnectWithOffloads("tap0", guest, "eth0", 1500), guest.RunIP(fmt.Sprintf("link set eth0 address 02:00:00:00:00:0%d", number),
+		host.ConnectWithOffloads("tap0", guest, "eth0", guestMTU), guest.RunIP(fmt.Sprintf("link set eth0 address 02:00:00:00:00:0%d", number),
 			fmt.Sprintf("address add 10.0.0.%d/24 dev eth0", number), fmt.Sprintf("address add fd00::%d/64 dev eth0 nodad", number)))
 	c.run(host, "ovsdb-tool create DIR/conf.db")
 	c.start(host, "ovsdb-server", "ovsdb-server DIR/conf.db --remote=punix:DIR/db.sock -vsyslog:off")
@@ -184,7 +184,7 @@ func (c *cloud) startHost(index int) {
 // startRoutedGuest adds vm3 to hv2, with the address 10.1.0.3 in the network red. A logical router joins that to blue.
 func (c *cloud) startRoutedGuest() *netns.Namespace {
 	host, guest := c.hosts[1], switchtest.CreateNamespace(c)
-	requireSuccess(c, host.ConnectWithOffloads("tap1", guest, "eth0", 1500), c.guests[0].RunIP("route add 10.1.0.0/24 via 10.0.0.254"),
+	requireSuccess(c, host.ConnectWithOffloads("tap1", guest, "eth0", guestMTU), c.guests[0].RunIP("route add 10.1.0.0/24 via 10.0.0.254"),
 		guest.RunIP("link set eth0 address 02:00:00:00:00:03", "address add 10.1.0.3/24 dev eth0", "route add default via 10.1.0.254"))
 	c.run(host, "ovs-vsctl --timeout=180 add-port br-int tap1 -- set interface tap1 external_ids:iface-id=vm3")
 	arguments := "lr-add router -- ls-add red -- lsp-add red vm3 -- lsp-set-addresses vm3 '02:00:00:00:00:03 10.1.0.3'"

@@ -2,6 +2,7 @@ package ovntest
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -79,9 +80,12 @@ func (c *cloud) startClient(traced tracedFlow) *client {
 			if traced.isIdle {
 				c.purgeCachedFlows()
 			}
-			// A failed write counts as a lost packet.
-			_, _ = started.connection.Write(make([]byte, 101))
-			started.writeCount.Add(1)
+			// A failed write counts as a lost packet. The number makes the fingerprints of datagrams differ.
+			number := started.writeCount.Add(1)
+			_, _ = started.connection.Write(append(binary.BigEndian.AppendUint32(nil, number), make([]byte, 97)...))
+			if traced.hasBursts && number%4 == 0 {
+				_, _ = started.connection.Write(make([]byte, 8*guestMTU))
+			}
 		}
 	})
 	started.stopSending = func() {
@@ -121,7 +125,7 @@ func (c *cloud) runWithTraffic(name string, traced tracedFlow, trace func()) {
 	started := c.startClient(traced)
 	defer started.connection.Close()
 	trace()
-	if started.stopSending(); traced.deniedAt == "" {
+	if started.stopSending(); traced.isLossless() {
 		switchtest.ExpectNoGuestLoss(c, name, started.compareCounts)
 	}
 }

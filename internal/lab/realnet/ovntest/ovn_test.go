@@ -4,10 +4,12 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/gopacket/gopacket"
@@ -59,7 +61,7 @@ func TestOVN(t *testing.T) {
 			if runtime.NumCPU() >= len(kernels)*qemu.MaxCPUCount {
 				t.Parallel()
 			}
-			modules := []string{"veth", "vport-geneve", "sch_ingress", "cls_bpf", "crc32c"}
+			modules := []string{"veth", "tun", "bridge", "vport-geneve", "sch_ingress", "cls_bpf", "crc32c"}
 			requireSuccess(t, kernel.Run(t.Context(), t.TempDir(), modules, t.Output(), binary, "-test.run=^TestOVN$", "-test.v", "-in-machine",
 				fmt.Sprint("-reports-drops=", kernel.Major > 6 || kernel.Minor >= 6)))
 		})
@@ -77,6 +79,24 @@ type tracedFlow struct {
 	isUpcalled bool
 	// isIdle is set if no packet finds a cached flow in the kernel.
 	isIdle bool
+	// hasBursts is set if some writes are large enough for segmentation offload.
+	hasBursts bool
+	fault     linkFault
+}
+
+func (f tracedFlow) getSourcePort() uint16 { return netip.MustParseAddrPort(f.source).Port() }
+
+// isLossless reports whether neither a rule nor the link drops packets of f.
+func (f tracedFlow) isLossless() bool { return f.deniedAt == "" && !f.fault.hasLoss }
+
+var faultyLinkFlows = map[string]tracedFlow{
+	"loss and jitter":       {network: "udp", source: "10.0.0.1:4020", destination: "10.0.0.2:7000", fault: linkFault{hasLoss: true, hasJitter: true}},
+	"loss and jitter, IPv6": {network: "udp", source: "[fd00::1]:4021", destination: "[fd00::2]:7000", fault: linkFault{hasLoss: true, hasJitter: true}},
+	"jitter":                {network: "udp", source: "10.0.0.1:4022", destination: "10.0.0.2:7000", fault: linkFault{hasJitter: true}},
+	"stripping and jitter":  {network: "udp", source: "10.0.0.1:4023", destination: "10.0.0.2:7000", fault: linkFault{stripsMarks: true, hasJitter: true}},
+	// Receive offload merges a stripped segment with those that follow it.
+	"stripping with offloads":       {network: "tcp", source: "10.0.0.1:4024", destination: "10.0.0.2:7000", hasBursts: true, fault: linkFault{stripsMarks: true}},
+	"stripping with offloads, IPv6": {network: "tcp", source: "[fd00::1]:4025", destination: "[fd00::2]:7000", hasBursts: true, fault: linkFault{stripsMarks: true}},
 }
 
 var tracedFlows = map[string]tracedFlow{
@@ -153,6 +173,12 @@ func traceAcrossOVN(t *testing.T) {
 	c.checkProbeRefusal()
 	capture.Kill()
 	c.checkMarkedHeaders(c.hosts[1].getPath("underlay.pcap"))
+	// These traces mostly wait for late packets, so they need no processor each.
+	var linkTraces sync.WaitGroup
+	for name, traced := range faultyLinkFlows {
+		linkTraces.Go(func() { c.checkTrace(name, "vm1/eth0", traced) })
+	}
+	linkTraces.Wait()
 
 	// ovn-controller deletes all flows but its own when it starts. The agent has none.
 	c.controllers[1].Kill()
@@ -187,7 +213,7 @@ func (c *cloud) checkProbeRefusal() {
 }
 
 func (c *cloud) runTrace(portName string, traced tracedFlow) (*pb.Trace, error) {
-	directions := map[bool]string{true: "both", false: "forward"}[traced.deniedAt == ""]
+	directions := map[bool]string{true: "both", false: "forward"}[traced.deniedAt == "" && traced.fault == linkFault{}]
 	packetCap := 30
 	if traced.isIdle {
 		// Each purge of the cached flows takes about a second under emulation.
@@ -220,6 +246,20 @@ func (c *cloud) checkHealthyTrace(name string, trace *pb.Trace) {
 	}
 }
 
+// checkFaultyLink requires that the link is named if it loses packets, and only then.
+func (c *cloud) checkFaultyLink(name string, fault linkFault, verdict *pb.Verdict) {
+	sites := verdict.GetDirections()[0].GetLossSites()
+	isNamed := len(sites) == 1 && sites[0].GetKind() == pb.SiteKind_before_hop && sites[0].GetPreviousSwitchId() == "hv1" && sites[0].GetSwitchId() == "hv2"
+	switch {
+	case fault.hasLoss && (!isNamed || verdict.GetOutcome() != pb.Outcome_dropped):
+		c.Errorf("%s: the verdict is {%v}, expected dropped between hv1 and hv2", name, verdict)
+	case !fault.hasLoss && len(sites) > 0:
+		c.Errorf("%s: the verdict is {%v}, expected no site", name, verdict)
+	case fault.stripsMarks && verdict.GetReason() != pb.InconclusiveReason_mark_lost:
+		c.Errorf("%s: the verdict is {%v}, expected mark_lost", name, verdict)
+	}
+}
+
 func (c *cloud) checkTrace(name, portName string, traced tracedFlow) {
 	var trace *pb.Trace
 	var err error
@@ -234,6 +274,8 @@ func (c *cloud) checkTrace(name, portName string, traced tracedFlow) {
 	c.Logf("%s: %s %s, %d delivered, %d lost, %d unproven, sites %v, counts {%v}", name, verdict.GetOutcome(), verdict.GetReason(),
 		forward.GetDeliveredCount(), forward.GetLostCount(), forward.GetUnprovenCount(), forward.GetLossSites(), forward.GetFlowCounts())
 	switch sites := forward.GetLossSites(); {
+	case traced.fault != linkFault{}:
+		c.checkFaultyLink(name, traced.fault, verdict)
 	case traced.deniedAt == "":
 		c.checkHealthyTrace(name, trace)
 	case !*reportsDrops && !traced.isUpcalled && len(sites) == 0:
