@@ -20,7 +20,7 @@ type pathToPeer struct{ requested, translated, switchID, port, ruleSwitchID stri
 
 func (p pathToPeer) buildUpdate() *pb.TraceUpdate {
 	sent, received := newRequest("", "10.0.1.5", p.requested).GetFlow(), newRequest("", "10.0.1.5", p.translated).GetFlow()
-	drop := &pb.Drop{Reason: pb.DropReason_acl_deny, RuleId: "rule-17", RuleGroup: "group-17", RuleText: "text-17"}
+	drop := &pb.Drop{Reason: pb.DropReason_acl_deny, RuleId: "rule-17", RuleGroup: "group-17", RuleText: "text-17", RuleName: "name-17", IsDefaultDeny: true, AllowGroups: "groups-17"}
 	refused := &pb.RefusedPacket{EntryPort: "vm-1/eth0", Flow: sent}
 	if p.ruleSwitchID == p.switchID {
 		refused.ExitPort = p.port
@@ -68,7 +68,7 @@ func (s *testServer) readEveryReply(t *testing.T, request *pb.TraceRequest, id s
 func TestLimitedCallerSeesNothingOfAnotherTenant(t *testing.T) {
 	t.Parallel()
 	// vm-2 of the caller and vm-3 of another tenant both have the address 10.0.2.9.
-	peerValues, ruleValues := []string{"vm-3", "10.0.2.9"}, []string{"rule-17", "group-17", "text-17"}
+	peerValues, ruleValues := []string{"vm-3", "10.0.2.9"}, []string{"rule-17", "group-17", "text-17", "name-17", "groups-17"}
 	for name, test := range map[string]struct {
 		path                       pathToPeer
 		isPeerHidden, isRuleHidden bool
