@@ -19,6 +19,13 @@ which the order of an upgrade rules out.
 **A wrong guess.** "Every proof of unused IDs comes with a receipt" failed in 1 of 4,000 simulated schedules: an agent was downgraded, and served its predecessor's records. The controller refused the
 write, which ended the trace. The collector now keeps IDs granted for which it has no receipt (`downgraded-agent-signs-no-receipt.txt`). All other counts of those 20,808 traces were the same with and without signatures.
 
+**Mixed releases,** with controllers of this release, and 2 healthy and 2 denied flows on real processes:
+
+| | collector of 0.3.0 | this collector |
+|---|---|---|
+| Agents of 0.3.0 | 4 right | 4 right |
+| These agents | 4 `hop_not_armed`, with the order of the upgrade | 4 right |
+
 **What stays the collector's word.** The rate, the origins that it adds to a running trace, and the evidence. The origin of a reply comes from a record, so checking it needs signed records. So does checking a verdict:
 a signature for each batch at every hop, and each controller would have to verify all of them and summarize the records again, which is the collector's whole work.
 
