@@ -92,6 +92,9 @@ func (s *Switch) filterLocked(groups []string, key *lookupKey, cause *loss) bool
 		if rule != nil {
 			cause.drop.RuleID = rule.ID
 		}
+		if rule != nil && rule.Match == (Match{}) {
+			cause.drop.IsDefaultDeny, cause.drop.AllowGroups = true, "group "+group
+		}
 		return false
 	}
 	return true
