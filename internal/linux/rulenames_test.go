@@ -18,6 +18,7 @@ func (f *fixture) runScript(t *testing.T, commands string) {
 // observeDenial sends a UDP packet to port 7001, and returns the drop that the agent records.
 func (f *fixture) observeDenial(t *testing.T, tag mark.Tag) *pb.Drop {
 	t.Helper()
+	f.AllowLoss()
 	observed := f.observeFrames(t, tag, conformance.ToTunnel.BuildFrame(0))
 	if len(observed.Events) != 2 || observed.Events[1].GetDrop().GetReason() != pb.DropReason_acl_deny {
 		t.Fatalf("the records are %q, expected one denial", describeEvents(observed))
