@@ -32,24 +32,50 @@ func (s *summarizer) hasUnmarkedStandby(link *suspectLink) bool {
 	return false
 }
 
-// doubtMarksBeforeStandbyCounters withdraws the loss of each mark that left on link, which no mark has crossed, before a
-// standby began to count. The standby may have got it as an unmarked packet.
+// doubtMarksBeforeStandbyCounters withdraws the loss of each mark that vanished on link, unless every standby of the receiver counted
+// from before the mark left, and counted nothing until the transit bound after. It may have got an unmarked packet otherwise.
 func (s *summarizer) doubtMarksBeforeStandbyCounters(link *suspectLink) {
-	if link.lastCrossedID >= 0 {
-		return
-	}
-	for _, standby := range s.log.epochs {
-		if len(standby.accounted) > 0 || s.isAddressed(standby) {
+	groupMask := s.findHop(link.receiverID).GetFailoverGroupMask()
+	for _, standby := range s.evidence.GetHops() {
+		standbyID := standby.GetSwitchId()
+		if standby.GetFailoverGroupMask()&groupMask == 0 || standbyID == link.senderID || s.hasSentMarks(link.senderID, standbyID) {
+			continue
+		}
+		// The proof itself waits for a hint that has never answered, and names it as the cause.
+		if standby.GetIsHint() && standby.GetCurrentEpoch() == 0 && standby.GetState() == pb.ArmState_unreachable {
 			continue
 		}
 		for _, mark := range link.vanished {
-			counterID := s.getRequestedCounterID(mark)
-			index := slices.IndexFunc(standby.requestedReadings, func(value requestedReading) bool { return value.isOf(link.senderID, false, counterID) })
-			if index >= 0 && standby.clock.Latest(standby.requestedReadings[index].GetArmedSince()) > s.findVisitStart(mark) {
+			check := pb.MarkCheck(mark.from.markCheck)
+			mayBeLost := check != pb.MarkCheck_marks_unchecked && check != pb.MarkCheck_marks_stripped
+			if mayBeLost && !s.isCleared(standbyID, link, mark) {
 				mark.from.setMarkCheck(pb.MarkCheck_marks_unchecked)
 			}
 		}
 	}
+}
+
+// isCleared reports whether a counter shows that standbyID did not get the packet of mark without its mark.
+func (s *summarizer) isCleared(standbyID string, link *suspectLink, mark passage) bool {
+	return slices.ContainsFunc(s.log.epochs, func(standby *Epoch) bool {
+		return standby.facts.GetSwitchId() == standbyID && s.wouldCount(standby, mark) && s.hasCountedNothing(standby, link, s.getRequestedCounterID(mark), mark)
+	})
+}
+
+// hasSentMarks reports whether senderID has addressed a mark to receiverID. The counters of that link do not stay at zero.
+func (s *summarizer) hasSentMarks(senderID, receiverID string) bool {
+	link := &suspectLink{senderID: senderID, receiverID: receiverID}
+	if !slices.ContainsFunc(s.log.events, func(event *pb.Event) bool { return event.GetKind() == pb.EventKind_leave && event.GetPeer() == receiverID }) {
+		return false
+	}
+	for packetID := range s.listPackets {
+		for index := range s.packets[packetID] {
+			if s.isOnLink(&s.packets[packetID][index], link) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // isAddressed reports whether a mark was sent to the switch of epoch.

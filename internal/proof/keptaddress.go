@@ -13,8 +13,9 @@ const minSeparateLossCount = 4
 
 // hasReceiverKeptAddress reports whether the packets vanished between marks of their connection that reached the receiver,
 // in at least minSeparateLossCount separate runs, and its NIC has discarded as many packets since they left.
+// Only format 4 has this rule: an address that moves often enough gives the same evidence.
 func (q *packetQuestion) hasReceiverKeptAddress() bool {
-	if check := q.last.GetMarkCheck(); !q.UsesFormat4Rules() || q.last.GetFlowsDiffer() ||
+	if check := q.last.GetMarkCheck(); !q.UsesFormat4Rules() || q.UsesFormat5Rules() || q.last.GetFlowsDiffer() ||
 		(check != pb.MarkCheck_counts_balance && check != pb.MarkCheck_link_carries_marks) {
 		return false
 	}

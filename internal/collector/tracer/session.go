@@ -22,7 +22,9 @@ type session struct {
 	hasForwarded, hasDelivered bool
 	// hasLostDeliveryCounts is set once the switch has restarted after a delivery.
 	hasLostDeliveryCounts bool
-	replyCounterCount     int
+	// isCountingStandby is set if it counts because it may have taken over the address of another switch.
+	isCountingStandby bool
+	replyCounterCount int
 
 	// status is the latest one, received at statusTime; epoch is its epoch in the log.
 	status      *pb.HopStatus

@@ -57,11 +57,6 @@ func TestLosslessLinkIsNeverNamed(t *testing.T) {
 				"network-fault kind=takeover switch_id=a id=move-2 on_link next_hop=r2 receiver=r1\n",
 			expectedCause: "site between a and r",
 		},
-		"the link to the old switch is named if its standby gets only stripped marks, and the flow ends before it counts": {
-			script: "flow to_outside packets_per_second=10 end=13s\n stage switch_ids=a\n stage switch_ids=g1 standby_id=g2\n" + forwardTraceLine +
-				formatLinkFault("takeover", "next_hop=g1 receiver=g2 start=12s"),
-			trigger: formatLinkFault("strip_mark", "start=12s"), expectedCause: "site between a and g1",
-		},
 	})
 }
 

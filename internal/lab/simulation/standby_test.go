@@ -116,3 +116,26 @@ trace tag=1 submit_time=6.5s packet_cap=12 marks_per_second=30 deadline=15s trac
 network-fault kind=takeover switch_id=r id=move on_link next_hop=g1 receiver=g2 start=6.9s
 tracer-fault kind=stall_datapath switches=g1 id=stall start=6.8s`, 1, 30)
 }
+
+// The flow ends before any counter of the standby can start.
+func TestLinkIsNotNamedIfAStandbyGetsTheLastPacketsWithoutMarks(t *testing.T) {
+	for name, route := range map[string]string{
+		"idle standby":     "settings arm_ahead\nflow to_outside packets_per_second=10 end=13s\n stage switch_ids=a\n stage switch_ids=g1 standby_id=g2\n" + forwardTraceLine,
+		"per-trace arming": "flow to_outside packets_per_second=10 end=13s\n stage switch_ids=a\n stage switch_ids=g1 standby_id=g2\n" + forwardTraceLine,
+		"standby on the path": "settings arm_ahead omits_failover_groups\nflow packets_per_second=10 end=13s\n stage switch_ids=a\n stage switch_ids=g1\n stage switch_ids=g2\n stage switch_ids=b\n" +
+			strings.Replace(forwardTraceLine, "\n", " hint_switch_ids=g1,g2\n", 1),
+	} {
+		t.Run(name, func(t *testing.T) {
+			expectNoFailures(t, route+formatLinkFault("takeover", "next_hop=g1 receiver=g2 start=12s")+formatLinkFault("strip_mark", "start=12s"), 1, 5)
+		})
+	}
+}
+
+func TestLossyLinkToASwitchWithAStandbyIsNamed(t *testing.T) {
+	for _, fault := range []string{formatLinkFault("drop", "probability=0.3"), formatLinkFault("drop", "start=11s"), "network-fault id=full switch_id=r1 kind=exhaust_queue queue=receive probability=0.3\n"} {
+		result, _ := runScript(t, "settings seed=1 arm_ahead\nflow packets_per_second=50\n stage switch_ids=a\n stage switch_ids=r1 standby_id=r2\n stage switch_ids=b\n"+forwardTraceLine+fault)
+		if sites := result.GetDirections()[0].GetLossSites(); len(sites) != 1 || sites[0].GetSwitchId() != "r1" {
+			t.Errorf("the sites are %v and the reason is %s, expected the link to r1 for %s", sites, result.GetReason(), fault)
+		}
+	}
+}
